@@ -67,7 +67,9 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **Ways in**
 
-- [mount.md](mount.md): the tree as a file system
+- [mount-redesign.md](mount-redesign.md): why the mount was written again; what a FUSE request costs; what one kernel inode stands for
+- [release-finishes.md](release-finishes.md): every close saves and only the release finishes; unmounts; which failed saves are sent again
+- [mount.md](mount.md): the first mount, which the next three entries and last-close.md also describe
 - [mount-admin.md](mount-admin.md): subtree mounts, `df`, fstab, and waits that a kill ends
 - [mount-speed.md](mount-speed.md): one request for a system call, a lone writer, and the benchmark through mounts and S3
 - [mount-tools.md](mount-tools.md): `ln`, extended attributes and `tail -f`

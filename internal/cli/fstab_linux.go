@@ -99,8 +99,8 @@ func (e *fstabEntry) addOption(option string, sloppy bool) error {
 		e.flags = append(e.flags, "--"+strings.ReplaceAll(name, "_", "-")+"="+value)
 	case option == "ro":
 		e.flags = append(e.flags, "--read-only")
-	case option == "allow_other":
-		e.flags = append(e.flags, "--allow-other")
+	case option == "allow_other", option == "no_leases":
+		e.flags = append(e.flags, "--"+strings.ReplaceAll(option, "_", "-"))
 	case name == "remount":
 		return errors.New("options cannot be changed: unmount, and mount again")
 	case slices.Contains(ignoredOptions, name), strings.HasPrefix(strings.ToLower(name), "x-"), sloppy:

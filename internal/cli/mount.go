@@ -2,13 +2,13 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -34,7 +34,7 @@ type mountFlags struct {
 	root       string
 	readOnly   bool
 	source     string
-	cache      time.Duration
+	noLeases   bool
 	allowOther bool
 	spool      string
 	diskCache  sizeValue
@@ -52,8 +52,7 @@ A file that stays open for writing shows elsewhere as being written, and is save
 It is certain to be saved when its close or fsync returns. If that fails, its bytes are
 kept under the spool's directory, and a line of the log says where; see 'resave'.
 If the spool has no room for them, the command does not end until it has.
-While the store is silent, a save waits for --timeout and about half a minute more.
-While it answers with errors, a save waits at least for some minutes.
+Without --timeout, a system call waits through an outage, until a signal ends it.
 With --at, the version is pinned and the mount is read-only.
 What a killed mount has left on DIR is cleared away first.
 
@@ -66,15 +65,22 @@ this user's mounts share. Give them the same --disk-cache, or each its own --cac
 	cmd.Flags().StringVar(&flags.root, "root", "/", "show only the directory at this `PATH` of the tree")
 	cmd.Flags().BoolVar(&flags.readOnly, "read-only", false, "refuse every change")
 	cmd.Flags().StringVar(&flags.source, "source", "coppice", "the `NAME` that df and the table of mounts show")
-	cmd.Flags().DurationVar(&flags.cache, "cache", 0, "let lookups be this stale; opening a file still is not")
+	cmd.Flags().BoolVar(&flags.noLeases, "no-leases", false, "ask the servers about every element of a path, and so trust no clock")
+	cmd.Flags().String("cache", "", "")
+	cmd.Flag("cache").Hidden = true
 	cmd.Flags().BoolVar(&flags.allowOther, "allow-other", false, "let all users in, subject to owners and modes")
 	cmd.Flags().StringVar(&flags.spool, "spool", "", "local `DIR` for files being written (default: coppice in the user's cache)")
 	cmd.Flags().Var(&flags.diskCache, "disk-cache", "room for the cache of files' bytes; 0 for none (default: a tenth of its disk, up to 32GiB)")
 	cmd.Flags().StringVar(&flags.cacheDir, "cache-dir", "", "local `DIR` for that cache (default: as --spool)")
 	timedCommand(withAt(cmd), func(in *invocation) error {
-		if timeout, _ := cmd.Flags().GetDuration("timeout"); timeout > 0 {
-			in.ctx, in.config.Timeout = cmd.Context(), timeout
+		if cmd.Flags().Changed("cache") {
+			return usagef("--cache is gone, since it made lookups stale. Leave it out: leases now give its speed, and are exact")
 		}
+		// Only the start gives up by default.
+		in.config.Timeout, _ = cmd.Flags().GetDuration("timeout")
+		starting, cancel := context.WithTimeout(cmd.Context(), cmp.Or(in.config.Timeout, answerTimeout))
+		defer cancel()
+		in.ctx = starting
 		if _, err := os.Stat(in.args[0]); errors.Is(err, fs.ErrNotExist) {
 			return hintedError{err, "DIR is a local directory, which must exist"}
 		}
@@ -92,7 +98,7 @@ this user's mounts share. Give them the same --disk-cache, or each its own --cac
 		}
 		return in.connected(func(in *invocation) error { return runMount(in, flags) })
 	}, localPath)
-	cmd.Flag("timeout").Usage = "fail a system call when a request to the servers has had no answer for this long (default " + answerTimeout.String() + ")"
+	cmd.Flag("timeout").Usage = "fail a system call when a request to the servers has had no answer for this long (default: wait)"
 	return cmd
 }
 

@@ -12,7 +12,7 @@ func runMount(in *invocation, flags mountFlags) error {
 	// Jobs may have files open for longer than the terminal lasts, or the program that reads the log.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
 	config := mount.Config{
-		Client: in.client, Cache: flags.cache, AllowOther: flags.allowOther, Spool: flags.spool,
+		Client: in.client, NoLeases: flags.noLeases, AllowOther: flags.allowOther, Spool: flags.spool,
 		Root: flags.root, ReadOnly: flags.readOnly, Source: flags.source,
 		Logger: newLogger(in.cmd),
 	}
@@ -24,7 +24,11 @@ func runMount(in *invocation, flags mountFlags) error {
 		if config.Pin, err = in.client.Pin(in.ctx, version); err != nil {
 			return err
 		}
-		defer func() { _ = config.Pin.Release(context.WithoutCancel(in.ctx)) }() // or it expires
+		defer func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(in.ctx), answerTimeout)
+			defer cancel()
+			_ = config.Pin.Release(ctx) // Otherwise it expires.
+		}()
 	}
 	m, err := mount.Start(in.ctx, in.args[0], config)
 	if err != nil {
@@ -35,7 +39,7 @@ func runMount(in *invocation, flags mountFlags) error {
 	select {
 	case <-m.Done():
 		return nil
-	case <-in.ctx.Done():
+	case <-in.cmd.Context().Done():
 	}
 	if err := m.Stop(); err != nil {
 		return err

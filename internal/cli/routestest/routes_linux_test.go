@@ -53,7 +53,7 @@ type route struct {
 // opsThatDisplaceNothing are the fields of api.Op that need no route.
 var opsThatDisplaceNothing = []string{
 	"mkdir", "update", "guard", "name_version", "release_version", "take_lease", "renew_lease", "drop_lease",
-	"restore_trash", "empty_trash", "take_claim_lease", "end_claim_lease", "lock", "mark",
+	"restore_trash", "empty_trash", "take_claim_lease", "end_claim_lease", "lock", "mark", "finish",
 }
 
 // In a route's text, "@" stands for the scene's directory, "#" for its version, "OLD" for an earlier one, and "LOCAL" for a local directory.
@@ -143,7 +143,7 @@ var routes = []route{
 }
 
 func TestEveryKindOfOperationHasARouteOrDisplacesNothing(t *testing.T) {
-	fields := new(api.Op).ProtoReflect().Descriptor().Fields()
+	fields := new(api.Op).ProtoReflect().Descriptor().Oneofs().ByName("op").Fields()
 	for i := range fields.Len() {
 		op := string(fields.Get(i).Name())
 		hasRoute := slices.ContainsFunc(routes, func(r route) bool { return r.op == op })

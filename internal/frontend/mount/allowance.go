@@ -3,10 +3,10 @@
 package mount
 
 import (
+	"context"
 	"syscall"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
 )
 
 // allowance is what the token's rights and the quotas let this mount do to a file.
@@ -21,13 +21,13 @@ type allowance struct {
 	maxSize uint64 // The largest that the file may be.
 }
 
-func allowanceOf(info client.Info) allowance {
-	a := info.Allowance
+func allowanceOf(found *api.Found) allowance {
+	a := found.GetAllowance()
 	return allowance{
 		write:   a.GetWrite(),
 		delete:  a.GetDelete(),
-		exist:   info.Entry != nil || a.GetEntries() > 0,
-		maxSize: info.GetSize() + a.GetBytes(),
+		exist:   found.GetEntry() != nil || a.GetEntries() > 0,
+		maxSize: found.GetEntry().GetSize() + a.GetBytes(),
 	}
 }
 
@@ -48,54 +48,16 @@ func (a allowance) check(i intent) error {
 }
 
 // permit returns nil unless a save of the change would be refused.
-func (f *fileSystem) permit(n *node, i intent) error {
-	at := f.nodes.stateOf(n)
-	if at.gone != nil || at.allowance.check(i) == nil {
+func (f *fileSystem) permit(ctx context.Context, n *node, i intent) error {
+	if f.table.stateOf(n).allowance.check(i) == nil {
 		return nil
 	}
-	err := f.renewAllowance(n)
-	if f.removed(n) {
-		return nil
+	_, err := f.look(ctx, n)
+	if isGone(err) {
+		return nil // No quota applies to the trash.
 	}
 	if err != nil {
 		return err
 	}
-	return f.nodes.stateOf(n).allowance.check(i)
-}
-
-// permitNew returns the allowance of a file that is about to be created, unless that would be refused.
-func (f *fileSystem) permitNew(dir *node, name string) (allowance, error) {
-	if a := f.nodes.stateOf(dir).allowance; a.check(intent{}) == nil {
-		return a, nil
-	}
-	s, err := f.statChild(dir, name)
-	if err != nil {
-		return allowance{}, err
-	}
-	return s.allowed, s.allowed.check(intent{})
-}
-
-// renewAllowance asks a server about the path that n would be saved to.
-func (f *fileSystem) renewAllowance(n *node) error {
-	at := f.nodes.stateOf(n)
-	var path string
-	if at.pending() {
-		dir, err := f.locate(at.parent)
-		if err != nil {
-			return err
-		}
-		path = api.Join(dir.path, at.name)
-	} else {
-		s, err := f.locate(n)
-		if err != nil {
-			return err
-		}
-		path = s.path
-	}
-	info, err := f.view.WithAllowances().Stat(f.ctx, path)
-	if err != nil && !client.Absent(err) {
-		return err
-	}
-	f.nodes.locked(func() { n.state.allowance = allowanceOf(info) })
-	return nil
+	return f.table.stateOf(n).allowance.check(i)
 }

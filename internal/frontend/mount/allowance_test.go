@@ -4,24 +4,12 @@ package mount
 
 import (
 	"os"
-	"os/exec"
 	"syscall"
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
-
-// mountAs mounts the tree with a token that has only this grant.
-func (r *rig) mountAs(name string, grant *client.Grant) mounted {
-	credential, err := r.other.CreateToken(r.Context(), name, client.TokenOptions{Grants: []*client.Grant{grant}})
-	r.ok(err)
-	c, err := client.Dial(r.Context(), r.cluster.Config(credential.Bearer()))
-	r.ok(err)
-	r.Cleanup(func() { c.Close() })
-	return r.mount(Config{Client: c})
-}
 
 func (r *rig) refusesToOpen(path string, flags int, want error) {
 	r.Helper()
@@ -61,25 +49,4 @@ func TestAFullQuotaFailsTheOpenOrTheWrite(t *testing.T) {
 	r.ok(err)
 	r.ok(file.Close())
 	r.holds("/q/d/f", "123456")
-}
-
-// This test forks, so it does not run in parallel with others.
-func TestAShellsRedirectionIsOneCommit(t *testing.T) {
-	r := newRigOn(t, fakestore.Calm())
-	m := r.mount(Config{})
-	for _, step := range []struct {
-		script, want string
-		commits      int
-	}{
-		{`: > "$0"`, "", 1},
-		{`echo x > "$0"`, "x\n", 1},
-		{`rm "$0"; exec env echo y > "$0"`, "y\n", 1},
-		{`rm "$0"; { env echo z; :; } > "$0"`, "z\n", 2}, // The child's close saves it, and the shell's finishes it.
-	} {
-		commits := r.versionsChanging("/f", func() { r.ok(exec.Command("sh", "-c", step.script, m.at("f")).Run()) })
-		r.isWhole("/f", step.want)
-		if commits != step.commits {
-			t.Fatalf("%s: %d commits", step.script, commits)
-		}
-	}
 }

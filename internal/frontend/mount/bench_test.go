@@ -21,10 +21,6 @@ import (
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
-// These give the figures of journal/mount.md, all on the hostile store:
-//
-//	go test ./internal/frontend/mount -run '^$' -bench . -benchtime 1x -count 3
-
 // inParallel calls do with each number below n, on so many threads, and returns the calls a second.
 func (r *rig) inParallel(threads, n int, do func(i int) error) float64 {
 	var group errgroup.Group
@@ -56,17 +52,17 @@ func inOrder(n int, do func(i int) error) func(i int) error {
 func BenchmarkSmallFiles(b *testing.B) {
 	for _, c := range []struct {
 		threads, dirs, depth, files int
-		cache                       time.Duration
+		noLeases                    bool
 	}{
-		{1, 1, 2, 100, 0},
-		{256, 256, 2, 20_000, 0},
-		{256, 1, 2, 20_000, 0},
-		{256, 256, 12, 20_000, 0},
-		{256, 256, 12, 20_000, time.Second},
+		{1, 1, 2, 100, false},
+		{256, 256, 2, 20_000, false},
+		{256, 1, 2, 500, false},
+		{256, 256, 12, 20_000, false},
+		{256, 256, 12, 20_000, true},
 	} {
-		b.Run(fmt.Sprintf("threads=%d,dirs=%d,depth=%d,cache=%v", c.threads, c.dirs, c.depth, c.cache), func(b *testing.B) {
+		b.Run(fmt.Sprintf("threads=%d,dirs=%d,depth=%d,noLeases=%v", c.threads, c.dirs, c.depth, c.noLeases), func(b *testing.B) {
 			r := newRigOn(b, fakestore.Hostile())
-			m, data := r.mount(Config{Cache: c.cache}), []byte(noise(1000))
+			m, data := r.mount(Config{NoLeases: c.noLeases}), []byte(noise(1000))
 			dir := func(i int) string { return m.at(fmt.Sprint(strings.Repeat("d/", c.depth-2), i%c.dirs)) }
 			r.inParallel(64, c.dirs, func(i int) error { return os.MkdirAll(dir(i), 0o755) })
 			b.ReportMetric(r.inParallel(c.threads, c.files, func(i int) error {

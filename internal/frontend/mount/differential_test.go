@@ -48,8 +48,8 @@ func TestRandomCallsMatchALocalDirectory(t *testing.T) {
 	for seed := *firstStory; seed < *firstStory+*stories; seed++ {
 		for _, count := range []int{1, 2} {
 			t.Run(fmt.Sprintf("seed=%d,mounts=%d", seed, count), func(t *testing.T) {
-				w := &twins{rig: newQuietRig(t), rng: rand.New(rand.NewPCG(seed, uint64(count)))}
-				config := Config{timing: timing{mark: 5 * time.Millisecond, release: 5 * time.Millisecond, save: 5 * time.Millisecond, tail: time.Millisecond}}
+				w := &twins{rig: newLoneRig(t), rng: rand.New(rand.NewPCG(seed, uint64(count)))}
+				config := Config{timing: timing{announce: 5 * time.Millisecond, save: 5 * time.Millisecond, tail: time.Millisecond}}
 				var mounts []mounted
 				for range count {
 					mounts = append(mounts, w.mount(config))
@@ -66,7 +66,7 @@ func TestRandomCallsMatchALocalDirectory(t *testing.T) {
 					for len(w.files) > 0 {
 						w.close(0)
 					}
-					w.await("the files are released", func() bool { return len(m.fs.nodes.beingWritten()) == 0 })
+					w.awaitReleases(m)
 					if file, ok := w.open(w.randomName(), os.O_RDONLY); ok {
 						kept = append(kept, file)
 					}
@@ -130,25 +130,11 @@ func (w *twins) nameless(file twinFile) bool {
 	return s.Nlink == 0
 }
 
-// closing allows for the one difference: a mount tells a program that its output has gone to the trash.
-func (w *twins) closing(file twinFile) func(error) error {
-	nameless := w.nameless(file)
-	return func(err error) error {
-		if nameless && errors.Is(err, syscall.ESTALE) {
-			return nil
-		}
-		return err
-	}
-}
-
-// close unlocks first, since the kernel does not wait for the release at a last close.
 func (w *twins) close(i int) {
 	file := w.files[i]
 	w.files = slices.Delete(w.files, i, i+1)
-	excuse := w.closing(file)
 	w.both("close "+file.name, func(side int) (any, error) {
-		f := file.sides[side]
-		return nil, errors.Join(flock(f, unix.LOCK_UN), setLk(f, unix.F_OFD_SETLK, unix.F_UNLCK, 0, 0), excuse(f.Close()))
+		return nil, file.sides[side].Close()
 	})
 }
 
@@ -210,13 +196,11 @@ func (w *twins) randomUse(file twinFile) (string, func(*os.File) (any, error)) {
 	case 0:
 		return fmt.Sprint("truncate to ", offset), func(f *os.File) (any, error) { return nil, f.Truncate(int64(offset)) }
 	case 1:
-		excuse := w.closing(file)
-		return "sync", func(f *os.File) (any, error) { return nil, excuse(f.Sync()) }
+		return "sync", func(f *os.File) (any, error) { return nil, f.Sync() }
 	case 2:
-		excuse := w.closing(file)
 		return "dup and close", func(f *os.File) (any, error) {
 			fd, err := unix.FcntlInt(f.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-			return nil, errors.Join(err, excuse(unix.Close(fd)))
+			return nil, errors.Join(err, unix.Close(fd))
 		}
 	case 3:
 		how := []int{unix.LOCK_SH, unix.LOCK_EX, unix.LOCK_UN}[w.rng.IntN(3)]
@@ -273,4 +257,11 @@ func (w *twins) compareWithTheTree() {
 		}
 		w.holds(name, string(want))
 	}
+}
+
+// unmap has the changed pages written first, which saves nothing. Otherwise munmap would wait for this process
+// to take them while it keeps the address space locked, and the process would hang for good if its heap had to grow just then.
+func unmap(file *os.File, mapping []byte) error {
+	err := unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	return errors.Join(err, unix.Munmap(mapping))
 }

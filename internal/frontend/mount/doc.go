@@ -1,33 +1,40 @@
-// Package mount shows the tree as a Linux file system, through FUSE and the SDK alone.
+// Package mount shows the tree as a Linux file system, through FUSE. It uses only what is in a FUSE request.
 //
-// The kernel speaks of inodes; the tree knows only paths. So every node that
-// the kernel holds carries a place: a path, and a version at which that path
-// led to it. Every request checks the place, as a guard on a write or against
-// the stamps of a read, and follows the node if it has been moved (locate.go).
+// # Names
 //
-// Invariants:
-//   - A request acts on the entry that its node stands for, or fails. It never
-//     acts on whatever has since come to lie at the same path. The exception is the save of a
-//     file that is new or has been replaced, which goes by its name and its openers' rights (successor.go).
-//   - A file that has changed from elsewhere is a new node at the next lookup, so
-//     the page cache cannot be stale, and a reader keeps the bytes that it opened.
-//     It may come to see what is appended to them (tail.go).
-//   - The exception is a file that is open for writing here, or unfinished. Its node catches up
-//     and is called shared, and each handle opened on it from then on bypasses the
-//     kernel's pages and its idea of the size. So no read depends on a notification,
-//     which can make Linux drop the answer that tells it the size. A lock also makes
-//     a node catch up, and has to reach the older handles too (refresh.go).
-//   - A file that is open for writing here keeps its node when it is moved from elsewhere (moved.go).
-//   - Writes gather in a client.Writer. A close or fsync saves what has changed in
-//     one commit, or fails and keeps the bytes on this machine.
-//   - A file is unfinished until its last close, and is saved now and then meanwhile (marks.go).
-//   - Whatever is unlinked or overwritten goes to the trash, and so does what is written to it afterwards.
+// Every entry has an id. Requests name entries by an api.Ref, and the servers find them wherever they have been
+// moved. The kernel keeps no name of a live mount, so it looks up each element of every path. Directories are
+// answered from memory under a lease, and all else by a server (lookup.go). Every change of a name, a plain
+// create too, commits before its call returns (names.go).
 //
-// A system call costs one linearizable read at any depth, and the kernel remembers nothing of it (walk.go).
+// # Reading
 //
-// To follow one file: Lookup (names.go) finds no such name, Create (file.go) checks
-// the rights and the quota (allowance.go) and makes a pending node, Write (write.go)
-// hands the bytes to its Writer, and Flush commits them (save.go).
+// One kernel inode, a node, is one state of one file (node.go). A file that another client has changed is a new
+// node at the next lookup, with the same inode number. So the page cache is never stale, and a reader keeps the
+// bytes that it opened. A node moves on to newer bytes in three cases: they were only appended, the file is open
+// for writing on this mount, or a lock is taken through the node (refresh.go).
 //
-// Mutexes are taken in this order: a node's refreshing, following or split.gate, its mu, then the table's. A rename takes two nodes' mu, by id.
+// # Writing, and what happens at each close
+//
+// All descriptors that write one file on this mount share one openFile, whose states are in one table (state.go).
+// Writes gather in the spool. A save commits them, and puts this writer's name in the file's entry. A file is
+// unfinished while its entry has a name.
+//
+// Linux sends FLUSH at every close, and waits for the answer, but does not say whether it is the last. After the
+// last it sends RELEASE, for which it does not wait. So:
+//
+//   - Every close saves all that has been written, and leaves the name on. If the save fails, the bytes are kept
+//     on the local disk and the close fails. If the file has been removed they go to the trash, and the close
+//     gives ESTALE if it was another client that removed it.
+//   - A close that has only appended to a file that was not empty puts no name on, so a shared log stays readable.
+//   - Only the RELEASE of the last writing descriptor takes the name off (release.go).
+//
+// The time between the last close and that commit is hidden in three ways. This mount's later writes are ordered
+// after it. A server that meets the name asks this mount, which answers once it has read and carried out every
+// RELEASE that the kernel has sent. And a record in the spool has the next mount finish the file if this one dies.
+//
+// # Mutexes
+//
+// A node's publishing comes before an openFile's mu, and that before the table's. The kernel is never notified
+// under the last two, since a notification waits for the reads and writes that are under way.
 package mount

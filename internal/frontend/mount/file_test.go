@@ -18,20 +18,6 @@ import (
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 )
 
-func TestASmallFileCostsOneCommit(t *testing.T) {
-	r := newRig(t)
-	m := r.mount(Config{})
-	committer := r.cluster.Committer()
-	before := r.cluster.Status(committer).Counters["writes"]
-	file := r.open(m.at("f"), os.O_CREATE|os.O_TRUNC, "new")
-	r.ok(file.Chmod(0o600))
-	r.ok(file.Close())
-	r.holds("/f", "new")
-	if n := r.cluster.Status(committer).Counters["writes"] - before; n != 1 {
-		t.Fatalf("%d writes", n)
-	}
-}
-
 // versionsChanging counts the commits that change a file while do runs. The renewals of a lease are none of those.
 func (r *rig) versionsChanging(path string, do func()) int {
 	r.Helper()
@@ -47,27 +33,12 @@ func (r *rig) versionsChanging(path string, do func()) int {
 	return count
 }
 
-func TestAFileThatCommitsAtItsOpenCostsTwoCommits(t *testing.T) {
-	r := newRig(t)
-	m := r.mount(Config{})
-	for _, flags := range []int{os.O_CREATE | os.O_EXCL, os.O_TRUNC} {
-		commits := r.versionsChanging("/f", func() {
-			file := r.open(m.at("f"), flags, "text")
-			r.ok(errors.Join(file.Chmod(0o600), file.Close()))
-		})
-		r.holds("/f", "text")
-		if commits != 2 {
-			t.Fatalf("flags %#x: %d commits", flags, commits)
-		}
-	}
-}
-
-func TestOnlyAPlainCreateWaitsForClose(t *testing.T) {
+func TestEveryCreateCommitsBeforeItReturns(t *testing.T) {
 	r := newRig(t)
 	m, elsewhere := r.mount(Config{}), r.mount(Config{})
 	r.ok(os.Mkdir(m.at("d"), 0o755))
 	plain := r.open(m.at("d/plain"), os.O_CREATE, "1")
-	r.lacks("/d/plain")
+	r.holdsUnfinished("/d/plain", "")
 	r.lists(m.at("d"), "plain")
 	r.shows(m.at("d/plain"), "1")
 	r.fails(syscall.Rmdir(m.at("d")), syscall.ENOTEMPTY)
@@ -80,24 +51,20 @@ func TestOnlyAPlainCreateWaitsForClose(t *testing.T) {
 }
 
 func TestContentsAreCloseToOpen(t *testing.T) {
-	for _, cache := range []time.Duration{0, time.Hour} {
-		t.Run(cache.String(), func(t *testing.T) {
-			r := newRig(t)
-			m, elsewhere := r.mount(Config{}), r.mount(Config{Cache: cache})
-			first, second := noise(200_000), noise(200_001)
-			r.write(m.at("f"), first)
-			reader, err := os.Open(elsewhere.at("f"))
-			r.ok(err)
-			defer reader.Close()
-			r.write(m.at("f"), second)
-			r.shows(elsewhere.at("f"), second)
-			r.ok(r.open(m.at("f"), os.O_APPEND, "more").Close())
-			r.shows(elsewhere.at("f"), second+"more")
-			r.ok(os.Remove(m.at("f")))
-			got, err := io.ReadAll(reader)
-			r.same("the file that stayed open", got, err, first)
-		})
-	}
+	r := newRig(t)
+	m, elsewhere := r.mount(Config{}), r.mount(Config{})
+	first, second := noise(200_000), noise(200_001)
+	r.write(m.at("f"), first)
+	reader, err := os.Open(elsewhere.at("f"))
+	r.ok(err)
+	defer reader.Close()
+	r.write(m.at("f"), second)
+	r.shows(elsewhere.at("f"), second)
+	r.ok(r.open(m.at("f"), os.O_APPEND, "more").Close())
+	r.shows(elsewhere.at("f"), second+"more")
+	r.ok(os.Remove(m.at("f")))
+	got, err := io.ReadAll(reader)
+	r.same("the file that stayed open", got, err, first)
 }
 
 // The sizes straddle the inline limit and the chunks, which are sent while the file is still being written.
@@ -144,14 +111,6 @@ func TestAChunkThatWasSentCanBeWrittenOver(t *testing.T) {
 	r.ok(err)
 	r.ok(file.Close())
 	r.holds("/f", "header"+text[6:])
-}
-
-// seen reads a mapping inside a system call: a goroutine that took the page
-// fault itself could not be stopped for the collector, nor so its fault be served.
-func (r *rig) seen(mapping []byte) ([]byte, error) {
-	path := r.TempDir() + "/copy"
-	r.ok(os.WriteFile(path, mapping, 0o644))
-	return os.ReadFile(path)
 }
 
 func TestReadersSeeWritesThatBypassThePageCache(t *testing.T) {
@@ -267,12 +226,9 @@ func TestCloseReportsARefusal(t *testing.T) {
 	r.write(m.at("f"), "old")
 	file := r.open(m.at("f"), os.O_TRUNC, "too long")
 	r.committed(r.other.SetQuota(t.Context(), "/", client.Quota{Bytes: 5}))
-	twin, err := syscall.Dup(int(file.Fd())) // holds the release back
-	r.ok(err)
-	defer syscall.Close(twin)
 	r.fails(file.Close(), syscall.EDQUOT)
-	r.kept(m, "too long")
 	r.shows(m.at("f"), "")
+	r.kept(m, "too long")
 	r.holdsUnfinished("/f", "")
 	r.committed(r.other.SetQuota(t.Context(), "/", client.Quota{}))
 	for item, err := range r.other.Trash(t.Context()) {
@@ -284,16 +240,14 @@ func TestCloseReportsARefusal(t *testing.T) {
 
 func TestCloseFailsWithoutAQuorum(t *testing.T) {
 	r := newRig(t)
-	c, err := client.Dial(t.Context(), client.Config{Servers: r.cluster.Addresses, Timeout: 2 * time.Second})
+	c, err := client.Dial(t.Context(), client.Config{Servers: r.cluster.Addresses, Timeout: 10 * time.Second})
 	r.ok(err)
 	defer c.Close()
 	m := r.mount(Config{Client: c})
 	file := r.open(m.at("f"), os.O_CREATE, "result")
 	r.cluster.Kill(0)
 	r.cluster.Kill(1)
-	if file.Close() == nil {
-		t.Fatal("close succeeded")
-	}
+	r.fails(file.Close(), syscall.ETIMEDOUT)
 	r.kept(m, "result")
 }
 

@@ -3,6 +3,8 @@
 package mount
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"syscall"
@@ -10,7 +12,14 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
+)
+
+const (
+	// linkAttr marks a clone that link(2) made, and has the Ref of its source in linkFormat.
+	// It is "1" if that would take more than maxLinkAttr bytes.
+	linkAttr    = "posix.link"
+	linkFormat  = "%x %d %q"
+	maxLinkAttr = 1024
 )
 
 // gitObjects matches the directories that git links into. A local git clone dies if a link
@@ -19,91 +28,105 @@ var gitObjects = regexp.MustCompile(`/objects/([0-9a-f]{2}|pack|info)(/|$)`)
 
 var errUnfinished = fmt.Errorf("the clone of an unfinished file would never be finished: %w", syscall.EPERM)
 
-// Link makes a clone, since an entry has only one name. A write to the clone
-// could not reach the source, as it would through a hard link, so it is refused.
-func (f *fileSystem) Link(_ <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	source, dir := f.nodes.get(in.Oldnodeid), f.nodes.get(in.NodeId)
-	n, err := f.clone(in.Pid, source, dir, name)
-	if err == errUnfinished && f.view.AwaitFinish(f.ctx, f.nodes.stateOf(source).path) {
-		n, err = f.clone(in.Pid, source, dir, name)
-	}
-	return f.answerEntry(n, err, out)
+// Link makes a clone, since an entry has only one name.
+func (f *fileSystem) Link(signal <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+	c := f.changing(signal)
+	n, err := f.link(c, f.table.node(in.Oldnodeid), f.table.node(in.NodeId), name)
+	return c.endWithEntry(n, err, out)
 }
 
-func (f *fileSystem) clone(thread uint32, source, dir *node, name string) (*node, error) {
-	if gitObjects.MatchString(f.nodes.stateOf(dir).path) {
+func (f *fileSystem) link(ctx context.Context, source, dir *node, name string) (*node, error) {
+	if gitObjects.MatchString(f.pathOf(dir)) || special(source.kind) { // The clone of a FIFO would be another FIFO.
 		return nil, syscall.EPERM
 	}
-	source.lockToSave(thread)
-	defer source.mu.Unlock()
-	if gone := f.nodes.stateOf(source).gone; gone != nil {
-		return nil, gone
-	}
-	if err := f.save(source); err != nil {
+	if err := f.awaitCloses(ctx, source.id); err != nil {
 		return nil, err
 	}
-	var a attrs
-	var mark *client.Mark
-	if f.markOf(source).Live() {
-		mark = source.mark.ForCopy()
-	}
-	p, err := f.guarded(dir, func(tx *client.Tx, path string) (uint64, error) {
-		s, err := f.locate(source)
-		if err != nil {
-			return 0, err
+	var file *openFile
+	var hold *handle // It keeps the source from being finished before the clone is noted.
+	f.table.locked(func() {
+		if source.file != nil && source.file.writers > 0 {
+			file = source.file
+			hold = &handle{file: file, flags: syscall.O_WRONLY}
+			f.addHandle(hold, source)
 		}
-		if s.unfinished && mark == nil {
-			return 0, errUnfinished
-		}
-		if special(s.saved.kind()) {
-			return 0, syscall.EPERM // The clone of a FIFO would be another FIFO.
-		}
-		a = s.saved
-		path = api.Join(path, name)
-		tx.IfUnchanged(s.path, s.seen).Copy(s.path, path, client.CopyOptions{})
-		if a.isFile() {
-			a.linked = true
-			tx.Update(path, client.Metadata{Attrs: map[string][]byte{linkAttr: decimal(1)}})
-		}
-		if mark != nil {
-			tx.Mark(mark, path, false)
-		}
-		return tx.Commit(f.ctx)
 	})
-	if err != nil {
-		if mark != nil {
-			mark.Forget()
-		}
+	if hold != nil {
+		defer f.released(source.number, hold.number)
+	}
+	if err := f.saveForOthers(ctx, source.id); err != nil {
 		return nil, err
 	}
-	n := f.nodes.adopt(dir, name, sighting{place: p.child(name), attached: p.seen, changed: p.seen, saved: a})
-	if mark != nil {
-		source.clones = append(source.clones, openClone{n, mark})
-	}
-	return n, nil
-}
-
-// openClone is the clone of a file that this mount is writing. Programs publish a file by linking it before they close it,
-// so the clone is finished with its source, unless that is written to again. It is under the source's mu.
-type openClone struct {
-	node *node
-	mark *client.Mark
-}
-
-func (f *fileSystem) finishClones(source *node) error {
-	for _, c := range source.clones {
-		_, err := f.commit(c.node, func(tx *client.Tx, path string) { tx.Finish(c.mark, path, false) })
-		if err != nil && f.nodes.stateOf(c.node).gone == nil {
-			return err
+	state := f.table.stateOf(source)
+	if state.at.GetUnfinished() && (file == nil || state.at.GetDeadWriters() > 0) {
+		now, err := f.askWriters(ctx, source)
+		if err != nil {
+			return nil, err
+		}
+		if now.GetUnfinished() {
+			return nil, errUnfinished
 		}
 	}
-	source.abandonClones()
-	return nil
+	s, err := f.commit(ctx, dir, linkOps(state, f.refOf(dir), name))
+	if err != nil {
+		return nil, err
+	}
+	if file != nil && s.GetUnfinished() {
+		f.table.locked(func() { file.clones = append(file.clones, s.ref()) })
+	}
+	return f.adoptNew(dir, name, s), nil
 }
 
-func (a *announcement) abandonClones() {
-	for _, c := range a.clones {
-		c.mark.Forget()
+func linkOps(source nodeState, dir *api.Ref, name string) []*api.Op {
+	ref := source.ref
+	clone := &api.Copy{From: "/", To: "/" + name, SameOwner: true}
+	ops := []*api.Op{{Base: ref, ToBase: dir, Op: &api.Op_Copy{Copy: clone}}}
+	if !source.attrs.isFile() {
+		return ops
 	}
-	a.clones = nil
+	mark := fmt.Appendf(nil, linkFormat, ref.Id, ref.Version, ref.Path)
+	if len(mark) > min(maxLinkAttr, maxXattrs-source.attrs.xattrs.storedSize()) {
+		mark = []byte("1")
+	}
+	update := &api.Update{Path: "/" + name, Metadata: &api.Metadata{Attrs: map[string][]byte{linkAttr: mark}}}
+	return append(ops, &api.Op{Base: dir, Op: &api.Op_Update{Update: update}})
+}
+
+// finishClones makes whole those clones of a file that have all its bytes, since programs publish a file by linking it
+// before they close it. It runs under the mu of a file that has nothing left to save.
+func (f *fileSystem) finishClones(ctx context.Context, file *openFile) {
+	var clones []*api.Ref
+	f.table.locked(func() { clones, file.clones = file.clones, nil })
+	for _, clone := range clones {
+		finish := &api.Finish{Path: "/", Writer: file.bytes.Writer(), Number: file.bytes.LastEdit()}
+		_, err := f.conn.Apply(ctx, &api.Op{Base: clone, Op: &api.Op_Finish{Finish: finish}})
+		if err != nil && !errors.Is(err, api.Code_STALE) {
+			f.Logger.Error("a link stays unfinished; coppice finish mends that", "path", clone.Path, "error", err)
+		}
+	}
+}
+
+// permitClone refuses to change a clone while its source exists. A write could not reach the source, as it would
+// through a hard link. Once that is gone, as after publishing by link and unlink, the clone is a file like any other.
+func (f *fileSystem) permitClone(ctx context.Context, n *node) error {
+	mark, ok := f.table.stateOf(n).at.GetAttrs()[linkAttr]
+	if !ok {
+		return nil
+	}
+	source := &api.Ref{}
+	if _, err := fmt.Sscanf(string(mark), linkFormat, &source.Id, &source.Version, &source.Path); err != nil {
+		return syscall.EPERM
+	}
+	answer, err := f.leases.Lookup(ctx, source, "")
+	if unanswered(err) {
+		return err
+	}
+	code := answer.Found.GetError().GetCode()
+	if err != nil {
+		code = api.CodeOf(err)
+	}
+	if code != api.Code_STALE && code != api.Code_EXPIRED { // With the second, it left its path before the history begins.
+		return syscall.EPERM
+	}
+	return f.update(ctx, n, &api.Metadata{Attrs: map[string][]byte{linkAttr: nil}}, func(*attrs) {})
 }

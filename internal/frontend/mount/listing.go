@@ -3,13 +3,14 @@
 package mount
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"iter"
 	"slices"
 	"strings"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -17,21 +18,25 @@ import (
 	"github.com/coppicefs/coppice/client"
 )
 
-// listed is one entry of a listing. Only those that come from the tree have a sighting.
+// maxListedNodes keeps a listing of a huge tree from making a node for every entry, when none may ever be used.
+const maxListedNodes = 1 << 18
+
+// listed is one entry of a listing. Only those that come from the tree have a sight.
 type listed struct {
 	fuse.DirEntry
-	sighting sighting
+	sight sight
 }
 
 // listing is an open directory: a stream from one version, of which it holds
 // only what the kernel may ask for again.
 type listing struct {
 	mu     sync.Mutex
-	all    iter.Seq2[listed, error]
+	dir    sight
+	dots   []fuse.DirEntry
 	next   func() (listed, error, bool)
 	stop   func()
-	began  time.Time // The version was the newest at this time or later.
-	offset uint64    // of window[0]
+	cancel context.CancelFunc // It ends the stream, also while a request waits for it.
+	offset uint64             // of window[0]
 	window []listed
 	err    error
 }
@@ -39,106 +44,116 @@ type listing struct {
 // OpenDir costs no request: many directories are opened and never read.
 func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	out.Fh = in.Unique
-	f.listings.Store(out.Fh, &listing{stop: func() {}})
+	f.listings.Store(out.Fh, &listing{stop: func() {}, cancel: func() {}})
 	return fuse.OK
 }
 
 // ReadDir reads from the version that was the newest when it was last asked for offset 0.
-func (f *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return f.readDir(in, func(_ *listing, e listed) bool { return out.AddDirEntry(e.DirEntry) })
+func (f *fileSystem) ReadDir(signal <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	c := f.looking(signal)
+	return c.end(f.readDir(c, in, func(e listed) bool { return out.AddDirEntry(e.DirEntry) }))
 }
 
-// ReadDirPlus is ReadDir with a lookup of each entry, which the kernel may keep until the listing is as old as Cache.
-func (f *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	dir := f.nodes.get(in.NodeId)
-	return f.readDir(in, func(l *listing, e listed) bool {
+// ReadDirPlus is ReadDir with a lookup of each entry. Only a pinned mount is asked for it.
+func (f *fileSystem) ReadDirPlus(signal <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	c := f.looking(signal)
+	dir := f.table.node(in.NodeId)
+	return c.end(f.readDir(c, in, func(e listed) bool {
 		entry := out.AddDirLookupEntry(e.DirEntry)
 		if entry == nil {
 			return false
 		}
-		left := f.Cache - time.Since(l.began)
-		if e.sighting.seen == 0 || left <= 0 || f.nodes.shrunkSince(dir, l.began) {
-			return true
-		}
-		if n := f.nodes.adoptUnrivalled(dir, e.Name, e.sighting); n != nil {
-			f.answerEntry(n, nil, entry)
-			f.allowCaching(n, entry, left)
+		var n *node
+		f.table.locked(func() {
+			if e.sight.Entry != nil && len(f.table.nodes) < maxListedNodes {
+				n = f.adopt(dir, e.Name, e.sight, attrsOf(e.sight.Entry, f.owner))
+			}
+		})
+		if n != nil {
+			f.describeEntry(n, entry)
 		}
 		return true
-	})
+	}))
 }
 
 // readDir gives entries to add, until that reports that there is no room.
-func (f *fileSystem) readDir(in *fuse.ReadIn, add func(*listing, listed) bool) fuse.Status {
+func (f *fileSystem) readDir(ctx context.Context, in *fuse.ReadIn, add func(listed) bool) error {
 	found, _ := f.listings.Load(in.Fh)
 	l := found.(*listing)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if in.Offset == 0 || l.all == nil {
-		began := time.Now()
-		all, err := f.list(f.nodes.get(in.NodeId))
+	fresh := in.Offset == 0 || l.dir.Entry == nil
+	if fresh {
+		dir := f.table.node(in.NodeId)
+		s, err := f.look(ctx, dir)
 		if err != nil {
-			return f.status(err)
+			return err
 		}
-		l.all = all
-		l.began = began
-		l.rewind()
+		l.dir = s
+		f.table.locked(func() {
+			l.dots = []fuse.DirEntry{
+				{Name: ".", Mode: syscall.S_IFDIR, Ino: dir.id.inode()},
+				{Name: "..", Mode: syscall.S_IFDIR, Ino: cmp.Or(dir.name.dir, dir.id).inode()},
+			}
+		})
 	}
+	if fresh || in.Offset < l.offset || l.err != nil {
+		f.rewind(l)
+	}
+	defer context.AfterFunc(ctx, l.cancel)()
 	l.seek(in.Offset)
 	i := 0
-	for l.extendTo(i) && add(l, l.window[i]) {
+	for l.extendTo(i) && add(l.window[i]) {
 		i++
 	}
-	if i > 0 {
-		return fuse.OK
+	if ctx.Err() != nil && l.err == nil {
+		l.err = ctx.Err() // The next request starts the stream again.
 	}
-	return f.status(l.err)
+	if i > 0 {
+		return nil
+	}
+	return l.err
 }
 
 // ReleaseDir ends the stream, and lets its version go.
 func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
 	if l, ok := f.listings.LoadAndDelete(in.Fh); ok {
-		l.(*listing).stop()
+		l.(*listing).close()
 	}
 }
 
 // FsyncDir has nothing to do: changes to a directory commit as they are made.
 func (f *fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
 
-// list returns dir as it is now, with the files that this mount is still creating in it.
-func (f *fileSystem) list(dir *node) (iter.Seq2[listed, error], error) {
-	pending := f.nodes.pendingIn(dir) // first, or one that is saved just now would be missed
-	s, err := f.locate(dir)
-	if err != nil {
-		return nil, err
-	}
-	head := []fuse.DirEntry{{Name: ".", Mode: syscall.S_IFDIR, Ino: dir.ino}, {Name: "..", Mode: syscall.S_IFDIR, Ino: dir.ino}}
-	if parent := f.nodes.stateOf(dir).parent; parent != nil {
-		head[1].Ino = parent.ino
-	}
-	for name, n := range pending {
-		head = append(head, fuse.DirEntry{Name: name, Mode: syscall.S_IFREG, Ino: n.ino})
-	}
-	return func(yield func(listed, error) bool) {
-		for _, e := range head {
+// rewind starts the stream from its first entry.
+func (f *fileSystem) rewind(l *listing) {
+	l.close()
+	ctx, cancel := context.WithCancel(f.ctx)
+	l.cancel = cancel
+	l.offset, l.window, l.err = 0, nil, nil
+	l.next, l.stop = iter.Pull2(func(yield func(listed, error) bool) {
+		for _, e := range l.dots {
 			if !yield(listed{DirEntry: e}, nil) {
 				return
 			}
 		}
-		for info, err := range f.entriesAt(s.place) {
-			if pending[info.GetName()] == nil && !yield(f.dirEntry(dir, s, info), err) {
+		for info, err := range f.entriesAt(ctx, l.dir) {
+			s := sight{info.Entry, api.Join(l.dir.path, info.GetName()), l.dir.version}
+			e := fuse.DirEntry{Name: info.GetName(), Mode: attrsOf(s.Entry, f.owner).kind(), Ino: s.id().inode()}
+			if !yield(listed{e, s}, err) {
 				return
 			}
 		}
-	}, nil
+	})
 }
 
-// entriesAt lists a directory. Of one that the token may not read, it lists the entries that lead to the token's own paths.
-func (f *fileSystem) entriesAt(dir place) iter.Seq2[client.Info, error] {
+// entriesAt lists a directory.
+// Of one that the token may not read, it lists the entries that lead to the token's own paths.
+func (f *fileSystem) entriesAt(ctx context.Context, dir sight) iter.Seq2[client.Info, error] {
 	return func(yield func(client.Info, error) bool) {
 		var denial error
 		started := false
-		for info, err := range f.Client.At(dir.seen).List(f.ctx, dir.path, client.ListOptions{}) {
+		for info, err := range f.Client.At(dir.version).List(ctx, dir.path, client.ListOptions{}) {
 			if !started && errors.Is(err, client.ErrDenied) {
 				denial = err
 				break
@@ -151,7 +166,7 @@ func (f *fileSystem) entriesAt(dir place) iter.Seq2[client.Info, error] {
 		if denial == nil {
 			return
 		}
-		infos, err := f.waysDown(dir, denial)
+		infos, err := f.waysDown(ctx, dir, denial)
 		if err != nil {
 			yield(client.Info{}, err)
 			return
@@ -165,8 +180,8 @@ func (f *fileSystem) entriesAt(dir place) iter.Seq2[client.Info, error] {
 }
 
 // waysDown looks up the names in dir that the token's grants go through. If there are none, it returns the denial.
-func (f *fileSystem) waysDown(dir place, denial error) ([]client.Info, error) {
-	token, err := f.Client.Whoami(f.ctx)
+func (f *fileSystem) waysDown(ctx context.Context, dir sight, denial error) ([]client.Info, error) {
+	token, err := f.Client.Whoami(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -182,38 +197,22 @@ func (f *fileSystem) waysDown(dir place, denial error) ([]client.Info, error) {
 		return nil, denial
 	}
 	slices.Sort(paths)
-	return f.Client.At(dir.seen).StatAll(f.ctx, slices.Compact(paths))
+	return f.Client.At(dir.version).StatAll(ctx, slices.Compact(paths))
 }
 
-func (f *fileSystem) dirEntry(dir *node, at sighting, info client.Info) listed {
-	s := f.sighting(api.Join(at.path, info.GetName()), info)
-	s.above = at.above
-	e := listed{fuse.DirEntry{Name: info.GetName(), Mode: s.saved.kind()}, s}
-	if n := f.nodes.child(dir, e.Name); n != nil && f.nodes.stateOf(n).attached == info.GetAttached() {
-		e.Ino = n.ino
-	} else {
-		e.Ino = inodeNumber(s.path, s.since())
-	}
-	return e
-}
-
-func (l *listing) rewind() {
+func (l *listing) close() {
+	l.cancel()
 	l.stop()
-	l.next, l.stop = iter.Pull2(l.all)
-	l.offset, l.window, l.err = 0, nil, nil
 }
 
 // seek drops what lies before offset.
 func (l *listing) seek(offset uint64) {
-	if offset < l.offset {
-		l.rewind()
-	}
 	for ; l.offset < offset && l.extendTo(0); l.offset++ {
 		l.window = l.window[1:]
 	}
 }
 
-// reach reports whether there is an i-th entry in the window, which it extends by one if need be.
+// extendTo reports whether there is an i-th entry in the window, which it extends by one if need be.
 func (l *listing) extendTo(i int) bool {
 	if i == len(l.window) && l.err == nil {
 		e, err, ok := l.next()

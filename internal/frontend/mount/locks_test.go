@@ -5,55 +5,292 @@ package mount
 import (
 	"fmt"
 	"io"
-	"math"
+	"math/rand/v2"
 	"os"
+	"path"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
 )
 
-// flock repeats the call if one of the runtime's signals interrupts it.
-func flock(file *os.File, how int) error {
-	for {
-		if err := unix.Flock(int(file.Fd()), how); err != unix.EINTR {
-			return err
+// A descriptor goes by its id, and a lock by its path. Here the lock is the model.
+func TestAnEarlyDescriptorAgreesWithTheCommitterOnWhereItsFileIs(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	for seed := range uint64(60) {
+		random, top := rand.New(rand.NewPCG(seed, 0)), fmt.Sprint("/", seed)
+		files := []string{top + "/d/f", top + "/d/g", top + "/e/f", top + "/e/g"}
+		r.replace(files[0], "older")
+		versions := []uint64{r.version()}
+		r.replace(files[0], "first")
+		early, holder := r.openToRead(m.at(files[0])), r.other.NewLock(client.Flock)
+		r.reads(early, "first")
+		r.ok(holder.Acquire(t.Context(), files[0], client.LockOptions{}))
+		for step := range 1 + random.IntN(5) {
+			tx := r.other.Begin()
+			for range 1 + random.IntN(2) {
+				from, to := files[random.IntN(len(files))], files[random.IntN(len(files))]
+				op := random.IntN(6)
+				if random.IntN(3) == 0 && op != 3 && op != 4 { // The files in the copy of a directory are other files.
+					from, to = path.Dir(from), path.Dir(to)
+				}
+				switch op {
+				case 0, 1:
+					tx.Put(to, fmt.Append(nil, "step", step), client.PutOptions{Replace: true, Parents: true})
+				case 2:
+					tx.Move(from, to, client.MoveOptions{Replace: true})
+				case 3:
+					tx.Copy(from, to, client.CopyOptions{Replace: true, Force: true})
+				case 4:
+					tx.Copy(to, to, client.CopyOptions{From: r.other.At(versions[random.IntN(len(versions))]), Replace: true, Force: true})
+				case 5:
+					tx.Remove(to, client.RemoveOptions{})
+				}
+			}
+			version, err := tx.Commit(t.Context())
+			if err == nil { // Many of these make no sense.
+				versions = append(versions, version)
+			}
 		}
+
+		t.Log("seed", seed)
+		want := []byte("first")
+		for _, file := range files {
+			_, blocker, _ := r.other.NewLock(client.Flock).Test(t.Context(), file, client.LockOptions{}) // There may be no such file.
+			if blocker == nil {
+				continue
+			}
+			r.fails(flock(early, unix.LOCK_EX|unix.LOCK_NB), syscall.EAGAIN)
+			var err error
+			want, _, err = r.other.ReadFile(t.Context(), file)
+			r.ok(err)
+		}
+		r.ok(holder.Close(t.Context()))
+		r.ok(flock(early, unix.LOCK_EX|unix.LOCK_NB))
+		r.reads(early, string(want))
+		r.ok(early.Close())
 	}
 }
 
-func fcntl(file *os.File, command int, mode int16, start, length int64) (unix.Flock_t, error) {
-	for {
-		lk := unix.Flock_t{Type: mode, Start: start, Len: length}
-		if err := unix.FcntlFlock(file.Fd(), command, &lk); err != unix.EINTR {
-			return lk, err
-		}
+func TestALockDoesNotTakeUpAStrangerAtTheOldPath(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.Mkdir(m.at("job"), 0o755))
+	r.write(m.at("job/mine"), "1")
+	early := r.openToRead(m.at("job/mine"))
+	r.ok(os.Rename(m.at("job/mine"), m.at("job/key")))
+	r.replace("/job/key", "2")
+	r.ok(os.RemoveAll(m.at("job")))
+	r.replace("/job/key", "secret")
+
+	r.ok(flock(early, unix.LOCK_EX))
+	r.reads(early, "1")
+	r.ok(flock(r.openToRead(m.at("job/key")), unix.LOCK_EX|unix.LOCK_NB))
+}
+
+func TestALockDoesNotOpenARewrittenFileToThoseItShutsOut(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("it takes root")
+	}
+	r := newRig(t)
+	m := r.mount(Config{AllowOther: true})
+	r.write(m.at("f"), "public")
+	early := r.openAs(1001, m.dir, "f", os.O_RDONLY)
+	r.committed(r.other.Put(t.Context(), "/f", []byte("secret"), client.PutOptions{Replace: true, Metadata: client.Metadata{Mode: new(uint32(0o600))}}))
+	r.fails(flock(early, unix.LOCK_SH), syscall.EACCES)
+	r.reads(early, "public")
+}
+
+func TestAnEarlyDescriptorMeetsTheLockOfItsFile(t *testing.T) {
+	for name, story := range map[string]func(r *rig, b mounted){
+		"rewritten and moved": func(r *rig, b mounted) {
+			r.write(b.at("d/f"), "new")
+			r.ok(os.Rename(b.at("d/f"), b.at("d/done")))
+			r.write(b.at("d/f"), "a stranger")
+		},
+		"restored": func(r *rig, b mounted) {
+			r.write(b.at("d/f"), "new")
+			good := r.version()
+			r.write(b.at("d/f"), "bad")
+			r.restore(good, "/d/f")
+		},
+		"rewritten often, and moved with its directory": func(r *rig, b mounted) {
+			for i := range 20 {
+				r.replace("/d/f", fmt.Sprint(i))
+			}
+			r.ok(os.Rename(b.at("d"), b.at("e")))
+			r.replace("/e/f", "new")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			a, b := r.mount(Config{}), r.mount(Config{})
+			r.replace("/d/tmp", "old")
+			r.ok(os.Rename(b.at("d/tmp"), b.at("d/f")))
+			early, holder := r.openToRead(a.at("d/f")), r.openToRead(b.at("d/f"))
+			r.ok(flock(holder, unix.LOCK_EX))
+			story(r, b)
+
+			r.fails(flock(early, unix.LOCK_EX|unix.LOCK_NB), syscall.EAGAIN)
+			r.reads(early, "old")
+			r.ok(flock(holder, unix.LOCK_UN))
+			r.ok(flock(early, unix.LOCK_EX|unix.LOCK_NB))
+			r.reads(early, "new")
+			r.fails(flock(holder, unix.LOCK_EX|unix.LOCK_NB), syscall.EAGAIN)
+		})
 	}
 }
 
-func setLk(file *os.File, command int, mode int16, start, length int64) error {
-	_, err := fcntl(file, command, mode, start, length)
-	return err
+func TestALockOutlastsTheRestoreOfADirectoryAndADescriptorStaysWithTheOldFile(t *testing.T) {
+	for _, dir := range []string{"/", "/run", "/run/sample"} {
+		t.Run(dir, func(t *testing.T) {
+			r := newRig(t)
+			m, rival := r.mount(Config{}), r.other.NewLock(client.Flock)
+			r.replace("/run/sample/out", "good")
+			r.replace("/run/sample/log", "good")
+			monday := r.version()
+			r.replace("/run/sample/out", "poor")
+			r.replace("/run/sample/extra", "mine")
+			out, extra := r.open(m.at("run/sample/out"), 0, ""), r.openToRead(m.at("run/sample/extra"))
+			r.reads(out, "poor")
+			log := r.open(m.at("run/sample/log"), 0, "late")
+			r.ok(flock(out, unix.LOCK_EX))
+			r.restore(monday, dir)
+			r.replace("/run/sample/extra", "a stranger")
+
+			r.fails(rival.Acquire(t.Context(), "/run/sample/out", client.LockOptions{}), client.ErrBusy)
+			r.reads(out, "poor")
+			_, err := out.WriteAt([]byte("w"), 0)
+			r.ok(err)
+			r.fails(out.Close(), syscall.ESTALE)
+			r.holds("/run/sample/out", "good")
+			r.newestInTrash("woor")
+
+			r.ok(flock(extra, unix.LOCK_EX|unix.LOCK_NB))
+			r.reads(extra, "mine")
+
+			r.ok(flock(log, unix.LOCK_EX|unix.LOCK_NB))
+			r.fails(log.Close(), syscall.ESTALE)
+			r.holds("/run/sample/log", "good")
+			r.ok(rival.Acquire(t.Context(), "/run/sample/log", client.LockOptions{}))
+		})
+	}
 }
 
-func (r *rig) openToRead(path string) *os.File {
-	r.Helper()
-	file, err := os.Open(path)
+func TestALockCoversWritesThroughAnotherDescriptor(t *testing.T) {
+	for _, reopen := range []bool{true, false} {
+		t.Run(fmt.Sprint("reopen=", reopen), func(t *testing.T) {
+			r := newRig(t)
+			mounts := []mounted{r.mount(Config{}), r.mount(Config{})}
+			r.replace("/counter", "")
+			locks := []*os.File{r.openToRead(mounts[0].at("counter")), r.openToRead(mounts[1].at("counter"))}
+			r.replace("/counter", "0")
+			var files [2]*os.File
+			for turn := range 6 {
+				i := turn % 2
+				r.ok(flock(locks[i], unix.LOCK_EX))
+				if files[i] == nil || reopen {
+					files[i] = r.open(mounts[i].at("counter"), 0, "")
+				}
+				r.reads(files[i], strconv.Itoa(turn))
+				_, err := files[i].WriteAt([]byte(strconv.Itoa(turn+1)), 0)
+				r.ok(err)
+				r.ok(flock(locks[i], unix.LOCK_UN))
+			}
+		})
+	}
+}
+
+func TestAProcessIsOneOwnerThroughAllItsDescriptors(t *testing.T) {
+	for path, change := range map[string]func(r *rig){
+		"f":     func(r *rig) { r.replace("/f", "new") },
+		"moved": func(r *rig) { r.committed(r.other.Move(r.Context(), "/f", "/moved", client.MoveOptions{})) },
+	} {
+		t.Run(path, func(t *testing.T) {
+			r := newRig(t)
+			m, rival := r.mount(Config{}), r.other.NewLock(client.Fcntl)
+			r.replace("/f", "old")
+			first := r.open(m.at("f"), 0, "")
+			r.ok(setLk(first, unix.F_SETLK, unix.F_WRLCK, 0, 0))
+			change(r)
+			second := r.open(m.at(path), 0, "")
+			r.ok(setLk(second, unix.F_SETLK, unix.F_WRLCK, 0, 0))
+			r.fails(rival.Acquire(t.Context(), "/"+path, client.LockOptions{}), client.ErrBusy)
+			r.ok(second.Close())
+			r.ok(rival.Acquire(t.Context(), "/"+path, client.LockOptions{}))
+		})
+	}
+}
+
+func TestARestoredTreeHasInodeNumbersOfItsOwn(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.replace("/run/sample/out", "good")
+	monday := r.version()
+	old := r.open(m.at("run/sample/out"), 0, "")
+	r.ok(os.Rename(m.at("run"), m.at("run.old")))
+	r.restore(monday, "/run")
+	for _, path := range []string{"/sample", "/sample/out"} {
+		if os.SameFile(r.stat(m.at("run"+path)), r.stat(m.at("run.old"+path))) {
+			t.Errorf("%s has one inode number in both trees", path)
+		}
+	}
+	r.ok(setLk(old, unix.F_SETLK, unix.F_WRLCK, 0, 0))
+	r.ok(setLk(r.open(m.at("run/sample/out"), 0, ""), unix.F_SETLK, unix.F_WRLCK, 0, 0))
+	r.fails(r.other.NewLock(client.Fcntl).Acquire(t.Context(), "/run/sample/out", client.LockOptions{}), client.ErrBusy)
+}
+
+func TestALockLeavesAChangedMappingAlone(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.replace("/table", strings.Repeat("old", 100))
+	file := r.open(m.at("table"), 0, "")
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 300, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	r.ok(err)
-	r.Cleanup(func() { file.Close() })
-	return file
+	defer func() { r.ok(unix.Munmap(mapping)) }()
+	r.committed(r.other.Begin().Update("/table", client.Metadata{ModTime: time.Unix(1, 0)}).Commit(t.Context()))
+	lock := r.openToRead(m.at("table"))
+
+	// A system call fills the mapping, since a thread that faults cannot be stopped while this process serves the fault.
+	want := strings.Repeat("NEW", 100)
+	source := t.TempDir() + "/source"
+	r.write(source, want)
+	_, err = r.openToRead(source).Read(mapping)
+	r.ok(err)
+	r.ok(flock(lock, unix.LOCK_EX))
+	r.ok(unix.Msync(mapping, unix.MS_SYNC))
+	got, _, err := r.other.WithUnfinished().ReadFile(t.Context(), "/table")
+	r.same("/table", got, err, want)
 }
 
-func (r *rig) reads(file *os.File, want string) {
-	r.Helper()
-	got, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<30))
-	r.same(file.Name(), got, err, want)
+func TestAnUnansweredReleaseOfALostLockSavesNothingLater(t *testing.T) {
+	r := newRig(t)
+	var cut atomic.Bool
+	c := r.impatientClient(&cut)
+	m := r.mount(Config{Client: c})
+	r.replace("/lock", "")
+	r.replace("/result", "-------")
+	lock := r.openToRead(m.at("lock"))
+	r.ok(flock(lock, unix.LOCK_EX))
+	result := r.open(m.at("result"), 0, "fenced!")
+
+	cut.Store(true)
+	released := flock(lock, unix.LOCK_UN)
+	r.ok(r.other.NewLock(client.Flock).Acquire(t.Context(), "/lock", client.LockOptions{Wait: true}))
+	r.replace("/result", "present")
+	cut.Store(false)
+	r.await("the mount may write again", func() bool { return os.Mkdir(m.at(fmt.Sprint(time.Now().UnixNano())), 0o755) == nil })
+	r.fails(result.Close(), syscall.EIO)
+	r.holds("/result", "present")
+	r.fails(released, syscall.ETIMEDOUT)
 }
 
 func TestFlockHoldsAcrossMounts(t *testing.T) {
@@ -107,7 +344,7 @@ func TestFcntlLocksHoldAcrossMounts(t *testing.T) {
 func TestALockShowsWhatTheLastHolderWrote(t *testing.T) {
 	const turns = 8
 	r := newRig(t)
-	mounts := []mounted{r.mount(Config{}), r.mount(Config{Cache: time.Hour}), r.mount(Config{})}
+	mounts := []mounted{r.mount(Config{}), r.mount(Config{}), r.mount(Config{})}
 	r.write(mounts[0].at("f"), "")
 	var group errgroup.Group
 	for _, m := range append(mounts, mounts[0]) {
@@ -182,45 +419,6 @@ func TestReadersOnOneMountAllSeeTheWholeFile(t *testing.T) {
 	}
 }
 
-func TestASignalEndsAWaitForALock(t *testing.T) {
-	r := newRig(t)
-	m := r.mount(Config{})
-	r.write(m.at("f"), "")
-	holder := r.other.NewLock(client.Flock)
-	r.ok(holder.Acquire(t.Context(), "/f", client.LockOptions{}))
-
-	file := r.openToRead(m.at("f"))
-	interrupt := make(chan struct{})
-	close(interrupt)
-	var id uint64
-	m.fs.nodes.locked(func() { id = m.fs.nodes.nodes[fuse.FUSE_ROOT_ID].children["f"].id })
-	in := &fuse.LkIn{InHeader: fuse.InHeader{NodeId: id}, Owner: 1, LkFlags: fuse.LK_FLOCK, Lk: fuse.FileLock{End: math.MaxInt64, Typ: unix.F_WRLCK}}
-	if status := m.fs.SetLkw(interrupt, in); status != fuse.EINTR {
-		t.Errorf("the wait ended with %v", status)
-	}
-	r.ok(holder.Close(t.Context()))
-	r.ok(flock(file, unix.LOCK_EX))
-}
-
-// The kernel gives a new open file the number of one that has just been closed, and may deliver the release of that one later.
-func TestALateReleaseLeavesTheNextOwnerItsLock(t *testing.T) {
-	r := newRig(t)
-	m := r.mount(Config{})
-	r.write(m.at("f"), "")
-	r.openToRead(m.at("f"))
-	n := m.fs.nodes.child(m.fs.nodes.get(fuse.FUSE_ROOT_ID), "f")
-	request := func(handle uint64) *fuse.LkIn {
-		lk := fuse.FileLock{End: math.MaxInt64, Typ: unix.F_RDLCK}
-		return &fuse.LkIn{InHeader: fuse.InHeader{NodeId: n.id}, Fh: handle, Owner: 1, LkFlags: fuse.LK_FLOCK, Lk: lk}
-	}
-	r.ok(m.fs.setLock(t.Context(), nil, request(1000)))
-	closing := m.fs.locks.beginClose(1000)[0]
-	r.ok(m.fs.setLock(t.Context(), nil, request(2000)))
-	r.ok(m.fs.unlock(n, closing, client.LockOptions{}))
-	m.fs.locks.endClose(closing)
-	r.fails(r.other.NewLock(client.Flock).Acquire(t.Context(), "/f", client.LockOptions{}), client.ErrBusy)
-}
-
 func TestAFileWithoutANameIsLockedOnItsMount(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
@@ -269,7 +467,8 @@ func TestAMountThatLostALockChangesNothingUntilItGivesThatUp(t *testing.T) {
 	}
 	r.ok(flock(next, unix.LOCK_UN))
 	r.ok(flock(db, unix.LOCK_EX))
-	r.lists(other.dir, "data", "db", "dir", "log")
+	r.lists(other.dir, "data", "db", "dir", "fresh", "log")
+	r.holdsUnfinished("/fresh", "")
 	for _, name := range []string{"db", "log", "data"} {
 		r.holds("/"+name, "old")
 		r.shows(sleeper.at(name), "old")

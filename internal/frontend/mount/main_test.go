@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"flag"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -20,6 +21,7 @@ import (
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(-1)
 	go collectBetweenForks()
+	_ = flag.Set("test.parallel", "12") // The tests mostly wait. The command line can still set it.
 	os.Exit(m.Run())
 }
 

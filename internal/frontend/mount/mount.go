@@ -7,29 +7,31 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
-	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/frontend/fusedev"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
+	"github.com/coppicefs/coppice/internal/sdk/lease"
+	"github.com/coppicefs/coppice/internal/sdk/read"
+	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
-const (
-	// tendEvery is how often open files are located.
-	tendEvery = 5 * time.Second
-	// pinnedCache is how long the kernel may remember a version that cannot change.
-	pinnedCache = time.Hour
-	maxRequest  = 1 << 20
-)
+// tendEvery is how often the Refs of the root and of files being written are renewed.
+const tendEvery = 5 * time.Second
 
 // Config says what to mount, and how. Only Client is required.
 type Config struct {
+	// Client's Timeout, if it has one, bounds each wait for a server. Otherwise calls wait through an outage.
 	Client *client.Client
 	// Root is the directory to show, by default "/". The mount follows it if it is moved.
 	Root string
@@ -37,10 +39,11 @@ type Config struct {
 	ReadOnly bool
 	// Source is what the table of mounts shows as the device, by default "coppice".
 	Source string
-	// Pin, if set, is the version to show, read-only.
+	// Pin, if set, is the version to show, read-only. The kernel may then keep names, attributes and listings.
 	Pin *client.Pin
-	// Cache is how long the answer to a lookup may be remembered, and so be stale (recheck.go).
-	Cache time.Duration
+	// NoLeases asks a server about every element of every path, so a path of depth 12 takes 12 requests and not one.
+	// It is for machines that may be frozen with their clocks: see journal/mount-redesign.md.
+	NoLeases bool
 	// AllowOther lets all users in, and has the kernel check their permissions.
 	AllowOther bool
 	// Spool is the local directory for files being written, and for those that could not be saved.
@@ -50,100 +53,114 @@ type Config struct {
 	// Only tests set these.
 	timing    timing
 	maxUnkept int
-	blind     bool // The mount does not look at its callers.
+}
+
+// timing is all that the mount does by the clock. No answer's rightness depends on it, but for directory.
+type timing struct {
+	announce        time.Duration // A file gets its writer's name this long after its open, if no save has come first.
+	save            time.Duration // This is the least time between the timer's saves.
+	tail            time.Duration // This is the least time between a reader's looks for appends.
+	directory       time.Duration // With AllowOther, a leased directory's times may be this old.
+	bystander       time.Duration // A lock waits this long for readers of older bytes to close.
+	interruptLook   time.Duration // A request that changes nothing heeds signals after this long.
+	interruptChange time.Duration // Any other does after this long.
+	resave          time.Duration // Kept saves are sent again, and reported, this often.
+	farewell        time.Duration // An unmount waits this long for the last finishes, and then keeps them.
+}
+
+var defaultTiming = timing{
+	announce: 700 * time.Millisecond, save: 2 * time.Second, tail: 500 * time.Millisecond, directory: time.Second,
+	bystander: 2 * time.Second, interruptLook: time.Second, interruptChange: 30 * time.Second,
+	resave: 15 * time.Second, farewell: 30 * time.Second,
 }
 
 // Mount is a mounted tree.
 type Mount struct {
-	dir  string
-	fs   *fileSystem
-	done chan struct{}
+	dir    string
+	number uint64 // This is its device number.
+	fs     *fileSystem
+	done   chan struct{}
 }
 
-// fileSystem answers the kernel. A signal ends a wait for a lock, and a fatal one ends a lookup (killable.go).
-// Other requests ignore signals: a write that has been sent cannot be called back,
-// and the client's Timeout bounds every wait.
+// fileSystem answers the kernel.
 type fileSystem struct {
-	fuse.RawFileSystem // ENOSYS, for all that is not supported
+	fuse.RawFileSystem // It gives ENOSYS for all that is not supported.
 	Config
 
-	ctx        context.Context // ends with the mount
-	kernel     *fuse.Server
-	device     atomic.Uint64 // It is how the kernel tells this mount from others.
-	view       client.View
-	owner      fuse.Owner // of entries that name none
-	dir        string     // This is the mount point, as an absolute path.
-	kept       string     // This is where failed saves go, unless the mount is read-only.
-	nodes      *table
-	walks      walkTable
-	locks      lockTable
-	lastHandle atomic.Uint64
-	keptMore   chan struct{} // It wakes reportFailedSaves.
-	unkept     sync.Map      // These wait for room in the spool, by Writer.
-	listings   sync.Map      // by handle
-	// lookingAgain has a secondOpen for each thread whose open was told to look the file up again.
-	lookingAgain sync.Map
-	seesCallers  bool
+	ctx     context.Context // It ends with the mount.
+	cancel  context.CancelFunc
+	mounted chan struct{} // It is closed once device is set.
+	device  *fusedev.Device
+
+	conn   *conn.Conn
+	reader *read.Reader
+	files  *write.Files
+	leases *lease.Cache // A pinned mount has none.
+	at     *api.At      // It is nil unless the mount is pinned.
+	owner  fuse.Owner   // It owns the entries that name no owner.
+
+	table    *table
+	locks    lockTable
+	keeper   keeper
+	recent   recentBodies
+	listings sync.Map // These are by handle.
 }
 
 // Start mounts the tree on dir, and returns once it can be used. The context bounds only that.
 func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := clearDead(dir); err != nil {
+		return nil, err
+	}
 	f, err := newFileSystem(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	f.dir, err = filepath.Abs(dir)
+	f.ctx, f.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	if f.Pin == nil {
+		f.leases = lease.Start(f.conn, lease.Options{NoLeases: f.NoLeases, Asked: f.asked})
+	}
+	f.device, err = fusedev.Mount(dir, f, f.options(), f.released)
 	if err != nil {
-		return nil, err
-	}
-	if err := clearDead(f.dir); err != nil {
-		return nil, err
-	}
-	if f.kernel, err = fuse.NewServer(f, dir, f.options()); err != nil {
+		f.close()
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
-	f.device.Store(deviceOf(f.dir))
-	f.seesCallers = !f.blind && maySeeCallers(f.kernel.KernelSettings().Minor)
-	f.walks.enabled = f.Cache == 0 && f.seesCallers
-	var cancel context.CancelFunc
-	f.ctx, cancel = context.WithCancel(context.WithoutCancel(ctx))
-	m := &Mount{dir: f.dir, fs: f, done: make(chan struct{})}
+	close(f.mounted)
+	m := &Mount{dir: dir, number: deviceOf(dir), fs: f, done: make(chan struct{})}
+	var watch unmountWatch
+	if !f.ReadOnly {
+		watch = watchUnmount(dir)
+	}
 	go func() {
 		defer close(m.done)
-		var tending sync.WaitGroup
-		tending.Go(f.tend)
-		tending.Go(f.reportFailedSaves)
-		f.kernel.Serve()
-		cancel()
-		tending.Wait()
-		f.abandon()
-		f.walks.dropAll()
-		f.keepAtLast()
+		defer watch.close()
+		f.serve(watch)
 	}()
-	if err := f.kernel.WaitMount(); err != nil {
-		_ = m.Stop() // err says more
-		return nil, fmt.Errorf("mount %s: %w", dir, err)
-	}
 	return m, nil
 }
 
-// Done is closed once the tree is unmounted, by whatever means, no file in it is open, and the spool has all that could not be saved.
+// Done is closed once the tree is unmounted, by whatever means, and the spool has all that could not be saved.
 func (m *Mount) Done() <-chan struct{} { return m.done }
 
-// Stop unmounts. If the mount is in use it is detached: files that are open
-// can still be written and saved, and Done waits for them.
+// Stop unmounts. If the mount is in use it is detached: files that are open can still be written and saved,
+// and Done waits for them.
 //
-// Linux unmounts by path. So a mount that its directory no longer shows, since it has been detached or covered, is left as it is.
+// Linux unmounts by path. So a mount that its directory no longer shows is left as it is.
 func (m *Mount) Stop() error {
-	if m.fs.ctx.Err() != nil {
+	select {
+	case <-m.fs.device.Gone():
 		<-m.done
 		return nil // Its device number may be another's by now.
+	default:
 	}
-	if deviceOf(m.dir) != m.fs.device.Load() {
-		m.fs.Logger.Warn("the directory no longer shows this mount, which ends when it is unmounted and its files are closed", "dir", m.dir)
+	if deviceOf(m.dir) != m.number {
+		m.fs.Logger.Warn("the directory no longer shows this mount, which ends once its files are closed", "dir", m.dir)
 		return nil
 	}
-	if err := m.fs.kernel.Unmount(); err != nil {
+	if err := m.fs.device.Unmount(); err != nil {
 		return detach(m.dir)
 	}
 	<-m.done
@@ -151,105 +168,162 @@ func (m *Mount) Stop() error {
 }
 
 func newFileSystem(ctx context.Context, config Config) (*fileSystem, error) {
+	parts := config.Client.Internal()
 	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		Config:        config,
-		locks:         lockTable{files: map[uint64]*lockedFile{}},
-		walks:         walkTable{byThread: map[uint32]*walk{}},
-		keptMore:      make(chan struct{}, 1),
-		view:          config.Client.View,
+		mounted:       make(chan struct{}),
+		conn:          parts.Conn,
+		reader:        parts.Reader,
+		files:         parts.Files,
 		owner:         *fuse.CurrentOwner(),
+		locks:         lockTable{files: map[entryID]*lockedFile{}},
+		keeper:        keeper{wake: make(chan struct{}, 1)},
 	}
 	f.Logger = cmp.Or(f.Logger, slog.Default())
 	f.timing = cmp.Or(f.timing, defaultTiming)
+	f.maxUnkept = cmp.Or(f.maxUnkept, maxUnkept)
+	f.Root = cmp.Or(f.Root, "/")
 	if f.Pin != nil {
-		f.view, f.Cache = f.Pin.View, pinnedCache
+		f.at = conn.At(f.Pin.Number())
 		f.ReadOnly = true
 	}
-	if f.Spool == "" {
-		cache, err := os.UserCacheDir()
-		if err != nil {
-			return nil, fmt.Errorf("no directory for the spool: %w", err)
-		}
-		f.Spool = filepath.Join(cache, "coppice")
-	}
-	if !f.ReadOnly {
-		if err := os.MkdirAll(f.Spool, 0o700); err != nil {
-			return nil, err
-		}
-		kept, err := makeKeptDir(f.Spool)
-		if err != nil {
-			return nil, err
-		}
-		f.kept = kept
-	}
-	f.Root = cmp.Or(f.Root, "/")
-	root, err := f.view.Stat(ctx, f.Root)
+	root, err := f.stat(ctx, f.Root)
 	if err != nil {
 		return nil, err
 	}
-	if !root.IsDir() {
+	if root.Kind != api.Kind_DIRECTORY {
 		return nil, api.Errorf(api.Code_NOT_DIRECTORY, f.Root, "only a directory can be mounted")
 	}
-	f.nodes = newTable(f.sighting(f.Root, root))
-	return f, nil
+	f.table = newTable(root, attrsOf(root.Entry, f.owner))
+	if f.ReadOnly {
+		return f, nil
+	}
+	return f, f.openSpool()
+}
+
+func (f *fileSystem) openSpool() (err error) {
+	if f.Spool == "" {
+		cache, err := os.UserCacheDir()
+		if err != nil {
+			return fmt.Errorf("no directory for the spool: %w", err)
+		}
+		f.Spool = filepath.Join(cache, "coppice")
+	}
+	if err := os.MkdirAll(f.Spool, 0o700); err != nil {
+		return err
+	}
+	f.keeper.dir, err = makeKeptDir(f.Spool)
+	return err
 }
 
 func (f *fileSystem) options() *fuse.MountOptions {
 	o := &fuse.MountOptions{
 		FsName: cmp.Or(f.Source, "coppice"), Name: "coppice",
-		DirectMount: true, AllowOther: f.AllowOther,
-		DirectMountStrict: os.Geteuid() == 0, // The fusermount program can do nothing that root cannot.
-		EnableLocks:       f.Pin == nil,      // The kernel keeps the locks of a version, which nobody can change.
-		MaxWrite:          maxRequest, MaxBackground: 256,
-		DisableSplice:      true,
-		DisableReadDirPlus: f.Cache == 0, // The kernel could not keep the attributes that a listing brings.
-		// Without the first, opening to overwrite would save an empty file. The second lets any handle be mapped.
-		// The third leaves the set-id bits to the mount. Without it, the kernel asks for security.capability before every write.
-		// The fourth has the kernel ask for a file's attributes before it reads from its cache, unless those that it has are fresh (bystanders.go).
-		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_AUTO_INVAL_DATA,
-		Logger:            slog.NewLogLogger(f.Logger.Handler(), slog.LevelWarn),
+		AllowOther:           f.AllowOther,
+		MaxWrite:             maxRequest,
+		EnableLocks:          f.Pin == nil, // The kernel keeps the locks of a version, which nobody can change.
+		DisableReadDirPlus:   f.Pin == nil, // The kernel could not keep the attributes that a listing brings.
+		EnableSymlinkCaching: f.Pin != nil,
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | // O_TRUNC comes with its open, so no version has the empty file as whole.
+			fuse.CAP_DIRECT_IO_ALLOW_MMAP | // Any handle can be mapped.
+			fuse.CAP_HANDLE_KILLPRIV_V2 | // The mount takes the set-id bits off.
+			fuse.CAP_AUTO_INVAL_DATA, // The kernel asks for a file's size before it reads, unless it may keep that.
+		Logger: slog.NewLogLogger(f.Logger.Handler(), slog.LevelWarn),
 	}
 	if f.AllowOther {
 		o.Options = append(o.Options, "default_permissions")
 	}
 	if f.ReadOnly {
 		o.Options = append(o.Options, "ro")
-		o.DirectMountFlags = syscall.MS_RDONLY | syscall.MS_NOSUID | syscall.MS_NODEV
 	}
 	return o
 }
 
-// tend keeps the places of the root and of files being written fresh, since a move can be
-// followed only while it is in the history, and a file may stay open for days.
+// kernel is device for a request, which may come before Start has set that.
+func (f *fileSystem) kernel() *fusedev.Device {
+	<-f.mounted
+	return f.device
+}
+
+// serve returns once the mount has ended, and has saved or kept all that was written.
+func (f *fileSystem) serve(watch unmountWatch) {
+	var tending sync.WaitGroup
+	if f.Pin == nil {
+		tending.Go(f.tend)
+	}
+	if !f.ReadOnly {
+		tending.Go(f.tendKept)
+	}
+	<-f.device.Gone()
+	late := time.AfterFunc(f.timing.farewell, f.cancel)
+	defer late.Stop()
+	f.device.Wait()
+
+	var handles []*handle
+	f.table.locked(func() { handles = slices.Collect(maps.Values(f.table.handles)) })
+	if files := f.allFiles(); len(files) > 0 && !watch.saw(f.timing.farewell/2) {
+		for _, file := range files {
+			f.cutOff(file)
+		}
+	}
+	for _, h := range handles {
+		f.released(h.node.number, h.number)
+	}
+	_ = f.awaitAllCloses(context.WithoutCancel(f.ctx)) // It cannot fail.
+	f.close()
+	tending.Wait()
+	if !f.ReadOnly {
+		f.keepAtLast()
+	}
+}
+
+// cutOff leaves a file unfinished if the kernel's connection was cut while a program had it open.
+func (f *fileSystem) cutOff(file *openFile) {
+	open := false
+	f.table.locked(func() { open = file.writers > 0 })
+	file.mu.mustLock()
+	defer file.mu.unlock()
+	if !open || file.state == scratch {
+		return
+	}
+	unsaved := file.unsaved != nil && file.state != trashed
+	f.withdraw(file)
+	if unsaved {
+		f.keep(file, api.Save_WRITING, api.Errorf(api.Code_UNAVAILABLE, "", "the mount ended while the file was open"))
+	}
+}
+
+func (f *fileSystem) close() {
+	if f.leases != nil {
+		f.leases.Close()
+	}
+	f.cancel()
+}
+
+// tend keeps the Refs of the root and of files being written fresh, since the servers can follow a move only
+// while it is in the history, and a file may stay open for days.
 func (f *fileSystem) tend() {
-	ticker := time.NewTicker(tendEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-f.ctx.Done():
-			return
-		case <-ticker.C:
-			for _, n := range f.nodes.beingWritten() {
-				f.keepTrack(n)
-			}
-			if f.Root != "/" && f.Pin == nil {
-				_, _ = f.locate(f.nodes.get(fuse.FUSE_ROOT_ID)) // If that fails, the next system call will say so.
-			}
+	for retry.Sleep(f.ctx, tendEvery) {
+		for _, file := range f.allFiles() {
+			f.keepTrack(file)
+		}
+		if f.Root != "/" {
+			_, _ = f.look(f.ctx, f.table.node(fuse.FUSE_ROOT_ID)) // If that fails, the next system call will say so.
 		}
 	}
 }
 
-// abandon lets go of all files. Some are still open only if the kernel's connection was cut.
-func (f *fileSystem) abandon() {
-	for _, n := range f.nodes.beingWritten() {
-		n.mu.Lock()
-		if at := f.nodes.stateOf(n); at.unsaved != nil && n.writer != nil && !n.inTrash && (at.gone != errUnlinked || n.wouldBeLost()) {
-			f.keep(n, api.Errorf(api.Code_UNAVAILABLE, "", "the mount ended while the file was open"))
-			n.failed = true
-		}
-		f.abandonMark(n)
-		n.handles = 0
-		f.unlockIdle(n)
+func (f *fileSystem) keepTrack(file *openFile) {
+	s, err := f.look(f.ctx, file.first)
+	if err != nil || !file.mu.tryLock() {
+		return
+	}
+	defer file.mu.unlock()
+	file.bytes.FoundAt(s.ref())
+	// A save that meets a conflict starts from its base, and so inherits the writers that the file had then.
+	base := sight{Entry: file.bytes.Base().Entry}
+	if file.state <= failed && s.compareBytes(base) == 0 && s.GetDeadWriters() < base.GetDeadWriters() {
+		file.bytes.Rebase(targetOf(s))
 	}
 }

@@ -3,7 +3,6 @@
 package mount
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -15,27 +14,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
-	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
-
-// eachCache runs a test without a cache, with one, and with one in which the kernel keeps the names of files.
-func eachCache(t *testing.T, test func(*rig, mounted)) {
-	for _, kind := range []string{"no cache", "cache", "kernel's cache"} {
-		t.Run(kind, func(t *testing.T) {
-			r := newRig(t)
-			config := Config{blind: kind == "kernel's cache"}
-			if kind != "no cache" {
-				config.Cache = time.Hour
-			}
-			test(r, r.mount(config))
-		})
-	}
-}
 
 func TestEveryWayToAMovedFileLeadsToItsUnsavedWrites(t *testing.T) {
 	moves := map[string][]string{ // Each path is moved to the next, and the last is the file's.
@@ -68,97 +50,91 @@ func TestEveryWayToAMovedFileLeadsToItsUnsavedWrites(t *testing.T) {
 	}
 	for how, paths := range moves {
 		t.Run(how, func(t *testing.T) {
-			eachCache(t, func(r *rig, m mounted) {
-				for name, use := range uses {
-					top := "/" + name
-					r.replace(top+"/known", "another")
-					r.shows(m.at(top+"/known"), "another")
-					r.ok(os.Mkdir(m.at(top+"/d"), 0o755))
-					file, _ := r.openMarked(m, top+"/d/f", "saved,")
-					r.more(file, "unsaved,")
-					for i := range len(paths) - 2 {
-						r.moves(top+paths[i], top+paths[i+1])
-					}
-					path := top + paths[len(paths)-1]
-					if name == "truncate" && m.fs.Cache > 0 {
-						r.ok(r.openToRead(m.at(path)).Close()) // Only an open is sure not to be stale.
-					}
-					want := use(r, m.at(path))
-					r.ok(file.Close())
-					r.awaitReleases(m)
-					r.holds(path, want)
+			r := newRig(t)
+			m := r.mount(Config{})
+			for name, use := range uses {
+				top := "/" + name
+				r.replace(top+"/known", "another")
+				r.shows(m.at(top+"/known"), "another")
+				r.ok(os.Mkdir(m.at(top+"/d"), 0o755))
+				file := r.openSynced(m, top+"/d/f", "saved,")
+				r.more(file, "unsaved,")
+				for i := range len(paths) - 2 {
+					r.moves(top+paths[i], top+paths[i+1])
 				}
-			})
+				path := top + paths[len(paths)-1]
+				want := use(r, m.at(path))
+				r.ok(file.Close())
+				r.awaitReleases(m)
+				r.holds(path, want)
+			}
 		})
 	}
 }
 
 // The program's own directory and the new name are two nodes of one directory.
 func TestANewFileInAMovedDirectoryIsOneFileThroughBothNames(t *testing.T) {
-	eachCache(t, func(r *rig, m mounted) {
-		r.ok(os.Mkdir(m.at("d"), 0o755))
-		old := fmt.Sprint("/proc/self/fd/", r.openToRead(m.at("d")).Fd())
-		file := r.open(old+"/f", os.O_CREATE|os.O_TRUNC, "unsaved,")
-		r.moves("/d", "/e")
-		second := r.open(m.at("e/f"), os.O_CREATE|os.O_APPEND, "second,")
-		r.lists(old, "f")
-		third := r.open(old+"/f", os.O_APPEND, "third")
-		r.ok(errors.Join(third.Close(), second.Close(), file.Close()))
-		r.awaitReleases(m)
-		r.holds("/e/f", "unsaved,second,third")
-	})
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.Mkdir(m.at("d"), 0o755))
+	old := fmt.Sprint("/proc/self/fd/", r.openToRead(m.at("d")).Fd())
+	file := r.open(old+"/f", os.O_CREATE|os.O_TRUNC, "unsaved,")
+	r.moves("/d", "/e")
+	second := r.open(m.at("e/f"), os.O_CREATE|os.O_APPEND, "second,")
+	r.lists(old, "f")
+	third := r.open(old+"/f", os.O_APPEND, "third")
+	r.ok(errors.Join(third.Close(), second.Close(), file.Close()))
+	r.awaitReleases(m)
+	r.holds("/e/f", "unsaved,second,third")
 }
 
 // As when a log is rotated. The kernel may still know the node by its former name.
 func TestAFormerNameDoesNotLeadToAMovedFile(t *testing.T) {
 	for _, moved := range []string{"/d/f", "/d"} {
 		t.Run(moved[1:], func(t *testing.T) {
-			eachCache(t, func(r *rig, m mounted) {
-				r.ok(os.Mkdir(m.at("d"), 0o755))
-				file, _ := r.openMarked(m, "d/f", "saved,")
-				r.more(file, "unsaved")
-				r.moves(moved, "/old")
-				path := "/old" + "/d/f"[len(moved):]
-				r.replace("/d/f", "new")
-				r.shows(m.at(path), "saved,unsaved")
-				r.write(m.at("d/f"), "rewritten")
-				r.ok(file.Close())
-				r.awaitReleases(m)
-				r.holds(path, "saved,unsaved")
-				r.holds("/d/f", "rewritten")
-			})
+			r := newRig(t)
+			m := r.mount(Config{})
+			r.ok(os.Mkdir(m.at("d"), 0o755))
+			file := r.openSynced(m, "d/f", "saved,")
+			r.more(file, "unsaved")
+			r.moves(moved, "/old")
+			path := "/old" + "/d/f"[len(moved):]
+			r.replace("/d/f", "new")
+			r.shows(m.at(path), "saved,unsaved")
+			r.write(m.at("d/f"), "rewritten")
+			r.ok(file.Close())
+			r.awaitReleases(m)
+			r.holds(path, "saved,unsaved")
+			r.holds("/d/f", "rewritten")
 		})
 	}
 }
 
 func TestACopyOfAMovedFileIsAnotherFile(t *testing.T) {
-	eachCache(t, func(r *rig, m mounted) {
-		r.ok(os.Mkdir(m.at("d"), 0o755))
-		r.write(m.at("d/f"), "saved,")
-		r.awaitReleases(m)
-		r.committed(r.other.Begin().Copy("/d", "/copy", client.CopyOptions{}).Commit(t.Context()))
-		file := r.open(m.at("d/f"), os.O_APPEND, "unsaved")
-		r.moves("/d", "/e")
-		r.moves("/copy", "/d")
-		r.shows(m.at("d/f"), "saved,")
-		r.moves("/d/f", "/g")
-		r.shows(m.at("g"), "saved,")
-		r.ok(file.Close())
-		r.holds("/e/f", "saved,unsaved")
-	})
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.Mkdir(m.at("d"), 0o755))
+	r.write(m.at("d/f"), "saved,")
+	r.awaitReleases(m)
+	r.committed(r.other.Begin().Copy("/d", "/copy", client.CopyOptions{}).Commit(t.Context()))
+	file := r.open(m.at("d/f"), os.O_APPEND, "unsaved")
+	r.moves("/d", "/e")
+	r.moves("/copy", "/d")
+	r.shows(m.at("d/f"), "saved,")
+	r.moves("/d/f", "/g")
+	r.shows(m.at("g"), "saved,")
+	r.ok(file.Close())
+	r.holds("/e/f", "saved,unsaved")
 }
 
-func TestALookupWaitsForNoOtherFileAndAsksAboutAllAtOnce(t *testing.T) {
+func TestALookupWaitsForNoOtherFile(t *testing.T) {
 	const open = 40
-	r := newQuietRig(t)
+	r := newRig(t)
 	m := r.mount(Config{})
 	for i := range open {
 		r.open(m.at(fmt.Sprint("f", i)), os.O_CREATE|os.O_EXCL, "unsaved")
 	}
-	for _, n := range m.fs.nodes.beingWritten() {
-		n.mu.Lock() // So does a save that is stuck.
-		defer n.mu.Unlock()
-	}
+	defer m.stall()()
 	round := 0
 	cost := func() uint64 {
 		round++
@@ -174,21 +150,6 @@ func TestALookupWaitsForNoOtherFileAndAsksAboutAllAtOnce(t *testing.T) {
 	r.replace("/part", "result")
 	r.moves("/part", "/f0.done")
 	r.shows(m.at("f0.done"), "result")
-}
-
-// Each has looked the file up before the other opened it.
-func TestAnOpenJoinsAWriterThatCameAfterItsLookup(t *testing.T) {
-	r := newRig(t)
-	m := r.mount(Config{})
-	r.replace("/d/f", "saved,")
-	old := fmt.Sprint("/proc/self/fd/", r.openToRead(m.at("d")).Fd())
-	r.moves("/d", "/e")
-	r.stat(m.at("e/f"))
-	found := m.fs.nodes.child(m.fs.nodes.child(m.fs.nodes.get(fuse.FUSE_ROOT_ID), "e"), "f")
-	reader := r.openToRead(m.at("e/f"))
-	r.open(old+"/f", 0, "unsaved")
-	r.fails(m.fs.recheck(found, 1, true), syscall.ESTALE)
-	r.refusesToOpen(fmt.Sprint("/proc/self/fd/", reader.Fd()), os.O_RDWR, syscall.ESTALE) // No lookup can follow.
 }
 
 func TestTheLocksOfAMovedFileExcludeEachOtherOnceItIsRemoved(t *testing.T) {
@@ -208,10 +169,10 @@ func TestRandomCallsBesideMovesMatchALocalDirectory(t *testing.T) {
 	const calls = 240
 	for seed := *firstStory; seed < *firstStory+*stories; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			w := &twins{rig: newQuietRig(t), rng: rand.New(rand.NewPCG(seed, 3))}
+			w := &twins{rig: newLoneRig(t), rng: rand.New(rand.NewPCG(seed, 3))}
 			var config Config
 			if seed%2 == 1 {
-				config.timing = timing{mark: 5 * time.Millisecond, release: 5 * time.Millisecond, save: 5 * time.Millisecond, tail: time.Millisecond}
+				config.timing = timing{announce: 5 * time.Millisecond, save: 5 * time.Millisecond, tail: time.Millisecond}
 			}
 			m := w.mount(config)
 			top := "/top"
@@ -258,7 +219,7 @@ func (w *twins) moveElsewhere(top, from, to string) {
 	}
 	_, err := w.other.Move(w.Context(), top+from, top+to, client.MoveOptions{Force: true})
 	if client.Absent(err) {
-		return // It may be new, and not saved yet.
+		return
 	}
 	w.ok(errors.Join(err, os.Rename(w.roots[0]+from, w.roots[0]+to)))
 	w.calls = append(w.calls, "move elsewhere "+from+" "+to)
@@ -266,79 +227,56 @@ func (w *twins) moveElsewhere(top, from, to string) {
 
 // The writes come one after another, so each must see all before it, whichever moves and lookups race with it.
 func TestWritesInTurnBesideAStreamOfMovesAreAllKept(t *testing.T) {
-	for _, cache := range []time.Duration{0, time.Hour} {
-		t.Run(fmt.Sprint(cache), func(t *testing.T) {
-			r := newQuietRig(t)
-			m := r.mount(Config{Cache: cache, timing: timing{mark: time.Millisecond, release: time.Millisecond, save: time.Millisecond}})
-			r.ok(os.Mkdir(m.at("d"), 0o755))
-			old := fmt.Sprint("/proc/self/fd/", r.openToRead(m.at("d")).Fd())
-			file, _ := r.openMarked(m, "d/f", "start,")
-			ways := []string{old + "/f", old + "/g", m.at("d/f"), m.at("d/g"), m.at("e/f"), m.at("e/g")}
-			var stop atomic.Bool
-			var others sync.WaitGroup
-			allowed := make(chan struct{}, maxMoves/4) // However the threads are run, a request has fewer moves to follow than it may.
-			finish := sync.OnceFunc(func() {
-				stop.Store(true)
-				close(allowed)
-				others.Wait()
-			})
-			defer finish()
-			others.Go(func() {
-				for !stop.Load() {
-					for _, move := range [][2]string{{"/d/f", "/d/g"}, {"/d", "/e"}, {"/e/g", "/e/f"}, {"/e", "/d"}} {
-						<-allowed
-						if _, err := r.other.Move(t.Context(), move[0], move[1], client.MoveOptions{Force: true}); err != nil {
-							t.Error(err)
-						}
-						_, _ = os.Stat(ways[rand.IntN(len(ways))]) // It only has to race.
-					}
-				}
-			})
-			want := "start,"
-			for i := 0; len(want) < 1000; i++ {
-				second, err := os.OpenFile(ways[i%len(ways)], os.O_WRONLY|os.O_APPEND, 0)
-				if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.ESTALE) {
-					continue
-				}
-				r.ok(err)
-				_, err = file.WriteAt([]byte("first,"), int64(len(want)))
-				r.ok(err)
-				r.more(second, "second,")
-				r.ok(second.Close())
-				want += "first,second,"
-				for range cap(allowed) - len(allowed) {
-					allowed <- struct{}{}
-				}
-			}
-			finish()
-			r.ok(file.Close())
-			r.awaitReleases(m)
-			r.holds("/d/f", want)
-		})
-	}
-}
-
-func TestALookupInATwinDirectoryFindsANewFileThatIsSavedMeanwhile(t *testing.T) {
 	r := newRig(t)
-	m := r.mount(Config{})
+	m := r.mount(Config{timing: timing{announce: time.Millisecond, save: time.Millisecond}})
 	r.ok(os.Mkdir(m.at("d"), 0o755))
-	file := r.open(m.at("d/f"), os.O_CREATE, "unsaved")
-	r.moves("/d", "/e")
-	r.openToRead(m.at("e"))
-	twin := m.fs.nodes.child(m.fs.nodes.get(fuse.FUSE_ROOT_ID), "e")
-	absent, err := m.fs.statChild(twin, "f")
-	r.ok(errors.Join(err, file.Sync()))
-	n, err := m.fs.recordLookup(t.Context(), twin, "f", absent)
-	r.ok(err)
-	defer m.fs.nodes.forget(n.id, 1)
-	if n != m.fs.nodes.beingWritten()[0] {
-		t.Error("it has found another node")
+	old := fmt.Sprint("/proc/self/fd/", r.openToRead(m.at("d")).Fd())
+	file := r.openSynced(m, "d/f", "start,")
+	ways := []string{old + "/f", old + "/g", m.at("d/f"), m.at("d/g"), m.at("e/f"), m.at("e/g")}
+	var stop atomic.Bool
+	var others sync.WaitGroup
+	allowed := make(chan struct{}, 4)
+	finish := sync.OnceFunc(func() {
+		stop.Store(true)
+		close(allowed)
+		others.Wait()
+	})
+	defer finish()
+	others.Go(func() {
+		for !stop.Load() {
+			for _, move := range [][2]string{{"/d/f", "/d/g"}, {"/d", "/e"}, {"/e/g", "/e/f"}, {"/e", "/d"}} {
+				<-allowed
+				if _, err := r.other.Move(t.Context(), move[0], move[1], client.MoveOptions{Force: true}); err != nil {
+					t.Error(err)
+				}
+				_, _ = os.Stat(ways[rand.IntN(len(ways))]) // It only has to race.
+			}
+		}
+	})
+	want := "start,"
+	for i := 0; len(want) < 1000; i++ {
+		second, err := os.OpenFile(ways[i%len(ways)], os.O_WRONLY|os.O_APPEND, 0)
+		if errors.Is(err, syscall.ENOENT) {
+			continue
+		}
+		r.ok(err)
+		_, err = file.WriteAt([]byte("first,"), int64(len(want)))
+		r.ok(err)
+		r.more(second, "second,")
+		r.ok(second.Close())
+		want += "first,second,"
+		for range cap(allowed) - len(allowed) {
+			allowed <- struct{}{}
+		}
 	}
+	finish()
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.holds("/d/f", want)
 }
 
-// A node is passed over between a close that has failed and its next save, so a file can still get a second node that is written.
 func TestAFileIsWholeIfItRewritesOneThatItsMountHasOpenAsAnotherNode(t *testing.T) {
-	r := newQuietRig(t)
+	r := newRig(t)
 	m := r.mount(Config{})
 	r.replace("/f", "first")
 	former := fmt.Sprint("/proc/self/fd/", r.openToRead(m.at("f")).Fd())
@@ -347,18 +285,15 @@ func TestAFileIsWholeIfItRewritesOneThatItsMountHasOpenAsAnotherNode(t *testing.
 	r.ok(file.Sync())
 	r.more(file, "unsaved")
 	r.moves("/g", "/h")
-	n := m.fs.nodes.beingWritten()[0]
-	m.fs.nodes.locked(func() { n.state.withdrawn = true })
 	r.ok(r.open(former, os.O_TRUNC, "rewritten").Close())
-	_ = file.Close() // It may fail, since its file has been replaced.
+	r.ok(file.Close())
 	r.awaitReleases(m)
 	r.holds("/h", "rewritten")
 }
 
-// The lookup in the directory that the kernel remembers uses up the open's one retry.
-func (r *rig) opensAMovedFileAtItsSecondAttempt(m mounted, displace func()) {
+func (r *rig) opensAMovedFile(m mounted, displace func()) {
 	r.ok(errors.Join(os.MkdirAll(m.at("d"), 0o755), os.Mkdir(m.at("e"), 0o755)))
-	file, _ := r.openMarked(m, "d/f", "saved,")
+	file := r.openSynced(m, "d/f", "saved,")
 	r.more(file, "unsaved")
 	displace()
 	r.moves("/d", "/e")
@@ -367,20 +302,20 @@ func (r *rig) opensAMovedFileAtItsSecondAttempt(m mounted, displace func()) {
 
 func TestAMovedFileOpensInADirectoryThatHasReplacedAnother(t *testing.T) {
 	t.Run("removed", func(t *testing.T) {
-		eachCache(t, func(r *rig, m mounted) {
-			r.opensAMovedFileAtItsSecondAttempt(m, func() { r.committed(r.other.Remove(r.Context(), "/e", client.RemoveOptions{})) })
-		})
+		r := newRig(t)
+		m := r.mount(Config{})
+		r.opensAMovedFile(m, func() { r.committed(r.other.Remove(r.Context(), "/e", client.RemoveOptions{})) })
 	})
 	t.Run("moved aside", func(t *testing.T) {
-		eachCache(t, func(r *rig, m mounted) {
-			r.opensAMovedFileAtItsSecondAttempt(m, func() { r.moves("/e", "/aside") })
-		})
+		r := newRig(t)
+		m := r.mount(Config{})
+		r.opensAMovedFile(m, func() { r.moves("/e", "/aside") })
 	})
 }
 
 // Linux does nothing for a rename between two names of one inode.
 func (r *rig) rotatesALogAfterAnother(m mounted) {
-	file, _ := r.openMarked(m, "log", "first")
+	file := r.openSynced(m, "log", "first")
 	r.moves("/log", "/log.1")
 	r.replace("/log", "second")
 	r.ok(os.Rename(m.at("log"), m.at("log.1")))
@@ -389,122 +324,8 @@ func (r *rig) rotatesALogAfterAnother(m mounted) {
 }
 
 func TestARenameFromAFormerNameMovesWhatIsThereNow(t *testing.T) {
-	eachCache(t, (*rig).rotatesALogAfterAnother)
-}
-
-func TestWithACacheAnUnseenCallersRenameFromANameThatWasJustLookedUpMovesWhatIsThereNow(t *testing.T) {
-	known.Bug(t)
 	r := newRig(t)
-	r.replace("/log", "")
-	r.rotatesALogAfterAnother(r.mount(Config{Cache: time.Hour, blind: true}))
-}
-
-func TestWithACacheAnUnseenCallerOpensAMovedFileThatWasJustLookedUp(t *testing.T) {
-	known.Bug(t)
-	r := newRig(t)
-	r.replace("/d/f", "")
-	r.opensAMovedFileAtItsSecondAttempt(r.mount(Config{Cache: time.Hour, blind: true}), func() { r.moves("/e", "/aside") })
-}
-
-// The kernel remembers the directory's former name, and another thread comes by the new one between the lookup and the open.
-func TestAnOpenByAFormerNameIsCheckedThoughAnotherHasJustUsedTheNewOne(t *testing.T) {
-	r := newRig(t)
-	m := r.mount(Config{Cache: time.Hour, blind: true})
-	r.ok(os.Mkdir(m.at("d"), 0o755))
-	_, n := r.openMarked(m, "d/f", "saved")
-	former := m.fs.nodes.stateOf(n).parent
-	r.moves("/d", "/e")
-	r.stat(m.at("e/f"))
-	if status := m.fs.Lookup(nil, &fuse.InHeader{NodeId: former.id, Caller: fuse.Caller{Pid: 1}}, "f", new(fuse.EntryOut)); !status.Ok() {
-		t.Fatal(status)
-	}
-	defer m.fs.nodes.forget(n.id, 1)
-	r.stat(m.at("e/f"))
-	r.fails(m.fs.recheck(n, 1, true), syscall.ESTALE)
-}
-
-// Both have looked the file up, one before the move and one after it, and neither open has ended.
-func TestOfTwoOverlappingOpensByAFormerAndANewNameOneLooksAgain(t *testing.T) {
-	for _, order := range [][2]string{{"f", "g"}, {"g", "f"}} {
-		t.Run(order[0]+" first", func(t *testing.T) {
-			r := newRig(t)
-			m := r.mount(Config{})
-			root := m.fs.nodes.get(fuse.FUSE_ROOT_ID)
-			lookup := func(name string) *node {
-				n, err := m.fs.lookup(t.Context(), root, name)
-				r.ok(err)
-				return n
-			}
-			r.replace("/f", "saved")
-			found := map[string]*node{"f": lookup("f")}
-			r.moves("/f", "/g")
-			found["g"] = lookup("g")
-			r.ok(m.fs.recheck(found[order[0]], 1, true))
-			r.fails(m.fs.recheck(found[order[1]], 2, true), syscall.ESTALE)
-			m.fs.nodes.countWriter(found[order[0]], +1) // So the first open ends.
-			if lookup("g") != found[order[0]] {
-				t.Error("the second lookup has found another node")
-			}
-		})
-	}
-}
-
-// It cannot be given the writer's node, and that one's next save would overwrite its appends.
-func TestAnOpenByWayOfProcIsRefusedOnlyWhileAnotherNodeOfItsFileIsWritten(t *testing.T) {
-	eachCache(t, func(r *rig, m mounted) {
-		r.replace("/f", "")
-		former := fmt.Sprint("/proc/self/fd/", r.openToRead(m.at("f")).Fd())
-		r.moves("/f", "/g")
-		file := r.open(m.at("g"), 0, "unsaved,")
-		r.refusesToOpen(former, os.O_WRONLY|os.O_APPEND, syscall.ESTALE)
-		r.ok(file.Close())
-		r.awaitReleases(m)
-		r.replace("/part", "")
-		r.moves("/part", "/later")
-		r.open(m.at("later"), 0, "")
-		r.ok(r.open(former, os.O_APPEND, "appended").Close())
-		r.comesToHold("/g", "unsaved,appended")
-	})
-}
-
-// As after a rotation of logs. One by one, thousands would hold an unrelated lookup up for many seconds.
-func TestALookupFollowsTheFilesThatHaveMovedAtOnce(t *testing.T) {
-	const open = 8
-	r := newQuietRig(t)
-	var searches atomic.Int32
-	resume := make(chan struct{})
-	config := r.cluster.Config(r.cluster.Admin)
-	hold := func(ctx context.Context, d *grpc.StreamDesc, c *grpc.ClientConn, method string, next grpc.Streamer, o ...grpc.CallOption) (grpc.ClientStream, error) {
-		if d.StreamName == "Watch" {
-			searches.Add(1)
-			<-resume
-		}
-		return next(ctx, d, c, method, o...)
-	}
-	config.DialOptions = append(config.DialOptions, grpc.WithChainStreamInterceptor(hold))
-	c, err := client.Dial(t.Context(), config)
-	r.ok(err)
-	t.Cleanup(func() { c.Close() })
-	m := r.mount(Config{Client: c})
-	letGo := sync.OnceFunc(func() { close(resume) })
-	defer letGo()
-	tx := r.other.Begin()
-	for i := range open {
-		name := fmt.Sprint("/log", i)
-		r.replace(name, "")
-		r.open(m.at(name), 0, "")
-		tx.Move(name, name+".1", client.MoveOptions{Force: true})
-	}
-	r.replace("/part", "result")
-	r.committed(tx.Move("/part", "/result", client.MoveOptions{}).Commit(t.Context()))
-	done := make(chan error, 1)
-	go func() {
-		_, err := os.Stat(m.at("result"))
-		done <- err
-	}()
-	r.await("all are being followed", func() bool { return searches.Load() >= open })
-	letGo()
-	r.ok(<-done)
+	r.rotatesALogAfterAnother(r.mount(Config{}))
 }
 
 func TestAllNodesOfAFileShareItsLocksHoweverItLosesItsName(t *testing.T) {
@@ -577,8 +398,7 @@ func TestAProcessIsOneOwnerThroughAllNodesOfANamelessFile(t *testing.T) {
 	}
 }
 
-// The lookup in the directory that the kernel remembers uses up the open's one retry, and the second finds the old node busy.
-func TestWithACacheAFileOpensWhileOneThatWasRemovedFromItsPathIsBeingSaved(t *testing.T) {
+func TestAFileOpensWhileOneThatWasRemovedFromItsPathIsBeingSaved(t *testing.T) {
 	ends := map[string]func(r *rig, good uint64){
 		"restored": func(r *rig, good uint64) { r.restore(good, "/d") },
 		"made again": func(r *rig, _ uint64) {
@@ -589,16 +409,90 @@ func TestWithACacheAFileOpensWhileOneThatWasRemovedFromItsPathIsBeingSaved(t *te
 	for name, end := range ends {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			m := r.mount(Config{Cache: time.Hour})
-			r.needsToSeeCallers(m)
+			m := r.mount(Config{})
 			r.replace("/d/f", "good,")
 			good := r.version()
-			_, n := r.openMarked(m, "d/f", "bad")
-			n.mu.Lock() // So does a save.
-			defer n.mu.Unlock()
+			r.openSynced(m, "d/f", "bad")
+			defer m.stall()()
 			end(r, good)
 			r.ok(r.open(m.at("d/f"), os.O_APPEND, "more").Close())
 			r.comesToHold("/d/f", "good,more")
 		})
 	}
+}
+
+func TestAFileIsWholeIfItRewritesOneThatItsMountHasOpenUnderAFormerName(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	file := r.openSynced(m, "f", "saved")
+	r.more(file, "unsaved")
+	r.committed(r.other.Move(t.Context(), "/f", "/g", client.MoveOptions{}))
+	r.write(m.at("g"), "rewritten")
+	_ = file.Close() // It may fail, since its file has been replaced.
+	r.awaitReleases(m)
+	r.holds("/g", "rewritten")
+}
+
+// syncInDoubt opens /f and writes to it. Its first save is applied, but the mount is not told.
+func (r *rig) syncInDoubt(flags int, text string) (mounted, *os.File) {
+	r.Helper()
+	var deaf atomic.Bool
+	m := r.garbledMount(&deaf)
+	file := r.open(m.at("f"), flags, text)
+	deaf.Store(true)
+	r.fails(file.Sync(), syscall.ETIMEDOUT)
+	deaf.Store(false)
+	r.awaitWriter("/f", text)
+	return m, file
+}
+
+func TestAFileThatIsMovedWhileItsFirstSaveIsInDoubtIsFinishedWhereItIs(t *testing.T) {
+	for name, flags := range map[string]int{
+		"truncated": os.O_CREATE | os.O_TRUNC, "created": os.O_CREATE, "appended": os.O_CREATE | os.O_APPEND, "found empty": os.O_TRUNC,
+	} {
+		for _, more := range []string{"", " and more"} {
+			t.Run(name+more, func(t *testing.T) {
+				r := newRig(t)
+				if flags&os.O_CREATE == 0 {
+					r.replace("/f", "")
+				}
+				m, file := r.syncInDoubt(flags, "result")
+				r.committed(r.other.Move(t.Context(), "/f", "/g", client.MoveOptions{}))
+				if more != "" {
+					r.more(file, more)
+				}
+				r.ok(file.Close())
+				r.awaitReleases(m)
+				r.lacks("/f")
+				r.holds("/g", "result"+more)
+			})
+		}
+	}
+}
+
+// Both programs are on one machine, where the second would see what the first has written and append after it.
+func TestAnAppendUnderAFilesNewNameFollowsItsMountsUnsavedWrites(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	file := r.openSynced(m, "f", "saved,")
+	r.more(file, "unsaved,")
+	r.committed(r.other.Move(t.Context(), "/f", "/g", client.MoveOptions{}))
+	r.ok(r.open(m.at("g"), os.O_APPEND, "appended").Close())
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.holds("/g", "saved,unsaved,appended")
+}
+
+func TestEveryNodeOfAFileJoinsItsWriters(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.replace("/f", "")
+	reader := r.openToRead(m.at("f"))
+	r.moves("/f", "/g")
+	file := r.open(m.at("g"), 0, "unsaved,")
+	r.reads(reader, "unsaved,")
+	r.ok(r.open(fmt.Sprint("/proc/self/fd/", reader.Fd()), os.O_APPEND, "appended").Close())
+	r.reads(file, "unsaved,appended")
+	r.ok(file.Close())
+	r.holds("/g", "unsaved,appended")
 }

@@ -3,346 +3,196 @@
 package mount
 
 import (
-	"cmp"
 	"context"
+	"slices"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
 )
 
-// Lookup is linearizable, unless Cache lets its answer be remembered.
-func (f *fileSystem) Lookup(interrupt <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	dir := f.nodes.get(in.NodeId)
-	if f.recall(in.Pid, dir, name, out) {
-		return fuse.OK
+func (f *fileSystem) refOf(n *node) *api.Ref { return f.table.stateOf(n).ref }
+
+// change sends one write that concerns n or a name in it. Displaced are the entries that it moves, removes or replaces.
+func (f *fileSystem) change(ctx context.Context, n *node, send func(context.Context) error, displaced ...*node) error {
+	if gone := f.table.stateOf(n).gone; gone != nil {
+		return gone
 	}
-	ctx, answered := f.untilKilled(interrupt, in.Pid)
-	defer answered()
-	known := f.nodes.kernelHas(dir, name)
-	n, err := f.walkTo(ctx, in.Pid, dir, name)
-	if refusal := f.recheckLookup(in.Pid, dir, known, n, err); refusal != nil {
-		return f.status(refusal)
+	if err := f.awaitFinishes(ctx); err != nil {
+		return err
 	}
-	if err == nil {
-		f.nodes.locked(func() {
-			n.refused = false
-			n.noteSeeker(in.Pid, kernelName{dir, name})
-		})
+	var directories []*api.Ref
+	for _, each := range displaced {
+		if each != nil && each.kind == syscall.S_IFDIR {
+			directories = append(directories, f.refOf(each))
+		}
 	}
-	f.noteLookup(in.Pid, dir, n)
-	return f.answerEntry(n, err, out)
+	defer f.touched(n)
+	return f.leases.Change(ctx, send, directories...)
 }
 
-// Forget undoes lookups.
-func (f *fileSystem) Forget(id, lookups uint64) { f.nodes.forget(id, lookups) }
-
-func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node, error) {
-	if len(name) > api.MaxName {
-		return nil, syscall.ENAMETOOLONG
+// touched notes that this mount may have changed a directory's times.
+func (f *fileSystem) touched(n *node) {
+	if n.kind == syscall.S_IFDIR {
+		f.table.locked(func() { n.touched = time.Now() })
 	}
-	s, err := f.statChildWithin(ctx, dir, name)
-	if err != nil {
-		return nil, err // on ESTALE, the kernel walks the path again
-	}
-	return f.recordLookup(ctx, dir, name, s)
 }
 
-// recordLookup counts a lookup of the node that stands for s, which dir has under that name.
-func (f *fileSystem) recordLookup(ctx context.Context, dir *node, name string, s sighting) (*node, error) {
-	n, s, err := f.findWriter(ctx, dir, name, s)
-	if err != nil {
-		return nil, err
-	}
-	if n != nil {
-		kept, err := f.keepsNode(ctx, n, s)
-		if kept {
-			f.nodes.locked(func() { n.state.allowance = s.allowed })
-			return n, nil
-		}
-		f.nodes.forget(n.id, 1)
-		if err != nil {
-			return nil, err
-		}
-	}
-	n, rival := f.nodes.recognise(dir, name, s)
-	if rival != nil {
-		// The difference may be this mount's own commit, whose answer is still on its way.
-		if err := rival.lockWithin(ctx); err != nil {
-			return nil, err
-		}
-		defer rival.mu.Unlock()
-		// A file that is open for writing keeps its node, so that this machine's processes go on seeing each other's writes.
-		if at := f.nodes.stateOf(rival); at.writers > 0 && at.gone == nil && at.sameEntry(s) && s.seen >= at.attached {
-			f.catchUp(rival, s)
-		}
-	}
-	if n == nil {
-		n = f.nodes.adopt(dir, name, s)
-	}
-	if n == nil {
-		f.nodes.locked(func() { dir.state.allowance = s.allowed })
-		return nil, syscall.ENOENT
-	}
-	if !s.saved.isDir() {
-		f.nodes.locked(func() { n.state.allowance = s.allowed })
-	}
-	return n, nil
+// commit is change for operations. It returns the entry that the last of them has left.
+func (f *fileSystem) commit(ctx context.Context, n *node, ops []*api.Op, displaced ...*node) (s sight, err error) {
+	err = f.change(ctx, n, func(ctx context.Context) error {
+		outcome, err := f.conn.Describe(ctx, ops...)
+		s = sight{outcome.GetEntry(), outcome.GetPath(), outcome.GetVersion()}
+		return err
+	}, displaced...)
+	return s, err
 }
 
-// commitNew commits a new entry with no content. A file gets the mark, unless that is nil.
-func (f *fileSystem) commitNew(dir *node, name string, a attrs, mark *client.Mark) (*node, error) {
-	p, err := f.commit(dir, func(tx *client.Tx, path string) {
-		path, m := api.Join(path, name), a.metadata()
-		switch a.kind() {
-		case syscall.S_IFDIR:
-			tx.Mkdir(path, client.MkdirOptions{Metadata: m})
-		case syscall.S_IFLNK:
-			tx.Symlink(a.target, path, client.PutOptions{Metadata: m})
-		default:
-			tx.Put(path, nil, client.PutOptions{Metadata: m})
-		}
-		if mark != nil {
-			tx.Mark(mark, path, false)
-		}
-	})
+// make commits a new entry with no content.
+func (f *fileSystem) make(ctx context.Context, dir *node, name string, a attrs) (*node, error) {
+	put := &api.Put{Path: "/" + name, Metadata: a.metadata()}
+	op := &api.Op{Base: f.refOf(dir), Op: &api.Op_Put{Put: put}}
+	switch a.kind() {
+	case syscall.S_IFDIR:
+		op.Op = &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: put.Path, Metadata: put.Metadata}}
+	case syscall.S_IFLNK:
+		put.Content = &api.Put_Target{Target: a.target}
+	}
+	s, err := f.commit(ctx, dir, []*api.Op{op})
 	if err != nil {
 		return nil, err
 	}
-	return f.nodes.adopt(dir, name, sighting{place: p.child(name), attached: p.seen, changed: p.seen, saved: a}), nil
+	return f.adoptNew(dir, name, s), nil
+}
+
+func (f *fileSystem) adoptNew(dir *node, name string, s sight) (n *node) {
+	f.table.locked(func() { n = f.adopt(dir, name, s, attrsOf(s.Entry, f.owner)) })
+	return n
 }
 
 // Mkdir commits before it returns, as do all the requests in this file.
-func (f *fileSystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	dir := f.nodes.get(in.NodeId)
-	a := f.newAttrs(dir, in.Owner, syscall.S_IFDIR|in.Mode&permissions)
-	a.size = blockSize
-	n, err := f.commitNew(dir, name, a, nil)
-	return f.answerEntry(n, err, out)
+func (f *fileSystem) Mkdir(signal <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	c := f.changing(signal)
+	dir := f.table.node(in.NodeId)
+	n, err := f.make(c, dir, name, newAttrs(in.Owner, syscall.S_IFDIR|in.Mode&permissions))
+	return c.endWithEntry(n, err, out)
 }
 
 // Mknod makes an empty file, or a name for a FIFO, socket or device of each machine's own.
-func (f *fileSystem) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	dir := f.nodes.get(in.NodeId)
-	a := f.newAttrs(dir, in.Owner, in.Mode)
+func (f *fileSystem) Mknod(signal <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	c := f.changing(signal)
+	dir := f.table.node(in.NodeId)
+	a := newAttrs(in.Owner, in.Mode)
 	a.rdev = in.Rdev
-	n, err := f.commitNew(dir, name, a, nil)
-	return f.answerEntry(n, err, out)
+	n, err := f.make(c, dir, name, a)
+	return c.endWithEntry(n, err, out)
 }
 
 // Symlink makes a symlink.
-func (f *fileSystem) Symlink(_ <-chan struct{}, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	dir := f.nodes.get(in.NodeId)
-	a := f.newAttrs(dir, in.Owner, syscall.S_IFLNK|0o777)
-	a.target, a.size = target, uint64(len(target))
-	n, err := f.commitNew(dir, name, a, nil)
-	return f.answerEntry(n, err, out)
+func (f *fileSystem) Symlink(signal <-chan struct{}, in *fuse.InHeader, to, name string, out *fuse.EntryOut) fuse.Status {
+	c := f.changing(signal)
+	dir := f.table.node(in.NodeId)
+	a := newAttrs(in.Owner, syscall.S_IFLNK|0o777)
+	a.target = to
+	n, err := f.make(c, dir, name, a)
+	return c.endWithEntry(n, err, out)
 }
 
-// Unlink sends a file to the trash: rm -rf arrives here, and cannot be guarded.
-func (f *fileSystem) Unlink(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return f.status(f.remove(in.Pid, f.nodes.get(in.NodeId), name, client.RemoveOptions{Only: api.Kind_FILE, Force: true}))
+// Unlink sends a file to the trash: rm -rf arrives here, and POSIX does not let it fail for an open file.
+func (f *fileSystem) Unlink(signal <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	c := f.changing(signal)
+	return c.end(f.remove(c, f.table.node(in.NodeId), name, api.Kind_FILE))
 }
 
-// Rmdir removes a directory that is empty when the commit is made. It goes to the trash, so that an rm -rf can be undone whole.
-func (f *fileSystem) Rmdir(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return f.status(f.remove(in.Pid, f.nodes.get(in.NodeId), name, client.RemoveOptions{Only: api.Kind_DIRECTORY}))
+// Rmdir sends an empty directory to the trash, so that an rm -rf can be undone whole.
+func (f *fileSystem) Rmdir(signal <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	c := f.changing(signal)
+	return c.end(f.remove(c, f.table.node(in.NodeId), name, api.Kind_DIRECTORY))
 }
 
-func (f *fileSystem) remove(thread uint32, dir *node, name string, o client.RemoveOptions) error {
-	v, err := f.victimAt(dir, name)
-	if err != nil {
+func (f *fileSystem) remove(ctx context.Context, dir *node, name string, kind api.Kind) error {
+	remove := &api.Remove{Path: "/" + name, Only: kind, Force: kind == api.Kind_FILE}
+	op := &api.Op{Base: f.refOf(dir), Op: &api.Op_Remove{Remove: remove}}
+	victim := f.childOf(dir, name)
+	return f.displace(ctx, victim, true, func() error {
+		_, err := f.commit(ctx, dir, []*api.Op{op}, victim)
 		return err
-	}
-	v.lock()
-	defer v.unlock()
-	if v.node != nil {
-		if err := f.adoptLateEntry(v.node); err != nil {
-			return err
-		}
-	}
-	by := f.stakeIn(v, thread)
-	if by != tempStake {
-		f.saveVictim(v)
-	}
-	if v.node != nil && f.nodes.stateOf(v.node).pending() {
-		f.unlinked(v.node, by, place{})
-		return nil
-	}
-	var hit bool
-	p, err := f.guarded(dir, func(tx *client.Tx, path string) (version uint64, err error) {
-		path = api.Join(path, name)
-		version, hit, err = f.displace(v, tx, path, func() { tx.Remove(path, o) })
-		return version, err
 	})
-	if err == nil && hit {
-		f.unlinked(v.node, by, p.child(name))
-	}
-	return err
 }
 
-// unlinked records that n, whose mu is held, has lost its name through this mount.
-func (f *fileSystem) unlinked(n *node, by stake, grave place) {
-	f.nodes.locked(func() {
-		n.end(errUnlinked)
-		n.state.grave = grave
-	})
-	n.temporary = by == tempStake
-	n.scratch = by == tempStake
-	n.discarded = by == writerStake
-	if n.writer != nil && n.scratch {
-		n.writer.Detach()
-	}
-}
-
-// victim is what this mount last knew by a name that is about to be removed or replaced. Its node may be nil.
-type victim struct{ *node }
-
-// lock keeps what is about to lose its name from being saved meanwhile.
-func (v victim) lock() {
-	if v.node != nil {
-		v.mu.Lock()
-	}
-}
-
-// lockWith locks n too. Through twin directories, another rename may want the same two in the opposite roles.
-func (v victim) lockWith(n *node) {
-	if v.node != nil && v.id < n.id {
-		v.lock()
-		n.mu.Lock()
-		return
-	}
-	n.mu.Lock()
-	v.lock()
-}
-
-func (v victim) unlock() {
-	if v.node != nil {
-		v.mu.Unlock()
-	}
-}
-
-func (f *fileSystem) victimAt(dir *node, name string) (victim, error) {
-	n := f.nodes.child(dir, name)
-	if n == nil {
-		return victim{}, nil
-	}
-	if len(f.nodes.pendingIn(n)) > 0 {
-		return victim{}, syscall.ENOTEMPTY
-	}
-	return victim{n}, nil
-}
-
-// stakeIn returns what the process of a thread has to do with v.
-func (f *fileSystem) stakeIn(v victim, thread uint32) stake {
-	if v.node == nil || f.nodes.stateOf(v.node).writers == 0 {
-		return noStake
-	}
-	return f.idOf(v.node).stakeOf(thread)
-}
-
-// saveVictim saves a program's output, so that it goes to the trash with its bytes.
-func (f *fileSystem) saveVictim(v victim) {
-	if v.node != nil && v.wouldBeLost() {
-		_ = f.save(v.node) // If that fails, it is logged and the bytes are kept.
-	}
-}
-
-// displace commits tx with the operation that add appends, which removes or replaces what is at path. It reports whether
-// that was v: another mount may have moved it away. If a guard fails, the caller must bring its own places up to date.
-func (f *fileSystem) displace(v victim, tx *client.Tx, path string, add func()) (version uint64, hit bool, err error) {
-	guarded := false
-	if v.node != nil {
-		if at := f.nodes.stateOf(v.node); at.path != path && v.inUse(at) {
-			if err := f.locateUnlessGone(v.node); err != nil {
-				return 0, false, err
-			}
-		}
-		at := f.nodes.stateOf(v.node)
-		hit = !v.inUse(at) || at.gone == nil && at.path == path
-		guarded = hit && v.inUse(at)
-		if guarded {
-			tx.IfSame(path, at.seen)
-		}
-	}
-	add()
-	version, err = tx.Commit(f.ctx)
-	if guarded && misplaced(err) {
-		err = cmp.Or(f.locateUnlessGone(v.node), err)
-	}
-	return version, hit, err
-}
-
-// inUse reports whether a program may go on using v's entry, wherever that is.
-func (v victim) inUse(at state) bool { return !at.pending() && (v.handles > 0 || at.saved.isDir()) }
-
-// locateUnlessGone is locate for a caller to whom it is no failure that n has left the tree.
-func (f *fileSystem) locateUnlessGone(n *node) error {
-	_, err := f.locate(n)
-	if f.nodes.stateOf(n).gone != nil {
-		return nil
-	}
-	return err
+func (f *fileSystem) childOf(dir *node, name string) (n *node) {
+	f.table.locked(func() { n = f.table.child(dir, name) })
+	return n
 }
 
 // Rename is one move, whose cycle check is the committer's: no kernel sees the other mounts.
-func (f *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
-	if in.Flags&^unix.RENAME_NOREPLACE != 0 {
+func (f *fileSystem) Rename(signal <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	from, to := f.table.node(in.NodeId), f.table.node(in.Newdir)
+	switch {
+	case in.Flags&^unix.RENAME_NOREPLACE != 0:
 		return fuse.EINVAL
+	case from.id == to.id && oldName == newName:
+		return fuse.OK
 	}
-	from, to := f.nodes.get(in.NodeId), f.nodes.get(in.Newdir)
-	for range maxMoves {
-		n, err := f.lookup(f.ctx, from, oldName)
-		if err != nil {
-			return f.status(err)
-		}
-		err = f.move(in.Pid, n, to, newName, client.MoveOptions{Replace: in.Flags == 0, Force: true})
-		f.nodes.forget(n.id, 1)
-		if !misplaced(err) {
-			return f.status(err)
-		}
-		if _, err := f.locate(to); err != nil {
-			return f.status(err)
+	c := f.changing(signal)
+	n, victim := f.childOf(from, oldName), f.childOf(to, newName)
+	if n != nil { // A file that is published by a rename must never be seen without its bytes.
+		if err := f.saveForOthers(c, n.id); err != nil {
+			return c.end(err)
 		}
 	}
-	return f.status(errLost)
+	move := &api.Move{From: "/" + oldName, To: "/" + newName, Replace: in.Flags == 0, Force: true}
+	op := &api.Op{Base: f.refOf(from), ToBase: f.refOf(to), Op: &api.Op_Move{Move: move}}
+	defer f.touched(to)
+	return c.end(f.displace(c, victim, false, func() error {
+		s, err := f.commit(c, from, []*api.Op{op}, n, victim)
+		if err == nil && n != nil && n.id == s.id() {
+			f.table.locked(func() {
+				f.table.setName(n, to, newName)
+				n.learn(s, attrsOf(s.Entry, f.owner))
+			})
+		}
+		return err
+	}))
 }
 
-// move saves n first, so that a file published by rename is never seen without its bytes.
-func (f *fileSystem) move(thread uint32, n, dir *node, name string, o client.MoveOptions) error {
-	if f.nodes.child(dir, name) == n {
+// displace runs a commit that removes or replaces what has a name. The kernel believes that to be victim,
+// which may be nil. Another client may have moved it away since, so if it is open, a server is asked afterwards.
+func (f *fileSystem) displace(ctx context.Context, victim *node, unlinking bool, commit func() error) error {
+	if victim == nil {
+		return commit()
+	}
+	blame := func(ours bool) (open bool) {
+		f.table.locked(func() {
+			open = len(f.table.open[victim.id]) > 0
+			for _, n := range append(slices.Clone(f.table.open[victim.id]), victim) {
+				n.displacedHere = ours
+			}
+		})
+		return open
+	}
+	open := blame(true)
+	if err := commit(); err != nil {
+		blame(false)
+		return err
+	}
+	f.table.locked(func() { f.table.unname(victim) })
+	if !open {
 		return nil
 	}
-	v, err := f.victimAt(dir, name)
-	if err != nil || v.node == n { // A lookup may just have linked it there.
-		return err
+	// If the rest fails, the file's next save finds out.
+	_, err := f.look(ctx, victim)
+	if err == nil {
+		blame(false)
 	}
-	v.lockWith(n)
-	defer v.unlock()
-	defer n.mu.Unlock()
-	by := min(f.stakeIn(v, thread), writerStake) // A rename makes no file a temporary one.
-	f.saveVictim(v)
-	if err := f.save(n); err != nil {
-		return err
+	for _, file := range f.filesOf(victim.id) {
+		if isGone(err) && file.mu.lock(ctx) == nil {
+			f.loseName(file, unlinking)
+			file.mu.unlock()
+		}
 	}
-	from, to := f.nodes.stateOf(n), f.nodes.stateOf(dir)
-	path := api.Join(to.path, name)
-	tx := f.Client.Begin().IfSame(from.path, from.seen).IfSame(to.path, to.seen)
-	version, hit, err := f.displace(v, tx, path, func() { tx.Move(from.path, path, o) })
-	if err != nil {
-		return err
-	}
-	if hit {
-		f.unlinked(v.node, by, place{path, version})
-	}
-	f.nodes.locked(func() {
-		n.state.changed = version
-		n.state.moved = true
-		n.state.place, n.state.attached = place{path, version}, version
-		n.link(dir, name)
-	})
 	return nil
 }

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
@@ -127,4 +129,159 @@ func TestAPinnedVersionIsReadOnlyAndStays(t *testing.T) {
 	r.lists(m.dir, "run")
 	r.shows(m.at("run/f"), text)
 	r.fails(os.Remove(m.at("run/f")), syscall.EROFS)
+}
+
+func TestALinkIsACloneThatCannotBeWrittenInPlace(t *testing.T) {
+	r := newRig(t)
+	m, elsewhere := r.mount(Config{}), r.mount(Config{})
+	text := noise(100_000)
+	r.write(m.at("f"), text)
+	r.ok(os.Link(m.at("f"), m.at("g")))
+	r.fails(os.Link(m.at("f"), m.at("g")), syscall.EEXIST)
+	r.ok(r.open(m.at("f"), os.O_APPEND, "more").Close())
+	r.ok(os.Rename(m.at("g"), m.at("h")))
+	for _, on := range []mounted{m, elsewhere} {
+		r.shows(on.at("h"), text)
+		for _, flags := range []int{os.O_RDWR, os.O_WRONLY | os.O_APPEND, os.O_WRONLY | os.O_TRUNC} {
+			_, err := os.OpenFile(on.at("h"), flags, 0)
+			r.fails(err, syscall.EPERM)
+		}
+		r.fails(os.Truncate(on.at("h"), 1), syscall.EPERM)
+		if os.SameFile(r.stat(on.at("f")), r.stat(on.at("h"))) {
+			t.Fatal("the clone has the inode number of its source")
+		}
+	}
+	r.ok(os.Chmod(m.at("h"), 0o600))
+	r.ok(os.Link(m.at("h"), m.at("i")))
+	r.ok(os.Rename(m.at("f"), m.at("h")))
+	r.write(m.at("h"), "replaced")
+	r.holds("/i", text)
+	r.ok(os.Remove(m.at("i")))
+
+	r.ok(os.Symlink("h", m.at("s")))
+	r.ok(os.Link(m.at("s"), m.at("t")))
+	r.shows(elsewhere.at("t"), "replaced")
+	r.ok(os.MkdirAll(m.at(".git/objects/4f"), 0o755))
+	r.fails(os.Link(m.at("h"), m.at(".git/objects/4f/00")), syscall.EPERM)
+}
+
+func (r *rig) hasXattrs(path string, namesAndValues ...string) {
+	r.Helper()
+	buffer := make([]byte, 100)
+	var names string
+	for i := 0; i < len(namesAndValues); i += 2 {
+		size, err := unix.Getxattr(path, namesAndValues[i], buffer)
+		r.same(namesAndValues[i], buffer[:max(size, 0)], err, namesAndValues[i+1])
+		names += namesAndValues[i] + "\x00"
+	}
+	size, err := unix.Listxattr(path, nil)
+	r.ok(err)
+	_, err = unix.Listxattr(path, buffer)
+	r.same("the names", buffer[:size], err, names)
+}
+
+func TestExtendedAttributesReachOtherMounts(t *testing.T) {
+	r := newRig(t)
+	m, elsewhere := r.mount(Config{}), r.mount(Config{})
+	r.write(m.at("f"), "f")
+	r.ok(os.Mkdir(m.at("d"), 0o755))
+	for _, name := range []string{"f", "d", "."} {
+		here, there := m.at(name), elsewhere.at(name)
+		r.hasXattrs(there)
+		r.ok(unix.Setxattr(here, "user.a", []byte("one"), unix.XATTR_CREATE))
+		r.ok(unix.Setxattr(here, "user.empty", nil, 0))
+		r.hasXattrs(there, "user.a", "one", "user.empty", "")
+		r.fails(unix.Setxattr(there, "user.a", nil, unix.XATTR_CREATE), syscall.EEXIST)
+		r.fails(unix.Setxattr(there, "user.b", nil, unix.XATTR_REPLACE), syscall.ENODATA)
+		r.fails(unix.Setxattr(there, "user.b", []byte(strings.Repeat("b", maxXattrs)), 0), syscall.ENOSPC)
+		_, err := unix.Getxattr(there, "user.a", make([]byte, 1))
+		r.fails(err, syscall.ERANGE)
+		r.ok(unix.Removexattr(there, "user.empty"))
+		r.hasXattrs(here, "user.a", "one")
+		r.fails(unix.Removexattr(here, "user.empty"), syscall.ENODATA)
+	}
+}
+
+func TestExtendedAttributesOutlastWrites(t *testing.T) {
+	r := newRig(t)
+	m, elsewhere := r.mount(Config{}), r.mount(Config{})
+	file := r.open(m.at("f"), os.O_CREATE, "new")
+	r.ok(unix.Setxattr(m.at("f"), "user.a", []byte("1"), 0))
+	r.ok(file.Close())
+	r.hasXattrs(elsewhere.at("f"), "user.a", "1")
+
+	file = r.open(m.at("f"), os.O_TRUNC, "replaced")
+	r.ok(unix.Setxattr(m.at("f"), "user.b", []byte("2"), 0))
+	r.ok(file.Close())
+	r.ok(r.open(elsewhere.at("f"), os.O_APPEND, " and more").Close())
+	r.ok(os.Link(m.at("f"), m.at("g")))
+	r.hasXattrs(elsewhere.at("g"), "user.a", "1", "user.b", "2")
+	r.holds("/g", "replaced and more")
+}
+
+func TestARecursiveRemovalCanBeUndoneWhole(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	describe := func() (lines []string) {
+		for e, err := range r.other.Walk(t.Context(), "/p") {
+			r.ok(err)
+			lines = append(lines, fmt.Sprint(e.GetName(), e.GetKind(), e.GetSize(), e.GetMode()))
+		}
+		return lines
+	}
+	// An earlier directory of the same name, and a file that was replaced, are no part of the removal.
+	r.ok(os.MkdirAll(m.at("p/run"), 0o755))
+	r.write(m.at("p/run/earlier"), "x")
+	r.ok(os.RemoveAll(m.at("p/run")))
+	r.ok(os.MkdirAll(m.at("p/run/a/b"), 0o750))
+	r.ok(os.Mkdir(m.at("p/run/empty"), 0o700))
+	r.write(m.at("p/run/tmp"), "first")
+	r.write(m.at("p/run/tmp"), "the second")
+	r.ok(os.Rename(m.at("p/run/tmp"), m.at("p/run/a/b/result")))
+	r.ok(os.Symlink("a/b/result", m.at("p/run/link")))
+	want := describe()
+
+	r.ok(os.RemoveAll(m.at("p/run")))
+	r.ok(os.Remove(m.at("p")))
+	done, err := r.other.RestorePath(t.Context(), "/p/run", client.RestoreOptions{})
+	r.ok(err)
+	if got := describe(); !slices.Equal(got, want) || done.Items != 6 {
+		t.Errorf("%d items came back, as %q; want %q", done.Items, got, want)
+	}
+}
+
+func TestAFileThatWasPublishedByLinkAndUnlinkCanBeWritten(t *testing.T) {
+	r := newRig(t)
+	m, elsewhere := r.mount(Config{}), r.mount(Config{})
+	r.write(m.at("draft"), "one")
+	r.ok(os.Link(m.at("draft"), m.at("f")))
+	r.ok(os.Rename(m.at("draft"), m.at("moved")))
+	r.refusesToOpen(elsewhere.at("f"), os.O_WRONLY, syscall.EPERM)
+	r.ok(os.Remove(m.at("moved")))
+	r.ok(appendTo(elsewhere.at("f"), []byte("two")))
+	r.ok(os.Truncate(m.at("f"), 5))
+	r.holds("/f", "onetw")
+}
+
+// The kernel has found the name free, and another client takes it before the create.
+func TestACreateThatLosesARaceOpensTheWinner(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("it takes root")
+	}
+	r := newRig(t)
+	m := r.mount(Config{AllowOther: true})
+	for name, mode := range map[string]uint32{"/shared": 0o666, "/private": 0o600} {
+		r.committed(r.other.Put(t.Context(), name, []byte("theirs"), client.PutOptions{Metadata: client.Metadata{Mode: &mode}}))
+	}
+	r.committed(r.other.Begin().Mkdir("/dir", client.MkdirOptions{}).Symlink("x", "/link", client.PutOptions{}).Commit(t.Context()))
+	in := fuse.CreateIn{Flags: syscall.O_CREAT | syscall.O_WRONLY | syscall.O_TRUNC, Mode: 0o644}
+	in.NodeId, in.Uid = fuse.FUSE_ROOT_ID, 1001
+	walkAgain := fuse.Status(syscall.ESTALE)
+	for name, want := range map[string]fuse.Status{"shared": fuse.OK, "private": walkAgain, "dir": fuse.EISDIR, "link": walkAgain} {
+		var out fuse.CreateOut
+		r.answers(m.fs.Create(nil, &in, name, &out), want)
+		m.fs.released(out.NodeId, out.Fh)
+	}
+	r.holds("/shared", "")
+	r.holds("/private", "theirs")
 }

@@ -3,135 +3,202 @@
 package mount
 
 import (
-	"errors"
-	"io"
+	"context"
+	"fmt"
+	"maps"
 	"slices"
 	"syscall"
+	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
-
-	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
-// refresh makes n, and what the kernel has of it, show the newest version of its file.
-// Crowded says that the file has other owners on this mount. For locker, see supersede.
-//
-// The kernel is told to forget the file's pages and size, and asks again at the next read. But
-// Linux drops the answer if another notification comes while it is on its way, and the read then
-// ends at the old size. So owners take turns, and only the first after a change notifies. If anybody else
-// may cause a notification, the kernel is also given the size beforehand. The only way to do that is to
-// give it the last byte, which must not be one that a mapping may have changed.
-func (f *fileSystem) refresh(n *node, locker uint32, crowded bool) error {
-	n.refreshing.Lock()
-	defer n.refreshing.Unlock()
-	n.mu.Lock()
-	before := f.nodes.stateOf(n)
-	err := f.showNewest(n, locker)
-	at := f.nodes.stateOf(n)
-	stale := at.shared && n.refreshed < at.changed
-	crowded = crowded || n.handles > 1
-	n.mu.Unlock()
-	if err == errNameless {
-		return nil // The lock is on the old file, as it would be on a local disk.
-	}
-	if err != nil || !stale {
-		return err
-	}
+// This file moves open nodes on to what other clients have saved, for tail -f and for locks.
 
-	size := at.attrs().size
-	unmapped := at.writers == 0 || size > before.attrs().size
-	if crowded && size > 0 && unmapped {
-		last := make([]byte, 1)
-		count, err := f.read(n, last, int64(size-1))
-		if err != nil && !errors.Is(err, io.EOF) {
+const (
+	// appendsWait is how long a reader waits for a look for appends. What comes later shows at its next call.
+	appendsWait = 250 * time.Millisecond
+	// bystanderPause is the time between looks at the readers that are in the way of a lock.
+	bystanderPause = 5 * time.Millisecond
+)
+
+var errBystander = fmt.Errorf("it has changed since it was opened, and a reader with no lock has the old bytes: %w",
+	syscall.ESTALE)
+
+// followAppends now and then has the readers of n see what has been appended. No byte that they could have read changes.
+func (f *fileSystem) followAppends(ctx context.Context, n *node) {
+	due, growing := false, false
+	f.table.locked(func() {
+		read := n.has(func(h *handle) bool { return h.file == nil })
+		growing = n.at.GetUnfinished() && n.file == nil
+		due = read && f.Pin == nil && !n.diverged && (growing || time.Since(n.looked) >= f.timing.tail)
+		if due {
+			n.looked = time.Now()
+		}
+	})
+	if !due {
+		return
+	}
+	if growing {
+		f.lookForAppends(ctx, n)
+		return
+	}
+	// The reader of a whole file needs no server, so it is not made to wait out an outage.
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		ctx, cancel := context.WithTimeout(f.ctx, tendEvery)
+		defer cancel()
+		f.lookForAppends(ctx, n)
+	}()
+	select {
+	case <-done:
+	case <-time.After(appendsWait):
+	}
+}
+
+// lookForAppends leaves the readers with what they have if it fails.
+func (f *fileSystem) lookForAppends(ctx context.Context, n *node) {
+	s, err := f.look(ctx, n)
+	state := f.table.stateOf(n)
+	switch {
+	case err != nil || s.compareBytes(state.at) <= 0:
+	case s.extends(state.at):
+		_ = f.advance(ctx, n, s)
+	case state.file == nil:
+		f.table.locked(func() { n.diverged = true })
+	}
+}
+
+// advance has n show a later sight of its file.
+func (f *fileSystem) advance(ctx context.Context, n *node, s sight) error {
+	for done := false; !done; {
+		file, err := f.lockFile(ctx, n)
+		if err != nil {
 			return err
 		}
-		f.kernel.InodeNotifyStoreCache(n.id, int64(size-1), last[:count])
+		if file != nil {
+			f.rebase(file, s)
+			file.mu.unlock()
+			return nil
+		}
+		f.table.locked(func() {
+			done = n.file == nil
+			if done && s.compareBytes(n.at) > 0 {
+				f.moveOn(n, s, true)
+			}
+		})
 	}
-	f.kernel.InodeNotify(n.id, 0, 0)
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.refreshed = max(n.refreshed, at.changed)
 	return nil
 }
 
-// showNewest has n catch up. If its file was rewritten from elsewhere, n comes to stand for its heir. It runs under n's mu.
-func (f *fileSystem) showNewest(n *node, locker uint32) error {
-	s, err := f.locateFile(n)
+// publish has the kernel drop its pages and its size of n, if n has moved on since it was last told.
+//
+// The kernel asks for the size again at the next read. But it drops the answer if another notification comes
+// meanwhile, and the read then ends at the old size. So it is also given the last byte, which sets the size.
+func (f *fileSystem) publish(ctx context.Context, n *node) {
+	if n.kind != syscall.S_IFREG || !f.table.stateOf(n).shifted {
+		return
+	}
+	n.publishing.Lock()
+	defer n.publishing.Unlock()
+	var stale, needsSize bool
+	var last int64
+	f.table.locked(func() {
+		stale = n.stale
+		last = int64(n.shown().size) - 1
+		needsSize = n.grown && last >= 0 && n.has(func(h *handle) bool { return !h.direct })
+		n.stale = false
+		n.grown = false
+	})
+	if !stale {
+		return
+	}
+	f.kernel().InodeNotify(n.number, 0, 0)
+	if !needsSize {
+		return
+	}
+	data := make([]byte, 1)
+	if count, _ := f.read(ctx, n, data, last); count == 1 { // If it fails, so will the program's read.
+		f.kernel().InodeNotifyStoreCache(n.number, last, data)
+		f.kernel().InodeNotify(n.number, last, 1) // A write may have changed it meanwhile.
+	}
+}
+
+// refresh follows the grant of a lock. The handle, and all that write the file here, then show its newest bytes.
+func (f *fileSystem) refresh(ctx context.Context, h *handle) error {
+	n := h.node
+	s, err := f.look(ctx, n)
+	if isGone(err) {
+		return nil // The lock is on the old file, as it would be on a local disk.
+	}
 	if err != nil {
 		return err
 	}
-	at := f.nodes.stateOf(n)
-	if at.gone != nil && !f.admitsOpeners(s.saved, n) {
+	a := attrsOf(s.Entry, f.owner)
+	if !a.isFile() {
+		return nil
+	}
+	if !f.mayFollow(n, s, a) {
 		return syscall.EACCES
 	}
-	if at.gone == errRemoved && at.unsaved != nil {
-		return errRemoved // Its writes belong in the trash, and not in the file that has been restored.
-	}
-	if err := f.supersede(n, s, locker); err != nil {
+	if err := f.awaitBystanders(ctx, n, s); err != nil {
 		return err
 	}
-	if at.gone != nil {
-		f.inherit(n, s)
+	nodes := []*node{n}
+	for _, file := range f.filesOf(n.id) {
+		if !f.mayFollow(file.first, s, a) {
+			continue
+		}
+		if err := file.mu.lock(ctx); err != nil {
+			return err
+		}
+		f.rebase(file, s)
+		if file.state != ended {
+			file.bytes.Accept()
+		}
+		f.table.locked(func() { nodes = slices.AppendSeq(nodes, maps.Keys(file.nodes)) })
+		file.mu.unlock()
 	}
-	f.catchUp(n, s)
-	f.nodes.locked(func() { n.tailing.diverged = false })
-	if n.writer != nil {
-		n.writer.Accept()
+	if err := f.advance(ctx, n, s); err != nil {
+		return err
 	}
-	if n.readers > 0 && f.nodes.stateOf(n).unsaved == nil {
-		_ = f.openStored(n) // That pins the version. If it fails, the next read tries again.
+	for _, each := range nodes {
+		f.publish(ctx, each)
 	}
 	return nil
 }
 
-// inherit brings n back to the tree, as the entry that s shows. It keeps its directory only if that entry still has its name there.
-func (f *fileSystem) inherit(n *node, s sighting) {
-	at := f.nodes.stateOf(n)
-	f.leaveReplaced(n)
-	stayed := false
-	if at.parent != nil {
-		dir, err := f.locate(at.parent)
-		stayed = err == nil && api.Join(dir.path, at.name) == s.path
+// mayFollow reports false if the file has been rewritten, and may now shut out somebody who has n open.
+func (f *fileSystem) mayFollow(n *node, s sight, a attrs) bool {
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	if !f.AllowOther || s.GetBorn() == n.at.GetBorn() || (a.owner == n.attrs.owner && n.attrs.mode&^a.mode == 0) {
+		return true
 	}
-	f.nodes.locked(func() {
-		n.state.gone = nil
-		n.state.buried = false
-		n.state.place = s.place
-		if !stayed {
-			n.state.parent = nil
-		}
-	})
+	return !n.has(func(h *handle) bool { return !a.admits(h) })
 }
 
-// overshoots are reads beyond the end of one version of a file, which have been refused. They are under the table's lock.
-type overshoots struct {
-	changed uint64
-	ranges  [][2]uint64
-}
-
-// overshoots reports whether the kernel is reading ahead beyond the end of a file that has shrunk, and so must get an error.
+// awaitBystanders waits until no reader would have its bytes changed by another's lock.
 //
-// No notification makes a file shorter. Before a splice the kernel does not ask for attributes, and learns the size from a read that comes back short, unless another
-// answer has changed the size since it asked, as that to a read further on does. It then fills the gap with zeros.
-// An error in reading ahead reaches nobody. If a program does want those pages, the kernel asks again, and is answered.
-func (t *table) overshoots(n *node, in *fuse.ReadIn) bool {
-	const maxRanges = 256
-	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 {
-		return false // It bypasses the cache.
+// Handles on one node share the kernel's pages, and Linux cannot part them. A reader that has never asked for a lock
+// is to keep what it opened, so if it stays, it is the lock that fails. The locker can open the file again.
+// The readers of a file that is open for writing here follow its changes in place anyway.
+func (f *fileSystem) awaitBystanders(ctx context.Context, n *node, s sight) error {
+	// The wait is counted in looks, so that a mount which was paused first reads what the kernel has for it.
+	for range f.timing.bystander / bystanderPause {
+		exposed := false
+		f.table.locked(func() {
+			inPlace := n.file != nil && s.GetBorn() == n.at.GetBorn()
+			changes := s.compareBytes(n.at) > 0 && !s.extends(n.at) && n.at.GetSize() > 0
+			exposed = changes && !inPlace && n.has(func(h *handle) bool { return h.file == nil && !h.locker })
+		})
+		if !exposed {
+			return nil
+		}
+		if !retry.Sleep(ctx, bystanderPause) {
+			return ctx.Err()
+		}
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if !n.state.shared || in.Offset < n.state.attrs().size {
-		return false
-	}
-	o := &n.overshoots
-	if o.changed != n.state.changed || len(o.ranges) == maxRanges {
-		*o = overshoots{changed: n.state.changed}
-	}
-	if slices.ContainsFunc(o.ranges, func(r [2]uint64) bool { return r[0] <= in.Offset && in.Offset < r[1] }) {
-		return false
-	}
-	o.ranges = append(o.ranges, [2]uint64{in.Offset, in.Offset + uint64(in.Size)})
-	return true
+	return errBystander
 }

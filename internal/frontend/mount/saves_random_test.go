@@ -25,7 +25,7 @@ var (
 // A job writes words. Some of its saves end in doubt, and another client moves, replaces and removes what is in its directory.
 // No part of its output passes for the whole. After its close the output is whole in the tree or the trash, or its end is in the file of another.
 func TestAJobsOutputIsWholeWhateverBecomesOfItsFile(t *testing.T) {
-	r := newQuietRig(t)
+	r := newRig(t)
 	var deaf, mute atomic.Bool
 	m := r.tappedMount(&deaf, func(write *api.Write) {
 		if mute.Load() {
@@ -118,7 +118,7 @@ func (j *jobStory) step(step int) {
 	case "timer", "timer in doubt":
 		j.m.attend()
 	case "look":
-		j.m.keepTrack()
+		j.lookAt(j.m)
 	case "replace":
 		_, err = j.other.Put(j.Context(), names[0], []byte(anothers), client.PutOptions{Replace: true, Force: true})
 	case "move":

@@ -3,58 +3,29 @@
 package mount
 
 import (
+	"context"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
-// SetAttr commits, unless the file has writes to save: then the change goes with them. A change of size saves them.
-func (f *fileSystem) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	n := f.nodes.get(in.NodeId)
-	n.mu.Lock()
-	defer f.unlockIdle(n)
-	err := f.setAttr(n, in)
-	f.describe(n, &out.Attr)
-	out.SetTimeout(f.Cache)
-	return f.status(err)
-}
-
-func (f *fileSystem) setAttr(n *node, in *fuse.SetAttrIn) error {
-	size, resized := in.GetSize()
-	_, open := in.GetFh()
-	if resized {
-		n.ours = n.ours && open
-		if err := f.resize(n, size); err != nil {
-			return err
-		}
-	}
-	if f.nodes.stateOf(n).unsaved == nil {
-		return f.commitAttrs(n, in)
-	}
-	f.nodes.edit(n, func(e *edits) { e.note(in) })
-	if !resized {
-		return nil
-	}
-	if open {
-		err := f.trySave(n)
-		if err != nil && f.removed(n) {
-			return nil // Its close saves it to the trash.
-		}
-		return err
-	}
-	// No close follows a truncate by name.
-	err := f.save(n)
-	if f.nodes.stateOf(n).writers == 0 {
-		f.endWriting(n)
-	}
-	return err
+// edits is what programs have done to an entry's attributes. A commit sends just that, so it leaves alone what others
+// have changed. A nil field has not been set.
+type edits struct {
+	size           *uint64
+	mtime          *int64
+	mode, uid, gid *uint32
+	unprivileged   bool  // The set-id bits are to come off.
+	ctime          int64 // It is shown until the committer has stamped its own.
 }
 
 // note adds all of a request but its size.
 func (e *edits) note(in *fuse.SetAttrIn) {
+	e.ctime = time.Now().UnixNano()
 	if mode, ok := in.GetMode(); ok {
 		e.mode = new(mode & permissions)
 		e.unprivileged = false
@@ -63,7 +34,7 @@ func (e *edits) note(in *fuse.SetAttrIn) {
 		e.unprivileged = true
 	}
 	if mtime, ok := in.GetMTime(); ok {
-		e.mtime = api.Nanoseconds(mtime)
+		e.mtime = new(api.Nanoseconds(mtime))
 	}
 	if uid, ok := in.GetUID(); ok {
 		e.uid = &uid
@@ -73,43 +44,182 @@ func (e *edits) note(in *fuse.SetAttrIn) {
 	}
 }
 
-// commitAttrs is setAttr for a node that has nothing to save.
-func (f *fileSystem) commitAttrs(n *node, in *fuse.SetAttrIn) error {
-	e := f.nodes.stateOf(n).edits()
-	e.note(in)
-	if err := f.renewMode(n, e); err != nil && err != errUnlinked {
+// over returns what the edits make of a.
+func (e edits) over(a attrs) attrs {
+	a.ctime = max(a.ctime, e.ctime)
+	if e.size != nil {
+		a.size = *e.size
+	}
+	if e.mtime != nil {
+		a.mtime = *e.mtime
+	}
+	if e.mode != nil {
+		a.mode = a.kind() | *e.mode
+	}
+	if e.unprivileged {
+		a.mode = a.unprivileged()
+	}
+	if e.uid != nil {
+		a.owner.Uid = *e.uid
+	}
+	if e.gid != nil {
+		a.owner.Gid = *e.gid
+	}
+	return a
+}
+
+// derivesMode reports whether the edits change a's mode in a way that depends on what it is.
+func (e edits) derivesMode(a attrs) bool {
+	return e.mode == nil && e.unprivileged && a.unprivileged() != a.mode
+}
+
+// metadata returns the edits as a change of an entry that has a.
+func (e edits) metadata(a attrs) *api.Metadata {
+	m := &api.Metadata{MtimeNs: e.mtime, Attrs: map[string][]byte{}}
+	if e.mode != nil || e.derivesMode(a) {
+		m.Mode = new(e.over(a).mode & permissions)
+	}
+	if e.uid != nil {
+		m.Attrs[uidAttr] = decimal(*e.uid)
+	}
+	if e.gid != nil {
+		m.Attrs[gidAttr] = decimal(*e.gid)
+	}
+	return m
+}
+
+// SetAttr commits, unless the file has writes to save: then the change goes with them. A change of size saves them.
+func (f *fileSystem) SetAttr(signal <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	c := f.changing(signal)
+	n := f.table.node(in.NodeId)
+	err := f.setAttr(c, n, in)
+	out.SetTimeout(f.describe(n, &out.Attr))
+	return c.end(err)
+}
+
+func (f *fileSystem) setAttr(ctx context.Context, n *node, in *fuse.SetAttrIn) error {
+	if err := f.awaitFinishes(ctx); err != nil {
 		return err
 	}
-	saved := f.nodes.stateOf(n).saved
-	change := e.metadata(saved)
-	if _, ok := in.GetMTime(); !ok {
-		change.ModTime = time.Time{}
+	if done, err := f.setAttrOfOpen(ctx, n, in); done || err != nil {
+		return err
 	}
-	return f.update(n, e.over(saved), change)
+	var e edits
+	e.note(in)
+	if err := f.renewMode(ctx, n, e); err != nil {
+		return err
+	}
+	change := e.metadata(f.table.stateOf(n).attrs)
+	if size, ok := in.GetSize(); ok {
+		return f.truncateByName(ctx, n, size, change)
+	}
+	return f.update(ctx, n, change, func(a *attrs) { *a = e.over(*a) })
 }
 
-// renewMode has a writer learn n's latest mode, if e is about to take the set-id bits off it. Only a whole mode can be sent.
-func (f *fileSystem) renewMode(n *node, e edits) error {
-	if !e.derivesMode(f.nodes.stateOf(n).saved) {
-		return nil
+// setAttrOfOpen reports false if the change is not one for the file's writers to make.
+func (f *fileSystem) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAttrIn) (bool, error) {
+	size, resized := in.GetSize()
+	concerned := func() (is bool) {
+		f.table.locked(func() {
+			is = n.file != nil && (n.file.unsaved != nil || (resized && n.file.writers > 0))
+		})
+		return is
 	}
-	_, err := f.locate(n)
-	return err
+	if !concerned() {
+		return false, nil
+	}
+	file, err := f.lockFile(ctx, n)
+	if file == nil {
+		return false, err
+	}
+	defer file.mu.unlock()
+	if !concerned() {
+		return false, nil
+	}
+	if resized {
+		if err := f.resize(ctx, n, file, size, false); err != nil {
+			return true, err
+		}
+	}
+	f.edit(file, func(e *edits) { e.note(in) })
+	if state := f.table.stateOf(n); resized && size == 0 && file.state == dirty && state.at.GetDeadWriters() > 0 {
+		return true, f.save(ctx, file, write.SaveOptions{Rewrite: state.allowance.delete}) // None of their part is left.
+	}
+	if resized || file.state == failed || file.state == setAside {
+		return true, f.step(ctx, file, onPublish)
+	}
+	return true, nil
 }
 
-func (f *fileSystem) update(n *node, a attrs, change client.Metadata) error {
-	if change.Mode == nil && change.ModTime.IsZero() && len(change.Attrs) == 0 {
+// truncateByName leaves the file whole, since no close follows.
+func (f *fileSystem) truncateByName(ctx context.Context, n *node, size uint64, change *api.Metadata) error {
+	if size > api.MaxFile {
+		return syscall.EFBIG
+	}
+	at := f.table.stateOf(n).at
+	i := intent{discard: size == 0 && at.GetSize() > 0}
+	if size > at.GetSize() {
+		i.size = size
+	}
+	if err := f.permit(ctx, n, i); err != nil {
+		return err
+	}
+	if err := f.permitClone(ctx, n); err != nil {
+		return err
+	}
+	bytes := f.files.Open(targetOf(at), write.Options{Spool: f.Spool, Settle: true})
+	defer bytes.Close()
+	if err := bytes.Truncate(ctx, int64(size)); err != nil {
+		return err
+	}
+	saved, err := bytes.Save(ctx, write.SaveOptions{Metadata: change, Stage: api.Save_FINISHED})
+	if err != nil || saved.Displaced {
+		return err
+	}
+	return f.advance(ctx, n, sight{saved.Entry, saved.Path, saved.Version})
+}
+
+// renewMode learns n's latest mode, if e is about to take the set-id bits off it. Only a whole mode can be sent.
+func (f *fileSystem) renewMode(ctx context.Context, n *node, e edits) error {
+	if !e.derivesMode(f.table.stateOf(n).attrs) {
 		return nil
 	}
-	p, err := f.commit(n, func(tx *client.Tx, path string) { tx.Update(path, change) })
+	if _, err := f.look(ctx, n); !isGone(err) {
+		return err
+	}
+	return nil
+}
+
+// update commits a change of n's attributes. Apply makes the same change to a node that does not show the
+// entry as it is now, since it has older bytes or has been unlinked.
+func (f *fileSystem) update(ctx context.Context, n *node, change *api.Metadata, apply func(*attrs)) error {
+	op := &api.Op{Base: f.refOf(n), Op: &api.Op_Update{Update: &api.Update{Path: "/", Metadata: change}}}
+	var displaced *node
+	if change.Mode != nil || change.Attrs[uidAttr] != nil || change.Attrs[gidAttr] != nil {
+		displaced = n
+	}
+	s, err := f.commit(ctx, n, []*api.Op{op}, displaced)
 	if err != nil && err != errUnlinked {
 		return err
 	}
-	f.nodes.locked(func() {
-		n.state.saved = a
-		if p.seen > n.state.seen {
-			n.state.place = p
+	f.table.locked(func() {
+		if err != nil || s.compareBytes(n.at) != 0 {
+			apply(&n.attrs)
+		}
+		if err == nil {
+			f.learn(n, s)
 		}
 	})
 	return nil
+}
+
+// learn tells n, and the nodes that share its writers, of a later sight. It runs under the table's mutex.
+func (f *fileSystem) learn(n *node, s sight) {
+	a := attrsOf(s.Entry, f.owner)
+	n.learn(s, a)
+	if n.file != nil {
+		for other := range n.file.nodes {
+			other.learn(s, a)
+		}
+	}
 }

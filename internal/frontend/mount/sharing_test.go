@@ -10,14 +10,10 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -25,22 +21,13 @@ import (
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-func appendTo(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	return errors.Join(err, file.Close())
-}
-
 func TestAppendsFromManyMountsAllArrive(t *testing.T) {
 	const mounts, lines = 4, 20
 	r := newRig(t)
 	var want []string
 	var all sync.WaitGroup
 	for i := range mounts {
-		m := r.mount(Config{Cache: time.Duration(i%2) * time.Hour})
+		m := r.mount(Config{NoLeases: i%2 == 0})
 		var own []string
 		for j := range lines {
 			own = append(own, fmt.Sprintln(i, j, strings.Repeat("x", 300*j)))
@@ -58,6 +45,7 @@ func TestAppendsFromManyMountsAllArrive(t *testing.T) {
 		})
 	}
 	all.Wait()
+	r.settle()
 	data, _, err := r.other.ReadFile(t.Context(), "/log")
 	r.ok(err)
 	slices.Sort(want)
@@ -67,38 +55,6 @@ func TestAppendsFromManyMountsAllArrive(t *testing.T) {
 	if trash := r.trash(); len(trash) > 0 {
 		t.Fatal("the trash has", trash)
 	}
-}
-
-// The buffer starts inside a page, so the kernel sends each write as two requests. Meanwhile
-// another thread keeps taking the lock that a save takes, and looks at what that would commit.
-func TestAnAppendOfAMebibyteArrivesWhole(t *testing.T) {
-	const writes = 7
-	r := newRig(t)
-	m := r.mount(Config{})
-	file := r.open(m.at("log"), os.O_CREATE|os.O_APPEND, "")
-	n := m.fs.nodes.beingWritten()[0]
-	buffer := bytes.Repeat([]byte("x"), maxRequest+1)[1:]
-	written := make(chan error, 1)
-	go func() {
-		var err error
-		for range writes {
-			_, failure := file.Write(buffer)
-			err = errors.Join(err, failure)
-		}
-		written <- err
-	}()
-	var torn int64
-	for len(written) == 0 {
-		n.lockToSave(0)
-		torn = max(torn, n.writer.Size()%maxRequest)
-		n.mu.Unlock()
-		runtime.Gosched()
-	}
-	r.ok(errors.Join(<-written, file.Close()))
-	if torn != 0 {
-		t.Fatalf("a save could have ended %d bytes into a write", torn)
-	}
-	r.holds("/log", strings.Repeat("x", writes*maxRequest))
 }
 
 func TestTwoMountsWriteTwoHalves(t *testing.T) {
@@ -162,10 +118,7 @@ func TestOutputThatIsUnlinkedIsNotSwallowed(t *testing.T) {
 	r.ok(errors.Join(err, os.Remove(m.at("out"))))
 	_, err = file.WriteString("after")
 	r.ok(err)
-	r.fails(file.Close(), syscall.ESTALE)
-	if got := r.trash(); len(got) != 1 || !slices.Equal(got["/out"], []uint64{uint64(len("before")), uint64(len("beforeafter"))}) {
-		t.Fatal("the trash has", got)
-	}
+	r.ok(file.Close())
 	r.trashed("/out", "beforeafter")
 }
 
@@ -207,24 +160,21 @@ func TestHolesAndCopiesUploadNothing(t *testing.T) {
 
 // This is the method of fsx. Each mount keeps a handle open throughout, so that its node has to catch up.
 func TestRandomChangesFromTwoMountsInTurnMatchALocalFile(t *testing.T) {
-	for _, config := range []struct {
-		cache    time.Duration
-		stayOpen bool
-	}{{0, false}, {0, true}, {time.Hour, false}, {time.Hour, true}} {
-		t.Run(fmt.Sprint(config), func(t *testing.T) {
+	for _, stayOpen := range []bool{false, true} {
+		t.Run(fmt.Sprint("stayOpen=", stayOpen), func(t *testing.T) {
 			r := newRig(t)
-			mounts := []mounted{r.mount(Config{Cache: config.cache}), r.mount(Config{Cache: config.cache})}
+			mounts := []mounted{r.mount(Config{}), r.mount(Config{})}
 			localPath := t.TempDir() + "/f"
 			r.write(localPath, "")
 			r.write(mounts[0].at("f"), "")
-			if config.stayOpen {
+			if stayOpen {
 				r.open(mounts[0].at("f"), 0, "")
 				r.open(mounts[1].at("f"), 0, "")
 			}
 			rng, data := rand.New(rand.NewPCG(5, 6)), []byte(noise(1<<18))
 			for turn := range *turns {
 				flags := []int{0, 0, 0, 0, os.O_APPEND, os.O_TRUNC}[rng.IntN(6)]
-				if config.stayOpen && flags == os.O_TRUNC {
+				if stayOpen && flags == os.O_TRUNC {
 					flags = 0
 				}
 				files := [2]*os.File{r.open(localPath, flags, ""), r.open(mounts[rng.IntN(2)].at("f"), flags, "")}
@@ -243,7 +193,7 @@ func TestRandomChangesFromTwoMountsInTurnMatchALocalFile(t *testing.T) {
 				r.ok(errors.Join(files[0].Close(), files[1].Close()))
 				want, err := os.ReadFile(localPath)
 				r.ok(err)
-				if config.stayOpen {
+				if stayOpen {
 					got, _, err := r.other.WithUnfinished().ReadFile(t.Context(), "/f")
 					r.same("/f", got, err, string(want))
 				} else {
@@ -271,23 +221,3 @@ func randomChange(rng *rand.Rand, data []byte) func(*os.File) error {
 }
 
 var turns = flag.Int("turns", 20, "how often the randomized test opens its file")
-
-func TestAKeptFileReplacesWhatItWasOpenedToReplace(t *testing.T) {
-	r := newRig(t)
-	m := r.mount(Config{})
-	r.ok(os.Mkdir(m.at("run"), 0o755))
-	file := r.open(m.at("run/f"), os.O_CREATE|os.O_TRUNC, "short")
-	r.committed(r.other.SetQuota(t.Context(), "/run", client.Quota{Bytes: 1}))
-	r.fails(file.Close(), syscall.EDQUOT)
-	r.committed(r.other.Begin().SetQuota("/run", client.Quota{}).Put("/run/f", []byte("a longer file"), client.PutOptions{}).Commit(t.Context()))
-	kept, err := filepath.Glob(m.spool + "/kept/*" + client.RecordSuffix)
-	r.ok(err)
-	for { // The mount holds the file until its release, which follows the close.
-		if _, err = r.other.Resave(t.Context(), kept[0], ""); !errors.Is(err, syscall.EWOULDBLOCK) {
-			break
-		}
-		runtime.Gosched()
-	}
-	r.ok(err)
-	r.holds("/run/f", "short")
-}

@@ -9,7 +9,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
 )
 
 // unbounded is the size of a directory with no quota, in bytes.
@@ -30,40 +29,43 @@ func (c capacity) tighter(d capacity) capacity {
 
 // StatFs reports the quota with the least room, of those on and above the directory that is asked about.
 // If there is none, it reports the totals of the mount's root.
-func (f *fileSystem) StatFs(interrupt <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	ctx, answered := f.untilKilled(interrupt, in.Pid)
-	defer answered()
-	bytes, entries, err := f.capacities(ctx, f.nodes.get(in.NodeId))
+func (f *fileSystem) StatFs(signal <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	c := f.looking(signal)
+	bytes, entries, err := f.capacities(c, f.table.node(in.NodeId))
 	if err != nil {
-		return f.status(err)
+		return c.end(err)
 	}
 	*out = fuse.StatfsOut{
 		Bsize: blockSize, Frsize: blockSize, NameLen: api.MaxName,
 		Blocks: bytes.limit / blockSize, Bfree: bytes.free() / blockSize, Bavail: bytes.free() / blockSize,
 		Files: entries.limit, Ffree: entries.free(),
 	}
-	return fuse.OK
+	return c.end(nil)
 }
 
 func (f *fileSystem) capacities(ctx context.Context, n *node) (bytes, entries capacity, err error) {
-	root := f.nodes.get(fuse.FUSE_ROOT_ID)
-	if at := f.nodes.stateOf(n); !at.saved.isDir() && at.parent != nil {
-		n = at.parent
-	}
-	s, err := f.locateWithin(ctx, n)
-	if err != nil && f.nodes.stateOf(n).gone != nil {
-		s, err = f.locateWithin(ctx, root)
+	root := f.table.node(fuse.FUSE_ROOT_ID)
+	s, err := f.look(ctx, n)
+	if isGone(err) {
+		s, err = f.look(ctx, root)
 	}
 	if err != nil {
 		return bytes, entries, err
 	}
-	paths := []string{f.nodes.stateOf(root).path, s.path}
+	if s.Kind != api.Kind_DIRECTORY {
+		s.path = path.Dir(s.path)
+	}
+	paths := []string{f.pathOf(root), s.path}
 	for p := s.path; p != "/"; p = path.Dir(p) {
 		paths = append(paths, path.Dir(p))
 	}
-	infos, err := f.view.WithAllowances().StatAll(ctx, paths)
+	stats, err := f.conn.Stat(ctx, &api.Stat{Paths: paths, At: f.at, Allowances: true, AsIs: true})
 	if err != nil {
 		return bytes, entries, err
+	}
+	var infos []*api.Entry
+	for _, found := range stats.Found {
+		infos = append(infos, found.GetEntry())
 	}
 	bytes = capacity{unbounded, infos[0].GetSize()}
 	entries = capacity{unbounded / blockSize, entriesIn(infos[0])}
@@ -72,7 +74,7 @@ func (f *fileSystem) capacities(ctx context.Context, n *node) (bytes, entries ca
 		entries = entries.tighter(capacity{info.GetQuota().GetEntries(), entriesIn(info)})
 	}
 	// A quota on a directory that the token may not read shows only as the room that is left under it.
-	if own, room := infos[1], infos[1].Allowance; room.GetWrite() {
+	if own, room := infos[1], stats.Found[1].GetAllowance(); room.GetWrite() {
 		if room.Bytes < bytes.free() {
 			bytes = capacity{own.GetSize() + room.Bytes, own.GetSize()}
 		}
@@ -83,4 +85,4 @@ func (f *fileSystem) capacities(ctx context.Context, n *node) (bytes, entries ca
 	return bytes, entries, nil
 }
 
-func entriesIn(info client.Info) uint64 { return info.GetFiles() + info.GetDirectories() }
+func entriesIn(info *api.Entry) uint64 { return info.GetFiles() + info.GetDirectories() }

@@ -3,180 +3,132 @@
 package mount
 
 import (
-	"maps"
 	"slices"
 	"sync"
-	"time"
+	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-
-	"github.com/coppicefs/coppice/api"
 )
 
-// maxListedNodes keeps a listing of a huge tree from making a node for every entry, when none may ever be used.
-const maxListedNodes = 1 << 18
-
-// table holds the nodes that the kernel has not forgotten, so the kernel's
-// cache of inodes is its bound. Its lock is never held over a wait.
+// table holds the nodes and handles that the kernel has, so the kernel's cache of inodes is its bound.
+// Its mutex is never held over a wait. Only locked, node, handle and stateOf take it: other methods need it held.
 type table struct {
 	mu      sync.Mutex
+	last    uint64 // This is the last number given to a node or a handle.
 	nodes   map[uint64]*node
-	lastID  uint64
-	writing map[*node]bool // the nodes that are open for writing, or being opened so
+	names   map[kernelName]*node
+	handles map[uint64]*handle
+	open    map[entryID][]*node     // These have handles.
+	files   map[entryID][]*openFile // An id has several if the file was replaced while it was being written.
+	closing map[*closing]bool
 }
 
-func newTable(root sighting) *table {
-	n := &node{id: fuse.FUSE_ROOT_ID, ino: fuse.FUSE_ROOT_ID, lookups: 1, state: state{sighting: root}}
-	return &table{nodes: map[uint64]*node{n.id: n}, lastID: n.id, writing: map[*node]bool{}}
+// kernelName is the one name by which the kernel knows a node. An entry that another client has moved gets a second
+// node under its new name. With one for both, Linux would take a rename from the old name to the new for done, and
+// would have to move a directory in its own tree, which fails while any other rename is under way.
+type kernelName struct {
+	dir  entryID
+	node uint64 // This is the parent's number if the child is a directory, which can have only one parent.
+	name string
 }
 
-// locked runs change under the table's lock.
+func nameIn(dir *node, name string, kind uint32) kernelName {
+	if kind == syscall.S_IFDIR {
+		return kernelName{dir.id, dir.number, name}
+	}
+	return kernelName{dir: dir.id, name: name}
+}
+
+func newTable(root sight, a attrs) *table {
+	t := &table{
+		last:  fuse.FUSE_ROOT_ID - 1,
+		nodes: map[uint64]*node{}, names: map[kernelName]*node{}, handles: map[uint64]*handle{},
+		open: map[entryID][]*node{}, files: map[entryID][]*openFile{}, closing: map[*closing]bool{},
+	}
+	t.add(root, a).lookups = 1
+	return t
+}
+
 func (t *table) locked(change func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	change()
 }
 
-func (t *table) get(id uint64) (n *node) {
-	t.locked(func() { n = t.nodes[id] })
+func (t *table) node(number uint64) (n *node) {
+	t.locked(func() { n = t.nodes[number] })
 	return n
 }
 
-func (t *table) stateOf(n *node) (s state) {
-	t.locked(func() { s = n.state })
+func (t *table) handle(number uint64) (h *handle) {
+	t.locked(func() { h = t.handles[number] })
+	return h
+}
+
+func (t *table) stateOf(n *node) (s nodeState) {
+	t.locked(func() { s = n.nodeState })
 	return s
 }
 
-// child returns the node last known by that name in dir, or nil.
-func (t *table) child(dir *node, name string) (n *node) {
-	t.locked(func() { n = dir.children[name] })
+func (t *table) add(s sight, a attrs) *node {
+	t.last++
+	n := &node{number: t.last, id: s.id(), kind: a.kind(), nodeState: nodeState{ref: s.ref(), at: s, attrs: a}}
+	t.nodes[n.number] = n
 	return n
 }
 
-// shrunkSince reports whether dir has lost a child that a read which began at that time may still show.
-func (t *table) shrunkSince(dir *node, began time.Time) (shrunk bool) {
-	t.locked(func() { shrunk = !dir.shrunk.Before(began) })
-	return shrunk
+// child returns the node that the kernel was last given for a name, or nil.
+func (t *table) child(dir *node, name string) *node {
+	if n := t.names[nameIn(dir, name, syscall.S_IFDIR)]; n != nil {
+		return n
+	}
+	return t.names[nameIn(dir, name, syscall.S_IFREG)]
 }
 
-// recognise counts a lookup of the node that s shows, if there is one already.
-// If not, it returns as rival whichever other node holds the name.
-func (t *table) recognise(dir *node, name string, s sighting) (n, rival *node) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	n = dir.children[name]
-	if n == nil || !n.is(s) {
-		return nil, n
-	}
-	if !n.state.pending() {
-		n.confirm(s)
-	}
-	n.lookups++
-	return n, nil
+// setName makes n the child of dir by that name, in place of any other.
+func (t *table) setName(n, dir *node, name string) {
+	t.unname(n)
+	t.unname(t.child(dir, name))
+	n.name = nameIn(dir, name, n.kind)
+	t.names[n.name] = n
 }
 
-// adopt is recognise that overrules a rival. It returns nil if s shows nothing.
-func (t *table) adopt(dir *node, name string, s sighting) *node {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	var rival *node
-	n := dir.children[name]
-	if n != nil && !n.is(s) {
-		rival = n
-		rival.unlink()
-		n = nil
+// unname keeps lookups from finding n, which may be nil.
+func (t *table) unname(n *node) {
+	if n != nil && t.names[n.name] == n {
+		delete(t.names, n.name)
 	}
-	if n == nil && s.saved.mode != 0 {
-		n = t.add(dir, name, s)
-		if rival != nil && rival.state.sameEntry(s) {
-			n.ino = rival.ino
-		}
-	}
-	if n != nil {
-		n.lookups++
-	}
-	return n
 }
 
-// adoptUnrivalled is adopt, but returns nil rather than overrule a rival or pass over a moved file that is being written, which only a lookup may do.
-// Nor does it grow the table beyond maxListedNodes.
-func (t *table) adoptUnrivalled(dir *node, name string, s sighting) *node {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.lacksWriter(dir, name, s) {
-		return nil
+// end records that n's entry is no longer in the tree.
+func (t *table) end(n *node) {
+	why := errRemoved
+	nodes := append(slices.Clone(t.open[n.id]), n)
+	if slices.ContainsFunc(nodes, func(each *node) bool { return each.displacedHere }) {
+		why = errUnlinked
 	}
-	n := dir.children[name]
-	if n == nil && len(t.nodes) < maxListedNodes {
-		n = t.add(dir, name, s)
+	for _, each := range nodes {
+		t.unname(each)
+		each.gone = why
 	}
-	if n == nil || !n.is(s) {
-		return nil
-	}
-	n.lookups++
-	return n
 }
 
-func (t *table) forget(id, lookups uint64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	n := t.nodes[id]
-	if n == nil || id == fuse.FUSE_ROOT_ID {
+func (t *table) forget(n *node, lookups uint64) {
+	n.lookups -= min(lookups, n.lookups)
+	if n.lookups > 0 || n.number == fuse.FUSE_ROOT_ID {
 		return
 	}
-	if n.lookups -= lookups; n.lookups == 0 {
-		n.unlink()
-		delete(t.nodes, id)
+	delete(t.nodes, n.number)
+	t.unname(n)
+	if n.file != nil && n != n.file.first {
+		delete(n.file.nodes, n)
 	}
 }
 
-// pendingIn returns the files that have been created in dir or a twin of it, and not yet saved.
-func (t *table) pendingIn(dir *node) map[string]*node {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	pending := map[string]*node{}
-	for n := range t.writing {
-		in := n.state.parent
-		if !n.state.pending() || in.children[n.state.name] != n {
-			continue
-		}
-		if in == dir || in.state.gone == nil && in.state.path == dir.state.path && in.state.since() == dir.state.since() {
-			pending[n.state.name] = n
-		}
+// without takes a value out of its list in an index.
+func without[V comparable](index map[entryID][]V, id entryID, value V) {
+	index[id] = slices.DeleteFunc(index[id], func(v V) bool { return v == value })
+	if len(index[id]) == 0 {
+		delete(index, id)
 	}
-	return pending
-}
-
-// countWriter returns how many handles have n open for writing, after the change.
-func (t *table) countWriter(n *node, delta int) (writers int) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	n.state.writers += delta
-	t.writing[n] = true
-	if n.state.writers == 0 {
-		delete(t.writing, n)
-	}
-	return n.state.writers
-}
-
-func (t *table) beingWritten() (nodes []*node) {
-	t.locked(func() { nodes = slices.Collect(maps.Keys(t.writing)) })
-	return nodes
-}
-
-// addPending makes the node of a new file, and counts a lookup of it.
-func (t *table) addPending(dir *node, name string, a attrs) *node {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	n := t.add(dir, name, sighting{place: place{path: api.Join(dir.state.path, name)}, saved: a})
-	n.ino, n.lookups, n.state.unsaved = inodeNumber(n.state.path, -n.id), 1, &edits{mtime: a.mtime}
-	return n
-}
-
-func (t *table) add(dir *node, name string, s sighting) *node {
-	t.lastID++
-	n := &node{id: t.lastID, ino: inodeNumber(s.path, s.since()), state: state{sighting: s, body: s.place}}
-	t.nodes[n.id] = n
-	n.link(dir, name)
-	return n
 }

@@ -3,86 +3,91 @@
 package mount
 
 import (
-	"context"
 	"errors"
 	"io"
-	"net"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
-	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
-// attend runs the timers of a mount's open files now.
-func (m mounted) attend() {
-	for _, n := range m.fs.nodes.beingWritten() {
-		m.fs.attend(n)
-	}
-}
-
-// awaitReleases waits until the mount has dealt with the end of every handle for writing.
-func (r *rig) awaitReleases(m mounted, open ...*node) {
+// editBesideAWriter begins to edit a file that another client is writing.
+func (r *rig) editBesideAWriter(m mounted) (*os.File, otherWriter) {
 	r.Helper()
-	r.await("all is released", func() bool { return len(m.fs.nodes.beingWritten()) == 0 })
-	for _, n := range open {
-		n.mu.Lock()
-		timer := n.timer
-		n.mu.Unlock()
-		if timer != nil {
-			r.Fatal("a file is still attended to")
-		}
-	}
+	r.replace("/f", "half a li")
+	writer := r.writeElsewhere("/f")
+	return r.open(m.at("f"), 0, "H"), writer
 }
 
-// isWhole checks a file without the moment's wait of a reader.
-func (r *rig) isWhole(path, want string) {
+func (r *rig) winsOverAReplacement(m mounted, file *os.File) {
 	r.Helper()
-	info, err := r.other.Stat(r.Context(), path)
-	r.ok(err)
-	got, _, err := r.other.At(info.Version).ReadFile(r.Context(), path)
-	r.same(path, got, err, want)
+	r.committed(r.other.Put(r.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
 }
 
-// neverWhole checks that no version since one has left a whole file at path.
-func (r *rig) neverWhole(path string, since uint64) {
-	r.Helper()
-	now, err := r.other.Version(r.Context())
-	r.ok(err)
-	for version := since + 1; version <= now; version++ {
-		if info, err := r.other.At(version).Stat(r.Context(), path); err == nil && info.Changed > since && !info.Unfinished {
-			r.Fatalf("version %d has %d bytes of %s as a whole file", version, info.Size, path)
-		}
-	}
+func TestAnEditThatWinsIsNotWholeIfAWriterWasSeenToDieAfterItsOpen(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	file, writer := r.editBesideAWriter(m)
+	r.ok(file.Sync())
+	writer.die()
+	r.lookAt(m)
+	r.more(file, "A")
+	r.winsOverAReplacement(m, file)
+	r.holdsUnfinished("/f", "HAlf a li")
 }
 
-// startWith runs a script that has a file as its descriptor 3, until the returned function ends its input and waits for its output to end.
-func (r *rig) startWith(file *os.File, script string) (end func()) {
-	cmd := exec.Command("sh", "-c", script)
-	cmd.ExtraFiles = []*os.File{file}
-	input, feed, err := os.Pipe()
-	r.ok(err)
-	output, drain, err := os.Pipe()
-	r.ok(err)
-	cmd.Stdin, cmd.Stdout = input, drain
-	r.ok(errors.Join(cmd.Start(), input.Close(), drain.Close()))
-	r.Cleanup(func() { feed.Close() })
-	return func() {
-		feed.Close()
-		_, err := io.ReadAll(output)
-		r.ok(errors.Join(err, cmd.Wait(), output.Close()))
+func TestAnEditThatWinsIsNotWholeIfAWriterDiesUnseen(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	file, writer := r.editBesideAWriter(m)
+	writer.die()
+	r.winsOverAReplacement(m, file)
+	r.holdsUnfinished("/f", "Half a li")
+}
+
+func TestAnEditThatWinsIsWholeIfTheDeadWritersFileHasBeenFinished(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.leaveUnfinished("/f", "all of it")
+	file := r.open(m.at("f"), 0, "A")
+	r.declareWhole("/f")
+	r.lookAt(m)
+	r.winsOverAReplacement(m, file)
+	r.holds("/f", "All of it")
+}
+
+func TestACopyOfAFileThatWasOpenedUnfinishedAndHasBeenReplacedIsNotWhole(t *testing.T) {
+	for name, before := range map[string]func(r *rig){
+		"unfinished": func(*rig) {},
+		"finished with more": func(r *rig) {
+			more := &api.Edit{Append: true, Content: &api.Edit_Data{Data: []byte("more")}}
+			r.committed(r.other.Begin().Patch(&api.Patch{Path: "/f", Edits: []*api.Edit{more}}).Commit(r.Context()))
+			r.declareWhole("/f")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m := r.mount(Config{})
+			r.leaveUnfinished("/f", "some")
+			source, target := r.openToRead(m.at("f")), r.open(m.at("copy"), os.O_CREATE, "")
+			before(r)
+			r.moves("/f", "/moved")
+			r.replace("/moved", "same")
+			_, err := io.Copy(target, source)
+			r.ok(errors.Join(err, target.Close()))
+			r.holdsUnfinished("/copy", "some")
+		})
 	}
 }
 
@@ -140,7 +145,7 @@ func TestNoVersionHasAnOpenFileAsWhole(t *testing.T) {
 			return func() { r.ok(errors.Join(unix.Close(ends[0]), unix.Close(ends[1]))) }
 		}},
 	}
-	r := newQuietRig(t)
+	r := newLoneRig(t)
 	m := r.mount(Config{})
 	for _, story := range stories {
 		t.Log(story.name)
@@ -160,7 +165,7 @@ func TestNoVersionHasAnOpenFileAsWhole(t *testing.T) {
 }
 
 func TestAnOrdinaryLastCloseFinishesItsFileBeforeItReturns(t *testing.T) {
-	r := newQuietRig(t)
+	r := newLoneRig(t)
 	m := r.mount(Config{})
 	for _, script := range []string{
 		`{ /bin/echo one; /bin/echo two; } > "$0"`,
@@ -169,34 +174,6 @@ func TestAnOrdinaryLastCloseFinishesItsFileBeforeItReturns(t *testing.T) {
 	} {
 		r.ok(exec.Command("sh", "-c", script, m.at("f")).Run())
 		r.isWhole("/f", "one\ntwo\n")
-		r.ok(os.Remove(m.at("f")))
-	}
-}
-
-func TestAFileWithNoRoomForAClaimIsUnfinishedAllTheSame(t *testing.T) {
-	r := newRig(t)
-	m := r.mount(Config{})
-	c := m.fs.Client
-	r.write(m.at("other"), "")
-	const batch = 128
-	for i := uint64(0); i < api.MaxClaims; i += batch {
-		tx := c.Begin()
-		for claim := range uint64(batch - 1) {
-			tx.Add(&api.Op{Op: &api.Op_Mark{Mark: &api.Mark{Claim: 1<<32 + i + claim, Path: "/other"}}})
-		}
-		r.committed(tx.Mark(c.NewMark(), "/other", false).Commit(t.Context()))
-	}
-	for _, flags := range []int{0, os.O_EXCL} {
-		since, err := r.other.Version(t.Context())
-		r.ok(err)
-		file := r.open(m.at("f"), os.O_CREATE|flags, "one")
-		m.attend()
-		r.more(file, "two")
-		r.ok(file.Sync())
-		r.holdsUnfinished("/f", "onetwo")
-		r.neverWhole("/f", since)
-		r.ok(file.Close())
-		r.holds("/f", "onetwo")
 		r.ok(os.Remove(m.at("f")))
 	}
 }
@@ -218,26 +195,22 @@ func TestASyncThatTakesTheNameBackLeavesTheFileUnfinished(t *testing.T) {
 	}
 }
 
-func TestAWinnerDoesNotInheritTheMarksOfItsBase(t *testing.T) {
+func TestAWinnerInheritsTheWritersOfItsBase(t *testing.T) {
 	r := newRig(t)
 	m, text := r.mount(Config{}), noise(100_000)
 	r.write(m.at("f"), text)
-	_, _, err := r.other.Mark(t.Context(), "/f", client.MarkOptions{})
-	r.ok(err)
+	r.writeElsewhere("/f")
 	editor := r.open(m.at("f"), 0, "edited")
 	r.committed(r.other.Put(t.Context(), "/f", []byte("replacement"), client.PutOptions{Replace: true}))
 	r.ok(editor.Close())
-	r.holds("/f", "edited"+text[6:])
+	r.holdsUnfinished("/f", "edited"+text[6:])
 }
 
 func TestAWriterWhoseLeaseEndedDoesNotFinishForOneWhoDied(t *testing.T) {
 	r := newRig(t)
 	c, line := r.cluster.ClientOnLine()
 	m := r.mount(Config{Client: c})
-	r.write(m.at("log"), "half a li")
-	dead, _, err := r.other.Mark(t.Context(), "/log", client.MarkOptions{})
-	r.ok(err)
-	dead.Abandon(t.Context())
+	r.leaveUnfinished("/log", "half a li")
 	file := r.open(m.at("log"), os.O_APPEND, "one")
 	m.attend()
 	line.Cut()
@@ -248,43 +221,12 @@ func TestAWriterWhoseLeaseEndedDoesNotFinishForOneWhoDied(t *testing.T) {
 	r.holdsUnfinished("/log", "half a lionetwo")
 }
 
-// deafConn drops all that it receives while deaf is set. It is of no use after that.
-type deafConn struct {
-	net.Conn
-	deaf *atomic.Bool
-}
-
-func (c deafConn) Read(data []byte) (int, error) {
-	n, err := c.Conn.Read(data)
-	if c.deaf.Load() {
-		return 0, errors.New("the answer is lost")
-	}
-	return n, err
-}
-
-// impatientMount hears nothing while deaf is set, and gives up after a time that a busy machine does not reach by chance.
-func (r *rig) impatientMount(deaf *atomic.Bool) mounted {
-	config := r.cluster.Config("")
-	config.Timeout = 5 * time.Second
-	config.DialOptions = []grpc.DialOption{grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-		return deafConn{conn, deaf}, err
-	})}
-	c, err := client.Dial(r.Context(), config)
-	r.ok(err)
-	r.Cleanup(func() { c.Close() })
-	return r.mount(Config{Client: c})
-}
-
 func TestAMarkThatTimedOutIsFinishedByTheClose(t *testing.T) {
 	for name, flags := range map[string]int{"new": os.O_CREATE, "appended": os.O_APPEND, "rewritten": os.O_TRUNC} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			var deaf atomic.Bool
-			m := r.impatientMount(&deaf)
-			r.committed(r.other.Put(t.Context(), "/other", nil, client.PutOptions{}))
-			_, _, err := m.fs.Client.Mark(t.Context(), "/other", client.MarkOptions{}) // That gives the mount its lease.
-			r.ok(err)
+			m := r.garbledMount(&deaf)
 			if flags != os.O_CREATE {
 				r.committed(r.other.Put(t.Context(), "/f", nil, client.PutOptions{}))
 			}
@@ -292,7 +234,6 @@ func TestAMarkThatTimedOutIsFinishedByTheClose(t *testing.T) {
 			deaf.Store(true)
 			m.attend()
 			deaf.Store(false)
-			r.await("the mount is back in touch", func() bool { _, err := m.fs.Client.Version(t.Context()); return err == nil })
 			m.attend()
 			r.more(file, "last")
 			r.ok(file.Close())
@@ -317,7 +258,8 @@ func TestAPartInTheTrashIsUnfinished(t *testing.T) {
 			t.Fatal("the trash has", item, err)
 		}
 	}
-	r.fails(file.Close(), syscall.ESTALE)
+	r.ok(file.Close())
+	r.awaitReleases(m)
 	_, err = r.other.RestorePath(t.Context(), "/run", client.RestoreOptions{})
 	r.ok(err)
 	r.holds("/run/out", "firstsecond")
@@ -398,43 +340,10 @@ func TestARewriteOnTheWritersOwnMountEndsUpWhole(t *testing.T) {
 	r.holds("/g", "second")
 }
 
-func TestAResavedFileIsWholeJustIfItHadBeenClosed(t *testing.T) {
-	r := newRig(t)
-	r.committed(r.other.Mkdir(t.Context(), "/d", client.MkdirOptions{}))
-	for _, closed := range []bool{true, false} {
-		for _, flags := range []int{0, os.O_EXCL} {
-			m := r.mount(Config{})
-			file := r.open(m.at("d/f"), os.O_CREATE|flags, "text")
-			n := m.fs.nodes.beingWritten()[0]
-			r.committed(r.other.SetQuota(t.Context(), "/d", client.Quota{Bytes: 1}))
-			want := syscall.EDQUOT
-			if !closed {
-				m.fs.drop(n, client.ErrLockLost)
-				want = syscall.EIO
-			}
-			r.fails(file.Close(), want)
-			r.awaitReleases(m, n)
-			r.committed(r.other.SetQuota(t.Context(), "/d", client.Quota{}))
-			kept, _ := filepath.Glob(filepath.Join(m.spool, "kept", "*"))
-			r.await("the mount has let go of it", func() bool {
-				_, err := r.other.Resave(t.Context(), kept[0], "")
-				return !errors.Is(err, syscall.EWOULDBLOCK)
-			})
-			if closed {
-				r.isWhole("/d/f", "text")
-			} else {
-				r.holdsUnfinished("/d/f", "text")
-			}
-			r.committed(r.other.Remove(t.Context(), "/d/f", client.RemoveOptions{}))
-		}
-	}
-}
-
 func TestANewFileWhoseSaveTimedOutDoesNotTakeOverItsSuccessor(t *testing.T) {
 	r := newRig(t)
 	var deaf atomic.Bool
-	m := r.impatientMount(&deaf)
-	r.open(m.at("other"), os.O_CREATE|os.O_EXCL, "") // That gives the mount its lease.
+	m := r.garbledMount(&deaf)
 	file := r.open(m.at("f"), os.O_CREATE|os.O_APPEND, "line")
 	deaf.Store(true)
 	_ = file.Sync() // It times out.
@@ -442,7 +351,6 @@ func TestANewFileWhoseSaveTimedOutDoesNotTakeOverItsSuccessor(t *testing.T) {
 	if _, err := r.other.Stat(t.Context(), "/f"); err != nil {
 		t.Skip("the connection broke before the save was sent:", err)
 	}
-	r.await("the mount is back in touch", func() bool { _, err := m.fs.Client.Version(t.Context()); return err == nil })
 	private := client.Metadata{Mode: new(uint32(0o600))}
 	r.committed(r.other.Put(t.Context(), "/f", []byte("secret"), client.PutOptions{Replace: true, Force: true, Metadata: private}))
 	r.ok(file.Close())
@@ -452,10 +360,9 @@ func TestANewFileWhoseSaveTimedOutDoesNotTakeOverItsSuccessor(t *testing.T) {
 	}
 }
 
-// The descriptor waits in a socket that only an older process has, so nothing leads the mount to it.
+// The descriptor waits in a socket that only an older process has.
 func TestAFileThatWasSentThroughASocketThatHasGoneStaysUnfinished(t *testing.T) {
-	known.Bug(t)
-	r := newQuietRig(t)
+	r := newLoneRig(t)
 	m := r.mount(Config{})
 	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	r.ok(err)
@@ -485,51 +392,9 @@ func TestTwoJobsThatRewriteOneFileDoNotMix(t *testing.T) {
 func TestTruncatingADeadWritersEmptyFileStartsItAfresh(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
-	dead := r.other.NewMark()
-	r.committed(r.other.Begin().Put("/f", nil, client.PutOptions{}).Mark(dead, "/f", false).Commit(t.Context()))
-	dead.Abandon(t.Context())
+	r.leaveUnfinished("/f", "")
 	r.write(m.at("f"), "")
 	r.holds("/f", "")
-}
-
-// movedAfterMarkInDoubt opens /f, whose first commit makes it empty and is not answered. It is then moved to /moved.
-func (r *rig) movedAfterMarkInDoubt() (mounted, *os.File) {
-	var deaf atomic.Bool
-	m := r.impatientMount(&deaf)
-	r.committed(r.other.Put(r.Context(), "/other", nil, client.PutOptions{}))
-	_, _, err := m.fs.Client.Mark(r.Context(), "/other", client.MarkOptions{}) // That gives the mount its lease.
-	r.ok(err)
-	file := r.open(m.at("f"), os.O_CREATE|os.O_TRUNC, "output")
-	deaf.Store(true)
-	m.attend()
-	deaf.Store(false)
-	if _, err := r.other.Move(r.Context(), "/f", "/moved", client.MoveOptions{}); err != nil {
-		r.Skip("the connection broke before the mark was sent:", err)
-	}
-	r.await("the mount is back in touch", func() bool { _, err := m.fs.Client.Version(r.Context()); return err == nil })
-	return m, file
-}
-
-func TestACloseFollowsTheFileThatATimedOutMarkMade(t *testing.T) {
-	r := newRig(t)
-	_, file := r.movedAfterMarkInDoubt()
-	r.holdsUnfinished("/moved", "")
-	r.ok(file.Close())
-	r.holds("/moved", "output")
-	r.lacks("/f")
-}
-
-// The mount does not know that its first commit made the file, so it cannot follow the move, and saves under the old name.
-func TestACloseDoesNotFinishWhatATimedOutMarkLeftElsewhere(t *testing.T) {
-	r := newRig(t)
-	m, file := r.movedAfterMarkInDoubt()
-	n := m.fs.nodes.beingWritten()[0]
-	n.mu.Lock()
-	n.astray = false // It does not look, which is as if that commit had left the history.
-	n.mu.Unlock()
-	r.ok(file.Close())
-	r.holds("/f", "output")
-	r.holdsUnfinished("/moved", "")
 }
 
 func TestAMarkedFileThatIsMovedTooDeepForAClaimIsStillSaved(t *testing.T) {
@@ -542,15 +407,6 @@ func TestAMarkedFileThatIsMovedTooDeepForAClaimIsStillSaved(t *testing.T) {
 	r.holdsUnfinished(dir+"/f", "one")
 	r.ok(file.Close())
 	r.holds(dir+"/f", "one")
-}
-
-// leaveUnfinished makes a file whose writer has died.
-func (r *rig) leaveUnfinished(path, content string) {
-	r.Helper()
-	r.replace(path, content)
-	dead, _, err := r.other.Mark(r.Context(), path, client.MarkOptions{})
-	r.ok(err)
-	dead.Abandon(r.Context())
 }
 
 // copyRange copies as cp does since coreutils 9.
@@ -568,7 +424,7 @@ func TestACopyOnAMountOfADeadWritersFileIsNotWhole(t *testing.T) {
 	if version, _ := exec.Command("cp", "--version").Output(); !regexp.MustCompile(`GNU coreutils\) (9|\d\d)\.`).Match(version) {
 		t.Skip("this cp may only read and write")
 	}
-	r := newQuietRig(t)
+	r := newLoneRig(t)
 	m := r.mount(Config{})
 	r.leaveUnfinished("/f", "half a li")
 	r.ok(exec.Command("cp", m.at("f"), m.at("copy")).Run())
@@ -577,7 +433,7 @@ func TestACopyOnAMountOfADeadWritersFileIsNotWhole(t *testing.T) {
 }
 
 func TestNoVersionHasTheCopyOfAPartAsWholeUntilItIsRewritten(t *testing.T) {
-	r := newQuietRig(t)
+	r := newRig(t)
 	m := r.mount(Config{})
 	for _, part := range []string{"half a li", noise(3 << 20)} {
 		r.leaveUnfinished("/f", part)
@@ -589,14 +445,16 @@ func TestNoVersionHasTheCopyOfAPartAsWholeUntilItIsRewritten(t *testing.T) {
 		r.neverWhole("/copy", since)
 		r.shows(m.at("copy"), part)
 
-		r.committed(r.other.DeclareWhole(t.Context(), "/f"))
+		r.declareWhole("/f")
 		r.copyRange(m.at("f"), m.at("copy"))
 		r.holds("/copy", part)
 	}
 }
 
 func TestACopyOfAnOpenFileIsWholeOnlyIfItsWriterMakesIt(t *testing.T) {
-	r := newQuietRig(t)
+	r := newLoneRig(t)
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	m := r.mount(Config{})
 	file := r.open(m.at("f"), os.O_CREATE, "header")
 	r.copyRange(m.at("f"), m.at("own"))
@@ -624,14 +482,14 @@ func TestACopyOfAFileThatHasBeenFinishedSinceIsWhole(t *testing.T) {
 	m := r.mount(Config{})
 	r.leaveUnfinished("/f", "all of it")
 	source, target := r.openToRead(m.at("f")), r.open(m.at("copy"), os.O_CREATE, "")
-	r.committed(r.other.DeclareWhole(t.Context(), "/f"))
+	r.declareWhole("/f")
 	_, err := io.Copy(target, source)
 	r.ok(errors.Join(err, target.Close()))
 	r.holds("/copy", "all of it")
 }
 
 func TestAnEditOfADeadWritersFileThatWinsOverAReplacementIsNotWhole(t *testing.T) {
-	r := newQuietRig(t)
+	r := newRig(t)
 	m := r.mount(Config{})
 	r.leaveUnfinished("/f", "half a li")
 	file := r.open(m.at("f"), 0, "H")
@@ -658,23 +516,23 @@ func TestARewriteOfADeadWritersFileThatWinsOverAReplacementIsWhole(t *testing.T)
 }
 
 func TestAnEditOfADeadWritersFileThatIsRemovedIsNotWholeInTheTrash(t *testing.T) {
-	r := newQuietRig(t)
+	r := newRig(t)
 	m := r.mount(Config{})
 	r.leaveUnfinished("/f", "half a li")
 	file := r.open(m.at("f"), 0, "H")
 	r.committed(r.other.Remove(t.Context(), "/f", client.RemoveOptions{Force: true}))
 	r.fails(file.Close(), syscall.ESTALE)
+	r.awaitReleases(m)
 	_, err := r.other.RestorePath(t.Context(), "/f", client.RestoreOptions{})
 	r.ok(err)
 	r.holdsUnfinished("/f", "Half a li")
 }
 
 func TestAnEditThatWinsIsNotWholeIfALiveWriterHidADeadOne(t *testing.T) {
-	r := newQuietRig(t)
+	r := newRig(t)
 	m := r.mount(Config{})
 	r.leaveUnfinished("/f", "half a li")
-	_, _, err := r.other.Mark(t.Context(), "/f", client.MarkOptions{})
-	r.ok(err)
+	r.writeElsewhere("/f")
 	file := r.open(m.at("f"), 0, "H")
 	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true}))
 	r.ok(file.Close())
@@ -684,9 +542,9 @@ func TestAnEditThatWinsIsNotWholeIfALiveWriterHidADeadOne(t *testing.T) {
 
 // The mount has made the first copy itself, and so has never looked it up as unfinished.
 func TestACopyOfTheCopyOfAPartIsNotWhole(t *testing.T) {
-	r := newQuietRig(t)
+	r := newRig(t)
 	r.leaveUnfinished("/f", "half a li")
-	for name, config := range map[string]Config{"plain": {}, "cached": {Cache: time.Hour}} {
+	for name, config := range map[string]Config{"plain": {}, "no leases": {NoLeases: true}} {
 		m := r.mount(config)
 		r.copyRange(m.at("f"), m.at(name))
 		r.awaitReleases(m)
@@ -696,7 +554,7 @@ func TestACopyOfTheCopyOfAPartIsNotWhole(t *testing.T) {
 }
 
 func TestACopyOfAPartIsNotWholeThroughADescriptorFromBeforeItsClose(t *testing.T) {
-	r := newQuietRig(t)
+	r := newRig(t)
 	m := r.mount(Config{})
 	r.leaveUnfinished("/f", "half a li")
 	first := r.open(m.at("first"), os.O_CREATE, "")
@@ -711,10 +569,10 @@ func TestACopyOfAPartIsNotWholeThroughADescriptorFromBeforeItsClose(t *testing.T
 }
 
 func TestACopyOfAFileThatWasLongOpenIsWholeThoughThatIsRemovedMeanwhile(t *testing.T) {
-	r := newQuietRig(t)
+	r := newRig(t)
 	m := r.mount(Config{})
-	file, n := r.openMarked(m, "f", "all ")
-	m.fs.keepTrack(n)
+	file := r.openSynced(m, "f", "all ")
+	r.lookAt(m)
 	r.more(file, "of it")
 	r.ok(file.Close())
 	r.awaitReleases(m)
@@ -726,9 +584,9 @@ func TestACopyOfAFileThatWasLongOpenIsWholeThoughThatIsRemovedMeanwhile(t *testi
 }
 
 func TestACopyThroughADescriptorFromBeforeTheLastCloseIsWholeThoughItsSourceIsRemoved(t *testing.T) {
-	r := newQuietRig(t)
+	r := newRig(t)
 	m := r.mount(Config{})
-	file, _ := r.openMarked(m, "f", "all of it")
+	file := r.openSynced(m, "f", "all of it")
 	source := r.openToRead(m.at("f"))
 	r.ok(file.Close())
 	r.awaitReleases(m)
@@ -745,7 +603,7 @@ func TestACopyOfAFileThatWasOpenedWholeIsNotWholeOnceItShowsHalfAnAppend(t *test
 	r.replace("/log", "a line\n")
 	source := r.openToRead(a.at("log"))
 	r.ok(r.open(b.at("log"), os.O_APPEND, "half a li").Sync())
-	a.fs.followGrowth(a.fs.nodes.child(a.fs.nodes.get(fuse.FUSE_ROOT_ID), "log"))
+	a.fs.lookForAppends(t.Context(), a.node("log"))
 	_, err := source.Stat()
 	r.ok(err)
 	target := r.open(a.at("copy"), os.O_CREATE, "")

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -12,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
 )
 
 // An extended attribute is the entry's attribute of the same name after xattrPrefix. Its value
@@ -29,7 +29,7 @@ const (
 // xattrs has a node's extended attributes by name. It is never changed in place.
 type xattrs map[string]string
 
-func xattrsOf(e *client.Entry) xattrs {
+func xattrsOf(e *api.Entry) xattrs {
 	var x xattrs
 	for key, value := range e.GetAttrs() {
 		if !strings.HasPrefix(key, xattrPrefix+userNamespace) || strings.Contains(key, "\x00") {
@@ -51,13 +51,13 @@ func (x xattrs) storedSize() (size int) {
 }
 
 // GetXAttr gives the value of an extended attribute.
-func (f *fileSystem) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
+func (f *fileSystem) GetXAttr(signal <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
 	if !strings.HasPrefix(name, userNamespace) {
 		return 0, fuse.ENOTSUP
 	}
-	x, err := f.currentXattrs(in)
-	if err != nil {
-		return 0, f.status(err)
+	x, status := f.currentXattrs(signal, in)
+	if !status.Ok() {
+		return 0, status
 	}
 	value, ok := x[name]
 	if !ok {
@@ -67,10 +67,10 @@ func (f *fileSystem) GetXAttr(_ <-chan struct{}, in *fuse.InHeader, name string,
 }
 
 // ListXAttr gives the names of the extended attributes.
-func (f *fileSystem) ListXAttr(_ <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
-	x, err := f.currentXattrs(in)
-	if err != nil {
-		return 0, f.status(err)
+func (f *fileSystem) ListXAttr(signal <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
+	x, status := f.currentXattrs(signal, in)
+	if !status.Ok() {
+		return 0, status
 	}
 	var list strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(x)) {
@@ -87,39 +87,41 @@ func answerText(text string, dest []byte) (uint32, fuse.Status) {
 }
 
 // currentXattrs asks a server only about a directory, as GetAttr does.
-func (f *fileSystem) currentXattrs(in *fuse.InHeader) (xattrs, error) {
-	n := f.nodes.get(in.NodeId)
-	if f.nodes.stateOf(n).saved.isDir() {
-		if err := f.renewDirectory(f.ctx, in.Pid, n); err != nil && f.nodes.stateOf(n).gone == nil {
-			return nil, err
+func (f *fileSystem) currentXattrs(signal <-chan struct{}, in *fuse.InHeader) (xattrs, fuse.Status) {
+	n := f.table.node(in.NodeId)
+	if n.kind == syscall.S_IFDIR {
+		c := f.looking(signal)
+		if status := c.end(f.renewDirectory(c, n)); !status.Ok() {
+			return nil, status
 		}
 	}
-	return f.nodes.stateOf(n).attrs().xattrs, nil
+	return f.table.stateOf(n).attrs.xattrs, fuse.OK
 }
 
-// SetXAttr commits, unless the file is new: then the change goes with its first save.
-func (f *fileSystem) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	return f.status(f.changeXattr(f.nodes.get(in.NodeId), name, new(string(value)), in.Flags))
+// SetXAttr commits before it returns.
+func (f *fileSystem) SetXAttr(signal <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	c := f.changing(signal)
+	return c.end(f.changeXattr(c, f.table.node(in.NodeId), name, new(string(value)), in.Flags))
 }
 
-// RemoveXAttr commits as SetXAttr does.
-func (f *fileSystem) RemoveXAttr(_ <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	return f.status(f.changeXattr(f.nodes.get(in.NodeId), name, nil, unix.XATTR_REPLACE))
+// RemoveXAttr commits before it returns.
+func (f *fileSystem) RemoveXAttr(signal <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+	c := f.changing(signal)
+	return c.end(f.changeXattr(c, f.table.node(in.NodeId), name, nil, unix.XATTR_REPLACE))
 }
 
 // changeXattr sets an extended attribute, or removes it if value is nil.
-func (f *fileSystem) changeXattr(n *node, name string, value *string, flags uint32) error {
+func (f *fileSystem) changeXattr(ctx context.Context, n *node, name string, value *string, flags uint32) error {
 	if !strings.HasPrefix(name, userNamespace) {
 		return syscall.EOPNOTSUPP
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if err := f.adoptLateEntry(n); err != nil {
-		return err
+	if n.kind == syscall.S_IFDIR {
+		if err := f.renewDirectory(ctx, n); err != nil {
+			return err
+		}
 	}
-	at := f.nodes.stateOf(n)
 	x := xattrs{}
-	maps.Copy(x, at.attrs().xattrs)
+	maps.Copy(x, f.table.stateOf(n).attrs.xattrs)
 	_, exists := x[name]
 	switch {
 	case exists && flags&unix.XATTR_CREATE != 0:
@@ -136,21 +138,10 @@ func (f *fileSystem) changeXattr(n *node, name string, value *string, flags uint
 			return syscall.ENOSPC
 		}
 	}
-	if at.pending() {
-		f.nodes.edit(n, func(e *edits) { e.xattrs = x })
-		return nil
-	}
-	saved := at.saved
-	saved.xattrs = x
-	err := f.update(n, saved, client.Metadata{Attrs: map[string][]byte{xattrPrefix + name: stored}})
+	change := &api.Metadata{Attrs: map[string][]byte{xattrPrefix + name: stored}}
+	err := f.update(ctx, n, change, func(a *attrs) { a.xattrs = x })
 	if api.CodeOf(err) == api.Code_INVALID {
 		return syscall.ENOSPC // The attributes of other clients take the room.
-	}
-	if err == nil && at.unsaved != nil {
-		f.nodes.edit(n, func(e *edits) {
-			e.xattrs = maps.Clone(e.xattrs)
-			delete(e.xattrs, name)
-		})
 	}
 	return err
 }

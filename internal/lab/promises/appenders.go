@@ -185,8 +185,8 @@ func movedWriters(r *run) {
 	defer c.Close()
 	other := r.attach(&mount{timeout: time.Minute, token: r.token}, "other")
 	var cases []func()
-	for _, cache := range []time.Duration{0, 5 * time.Second} {
-		own := r.attach(&mount{timeout: time.Minute, token: r.token, cache: cache}, fmt.Sprint("cache-", cache))
+	for _, noLeases := range []bool{false, true} {
+		own := r.attach(&mount{timeout: time.Minute, token: r.token, noLeases: noLeases}, fmt.Sprint("no-leases-", noLeases))
 		for _, opened := range []string{"new and synced", "truncated", "existing", "appending"} {
 			for _, moved := range []string{"the file", "its directory", "the file, on another mount", "the file, twice"} {
 				for _, order := range []string{"the second closes first", "the first closes first", "the first syncs between"} {

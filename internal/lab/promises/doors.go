@@ -66,13 +66,13 @@ func (w *doors) start() {
 		h := w.newHand(m)
 		w.visitor(30, func(d *door, rng *rand.Rand) { w.byMount(h, d, rng) })
 	}
-	cached := w.newHand(w.allMounts[len(w.mounts)])
+	unleased := w.newHand(w.allMounts[len(w.mounts)])
 	w.visitor(60, func(d *door, _ *rand.Rand) {
-		w.get(d, cached.m.name(), func() ([]byte, error) {
+		w.get(d, unleased.m.name(), func() ([]byte, error) {
 			call := w.now()
-			data, err := cached.readFile(d.path)
-			for ; err == syscall.ESTALE && w.now()-call < w.history && w.going(); data, err = cached.readFile(d.path) {
-				w.violation("P44 with --cache, opening a file by its path gives ESTALE", "%s from %.3f", d.path, call.Seconds())
+			data, err := unleased.readFile(d.path)
+			for ; err == syscall.ESTALE && w.now()-call < w.history && w.going(); data, err = unleased.readFile(d.path) {
+				w.violation("P44 with --no-leases, opening a file by its path gives ESTALE", "%s from %.3f", d.path, call.Seconds())
 			}
 			return data, err
 		})

@@ -32,10 +32,10 @@ func (r *run) startGateways() {
 	for n, timeout := range []time.Duration{2 * time.Minute, 2 * time.Minute, 2 * time.Minute, impatient, 2 * time.Minute} {
 		m := &mount{timeout: timeout, token: r.token}
 		if n == 4 {
-			m.cache = 5 * time.Second
+			m.noLeases = true
 		}
 		r.attach(m, fmt.Sprint("mount", n))
-		if r.allMounts = append(r.allMounts, m); m.cache == 0 {
+		if r.allMounts = append(r.allMounts, m); !m.noLeases {
 			r.mounts = append(r.mounts, m)
 		}
 	}
@@ -74,21 +74,21 @@ func (r *run) attach(m *mount, name string) *mount {
 
 type mount struct {
 	proc
-	c       *cluster
-	dir     string
-	token   string
-	flags   []string
-	timeout time.Duration
-	cache   time.Duration
-	life    atomic.Int64 // odd while it is not mounted
-	harmed  spells
+	c        *cluster
+	dir      string
+	token    string
+	flags    []string
+	timeout  time.Duration
+	noLeases bool
+	life     atomic.Int64 // odd while it is not mounted
+	harmed   spells
 }
 
 func (m *mount) diedSince(life int64) bool { return life%2 == 1 || m.life.Load() != life }
 
 func (m *mount) start() {
 	source := fmt.Sprintf("coppice%d %s ", m.life.Load(), m.dir)
-	argv := []string{binary, "mount", "--source", strings.Fields(source)[0], "--spool", m.dir + ".spool", "--disk-cache", "32MiB", "--timeout", m.timeout.String(), "--cache", m.cache.String(), m.dir}
+	argv := []string{binary, "mount", "--source", strings.Fields(source)[0], "--spool", m.dir + ".spool", "--disk-cache", "32MiB", "--timeout", m.timeout.String(), fmt.Sprint("--no-leases=", m.noLeases), m.dir}
 	keepStarting(&m.proc, func() {
 		m.launch(append(m.c.env(), "COPPICE_TOKEN="+m.token), append(argv, m.flags...)...)
 	}, func() bool { return bytes.Contains(must(os.ReadFile("/proc/self/mounts")), []byte(source)) })

@@ -36,7 +36,7 @@ type run struct {
 	clients    []*client.Client
 	sticky     []*client.Client // each keeps to one server
 	mounts     []*mount         // whose lookups are not stale
-	allMounts  []*mount         // and one with --cache, whose files are still close-to-open
+	allMounts  []*mount         // and one with --no-leases
 	endpoints  []*endpoint
 	loads      []load
 	record     *os.File

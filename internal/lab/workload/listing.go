@@ -176,8 +176,8 @@ func (l *runListing) visitFile(e *api.Entry) bool {
 		l.shown[t].finals |= 1 << i
 	}
 	open := !(view{asked: l.asked}).mustShow(t.files[i].created.get())
-	if open && t.via == ViaMount && e.GetSize() < t.body(i).size() {
-		return true // A mount shows a file that stays open for long.
+	if open && t.via == ViaMount && e.GetUnfinished() && e.GetSize() <= t.body(i).size() {
+		return true // A mount shows a file from its create on.
 	}
 	l.checkFile(path, e, t.body(i), t.attached(i, draft))
 	if l.sample != nil {

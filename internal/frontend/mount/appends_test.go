@@ -1,0 +1,217 @@
+//go:build linux
+
+package mount
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
+)
+
+func (r *rig) writeWith(flag int, file *os.File, text string, offset int64) {
+	r.Helper()
+	_, err := unix.Pwritev2(int(file.Fd()), [][]byte{[]byte(text)}, offset, flag)
+	if err == syscall.EOPNOTSUPP {
+		r.Skip("this kernel does not know the flag")
+	}
+	r.ok(err)
+}
+
+func (r *rig) appendsAfterAnotherMount(m mounted) {
+	r.replace("/log", "")
+	file := r.open(m.at("log"), 0, "")
+	r.writeWith(unix.RWF_APPEND, file, "def", 0)
+	r.ok(r.open(r.mount(Config{}).at("log"), os.O_APPEND, "abc").Close())
+	r.ok(file.Close())
+	r.holds("/log", "abcdef")
+}
+
+func TestAWriteThatAsksToAppendFollowsAnotherMountsAppend(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.appendsAfterAnotherMount(m)
+}
+
+func TestAWriteThatAsksNotToAppendLandsAtItsOffset(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	m := r.mount(Config{})
+	file := r.open(m.at("log"), os.O_CREATE|os.O_APPEND, "abcdef")
+	r.writeWith(unix.RWF_NOAPPEND, file, "**", 1)
+	r.ok(file.Close())
+	r.holds("/log", "a**def")
+}
+
+func TestASynchronousAppendIsSavedInOnePiece(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	pages, err := unix.Mmap(-1, 0, maxRequest+blockSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	r.ok(err)
+	defer func() { r.ok(unix.Munmap(pages)) }()
+	copy(pages, strings.Repeat("x", len(pages)))
+	file := r.open(m.at("log"), os.O_CREATE|os.O_APPEND|syscall.O_SYNC, "x")
+	size := 1
+	for _, length := range []int{wholeWrite, wholeWrite - 100, 2*blockSize + 1} {
+		before := r.version()
+		_, err := file.Write(pages[100:][:length])
+		r.ok(err)
+		for v, last := before, r.version(); v <= last; v++ {
+			info, err := r.other.At(v).Stat(t.Context(), "/log")
+			r.ok(err)
+			if got := int(info.Size); got != size && got != size+length {
+				t.Fatalf("version %d has %d bytes of a write of %d", v, got-size, length)
+			}
+		}
+		size += length
+		r.holdsUnfinished("/log", strings.Repeat("x", size))
+	}
+	r.ok(file.Close())
+}
+
+// Each write is cut short just where its first part ends, so the second never comes, or is refused.
+func TestASynchronousAppendThatIsCutShortIsSavedWhenItReturns(t *testing.T) {
+	for name, cut := range map[string]func(r *rig, lastPage []byte){
+		"by a fault": func(r *rig, lastPage []byte) { r.ok(unix.Mprotect(lastPage, unix.PROT_NONE)) },
+		"by a quota": func(r *rig, _ []byte) {
+			r.committed(r.other.SetQuota(r.Context(), "/d", client.Quota{Bytes: maxRequest - 50}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m, pages := r.mount(Config{}), r.pagesOfX(maxRequest+blockSize)
+			r.ok(os.Mkdir(m.at("d"), 0o755))
+			cut(r, pages[maxRequest:])
+			file := r.open(m.at("d/log"), os.O_CREATE|os.O_APPEND|syscall.O_SYNC, "x")
+			count, err := unix.Write(int(file.Fd()), pages[100:][:maxRequest])
+			r.ok(err)
+			r.holdsUnfinished("/d/log", strings.Repeat("x", 1+count))
+		})
+	}
+}
+
+// The limit is the whole process's, so no other test may run meanwhile.
+func TestASynchronousAppendThatEndsAtTheLimitOfAFilesSizeIsSavedWhenItReturns(t *testing.T) {
+	const size = 1 << 32 // The limit is far above all other files of this process.
+	r := newLoneRig(t)
+	m, pages := r.mount(Config{}), r.pagesOfX(maxRequest)
+	file := r.open(m.at("log"), os.O_CREATE|os.O_APPEND|syscall.O_SYNC, "")
+	r.ok(file.Truncate(size))
+	var before unix.Rlimit
+	r.ok(unix.Prlimit(0, unix.RLIMIT_FSIZE, nil, &before))
+	r.ok(unix.Prlimit(0, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: size + maxRequest - 50, Max: before.Max}, nil))
+	count, err := unix.Write(int(file.Fd()), pages)
+	r.ok(errors.Join(err, unix.Prlimit(0, unix.RLIMIT_FSIZE, &before, nil)))
+	info, err := r.other.Stat(t.Context(), "/log")
+	r.ok(err)
+	if info.Size != size+uint64(count) {
+		t.Fatalf("%d of %d bytes are saved", info.Size-size, count)
+	}
+}
+
+// The save of the second part is refused. Linux then reports the first part as written and no error, so the program sends the second again.
+func TestASynchronousAppendWhoseLastSaveFailsIsNotMadeTwice(t *testing.T) {
+	r := newRig(t)
+	m, pages := r.mount(Config{}), r.pagesOfX(maxRequest+100)
+	r.ok(os.Mkdir(m.at("d"), 0o755))
+	file := r.open(m.at("d/log"), os.O_CREATE|os.O_APPEND|syscall.O_SYNC, "x")
+	r.committed(r.other.SetQuota(t.Context(), "/d", client.Quota{Bytes: maxRequest + 50}))
+	count, err := unix.Write(int(file.Fd()), pages)
+	r.ok(err)
+	r.committed(r.other.SetQuota(t.Context(), "/d", client.Quota{}))
+	r.lookAt(m)
+	_, err = file.Write(pages[count:])
+	r.fails(err, syscall.EDQUOT)
+	r.ok(file.Sync())
+	r.holdsUnfinished("/d/log", strings.Repeat("x", 1+len(pages)))
+	r.more(file, "and on")
+}
+
+// Another process appends through the same descriptor before the program has sent its second part again.
+func TestTheFailureOfASynchronousAppendWaitsForTheProcessThatMadeIt(t *testing.T) {
+	r := newLoneRig(t)
+	m, pages := r.mount(Config{}), r.pagesOfX(maxRequest+100)
+	r.ok(os.Mkdir(m.at("d"), 0o755))
+	file := r.open(m.at("d/log"), os.O_CREATE|os.O_APPEND|syscall.O_SYNC, "x")
+	r.committed(r.other.SetQuota(t.Context(), "/d", client.Quota{Bytes: maxRequest + 50}))
+	count, err := unix.Write(int(file.Fd()), pages)
+	r.ok(err)
+	r.committed(r.other.SetQuota(t.Context(), "/d", client.Quota{}))
+	r.lookAt(m)
+	sharer := exec.Command("sh", "-c", "printf y")
+	sharer.Stdout = file
+	shared := sharer.Run()
+	_, err = file.Write(pages[count:])
+	r.fails(err, syscall.EDQUOT)
+	r.ok(shared)
+	r.holdsUnfinished("/d/log", strings.Repeat("x", 1+len(pages))+"y")
+}
+
+// pagesOfX returns a buffer that starts on a page.
+func (r *rig) pagesOfX(size int) []byte {
+	pages, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	r.ok(err)
+	r.Cleanup(func() { r.ok(unix.Munmap(pages)) })
+	copy(pages, strings.Repeat("x", size))
+	return pages
+}
+
+// appendsInOnePiece has each request saved by itself, and checks that no version has a part of a write.
+func (r *rig) appendsInOnePiece(length int, flags int) {
+	r.Helper()
+	m := r.mount(Config{})
+	r.replace("/log", "x")
+	file := r.open(m.at("log"), flags|syscall.O_SYNC, "")
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_APPEND)
+	r.ok(err)
+	before := r.version()
+	_, err = file.Write(r.pagesOfX(length + blockSize)[blockSize-1:][:length])
+	r.ok(err)
+	for v, last := before, r.version(); v <= last; v++ {
+		info, err := r.other.At(v).Stat(r.Context(), "/log")
+		r.ok(err)
+		if got := int(info.Size) - 1; got != 0 && got != length {
+			r.Fatalf("version %d has %d bytes of a write of %d", v, got, length)
+		}
+	}
+	r.ok(file.Close())
+	r.holds("/log", strings.Repeat("x", 1+length))
+}
+
+// With 0, the descriptor is given O_APPEND only after its open, as by fdopen.
+func TestAnAppendOf1020KiBIsOneRequest(t *testing.T) {
+	r := newRig(t)
+	for _, flags := range []int{os.O_APPEND, 0} {
+		r.appendsInOnePiece(1020<<10, flags)
+	}
+}
+
+func TestAnAppendOfAMebibyteArrivesWhole(t *testing.T) {
+	known.Bug(t)
+	newRig(t).appendsInOnePiece(1<<20, os.O_APPEND)
+}
+
+func TestACloseThatOnlyAppendsLeavesALogWholeUnlessItsWriterHasBeenNamed(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.replace("/log", "one ")
+	file := r.open(m.at("log"), os.O_APPEND, "two ")
+	r.ok(closeACopy(file))
+	r.isWhole("/log", "one two ")
+
+	m.attend()
+	r.endLeases()
+	r.more(file, "three ")
+	r.ok(closeACopy(file))
+	r.holdsUnfinished("/log", "one two three ")
+	r.ok(file.Close())
+	r.holds("/log", "one two three ")
+}

@@ -1,0 +1,138 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+var (
+	errUnlinked = fmt.Errorf("it was removed through this mount: %w", syscall.ENOENT)
+	errRemoved  = fmt.Errorf("another client has removed it, or a directory above it: %w", syscall.ESTALE)
+	errSetAside = fmt.Errorf("its writes could not be saved before a lock ended: %w", syscall.EIO)
+)
+
+var errnos = map[api.Code]syscall.Errno{
+	api.Code_INVALID:       syscall.EINVAL,
+	api.Code_NOT_FOUND:     syscall.ENOENT,
+	api.Code_EXISTS:        syscall.EEXIST,
+	api.Code_CONFLICT:      syscall.ESTALE,
+	api.Code_CYCLE:         syscall.EINVAL,
+	api.Code_UNAVAILABLE:   syscall.EHOSTDOWN,
+	api.Code_OVERLOADED:    syscall.EHOSTDOWN,
+	api.Code_UNKNOWN:       syscall.ETIMEDOUT,
+	api.Code_DENIED:        syscall.EACCES,
+	api.Code_EXPIRED:       syscall.ESTALE,
+	api.Code_LAPSED:        syscall.ESTALE,
+	api.Code_STALE:         syscall.ESTALE,
+	api.Code_OVER_QUOTA:    syscall.EDQUOT,
+	api.Code_NOT_DIRECTORY: syscall.ENOTDIR,
+	api.Code_IS_DIRECTORY:  syscall.EISDIR,
+	api.Code_NOT_EMPTY:     syscall.ENOTEMPTY,
+	api.Code_BUSY:          syscall.EBUSY,
+}
+
+// errnoOf is the one place where errors become errnos. Corruption, and whatever has no better name, is EIO.
+func errnoOf(err error) syscall.Errno {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return errno
+	}
+	if errno, ok := errnos[api.CodeOf(err)]; ok {
+		return errno
+	}
+	return syscall.EIO
+}
+
+// unanswered reports whether a failure is for want of an answer, so that another attempt may succeed.
+func unanswered(err error) bool {
+	return errors.Is(err, context.Canceled) || (err != nil && api.CodeOf(err).Transient())
+}
+
+// call is the context of one request. The kernel tells of a signal, but not whether it is fatal, and few programs
+// expect a file system to heed one. So a request heeds it only once it has waited unusually long.
+type call struct {
+	context.Context
+	fs     *fileSystem
+	cancel context.CancelCauseFunc
+	timer  *time.Timer
+}
+
+// looking begins a request that changes nothing.
+func (f *fileSystem) looking(signal <-chan struct{}) call {
+	return f.begin(signal, f.timing.interruptLook, syscall.EINTR)
+}
+
+// changing begins a request whose change cannot be called back once it has been sent.
+func (f *fileSystem) changing(signal <-chan struct{}) call {
+	return f.begin(signal, f.timing.interruptChange, syscall.ETIMEDOUT)
+}
+
+func (f *fileSystem) begin(signal <-chan struct{}, deafFor time.Duration, result syscall.Errno) call {
+	ctx, cancel := context.WithCancelCause(f.ctx)
+	timer := time.AfterFunc(deafFor, func() {
+		select {
+		case <-signal:
+			cancel(result)
+		case <-ctx.Done():
+		}
+	})
+	return call{ctx, f, cancel, timer}
+}
+
+// end returns the answer for the kernel, and logs what an errno cannot explain.
+func (c call) end(err error) fuse.Status {
+	c.timer.Stop()
+	cause, interrupted := context.Cause(c).(syscall.Errno)
+	c.cancel(nil)
+	if interrupted && unanswered(err) {
+		err = fmt.Errorf("%w: %v", cause, err)
+	}
+	return c.fs.status(err)
+}
+
+func (f *fileSystem) status(err error) fuse.Status {
+	if err == nil {
+		return fuse.OK
+	}
+	errno := errnoOf(err)
+	if errno == syscall.EIO || errno == syscall.EHOSTDOWN || errno == syscall.ETIMEDOUT {
+		f.Logger.Warn("a request failed", "error", err)
+	}
+	return fuse.Status(errno)
+}
+
+// slowMutex may be held through an outage, so the wait for it ends with a context.
+type slowMutex chan struct{}
+
+func newSlowMutex() slowMutex { return make(slowMutex, 1) }
+
+func (m slowMutex) lock(ctx context.Context) error {
+	select {
+	case m <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// mustLock waits for as long as it takes.
+func (m slowMutex) mustLock() { m <- struct{}{} }
+
+func (m slowMutex) unlock() { <-m }
+
+func (m slowMutex) tryLock() bool {
+	select {
+	case m <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}

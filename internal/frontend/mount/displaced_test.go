@@ -1,0 +1,434 @@
+//go:build linux
+
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+func TestAProgramThatDropsItsOwnFilesNameClosesItWithoutAnError(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	for name, drop := range map[string]func(){
+		"removed": func() { r.ok(os.Remove(m.at("f"))) },
+		"published by a link": func() {
+			r.ok(errors.Join(os.Link(m.at("f"), m.at("published")), os.Remove(m.at("f"))))
+		},
+		"replaced, as a log is by its compaction": func() {
+			r.write(m.at("next"), "")
+			r.ok(os.Rename(m.at("next"), m.at("f")))
+		},
+	} {
+		for _, later := range []string{"", " and more"} {
+			t.Log(name, later)
+			file, err := os.OpenFile(m.at("f"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
+			r.ok(err)
+			defer file.Close()
+			r.more(file, name)
+			drop()
+			r.more(file, later)
+			r.ok(file.Close())
+			r.awaitReleases(m)
+			r.newestInTrash(name + later)
+			r.ok(os.RemoveAll(m.at("published")))
+		}
+	}
+}
+
+func TestAProgramIsToldThatAnotherHasRemovedAllThatItWrote(t *testing.T) {
+	r := newRig(t)
+	m, elsewhere := r.mount(Config{}), r.mount(Config{})
+	for name, remove := range map[string]func(){
+		"removed": func() { r.ok(os.Remove(elsewhere.at("f"))) },
+		"renamed over": func() {
+			r.write(elsewhere.at("new"), "")
+			r.ok(os.Rename(elsewhere.at("new"), elsewhere.at("f")))
+		},
+	} {
+		file := r.open(m.at("f"), os.O_CREATE|os.O_TRUNC, name)
+		remove()
+		r.fails(file.Close(), syscall.ESTALE)
+		r.newestInTrash(name)
+	}
+}
+
+// A log is rotated twice on another machine, while its writer holds on to the first.
+func TestAFileThatIsMovedElsewhereAndThenReplacedGoesToTheTrash(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	file := r.open(m.at("log"), os.O_CREATE|os.O_APPEND, "one ")
+	r.ok(file.Sync())
+	r.moves("/log", "/log.1")
+	r.replace("/log", "another")
+	r.moves("/log", "/log.1")
+	r.more(file, "two")
+	r.fails(file.Close(), syscall.ESTALE)
+	r.holds("/log.1", "another")
+	r.newestInTrash("one two")
+}
+
+func TestAFileThatIsMovedElsewhereAndThenReplacedIsWholeInTheTrashOnlyAtItsClose(t *testing.T) {
+	for name, flags := range map[string]int{"written": os.O_TRUNC, "appended": os.O_APPEND} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m := r.mount(Config{})
+			file := r.open(m.at("log"), os.O_CREATE|flags, "one ")
+			r.ok(file.Sync())
+			r.moves("/log", "/log.1")
+			r.replace("/log", "another")
+			r.moves("/log", "/log.1")
+			r.more(file, "two ")
+			r.ok(file.Sync())
+			if whole := r.wholeInTrash(); len(whole) > 0 {
+				t.Fatalf("%q pass for whole", whole)
+			}
+			r.more(file, "three")
+			r.fails(file.Close(), syscall.ESTALE)
+			r.awaitReleases(m)
+			r.holds("/log.1", "another")
+			r.trashedBeside("/log.1", "one two three")
+		})
+	}
+}
+
+func TestTheCloseOfAFileThatIsMovedElsewhereAndThenReplacedSucceedsIfAllWasSaved(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	file := r.openSynced(m, "log", "all of it")
+	r.moves("/log", "/log.1")
+	r.replace("/log", "another")
+	r.moves("/log", "/log.1")
+	r.replace("/log", "the next")
+	r.ok(file.Close())
+	r.holds("/log.1", "another")
+}
+
+func TestAFileThatIsReplacedBetweenItsLastSaveAndItsCloseIsWholeInTheTrash(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	file := r.openSynced(m, "f", "all of it")
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.holds("/f", "another")
+	r.trashedBeside("/f", "all of it")
+}
+
+func TestAnOpenDraftThatIsPublishedAndThenReplacedIsWholeInTheTrash(t *testing.T) {
+	r := newRig(t)
+	m, rival := r.mount(Config{}), r.mount(Config{})
+	file := r.openSynced(m, "draft", "all")
+	r.ok(os.Rename(m.at("draft"), m.at("f")))
+	r.more(file, " of it")
+	r.ok(file.Sync())
+	r.write(rival.at("another"), "another")
+	r.ok(os.Rename(rival.at("another"), rival.at("f")))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.holds("/f", "another")
+	r.trashedBeside("/f", "all of it")
+}
+
+func TestAReplacedFileThatIsClosedInAnOutageBecomesWholeInTheTrash(t *testing.T) {
+	r := newRig(t)
+	var cut atomic.Bool
+	m := r.mount(Config{Client: r.impatientClient(&cut)})
+	file := r.openSynced(m, "f", "all of it")
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.lookAt(m)
+	cut.Store(true)
+	err := file.Close()
+	cut.Store(false)
+	r.ok(err)
+	r.await("it is whole", func() bool {
+		m.fs.keeper.poke()
+		return len(r.wholeInTrash()) > 0
+	})
+	r.trashed(r.wholeInTrash()[0], "all of it")
+}
+
+func TestAReplacedFileThatHasAnotherWritersPartIsNotWholeInTheTrash(t *testing.T) {
+	for _, when := range []string{"before the open", "before a save", "before a look"} {
+		t.Run(when, func(t *testing.T) {
+			r := newRig(t)
+			m, rival := r.mount(Config{}), r.mount(Config{})
+			part := func(now string) {
+				if when == now {
+					r.ok(r.open(rival.at("f"), os.O_CREATE|os.O_APPEND, "half a li").Sync())
+				}
+			}
+			part("before the open")
+			file := r.open(m.at("f"), os.O_CREATE|os.O_APPEND, "one\n")
+			r.ok(file.Sync())
+			part("before a save")
+			r.more(file, "two\n")
+			r.ok(file.Sync())
+			part("before a look")
+			if when == "before a look" {
+				r.lookAt(m)
+			}
+			r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+			r.ok(file.Close())
+			r.awaitReleases(m)
+			if whole := r.wholeInTrash(); len(whole) > 0 {
+				t.Fatalf("%q pass for whole", whole)
+			}
+		})
+	}
+}
+
+func TestAReplacedFileThatAnotherChangedInPlaceIsWholeInTheTrashOnlyIfThatOneHadFinished(t *testing.T) {
+	for _, learnt := range []string{"by a save", "by a look"} {
+		for _, finished := range []bool{false, true} {
+			t.Run(fmt.Sprint(learnt, ", finished: ", finished), func(t *testing.T) {
+				r := newRig(t)
+				m, rival := r.mount(Config{}), r.mount(Config{})
+				file := r.openSynced(m, "f", "all of it")
+				edit := r.open(rival.at("f"), 0, "ALL")
+				r.ok(edit.Sync())
+				if finished {
+					r.ok(edit.Close())
+					r.awaitReleases(rival)
+				}
+				if learnt == "by a save" {
+					_, err := file.WriteAt([]byte("it"), 7)
+					r.ok(err)
+					r.ok(file.Sync())
+				} else {
+					r.lookAt(m)
+				}
+				r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+				r.ok(file.Close())
+				r.awaitReleases(m)
+				if finished {
+					r.trashedBeside("/f", "ALL of it")
+				} else if whole := r.wholeInTrash(); len(whole) > 0 {
+					t.Fatalf("%q pass for whole", whole)
+				}
+			})
+		}
+	}
+}
+
+// The file counts one writer, but that is not this mount, whose mark was on the file before.
+func TestAReplacedFileThatALockHasBroughtIsNotWholeInTheTrash(t *testing.T) {
+	r := newRig(t)
+	m, rival := r.mount(Config{}), r.mount(Config{})
+	file := r.openSynced(m, "f", "all of it")
+	r.committed(r.other.Put(t.Context(), "/f", []byte("rewritten"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(r.open(rival.at("f"), 0, "RE").Sync())
+	r.ok(flock(file, syscall.LOCK_EX))
+	r.ok(flock(file, syscall.LOCK_UN))
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	if whole := r.wholeInTrash(); !slices.Equal(whole, []string{"/f"}) { // That is what the edit overwrote.
+		t.Fatalf("%q pass for whole", whole)
+	}
+}
+
+func TestAReplacedFileThatAnotherHadResumedIsNotWholeInTheTrash(t *testing.T) {
+	r := newRig(t)
+	m, rival := r.mount(Config{}), r.mount(Config{})
+	file := r.openSynced(m, "f", "all of it")
+	r.endLeases()
+	r.declareWhole("/f")
+	r.ok(r.open(rival.at("f"), 0, "ALL").Sync())
+	r.lookAt(m)
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	if whole := r.wholeInTrash(); !slices.Equal(whole, []string{"/f"}) { // That is what the edit overwrote.
+		t.Fatalf("%q pass for whole", whole)
+	}
+}
+
+// The file counts one dead writer, as it did when the mount lost its mark, but that is another.
+func TestAMountWhoseFileWasFinishedByHandDoesNotFinishForAnotherWhoHasDiedSince(t *testing.T) {
+	r := newRig(t)
+	for _, name := range []string{"replaced", "left"} {
+		m, path := r.mount(Config{}), "/"+name
+		file := r.openSynced(m, name, "all of it")
+		r.endLeases()
+		r.declareWhole(path)
+		r.appendAndDie(path, " half")
+		r.lookAt(m)
+		if name == "replaced" {
+			r.committed(r.other.Put(t.Context(), path, []byte("another"), client.PutOptions{Replace: true, Force: true}))
+		}
+		r.ok(file.Close())
+		r.awaitReleases(m)
+	}
+	if whole := r.wholeInTrash(); len(whole) > 0 {
+		t.Errorf("%q pass for whole", whole)
+	}
+	r.holdsUnfinished("/left", "all of it half")
+}
+
+// Its unsaved bytes take the name back, in a new entry that counts nobody else.
+func TestAMountWhoseFileWasFinishedByHandKnowsALaterDeadWriterFromItself(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	file := r.openSynced(m, "f", "all of it")
+	r.endLeases()
+	r.declareWhole("/f")
+	r.appendAndDie("/f", " half")
+	r.lookAt(m)
+	_, err := file.WriteAt([]byte("A"), 0)
+	r.ok(err)
+	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	r.holdsUnfinished("/f", "All of it half")
+}
+
+func TestANewFileThatIsGoneNeverComesBack(t *testing.T) {
+	for name, end := range map[string]func(*rig, mounted){
+		"unlinked": func(r *rig, m mounted) { r.ok(os.Remove(m.at("f"))) },
+		"set aside": func(r *rig, m mounted) {
+			m.fs.setAllAside(client.ErrLockLost)
+			r.committed(r.other.Remove(r.Context(), "/f", client.RemoveOptions{Force: true}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m := r.mount(Config{})
+			for _, text := range []string{"", "scratch"} {
+				for _, flags := range []int{0, os.O_TRUNC} {
+					for _, successor := range []bool{false, true} {
+						file := r.open(m.at("f"), os.O_CREATE|flags, text)
+						end(r, m)
+						if successor {
+							r.committed(r.other.Put(t.Context(), "/f", []byte("months of results"), client.PutOptions{}))
+						}
+						_ = closeACopy(file) // It fails for a file that was set aside, as does all that follows.
+						m.attend()
+						_, _ = file.WriteString("more")
+						_ = file.Close()
+						r.awaitReleases(m)
+						if successor {
+							r.isWhole("/f", "months of results")
+							r.committed(r.other.Remove(t.Context(), "/f", client.RemoveOptions{}))
+						}
+						r.lacks("/f")
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestOutputThatAnotherProcessRemovesReachesTheTrash(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{})
+	for _, script := range []string{`rm "$0"`, `exec 3< "$0"; rm "$0"`, `echo other > "$0.new"; mv "$0.new" "$0"`} {
+		for _, flags := range []int{os.O_WRONLY, os.O_RDWR} {
+			file, err := os.OpenFile(m.at("out"), os.O_CREATE|os.O_TRUNC|flags, 0o644)
+			r.ok(err)
+			defer file.Close()
+			watcher, err := os.Open(m.at("out"))
+			r.ok(err)
+			defer watcher.Close()
+			r.more(file, "before")
+			r.ok(exec.Command("sh", "-c", script, m.at("out")).Run())
+			r.more(file, script)
+			r.ok(file.Close())
+			r.newestInTrash("before" + script)
+		}
+	}
+}
+
+func TestATemporaryFileIsSavedOnlyIfItIsSynced(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{})
+	r.ok(exec.Command("sh", "-c", `exec 3<> "$0"; rm "$0"; /bin/echo scratch >&3`, m.at("f")).Run())
+	r.awaitReleases(m)
+	for path, sizes := range r.trash() {
+		if len(sizes) > 1 || sizes[0] != 0 {
+			t.Fatal("the trash has", path, sizes)
+		}
+	}
+
+	text := noise(2*chunkSize + 1)
+	file := r.open(m.at("f"), os.O_CREATE, "")
+	r.ok(os.Remove(m.at("f")))
+	r.more(file, text)
+	r.ok(file.Sync())
+	r.newestInTrash(text)
+	r.ok(file.Close())
+	r.lacks("/f")
+}
+
+// The request is made directly, as the kernel would make it if its lookup had come just before the other's move.
+func TestAFileThatWasMovedAwayIsNotTakenForTheVictim(t *testing.T) {
+	root := fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID, Caller: fuse.Caller{Pid: uint32(os.Getpid())}}
+	for name, request := range map[string]func(*fileSystem) fuse.Status{
+		"unlink": func(f *fileSystem) fuse.Status { return f.Unlink(nil, &root, "out") },
+		"rename": func(f *fileSystem) fuse.Status {
+			return f.Rename(nil, &fuse.RenameIn{InHeader: root, Newdir: fuse.FUSE_ROOT_ID}, "next", "out")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m := r.mount(Config{})
+			r.write(m.at("next"), "next")
+			file := r.open(m.at("out"), os.O_CREATE|os.O_EXCL, "first")
+			r.ok(file.Sync())
+			r.committed(r.other.Begin().Move("/out", "/kept", client.MoveOptions{}).Put("/out", nil, client.PutOptions{}).Commit(t.Context()))
+			if status := request(m.fs); !status.Ok() {
+				t.Fatal(status)
+			}
+			r.more(file, "second")
+			r.ok(file.Close())
+			r.holds("/kept", "firstsecond")
+		})
+	}
+}
+
+func TestALockFileThatAnotherHasMadeNeedsNoRightToDelete(t *testing.T) {
+	r := newRig(t, servertest.WithKeys(t))
+	m := r.mountAs("writer", &client.Grant{Path: "/", Read: true, Write: true})
+	r.committed(r.other.Put(t.Context(), "/lock", nil, client.PutOptions{}))
+	file := r.open(m.at("lock"), os.O_CREATE|os.O_TRUNC, "")
+	r.ok(errors.Join(flock(file, unix.LOCK_EX), file.Close()))
+	r.holds("/lock", "")
+}
+
+func TestAFileThatWasOpenBeforeARestoreOfTheRootIsNotTheRestoredOne(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.Mkdir(m.at("run"), 0o755))
+	paths := []string{"/out", "/run/out"}
+	for _, path := range paths {
+		r.write(m.at(path), "monday")
+	}
+	monday, err := r.other.Version(t.Context())
+	r.ok(err)
+	var files []*os.File
+	for _, path := range paths {
+		r.ok(r.open(m.at(path), 0, "aaaaaaaaaa").Close())
+		files = append(files, r.open(m.at(path), 0, ""))
+	}
+	r.committed(r.other.Restore(t.Context(), r.other.At(monday), "/", client.Guarded{Force: true}))
+	for i, path := range paths {
+		r.shows(m.at(path), "monday")
+		_, err := files[i].WriteAt([]byte("b"), 10)
+		r.ok(err)
+		r.fails(files[i].Close(), syscall.ESTALE)
+		r.holds(path, "monday")
+		r.newestInTrash("aaaaaaaaaab")
+	}
+}

@@ -1,0 +1,130 @@
+//go:build linux
+
+package mount
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+func TestARemovedFileIsSavedToTheTrashThoughItsLastSaveHasLeftTheHistory(t *testing.T) {
+	r := newForgetfulRig(t)
+	m := r.mount(Config{})
+	file := r.openSynced(m, "f", "first ")
+	r.unseenBy(m, func() {})
+	r.committed(r.other.Remove(t.Context(), "/f", client.RemoveOptions{Force: true}))
+	r.more(file, "second")
+	r.fails(file.Close(), syscall.ESTALE)
+	r.trashed("/f", "first second")
+}
+
+func TestAFileThatIsOnlyOpenFollowsAMoveThatHasLeftTheHistory(t *testing.T) {
+	r := newForgetfulRig(t)
+	m := r.mount(Config{})
+	r.replace("/f", "old")
+	file := r.open(m.at("f"), 0, "")
+	r.unseenBy(m, func() { r.moves("/f", "/moved") })
+	r.more(file, "new")
+	r.ok(file.Close())
+	r.comesToHold("/moved", "new")
+}
+
+// closeReplacedLongAgo closes a file that was replaced with all its bytes saved, in a version that the history no longer has.
+func (r *rig) closeReplacedLongAgo() {
+	r.Helper()
+	m := r.mount(Config{})
+	file := r.openSynced(m, "f", "all of it")
+	r.unseenBy(m, func() {
+		r.committed(r.other.Put(r.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	})
+	r.ok(file.Close())
+	r.awaitReleases(m)
+}
+
+func TestTheCloseOfAReplacedFileSucceedsThoughItsLastSaveHasLeftTheHistory(t *testing.T) {
+	r := newForgetfulRig(t)
+	r.closeReplacedLongAgo()
+	r.comesToHold("/f", "another")
+}
+
+func TestAReplacedFileIsWholeInTheTrashThoughItsLastSaveHasLeftTheHistory(t *testing.T) {
+	r := newForgetfulRig(t)
+	r.closeReplacedLongAgo()
+	if !slices.ContainsFunc(r.wholeInTrash(), func(path string) bool { return strings.HasPrefix(path, "/f.~") }) {
+		t.Fatal("the trash has no whole item of it")
+	}
+}
+
+func newForgetfulRig(t *testing.T) *rig {
+	return newRig(t, servertest.RealTick, func(_ int, cfg *server.NodeConfig) {
+		cfg.History, cfg.Commit.CheckpointEvery = 200*time.Millisecond, 50*time.Millisecond
+	})
+}
+
+// unseenBy keeps the mount from saving until what change does has left the history.
+func (r *rig) unseenBy(m mounted, change func()) {
+	r.Helper()
+	defer m.stall()()
+	change()
+	r.replace("/clock", "tick") // The mount may have pinned the version before this.
+	version := r.version()
+	r.await("the history has passed", func() bool {
+		r.replace("/clock", "tick")
+		_, err := r.other.At(version).Stat(r.Context(), "/")
+		return errors.Is(err, client.ErrExpired)
+	})
+}
+
+// comesToHold reads a file again if the history passes in the middle of the read, or the release has yet to finish it.
+func (r *rig) comesToHold(path, want string) {
+	r.Helper()
+	r.await(path+" is whole", func() bool {
+		got, _, _ := r.other.ReadFile(r.Context(), path)
+		return string(got) == want
+	})
+}
+
+func TestAFileBeingWrittenFollowsAMoveThatHasLeftTheHistory(t *testing.T) {
+	for name, c := range map[string]struct{ from, after string }{
+		"the file":      {"/run/out", "/moved"},
+		"its directory": {"/run", "/moved/out"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newForgetfulRig(t)
+			m := r.mount(Config{})
+			r.ok(os.Mkdir(m.at("run"), 0o755))
+			file := r.openSynced(m, "run/out", "first ")
+			r.unseenBy(m, func() { r.moves(c.from, "/moved") })
+			r.more(file, "second")
+			r.ok(file.Close())
+			r.comesToHold(c.after, "first second")
+			r.lacks("/run/out")
+		})
+	}
+}
+
+func TestAShortHistoryDoesNotLeadAnOpenFileToAnotherThatHasReplacedIt(t *testing.T) {
+	r := newForgetfulRig(t)
+	m := r.mount(Config{})
+	file := r.openSynced(m, "out", "first ")
+	r.unseenBy(m, func() {
+		r.replace("/another", "another file")
+		r.moves("/another", "/out")
+		r.moves("/out", "/moved")
+	})
+	_, err := file.WriteString("second")
+	r.fails(errors.Join(err, file.Close()), syscall.ESTALE)
+	r.await("the other file is read", func() bool {
+		got, _, _ := r.other.WithUnfinished().ReadFile(t.Context(), "/moved")
+		return string(got) == "another file"
+	})
+}

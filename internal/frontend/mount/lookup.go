@@ -1,0 +1,299 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
+	"github.com/coppicefs/coppice/internal/sdk/lease"
+)
+
+// pinnedCache is how long the kernel may remember anything of a version, which cannot change.
+const pinnedCache = time.Hour
+
+// Lookup is linearizable.
+func (f *fileSystem) Lookup(signal <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if len(name) > api.MaxName {
+		return fuse.Status(syscall.ENAMETOOLONG)
+	}
+	c := f.looking(signal)
+	n, err := f.lookup(c, f.table.node(in.NodeId), name)
+	if f.Pin != nil && errors.Is(err, api.Code_NOT_FOUND) {
+		out.SetEntryTimeout(pinnedCache) // With no node, the kernel remembers that the name is missing.
+		return c.end(nil)
+	}
+	return c.endWithEntry(n, err, out)
+}
+
+// Forget undoes lookups.
+func (f *fileSystem) Forget(number, lookups uint64) {
+	f.table.locked(func() {
+		if n := f.table.nodes[number]; n != nil {
+			f.table.forget(n, lookups)
+		}
+	})
+}
+
+// lookup returns the node for a name, and counts it as given to the kernel.
+func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node, error) {
+	asked := time.Now()
+	answer, err := f.find(ctx, dir, name)
+	if errors.Is(err, api.Code_NOT_FOUND) {
+		f.table.locked(func() {
+			dir.allowance = allowanceOf(answer.Found)
+			f.table.unname(f.table.child(dir, name))
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	s := sightOf(answer)
+	if s.Kind == api.Kind_FILE {
+		if err := f.settleWriters(ctx, s); err != nil {
+			return nil, err
+		}
+	}
+	var n *node
+	a := attrsOf(s.Entry, f.owner)
+	f.table.locked(func() {
+		n = f.adopt(dir, name, s, a)
+		if !answer.Leased {
+			n.looked = asked
+		}
+		if !a.isDir() {
+			n.allowance = allowanceOf(answer.Found)
+		}
+	})
+	f.recent.add(s, answer.Found.GetBody())
+	f.publish(ctx, n)
+	return n, nil
+}
+
+// find asks about a name in a directory, or about n itself if the name is empty.
+func (f *fileSystem) find(ctx context.Context, n *node, name string) (lease.Answer, error) {
+	state := f.table.stateOf(n)
+	if state.gone != nil {
+		return lease.Answer{}, state.gone
+	}
+	ask := f.findPinned
+	if f.Pin == nil {
+		ask = f.leases.Lookup
+	}
+	answer, err := ask(ctx, state.ref, name)
+	if refusal := answer.Found.GetError(); refusal != nil {
+		err = refusal
+	}
+	if errors.Is(err, api.Code_STALE) {
+		f.table.locked(func() {
+			f.table.end(n)
+			err = n.gone
+		})
+	}
+	return answer, err
+}
+
+func (f *fileSystem) findPinned(ctx context.Context, dir *api.Ref, name string) (lease.Answer, error) {
+	stats, err := f.conn.Stat(ctx, &api.Stat{Base: dir, Paths: []string{"/" + name}, At: f.at, LastBody: true})
+	if err != nil {
+		return lease.Answer{}, err
+	}
+	return lease.Answer{Found: stats.Found[0], Version: stats.Version}, nil
+}
+
+// stat asks about a path. Like most of the mount's reads, it takes a file as it is, without asking its writers.
+func (f *fileSystem) stat(ctx context.Context, path string) (sight, error) {
+	stats, err := f.conn.Stat(ctx, &api.Stat{Paths: []string{path}, At: f.at, AsIs: true})
+	if err != nil {
+		return sight{}, err
+	}
+	return sight{stats.Found[0].GetEntry(), path, stats.Version}, conn.Err(stats.Found[0].GetError())
+}
+
+func sightOf(a lease.Answer) sight { return sight{a.Found.GetEntry(), a.Found.GetPath(), a.Version} }
+
+func isGone(err error) bool { return err == errRemoved || err == errUnlinked }
+
+// look asks a server about n's entry, wherever it is now. The node keeps its bytes.
+func (f *fileSystem) look(ctx context.Context, n *node) (sight, error) {
+	asked := time.Now()
+	answer, err := f.find(ctx, n, "")
+	if err != nil {
+		return sight{}, err
+	}
+	s := sightOf(answer)
+	a := attrsOf(s.Entry, f.owner)
+	f.table.locked(func() {
+		if !n.standsFor(s, a) {
+			f.table.unname(n)
+		}
+		n.learn(s, a)
+		n.looked = asked
+		if !a.isDir() {
+			n.allowance = allowanceOf(answer.Found)
+		}
+	})
+	return s, nil
+}
+
+// standsFor reports whether a lookup that has found s may answer with n. If s is the older, n is the better answer.
+//
+// The kernel may keep a file's attributes for a while, and drops an answer that another has overtaken.
+// So a file whose attributes another client has changed is a new node too.
+func (n *node) standsFor(s sight, a attrs) bool {
+	switch {
+	case n.id != s.id() || n.kind != a.kind() || n.attrs.target != a.target || s.compareBytes(n.at) > 0:
+		return false
+	case n.kind != syscall.S_IFREG || n.file != nil:
+		return true
+	}
+	return !n.shifted && (s.version < n.ref.Version || a.equal(n.attrs))
+}
+
+// adopt counts a lookup of the node that stands for s under a name. It runs under the table's mutex.
+func (f *fileSystem) adopt(dir *node, name string, s sight, a attrs) *node {
+	n := f.table.child(dir, name)
+	if n != nil && n.standsFor(s, a) {
+		n.learn(s, a)
+	} else {
+		n = f.table.add(s, a)
+		f.table.setName(n, dir, name)
+	}
+	n.lookups++
+	if file := f.table.fileFor(n); file != nil {
+		f.attach(n, file)
+	}
+	return n
+}
+
+// settleWriters brings this mount's writers of a file up to a sight of it, so that a lookup can join them.
+func (f *fileSystem) settleWriters(ctx context.Context, s sight) error {
+	var behind []*openFile
+	ending := false
+	f.table.locked(func() {
+		files := f.table.files[s.id()]
+		ending = slices.ContainsFunc(files, func(file *openFile) bool { return file.writers == 0 && file.unsaved != nil })
+		for _, file := range files {
+			if file.writers > 0 && s.compareBytes(file.first.at) > 0 {
+				behind = append(behind, file)
+			}
+		}
+	})
+	if ending { // What a mapping wrote is about to be saved, or what a close could not save to go out of sight.
+		if err := f.awaitCloses(ctx, s.id()); err != nil {
+			return err
+		}
+	}
+	for _, file := range behind {
+		// The difference may be the file's own save, whose answer is still on its way.
+		if err := file.mu.lock(ctx); err != nil {
+			return err
+		}
+		if s.GetBorn() == f.table.stateOf(file.first).at.GetBorn() {
+			f.rebase(file, s)
+		}
+		file.mu.unlock()
+	}
+	return nil
+}
+
+// endWithEntry is end for a request that answers with a node.
+func (c call) endWithEntry(n *node, err error, out *fuse.EntryOut) fuse.Status {
+	if err == nil {
+		c.fs.describeEntry(n, out)
+	}
+	return c.end(err)
+}
+
+func (f *fileSystem) describeEntry(n *node, out *fuse.EntryOut) {
+	out.NodeId = n.number
+	out.SetAttrTimeout(f.describe(n, &out.Attr))
+	if f.Pin != nil {
+		out.SetEntryTimeout(pinnedCache)
+	}
+}
+
+// describe fills in n for the kernel, and returns how long that may keep it.
+func (f *fileSystem) describe(n *node, out *fuse.Attr) time.Duration {
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	n.shown().fill(out)
+	out.Ino = n.id.inode()
+	if n.gone != nil {
+		out.Nlink = 0
+	}
+	switch {
+	case f.Pin != nil:
+		return pinnedCache
+	case n.kind == syscall.S_IFREG && n.file == nil && !n.shifted && !n.at.GetUnfinished():
+		return f.timing.tail // Only an open descriptor reaches a node without a lookup.
+	}
+	return 0
+}
+
+// GetAttr asks a server about a directory. Anything else was looked up by this very system call, or is open.
+func (f *fileSystem) GetAttr(signal <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	c := f.looking(signal)
+	n := f.table.node(in.NodeId)
+	switch {
+	case n.kind == syscall.S_IFREG:
+		f.followAppends(c, n)
+		f.publish(c, n)
+	case n.kind == syscall.S_IFDIR && !f.leaseDescribes(n):
+		if err := f.renewDirectory(c, n); err != nil {
+			return c.end(err)
+		}
+	}
+	out.SetTimeout(f.describe(n, &out.Attr))
+	return c.end(nil)
+}
+
+// leaseDescribes reports whether a directory's attributes may be given from memory. That is only for a mount whose
+// permissions the kernel checks. It asks about every directory on every path, just as it asks for stat.
+// A lease vouches for the mode and the owner. The times may lack what other clients did in the last second.
+func (f *fileSystem) leaseDescribes(dir *node) bool {
+	state := f.table.stateOf(dir)
+	recent := time.Since(state.looked) < f.timing.directory && state.looked.After(state.touched)
+	if !f.AllowOther || f.Pin != nil || !recent {
+		return false
+	}
+	answer, held := f.leases.Held(state.ref)
+	if held && answer.Version > state.ref.Version {
+		s := sightOf(answer)
+		f.table.locked(func() { dir.learn(s, attrsOf(s.Entry, f.owner)) })
+	}
+	return held
+}
+
+// renewDirectory brings a directory's attributes up to date. One that has been removed keeps its last.
+func (f *fileSystem) renewDirectory(ctx context.Context, dir *node) error {
+	if f.Pin != nil {
+		return nil
+	}
+	if _, err := f.look(ctx, dir); !isGone(err) {
+		return err
+	}
+	return nil
+}
+
+// Access is asked only of a mount for one user, who may do all but run what is not a program.
+func (f *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
+	var a attrs
+	f.table.locked(func() { a = f.table.nodes[in.NodeId].shown() })
+	if in.Mask&fuse.X_OK != 0 && !a.isDir() && a.mode&0o111 == 0 {
+		return fuse.EACCES
+	}
+	return fuse.OK
+}
+
+// Readlink needs no server: a symlink with another target is another node.
+func (f *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	return []byte(f.table.stateOf(f.table.node(in.NodeId)).attrs.target), fuse.OK
+}

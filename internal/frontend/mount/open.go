@@ -1,0 +1,272 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/write"
+)
+
+// maxRaces bounds how often a request starts again because others have changed the name meanwhile.
+const maxRaces = 64
+
+// handle is one open of a file. Any number of descriptors and mappings, in any processes, may share it.
+type handle struct {
+	number uint64
+	node   *node
+	file   *openFile // It is nil unless the handle may write.
+	flags  uint32
+	opener fuse.Caller
+	direct bool // Its reads and writes bypass the page cache.
+
+	// These are under the table's mutex.
+	locker         bool // A lock has been asked for that covers it.
+	closedByOpener bool
+
+	// These are under the file's mu. See noteAppend.
+	mayContinue bool
+	unheard     map[uint64]error // These are by process.
+}
+
+// belongsTo reports whether a thread opened h, and has closed no descriptor of it. Thread 0 is any outside the
+// mount's PID namespace.
+func (h *handle) belongsTo(thread uint32) bool {
+	return thread != 0 && h.opener.Pid == thread && !h.closedByOpener
+}
+
+func mayRead(flags uint32) bool  { return flags&syscall.O_ACCMODE != syscall.O_WRONLY }
+func mayWrite(flags uint32) bool { return flags&syscall.O_ACCMODE != syscall.O_RDONLY }
+
+// Create commits the new file, with its writer's name.
+func (f *fileSystem) Create(signal <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	c := f.changing(signal)
+	dir := f.table.node(in.NodeId)
+	for range maxRaces {
+		h, err := f.create(c, dir, name, in)
+		if errors.Is(err, api.Code_EXISTS) && in.Flags&syscall.O_EXCL == 0 {
+			h, err = f.openRival(c, dir, name, in)
+			if errors.Is(err, api.Code_NOT_FOUND) {
+				continue
+			}
+		}
+		if err != nil {
+			return c.end(err)
+		}
+		f.describeHandle(h, &out.OpenOut)
+		return c.endWithEntry(h.node, nil, &out.EntryOut)
+	}
+	return c.end(syscall.EBUSY)
+}
+
+func (f *fileSystem) create(ctx context.Context, dir *node, name string, in *fuse.CreateIn) (*handle, error) {
+	a := newAttrs(in.Owner, syscall.S_IFREG|in.Mode&permissions)
+	h := &handle{flags: in.Flags, opener: in.Caller}
+	if !mayWrite(in.Flags) {
+		n, err := f.make(ctx, dir, name, a)
+		if err != nil {
+			return nil, err
+		}
+		f.table.locked(func() { f.addHandle(h, n) })
+		return h, nil
+	}
+	if err := f.roomToWrite(); err != nil {
+		return nil, err
+	}
+	file := newOpenFile(in.Flags)
+	var saved write.Saved
+	err := f.change(ctx, dir, func(ctx context.Context) (err error) {
+		o := write.CreateOptions{Exclusive: true, Metadata: a.metadata()}
+		file.bytes, saved, err = f.files.Create(ctx, f.refOf(dir), name, o, f.writeOptions(file))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	h.file = file
+	f.table.locked(func() {
+		// Another thread may have looked the file up already. Its node may be in use, and of later bytes.
+		s := sight{saved.Entry, saved.Path, saved.Version}
+		n := f.adopt(dir, name, s, attrsOf(s.Entry, f.owner))
+		if n.file != nil || n.at.compareBytes(s) != 0 {
+			n.lookups--
+			n = f.table.add(s, attrsOf(s.Entry, f.owner))
+			n.lookups++
+		}
+		n.allowance = dir.allowance
+		f.register(n, file)
+		f.addHandle(h, n)
+	})
+	return h, nil
+}
+
+// openRival opens what another client has made since the kernel found the name free.
+//
+// The kernel checks no permissions on a file that it believes to be new, and the mount can neither follow a symlink
+// nor see the caller's other groups. In those cases ESTALE has the kernel walk the path again.
+func (f *fileSystem) openRival(ctx context.Context, dir *node, name string, in *fuse.CreateIn) (*handle, error) {
+	n, err := f.lookup(ctx, dir, name)
+	if err != nil {
+		return nil, err
+	}
+	h := &handle{flags: in.Flags, opener: in.Caller}
+	switch {
+	case n.kind == syscall.S_IFDIR:
+		err = syscall.EISDIR
+	case n.kind != syscall.S_IFREG || (f.AllowOther && !f.table.stateOf(n).attrs.admits(h)):
+		err = syscall.ESTALE
+	default:
+		err = f.open(ctx, n, h, in.Uid != 0)
+	}
+	if err != nil {
+		f.Forget(n.number, 1)
+		return nil, err
+	}
+	return h, nil
+}
+
+// Open fixes the bytes that will be read: those that the lookup before it saw. Only O_TRUNC commits.
+func (f *fileSystem) Open(signal <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	begin := f.looking
+	if in.Flags&syscall.O_TRUNC != 0 {
+		begin = f.changing
+	}
+	c := begin(signal)
+	h := &handle{flags: in.Flags, opener: in.Caller}
+	if err := f.open(c, f.table.node(in.NodeId), h, in.Mode&fuse.OPEN_KILL_SUIDGID != 0); err != nil {
+		return c.end(err)
+	}
+	f.describeHandle(h, out)
+	return c.end(nil)
+}
+
+func (f *fileSystem) open(ctx context.Context, n *node, h *handle, dropSetID bool) error {
+	truncating := h.flags&syscall.O_TRUNC != 0
+	if mayWrite(h.flags) || truncating {
+		if err := f.addWriter(ctx, n, h); err != nil {
+			return err
+		}
+	} else {
+		f.table.locked(func() { f.addHandle(h, n) })
+	}
+	var err error
+	switch {
+	case truncating:
+		err = f.rewrite(ctx, h, dropSetID)
+	case mayRead(h.flags):
+		err = f.prepareToRead(ctx, n)
+	}
+	if err != nil {
+		f.released(n.number, h.number)
+		return err
+	}
+	f.publish(ctx, n)
+	return nil
+}
+
+// addWriter has h join the mount's other writers of n's file, if there are any.
+func (f *fileSystem) addWriter(ctx context.Context, n *node, h *handle) error {
+	if err := f.roomToWrite(); err != nil {
+		return err
+	}
+	if err := f.permit(ctx, n, intent{}); err != nil {
+		return err
+	}
+	if err := f.permitClone(ctx, n); err != nil {
+		return err
+	}
+	for !f.joinWriters(n, h) {
+		if err := f.awaitCloses(ctx, n.id); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// joinWriters reports false if the file's last writer has gone, and its finish must be waited for.
+func (f *fileSystem) joinWriters(n *node, h *handle) bool {
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	file := f.table.fileFor(n)
+	if file != nil && file.releasing {
+		return false
+	}
+	if file == nil {
+		file = newOpenFile(h.flags)
+		file.bytes = f.files.Open(targetOf(n.at), f.writeOptions(file))
+		f.register(n, file)
+		for _, other := range f.table.open[n.id] {
+			if other.file == nil && other.at.compareBytes(n.at) == 0 {
+				f.attach(other, file)
+			}
+		}
+	}
+	h.file = file
+	f.attach(n, file)
+	f.addHandle(h, n)
+	return true
+}
+
+// addHandle runs under the table's mutex.
+//
+// Every writer bypasses the page cache, where Linux would cut an append at each page and keep it at the wrong offset.
+// So does a reader of a file that is being written, since the kernel's idea of its size cannot be trusted.
+func (f *fileSystem) addHandle(h *handle, n *node) {
+	t := f.table
+	if file := t.fileFor(n); file != nil {
+		f.attach(n, file)
+	}
+	if h.file != nil {
+		h.file.writers++
+	}
+	t.last++
+	h.number = t.last
+	h.node = n
+	h.direct = n.file != nil || n.shifted || (n.at.GetUnfinished() && f.Pin == nil)
+	t.handles[h.number] = h
+	if len(n.handles) == 0 {
+		n.handles = map[*handle]bool{}
+		t.open[n.id] = append(t.open[n.id], n)
+	}
+	n.handles[h] = true
+	f.holdBody(n)
+}
+
+func (f *fileSystem) describeHandle(h *handle, out *fuse.OpenOut) {
+	out.Fh = h.number
+	out.OpenFlags = fuse.FOPEN_KEEP_CACHE
+	if h.direct {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
+	if f.Pin != nil { // Otherwise even a reader's close matters: it releases the process's fcntl locks.
+		out.OpenFlags |= fuse.FOPEN_NOFLUSH
+	}
+}
+
+// rewrite is O_TRUNC. The file is born again, so what other clients are writing to it does not mix with what follows.
+func (f *fileSystem) rewrite(ctx context.Context, h *handle, dropSetID bool) error {
+	file := h.file
+	if err := f.awaitFinishes(ctx); err != nil {
+		return err
+	}
+	if err := file.mu.lock(ctx); err != nil {
+		return err
+	}
+	defer file.mu.unlock()
+	wasClean := file.state == clean
+	if err := f.resize(ctx, h.node, file, 0, dropSetID); err != nil || file.nameless() {
+		return err
+	}
+	err := f.save(ctx, file, write.SaveOptions{Rewrite: f.table.stateOf(h.node).allowance.delete})
+	alone := false
+	f.table.locked(func() { alone = file.writers == 1 })
+	if err != nil && wasClean && alone {
+		f.withdraw(file) // The open has failed, so its truncation is never to be sent again.
+	}
+	return err
+}

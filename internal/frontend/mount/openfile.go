@@ -1,0 +1,322 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/write"
+)
+
+// A save holds writes up. So the timer's next comes pausePerSave times its duration later, but within maxSavePause.
+const (
+	pausePerSave = 10
+	maxSavePause = 10 * time.Second
+)
+
+// openFile is a file that this mount is writing, from the first writing open until the last such descriptor has gone.
+// One that has lost its name lasts until its readers have gone too, since nothing else has its bytes.
+type openFile struct {
+	first *node // It was opened through this node, whose sight is the base of the unsaved writes.
+
+	// These are under the table's mutex.
+	nodes     map[*node]bool
+	writers   int        // This many handles may write it.
+	releasing bool       // The last of those has gone, and that has yet to be carried out.
+	unsaved   *edits     // It is nil if the entry has all. It is never changed in place, and setting it takes mu too.
+	clones    []*api.Ref // These links to it are finished with it.
+	yield     func()     // It ends a save that the timer has begun, so that a close which gives up can keep the bytes.
+
+	// mu orders all that uses the rest. It is held while a server is waited for.
+	mu        slowMutex
+	state     fileState
+	bytes     *write.Handle
+	timer     *time.Timer
+	readToo   bool               // Its first descriptor may read. Many programs open a file so, and change nothing.
+	announced bool               // A save has made it unfinished, or may have.
+	written   bool               // Bytes have been written to it.
+	ofPart    bool               // Its entry has been told that bytes of an unfinished file were copied into it.
+	failure   error              // This is why it is in the state failed.
+	unkept    *write.SaveOptions // It is set while the spool refuses to keep that save.
+	manual    bool               // Its failed save is left for coppice resave.
+	queued    func()             // It is called once later writes are sure to come after its finish.
+}
+
+func (file *openFile) nameless() bool {
+	return file.state == removed || file.state == trashed || file.state == scratch
+}
+
+func newOpenFile(flags uint32) *openFile {
+	return &openFile{nodes: map[*node]bool{}, mu: newSlowMutex(), readToo: mayRead(flags)}
+}
+
+func (f *fileSystem) writeOptions(file *openFile) write.Options {
+	saved := func(saved write.Saved) {
+		file.announced = true  // That holds for a create, and for the saves that the handle makes by itself.
+		if file.first != nil { // A create has no node yet.
+			f.recordSave(file, saved)
+		}
+	}
+	return write.Options{Spool: f.Spool, KeepRecent: true, Settle: true, Saved: saved}
+}
+
+func targetOf(s sight) write.Target {
+	return write.Target{Path: s.path, Version: s.version, Entry: s.Entry}
+}
+
+// fileFor returns the file that n shows, or would show if it were opened now, or nil.
+func (t *table) fileFor(n *node) *openFile {
+	if n.file != nil || n.kind != syscall.S_IFREG {
+		return n.file
+	}
+	for _, file := range slices.Backward(t.files[n.id]) {
+		base := file.first.at
+		current := base.GetBorn() == n.at.GetBorn() || base.compareBytes(n.at) > 0
+		if file.writers > 0 && current {
+			return file
+		}
+	}
+	return nil
+}
+
+// register makes file that of n. Like attach, detach, moveOn and shift, it runs under the table's mutex.
+func (f *fileSystem) register(n *node, file *openFile) {
+	file.first = n
+	file.timer = time.AfterFunc(f.timing.announce, func() { f.attend(file) })
+	f.table.files[n.id] = append(f.table.files[n.id], file)
+	f.attach(n, file)
+}
+
+// attach has n show what is written to file, so that the processes of one machine see each other's writes at once.
+func (f *fileSystem) attach(n *node, file *openFile) {
+	if n.file == file {
+		return
+	}
+	n.file = file
+	file.nodes[n] = true
+	if base := file.first; base.at.compareBytes(n.at) != 0 {
+		f.moveOn(n, base.at, true)
+	}
+}
+
+// detach leaves file's nodes with what was last saved.
+func (f *fileSystem) detach(file *openFile) {
+	without(f.table.files, file.first.id, file)
+	for n := range file.nodes {
+		n.file = nil
+		f.holdBody(n)
+		if file.unsaved != nil {
+			f.shift(n)
+		}
+	}
+	clear(file.nodes)
+}
+
+// moveOn has n show the bytes of s. Foreign means that they are not just what was written through this mount.
+func (f *fileSystem) moveOn(n *node, s sight, foreign bool) {
+	a := attrsOf(s.Entry, f.owner)
+	if s.compareBytes(n.at) == 0 {
+		n.learn(s, a)
+		return
+	}
+	before := n.shown().size
+	n.at = s
+	n.attrs.size = a.size
+	n.attrs.mtime = a.mtime
+	n.learn(s, a)
+	n.overshoots = nil
+	n.diverged = false
+	f.dropBody(n)
+	f.holdBody(n)
+	if foreign {
+		n.grown = n.grown || a.size > before
+		f.shift(n)
+	}
+}
+
+// shift notes that what the kernel has of n is stale.
+func (f *fileSystem) shift(n *node) {
+	if !n.stale {
+		go f.publish(f.ctx, n)
+	}
+	n.shifted = true
+	n.stale = true
+}
+
+// lockFile returns the file that n shows with its mu held, or nil if there is none.
+func (f *fileSystem) lockFile(ctx context.Context, n *node) (*openFile, error) {
+	for {
+		file := f.table.stateOf(n).file
+		if file == nil {
+			return nil, nil
+		}
+		if err := file.mu.lock(ctx); err != nil {
+			return nil, err
+		}
+		if file.state != ended {
+			return file, nil
+		}
+		file.mu.unlock()
+	}
+}
+
+// happen is step for a caller who holds no mutex.
+func (f *fileSystem) happen(ctx context.Context, file *openFile, e event) error {
+	if err := f.awaitFinishes(ctx); err != nil {
+		return err
+	}
+	if err := file.mu.lock(ctx); err != nil {
+		return err
+	}
+	defer file.mu.unlock()
+	return f.step(ctx, file, e)
+}
+
+func (f *fileSystem) filesOf(id entryID) (files []*openFile) {
+	f.table.locked(func() { files = slices.Clone(f.table.files[id]) })
+	return files
+}
+
+func (f *fileSystem) allFiles() (all []*openFile) {
+	f.table.locked(func() {
+		for _, files := range f.table.files {
+			all = append(all, files...)
+		}
+	})
+	return all
+}
+
+// saveForOthers saves all that this mount has written to an entry, before an act that hands it to others.
+func (f *fileSystem) saveForOthers(ctx context.Context, id entryID) error {
+	for _, file := range f.filesOf(id) {
+		unsaved := false
+		f.table.locked(func() { unsaved = file.unsaved != nil })
+		if !unsaved {
+			continue // Its mu may be held for its finish, which need not be waited for.
+		}
+		if err := f.happen(ctx, file, onPublish); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// attend saves a file that stays open.
+func (f *fileSystem) attend(file *openFile) {
+	began := time.Now()
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	open := false
+	f.table.locked(func() {
+		open = file.writers > 0
+		file.yield = cancel
+	})
+	if !open {
+		return
+	}
+	if err := f.happen(ctx, file, onTimer); err != nil && ctx.Err() == nil {
+		f.Logger.Warn("an open file could not be saved yet", "path", f.pathOf(file.first), "error", err)
+	}
+	pause := max(f.timing.save, min(pausePerSave*time.Since(began), maxSavePause))
+	file.timer.Reset(pause)
+}
+
+func (f *fileSystem) pathOf(n *node) string { return f.table.stateOf(n).ref.Path }
+
+// The rest of this file runs under the file's mu.
+
+// save commits what has been written, with the changes of attributes that wait for it.
+func (f *fileSystem) save(ctx context.Context, file *openFile, o write.SaveOptions) error {
+	if e := file.unsaved; e != nil {
+		if err := f.renewMode(ctx, file.first, *e); err != nil {
+			return err
+		}
+	}
+	o.Metadata = f.unsavedMetadata(file)
+	file.bytes.FoundAt(f.refOf(file.first))
+	announced, hadBytes := file.announced, file.bytes.Dirty()
+	saved, err := file.bytes.Save(ctx, o)
+	file.announced = announced || (o.Stage == api.Save_WRITING && (err == nil || unanswered(err)))
+	if err != nil {
+		return err
+	}
+	file.unkept = nil
+	file.manual = false
+	if saved.Gone || (hadBytes && saved.TrashID != "") {
+		file.state = trashed
+		return nil
+	}
+	file.state = clean
+	f.table.locked(func() { file.unsaved = nil })
+	return nil
+}
+
+func (f *fileSystem) unsavedMetadata(file *openFile) *api.Metadata {
+	if file.unsaved == nil {
+		return nil
+	}
+	return file.unsaved.metadata(f.table.stateOf(file.first).attrs)
+}
+
+// recordSave follows every save, also one that the handle makes by itself.
+func (f *fileSystem) recordSave(file *openFile, saved write.Saved) {
+	if saved.Gone && file.written {
+		f.Logger.Warn("a file was removed while it was being written, and has been saved to the trash",
+			"path", f.pathOf(file.first))
+	}
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	switch {
+	case saved.Gone:
+		file.state = removed
+		f.table.end(file.first)
+	case !saved.Displaced:
+		for n := range file.nodes {
+			f.moveOn(n, sight{saved.Entry, saved.Path, saved.Version}, saved.Merged)
+		}
+	}
+}
+
+// rebase lays the unsaved writes over a later sight of the file.
+func (f *fileSystem) rebase(file *openFile, s sight) {
+	if file.state > failed || s.compareBytes(f.table.stateOf(file.first).at) <= 0 {
+		return
+	}
+	file.bytes.Rebase(targetOf(s))
+	if file.bytes.Base().Entry != s.Entry {
+		return // A save is in doubt, so s may have some of the unsaved writes already.
+	}
+	f.table.locked(func() {
+		for n := range file.nodes {
+			f.moveOn(n, s, true)
+		}
+	})
+	if file.unsaved != nil {
+		f.edit(file, func(*edits) {})
+	}
+}
+
+// edit changes what the next save does to the attributes.
+func (f *fileSystem) edit(file *openFile, change func(*edits)) {
+	var e edits
+	if file.unsaved != nil {
+		e = *file.unsaved
+	}
+	e.size = new(uint64(file.bytes.Size()))
+	change(&e)
+	f.table.locked(func() { file.unsaved = &e })
+}
+
+// modified follows a write or a truncation, also one that has failed halfway.
+func (f *fileSystem) modified(file *openFile, dropSetID bool) {
+	file.state = rules[file.state].written
+	f.edit(file, func(e *edits) {
+		e.ctime = time.Now().UnixNano()
+		e.mtime = new(e.ctime)
+		e.unprivileged = e.unprivileged || dropSetID
+	})
+}

@@ -1,0 +1,214 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
+	"github.com/coppicefs/coppice/internal/sdk/read"
+)
+
+// Read gives a file's bytes, with this mount's unsaved writes.
+func (f *fileSystem) Read(signal <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+	n := f.table.node(in.NodeId)
+	forCache := in.ReadFlags&fuse.READ_LOCKOWNER == 0
+	if forCache {
+		signal = nil // A failure would be SIGBUS to a program that has the file mapped.
+	}
+	c := f.begin(signal, f.timing.interruptChange, syscall.EINTR)
+	atEnd, refused := false, false
+	f.table.locked(func() {
+		n.paged = n.paged || forCache
+		atEnd = in.Offset >= n.shown().size
+		refused = forCache && atEnd && n.refusesOvershoot(in)
+	})
+	if refused {
+		c.end(nil)
+		return nil, fuse.EIO
+	}
+	if atEnd && !forCache {
+		f.followAppends(c, n)
+	}
+	count, err := f.read(c, n, buf[:in.Size], int64(in.Offset))
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, c.end(err) // With a result beside it, the library would drop the error.
+	}
+	return fuse.ReadResultData(buf[:count]), c.end(nil)
+}
+
+// refusesOvershoot reports whether the kernel is reading ahead beyond the end of a file that has shrunk.
+//
+// No notification makes a file shorter. Before a splice the kernel learns the size from a read that comes back short,
+// unless the answer to a read further on comes first. It then fills the gap with zeros. An error in reading ahead
+// reaches nobody. If a program does want those pages, the kernel asks again, and is answered.
+func (n *node) refusesOvershoot(in *fuse.ReadIn) bool {
+	const maxRanges = 256
+	covers := func(r [2]uint64) bool { return r[0] <= in.Offset && in.Offset < r[1] }
+	if !n.shifted || slices.ContainsFunc(n.overshoots, covers) {
+		return false
+	}
+	if len(n.overshoots) == maxRanges {
+		n.overshoots = nil
+	}
+	n.overshoots = append(n.overshoots, [2]uint64{in.Offset, in.Offset + uint64(in.Size)})
+	return true
+}
+
+// read takes a file's mu only if it has something to save, so other reads run in parallel.
+func (f *fileSystem) read(ctx context.Context, n *node, data []byte, offset int64) (int, error) {
+	for {
+		if body := f.useBody(n); body != nil {
+			defer body.reads.Done()
+			stored, err := f.openBody(ctx, n, body)
+			if err != nil {
+				return 0, err
+			}
+			return stored.ReadAt(ctx, data, offset)
+		}
+		file, err := f.lockFile(ctx, n)
+		if err != nil {
+			return 0, err
+		}
+		if file != nil {
+			defer file.mu.unlock()
+			return file.bytes.ReadAt(ctx, data, offset)
+		}
+	}
+}
+
+// prepareToRead has the open fail for want of the right to read. It makes no request if the kernel has had pages.
+func (f *fileSystem) prepareToRead(ctx context.Context, n *node) error {
+	if f.table.stateOf(n).paged {
+		return nil
+	}
+	body := f.useBody(n)
+	if body == nil {
+		return nil
+	}
+	defer body.reads.Done()
+	_, err := f.openBody(ctx, n, body)
+	return err
+}
+
+// storedBody is the bytes of a file in one version, which it keeps from expiring.
+type storedBody struct {
+	at    sight
+	unpin func()
+	reads sync.WaitGroup
+
+	mu   slowMutex
+	file *read.File // The first read opens it.
+}
+
+// holdBody sees to it that n's readers can go on reading. Like dropBody, it runs under the table's mutex.
+func (f *fileSystem) holdBody(n *node) {
+	if n.body == nil && n.has(func(h *handle) bool { return mayRead(h.flags) }) {
+		n.body = f.newBody(n.at)
+	}
+}
+
+func (f *fileSystem) newBody(s sight) *storedBody {
+	body := &storedBody{at: s, unpin: func() {}, mu: newSlowMutex()}
+	if f.Pin == nil && s.GetSize() > 0 {
+		body.unpin = sync.OnceFunc(f.conn.PinLater(s.version))
+	}
+	return body
+}
+
+func (f *fileSystem) dropBody(n *node) {
+	if n.body != nil {
+		go n.body.close()
+		n.body = nil
+	}
+}
+
+func (b *storedBody) close() {
+	b.reads.Wait()
+	b.unpin()
+	if b.file != nil {
+		b.file.Close()
+	}
+}
+
+// useBody begins a read of n's stored bytes. It returns nil if n has unsaved writes.
+func (f *fileSystem) useBody(n *node) *storedBody {
+	f.table.mu.Lock()
+	defer f.table.mu.Unlock()
+	if n.file != nil && n.file.unsaved != nil {
+		return nil
+	}
+	if n.body == nil { // It is the mount itself that reads.
+		n.body = f.newBody(n.at)
+		defer f.dropBody(n)
+	}
+	n.body.reads.Add(1)
+	return n.body
+}
+
+func (f *fileSystem) openBody(ctx context.Context, n *node, b *storedBody) (*read.File, error) {
+	if err := b.mu.lock(ctx); err != nil {
+		return nil, err
+	}
+	defer b.mu.unlock()
+	if b.file != nil {
+		return b.file, nil
+	}
+	request := &api.Read{Base: b.at.ref(), Path: "/", At: conn.At(b.at.version), AsIs: true}
+	if data, ok := f.recent.find(b.at); ok {
+		b.file = f.reader.FileOf(request, &api.Content{Version: b.at.version, Entry: b.at.Entry, Data: data})
+		b.unpin()
+		return b.file, nil
+	}
+	file, err := f.reader.Open(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	b.file = file
+	b.unpin() // The File pins its version, if it needs that.
+
+	// A save's answer tells of the file just after it. Another client's save may have followed in the same version.
+	if s := (sight{file.Entry(), b.at.path, b.at.version}); s.compareBytes(b.at) != 0 {
+		return file, f.advance(ctx, n, s)
+	}
+	return file, nil
+}
+
+// recentBodies has the small files that the latest lookups have brought, so that an open need not ask for them.
+type recentBodies struct {
+	mu    sync.Mutex
+	slots [256]recentBody // Each has up to api.MaxInline bytes.
+}
+
+type recentBody struct {
+	at   sight
+	data []byte
+}
+
+func (r *recentBodies) slot(s sight) *recentBody {
+	return &r.slots[s.id().inode()%uint64(len(r.slots))]
+}
+
+func (r *recentBodies) add(s sight, body *api.Content) {
+	if body == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	*r.slot(s) = recentBody{s, body.Data}
+}
+
+func (r *recentBodies) find(s sight) ([]byte, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	slot := r.slot(s)
+	return slot.data, slot.at.id() == s.id() && slot.at.compareBytes(s) == 0
+}

@@ -1,0 +1,245 @@
+//go:build linux
+
+package mount
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/write"
+)
+
+// Flush is the close of any one descriptor.
+func (f *fileSystem) Flush(signal <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	c := f.changing(signal)
+	h := f.table.handle(in.Fh)
+	f.table.locked(func() { h.closedByOpener = h.closedByOpener || in.Pid == h.opener.Pid })
+	var err error
+	if h.file != nil {
+		err = f.saveForProgram(c, h.file, onClose)
+	}
+	return c.end(cmp.Or(err, f.unlockAtClose(c, h.node, in.LockOwner)))
+}
+
+// Fsync saves the file, whichever descriptor it was written through.
+func (f *fileSystem) Fsync(signal <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	file := f.table.stateOf(f.table.node(in.NodeId)).file
+	if file == nil {
+		return fuse.OK
+	}
+	c := f.changing(signal)
+	return c.end(f.saveForProgram(c, file, onSync))
+}
+
+// saveForProgram is happen for a close or a sync, which must leave the bytes saved or kept even if it gives up.
+func (f *fileSystem) saveForProgram(ctx context.Context, file *openFile, e event) error {
+	_ = f.awaitFinishes(ctx) // If ctx has ended, the save fails too.
+	if err := f.lockToKeep(ctx, file); err != nil {
+		return err
+	}
+	defer file.mu.unlock()
+	if err := f.step(ctx, file, e); err != nil {
+		return err
+	}
+	if e == onClose && file.state == trashed && file.written && f.table.stateOf(file.first).gone == errRemoved {
+		return errRemoved // The program should know that its output is not where it put it.
+	}
+	return nil
+}
+
+// lockToKeep takes the file's mu. If ctx ends first, it has the timer's save give way.
+func (f *fileSystem) lockToKeep(ctx context.Context, file *openFile) error {
+	if file.mu.lock(ctx) == nil {
+		return nil
+	}
+	f.table.locked(func() {
+		if file.yield != nil {
+			file.yield()
+		}
+	})
+	briefly, cancel := context.WithTimeout(f.ctx, f.timing.interruptLook)
+	defer cancel()
+	if file.mu.lock(briefly) != nil {
+		return ctx.Err() // Another request is at the file, so it is still open, and that descriptor's close will follow.
+	}
+	return nil
+}
+
+// closing is a RELEASE that leaves something to commit: the finish of a file, or the end of locks.
+type closing struct {
+	ids    []entryID     // These are of the file, and of its clones.
+	queued chan struct{} // It is closed once this mount's later writes are sure to commit after the finish.
+	done   chan struct{}
+}
+
+// released is RELEASE. The reader of the device calls it before it reads any later request, so it must not wait.
+func (f *fileSystem) released(_, number uint64) {
+	t := f.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	h := t.handles[number]
+	if h == nil {
+		return
+	}
+	n, file := h.node, h.node.file
+	delete(t.handles, number)
+	delete(n.handles, h)
+	if len(n.handles) == 0 {
+		without(t.open, n.id, n)
+		f.dropBody(n)
+	}
+	if h.file != nil {
+		file.writers--
+	}
+	if file != nil && (file.writers > 0 || file.releasing) {
+		file = nil
+	}
+	var owners []*owner
+	if h.locker {
+		owners = f.locks.endingWith(h)
+	}
+	if file == nil && len(owners) == 0 {
+		return
+	}
+	c := &closing{ids: []entryID{n.id}, queued: make(chan struct{}), done: make(chan struct{})}
+	if file != nil {
+		file.releasing = true
+		for _, clone := range file.clones {
+			c.ids = append(c.ids, entryID(clone.Id))
+		}
+	}
+	t.closing[c] = true
+	go f.carryOut(c, h, file, owners)
+}
+
+// carryOut finishes the file, unless that is nil, and then ends the locks. So the next holder finds it whole.
+func (f *fileSystem) carryOut(c *closing, h *handle, file *openFile, owners []*owner) {
+	queued := sync.OnceFunc(func() { close(c.queued) })
+	if file != nil {
+		file.mu.mustLock()
+		if h.file != nil {
+			file.queued = queued
+			_ = f.step(f.ctx, file, onRelease) // A failure is logged, and the bytes are kept.
+		}
+		f.letGo(file)
+		file.mu.unlock()
+	}
+	queued()
+	f.unlockAtRelease(h.node, owners)
+	f.table.locked(func() { delete(f.table.closing, c) })
+	close(c.done)
+}
+
+// finish saves any rest, and takes the writer's name off. It runs under the file's mu.
+func (f *fileSystem) finish(ctx context.Context, file *openFile) error {
+	if file.unsaved == nil && !file.announced && !file.bytes.Saves() {
+		return nil
+	}
+	if file.state == clean && file.announced {
+		file.bytes.FoundAt(f.refOf(file.first))
+		if err := file.bytes.NoteFinish(f.keeper.dir); err != nil {
+			f.Logger.Warn("the spool has no record that a file is closed", "path", f.pathOf(file.first), "error", err)
+		}
+	}
+	if file.state == clean || file.state == trashed {
+		f.finishClones(ctx, file)
+	}
+	return f.saveOrKeep(ctx, file, write.SaveOptions{Stage: api.Save_FINISHED, Queued: file.queued})
+}
+
+// letGo ends a file that has no writer, unless it has readers and no name. It runs under the file's mu.
+func (f *fileSystem) letGo(file *openFile) {
+	needed := false
+	f.table.locked(func() {
+		file.timer.Stop()
+		file.releasing = false
+		for n := range file.nodes {
+			needed = needed || (file.nameless() && len(n.handles) > 0)
+		}
+		if !needed {
+			f.detach(file)
+		}
+	})
+	if needed {
+		return
+	}
+	kept := file.state == failed
+	file.state = ended
+	f.retire(file)
+	if kept {
+		f.keeper.poke()
+	}
+}
+
+// awaitFinishes comes before each write. So if "mv out final" or "touch done" succeeds, what was closed before is whole.
+func (f *fileSystem) awaitFinishes(ctx context.Context) error {
+	return f.awaitClosing(ctx, func(c *closing) <-chan struct{} { return c.queued })
+}
+
+// awaitCloses waits until the RELEASEs of some files that have been read so far are carried out.
+func (f *fileSystem) awaitCloses(ctx context.Context, ids ...entryID) error {
+	return f.awaitClosing(ctx, func(c *closing) <-chan struct{} {
+		if slices.ContainsFunc(c.ids, func(id entryID) bool { return slices.Contains(ids, id) }) {
+			return c.done
+		}
+		return nil
+	})
+}
+
+func (f *fileSystem) awaitAllCloses(ctx context.Context) error {
+	return f.awaitClosing(ctx, func(c *closing) <-chan struct{} { return c.done })
+}
+
+func (f *fileSystem) awaitClosing(ctx context.Context, signOf func(*closing) <-chan struct{}) error {
+	var signs []<-chan struct{}
+	f.table.locked(func() {
+		for c := range f.table.closing {
+			if sign := signOf(c); sign != nil {
+				signs = append(signs, sign)
+			}
+		}
+	})
+	for _, sign := range signs {
+		select {
+		case <-sign:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// asked answers a server that is about to refuse somebody because of this mount's open files or locks.
+// It returns once those whose last close has returned are finished and unlocked.
+func (f *fileSystem) asked(ctx context.Context, q *api.Question) {
+	var ids []entryID
+	for _, id := range q.GetFiles() {
+		ids = append(ids, entryID(id))
+	}
+	var numbers []uint64
+	f.table.locked(func() {
+		for _, nodes := range f.table.open {
+			for _, n := range nodes {
+				claimed := n.has(func(h *handle) bool { return h.file != nil || h.locker })
+				cloned := n.file != nil && len(n.file.clones) > 0
+				if claimed && (q.GetAll() || cloned || slices.Contains(ids, n.id)) {
+					numbers = append(numbers, n.number)
+				}
+			}
+		}
+	})
+	// After any failure the files count as still open.
+	if len(numbers) > 0 && f.kernel().Drain(ctx, numbers...) != nil {
+		return
+	}
+	if q.GetAll() {
+		_ = f.awaitAllCloses(ctx)
+	} else {
+		_ = f.awaitCloses(ctx, ids...)
+	}
+}

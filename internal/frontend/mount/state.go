@@ -1,0 +1,159 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/sdk/write"
+)
+
+// fileState is the state of a file that is open for writing.
+type fileState int
+
+const (
+	clean    fileState = iota // The tree has all that was written.
+	dirty                     // Some of it is only in the spool.
+	failed                    // A close or sync could not save it. The bytes are kept on the local disk.
+	removed                   // The file has lost its name, and the trash lacks some of what was written.
+	trashed                   // The file has lost its name, and the trash has all that was written, as unfinished.
+	scratch                   // It was opened to be read too, and unlinked here before its first byte.
+	setAside                  // A lock ended before it could be saved. The bytes are kept, and the mount never sends them.
+	ended                     // It has no descriptor any more.
+)
+
+// event is what can happen to such a file, other than a write.
+type event int
+
+const (
+	onTimer   event = iota
+	onPublish       // It is about to be renamed, linked, locked or unlocked, or has been truncated.
+	onSync          // This is fsync, msync, or a write with O_SYNC.
+	onClose         // This is any close of a writing descriptor.
+	onRelease       // The last writing descriptor has gone. Nobody hears of a failure.
+	events
+)
+
+// action is what the mount does about an event.
+type action int
+
+const (
+	none     action = iota
+	announce        // Put the writer's name in the entry, unless it is there or the file may never be written.
+	try             // Save, with the name.
+	save            // Save, with the name. If that fails, keep the bytes on the local disk.
+	check           // If anything was written, ask whether the file still has its name.
+	finish          // Save, and take the name off. If that fails, keep both for later.
+	leave           // Record that the kept bytes are the last, so that their save finishes the file.
+	refuse          // Fail with EIO.
+)
+
+// rules is the whole life of an open file. A save that succeeds leads to clean, or to trashed if the file has been
+// removed. An unlink on this mount leads to scratch, removed or trashed, and a lost lock to setAside.
+var rules = [...]struct {
+	written fileState // A write leads here.
+	on      [events]action
+}{
+	//                                  timer, publish, sync, close, release
+	clean:    {dirty, [events]action{announce, none, none, check, finish}},
+	dirty:    {dirty, [events]action{try, try, save, save, finish}},
+	failed:   {dirty, [events]action{none, try, save, save, leave}},
+	removed:  {removed, [events]action{none, none, save, save, finish}},
+	trashed:  {removed, [events]action{none, none, none, none, finish}},
+	scratch:  {scratch, [events]action{none, none, save, none, none}},
+	setAside: {setAside, [events]action{none, refuse, refuse, refuse, none}},
+	ended:    {ended, [events]action{none, none, none, none, none}},
+}
+
+// step does what the rules say about an event. It runs under the file's mu.
+func (f *fileSystem) step(ctx context.Context, file *openFile, e event) error {
+	switch rules[file.state].on[e] {
+	case announce:
+		if !file.bytes.Named() && (file.written || !file.readToo) {
+			return f.save(ctx, file, write.SaveOptions{})
+		}
+	case try:
+		return f.save(ctx, file, write.SaveOptions{})
+	case save:
+		o := write.SaveOptions{}
+		if e == onClose && f.onlyAddsToLog(file) {
+			o.Stage = api.Save_RESTING
+		}
+		return f.saveOrKeep(ctx, file, o)
+	case check:
+		f.checkName(ctx, file)
+	case finish:
+		return f.finish(ctx, file)
+	case leave:
+		f.keep(file, api.Save_FINISHED, file.failure)
+	case refuse:
+		return errSetAside
+	case none:
+	}
+	return nil
+}
+
+// onlyAddsToLog reports whether a close may leave the file whole. With many appenders it would otherwise never be.
+func (f *fileSystem) onlyAddsToLog(file *openFile) bool {
+	return !file.announced && file.bytes.OnlyAppended() && f.table.stateOf(file.first).at.GetSize() > 0
+}
+
+// saveOrKeep is save for a program that is told of a failure.
+func (f *fileSystem) saveOrKeep(ctx context.Context, file *openFile, o write.SaveOptions) error {
+	err := f.save(ctx, file, o)
+	if err == nil {
+		return nil
+	}
+	file.state = failed
+	file.failure = err
+	f.keep(file, o.Stage, err)
+	if unanswered(err) {
+		return fmt.Errorf("%w, and the save will be sent again: %v", syscall.ETIMEDOUT, err)
+	}
+	return err
+}
+
+// withdraw sets a file aside. Those who open it from now on get what the tree has.
+func (f *fileSystem) withdraw(file *openFile) {
+	file.state = setAside
+	file.manual = true
+	f.table.locked(func() {
+		without(f.table.files, file.first.id, file)
+		for n := range file.nodes {
+			f.table.unname(n)
+		}
+	})
+}
+
+// loseName follows an unlink of the file on this mount, or a rename over it.
+func (f *fileSystem) loseName(file *openFile, unlinked bool) {
+	switch {
+	case file.state == setAside || file.state == ended:
+	case unlinked && file.readToo && !file.written && file.bytes.Size() == 0:
+		file.state = scratch
+		file.bytes.Detach()
+	case file.state == clean:
+		file.state = trashed
+	case file.state == dirty:
+		file.state = removed
+	}
+}
+
+// checkName finds out whether another client has removed a file since its last save. It makes nothing of one that
+// another file has taken the place of: a program that publishes by a rename before it closes must expect that.
+// If no server answers, the close succeeds too, since all its bytes are saved.
+func (f *fileSystem) checkName(ctx context.Context, file *openFile) {
+	if !file.written {
+		return
+	}
+	if _, err := f.look(ctx, file.first); !isGone(err) {
+		return
+	}
+	if _, err := f.stat(ctx, f.pathOf(file.first)); client.Absent(err) {
+		file.state = trashed
+	}
+}
