@@ -95,7 +95,8 @@ func (f *fileSystem) advance(ctx context.Context, n *node, s sight) error {
 // publish has the kernel drop its pages and its size of n, if n has moved on since it was last told.
 //
 // The kernel asks for the size again at the next read. But it drops the answer if another notification comes
-// meanwhile, and the read then ends at the old size. So it is also given the last byte, which sets the size.
+// meanwhile, and the read then ends at the old size. For a mapping it never asks.
+// So it is also given the last byte, which sets the size.
 func (f *fileSystem) publish(ctx context.Context, n *node) {
 	if n.kind != syscall.S_IFREG || !f.table.stateOf(n).shifted {
 		return
@@ -107,14 +108,14 @@ func (f *fileSystem) publish(ctx context.Context, n *node) {
 	f.table.locked(func() {
 		stale = n.stale
 		last = int64(n.shown().size) - 1
-		needsSize = n.grown && last >= 0 && n.has(func(h *handle) bool { return !h.direct })
+		usesSize := func(h *handle) bool { return mayRead(h.flags) && (!h.direct || h.locker || n.paged) }
+		needsSize = n.grown && last >= 0 && n.has(usesSize)
 		n.stale = false
-		n.grown = false
+		n.grown = n.grown && !needsSize
 	})
-	if !stale {
-		return
+	if stale {
+		f.kernel().InodeNotify(n.number, 0, 0)
 	}
-	f.kernel().InodeNotify(n.number, 0, 0)
 	if !needsSize {
 		return
 	}
