@@ -54,14 +54,11 @@ type (
 type Client struct {
 	View // of the newest version: linearizable
 
-	config     Config
-	conn       *conn.Conn
-	store      *transfer.Store
-	reader     *read.Reader
-	files      *write.Files
-	budget     *Budget
-	recent     *recentUploads
-	identities spareIdentities
+	config Config
+	conn   *conn.Conn
+	store  *transfer.Store
+	reader *read.Reader
+	files  *write.Files
 }
 
 // Dial connects to one of the servers, and keeps trying until the context
@@ -77,34 +74,28 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if config.Budget == nil {
 		config.Budget = NewBudget(DefaultBudget)
 	}
-	return newClient(config, session, transfer.New(session, config.HTTPClient), new(recentUploads), new(write.Recent)), nil
+	return newClient(config, session, transfer.New(session, config.HTTPClient), new(write.Recent)), nil
 }
 
-func newClient(config Config, session *conn.Conn, store *transfer.Store, recent *recentUploads, fresh *write.Recent) *Client {
-	c := &Client{config: config, conn: session, store: store, budget: config.Budget, recent: recent}
+func newClient(config Config, session *conn.Conn, store *transfer.Store, recent *write.Recent) *Client {
+	c := &Client{config: config, conn: session, store: store}
 	c.View = View{client: c}
 	c.reader = &read.Reader{
-		Conn: session, Store: store, Pool: config.Budget.reading, Cache: config.DiskCache, Recent: func(part *api.Part) ([]byte, bool) {
-			if data, ok := fresh.ReadPart(part); ok {
-				return data, true
-			}
-			return recent.readPart(part)
-		},
+		Conn: session, Store: store, Pool: config.Budget.reading, Cache: config.DiskCache, Recent: recent.ReadPart,
 	}
-	c.files = &write.Files{Conn: session, Store: store, Reader: c.reader, Budget: config.Budget.writing, Recent: fresh}
+	c.files = &write.Files{Conn: session, Store: store, Reader: c.reader, Budget: config.Budget.writing, Recent: recent}
 	return c
 }
 
 // Fork returns a new client that shares the connection, but has its own id,
 // sequences and read-your-writes version. It costs no request.
 func (c *Client) Fork() *Client {
-	return newClient(c.config, c.conn.Fork(), c.store, c.recent, c.files.Recent)
+	return newClient(c.config, c.conn.Fork(), c.store, c.files.Recent)
 }
 
 // Close ends the connection, for this client and all that share it.
 func (c *Client) Close() error {
 	c.conn.Close()
-	c.recent.clear()
 	c.files.Recent.Clear()
 	c.store.Close()
 	return nil

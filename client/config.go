@@ -22,6 +22,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/framing"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/sdk/read"
+	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
 // The environment variables that FromEnv reads.
@@ -37,8 +38,9 @@ const (
 	flowWindow   = 4 << 20
 	socketBuffer = 8 << 10
 
-	// A framed session's pings say nothing of the connection that carries watches, listings and other calls, which a firewall
-	// may forget. So while a call waits, gRPC pings that one, and replaces it if it stays silent. It allows no shorter pause.
+	// A framed session's pings say nothing of the connection that carries watches, listings and other calls, which a
+	// firewall may forget. So while a call waits, gRPC pings that one, and replaces it if it stays silent.
+	// It allows no shorter pause.
 	keepaliveAfter, keepaliveWithin = 10 * time.Second, 15 * time.Second
 )
 
@@ -109,7 +111,9 @@ func (c Config) connect(address string, extra ...grpc.DialOption) (*grpc.ClientC
 
 // openSession opens a framed stream if it can, which costs both sides far less,
 // and leaves conn idle until it is needed. DialOptions apply to gRPC alone.
-func (c Config) openSession(ctx context.Context, address string, conn *grpc.ClientConn) (api.Tree_SessionClient, error) {
+func (c Config) openSession(
+	ctx context.Context, address string, conn *grpc.ClientConn,
+) (api.Tree_SessionClient, error) {
 	if transport, err := c.transport(); err == nil && len(c.DialOptions) == 0 {
 		switch stream, err := framing.Open(ctx, address, transport, c.Token, api.MaxFrame); {
 		case err == nil:
@@ -136,7 +140,9 @@ func (c Config) transport() (credentials.TransportCredentials, error) {
 	if !authority.AppendCertsFromPEM(pem) {
 		return nil, fmt.Errorf("%s holds no certificate", c.CA)
 	}
-	return credentials.NewTLS(&tls.Config{MinVersion: tls.VersionTLS13, RootCAs: authority, ServerName: api.ServerName}), nil
+	return credentials.NewTLS(&tls.Config{
+		MinVersion: tls.VersionTLS13, RootCAs: authority, ServerName: api.ServerName,
+	}), nil
 }
 
 func (c Config) options() conn.Options {
@@ -144,6 +150,21 @@ func (c Config) options() conn.Options {
 		Servers: c.Servers, InOrder: c.InOrder, NoDiscovery: c.NoDiscovery, NoRetryOverloaded: c.NoRetryOverloaded,
 		Timeout: c.Timeout, Connect: c.connect, OpenSession: c.openSession,
 	}
+}
+
+// DefaultBudget is the size of the Budget of a client that is given none.
+const DefaultBudget = 256 << 20
+
+// Budget bounds the memory that writes of large files take, however many files are open. What does not fit waits
+// in a local file, or holds its writer up. Reads of large files may take as many bytes again.
+type Budget struct {
+	writing *write.Budget
+	reading *read.Pool
+}
+
+// NewBudget returns a budget that any number of clients may share through their Config.
+func NewBudget(bytes int64) *Budget {
+	return &Budget{writing: write.NewBudget(bytes), reading: read.NewPool(bytes)}
 }
 
 // DiskCache keeps the pieces of large files that have been read, in one local file of fixed size. Any number of
@@ -159,7 +180,8 @@ func OpenDiskCache(path string, size int64) (*DiskCache, error) {
 
 type bearer string
 
-// GetRequestMetadata escapes what no header can carry, and no token has, so that the server refuses it as any other wrong token.
+// GetRequestMetadata escapes what no header can carry, and no token has, so that the server refuses it as any other
+// wrong token.
 func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
 	return map[string]string{"authorization": "Bearer " + url.PathEscape(string(b))}, nil
 }

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/sdk/read"
 )
 
@@ -21,7 +23,8 @@ type File struct {
 }
 
 // Open opens a file for reading. The context bounds all its reads too. A large
-// file that stays open pins its version, so Close it. One that is unfinished fails with [ErrUnfinished], after [View.AwaitFinish].
+// file that stays open pins its version, so Close it.
+// One that is unfinished fails with [ErrUnfinished], after [View.AwaitFinish].
 func (v View) Open(ctx context.Context, path string) (*File, error) {
 	content, err := v.readStart(ctx, path)
 	if err != nil {
@@ -54,7 +57,8 @@ func (v View) readFile(ctx context.Context, path string) ([]byte, Info, error) {
 	f := v.client.newFile(ctx, path, content)
 	defer f.Close()
 	if f.Size() > maxReadFile {
-		return nil, info, api.Errorf(ErrInvalid, path, "its %d bytes are too many to read into memory at once", f.Size())
+		return nil, info, api.Errorf(ErrInvalid, path,
+			"its %d bytes are too many to read into memory at once", f.Size())
 	}
 	data := make([]byte, f.Size())
 	if _, err := f.ReadAt(data, 0); err != nil {
@@ -152,4 +156,25 @@ func (f *File) Seek(offset int64, whence int) (int64, error) {
 	}
 	f.offset = offset
 	return offset, nil
+}
+
+// finishWait is how long a reader waits for an unfinished file to be finished.
+const finishWait = 2 * time.Second
+
+// AwaitFinish is for one who is about to refuse an unfinished file. Most files are written in a moment,
+// so this waits for one. It reports whether the path no longer leads to an unfinished file.
+// A view of one version does not wait.
+func (v View) AwaitFinish(ctx context.Context, path string) bool {
+	const firstPause, lastPause = 5 * time.Millisecond, 200 * time.Millisecond
+	end := time.Now().Add(finishWait)
+	for pause := firstPause; v.at == nil && time.Now().Before(end); pause = min(2*pause, lastPause) {
+		if !retry.Sleep(ctx, pause) {
+			return false
+		}
+		info, err := v.Stat(ctx, path)
+		if err != nil || !info.Unfinished {
+			return err == nil || Absent(err)
+		}
+	}
+	return false
 }

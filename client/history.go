@@ -75,12 +75,8 @@ func (c *Client) Watch(ctx context.Context, path string, after uint64) iter.Seq2
 // WatchPages is Watch in batches of whole versions. A later watch can go on
 // after a batch's Through. The first batch is empty, and says where the feed starts.
 func (c *Client) WatchPages(ctx context.Context, path string, after uint64) iter.Seq2[*api.Events, error] {
-	return c.watchPages(ctx, path, after, nil)
-}
-
-func (c *Client) watchPages(ctx context.Context, path string, after uint64, sought *api.WriteID) iter.Seq2[*api.Events, error] {
 	return func(yield func(*api.Events, error) bool) {
-		request := &api.WatchRequest{Path: path, After: after, Sought: sought}
+		request := &api.WatchRequest{Path: path, After: after}
 		open := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[api.Events], error) {
 			return tree.Watch(ctx, request)
 		}

@@ -32,7 +32,8 @@ func (c *Client) Pin(ctx context.Context, version uint64) (*Pin, error) {
 // PinFor holds a version for the given duration, up to api.MaxLease, whatever becomes of this process.
 func (c *Client) PinFor(ctx context.Context, version uint64, duration time.Duration) error {
 	take := &api.TakeLease{Pin: true, Version: version, Nonce: rand.Uint64(), Seconds: conn.Seconds(duration)}
-	_, err := c.Apply(ctx, &api.Op{Op: &api.Op_TakeLease{TakeLease: take}}) // Unlike other leases, this one matters although nobody knows its id.
+	// Unlike other leases, this one matters although nobody knows its id.
+	_, err := c.Apply(ctx, &api.Op{Op: &api.Op_TakeLease{TakeLease: take}})
 	return err
 }
 

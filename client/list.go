@@ -32,7 +32,9 @@ func (v View) Walk(ctx context.Context, path string) iter.Seq2[Info, error] {
 // fails with ErrExpired: it never mixes two.
 func (v View) Pages(ctx context.Context, path string, o ListOptions) iter.Seq2[*Page, error] {
 	return func(yield func(*Page, error) bool) {
-		request := &api.ListRequest{Path: path, At: v.selector(), Recursive: o.Recursive, After: o.After, Limit: o.Limit}
+		request := &api.ListRequest{
+			Path: path, At: v.selector(), Recursive: o.Recursive, After: o.After, Limit: o.Limit,
+		}
 		v.client.conn.Pages(ctx, request)(yield)
 	}
 }

@@ -80,8 +80,9 @@ func (l *Lock) Acquire(ctx context.Context, path string, o LockOptions) error {
 	return l.owner.Acquire(ctx, o.request(path))
 }
 
-// Release gives up a range, where a length of 0 means up to the end. It first waits for the client's writes that are on their way. If the lock was lost, it
-// fails with [ErrFenced] and gives up nothing. After any other failure, the range is released in the background.
+// Release gives up a range, where a length of 0 means up to the end. It first waits for the client's writes that are
+// on their way. If the lock was lost, it fails with [ErrFenced] and gives up nothing.
+// After any other failure, the range is released in the background.
 func (l *Lock) Release(ctx context.Context, offset, length uint64) error {
 	return l.owner.Release(ctx, LockOptions{Offset: offset, Length: length}.Range())
 }
@@ -93,7 +94,8 @@ func (l *Lock) Close(ctx context.Context) error {
 	return l.owner.Close(ctx)
 }
 
-// Test returns another owner that is in the way of a range of the file at path, and what it holds there. Both are nil if there is none.
+// Test returns another owner that is in the way of a range of the file at path, and what it holds there.
+// Both are nil if there is none.
 func (l *Lock) Test(ctx context.Context, path string, o LockOptions) (*Holder, *LockRange, error) {
 	return l.owner.Test(ctx, o.request(path))
 }

@@ -15,7 +15,9 @@ func (c *Client) PutReference(ctx context.Context, path string, object *Referenc
 }
 
 // PutChunks makes a file of chunks that were uploaded under the write lease, and uses the lease up.
-func (c *Client) PutChunks(ctx context.Context, path string, writeLease *WriteLease, chunks []*Chunk, o PutOptions) (uint64, error) {
+func (c *Client) PutChunks(
+	ctx context.Context, path string, writeLease *WriteLease, chunks []*Chunk, o PutOptions,
+) (uint64, error) {
 	return c.Begin().PutChunks(path, writeLease, chunks, o).Commit(ctx)
 }
 

@@ -12,7 +12,8 @@ type Metadata struct {
 	Mode    *uint32           // permission bits, such as new(uint32(0o600))
 	ModTime time.Time         // by default, that of the commit
 	Attrs   map[string][]byte // merged into the entry's; an empty value removes one
-	// Defaults count only for a new entry. They give way to what it inherits from a replaced file or a setgid directory.
+	// Defaults count only for a new entry. They give way to what it inherits from a replaced file or a setgid
+	// directory.
 	Defaults *api.Defaults
 }
 
@@ -66,7 +67,8 @@ type CopyOptions struct {
 	Force   bool
 }
 
-// RemoveOptions adjusts Remove. What is removed goes to the trash, and a file that another client is writing is ErrBusy.
+// RemoveOptions adjusts Remove. What is removed goes to the trash, and a file that another client is writing is
+// ErrBusy.
 type RemoveOptions struct {
 	Only      api.Kind // DIRECTORY for rmdir, FILE for unlink (symlinks too); by default either
 	Seen      *uint64  // only if it has not changed since this version, which may not be 0

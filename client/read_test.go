@@ -229,3 +229,23 @@ func TestAReferencedObjectIsCachedAndItsDamageIsNoticed(t *testing.T) {
 		}
 	})
 }
+
+func TestAReaderWaitsAMomentForAFinish(t *testing.T) {
+	for after, want := range map[time.Duration]api.Code{time.Second: api.Code_OK, time.Minute: client.ErrUnfinished} {
+		synctest.Test(t, func(t *testing.T) {
+			s, finish := newStage(t, "a"), time.Now().Add(after)
+			s.answer = func(_ *actor, r *api.Request) *api.Response {
+				entry := &api.Entry{Unfinished: time.Now().Before(finish)}
+				if r.GetRead() != nil {
+					return content(&api.Content{Version: 7, Entry: entry})
+				}
+				return &api.Response{Response: &api.Response_Stats{Stats: &api.Stats{Found: []*api.Found{{Entry: entry}}}}}
+			}
+			c := s.dial()
+			_, _, err := c.At(7).ReadFile(t.Context(), "/f")
+			wantCode(t, err, client.ErrUnfinished)
+			_, _, err = c.ReadFile(t.Context(), "/f")
+			wantCode(t, err, want)
+		})
+	}
+}

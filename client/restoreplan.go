@@ -317,3 +317,11 @@ func emptyDirectory(item *TrashItem) bool {
 	e := item.GetEntry()
 	return e.GetKind() == api.Kind_DIRECTORY && e.GetFiles()+e.GetDirectories() == 0
 }
+
+// isDraft reports whether an item is what a save to the trash left when it failed halfway.
+func isDraft(item *TrashItem) bool { return item.Entry.GetUnfinished() && item.Entry.GetChanged() == 0 }
+
+// savedToTrash reports whether the save of a removed file made an item. No version of the tree has held it.
+func savedToTrash(item *TrashItem) bool {
+	return item.Replaced && item.Entry.GetKind() == api.Kind_FILE && item.Entry.GetAttached() == item.Version
+}

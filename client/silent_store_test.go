@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -58,6 +61,42 @@ func TestALongTimeoutWaitsThroughAnOutageOfTheStore(t *testing.T) {
 	}
 }
 
+// Signatures last a minute, and the store refuses an old one as AWS refuses an expired session.
+func TestWithNoTimeoutTransfersWaitThroughAnyOutageAndAreSignedAgain(t *testing.T) {
+	busy := func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }
+	for _, fault := range []store{silent, busy} {
+		synctest.Test(t, func(t *testing.T) {
+			s, data, over := newStage(t, "a"), random(100_000), time.Now().Add(time.Hour)
+			s.answer = func(_ *actor, r *api.Request) *api.Response {
+				if r.GetWrite() != nil {
+					return applied(11)
+				}
+				get := &api.SignedRequest{Url: fmt.Sprint("http://store/f?", time.Now().Unix())}
+				size := uint64(len(data))
+				return content(&api.Content{Version: 7, Entry: &api.Entry{Size: size}, Parts: []*api.Part{{Size: size, Get: get}}})
+			}
+			c := s.dial(store(func(w http.ResponseWriter, r *http.Request) {
+				signed, _ := strconv.ParseInt(r.URL.RawQuery, 10, 64)
+				switch {
+				case time.Now().Before(over):
+					fault(w, r)
+				case time.Since(time.Unix(signed, 0)) > time.Minute:
+					w.WriteHeader(http.StatusBadRequest)
+				case r.Method == http.MethodGet:
+					w.Write(data)
+				}
+			}).use)
+			var reading errgroup.Group
+			reading.Go(func() error {
+				_, _, err := c.ReadFile(t.Context(), "/f")
+				return err
+			})
+			_, err := c.Put(t.Context(), "/g", data, client.PutOptions{})
+			ok(t, errors.Join(err, reading.Wait()))
+		})
+	}
+}
+
 // A socket takes megabytes at once, and the sender sees nothing of their way over the link.
 func TestAShortTimeoutDoesNotCutAnUploadThatMovesInBuffers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -93,9 +132,15 @@ func TestASaveToAStoreThatSwallowsItsBytesEndsAndKeepsThem(t *testing.T) {
 			}
 		}
 		back.Store(true)
-		saved, err := w.Sync()
-		if err != nil || saved.Size != 20<<20 {
-			t.Errorf("%d bytes were saved: %v", saved.Size, err)
+		_, err = w.Sync()
+		var saved uint64
+		for _, write := range s.received() {
+			for _, edit := range write.Ops[0].GetPatch().GetEdits() {
+				saved += edit.GetChunk().GetLength()
+			}
+		}
+		if err != nil || saved != 20<<20 {
+			t.Errorf("%d bytes were saved: %v", saved, err)
 		}
 	})
 }
@@ -224,7 +269,7 @@ func writeTo(t *testing.T, timeout time.Duration, s store) *client.Writer {
 	return w
 }
 
-// On a mount, a write waits for the periodic save of its file, and then sends that save's chunks again.
+// On a mount, a close waits for the periodic save of its file, and then for that save's chunks again.
 func TestACallThatFollowsAFailedSaveDoesNotWaitOutTheSilenceAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const timeout = 3 * time.Second
@@ -233,6 +278,8 @@ func TestACallThatFollowsAFailedSaveDoesNotWaitOutTheSilenceAgain(t *testing.T) 
 		wantCode(t, err, client.ErrUnavailable)
 		began := time.Now()
 		_, err = w.Append([]byte("more"))
+		ok(t, err)
+		_, err = w.Sync()
 		wantCode(t, err, client.ErrUnavailable)
 		if took := time.Since(began); took < timeout || took > 2*timeout {
 			t.Errorf("it took %v", took)

@@ -39,7 +39,8 @@ func (s store) RoundTrip(r *http.Request) (*http.Response, error) {
 func (s store) use(c *client.Config) { c.HTTPClient = &http.Client{Transport: s} }
 
 func (*actor) SignUpload(_ context.Context, r *api.SignUploadRequest) (*api.SignUploadResponse, error) {
-	return &api.SignUploadResponse{Puts: []*api.SignedRequest{{Url: fmt.Sprintf("http://store/%x", r.Chunks[0].Sha256)}}}, nil
+	url := fmt.Sprintf("http://store/%x?%d", r.Chunks[0].Sha256, time.Now().Unix())
+	return &api.SignUploadResponse{Puts: []*api.SignedRequest{{Url: url}}}, nil
 }
 
 func random(size int) []byte {

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // Tx builds a transaction: its operations take effect in order and in one
@@ -13,7 +12,6 @@ import (
 type Tx struct {
 	client *Client
 	ops    []*api.Op
-	mark   *markChange // It follows all the operations.
 }
 
 // Apply commits operations of the wire contract as one transaction, and
@@ -28,16 +26,7 @@ func (c *Client) Begin() *Tx { return &Tx{client: c} }
 
 // Commit returns the version that applied or refused the transaction, or 0 if none is known to have.
 func (t *Tx) Commit(ctx context.Context) (uint64, error) {
-	outcome, err := t.apply(ctx, t.client.legacySend, t.ops)
-	return outcome.GetVersion(), err
-}
-
-// apply commits ops, which start with the transaction's own, and its change of a mark.
-func (t *Tx) apply(ctx context.Context, send conn.Sender, ops []*api.Op) (*api.Outcome, error) {
-	if t.mark != nil {
-		return t.mark.commit(ctx, send, ops)
-	}
-	return t.client.conn.ApplyBy(ctx, send, ops)
+	return t.client.Apply(ctx, t.ops...)
 }
 
 // Len returns the number of operations so far. The limit is api.MaxOps.
@@ -61,7 +50,9 @@ func (t *Tx) Put(path string, data []byte, o PutOptions) *Tx {
 
 // PutChunks makes a file of chunks that were uploaded under the write lease, and uses the lease up.
 func (t *Tx) PutChunks(path string, writeLease *WriteLease, chunks []*Chunk, o PutOptions) *Tx {
-	return t.put(&api.Put{Path: path, Content: &api.Put_Upload{Upload: &api.Upload{WriteLease: writeLease.lease.ID, Chunks: chunks}}}, o)
+	return t.put(&api.Put{
+		Path: path, Content: &api.Put_Upload{Upload: &api.Upload{WriteLease: writeLease.lease.ID, Chunks: chunks}},
+	}, o)
 }
 
 // DropWriteLease gives a write lease up, after the operations before it have used its chunks.
@@ -130,7 +121,9 @@ func (t *Tx) guardVersion(path string, seen *uint64) uint64 {
 
 // RemoveAll sends a directory with all that is in it to the trash. It needs g.Seen or g.Force.
 func (t *Tx) RemoveAll(path string, g Guarded) *Tx {
-	return t.Add(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: path, Recursive: true, Seen: g.Seen, Force: g.Force}}})
+	return t.Add(&api.Op{
+		Op: &api.Op_Remove{Remove: &api.Remove{Path: path, Recursive: true, Seen: g.Seen, Force: g.Force}},
+	})
 }
 
 // Update changes an entry's metadata.
@@ -140,7 +133,9 @@ func (t *Tx) Update(path string, m Metadata) *Tx {
 
 // SetQuota replaces a directory's quota.
 func (t *Tx) SetQuota(path string, q Quota) *Tx {
-	return t.Add(&api.Op{Op: &api.Op_Update{Update: &api.Update{Path: path, Quota: &api.Quota{Bytes: q.Bytes, Entries: q.Entries}}}})
+	return t.Add(&api.Op{
+		Op: &api.Op_Update{Update: &api.Update{Path: path, Quota: &api.Quota{Bytes: q.Bytes, Entries: q.Entries}}},
+	})
 }
 
 // IfSame fails the transaction unless path still leads to the entry that it led to at the version seen.
@@ -185,6 +180,6 @@ func (wl *WriteLease) Range(chunk *Chunk) *api.ChunkRange {
 
 // CommitPatch is Commit, and also tells what the transaction's last Patch did.
 func (t *Tx) CommitPatch(ctx context.Context) (uint64, *api.Patched, error) {
-	outcome, err := t.apply(ctx, t.client.legacySend, t.ops)
+	outcome, err := t.client.conn.Apply(ctx, t.ops...)
 	return outcome.GetVersion(), outcome.GetPatched(), err
 }

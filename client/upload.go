@@ -5,24 +5,12 @@ import (
 	"context"
 	"hash"
 	"io"
-	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/sdk/transfer"
 )
-
-var (
-	// Chunks double in size every chunksPerStep, so that api.MaxChunks of them
-	// hold 5.1 TiB although the size of the file is not known beforehand.
-	firstChunk    = 8 << 20
-	lastChunk     = 128 << 20
-	chunksPerStep = 2500
-)
-
-// copyBytes is how much is read from a stream at a time.
-const copyBytes = 256 << 10
 
 // Put makes a file of any size. Up to api.MaxInline bytes, that is one request.
 func (c *Client) Put(ctx context.Context, path string, data []byte, o PutOptions) (uint64, error) {
@@ -87,8 +75,6 @@ type WriteLease struct {
 	Hash   hash.Hash
 	client *Client
 	lease  conn.Lease
-	// copied counts the bytes of large chunks that were offered to servers since the last save.
-	copied atomic.Int64
 }
 
 // NewWriteLease takes a write lease that lasts for duration, up to api.MaxLease, unless it is renewed.
@@ -127,34 +113,17 @@ func (wl *WriteLease) Upload(ctx context.Context, r io.Reader) ([]*Chunk, error)
 	return wl.client.files.Upload(ctx, wl.lease, r, wl.ChunkSize, wl.Hash)
 }
 
-func chunkSize(index int) int { return min(firstChunk<<min(index/chunksPerStep, 8), lastChunk) }
-
 // UploadChunk stores data as one chunk. A sequential reader holds a whole chunk in memory.
 // Data must never be changed again: a hedged PUT may outlast the call.
-func (wl *WriteLease) UploadChunk(ctx context.Context, data []byte) (*Chunk, error) {
-	return wl.store(ctx, data, 0)
-}
-
-func (wl *WriteLease) store(ctx context.Context, data []byte, least time.Duration) (chunk *Chunk, err error) {
-	const copiedPerSave = 256 << 20
+func (wl *WriteLease) UploadChunk(ctx context.Context, data []byte) (chunk *Chunk, err error) {
 	flow := wl.client.store.NewFlow()
 	upload := transfer.Upload{
-		Data: data, Copy: len(data) < firstChunk || wl.copied.Add(int64(len(data))) <= copiedPerSave,
+		Data: data, Copy: true,
 		Lease: func(context.Context) (*api.Lease, error) { return wl.lease.ID, nil },
 	}
-	err = flow.Wait(ctx, least, func(ctx context.Context) (err error) {
+	err = flow.Wait(ctx, 0, func(ctx context.Context) (err error) {
 		chunk, err = flow.Put(ctx, upload)
 		return err
 	})
 	return chunk, err
-}
-
-// fetch reads back a chunk that no file has yet.
-func (wl *WriteLease) fetch(ctx context.Context, chunk *Chunk) (data []byte, err error) {
-	flow := wl.client.store.NewFlow()
-	err = flow.Wait(ctx, 0, func(ctx context.Context) (err error) {
-		data, err = flow.ReadBack(ctx, wl.lease.ID, chunk)
-		return err
-	})
-	return data, err
 }

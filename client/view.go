@@ -23,7 +23,7 @@ type View struct {
 
 // At views a version by its number. An old one may have expired: see [Client.Pin].
 func (c *Client) At(version uint64) View {
-	return View{client: c, at: &api.At{Which: &api.At_Number{Number: version}}}
+	return View{client: c, at: conn.At(version)}
 }
 
 // AtName views a named version.
@@ -95,18 +95,11 @@ func (v View) Stat(ctx context.Context, path string) (Info, error) {
 		return Info{}, err
 	}
 	found := stats.Found[0]
-	return Info{Entry: found.Entry, Version: stats.Version, PathAttached: found.PathAttached, Allowance: found.Allowance}, conn.Err(found.Error)
+	return infoOf(found, stats.Version), conn.Err(found.Error)
 }
 
-// statInFull is Stat for a caller who relies on a file's size or stamps. A token that has been granted
-// the path and may not read it is told of an empty file that has never changed: here it is denied instead.
-func (v View) statInFull(ctx context.Context, path string) (Info, error) {
-	info, err := v.Stat(ctx, path)
-	if err != nil || info.Kind != api.Kind_FILE || info.Size > 0 {
-		return info, err
-	}
-	_, err = v.client.conn.Read(ctx, &api.Read{Path: path, At: conn.At(info.Version), Length: 1})
-	return info, err
+func infoOf(found *api.Found, version uint64) Info {
+	return Info{Entry: found.Entry, Version: version, PathAttached: found.PathAttached, Allowance: found.Allowance}
 }
 
 // StatAll looks up any number of paths at one version, and returns an Info for each.
@@ -119,7 +112,9 @@ func (v View) StatAll(ctx context.Context, paths []string) ([]Info, error) {
 			return nil, err
 		}
 		for _, found := range stats.Found {
-			infos = append(infos, Info{Entry: found.Entry, Version: stats.Version, PathAttached: found.PathAttached, Allowance: found.Allowance, Err: conn.Err(found.Error)})
+			info := infoOf(found, stats.Version)
+			info.Err = conn.Err(found.Error)
+			infos = append(infos, info)
 		}
 		if last := stats.Found[n-1]; last.Body != nil && n == len(paths) {
 			content := &api.Content{Version: stats.Version, Entry: last.Entry, Data: last.Body.Data}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io/fs"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 func TestWriteTellsWhatIsKnown(t *testing.T) {
@@ -283,6 +285,57 @@ func BenchmarkWrite(b *testing.B) {
 		for c := c.Fork(); pb.Next(); {
 			if _, err := c.Put(b.Context(), "/projects/liver/runs/42/tasks/7/out.txt", data, client.PutOptions{}); err != nil {
 				b.Error(err)
+			}
+		}
+	})
+}
+
+func TestErrorsMatchThoseOfPackageFS(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		same := map[api.Code]error{
+			client.ErrNotFound: fs.ErrNotExist, client.ErrExists: fs.ErrExist, client.ErrNotEmpty: fs.ErrExist,
+			client.ErrDenied: fs.ErrPermission, client.ErrInvalid: fs.ErrInvalid, client.ErrConflict: nil,
+		}
+		for code, want := range same {
+			s := newStage(t, "a")
+			s.inTurn(outcome(11, code))
+			_, err := mkdir(t.Context(), s.dial())
+			for _, target := range []error{fs.ErrNotExist, fs.ErrExist, fs.ErrPermission, fs.ErrInvalid} {
+				if errors.Is(err, target) != (target == want) {
+					t.Errorf("errors.Is(%v, %v) is wrong", err, target)
+				}
+			}
+		}
+	})
+}
+
+func TestLaterWritesFollowAQueuedOneOnlyUntilItHasEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a")
+		s.answer = func(_ *actor, r *api.Request) *api.Response {
+			if r.GetWrite().GetDescribe() {
+				return nil
+			}
+			return applied(11)
+		}
+		c := s.dial()
+		var ends []context.CancelFunc
+		for range api.MaxAfter + 1 {
+			ctx, cancel := context.WithCancel(t.Context())
+			ends = append(ends, cancel)
+			queued := make(chan struct{})
+			go c.Internal().Conn.Do(ctx, conn.Request{Describe: true, Queued: func() { close(queued) }})
+			<-queued
+		}
+		_, err := mkdir(within(t, time.Second), c)
+		wantCode(t, err, client.ErrUnavailable) // It cannot name them all.
+		for i, end := range ends {
+			end()
+			synctest.Wait()
+			_, err := mkdir(t.Context(), c)
+			writes := s.received()
+			if after := writes[len(writes)-1].After; err != nil || len(after) != api.MaxAfter-i {
+				t.Fatalf("once %d have ended, a write follows %v: %v", i+1, after, err)
 			}
 		}
 	})

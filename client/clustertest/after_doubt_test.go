@@ -39,22 +39,6 @@ func TestASaveElsewhereThatSucceedsAfterOneInDoubtIsNotEmpty(t *testing.T) {
 	}
 }
 
-func TestAnOrphanedWriterKeepsWhatFollowsASaveInDoubt(t *testing.T) {
-	t.Parallel()
-	var s saboteur
-	c := dialWith(t, servertest.Start(t, 1, servertest.WithKeys(t)), s.use)
-	w := openWriter(t, c, "/f")
-	ok(t, w.Orphan())
-	ok(t, second(w.Append([]byte("x"))))
-	saveInDoubt(t, w, &s, false)
-	want := "x"
-	if _, err := w.Append([]byte("y")); err == nil {
-		want = "xy"
-	}
-	ok(t, second(w.Sync()))
-	wantFile(t, c, "/f", []byte(want))
-}
-
 // Another's cut may follow a save in its version. The Writer then has the size of the save, and the version has the shorter file.
 func TestAWriterReadsNoZerosWhereItsBaseWasCut(t *testing.T) {
 	c := start(t)

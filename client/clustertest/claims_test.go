@@ -58,15 +58,15 @@ func TestAClientThatWasCutOffIsFencedUntilItGivesUp(t *testing.T) {
 	sleeper, line := cluster.ClientOnLine()
 	writer, writersLine := cluster.ClientOnLine()
 
-	mark, _, err := writer.Mark(ctx, "/run/out", client.MarkOptions{Before: writer.Begin().Put("/run/out", nil, client.PutOptions{Parents: true})})
-	wantError(t, "mark", err, nil)
+	put(t, writer, "/run/out")
+	open := servertest.LiveWriter(t, writer, "/run/out")
 	info, err := c.Stat(ctx, "/run/out")
 	if err != nil || !info.GetUnfinished() || info.GetWriter() == nil {
-		t.Fatalf("a marked file is %v: %v", info, err)
+		t.Fatalf("an open file is %v: %v", info, err)
 	}
 	for listed, err := range c.List(ctx, "/", client.ListOptions{Recursive: true}) {
 		if err != nil || !listed.IsDir() && listed.GetWriter() == nil {
-			t.Fatalf("a marked file is listed as %v: %v", listed, err)
+			t.Fatalf("an open file is listed as %v: %v", listed, err)
 		}
 	}
 	_, err = c.RemoveAll(ctx, "/run", client.Guarded{Seen: info.Version})
@@ -96,12 +96,8 @@ func TestAClientThatWasCutOffIsFencedUntilItGivesUp(t *testing.T) {
 		t.Error("a dead writer's file passes for whole")
 	}
 	writersLine.Mend()
-	wantError(t, "a write by one who lost only a mark", create(t, writer, "/more"), nil)
-	_, err = mark.Finish(ctx, nil)
-	wantError(t, "finish a lost mark", err, client.ErrFenced)
-	mark, _, err = writer.Mark(ctx, "/run/out", client.MarkOptions{Resume: true})
-	wantError(t, "resume", err, nil)
-	_, err = mark.Finish(ctx, nil)
+	wantError(t, "a write by one who lost no lock", create(t, writer, "/more"), nil)
+	_, err = open.Save(ctx, finishing)
 	wantError(t, "finish", err, nil)
 	if info, err := c.Stat(ctx, "/run/out"); err != nil || info.GetUnfinished() {
 		t.Errorf("a finished file is %v: %v", info, err)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // The range is held inline and is too long for one save. Each step must still copy from the same version.
@@ -36,10 +37,9 @@ func TestARangeBeyondItsSourceIsRefusedWhole(t *testing.T) {
 }
 
 func TestARangeOfAnUnfinishedFileIsCopiedOnlyOnRequest(t *testing.T) {
-	c, ctx := start(t), t.Context()
+	c := start(t)
 	put(t, c, "/source")
-	_, _, err := c.Mark(ctx, "/source", client.MarkOptions{})
-	ok(t, err)
+	servertest.LiveWriter(t, c, "/source")
 	w := openWriter(t, c, "/f")
 	wantCode(t, w.CopyRange(0, c.View, "/source", 1, 3), client.ErrUnfinished)
 	ok(t, w.CopyRange(0, c.WithUnfinished(), "/source", 1, 3))

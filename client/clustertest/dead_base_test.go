@@ -6,51 +6,56 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/sdk/write"
+	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // Each way makes a new file of an edit and the file that it lies over. That is whole just if its writer had not died.
 func TestAFileThatIsMadeFromAnEditOfAPartIsNotWhole(t *testing.T) {
 	c, ctx := start(t), t.Context()
-	resave := func(w *client.Writer, m *client.Mark, from, to string) {
-		w.NoteProgress(false, m)
-		kept, err := w.Keep(t.TempDir(), from, client.Metadata{})
-		ok(t, errors.Join(err, w.Close()))
-		m.Abandon(ctx)
-		ok(t, second(c.Resave(ctx, kept, to)))
+	edit := func(h *write.Handle) *write.Handle {
+		ok(t, h.WriteAt(ctx, []byte("edit"), 0))
+		return h
 	}
-	for name, save := range map[string]func(w *client.Writer, from, to string){
-		"replace": func(w *client.Writer, _, to string) {
+	resave := func(h *write.Handle, to string) {
+		kept, err := h.Keep(t.TempDir(), finishing)
+		h.Close()
+		ok(t, errors.Join(err, second(c.Resave(ctx, kept, to))))
+	}
+	for name, save := range map[string]func(from, to string){
+		"replace": func(from, to string) {
+			w := openWriter(t, c, from)
+			ok(t, second(w.WriteAt([]byte("edit"), 0)))
 			ok(t, second(w.SaveTo(c.Begin(), to, client.SaveOptions{Replace: true})))
 		},
-		"trash": func(w *client.Writer, _, to string) {
-			ok(t, second(w.SaveToTrash(to, client.Metadata{})))
-			ok(t, second(c.RestorePath(ctx, to, client.RestoreOptions{})))
+		"win": func(from, to string) {
+			h := edit(servertest.LiveWriter(t, c, from))
+			must(t)(c.Put(ctx, from, []byte("another's"), client.PutOptions{Replace: true, Force: true}))
+			ok(t, second(h.Save(ctx, finishing)))
+			must(t)(c.Move(ctx, from, to, client.MoveOptions{}))
 		},
-		"resave after a mark": func(w *client.Writer, from, to string) {
-			m, _, err := c.Mark(ctx, from, client.MarkOptions{})
+		"trash": func(from, to string) {
+			h := edit(servertest.LiveWriter(t, c, from))
+			must(t)(c.Remove(ctx, from, client.RemoveOptions{Force: true}))
+			saved, err := h.Save(ctx, finishing)
 			ok(t, err)
-			resave(w, m, from, to)
+			must(t)(c.RestoreTrash(ctx, saved.TrashID, to))
 		},
-		"resave after a save": func(w *client.Writer, from, to string) {
-			m := c.NewMark()
-			ok(t, second(w.SaveTo(c.Begin().Mark(m, from, false), from, client.SaveOptions{})))
-			resave(w, m, from, to)
+		"resave after an open": func(from, to string) { resave(edit(servertest.LiveWriter(t, c, from)), to) },
+		"resave after a save": func(from, to string) {
+			h := edit(servertest.OpenFile(t, c, from))
+			ok(t, second(h.Save(ctx, write.SaveOptions{})))
+			resave(h, to)
 		},
 	} {
 		for _, dead := range []bool{true, false} {
 			from := fmt.Sprint("/", name, " ", dead)
 			put(t, c, from)
 			if dead {
-				m, _, err := c.Mark(ctx, from, client.MarkOptions{})
-				ok(t, err)
-				m.Abandon(ctx)
+				servertest.DeadWriter(t, c, from)
 			}
-			w := openWriter(t, c, from)
-			ok(t, second(w.WriteAt([]byte("edit"), 0)))
-			save(w, from, from+" copy")
-			if info, err := c.Stat(ctx, from+" copy"); err != nil || info.Unfinished != dead {
-				t.Errorf("%s: unfinished is %v: %v", from, info.GetUnfinished(), err)
-			}
+			save(from, from+" copy")
+			wantUnfinished(t, c, from+" copy", dead)
 		}
 	}
 }

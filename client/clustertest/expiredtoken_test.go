@@ -38,11 +38,12 @@ func TestAKeptFileOutlivesTheTokenThatWroteIt(t *testing.T) {
 	_, err = w.WriteAt(want, 0)
 	ok(t, err)
 	dir := t.TempDir()
-	ok(t, second(w.Keep(dir, "/sorted.bam", client.Metadata{}))) // This waits for the upload.
+	_, err = w.SaveTo(worker.Begin(), "/missing", client.SaveOptions{}) // This waits for the upload.
+	wantCode(t, err, client.ErrNotFound)
 	ahead.Store(int64(lifetime))
 	_, err = w.Sync()
 	wantCode(t, err, client.ErrDenied)
-	kept, err := w.Keep(dir, "/sorted.bam", client.Metadata{})
+	kept, err := w.Keep(dir, client.Metadata{})
 	ok(t, err)
 	ok(t, w.Close())
 

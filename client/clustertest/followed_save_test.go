@@ -15,31 +15,21 @@ func TestAWholeFileIsWhatItsWriterShowsThoughAnotherFollowedItsSave(t *testing.T
 	c, ctx := start(t), t.Context()
 	version, err := c.Put(ctx, "/f", random(stored), client.PutOptions{})
 	ok(t, err)
-	for way, save := range map[string]func(w *client.Writer, to string) error{
-		"replace": func(w *client.Writer, to string) error {
-			return second(w.SaveTo(c.Begin(), to, client.SaveOptions{Replace: true}))
-		},
-		"trash": func(w *client.Writer, to string) error {
-			ok(t, second(w.SaveToTrash(to, client.Metadata{})))
-			return second(c.RestorePath(ctx, to, client.RestoreOptions{}))
-		},
-	} {
-		for other, size := range map[string]int64{"appended": stored - 100, "cut": stored + 100} {
-			open := func() *client.Writer {
-				w := c.NewWriter(ctx, "/f", version, size, client.WriterOptions{})
-				t.Cleanup(func() { w.Close() })
-				ok(t, second(w.Append([]byte("last line"))))
-				return w
-			}
-			shown, err := io.ReadAll(io.NewSectionReader(open(), 0, 2*stored))
-			ok(t, err)
-			to := "/" + way + "-" + other
-			ok(t, save(open(), to))
-			got, _, err := c.ReadFile(ctx, to)
-			ok(t, err)
-			if !bytes.Equal(got, shown) {
-				t.Errorf("%s has %d bytes, where the Writer showed %d", to, len(got), len(shown))
-			}
+	for other, size := range map[string]int64{"appended": stored - 100, "cut": stored + 100} {
+		open := func() *client.Writer {
+			w := c.NewWriter(ctx, "/f", version, size, client.WriterOptions{})
+			t.Cleanup(func() { w.Close() })
+			ok(t, second(w.Append([]byte("last line"))))
+			return w
+		}
+		shown, err := io.ReadAll(io.NewSectionReader(open(), 0, 2*stored))
+		ok(t, err)
+		to := "/" + other
+		ok(t, second(open().SaveTo(c.Begin(), to, client.SaveOptions{Replace: true})))
+		got, _, err := c.ReadFile(ctx, to)
+		ok(t, err)
+		if !bytes.Equal(got, shown) {
+			t.Errorf("%s has %d bytes, where the Writer showed %d", to, len(got), len(shown))
 		}
 	}
 }
@@ -59,5 +49,5 @@ func TestAWriterThatMayNotReadItsFileDoesNotSaveTheEndForTheWhole(t *testing.T) 
 	ok(t, second(w.Sync()))
 	ok(t, second(w.Append([]byte("second"))))
 	must(t)(admin.Remove(ctx, "/log", client.RemoveOptions{}))
-	wantCode(t, second(w.SaveToTrash("/log", client.Metadata{})), client.ErrDenied)
+	wantCode(t, resaveToTrash(t, c, w), client.ErrDenied)
 }

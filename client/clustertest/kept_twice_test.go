@@ -21,7 +21,7 @@ func TestAppendsThatWereKeptTwiceBeforeAPowerCutAreMadeOnce(t *testing.T) {
 	defer w.Close()
 	ok(t, second(w.Append([]byte("line\n"))))
 	for range 2 {
-		ok(t, second(w.Keep(filepath.Join(machine.Dir, dir), "/log", client.Metadata{})))
+		ok(t, second(w.Keep(filepath.Join(machine.Dir, dir), client.Metadata{})))
 	}
 
 	records, err := filepath.Glob(filepath.Join(machine.PowerCut(), dir, "*"+client.RecordSuffix))
@@ -37,10 +37,10 @@ func TestAKeepThatWasCutShortIsFinishedByResave(t *testing.T) {
 	c, dir := start(t), t.TempDir()
 	w := openWriter(t, c, "/log")
 	ok(t, second(w.Append([]byte("one\n"))))
-	name, err := w.Keep(dir, "/log", client.Metadata{})
+	name, err := w.Keep(dir, client.Metadata{})
 	ok(t, err)
 	ok(t, second(w.Append([]byte("two\n"))))
-	again, err := w.Keep(dir, "/log", client.Metadata{})
+	again, err := w.Keep(dir, client.Metadata{})
 	ok(t, errors.Join(err, w.Close()))
 	if again != name {
 		t.Fatalf("there was a moment with both %s and %s", name, again)
@@ -61,9 +61,9 @@ func TestAppendsThatWereKeptInTwoDirectoriesAreMadeOnce(t *testing.T) {
 	must(t)(c.Put(t.Context(), "/log", []byte("head\n"), client.PutOptions{}))
 	w := openWriter(t, c, "/log")
 	ok(t, second(w.Append([]byte("line\n"))))
-	first, err := w.Keep(dir, "/log", client.Metadata{})
+	first, err := w.Keep(dir, client.Metadata{})
 	ok(t, errors.Join(err, os.Rename(dir, dir+".away")))
-	later, _ := w.Keep(t.TempDir(), "/log", client.Metadata{}) // It may be refused.
+	later, _ := w.Keep(t.TempDir(), client.Metadata{}) // It may be refused.
 	ok(t, errors.Join(w.Close(), os.Rename(dir+".away", dir)))
 
 	for _, name := range []string{first, later} {
@@ -79,55 +79,26 @@ func keptTwice(t *testing.T, c *client.Client) (w *client.Writer, first, later s
 	must(t)(c.Put(t.Context(), "/log", []byte("head\n"), client.PutOptions{Replace: true}))
 	w = openWriter(t, c, "/log")
 	ok(t, second(w.Append([]byte("one\n"))))
-	first, err := w.Keep(dir, "/log", client.Metadata{})
+	first, err := w.Keep(dir, client.Metadata{})
 	ok(t, errors.Join(err, os.Rename(dir, dir+".away")))
 	ok(t, second(w.Append([]byte("two\n"))))
-	later, err = w.Keep(t.TempDir(), "/log", client.Metadata{})
+	later, err = w.Keep(t.TempDir(), client.Metadata{})
 	ok(t, err)
 	return w, first, later, func() { ok(t, os.Rename(dir+".away", dir)) }
 }
 
-func TestTheLaterOfTwoRecordsWaitsForTheFirstAndRemovesIt(t *testing.T) {
+func TestOnlyTheLaterOfTwoRecordsCanBeResaved(t *testing.T) {
 	c, ctx := start(t), t.Context()
-	w, first, later, back := keptTwice(t, c)
-	wantCode(t, second(w.Sync()), client.ErrUnknown)
-	ok(t, w.Close())
-	wantCode(t, second(c.Resave(ctx, later, "")), client.ErrUnknown)
-	back()
-	ok(t, second(c.Resave(ctx, later, "")))
-	if _, err := c.Resave(ctx, first, ""); !errors.Is(err, os.ErrNotExist) {
-		t.Error("the first record is still there:", err)
-	}
-	wantFile(t, c, "/log", []byte("head\none\ntwo\n"))
-
-	w, first, _, back = keptTwice(t, c)
-	back()
-	ok(t, errors.Join(second(w.Sync()), w.Close()))
-	_, _ = c.Resave(ctx, first, "") // It has gone.
-	wantFile(t, c, "/log", []byte("head\none\ntwo\n"))
-}
-
-func TestTheLaterOfTwoRecordsHeedsAResaveOfTheFirstThatIsInDoubt(t *testing.T) {
-	t.Parallel()
-	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
-	for _, loseWrite := range []bool{true, false} {
-		var s saboteur
-		c := dialWith(t, cluster, s.use)
+	for _, byHand := range []bool{true, false} {
 		w, first, later, back := keptTwice(t, c)
-		ok(t, w.Close())
 		back()
-		s.arm(loseWrite)
-		wantCode(t, second(c.Resave(ctx, first, "")), client.ErrUnknown)
-		if loseWrite {
-			ok(t, second(c.Resave(ctx, later, "")))
-			s.deliver(t, cluster)
-			wantFile(t, c, "/log", []byte("head\none\ntwo\n"))
-			continue
+		wantError(t, "the first record", second(c.Resave(ctx, first, "")), os.ErrNotExist)
+		if byHand {
+			ok(t, errors.Join(w.Close(), second(c.Resave(ctx, later, ""))))
+		} else {
+			ok(t, errors.Join(second(w.Sync()), w.Close()))
 		}
-		wantCode(t, second(c.Resave(ctx, later, "")), client.ErrUnknown)
-		ok(t, second(c.Resave(ctx, later, "/beside")))
-		wantFile(t, c, "/log", []byte("head\none\n"))
-		wantFile(t, c, "/beside", []byte("head\none\ntwo\n"))
+		wantFile(t, c, "/log", []byte("head\none\ntwo\n"))
 	}
 }
 
@@ -136,8 +107,8 @@ func TestARecordThatWasDeletedHoldsUpNoSave(t *testing.T) {
 	c, dir := start(t), t.TempDir()
 	w := openWriter(t, c, "/log")
 	ok(t, second(w.Append([]byte("line\n"))))
-	ok(t, errors.Join(second(w.Keep(dir, "/log", client.Metadata{})), os.RemoveAll(dir)))
-	ok(t, second(w.Keep(dir, "/log", client.Metadata{})))
+	ok(t, errors.Join(second(w.Keep(dir, client.Metadata{})), os.RemoveAll(dir)))
+	ok(t, second(w.Keep(dir, client.Metadata{})))
 	ok(t, second(w.Sync()))
 	wantFile(t, c, "/log", []byte("line\n"))
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/sdk/write"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -30,11 +31,15 @@ func TestWhatIsSavedToTheTrashOutlivesTheCollectionOfItsBase(t *testing.T) {
 	ok(t, second(w.Sync()))
 	pin, err := c.Pin(ctx, 0)
 	ok(t, err)
-	w.Rebase("/out", pin.Number(), int64(len(want)))
+	info, err := pin.Stat(ctx, "/out")
+	ok(t, errors.Join(err, w.Close()))
+	file := write.Target{Path: "/out", Version: pin.Number(), Entry: info.Entry}
+	h := c.Internal().Files.Open(file, write.Options{Settle: true})
 	must(t)(c.Remove(ctx, "/out", client.RemoveOptions{SkipTrash: true}))
-	ok(t, second(w.Append([]byte("the end"))))
-	must(t)(w.SaveToTrash("/out", client.Metadata{}))
-	ok(t, errors.Join(w.Close(), pin.Release(ctx)))
+	ok(t, second(h.Append(ctx, []byte("the end"))))
+	ok(t, second(h.Save(ctx, finishing)))
+	h.Close()
+	ok(t, pin.Release(ctx))
 
 	stored := storedData(t, cluster)
 	must(t)(c.Put(ctx, "/garbage", random(100_000), client.PutOptions{}))

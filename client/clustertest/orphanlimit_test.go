@@ -1,33 +1,33 @@
 package clustertest
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/sdk/write"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // scatter writes records to many places of a file that has been removed, and checks that all of it comes back from the trash.
-func scatter(t *testing.T, c *client.Client, records int, record string) (*client.Writer, []byte) {
+func scatter(t *testing.T, c *client.Client, records int, record string) (*write.Handle, []byte) {
 	const stride = 16
 	ctx := t.Context()
 	must(t)(c.Put(ctx, "/out", []byte("head"), client.PutOptions{}))
-	w := openWriter(t, c, "/out")
+	w := servertest.OpenFile(t, c, "/out")
 	must(t)(c.Remove(ctx, "/out", client.RemoveOptions{}))
-	ok(t, w.Orphan())
+	w.Detach()
 
 	want := make([]byte, (records+1)*stride)
 	copy(want, "head")
 	for i := 1; i <= records; i++ {
 		offset := (i+1)*stride - len(record)
-		if _, err := w.WriteAt([]byte(record), int64(offset)); err != nil {
+		if err := w.WriteAt(ctx, []byte(record), int64(offset)); err != nil {
 			t.Fatalf("write %d of %d: %v", i, records, err)
 		}
 		copy(want[offset:], record)
 	}
-	must(t)(w.SaveToTrash("/out", client.Metadata{}))
+	ok(t, second(w.Save(ctx, finishing)))
 	items, err := names(c.Trash(ctx), (*client.TrashItem).GetPath)
 	ok(t, err)
 	wantNames(t, items, "/out", "/out") // No draft is left.
@@ -47,8 +47,9 @@ func TestAKeptFileWithAnyNumberOfChangesIsResaved(t *testing.T) {
 	cluster := servertest.Start(t, 1)
 	c, ctx := cluster.Client(), t.Context()
 	w, want := scatter(t, c, 50_000, "r")
-	kept, err := w.Keep(t.TempDir(), "/out", client.Metadata{})
-	ok(t, errors.Join(err, w.Close()))
+	kept, err := w.Keep(t.TempDir(), finishing)
+	ok(t, err)
+	w.Close()
 	wantCode(t, second(c.Resave(ctx, kept, "/out")), client.ErrConflict)
 	ok(t, second(c.Resave(ctx, kept, "/rescued")))
 	cluster.Kill(0)

@@ -16,7 +16,7 @@ func TestKeptBytesSurviveAPowerCut(t *testing.T) {
 	defer w.Close()
 	_, err := w.WriteAt([]byte("results"), 0)
 	ok(t, err)
-	kept, err := w.Keep(filepath.Join(machine.Dir, dir), "/f", client.Metadata{})
+	kept, err := w.Keep(filepath.Join(machine.Dir, dir), client.Metadata{})
 	ok(t, err)
 
 	_, err = c.Resave(t.Context(), filepath.Join(machine.PowerCut(), dir, filepath.Base(kept)), "")

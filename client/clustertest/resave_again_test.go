@@ -23,7 +23,7 @@ func TestAResaveThatWasRefusedToOneTokenCanBeMadeByTheRightOne(t *testing.T) {
 	w := openWriter(t, worker, "/run/log")
 	ok(t, second(w.Append(want)))
 	wantCode(t, second(w.Sync()), client.ErrNotFound)
-	kept, err := w.Keep(t.TempDir(), "/run/log", client.Metadata{})
+	kept, err := w.Keep(t.TempDir(), client.Metadata{})
 	ok(t, errors.Join(err, w.Close()))
 	must(t)(admin.Mkdir(ctx, "/run", client.MkdirOptions{}))
 
@@ -40,7 +40,7 @@ func TestAResaveThatWasRefusedCanBeMadeMuchLater(t *testing.T) {
 	w := openWriter(t, c, "/run/log")
 	ok(t, second(w.Append([]byte("results"))))
 	wantCode(t, second(w.Sync()), client.ErrNotFound)
-	kept, err := w.Keep(t.TempDir(), "/run/log", client.Metadata{})
+	kept, err := w.Keep(t.TempDir(), client.Metadata{})
 	ok(t, errors.Join(err, w.Close()))
 	wantCode(t, second(c.Resave(ctx, kept, "")), client.ErrNotFound)
 

@@ -23,7 +23,7 @@ func TestASaveThatWasHeldUpDoesNotLandOnTopOfAnotherTokensResave(t *testing.T) {
 	ok(t, second(w.WriteAt([]byte("old"), 0)))
 	saveInDoubt(t, w, &s, true)
 	ok(t, second(w.WriteAt([]byte("NEW BODY"), 0)))
-	kept, err := w.Keep(t.TempDir(), "/out", client.Metadata{})
+	kept, err := w.Keep(t.TempDir(), client.Metadata{})
 	ok(t, errors.Join(err, w.Close()))
 
 	ok(t, second(other.Resave(ctx, kept, "")))
@@ -37,41 +37,6 @@ func dialAs(t *testing.T, cluster *servertest.Cluster, name string, admin bool) 
 	credential, err := cluster.Client().CreateToken(t.Context(), name, client.TokenOptions{Grants: []*client.Grant{grant}})
 	ok(t, err)
 	return dialWith(t, cluster, func(c *client.Config) { c.Token = credential.Bearer() })
-}
-
-// A token that is no admin's cannot stop the save, so it must not write what that could undo.
-func TestOnlyAnAdminResavesOverAnotherTokensSaveInDoubt(t *testing.T) {
-	t.Parallel()
-	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
-	plain, admin := dialAs(t, cluster, "plain", false), dialAs(t, cluster, "another", true)
-	for path, story := range map[string]struct{ appends, loseWrite bool }{
-		"/held-up overwrite":    {loseWrite: true},
-		"/unanswered overwrite": {},
-		"/held-up append":       {appends: true, loseWrite: true},
-		"/unanswered append":    {appends: true},
-	} {
-		var s saboteur
-		c := dialWith(t, cluster, s.use)
-		must(t)(c.Put(ctx, path, []byte("head"), client.PutOptions{}))
-		w := openWriter(t, c, path)
-		if story.appends {
-			ok(t, second(w.Append([]byte(" new"))))
-			saveInDoubt(t, w, &s, story.loseWrite)
-		} else {
-			ok(t, second(w.WriteAt([]byte(" old"), 4)))
-			saveInDoubt(t, w, &s, story.loseWrite)
-			ok(t, second(w.WriteAt([]byte(" new"), 4)))
-		}
-		kept, err := w.Keep(t.TempDir(), path, client.Metadata{})
-		ok(t, errors.Join(err, w.Close()))
-
-		wantCode(t, second(plain.Resave(ctx, kept, "")), client.ErrUnknown)
-		ok(t, second(admin.Resave(ctx, kept, "")))
-		if story.loseWrite {
-			s.deliver(t, cluster)
-		}
-		wantFile(t, admin, path, []byte("head new"))
-	}
 }
 
 // Not even an admin can make a change in another token's name, and nobody else can use up its sequences.

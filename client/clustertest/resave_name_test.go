@@ -14,7 +14,7 @@ func TestKeptChangesGoToANameThatIsNotUTF8(t *testing.T) {
 	must(t)(c.Put(ctx, path, []byte("one\n"), client.PutOptions{}))
 	w := openWriter(t, c, path)
 	ok(t, second(w.Append([]byte("two\n"))))
-	kept, err := w.Keep(t.TempDir(), path, client.Metadata{Attrs: map[string][]byte{"user.\xe9": {1}}})
+	kept, err := w.Keep(t.TempDir(), client.Metadata{Attrs: map[string][]byte{"user.\xe9": {1}}})
 	ok(t, errors.Join(err, w.Close()))
 
 	saved, err := c.Resave(ctx, kept, "")

@@ -21,7 +21,7 @@ func TestARemovedLogOfSomeMegabytesIsSavedToTheTrash(t *testing.T) {
 	ok(t, second(w.Append([]byte("the last line"))))
 	want = append(want, "the last line"...)
 
-	if _, err := w.SaveToTrash("/run/log", client.Metadata{}); err != nil {
+	if err := resaveToTrash(t, c, w); err != nil {
 		t.Fatal("the file cannot be saved to the trash:", err)
 	}
 	item, err := c.FindTrash(ctx, "/run/log")

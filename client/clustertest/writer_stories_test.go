@@ -204,7 +204,7 @@ func (s *writerStory) tell() {
 		case n < 15:
 			s.sync()
 		case n < 16:
-			ok(s, second(s.w.Keep(s.keptDir, s.path, client.Metadata{})))
+			ok(s, second(s.w.Keep(s.keptDir, client.Metadata{})))
 		case n < 18:
 			s.keepAndResave()
 		case n < 19:
@@ -325,13 +325,13 @@ func (s *writerStory) replaceElsewhere() {
 }
 
 func (s *writerStory) keepAndResave() {
-	kept, err := s.w.Keep(s.keptDir, s.path, client.Metadata{})
+	kept, err := s.w.Keep(s.keptDir, client.Metadata{})
 	ok(s, err)
 	former := kept
 	if s.rng.IntN(3) == 0 {
 		s.Log("keep in another directory, while the first is out of reach")
 		ok(s, os.Rename(s.keptDir, s.keptDir+".away"))
-		kept, err = s.w.Keep(s.TempDir(), s.path, client.Metadata{})
+		kept, err = s.w.Keep(s.TempDir(), client.Metadata{})
 		ok(s, errors.Join(err, os.Rename(s.keptDir+".away", s.keptDir)))
 	}
 	ok(s, s.w.Close())
@@ -365,18 +365,14 @@ func (s *writerStory) endLeases() {
 }
 
 func (s *writerStory) removeAndRestore() {
-	ok(s, s.w.Orphan())
-	if _, err := s.admin.Remove(s.Context(), s.path, client.RemoveOptions{}); !errors.Is(err, client.ErrNotFound) {
-		ok(s, err)
+	ok(s, second(s.w.Sync()))
+	for i := 0; i < 3 || len(s.want) == 0; i++ { // An empty file makes no item.
+		s.change()
 	}
-	for range 2 {
-		for range 3 {
-			s.change()
-		}
-		s.endLeases()
-		ok(s, second(s.w.SaveToTrash(s.path, client.Metadata{})))
-		to := s.newPath()
-		ok(s, second(s.admin.RestorePath(s.Context(), s.path, client.RestoreOptions{To: to})))
-		wantFile(s.T, s.admin, to, s.want)
-	}
+	ok(s, second(s.admin.Remove(s.Context(), s.path, client.RemoveOptions{})))
+	s.endLeases()
+	ok(s, resaveToTrash(s.T, s.c, s.w))
+	to := s.newPath()
+	ok(s, second(s.admin.RestorePath(s.Context(), s.path, client.RestoreOptions{To: to})))
+	wantFile(s.T, s.admin, to, s.want)
 }

@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -56,13 +58,15 @@ func storedData(t *testing.T, cluster *servertest.Cluster) int64 {
 	return usage.Bytes
 }
 
-func TestAWriterAgreesWithASlice(t *testing.T) {
+func TestAHandleAgreesWithASlice(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1)
 	c := dialWith(t, cluster, func(c *client.Config) { c.Budget = client.NewBudget(1 << 20) })
 	source := random(1 << 20)
 	version, err := c.Put(t.Context(), "/source", source, client.PutOptions{})
 	ok(t, err)
+	ctx := t.Context()
+	must(t)(c.Put(ctx, "/f", nil, client.PutOptions{}))
 	rng := rand.New(rand.NewPCG(3, 4))
 	some := func() int { return rng.IntN(1 << (4 * (1 + rng.IntN(5)))) }
 	for _, detached := range []bool{false, true} {
@@ -72,7 +76,7 @@ func TestAWriterAgreesWithASlice(t *testing.T) {
 			resize(max(len(want), offset+len(data)))
 			copy(want[offset:], data)
 		}
-		w := openWriter(t, c, "/f")
+		w := servertest.OpenFile(t, c, "/f")
 		if detached {
 			w.Detach()
 		}
@@ -83,29 +87,30 @@ func TestAWriterAgreesWithASlice(t *testing.T) {
 			data := source[from : from+length]
 			switch op := rng.IntN(12); {
 			case op < 5:
-				ok(t, second(w.WriteAt(data, int64(offset))))
+				ok(t, w.WriteAt(ctx, data, int64(offset)))
 				overwrite(data, offset)
 			case op < 8:
-				ok(t, second(w.Append(data)))
+				ok(t, second(w.Append(ctx, data)))
 				overwrite(data, len(want))
 			case op < 10:
-				ok(t, w.Truncate(int64(offset)))
+				ok(t, w.Truncate(ctx, int64(offset)))
 				resize(offset)
-			case detached:
 			case op < 11:
-				ok(t, w.CopyRange(int64(offset), c.At(version), "/source", int64(from), int64(length)))
+				shared := &api.FileRange{Path: "/source", At: conn.At(version), Offset: uint64(from), Length: uint64(length)}
+				ok(t, w.CopyRange(ctx, int64(offset), shared))
 				overwrite(data, offset)
-			default:
-				ok(t, second(w.Sync()))
+			case !detached:
+				ok(t, second(w.Save(ctx, finishing)))
 				wantFile(t, c, "/f", want)
 			}
 			offset = rng.IntN(len(want) + 1)
-			got, err := io.ReadAll(io.NewSectionReader(w, int64(offset), 1<<30))
-			if err != nil || !bytes.Equal(got, want[offset:]) {
-				t.Fatalf("step %d: read %d of %d bytes from %d: %v", step, len(got), len(want), offset, err)
+			got := make([]byte, len(want)+1)
+			n, err := w.ReadAt(ctx, got, int64(offset))
+			if err != io.EOF || !bytes.Equal(got[:n], want[offset:]) {
+				t.Fatalf("step %d: read %d of %d bytes from %d: %v", step, n, len(want), offset, err)
 			}
 		}
-		ok(t, second(w.Sync()))
+		ok(t, second(w.Save(ctx, finishing)))
 		wantFile(t, c, "/f", want)
 	}
 }
@@ -150,7 +155,7 @@ func TestChunksThatHaveLeftTheSpoolAreReadBackAndKept(t *testing.T) {
 		t.Fatal("the wrong bytes were read back:", err)
 	}
 	wantCode(t, second(w.Sync()), client.ErrNotFound)
-	kept, err := w.Keep(t.TempDir(), "/gone/f", client.Metadata{})
+	kept, err := w.Keep(t.TempDir(), client.Metadata{})
 	ok(t, err)
 	if info, err := os.Stat(kept); err != nil || info.Size() != 5 {
 		t.Fatal("the spool held more than the last bytes:", info, err)
@@ -187,6 +192,7 @@ type saboteur struct {
 	armed     bool
 	loseWrite bool
 	once      bool                // Repeats of the victim pass, so the client does not give up.
+	token     string              // If it is set, the client has this in place of the admin's.
 	path      string              // Its answers name this path, as the denial of a right does.
 	victim    *api.Write          // This is the first write since arm.
 	later     api.Code            // If it is set, other writes meet the victim's fate, and get this answer.
@@ -199,6 +205,13 @@ func (s *saboteur) arm(loseWrite bool) {
 	s.armed, s.loseWrite, s.victim = true, loseWrite, nil
 }
 
+// rest lets all writes pass again, the victim too.
+func (s *saboteur) rest() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.armed = false
+}
+
 // answerLater sets what the writes after the victim are told, such as the client's questions about it. With OK they pass.
 func (s *saboteur) answerLater(code api.Code) {
 	s.mu.Lock()
@@ -208,6 +221,7 @@ func (s *saboteur) answerLater(code api.Code) {
 
 func (s *saboteur) use(c *client.Config) {
 	s.spoiled = map[uint64]api.Code{}
+	c.Token = cmp.Or(s.token, c.Token)
 	c.DialOptions = append(c.DialOptions, grpc.WithStreamInterceptor(func(
 		ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption,
 	) (grpc.ClientStream, error) {
@@ -281,17 +295,7 @@ func (s sabotagedStream) RecvMsg(m any) error {
 
 // deliver sends the write that was lost, as a server that wakes from a pause would.
 func (s *saboteur) deliver(t *testing.T, cluster *servertest.Cluster) {
-	conn, err := cluster.Config(cluster.Admin).Connect(cluster.Addresses[0])
-	ok(t, err)
-	defer conn.Close()
-	session, err := api.NewTreeClient(conn).Session(t.Context())
-	ok(t, err)
-	ok(t, session.Send(&api.Requests{Requests: []*api.Request{{Id: 1, Request: &api.Request_Write{Write: s.victim}}}}))
-	for answered := false; !answered; {
-		frame, err := session.Recv()
-		ok(t, err)
-		answered = len(frame.GetResponses()) > 0
-	}
+	sendRaw(t, cluster, cmp.Or(s.token, cluster.Admin), s.victim)
 }
 
 func TestAnAppendInDoubtIsMadeOnce(t *testing.T) {
@@ -317,7 +321,7 @@ func TestAnAppendInDoubtIsMadeOnce(t *testing.T) {
 		ok(t, second(rival.Sync()))
 
 		if story.byHand {
-			kept, err := w.Keep(t.TempDir(), path, client.Metadata{})
+			kept, err := w.Keep(t.TempDir(), client.Metadata{})
 			ok(t, errors.Join(err, w.Close()))
 			if story.loseWrite { // The first try by hand ends in doubt too.
 				s.arm(false)
@@ -336,46 +340,12 @@ func TestAnAppendInDoubtIsMadeOnce(t *testing.T) {
 	}
 }
 
-// Under another token the reply cache cannot be asked, unless that is an admin's.
-func TestAnAppendThatMayHaveBeenMadeIsNotResaved(t *testing.T) {
-	t.Parallel()
-	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
-	other := dialAs(t, cluster, "other", false)
-	var s saboteur
-	w := openWriter(t, dialWith(t, cluster, s.use), "/f")
-	ok(t, second(w.Append([]byte("x"))))
-	s.arm(false)
-	wantCode(t, second(w.Sync()), client.ErrUnknown)
-	kept, err := w.Keep(t.TempDir(), "/f", client.Metadata{})
-	ok(t, errors.Join(err, w.Close()))
-	wantCode(t, second(other.Resave(t.Context(), kept, "")), client.ErrUnknown)
-	wantFile(t, other, "/f", []byte("x"))
-}
-
 // saveInDoubt saves w while s loses the write or its answer.
 func saveInDoubt(t *testing.T, w *client.Writer, s *saboteur, loseWrite bool) {
 	t.Helper()
 	s.arm(loseWrite)
 	wantCode(t, second(w.Sync()), client.ErrUnknown)
-}
-
-// Nothing that another token sends can stop a save that is still on its way, unless that is an admin's.
-func TestAnAppendThatMayYetBeMadeIsNotResavedUnderAnotherToken(t *testing.T) {
-	t.Parallel()
-	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
-	other := dialAs(t, cluster, "other", false)
-	var s saboteur
-	c := dialWith(t, cluster, s.use)
-	ok(t, second(c.Put(t.Context(), "/f", []byte("-"), client.PutOptions{})))
-	w := openWriter(t, c, "/f")
-	ok(t, second(w.Append([]byte("x"))))
-	saveInDoubt(t, w, &s, true)
-	kept, err := w.Keep(t.TempDir(), "/f", client.Metadata{})
-	ok(t, errors.Join(err, w.Close()))
-	_, err = other.Resave(t.Context(), kept, "")
-	s.deliver(t, cluster)
-	wantFile(t, other, "/f", []byte("-x"))
-	wantCode(t, err, client.ErrUnknown)
+	s.rest()
 }
 
 func TestASaveThatArrivesLateDoesNotUndoALaterOne(t *testing.T) {
@@ -423,18 +393,26 @@ func TestATokenWithNoRightsAtTheRootGetsOverSavesInDoubt(t *testing.T) {
 	wantFile(t, c, "/mine/f", []byte("xyy"))
 }
 
-func TestADetachedWriterKeepsWhatFollowsASaveInDoubt(t *testing.T) {
+func TestADetachedHandleKeepsWhatFollowsASaveInDoubt(t *testing.T) {
 	t.Parallel()
-	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
 	var s saboteur
-	c := dialWith(t, cluster, s.use)
-	w := openWriter(t, c, "/f")
-	ok(t, second(w.Append([]byte("x"))))
-	saveInDoubt(t, w, &s, false)
-	w.Detach()
-	ok(t, second(w.Append([]byte("y"))))
-	ok(t, second(w.Sync()))
+	c, ctx := dialWith(t, servertest.Start(t, 1), s.use), t.Context()
+	must(t)(c.Put(ctx, "/f", nil, client.PutOptions{}))
+	h := servertest.OpenFile(t, c, "/f")
+	ok(t, second(h.Append(ctx, []byte("x"))))
+	s.arm(false)
+	wantCode(t, second(h.Save(ctx, finishing)), client.ErrUnknown)
+	h.Detach()
+	ok(t, second(h.Append(ctx, []byte("y"))))
+	ok(t, second(h.Save(ctx, finishing)))
 	wantFile(t, c, "/f", []byte("xy"))
+}
+
+// resaveToTrash saves the changes of a Writer whose file has been removed, and closes it.
+func resaveToTrash(t *testing.T, c *client.Client, w *client.Writer) error {
+	kept, err := w.Keep(t.TempDir(), client.Metadata{})
+	ok(t, errors.Join(err, w.Close()))
+	return second(c.Resave(t.Context(), kept, ""))
 }
 
 func TestASaveElsewhereAfterOneInDoubtHasTheContent(t *testing.T) {
@@ -448,22 +426,4 @@ func TestASaveElsewhereAfterOneInDoubtHasTheContent(t *testing.T) {
 	saveInDoubt(t, w, &s, false)
 	ok(t, second(w.SaveTo(c.Begin(), "/elsewhere", client.SaveOptions{Replace: true})))
 	wantFile(t, c, "/elsewhere", []byte("new"))
-}
-
-func TestKeptChangesDoNotGoIntoAnotherFileOfTheSameName(t *testing.T) {
-	t.Parallel()
-	c := servertest.Start(t, 1).Client()
-	ok(t, second(c.Put(t.Context(), "/f", []byte("first run"), client.PutOptions{})))
-	w := openWriter(t, c, "/f")
-	ok(t, second(w.WriteAt([]byte("FIRST"), 0)))
-	ok(t, second(c.Move(t.Context(), "/f", "/moved", client.MoveOptions{})))
-	ok(t, second(c.Put(t.Context(), "/f", []byte("second run"), client.PutOptions{})))
-	wantCode(t, second(w.Sync()), client.ErrConflict)
-	kept, err := w.Keep(t.TempDir(), "/f", client.Metadata{})
-	ok(t, errors.Join(err, w.Close()))
-	_, err = c.Resave(t.Context(), kept, "")
-	wantFile(t, c, "/f", []byte("second run"))
-	wantCode(t, err, client.ErrConflict)
-	ok(t, second(c.Resave(t.Context(), kept, "/moved")))
-	wantFile(t, c, "/moved", []byte("FIRST run"))
 }

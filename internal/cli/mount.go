@@ -129,8 +129,11 @@ func resaveCommand() *cobra.Command {
 		Long: `Finish a save that failed in a mount. KEPT is the local file that the mount's log, and 'status', name.
 
 The changes go where they were meant for, or to PATH, and KEPT is then removed. What they overwrite
-or replace goes to the trash. If nothing is at PATH, the whole file is made there. Lines are never
-appended twice, however often this is tried: if nobody can tell whether they were, give a new PATH.
+or replace goes to the trash. If nothing is at PATH, the whole file is made there. If the file has been
+removed, it is made in the trash. Lines are never appended twice, however often this is tried.
+
+A mount sends most kept saves again by itself. This is for those that were refused, that depended
+on a lock, or that would overwrite what others have written since.
 
 Use the mount's token or, if that has expired, an admin's. The part of a large file that is in the
 store already is kept for five days, unless the mount's token is revoked.`,
@@ -151,15 +154,30 @@ store already is kept for five days, unless the mount's token is revoked.`,
 		saved, err := in.client.Resave(in.ctx, in.args[0], in.arg(1, ""))
 		if err != nil {
 			err = hint(err, client.ErrConflict, "if another file has taken the name, give the PATH of the one to change, or a new one")
-			err = hint(err, client.ErrUnknown, "try again; if that cannot tell either, give a new PATH, and compare")
+			err = hint(err, client.ErrUnknown, "try again; if KEPT is from an older coppice, give a new PATH, and compare")
 			err = hint(err, client.ErrExpired, "if it is the rest of the file that has expired, give the PATH of an empty file, to get just the changes")
 			err = hint(err, client.ErrDenied, "use the mount's token or, if that has expired, an admin's")
 			return hint(err, client.ErrNotFound, "if the file or its directory has gone, restore it from the trash and give its PATH, or give a new one")
 		}
 		in.reportKept(in.args[0])
-		in.print(object{"path": saved.Path, "version": saved.Version}, "saved %s in version %d", saved.Path, saved.Version)
+		in.printResaved(saved)
 		return nil
 	}, localPath, treePath)
+}
+
+func (in *invocation) printResaved(saved client.Saved) {
+	fields := object{"path": saved.Path, "version": saved.Version}
+	switch {
+	case saved.TrashID != "":
+		fields["trash_id"] = saved.TrashID
+		in.print(fields, "%s has been removed, so it was saved to the trash as %s", saved.Path, saved.TrashID)
+	case saved.Unfinished:
+		fields["unfinished"] = true
+		const text = "saved %s in version %d; it is unfinished: if nothing is missing, run 'coppice finish'"
+		in.print(fields, text, saved.Path, saved.Version)
+	default:
+		in.print(fields, "saved %s in version %d", saved.Path, saved.Version)
+	}
 }
 
 func (in *invocation) dropKept(name string) error {

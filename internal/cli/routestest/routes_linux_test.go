@@ -134,7 +134,7 @@ var routes = []route{
 	}},
 	{"SDK: Resave", "put", false, func(s *scene) error {
 		w := s.writer()
-		kept, err := w.Keep(s.t.TempDir(), s.file(), client.Metadata{})
+		kept, err := w.Keep(s.t.TempDir(), client.Metadata{})
 		if err := errors.Join(err, w.Close()); err != nil {
 			return err
 		}
@@ -170,11 +170,8 @@ func (r route) check(t *testing.T, newScene func(dir string) *scene) {
 	s.wantInTrash()
 
 	s = newScene("/marked")
-	mark, version, err := s.rival.Mark(s.ctx, s.file(), client.MarkOptions{})
-	s.must(err)
-	defer mark.Abandon(s.ctx)
-	s.version = version
-	err = r.run(s)
+	s.version = servertest.LiveWriter(s.t, s.rival, s.file()).Base().Version
+	err := r.run(s)
 	if r.forces {
 		s.must(err)
 		s.wantInTrash()

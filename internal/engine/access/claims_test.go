@@ -1,13 +1,17 @@
 package access_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/sdk/write"
+	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-func TestLocksAndMarksNeedRights(t *testing.T) {
+func TestLocksAndSavesNeedRights(t *testing.T) {
 	l := newLab(t)
 	l.prepare("mkdir /a; mkdir /b; put /a/f; put /b/f")
 	ctx, h := l.Context(), l.holder("r:/a w:/b")
@@ -21,8 +25,7 @@ func TestLocksAndMarksNeedRights(t *testing.T) {
 	l.ok(h.NewLock(client.Fcntl).Acquire(ctx, "/b/f", exclusive))
 	_, _, err := lock.Test(ctx, "/b/f", shared)
 	l.denied("a test", err)
-	_, _, err = h.Mark(ctx, "/a/f", client.MarkOptions{})
-	l.denied("a mark", err)
+	l.denied("an open", failure(servertest.OpenFile(t, h.Client, "/a/f").Save(ctx, write.SaveOptions{})))
 
 	version, err := h.Apply(ctx, &api.Op{Op: &api.Op_TakeClaimLease{TakeClaimLease: &api.TakeClaimLease{Nonce: 7, Seconds: 60}}})
 	l.ok(err)
@@ -31,17 +34,16 @@ func TestLocksAndMarksNeedRights(t *testing.T) {
 	l.denied("waiting under it", l.ask(other, &api.Request{Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease}}}).GetError())
 }
 
-func TestAMarkTellsOnlyOfPathsThatItsTokenMayWrite(t *testing.T) {
+func TestASaveTellsOnlyOfPathsThatItsTokenMayWrite(t *testing.T) {
 	l := newLab(t)
 	l.prepare("mkdir /a; mkdir /secret; put /a/f")
 	ctx, admin := l.Context(), l.holder("a:/")
-	mark, _, err := l.holder("w:/a").Mark(ctx, "/a/f", client.MarkOptions{})
-	l.ok(err)
+	open := servertest.LiveWriter(t, l.holder("w:/a").Client, "/a/f")
 	for _, step := range []struct{ from, to, want string }{{"/a/f", "/a/g", "/a/g"}, {"/a/g", "/secret/g", ""}} {
 		l.ok(failure(admin.Move(ctx, step.from, step.to, client.MoveOptions{})))
-		path, _, err := mark.Find(ctx)
-		if err != nil || path != step.want {
-			t.Errorf("moved to %s, the file is found at %q, %v", step.to, path, err)
+		saved, err := open.Save(ctx, write.SaveOptions{})
+		if (err == nil) != (step.want != "") || saved.Path != step.want || strings.Contains(fmt.Sprint(err), "secret") {
+			t.Errorf("moved to %s, the file is found at %q, %v", step.to, saved.Path, err)
 		}
 	}
 }

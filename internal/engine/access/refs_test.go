@@ -44,7 +44,7 @@ func (l lab) askEveryWay(h holder, dir *api.Ref, id []byte, path string, code ap
 		check("list", page.GetPath()+"/f", append(page.GetEntries(), nil)[0], err)
 	}
 	test := &api.TestLock{Base: dir, Lock: &api.Lock{Path: "/f", Ranges: []*api.LockRange{{}}}}
-	_, err = conn.AskLock(ctx, &api.Request{Request: &api.Request_TestLock{TestLock: test}})
+	_, err = conn.Ask(ctx, &api.Request{Request: &api.Request_TestLock{TestLock: test}})
 	check("test lock", path, &api.Entry{Id: id}, err)
 	outcome, err := l.writeFrom(h, dir, "patch /f x -append")
 	check("write", outcome.GetPath(), outcome.GetEntry(), err)

@@ -17,6 +17,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/sdk/write"
+	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 func TestAnExtendedAttributeIsRemovedAfterAFirstSaveInDoubt(t *testing.T) {
@@ -428,7 +429,9 @@ func TestAMountWhoseNewClaimIsInDoubtDoesNotTakeALiveWriterForItself(t *testing.
 	m.attend()
 	cut.Store(false)
 	edit := &api.Edit{Append: true, Content: &api.Edit_Data{Data: []byte(" half")}}
-	r.committed(r.other.Begin().Patch(&api.Patch{Path: "/f", Edits: []*api.Edit{edit}}).Mark(r.other.NewMark(), "/f", true).Commit(t.Context()))
+	servertest.LiveWriter(t, r.other, "/f")
+	r.committed(r.other.DeclareWhole(t.Context(), "/f"))
+	r.committed(r.other.Begin().Patch(&api.Patch{Path: "/f", Edits: []*api.Edit{edit}}).Commit(t.Context()))
 	r.lookAt(m)
 	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
 	r.ok(file.Close())

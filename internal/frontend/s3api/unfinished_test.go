@@ -7,17 +7,14 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 func TestAnUnfinishedFileIsNotPassedOffAsWhole(t *testing.T) {
 	r := newRig(t)
 	ctx, bucket, key := t.Context(), new("runs"), new("out")
 	must(r.tree.Put(ctx, "/runs/out", []byte("half"), client.PutOptions{}))
-	mark, _, err := r.tree.Mark(ctx, "/runs/out", client.MarkOptions{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	mark.Abandon(ctx)
+	servertest.DeadWriter(t, r.tree, "/runs/out")
 	_, getting := r.GetObject(ctx, &s3.GetObjectInput{Bucket: bucket, Key: key})
 	_, heading := r.HeadObject(ctx, &s3.HeadObjectInput{Bucket: bucket, Key: key})
 	_, copying := r.CopyObject(ctx, &s3.CopyObjectInput{Bucket: bucket, Key: new("copy"), CopySource: new("runs/out")})

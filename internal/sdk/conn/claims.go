@@ -15,18 +15,19 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
-// All the locks and marks of one Conn are under one claim lease, which it takes when it first needs one.
+// All the locks and open files of one Conn are under one claim lease, which it takes when it first needs one.
 //
 // Invariants:
 //   - Every write that can change the tree carries the lease's fence, from before a lock is granted
 //     until the lock has been given up. If the lease ends meanwhile, all those writes fail.
-//   - A write whose outcome is unknown raises the fence's generation. So it cannot land after the next change of a lock.
+//   - A write whose outcome is unknown raises the fence's generation.
+//     So it cannot land after the next change of a lock.
 //   - A lock is released or weakened only once the writes that were on their way have ended, in one way or the other.
 //   - A claim that the servers may hold and its owner does not is released in the background.
 const (
-	// ClaimLeaseDuration is how long locks and marks outlive a holder that dies or is cut off.
-	ClaimLeaseDuration = 8 * time.Second
-	renewEvery         = ClaimLeaseDuration / 5
+	// claimLeaseDuration is how long locks and open files outlive a holder that dies or is cut off.
+	claimLeaseDuration = 8 * time.Second
+	renewEvery         = claimLeaseDuration / 5
 	// idleRenewals is how many times in a row a lease with no claims is renewed before it is ended.
 	idleRenewals = 5
 )
@@ -47,7 +48,7 @@ type ClaimLease struct {
 	id         *api.Lease
 	generation uint64
 	stood      uint64 // It is known to have lasted to the end of this version.
-	claims     int    // How many locks and marks use it, including those on their way.
+	claims     int    // How many locks and open files use it, including those on their way.
 	locks      int    // How many of those are locks that hold something, or Fences.
 	ended      bool
 	repairs    map[uint64]func(context.Context) // By claim, what makes the servers agree with this client again.
@@ -55,7 +56,8 @@ type ClaimLease struct {
 }
 
 // ErrLockLost is why the writes of a client that has lost a lock fail. It matches FENCED.
-var ErrLockLost = api.Errorf(api.Code_FENCED, "", "this client was out of reach for too long, and can change nothing until it has given its locks up")
+var ErrLockLost = api.Errorf(api.Code_FENCED, "",
+	"this client was out of reach for too long, and can change nothing until it has given its locks up")
 
 // Fenced reports whether the client knows that it has lost a lock which it has not given up yet.
 func (c *Conn) Fenced() bool {
@@ -72,8 +74,8 @@ func needsFence(op *api.Op) bool {
 	return op.GetTakeLease() == nil && op.GetRenewLease() == nil && op.GetDropLease() == nil
 }
 
-// applyFenced is Apply, for a client that may have a claim lease.
-func (c *Conn) applyFenced(ctx context.Context, send Sender, ops []*api.Op) (*api.Outcome, error) {
+// applyFenced is Do, for a client that may have a claim lease.
+func (c *Conn) applyFenced(ctx context.Context, r Request) (*api.Outcome, error) {
 	for {
 		c.claims.mu.Lock()
 		lease, lost := c.claims.lease, c.claims.lost > 0
@@ -83,22 +85,18 @@ func (c *Conn) applyFenced(ctx context.Context, send Sender, ops []*api.Op) (*ap
 		case lost:
 			return nil, ErrLockLost
 		case lease == nil:
-			return send(ctx, nil, ops...)
+			return c.send(ctx, nil, r)
 		}
-		outcome, err := c.SendUnderBy(ctx, send, lease, ops)
+		outcome, err := c.sendUnder(ctx, lease, r)
 		if locking || !errors.Is(err, api.Code_FENCED) {
 			return outcome, err
 		}
 	}
 }
 
-// SendUnder makes a write under a lease. It fails with FENCED only if the lease has ended.
-func (c *Conn) SendUnder(ctx context.Context, lease *ClaimLease, ops ...*api.Op) (*api.Outcome, error) {
-	return c.SendUnderBy(ctx, c.Send, lease, ops)
-}
-
-func (c *Conn) SendUnderBy(ctx context.Context, send Sender, lease *ClaimLease, ops []*api.Op) (*api.Outcome, error) {
-	if slices.ContainsFunc(ops, changesData) {
+// sendUnder makes a write under a lease. It fails with FENCED only if the lease has ended.
+func (c *Conn) sendUnder(ctx context.Context, lease *ClaimLease, r Request) (*api.Outcome, error) {
+	if slices.ContainsFunc(r.Ops, changesData) {
 		landed := c.claims.takeOff(lease)
 		defer landed()
 	}
@@ -107,8 +105,8 @@ func (c *Conn) SendUnderBy(ctx context.Context, send Sender, lease *ClaimLease, 
 		if fence == nil {
 			return nil, ErrLockLost
 		}
-		outcome, err := send(ctx, fence, ops...)
-		if errors.Is(err, api.Code_UNKNOWN) && len(ops) > 0 {
+		outcome, err := c.send(ctx, fence, r)
+		if errors.Is(err, api.Code_UNKNOWN) && len(r.Ops) > 0 {
 			c.claims.locked(func() { lease.generation++ })
 		}
 		if err == nil && outcome.GetVersion() > 0 {
@@ -151,7 +149,8 @@ func (t *claimTable) awaitFlights(ctx context.Context, lease *ClaimLease) error 
 		select {
 		case <-flight:
 		case <-ctx.Done():
-			return GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, "", "a write that was sent under the lock is still on its way"))
+			return GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, "",
+				"a write that was sent under the lock is still on its way"))
 		}
 	}
 	return nil
@@ -185,7 +184,7 @@ func (f *Fence) Check(ctx context.Context) error {
 	if f.lease == nil {
 		return nil
 	}
-	_, err := f.conn.SendUnder(ctx, f.lease)
+	_, err := f.conn.sendUnder(ctx, f.lease, Request{})
 	return err
 }
 
@@ -271,16 +270,15 @@ func (c *Conn) LeaveLease(lease *ClaimLease) { c.claims.locked(func() { lease.cl
 // Ended reports whether a lease is known to have ended.
 func (c *Conn) Ended(lease *ClaimLease) bool { return c.claims.fence(lease) == nil }
 
-// NewClaim returns a number that no other claim of this identity has had.
-func (c *Conn) NewClaim() uint64 { return c.claims.numbers.Add(1) }
-
 // ID returns the name of the lease on the wire.
 func (l *ClaimLease) ID() *api.Lease { return l.id }
 
 func (c *Conn) takeClaimLease(ctx context.Context) (*ClaimLease, error) {
 	machine, _ := os.Hostname() // It is only for people.
-	take := &api.TakeClaimLease{Nonce: rand.Uint64(), Seconds: Seconds(ClaimLeaseDuration), Machine: machine, Polls: c.polls.Load()}
-	outcome, err := c.Send(ctx, nil, &api.Op{Op: &api.Op_TakeClaimLease{TakeClaimLease: take}})
+	take := &api.TakeClaimLease{Nonce: rand.Uint64(), Seconds: Seconds(claimLeaseDuration), Machine: machine}
+	take.Polls = c.polls.Load()
+	op := &api.Op{Op: &api.Op_TakeClaimLease{TakeClaimLease: take}}
+	outcome, err := c.send(ctx, nil, Request{Ops: []*api.Op{op}})
 
 	t := &c.claims
 	t.mu.Lock()
@@ -322,11 +320,12 @@ func (c *Conn) keepClaimLease(lease *ClaimLease) {
 			return
 		case idle > idleRenewals:
 			// If this fails, the lease expires.
-			_, _ = c.Send(c.link.ctx, nil, &api.Op{Op: &api.Op_EndClaimLease{EndClaimLease: &api.EndClaimLease{Lease: lease.id}}})
+			op := &api.Op{Op: &api.Op_EndClaimLease{EndClaimLease: &api.EndClaimLease{Lease: lease.id}}}
+			_, _ = c.send(c.link.ctx, nil, Request{Ops: []*api.Op{op}})
 			return
 		}
 		// A renewal counts when it arrives, so the next must not wait for the answer to this one.
-		c.briefly(func(ctx context.Context) { _, _ = c.SendUnder(ctx, lease) })
+		c.briefly(func(ctx context.Context) { _, _ = c.sendUnder(ctx, lease, Request{}) })
 		for _, repair := range repairs {
 			c.briefly(repair)
 		}
@@ -336,7 +335,7 @@ func (c *Conn) keepClaimLease(lease *ClaimLease) {
 // briefly runs a task in the background, for no longer than a claim lease lasts.
 func (c *Conn) briefly(task func(context.Context)) {
 	go func() {
-		ctx, cancel := context.WithTimeout(c.link.ctx, ClaimLeaseDuration)
+		ctx, cancel := context.WithTimeout(c.link.ctx, claimLeaseDuration)
 		defer cancel()
 		task(ctx)
 	}()

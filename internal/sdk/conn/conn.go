@@ -47,7 +47,7 @@ func Bound(ctx context.Context, timeout time.Duration) (context.Context, context
 type Conn struct {
 	link      *link
 	id        [api.ClientSize]byte
-	sequences Sequences
+	sequences sequences
 	seen      watermark
 	claims    claimTable
 	polls     atomic.Bool // See WillPoll.

@@ -25,7 +25,7 @@ type Lock struct {
 
 // NewLock returns an owner that holds nothing. It costs no request.
 func (c *Conn) NewLock(flock bool) *Lock {
-	return &Lock{conn: c, flock: flock, number: c.NewClaim(), waiter: make(chan struct{}, 1)}
+	return &Lock{conn: c, flock: flock, number: c.claims.numbers.Add(1), waiter: make(chan struct{}, 1)}
 }
 
 // LockRequest names a range of a file, and says how to lock it.
@@ -92,7 +92,8 @@ func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err er
 		o.Base, o.Path = nil, ""
 		o.Seen = nil
 	}
-	// The servers must never have less than the owner believes. So it first gets all that it lacks, which may fail or wait, and only then gives anything up.
+	// The servers must never have less than the owner believes.
+	// So it first gets all that it lacks, which may fail or wait, and only then gives anything up.
 	wanted := lockranges.With(l.held, o.Range)
 	both := lockranges.Strongest(l.held, o.Range)
 	weakens := !lockranges.Equal(both, wanted)
@@ -150,10 +151,12 @@ func (l *Lock) send(ctx context.Context, op *api.Lock, file LockRequest) error {
 	op.Flock = l.flock
 	var ops []*api.Op
 	if file.Seen != nil {
-		ops = append(ops, &api.Op{Base: file.Base, Op: &api.Op_Guard{Guard: &api.Guard{Path: file.Path, Seen: *file.Seen}}})
+		ops = append(ops, &api.Op{
+			Base: file.Base, Op: &api.Op_Guard{Guard: &api.Guard{Path: file.Path, Seen: *file.Seen}},
+		})
 	}
 	ops = append(ops, &api.Op{Base: file.Base, Op: &api.Op_Lock{Lock: op}})
-	_, err := l.conn.SendUnder(ctx, l.lease, ops...)
+	_, err := l.conn.sendUnder(ctx, l.lease, Request{Ops: ops})
 	if err == nil || errors.Is(err, api.Code_UNKNOWN) {
 		l.changes++
 		l.unsure = err != nil || op.GetWait()
@@ -164,7 +167,9 @@ func (l *Lock) send(ctx context.Context, op *api.Lock, file LockRequest) error {
 // await returns once the owner no longer waits, because it has been granted the lock or has changed it.
 func (l *Lock) await(ctx context.Context, lease *ClaimLease) error {
 	for {
-		state, err := l.conn.AskLock(ctx, &api.Request{Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease.id, Claim: l.number}}})
+		state, err := l.conn.askLock(ctx, &api.Request{
+			Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease.id, Claim: l.number}},
+		})
 		if errors.Is(err, api.Code_FENCED) {
 			l.conn.claims.locked(func() { l.conn.claims.end(lease) })
 			return ErrLockLost
@@ -175,13 +180,14 @@ func (l *Lock) await(ctx context.Context, lease *ClaimLease) error {
 			return err
 		}
 		if outage {
-			// A short Timeout ends a wait on a good server too. This is answered at once by one that is not behind, and counts against any other.
-			_, _ = l.conn.AskLock(ctx, &api.Request{Request: &api.Request_Stat{Stat: new(api.Stat)}})
+			// A short Timeout ends a wait on a good server too.
+			// This is answered at once by one that is not behind, and counts against any other.
+			_, _ = l.conn.askLock(ctx, &api.Request{Request: &api.Request_Stat{Stat: new(api.Stat)}})
 		}
 	}
 }
 
-func (c *Conn) AskLock(ctx context.Context, request *api.Request) (*api.LockState, error) {
+func (c *Conn) askLock(ctx context.Context, request *api.Request) (*api.LockState, error) {
 	response, err := c.Ask(ctx, request)
 	if err != nil {
 		return nil, err
@@ -219,7 +225,8 @@ func (l *Lock) set(ctx context.Context, ranges []*api.LockRange) error {
 	return l.send(ctx, &api.Lock{Ranges: ranges}, LockRequest{})
 }
 
-// afterCall runs after each call. It leaves the lease if the lock no longer needs one, or arranges a repair if it needs that.
+// afterCall runs after each call. It leaves the lease if the lock no longer needs one, or arranges a repair if it
+// needs that.
 func (l *Lock) afterCall() {
 	switch {
 	case l.lease == nil:
@@ -232,7 +239,8 @@ func (l *Lock) afterCall() {
 	}
 }
 
-// needsRepair reports whether the servers may have anything but what is held, and the wait of a call that is still waiting.
+// needsRepair reports whether the servers may have anything but what is held, and the wait of a call that is still
+// waiting.
 func (l *Lock) needsRepair() bool { return l.unsure && l.awaited != l.changes }
 
 // repair ends a wait that nobody is interested in, and takes back a change whose outcome is unknown.
@@ -289,7 +297,8 @@ func (l *Lock) Close(ctx context.Context) error {
 	return err
 }
 
-// Test returns another owner that is in the way of a range of the file at path, and what it holds there. Both are nil if there is none.
+// Test returns another owner that is in the way of a range of the file at path, and what it holds there.
+// Both are nil if there is none.
 func (l *Lock) Test(ctx context.Context, o LockRequest) (*api.Holder, *api.LockRange, error) {
 	lock := &api.Lock{Claim: l.number, Path: o.Path, Flock: l.flock, Ranges: []*api.LockRange{o.Range}}
 	test := &api.TestLock{Base: o.Base, Lock: lock}
@@ -298,6 +307,6 @@ func (l *Lock) Test(ctx context.Context, o LockRequest) (*api.Holder, *api.LockR
 		test.Lease = l.lease.id
 	}
 	l.mu.Unlock()
-	state, err := l.conn.AskLock(ctx, &api.Request{Request: &api.Request_TestLock{TestLock: test}})
+	state, err := l.conn.askLock(ctx, &api.Request{Request: &api.Request_TestLock{TestLock: test}})
 	return state.GetBlocker(), state.GetBlockedBy(), err
 }

@@ -12,7 +12,8 @@ import (
 // A request that its server fails for shunAfter makes the client leave that server. But a caller whose
 // deadlines are shorter has no such request, so a session also times the failures of one request after another.
 //
-// A server that is cut off still answers some kinds of request. So each kind has a streak of its own, which only its own kind ends.
+// A server that is cut off still answers some kinds of request.
+// So each kind has a streak of its own, which only its own kind ends.
 type streaks struct {
 	writes      streak
 	latestReads streak // These need a quorum.

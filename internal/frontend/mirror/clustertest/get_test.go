@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/frontend/mirror"
 	"github.com/coppicefs/coppice/internal/server/servertest"
@@ -17,13 +18,15 @@ func TestACopyThatWaitsForAFinishIsStillOfOneVersion(t *testing.T) {
 	cluster, ctx, local := servertest.Start(t, 1), t.Context(), t.TempDir()
 	job := cluster.Client()
 	files := job.Begin().Mkdir("/run/a-scratch", client.MkdirOptions{Parents: true}).Put("/run/out", []byte("results"), client.PutOptions{})
-	mark, _, err := job.Mark(ctx, "/run/out", client.MarkOptions{Before: files})
+	_, err := files.Commit(ctx)
 	if err != nil {
 		t.Fatal(err)
 	}
+	servertest.DeadWriter(t, job, "/run/out")
+	finish := &api.Op{Op: &api.Op_Finish{Finish: &api.Finish{Path: "/run/out"}}}
 	finished := make(chan error, 1)
 	time.AfterFunc(300*time.Millisecond, func() {
-		_, err := mark.Finish(ctx, job.Begin().Remove("/run/a-scratch", client.RemoveOptions{}))
+		_, err := job.Begin().Remove("/run/a-scratch", client.RemoveOptions{}).Add(finish).Commit(ctx)
 		finished <- err
 	})
 
