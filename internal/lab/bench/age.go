@@ -28,7 +28,7 @@ A version is named each hour. The last of each day, and the other runs, go after
 
 It starts a cluster of its own under $TMPDIR, with tokens on. History lasts a day, and
 collections come every hour of that day. Checkpoints are asked for as often, for each file,
-as at the lab's own pace. --gc-rate is raised as the load exceeds ten labs'.
+as at the lab's own pace. --gc-rate is raised as the load exceeds four labs'.
 A day that the cluster cannot write within --day takes longer, and says so.
 
 At the end every server is killed and started again, the tree and the kept versions are
@@ -85,7 +85,7 @@ func (f *ageFlags) run(cmd *cobra.Command) (err error) {
 	f.cluster.ServerFlags = append([]string{
 		fmt.Sprint("--checkpoint-every=", time.Duration(float64(commit.QuietCheckpointEvery)/labs)),
 		fmt.Sprint("--gc-every=", f.Day/24),
-		fmt.Sprint("--gc-rate=", int(math.Ceil(labs/10))*(gc.DefaultRate>>20)),
+		fmt.Sprint("--gc-rate=", int(math.Ceil(labs/4))*(gc.DefaultRate>>20)),
 	}, f.cluster.ServerFlags...)
 	t, err := Launch(ctx, f.cluster)
 	if err != nil {
