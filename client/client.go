@@ -10,6 +10,8 @@
 // way did not and never will. A write returns the version that applied or
 // refused it, and a read tells the version that it saw.
 //
+// Errors also match those of package io/fs, such as fs.ErrNotExist. Package admin has the calls for operators.
+//
 // Paths are absolute and clean, such as "/runs/42/reads.bam". Symlinks are
 // stored but never followed, except by [View.FS].
 package client
@@ -46,8 +48,6 @@ type (
 	NamedVersion = api.NamedVersion
 	// TrashItem is something removed that can still be restored.
 	TrashItem = api.TrashItem
-	// ServerStatus is what one server says of itself.
-	ServerStatus = api.ServerStatus
 )
 
 // Client is one identity on a connection. It is safe for concurrent use.
@@ -104,6 +104,11 @@ func (c *Client) Close() error {
 // Seen returns the newest version that this client has been answered at.
 // Its lagging reads never see an older one.
 func (c *Client) Seen() uint64 { return c.conn.Seen() }
+
+// Whoami describes the client's own token. It fails with ErrInvalid if the servers ask for none.
+func (c *Client) Whoami(ctx context.Context) (*api.Token, error) {
+	return conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.Whoami, &api.WhoamiRequest{})
+}
 
 // Call runs any gRPC call on the client's connection, again and again while it
 // fails as unavailable, overloaded or unknown. It must be safe to repeat.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -54,9 +55,9 @@ func TestAWriterReadsNoZerosWhereItsBaseWasCut(t *testing.T) {
 func TestAWriteWithoutTheRightIsDeniedAlsoWhenItIsRepeated(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
-	admin := cluster.Client()
-	put(t, admin, "/run/f")
-	credential, err := admin.CreateToken(ctx, "worker", client.TokenOptions{Grants: []*client.Grant{{Path: "/run", Read: true, Write: true}}})
+	operator := cluster.Client()
+	put(t, operator, "/run/f")
+	credential, err := admin.Of(operator).CreateToken(ctx, "worker", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/run", Read: true, Write: true}}})
 	ok(t, err)
 	s := saboteur{once: true}
 	c := dialWith(t, cluster, func(c *client.Config) {

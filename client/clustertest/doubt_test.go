@@ -8,6 +8,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -29,7 +30,7 @@ func TestASaveInDoubtIsMadeOnceAndFinishesForItsWriterOnly(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
 	root := cluster.Client()
-	blind, err := root.CreateToken(ctx, "blind", client.TokenOptions{Grants: []*client.Grant{{Path: "/", Write: true}}})
+	blind, err := admin.Of(root).CreateToken(ctx, "blind", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/", Write: true}}})
 	ok(t, err)
 	senders := map[string]*client.Client{"handle": nil, "admin": root, "stranger": dialAs(t, cluster, "stranger", false)}
 	last := write.SaveOptions{Stage: api.Save_FINISHED, Metadata: &api.Metadata{Mode: new(uint32(0o400))}}

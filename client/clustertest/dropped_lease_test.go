@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -16,7 +17,7 @@ func TestAWriterOutlivesAWriteLeaseThatHeldNothing(t *testing.T) {
 	w := openWriter(t, c, "/f")
 	ok(t, second(w.Append(want[:100_000])))
 	ok(t, second(w.Sync()))
-	ok(t, second(c.DropLeases(ctx, &client.LeaseFilter{Token: "admin"})))
+	ok(t, second(admin.Of(c).DropLeases(ctx, &admin.LeaseFilter{Token: "admin"})))
 
 	ok(t, second(w.Append(want[100_000:])))
 	var err error
@@ -37,7 +38,7 @@ func TestAChunkThatIsStillInTheSpoolIsSentAgainUnderANewLease(t *testing.T) {
 	w := openWriter(t, c, "/run/f")
 	ok(t, second(w.Append(want)))
 	wantCode(t, second(w.Sync()), client.ErrNotFound)
-	ok(t, second(c.DropLeases(ctx, &client.LeaseFilter{Token: "admin"})))
+	ok(t, second(admin.Of(c).DropLeases(ctx, &admin.LeaseFilter{Token: "admin"})))
 	must(t)(c.Mkdir(ctx, "/run", client.MkdirOptions{}))
 	ok(t, second(w.Sync()))
 	wantFile(t, c, "/run/f", want)

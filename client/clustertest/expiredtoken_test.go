@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -19,10 +20,10 @@ func TestAKeptFileOutlivesTheTokenThatWroteIt(t *testing.T) {
 	cluster := servertest.Start(t, 1, servertest.WithKeys(t), func(_ int, cfg *server.NodeConfig) {
 		cfg.Commit.Now = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
 	})
-	admin, ctx := cluster.Client(), within(t, 100*time.Second)
+	operator, ctx := cluster.Client(), within(t, 100*time.Second)
 	dial := func(name string, lifetime time.Duration) *client.Client {
-		grants := []*client.Grant{{Path: "/", Read: true, Write: true, Delete: true}}
-		credential, err := admin.CreateToken(ctx, name, client.TokenOptions{Grants: grants, Lifetime: lifetime})
+		grants := []*admin.Grant{{Path: "/", Read: true, Write: true, Delete: true}}
+		credential, err := admin.Of(operator).CreateToken(ctx, name, admin.TokenOptions{Grants: grants, Lifetime: lifetime})
 		ok(t, err)
 		c, err := client.Dial(ctx, cluster.Config(credential.Bearer()))
 		ok(t, err)
@@ -48,8 +49,8 @@ func TestAKeptFileOutlivesTheTokenThatWroteIt(t *testing.T) {
 	ok(t, w.Close())
 
 	wantCode(t, second(successor.Resave(ctx, kept, "")), client.ErrDenied)
-	ok(t, second(admin.Resave(ctx, kept, "")))
-	if got, _, err := admin.ReadFile(ctx, "/sorted.bam"); err != nil || !bytes.Equal(got, want) {
+	ok(t, second(operator.Resave(ctx, kept, "")))
+	if got, _, err := operator.ReadFile(ctx, "/sorted.bam"); err != nil || !bytes.Equal(got, want) {
 		t.Errorf("%d bytes were saved (%v), want %d", len(got), err, len(want))
 	}
 }

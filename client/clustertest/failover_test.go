@@ -56,7 +56,7 @@ func TestWritesAreAppliedOnceWhileCommittersDie(t *testing.T) {
 		cluster.Kill(committer)
 		progress()
 		cluster.Restart(committer)
-		cluster.Await(committer, (*client.ServerStatus).GetReady)
+		cluster.Await(committer, (*api.ServerStatus).GetReady)
 	}
 	close(stop)
 	group.Wait()
@@ -104,7 +104,7 @@ func TestWithoutQuorumAWriteIsKnownNotToHaveHappened(t *testing.T) {
 	ok(t, second(c.Stat(t.Context(), "/f"))) // The survivor may have passed the answer on before it had the version itself.
 	cluster.Kill((survivor + 1) % 3)
 	cluster.Kill((survivor + 2) % 3)
-	cluster.Await(survivor, func(s *client.ServerStatus) bool { return s.Committer == "" })
+	cluster.Await(survivor, func(s *api.ServerStatus) bool { return s.Committer == "" })
 
 	_, err := mkdir(within(t, 2*time.Second), c)
 	wantCode(t, err, client.ErrUnavailable)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -38,8 +39,8 @@ func TestAWholeFileIsWhatItsWriterShowsThoughAnotherFollowedItsSave(t *testing.T
 func TestAWriterThatMayNotReadItsFileDoesNotSaveTheEndForTheWhole(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
-	admin := cluster.Client()
-	credential, err := admin.CreateToken(ctx, "logger", client.TokenOptions{Grants: []*client.Grant{{Path: "/log", Write: true}}})
+	operator := cluster.Client()
+	credential, err := admin.Of(operator).CreateToken(ctx, "logger", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/log", Write: true}}})
 	ok(t, err)
 	c, err := client.Dial(ctx, cluster.Config(credential.Bearer()))
 	ok(t, err)
@@ -48,6 +49,6 @@ func TestAWriterThatMayNotReadItsFileDoesNotSaveTheEndForTheWhole(t *testing.T) 
 	ok(t, second(w.Append([]byte("first "))))
 	ok(t, second(w.Sync()))
 	ok(t, second(w.Append([]byte("second"))))
-	must(t)(admin.Remove(ctx, "/log", client.RemoveOptions{}))
+	must(t)(operator.Remove(ctx, "/log", client.RemoveOptions{}))
 	wantCode(t, resaveToTrash(t, c, w), client.ErrDenied)
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
@@ -248,7 +249,7 @@ func TestAGrantIsForOneTokenAndOneUse(t *testing.T) {
 	wantCode(t, get(cluster.Admin, func(g *api.CopyGrant) { g.Offset++ }), client.ErrDenied)
 	wantCode(t, get(cluster.Admin, func(g *api.CopyGrant) { g.Size++ }), client.ErrDenied)
 	wantCode(t, get(cluster.Admin, func(g *api.CopyGrant) { g.Key += "0" }), client.ErrDenied)
-	other, err := cluster.Client().CreateToken(ctx, "other", client.TokenOptions{Grants: []*api.Grant{{Path: "/other", Read: true}}})
+	other, err := admin.Of(cluster.Client()).CreateToken(ctx, "other", admin.TokenOptions{Grants: []*api.Grant{{Path: "/other", Read: true}}})
 	ok(t, err)
 	wantCode(t, get(other.Bearer(), func(*api.CopyGrant) {}), client.ErrDenied)
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -52,15 +53,15 @@ func insist[T any](t *testing.T, step func() (T, error)) T {
 func TestAWaiterWithShortDeadlinesLeavesAServerThatIsBehind(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 3, servertest.RealTick, servertest.WithKeys(t))
-	admin, ctx := cluster.Client(), t.Context()
-	ok(t, second(admin.Mkdir(ctx, "/project", client.MkdirOptions{})))
-	put(t, admin, "/project/f")
-	rival := admin.NewLock(client.Flock)
+	operator, ctx := cluster.Client(), t.Context()
+	ok(t, second(operator.Mkdir(ctx, "/project", client.MkdirOptions{})))
+	put(t, operator, "/project/f")
+	rival := operator.NewLock(client.Flock)
 	ok(t, rival.Acquire(ctx, "/project/f", client.LockOptions{}))
 	release := sync.OnceFunc(func() { go func() { _ = rival.Close(ctx) }() })
 
-	grant := &client.Grant{Path: "/project", Read: true, Write: true}
-	credential, err := admin.CreateToken(ctx, "project", client.TokenOptions{Grants: []*client.Grant{grant}})
+	grant := &admin.Grant{Path: "/project", Read: true, Write: true}
+	credential, err := admin.Of(operator).CreateToken(ctx, "project", admin.TokenOptions{Grants: []*admin.Grant{grant}})
 	ok(t, err)
 	config := cluster.Config(credential.Bearer())
 	config.InOrder, config.Timeout = true, 2*time.Second

@@ -5,6 +5,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -60,9 +61,9 @@ func TestAKeptFileWithAnyNumberOfChangesIsResaved(t *testing.T) {
 func TestAPatchToTheTrashStartsOnlyFromWhatIsTheSendersToUse(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
-	admin := cluster.Client()
-	version := put(t, admin, "/secret", "/mine/f")
-	credential, err := admin.CreateToken(ctx, "narrow", client.TokenOptions{Grants: []*client.Grant{{Path: "/mine", Read: true, Write: true}}})
+	operator := cluster.Client()
+	version := put(t, operator, "/secret", "/mine/f")
+	credential, err := admin.Of(operator).CreateToken(ctx, "narrow", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/mine", Read: true, Write: true}}})
 	ok(t, err)
 	narrow := dialWith(t, cluster, func(c *client.Config) { c.Token = credential.Bearer() })
 	toTrash := func(c *client.Client, patch *api.Patch) (string, error) {
@@ -78,7 +79,7 @@ func TestAPatchToTheTrashStartsOnlyFromWhatIsTheSendersToUse(t *testing.T) {
 
 	item, err := toTrash(narrow, fromFile("/mine/f"))
 	ok(t, err)
-	anothers, err := toTrash(admin, &api.Patch{Draft: true})
+	anothers, err := toTrash(operator, &api.Patch{Draft: true})
 	ok(t, err)
 	for _, id := range []string{item, anothers} {
 		wantCode(t, second(toTrash(narrow, &api.Patch{Start: &api.Patch_FromDraft{FromDraft: id}})), client.ErrNotFound)
@@ -87,6 +88,6 @@ func TestAPatchToTheTrashStartsOnlyFromWhatIsTheSendersToUse(t *testing.T) {
 	ok(t, err)
 	ok(t, second(toTrash(narrow, &api.Patch{Start: &api.Patch_FromDraft{FromDraft: own}, Draft: true})))
 	// The drafts are newer, and are passed over.
-	ok(t, second(admin.RestorePath(ctx, "/mine/out", client.RestoreOptions{})))
-	wantFile(t, admin, "/mine/out", []byte("/mine/f"))
+	ok(t, second(operator.RestorePath(ctx, "/mine/out", client.RestoreOptions{})))
+	wantFile(t, operator, "/mine/out", []byte("/mine/f"))
 }

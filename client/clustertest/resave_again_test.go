@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -12,9 +13,9 @@ import (
 func TestAResaveThatWasRefusedToOneTokenCanBeMadeByTheRightOne(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
-	admin := cluster.Client()
+	operator := cluster.Client()
 	dial := func(name string) *client.Client {
-		credential, err := admin.CreateToken(ctx, name, client.TokenOptions{Grants: []*client.Grant{{Path: "/", Read: true, Write: true}}})
+		credential, err := admin.Of(operator).CreateToken(ctx, name, admin.TokenOptions{Grants: []*admin.Grant{{Path: "/", Read: true, Write: true}}})
 		ok(t, err)
 		return dialWith(t, cluster, func(c *client.Config) { c.Token = credential.Bearer() })
 	}
@@ -25,11 +26,11 @@ func TestAResaveThatWasRefusedToOneTokenCanBeMadeByTheRightOne(t *testing.T) {
 	wantCode(t, second(w.Sync()), client.ErrNotFound)
 	kept, err := w.Keep(t.TempDir(), client.Metadata{})
 	ok(t, errors.Join(err, w.Close()))
-	must(t)(admin.Mkdir(ctx, "/run", client.MkdirOptions{}))
+	must(t)(operator.Mkdir(ctx, "/run", client.MkdirOptions{}))
 
 	wantCode(t, second(other.Resave(ctx, kept, "")), client.ErrDenied)
 	ok(t, second(worker.Resave(ctx, kept, "")))
-	wantFile(t, admin, "/run/log", want)
+	wantFile(t, operator, "/run/log", want)
 }
 
 // Somebody is told that the directory has gone, and takes longer to bring it back than outcomes are remembered.

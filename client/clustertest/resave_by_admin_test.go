@@ -6,6 +6,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -13,7 +14,7 @@ func TestASaveThatWasHeldUpDoesNotLandOnTopOfAnotherTokensResave(t *testing.T) {
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
 	var s saboteur
 	c := dialWith(t, cluster, s.use)
-	credential, err := c.CreateToken(ctx, "another", client.TokenOptions{Grants: []*client.Grant{{Path: "/", Read: true, Write: true, Delete: true, Admin: true}}})
+	credential, err := admin.Of(c).CreateToken(ctx, "another", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/", Read: true, Write: true, Delete: true, Admin: true}}})
 	ok(t, err)
 	other, err := client.Dial(ctx, cluster.Config(credential.Bearer()))
 	ok(t, err)
@@ -32,9 +33,9 @@ func TestASaveThatWasHeldUpDoesNotLandOnTopOfAnotherTokensResave(t *testing.T) {
 }
 
 // dialAs connects with a new token that may read, write and delete everywhere.
-func dialAs(t *testing.T, cluster *servertest.Cluster, name string, admin bool) *client.Client {
-	grant := &client.Grant{Path: "/", Read: true, Write: true, Delete: true, Admin: admin}
-	credential, err := cluster.Client().CreateToken(t.Context(), name, client.TokenOptions{Grants: []*client.Grant{grant}})
+func dialAs(t *testing.T, cluster *servertest.Cluster, name string, isAdmin bool) *client.Client {
+	grant := &admin.Grant{Path: "/", Read: true, Write: true, Delete: true, Admin: isAdmin}
+	credential, err := admin.Of(cluster.Client()).CreateToken(t.Context(), name, admin.TokenOptions{Grants: []*admin.Grant{grant}})
 	ok(t, err)
 	return dialWith(t, cluster, func(c *client.Config) { c.Token = credential.Bearer() })
 }
@@ -44,7 +45,7 @@ func TestAWriteInAnotherTokensNameChangesNothing(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
 	c := cluster.Client()
-	plain, err := c.CreateToken(ctx, "plain", client.TokenOptions{Grants: []*client.Grant{{Path: "/", Read: true, Write: true, Delete: true}}})
+	plain, err := admin.Of(c).CreateToken(ctx, "plain", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/", Read: true, Write: true, Delete: true}}})
 	ok(t, err)
 	adminID, _ := api.SplitBearer(cluster.Admin)
 	send := func(bearer, of string) *api.Outcome {

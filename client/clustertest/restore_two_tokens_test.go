@@ -5,14 +5,15 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // A job removes its drafts and writes the results. Somebody else removes those, just before the job removes its last scratch file.
 func TestARestoreByPathBringsBackNoDraftOfWhatAnotherTokenRemoved(t *testing.T) {
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
-	admin := cluster.Client()
-	credential, err := admin.CreateToken(ctx, "job", client.TokenOptions{Grants: []*client.Grant{{Path: "/", Read: true, Write: true, Delete: true}}})
+	operator := cluster.Client()
+	credential, err := admin.Of(operator).CreateToken(ctx, "job", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/", Read: true, Write: true, Delete: true}}})
 	ok(t, err)
 	job := dialWith(t, cluster, func(c *client.Config) { c.Token = credential.Bearer() })
 	results := []string{"/run/calls", "/run/aligned/reads"}
@@ -29,15 +30,15 @@ func TestARestoreByPathBringsBackNoDraftOfWhatAnotherTokenRemoved(t *testing.T) 
 	must(t)(job.Put(ctx, "/run/sorted/reads", []byte("months of work"), client.PutOptions{Parents: true}))
 	results = append(results, "/run/sorted/reads", "/run/sorted/index")
 	must(t)(job.Put(ctx, "/run/scratch", nil, client.PutOptions{}))
-	must(t)(admin.Remove(ctx, "/run/calls", client.RemoveOptions{}))
-	must(t)(admin.Remove(ctx, "/run/sorted/reads", client.RemoveOptions{}))
-	must(t)(admin.RemoveAll(ctx, "/run/aligned", client.Guarded{Force: true}))
+	must(t)(operator.Remove(ctx, "/run/calls", client.RemoveOptions{}))
+	must(t)(operator.Remove(ctx, "/run/sorted/reads", client.RemoveOptions{}))
+	must(t)(operator.RemoveAll(ctx, "/run/aligned", client.Guarded{Force: true}))
 	must(t)(job.Remove(ctx, "/run/scratch", client.RemoveOptions{}))
 
-	done, err := admin.RestorePath(ctx, "/run", client.RestoreOptions{})
+	done, err := operator.RestorePath(ctx, "/run", client.RestoreOptions{})
 	ok(t, err)
 	for _, path := range results {
-		if data, _, err := admin.ReadFile(ctx, path); !client.Absent(err) {
+		if data, _, err := operator.ReadFile(ctx, path); !client.Absent(err) {
 			t.Errorf("%s has %q (%v)", path, data, err)
 		}
 	}
@@ -49,23 +50,23 @@ func TestARestoreByPathBringsBackNoDraftOfWhatAnotherTokenRemoved(t *testing.T) 
 // The draft was saved to the trash by its writer, whose file had been removed while it was open.
 func TestARestoreByPathBringsBackNoSavedDraftOfWhatAnotherTokenRemoved(t *testing.T) {
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
-	admin := cluster.Client()
-	credential, err := admin.CreateToken(ctx, "job", client.TokenOptions{Grants: []*client.Grant{{Path: "/", Read: true, Write: true, Delete: true}}})
+	operator := cluster.Client()
+	credential, err := admin.Of(operator).CreateToken(ctx, "job", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/", Read: true, Write: true, Delete: true}}})
 	ok(t, err)
 	job := dialWith(t, cluster, func(c *client.Config) { c.Token = credential.Bearer() })
 	must(t)(job.Mkdir(ctx, "/run", client.MkdirOptions{}))
 	draft := &api.Patch{Path: "/run/calls", ToTrash: true, Edits: []*api.Edit{{Append: true, Content: &api.Edit_Data{Data: []byte("a draft")}}}}
 	must(t)(job.Begin().Patch(draft).Commit(ctx))
 	must(t)(job.Put(ctx, "/run/calls", []byte("months of work"), client.PutOptions{}))
-	must(t)(admin.Remove(ctx, "/run/calls", client.RemoveOptions{}))
+	must(t)(operator.Remove(ctx, "/run/calls", client.RemoveOptions{}))
 	for _, scratch := range []string{"/run/a", "/run/b"} {
 		must(t)(job.Put(ctx, scratch, nil, client.PutOptions{}))
 		must(t)(job.Remove(ctx, scratch, client.RemoveOptions{}))
 	}
 
-	done, err := admin.RestorePath(ctx, "/run", client.RestoreOptions{})
+	done, err := operator.RestorePath(ctx, "/run", client.RestoreOptions{})
 	ok(t, err)
-	if data, _, err := admin.ReadFile(ctx, "/run/calls"); !client.Absent(err) {
+	if data, _, err := operator.ReadFile(ctx, "/run/calls"); !client.Absent(err) {
 		t.Errorf("/run/calls has %q (%v)", data, err)
 	}
 	if done.Items != 2 || len(done.Left) != 1 {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -177,7 +178,7 @@ type writerStory struct {
 func newStory(t *testing.T, cluster *servertest.Cluster, seed int) *writerStory {
 	s := &writerStory{T: t, rng: rand.New(rand.NewPCG(uint64(seed), 0)), cluster: cluster, admin: cluster.Client(), keptDir: t.TempDir()}
 	s.token = fmt.Sprint("story-", seed)
-	credential, err := s.admin.CreateToken(t.Context(), s.token, client.TokenOptions{Grants: []*client.Grant{{Path: "/", Read: true, Write: true, Delete: true}}})
+	credential, err := admin.Of(s.admin).CreateToken(t.Context(), s.token, admin.TokenOptions{Grants: []*admin.Grant{{Path: "/", Read: true, Write: true, Delete: true}}})
 	ok(t, err)
 	s.bearer = credential.Bearer()
 	s.operator = dialWith(t, cluster, s.operatorLink.use)
@@ -360,7 +361,7 @@ func (s *writerStory) keepAndResave() {
 func (s *writerStory) endLeases() {
 	if !s.needsLease {
 		s.Log("end leases")
-		ok(s, second(s.admin.DropLeases(s.Context(), &client.LeaseFilter{Token: s.token})))
+		ok(s, second(admin.Of(s.admin).DropLeases(s.Context(), &admin.LeaseFilter{Token: s.token})))
 	}
 }
 

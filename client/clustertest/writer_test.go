@@ -18,6 +18,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -372,9 +373,9 @@ func TestASaveThatArrivesLateDoesNotUndoALaterOne(t *testing.T) {
 func TestATokenWithNoRightsAtTheRootGetsOverSavesInDoubt(t *testing.T) {
 	t.Parallel()
 	cluster := servertest.Start(t, 1, servertest.WithKeys(t))
-	admin := cluster.Client()
-	ok(t, second(admin.Mkdir(t.Context(), "/mine", client.MkdirOptions{})))
-	credential, err := admin.CreateToken(t.Context(), "narrow", client.TokenOptions{Grants: []*client.Grant{{Path: "/mine", Read: true, Write: true}}})
+	operator := cluster.Client()
+	ok(t, second(operator.Mkdir(t.Context(), "/mine", client.MkdirOptions{})))
+	credential, err := admin.Of(operator).CreateToken(t.Context(), "narrow", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/mine", Read: true, Write: true}}})
 	ok(t, err)
 	var s saboteur
 	c := dialWith(t, cluster, func(c *client.Config) {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
@@ -47,7 +48,7 @@ func (in *invocation) idleServer(ctx context.Context) (address string, err error
 	config := in.config
 	config.Timeout = statusWait
 	err = api.Errorf(api.Code_UNAVAILABLE, "", "no server is ready")
-	for _, r := range config.Survey(ctx) {
+	for _, r := range admin.Servers(config).Survey(ctx) {
 		switch {
 		case r.Status.GetReady() && !r.Status.GetCommitting():
 			return r.Address, nil

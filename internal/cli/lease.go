@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 func leaseCommand() *cobra.Command {
@@ -23,14 +23,14 @@ func leaseCommand() *cobra.Command {
 }
 
 func leaseListCommand() *cobra.Command {
-	var filter client.LeaseFilter
+	var filter admin.LeaseFilter
 	cmd := clientCommand(&cobra.Command{
 		Use:     "list",
 		Short:   "List the leases of uploads, pins and locks",
 		Example: "  coppice lease list --token liver",
 		Args:    cobra.NoArgs,
 	}, func(in *invocation) error {
-		leases, err := in.client.Leases(in.ctx, &filter)
+		leases, err := admin.Of(in.client).Leases(in.ctx, &filter)
 		if err != nil {
 			return err
 		}
@@ -44,7 +44,7 @@ func leaseListCommand() *cobra.Command {
 	return cmd
 }
 
-func (p *printer) printLease(l *client.HeldLease) {
+func (p *printer) printLease(l *admin.HeldLease) {
 	kind := strings.ToLower(l.GetKind().String())
 	o := object{"id": l.GetId(), "kind": kind, "token": l.GetToken()}
 	expires := time.UnixMilli(l.GetExpiresMs())
@@ -67,7 +67,7 @@ func (p *printer) printLease(l *client.HeldLease) {
 }
 
 func leaseDropCommand() *cobra.Command {
-	var filter client.LeaseFilter
+	var filter admin.LeaseFilter
 	cmd := clientCommand(&cobra.Command{
 		Use:   "drop {ID | --token NAME}",
 		Short: "End one lease, or all of a token's",
@@ -80,7 +80,7 @@ write nothing more under them.`,
 		if len(in.args) > 0 {
 			filter.Id = in.args[0]
 		}
-		count, err := in.client.DropLeases(in.ctx, &filter)
+		count, err := admin.Of(in.client).DropLeases(in.ctx, &filter)
 		if err != nil {
 			return err
 		}

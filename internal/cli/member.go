@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/frontend/health"
 	"github.com/coppicefs/coppice/internal/register"
@@ -32,7 +32,7 @@ func memberListCommand() *cobra.Command {
 		Short:   "List the members, and what each is doing; it needs no quorum",
 		Example: "  coppice member list",
 		Args:    cobra.NoArgs,
-	}, func(in *invocation) error { return in.printMembers(in.config.Members(in.ctx)) })
+	}, func(in *invocation) error { return in.printMembers(admin.Servers(in.config).Members(in.ctx)) })
 }
 
 func memberAddCommand() *cobra.Command {
@@ -41,7 +41,7 @@ func memberAddCommand() *cobra.Command {
 		Short:   "Make a member of a server that is running, with an empty --data",
 		Example: "  coppice serve --listen d:7300 --peers a:7300,b:7300,c:7300 ... &\n  coppice member add d:7300",
 		Args:    cobra.ExactArgs(1),
-	}, func(in *invocation) error { return in.printChanged(in.client.AddMember(in.ctx, in.args[0])) })
+	}, func(in *invocation) error { return in.printChanged(admin.Of(in.client).AddMember(in.ctx, in.args[0])) })
 }
 
 func memberRemoveCommand() *cobra.Command {
@@ -53,15 +53,15 @@ than three: with two, writes stop when either does; with one, a lost or old disk
 		Example: "  coppice member remove a:7300",
 		Args:    cobra.ExactArgs(1),
 	}
-	var options client.RemoveMemberOptions
+	var options admin.RemoveMemberOptions
 	cmd.Flags().BoolVar(&options.Force, "force", false, "even if that leaves fewer than three members")
 	return clientCommand(cmd, func(in *invocation) error {
 		// To the register this is a repeat, and succeeds. From a person it is more likely a slip.
 		named := func(m *api.Member) bool { return m.GetAddress() == in.args[0] }
-		if before, err := in.client.Members(in.ctx); err == nil && !slices.ContainsFunc(before.GetMembers(), named) {
+		if before, err := admin.Of(in.client).Members(in.ctx); err == nil && !slices.ContainsFunc(before.GetMembers(), named) {
 			in.warn("%s is not among the members", in.args[0])
 		}
-		return in.printChanged(in.client.RemoveMember(in.ctx, in.args[0], options))
+		return in.printChanged(admin.Of(in.client).RemoveMember(in.ctx, in.args[0], options))
 	})
 }
 
@@ -127,7 +127,7 @@ func (in *invocation) printChanged(membership *api.Membership, err error) error 
 	if err != nil {
 		return err
 	}
-	return in.printMembers(settled(in.ctx, membership, func() (*api.Membership, error) { return in.client.Members(in.ctx) }), nil)
+	return in.printMembers(settled(in.ctx, membership, func() (*api.Membership, error) { return admin.Of(in.client).Members(in.ctx) }), nil)
 }
 
 // settled gives the members a moment to hear from each other after a change, until when healthy ones look troubled.

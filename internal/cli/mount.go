@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/base/diskring"
 )
 
@@ -192,6 +193,6 @@ func (in *invocation) dropKept(name string) error {
 // reportKept tells the servers what is left beside a kept file that has gone. If that fails, their old report only lasts longer.
 func (in *invocation) reportKept(name string) {
 	if report, err := client.FailedSaves(filepath.Dir(name)); err == nil {
-		_ = in.client.ReportFailedSaves(in.ctx, report)
+		_ = admin.Of(in.client).ReportFailedSaves(in.ctx, report)
 	}
 }

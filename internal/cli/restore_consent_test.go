@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
 	"github.com/coppicefs/coppice/internal/server"
@@ -77,31 +78,31 @@ func (o operator) restore(code int, words, from, to string, flags ...string) {
 func TestARestoreRevivesNoRevokedToken(t *testing.T) {
 	t.Parallel()
 	o := newOperator(t)
-	admin := o.cluster.Admin
-	create := func(name string) string { return o.run(admin, 0, "", "token", "create", name, "--allow", "read:/") }
+	overseer := o.cluster.Admin
+	create := func(name string) string { return o.run(overseer, 0, "", "token", "create", name, "--allow", "read:/") }
 	stolen, good, former := create("stolen"), create("good"), create("former")
-	o.run(admin, 0, "", "token", "revoke", "former")
+	o.run(overseer, 0, "", "token", "revoke", "former")
 	o.backup(0, "", o.place("vault"))
-	o.run(admin, 0, "", "token", "revoke", "stolen")
+	o.run(overseer, 0, "", "token", "revoke", "stolen")
 
 	o.restore(0, "every token is suspended", "vault", "second")
-	for _, token := range []string{admin, stolen, good} {
+	for _, token := range []string{overseer, stolen, good} {
 		o.run(token, 9, "is suspended", "ls", "/")
 	}
-	o.run(admin, 9, "is suspended", "token", "confirm", "admin")
+	o.run(overseer, 9, "is suspended", "token", "confirm", "admin")
 	o.run("", 0, "", "token", "confirm", "--keys", o.keys, "admin")
-	o.run(admin, 0, "", "token", "confirm", "good", "good")
-	o.run(admin, 5, "revoked for good", "token", "confirm", "former")
-	o.run(admin, 3, "", "token", "confirm", "nobody")
+	o.run(overseer, 0, "", "token", "confirm", "good", "good")
+	o.run(overseer, 5, "revoked for good", "token", "confirm", "former")
+	o.run(overseer, 3, "", "token", "confirm", "nobody")
 	o.run(good, 0, "", "ls", "/")
 	o.run(create("new"), 0, "", "ls", "/")
 	o.run(stolen, 9, "is suspended", "ls", "/")
 	o.run(former, 9, "revoked", "ls", "/")
-	if list := o.run(admin, 0, "", "token", "list"); strings.Count(list, "suspended") != 1 {
+	if list := o.run(overseer, 0, "", "token", "list"); strings.Count(list, "suspended") != 1 {
 		t.Errorf("one token is suspended, and the list is:\n%s", list)
 	}
 	id, _ := api.SplitBearer(stolen)
-	if _, err := o.cluster.Client().RevealToken(t.Context(), id); api.CodeOf(err) != api.Code_DENIED {
+	if _, err := admin.Of(o.cluster.Client()).RevealToken(t.Context(), id); api.CodeOf(err) != api.Code_DENIED {
 		t.Errorf("an S3 endpoint that asks for the suspended token's secret gets %v", err)
 	}
 

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 const defaultLifetime = 90 * 24 * time.Hour
@@ -63,7 +63,7 @@ Rights hold on a path and on all that is beneath it:
 		Example: "  coppice token create liver --allow read:/reference --allow read,write,delete:/projects/liver --expires 30d",
 		Args:    cobra.ExactArgs(1),
 	}
-	var o client.TokenOptions
+	var o admin.TokenOptions
 	cmd.Flags().Var((*grantsValue)(&o.Grants), "allow", "rights on a path, such as read,write:/projects/liver; repeat it for more paths")
 	cmd.Flags().StringArrayVar(&o.References, "reference", nil, "let its files refer to the objects under `s3://BUCKET/PREFIX`; s3:// for any")
 	cmd.Flags().DurationVar(&o.Lifetime, "expires", defaultLifetime, "how long it lasts; 0 for ever")
@@ -76,7 +76,7 @@ Rights hold on a path and on all that is beneath it:
 	})
 	needFlag(cmd, "it says what the token may do, as in --allow read,write:/projects/liver", "allow")
 	return tokenAdminCommand(cmd, func(in *invocation) error {
-		credential, err := in.client.CreateToken(in.ctx, in.args[0], o)
+		credential, err := admin.Of(in.client).CreateToken(in.ctx, in.args[0], o)
 		if err != nil {
 			return err
 		}
@@ -121,7 +121,7 @@ Until an admin's is confirmed, this takes the servers' --keys.`,
 		Args:    cobra.MinimumNArgs(1),
 	}, func(in *invocation) error {
 		for _, name := range in.args {
-			token, err := in.client.ConfirmToken(in.ctx, name)
+			token, err := admin.Of(in.client).ConfirmToken(in.ctx, name)
 			if err != nil {
 				return err
 			}
@@ -144,7 +144,7 @@ func tokenListCommand() *cobra.Command {
 		Example: "  coppice token list",
 		Args:    cobra.NoArgs,
 	}, func(in *invocation) error {
-		tokens, err := in.client.Tokens(in.ctx)
+		tokens, err := admin.Of(in.client).Tokens(in.ctx)
 		if err == nil {
 			in.printTokens(tokens...)
 		}
@@ -179,7 +179,7 @@ server started. Only the admin of / sees other tokens than its own.`,
 		in.config.Timeout = statusWait
 		defer in.table("TOKEN\tSERVER\tREQUESTS\tDENIED\tLIMITED\tCONNECTIONS\tWATCHERS\tCALLS\tBYTES HELD")()
 		var failure error
-		for _, report := range in.config.Survey(in.ctx) {
+		for _, report := range admin.Servers(in.config).Survey(in.ctx) {
 			failure = cmp.Or(failure, report.Err)
 			for _, u := range report.Status.GetTokens() {
 				in.print(object{
@@ -200,7 +200,7 @@ func tokenRevokeCommand() *cobra.Command {
 		Example: "  coppice token revoke liver",
 		Args:    cobra.ExactArgs(1),
 	}, func(in *invocation) error {
-		token, err := in.client.RevokeToken(in.ctx, in.args[0])
+		token, err := admin.Of(in.client).RevokeToken(in.ctx, in.args[0])
 		if err == nil {
 			in.print(describeToken(token), "")
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -16,18 +17,18 @@ import (
 func TestAddingAMemberByAnotherNameDoesNotStopTheCluster(t *testing.T) {
 	c := servertest.Start(t, 3, servertest.RealTick)
 	c.Kill(2)
-	admin := c.Client(0, 1)
+	operator := c.Client(0, 1)
 	write := func(path string) error {
 		ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
 		defer cancel()
-		_, err := admin.Mkdir(ctx, path, client.MkdirOptions{})
+		_, err := operator.Mkdir(ctx, path, client.MkdirOptions{})
 		return err
 	}
 	if err := write("/before"); err != nil {
 		t.Fatal("the cluster does not work to begin with:", err)
 	}
 	name := strings.Replace(c.Addresses[c.AddServer()], "127.0.0.1", "localhost", 1)
-	_, added := admin.AddMember(t.Context(), name)
+	_, added := admin.Of(operator).AddMember(t.Context(), name)
 
 	if !errors.Is(added, client.ErrInvalid) {
 		t.Errorf("adding it as %s: %v", name, added)
@@ -35,7 +36,7 @@ func TestAddingAMemberByAnotherNameDoesNotStopTheCluster(t *testing.T) {
 	if err := write("/after"); err != nil {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
-		_, removed := admin.RemoveMember(ctx, name, client.RemoveMemberOptions{})
+		_, removed := admin.Of(operator).RemoveMember(ctx, name, admin.RemoveMemberOptions{})
 		t.Errorf("adding %s returned %v; then a write: %v; removing it again: %v", name, added, err, removed)
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/server"
@@ -81,7 +82,7 @@ func (l lab) run(name string, test func(lab)) {
 }
 
 // grants reads words such as "rw:/a" and "d:/a/b"; a is for admin.
-func grants(text string) (o client.TokenOptions) {
+func grants(text string) (o admin.TokenOptions) {
 	for word := range strings.FieldsSeq(text) {
 		if strings.HasPrefix(word, "s3://") {
 			o.References = append(o.References, word)
@@ -106,7 +107,7 @@ func (l lab) credential(rights string, lifetime time.Duration) *api.Credential {
 	l.Helper()
 	o := grants(rights)
 	o.Lifetime = lifetime
-	credential, err := l.admin.CreateToken(l.Context(), fmt.Sprint("token", l.names.Add(1)), o)
+	credential, err := admin.Of(l.admin).CreateToken(l.Context(), fmt.Sprint("token", l.names.Add(1)), o)
 	l.ok(err)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -136,7 +137,7 @@ const lifetime = time.Minute
 var endings = map[string]ending{
 	"expired": func(l lab, _ *api.Credential) { l.ahead.Add(int64(lifetime)) },
 	"revoked": func(l lab, c *api.Credential) {
-		_, err := l.admin.RevokeToken(l.Context(), c.GetToken().GetName())
+		_, err := admin.Of(l.admin).RevokeToken(l.Context(), c.GetToken().GetName())
 		l.ok(err)
 		version := l.version()
 		for i := range l.cluster.Addresses {

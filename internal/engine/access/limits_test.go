@@ -19,6 +19,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/base/framing"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/frontend/health"
@@ -41,7 +42,7 @@ func (l lab) until(what string, done func() bool) {
 // usage returns what the first server says of a token.
 func (l lab) usage(name string) *api.TokenUsage {
 	l.Helper()
-	status, err := l.cluster.Config(l.cluster.Admin).Status(l.Context(), l.cluster.Addresses[0])
+	status, err := admin.Servers(l.cluster.Config(l.cluster.Admin)).Status(l.Context(), l.cluster.Addresses[0])
 	l.ok(err)
 	for _, usage := range status.GetTokens() {
 		if usage.GetName() == name {
@@ -251,8 +252,8 @@ func TestLeasesAreBoundedListedAndDropped(t *testing.T) {
 	l := newLimitedLab(t, access.Limits{Leases: 4})
 	ctx := l.Context()
 	abuser, other := l.dial(l.credential("rw:/", 0), 0), l.holder("rw:/")
-	list := func(h holder) []*client.HeldLease {
-		leases, err := l.admin.Leases(ctx, &client.LeaseFilter{Token: h.name()})
+	list := func(h holder) []*admin.HeldLease {
+		leases, err := admin.Of(l.admin).Leases(ctx, &admin.LeaseFilter{Token: h.name()})
 		l.ok(err)
 		return leases
 	}
@@ -270,13 +271,13 @@ func TestLeasesAreBoundedListedAndDropped(t *testing.T) {
 	if len(held) < 2 || held[0].GetKind() != api.HeldLease_UPLOAD || held[1].GetKind() != api.HeldLease_PIN {
 		l.Fatalf("it holds %v", held)
 	}
-	dropped, err := l.admin.DropLeases(ctx, &client.LeaseFilter{Id: held[0].GetId()})
+	dropped, err := admin.Of(l.admin).DropLeases(ctx, &admin.LeaseFilter{Id: held[0].GetId()})
 	l.ok(err)
 	l.is("renewing a dropped lease", upload.Renew(ctx), client.ErrExpired)
 	if dropped > 1 || len(list(abuser)) != len(held)-1 {
 		l.Errorf("dropping one dropped %d, and left %v", dropped, list(abuser))
 	}
-	l.ok(failure(l.admin.DropLeases(ctx, &client.LeaseFilter{Token: abuser.name()})))
+	l.ok(failure(admin.Of(l.admin).DropLeases(ctx, &admin.LeaseFilter{Token: abuser.name()})))
 	l.until("there is room again", func() bool { return abuser.PinFor(ctx, 0, time.Hour) == nil })
 
 	endings["revoked"](l, abuser.Credential)
@@ -304,12 +305,12 @@ func TestLocksAreListedAndDropped(t *testing.T) {
 	if err := lock(); err != nil {
 		l.Fatal(err)
 	}
-	held, err := l.admin.Leases(ctx, &client.LeaseFilter{Token: h.name()})
+	held, err := admin.Of(l.admin).Leases(ctx, &admin.LeaseFilter{Token: h.name()})
 	l.ok(err)
 	if len(held) != 1 || held[0].GetMachine() != "m" || !slices.Equal(held[0].GetPaths(), []string{"/file"}) {
 		l.Fatalf("it holds %v", held)
 	}
-	l.ok(failure(l.admin.DropLeases(ctx, &client.LeaseFilter{Id: held[0].GetId()})))
+	l.ok(failure(admin.Of(l.admin).DropLeases(ctx, &admin.LeaseFilter{Id: held[0].GetId()})))
 	if err := lock(); err.GetCode() != api.Code_FENCED {
 		l.Errorf("a write under a dropped lease: %v", err)
 	}
@@ -327,7 +328,7 @@ func TestDenialsAreCountedAndLogged(t *testing.T) {
 	}
 	l.until("it is logged", func() bool { return l.logged("denied", "token="+h.name()) && l.logged("was used", "token="+h.name()) })
 
-	status, err := l.cluster.Config(h.Bearer()).Status(l.Context(), l.cluster.Addresses[0])
+	status, err := admin.Servers(l.cluster.Config(h.Bearer())).Status(l.Context(), l.cluster.Addresses[0])
 	l.ok(err)
 	if tokens := status.GetTokens(); len(tokens) != 1 || tokens[0].GetName() != h.name() {
 		l.Errorf("it is told of %v", tokens)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/engine/access"
 )
 
@@ -144,6 +145,6 @@ func TestCertificates(t *testing.T) {
 	config := l.cluster.Config(l.cluster.Admin)
 	for name, trust := range map[string]*tls.Config{"plain text": nil, "a client of another cluster": access.NewKeys().ClientTLS()} {
 		config.TLS = trust
-		l.is(name, failure(config.Status(l.Context(), config.Servers[0])), client.ErrUnavailable)
+		l.is(name, failure(admin.Servers(config).Status(l.Context(), config.Servers[0])), client.ErrUnavailable)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 )
 
@@ -113,20 +114,20 @@ var operations = []operation{
 	{"list versions", "r:/", func(s scene, c *client.Client) error { return first(c.Versions(s.Context())) }},
 
 	{"create a token", "a:/", func(s scene, c *client.Client) error {
-		return failure(c.CreateToken(s.Context(), s.dir[1:], grants("r:/")))
+		return failure(admin.Of(c).CreateToken(s.Context(), s.dir[1:], grants("r:/")))
 	}},
-	{"list tokens", "a:/", func(s scene, c *client.Client) error { return failure(c.Tokens(s.Context())) }},
+	{"list tokens", "a:/", func(s scene, c *client.Client) error { return failure(admin.Of(c).Tokens(s.Context())) }},
 	{"reveal a token", "a:/", func(s scene, c *client.Client) error {
-		return failure(c.RevealToken(s.Context(), s.cluster.Keys.First().GetToken().GetId()))
+		return failure(admin.Of(c).RevealToken(s.Context(), s.cluster.Keys.First().GetToken().GetId()))
 	}},
 	{"revoke a token", "a:/", func(s scene, c *client.Client) error {
-		return failure(c.RevokeToken(s.Context(), s.credential("r:/", 0).GetToken().GetName()))
+		return failure(admin.Of(c).RevokeToken(s.Context(), s.credential("r:/", 0).GetToken().GetName()))
 	}},
 	{"add a member", "a:/", func(s scene, c *client.Client) error {
-		return failure(c.AddMember(s.Context(), s.cluster.Addresses[0]))
+		return failure(admin.Of(c).AddMember(s.Context(), s.cluster.Addresses[0]))
 	}},
 	{"remove a member", "a:/", func(s scene, c *client.Client) error {
-		return failure(c.RemoveMember(s.Context(), "127.0.0.1:1", client.RemoveMemberOptions{}))
+		return failure(admin.Of(c).RemoveMember(s.Context(), "127.0.0.1:1", admin.RemoveMemberOptions{}))
 	}},
 }
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/server"
 )
@@ -27,7 +27,7 @@ func TestADeniedRestoreTakesNoLease(t *testing.T) {
 			t.Fatal("it has restored another's item")
 		}
 	}
-	leases, err := l.admin.Leases(l.Context(), &client.LeaseFilter{Token: reader.name()})
+	leases, err := admin.Of(l.admin).Leases(l.Context(), &admin.LeaseFilter{Token: reader.name()})
 	l.ok(err)
 	if len(leases) > 0 {
 		t.Errorf("a token that may write nowhere, with a limit of %d, holds %d write leases", limit, len(leases))

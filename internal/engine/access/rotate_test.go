@@ -10,6 +10,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -44,7 +45,7 @@ func TestKeysChangeByRollingRestarts(t *testing.T) {
 		}
 	}
 
-	fresh, err := worker.CreateToken(l.Context(), "fresh", grants("a:/"))
+	fresh, err := admin.Of(worker).CreateToken(l.Context(), "fresh", grants("a:/"))
 	l.ok(err)
 	for _, token := range []string{fresh.Bearer(), old.First().Bearer()} {
 		l.ok(failure(dial(token)))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/server"
@@ -48,7 +49,7 @@ func TestWriteBehindARevocationIsRefused(t *testing.T) {
 	writes := l.cluster.Status(committer).GetCounters()["writes"]
 	var wg sync.WaitGroup
 	holding.Store(true)
-	wg.Go(func() { l.is("revoke", failure(l.admin.RevokeToken(l.Context(), h.name())), nil) })
+	wg.Go(func() { l.is("revoke", failure(admin.Of(l.admin).RevokeToken(l.Context(), h.name())), nil) })
 	<-reached
 	wg.Go(func() { l.denied("put", l.do(h.Client, "put /late x")) })
 	l.cluster.Await(committer, func(s *api.ServerStatus) bool { return s.GetCounters()["writes"] >= writes+2 })
@@ -74,7 +75,7 @@ func TestRevokedTokenSeesNoLaterVersion(t *testing.T) {
 				l.denied("stat", err)
 			})
 		}
-		l.ok(failure(l.admin.RevokeToken(l.Context(), credential.GetToken().GetName())))
+		l.ok(failure(admin.Of(l.admin).RevokeToken(l.Context(), credential.GetToken().GetName())))
 		l.prepare("put %s x", path)
 		wg.Wait()
 	}
@@ -88,8 +89,8 @@ func TestTokensOutliveTheServers(t *testing.T) {
 		l.cluster.Kill(i)
 	}
 	l.cluster.Restart(0) // alone it has no tree, and can only say how it is
-	l.ok(failure(l.cluster.Config(kept.Bearer()).Members(l.Context())))
-	l.denied("status for a stranger", failure(l.cluster.Config("").Status(l.Context(), l.cluster.Addresses[0])))
+	l.ok(failure(admin.Servers(l.cluster.Config(kept.Bearer())).Members(l.Context())))
+	l.denied("status for a stranger", failure(admin.Servers(l.cluster.Config("")).Status(l.Context(), l.cluster.Addresses[0])))
 	l.is("tokens", l.call(l.connect(l.cluster.Admin), api.Access_ListTokens_FullMethodName), client.ErrUnavailable)
 	l.cluster.Restart(1)
 	l.cluster.Restart(2)
@@ -106,24 +107,24 @@ func TestNamesAreNeverUsedTwice(t *testing.T) {
 	if again, err := service.CreateToken(ctx, req); err != nil || again.Bearer() != made.Bearer() {
 		l.Errorf("a repeated request gave another answer: %v", err)
 	}
-	if shown, err := l.admin.RevealToken(ctx, req.GetId()); err != nil || shown.Bearer() != made.Bearer() {
+	if shown, err := admin.Of(l.admin).RevealToken(ctx, req.GetId()); err != nil || shown.Bearer() != made.Bearer() {
 		l.Errorf("another secret was revealed: %v", err)
 	}
-	l.is("reveal by name alone", failure(l.admin.RevealToken(ctx, api.NewTokenID("a"))), client.ErrNotFound)
-	l.ok(failure(l.admin.RevokeToken(ctx, "a")))
-	l.denied("reveal", failure(l.admin.RevealToken(ctx, req.GetId())))
+	l.is("reveal by name alone", failure(admin.Of(l.admin).RevealToken(ctx, api.NewTokenID("a"))), client.ErrNotFound)
+	l.ok(failure(admin.Of(l.admin).RevokeToken(ctx, "a")))
+	l.denied("reveal", failure(admin.Of(l.admin).RevealToken(ctx, req.GetId())))
 	for name, want := range map[string]error{"a": client.ErrExists, "admin": client.ErrExists, "the collector": client.ErrInvalid, "": client.ErrInvalid} {
-		l.is(name, failure(l.admin.CreateToken(ctx, name, grants("r:/"))), want)
+		l.is(name, failure(admin.Of(l.admin).CreateToken(ctx, name, grants("r:/"))), want)
 	}
 	for _, rights := range []string{"", ":/", "r:a", "r:/a/", "r:/a/..", "r:/ s3://a/../b"} {
-		l.is(rights, failure(l.admin.CreateToken(ctx, "b", grants(rights))), client.ErrInvalid)
+		l.is(rights, failure(admin.Of(l.admin).CreateToken(ctx, "b", grants(rights))), client.ErrInvalid)
 	}
 }
 
 func TestKeysAreTheWayBackIn(t *testing.T) {
 	l := newLab(t)
 	ctx := l.Context()
-	l.ok(failure(l.admin.RevokeToken(ctx, access.FirstName)))
+	l.ok(failure(admin.Of(l.admin).RevokeToken(ctx, access.FirstName)))
 	l.denied("the first token", l.do(l.admin, "mkdir /a"))
 
 	config := l.cluster.Config("")
@@ -131,9 +132,9 @@ func TestKeysAreTheWayBackIn(t *testing.T) {
 	operator, err := client.Dial(ctx, config)
 	l.ok(err)
 	defer operator.Close()
-	second, err := operator.CreateToken(ctx, "a", grants("a:/"))
+	second, err := admin.Of(operator).CreateToken(ctx, "a", grants("a:/"))
 	l.ok(err)
-	tokens, err := l.dial(second).Tokens(ctx)
+	tokens, err := admin.Of(l.dial(second).Client).Tokens(ctx)
 	l.ok(err)
 	var got []string
 	for _, token := range tokens {

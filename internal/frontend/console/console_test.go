@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -176,7 +177,7 @@ func TestASessionHasItsTokensRightsAndNoMore(t *testing.T) {
 	s.put("/brain/gone/secret", "x")
 	s.must(s.tree.RemoveAll(t.Context(), "/brain/gone", client.Guarded{Force: true}))
 	seen := s.put("/liver/a", "x")
-	token, err := s.tree.CreateToken(t.Context(), "liver", client.TokenOptions{Grants: []*client.Grant{{Path: "/liver", Read: true}}})
+	token, err := admin.Of(s.tree).CreateToken(t.Context(), "liver", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/liver", Read: true}}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -198,7 +199,7 @@ func TestASessionHasItsTokensRightsAndNoMore(t *testing.T) {
 	u.get("/download?path=/brain/secret", http.StatusForbidden)
 	u.post(link("/delete", "path", "/liver/a", "seen", seen), http.StatusForbidden)
 
-	if _, err := s.tree.RevokeToken(t.Context(), "liver"); err != nil {
+	if _, err := admin.Of(s.tree).RevokeToken(t.Context(), "liver"); err != nil {
 		t.Fatal(err)
 	}
 	u.get("/browse?path=/liver", http.StatusForbidden)

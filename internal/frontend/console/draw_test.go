@@ -11,7 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/frontend/health"
 )
 
@@ -38,7 +38,7 @@ func TestPulseAddsServersUpAndSurvivesARestart(t *testing.T) {
 	server := func(address string, reads, slow uint64) health.Server {
 		latency := &api.Latency{Counts: make([]uint64, len(histogram{}))}
 		latency.Counts[7] = slow // 25 to 50 ms
-		return health.Server{Report: client.Report{Status: &api.ServerStatus{
+		return health.Server{Report: admin.Report{Status: &api.ServerStatus{
 			Address: address, Counters: map[string]uint64{"reads": reads}, ReadLatency: latency,
 		}}}
 	}

@@ -5,25 +5,25 @@ import (
 	"slices"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 // rights are the grants of a session's token. They only keep a page from offering what would be denied: the servers decide.
-type rights []*client.Grant
+type rights []*admin.Grant
 
 // allRights are those of servers that ask for no token, and are assumed until a token's are known.
 var allRights = rights{{Path: "/", Admin: true}}
 
-func (r rights) allow(p string, has func(*client.Grant) bool) bool {
-	return slices.ContainsFunc(r, func(g *client.Grant) bool { return api.Within(p, g.GetPath()) && (g.GetAdmin() || has(g)) })
+func (r rights) allow(p string, has func(*admin.Grant) bool) bool {
+	return slices.ContainsFunc(r, func(g *admin.Grant) bool { return api.Within(p, g.GetPath()) && (g.GetAdmin() || has(g)) })
 }
 
-func (r rights) Read(p string) bool   { return r.allow(p, (*client.Grant).GetRead) }
-func (r rights) Write(p string) bool  { return r.allow(p, (*client.Grant).GetWrite) }
-func (r rights) Delete(p string) bool { return r.allow(p, (*client.Grant).GetDelete) }
+func (r rights) Read(p string) bool   { return r.allow(p, (*admin.Grant).GetRead) }
+func (r rights) Write(p string) bool  { return r.allow(p, (*admin.Grant).GetWrite) }
+func (r rights) Delete(p string) bool { return r.allow(p, (*admin.Grant).GetDelete) }
 
 // Discard is for an item of the trash that was at a path. Like Remove, it takes a right on the directory above.
-func (r rights) Discard(p string) bool { return r.allow(path.Dir(p), (*client.Grant).GetAdmin) }
+func (r rights) Discard(p string) bool { return r.allow(path.Dir(p), (*admin.Grant).GetAdmin) }
 
 // Remove is also for replacing. Above "/" is its admin.
 func (r rights) Remove(p string) bool {

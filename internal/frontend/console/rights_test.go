@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 // project returns a project's token, and a version that has a run which has since been deleted.
@@ -18,7 +19,7 @@ func (s *site) project() (token string, old uint64) {
 	s.put("/projects/liver/notes", "x")
 	old = s.put("/projects/liver/run/result", "months of work")
 	s.must(s.tree.RemoveAll(s.Context(), "/projects/liver/run", client.Guarded{Force: true}))
-	credential, err := s.tree.CreateToken(s.Context(), "liver", client.TokenOptions{Grants: []*client.Grant{
+	credential, err := admin.Of(s.tree).CreateToken(s.Context(), "liver", admin.TokenOptions{Grants: []*admin.Grant{
 		{Path: "/reference", Read: true}, {Path: "/projects/liver", Read: true, Write: true, Delete: true},
 	}})
 	if err != nil {
@@ -107,7 +108,7 @@ func TestADownloadEndsWithItsToken(t *testing.T) {
 	if err := nextPiece(); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := s.tree.RevokeToken(t.Context(), "liver"); err != nil {
+	if _, err := admin.Of(s.tree).RevokeToken(t.Context(), "liver"); err != nil {
 		t.Fatal(err)
 	}
 	if nextPiece() == nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 const cookieName = "coppice"
@@ -50,7 +51,7 @@ func (c *Console) signIn(w http.ResponseWriter, r *http.Request) {
 	}
 	probe := config
 	probe.Timeout = timeout
-	if _, err := probe.Status(r.Context(), config.Servers[0]); err != nil {
+	if _, err := admin.Servers(probe).Status(r.Context(), config.Servers[0]); err != nil {
 		trouble := "That token could not be checked."
 		if errors.Is(err, client.ErrDenied) {
 			trouble = "That token is wrong, expired or revoked."

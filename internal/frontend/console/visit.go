@@ -13,6 +13,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 //go:embed templates
@@ -84,8 +85,8 @@ func write(w http.ResponseWriter, status int, name string, data any) {
 
 type failurePage struct {
 	Title, Detail string
-	Grants        []*client.Grant // after a denial: where the token may go
-	Seen, Again   string          // after a guard has held: its version, and the way to look again
+	Grants        []*admin.Grant // after a denial: where the token may go
+	Seen, Again   string         // after a guard has held: its version, and the way to look again
 }
 
 var failures = map[api.Code]struct {

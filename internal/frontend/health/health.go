@@ -10,6 +10,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 // Cluster is all that a survey has learned.
@@ -27,7 +28,7 @@ type Cluster struct {
 
 // Server is one server's report, set against the others'.
 type Server struct {
-	client.Report
+	admin.Report
 	Member *api.Member // nil if it only follows
 	Lag    uint64      // versions behind the newest
 }
@@ -39,19 +40,19 @@ func Survey(ctx context.Context, config client.Config) Cluster {
 		group      sync.WaitGroup
 	)
 	group.Go(func() { membership = askMembers(ctx, config) })
-	reports := config.Survey(ctx)
+	reports := admin.Servers(config).Survey(ctx)
 	group.Wait()
 	if !config.NoDiscovery {
 		config.Servers, config.NoDiscovery = unasked(membership, reports), true
-		reports = append(reports, config.Survey(ctx)...)
+		reports = append(reports, admin.Servers(config).Survey(ctx)...)
 	}
 	return Judge(reports, membership)
 }
 
 // unasked returns the members that no server has told of, as happens just after one is added.
-func unasked(membership *api.Membership, reports []client.Report) (addresses []string) {
+func unasked(membership *api.Membership, reports []admin.Report) (addresses []string) {
 	for _, m := range membership.GetMembers() {
-		itsOwn := func(r client.Report) bool {
+		itsOwn := func(r admin.Report) bool {
 			return r.Address == m.GetAddress() || r.Status.GetAddress() == m.GetAddress()
 		}
 		if !slices.ContainsFunc(reports, itsOwn) {
@@ -71,7 +72,7 @@ func askMembers(ctx context.Context, config client.Config) *api.Membership {
 	for i, address := range config.Servers {
 		one := config
 		one.Servers = []string{address}
-		group.Go(func() { answers[i], _ = one.Members(ctx) }) // the server's own report has the reason
+		group.Go(func() { answers[i], _ = admin.Servers(one).Members(ctx) }) // the server's own report has the reason
 	}
 	group.Wait()
 	return reconcile(config.Servers, answers)
@@ -121,7 +122,7 @@ func count(membership *api.Membership) (voters int, quorum bool) {
 }
 
 // Judge makes a Cluster of the servers' answers. The membership may be nil.
-func Judge(reports []client.Report, membership *api.Membership) Cluster {
+func Judge(reports []admin.Report, membership *api.Membership) Cluster {
 	c := Cluster{Members: len(membership.GetMembers()), waiting: membership.GetWaiting()}
 	members := make(map[string]*api.Member)
 	for _, m := range membership.GetMembers() {

@@ -6,18 +6,19 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 // scene is a sound cluster of three, in which a commits, for a test to spoil.
 type scene struct {
-	reports    []client.Report
+	reports    []admin.Report
 	membership *api.Membership
 }
 
 func sound() *scene {
 	s := &scene{membership: new(api.Membership)}
 	for _, address := range []string{"a", "b", "c"} {
-		s.reports = append(s.reports, client.Report{Address: address, Status: &api.ServerStatus{
+		s.reports = append(s.reports, admin.Report{Address: address, Status: &api.ServerStatus{
 			Address: address, Ready: true, Committer: "a", Committing: address == "a", Version: 1000, Store: new(api.StoreStatus),
 		}})
 		s.membership.Members = append(s.membership.Members, &api.Member{Address: address, Reachable: true, Votes: true, Leads: address == "a"})
@@ -79,7 +80,7 @@ func TestJudge(t *testing.T) {
 			s.reports[1].Status.Upkeep = []*api.Upkeep{{Task: "collection", Failure: "a pack is lost"}}
 		}},
 		{"no tree", true, false, func(s *scene) {
-			s.membership, s.reports = nil, []client.Report{{Address: "a", Status: new(api.ServerStatus)}}
+			s.membership, s.reports = nil, []admin.Report{{Address: "a", Status: new(api.ServerStatus)}}
 		}},
 	} {
 		s := sound()

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/frontend/health"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -16,10 +17,10 @@ import (
 // A member votes before it has loaded the tree, and the others take a while to tell of it.
 func TestAMemberThatWasJustAddedIsAskedHowItIs(t *testing.T) {
 	c := servertest.Start(t, 3, servertest.RealTick)
-	admin, config := c.Client(), c.Config(c.Admin)
+	operator, config := c.Client(), c.Config(c.Admin)
 	config.Servers, config.Timeout = slices.Clone(config.Servers), time.Minute
 	added := c.AddServer()
-	if _, err := admin.AddMember(t.Context(), c.Addresses[added]); err != nil {
+	if _, err := admin.Of(operator).AddMember(t.Context(), c.Addresses[added]); err != nil {
 		t.Fatal(err)
 	}
 	// The others may have renewed their lists already.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -23,11 +24,11 @@ func (r *rig) refusesToOpen(path string, flags int, want error) {
 func TestMissingRightsFailTheOpen(t *testing.T) {
 	r := newRig(t, servertest.WithKeys(t))
 	r.committed(r.other.Put(t.Context(), "/old", []byte("old"), client.PutOptions{}))
-	reader := r.mountAs("reader", &client.Grant{Path: "/", Read: true})
+	reader := r.mountAs("reader", &admin.Grant{Path: "/", Read: true})
 	r.refusesToOpen(reader.at("new"), os.O_WRONLY|os.O_CREATE, syscall.EACCES)
 	r.refusesToOpen(reader.at("old"), os.O_WRONLY|os.O_APPEND, syscall.EACCES)
 	r.refusesToOpen(reader.at("old"), os.O_RDWR, syscall.EACCES)
-	writer := r.mountAs("writer", &client.Grant{Path: "/", Read: true, Write: true})
+	writer := r.mountAs("writer", &admin.Grant{Path: "/", Read: true, Write: true})
 	r.refusesToOpen(writer.at("old"), os.O_WRONLY|os.O_TRUNC, syscall.EACCES)
 	r.shows(writer.at("old"), "old")
 }

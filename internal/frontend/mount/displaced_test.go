@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -400,7 +401,7 @@ func TestAFileThatWasMovedAwayIsNotTakenForTheVictim(t *testing.T) {
 
 func TestALockFileThatAnotherHasMadeNeedsNoRightToDelete(t *testing.T) {
 	r := newRig(t, servertest.WithKeys(t))
-	m := r.mountAs("writer", &client.Grant{Path: "/", Read: true, Write: true})
+	m := r.mountAs("writer", &admin.Grant{Path: "/", Read: true, Write: true})
 	r.committed(r.other.Put(t.Context(), "/lock", nil, client.PutOptions{}))
 	file := r.open(m.at("lock"), os.O_CREATE|os.O_TRUNC, "")
 	r.ok(errors.Join(flock(file, unix.LOCK_EX), file.Close()))

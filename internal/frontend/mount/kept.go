@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/base/durable"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/sdk/write"
@@ -130,7 +131,7 @@ func (f *fileSystem) tendKept() {
 		f.resave(f.ctx)
 		report, err := write.Report(f.keeper.dir)
 		if err == nil && (told || report.Count > 0) {
-			err = f.Client.ReportFailedSaves(f.ctx, report)
+			err = admin.Of(f.Client).ReportFailedSaves(f.ctx, report)
 			told = err != nil || report.Count > 0
 		}
 		select {
@@ -158,7 +159,7 @@ func (f *fileSystem) keepAtLast() {
 		f.keepWaiting()
 		if report, err := write.Report(f.keeper.dir); err == nil && report.Count > 0 {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(f.ctx), tendEvery)
-			_ = f.Client.ReportFailedSaves(ctx, report) // The next mount with this spool tries again.
+			_ = admin.Of(f.Client).ReportFailedSaves(ctx, report) // The next mount with this spool tries again.
 			cancel()
 		}
 		waiting := f.keeper.unkeptCount()

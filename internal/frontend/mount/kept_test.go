@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/frontend/health"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -218,8 +219,8 @@ func TestFailedSavesAreNotKeptInAnotherUsersDirectory(t *testing.T) {
 func TestAFailedSaveShowsInTheStatusUntilItIsMadeGood(t *testing.T) {
 	r := newRig(t, servertest.WithKeys(t))
 	r.committed(r.other.Mkdir(t.Context(), "/run", client.MkdirOptions{}))
-	grant := &client.Grant{Path: "/run", Read: true, Write: true}
-	credential, err := r.other.CreateToken(t.Context(), "worker", client.TokenOptions{Grants: []*client.Grant{grant}})
+	grant := &admin.Grant{Path: "/run", Read: true, Write: true}
+	credential, err := admin.Of(r.other).CreateToken(t.Context(), "worker", admin.TokenOptions{Grants: []*admin.Grant{grant}})
 	r.ok(err)
 	worker, err := client.Dial(t.Context(), r.cluster.Config(credential.Bearer()))
 	r.ok(err)

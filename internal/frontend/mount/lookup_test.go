@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/lab/syscalls"
 	"github.com/coppicefs/coppice/internal/server/servertest"
@@ -436,7 +437,7 @@ func TestAWalkIsDeniedOnlyWhereALookupWouldBe(t *testing.T) {
 	r := newRig(t, servertest.WithKeys(t))
 	r.committed(r.other.Put(t.Context(), "/shared/mine/f", []byte("text"), client.PutOptions{Parents: true}))
 	r.committed(r.other.Put(t.Context(), "/shared/theirs/f", []byte("secret"), client.PutOptions{Parents: true}))
-	m := r.mountAs("mine", &client.Grant{Path: "/shared/mine", Read: true})
+	m := r.mountAs("mine", &admin.Grant{Path: "/shared/mine", Read: true})
 	r.shows(m.at("shared/mine/f"), "text")
 	_, err := os.ReadFile(m.at("shared/theirs/f"))
 	r.fails(err, syscall.EACCES)

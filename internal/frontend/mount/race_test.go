@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -166,8 +167,8 @@ func TestAnOpenFileFollowsRenamesOnItsOwnMount(t *testing.T) {
 func TestATokenForOneProjectFollowsMovesInIt(t *testing.T) {
 	r := newRig(t, servertest.WithKeys(t))
 	r.committed(r.other.Mkdir(t.Context(), "/lab/mine/run", client.MkdirOptions{Parents: true}))
-	grant := &client.Grant{Path: "/lab/mine", Read: true, Write: true, Delete: true}
-	credential, err := r.other.CreateToken(t.Context(), "worker", client.TokenOptions{Grants: []*client.Grant{grant}})
+	grant := &admin.Grant{Path: "/lab/mine", Read: true, Write: true, Delete: true}
+	credential, err := admin.Of(r.other).CreateToken(t.Context(), "worker", admin.TokenOptions{Grants: []*admin.Grant{grant}})
 	r.ok(err)
 	c, err := client.Dial(t.Context(), r.cluster.Config(credential.Bearer()))
 	r.ok(err)

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
@@ -185,9 +186,9 @@ func TestAnOpenFilePinsTheVersionThatItReads(t *testing.T) {
 
 	for path, file := range map[string]*os.File{"/scratch": scratch, "/grown": reader} {
 		r.await("a version with all of "+path+" is pinned", func() bool {
-			leases, err := r.other.Leases(t.Context(), &client.LeaseFilter{})
+			leases, err := admin.Of(r.other).Leases(t.Context(), &admin.LeaseFilter{})
 			r.ok(err)
-			return slices.ContainsFunc(leases, func(l *client.HeldLease) bool {
+			return slices.ContainsFunc(leases, func(l *admin.HeldLease) bool {
 				info, _ := r.other.At(l.GetPinned()).Stat(t.Context(), path)
 				return l.GetPinned() != 0 && info.GetSize() == uint64(len(text))
 			})

@@ -28,6 +28,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 	"github.com/coppicefs/coppice/internal/server"
@@ -35,8 +36,8 @@ import (
 )
 
 // mountAs mounts the tree with a token that has only this grant.
-func (r *rig) mountAs(name string, grant *client.Grant) mounted {
-	credential, err := r.other.CreateToken(r.Context(), name, client.TokenOptions{Grants: []*client.Grant{grant}})
+func (r *rig) mountAs(name string, grant *admin.Grant) mounted {
+	credential, err := admin.Of(r.other).CreateToken(r.Context(), name, admin.TokenOptions{Grants: []*admin.Grant{grant}})
 	r.ok(err)
 	c, err := client.Dial(r.Context(), r.cluster.Config(credential.Bearer()))
 	r.ok(err)
@@ -109,11 +110,11 @@ func (r *rig) severableClient(cut *atomic.Bool, timeout time.Duration) *client.C
 // endLeases ends every lease of locks and marks.
 func (r *rig) endLeases() {
 	r.Helper()
-	leases, err := r.other.Leases(r.Context(), &client.LeaseFilter{})
+	leases, err := admin.Of(r.other).Leases(r.Context(), &admin.LeaseFilter{})
 	r.ok(err)
 	for _, lease := range leases {
 		if lease.GetKind() == api.HeldLease_LOCKS {
-			r.committed(r.other.DropLeases(r.Context(), &client.LeaseFilter{Id: lease.GetId()}))
+			r.committed(admin.Of(r.other).DropLeases(r.Context(), &admin.LeaseFilter{Id: lease.GetId()}))
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -124,7 +125,7 @@ func TestOutputThatIsUnlinkedIsNotSwallowed(t *testing.T) {
 
 func TestCreatingAFileNeedsNoRightToDelete(t *testing.T) {
 	r := newRig(t, servertest.WithKeys(t))
-	m, text := r.mountAs("writer", &client.Grant{Path: "/", Read: true, Write: true}), noise(200_000)
+	m, text := r.mountAs("writer", &admin.Grant{Path: "/", Read: true, Write: true}), noise(200_000)
 	for i, flags := range []int{0, os.O_EXCL, os.O_TRUNC, os.O_APPEND} {
 		name := fmt.Sprint("/", i)
 		file := r.open(m.at(name), os.O_CREATE|flags, "")

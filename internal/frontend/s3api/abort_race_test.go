@@ -8,7 +8,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 // A token that may not delete ends an upload by emptying its copied parts. A completion that
@@ -16,7 +16,7 @@ import (
 func TestACompletionThatRacesWithAnAbortMakesAWholeObjectOrNone(t *testing.T) {
 	g := newGuarded(t)
 	must(g.put("source", noise(api.MaxInline+1)))
-	grant := &client.Grant{Path: "/runs", Read: true, Write: true}
+	grant := &admin.Grant{Path: "/runs", Read: true, Write: true}
 	worker, janitor := g.as("worker", grant), g.as("janitor", grant)
 	id := worker.begin()
 	copied := must(worker.UploadPartCopy(g.ctx(), &s3.UploadPartCopyInput{

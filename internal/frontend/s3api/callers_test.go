@@ -13,14 +13,14 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 func TestStalledPutsTakeOnlyTheirTokensShareUntilItIsRevoked(t *testing.T) {
 	const share = 10
 	g := newGuarded(t)
 	g.url = startWith(t, Config{Keys: g.tokens, TokenRequests: share})
-	grant := &client.Grant{Path: "/runs", Read: true, Write: true}
+	grant := &admin.Grant{Path: "/runs", Read: true, Write: true}
 	abuser, other := g.as("abuser", grant), g.as("other", grant)
 
 	ended := make(chan struct{}, share)
@@ -34,7 +34,7 @@ func TestStalledPutsTakeOnlyTheirTokensShareUntilItIsRevoked(t *testing.T) {
 			_, _ = io.Copy(io.Discard, conn)
 			ended <- struct{}{}
 		}()
-		for len(must(g.tree.Leases(t.Context(), &client.LeaseFilter{Token: "abuser"}))) <= i {
+		for len(must(admin.Of(g.tree).Leases(t.Context(), &admin.LeaseFilter{Token: "abuser"}))) <= i {
 			time.Sleep(time.Millisecond)
 		}
 		go trickle(conn)
@@ -42,7 +42,7 @@ func TestStalledPutsTakeOnlyTheirTokensShareUntilItIsRevoked(t *testing.T) {
 	g.expect("one more", code(abuser.put("more", "")), "SlowDown")
 	must(other.put("large", noise(1<<20)))
 
-	must(g.tree.RevokeToken(t.Context(), "abuser"))
+	must(admin.Of(g.tree).RevokeToken(t.Context(), "abuser"))
 	for range share {
 		select {
 		case <-ended:
@@ -86,7 +86,7 @@ func TestIdleConnectionsTakeOnlyTheirTokensShare(t *testing.T) {
 	g.url = startWith(t, Config{Keys: g.tokens, TokenRequests: share})
 	must(g.put("file", ""))
 	for _, name := range []string{"abuser", "other"} {
-		links := s3.NewPresignClient(g.as(name, &client.Grant{Path: "/runs", Read: true}).Client)
+		links := s3.NewPresignClient(g.as(name, &admin.Grant{Path: "/runs", Read: true}).Client)
 		link, kept := must(links.PresignGetObject(g.ctx(), &s3.GetObjectInput{Bucket: bucket, Key: new("file")})).URL, 0
 		for range 2 * share {
 			if !g.ask(link).Close {

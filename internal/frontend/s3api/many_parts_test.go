@@ -10,6 +10,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 // S3 allows 10,000 parts, and the aws command sends a file of 80 to 160 GB in parts of 16 MiB.
@@ -47,7 +48,7 @@ func TestACopyOfHundredsOfGigabytesMovesNoBytes(t *testing.T) {
 	stored := func() int64 { return must(g.cluster.Store.Usage(g.ctx(), g.cluster.Store.Config.Prefix+"data/")).Bytes }
 	before := stored()
 
-	worker := g.as("worker", &client.Grant{Path: "/runs", Read: true, Write: true})
+	worker := g.as("worker", &admin.Grant{Path: "/runs", Read: true, Write: true})
 	id, copies := worker.begin(), make([]types.CompletedPart, parts)
 	for i := range copies {
 		number := new(int32(i + 1))

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 // The aws command copies in parts of 8 MiB, so an object of 8.4 GB has more parts than one write may have patches.
@@ -17,7 +17,7 @@ import (
 func TestATokenThatMayNotDeleteCanEndACopyOfManyParts(t *testing.T) {
 	g := newGuarded(t)
 	must(g.put("source", noise(minPartSize)))
-	worker := g.as("worker", &client.Grant{Path: "/runs", Read: true, Write: true})
+	worker := g.as("worker", &admin.Grant{Path: "/runs", Read: true, Write: true})
 	copyParts := func() (*string, []types.CompletedPart) {
 		id, parts := worker.begin(), make([]types.CompletedPart, api.MaxPatches+1)
 		var group errgroup.Group

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 // maxIdleTokens bounds the secrets and connections that are kept for callers with no request under way.
@@ -50,7 +51,7 @@ func (t *Tokens) Secret(ctx context.Context, id string) (string, error) {
 	if h != nil {
 		return h.secret, nil
 	}
-	credential, err := t.own.RevealToken(ctx, id)
+	credential, err := admin.Of(t.own).RevealToken(ctx, id)
 	return credential.GetSecret(), err
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -27,8 +28,8 @@ func newGuarded(t *testing.T) guarded {
 }
 
 // as returns a rig that calls with a new token.
-func (g guarded) as(name string, grant *client.Grant) *rig {
-	credential := must(g.tree.CreateToken(g.ctx(), name, client.TokenOptions{Grants: []*client.Grant{grant}}))
+func (g guarded) as(name string, grant *admin.Grant) *rig {
+	credential := must(admin.Of(g.tree).CreateToken(g.ctx(), name, admin.TokenOptions{Grants: []*admin.Grant{grant}}))
 	r := *g.rig
 	r.Client = dial(g.url, credential.Token.Id, credential.Secret)
 	return &r
@@ -54,8 +55,8 @@ func TestACallerHasTheRightsOfItsToken(t *testing.T) {
 	g := newGuarded(t)
 	must(g.put("a/input", "mine"))
 	must(g.put("b/input", "theirs"))
-	owner := g.as("owner", &client.Grant{Path: "/runs/a", Read: true, Write: true, Delete: true})
-	reader := g.as("reader", &client.Grant{Path: "/runs", Read: true})
+	owner := g.as("owner", &admin.Grant{Path: "/runs/a", Read: true, Write: true, Delete: true})
+	reader := g.as("reader", &admin.Grant{Path: "/runs", Read: true})
 
 	g.expect("its own", owner.get("a/input"), "mine")
 	g.expect("another's", owner.get("b/input"), "AccessDenied")
@@ -80,7 +81,7 @@ func TestACallerHasTheRightsOfItsToken(t *testing.T) {
 	g.awaitIdle()
 	g.tokens.Close() // From here the reader is the only caller that is kept, until the owner pushes it out.
 	g.expect("before it is revoked", reader.get("b/input"), "theirs")
-	must(g.tree.RevokeToken(g.ctx(), "reader"))
+	must(admin.Of(g.tree).RevokeToken(g.ctx(), "reader"))
 	g.expect("revoked, on an open connection", reader.get("b/input"), "AccessDenied")
 	g.awaitIdle()
 	must(owner.put("a/evicts", ""))
@@ -89,13 +90,13 @@ func TestACallerHasTheRightsOfItsToken(t *testing.T) {
 
 func TestWritingNeedsNoOtherRight(t *testing.T) {
 	g := newGuarded(t)
-	dropBox := g.as("drop", &client.Grant{Path: "/runs/in", Write: true})
+	dropBox := g.as("drop", &admin.Grant{Path: "/runs/in", Write: true})
 	g.expect("small", code(dropBox.put("in/x/small", "")), "")
 	g.expect("large", code(dropBox.put("in/x/large", noise(1<<20))), "")
 	g.expect("over a file", code(dropBox.put("in/x/small", "")), "AccessDenied")
 	g.expect("reading it back", dropBox.get("in/x/small"), "AccessDenied")
 
-	worker := g.as("worker", &client.Grant{Path: "/runs", Read: true, Write: true})
+	worker := g.as("worker", &admin.Grant{Path: "/runs", Read: true, Write: true})
 	id := worker.begin()
 	must(worker.part(id, 1, "first try"))
 	must(worker.complete(id, must(worker.part(id, 1, "second try"))))
@@ -110,13 +111,13 @@ func TestWritingNeedsNoOtherRight(t *testing.T) {
 func TestAnEndpointWithoutTheAdminRightServesItsOwnTokenAlone(t *testing.T) {
 	g := newGuarded(t)
 	must(g.put("file", "results"))
-	own := must(g.tree.CreateToken(g.ctx(), "own", client.TokenOptions{Grants: []*client.Grant{{Path: "/", Read: true}}}))
+	own := must(admin.Of(g.tree).CreateToken(g.ctx(), "own", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/", Read: true}}}))
 	config := g.cluster.Config(own.Bearer())
 	tree := must(client.Dial(g.ctx(), config))
 	tokens := NewTokens(config, tree)
 	t.Cleanup(func() { tokens.Close(); _ = tree.Close() })
 	g.url = start(t, tokens)
-	g.expect("another", g.as("other", &client.Grant{Path: "/", Read: true}).get("file"), "InvalidAccessKeyId")
+	g.expect("another", g.as("other", &admin.Grant{Path: "/", Read: true}).get("file"), "InvalidAccessKeyId")
 	g.Client = dial(g.url, own.Token.Id, own.Secret)
 	g.expect("its own", g.get("file"), "results")
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 // A client that has waited too long for a completion asks again, while the first is still writing its draft.
@@ -25,7 +25,7 @@ func TestCompletionsSideBySideMakeOneWholeObject(t *testing.T) {
 			source.Edits = append(source.Edits, &api.Edit{Content: &api.Edit_Size{Size: minPartSize}})
 			text += string(make([]byte, minPartSize-len(text)))
 			must(g.tree.Begin().Patch(source).Commit(g.ctx()))
-			worker := g.as("worker", &client.Grant{Path: "/runs", Read: true, Write: true, Delete: mayDelete})
+			worker := g.as("worker", &admin.Grant{Path: "/runs", Read: true, Write: true, Delete: mayDelete})
 			id := worker.begin()
 			var parts []types.CompletedPart
 			for _, number := range []int32{1, 2, 3} {

@@ -6,14 +6,14 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 // Neither of these parts has chunks of its own, so the write lease does not refuse them.
 func TestAnotherTokenCannotReplaceAPart(t *testing.T) {
 	g := newGuarded(t)
 	must(g.put("source", noise(2*api.MaxInline)))
-	grant := &client.Grant{Path: "/runs", Read: true, Write: true}
+	grant := &admin.Grant{Path: "/runs", Read: true, Write: true}
 	owner, other := g.as("owner", grant), g.as("other", grant)
 	id := owner.begin()
 	one := must(owner.part(id, 1, "results"))

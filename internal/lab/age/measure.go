@@ -11,6 +11,7 @@ import (
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 )
@@ -133,7 +134,7 @@ func (g *gauges) watch(ctx context.Context, config client.Config) {
 	for retry.Sleep(ctx, sampleEvery) {
 		for _, address := range config.Servers {
 			asking, cancel := context.WithTimeout(ctx, sampleTimeout)
-			status, err := config.Status(asking, address)
+			status, err := admin.Servers(config).Status(asking, address)
 			cancel()
 			if err != nil {
 				continue // What it has counted shows in a later sample.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/load"
@@ -57,7 +58,7 @@ func newGauges(ctx context.Context, t *Target, root string, c workload.Client) *
 	ctx, cancel := context.WithTimeout(ctx, sampleWithin)
 	defer cancel()
 	// Servers that were not given do some of the work too.
-	status, _ := t.client.Status(ctx, t.client.Servers[0])
+	status, _ := admin.Servers(t.client).Status(ctx, t.client.Servers[0])
 	addresses := t.client.Servers
 	if len(status.GetServers()) > len(addresses) {
 		addresses = status.GetServers()

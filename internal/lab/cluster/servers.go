@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 // await polls until ready succeeds, and gives up at once if the process ends.
@@ -43,7 +44,7 @@ func (c *Cluster) AwaitReady(ctx context.Context, p *Process) error {
 func (c *Cluster) Status(ctx context.Context, p *Process) (*api.ServerStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	return c.Client().Status(ctx, p.Listen)
+	return admin.Servers(c.Client()).Status(ctx, p.Listen)
 }
 
 // Committer waits until a server that is not paused says that it commits.

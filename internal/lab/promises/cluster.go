@@ -17,7 +17,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 var hosts atomic.Int32
@@ -220,8 +222,8 @@ func (s *server) setClock(by time.Duration) {
 	check(os.Rename(s.data+".new", s.data+".harm"))
 }
 
-func (s *server) status() *client.ServerStatus {
-	st, _ := client.Config{Token: s.c.token, CA: s.c.ca, Timeout: time.Second}.Status(context.Background(), s.addr)
+func (s *server) status() *api.ServerStatus {
+	st, _ := admin.Servers(client.Config{Token: s.c.token, CA: s.c.ca, Timeout: time.Second}).Status(context.Background(), s.addr)
 	return st
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 // habits has patient mounts of one directory queue for a lock, tag files and keep one open, while that directory moves and servers are harmed.
@@ -115,7 +116,7 @@ func pace(r *run, writer, reader *hand) {
 
 // greed has one token, and strangers, take all that they can of every server. That explains no error of the loads.
 func greed(r *run) {
-	bearer := must(r.clients[0].CreateToken(r.ctx, "greedy", client.TokenOptions{Grants: []*client.Grant{{Path: "/greedy", Read: true, Write: true, Delete: true}}})).Bearer()
+	bearer := must(admin.Of(r.clients[0]).CreateToken(r.ctx, "greedy", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/greedy", Read: true, Write: true, Delete: true}}})).Bearer()
 	tx := r.clients[0].Begin().Mkdir("/greedy", client.MkdirOptions{})
 	for i := range 5000 {
 		tx.Put(fmt.Sprintf("/greedy/%0200d", i), nil, client.PutOptions{})

@@ -13,9 +13,11 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"google.golang.org/protobuf/reflect/protoreflect"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 // hostile sends writes whose every field is random, with a token that may only read, or may write in one other directory.
@@ -38,15 +40,15 @@ func (w *hostile) start() {
 }
 
 func (w *hostile) spell(rng *rand.Rand, name string, writes bool) {
-	admin, grants := w.client(rng), []*client.Grant{{Path: "/", Read: true}}
+	operator, grants := w.client(rng), []*admin.Grant{{Path: "/", Read: true}}
 	if writes {
-		grants = []*client.Grant{{Path: "/guarded", Read: true}, {Path: "/pen", Read: true, Write: true, Delete: true}}
+		grants = []*admin.Grant{{Path: "/guarded", Read: true}, {Path: "/pen", Read: true, Write: true, Delete: true}}
 	}
-	cred, err := admin.CreateToken(w.ctx, name, client.TokenOptions{Grants: grants})
+	cred, err := admin.Of(operator).CreateToken(w.ctx, name, admin.TokenOptions{Grants: grants})
 	if w.unexpected(err, "making a token") {
 		return
 	}
-	defer func() { _, _ = admin.RevokeToken(w.ctx, name) }() // which ends its pins
+	defer func() { _, _ = admin.Of(operator).RevokeToken(w.ctx, name) }() // which ends its pins
 	c, err := client.Dial(w.ctx, client.Config{Servers: strings.Split(w.addresses(), ","), Token: cred.Bearer(), CA: w.ca, Timeout: 5 * time.Second})
 	if err != nil {
 		return
@@ -74,7 +76,7 @@ func (w *hostile) spell(rng *rand.Rand, name string, writes bool) {
 		})
 	}
 	wg.Wait()
-	w.audit(w.ctx, admin)
+	w.audit(w.ctx, operator)
 }
 
 func (w *hostile) fill(rng *rand.Rand, m protoreflect.Message, depth int) {

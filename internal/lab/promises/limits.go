@@ -13,6 +13,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 // limits checks two promises of access.md: a quota is exact however writers race, and a revoked token does no more.
@@ -62,14 +63,14 @@ func (w *limits) quota(rng *rand.Rand, root string) {
 }
 
 func (w *limits) revoke(rng *rand.Rand, name string) {
-	admin, at := w.client(rng), w.sticky[rng.IntN(len(w.sticky))]
-	cred, err := admin.CreateToken(w.ctx, name, client.TokenOptions{Grants: []*client.Grant{{Path: "/tokens", Read: true, Write: true}}})
+	operator, at := w.client(rng), w.sticky[rng.IntN(len(w.sticky))]
+	cred, err := admin.Of(operator).CreateToken(w.ctx, name, admin.TokenOptions{Grants: []*admin.Grant{{Path: "/tokens", Read: true, Write: true}}})
 	if w.unexpected(err, "making a token") {
 		return
 	}
 	ctx, cancel := context.WithTimeout(w.ctx, time.Second)
 	defer cancel()
-	status, err := at.Status(ctx)
+	status, err := admin.Of(at).Status(ctx)
 	if err != nil {
 		return
 	}
@@ -79,7 +80,7 @@ func (w *limits) revoke(rng *rand.Rand, name string) {
 	}
 	defer c.Close()
 	_, _ = c.Stat(w.ctx, "/tokens")
-	if _, err := admin.RevokeToken(w.ctx, name); w.unexpected(err, "revoking a token") {
+	if _, err := admin.Of(operator).RevokeToken(w.ctx, name); w.unexpected(err, "revoking a token") {
 		return
 	}
 	_, write := c.Mkdir(w.ctx, "/tokens/"+name, client.MkdirOptions{Parents: true})

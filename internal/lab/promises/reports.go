@@ -16,13 +16,14 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 // failedSaves makes a close fail. Status must name the kept file to an administrator, and to nobody else,
 // whoever restarts, until it has been saved.
 func failedSaves(r *run) {
 	c, m := r.clients[0], r.attach(&mount{timeout: impatient, token: r.token}, "impatient")
-	other := must(c.CreateToken(r.ctx, "other", client.TokenOptions{Grants: []*client.Grant{{Path: "/other", Read: true}}})).Bearer()
+	other := must(admin.Of(c).CreateToken(r.ctx, "other", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/other", Read: true}}})).Bearer()
 	restartAll := func() { each(r.peers, (*server).kill); each(r.peers, (*server).start) }
 	for round, outage := range []string{"the store is out", "every server is dead"} {
 		dir := fmt.Sprint("/failed/", round)

@@ -17,8 +17,10 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 // trespass has a token for /yard try to get at the files of /yard2, by every route and at every version. No try may succeed.
@@ -30,14 +32,14 @@ type trespass struct {
 }
 
 func (w *trespass) start() {
-	admin := w.clients[0]
-	must(admin.Put(w.ctx, "/yard2/large", blob(newBlob(w.rng, 200_000)), client.PutOptions{Parents: true}))
-	must(admin.Begin().Mkdir("/yard", client.MkdirOptions{}).Symlink("/yard2", "/yard/link", client.PutOptions{}).
+	operator := w.clients[0]
+	must(operator.Put(w.ctx, "/yard2/large", blob(newBlob(w.rng, 200_000)), client.PutOptions{Parents: true}))
+	must(operator.Begin().Mkdir("/yard", client.MkdirOptions{}).Symlink("/yard2", "/yard/link", client.PutOptions{}).
 		Put("/yard2/small", []byte("private"), client.PutOptions{}).Put("/yard2/gone", []byte("private"), client.PutOptions{}).Commit(w.ctx))
-	must(admin.Remove(w.ctx, "/yard2/gone", client.RemoveOptions{}))
-	w.item = must(admin.FindTrash(w.ctx, "/yard2/gone")).Id
-	w.version = must(admin.NameVersion(w.ctx, "yards", 0))
-	w.bearer = must(admin.CreateToken(w.ctx, "yard", client.TokenOptions{Grants: []*client.Grant{{Path: "/yard", Read: true, Write: true, Delete: true}}})).Bearer()
+	must(operator.Remove(w.ctx, "/yard2/gone", client.RemoveOptions{}))
+	w.item = must(operator.FindTrash(w.ctx, "/yard2/gone")).Id
+	w.version = must(operator.NameVersion(w.ctx, "yards", 0))
+	w.bearer = must(admin.Of(operator).CreateToken(w.ctx, "yard", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/yard", Read: true, Write: true, Delete: true}}})).Bearer()
 	c := must(client.Dial(w.ctx, client.Config{Servers: strings.Split(w.addresses(), ","), Token: w.bearer, CA: w.ca, Timeout: 5 * time.Second}))
 	w.spawn(func(rng *rand.Rand) {
 		defer c.Close()
@@ -153,7 +155,7 @@ func mountRights(r *run) {
 	must(c.SetQuota(r.ctx, "/own/full", client.Quota{Entries: 1, Bytes: 100}))
 	must(c.Symlink(r.ctx, "../private/f", "/own/link", client.PutOptions{}))
 	version := must(c.NameVersion(r.ctx, "before", 0))
-	bearer := must(c.CreateToken(r.ctx, "guest", client.TokenOptions{Grants: []*client.Grant{{Path: "/own", Read: true, Write: true, Delete: true}, {Path: "/shown", Read: true}}})).Bearer()
+	bearer := must(admin.Of(c).CreateToken(r.ctx, "guest", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/own", Read: true, Write: true, Delete: true}, {Path: "/shown", Read: true}}})).Bearer()
 	handOn := func(name, token string, flags ...string) *hand {
 		return r.newHand(r.attach(&mount{timeout: time.Minute, token: token, flags: flags}, name))
 	}

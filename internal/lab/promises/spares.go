@@ -12,7 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 func (s *store) remove(key string) {
@@ -54,7 +54,7 @@ func spares(r *run) {
 				}
 			}
 			stop := l.trickle(0.3, func(rng *rand.Rand) string { return fmt.Sprintf("/files/%05d-%x", rng.IntN(1500), rng.Uint32()) })
-			tokens = append(tokens, must(l.c.CreateToken(r.ctx, fmt.Sprint("reader", len(tokens)), client.TokenOptions{Grants: []*client.Grant{{Path: "/files", Read: true}}})).Bearer())
+			tokens = append(tokens, must(admin.Of(l.c).CreateToken(r.ctx, fmt.Sprint("reader", len(tokens)), admin.TokenOptions{Grants: []*admin.Grant{{Path: "/files", Read: true}}})).Bearer())
 			sleep(2 + 3*r.rng.Float64())
 			harmAll()
 			each(r.peers, (*server).kill)

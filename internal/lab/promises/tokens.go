@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 // expiry lets a mount's token expire under open files and locks, with a server killed or paused at about that time.
@@ -19,8 +20,8 @@ func expiry(r *run) {
 	for round := range 6 {
 		dir := fmt.Sprint("/expiry/", round)
 		must(c.Put(r.ctx, dir+"/lock", []byte("private"), client.PutOptions{Parents: true}))
-		bearer := must(c.CreateToken(r.ctx, fmt.Sprint("brief", round), client.TokenOptions{Lifetime: 8 * time.Second,
-			Grants: []*client.Grant{{Path: dir, Read: true, Write: true, Delete: true}}})).Bearer()
+		bearer := must(admin.Of(c).CreateToken(r.ctx, fmt.Sprint("brief", round), admin.TokenOptions{Lifetime: 8 * time.Second,
+			Grants: []*admin.Grant{{Path: dir, Read: true, Write: true, Delete: true}}})).Bearer()
 		end := time.Now().Add(8 * time.Second)
 		m := r.attach(&mount{timeout: 10 * time.Second, token: bearer}, fmt.Sprint("brief", round))
 		own := must(client.Dial(r.ctx, client.Config{Servers: strings.Split(r.addresses(), ","), Token: bearer}))
@@ -76,7 +77,7 @@ func newKeys(r *run) {
 			s.start()
 			r.mustCLI("status", "--wait", "5m")
 			r.count("faults")
-			made := must(r.sticky[s.n].CreateToken(r.ctx, fmt.Sprint(step, s.n), client.TokenOptions{Grants: []*client.Grant{{Path: "/", Read: true}}}))
+			made := must(admin.Of(r.sticky[s.n]).CreateToken(r.ctx, fmt.Sprint(step, s.n), admin.TokenOptions{Grants: []*admin.Grant{{Path: "/", Read: true}}}))
 			tokens = append(tokens, made.Bearer())
 			for _, token := range []string{tokens[0], made.Bearer(), oneOf(r.rng, tokens...)} {
 				for _, at := range r.servers {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/lab/history"
 )
 
@@ -132,7 +133,7 @@ func (r *run) gauge() {
 func (r *run) poll(collections []uint64) (text string) {
 	for i, server := range r.gauged {
 		ctx, cancel := context.WithTimeout(r.ctx, 100*time.Millisecond)
-		status, err := r.client.Status(ctx, server)
+		status, err := admin.Servers(r.client).Status(ctx, server)
 		if cancel(); err != nil {
 			text += " [-]"
 			continue

@@ -1,4 +1,4 @@
-package client
+package admin
 
 import (
 	"context"
@@ -19,8 +19,8 @@ type (
 )
 
 // Leases returns the leases that match, whoever holds them. It needs the admin right on "/".
-func (c *Client) Leases(ctx context.Context, filter *LeaseFilter) (leases []*HeldLease, err error) {
-	err = c.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+func (c Client) Leases(ctx context.Context, filter *LeaseFilter) (leases []*HeldLease, err error) {
+	err = c.conn.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		leases = nil
 		stream, err := api.NewLeasesClient(conn).ListLeases(ctx, filter)
 		if err != nil {
@@ -41,7 +41,7 @@ func (c *Client) Leases(ctx context.Context, filter *LeaseFilter) (leases []*Hel
 }
 
 // DropLeases ends the leases that match, and returns how many its last attempt found. It needs the admin right on "/".
-func (c *Client) DropLeases(ctx context.Context, filter *LeaseFilter) (uint64, error) {
+func (c Client) DropLeases(ctx context.Context, filter *LeaseFilter) (uint64, error) {
 	dropped, err := doubtful(conn.Unary(ctx, c.conn, api.NewLeasesClient, api.LeasesClient.DropLeases, filter))
 	return dropped.GetCount(), err
 }

@@ -1,4 +1,4 @@
-package client
+package admin
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
@@ -33,44 +34,40 @@ type TokenOptions struct {
 }
 
 // CreateToken makes a token under a name that none has had. Like the other calls
-// on tokens, but for Whoami, it needs the admin right on "/".
-func (c *Client) CreateToken(ctx context.Context, name string, o TokenOptions) (*Credential, error) {
+// on tokens, it needs the admin right on "/".
+func (c Client) CreateToken(ctx context.Context, name string, o TokenOptions) (*Credential, error) {
 	req := &api.CreateTokenRequest{
 		Id: api.NewTokenID(name), Grants: o.Grants, References: o.References, LifetimeMs: o.Lifetime.Milliseconds(),
 		Owner: o.Owner,
 	}
 	if o.Lifetime != 0 && req.LifetimeMs == 0 {
-		return nil, api.Errorf(ErrInvalid, "", "a token lasts a millisecond at least")
+		return nil, api.Errorf(client.ErrInvalid, "", "a token lasts a millisecond at least")
 	}
 	return doubtful(conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.CreateToken, req))
 }
 
 // RevokeToken ends a token for good, on connections that are open too.
-func (c *Client) RevokeToken(ctx context.Context, name string) (*Token, error) {
-	return doubtful(conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.RevokeToken, &api.RevokeTokenRequest{Name: name}))
+func (c Client) RevokeToken(ctx context.Context, name string) (*Token, error) {
+	request := &api.RevokeTokenRequest{Name: name}
+	return doubtful(conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.RevokeToken, request))
 }
 
 // ConfirmToken lets a token that came back with a backup be used again.
-func (c *Client) ConfirmToken(ctx context.Context, name string) (*Token, error) {
+func (c Client) ConfirmToken(ctx context.Context, name string) (*Token, error) {
 	req := &api.ConfirmTokenRequest{Name: name}
 	return doubtful(conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.ConfirmToken, req))
 }
 
 // RevealToken returns the credential with a public id, for a gateway that verifies
 // signatures. It fails with ErrDenied if the token has expired or is revoked.
-func (c *Client) RevealToken(ctx context.Context, id string) (*Credential, error) {
+func (c Client) RevealToken(ctx context.Context, id string) (*Credential, error) {
 	return conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.RevealToken, &api.RevealTokenRequest{Id: id})
 }
 
-// Whoami describes the client's own token. It fails with ErrInvalid if the servers ask for none.
-func (c *Client) Whoami(ctx context.Context) (*Token, error) {
-	return conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.Whoami, &api.WhoamiRequest{})
-}
-
 // Tokens returns every token that there has been: the first, and then the others by name.
-func (c *Client) Tokens(ctx context.Context) (tokens []*Token, err error) {
+func (c Client) Tokens(ctx context.Context) (tokens []*Token, err error) {
 	req := new(api.ListTokensRequest)
-	err = c.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+	err = c.conn.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) error {
 		stream, err := api.NewAccessClient(conn).ListTokens(ctx, req)
 		for err == nil {
 			var token *Token
