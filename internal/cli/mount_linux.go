@@ -2,9 +2,11 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"os/signal"
 	"syscall"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/frontend/mount"
 )
 
@@ -21,14 +23,19 @@ func runMount(in *invocation, flags mountFlags) error {
 		if err != nil {
 			return err
 		}
-		if config.Pin, err = in.client.Pin(in.ctx, version); err != nil {
+		config.At = version
+		pin, err := in.client.Pin(in.ctx, version)
+		switch {
+		case errors.Is(err, api.Code_NEEDS_UPGRADE): // Nothing is collected until the upgrade.
+		case err != nil:
 			return err
+		default:
+			defer func() {
+				ctx, cancel := context.WithTimeout(context.WithoutCancel(in.ctx), answerTimeout)
+				defer cancel()
+				_ = pin.Release(ctx) // Otherwise it expires.
+			}()
 		}
-		defer func() {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(in.ctx), answerTimeout)
-			defer cancel()
-			_ = config.Pin.Release(ctx) // Otherwise it expires.
-		}()
 	}
 	m, err := mount.Start(in.ctx, in.args[0], config)
 	if err != nil {

@@ -31,6 +31,7 @@ var errnos = map[api.Code]syscall.Errno{
 	api.Code_UNKNOWN:       syscall.ETIMEDOUT,
 	api.Code_DENIED:        syscall.EACCES,
 	api.Code_EXPIRED:       syscall.ESTALE,
+	api.Code_NEEDS_UPGRADE: syscall.EROFS,
 	api.Code_LAPSED:        syscall.ESTALE,
 	api.Code_STALE:         syscall.ESTALE,
 	api.Code_OVER_QUOTA:    syscall.EDQUOT,

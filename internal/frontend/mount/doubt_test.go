@@ -328,7 +328,7 @@ func TestAChmodAfterASaveInDoubtIsInTheTrashItemOfAReplacedFile(t *testing.T) {
 	m, file := r.appendInDoubt()
 	r.ok(file.Chmod(0o600))
 	r.committed(r.other.Update(t.Context(), "/f", client.Metadata{Attrs: map[string][]byte{note: []byte("=theirs")}}))
-	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	r.write(r.mount(Config{}).at("f"), "another")
 	r.ok(file.Close())
 	r.awaitReleases(m)
 	for item, err := range r.other.Trash(t.Context()) {

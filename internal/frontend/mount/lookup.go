@@ -26,7 +26,7 @@ func (f *fileSystem) Lookup(signal <-chan struct{}, in *fuse.InHeader, name stri
 	}
 	c := f.looking(signal)
 	n, err := f.lookup(c, f.table.node(in.NodeId), name)
-	if f.Pin != nil && errors.Is(err, api.Code_NOT_FOUND) {
+	if f.at != nil && errors.Is(err, api.Code_NOT_FOUND) {
 		out.SetEntryTimeout(pinnedCache) // With no node, the kernel remembers that the name is missing.
 		return c.end(nil)
 	}
@@ -84,7 +84,7 @@ func (f *fileSystem) find(ctx context.Context, n *node, name string) (lease.Answ
 		return lease.Answer{}, state.gone
 	}
 	ask := f.findPinned
-	if f.Pin == nil {
+	if f.at == nil {
 		ask = f.leases.Lookup
 	}
 	answer, err := ask(ctx, state.ref, name)
@@ -196,7 +196,9 @@ func (f *fileSystem) settleWriters(ctx context.Context, s sight) error {
 		if err := file.mu.lock(ctx); err != nil {
 			return err
 		}
-		if s.GetBorn() == f.table.stateOf(file.first).at.GetBorn() {
+		merges := false
+		f.table.locked(func() { merges = file.mergesWith(s) })
+		if merges {
 			f.rebase(file, s)
 		}
 		file.mu.unlock()
@@ -215,7 +217,7 @@ func (c call) endWithEntry(n *node, err error, out *fuse.EntryOut) fuse.Status {
 func (f *fileSystem) describeEntry(n *node, out *fuse.EntryOut) {
 	out.NodeId = n.number
 	out.SetAttrTimeout(f.describe(n, &out.Attr))
-	if f.Pin != nil {
+	if f.at != nil {
 		out.SetEntryTimeout(pinnedCache)
 	}
 }
@@ -230,7 +232,7 @@ func (f *fileSystem) describe(n *node, out *fuse.Attr) time.Duration {
 		out.Nlink = 0
 	}
 	switch {
-	case f.Pin != nil:
+	case f.at != nil:
 		return pinnedCache
 	case n.kind == syscall.S_IFREG && n.file == nil && !n.shifted && !n.at.GetUnfinished():
 		return f.timing.tail // Only an open descriptor reaches a node without a lookup.
@@ -261,7 +263,7 @@ func (f *fileSystem) GetAttr(signal <-chan struct{}, in *fuse.GetAttrIn, out *fu
 func (f *fileSystem) leaseDescribes(dir *node) bool {
 	state := f.table.stateOf(dir)
 	recent := time.Since(state.looked) < f.timing.directory && state.looked.After(state.touched)
-	if !f.AllowOther || f.Pin != nil || !recent {
+	if !f.AllowOther || f.at != nil || !recent {
 		return false
 	}
 	answer, held := f.leases.Held(state.ref)
@@ -274,7 +276,7 @@ func (f *fileSystem) leaseDescribes(dir *node) bool {
 
 // renewDirectory brings a directory's attributes up to date. One that has been removed keeps its last.
 func (f *fileSystem) renewDirectory(ctx context.Context, dir *node) error {
-	if f.Pin != nil {
+	if f.at != nil {
 		return nil
 	}
 	if _, err := f.look(ctx, dir); !isGone(err) {

@@ -458,7 +458,7 @@ func TestAPinnedListingBringsItsAttributes(t *testing.T) {
 	r.committed(tx.Commit(t.Context()))
 	pin, err := r.other.Pin(t.Context(), 0)
 	r.ok(err)
-	m := r.mount(Config{Pin: pin})
+	m := r.mount(Config{At: pin.Number()})
 	_, err = os.ReadDir(m.dir)
 	r.ok(err)
 	reads := r.countReads(func() {

@@ -39,8 +39,9 @@ type Config struct {
 	ReadOnly bool
 	// Source is what the table of mounts shows as the device, by default "coppice".
 	Source string
-	// Pin, if set, is the version to show, read-only. The kernel may then keep names, attributes and listings.
-	Pin *client.Pin
+	// At, unless it is 0, is a version to show, read-only, which the caller keeps pinned.
+	// The kernel may then keep names and attributes.
+	At uint64
 	// NoLeases asks a server about every element of every path, so a path of depth 12 takes 12 requests and not one.
 	// It is for machines that may be frozen with their clocks: see journal/mount-redesign.md.
 	NoLeases bool
@@ -120,7 +121,7 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 		return nil, err
 	}
 	f.ctx, f.cancel = context.WithCancel(context.WithoutCancel(ctx))
-	if f.Pin == nil {
+	if f.at == nil {
 		f.leases = lease.Start(f.conn, lease.Options{NoLeases: f.NoLeases, Asked: f.asked})
 	}
 	f.device, err = fusedev.Mount(dir, f, f.options(), f.released)
@@ -184,8 +185,8 @@ func newFileSystem(ctx context.Context, config Config) (*fileSystem, error) {
 	f.timing = cmp.Or(f.timing, defaultTiming)
 	f.maxUnkept = cmp.Or(f.maxUnkept, maxUnkept)
 	f.Root = cmp.Or(f.Root, "/")
-	if f.Pin != nil {
-		f.at = conn.At(f.Pin.Number())
+	if f.At != 0 {
+		f.at = conn.At(f.At)
 		f.ReadOnly = true
 	}
 	root, err := f.stat(ctx, f.Root)
@@ -222,9 +223,9 @@ func (f *fileSystem) options() *fuse.MountOptions {
 		FsName: cmp.Or(f.Source, "coppice"), Name: "coppice",
 		AllowOther:           f.AllowOther,
 		MaxWrite:             maxRequest,
-		EnableLocks:          f.Pin == nil, // The kernel keeps the locks of a version, which nobody can change.
-		DisableReadDirPlus:   f.Pin == nil, // The kernel could not keep the attributes that a listing brings.
-		EnableSymlinkCaching: f.Pin != nil,
+		EnableLocks:          f.at == nil, // The kernel keeps the locks of a version, which nobody can change.
+		DisableReadDirPlus:   f.at == nil, // The kernel could not keep the attributes that a listing brings.
+		EnableSymlinkCaching: f.at != nil,
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | // O_TRUNC comes with its open, so no version has the empty file as whole.
 			fuse.CAP_DIRECT_IO_ALLOW_MMAP | // Any handle can be mapped.
 			fuse.CAP_HANDLE_KILLPRIV_V2 | // The mount takes the set-id bits off.
@@ -249,7 +250,7 @@ func (f *fileSystem) kernel() *fusedev.Device {
 // serve returns once the mount has ended, and has saved or kept all that was written.
 func (f *fileSystem) serve(watch unmountWatch) {
 	var tending sync.WaitGroup
-	if f.Pin == nil {
+	if f.at == nil {
 		tending.Go(f.tend)
 	}
 	if !f.ReadOnly {

@@ -125,7 +125,7 @@ func TestAPinnedVersionIsReadOnlyAndStays(t *testing.T) {
 	pin, err := r.other.Pin(t.Context(), 0)
 	r.ok(err)
 	r.committed(r.other.RemoveAll(t.Context(), "/run", client.Guarded{Force: true}))
-	m := r.mount(Config{Pin: pin})
+	m := r.mount(Config{At: pin.Number()})
 	r.lists(m.dir, "run")
 	r.shows(m.at("run/f"), text)
 	r.fails(os.Remove(m.at("run/f")), syscall.EROFS)

@@ -227,7 +227,7 @@ func (f *fileSystem) addHandle(h *handle, n *node) {
 	t.last++
 	h.number = t.last
 	h.node = n
-	h.direct = n.file != nil || n.shifted || (n.at.GetUnfinished() && f.Pin == nil)
+	h.direct = n.file != nil || n.shifted || (n.at.GetUnfinished() && f.at == nil)
 	t.handles[h.number] = h
 	if len(n.handles) == 0 {
 		n.handles = map[*handle]bool{}
@@ -243,7 +243,7 @@ func (f *fileSystem) describeHandle(h *handle, out *fuse.OpenOut) {
 	if h.direct {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
-	if f.Pin != nil { // Otherwise even a reader's close matters: it releases the process's fcntl locks.
+	if f.at != nil { // Otherwise even a reader's close matters: it releases the process's fcntl locks.
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
 }

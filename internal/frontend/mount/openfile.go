@@ -68,15 +68,23 @@ func targetOf(s sight) write.Target {
 	return write.Target{Path: s.path, Version: s.version, Entry: s.Entry}
 }
 
+// mergesWith reports whether the file's unsaved writes are to be shown over a sight of its entry.
+// They are not if their save may put them in the place of those bytes. It needs the table's mutex.
+func (file *openFile) mergesWith(s sight) bool {
+	base := file.first.at
+	if s.compareBytes(base) <= 0 {
+		return true
+	}
+	return s.GetBorn() == base.GetBorn() && (file.unsaved == nil || !file.unsaved.fromScratch || base.GetSize() > 0)
+}
+
 // fileFor returns the file that n shows, or would show if it were opened now, or nil.
 func (t *table) fileFor(n *node) *openFile {
 	if n.file != nil || n.kind != syscall.S_IFREG {
 		return n.file
 	}
 	for _, file := range slices.Backward(t.files[n.id]) {
-		base := file.first.at
-		current := base.GetBorn() == n.at.GetBorn() || base.compareBytes(n.at) > 0
-		if file.writers > 0 && current {
+		if file.writers > 0 && file.mergesWith(n.at) {
 			return file
 		}
 	}

@@ -190,7 +190,7 @@ func TestTheLastCloseWinsAndTheOtherIsInTheTrash(t *testing.T) {
 	r.ok(file.Close())
 	r.shows(m.at("f"), "last")
 	r.shows(elsewhere.at("f"), "last")
-	if got := r.trash()["/f"]; !slices.Equal(got, []uint64{0, uint64(len("earlier"))}) {
+	if got := r.trash()["/f"]; !slices.Equal(got, []uint64{uint64(len("earlier"))}) {
 		t.Fatal("the trash has", got)
 	}
 }

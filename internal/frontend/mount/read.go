@@ -118,7 +118,7 @@ func (f *fileSystem) holdBody(n *node) {
 
 func (f *fileSystem) newBody(s sight) *storedBody {
 	body := &storedBody{at: s, unpin: func() {}, mu: newSlowMutex()}
-	if f.Pin == nil && s.GetSize() > 0 {
+	if f.at == nil && s.GetSize() > 0 {
 		body.unpin = sync.OnceFunc(f.conn.PinLater(s.version))
 	}
 	return body

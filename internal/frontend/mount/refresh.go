@@ -31,7 +31,7 @@ func (f *fileSystem) followAppends(ctx context.Context, n *node) {
 	f.table.locked(func() {
 		read := n.has(func(h *handle) bool { return h.file == nil })
 		growing = n.at.GetUnfinished() && n.file == nil
-		due = read && f.Pin == nil && !n.diverged && (growing || time.Since(n.looked) >= f.timing.tail)
+		due = read && f.at == nil && !n.diverged && (growing || time.Since(n.looked) >= f.timing.tail)
 		if due {
 			n.looked = time.Now()
 		}

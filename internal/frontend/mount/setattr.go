@@ -20,6 +20,7 @@ type edits struct {
 	mtime          *int64
 	mode, uid, gid *uint32
 	unprivileged   bool  // The set-id bits are to come off.
+	fromScratch    bool  // The file was empty, and its first byte has been written in place.
 	ctime          int64 // It is shown until the committer has stamped its own.
 }
 

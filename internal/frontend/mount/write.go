@@ -72,6 +72,9 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 		err = file.bytes.WriteAt(ctx, data, offset)
 	}
 	f.modified(file, in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0)
+	if offset == 0 && !appending && file.bytes.Base().Entry.GetSize() == 0 {
+		f.edit(file, func(e *edits) { e.fromScratch = true })
+	}
 	if err != nil || !synchronous {
 		return offset, err
 	}
