@@ -30,6 +30,7 @@ type Poll struct {
 	Places        []string               `protobuf:"bytes,3,rep,name=places" json:"places,omitempty"`             // that it would like to hold; up to MaxPlaces
 	Answered      []uint64               `protobuf:"varint,4,rep,packed,name=answered" json:"answered,omitempty"` // the ids of questions; up to MaxPlaces
 	End           bool                   `protobuf:"varint,5,opt,name=end" json:"end,omitempty"`                  // The client holds nothing any more, and will not poll again.
+	Lease         uint64                 `protobuf:"fixed64,6,opt,name=lease" json:"lease,omitempty"`             // that of the last Notice
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +100,13 @@ func (x *Poll) GetEnd() bool {
 	return false
 }
 
+func (x *Poll) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
 // Notice answers a Poll. The client obeys its recalls first, and only then takes its grants and its term.
 // Recalls and questions are repeated until a poll has seen them.
 type Notice struct {
@@ -110,6 +118,7 @@ type Notice struct {
 	Places        []string               `protobuf:"bytes,5,rep,name=places" json:"places,omitempty"`                // These are granted.
 	Version       uint64                 `protobuf:"varint,6,opt,name=version" json:"version,omitempty"`             // The places of this notice cover only what was read at this version or later.
 	Questions     []*Question            `protobuf:"bytes,7,rep,name=questions" json:"questions,omitempty"`
+	Lapsed        bool                   `protobuf:"varint,8,opt,name=lapsed" json:"lapsed,omitempty"` // The lease that the poll named has ended, so writes may have stopped waiting for it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +200,13 @@ func (x *Notice) GetQuestions() []*Question {
 		return x.Questions
 	}
 	return nil
+}
+
+func (x *Notice) GetLapsed() bool {
+	if x != nil {
+		return x.Lapsed
+	}
+	return false
 }
 
 // Question is answered once each of its files whose last close has returned has been finished and unlocked.
@@ -321,13 +337,14 @@ var File_api_readleases_proto protoreflect.FileDescriptor
 
 const file_api_readleases_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/readleases.proto\x12\acoppice\"x\n" +
+	"\x14api/readleases.proto\x12\acoppice\"\x8e\x01\n" +
 	"\x04Poll\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\x04R\x04seen\x12\x16\n" +
 	"\x06places\x18\x03 \x03(\tR\x06places\x12\x1a\n" +
 	"\banswered\x18\x04 \x03(\x04R\banswered\x12\x10\n" +
-	"\x03end\x18\x05 \x01(\bR\x03end\"\xcc\x01\n" +
+	"\x03end\x18\x05 \x01(\bR\x03end\x12\x14\n" +
+	"\x05lease\x18\x06 \x01(\x06R\x05lease\"\xe4\x01\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x17\n" +
@@ -335,7 +352,8 @@ const file_api_readleases_proto_rawDesc = "" +
 	"\arecalls\x18\x04 \x03(\tR\arecalls\x12\x16\n" +
 	"\x06places\x18\x05 \x03(\tR\x06places\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12/\n" +
-	"\tquestions\x18\a \x03(\v2\x11.coppice.QuestionR\tquestions\"B\n" +
+	"\tquestions\x18\a \x03(\v2\x11.coppice.QuestionR\tquestions\x12\x16\n" +
+	"\x06lapsed\x18\b \x01(\bR\x06lapsed\"B\n" +
 	"\bQuestion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\fR\x05files\x12\x10\n" +

@@ -150,6 +150,18 @@ var stories = map[string]func(*world){
 			w.Errorf("after the refusal the mount found %v", answer)
 		}
 	},
+	"nor does it if a poll has told it between the lookup and the write": func(w *world) {
+		m := w.holder("/a")
+		m.stopped.Store(new(time.Now()))
+		m.cut.Store(true)
+		w.expectWait(3*time.Second, longest, op("mv /a /z"))
+		m.cut.Store(false)
+		committest.Pass(promptly)
+		first, again := m.change("put /z/file"), m.change("put /z/file")
+		if !errors.Is(first, api.Code_LAPSED) || again != nil {
+			w.Errorf("its write gave %v, and then %v", first, again)
+		}
+	},
 	"a write whose lease lapses on its way is made all the same": func(w *world) {
 		m := w.holder("/a")
 		m.cut.Store(true)

@@ -24,6 +24,7 @@ const (
 // poll is a Poll that has not been answered.
 type poll struct {
 	holder  *holder
+	named   uint64 // This is the lease that its client had.
 	places  []string
 	arrived time.Time
 	term    time.Duration // The lease lasts so long from the arrival.
@@ -61,7 +62,7 @@ func (t *Table) Poll(who string, req *api.Poll, done func(*api.Notice, *api.Erro
 		t.lapse(h)
 	}
 	if h == nil || h.state == lapsed {
-		done(&api.Notice{}, nil)
+		done(&api.Notice{Lapsed: t.hasEnded(req.GetLease())}, nil)
 		return
 	}
 
@@ -77,7 +78,9 @@ func (t *Table) Poll(who string, req *api.Poll, done func(*api.Notice, *api.Erro
 	}
 	now := time.Now()
 	h.renew(now)
-	t.hold(&poll{holder: h, places: req.GetPlaces(), arrived: now, term: max(0, h.until.Sub(now)), done: done})
+	t.hold(&poll{
+		holder: h, named: req.GetLease(), places: req.GetPlaces(), arrived: now, term: max(0, h.until.Sub(now)), done: done,
+	})
 }
 
 // open returns a new holder, or nil if there are too many.
@@ -90,6 +93,11 @@ func (t *Table) open(who, client string) *holder {
 	t.byToken[who]++
 	t.unlisted.add(h)
 	return h
+}
+
+// hasEnded reports whether writes have stopped waiting for a lease. Holder 0 stands for all that Inherit could not read.
+func (t *Table) hasEnded(lease uint64) bool {
+	return lease != 0 && t.holders[lease] == nil && t.holders[0] == nil
 }
 
 // sent reports whether a notice to this holder had that serial.
@@ -193,11 +201,11 @@ func (t *Table) notice(p *poll) *api.Notice {
 	defer t.mu.Unlock()
 	h := p.holder
 	if h.state != live {
-		return &api.Notice{}
+		return &api.Notice{Lapsed: t.hasEnded(p.named)}
 	}
 	h.serial++
 	h.lastNotice = time.Now()
-	n := &api.Notice{Lease: h.lease, Serial: h.serial, TermMs: uint32(p.term.Milliseconds())}
+	n := &api.Notice{Lease: h.lease, Serial: h.serial, TermMs: uint32(p.term.Milliseconds()), Lapsed: t.hasEnded(p.named)}
 	for _, path := range p.places {
 		if t.grant(h, path) {
 			n.Places = append(n.Places, path)

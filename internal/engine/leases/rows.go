@@ -2,6 +2,7 @@ package leases
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -9,7 +10,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 )
 
-// rowsPause is the time between attempts to change rows, while the committer refuses that.
+// rowsPause is the time between attempts to remove rows, while the committer refuses that.
 const rowsPause = 250 * time.Millisecond
 
 // Check refuses a request that carries a lease which has ended.
@@ -32,60 +33,73 @@ func (t *Table) keepRows(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		added, removed, rows := t.takeRows()
-		if len(rows) == 0 {
-			continue
-		}
-		if t.cfg.Commit(ctx, rows) == nil {
-			t.rowsChanged(added, removed)
-			continue
-		}
-		if ctx.Err() != nil {
-			return
-		}
-		t.rowsRefused(added, removed)
-		retry.Sleep(ctx, rowsPause)
+		added, removed := t.takeUnlisted()
+		// A committer that is short of room still takes removals, so they go in a write of their own.
+		var listed sync.WaitGroup
+		listed.Go(func() { t.addRows(ctx, added) })
+		t.removeRows(ctx, removed)
+		listed.Wait()
 	}
 }
 
-func (t *Table) takeRows() (added, removed []*holder, rows []catalog.Change) {
+func (t *Table) takeUnlisted() (added, removed []*holder) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, h := range t.unlisted.take() {
-		key := catalog.Ascending(h.lease)
-		switch {
-		case h.state == listing:
+		if h.state == listing {
 			added = append(added, h)
-			rows = append(rows, catalog.ReadLeases.Set(key, &catalog.ReadLease{Client: []byte(h.client)}))
-		case t.holders[h.lease] != nil:
+		} else if t.holders[h.lease] != nil {
 			removed = append(removed, h)
-			rows = append(rows, catalog.ReadLeases.Delete(key))
 		}
 	}
-	return added, removed, rows
+	return added, removed
 }
 
-func (t *Table) rowsChanged(added, removed []*holder) {
+func (t *Table) commit(ctx context.Context, holders []*holder, change func(*holder) catalog.Change) error {
+	if len(holders) == 0 {
+		return nil
+	}
+	rows := make([]catalog.Change, len(holders))
+	for i, h := range holders {
+		rows[i] = change(h)
+	}
+	return t.cfg.Commit(ctx, rows)
+}
+
+// addRows gives new holders their leases or, if the committer refuses, tells them that there are none.
+func (t *Table) addRows(ctx context.Context, holders []*holder) {
+	err := t.commit(ctx, holders, func(h *holder) catalog.Change {
+		return catalog.ReadLeases.Set(catalog.Ascending(h.lease), &catalog.ReadLease{Client: []byte(h.client)})
+	})
+	if ctx.Err() != nil {
+		return
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, h := range added {
-		h.state = max(h.state, live)
-		t.release(h)
-	}
-	for _, h := range removed {
-		t.remove(h)
+	for _, h := range holders {
+		if err != nil {
+			t.lapse(h)
+			t.remove(h)
+		} else if h.state == listing {
+			h.state = live
+			t.release(h)
+		}
 	}
 }
 
-// rowsRefused tells new holders that they get no lease. The rows of old ones are tried again.
-func (t *Table) rowsRefused(added, removed []*holder) {
+// removeRows ends lapsed leases or, if the committer refuses, leaves them for another attempt.
+func (t *Table) removeRows(ctx context.Context, holders []*holder) {
+	err := t.commit(ctx, holders, func(h *holder) catalog.Change { return catalog.ReadLeases.Delete(catalog.Ascending(h.lease)) })
+	if err != nil {
+		retry.Sleep(ctx, rowsPause)
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, h := range added {
-		t.lapse(h)
-		t.remove(h)
-	}
-	for _, h := range removed {
-		t.unlisted.add(h)
+	for _, h := range holders {
+		if err == nil {
+			t.remove(h)
+		} else {
+			t.unlisted.add(h)
+		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/planted"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
@@ -51,7 +52,8 @@ type Cache struct {
 
 	mu       sync.RWMutex
 	lease    *term
-	seen     uint64 // This is the serial of the last notice.
+	misled   time.Time // This is when a lease was last found to have ended though it still seemed good.
+	seen     uint64    // This is the serial of the last notice.
 	byPath   map[string]*place
 	byName   map[name]*place
 	wanted   []string
@@ -197,7 +199,35 @@ func (c *Cache) drop(top string) {
 // that it is given, and may be called again. Displaced are the directories that the write moves, removes or replaces, or
 // whose mode or owner it changes. Their places go back with the write, which so need not wait for them to be recalled.
 func (c *Cache) Change(ctx context.Context, send func(context.Context) error, displaced ...*api.Ref) error {
-	return c.under(displaced, func(carried *api.ReadLease) error { return send(conn.WithReadLease(ctx, carried)) })
+	err := c.under(displaced, func(carried *api.ReadLease) error {
+		if c.distrust() > 0 {
+			return errMisled
+		}
+		return send(conn.WithReadLease(ctx, carried))
+	})
+	if errors.Is(err, errMisled) || errors.Is(err, api.Code_LAPSED) {
+		retry.Sleep(ctx, c.distrust()) // Linux walks the path again at once, and only once.
+		return api.Errorf(api.Code_LAPSED, "", "%v", errMisled)
+	}
+	return err
+}
+
+var errMisled = errors.New("the path may have been looked up under a lease that had ended")
+
+// distrust returns for how much longer a write may follow a walk that began while the mount was misled.
+func (c *Cache) distrust() time.Duration {
+	const longestWalk = time.Second
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return time.Until(c.misled.Add(longestWalk))
+}
+
+// loseLease is for when the committer has ended the lease.
+func (c *Cache) loseLease() {
+	if c.lasts(c.lease) && !c.options.NoLeases {
+		c.misled = time.Now()
+	}
+	c.lease = &term{}
 }
 
 // under makes a request that carries the lease. A lease that ends on the way does no harm, since it was good for the
@@ -212,7 +242,7 @@ func (c *Cache) under(displaced []*api.Ref, send func(*api.ReadLease) error) err
 	c.mu.Lock()
 	misled := c.lasts(lease)
 	if c.lease == lease {
-		c.lease = &term{}
+		c.loseLease()
 	}
 	c.mu.Unlock()
 	if misled {
@@ -225,7 +255,7 @@ func (c *Cache) carry(displaced []*api.Ref) (*term, *api.ReadLease) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	carried := &api.ReadLease{}
-	if c.lasts(c.lease) {
+	if c.lasts(c.lease) && !c.options.NoLeases {
 		carried.Lease = c.lease.id
 	}
 	for _, dir := range displaced {

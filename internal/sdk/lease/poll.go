@@ -79,7 +79,7 @@ func (c *Cache) nextPoll() *api.Poll {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	poll := &api.Poll{Seen: c.seen, Places: c.wanted}
+	poll := &api.Poll{Lease: c.lease.id, Seen: c.seen, Places: c.wanted}
 	c.wanted = nil
 	for id, answered := range c.question {
 		if answered && len(poll.Answered) < api.MaxPlaces {
@@ -119,6 +119,9 @@ func (c *Cache) obey(notice *api.Notice, sent time.Time) {
 		c.byPath[path].since = notice.GetVersion()
 	}
 	c.seen = notice.GetSerial()
+	if notice.GetLapsed() {
+		c.loseLease()
+	}
 	if notice.GetLease() != c.lease.id {
 		c.lease = &term{id: notice.GetLease()}
 	}
