@@ -19,6 +19,10 @@ func (c *call) poll(req *api.Poll) {
 		c.fail(err)
 		return
 	}
+	if !c.session.server.mayWrite() { // There is no committer, and nothing can change.
+		c.answer(&api.Outcome{Notice: &api.Notice{}})
+		return
+	}
 	req.Places = slices.DeleteFunc(req.Places, func(path string) bool {
 		return pass.NeedWhereFound(plan.Read|plan.Pass, path) != nil
 	})

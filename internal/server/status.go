@@ -142,7 +142,7 @@ func (s *Server) Counters() map[string]uint64 {
 	c, d, g := t.committer, t.log.BlockStore, t.collector
 	for name, counter := range map[string]interface{ Load() uint64 }{
 		"epochs": &c.Epochs, "swings": &c.Swings, "commits": &c.Commits, "checkpoints": &c.Checkpoints, "writes": &c.Writes,
-		"writes_rechecked": &c.Rechecked, "writes_parked": &c.Parked, "writes_shed": &c.Shed,
+		"writes_rechecked": &c.Rechecked, "writes_parked": &c.Parked, "writes_shed": &c.Shed, "recalls": &c.Recalls,
 		"checkpoints_failed": &c.CheckpointFailures, "reply_cache_bytes": &c.ReplyBytes,
 		"checkpoint_us": &c.CheckpointMicros, "collections_finished": &g.Finished, "collection_us": &g.Micros,
 		"block_reads": &d.BlockReads, "peer_reads": &d.PeerReads,

@@ -34,6 +34,7 @@ const (
 const (
 	DrainOnce       Bug = "drain-once"
 	ForgetLeases    Bug = "forget-leases"
+	KernelNames     Bug = "kernel-names" // The kernel keeps names for a second, which a recall waits out.
 	SkipRecall      Bug = "skip-recall"
 	SkipAsking      Bug = "skip-asking"
 	LeaseForEver    Bug = "lease-for-ever"

@@ -27,14 +27,6 @@ const (
 	maxReturned = 8
 )
 
-// ReadLeases returns how many mounts have a lease from this server.
-func (c *Committer) ReadLeases() int {
-	if table := c.leaseTable.Load(); table != nil {
-		return table.Holders()
-	}
-	return 0
-}
-
 // ForLeases reports whether a request is for the table of read leases, and so has no write.
 func (r *Request) ForLeases() bool { return r.GetPoll() != nil || len(r.GetQuestions()) > 0 }
 
