@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 func TestATokenHoldsOnlyPlacesThatItMayLookUp(t *testing.T) {
@@ -17,7 +18,7 @@ func TestATokenHoldsOnlyPlacesThatItMayLookUp(t *testing.T) {
 	}
 	l.is("a way round", failure(c.Poll(ctx, &api.Poll{Places: []string{"/p/mine/../secret"}})), api.Code_INVALID)
 
-	l.ok(failure(l.admin.RevokeToken(ctx, h.name())))
+	l.ok(failure(admin.Of(l.admin).RevokeToken(ctx, h.name())))
 	l.catchUp()
 	l.denied("a renewal", failure(c.Poll(ctx, &api.Poll{Seen: notice.GetSerial()})))
 	l.prepare("mv /p/mine /p/theirs")

@@ -12,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
@@ -24,6 +25,9 @@ func (f *fileSystem) Lookup(signal <-chan struct{}, in *fuse.InHeader, name stri
 	if len(name) > api.MaxName {
 		return fuse.Status(syscall.ENAMETOOLONG)
 	}
+	if planted.On(planted.KernelNames) && f.holds(f.table.node(in.NodeId), name) {
+		out.SetEntryTimeout(time.Second)
+	}
 	c := f.looking(signal)
 	n, err := f.lookup(c, f.table.node(in.NodeId), name)
 	if f.at != nil && errors.Is(err, api.Code_NOT_FOUND) {
@@ -31,6 +35,16 @@ func (f *fileSystem) Lookup(signal <-chan struct{}, in *fuse.InHeader, name stri
 		return c.end(nil)
 	}
 	return c.endWithEntry(n, err, out)
+}
+
+// holds reports whether the lease covers a name just now.
+func (f *fileSystem) holds(dir *node, name string) (held bool) {
+	f.table.locked(func() {
+		if n := f.table.child(dir, name); n != nil {
+			_, held = f.leases.Held(n.ref)
+		}
+	})
+	return held
 }
 
 // Forget undoes lookups.
@@ -54,6 +68,9 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node,
 	}
 	if err != nil {
 		return nil, err
+	}
+	if answer.Leased && f.BeforeLeasedAnswer != nil {
+		f.BeforeLeasedAnswer()
 	}
 	s := sightOf(answer)
 	if s.Kind == api.Kind_FILE {

@@ -50,6 +50,8 @@ type Config struct {
 	// Spool is the local directory for files being written, and for those that could not be saved.
 	Spool  string
 	Logger *slog.Logger
+	// BeforeLeasedAnswer, if it is set, is called between a lookup's check of its lease and its reply. Tests stop there.
+	BeforeLeasedAnswer func()
 
 	// Only tests set these.
 	timing    timing

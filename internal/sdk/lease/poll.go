@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
@@ -64,6 +65,9 @@ func (c *Cache) run(ctx context.Context) {
 		}
 		c.dropRefused(poll)
 		c.mu.Unlock()
+		if planted.On(planted.KernelNames) && len(notice.GetRecalls()) > 0 {
+			time.Sleep(time.Second)
+		}
 		gaveUp := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
 		lapsed := err == nil && poll.GetSeen() != 0 // Until it has another lease, this mount is asked no questions.
 		if notice.GetLease() == 0 && !gaveUp && !lapsed {
