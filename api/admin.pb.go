@@ -1013,6 +1013,9 @@ type StoreStatus struct {
 	BytesPerSecond       uint64 `protobuf:"varint,14,opt,name=bytes_per_second,json=bytesPerSecond" json:"bytes_per_second,omitempty"`                   // The store has taken about so many of late.
 	Full                 bool   `protobuf:"varint,15,opt,name=full" json:"full,omitempty"`                                                               // The bucket is full, so writes that add to it are refused.
 	UploadFoundFull      bool   `protobuf:"varint,21,opt,name=upload_found_full,json=uploadFoundFull" json:"upload_found_full,omitempty"`                // A client has said, in the last few minutes, that the store had no room for a chunk.
+	Refuses              string `protobuf:"bytes,22,opt,name=refuses" json:"refuses,omitempty"`                                                          // The store refuses these kinds of request, with its reasons, though it knows the server.
+	Versioned            bool   `protobuf:"varint,23,opt,name=versioned" json:"versioned,omitempty"`                                                     // The bucket keeps what is deleted.
+	TakesWrongBodies     bool   `protobuf:"varint,24,opt,name=takes_wrong_bodies,json=takesWrongBodies" json:"takes_wrong_bodies,omitempty"`             // It accepted a signed upload with other content than was signed.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1134,6 +1137,27 @@ func (x *StoreStatus) GetFull() bool {
 func (x *StoreStatus) GetUploadFoundFull() bool {
 	if x != nil {
 		return x.UploadFoundFull
+	}
+	return false
+}
+
+func (x *StoreStatus) GetRefuses() string {
+	if x != nil {
+		return x.Refuses
+	}
+	return ""
+}
+
+func (x *StoreStatus) GetVersioned() bool {
+	if x != nil {
+		return x.Versioned
+	}
+	return false
+}
+
+func (x *StoreStatus) GetTakesWrongBodies() bool {
+	if x != nil {
+		return x.TakesWrongBodies
 	}
 	return false
 }
@@ -2041,7 +2065,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06spared\x18\x02 \x01(\bR\x06spared\"8\n" +
 	"\aLatency\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x15\n" +
-	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"\x97\x04\n" +
+	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"\xfd\x04\n" +
 	"\vStoreStatus\x129\n" +
 	"\aby_verb\x18\x01 \x03(\v2 .coppice.StoreStatus.ByVerbEntryR\x06byVerb\x12\x15\n" +
 	"\x06put_us\x18\x02 \x01(\x04R\x05putUs\x12\x15\n" +
@@ -2056,7 +2080,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x0fbytes_in_flight\x18\r \x01(\x04R\rbytesInFlight\x12(\n" +
 	"\x10bytes_per_second\x18\x0e \x01(\x04R\x0ebytesPerSecond\x12\x12\n" +
 	"\x04full\x18\x0f \x01(\bR\x04full\x12*\n" +
-	"\x11upload_found_full\x18\x15 \x01(\bR\x0fuploadFoundFull\x1aK\n" +
+	"\x11upload_found_full\x18\x15 \x01(\bR\x0fuploadFoundFull\x12\x18\n" +
+	"\arefuses\x18\x16 \x01(\tR\arefuses\x12\x1c\n" +
+	"\tversioned\x18\x17 \x01(\bR\tversioned\x12,\n" +
+	"\x12takes_wrong_bodies\x18\x18 \x01(\bR\x10takesWrongBodies\x1aK\n" +
 	"\vByVerbEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
 	"\x05value\x18\x02 \x01(\v2\x10.coppice.TrafficR\x05value:\x028\x01\"m\n" +

@@ -26,7 +26,8 @@ type CheckRequest struct {
 	Data  bool                   `protobuf:"varint,1,opt,name=data" json:"data,omitempty"` // read and hash the chunks of large files, rather than only look for them
 	// How long the store may hide an object before it counts as missing; 0 for the default.
 	TimeoutMs     uint32      `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs" json:"timeout_ms,omitempty"`
-	Passed        []*Landmark `protobuf:"bytes,3,rep,name=passed" json:"passed,omitempty"` // by a check that was cut short; what lies beneath them is not read again
+	Passed        []*Landmark `protobuf:"bytes,3,rep,name=passed" json:"passed,omitempty"`     // by a check that was cut short; what lies beneath them is not read again
+	Imports       bool        `protobuf:"varint,20,opt,name=imports" json:"imports,omitempty"` // also look for the objects that files refer to
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +81,13 @@ func (x *CheckRequest) GetPassed() []*Landmark {
 		return x.Passed
 	}
 	return nil
+}
+
+func (x *CheckRequest) GetImports() bool {
+	if x != nil {
+		return x.Imports
+	}
+	return false
 }
 
 type CheckReport struct {
@@ -321,7 +329,7 @@ type CheckTotals struct {
 	LeakedObjects uint64                 `protobuf:"varint,9,opt,name=leaked_objects,json=leakedObjects" json:"leaked_objects,omitempty"`
 	LeakedBytes   uint64                 `protobuf:"varint,10,opt,name=leaked_bytes,json=leakedBytes" json:"leaked_bytes,omitempty"`
 	Spared        uint64                 `protobuf:"varint,11,opt,name=spared" json:"spared,omitempty"`                                    // So much of the damage has a good spare copy.
-	References    uint64                 `protobuf:"varint,12,opt,name=references" json:"references,omitempty"`                            // So many references to objects outside the tree were met. Those objects are not checked.
+	References    uint64                 `protobuf:"varint,12,opt,name=references" json:"references,omitempty"`                            // So many references to objects outside the tree were met.
 	CountsChecked bool                   `protobuf:"varint,20,opt,name=counts_checked,json=countsChecked" json:"counts_checked,omitempty"` // The collector's reference counts were audited. A damaged tree's are not, and a tree may have none yet.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -616,12 +624,13 @@ var File_api_fsck_proto protoreflect.FileDescriptor
 
 const file_api_fsck_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/fsck.proto\x12\acoppice\"l\n" +
+	"\x0eapi/fsck.proto\x12\acoppice\"\x86\x01\n" +
 	"\fCheckRequest\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\bR\x04data\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12)\n" +
-	"\x06passed\x18\x03 \x03(\v2\x11.coppice.LandmarkR\x06passed\"\xc8\x01\n" +
+	"\x06passed\x18\x03 \x03(\v2\x11.coppice.LandmarkR\x06passed\x12\x18\n" +
+	"\aimports\x18\x14 \x01(\bR\aimports\"\xc8\x01\n" +
 	"\vCheckReport\x12.\n" +
 	"\x06totals\x18\x01 \x01(\v2\x14.coppice.CheckTotalsH\x00R\x06totals\x12)\n" +
 	"\x06damage\x18\x02 \x01(\v2\x0f.coppice.DamageH\x00R\x06damage\x12#\n" +

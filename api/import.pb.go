@@ -24,8 +24,9 @@ const (
 type ImportRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket" json:"bucket,omitempty"`
-	Prefix        string                 `protobuf:"bytes,2,opt,name=prefix" json:"prefix,omitempty"` // of the keys to take; up to its last slash, it is left out of their paths
-	Path          string                 `protobuf:"bytes,3,opt,name=path" json:"path,omitempty"`     // a directory that is empty, or is not there yet
+	Prefix        string                 `protobuf:"bytes,2,opt,name=prefix" json:"prefix,omitempty"`                                     // of the keys to take; up to its last slash, it is left out of their paths
+	Path          string                 `protobuf:"bytes,3,opt,name=path" json:"path,omitempty"`                                         // a directory that is empty, or is not there yet
+	RequesterPays bool                   `protobuf:"varint,4,opt,name=requester_pays,json=requesterPays" json:"requester_pays,omitempty"` // accept the charges of a bucket that bills its readers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +82,13 @@ func (x *ImportRequest) GetPath() string {
 	return ""
 }
 
+func (x *ImportRequest) GetRequesterPays() bool {
+	if x != nil {
+		return x.RequesterPays
+	}
+	return false
+}
+
 // ImportProgress counts what this call has committed.
 type ImportProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -88,7 +96,8 @@ type ImportProgress struct {
 	Bytes         uint64                 `protobuf:"varint,2,opt,name=bytes" json:"bytes,omitempty"`
 	Skipped       uint64                 `protobuf:"varint,3,opt,name=skipped" json:"skipped,omitempty"`
 	Version       uint64                 `protobuf:"varint,4,opt,name=version" json:"version,omitempty"`
-	Skips         []*SkippedKey          `protobuf:"bytes,5,rep,name=skips" json:"skips,omitempty"` // since the last message
+	Skips         []*SkippedKey          `protobuf:"bytes,5,rep,name=skips" json:"skips,omitempty"`        // since the last message
+	Archived      uint64                 `protobuf:"varint,6,opt,name=archived" json:"archived,omitempty"` // So many of the files cannot be read until their objects are restored in the store.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +167,13 @@ func (x *ImportProgress) GetSkips() []*SkippedKey {
 	return nil
 }
 
+func (x *ImportProgress) GetArchived() uint64 {
+	if x != nil {
+		return x.Archived
+	}
+	return 0
+}
+
 // SkippedKey is an object whose key cannot be a path.
 type SkippedKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -215,17 +231,19 @@ var File_api_import_proto protoreflect.FileDescriptor
 
 const file_api_import_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/import.proto\x12\acoppice\"S\n" +
+	"\x10api/import.proto\x12\acoppice\"z\n" +
 	"\rImportRequest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\tR\x04path\"\x9b\x01\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\x12%\n" +
+	"\x0erequester_pays\x18\x04 \x01(\bR\rrequesterPays\"\xb7\x01\n" +
 	"\x0eImportProgress\x12\x14\n" +
 	"\x05files\x18\x01 \x01(\x04R\x05files\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x18\n" +
 	"\askipped\x18\x03 \x01(\x04R\askipped\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12)\n" +
-	"\x05skips\x18\x05 \x03(\v2\x13.coppice.SkippedKeyR\x05skips\"0\n" +
+	"\x05skips\x18\x05 \x03(\v2\x13.coppice.SkippedKeyR\x05skips\x12\x1a\n" +
+	"\barchived\x18\x06 \x01(\x04R\barchived\"0\n" +
 	"\n" +
 	"SkippedKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +

@@ -2256,6 +2256,7 @@ type SignUploadRequest struct {
 	Chunks        []*Chunk               `protobuf:"bytes,2,rep,name=chunks" json:"chunks,omitempty"`                         // up to MaxParts
 	ReadBack      bool                   `protobuf:"varint,5,opt,name=read_back,json=readBack" json:"read_back,omitempty"`    // sign a GET of each whole object instead, for a writer who no longer has its bytes
 	FoundFull     bool                   `protobuf:"varint,6,opt,name=found_full,json=foundFull" json:"found_full,omitempty"` // The store had no room for a chunk. Only the server's status changes for that.
+	Md5           [][]byte               `protobuf:"bytes,7,rep,name=md5" json:"md5,omitempty"`                               // If there are any, there is one of each chunk's whole object.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2318,10 +2319,18 @@ func (x *SignUploadRequest) GetFoundFull() bool {
 	return false
 }
 
+func (x *SignUploadRequest) GetMd5() [][]byte {
+	if x != nil {
+		return x.Md5
+	}
+	return nil
+}
+
 type SignUploadResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Puts          []*SignedRequest       `protobuf:"bytes,1,rep,name=puts" json:"puts,omitempty"`
 	Gets          []*SignedRequest       `protobuf:"bytes,5,rep,name=gets" json:"gets,omitempty"`
+	NeedsMd5      bool                   `protobuf:"varint,6,opt,name=needs_md5,json=needsMd5" json:"needs_md5,omitempty"` // Nothing was signed, since the store checks an upload only by its MD5. Ask again with those.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2368,6 +2377,13 @@ func (x *SignUploadResponse) GetGets() []*SignedRequest {
 		return x.Gets
 	}
 	return nil
+}
+
+func (x *SignUploadResponse) GetNeedsMd5() bool {
+	if x != nil {
+		return x.NeedsMd5
+	}
+	return false
 }
 
 var File_api_tree_proto protoreflect.FileDescriptor
@@ -2561,17 +2577,19 @@ const file_api_tree_proto_rawDesc = "" +
 	"\vhidden_path\x18\b \x01(\tR\n" +
 	"hiddenPath\x12\"\n" +
 	"\x04held\x18\x14 \x01(\v2\x0e.coppice.EntryR\x04held\x12'\n" +
-	"\x06origin\x18\r \x01(\v2\x0f.coppice.OriginR\x06origin\"\xa8\x01\n" +
+	"\x06origin\x18\r \x01(\v2\x0f.coppice.OriginR\x06origin\"\xba\x01\n" +
 	"\x11SignUploadRequest\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +
 	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\x12\x1b\n" +
 	"\tread_back\x18\x05 \x01(\bR\breadBack\x12\x1d\n" +
 	"\n" +
-	"found_full\x18\x06 \x01(\bR\tfoundFull\"l\n" +
+	"found_full\x18\x06 \x01(\bR\tfoundFull\x12\x10\n" +
+	"\x03md5\x18\a \x03(\fR\x03md5\"\x89\x01\n" +
 	"\x12SignUploadResponse\x12*\n" +
 	"\x04puts\x18\x01 \x03(\v2\x16.coppice.SignedRequestR\x04puts\x12*\n" +
-	"\x04gets\x18\x05 \x03(\v2\x16.coppice.SignedRequestR\x04gets2\xa0\x03\n" +
+	"\x04gets\x18\x05 \x03(\v2\x16.coppice.SignedRequestR\x04gets\x12\x1b\n" +
+	"\tneeds_md5\x18\x06 \x01(\bR\bneedsMd52\xa0\x03\n" +
 	"\x04Tree\x124\n" +
 	"\aSession\x12\x11.coppice.Requests\x1a\x12.coppice.Responses(\x010\x01\x12-\n" +
 	"\x04List\x12\x14.coppice.ListRequest\x1a\r.coppice.Page0\x01\x124\n" +

@@ -737,7 +737,10 @@ type Reference struct {
 	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket" json:"bucket,omitempty"`
 	Key           string                 `protobuf:"bytes,2,opt,name=key" json:"key,omitempty"`
 	Size          uint64                 `protobuf:"varint,3,opt,name=size" json:"size,omitempty"`
-	Etag          string                 `protobuf:"bytes,4,opt,name=etag" json:"etag,omitempty"` // if set, a read fails when the object's ETag differs
+	Etag          string                 `protobuf:"bytes,4,opt,name=etag" json:"etag,omitempty"`                                         // if set, a read fails when the object's ETag differs
+	VersionId     string                 `protobuf:"bytes,5,opt,name=version_id,json=versionId" json:"version_id,omitempty"`              // If it is set, this version is read, whatever has been stored under the key since.
+	Region        string                 `protobuf:"bytes,6,opt,name=region" json:"region,omitempty"`                                     // It is empty if the bucket is in the tree's region.
+	RequesterPays bool                   `protobuf:"varint,7,opt,name=requester_pays,json=requesterPays" json:"requester_pays,omitempty"` // The servers' account accepts the charges for reading it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,6 +801,27 @@ func (x *Reference) GetEtag() string {
 		return x.Etag
 	}
 	return ""
+}
+
+func (x *Reference) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
+func (x *Reference) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Reference) GetRequesterPays() bool {
+	if x != nil {
+		return x.RequesterPays
+	}
+	return false
 }
 
 // Lease identifies a write lease or a pin: the version that granted it and a nonce chosen by its holder.
@@ -1087,12 +1111,16 @@ const file_api_types_proto_rawDesc = "" +
 	"\amachine\x18\x02 \x01(\tR\amachine\"7\n" +
 	"\x05Quota\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x18\n" +
-	"\aentries\x18\x02 \x01(\x04R\aentries\"]\n" +
+	"\aentries\x18\x02 \x01(\x04R\aentries\"\xbb\x01\n" +
 	"\tReference\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x12\n" +
-	"\x04etag\x18\x04 \x01(\tR\x04etag\"7\n" +
+	"\x04etag\x18\x04 \x01(\tR\x04etag\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x05 \x01(\tR\tversionId\x12\x16\n" +
+	"\x06region\x18\x06 \x01(\tR\x06region\x12%\n" +
+	"\x0erequester_pays\x18\a \x01(\bR\rrequesterPays\"7\n" +
 	"\x05Lease\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"V\n" +

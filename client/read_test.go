@@ -191,7 +191,7 @@ func TestAFailureAheadHarmsOnlyTheReadThatMeetsIt(t *testing.T) {
 		f := open(t, r.dial(t), "/f")
 		r.read(t, f, 0, 8<<20, 128<<10)
 		_, err := f.ReadAt(make([]byte, 1), 9<<20)
-		wantCode(t, err, client.ErrDenied)
+		wantCode(t, err, client.ErrInternal)
 		r.mu.Lock()
 		r.denied = 0
 		r.mu.Unlock()

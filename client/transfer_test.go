@@ -85,15 +85,20 @@ func TestReadOutlastsTheStore(t *testing.T) {
 		lasts time.Duration
 		code  api.Code
 	}{
-		"missing for a minute": {status(404), time.Minute, api.Code_OK},
-		"missing for good":     {status(404), time.Hour, client.ErrUnavailable},
-		"throttled":            {status(503), 5 * time.Second, api.Code_OK},
-		"signature ran out":    {status(403), time.Millisecond, api.Code_OK},
-		"forbidden":            {status(403), time.Hour, client.ErrDenied},
-		"stuck":                {func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }, time.Millisecond, api.Code_OK},
-		"flipped once":         {serve(flipped), time.Millisecond, api.Code_OK},
-		"flipped for good":     {serve(flipped), time.Hour, client.ErrCorrupt},
-		"truncated for good":   {serve(data[:10]), time.Hour, client.ErrCorrupt},
+		"missing for a minute":   {status(404), time.Minute, api.Code_OK},
+		"missing for good":       {status(404), time.Hour, client.ErrUnavailable},
+		"throttled":              {status(503), 5 * time.Second, api.Code_OK},
+		"signature ran out":      {status(403), time.Millisecond, api.Code_OK},
+		"forbidden":              {status(403), time.Hour, client.ErrInternal},
+		"credentials ran out":    {refusal(400, "ExpiredToken"), time.Millisecond, api.Code_OK},
+		"timed out at the store": {refusal(400, "RequestTimeout"), time.Minute, api.Code_OK},
+		"archived":               {refusal(403, "InvalidObjectState"), time.Hour, client.ErrInternal},
+		"its bucket is gone":     {refusal(404, "NoSuchBucket"), time.Hour, client.ErrInternal},
+		"its version is gone":    {refusal(404, "NoSuchVersion"), time.Hour, client.ErrCorrupt},
+		"stuck":                  {func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }, time.Millisecond, api.Code_OK},
+		"flipped once":           {serve(flipped), time.Millisecond, api.Code_OK},
+		"flipped for good":       {serve(flipped), time.Hour, client.ErrCorrupt},
+		"truncated for good":     {serve(data[:10]), time.Hour, client.ErrCorrupt},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -377,4 +382,11 @@ func TestAReferenceWithNoETagIsReadFromOneObject(t *testing.T) {
 		_, err = f.ReadAt(make([]byte, 1), 8<<20)
 		wantCode(t, err, client.ErrCorrupt)
 	})
+}
+
+func refusal(status int, code string) store {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(status)
+		fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
+	}
 }

@@ -157,3 +157,10 @@ groups:
         annotations:
           summary: A token that is in use will soon expire, and its clients will then be refused.
           description: Run 'coppice status' to see which. Give its clients a new token, and revoke the old one.
+      - alert: CoppiceStoreRefusesRequests
+        expr: max(coppice_store_refuses) == 1
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: The store refuses some kind of request, so large files or collection do not work.
+          description: Run 'coppice status' to see which, and the store's reason.

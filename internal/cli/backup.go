@@ -128,7 +128,8 @@ func backupCommand() *cobra.Command {
 		Long: `Copy the newest version, the named versions and the trash to another bucket,
 while writes go on. Only what is not there yet is copied, so the same command
 makes the next backup, and resumes one that was cut short. History is left out,
-and so are the objects that imported files refer to.
+and so are the objects that imported files refer to. Each run also reads a share of
+what earlier ones have copied, and replaces what has rotted.
 
 The objects pass through this command, which needs an admin's token and the
 credentials of both stores. --store is by default where the servers have it.
@@ -206,8 +207,20 @@ func (p *printer) printCopy(m *backup.Manifest, c *backup.Copier) {
 	fields := describeBackup(m)
 	fields["copied_objects"] = c.Objects.Load()
 	fields["copied_bytes"] = c.Bytes.Load()
+	fields["reread_objects"], fields["rotten_objects"] = c.Reread.Load(), c.Rotten.Load()
+	fields["imported_files"], fields["imported_bytes"] = m.Imported.References, m.Imported.Bytes
 	p.print(fields, "backup   %s: version %d, of %s%s\ncopied   %d objects, %s; %d were there already",
 		m.ID, m.Version, clock(time.UnixMilli(m.TimeMs)), flawsOf(m), c.Objects.Load(), humanize.IBytes(c.Bytes.Load()), c.Skipped.Load())
+	if p.json != nil {
+		return
+	}
+	if c.Reread.Load() > 0 {
+		p.print(nil, "checked  %d of those; %d had rotted, and were copied again", c.Reread.Load(), c.Rotten.Load())
+	}
+	if m.Imported.References > 0 {
+		p.print(nil, "left out the objects of %d imported files, %s: their own buckets need a backup too",
+			m.Imported.References, humanize.IBytes(m.Imported.Bytes))
+	}
 }
 
 func (p *printer) printBackups(all []*backup.Manifest) {

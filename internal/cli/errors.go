@@ -35,7 +35,7 @@ var hints = map[api.Code]string{
 	api.Code_DENIED:      "COPPICE_TOKEN must hold a token that allows this",
 	api.Code_OVER_QUOTA:  "'coppice quota get' shows the quota of each directory on the path; a full bucket needs room in the store",
 	api.Code_UNFINISHED:  "'coppice stat' names a live writer; --unfinished reads what there is, and 'coppice finish' declares a dead writer's file whole",
-	api.Code_CORRUPT:     "'coppice fsck' names all that is damaged",
+	api.Code_CORRUPT:     "'coppice fsck' names all that is damaged: with --data in large files too, and with --imports in imported ones",
 	api.Code_EXPIRED:     "'coppice version create' keeps a version for as long as it is needed",
 }
 

@@ -38,7 +38,7 @@ caches, while writes and collections go on. Nothing is repaired, unless
 --repair-from names a place of backups: see 'coppice backup' for the store's flags.
 A commit or a pack of the catalog is mended from its other copy, so for those the
 place may be empty.
-The objects that imported files refer to are not checked.
+The objects that imported files refer to are checked only with --imports.
 
 Damage is reported by path, and makes the exit code 10. What several paths or
 versions share is reported once. A leak is a pack or commit that nothing keeps:
@@ -65,6 +65,7 @@ same command goes on from there, on any server, and reports all damage again.`,
 		return in.resumeFsck(api.NewFsckClient(conn), &req, leaks, resume)
 	})
 	cmd.Flags().BoolVar(&req.Data, "data", false, "read and hash large files too, rather than only look for their chunks")
+	cmd.Flags().BoolVar(&req.Imports, "imports", false, "also check that the object of each imported file is there, and unchanged")
 	cmd.Flags().BoolVar(&leaks, "leaks", false, "list the leaks, rather than only count them")
 	cmd.Flags().StringVar(&resume, "resume", "", "keep progress in this `FILE`, which is removed at the end")
 	cmd.Flags().DurationVar(&timeout, "visibility-timeout", fsck.DefaultTimeout, "how long the store may hide a fresh object")
@@ -156,7 +157,7 @@ func (in *invocation) fsck(checker api.FsckClient, req *api.CheckRequest, leaks 
 	if err != nil {
 		return err
 	}
-	return in.printCheck(totals, req.GetData())
+	return in.printCheck(totals, req)
 }
 
 func (p *printer) printDamage(d *api.Damage) {
@@ -174,14 +175,14 @@ func (p *printer) printFinding(r *api.CheckReport) {
 	}
 }
 
-func (p *printer) printCheck(t *api.CheckTotals, data bool) error {
+func (p *printer) printCheck(t *api.CheckTotals, req *api.CheckRequest) error {
 	unread := ""
-	if !data && t.GetChunks() > 0 {
+	if !req.GetData() && t.GetChunks() > 0 {
 		unread = ", but the chunks were only looked for: --data reads them"
 	}
 	skipped := ""
-	if t.GetReferences() > 0 {
-		skipped = fmt.Sprintf("\nskipped  %d references: the objects of imported files were not checked", t.GetReferences())
+	if t.GetReferences() > 0 && !req.GetImports() {
+		skipped = fmt.Sprintf("\nskipped  %d references: the objects of imported files were not checked; --imports does that", t.GetReferences())
 	}
 	p.print(fieldsOf(t.ProtoReflect()), `checked  version %d and all that is held: %d nodes, %d bodies, %d chunks, %d commits%s
 leaked   %d objects, %s

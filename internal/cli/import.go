@@ -23,7 +23,8 @@ func importCommand() *cobra.Command {
 		Short: "Adopt existing objects as files, without copying them",
 		Long: `Make a file under PATH, a new or empty directory, for each object under PREFIX.
 The files refer to the objects, which Coppice never writes or deletes. A server
-does the work, with its own credentials for the store.
+does the work, with its own credentials for the store. If the bucket keeps versions,
+each file refers to its object's version, and so outlasts an overwrite or a delete.
 
 It first waits for --settle, so that the listing shows every object that was stored
 before the command began. A PREFIX that ends in * takes the names that start so,
@@ -49,6 +50,7 @@ the finished part lacks, in the same way, and goes on where it stopped.`,
 		return in.runImport(api.NewImporterClient(conn), &req)
 	}, otherWord, treePath)
 	cmd.Flags().DurationVar(&settle, "settle", backup.DefaultSettle, "how long the store may leave a new object out of its listings")
+	cmd.Flags().BoolVar(&req.RequesterPays, "requester-pays", false, "accept the charges, for every later read too, of a bucket that bills its readers")
 	return cmd
 }
 
@@ -85,9 +87,12 @@ func (in *invocation) runImport(importer api.ImporterClient, req *api.ImportRequ
 	case last.GetFiles()+last.GetSkipped() == 0:
 		in.warn("no object to import has a key that starts with %q", req.GetPrefix())
 	}
+	if last.GetArchived() > 0 {
+		in.warn("%d of the objects are archived: their files cannot be read until they are restored in the store", last.GetArchived())
+	}
 	in.print(object{
 		"path": req.GetPath(), "files": last.GetFiles(), "bytes": last.GetBytes(), "skipped": last.GetSkipped(),
-		"version": last.GetVersion(), "seconds": time.Since(started).Seconds(),
+		"archived": last.GetArchived(), "version": last.GetVersion(), "seconds": time.Since(started).Seconds(),
 	}, "imported %d files, %s; skipped %d keys", last.GetFiles(), humanize.IBytes(last.GetBytes()), last.GetSkipped())
 	if last.GetSkipped() > 0 {
 		return fmt.Errorf("the import has ended, but %s lacks the %d objects that it listed as skipped", req.GetPath(), last.GetSkipped())

@@ -29,7 +29,7 @@ func (b *lateBucket) List(ctx context.Context, prefix, after string) iter.Seq2[o
 func startImporter(t *testing.T, lag time.Duration, keys ...string) func(code int, want string, args ...string) {
 	bucket := &lateBucket{Store: objstore.NewMemory()}
 	c := servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) {
-		cfg.Bucket = func(string) objstore.Store { return bucket }
+		cfg.OpenSource = servertest.Importing(bucket)
 	})
 	for _, key := range keys {
 		if err := bucket.Put(t.Context(), key, []byte("ACGT")); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/frontend/health"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/server"
 )
@@ -31,7 +32,8 @@ for every client, and admin.token, the first token, for you.
 
 With --peers, make a new, empty tree on running servers that have none. The
 root records their --store and --store-endpoint, which must all be the same. If
-a tree shows in that place, nothing is made: 'coppice recover' brings it back.`,
+a tree shows in that place, nothing is made: 'coppice recover' brings it back.
+Each server first tries every kind of request on the store.`,
 		Example: `  coppice init --keys ./keys
   # copy server.key to the servers, and start them
   coppice init --keys ./keys --peers a:7300,b:7300,c:7300`,
@@ -67,7 +69,23 @@ func makeTree(ctx context.Context, p *printer, flags keyFlags, members []string,
 	if beside {
 		create = server.InitBeside
 	}
-	err = create(ctx, server.Dialer(keys.DialOptions()...), members)
+	dial := server.Dialer(keys.DialOptions()...)
+	versioned, err := server.ProbeStore(ctx, dial, members)
+	if err != nil {
+		return explainInit(err)
+	}
+	if err := create(ctx, dial, members); err != nil {
+		return explainInit(err)
+	}
+	text := "The tree is made. To use it, set COPPICE_SERVER=" + strings.Join(members, ",")
+	if versioned {
+		text += "\n\n! " + health.Versioned.Problem + "\n  " + health.Versioned.Advice
+	}
+	p.print(object{"members": members, "versioned": versioned}, "%s", text)
+	return p.flush()
+}
+
+func explainInit(err error) error {
 	if errors.Is(err, register.ErrExists) {
 		return api.Errorf(api.Code_EXISTS, "", "these servers already have a tree")
 	}
@@ -77,11 +95,7 @@ func makeTree(ctx context.Context, p *printer, flags keyFlags, members []string,
 	if errors.Is(err, context.DeadlineExceeded) {
 		return hintedError{err, "the servers must be running, with the same --keys as this command"}
 	}
-	if err != nil {
-		return err
-	}
-	p.print(object{"members": members}, "The tree is made. To use it, set COPPICE_SERVER=%s", strings.Join(members, ","))
-	return p.flush()
+	return hint(err, api.Code_DENIED, "no tree was made; mend that, and run this again")
 }
 
 func makeKeys(p *printer, dir string) error {

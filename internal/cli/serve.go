@@ -126,11 +126,9 @@ func (f *serveFlags) run(cmd *cobra.Command, adjust func(*server.NodeConfig)) (e
 		return err
 	}
 	defer s3.Close()
-	cfg.Store, cfg.Signer, cfg.Bucket, cfg.Owns = s3, s3, s3.Bucket, f.store.owns
+	cfg.Store, cfg.Signer, cfg.OpenSource, cfg.Owns = s3, s3, s3.OpenSource, f.store.owns
 	cfg.Location = server.LocationOf(f.store.config)
-	cfg.StoreTime = s3.Time
-	cfg.TryUnsignedHeader = s3.TryUnsignedHeader
-	cfg.ForbidOverwrites = s3.ForbidOverwrites
+	cfg.StoreTime, cfg.Probe, cfg.HeadForeign = s3.Time, s3.Probe, s3.HeadForeign
 	if f.diskCache > 0 {
 		if cfg.DiskCache, err = diskcache.Open(filepath.Join(cfg.Dir, "cache"), int64(f.diskCache)); err != nil {
 			return err

@@ -21,7 +21,7 @@ type storeFlags struct {
 
 func (f *storeFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.url, "store", "", "where the tree lives: `s3://BUCKET/PREFIX`")
-	flags.StringSliceVar(&f.config.Endpoints, "store-endpoint", nil, "the store's `URL`s (default: AWS); several share the keys by hash, and none is a spare for another")
+	flags.StringSliceVar(&f.config.Endpoints, "store-endpoint", nil, "the store's `URL`s (default: $AWS_ENDPOINT_URL, or AWS); several share the keys by hash, and none is a spare for another")
 	flags.StringVar(&f.config.Region, "store-region", "", "the store's region")
 	flags.StringVar(&f.config.AccessKey, "store-access-key", "", "default: $COPPICE_STORE_ACCESS_KEY, or the AWS SDK's credentials")
 	flags.StringVar(&f.config.SecretKey, "store-secret-key", "", "default: $COPPICE_STORE_SECRET_KEY; here, other users can read it")
@@ -55,7 +55,12 @@ func (f *storeFlags) open(ctx context.Context) (*objstore.S3, error) {
 	}
 	c.AccessKey = cmp.Or(c.AccessKey, os.Getenv("COPPICE_STORE_ACCESS_KEY"))
 	c.SecretKey = cmp.Or(c.SecretKey, os.Getenv("COPPICE_STORE_SECRET_KEY"))
-	return objstore.OpenS3(ctx, *c)
+	s3, err := objstore.OpenS3(ctx, *c)
+	if err != nil {
+		return nil, err
+	}
+	c.Endpoints = s3.Endpoints() // The root records where the tree really is.
+	return s3, nil
 }
 
 // owns reports whether an object is, or on some stores could be taken for, one of the tree's.

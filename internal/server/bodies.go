@@ -3,6 +3,9 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -140,7 +143,7 @@ func (l *partList) addReference(ctx context.Context, x extent.Extent, offset, fr
 	to = min(x.Offset+x.Size, roundUp(to))
 	for from < to && !l.full() {
 		size := min(to-from, referencePart-from%referencePart)
-		get, err := l.signer.SignForeignGet(ctx, object.GetBucket(), object.GetKey(), objstore.Range{Offset: int64(from), Length: int64(size)})
+		get, err := l.signer.SignForeignGet(ctx, object, objstore.Range{Offset: int64(from), Length: int64(size)})
 		if err != nil {
 			return err
 		}
@@ -163,6 +166,11 @@ func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*a
 	}
 	if len(req.GetChunks()) > api.MaxParts {
 		return nil, api.Errorf(api.Code_INVALID, "", "at most %d chunks are signed at a time", api.MaxParts)
+	}
+	md5s := req.GetMd5()
+	malformed := slices.ContainsFunc(md5s, func(sum []byte) bool { return len(sum) != md5.Size })
+	if malformed || len(md5s) > 0 && len(md5s) != len(req.GetChunks()) {
+		return nil, api.Errorf(api.Code_INVALID, "", "give no MD5, or one of %d bytes for each chunk", md5.Size)
 	}
 	state, err := t.replica.Latest(ctx)
 	if err != nil {
@@ -187,7 +195,7 @@ func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*a
 	}
 	response := new(api.SignUploadResponse)
 	grants := s.grants(ctx)
-	for _, chunk := range req.GetChunks() {
+	for i, chunk := range req.GetChunks() {
 		hash := block.Hash(chunk.GetSha256())
 		key := t.log.BlockStore.Layout.Chunk(namespace.WriteLeaseOf(req.GetWriteLease()), hash)
 		size := int64(chunk.GetSize() + api.IndexSize(chunk.GetSize()))
@@ -201,7 +209,14 @@ func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*a
 			response.Gets = append(response.Gets, request)
 			continue
 		}
-		put, err := s.cfg.Signer.SignPut(ctx, key, size, hash)
+		content := objstore.Content{Size: size, SHA256: hash}
+		if len(md5s) > 0 {
+			content.MD5 = md5s[i]
+		}
+		put, err := s.cfg.Signer.SignPut(ctx, key, content)
+		if errors.Is(err, objstore.ErrNeedsMD5) {
+			return &api.SignUploadResponse{NeedsMd5: true}, nil
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -1,13 +1,12 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -145,50 +144,6 @@ func (s *Server) checkOnce(ctx context.Context, t *core, store objstore.Store, w
 	return nil
 }
 
-// checkSignatures finds out, now and then, whether the store lets a worker add headers to an upload.
-// The first uploads wait for its first attempt, since their URLs last for an hour.
-func (s *Server) checkSignatures(ctx context.Context) {
-	asked := sync.OnceFunc(func() { close(s.signable) })
-	defer asked()
-	for s.cfg.TryUnsignedHeader != nil && ctx.Err() == nil && s.awaitUpgrade(ctx) {
-		if f := s.fitness.Load(); f.err != nil { // A store that denies this server would seem strict.
-			select {
-			case <-f.lifetime.Done():
-			case <-ctx.Done():
-			}
-			continue
-		}
-		attempt, cancel := context.WithTimeout(ctx, firstCheckTimeout)
-		pause := s.checkSignaturesOnce(attempt)
-		cancel()
-		asked()
-		retry.Sleep(ctx, pause)
-	}
-}
-
-// checkSignaturesOnce returns how long its finding is good for.
-func (s *Server) checkSignaturesOnce(ctx context.Context) time.Duration {
-	accepted, err := s.cfg.TryUnsignedHeader(ctx, markerKey, []byte(markerContent))
-	if err != nil {
-		return checkFitEvery
-	}
-	known := s.laxStore.Swap(accepted)
-	if !accepted || s.cfg.ForbidOverwrites == nil {
-		return time.Hour
-	}
-	forbidden, err := s.cfg.ForbidOverwrites(ctx, markerKey, []byte(markerContent))
-	if !known {
-		s.cfg.Logger.Warn("the store accepts headers that an upload's URL did not sign", "overwrites_forbidden", forbidden)
-	}
-	switch {
-	case err != nil:
-		return checkFitEvery
-	case !forbidden:
-		return time.Minute // The store may have been busy, or hiding the marker.
-	}
-	return time.Hour
-}
-
 // storeClockLead returns how many milliseconds the store's clock is ahead of local, or nil if it does not tell.
 func (s *Server) storeClockLead(ctx context.Context, local func() time.Time) (*int64, error) {
 	for s.cfg.StoreTime != nil {
@@ -233,19 +188,15 @@ func (s *Server) judge(result error) {
 
 // explainDenial names the setting that a refusal points to.
 func explainDenial(refusal error) error {
-	setting := "the rights of --store-access-key"
-	for code, suspect := range map[string]string{
+	suspects := map[string]string{
 		"SignatureDoesNotMatch":        "--store-secret-key",
 		"InvalidAccessKeyId":           "--store-access-key",
 		"NoSuchBucket":                 "the bucket in --store",
 		"InvalidBucketName":            "the bucket in --store",
 		"PermanentRedirect":            "--store-region",
 		"AuthorizationHeaderMalformed": "--store-region",
-	} {
-		if strings.Contains(refusal.Error(), "("+code+")") {
-			setting = suspect
-		}
 	}
+	setting := cmp.Or(suspects[objstore.Refusal(refusal).Code], "the rights of --store-access-key")
 	return fmt.Errorf("the store denies this server, so check %s: %w", setting, refusal)
 }
 

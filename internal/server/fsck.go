@@ -63,7 +63,7 @@ func (f fsckService) Check(req *api.CheckRequest, stream api.Fsck_CheckServer) e
 func (s *Server) checkConfig(ctx context.Context, t *core) fsck.Config {
 	return fsck.Config{
 		Layout: t.log.BlockStore.Layout, Store: t.log.BlockStore.Bulk, Replica: t.replica, Catalog: t.streamingReader(ctx).Source,
-		Counts: t.collector.CheckCounts, ReadOnly: !s.mayWrite(),
+		Counts: t.collector.CheckCounts, ReadOnly: !s.mayWrite(), HeadForeign: s.cfg.HeadForeign,
 		Rate:   cmp.Or(s.cfg.Collect.Rate, gc.DefaultRate),
 		Commit: func(ctx context.Context, ops ...*api.Op) (uint64, error) { return t.commit(ctx, "(fsck)", nil, ops...) },
 	}

@@ -26,19 +26,19 @@ func (s importer) Import(req *api.ImportRequest, stream api.Importer_ImportServe
 	if err = cmp.Or(err, api.CheckPath(req.GetPath()), api.CheckName(req.GetBucket())); err != nil {
 		return err
 	}
-	if cfg.Bucket == nil {
+	if cfg.OpenSource == nil {
 		return api.Errorf(api.Code_INVALID, "", "this server's store has no other buckets")
 	}
-	list := objstore.Retry(cfg.Bucket(req.GetBucket())).List
-	for _, err := range list(ctx, req.GetPrefix(), "") {
-		if errors.Is(err, objstore.ErrRefused) {
-			return api.Errorf(api.Code_INVALID, "", "bucket %q is not there, or the servers may not list it: %v", req.GetBucket(), err)
-		}
-		break
+	source, err := cfg.OpenSource(ctx, req)
+	if errors.Is(err, objstore.ErrRefused) {
+		return api.Errorf(api.Code_INVALID, "", "bucket %q is not there, or the servers may not list it: %v", req.GetBucket(), err)
+	}
+	if err != nil {
+		return api.Errorf(api.Code_UNAVAILABLE, "", "%v", err)
 	}
 	last, now := new(api.ImportProgress), rate.NewLimiter(rate.Every(progressEvery), 1)
 	err = ingest.Run(ctx, ingest.Config{
-		Log: t.log, Latest: t.replica.Latest, List: list, Full: s.server.full.Load,
+		Log: t.log, Latest: t.replica.Latest, Source: source, Full: s.server.full.Load,
 		Owned: func(key string) bool { return cfg.Owns != nil && cfg.Owns(req.GetBucket(), key) },
 		Commit: func(ctx context.Context, r *commit.Request, ops ...*api.Op) (uint64, error) {
 			r.Who = access.From(ctx).Name()

@@ -23,6 +23,10 @@ type laxStore struct {
 
 func (s *laxStore) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_, _ = io.Copy(io.Discard, r.Body)
+	if r.Method != http.MethodPut {
+		w.WriteHeader(http.StatusForbidden)
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if r.Header.Get("If-None-Match") == "*" && s.writes[r.URL.Path] > 0 {
@@ -53,7 +57,7 @@ func TestAnUploadsURLCannotReplaceAChunkOnAStoreThatTakesUnsignedHeaders(t *test
 	t.Cleanup(front.Close)
 	s3 := fakestoretest.Open(t, objstore.S3Config{Endpoints: []string{front.URL}, Bucket: "bucket", AccessKey: "a", SecretKey: "s"})
 	cluster := servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) {
-		cfg.Signer, cfg.TryUnsignedHeader, cfg.ForbidOverwrites = s3, s3.TryUnsignedHeader, s3.ForbidOverwrites
+		cfg.Signer, cfg.Probe = s3, s3.Probe
 	})
 	config := cluster.Config("")
 	config.HTTPClient = &http.Client{Transport: twice{}}
@@ -72,7 +76,7 @@ func TestAnUploadsURLCannotReplaceAChunkOnAStoreThatTakesUnsignedHeaders(t *test
 		t.Errorf("the store has only %v", store.writes)
 	}
 	for key, writes := range store.writes {
-		if path.Base(key) != "in-use" && writes != 1 {
+		if path.Dir(key) != "/bucket/probe" && writes != 1 {
 			t.Errorf("%s was written %d times", key, writes)
 		}
 	}

@@ -121,7 +121,7 @@ func (s *Server) maySign() error {
 }
 
 // inspectStore tells whoever makes a register where this server's store is, and whether a tree shows there.
-func (s *Server) inspectStore(ctx context.Context) (*peer.Inspection, error) {
+func (s *Server) inspectStore(ctx context.Context, req *peer.InspectRequest) (*peer.Inspection, error) {
 	at := s.cfg.Location
 	found := &peer.Inspection{Endpoints: at.Endpoints, Bucket: at.Bucket, Prefix: at.Prefix, HasRoot: s.tree.Load() != nil}
 	if found.GetHasRoot() {
@@ -135,6 +135,14 @@ func (s *Server) inspectStore(ctx context.Context) (*peer.Inspection, error) {
 		return nil, api.Errorf(api.Code_UNAVAILABLE, "", "looking at the store: %v", err)
 	}
 	found.Occupant = key
+	if !req.GetProbe() || s.cfg.Probe == nil || found.Denial != "" {
+		return found, nil
+	}
+	result, err := s.probe(ctx)
+	if err != nil {
+		return nil, api.Errorf(api.Code_UNAVAILABLE, "", "trying the store: %v", err)
+	}
+	found.Refuses, found.Versioned = result.refusal, result.Versioned
 	return found, nil
 }
 
@@ -174,7 +182,7 @@ func InitBeside(ctx context.Context, dial register.Dial, members []string) error
 }
 
 func initEmpty(ctx context.Context, dial register.Dial, members []string, beside bool) error {
-	all, err := inspectMembers(ctx, dial, members)
+	all, err := inspectMembers(ctx, dial, members, new(peer.InspectRequest))
 	if err != nil {
 		return err
 	}
@@ -199,7 +207,7 @@ func InitAt(ctx context.Context, dial register.Dial, members []string, root comm
 
 // WantBlankAt waits for every member, and fails unless all are blank and have their store at one location. It changes nothing.
 func WantBlankAt(ctx context.Context, dial register.Dial, members []string, at commitlog.Location) error {
-	all, err := inspectMembers(ctx, dial, members)
+	all, err := inspectMembers(ctx, dial, members, new(peer.InspectRequest))
 	if err != nil {
 		return err
 	}
@@ -214,7 +222,9 @@ func locationIn(found *peer.Inspection) commitlog.Location {
 }
 
 // inspectMembers waits for every member, and fails unless all are blank and are accepted by the same store.
-func inspectMembers(ctx context.Context, dial register.Dial, members []string) ([]*peer.Inspection, error) {
+func inspectMembers(
+	ctx context.Context, dial register.Dial, members []string, req *peer.InspectRequest,
+) ([]*peer.Inspection, error) {
 	if len(members) == 0 {
 		return nil, register.ErrInvalid
 	}
@@ -222,7 +232,7 @@ func inspectMembers(ctx context.Context, dial register.Dial, members []string) (
 	group, ctx := errgroup.WithContext(ctx)
 	for i, address := range members {
 		group.Go(func() (err error) {
-			all[i], err = inspectMember(ctx, dial, address)
+			all[i], err = inspectMember(ctx, dial, address, req)
 			return err
 		})
 	}
@@ -242,14 +252,16 @@ func inspectMembers(ctx context.Context, dial register.Dial, members []string) (
 	return all, nil
 }
 
-func inspectMember(ctx context.Context, dial register.Dial, address string) (*peer.Inspection, error) {
+func inspectMember(
+	ctx context.Context, dial register.Dial, address string, req *peer.InspectRequest,
+) (*peer.Inspection, error) {
 	conn, err := dial(address)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
 	for {
-		found, err := peer.NewPeerClient(conn).Inspect(ctx, new(peer.InspectRequest))
+		found, err := peer.NewPeerClient(conn).Inspect(ctx, req)
 		if err == nil {
 			return found, nil
 		}

@@ -52,12 +52,13 @@ type Config struct {
 	Location commitlog.Location // of Store, which the root must agree with
 	// StoreTime reads the store's clock, as objstore.S3.Time does. It may be nil.
 	StoreTime func(context.Context) (time.Time, error)
-	// TryUnsignedHeader and ForbidOverwrites are those of objstore.S3. They may be nil.
-	TryUnsignedHeader, ForbidOverwrites func(ctx context.Context, key string, data []byte) (bool, error)
+	// Probe and HeadForeign are those of objstore.S3. They may be nil.
+	Probe       func(context.Context) (objstore.Traits, error)
+	HeadForeign func(context.Context, *api.Reference) (objstore.Object, error)
 	// Owns reports whether an object lies in Store, where the collector may delete it.
 	Owns func(bucket, key string) bool
-	// Bucket opens any bucket of the store, for an import to list. It may be nil.
-	Bucket func(name string) objstore.Store
+	// OpenSource opens any bucket of the store, for an import to list. It may be nil.
+	OpenSource func(context.Context, *api.ImportRequest) (objstore.Source, error)
 	// Keys turn tokens and TLS on. Without them the server is open to whoever can reach it.
 	Keys        *access.Keys
 	TokenLimits access.Limits
@@ -111,9 +112,9 @@ type Server struct {
 	full       atomic.Bool               // The bucket is full.
 	upgraded   atomic.Bool               // The root is known to name this binary's format.
 	voters     atomic.Uint64
-	laxStore   atomic.Bool                 // It takes headers that were not signed.
+	probed     atomic.Pointer[probeResult] // It is nil until a probe has come to an end.
 	tokenGate  atomic.Pointer[access.Gate] // It is nil without keys.
-	signable   chan struct{}               // It is closed once the store has been asked about that.
+	signable   chan struct{}               // It is closed once the store has been probed, or has been slow about it.
 	latency    struct{ write, read metrics.Latency }
 
 	failedSaves     failedSaves
@@ -213,7 +214,7 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { s.writeUntilStopped(ctx, t, bulk) })
 	wg.Go(func() { t.peers.Run(ctx, t.log.BlockStore.Receive) })
 	wg.Go(func() { s.cfg.DiskCache.Run(ctx) })
-	wg.Go(func() { s.checkSignatures(ctx) })
+	wg.Go(func() { s.probeStore(ctx) })
 	wg.Go(func() { s.trackMembers(ctx) })
 	wg.Go(func() { s.handover.Run(ctx, s.cfg.HandoverFor) })
 	wg.Go(func() { s.watchHiding(ctx, t) })

@@ -63,7 +63,7 @@ func TestAnImportDoesNotUseUpTheReserveOfAFullBucket(t *testing.T) {
 		cfg.Trash = time.Second
 		cfg.Commit.CheckpointEvery = 200 * time.Millisecond
 		cfg.BucketReserve = reserve
-		cfg.Bucket = func(string) objstore.Store { return archive }
+		cfg.OpenSource = servertest.Importing(archive)
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
 	defer cancel()

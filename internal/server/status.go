@@ -38,7 +38,7 @@ func (s *Server) Describe() *api.ServerStatus {
 	}
 	status.ExpiringTokens = s.tokenGate.Load().Expiring()
 	status.ClockAheadMs = s.clock.aheadMs()
-	status.Store.TakesUnsignedHeaders = s.laxStore.Load()
+	s.probed.Load().describe(status.Store)
 	fitness := s.fitness.Load()
 	if fitness.err != nil && fitness.checked() {
 		status.Store.Trouble = fitness.err.Error()

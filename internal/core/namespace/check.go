@@ -85,7 +85,7 @@ func checkContent(op *api.Put) error {
 	case *api.Put_Reference:
 		r := content.Reference
 		return require(r.GetBucket() != "" && r.GetKey() != "" && r.GetSize() <= api.MaxFile &&
-			len(r.GetBucket())+len(r.GetKey())+len(r.GetEtag()) <= api.MaxTarget,
+			len(r.GetBucket())+len(r.GetKey())+len(r.GetEtag())+len(r.GetVersionId())+len(r.GetRegion()) <= api.MaxTarget,
 			path, "a reference needs a bucket and a key, of up to 4 KiB, and a possible size")
 	case *api.Put_Target:
 		return require(content.Target != "" && len(content.Target) <= api.MaxTarget && !strings.Contains(content.Target, "\x00"),

@@ -176,13 +176,23 @@ func (e *Entry) Reference() *api.Reference {
 // DecodeReference reads the Data of a Foreign entry or extent. It leaves the size unset.
 func DecodeReference(data string) *api.Reference {
 	in := codec.NewReader(data)
-	return &api.Reference{Bucket: in.Text(), Key: in.Text(), Etag: in.Text()}
+	r := &api.Reference{Bucket: in.Text(), Key: in.Text(), Etag: in.Text()}
+	if in.More() {
+		r.VersionId, r.Region, r.RequesterPays = in.Text(), in.Text(), in.Byte() != 0
+	}
+	return r
 }
 
 // SetReference makes e a file that refers to r.
 func (e *Entry) SetReference(r *api.Reference) {
 	b := make([]byte, 0, len(r.GetBucket())+len(r.GetKey())+len(r.GetEtag())+4)
 	b = codec.AppendString(codec.AppendString(codec.AppendString(b, r.GetBucket()), r.GetKey()), r.GetEtag())
+	if r.GetVersionId() != "" || r.GetRegion() != "" || r.GetRequesterPays() {
+		b = append(codec.AppendString(codec.AppendString(b, r.GetVersionId()), r.GetRegion()), 0)
+		if r.GetRequesterPays() {
+			b[len(b)-1] = 1
+		}
+	}
 	e.Form, e.Size, e.Data = Foreign, r.GetSize(), codec.Freeze(b)
 }
 

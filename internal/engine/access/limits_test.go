@@ -24,6 +24,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/frontend/health"
 	"github.com/coppicefs/coppice/internal/server"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 func newLimitedLab(t *testing.T, limits access.Limits) lab {
@@ -337,7 +338,9 @@ func TestDenialsAreCountedAndLogged(t *testing.T) {
 
 func TestTheStatusReportsAStoreThatTakesUnsignedHeaders(t *testing.T) {
 	l := newLab(t, func(_ int, cfg *server.NodeConfig) {
-		cfg.TryUnsignedHeader = func(context.Context, string, []byte) (bool, error) { return true, nil }
+		cfg.Probe = func(context.Context) (objstore.Traits, error) {
+			return objstore.Traits{TakesUnsignedHeaders: true}, nil
+		}
 	})
 	l.until("it is reported", func() bool {
 		findings := health.Survey(l.Context(), l.cluster.Config(l.cluster.Admin)).Findings

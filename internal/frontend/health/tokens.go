@@ -46,14 +46,3 @@ func (c Cluster) examineExpiry() (findings []Finding) {
 	}
 	return findings
 }
-
-func (c Cluster) examineUnsignedHeaders() Finding {
-	if !c.any(func(s Server) bool { return s.Status.GetStore().GetTakesUnsignedHeaders() }) {
-		return fine
-	}
-	return Finding{
-		Problem: "the store accepts headers that an upload's URL did not sign, so a worker can make its own chunks public",
-		Advice: "No other data is exposed. Upgrade the store, or forbid public ACLs on the bucket. Unless the servers' logs say " +
-			"overwrites_forbidden=true, a worker can also spoil a chunk within an hour of its upload. See docs/operate/access.md.",
-	}
-}

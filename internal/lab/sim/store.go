@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -36,11 +37,11 @@ func (signer) SignGet(_ context.Context, key string, r objstore.Range) (objstore
 	return objstore.SignedRequest{URL: fmt.Sprintf("http://store/%s?%d,%d", key, r.Offset, r.Length)}, nil
 }
 
-func (s signer) SignPut(ctx context.Context, key string, _ int64, _ [32]byte) (objstore.SignedRequest, error) {
+func (s signer) SignPut(ctx context.Context, key string, _ objstore.Content) (objstore.SignedRequest, error) {
 	return s.SignGet(ctx, key, objstore.Range{})
 }
 
-func (signer) SignForeignGet(context.Context, string, string, objstore.Range) (objstore.SignedRequest, error) {
+func (signer) SignForeignGet(context.Context, *api.Reference, objstore.Range) (objstore.SignedRequest, error) {
 	return objstore.SignedRequest{}, objstore.ErrRefused // the load makes no references
 }
 

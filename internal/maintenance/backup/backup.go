@@ -89,7 +89,7 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 		}
 		return list.add(ctx, it)
 	}
-	err = fsck.Inventory(ctx, source, log, state, last.follows, save, func(d *api.Damage) {
+	m.Imported, err = fsck.Inventory(ctx, source, log, state, last.follows, save, func(d *api.Damage) {
 		if !d.GetSpared() {
 			m.Damaged++
 		}
@@ -109,6 +109,9 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 		if err := c.copyOld(ctx, m, last); err != nil {
 			return nil, err
 		}
+	}
+	if err := c.reread(ctx, m, putOff.Load()); err != nil {
+		return nil, err
 	}
 	if err := c.finish(ctx, m); err != nil {
 		return nil, err

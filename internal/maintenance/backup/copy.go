@@ -32,6 +32,8 @@ const DefaultSettle = stored.DefaultDelay
 type Copier struct {
 	// Objects and Bytes count what has been copied so far, and Skipped the objects that were there already.
 	Objects, Bytes, Skipped atomic.Uint64
+	// Reread counts the objects of earlier backups that were checked, and Rotten those that had to be copied again.
+	Reread, Rotten atomic.Uint64
 
 	// Settle is how long after the Copier was made it believes that an object is there. Somebody may just have emptied the place.
 	Settle time.Duration

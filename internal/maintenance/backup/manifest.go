@@ -15,6 +15,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -41,6 +42,8 @@ type Manifest struct {
 	Bytes   uint64       `json:"bytes"`
 	// Damaged counts the places at which the tree was damaged. What needed those is not in the backup.
 	Damaged uint64 `json:"damaged,omitempty"`
+	// Imported counts what files only refer to. Those objects are not in the backup.
+	Imported fsck.Imported `json:"imported,omitzero"`
 	// Uploads has the numbers of the write leases that were live at the version, in order.
 	Uploads []uint64 `json:"uploads,omitempty"`
 	// RestoredFrom is the tree's catalog.RestoredFromKey. A restored tree keeps its ID, so only this tells it from the original.

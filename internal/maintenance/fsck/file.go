@@ -15,13 +15,12 @@ import (
 // readSize is how much of a chunk is in memory at a time.
 const readSize = 16 * api.PieceSize
 
-// file checks that a file's bytes are there, and as many as it says. An object that it only refers to is not ours to check.
+// file checks that a file's bytes are there, and as many as it says.
 func (w *walk) file(at *trail, e *namespace.Entry, limit uint64) (err error) {
 	found := summary{Totals: namespace.Totals{Bytes: uint64(len(e.Data))}}
 	switch {
 	case e.Form == namespace.Foreign:
-		w.references.Add(1)
-		return nil
+		return w.reference(at, e.Data, e.Size)
 	case e.Form == namespace.Large:
 		return w.extents(at, e.Extents(), limit)
 	case e.Body != nil:
@@ -48,7 +47,7 @@ func (w *walk) extents(at *trail, tree extent.Tree, limit uint64) error {
 	}
 	tree.Walk(func(x extent.Extent) {
 		if x.Kind == extent.Foreign {
-			w.references.Add(1)
+			t.start(func() error { return w.reference(at, x.Data, x.Size) })
 		}
 		if x.Kind == extent.Stored {
 			once(identity{pack: x.Chunk.Lease.Pack(0), chunk: x.Chunk.Hash, size: x.Chunk.Size}, func() error { return w.chunk(x.Chunk) })

@@ -58,6 +58,8 @@ type Config struct {
 	Catalog block.Source
 	// ReadOnly says that the tree awaits an upgrade, so no checkpoint is going to come.
 	ReadOnly bool
+	// HeadForeign is that of objstore.S3. It may be nil.
+	HeadForeign func(context.Context, *api.Reference) (objstore.Object, error)
 	// Commit makes one write, and returns its version.
 	Commit func(context.Context, ...*api.Op) (uint64, error)
 	// Counts audits the collector's reference counts, and reports whether it could. Wrong counts are CORRUPT. It may be nil.
@@ -86,7 +88,7 @@ type check struct {
 	silent   sync.Map           // It has the error for each key of a pack with two copies that the store has not answered for.
 	backlog  backlog
 
-	nodes, bodies, chunks, commits, read, damaged, spared, references, leaked, leakedBytes atomic.Uint64
+	nodes, bodies, chunks, commits, read, damaged, spared, references, referredBytes, leaked, leakedBytes atomic.Uint64
 
 	countsChecked atomic.Bool
 
@@ -97,6 +99,9 @@ type check struct {
 
 func newCheck(cfg Config, req *api.CheckRequest, report func(*api.CheckReport)) *check {
 	timeout := cmp.Or(time.Duration(req.GetTimeoutMs())*time.Millisecond, DefaultTimeout)
+	if !req.GetImports() {
+		cfg.HeadForeign = nil
+	}
 	lister := objstore.Limit(cfg.Store, objstore.Patience)
 	cfg.Store = objstore.Limit(cfg.Store, max(timeout, DefaultTimeout))
 	return &check{

@@ -37,7 +37,7 @@ type Visitor func(context.Context, Object) error
 func Inventory(
 	ctx context.Context, store objstore.Store, log commitlog.Log, s *commitlog.State,
 	unasked func(block.WriteLease) bool, visit Visitor, found func(*api.Damage),
-) error {
+) (Imported, error) {
 	var blamed, needed, lacking sync.Map
 	var blind atomic.Bool // A node is damaged, so the blocks beneath it have not been read. Any pack may have some.
 	c := newOfflineCheck(ctx, store, log, s, DefaultTimeout, func(d *api.Damage) {
@@ -55,7 +55,7 @@ func Inventory(
 	c.unserved = func(key string) { lacking.Store(key, true) }
 	for _, part := range []func(context.Context) error{c.checkCatalog, c.checkLive, c.checkCommits, c.checkHolds, c.checkTrash} {
 		if err := c.run(ctx, part); err != nil {
-			return err
+			return Imported{}, err
 		}
 	}
 	err := c.eachPack(ctx, func(w *walk, id block.PackID, size uint64) error {
@@ -102,7 +102,7 @@ func Inventory(
 	if err == nil {
 		c.reportSilent()
 	}
-	return err
+	return Imported{References: c.references.Load(), Bytes: c.referredBytes.Load()}, err
 }
 
 // newOfflineCheck returns a check of a state that no server is changing. The store may hide an object for as long as timeout.

@@ -237,7 +237,7 @@ func (w *walk) leaf(dir *trail, ref *block.Ref, n btree.Node[*namespace.Entry]) 
 			}
 			return w.entry(dir.child(n.Keys[i].Text), e, ref.Pack.Number)
 		}
-		if e.Children.Empty() && e.Body == nil && e.Form != namespace.Large {
+		if e.Children.Empty() && e.Body == nil && e.Form != namespace.Large && w.HeadForeign == nil {
 			_ = t.fail(inspect()) // there is nothing to wait for
 		} else {
 			t.start(inspect)

@@ -18,7 +18,6 @@ package ingest
 import (
 	"context"
 	"errors"
-	"iter"
 	"strings"
 	"sync"
 
@@ -44,8 +43,8 @@ type Config struct {
 	Latest func(context.Context) (*commitlog.State, error)
 	// Commit makes one transaction, exactly once, and returns its version.
 	Commit func(ctx context.Context, req *commit.Request, ops ...*api.Op) (uint64, error)
-	// List lists the bucket that is imported.
-	List func(ctx context.Context, prefix, after string) iter.Seq2[objstore.Object, error]
+	// Source is the bucket that is imported.
+	objstore.Source
 	// Owned reports whether an object is one of the tree's own.
 	Owned func(key string) bool
 	// Full says whether the bucket is full. It may be nil.
@@ -73,12 +72,19 @@ func Run(ctx context.Context, cfg Config, req *api.ImportRequest) error {
 	prefix := req.GetPrefix()
 	j := &job{Config: cfg, req: req, base: prefix[:strings.LastIndexByte(prefix, '/')+1]}
 	for try := 1; ; try++ {
+		if j.Unordered {
+			j.List = j.Sorted
+		}
 		spans, err := j.open(ctx)
 		if err == nil {
 			err = j.finish(ctx, spans)
 		}
+		if _, ok := errors.AsType[disorderError](err); ok && !j.Unordered && j.Sorted != nil {
+			j.Unordered = true // The next try's review names any key that this one has passed over.
+			continue
+		}
 		// A piece that an interrupted call had sent may land after its row was read here.
-		if !errors.Is(err, api.Code_CONFLICT) || try == maxTries {
+		if !errors.Is(err, api.Code_CONFLICT) || try >= maxTries {
 			return err
 		}
 	}
@@ -202,6 +208,7 @@ func (j *job) report(more *api.ImportProgress) {
 	t := &j.total
 	t.Files += more.GetFiles()
 	t.Bytes += more.GetBytes()
+	t.Archived += more.GetArchived()
 	t.Version = max(t.Version, more.GetVersion())
 	t.Skips = more.GetSkips()
 	t.Skipped += uint64(len(t.Skips))

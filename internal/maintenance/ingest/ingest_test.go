@@ -56,7 +56,7 @@ func start(t *testing.T, keys []string) fixture {
 	b := &bucket{keys: slices.Compact(keys)}
 	b.left.Store(1 << 60)
 	c := servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) {
-		cfg.Bucket = func(string) objstore.Store { return b }
+		cfg.OpenSource = servertest.Importing(b)
 	})
 	return fixture{c, t, b}
 }

@@ -32,6 +32,7 @@ type piece struct {
 	whole        []subtree
 	skips        []*api.SkippedKey
 	files, bytes uint64
+	archived     uint64
 }
 
 // subtree is a directory that lies wholly within a piece, and the index of the operation that links it.
@@ -55,6 +56,9 @@ func (j *job) plan(ctx context.Context, s span, listed []objstore.Object) (*piec
 			p.objects = append(p.objects, o)
 			if !strings.HasSuffix(o.Key, "/") {
 				p.files, p.bytes = p.files+1, p.bytes+uint64(o.Size)
+			}
+			if o.Archived && o.Size > 0 {
+				p.archived++
 			}
 		}
 	}
@@ -138,7 +142,10 @@ func (p *piece) link(prefix string, objects []objstore.Object) {
 }
 
 func (j *job) reference(o objstore.Object) *api.Reference {
-	return &api.Reference{Bucket: j.req.GetBucket(), Key: o.Key, Etag: o.ETag, Size: uint64(o.Size)}
+	return &api.Reference{
+		Bucket: j.req.GetBucket(), Key: o.Key, Etag: o.ETag, Size: uint64(o.Size),
+		VersionId: o.Version, Region: j.Region, RequesterPays: j.req.GetRequesterPays(),
+	}
 }
 
 // build returns the directory of the objects under prefix. It is as new as the newest of them.
@@ -248,7 +255,7 @@ func (j *job) commit(ctx context.Context, p *piece, was span, rest []span) error
 		return api.Errorf(api.Code_CONFLICT, j.req.GetPath(), "it was replaced, or another import is filling it")
 	}
 	if err == nil {
-		j.report(&api.ImportProgress{Files: p.files, Bytes: p.bytes, Version: version})
+		j.report(&api.ImportProgress{Files: p.files, Bytes: p.bytes, Archived: p.archived, Version: version})
 	}
 	return err
 }

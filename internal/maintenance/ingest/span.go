@@ -46,6 +46,11 @@ func outside(spans []span) (others []span) {
 	return others
 }
 
+// disorderError says that a listing is not in key order.
+type disorderError struct{ error }
+
+func (e disorderError) Unwrap() error { return e.error }
+
 // list lists the import's keys that follow after. It fails at one that is out of order or beyond end, since spans and pieces would lose or misplace that.
 func (j *job) list(ctx context.Context, after string) iter.Seq2[objstore.Object, error] {
 	return func(yield func(objstore.Object, error) bool) {
@@ -54,7 +59,7 @@ func (j *job) list(ctx context.Context, after string) iter.Seq2[objstore.Object,
 			switch {
 			case err != nil:
 			case o.Key <= last:
-				err = api.Errorf(api.Code_INVALID, "", "the store lists %q after %q, and an import needs its keys in order", o.Key, last)
+				err = disorderError{api.Errorf(api.Code_INVALID, "", "the store lists %q after %q, which is out of order", o.Key, last)}
 			case o.Key >= end:
 				err = api.Errorf(api.Code_INVALID, "", "the store lists %q, and an import cannot take a key that starts with that byte", o.Key)
 			}
@@ -155,6 +160,9 @@ func between(a, b string) string {
 // Nobody knows how the keys ahead are spread, so it finds the shortest prefix of the newest
 // key that has anything beyond it, and then steps from one prefix of that length to the next.
 func (j *job) share(ctx context.Context, s span, oldest, newest string) (parts []span) {
+	if j.Unordered { // Each part would list and sort the directories above it again.
+		return []span{s}
+	}
 	n := max(common(newest, s.last), len(j.req.GetPrefix())) + 1
 	// Under a longer prefix than the last piece's keys had in common, less than a piece is left.
 	for longest := common(oldest, newest); n <= longest && n < len(newest) && j.takeSlot(); {

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"crypto/md5"
 	"errors"
 	"time"
 
@@ -37,7 +38,7 @@ func (f *Flow) Put(ctx context.Context, u Upload) (*api.Chunk, error) {
 		if err != nil {
 			return nil, err
 		}
-		signed, err = s.sign(ctx, request)
+		signed, err = s.signPut(ctx, request, u.Data, index)
 		if u.Copy && signed.GetCopy() != nil {
 			u.Copy = false
 			finishCopy = s.copies.put(signed.GetCopy(), u.Data, index)
@@ -70,11 +71,31 @@ func (f *Flow) ReadBack(ctx context.Context, lease *api.Lease, chunk *api.Chunk)
 	return f.Get(ctx, Request{Signed: signed, Sign: sign, Size: size, SHA256: chunk.Sha256})
 }
 
+// signPut is sign, but adds the MD5 of the object if the store needs that.
+func (s *Store) signPut(ctx context.Context, r *api.SignUploadRequest, data, index []byte) (*api.SignedRequest, error) {
+	if !s.needsMD5.Load() {
+		signed, err := s.sign(ctx, r)
+		if !s.needsMD5.Load() {
+			return signed, err
+		}
+	}
+	if r.Md5 == nil {
+		sum := md5.New()
+		sum.Write(data)
+		sum.Write(index)
+		r.Md5 = [][]byte{sum.Sum(nil)}
+	}
+	return s.sign(ctx, r)
+}
+
 // sign returns the request that stores one chunk, or that reads it back.
 func (s *Store) sign(ctx context.Context, request *api.SignUploadRequest) (*api.SignedRequest, error) {
 	response, err := conn.Unary(ctx, s.conn, api.NewTreeClient, api.TreeClient.SignUpload, request)
 	if err != nil {
 		return nil, err
+	}
+	if response.NeedsMd5 {
+		s.needsMD5.Store(true)
 	}
 	all := response.Puts
 	if request.ReadBack {

@@ -18,6 +18,7 @@ import (
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/s3error"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
@@ -46,7 +47,12 @@ func (t Request) isPut() bool { return t.body != nil }
 
 // ObjectOf returns the URL of a request without its signature, which is a secret.
 func ObjectOf(signed *api.SignedRequest) string {
-	object, _, _ := strings.Cut(signed.GetUrl(), "?")
+	object, query, _ := strings.Cut(signed.GetUrl(), "?")
+	for parameter := range strings.SplitSeq(query, "&") {
+		if strings.HasPrefix(parameter, "versionId=") {
+			return object + "?" + parameter
+		}
+	}
 	return object
 }
 
@@ -183,23 +189,8 @@ func (t Request) check(data []byte) *api.Error {
 func (t Request) judge(response *http.Response) *api.Error {
 	etag := response.Header.Get("ETag")
 	switch status := response.StatusCode; {
-	case status == http.StatusNotFound:
-		return t.failure(api.Code_NOT_FOUND, "the store does not show it yet")
-	case t.isPut() && saysFull(response):
-		return t.failure(api.Code_OVER_QUOTA, "the bucket is full")
-	case status >= 500, status == http.StatusTooManyRequests, status == http.StatusRequestTimeout:
-		return t.failure(api.Code_UNAVAILABLE, "the store says %s", response.Status)
-	case status == http.StatusForbidden, status == http.StatusUnauthorized:
-		return t.failure(api.Code_DENIED, "the store says %s", response.Status)
-	case status == http.StatusPreconditionFailed && t.onlyIfAbsent():
-		// An earlier attempt has stored it. Only this content can be under the key, and the write lease keeps it there.
-		return nil
-	case status == http.StatusConflict && t.onlyIfAbsent():
-		return t.failure(api.Code_UNAVAILABLE, "another attempt is storing it")
-	case status == http.StatusPreconditionFailed, status == http.StatusRequestedRangeNotSatisfiable:
-		return t.failure(api.Code_CORRUPT, "it has changed since it was referred to")
-	case status >= 300:
-		return t.failure(api.Code_INTERNAL, "the store says %s", response.Status)
+	case status >= http.StatusMultipleChoices:
+		return t.judgeRefusal(s3error.Parse(response))
 	case t.isPut():
 		return t.judgeStored(response)
 	case t.ETag != "" && strings.Trim(etag, `"`) != strings.Trim(t.ETag, `"`):
@@ -212,6 +203,30 @@ func (t Request) judge(response *http.Response) *api.Error {
 		return t.failure(api.Code_CORRUPT, "the store gave %d bytes, not %d", response.ContentLength, t.Size)
 	}
 	return nil
+}
+
+// judgeRefusal never says DENIED, which is about tokens. What the store refuses, the servers have signed.
+func (t Request) judgeRefusal(refusal *s3error.Error) *api.Error {
+	switch kind := refusal.Kind(); {
+	case kind == s3error.Condition && t.onlyIfAbsent():
+		// An earlier attempt has stored it. Only this content can be under the key, and the write lease keeps it there.
+		return nil
+	case refusal.Status == http.StatusConflict && t.onlyIfAbsent():
+		return t.failure(api.Code_UNAVAILABLE, "another attempt is storing it (%v)", refusal)
+	case kind == s3error.Missing:
+		return t.failure(api.Code_NOT_FOUND, "the store does not show it yet (%v)", refusal)
+	case kind == s3error.Full && t.isPut():
+		return t.failure(api.Code_OVER_QUOTA, "the bucket is full (%v)", refusal)
+	case kind == s3error.Passing, kind == s3error.Throttled, kind == s3error.Full:
+		return t.failure(api.Code_UNAVAILABLE, "the store says %v", refusal)
+	case kind == s3error.Gone:
+		return t.failure(api.Code_CORRUPT, "it has been deleted (%v)", refusal)
+	case kind == s3error.Condition, kind == s3error.Range:
+		return t.failure(api.Code_CORRUPT, "it has changed since it was referred to (%v)", refusal)
+	case kind == s3error.Archived:
+		return t.failure(api.Code_INTERNAL, "it is archived, and must first be restored in the store (%v)", refusal)
+	}
+	return t.failure(api.Code_INTERNAL, "the store says %v", refusal)
 }
 
 // onlyIfAbsent reports whether the server has signed a PUT that cannot replace its object.
@@ -232,15 +247,6 @@ func (t Request) judgeStored(response *http.Response) *api.Error {
 		return t.failure(api.Code_INTERNAL, "the answer is a page, which the store would not send: %.60q", page)
 	}
 	return nil
-}
-
-// saysFull reports whether the store has refused a PUT for lack of room. It may read the start of the body.
-func saysFull(response *http.Response) bool {
-	if response.StatusCode < 400 {
-		return false
-	}
-	body, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)) // What did arrive is enough to go by.
-	return response.StatusCode == http.StatusInsufficientStorage || bytes.Contains(body, []byte("QuotaExceeded</Code>"))
 }
 
 func (t Request) failure(code api.Code, format string, args ...any) *api.Error {

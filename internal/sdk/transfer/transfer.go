@@ -8,6 +8,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/cabundle"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
@@ -45,10 +47,18 @@ var sharedHTTP = &http.Client{Transport: &http.Transport{
 	Proxy:               http.ProxyFromEnvironment,
 	MaxConnsPerHost:     connections,
 	MaxIdleConnsPerHost: connections,
+	TLSClientConfig:     trust(),
 	TLSHandshakeTimeout: handshakeWait,
 	IdleConnTimeout:     time.Minute,
 	DisableCompression:  true,
+	ForceAttemptHTTP2:   true, // As it would be without a TLSClientConfig.
 }}
+
+// trust heeds AWS_CA_BUNDLE. If that cannot be read, a store that needs it fails for its certificate.
+func trust() *tls.Config {
+	config, _ := cabundle.FromEnv()
+	return config
+}
 
 // Store is the object store, as a client and its forks reach it.
 type Store struct {
@@ -61,8 +71,9 @@ type Store struct {
 	copies     copies
 	uploads    *Flow // Every PUT is in this flow, beside its own.
 
-	answers atomic.Uint64 // It rises when a request is answered, with whatever status, and when bytes arrive.
-	queued  atomic.Int64  // So many bytes have been sent of PUTs that await their answers.
+	needsMD5 atomic.Bool   // A server has said that the store checks an upload only by that.
+	answers  atomic.Uint64 // It rises when a request is answered, with whatever status, and when bytes arrive.
+	queued   atomic.Int64  // So many bytes have been sent of PUTs that await their answers.
 
 	mu      sync.Mutex
 	probed  time.Time // The last probe was sent then.

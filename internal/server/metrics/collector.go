@@ -52,6 +52,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	out.flag("collection_off", "1 if collection is paused, or a backup holds it off.", s.GetCollectionOff() || s.GetBackups() > 0)
 	out.gauge("expiring_tokens", "Tokens that are in use and near their end.", float64(s.GetExpiringTokens()))
 	out.flag("store_full", "1 if the bucket is full, so that only deletes are taken.", s.GetStore().GetFull())
+	out.flag("store_refuses", "1 if the store refuses some kind of request.", s.GetStore().GetRefuses() != "")
 	out.flag("store_denied", "1 if the store refuses this server's credentials or bucket.", s.GetStore().GetDenied())
 	out.gauge("clock_ahead_seconds", "How far this server's clock is ahead of the time that dates commits.", float64(s.GetClockAheadMs())/1e3)
 	out.gauge("version", "The newest version that this server has.", float64(s.GetVersion()))

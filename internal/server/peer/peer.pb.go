@@ -113,6 +113,7 @@ func (x *ClockReading) GetUnixMs() int64 {
 
 type InspectRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Probe         bool                   `protobuf:"varint,1,opt,name=probe" json:"probe,omitempty"` // also try each kind of request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,15 +148,25 @@ func (*InspectRequest) Descriptor() ([]byte, []int) {
 	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{2}
 }
 
+func (x *InspectRequest) GetProbe() bool {
+	if x != nil {
+		return x.Probe
+	}
+	return false
+}
+
 type Inspection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These three are a commitlog.Location.
-	Endpoints     string `protobuf:"bytes,1,opt,name=endpoints" json:"endpoints,omitempty"`
-	Bucket        string `protobuf:"bytes,2,opt,name=bucket" json:"bucket,omitempty"`
-	Prefix        string `protobuf:"bytes,3,opt,name=prefix" json:"prefix,omitempty"`
-	HasRoot       bool   `protobuf:"varint,4,opt,name=has_root,json=hasRoot" json:"has_root,omitempty"` // the server belongs to a tree, and has not looked at the store
-	Denial        string `protobuf:"bytes,5,opt,name=denial" json:"denial,omitempty"`                   // the store's refusal, if it refused
-	Occupant      string `protobuf:"bytes,6,opt,name=occupant" json:"occupant,omitempty"`               // the key of an object that belongs to some tree, if one shows
+	Endpoints string `protobuf:"bytes,1,opt,name=endpoints" json:"endpoints,omitempty"`
+	Bucket    string `protobuf:"bytes,2,opt,name=bucket" json:"bucket,omitempty"`
+	Prefix    string `protobuf:"bytes,3,opt,name=prefix" json:"prefix,omitempty"`
+	HasRoot   bool   `protobuf:"varint,4,opt,name=has_root,json=hasRoot" json:"has_root,omitempty"` // the server belongs to a tree, and has not looked at the store
+	Denial    string `protobuf:"bytes,5,opt,name=denial" json:"denial,omitempty"`                   // the store's refusal, if it refused
+	Occupant  string `protobuf:"bytes,6,opt,name=occupant" json:"occupant,omitempty"`               // the key of an object that belongs to some tree, if one shows
+	// These come from a probe, and are as in api.StoreStatus.
+	Refuses       string `protobuf:"bytes,20,opt,name=refuses" json:"refuses,omitempty"`
+	Versioned     bool   `protobuf:"varint,21,opt,name=versioned" json:"versioned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +241,20 @@ func (x *Inspection) GetOccupant() string {
 		return x.Occupant
 	}
 	return ""
+}
+
+func (x *Inspection) GetRefuses() string {
+	if x != nil {
+		return x.Refuses
+	}
+	return ""
+}
+
+func (x *Inspection) GetVersioned() bool {
+	if x != nil {
+		return x.Versioned
+	}
+	return false
 }
 
 type Attendance struct {
@@ -537,8 +562,9 @@ const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"\vTimeRequest\"A\n" +
 	"\fClockReading\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
-	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"\x10\n" +
-	"\x0eInspectRequest\"\xa9\x01\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"&\n" +
+	"\x0eInspectRequest\x12\x14\n" +
+	"\x05probe\x18\x01 \x01(\bR\x05probe\"\xe1\x01\n" +
 	"\n" +
 	"Inspection\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x01(\tR\tendpoints\x12\x16\n" +
@@ -546,7 +572,9 @@ const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x19\n" +
 	"\bhas_root\x18\x04 \x01(\bR\ahasRoot\x12\x16\n" +
 	"\x06denial\x18\x05 \x01(\tR\x06denial\x12\x1a\n" +
-	"\boccupant\x18\x06 \x01(\tR\boccupant\"@\n" +
+	"\boccupant\x18\x06 \x01(\tR\boccupant\x12\x18\n" +
+	"\arefuses\x18\x14 \x01(\tR\arefuses\x12\x1c\n" +
+	"\tversioned\x18\x15 \x01(\bR\tversioned\"@\n" +
 	"\n" +
 	"Attendance\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +

@@ -23,7 +23,7 @@ type Service struct {
 	Parts func() (*blockstore.Store, *commit.Committer, error)
 	// ReadClock and InspectStore answer Time and Inspect.
 	ReadClock    func() *ClockReading
-	InspectStore func(context.Context) (*Inspection, error)
+	InspectStore func(context.Context, *InspectRequest) (*Inspection, error)
 }
 
 // Time implements PeerServer.
@@ -32,8 +32,8 @@ func (s Service) Time(context.Context, *TimeRequest) (*ClockReading, error) {
 }
 
 // Inspect implements PeerServer.
-func (s Service) Inspect(ctx context.Context, _ *InspectRequest) (*Inspection, error) {
-	return s.InspectStore(ctx)
+func (s Service) Inspect(ctx context.Context, req *InspectRequest) (*Inspection, error) {
+	return s.InspectStore(ctx, req)
 }
 
 func (s Service) parts(ctx context.Context) (*blockstore.Store, *commit.Committer, error) {

@@ -180,6 +180,13 @@ func On(t testing.TB, store objstore.S3Config) Option {
 	}
 }
 
+// Importing returns an OpenSource under which every bucket has the objects of one store.
+func Importing(bucket objstore.Store) func(context.Context, *api.ImportRequest) (objstore.Source, error) {
+	return func(context.Context, *api.ImportRequest) (objstore.Source, error) {
+		return objstore.Source{List: objstore.Retry(bucket).List}, nil
+	}
+}
+
 // Kill stops a server as a crash would, if it is running.
 func (c *Cluster) Kill(i int) {
 	if n := c.nodes[i]; n.live != nil {

@@ -54,7 +54,7 @@ func (m *Memory) Put(ctx context.Context, key string, data []byte) error {
 	}
 	size := int64(len(data))
 	etag := fmt.Sprintf("%08x", crc32.ChecksumIEEE(data))
-	object := memoryObject{Object{key, size, etag, time.Now()}, bytes.Clone(data)}
+	object := memoryObject{Object{Key: key, Size: size, ETag: etag, Modified: time.Now()}, bytes.Clone(data)}
 
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -9,9 +9,13 @@ package objstore
 
 import (
 	"context"
+	"crypto/md5"
+	"crypto/sha256"
 	"errors"
 	"iter"
 	"time"
+
+	"github.com/coppicefs/coppice/api"
 )
 
 // ErrMissing means that the store does not show the key now. It never proves
@@ -24,6 +28,8 @@ type Object struct {
 	Size     int64
 	ETag     string
 	Modified time.Time
+	Version  string // Only a Source sets this, if its bucket keeps versions.
+	Archived bool   // Its storage class cannot be read without a restore.
 }
 
 // Range selects bytes of an object. The zero Range selects all of them.
@@ -41,6 +47,7 @@ type Store interface {
 	// Delete removes any number of keys. A missing key is not an error.
 	Delete(ctx context.Context, keys ...string) error
 	// List yields, in key order, the objects under prefix whose keys follow after.
+	// Some stores compare keys name by name, and so put "a/b" before "a-b".
 	List(ctx context.Context, prefix, after string) iter.Seq2[Object, error]
 }
 
@@ -53,10 +60,23 @@ type SignedRequest struct {
 
 // Signer lets clients move file bodies without going through a server.
 type Signer interface {
-	// SignPut allows writing key with exactly the content that has this size and SHA-256.
-	SignPut(ctx context.Context, key string, size int64, sha256 [32]byte) (SignedRequest, error)
+	// SignPut allows writing key with exactly this content. It may fail with ErrNeedsMD5.
+	SignPut(ctx context.Context, key string, content Content) (SignedRequest, error)
 	// SignGet allows reading this range of key, and no other.
 	SignGet(ctx context.Context, key string, r Range) (SignedRequest, error)
-	// SignForeignGet is SignGet for an object outside this Store, named by its bucket and full key.
-	SignForeignGet(ctx context.Context, bucket, key string, r Range) (SignedRequest, error)
+	// SignForeignGet is SignGet for an object outside this Store.
+	SignForeignGet(ctx context.Context, object *api.Reference, r Range) (SignedRequest, error)
+}
+
+// Content describes the bytes of an upload.
+type Content struct {
+	Size   int64
+	SHA256 [sha256.Size]byte
+	MD5    []byte // It may be left out, unless the store checks nothing else.
+}
+
+// ContentOf describes data.
+func ContentOf(data []byte) Content {
+	sum := md5.Sum(data)
+	return Content{Size: int64(len(data)), SHA256: sha256.Sum256(data), MD5: sum[:]}
 }

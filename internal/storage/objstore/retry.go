@@ -15,6 +15,8 @@ const (
 	maxBackoff   = time.Second
 	// firstStall is how long a request that is not hedged may go unanswered before it is sent again.
 	firstStall = 3 * time.Second
+	// maxDoubts is how many refusals in a row that might have passed make one that does not. They take about 4 s.
+	maxDoubts = 11
 )
 
 // Retry repeats each request that fails for a passing reason until its context
@@ -101,10 +103,18 @@ func retryStalled(ctx context.Context, attempt func(context.Context, *watchdog) 
 }
 
 func retry(ctx context.Context, attempt func() error) error {
+	doubts := 0
 	for backoff := firstBackoff; ; backoff = min(2*backoff, maxBackoff) {
 		err := attempt()
 		if isFinal(err) {
 			return err
+		}
+		doubts++
+		if !errors.Is(err, errDoubtful) {
+			doubts = 0
+		}
+		if doubts == maxDoubts {
+			return fmt.Errorf("%w %d times: %w", ErrRefused, doubts, err)
 		}
 		select {
 		case <-time.After(backoff/2 + rand.N(backoff/2)):

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -15,20 +17,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
-	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	"github.com/aws/smithy-go"
-	"github.com/aws/smithy-go/middleware"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/coppicefs/coppice/internal/base/s3error"
 )
 
 const (
 	// requestTimeout ends a request whose peer vanished without a word.
 	requestTimeout = 2 * time.Minute
+	// maxDocument bounds an answer that is not an object, such as a page of a listing.
+	maxDocument = 16 << 20
 	// maxDelete is the most keys that S3 takes in one request.
 	maxDelete = 1000
 	// Connections to each endpoint. 1,024 carry 30,000 Gets a second of 30 ms each.
@@ -39,15 +37,21 @@ const (
 // S3 is a Store and a Signer on any server that speaks the S3 protocol. It
 // sends each request once: wrap it in Hedge and Retry.
 type S3 struct {
-	bucket    string
+	bucket    bucket
 	prefix    string
-	foreign   func(key string) bool // It tells the keys that others wrote, in what Bucket returns.
+	foreign   func(key string) bool // It tells the keys that others wrote, in the bucket of a Source.
+	byVersion bool                  // List tells the id of each object's newest version.
 	endpoints []*endpoint
+	addresses []string
 	// See S3Config.
 	encryption, encryptionKey string
 	// Gets have connections of their own, so that a flood of them cannot hold up a commit.
 	gets, others *http.Client
-	writeOnce    atomic.Bool // See ForbidOverwrites.
+
+	// These adapt to what the store has shown of itself: see Probe.
+	upload    atomic.Int32 // It is the uploadForm that SignPut uses.
+	writeOnce atomic.Bool  // A signed PUT cannot replace its object.
+	sendMD5   atomic.Bool  // Each Put has a Content-MD5.
 }
 
 // OpenS3 prepares a client. It does not contact the store.
@@ -55,23 +59,25 @@ func OpenS3(ctx context.Context, cfg S3Config) (*S3, error) {
 	if cfg.Bucket == "" {
 		return nil, errors.New("open store: no bucket given")
 	}
-	clock := new(storeClock)
-	s := &S3{bucket: cfg.Bucket, gets: newHTTPClient(maxGetConnections, clock), others: newHTTPClient(maxOtherConnections, clock)}
-	s.encryption = cfg.Encryption
-	s.encryptionKey = cfg.EncryptionKey
-	if prefix := strings.Trim(cfg.Prefix, "/"); prefix != "" {
-		s.prefix = prefix + "/"
-	}
-	options, err := cfg.options(ctx, s.others)
+	set, err := cfg.resolve(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
-	addresses := cfg.Endpoints
+	clock := new(storeClock)
+	s := &S3{
+		bucket: bucket{name: cfg.Bucket, region: set.region}, addresses: set.addresses,
+		encryption: cfg.Encryption, encryptionKey: cfg.EncryptionKey,
+		gets: newHTTPClient(maxGetConnections, clock, set.tls), others: newHTTPClient(maxOtherConnections, clock, set.tls),
+	}
+	if prefix := strings.Trim(cfg.Prefix, "/"); prefix != "" {
+		s.prefix = prefix + "/"
+	}
+	addresses := set.addresses
 	if len(addresses) == 0 {
 		addresses = []string{""}
 	}
 	for _, address := range addresses {
-		e, err := newEndpoint(ctx, options, address, cfg.Bucket)
+		e, err := newEndpoint(ctx, set, address, s.bucket)
 		if err != nil {
 			return nil, fmt.Errorf("open store at %s: %w", cmp.Or(address, "AWS"), err)
 		}
@@ -81,14 +87,18 @@ func OpenS3(ctx context.Context, cfg S3Config) (*S3, error) {
 	return s, nil
 }
 
+// Endpoints returns those of the S3Config, or else the one that the AWS SDK's settings name. None means AWS.
+func (s *S3) Endpoints() []string { return s.addresses }
+
 // newHTTPClient keeps every connection that it opens, and queues requests when
 // all are busy. Without that bound a short stall makes each new request dial,
 // dialling takes the processor, and the stall never ends.
-func newHTTPClient(connections int, clock *storeClock) *http.Client {
+func newHTTPClient(connections int, clock *storeClock, trust *tls.Config) *http.Client {
 	return &http.Client{
 		Transport: datedTransport{clock: clock, Transport: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
 			DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+			TLSClientConfig:     trust,
 			TLSHandshakeTimeout: 10 * time.Second,
 			MaxConnsPerHost:     connections,
 			MaxIdleConnsPerHost: connections,
@@ -113,114 +123,122 @@ func (s *S3) owner(fullKey string) *endpoint {
 // Put implements Store. The signature covers the SHA-256 of data, so the store
 // refuses a body that was damaged on the way.
 func (s *S3) Put(ctx context.Context, key string, data []byte) error {
-	ctx, dog, stop := watch(ctx)
-	defer stop()
 	key = s.prefix + key
-	body := bytes.NewReader(data)
-	input := &s3.PutObjectInput{Bucket: &s.bucket, Key: &key, Body: watchedPayload{&watchedBody{Reader: body, ctx: ctx, dog: dog}, body}}
-	input.ServerSideEncryption = types.ServerSideEncryption(s.encryption)
-	if s.encryptionKey != "" {
-		input.SSEKMSKeyId = &s.encryptionKey
-	}
-	_, err := s.owner(key).client.PutObject(ctx, input, s3.WithAPIOptions(signPayload(digestOf(ctx, data)), requireAnswer(acknowledgesPut)))
-	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
-		err = errSilent // The SDK would say that it was cancelled.
+	withMD5 := s.sendMD5.Load()
+	err := s.put(ctx, key, data, withMD5)
+	// A bucket with Object Lock wants a checksum too, and says so in this way. Others are spared its cost.
+	if err != nil && !withMD5 && slices.Contains([]string{"InvalidRequest", "MissingContentMD5"}, Refusal(err).Code) {
+		s.sendMD5.Store(true)
+		err = s.put(ctx, key, data, true)
 	}
 	return translate("put", key, err)
 }
 
-// signPayload hands the SDK a payload's hash in place of computing one.
-func signPayload(hexDigest string) func(*middleware.Stack) error {
-	set := middleware.FinalizeMiddlewareFunc("ComputePayloadHash",
-		func(ctx context.Context, in middleware.FinalizeInput, next middleware.FinalizeHandler) (middleware.FinalizeOutput, middleware.Metadata, error) {
-			return next.HandleFinalize(v4.SetPayloadHash(ctx, hexDigest), in)
-		})
-	return func(stack *middleware.Stack) error {
-		_, err := stack.Finalize.Swap(set.ID(), set)
-		return err
+func (s *S3) put(ctx context.Context, key string, data []byte, withMD5 bool) error {
+	ctx, dog, stop := watch(ctx)
+	defer stop()
+	put := request{
+		method: http.MethodPut, bucket: s.bucket, key: key, header: s.putHeader(),
+		body: &watchedBody{Reader: bytes.NewReader(data), ctx: ctx, dog: dog}, size: len(data), digest: digestOf(ctx, data),
 	}
-}
-
-// requireAnswer fails a request unless the status, and the start of the body, are those of the store's acknowledgement.
-// The SDK would take any status from 200 to 299 for one, even with a gateway's page or its promise to pass the request on.
-func requireAnswer(acknowledges func(status int, start []byte) bool) func(*middleware.Stack) error {
-	judge := middleware.DeserializeMiddlewareFunc("RequireAnswer",
-		func(ctx context.Context, in middleware.DeserializeInput, next middleware.DeserializeHandler) (middleware.DeserializeOutput, middleware.Metadata, error) {
-			out, metadata, err := next.HandleDeserialize(ctx, in)
-			if reply, ok := out.RawResponse.(*smithyhttp.Response); ok && err == nil && reply.StatusCode < http.StatusMultipleChoices {
-				err = judgeAnswer(reply.Response, acknowledges)
-			}
-			return out, metadata, err
-		})
-	return func(stack *middleware.Stack) error { return stack.Deserialize.Add(judge, middleware.After) }
-}
-
-func judgeAnswer(reply *http.Response, acknowledges func(status int, start []byte) bool) error {
-	body := reply.Body
-	start, err := io.ReadAll(io.LimitReader(body, maxErrorBody))
-	reply.Body = struct {
-		io.Reader
-		io.Closer
-	}{io.MultiReader(bytes.NewReader(start), body), body}
-	if err == nil && acknowledges(reply.StatusCode, start) {
-		return nil
+	if withMD5 {
+		put.header.Set("Content-Md5", md5Of(data))
 	}
-	defer body.Close()
+	reply, document, err := s.exchange(ctx, s.owner(key), put)
 	if err != nil {
 		return err
 	}
-	return fmt.Errorf("the answer %s, %.60q, does not say that it is done: %w", reply.Status, start, decodeError(reply))
+	stored := []int{http.StatusOK, http.StatusCreated, http.StatusNoContent}
+	if !slices.Contains(stored, reply.StatusCode) || strings.TrimSpace(document) != "" {
+		return notAcknowledged(reply, document)
+	}
+	return nil
 }
 
-func acknowledgesPut(status int, start []byte) bool {
-	return (status == http.StatusOK || status == http.StatusCreated || status == http.StatusNoContent) && len(bytes.TrimSpace(start)) == 0
+// putHeader returns what every PUT says, whoever sends it.
+func (s *S3) putHeader() http.Header {
+	header := http.Header{}
+	if s.encryption != "" {
+		header.Set("X-Amz-Server-Side-Encryption", s.encryption)
+	}
+	if s.encryptionKey != "" {
+		header.Set("X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id", s.encryptionKey)
+	}
+	return header
 }
 
-func acknowledgesDelete(status int, start []byte) bool {
-	return status == http.StatusOK && bytes.Contains(start, []byte("DeleteResult"))
+// notAcknowledged describes a success that is not the store's, such as a gateway's page or its promise to pass a request on.
+func notAcknowledged(reply *http.Response, document string) error {
+	return fmt.Errorf("the answer %s, %.200q, does not say that it is done", reply.Status, document)
+}
+
+// exchange sends a request whose answer is a document, and reads that. The reply's body is closed.
+func (s *S3) exchange(ctx context.Context, e *endpoint, r request) (_ *http.Response, document string, _ error) {
+	reply, err := e.send(ctx, s.others, r)
+	if err != nil {
+		return nil, "", err
+	}
+	defer reply.Body.Close()
+	if reply.Body == http.NoBody {
+		return reply, "", nil
+	}
+	var text strings.Builder
+	text.Grow(int(min(max(reply.ContentLength, 0), maxDocument)))
+	_, err = io.Copy(&text, io.LimitReader(reply.Body, maxDocument))
+	return reply, text.String(), err
+}
+
+// ask is exchange for a request that has little or no body.
+func (s *S3) ask(ctx context.Context, e *endpoint, r request) (_ *http.Response, document string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return s.exchange(ctx, e, r)
 }
 
 // Head implements Store.
 func (s *S3) Head(ctx context.Context, key string) (Object, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	fullKey := s.prefix + key
-	out, err := s.owner(fullKey).client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.bucket, Key: &fullKey})
+	object, err := s.head(ctx, request{bucket: s.bucket, key: s.prefix + key})
+	object.Key = key
+	return object, err
+}
+
+func (s *S3) head(ctx context.Context, r request) (Object, error) {
+	r.method = http.MethodHead
+	reply, _, err := s.ask(ctx, s.owner(r.key), r)
 	if err != nil {
-		return Object{}, translate("head", fullKey, err)
+		return Object{}, translate("head", r.key, err)
 	}
-	if out.ETag == nil && out.LastModified == nil {
-		return Object{}, fmt.Errorf("head %s: the answer has neither an ETag nor a time, so it is not the store's", fullKey)
+	etag, date := reply.Header.Get("Etag"), reply.Header.Get("Last-Modified")
+	if etag == "" && date == "" {
+		return Object{}, fmt.Errorf("head %s: the answer has neither an ETag nor a time, so it is not the store's", r.key)
 	}
-	return Object{key, aws.ToInt64(out.ContentLength), unquote(out.ETag), aws.ToTime(out.LastModified)}, nil
+	modified, _ := http.ParseTime(date) // Nothing relies on it.
+	return Object{Size: max(reply.ContentLength, 0), ETag: strings.Trim(etag, `"`), Modified: modified}, nil
 }
 
 // Time returns the time of day by the store's clock, to the second. It asks with a
 // listing, whose refusal says what is wrong. It returns the zero time if the store sends no date.
 func (s *S3) Time(ctx context.Context) (time.Time, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	prefix := s.prefix + "time" // nothing is there, so the store has nothing to search
-	out, err := s.owner(prefix).client.ListObjectsV2(ctx, &s3.ListObjectsV2Input{Bucket: &s.bucket, Prefix: &prefix, MaxKeys: new(int32(1))})
+	query := url.Values{"list-type": {"2"}, "prefix": {prefix}, "max-keys": {"1"}}
+	reply, _, err := s.ask(ctx, s.owner(prefix), request{method: http.MethodGet, bucket: s.bucket, query: query})
 	if err != nil {
 		return time.Time{}, translate("list", s.prefix, err)
 	}
-	date, _ := awsmiddleware.GetServerTime(out.ResultMetadata)
+	date, _ := http.ParseTime(reply.Header.Get("Date"))
 	return date, nil
 }
 
-func unquote(etag *string) string { return strings.Trim(aws.ToString(etag), `"`) }
-
 // Delete implements Store.
 func (s *S3) Delete(ctx context.Context, keys ...string) error {
-	owned := make(map[*endpoint][]types.ObjectIdentifier)
+	owned := make(map[*endpoint][]string)
 	for _, key := range keys {
 		key = s.prefix + key
 		e := s.owner(key)
-		owned[e] = append(owned[e], types.ObjectIdentifier{Key: &key})
+		owned[e] = append(owned[e], key)
 	}
-	for e, objects := range owned {
-		for batch := range slices.Chunk(objects, maxDelete) {
+	for e, keys := range owned {
+		for batch := range slices.Chunk(keys, maxDelete) {
 			if err := s.deleteBatch(ctx, e, batch); err != nil {
 				return err
 			}
@@ -229,64 +247,34 @@ func (s *S3) Delete(ctx context.Context, keys ...string) error {
 	return nil
 }
 
-func (s *S3) deleteBatch(ctx context.Context, e *endpoint, batch []types.ObjectIdentifier) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	out, err := e.client.DeleteObjects(ctx, &s3.DeleteObjectsInput{
-		Bucket: &s.bucket,
-		Delete: &types.Delete{Objects: batch, Quiet: new(true)},
-	}, s3.WithAPIOptions(requireAnswer(acknowledgesDelete)))
-	if err != nil {
-		return translate("delete", *batch[0].Key, err)
+func (s *S3) deleteBatch(ctx context.Context, e *endpoint, keys []string) error {
+	var body bytes.Buffer
+	body.WriteString(`<Delete xmlns="http://s3.amazonaws.com/doc/2006-03-01/">`)
+	for _, key := range keys {
+		body.WriteString("<Object><Key>")
+		_ = xml.EscapeText(&body, []byte(key)) // A Buffer takes all.
+		body.WriteString("</Key></Object>")
 	}
-	for _, failed := range out.Errors {
-		if code := aws.ToString(failed.Code); code != "NoSuchKey" {
-			return translate("delete", aws.ToString(failed.Key), &smithy.GenericAPIError{Code: code, Message: aws.ToString(failed.Message)})
+	body.WriteString("<Quiet>true</Quiet></Delete>")
+	reply, document, err := s.ask(ctx, e, request{
+		method: http.MethodPost, bucket: s.bucket, query: url.Values{"delete": {""}},
+		header: http.Header{"Content-Md5": {md5Of(body.Bytes())}, "Content-Type": {"application/xml"}},
+		body:   &body, size: body.Len(), digest: digestOf(ctx, body.Bytes()),
+	})
+	if err != nil {
+		return translate("delete", keys[0], err)
+	}
+	var result struct {
+		XMLName xml.Name `xml:"DeleteResult"`
+		Error   []struct{ Key, Code, Message string }
+	}
+	if reply.StatusCode != http.StatusOK || xml.Unmarshal([]byte(document), &result) != nil {
+		return translate("delete", keys[0], notAcknowledged(reply, document))
+	}
+	for _, failed := range result.Error {
+		if refusal := (&s3error.Error{Code: failed.Code, Message: failed.Message}); refusal.Kind() != s3error.Missing {
+			return translate("delete", failed.Key, refusal)
 		}
 	}
 	return nil
-}
-
-// errorKinds lists the S3 error codes that are more than a passing failure.
-// An unknown code is taken to be transient, which only costs time.
-var errorKinds = map[string]error{
-	"NoSuchKey":                      ErrMissing,
-	"NotFound":                       ErrMissing, // a reply to HEAD has no body to hold a code
-	"InvalidRange":                   ErrRange,
-	"SlowDown":                       ErrThrottled,
-	"ServiceUnavailable":             ErrThrottled,
-	"QuotaExceeded":                  ErrFull,
-	"InsufficientStorage":            ErrFull,
-	"XMinioStorageFull":              ErrFull,
-	"XMinioAdminBucketQuotaExceeded": ErrFull,
-	"AccessDenied":                   ErrRefused,
-	"Forbidden":                      ErrRefused,
-	"InvalidAccessKeyId":             ErrRefused,
-	"SignatureDoesNotMatch":          ErrRefused,
-	"NoSuchBucket":                   ErrRefused,
-	"AllAccessDisabled":              ErrRefused,
-	"InvalidToken":                   ErrRefused,
-	"AuthorizationHeaderMalformed":   ErrRefused, // the region is wrong
-	"InvalidBucketName":              ErrRefused,
-	"PermanentRedirect":              ErrRefused,
-	"KeyTooLongError":                ErrRefused,
-	"EntityTooLarge":                 ErrRefused,
-	"InvalidArgument":                ErrRefused,
-	"NotImplemented":                 ErrRefused,
-}
-
-func translate(verb, key string, err error) error {
-	if err == nil {
-		return nil
-	}
-	if api, ok := errors.AsType[smithy.APIError](err); ok {
-		if kind, ok := errorKinds[api.ErrorCode()]; ok {
-			return fmt.Errorf("%s %s: %w (%s)", verb, key, kind, api.ErrorCode())
-		}
-	}
-	// The SDK's own wrapping says nothing new about a failed connection.
-	if network, ok := errors.AsType[*url.Error](err); ok {
-		err = network.Err
-	}
-	return fmt.Errorf("%s %s: %w", verb, key, err)
 }

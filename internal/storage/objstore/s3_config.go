@@ -3,23 +3,23 @@ package objstore
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
-	"net/http"
-	"net/url"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/smithy-go/encoding/httpbinding"
+
+	"github.com/coppicefs/coppice/internal/base/cabundle"
 )
 
 // S3Config says where a store is and how to sign for it.
 type S3Config struct {
-	// Endpoints are URLs, or host:port for plain HTTP. None means AWS. Several
-	// share the keys by hash, so every user must list them in the same order.
+	// Endpoints are URLs, or host:port for plain HTTP. None means that of the SDK's settings, or else AWS.
+	// Several share the keys by hash, so every user must list them in the same order.
 	Endpoints []string
 	Region    string // by default the SDK's, or else us-east-1
 	Bucket    string
@@ -40,67 +40,46 @@ func ParseURL(address string) (S3Config, error) {
 	return S3Config{Bucket: bucket, Prefix: prefix}, nil
 }
 
-func (cfg S3Config) options(ctx context.Context, client *http.Client) (s3.Options, error) {
-	options := s3.Options{
-		Region:                       cfg.Region,
-		Credentials:                  credentials.NewStaticCredentialsProvider(cfg.AccessKey, cfg.SecretKey, ""),
-		HTTPClient:                   client,
-		Retryer:                      aws.NopRetryer{},
-		ContinueHeaderThresholdBytes: -1, // a round trip before each large body
-		// Signatures cover what we send, and block hashes what we receive.
-		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
-		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
+// settings are an S3Config with its gaps filled.
+type settings struct {
+	addresses       []string
+	region          string
+	credentials     aws.CredentialsProvider
+	fips, dualStack bool
+	tls             *tls.Config // It is nil for the system's authorities.
+}
+
+// resolve takes what cfg leaves out from the AWS SDK's environment variables and files.
+func (cfg S3Config) resolve(ctx context.Context) (set settings, err error) {
+	const usualRegion = "us-east-1"
+	static := credentials.NewStaticCredentialsProvider(cfg.AccessKey, cfg.SecretKey, "")
+	if cfg.AccessKey != "" && len(cfg.Endpoints) > 0 { // The user's profile is then about some other store.
+		set = settings{addresses: cfg.Endpoints, region: cmp.Or(cfg.Region, usualRegion), credentials: static}
+		set.tls, err = cabundle.FromEnv()
+		return set, err
 	}
-	if cfg.AccessKey == "" {
-		defaults, err := config.LoadDefaultConfig(ctx, config.WithRegion(cfg.Region))
-		if err != nil {
-			return s3.Options{}, err
+	sdk, err := config.LoadDefaultConfig(ctx, func(o *config.LoadOptions) error {
+		o.Region = cfg.Region
+		if cfg.AccessKey != "" {
+			o.Credentials = static
 		}
-		options.Region, options.Credentials = defaults.Region, defaults.Credentials
-	}
-	options.Region = cmp.Or(options.Region, "us-east-1")
-	return options, nil
-}
-
-// An endpoint is one server of the store.
-type endpoint struct {
-	clock   *storeClock
-	client  *s3.Client
-	signer  *v4.Signer
-	options s3.Options
-	bucket  string
-	home    url.URL // where bucket is
-}
-
-func newEndpoint(ctx context.Context, options s3.Options, address, bucket string) (*endpoint, error) {
-	if address != "" {
-		if !strings.Contains(address, "://") {
-			address = "http://" + address
-		}
-		options.BaseEndpoint, options.UsePathStyle = &address, true
-	}
-	e := &endpoint{client: s3.New(options), signer: newSigner(), options: options, bucket: bucket}
-	var err error
-	e.home, err = e.locate(ctx, bucket)
-	return e, err
-}
-
-func (e *endpoint) locate(ctx context.Context, bucket string) (url.URL, error) {
-	found, err := s3.NewDefaultEndpointResolverV2().ResolveEndpoint(ctx, s3.EndpointParameters{
-		Bucket:         &bucket,
-		Region:         &e.options.Region,
-		Endpoint:       e.options.BaseEndpoint,
-		ForcePathStyle: &e.options.UsePathStyle,
+		return nil
 	})
-	return found.URI, err
-}
-
-func (e *endpoint) objectURL(ctx context.Context, bucket, key string) (_ *url.URL, err error) {
-	target := e.home
-	if bucket != e.bucket {
-		target, err = e.locate(ctx, bucket)
+	if err != nil {
+		return settings{}, err
 	}
-	target.Path = strings.TrimSuffix(target.Path, "/") + "/" + key
-	target.RawPath = httpbinding.EscapePath(target.Path, false)
-	return &target, err
+	set = settings{addresses: cfg.Endpoints, region: cmp.Or(sdk.Region, usualRegion), credentials: sdk.Credentials}
+	if client, ok := sdk.HTTPClient.(*awshttp.BuildableClient); ok {
+		set.tls = &tls.Config{RootCAs: client.GetTransport().TLSClientConfig.RootCAs}
+	}
+	options := s3.NewFromConfig(sdk).Options()
+	switch {
+	case len(set.addresses) > 0:
+	case options.BaseEndpoint != nil:
+		set.addresses = []string{*options.BaseEndpoint}
+	default:
+		set.fips = options.EndpointOptions.UseFIPSEndpoint == aws.FIPSEndpointStateEnabled
+		set.dualStack = options.EndpointOptions.UseDualStackEndpoint == aws.DualStackEndpointStateEnabled
+	}
+	return set, nil
 }

@@ -3,17 +3,10 @@ package objstore
 import (
 	"context"
 	"fmt"
-	"io"
 	"iter"
 	"net/http"
 	"net/url"
 	"strings"
-)
-
-// The bytes in a page of a listing.
-const (
-	usualPage = 256 << 10
-	maxPage   = 16 << 20
 )
 
 // List implements Store. It merges the endpoints' listings, holding one page of each.
@@ -40,7 +33,7 @@ func (s *S3) List(ctx context.Context, prefix, after string) iter.Seq2[Object, e
 					return
 				}
 			case s.foreign != nil && s.foreign(key):
-				yield(Object{}, fmt.Errorf("%w: not every endpoint of the store shows s3://%s/%s", ErrRefused, s.bucket, key))
+				yield(Object{}, fmt.Errorf("%w: not every endpoint of the store shows s3://%s/%s", ErrRefused, s.bucket.name, key))
 				return
 			}
 		}
@@ -84,63 +77,52 @@ type listing struct {
 	endpoint *endpoint
 	query    url.Values // for the next page; nil after the last
 	page     []Object
+	// If the query has a delimiter, these are the full prefixes that the page has in place of their objects.
+	directories []string
 }
 
 func (s *S3) newListing(e *endpoint, prefix, after string) *listing {
 	// XML cannot carry every byte that a key can, hence the encoding.
-	query := url.Values{"list-type": {"2"}, "encoding-type": {"url"}, "prefix": {s.prefix + prefix}}
+	query := url.Values{"encoding-type": {"url"}, "prefix": {s.prefix + prefix}}
+	start := "start-after"
+	if s.byVersion {
+		query.Set("versions", "")
+		start = "key-marker"
+	} else {
+		query.Set("list-type", "2")
+	}
 	if after != "" {
-		query.Set("start-after", s.prefix+after)
+		query.Set(start, s.prefix+after)
 	}
 	return &listing{store: s, endpoint: e, query: query}
 }
 
+// fetch replaces the page by the next.
 func (l *listing) fetch(ctx context.Context) error {
-	p, err := l.request(ctx)
+	get := request{method: http.MethodGet, bucket: l.store.bucket, query: l.query}
+	_, document, err := l.store.ask(ctx, l.endpoint, get)
 	if err != nil {
 		return err
 	}
-	if l.query.Set("continuation-token", p.next); p.next == "" {
-		l.query = nil
+	p, err := parsePage(document)
+	if err != nil {
+		return err
 	}
-	l.page = p.objects
+	switch {
+	case p.next == "":
+		l.query = nil
+	case l.store.byVersion:
+		l.query.Set("key-marker", p.next)
+		l.query.Del("version-id-marker")
+		if p.nextVersion != "" {
+			l.query.Set("version-id-marker", p.nextVersion)
+		}
+	default:
+		l.query.Set("continuation-token", p.next)
+	}
+	l.page, l.directories = p.objects, p.directories
 	for i := range l.page {
 		l.page[i].Key = strings.TrimPrefix(l.page[i].Key, l.store.prefix)
 	}
 	return nil
-}
-
-func (l *listing) request(ctx context.Context) (page, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	target, err := l.endpoint.locate(ctx, l.store.bucket)
-	if err != nil {
-		return page{}, err
-	}
-	target.RawQuery = strings.ReplaceAll(l.query.Encode(), "+", "%20")
-	request, err := l.endpoint.signedGet(ctx, &target, Range{})
-	if err != nil {
-		return page{}, err
-	}
-	reply, err := l.store.others.Do(request)
-	if err != nil {
-		return page{}, err
-	}
-	defer reply.Body.Close()
-	if reply.StatusCode != http.StatusOK {
-		return page{}, decodeError(reply)
-	}
-	var document strings.Builder
-	document.Grow(usualPage)
-	if _, err := io.Copy(&document, io.LimitReader(reply.Body, maxPage)); err != nil {
-		return page{}, err
-	}
-	return parsePage(document.String())
-}
-
-// Bucket returns a bucket, whole, under the same credentials. It is good for List alone. That fails
-// at an object which could not be read, because the endpoint that its key is assigned to does not have it.
-func (s *S3) Bucket(name string) Store {
-	foreign := func(key string) bool { return name != s.bucket || !strings.HasPrefix(key, s.prefix) }
-	return &S3{bucket: name, foreign: foreign, endpoints: s.endpoints, gets: s.gets, others: s.others}
 }

@@ -1,6 +1,7 @@
 package objstore
 
 import (
+	"cmp"
 	"errors"
 	"html"
 	"net/url"
@@ -9,10 +10,12 @@ import (
 	"time"
 )
 
-// page is one answer to ListObjectsV2.
+// page is one answer to ListObjectsV2 or ListObjectVersions. Of versions it has only the newest, unless that is a delete.
 type page struct {
-	objects []Object
-	next    string // the token for the page after it; empty on the last
+	objects     []Object
+	directories []string
+	// The next page starts at this token, or at this key and version. They are empty on the last.
+	next, nextVersion string
 }
 
 var errBadPage = errors.New("the listing is cut short, or is not one")
@@ -20,7 +23,8 @@ var errBadPage = errors.New("the listing is cut short, or is not one")
 // parsePage reads just the elements that we need. The document is flat and has no
 // CDATA, and a general XML decoder took three quarters of an import's time.
 func parsePage(document string) (p page, err error) {
-	var truncated, encoded, ended bool
+	var truncated, encoded, ended, latest bool
+	var prefix, nextKey string
 	var o Object
 	for rest, more := document, true; more && err == nil; {
 		var tag, text string
@@ -35,24 +39,51 @@ func parsePage(document string) (p page, err error) {
 			o.Size, err = strconv.ParseInt(text, 10, 64)
 		case "LastModified":
 			o.Modified, err = time.Parse(time.RFC3339, text)
-		case "/Contents":
+		case "StorageClass":
+			o.Archived = text == "GLACIER" || text == "DEEP_ARCHIVE"
+		case "VersionId":
+			o.Version = html.UnescapeString(text)
+		case "IsLatest":
+			latest = text == "true"
+		case "/Contents", "/Version", "/DeleteMarker":
 			if o.Key == "" || o.Size < 0 {
 				err = errBadPage
 			}
-			p.objects, o = append(p.objects, o), Object{}
+			if tag == "/Contents" || tag == "/Version" && latest {
+				p.objects = append(p.objects, o)
+			}
+			o, latest = Object{}, false
+		case "Prefix":
+			prefix = html.UnescapeString(text)
+		case "/CommonPrefixes":
+			p.directories = append(p.directories, prefix)
+		case "NextKeyMarker":
+			nextKey = html.UnescapeString(text)
+		case "NextVersionIdMarker":
+			p.nextVersion = html.UnescapeString(text)
 		case "IsTruncated":
 			truncated = text == "true"
 		case "NextContinuationToken":
 			p.next = html.UnescapeString(text)
 		case "EncodingType":
 			encoded = text == "url"
-		case "/ListBucketResult":
+		case "/ListBucketResult", "/ListVersionsResult":
 			ended = true
 		}
 	}
-	for i := 0; encoded && err == nil && i < len(p.objects); i++ {
-		p.objects[i].Key, err = url.QueryUnescape(p.objects[i].Key)
+	decode := func(key *string) {
+		if encoded && err == nil {
+			*key, err = url.QueryUnescape(*key)
+		}
 	}
+	for i := range p.objects {
+		decode(&p.objects[i].Key)
+	}
+	for i := range p.directories {
+		decode(&p.directories[i])
+	}
+	decode(&nextKey)
+	p.next = cmp.Or(p.next, nextKey)
 	if !truncated {
 		p.next = ""
 	}

@@ -14,7 +14,7 @@ const awsPage = `<?xml version="1.0" encoding="UTF-8"?>
   <EncodingType>url</EncodingType></ListBucketResult>`
 
 func TestParsePage(t *testing.T) {
-	want := []Object{{"a b+</c", 7, "9f-2", time.Date(2026, 1, 2, 3, 4, 5, 0, time.UTC)}}
+	want := []Object{{Key: "a b+</c", Size: 7, ETag: "9f-2", Modified: time.Date(2026, 1, 2, 3, 4, 5, 0, time.UTC)}}
 	if p, err := parsePage(awsPage); err != nil || p.next != "1u&e=" || !slices.Equal(p.objects, want) {
 		t.Errorf("got %+v, %v", p, err)
 	}

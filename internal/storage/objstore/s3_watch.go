@@ -35,9 +35,3 @@ func (b *watchedBody) Read(p []byte) (int, error) {
 	Moved(b.ctx, to-int64(n), to)
 	return n, err
 }
-
-// watchedPayload can also seek, as the SDK needs.
-type watchedPayload struct {
-	*watchedBody
-	io.Seeker
-}

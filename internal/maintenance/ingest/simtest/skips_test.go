@@ -25,7 +25,7 @@ func TestAnImportWhoseLastAnswerIsLostHasNamedWhatItSkipped(t *testing.T) {
 		}
 		var skipped []string
 		err := ingest.Run(t.Context(), ingest.Config{
-			Log: node.Log, Latest: node.Replica.Latest, List: bucket.List, Owned: func(string) bool { return false },
+			Log: node.Log, Latest: node.Replica.Latest, Source: objstore.Source{List: bucket.List}, Owned: func(string) bool { return false },
 			Commit: func(_ context.Context, req *commit.Request, ops ...*api.Op) (uint64, error) {
 				req.Write = committest.WriteOf(ops...)
 				outcome := node.SendRequest(req).Outcome()

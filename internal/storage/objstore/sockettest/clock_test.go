@@ -33,7 +33,7 @@ func TestRequestsAreSignedByTheStoresClock(t *testing.T) {
 		if _, err := store.Get(t.Context(), "key", objstore.Range{}); err != nil {
 			t.Errorf("with the store %v ahead: %v", lead, err)
 		}
-		put, putErr := store.SignPut(t.Context(), "key", 1, [32]byte{})
+		put, putErr := store.SignPut(t.Context(), "key", objstore.Content{Size: 1})
 		get, getErr := store.SignGet(t.Context(), "key", objstore.Range{Length: 1})
 		if putErr != nil || getErr != nil {
 			t.Fatal(putErr, getErr)

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -22,6 +23,11 @@ import (
 func runS3(t *testing.T, cfg objstore.S3Config) {
 	t.Parallel()
 	store := fakestoretest.Open(t, cfg)
+	traits, err := store.Probe(t.Context())
+	if err != nil || traits.TakesWrongBodies {
+		t.Errorf("the probe found %+v, %v", traits, err)
+	}
+	t.Logf("%+v", traits)
 	var signing sync.WaitGroup
 	signing.Go(func() { storetest.RunSigner(t, store, store) })
 	storetest.Run(t, store)
@@ -71,7 +77,11 @@ func TestAListingForAnImportFailsAtObjectsThatOnlySomeEndpointsShow(t *testing.T
 	both := first.Config
 	both.Endpoints, both.Prefix = []string{first.Address, second.Address}, "tree"
 	count := func() (n int, err error) {
-		for _, err := range fakestoretest.Open(t, both).Bucket(both.Bucket).List(t.Context(), "raw/", "") {
+		source, err := fakestoretest.Open(t, both).OpenSource(t.Context(), &api.ImportRequest{Bucket: both.Bucket, Prefix: "raw/"})
+		if err != nil {
+			return 0, err
+		}
+		for _, err := range source.List(t.Context(), "raw/", "") {
 			if err != nil {
 				return n, err
 			}

@@ -2,7 +2,6 @@ package sockettest
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -48,7 +47,7 @@ func TestABucketThatRequiresEncryption(t *testing.T) {
 	if err := store.Put(t.Context(), "direct", data); err != nil {
 		t.Error(err)
 	}
-	signed, err := store.SignPut(t.Context(), "signed", int64(len(data)), sha256.Sum256(data))
+	signed, err := store.SignPut(t.Context(), "signed", objstore.ContentOf(data))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -66,20 +65,5 @@ func TestABucketThatRequiresEncryption(t *testing.T) {
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		t.Errorf("a signed upload: %s", response.Status)
-	}
-}
-
-func TestAStoreThatTakesUnsignedHeadersIsNoticed(t *testing.T) {
-	for _, lax := range []bool{false, true} {
-		cfg := storeBehind(t, func(r *http.Request) bool {
-			if lax {
-				r.Header.Del("X-Amz-Meta-Unsigned")
-			}
-			return true
-		})
-		accepted, err := fakestoretest.Open(t, cfg).TryUnsignedHeader(t.Context(), "key", []byte("data"))
-		if err != nil || accepted != lax {
-			t.Errorf("lax is %v: got %v, %v", lax, accepted, err)
-		}
 	}
 }

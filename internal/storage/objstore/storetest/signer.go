@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -32,7 +31,7 @@ func RunSigner(t *testing.T, s objstore.Store, signer objstore.Signer) {
 func RunUnsignedHeaders(t *testing.T, signer objstore.Signer) {
 	t.Helper()
 	data := content(100)
-	put, err := signer.SignPut(t.Context(), "unsigned/object", int64(len(data)), sha256.Sum256(data))
+	put, err := signer.SignPut(t.Context(), "unsigned/object", objstore.ContentOf(data))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,7 +43,7 @@ func RunUnsignedHeaders(t *testing.T, signer objstore.Signer) {
 
 func checkSignedRoundTrip(ctx context.Context, signer objstore.Signer, key string) error {
 	data := content(5000)
-	put, putErr := signer.SignPut(ctx, key, int64(len(data)), sha256.Sum256(data))
+	put, putErr := signer.SignPut(ctx, key, objstore.ContentOf(data))
 	get, getErr := signer.SignGet(ctx, key, objstore.Range{Offset: 100, Length: 100})
 	if err := cmp.Or(putErr, getErr); err != nil {
 		return err
@@ -64,9 +63,11 @@ func checkSignedRoundTrip(ctx context.Context, signer objstore.Signer, key strin
 func checkForgeries(ctx context.Context, s objstore.Store, signer objstore.Signer) error {
 	const key = "forged/object"
 	data, other := []byte("the content that was signed"), []byte("other content, just as long")
-	put, putErr := signer.SignPut(ctx, key, int64(len(data)), sha256.Sum256(data))
-	theirs, theirErr := signer.SignPut(ctx, key, int64(len(other)), sha256.Sum256(other))
-	short, shortErr := signer.SignPut(ctx, key, 1, sha256.Sum256(data))
+	put, putErr := signer.SignPut(ctx, key, objstore.ContentOf(data))
+	theirs, theirErr := signer.SignPut(ctx, key, objstore.ContentOf(other))
+	cut := objstore.ContentOf(data)
+	cut.Size = 1
+	short, shortErr := signer.SignPut(ctx, key, cut)
 	get, getErr := signer.SignGet(ctx, key, objstore.Range{Length: 1})
 	if err := cmp.Or(putErr, theirErr, shortErr, getErr); err != nil {
 		return err
