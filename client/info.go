@@ -16,9 +16,7 @@ type Info struct {
 	PathAttached uint64
 	// Allowance is set only by a view from [View.WithAllowances].
 	Allowance *Allowance
-	// File is set only by a view from [View.WithLastBody]. It is all in memory, so it need not be closed.
-	File *File
-	Err  error // only from StatAll: why this path has no Entry
+	Err       error // only from StatAll: why this path has no Entry
 }
 
 // IsDir reports whether there is an entry and it is a directory.

@@ -10,7 +10,7 @@ import (
 type (
 	// LockRange is the bytes from First to Last, and whether they are locked exclusively or shared.
 	LockRange = api.LockRange
-	// Holder is the client that has a lock or a mark.
+	// Holder is the client that has a lock, or a file open.
 	Holder = api.Holder
 )
 
@@ -47,8 +47,6 @@ type LockOptions struct {
 	Length uint64 // 0 means up to the end, however long the file grows
 	// Wait queues behind those who asked before, for as long as the context lasts. Deadlocks are not detected.
 	Wait bool
-	// Seen, a version, locks the file only if the path has led to it since.
-	Seen *uint64
 	// Base, if it is set, is the entry that the path starts from, wherever that is now.
 	Base *api.Ref
 }
@@ -63,7 +61,7 @@ func (o LockOptions) Range() *LockRange {
 }
 
 func (o LockOptions) request(path string) conn.LockRequest {
-	return conn.LockRequest{Base: o.Base, Path: path, Seen: o.Seen, Range: o.Range(), Wait: o.Wait}
+	return conn.LockRequest{Base: o.Base, Path: path, Range: o.Range(), Wait: o.Wait}
 }
 
 // Held returns the ranges that the owner has been granted and has not given up. They must not be changed.
@@ -75,7 +73,7 @@ func (l *Lock) Held() []*LockRange {
 // Acquire adds a range to what is held, or changes its mode, as fcntl(2) does. It fails with [ErrBusy] if
 // another owner is in the way. After a failure the owner holds what it did before, except that a change
 // from exclusive to shared that ends in [ErrUnknown] counts as made.
-// Path and o.Seen matter only if it holds nothing yet.
+// Path and o.Base matter only if it holds nothing yet.
 func (l *Lock) Acquire(ctx context.Context, path string, o LockOptions) error {
 	return l.owner.Acquire(ctx, o.request(path))
 }

@@ -16,8 +16,6 @@ type View struct {
 	lagging bool
 	// allowances makes Stat and StatAll fill in Info.Allowance.
 	allowances bool
-	// lastBody makes StatAll fill in Info.File.
-	lastBody   bool
 	unfinished bool // Files may be read although they are unfinished.
 }
 
@@ -58,13 +56,6 @@ func (c *Client) ParseView(text string) View {
 // WithAllowances returns a view whose Stat and StatAll also tell what this client may write at each path.
 func (v View) WithAllowances() View {
 	v.allowances = true
-	return v
-}
-
-// WithLastBody returns a view whose StatAll also opens its last path, if that is a finished file
-// which is small enough to be stored inline. That saves a request.
-func (v View) WithLastBody() View {
-	v.lastBody = true
 	return v
 }
 
@@ -116,10 +107,6 @@ func (v View) StatAll(ctx context.Context, paths []string) ([]Info, error) {
 			info.Err = conn.Err(found.Error)
 			infos = append(infos, info)
 		}
-		if last := stats.Found[n-1]; last.Body != nil && n == len(paths) {
-			content := &api.Content{Version: stats.Version, Entry: last.Entry, Data: last.Body.Data}
-			infos[len(infos)-1].File = v.client.newFile(ctx, paths[n-1], content)
-		}
 		if paths = paths[n:]; len(paths) > 0 && len(infos) == n {
 			v.at = v.client.At(stats.Version).at
 			v.lagging = false
@@ -139,7 +126,7 @@ func statBatch(paths []string) int {
 }
 
 func (v View) stat(ctx context.Context, paths []string) (*api.Stats, error) {
-	stat := &api.Stat{Paths: paths, At: v.selector(), Allowances: v.allowances, LastBody: v.lastBody}
+	stat := &api.Stat{Paths: paths, At: v.selector(), Allowances: v.allowances}
 	return v.client.conn.Stat(ctx, stat)
 }
 

@@ -127,10 +127,6 @@ func (a *appenders) write(ctx context.Context, k *worker) error {
 		}
 	}
 	err = settle(ctx, writer)
-	if unsettled(err) {
-		decide(k, unknown, unsaved...)
-		return nil
-	}
 	if err == nil {
 		decide(k, acknowledged, unsaved...)
 	}

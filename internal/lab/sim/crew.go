@@ -101,16 +101,11 @@ func passing(err error) bool {
 	return api.CodeOf(err).Transient() || errors.Is(err, client.ErrOverQuota) && strings.Contains(err.Error(), "bucket is full")
 }
 
-// unsettled reports whether a Writer says that nobody can tell any more if it has saved its appends.
-func unsettled(err error) bool {
-	return errors.Is(err, client.ErrUnknown) && strings.Contains(err.Error(), "look at the file")
-}
-
-// settle saves a Writer's changes, however many tries that takes, unless they are unsettled.
+// settle saves a Writer's changes, however many tries that takes.
 func settle(ctx context.Context, writer *client.Writer) error {
 	for {
 		_, err := writer.Sync()
-		if !passing(err) || unsettled(err) || !retry.Sleep(ctx, 100*ms) {
+		if !passing(err) || !retry.Sleep(ctx, 100*ms) {
 			return err
 		}
 	}

@@ -27,10 +27,6 @@ func (s *scribes) work(ctx context.Context, k *worker) error {
 	for n := 0; k.going(100 * ms); n++ {
 		path := fmt.Sprintf("/scribes/%s-%d", k.name, n)
 		model, err := s.write(ctx, k, path)
-		if unsettled(err) {
-			k.world.count("saves unsettled", 1)
-			continue
-		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
@@ -53,7 +49,7 @@ func (s *scribes) write(ctx context.Context, k *worker, path string) (model []by
 	defer writer.Close()
 	for k.going(150 * ms) {
 		model, err = s.edit(ctx, k, writer, path, model)
-		if err != nil && !passing(err) || unsettled(err) {
+		if err != nil && !passing(err) {
 			return nil, err
 		}
 	}

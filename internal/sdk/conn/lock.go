@@ -32,7 +32,6 @@ func (c *Conn) NewLock(flock bool) *Lock {
 type LockRequest struct {
 	Base  *api.Ref // The path starts from this.
 	Path  string
-	Seen  *uint64 // If it is set, the path must have led to the file since this version.
 	Range *api.LockRange
 	Wait  bool
 }
@@ -90,7 +89,6 @@ func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err er
 	}
 	if len(l.held) > 0 {
 		o.Base, o.Path = nil, ""
-		o.Seen = nil
 	}
 	// The servers must never have less than the owner believes.
 	// So it first gets all that it lacks, which may fail or wait, and only then gives anything up.
@@ -98,7 +96,7 @@ func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err er
 	both := lockranges.Strongest(l.held, o.Range)
 	weakens := !lockranges.Equal(both, wanted)
 	if !weakens || !lockranges.Equal(both, l.held) {
-		granted, err := l.obtain(ctx, &api.Lock{Path: o.Path, Ranges: both, Wait: o.Wait}, o)
+		granted, err := l.obtain(ctx, &api.Lock{Path: o.Path, Ranges: both, Wait: o.Wait}, o.Base)
 		if !granted {
 			return false, err
 		}
@@ -115,7 +113,7 @@ func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err er
 }
 
 // obtain asks for at least all that is held, and waits if op says so.
-func (l *Lock) obtain(ctx context.Context, op *api.Lock, file LockRequest) (granted bool, err error) {
+func (l *Lock) obtain(ctx context.Context, op *api.Lock, base *api.Ref) (granted bool, err error) {
 	if l.needsRepair() || l.unsure && len(l.held) == 0 {
 		// The servers may still have the owner on another file, or with more than it holds. It would
 		// keep that while it waits, or give it up ahead of the writes that are on their way.
@@ -123,7 +121,7 @@ func (l *Lock) obtain(ctx context.Context, op *api.Lock, file LockRequest) (gran
 			return false, err
 		}
 	}
-	if err := l.send(ctx, op, file); err != nil {
+	if err := l.send(ctx, op, base); err != nil {
 		return false, err
 	}
 	if !op.GetWait() {
@@ -146,16 +144,10 @@ func (l *Lock) obtain(ctx context.Context, op *api.Lock, file LockRequest) (gran
 }
 
 // send sends a change of the lock, and notes whether the servers are now known to agree with this client.
-func (l *Lock) send(ctx context.Context, op *api.Lock, file LockRequest) error {
+func (l *Lock) send(ctx context.Context, op *api.Lock, base *api.Ref) error {
 	op.Claim = l.number
 	op.Flock = l.flock
-	var ops []*api.Op
-	if file.Seen != nil {
-		ops = append(ops, &api.Op{
-			Base: file.Base, Op: &api.Op_Guard{Guard: &api.Guard{Path: file.Path, Seen: *file.Seen}},
-		})
-	}
-	ops = append(ops, &api.Op{Base: file.Base, Op: &api.Op_Lock{Lock: op}})
+	ops := []*api.Op{{Base: base, Op: &api.Op_Lock{Lock: op}}}
 	_, err := l.conn.sendUnder(ctx, l.lease, Request{Ops: ops})
 	if err == nil || errors.Is(err, api.Code_UNKNOWN) {
 		l.changes++
@@ -222,7 +214,7 @@ func (l *Lock) set(ctx context.Context, ranges []*api.LockRange) error {
 	if err := l.conn.claims.awaitFlights(ctx, l.lease); err != nil {
 		return err
 	}
-	return l.send(ctx, &api.Lock{Ranges: ranges}, LockRequest{})
+	return l.send(ctx, &api.Lock{Ranges: ranges}, nil)
 }
 
 // afterCall runs after each call. It leaves the lease if the lock no longer needs one, or arranges a repair if it

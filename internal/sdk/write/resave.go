@@ -48,10 +48,11 @@ func (f *Files) Resave(ctx context.Context, name, path string) (Saved, error) {
 func (f *Files) resave(ctx context.Context, kept *keptFile, path string, careful bool) (Saved, error) {
 	record := &kept.record
 	h, r, err := f.restore(ctx, kept)
-	defer h.Close()
 	if err != nil {
+		h.Close()
 		return Saved{}, err
 	}
+	defer h.Close()
 	r.careful = careful && !h.OnlyAppended()
 	r.to, err = h.destination(record, path)
 	if err != nil {
