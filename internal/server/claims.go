@@ -50,11 +50,7 @@ func (se *session) awaitLock(ctx context.Context, req *api.AwaitLock) (*api.Lock
 		}
 		state := &api.LockState{Version: s.Number, Waiting: waiting}
 		if !waiting {
-			path, err := claims.Marked(rows, req.GetLease(), req.GetClaim())
-			if path != "" && se.pass.Allowance(path).GetWrite() {
-				state.Marked = path
-			}
-			return state, err
+			return state, nil
 		}
 		select {
 		case <-changed:
@@ -126,20 +122,11 @@ func addWriter(src block.Source, latest *catalog.Tree, file namespace.Named, e *
 			e.Writers++
 		}
 	}
-	e.Resumed = file.Resumed()
 	if latest == nil {
 		return nil
 	}
 	rows := catalog.Open(src, *latest)
-	live, err := claims.LiveMarks(rows, file.Name)
-	if err != nil {
-		return err
-	}
-	e.DeadWriters = max(e.GetWriters(), live) - live
-	e.Writer, err = claims.Writer(rows, file.Name)
-	if err != nil {
-		return err
-	}
+	e.DeadWriters = e.GetWriters()
 	for open, err := range claims.WritersOf(rows, file) {
 		if err != nil {
 			return err

@@ -1,10 +1,9 @@
-// Package claims keeps locks on files, and marks of files that are being written, as rows of the catalog.
+// Package claims keeps locks on files, and the leases that they are held under, as rows of the catalog.
+// Such a lease also says whether the named writers of a file are alive: see writers.go.
 //
-// Entries of the tree have no identity but their paths, and paths change. So the claimed paths are
-// mirrored in a trie, whose nodes do have identities. A claim names its file's node, and a move
-// relinks one node, however many files or claims lie beneath it. Keying claims by their paths would
-// be simpler, but then a move would rewrite a row for each. Locks and marks have a trie each, so that
-// "is anything beneath this directory being written?" is one descent.
+// A lock must follow its file through moves, and outlast a restore, which changes ids. So the locked paths are
+// mirrored in a trie. A claim names its file's node, and a move relinks one node, however many files or claims lie
+// beneath it. Keying claims by their paths would be simpler, but then a move would rewrite a row for each.
 //
 //	lease ─▶ its claims ─▶ node of the file ─▶ node of its directory ─▶ … ─▶ node of "/"
 //	             ▲               │
@@ -15,8 +14,6 @@
 //   - A node that the root reaches stands for the entry at that path. One whose entry was removed or
 //     replaced is cut loose, with all beneath it, and lives on until its claims end, as an unlinked file does.
 //   - No two owners hold ranges of one node that conflict, and every waiter is kept waiting by some holder.
-//   - A marked file's entry counts its live marks, and those whose leases ended. So a copy, a
-//     version, or an item of the trash is unfinished without any help from the catalog.
 package claims
 
 import (
@@ -47,7 +44,7 @@ type claim = catalog.Item[*catalog.Claim]
 // The roles that a claim can have on its file. One that waits for more than it holds has two.
 const (
 	exclusive = "x" // It holds at least one exclusive range.
-	shared    = "s" // It holds only shared ranges, or is a mark.
+	shared    = "s" // It holds only shared ranges, or is a mark of a format before 6.
 	waiting   = "w"
 )
 
@@ -142,9 +139,9 @@ func (e Editor) count(leaseKey, nodeKey string, delta int) error {
 	node.Claims += uint32(delta)
 	switch {
 	case lease.Value.GetClaims() > api.MaxClaims:
-		return api.Errorf(api.Code_OVER_QUOTA, "", "one client cannot have over %d locks and marks", api.MaxClaims)
+		return api.Errorf(api.Code_OVER_QUOTA, "", "one client cannot have over %d locks", api.MaxClaims)
 	case node.GetClaims() > api.MaxClaimsPerFile:
-		return api.Errorf(api.Code_OVER_QUOTA, "", "one file cannot have over %d locks or marks", api.MaxClaimsPerFile)
+		return api.Errorf(api.Code_OVER_QUOTA, "", "one file cannot have over %d locks", api.MaxClaimsPerFile)
 	}
 	return e.Set(catalog.ClaimLeases.Set(leaseKey, lease.Value), catalog.ClaimNodes.Set(nodeKey, node))
 }
@@ -176,13 +173,6 @@ func Check(op *api.Op) error {
 		if seconds == 0 || float64(seconds) > api.MaxClaimLease.Seconds() || len(o.TakeClaimLease.GetMachine()) > api.MaxName {
 			return api.Errorf(api.Code_INVALID, "", "a claim lease lasts from 1 second to %v, and names its machine in up to %d bytes", api.MaxClaimLease, api.MaxName)
 		}
-	case *api.Op_Mark:
-		if !o.Mark.GetFinish() {
-			return checkMark(o.Mark)
-		}
-		if o.Mark.GetPath() != "" {
-			return api.Errorf(api.Code_INVALID, "", "a mark is finished by its number alone, without a path")
-		}
 	case *api.Op_Lock:
 		if err := checkRanges(o.Lock.GetRanges()); err != nil {
 			return err
@@ -194,19 +184,9 @@ func Check(op *api.Op) error {
 	return nil
 }
 
-func checkMark(op *api.Mark) error {
-	switch op.GetCount() {
-	case api.Mark_CLAIMED:
-		return checkPath(op.GetPath())
-	case api.Mark_UNCLAIMED, api.Mark_NOT_COUNTED:
-		return api.CheckPath(op.GetPath())
-	}
-	return api.Errorf(api.Code_INVALID, "", "a mark cannot be counted in way %d", op.GetCount())
-}
-
 func checkPath(path string) error {
 	if strings.Count(path, "/") > api.MaxClaimDepth {
-		return api.Errorf(api.Code_INVALID, "", "a file over %d levels deep cannot be locked or marked", api.MaxClaimDepth)
+		return api.Errorf(api.Code_INVALID, "", "a file over %d levels deep cannot be locked", api.MaxClaimDepth)
 	}
 	return api.CheckPath(path)
 }

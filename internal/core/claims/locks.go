@@ -42,7 +42,7 @@ func (e Editor) Lock(lease *api.Lease, op *api.Lock) error {
 
 	next := &catalog.Claim{Kind: kindOf(op), Node: old.Value.GetNode(), Held: op.GetRanges()}
 	if old.Value == nil {
-		next.Node, err = e.ensure(Locks, op.GetPath())
+		next.Node, err = e.ensure(op.GetPath())
 		if err != nil {
 			return err
 		}
@@ -96,7 +96,7 @@ func Blockers(b catalog.Catalog, lease *api.Lease, op *api.Lock) (path string, l
 	if own.Value != nil {
 		path, err = pathOf(b, node)
 	} else if path != "" {
-		node, err = Locks.Find(b, path)
+		node, err = find(b, path)
 	}
 	if err != nil || node == "" {
 		return "", nil, err
@@ -213,7 +213,7 @@ func Test(b catalog.Catalog, req *api.TestLock) (*api.Holder, *api.LockRange, er
 	if err := cmp.Or(checkPath(op.GetPath()), checkRanges(op.GetRanges())); err != nil {
 		return nil, nil, err
 	}
-	node, err := Locks.Find(b, op.GetPath())
+	node, err := find(b, op.GetPath())
 	if err != nil || node == "" {
 		return nil, nil, err
 	}

@@ -10,7 +10,7 @@ import (
 // KeepLocksOfFiles is for a path whose entry has been rewritten or removed in tree.
 // Each lock at or beneath the path stays if its own path still leads to a file. The others are cut loose.
 func (e Editor) KeepLocksOfFiles(path string, tree *namespace.Editor) error {
-	top, err := Locks.Find(e.Catalog(), path)
+	top, err := find(e.Catalog(), path)
 	if err != nil || top == "" {
 		return err
 	}
@@ -32,7 +32,7 @@ func (e Editor) KeepLocksOfFiles(path string, tree *namespace.Editor) error {
 		}
 		wasFile := node.GetClaims() > 0
 		if at.entry == nil || at.entry.Form == namespace.Symlink || at.entry.IsDir() == wasFile {
-			if err := e.moveNode(Locks, at.node, ""); err != nil {
+			if err := e.moveNode(at.node, ""); err != nil {
 				return err
 			}
 			continue
@@ -61,7 +61,7 @@ func (e Editor) KeepLocksOfFiles(path string, tree *namespace.Editor) error {
 // fetched side by side. It takes what it spends from work, and stops if that runs out. After an error it returns what it has found.
 func LockedBeneath(b catalog.Catalog, dir string, work *int) (paths []string) {
 	const perNode = 512
-	top, err := Locks.Find(b, dir)
+	top, err := find(b, dir)
 	if err != nil || top == "" {
 		return nil
 	}

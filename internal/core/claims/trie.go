@@ -8,27 +8,25 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 )
 
-// Trie names one of the two tries. It is the parent of that trie's node for "/", whose name is empty.
-type Trie string
-
-// The two tries.
+// These are the parents of the nodes for "/", whose name is empty.
 const (
-	Locks Trie = "locks"
-	Marks Trie = "marks"
+	locksTrie = "locks"
+	// Formats before 6 had a second trie, for files that were being written. Its rows go as their leases end.
+	marksTrie = "marks"
 )
 
 func edgeKey(parent, name string) string { return parent + "/" + name }
 
-func isTrie(key string) bool { return key == string(Locks) || key == string(Marks) }
+func isTrie(key string) bool { return key == locksTrie || key == marksTrie }
 
 // elements splits a path into the names that lead from a trie to its node.
 func elements(path string) func(func(string) bool) {
 	return strings.SplitSeq(strings.TrimSuffix(path, "/"), "/")
 }
 
-// Find returns the node of a path, or "" if nothing at or beneath the path is claimed.
-func (t Trie) Find(b catalog.Catalog, path string) (string, error) {
-	node := string(t)
+// find returns the node of a path, or "" if nothing at or beneath the path is claimed.
+func find(b catalog.Catalog, path string) (string, error) {
+	node := locksTrie
 	for name := range elements(path) {
 		edge, err := catalog.ClaimEdges.Get(b, edgeKey(node, name))
 		if err != nil || edge.Value == nil {
@@ -39,15 +37,10 @@ func (t Trie) Find(b catalog.Catalog, path string) (string, error) {
 	return node, nil
 }
 
-// Any reports whether anything at or beneath a path is locked or marked.
+// Any reports whether anything at or beneath a path is locked.
 func Any(b catalog.Catalog, path string) (bool, error) {
-	for _, t := range [...]Trie{Locks, Marks} {
-		node, err := t.Find(b, path)
-		if err != nil || node != "" {
-			return node != "", err
-		}
-	}
-	return false, nil
+	node, err := find(b, path)
+	return node != "", err
 }
 
 func getNode(b catalog.Catalog, key string) (*catalog.ClaimNode, error) {
@@ -74,8 +67,8 @@ func pathOf(b catalog.Catalog, key string) (string, error) {
 }
 
 // ensure returns the node of a path, and makes whatever is missing on the way.
-func (e Editor) ensure(t Trie, path string) (string, error) {
-	node := string(t)
+func (e Editor) ensure(path string) (string, error) {
+	node := locksTrie
 	for name := range elements(path) {
 		edge, err := catalog.ClaimEdges.Get(e.Catalog(), edgeKey(node, name))
 		if err != nil {
@@ -121,19 +114,24 @@ func (e Editor) prune(key string) error {
 	return nil
 }
 
-// Detach cuts loose the claims at and beneath a path, whose entry has been removed or replaced.
-func (e Editor) Detach(t Trie, path string) error { return e.Move(t, path, "") }
+// Move has the claims at and beneath one path follow their entries to another, and cuts loose those that were there.
+func (e Editor) Move(from, to string) error {
+	if err := e.movePath(to, ""); err != nil {
+		return err
+	}
+	return e.movePath(from, to)
+}
 
-// Move has the claims at and beneath one path follow their entries to another, at which there must be none.
-func (e Editor) Move(t Trie, from, to string) error {
-	key, err := t.Find(e.Catalog(), from)
+func (e Editor) movePath(from, to string) error {
+	key, err := find(e.Catalog(), from)
 	if err != nil || key == "" {
 		return err
 	}
-	return e.moveNode(t, key, to)
+	return e.moveNode(key, to)
 }
 
-func (e Editor) moveNode(t Trie, key, to string) error {
+// moveNode gives a node a path, or cuts it loose if that is empty.
+func (e Editor) moveNode(key, to string) error {
 	old, err := getNode(e.Catalog(), key)
 	if err != nil {
 		return err
@@ -145,7 +143,7 @@ func (e Editor) moveNode(t Trie, key, to string) error {
 	if to != "" {
 		slash := strings.LastIndexByte(to, '/')
 		node.Name = to[slash+1:]
-		node.Parent, err = e.ensure(t, to[:slash])
+		node.Parent, err = e.ensure(to[:slash])
 		if err != nil {
 			return err
 		}

@@ -115,7 +115,7 @@ func Writers(b catalog.Catalog, r namespace.Reader, root *namespace.Entry, path 
 				return
 			}
 			if b.Meter != nil {
-				b.Meter.Work += workPerFile
+				b.Meter.Work += workPerFile + file.StringBytes()
 			}
 			for open, err := range WritersOf(b, file) {
 				if !yield(open, err) || err != nil {

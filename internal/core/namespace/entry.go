@@ -70,8 +70,8 @@ type Extra struct {
 	Attrs        string // names and values, in order of name
 	QuotaBytes   uint64
 	QuotaEntries uint64
-	Writers      uint64 // How many writers have marked the file and not finished it, whether they are alive or dead.
-	Resumed      uint64 // This version last took all dead writers off that count, unless it is 0.
+	Writers      uint64 // This counts dead writers that have no names, as all those of formats before 6 are.
+	Resumed      uint64 // Only format 5 set this. It is kept so that its entries encode as they were stored.
 	Rules        string // What a directory asks of all beneath it, encoded as Attrs is.
 	named        writerSet
 }

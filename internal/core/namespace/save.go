@@ -328,6 +328,7 @@ func (e *Editor) Finish(op *api.Finish, live Liveness) (Effect, error) {
 		return Effect{}, err
 	}
 	like, opened := at.entry.metadata(), e.openedAt(at)
+	e.work += len(like.writerSet())
 	if op.GetWriter() != 0 {
 		like.RemoveWriters(func(w Writer) bool {
 			return w.Name == op.GetWriter() && w.Opened != opened && w.Saved >= op.GetNumber()

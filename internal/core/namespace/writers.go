@@ -2,11 +2,8 @@ package namespace
 
 import "github.com/coppicefs/coppice/api"
 
-// Writers returns how many writers have marked the file and not finished it.
+// Writers returns how many dead writers without names the file has.
 func (e *Entry) Writers() uint64 { return e.extra().Writers }
-
-// Resumed returns the version in which the file's dead writers were last taken off that count, or 0 if they never were.
-func (e *Entry) Resumed() uint64 { return e.extra().Resumed }
 
 // View returns the tree as it stands, to be read before the next edit.
 func (e *Editor) View() (r Reader, root *Entry) { return e.reader(), e.root }
@@ -49,20 +46,4 @@ func (e *Editor) Exists(path string) (bool, error) {
 		return false, nil
 	}
 	return err == nil, err
-}
-
-// SetWriters changes what Writers returns for the file at path. Resumed says that the count leaves out writers who died.
-func (e *Editor) SetWriters(path string, writers uint64, resumed bool) (Effect, error) {
-	at, err := e.walkToEntry(path, 0)
-	if err != nil {
-		return Effect{}, err
-	}
-	x := at.entry.extra()
-	x.Writers = writers
-	if resumed {
-		x.Resumed = e.version
-	}
-	like := &Entry{Mode: at.entry.Mode, Mtime: at.entry.Mtime}
-	like.setExtra(x)
-	return e.update(at, like), nil
 }

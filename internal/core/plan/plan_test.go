@@ -34,7 +34,7 @@ func TestWhichWritesCanBeAppliedSideBySide(t *testing.T) {
 // A new kind of operation fails this until it has a row.
 func TestEveryKindOfOperationHasARow(t *testing.T) {
 	changes := map[protoreflect.Name][]string{
-		"put": {"path"}, "patch": {"path"}, "mkdir": {"path"}, "update": {"path"}, "remove": {"path"}, "mark": {"path"},
+		"put": {"path"}, "patch": {"path"}, "mkdir": {"path"}, "update": {"path"}, "remove": {"path"},
 		"finish": {"path"}, "move": {"from", "to"}, "copy": {"to"}, "restore_trash": {"to"},
 	}
 	kinds := new(api.Op).ProtoReflect().Descriptor().Oneofs().Get(0).Fields()

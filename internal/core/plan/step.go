@@ -160,8 +160,6 @@ func catalogRow(op *api.Op) Step {
 	case *api.Op_Lock:
 		rights := when(api.AnyExclusive(kind.Lock.GetRanges()), Write, Read)
 		return Step{Name: "lock", At: place(&kind.Lock.Path, Reads, rights, 0), Traits: LateRights}
-	case *api.Op_Mark:
-		return Step{Name: "mark", At: place(&kind.Mark.Path, Changes, Write, 0)}
 	}
 	return Step{OnRoot: Admin}
 }

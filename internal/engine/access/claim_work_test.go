@@ -13,17 +13,18 @@ import (
 // A write may hold the committer for about half a second before it is refused as too costly. So all its work on claims has to count.
 func TestAllOfAWritesWorkOnClaimsCounts(t *testing.T) {
 	lock := &api.Op{Op: &api.Op_Lock{Lock: &api.Lock{Claim: 1, Path: "/p/d/f", Ranges: []*api.LockRange{{Last: 9}}}}}
-	var marks []*api.Op
-	for claim := range uint64(4000) {
-		marks = append(marks, &api.Op{Op: &api.Op_Mark{Mark: &api.Mark{Claim: claim, Path: "/p/d/f"}}})
+	var opens []*api.Op
+	for writer := range uint64(4000) {
+		save := &api.Save{Writer: 1 + writer, Number: 1}
+		opens = append(opens, &api.Op{Op: &api.Op_Patch{Patch: &api.Patch{Path: "/p/d/f", Save: save}}})
 	}
 	deep := "/p/e" + strings.Repeat("/e", 4000)
 	for name, c := range map[string]struct {
 		before []*api.Op
 		again  *api.Op
 	}{
-		"each replacement reads all the sender's own marks": {marks, optest.Parse("put /p/d/f -replace")},
-		"each change of a lock reads its whole path":        {append(optest.Ops("mkdir %s -p", deep), lock, optest.Parse("mv /p/d "+deep+"/d")), lock},
+		"each replacement carries all the writers over": {opens, optest.Parse("put /p/d/f -replace")},
+		"each change of a lock reads its whole path":    {append(optest.Ops("mkdir %s -p", deep), lock, optest.Parse("mv /p/d "+deep+"/d")), lock},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newLab(t)

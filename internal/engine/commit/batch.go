@@ -35,7 +35,7 @@ type batch struct {
 
 	// See exact.go.
 	obstacles map[string]bool // Some write is waiting for each of these paths.
-	marked    map[string]bool // A file at or beneath each of these paths has been marked.
+	kept      map[string]bool // An entry at or beneath each of these paths is kept in place.
 	closers   []*pending      // These would close the commit, so they come last.
 	closed    bool
 	lastPatch map[string]*api.Patched // For each file, this is the result of its last patch, if that has no fingerprint.
@@ -47,7 +47,7 @@ func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *co
 	defer cancel()
 	b := &batch{sequencer: seq, ctx: ctx, commit: c, baseBlocks: d.NewBaseBlocks(), source: &loopSource{Source: d.Urgent(bounded)}}
 	b.obstacles = map[string]bool{}
-	b.marked = map[string]bool{}
+	b.kept = map[string]bool{}
 	b.lastPatch = map[string]*api.Patched{}
 	b.draft = commitlog.NewDraft(b.source, head)
 	err := b.draft.Begin(c)
@@ -332,7 +332,6 @@ func (b *batch) recordOutcome(p *pending, patched *api.Patched, described commit
 	}
 	if refusal == nil {
 		b.notePatches(p, patched)
-		b.noteMarks(p)
 	}
 	outcome := commitlog.Outcome{
 		Client: p.id.client, Sequence: p.id.sequence, Awaited: p.awaited, Who: p.who,

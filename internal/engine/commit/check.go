@@ -82,7 +82,7 @@ func checkOp(op *api.Op) error {
 		return cmp.Or(api.CheckName(o.RestoreTrash.GetId()), api.CheckPath(cmp.Or(o.RestoreTrash.GetTo(), "/")))
 	case *api.Op_EmptyTrash:
 		return api.CheckName(o.EmptyTrash.GetId())
-	case *api.Op_TakeClaimLease, *api.Op_EndClaimLease, *api.Op_Lock, *api.Op_Mark:
+	case *api.Op_TakeClaimLease, *api.Op_EndClaimLease, *api.Op_Lock:
 		return claims.Check(op)
 	}
 	return namespace.Check(op)

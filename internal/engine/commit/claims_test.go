@@ -75,7 +75,16 @@ func waitFor(claim uint64, path string, ranges ...*api.LockRange) *api.Op {
 	return op
 }
 
-func mark(m *api.Mark) *api.Op { return &api.Op{Op: &api.Op_Mark{Mark: m}} }
+// save returns a save without edits, by a writer whose name is that of its lease.
+func (c *claimant) save(path string, number uint64, stage api.Save_Stage) *api.Op {
+	lease := c.fence.GetLease()
+	save := &api.Save{Writer: lease.GetVersion(), Number: number, Stage: stage, Lease: lease}
+	return &api.Op{Op: &api.Op_Patch{Patch: &api.Patch{Path: path, Save: save}}}
+}
+
+func (c *claimant) open(path string) *api.Op { return c.save(path, 1, api.Save_WRITING) }
+
+func finish(path string) *api.Op { return &api.Op{Op: &api.Op_Finish{Finish: &api.Finish{Path: path}}} }
 
 func wantNoClaims(t *testing.T, n *Node) {
 	t.Helper()
@@ -136,7 +145,7 @@ func TestLocksFollowTheirFiles(t *testing.T) {
 func TestAMoveCostsTheSameUnderAnyNumberOfClaims(t *testing.T) {
 	simulate(t, func(t *testing.T, c *Cluster) {
 		n := c.Lead("a", commit.Options{})
-		n.Do("mkdir /run; put /run/0")
+		n.Do("mkdir /run; put /run/0; put /other")
 		holder := newClaimant(t, n, "one", 60)
 		rowsOfMove := func() int {
 			version := n.Do("mv /run /moved; mv /moved /run")
@@ -152,7 +161,7 @@ func TestAMoveCostsTheSameUnderAnyNumberOfClaims(t *testing.T) {
 		if many := rowsOfMove(); many != few {
 			t.Errorf("two moves changed %d rows above one claim, and %d above %d", few, many, api.MaxClaims)
 		}
-		holder.want(api.Code_OVER_QUOTA, mark(&api.Mark{Claim: api.MaxClaims, Path: "/run/0"}))
+		holder.want(api.Code_OVER_QUOTA, lock(api.MaxClaims, "/other", wholeFile))
 
 		holder.end()
 		holder.want(api.Code_FENCED)
@@ -278,8 +287,8 @@ func TestAFileThatIsBeingWrittenIsNotSwallowed(t *testing.T) {
 		n := c.Lead("a", commit.Options{})
 		n.Do("mkdir -p /job/out; put /job/out/f; put /job/out/g; put /job/h; put /other; mkdir /empty")
 		writer := newClaimant(t, n, "worker7", 60)
-		for i, path := range []string{"/job/out/f", "/job/out/g", "/job/h"} {
-			writer.want(api.Code_OK, mark(&api.Mark{Claim: uint64(i), Path: path}))
+		for _, path := range []string{"/job/out/f", "/job/out/g", "/job/h"} {
+			writer.want(api.Code_OK, writer.open(path))
 		}
 		seen := n.Do("mv /job /run")
 		for _, ops := range []string{
@@ -294,12 +303,12 @@ func TestAFileThatIsBeingWrittenIsNotSwallowed(t *testing.T) {
 		wantPaths(t, n, "/empty", "/other", "/run", "/run/h", "/run/out", "/run/out/f", "/run/out/g")
 		wantCode(t, n.Send(Write("put /run/h")), api.Code_EXISTS)
 
-		writer.want(api.Code_OK, optest.Ops("put /run/h more -replace")...)
+		writer.want(api.Code_OK, optest.Parse("put /run/h more -replace"), writer.save("/run/h", 2, api.Save_WRITING))
 		wantUnfinished(t, n, "/run/h", true)
 		writer.want(api.Code_OK, &api.Op{Op: &api.Op_Patch{Patch: &api.Patch{Path: "/run/h", Edits: []*api.Edit{{Append: true, Content: &api.Edit_Data{Data: []byte("x")}}}}}})
 		wantUnfinished(t, n, "/run/h", true)
 		n.Do("cp /run /copy")
-		writer.want(api.Code_OK, mark(&api.Mark{Claim: 2, Finish: true}))
+		writer.want(api.Code_OK, writer.save("/run/h", 3, api.Save_FINISHED))
 		wantUnfinished(t, n, "/run/h", false)
 		wantUnfinished(t, n, "/copy/h", true)
 
@@ -317,7 +326,7 @@ func TestAFileThatIsBeingWrittenIsNotSwallowed(t *testing.T) {
 		if !slices.Equal(trashed, []string{"/run", "/run/out/g"}) {
 			t.Errorf("the trash holds %v", trashed)
 		}
-		writer.want(api.Code_OK, mark(&api.Mark{Claim: 0, Finish: true}), mark(&api.Mark{Claim: 1, Finish: true}))
+		writer.want(api.Code_OK, writer.save("/run/out/f", 2, api.Save_FINISHED))
 		writer.end()
 		wantNoClaims(t, n)
 	})
@@ -328,17 +337,38 @@ func TestADeadWritersFileStaysUnfinished(t *testing.T) {
 		n := c.Lead("a", commit.Options{})
 		n.Do("put /f")
 		dead, live := newClaimant(t, n, "one", 1), newClaimant(t, n, "two", 60)
-		dead.want(api.Code_OK, mark(&api.Mark{Path: "/f"}))
-		live.want(api.Code_OK, mark(&api.Mark{Path: "/f"}))
+		dead.want(api.Code_OK, dead.open("/f"))
+		live.want(api.Code_OK, live.open("/f"))
 		Checkpoint()
-		live.want(api.Code_OK, mark(&api.Mark{Finish: true}))
+		live.want(api.Code_OK, live.save("/f", 2, api.Save_FINISHED))
 		Checkpoint()
 		wantUnfinished(t, c.Start("fresh", commit.Options{}), "/f", true)
-		if writer, err := claims.Writer(catalogOf(t, n), "/f"); writer != nil || err != nil {
+		for writer, err := range claims.Writers(catalogOf(t, n), n.Reader(), n.Latest().Root, "/f") {
 			t.Errorf("its writer is %v: %v", writer, err)
 		}
-		live.want(api.Code_OK, mark(&api.Mark{Path: "/f", Resume: true}), mark(&api.Mark{Finish: true}))
+		live.want(api.Code_OK, finish("/f"))
 		wantUnfinished(t, n, "/f", false)
+	})
+}
+
+func TestAMarkOfAnOlderFormatGoesWithItsLease(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{})
+		lease := claims.LeaseKey(&api.Lease{Version: n.Do("put /f"), Nonce: 1})
+		claim := lease + "/" + catalog.Ascending(1)
+		rows := commit.RowsOf(
+			catalog.ClaimLeases.Set(lease, &catalog.ClaimLease{Seconds: 8, Claims: 1}),
+			catalog.Claims.Set(claim, &catalog.Claim{Kind: catalog.Claim_MARK, Node: "file"}),
+			catalog.ClaimIndex.Set("filecs "+claim, &catalog.Hold{}),
+			catalog.ClaimNodes.Set("root", &catalog.ClaimNode{Parent: "marks"}),
+			catalog.ClaimEdges.Set("marks/", &catalog.ClaimEdge{Node: "root"}),
+			catalog.ClaimNodes.Set("file", &catalog.ClaimNode{Parent: "root", Name: "f", Claims: 1}),
+			catalog.ClaimEdges.Set("root/f", &catalog.ClaimEdge{Node: "file"}),
+		)
+		wantCode(t, n.SendRequest(&commit.Request{Write: WriteOf(), Amendment: &commit.Amendment{Change: rows}}), api.Code_OK)
+		n.Do("mv /f /g")
+		Pass(time.Minute)
+		wantNoClaims(t, n)
 	})
 }
 

@@ -17,8 +17,7 @@ import (
 // Invariant: a write's version shows what that write left. Only changes in place, such as appends, may follow one another in a commit.
 //
 // So before a write is applied, all its paths are looked at. It waits for the next commit if one that it changes, or a directory above
-// that, was attached or vacated in this commit, or if something that it moves, replaces or removes has changed or been marked in this commit.
-// So does a resume of a file that has been marked in this commit: the version of a mark must count its writer.
+// that, was attached or vacated in this commit, or if something that it moves, replaces or removes has changed or been described in this commit.
 // A transaction that names or pins its own version needs all of that version to be exact, so it closes its commit. A commit is filled thus:
 //
 //	writes that have waited, oldest first ─▶ new writes ─▶ one that closes the commit
@@ -48,9 +47,6 @@ func (b *batch) obstacle(e *namespace.Editor, p *pending) string {
 		return ""
 	}
 	for _, op := range p.GetWrite().GetOps() {
-		if mark := op.GetMark(); mark.GetResume() && b.mayHaveMarked(mark.GetPath()) {
-			return mark.GetPath()
-		}
 		if restore := op.GetRestoreTrash(); restore != nil && restore.GetTo() == "" {
 			if t := b.formerPlace(restore.GetId()); t.Path != "" && b.disturbs(e, t) {
 				return t.Path
@@ -61,11 +57,11 @@ func (b *batch) obstacle(e *namespace.Editor, p *pending) string {
 }
 
 func (b *batch) disturbs(e *namespace.Editor, at *plan.Place) bool {
-	return e.Disturbs(at.Path, at.Use.Displaces()) || (at.Use.Displaces() && b.mayHaveMarked(at.Path))
+	return e.Disturbs(at.Path, at.Use.Displaces()) || (at.Use.Displaces() && b.mayKeep(at.Path))
 }
 
-// mayHaveMarked reports whether this commit may have marked a file at or beneath a path.
-func (b *batch) mayHaveMarked(path string) bool { return b.marked[topOf(path)] }
+// mayKeep reports whether this commit may keep an entry in place at or beneath a path.
+func (b *batch) mayKeep(path string) bool { return b.kept[topOf(path)] }
 
 // topOf cuts a deep path short. To note each of its ancestors would cost the square of its length, and a needless wait does no harm.
 func topOf(path string) string {
@@ -82,20 +78,11 @@ func topOf(path string) string {
 	return path
 }
 
-// noteMarks is for a write that has been applied. A mark that changes nothing leaves no stamp, but its writer knows the file by its version too.
-func (b *batch) noteMarks(p *pending) {
-	for _, op := range p.GetWrite().GetOps() {
-		if mark := op.GetMark(); mark != nil && !mark.GetFinish() {
-			b.keepInPlace(mark.GetPath())
-		}
-	}
-}
-
 // keepInPlace has whatever would displace an entry wait for the next commit, even if the entry has no new stamp.
 // A client that has been told of it makes a Ref of its path and this version.
 func (b *batch) keepInPlace(entry string) {
-	for at := topOf(entry); !b.marked[at]; at = path.Dir(at) {
-		b.marked[at] = true
+	for at := topOf(entry); !b.kept[at]; at = path.Dir(at) {
+		b.kept[at] = true
 	}
 }
 

@@ -191,9 +191,13 @@ func (a *attacker) claimOp() *api.Op {
 	case 0:
 		return lock(100+claim, "")
 	case 1:
-		return mark(&api.Mark{Claim: 200 + claim, Finish: true, Abandon: a.chance(4)})
+		return finish(path)
 	case 2, 3:
-		return mark(&api.Mark{Claim: 200 + claim, Path: path, Resume: a.chance(4)})
+		save := &api.Save{
+			Writer: 1 + claim, Number: 1 + first, Stage: api.Save_Stage(a.IntN(3)), Rewrite: a.chance(4),
+			Lease: a.fences[0].GetLease(),
+		}
+		return &api.Op{Op: &api.Op_Patch{Patch: &api.Patch{Path: path, Save: save}}}
 	}
 	return waitFor(100+claim, path, &api.LockRange{First: first, Last: first + a.Uint64N(3), Exclusive: a.chance(2)})
 }

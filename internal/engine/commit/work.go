@@ -93,7 +93,7 @@ func (m meter) bound(req *write, op *api.Op, do func() error) error {
 		return err
 	}
 	// It must be possible to let go of any claim, and an unlock costs only in proportion to the claims that there are.
-	onClaims := op.GetLock() != nil || op.GetEndClaimLease() != nil || op.GetMark().GetAbandon()
+	onClaims := op.GetLock() != nil || op.GetEndClaimLease() != nil
 	if onClaims && !m.trial {
 		return do()
 	}

@@ -12,20 +12,20 @@ import (
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 )
 
-// A write that would displace a directory visits all that its own client has marked there, even if it is then refused.
+// A write that would displace a directory visits all that its own client has open there, even if it is then refused.
 // A burst of those must not make another token's write wait for all of them. The wait is counted in
 // allocations, which a busy machine does not change.
-func TestRefusedWritesOverOwnMarksDoNotHoldUpOtherTokens(t *testing.T) {
+func TestRefusedWritesOverOwnOpenFilesDoNotHoldUpOtherTokens(t *testing.T) {
 	simulate(t, func(t *testing.T, c *Cluster) {
 		n := c.Lead("a", commit.Options{})
-		puts, marks := []string{"mkdir /d"}, []*api.Op(nil)
+		greedy := newClaimant(t, n, "one", 60)
+		puts, opens := []string{"mkdir /d"}, []*api.Op(nil)
 		for i := range uint64(api.MaxClaims) {
 			puts = append(puts, fmt.Sprintf("put /d/%d", i))
-			marks = append(marks, mark(&api.Mark{Claim: i + 1, Path: fmt.Sprintf("/d/%d", i)}))
+			opens = append(opens, greedy.open(fmt.Sprintf("/d/%d", i)))
 		}
 		n.Do("%s", strings.Join(puts, ";"))
-		greedy := newClaimant(t, n, "one", 60)
-		greedy.want(api.Code_OK, marks...)
+		greedy.want(api.Code_OK, opens...)
 
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
