@@ -33,10 +33,18 @@ func TestAllOfAWritesWorkOnClaimsCounts(t *testing.T) {
 			version, err := h.Apply(l.Context(), &api.Op{Op: &api.Op_TakeClaimLease{TakeClaimLease: &api.TakeClaimLease{Nonce: 7, Seconds: 60}}})
 			l.ok(err)
 			fence := &api.Fence{Lease: &api.Lease{Version: version, Nonce: 7}}
-			t.Log("the claims:", l.ask(h, rawWrite(version, fence, c.before...)).GetOutcome().GetError().GetCode())
+			var sequence uint64
+			for some := range slices.Chunk(c.before, api.MaxPatches) {
+				request := rawWrite(version, fence, some...)
+				sequence++
+				request.GetWrite().Sequence = sequence
+				if err := l.ask(h, request).GetOutcome().GetError(); err != nil {
+					t.Fatal(err)
+				}
+			}
 
 			costly := rawWrite(version, fence, slices.Repeat([]*api.Op{c.again}, api.MaxOps/2)...)
-			costly.GetWrite().Sequence = 2
+			costly.GetWrite().Sequence = sequence + 1
 			// The work is counted in allocations, which a busy machine does not change.
 			var before, after runtime.MemStats
 			runtime.ReadMemStats(&before)

@@ -3,6 +3,7 @@ package commit_test
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,7 +26,9 @@ func TestRefusedWritesOverOwnOpenFilesDoNotHoldUpOtherTokens(t *testing.T) {
 			opens = append(opens, greedy.open(fmt.Sprintf("/d/%d", i)))
 		}
 		n.Do("%s", strings.Join(puts, ";"))
-		greedy.want(api.Code_OK, opens...)
+		for some := range slices.Chunk(opens, api.MaxPatches) {
+			greedy.want(api.Code_OK, some...)
+		}
 
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)

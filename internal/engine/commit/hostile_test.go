@@ -79,8 +79,8 @@ func (s *siege) run() {
 	}
 	s.takeOver()
 	s.t.Log(s.succeeded)
-	if s.succeeded["lock"] == 0 || s.succeeded["mark"] == 0 {
-		s.t.Error("no lock, or no mark, has succeeded")
+	if s.succeeded["lock"] == 0 || s.succeeded["finish"] == 0 {
+		s.t.Error("no lock, or no finish, has succeeded")
 	}
 	if failures := s.node.Committer.CheckpointFailures.Load(); failures > 0 {
 		s.t.Errorf("%d checkpoints have failed", failures)
