@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Limits on locks and marks.
+// Limits on locks.
 const (
 	MaxClaimLease    = time.Minute
 	MaxClaims        = 4096  // under one lease; one more is refused as OVER_QUOTA

@@ -21,62 +21,12 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Count is how the file counts this writer from now on.
-type Mark_Count int32
-
-const (
-	Mark_CLAIMED     Mark_Count = 0
-	Mark_UNCLAIMED   Mark_Count = 1 // as a dead one: it is unfinished, and nobody's delete is refused
-	Mark_NOT_COUNTED Mark_Count = 2 // which, with again or resume, finishes what has no claim
-)
-
-// Enum value maps for Mark_Count.
-var (
-	Mark_Count_name = map[int32]string{
-		0: "CLAIMED",
-		1: "UNCLAIMED",
-		2: "NOT_COUNTED",
-	}
-	Mark_Count_value = map[string]int32{
-		"CLAIMED":     0,
-		"UNCLAIMED":   1,
-		"NOT_COUNTED": 2,
-	}
-)
-
-func (x Mark_Count) Enum() *Mark_Count {
-	p := new(Mark_Count)
-	*p = x
-	return p
-}
-
-func (x Mark_Count) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Mark_Count) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_claims_proto_enumTypes[0].Descriptor()
-}
-
-func (Mark_Count) Type() protoreflect.EnumType {
-	return &file_api_claims_proto_enumTypes[0]
-}
-
-func (x Mark_Count) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Mark_Count.Descriptor instead.
-func (Mark_Count) EnumDescriptor() ([]byte, []int) {
-	return file_api_claims_proto_rawDescGZIP(), []int{5, 0}
-}
-
 // Fence ties a write to a claim lease. The write renews the lease, even if it has no
 // operations, and is refused as FENCED if the lease has ended.
 type Fence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lease *Lease                 `protobuf:"bytes,1,opt,name=lease" json:"lease,omitempty"`
-	// Once a Lock or Mark of some generation has committed, writes of lower ones are refused too. A client
+	// Once a Lock of some generation has committed, writes of lower ones are refused too. A client
 	// raises it after a write whose outcome is unknown, so that the write cannot land after an unlock.
 	Generation    uint64 `protobuf:"varint,2,opt,name=generation" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -196,7 +146,7 @@ func (x *TakeClaimLease) GetPolls() bool {
 	return false
 }
 
-// EndClaimLease releases a lease's locks, and leaves the files that it has marked unfinished.
+// EndClaimLease releases a lease's locks, and leaves the files of its writers unfinished.
 type EndClaimLease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         *Lease                 `protobuf:"bytes,1,opt,name=lease" json:"lease,omitempty"`
@@ -381,113 +331,7 @@ func (x *LockRange) GetExclusive() bool {
 	return false
 }
 
-// Mark says that a file is being written, or no longer is. It needs Write.fence, unless it has no claim to change.
-// A claim that is marked again counts once, and comes to be of the file at the path.
-type Mark struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Claim  uint64                 `protobuf:"varint,1,opt,name=claim" json:"claim,omitempty"` // chosen by the client
-	Path   string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`    // must be empty with finish
-	Finish bool                   `protobuf:"varint,3,opt,name=finish" json:"finish,omitempty"`
-	// Take the place of all the file's dead writers, so that it is whole once the live ones finish.
-	Resume  bool `protobuf:"varint,4,opt,name=resume" json:"resume,omitempty"`
-	Abandon bool `protobuf:"varint,5,opt,name=abandon" json:"abandon,omitempty"` // with finish: the file stays unfinished, as if this writer had died
-	// The file may count this writer already, with no claim: its lease ended, or it was UNCLAIMED. It takes that one place.
-	Again bool       `protobuf:"varint,6,opt,name=again" json:"again,omitempty"`
-	Count Mark_Count `protobuf:"varint,7,opt,name=count,enum=coppice.Mark_Count" json:"count,omitempty"` // unused with finish
-	// With again: the file counted this writer in this version. If it has been resumed since, no place is taken. 0 means not to check.
-	CountedIn     uint64 `protobuf:"varint,8,opt,name=counted_in,json=countedIn" json:"counted_in,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Mark) Reset() {
-	*x = Mark{}
-	mi := &file_api_claims_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Mark) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Mark) ProtoMessage() {}
-
-func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_api_claims_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
-func (*Mark) Descriptor() ([]byte, []int) {
-	return file_api_claims_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *Mark) GetClaim() uint64 {
-	if x != nil {
-		return x.Claim
-	}
-	return 0
-}
-
-func (x *Mark) GetPath() string {
-	if x != nil {
-		return x.Path
-	}
-	return ""
-}
-
-func (x *Mark) GetFinish() bool {
-	if x != nil {
-		return x.Finish
-	}
-	return false
-}
-
-func (x *Mark) GetResume() bool {
-	if x != nil {
-		return x.Resume
-	}
-	return false
-}
-
-func (x *Mark) GetAbandon() bool {
-	if x != nil {
-		return x.Abandon
-	}
-	return false
-}
-
-func (x *Mark) GetAgain() bool {
-	if x != nil {
-		return x.Again
-	}
-	return false
-}
-
-func (x *Mark) GetCount() Mark_Count {
-	if x != nil {
-		return x.Count
-	}
-	return Mark_CLAIMED
-}
-
-func (x *Mark) GetCountedIn() uint64 {
-	if x != nil {
-		return x.CountedIn
-	}
-	return 0
-}
-
 // AwaitLock is a linearizable read that returns when an owner no longer waits, or after a few seconds.
-// The claim may also be a mark. That never waits, and the answer says where its file is.
 type AwaitLock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         *Lease                 `protobuf:"bytes,1,opt,name=lease" json:"lease,omitempty"`
@@ -498,7 +342,7 @@ type AwaitLock struct {
 
 func (x *AwaitLock) Reset() {
 	*x = AwaitLock{}
-	mi := &file_api_claims_proto_msgTypes[6]
+	mi := &file_api_claims_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +354,7 @@ func (x *AwaitLock) String() string {
 func (*AwaitLock) ProtoMessage() {}
 
 func (x *AwaitLock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_claims_proto_msgTypes[6]
+	mi := &file_api_claims_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +367,7 @@ func (x *AwaitLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitLock.ProtoReflect.Descriptor instead.
 func (*AwaitLock) Descriptor() ([]byte, []int) {
-	return file_api_claims_proto_rawDescGZIP(), []int{6}
+	return file_api_claims_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AwaitLock) GetLease() *Lease {
@@ -552,7 +396,7 @@ type TestLock struct {
 
 func (x *TestLock) Reset() {
 	*x = TestLock{}
-	mi := &file_api_claims_proto_msgTypes[7]
+	mi := &file_api_claims_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +408,7 @@ func (x *TestLock) String() string {
 func (*TestLock) ProtoMessage() {}
 
 func (x *TestLock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_claims_proto_msgTypes[7]
+	mi := &file_api_claims_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +421,7 @@ func (x *TestLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLock.ProtoReflect.Descriptor instead.
 func (*TestLock) Descriptor() ([]byte, []int) {
-	return file_api_claims_proto_rawDescGZIP(), []int{7}
+	return file_api_claims_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TestLock) GetLease() *Lease {
@@ -603,21 +447,18 @@ func (x *TestLock) GetBase() *Ref {
 
 // LockState answers AwaitLock and TestLock.
 type LockState struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Version   uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
-	Waiting   bool                   `protobuf:"varint,2,opt,name=waiting" json:"waiting,omitempty"`
-	Blocker   *Holder                `protobuf:"bytes,3,opt,name=blocker" json:"blocker,omitempty"` // of TestLock; unset if there is none
-	BlockedBy *LockRange             `protobuf:"bytes,4,opt,name=blocked_by,json=blockedBy" json:"blocked_by,omitempty"`
-	// Of AwaitLock: the path of the marked file at that version. It is empty if there is no such mark,
-	// if the file has been removed or replaced, or if the token may not write there.
-	Marked        string `protobuf:"bytes,5,opt,name=marked" json:"marked,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
+	Waiting       bool                   `protobuf:"varint,2,opt,name=waiting" json:"waiting,omitempty"`
+	Blocker       *Holder                `protobuf:"bytes,3,opt,name=blocker" json:"blocker,omitempty"` // of TestLock; unset if there is none
+	BlockedBy     *LockRange             `protobuf:"bytes,4,opt,name=blocked_by,json=blockedBy" json:"blocked_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockState) Reset() {
 	*x = LockState{}
-	mi := &file_api_claims_proto_msgTypes[8]
+	mi := &file_api_claims_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +470,7 @@ func (x *LockState) String() string {
 func (*LockState) ProtoMessage() {}
 
 func (x *LockState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_claims_proto_msgTypes[8]
+	mi := &file_api_claims_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +483,7 @@ func (x *LockState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockState.ProtoReflect.Descriptor instead.
 func (*LockState) Descriptor() ([]byte, []int) {
-	return file_api_claims_proto_rawDescGZIP(), []int{8}
+	return file_api_claims_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LockState) GetVersion() uint64 {
@@ -673,13 +514,6 @@ func (x *LockState) GetBlockedBy() *LockRange {
 	return nil
 }
 
-func (x *LockState) GetMarked() string {
-	if x != nil {
-		return x.Marked
-	}
-	return ""
-}
-
 var File_api_claims_proto protoreflect.FileDescriptor
 
 const file_api_claims_proto_rawDesc = "" +
@@ -707,35 +541,20 @@ const file_api_claims_proto_rawDesc = "" +
 	"\tLockRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x1c\n" +
-	"\texclusive\x18\x03 \x01(\bR\texclusive\"\x90\x02\n" +
-	"\x04Mark\x12\x14\n" +
-	"\x05claim\x18\x01 \x01(\x04R\x05claim\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\tR\x04path\x12\x16\n" +
-	"\x06finish\x18\x03 \x01(\bR\x06finish\x12\x16\n" +
-	"\x06resume\x18\x04 \x01(\bR\x06resume\x12\x18\n" +
-	"\aabandon\x18\x05 \x01(\bR\aabandon\x12\x14\n" +
-	"\x05again\x18\x06 \x01(\bR\x05again\x12)\n" +
-	"\x05count\x18\a \x01(\x0e2\x13.coppice.Mark.CountR\x05count\x12\x1d\n" +
-	"\n" +
-	"counted_in\x18\b \x01(\x04R\tcountedIn\"4\n" +
-	"\x05Count\x12\v\n" +
-	"\aCLAIMED\x10\x00\x12\r\n" +
-	"\tUNCLAIMED\x10\x01\x12\x0f\n" +
-	"\vNOT_COUNTED\x10\x02\"G\n" +
+	"\texclusive\x18\x03 \x01(\bR\texclusive\"G\n" +
 	"\tAwaitLock\x12$\n" +
 	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\x12\x14\n" +
 	"\x05claim\x18\x02 \x01(\x04R\x05claim\"u\n" +
 	"\bTestLock\x12$\n" +
 	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\x12!\n" +
 	"\x04lock\x18\x02 \x01(\v2\r.coppice.LockR\x04lock\x12 \n" +
-	"\x04base\x18\r \x01(\v2\f.coppice.RefR\x04base\"\xb5\x01\n" +
+	"\x04base\x18\r \x01(\v2\f.coppice.RefR\x04base\"\xa3\x01\n" +
 	"\tLockState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12)\n" +
 	"\ablocker\x18\x03 \x01(\v2\x0f.coppice.HolderR\ablocker\x121\n" +
 	"\n" +
-	"blocked_by\x18\x04 \x01(\v2\x12.coppice.LockRangeR\tblockedBy\x12\x16\n" +
-	"\x06marked\x18\x05 \x01(\tR\x06markedB)Z github.com/coppicefs/coppice/api\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"blocked_by\x18\x04 \x01(\v2\x12.coppice.LockRangeR\tblockedByJ\x04\b\x05\x10\x06B)Z github.com/coppicefs/coppice/api\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_api_claims_proto_rawDescOnce sync.Once
@@ -749,39 +568,35 @@ func file_api_claims_proto_rawDescGZIP() []byte {
 	return file_api_claims_proto_rawDescData
 }
 
-var file_api_claims_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_claims_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_claims_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_claims_proto_goTypes = []any{
-	(Mark_Count)(0),        // 0: coppice.Mark.Count
-	(*Fence)(nil),          // 1: coppice.Fence
-	(*TakeClaimLease)(nil), // 2: coppice.TakeClaimLease
-	(*EndClaimLease)(nil),  // 3: coppice.EndClaimLease
-	(*Lock)(nil),           // 4: coppice.Lock
-	(*LockRange)(nil),      // 5: coppice.LockRange
-	(*Mark)(nil),           // 6: coppice.Mark
-	(*AwaitLock)(nil),      // 7: coppice.AwaitLock
-	(*TestLock)(nil),       // 8: coppice.TestLock
-	(*LockState)(nil),      // 9: coppice.LockState
-	(*Lease)(nil),          // 10: coppice.Lease
-	(*Ref)(nil),            // 11: coppice.Ref
-	(*Holder)(nil),         // 12: coppice.Holder
+	(*Fence)(nil),          // 0: coppice.Fence
+	(*TakeClaimLease)(nil), // 1: coppice.TakeClaimLease
+	(*EndClaimLease)(nil),  // 2: coppice.EndClaimLease
+	(*Lock)(nil),           // 3: coppice.Lock
+	(*LockRange)(nil),      // 4: coppice.LockRange
+	(*AwaitLock)(nil),      // 5: coppice.AwaitLock
+	(*TestLock)(nil),       // 6: coppice.TestLock
+	(*LockState)(nil),      // 7: coppice.LockState
+	(*Lease)(nil),          // 8: coppice.Lease
+	(*Ref)(nil),            // 9: coppice.Ref
+	(*Holder)(nil),         // 10: coppice.Holder
 }
 var file_api_claims_proto_depIdxs = []int32{
-	10, // 0: coppice.Fence.lease:type_name -> coppice.Lease
-	10, // 1: coppice.EndClaimLease.lease:type_name -> coppice.Lease
-	5,  // 2: coppice.Lock.ranges:type_name -> coppice.LockRange
-	0,  // 3: coppice.Mark.count:type_name -> coppice.Mark.Count
-	10, // 4: coppice.AwaitLock.lease:type_name -> coppice.Lease
-	10, // 5: coppice.TestLock.lease:type_name -> coppice.Lease
-	4,  // 6: coppice.TestLock.lock:type_name -> coppice.Lock
-	11, // 7: coppice.TestLock.base:type_name -> coppice.Ref
-	12, // 8: coppice.LockState.blocker:type_name -> coppice.Holder
-	5,  // 9: coppice.LockState.blocked_by:type_name -> coppice.LockRange
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 0: coppice.Fence.lease:type_name -> coppice.Lease
+	8,  // 1: coppice.EndClaimLease.lease:type_name -> coppice.Lease
+	4,  // 2: coppice.Lock.ranges:type_name -> coppice.LockRange
+	8,  // 3: coppice.AwaitLock.lease:type_name -> coppice.Lease
+	8,  // 4: coppice.TestLock.lease:type_name -> coppice.Lease
+	3,  // 5: coppice.TestLock.lock:type_name -> coppice.Lock
+	9,  // 6: coppice.TestLock.base:type_name -> coppice.Ref
+	10, // 7: coppice.LockState.blocker:type_name -> coppice.Holder
+	4,  // 8: coppice.LockState.blocked_by:type_name -> coppice.LockRange
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_claims_proto_init() }
@@ -795,14 +610,13 @@ func file_api_claims_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_claims_proto_rawDesc), len(file_api_claims_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   9,
+			NumEnums:      0,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_api_claims_proto_goTypes,
 		DependencyIndexes: file_api_claims_proto_depIdxs,
-		EnumInfos:         file_api_claims_proto_enumTypes,
 		MessageInfos:      file_api_claims_proto_msgTypes,
 	}.Build()
 	File_api_claims_proto = out.File

@@ -27,7 +27,7 @@ const (
 	HeldLease_KIND_UNSPECIFIED HeldLease_Kind = 0
 	HeldLease_UPLOAD           HeldLease_Kind = 1
 	HeldLease_PIN              HeldLease_Kind = 2
-	HeldLease_LOCKS            HeldLease_Kind = 3 // a claim lease, with one client's locks and marks
+	HeldLease_LOCKS            HeldLease_Kind = 3 // a claim lease, with one client's locks and open files
 )
 
 // Enum value maps for HeldLease_Kind.

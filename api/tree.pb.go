@@ -79,7 +79,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{22, 0}
+	return file_api_tree_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // Requests is one frame. An empty one is a ping, answered with a frame.
@@ -1644,11 +1644,9 @@ func (x *Difference) GetAfter() *Entry {
 }
 
 type WatchRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Path  string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
-	After uint64                 `protobuf:"varint,2,opt,name=after" json:"after,omitempty"` // a version; 0 for now
-	// Look for this write in each commit that has an event. The log has its outcome for longer than the reply cache does.
-	Sought        *WriteID `protobuf:"bytes,3,opt,name=sought" json:"sought,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	After         uint64                 `protobuf:"varint,2,opt,name=after" json:"after,omitempty"` // a version; 0 for now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1697,88 +1695,18 @@ func (x *WatchRequest) GetAfter() uint64 {
 	return 0
 }
 
-func (x *WatchRequest) GetSought() *WriteID {
-	if x != nil {
-		return x.Sought
-	}
-	return nil
-}
-
-// WriteID has the fields of a Write that identify it.
-type WriteID struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Client        []byte                 `protobuf:"bytes,1,opt,name=client" json:"client,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence" json:"sequence,omitempty"`
-	OfToken       string                 `protobuf:"bytes,3,opt,name=of_token,json=ofToken" json:"of_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WriteID) Reset() {
-	*x = WriteID{}
-	mi := &file_api_tree_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WriteID) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WriteID) ProtoMessage() {}
-
-func (x *WriteID) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WriteID.ProtoReflect.Descriptor instead.
-func (*WriteID) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *WriteID) GetClient() []byte {
-	if x != nil {
-		return x.Client
-	}
-	return nil
-}
-
-func (x *WriteID) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *WriteID) GetOfToken() string {
-	if x != nil {
-		return x.OfToken
-	}
-	return ""
-}
-
 // Events holds the changes of whole versions. The first frame is empty and says where the feed starts.
 type Events struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Events        []*Event               `protobuf:"bytes,1,rep,name=events" json:"events,omitempty"`
-	Through       uint64                 `protobuf:"varint,2,opt,name=through" json:"through,omitempty"`   // resume after this version
-	Searched      bool                   `protobuf:"varint,3,opt,name=searched" json:"searched,omitempty"` // the commit of these events has been searched for the write that is sought
-	Applied       bool                   `protobuf:"varint,4,opt,name=applied" json:"applied,omitempty"`   // and it applied that write
+	Through       uint64                 `protobuf:"varint,2,opt,name=through" json:"through,omitempty"` // resume after this version
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Events) Reset() {
 	*x = Events{}
-	mi := &file_api_tree_proto_msgTypes[21]
+	mi := &file_api_tree_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1718,7 @@ func (x *Events) String() string {
 func (*Events) ProtoMessage() {}
 
 func (x *Events) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[21]
+	mi := &file_api_tree_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1731,7 @@ func (x *Events) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Events.ProtoReflect.Descriptor instead.
 func (*Events) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{21}
+	return file_api_tree_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Events) GetEvents() []*Event {
@@ -1818,20 +1746,6 @@ func (x *Events) GetThrough() uint64 {
 		return x.Through
 	}
 	return 0
-}
-
-func (x *Events) GetSearched() bool {
-	if x != nil {
-		return x.Searched
-	}
-	return false
-}
-
-func (x *Events) GetApplied() bool {
-	if x != nil {
-		return x.Applied
-	}
-	return false
 }
 
 // Event is a change at or beneath the watched path, or to one of its ancestors' places.
@@ -1852,7 +1766,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tree_proto_msgTypes[22]
+	mi := &file_api_tree_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +1778,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[22]
+	mi := &file_api_tree_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +1791,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{22}
+	return file_api_tree_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -1951,7 +1865,7 @@ type ListVersionsRequest struct {
 
 func (x *ListVersionsRequest) Reset() {
 	*x = ListVersionsRequest{}
-	mi := &file_api_tree_proto_msgTypes[23]
+	mi := &file_api_tree_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +1877,7 @@ func (x *ListVersionsRequest) String() string {
 func (*ListVersionsRequest) ProtoMessage() {}
 
 func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[23]
+	mi := &file_api_tree_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +1890,7 @@ func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersionsRequest.ProtoReflect.Descriptor instead.
 func (*ListVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{23}
+	return file_api_tree_proto_rawDescGZIP(), []int{22}
 }
 
 type NamedVersion struct {
@@ -1991,7 +1905,7 @@ type NamedVersion struct {
 
 func (x *NamedVersion) Reset() {
 	*x = NamedVersion{}
-	mi := &file_api_tree_proto_msgTypes[24]
+	mi := &file_api_tree_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +1917,7 @@ func (x *NamedVersion) String() string {
 func (*NamedVersion) ProtoMessage() {}
 
 func (x *NamedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[24]
+	mi := &file_api_tree_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +1930,7 @@ func (x *NamedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVersion.ProtoReflect.Descriptor instead.
 func (*NamedVersion) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{24}
+	return file_api_tree_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NamedVersion) GetName() string {
@@ -2061,7 +1975,7 @@ type ListTrashRequest struct {
 
 func (x *ListTrashRequest) Reset() {
 	*x = ListTrashRequest{}
-	mi := &file_api_tree_proto_msgTypes[25]
+	mi := &file_api_tree_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +1987,7 @@ func (x *ListTrashRequest) String() string {
 func (*ListTrashRequest) ProtoMessage() {}
 
 func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[25]
+	mi := &file_api_tree_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2000,7 @@ func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrashRequest.ProtoReflect.Descriptor instead.
 func (*ListTrashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{25}
+	return file_api_tree_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListTrashRequest) GetPath() string {
@@ -2152,7 +2066,7 @@ type TrashItem struct {
 
 func (x *TrashItem) Reset() {
 	*x = TrashItem{}
-	mi := &file_api_tree_proto_msgTypes[26]
+	mi := &file_api_tree_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2078,7 @@ func (x *TrashItem) String() string {
 func (*TrashItem) ProtoMessage() {}
 
 func (x *TrashItem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[26]
+	mi := &file_api_tree_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2091,7 @@ func (x *TrashItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashItem.ProtoReflect.Descriptor instead.
 func (*TrashItem) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{26}
+	return file_api_tree_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TrashItem) GetId() string {
@@ -2263,7 +2177,7 @@ type SignUploadRequest struct {
 
 func (x *SignUploadRequest) Reset() {
 	*x = SignUploadRequest{}
-	mi := &file_api_tree_proto_msgTypes[27]
+	mi := &file_api_tree_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2189,7 @@ func (x *SignUploadRequest) String() string {
 func (*SignUploadRequest) ProtoMessage() {}
 
 func (x *SignUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[27]
+	mi := &file_api_tree_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2202,7 @@ func (x *SignUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignUploadRequest.ProtoReflect.Descriptor instead.
 func (*SignUploadRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{27}
+	return file_api_tree_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SignUploadRequest) GetWriteLease() *Lease {
@@ -2337,7 +2251,7 @@ type SignUploadResponse struct {
 
 func (x *SignUploadResponse) Reset() {
 	*x = SignUploadResponse{}
-	mi := &file_api_tree_proto_msgTypes[28]
+	mi := &file_api_tree_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2263,7 @@ func (x *SignUploadResponse) String() string {
 func (*SignUploadResponse) ProtoMessage() {}
 
 func (x *SignUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[28]
+	mi := &file_api_tree_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2276,7 @@ func (x *SignUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignUploadResponse.ProtoReflect.Descriptor instead.
 func (*SignUploadResponse) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{28}
+	return file_api_tree_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SignUploadResponse) GetPuts() []*SignedRequest {
@@ -2519,20 +2433,13 @@ const file_api_tree_proto_rawDesc = "" +
 	"Difference\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12&\n" +
 	"\x06before\x18\x02 \x01(\v2\x0e.coppice.EntryR\x06before\x12$\n" +
-	"\x05after\x18\x03 \x01(\v2\x0e.coppice.EntryR\x05after\"b\n" +
+	"\x05after\x18\x03 \x01(\v2\x0e.coppice.EntryR\x05after\">\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\x12(\n" +
-	"\x06sought\x18\x03 \x01(\v2\x10.coppice.WriteIDR\x06sought\"X\n" +
-	"\aWriteID\x12\x16\n" +
-	"\x06client\x18\x01 \x01(\fR\x06client\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x19\n" +
-	"\bof_token\x18\x03 \x01(\tR\aofToken\"\x80\x01\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05afterJ\x04\b\x03\x10\x04\"V\n" +
 	"\x06Events\x12&\n" +
 	"\x06events\x18\x01 \x03(\v2\x0e.coppice.EventR\x06events\x12\x18\n" +
-	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x1a\n" +
-	"\bsearched\x18\x03 \x01(\bR\bsearched\x12\x18\n" +
-	"\aapplied\x18\x04 \x01(\bR\aapplied\"\xdf\x02\n" +
+	"\athrough\x18\x02 \x01(\x04R\athroughJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xdf\x02\n" +
 	"\x05Event\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x10\n" +
@@ -2613,7 +2520,7 @@ func file_api_tree_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tree_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_tree_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_api_tree_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_tree_proto_goTypes = []any{
 	(Event_Type)(0),             // 0: coppice.Event.Type
 	(*Requests)(nil),            // 1: coppice.Requests
@@ -2636,105 +2543,103 @@ var file_api_tree_proto_goTypes = []any{
 	(*Differences)(nil),         // 18: coppice.Differences
 	(*Difference)(nil),          // 19: coppice.Difference
 	(*WatchRequest)(nil),        // 20: coppice.WatchRequest
-	(*WriteID)(nil),             // 21: coppice.WriteID
-	(*Events)(nil),              // 22: coppice.Events
-	(*Event)(nil),               // 23: coppice.Event
-	(*ListVersionsRequest)(nil), // 24: coppice.ListVersionsRequest
-	(*NamedVersion)(nil),        // 25: coppice.NamedVersion
-	(*ListTrashRequest)(nil),    // 26: coppice.ListTrashRequest
-	(*TrashItem)(nil),           // 27: coppice.TrashItem
-	(*SignUploadRequest)(nil),   // 28: coppice.SignUploadRequest
-	(*SignUploadResponse)(nil),  // 29: coppice.SignUploadResponse
-	nil,                         // 30: coppice.SignedRequest.HeaderEntry
-	(*Write)(nil),               // 31: coppice.Write
-	(*AwaitLock)(nil),           // 32: coppice.AwaitLock
-	(*TestLock)(nil),            // 33: coppice.TestLock
-	(*Poll)(nil),                // 34: coppice.Poll
-	(*Error)(nil),               // 35: coppice.Error
-	(*Outcome)(nil),             // 36: coppice.Outcome
-	(*LockState)(nil),           // 37: coppice.LockState
-	(*At)(nil),                  // 38: coppice.At
-	(*Ref)(nil),                 // 39: coppice.Ref
-	(*ReadLease)(nil),           // 40: coppice.ReadLease
-	(*Entry)(nil),               // 41: coppice.Entry
-	(*CopyGrant)(nil),           // 42: coppice.CopyGrant
-	(Kind)(0),                   // 43: coppice.Kind
-	(*Origin)(nil),              // 44: coppice.Origin
-	(*Lease)(nil),               // 45: coppice.Lease
-	(*Chunk)(nil),               // 46: coppice.Chunk
+	(*Events)(nil),              // 21: coppice.Events
+	(*Event)(nil),               // 22: coppice.Event
+	(*ListVersionsRequest)(nil), // 23: coppice.ListVersionsRequest
+	(*NamedVersion)(nil),        // 24: coppice.NamedVersion
+	(*ListTrashRequest)(nil),    // 25: coppice.ListTrashRequest
+	(*TrashItem)(nil),           // 26: coppice.TrashItem
+	(*SignUploadRequest)(nil),   // 27: coppice.SignUploadRequest
+	(*SignUploadResponse)(nil),  // 28: coppice.SignUploadResponse
+	nil,                         // 29: coppice.SignedRequest.HeaderEntry
+	(*Write)(nil),               // 30: coppice.Write
+	(*AwaitLock)(nil),           // 31: coppice.AwaitLock
+	(*TestLock)(nil),            // 32: coppice.TestLock
+	(*Poll)(nil),                // 33: coppice.Poll
+	(*Error)(nil),               // 34: coppice.Error
+	(*Outcome)(nil),             // 35: coppice.Outcome
+	(*LockState)(nil),           // 36: coppice.LockState
+	(*At)(nil),                  // 37: coppice.At
+	(*Ref)(nil),                 // 38: coppice.Ref
+	(*ReadLease)(nil),           // 39: coppice.ReadLease
+	(*Entry)(nil),               // 40: coppice.Entry
+	(*CopyGrant)(nil),           // 41: coppice.CopyGrant
+	(Kind)(0),                   // 42: coppice.Kind
+	(*Origin)(nil),              // 43: coppice.Origin
+	(*Lease)(nil),               // 44: coppice.Lease
+	(*Chunk)(nil),               // 45: coppice.Chunk
 }
 var file_api_tree_proto_depIdxs = []int32{
 	2,  // 0: coppice.Requests.requests:type_name -> coppice.Request
-	31, // 1: coppice.Request.write:type_name -> coppice.Write
+	30, // 1: coppice.Request.write:type_name -> coppice.Write
 	6,  // 2: coppice.Request.stat:type_name -> coppice.Stat
 	10, // 3: coppice.Request.read:type_name -> coppice.Read
-	32, // 4: coppice.Request.await_lock:type_name -> coppice.AwaitLock
-	33, // 5: coppice.Request.test_lock:type_name -> coppice.TestLock
-	34, // 6: coppice.Request.poll:type_name -> coppice.Poll
+	31, // 4: coppice.Request.await_lock:type_name -> coppice.AwaitLock
+	32, // 5: coppice.Request.test_lock:type_name -> coppice.TestLock
+	33, // 6: coppice.Request.poll:type_name -> coppice.Poll
 	5,  // 7: coppice.Responses.responses:type_name -> coppice.Response
 	4,  // 8: coppice.Responses.hello:type_name -> coppice.Hello
-	35, // 9: coppice.Response.error:type_name -> coppice.Error
-	36, // 10: coppice.Response.outcome:type_name -> coppice.Outcome
+	34, // 9: coppice.Response.error:type_name -> coppice.Error
+	35, // 10: coppice.Response.outcome:type_name -> coppice.Outcome
 	7,  // 11: coppice.Response.stats:type_name -> coppice.Stats
 	11, // 12: coppice.Response.content:type_name -> coppice.Content
-	37, // 13: coppice.Response.lock_state:type_name -> coppice.LockState
-	38, // 14: coppice.Stat.at:type_name -> coppice.At
-	39, // 15: coppice.Stat.base:type_name -> coppice.Ref
-	40, // 16: coppice.Stat.read_lease:type_name -> coppice.ReadLease
+	36, // 13: coppice.Response.lock_state:type_name -> coppice.LockState
+	37, // 14: coppice.Stat.at:type_name -> coppice.At
+	38, // 15: coppice.Stat.base:type_name -> coppice.Ref
+	39, // 16: coppice.Stat.read_lease:type_name -> coppice.ReadLease
 	8,  // 17: coppice.Stats.found:type_name -> coppice.Found
-	41, // 18: coppice.Found.entry:type_name -> coppice.Entry
-	35, // 19: coppice.Found.error:type_name -> coppice.Error
+	40, // 18: coppice.Found.entry:type_name -> coppice.Entry
+	34, // 19: coppice.Found.error:type_name -> coppice.Error
 	9,  // 20: coppice.Found.allowance:type_name -> coppice.Allowance
 	11, // 21: coppice.Found.body:type_name -> coppice.Content
-	38, // 22: coppice.Read.at:type_name -> coppice.At
-	39, // 23: coppice.Read.base:type_name -> coppice.Ref
-	41, // 24: coppice.Content.entry:type_name -> coppice.Entry
+	37, // 22: coppice.Read.at:type_name -> coppice.At
+	38, // 23: coppice.Read.base:type_name -> coppice.Ref
+	40, // 24: coppice.Content.entry:type_name -> coppice.Entry
 	12, // 25: coppice.Content.parts:type_name -> coppice.Part
-	35, // 26: coppice.Content.error:type_name -> coppice.Error
+	34, // 26: coppice.Content.error:type_name -> coppice.Error
 	14, // 27: coppice.Part.get:type_name -> coppice.SignedRequest
 	13, // 28: coppice.Part.index:type_name -> coppice.Index
 	14, // 29: coppice.Index.get:type_name -> coppice.SignedRequest
-	30, // 30: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
-	42, // 31: coppice.SignedRequest.copy:type_name -> coppice.CopyGrant
-	38, // 32: coppice.ListRequest.at:type_name -> coppice.At
-	39, // 33: coppice.ListRequest.base:type_name -> coppice.Ref
-	41, // 34: coppice.Page.entries:type_name -> coppice.Entry
-	38, // 35: coppice.DiffRequest.from:type_name -> coppice.At
-	38, // 36: coppice.DiffRequest.to:type_name -> coppice.At
+	29, // 30: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
+	41, // 31: coppice.SignedRequest.copy:type_name -> coppice.CopyGrant
+	37, // 32: coppice.ListRequest.at:type_name -> coppice.At
+	38, // 33: coppice.ListRequest.base:type_name -> coppice.Ref
+	40, // 34: coppice.Page.entries:type_name -> coppice.Entry
+	37, // 35: coppice.DiffRequest.from:type_name -> coppice.At
+	37, // 36: coppice.DiffRequest.to:type_name -> coppice.At
 	19, // 37: coppice.Differences.differences:type_name -> coppice.Difference
-	41, // 38: coppice.Difference.before:type_name -> coppice.Entry
-	41, // 39: coppice.Difference.after:type_name -> coppice.Entry
-	21, // 40: coppice.WatchRequest.sought:type_name -> coppice.WriteID
-	23, // 41: coppice.Events.events:type_name -> coppice.Event
-	0,  // 42: coppice.Event.type:type_name -> coppice.Event.Type
-	43, // 43: coppice.Event.kind:type_name -> coppice.Kind
-	44, // 44: coppice.Event.origin:type_name -> coppice.Origin
-	41, // 45: coppice.TrashItem.entry:type_name -> coppice.Entry
-	41, // 46: coppice.TrashItem.held:type_name -> coppice.Entry
-	44, // 47: coppice.TrashItem.origin:type_name -> coppice.Origin
-	45, // 48: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
-	46, // 49: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
-	14, // 50: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
-	14, // 51: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
-	1,  // 52: coppice.Tree.Session:input_type -> coppice.Requests
-	15, // 53: coppice.Tree.List:input_type -> coppice.ListRequest
-	17, // 54: coppice.Tree.Diff:input_type -> coppice.DiffRequest
-	20, // 55: coppice.Tree.Watch:input_type -> coppice.WatchRequest
-	24, // 56: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
-	26, // 57: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
-	28, // 58: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
-	3,  // 59: coppice.Tree.Session:output_type -> coppice.Responses
-	16, // 60: coppice.Tree.List:output_type -> coppice.Page
-	18, // 61: coppice.Tree.Diff:output_type -> coppice.Differences
-	22, // 62: coppice.Tree.Watch:output_type -> coppice.Events
-	25, // 63: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
-	27, // 64: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
-	29, // 65: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
-	59, // [59:66] is the sub-list for method output_type
-	52, // [52:59] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	40, // 38: coppice.Difference.before:type_name -> coppice.Entry
+	40, // 39: coppice.Difference.after:type_name -> coppice.Entry
+	22, // 40: coppice.Events.events:type_name -> coppice.Event
+	0,  // 41: coppice.Event.type:type_name -> coppice.Event.Type
+	42, // 42: coppice.Event.kind:type_name -> coppice.Kind
+	43, // 43: coppice.Event.origin:type_name -> coppice.Origin
+	40, // 44: coppice.TrashItem.entry:type_name -> coppice.Entry
+	40, // 45: coppice.TrashItem.held:type_name -> coppice.Entry
+	43, // 46: coppice.TrashItem.origin:type_name -> coppice.Origin
+	44, // 47: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
+	45, // 48: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
+	14, // 49: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
+	14, // 50: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
+	1,  // 51: coppice.Tree.Session:input_type -> coppice.Requests
+	15, // 52: coppice.Tree.List:input_type -> coppice.ListRequest
+	17, // 53: coppice.Tree.Diff:input_type -> coppice.DiffRequest
+	20, // 54: coppice.Tree.Watch:input_type -> coppice.WatchRequest
+	23, // 55: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
+	25, // 56: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
+	27, // 57: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
+	3,  // 58: coppice.Tree.Session:output_type -> coppice.Responses
+	16, // 59: coppice.Tree.List:output_type -> coppice.Page
+	18, // 60: coppice.Tree.Diff:output_type -> coppice.Differences
+	21, // 61: coppice.Tree.Watch:output_type -> coppice.Events
+	24, // 62: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
+	26, // 63: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
+	28, // 64: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
+	58, // [58:65] is the sub-list for method output_type
+	51, // [51:58] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_api_tree_proto_init() }
@@ -2768,7 +2673,7 @@ func file_api_tree_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tree_proto_rawDesc), len(file_api_tree_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

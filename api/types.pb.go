@@ -280,16 +280,14 @@ type Entry struct {
 	ArrivedS  int64      `protobuf:"varint,13,opt,name=arrived_s,json=arrivedS" json:"arrived_s,omitempty"`
 	Quota     *Quota     `protobuf:"bytes,14,opt,name=quota" json:"quota,omitempty"`
 	Reference *Reference `protobuf:"bytes,15,opt,name=reference" json:"reference,omitempty"` // set if the file only refers to an existing object
-	// A writer has marked the file and has not finished it. It may be alive or dead.
+	// A writer has opened the file and has not finished it. It may be alive or dead.
 	Unfinished bool `protobuf:"varint,20,opt,name=unfinished" json:"unfinished,omitempty"`
 	// A live writer of an unfinished file. Only a linearizable read tells of one.
 	Writer *Holder `protobuf:"bytes,21,opt,name=writer" json:"writer,omitempty"`
-	// How many of those who have not finished it have no live mark. Only a linearizable read counts them.
+	// How many of those who have not finished it are dead. Only a linearizable read counts them.
 	DeadWriters uint64 `protobuf:"varint,22,opt,name=dead_writers,json=deadWriters" json:"dead_writers,omitempty"`
-	// How many have marked it and not finished it, alive or dead. A read of any version counts them.
+	// How many have opened it and not finished it, alive or dead. A read of any version counts them.
 	Writers uint64 `protobuf:"varint,23,opt,name=writers" json:"writers,omitempty"`
-	// Of an unfinished file: the version in which a resume last took dead writers off that count, or 0 if none has.
-	Resumed uint64 `protobuf:"varint,24,opt,name=resumed" json:"resumed,omitempty"`
 	// IDSize bytes that no other entry of this version has. They stay with the entry when it, or a directory above it,
 	// is moved. What is copied or restored gets new ids, but a regular file that is put or copied over one takes its id.
 	Id      []byte `protobuf:"bytes,30,opt,name=id" json:"id,omitempty"`
@@ -466,13 +464,6 @@ func (x *Entry) GetWriters() uint64 {
 	return 0
 }
 
-func (x *Entry) GetResumed() uint64 {
-	if x != nil {
-		return x.Resumed
-	}
-	return 0
-}
-
 func (x *Entry) GetId() []byte {
 	if x != nil {
 		return x.Id
@@ -508,7 +499,7 @@ func (x *Entry) GetGeneration() uint64 {
 	return 0
 }
 
-// Holder is the client that has a lock or a mark.
+// Holder is the client that has a lock, or is writing a file.
 type Holder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Who           string                 `protobuf:"bytes,1,opt,name=who" json:"who,omitempty"` // the name of its token
@@ -1063,7 +1054,7 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\r.coppice.CodeR\x04code\x12\x0e\n" +
 	"\x02op\x18\x02 \x01(\tR\x02op\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x93\x06\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xff\x05\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\r.coppice.KindR\x04kind\x12\x12\n" +
@@ -1086,8 +1077,7 @@ const file_api_types_proto_rawDesc = "" +
 	"unfinished\x12'\n" +
 	"\x06writer\x18\x15 \x01(\v2\x0f.coppice.HolderR\x06writer\x12!\n" +
 	"\fdead_writers\x18\x16 \x01(\x04R\vdeadWriters\x12\x18\n" +
-	"\awriters\x18\x17 \x01(\x04R\awriters\x12\x18\n" +
-	"\aresumed\x18\x18 \x01(\x04R\aresumed\x12\x0e\n" +
+	"\awriters\x18\x17 \x01(\x04R\awriters\x12\x0e\n" +
 	"\x02id\x18\x1e \x01(\fR\x02id\x12\x12\n" +
 	"\x04born\x18\x1f \x01(\x04R\x04born\x12\x19\n" +
 	"\bctime_ns\x18  \x01(\x10R\actimeNs\x12\x12\n" +
@@ -1098,7 +1088,7 @@ const file_api_types_proto_rawDesc = "" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"4\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x18\x10\x19\"4\n" +
 	"\x06Holder\x12\x10\n" +
 	"\x03who\x18\x01 \x01(\tR\x03who\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\"C\n" +

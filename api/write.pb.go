@@ -37,12 +37,9 @@ type Write struct {
 	// A version that the client had heard of before it first sent this write.
 	// If outcomes that old are forgotten, the write is not applied and the
 	// answer is UNKNOWN with Outcome.stale set.
-	Since uint64 `protobuf:"varint,4,opt,name=since" json:"since,omitempty"`
-	Ops   []*Op  `protobuf:"bytes,5,rep,name=ops" json:"ops,omitempty"`
-	Fence *Fence `protobuf:"bytes,6,opt,name=fence" json:"fence,omitempty"`
-	// The public id of another token, whose write with this client and sequence is meant. It needs an admin of "/".
-	// The answer is that write's outcome. If it has none it is refused, and so can never be applied. Ops and fence are ignored.
-	OfToken  string  `protobuf:"bytes,7,opt,name=of_token,json=ofToken" json:"of_token,omitempty"`
+	Since    uint64  `protobuf:"varint,4,opt,name=since" json:"since,omitempty"`
+	Ops      []*Op   `protobuf:"bytes,5,rep,name=ops" json:"ops,omitempty"`
+	Fence    *Fence  `protobuf:"bytes,6,opt,name=fence" json:"fence,omitempty"`
 	Origin   *Origin `protobuf:"bytes,10,opt,name=origin" json:"origin,omitempty"`      // kept with each change that the write makes
 	Describe bool    `protobuf:"varint,11,opt,name=describe" json:"describe,omitempty"` // fill in Outcome.entry and Outcome.path
 	// Lower sequences of this client, up to MaxAfter. The write is applied only once each has been applied or refused,
@@ -123,13 +120,6 @@ func (x *Write) GetFence() *Fence {
 		return x.Fence
 	}
 	return nil
-}
-
-func (x *Write) GetOfToken() string {
-	if x != nil {
-		return x.OfToken
-	}
-	return ""
 }
 
 func (x *Write) GetOrigin() *Origin {
@@ -285,7 +275,6 @@ type Op struct {
 	//	*Op_TakeClaimLease
 	//	*Op_EndClaimLease
 	//	*Op_Lock
-	//	*Op_Mark
 	//	*Op_Patch
 	//	*Op_Finish
 	Op isOp_Op `protobuf_oneof:"op"`
@@ -487,15 +476,6 @@ func (x *Op) GetLock() *Lock {
 	return nil
 }
 
-func (x *Op) GetMark() *Mark {
-	if x != nil {
-		if x, ok := x.Op.(*Op_Mark); ok {
-			return x.Mark
-		}
-	}
-	return nil
-}
-
 func (x *Op) GetPatch() *Patch {
 	if x != nil {
 		if x, ok := x.Op.(*Op_Patch); ok {
@@ -600,10 +580,6 @@ type Op_Lock struct {
 	Lock *Lock `protobuf:"bytes,32,opt,name=lock,oneof"`
 }
 
-type Op_Mark struct {
-	Mark *Mark `protobuf:"bytes,33,opt,name=mark,oneof"`
-}
-
 type Op_Patch struct {
 	Patch *Patch `protobuf:"bytes,24,opt,name=patch,oneof"`
 }
@@ -645,8 +621,6 @@ func (*Op_TakeClaimLease) isOp_Op() {}
 func (*Op_EndClaimLease) isOp_Op() {}
 
 func (*Op_Lock) isOp_Op() {}
-
-func (*Op_Mark) isOp_Op() {}
 
 func (*Op_Patch) isOp_Op() {}
 
@@ -2410,21 +2384,20 @@ var File_api_write_proto protoreflect.FileDescriptor
 
 const file_api_write_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x14api/readleases.proto\x1a\x0fapi/types.proto\x1a\x11api/writers.proto\"\xd9\x02\n" +
+	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x14api/readleases.proto\x1a\x0fapi/types.proto\x1a\x11api/writers.proto\"\xc4\x02\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
 	"\aawaited\x18\x03 \x01(\x04R\aawaited\x12\x14\n" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\x12\x1d\n" +
 	"\x03ops\x18\x05 \x03(\v2\v.coppice.OpR\x03ops\x12$\n" +
-	"\x05fence\x18\x06 \x01(\v2\x0e.coppice.FenceR\x05fence\x12\x19\n" +
-	"\bof_token\x18\a \x01(\tR\aofToken\x12'\n" +
+	"\x05fence\x18\x06 \x01(\v2\x0e.coppice.FenceR\x05fence\x12'\n" +
 	"\x06origin\x18\n" +
 	" \x01(\v2\x0f.coppice.OriginR\x06origin\x12\x1a\n" +
 	"\bdescribe\x18\v \x01(\bR\bdescribe\x12\x14\n" +
 	"\x05after\x18\b \x03(\x04R\x05after\x121\n" +
 	"\n" +
-	"read_lease\x18\t \x01(\v2\x12.coppice.ReadLeaseR\treadLease\"\x8f\x02\n" +
+	"read_lease\x18\t \x01(\v2\x12.coppice.ReadLeaseR\treadLeaseJ\x04\b\a\x10\b\"\x8f\x02\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12\x14\n" +
@@ -2435,7 +2408,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\x05entry\x18\n" +
 	" \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x12\n" +
 	"\x04path\x18\v \x01(\tR\x04path\x12'\n" +
-	"\x06notice\x18\t \x01(\v2\x0f.coppice.NoticeR\x06notice\"\xa0\b\n" +
+	"\x06notice\x18\t \x01(\v2\x0f.coppice.NoticeR\x06notice\"\x81\b\n" +
 	"\x02Op\x12&\n" +
 	"\x05mkdir\x18\x01 \x01(\v2\x0e.coppice.MkdirH\x00R\x05mkdir\x12 \n" +
 	"\x03put\x18\x02 \x01(\v2\f.coppice.PutH\x00R\x03put\x12#\n" +
@@ -2458,13 +2431,12 @@ const file_api_write_proto_rawDesc = "" +
 	"emptyTrash\x12C\n" +
 	"\x10take_claim_lease\x18\x1e \x01(\v2\x17.coppice.TakeClaimLeaseH\x00R\x0etakeClaimLease\x12@\n" +
 	"\x0fend_claim_lease\x18\x1f \x01(\v2\x16.coppice.EndClaimLeaseH\x00R\rendClaimLease\x12#\n" +
-	"\x04lock\x18  \x01(\v2\r.coppice.LockH\x00R\x04lock\x12#\n" +
-	"\x04mark\x18! \x01(\v2\r.coppice.MarkH\x00R\x04mark\x12&\n" +
+	"\x04lock\x18  \x01(\v2\r.coppice.LockH\x00R\x04lock\x12&\n" +
 	"\x05patch\x18\x18 \x01(\v2\x0e.coppice.PatchH\x00R\x05patch\x12)\n" +
 	"\x06finish\x18\x19 \x01(\v2\x0f.coppice.FinishH\x00R\x06finish\x12 \n" +
 	"\x04base\x18( \x01(\v2\f.coppice.RefR\x04base\x12%\n" +
 	"\ato_base\x18) \x01(\v2\f.coppice.RefR\x06toBaseB\x04\n" +
-	"\x02op\"\xe4\x01\n" +
+	"\x02opJ\x04\b!\x10\"\"\xe4\x01\n" +
 	"\bMetadata\x12\x19\n" +
 	"\x04mode\x18\x01 \x01(\rB\x05\xaa\x01\x02\b\x01R\x04mode\x12 \n" +
 	"\bmtime_ns\x18\x02 \x01(\x10B\x05\xaa\x01\x02\b\x01R\amtimeNs\x122\n" +
@@ -2653,18 +2625,17 @@ var file_api_write_proto_goTypes = []any{
 	(*TakeClaimLease)(nil), // 32: coppice.TakeClaimLease
 	(*EndClaimLease)(nil),  // 33: coppice.EndClaimLease
 	(*Lock)(nil),           // 34: coppice.Lock
-	(*Mark)(nil),           // 35: coppice.Mark
-	(*Finish)(nil),         // 36: coppice.Finish
-	(*Ref)(nil),            // 37: coppice.Ref
-	(*Reference)(nil),      // 38: coppice.Reference
-	(*Lease)(nil),          // 39: coppice.Lease
-	(*Chunk)(nil),          // 40: coppice.Chunk
-	(*FileAt)(nil),         // 41: coppice.FileAt
-	(*Save)(nil),           // 42: coppice.Save
-	(*At)(nil),             // 43: coppice.At
-	(Save_Result)(0),       // 44: coppice.Save.Result
-	(Kind)(0),              // 45: coppice.Kind
-	(*Quota)(nil),          // 46: coppice.Quota
+	(*Finish)(nil),         // 35: coppice.Finish
+	(*Ref)(nil),            // 36: coppice.Ref
+	(*Reference)(nil),      // 37: coppice.Reference
+	(*Lease)(nil),          // 38: coppice.Lease
+	(*Chunk)(nil),          // 39: coppice.Chunk
+	(*FileAt)(nil),         // 40: coppice.FileAt
+	(*Save)(nil),           // 41: coppice.Save
+	(*At)(nil),             // 42: coppice.At
+	(Save_Result)(0),       // 43: coppice.Save.Result
+	(Kind)(0),              // 44: coppice.Kind
+	(*Quota)(nil),          // 45: coppice.Quota
 }
 var file_api_write_proto_depIdxs = []int32{
 	2,  // 0: coppice.Write.ops:type_name -> coppice.Op
@@ -2692,40 +2663,39 @@ var file_api_write_proto_depIdxs = []int32{
 	32, // 22: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
 	33, // 23: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
 	34, // 24: coppice.Op.lock:type_name -> coppice.Lock
-	35, // 25: coppice.Op.mark:type_name -> coppice.Mark
-	8,  // 26: coppice.Op.patch:type_name -> coppice.Patch
-	36, // 27: coppice.Op.finish:type_name -> coppice.Finish
-	37, // 28: coppice.Op.base:type_name -> coppice.Ref
-	37, // 29: coppice.Op.to_base:type_name -> coppice.Ref
-	25, // 30: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
-	4,  // 31: coppice.Metadata.defaults:type_name -> coppice.Defaults
-	3,  // 32: coppice.Mkdir.metadata:type_name -> coppice.Metadata
-	3,  // 33: coppice.Put.metadata:type_name -> coppice.Metadata
-	7,  // 34: coppice.Put.upload:type_name -> coppice.Upload
-	38, // 35: coppice.Put.reference:type_name -> coppice.Reference
-	39, // 36: coppice.Upload.write_lease:type_name -> coppice.Lease
-	40, // 37: coppice.Upload.chunks:type_name -> coppice.Chunk
-	9,  // 38: coppice.Patch.edits:type_name -> coppice.Edit
-	3,  // 39: coppice.Patch.metadata:type_name -> coppice.Metadata
-	41, // 40: coppice.Patch.from_file:type_name -> coppice.FileAt
-	42, // 41: coppice.Patch.save:type_name -> coppice.Save
-	10, // 42: coppice.Edit.chunk:type_name -> coppice.ChunkRange
-	11, // 43: coppice.Edit.file:type_name -> coppice.FileRange
-	39, // 44: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
-	40, // 45: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
-	43, // 46: coppice.FileRange.at:type_name -> coppice.At
-	44, // 47: coppice.Patched.result:type_name -> coppice.Save.Result
-	43, // 48: coppice.Copy.at:type_name -> coppice.At
-	45, // 49: coppice.Remove.only:type_name -> coppice.Kind
-	3,  // 50: coppice.Update.metadata:type_name -> coppice.Metadata
-	46, // 51: coppice.Update.quota:type_name -> coppice.Quota
-	39, // 52: coppice.RenewLease.lease:type_name -> coppice.Lease
-	39, // 53: coppice.DropLease.lease:type_name -> coppice.Lease
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	8,  // 25: coppice.Op.patch:type_name -> coppice.Patch
+	35, // 26: coppice.Op.finish:type_name -> coppice.Finish
+	36, // 27: coppice.Op.base:type_name -> coppice.Ref
+	36, // 28: coppice.Op.to_base:type_name -> coppice.Ref
+	25, // 29: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
+	4,  // 30: coppice.Metadata.defaults:type_name -> coppice.Defaults
+	3,  // 31: coppice.Mkdir.metadata:type_name -> coppice.Metadata
+	3,  // 32: coppice.Put.metadata:type_name -> coppice.Metadata
+	7,  // 33: coppice.Put.upload:type_name -> coppice.Upload
+	37, // 34: coppice.Put.reference:type_name -> coppice.Reference
+	38, // 35: coppice.Upload.write_lease:type_name -> coppice.Lease
+	39, // 36: coppice.Upload.chunks:type_name -> coppice.Chunk
+	9,  // 37: coppice.Patch.edits:type_name -> coppice.Edit
+	3,  // 38: coppice.Patch.metadata:type_name -> coppice.Metadata
+	40, // 39: coppice.Patch.from_file:type_name -> coppice.FileAt
+	41, // 40: coppice.Patch.save:type_name -> coppice.Save
+	10, // 41: coppice.Edit.chunk:type_name -> coppice.ChunkRange
+	11, // 42: coppice.Edit.file:type_name -> coppice.FileRange
+	38, // 43: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
+	39, // 44: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
+	42, // 45: coppice.FileRange.at:type_name -> coppice.At
+	43, // 46: coppice.Patched.result:type_name -> coppice.Save.Result
+	42, // 47: coppice.Copy.at:type_name -> coppice.At
+	44, // 48: coppice.Remove.only:type_name -> coppice.Kind
+	3,  // 49: coppice.Update.metadata:type_name -> coppice.Metadata
+	45, // 50: coppice.Update.quota:type_name -> coppice.Quota
+	38, // 51: coppice.RenewLease.lease:type_name -> coppice.Lease
+	38, // 52: coppice.DropLease.lease:type_name -> coppice.Lease
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_api_write_proto_init() }
@@ -2755,7 +2725,6 @@ func file_api_write_proto_init() {
 		(*Op_TakeClaimLease)(nil),
 		(*Op_EndClaimLease)(nil),
 		(*Op_Lock)(nil),
-		(*Op_Mark)(nil),
 		(*Op_Patch)(nil),
 		(*Op_Finish)(nil),
 	}

@@ -31,6 +31,9 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [store-identity.md](store-identity.md): a server with the wrong store, or the wrong secret
 - [agreed-time.md](agreed-time.md): dating commits when one clock is wrong
 - [locks.md](locks.md): locks across mounts, fences, and marks of files that are being written
+- [named-writers.md](named-writers.md): writers with names and saves with numbers, in place of marks
+- [owners-and-times.md](owners-and-times.md): one set of rules for owners, groups, modes and times
+- [downtime.md](downtime.md): why no lease runs during an outage
 - [extents.md](extents.md): large files as trees of extents, and collecting chunks that have no rows
 - [trash.md](trash.md): a trash that expires in one step, and undoing `rm -rf`
 - [named-trees.md](named-trees.md): named versions that let go of the log, and reporting late routine work

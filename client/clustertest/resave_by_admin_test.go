@@ -40,27 +40,6 @@ func dialAs(t *testing.T, cluster *servertest.Cluster, name string, isAdmin bool
 	return dialWith(t, cluster, func(c *client.Config) { c.Token = credential.Bearer() })
 }
 
-// Not even an admin can make a change in another token's name, and nobody else can use up its sequences.
-func TestAWriteInAnotherTokensNameChangesNothing(t *testing.T) {
-	t.Parallel()
-	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
-	c := cluster.Client()
-	plain, err := admin.Of(c).CreateToken(ctx, "plain", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/", Read: true, Write: true, Delete: true}}})
-	ok(t, err)
-	adminID, _ := api.SplitBearer(cluster.Admin)
-	send := func(bearer, of string) *api.Outcome {
-		ops := []*api.Op{{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: "/d"}}}}
-		return sendRaw(t, cluster, bearer, &api.Write{Client: random(api.ClientSize), Sequence: 1, Since: c.Seen(), OfToken: of, Ops: ops})
-	}
-	if outcome := send(plain.Bearer(), adminID); outcome.GetError().GetCode() != client.ErrDenied || outcome.GetVersion() != 0 {
-		t.Error("a token that is no admin's got", outcome)
-	}
-	if outcome := send(cluster.Admin, plain.GetToken().GetId()); outcome.GetError() == nil || outcome.GetVersion() == 0 {
-		t.Error("an admin got", outcome)
-	}
-	wantCode(t, second(c.Stat(ctx, "/d")), client.ErrNotFound)
-}
-
 // sendRaw sends a write once, as it is.
 func sendRaw(t *testing.T, cluster *servertest.Cluster, bearer string, write *api.Write) *api.Outcome {
 	conn, err := cluster.Config(bearer).Connect(cluster.Addresses[0])

@@ -5,7 +5,6 @@ import (
 	"context"
 	"iter"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -47,10 +46,6 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 		return api.Errorf(api.Code_INVALID, "", "there is no version %d yet; the newest is %d", at, newest)
 	}
 	pass := access.From(ctx)
-	sought, err := soughtBy(ctx, pass, req.GetSought())
-	if err != nil {
-		return err
-	}
 	err = stream.Send(&api.Events{Through: at})
 	if err != nil {
 		return api.AsError(err)
@@ -75,7 +70,7 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 		if err != nil {
 			return api.AsError(err)
 		}
-		at, err = t.tellOf(feed, req.GetPath(), sought, commits, through, tell)
+		at, err = t.tellOf(feed, req.GetPath(), commits, through, tell)
 		if err != nil {
 			return api.AsError(err)
 		}
@@ -88,7 +83,7 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 
 // tellOf passes on the events of commits that a feed has returned, and returns the version that it has got to.
 // Telling waits for a client that does not read. Meanwhile nothing is kept that its token is not charged for.
-func (t *core) tellOf(feed *replica.Feed, watched string, sought *soughtWrite, commits []*commitlog.Commit, through uint64, tell func(*api.Events) error) (uint64, error) {
+func (t *core) tellOf(feed *replica.Feed, watched string, commits []*commitlog.Commit, through uint64, tell func(*api.Events) error) (uint64, error) {
 	for _, c := range commits {
 		if !t.touched.mayConcern(c, watched) {
 			continue
@@ -102,10 +97,6 @@ func (t *core) tellOf(feed *replica.Feed, watched string, sought *soughtWrite, c
 		}
 		version := c.Number
 		page := &api.Events{Events: events, Through: version}
-		if sought != nil {
-			page.Searched = true
-			page.Applied = slices.ContainsFunc(c.Outcomes, sought.appliedBy)
-		}
 		if feed.GiveBack(version) {
 			return version, tell(page)
 		}
@@ -115,39 +106,6 @@ func (t *core) tellOf(feed *replica.Feed, watched string, sought *soughtWrite, c
 		feed.Memory.Release(charged)
 	}
 	return through, tell(&api.Events{Through: through})
-}
-
-// soughtWrite is a write whose outcome a watcher wants, by its identity in the log.
-type soughtWrite struct {
-	client   commitlog.ClientID
-	sequence uint64
-}
-
-func (w *soughtWrite) appliedBy(o commitlog.Outcome) bool {
-	return o.Sequence == w.sequence && o.Client == w.client && o.Refusal == nil
-}
-
-// soughtBy returns nil if no write is sought, or if its token is no longer known.
-func soughtBy(ctx context.Context, pass *access.Pass, id *api.WriteID) (*soughtWrite, error) {
-	if id == nil {
-		return nil, nil
-	}
-	if len(id.GetClient()) != api.ClientSize {
-		return nil, api.Errorf(api.Code_INVALID, "", "a client id has %d bytes", api.ClientSize)
-	}
-	if pass != nil && id.GetOfToken() != "" {
-		sender, refusal := pass.Of(ctx, id.GetOfToken())
-		if refusal != nil {
-			return nil, refusal
-		}
-		if sender == nil {
-			return nil, nil
-		}
-		pass = sender
-	}
-	w := &soughtWrite{client: commitlog.ClientID(id.GetClient()), sequence: id.GetSequence()}
-	pass.Mask(w.client[:])
-	return w, nil
 }
 
 // nextOrPulse is Next for a feed that has come to a version, but returns without a commit if none comes soon.

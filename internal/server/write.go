@@ -8,7 +8,6 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/core/plan"
-	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
@@ -19,11 +18,7 @@ func (c *call) write(w *api.Write, size int) {
 		c.answer(&api.Outcome{Error: err})
 		return
 	}
-	pass, refusal := se.senderOf(w)
-	if refusal != nil {
-		c.answer(refusal)
-		return
-	}
+	pass := se.pass
 	p := plan.Of(w.GetOps())
 	spared, denial := pass.Write(w, p.Steps)
 	if denial != nil {
@@ -59,28 +54,6 @@ func (c *call) prepareAndSubmit(req *commit.Request, p plan.Plan) {
 		}
 		c.submit(req)
 	})
-}
-
-// senderOf returns whose write w is, or else its answer. One that is another token's is changed so that it can only be refused.
-func (se *session) senderOf(w *api.Write) (*access.Pass, *api.Outcome) {
-	id := w.GetOfToken()
-	if id == "" {
-		return se.pass, nil
-	}
-	w.OfToken = ""
-	w.Ops = api.RefusedOps()
-	w.Fence = nil
-	if se.pass == nil {
-		return nil, nil // Without keys, all writes are of one token.
-	}
-	pass, err := se.pass.Of(se.ctx, id)
-	switch {
-	case err != nil:
-		return nil, &api.Outcome{Error: err}
-	case pass == nil:
-		return nil, &api.Outcome{Stale: true, Error: api.Errorf(api.Code_UNKNOWN, "", "the tree has no such token")}
-	}
-	return pass, nil
 }
 
 func (c *call) answer(outcome *api.Outcome) {

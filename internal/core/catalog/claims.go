@@ -1,6 +1,6 @@
 package catalog
 
-// The tables of locks and marks, and what each is keyed by. Package claims explains them.
+// The tables of locks, and what each is keyed by. Package claims explains them.
 var (
 	ClaimLeases = Table[*ClaimLease]{"L"} // block.WriteLease.String
 	Claims      = Table[*Claim]{"C"}      // the lease's key, a slash, and Ascending of the client's number for the claim

@@ -146,22 +146,6 @@ func (p *Pass) Allowance(path string) *api.Allowance {
 	return &api.Allowance{Write: p == nil || p.has(write, path), Delete: p == nil || p.has(remove, path)}
 }
 
-// Of returns the Pass of the token with a public id, for an admin who settles one of its writes.
-// That is nil if the tree has no such token. It may have expired.
-func (p *Pass) Of(ctx context.Context, id string) (*Pass, *api.Error) {
-	if err := p.need(admin, "/"); err != nil {
-		return nil, err
-	}
-	if p.gate == nil {
-		return nil, errNoSuchToken
-	}
-	other, err := p.gate.pass(ctx, id)
-	if err == errNoSuchToken {
-		return nil, nil
-	}
-	return other, err
-}
-
 // Write authorizes a write that has passed commit.Check, and makes it the token's own.
 //
 // Its client id is masked with a secret of the token, so that no other token
