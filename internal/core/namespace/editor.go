@@ -60,6 +60,7 @@ type Editor struct {
 	dirs    [2][]*Entry     // reused by the two places that an operation may have
 	vacated map[string]bool // These paths have lost their entries in this version. See Disturbs.
 	uses    map[ID]uint64   // So many entries have had each of these natural ids in this version, and left.
+	memo    idMemo
 
 	// OldFormat is for replaying a commit of a format before 6. The checkpoints of those have no
 	// change times and no generations, so the replay sets none.

@@ -116,16 +116,47 @@ func (e *Entry) ID(parent ID, name string) ID {
 
 // Identify is Lookup, and also fills in the ids, at the cost of a hash for each name.
 func (r Reader) Identify(root *Entry, path string) (Found, error) {
-	return r.descend(Found{Entry: root, PathAttached: root.Attached, ID: RootID, Seed: root.ID(ID{}, "")}, path, 1)
+	return r.identify(root, path, nil)
+}
+
+func (r Reader) identify(root *Entry, path string, memo *idMemo) (Found, error) {
+	top := Found{Entry: root, PathAttached: root.Attached, ID: RootID, Seed: memo.id(root, ID{}, "")}
+	return r.descend(top, path, 1, memo)
+}
+
+// idMemo has some ids that an Editor has derived, with all that they depend on. A write needs those above its path
+// several times, and the next one in a batch shares most of them.
+type idMemo [64]struct {
+	from derivation
+	id   ID
+}
+
+type derivation struct {
+	parent   ID
+	name     string
+	attached uint64
+	ident    *identity
+}
+
+// id is Entry.ID. The memo may be nil.
+func (m *idMemo) id(e *Entry, parent ID, name string) ID {
+	if m == nil {
+		return e.ID(parent, name)
+	}
+	slot, from := &m[int(parent[0])%len(m)], derivation{parent, name, e.Attached, e.ident}
+	if slot.from != from {
+		slot.from, slot.id = from, e.ID(parent, name)
+	}
+	return slot.id
 }
 
 // Identify returns the entry at path and its ids, in the tree as it stands. The entry is good until the next edit.
 // In an Editor that Spread has handed out, path must be within the scope of the job, and only those fields are right.
 func (e *Editor) Identify(path string) (Found, error) {
 	if e.top == nil {
-		return e.reader().Identify(e.root, path)
+		return e.reader().identify(e.root, path, &e.memo)
 	}
-	return e.reader().descend(Found{Entry: e.top, Seed: seedOf(path, e.above)}, path, e.skip)
+	return e.reader().descend(Found{Entry: e.top, Seed: e.memo.seedOf(path, e.above)}, path, e.skip, &e.memo)
 }
 
 // IDAt returns the id of the entry at path. It also takes the paths above a job's scope, which Identify does not.
@@ -135,7 +166,7 @@ func (e *Editor) IDAt(path string) (ID, error) {
 	}
 	e.work += hashWork * strings.Count(path, "/")
 	if e.top != nil && len(path) < e.skip {
-		return seedOf(path, e.above[:strings.Count(path, "/")+1]), nil
+		return e.memo.seedOf(path, e.above[:strings.Count(path, "/")+1]), nil
 	}
 	found, err := e.Identify(path)
 	return found.ID, err
@@ -161,12 +192,12 @@ func unlessAbsent(err error) error {
 }
 
 // seedOf returns the Seed of the last of some directories, which are those along path from the root on.
-func seedOf(path string, stretches ...[]*Entry) (id ID) {
+func (m *idMemo) seedOf(path string, stretches ...[]*Entry) (id ID) {
 	for _, dirs := range stretches {
 		for _, dir := range dirs {
 			var name string
 			name, path, _ = strings.Cut(path, "/")
-			id = dir.ID(id, name)
+			id = m.id(dir, id, name)
 		}
 	}
 	return id
@@ -175,9 +206,9 @@ func seedOf(path string, stretches ...[]*Entry) (id ID) {
 // parentSeed returns the Seed of the directory that holds p.
 func (e *Editor) parentSeed(p place) ID {
 	if e.top != nil {
-		return seedOf(p.path, e.above, p.dirs[1:])
+		return e.memo.seedOf(p.path, e.above, p.dirs[1:])
 	}
-	return seedOf(p.path, p.dirs)
+	return e.memo.seedOf(p.path, p.dirs)
 }
 
 // retire notes that the entry at p, if any, is leaving it. If it came in this version, the next entry to come there

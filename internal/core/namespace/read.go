@@ -43,11 +43,11 @@ func (e *Entry) describeWith(name string, id ID) *api.Entry {
 
 // Lookup returns the entry at path. It does not follow symlinks.
 func (r Reader) Lookup(root *Entry, path string) (Found, error) {
-	return r.descend(Found{Entry: root, PathAttached: root.Attached}, path, 1)
+	return r.descend(Found{Entry: root, PathAttached: root.Attached}, path, 1, nil)
 }
 
 // descend follows path from a directory that its first skip bytes lead to. It derives ids if that has a Seed.
-func (r Reader) descend(found Found, path string, skip int) (Found, error) {
+func (r Reader) descend(found Found, path string, skip int, memo *idMemo) (Found, error) {
 	for rest := path[skip:]; rest != ""; {
 		if !found.IsDir() {
 			return Found{}, notDirectory(path, rest)
@@ -65,7 +65,7 @@ func (r Reader) descend(found Found, path string, skip int) (Found, error) {
 		found.PathAttached = max(found.PathAttached, e.Attached)
 		found.PathMoved = max(found.PathMoved, e.Moved)
 		if found.Seed != (ID{}) {
-			found.ID = e.ID(found.Seed, name)
+			found.ID = memo.id(e, found.Seed, name)
 			found.Seed = found.ID
 		}
 	}

@@ -32,7 +32,7 @@ func (e *Editor) OpenAt(path string) (uint64, error) {
 	if from.Totals().Open == 0 {
 		return 0, nil
 	}
-	found, err := e.reader().descend(Found{Entry: from}, path, skip)
+	found, err := e.reader().descend(Found{Entry: from}, path, skip, nil)
 	if Absent(err) {
 		return 0, nil
 	}
