@@ -21,6 +21,8 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **The tree and its commits**
 
+- [ids.md](ids.md), [refs.md](refs.md): ids that are derived, how a request finds an entry by one, and what that costs
+- [format-gate.md](format-gate.md): how a format is raised, and stored trees in the tests
 - [prior-art.md](prior-art.md): what was taken from ZFS, WAFL, Dolt, lakeFS, Icechunk and Hyder
 - [baseline.md](baseline.md): the first version that did the whole job, and its figures
 - [when-to-fold.md](when-to-fold.md): a checkpoint in every commit, or every few seconds
