@@ -27,7 +27,7 @@ type Claim_Kind int32
 const (
 	Claim_RANGES Claim_Kind = 0
 	Claim_FLOCK  Claim_Kind = 1
-	Claim_MARK   Claim_Kind = 2
+	Claim_MARK   Claim_Kind = 2 // only from formats before 6
 )
 
 // Enum value maps for Claim_Kind.
@@ -170,7 +170,7 @@ type Claim struct {
 	Node          string                 `protobuf:"bytes,2,opt,name=node" json:"node,omitempty"` // of its file
 	Held          []*api.LockRange       `protobuf:"bytes,3,rep,name=held" json:"held,omitempty"`
 	Wanted        []*api.LockRange       `protobuf:"bytes,4,rep,name=wanted" json:"wanted,omitempty"` // to take the place of held, while the owner waits
-	Ticket        string                 `protobuf:"bytes,5,opt,name=ticket" json:"ticket,omitempty"` // its place in the queue, while it waits; of a mark, when it was set
+	Ticket        string                 `protobuf:"bytes,5,opt,name=ticket" json:"ticket,omitempty"` // its place in the queue, while it waits
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
