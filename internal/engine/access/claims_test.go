@@ -38,7 +38,11 @@ func TestASaveTellsOnlyOfPathsThatItsTokenMayWrite(t *testing.T) {
 	l := newLab(t)
 	l.prepare("mkdir /a; mkdir /secret; put /a/f")
 	ctx, admin := l.Context(), l.holder("a:/")
-	open := servertest.LiveWriter(t, l.holder("w:/a").Client, "/a/f")
+	info, err := admin.Stat(ctx, "/a/f") // The writer's token may not look.
+	l.ok(err)
+	file := write.Target{Path: "/a/f", Version: info.Version, Entry: info.Entry}
+	open := l.holder("w:/a").Internal().Files.Open(file, write.Options{Settle: true})
+	defer open.Close()
 	for _, step := range []struct{ from, to, want string }{{"/a/f", "/a/g", "/a/g"}, {"/a/g", "/secret/g", ""}} {
 		l.ok(failure(admin.Move(ctx, step.from, step.to, client.MoveOptions{})))
 		saved, err := open.Save(ctx, write.SaveOptions{})
