@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Token is all that is known of a token but its secret. Only revoked_ms ever changes.
+// Token is all that is known of a token but its secret. Only revoked_ms and expires_ms ever change.
 type Token struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The name, "-" and 12 random characters from A-Z and 2-7. It is public.
@@ -497,6 +497,58 @@ func (x *RevokeTokenRequest) GetName() string {
 	return ""
 }
 
+type RenewTokenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
+	LifetimeMs    int64                  `protobuf:"varint,2,opt,name=lifetime_ms,json=lifetimeMs" json:"lifetime_ms,omitempty"` // from now; 0 for no end
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewTokenRequest) Reset() {
+	*x = RenewTokenRequest{}
+	mi := &file_api_access_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewTokenRequest) ProtoMessage() {}
+
+func (x *RenewTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_access_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewTokenRequest.ProtoReflect.Descriptor instead.
+func (*RenewTokenRequest) Descriptor() ([]byte, []int) {
+	return file_api_access_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RenewTokenRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RenewTokenRequest) GetLifetimeMs() int64 {
+	if x != nil {
+		return x.LifetimeMs
+	}
+	return 0
+}
+
 type ConfirmTokenRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
@@ -506,7 +558,7 @@ type ConfirmTokenRequest struct {
 
 func (x *ConfirmTokenRequest) Reset() {
 	*x = ConfirmTokenRequest{}
-	mi := &file_api_access_proto_msgTypes[7]
+	mi := &file_api_access_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +570,7 @@ func (x *ConfirmTokenRequest) String() string {
 func (*ConfirmTokenRequest) ProtoMessage() {}
 
 func (x *ConfirmTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_access_proto_msgTypes[7]
+	mi := &file_api_access_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +583,7 @@ func (x *ConfirmTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmTokenRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_access_proto_rawDescGZIP(), []int{7}
+	return file_api_access_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ConfirmTokenRequest) GetName() string {
@@ -550,7 +602,7 @@ type RevealTokenRequest struct {
 
 func (x *RevealTokenRequest) Reset() {
 	*x = RevealTokenRequest{}
-	mi := &file_api_access_proto_msgTypes[8]
+	mi := &file_api_access_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +614,7 @@ func (x *RevealTokenRequest) String() string {
 func (*RevealTokenRequest) ProtoMessage() {}
 
 func (x *RevealTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_access_proto_msgTypes[8]
+	mi := &file_api_access_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +627,7 @@ func (x *RevealTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevealTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevealTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_access_proto_rawDescGZIP(), []int{8}
+	return file_api_access_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RevealTokenRequest) GetId() string {
@@ -593,7 +645,7 @@ type WhoamiRequest struct {
 
 func (x *WhoamiRequest) Reset() {
 	*x = WhoamiRequest{}
-	mi := &file_api_access_proto_msgTypes[9]
+	mi := &file_api_access_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +657,7 @@ func (x *WhoamiRequest) String() string {
 func (*WhoamiRequest) ProtoMessage() {}
 
 func (x *WhoamiRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_access_proto_msgTypes[9]
+	mi := &file_api_access_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +670,7 @@ func (x *WhoamiRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoamiRequest.ProtoReflect.Descriptor instead.
 func (*WhoamiRequest) Descriptor() ([]byte, []int) {
-	return file_api_access_proto_rawDescGZIP(), []int{9}
+	return file_api_access_proto_rawDescGZIP(), []int{10}
 }
 
 var File_api_access_proto protoreflect.FileDescriptor
@@ -670,17 +722,23 @@ const file_api_access_proto_rawDesc = "" +
 	"\x11ListTokensRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\"(\n" +
 	"\x12RevokeTokenRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\")\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"H\n" +
+	"\x11RenewTokenRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\vlifetime_ms\x18\x02 \x01(\x03R\n" +
+	"lifetimeMs\")\n" +
 	"\x13ConfirmTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"$\n" +
 	"\x12RevealTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x0f\n" +
-	"\rWhoamiRequest2\xf2\x02\n" +
+	"\rWhoamiRequest2\xac\x03\n" +
 	"\x06Access\x12?\n" +
 	"\vCreateToken\x12\x1b.coppice.CreateTokenRequest\x1a\x13.coppice.Credential\x12:\n" +
 	"\n" +
 	"ListTokens\x12\x1a.coppice.ListTokensRequest\x1a\x0e.coppice.Token0\x01\x12:\n" +
-	"\vRevokeToken\x12\x1b.coppice.RevokeTokenRequest\x1a\x0e.coppice.Token\x12<\n" +
+	"\vRevokeToken\x12\x1b.coppice.RevokeTokenRequest\x1a\x0e.coppice.Token\x128\n" +
+	"\n" +
+	"RenewToken\x12\x1a.coppice.RenewTokenRequest\x1a\x0e.coppice.Token\x12<\n" +
 	"\fConfirmToken\x12\x1c.coppice.ConfirmTokenRequest\x1a\x0e.coppice.Token\x12?\n" +
 	"\vRevealToken\x12\x1b.coppice.RevealTokenRequest\x1a\x13.coppice.Credential\x120\n" +
 	"\x06Whoami\x12\x16.coppice.WhoamiRequest\x1a\x0e.coppice.TokenB)Z github.com/coppicefs/coppice/api\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
@@ -697,7 +755,7 @@ func file_api_access_proto_rawDescGZIP() []byte {
 	return file_api_access_proto_rawDescData
 }
 
-var file_api_access_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_access_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_access_proto_goTypes = []any{
 	(*Token)(nil),               // 0: coppice.Token
 	(*TokenOwner)(nil),          // 1: coppice.TokenOwner
@@ -706,9 +764,10 @@ var file_api_access_proto_goTypes = []any{
 	(*CreateTokenRequest)(nil),  // 4: coppice.CreateTokenRequest
 	(*ListTokensRequest)(nil),   // 5: coppice.ListTokensRequest
 	(*RevokeTokenRequest)(nil),  // 6: coppice.RevokeTokenRequest
-	(*ConfirmTokenRequest)(nil), // 7: coppice.ConfirmTokenRequest
-	(*RevealTokenRequest)(nil),  // 8: coppice.RevealTokenRequest
-	(*WhoamiRequest)(nil),       // 9: coppice.WhoamiRequest
+	(*RenewTokenRequest)(nil),   // 7: coppice.RenewTokenRequest
+	(*ConfirmTokenRequest)(nil), // 8: coppice.ConfirmTokenRequest
+	(*RevealTokenRequest)(nil),  // 9: coppice.RevealTokenRequest
+	(*WhoamiRequest)(nil),       // 10: coppice.WhoamiRequest
 }
 var file_api_access_proto_depIdxs = []int32{
 	2,  // 0: coppice.Token.grants:type_name -> coppice.Grant
@@ -719,17 +778,19 @@ var file_api_access_proto_depIdxs = []int32{
 	4,  // 5: coppice.Access.CreateToken:input_type -> coppice.CreateTokenRequest
 	5,  // 6: coppice.Access.ListTokens:input_type -> coppice.ListTokensRequest
 	6,  // 7: coppice.Access.RevokeToken:input_type -> coppice.RevokeTokenRequest
-	7,  // 8: coppice.Access.ConfirmToken:input_type -> coppice.ConfirmTokenRequest
-	8,  // 9: coppice.Access.RevealToken:input_type -> coppice.RevealTokenRequest
-	9,  // 10: coppice.Access.Whoami:input_type -> coppice.WhoamiRequest
-	3,  // 11: coppice.Access.CreateToken:output_type -> coppice.Credential
-	0,  // 12: coppice.Access.ListTokens:output_type -> coppice.Token
-	0,  // 13: coppice.Access.RevokeToken:output_type -> coppice.Token
-	0,  // 14: coppice.Access.ConfirmToken:output_type -> coppice.Token
-	3,  // 15: coppice.Access.RevealToken:output_type -> coppice.Credential
-	0,  // 16: coppice.Access.Whoami:output_type -> coppice.Token
-	11, // [11:17] is the sub-list for method output_type
-	5,  // [5:11] is the sub-list for method input_type
+	7,  // 8: coppice.Access.RenewToken:input_type -> coppice.RenewTokenRequest
+	8,  // 9: coppice.Access.ConfirmToken:input_type -> coppice.ConfirmTokenRequest
+	9,  // 10: coppice.Access.RevealToken:input_type -> coppice.RevealTokenRequest
+	10, // 11: coppice.Access.Whoami:input_type -> coppice.WhoamiRequest
+	3,  // 12: coppice.Access.CreateToken:output_type -> coppice.Credential
+	0,  // 13: coppice.Access.ListTokens:output_type -> coppice.Token
+	0,  // 14: coppice.Access.RevokeToken:output_type -> coppice.Token
+	0,  // 15: coppice.Access.RenewToken:output_type -> coppice.Token
+	0,  // 16: coppice.Access.ConfirmToken:output_type -> coppice.Token
+	3,  // 17: coppice.Access.RevealToken:output_type -> coppice.Credential
+	0,  // 18: coppice.Access.Whoami:output_type -> coppice.Token
+	12, // [12:19] is the sub-list for method output_type
+	5,  // [5:12] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -746,7 +807,7 @@ func file_api_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_access_proto_rawDesc), len(file_api_access_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	Access_CreateToken_FullMethodName  = "/coppice.Access/CreateToken"
 	Access_ListTokens_FullMethodName   = "/coppice.Access/ListTokens"
 	Access_RevokeToken_FullMethodName  = "/coppice.Access/RevokeToken"
+	Access_RenewToken_FullMethodName   = "/coppice.Access/RenewToken"
 	Access_ConfirmToken_FullMethodName = "/coppice.Access/ConfirmToken"
 	Access_RevealToken_FullMethodName  = "/coppice.Access/RevealToken"
 	Access_Whoami_FullMethodName       = "/coppice.Access/Whoami"
@@ -38,6 +39,8 @@ type AccessClient interface {
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Token], error)
 	// RevokeToken returns once no later version can be read or written with the token, and its leases are dropped.
 	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*Token, error)
+	// RenewToken puts off the end of a token that is not revoked. It may be repeated.
+	RenewToken(ctx context.Context, in *RenewTokenRequest, opts ...grpc.CallOption) (*Token, error)
 	// ConfirmToken ends the suspension of a token that came back with a backup. It may be repeated.
 	ConfirmToken(ctx context.Context, in *ConfirmTokenRequest, opts ...grpc.CallOption) (*Token, error)
 	// RevealToken gives the secret of a live token, to a gateway that has to verify signatures made with it.
@@ -93,6 +96,16 @@ func (c *accessClient) RevokeToken(ctx context.Context, in *RevokeTokenRequest, 
 	return out, nil
 }
 
+func (c *accessClient) RenewToken(ctx context.Context, in *RenewTokenRequest, opts ...grpc.CallOption) (*Token, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Token)
+	err := c.cc.Invoke(ctx, Access_RenewToken_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *accessClient) ConfirmToken(ctx context.Context, in *ConfirmTokenRequest, opts ...grpc.CallOption) (*Token, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Token)
@@ -134,6 +147,8 @@ type AccessServer interface {
 	ListTokens(*ListTokensRequest, grpc.ServerStreamingServer[Token]) error
 	// RevokeToken returns once no later version can be read or written with the token, and its leases are dropped.
 	RevokeToken(context.Context, *RevokeTokenRequest) (*Token, error)
+	// RenewToken puts off the end of a token that is not revoked. It may be repeated.
+	RenewToken(context.Context, *RenewTokenRequest) (*Token, error)
 	// ConfirmToken ends the suspension of a token that came back with a backup. It may be repeated.
 	ConfirmToken(context.Context, *ConfirmTokenRequest) (*Token, error)
 	// RevealToken gives the secret of a live token, to a gateway that has to verify signatures made with it.
@@ -158,6 +173,9 @@ func (UnimplementedAccessServer) ListTokens(*ListTokensRequest, grpc.ServerStrea
 }
 func (UnimplementedAccessServer) RevokeToken(context.Context, *RevokeTokenRequest) (*Token, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeToken not implemented")
+}
+func (UnimplementedAccessServer) RenewToken(context.Context, *RenewTokenRequest) (*Token, error) {
+	return nil, status.Error(codes.Unimplemented, "method RenewToken not implemented")
 }
 func (UnimplementedAccessServer) ConfirmToken(context.Context, *ConfirmTokenRequest) (*Token, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmToken not implemented")
@@ -236,6 +254,24 @@ func _Access_RevokeToken_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Access_RenewToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RenewTokenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AccessServer).RenewToken(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Access_RenewToken_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AccessServer).RenewToken(ctx, req.(*RenewTokenRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Access_ConfirmToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ConfirmTokenRequest)
 	if err := dec(in); err != nil {
@@ -304,6 +340,10 @@ var Access_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevokeToken",
 			Handler:    _Access_RevokeToken_Handler,
+		},
+		{
+			MethodName: "RenewToken",
+			Handler:    _Access_RenewToken_Handler,
 		},
 		{
 			MethodName: "ConfirmToken",

@@ -67,6 +67,9 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if len(config.Servers) == 0 {
 		return nil, api.Errorf(ErrInvalid, "", "no server is given: set %s", EnvServer)
 	}
+	if err := config.openTokenFile(); err != nil {
+		return nil, err
+	}
 	session, err := conn.Dial(ctx, config.options())
 	if err != nil {
 		return nil, err

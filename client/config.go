@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -48,6 +50,9 @@ const (
 type Config struct {
 	Servers []string // as host:port
 	Token   string
+	// TokenFile holds the token, if Token is empty. It is read again when the servers no longer accept that token.
+	// The client then goes on as another: its locks and pins are lost, and so are uploads that are under way.
+	TokenFile string
 	// CA is the path of the cluster's ca.pem, which turns TLS on. TLS takes its
 	// place if set. With neither, the token and all else travel in plain text.
 	CA  string
@@ -72,20 +77,37 @@ type Config struct {
 
 	DialOptions []grpc.DialOption // applied after the SDK's own
 	HTTPClient  *http.Client      // carries large bodies to and from the store, and follows no redirect
+
+	tokenFile *conn.TokenFile
 }
 
 // FromEnv reads COPPICE_SERVER (addresses, comma-separated), COPPICE_TOKEN and COPPICE_CA.
 func FromEnv() Config {
-	isSeparator := func(r rune) bool { return r == ',' || r == ' ' }
+	isSeparator := func(r rune) bool { return r == ',' || unicode.IsSpace(r) }
 	return Config{
 		Servers: strings.FieldsFunc(os.Getenv(EnvServer), isSeparator),
-		Token:   strings.TrimSpace(os.Getenv(EnvToken)), CA: os.Getenv(EnvCA),
+		Token:   strings.TrimSpace(os.Getenv(EnvToken)), CA: strings.TrimSpace(os.Getenv(EnvCA)),
 	}
 }
 
 // Connect returns a plain gRPC connection to one server, with the token and options
 // of the Config. It is for calls that concern that very server.
-func (c Config) Connect(address string) (*grpc.ClientConn, error) { return c.connect(address) }
+func (c Config) Connect(address string) (*grpc.ClientConn, error) {
+	if err := c.openTokenFile(); err != nil {
+		return nil, err
+	}
+	return c.connect(address)
+}
+
+func (c *Config) openTokenFile() (err error) {
+	c.tokenFile = nil
+	if c.Token == "" && c.TokenFile != "" {
+		c.tokenFile, err = conn.OpenTokenFile(c.TokenFile)
+	}
+	return err
+}
+
+func (c Config) token() string { return cmp.Or(c.Token, c.tokenFile.Token()) }
 
 func (c Config) connect(address string, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
 	transport, err := c.transport()
@@ -103,8 +125,8 @@ func (c Config) connect(address string, extra ...grpc.DialOption) (*grpc.ClientC
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveAfter, Timeout: keepaliveWithin}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(api.MaxFrame), grpc.MaxCallSendMsgSize(api.MaxFrame)),
 	}
-	if c.Token != "" {
-		options = append(options, grpc.WithPerRPCCredentials(bearer(c.Token)))
+	if c.token() != "" {
+		options = append(options, grpc.WithPerRPCCredentials(bearer(c.token)))
 	}
 	return grpc.NewClient("passthrough:///"+address, slices.Concat(options, extra, c.DialOptions)...)
 }
@@ -115,7 +137,7 @@ func (c Config) openSession(
 	ctx context.Context, address string, conn *grpc.ClientConn,
 ) (api.Tree_SessionClient, error) {
 	if transport, err := c.transport(); err == nil && len(c.DialOptions) == 0 {
-		switch stream, err := framing.Open(ctx, address, transport, c.Token, api.MaxFrame); {
+		switch stream, err := framing.Open(ctx, address, transport, c.token(), api.MaxFrame); {
 		case err == nil:
 			return &grpc.GenericClientStream[api.Requests, api.Responses]{ClientStream: stream}, nil
 		case !errors.Is(err, framing.ErrPlainOnly):
@@ -148,7 +170,7 @@ func (c Config) transport() (credentials.TransportCredentials, error) {
 func (c Config) options() conn.Options {
 	return conn.Options{
 		Servers: c.Servers, InOrder: c.InOrder, NoDiscovery: c.NoDiscovery, NoRetryOverloaded: c.NoRetryOverloaded,
-		Timeout: c.Timeout, Connect: c.connect, OpenSession: c.openSession,
+		Timeout: c.Timeout, TokenFile: c.tokenFile, Connect: c.connect, OpenSession: c.openSession,
 	}
 }
 
@@ -178,12 +200,12 @@ func OpenDiskCache(path string, size int64) (*DiskCache, error) {
 	return read.OpenDiskCache(path, size)
 }
 
-type bearer string
+type bearer func() string
 
 // GetRequestMetadata escapes what no header can carry, and no token has, so that the server refuses it as any other
 // wrong token.
 func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return map[string]string{"authorization": "Bearer " + url.PathEscape(string(b))}, nil
+	return map[string]string{"authorization": "Bearer " + url.PathEscape(b())}, nil
 }
 
 func (bearer) RequireTransportSecurity() bool { return false }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -338,5 +340,26 @@ func TestLaterWritesFollowAQueuedOneOnlyUntilItHasEnded(t *testing.T) {
 				t.Fatalf("once %d have ended, a write follows %v: %v", i+1, after, err)
 			}
 		}
+	})
+}
+
+// Under another token the servers would take it for a new write, and might apply it twice.
+func TestAWriteInDoubtIsNotRepeatedUnderANewToken(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "token")
+	give := func(token string) {
+		if err := os.WriteFile(file, []byte(token), 0o600); err != nil {
+			t.Error(err)
+		}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a")
+		give("old")
+		c := s.dial(func(c *client.Config) { c.Token, c.TokenFile = "", file })
+		give("new")
+		s.inTurn(failed(client.ErrUnknown), failed(client.ErrDenied), applied(11))
+		_, err := c.Mkdir(t.Context(), "/a", client.MkdirOptions{})
+		wantCode(t, err, client.ErrUnknown)
+		_, err = c.Mkdir(t.Context(), "/b", client.MkdirOptions{})
+		wantCode(t, err, api.Code_OK)
 	})
 }

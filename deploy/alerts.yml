@@ -156,7 +156,7 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: A token that is in use will soon expire, and its clients will then be refused.
-          description: Run 'coppice status' to see which. Give its clients a new token, and revoke the old one.
+          description: Run 'coppice status' to see which, and then 'coppice token renew'.
       - alert: CoppiceStoreRefusesRequests
         expr: max(coppice_store_refuses) == 1
         for: 5m

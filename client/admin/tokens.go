@@ -52,6 +52,15 @@ func (c Client) RevokeToken(ctx context.Context, name string) (*Token, error) {
 	return doubtful(conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.RevokeToken, request))
 }
 
+// RenewToken makes a token last at least so long from now, or for ever if that is 0.
+func (c Client) RenewToken(ctx context.Context, name string, lifetime time.Duration) (*Token, error) {
+	req := &api.RenewTokenRequest{Name: name, LifetimeMs: lifetime.Milliseconds()}
+	if lifetime != 0 && req.LifetimeMs == 0 {
+		return nil, api.Errorf(api.Code_INVALID, "", "a token lasts a millisecond at least")
+	}
+	return doubtful(conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.RenewToken, req))
+}
+
 // ConfirmToken lets a token that came back with a backup be used again.
 func (c Client) ConfirmToken(ctx context.Context, name string) (*Token, error) {
 	req := &api.ConfirmTokenRequest{Name: name}

@@ -82,7 +82,8 @@ func newRoot(commands []*cobra.Command) *cobra.Command {
 		Long: `Coppice is a shared file tree, with versions, in an object store.
 
 Clients read COPPICE_SERVER (addresses, comma-separated), COPPICE_TOKEN, and
-for TLS COPPICE_CA (the path of the cluster's ca.pem).
+for TLS COPPICE_CA (the path of the cluster's ca.pem). In place of the token,
+COPPICE_TOKEN_FILE may name a file, which is read again when its token ends.
 
 To get a flag's default, leave the flag out: an empty value is refused. With
 --json, a path or name that is not UTF-8 also comes as a field NAME_base64.

@@ -32,7 +32,7 @@ func hint(err error, code api.Code, format string, args ...any) error {
 var hints = map[api.Code]string{
 	api.Code_UNAVAILABLE: "it did not happen; 'coppice status' shows the servers",
 	api.Code_UNKNOWN:     "it may have happened, or may yet: look before you repeat it",
-	api.Code_DENIED:      "COPPICE_TOKEN must hold a token that allows this",
+	api.Code_DENIED:      "COPPICE_TOKEN, or the token file, must hold a token that allows this",
 	api.Code_OVER_QUOTA:  "'coppice quota get' shows the quota of each directory on the path; a full bucket needs room in the store",
 	api.Code_UNFINISHED:  "'coppice stat' names a live writer; --unfinished reads what there is, and 'coppice finish' declares a dead writer's file whole",
 	api.Code_CORRUPT:     "'coppice fsck' names all that is damaged: with --data in large files too, and with --imports in imported ones",

@@ -30,7 +30,7 @@ var (
 	pathOptions  = []string{"spool", "cache_dir"}
 	// These are for mount(8) and systemd, or say what holds anyway.
 	ignoredOptions = []string{
-		"", "defaults", "rw", "auto", "noauto", "nofail", "_netdev", "comment",
+		"", "defaults", "auto", "noauto", "nofail", "_netdev", "comment",
 		"nosuid", "nodev", "exec", "async", "atime", "noatime", "nodiratime", "relatime",
 	}
 )
@@ -99,6 +99,8 @@ func (e *fstabEntry) addOption(option string, sloppy bool) error {
 		e.flags = append(e.flags, "--"+strings.ReplaceAll(name, "_", "-")+"="+value)
 	case option == "ro":
 		e.flags = append(e.flags, "--read-only")
+	case option == "rw": // Of the two, the last counts.
+		e.flags = slices.DeleteFunc(e.flags, func(flag string) bool { return flag == "--read-only" })
 	case option == "allow_other", option == "no_leases":
 		e.flags = append(e.flags, "--"+strings.ReplaceAll(option, "_", "-"))
 	case name == "remount":
@@ -112,14 +114,6 @@ func (e *fstabEntry) addOption(option string, sloppy bool) error {
 
 // start runs `coppice mount` in a session of its own, and waits for the line that it prints when it has mounted.
 func (e fstabEntry) start() error {
-	var token []byte
-	if e.tokenFile != "" {
-		var err error
-		token, err = os.ReadFile(e.tokenFile)
-		if err != nil {
-			return err
-		}
-	}
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -136,7 +130,8 @@ func (e fstabEntry) start() error {
 
 	cmd := exec.Command(self)
 	cmd.Args = slices.Concat([]string{"coppice", "mount"}, e.flags, []string{e.dir})
-	cmd.Env = append(os.Environ(), client.EnvServer+"="+e.servers, client.EnvCA+"="+e.ca, client.EnvToken+"="+string(token))
+	cmd.Env = append(os.Environ(), client.EnvServer+"="+e.servers, client.EnvCA+"="+e.ca,
+		client.EnvToken+"=", envTokenFile+"="+e.tokenFile)
 	cmd.Dir = "/"
 	cmd.Stderr = log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

@@ -129,3 +129,20 @@ func TestAnIncompleteBackupIsRestoredOnlyIfThatIsAskedFor(t *testing.T) {
 	o.restore(10, "is the newest complete one", "vault", "second")
 	o.restore(0, "INCOMPLETE", "vault", "second", "--accept-loss")
 }
+
+func TestNoPartOfAFileIsClonedInSilence(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 1)
+	run := runner(t, c.Addresses[0])
+	run(0, "", "mkdir", "-p", "/job/deep")
+	run(0, "", "put", "-", "/job/deep/out")
+	servertest.DeadWriter(t, c.Client(), "/job/deep/out")
+	run(0, "/job/deep/out", "version", "create", "monday")
+	run(5, "/job/deep/out", "cp", "/job", "/copy")
+	run(0, "", "finish", "/job/deep/out")
+	run(5, "--unfinished", "restore", "--from", "monday", "/job")
+	run(5, "--unfinished", "cp", "--at", "monday", "/job/deep/out", "/copy")
+	run(0, "ACGT", "cat", "/job/deep/out")
+	run(0, "", "cp", "/job", "/copy")
+	run(0, "", "restore", "--unfinished", "--from", "monday", "/job")
+}

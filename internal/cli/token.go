@@ -24,7 +24,7 @@ func tokenCommand() *cobra.Command {
 		Use:     "token",
 		Short:   "Say who may read, write and delete where",
 		Example: "  coppice token create liver --allow read,write:/projects/liver\n  coppice token revoke liver",
-	}, tokenCreateCommand(), tokenListCommand(), tokenRevokeCommand(), tokenConfirmCommand(),
+	}, tokenCreateCommand(), tokenListCommand(), tokenRenewCommand(), tokenRevokeCommand(), tokenConfirmCommand(),
 		tokenShowCommand(), tokenUsageCommand())
 }
 
@@ -40,7 +40,8 @@ func tokenAdminCommand(cmd *cobra.Command, run func(*invocation) error) *cobra.C
 			return err
 		}
 		if keys != nil {
-			in.config.Token, in.config.CA, in.config.DialOptions = "", "", keys.DialOptions()
+			in.config.Token, in.config.TokenFile = "", ""
+			in.config.CA, in.config.DialOptions = "", keys.DialOptions()
 		}
 		return in.connected(run)
 	})
@@ -107,6 +108,25 @@ func parseOwner(text string) (*api.TokenOwner, error) {
 		return nil, errors.New("--owner takes the numbers of a user and a group, as in 1234:100")
 	}
 	return &api.TokenOwner{Uid: uint32(uid), Gid: uint32(gid)}, nil
+}
+
+func tokenRenewCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "renew NAME",
+		Short: "Let a token last longer",
+		Long: `Let a token last longer, even if it has expired. Its secret stays the same, so its
+clients notice nothing. To change the secret, make a new token, and revoke this one.`,
+		Example: "  coppice token renew nodes --expires 90d",
+		Args:    cobra.ExactArgs(1),
+	}
+	lifetime := cmd.Flags().Duration("expires", defaultLifetime, "how long it lasts from now, at least; 0 for ever")
+	return tokenAdminCommand(cmd, func(in *invocation) error {
+		token, err := admin.Of(in.client).RenewToken(in.ctx, in.args[0], *lifetime)
+		if err == nil {
+			in.print(describeToken(token), "token %s %s", token.GetName(), tokenEnd(token))
+		}
+		return err
+	})
 }
 
 func tokenConfirmCommand() *cobra.Command {

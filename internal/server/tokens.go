@@ -111,6 +111,26 @@ func (s tokens) existing(ctx context.Context, name string) (*api.Token, error) {
 	return token, err
 }
 
+func (s tokens) RenewToken(ctx context.Context, req *api.RenewTokenRequest) (*api.Token, error) {
+	name, by := req.GetName(), access.From(ctx).Name()
+	old, err := s.existing(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	token, err := access.Renewed(old, req.GetLifetimeMs(), s.server.clock.forTokens())
+	if err != nil || token.GetExpiresMs() == old.GetExpiresMs() {
+		return token, err
+	}
+	amendment := &commit.Amendment{
+		Expect: commit.RowsOf(catalog.Tokens.Set(name, old)), Change: commit.RowsOf(catalog.Tokens.Set(name, token)),
+	}
+	if _, err := s.server.tree.Load().commit(ctx, by, amendment); err != nil {
+		return nil, err
+	}
+	s.server.cfg.Logger.Info("renewed a token", "name", name, "by", by)
+	return token, nil
+}
+
 func (s tokens) ConfirmToken(ctx context.Context, req *api.ConfirmTokenRequest) (*api.Token, error) {
 	name, by := req.GetName(), access.From(ctx).Name()
 	token, err := s.existing(ctx, name)
@@ -216,7 +236,7 @@ func (s tokens) ListTokens(req *api.ListTokensRequest, stream api.Access_ListTok
 }
 
 func (s tokens) Whoami(ctx context.Context, _ *api.WhoamiRequest) (*api.Token, error) {
-	if token := access.From(ctx).Token(); token != nil {
+	if token := access.From(ctx).Describe(ctx); token != nil {
 		return token, nil
 	}
 	return nil, errNoKeys

@@ -35,7 +35,7 @@ func liveLease(b catalog.Catalog, id *api.Lease, who string) (*catalog.ClaimLeas
 	return lease.Value, nil
 }
 
-func errForeignLease() error { return api.Errorf(api.Code_DENIED, "", "the claim lease is another's") }
+func errForeignLease() error { return api.Errorf(api.Code_DENIED, "", api.ForeignClaimLease) }
 
 // TakeLease grants a lease in the commit of this version.
 func (e Editor) TakeLease(op *api.TakeClaimLease, version uint64, who string, client []byte) error {

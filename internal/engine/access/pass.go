@@ -21,7 +21,8 @@ type Pass struct {
 	gate    *Gate    // nil for the holder of the servers' key, who cannot be revoked
 	account *account // nil if gate is
 	mask    [api.ClientSize]byte
-	checked atomic.Uint64 // a version that had not revoked it
+	checked atomic.Uint64             // a version that had not revoked it
+	renewed atomic.Pointer[api.Token] // If it is set, it is the token with a later end.
 }
 
 type passKey struct{}
@@ -49,7 +50,7 @@ func (p *Pass) live(ctx context.Context) *api.Error {
 	if p.gate == nil {
 		return nil
 	}
-	if err := checkExpiry(p.token, p.gate.now); err != nil {
+	if err := p.checkExpiry(ctx); err != nil {
 		return err
 	}
 	state := p.gate.tree.Current()
@@ -64,6 +65,35 @@ func (p *Pass) live(ctx context.Context) *api.Error {
 	}
 	p.checked.Store(state.Number)
 	return nil
+}
+
+func (p *Pass) checkExpiry(ctx context.Context) *api.Error {
+	if checkExpiry(p.newest(), p.gate.now) == nil {
+		return nil
+	}
+	if err := p.findRenewal(ctx); err != nil {
+		return unreadable(err)
+	}
+	return checkExpiry(p.newest(), p.gate.now)
+}
+
+// Describe is Token, with the end that any renewal has given it.
+func (p *Pass) Describe(ctx context.Context) *api.Token {
+	if p == nil || p.gate == nil || p.findRenewal(ctx) != nil {
+		return p.Token()
+	}
+	return p.newest()
+}
+
+func (p *Pass) newest() *api.Token { return cmp.Or(p.renewed.Load(), p.token) }
+
+func (p *Pass) findRenewal(ctx context.Context) error {
+	tree := p.gate.tree
+	token, err := p.gate.keys.Find(tree.Catalog(ctx, tree.Current()), p.Name())
+	if token != nil {
+		p.renewed.Store(token)
+	}
+	return err
 }
 
 // checkSuspended asks a quorum before it refuses, since another server may just have confirmed the token.

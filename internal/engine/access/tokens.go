@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 )
@@ -35,22 +37,18 @@ func (k *Keys) Find(b catalog.Catalog, name string) (*api.Token, error) {
 
 // NewToken returns the token that a request describes, if it is well formed.
 func NewToken(req *api.CreateTokenRequest, creator string, now time.Time) (*api.Token, error) {
-	const maxLifetime = 100 * 365 * 24 * time.Hour
 	t := &api.Token{
 		Id: req.GetId(), Name: api.TokenName(req.GetId()), Grants: req.GetGrants(), References: req.GetReferences(),
 		Creator: creator, CreatedMs: now.UnixMilli(), Owner: req.GetOwner(),
 	}
-	switch lifetime := req.GetLifetimeMs(); {
+	switch {
 	case t.Name == "":
 		return nil, invalid("a token's name is 1 to %d letters, digits, dots, dashes and underscores", api.MaxTokenName)
 	case len(t.Grants) == 0 || len(t.Grants) > api.MaxGrants || len(t.References) > api.MaxGrants:
 		return nil, invalid("a token has 1 to %d grants, and at most as many references", api.MaxGrants)
-	case lifetime < 0 || lifetime > maxLifetime.Milliseconds():
-		return nil, invalid("a token lasts up to 100 years, or for ever")
-	case lifetime > 0:
-		t.ExpiresMs = t.CreatedMs + lifetime
 	}
 	var err error
+	t.ExpiresMs, err = endAfter(req.GetLifetimeMs(), now)
 	for _, g := range t.Grants {
 		err = cmp.Or(err, checkGrant(g))
 	}
@@ -58,6 +56,35 @@ func NewToken(req *api.CreateTokenRequest, creator string, now time.Time) (*api.
 		err = cmp.Or(err, checkReference(prefix))
 	}
 	return t, err
+}
+
+// endAfter returns the ExpiresMs of a token that is to last so long from now.
+func endAfter(lifetimeMs int64, now time.Time) (int64, error) {
+	const maxLifetime = 100 * 365 * 24 * time.Hour
+	switch {
+	case lifetimeMs < 0 || lifetimeMs > maxLifetime.Milliseconds():
+		return 0, invalid("a token lasts up to 100 years, or for ever")
+	case lifetimeMs == 0:
+		return 0, nil
+	}
+	return now.UnixMilli() + lifetimeMs, nil
+}
+
+// Renewed returns a token that lasts at least so long from now. An end is never brought forward, so a server
+// need look for a later one only when the one that it knows of is near.
+func Renewed(t *api.Token, lifetimeMs int64, now time.Time) (*api.Token, error) {
+	if t.GetRevokedMs() != 0 {
+		return nil, api.Errorf(api.Code_CONFLICT, "", "token %s has been revoked for good", t.GetName())
+	}
+	end, err := endAfter(lifetimeMs, now)
+	if err != nil {
+		return nil, err
+	}
+	renewed := proto.CloneOf(t)
+	if end == 0 || t.ExpiresMs != 0 && end > t.ExpiresMs {
+		renewed.ExpiresMs = end
+	}
+	return renewed, nil
 }
 
 func checkGrant(g *api.Grant) error {

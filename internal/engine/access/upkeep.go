@@ -3,7 +3,6 @@ package access
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -120,11 +119,15 @@ func brief(err *api.Error) string {
 func (p *Pass) hangUpIfEnded(ctx context.Context, logger *slog.Logger) {
 	a := p.account
 	connections := a.connections.held.Load()
-	if connections == 0 || p.live(ctx).GetCode() != api.Code_DENIED {
+	if connections == 0 {
 		return
 	}
+	ended := p.live(ctx).GetCode() == api.Code_DENIED
 	p.gate.mu.Lock()
 	a.history.endedRounds++
+	if !ended { // It may have been renewed or confirmed.
+		a.history.endedRounds = 0
+	}
 	rounds := a.history.endedRounds
 	p.gate.mu.Unlock()
 	hangUpAfter := int(p.gate.Limits.orDefaults().Linger / round)
@@ -212,15 +215,17 @@ func (g *Gate) Expiring() (count uint32) {
 
 // expiresIn returns 0 unless the token is in use and near its end. It needs Gate.mu.
 func (p *Pass) expiresIn() time.Duration {
-	left, nearEnd := timeLeft(p.token, p.gate.now())
+	_, nearEnd := timeLeft(p.newest(), p.gate.now())
 	used := p.account.history.requests
 	inUse := p.account.connections.held.Load() > 0 || used.count > 0 && p.gate.round < used.quietUntil+inUseFor
 	if !nearEnd || !inUse {
 		return 0
 	}
 	hurried, cancel := context.WithCancel(context.Background())
-	cancel() // A status never waits for the catalog.
-	if errors.Is(CheckRevoked(p.gate.tree.Catalog(hurried, p.gate.tree.Current()), p.Name()), api.Code_DENIED) {
+	cancel()
+	_ = p.findRenewal(hurried) // A status never waits for the catalog, and goes by what is known.
+	left, nearEnd := timeLeft(p.newest(), p.gate.now())
+	if !nearEnd || p.newest().GetRevokedMs() != 0 {
 		return 0
 	}
 	return left

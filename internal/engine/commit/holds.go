@@ -97,7 +97,7 @@ func Lease(b catalog.Catalog, id *api.Lease, who string) (catalog.Item[*catalog.
 	case lease.Value == nil:
 		err = api.Errorf(api.Code_EXPIRED, "", "the write lease or pin has expired, or was used up")
 	case lease.Value.GetWho() != who:
-		err = api.Errorf(api.Code_DENIED, "", "the write lease or pin is another's")
+		err = api.Errorf(api.Code_DENIED, "", api.ForeignLease)
 	}
 	return lease, err
 }

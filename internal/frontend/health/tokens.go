@@ -39,8 +39,8 @@ func (c Cluster) examineExpiry() (findings []Finding) {
 			named[name] = true
 			findings = append(findings, Finding{
 				Problem: fmt.Sprintf("token %s is in use, and expires %s", name, humanize.Time(time.Now().Add(left))),
-				Advice: "Make a new token, and write it to the clients' token files, which they read again by " +
-					"themselves. Then revoke the old one.",
+				Advice: fmt.Sprintf("Run 'coppice token renew %s'. Or write a new token to its clients' token files, "+
+					"which they read again when this one ends.", name),
 			})
 		}
 	}

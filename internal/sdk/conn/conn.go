@@ -28,6 +28,7 @@ type Options struct {
 	NoDiscovery       bool
 	NoRetryOverloaded bool
 	Timeout           time.Duration
+	TokenFile         *TokenFile // It may be nil. If not, Connect and OpenSession must use its token.
 
 	// Connect returns a gRPC connection to one server.
 	Connect func(address string, extra ...grpc.DialOption) (*grpc.ClientConn, error)

@@ -46,6 +46,7 @@ func (l *link) retry(ctx context.Context, attempt func(context.Context, *session
 		if failure = attempt(ctx, s); failure == nil {
 			return nil
 		}
+		failure = s.excuse(failure)
 		if !failure.Code.Transient() || failure.Code == api.Code_OVERLOADED && l.config.NoRetryOverloaded {
 			return failure
 		}

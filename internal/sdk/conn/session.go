@@ -26,6 +26,7 @@ const (
 type session struct {
 	link    *link
 	address string
+	token   string // This is what the link's TokenFile, if any, had when the session began.
 	conn    *grpc.ClientConn
 	stream  api.Tree_SessionClient
 	ctx     context.Context // ends with the session
@@ -62,7 +63,7 @@ func (l *link) dial(address string, wait time.Duration) (*session, *api.Error) {
 		return nil, api.Errorf(api.Code_INVALID, "", "server %s: %v", address, err)
 	}
 	s := &session{
-		link: l, address: address, conn: conn, sent: map[uint64]flight{},
+		link: l, address: address, token: l.config.TokenFile.Token(), conn: conn, sent: map[uint64]flight{},
 		wake: make(chan struct{}, 1), doubted: make(chan struct{}, 1),
 	}
 	s.ctx, s.cancel = context.WithCancel(l.ctx)
@@ -72,7 +73,7 @@ func (l *link) dial(address string, wait time.Duration) (*session, *api.Error) {
 		err = api.Errorf(api.Code_UNAVAILABLE, "", "no hello within %v", wait)
 	}
 	if err != nil {
-		failure := api.AsError(err)
+		failure := s.excuse(api.AsError(err))
 		s.end(failure)
 		return nil, api.Errorf(failure.Code, "", "server %s: %s", address, failure.Detail)
 	}
@@ -91,6 +92,8 @@ func (s *session) sayHello() (err error) {
 		return broken(err)
 	case frame.GetHello().GetDraining():
 		return api.Errorf(api.Code_UNAVAILABLE, "", "it is about to stop")
+	case s.token != s.link.config.TokenFile.Token():
+		return api.Errorf(api.Code_UNAVAILABLE, "", "the token has changed meanwhile")
 	}
 	s.deliver(frame)
 	return nil

@@ -34,7 +34,7 @@ func ResumeUnless[T any](ctx context.Context, c *Conn, open Opener[T], stuck fun
 				yield(nil, err)
 				return
 			}
-			failure := r.drain(yield)
+			failure := r.session.excuse(r.drain(yield))
 			if failure == nil {
 				return
 			}

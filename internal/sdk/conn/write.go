@@ -22,6 +22,7 @@ type Request struct {
 // and is still applied at most once. After any outcome the Ticket is as new. The zero Ticket is ready for use.
 type Ticket struct {
 	inDoubt   *api.Write
+	token     string
 	forgotten bool
 }
 
@@ -56,6 +57,7 @@ type write struct {
 
 	final     *api.Outcome
 	inDoubt   bool       // Some attempt may have been applied.
+	token     string     // It is that of the last attempt's session.
 	forgotten bool       // The servers no longer know whether it was.
 	last      *api.Error // This is why the latest attempt failed.
 }
@@ -98,7 +100,7 @@ func (w *write) use(t *Ticket) {
 	m := w.message
 	w.sequences = new(sequences)
 	if first := t.inDoubt; first != nil {
-		w.inDoubt = true
+		w.inDoubt, w.token = true, t.token
 		m.Client, m.Since, m.Sequence, m.Awaited = first.Client, first.Since, first.Sequence, first.Awaited
 		return
 	}
@@ -109,7 +111,7 @@ func (w *write) use(t *Ticket) {
 func (w *write) update(t *Ticket) {
 	*t = Ticket{}
 	if w.final == nil && w.inDoubt {
-		*t = Ticket{inDoubt: w.message, forgotten: w.forgotten}
+		*t = Ticket{inDoubt: w.message, token: w.token, forgotten: w.forgotten}
 	}
 }
 
@@ -136,6 +138,11 @@ func (w *write) settle(ctx context.Context) {
 }
 
 func (w *write) attempt(ctx context.Context, s *session, call *call) *api.Error {
+	if w.inDoubt && w.token != s.token {
+		w.forgotten = true
+		return nil
+	}
+	w.token = s.token
 	m := w.message
 	if m.Sequence == 0 {
 		m.Since = w.link.newest.Load()
@@ -152,7 +159,20 @@ func (w *write) attempt(ctx context.Context, s *session, call *call) *api.Error 
 		w.last = failure
 		return failure
 	}
+	if outcome := response.GetOutcome(); outcome.GetVersion() != 0 {
+		if failure := s.excuse(outcome.Error); failure != outcome.Error { // The committer has seen a revocation first.
+			w.inDoubt = false
+			w.renumber()
+			return failure
+		}
+	}
 	return w.judge(response)
+}
+
+// renumber makes the next attempt a new write. Nothing of this one must have been applied.
+func (w *write) renumber() {
+	w.sequences.close(w.message.Sequence)
+	w.message.Sequence = 0
 }
 
 // judge returns nil if no further attempt could tell more.
@@ -168,8 +188,7 @@ func (w *write) judge(response *api.Response) *api.Error {
 		w.forgotten = true
 		return nil
 	case outcome.GetStale(): // Nothing was applied, so it starts again as a new write.
-		w.sequences.close(w.message.Sequence)
-		w.message.Sequence = 0
+		w.renumber()
 		w.last = api.Errorf(api.Code_UNAVAILABLE, "", "the server is too far behind")
 	case w.last == nil:
 		w.inDoubt = true
