@@ -149,7 +149,7 @@ func (s *Server) Counters() map[string]uint64 {
 		"collections": &g.Collections, "collections_full": &g.Full, "collections_failed": &g.Failed,
 		"gc_traced_blocks": &g.TracedBlocks, "gc_traced_bytes": &g.TracedBytes, "gc_copied_bytes": &g.CopiedBytes,
 		"gc_deleted_objects": &g.DeletedObjects, "gc_deleted_bytes": &g.DeletedBytes, "trash_expired": &g.ExpiredTrash,
-		"gc_audits": &g.Audits,
+		"gc_audits": &g.Audits, "copies_repaired": &t.mender.Written,
 	} {
 		counters[name] = counter.Load()
 	}

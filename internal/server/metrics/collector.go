@@ -29,6 +29,7 @@ var totals = map[string]string{
 	"collections_failed":   "Collections that were given up.",
 	"trash_expired":        "Items of the trash that this server has expired.",
 	"gc_traced_blocks":     "Blocks that collections have traced.",
+	"copies_repaired":      "Copies of commits and packs that were missing or damaged, and have been stored again.",
 	"gc_audits":            "Audits of the reference counts that have ended, and found them right.",
 	"gc_traced_bytes":      "Bytes that collections have traced.",
 	"gc_copied_bytes":      "Bytes that collections have copied out of sparse packs.",

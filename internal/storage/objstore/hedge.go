@@ -64,7 +64,9 @@ func Hedge(store Store, cfg HedgeConfig) *Hedged {
 
 // HedgeBoth wraps store twice, on one link: for requests that somebody waits for, and for packs, where hedging less saves bytes.
 func HedgeBoth(store Store, link *uplink.Link) (urgent, bulk *Hedged) {
-	return Hedge(store, HedgeConfig{Link: link}), Hedge(store, HedgeConfig{PutQuantile: 0.95, Link: link, Priority: uplink.Bulk})
+	// A commit's two copies race already, so each is repeated later than a lone PUT would be: see journal/two-copies.md.
+	urgent = Hedge(store, HedgeConfig{PutQuantile: 0.5, Link: link})
+	return urgent, Hedge(store, HedgeConfig{PutQuantile: 0.95, Link: link, Priority: uplink.Bulk})
 }
 
 // Close cancels all attempts and waits for them. Later Puts and Gets fail.
