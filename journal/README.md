@@ -43,6 +43,9 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [retention.md](retention.md): how long history and trash are kept is stated by the tree, and not by each server
 - [backup.md](backup.md): copying one version to another bucket under load, and starting from it
 - [spares.md](spares.md): a second object for each commit and each pack of the catalog, and what that costs
+- [two-copies.md](two-copies.md): racing a commit's copies, a second copy of directories, and what both cost
+- [repairs.md](repairs.md): one verdict on a stored object, and how a server finds and repairs a bad copy
+- [gaps.md](gaps.md): why version numbers jump after a recovery or a restore, and how far
 - [stop-marker.md](stop-marker.md): a recovery that stops the old cluster, and trusts neither the listing nor the bucket
 - [answers-that-pass-for-the-stores.md](answers-that-pass-for-the-stores.md): the answers of a gateway that no client can tell from the store's
 - [reading-history.md](reading-history.md): a diff that reads ahead, and a watch that skips

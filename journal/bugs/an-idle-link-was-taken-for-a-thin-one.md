@@ -15,7 +15,7 @@ On a store that takes 8 MiB/s on each connection, every commit of 3 MB had none 
 **Cost.** On a thin link, the first large commit after a pause crosses it twice. The simulated bursts are saved as fast as before.
 On a busy machine the scenario `thin-link` took a median of 10.3 s, against 10.1 s before, in 36 runs each. All passed, but the slowest of each only just: 11.2 s is its limit.
 
-**Still open.** The large commits that come right after such stalls have no spare: about two, in a burst of 23 MB/s. Nor have those that follow one another closely on slow connections.
+**Left open at first.** The large commits that come right after such stalls have no spare: about two, in a burst of 23 MB/s. Nor have those that follow one another closely on slow connections.
 Until they are sealed, the committer has seen nothing that a thin link would not show too. Stricter evidence [made a thin link too slow](a-thin-link-is-not-always-seen-to-be-thin.md).
 Storing the spare afterwards [was tried, and gained nothing](one-lost-object-stopped-every-start.md). The commit would still say that it has none, so nothing would check it.
-The marked test is `TestBriefStallsDoNotCostTheVeryNextCommitItsSpare`.
+The guess [has since been removed](../two-copies.md), with its tests. `TestEveryCommitEndsWithTwoCopies` has a case with stalls.

@@ -68,7 +68,9 @@ At first every tree did that, one row at a time. On a cold server a version with
 Now a tree that was never recovered reads no row, and another scans them, which takes 0.9 s. The test is `TestAVersionWithManyCopiesIsOpenedWithFewReadsOfTheCatalog`.
 
 **Left open.** A copy whose source holds a skipped change cannot be written out, for the reason that no checkpoint can. It stays as it was logged, even after the directory's block is back.
-`recover` names it, and the source's version is whole again with that block, so it can be copied by hand while history lasts. `TestALostRootAndALostDirectoryDoNotCostACopyOfThatDirectory` is expected to fail.
+`recover` names it, and the source's version is whole again with that block, so it can be copied by hand while history lasts.
+Since [directories have two copies](../two-copies.md), this and the cases below take the loss of the register and of both copies of two packs.
+With one copy of each lost, `TestALostRootAndALostDirectoryDoNotCostACopyOfThatDirectory` passes.
 
 `recover` still goes back, or leaves the tree without its root, in these cases. It names what it gives up, and needs `--accept-loss`.
 

@@ -62,7 +62,6 @@ func (m *Mender) copyOld(ctx context.Context) (done bool, err error) {
 	}
 	m.cfg.Logger.Info("giving the tree's old commits and directories their second copies")
 	blocks := m.cfg.Log.BlockStore
-	began := time.Now()
 	retry.Sleep(ctx, blocks.MissingAfter) // By then the listing has the last that an older release stored.
 	failed := 0
 	for _, prefix := range []string{blocks.Layout.PackPrefix(), blocks.Layout.LogPrefix()} {
@@ -70,9 +69,6 @@ func (m *Mender) copyOld(ctx context.Context) (done bool, err error) {
 			s, err := m.list(ctx, prefix, after)
 			if err != nil {
 				return false, err
-			}
-			for i := range s.odd {
-				s.odd[i].Since = began // A newer object has a checksum, so it does no harm to copy one that is only hidden.
 			}
 			failed += len(m.repairAll(ctx, s.odd))
 			after = s.last
