@@ -168,7 +168,8 @@ func TestDiscardDoesNotGiveUpWritesToABlockThatHasBeenPutBack(t *testing.T) {
 	key := c.keyOf("*-n00000000")
 	c.awaitCheckpoint(c.mkdirs("/sound"))
 	version := c.crashAfter("/d/new")[0]
-	committest.FlipBit(t, committest.EveryCopy(c.s3), key, len(block.PackHeader)+4) // The pack starts with the block of /d.
+	// The pack starts with the block of /d.
+	committest.FlipBit(t, committest.EveryCopy(c.s3), key, len(block.PackHeader)+4)
 	c.Restart(0)
 	c.Await(0, (*api.ServerStatus).GetReady)
 	committest.FlipBit(t, committest.EveryCopy(c.s3), key, len(block.PackHeader)+4)
@@ -197,7 +198,8 @@ func TestFsckDoesNotWaitForACheckpointWhileChangesAreSkipped(t *testing.T) {
 	key := c.keyOf("*-n00000000")
 	c.awaitCheckpoint(c.mkdirs("/sound"))
 	c.crashAfter("/d/new")
-	committest.FlipBit(t, committest.EveryCopy(c.s3), key, len(block.PackHeader)+4) // The pack starts with the block of /d.
+	// The pack starts with the block of /d.
+	committest.FlipBit(t, committest.EveryCopy(c.s3), key, len(block.PackHeader)+4)
 	c.Restart(0)
 	c.Await(0, (*api.ServerStatus).GetReady)
 	c.run(10, "damage   /d in the live tree", "fsck", "--visibility-timeout", "24h")

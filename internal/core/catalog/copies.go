@@ -2,8 +2,8 @@ package catalog
 
 import "github.com/coppicefs/coppice/internal/core/block"
 
-// CopiesFromKey is the setting for the number from which every commit and pack was written with all its block.Layout.Copies,
-// and every pack of nodes with a checksum. A tree may be older than that.
+// CopiesFromKey is the setting for the number from which every commit and pack was written with all its
+// block.Layout.Copies, and every pack of nodes with a checksum. A tree may be older than that.
 const CopiesFromKey = "copies-from"
 
 // OldCopiedKey is the setting that says that the older objects have been given their second copies too.

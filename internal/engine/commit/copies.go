@@ -120,7 +120,9 @@ func (seq *sequencer) inheritCopies(head *commitlog.State) {
 	seq.owed.known = head.Number
 	if len(ids) > 0 {
 		log := seq.cfg.Log
-		seq.owed.owe(ids[0].Number, time.Time{}, func(ctx context.Context) error { return log.CompleteCopies(ctx, ids) })
+		seq.owed.owe(ids[0].Number, time.Time{}, func(ctx context.Context) error {
+			return log.CompleteCopies(ctx, ids)
+		})
 	}
 }
 

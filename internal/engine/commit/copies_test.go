@@ -19,7 +19,8 @@ import (
 // lackingCopies returns the keys of the commits after a version that the store does not have.
 func lackingCopies(c *Cluster, n *Node, store *fakestore.InProcess, after uint64) (keys []string) {
 	for _, made := range n.Latest().Since(after) {
-		if key := c.Register.Root().Tree.Pack(made.Pack()); store.Usage(key).Objects != 2 { // The key starts the spare's too.
+		// The key starts the spare's too.
+		if key := c.Register.Root().Tree.Pack(made.Pack()); store.Usage(key).Objects != 2 {
 			keys = append(keys, key)
 		}
 	}
@@ -38,8 +39,11 @@ func TestEveryCommitEndsWithTwoCopies(t *testing.T) {
 		"slow connections": {func(f *fakestore.Faults) { f.BytesPerSecond = 2 << 20 }, eventually},
 		"stalls":           {func(f *fakestore.Faults) { f.SlowRate = 0.5 }, eventually},
 		"a brownout":       {func(f *fakestore.Faults) { f.Slowdown = 10 }, eventually},
-		"slow PUTs":        {func(f *fakestore.Faults) { f.PutTime = fakestore.Latency{P50: 2 * time.Second, P99: 4 * time.Second} }, eventually},
-		"throttling":       {func(f *fakestore.Faults) { f.WritesPerSecond = 5 }, eventually},
+		"slow PUTs": {func(f *fakestore.Faults) {
+			f.PutTime = fakestore.Latency{P50: 2 * time.Second,
+				P99: 4 * time.Second}
+		}, eventually},
+		"throttling": {func(f *fakestore.Faults) { f.WritesPerSecond = 5 }, eventually},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -118,7 +122,8 @@ func TestALateSecondCopySlowsWritersAndHoldsBackCheckpoints(t *testing.T) {
 			t.Errorf("%d writes were answered in the first second, and %d in the next two minutes", early, late)
 		}
 		s := a.Latest()
-		if status := a.Committer.DescribeCheckpoints(s); s.Checkpoint.Number != 1 || !strings.Contains(status.GetFailure(), "second copy") {
+		if status := a.Committer.DescribeCheckpoints(s); s.Checkpoint.Number != 1 ||
+			!strings.Contains(status.GetFailure(), "second copy") {
 			t.Errorf("the checkpoint is of version %d, and the status is {%v}", s.Checkpoint.Number, status)
 		}
 		close(held.open)
@@ -129,7 +134,8 @@ func TestALateSecondCopySlowsWritersAndHoldsBackCheckpoints(t *testing.T) {
 		now := a.Latest()
 		stored := store.Usage(c.Register.Root().Tree.LogPrefix()).Objects - 1 // One is the epoch's record.
 		if now.Checkpoint.Number < s.Number || uint64(stored) != 2*(now.Number-1) {
-			t.Errorf("version %d has the checkpoint %d, and there are %d copies", now.Number, now.Checkpoint.Number, stored)
+			t.Errorf("version %d has the checkpoint %d, and there are %d copies", now.Number, now.Checkpoint.Number,
+				stored)
 		}
 	})
 }

@@ -32,7 +32,8 @@ func TestABurstUsesAThinLinkOnWhichSmallPutsAreSlowToo(t *testing.T) {
 			})
 		}
 		wg.Wait()
-		if share := files * size / time.Since(began).Seconds() / rate; 2*share < 0.7 { // Each body crosses the link in both copies of its commit.
+		// Each body crosses the link in both copies of its commit.
+		if share := files * size / time.Since(began).Seconds() / rate; 2*share < 0.7 {
 			t.Errorf("the burst was saved at %.0f%% of the link's rate", 100*share)
 		}
 	})

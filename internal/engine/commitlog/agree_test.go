@@ -194,7 +194,8 @@ func TestTheCommitterAndAReplayAgreeWithAPlainServer(t *testing.T) {
 		committer, follower := newServer(rng, fanouts[rng.IntN(5)]), newServer(rng, fanouts[rng.IntN(5)])
 		for version := uint64(2); version < 30; version++ {
 			earlier := []*namespace.Entry{committer.state.Root, follower.state.Root, plain.state.Root}
-			c := &Commit{ID: ID{Number: version}, Parent: ID{Number: version - 1}, TimeMs: int64(version) * 1000, Checkpoint: plain.state.Checkpoint}
+			c := &Commit{ID: ID{Number: version}, Parent: ID{Number: version - 1}, TimeMs: int64(version) * 1000,
+				Checkpoint: plain.state.Checkpoint}
 			batch, jobs := drawBatch(rng, version)
 			d, replay := plain.draft(plain.blocks), follower.draft(follower.blocks)
 			_ = d.Begin(c)

@@ -31,7 +31,8 @@ func IDsOf(commits []*Commit) (ids []ID) {
 	return ids
 }
 
-// CompleteCopies stores each copy of these commits that the store does not show, since a crash may have come between the two.
+// CompleteCopies stores each copy of these commits that the store does not show,
+// since a crash may have come between the two.
 // It passes over a commit of which no good copy is left, since only a checkpoint can make up for that.
 func (l Log) CompleteCopies(ctx context.Context, ids []ID) error {
 	var looks, puts errgroup.Group

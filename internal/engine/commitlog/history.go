@@ -44,7 +44,8 @@ func expired(version uint64) error {
 	return api.Errorf(api.Code_EXPIRED, "", "version %d is gone", version)
 }
 
-// Between returns the commits of the history of s that are numbered after one number, up to another. Either may lie in a gap.
+// Between returns the commits of the history of s that are numbered after one number, up to another.
+// Either may lie in a gap.
 func (l Log) Between(ctx context.Context, s *State, after, last uint64) ([]*Commit, error) {
 	if after == last {
 		return nil, nil

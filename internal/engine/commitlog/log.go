@@ -55,7 +55,8 @@ func ancestry(ctx context.Context, fetch commitSource, after uint64, last *Commi
 		}
 		for _, parent := range slices.Backward(run) {
 			if parent.ID != c.Parent {
-				return nil, api.Errorf(api.Code_CORRUPT, "", "commit %d is not the parent of %d", parent.Number, c.Number)
+				return nil, api.Errorf(api.Code_CORRUPT, "", "commit %d is not the parent of %d", parent.Number,
+					c.Number)
 			}
 			commits = append(commits, parent)
 			c = parent

@@ -38,7 +38,8 @@ func TestNarrowedCommitsGiveTheSameDirectory(t *testing.T) {
 		whole := genesis().state()
 		for range 4 {
 			start, d := whole, NewDraft(blocks, whole)
-			c := &Commit{ID: ID{Number: whole.Number + 1}, Parent: whole.Head, TimeMs: int64(whole.Number) * 1000, Checkpoint: whole.Checkpoint}
+			c := &Commit{ID: ID{Number: whole.Number + 1}, Parent: whole.Head, TimeMs: int64(whole.Number) * 1000,
+				Checkpoint: whole.Checkpoint}
 			_ = d.Begin(c)
 			for range 25 {
 				near := []string{"", path(""), path("")}[rng.IntN(3)]

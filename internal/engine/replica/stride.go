@@ -93,7 +93,8 @@ func (f *Feed) readStride(ctx context.Context, s *commitlog.State) ([]*commitlog
 	}
 	for i := 1; i < len(commits); i++ {
 		if c := commits[i]; c.Parent != commits[i-1].ID {
-			return nil, api.Errorf(api.Code_CORRUPT, "", "commit %d is not the parent of %d", commits[i-1].Number, c.Number)
+			return nil, api.Errorf(api.Code_CORRUPT, "", "commit %d is not the parent of %d", commits[i-1].Number,
+				c.Number)
 		}
 	}
 	return commits, nil

@@ -84,7 +84,8 @@ func wrongBucket(r *run) {
 	}
 }
 
-// thinLink sends a burst of small files, 96 MiB, through a link of 100 Mbit/s that should carry both copies of their commits in 16 s.
+// thinLink sends a burst of small files, 96 MiB, through a link of 100 Mbit/s that should carry both copies of
+// their commits in 16 s.
 func thinLink(r *run) {
 	link := r.net.thinLink(r.store.listen, 12_500_000)
 	each(r.peers, func(s *server) { s.endpoint = link })
@@ -113,7 +114,8 @@ func thinLink(r *run) {
 	})
 	took := (r.now() - from).Seconds()
 	r.say("%d of %d files were saved in %.0fs; a bystander's mkdir succeeded %d times", saved.Load(), len(files), took, probes.Load())
-	if atFullRate := float64(2*len(files)*48<<10) / 12_500_000; int(saved.Load()) < len(files) || took > atFullRate/0.7 {
+	atFullRate := float64(2*len(files)*48<<10) / 12_500_000
+	if int(saved.Load()) < len(files) || took > atFullRate/0.7 {
 		r.hole("2,000 workers each put one 48 KiB file over 100 Mbit/s: %d saved in %.0f s, under 70%% of the link's rate", saved.Load(), took)
 		r.say("status: %s", r.advice())
 		from = r.now()

@@ -32,7 +32,8 @@ func (s *store) putEveryCopy(key string, data []byte) {
 	}
 }
 
-// spares harms one copy of every commit and of every pack but those of bodies, and kills all servers while writes go on.
+// spares harms one copy of every commit and of every pack but those of bodies,
+// and kills all servers while writes go on.
 // They must start with nothing lost, and fsck must find the damage and mend it from the other copies.
 func spares(r *run) {
 	r.found()

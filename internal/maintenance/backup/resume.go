@@ -33,11 +33,13 @@ func (c *Copier) resume(ctx context.Context, backedUp commitlog.Root) (commitlog
 	}
 	first.Rows = append(first.Rows, access.SuspendAll(number))
 	canonical := first.Seal(0)
-	err = blockstore.PutCopies(ctx, patient(c.to), backedUp.Tree, first.Pack(), commitlog.PackCommit(first.Hash, canonical))
+	err = blockstore.PutCopies(ctx, patient(c.to), backedUp.Tree, first.Pack(),
+		commitlog.PackCommit(first.Hash, canonical))
 	return commitlog.Root{Tree: backedUp.Tree, Epoch: first.Epoch, Head: first.ID}, err
 }
 
-// nonceAt returns the nonce of the epoch in which a restore goes on. It differs for each try, and shows which backup that was of.
+// nonceAt returns the nonce of the epoch in which a restore goes on.
+// It differs for each try, and shows which backup that was of.
 func nonceAt(backedUp commitlog.Root, number uint64) uint64 {
 	return backedUp.Head.Epoch.Nonce ^ number
 }

@@ -1,12 +1,14 @@
 // Package mend keeps two good copies of each commit, and of each pack of directories or of the catalog.
 //
-// It hears of a bad copy in three ways. A read or a check falls back on the other copy. A patrol of the bucket, at a fixed
-// pace, finds a key without its twin. Or the tree is older than second copies, and one patrol goes through all of it.
+// It hears of a bad copy in three ways. A read or a check falls back on the other copy.
+// A patrol of the bucket, at a fixed pace, finds a key without its twin.
+// Or the tree is older than second copies, and one patrol goes through all of it.
 //
 // Invariants:
 //   - A copy is written only once package stored has found it lost or damaged, so the store's delay starts no repair.
 //   - Bytes that exist are replaced only by bytes that a hash or a checksum vouches for.
-//   - It needs no lease. A copy that arrives after the collector has deleted its object is an orphan, which a sweep finds.
+//   - It needs no lease. A copy that arrives after the collector has deleted its object is an orphan,
+//     which a sweep finds.
 package mend
 
 import (

@@ -44,7 +44,8 @@ func TestAServerRepairsACopyByItself(t *testing.T) {
 						w.Paths()
 						Pass(within)
 						w.wantMended(key)
-						if written := w.mender.Written.Load(); written > 2 { // The store may hide the first repair from a read.
+						// The store may hide the first repair from a read.
+						if written := w.mender.Written.Load(); written > 2 {
 							t.Errorf("%d copies were written", written)
 						}
 					})
@@ -100,7 +101,8 @@ func TestAnOldTreeGetsSecondCopies(t *testing.T) {
 				w.Store = oldStore{w.store, tree}
 				w.Node = w.Lead("old", commit.Options{})
 				w.Do("mkdir /dir; put /dir/f")
-				_, err := committing(w.Node)(t.Context(), &commit.Amendment{Change: commit.RowsOf(catalog.Settings.Delete(catalog.CopiesFromKey))})
+				_, err := committing(w.Node)(t.Context(),
+					&commit.Amendment{Change: commit.RowsOf(catalog.Settings.Delete(catalog.CopiesFromKey))})
 				w.must(err)
 				Pass(2 * time.Minute)
 				w.crash()

@@ -12,8 +12,9 @@ import (
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 )
 
-// A patrol's work is fixed, however large the tree is. Under each of two prefixes it lists about 1.4 million keys a day, which
-// finds lost and truncated copies, and reads a few objects whole. Only fsck reads them all.
+// A patrol's work is fixed, however large the tree is.
+// Under each of two prefixes it lists about 1.4 million keys a day, which finds lost and truncated copies,
+// and reads a few objects whole. Only fsck reads them all.
 const (
 	patrolEvery = 10 * time.Minute
 	patrolKeys  = 10_000

@@ -49,7 +49,8 @@ type busy struct {
 	dice *rand.Rand
 
 	mu sync.Mutex
-	// files has what each path may hold: what was last acknowledged, and then any write whose outcome is unknown. "" is no file.
+	// files has what each path may hold: what was last acknowledged, and then any write whose outcome is unknown.
+	// "" is no file.
 	files map[string][]string
 }
 
@@ -115,7 +116,8 @@ func (b *busy) writeUntilRefused(n *Node, dice *rand.Rand, writer, round int) {
 
 func (b *busy) collect() {
 	collector := gc.New(gc.Config{
-		History: time.Second, Trash: time.Minute, Log: b.Log, Logger: b.Logger, Latest: b.Replica.Latest, Commit: committing(b.Node),
+		History: time.Second, Trash: time.Minute, Log: b.Log, Logger: b.Logger,
+		Latest: b.Replica.Latest, Commit: committing(b.Node),
 	})
 	b.must(collector.Switch(b.t.Context(), true))
 	_, err := collector.Collect(b.t.Context(), gc.Request{})
@@ -135,7 +137,8 @@ func (b *busy) victim() string {
 			byKind[id.Kind] = append(byKind[id.Kind], key)
 		}
 	}
-	kinds := []block.Kind{0, block.Catalog, block.Catalog, block.Commit, block.Commit, block.Nodes, block.Nodes, block.Nodes}
+	kinds := []block.Kind{0, block.Catalog, block.Catalog, block.Commit, block.Commit, block.Nodes, block.Nodes,
+		block.Nodes}
 	kinds = slices.DeleteFunc(kinds, func(k block.Kind) bool { return byKind[k] == nil })
 	keys := byKind[kinds[b.dice.IntN(len(kinds))]]
 	slices.SortFunc(keys, func(x, y string) int { return b.store.recordOf(y).at.Compare(b.store.recordOf(x).at) })

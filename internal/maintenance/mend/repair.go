@@ -76,7 +76,7 @@ func (m *Mender) store() objstore.Store {
 
 // describe returns nil if the tree does not keep a suspect, or that has only one key.
 func (m *Mender) describe(ctx context.Context, suspect blockstore.Suspect) (*object, error) {
-	o := &object{id: suspect.Pack, keys: m.cfg.Log.BlockStore.Layout.Copies(suspect.Pack), blocks: map[block.Ref]uint32{}}
+	o := &object{id: suspect.Pack, keys: m.cfg.Log.BlockStore.Layout.Copies(suspect.Pack)}
 	ctx, cancel := context.WithTimeout(ctx, stored.DefaultDelay)
 	defer cancel()
 	s, err := m.cfg.Latest(ctx)
@@ -99,7 +99,7 @@ func (m *Mender) describe(ctx context.Context, suspect blockstore.Suspect) (*obj
 	if err != nil || row.Value == nil {
 		return nil, err
 	}
-	o.size = row.Value.GetSize()
+	o.size, o.blocks = row.Value.GetSize(), map[block.Ref]uint32{}
 	for _, ref := range suspect.Blocks {
 		if pack, offset, err := b.Locate(&ref); err == nil && pack == o.id {
 			o.blocks[ref] = offset

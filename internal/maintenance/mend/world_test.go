@@ -151,7 +151,8 @@ func (w *world) check() (found []*api.Damage) {
 	return found
 }
 
-// repairFindings passes the findings of a check on, as a server does. They may blame only one key, and must then be gone.
+// repairFindings passes the findings of a check on, as a server does.
+// They may blame only one key, and must then be gone.
 func (w *world) repairFindings(key string) {
 	for _, d := range w.check() {
 		if !d.GetSpared() || d.GetObject() != key {

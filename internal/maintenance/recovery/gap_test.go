@@ -121,7 +121,9 @@ func (g *gapped) check() {
 		commits, at, err = feed.Next(ctx)
 		must(t, err)
 		for _, c := range commits {
-			recent = slices.DeleteFunc(recent, func(version uint64) bool { return version == c.Number || version == c.Number+1 })
+			recent = slices.DeleteFunc(recent, func(version uint64) bool {
+				return version == c.Number || version == c.Number+1
+			})
 		}
 	}
 	if len(recent) > 0 {
@@ -130,7 +132,9 @@ func (g *gapped) check() {
 	for _, version := range g.undone {
 		g.wantRefused(version)
 	}
-	_, err = fsck.CheckOffline(ctx, g.Store, g.Log, g.Latest(), time.Hour, func(d *api.Damage) { t.Errorf("fsck: {%v}", d) })
+	_, err = fsck.CheckOffline(ctx, g.Store, g.Log, g.Latest(), time.Hour, func(d *api.Damage) {
+		t.Errorf("fsck: {%v}", d)
+	})
 	must(t, err)
 }
 
@@ -144,7 +148,8 @@ func (g *gapped) wantRefused(version uint64) {
 	}
 	got := []api.Code{
 		api.CodeOf(readErr), api.CodeOf(watchErr),
-		send(&api.Op{Op: &api.Op_TakeLease{TakeLease: &api.TakeLease{Nonce: 1, Seconds: 60, Pin: true, Version: version}}}),
+		send(&api.Op{Op: &api.Op_TakeLease{TakeLease: &api.TakeLease{Nonce: 1, Seconds: 60, Pin: true,
+			Version: version}}}),
 		send(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: "/000", Seen: version}}}),
 	}
 	if !slices.Equal(got, []api.Code{api.Code_EXPIRED, api.Code_EXPIRED, api.Code_EXPIRED, api.Code_CONFLICT}) {
@@ -153,7 +158,8 @@ func (g *gapped) wantRefused(version uint64) {
 }
 
 func TestEveryReaderOfTheLogCrossesAGap(t *testing.T) {
-	ways := map[string]func(*gapped){"recover": (*gapped).recover, "copy": (*gapped).recoverCopy, "restore": (*gapped).restore}
+	ways := map[string]func(*gapped){"recover": (*gapped).recover, "copy": (*gapped).recoverCopy,
+		"restore": (*gapped).restore}
 	between := map[string]func(*gapped){
 		"nothing":      func(*gapped) {},
 		"a tail":       func(g *gapped) { g.check(); g.write(); g.check() },

@@ -140,7 +140,8 @@ func TestCopiesFromALostCheckpointAreMadeAgain(t *testing.T) {
 
 // recoverCopiesAfterASkip loses the root and /dir, and recovers. A write to /dir comes before two copies from the lost checkpoint: one of /d, and one of the whole tree.
 // It returns the new committer, the paths that the recovery named, and the means to put back the block of /dir.
-func recoverCopiesAfterASkip(t *testing.T, c *Cluster, inTail bool, lose func(block.PackID)) (_ *Cluster, _ *Node, named []string, putBack func()) {
+func recoverCopiesAfterASkip(t *testing.T, c *Cluster, inTail bool, lose func(block.PackID)) (_ *Cluster, _ *Node,
+	named []string, putBack func()) {
 	n := c.Lead("a", commit.Options{})
 	var packs []block.PackID
 	for _, dir := range []string{"/dir", "/base", "/d"} {

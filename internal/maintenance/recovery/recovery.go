@@ -302,7 +302,8 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 	canonical := c.Seal(0)
 	err = blockstore.PutCopies(ctx, store, p.Tree, c.Pack(), commitlog.PackCommit(c.Hash, canonical))
 	if err == nil {
-		_, err = stored.Reader{Store: store, Delay: objstore.Patience}.Read(ctx, stored.Object{Keys: p.Tree.Copies(c.Pack())})
+		_, err = stored.Reader{Store: store, Delay: objstore.Patience}.Read(ctx,
+			stored.Object{Keys: p.Tree.Copies(c.Pack())})
 	}
 	return commitlog.Root{Tree: p.Tree, Epoch: c.Epoch, Head: c.ID}, err
 }

@@ -312,7 +312,8 @@ func (s *search) readCopy(ctx context.Context, id commitlog.ID, key, before stri
 		c, err = commitlog.OpenCommit(id, pack)
 		return err
 	}}
-	reader := stored.Reader{Store: objstore.Limit(s.log.store, s.timeout), Delay: s.timeout, Since: time.Now().Add(-s.timeout)}
+	reader := stored.Reader{Store: objstore.Limit(s.log.store, s.timeout), Delay: s.timeout}
+	reader.Since = time.Now().Add(-s.timeout)
 	_, err := reader.Read(ctx, object)
 	if stored.VerdictOf(err) == stored.Lost {
 		listed, listErr := s.log.listedAfter(ctx, before)

@@ -76,8 +76,9 @@ type Store struct {
 	borrowing singleflight.Group
 	damage    damageLog
 	suspects  suspects
-	awaited   lately[block.PackID, time.Time] // This is since when a pack has had one copy damaged, and the other missing.
-	missed    lately[block.PackID, time.Time] // This is since when the store has failed to show each pack. Zero means that it does again.
+	// This is since when a pack has had one copy damaged, and the other missing.
+	awaited lately[block.PackID, time.Time]
+	missed  lately[block.PackID, time.Time] // This is since when the store has failed to show each pack. Zero means that it does again.
 
 	mu      sync.Mutex
 	flights map[flightKey]*flight

@@ -89,7 +89,8 @@ func (d *Store) Rescue(ctx context.Context, ref *block.Ref) (data string, ok boo
 	return string(offered), block.Sum(offered) == ref.Hash
 }
 
-// fetchDamaged is for a block that the store has only given damaged. It notes that, and returns another copy if there is a good one.
+// fetchDamaged is for a block that the store has only given damaged.
+// It notes that, and returns another copy if there is a good one.
 func (d *Store) fetchDamaged(ctx context.Context, ref *block.Ref, damage error) (data string, err error) {
 	if len(d.Layout.Copies(ref.Pack)) == 1 {
 		d.damage.note(ref, false)
@@ -118,7 +119,8 @@ func (d *Store) fetchDamaged(ctx context.Context, ref *block.Ref, damage error) 
 	return data, err
 }
 
-// readEitherHalf reads a block of the catalog. Only the pack's length says where its second half is, so all of it is read.
+// readEitherHalf reads a block of the catalog. Only the pack's length says where its second half is,
+// so all of it is read.
 func (d *Store) readEitherHalf(ctx context.Context, ref *block.Ref) (data string, err error) {
 	err = d.anyCopy(ctx, ref.Pack, objstore.Range{}, nil, func(pack []byte) (err error) {
 		data, err = ref.Open(pack, 0)

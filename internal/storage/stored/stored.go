@@ -1,7 +1,8 @@
 // Package stored decides whether an object that is known to have been stored is good, hidden, lost, damaged or too new.
 //
-// One answer of the store settles nothing: it may hide a new object, and bytes may be garbled on their way. So a copy is
-// lost only once it has been missing for longer than the store's delay, and damaged only once several reads agree.
+// One answer of the store settles nothing: it may hide a new object, and bytes may be garbled on their way.
+// So a copy is lost only once it has been missing for longer than the store's delay,
+// and damaged only once several reads agree.
 // An object is as good as its best copy. Nothing here is cached, since a cache would hide what has become of an object.
 //
 // "Lost" rests on time. It may fail a command or start a repair, but no answer to a client may depend on it.
@@ -85,7 +86,8 @@ type Reader struct {
 	Since time.Time     // The objects had been stored by this time. Zero means the start of each call.
 }
 
-// Try is one request about one copy. It fails with CORRUPT if it gets the wrong bytes, and passes on the store's errors.
+// Try is one request about one copy. It fails with CORRUPT if it gets the wrong bytes,
+// and passes on the store's errors.
 type Try func(ctx context.Context, key string) error
 
 // Judge tries the copies of an object in turn, until one is good or each has its verdict.

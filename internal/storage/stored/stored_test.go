@@ -72,7 +72,8 @@ func TestVerdicts(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), cmp.Or(test.limit, time.Hour))
 			defer cancel()
 			store := &scripted{began: time.Now()}
-			data, err := stored.Reader{Store: store}.Read(ctx, stored.Object{Keys: strings.Fields(test.keys), Check: check})
+			data, err := stored.Reader{Store: store}.Read(ctx,
+				stored.Object{Keys: strings.Fields(test.keys), Check: check})
 			if got := stored.VerdictOf(err); got != test.want || stored.Blamed(err) != test.blamed {
 				t.Errorf("%+v: the verdict is %d on %q: %v", test, got, stored.Blamed(err), err)
 			}

@@ -157,7 +157,8 @@ func (s *Stop) Release() { close(s.released) }
 
 func (n *Node) atPoint(ctx context.Context, point commit.Point) {
 	if point == commit.BeforeSwing {
-		time.Sleep(time.Nanosecond) // A store that takes no time then has both copies, however goroutines are scheduled.
+		// A store that takes no time then has both copies, however goroutines are scheduled.
+		time.Sleep(time.Nanosecond)
 	}
 	n.mu.Lock()
 	s := n.stops[point]
