@@ -31,6 +31,9 @@ All of these were argued, and then tested as described below. None was timed.
 - **A save that replaces a file could keep its name.** The replaced file may remember the number, so the edits would be skipped after the file had been emptied. It takes a new name.
 - **Two records of one handle would be harmless.** They have one number and different bytes, so the later would pass for a repeat. A record is still replaced in one step.
   If its directory is out of reach, its bytes are spoilt through the open descriptor.
+- **An append that was applied before its file was replaced could be dropped.** The finish then put the file in the trash without it, as whole. A test of the old mount caught that.
+  The handle now keeps such a save until it is written again.
+- **A spool belongs to one tree.** By default all of a user's mounts share it, and another tree would have taken the file for removed. A record names its tree.
 - **The SDK would shrink by a third.** Only about a tenth of it was detective work, and the handle needs some of that back. The rest is failover, read-ahead, locks and transfers.
 
 ## The cut

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -106,5 +107,8 @@ func TestKnowingAHashGetsNothingFromTheDiskCache(t *testing.T) {
 	})
 	wantFile(t, thief, "/secret", secret)
 	_, _, err = thief.ReadFile(ctx, "/forged")
-	wantCode(t, err, client.ErrDenied)
+	wantCode(t, err, client.ErrInternal)
+	if !strings.Contains(err.Error(), "the store says 403") {
+		t.Error("the read did not go to the store:", err)
+	}
 }

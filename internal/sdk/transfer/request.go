@@ -67,7 +67,7 @@ func (s *Store) attempt(ctx context.Context, t Request) ([]byte, *api.Error) {
 			err = e.Err // without the URL, whose signature is a secret
 		}
 		if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
-			return nil, t.failure(api.Code_DENIED, "%v", err) // No outage explains that.
+			return nil, t.failure(api.Code_INTERNAL, "%v", err) // No outage explains that.
 		}
 		return nil, t.failure(api.Code_UNAVAILABLE, "%v", err)
 	}
