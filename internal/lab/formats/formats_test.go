@@ -74,13 +74,22 @@ func TestEveryOlderFormatOpensWhole(t *testing.T) {
 
 func TestABackupOfFormat5IsRestored(t *testing.T) {
 	t.Parallel()
-	tr := unpack(t, 5, "restored")
-	tr.exits(0, append([]string{"backup", "restore", "s3://coppice/vault", "--settle=1ms"}, tr.blankFlags()...)...)
+	unpack(t, 5, "restored").bringBack("answers-of-backup", "backup", "restore", "s3://coppice/vault", "--settle=1ms")
+}
+
+func TestATreeOfFormat5IsRecovered(t *testing.T) {
+	t.Parallel()
+	unpack(t, 5, "tree").bringBack("answers", "recover", "--settle=5s")
+}
+
+// bringBack gives the blank server a tree by some command, and checks it.
+func (tr tree) bringBack(answers string, command ...string) {
+	tr.exits(0, append(command, tr.blankFlags()...)...)
 	tr.cluster.Await(0, (*api.ServerStatus).GetReady)
 	for _, name := range []string{"admin", "live"} {
 		tr.exits(0, "token", "confirm", "--plaintext", "--keys", filepath.Join(tr.dir, "keys"), name)
 	}
-	tr.wantAnswers("answers-of-backup")
+	tr.wantAnswers(answers)
 	tr.exits(0, "fsck", "--data")
 	tr.use()
 }
