@@ -63,3 +63,5 @@ So a server sends saves without it, and prepares it only if the committer asks. 
 `TestSavesAgreeWithTheModel` sends one write to each of up to 300 directories at once, through divided, small and serial batches, and kills the committer
 in one round of eight. It compares each outcome, the tree, the trash and the live writers with a model. In the simulation, *jobs* write files through the SDK while
 those are moved, cloned, replaced and removed.
+
+Seven bugs were planted, and each was caught. One answered a save with its file as it was before, and one hid open files from divided editors alone.

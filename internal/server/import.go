@@ -39,6 +39,7 @@ func (s importer) Import(req *api.ImportRequest, stream api.Importer_ImportServe
 	last, now := new(api.ImportProgress), rate.NewLimiter(rate.Every(progressEvery), 1)
 	err = ingest.Run(ctx, ingest.Config{
 		Log: t.log, Latest: t.replica.Latest, Source: source, Full: s.server.full.Load,
+		Owner: access.From(ctx).Token().GetOwner(),
 		Owned: func(key string) bool { return cfg.Owns != nil && cfg.Owns(req.GetBucket(), key) },
 		Commit: func(ctx context.Context, r *commit.Request, ops ...*api.Op) (uint64, error) {
 			r.Who = access.From(ctx).Name()

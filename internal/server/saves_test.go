@@ -71,7 +71,8 @@ func TestAWritersWholeOutputOutlivesItsFile(t *testing.T) {
 	} {
 		s.do(optest.Ops("mkdir -p /run; put /run/out -replace")...)
 		chmod := func(mode uint32) {
-			s.do(&api.Op{Op: &api.Op_Update{Update: &api.Update{Path: "/run/out", Metadata: &api.Metadata{Mode: &mode}}}})
+			update := &api.Update{Path: "/run/out", Metadata: &api.Metadata{Mode: &mode}}
+			s.do(&api.Op{Op: &api.Op_Update{Update: update}})
 		}
 		chmod(0o644)
 		h := servertest.OpenFile(t, s.client, "/run/out")

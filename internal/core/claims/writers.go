@@ -79,7 +79,8 @@ func WritersOf(b catalog.Catalog, file namespace.Named) iter.Seq2[OpenFile, erro
 				continue
 			}
 			open := OpenFile{
-				Path: file.Name, ID: file.ID, Writer: w.Name, Lease: &api.Lease{Version: w.Lease.Number, Nonce: w.Lease.Nonce},
+				Path: file.Name, ID: file.ID, Writer: w.Name,
+				Lease:  &api.Lease{Version: w.Lease.Number, Nonce: w.Lease.Nonce},
 				Holder: &api.Holder{Who: lease.GetWho(), Machine: lease.GetMachine()},
 			}
 			if !yield(open, nil) {
@@ -126,7 +127,8 @@ func Writers(b catalog.Catalog, r namespace.Reader, root *namespace.Entry, path 
 	}
 }
 
-// CheckNotOpen fails as BUSY, and names some files, if any at or beneath a path has a live writer under a lease other than own.
+// CheckNotOpen fails as BUSY, and names some files, if any at or beneath a path has a live writer
+// under a lease other than own.
 func CheckNotOpen(b catalog.Catalog, r namespace.Reader, root *namespace.Entry, path string, own *api.Lease) error {
 	var named []string
 	last := ""

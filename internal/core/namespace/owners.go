@@ -50,7 +50,8 @@ func (e *Entry) setOwnership(o ownership) {
 		}
 		x.Attrs = codec.Freeze(b)
 	} else {
-		x.Attrs = encodeAttrs(mergeAttrs(x.Attrs, map[string][]byte{api.UIDAttr: []byte(o.uid), api.GIDAttr: []byte(o.gid)}))
+		ids := map[string][]byte{api.UIDAttr: []byte(o.uid), api.GIDAttr: []byte(o.gid)}
+		x.Attrs = encodeAttrs(mergeAttrs(x.Attrs, ids))
 	}
 	e.setExtra(x)
 }

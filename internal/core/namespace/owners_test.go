@@ -66,7 +66,8 @@ func chown(path string, uid, gid, mode int) string {
 func TestOwnersGroupsAndModes(t *testing.T) {
 	tree := []string{
 		"mkdir /home", chown("/home", 1, 10, 0o700), "put /home/secret s", chown("/home/secret", 1, 11, 0o4600),
-		"mkdir /shared", chown("/shared", 2, 20, 0o2770), "put /shared/f x", chown("/shared/f", 3, 20, 0o664), "put /plain p",
+		"mkdir /shared", chown("/shared", 2, 20, 0o2770), "put /shared/f x", chown("/shared/f", 3, 20, 0o664),
+		"put /plain p",
 	}
 	const caller = `defaults{uid:5 gid:50 mode:0640}`
 	for _, c := range []struct{ op, path, want string }{
@@ -85,7 +86,8 @@ func TestOwnersGroupsAndModes(t *testing.T) {
 		{`put /home/secret new -replace`, "/home/secret", "1:11 600"},
 		{`put{path:"/home/secret" replace:true metadata{` + caller + `}}`, "/home/secret", "1:11 600"},
 		{`put{path:"/home/secret" replace:true metadata{mode:0644}}`, "/home/secret", "1:11 644"},
-		{`patch{path:"/shared/f" create:true metadata{mode:0} save{writer:1 number:1 rewrite:true}}`, "/shared/f", "3:20 664"},
+		{`patch{path:"/shared/f" create:true metadata{mode:0} save{writer:1 number:1 rewrite:true}}`,
+			"/shared/f", "3:20 664"},
 
 		{`cp /home/secret /copy`, "/copy", "1:11 4600"},
 		{`cp /home /shared/copy`, "/shared/copy", "1:20 2700"},
@@ -106,7 +108,10 @@ func TestOwnersGroupsAndModes(t *testing.T) {
 
 func TestTimes(t *testing.T) {
 	// These come at seconds 2 to 6, and each case at 7.
-	tree := []string{"mkdir /d", "put /d/f x", "put /g y", "touch /d/f mtime=1000000000", `patch{path:"/d/f" save{writer:1 number:1}}`}
+	tree := []string{
+		"mkdir /d", "put /d/f x", "put /g y", "touch /d/f mtime=1000000000",
+		`patch{path:"/d/f" save{writer:1 number:1}}`,
+	}
 	const finish = `patch{path:"/d/f" save{writer:1 number:2 stage:FINISHED}}`
 	const rewrite = `patch{path:"/d/f" save{writer:1 number:2 rewrite:true}}`
 	for _, c := range []struct {

@@ -44,7 +44,9 @@ type patching struct {
 }
 
 // patched works a patch out on the content of former. It changes like, which has the metadata to start from.
-func (e *Editor) patched(at place, former, like *Entry, op *api.Patch, copied map[int][]extent.Extent) (patching, error) {
+func (e *Editor) patched(
+	at place, former, like *Entry, op *api.Patch, copied map[int][]extent.Extent,
+) (patching, error) {
 	edits, err := resolve(op, former.Size, copied)
 	if err != nil {
 		return patching{}, err

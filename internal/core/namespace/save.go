@@ -184,7 +184,8 @@ func (e *Editor) checkConflict(op *api.Patch, file *Entry) error {
 func (e *Editor) repeatSave(at place, op *api.Patch, last Writer) Effect {
 	effect := e.updateWriters(at, at.entry.metadata())
 	effect.Patched = &api.Patched{
-		Result: api.Save_REPEATED, Size: at.entry.Size, Unseen: true, Base: op.GetBase(), BaseContent: op.GetBaseContent(),
+		Result: api.Save_REPEATED, Size: at.entry.Size, Unseen: true,
+		Base: op.GetBase(), BaseContent: op.GetBaseContent(),
 	}
 	if last.Overtaken {
 		effect.Patched.Result = api.Save_OVERTAKEN

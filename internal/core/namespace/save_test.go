@@ -21,7 +21,8 @@ func TestWritersOfOlderFormatsStayUntilTheFileIsFinishedOrRewritten(t *testing.T
 	} {
 		e := namespace.NewEditor(namespace.NewReader(nil), namespace.NewRoot())
 		e.Begin(2, 2000)
-		counted := &namespace.Entry{Form: namespace.Small, Data: "x", Size: 1, Extra: &namespace.Extra{Writers: 2, Resumed: 1}}
+		counted := &namespace.Entry{Form: namespace.Small, Data: "x", Size: 1}
+		counted.Extra = &namespace.Extra{Writers: 2, Resumed: 1}
 		_, err := e.External(&api.Copy{To: "/f"}, counted)
 		must(t, err)
 		e.Begin(3, 3000)

@@ -94,7 +94,8 @@ func (tx transaction) doWithClaims(index int, op *api.Op) error {
 // displace does an operation that locks must follow, or that may take a file from its writers.
 //
 // A Put or Copy of a file over a file leaves the locks in place: that is how a file is rewritten.
-// A Copy over a directory, which is how that is restored, rewrites each file that both directories have, as far as locks go.
+// A Copy over a directory, which is how that is restored, rewrites each file that both directories have,
+// as far as locks go.
 func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 	var busy error
 	if !d.forced || skipsTrash(op) {

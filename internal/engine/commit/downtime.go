@@ -10,12 +10,13 @@ import (
 )
 
 // A write lease or a pin is renewed by a commit, so it must not run while nobody can commit. The log cannot tell
-// such a time from one in which nobody wanted to. The committer can, and adds it up in the catalog: see catalog.Downtime.
+// such a time from one in which nobody wanted to. The committer can, and adds it up in catalog.Downtime.
 //
 // Downtime is when writes wait and none is published, when this process stands still, and all the time between
 // two epochs. The last of these may include idle time, which delays the end of a lease by no more than its term.
 //
-// Each commit adds what is known before any of its writes is applied. So a collector that judged by less finds the row changed.
+// Each commit adds what is known before any of its writes is applied. So a collector that judged by less
+// finds the row changed.
 const (
 	downtimeTick = time.Second
 	minDowntime  = 5 * time.Second // A shorter delay is not counted.

@@ -44,7 +44,9 @@ func outlivesItsFile(s *plan.Step) bool {
 }
 
 // patchIn applies a patch, which may be a save, to a file of the tree. It only reads the catalog.
-func (tx transaction) patchIn(e *namespace.Editor, op *api.Patch, copied map[int][]extent.Extent) (namespace.Effect, error) {
+func (tx transaction) patchIn(
+	e *namespace.Editor, op *api.Patch, copied map[int][]extent.Extent,
+) (namespace.Effect, error) {
 	if op.GetSave() == nil {
 		return e.Patch(op, copied)
 	}

@@ -83,7 +83,8 @@ func TestASaveWhoseStartHasExpiredLeavesItsBytesUnfinishedInTheTrash(t *testing.
 
 func TestACarefulSaveOverwritesNothingNewer(t *testing.T) {
 	for meanwhile, want := range map[string]api.Code{
-		"mv /f /g": api.Code_OK, "rm /f": api.Code_OK, "patch /f newer": api.Code_CONFLICT, "put /f -replace": api.Code_CONFLICT,
+		"mv /f /g": api.Code_OK, "rm /f": api.Code_OK,
+		"patch /f newer": api.Code_CONFLICT, "put /f -replace": api.Code_CONFLICT,
 	} {
 		t.Run(meanwhile, func(t *testing.T) {
 			simulate(t, func(t *testing.T, c *Cluster) {

@@ -122,12 +122,15 @@ func (d *desk) next(s *session) step {
 
 func (d *desk) someEdits() []*api.Edit {
 	data := &api.Edit_Data{Data: fmt.Append(nil, d.rng.IntN(1000), ";")}
-	return [][]*api.Edit{nil, {{Append: true, Content: data}}, {{Offset: d.rng.Uint64N(9), Content: data}}}[d.rng.IntN(3)]
+	choices := [][]*api.Edit{nil, {{Append: true, Content: data}}, {{Offset: d.rng.Uint64N(9), Content: data}}}
+	return choices[d.rng.IntN(3)]
 }
 
 func (d *desk) create(s *session) step {
 	p := &pen{name: d.rng.Uint64() | 1, number: 1}
-	save := &api.Save{Writer: p.name, Number: 1, Lease: s.id, Exclusive: d.rng.IntN(4) == 0, Rewrite: d.rng.IntN(3) == 0}
+	save := &api.Save{
+		Writer: p.name, Number: 1, Lease: s.id, Exclusive: d.rng.IntN(4) == 0, Rewrite: d.rng.IntN(3) == 0,
+	}
 	patch := &api.Patch{Path: d.somePath(), Create: true, Save: save, Edits: d.someEdits()}
 	patch.Metadata = &api.Metadata{Mode: new(0o644 | d.rng.Uint32N(0o1000))}
 	st := step{op: &api.Op{Op: &api.Op_Patch{Patch: patch}}}

@@ -87,7 +87,8 @@ func (j *job) run(ctx context.Context, k *worker) error {
 		return err
 	}
 	dir := &api.Ref{Id: made.GetEntry().GetId(), Path: made.GetPath(), Version: made.GetVersion()}
-	h, opened, err := parts.Files.Create(ctx, dir, j.name, write.CreateOptions{Exclusive: true}, write.Options{Settle: true})
+	exclusive := write.CreateOptions{Exclusive: true}
+	h, opened, err := parts.Files.Create(ctx, dir, j.name, exclusive, write.Options{Settle: true})
 	if passing(err) {
 		return nil
 	}
@@ -153,7 +154,9 @@ func (j *job) save(ctx context.Context, k *worker, h *write.Handle, stage api.Sa
 	// The audit checks the item if this succeeds. It may have expired by now.
 	k.world.count("saves to the trash", 1)
 	aside := path.Join(jobsDir, saved.TrashID)
-	restore := &api.Op{Op: &api.Op_RestoreTrash{RestoreTrash: &api.RestoreTrash{Id: saved.TrashID, To: path.Join(aside, j.name)}}}
+	restore := &api.Op{Op: &api.Op_RestoreTrash{
+		RestoreTrash: &api.RestoreTrash{Id: saved.TrashID, To: path.Join(aside, j.name)},
+	}}
 	_, err = k.client.Apply(ctx, optest.Parse("mkdir "+aside), restore)
 	k.note("restores", "item", saved.TrashID, "result", err)
 	return nil
@@ -201,7 +204,7 @@ func (js *jobs) audit(ctx context.Context, c *client.Client) error {
 		j := js.byName[path.Base(info.GetName())]
 		excused := (j.contested && string(data) == rival) || (!j.opened && len(data) == 0)
 		if !excused && !bytes.Equal(data, bytes.Join(j.parts, nil)) {
-			return fmt.Errorf("%s is called whole, but its %d bytes are not its job's output", info.GetName(), len(data))
+			return fmt.Errorf("%s is called whole, but its %d bytes are not the output", info.GetName(), len(data))
 		}
 		whole[string(info.GetId())] = true
 	}

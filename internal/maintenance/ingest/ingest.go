@@ -47,6 +47,8 @@ type Config struct {
 	objstore.Source
 	// Owned reports whether an object is one of the tree's own.
 	Owned func(key string) bool
+	// Owner, unless it is nil, owns a directory that the import makes, and so all that is imported into it.
+	Owner *api.TokenOwner
 	// Full says whether the bucket is full. It may be nil.
 	Full func() bool
 	// Report is called with the keys that a piece leaves out, and again once it is committed, one call at a time.
@@ -183,7 +185,11 @@ func (j *job) begin(ctx context.Context, stale []catalog.Item[*catalog.Import]) 
 		change = append(change, catalog.Imports.Delete(row.Key))
 	}
 	clearing := &commit.Amendment{Expect: commit.RowsOf(expect...), Change: commit.RowsOf(change...)}
-	seen, err := j.Commit(ctx, &commit.Request{Amendment: clearing}, mkdirAll(j.req.GetPath()))
+	top := mkdirAll(j.req.GetPath())
+	if o := j.Owner; o != nil {
+		top.GetMkdir().Metadata = &api.Metadata{Defaults: &api.Defaults{Uid: new(o.GetUid()), Gid: new(o.GetGid())}}
+	}
+	seen, err := j.Commit(ctx, &commit.Request{Amendment: clearing}, top)
 	if err != nil {
 		return nil, err
 	}

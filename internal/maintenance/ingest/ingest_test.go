@@ -49,6 +49,7 @@ type fixture struct {
 	*servertest.Cluster
 	*testing.T
 	bucket *bucket
+	token  string
 }
 
 func start(t *testing.T, keys []string) fixture {
@@ -58,11 +59,11 @@ func start(t *testing.T, keys []string) fixture {
 	c := servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) {
 		cfg.OpenSource = servertest.Importing(b)
 	})
-	return fixture{c, t, b}
+	return fixture{Cluster: c, T: t, bucket: b}
 }
 
 func (f fixture) run(prefix, to string) (files uint64, skipped []string, err error) {
-	conn, err := f.Config("").Connect(f.Addresses[0])
+	conn, err := f.Config(f.token).Connect(f.Addresses[0])
 	if err != nil {
 		f.Fatal(err)
 	}
