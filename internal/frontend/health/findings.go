@@ -93,7 +93,7 @@ func (c Cluster) examineRegister() Finding {
 			Advice: "Start the missing members with their disks as they are, and restart no other. Nothing is lost meanwhile. " +
 				`If they are gone for good, see "A lost quorum" in docs/operate/troubleshooting.md, and the sections after it.`,
 		}
-	case !c.any(func(s Server) bool { return s.Status.GetCommitting() || s.Err != nil }):
+	case !c.awaitsUpgrade() && !c.any(func(s Server) bool { return s.Status.GetCommitting() || s.Err != nil }):
 		return Finding{
 			Grave: true, Problem: "no server is committing",
 			Advice: "This passes within seconds, unless the leader cannot write to the store: see its log.",
