@@ -76,13 +76,20 @@ func TestWhereKeptChangesGo(t *testing.T) {
 		if how == "open" {
 			o.Stage = api.Save_WRITING
 		}
-		kept, err := "", h.NoteFinish(spool)
-		if change != "note" {
+		var kept string
+		var err error
+		notebook := write.Notebook{Dir: spool}
+		if change == "note" {
+			_, err = notebook.Note(ctx, h)
+		} else {
 			kept, err = h.Keep(spool, o)
 		}
 		ok(t, err)
 		if n, err := c.Internal().Files.ResaveAll(ctx, spool); n > 0 || err != nil {
 			t.Fatalf("%+v: %d were saved while their handle was open: %v", test, n, err)
+		}
+		if n, err := c.Internal().Files.FinishNoted(ctx, spool); n > 0 || err != nil {
+			t.Fatalf("%+v: %d were finished while their notebook was open: %v", test, n, err)
 		}
 		for event := range strings.FieldsSeq(test.meanwhile) {
 			switch event {
@@ -100,10 +107,12 @@ func TestWhereKeptChangesGo(t *testing.T) {
 			}
 		}
 		h.Close()
+		ok(t, notebook.Close())
 
 		var saved client.Saved
 		switch test.to {
 		case unasked:
+			ok(t, second(c.Internal().Files.FinishNoted(ctx, spool)))
 			_, _ = c.Internal().Files.ResaveAll(ctx, spool) // What it leaves is looked at below.
 		case "":
 			saved, err = c.Resave(ctx, kept, "")

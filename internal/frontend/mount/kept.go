@@ -27,9 +27,10 @@ const maxUnkept = 1024
 
 // keeper looks after the saves that have failed.
 type keeper struct {
-	dir    string
-	wake   chan struct{}
-	unkept sync.Map // These files, as keys, have the only copy of their bytes: the spool has refused them.
+	dir      string
+	notebook write.Notebook
+	wake     chan struct{}
+	unkept   sync.Map // These files, as keys, have the only copy of their bytes: the spool has refused them.
 }
 
 func (k *keeper) unkeptCount() (count int) {
@@ -144,11 +145,12 @@ func (f *fileSystem) tendKept() {
 }
 
 func (f *fileSystem) resave(ctx context.Context) {
-	count, err := f.files.ResaveAll(ctx, f.keeper.dir)
-	if err != nil && ctx.Err() == nil {
+	finished, errFinishing := f.files.FinishNoted(ctx, f.keeper.notebook.Dir)
+	saved, errSaving := f.files.ResaveAll(ctx, f.keeper.dir)
+	if err := errors.Join(errFinishing, errSaving); err != nil && ctx.Err() == nil {
 		f.Logger.Warn("kept saves could not be made yet", "error", err)
 	}
-	if count > 0 {
+	if count := finished + saved; count > 0 {
 		f.Logger.Info("kept saves have been made good", "files", count)
 	}
 }
@@ -175,17 +177,17 @@ func (f *fileSystem) keepAtLast() {
 	}
 }
 
-// makeKeptDir returns a directory for failed saves that is this user's own. Users may share a spool, but
+// makeOwnDir returns a directory in the spool that is this user's own. Users may share a spool, but
 // another's directory would either refuse the bytes, or let that user remove and forge them.
-func makeKeptDir(spool string) (string, error) {
+func makeOwnDir(spool, name string) (string, error) {
 	var s unix.Stat_t
 	if err := unix.Stat(spool, &s); err != nil {
 		return "", fmt.Errorf("stat %s: %w", spool, err)
 	}
 	if int(s.Uid) == os.Geteuid() && s.Mode&0o022 == 0 {
-		return filepath.Join(spool, "kept"), nil // Nobody else can make it, so it is made when it is needed.
+		return filepath.Join(spool, name), nil // Nobody else can make it, so it is made when it is needed.
 	}
-	for _, name := range []string{"kept", fmt.Sprint("kept-", os.Geteuid())} {
+	for _, name := range []string{name, fmt.Sprint(name, "-", os.Geteuid())} {
 		dir := filepath.Join(spool, name)
 		if _, err := os.Lstat(dir); errors.Is(err, fs.ErrNotExist) {
 			_ = durable.MkdirAll(dir, 0o700) // Another user may be quicker.

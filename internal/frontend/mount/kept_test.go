@@ -321,7 +321,7 @@ func TestTheNextMountFinishesAFileThatWasClosed(t *testing.T) {
 	// This copy of the spool is what a kill would leave.
 	spool := t.TempDir()
 	r.await("the mount has noted the finish", func() bool {
-		notes, _ := filepath.Glob(m.spool + "/kept/*")
+		notes, _ := filepath.Glob(m.spool + "/closed/*")
 		return len(notes) == 1 && r.stat(notes[0]).Size() > 0
 	})
 	r.ok(os.CopyFS(spool, os.DirFS(m.spool)))

@@ -216,7 +216,11 @@ func (f *fileSystem) openSpool() (err error) {
 	if err := os.MkdirAll(f.Spool, 0o700); err != nil {
 		return err
 	}
-	f.keeper.dir, err = makeKeptDir(f.Spool)
+	f.keeper.dir, err = makeOwnDir(f.Spool, "kept")
+	if err != nil {
+		return err
+	}
+	f.keeper.notebook.Dir, err = makeOwnDir(f.Spool, "closed")
 	return err
 }
 
@@ -277,6 +281,7 @@ func (f *fileSystem) serve(watch unmountWatch) {
 	f.close()
 	tending.Wait()
 	if !f.ReadOnly {
+		_ = f.keeper.notebook.Close() // Otherwise the next mount removes it.
 		f.keepAtLast()
 	}
 }

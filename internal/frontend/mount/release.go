@@ -140,9 +140,11 @@ func (f *fileSystem) finish(ctx context.Context, file *openFile) error {
 	if file.unsaved == nil && !file.announced && !file.bytes.Saves() {
 		return nil
 	}
-	if file.state == clean && file.announced {
+	if file.state == clean && file.announced && !file.bytes.Unsaved() {
 		file.bytes.FoundAt(f.refOf(file.first))
-		if err := file.bytes.NoteFinish(f.keeper.dir); err != nil {
+		if erase, err := f.keeper.notebook.Note(ctx, file.bytes); err == nil {
+			defer erase()
+		} else {
 			f.Logger.Warn("the spool has no record that a file is closed", "path", f.pathOf(file.first), "error", err)
 		}
 	}

@@ -215,9 +215,7 @@ func (h *Handle) prepare(ctx context.Context, offset, length int64, c change) er
 	if ctx.Err() != nil || h.uploader.ctx.Err() != nil {
 		return conn.GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, h.base.Path, "the writer has ended"))
 	}
-	if err := h.reopen(); err != nil {
-		return err
-	}
+	h.reopen()
 	if h.doubt != nil {
 		if _, err := h.send(ctx, *h.doubt); err != nil {
 			return err

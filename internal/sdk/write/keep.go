@@ -29,8 +29,6 @@ import (
 const (
 	// RecordSuffix is added to the name of a file that Keep made, for its record.
 	RecordSuffix = ".resave"
-	// noteSuffix ends the name of a record that NoteFinish made. It has no bytes beside it.
-	noteSuffix = ".finish"
 	// recordFormat is that of the records that are written. Those of format 0 have no writer, number or id.
 	recordFormat = 1
 )
@@ -56,7 +54,6 @@ type record struct {
 	Open    bool   `json:"open,omitempty"` // More was to be written, so the file stays unfinished.
 	Rewrite bool   `json:"rewrite,omitempty"`
 	Manual  bool   `json:"manual,omitempty"`
-	Doubted bool   `json:"doubted,omitempty"`
 	// Unsure means that the appends may have been made to a file where no number would show it.
 	Unsure bool `json:"unsure,omitempty"`
 
@@ -135,15 +132,13 @@ type keptFile struct {
 	record record
 }
 
-func (k *keptFile) isNote() bool { return strings.HasSuffix(k.name, noteSuffix) }
-
 // needsLease reports whether there is a record that names chunks.
 func (k *keptFile) needsLease() bool {
 	return k != nil && slices.ContainsFunc(k.record.Spans, func(s keptSpan) bool { return s.Chunk != nil })
 }
 
 // newKept makes and locks a file in dir, with the record of the handle's next save but for its spans.
-func (h *Handle) newKept(dir, suffix string, o SaveOptions) (*keptFile, error) {
+func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 	const longest = 200
 	metadata, errEncoding := proto.Marshal(o.Metadata)
 	dir, errPath := filepath.Abs(dir)
@@ -151,7 +146,7 @@ func (h *Handle) newKept(dir, suffix string, o SaveOptions) (*keptFile, error) {
 		return nil, err
 	}
 	prefix := path.Base(h.ref().Path)
-	file, err := os.CreateTemp(dir, prefix[:min(len(prefix), longest)]+".*"+suffix)
+	file, err := os.CreateTemp(dir, prefix[:min(len(prefix), longest)]+".*")
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +156,7 @@ func (h *Handle) newKept(dir, suffix string, o SaveOptions) (*keptFile, error) {
 		Format: recordFormat, Tree: h.files.Conn.Tree(),
 		Path: rawName(ref.Path), Seen: ref.Version, ID: ref.Id, Born: b.Entry.GetBorn(),
 		Size: b.size, Base: h.seen, BaseContent: h.seenContent,
-		Writer: w.name, Last: w.last, Edited: w.edited, Doubted: w.doubted,
+		Writer: w.name, Last: w.last, Edited: w.edited,
 		Open: o.Stage == api.Save_WRITING, Rewrite: h.rewrite, Manual: o.Manual,
 		Unsure: h.doubt != nil && h.doubt.to != nil && !h.doubt.first && h.appended.end() > 0,
 		Cut:    json.Number(strconv.FormatInt(h.cut, 10)), Least: h.least, Metadata: metadata,
@@ -183,11 +178,11 @@ func (h *Handle) newKept(dir, suffix string, o SaveOptions) (*keptFile, error) {
 // Once the handle is closed, [Files.Resave] can make the save.
 func (h *Handle) Keep(dir string, o SaveOptions) (name string, err error) {
 	former := h.kept
-	inPlace := former != nil && !former.isNote() && former.isCurrent()
+	inPlace := former != nil && former.isCurrent()
 	if inPlace {
 		dir = filepath.Dir(former.name)
 	}
-	kept, err := h.newKept(dir, "", o)
+	kept, err := h.newKept(dir, o)
 	if err != nil {
 		return "", err
 	}
@@ -226,33 +221,14 @@ func (k *keptFile) isSpoilt() bool {
 	return bytes.Equal(got, want)
 }
 
-// NoteFinish leaves a note in a local directory, by which ResaveAll finishes the file if this process dies before
-// it has. All must have been saved. The note costs no sync, and the next save removes it.
-func (h *Handle) NoteFinish(dir string) error {
-	if h.kept != nil || h.dirty || h.detached {
-		return nil
-	}
-	kept, err := h.newKept(dir, noteSuffix, SaveOptions{Stage: api.Save_FINISHED})
-	if err != nil {
-		return err
-	}
-	h.kept = kept
-	return json.NewEncoder(kept.file).Encode(kept.record)
-}
-
 // reopen comes before anything more is written. A record must not then say that the file is whole.
-func (h *Handle) reopen() error {
+func (h *Handle) reopen() {
 	k := h.kept
-	switch {
-	case k == nil || k.record.Open:
-		return nil
-	case k.isNote():
-		h.kept = nil
-		return k.remove()
+	if k == nil || k.record.Open {
+		return
 	}
 	k.record.Open = true
 	_ = k.record.write(k.name) // A full disk must not stop the save that would make room on it.
-	return nil
 }
 
 // dropKept follows a save that has succeeded.
@@ -261,7 +237,7 @@ func (h *Handle) dropKept() {
 	if k == nil {
 		return
 	}
-	if k.remove() != nil && !k.isNote() {
+	if k.remove() != nil {
 		h.writer.doubted = true // Somebody may yet send it.
 	}
 	h.kept = nil
@@ -358,7 +334,7 @@ func (r *record) put(name string) error {
 // errInUse is the failure to open a kept file that another has open.
 var errInUse = errors.New("the program that wrote it, or another, may still save it")
 
-// openKept locks a file that Keep or NoteFinish made, and reads its record.
+// openKept locks a file that Keep made, and reads its record.
 func openKept(name string) (*keptFile, error) {
 	kept, err := openCurrent(name)
 	if err == nil && kept.isSpoilt() {
@@ -403,10 +379,6 @@ func (k *keptFile) load() (err error) {
 	if err := filelock.Take(k.file); err != nil {
 		return fmt.Errorf("%s: %w: %w", k.name, errInUse, err)
 	}
-	if k.isNote() {
-		k.record, err = readRecord(k.name)
-	} else {
-		k.record, err = readRecord(k.name + RecordSuffix)
-	}
+	k.record, err = readRecord(k.name + RecordSuffix)
 	return err
 }

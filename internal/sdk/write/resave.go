@@ -20,8 +20,6 @@ import (
 const (
 	// maxReported bounds each name in a report, which is only for people.
 	maxReported = 700
-	// A note that is still unreadable after noteAge was cut short by a crash.
-	noteAge = time.Minute
 )
 
 // needPerson are the refusals after which ResaveAll leaves a save alone.
@@ -63,7 +61,7 @@ func (f *Files) resave(ctx context.Context, kept *keptFile, path string, careful
 		r.to = &Destination{Path: path, Whole: true, Exclusive: true}
 		saved, err = h.send(ctx, r)
 	}
-	if code := api.CodeOf(err); careful && !kept.isNote() && slices.Contains(needPerson, code) {
+	if code := api.CodeOf(err); careful && slices.Contains(needPerson, code) {
 		record.Manual = true // Otherwise its bytes would be uploaded again at every try.
 		return saved, errors.Join(err, record.write(kept.name))
 	}
@@ -113,8 +111,7 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 	h.seen, h.seenContent = r.Base, r.BaseContent
 	h.least, h.rewrite = r.Least, r.Rewrite
 	// An earlier try may still be on its way.
-	doubted := r.Doubted || !kept.isNote()
-	h.writer = writer{name: r.Writer, last: r.Last, edited: r.Edited, stage: api.Save_WRITING, doubted: doubted}
+	h.writer = writer{name: r.Writer, last: r.Last, edited: r.Edited, stage: api.Save_WRITING, doubted: true}
 
 	save := request{SaveOptions: SaveOptions{Stage: api.Save_FINISHED}, dead: true}
 	if r.Open {
@@ -134,7 +131,7 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 			return h, save, err
 		}
 	}
-	if n, _ := kept.file.Read(make([]byte, 1)); n > 0 && !kept.isNote() {
+	if n, _ := kept.file.Read(make([]byte, 1)); n > 0 {
 		return h, save, api.Errorf(api.Code_INVALID, target.Path, "%s has more bytes than its record says", kept.name)
 	}
 	return h, save, nil
@@ -173,7 +170,7 @@ func (h *Handle) restoreSpan(ctx context.Context, s keptSpan) error {
 // ResaveAll makes the saves that are kept in a local directory, the oldest first, and returns how many. It leaves those
 // that are in use, those that were kept as Manual, and those that would overwrite what others have written since.
 func (f *Files) ResaveAll(ctx context.Context, dir string) (saved int, err error) {
-	records, err := recordsIn(dir, RecordSuffix, noteSuffix)
+	records, err := recordsIn(dir, RecordSuffix)
 	for _, record := range records {
 		name := filepath.Join(dir, record.Name())
 		made, failure := f.resaveUnasked(ctx, name)
@@ -183,22 +180,20 @@ func (f *Files) ResaveAll(ctx context.Context, dir string) (saved int, err error
 			saved++
 		case api.CodeOf(failure).Transient():
 			return saved, err
-		case failure != nil && filepath.Ext(name) == noteSuffix && time.Since(record.ModTime()) > noteAge:
-			err = errors.Join(err, os.Remove(name)) // It has no bytes to lose.
 		}
 	}
 	return saved, err
 }
 
-// recordsIn returns the files of a directory that have one of some suffixes, the oldest first.
-func recordsIn(dir string, suffixes ...string) (records []fs.FileInfo, err error) {
+// recordsIn returns the files of a directory that have a suffix, the oldest first.
+func recordsIn(dir string, suffix string) (records []fs.FileInfo, err error) {
 	entries, err := os.ReadDir(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	for _, entry := range entries {
 		// One that has gone meanwhile has been saved.
-		if info, err := entry.Info(); err == nil && slices.Contains(suffixes, filepath.Ext(entry.Name())) {
+		if info, err := entry.Info(); err == nil && filepath.Ext(entry.Name()) == suffix {
 			records = append(records, info)
 		}
 	}

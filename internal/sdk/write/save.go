@@ -202,7 +202,8 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 		r.name = h.writer.name
 	}
 	if r.Stage == api.Save_WRITING && !r.dead {
-		if err := errors.Join(h.reopen(), h.joinLease(ctx)); err != nil {
+		h.reopen()
+		if err := h.joinLease(ctx); err != nil {
 			return Saved{}, err
 		}
 	}
