@@ -17,6 +17,7 @@ import (
 const (
 	opReadlink    = 5
 	opRead        = 15
+	opWrite       = 16
 	opRelease     = 18
 	opGetxattr    = 22
 	opListxattr   = 23
@@ -53,17 +54,17 @@ type Device struct {
 	gone     chan struct{}
 	done     chan struct{}
 
-	mu      sync.Mutex
-	serial  uint64
-	markers map[uint64]chan struct{} // Each is closed when the marker with this serial has been read.
-	reads   map[chan struct{}]uint64 // Each is closed when a READ of this node has been answered.
+	mu        sync.Mutex
+	serial    uint64
+	markers   map[uint64]chan struct{} // Each is closed when the marker with this serial has been read.
+	transfers map[chan struct{}]uint64 // Each is closed when a READ or a write-back of this node has been answered.
 }
 
 // request is one message from the kernel.
 type request struct {
 	bytes    []byte
 	borrowed *buffer       // If it is set, it holds the bytes and goes back to the pool.
-	answered chan struct{} // It is set for a READ.
+	answered chan struct{} // It is set for a READ or a write-back.
 }
 
 // as returns the fixed part of a message.
@@ -112,7 +113,11 @@ func (d *Device) dispatch(r request) {
 		d.sawMarker(header.Unique)
 		return
 	case opRead:
-		r.answered = d.beginRead(header.NodeId)
+		r.answered = d.beginTransfer(header.NodeId)
+	case opWrite:
+		if as[fuse.WriteIn](r.bytes).WriteFlags&fuse.WRITE_CACHE != 0 {
+			r.answered = d.beginTransfer(header.NodeId)
+		}
 	case opRelease:
 		if d.released != nil && header.NodeId != probeNode {
 			d.released(header.NodeId, as[fuse.ReleaseIn](r.bytes).Fh)
@@ -152,7 +157,7 @@ func (d *Device) answer(r request, out []byte) {
 		_ = d.write(out[:n]) // This fails only if nobody waits for the answer any more.
 	}
 	if r.answered != nil {
-		d.endRead(r.answered)
+		d.endTransfer(r.answered)
 	}
 	if r.borrowed != nil {
 		buffers.Put(r.borrowed)

@@ -53,7 +53,7 @@ func Mount(dir string, fs fuse.RawFileSystem, opts *fuse.MountOptions, released 
 		dir: dir, file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, &o), released: released,
 		requests: make(chan request), idle: make(chan struct{}, idleWorkers),
 		gone: make(chan struct{}), done: make(chan struct{}),
-		markers: map[uint64]chan struct{}{}, reads: map[chan struct{}]uint64{},
+		markers: map[uint64]chan struct{}{}, transfers: map[chan struct{}]uint64{},
 	}
 	go d.serve()
 	refusePolls(dir)

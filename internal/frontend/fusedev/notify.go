@@ -24,12 +24,13 @@ const (
 // Drain returns once Mount's released has been called for each handle of these regular files whose last close had
 // returned before. The exception is a file that the kernel itself still holds, as it briefly does for io_uring.
 //
-// A read-ahead keeps its handle, and the RELEASE is queued only when the READ has been answered. Hence two drains.
+// A read-ahead keeps its handle, and so does the write-back of a mapped page. The RELEASE is queued only when those
+// have been answered. Hence two drains.
 func (d *Device) Drain(ctx context.Context, nodes ...uint64) error {
 	if err := d.drainOnce(ctx, nodes); err != nil || planted.On(planted.DrainOnce) {
 		return err
 	}
-	for _, answered := range d.readsOf(nodes) {
+	for _, answered := range d.transfersOf(nodes) {
 		if err := d.await(ctx, answered); err != nil {
 			return err
 		}
@@ -81,30 +82,30 @@ func (d *Device) sawMarker(serial uint64) {
 	}
 }
 
-func (d *Device) beginRead(node uint64) (answered chan struct{}) {
+func (d *Device) beginTransfer(node uint64) (answered chan struct{}) {
 	answered = make(chan struct{})
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.reads[answered] = node
+	d.transfers[answered] = node
 	return answered
 }
 
-func (d *Device) endRead(answered chan struct{}) {
+func (d *Device) endTransfer(answered chan struct{}) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	close(answered)
-	delete(d.reads, answered)
+	delete(d.transfers, answered)
 }
 
-func (d *Device) readsOf(nodes []uint64) (reads []chan struct{}) {
+func (d *Device) transfersOf(nodes []uint64) (transfers []chan struct{}) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for answered, node := range d.reads {
+	for answered, node := range d.transfers {
 		if slices.Contains(nodes, node) {
-			reads = append(reads, answered)
+			transfers = append(transfers, answered)
 		}
 	}
-	return reads
+	return transfers
 }
 
 // InodeNotify drops a node's attributes from the kernel's cache, and a range of its pages unless offset is negative.

@@ -1,0 +1,84 @@
+//go:build linux
+
+package twins
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/internal/lab/known"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
+	seeds     = flag.Uint64("seeds", 3, "how many seeds to run")
+)
+
+func TestThreeMountsAgreeWithALocalDirectory(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			play(t, seed, (*world).wanderUnderFaults)
+		})
+	}
+}
+
+func (w *world) wanderUnderFaults() {
+	const stretch = 120
+	w.do(w.sites[0], call{Op: "mkdir", Path: "/a"})
+	w.openAs(w.sites[0], "/a/b", unix.O_RDWR|unix.O_CREAT)
+	faults := []func(*site){w.stall, w.crash, w.failOver}
+	for _, i := range w.Perm(len(faults)) {
+		w.wander(stretch)
+		faults[i](pick(w, w.sites...))
+	}
+	w.wander(stretch)
+
+	for len(w.holders) > 0 {
+		w.release(w.holders[0])
+	}
+	w.settle()
+	for _, e := range w.present {
+		e.unsaved = nil
+		for _, s := range w.sites {
+			w.do(s, call{Op: "stat", Path: e.path})
+			w.do(s, call{Op: "list", Path: e.path})
+			if h := w.openAs(s, e.path, unix.O_RDONLY); h != nil {
+				w.do(s, call{Op: "read", Slot: h.slot})
+			}
+		}
+	}
+}
+
+// Linux refuses to move a directory into itself by its own tree of names, before it asks the mount. That tree keeps a
+// working directory under its former parent, until some program on that machine looks the new path up.
+func TestARenameIntoAWorkingDirectoryThatWasMovedElsewhere(t *testing.T) {
+	known.Bug(t)
+	play(t, 0, func(w *world) {
+		here, elsewhere := w.sites[0], w.sites[1]
+		w.do(here, call{Op: "mkdir", Path: "/parent"})
+		w.do(here, call{Op: "mkdir", Path: "/parent/work"})
+		w.enter(here, "/parent/work")
+		w.do(elsewhere, call{Op: "rename", Path: "/parent/work", To: "/work"})
+		w.do(here, call{Op: "rename", Path: "/parent", To: "former-parent"})
+	})
+}
+
+// A file that was moved elsewhere has a second inode under its new name, and so a second cache of pages. If both names
+// had one inode, Linux would take a rename from one to the other for done, and two mounts could both win a race to rename.
+func TestAMappingBesideADescriptorThatWasOpenedAfterAMoveElsewhere(t *testing.T) {
+	known.Bug(t)
+	play(t, 0, func(w *world) {
+		here, elsewhere := w.sites[0], w.sites[1]
+		before := w.openAs(here, "/old", unix.O_RDWR|unix.O_CREAT)
+		w.do(here, call{Op: "write", Slot: before.slot, Size: 10, Fill: 1})
+		w.do(here, call{Op: "map", Slot: before.slot, New: before.slot, Flags: unix.PROT_WRITE})
+		w.do(elsewhere, call{Op: "rename", Path: "/old", To: "/new"})
+		after := w.openAs(here, "/new", unix.O_RDWR)
+		w.do(here, call{Op: "store", Slot: before.slot, Size: 10, Fill: 2})
+		w.do(here, call{Op: "read", Slot: after.slot})
+	})
+}
