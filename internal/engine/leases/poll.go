@@ -95,9 +95,9 @@ func (t *Table) open(who, client string) *holder {
 	return h
 }
 
-// hasEnded reports whether writes have stopped waiting for a lease. Holder 0 stands for all that Inherit could not read.
+// hasEnded reports whether writes have stopped waiting for a lease.
 func (t *Table) hasEnded(lease uint64) bool {
-	return lease != 0 && t.holders[lease] == nil && t.holders[0] == nil
+	return lease != 0 && t.holders[lease] == nil && t.holders[unread] == nil
 }
 
 // sent reports whether a notice to this holder had that serial.

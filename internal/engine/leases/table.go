@@ -41,6 +41,8 @@ const (
 	margin = Term / 40
 	// maxHolders bounds the leases. One token may have a quarter of them.
 	maxHolders = 1 << 16
+	// unread is the id of a lease that stands for all whose rows could not be read. Nobody renews it.
+	unread = 0
 )
 
 // Config connects a Table to its committer.
@@ -129,8 +131,12 @@ func (t *Table) Inherit(rows catalog.Catalog) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for row := range catalog.ReadLeases.Scan(rows, "") { // An error comes with an empty row, whose client never polls.
-		h := t.add(catalog.Number(row.Key), string(row.Value.GetClient()))
+	for row, err := range catalog.ReadLeases.Scan(rows, "") {
+		lease, client := catalog.Number(row.Key), string(row.Value.GetClient())
+		if err != nil {
+			lease, client = unread, ""
+		}
+		h := t.add(lease, client)
 		h.state = live
 		t.unknown[h.orders[0]] = true
 	}
