@@ -46,6 +46,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A file that has lost its name could have two sets of locks on one mount](a-nameless-file-has-two-sets-of-locks.md)
 - [A part of an open file passed for the whole](a-part-passed-for-the-whole.md)
 - [A project's token restored an old file in place of one that went with a directory above](a-projects-token-restored-a-stale-file.md)
+- [A put over a private file made it readable by all](a-put-opened-a-private-file.md)
 - [The reader of an unfinished file followed changes in place](a-reader-followed-changes-in-place.md)
 - [Files of a refused `put -r` appeared after it had exited](a-refused-put-went-on-writing.md)
 - [With --cache, the former name of a moved file can pass for a hard link](a-remembered-name-passes-for-a-hard-link.md)
@@ -258,7 +259,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A rebuild left a row of the catalog in a lost pack](a-rebuild-left-a-row-in-a-lost-pack.md)
 - [`gc --pause` and `gc --resume` said that they had not happened, and then did](a-switch-that-timed-out-happened.md)
+- [An outage ended the uploads of live clients](an-outage-ended-the-uploads-of-live-clients.md)
 
 **Waits, refusals and cost**
 
@@ -294,6 +297,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A damaged record of an epoch stopped `recover`](a-damaged-epoch-record-stopped-recover.md)
 - [A gateway's page was taken for a stop marker](a-gateways-page-was-taken-for-a-stop-marker.md)
 - [A gateway's pages misled a recovery](a-gateways-pages-misled-a-recovery.md)
 - [A recovery returned an abandoned restore](an-abandoned-restore-misleads-a-recovery.md)
@@ -301,6 +305,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A request for another range released one ahead of its write](another-range-released-one-ahead-of-its-write.md)
 - [`relocate` could say "it did not happen" with a swap on its way](relocate-forgot-a-swap-in-doubt.md)
 - [The restore of a directory let a second client take a lock in it](restore-of-a-directory-dropped-its-locks.md)
+- [Version numbers were used again](version-numbers-were-used-again.md)
 
 **Waits, refusals and cost**
 
