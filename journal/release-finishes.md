@@ -34,3 +34,9 @@ which inotify reports as `IN_UNMOUNT`. The mount watches its own root for that. 
 
 Only those that had no answer, and the program is then told `ETIMEDOUT` even if nothing was sent. A refusal says that the save never happens, so it is left for `coppice resave`. So is a save that failed while any
 program on the mount held a lock: the next mount would send it under no fence, after the lock has gone to another.
+
+## What the notes and the ordering cost
+
+At first each note was a file of its own in the spool, which was guessed at 60 µs. With 256 threads making small files it took 880 µs of CPU, a quarter of the whole process, and the mount's
+next writes waited for it. Notes are now slots of one file. That change alone took `BenchmarkSmallFiles` (256 threads, depth 12, `hostile`, with the servers, on four cores of a busy machine)
+from 778 files a second to 1,108, and its CPU from 70 s to 32 s. Each figure is of one run.

@@ -557,3 +557,26 @@ func TestACreateInDoubtLeavesNoLiveWriter(t *testing.T) {
 func (r *rig) garbledMount(deaf *atomic.Bool) mounted {
 	return r.tappedMount(deaf, func(*api.Write) {})
 }
+
+func TestACloseThatFailsBesideARenameOfItsFileLosesNothing(t *testing.T) {
+	r := newRig(t)
+	var cut atomic.Bool
+	m := r.tappedMount(&cut, func(write *api.Write) {
+		if cut.Load() {
+			write.Ops = api.RefusedOps()
+		}
+	})
+	target, source := r.openSynced(m, "result", "old"), r.open(m.at("result.tmp"), os.O_CREATE, "new")
+	cut.Store(true)
+	closing, renaming := together(source.Close, func() error { return os.Rename(m.at("result.tmp"), m.at("result")) })
+	r.fails(closing, syscall.ETIMEDOUT)
+	r.fails(renaming, syscall.ETIMEDOUT)
+	cut.Store(false)
+	r.ok(target.Close())
+	r.holds("/result", "old")
+	r.await("the mount has sent the save again", func() bool {
+		m.fs.keeper.poke()
+		got, _, _ := r.other.ReadFile(t.Context(), "/result.tmp")
+		return string(got) == "new"
+	})
+}

@@ -125,7 +125,8 @@ func (f *fileSystem) permitClone(ctx context.Context, n *node) error {
 	if err != nil {
 		code = api.CodeOf(err)
 	}
-	if code != api.Code_STALE && code != api.Code_EXPIRED { // With the second, it left its path before the history begins.
+	// With EXPIRED, it left its path before the history begins.
+	if code != api.Code_STALE && code != api.Code_EXPIRED {
 		return syscall.EPERM
 	}
 	return f.update(ctx, n, &api.Metadata{Attrs: map[string][]byte{linkAttr: nil}}, func(*attrs) {})

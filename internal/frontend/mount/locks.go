@@ -121,7 +121,7 @@ func (f *fileSystem) setLock(ctx, waiting context.Context, in *fuse.LkIn) error 
 	})
 	held := o.lock.Held()
 	if flock && len(held) > 0 && held[0].GetExclusive() == want.Shared {
-		// As on Linux, a flock is released before it changes mode. Otherwise two that upgrade would wait for each other.
+		// As on Linux, a flock is released before it changes mode, or two that upgrade would wait for each other.
 		f.locks.beginRelease(o, func() error { return f.unlock(f.ctx, n, o, client.LockOptions{}) })
 		if err := f.locks.awaitRelease(ctx, o); err != nil {
 			return err
@@ -145,7 +145,9 @@ func (f *fileSystem) setLock(ctx, waiting context.Context, in *fuse.LkIn) error 
 	}
 	err = f.refresh(ctx, h)
 	if err != nil && len(held) == 0 {
-		_ = f.unlock(ctx, n, o, client.LockOptions{}) // err says more.
+		// A signal may have ended ctx, and must not have other descriptors' writes set aside.
+		f.locks.beginRelease(o, func() error { return f.unlock(f.ctx, n, o, client.LockOptions{}) })
+		_ = f.locks.awaitRelease(ctx, o) // err says more.
 	}
 	return err
 }

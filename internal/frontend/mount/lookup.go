@@ -5,7 +5,6 @@ package mount
 import (
 	"context"
 	"errors"
-	"slices"
 	"syscall"
 	"time"
 
@@ -195,9 +194,8 @@ func (f *fileSystem) settleWriters(ctx context.Context, s sight) error {
 	var behind []*openFile
 	ending := false
 	f.table.locked(func() {
-		files := f.table.files[s.id()]
-		ending = slices.ContainsFunc(files, func(file *openFile) bool { return file.writers == 0 && file.unsaved != nil })
-		for _, file := range files {
+		for _, file := range f.table.files[s.id()] {
+			ending = ending || (file.writers == 0 && file.unsaved != nil)
 			if file.writers > 0 && s.compareBytes(file.first.at) > 0 {
 				behind = append(behind, file)
 			}

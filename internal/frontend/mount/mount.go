@@ -50,7 +50,8 @@ type Config struct {
 	// Spool is the local directory for files being written, and for those that could not be saved.
 	Spool  string
 	Logger *slog.Logger
-	// BeforeLeasedAnswer, if it is set, is called between a lookup's check of its lease and its reply. Tests stop there.
+	// BeforeLeasedAnswer, if it is set, is called between a lookup's check of its lease and its reply.
+	// Tests stop there.
 	BeforeLeasedAnswer func()
 
 	// Only tests set these.
@@ -232,7 +233,7 @@ func (f *fileSystem) options() *fuse.MountOptions {
 		EnableLocks:          f.at == nil, // The kernel keeps the locks of a version, which nobody can change.
 		DisableReadDirPlus:   f.at == nil, // The kernel could not keep the attributes that a listing brings.
 		EnableSymlinkCaching: f.at != nil,
-		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | // O_TRUNC comes with its open, so no version has the empty file as whole.
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | // O_TRUNC comes with its open, and so with its writer.
 			fuse.CAP_DIRECT_IO_ALLOW_MMAP | // Any handle can be mapped.
 			fuse.CAP_HANDLE_KILLPRIV_V2 | // The mount takes the set-id bits off.
 			fuse.CAP_AUTO_INVAL_DATA, // The kernel asks for a file's size before it reads, unless it may keep that.

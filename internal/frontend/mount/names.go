@@ -92,7 +92,9 @@ func (f *fileSystem) Mknod(signal <-chan struct{}, in *fuse.MknodIn, name string
 }
 
 // Symlink makes a symlink.
-func (f *fileSystem) Symlink(signal <-chan struct{}, in *fuse.InHeader, to, name string, out *fuse.EntryOut) fuse.Status {
+func (f *fileSystem) Symlink(
+	signal <-chan struct{}, in *fuse.InHeader, to, name string, out *fuse.EntryOut,
+) fuse.Status {
 	c := f.changing(signal)
 	dir := f.table.node(in.NodeId)
 	a := newAttrs(in.Owner, syscall.S_IFLNK|0o777)

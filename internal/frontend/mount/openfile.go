@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"syscall"
 	"time"
@@ -248,7 +249,8 @@ func (f *fileSystem) save(ctx context.Context, file *openFile, o write.SaveOptio
 	file.bytes.FoundAt(f.refOf(file.first))
 	announced, hadBytes := file.announced, file.bytes.Dirty()
 	saved, err := file.bytes.Save(ctx, o)
-	file.announced = announced || (o.Stage == api.Save_WRITING && (err == nil || unanswered(err)))
+	mayBeApplied := err == nil || errors.Is(err, api.Code_UNKNOWN)
+	file.announced = announced || (o.Stage == api.Save_WRITING && mayBeApplied)
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ const (
 var errBystander = fmt.Errorf("it has changed since it was opened, and a reader with no lock has the old bytes: %w",
 	syscall.ESTALE)
 
-// followAppends now and then has the readers of n see what has been appended. No byte that they could have read changes.
+// followAppends now and then has the readers of n see what has been appended. No byte that they had changes.
 func (f *fileSystem) followAppends(ctx context.Context, n *node) {
 	due, growing := false, false
 	f.table.locked(func() {

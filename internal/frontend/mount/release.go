@@ -65,7 +65,7 @@ func (f *fileSystem) lockToKeep(ctx context.Context, file *openFile) error {
 	briefly, cancel := context.WithTimeout(f.ctx, f.timing.interruptLook)
 	defer cancel()
 	if file.mu.lock(briefly) != nil {
-		return ctx.Err() // Another request is at the file, so it is still open, and that descriptor's close will follow.
+		return ctx.Err() // Another request is at the file, so the RELEASE is yet to come.
 	}
 	return nil
 }
@@ -178,7 +178,8 @@ func (f *fileSystem) letGo(file *openFile) {
 	}
 }
 
-// awaitFinishes comes before each write. So if "mv out final" or "touch done" succeeds, what was closed before is whole.
+// awaitFinishes comes before each write.
+// So if "mv out final" or "touch done" succeeds, what was closed before is whole.
 func (f *fileSystem) awaitFinishes(ctx context.Context) error {
 	return f.awaitClosing(ctx, func(c *closing) <-chan struct{} { return c.queued })
 }

@@ -90,10 +90,6 @@ func (r *rig) impatientClient(cut *atomic.Bool) *client.Client {
 	return r.severableClient(cut, 10*time.Second)
 }
 
-func (r *rig) patientClient(cut *atomic.Bool) *client.Client {
-	return r.severableClient(cut, 2*time.Minute)
-}
-
 func (r *rig) severableClient(cut *atomic.Bool, timeout time.Duration) *client.Client {
 	config := r.cluster.Config(r.cluster.Admin)
 	config.Timeout = timeout

@@ -143,13 +143,14 @@ func (f *fileSystem) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAtt
 		}
 	}
 	f.edit(file, func(e *edits) { e.note(in) })
-	if state := f.table.stateOf(n); resized && size == 0 && file.state == dirty && state.at.GetDeadWriters() > 0 {
-		return true, f.save(ctx, file, write.SaveOptions{Rewrite: state.allowance.delete}) // None of their part is left.
+	state := f.table.stateOf(n)
+	switch {
+	case resized && size == 0 && file.state == dirty && state.at.GetDeadWriters() > 0:
+		err = f.save(ctx, file, write.SaveOptions{Rewrite: state.allowance.delete}) // None of their part is left.
+	case resized || file.state == failed || file.state == setAside:
+		err = f.step(ctx, file, onPublish)
 	}
-	if resized || file.state == failed || file.state == setAside {
-		return true, f.step(ctx, file, onPublish)
-	}
-	return true, nil
+	return true, mayYetHappen(err)
 }
 
 // truncateByName leaves the file whole, since no close follows.

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -253,6 +254,18 @@ func TestChownAndTruncateTakeTheSetIDBitsOff(t *testing.T) {
 		info, err := r.other.Stat(t.Context(), "/f")
 		if err != nil || info.Mode != 0o755 {
 			t.Fatalf("after %s: mode %o, %v", name, info.GetMode(), err)
+		}
+	}
+}
+
+func TestTheChangeTimeCannotBeSetBack(t *testing.T) {
+	r := newRig(t)
+	m, elsewhere, old := r.mount(Config{}), r.mount(Config{}), time.Unix(1e9, 0)
+	r.write(m.at("f"), "text")
+	r.ok(os.Chtimes(m.at("f"), old, old))
+	for _, on := range []mounted{m, elsewhere} {
+		if s := r.stat(on.at("f")).Sys().(*syscall.Stat_t); s.Mtim.Sec != old.Unix() || s.Ctim.Sec <= old.Unix() {
+			t.Errorf("it was modified at %d, and changed at %d", s.Mtim.Sec, s.Ctim.Sec)
 		}
 	}
 }

@@ -22,7 +22,7 @@ const (
 	removed                   // The file has lost its name, and the trash lacks some of what was written.
 	trashed                   // The file has lost its name, and the trash has all that was written, as unfinished.
 	scratch                   // It was opened to be read too, and unlinked here before its first byte.
-	setAside                  // A lock ended before it could be saved. The bytes are kept, and the mount never sends them.
+	setAside                  // A lock ended before it could be saved. The bytes are kept, and never sent.
 	ended                     // It has no descriptor any more.
 )
 
@@ -111,6 +111,11 @@ func (f *fileSystem) saveOrKeep(ctx context.Context, file *openFile, o write.Sav
 	file.state = failed
 	file.failure = err
 	f.keep(file, o.Stage, err)
+	return mayYetHappen(err)
+}
+
+// mayYetHappen keeps a save that had no answer from giving EHOSTDOWN, which would say that it never happens.
+func mayYetHappen(err error) error {
 	if unanswered(err) {
 		return fmt.Errorf("%w, and the save will be sent again: %v", syscall.ETIMEDOUT, err)
 	}

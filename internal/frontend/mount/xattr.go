@@ -20,7 +20,8 @@ import (
 const (
 	xattrPrefix = "posix.xattr."
 	xattrLead   = "="
-	// userNamespace is the only one that is served. Told that the others are not supported, ls and cp stop asking for them.
+	// userNamespace is the only one that is served.
+	// Told that the others are not supported, ls and cp stop asking for them.
 	userNamespace = "user."
 	// maxXattrs leaves room for the mount's other attributes.
 	maxXattrs = api.MaxAttrs - 256
@@ -51,7 +52,9 @@ func (x xattrs) storedSize() (size int) {
 }
 
 // GetXAttr gives the value of an extended attribute.
-func (f *fileSystem) GetXAttr(signal <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status) {
+func (f *fileSystem) GetXAttr(
+	signal <-chan struct{}, in *fuse.InHeader, name string, dest []byte,
+) (uint32, fuse.Status) {
 	if !strings.HasPrefix(name, userNamespace) {
 		return 0, fuse.ENOTSUP
 	}
