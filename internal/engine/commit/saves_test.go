@@ -123,11 +123,7 @@ func (o *office) round() {
 		calls = o.send(writes)
 	}
 	for i, call := range calls {
-		outcome := call.Outcome()
-		if outcome.GetNeedsStart() {
-			outcome = o.sendWithStart(writes[i])
-		}
-		o.checkOutcome(steps[i], outcome)
+		o.checkOutcome(steps[i], o.complete(writes[i], call.Outcome()))
 	}
 	o.checkTree()
 }
@@ -139,16 +135,33 @@ func (o *office) send(writes []*api.Write) (calls []*committest.Call) {
 	return calls
 }
 
-// sendWithStart does what a server does for a save that has met a conflict.
-func (o *office) sendWithStart(w *api.Write) *api.Outcome {
+// complete does what a server and its client do until a write has an outcome. The committer may ask for the start
+// of a save. It may also ask for a newer Ref, if a checkpoint has passed the version of the one that was sent.
+func (o *office) complete(w *api.Write, outcome *api.Outcome) *api.Outcome {
+	req, base := &commit.Request{Write: w}, w.GetOps()[len(w.GetOps())-1].GetBase()
+	for outcome.GetError().GetCode() == api.Code_UNAVAILABLE {
+		latest := o.node.Latest()
+		switch {
+		case outcome.GetNeedsStart() && req.Starts == nil:
+			req.Starts = []*commit.ExternalSubtree{o.startOf(w)}
+		case base != nil && base.GetVersion() < latest.Checkpoint.Number:
+			base.Version = latest.Number
+		default:
+			return outcome
+		}
+		outcome = o.node.SendRequest(proto.CloneOf(req)).Outcome()
+	}
+	return outcome
+}
+
+func (o *office) startOf(w *api.Write) *commit.ExternalSubtree {
 	index := len(w.GetOps()) - 1
 	start := w.GetOps()[index].GetPatch().GetSave().GetStart()
 	v, err := o.node.Replica.Resolve(o.Context(), &api.At{Which: &api.At_Number{Number: start.GetVersion()}})
 	o.must(err)
 	file, err := o.node.Reader().Lookup(v.Root, start.GetPath())
 	o.must(err)
-	external := &commit.ExternalSubtree{Op: uint32(index), Entry: file.Append(nil), Version: v.Number, Base: v.Base}
-	return o.node.SendRequest(&commit.Request{Write: w, Starts: []*commit.ExternalSubtree{external}}).Outcome()
+	return &commit.ExternalSubtree{Op: uint32(index), Entry: file.Append(nil), Version: v.Number, Base: v.Base}
 }
 
 func (o *office) checkOutcome(st step, outcome *api.Outcome) {
