@@ -65,3 +65,5 @@ A higher `--gc-rate` helps as far as there are cores.
 
 The cure, not built, is one trace that spills its marks in sorted runs (77 MB for each day of the tree), merged against the listing. Young collections
 have since been [let in between its steps](bugs/young-garbage-waits-for-the-oldest.md). Next comes the trace's memory, which has a record for each pack: 3 million packs in ten years.
+
+That last figure was fifty times too low, since these runs had far fewer checkpoints for each file than the lab. Tracing has since been [replaced by counts](counts.md).

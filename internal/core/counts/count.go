@@ -23,8 +23,8 @@ const (
 
 var errBornWait = errors.New("references cannot be taken away while others have yet to be counted")
 
-// Queued returns the first nodes of a queue. They come pack by pack, the newest first. A node is written after all that
-// it refers to, so in that order each pack need be read only once.
+// Queued returns the first nodes of a queue. They come pack by pack, the newest first. A node is written after all
+// that it refers to, so in that order each pack need be read only once.
 func (t *Table) Queued(q Queue, limit int) ([]block.Ref, error) {
 	rows, err := t.page(string(q), after(string(q)), limit)
 	if err != nil {

@@ -147,7 +147,8 @@ func (g *graph) auditStep(rows int) error {
 	})
 }
 
-// Roots come and go, and dying or dead objects come back. An audit is under way throughout, and the table is stored anywhere.
+// Roots come and go, and dying or dead objects come back. An audit is under way throughout, and the table is stored
+// anywhere.
 func TestCountsAgreeWithATrace(t *testing.T) {
 	defer func(usual int) { format.Fanout = usual }(format.Fanout)
 	for seed := range *seeds {

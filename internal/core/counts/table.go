@@ -166,7 +166,8 @@ func (t *Table) clear(from, end string) error {
 	}
 }
 
-// prefetch asks for the nodes on the way to some sorted keys, a level at a time. Otherwise each would cost a round trip.
+// prefetch asks for the nodes on the way to some sorted keys, a level at a time. Otherwise each would cost a round
+// trip.
 func (t *Table) prefetch(keys []string) error {
 	type branch struct {
 		tree btree.Tree[string]

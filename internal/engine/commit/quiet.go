@@ -8,7 +8,8 @@ import "time"
 
 const (
 	defaultCheckpointEvery = 4 * time.Second
-	// QuietCheckpointEvery is the time between small checkpoints in the long run. A check of the tree waits 30 s for one.
+	// QuietCheckpointEvery is the time between small checkpoints in the long run. A check of the tree waits 30 s for
+	// one.
 	QuietCheckpointEvery = 20 * time.Second
 	// A checkpoint of fewer changes than this is small.
 	quietChanges = 20_000

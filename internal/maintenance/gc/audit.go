@@ -184,7 +184,8 @@ type finding struct {
 	err error
 }
 
-// holdsFor reports whether f is true of a later table. A wrong count stays wrong, but a lost node may just have been replaced.
+// holdsFor reports whether f is true of a later table. A wrong count stays wrong, but a lost node may just have been
+// replaced.
 func (f *finding) holdsFor(row *catalog.Counts) bool {
 	if f == nil || f.row.GetBegun() != row.GetBegun() {
 		return false

@@ -255,7 +255,8 @@ type edit struct {
 
 func changing(rows ...catalog.Change) edit { return edit{change: rows} }
 
-// maxAmendment is the size, in bytes and in rows, up to which edits share a commit. Clients' writes wait in the same one.
+// maxAmendment is the size, in bytes and in rows, up to which edits share a commit. Clients' writes wait in the same
+// one.
 var (
 	maxAmendment     = 64 << 10
 	maxAmendmentRows = 512

@@ -87,7 +87,8 @@ func (c *collection) compact(ctx context.Context, sparse []*candidate) error {
 	if c.DryRun {
 		return c.forward(ctx, left)
 	}
-	// The copies get at least as long as it took to find them, or a tree with no counts would gain one from each collection.
+	// The copies get at least as long as it took to find them, or a tree with no counts would gain one from each
+	// collection.
 	timeIsUp := c.timer(max(c.sweepFor, c.cfg.Now().Sub(c.began)))
 	for len(left) > 0 {
 		if (c.Routine || c.cfg.Full()) && c.report.GetCompactedPacks() > 0 && timeIsUp() {
@@ -195,7 +196,8 @@ func (c *collection) copy(ctx context.Context, m *merge) error {
 
 var errNoRoom = api.Errorf(api.Code_OVER_QUOTA, "", "the bucket is too full to compact its packs")
 
-// putPack gives up on a pack that a full bucket does not take. Only a later collection can make room, and it waits for this one.
+// putPack gives up on a pack that a full bucket does not take. Only a later collection can make room, and it waits for
+// this one.
 func (c *collection) putPack(ctx context.Context, id block.PackID, pack []byte) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -257,7 +259,8 @@ func (c *collection) cut(o *candidate, data []byte) ([]byte, error) {
 	return live, nil
 }
 
-// forwardTo returns the forwarding for the pieces of t, if they are put one after another from an offset on, and their end.
+// forwardTo returns the forwarding for the pieces of t, if they are put one after another from an offset on, and their
+// end.
 func (t tenant) forwardTo(at uint32) (f *catalog.Forward, end uint32) {
 	f = new(catalog.Forward)
 	for _, p := range t.pieces {

@@ -4,13 +4,14 @@ package gc
 //
 //	add the new roots ─▶ read the Born ─▶ settle young objects ─▶ audit ─▶ drop the old roots ─▶ read the Dying
 //
-// Once no node is left in the Born queue, the table has all that a trace of the roots would find. From then on an object
-// that is not in it is dead, if its write lease is settled (settle.go). The table is stored before anything is deleted,
-// or the next collection would look for dying nodes in packs that have gone.
+// Once no node is left in the Born queue, the table has all that a trace of the roots would find. From then on an
+// object that is not in it is dead, if its write lease is settled (settle.go). The table is stored before anything is
+// deleted, or the next collection would look for dying nodes in packs that have gone.
 //
 // A full bucket may have no room for a whole table. If it has no counts, they are made in memory and never stored.
 // No node refers to an object with a higher number than its own, and the newest nodes are read first. So the counts
-// above the head of the queue are final. Whenever memory is short, those objects are judged and their counts forgotten.
+// above the head of the queue are final. Whenever memory is short, those objects are judged and their counts
+// forgotten.
 
 import (
 	"context"
@@ -89,8 +90,8 @@ func (c *collection) adopt(ctx context.Context, k *kept) error {
 	}
 }
 
-// release drops the roots that are no longer kept, and then works on the Dying queue until it is empty or the time is up.
-// The newest nodes come first, so young garbage does not wait for a huge delete that an earlier collection began.
+// release drops the roots that are no longer kept, and then works on the Dying queue until it is empty or the time is
+// up. The newest nodes come first, so young garbage does not wait for a huge delete that an earlier collection began.
 func (c *collection) release(ctx context.Context, k *kept, stale counts.References, timeIsUp func() bool) error {
 	c.cfg.AtPoint(ctx, BeforeRelease)
 	chunks, err := c.table.DropRoots(stale)
@@ -128,7 +129,8 @@ func (c *collection) release(ctx context.Context, k *kept, stale counts.Referenc
 	}
 }
 
-// listDead records those of some uncounted chunks that nothing can name again. The others are left for a listing to find.
+// listDead records those of some uncounted chunks that nothing can name again. The others are left for a listing to
+// find.
 func (c *collection) listDead(k *kept, chunks counts.References) error {
 	chunks = slices.DeleteFunc(chunks, func(chunk block.Ref) bool {
 		return chunk.Pack.Number < c.table.Row.GetChunksKnownFrom() || !k.settled(counts.LeaseOf(chunk.Pack))
@@ -140,7 +142,8 @@ func (c *collection) listDead(k *kept, chunks counts.References) error {
 	return c.table.ListDead(version, chunks)
 }
 
-// freeFrom frees the dead objects from a number on, and forgets the counts of the others. The table must be a scratch one.
+// freeFrom frees the dead objects from a number on, and forgets the counts of the others. The table must be a scratch
+// one.
 func (c *collection) freeFrom(ctx context.Context, k *kept, first uint64) error {
 	c.table.Row.PacksJudged, c.table.Row.ChunksJudged = first, first
 	if err := c.settle(ctx, k); err != nil {

@@ -40,7 +40,8 @@ func (w *world) referencesOf(path string) (references counts.References) {
 	return references
 }
 
-// A directory, a body and a chunk are each in two places, so one count too few would cost live data when the first goes.
+// A directory, a body and a chunk are each in two places, so one count too few would cost live data when the first
+// goes.
 func TestPlantedMiscountsStopDeletion(t *testing.T) {
 	mistakes := map[string]func(*counts.Table, counts.References) error{
 		"one too few": func(table *counts.Table, object counts.References) error {
@@ -238,7 +239,8 @@ func TestAFullBucketIsEmptiedWithoutStoringCounts(t *testing.T) {
 	}
 }
 
-// Each collection audits a few rows, and the history goes on between them. It does not run in parallel, since it shrinks limits.
+// Each collection audits a few rows, and the history goes on between them. It does not run in parallel, since it
+// shrinks limits.
 func TestAnAuditGoesOnBesideCollectionsAndOutlastsThem(t *testing.T) {
 	set(t, &auditRows, 6)
 	set(t, &auditHistories, 0)

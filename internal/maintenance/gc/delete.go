@@ -111,7 +111,7 @@ func (c *collection) condemn(ctx context.Context, dead, staying []*candidate) er
 func (c *collection) deleteDoomed(ctx context.Context, at Point) error {
 	doomed := c.doomed
 	c.doomed = nil
-	if !c.DryRun {
+	if !c.DryRun && len(doomed) > 0 {
 		if !retry.Sleep(ctx, c.cfg.slack()) {
 			return ctx.Err()
 		}

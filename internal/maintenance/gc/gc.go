@@ -64,7 +64,8 @@ const (
 	BeforeFinish      Point = "before-finish"
 )
 
-// BeforeNamedTree is no part of a collection. The trees of some named versions are stored and readable, and no row names them.
+// BeforeNamedTree is no part of a collection. The trees of some named versions are stored and readable, and no row
+// names them.
 const BeforeNamedTree Point = "before-named-tree"
 
 // DefaultRate is the bytes a second that a collection may move. Counting that many takes about a core.
@@ -83,8 +84,9 @@ type Options struct {
 	MaxUnsaved int           // nodes of the table of counts that may wait in memory to be stored
 	Now        func() time.Time
 	AtPoint    func(context.Context, Point) // called at each Point, if set
-	// Miscounted is told of wrong counts. If it is set, each collection also traces the whole tree and compares every count
-	// before it deletes. That takes time and memory for each object, so only tests turn it on: see journal/counts.md.
+	// Miscounted is told of wrong counts. If it is set, each collection also traces the whole tree and compares every
+	// count before it deletes. That takes time and memory for each object, so only tests turn it on: see
+	// journal/counts.md.
 	Miscounted func(error)
 }
 

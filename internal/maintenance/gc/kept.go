@@ -150,7 +150,8 @@ func (c *collection) addChunksOfCommits(ctx context.Context, roots *counts.Refer
 	for _, commit := range commits {
 		for _, change := range commit.Changes {
 			if change.Entry != nil {
-				// Extents that are in blocks came from another version, and are among the roots as an external subtree.
+				// Extents that are in blocks came from another version, and are among the roots as an external
+				// subtree.
 				change.Entry.Extents().Walk(roots.AddExtent, func(extent.Tree) {})
 			}
 			for _, edit := range change.Edits {

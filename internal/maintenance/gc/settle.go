@@ -1,7 +1,7 @@
 package gc
 
-// The counts tell of an object's death only if it was ever counted. Most packs, and many chunks, die before that, or are
-// never committed. So each pack and each chunk is also judged once, when it has become old enough.
+// The counts tell of an object's death only if it was ever counted. Most packs, and many chunks, die before that, or
+// are never committed. So each pack and each chunk is also judged once, when it has become old enough.
 //
 // A commit can name an object in two ways only: under the write lease that it was stored with, while that is live, or
 // by taking it from a kept version or the trash. So call a lease settled if it had been granted, and had ended, by the
@@ -163,7 +163,8 @@ func packsOf(b catalog.Catalog, lease block.WriteLease) ([]block.PackID, error) 
 
 var errTimeIsUp = errors.New("the time for this step is up")
 
-// judgeChunksBetween judges the listed chunks whose leases are numbered from *next up to end, and keeps *next up to date.
+// judgeChunksBetween judges the listed chunks whose leases are numbered from *next up to end, and keeps *next up to
+// date.
 func (c *collection) judgeChunksBetween(ctx context.Context, k *kept, next *uint64, end uint64, timeIsUp func() bool) error {
 	first := *next
 	if first >= end {
@@ -185,7 +186,8 @@ func (c *collection) judgeChunksBetween(ctx context.Context, k *kept, next *uint
 	return err
 }
 
-// judgeChunks lists as dead the uncounted chunks of a listing. Between batches it tells which lease number it has reached.
+// judgeChunks lists as dead the uncounted chunks of a listing. Between batches it tells which lease number it has
+// reached.
 func (c *collection) judgeChunks(k *kept, listing iter.Seq2[objstore.Object, error], between func(uint64) error) error {
 	var batch counts.References
 	judge := func() error {

@@ -40,7 +40,8 @@ func (c *collection) sweep(ctx context.Context) error {
 	if !on && !c.DryRun {
 		return errOff
 	}
-	// A collection that is under way may trace by an older snapshot than this, and need commits that this one has let go.
+	// A collection that is under way may trace by an older snapshot than this, and need commits that this one has let
+	// go.
 	overtaken, err := c.anotherIsAtWork()
 	if err != nil {
 		return err
@@ -201,7 +202,8 @@ func (c *collection) judgeCommit(k *kept, key string) (verdict, error) {
 	return keep, nil
 }
 
-// judgePack keeps a pack that a commit may yet name: a checkpoint later than the newest, or one under a live write lease.
+// judgePack keeps a pack that a commit may yet name: a checkpoint later than the newest, or one under a live write
+// lease.
 func (c *collection) judgePack(key string) (verdict, error) {
 	id, ok := c.cfg.Log.BlockStore.Layout.ParsePack(key)
 	if !ok || id.Kind == block.Counts || id.Number > c.state.Checkpoint.Number {

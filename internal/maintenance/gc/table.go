@@ -131,7 +131,8 @@ func (c *collection) storeTable(ctx context.Context) error {
 	return nil
 }
 
-// lastWhole returns the table as it was when its Born queue was last stored empty. Nothing has been freed by a later one.
+// lastWhole returns the table as it was when its Born queue was last stored empty. Nothing has been freed by a later
+// one.
 func lastWhole(row *catalog.Counts) *catalog.Counts {
 	if row.GetBefore() != nil {
 		return row.GetBefore()
@@ -167,8 +168,8 @@ func (c *collection) deleteTablePacks(ctx context.Context, first, end uint64) er
 	return err
 }
 
-// tableSource reads the table's nodes through the block store. If that fails it asks the store itself, to learn whether
-// the node is lost.
+// tableSource reads the table's nodes through the block store. If that fails it asks the store itself, to learn
+// whether the node is lost.
 type tableSource struct {
 	block.Source
 	ctx context.Context

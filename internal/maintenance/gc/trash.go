@@ -13,10 +13,12 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commit"
 )
 
-// checkpointWait is how long a collection waits for a checkpoint that lets go of trash. What that misses is left to the next.
+// checkpointWait is how long a collection waits for a checkpoint that lets go of trash. What that misses is left to
+// the next.
 const checkpointWait = commit.QuietCheckpointEvery + 10*time.Second
 
-// trashOverdue returns how long ago the oldest item of the trash should have expired. If none should have, it is negative.
+// trashOverdue returns how long ago the oldest item of the trash should have expired. If none should have, it is
+// negative.
 func (c *collection) trashOverdue(nowMs int64) time.Duration {
 	if c.state.Trash.Empty() {
 		return -1
@@ -102,8 +104,9 @@ func (c *collection) trashReader(ctx context.Context) trash.Reader {
 }
 
 // formerTrash returns the nodes of the horizon's trash that have been replaced since, from a number on.
-// They are kept, though not the items that have left them, and so they are not counted. They and the commits since are all
-// that can rebuild a later trash, if its pack is lost. Nothing else needs them, so one that cannot be read is let go.
+// They are kept, though not the items that have left them, and so they are not counted. They and the commits since are
+// all that can rebuild a later trash, if its pack is lost. Nothing else needs them, so one that cannot be read is let
+// go.
 func (c *collection) formerTrash(ctx context.Context, k *kept, from uint64) (map[block.PackID][]*block.Ref, error) {
 	var failure error
 	uncounted := func(ref *block.Ref) bool {
