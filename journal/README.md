@@ -38,6 +38,10 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [downtime.md](downtime.md): why no lease runs during an outage
 - [extents.md](extents.md): large files as trees of extents, and collecting chunks that have no rows
 - [trash.md](trash.md): a trash that expires in one step, and undoing `rm -rf`
+- [restore-to-a-version.md](restore-to-a-version.md): which items of the trash come back, and in what directories
+- [unsafe-defaults.md](unsafe-defaults.md): one rule for commands that could destroy, leak or mislead
+- [token-lifetimes.md](token-lifetimes.md): tokens after the restore of a backup, and at their end
+- [real-stores.md](real-stores.md): the dialects of MinIO, SeaweedFS, AWS and GCS, and probing for them
 - [named-trees.md](named-trees.md): named versions that let go of the log, and reporting late routine work
 - [garbage.md](garbage.md), [fsck.md](fsck.md), [recover.md](recover.md): reclaiming, checking and rebuilding
 - [counts.md](counts.md): collection by reference counts, their audit, and how a backup could prune by them
