@@ -19,7 +19,8 @@ const parallelRestores = 512
 // RestoreOptions change what RestorePath brings back, and where. From and Since exclude each other.
 type RestoreOptions struct {
 	To string // If it is set, this takes the place of the path. It may end in a slash only if that was a directory.
-	// If From is set, what was there in that version and has been removed since comes back. The version need not be kept.
+	// If From is set, what was there in that version and has been removed since comes back. The version
+	// need not be kept.
 	From uint64
 	// If Since is set, all that anybody has removed since then comes back, even what was made later.
 	Since time.Time
@@ -85,8 +86,13 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 	if err != nil || len(result.Occupied) == 0 {
 		return result, err
 	}
-	return result, api.Errorf(ErrExists, result.Occupied[0],
-		"%d items came back, and %d stay in the trash since their places are taken", result.Items, len(result.Occupied))
+	return result, api.Errorf(
+		ErrExists,
+		result.Occupied[0],
+		"%d items came back, and %d stay in the trash since their places are taken",
+		result.Items,
+		len(result.Occupied),
+	)
 }
 
 // RestoreWithParents is RestoreTrash, but in the same transaction it also makes the directories that lead to the item's
@@ -200,7 +206,8 @@ func (r *restorer) restore(ctx context.Context, item *TrashItem) (uint64, error)
 	return tx.RestoreTrash(item.Id, r.target(item)).Commit(ctx)
 }
 
-// restoreOverUnfinished is restore, but sends a file that is in the way to the trash if it is unfinished and has no writer.
+// restoreOverUnfinished is restore, but sends a file that is in the way to the trash if it is unfinished
+// and has no writer.
 func (r *restorer) restoreOverUnfinished(ctx context.Context, item *TrashItem) (uint64, error) {
 	to := r.target(item)
 	info, err := r.client.Stat(ctx, to)
@@ -210,7 +217,8 @@ func (r *restorer) restoreOverUnfinished(ctx context.Context, item *TrashItem) (
 	return r.client.Begin().Remove(to, RemoveOptions{Seen: &info.Version}).RestoreTrash(item.Id, to).Commit(ctx)
 }
 
-// checkSlash refuses a new place that ends in a slash if the item is no directory. A file that was meant to go into it would take its name.
+// checkSlash refuses a new place that ends in a slash if the item is no directory. A file that was meant
+// to go into it would take its name.
 func checkSlash(item *TrashItem, to string) error {
 	if strings.HasSuffix(to, "/") && item.GetEntry().GetKind() != api.Kind_DIRECTORY {
 		return api.Errorf(ErrInvalid, to, "the path must end in the file's new name")

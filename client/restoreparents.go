@@ -44,7 +44,8 @@ func (r *restorer) makeParents(ctx context.Context, tx *Tx, item *TrashItem) err
 			return err
 		}
 		if !found[i].Allowance.GetWrite() && i < len(dirs)-1 {
-			// The token can only have this one made on the way, with the usual mode. So those beneath must keep others out.
+			// The token can only have this one made on the way, with the usual mode. So those beneath
+			// must keep others out.
 			if was != nil && was.Mode&enterable != enterable {
 				limit = ownerOnly
 			}
@@ -68,7 +69,10 @@ func (r *restorer) formerEntry(ctx context.Context, dir string, item *TrashItem)
 	case !api.Within(item.Path, dir):
 		return nil, nil
 	}
-	find, _ := r.former.LoadOrStore(dir, sync.OnceValues(func() (*Entry, error) { return r.findFormer(ctx, dir, item) }))
+	find, _ := r.former.LoadOrStore(
+		dir,
+		sync.OnceValues(func() (*Entry, error) { return r.findFormer(ctx, dir, item) }),
+	)
 	return find.(func() (*Entry, error))()
 }
 

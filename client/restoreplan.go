@@ -119,7 +119,8 @@ func (c *Client) itemsOfVersion(ctx context.Context, from string, version uint64
 	for _, item := range items {
 		cameLater := max(item.Entry.GetAttached(), item.Held.GetAttached()) > version
 		for dir := range ancestors(item.Path) {
-			cameLater = cameLater || slices.ContainsFunc(arrivals[dir], func(v uint64) bool { return v > version && v < item.Version })
+			cameLater = cameLater ||
+				slices.ContainsFunc(arrivals[dir], func(v uint64) bool { return v > version && v < item.Version })
 		}
 		if !cameLater {
 			there[item.Path] = item

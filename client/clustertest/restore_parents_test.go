@@ -19,7 +19,10 @@ func TestARestoreMakesAPrivateDirectoryAsItWas(t *testing.T) {
 		"removed-with-its-parent": func(tx *client.Tx, top, _ string) { tx.RemoveAll(top, client.Guarded{Force: true}) },
 		"moved":                   func(tx *client.Tx, top, private string) { tx.Move(private, top+"/moved", client.MoveOptions{}) },
 	}
-	owned := client.Metadata{Mode: new(uint32(0o2750)), Attrs: map[string][]byte{api.UIDAttr: []byte("7"), api.GIDAttr: []byte("8")}}
+	owned := client.Metadata{
+		Mode:  new(uint32(0o2750)),
+		Attrs: map[string][]byte{api.UIDAttr: []byte("7"), api.GIDAttr: []byte("8")},
+	}
 	for name, takeAway := range ways {
 		for _, by := range []string{"path", "id"} {
 			top := "/" + name + "-" + by
@@ -40,7 +43,8 @@ func TestARestoreMakesAPrivateDirectoryAsItWas(t *testing.T) {
 			}
 			dir, err := c.Stat(ctx, private)
 			ok(t, err)
-			if dir.Mode != *owned.Mode || string(dir.Attrs[api.UIDAttr]) != "7" || string(dir.Attrs[api.GIDAttr]) != "8" {
+			if dir.Mode != *owned.Mode || string(dir.Attrs[api.UIDAttr]) != "7" ||
+				string(dir.Attrs[api.GIDAttr]) != "8" {
 				t.Errorf("%s came back with mode %o and %s", private, dir.Mode, dir.Attrs)
 			}
 		}

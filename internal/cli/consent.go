@@ -40,9 +40,14 @@ func (in *invocation) guarded(g client.Guarded, write func(client.Guarded) (uint
 	version, err := write(g)
 	arrival, ok := errors.AsType[*client.ArrivalError](err)
 	if !ok {
-		return version, hint(hint(err, client.ErrBusy, forceHint), client.ErrConflict, "nothing was changed; look at it again")
+		return version, hint(
+			hint(err, client.ErrBusy, forceHint),
+			client.ErrConflict,
+			"nothing was changed; look at it again",
+		)
 	}
-	if in.interactive() && in.confirm("%s. Send %s to the trash all the same?", printable(arrival.What()), printable(arrival.Path)) {
+	if in.interactive() &&
+		in.confirm("%s. Send %s to the trash all the same?", printable(arrival.What()), printable(arrival.Path)) {
 		return in.guarded(client.Guarded{Seen: arrival.Seen}, write)
 	}
 	return 0, hint(err, client.ErrConflict, "nothing was changed; if that is to go too, add --seen %d", arrival.Seen)
@@ -50,7 +55,8 @@ func (in *invocation) guarded(g client.Guarded, write func(client.Guarded) (uint
 
 // withUnfinished gives a command that clones the flag that wantWhole reads.
 func withUnfinished(cmd *cobra.Command) *cobra.Command {
-	cmd.Flags().Bool("unfinished", false, "also take what there is of files that were being written, or whose writer died")
+	cmd.Flags().
+		Bool("unfinished", false, "also take what there is of files that were being written, or whose writer died")
 	return cmd
 }
 

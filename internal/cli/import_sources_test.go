@@ -20,7 +20,8 @@ import (
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
-// otherStore is a store with the ways of real ones. The content of each object is its key and the number of its version.
+// otherStore is a store with the ways of real ones. The content of each object is its key and the number
+// of its version.
 type otherStore struct {
 	order                    func(a, b string) int
 	region                   string // These are of the bucket "old".
@@ -110,7 +111,13 @@ func (s *otherStore) list(w http.ResponseWriter, bucket string, query url.Values
 			fmt.Fprintf(w, "<Contents>%s<ETag>%d</ETag></Contents>", facts, newest)
 		default:
 			for v := newest; v > 0; v-- {
-				fmt.Fprintf(w, "<Version>%s<ETag>%d</ETag><VersionId>%[2]d</VersionId><IsLatest>%t</IsLatest></Version>", facts, v, v == newest)
+				fmt.Fprintf(
+					w,
+					"<Version>%s<ETag>%d</ETag><VersionId>%[2]d</VersionId><IsLatest>%t</IsLatest></Version>",
+					facts,
+					v,
+					v == newest,
+				)
 			}
 			fmt.Fprintf(w, "<DeleteMarker><Key>%s!</Key><IsLatest>true</IsLatest></DeleteMarker>", key)
 		}
@@ -125,7 +132,10 @@ func (s *otherStore) start(t *testing.T) *servertest.Cluster {
 	}
 	front := httptest.NewServer(s)
 	t.Cleanup(front.Close)
-	s3 := fakestoretest.Open(t, objstore.S3Config{Endpoints: []string{front.URL}, Bucket: "own", AccessKey: "a", SecretKey: "s"})
+	s3 := fakestoretest.Open(
+		t,
+		objstore.S3Config{Endpoints: []string{front.URL}, Bucket: "own", AccessKey: "a", SecretKey: "s"},
+	)
 	return servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) {
 		cfg.Signer, cfg.OpenSource, cfg.HeadForeign = s3, s3.OpenSource, s3.HeadForeign
 	})

@@ -36,8 +36,12 @@ func newOperator(t *testing.T) operator {
 func (o operator) run(token string, code int, words string, args ...string) string {
 	o.Helper()
 	cmd := exec.CommandContext(o.Context(), "coppice", args...)
-	cmd.Env = append(cmd.Environ(),
-		"COPPICE_SERVER="+o.cluster.Addresses[0], "COPPICE_TOKEN="+token, "COPPICE_CA="+filepath.Join(o.keys, "ca.pem"))
+	cmd.Env = append(
+		cmd.Environ(),
+		"COPPICE_SERVER="+o.cluster.Addresses[0],
+		"COPPICE_TOKEN="+token,
+		"COPPICE_CA="+filepath.Join(o.keys, "ca.pem"),
+	)
 	var complaints strings.Builder
 	cmd.Stdin, cmd.Stderr = strings.NewReader(strings.Repeat("ACGT", 1000)), &complaints
 	out, err := cmd.Output()
@@ -69,7 +73,12 @@ func (o operator) restore(code int, words, from, to string, flags ...string) {
 	c.Wipe(0)
 	c.Configure(0, servertest.On(o, fresh))
 	c.Restart(0)
-	o.backup(code, words, append([]string{"restore", o.place(from), "--keys", o.keys, "--peers", c.Addresses[0], "--store", o.place(to)}, flags...)...)
+	o.backup(
+		code,
+		words,
+		append(
+			[]string{"restore", o.place(from), "--keys", o.keys, "--peers", c.Addresses[0], "--store", o.place(to)},
+			flags...)...)
 	if code == 0 {
 		o.run("", 0, "admin", "token", "list", "--keys", o.keys)
 	}

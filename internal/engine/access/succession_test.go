@@ -53,7 +53,10 @@ func TestTheStatusWarnsOfATokensEndUntilItIsRenewed(t *testing.T) {
 	h := l.dial(l.credential("r:/", life), 0)
 	warned := func() bool {
 		findings := health.Survey(l.Context(), l.cluster.Config(l.cluster.Admin)).Findings
-		return slices.ContainsFunc(findings, func(f health.Finding) bool { return strings.Contains(f.Advice, "renew "+h.name()) })
+		return slices.ContainsFunc(
+			findings,
+			func(f health.Finding) bool { return strings.Contains(f.Advice, "renew "+h.name()) },
+		)
 	}
 	if warned() {
 		l.Error("there is a warning about a new token")
@@ -71,7 +74,11 @@ func TestTheStatusWarnsOfATokensEndUntilItIsRenewed(t *testing.T) {
 	l.ok(failure(h.Stat(l.Context(), "/")))
 
 	l.ok(failure(admin.Of(l.admin).RevokeToken(l.Context(), h.name())))
-	l.is("renewing a revoked token", failure(admin.Of(l.admin).RenewToken(l.Context(), h.name(), 0)), client.ErrConflict)
+	l.is(
+		"renewing a revoked token",
+		failure(admin.Of(l.admin).RenewToken(l.Context(), h.name(), 0)),
+		client.ErrConflict,
+	)
 }
 
 func TestATokenThatMayNotDeleteSendsWhatItCutsOffToTheTrash(t *testing.T) {

@@ -25,15 +25,31 @@ func TestACopyKeepsTheOwnersThatItsUserMayGive(t *testing.T) {
 		{member, 8, 100, ":100, or else 7:70"},
 		{member, 8, 80, ":, or else 7:70"},
 	} {
-		local := fstest.MapFS{"d": {Mode: fs.ModeDir | fs.ModeSetgid | 0o770, Sys: &syscall.Stat_t{Uid: c.uid, Gid: c.gid}}}
+		local := fstest.MapFS{
+			"d": {Mode: fs.ModeDir | fs.ModeSetgid | 0o770, Sys: &syscall.Stat_t{Uid: c.uid, Gid: c.gid}},
+		}
 		info, err := local.Stat("d")
 		if err != nil {
 			t.Fatal(err)
 		}
 		m := c.by.preserved(info)
-		got := fmt.Sprintf("%s:%s, or else %d:%d", m.Attrs[api.UIDAttr], m.Attrs[api.GIDAttr], m.Defaults.GetUid(), m.Defaults.GetGid())
+		got := fmt.Sprintf(
+			"%s:%s, or else %d:%d",
+			m.Attrs[api.UIDAttr],
+			m.Attrs[api.GIDAttr],
+			m.Defaults.GetUid(),
+			m.Defaults.GetGid(),
+		)
 		if got != c.want || m.Mode != nil || m.Defaults.GetMode() != 0o2770 {
-			t.Errorf("user %d's copy of %d:%d is %s, with %v; want %s", c.by.uid, c.uid, c.gid, got, m.Defaults, c.want)
+			t.Errorf(
+				"user %d's copy of %d:%d is %s, with %v; want %s",
+				c.by.uid,
+				c.uid,
+				c.gid,
+				got,
+				m.Defaults,
+				c.want,
+			)
 		}
 	}
 }

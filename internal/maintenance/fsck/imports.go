@@ -30,7 +30,12 @@ func (w *walk) reference(at *trail, encoded string, size uint64) error {
 	case errors.Is(err, objstore.ErrMissing), errors.Is(err, objstore.ErrRefused):
 		return w.complain(at, "its object in bucket %s cannot be read: %v", r.GetBucket(), err)
 	case err == nil && etag != "" && etag != object.ETag:
-		return w.complain(at, "its object, s3://%s/%s, has changed since it was referred to", r.GetBucket(), r.GetKey())
+		return w.complain(
+			at,
+			"its object, s3://%s/%s, has changed since it was referred to",
+			r.GetBucket(),
+			r.GetKey(),
+		)
 	}
 	return err
 }

@@ -67,7 +67,11 @@ func OpenS3(ctx context.Context, cfg S3Config) (*S3, error) {
 	s := &S3{
 		bucket: bucket{name: cfg.Bucket, region: set.region}, addresses: set.addresses,
 		encryption: cfg.Encryption, encryptionKey: cfg.EncryptionKey,
-		gets: newHTTPClient(maxGetConnections, clock, set.tls), others: newHTTPClient(maxOtherConnections, clock, set.tls),
+		gets: newHTTPClient(
+			maxGetConnections,
+			clock,
+			set.tls,
+		), others: newHTTPClient(maxOtherConnections, clock, set.tls),
 	}
 	if prefix := strings.Trim(cfg.Prefix, "/"); prefix != "" {
 		s.prefix = prefix + "/"
@@ -139,7 +143,11 @@ func (s *S3) put(ctx context.Context, key string, data []byte, withMD5 bool) err
 	defer stop()
 	put := request{
 		method: http.MethodPut, bucket: s.bucket, key: key, header: s.putHeader(),
-		body: &watchedBody{Reader: bytes.NewReader(data), ctx: ctx, dog: dog}, size: len(data), digest: digestOf(ctx, data),
+		body: &watchedBody{
+			Reader: bytes.NewReader(data),
+			ctx:    ctx,
+			dog:    dog,
+		}, size: len(data), digest: digestOf(ctx, data),
 	}
 	if withMD5 {
 		put.header.Set("Content-Md5", md5Of(data))
@@ -167,7 +175,8 @@ func (s *S3) putHeader() http.Header {
 	return header
 }
 
-// notAcknowledged describes a success that is not the store's, such as a gateway's page or its promise to pass a request on.
+// notAcknowledged describes a success that is not the store's, such as a gateway's page or its promise
+// to pass a request on.
 func notAcknowledged(reply *http.Response, document string) error {
 	return fmt.Errorf("the answer %s, %.200q, does not say that it is done", reply.Status, document)
 }
@@ -210,7 +219,10 @@ func (s *S3) head(ctx context.Context, r request) (Object, error) {
 	}
 	etag, date := reply.Header.Get("Etag"), reply.Header.Get("Last-Modified")
 	if etag == "" && date == "" {
-		return Object{}, fmt.Errorf("head %s: the answer has neither an ETag nor a time, so it is not the store's", r.key)
+		return Object{}, fmt.Errorf(
+			"head %s: the answer has neither an ETag nor a time, so it is not the store's",
+			r.key,
+		)
 	}
 	modified, _ := http.ParseTime(date) // Nothing relies on it.
 	return Object{Size: max(reply.ContentLength, 0), ETag: strings.Trim(etag, `"`), Modified: modified}, nil

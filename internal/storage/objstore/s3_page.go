@@ -10,7 +10,8 @@ import (
 	"time"
 )
 
-// page is one answer to ListObjectsV2 or ListObjectVersions. Of versions it has only the newest, unless that is a delete.
+// page is one answer to ListObjectsV2 or ListObjectVersions. Of versions it has only the newest, unless
+// that is a delete.
 type page struct {
 	objects     []Object
 	directories []string

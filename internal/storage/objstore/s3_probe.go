@@ -34,7 +34,8 @@ type Traits struct {
 }
 
 // Probe tries each kind of request just as servers and clients send it, and adapts s to what the store enforces. It
-// repeats a request that fails for a passing reason. An error that is ErrRefused says which kind does not work, and why.
+// repeats a request that fails for a passing reason. An error that is ErrRefused says which kind does
+// not work, and why.
 func (s *S3) Probe(ctx context.Context) (Traits, error) {
 	p := &probe{S3: s, key: probePrefix + rand.Text(), data: []byte("Coppice is trying this store out.\n")}
 	steps := []struct {

@@ -19,13 +19,17 @@ import (
 // SignedLifetime is how long a SignedRequest may be sent for, unless temporary credentials end sooner.
 const SignedLifetime = time.Hour
 
-// An uploadForm is a way to tie a signed PUT to its content. Stores differ in which they accept, and which they enforce.
+// An uploadForm is a way to tie a signed PUT to its content. Stores differ in which they accept, and
+// which they enforce.
 type uploadForm int32
 
 const (
-	byChecksum    uploadForm = iota // x-amz-checksum-sha256 is signed. This is the form that AWS documents.
-	byPayloadHash                   // The SHA-256 is also signed as that of the payload, for stores that are older than that header.
-	byMD5                           // Content-MD5 is signed, which is all that SeaweedFS 4 checks. It costs clients a second hash.
+	// x-amz-checksum-sha256 is signed. This is the form that AWS documents.
+	byChecksum uploadForm = iota
+	// The SHA-256 is also signed as that of the payload, for stores that are older than that header.
+	byPayloadHash
+	// Content-MD5 is signed, which is all that SeaweedFS 4 checks. It costs clients a second hash.
+	byMD5
 	uploadForms
 )
 
@@ -34,8 +38,20 @@ func (s *S3) SignPut(ctx context.Context, key string, content Content) (SignedRe
 	return s.signPut(ctx, key, content, uploadForm(s.upload.Load()), s.writeOnce.Load())
 }
 
-func (s *S3) signPut(ctx context.Context, key string, c Content, form uploadForm, ifAbsent bool) (SignedRequest, error) {
-	put := request{method: http.MethodPut, bucket: s.bucket, key: s.prefix + key, header: s.putHeader(), size: int(c.Size)}
+func (s *S3) signPut(
+	ctx context.Context,
+	key string,
+	c Content,
+	form uploadForm,
+	ifAbsent bool,
+) (SignedRequest, error) {
+	put := request{
+		method: http.MethodPut,
+		bucket: s.bucket,
+		key:    s.prefix + key,
+		header: s.putHeader(),
+		size:   int(c.Size),
+	}
 	switch {
 	case form != byMD5:
 		put.header.Set("X-Amz-Checksum-Sha256", base64.StdEncoding.EncodeToString(c.SHA256[:]))
@@ -73,10 +89,19 @@ func (s *S3) SignForeignGet(ctx context.Context, object *api.Reference, r Range)
 func (s *S3) requestFor(o *api.Reference) (request, error) {
 	if o.GetBucket() == "" || o.GetKey() == "" || strings.Contains(o.GetBucket(), "/") {
 		// A GET of the bucket itself would list it.
-		return request{}, fmt.Errorf("s3://%s/%s: %w: not the name of an object", o.GetBucket(), o.GetKey(), ErrRefused)
+		return request{}, fmt.Errorf(
+			"s3://%s/%s: %w: not the name of an object",
+			o.GetBucket(),
+			o.GetKey(),
+			ErrRefused,
+		)
 	}
 	get := request{method: http.MethodGet, key: o.GetKey()}
-	get.bucket = bucket{name: o.GetBucket(), region: cmp.Or(o.GetRegion(), s.bucket.region), requesterPays: o.GetRequesterPays()}
+	get.bucket = bucket{
+		name:          o.GetBucket(),
+		region:        cmp.Or(o.GetRegion(), s.bucket.region),
+		requesterPays: o.GetRequesterPays(),
+	}
 	if o.GetVersionId() != "" {
 		get.query = url.Values{"versionId": {o.GetVersionId()}}
 	}
@@ -97,7 +122,15 @@ func (s *S3) presign(ctx context.Context, r request) (SignedRequest, error) {
 		return SignedRequest{}, translate("sign", r.key, err)
 	}
 	payload := cmp.Or(r.digest, "UNSIGNED-PAYLOAD")
-	address, _, err := e.signer.PresignHTTP(ctx, credentials, out, payload, "s3", r.bucket.region, e.clock.now(e.home.Host))
+	address, _, err := e.signer.PresignHTTP(
+		ctx,
+		credentials,
+		out,
+		payload,
+		"s3",
+		r.bucket.region,
+		e.clock.now(e.home.Host),
+	)
 	if err != nil {
 		return SignedRequest{}, translate("sign", r.key, err)
 	}

@@ -21,7 +21,8 @@ type Lister = func(ctx context.Context, prefix, after string) iter.Seq2[Object, 
 // Source is somebody else's bucket, as an import sees it. Its listers repeat failed requests by themselves.
 type Source struct {
 	Region string // It is empty if it is the tree's.
-	// List fails at an object which could not be read, because the endpoint that its key is assigned to does not have it.
+	// List fails at an object which could not be read, because the endpoint that its key is assigned to
+	// does not have it.
 	List Lister
 	// Sorted lists in key order whatever the store's own is, but takes far longer to start. It may be nil.
 	Sorted Lister

@@ -115,7 +115,8 @@ func TestDialects(t *testing.T) {
 			traits, err := store.Probe(t.Context())
 			if c.refused != "" {
 				said := fmt.Sprint(err)
-				if !errors.Is(err, objstore.ErrRefused) || !strings.Contains(said, c.refused) || !strings.Contains(said, "its own words") {
+				if !errors.Is(err, objstore.ErrRefused) || !strings.Contains(said, c.refused) ||
+					!strings.Contains(said, "its own words") {
 					t.Errorf("the probe ended with %v", err)
 				}
 				return
@@ -165,7 +166,8 @@ func TestTheUsualSettingsOfTheSDKAreHeeded(t *testing.T) {
 	// Signing sends nothing.
 	t.Setenv("AWS_ENDPOINT_URL", "")
 	t.Setenv("AWS_USE_FIPS_ENDPOINT", "true")
-	get, err := fakestoretest.Open(t, objstore.S3Config{Bucket: "lab", Region: "us-east-2"}).SignGet(t.Context(), "key", objstore.Range{})
+	get, err := fakestoretest.Open(t, objstore.S3Config{Bucket: "lab", Region: "us-east-2"}).
+		SignGet(t.Context(), "key", objstore.Range{})
 	if !strings.HasPrefix(get.URL, "https://lab.s3-fips.us-east-2.amazonaws.com/key?") {
 		t.Errorf("with FIPS, the URL is %s (%v)", get.URL, err)
 	}
