@@ -128,6 +128,9 @@ func TestDev(t *testing.T) {
 	// It outlives a server, which its argv brings back.
 	_ = syscall.Kill(processes[0].PID, syscall.SIGKILL)
 	output(t, client+`"$0" mkdir /without-one`)
+	for syscall.Kill(processes[0].PID, 0) == nil { // Until it is gone, it holds its port and its directory.
+		time.Sleep(10 * time.Millisecond)
+	}
 	again := shell(t, `exec "$@"`)
 	again.Args = append(again.Args, processes[0].Argv...)
 	if err := again.Start(); err != nil {
