@@ -165,7 +165,10 @@ type Save struct {
 	Partial bool `protobuf:"varint,10,opt,name=partial" json:"partial,omitempty"` // The edits come from an unfinished file, so this one gets a dead writer that has no name.
 	// Refuse as CONFLICT, even with settle, if the file has been replaced or has changed since Patch.base.
 	// A repeat is not refused, and neither is the save of a file that is gone.
-	Careful       bool `protobuf:"varint,11,opt,name=careful" json:"careful,omitempty"`
+	Careful bool `protobuf:"varint,11,opt,name=careful" json:"careful,omitempty"`
+	// The writer stays WRITING if a write that has its lease as the fence puts or copies a file over this one.
+	Lasting       bool `protobuf:"varint,20,opt,name=lasting" json:"lasting,omitempty"`
+	IfNamed       bool `protobuf:"varint,21,opt,name=if_named,json=ifNamed" json:"if_named,omitempty"` // refuse as CONFLICT unless the file has this writer as WRITING
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +276,20 @@ func (x *Save) GetPartial() bool {
 func (x *Save) GetCareful() bool {
 	if x != nil {
 		return x.Careful
+	}
+	return false
+}
+
+func (x *Save) GetLasting() bool {
+	if x != nil {
+		return x.Lasting
+	}
+	return false
+}
+
+func (x *Save) GetIfNamed() bool {
+	if x != nil {
+		return x.IfNamed
 	}
 	return false
 }
@@ -397,7 +414,7 @@ var File_api_writers_proto protoreflect.FileDescriptor
 
 const file_api_writers_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/writers.proto\x12\acoppice\x1a\x0fapi/types.proto\"\xc3\x03\n" +
+	"\x11api/writers.proto\x12\acoppice\x1a\x0fapi/types.proto\"\xf8\x03\n" +
 	"\x04Save\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12)\n" +
@@ -410,7 +427,9 @@ const file_api_writers_proto_rawDesc = "" +
 	"\arewrite\x18\t \x01(\bR\arewrite\x12\x18\n" +
 	"\apartial\x18\n" +
 	" \x01(\bR\apartial\x12\x18\n" +
-	"\acareful\x18\v \x01(\bR\acareful\"/\n" +
+	"\acareful\x18\v \x01(\bR\acareful\x12\x18\n" +
+	"\alasting\x18\x14 \x01(\bR\alasting\x12\x19\n" +
+	"\bif_named\x18\x15 \x01(\bR\aifNamed\"/\n" +
 	"\x05Stage\x12\v\n" +
 	"\aWRITING\x10\x00\x12\v\n" +
 	"\aRESTING\x10\x01\x12\f\n" +

@@ -12,6 +12,7 @@ import (
 type Tx struct {
 	client *Client
 	ops    []*api.Op
+	mark   *markChange
 }
 
 // Apply commits operations of the wire contract as one transaction, and
@@ -26,7 +27,8 @@ func (c *Client) Begin() *Tx { return &Tx{client: c} }
 
 // Commit returns the version that applied or refused the transaction, or 0 if none is known to have.
 func (t *Tx) Commit(ctx context.Context) (uint64, error) {
-	return t.client.Apply(ctx, t.ops...)
+	version, _, err := t.CommitPatch(ctx)
+	return version, err
 }
 
 // Len returns the number of operations so far. The limit is api.MaxOps.
@@ -179,7 +181,19 @@ func (wl *WriteLease) Range(chunk *Chunk) *api.ChunkRange {
 }
 
 // CommitPatch is Commit, and also tells what the transaction's last Patch did.
+// To set or finish a mark counts as a Patch without edits.
 func (t *Tx) CommitPatch(ctx context.Context) (uint64, *api.Patched, error) {
-	outcome, err := t.client.conn.Apply(ctx, t.ops...)
+	if t.mark == nil {
+		outcome, err := t.client.conn.Apply(ctx, t.ops...)
+		return outcome.GetVersion(), outcome.GetPatched(), err
+	}
+	var outcome *api.Outcome
+	err := t.mark.commit(ctx, t.ops, func(ops []*api.Op) (_ *api.Ref, err error) {
+		outcome, err = t.client.conn.Describe(ctx, ops...)
+		if err != nil {
+			return nil, err
+		}
+		return &api.Ref{Id: outcome.GetEntry().GetId(), Path: outcome.GetPath(), Version: outcome.GetVersion()}, nil
+	})
 	return outcome.GetVersion(), outcome.GetPatched(), err
 }

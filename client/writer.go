@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -169,7 +170,30 @@ func (w *Writer) SaveTo(tx *Tx, path string, o SaveOptions) (Saved, error) {
 		Before: tx.ops, Path: path, Create: o.Create, Whole: o.Replace, Force: o.Force,
 		Exclusive: o.Replace && o.Exclusive,
 	}
-	return savedOf(w.handle.SaveTo(w.ctx, to, write.SaveOptions{Stage: api.Save_RESTING, Metadata: o.message()}))
+	options := write.SaveOptions{Stage: api.Save_RESTING, Metadata: o.message()}
+	if tx.mark == nil {
+		return savedOf(w.handle.SaveTo(w.ctx, to, options))
+	}
+
+	// The save must be the last operation, so the mark makes the file if the save would.
+	change, same := *tx.mark, tx.mark.at.GetPath() == path
+	if same && to.Exclusive {
+		to.Before = append(slices.Clone(to.Before), &api.Op{Op: &api.Op_Put{Put: &api.Put{Path: path}}})
+		to.Exclusive = false
+	}
+	if same && (o.Create || o.Replace) {
+		change.at = &api.Patch{Path: path, Create: true, Metadata: o.message()}
+	}
+	var saved write.Saved
+	err := change.commit(w.ctx, to.Before, func(ops []*api.Op) (_ *api.Ref, err error) {
+		to.Before = ops
+		saved, err = w.handle.SaveTo(w.ctx, to, options)
+		if err != nil || !same {
+			return nil, err
+		}
+		return &api.Ref{Id: saved.Entry.GetId(), Path: saved.Path, Version: saved.Version}, nil
+	})
+	return savedOf(saved, err)
 }
 
 // Keep is for changes that could not be saved. It copies them to a new file in a local directory, with a record beside

@@ -65,3 +65,9 @@ in one round of eight. It compares each outcome, the tree, the trash and the liv
 those are moved, cloned, replaced and removed.
 
 Seven bugs were planted, and each was caught. One answered a save with its file as it was before, and one hid open files from divided editors alone.
+
+## The SDK's marks
+
+`Client.Mark` was deleted with the counts, though programs could rely on it. It is back as a named writer whose saves have no edits.
+One of its promises needed the servers: the client's own put keeps the mark. To keep every writer of the sender's lease would not do,
+since an open file that has been overwritten must learn that it was. So a save asks for it.

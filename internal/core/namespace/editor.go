@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/btree"
 	"github.com/coppicefs/coppice/internal/core/extent"
 )
@@ -65,6 +66,8 @@ type Editor struct {
 	// OldFormat is for replaying a commit of a format before 6. The checkpoints of those have no
 	// change times and no generations, so the replay sets none.
 	OldFormat bool
+	// Sender is the claim lease of the write that replaces an open file, while that is being applied.
+	Sender block.WriteLease
 
 	// An Editor that Spread hands out starts from top, a stand-in for the directory that skip bytes of every path lead to.
 	top    *Entry

@@ -20,6 +20,8 @@ type Writer struct {
 	// Rival says that the file was truncated while several had it open and it was empty, and that this writer has saved
 	// no edits since.
 	Rival bool
+	// Lasting says that it goes on writing if its own client puts a file over this one.
+	Lasting bool
 }
 
 // writerSet holds records of one size, in order of their keys. So it is used as it is stored, and compared with ==.
@@ -38,6 +40,7 @@ const (
 	removed
 	overtaken
 	rival
+	lasting
 )
 
 func (w Writer) state() byte {
@@ -48,6 +51,8 @@ func (w Writer) state() byte {
 		return resting
 	case w.Rival:
 		return rival
+	case w.Lasting:
+		return lasting
 	}
 	return writing
 }
@@ -64,21 +69,22 @@ func (w Writer) record(state byte) writerSet {
 // These methods are about the first record of a set that is not empty.
 func (s writerSet) key() string     { return string(s[:writerKeySize]) }
 func (s writerSet) state() byte     { return s[writerSize-1] }
-func (s writerSet) writes() bool    { return s.state() == writing || s.state() == rival }
+func (s writerSet) writes() bool    { return s.state() == writing || s.state() >= rival }
 func (s writerSet) rest() writerSet { return s[writerSize:] }
 
 func (s writerSet) first() Writer {
 	in := codec.NewReader(string(s))
 	return Writer{
 		Name: in.Fixed(), Opened: in.Fixed(), Lease: block.WriteLease{Number: in.Fixed(), Nonce: in.Fixed()},
-		Saved: in.Fixed(), Resting: !s.writes(), Overtaken: s.state() == overtaken, Rival: s.state() == rival,
+		Saved: in.Fixed(), Resting: !s.writes(), Overtaken: s.state() == overtaken,
+		Rival: s.state() == rival, Lasting: s.state() == lasting,
 	}
 }
 
 func decodeWriterSet(in *codec.Reader) writerSet {
 	set := writerSet(in.Text())
 	for s, last := set, ""; s != ""; s = s.rest() {
-		if len(s) < writerSize || s.key() <= last || s.state() > rival {
+		if len(s) < writerSize || s.key() <= last || s.state() > lasting {
 			in.Fail()
 			return ""
 		}

@@ -64,6 +64,9 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 	if known && last.Saved >= save.GetNumber() && !remade {
 		return e.repeatSave(at, op, last), nil
 	}
+	if save.GetIfNamed() && (!known || last.Resting) {
+		return Effect{}, api.Errorf(api.Code_CONFLICT, at.path, "it does not have this writer")
+	}
 	if save.GetExclusive() {
 		return Effect{}, refuse(api.Code_EXISTS, at.path)
 	}
@@ -112,7 +115,7 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 func (e *Entry) makeRivals(opened uint64) {
 	var records []byte
 	for w := range e.Named() {
-		if w.Opened == opened && !w.Resting {
+		if w.Opened == opened && !w.Resting && !w.Lasting {
 			records = append(records, w.record(rival)...)
 		}
 	}
@@ -223,7 +226,8 @@ func (e *Editor) overtake(p place, file *Entry) {
 	for w := range p.entry.Named() {
 		if w.Opened == opened {
 			w.Opened = openedHere
-			records = append(records, w.record(overtaken)...)
+			w.Overtaken = !w.Lasting || w.Lease != e.Sender || w.Lease == (block.WriteLease{})
+			records = append(records, w.record(w.state())...)
 		}
 	}
 	file.setWriterSet(file.writerSet().with(writerSet(records)))
@@ -259,7 +263,7 @@ func (e *Entry) recordSave(save *api.Save, opened uint64) error {
 	}
 	w := Writer{
 		Name: save.GetWriter(), Opened: opened, Lease: WriteLeaseOf(save.GetLease()),
-		Saved: save.GetNumber(), Resting: save.GetStage() == api.Save_RESTING,
+		Saved: save.GetNumber(), Resting: save.GetStage() == api.Save_RESTING, Lasting: save.GetLasting(),
 	}
 	if save.GetStage() == api.Save_FINISHED {
 		e.RemoveWriter(w)

@@ -97,10 +97,13 @@ func (tx transaction) doWithClaims(index int, op *api.Op) error {
 // A Copy over a directory, which is how that is restored, rewrites each file that both directories have,
 // as far as locks go.
 func (tx transaction) displace(index int, op *api.Op, d displacement) error {
+	own := tx.GetWrite().GetFence().GetLease()
+	tx.draft.Tree.Sender = namespace.WriteLeaseOf(own)
+	defer func() { tx.draft.Tree.Sender = namespace.WriteLeaseOf(nil) }()
 	var busy error
 	if !d.forced || skipsTrash(op) {
 		r, root := tx.draft.Tree.View()
-		busy = claims.CheckNotOpen(tx.draft.Catalog(), r, root, d.path, tx.GetWrite().GetFence().GetLease())
+		busy = claims.CheckNotOpen(tx.draft.Catalog(), r, root, d.path, own)
 	}
 	if busy != nil && !errors.Is(busy, api.Code_BUSY) {
 		return busy

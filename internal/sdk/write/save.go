@@ -128,14 +128,14 @@ func (f *Files) Create(
 	}
 	if h.doubt != nil {
 		finish := &api.Save{Writer: h.writer.name, Number: h.writer.next() + 1, Stage: api.Save_FINISHED}
-		go f.insist(&api.Op{Base: dir, Op: &api.Op_Patch{Patch: &api.Patch{Path: to.Path, Save: finish}}})
+		go f.Insist(&api.Op{Base: dir, Op: &api.Op_Patch{Patch: &api.Patch{Path: to.Path, Save: finish}}})
 	}
 	h.Close()
 	return nil, Saved{}, err
 }
 
-// insist sends an operation that can be repeated, and that nobody waits for, until it is answered or the client closes.
-func (f *Files) insist(op *api.Op) {
+// Insist sends an operation that can be repeated, and that nobody waits for, until it is answered or the client closes.
+func (f *Files) Insist(op *api.Op) {
 	ctx := f.Conn.Context()
 	for {
 		_, err := f.Conn.Apply(ctx, op)
@@ -494,7 +494,7 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 	if r.Stage == api.Save_FINISHED {
 		h.leaveLease()
 		if forget := h.forgetting(); forget != nil && !s.Displaced {
-			go h.files.insist(forget)
+			go h.files.Insist(forget)
 		}
 	}
 	if h.options.Saved != nil {

@@ -1,0 +1,59 @@
+package clustertest
+
+import (
+	"testing"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+func TestAMarkSaysThatAFileIsBeingWritten(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1), t.Context()
+	c, other := cluster.Client(), cluster.Client()
+	replace := client.PutOptions{Replace: true}
+	expect := func(path string, live bool, dead uint64) {
+		t.Helper()
+		info, err := other.Stat(ctx, path)
+		ok(t, err)
+		if (info.Writer != nil) != live || info.DeadWriters != dead || info.Unfinished != (live || dead > 0) {
+			t.Fatalf("%s is %v", path, info.Entry)
+		}
+	}
+
+	m, _, err := c.Mark(ctx, "/f", client.MarkOptions{Before: c.Begin().Put("/f", nil, replace)})
+	ok(t, err)
+	wantCode(t, second(other.Put(ctx, "/f", nil, replace)), client.ErrBusy)
+	must(t)(other.Move(ctx, "/f", "/g", client.MoveOptions{}))
+	must(t)(c.Put(ctx, "/g", []byte("part"), replace))
+	expect("/g", true, 0)
+	must(t)(m.Finish(ctx, c.Begin().Put("/g", []byte("whole"), replace).Move("/g", "/f", client.MoveOptions{})))
+	wantFile(t, other, "/f", []byte("whole"))
+
+	for range 2 {
+		must(t)(c.Begin().Mark(m, "/f", false).Commit(ctx))
+	}
+	m.Abandon(ctx)
+	expect("/f", false, 1)
+	must(t)(c.Begin().Finish(m, "/f", false).Commit(ctx))
+	expect("/f", false, 1)
+	must(t)(c.Begin().Mark(m, "/f", true).Commit(ctx))
+	expect("/f", true, 0)
+	must(t)(other.Put(ctx, "/f", nil, client.PutOptions{Replace: true, Force: true}))
+	expect("/f", false, 0)
+
+	// This is how a mark is abandoned that may never have been set.
+	unset := &api.Patch{Path: "/f", Save: &api.Save{Writer: 1, Number: 2, IfNamed: true}}
+	wantCode(t, second(c.Begin().Patch(unset).Commit(ctx)), client.ErrConflict)
+	must(t)(other.Begin().Remove("/f", client.RemoveOptions{}).Commit(ctx))
+	must(t)(m.Finish(ctx, c.Begin().Put("/done", nil, replace)))
+
+	w := openWriter(t, c, "/done")
+	ok(t, second(w.WriteAt([]byte("one"), 0)))
+	ok(t, second(w.SaveTo(c.Begin().Mark(m, "/out", false), "/out", client.SaveOptions{Create: true})))
+	expect("/out", true, 0)
+	ok(t, second(w.WriteAt([]byte("two"), 3)))
+	ok(t, second(w.SaveTo(c.Begin().Finish(m, "/out", false), "/out", client.SaveOptions{})))
+	wantFile(t, other, "/out", []byte("onetwo"))
+}

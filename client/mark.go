@@ -1,0 +1,212 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
+)
+
+// Mark tells others that a file is being written, and follows it when it is moved. While it lasts, the
+// file's entry is Unfinished and has a Writer, and another client's RemoveAll or replacement of the file
+// fails with [ErrBusy] unless it is forced. This client's own Put of the file keeps the mark.
+//
+// If the client dies, closes, or is out of reach for some seconds, the mark is lost, and the file
+// stays Unfinished, with no Writer. So does any copy or version that was taken while it was marked.
+//
+// A call whose outcome is unknown can be repeated. A Mark is not safe for concurrent use.
+type Mark struct {
+	client       *Client
+	name, number uint64           // A mark is a named writer whose saves have no edits.
+	lease        *conn.ClaimLease // It is nil unless the mark may be set.
+	path         string           // It was last sent for this path.
+	file         *api.Ref         // It is nil unless the mark is known to have been set.
+}
+
+// MarkOptions adjusts a mark.
+type MarkOptions struct {
+	// Resume takes the place of the file's dead writers. Without it, a file that they left unfinished stays so.
+	Resume bool
+	// Before, if not nil, is committed in the same transaction, ahead of the mark. It can create or guard the file.
+	Before *Tx
+}
+
+// markChange is what a transaction does to a mark.
+type markChange struct {
+	*Mark
+	at             *api.Patch // This has the path, and no save yet.
+	resume, finish bool
+}
+
+// NewMark returns a mark that is on no file yet. Once a transaction has had it, it must be finished or abandoned.
+func (c *Client) NewMark() *Mark { return &Mark{client: c, name: rand.Uint64() | 1} }
+
+// Mark marks a file, and returns the version that did so or refused to.
+func (c *Client) Mark(ctx context.Context, path string, o MarkOptions) (*Mark, uint64, error) {
+	m := c.NewMark()
+	version, err := c.after(o.Before).Mark(m, path, o.Resume).Commit(ctx)
+	if err != nil {
+		m.Forget()
+		return nil, version, err
+	}
+	return m, version, nil
+}
+
+// after returns a new transaction that starts with the operations of another, which may be nil.
+func (c *Client) after(before *Tx) *Tx {
+	if before == nil {
+		return c.Begin()
+	}
+	return &Tx{client: c, ops: slices.Clone(before.ops)}
+}
+
+// Mark leaves the file at path marked by m, after all the transaction's operations, whenever those are added.
+// Resume is as in [MarkOptions]. If m has been lost, and the file where it was set has been replaced since,
+// the transaction fails with [ErrConflict], unless it has a guard of its own on path.
+func (t *Tx) Mark(m *Mark, path string, resume bool) *Tx {
+	t.mark = &markChange{Mark: m, at: &api.Patch{Path: path}, resume: resume}
+	return t
+}
+
+// Finish is the reverse of [Tx.Mark], and works also if the mark has been lost or was never set.
+// A live mark is finished wherever its file is now. It can be set again.
+func (t *Tx) Finish(m *Mark, path string, resume bool) *Tx {
+	t.mark = &markChange{Mark: m, at: &api.Patch{Path: path}, resume: resume, finish: true}
+	return t
+}
+
+// Lost reports whether the client knows that the mark has ended with its lease.
+func (m *Mark) Lost() bool { return m.lease != nil && m.client.conn.Ended(m.lease) }
+
+// Finish ends the mark, and says that this writer's work is whole. If before is not nil, it is
+// committed in the same transaction. If the mark is Lost, Finish fails with [ErrFenced]: use [Tx.Finish],
+// which names the file. After any other failure the mark may remain, so call Finish again, or Abandon.
+func (m *Mark) Finish(ctx context.Context, before *Tx) (uint64, error) {
+	switch {
+	case m.Lost():
+		return 0, api.Errorf(ErrFenced, m.path, "the mark has been lost")
+	case m.lease == nil:
+		return m.client.after(before).Commit(ctx)
+	}
+	return m.client.after(before).Finish(m, m.path, false).Commit(ctx)
+}
+
+// Abandon ends the mark, and leaves the file unfinished. If that cannot be done now, it is done in the background.
+// The Mark is then as a new one.
+func (m *Mark) Abandon(ctx context.Context) {
+	if m.file != nil {
+		if _, err := m.client.Apply(ctx, m.byRef(api.Save_WRITING)); !api.CodeOf(err).Transient() {
+			m.renew()
+		}
+	}
+	m.Forget()
+}
+
+// Forget is Abandon with no wait.
+func (m *Mark) Forget() {
+	files := m.client.Internal().Files
+	switch {
+	case m.file != nil:
+		go files.Insist(m.byRef(api.Save_WRITING))
+	case m.lease != nil: // It may have been set. A file that lacks its name stays as it is.
+		save := m.save(api.Save_WRITING)
+		save.IfNamed = true
+		go files.Insist(&api.Op{Op: &api.Op_Patch{Patch: &api.Patch{Path: m.path, Save: save}}})
+	}
+	m.renew()
+}
+
+// Redirect is for a writer who goes on with whichever file has its name, which that was given in the version attached.
+// A mark that was set before then no longer guards its path.
+func (m *Mark) Redirect(_ context.Context, attached uint64) error {
+	if m.Lost() && attached > m.file.GetVersion() {
+		m.file = nil
+	}
+	return nil
+}
+
+func (m *Mark) renew() {
+	if m.lease != nil {
+		m.client.conn.LeaveLease(m.lease)
+	}
+	*m = *m.client.NewMark()
+}
+
+// save returns the mark's next save. It has no lease, and so leaves the writer dead unless it is given one.
+func (m *Mark) save(stage api.Save_Stage) *api.Save {
+	m.number++
+	return &api.Save{Writer: m.name, Number: m.number, Stage: stage}
+}
+
+func (m *Mark) byRef(stage api.Save_Stage) *api.Op {
+	return &api.Op{Base: m.file, Op: &api.Op_Patch{Patch: &api.Patch{Path: "/", Save: m.save(stage)}}}
+}
+
+// commit sends ops together with the change. Send returns the marked file, if it knows it.
+func (c *markChange) commit(ctx context.Context, ops []*api.Op, send func([]*api.Op) (*api.Ref, error)) error {
+	path := c.at.GetPath()
+	guards := func(op *api.Op) bool { return op.GetGuard().GetPath() == path }
+	ops = slices.Clone(ops)
+	if c.Lost() && c.file.GetPath() == path && !slices.ContainsFunc(ops, guards) {
+		ops = append(c.client.Begin().IfSame(path, c.file.GetVersion()).ops, ops...)
+	}
+	var last []*api.Op
+	if c.resume {
+		last = append(last, &api.Op{Op: &api.Op_Finish{Finish: &api.Finish{Path: path}}})
+	}
+	if c.finish {
+		return c.end(ops, last, send)
+	}
+
+	lease, err := c.client.conn.JoinLease(ctx)
+	if err != nil {
+		return err
+	}
+	save := c.save(api.Save_WRITING)
+	save.Lease, save.Lasting = lease.ID(), true
+	file, err := send(slices.Concat(ops, c.byPath(save), last))
+	if err != nil && !errors.Is(err, ErrUnknown) {
+		c.client.conn.LeaveLease(lease)
+		return err
+	}
+	if file != nil && c.file != nil && !slices.Equal(file.GetId(), c.file.GetId()) {
+		go c.client.Internal().Files.Insist(c.byRef(api.Save_WRITING)) // The mark leaves its former file unfinished.
+	}
+	if c.lease != nil {
+		c.client.conn.LeaveLease(c.lease)
+	}
+	c.lease, c.path = lease, path
+	if file != nil {
+		c.file = file
+	}
+	return err
+}
+
+func (c *markChange) byPath(save *api.Save) []*api.Op {
+	patch := &api.Patch{Path: c.at.GetPath(), Create: c.at.GetCreate(), Metadata: c.at.GetMetadata(), Save: save}
+	return []*api.Op{{Op: &api.Op_Patch{Patch: patch}}}
+}
+
+// end is commit, for a change that finishes the mark.
+func (c *markChange) end(ops, last []*api.Op, send func([]*api.Op) (*api.Ref, error)) (err error) {
+	if c.file == nil || c.Lost() {
+		_, err = send(slices.Concat(ops, c.byPath(c.save(api.Save_FINISHED)), last))
+	} else {
+		// A Ref does not follow a move within its own transaction.
+		at := slices.IndexFunc(ops, func(op *api.Op) bool { return op.GetMove() != nil || op.GetRemove() != nil })
+		if at < 0 {
+			at = len(ops)
+		}
+		_, err = send(slices.Concat(ops[:at], []*api.Op{c.byRef(api.Save_FINISHED)}, ops[at:], last))
+		if errors.Is(err, api.Code_STALE) { // The mark has gone with its file.
+			_, err = send(slices.Concat(ops, last))
+		}
+	}
+	if err == nil {
+		c.renew()
+	}
+	return err
+}
