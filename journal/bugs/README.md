@@ -55,12 +55,14 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A file that is replaced just before its close stays unfinished in the trash](a-replaced-file-stays-unfinished-in-the-trash.md)
 - [A replaced file was whole in the trash, with half of another's edit](a-replaced-file-was-whole-with-anothers-edit.md)
 - [The last appends to a replaced file passed for the whole](a-replaced-files-last-appends-pass-for-the-whole.md)
+- [A restore put half a file in place of the whole](a-restore-brought-half-a-file.md)
 - [After a directory was restored, a lock in it had two holders](a-restored-directory-gave-a-lock-two-holders.md)
 - [A restored tree had the inode numbers of the tree that was moved aside](a-restored-tree-shared-inode-numbers.md)
 - [A rewrite in doubt undoes a `chmod` that was made elsewhere](a-rewrite-in-doubt-undoes-a-chmod.md)
 - [A rewrite undoes a `chmod` that comes just before it](a-rewrite-undoes-a-chmod-that-comes-just-before.md)
 - [A save came between the two parts of an append](a-save-came-between-the-parts-of-an-append.md)
 - [A first save in doubt is not followed through a move](a-save-in-doubt-is-not-followed-through-a-move.md)
+- [A client without the CA sent its secret in clear](a-secret-was-sent-in-clear.md)
 - [After a lock, a file that had shrunk ended in zeros](a-shrunken-file-ended-in-zeros.md)
 - [Part of a large synchronous append was made twice, with no error](a-synchronous-append-was-made-twice.md)
 - [A synchronous append of 1 MiB was torn](a-synchronous-append-was-torn.md)
@@ -229,6 +231,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [A gateway's page acknowledged a delete](a-gateways-page-acknowledged-a-delete.md)
 - [A restore passed over the backup that had just finished](a-restore-passed-over-the-newest-backup.md)
+- [A restore revived revoked tokens, and preferred an incomplete backup](a-restore-revived-revoked-tokens.md)
 - [`relocate` moved a tree in with its restored backup](a-tree-moves-in-with-its-restored-backup.md)
 - [An empty flag meant the whole tree, or the newest backup](an-empty-flag-meant-the-default.md)
 - [An open file was read on in a tree that had gone back](an-open-file-was-read-on-in-a-tree-that-had-gone-back.md)
@@ -401,6 +404,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Wrong answers**
 
 - [`mv FILE /archive/` made a file named `/archive`](a-file-took-the-name-of-a-directory.md)
+- [A time in the future meant the present](a-future-time-meant-now.md)
 - [`trash restore --since -2h` ran as if it had no `--since`](a-negative-since-was-passed-over.md)
 - [`quota set --bytes 0` took the limit away](a-quota-of-zero-lifted-the-limit.md)
 - [A resumed import said "skipped 0 keys", though the directory lacked objects](a-resumed-import-was-silent-about-what-it-left-out.md)
@@ -416,7 +420,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An interrupted `get -r` said "it did not happen"](get-said-that-nothing-happened.md)
 - [Ctrl-C on `producer | coppice put - PATH` sometimes saved half a file](interrupted-pipeline-saved-half-a-file.md)
 - [`--json` gave the wrong name for a path that is not UTF-8](json-mangled-a-name.md)
+- [A restore or a put opened up what was private](private-directories-were-opened-up.md)
 - [`put` of a local file that was cut while it was read made a whole file of the part](put-took-a-file-that-changed-as-it-was-read.md)
+- [Without a terminal, commands went on where they would have asked](scripts-were-not-asked.md)
 - [`status` says that all is well of a server that cannot read the newest commit](status-missed-a-stuck-replica.md)
 - [`status` says that all is well while the store hangs](status-misses-a-store-that-hangs.md)
 - [`status` says that all is well while servers are cut off or do not vote](status-said-all-is-well-of-a-split-cluster.md)
