@@ -10,8 +10,6 @@ const (
 	// pinged, and doubted if it says nothing for pongWithin more.
 	pingAfter  = 300 * time.Millisecond
 	pongWithin = 500 * time.Millisecond
-	// A poll is held for a second, so while nothing else is awaited there is no ping until then.
-	pollPingAfter = time.Second + pingAfter
 	// A timer this late shows that the silence may be our own process's.
 	starved = 50 * time.Millisecond
 	// retirement is how long a replaced session may take over its last answers.
@@ -66,8 +64,6 @@ func (s *session) check() {
 		s.due, s.pinged = time.Time{}, false
 	case quiet < pingAfter:
 		s.checkIn(pingAfter - quiet)
-	case quiet < pollPingAfter && len(s.queue)+len(s.sent)+s.streams == s.polls:
-		s.checkIn(pingAfter)
 	case !s.pinged:
 		s.pinged, s.pingDue = true, true
 		signal(s.wake)
