@@ -106,6 +106,10 @@ func (f *fileSystem) dropPages(h *handle, offset int64, length int, mapped bool)
 			if n != h.node || (n.paged && !mapped) {
 				numbers = append(numbers, n.number)
 			}
+			if n != h.node && !mapped { // The kernel's size of it may now be too small: see publish.
+				n.grown = true
+				n.shifted = true
+			}
 		}
 	})
 	for _, number := range numbers {
