@@ -65,7 +65,9 @@ func (c *call) finishRead(look lookup) {
 }
 
 // askHolders asks those whom find adds to a search of a state. It returns a state that shows their answers.
-func (t *core) askHolders(ctx context.Context, s *commitlog.State, find func(*leases.Search)) (*commitlog.State, error) {
+func (t *core) askHolders(
+	ctx context.Context, s *commitlog.State, find func(*leases.Search),
+) (*commitlog.State, error) {
 	bounded, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	search := leases.NewSearch(t.log.BlockStore.Source(bounded), s)

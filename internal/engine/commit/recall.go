@@ -21,7 +21,8 @@ import (
 )
 
 const (
-	// inheritTimeout bounds how long all writes wait for the list of read leases. Without it, some wait for a whole term.
+	// inheritTimeout bounds how long all writes wait for the list of read leases. Without it, some wait for a whole
+	// term.
 	inheritTimeout = time.Second
 	// maxReturned bounds the paths that one write gives back, since each costs a look at all the mount's places.
 	maxReturned = 8
@@ -86,7 +87,8 @@ func (seq *sequencer) confirm(ctx context.Context) error {
 }
 
 func (seq *sequencer) commitLeaseRows(ctx context.Context, rows []catalog.Change) error {
-	w := &api.Write{Client: []byte(rand.Text()[:api.ClientSize]), Sequence: 1, Awaited: 1, Since: seq.head.Load().Number}
+	client := []byte(rand.Text()[:api.ClientSize])
+	w := &api.Write{Client: client, Sequence: 1, Awaited: 1, Since: seq.head.Load().Number}
 	answer := make(chan *api.Error, 1)
 	p := newPending(&Request{Write: w, Amendment: &Amendment{Change: RowsOf(rows...)}}, func(o *api.Outcome) {
 		answer <- o.GetError()
@@ -106,10 +108,12 @@ func (seq *sequencer) commitLeaseRows(ctx context.Context, rows []catalog.Change
 
 // endsReadLeases reports whether p only removes the rows of read leases, for which a discard may be waiting.
 func endsReadLeases(p *pending) bool {
-	return p.rowsOf != nil && !slices.ContainsFunc(p.GetAmendment().GetChange(), func(r *Row) bool { return !r.GetAbsent() })
+	adds := func(r *Row) bool { return !r.GetAbsent() }
+	return p.rowsOf != nil && !slices.ContainsFunc(p.GetAmendment().GetChange(), adds)
 }
 
-// changesLookups reports whether a step could change what a lookup of a directory finds, at or beneath one of its places.
+// changesLookups reports whether a step could change what a lookup of a directory finds, at or beneath one of its
+// places.
 func changesLookups(step *plan.Step, place *plan.Place) bool {
 	metadata := step.Op.GetUpdate().GetMetadata()
 	if metadata == nil {

@@ -79,7 +79,8 @@ var stories = map[string]func(*world){
 		dir, _ := m.walk("/a/b")
 		err := m.change("mv /a/b /b", dir.Ref())
 		after, _ := m.walk("/a/b")
-		if recalls := w.committer().Committer.Recalls.Load(); err != nil || recalls != 0 || after.Found.GetError() == nil {
+		recalls := w.committer().Committer.Recalls.Load()
+		if err != nil || recalls != 0 || after.Found.GetError() == nil {
 			w.Errorf("it gave %v after %d recalls, and left %v", err, recalls, after)
 		}
 	},
@@ -197,7 +198,8 @@ func TestPlaces(t *testing.T) {
 
 // lockOf returns a write that locks /f under a claim lease or, with no ranges, unlocks it.
 func lockOf(id *api.Lease, ranges ...*api.LockRange) *api.Write {
-	write := committest.WriteOf(&api.Op{Op: &api.Op_Lock{Lock: &api.Lock{Claim: 1, Path: "/f", Flock: true, Ranges: ranges}}})
+	lock := &api.Lock{Claim: 1, Path: "/f", Flock: true, Ranges: ranges}
+	write := committest.WriteOf(&api.Op{Op: &api.Op_Lock{Lock: lock}})
 	write.Fence = &api.Fence{Lease: id}
 	return write
 }

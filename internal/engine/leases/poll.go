@@ -35,7 +35,7 @@ type poll struct {
 // CheckPoll refuses a poll that is malformed.
 func CheckPoll(req *api.Poll) *api.Error {
 	if len(req.GetClient()) != api.ClientSize || max(len(req.GetPlaces()), len(req.GetAnswered())) > api.MaxPlaces {
-		return api.Errorf(api.Code_INVALID, "", "a poll needs a client of 16 bytes, and lists of up to %d", api.MaxPlaces)
+		return api.Errorf(api.Code_INVALID, "", "a poll needs a client, and lists of up to %d", api.MaxPlaces)
 	}
 	for _, path := range req.GetPlaces() {
 		if err := api.CheckPath(path); err != nil {
@@ -79,7 +79,8 @@ func (t *Table) Poll(who string, req *api.Poll, done func(*api.Notice, *api.Erro
 	now := time.Now()
 	h.renew(now)
 	t.hold(&poll{
-		holder: h, named: req.GetLease(), places: req.GetPlaces(), arrived: now, term: max(0, h.until.Sub(now)), done: done,
+		holder: h, named: req.GetLease(), places: req.GetPlaces(),
+		arrived: now, term: max(0, h.until.Sub(now)), done: done,
 	})
 }
 
@@ -205,7 +206,8 @@ func (t *Table) notice(p *poll) *api.Notice {
 	}
 	h.serial++
 	h.lastNotice = time.Now()
-	n := &api.Notice{Lease: h.lease, Serial: h.serial, TermMs: uint32(p.term.Milliseconds()), Lapsed: t.hasEnded(p.named)}
+	n := &api.Notice{Lease: h.lease, Serial: h.serial, TermMs: uint32(p.term.Milliseconds())}
+	n.Lapsed = t.hasEnded(p.named)
 	for _, path := range p.places {
 		if t.grant(h, path) {
 			n.Places = append(n.Places, path)

@@ -110,7 +110,8 @@ func (m *mount) observe(path string, sightings *sync.Map) {
 		}
 		dir = answer.Ref()
 		if answer.Leased && version == newest() {
-			sightings.Store(sighting{version, dir.GetPath(), string(dir.GetId()), answer.Found.GetEntry().GetMode()}, nil)
+			mode := answer.Found.GetEntry().GetMode()
+			sightings.Store(sighting{version, dir.GetPath(), string(dir.GetId()), mode}, nil)
 		}
 	}
 }

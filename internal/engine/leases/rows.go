@@ -89,7 +89,9 @@ func (t *Table) addRows(ctx context.Context, holders []*holder) {
 
 // removeRows ends lapsed leases or, if the committer refuses, leaves them for another attempt.
 func (t *Table) removeRows(ctx context.Context, holders []*holder) {
-	err := t.commit(ctx, holders, func(h *holder) catalog.Change { return catalog.ReadLeases.Delete(catalog.Ascending(h.lease)) })
+	err := t.commit(ctx, holders, func(h *holder) catalog.Change {
+		return catalog.ReadLeases.Delete(catalog.Ascending(h.lease))
+	})
 	if err != nil {
 		retry.Sleep(ctx, rowsPause)
 	}

@@ -28,7 +28,8 @@ type Search struct {
 // NewSearch returns a Search that has found nothing yet.
 func NewSearch(source block.Source, s *commitlog.State) *Search {
 	return &Search{
-		Questions: Questions{}, reader: namespace.NewReader(source), root: s.Root, rows: catalog.Open(source, s.Catalog),
+		Questions: Questions{},
+		reader:    namespace.NewReader(source), root: s.Root, rows: catalog.Open(source, s.Catalog),
 	}
 }
 

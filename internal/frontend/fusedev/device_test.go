@@ -40,7 +40,8 @@ func mountOneFile(t *testing.T) *oneFile {
 		mayRead: make(chan struct{}), stuck: make(chan struct{}, 1),
 	}
 	var err error
-	f.Device, err = Mount(dir, f, &fuse.MountOptions{FsName: "test", Name: "test"}, func(_, _ uint64) { f.open.Add(-1) })
+	options := &fuse.MountOptions{FsName: "test", Name: "test"}
+	f.Device, err = Mount(dir, f, options, func(_, _ uint64) { f.open.Add(-1) })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -169,7 +170,8 @@ func TestTheHelperOfLibfuseMountsAndUnmounts(t *testing.T) {
 		t.Skip("no FUSE here")
 	}
 	dir := t.TempDir()
-	fd, err := mountByHelper(dir, &fuse.MountOptions{FsName: "a:1,b:2", Name: "test"}, []string{"ro", "max_read=1048576"})
+	options := &fuse.MountOptions{FsName: "a:1,b:2", Name: "test"}
+	fd, err := mountByHelper(dir, options, []string{"ro", "max_read=1048576"})
 	check(t, err)
 	defer unix.Close(fd)
 	first := new(buffer)

@@ -27,7 +27,9 @@ const (
 // Mount serves fs at dir in the background, and returns once the mount answers. It does not call fs.Init.
 //
 // Released, unless it is nil, is called for each RELEASE before fs gets that or any later request. It must not wait.
-func Mount(dir string, fs fuse.RawFileSystem, opts *fuse.MountOptions, released func(node, handle uint64)) (*Device, error) {
+func Mount(
+	dir string, fs fuse.RawFileSystem, opts *fuse.MountOptions, released func(node, handle uint64),
+) (*Device, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
@@ -50,8 +52,8 @@ func Mount(dir string, fs fuse.RawFileSystem, opts *fuse.MountOptions, released 
 	}
 	_ = unix.SetNonblock(fd, true) // If this fails, the reader keeps a thread to itself.
 	d := &Device{
-		dir: dir, file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, &o), released: released,
-		requests: make(chan request), idle: make(chan struct{}, idleWorkers),
+		dir: dir, file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, &o),
+		released: released, requests: make(chan request), idle: make(chan struct{}, idleWorkers),
 		gone: make(chan struct{}), done: make(chan struct{}),
 		markers: map[uint64]chan struct{}{}, transfers: map[chan struct{}]uint64{},
 	}

@@ -111,7 +111,8 @@ func (d *Device) transfersOf(nodes []uint64) (transfers []chan struct{}) {
 // InodeNotify drops a node's attributes from the kernel's cache, and a range of its pages unless offset is negative.
 // A length of 0 means up to the end.
 func (d *Device) InodeNotify(node uint64, offset, length int64) fuse.Status {
-	return fuse.ToStatus(notify(d, notifyInvalidate, fuse.NotifyInvalInodeOut{Ino: node, Off: offset, Length: length}, nil))
+	pages := fuse.NotifyInvalInodeOut{Ino: node, Off: offset, Length: length}
+	return fuse.ToStatus(notify(d, notifyInvalidate, pages, nil))
 }
 
 // InodeNotifyStoreCache puts data in the kernel's cache of a file, and extends the file's size to cover it.

@@ -73,8 +73,8 @@ func (w *world) stall(s *site) {
 	w.wander(20)
 	w.stopped = nil
 
-	// The call that was under way may find the directory, and the next may not. Until the mount has heard from a server,
-	// that one can only wait or be wrong, and the sleep gives it time to be wrong.
+	// The call that was under way may find the directory, and the next may not. Until the mount has heard from a
+	// server, that one can only wait or be wrong, and the sleep gives it time to be wrong.
 	next := call{Op: "reach", Path: dir}
 	s.program.begin(next)
 	w.check(s.mount.Process.Signal(unix.SIGCONT))

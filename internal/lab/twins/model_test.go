@@ -46,6 +46,8 @@ type description struct {
 	stale      bool // It need not show a change that was made since it was opened or locked.
 	stalePages bool // Its mappings need not.
 	cut        bool // That change was a truncation, after which a write here may bring the former bytes back.
+	parted     bool // It has been cut at some time, so descriptors that were opened since may have another buffer.
+	sawEmpty   bool // If it is stale too, a write of the first byte may replace the file as a whole.
 }
 
 func (d *description) writes() bool { return d.flags&unix.O_ACCMODE != unix.O_RDONLY }
@@ -67,7 +69,7 @@ type holder struct {
 
 // sees reports whether h must show at once what is written through another holder. If not, they are close-to-open.
 func (h *holder) sees(writer *holder) bool {
-	direct := func(h *holder) bool { return h.writes() && h.kind != mapping && !h.cut }
+	direct := func(h *holder) bool { return h.writes() && h.kind != mapping && !h.cut && !h.parted }
 	return h.site == writer.site && (h.view == writer.view || direct(h) && direct(writer))
 }
 
@@ -84,7 +86,8 @@ func (h *holder) mayChange() bool {
 	if h.file.path == "" && (h.file.remover != h.site || h.stale) {
 		return false
 	}
-	return h.writes() && h.seesAll() && (!h.cut || h.flags&unix.O_APPEND != 0)
+	replaces := h.cut || h.kind == childProcess && h.sawEmpty && h.stale
+	return h.writes() && h.seesAll() && (!replaces || h.flags&unix.O_APPEND != 0)
 }
 
 // model is what the test knows beside the local tree.
@@ -105,7 +108,8 @@ func (w *world) survey(actor *site) {
 		}
 		e := w.entries[st.Ino]
 		if e == nil {
-			e = &entry{number: len(w.entries), kind: st.Mode & unix.S_IFMT, lockers: map[*site]bool{}, views: map[*site]int{}}
+			e = &entry{number: len(w.entries), kind: st.Mode & unix.S_IFMT}
+			e.lockers, e.views = map[*site]bool{}, map[*site]int{}
 			w.entries[st.Ino] = e
 		}
 		path = filepath.Join("/", strings.TrimPrefix(path, w.local))
@@ -121,6 +125,9 @@ func (w *world) survey(actor *site) {
 		w.present = append(w.present, e)
 		return nil
 	}))
+	for _, h := range w.holders {
+		h.sawEmpty = h.sawEmpty || h.file.size == 0
+	}
 	for _, e := range before {
 		if !slices.Contains(w.present, e) {
 			e.path, e.remover = "", actor
@@ -151,11 +158,13 @@ func (w *world) changed(writer *holder, cut bool) {
 	file := writer.file
 	file.unsaved = append(file.unsaved, writer)
 	w.partViews(file, writer.site)
-	for _, h := range w.holdersOf(file, func(h *holder) bool { return h.site != writer.site || h.view != writer.view }) {
+	apart := func(h *holder) bool { return h.site != writer.site || h.view != writer.view }
+	for _, h := range w.holdersOf(file, apart) {
 		h.stalePages = true
 		if !(&holder{description: h.description}).sees(writer) {
 			h.stale = true
 			h.cut = h.cut || cut
+			h.parted = h.parted || cut
 			h.named = h.named && !cut
 		}
 	}

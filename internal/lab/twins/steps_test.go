@@ -163,7 +163,7 @@ func (w *world) openAs(s *site, target string, flags int) *holder {
 	}
 	emptied := flags&unix.O_TRUNC != 0
 	d := &description{site: s, file: file, flags: flags, named: emptied || len(w.entries) > known}
-	d.view = file.views[s]
+	d.view, d.sawEmpty = file.views[s], file.size == 0
 	if !file.knownTo(s) {
 		d.stale, d.stalePages, d.cut = true, true, true
 		file.views[s]++
@@ -195,7 +195,11 @@ func (w *world) share(s *site) {
 
 func (w *world) someBytes(op string, h *holder) call {
 	size := 1 + w.IntN(pick(w, 10, 10, 300, 300, 5000, 5000, 100_000))
-	return call{Op: op, Slot: h.slot, Offset: w.IntN(h.file.size + 10), Size: size, Fill: byte(1 + w.IntN(255))}
+	offset := w.IntN(h.file.size + 10)
+	if h.sawEmpty && h.stale {
+		offset = max(offset, 1)
+	}
+	return call{Op: op, Slot: h.slot, Offset: offset, Size: size, Fill: byte(1 + w.IntN(255))}
 }
 
 func (w *world) write(s *site) {
@@ -218,7 +222,8 @@ func (w *world) write(s *site) {
 func (h *holder) showsBytes() bool { return !h.stalePages && h.file.path != "" && h.file.size > 0 }
 
 func (w *world) truncate(s *site) {
-	if h := w.someHolder(s, func(h *holder) bool { return h.kind == descriptor && h.mayChange() && !h.stale }); h != nil {
+	fits := func(h *holder) bool { return h.kind == descriptor && h.mayChange() && !h.stale }
+	if h := w.someHolder(s, fits); h != nil {
 		w.do(s, call{Op: "truncate", Slot: h.slot, Size: pick(w, 0, w.IntN(h.file.size+5000))})
 		w.changed(h, true)
 	}
@@ -235,7 +240,8 @@ func (w *world) read(s *site) {
 }
 
 func (w *world) sync(s *site) {
-	if h := w.someHolder(s, func(h *holder) bool { return slices.ContainsFunc(h.file.unsaved, h.sees) && h.canSave() }); h != nil {
+	fits := func(h *holder) bool { return slices.ContainsFunc(h.file.unsaved, h.sees) && h.canSave() }
+	if h := w.someHolder(s, fits); h != nil {
 		w.save(h)
 	}
 }

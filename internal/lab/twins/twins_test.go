@@ -68,7 +68,8 @@ func TestARenameIntoAWorkingDirectoryThatWasMovedElsewhere(t *testing.T) {
 }
 
 // A file that was moved elsewhere has a second inode under its new name, and so a second cache of pages. If both names
-// had one inode, Linux would take a rename from one to the other for done, and two mounts could both win a race to rename.
+// had one inode, Linux would take a rename from one to the other for done, and two mounts could both win a race to
+// rename.
 func TestAMappingBesideADescriptorThatWasOpenedAfterAMoveElsewhere(t *testing.T) {
 	known.Bug(t)
 	play(t, 0, func(w *world) {
@@ -81,4 +82,31 @@ func TestAMappingBesideADescriptorThatWasOpenedAfterAMoveElsewhere(t *testing.T)
 		w.do(here, call{Op: "store", Slot: before.slot, Size: 10, Fill: 2})
 		w.do(here, call{Op: "read", Slot: after.slot})
 	})
+}
+
+// stories are cases that random runs have led to.
+var stories = map[string]func(w *world, here, elsewhere *site){
+	"a lock lets a mapping reach what was written by a former name": func(w *world, here, elsewhere *site) {
+		before := w.openAs(here, "/old", unix.O_RDWR|unix.O_CREAT)
+		w.do(elsewhere, call{Op: "rename", Path: "/old", To: "/new"})
+		after := w.openAs(here, "/new", unix.O_RDWR)
+		w.do(here, call{Op: "write", Slot: before.slot, Size: 50_000, Fill: 1})
+		w.do(here, call{Op: "flock", Slot: after.slot, Flags: unix.LOCK_EX})
+		w.do(here, call{Op: "map", Slot: after.slot, New: after.slot, Flags: unix.PROT_READ})
+		w.do(here, call{Op: "load", Slot: after.slot, Size: 50_000})
+	},
+	"two mounts write different parts of a new file": func(w *world, here, elsewhere *site) {
+		first, second := w.openAs(here, "/file", unix.O_RDWR|unix.O_CREAT), w.openAs(elsewhere, "/file", unix.O_RDWR)
+		w.do(elsewhere, call{Op: "write", Slot: second.slot, Offset: 100, Size: 100, Fill: 2})
+		w.release(second)
+		w.do(here, call{Op: "write", Slot: first.slot, Size: 100, Fill: 1})
+		w.release(first)
+		w.inspectBy("read", first.file)
+	},
+}
+
+func TestStories(t *testing.T) {
+	for name, story := range stories {
+		t.Run(name, func(t *testing.T) { play(t, 0, func(w *world) { story(w, w.sites[0], w.sites[1]) }) })
+	}
 }

@@ -43,7 +43,7 @@ type site struct {
 	name, dir, spool     string
 	mount, program, twin *process
 	cwd                  *entry
-	astray               bool // The working directory was moved elsewhere, so this kernel has it under its former parents.
+	astray               bool // The working directory was moved elsewhere, which this kernel does not know.
 }
 
 // play runs a script in a new world. The first difference ends it.

@@ -80,7 +80,8 @@ type place struct {
 type Answer struct {
 	Found   *api.Found // It must not be changed.
 	Version uint64
-	// Leased says that the answer is from memory. It is then a directory, of which only the id, path, mode and owner are current.
+	// Leased says that the answer is from memory. It is then a directory, of which only the id, path, mode and owner
+	// are current.
 	Leased bool
 }
 
@@ -196,8 +197,9 @@ func (c *Cache) drop(top string) {
 }
 
 // Change makes a write whose paths may have been looked up here. Send must make just that one write, with the context
-// that it is given, and may be called again. Displaced are the directories that the write moves, removes or replaces, or
-// whose mode or owner it changes. Their places go back with the write, which so need not wait for them to be recalled.
+// that it is given, and may be called again. Displaced are the directories that the write moves, removes or replaces,
+// or whose mode or owner it changes. Their places go back with the write, which so need not wait for them to be
+// recalled.
 func (c *Cache) Change(ctx context.Context, send func(context.Context) error, displaced ...*api.Ref) error {
 	err := c.under(displaced, func(carried *api.ReadLease) error {
 		if c.distrust() > 0 {
