@@ -11,6 +11,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/engine/leases"
 )
 
 // trashPulse is how many items a listing looks at between signs of life. All of them may be filtered out.
@@ -35,6 +36,9 @@ func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashS
 	}
 	ctx := stream.Context()
 	state, err := t.replica.Latest(ctx)
+	if err == nil && want.To == trash.Newest { // The finish of a removed file adds an item, after its close has returned.
+		state, err = t.askHolders(ctx, state, (*leases.Search).Everybody)
+	}
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ package namespace
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
@@ -103,10 +104,18 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 		like.makeRivals(opened)
 	}
 	if w, stays := like.FindWriter(save.GetWriter(), opened); stays {
-		w.Rival = (w.Rival || last.Rival) && !w.Resting && len(op.GetEdits()) == 0
+		w.Rival = (w.Rival || last.Rival) && !w.Resting && bringsNothing(op)
 		like.SetWriter(w)
 	}
 	return e.patchInPlace(at, like, op, copied)
+}
+
+// bringsNothing reports whether a save has no edits, but for the truncation that a rewrite may spell out.
+func bringsNothing(op *api.Patch) bool {
+	return !slices.ContainsFunc(op.GetEdits(), func(edit *api.Edit) bool {
+		resize, ok := edit.GetContent().(*api.Edit_Size)
+		return !ok || resize.Size != 0 || !op.GetSave().GetRewrite()
+	})
 }
 
 // makeRivals is for an empty file that is truncated, and is not yet shared. If several have it open, they may be
@@ -127,7 +136,7 @@ func (e *Entry) makeRivals(opened uint64) {
 // collides reports whether the first edits of a rival write the start of a file, which another has written unseen.
 // They then take the file's place, as if the other had replaced it.
 func (e *Editor) collides(op *api.Patch, file *Entry, w Writer) (bool, error) {
-	if !w.Rival || !op.GetSave().GetSettle() || op.GetBaseContent() != (&Entry{Form: Small}).fingerprint() {
+	if !w.Rival || !op.GetSave().GetSettle() || op.GetBaseContent() != emptyContent() {
 		return false, nil
 	}
 	var end uint64
@@ -154,6 +163,8 @@ func (e *Editor) collides(op *api.Patch, file *Entry, w Writer) (bool, error) {
 	}
 	return false, nil
 }
+
+func emptyContent() uint64 { return (&Entry{Form: Small}).fingerprint() }
 
 // MayWin reports whether a save with edits may take the place of this file, which has that id.
 func (e *Entry) MayWin(save *api.Save, id ID) bool {
@@ -189,6 +200,9 @@ func (e *Editor) repeatSave(at place, op *api.Patch, last Writer) Effect {
 	effect.Patched = &api.Patched{
 		Result: api.Save_REPEATED, Size: at.entry.Size, Unseen: true,
 		Base: op.GetBase(), BaseContent: op.GetBaseContent(),
+	}
+	if save := op.GetSave(); bringsNothing(op) && (save.GetRewrite() || save.GetExclusive()) {
+		effect.Patched.BaseContent = emptyContent() // The first answer said so, and collides depends on it.
 	}
 	if last.Overtaken {
 		effect.Patched.Result = api.Save_OVERTAKEN
@@ -355,6 +369,12 @@ func withoutWriter(start *Entry, id ID, save *api.Save) *Entry {
 	return &file
 }
 
+// dropRivals is for the start of a save whose file has been replaced, once it is no longer shared. Its rivals have
+// no byte in it and never will, since each now has a file of its own. So they do not make it unfinished.
+func (e *Entry) dropRivals(opened uint64) {
+	e.RemoveWriters(func(w Writer) bool { return w.Rival && w.Opened == opened })
+}
+
 // Reinstate puts the checkpointed start of a save in the place of the file that has replaced it, which goes to the
 // trash but leaves its attributes. The start's other writers stay in it, as dead ones.
 func (e *Editor) Reinstate(op *api.Patch, start *Entry) (Effect, error) {
@@ -362,7 +382,9 @@ func (e *Editor) Reinstate(op *api.Patch, start *Entry) (Effect, error) {
 	if err != nil {
 		return Effect{}, err
 	}
-	file := e.attached(withoutWriter(start, at.entry.ID(e.parentSeed(at), at.name), op.GetSave()))
+	id := at.entry.ID(e.parentSeed(at), at.name)
+	file := e.attached(withoutWriter(start, id, op.GetSave()))
+	file.dropRivals(start.Opened(id))
 	file.RemoveWriters(func(w Writer) bool { return w.Resting })
 	file.takeAttributes(at.entry)
 	return e.copyTo(&api.Copy{To: at.path, Replace: true, SameOwner: true}, file, Change{Type: Put, Entry: file})
@@ -379,6 +401,8 @@ type Displaced struct {
 	Path  string        // Its item is to have this path.
 	Start *Entry        // It is checkpointed, or nil.
 	Last  *api.Metadata // Unless this is nil, it takes the place of the start's mode and attributes.
+	// Replaced says that the id is still in the tree, with other content.
+	Replaced bool
 }
 
 // SaveToTrash is PatchToTrash for a save. The item is unfinished if the start had other writers.
@@ -390,6 +414,9 @@ func (e *Editor) SaveToTrash(op *api.Patch, own Displaced, copied map[int][]exte
 		file.takeAttributes(own.Start)
 	case own.Start != nil:
 		file = e.attached(withoutWriter(own.Start, own.ID, save))
+		if own.Replaced {
+			file.dropRivals(own.Start.Opened(own.ID))
+		}
 	}
 	if own.Last != nil {
 		last := new(Entry)

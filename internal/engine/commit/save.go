@@ -201,7 +201,7 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	}
 	own := namespace.Displaced{ID: other.ID, Path: path, Start: s.file, Last: s.external.GetLastMetadata()}
 	if other.Entry != nil {
-		own.Last = other.Metadata()
+		own.Last, own.Replaced = other.Metadata(), true
 	}
 	effect, err := tx.draft.Tree.SaveToTrash(op, own, copied)
 	if err != nil || effect.Displaced.Size == 0 {

@@ -62,7 +62,7 @@ func (s *Search) writersOf(files iter.Seq2[namespace.Named, error], own *api.Lea
 	for file, err := range files {
 		s.files++
 		if s.files == maxSearched {
-			s.everybody()
+			s.Everybody()
 		}
 		if s.failed(err) || s.files >= maxSearched {
 			return
@@ -101,7 +101,8 @@ func (s *Search) ask(claimLease string, q *api.Question) {
 	}
 }
 
-func (s *Search) everybody() {
+// Everybody finds each mount that has an open file or a lock. Nothing else leads to the writer of a removed file.
+func (s *Search) Everybody() {
 	for row, err := range catalog.ClaimLeases.Scan(s.rows, "") {
 		if !s.failed(err) {
 			s.Questions.add(row.Value.GetClient(), &api.Question{All: true})

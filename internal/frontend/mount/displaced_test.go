@@ -143,6 +143,57 @@ func TestAnOpenDraftThatIsPublishedAndThenReplacedIsWholeInTheTrash(t *testing.T
 	r.trashedBeside("/f", "all of it")
 }
 
+func TestAnOpenDraftThatIsPublishedMayBeWrittenOnAfterTheNextHasTakenItsName(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	for _, replaced := range []bool{true, false} {
+		file := r.open(m.at("draft"), os.O_CREATE, fmt.Sprint(replaced))
+		r.ok(os.Rename(m.at("draft"), m.at("f")))
+		r.committed(r.other.Remove(t.Context(), "/f", client.RemoveOptions{Force: true}))
+		r.more(file, " to the end")
+		if replaced {
+			r.replace("/f", "another")
+			r.ok(file.Close())
+		} else {
+			r.fails(file.Close(), syscall.ESTALE)
+		}
+		r.newestInTrash(fmt.Sprint(replaced, " to the end"))
+	}
+}
+
+func TestOfJobsThatTruncateOneEmptyFileEachLeavesItsOutputWhole(t *testing.T) {
+	r := newLoneRig(t)
+	outputs := []string{"the first, and the longest", "the second", "the last"}
+	var files []*os.File
+	for _, output := range outputs {
+		files = append(files, r.open(r.mount(Config{}).at("f"), os.O_CREATE|os.O_TRUNC, output))
+	}
+	for _, file := range files {
+		r.ok(file.Sync())
+	}
+	for _, file := range files {
+		r.ok(file.Close())
+	}
+	r.isWhole("/f", outputs[2])
+	whole := r.wholeInTrash()
+	if len(whole) != 2 {
+		t.Fatalf("%q are whole in the trash", whole)
+	}
+}
+
+func TestARemovedFileIsWholeInTheTrashOnceItsLastCloseHasReturned(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{})
+	for i := range 20 {
+		file := r.openSynced(m, "f", "all of it")
+		r.ok(os.Remove(m.at("f")))
+		r.ok(file.Close())
+		if whole := r.wholeInTrash(); len(whole) != i+1 {
+			t.Fatalf("%d of %d are whole in the trash", len(whole), i+1)
+		}
+	}
+}
+
 func TestAReplacedFileThatIsClosedInAnOutageBecomesWholeInTheTrash(t *testing.T) {
 	r := newRig(t)
 	var cut atomic.Bool

@@ -154,6 +154,9 @@ func (f *fileSystem) Rename(signal <-chan struct{}, in *fuse.RenameIn, oldName, 
 		if err == nil && n != nil && n.id == s.id() {
 			f.table.locked(func() {
 				f.table.setName(n, to, newName)
+				for _, file := range f.table.files[n.id] {
+					file.renamed = true
+				}
 				n.learn(s, attrsOf(s.Entry, f.owner))
 			})
 		}

@@ -28,6 +28,7 @@ type openFile struct {
 	nodes     map[*node]bool
 	writers   int        // This many handles may write it.
 	releasing bool       // The last of those has gone, and that has yet to be carried out.
+	renamed   bool       // A program on this mount has moved it while it was open.
 	unsaved   *edits     // It is nil if the entry has all. It is never changed in place, and setting it takes mu too.
 	clones    []*api.Ref // These links to it are finished with it.
 	yield     func()     // It ends a save that the timer has begun, so that a close which gives up can keep the bytes.

@@ -46,10 +46,25 @@ func (f *fileSystem) saveForProgram(ctx context.Context, file *openFile, e event
 	if err := f.step(ctx, file, e); err != nil {
 		return err
 	}
-	if e == onClose && file.state == trashed && file.written && f.table.stateOf(file.first).gone == errRemoved {
+	if e == onClose && f.takenAway(ctx, file) {
 		return errRemoved // The program should know that its output is not where it put it.
 	}
 	return nil
+}
+
+// takenAway reports whether another client has removed what was written to a file. That does not count if the file
+// was published by a rename while open, and the next publisher has taken the name. It runs under the file's mu.
+func (f *fileSystem) takenAway(ctx context.Context, file *openFile) bool {
+	if file.state != trashed || !file.written || f.table.stateOf(file.first).gone != errRemoved {
+		return false
+	}
+	renamed := false
+	f.table.locked(func() { renamed = file.renamed })
+	if !renamed {
+		return true
+	}
+	_, err := f.stat(ctx, f.pathOf(file.first))
+	return err != nil
 }
 
 // lockToKeep takes the file's mu. If ctx ends first, it has the timer's save give way.
