@@ -56,9 +56,12 @@ func (w *appends) start() {
 	})
 }
 
+// wholeAppend is the largest append that is promised to arrive whole.
+const wholeAppend = 1020 << 10
+
 func newRecord(rng *rand.Rand) string {
 	if rng.IntN(300) == 0 {
-		return newBlob(rng, 1<<20)
+		return newBlob(rng, wholeAppend)
 	}
 	return newBlob(rng, rng.IntN(oneOf(rng, 200, 200, 200, 2000, 2000, 2000, 2000, 30_000)))
 }
@@ -153,8 +156,7 @@ func (w *appends) verify(ctx context.Context, c *client.Client, path string) {
 func (w *appends) audit(ctx context.Context, cold *client.Client) {
 	for _, m := range w.allMounts {
 		for _, file := range m.kept("/appends") {
-			out, code := w.cli("resave", "--timeout", "2m", file)
-			w.note("resave %s exits %d: %s", file, code, out)
+			out, code := w.resave(file)
 			if w.count(fmt.Sprint("resaves that exited with ", code)); code != 0 && code != 8 {
 				w.violation("P42 resave fails", "%s: exit %d: %s", file, code, brief(out))
 			}

@@ -88,7 +88,10 @@ func (m *mount) diedSince(life int64) bool { return life%2 == 1 || m.life.Load()
 
 func (m *mount) start() {
 	source := fmt.Sprintf("coppice%d %s ", m.life.Load(), m.dir)
-	argv := []string{binary, "mount", "--source", strings.Fields(source)[0], "--spool", m.dir + ".spool", "--disk-cache", "32MiB", "--timeout", m.timeout.String(), fmt.Sprint("--no-leases=", m.noLeases), m.dir}
+	argv := []string{binary, "mount", "--source", strings.Fields(source)[0], "--spool", m.dir + ".spool", "--disk-cache", "32MiB", "--timeout", m.timeout.String(), m.dir}
+	if m.noLeases {
+		argv = append(argv, "--no-leases")
+	}
 	keepStarting(&m.proc, func() {
 		m.launch(append(m.c.env(), "COPPICE_TOKEN="+m.token), append(argv, m.flags...)...)
 	}, func() bool { return bytes.Contains(must(os.ReadFile("/proc/self/mounts")), []byte(source)) })

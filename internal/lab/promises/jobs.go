@@ -54,7 +54,7 @@ type rival struct {
 	name     string
 	removes  bool
 	replaces bool
-	polite   bool // it must be refused while the file is marked
+	polite   bool // it must be refused while the file is open
 	do       func(j *job, rng *rand.Rand) error
 }
 
@@ -132,7 +132,7 @@ type job struct {
 	mountDied               bool
 	rivalCall, rivalReturn  time.Duration
 	rivalErr                error
-	marked                  time.Duration // when a reader first saw a live writer
+	opened                  time.Duration // from when the file is known to have had a live writer
 	replaced                time.Duration // when a reader was first given the rival's bytes
 	parts                   []part
 }
@@ -253,6 +253,9 @@ func (j *job) play(rng *rand.Rand) {
 	defer stopReading()
 	var others sync.WaitGroup
 	begin := sync.OnceFunc(func() {
+		if j.way.name != "tee" { // That may not have made its file yet.
+			j.opened = j.now()
+		}
 		reader, rival := split(rng), split(rng)
 		others.Go(func() { j.watch(reading, reader) })
 		others.Go(func() {
@@ -287,9 +290,9 @@ func (j *job) watch(ctx context.Context, rng *rand.Rand) {
 		var data []byte
 		var err error
 		route := "the SDK"
-		if j.marked == 0 { // a read now waits for the finish, so it would tell of the mark late
+		if j.opened == 0 {
 			if info, _ := c.Stat(ctx, j.out); info.GetWriter() != nil {
-				j.marked = j.now()
+				j.opened = j.now()
 			}
 		}
 		switch dice := rng.IntN(40); {
@@ -314,9 +317,9 @@ func (j *job) watch(ctx context.Context, rng *rand.Rand) {
 		}
 		if err == nil && j.isPart(data) {
 			j.parts = append(j.parts, part{len(data), j.now(), "read by " + route})
-		} else if errors.Is(err, client.ErrUnfinished) && j.marked == 0 {
+		} else if errors.Is(err, client.ErrUnfinished) && j.opened == 0 {
 			if info, _ := c.Stat(ctx, j.out); info.GetWriter() != nil {
-				j.marked = j.now()
+				j.opened = j.now()
 			}
 		}
 	}
@@ -398,13 +401,14 @@ func (j *job) judge(rng *rand.Rand) {
 	if !succeeded && !j.troubled(j.started) && j.ended-j.started < 20*time.Second && j.m.timeout > impatient && !takes {
 		broken("P6 a job fails though nothing is amiss", "It should have succeeded")
 	}
-	if j.rival.polite && rivalDone && j.marked > 0 && j.marked < j.rivalCall && j.rivalReturn < j.closing && !mountHarmed && j.m.timeout > impatient {
-		broken("P39 a marked file was taken without --force", "It had a live writer at %.2f", j.marked.Seconds())
+	if j.rival.polite && rivalDone && j.opened > 0 && j.opened < j.rivalCall && j.rivalReturn < j.closing && !mountHarmed && j.m.timeout > impatient {
+		broken("P39 an open file was taken without --force", "It had a live writer at %.2f", j.opened.Seconds())
 	}
 	if j.replaced > 0 && !j.mayHaveReplaced(j.replaced) {
 		broken("P9 a job's output has another file's bytes", "They were read at %.2f", j.replaced.Seconds())
 	}
 
+	spooled := len(j.m.kept(j.root)) > 0 // The mount may make such a save just after the files have been gathered.
 	restored := false
 	if strings.HasPrefix(j.rival.name, "rm -r") && rivalDone && j.ended-j.rivalReturn < 50*time.Second {
 		_, err := c.RestorePath(j.ctx, j.dir, client.RestoreOptions{})
@@ -454,7 +458,8 @@ func (j *job) judge(rng *rand.Rand) {
 	for i := range j.pieces {
 		inPieces = inPieces && holder(piece(j.whole, i, j.pieces), false) != ""
 	}
-	spooled := len(j.m.kept(j.root)) > 0
+	spooled = spooled || len(j.m.kept(j.root)) > 0
+	away := j.m.harmed.since(j.began.Add(j.ended))                        // A mount that is dead or out of reach cannot be asked.
 	outlasted := j.ended-j.started >= j.history && j.rival.name != "none" // a version that the mount still needed may have expired
 	fenced := mountHarmed && j.m != j.mounts[0]                           // a mount that has lost a lock fails every change
 	timedOut := j.ended-j.closing >= j.m.timeout
@@ -473,12 +478,10 @@ func (j *job) judge(rng *rand.Rand) {
 		broken("P40 a job's output is lost", "Left are%s", left)
 	case files[name].unfinished && j.rival.name == rewrite && !rivalDone, files[name].unfinished && (outlasted || (spooled || timedOut || fenced) && (!j.way.checksClose || toldStale)):
 		j.count("jobs whose unchecked close failed")
+	case files[name].unfinished && away:
+		j.count("jobs whose mount could not be asked")
 	case files[name].unfinished && !strings.HasPrefix(name, "trashed-"):
-		if promise := "P38 a whole output stays unfinished"; j.m.timeout == impatient {
-			broken(promise+", on a mount that timed out (a documented window)", "Left are%s", left)
-		} else {
-			broken(promise, "Left are%s", left)
-		}
+		broken("P38 a whole output stays unfinished", "Left are%s", left)
 	case restored && name != "run/out" && !timedOut:
 		broken("P25 trash restore does not bring a job's whole output back", "Left are%s", left)
 	case !takes && strings.HasPrefix(name, "trashed-"):
@@ -517,7 +520,7 @@ func (j *job) judgeParts(broken func(promise, format string, args ...any), left 
 		} else if strings.HasSuffix(j.rival.name, "on its mount") && (!j.way.closesEarly || p.size > early) {
 			promise += ", when its own mount removes it"
 		} else if j.way.closesEarly && p.size <= early {
-			promise += ", after a close or sync in the first 0.7 s (a documented window)"
+			promise += ", after a close or sync in the first 0.7 s"
 		}
 		if p.when == 0 {
 			promise = strings.Replace(promise, "passes for the whole", "is left for good as a whole file", 1)

@@ -20,7 +20,7 @@ import (
 )
 
 // failedSaves makes a close fail. Status must name the kept file to an administrator, and to nobody else,
-// whoever restarts, until it has been saved.
+// whoever restarts, until it has been saved. A lock is held meanwhile, or the mount would save it by itself.
 func failedSaves(r *run) {
 	c, m := r.clients[0], r.attach(&mount{timeout: impatient, token: r.token}, "impatient")
 	other := must(admin.Of(c).CreateToken(r.ctx, "other", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/other", Read: true}}})).Bearer()
@@ -30,16 +30,27 @@ func failedSaves(r *run) {
 		must(c.Mkdir(r.ctx, dir, client.MkdirOptions{Parents: true}))
 		d := must(newDraft(r.newHand(m), r.rng, dir+"/f"))
 		check(firstOf(d.add(r.rng, false), d.call("fsync", 0)))
-		r.fault("a file is closed while "+outage, func() {
-			if round == 0 {
-				defer r.store.set("outage", true)()
-			} else {
-				each(r.peers, (*server).kill)
-				defer each(r.peers, (*server).start)
-			}
-			_ = d.add(r.rng, false) // The draft notes what was written.
-			d.closed = d.call("close", 0)
-		})
+		closeInOutage := func(d *draft) {
+			r.fault("a file is closed while "+outage, func() {
+				if round == 0 {
+					defer r.store.set("outage", true)()
+				} else {
+					each(r.peers, (*server).kill)
+					defer each(r.peers, (*server).start)
+				}
+				_ = d.add(r.rng, false) // The draft notes what was written.
+				d.closed = d.call("close", 0)
+			})
+		}
+		unlocked := must(newDraft(d.hand, r.rng, dir+"/unlocked"))
+		if closeInOutage(unlocked); !within(40*time.Second, func() bool { return len(m.kept(dir)) == 0 }) {
+			r.violation("P42 a mount does not finish a kept save by itself", "%s", unlocked.path)
+		}
+		unlocked.settle(c)
+		lock := must(d.open(dir+"/lock", syscall.O_RDONLY|syscall.O_CREAT))
+		check(lock.call("flock", syscall.LOCK_EX))
+		closeInOutage(d)
+		check(lock.call("close", 0))
 		kept := m.kept(dir)
 		if len(kept) != 1 {
 			r.violation("P42 a failed save is not kept, or resave does not finish it", "%s: the close gave %v, and the spool has %v", d.path, d.closed, kept)

@@ -15,10 +15,11 @@ import (
 	"github.com/coppicefs/coppice/client"
 )
 
-// skew is how far into a page the buffer of a long append starts. Linux then sends its last skew bytes in a second request.
+// skew is how far into a page the buffer of a long append starts. It then has all the pages that a request can hold.
 const skew = 100
 
-// splitAppends holds up appends of 1 MiB between their two requests, while another mount appends to the same file. Each must arrive whole.
+// splitAppends holds up the longest appends at their last page, while another mount appends to the same file.
+// Each must arrive whole.
 func splitAppends(r *run) {
 	r.found()
 	c := r.dial()
@@ -31,7 +32,7 @@ func splitAppends(r *run) {
 	round := func(name string, fault func(f *descriptor, id string) error) {
 		r.note("FAULT %s", name)
 		r.count("faults")
-		path, id := "/splits/"+name, newBlob(r.rng, 1<<20)
+		path, id := "/splits/"+name, newBlob(r.rng, wholeAppend)
 		must(c.Put(r.ctx, path, nil, client.PutOptions{Parents: true}))
 		f := must(h.open(path, syscall.O_WRONLY|syscall.O_APPEND))
 		var rivals sync.WaitGroup

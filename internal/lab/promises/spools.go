@@ -63,7 +63,7 @@ func (d *draft) settle(c *client.Client) {
 	records := 0
 	for _, file := range d.m.kept(d.path[:strings.LastIndex(d.path, "/")]) {
 		records++
-		if out, code := d.cli("resave", "--timeout", "2m", file); code != 0 {
+		if out, code := d.resave(file); code != 0 {
 			d.violation("P42 resave fails", "%s: exit %d: %s", file, code, brief(out))
 		}
 	}
@@ -78,6 +78,20 @@ func (d *draft) settle(c *client.Client) {
 	case len(d.want) > 0 && (!whole || info.Unfinished && records > 0): // If only the finish failed, there is nothing to keep.
 		d.violation("P42 a failed save is not kept, or resave does not finish it", "%s", what)
 	}
+}
+
+// resave makes a kept save by hand. Its mount may be sending it too, so the command is repeated while it says that.
+// If the mount has taken the record away, it is for the file's bytes to show whether the save was made.
+func (r *run) resave(file string) (out string, code int) {
+	within(2*time.Minute, func() bool {
+		out, code = r.cli("resave", "--timeout", "2m", file)
+		r.note("resave %s exits %d: %s", file, code, out)
+		return !strings.Contains(out, "may still save it")
+	})
+	if _, err := os.Stat(file + ".resave"); os.IsNotExist(err) && strings.Contains(out, syscall.ENOENT.Error()) {
+		return out, 0
+	}
+	return out, code
 }
 
 // fullSpool fills and frees the disk that has a mount's spool, cache and kept saves, while its saves fail now and then.
