@@ -16,6 +16,7 @@ package namespace
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -29,6 +30,9 @@ type Liveness func(block.WriteLease) (bool, error)
 
 // ErrReplaced is returned, with nothing changed, for a save that asks for a conflict to be settled.
 var ErrReplaced = errors.New("namespace: the file has been replaced")
+
+// ErrCollides is ErrReplaced for a save that is to take the place of its rival's file. See PartRivals.
+var ErrCollides = fmt.Errorf("%w by a rival's bytes", ErrReplaced)
 
 // openedHere is the Opened of a record in an entry that is about to be linked, and has no id yet.
 const openedHere = 0
@@ -83,11 +87,7 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 		return Effect{}, err
 	}
 	if collides {
-		effect, err := e.rewrite(at, op, copied)
-		if err == nil {
-			effect.Patched.Result = api.Save_WON
-		}
-		return effect, err
+		return Effect{}, ErrCollides
 	}
 
 	like := former.metadata()
@@ -162,6 +162,24 @@ func (e *Editor) collides(op *api.Patch, file *Entry, w Writer) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// PartRivals brings the rivals of a file to rest, before one of them replaces it. They have no byte in it, so it
+// goes to the trash as a whole file if its own writer has finished.
+func (e *Editor) PartRivals(path string) (Effect, error) {
+	at, err := e.walkToEntry(path, 0)
+	if err != nil {
+		return Effect{}, err
+	}
+	like, opened := at.entry.metadata(), e.openedAt(at)
+	var records []byte
+	for w := range like.Named() {
+		if w.Rival && w.Opened == opened {
+			records = append(records, w.record(resting)...)
+		}
+	}
+	like.setWriterSet(like.writerSet().with(writerSet(records)))
+	return e.updateWriters(at, like), nil
 }
 
 func emptyContent() uint64 { return (&Entry{Form: Small}).fingerprint() }

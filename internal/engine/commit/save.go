@@ -70,10 +70,25 @@ func (tx transaction) save(index int, op *api.Patch) (*api.Patched, error) {
 		}
 	}
 	patched, err := tx.patchFile(index, op)
-	if errors.Is(err, namespace.ErrReplaced) {
+	switch {
+	case errors.Is(err, namespace.ErrCollides):
+		return tx.saveOverRival(index, op)
+	case errors.Is(err, namespace.ErrReplaced):
 		return tx.saveReplaced(index, op)
 	}
 	return patched, err
+}
+
+// saveOverRival settles the first edits of one of several who have truncated the same empty file.
+func (tx transaction) saveOverRival(index int, op *api.Patch) (*api.Patched, error) {
+	effect, err := tx.draft.Tree.PartRivals(op.GetPath())
+	if err != nil {
+		return nil, err
+	}
+	if err := tx.record(effect); err != nil {
+		return nil, err
+	}
+	return tx.win(index, op, start{})
 }
 
 // start is the file that the edits of a save were made to.

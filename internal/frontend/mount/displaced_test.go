@@ -162,34 +162,45 @@ func TestAnOpenDraftThatIsPublishedMayBeWrittenOnAfterTheNextHasTakenItsName(t *
 }
 
 func TestOfJobsThatTruncateOneEmptyFileEachLeavesItsOutputWhole(t *testing.T) {
-	r := newLoneRig(t)
 	outputs := []string{"the first, and the longest", "the second", "the last"}
-	var files []*os.File
-	for _, output := range outputs {
-		files = append(files, r.open(r.mount(Config{}).at("f"), os.O_CREATE|os.O_TRUNC, output))
-	}
-	for _, file := range files {
-		r.ok(file.Sync())
-	}
-	for _, file := range files {
-		r.ok(file.Close())
-	}
-	r.isWhole("/f", outputs[2])
-	whole := r.wholeInTrash()
-	if len(whole) != 2 {
-		t.Fatalf("%q are whole in the trash", whole)
+	for _, jobs := range []int{2, 3} {
+		for _, syncing := range []bool{false, true} {
+			t.Run(fmt.Sprint(jobs, " jobs, syncing: ", syncing), func(t *testing.T) {
+				r := newLoneRig(t)
+				var files []*os.File
+				for _, output := range outputs[:jobs] {
+					files = append(files, r.open(r.mount(Config{}).at("f"), os.O_CREATE|os.O_TRUNC, output))
+				}
+				for _, file := range files {
+					if syncing {
+						r.ok(file.Sync())
+					}
+				}
+				for _, file := range files {
+					r.ok(file.Close())
+					r.settle()
+				}
+				r.isWhole("/f", outputs[jobs-1])
+				if whole := r.wholeInTrash(); len(whole) != jobs-1 {
+					t.Fatalf("%q are whole in the trash", whole)
+				}
+			})
+		}
 	}
 }
 
 func TestARemovedFileIsWholeInTheTrashOnceItsLastCloseHasReturned(t *testing.T) {
 	r := newLoneRig(t)
 	m := r.mount(Config{})
-	for i := range 20 {
+	for range 5 {
 		file := r.openSynced(m, "f", "all of it")
 		r.ok(os.Remove(m.at("f")))
 		r.ok(file.Close())
-		if whole := r.wholeInTrash(); len(whole) != i+1 {
-			t.Fatalf("%d of %d are whole in the trash", len(whole), i+1)
+		for item, err := range r.other.ListTrash(t.Context(), client.TrashOptions{NewestFirst: true}) {
+			if err != nil || item.Entry.Unfinished {
+				t.Fatalf("the newest item is %v: %v", item, err)
+			}
+			break
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -31,6 +32,9 @@ type keeper struct {
 	notebook write.Notebook
 	wake     chan struct{}
 	unkept   sync.Map // These files, as keys, have the only copy of their bytes: the spool has refused them.
+
+	sending slowMutex    // It is held while kept saves are sent.
+	owed    atomic.Int64 // So many files that were closed without an error have had their finishes kept.
 }
 
 func (k *keeper) unkeptCount() (count int) {
@@ -145,8 +149,16 @@ func (f *fileSystem) tendKept() {
 }
 
 func (f *fileSystem) resave(ctx context.Context) {
+	if f.keeper.sending.lock(ctx) != nil {
+		return
+	}
+	defer f.keeper.sending.unlock()
+	owed := f.keeper.owed.Load()
 	finished, errFinishing := f.files.FinishNoted(ctx, f.keeper.notebook.Dir)
 	saved, errSaving := f.files.ResaveAll(ctx, f.keeper.dir)
+	if !unanswered(errSaving) {
+		f.keeper.owed.Add(-owed)
+	}
 	if err := errors.Join(errFinishing, errSaving); err != nil && ctx.Err() == nil {
 		f.Logger.Warn("kept saves could not be made yet", "error", err)
 	}

@@ -186,8 +186,12 @@ func (f *fileSystem) letGo(file *openFile) {
 		return
 	}
 	kept := file.state == failed
+	onlyFinish := kept && !file.bytes.Dirty()
 	file.state = ended
 	f.retire(file)
+	if onlyFinish {
+		f.keeper.owed.Add(1)
+	}
 	if kept {
 		f.keeper.poke()
 	}
@@ -259,5 +263,8 @@ func (f *fileSystem) asked(ctx context.Context, q *api.Question) {
 		_ = f.awaitAllCloses(ctx)
 	} else {
 		_ = f.awaitCloses(ctx, ids...)
+	}
+	if f.keeper.owed.Load() > 0 { // The outage in which they timed out must be over.
+		f.resave(ctx)
 	}
 }
