@@ -111,6 +111,10 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 		}
 	}
 	if err := c.reread(ctx, m, putOff.Load()); err != nil {
+		// A prune that gives up on this backup deletes its lists too.
+		if marker := wantMarker(ctx, c.to, begunPrefix+m.ID, errPruned); api.CodeOf(marker) == api.Code_CONFLICT {
+			return nil, marker
+		}
 		return nil, err
 	}
 	if err := c.finish(ctx, m); err != nil {
