@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -560,23 +561,20 @@ func (r *rig) garbledMount(deaf *atomic.Bool) mounted {
 
 func TestACloseThatFailsBesideARenameOfItsFileLosesNothing(t *testing.T) {
 	r := newRig(t)
-	var cut atomic.Bool
-	m := r.tappedMount(&cut, func(write *api.Write) {
-		if cut.Load() {
-			write.Ops = api.RefusedOps()
-		}
-	})
+	var deaf atomic.Bool
+	m := r.garbledMount(&deaf)
 	target, source := r.openSynced(m, "result", "old"), r.open(m.at("result.tmp"), os.O_CREATE, "new")
-	cut.Store(true)
+	deaf.Store(true)
 	closing, renaming := together(source.Close, func() error { return os.Rename(m.at("result.tmp"), m.at("result")) })
 	r.fails(closing, syscall.ETIMEDOUT)
 	r.fails(renaming, syscall.ETIMEDOUT)
-	cut.Store(false)
+	deaf.Store(false)
 	r.ok(target.Close())
-	r.holds("/result", "old")
 	r.await("the mount has sent the save again", func() bool {
 		m.fs.keeper.poke()
-		got, _, _ := r.other.ReadFile(t.Context(), "/result.tmp")
-		return string(got) == "new"
+		return slices.ContainsFunc([]string{"/result.tmp", "/result"}, func(path string) bool { // The rename is in doubt.
+			got, _, _ := r.other.ReadFile(t.Context(), path)
+			return string(got) == "new"
+		})
 	})
 }
