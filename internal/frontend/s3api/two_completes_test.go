@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -40,7 +41,12 @@ func TestCompletionsSideBySideMakeOneWholeObject(t *testing.T) {
 			}
 			group.Wait()
 			g.expect("the object", g.get(*largeKey), text+text+text)
-			g.expect("the trash", g.trash(), "")
+			for path := range strings.FieldsSeq(g.trash()) {
+				// A token that may not delete can destroy no bytes, so what it empties of its upload goes there.
+				if mayDelete || !strings.HasPrefix(path, "/runs/.s3-upload-") {
+					t.Errorf("%s is in the trash", path)
+				}
+			}
 			if size := must(g.tree.Stat(g.ctx(), "/runs")).Size; size != 4*minPartSize {
 				t.Errorf("the bucket has %d bytes, so a draft is left", size)
 			}
