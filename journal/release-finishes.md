@@ -40,3 +40,8 @@ program on the mount held a lock: the next mount would send it under no fence, a
 At first each note was a file of its own in the spool, which was guessed at 60 µs. With 256 threads making small files it took 880 µs of CPU, a quarter of the whole process, and the mount's
 next writes waited for it. Notes are now slots of one file. That change alone took `BenchmarkSmallFiles` (256 threads, depth 12, `hostile`, with the servers, on four cores of a busy machine)
 from 778 files a second to 1,108, and its CPU from 70 s to 32 s. Each figure is of one run.
+
+## A save that was applied and not answered was never finished
+
+A mount's own resave is refused if the file has changed, so that it never overwrites newer work. After a repeat, the finish that follows was sent on the same terms, and took the save's own bytes
+for another's. The file stayed unfinished until somebody ran `coppice resave`. It showed as a rare failure of a test that had been repeated 20 times. The finish has no edits, and is now unconditional.

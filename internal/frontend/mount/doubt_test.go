@@ -578,3 +578,18 @@ func TestACloseThatFailsBesideARenameOfItsFileLosesNothing(t *testing.T) {
 		})
 	})
 }
+
+func TestAMountFinishesAFileWhoseCloseWasAppliedAndNotAnswered(t *testing.T) {
+	r := newRig(t)
+	var deaf atomic.Bool
+	m := r.garbledMount(&deaf)
+	file := r.open(m.at("f"), os.O_CREATE, "result")
+	deaf.Store(true)
+	r.fails(file.Close(), syscall.ETIMEDOUT)
+	deaf.Store(false)
+	r.await("it is whole", func() bool {
+		m.fs.keeper.poke()
+		got, _, _ := r.other.ReadFile(t.Context(), "/f")
+		return string(got) == "result"
+	})
+}

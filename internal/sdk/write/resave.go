@@ -70,6 +70,7 @@ func (f *Files) resave(ctx context.Context, kept *keptFile, path string, careful
 	}
 	if err == nil && saved.more {
 		r.to = nil
+		r.careful = false // No edits are left, and the file has changed by the repeated save itself.
 		h.options.Settle = true
 		return h.send(ctx, r)
 	}
