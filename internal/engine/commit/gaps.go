@@ -3,6 +3,8 @@ package commit
 import (
 	"errors"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
@@ -24,4 +26,18 @@ func checkSeen(draft *commitlog.Draft, w *api.Write) error {
 		}
 	}
 	return nil
+}
+
+// withoutUndoneBase has the writer of a patch count as having seen nothing, if a recovery has undone what it saw.
+// Its bytes are then saved, and a file that loses any to them goes to the trash.
+func withoutUndoneBase(draft *commitlog.Draft, op *api.Patch) (*api.Patch, error) {
+	if !draft.MayHaveSkipped(op.GetBase()) {
+		return op, nil
+	}
+	gaps, err := draft.Catalog().Gaps()
+	if gaps.Skips(op.GetBase()) {
+		op = proto.CloneOf(op)
+		op.Base = 0
+	}
+	return op, err
 }

@@ -47,6 +47,10 @@ func outlivesItsFile(s *plan.Step) bool {
 func (tx transaction) patchIn(
 	e *namespace.Editor, op *api.Patch, copied map[int][]extent.Extent,
 ) (namespace.Effect, error) {
+	op, err := withoutUndoneBase(tx.draft, op)
+	if err != nil {
+		return namespace.Effect{}, err
+	}
 	if op.GetSave() == nil {
 		return e.Patch(op, copied)
 	}

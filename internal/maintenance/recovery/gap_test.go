@@ -199,3 +199,28 @@ func crossGaps(t *testing.T, steps ...func(*gapped)) {
 		g.check()
 	}
 }
+
+// The writer has seen only the file that was undone, although its base is later than the stamp of the one that is back.
+func TestAPatchFromAnUndoneVersionKeepsWhatItOverwrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &gapped{Cluster: New(t, objstore.NewMemory()), t: t}
+		g.Node = g.Lead("a", commit.Options{})
+		overwrite := func(path string, base uint64) {
+			edits := []*api.Edit{{Content: &api.Edit_Data{Data: fmt.Append(nil, base)}}}
+			w := WriteOf(&api.Op{Op: &api.Op_Patch{Patch: &api.Patch{Path: path, Create: true, Base: base, Edits: edits}}})
+			w.Since = g.Latest().Number
+			if code := g.Send(w).Code(); code != api.Code_OK {
+				t.Fatalf("a patch of %s from version %d gets %v", path, base, code)
+			}
+		}
+		overwrite("/seen", 0)
+		overwrite("/unseen", 0)
+		kept := g.Latest().Number
+		g.recoverCopy()
+		overwrite("/seen", kept)
+		overwrite("/unseen", g.issued)
+		if got := trashPaths(t, g.Node); !slices.Equal(got, []string{"/unseen"}) {
+			t.Errorf("the trash holds %v", got)
+		}
+	})
+}
