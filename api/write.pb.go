@@ -1704,7 +1704,9 @@ type Copy struct {
 	// The top of a copy to another path has its source's owner, group and mode. But it takes the group of a setgid
 	// directory, and a file that is copied over a file keeps the old one's, less the rights of group or others if
 	// they could not read the source. With this it has the source's in any case.
-	SameOwner     bool `protobuf:"varint,22,opt,name=same_owner,json=sameOwner" json:"same_owner,omitempty"`
+	SameOwner bool `protobuf:"varint,22,opt,name=same_owner,json=sameOwner" json:"same_owner,omitempty"`
+	// If this is set, the top has the owner, group and mode that a Put or Mkdir with these defaults would give it.
+	AsPut         *Defaults `protobuf:"bytes,23,opt,name=as_put,json=asPut" json:"as_put,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1793,6 +1795,13 @@ func (x *Copy) GetSameOwner() bool {
 		return x.SameOwner
 	}
 	return false
+}
+
+func (x *Copy) GetAsPut() *Defaults {
+	if x != nil {
+		return x.AsPut
+	}
+	return nil
 }
 
 type Remove struct {
@@ -2524,7 +2533,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\areplace\x18\x03 \x01(\bR\areplace\x12\x14\n" +
 	"\x05force\x18\x05 \x01(\bR\x05force\x12\x1d\n" +
 	"\n" +
-	"skip_trash\x18\x06 \x01(\bR\tskipTrashJ\x04\b\x04\x10\x05\"\xd3\x01\n" +
+	"skip_trash\x18\x06 \x01(\bR\tskipTrashJ\x04\b\x04\x10\x05\"\xfd\x01\n" +
 	"\x04Copy\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1b\n" +
@@ -2534,7 +2543,8 @@ const file_api_write_proto_rawDesc = "" +
 	"\x05force\x18\x06 \x01(\bR\x05force\x12'\n" +
 	"\x0fspare_directory\x18\x14 \x01(\bR\x0espareDirectory\x12\x1d\n" +
 	"\n" +
-	"same_owner\x18\x16 \x01(\bR\tsameOwner\"\xac\x01\n" +
+	"same_owner\x18\x16 \x01(\bR\tsameOwner\x12(\n" +
+	"\x06as_put\x18\x17 \x01(\v2\x11.coppice.DefaultsR\x05asPut\"\xac\x01\n" +
 	"\x06Remove\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x12\n" +
@@ -2686,16 +2696,17 @@ var file_api_write_proto_depIdxs = []int32{
 	42, // 45: coppice.FileRange.at:type_name -> coppice.At
 	43, // 46: coppice.Patched.result:type_name -> coppice.Save.Result
 	42, // 47: coppice.Copy.at:type_name -> coppice.At
-	44, // 48: coppice.Remove.only:type_name -> coppice.Kind
-	3,  // 49: coppice.Update.metadata:type_name -> coppice.Metadata
-	45, // 50: coppice.Update.quota:type_name -> coppice.Quota
-	38, // 51: coppice.RenewLease.lease:type_name -> coppice.Lease
-	38, // 52: coppice.DropLease.lease:type_name -> coppice.Lease
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	4,  // 48: coppice.Copy.as_put:type_name -> coppice.Defaults
+	44, // 49: coppice.Remove.only:type_name -> coppice.Kind
+	3,  // 50: coppice.Update.metadata:type_name -> coppice.Metadata
+	45, // 51: coppice.Update.quota:type_name -> coppice.Quota
+	38, // 52: coppice.RenewLease.lease:type_name -> coppice.Lease
+	38, // 53: coppice.DropLease.lease:type_name -> coppice.Lease
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_api_write_proto_init() }

@@ -20,7 +20,8 @@ func Check(op *api.Op) error {
 	case *api.Op_Move:
 		return cmp.Or(checkBelowRoot(op.Move.GetFrom()), checkBelowRoot(op.Move.GetTo()))
 	case *api.Op_Copy:
-		return cmp.Or(api.CheckPath(op.Copy.GetFrom()), api.CheckPath(op.Copy.GetTo()), checkAt(op.Copy.GetAt()))
+		return cmp.Or(api.CheckPath(op.Copy.GetFrom()), api.CheckPath(op.Copy.GetTo()), checkAt(op.Copy.GetAt()),
+			checkMetadata(&api.Metadata{Defaults: op.Copy.GetAsPut()}))
 	case *api.Op_Remove:
 		r := op.Remove
 		only := r.GetOnly()

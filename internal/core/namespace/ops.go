@@ -222,7 +222,9 @@ func (e *Editor) copyTo(op *api.Copy, entry *Entry, c Change) (Effect, error) {
 		return Effect{}, err
 	}
 	source := entry.metadata()
-	if !op.GetSameOwner() && op.GetFrom() != op.GetTo() {
+	if op.GetAsPut() != nil {
+		entry.setOwnership(e.newEntryAt(to, entry.Form, op.GetAsPut()).ownership())
+	} else if !op.GetSameOwner() && op.GetFrom() != op.GetTo() {
 		entry.setOwnership(copiedOwnership(to, entry))
 	}
 	e.overtake(to, entry)

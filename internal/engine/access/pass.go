@@ -222,6 +222,10 @@ func giveOwner(op *api.Op, owner *api.TokenOwner) {
 		o.Put.Metadata = owned(o.Put.GetMetadata())
 	case *api.Op_Mkdir:
 		o.Mkdir.Metadata = owned(o.Mkdir.GetMetadata())
+	case *api.Op_Copy:
+		if defaults := o.Copy.GetAsPut(); defaults != nil {
+			owned(&api.Metadata{Defaults: defaults})
+		}
 	case *api.Op_Patch:
 		if o.Patch.GetCreate() {
 			o.Patch.Metadata = owned(o.Patch.GetMetadata())

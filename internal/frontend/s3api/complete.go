@@ -111,7 +111,9 @@ func (c *call) join(ctx context.Context, u upload, in *s3.CompleteMultipartUploa
 				return api.Errorf(client.ErrConflict, draft, "it was changed while the upload was being completed")
 			}
 			replace, err := when.check(s, tx)
-			tx.Copy(draft, s.path, client.CopyOptions{From: c.client.At(s.seen), Replace: replace})
+			at := &api.At{Which: &api.At_Number{Number: s.seen}}
+			clone := &api.Copy{From: draft, To: s.path, At: at, Replace: replace, AsPut: new(api.Defaults)}
+			tx.Add(&api.Op{Op: &api.Op_Copy{Copy: clone}})
 			tx.Update(s.path, m).DropWriteLease(u.writeLease)
 			return err
 		case slices.ContainsFunc(parts, func(p part) bool { return p.shared }):

@@ -33,7 +33,7 @@ func (c *call) writeDraft(ctx context.Context, u upload, wanted []types.Complete
 	for step := draftParts; len(parts) > 0; {
 		step = min(step, len(parts))
 		patch := u.appending(draft, parts[:step], u.seen)
-		patch.Create = true
+		patch.Create, patch.Metadata = true, rootOnly()
 		_, err := c.client.Begin().Patch(patch).Commit(ctx)
 		switch {
 		case err == nil:

@@ -201,7 +201,8 @@ func (c *call) recordPart(ctx context.Context, u upload, number int32, l label, 
 	}
 	patch := emptying(partPath(u.dir, number), u.seen)
 	patch.Create = true
-	patch.Metadata = &api.Metadata{Attrs: map[string][]byte{labelAttr: l.encode(), chunksAttr: encodeChunks(chunks)}}
+	patch.Metadata = rootOnly()
+	patch.Metadata.Attrs[labelAttr], patch.Metadata.Attrs[chunksAttr] = l.encode(), encodeChunks(chunks)
 	if shared != nil {
 		patch.Edits = append(patch.Edits, &api.Edit{Content: &api.Edit_File{File: shared}})
 	}
@@ -210,6 +211,11 @@ func (c *call) recordPart(ctx context.Context, u upload, number int32, l label, 
 		return errNoSuchUpload
 	}
 	return err
+}
+
+// rootOnly returns the metadata of a part or a draft. Its bytes may be private, and mounts show its directory to all.
+func rootOnly() *api.Metadata {
+	return &api.Metadata{Mode: new(uint32(0o600)), Attrs: map[string][]byte{api.UIDAttr: []byte("0")}}
 }
 
 func emptying(path string, seen uint64) *api.Patch {
