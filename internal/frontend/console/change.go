@@ -18,8 +18,9 @@ type reviewPage struct {
 	Rows        []*client.Entry
 	More        bool
 
-	From    client.Info // of a restore: what will come back
-	Changes diffPage
+	From       client.Info // of a restore: what will come back
+	Unfinished string      // This is the first file of that which may be only a part.
+	Changes    diffPage
 }
 
 func review(v *visit) (page reviewPage, err error) {
@@ -62,6 +63,13 @@ func reviewRestore(v *visit) error {
 	if page.From, err = v.view().Stat(v.ctx, v.path()); err != nil {
 		return err
 	}
+	for found, err := range v.client.At(page.From.Version).UnfinishedFiles(v.ctx, v.path()) {
+		if err != nil {
+			return err
+		}
+		page.Unfinished = found
+		break
+	}
 	if page.Changes, err = compare(v, v.client.At(page.Version), v.client.At(page.From.Version), 0); err != nil {
 		return err
 	}
@@ -74,20 +82,23 @@ func commitRestore(v *visit) error {
 	if err != nil {
 		return err
 	}
-	o := client.CopyOptions{From: v.client.At(from), Replace: v.query.Has("replace")}
-	if o.Replace {
-		seen, err := v.version("seen")
-		if err != nil {
-			return err
-		}
-		o.Seen = &seen
-	}
-	_, err = v.client.Copy(v.ctx, v.path(), v.path(), o)
-	if errors.Is(err, client.ErrNotFound) && !o.Replace { // Only now, since a token may have no right on the parent.
-		_, err = v.client.Begin().Mkdir(path.Dir(v.path()), client.MkdirOptions{Parents: true}).Copy(v.path(), v.path(), o).Commit(v.ctx)
+	if v.query.Has("replace") {
+		err = restoreOver(v, from)
+	} else {
+		_, err = v.client.PutBack(v.ctx, v.path(), from)
 	}
 	if err != nil {
 		return err
 	}
 	return v.done(link("browse", "path", v.path()), "%s is back as it was in version %d.", show(v.path()), from)
+}
+
+func restoreOver(v *visit, from uint64) error {
+	seen, err := v.version("seen")
+	if err != nil {
+		return err
+	}
+	o := client.CopyOptions{From: v.client.At(from), Replace: true, Seen: &seen}
+	_, err = v.client.Copy(v.ctx, v.path(), v.path(), o)
+	return err
 }
