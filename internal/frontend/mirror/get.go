@@ -94,7 +94,7 @@ func (g Getter) copy(f *client.File, out *os.File) error {
 
 func (g Getter) save(f *client.File, root *os.Root, name string) error {
 	return g.replace(root, name, f.Info(), func(temporary string) error {
-		out, err := root.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, f.Info().FileMode())
+		out, err := root.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, modeAt(root, name, f.Info()))
 		if err != nil {
 			return err
 		}
@@ -107,6 +107,15 @@ func (g Getter) save(f *client.File, root *os.Root, name string) error {
 		}
 		return root.Chtimes(temporary, f.Info().ModTime(), f.Info().ModTime())
 	})
+}
+
+// modeAt returns the mode for a copy. Its group and others get no right that they lack on a file which it replaces.
+func modeAt(root *os.Root, name string, info client.Info) fs.FileMode {
+	old, err := root.Lstat(name)
+	if err != nil {
+		return info.FileMode()
+	}
+	return info.FileMode() &^ (0o077 &^ old.Mode())
 }
 
 // replace has a file made under another name, and then puts it in place.

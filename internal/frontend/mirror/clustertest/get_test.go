@@ -4,6 +4,7 @@ package clustertest
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -43,5 +44,24 @@ func TestACopyThatWaitsForAFinishIsStillOfOneVersion(t *testing.T) {
 	}
 	if got, err := os.ReadDir(local); err != nil || len(got) != 1 || got[0].Name() != "out" {
 		t.Errorf("the copy holds %v, which no version did: %v", got, err)
+	}
+}
+
+func TestACopyOverAPrivateLocalFileStaysPrivate(t *testing.T) {
+	tree, local := servertest.Start(t, 1).Client(), filepath.Join(t.TempDir(), "patients")
+	_, err := tree.Put(t.Context(), "/patients", []byte("names"), client.PutOptions{})
+	if err := errors.Join(err, os.WriteFile(local, nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	getter := mirror.Getter{View: tree.View, Progress: new(mirror.Progress)}
+	if err := getter.File(t.Context(), "/patients", local); err != nil {
+		t.Fatal(err)
+	}
+	info, err := os.Stat(local)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if info.Mode() != 0o600 || info.Size() == 0 {
+		t.Errorf("the copy has mode %v and %d bytes", info.Mode(), info.Size())
 	}
 }
