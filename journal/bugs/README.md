@@ -47,6 +47,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A part of an open file passed for the whole](a-part-passed-for-the-whole.md)
 - [A project's token restored an old file in place of one that went with a directory above](a-projects-token-restored-a-stale-file.md)
 - [A put over a private file made it readable by all](a-put-opened-a-private-file.md)
+- [A copy in parts showed a private file to every user of a mount](s3-parts-showed-private-bytes.md)
+- [The console's restore opened a private directory, and was silent about parts](console-restore-opened-a-private-directory.md)
+- [`get` over a private local file made it readable by all](get-opened-a-private-local-file.md)
+- [A patch from an undone version overwrote unseen bytes without the trash](a-patch-from-an-undone-version-skipped-the-trash.md)
 - [The reader of an unfinished file followed changes in place](a-reader-followed-changes-in-place.md)
 - [Files of a refused `put -r` appeared after it had exited](a-refused-put-went-on-writing.md)
 - [With --cache, the former name of a moved file can pass for a hard link](a-remembered-name-passes-for-a-hard-link.md)

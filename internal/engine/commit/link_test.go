@@ -41,7 +41,7 @@ func TestAThinLinkOnlySlowsWrites(t *testing.T) {
 	for _, test := range []struct {
 		mbits, files, writers int
 		share                 float64
-	}{{100, 2000, 1000, 0.7 / 2}, {10, 400, 32, 0.9 / 3}, {2, 200, 200, 0.9 / 3}} {
+	}{{100, 2000, 1000, 0.8 / 2}, {10, 400, 32, 0.9 / 3}, {2, 200, 200, 0.33}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			onLink(t, int64(test.mbits), func(t *testing.T, a *Node, _ *fakestore.InProcess) {
 				began := time.Now()

@@ -57,6 +57,7 @@ func TestALongCollectionDoesNotUseUpTheReserveOfAFullBucket(t *testing.T) {
 			w.do(older)
 		}
 		chunk := w.deleteLargeFile()
+		w.gc.maxUnsaved = 0 // Memory is short, so the work is done in several steps, which may each commit.
 		w.gc.cfg.AtPoint = func(ctx context.Context, p Point) {
 			if p == BeforeTrace || p == BeforeChunks || p == BeforeRelease {
 				retry.Sleep(ctx, time.Hour) // This stands for a long trace.

@@ -3,6 +3,7 @@ package gc
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 
@@ -41,10 +42,23 @@ func (c *collection) crossCheck(ctx context.Context, roots counts.References) er
 		}
 		waiting = waiting[len(nodes):]
 		for _, n := range nodes {
+			if err := checkOlder(n); err != nil {
+				return err
+			}
 			reach(n.References)
 		}
 		traced = append(traced, nodes...)
 	}
 	c.CrossChecks.Add(1)
 	return c.table.Compare(roots, traced)
+}
+
+// checkOlder checks what a collection of a full bucket relies on: that a node refers to no object with a higher number.
+func checkOlder(n counts.Node) error {
+	for _, ref := range n.References {
+		if ref.Pack.Number > n.Pack.Number {
+			return fmt.Errorf("%w: a node of pack %s refers to the later %s", counts.ErrMiscount, n.Pack, ref.Pack)
+		}
+	}
+	return nil
 }
