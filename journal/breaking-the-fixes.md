@@ -12,6 +12,7 @@ Each was a route that a fix had not reached: [a patch across a gap](bugs/a-patch
 - **Defaults.** Future times in `diff`, `watch`, `cp` and `trash restore`; empty, doubled and dotted paths; empty input from a device or a pipe; a killed producer.
 - **Owners.** S3's put, copy and multipart upload over a file of mode 600, and into private and setgid directories. `trash restore` of a file from a private directory.
 - **Tokens.** None renews itself, a renewal never shortens, and a revoked one is neither renewed nor confirmed.
+  After a restore, a suspended token is refused by the servers and by S3, cannot confirm itself, and stays suspended if it is renewed.
 - **A tree of 0fba283** with a clone, a patched copy, names and trash. After the upgrade, a collection and an audit, its named versions had the same bytes and `fsck --data` found nothing.
 - **The counts.** `TestNoMixOfMishapsCostsLiveData` mixes a full bucket, recounts, lost packs of counts, audits, and collectors that die or sleep through others' work.
   Beneath them go clones, range copies, restores, late names, pins, the trash and open uploads. 600 seeds lost nothing and leaked nothing.
@@ -32,3 +33,4 @@ which a full bucket's collection would have freed. Nothing checked that order, s
 | The collector's, ported from windows and marks | As strict, but for the next two. |
 | A long collection in a full bucket | It had lost its shortage of memory, which forces several steps. That is back. |
 | Another server resumes a trace | `From` has another meaning now, so its check cannot stay. The bound on what is read again is the same, but the kill comes later, when little is left to count. |
+| Completions of an S3 upload side by side may leave its drafts in the trash | Sound: it follows the rule that a token without `delete` destroys no bytes, and allows nothing else there. |
