@@ -45,12 +45,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A file that had been moved away was taken for the one that a rename replaced](a-moved-file-was-taken-for-the-victim.md)
 - [A file that has lost its name could have two sets of locks on one mount](a-nameless-file-has-two-sets-of-locks.md)
 - [A part of an open file passed for the whole](a-part-passed-for-the-whole.md)
-- [A project's token restored an old file in place of one that went with a directory above](a-projects-token-restored-a-stale-file.md)
-- [A put over a private file made it readable by all](a-put-opened-a-private-file.md)
-- [A copy in parts showed a private file to every user of a mount](s3-parts-showed-private-bytes.md)
-- [The console's restore opened a private directory, and was silent about parts](console-restore-opened-a-private-directory.md)
-- [`get` over a private local file made it readable by all](get-opened-a-private-local-file.md)
 - [A patch from an undone version overwrote unseen bytes without the trash](a-patch-from-an-undone-version-skipped-the-trash.md)
+- [A project's token restored an old file in place of one that went with a directory above](a-projects-token-restored-a-stale-file.md)
 - [The reader of an unfinished file followed changes in place](a-reader-followed-changes-in-place.md)
 - [Files of a refused `put -r` appeared after it had exited](a-refused-put-went-on-writing.md)
 - [With --cache, the former name of a moved file can pass for a hard link](a-remembered-name-passes-for-a-hard-link.md)
@@ -66,7 +62,6 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A rewrite undoes a `chmod` that comes just before it](a-rewrite-undoes-a-chmod-that-comes-just-before.md)
 - [A save came between the two parts of an append](a-save-came-between-the-parts-of-an-append.md)
 - [A first save in doubt is not followed through a move](a-save-in-doubt-is-not-followed-through-a-move.md)
-- [A client without the CA sent its secret in clear](a-secret-was-sent-in-clear.md)
 - [After a lock, a file that had shrunk ended in zeros](a-shrunken-file-ended-in-zeros.md)
 - [Part of a large synchronous append was made twice, with no error](a-synchronous-append-was-made-twice.md)
 - [A synchronous append of 1 MiB was torn](a-synchronous-append-was-torn.md)
@@ -95,7 +90,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Access**
 
 - [A descriptor came to read and write another user's private file](a-descriptor-reached-a-private-successor.md)
+- [A put over a private file made it readable by all](a-put-opened-a-private-file.md)
 - [`token revoke` returns before it has dropped the token's locks](a-revocation-leaves-locks.md)
+- [A client without the CA sent its secret in clear](a-secret-was-sent-in-clear.md)
 - [An allowance tells a token the totals of the whole tree](an-allowance-tells-the-totals-of-the-tree.md)
 - [Failed saves went to another user's directory in a shared spool](failed-saves-went-to-another-users-directory.md)
 - [Refused clones tell a token the totals of the tree](refused-clones-tell-the-totals-of-the-tree.md)
@@ -189,6 +186,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An ETag and metadata outlasted the bytes that they described](s3-label-outlasts-the-bytes.md)
 - [A listing looped, or skipped keys, at a name that XML cannot hold](s3-listing-loops-at-a-name-that-xml-cannot-hold.md)
 - [A directory that cannot be a key was listed as empty](s3-odd-prefix-lists-as-empty.md)
+- [A copy in parts showed a private file to every user of a mount](s3-parts-showed-private-bytes.md)
 - [A delete's body, and two checksums, were passed over](s3-passed-over-a-body-or-a-checksum.md)
 - [S3 takes an empty version for the newest](s3-took-an-empty-version-for-the-newest.md)
 
@@ -235,10 +233,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [A gateway's page acknowledged a delete](a-gateways-page-acknowledged-a-delete.md)
 - [A restore passed over the backup that had just finished](a-restore-passed-over-the-newest-backup.md)
-- [A restore revived revoked tokens, and preferred an incomplete backup](a-restore-revived-revoked-tokens.md)
 - [`relocate` moved a tree in with its restored backup](a-tree-moves-in-with-its-restored-backup.md)
 - [An empty flag meant the whole tree, or the newest backup](an-empty-flag-meant-the-default.md)
 - [An open file was read on in a tree that had gone back](an-open-file-was-read-on-in-a-tree-that-had-gone-back.md)
+
+**Access**
+
+- [A restore revived revoked tokens, and preferred an incomplete backup](a-restore-revived-revoked-tokens.md)
 
 **Waits, refusals and cost**
 
@@ -261,14 +262,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A listing that started too early cost live chunks](a-listing-that-started-too-early-cost-live-chunks.md)
 - [A rebuilt root lost the trash](a-rebuilt-root-lost-the-trash.md)
 - [A sweep that was under way took commits that a backup needed](a-sweep-took-commits-from-a-backup.md)
+- [An outage ended the uploads of live clients](an-outage-ended-the-uploads-of-live-clients.md)
 - [An append in the commit of a rewrite was overwritten without a trace](append-behind-a-rewrite-was-overwritten.md)
 - [Compaction copied damage that repeated, and deleted the sound pack](compaction-copied-damage-that-repeated.md)
 
 **Wrong answers**
 
-- [A rebuild left a row of the catalog in a lost pack](a-rebuild-left-a-row-in-a-lost-pack.md)
 - [`gc --pause` and `gc --resume` said that they had not happened, and then did](a-switch-that-timed-out-happened.md)
-- [An outage ended the uploads of live clients](an-outage-ended-the-uploads-of-live-clients.md)
 
 **Waits, refusals and cost**
 
@@ -279,6 +279,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A collection of many days used up the reserve of a full bucket](a-long-collection-fills-the-reserve.md)
 - [A long compaction held up young garbage, and the expiry of leases](a-long-compaction-held-up-young-garbage.md)
 - [A long trace starved compaction in a full bucket](a-long-trace-starved-compaction-in-a-full-bucket.md)
+- [A rebuild left a row of the catalog in a lost pack](a-rebuild-left-a-row-in-a-lost-pack.md)
 - [A saved trace kept a damaged directory, and collection never resumed](a-saved-trace-kept-a-damaged-directory.md)
 - [A truncated pack stopped collections and backups, while `fsck` found nothing](a-short-pack-stops-collection.md)
 - [An old miss of a pack counted for ever](an-old-miss-of-a-pack-counted-for-ever.md)
@@ -304,7 +305,6 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
-- [A damaged record of an epoch stopped `recover`](a-damaged-epoch-record-stopped-recover.md)
 - [A gateway's page was taken for a stop marker](a-gateways-page-was-taken-for-a-stop-marker.md)
 - [A gateway's pages misled a recovery](a-gateways-pages-misled-a-recovery.md)
 - [A recovery returned an abandoned restore](an-abandoned-restore-misleads-a-recovery.md)
@@ -316,6 +316,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A damaged record of an epoch stopped `recover`](a-damaged-epoch-record-stopped-recover.md)
 - [A failed release was not made good during a wait](a-failed-release-was-not-made-good-during-a-wait.md)
 - [A good half of a pack of the catalog went unused](a-good-half-of-a-catalog-pack-went-unused.md)
 - [A recovery that was refused had stopped a healthy cluster](a-refused-recovery-stops-a-cluster.md)
@@ -402,6 +403,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`get` to `/dev/stdout` replaced the file that its output was sent to](get-replaced-the-file-behind-its-output.md)
 - [`rm FILE`, `put --replace` and `mv --replace` skipped the trash](removed-files-skipped-the-trash.md)
 - [`rm FILE` took a file that was being written](rm-took-a-file-being-written.md)
+- [Without a terminal, commands went on where they would have asked](scripts-were-not-asked.md)
 - [Synced output vanished after `rm -rf` on the job's own machine](synced-output-of-an-unlinked-file-vanished.md)
 - [`trash empty` discarded what others removed while it ran](trash-empty-took-what-came-later.md)
 
@@ -417,16 +419,16 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An import exited 0 and had imported nothing](an-import-succeeds-with-nothing.md)
 - [An import trusted the order of a listing](an-import-trusted-the-order-of-a-listing.md)
 - [The console released a version that it had not shown](console-releases-a-version-that-it-did-not-show.md)
+- [The console's restore opened a private directory, and was silent about parts](console-restore-opened-a-private-directory.md)
 - [The console showed a part as if it were the whole](console-shows-a-part-as-the-whole.md)
 - [A damaged imported object was returned, and cached](damaged-import-was-returned-and-cached.md)
 - [`du` gave 0 for a directory that the token may not read](du-gave-zero-for-hidden-totals.md)
 - [`get -r` could leave a mix of two versions](get-mixed-two-versions.md)
+- [`get` over a private local file made it readable by all](get-opened-a-private-local-file.md)
 - [An interrupted `get -r` said "it did not happen"](get-said-that-nothing-happened.md)
 - [Ctrl-C on `producer | coppice put - PATH` sometimes saved half a file](interrupted-pipeline-saved-half-a-file.md)
 - [`--json` gave the wrong name for a path that is not UTF-8](json-mangled-a-name.md)
-- [A restore or a put opened up what was private](private-directories-were-opened-up.md)
 - [`put` of a local file that was cut while it was read made a whole file of the part](put-took-a-file-that-changed-as-it-was-read.md)
-- [Without a terminal, commands went on where they would have asked](scripts-were-not-asked.md)
 - [`status` says that all is well of a server that cannot read the newest commit](status-missed-a-stuck-replica.md)
 - [`status` says that all is well while the store hangs](status-misses-a-store-that-hangs.md)
 - [`status` says that all is well while servers are cut off or do not vote](status-said-all-is-well-of-a-split-cluster.md)
@@ -439,6 +441,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Access**
 
 - [`get -r` wrote through a local symlink](get-wrote-through-a-local-symlink.md)
+- [A restore or a put opened up what was private](private-directories-were-opened-up.md)
 
 **Waits, refusals and cost**
 

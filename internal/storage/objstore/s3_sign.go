@@ -53,7 +53,7 @@ func (s *S3) signPut(
 		size:   int(c.Size),
 	}
 	switch {
-	case form != byMD5:
+	case form == byChecksum, form == byPayloadHash:
 		put.header.Set("X-Amz-Checksum-Sha256", base64.StdEncoding.EncodeToString(c.SHA256[:]))
 	case len(c.MD5) == 0:
 		return SignedRequest{}, ErrNeedsMD5
