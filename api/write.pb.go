@@ -277,6 +277,7 @@ type Op struct {
 	//	*Op_Lock
 	//	*Op_Patch
 	//	*Op_Finish
+	//	*Op_Task
 	Op isOp_Op `protobuf_oneof:"op"`
 	// Bases are found before the write's first operation. If that, or another, moves or removes the base of a later
 	// one, the write is refused as CONFLICT. The source of a Copy from another version cannot have a base.
@@ -494,6 +495,15 @@ func (x *Op) GetFinish() *Finish {
 	return nil
 }
 
+func (x *Op) GetTask() *Task {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Task); ok {
+			return x.Task
+		}
+	}
+	return nil
+}
+
 func (x *Op) GetBase() *Ref {
 	if x != nil {
 		return x.Base
@@ -588,6 +598,10 @@ type Op_Finish struct {
 	Finish *Finish `protobuf:"bytes,25,opt,name=finish,oneof"`
 }
 
+type Op_Task struct {
+	Task *Task `protobuf:"bytes,26,opt,name=task,oneof"`
+}
+
 func (*Op_Mkdir) isOp_Op() {}
 
 func (*Op_Put) isOp_Op() {}
@@ -625,6 +639,8 @@ func (*Op_Lock) isOp_Op() {}
 func (*Op_Patch) isOp_Op() {}
 
 func (*Op_Finish) isOp_Op() {}
+
+func (*Op_Task) isOp_Op() {}
 
 // Metadata is what a caller may say about a new or existing entry. Unset fields
 // take defaults on a new entry (0644 or 0755, the commit's time) and stay as
@@ -2393,7 +2409,7 @@ var File_api_write_proto protoreflect.FileDescriptor
 
 const file_api_write_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x14api/readleases.proto\x1a\x0fapi/types.proto\x1a\x11api/writers.proto\"\xc4\x02\n" +
+	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x14api/readleases.proto\x1a\x0fapi/tasks.proto\x1a\x0fapi/types.proto\x1a\x11api/writers.proto\"\xc4\x02\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -2417,7 +2433,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\x05entry\x18\n" +
 	" \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x12\n" +
 	"\x04path\x18\v \x01(\tR\x04path\x12'\n" +
-	"\x06notice\x18\t \x01(\v2\x0f.coppice.NoticeR\x06notice\"\x81\b\n" +
+	"\x06notice\x18\t \x01(\v2\x0f.coppice.NoticeR\x06notice\"\xa6\b\n" +
 	"\x02Op\x12&\n" +
 	"\x05mkdir\x18\x01 \x01(\v2\x0e.coppice.MkdirH\x00R\x05mkdir\x12 \n" +
 	"\x03put\x18\x02 \x01(\v2\f.coppice.PutH\x00R\x03put\x12#\n" +
@@ -2442,7 +2458,8 @@ const file_api_write_proto_rawDesc = "" +
 	"\x0fend_claim_lease\x18\x1f \x01(\v2\x16.coppice.EndClaimLeaseH\x00R\rendClaimLease\x12#\n" +
 	"\x04lock\x18  \x01(\v2\r.coppice.LockH\x00R\x04lock\x12&\n" +
 	"\x05patch\x18\x18 \x01(\v2\x0e.coppice.PatchH\x00R\x05patch\x12)\n" +
-	"\x06finish\x18\x19 \x01(\v2\x0f.coppice.FinishH\x00R\x06finish\x12 \n" +
+	"\x06finish\x18\x19 \x01(\v2\x0f.coppice.FinishH\x00R\x06finish\x12#\n" +
+	"\x04task\x18\x1a \x01(\v2\r.coppice.TaskH\x00R\x04task\x12 \n" +
 	"\x04base\x18( \x01(\v2\f.coppice.RefR\x04base\x12%\n" +
 	"\ato_base\x18) \x01(\v2\f.coppice.RefR\x06toBaseB\x04\n" +
 	"\x02opJ\x04\b!\x10\"\"\xe4\x01\n" +
@@ -2636,16 +2653,17 @@ var file_api_write_proto_goTypes = []any{
 	(*EndClaimLease)(nil),  // 33: coppice.EndClaimLease
 	(*Lock)(nil),           // 34: coppice.Lock
 	(*Finish)(nil),         // 35: coppice.Finish
-	(*Ref)(nil),            // 36: coppice.Ref
-	(*Reference)(nil),      // 37: coppice.Reference
-	(*Lease)(nil),          // 38: coppice.Lease
-	(*Chunk)(nil),          // 39: coppice.Chunk
-	(*FileAt)(nil),         // 40: coppice.FileAt
-	(*Save)(nil),           // 41: coppice.Save
-	(*At)(nil),             // 42: coppice.At
-	(Save_Result)(0),       // 43: coppice.Save.Result
-	(Kind)(0),              // 44: coppice.Kind
-	(*Quota)(nil),          // 45: coppice.Quota
+	(*Task)(nil),           // 36: coppice.Task
+	(*Ref)(nil),            // 37: coppice.Ref
+	(*Reference)(nil),      // 38: coppice.Reference
+	(*Lease)(nil),          // 39: coppice.Lease
+	(*Chunk)(nil),          // 40: coppice.Chunk
+	(*FileAt)(nil),         // 41: coppice.FileAt
+	(*Save)(nil),           // 42: coppice.Save
+	(*At)(nil),             // 43: coppice.At
+	(Save_Result)(0),       // 44: coppice.Save.Result
+	(Kind)(0),              // 45: coppice.Kind
+	(*Quota)(nil),          // 46: coppice.Quota
 }
 var file_api_write_proto_depIdxs = []int32{
 	2,  // 0: coppice.Write.ops:type_name -> coppice.Op
@@ -2675,38 +2693,39 @@ var file_api_write_proto_depIdxs = []int32{
 	34, // 24: coppice.Op.lock:type_name -> coppice.Lock
 	8,  // 25: coppice.Op.patch:type_name -> coppice.Patch
 	35, // 26: coppice.Op.finish:type_name -> coppice.Finish
-	36, // 27: coppice.Op.base:type_name -> coppice.Ref
-	36, // 28: coppice.Op.to_base:type_name -> coppice.Ref
-	25, // 29: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
-	4,  // 30: coppice.Metadata.defaults:type_name -> coppice.Defaults
-	3,  // 31: coppice.Mkdir.metadata:type_name -> coppice.Metadata
-	3,  // 32: coppice.Put.metadata:type_name -> coppice.Metadata
-	7,  // 33: coppice.Put.upload:type_name -> coppice.Upload
-	37, // 34: coppice.Put.reference:type_name -> coppice.Reference
-	38, // 35: coppice.Upload.write_lease:type_name -> coppice.Lease
-	39, // 36: coppice.Upload.chunks:type_name -> coppice.Chunk
-	9,  // 37: coppice.Patch.edits:type_name -> coppice.Edit
-	3,  // 38: coppice.Patch.metadata:type_name -> coppice.Metadata
-	40, // 39: coppice.Patch.from_file:type_name -> coppice.FileAt
-	41, // 40: coppice.Patch.save:type_name -> coppice.Save
-	10, // 41: coppice.Edit.chunk:type_name -> coppice.ChunkRange
-	11, // 42: coppice.Edit.file:type_name -> coppice.FileRange
-	38, // 43: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
-	39, // 44: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
-	42, // 45: coppice.FileRange.at:type_name -> coppice.At
-	43, // 46: coppice.Patched.result:type_name -> coppice.Save.Result
-	42, // 47: coppice.Copy.at:type_name -> coppice.At
-	4,  // 48: coppice.Copy.as_put:type_name -> coppice.Defaults
-	44, // 49: coppice.Remove.only:type_name -> coppice.Kind
-	3,  // 50: coppice.Update.metadata:type_name -> coppice.Metadata
-	45, // 51: coppice.Update.quota:type_name -> coppice.Quota
-	38, // 52: coppice.RenewLease.lease:type_name -> coppice.Lease
-	38, // 53: coppice.DropLease.lease:type_name -> coppice.Lease
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	36, // 27: coppice.Op.task:type_name -> coppice.Task
+	37, // 28: coppice.Op.base:type_name -> coppice.Ref
+	37, // 29: coppice.Op.to_base:type_name -> coppice.Ref
+	25, // 30: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
+	4,  // 31: coppice.Metadata.defaults:type_name -> coppice.Defaults
+	3,  // 32: coppice.Mkdir.metadata:type_name -> coppice.Metadata
+	3,  // 33: coppice.Put.metadata:type_name -> coppice.Metadata
+	7,  // 34: coppice.Put.upload:type_name -> coppice.Upload
+	38, // 35: coppice.Put.reference:type_name -> coppice.Reference
+	39, // 36: coppice.Upload.write_lease:type_name -> coppice.Lease
+	40, // 37: coppice.Upload.chunks:type_name -> coppice.Chunk
+	9,  // 38: coppice.Patch.edits:type_name -> coppice.Edit
+	3,  // 39: coppice.Patch.metadata:type_name -> coppice.Metadata
+	41, // 40: coppice.Patch.from_file:type_name -> coppice.FileAt
+	42, // 41: coppice.Patch.save:type_name -> coppice.Save
+	10, // 42: coppice.Edit.chunk:type_name -> coppice.ChunkRange
+	11, // 43: coppice.Edit.file:type_name -> coppice.FileRange
+	39, // 44: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
+	40, // 45: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
+	43, // 46: coppice.FileRange.at:type_name -> coppice.At
+	44, // 47: coppice.Patched.result:type_name -> coppice.Save.Result
+	43, // 48: coppice.Copy.at:type_name -> coppice.At
+	4,  // 49: coppice.Copy.as_put:type_name -> coppice.Defaults
+	45, // 50: coppice.Remove.only:type_name -> coppice.Kind
+	3,  // 51: coppice.Update.metadata:type_name -> coppice.Metadata
+	46, // 52: coppice.Update.quota:type_name -> coppice.Quota
+	39, // 53: coppice.RenewLease.lease:type_name -> coppice.Lease
+	39, // 54: coppice.DropLease.lease:type_name -> coppice.Lease
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_api_write_proto_init() }
@@ -2716,6 +2735,7 @@ func file_api_write_proto_init() {
 	}
 	file_api_claims_proto_init()
 	file_api_readleases_proto_init()
+	file_api_tasks_proto_init()
 	file_api_types_proto_init()
 	file_api_writers_proto_init()
 	file_api_write_proto_msgTypes[2].OneofWrappers = []any{
@@ -2738,6 +2758,7 @@ func file_api_write_proto_init() {
 		(*Op_Lock)(nil),
 		(*Op_Patch)(nil),
 		(*Op_Finish)(nil),
+		(*Op_Task)(nil),
 	}
 	file_api_write_proto_msgTypes[6].OneofWrappers = []any{
 		(*Put_Data)(nil),

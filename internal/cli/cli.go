@@ -4,6 +4,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -23,7 +24,8 @@ import (
 func commands() []*cobra.Command {
 	all := slices.Concat(
 		under(files, mkdirCommand(), putCommand(), catCommand(), getCommand(), lsCommand(), statCommand(), duCommand(),
-			mvCommand(), cpCommand(), lnCommand(), rmCommand(), finishCommand(), importCommand(), mountCommand(), resaveCommand()),
+			mvCommand(), cpCommand(), lnCommand(), rmCommand(), finishCommand(), importCommand(), mountCommand(), resaveCommand(),
+			runCommand()),
 		under(history, versionCommand(), diffCommand(), restoreCommand(), trashCommand(), watchCommand()),
 		under(operation, initCommand(), serveCommand(), statusCommand(), memberCommand(), tokenCommand(), leaseCommand(), keysCommand(), quotaCommand(),
 			gcCommand(), fsckCommand(), discardCommand(), backupCommand(), recoverCommand(), relocateCommand(),
@@ -52,6 +54,7 @@ func under(heading string, commands ...*cobra.Command) []*cobra.Command {
 // Main runs the command line, with extra commands beside its own, and returns
 // the exit code. A command's context ends on SIGINT or SIGTERM.
 func Main(extra ...*cobra.Command) int {
+	launchTask()
 	if filepath.Base(os.Args[0]) == mountHelperName {
 		return runMountHelper()
 	}
@@ -67,6 +70,12 @@ func Main(extra ...*cobra.Command) int {
 		return 0
 	}
 	asJSON := wantsJSON(cmd)
+	if exit, ok := errors.AsType[exitWith](err); ok {
+		if exit.err != nil {
+			report(cmd, exit.err, asJSON)
+		}
+		return exit.code
+	}
 	if !started {
 		// The mistake may have come before the flag was reached.
 		err, asJSON = usageError{err}, asJSON || slices.Contains(os.Args, "--json")

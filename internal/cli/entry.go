@@ -93,7 +93,7 @@ func (p *printer) printDetails(path string, info client.Info) {
 		field("files", info.Files)
 		field("directories", info.Directories)
 	}
-	if info.Unfinished {
+	if info.Progress() != "" {
 		field("state", printable(info.Progress()))
 	}
 	if info.Target != "" {

@@ -110,10 +110,10 @@ func catalogOf(latest *commitlog.State) *catalog.Tree {
 	return new(latest.Catalog)
 }
 
-// addWriter counts the writers of a file, whose Name is its path, if e is unfinished.
+// addWriter counts the writers of an unfinished file, or the tasks of a directory. Its Name is its path.
 // Unless latest is nil, it also tells who is writing it and how many have died.
 func addWriter(src block.Source, latest *catalog.Tree, file namespace.Named, e *api.Entry) error {
-	if !e.GetUnfinished() {
+	if e == nil || !file.Unfinished() {
 		return nil
 	}
 	e.Writers = file.Writers()

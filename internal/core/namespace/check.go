@@ -32,6 +32,10 @@ func Check(op *api.Op) error {
 		return cmp.Or(api.CheckPath(op.Update.GetPath()), checkMetadata(op.Update.GetMetadata()))
 	case *api.Op_Finish:
 		return api.CheckPath(op.Finish.GetPath())
+	case *api.Op_Task:
+		path, step := op.Task.GetPath(), op.Task.GetStep()
+		return cmp.Or(api.CheckPath(path), require(op.Task.GetName() != 0, path, "a task needs a name"),
+			require(step >= 0 && step <= api.Task_FORGET, path, "the task's step is from a newer client"))
 	case *api.Op_Guard:
 		path, id := op.Guard.GetPath(), op.Guard.GetId()
 		return cmp.Or(api.CheckPath(path),

@@ -158,7 +158,7 @@ func (e *Entry) Describe(name string) *api.Entry {
 	}
 	if x := e.Extra; x != nil {
 		out.Attrs = decodeAttrs(x.Attrs)
-		out.Unfinished = x.Writers != 0 || e.ownOpen() != 0
+		out.Unfinished = !e.IsDir() && e.Unfinished() // A task leaves its directory whole.
 		if x.QuotaBytes != 0 || x.QuotaEntries != 0 {
 			out.Quota = &api.Quota{Bytes: x.QuotaBytes, Entries: x.QuotaEntries}
 		}

@@ -35,7 +35,7 @@ func TestWhichWritesCanBeAppliedSideBySide(t *testing.T) {
 func TestEveryKindOfOperationHasARow(t *testing.T) {
 	changes := map[protoreflect.Name][]string{
 		"put": {"path"}, "patch": {"path"}, "mkdir": {"path"}, "update": {"path"}, "remove": {"path"},
-		"finish": {"path"}, "move": {"from", "to"}, "copy": {"to"}, "restore_trash": {"to"},
+		"finish": {"path"}, "task": {"path"}, "move": {"from", "to"}, "copy": {"to"}, "restore_trash": {"to"},
 	}
 	kinds := new(api.Op).ProtoReflect().Descriptor().Oneofs().Get(0).Fields()
 	for i := range kinds.Len() {

@@ -106,6 +106,8 @@ func row(op *api.Op) Step {
 		return Step{Name: "patch", At: place(&kind.Patch.Path, Changes, Write, 0), Traits: traitsOfPatch(kind.Patch)}
 	case *api.Op_Finish:
 		return Step{Name: "finish", At: place(&kind.Finish.Path, Changes, Write, 0)}
+	case *api.Op_Task:
+		return Step{Name: "task", At: place(&kind.Task.Path, Changes, Write, 0)}
 	case *api.Op_Mkdir:
 		return Step{Name: "mkdir", At: place(&kind.Mkdir.Path, Changes, Write, 0), Traits: Simple | Grows}
 	case *api.Op_Move:

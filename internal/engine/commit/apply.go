@@ -133,6 +133,8 @@ func (tx transaction) do(index int, op *api.Op) error {
 		}
 	case *api.Op_Finish:
 		return tx.finishDead(o.Finish)
+	case *api.Op_Task:
+		return tx.task(o.Task)
 	case *api.Op_Put:
 		if upload := o.Put.GetUpload(); upload != nil {
 			if err := tx.useWriteLease(upload.GetWriteLease()); err != nil {

@@ -247,6 +247,17 @@ func (tx transaction) finishDead(op *api.Finish) error {
 	return tx.record(effect)
 }
 
+func (tx transaction) task(op *api.Task) error {
+	if err := claims.CheckSave(tx.draft.Catalog(), &api.Save{Lease: op.GetLease()}, tx.GetWho()); err != nil {
+		return err
+	}
+	effect, err := tx.draft.Tree.Task(op)
+	if err != nil {
+		return err
+	}
+	return tx.record(effect)
+}
+
 // mayReplace reports whether a patch may give its file new content in place of the old.
 func mayReplace(e *namespace.Editor, op *api.Patch) bool {
 	save := op.GetSave()

@@ -17,8 +17,8 @@ import (
 const (
 	uidAttr  = "posix.uid"
 	gidAttr  = "posix.gid"
-	typeAttr = "posix.type" // of a FIFO, socket or device, which is an empty file to other clients
-	rdevAttr = "posix.rdev"
+	typeAttr = api.TypeAttr // of a FIFO, socket or device, which is an empty file to other clients
+	rdevAttr = api.RdevAttr
 )
 
 const (

@@ -138,6 +138,9 @@ func (f *fileSystem) rewind(l *listing) {
 			}
 		}
 		for info, err := range f.entriesAt(ctx, l.dir) {
+			if api.IsStageName(info.GetName()) {
+				continue // No program is to come upon a part of a task's work.
+			}
 			s := sight{info.Entry, api.Join(l.dir.path, info.GetName()), l.dir.version}
 			e := fuse.DirEntry{Name: info.GetName(), Mode: attrsOf(s.Entry, f.owner).kind(), Ino: s.id().inode()}
 			if !yield(listed{e, s}, err) {

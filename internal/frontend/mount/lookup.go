@@ -243,6 +243,9 @@ func (f *fileSystem) describe(n *node, out *fuse.Attr) time.Duration {
 	defer f.table.mu.Unlock()
 	n.shown().fill(out)
 	out.Ino = n.id.inode()
+	if f.OwnAll {
+		out.Owner = f.owner
+	}
 	if n.gone != nil {
 		out.Nlink = 0
 	}

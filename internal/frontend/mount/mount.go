@@ -47,6 +47,8 @@ type Config struct {
 	NoLeases bool
 	// AllowOther lets all users in, and has the kernel check their permissions.
 	AllowOther bool
+	// OwnAll shows every entry as the mounter's. It is for a user namespace, which has no other user.
+	OwnAll bool
 	// Spool is the local directory for files being written, and for those that could not be saved.
 	Spool  string
 	Logger *slog.Logger

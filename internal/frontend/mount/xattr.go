@@ -15,11 +15,13 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
-// An extended attribute is the entry's attribute of the same name after xattrPrefix. Its value
-// follows xattrLead, because an entry's attribute cannot be empty and an extended one can.
+// PlaceXattr is an extended attribute that is never listed, and that a pinned mount lacks.
+// Its value is the identity of the tree, a NUL, and the entry's present path in the tree.
+const PlaceXattr = "system.coppice.place"
+
 const (
-	xattrPrefix = "posix.xattr."
-	xattrLead   = "="
+	xattrPrefix = api.XattrPrefix
+	xattrLead   = api.XattrLead
 	// userNamespace is the only one that is served.
 	// Told that the others are not supported, ls and cp stop asking for them.
 	userNamespace = "user."
@@ -55,6 +57,14 @@ func (x xattrs) storedSize() (size int) {
 func (f *fileSystem) GetXAttr(
 	signal <-chan struct{}, in *fuse.InHeader, name string, dest []byte,
 ) (uint32, fuse.Status) {
+	if name == PlaceXattr && f.at == nil {
+		c := f.looking(signal)
+		s, err := f.look(c, f.table.node(in.NodeId))
+		if status := c.end(err); !status.Ok() {
+			return 0, status
+		}
+		return answerText(f.conn.Tree()+"\x00"+s.ref().GetPath(), dest)
+	}
 	if !strings.HasPrefix(name, userNamespace) {
 		return 0, fuse.ENOTSUP
 	}

@@ -55,6 +55,11 @@ func (c *collection) run(ctx context.Context) error {
 	case !on && !c.DryRun:
 		return errOff
 	}
+	if !c.DryRun && c.state.Root.Totals().Open > 0 {
+		if err := c.abandonDeadTasks(ctx); err != nil {
+			c.cfg.Logger.Warn("some dead tasks are left to the next collection", "error", err)
+		}
+	}
 	row, err := c.storedCounts()
 	if err != nil {
 		return err

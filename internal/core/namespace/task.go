@@ -1,0 +1,40 @@
+package namespace
+
+import "github.com/coppicefs/coppice/api"
+
+// Task is Do for a Task. A task is a named writer of a directory, which comes to rest when it publishes.
+func (e *Editor) Task(op *api.Task) (Effect, error) {
+	at, err := e.walkToEntry(op.GetPath(), 0)
+	if err != nil {
+		return Effect{}, err
+	}
+	if !at.entry.IsDir() {
+		return Effect{}, refuse(api.Code_NOT_DIRECTORY, at.path)
+	}
+	step := op.GetStep()
+	next := Writer{Name: op.GetName(), Opened: e.openedAt(at), Lease: WriteLeaseOf(op.GetLease())}
+	if at.path == "/" {
+		next.Opened = at.entry.Opened(RootID)
+	}
+	last, known := at.entry.FindWriter(next.Name, next.Opened)
+	switch {
+	case last.Resting && step != api.Task_FORGET:
+		return Effect{}, api.Errorf(api.Code_EXISTS, at.path, "the task has published already")
+	case step == api.Task_PUBLISH && !known:
+		return Effect{}, api.Errorf(api.Code_CONFLICT, at.path, "the task has been abandoned")
+	case step == api.Task_ABANDON && known && op.GetLease() != nil && last.Lease != next.Lease:
+		return Effect{}, api.Errorf(api.Code_CONFLICT, at.path, "the task has begun again")
+	}
+
+	like := at.entry.metadata()
+	e.work += len(like.writerSet())
+	like.RemoveWriters(func(w Writer) bool { return w.Name == next.Name }) // A copy has the tasks of its source.
+	if step == api.Task_BEGIN || step == api.Task_PUBLISH {
+		next.Resting = step == api.Task_PUBLISH
+		if like.NamedCount() >= api.MaxWriters && like.forgetOldestResting() != nil {
+			return Effect{}, api.Errorf(api.Code_OVER_QUOTA, at.path, "it cannot have over %d tasks", api.MaxWriters)
+		}
+		like.SetWriter(next)
+	}
+	return e.updateWriters(at, like), nil
+}

@@ -1,0 +1,221 @@
+//go:build linux
+
+package workspace
+
+// A task has three processes, each of which is this program:
+//
+//	the one that was started ─▶ the supervisor, in a mount namespace of its own ─▶ a launcher, which becomes the command
+//
+// A Go program cannot enter a user namespace by itself, hence the second. The third is there because the supervisor
+// serves the mount. A child that touched the mount before its exec could wait for a runtime that is waiting for it.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"os/signal"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	self = "/proc/self/exe"
+	// These variables tell a process its role. The command sees neither.
+	envIsolated = "COPPICE_RUN_ISOLATED"
+	envLaunchIn = "COPPICE_RUN_LAUNCH_IN"
+)
+
+// ExitError is a process's exit code, or 128 plus the number of the signal that ended it.
+type ExitError int
+
+func (e ExitError) Error() string { return fmt.Sprintf("the command exited with %d", int(e)) }
+
+func exitOf(status syscall.WaitStatus) error {
+	switch {
+	case status.Signaled():
+		return ExitError(128 + int(status.Signal()))
+	case status.ExitStatus() != 0:
+		return ExitError(status.ExitStatus())
+	}
+	return nil
+}
+
+// Isolated reports whether Isolate has started this process.
+func Isolated() bool { return os.Getenv(envIsolated) != "" }
+
+// Isolate runs this program again, with the same arguments, where it may mount and nobody else sees its mounts.
+// It passes signals on, and returns when that process has ended.
+func Isolate() error {
+	attributes := &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
+	if !mayMount() {
+		uid, gid := os.Geteuid(), os.Getegid()
+		attributes.Cloneflags |= syscall.CLONE_NEWUSER
+		attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: uid, HostID: uid, Size: 1}}
+		attributes.GidMappings = []syscall.SysProcIDMap{{ContainerID: gid, HostID: gid, Size: 1}}
+		attributes.AmbientCaps = []uintptr{
+			unix.CAP_SYS_ADMIN, unix.CAP_DAC_OVERRIDE, unix.CAP_FOWNER, unix.CAP_CHOWN, unix.CAP_FSETID,
+		}
+	}
+	err := supervise(os.Args, envIsolated+"=1", attributes, catchSignals())
+	if _, ran := errors.AsType[ExitError](err); err != nil && !ran {
+		return fmt.Errorf("a task needs root, or user namespaces, and this machine allows neither: %w", err)
+	}
+	return err
+}
+
+func mayMount() bool {
+	var sets [2]unix.CapUserData
+	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
+	return err == nil && sets[0].Effective&(1<<unix.CAP_SYS_ADMIN) != 0
+}
+
+func inUserNamespace() bool {
+	mapping, err := os.ReadFile("/proc/self/uid_map")
+	return err == nil && !slices.Equal(strings.Fields(string(mapping)), []string{"0", "0", "4294967295"})
+}
+
+// catchSignals leaves alone those that are ignored, as under nohup, so that the command inherits that.
+func catchSignals() chan os.Signal {
+	signals := make(chan os.Signal, 16)
+	for _, s := range []os.Signal{
+		unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGUSR1, unix.SIGUSR2, unix.SIGALRM, unix.SIGXCPU,
+	} {
+		if !signal.Ignored(s) {
+			signal.Notify(signals, s)
+		}
+	}
+	return signals
+}
+
+// untilSignal returns a context that SIGINT or SIGTERM ends. One that is sent to a whole job comes here twice,
+// perhaps after it has ended the command, so none counts during the first second.
+func untilSignal(ctx context.Context, signals <-chan os.Signal) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	began := time.Now()
+	go func() {
+		for ctx.Err() == nil {
+			select {
+			case s := <-signals:
+				if (s == unix.SIGINT || s == unix.SIGTERM) && time.Since(began) > time.Second {
+					cancel()
+				}
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+// fromKeyboard reports whether a signal is one that the terminal sends to this whole process group.
+func fromKeyboard(s os.Signal) bool {
+	if s != unix.SIGINT && s != unix.SIGQUIT {
+		return false
+	}
+	terminal, err := os.Open("/dev/tty")
+	if err != nil {
+		return false
+	}
+	defer terminal.Close()
+	foreground, err := unix.IoctlGetInt(int(terminal.Fd()), unix.TIOCGPGRP)
+	return err == nil && foreground == unix.Getpgrp()
+}
+
+// supervise runs this program in a role, and passes signals on to it. Meanwhile it reaps all children.
+func supervise(args []string, role string, attributes *syscall.SysProcAttr, signals <-chan os.Signal) error {
+	runtime.LockOSThread() // Pdeathsig comes when the thread ends.
+	defer runtime.UnlockOSThread()
+	child, err := os.StartProcess(self, args, &os.ProcAttr{
+		Env: append(os.Environ(), role), Files: []*os.File{os.Stdin, os.Stdout, os.Stderr}, Sys: attributes,
+	})
+	if err != nil {
+		return err
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- reapUntil(child.Pid) }()
+	for {
+		select {
+		case err := <-ended:
+			return err
+		case s := <-signals:
+			if !fromKeyboard(s) {
+				_ = child.Signal(s) // It may just have ended.
+			}
+		}
+	}
+}
+
+func reapUntil(pid int) error {
+	for {
+		var status syscall.WaitStatus
+		reaped, err := syscall.Wait4(-1, &status, 0, nil)
+		if reaped == pid {
+			return exitOf(status)
+		}
+		if err != nil && !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("wait", err)
+		}
+	}
+}
+
+// runCommand runs a command in a directory. Its orphans become this process's children.
+func runCommand(dir string, args []string, signals <-chan os.Signal) error {
+	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return os.NewSyscallError("prctl", err)
+	}
+	args = append([]string{os.Args[0]}, args...)
+	return supervise(args, envLaunchIn+"="+dir, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}, signals)
+}
+
+// hasOrphans reports whether the command has left a process running. One that has left the group is a daemon.
+func hasOrphans() bool {
+	for {
+		pid, err := syscall.Wait4(0, nil, syscall.WNOHANG, nil)
+		if pid <= 0 {
+			return !errors.Is(err, unix.ECHILD)
+		}
+	}
+}
+
+// Launch returns at once, unless this process was started in order to become a task's command.
+// A program that calls Run must call this first of all.
+func Launch() {
+	dir := os.Getenv(envLaunchIn)
+	if dir == "" {
+		return
+	}
+	err := become(dir, os.Args[1:])
+	fmt.Fprintln(os.Stderr, "coppice:", err)
+	if errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
+		os.Exit(127) // These are a shell's codes.
+	}
+	os.Exit(126)
+}
+
+func become(dir string, args []string) error {
+	runtime.LockOSThread() // These settings are a thread's, and this may not be the one that was started with them.
+	err := errors.Join(
+		unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0),
+		unix.Prctl(unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0),
+		os.Chdir(dir), os.Setenv("PWD", dir), os.Unsetenv(envLaunchIn), os.Unsetenv(envIsolated),
+	)
+	if err != nil {
+		return err
+	}
+	program, err := exec.LookPath(args[0])
+	if err != nil {
+		return err
+	}
+	err = syscall.Exec(program, args, os.Environ())
+	if errors.Is(err, unix.ENOEXEC) { // As for execvp, a script needs no #! line.
+		err = syscall.Exec("/bin/sh", append([]string{"sh", program}, args[1:]...), os.Environ())
+	}
+	return fmt.Errorf("%s: %w", program, err)
+}

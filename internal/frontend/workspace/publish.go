@@ -1,0 +1,222 @@
+//go:build linux
+
+package workspace
+
+// There are three ways to publish, of which the first that fits is taken:
+//
+//	direct   One write has all the changes, with the bytes of small files.
+//	staged   The new entries are made in a hidden directory, and one write moves them into place.
+//	swapped  Even the moves are too many. They are made in a clone of the directory, and one write puts that in place.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/retry"
+)
+
+// maxAttempts bounds how often a task starts again because the tree has changed between its look and its write.
+const maxAttempts = 20
+
+// overtakenError is a refusal that a new look at the tree will either explain or get round.
+type overtakenError struct{ error }
+
+func overtaken(err error) error {
+	switch api.CodeOf(err) {
+	case api.Code_CONFLICT, api.Code_EXISTS, api.Code_NOT_FOUND, api.Code_NOT_DIRECTORY, api.Code_IS_DIRECTORY,
+		api.Code_NOT_EMPTY, api.Code_STALE, api.Code_EXPIRED:
+		return overtakenError{err}
+	}
+	return err
+}
+
+// publication is what lasts from one attempt to the next.
+type publication struct {
+	*task
+	top      *node
+	uploaded bool
+	stagedAt uint64 // The stage is complete in this version, unless it is 0.
+}
+
+// publish commits the task's changes, and returns their version.
+func (t *task) publish(ctx context.Context) (uint64, error) {
+	top, err := t.scan(ctx)
+	if err != nil {
+		return 0, err
+	}
+	p := &publication{task: t, top: top}
+	for attempt := 1; ; attempt++ {
+		version, err := p.attempt(ctx)
+		refusal, again := errors.AsType[overtakenError](err)
+		if !again {
+			return version, err
+		}
+		if attempt == maxAttempts || !retry.Sleep(ctx, time.Duration(attempt-1)*20*time.Millisecond) {
+			return 0, api.Errorf(api.Code_CONFLICT, "", "the directory keeps changing: %v", refusal.error)
+		}
+		t.leave()                                       // The collector may have taken the task for dead.
+		if errors.Is(refusal.error, api.Code_EXPIRED) { // The write lease has not outlasted a time without servers.
+			t.uploads.close()
+			t.uploads, p.uploaded = newUploader(t.Client), false
+		}
+	}
+}
+
+func (p *publication) attempt(ctx context.Context) (uint64, error) {
+	if err := p.checkStage(ctx); err != nil {
+		return 0, err
+	}
+	if err := p.begin(ctx); err != nil {
+		return 0, err
+	}
+	if !p.uploaded {
+		if err := p.uploads.uploadAll(ctx, p.work, p.top); err != nil {
+			return 0, overtaken(err)
+		}
+		p.uploaded = true
+	}
+	r, err := p.compare(ctx, p.top)
+	if err != nil {
+		return 0, err
+	}
+	changes, err := r.script(r.now, false)
+	if err != nil {
+		return 0, err
+	}
+	var write batch
+	if p.stagedAt != 0 {
+		write.add(guard(r.now, p.stagePath(), p.stagedAt, true))
+	}
+	write.add(changes.ops...)
+	write.add(p.step(r.now, "/", api.Task_PUBLISH))
+	switch {
+	case write.within(p.maxOps, 1):
+		return p.commit(ctx, write.ops...)
+	case p.stagedAt != 0:
+		return p.swap(ctx, r)
+	}
+	p.stagedAt, err = p.stage(ctx, p.top)
+	if err != nil {
+		return 0, overtaken(err)
+	}
+	return p.attempt(ctx)
+}
+
+// checkStage brings stagedAt up to date, since a guard fails if the directory has moved after its version.
+// It throws away a stage that is incomplete, or has been changed.
+func (p *publication) checkStage(ctx context.Context) error {
+	if p.top.staged == "" {
+		return nil
+	}
+	ref, stage, err := findDirectory(ctx, p.conn, p.root(), p.stagePath())
+	if err != nil && !client.Absent(err) {
+		return err
+	}
+	if err == nil && stage.GetChanged() <= p.stagedAt {
+		p.stagedAt = ref.GetVersion()
+		return nil
+	}
+	p.stagedAt = 0
+	for n := range p.top.all {
+		n.staged = ""
+	}
+	return p.abandon(ctx)
+}
+
+func (p *publication) commit(ctx context.Context, ops ...*api.Op) (uint64, error) {
+	if p.beforeCommit != nil {
+		p.beforeCommit()
+	}
+	outcome, err := p.conn.Apply(ctx, ops...)
+	if err != nil {
+		return 0, overtaken(err)
+	}
+	return outcome.GetVersion(), nil
+}
+
+// swap publishes by way of a clone. All entries get new ids, so it is refused while others are writing there.
+func (p *publication) swap(ctx context.Context, r *rebase) (uint64, error) {
+	draft := p.stagePath() + "/draft"
+	made, err := p.conn.Describe(ctx, guard(r.now, "/", r.now.GetVersion(), true),
+		guard(r.now, p.stagePath(), p.stagedAt, true), clone(r.now, "/", draft, false))
+	if err != nil {
+		return 0, overtaken(err)
+	}
+	base := &api.Ref{Id: made.GetEntry().GetId(), Path: made.GetPath(), Version: made.GetVersion()}
+	changes, err := r.script(base, true)
+	if err != nil {
+		return 0, err
+	}
+	complete, err := p.applyToDraft(ctx, draft, made.GetVersion(), changes.ops)
+	if err != nil {
+		return 0, overtaken(err)
+	}
+
+	now, err := p.locate(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if err := p.checkUntouched(ctx, r, now); err != nil {
+		return 0, overtaken(err)
+	}
+	dir := now.GetPath()
+	p.SwappedAt = []byte(dir)
+	if err := p.save(); err != nil {
+		return 0, err
+	}
+	replace := clone(nil, api.Beneath(dir, draft), dir, true)
+	replace.GetCopy().Seen = now.GetVersion()
+	return p.commit(ctx, guard(nil, api.Beneath(dir, draft), complete, true), replace,
+		p.step(nil, dir, api.Task_BEGIN), p.step(nil, dir, api.Task_PUBLISH))
+}
+
+// applyToDraft returns the version of its last write. Each is guarded by the one before, so that
+// an rm -r which passes through the draft cannot take files from the directory that it is to become.
+func (p *publication) applyToDraft(ctx context.Context, draft string, version uint64, ops []*api.Op) (uint64, error) {
+	for len(ops) > 0 {
+		var write batch
+		write.add(guard(p.root(), draft, version, true))
+		for len(ops) > 0 && (len(write.ops) == 1 || write.within(p.maxOps, 2)) {
+			write.add(ops[0])
+			ops = ops[1:]
+		}
+		outcome, err := p.conn.Apply(ctx, write.ops...)
+		if err != nil {
+			return 0, err
+		}
+		version = outcome.GetVersion()
+	}
+	return version, nil
+}
+
+// checkUntouched fails as CONFLICT if anything but the stage has changed since a rebase looked.
+func (p *publication) checkUntouched(ctx context.Context, r *rebase, now *api.Ref) error {
+	const text = "it changed while a task with too many changes for one write was being published"
+	dir := now.GetPath()
+	found, err := p.lookUp(ctx, now, []string{"/"})
+	if err != nil {
+		return err
+	}
+	before, after := r.has["/"], found["/"]
+	if dir != r.now.GetPath() || before.GetMode() != after.GetMode() ||
+		!proto.Equal(before.GetQuota(), after.GetQuota()) ||
+		!maps.EqualFunc(before.GetAttrs(), after.GetAttrs(), bytes.Equal) {
+		return api.Errorf(api.Code_CONFLICT, dir, text)
+	}
+	for d, err := range p.Client.Diff(ctx, p.Client.At(r.now.GetVersion()), p.Client.At(now.GetVersion()), dir) {
+		if err != nil {
+			return err
+		}
+		if d.GetPath() != dir && !api.Within(d.GetPath(), api.Beneath(dir, p.stagePath())) {
+			return api.Errorf(api.Code_CONFLICT, d.GetPath(), text)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,224 @@
+//go:build linux
+
+package workspace
+
+import (
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed of the random tests")
+	seeds     = flag.Uint64("seeds", 6, "how many seeds the random tests try")
+)
+
+// Commands set times before this one. Those that the clock gives differ from one copy to the next.
+const setTimesEnd = 1_000_000
+
+// snapshot describes all that is beneath a local directory, by path.
+func (r *rig) snapshot(dir string, owners bool) map[string]string {
+	all := map[string]string{}
+	r.ok(filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		r.ok(err)
+		var s unix.Stat_t
+		r.ok(unix.Lstat(path, &s))
+		text := fmt.Sprintf("%o", s.Mode)
+		if owners {
+			text += fmt.Sprintf(" %d:%d", s.Uid, s.Gid)
+		}
+		if s.Mtim.Sec < setTimesEnd {
+			text += fmt.Sprint(" @", s.Mtim.Sec)
+		}
+		switch s.Mode & unix.S_IFMT {
+		case unix.S_IFREG:
+			data, err := os.ReadFile(path)
+			r.ok(err)
+			text += fmt.Sprintf(" %d %.4x", len(data), sha256.Sum256(data))
+		case unix.S_IFLNK:
+			target, err := os.Readlink(path)
+			r.ok(err)
+			text += " " + target
+		}
+		all["."+path[len(dir):]] = text
+		return nil
+	}))
+	return all
+}
+
+func differences(got, want map[string]string) (lines string) {
+	all := maps.Clone(got)
+	maps.Copy(all, want)
+	for _, path := range slices.Sorted(maps.Keys(all)) {
+		if got[path] != want[path] {
+			lines += fmt.Sprintf("%s is %q, want %q\n", path, got[path], want[path])
+		}
+	}
+	return lines
+}
+
+// shell runs commands, of which some may fail.
+func (r *rig) shell(dir, script string) {
+	cmd := exec.Command("sh", "-c", "cd \"$0\" || exit\n"+script+"true", dir)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // No command can ask a question.
+	r.ok(cmd.Run())
+}
+
+// copyOf returns a copy of a local directory in which, as in the tree, no two names share a file.
+func (r *rig) copyOf(dir string) string {
+	to := filepath.Join(r.TempDir(), "copy")
+	r.ok(exec.Command("cp", "-a", "--no-preserve=links", dir, to).Run())
+	return to
+}
+
+// In these commands, FILE, DIR and ANY are entries that exist, NEW is a name that may, and N is a number.
+var (
+	changes = []string{
+		"echo N >NEW", "echo N >NEW", "echo N >>FILE", "seq N 30000 >NEW", "truncate -s N FILE",
+		"mkdir -p NEW", "mkdir -p NEW/a/b && echo N >NEW/a/c", "ln -sT /nowhere/N NEW",
+		"mv -T ANY NEW", "mv -T DIR NEW", "mv -T FILE NEW", "rm FILE", "rm -r ANY", "rm -r DIR && mkdir DIR",
+		"mv -T FILE NEW && echo N >FILE", "mv -T DIR t && mkdir DIR && mv -T t DIR/a", "chmod 700 ANY", "chmod 751 ANY",
+	}
+	// No serial order gives these the same result, if a rival changes one name of a file, or a directory's time.
+	loneChanges = []string{"touch -h -d @N ANY", "touch -h -d @N DIR", "ln -T FILE NEW", "mkfifo NEW.fifo"}
+	rootChanges = []string{"chown -h N:N ANY"}
+)
+
+// invent returns random commands that suit a local directory, having run them there.
+func (r *rig) invent(dice *rand.Rand, dir string, count int, forms []string) (script string) {
+	pick := func(from []string) string {
+		if len(from) == 0 {
+			return "none"
+		}
+		return from[dice.IntN(len(from))]
+	}
+	for range count {
+		var files, dirs, all []string
+		filepath.WalkDir(dir, func(path string, entry fs.DirEntry, _ error) error {
+			if path == dir || entry.Type() == fs.ModeNamedPipe {
+				return nil
+			}
+			path = path[len(dir)+1:]
+			all = append(all, path)
+			if entry.IsDir() {
+				dirs = append(dirs, path)
+			} else if entry.Type().IsRegular() {
+				files = append(files, path)
+			}
+			return nil
+		})
+		line := strings.NewReplacer(
+			"FILE", pick(files), "DIR", pick(dirs), "ANY", pick(all),
+			"NEW", pick(append(dirs, ".", "."))+"/"+pick([]string{"a", "b", "c", "d", "e"}),
+			"N", fmt.Sprint(dice.IntN(9999)),
+		).Replace(pick(forms)) + "\n"
+		r.shell(dir, line)
+		script += line
+	}
+	return script
+}
+
+// eachSeed runs a test with each way to publish, as root and not.
+func eachSeed(t *testing.T, test func(*rig, *rand.Rand, job)) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			j := job{MaxOps: []int{0, 30, 4}[seed%3], Unprivileged: seed%4 == 3}
+			test(newRig(t), rand.New(rand.NewPCG(seed, 0)), j)
+		})
+	}
+}
+
+// isTidy checks that no task has left its name or its stage in the tree.
+func (r *rig) isTidy() {
+	r.Helper()
+	for info, err := range r.client.List(r.Context(), "/", client.ListOptions{Recursive: true}) {
+		r.ok(err)
+		if strings.Contains(info.Name, ".coppice-run") {
+			r.Fatal(info.Name, "is left")
+		}
+	}
+	r.await("nothing is open", func() bool {
+		root, err := r.client.Stat(r.Context(), "/")
+		return err == nil && root.Open == 0
+	})
+}
+
+func TestWhatIsPublishedEqualsALocalCopy(t *testing.T) {
+	eachSeed(t, func(r *rig, dice *rand.Rand, j job) {
+		mounted := r.mount("/") + "/run"
+		local := r.copyOf(mounted)
+		forms := slices.Concat(changes, loneChanges)
+		if !j.Unprivileged {
+			forms = append(forms, rootChanges...)
+		}
+		for range 8 {
+			script := r.invent(dice, local, 20, forms)
+			r.start(script+"true", j).exits(0)
+			got, want := r.snapshot(mounted, !j.Unprivileged), r.snapshot(local, !j.Unprivileged)
+			if wrong := differences(got, want); wrong != "" {
+				r.Fatalf("after\n%s\n%s", script, wrong)
+			}
+			local = r.copyOf(local)
+		}
+		r.isTidy()
+	})
+}
+
+func TestRivalsGiveASerialOrderOrAConflict(t *testing.T) {
+	eachSeed(t, func(r *rig, dice *rand.Rand, j job) {
+		mounted := r.mount("/") + "/run"
+		r.shell(mounted, "for d in a b c d; do mkdir -p $d/a $d/b; echo 1 >$d/c; echo 2 >$d/a/c; done\n")
+		published := 0
+		for range 10 {
+			ours, theirs := r.copyOf(mounted), r.copyOf(mounted)
+			script, rival := r.invent(dice, ours, 3, changes), r.invent(dice, theirs, 3, changes)
+			j.PauseCommit = dice.IntN(2) == 0 // Then only the guards can notice the rival.
+			last := pause
+			if j.PauseCommit {
+				last = "true"
+			}
+			task := r.start(script+last, j).paused()
+			r.shell(mounted, rival)
+			r.await("the rival's files are finished", func() bool {
+				for range r.client.UnfinishedFiles(r.Context(), "/run") {
+					return false
+				}
+				return true
+			})
+			code, output := task.wait()
+
+			if code == 0 {
+				published++
+				r.shell(ours, rival)
+				r.shell(theirs, script)
+			} else if code != api.ExitCode(api.Code_CONFLICT) || !strings.Contains(output, "/run/") {
+				r.Fatalf("it exited with %d:\n%s", code, output)
+			}
+			got := r.snapshot(mounted, false)
+			wrong := differences(got, r.snapshot(theirs, false))
+			if wrong != "" && (code != 0 || !maps.Equal(got, r.snapshot(ours, false))) {
+				r.Fatalf("the task\n%sexited with %d beside\n%s\n%s", script, code, rival, wrong)
+			}
+		}
+		if published == 0 {
+			r.Fatal("every task met a conflict")
+		}
+		r.isTidy()
+	})
+}

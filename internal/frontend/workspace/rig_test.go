@@ -1,0 +1,320 @@
+//go:build linux
+
+package workspace
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/frontend/mount"
+	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+const (
+	envJob   = "WORKSPACE_TEST_JOB"
+	envApart = "WORKSPACE_TEST_APART"
+	// pause is a command that waits for running.wait.
+	pause = "echo paused; read _"
+)
+
+// job is what a child of the tests is to do.
+type job struct {
+	Servers []string
+	Spool   string
+	Command
+	MaxOps       int
+	PauseCommit  bool   // It pauses before its first try at the last write.
+	Unprivileged bool   // It runs as a user who needs a user namespace.
+	Mount        string // It only serves an ordinary mount of Path here.
+}
+
+func TestMain(m *testing.M) {
+	Launch()
+	if text := os.Getenv(envJob); text != "" {
+		var j job
+		json.Unmarshal([]byte(text), &j)
+		exit(j.do())
+	}
+	os.Setenv("GORACE", os.Getenv("GORACE")+" atexit_sleep_ms=0 halt_on_error=1")
+	leaveOthersMounts()
+	syscall.Umask(0o022)
+	os.Exit(m.Run())
+}
+
+func exit(err error) {
+	if err == nil {
+		os.Exit(0)
+	}
+	fmt.Fprintln(os.Stderr, err)
+	if code, ok := errors.AsType[ExitError](err); ok {
+		os.Exit(int(code))
+	}
+	os.Exit(api.ExitCode(err))
+}
+
+// leaveOthersMounts moves the tests to a namespace without the FUSE mounts of other packages' tests.
+// Each task would have a copy of those, which would put off their ends.
+func leaveOthersMounts() {
+	if os.Getenv(envApart) == "" {
+		attributes := &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
+		err := supervise(os.Args, envApart+"=1", attributes, catchSignals())
+		if _, ran := errors.AsType[ExitError](err); ran || err == nil {
+			exit(err)
+		}
+		return
+	}
+	table, _ := os.ReadFile("/proc/self/mountinfo")
+	for line := range strings.Lines(string(table)) {
+		if dir := strings.Fields(line)[4]; strings.Contains(line, " - fuse.") && !strings.HasPrefix(dir, "/proc/") {
+			unix.Unmount(dir, unix.MNT_DETACH)
+		}
+	}
+}
+
+func waitForTest() {
+	fmt.Println("paused")
+	os.Stdin.Read(make([]byte, 1))
+}
+
+func (j job) do() error {
+	if !Isolated() && j.Mount == "" {
+		return Isolate()
+	}
+	ctx := context.Background()
+	c, err := client.Dial(ctx, client.Config{Servers: j.Servers, Timeout: 2 * time.Minute})
+	if err != nil {
+		return err
+	}
+	if j.Mount != "" {
+		m, err := mount.Start(ctx, j.Mount, mount.Config{Client: c, Root: j.Path, Spool: j.Spool})
+		if err != nil {
+			return err
+		}
+		waitForTest()
+		return m.Stop()
+	}
+	config := Config{Client: c, Spool: j.Spool, maxOps: j.MaxOps, beforeCommit: func() {
+		if j.PauseCommit {
+			j.PauseCommit = false
+			waitForTest()
+		}
+	}}
+	_, err = Run(ctx, config, j.Command)
+	return err
+}
+
+// rig is a tree with the directory /run.
+type rig struct {
+	*testing.T
+	cluster *servertest.Cluster
+	client  *client.Client
+	spool   string
+}
+
+func newRig(t *testing.T) *rig {
+	t.Parallel()
+	r := &rig{T: t, spool: t.TempDir()}
+	r.needKernel(&syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}, "redirect_dir=on,metacopy=on")
+	r.cluster = servertest.Start(t, 1)
+	r.client = r.cluster.Client()
+	r.committed(r.client.Mkdir(t.Context(), "/run", client.MkdirOptions{}))
+	return r
+}
+
+// needKernel skips the test unless mount(8) can make an overlay in such a namespace, and there is FUSE.
+func (r *rig) needKernel(namespace *syscall.SysProcAttr, options string) {
+	probe := exec.Command("sh", "-ec", `exec 3<>/dev/fuse; mkdir l u w
+		mount -n -t overlay probe -o "volatile,$0,lowerdir=l,upperdir=u,workdir=w" l`, options)
+	probe.Dir, probe.SysProcAttr = r.TempDir(), namespace
+	if info, err := os.Stat("/dev/fuse"); err != nil || info.Mode()&os.ModeDevice == 0 {
+		r.Skip("no FUSE here:", err)
+	}
+	if output, err := probe.CombinedOutput(); err != nil {
+		r.Skipf("this user may not mount FUSE and overlayfs here: %v: %s", err, output)
+	}
+}
+
+// asUser makes a process that has this id, and the tests' access to files.
+func asUser(id int) *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{
+		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS,
+		UidMappings: []syscall.SysProcIDMap{{ContainerID: id, HostID: os.Geteuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{ContainerID: id, HostID: os.Getegid(), Size: 1}},
+	}
+}
+
+func (r *rig) ok(err error) {
+	r.Helper()
+	if err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) committed(_ uint64, err error) {
+	r.Helper()
+	r.ok(err)
+}
+
+func (r *rig) put(path, text string) {
+	r.Helper()
+	r.committed(r.client.Put(r.Context(), path, []byte(text), client.PutOptions{Replace: true, Parents: true}))
+}
+
+func (r *rig) move(from, to string) {
+	r.Helper()
+	r.committed(r.client.Move(r.Context(), from, to, client.MoveOptions{}))
+}
+
+// has checks all the files beneath a directory, each given as "path=text".
+func (r *rig) has(dir, want string) {
+	r.Helper()
+	var got []string
+	for info, err := range r.client.List(r.Context(), dir, client.ListOptions{Recursive: true}) {
+		r.ok(err)
+		if info.Kind == api.Kind_FILE {
+			data, _, err := r.client.ReadFile(r.Context(), api.Join(dir, info.Name))
+			r.ok(err)
+			got = append(got, info.Name+"="+strings.TrimSpace(string(data)))
+		}
+	}
+	if !slices.Equal(got, strings.Fields(want)) {
+		r.Fatalf("%s has %q, want %q", dir, got, want)
+	}
+}
+
+func (r *rig) await(what string, done func() bool) {
+	r.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.Fatal("gave up waiting until", what)
+		}
+	}
+}
+
+// kept returns the only work in the spool, once no process holds it.
+func (r *rig) kept(state State) string {
+	r.Helper()
+	var all []Summary
+	r.await("the work is "+string(state), func() bool {
+		all, _ = List(r.spool)
+		return len(all) == 1 && all[0].State == state
+	})
+	return all[0].Work
+}
+
+// publish tries again while a child that another test is starting has a copy of the work's lock.
+func (r *rig) publish(work string, again Again) (result Result, err error) {
+	r.await("the work is free", func() bool {
+		result, err = Publish(r.Context(), Config{Client: r.client}, work, again)
+		return !errors.Is(err, api.Code_BUSY)
+	})
+	return result, err
+}
+
+// running is a child of the tests.
+type running struct {
+	*rig
+	cmd    *exec.Cmd
+	in     io.WriteCloser
+	out    *bufio.Reader
+	stderr bytes.Buffer
+}
+
+// start runs a script as a task, by default in /run.
+func (r *rig) start(script string, j job) *running {
+	r.Helper()
+	j.Servers, j.Spool, j.Args = r.cluster.Addresses, r.spool, []string{"sh", "-c", script}
+	if j.Path == "" {
+		j.Path = "/run"
+	}
+	text, _ := json.Marshal(j)
+	p := &running{rig: r, cmd: exec.Command(self)}
+	p.cmd.Env, p.cmd.Dir, p.cmd.Stderr = append(os.Environ(), envJob+"="+string(text)), "/", &p.stderr
+	if j.Unprivileged {
+		r.needKernel(asUser(0), "userxattr")
+		p.cmd.SysProcAttr = asUser(1000)
+	}
+	p.in, _ = p.cmd.StdinPipe()
+	out, _ := p.cmd.StdoutPipe()
+	p.out = bufio.NewReader(out)
+	r.ok(p.cmd.Start())
+	r.Cleanup(p.kill)
+	return p
+}
+
+func (p *running) kill() {
+	p.cmd.Process.Kill()
+	p.cmd.Wait()
+}
+
+func (p *running) paused() *running {
+	p.Helper()
+	if line, err := p.out.ReadString('\n'); line != "paused\n" {
+		p.kill()
+		p.Fatalf("it has not paused: %q, %v\n%s", line, err, &p.stderr)
+	}
+	return p
+}
+
+// wait lets the child go on to its end, and returns its exit code and all that it has printed.
+func (p *running) wait() (int, string) {
+	io.WriteString(p.in, "\n\n")
+	out, _ := io.ReadAll(p.out)
+	p.cmd.Wait()
+	return p.cmd.ProcessState.ExitCode(), string(out) + p.stderr.String()
+}
+
+func (p *running) exits(want int, saying ...string) {
+	p.Helper()
+	code, output := p.wait()
+	if code != want || slices.ContainsFunc(saying, func(text string) bool { return !strings.Contains(output, text) }) {
+		p.Fatalf("it exited with %d, want %d and %q:\n%s", code, want, saying, output)
+	}
+}
+
+// mount returns an ordinary mount of a directory, which another process serves.
+func (r *rig) mount(path string) string {
+	dir := r.TempDir()
+	p := r.start("", job{Mount: dir, Command: Command{Path: path}}).paused()
+	r.Cleanup(func() { unix.Unmount(dir, unix.MNT_DETACH); p.kill() })
+	return dir
+}
+
+func (r *rig) collect() {
+	r.ok(r.client.Call(r.Context(), func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		stream, err := api.NewAdminClient(conn).Collect(ctx, &api.CollectRequest{})
+		for err == nil {
+			_, err = stream.Recv()
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	}))
+}
+
+func (r *rig) storedBytes() (bytes int64) {
+	for object, err := range fakestoretest.Open(r, r.cluster.Store.Config).List(r.Context(), "", "") {
+		r.ok(err)
+		bytes += object.Size
+	}
+	return bytes
+}

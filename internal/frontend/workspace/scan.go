@@ -1,0 +1,241 @@
+//go:build linux
+
+package workspace
+
+// The upper layer, as the kernel's Documentation/filesystems/overlayfs.rst describes it:
+//
+//	a character device 0/0       the name has been removed (a whiteout)
+//	a directory that is opaque   it is new, whatever had the name before
+//	any other directory          it is merged with the lower one, if there is one
+//	a file that is a metacopy    it has the bytes of the lower file
+//	a redirect on either         the lower one had this name, or this path from the top
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// node is an entry of the upper layer. Its paths start from the task's directory.
+type node struct {
+	path     string
+	mode     uint32 // This has the type too.
+	uid, gid uint32
+	rdev     uint64
+	size     int64
+	mtime    int64
+	xattrs   map[string]string
+	children []*node
+
+	slot   string     // This is the path that its name had in the task's version. It is empty in a new directory.
+	former *api.Entry // This was there, if anything was.
+	origin string     // It is the entry that had this path, changed or moved. A new entry has none.
+	source *api.Entry // This is that entry.
+
+	edits  []*api.Edit // These make a large file, once it is uploaded.
+	staged string      // It has been made at this path, in the stage.
+}
+
+func (n *node) is(kind uint32) bool { return n.mode&unix.S_IFMT == kind }
+func (n *node) isDir() bool         { return n.is(unix.S_IFDIR) }
+func (n *node) isWhiteout() bool    { return n.is(unix.S_IFCHR) && n.rdev == 0 }
+func (n *node) isNew() bool         { return n.origin == "" && !n.isWhiteout() }
+func (n *node) isLarge() bool       { return n.is(unix.S_IFREG) && n.size > api.MaxInline }
+func (n *node) inPlace() bool       { return n.origin != "" && n.origin == n.slot }
+
+// rewrites reports whether n is new content for a file, which then keeps its id and its locks.
+func (n *node) rewrites() bool {
+	return n.isNew() && n.is(unix.S_IFREG) && n.former.GetKind() == api.Kind_FILE
+}
+
+// all yields n and all beneath it, each directory before what is in it.
+func (n *node) all(yield func(*node) bool) { n.visit(yield) }
+
+func (n *node) visit(yield func(*node) bool) bool {
+	return yield(n) && !slices.ContainsFunc(n.children, func(child *node) bool { return !child.visit(yield) })
+}
+
+func (w *work) overlayXattr(name string) string {
+	if w.Unprivileged {
+		return "user.overlay." + name
+	}
+	return "trusted.overlay." + name
+}
+
+// isUsersXattr reports whether an extended attribute is one that is published.
+func isUsersXattr(name string) bool {
+	return strings.HasPrefix(name, "user.") && !strings.HasPrefix(name, "user.overlay.")
+}
+
+// sized makes a call that tells how much room it needs.
+func sized(call func([]byte) (int, error)) (string, error) {
+	size, err := call(nil)
+	if err != nil || size == 0 {
+		return "", err
+	}
+	room := make([]byte, size)
+	size, err = call(room)
+	return string(room[:max(size, 0)]), err
+}
+
+func getXattr(path, name string) (string, error) {
+	return sized(func(room []byte) (int, error) { return unix.Lgetxattr(path, name, room) })
+}
+
+func readXattrs(path string) (map[string]string, error) {
+	names, err := sized(func(room []byte) (int, error) { return unix.Llistxattr(path, room) })
+	if err != nil || names == "" {
+		return nil, err
+	}
+	all := map[string]string{}
+	for name := range strings.SplitSeq(strings.TrimSuffix(names, "\x00"), "\x00") {
+		all[name], err = getXattr(path, name)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+// readNode describes one entry. Its origin is where overlayfs would look, given the origin of its directory.
+func (w *work) readNode(path, name, dirOrigin string) (*node, error) {
+	var s unix.Stat_t
+	if err := unix.Lstat(w.upper()+path, &s); err != nil {
+		return nil, &os.PathError{Op: "lstat", Path: w.upper() + path, Err: err}
+	}
+	xattrs, err := readXattrs(w.upper() + path)
+	if err != nil {
+		return nil, &os.PathError{Op: "getxattr", Path: w.upper() + path, Err: err}
+	}
+	n := &node{
+		path: path, mode: s.Mode, uid: s.Uid, gid: s.Gid, rdev: s.Rdev, size: s.Size, mtime: s.Mtim.Nano(),
+		xattrs: xattrs,
+	}
+	if dirOrigin != "" {
+		n.slot = api.Join(dirOrigin, name)
+	}
+	_, metacopy := xattrs[w.overlayXattr("metacopy")]
+	redirect := xattrs[w.overlayXattr("redirect")]
+	switch {
+	case !n.isDir() && !metacopy, xattrs[w.overlayXattr("opaque")] == "y":
+	case strings.HasPrefix(redirect, "/"):
+		n.origin = redirect
+	case redirect != "" && dirOrigin != "":
+		n.origin = api.Join(dirOrigin, redirect)
+	default:
+		n.origin = n.slot
+	}
+	if metacopy && n.origin == "" {
+		return nil, api.Errorf(api.Code_INTERNAL, path, "overlayfs has not recorded where its bytes are")
+	}
+	return n, nil
+}
+
+// scan reads the layer a level at a time, and looks up what each entry covers in the task's version.
+func (t *task) scan(ctx context.Context) (*node, error) {
+	top, err := t.readNode("/", "", "/")
+	if err != nil {
+		return nil, err
+	}
+	for level := []*node{top}; len(level) > 0; {
+		if err := t.resolve(ctx, level); err != nil {
+			return nil, err
+		}
+		var reading errgroup.Group
+		reading.SetLimit(8)
+		for _, n := range level {
+			if n.isDir() {
+				reading.Go(func() error { return t.readChildren(n) })
+			}
+		}
+		if err := reading.Wait(); err != nil {
+			return nil, err
+		}
+		var next []*node
+		for _, n := range level {
+			next = append(next, n.children...)
+		}
+		level = next
+	}
+	return top, nil
+}
+
+func (t *task) readChildren(dir *node) error {
+	entries, err := os.ReadDir(t.upper() + dir.path)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		n, err := t.readNode(api.Join(dir.path, entry.Name()), entry.Name(), dir.origin)
+		if err != nil {
+			return err
+		}
+		if t.Unprivileged && dir.mode&unix.S_ISGID != 0 {
+			n.gid = dir.gid // The kernel could not pass on a group that it was not shown.
+		}
+		dir.children = append(dir.children, n)
+	}
+	return nil
+}
+
+func (t *task) resolve(ctx context.Context, level []*node) error {
+	var paths []string
+	for _, n := range level {
+		paths = append(paths, n.slot, n.origin)
+	}
+	found, err := t.lookUp(ctx, t.ref(), paths)
+	if err != nil {
+		return err
+	}
+	for _, n := range level {
+		n.former, n.source = found[n.slot], found[n.origin]
+		kind := api.Kind_FILE
+		if n.isDir() {
+			kind = api.Kind_DIRECTORY
+		}
+		if n.origin != "" && n.source.GetKind() != kind {
+			if !n.isDir() || !n.inPlace() {
+				path := api.Beneath(string(t.Path), n.origin)
+				return api.Errorf(api.Code_NOT_FOUND, path, "the task's %s is made from it", n.path[1:])
+			}
+			n.origin, n.source = "", nil
+		}
+		if t.Unprivileged && (n.inPlace() || n.rewrites()) {
+			n.uid, n.gid = uint32(ownerOf(n.former, api.UIDAttr)), uint32(ownerOf(n.former, api.GIDAttr))
+		}
+	}
+	return nil
+}
+
+// lookUp returns the entries at paths from a directory, in its Ref's version. Those that are empty or absent have none.
+func (t *task) lookUp(ctx context.Context, dir *api.Ref, paths []string) (map[string]*api.Entry, error) {
+	slices.Sort(paths)
+	paths = slices.DeleteFunc(slices.Compact(paths), func(path string) bool { return path == "" })
+	found := map[string]*api.Entry{}
+	for part := range slices.Chunk(paths, 1000) {
+		full := make([]string, len(part))
+		for i, path := range part {
+			full[i] = api.Beneath(dir.GetPath(), path)
+		}
+		infos, err := t.Client.At(dir.GetVersion()).StatAll(ctx, full)
+		if err != nil {
+			return nil, err
+		}
+		for i, info := range infos {
+			if info.Err == nil {
+				found[part[i]] = info.Entry
+			} else if !client.Absent(info.Err) && !errors.Is(info.Err, api.Code_NOT_DIRECTORY) {
+				return nil, info.Err
+			}
+		}
+	}
+	return found, nil
+}

@@ -1,0 +1,127 @@
+//go:build linux
+
+package workspace
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+const parallelWrites = 8
+
+// errDisturbed says that another client has removed or changed the stage.
+var errDisturbed = api.Errorf(api.Code_CONFLICT, "", "another client has disturbed what the task had staged")
+
+func (t *task) stagePath() string { return "/" + api.StageName(t.Name) }
+
+// sender commits operations in as many writes as it takes. With one at a time, they are applied in order.
+type sender struct {
+	*task
+	ctx   context.Context
+	group *errgroup.Group
+	batch
+}
+
+func (t *task) newSender(ctx context.Context, parallel int) *sender {
+	s := &sender{task: t}
+	s.group, s.ctx = errgroup.WithContext(ctx)
+	s.group.SetLimit(parallel)
+	return s
+}
+
+// send keeps the operations of one call in one write.
+func (s *sender) send(ops ...*api.Op) {
+	s.add(ops...)
+	if !s.within(s.maxOps, 4) {
+		s.flush()
+	}
+}
+
+func (s *sender) flush() {
+	ops := s.ops
+	s.batch = batch{}
+	if len(ops) > 0 {
+		s.group.Go(func() error {
+			_, err := s.conn.Apply(s.ctx, ops...)
+			return err
+		})
+	}
+}
+
+func (s *sender) wait() error {
+	s.flush()
+	return s.group.Wait()
+}
+
+func (t *task) sendAll(ctx context.Context, parallel int, ops []*api.Op) error {
+	s := t.newSender(ctx, parallel)
+	for _, op := range ops {
+		s.send(op)
+	}
+	return s.wait()
+}
+
+// stage makes all new entries in a hidden directory, from which one move brings a new directory with all that is in it.
+// It returns a version in which the stage is complete.
+func (t *task) stage(ctx context.Context, top *node) (uint64, error) {
+	base := t.root()
+	top.staged = t.stagePath()
+	mkdir := &api.Mkdir{Path: top.staged, Metadata: &api.Metadata{Mode: new(uint32(0o700))}}
+	first := []*api.Op{{Base: base, Op: &api.Op_Mkdir{Mkdir: mkdir}}}
+	var files []*node
+	var last []*api.Op
+	for dir := range top.all {
+		for _, n := range dir.children {
+			switch {
+			case !n.isNew():
+				continue
+			case dir.isNew():
+				n.staged = api.Join(dir.staged, path.Base(n.path))
+			default:
+				n.staged = fmt.Sprintf("%s/%d", top.staged, len(first)+len(files))
+			}
+			if !n.isDir() {
+				files = append(files, n)
+				continue
+			}
+			ops, _ := t.create(n, base, n.staged, false) // It reads nothing for a directory.
+			first = append(first, ops...)
+			last = append(last, update(base, n.staged, &api.Metadata{MtimeNs: &n.mtime}))
+		}
+	}
+	if err := t.sendAll(ctx, 1, first); err != nil {
+		return 0, err
+	}
+
+	s := t.newSender(ctx, parallelWrites)
+	for _, n := range files {
+		ops, err := t.create(n, base, n.staged, false)
+		if err != nil || s.ctx.Err() != nil {
+			return 0, errors.Join(err, s.wait(), ctx.Err())
+		}
+		together := min(len(ops), 2) // The further patches of a huge file may not fit in the same write.
+		s.send(ops[:together]...)
+		last = append(last, ops[together:]...)
+	}
+	if err := s.wait(); err != nil {
+		return 0, err
+	}
+	if err := t.sendAll(ctx, parallelWrites, last); err != nil {
+		return 0, err
+	}
+
+	ref, stage, err := findDirectory(ctx, t.conn, base, top.staged)
+	if err != nil {
+		return 0, err
+	}
+	if stage.GetFiles() != uint64(len(files)) || stage.GetDirectories() != uint64(len(first)-1) {
+		return 0, errDisturbed
+	}
+	return ref.GetVersion(), nil
+}

@@ -1,0 +1,378 @@
+//go:build linux
+
+package workspace
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
+)
+
+// farewell bounds the wait for a write that only tidies up, or that may settle a doubt.
+const farewell = 10 * time.Second
+
+// Config is what every task needs.
+type Config struct {
+	Client *client.Client
+	Spool  string // This local directory holds the work.
+	Logger *slog.Logger
+
+	// Only tests set these.
+	maxOps       int
+	beforeCommit func()
+}
+
+// task is some work, and this process's dealings with the servers about it.
+type task struct {
+	Config
+	*work
+	conn    *conn.Conn
+	uploads *uploader
+
+	mu    sync.Mutex
+	place *api.Ref // This is where the directory was last found.
+	lease *conn.ClaimLease
+}
+
+func newTask(config Config, w *work) *task {
+	config.maxOps = cmp.Or(config.maxOps, api.MaxOps)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	c := config.Client
+	return &task{Config: config, work: w, conn: c.Internal().Conn, uploads: newUploader(c), place: w.ref()}
+}
+
+// Command says what Run is to do.
+type Command struct {
+	Path          string // The command starts in this directory of the tree, and may change what is in it.
+	Args          []string
+	PublishFailed bool // The work is published even if the command fails.
+}
+
+// Result says where and when a task was published.
+type Result struct {
+	Path    string
+	Version uint64
+}
+
+// Run runs a command, and publishes its work. The process must be one that Isolate has started. The context bounds only
+// the start. If the command fails the error has an ExitError, and if work is left it is a KeptError.
+func Run(starting context.Context, config Config, command Command) (Result, error) {
+	signals := catchSignals()
+	c := config.Client.Internal().Conn
+	ref, root, err := findDirectory(starting, c, nil, command.Path)
+	if err != nil {
+		return Result{}, err
+	}
+	defer c.PinLater(ref.GetVersion())()
+	w, err := newWork(config.Spool, record{
+		Tree: c.Tree(), Name: rand.Uint64() | 1, ID: ref.GetId(), Path: []byte(command.Path), Version: ref.GetVersion(),
+		Command: command.Args, State: Running, Unprivileged: inUserNamespace(), UnsyncedIn: bootID(),
+	})
+	if err != nil {
+		return Result{}, err
+	}
+	t := newTask(config, w)
+	defer t.close()
+
+	begun := make(chan error, 1)
+	go func() { begun <- t.begin(starting) }()
+	v, err := t.mountView(starting, root)
+	if err = cmp.Or(<-begun, err, w.shareLock()); err != nil {
+		v.close()
+		return Result{}, errors.Join(err, t.discard())
+	}
+
+	ctx := context.WithoutCancel(starting)
+	running, ended := context.WithCancel(ctx)
+	var helpers sync.WaitGroup
+	helpers.Go(func() { t.tend(running) })
+	helpers.Go(func() { t.uploads.follow(running, w) })
+	failure := runCommand(v.start, command.Args, signals)
+
+	ctx, stop := untilSignal(ctx, signals)
+	defer stop()
+	wanted := failure == nil || command.PublishFailed
+	if wanted {
+		err = v.freeze(ctx, t.Logger)
+	}
+	ended()
+	helpers.Wait()
+	v.close()
+
+	w.State = Ready
+	if failure != nil || err != nil {
+		w.State = Failed
+	}
+	if !wanted || err != nil {
+		return Result{}, t.giveUp(errors.Join(failure, err))
+	}
+	_ = w.save() // A full disk must not keep the work from being published.
+	result, err := t.finish(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	return result, failure
+}
+
+// Again says how to publish work that was kept.
+type Again struct {
+	// Force lays the work over the newest version, so that it wins every conflict. What it displaces goes to the trash.
+	Force bool
+	Path  string // With Force, this directory takes the place of the task's own.
+}
+
+// Publish publishes work that was kept, unless that has happened already. The Result then has no version.
+func Publish(ctx context.Context, config Config, dir string, again Again) (Result, error) {
+	t, err := openTask(config, dir)
+	if err != nil {
+		return Result{}, err
+	}
+	defer t.close()
+	if t.State == Published {
+		return Result{Path: string(t.Path)}, t.conclude()
+	}
+	err = t.abandon(ctx) // No earlier attempt can land after this.
+	switch {
+	case errors.Is(err, errPublished):
+		return Result{Path: t.root().GetPath()}, t.conclude()
+	case err != nil && !errors.Is(err, api.Code_STALE):
+		return Result{}, t.keep(err)
+	case !again.Force && t.UnsyncedIn != "" && t.UnsyncedIn != bootID():
+		const text = "the machine stopped before the work was on its disk, so files may be damaged"
+		return Result{}, t.keep(api.Errorf(api.Code_CONFLICT, "", text))
+	}
+	if again.Force {
+		base, path := t.root(), "/"
+		if again.Path != "" {
+			base, path = nil, again.Path
+		}
+		ref, _, err := findDirectory(ctx, t.conn, base, path)
+		if err != nil {
+			return Result{}, t.keep(t.explain(err))
+		}
+		t.place = ref
+		t.setRef(ref)
+		if err := t.save(); err != nil {
+			return Result{}, err
+		}
+	}
+	defer t.conn.PinLater(t.Version)()
+	return t.finish(ctx)
+}
+
+// Drop discards work that was kept. It reports whether that had been published after all.
+func Drop(ctx context.Context, config Config, dir string) (published bool, err error) {
+	t, err := openTask(config, dir)
+	if err != nil {
+		return false, err
+	}
+	defer t.close()
+	err = t.abandon(ctx)
+	if t.State == Published || errors.Is(err, errPublished) {
+		return true, t.conclude()
+	}
+	if api.CodeOf(err).Transient() {
+		return false, err
+	}
+	return false, t.remove()
+}
+
+func openTask(config Config, dir string) (*task, error) {
+	w, err := openWork(dir)
+	if err != nil {
+		return nil, err
+	}
+	if w.Tree != config.Client.Internal().Conn.Tree() {
+		w.close()
+		return nil, api.Errorf(api.Code_INVALID, dir, "it belongs to another tree")
+	}
+	return newTask(config, w), nil
+}
+
+func (t *task) close() {
+	t.uploads.close()
+	if t.lease != nil {
+		t.conn.LeaveLease(t.lease)
+	}
+	t.work.close()
+}
+
+// findDirectory looks a directory up in the newest version. The base may be nil.
+func findDirectory(ctx context.Context, c *conn.Conn, base *api.Ref, path string) (*api.Ref, *api.Entry, error) {
+	stats, err := c.Stat(ctx, &api.Stat{Base: base, Paths: []string{path}, AsIs: true})
+	if err != nil {
+		return nil, nil, err
+	}
+	found := stats.GetFound()[0]
+	if found.GetError() != nil {
+		return nil, nil, found.GetError()
+	}
+	entry := found.GetEntry()
+	if entry.GetKind() != api.Kind_DIRECTORY {
+		return nil, nil, api.Errorf(api.Code_NOT_DIRECTORY, path, "")
+	}
+	return &api.Ref{Id: entry.GetId(), Path: cmp.Or(found.GetPath(), path), Version: stats.GetVersion()}, entry, nil
+}
+
+func (t *task) root() *api.Ref {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.place
+}
+
+// locate returns where the task's directory is in the newest version.
+func (t *task) locate(ctx context.Context) (*api.Ref, error) {
+	ref, _, err := findDirectory(ctx, t.conn, t.root(), "/")
+	if err != nil {
+		return nil, err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.place = ref
+	return ref, nil
+}
+
+// errPublished is the servers' word that an earlier attempt has landed.
+var errPublished = errors.New("workspace: the task has published already")
+
+func (t *task) step(base *api.Ref, path string, step api.Task_Step) *api.Op {
+	return &api.Op{Base: base, Op: &api.Op_Task{Task: &api.Task{Path: path, Name: t.Name, Step: step}}}
+}
+
+// takeStep commits a step of the task, and operations that cannot fail as EXISTS.
+func (t *task) takeStep(ctx context.Context, ops ...*api.Op) error {
+	_, err := t.conn.Apply(ctx, ops...)
+	if errors.Is(err, api.Code_EXISTS) {
+		return errPublished
+	}
+	return err
+}
+
+// begin puts the task's name on its directory, unless it is there under a lease that lasts.
+func (t *task) begin(ctx context.Context) error {
+	if t.lease != nil && !t.conn.Ended(t.lease) {
+		return nil
+	}
+	t.leave()
+	lease, err := t.conn.JoinLease(ctx)
+	if err != nil {
+		return err
+	}
+	op := t.step(t.root(), "/", api.Task_BEGIN)
+	op.GetTask().Lease = lease.ID()
+	if err := t.takeStep(ctx, op); err != nil {
+		t.conn.LeaveLease(lease)
+		return err
+	}
+	t.lease = lease
+	return nil
+}
+
+// leave has the next begin commit.
+func (t *task) leave() {
+	if t.lease != nil {
+		t.conn.LeaveLease(t.lease)
+		t.lease = nil
+	}
+}
+
+// tend begins again after the client has been cut off. It also keeps the directory's Ref fresh, since
+// servers can follow a move only while it is in the history. What fails is tried again, and at last by finish.
+func (t *task) tend(ctx context.Context) {
+	for retry.Sleep(ctx, 5*time.Second) {
+		_, _ = t.locate(ctx)
+		_ = t.begin(ctx)
+	}
+}
+
+// abandon takes the task's name and its stage out of the tree, or fails with errPublished.
+func (t *task) abandon(ctx context.Context) error {
+	t.leave()
+	abandon := t.step(t.root(), "/", api.Task_ABANDON)
+	err := t.takeStep(ctx, abandon, removeAll(t.root(), t.stagePath(), 0))
+	if errors.Is(err, api.Code_NOT_FOUND) || errors.Is(err, api.Code_DENIED) {
+		err = t.takeStep(ctx, abandon)
+	}
+	if !errors.Is(err, api.Code_STALE) || t.SwappedAt == nil {
+		return err
+	}
+	there := t.takeStep(ctx, t.step(nil, string(t.SwappedAt), api.Task_ABANDON))
+	if there == nil || client.Absent(there) {
+		return err
+	}
+	return there
+}
+
+func (t *task) briefly(do func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(t.conn.Context(), farewell)
+	defer cancel()
+	return do(ctx)
+}
+
+// discard ends a task that has done nothing.
+func (t *task) discard() error {
+	_ = t.briefly(t.abandon) // Otherwise the collector does it.
+	return t.remove()
+}
+
+// giveUp ends a task that is not to be published now.
+func (t *task) giveUp(cause error) error {
+	if entries, err := os.ReadDir(t.upper()); err == nil && len(entries) == 0 {
+		return errors.Join(cause, t.discard())
+	}
+	_ = t.briefly(t.abandon) // Otherwise the collector does it.
+	return t.keep(cause)
+}
+
+// finish publishes the work and removes it, or else keeps it.
+func (t *task) finish(ctx context.Context) (Result, error) {
+	version, err := t.publish(ctx)
+	if err != nil && !errors.Is(err, errPublished) {
+		answer := t.briefly(t.abandon)
+		if answer == nil && errors.Is(err, api.Code_UNKNOWN) {
+			err = api.Errorf(api.Code_UNAVAILABLE, "", "a write went unanswered, and has been called off")
+		}
+		if !errors.Is(answer, errPublished) {
+			return Result{}, t.keep(t.explain(err))
+		}
+	}
+	if err := t.conclude(); err != nil {
+		t.Logger.Warn("the task is published, but its local files could not be removed", "error", err)
+	}
+	return Result{Path: t.root().GetPath(), Version: version}, nil
+}
+
+func (t *task) explain(err error) error {
+	if errors.Is(err, api.Code_STALE) {
+		return api.Errorf(api.Code_CONFLICT, t.root().GetPath(), "the task's directory has been removed or replaced")
+	}
+	return err
+}
+
+// conclude cleans up after a task that is published. The servers may forget that only once the record says so.
+func (t *task) conclude() error {
+	t.State = Published
+	var forgetting sync.WaitGroup
+	defer forgetting.Wait()
+	if t.save() == nil {
+		forget := t.step(t.root(), "/", api.Task_FORGET)
+		if t.SwappedAt != nil {
+			forget = t.step(nil, string(t.SwappedAt), api.Task_FORGET)
+		}
+		forgetting.Go(func() { // If this fails, the entry only stays a little larger.
+			_ = t.briefly(func(ctx context.Context) error { return t.takeStep(ctx, forget) })
+		})
+	}
+	forgetting.Go(t.uploads.close)
+	return t.remove()
+}

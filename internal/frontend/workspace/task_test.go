@@ -1,0 +1,224 @@
+//go:build linux
+
+package workspace
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// ways has limits under which the tasks of these tests are published directly, staged, and swapped.
+var ways = map[string]int{"direct": 0, "staged": 20, "swapped": 2}
+
+// bulk is a command that makes too many operations for 20, and no file.
+const bulk = "mkdir bulk; (cd bulk; mkdir $(seq 30)); "
+
+func TestRebase(t *testing.T) {
+	t.Parallel()
+	put := func(path string) func(*rig) { return func(r *rig) { r.put(path, "rival") } }
+	for name, c := range map[string]struct {
+		script   string
+		rival    func(*rig)
+		conflict string
+		want     string
+	}{
+		"beside":    {"echo 2 >d/g", put("/run/d/h"), "", "run/d/f=1 run/d/g=2 run/d/h=rival"},
+		"mkdir -p":  {"mkdir -p e/e; echo 2 >e/e/g", put("/run/e/e/h"), "", "run/d/f=1 run/e/e/g=2 run/e/e/h=rival"},
+		"mv":        {"mv d e", put("/run/d/h"), "", "run/e/f=1 run/e/h=rival"},
+		"rm d/*":    {"rm d/*", put("/run/d/h"), "", "run/d/h=rival"},
+		"moved":     {"rm -r d; echo 2 >g", func(r *rig) { r.move("/run", "/moved") }, "", "moved/g=2"},
+		"rm -r":     {"rm -r d; echo 2 >g", put("/run/d/h"), "/run/d has been changed", "run/d/f=1 run/d/h=rival"},
+		"mv, rm -r": {"mv d/f g; rm -r d", put("/run/d/h"), "/run/d has been changed", "run/d/f=1 run/d/h=rival"},
+		"remade":    {"rm -r d; mkdir d", put("/run/d/h"), "/run/d has been changed", "run/d/f=1 run/d/h=rival"},
+		"one name":  {"echo 2 >g", put("/run/g"), "/run/g has been made", "run/d/f=1 run/g=rival"},
+		"one file":  {"echo 2 >>d/f", put("/run/d/f"), "/run/d/f has been changed", "run/d/f=rival"},
+	} {
+		for way, maxOps := range ways {
+			t.Run(name+"/"+way, func(t *testing.T) {
+				r := newRig(t)
+				r.put("/run/d/f", "1")
+				task := r.start(bulk+c.script, job{MaxOps: maxOps, PauseCommit: true}).paused()
+				c.rival(r)
+				if c.conflict == "" {
+					task.exits(0)
+				} else {
+					task.exits(5, c.conflict, r.spool)
+				}
+				r.has("/", c.want)
+				r.isTidy()
+			})
+		}
+	}
+}
+
+func TestATaskSeesOneVersionAtTheMountsPaths(t *testing.T) {
+	t.Parallel()
+	for name, j := range map[string]job{"root": {}, "user": {Unprivileged: true}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.put("/lab/input", "old")
+			r.put("/lab/run/f", "1")
+			dir := r.mount("/lab")
+			j.Path = "/lab/run"
+			task := r.start(pause+"; cat "+dir+"/input >"+dir+"/run/copy; pwd -P >where; ! touch ../other", j).paused()
+			r.put("/lab/input", "new")
+			task.exits(0, "Read-only")
+			r.has("/lab", "input=new run/copy=old run/f=1 run/where="+dir+"/run")
+		})
+	}
+}
+
+func TestATaskInTheRoot(t *testing.T) {
+	r := newRig(t)
+	for _, maxOps := range ways {
+		r.start("rm -rf bulk; "+bulk+"printf x >>f", job{MaxOps: maxOps, Command: Command{Path: "/"}}).exits(0)
+	}
+	r.has("/", "f=xxx")
+}
+
+func TestARunningTaskKeepsItsDirectory(t *testing.T) {
+	r := newRig(t)
+	task := r.start("echo 1 >f; "+pause, job{}).paused()
+	_, err := r.client.RemoveAll(t.Context(), "/run", client.Guarded{LookFirst: true})
+	if !errors.Is(err, client.ErrBusy) {
+		t.Fatal("removing it gave", err)
+	}
+	r.committed(r.client.RemoveAll(t.Context(), "/run", client.Guarded{Force: true}))
+	task.exits(5, "has been removed")
+
+	r.put("/other/f", "loses")
+	_, err = r.publish(r.kept(Ready), Again{Force: true, Path: "/other"})
+	r.ok(err)
+	r.has("/", "other/f=1")
+}
+
+func TestAFailedCommand(t *testing.T) {
+	r := newRig(t)
+	r.start("exit 9", job{}).exits(9) // It leaves nothing to keep.
+	r.start("echo 1 >a; exit 42", job{}).exits(42, r.spool)
+	r.has("/run", "")
+	_, err := r.publish(r.kept(Failed), Again{})
+	r.ok(err)
+
+	r.start("echo 2 >b; kill $$", job{}).exits(128 + 15)
+	_, err = Drop(t.Context(), Config{Client: r.client}, r.kept(Failed))
+	r.ok(err)
+
+	r.start("echo 3 >log; exit 3", job{Command: Command{PublishFailed: true}}).exits(3)
+	r.has("/run", "a=1 log=3")
+	if left, _ := os.ReadDir(r.spool); len(left) > 0 {
+		t.Fatal("the spool still has", left)
+	}
+}
+
+func TestSignalsReachTheCommand(t *testing.T) {
+	r := newRig(t)
+	task := r.start("trap 'echo 1 >f; exit 0' TERM; echo paused; while :; do sleep 0.05; done", job{}).paused()
+	r.ok(task.cmd.Process.Signal(unix.SIGTERM))
+	task.exits(0)
+	r.has("/run", "f=1")
+}
+
+func TestWritersThatOutliveTheCommandAreWaitedFor(t *testing.T) {
+	r := newRig(t)
+	r.start("(sleep 0.3; echo 1 >orphan) & setsid sh -c 'sleep 0.6; echo 2' >daemon &", job{}).exits(0)
+	r.has("/run", "daemon=2 orphan=1")
+}
+
+func TestAQuotaLosesNothing(t *testing.T) {
+	r := newRig(t)
+	r.committed(r.client.Begin().SetQuota("/run", client.Quota{Entries: 10}).Commit(t.Context()))
+	r.start(bulk+"echo 1 >f", job{MaxOps: 20}).exits(12, r.spool)
+	r.has("/", "")
+	r.isTidy()
+	r.committed(r.client.Begin().SetQuota("/run", client.Quota{}).Commit(t.Context()))
+	_, err := r.publish(r.kept(Ready), Again{})
+	r.ok(err)
+	r.has("/run", "f=1")
+}
+
+func TestAKilledTaskIsCollectedAndCanBePublished(t *testing.T) {
+	r := newRig(t)
+	r.start(bulk+"echo 1 >f", job{MaxOps: 20, PauseCommit: true}).paused().kill()
+	if shown, err := os.ReadDir(r.mount("/run")); err != nil || len(shown) > 0 {
+		t.Fatal("a mount shows", shown, err)
+	}
+	r.await("the task counts as dead", func() bool {
+		info, err := r.client.Stat(t.Context(), "/run")
+		return err == nil && info.Writer == nil
+	})
+	r.collect()
+	r.isTidy()
+	_, err := r.publish(r.kept(Ready), Again{})
+	r.ok(err)
+	r.has("/run", "f=1")
+}
+
+// The process dies between its commit and the answer, and somebody removes what it has published.
+func TestWorkInDoubtIsNotPublishedTwice(t *testing.T) {
+	t.Parallel()
+	for way, maxOps := range ways {
+		t.Run(way, func(t *testing.T) {
+			r := newRig(t)
+			r.start(bulk+"echo 1 >f; "+pause, job{}).paused().kill()
+			work := r.kept(Killed)
+			var task *task
+			r.await("the work is free", func() bool {
+				task, _ = openTask(Config{Client: r.cluster.Client(), maxOps: maxOps}, work)
+				return task != nil
+			})
+			r.committed(task.publish(t.Context()))
+			task.close()
+			r.committed(r.client.Remove(t.Context(), "/run/f", client.RemoveOptions{}))
+
+			if result, err := r.publish(work, Again{Force: true}); err != nil || result.Version != 0 {
+				t.Fatal("publishing again gave", result, err)
+			}
+			r.has("/", "")
+		})
+	}
+}
+
+func TestAMoveKeepsTheEntryAndAttributesArePublished(t *testing.T) {
+	r := newRig(t)
+	r.put("/run/in/large", strings.Repeat("x", 1<<20))
+	attrs := map[string][]byte{api.XattrPrefix + "user.old": []byte("=1"), "s3.tag": []byte("stays")}
+	r.committed(r.client.Begin().Update("/run/in/large", client.Metadata{Attrs: attrs}).Commit(t.Context()))
+	before, err := r.client.Stat(t.Context(), "/run/in/large")
+	r.ok(err)
+
+	task := r.start("mv in/large moved; echo /proc/$$/cwd/moved; "+pause, job{})
+	path, _ := task.out.ReadString('\n')
+	path = strings.TrimSpace(path)
+	r.ok(errors.Join(unix.Removexattr(path, "user.old"), unix.Setxattr(path, "user.new", nil, 0)))
+	task.exits(0)
+
+	after, err := r.client.Stat(t.Context(), "/run/moved")
+	r.ok(err)
+	if string(after.Id) != string(before.Id) || len(after.Attrs) != 2 ||
+		string(after.Attrs[api.XattrPrefix+"user.new"]) != "=" || string(after.Attrs["s3.tag"]) != "stays" {
+		t.Fatalf("%v has become %v", before.Entry, after.Entry)
+	}
+}
+
+func TestLargeFilesUploadWhileTheCommandRuns(t *testing.T) {
+	r := newRig(t)
+	local, before := filepath.Join(t.TempDir(), "f"), r.storedBytes()
+	later := "; echo edit | dd of=f conv=notrunc; truncate -s 30M f; cp f " + local
+	task := r.start("head -c 9M /dev/urandom >f; "+pause+later, job{}).paused()
+	r.await("a chunk is stored", func() bool { return r.storedBytes() > before+chunkSize })
+	task.exits(0)
+	got, _, err := r.client.ReadFile(t.Context(), "/run/f")
+	r.ok(err)
+	if want, _ := os.ReadFile(local); string(got) != string(want) {
+		t.Fatal("the file has other bytes than the command left")
+	}
+}

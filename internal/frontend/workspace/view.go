@@ -1,0 +1,205 @@
+//go:build linux
+
+package workspace
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/frontend/mount"
+)
+
+const (
+	mountFlags = unix.MS_NOSUID | unix.MS_NODEV
+	// askMounts bounds the wait for the machine's mounts to say what they show.
+	askMounts = 20 * time.Second
+)
+
+// view is what a command sees: a pinned mount of the whole tree, with an overlay on the task's directory.
+type view struct {
+	start   string // The command starts here.
+	overlay string
+	tree    string
+}
+
+// mountView mounts the view, in the work's directory and over the machine's ordinary mounts. Close it even if it fails.
+func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
+	var v view
+	if !Isolated() {
+		return v, errors.New("workspace: the process has no mount namespace of its own")
+	}
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
+		return v, fmt.Errorf("a task needs root, or user namespaces in which it may mount: %w", err)
+	}
+	ordinary := t.ordinaryMounts()
+	if err := t.imitate(root); err != nil {
+		return v, fmt.Errorf("%s cannot hold a task's files, so give --spool: %w", t.Spool, err)
+	}
+	tree, scratch := filepath.Join(t.dir, "tree"), filepath.Join(t.dir, "overlay")
+	if err := errors.Join(os.Mkdir(tree, 0o700), os.Mkdir(scratch, 0o700)); err != nil {
+		return v, err
+	}
+	_, err := mount.Start(ctx, tree, mount.Config{
+		Client: t.Client, At: t.Version, Logger: t.Logger, AllowOther: !t.Unprivileged, OwnAll: t.Unprivileged,
+	})
+	if err != nil {
+		return v, fmt.Errorf("a task needs FUSE: %w", err)
+	}
+	v.tree = tree
+	v.overlay = filepath.Join(tree, string(t.Path))
+	v.start = v.overlay
+	if err := t.mountOverlay(v.overlay, scratch); err != nil {
+		return v, fmt.Errorf("a task needs overlayfs, and a --spool on a local disk: %s: %w", t.Spool, err)
+	}
+	return v, v.cover(ordinary, string(t.Path))
+}
+
+// imitate gives the top of the layer the metadata of the task's directory, since overlayfs shows the former's.
+func (t *task) imitate(root *api.Entry) error {
+	top := t.upper()
+	probe := t.overlayXattr("probe") // Without such attributes overlayfs would go on, and record less.
+	err := errors.Join(unix.Setxattr(top, probe, nil, 0), unix.Removexattr(top, probe))
+	if !t.Unprivileged {
+		err = errors.Join(err, os.Chown(top, ownerOf(root, api.UIDAttr), ownerOf(root, api.GIDAttr)))
+	}
+	for key, value := range root.GetAttrs() {
+		if name, ok := strings.CutPrefix(key, api.XattrPrefix); ok && isUsersXattr(name) {
+			text := strings.TrimPrefix(string(value), api.XattrLead)
+			err = errors.Join(err, unix.Setxattr(top, name, []byte(text), 0))
+		}
+	}
+	mtime := time.Unix(0, root.GetMtimeNs())
+	return errors.Join(err, unix.Chmod(top, root.GetMode()), os.Chtimes(top, mtime, mtime))
+}
+
+// ownerOf returns the owner or the group that a mount shows for an entry.
+func ownerOf(e *api.Entry, attr string) int {
+	if id, err := strconv.ParseUint(string(e.GetAttrs()[attr]), 10, 32); err == nil {
+		return int(id)
+	}
+	if attr == api.UIDAttr {
+		return os.Getuid()
+	}
+	return os.Getgid()
+}
+
+func (t *task) mountOverlay(lower, scratch string) error {
+	// Only publishing makes work durable, so the command's syncs are skipped. The kernel lets only root
+	// have a move or a chmod recorded without a copy of the bytes.
+	options := "volatile,index=off,redirect_dir=on,metacopy=on"
+	if t.Unprivileged {
+		options = "volatile,index=off,userxattr"
+	}
+	for name, path := range map[string]string{"lowerdir": lower, "upperdir": t.upper(), "workdir": scratch} {
+		fd, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0) // A path could have commas and colons.
+		if err != nil {
+			return err
+		}
+		defer unix.Close(fd)
+		options += fmt.Sprintf(",%s=/proc/self/fd/%d", name, fd)
+	}
+	return unix.Mount("coppice-run", lower, "overlay", mountFlags, options)
+}
+
+// ordinaryMount is a live mount of the same tree.
+type ordinaryMount struct {
+	dir  string
+	path string // It shows this directory of the tree.
+}
+
+// ordinaryMounts asks each of the machine's mounts what it shows. It returns them in order of their directories.
+func (t *task) ordinaryMounts() []ordinaryMount {
+	table, _ := os.ReadFile("/proc/self/mountinfo")
+	unescape := strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
+	silent := map[string]bool{}
+	for line := range strings.Lines(string(table)) {
+		if strings.Contains(line, " - fuse.coppice ") {
+			silent[unescape.Replace(strings.Split(line, " ")[4])] = true
+		}
+	}
+	answers := make(chan ordinaryMount, len(silent))
+	for dir := range silent {
+		go func() { answers <- ordinaryMount{dir, placeOf(dir, t.Tree)} }()
+	}
+	var found []ordinaryMount
+	for late := time.After(askMounts); len(silent) > 0; {
+		select {
+		case m := <-answers:
+			delete(silent, m.dir)
+			if m.path != "" {
+				found = append(found, m)
+			}
+		case <-late:
+			for dir := range silent {
+				t.Logger.Warn("a mount does not answer, so the task's view is not shown there", "dir", dir)
+			}
+			clear(silent)
+		}
+	}
+	slices.SortFunc(found, func(a, b ordinaryMount) int { return cmp.Compare(a.dir, b.dir) })
+	return found
+}
+
+// placeOf returns the path in a tree that a local directory shows, or "".
+func placeOf(dir, tree string) string {
+	answer, _ := getXattr(dir, mount.PlaceXattr) // Another user's mount refuses, and a pinned one has no answer.
+	if path, ok := strings.CutPrefix(answer, tree+"\x00"); ok && api.CheckPath(path) == nil {
+		return path
+	}
+	return ""
+}
+
+// cover shows the view in the place of the ordinary mounts. The command starts in the one that this process was
+// started in, or else in the first that has the task's directory.
+func (v *view) cover(mounts []ordinaryMount, path string) error {
+	here, _ := unix.Getwd()
+	for _, m := range mounts {
+		if err := unix.Mount(filepath.Join(v.tree, m.path), m.dir, "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
+			if !api.Within(path, m.path) {
+				continue // The token may not read what that mount shows.
+			}
+			return fmt.Errorf("showing the task's view on %s: %w", m.dir, err)
+		}
+		if api.Within(path, m.path) && (v.start == v.overlay || api.Within(here, m.dir)) {
+			v.start = filepath.Join(m.dir, strings.TrimPrefix(path, m.path))
+		}
+	}
+	return nil
+}
+
+// freeze waits for what the command has left running, such as the gzip of >(gzip >out), and then makes the overlay
+// read-only. The kernel refuses that while any file is open for writing.
+func (v *view) freeze(ctx context.Context, log *slog.Logger) error {
+	slow := time.AfterFunc(3*time.Second, func() { log.Warn("waiting for processes that the command has left") })
+	defer slow.Stop()
+	for {
+		if !hasOrphans() {
+			err := unix.Mount("", v.overlay, "", mountFlags|unix.MS_REMOUNT|unix.MS_RDONLY, "")
+			if !errors.Is(err, unix.EBUSY) {
+				return os.NewSyscallError("remount", err)
+			}
+		}
+		if !retry.Sleep(ctx, 10*time.Millisecond) {
+			return errors.New("interrupted while processes of the command were still running")
+		}
+	}
+}
+
+// close takes the view out of the work's directory. Its other mounts end with the namespace.
+func (v *view) close() {
+	for v.tree != "" && unix.Unmount(v.tree, unix.MNT_DETACH) == nil { // The overlay of "/" is on the same directory.
+	}
+}

@@ -1,0 +1,236 @@
+//go:build linux
+
+package workspace
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/durable"
+	"github.com/coppicefs/coppice/internal/base/filelock"
+)
+
+// State says how far a task has come.
+type State string
+
+// The states.
+const (
+	Running   State = "running"
+	Killed    State = "killed" // Its record says that it is running, and no process holds it.
+	Failed    State = "failed" // Its command has failed.
+	Ready     State = "ready"  // Its command has succeeded.
+	Published State = "published"
+)
+
+const recordName = "task.json"
+
+// record is what a later process needs in order to publish a task's work. Paths are bytes, as they need not be UTF-8.
+type record struct {
+	Tree    string
+	Name    uint64
+	ID      []byte // These three are the Ref of the directory that the task saw.
+	Path    []byte
+	Version uint64
+	Command []string
+	State   State
+	// Unprivileged says that the layer was made in a user namespace, where all files seem to be the user's.
+	Unprivileged bool
+	// UnsyncedIn names the boot whose page cache may hold some of the layer. It is empty once all is on the disk.
+	UnsyncedIn string
+	// SwappedAt is where a write was sent that replaces the task's directory, and so gives that another id.
+	SwappedAt []byte
+}
+
+// work is a task's local directory, which one process holds at a time.
+type work struct {
+	record
+	dir  string
+	lock *os.File
+}
+
+func (w *work) upper() string { return filepath.Join(w.dir, "files") }
+
+func (w *work) ref() *api.Ref { return &api.Ref{Id: w.ID, Path: string(w.Path), Version: w.Version} }
+
+func (w *work) setRef(ref *api.Ref) {
+	w.ID, w.Path, w.Version = ref.GetId(), []byte(ref.GetPath()), ref.GetVersion()
+}
+
+func bootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without /proc no task can start.
+	return strings.TrimSpace(string(id))
+}
+
+func lockWork(dir string) (*work, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := filelock.Take(lock); err != nil {
+		_ = lock.Close()
+		return nil, api.Errorf(api.Code_BUSY, dir, "its task, or a process that the task left, is running: %v", err)
+	}
+	return &work{dir: dir, lock: lock}, nil
+}
+
+func newWork(spool string, r record) (*work, error) {
+	dir := filepath.Join(spool, fmt.Sprintf("task-%016x", r.Name))
+	if err := os.MkdirAll(filepath.Join(dir, "files"), 0o700); err != nil {
+		return nil, err
+	}
+	w, err := lockWork(dir)
+	if err != nil {
+		return nil, err
+	}
+	w.record = r
+	if err := w.save(); err != nil {
+		defer w.close()
+		return nil, errors.Join(err, w.remove())
+	}
+	return w, nil
+}
+
+func readRecord(dir string) (r record, err error) {
+	text, err := os.ReadFile(filepath.Join(dir, recordName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return r, err
+	}
+	if json.Unmarshal(text, &r) != nil || r.Name == 0 || len(r.ID) != api.IDSize {
+		return r, api.Errorf(api.Code_NOT_FOUND, dir, "it is not the work of a task")
+	}
+	return r, nil
+}
+
+func openWork(dir string) (*work, error) {
+	w, err := lockWork(dir)
+	if err != nil {
+		return nil, err
+	}
+	w.record, err = readRecord(dir)
+	if err != nil {
+		w.close()
+		return nil, err
+	}
+	return w, nil
+}
+
+// close leaves the lock to any process of the command that is still running.
+func (w *work) close() { _ = w.lock.Close() }
+
+// shareLock has the command inherit the lock, so that work is not published while a stray process writes to it.
+func (w *work) shareLock() error {
+	const outOfTheWay = 100 // Scripts choose lower numbers for their own descriptors.
+	_, err := unix.FcntlInt(w.lock.Fd(), unix.F_DUPFD, outOfTheWay)
+	return os.NewSyscallError("fcntl", err)
+}
+
+// save replaces the record. That is made durable only if the layer is, since most tasks never need either again.
+func (w *work) save() error {
+	name := filepath.Join(w.dir, recordName)
+	text, err := json.Marshal(w.record)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(name+".new", text, 0o600); err != nil {
+		return err
+	}
+	if w.UnsyncedIn != "" {
+		return os.Rename(name+".new", name)
+	}
+	if err := syncPath(name + ".new"); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(name+".new", name), durable.SyncDir(w.dir), durable.SyncDir(filepath.Dir(w.dir)))
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(durable.Sync(file), file.Close())
+}
+
+// keep makes the work outlast a power cut, and returns the error that says where it is.
+func (w *work) keep(cause error) error {
+	var syncing errgroup.Group
+	syncing.SetLimit(64)
+	err := filepath.WalkDir(w.upper(), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && (entry.IsDir() || entry.Type().IsRegular()) {
+			syncing.Go(func() error { return syncPath(path) })
+		}
+		return err
+	})
+	if errors.Join(err, syncing.Wait()) == nil && w.UnsyncedIn == bootID() {
+		w.UnsyncedIn = ""
+	}
+	_ = w.save() // On a full disk the former record stays, and serves too.
+	return &KeptError{Work: w.dir, Files: w.upper(), Cause: cause}
+}
+
+// remove takes the record last, so that work which is half removed can still be dropped. It cannot be published.
+func (w *work) remove() error {
+	doomed := w.upper() + ".doomed"
+	if err := os.Rename(w.upper(), doomed); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.RemoveAll(doomed); err != nil {
+		return err
+	}
+	return os.RemoveAll(w.dir)
+}
+
+// KeptError says that a task's work is still on the local disk.
+type KeptError struct {
+	Work  string // This is for Publish and Drop.
+	Files string // This directory has the files that the task wrote.
+	Cause error
+}
+
+func (e *KeptError) Error() string { return fmt.Sprintf("%v\nthe work is kept in %s", e.Cause, e.Work) }
+func (e *KeptError) Unwrap() error { return e.Cause }
+
+// Summary describes a task's work.
+type Summary struct {
+	Work    string
+	Path    string
+	State   State
+	Command []string
+}
+
+// List returns the work in a spool that this user may read.
+func List(spool string) ([]Summary, error) {
+	entries, err := os.ReadDir(spool)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var all []Summary
+	for _, entry := range entries {
+		dir := filepath.Join(spool, entry.Name())
+		r, err := readRecord(dir)
+		if err != nil {
+			continue
+		}
+		if r.State == Running {
+			if w, err := lockWork(dir); err == nil {
+				r.State = Killed
+				w.close()
+			}
+		}
+		all = append(all, Summary{Work: dir, Path: string(r.Path), State: r.State, Command: r.Command})
+	}
+	return all, nil
+}

@@ -1,0 +1,30 @@
+# Workspaces: `coppice run`
+
+## The problem
+
+On a mount each call that changes a name waits for a commit, and Linux has the calls in one directory take turns. On the hostile store, with the mount of 0fba283,
+unpacking 1,000 files took 121 s, a venv 219 s and 100 SQLite transactions 65 s. A conda environment was half made after 13 minutes. No tuning gets a call below one PUT,
+so the acknowledgement has to move: to the exit of a command. That also gives a pipeline outputs that appear whole or not at all.
+
+A prototype of 231 lines, overlayfs over a pinned mount, took 0.5–0.7 s, 5.2–6.3 s and 0.5–0.6 s for those three, against 0.05, 3.4–5.3 and 0.4–0.6 s on the local disk.
+It failed if the directory had moved, copied a moved input, left its stage behind after a crash, and could not tell whether a write in doubt had landed.
+
+## Decisions
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| How are conflicts found? | The client compares ids and change versions with the newest version, and guards its write with that. | Guards with the task's own version. They fail once the directory has moved, name only one path, and make two tasks that both run `mkdir -p out` conflict. |
+| How does `rm -r` see a task? | As a named writer of the directory, through a small operation of its own, `Task`. | A `Save` on a directory: nearly every rule of a save is about bytes. A marker file: it would be in every listing. |
+| Did a write in doubt land? | The same write marks the task as published, in that record. `ABANDON` either learns that or fences the write. | The reply cache, which forgets, and knows only the first client. Comparing trees, which is a guess once others have written. |
+| Where do outputs wait? | Nowhere, if one write of 4 MiB holds them. Otherwise in a hidden directory within the task's, which the collector removes if the task dies. | A stage at the top of the tree, where a token may have no rights. The trash, which expires by itself but cannot add several writes to one directory. |
+| And over 10,000 operations? | They go to a clone, which replaces the directory. Ids change, and it is refused beside other writers. | Larger writes: the bound is what keeps one client from holding up the committer. |
+| What of processes that outlive the command? | Its process group is waited for, and then a remount as read-only proves that no file is open for writing. | Killing them, which would publish half of `>(gzip >out)` with exit 0. Waiting for all, which any daemon would make endless. |
+| Which mount has the paths? | Each is asked, by an extended attribute, for its tree and its root. | The table of mounts, which knows neither. |
+| Are the command's syncs obeyed? | No (`volatile`). Work is synced when it is kept, and the record knows if the machine stopped before that. | Obeying them: an unmount of overlayfs then syncs the whole local file system. |
+
+Only the prototype and the chosen design were built. The other options were rejected by argument.
+
+## Wrong guesses
+
+- A killed task left its command running, in one of the first three tries. The signal for a parent's death belongs to a thread, and a Go program may exec from any.
+  The launcher now sets it again on the thread that execs.
