@@ -1083,8 +1083,10 @@ type Patch struct {
 	Start isPatch_Start `protobuf_oneof:"start"`
 	// With to_trash: the item is a draft, since more edits follow than fit in one write. A draft is
 	// unfinished, and its entry has 0 for changed.
-	Draft         bool  `protobuf:"varint,22,opt,name=draft" json:"draft,omitempty"`
-	Save          *Save `protobuf:"bytes,25,opt,name=save" json:"save,omitempty"` // not with to_trash
+	Draft bool  `protobuf:"varint,22,opt,name=draft" json:"draft,omitempty"`
+	Save  *Save `protobuf:"bytes,25,opt,name=save" json:"save,omitempty"` // not with to_trash
+	// With from_file: the sender's name as a writer. If this is set, any other writer there makes the item unfinished.
+	OwnWriter     uint64 `protobuf:"fixed64,26,opt,name=own_writer,json=ownWriter" json:"own_writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1226,6 +1228,13 @@ func (x *Patch) GetSave() *Save {
 		return x.Save
 	}
 	return nil
+}
+
+func (x *Patch) GetOwnWriter() uint64 {
+	if x != nil {
+		return x.OwnWriter
+	}
+	return 0
 }
 
 type isPatch_Start interface {
@@ -1545,6 +1554,7 @@ type Patched struct {
 	BaseContent   uint64      `protobuf:"fixed64,5,opt,name=base_content,json=baseContent" json:"base_content,omitempty"` // goes with base into the next patch: a fingerprint of the content that base stands for, or 0
 	Result        Save_Result `protobuf:"varint,6,opt,name=result,enum=coppice.Save_Result" json:"result,omitempty"`      // of a save
 	TrashId       string      `protobuf:"bytes,7,opt,name=trash_id,json=trashId" json:"trash_id,omitempty"`               // of the item that the edits made, if they went straight to the trash
+	FromPart      bool        `protobuf:"varint,8,opt,name=from_part,json=fromPart" json:"from_part,omitempty"`           // Patch.from_file had a writer beside Patch.own_writer; a draft does not remember that
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1626,6 +1636,13 @@ func (x *Patched) GetTrashId() string {
 		return x.TrashId
 	}
 	return ""
+}
+
+func (x *Patched) GetFromPart() bool {
+	if x != nil {
+		return x.FromPart
+	}
+	return false
 }
 
 type Move struct {
@@ -2495,7 +2512,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\x06Upload\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +
-	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\xc9\x03\n" +
+	"\x06chunks\x18\x02 \x03(\v2\x0e.coppice.ChunkR\x06chunks\"\xe8\x03\n" +
 	"\x05Patch\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12#\n" +
 	"\x05edits\x18\x02 \x03(\v2\r.coppice.EditR\x05edits\x12-\n" +
@@ -2513,7 +2530,9 @@ const file_api_write_proto_rawDesc = "" +
 	"\n" +
 	"from_draft\x18\x18 \x01(\tH\x00R\tfromDraft\x12\x14\n" +
 	"\x05draft\x18\x16 \x01(\bR\x05draft\x12!\n" +
-	"\x04save\x18\x19 \x01(\v2\r.coppice.SaveR\x04saveB\a\n" +
+	"\x04save\x18\x19 \x01(\v2\r.coppice.SaveR\x04save\x12\x1d\n" +
+	"\n" +
+	"own_writer\x18\x1a \x01(\x06R\townWriterB\a\n" +
 	"\x05start\"\xda\x01\n" +
 	"\x04Edit\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
@@ -2535,7 +2554,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\x04R\x06length\"\xcf\x01\n" +
+	"\x06length\x18\x04 \x01(\x04R\x06length\"\xec\x01\n" +
 	"\aPatched\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x18\n" +
@@ -2543,7 +2562,8 @@ const file_api_write_proto_rawDesc = "" +
 	"\x06unseen\x18\x04 \x01(\bR\x06unseen\x12!\n" +
 	"\fbase_content\x18\x05 \x01(\x06R\vbaseContent\x12,\n" +
 	"\x06result\x18\x06 \x01(\x0e2\x14.coppice.Save.ResultR\x06result\x12\x19\n" +
-	"\btrash_id\x18\a \x01(\tR\atrashId\"\x7f\n" +
+	"\btrash_id\x18\a \x01(\tR\atrashId\x12\x1b\n" +
+	"\tfrom_part\x18\b \x01(\bR\bfromPart\"\x7f\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x18\n" +

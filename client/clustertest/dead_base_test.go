@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 	"github.com/coppicefs/coppice/internal/server/servertest"
@@ -27,6 +28,13 @@ func TestAFileThatIsMadeFromAnEditOfAPartIsNotWhole(t *testing.T) {
 			w := openWriter(t, c, from)
 			ok(t, second(w.WriteAt([]byte("edit"), 0)))
 			ok(t, second(w.SaveTo(c.Begin(), to, client.SaveOptions{Replace: true})))
+		},
+		"replace beside a live writer": func(from, to string) {
+			if info, _ := c.Stat(ctx, from); info.GetUnfinished() {
+				servertest.LiveWriter(t, c, from) // It must not hide the dead one.
+			}
+			whole := &write.Destination{Path: to, Whole: true}
+			ok(t, second(edit(servertest.LiveWriter(t, c, from)).SaveTo(ctx, whole, finishing)))
 		},
 		"win": func(from, to string) {
 			h := edit(servertest.LiveWriter(t, c, from))
@@ -56,6 +64,45 @@ func TestAFileThatIsMadeFromAnEditOfAPartIsNotWhole(t *testing.T) {
 			}
 			save(from, from+" copy")
 			wantUnfinished(t, c, from+" copy", dead)
+		}
+	}
+}
+
+// In these two cases the handle builds the item itself. Its own name in the file's entry does not count.
+func TestAnItemThatIsBuiltOverALiveWritersPartIsNotWhole(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1), t.Context()
+	root := cluster.Client()
+	for name, displace := range map[string]func(*write.Handle, *saboteur, string){
+		"overtaken": func(h *write.Handle, s *saboteur, path string) {
+			s.arm(false)
+			wantCode(t, second(h.Save(ctx, write.SaveOptions{})), client.ErrUnknown)
+			must(t)(root.Put(ctx, path, []byte("other"), client.PutOptions{Replace: true, Force: true}))
+		},
+		"many edits": func(h *write.Handle, _ *saboteur, path string) {
+			must(t)(root.Remove(ctx, path, client.RemoveOptions{Force: true}))
+			ok(t, second(h.Save(ctx, write.SaveOptions{})))
+			for i := range int64(25_000) {
+				ok(t, h.WriteAt(ctx, []byte("x"), 10+2*i))
+			}
+		},
+	} {
+		for _, part := range []string{"none", "another's", "copied in"} {
+			path, s := "/"+name+", "+part, new(saboteur)
+			put(t, root, path)
+			if part == "another's" {
+				servertest.LiveWriter(t, root, path)
+			}
+			h := servertest.LiveWriter(t, dialWith(t, cluster, s.use), path)
+			ok(t, h.WriteAt(ctx, []byte("edit"), 0))
+			displace(h, s, path)
+			saved, err := h.Save(ctx, write.SaveOptions{Stage: api.Save_FINISHED, Partial: part == "copied in"})
+			ok(t, err)
+			must(t)(root.RestoreTrash(ctx, saved.TrashID, path+" item"))
+			info, err := root.Stat(ctx, path+" item")
+			if err != nil || info.GetUnfinished() != (part != "none") {
+				t.Errorf("%s: unfinished is %v: %v", path, info.GetUnfinished(), err)
+			}
 		}
 	}
 }

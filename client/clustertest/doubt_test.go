@@ -9,6 +9,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -134,6 +135,31 @@ func TestAFirstSaveInDoubtCanBeMadeLongAfterTheOutage(t *testing.T) {
 	forgetOutcomes(t, cluster)
 	for _, ending := range endings {
 		ending()
+	}
+}
+
+// The save that made a log is in doubt, and the log is rotated. Its writer knows no id by which to find it.
+func TestAFirstSaveInDoubtMakesNoSecondFileAfterAMove(t *testing.T) {
+	known.Bug(t)
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
+	root := cluster.Client()
+	for _, dir := range []string{"/kept", "/forgotten"} {
+		must(t)(root.Mkdir(ctx, dir, client.MkdirOptions{}))
+		s := new(saboteur)
+		w := openWriter(t, dialWith(t, cluster, s.use), dir+"/log")
+		ok(t, second(w.Append([]byte("line"))))
+		saveInDoubt(t, w, s, false)
+		must(t)(root.Move(ctx, dir+"/log", dir+"/log.1", client.MoveOptions{}))
+		if dir == "/kept" {
+			kept, err := w.Keep(t.TempDir(), client.Metadata{})
+			ok(t, errors.Join(err, w.Close(), second(root.Resave(ctx, kept, ""))))
+		} else {
+			forgetOutcomes(t, cluster)
+			ok(t, second(w.Sync()))
+		}
+		if got := filesIn(t, root, dir); got != "log.1=line" {
+			t.Errorf("%s has %q", dir, got)
+		}
 	}
 }
 

@@ -146,13 +146,26 @@ func (e *Editor) PatchToTrash(op *api.Patch, path string, start *Entry, copied m
 		file.setOwnership(start.rewrittenOwnership())
 		file = e.attached(e.updated(start, file))
 	}
-	if op.GetUnfinished() || op.GetDraft() {
+	if op.GetUnfinished() || op.GetDraft() || FromPart(op, start) {
 		file.setNameless(1)
 	}
 	if op.GetDraft() {
 		file.Changed = 0
 	}
 	return e.itemFrom(file, op, path, copied)
+}
+
+// FromPart reports whether a patch to the trash names its own writer, and starts from a file that has another.
+func FromPart(op *api.Patch, start *Entry) bool {
+	if op.GetFromFile() == nil || op.GetOwnWriter() == 0 || start == nil {
+		return false
+	}
+	for w := range start.Named() {
+		if !w.Resting && w.Name != op.GetOwnWriter() {
+			return true
+		}
+	}
+	return start.Writers() != 0
 }
 
 // itemFrom returns the change that puts what a patch makes of a file, which is not yet shared, in the trash.

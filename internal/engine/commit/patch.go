@@ -63,6 +63,7 @@ func (tx transaction) patchToTrash(index int, op *api.Patch) (*api.Patched, erro
 		return nil, err
 	}
 	patched := &api.Patched{Size: effect.Displaced.Size, Base: uint64(len(tx.commit.Changes)), TrashId: tx.nextTrashID()}
+	patched.FromPart = namespace.FromPart(op, start)
 	return patched, tx.record(effect)
 }
 

@@ -366,10 +366,12 @@ func (h *Handle) placeBase(ctx context.Context, to *Destination) ([]*api.Op, err
 // buildItem puts the file in the trash, as the handle shows it. If its edits take several writes, each but the last
 // makes a draft there, which the next goes on with. The outcome is like that of a displaced save.
 func (h *Handle) buildItem(ctx context.Context, whole *api.Patch) (*api.Outcome, error) {
-	unfinished := whole.Save.Stage == api.Save_WRITING || h.base.Entry.GetDeadWriters() > 0 || h.partial
+	isPart := h.partial || whole.Save.Partial || h.base.Entry.GetDeadWriters() > 0
+	unfinished := isPart || whole.Save.Stage == api.Save_WRITING
 	step := &api.Patch{Path: h.ref().Path, Metadata: whole.Metadata, ToTrash: true, Unfinished: unfinished}
 	if h.baseEnd() > 0 {
 		step.Start = &api.Patch_FromFile{FromFile: h.start()}
+		step.OwnWriter = h.writer.name
 	}
 	for edits := whole.Edits; ; edits = edits[maxSaveEdits:] {
 		step.Edits = edits[:min(len(edits), maxSaveEdits)]
@@ -385,6 +387,7 @@ func (h *Handle) buildItem(ctx context.Context, whole *api.Patch) (*api.Outcome,
 			return outcome, nil
 		}
 		step.Start = &api.Patch_FromDraft{FromDraft: outcome.Patched.TrashId}
+		step.Unfinished = step.Unfinished || outcome.Patched.FromPart
 	}
 }
 
