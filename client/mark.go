@@ -64,7 +64,7 @@ func (c *Client) after(before *Tx) *Tx {
 }
 
 // Mark leaves the file at path marked by m, after all the transaction's operations, whenever those are added.
-// Resume is as in [MarkOptions]. If m has been lost, and the file where it was set has been replaced since,
+// Resume is as in [MarkOptions]. If m is Lost, and the file where it was set has been replaced since,
 // the transaction fails with [ErrConflict], unless it has a guard of its own on path.
 func (t *Tx) Mark(m *Mark, path string, resume bool) *Tx {
 	t.mark = &markChange{Mark: m, at: &api.Patch{Path: path}, resume: resume}
@@ -72,7 +72,8 @@ func (t *Tx) Mark(m *Mark, path string, resume bool) *Tx {
 }
 
 // Finish is the reverse of [Tx.Mark], and works also if the mark has been lost or was never set.
-// A live mark is finished wherever its file is now. It can be set again.
+// It can be set again. A live mark is finished wherever its file is now. But if the transaction guards path,
+// a file that has moved away from there stays unfinished.
 func (t *Tx) Finish(m *Mark, path string, resume bool) *Tx {
 	t.mark = &markChange{Mark: m, at: &api.Patch{Path: path}, resume: resume, finish: true}
 	return t
@@ -148,9 +149,8 @@ func (m *Mark) byRef(stage api.Save_Stage) *api.Op {
 // commit sends ops together with the change. Send returns the marked file, if it knows it.
 func (c *markChange) commit(ctx context.Context, ops []*api.Op, send func([]*api.Op) (*api.Ref, error)) error {
 	path := c.at.GetPath()
-	guards := func(op *api.Op) bool { return op.GetGuard().GetPath() == path }
 	ops = slices.Clone(ops)
-	if c.Lost() && c.file.GetPath() == path && !slices.ContainsFunc(ops, guards) {
+	if c.Lost() && c.file.GetPath() == path && !c.guarded(ops) {
 		ops = append(c.client.Begin().IfSame(path, c.file.GetVersion()).ops, ops...)
 	}
 	var last []*api.Op
@@ -185,6 +185,10 @@ func (c *markChange) commit(ctx context.Context, ops []*api.Op, send func([]*api
 	return err
 }
 
+func (c *markChange) guarded(ops []*api.Op) bool {
+	return slices.ContainsFunc(ops, func(op *api.Op) bool { return op.GetGuard().GetPath() == c.at.GetPath() })
+}
+
 func (c *markChange) byPath(save *api.Save) []*api.Op {
 	patch := &api.Patch{Path: c.at.GetPath(), Create: c.at.GetCreate(), Metadata: c.at.GetMetadata(), Save: save}
 	return []*api.Op{{Op: &api.Op_Patch{Patch: patch}}}
@@ -200,7 +204,18 @@ func (c *markChange) end(ops, last []*api.Op, send func([]*api.Op) (*api.Ref, er
 		if at < 0 {
 			at = len(ops)
 		}
-		_, err = send(slices.Concat(ops[:at], []*api.Op{c.byRef(api.Save_FINISHED)}, ops[at:], last))
+		arrives := func(op *api.Op) bool { return op.GetMove().GetTo() == c.at.GetPath() }
+		onlyThere := c.guarded(ops) && !slices.ContainsFunc(ops, arrives)
+		finish := []*api.Op{c.byRef(api.Save_FINISHED)}
+		if onlyThere {
+			finish = c.byPath(c.save(api.Save_FINISHED))
+		}
+		_, err = send(slices.Concat(ops[:at], finish, ops[at:], last))
+		if err == nil && onlyThere { // If the marked file is elsewhere, the mark is abandoned there.
+			abandon := c.byRef(api.Save_WRITING)
+			abandon.GetPatch().Save.IfNamed = true
+			go c.client.Internal().Files.Insist(abandon)
+		}
 		if errors.Is(err, api.Code_STALE) { // The mark has gone with its file.
 			_, err = send(slices.Concat(ops, last))
 		}

@@ -184,6 +184,12 @@ func (w *Writer) SaveTo(tx *Tx, path string, o SaveOptions) (Saved, error) {
 	if same && (o.Create || o.Replace) {
 		change.at = &api.Patch{Path: path, Create: true, Metadata: o.message()}
 	}
+	if same {
+		to.Finish = &api.Finish{Path: path, Writer: change.name}
+		if change.resume {
+			to.Finish.Writer = 0
+		}
+	}
 	var saved write.Saved
 	err := change.commit(w.ctx, to.Before, func(ops []*api.Op) (_ *api.Ref, err error) {
 		to.Before = ops

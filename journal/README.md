@@ -34,6 +34,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [agreed-time.md](agreed-time.md): dating commits when one clock is wrong
 - [locks.md](locks.md): locks across mounts, fences, and marks of files that are being written
 - [named-writers.md](named-writers.md): writers with names and saves with numbers, in place of marks
+- [review-of-the-write-path.md](review-of-the-write-path.md): an independent review of the new mount, the write handle and marks
 - [owners-and-times.md](owners-and-times.md): one set of rules for owners, groups, modes and times
 - [downtime.md](downtime.md): why no lease runs during an outage
 - [extents.md](extents.md): large files as trees of extents, and collecting chunks that have no rows

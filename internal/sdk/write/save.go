@@ -72,6 +72,8 @@ type Destination struct {
 	Whole     bool
 	Exclusive bool // There must be no file yet.
 	Force     bool // Whole replaces even a file that another client is writing.
+	// Whole starts from a copy of the base, in which all writers are dead. This, if it is set, finishes some more.
+	Finish *api.Finish
 }
 
 // Saved is what a save did.
@@ -359,6 +361,9 @@ func (h *Handle) placeBase(ctx context.Context, to *Destination) ([]*api.Op, err
 	}}}}
 	if h.base.file.Entry().GetUnfinished() { // The copy has this writer as a dead one.
 		ops = append(ops, &api.Op{Op: &api.Op_Finish{Finish: &api.Finish{Path: to.Path, Writer: h.writer.name}}})
+		if to.Finish != nil {
+			ops = append(ops, &api.Op{Op: &api.Op_Finish{Finish: to.Finish}})
+		}
 	}
 	return ops, nil
 }
