@@ -24,7 +24,33 @@ It failed if the directory had moved, copied a moved input, left its stage behin
 
 Only the prototype and the chosen design were built. The other options were rejected by argument.
 
+## Figures
+
+These are seconds on the hostile store, as root, with publishing. Local and task took turns. The cluster shared their four cores, and the machine was busy.
+
+| | local disk | as a task |
+|---|---|---|
+| untar 1,000 files | 0.05, 0.05, 0.07 | 0.46, 0.55, 0.62 |
+| `rm -rf` of them | 0.03, 0.04, 0.04 | 0.62, 0.79, 0.70 |
+| git clone | 0.27, 0.28, 0.30 | 0.97, 0.74, 0.93 |
+| venv | 3.65, 3.09, 3.80 | 5.10, 4.20, 4.50 |
+| make, 60 files | 0.54, 0.38, 0.40 | 0.63, 0.62, 0.69 |
+| 100 SQLite transactions | 0.16, 0.25, 0.15 | 0.25, 0.27, 0.24 |
+| Snakemake, 200 jobs | 1.78, 1.97, 1.84 | 2.49, 2.10, 2.04 |
+
+Each is within the aim of twice the local time plus 1 s. The rest was run once:
+
+- 400 tasks of three files each, 24 at a time, in one directory that was moved 14 times. The committer was killed, and so were 67 tasks.
+  Nine of those were publishing: `--publish` published five, and said of four that they had landed. Every task in the tree had all its files from one version, and all 333 that exited 0 were there.
+- 200,000 files in a new directory, with the spool on tmpfs: 12.3 s for the command, and 10.4 s more. One version has all of them, and the one before none.
+- 148,688 files in a directory that existed took 67 s to publish by way of a clone, whose writes go one at a time.
+- A task that does nothing takes 0.41 s from start to end in a directory of 200,000 files.
+
+Not tried: a conda environment, a directory of a million files, 4,000 tasks, and an outage of the store. The outside check does not know this promise yet.
+
 ## Wrong guesses
 
 - A killed task left its command running, in one of the first three tries. The signal for a parent's death belongs to a thread, and a Go program may exec from any.
   The launcher now sets it again on the thread that execs.
+- Not every step is local. The command that made those 148,688 files was stopped after 100 s, eleven times slower for each file than the one on tmpfs. In a directory that existed, overlayfs
+  looks each new name up in the pinned mount, which asks a server. How much of the time that takes was not measured. A pinned mount could answer from one listing of a small directory.
