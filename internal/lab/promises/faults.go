@@ -30,6 +30,7 @@ var standard = []scenario{
 	{"recover", options{trash: 150 * time.Second}, recovery},
 	{"backup", options{}, backup},
 	{"calm", options{}, func(*run) { sleep(45) }},
+	{"handovers", options{idle: true}, handovers},
 }
 
 // further are like the standard scenarios, but run only if they are asked for.
@@ -48,6 +49,7 @@ var further = []scenario{
 	{"flock-changes", options{history: time.Hour, sdkOnly: true, onlyLoads: "^writers$"}, flockChanges},
 	{"silent-store", options{history: time.Hour, sdkOnly: true, onlyLoads: "^writers$"}, silentStore},
 	{"failed-saves", options{history: time.Hour, sdkOnly: true, onlyLoads: "^writers$"}, failedSaves},
+	{"downtime", options{store: "calm", history: 2 * time.Second, sdkOnly: true, onlyLoads: "^$"}, downtime},
 	{"imports", options{sdkOnly: true, onlyLoads: "^writers$"}, imports},
 	{"damaged-backup", options{store: "calm", idle: true}, damagedBackup},
 	{"new-keys", options{tls: true, follower: true}, newKeys},

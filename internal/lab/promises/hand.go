@@ -37,6 +37,8 @@ type syscallReply struct {
 	N     int64
 	Data  []byte
 	Names []string
+
+	Identity identity
 }
 
 func (r *run) newHand(m *mount) *hand {
@@ -198,6 +200,7 @@ func perform(q syscallRequest, a *syscallReply) error {
 	case "stat":
 		var st unix.Stat_t
 		err := unix.Stat(q.Path, &st)
+		a.Identity = identity{st.Ino, st.Uid, st.Gid, st.Mode &^ unix.S_IFMT}
 		return count(int(st.Size), err)
 	case "list":
 		entries, err := os.ReadDir(q.Path)
