@@ -21,6 +21,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A file that had been closed without an error was unfinished just after an outage](a-closed-file-stayed-unfinished-after-an-outage.md)
+- [A program that published its open draft by a rename got ESTALE](a-publisher-was-told-estale.md)
+- [A restore from the trash just after a job's end brought back its unfinished part](a-restore-just-after-a-close-brought-the-part.md)
+- [Two jobs that made one file with O_TRUNC left a mix of both](two-rewrites-of-a-new-file-were-mixed.md)
 - [On a busy machine, a last close left its file unfinished](a-busy-machine-left-a-closed-file-unfinished.md)
 - [With --cache, an open followed a directory that had been moved aside](a-cached-path-opened-the-wrong-file.md)
 - [A file stayed unfinished after its last close](a-closed-file-stayed-unfinished.md)

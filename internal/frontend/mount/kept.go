@@ -23,8 +23,13 @@ import (
 	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
-// While maxUnkept files wait for room in the spool, no more are opened for writing.
-const maxUnkept = 1024
+const (
+	// While maxUnkept files wait for room in the spool, no more are opened for writing.
+	maxUnkept = 1024
+	// A mount that is asked tries overdue finishes for overdueWait, with overduePause between two tries.
+	overdueWait  = 15 * time.Second
+	overduePause = 10 * time.Millisecond
+)
 
 // keeper looks after the saves that have failed.
 type keeper struct {
@@ -164,6 +169,16 @@ func (f *fileSystem) resave(ctx context.Context) {
 	}
 	if count := finished + saved; count > 0 {
 		f.Logger.Info("kept saves have been made good", "files", count)
+	}
+}
+
+// finishOverdue makes the finishes that have timed out. It outlasts a server's wait for an answer, since to answer
+// without them would say that their files are still open.
+func (f *fileSystem) finishOverdue(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, overdueWait)
+	defer cancel()
+	for trying := true; trying && f.keeper.owed.Load() > 0; trying = retry.Sleep(ctx, overduePause) {
+		f.resave(ctx)
 	}
 }
 

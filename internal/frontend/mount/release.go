@@ -264,7 +264,5 @@ func (f *fileSystem) asked(ctx context.Context, q *api.Question) {
 	} else {
 		_ = f.awaitCloses(ctx, ids...)
 	}
-	if f.keeper.owed.Load() > 0 { // The outage in which they timed out must be over.
-		f.resave(ctx)
-	}
+	f.finishOverdue(ctx)
 }

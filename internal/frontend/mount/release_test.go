@@ -306,6 +306,24 @@ func TestAWriterThatWasOnlyPausedFinishesItsFile(t *testing.T) {
 	r.holds("/f", "text")
 }
 
+func TestACloseMakesADeadWriterLiveAgainSoThatItsMountIsAsked(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{})
+	file := r.openSynced(m, "f", "all of it")
+	r.endLeases()
+	r.await("the mount knows", func() bool {
+		open := m.onlyFile()
+		open.mu.mustLock()
+		defer open.mu.unlock()
+		return !open.bytes.Named()
+	})
+	r.await("the writer is live", func() bool {
+		r.ok(closeACopy(file))
+		info, err := r.other.Stat(t.Context(), "/f")
+		return err == nil && info.Writer != nil
+	})
+}
+
 func TestAWriterThatTakesItsNameBackLeavesAWholeFile(t *testing.T) {
 	r := newRig(t)
 	m, text := r.mount(eager), noise(100_000)

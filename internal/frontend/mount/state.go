@@ -86,6 +86,7 @@ func (f *fileSystem) step(ctx context.Context, file *openFile, e event) error {
 		return f.saveOrKeep(ctx, file, o)
 	case check:
 		f.checkName(ctx, file)
+		return f.reviveWriter(ctx, file)
 	case finish:
 		return f.finish(ctx, file)
 	case leave:
@@ -161,4 +162,16 @@ func (f *fileSystem) checkName(ctx context.Context, file *openFile) {
 	if _, err := f.stat(ctx, f.pathOf(file.first)); client.Absent(err) {
 		file.state = trashed
 	}
+}
+
+// reviveWriter is for the close of a file whose writer counts as dead, since the mount was out of reach. No server
+// would ask about its finish. If the mount may change nothing, the close fails, since that finish will too.
+func (f *fileSystem) reviveWriter(ctx context.Context, file *openFile) error {
+	if file.state != clean || !file.announced || !file.bytes.Saves() || file.bytes.Named() {
+		return nil
+	}
+	if err := f.save(ctx, file, write.SaveOptions{}); !unanswered(err) {
+		return err
+	}
+	return nil
 }
