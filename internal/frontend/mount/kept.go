@@ -20,6 +20,7 @@ import (
 	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/base/durable"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
@@ -170,6 +171,20 @@ func (f *fileSystem) resave(ctx context.Context) {
 	if count := finished + saved; count > 0 {
 		f.Logger.Info("kept saves have been made good", "files", count)
 	}
+}
+
+// oweFinish follows the keeping of a finish, of whose failure no program has heard. The writer stays live under
+// its lease, unless that is nil, until the finish has been made. So servers go on asking this mount about the file.
+func (f *fileSystem) oweFinish(lease *conn.ClaimLease) {
+	f.keeper.owed.Add(1)
+	if lease == nil {
+		return
+	}
+	go func() {
+		defer f.conn.LeaveLease(lease)
+		for f.keeper.owed.Load() > 0 && retry.Sleep(f.ctx, time.Second) {
+		}
+	}()
 }
 
 // finishOverdue makes the finishes that have timed out. It outlasts a server's wait for an answer, since to answer

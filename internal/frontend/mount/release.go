@@ -186,12 +186,11 @@ func (f *fileSystem) letGo(file *openFile) {
 		return
 	}
 	kept := file.state == failed
-	onlyFinish := kept && !file.bytes.Dirty()
+	if kept && !file.bytes.Dirty() {
+		defer f.oweFinish(file.bytes.TakeLease())
+	}
 	file.state = ended
 	f.retire(file)
-	if onlyFinish {
-		f.keeper.owed.Add(1)
-	}
 	if kept {
 		f.keeper.poke()
 	}

@@ -251,6 +251,13 @@ func (h *Handle) joinLease(ctx context.Context) (err error) {
 	return err
 }
 
+// TakeLease returns the writer's lease, or nil. It is then for the caller to leave it, and not for Close.
+func (h *Handle) TakeLease() *conn.ClaimLease {
+	lease := h.writer.lease
+	h.writer.lease = nil
+	return lease
+}
+
 func (h *Handle) leaveLease() {
 	if h.writer.lease != nil {
 		h.files.Conn.LeaveLease(h.writer.lease)
