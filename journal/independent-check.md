@@ -372,3 +372,33 @@ Other runs of that time:
 | 3675190 | `torture --seed 10302` | Stopped after 7 minutes, with no verdict, since that commit's fix had been replaced. |
 | 7ba0c45 | `torture --duration 30m --seed 10303` | 3,148,367 operations, 821 faults, no violation |
 | 7ba0c45 | 10,000 harsh schedules from 10600001 | passed |
+
+## After the mount was written again
+
+The outside check was run on the new mount, two copies of metadata and collection by counts, by a reviewer who wrote none of them. The machine was busy, with a load of 25 to 190.
+These are all the runs, in order. The five main promises held in each.
+
+| seed | scenarios | code | result |
+|---|---|---|---|
+| 1 | `short` `servers` `calm` | as found | `short` passed. The others broke P6 26 times, P25 34, P38 13 and P47 34, once with mixed bytes. |
+| 1 | 26 further ones with few loads | as found | 22 passed. `discard` broke P43 4 times, by restoring an item just after its close. `silent-store`, `failed-saves` and `split-appends` failed on what has changed on purpose. |
+| 1 | `servers` `calm`, loads `publish` and `jobs` | the trash asks; first fix of rivals | 40 violations, with mixes again. |
+| 1 | the same | a truncation is no edit | P47 14 times: a loser was in the trash only as unfinished. |
+| 1 | `short` `servers` `calm` | half of the next fix | Stopped by hand soon after its start, since that fix was seen to be incomplete. |
+| 1 | `short` `servers` `calm` | rivals come to rest | All passed. |
+| 6101 | the 14 standard ones | with the new checks | 11 passed, in 1.3 million operations in all. P38 was broken twice in `five`, and once each in `stalls` and `recover`. |
+| 6101 | `five` `stalls` `recover` | overdue finishes; a close revives its writer | `five` passed. **`stalls` and `recover` broke P38 once each, as before.** |
+| 1 | `handovers` `downtime` `calm` | the binary of 0fba283 | `handovers` broke P77 62 times, as it should. The others could not start: the check's SDK got no hello from those servers. |
+| 1 | `downtime` `silent-store` `split-appends` | the last | All passed. |
+
+The bugs are [mixed rewrites](bugs/two-rewrites-of-a-new-file-were-mixed.md), [a restore that brought the part](bugs/a-restore-just-after-a-close-brought-the-part.md),
+[a publisher's `ESTALE`](bugs/a-publisher-was-told-estale.md) and [a file that stayed unfinished](bugs/a-closed-file-stayed-unfinished-after-an-outage.md).
+
+**Still broken: P38 on a mount with `--timeout`, if an outage of over 10 s begins at the close.** The file has all its bytes, and is called unfinished until the mount sends its kept finish, 0.7 s and 14 s after the outage in these runs.
+The times suggest that in `stalls` the server's 10 s for an answer ran out during the outage, and that in `recover` the mount was not asked. That deadline should not run while nobody can commit.
+
+**Changes to the check.** The longest append is 1,020 KiB. `resave` is repeated while the mount itself is sending that save. `failed-saves` holds a lock, so that its save waits for a person, and also demands that one without a lock does not.
+A job's output, with all its bytes, may be unfinished if its mount was harmed after its end. P39 is now demanded from the open on.
+
+**Not done.** Only one new seed was run, and it did not pass. The checks of P76, P79 and P80 have not been seen to fail. `discard` and `failed-saves` were not run again.
+`mount-kills`, `backups` and the other further scenarios under full load were not run.
