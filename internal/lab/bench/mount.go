@@ -91,6 +91,9 @@ func (m mount) open(_ context.Context, path string) (io.ReadCloser, int64, error
 func (m mount) withFile(path string, flags int, use func(*os.File) error) error {
 	syscall.ForkLock.RLock()
 	fd, err := syscall.Open(string(m)+path, flags|syscall.O_CLOEXEC, 0o644)
+	for errors.Is(err, syscall.EINTR) { // In an outage any signal may end a lookup.
+		fd, err = syscall.Open(string(m)+path, flags|syscall.O_CLOEXEC, 0o644)
+	}
 	if err != nil {
 		syscall.ForkLock.RUnlock()
 		return fromErrno(err)

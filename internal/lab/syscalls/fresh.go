@@ -34,7 +34,7 @@ var looks = []look{
 }
 
 func openAndClose(dir int, path string, flags int) error {
-	fd, err := unix.Openat(dir, path, flags|unix.O_CLOEXEC, 0o644)
+	fd, err := openAt(dir, path, flags)
 	if err != nil {
 		return err
 	}
@@ -66,22 +66,23 @@ func CheckFreshness(writer, reader string, way int) error {
 		there  bool
 	}{
 		{"a close", func() error { return writeFile(writer+file, "first") }, file, true},
-		{"a move", func() error { return syscall.Rename(writer+"/run", writer+"/moved") }, file, false},
-		{"a move", func() error { return syscall.Rename(writer+"/moved", writer+"/run") }, dir, true},
-		{"a move", func() error { return syscall.Rename(writer+"/run/a", writer+"/a") }, dir, false},
-		{"a move", func() error { return syscall.Rename(writer+"/a", writer+"/run/a") }, file, true},
+		{"a move", func() error { return rename(writer+"/run", writer+"/moved") }, file, false},
+		{"a move", func() error { return rename(writer+"/moved", writer+"/run") }, dir, true},
+		{"a move", func() error { return rename(writer+"/run/a", writer+"/a") }, dir, false},
+		{"a move", func() error { return rename(writer+"/a", writer+"/run/a") }, file, true},
 		{"an unlink", func() error { return syscall.Unlink(writer + file) }, file, false},
 		{"an rmdir", func() error { return syscall.Rmdir(writer + dir) }, dir, false},
 		{"a mkdir", func() error { return syscall.Mkdir(writer+dir, 0o755) }, dir, true},
 	} {
 		path := reader + step.path
-		if err := expect(l.at(path), !step.there); err != nil {
+		lookThere := func() error { return l.at(path) }
+		if err := expect(uninterrupted(lookThere), !step.there); err != nil {
 			return fmt.Errorf("%s of %s before %s: %w", l.name, step.path, step.what, err)
 		}
-		if err := step.change(); err != nil {
+		if err := uninterrupted(step.change); err != nil {
 			return err
 		}
-		if err := expect(l.at(path), step.there); err != nil {
+		if err := expect(uninterrupted(lookThere), step.there); err != nil {
 			return fmt.Errorf("%s of %s after %s: %w", l.name, step.path, step.what, err)
 		}
 	}
@@ -91,7 +92,7 @@ func CheckFreshness(writer, reader string, way int) error {
 // checkHeldDirectory checks contents and listings, and that a descriptor follows a move which a path does not.
 func checkHeldDirectory(writer, reader string) error {
 	const dir = "/run" + deep
-	held, err := unix.Open(reader+dir, pathOnly|unix.O_CLOEXEC, 0)
+	held, err := openAt(unix.AT_FDCWD, reader+dir, pathOnly)
 	if err != nil {
 		return err
 	}
@@ -121,7 +122,7 @@ func checkHeldDirectory(writer, reader string) error {
 	if len(entries) != 2 {
 		return fmt.Errorf("listed %v after f and g were closed", entries)
 	}
-	if err := syscall.Rename(writer+"/run", writer+"/done"); err != nil {
+	if err := rename(writer+"/run", writer+"/done"); err != nil {
 		return err
 	}
 	if err := expect(openAndClose(unix.AT_FDCWD, reader+dir+"/h", unix.O_WRONLY|unix.O_CREAT), false); err != nil {
@@ -147,7 +148,7 @@ func expect(err error, there bool) error {
 }
 
 func writeFile(path, text string) error {
-	fd, err := unix.Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC|unix.O_CLOEXEC, 0o644)
+	fd, err := openAt(unix.AT_FDCWD, path, unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC)
 	if err != nil {
 		return err
 	}

@@ -58,7 +58,7 @@ func (r *race) closeAgainstMove() error {
 		return errors.Join(err, file.Close())
 	}
 	closing, moving := r.together(file.Close, func() error {
-		if err := syscall.Rename(r.analyst("run"), r.analyst("done")); err != nil {
+		if err := rename(r.analyst("run"), r.analyst("done")); err != nil {
 			return err
 		}
 		return os.Mkdir(r.analyst("run"), 0o755)
@@ -102,7 +102,7 @@ func (r *race) removeAgainstMove() error {
 	began := time.Now()
 	removing, moving := r.together(
 		func() error { return os.RemoveAll(r.analyst("run")) },
-		func() error { return syscall.Rename(r.worker("new"), r.worker("run/new")) })
+		func() error { return rename(r.worker("new"), r.worker("run/new")) })
 	if removing != nil && !errors.Is(removing, syscall.ENOTEMPTY) {
 		return removing
 	}
@@ -130,8 +130,8 @@ func (r *race) crossingRenames() error {
 		return err
 	}
 	err1, err2 := r.together(
-		func() error { return syscall.Rename(r.worker("a"), r.worker("b/a")) },
-		func() error { return syscall.Rename(r.analyst("b"), r.analyst("a/b")) })
+		func() error { return rename(r.worker("a"), r.worker("b/a")) },
+		func() error { return rename(r.analyst("b"), r.analyst("a/b")) })
 	names, err := r.tree()
 	refused := func(err error) bool { return errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.EINVAL) }
 	switch {
