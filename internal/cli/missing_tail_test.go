@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"path"
@@ -24,10 +25,24 @@ import (
 // tailCluster is one server, which can be kept from making checkpoints.
 type tailCluster struct {
 	*servertest.Cluster
-	t    *testing.T
-	s3   objstore.Store
-	run  func(code int, want string, args ...string)
-	held atomic.Bool // No checkpoint is announced.
+	t      *testing.T
+	s3     objstore.Store
+	run    func(code int, want string, args ...string)
+	held   atomic.Bool // No checkpoint is announced.
+	locked atomic.Bool
+}
+
+// lockableStore refuses a server's writes while locked is set.
+type lockableStore struct {
+	objstore.Store
+	locked *atomic.Bool
+}
+
+func (s lockableStore) Put(ctx context.Context, key string, data []byte) error {
+	if s.locked.Load() {
+		return errors.New("the test has locked the store")
+	}
+	return s.Store.Put(ctx, key, data)
 }
 
 func startTailCluster(t *testing.T) *tailCluster {
@@ -40,6 +55,7 @@ func startTailCluster(t *testing.T) *tailCluster {
 			}
 		}
 		cfg.MissingAfter = time.Second
+		cfg.Store = lockableStore{cfg.Store, &c.locked}
 	})
 	c.s3 = fakestoretest.Open(t, c.Store.Config)
 	c.run = runner(t, c.Addresses[0])
@@ -275,6 +291,7 @@ func TestALostCopyOfACommitIsRepairedWithoutABackup(t *testing.T) {
 	lose()
 	c.run(10, key+" is missing; another copy is good", "fsck", "--visibility-timeout", "100ms")
 	c.awaitBothCopies(version) // The server repairs what its check has found.
+	c.locked.Store(true)       // It would do so again, and might be quicker than the command.
 	lose()
 	bucket := "s3://" + c.Store.Config.Bucket + "/"
 	c.run(0, "repaired "+key, c.withStore("fsck", "--repair-from", bucket+"empty", "--store", bucket+c.Store.Config.Prefix, "--visibility-timeout", "100ms")...)
