@@ -9,6 +9,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [A full spool lost the bytes of a failed save](a-full-spool-lost-a-failed-save.md)
 - [Taking a lock reverted the last byte of a changed mapping](a-lock-reverted-a-mapped-byte.md)
+- [A patch from an undone version overwrote unseen bytes without the trash](a-patch-from-an-undone-version-skipped-the-trash.md)
 - [A token that might not discard trash destroyed an item by restoring it](a-restore-could-discard-an-item.md)
 - [A rewrite whose save was in doubt changed its successor](a-rewrite-in-doubt-changed-its-successor.md)
 - [A file that was gone came back, over the one that had its name](a-scratch-file-overwrote-a-real-one.md)
@@ -21,12 +22,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
-- [A file that had been closed without an error was unfinished just after an outage](a-closed-file-stayed-unfinished-after-an-outage.md)
-- [A program that published its open draft by a rename got ESTALE](a-publisher-was-told-estale.md)
-- [A restore from the trash just after a job's end brought back its unfinished part](a-restore-just-after-a-close-brought-the-part.md)
-- [Two jobs that made one file with O_TRUNC left a mix of both](two-rewrites-of-a-new-file-were-mixed.md)
 - [On a busy machine, a last close left its file unfinished](a-busy-machine-left-a-closed-file-unfinished.md)
 - [With --cache, an open followed a directory that had been moved aside](a-cached-path-opened-the-wrong-file.md)
+- [A file that had been closed without an error was unfinished just after an outage](a-closed-file-stayed-unfinished-after-an-outage.md)
 - [A file stayed unfinished after its last close](a-closed-file-stayed-unfinished.md)
 - [With --cache, cp wrote into a directory that had been moved aside, and mkdir failed in it](a-copy-went-to-the-old-directory.md)
 - [A decimal comma made a quota ten times too large](a-decimal-comma-made-a-quota-ten-times-too-large.md)
@@ -49,8 +47,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A file that had been moved away was taken for the one that a rename replaced](a-moved-file-was-taken-for-the-victim.md)
 - [A file that has lost its name could have two sets of locks on one mount](a-nameless-file-has-two-sets-of-locks.md)
 - [A part of an open file passed for the whole](a-part-passed-for-the-whole.md)
-- [A patch from an undone version overwrote unseen bytes without the trash](a-patch-from-an-undone-version-skipped-the-trash.md)
 - [A project's token restored an old file in place of one that went with a directory above](a-projects-token-restored-a-stale-file.md)
+- [A program that published its open draft by a rename got ESTALE](a-publisher-was-told-estale.md)
 - [The reader of an unfinished file followed changes in place](a-reader-followed-changes-in-place.md)
 - [Files of a refused `put -r` appeared after it had exited](a-refused-put-went-on-writing.md)
 - [With --cache, the former name of a moved file can pass for a hard link](a-remembered-name-passes-for-a-hard-link.md)
@@ -60,6 +58,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A replaced file was whole in the trash, with half of another's edit](a-replaced-file-was-whole-with-anothers-edit.md)
 - [The last appends to a replaced file passed for the whole](a-replaced-files-last-appends-pass-for-the-whole.md)
 - [A restore put half a file in place of the whole](a-restore-brought-half-a-file.md)
+- [A restore from the trash just after a job's end brought back its unfinished part](a-restore-just-after-a-close-brought-the-part.md)
 - [After a directory was restored, a lock in it had two holders](a-restored-directory-gave-a-lock-two-holders.md)
 - [A restored tree had the inode numbers of the tree that was moved aside](a-restored-tree-shared-inode-numbers.md)
 - [A rewrite in doubt undoes a `chmod` that was made elsewhere](a-rewrite-in-doubt-undoes-a-chmod.md)
@@ -90,6 +89,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A save that was tried again with the same transaction appended twice](repeated-save-appended-twice.md)
 - [Files made by the user who mounted stored no owner](the-mounters-files-had-no-owner.md)
 - [Two jobs that published one name got a mix of both files](two-publishers-mixed-their-files.md)
+- [Two jobs that made one file with O_TRUNC left a mix of both](two-rewrites-of-a-new-file-were-mixed.md)
 
 **Access**
 
@@ -190,7 +190,6 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An ETag and metadata outlasted the bytes that they described](s3-label-outlasts-the-bytes.md)
 - [A listing looped, or skipped keys, at a name that XML cannot hold](s3-listing-loops-at-a-name-that-xml-cannot-hold.md)
 - [A directory that cannot be a key was listed as empty](s3-odd-prefix-lists-as-empty.md)
-- [A copy in parts showed a private file to every user of a mount](s3-parts-showed-private-bytes.md)
 - [A delete's body, and two checksums, were passed over](s3-passed-over-a-body-or-a-checksum.md)
 - [S3 takes an empty version for the newest](s3-took-an-empty-version-for-the-newest.md)
 
@@ -198,6 +197,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [Another token replaces a part of an upload](s3-another-token-replaced-a-part.md)
 - [An encoded slash got round the bound on XML](s3-encoded-slash-lifts-the-bound-on-xml.md)
+- [A copy in parts showed a private file to every user of a mount](s3-parts-showed-private-bytes.md)
 - [A streamed chunk with a false signature was saved](s3-streamed-chunk-with-a-false-signature.md)
 
 **Waits, refusals and cost**
@@ -353,6 +353,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [A copy over the sender's own mark made a part whole](a-copy-over-ones-own-mark-made-a-part-whole.md)
 - [A forgotten finish was judged by another file of its name](a-forgotten-finish-was-judged-by-another-file.md)
+- [A mark's guarded finish made a rotated log whole without its last bytes](a-guarded-finish-followed-a-rotated-log.md)
 - [A lost mark finished another's part](a-lost-mark-finished-anothers-part.md)
 - [A lost mark finished for one who resumed it and died](a-lost-mark-finishes-for-one-who-resumed-it.md)
 - [The version of a mark that changed nothing could show another file](a-mark-that-changed-nothing-shared-its-version.md)
@@ -366,6 +367,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The version of a resumed mark could show another file](a-resumed-mark-shared-its-version.md)
 - [A token that may not read a file appended to it twice](a-token-that-may-not-read-appended-twice.md)
 - [An edit of a dead writer's file was saved elsewhere as whole](an-edit-of-a-part-was-saved-as-whole.md)
+- [An item of the trash that was built over a live writer's part passed for whole](an-item-hid-a-live-writer.md)
 - [A downgrade whose answer was lost stayed exclusive for its owner](an-unanswered-downgrade-stayed-exclusive.md)
 - [Appends that were kept twice could be made twice](appends-kept-twice.md)
 - [A source that failed made a file](failing-source-made-a-file.md)
@@ -423,12 +425,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An import exited 0 and had imported nothing](an-import-succeeds-with-nothing.md)
 - [An import trusted the order of a listing](an-import-trusted-the-order-of-a-listing.md)
 - [The console released a version that it had not shown](console-releases-a-version-that-it-did-not-show.md)
-- [The console's restore opened a private directory, and was silent about parts](console-restore-opened-a-private-directory.md)
 - [The console showed a part as if it were the whole](console-shows-a-part-as-the-whole.md)
 - [A damaged imported object was returned, and cached](damaged-import-was-returned-and-cached.md)
 - [`du` gave 0 for a directory that the token may not read](du-gave-zero-for-hidden-totals.md)
 - [`get -r` could leave a mix of two versions](get-mixed-two-versions.md)
-- [`get` over a private local file made it readable by all](get-opened-a-private-local-file.md)
 - [An interrupted `get -r` said "it did not happen"](get-said-that-nothing-happened.md)
 - [Ctrl-C on `producer | coppice put - PATH` sometimes saved half a file](interrupted-pipeline-saved-half-a-file.md)
 - [`--json` gave the wrong name for a path that is not UTF-8](json-mangled-a-name.md)
@@ -444,6 +444,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Access**
 
+- [The console's restore opened a private directory, and was silent about parts](console-restore-opened-a-private-directory.md)
+- [`get` over a private local file made it readable by all](get-opened-a-private-local-file.md)
 - [`get -r` wrote through a local symlink](get-wrote-through-a-local-symlink.md)
 - [A restore or a put opened up what was private](private-directories-were-opened-up.md)
 
