@@ -64,7 +64,7 @@ func (c *Client) after(before *Tx) *Tx {
 }
 
 // Mark leaves the file at path marked by m, after all the transaction's operations, whenever those are added.
-// Resume is as in [MarkOptions]. If m is Lost, and the file where it was set has been replaced since,
+// Resume is as in [MarkOptions]. If m has been lost, and the file where it was set has been replaced since,
 // the transaction fails with [ErrConflict], unless it has a guard of its own on path.
 func (t *Tx) Mark(m *Mark, path string, resume bool) *Tx {
 	t.mark = &markChange{Mark: m, at: &api.Patch{Path: path}, resume: resume}
@@ -150,8 +150,13 @@ func (m *Mark) byRef(stage api.Save_Stage) *api.Op {
 func (c *markChange) commit(ctx context.Context, ops []*api.Op, send func([]*api.Op) (*api.Ref, error)) error {
 	path := c.at.GetPath()
 	ops = slices.Clone(ops)
-	if c.Lost() && c.file.GetPath() == path && !c.guarded(ops) {
-		ops = append(c.client.Begin().IfSame(path, c.file.GetVersion()).ops, ops...)
+	if c.file != nil && c.file.GetPath() == path && !c.guarded(ops) {
+		if err := c.client.conn.AskAbout(ctx, c.lease); err != nil {
+			return err
+		}
+		if c.Lost() {
+			ops = append(c.client.Begin().IfSame(path, c.file.GetVersion()).ops, ops...)
+		}
 	}
 	var last []*api.Op
 	if c.resume {

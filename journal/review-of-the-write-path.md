@@ -25,11 +25,11 @@ The mount reads only its own `fdinfo` and `mountinfo` in `/proc`. It compares th
 ## The tests that went
 
 Forty tests of marks had given way to one, with no lost mark and no doubt in it. Of the 29 that need only calls which still exist, 10 failed.
-Seven of those showed [two bugs](bugs/a-guarded-finish-followed-a-rotated-log.md). 28 are back. Three things are narrower than at 0fba283, and none makes a part whole:
+Seven of those showed [two bugs](bugs/a-guarded-finish-followed-a-rotated-log.md). All 29 are back. A lost mark guarded its path only once its client knew of the loss, so it now asks a server first.
+Two things are still narrower than at 0fba283. Neither makes a part whole, and each has a marked test:
 
-- A lost mark guards its path only once its client knows of the loss. Two tests now let it learn first.
 - A `Writer` that was opened before a resume must resume again when it replaces the file.
-- A mark cannot be finished where its token may only read. That test is not back.
+- A mark cannot be finished where its token may only read.
 
 The mount's dropped tests were judged by their names and reasons, and two were read. One, of a dead writer behind a live one, is back as a case.
 The other held that a descriptor cannot read or write a file that is put over its own with a stricter mode. Now it can, as after `cp` and `chmod` on a local disk.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -65,6 +67,15 @@ func TestAnEditThatReplacesItsOwnMarkedFileIsWholeAfterAMove(t *testing.T) {
 }
 
 func TestAnEditThatReplacesItsOwnMarkedFileIsWholeAfterAResume(t *testing.T) {
+	known.Bug(t)
+	replaceAfterAResume(t, false)
+}
+
+func TestAnEditThatReplacesItsOwnMarkedFileIsWholeIfItsFinishResumes(t *testing.T) {
+	replaceAfterAResume(t, true)
+}
+
+func replaceAfterAResume(t *testing.T, resumeAgain bool) {
 	c, ctx := start(t), t.Context()
 	put(t, c, "/f")
 	dead, _, err := c.Mark(ctx, "/f", client.MarkOptions{})
@@ -75,7 +86,7 @@ func TestAnEditThatReplacesItsOwnMarkedFileIsWholeAfterAResume(t *testing.T) {
 	ok(t, err)
 	ok(t, second(w.Append([]byte("the rest"))))
 	// The Writer's base is from before the resume, and so brings the dead writer back.
-	ok(t, second(w.SaveTo(c.Begin().Finish(m, "/f", true), "/f", client.SaveOptions{Replace: true})))
+	ok(t, second(w.SaveTo(c.Begin().Finish(m, "/f", resumeAgain), "/f", client.SaveOptions{Replace: true})))
 	wantUnfinished(t, c, "/f", false)
 }
 
@@ -272,7 +283,6 @@ func TestALostMarkDoesNotFinishAPartThatHasReplacedItsFile(t *testing.T) {
 	m, _, err := s.c.Mark(ctx, "/f", client.MarkOptions{})
 	ok(t, err)
 	s.endLeases()
-	put(t, s.c, s.newPath()) // The client learns of the loss.
 	ok(t, second(s.admin.Copy(ctx, "/part", "/f", client.CopyOptions{Replace: true, Force: true})))
 	if _, err := s.c.Begin().Finish(m, "/f", false).Commit(ctx); !errors.Is(err, client.ErrConflict) {
 		t.Errorf("the finish gave %v", err)
@@ -332,7 +342,6 @@ func TestALostMarkDoesNotFinishAPartThatItsTransactionPutsAtItsPath(t *testing.T
 				ok(t, second(tx.RestoreTrash(api.TrashID(version, 0), own).Commit(ctx)))
 			case "edited":
 				ok(t, second(s.admin.Move(ctx, part, own, client.MoveOptions{Replace: true})))
-				put(t, s.c, s.newPath()) // The client learns of the loss.
 				w := openWriter(t, s.c, own)
 				ok(t, second(w.WriteAt([]byte("edit"), 0)))
 				if _, err := w.SaveTo(tx, own, client.SaveOptions{Replace: true}); !errors.Is(err, client.ErrConflict) {
@@ -403,4 +412,27 @@ func TestADisplacedMarkThatWasSetAgainTakesNoPlaceInAnOlderCopy(t *testing.T) {
 	s.endLeases()
 	ok(t, second(w.SaveTo(s.c.Begin().Finish(m, "/f", false), "/f", client.SaveOptions{Replace: true})))
 	wantUnfinished(t, s.admin, "/f", true)
+}
+
+func TestAGuardedFinishFollowsItsFileToWhereItMayOnlyRead(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	operator := cluster.Client()
+	put(t, operator, "/work/out")
+	grants := []*admin.Grant{{Path: "/", Read: true}, {Path: "/work", Read: true, Write: true}}
+	worker, err := admin.Of(operator).CreateToken(ctx, "worker", admin.TokenOptions{Grants: grants})
+	ok(t, err)
+	c := dialWith(t, cluster, func(config *client.Config) { config.Token = worker.Bearer() })
+	m, _, err := c.Mark(ctx, "/work/out", client.MarkOptions{})
+	ok(t, err)
+	seen := must(t)(operator.Move(ctx, "/work/out", "/archived", client.MoveOptions{}))
+
+	tx := c.Begin().IfSame("/archived", seen).Finish(m, "/archived", false)
+	w := openWriter(t, c, "/archived")
+	ok(t, second(w.Append([]byte("more"))))
+	wantCode(t, second(w.SaveTo(tx, "/archived", client.SaveOptions{})), client.ErrDenied)
+	wantUnfinished(t, operator, "/archived", true)
+	must(t)(tx.Commit(ctx))
+	wantUnfinished(t, operator, "/archived", false)
 }

@@ -270,6 +270,18 @@ func (c *Conn) LeaveLease(lease *ClaimLease) { c.claims.locked(func() { lease.cl
 // Ended reports whether a lease is known to have ended.
 func (c *Conn) Ended(lease *ClaimLease) bool { return c.claims.fence(lease) == nil }
 
+// AskAbout brings Ended up to date, by asking a server.
+func (c *Conn) AskAbout(ctx context.Context, lease *ClaimLease) error {
+	switch _, err := c.sendUnder(ctx, lease, Request{}); {
+	case errors.Is(err, api.Code_FENCED):
+		return nil
+	case errors.Is(err, api.Code_UNKNOWN):
+		return GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, "", "a question about a lease went unanswered"))
+	default:
+		return err
+	}
+}
+
 // ID returns the name of the lease on the wire.
 func (l *ClaimLease) ID() *api.Lease { return l.id }
 
