@@ -94,6 +94,10 @@ func TestDialects(t *testing.T) {
 			dialect: accepting(func(r *http.Request) bool { return signed(r, http.MethodPut) }),
 			want:    objstore.Traits{TakesWrongBodies: true, TakesUnsignedHeaders: true},
 		},
+		"unsigned headers are taken": {
+			dialect: accepting(func(r *http.Request) bool { return r.Header.Get("X-Amz-Meta-Unsigned") != "" }),
+			want:    objstore.Traits{TakesUnsignedHeaders: true},
+		},
 		"versions are kept": {want: objstore.Traits{Versioned: true}, dialect: func(w http.ResponseWriter, r *http.Request, store http.Handler) {
 			w.Header().Set("X-Amz-Version-Id", "3sL4kqtJ")
 			store.ServeHTTP(w, r)
