@@ -398,7 +398,8 @@ The bugs are [mixed rewrites](bugs/two-rewrites-of-a-new-file-were-mixed.md), [a
 The times suggest that in `stalls` the server's 10 s for an answer ran out during the outage, and that in `recover` the mount was not asked. That deadline should not run while nobody can commit.
 
 **Changes to the check.** The longest append is 1,020 KiB. `resave` is repeated while the mount itself is sending that save. `failed-saves` holds a lock, so that its save waits for a person, and also demands that one without a lock does not.
-A job's output, with all its bytes, may be unfinished if its mount was harmed after its end. P39 is now demanded from the open on.
+A job's output, with all its bytes, may be unfinished if its mount is out of reach while it is read. P39 is now demanded from the open on.
+The runs above excused more, which a second reviewer found: any harm to the mount after the job's end, and an unfinished file whose kept save the mount had made by itself.
 
 **Not done.** Only one new seed was run, and it did not pass. The checks of P76, P79 and P80 have not been seen to fail. `discard` and `failed-saves` were not run again.
 `mount-kills`, `backups` and the other further scenarios under full load were not run.

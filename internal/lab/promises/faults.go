@@ -152,7 +152,10 @@ func harmClient(r *run, m *mount, kind int, seconds float64) (end func()) {
 	e := oneOf(r.rng, r.endpoints...)
 	victim := func(p *proc) bool { return p == &m.proc || p == &e.proc }
 	r.note("%s %s, and so is %s", m.name(), clientHarms[kind], e.name())
-	over := m.harmed.begin()
+	over, back := m.harmed.begin(), func() {}
+	if clientHarms[kind] != "is cut off from the store" {
+		back = m.away.begin()
+	}
 	switch kind {
 	case 0:
 		m.crash()
@@ -177,7 +180,7 @@ func harmClient(r *run, m *mount, kind int, seconds float64) (end func()) {
 	}
 	sleep(seconds)
 	undo := end
-	return func() { undo(); over() }
+	return func() { undo(); back(); over() }
 }
 
 // rollingRestart follows the book, so it explains no error.

@@ -82,6 +82,7 @@ type mount struct {
 	noLeases bool
 	life     atomic.Int64 // odd while it is not mounted
 	harmed   spells
+	away     spells // No server can reach it.
 }
 
 func (m *mount) diedSince(life int64) bool { return life%2 == 1 || m.life.Load() != life }

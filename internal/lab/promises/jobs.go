@@ -409,7 +409,7 @@ func (j *job) judge(rng *rand.Rand) {
 	}
 
 	spooled := len(j.m.kept(j.root)) > 0 // The mount may make such a save just after the files have been gathered.
-	restored := false
+	restored, looked := false, time.Now()
 	if strings.HasPrefix(j.rival.name, "rm -r") && rivalDone && j.ended-j.rivalReturn < 50*time.Second {
 		_, err := c.RestorePath(j.ctx, j.dir, client.RestoreOptions{})
 		restored = err == nil
@@ -459,7 +459,7 @@ func (j *job) judge(rng *rand.Rand) {
 		inPieces = inPieces && holder(piece(j.whole, i, j.pieces), false) != ""
 	}
 	spooled = spooled || len(j.m.kept(j.root)) > 0
-	away := j.m.harmed.since(j.began.Add(j.ended))                        // A mount that is dead or out of reach cannot be asked.
+	away := j.m.away.since(looked)                                        // A mount that is dead or out of reach cannot be asked.
 	outlasted := j.ended-j.started >= j.history && j.rival.name != "none" // a version that the mount still needed may have expired
 	fenced := mountHarmed && j.m != j.mounts[0]                           // a mount that has lost a lock fails every change
 	timedOut := j.ended-j.closing >= j.m.timeout

@@ -75,7 +75,7 @@ func (d *draft) settle(c *client.Client) {
 	switch {
 	case d.closed == nil && (!whole || info.Unfinished):
 		d.violation("P43 a closed file is not as it was written", "%s", what)
-	case len(d.want) > 0 && (!whole || info.Unfinished && records > 0): // If only the finish failed, there is nothing to keep.
+	case len(d.want) > 0 && (!whole || info.Unfinished):
 		d.violation("P42 a failed save is not kept, or resave does not finish it", "%s", what)
 	}
 }
