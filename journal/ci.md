@@ -6,7 +6,7 @@ on real sockets and the real clock: `client`, `register`, `objstore` and `fakest
 **What was chosen.** Those tests moved to packages of their own (a9ec51a), and `internal/layers_test.go` fails if a package imports both `synctest` and one of
 our test packages that start real servers. Choosing tests by name in `.ci/run` was the other option (only argued): the list would have gone stale with the next test.
 
-`.ci/run` keeps every check, in a new order:
+`.ci/run` kept every check, in this order, until it was given [lanes](#lanes):
 
 - Downloads, lint and all compiling come first, side by side. A lint error shows before any test, the compiler no longer competes with running tests,
   and a download is tried three times. No test is ever repeated.
@@ -14,6 +14,18 @@ our test packages that start real servers. Choosing tests by name in `.ci/run` w
 - Everything on the real clock runs alone, as before. Running the mount, S3 and console suites at once would save more, but each waits on real timeouts.
 
 The saving has not been measured, since no idle machine was at hand. The script was tried with stand-ins for its commands, failing six of them in turn.
+
+## Lanes
+
+That order took 28 minutes, most of it with the machine idle. The suites on the real clock now run in four lanes, each on cores of its own, so that none starves another's servers.
+What cannot notice a busy machine runs at idle priority on all cores. A fresh clone takes about 9 minutes on 32 cores, with Debian's packages and Go's modules already there.
+
+The first whole run failed by chance twice, and both causes were in the tests:
+
+| What was wrong | What replaced it | Why that is as strict |
+|---|---|---|
+| Torture's raw `rename` got `EINTR` in an outage, probably from a killed server's `SIGCHLD`. P52 allows that. | It repeats the call, as package `os` does. | The outcome is judged as before. The outside check's `signals` tests when `EINTR` may come. |
+| A server repaired a lost copy before `fsck --repair-from` could, which then had nothing to report. | The server's store refuses writes meanwhile. | Both repairs are still demanded. |
 
 ## The race detector on a shared host
 

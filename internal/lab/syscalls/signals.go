@@ -8,7 +8,7 @@ import (
 )
 
 // uninterrupted repeats a call that a signal has ended, as package os does. In an outage any signal may end a lookup,
-// even the SIGCHLD of a killed server. If EINTR hid a change, the repeat would fail.
+// even the SIGCHLD of a killed server.
 func uninterrupted(call func() error) error {
 	for {
 		if err := call(); !errors.Is(err, syscall.EINTR) {
