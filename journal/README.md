@@ -1,7 +1,7 @@
 # The journal
 
 One file for each decision: the problem, the options with their numbers and commits, and what went wrong on the way.
-A figure here is as it was measured that day, often on a busy machine. The latest ones are in [docs/performance.md](../docs/performance.md).
+A figure here is as it was measured that day, often on a busy machine. The latest ones are in [the README](../README.md#figures).
 
 [docs/design/architecture.md](../docs/design/architecture.md) explains the design. Older entries use words and paths that have since changed:
 see [Old and new names](#old-and-new-names). The entries also use these words:
@@ -22,6 +22,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 **The tree and its commits**
 
 - [ids.md](ids.md), [refs.md](refs.md): ids that are derived, how a request finds an entry by one, and what that costs
+- [format-6-against-5.md](format-6-against-5.md): what ids, two copies and the new mount did to the main job's figures
 - [format-gate.md](format-gate.md): how a format is raised, and stored trees in the tests
 - [prior-art.md](prior-art.md): what was taken from ZFS, WAFL, Dolt, lakeFS, Icechunk and Hyder
 - [baseline.md](baseline.md): the first version that did the whole job, and its figures

@@ -1,6 +1,6 @@
 # Figures of earlier code
 
-These are the measurements up to 0fba283, before format 6 and the new mount. [docs/performance.md](../docs/performance.md) has the current ones.
+These are the measurements up to 0fba283, before format 6 and the new mount. [The README](../README.md#figures) has the current ones.
 
 Unless a section says otherwise, three servers, the `hostile` store and the load all ran on an otherwise idle 32-vCPU virtual machine, with collection on.
 Its host had other tenants. Latencies are in ms, from when an operation was due. A run *holds* if both p99s are within 250 ms.
