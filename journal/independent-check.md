@@ -390,16 +390,17 @@ These are all the runs, in order. The five main promises held in each.
 | 6101 | `five` `stalls` `recover` | overdue finishes; a close revives its writer | `five` passed. **`stalls` and `recover` broke P38 once each, as before.** |
 | 1 | `handovers` `downtime` `calm` | the binary of 0fba283 | `handovers` broke P77 62 times, as it should. The others could not start: the check's SDK got no hello from those servers. |
 | 1 | `downtime` `silent-store` `split-appends` | the last | All passed. |
+| 8201 | `servers` `clients` `mount-kills` `full-spool` `failed-saves` `discard` | e6fa06e6, on a quiet machine, and not by the reviewer | Four passed. **`servers` broke P38 twice**, on the mount with a timeout of 3 s, in outages of 7 and 9 s. `discard` was stopped after 330 s, with no violation so far. |
 
 The bugs are [mixed rewrites](bugs/two-rewrites-of-a-new-file-were-mixed.md), [a restore that brought the part](bugs/a-restore-just-after-a-close-brought-the-part.md),
 [a publisher's `ESTALE`](bugs/a-publisher-was-told-estale.md) and [a file that stayed unfinished](bugs/a-closed-file-stayed-unfinished-after-an-outage.md).
 
-**Still broken: P38 on a mount with `--timeout`, if an outage of over 10 s begins at the close.** The file has all its bytes, and is called unfinished until the mount sends its kept finish, 0.7 s and 14 s after the outage in these runs.
+**Still broken: P38 on a mount with `--timeout`, if the close meets a longer outage.** The file has all its bytes, and is called unfinished until the mount sends its kept finish, 0.7 s and 14 s after the outage with seed 6101.
 The times suggest that in `stalls` the server's 10 s for an answer ran out during the outage, and that in `recover` the mount was not asked. That deadline should not run while nobody can commit.
 
 **Changes to the check.** The longest append is 1,020 KiB. `resave` is repeated while the mount itself is sending that save. `failed-saves` holds a lock, so that its save waits for a person, and also demands that one without a lock does not.
 A job's output, with all its bytes, may be unfinished if its mount is out of reach while it is read. P39 is now demanded from the open on.
-The runs above excused more, which a second reviewer found: any harm to the mount after the job's end, and an unfinished file whose kept save the mount had made by itself.
+All runs but the last excused more, which a second reviewer found: any harm to the mount after the job's end, and an unfinished file whose kept save the mount had made by itself.
 
-**Not done.** Only one new seed was run, and it did not pass. The checks of P76, P79 and P80 have not been seen to fail. `discard` and `failed-saves` were not run again.
-`mount-kills`, `backups` and the other further scenarios under full load were not run.
+**Not done.** Only one new seed was run whole, and it did not pass. The checks of P76, P79 and P80 have not been seen to fail. `discard` has not run to its end again.
+`backups` and the other further scenarios under full load were not run.
