@@ -20,12 +20,13 @@ The saving has not been measured, since no idle machine was at hand. The script 
 That order took 28 minutes, most of it with the machine idle. The suites on the real clock now run in four lanes, each on cores of its own, so that none starves another's servers.
 What cannot notice a busy machine runs at idle priority on all cores. A fresh clone takes about 9 minutes on 32 cores, with Debian's packages and Go's modules already there.
 
-The first whole run failed by chance twice, and both causes were in the tests:
+The first four whole runs had three failures by chance, and each cause was in a test:
 
 | What was wrong | What replaced it | Why that is as strict |
 |---|---|---|
 | Torture's raw `rename` got `EINTR` in an outage, probably from a killed server's `SIGCHLD`. P52 allows that. | It repeats the call, as package `os` does. | The outcome is judged as before. The outside check's `signals` tests when `EINTR` may come. |
 | A server repaired a lost copy before `fsck --repair-from` could, which then had nothing to report. | The server's store refuses writes meanwhile. | Both repairs are still demanded. |
+| In `TestCollectionsThatTakeTurnsWithAHugeDeleteEndIt` a failed PUT landed after its chunk's delete. A later sweep removed it. | Failed writes land within a second. With 50 times the errors, 13 runs of 329 failed before, and none of 353 after. | Each turn must still delete its young chunk. |
 
 ## The race detector on a shared host
 

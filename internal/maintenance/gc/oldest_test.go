@@ -11,6 +11,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
 )
 
 // The tree has no counts, and one trace of it takes about two minutes. What dies while it is being counted must still go soon.
@@ -63,6 +64,9 @@ func TestCollectionsThatTakeTurnsWithAHugeDeleteEndIt(t *testing.T) {
 	const files = 40
 	set(t, &roundNodes, 8)
 	bubble(t, options{1, checkpointEvery}, func(w *world) {
+		punctual := fakestore.Hostile()
+		punctual.LandWithin = time.Second // A failed PUT that landed after its chunk's delete would bring that back.
+		w.fake.SetFaults(punctual)
 		var dead []string
 		for i := range files {
 			w.do(mkdir(fmt.Sprint("/run/", i)))
