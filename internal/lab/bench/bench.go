@@ -51,10 +51,12 @@ func (o Options) validate(t *Target) error {
 		problem = "only a cluster that the benchmark started can be harmed: unset COPPICE_SERVER"
 	case !slices.Contains([]workload.Via{"", workload.ViaSDK, workload.ViaMount, workload.ViaS3}, o.Via):
 		problem = "--via takes sdk, mount or s3"
+	case t != nil && t.own && o.Share.Count > 1:
+		problem = "shares need one cluster: set COPPICE_SERVER"
 	case o.viaFrontends() && o.Frontends < 1:
 		problem = "there must be at least one mount or S3 endpoint"
 	default:
-		_, err := workload.New(o.Workload, workload.Config{Via: o.Via})
+		_, err := workload.New(o.Workload, workload.Config{Via: o.Via, Share: o.Share})
 		return err
 	}
 	return api.Errorf(api.Code_INVALID, "", "%s", problem)

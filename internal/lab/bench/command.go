@@ -48,7 +48,14 @@ const help = `Measure a cluster under a seeded workload, check every answer, and
   bigdir   creates of random names in one directory of 2 million entries
   cold     lookups and creates spread evenly over 10 million entries, 10 times the caches
   moves    moves of directories, some of them crossing
+  writes   lab, with 90% writes
+  history  lab, while 20 more analysts list runs in versions up to 15 s old
+  find     lab, while 8 more analysts list 10 million other entries over and over
+  scattered  lookups and creates in 100,000 directories that share only their first 4 levels
+  longnames  bigdir, with random names of over 200 characters
+  churn    overwrites, removals and lookups of the same files, under 200 named versions
   handover how soon a fresh file can be read elsewhere; it has its own --help
+  crowd    many clients with locks that all come at once; it has its own --help
   age      the lab's days, speeded up; it has its own --help
 
 With --via mount, workers make system calls on several mounts, and with --via s3, requests
@@ -62,6 +69,8 @@ no answer counts as having taken a minute. The warm-up is checked but not measur
 It starts a cluster of its own under $TMPDIR, with tokens on, which keeps history
 and trash for 30 s, unless COPPICE_SERVER is set. Each seed keeps to a directory of
 its own, so several runs can share a cluster: give them different seeds and one --start-at.
+For one Zipf law over the load of several machines, give lab or one of its variations the same
+seed everywhere, and each machine its --share. They then have the same inputs and projects.
 
 A few probes, which are not counted, try what must be refused: a name that is taken,
 a cycle. At the end every server is killed and started again, and the tree is audited.
@@ -95,7 +104,7 @@ func Command() *cobra.Command {
 		RunE:      func(cmd *cobra.Command, args []string) error { return Verdict(cmd.Context(), f.run(cmd, args[0])) },
 	}
 	f.define(cmd)
-	cmd.AddCommand(handoverCommand(), ageCommand())
+	cmd.AddCommand(handoverCommand(), crowdCommand(), ageCommand())
 	return cmd
 }
 
@@ -128,6 +137,7 @@ func (f *flags) define(cmd *cobra.Command) {
 	set.BoolVar(&f.cluster.TLS, "tls", false, "turn TLS on in its own cluster")
 	set.BoolVar(&f.keep, "keep", false, "keep its own cluster's data and logs, as it does after a failure")
 	set.TimeVar(&f.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "when to begin the warm-up, in RFC 3339")
+	set.Var(&f.Share, "share", "be the Ith of N runs with one seed, counted from 0; the rate and workers are this run's own")
 	set.StringVar(&f.store, "fakestore", "", "address of a running cluster's fake store, for its counters")
 	set.StringVar(&f.auditServer, "audit-server", "", "a server of a running cluster that took no load, for the audit")
 	set.StringVar(&f.restartCommand, "restart-command", "", "a shell command that kills all servers of a running cluster and starts them again, for the audit")

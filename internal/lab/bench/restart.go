@@ -23,6 +23,19 @@ func (t *Target) restart(ctx context.Context) error {
 	if !t.own {
 		return t.restartByCommand(ctx)
 	}
+	if err := t.killAndStart(0); err != nil {
+		return err
+	}
+	for _, p := range t.cluster.Servers() {
+		if err := t.cluster.AwaitReady(ctx, p); err != nil {
+			return fmt.Errorf("the tree did not come back: %w", err)
+		}
+	}
+	return nil
+}
+
+// killAndStart is for a cluster of our own, whose servers all stay down for a while.
+func (t *Target) killAndStart(down time.Duration) error {
 	// A server that crashed during the run would otherwise be started again unnoticed.
 	if err := t.Crashed(); err != nil {
 		return err
@@ -34,14 +47,10 @@ func (t *Target) restart(ctx context.Context) error {
 	for _, p := range servers {
 		p.Kill()
 	}
+	time.Sleep(down)
 	for _, p := range servers {
 		if err := p.Start(); err != nil {
 			return err
-		}
-	}
-	for _, p := range servers {
-		if err := t.cluster.AwaitReady(ctx, p); err != nil {
-			return fmt.Errorf("the tree did not come back: %w", err)
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -39,17 +40,29 @@ func (l *lab) analysts(dial func() session, note func(Action)) []Analyst {
 		(*analyst).moveRun, (*analyst).listLive, (*analyst).cloneRun,
 		(*analyst).rotateNames, (*analyst).deleteBusy, (*analyst).deleteExpired,
 	}
-	analysts := make([]Analyst, len(duties))
-	for i, duty := range duties {
-		rng := newRand(^l.key, uint64(i))
-		a := &analyst{session: dial(), lab: l, rng: rng, projects: newZipf(rng, projects), note: note}
-		analysts[i] = func(ctx context.Context) { duty(a, ctx) }
+	var analysts []Analyst
+	next := func() *analyst {
+		rng := newRand(^l.key, uint64(len(analysts)))
+		return &analyst{session: dial(), lab: l, rng: rng, projects: newZipf(rng, projects), note: note}
+	}
+	for _, duty := range duties {
+		a := next()
+		analysts = append(analysts, func(ctx context.Context) { duty(a, ctx) })
+	}
+	if l.hasHistorians {
+		for range historians {
+			analysts = append(analysts, next().historian())
+		}
+	}
+	if l.searched != nil {
+		var box atomic.Uint64
+		for range finders {
+			analysts = append(analysts, next().finder(l.searched, &box))
+		}
 	}
 	return analysts
 }
 
-// releaseNames checks and releases the names that are left when the work has
-// ended. It returns the number of files whose bytes it compared.
 func (l *lab) releaseNames(ctx context.Context, s session) (int, error) {
 	for a := (analyst{session: s, lab: l, note: func(Action) {}}); len(l.names) > 0; {
 		a.releaseOldest(ctx)
@@ -162,10 +175,14 @@ func (a *analyst) rotateNames(ctx context.Context) {
 func (a *analyst) releaseOldest(ctx context.Context) {
 	n := a.lab.names[0]
 	a.lab.names = a.lab.names[1:]
+	a.listAsItWas(ctx, n)
+	a.expect(a.act(ctx, "release", n.run, releaseVersion(n.name)), api.Code_OK)
+}
+
+func (a *analyst) listAsItWas(ctx context.Context, n namedVersion) {
 	if ans := a.list(ctx, n.run, n.path, n.name, n.asked); ans.ok() && ans.version != n.version {
 		a.wrong(n.path, "%s was given to version %d, but lists version %d", n.name, n.version, ans.version)
 	}
-	a.expect(a.act(ctx, "release", n.run, releaseVersion(n.name)), api.Code_OK)
 }
 
 // deleteBusy goes for a run that workers are in. The guard should stop it. One

@@ -55,18 +55,25 @@ func (w *Workload) Audit(ctx context.Context, c Client) (Audited, error) {
 		parts = append(parts, w.ballast.parts()...)
 	}
 	a := newAudit(session{client: c, checker: &w.checker}, parts)
-	var root *api.Entry
-	ans := persist(ctx, func() (ans answer) {
-		root, ans = a.stat(ctx, w.root)
-		return ans
-	})
-	if !ans.ok() {
-		return Audited{}, fmt.Errorf("audit: %w", ans.err)
+	tops := map[string]*api.Entry{}
+	var all totals
+	for _, dir := range w.tops() {
+		ans := persist(ctx, func() (ans answer) {
+			tops[dir], ans = a.stat(ctx, dir)
+			return ans
+		})
+		if !ans.ok() {
+			return Audited{}, fmt.Errorf("audit: %w", ans.err)
+		}
+		all.files += tops[dir].GetFiles()
+		all.directories += tops[dir].GetDirectories()
 	}
 	group, running := errgroup.WithContext(ctx)
 	a.group = group
 	group.SetLimit(listingsAtOnce)
-	group.Go(func() error { return a.descend(running, w.root, root) })
+	for dir, e := range tops {
+		group.Go(func() error { return a.descend(running, dir, e) })
+	}
 	if err := group.Wait(); err != nil {
 		return Audited{}, fmt.Errorf("audit: %w", err)
 	}
@@ -84,13 +91,29 @@ func (w *Workload) Audit(ctx context.Context, c Client) (Audited, error) {
 		return Audited{}, err
 	}
 	files := slices.Concat(a.samples.kept[:]...)
-	audited := Audited{Files: root.GetFiles(), Directories: root.GetDirectories(), Skimmed: a.skimmed.Load(), Read: len(files)}
+	audited := Audited{Files: all.files, Directories: all.directories, Skimmed: a.skimmed.Load(), Read: len(files)}
 	audited.Unread = len(references)
 	err := a.readAll(ctx, files, "")
-	if l, ok := w.job.(*lab); ok && err == nil {
+	if l, ok := w.job.(analysed); ok && err == nil {
 		audited.ReadHeld, err = l.releaseNames(ctx, a.session)
 	}
 	return audited, err
+}
+
+// tops returns where an audit starts. A share leaves out the directories that the others may still be changing.
+func (w *Workload) tops() []string {
+	l, isLab := w.job.(*lab)
+	if !isLab || w.share.Count <= 1 {
+		return []string{w.root}
+	}
+	tops := []string{l.inputs.root}
+	for _, p := range l.projects {
+		tops = append(tops, p.dir)
+	}
+	if w.ballast != nil {
+		tops = append(tops, w.ballast.root)
+	}
+	return tops
 }
 
 func newAudit(s session, parts []part) *audit {

@@ -12,7 +12,9 @@ import (
 
 const (
 	leafFiles = 128
-	boxLeaves = 512
+	// loneLeafFiles takes its place where each leaf has a chain of directories to itself.
+	loneLeafFiles = 4
+	boxLeaves     = 512
 	// maxBoxes bounds the boxes that an audit lists. Beyond it, the rest are checked by their totals.
 	maxBoxes = 512
 )
@@ -24,12 +26,15 @@ const (
 // Files lie at depth 12 in leaf directories, which are grouped into boxes. On a
 // flat set, they all lie in the root, which is its one box.
 type inputSet struct {
-	root   string
-	key    uint64
-	files  uint64 // that are loaded
-	flat   bool
-	added  []additions     // for each worker
-	loaded []atomic.Uint64 // bytes, for each box
+	root    string
+	key     uint64
+	files   uint64 // that are loaded
+	flat    bool
+	lone    bool            // The leaves of a box share no directory below it.
+	padding int             // Each name has this many times 16 further random characters.
+	share   Share           // It says which batches this process loads.
+	added   []additions     // for each worker
+	loaded  []atomic.Uint64 // bytes, for each box
 }
 
 // additions are the files that one worker has added: its first count, except perhaps those in doubt.
@@ -43,14 +48,21 @@ func (s *inputSet) addition(worker int, n uint64) uint64 {
 	return s.files + n*uint64(len(s.added)) + uint64(worker)
 }
 
-func (s *inputSet) leaves() uint64 { return (s.files + leafFiles - 1) / leafFiles }
+func (s *inputSet) perLeaf() uint64 {
+	if s.lone {
+		return loneLeafFiles
+	}
+	return leafFiles
+}
+
+func (s *inputSet) leaves() uint64 { return (s.files + s.perLeaf() - 1) / s.perLeaf() }
 
 func (s *inputSet) leaf(id uint64) uint64 {
 	switch {
 	case s.flat:
 		return 0
 	case id < s.files:
-		return id / leafFiles
+		return id / s.perLeaf()
 	}
 	return derive(^s.key, id) % s.leaves()
 }
@@ -73,7 +85,11 @@ func (s *inputSet) appendDir(b []byte, id uint64) []byte {
 		return b
 	}
 	leaf := s.leaf(id)
-	b = appendNumbered(b, "/raw/flowcell-", leaf/64%8)
+	b = append(b, "/raw"...)
+	if s.lone {
+		b = appendHex(b, derive(s.key+2, leaf), 12)
+	}
+	b = appendNumbered(b, "/flowcell-", leaf/64%8)
 	b = appendNumbered(b, "/fastq/lane-", leaf/8%8)
 	return appendNumbered(b, "/demux/reads/sample-", leaf%8)
 }
@@ -86,7 +102,11 @@ func (s *inputSet) path(id uint64) string {
 		name = id*gap + name%gap
 	}
 	b := append(s.appendDir(make([]byte, 0, 192), id), '/')
-	return string(append(appendNumbered(appendHex(b, name>>24, 10), "-", id), ".fastq.gz"...))
+	b = appendHex(b, name>>24, 10)
+	for i := range s.padding {
+		b = appendHex(b, derive(name, uint64(i)), 16)
+	}
+	return string(append(appendNumbered(b, "-", id), ".fastq.gz"...))
 }
 
 func (s *inputSet) body(id uint64) body {
@@ -100,7 +120,7 @@ func (s *inputSet) body(id uint64) body {
 func (s *inputSet) fill(ctx context.Context, ses session) error {
 	s.loaded = make([]atomic.Uint64, s.box(s.files-1)+1)
 	return inBatches(ctx, s.files, batchSize, func(ctx context.Context, from, to uint64) error {
-		ops := make([]*api.Op, 0, batchSize+batchSize/leafFiles)
+		ops := make([]*api.Op, 0, batchSize+batchSize/s.perLeaf())
 		var bytes uint64
 		for id := from; id < to; id++ {
 			if id == from || s.leaf(id) != s.leaf(id-1) {
@@ -110,6 +130,9 @@ func (s *inputSet) fill(ctx context.Context, ses session) error {
 			bytes += s.body(id).size()
 		}
 		s.loaded[s.box(from)].Add(bytes) // a batch never spans two boxes
+		if !s.share.loads(from / batchSize) {
+			return nil
+		}
 		_, err := ses.load(ctx, ops)
 		return err
 	})
@@ -136,9 +159,9 @@ func (s *inputSet) exists(id uint64) (must, may bool) {
 func (s *inputSet) expected() []totals {
 	boxes := make([]totals, len(s.loaded))
 	for box := range boxes {
-		boxes[box] = totals{files: s.files - uint64(box)*boxLeaves*leafFiles, bytes: s.loaded[box].Load()}
+		boxes[box] = totals{files: s.files - uint64(box)*boxLeaves*s.perLeaf(), bytes: s.loaded[box].Load()}
 		if box < len(boxes)-1 {
-			boxes[box].files = boxLeaves * leafFiles
+			boxes[box].files = boxLeaves * s.perLeaf()
 		}
 	}
 	for worker, added := range s.added {

@@ -31,17 +31,21 @@ type lab struct {
 	held       *held
 	names      []namedVersion // oldest first; one analyst has them to itself
 	largestRun atomic.Uint64
+
+	hasHistorians bool
+	searched      *inputSet // If it is set, finders go through it.
 }
 
 func newLab(root string, key uint64, c Config, writeShare float64) *lab {
 	c.LargeRun = cmp.Or(c.LargeRun, 100_000)
-	l := &lab{config: c, root: root, key: key, writeShare: writeShare, newest: make([]atomic.Pointer[task], c.Workers)}
-	l.inputs = &inputSet{root: root + "/inputs", key: derive(key, 1), files: cmp.Or(c.Entries, 1_000_000)}
+	l := &lab{config: c, root: root, key: c.Share.key(key), writeShare: writeShare}
+	l.newest = make([]atomic.Pointer[task], c.Workers)
+	l.inputs = &inputSet{root: root + "/inputs", key: derive(key, 1), files: cmp.Or(c.Entries, 1_000_000), share: c.Share}
 	for i := range l.projects {
 		key := derive(derive(key, 2), uint64(i))
 		l.projects[i] = &project{
-			dir:     fmt.Sprintf("%s/projects/P%04X-%d/runs", root, key>>48, i),
-			key:     key,
+			dir:     c.Share.own(fmt.Sprintf("%s/projects/P%04X-%d/runs", root, key>>48, i)),
+			key:     c.Share.key(key),
 			via:     c.Via,
 			runSize: max(c.LargeRun/(i+1), smallestRun),
 		}
@@ -60,6 +64,9 @@ func (l *lab) prepare(ctx context.Context, s session) error {
 	if err := l.inputs.fill(ctx, s); err != nil {
 		return err
 	}
+	if err := s.awaitFiles(ctx, l.inputs.root, l.inputs.files); err != nil {
+		return err
+	}
 	finished := make([]*run, finishedRuns)
 	for i := range finished {
 		finished[i] = l.projects[i].addRun("run", max(l.config.LargeRun/(i+1)/(i+1), smallestRun))
@@ -71,7 +78,7 @@ func (l *lab) prepare(ctx context.Context, s session) error {
 	}
 	err := fillRuns(ctx, s, runs)
 	if err == nil && l.config.HoldVersion {
-		l.held, err = hold(ctx, s, l.root, finished)
+		l.held, err = hold(ctx, s, l.config.Share.own(l.root), finished)
 	}
 	for i, r := range finished {
 		r.expires = time.Now().Add(time.Duration(finishedRuns-i) * time.Second)

@@ -81,7 +81,7 @@ var lies = []struct {
 	finding   string // a part of it
 	lie       func(l *liar, m *model)
 }{
-	{"one write is acknowledged and lost", []string{"lab", "bigdir", "cold"}, "lost", func(l *liar, m *model) {
+	{"one write is acknowledged and lost", []string{"lab", "bigdir", "cold", "scattered", "churn"}, "lost", func(l *liar, m *model) {
 		now := once(300)
 		l.write = func(ctx context.Context, op *api.Op) (uint64, error) {
 			if now(op.GetPut() != nil) {
@@ -139,7 +139,7 @@ var lies = []struct {
 	{"one read is stale", []string{"lab", "cold"}, "stale", func(l *liar, m *model) {
 		l.stat = behind(m, 4, once(200))
 	}},
-	{"reads are stale and claim not to be", []string{"lab"}, "lost", func(l *liar, m *model) {
+	{"reads are stale and claim not to be", []string{"lab", "churn"}, "lost", func(l *liar, m *model) {
 		l.stat = behind(m, 4, nil)
 	}},
 	{"one bit is flipped", Names, "not those written", func(l *liar, _ *model) {

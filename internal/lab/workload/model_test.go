@@ -1,10 +1,12 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -122,6 +124,9 @@ func (m *model) apply(root *node, op *api.Op, version uint64) (*node, error) {
 			return nil, api.Code_EXISTS
 		}
 	case *api.Op_Put:
+		if op.Put.Replace && root.find(op.Put.Path) != nil {
+			root = root.with(op.Put.Path, nil, version)
+		}
 		return root.create(op.Put.Path, node{data: op.Put.GetData(), reference: op.Put.GetReference()}, version)
 	case *api.Op_Move:
 		if api.Within(op.Move.To, subject) {
@@ -131,7 +136,7 @@ func (m *model) apply(root *node, op *api.Op, version uint64) (*node, error) {
 	case *api.Op_Copy:
 		return root.create(op.Copy.To, *n, version)
 	case *api.Op_Remove:
-		if !op.Remove.Force && n.changed > op.Remove.Seen {
+		if op.Remove.Recursive && !op.Remove.Force && n.changed > op.Remove.Seen {
 			return nil, api.Code_CONFLICT
 		}
 		return root.with(subject, nil, version), nil
@@ -166,7 +171,8 @@ func (m *model) look(path, name string, behind uint64) (*node, uint64, error) {
 	version, answer := m.arrive()
 	defer answer(0)
 	if version -= min(behind, version-1); name != "" {
-		version = m.names[name]
+		number, _ := strconv.ParseUint(name, 10, 64)
+		version = cmp.Or(m.names[name], number)
 	}
 	if n := m.roots[version].find(path); n != nil {
 		return n, version, nil

@@ -26,7 +26,7 @@ func (w *Workload) Probe(ctx context.Context, c Client) error {
 	return errUnanswered
 }
 
-func (w *Workload) probeRoot() string { return w.root + "/probes" }
+func (w *Workload) probeRoot() string { return w.share.own(w.root + "/probes") }
 
 // probePart lets the audit accept whatever the probes have left behind.
 func (w *Workload) probePart() part {

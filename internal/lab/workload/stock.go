@@ -24,6 +24,20 @@ func newBigdir(root string, key uint64, c Config) stock {
 	return s
 }
 
+// newLongnames is newBigdir, with names of over 200 characters.
+func newLongnames(root string, key uint64, c Config) stock {
+	s := newBigdir(root, key, c)
+	s.padding = 11
+	return s
+}
+
+// newScattered has 100,000 leaves, each at the end of its own chain of seven directories.
+func newScattered(root string, key uint64, c Config) stock {
+	s := newStock(root+"/samples", key, c, 100_000*loneLeafFiles, 0.5)
+	s.lone = true
+	return s
+}
+
 func newCold(root string, key uint64, c Config) stock {
 	return newStock(root+"/samples", key, c, ColdEntries, 0.5)
 }

@@ -26,7 +26,9 @@ import (
 )
 
 // Names lists the workloads.
-var Names = []string{"lab", "lookups", "bigdir", "cold", "moves"}
+var Names = []string{
+	"lab", "lookups", "bigdir", "cold", "moves", "writes", "scattered", "longnames", "churn", "history", "find",
+}
 
 // Client is what a workload needs of a connection. A read is at the named
 // version, or linearizable if there is none.
@@ -44,7 +46,8 @@ type Client interface {
 type Config struct {
 	Seed    uint64
 	Workers int
-	Via     Via // Only lab and lookups have another way than the SDK, which is the default.
+	Share   Share // Only the variations of lab can be shared.
+	Via     Via   // Only lab and lookups have another way than the SDK, which is the default.
 	// Entries is what the workload starts with: the inputs of lab and lookups,
 	// the directory of bigdir, the tree of cold.
 	Entries  uint64
@@ -77,6 +80,14 @@ type job interface {
 	parts() []part
 }
 
+// analysed is a job that has analysts.
+type analysed interface {
+	analysts(dial func() session, note func(Action)) []Analyst
+	// releaseNames checks and releases the names that are left when the work has
+	// ended. It returns the number of files whose bytes it compared.
+	releaseNames(context.Context, session) (int, error)
+}
+
 // Workload is one seeded workload and all that is known of its directory.
 // Call Prepare, run its workers and analysts, and when they have ended call Audit.
 type Workload struct {
@@ -84,6 +95,7 @@ type Workload struct {
 	checker checker
 	job     job
 	ballast *inputSet
+	share   Share
 
 	noArchive   bool
 	probeRounds atomic.Uint64
@@ -96,10 +108,29 @@ func New(name string, c Config) (*Workload, error) {
 		return nil, api.Errorf(api.Code_INVALID, "", "only lab and lookups run via %s", c.Via)
 	}
 	key := derive(c.Seed, uint64(slices.Index(Names, name)))
-	w := &Workload{root: fmt.Sprintf("/%s-%d", name, c.Seed), noArchive: c.NoArchive}
+	w := &Workload{root: fmt.Sprintf("/%s-%d", name, c.Seed), noArchive: c.NoArchive, share: c.Share}
+	if name == "find" {
+		c.Preload = cmp.Or(c.Preload, findEntries)
+	}
+	if c.Preload > 0 {
+		w.ballast = &inputSet{root: c.Share.own(w.root + "/archive"), key: derive(key, 0), files: c.Preload}
+	}
 	switch name {
-	case "lab":
-		w.job = newLab(w.root, key, c, 0.5)
+	case "lab", "history", "find":
+		l := newLab(w.root, key, c, 0.5)
+		l.hasHistorians = name == "history"
+		if name == "find" {
+			l.searched = w.ballast
+		}
+		w.job = l
+	case "writes":
+		w.job = newLab(w.root, key, c, 0.9)
+	case "scattered":
+		w.job = newScattered(w.root, key, c)
+	case "longnames":
+		w.job = newLongnames(w.root, key, c)
+	case "churn":
+		w.job = newChurn(w.root, key, c)
 	case "lookups":
 		w.job = newLab(w.root, key, c, 0.1)
 	case "bigdir":
@@ -111,8 +142,8 @@ func New(name string, c Config) (*Workload, error) {
 	default:
 		return nil, api.Errorf(api.Code_INVALID, "", "no workload is called %q: choose from %v", name, Names)
 	}
-	if c.Preload > 0 {
-		w.ballast = &inputSet{root: w.root + "/archive", key: derive(key, 0), files: c.Preload}
+	if _, isLab := w.job.(*lab); !isLab && c.Share.Count > 1 {
+		return nil, api.Errorf(api.Code_INVALID, "", "%s cannot be shared: give each run a seed of its own", name)
 	}
 	return w, nil
 }
@@ -123,7 +154,8 @@ func (w *Workload) Root() string { return w.root }
 // Prepare loads what the workload starts with.
 func (w *Workload) Prepare(ctx context.Context, c Client) error {
 	s := session{client: c, checker: &w.checker}
-	if _, err := s.load(ctx, []*api.Op{{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: w.root}}}}); err != nil {
+	claim := &api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: w.probeRoot()}}}
+	if _, err := s.load(ctx, []*api.Op{mkdirAll(w.root), claim}); err != nil {
 		return fmt.Errorf("each run on a tree needs a seed of its own: %w", err)
 	}
 	if w.ballast != nil {
@@ -146,7 +178,7 @@ func (w *Workload) FrontendWorker(i int, f Frontend) load.Worker {
 
 // Analysts makes the analysts, if the workload has any. They call note concurrently.
 func (w *Workload) Analysts(dial func() Client, note func(Action)) []Analyst {
-	l, ok := w.job.(*lab)
+	l, ok := w.job.(analysed)
 	if !ok {
 		return nil
 	}

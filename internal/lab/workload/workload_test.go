@@ -71,7 +71,10 @@ func drive(ctx context.Context, w *Workload, c Client, n int, duration time.Dura
 func honest(m *model) Client { return m }
 
 func TestRightAnswersPass(t *testing.T) {
-	writeShares := map[string]float64{"lab": 0.5, "lookups": 0.1, "bigdir": 1, "cold": 0.5, "moves": 1}
+	writeShares := map[string]float64{
+		"lab": 0.5, "lookups": 0.1, "bigdir": 1, "cold": 0.5, "moves": 1,
+		"writes": 0.9, "scattered": 0.5, "longnames": 1, "churn": 0.5, "history": 0.5, "find": 0.5,
+	}
 	for _, name := range Names {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -107,6 +110,32 @@ func TestLabKeepsToTheContract(t *testing.T) {
 	}
 }
 
+func TestSharesHaveOneTree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const workers, shares, inputs = 20, 3, 3 * batchSize
+		m := newModel()
+		var running sync.WaitGroup
+		for i := range uint64(shares) {
+			running.Go(func() {
+				w, _ := New("lab", Config{Seed: 7, Workers: workers, Entries: inputs, LargeRun: 100, Share: Share{i, shares}})
+				if err := w.Prepare(t.Context(), m); err != nil {
+					t.Error(err)
+					return
+				}
+				drive(t.Context(), w, m, workers, time.Duration(2+3*i)*time.Second, func(i int) load.Worker { return w.Worker(i, m) })
+				audited, err := w.Audit(t.Context(), m)
+				if wrong, examples := w.Wrong(); err != nil || wrong > 0 || audited.Files <= inputs {
+					t.Errorf("share %d: %v, %+v audited, and %d wrong: %q", i, err, audited, wrong, examples)
+				}
+			})
+		}
+		running.Wait()
+		if got := len(m.head.find("/lab-7/projects").children); got != projects {
+			t.Errorf("the shares have %d projects together, want %d", got, projects)
+		}
+	})
+}
+
 func TestFilesLieAtDepth12(t *testing.T) {
 	c := Config{Workers: 1}
 	l := newLab("/lab", 1, c, 0.5)
@@ -114,6 +143,7 @@ func TestFilesLieAtDepth12(t *testing.T) {
 	for _, path := range []string{
 		task.path(task.run.place.Load().path, 0, false), l.inputs.path(999_999),
 		newBigdir("/bigdir", 1, c).path(5), newCold("/cold", 1, c).path(ColdEntries + 5),
+		newScattered("/scattered", 1, c).path(5), newLongnames("/long", 1, c).path(5), newChurn("/churn", 1, c).desks[0].path(1),
 		newMoves("/moves", 1, c).crates[0].path() + "/" + manifest,
 	} {
 		if strings.Count(path, "/") != 12 || api.CheckPath(path) != nil {
