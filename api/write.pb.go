@@ -161,6 +161,7 @@ type Outcome struct {
 	NeedsStart bool     `protobuf:"varint,25,opt,name=needs_start,json=needsStart" json:"needs_start,omitempty"` // Only servers see this. The write must come again, with the starts of its saves.
 	// If the write succeeded and asked for them: the full path of its last operation that has one (the destination,
 	// if it has two), and what was there just after the write, if anything. Later writes of that version are not in it.
+	// The path and the entry's name are empty if a Ref has led to a name that the sender may not read.
 	Entry         *Entry  `protobuf:"bytes,10,opt,name=entry" json:"entry,omitempty"`
 	Path          string  `protobuf:"bytes,11,opt,name=path" json:"path,omitempty"`
 	Notice        *Notice `protobuf:"bytes,9,opt,name=notice" json:"notice,omitempty"` // the answer to a Poll
@@ -1071,7 +1072,7 @@ type Patch struct {
 	// applies, and watchers are not told. It counts as replaced, in the very version that attached it.
 	ToTrash    bool `protobuf:"varint,8,opt,name=to_trash,json=toTrash" json:"to_trash,omitempty"`
 	Unfinished bool `protobuf:"varint,9,opt,name=unfinished" json:"unfinished,omitempty"` // with to_trash: the writer still has the file open, so the item is unfinished
-	// No fingerprint is compared or returned, so base alone decides. A server sets this
+	// No fingerprint is compared or returned, but that of an empty file. A server sets this
 	// for a token that may not read the file, since fingerprints would let it find out the bytes.
 	NoFingerprint bool `protobuf:"varint,21,opt,name=no_fingerprint,json=noFingerprint" json:"no_fingerprint,omitempty"`
 	// With to_trash, the edits are made to one of these in place of an empty file. None of them may then copy a range.

@@ -167,8 +167,12 @@ type Save struct {
 	// A repeat is not refused, and neither is the save of a file that is gone.
 	Careful bool `protobuf:"varint,11,opt,name=careful" json:"careful,omitempty"`
 	// The writer stays WRITING if a write that has its lease as the fence puts or copies a file over this one.
-	Lasting       bool `protobuf:"varint,20,opt,name=lasting" json:"lasting,omitempty"`
-	IfNamed       bool `protobuf:"varint,21,opt,name=if_named,json=ifNamed" json:"if_named,omitempty"` // refuse as CONFLICT unless the file has this writer as WRITING
+	Lasting bool `protobuf:"varint,20,opt,name=lasting" json:"lasting,omitempty"`
+	IfNamed bool `protobuf:"varint,21,opt,name=if_named,json=ifNamed" json:"if_named,omitempty"` // refuse as CONFLICT unless the file has this writer as WRITING
+	// A version that was published before this save was first sent; 0 means Patch.base. A file that has MaxWriters
+	// forgets those that have rested longest. If it may have forgotten this save, that is refused as EXPIRED, which says
+	// nothing of earlier tries. After a first try the writer may send it again, with a newer version here.
+	Since         uint64 `protobuf:"varint,22,opt,name=since" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +298,13 @@ func (x *Save) GetIfNamed() bool {
 	return false
 }
 
+func (x *Save) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 // FileAt is a file as it was at a version.
 type FileAt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -414,7 +425,7 @@ var File_api_writers_proto protoreflect.FileDescriptor
 
 const file_api_writers_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/writers.proto\x12\acoppice\x1a\x0fapi/types.proto\"\xf8\x03\n" +
+	"\x11api/writers.proto\x12\acoppice\x1a\x0fapi/types.proto\"\x8e\x04\n" +
 	"\x04Save\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12)\n" +
@@ -429,7 +440,8 @@ const file_api_writers_proto_rawDesc = "" +
 	" \x01(\bR\apartial\x12\x18\n" +
 	"\acareful\x18\v \x01(\bR\acareful\x12\x18\n" +
 	"\alasting\x18\x14 \x01(\bR\alasting\x12\x19\n" +
-	"\bif_named\x18\x15 \x01(\bR\aifNamed\"/\n" +
+	"\bif_named\x18\x15 \x01(\bR\aifNamed\x12\x14\n" +
+	"\x05since\x18\x16 \x01(\x04R\x05since\"/\n" +
 	"\x05Stage\x12\v\n" +
 	"\aWRITING\x10\x00\x12\v\n" +
 	"\aRESTING\x10\x01\x12\f\n" +

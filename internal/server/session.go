@@ -47,8 +47,8 @@ type session struct {
 type call struct {
 	session  *session
 	slots    int64
-	charged  int64    // These bytes count against the token until the answer is sent.
-	spared   []string // see access.Pass.Write
+	charged  int64 // These bytes count against the token until the answer is sent.
+	sent     access.Sent
 	began    metrics.Start
 	response api.Response
 

@@ -20,12 +20,12 @@ func (c *call) write(w *api.Write, size int) {
 	}
 	pass := se.pass
 	p := plan.Of(w.GetOps())
-	spared, denial := pass.Write(w, p.Steps)
+	sent, denial := pass.Write(w, p.Steps)
 	if denial != nil {
 		c.answer(&api.Outcome{Error: denial})
 		return
 	}
-	c.spared = spared
+	c.sent = sent
 	req := &commit.Request{Write: w, Who: pass.Name(), Rights: pass.ForCommitter(&p), LeaseRefusal: pass.LeaseRefusal(w)}
 	if se.server.mayWrite() && !p.Traits.Has(plan.External) && se.tree.followBases(se.ctx, &p, false) == nil {
 		c.submit(req)
@@ -57,7 +57,7 @@ func (c *call) prepareAndSubmit(req *commit.Request, p plan.Plan) {
 }
 
 func (c *call) answer(outcome *api.Outcome) {
-	c.response.Response = &api.Response_Outcome{Outcome: c.session.pass.Outcome(c.spared, outcome)}
+	c.response.Response = &api.Response_Outcome{Outcome: c.session.pass.Outcome(c.sent, outcome)}
 	c.finish()
 }
 

@@ -376,10 +376,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A resave misjudged whether a file was whole](resave-misjudged-whether-a-file-was-whole.md)
 - [A Writer decided what to do before it knew what its last save had done](writer-decided-before-its-doubt.md)
 - [A Writer read zeros where another had cut its file](writer-read-zeros-after-a-cut.md)
+- [A file with 4,096 writers forgot an append, which then landed twice](a-full-file-forgot-an-append.md)
 
 **Access**
 
 - [A token that might only write read small files by their fingerprints](a-write-only-token-read-files-by-fingerprints.md)
+- [A token that might only write learnt a file's new name](a-write-only-token-learnt-a-new-name.md)
+- [Two jobs with write-only tokens mixed their bytes](writers-who-could-not-read-mixed-their-bytes.md)
 
 **Waits, refusals and cost**
 

@@ -131,9 +131,19 @@ func (e *Entry) identity() []byte {
 	return codec.AppendUint(append(hash[:], byte(e.Form)), e.Size)
 }
 
+// EmptyContent is the fingerprint of every empty file. It tells no more than the size does, so any writer may have it.
+var EmptyContent = shorten((&Entry{Form: Small}).identity())
+
 // fingerprint is a short form of identity. It is never 0.
 func (e *Entry) fingerprint() uint64 {
-	sum := block.Sum(e.identity())
+	if e.Size == 0 {
+		return EmptyContent
+	}
+	return shorten(e.identity())
+}
+
+func shorten(identity []byte) uint64 {
+	sum := block.Sum(identity)
 	return binary.BigEndian.Uint64(sum[:]) | 1
 }
 

@@ -12,7 +12,8 @@ import (
 type Writer struct {
 	Name    uint64           // The client chooses it at random.
 	Opened  uint64           // This stands for the id and the birth of the entry that it opened.
-	Lease   block.WriteLease // This is its claim lease, or zero if it has none.
+	Lease   block.WriteLease // This is its claim lease. It is zero if it has none, or is resting.
+	Rested  uint64           // It came to rest in this version. It is 0 if it has not, or if that is not known.
 	Saved   uint64           // This is the number of its last save.
 	Resting bool             // The record only remembers Saved, and does not make the entry unfinished.
 	// Overtaken says that the file has been replaced since that save. The writer is then resting.
@@ -57,11 +58,22 @@ func (w Writer) state() byte {
 	return writing
 }
 
+// rest brings w to rest in a version, unless it is resting already.
+func (w *Writer) rest(version uint64) {
+	if !w.Resting {
+		w.Resting, w.Rested = true, version
+	}
+}
+
 func writerKey(name, opened uint64) []byte {
 	return codec.AppendFixed(codec.AppendFixed(make([]byte, 0, writerSize), name), opened)
 }
 
+// record encodes w. A writer that rests needs no lease, so it has Rested in that place, with a nonce of 0.
 func (w Writer) record(state byte) writerSet {
+	if state == resting || state == overtaken {
+		w.Lease = block.WriteLease{Number: w.Rested}
+	}
 	b := codec.AppendFixed(codec.AppendFixed(writerKey(w.Name, w.Opened), w.Lease.Number), w.Lease.Nonce)
 	return writerSet(append(codec.AppendFixed(b, w.Saved), state))
 }
@@ -74,11 +86,16 @@ func (s writerSet) rest() writerSet { return s[writerSize:] }
 
 func (s writerSet) first() Writer {
 	in := codec.NewReader(string(s))
-	return Writer{
+	w := Writer{
 		Name: in.Fixed(), Opened: in.Fixed(), Lease: block.WriteLease{Number: in.Fixed(), Nonce: in.Fixed()},
 		Saved: in.Fixed(), Resting: !s.writes(), Overtaken: s.state() == overtaken,
 		Rival: s.state() == rival, Lasting: s.state() == lasting,
 	}
+	if w.Resting {
+		w.Rested = flag(w.Lease.Nonce == 0, w.Lease.Number)
+		w.Lease = block.WriteLease{}
+	}
+	return w
 }
 
 func decodeWriterSet(in *codec.Reader) writerSet {

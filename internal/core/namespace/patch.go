@@ -70,7 +70,7 @@ func (e *Editor) patched(
 
 func (e *Editor) resultOf(op *api.Patch, file *Entry) *api.Patched {
 	result := &api.Patched{Size: file.Size, Base: e.version}
-	if !op.GetNoFingerprint() {
+	if !op.GetNoFingerprint() || file.Size == 0 {
 		result.BaseContent = file.fingerprint()
 	}
 	return result
@@ -112,7 +112,7 @@ func (e *Editor) patchInPlace(at place, like *Entry, op *api.Patch, copied map[i
 	result.Trashed = p.lost && (missed || op.GetTrash())
 	if missed && !result.GetTrashed() {
 		result.Base = op.GetBase()
-		result.BaseContent = op.GetBaseContent()
+		result.BaseContent = baseContent(op)
 	}
 	if op.GetSave() != nil && len(edits) == 0 {
 		effect := e.updateWriters(at, like)
@@ -197,9 +197,17 @@ func (e *Editor) itemOf(c *Change) (*Entry, error) {
 // IsDraft reports whether an item of the trash is a step on the way to one that a single patch could not make.
 func (e *Entry) IsDraft() bool { return e.Changed == 0 && e.Writers() > 0 }
 
+// baseContent returns the fingerprint that a patch was made to, or 0 if it has none that it may use.
+func baseContent(op *api.Patch) uint64 {
+	if op.GetNoFingerprint() && op.GetBaseContent() != EmptyContent {
+		return 0
+	}
+	return op.GetBaseContent()
+}
+
 // unseen reports whether a file may hold changes that the writer of a patch does not know of.
 func (e *Editor) unseen(op *api.Patch, file *Entry) (bool, error) {
-	if op.GetBaseContent() != 0 && !op.GetNoFingerprint() {
+	if baseContent(op) != 0 {
 		return op.GetBaseContent() != file.fingerprint(), nil
 	}
 	found, err := e.reader().Lookup(e.root, op.GetPath())

@@ -11,7 +11,8 @@ package namespace
 //
 // Invariants:
 //   - A record is a writer's own only in the entry that it opened, by id and birth. In any copy it is a dead writer.
-//   - While an id stays in the tree, only a writer's own finish takes its number from it, short of api.MaxWriters.
+//   - While an id stays in the tree, only a writer's own finish takes its number from it.
+//     A full file makes room too, and then refuses any save that it may have forgotten: see forget.go.
 
 import (
 	"encoding/binary"
@@ -55,7 +56,7 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 	}
 	if at.entry == nil {
 		file := e.newEntryAt(at, Small, op.GetMetadata().GetDefaults())
-		if err := file.recordSave(save, openedHere); err != nil {
+		if err := file.recordSave(save, openedHere, e.version); err != nil {
 			return Effect{}, err
 		}
 		return e.putPatched(at, file, op, copied)
@@ -68,6 +69,9 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 	remade := last.Overtaken && former.Born() == e.version
 	if known && last.Saved >= save.GetNumber() && !remade {
 		return e.repeatSave(at, op, last), nil
+	}
+	if !known && former.mayHaveForgotten(op, opened) {
+		return Effect{}, errForgotten(at.path)
 	}
 	if save.GetIfNamed() && (!known || last.Resting) {
 		return Effect{}, api.Errorf(api.Code_CONFLICT, at.path, "it does not have this writer")
@@ -93,11 +97,11 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 	like := former.metadata()
 	if save.GetRewrite() {
 		e.modify(like)
-		if err := like.finishDead(opened, live); err != nil {
+		if err := like.finishDead(opened, e.version, live); err != nil {
 			return Effect{}, err
 		}
 	}
-	if err := like.recordSave(save, opened); err != nil {
+	if err := like.recordSave(save, opened, e.version); err != nil {
 		return Effect{}, err
 	}
 	if save.GetRewrite() {
@@ -136,7 +140,7 @@ func (e *Entry) makeRivals(opened uint64) {
 // collides reports whether the first edits of a rival write the start of a file, which another has written unseen.
 // They then take the file's place, as if the other had replaced it.
 func (e *Editor) collides(op *api.Patch, file *Entry, w Writer) (bool, error) {
-	if !w.Rival || !op.GetSave().GetSettle() || op.GetBaseContent() != emptyContent() {
+	if !w.Rival || !op.GetSave().GetSettle() || op.GetBaseContent() != EmptyContent {
 		return false, nil
 	}
 	var end uint64
@@ -175,14 +179,13 @@ func (e *Editor) PartRivals(path string) (Effect, error) {
 	var records []byte
 	for w := range like.Named() {
 		if w.Rival && w.Opened == opened {
+			w.rest(e.version)
 			records = append(records, w.record(resting)...)
 		}
 	}
 	like.setWriterSet(like.writerSet().with(writerSet(records)))
 	return e.updateWriters(at, like), nil
 }
-
-func emptyContent() uint64 { return (&Entry{Form: Small}).fingerprint() }
 
 // MayWin reports whether a save with edits may take the place of this file, which has that id.
 func (e *Entry) MayWin(save *api.Save, id ID) bool {
@@ -217,10 +220,10 @@ func (e *Editor) repeatSave(at place, op *api.Patch, last Writer) Effect {
 	effect := e.updateWriters(at, at.entry.metadata())
 	effect.Patched = &api.Patched{
 		Result: api.Save_REPEATED, Size: at.entry.Size, Unseen: true,
-		Base: op.GetBase(), BaseContent: op.GetBaseContent(),
+		Base: op.GetBase(), BaseContent: baseContent(op),
 	}
 	if save := op.GetSave(); bringsNothing(op) && (save.GetRewrite() || save.GetExclusive()) {
-		effect.Patched.BaseContent = emptyContent() // The first answer said so, and collides depends on it.
+		effect.Patched.BaseContent = EmptyContent // The first answer said so, and collides depends on it.
 	}
 	if last.Overtaken {
 		effect.Patched.Result = api.Save_OVERTAKEN
@@ -233,7 +236,7 @@ func (e *Editor) rewrite(p place, op *api.Patch, copied map[int][]extent.Extent)
 	file := e.newEntry(Small)
 	file.takeAttributes(p.entry)
 	e.overtake(p, file)
-	if err := file.recordSave(op.GetSave(), openedHere); err != nil {
+	if err := file.recordSave(op.GetSave(), openedHere, e.version); err != nil {
 		return Effect{}, err
 	}
 	return e.putPatched(p, file, op, copied)
@@ -259,11 +262,14 @@ func (e *Editor) overtake(p place, file *Entry) {
 		if w.Opened == opened {
 			w.Opened = openedHere
 			w.Overtaken = !w.Lasting || w.Lease != e.Sender || w.Lease == (block.WriteLease{})
+			if w.Overtaken {
+				w.rest(e.version)
+			}
 			records = append(records, w.record(w.state())...)
 		}
 	}
 	file.setWriterSet(file.writerSet().with(writerSet(records)))
-	if file.NamedCount() > api.MaxWriters { // The dead writers that a copy has brought need no names.
+	if file.writerCount(openedHere) > api.MaxWriters { // The dead writers that a copy has brought need no names.
 		file.setNameless(max(file.Writers(), file.ownOpen()))
 		file.setWriterSet(writerSet(records))
 	}
@@ -289,40 +295,26 @@ func (e *Editor) bindWriters(p place, file *Entry) {
 }
 
 // recordSave notes a save in a file that is not yet shared.
-func (e *Entry) recordSave(save *api.Save, opened uint64) error {
+func (e *Entry) recordSave(save *api.Save, opened, version uint64) error {
 	if save.GetPartial() {
 		e.setNameless(max(1, e.Writers()))
 	}
 	w := Writer{
 		Name: save.GetWriter(), Opened: opened, Lease: WriteLeaseOf(save.GetLease()),
-		Saved: save.GetNumber(), Resting: save.GetStage() == api.Save_RESTING, Lasting: save.GetLasting(),
+		Saved: save.GetNumber(), Lasting: save.GetLasting(),
+	}
+	if save.GetStage() == api.Save_RESTING {
+		w.rest(version)
 	}
 	if save.GetStage() == api.Save_FINISHED {
 		e.RemoveWriter(w)
 		return nil
 	}
-	if _, known := e.FindWriter(w.Name, opened); !known && e.NamedCount() >= api.MaxWriters {
-		if err := e.forgetOldestResting(); err != nil {
-			return err
-		}
-	}
-	e.SetWriter(w)
-	return nil
-}
-
-// forgetOldestResting makes room for a writer.
-func (e *Entry) forgetOldestResting() error {
-	var oldest Writer
-	for w := range e.Named() {
-		if w.Resting && (!oldest.Resting || w.Lease.Number < oldest.Lease.Number) {
-			oldest = w
-		}
-	}
-	if !oldest.Resting {
+	if _, known := e.FindWriter(w.Name, opened); !known && !e.makeRoom(opened, version) {
 		return api.Errorf(api.Code_OVER_QUOTA, "",
 			"a file cannot have over %d writers; 'coppice finish' removes the dead ones", api.MaxWriters)
 	}
-	e.RemoveWriter(oldest)
+	e.SetWriter(w)
 	return nil
 }
 
@@ -335,7 +327,7 @@ func (e *Entry) setNameless(count uint64) {
 
 // finishDead takes the dead writers off a file that is not yet shared. Those who opened it may yet send a save
 // again, so they come to rest and keep their numbers.
-func (e *Entry) finishDead(opened uint64, live Liveness) error {
+func (e *Entry) finishDead(opened, version uint64, live Liveness) error {
 	var records []byte
 	for w := range e.Named() {
 		if w.Opened != opened {
@@ -346,7 +338,9 @@ func (e *Entry) finishDead(opened uint64, live Liveness) error {
 			if err != nil {
 				return err
 			}
-			w.Resting = !alive
+			if !alive {
+				w.rest(version)
+			}
 		}
 		records = append(records, w.record(w.state())...)
 	}
@@ -370,7 +364,7 @@ func (e *Editor) Finish(op *api.Finish, live Liveness) (Effect, error) {
 		like.RemoveWriters(func(w Writer) bool {
 			return w.Name == op.GetWriter() && w.Opened != opened && w.Saved >= op.GetNumber()
 		})
-	} else if err := like.finishDead(opened, live); err != nil {
+	} else if err := like.finishDead(opened, e.version, live); err != nil {
 		return Effect{}, err
 	}
 	if like.extra() == at.entry.extra() {

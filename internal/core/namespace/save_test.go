@@ -57,7 +57,39 @@ func TestAFileHasRoomForOnlySoManyWriters(t *testing.T) {
 	must(t, open(api.MaxWriters+1))
 	file, err := e.File("/log")
 	must(t, err)
-	if file.NamedCount() != api.MaxWriters {
+	if file.NamedCount() != api.MaxWriters+1 { // One record says what has been forgotten.
 		t.Errorf("the file has %d names", file.NamedCount())
+	}
+}
+
+func TestAForgottenWritersAppendIsNotMadeAgain(t *testing.T) {
+	for _, meanwhile := range []string{`finish{path:"/log"}`, `put /log -replace`, `mkdir /other`} {
+		e, version := namespace.NewEditor(namespace.NewReader(nil), namespace.NewRoot()), uint64(1)
+		do := func(op string) (namespace.Effect, error) {
+			version++
+			e.Begin(version, 1000)
+			return doText(t, e, op)
+		}
+		add := func(writer, number, since uint64) (namespace.Effect, error) {
+			const op = `patch{path:"/log" create:true edits{data:"x" append:true} ` +
+				`save{writer:%d number:%d since:%d stage:RESTING}}`
+			return do(fmt.Sprintf(op, ^writer, number, since))
+		}
+		const writers = api.MaxWriters + 10
+		for writer := uint64(1); writer <= writers; writer++ {
+			_, err := add(writer, 1, writer)
+			must(t, err)
+		}
+		_, err := do(meanwhile)
+		must(t, err)
+		for writer := uint64(1); writer <= writers; writer++ {
+			effect, err := add(writer, 1, writer)
+			repeated := effect.Patched.GetResult() != api.Save_APPLIED
+			if forgotten := writer <= 10; repeated == forgotten || (api.CodeOf(err) == api.Code_EXPIRED) != forgotten {
+				t.Fatalf("after %s, the repeat of writer %d gave {%v}: %v", meanwhile, writer, effect.Patched, err)
+			}
+		}
+		_, err = add(1, 2, 100)
+		must(t, err)
 	}
 }

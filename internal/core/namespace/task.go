@@ -20,6 +20,8 @@ func (e *Editor) Task(op *api.Task) (Effect, error) {
 	switch {
 	case last.Resting && step != api.Task_FORGET:
 		return Effect{}, api.Errorf(api.Code_EXISTS, at.path, "the task has published already")
+	case step == api.Task_PUBLISH && !known && at.entry.forgottenUpTo(next.Opened) > next.Lease.Number:
+		return Effect{}, errForgotten(at.path)
 	case step == api.Task_PUBLISH && !known:
 		return Effect{}, api.Errorf(api.Code_CONFLICT, at.path, "the task has been abandoned")
 	case step == api.Task_ABANDON && known && op.GetLease() != nil && last.Lease != next.Lease:
@@ -30,8 +32,10 @@ func (e *Editor) Task(op *api.Task) (Effect, error) {
 	e.work += len(like.writerSet())
 	like.RemoveWriters(func(w Writer) bool { return w.Name == next.Name }) // A copy has the tasks of its source.
 	if step == api.Task_BEGIN || step == api.Task_PUBLISH {
-		next.Resting = step == api.Task_PUBLISH
-		if like.NamedCount() >= api.MaxWriters && like.forgetOldestResting() != nil {
+		if step == api.Task_PUBLISH {
+			next.rest(e.version)
+		}
+		if !like.makeRoom(next.Opened, e.version) {
 			return Effect{}, api.Errorf(api.Code_OVER_QUOTA, at.path, "it cannot have over %d tasks", api.MaxWriters)
 		}
 		like.SetWriter(next)

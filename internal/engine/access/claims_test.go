@@ -34,19 +34,26 @@ func TestLocksAndSavesNeedRights(t *testing.T) {
 	l.denied("waiting under it", l.ask(other, &api.Request{Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease}}}).GetError())
 }
 
-func TestASaveTellsOnlyOfPathsThatItsTokenMayWrite(t *testing.T) {
+func TestASaveTellsOnlyOfPathsThatItsTokenMayRead(t *testing.T) {
 	l := newLab(t)
-	l.prepare("mkdir /a; mkdir /secret; put /a/f")
+	l.prepare("mkdir -p /a/seen; mkdir /secret; put /a/f")
 	ctx, admin := l.Context(), l.holder("a:/")
 	info, err := admin.Stat(ctx, "/a/f") // The writer's token may not look.
 	l.ok(err)
 	file := write.Target{Path: "/a/f", Version: info.Version, Entry: info.Entry}
-	open := l.holder("w:/a").Internal().Files.Open(file, write.Options{Settle: true})
+	open := l.holder("w:/a r:/a/seen").Internal().Files.Open(file, write.Options{Settle: true})
 	defer open.Close()
-	for _, step := range []struct{ from, to, want string }{{"/a/f", "/a/g", "/a/g"}, {"/a/g", "/secret/g", ""}} {
+	for _, step := range []struct {
+		from, to, want string
+		code           api.Code
+	}{
+		{"/a/f", "/a/g", "", api.Code_OK},
+		{"/a/g", "/a/seen/g", "/a/seen/g", api.Code_OK},
+		{"/a/seen/g", "/secret/g", "", api.Code_DENIED},
+	} {
 		l.ok(failure(admin.Move(ctx, step.from, step.to, client.MoveOptions{})))
 		saved, err := open.Save(ctx, write.SaveOptions{})
-		if (err == nil) != (step.want != "") || saved.Path != step.want || strings.Contains(fmt.Sprint(err), "secret") {
+		if api.CodeOf(err) != step.code || saved.Path != step.want || strings.Contains(fmt.Sprint(err), "secret") {
 			t.Errorf("moved to %s, the file is found at %q, %v", step.to, saved.Path, err)
 		}
 	}

@@ -39,7 +39,6 @@ func (r rights) authorize(s *plan.Step, spared *[]string) *api.Error {
 	}
 	if patch := s.Op.GetPatch(); patch != nil && !r.has(read, patch.GetPath()) {
 		patch.NoFingerprint = true
-		patch.BaseContent = 0
 	}
 	// To cut bytes off, or to overwrite them, is to delete them. Without that right they go to the trash.
 	if patch := s.Op.GetPatch(); patch != nil && !patch.GetToTrash() && !r.has(remove, patch.GetPath()) {

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/plan"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -183,26 +181,29 @@ func (p *Pass) Allowance(path string) *api.Allowance {
 //
 // S3 and the mount ask to replace with every file that they write. So without
 // the right to delete, that is not refused here but turned into "only if
-// absent". The paths of such operations are returned, for Explain.
+// absent". The paths of such operations are noted, for Explain.
 //
 // Only the committer knows the paths of an operation that has a base, so it calls Authorize.
-func (p *Pass) Write(w *api.Write, steps []plan.Step) (spared []string, denial *api.Error) {
+func (p *Pass) Write(w *api.Write, steps []plan.Step) (sent Sent, denial *api.Error) {
 	if p == nil {
-		return nil, nil
+		return sent, nil
+	}
+	if p.changesUnread() {
+		sent.named = pathsNamed(steps)
 	}
 	for i := range steps {
 		if s := &steps[i]; s.Traits.Has(plan.Based) {
 			denial = p.content(s.Op)
 		} else {
-			denial = p.authorize(s, &spared)
+			denial = p.authorize(s, &sent.spared)
 		}
 		if denial != nil {
-			return nil, denial
+			return sent, denial
 		}
 		giveOwner(steps[i].Op, p.token.GetOwner())
 	}
 	p.Mask(w.Client)
-	return spared, nil
+	return sent, nil
 }
 
 // giveOwner makes a token's owner, if it has one, the default owner of whatever an operation makes.
@@ -238,18 +239,6 @@ func (p *Pass) Mask(client []byte) {
 	if p != nil {
 		subtle.XORBytes(client, client, p.mask[:])
 	}
-}
-
-// Outcome returns the outcome of a write that spared these paths, as its sender may see it.
-func (p *Pass) Outcome(spared []string, outcome *api.Outcome) *api.Outcome {
-	if refusal := outcome.GetError(); refusal.GetCode() == api.Code_EXISTS {
-		return &api.Outcome{Version: outcome.GetVersion(), Error: Explain(p.Name(), spared, refusal)}
-	}
-	if outcome.GetEntry() != nil && p != nil && !p.has(read, outcome.GetPath()) {
-		outcome = proto.CloneOf(outcome)
-		outcome.Entry = screened(outcome.GetEntry())
-	}
-	return outcome
 }
 
 // Explain gives the true reason for the refusal of a token's write that spared these paths.

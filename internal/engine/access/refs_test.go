@@ -2,11 +2,13 @@ package access_test
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
+	saves "github.com/coppicefs/coppice/internal/sdk/write"
 )
 
 func (l lab) refOf(path string) *api.Ref {
@@ -83,5 +85,79 @@ func TestAWriteByRefIsRestrictedLikeAnyOther(t *testing.T) {
 	l.ok(err)
 	if outcome.GetEntry().GetId() == nil || outcome.GetEntry().GetMtimeNs() != 0 || outcome.GetPatched().GetBaseContent() != 0 {
 		l.Errorf("a token that may not read was told {%v}", outcome)
+	}
+}
+
+func TestAWriterIsNotToldANameThatItMayNotRead(t *testing.T) {
+	l := newLab(t)
+	l.prepare("mkdir -p /inbox/d; put /inbox/d/f")
+	h, dir, file := l.holder("w:/inbox"), l.refOf("/inbox/d"), l.refOf("/inbox/d/f")
+	open := l.create(h, dir, "open")
+	l.prepare("mv /inbox/d/f /inbox/d/secret; mv /inbox/d /inbox/secret")
+	for _, c := range []struct {
+		base *api.Ref
+		op   string
+		code api.Code
+	}{
+		{file, "patch / x -append", api.Code_OK},
+		{file, "put / -replace", api.Code_DENIED},
+		{file, "mkdir /", api.Code_EXISTS},
+		{file, "mkdir /beneath", api.Code_NOT_DIRECTORY},
+		{dir, "put /new", api.Code_OK},
+		{dir, "put /absent/new", api.Code_NOT_FOUND},
+	} {
+		outcome, err := l.writeFrom(h, c.base, c.op)
+		if told := fmt.Sprint(outcome, err); api.CodeOf(err) != c.code || strings.Contains(told, "secret") {
+			t.Errorf("%s was told %s", c.op, told)
+		}
+	}
+
+	l.save(open, "a", 0, saves.SaveOptions{})
+	l.prepare("mv /inbox/secret /inbox/last")
+	l.save(open, "b", 1, saves.SaveOptions{Stage: api.Save_FINISHED})
+	l.holds("/inbox/last/open", "ab")
+}
+
+// create opens a file as a mount does.
+func (l lab) create(h holder, dir *api.Ref, name string) *saves.Handle {
+	l.Helper()
+	options := saves.Options{Settle: true, Spool: l.TempDir()}
+	file, _, err := h.Internal().Files.Create(l.Context(), dir, name, saves.CreateOptions{}, options)
+	l.ok(err)
+	l.Cleanup(file.Close)
+	return file
+}
+
+func (l lab) save(file *saves.Handle, data string, offset int64, o saves.SaveOptions) {
+	l.Helper()
+	l.ok(file.WriteAt(l.Context(), []byte(data), offset))
+	l.ok(failure(file.Save(l.Context(), o)))
+}
+
+func (l lab) holds(path, want string) {
+	l.Helper()
+	data, _, err := l.admin.ReadFile(l.Context(), path)
+	if err != nil || string(data) != want {
+		l.Errorf("%s has %q, not %q: %v", path, data, want, err)
+	}
+}
+
+func TestWritersWhoMayNotReadTruncateAnEmptyFile(t *testing.T) {
+	l := newLab(t)
+	l.prepare("mkdir /inbox")
+	h, dir := l.holder("w:/inbox"), l.refOf("/inbox")
+	for name, c := range map[string]struct {
+		offset int64 // The first writer's bytes go here, and the second's at the start.
+		want   string
+	}{
+		"ranks": {2, "bbaaaa"},
+		"jobs":  {0, "bb"},
+	} {
+		a, b := l.create(h, dir, name), l.create(h, dir, name)
+		l.save(a, "", 0, saves.SaveOptions{Rewrite: true})
+		l.save(b, "", 0, saves.SaveOptions{Rewrite: true})
+		l.save(a, "aaaa", c.offset, saves.SaveOptions{Stage: api.Save_FINISHED})
+		l.save(b, "bb", 0, saves.SaveOptions{Stage: api.Save_FINISHED})
+		l.holds("/inbox/"+name, c.want)
 	}
 }

@@ -89,7 +89,9 @@ func (n *node) learn(s sight, a attrs) {
 	if s.version < n.ref.Version {
 		return
 	}
-	n.ref = s.ref()
+	if s.path != "" { // A write is not told a new name that the token may not read.
+		n.ref = s.ref()
+	}
 	switch {
 	case a.kind() != n.kind:
 	case s.compareBytes(n.at) == 0:

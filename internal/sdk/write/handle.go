@@ -60,7 +60,7 @@ type Files struct {
 // Target is a file as it was found at a version. Of the entry, only the size is needed if the handle does not settle.
 // Version 0 means that there is no file yet, and that the first save is to make it.
 type Target struct {
-	Path    string
+	Path    string // It is empty if the file has been moved to a name that the token may not read.
 	Version uint64
 	Entry   *api.Entry
 }
@@ -491,7 +491,7 @@ func (h *Handle) FoundAt(ref *api.Ref) { h.found = ref }
 
 // ref returns the newest place of the file that is known.
 func (h *Handle) ref() *api.Ref {
-	if h.found.GetVersion() > h.base.Version {
+	if h.found.GetVersion() > h.base.Version || (h.found != nil && h.base.Path == "") {
 		return h.found
 	}
 	return h.base.ref()

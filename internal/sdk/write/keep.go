@@ -51,6 +51,7 @@ type record struct {
 	Writer  uint64 `json:"writer"`
 	Last    uint64 `json:"last"` // The save has the next number after this.
 	Edited  uint64 `json:"edited,omitempty"`
+	Since   uint64 `json:"since,omitempty"`
 	Open    bool   `json:"open,omitempty"` // More was to be written, so the file stays unfinished.
 	Rewrite bool   `json:"rewrite,omitempty"`
 	Manual  bool   `json:"manual,omitempty"`
@@ -156,7 +157,7 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 		Format: recordFormat, Tree: h.files.Conn.Tree(),
 		Path: rawName(ref.Path), Seen: ref.Version, ID: ref.Id, Born: b.Entry.GetBorn(),
 		Size: b.size, Base: h.seen, BaseContent: h.seenContent,
-		Writer: w.name, Last: w.last, Edited: w.edited,
+		Writer: w.name, Last: w.last, Edited: w.edited, Since: w.since,
 		Open: o.Stage == api.Save_WRITING, Rewrite: h.rewrite, Manual: o.Manual,
 		Unsure: h.doubt != nil && h.doubt.to != nil && !h.doubt.first && h.appended.end() > 0,
 		Cut:    json.Number(strconv.FormatInt(h.cut, 10)), Least: h.least, Metadata: metadata,

@@ -107,12 +107,16 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 		target.Entry.Size = uint64(r.Size)
 	}
 	h := f.Open(target, Options{Settle: r.ID != nil})
+	if target.Path == "" {
+		h.found = &api.Ref{Id: r.ID, Path: string(r.Path), Version: r.Seen}
+	}
 	h.kept = kept
 	h.trashOpened = true
 	h.seen, h.seenContent = r.Base, r.BaseContent
 	h.least, h.rewrite = r.Least, r.Rewrite
 	// An earlier try may still be on its way.
 	h.writer = writer{name: r.Writer, last: r.Last, edited: r.Edited, stage: api.Save_WRITING, doubted: true}
+	h.writer.since = r.Since
 
 	save := request{SaveOptions: SaveOptions{Stage: api.Save_FINISHED}, dead: true}
 	if r.Open {

@@ -2,6 +2,7 @@ package write
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -26,6 +27,7 @@ type writer struct {
 	// leaves room for Abandon below one that is kept.
 	last   uint64
 	edited uint64           // This is the last that had edits.
+	since  uint64           // The next save was not sent before this version: see api.Save.
 	stage  api.Save_Stage   // It is FINISHED while the entry does not have the name.
 	lease  *conn.ClaimLease // It makes the writer live. It is nil unless a save has been sent under it.
 	// A save that was ever in doubt may still be on its way. So the entry must then never forget the number.
@@ -209,6 +211,10 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 			return Saved{}, err
 		}
 	}
+	firstTry := h.doubt == nil && !r.dead
+	if firstTry {
+		h.writer.since = max(h.files.Conn.Seen(), h.base.Version)
+	}
 	patch, outcome, err := h.commit(ctx, r)
 	if r.first && r.ticket.Forgotten() {
 		// If the file at the path does not remember the save, it may be another's, and the first may be elsewhere.
@@ -217,8 +223,14 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 		r.to = &Destination{Path: r.to.Path, Create: true, Exclusive: true}
 		patch, outcome, err = h.commit(ctx, r)
 	}
-	if errors.Is(err, api.Code_EXPIRED) && h.uploader.replaceEndedLeases(ctx) {
-		patch, outcome, err = h.commit(ctx, r)
+	if errors.Is(err, api.Code_EXPIRED) {
+		if firstTry {
+			h.writer.since = max(h.writer.since, outcome.GetVersion())
+		}
+		replaced := h.uploader.replaceEndedLeases(ctx)
+		if replaced || firstTry {
+			patch, outcome, err = h.commit(ctx, r)
+		}
 	}
 	switch {
 	case err == nil:
@@ -268,7 +280,7 @@ func (h *Handle) leaveLease() {
 // commit uploads what does not travel in the commit, and makes one attempt at a save.
 func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcome, error) {
 	w := &h.writer
-	save := &api.Save{Writer: r.name, Number: w.next(), Stage: r.Stage, Rewrite: h.rewrite}
+	save := &api.Save{Writer: r.name, Number: w.next(), Stage: r.Stage, Rewrite: h.rewrite, Since: w.since}
 	patch := &api.Patch{
 		Metadata: r.Metadata, Base: h.seen, BaseContent: h.seenContent, Trash: h.trashOpened, Save: save,
 	}
@@ -351,7 +363,10 @@ func ifSame(path string, seen uint64) *api.Op {
 
 func resize(size int64) *api.Edit { return &api.Edit{Content: &api.Edit_Size{Size: uint64(size)}} }
 
-func (h *Handle) start() *api.FileAt { return &api.FileAt{Path: h.base.Path, Version: h.base.Version} }
+// start returns where the base is. If the token may not know that, it may not read "/" either, and is denied alike.
+func (h *Handle) start() *api.FileAt {
+	return &api.FileAt{Path: cmp.Or(h.base.Path, "/"), Version: h.base.Version}
+}
 
 // placeBase returns the operations that put the base at a destination.
 func (h *Handle) placeBase(ctx context.Context, to *Destination) ([]*api.Op, error) {
@@ -482,6 +497,9 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		h.seen, h.seenContent = patched.GetBase(), patched.GetBaseContent()
 		h.detached, h.uploader.idle = false, false
 		h.discard()
+		if s.Path == "" {
+			h.found = h.ref()
+		}
 		h.setBase(s.Target, s.Size)
 	case api.Save_OVERTAKEN:
 		s.Displaced = true

@@ -1,0 +1,67 @@
+package access
+
+import (
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/plan"
+)
+
+// Sent is what Pass.Outcome needs to know of a write.
+type Sent struct {
+	spared []string // See Pass.Write.
+	named  []string // These are its paths as the sender knows them. It is nil if that may read all that it may change.
+}
+
+// changesUnread reports whether the token may change some place that it may not read.
+func (r rights) changesUnread() bool {
+	return slices.ContainsFunc(r.token.GetGrants(), func(g *api.Grant) bool {
+		return rightsOf(g)&read == 0 && !r.has(read, g.GetPath())
+	})
+}
+
+func pathsNamed(steps []plan.Step) []string {
+	paths := []string{"/"}
+	for i := range steps {
+		for place := range steps[i].Places() {
+			if place.Base != nil {
+				paths = append(paths, api.Beneath(place.Base.GetPath(), place.Path))
+			} else {
+				paths = append(paths, place.Path)
+			}
+		}
+	}
+	return paths
+}
+
+// Outcome returns the outcome of a write, as its sender may see it.
+func (p *Pass) Outcome(sent Sent, outcome *api.Outcome) *api.Outcome {
+	if refusal := outcome.GetError(); refusal.GetCode() == api.Code_EXISTS {
+		outcome = &api.Outcome{Version: outcome.GetVersion(), Error: Explain(p.Name(), sent.spared, refusal)}
+	}
+	if sent.named == nil {
+		return outcome
+	}
+	// A Ref leads to an entry wherever that has been moved. Its name there is for those who may read it.
+	isNews := func(path string) bool {
+		leadsToNamed := slices.ContainsFunc(sent.named, func(named string) bool { return api.Within(named, path) })
+		return strings.HasPrefix(path, "/") && !leadsToNamed && !p.has(read, path)
+	}
+	outcome = proto.CloneOf(outcome)
+	if outcome.GetEntry() != nil && !p.has(read, outcome.GetPath()) {
+		outcome.Entry = screened(outcome.GetEntry())
+		if isNews(outcome.GetPath()) {
+			outcome.Entry.Name = ""
+		}
+	}
+	if isNews(outcome.GetPath()) {
+		outcome.Path = ""
+	}
+	if isNews(outcome.GetError().GetPath()) {
+		outcome.Error.Path = ""
+	}
+	return outcome
+}
