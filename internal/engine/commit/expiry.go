@@ -107,6 +107,9 @@ func (seq *sequencer) expireClaimLeases(ctx context.Context) {
 			w := &api.Write{Client: client, Sequence: sequence, Awaited: first, Since: head.Number}
 			for _, id := range leases {
 				w.Ops = append(w.Ops, &api.Op{Op: &api.Op_EndClaimLease{EndClaimLease: &api.EndClaimLease{Lease: id}}})
+				if row, err := catalog.ClaimLeases.Get(seq.cfg.Log.Catalog(ctx, head), claims.LeaseKey(id)); err == nil {
+					seq.leases.StopAsking(row.Value.GetClient())
+				}
 			}
 			answered := make(chan struct{})
 			answers = append(answers, answered)

@@ -59,6 +59,13 @@ func (c *Committer) takeReturns(carried *api.ReadLease) {
 func (seq *sequencer) startLeases(ctx context.Context) {
 	head := seq.head.Load()
 	cfg := leases.Config{Confirm: seq.confirm, Commit: seq.commitLeaseRows, AskTimeout: seq.cfg.AskTimeout}
+	var before uint64
+	cfg.Committing = func() bool {
+		published := max(seq.published.Load(), seq.root.Head.Number)
+		committing := published != before || published == seq.head.Load().Number
+		before = published
+		return committing
+	}
 	seq.leases = leases.New(cfg, head.Number)
 	bounded, cancel := context.WithTimeout(ctx, inheritTimeout)
 	defer cancel()

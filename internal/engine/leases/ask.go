@@ -1,17 +1,26 @@
 package leases
 
+// A question is for a client, and not for its read lease, which a mount may lose in an outage and keep its open files.
+//
+// Only time in which a mount could have answered counts against it. It is counted in ticks of this process, and a tick
+// counts only if the register still shows this epoch. An answer may need a commit, so a mount that polls is not
+// charged while commits are held up either.
+
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/planted"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
-// maxFiles is the most files that a question lists. Beyond that it is about all.
-const maxFiles = 64
+const (
+	// maxFiles is the most files that a question lists. Beyond that it is about all.
+	maxFiles = 64
+	askTick  = 100 * time.Millisecond
+)
 
 // Questions has, for each client, what it is to be asked.
 type Questions map[string]*api.Question
@@ -36,57 +45,188 @@ func widen(q, other *api.Question) {
 	}
 }
 
-// Ask puts the questions to those of their clients that have a lease, all at once. It returns when each has answered or
-// lapsed, or after AskTimeout. Whatever is still open or locked then counts as such. It fails if the epoch has ended.
+// inbox is the unanswered questions of one client.
+type inbox struct {
+	questions map[uint64]*question
+	unsent    *question     // All who ask before the next notice share this one.
+	silent    time.Duration // The client has not polled for so long.
+}
+
+type question struct {
+	*api.Question
+	made    time.Time
+	waited  time.Duration
+	done    chan struct{}
+	failure *api.Error // If it is set when done is closed, the mount has had no fair chance to answer.
+}
+
+// Ask puts the questions to their clients, all at once. It returns when each has answered, or has not polled for a
+// Term, or has had AskTimeout. Whatever is still open or locked then counts as such.
+// It fails if the epoch has ended, or if an outage keeps a client from answering.
 func (t *Table) Ask(ctx context.Context, questions Questions) *api.Error {
-	var orders []*order
+	var asked []*question
 	t.mu.Lock()
+	if t.closed {
+		t.mu.Unlock()
+		return errClosed()
+	}
 	for client, q := range questions {
-		if h := t.byClient[client]; h != nil && !t.closed {
-			orders = append(orders, t.ask(h, q))
+		if !t.unmounted[client] {
+			asked = append(asked, t.ask(client, q))
 		}
 	}
 	t.mu.Unlock()
 
-	wait, cancel := context.WithTimeout(ctx, t.cfg.AskTimeout)
-	defer cancel()
-	await(wait, orders)
-
-	t.mu.RLock()
-	silence := len(orders) < len(questions) || slices.ContainsFunc(orders, func(o *order) bool { return !o.answered })
-	closed := t.closed
-	t.mu.RUnlock()
-	// Holders that have gone over to a newer committer only seem silent.
-	if silence && (closed || t.confirm(ctx) != nil) {
-		return errClosed()
+	for _, q := range asked {
+		select {
+		case <-q.done:
+		case <-ctx.Done():
+			return errClosed()
+		}
+		if q.failure != nil {
+			return q.failure
+		}
 	}
 	return nil
 }
 
-// ask returns the order that will carry a question. All who ask before the next notice share one.
-func (t *Table) ask(h *holder, q *api.Question) *order {
-	if i := slices.IndexFunc(h.orders, func(o *order) bool { return o.serial == 0 && o.question != nil }); i >= 0 {
-		widen(h.orders[i].question, q)
-		return h.orders[i]
+func (t *Table) ask(client string, about *api.Question) *question {
+	in := t.inboxes[client]
+	if in == nil {
+		in = &inbox{questions: map[uint64]*question{}}
+		t.inboxes[client] = in
 	}
-	for id, o := range h.questions {
-		if time.Since(o.made) > t.cfg.AskTimeout+Term { // All who joined it have given up.
-			h.dropQuestion(id)
+	if in.unsent == nil {
+		in.unsent = &question{Question: &api.Question{Id: rand.Uint64()}, made: time.Now(), done: make(chan struct{})}
+		in.questions[in.unsent.GetId()] = in.unsent
+		if h := t.byClient[client]; h != nil {
+			t.give(h, &order{question: in.unsent.Question})
+		}
+		select {
+		case t.asked <- struct{}{}:
+		default:
 		}
 	}
-	o := t.give(h, &order{question: &api.Question{Id: rand.Uint64()}})
-	widen(o.question, q)
-	h.questions[o.question.GetId()] = o
-	return o
+	widen(in.unsent.Question, about)
+	return in.unsent
 }
 
-func (h *holder) dropQuestion(id uint64) {
-	close(h.questions[id].done)
-	delete(h.questions, id)
+// passQuestions gives a new holder what its client has yet to answer.
+func (t *Table) passQuestions(h *holder) {
+	delete(t.unmounted, h.client)
+	if in := t.inboxes[h.client]; in != nil {
+		for _, q := range in.questions {
+			t.give(h, &order{question: q.Question})
+		}
+	}
 }
 
-func (h *holder) dropQuestions() {
-	for id := range h.questions {
-		h.dropQuestion(id)
+// sealQuestions is for a notice that takes a client's questions along.
+func (t *Table) sealQuestions(client string) {
+	if in := t.inboxes[client]; in != nil {
+		in.unsent = nil
+	}
+}
+
+// takeAnswers is for a poll that has just arrived.
+func (t *Table) takeAnswers(client string, answered []uint64) {
+	in := t.inboxes[client]
+	if in == nil {
+		return
+	}
+	in.silent = 0
+	for _, id := range answered {
+		if q := in.questions[id]; q != nil {
+			t.settle(client, q, nil)
+		}
+	}
+}
+
+// settle ends the wait for a question.
+func (t *Table) settle(client string, q *question, failure *api.Error) {
+	q.failure = failure
+	close(q.done)
+	in := t.inboxes[client]
+	delete(in.questions, q.GetId())
+	if in.unsent == q {
+		in.unsent = nil
+	}
+	if len(in.questions) == 0 {
+		delete(t.inboxes, client)
+	}
+}
+
+func (t *Table) settleAll(client string, failure *api.Error) {
+	if in := t.inboxes[client]; in != nil {
+		for _, q := range in.questions {
+			t.settle(client, q, failure)
+		}
+	}
+}
+
+// StopAsking ends the waits for a client whose claim lease has run out.
+func (t *Table) StopAsking(client []byte) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if in := t.inboxes[string(client)]; in != nil {
+		in.silent = Term
+	}
+}
+
+// noteUnmount is for a client that will not poll again. Its claim lease may outlast it, and lead to questions.
+func (t *Table) noteUnmount(client string) {
+	const claimsOutlast = 15 * time.Second
+	t.settleAll(client, nil)
+	t.unmounted[client] = true
+	time.AfterFunc(claimsOutlast, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		delete(t.unmounted, client)
+	})
+}
+
+// timeQuestions counts ticks while any question is unanswered.
+func (t *Table) timeQuestions(ctx context.Context) {
+	for {
+		select {
+		case <-t.asked:
+		case <-ctx.Done():
+			return
+		}
+		for retry.Sleep(ctx, askTick) && t.hasQuestions() {
+			t.tick(t.confirm(ctx) == nil, t.cfg.Committing())
+		}
+	}
+}
+
+func (t *Table) hasQuestions() bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return len(t.inboxes) > 0
+}
+
+func (t *Table) tick(confirmed, committing bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !confirmed {
+		t.reachable = time.Now()
+	}
+	// After a failover or a loss of the quorum, mounts first get a Term to find the committer.
+	findable := confirmed && time.Since(t.reachable) >= Term
+	for client, in := range t.inboxes {
+		if findable {
+			in.silent += askTick
+		}
+		for _, q := range in.questions {
+			if confirmed && committing {
+				q.waited += askTick
+			}
+			switch {
+			case confirmed && (in.silent >= Term || q.waited >= t.cfg.AskTimeout):
+				t.settle(client, q, nil)
+			case time.Since(q.made) > 2*t.cfg.AskTimeout:
+				t.settle(client, q, api.Errorf(api.Code_UNAVAILABLE, "", "a mount cannot finish its files now"))
+			}
+		}
 	}
 }

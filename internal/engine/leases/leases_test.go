@@ -253,6 +253,53 @@ func TestHoldersAreAskedOnceAndSideBySide(t *testing.T) {
 	}
 }
 
+// In each story the holder's program has closed its file, and the mount needs a commit to say so.
+func TestOnlyTimeInWhichAHolderCouldAnswerCountsAgainstIt(t *testing.T) {
+	stall := func(length time.Duration) func(*world, *mount) {
+		return func(w *world, _ *mount) {
+			stop := w.committer().StopAt(commit.BeforeSwing)
+			time.AfterFunc(length, stop.Release)
+		}
+	}
+	for name, c := range map[string]struct {
+		fault func(*world, *mount)
+		want  api.Code
+	}{
+		"commits stall":          {fault: stall(15 * time.Second)},
+		"commits stall for long": {fault: stall(25 * time.Second), want: api.Code_UNAVAILABLE},
+		"its read lease has lapsed": {fault: func(_ *world, m *mount) {
+			m.cut.Store(true)
+			committest.Pass(longest)
+			time.AfterFunc(time.Second, func() { m.cut.Store(false) })
+		}},
+		"it is slow to find a new committer": {fault: func(w *world, m *mount) {
+			m.cut.Store(true)
+			w.failOver()
+			committest.Pass(promptly)
+			time.AfterFunc(longest, func() { m.cut.Store(false) })
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, fakestore.Calm(), func(w *world) {
+				var finished atomic.Bool
+				m := w.mount(lease.Options{Asked: func(context.Context, *api.Question) {
+					w.send(committest.Write("put /finished -replace"))
+					finished.Store(true)
+				}})
+				m.warm("/a")
+				c.fault(w, m)
+				question := &commit.ClientQuestion{Client: m.client, Question: &api.Question{All: true}}
+				request := &commit.Request{Questions: []*commit.ClientQuestion{question}}
+				got := w.committer().SendRequest(request).Outcome().GetError().GetCode()
+				if got != c.want || (got == api.Code_OK && !finished.Load()) {
+					w.Errorf("the question gave %v, and the file was finished: %v", got, finished.Load())
+				}
+				committest.Pass(10 * time.Second)
+			})
+		})
+	}
+}
+
 func TestAMoveUnderThousandsOfHolders(t *testing.T) {
 	simulate(t, fakestore.Hostile(), func(w *world) {
 		for range 4000 {

@@ -60,6 +60,7 @@ func (t *Table) Poll(who string, req *api.Poll, done func(*api.Notice, *api.Erro
 	}
 	if h != nil && req.GetEnd() {
 		t.lapse(h)
+		t.noteUnmount(h.client)
 	}
 	if h == nil || h.state == lapsed {
 		done(&api.Notice{Lapsed: t.hasEnded(req.GetLease())}, nil)
@@ -70,12 +71,7 @@ func (t *Table) Poll(who string, req *api.Poll, done func(*api.Notice, *api.Erro
 		t.acknowledge(h, h.orders[0])
 		h.orders = h.orders[1:]
 	}
-	for _, id := range req.GetAnswered() {
-		if o := h.questions[id]; o != nil {
-			o.answered = true
-			h.dropQuestion(id)
-		}
-	}
+	t.takeAnswers(h.client, req.GetAnswered())
 	now := time.Now()
 	h.renew(now)
 	t.hold(&poll{
@@ -214,6 +210,7 @@ func (t *Table) notice(p *poll) *api.Notice {
 			n.Version = t.applied
 		}
 	}
+	t.sealQuestions(h.client)
 	for _, o := range h.orders {
 		if o.serial == 0 {
 			o.serial = h.serial

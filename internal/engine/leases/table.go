@@ -51,7 +51,9 @@ type Config struct {
 	Confirm func(context.Context) error
 	// Commit changes rows in this epoch or never, and returns nil once that has been published.
 	Commit func(context.Context, []catalog.Change) error
-	// AskTimeout bounds the wait for holders that renew their leases and do not answer. A silent one lapses.
+	// Committing reports false if commits have been waiting since it was last called, and none has been published.
+	Committing func() bool
+	// AskTimeout bounds the wait for holders that renew their leases and do not answer.
 	AskTimeout time.Duration
 }
 
@@ -74,6 +76,11 @@ type Table struct {
 	recalls  map[string]*Recall
 	due      worklist[*poll]
 	unlisted worklist[*holder] // Their rows are to be added or removed.
+
+	inboxes   map[string]*inbox // These are by client.
+	unmounted map[string]bool   // These clients have lately said that they will not poll again.
+	reachable time.Time         // The register has confirmed this epoch ever since then.
+	asked     chan struct{}
 }
 
 // state is where a lease is in its life. It only moves forward.
@@ -97,7 +104,6 @@ type holder struct {
 	// Notices are numbered from a random start, so that the serials of another epoch or lease acknowledge nothing.
 	first, serial uint64
 	orders        []*order          // These are unacknowledged, oldest first.
-	questions     map[uint64]*order // These are unanswered.
 	places        map[string]uint64 // By key, this is the serial of the last notice that granted each.
 	weight        int               // This is about the memory that the places take.
 	held          *poll
@@ -108,7 +114,6 @@ type holder struct {
 type order struct {
 	recall   string
 	question *api.Question
-	answered bool
 	made     time.Time
 	serial   uint64        // It is that of the first notice that carried it, or 0.
 	done     chan struct{} // It is closed when the order has been obeyed, or no longer matters.
@@ -121,6 +126,7 @@ func New(cfg Config, version uint64) *Table {
 		holders: map[uint64]*holder{}, byClient: map[string]*holder{}, byToken: map[string]int{},
 		grants: btree.NewG(32, grant.less), unknown: map[*order]bool{}, recalls: map[string]*Recall{},
 		due: newWorklist[*poll](), unlisted: newWorklist[*holder](),
+		inboxes: map[string]*inbox{}, unmounted: map[string]bool{}, asked: make(chan struct{}, 1),
 	}
 }
 
@@ -139,6 +145,7 @@ func (t *Table) Inherit(rows catalog.Catalog) {
 		h := t.add(lease, client)
 		h.state = live
 		t.unknown[h.orders[0]] = true
+		t.reachable = t.start
 	}
 }
 
@@ -147,6 +154,7 @@ func (t *Table) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { t.keepRows(ctx) })
 	tasks.Go(func() { t.answerPolls(ctx) })
+	tasks.Go(func() { t.timeQuestions(ctx) })
 	tasks.Wait()
 
 	t.mu.Lock()
@@ -155,7 +163,9 @@ func (t *Table) Run(ctx context.Context) {
 	for _, h := range t.holders {
 		h.expiry.Stop()
 		t.release(h)
-		h.dropQuestions()
+	}
+	for client := range t.inboxes {
+		t.settleAll(client, errClosed())
 	}
 	for _, p := range t.due.take() {
 		p.done(nil, errClosed())
@@ -171,7 +181,7 @@ func (t *Table) Holders() int { return int(t.count.Load()) }
 func (t *Table) add(lease uint64, client string) *holder {
 	h := &holder{
 		lease: lease, client: client, until: time.Now().Add(Term), first: rand.Uint64N(1 << 62),
-		questions: map[uint64]*order{}, places: map[string]uint64{},
+		places: map[string]uint64{},
 	}
 	h.serial = h.first
 	h.expiry = time.AfterFunc(Term+margin, func() { t.expire(h) })
@@ -179,6 +189,7 @@ func (t *Table) add(lease uint64, client string) *holder {
 	t.byClient[client] = h
 	t.count.Add(1)
 	t.give(h, &order{recall: "/"})
+	t.passQuestions(h)
 	return h
 }
 
@@ -209,7 +220,6 @@ func (t *Table) lapse(h *holder) {
 	}
 	h.state = lapsed
 	h.expiry.Stop()
-	h.dropQuestions()
 	if t.byClient[h.client] == h {
 		delete(t.byClient, h.client)
 	}

@@ -18,6 +18,7 @@ var (
 	errUnlinked = fmt.Errorf("it was removed through this mount: %w", syscall.ENOENT)
 	errRemoved  = fmt.Errorf("another client has removed it, or a directory above it: %w", syscall.ESTALE)
 	errSetAside = fmt.Errorf("its writes could not be saved before a lock ended: %w", syscall.EIO)
+	errNoAnswer = api.Errorf(api.Code_UNAVAILABLE, "", "no server has answered in time")
 )
 
 var errnos = map[api.Code]syscall.Errno{

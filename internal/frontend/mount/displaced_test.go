@@ -205,24 +205,6 @@ func TestARemovedFileIsWholeInTheTrashOnceItsLastCloseHasReturned(t *testing.T) 
 	}
 }
 
-func TestAMountThatIsAskedMakesTheFinishesThatHadTimedOut(t *testing.T) {
-	r := newRig(t)
-	var cut atomic.Bool
-	m := r.mount(Config{Client: r.impatientClient(&cut)})
-	file := r.open(m.at("f"), os.O_CREATE, "")
-	cut.Store(true)
-	err := file.Close()
-	r.await("the finish has timed out", func() bool { return m.fs.keeper.owed.Load() > 0 })
-	m.fs.resave(t.Context()) // This outlasts the keeper's own try, whose next is an hour away.
-	cut.Store(false)
-	r.ok(err)
-	r.await("it is whole", func() bool {
-		m.fs.asked(t.Context(), nil)
-		_, _, err := r.other.ReadFile(t.Context(), "/f")
-		return err == nil
-	})
-}
-
 func TestAReplacedFileThatIsClosedInAnOutageBecomesWholeInTheTrash(t *testing.T) {
 	r := newRig(t)
 	var cut atomic.Bool
@@ -233,11 +215,7 @@ func TestAReplacedFileThatIsClosedInAnOutageBecomesWholeInTheTrash(t *testing.T)
 	cut.Store(true)
 	err := file.Close()
 	cut.Store(false)
-	r.ok(err)
-	r.await("it is whole", func() bool {
-		m.fs.keeper.poke()
-		return len(r.wholeInTrash()) > 0
-	})
+	r.fails(err, syscall.ETIMEDOUT)
 	r.trashed(r.wholeInTrash()[0], "all of it")
 }
 

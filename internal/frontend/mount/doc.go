@@ -27,7 +27,9 @@
 //     on the local disk and the close fails. If the file has been removed they go to the trash, and the close
 //     gives ESTALE if it was another client that removed it.
 //   - A close that has only appended to a file that was not empty puts no name on, so a shared log stays readable.
-//   - Only the RELEASE of the last writing descriptor takes the name off (release.go).
+//   - A close that leaves the name on succeeds only if the writer is live, so that servers will ask about it.
+//   - Only the RELEASE of the last writing descriptor takes the name off (release.go). No program waits for that,
+//     so it goes on through any outage, whatever the timeout.
 //
 // The time between the last close and that commit is hidden in three ways. This mount's later writes are ordered
 // after it. A server that meets the name asks this mount, which answers once it has read and carried out every

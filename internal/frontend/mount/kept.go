@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -20,17 +19,11 @@ import (
 	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/base/durable"
 	"github.com/coppicefs/coppice/internal/base/retry"
-	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
-const (
-	// While maxUnkept files wait for room in the spool, no more are opened for writing.
-	maxUnkept = 1024
-	// A mount that is asked tries overdue finishes for overdueWait, with overduePause between two tries.
-	overdueWait  = 15 * time.Second
-	overduePause = 10 * time.Millisecond
-)
+// While maxUnkept files wait for room in the spool, no more are opened for writing.
+const maxUnkept = 1024
 
 // keeper looks after the saves that have failed.
 type keeper struct {
@@ -38,9 +31,6 @@ type keeper struct {
 	notebook write.Notebook
 	wake     chan struct{}
 	unkept   sync.Map // These files, as keys, have the only copy of their bytes: the spool has refused them.
-
-	sending slowMutex    // It is held while kept saves are sent.
-	owed    atomic.Int64 // So many files that were closed without an error have had their finishes kept.
 }
 
 func (k *keeper) unkeptCount() (count int) {
@@ -155,45 +145,13 @@ func (f *fileSystem) tendKept() {
 }
 
 func (f *fileSystem) resave(ctx context.Context) {
-	if f.keeper.sending.lock(ctx) != nil {
-		return
-	}
-	defer f.keeper.sending.unlock()
-	owed := f.keeper.owed.Load()
 	finished, errFinishing := f.files.FinishNoted(ctx, f.keeper.notebook.Dir)
 	saved, errSaving := f.files.ResaveAll(ctx, f.keeper.dir)
-	if !unanswered(errSaving) {
-		f.keeper.owed.Add(-owed)
-	}
 	if err := errors.Join(errFinishing, errSaving); err != nil && ctx.Err() == nil {
 		f.Logger.Warn("kept saves could not be made yet", "error", err)
 	}
 	if count := finished + saved; count > 0 {
 		f.Logger.Info("kept saves have been made good", "files", count)
-	}
-}
-
-// oweFinish follows the keeping of a finish, of whose failure no program has heard. The writer stays live under
-// its lease, unless that is nil, until the finish has been made. So servers go on asking this mount about the file.
-func (f *fileSystem) oweFinish(lease *conn.ClaimLease) {
-	f.keeper.owed.Add(1)
-	if lease == nil {
-		return
-	}
-	go func() {
-		defer f.conn.LeaveLease(lease)
-		for f.keeper.owed.Load() > 0 && retry.Sleep(f.ctx, time.Second) {
-		}
-	}()
-}
-
-// finishOverdue makes the finishes that have timed out. It outlasts a server's wait for an answer, since to answer
-// without them would say that their files are still open.
-func (f *fileSystem) finishOverdue(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, overdueWait)
-	defer cancel()
-	for trying := true; trying && f.keeper.owed.Load() > 0; trying = retry.Sleep(ctx, overduePause) {
-		f.resave(ctx)
 	}
 }
 

@@ -226,7 +226,9 @@ func (f *fileSystem) setAside(file *openFile, why error) {
 	for _, n := range nodes {
 		f.kernel().InodeNotify(n.number, 0, 0) // That writes back, or discards, what a mapping has changed.
 	}
-	file.mu.mustLock()
+	if f.lock(context.WithoutCancel(f.ctx), file) != nil {
+		return // It is closing, and has no unsaved writes.
+	}
 	defer file.mu.unlock()
 	if file.state != dirty && file.state != failed {
 		return
@@ -246,10 +248,10 @@ func (f *fileSystem) unlockAtClose(ctx context.Context, n *node, process uint64)
 }
 
 // unlockAtRelease ends the locks that belong to an open file, and not to a process: those of flock(2) and F_OFD_SETLK.
-func (f *fileSystem) unlockAtRelease(n *node, owners []*owner) {
+func (f *fileSystem) unlockAtRelease(ctx context.Context, n *node, owners []*owner) {
 	for _, o := range owners {
-		unheard := f.locks.awaitRelease(f.ctx, o)
-		if err := errors.Join(unheard, f.unlock(f.ctx, n, o, client.LockOptions{})); err != nil {
+		unheard := f.locks.awaitRelease(ctx, o)
+		if err := errors.Join(unheard, f.unlock(ctx, n, o, client.LockOptions{})); err != nil {
 			f.Logger.Warn("a lock ended badly at a close", "path", f.pathOf(n), "error", err)
 		}
 		f.locks.done(o)

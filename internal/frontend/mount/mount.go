@@ -184,7 +184,7 @@ func newFileSystem(ctx context.Context, config Config) (*fileSystem, error) {
 		files:         parts.Files,
 		owner:         *fuse.CurrentOwner(),
 		locks:         lockTable{files: map[entryID]*lockedFile{}},
-		keeper:        keeper{wake: make(chan struct{}, 1), sending: newSlowMutex()},
+		keeper:        keeper{wake: make(chan struct{}, 1)},
 	}
 	f.Logger = cmp.Or(f.Logger, slog.Default())
 	f.timing = cmp.Or(f.timing, defaultTiming)

@@ -194,7 +194,7 @@ func (f *fileSystem) displace(ctx context.Context, victim *node, unlinking bool,
 		blame(false)
 	}
 	for _, file := range f.filesOf(victim.id) {
-		if isGone(err) && file.mu.lock(ctx) == nil {
+		if isGone(err) && f.lock(ctx, file) == nil {
 			f.loseName(file, unlinking)
 			file.mu.unlock()
 		}

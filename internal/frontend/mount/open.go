@@ -193,7 +193,7 @@ func (f *fileSystem) joinWriters(n *node, h *handle) bool {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
 	file := f.table.fileFor(n)
-	if file != nil && file.releasing {
+	if file != nil && file.closing != nil {
 		return false
 	}
 	if file == nil {

@@ -25,13 +25,13 @@ type openFile struct {
 	first *node // It was opened through this node, whose sight is the base of the unsaved writes.
 
 	// These are under the table's mutex.
-	nodes     map[*node]bool
-	writers   int        // This many handles may write it.
-	releasing bool       // The last of those has gone, and that has yet to be carried out.
-	renamed   bool       // A program on this mount has moved it while it was open.
-	unsaved   *edits     // It is nil if the entry has all. It is never changed in place, and setting it takes mu too.
-	clones    []*api.Ref // These links to it are finished with it.
-	yield     func()     // It ends a save that the timer has begun, so that a close which gives up can keep the bytes.
+	nodes   map[*node]bool
+	writers int        // This many handles may write it.
+	closing *closing   // It is set if the last of those has gone, and that has yet to be carried out.
+	renamed bool       // A program on this mount has moved it while it was open.
+	unsaved *edits     // It is nil if the entry has all. It is never changed in place, and setting it takes mu too.
+	clones  []*api.Ref // These links to it are finished with it.
+	yield   func()     // It ends a save that the timer has begun, so that a close which gives up can keep the bytes.
 
 	// mu orders all that uses the rest. It is held while a server is waited for.
 	mu        slowMutex
@@ -157,6 +157,17 @@ func (f *fileSystem) shift(n *node) {
 	n.stale = true
 }
 
+// lock takes the mu of a file that the caller has no writing handle on, and that may therefore be closing.
+func (f *fileSystem) lock(ctx context.Context, file *openFile) error {
+	if file.mu.tryLock() {
+		return nil
+	}
+	return f.outwait(ctx, file.mu.lock, func() (c *closing) {
+		f.table.locked(func() { c = file.closing })
+		return c
+	})
+}
+
 // lockFile returns the file that n shows with its mu held, or nil if there is none.
 func (f *fileSystem) lockFile(ctx context.Context, n *node) (*openFile, error) {
 	for {
@@ -164,7 +175,7 @@ func (f *fileSystem) lockFile(ctx context.Context, n *node) (*openFile, error) {
 		if file == nil {
 			return nil, nil
 		}
-		if err := file.mu.lock(ctx); err != nil {
+		if err := f.lock(ctx, file); err != nil {
 			return nil, err
 		}
 		if file.state != ended {
@@ -179,7 +190,7 @@ func (f *fileSystem) happen(ctx context.Context, file *openFile, e event) error 
 	if err := f.awaitFinishes(ctx); err != nil {
 		return err
 	}
-	if err := file.mu.lock(ctx); err != nil {
+	if err := f.lock(ctx, file); err != nil {
 		return err
 	}
 	defer file.mu.unlock()

@@ -151,7 +151,7 @@ func (f *fileSystem) refresh(ctx context.Context, h *handle) error {
 		if !f.mayFollow(file.first, s, a) {
 			continue
 		}
-		if err := file.mu.lock(ctx); err != nil {
+		if err := f.lock(ctx, file); err != nil {
 			return err
 		}
 		f.rebase(file, s)

@@ -5,12 +5,15 @@ package mount
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
@@ -38,18 +41,42 @@ func (f *fileSystem) Fsync(signal <-chan struct{}, in *fuse.FsyncIn) fuse.Status
 
 // saveForProgram is happen for a close or a sync, which must leave the bytes saved or kept even if it gives up.
 func (f *fileSystem) saveForProgram(ctx context.Context, file *openFile, e event) error {
-	_ = f.awaitFinishes(ctx) // If ctx has ended, the save fails too.
+	if f.awaitFinishes(ctx) != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		cancel() // The save fails at once, and so is kept.
+	}
 	if err := f.lockToKeep(ctx, file); err != nil {
 		return err
 	}
 	defer file.mu.unlock()
-	if err := f.step(ctx, file, e); err != nil {
+	if err := f.step(ctx, file, e); err != nil || e != onClose {
 		return err
 	}
-	if e == onClose && f.takenAway(ctx, file) {
+	if err := f.keepLive(ctx, file); err != nil {
+		return mayYetHappen(err)
+	}
+	if f.takenAway(ctx, file) {
 		return errRemoved // The program should know that its output is not where it put it.
 	}
 	return nil
+}
+
+// keepLive ends every close. Servers ask only about live writers, so a close that leaves the file unfinished succeeds
+// only if its writer is live. It runs under the file's mu.
+func (f *fileSystem) keepLive(ctx context.Context, file *openFile) error {
+	if rules[file.state].on[onRelease] != finish || !file.announced {
+		return nil
+	}
+	for range maxRaces {
+		if live, err := file.bytes.StaysNamed(ctx); live || err != nil {
+			return err
+		}
+		if err := f.save(ctx, file, write.SaveOptions{}); err != nil {
+			return err
+		}
+	}
+	return errNoAnswer
 }
 
 // takenAway reports whether another client has removed what was written to a file. That does not count if the file
@@ -69,7 +96,8 @@ func (f *fileSystem) takenAway(ctx context.Context, file *openFile) bool {
 
 // lockToKeep takes the file's mu. If ctx ends first, it has the timer's save give way.
 func (f *fileSystem) lockToKeep(ctx context.Context, file *openFile) error {
-	if file.mu.lock(ctx) == nil {
+	err := f.lock(ctx, file)
+	if err == nil {
 		return nil
 	}
 	f.table.locked(func() {
@@ -80,7 +108,7 @@ func (f *fileSystem) lockToKeep(ctx context.Context, file *openFile) error {
 	briefly, cancel := context.WithTimeout(f.ctx, f.timing.interruptLook)
 	defer cancel()
 	if file.mu.lock(briefly) != nil {
-		return ctx.Err() // Another request is at the file, so the RELEASE is yet to come.
+		return err // Another request is at the file, so the RELEASE is yet to come.
 	}
 	return nil
 }
@@ -90,6 +118,9 @@ type closing struct {
 	ids    []entryID     // These are of the file, and of its clones.
 	queued chan struct{} // It is closed once this mount's later writes are sure to commit after the finish.
 	done   chan struct{}
+	// endless is set once it is known to have no bytes to lose. No program waits for it, and none would hear of a
+	// failure. So it then ignores the client's Timeout, and those who wait for it give up instead: see outwait.
+	endless atomic.Bool
 }
 
 // released is RELEASE. The reader of the device calls it before it reads any later request, so it must not wait.
@@ -111,7 +142,7 @@ func (f *fileSystem) released(_, number uint64) {
 	if h.file != nil {
 		file.writers--
 	}
-	if file != nil && (file.writers > 0 || file.releasing) {
+	if file != nil && (file.writers > 0 || file.closing != nil) {
 		file = nil
 	}
 	var owners []*owner
@@ -123,7 +154,7 @@ func (f *fileSystem) released(_, number uint64) {
 	}
 	c := &closing{ids: []entryID{n.id}, queued: make(chan struct{}), done: make(chan struct{})}
 	if file != nil {
-		file.releasing = true
+		file.closing = c
 		for _, clone := range file.clones {
 			c.ids = append(c.ids, entryID(clone.Id))
 		}
@@ -139,15 +170,39 @@ func (f *fileSystem) carryOut(c *closing, h *handle, file *openFile, owners []*o
 		file.mu.mustLock()
 		if h.file != nil {
 			file.queued = queued
-			_ = f.step(f.ctx, file, onRelease) // A failure is logged, and the bytes are kept.
+			ctx := f.ctx
+			if !file.bytes.Dirty() {
+				ctx = f.endless(c)
+			}
+			_ = f.step(ctx, file, onRelease) // A failure is logged, and the bytes are kept.
 		}
 		f.letGo(file)
 		file.mu.unlock()
 	}
 	queued()
-	f.unlockAtRelease(h.node, owners)
+	f.unlockAtRelease(f.endless(c), h.node, owners)
 	f.table.locked(func() { delete(f.table.closing, c) })
 	close(c.done)
+}
+
+func (f *fileSystem) endless(c *closing) context.Context {
+	c.endless.Store(true)
+	return conn.WithoutTimeout(f.ctx)
+}
+
+// outwait runs a wait for what another is doing. If that is an endless closing, the client's Timeout bounds the wait.
+func (f *fileSystem) outwait(ctx context.Context, wait func(context.Context) error, cause func() *closing) error {
+	for {
+		bounded, cancel := conn.Bound(ctx, f.conn.Options().Timeout)
+		err := wait(bounded)
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		if c := cause(); c != nil && c.endless.Load() {
+			return errNoAnswer
+		}
+	}
 }
 
 // finish saves any rest, and takes the writer's name off. It runs under the file's mu.
@@ -166,7 +221,13 @@ func (f *fileSystem) finish(ctx context.Context, file *openFile) error {
 	if file.state == clean || file.state == trashed {
 		f.finishClones(ctx, file)
 	}
-	return f.saveOrKeep(ctx, file, write.SaveOptions{Stage: api.Save_FINISHED, Queued: file.queued})
+	o := write.SaveOptions{Stage: api.Save_FINISHED, Queued: file.queued}
+	err := f.save(ctx, file, o)
+	// After a long outage the servers may no longer know what became of it. It is then sent as a new write.
+	if errors.Is(err, api.Code_UNKNOWN) && !file.bytes.Dirty() {
+		err = f.save(ctx, file, o)
+	}
+	return f.keepIfFailed(file, o, err)
 }
 
 // letGo ends a file that has no writer, unless it has readers and no name. It runs under the file's mu.
@@ -174,7 +235,7 @@ func (f *fileSystem) letGo(file *openFile) {
 	needed := false
 	f.table.locked(func() {
 		file.timer.Stop()
-		file.releasing = false
+		file.closing = nil
 		for n := range file.nodes {
 			needed = needed || (file.nameless() && len(n.handles) > 0)
 		}
@@ -186,9 +247,6 @@ func (f *fileSystem) letGo(file *openFile) {
 		return
 	}
 	kept := file.state == failed
-	if kept && !file.bytes.Dirty() {
-		defer f.oweFinish(file.bytes.TakeLease())
-	}
 	file.state = ended
 	f.retire(file)
 	if kept {
@@ -213,23 +271,29 @@ func (f *fileSystem) awaitCloses(ctx context.Context, ids ...entryID) error {
 }
 
 func (f *fileSystem) awaitAllCloses(ctx context.Context) error {
-	return f.awaitClosing(ctx, func(c *closing) <-chan struct{} { return c.done })
+	return f.awaitClosing(conn.WithoutTimeout(ctx), func(c *closing) <-chan struct{} { return c.done })
 }
 
 func (f *fileSystem) awaitClosing(ctx context.Context, signOf func(*closing) <-chan struct{}) error {
-	var signs []<-chan struct{}
+	var awaited []*closing
 	f.table.locked(func() {
 		for c := range f.table.closing {
-			if sign := signOf(c); sign != nil {
-				signs = append(signs, sign)
+			if signOf(c) != nil {
+				awaited = append(awaited, c)
 			}
 		}
 	})
-	for _, sign := range signs {
-		select {
-		case <-sign:
-		case <-ctx.Done():
-			return ctx.Err()
+	for _, c := range awaited {
+		wait := func(ctx context.Context) error {
+			select {
+			case <-signOf(c):
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		if err := f.outwait(ctx, wait, func() *closing { return c }); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -261,7 +325,6 @@ func (f *fileSystem) asked(ctx context.Context, q *api.Question) {
 	if q.GetAll() {
 		_ = f.awaitAllCloses(ctx)
 	} else {
-		_ = f.awaitCloses(ctx, ids...)
+		_ = f.awaitCloses(conn.WithoutTimeout(ctx), ids...)
 	}
-	f.finishOverdue(ctx)
 }

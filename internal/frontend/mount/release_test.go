@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -306,10 +307,47 @@ func TestAWriterThatWasOnlyPausedFinishesItsFile(t *testing.T) {
 	r.holds("/f", "text")
 }
 
+// A mapping puts the RELEASE in the outage, and the close before it.
+func TestAFinishOutlastsTheTimeoutAndThoseWhoWaitForItDoNot(t *testing.T) {
+	r := newRig(t)
+	var cut atomic.Bool
+	m := r.mount(Config{Client: r.impatientClient(&cut)})
+	file := r.open(m.at("f"), os.O_CREATE, "all of it")
+	reader := r.openToRead(m.at("f"))
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, 4, syscall.PROT_READ, syscall.MAP_SHARED)
+	r.ok(errors.Join(err, file.Close()))
+	cut.Store(true)
+	defer cut.Store(false)
+	r.ok(syscall.Munmap(mapping))
+	r.await("the finish has begun", func() (begun bool) {
+		m.fs.table.locked(func() { begun = len(m.fs.table.closing) > 0 })
+		return begun
+	})
+	for range 2 {
+		r.fails(flock(reader, unix.LOCK_SH|unix.LOCK_NB), syscall.EHOSTDOWN)
+	}
+	if kept, _ := filepath.Glob(m.spool + "/kept/*"); len(kept) > 0 {
+		t.Fatal("the finish was given up, and left", kept)
+	}
+	cut.Store(false)
+	r.ok(os.Mkdir(m.at("done"), 0o755))
+	info, err := r.other.Stat(t.Context(), "/done")
+	r.ok(err)
+	got, _, err := r.other.At(info.Attached).ReadFile(t.Context(), "/f")
+	r.same("the version of the next write", got, err, "all of it")
+}
+
 func TestACloseMakesADeadWriterLiveAgainSoThatItsMountIsAsked(t *testing.T) {
 	r := newLoneRig(t)
 	m := r.mount(Config{})
 	file := r.openSynced(m, "f", "all of it")
+	closeAndCheck := func() {
+		t.Helper()
+		r.ok(closeACopy(file))
+		if info, err := r.other.Stat(t.Context(), "/f"); err != nil || info.Writer == nil {
+			t.Fatal("after a close the file is", info, err)
+		}
+	}
 	r.endLeases()
 	r.await("the mount knows", func() bool {
 		open := m.onlyFile()
@@ -317,11 +355,10 @@ func TestACloseMakesADeadWriterLiveAgainSoThatItsMountIsAsked(t *testing.T) {
 		defer open.mu.unlock()
 		return !open.bytes.Named()
 	})
-	r.await("the writer is live", func() bool {
-		r.ok(closeACopy(file))
-		info, err := r.other.Stat(t.Context(), "/f")
-		return err == nil && info.Writer != nil
-	})
+	closeAndCheck()
+	r.more(file, ", and more")
+	r.endLeases() // This time it is the close's own save that finds out.
+	closeAndCheck()
 }
 
 func TestAWriterThatTakesItsNameBackLeavesAWholeFile(t *testing.T) {

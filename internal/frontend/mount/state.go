@@ -83,10 +83,9 @@ func (f *fileSystem) step(ctx context.Context, file *openFile, e event) error {
 		if e == onClose && f.onlyAddsToLog(file) {
 			o.Stage = api.Save_RESTING
 		}
-		return f.saveOrKeep(ctx, file, o)
+		return f.keepIfFailed(file, o, f.save(ctx, file, o))
 	case check:
 		f.checkName(ctx, file)
-		return f.reviveWriter(ctx, file)
 	case finish:
 		return f.finish(ctx, file)
 	case leave:
@@ -103,9 +102,8 @@ func (f *fileSystem) onlyAddsToLog(file *openFile) bool {
 	return !file.announced && file.bytes.OnlyAppended() && f.table.stateOf(file.first).at.GetSize() > 0
 }
 
-// saveOrKeep is save for a program that is told of a failure.
-func (f *fileSystem) saveOrKeep(ctx context.Context, file *openFile, o write.SaveOptions) error {
-	err := f.save(ctx, file, o)
+// keepIfFailed follows a save that no timer will try again.
+func (f *fileSystem) keepIfFailed(file *openFile, o write.SaveOptions, err error) error {
 	if err == nil {
 		return nil
 	}
@@ -151,7 +149,6 @@ func (f *fileSystem) loseName(file *openFile, unlinked bool) {
 
 // checkName finds out whether another client has removed a file since its last save. It makes nothing of one that
 // another file has taken the place of: a program that publishes by a rename before it closes must expect that.
-// If no server answers, the close succeeds too, since all its bytes are saved.
 func (f *fileSystem) checkName(ctx context.Context, file *openFile) {
 	if !file.written {
 		return
@@ -162,16 +159,4 @@ func (f *fileSystem) checkName(ctx context.Context, file *openFile) {
 	if _, err := f.stat(ctx, f.pathOf(file.first)); client.Absent(err) {
 		file.state = trashed
 	}
-}
-
-// reviveWriter is for the close of a file whose writer counts as dead, since the mount was out of reach. No server
-// would ask about its finish. If the mount may change nothing, the close fails, since that finish will too.
-func (f *fileSystem) reviveWriter(ctx context.Context, file *openFile) error {
-	if file.state != clean || !file.announced || !file.bytes.Saves() || file.bytes.Named() {
-		return nil
-	}
-	if err := f.save(ctx, file, write.SaveOptions{}); !unanswered(err) {
-		return err
-	}
-	return nil
 }

@@ -47,9 +47,9 @@ type claimTable struct {
 type ClaimLease struct {
 	id         *api.Lease
 	generation uint64
-	stood      uint64 // It is known to have lasted to the end of this version.
-	claims     int    // How many locks and open files use it, including those on their way.
-	locks      int    // How many of those are locks that hold something, or Fences.
+	heard      time.Time // The committer has renewed it since then.
+	claims     int       // How many locks and open files use it, including those on their way.
+	locks      int       // How many of those are locks that hold something, or Fences.
 	ended      bool
 	repairs    map[uint64]func(context.Context) // By claim, what makes the servers agree with this client again.
 	flights    map[chan struct{}]bool           // Each is closed when a write that was sent under a lock has ended.
@@ -105,12 +105,17 @@ func (c *Conn) sendUnder(ctx context.Context, lease *ClaimLease, r Request) (*ap
 		if fence == nil {
 			return nil, ErrLockLost
 		}
+		sent := time.Now()
 		outcome, err := c.send(ctx, fence, r)
 		if errors.Is(err, api.Code_UNKNOWN) && len(r.Ops) > 0 {
 			c.claims.locked(func() { lease.generation++ })
 		}
 		if err == nil && outcome.GetVersion() > 0 {
-			c.claims.locked(func() { lease.stood = max(lease.stood, outcome.GetVersion()-1) })
+			c.claims.locked(func() {
+				if sent.After(lease.heard) {
+					lease.heard = sent
+				}
+			})
 		}
 		if !errors.Is(err, api.Code_FENCED) {
 			return outcome, err
@@ -282,6 +287,19 @@ func (c *Conn) AskAbout(ctx context.Context, lease *ClaimLease) error {
 	}
 }
 
+// Lasts reports whether a lease has time left. It asks a server, unless one has renewed the lease lately.
+func (c *Conn) Lasts(ctx context.Context, lease *ClaimLease) (bool, error) {
+	var heard time.Time
+	c.claims.locked(func() { heard = lease.heard })
+	// The monotonic clock stops during a suspend.
+	if max(time.Since(heard), time.Since(heard.Round(0))) > claimLeaseDuration/2 {
+		if err := c.AskAbout(ctx, lease); err != nil {
+			return false, err
+		}
+	}
+	return !c.Ended(lease), nil
+}
+
 // ID returns the name of the lease on the wire.
 func (l *ClaimLease) ID() *api.Lease { return l.id }
 
@@ -290,6 +308,7 @@ func (c *Conn) takeClaimLease(ctx context.Context) (*ClaimLease, error) {
 	take := &api.TakeClaimLease{Nonce: rand.Uint64(), Seconds: Seconds(claimLeaseDuration), Machine: machine}
 	take.Polls = c.polls.Load()
 	op := &api.Op{Op: &api.Op_TakeClaimLease{TakeClaimLease: take}}
+	sent := time.Now()
 	outcome, err := c.send(ctx, nil, Request{Ops: []*api.Op{op}})
 
 	t := &c.claims
@@ -304,7 +323,7 @@ func (c *Conn) takeClaimLease(ctx context.Context) (*ClaimLease, error) {
 		return nil, err
 	}
 	t.lease = &ClaimLease{
-		id: &api.Lease{Version: outcome.GetVersion(), Nonce: take.GetNonce()}, claims: 1,
+		id: &api.Lease{Version: outcome.GetVersion(), Nonce: take.GetNonce()}, claims: 1, heard: sent,
 		repairs: map[uint64]func(context.Context){}, flights: map[chan struct{}]bool{},
 	}
 	go c.keepClaimLease(t.lease)

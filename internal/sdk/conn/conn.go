@@ -38,10 +38,18 @@ type Options struct {
 
 // Bound returns a context that ends after a timeout, unless that is 0.
 func Bound(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	if timeout <= 0 {
+	if timeout <= 0 || ctx.Value(noTimeoutKey{}) != nil {
 		return ctx, func() {}
 	}
 	return context.WithTimeout(ctx, timeout)
+}
+
+type noTimeoutKey struct{}
+
+// WithoutTimeout returns a context that Bound leaves alone. It is for work that nobody waits for, and whose failure
+// nobody would hear of.
+func WithoutTimeout(ctx context.Context) context.Context {
+	return context.WithValue(ctx, noTimeoutKey{}, true)
 }
 
 // Conn is one identity on a link. It is safe for concurrent use.

@@ -73,6 +73,7 @@ func (c *Conn) send(ctx context.Context, fence *api.Fence, r Request) (*api.Outc
 	case r.Queued != nil:
 		w.leader = c.sequences.lead(r.Queued)
 		defer c.sequences.resign(w.leader)
+		w.number() // Others can follow it even before there is a session.
 	case slices.ContainsFunc(r.Ops, needsFence):
 		w.after = c.sequences.leading()
 	}
@@ -145,9 +146,7 @@ func (w *write) attempt(ctx context.Context, s *session, call *call) *api.Error 
 	w.token = s.token
 	m := w.message
 	if m.Sequence == 0 {
-		m.Since = w.link.newest.Load()
-		m.Sequence, m.Awaited = w.sequences.open()
-		w.leader.announce(m.Sequence)
+		w.number()
 	}
 	m.After = follow(ctx, w.after, m.Sequence)
 	if len(w.after) > 0 && ctx.Err() != nil {
@@ -167,6 +166,13 @@ func (w *write) attempt(ctx context.Context, s *session, call *call) *api.Error 
 		}
 	}
 	return w.judge(response)
+}
+
+func (w *write) number() {
+	m := w.message
+	m.Since = w.link.newest.Load()
+	m.Sequence, m.Awaited = w.sequences.open()
+	w.leader.announce(m.Sequence)
 }
 
 // renumber makes the next attempt a new write. Nothing of this one must have been applied.

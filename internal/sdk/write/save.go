@@ -50,6 +50,14 @@ func (h *Handle) Named() bool {
 	return w.stage == api.Save_WRITING && w.lease != nil && !h.files.Conn.Ended(w.lease)
 }
 
+// StaysNamed is Named for the next few seconds. It may have to ask a server.
+func (h *Handle) StaysNamed(ctx context.Context) (bool, error) {
+	if !h.Named() {
+		return false, nil
+	}
+	return h.files.Conn.Lasts(ctx, h.writer.lease)
+}
+
 // Saves reports whether the entry has the writer's name in any stage, or may come to. It then needs a finish.
 func (h *Handle) Saves() bool { return h.writer.stage != api.Save_FINISHED || h.doubt != nil }
 
@@ -261,13 +269,6 @@ func (h *Handle) joinLease(ctx context.Context) (err error) {
 	h.leaveLease()
 	h.writer.lease, err = h.files.Conn.JoinLease(ctx)
 	return err
-}
-
-// TakeLease returns the writer's lease, or nil. It is then for the caller to leave it, and not for Close.
-func (h *Handle) TakeLease() *conn.ClaimLease {
-	lease := h.writer.lease
-	h.writer.lease = nil
-	return lease
 }
 
 func (h *Handle) leaveLease() {
