@@ -162,11 +162,15 @@ func (x *Membership) GetWaiting() string {
 }
 
 type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address" json:"address,omitempty"`
-	Reachable     bool                   `protobuf:"varint,2,opt,name=reachable" json:"reachable,omitempty"`
-	Votes         bool                   `protobuf:"varint,3,opt,name=votes" json:"votes,omitempty"`
-	Leads         bool                   `protobuf:"varint,4,opt,name=leads" json:"leads,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Address   string                 `protobuf:"bytes,1,opt,name=address" json:"address,omitempty"`
+	Reachable bool                   `protobuf:"varint,2,opt,name=reachable" json:"reachable,omitempty"`
+	Votes     bool                   `protobuf:"varint,3,opt,name=votes" json:"votes,omitempty"`
+	Leads     bool                   `protobuf:"varint,4,opt,name=leads" json:"leads,omitempty"`
+	// These are medians of late, or 0 if they are not known.
+	RoundTripUs   uint64 `protobuf:"varint,5,opt,name=round_trip_us,json=roundTripUs" json:"round_trip_us,omitempty"` // A quorum takes so long to answer it.
+	SyncUs        uint64 `protobuf:"varint,6,opt,name=sync_us,json=syncUs" json:"sync_us,omitempty"`                  // A write to its disk takes so long.
+	GaveWay       string `protobuf:"bytes,7,opt,name=gave_way,json=gaveWay" json:"gave_way,omitempty"`                // This is why it gave up the lead, if it has lately done so for being slow.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +233,27 @@ func (x *Member) GetLeads() bool {
 	return false
 }
 
+func (x *Member) GetRoundTripUs() uint64 {
+	if x != nil {
+		return x.RoundTripUs
+	}
+	return 0
+}
+
+func (x *Member) GetSyncUs() uint64 {
+	if x != nil {
+		return x.SyncUs
+	}
+	return 0
+}
+
+func (x *Member) GetGaveWay() string {
+	if x != nil {
+		return x.GaveWay
+	}
+	return ""
+}
+
 var File_api_members_proto protoreflect.FileDescriptor
 
 const file_api_members_proto_rawDesc = "" +
@@ -241,12 +266,15 @@ const file_api_members_proto_rawDesc = "" +
 	"\n" +
 	"Membership\x12)\n" +
 	"\amembers\x18\x01 \x03(\v2\x0f.coppice.MemberR\amembers\x12\x18\n" +
-	"\awaiting\x18\x02 \x01(\tR\awaiting\"l\n" +
+	"\awaiting\x18\x02 \x01(\tR\awaiting\"\xc4\x01\n" +
 	"\x06Member\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x14\n" +
 	"\x05votes\x18\x03 \x01(\bR\x05votes\x12\x14\n" +
-	"\x05leads\x18\x04 \x01(\bR\x05leads2\xc1\x01\n" +
+	"\x05leads\x18\x04 \x01(\bR\x05leads\x12\"\n" +
+	"\rround_trip_us\x18\x05 \x01(\x04R\vroundTripUs\x12\x17\n" +
+	"\async_us\x18\x06 \x01(\x04R\x06syncUs\x12\x19\n" +
+	"\bgave_way\x18\a \x01(\tR\agaveWay2\xc1\x01\n" +
 	"\aMembers\x12?\n" +
 	"\vListMembers\x12\x1b.coppice.ListMembersRequest\x1a\x13.coppice.Membership\x128\n" +
 	"\tAddMember\x12\x16.coppice.MemberRequest\x1a\x13.coppice.Membership\x12;\n" +

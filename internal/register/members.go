@@ -140,7 +140,10 @@ func (n *Node) tryDisks(ctx context.Context, r roll, successors []string) error 
 // Resign hands leadership to another member, and keeps this node from taking it
 // back for a few seconds. If every other member is away, or has itself just
 // resigned, it returns ErrUnavailable and the node goes on leading.
-func (n *Node) Resign(ctx context.Context) error {
+func (n *Node) Resign(ctx context.Context) error { return n.resign(ctx, "") }
+
+// resign is Resign in favour of one member, or of any if wanted is empty.
+func (n *Node) resign(ctx context.Context, wanted string) error {
 	if err := n.takeTurn(ctx); err != nil {
 		return err
 	}
@@ -159,7 +162,9 @@ func (n *Node) Resign(ctx context.Context) error {
 	if !n.isLeading() {
 		return nil
 	}
-	heirs := n.peers.describe(ctx, followers).serving().where(func(_ string, report *pb.Report) bool { return !report.GetResigned() })
+	heirs := n.peers.describe(ctx, followers).serving().where(func(address string, report *pb.Report) bool {
+		return !report.GetResigned() && (wanted == "" || address == wanted)
+	})
 	if len(heirs) == 0 {
 		return fmt.Errorf("%w: no other member can lead", ErrUnavailable)
 	}

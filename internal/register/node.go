@@ -63,6 +63,8 @@ type Node struct {
 	expectedFor int    // ticks for which to go on believing that
 	resignedFor int    // ticks for which to leave leadership to others
 
+	speed speed
+
 	known      *pb.State // the newest state known to be committed
 	leader     string
 	lastLeader string
@@ -90,6 +92,7 @@ func Open(cfg Config) (*Node, error) {
 		links:       make(map[string]*link),
 		deposits:    make(map[string]deposit),
 		proposals:   make(map[uint64]chan error),
+		speed:       speed{roundTrips: make(map[string]samples)},
 	}
 	if err := n.load(cfg.Dir); err != nil {
 		return nil, err
@@ -112,6 +115,7 @@ func (n *Node) Run(ctx context.Context) error {
 		n.spawn(n.keepTime)
 		n.spawn(n.keepSaving)
 		n.spawn(n.keepReconfiguring)
+		n.spawn(n.keepMeasuring)
 		n.spawn(n.reclaim)
 	})
 	select {
@@ -155,6 +159,7 @@ func (n *Node) keepTime(ctx context.Context) {
 		n.update(func() {
 			n.expectedFor = max(0, n.expectedFor-1)
 			n.resignedFor = max(0, n.resignedFor-1)
+			n.speed.gaveWayFor = max(0, n.speed.gaveWayFor-1)
 			n.readIndex.age++
 			if n.group != nil {
 				n.group.resigned = n.resignedFor > 0

@@ -27,6 +27,7 @@ func (n *Node) describe() *pb.Report {
 		Deadlocked:  n.group != nil && n.group.leaderless > deadlockTicks,
 		Resigned:    n.resignedFor > 0,
 		Unheard:     n.group.unheard(),
+		Speed:       n.speed.describe(),
 	}
 	if n.saving.err != nil {
 		report.DiskError = n.saving.err.Error()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -126,7 +127,9 @@ func (n *Node) writeRecord() error {
 	if s.durable == s.revision {
 		return nil
 	}
+	began := time.Now()
 	err := n.disk.Save(encode(record))
+	took := time.Since(began)
 	if err != nil && s.err == nil {
 		n.logger.Error("register: stepping aside until the disk can be written", "error", err)
 	}
@@ -135,6 +138,7 @@ func (n *Node) writeRecord() error {
 			n.leave()
 		} else {
 			n.saving.durable = s.revision
+			n.speed.syncs = n.speed.syncs.with(took)
 		}
 	})
 	return err

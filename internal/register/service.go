@@ -86,6 +86,12 @@ func (s service) Describe(context.Context, *pb.Empty) (*pb.Report, error) {
 	return s.node.describe(), nil
 }
 
+func (s service) Ping(context.Context, *pb.Empty) (*pb.Speed, error) {
+	s.node.mu.Lock()
+	defer s.node.mu.Unlock()
+	return s.node.speed.describe(), nil
+}
+
 func (s service) Found(ctx context.Context, record *pb.Record) (*pb.Empty, error) {
 	return &pb.Empty{}, refusal(s.node.found(ctx, record))
 }

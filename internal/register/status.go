@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	pb "github.com/coppicefs/coppice/internal/register/registerpb"
 )
@@ -24,6 +25,11 @@ type Member struct {
 	Reachable bool   `json:"reachable"`
 	Votes     bool   `json:"votes"` // it serves in the newest group, its disk keeps up, and it and the leader hear each other
 	Leads     bool   `json:"leads"`
+	// These are medians of late, or 0 if they are not known.
+	RoundTrip time.Duration `json:"round_trip"` // A quorum takes so long to answer it.
+	Sync      time.Duration `json:"sync"`       // A write to its disk takes so long.
+	// GaveWay is why it gave up the lead, if it has lately done so for being slow.
+	GaveWay string `json:"gave_way,omitempty"`
 }
 
 // Status asks every member how it is. It needs no quorum.
@@ -49,9 +55,18 @@ func (r roll) status() Status {
 			s.Leader = address
 		}
 	}
+	measured := speeds{}
+	for address, report := range r {
+		measured[address] = report.GetSpeed()
+	}
 	var troubles []string
 	for _, address := range r.newest().GetMembers() {
-		m := Member{Address: address, Reachable: r[address] != nil, Leads: address == s.Leader}
+		m := Member{
+			Address: address, Reachable: r[address] != nil, Leads: address == s.Leader,
+			RoundTrip: measured.toQuorum(address, r.newest().GetMembers()),
+			Sync:      time.Duration(measured[address].GetSyncUs()) * time.Microsecond,
+			GaveWay:   measured[address].GetGaveWay(),
+		}
 		switch {
 		case !m.Reachable:
 			troubles = append(troubles, address+" does not answer")

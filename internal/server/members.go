@@ -34,7 +34,10 @@ func (s members) ListMembers(ctx context.Context, _ *api.ListMembersRequest) (*a
 	status := s.server.cfg.Register.Status(ctx)
 	membership := &api.Membership{Waiting: status.Waiting}
 	for _, m := range status.Members {
-		membership.Members = append(membership.Members, &api.Member{Address: m.Address, Reachable: m.Reachable, Votes: m.Votes, Leads: m.Leads})
+		membership.Members = append(membership.Members, &api.Member{
+			Address: m.Address, Reachable: m.Reachable, Votes: m.Votes, Leads: m.Leads, GaveWay: m.GaveWay,
+			RoundTripUs: uint64(m.RoundTrip.Microseconds()), SyncUs: uint64(m.Sync.Microseconds()),
+		})
 	}
 	return membership, nil
 }

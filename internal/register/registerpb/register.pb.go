@@ -693,6 +693,7 @@ type Report struct {
 	Address string `protobuf:"bytes,21,opt,name=address,proto3" json:"address,omitempty"`
 	// If it leads: the members, itself included, whose acknowledgements it cannot count on.
 	Unheard       []string `protobuf:"bytes,22,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	Speed         *Speed   `protobuf:"bytes,23,opt,name=speed,proto3" json:"speed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,6 +812,77 @@ func (x *Report) GetUnheard() []string {
 	return nil
 }
 
+func (x *Report) GetSpeed() *Speed {
+	if x != nil {
+		return x.Speed
+	}
+	return nil
+}
+
+// Speed is the medians of what a node has timed of late. Zero stands for too few samples.
+type Speed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// To each other member.
+	RoundTripsUs map[string]uint64 `protobuf:"bytes,1,rep,name=round_trips_us,json=roundTripsUs,proto3" json:"round_trips_us,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Of a write to its disk.
+	SyncUs uint64 `protobuf:"varint,2,opt,name=sync_us,json=syncUs,proto3" json:"sync_us,omitempty"`
+	// Why it gave up the lead, if it has lately done so for being slow.
+	GaveWay       string `protobuf:"bytes,3,opt,name=gave_way,json=gaveWay,proto3" json:"gave_way,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Speed) Reset() {
+	*x = Speed{}
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Speed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Speed) ProtoMessage() {}
+
+func (x *Speed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Speed.ProtoReflect.Descriptor instead.
+func (*Speed) Descriptor() ([]byte, []int) {
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Speed) GetRoundTripsUs() map[string]uint64 {
+	if x != nil {
+		return x.RoundTripsUs
+	}
+	return nil
+}
+
+func (x *Speed) GetSyncUs() uint64 {
+	if x != nil {
+		return x.SyncUs
+	}
+	return 0
+}
+
+func (x *Speed) GetGaveWay() string {
+	if x != nil {
+		return x.GaveWay
+	}
+	return ""
+}
+
 // Ballot numbers one attempt to form a group.
 type Ballot struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -824,7 +896,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[11]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +908,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[11]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +921,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{11}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ballot) GetIdentity() string {
@@ -890,7 +962,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[12]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +974,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[12]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +987,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{12}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Configuration) GetId() uint64 {
@@ -971,7 +1043,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[13]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1055,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[13]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1068,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{13}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Envelope) GetGroup() uint64 {
@@ -1029,7 +1101,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[14]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1113,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[14]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1126,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{14}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *View) GetIdentity() string {
@@ -1110,7 +1182,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[15]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1194,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[15]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1207,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{15}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeRequest) GetAddress() string {
@@ -1210,7 +1282,7 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\"(\n" +
 	"\fVouchRequest\x12\x18\n" +
-	"\astopped\x18\x01 \x03(\tR\astopped\"\xe7\x02\n" +
+	"\astopped\x18\x01 \x03(\tR\astopped\"\x96\x03\n" +
 	"\x06Report\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.coppice.register.RecordR\x06record\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1226,7 +1298,15 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"deadlocked\x18\x14 \x01(\bR\n" +
 	"deadlocked\x12\x18\n" +
 	"\aaddress\x18\x15 \x01(\tR\aaddress\x12\x18\n" +
-	"\aunheard\x18\x16 \x03(\tR\aunheard\"^\n" +
+	"\aunheard\x18\x16 \x03(\tR\aunheard\x12-\n" +
+	"\x05speed\x18\x17 \x01(\v2\x17.coppice.register.SpeedR\x05speed\"\xcd\x01\n" +
+	"\x05Speed\x12O\n" +
+	"\x0eround_trips_us\x18\x01 \x03(\v2).coppice.register.Speed.RoundTripsUsEntryR\froundTripsUs\x12\x17\n" +
+	"\async_us\x18\x02 \x01(\x04R\x06syncUs\x12\x19\n" +
+	"\bgave_way\x18\x03 \x01(\tR\agaveWay\x1a?\n" +
+	"\x11RoundTripsUsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"^\n" +
 	"\x06Ballot\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12 \n" +
@@ -1251,13 +1331,14 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\rChangeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force2\xd7\x06\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force2\x91\a\n" +
 	"\bRegister\x127\n" +
 	"\x04Read\x12\x17.coppice.register.Empty\x1a\x16.coppice.register.View\x12>\n" +
 	"\aPropose\x12\x19.coppice.register.Command\x1a\x18.coppice.register.Result\x12:\n" +
 	"\x05Watch\x12\x17.coppice.register.Empty\x1a\x16.coppice.register.View0\x01\x12C\n" +
 	"\x06Change\x12\x1f.coppice.register.ChangeRequest\x1a\x18.coppice.register.Result\x12=\n" +
-	"\bDescribe\x12\x17.coppice.register.Empty\x1a\x18.coppice.register.Report\x12:\n" +
+	"\bDescribe\x12\x17.coppice.register.Empty\x1a\x18.coppice.register.Report\x128\n" +
+	"\x04Ping\x12\x17.coppice.register.Empty\x1a\x17.coppice.register.Speed\x12:\n" +
 	"\x05Found\x12\x18.coppice.register.Record\x1a\x17.coppice.register.Empty\x12=\n" +
 	"\aPromise\x12\x18.coppice.register.Ballot\x1a\x18.coppice.register.Report\x12C\n" +
 	"\aInstall\x12\x1f.coppice.register.Configuration\x1a\x17.coppice.register.Empty\x12A\n" +
@@ -1280,7 +1361,7 @@ func file_internal_register_registerpb_register_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_register_registerpb_register_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_register_registerpb_register_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_register_registerpb_register_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_register_registerpb_register_proto_goTypes = []any{
 	(Result_Outcome)(0),    // 0: coppice.register.Result.Outcome
 	(*Empty)(nil),          // 1: coppice.register.Empty
@@ -1294,11 +1375,13 @@ var file_internal_register_registerpb_register_proto_goTypes = []any{
 	(*VoidRequest)(nil),    // 9: coppice.register.VoidRequest
 	(*VouchRequest)(nil),   // 10: coppice.register.VouchRequest
 	(*Report)(nil),         // 11: coppice.register.Report
-	(*Ballot)(nil),         // 12: coppice.register.Ballot
-	(*Configuration)(nil),  // 13: coppice.register.Configuration
-	(*Envelope)(nil),       // 14: coppice.register.Envelope
-	(*View)(nil),           // 15: coppice.register.View
-	(*ChangeRequest)(nil),  // 16: coppice.register.ChangeRequest
+	(*Speed)(nil),          // 12: coppice.register.Speed
+	(*Ballot)(nil),         // 13: coppice.register.Ballot
+	(*Configuration)(nil),  // 14: coppice.register.Configuration
+	(*Envelope)(nil),       // 15: coppice.register.Envelope
+	(*View)(nil),           // 16: coppice.register.View
+	(*ChangeRequest)(nil),  // 17: coppice.register.ChangeRequest
+	nil,                    // 18: coppice.register.Speed.RoundTripsUsEntry
 }
 var file_internal_register_registerpb_register_proto_depIdxs = []int32{
 	0,  // 0: coppice.register.Result.outcome:type_name -> coppice.register.Result.Outcome
@@ -1306,39 +1389,43 @@ var file_internal_register_registerpb_register_proto_depIdxs = []int32{
 	5,  // 2: coppice.register.Record.tip:type_name -> coppice.register.Tip
 	6,  // 3: coppice.register.FinalRecord.record:type_name -> coppice.register.Record
 	6,  // 4: coppice.register.Report.record:type_name -> coppice.register.Record
-	2,  // 5: coppice.register.Configuration.state:type_name -> coppice.register.State
-	2,  // 6: coppice.register.View.state:type_name -> coppice.register.State
-	1,  // 7: coppice.register.Register.Read:input_type -> coppice.register.Empty
-	3,  // 8: coppice.register.Register.Propose:input_type -> coppice.register.Command
-	1,  // 9: coppice.register.Register.Watch:input_type -> coppice.register.Empty
-	16, // 10: coppice.register.Register.Change:input_type -> coppice.register.ChangeRequest
-	1,  // 11: coppice.register.Register.Describe:input_type -> coppice.register.Empty
-	6,  // 12: coppice.register.Register.Found:input_type -> coppice.register.Record
-	12, // 13: coppice.register.Register.Promise:input_type -> coppice.register.Ballot
-	13, // 14: coppice.register.Register.Install:input_type -> coppice.register.Configuration
-	7,  // 15: coppice.register.Register.Deposit:input_type -> coppice.register.FinalRecord
-	8,  // 16: coppice.register.Register.Reclaim:input_type -> coppice.register.ReclaimRequest
-	9,  // 17: coppice.register.Register.Void:input_type -> coppice.register.VoidRequest
-	10, // 18: coppice.register.Register.Vouch:input_type -> coppice.register.VouchRequest
-	14, // 19: coppice.register.Register.Deliver:input_type -> coppice.register.Envelope
-	15, // 20: coppice.register.Register.Read:output_type -> coppice.register.View
-	4,  // 21: coppice.register.Register.Propose:output_type -> coppice.register.Result
-	15, // 22: coppice.register.Register.Watch:output_type -> coppice.register.View
-	4,  // 23: coppice.register.Register.Change:output_type -> coppice.register.Result
-	11, // 24: coppice.register.Register.Describe:output_type -> coppice.register.Report
-	1,  // 25: coppice.register.Register.Found:output_type -> coppice.register.Empty
-	11, // 26: coppice.register.Register.Promise:output_type -> coppice.register.Report
-	1,  // 27: coppice.register.Register.Install:output_type -> coppice.register.Empty
-	1,  // 28: coppice.register.Register.Deposit:output_type -> coppice.register.Empty
-	7,  // 29: coppice.register.Register.Reclaim:output_type -> coppice.register.FinalRecord
-	1,  // 30: coppice.register.Register.Void:output_type -> coppice.register.Empty
-	4,  // 31: coppice.register.Register.Vouch:output_type -> coppice.register.Result
-	1,  // 32: coppice.register.Register.Deliver:output_type -> coppice.register.Empty
-	20, // [20:33] is the sub-list for method output_type
-	7,  // [7:20] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	12, // 5: coppice.register.Report.speed:type_name -> coppice.register.Speed
+	18, // 6: coppice.register.Speed.round_trips_us:type_name -> coppice.register.Speed.RoundTripsUsEntry
+	2,  // 7: coppice.register.Configuration.state:type_name -> coppice.register.State
+	2,  // 8: coppice.register.View.state:type_name -> coppice.register.State
+	1,  // 9: coppice.register.Register.Read:input_type -> coppice.register.Empty
+	3,  // 10: coppice.register.Register.Propose:input_type -> coppice.register.Command
+	1,  // 11: coppice.register.Register.Watch:input_type -> coppice.register.Empty
+	17, // 12: coppice.register.Register.Change:input_type -> coppice.register.ChangeRequest
+	1,  // 13: coppice.register.Register.Describe:input_type -> coppice.register.Empty
+	1,  // 14: coppice.register.Register.Ping:input_type -> coppice.register.Empty
+	6,  // 15: coppice.register.Register.Found:input_type -> coppice.register.Record
+	13, // 16: coppice.register.Register.Promise:input_type -> coppice.register.Ballot
+	14, // 17: coppice.register.Register.Install:input_type -> coppice.register.Configuration
+	7,  // 18: coppice.register.Register.Deposit:input_type -> coppice.register.FinalRecord
+	8,  // 19: coppice.register.Register.Reclaim:input_type -> coppice.register.ReclaimRequest
+	9,  // 20: coppice.register.Register.Void:input_type -> coppice.register.VoidRequest
+	10, // 21: coppice.register.Register.Vouch:input_type -> coppice.register.VouchRequest
+	15, // 22: coppice.register.Register.Deliver:input_type -> coppice.register.Envelope
+	16, // 23: coppice.register.Register.Read:output_type -> coppice.register.View
+	4,  // 24: coppice.register.Register.Propose:output_type -> coppice.register.Result
+	16, // 25: coppice.register.Register.Watch:output_type -> coppice.register.View
+	4,  // 26: coppice.register.Register.Change:output_type -> coppice.register.Result
+	11, // 27: coppice.register.Register.Describe:output_type -> coppice.register.Report
+	12, // 28: coppice.register.Register.Ping:output_type -> coppice.register.Speed
+	1,  // 29: coppice.register.Register.Found:output_type -> coppice.register.Empty
+	11, // 30: coppice.register.Register.Promise:output_type -> coppice.register.Report
+	1,  // 31: coppice.register.Register.Install:output_type -> coppice.register.Empty
+	1,  // 32: coppice.register.Register.Deposit:output_type -> coppice.register.Empty
+	7,  // 33: coppice.register.Register.Reclaim:output_type -> coppice.register.FinalRecord
+	1,  // 34: coppice.register.Register.Void:output_type -> coppice.register.Empty
+	4,  // 35: coppice.register.Register.Vouch:output_type -> coppice.register.Result
+	1,  // 36: coppice.register.Register.Deliver:output_type -> coppice.register.Empty
+	23, // [23:37] is the sub-list for method output_type
+	9,  // [9:23] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_register_registerpb_register_proto_init() }
@@ -1352,7 +1439,7 @@ func file_internal_register_registerpb_register_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_register_registerpb_register_proto_rawDesc), len(file_internal_register_registerpb_register_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

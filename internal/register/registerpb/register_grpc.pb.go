@@ -24,6 +24,7 @@ const (
 	Register_Watch_FullMethodName    = "/coppice.register.Register/Watch"
 	Register_Change_FullMethodName   = "/coppice.register.Register/Change"
 	Register_Describe_FullMethodName = "/coppice.register.Register/Describe"
+	Register_Ping_FullMethodName     = "/coppice.register.Register/Ping"
 	Register_Found_FullMethodName    = "/coppice.register.Register/Found"
 	Register_Promise_FullMethodName  = "/coppice.register.Register/Promise"
 	Register_Install_FullMethodName  = "/coppice.register.Register/Install"
@@ -50,6 +51,8 @@ type RegisterClient interface {
 	Change(ctx context.Context, in *ChangeRequest, opts ...grpc.CallOption) (*Result, error)
 	// Describe asks a node what it holds, and binds it to nothing.
 	Describe(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Report, error)
+	// Ping is timed by its caller, and says what the node has timed.
+	Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Speed, error)
 	// Found gives a blank node the first record of a new register.
 	Found(ctx context.Context, in *Record, opts ...grpc.CallOption) (*Empty, error)
 	// Promise makes a node leave its group and shun every lower ballot.
@@ -129,6 +132,16 @@ func (c *registerClient) Describe(ctx context.Context, in *Empty, opts ...grpc.C
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Report)
 	err := c.cc.Invoke(ctx, Register_Describe_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *registerClient) Ping(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Speed, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Speed)
+	err := c.cc.Invoke(ctx, Register_Ping_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -234,6 +247,8 @@ type RegisterServer interface {
 	Change(context.Context, *ChangeRequest) (*Result, error)
 	// Describe asks a node what it holds, and binds it to nothing.
 	Describe(context.Context, *Empty) (*Report, error)
+	// Ping is timed by its caller, and says what the node has timed.
+	Ping(context.Context, *Empty) (*Speed, error)
 	// Found gives a blank node the first record of a new register.
 	Found(context.Context, *Record) (*Empty, error)
 	// Promise makes a node leave its group and shun every lower ballot.
@@ -274,6 +289,9 @@ func (UnimplementedRegisterServer) Change(context.Context, *ChangeRequest) (*Res
 }
 func (UnimplementedRegisterServer) Describe(context.Context, *Empty) (*Report, error) {
 	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
+}
+func (UnimplementedRegisterServer) Ping(context.Context, *Empty) (*Speed, error) {
+	return nil, status.Error(codes.Unimplemented, "method Ping not implemented")
 }
 func (UnimplementedRegisterServer) Found(context.Context, *Record) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Found not implemented")
@@ -399,6 +417,24 @@ func _Register_Describe_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(RegisterServer).Describe(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Register_Ping_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RegisterServer).Ping(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Register_Ping_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RegisterServer).Ping(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -558,6 +594,10 @@ var Register_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Describe",
 			Handler:    _Register_Describe_Handler,
+		},
+		{
+			MethodName: "Ping",
+			Handler:    _Register_Ping_Handler,
 		},
 		{
 			MethodName: "Found",

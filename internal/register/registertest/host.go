@@ -88,7 +88,7 @@ type packet struct {
 }
 
 func (c *conn) pack(message any, err error) packet {
-	p := packet{err: err, due: c.network.arrival()}
+	p := packet{err: err, due: c.network.arrival(c.out)}
 	if err == nil {
 		p.data, p.err = proto.Marshal(message.(proto.Message))
 	}
@@ -116,7 +116,7 @@ func (c *conn) begin(ctx context.Context) (context.Context, context.CancelFunc, 
 func (c *conn) accept(caller context.Context, h *Host) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(h.alive)
 	stop := context.AfterFunc(caller, func() {
-		c.network.travel(ctx, c.out, c.network.arrival())
+		c.network.travel(ctx, c.out, c.network.arrival(c.out))
 		cancel()
 	})
 	md, _ := metadata.FromOutgoingContext(caller)

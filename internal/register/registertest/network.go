@@ -22,6 +22,7 @@ type Network struct {
 	hosts     map[string]*Host
 	cuts      map[route]chan struct{} // closed when healed
 	lateness  float64
+	distances map[string]time.Duration
 	intercept func(Call)
 }
 
@@ -33,9 +34,10 @@ type Call struct{ From, To, Method string }
 // NewNetwork returns a network whose delays are drawn from seed.
 func NewNetwork(seed uint64) *Network {
 	n := &Network{
-		random: rand.New(rand.NewPCG(seed, 0)),
-		hosts:  make(map[string]*Host),
-		cuts:   make(map[route]chan struct{}),
+		random:    rand.New(rand.NewPCG(seed, 0)),
+		hosts:     make(map[string]*Host),
+		distances: make(map[string]time.Duration),
+		cuts:      make(map[route]chan struct{}),
 	}
 	n.alive, n.stop = context.WithCancel(context.Background())
 	return n
@@ -88,6 +90,13 @@ func (n *Network) SetLateness(share float64) {
 	n.lateness = share
 }
 
+// SetDistance makes every message to or from an address take so much longer.
+func (n *Network) SetDistance(address string, delay time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.distances[address] = delay
+}
+
 // Intercept runs f before each unary call is handled, and holds the call until
 // f returns. That makes every call a named fault point.
 func (n *Network) Intercept(f func(Call)) {
@@ -97,14 +106,14 @@ func (n *Network) Intercept(f func(Call)) {
 }
 
 // arrival returns when a message sent now is due.
-func (n *Network) arrival() time.Time {
+func (n *Network) arrival(r route) time.Time {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	delay := 100*time.Microsecond + time.Duration(n.random.Int64N(int64(time.Millisecond)))
 	if n.random.Float64() < n.lateness {
 		delay += time.Duration(n.random.Int64N(int64(time.Second)))
 	}
-	return time.Now().Add(delay)
+	return time.Now().Add(delay + n.distances[r.from] + n.distances[r.to])
 }
 
 // travel waits until a message is due and its route is open. It reports false if ctx ends first.

@@ -21,7 +21,7 @@ func (c *conn) NewStream(ctx context.Context, _ *grpc.StreamDesc, method string,
 	up, down := make(chan packet, window), make(chan packet, window)
 	client := &end{conn: c, ctx: ctx, from: c.back, in: down, out: up, finished: make(chan struct{})}
 	go func() {
-		if !c.network.travel(c.network.alive, c.out, c.network.arrival()) {
+		if !c.network.travel(c.network.alive, c.out, c.network.arrival(c.out)) {
 			return
 		}
 		last := c.pack(nil, c.serveStream(ctx, method, up, down))
