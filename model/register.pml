@@ -21,7 +21,18 @@
 //
 // check: pass -DRETIRE -DN=3 -DBALLOTS=2
 //
+// With CARRY, a write brings a parcel, as under --ack replicated, and drops those that the store has. A parcel
+// of a committed write must then be in the store, or with every log that a group goes on from. A Raft snapshot
+// is the same step as Install: it replaces a tip by a newer one. ack.pml has the committer's side.
+//
+// check: pass -DCARRY -DN=3 -DBALLOTS=2
+// check: pass -DCARRY -DRETIRE -DN=3 -DBALLOTS=1
+//
 // Broken variants:
+// check: fail -DCARRY -DINSTALL_BARE             an installed tip is saved first, and its parcels follow
+// check: fail -DCARRY -DRETIRE -DRECLAIM_BARE    a final record has no parcels
+// check: fail -DCARRY -DLOAD_TORN                a tip is loaded although a power cut tore its parcels
+// check: fail -DCARRY -DDROP_UNSTORED            a new group drops the parcels of the last
 // check: fail -DRETIRE -DKEEP_DEPOSIT            a holder keeps a final record after it has promised
 // check: fail -DRETIRE -DRECLAIM_TWICE           a holder gives a final record to a second incarnation
 // check: fail -DRETIRE -DVOUCH_FREELY            a node is vouched for while its final record may be held
@@ -64,6 +75,7 @@ typedef Node {
 	unsigned counted : 4;        // with SKIP_CONFIRM, a bit for each ballot that has its report
 	unsigned owns : 1;           // it left the final record
 	unsigned holds : 1;          // it holds that record, and has given it to nobody
+	unsigned bare : 1;           // on disk: it lacks the parcels of its tip
 	unsigned spoiled : 1         // it lost writes and has not rejoined; only the checker knows
 }
 Node node[N];
@@ -75,11 +87,15 @@ Node node[N];
 #define CONFIGURED 2
 byte phase[BALLOTS + 1];
 byte heard[BALLOTS + 1], withLog[BALLOTS + 1], newest[BALLOTS + 1];
-bool sawRestarted[BALLOTS + 1];
+bool sawRestarted[BALLOTS + 1], newestBare[BALLOTS + 1];
 
 // In each group.
 byte base[BALLOTS + 1]; // the writes in its first state, a bit for each
 byte acks[BALLOTS + 1];
+
+// Parcels, a bit for each write: in each group's first state, after its write, and in the store.
+byte inherited[BALLOTS + 1], kept[BALLOTS + 1], stored;
+#define PARCELS(t, bare) (bare -> 0 : (WROTE(t) -> kept[GROUP(t)] : inherited[GROUP(t)]))
 
 // The final record: EMPTY until a node has left one.
 byte final;
@@ -95,7 +111,7 @@ bool healed;
 // Nodes are interchangeable, so they are sorted after each step. That makes one
 // state of up to N! and lets five nodes be checked.
 hidden byte j, k, t;
-#define RANK(n) (n.promised | n.tip << 2 | n.stage << 6 | n.serves << 8 | n.trusted << 11 | n.spoiled << 12 | n.owns << 13 | n.holds << 14)
+#define RANK(n) (n.promised | n.tip << 2 | n.stage << 6 | n.serves << 8 | n.trusted << 11 | n.spoiled << 12 | n.owns << 13 | n.holds << 14 | n.bare << 15)
 #define TRADE(f) t = node[k].f; node[k].f = node[k + 1].f; node[k + 1].f = t
 inline sort() {
 	for (j : 1 .. N - 1) {
@@ -103,7 +119,7 @@ inline sort() {
 			if
 			:: RANK(node[k]) > RANK(node[k + 1]) ->
 				TRADE(promised); TRADE(tip); TRADE(stage); TRADE(serves);
-				TRADE(trusted); TRADE(counted); TRADE(spoiled); TRADE(owns); TRADE(holds)
+				TRADE(trusted); TRADE(counted); TRADE(spoiled); TRADE(owns); TRADE(holds); TRADE(bare)
 			:: else
 			fi
 		}
@@ -124,6 +140,7 @@ inline report() {
 	heard[b]++;
 	withLog[b] = withLog[b] + (me.tip != EMPTY);
 	sawRestarted[b] = sawRestarted[b] || (!me.trusted && me.tip != EMPTY);
+	newestBare[b] = (me.tip > newest[b] -> me.bare : newestBare[b] && (me.bare || me.tip < newest[b]));
 	newest[b] = (me.tip > newest[b] -> me.tip : newest[b])
 }
 
@@ -203,6 +220,11 @@ end:	do
 		me.serves = b + 1;
 		me.trusted = true;
 		me.tip = START(b);
+#ifdef INSTALL_BARE
+		me.bare = true;
+#else
+		me.bare = false;
+#endif
 		sort()
 	}
 	od
@@ -212,12 +234,20 @@ proctype Coordinator(byte b) {
 end:	d_step {
 		SUFFICES(b) ->
 		base[b] = WRITES(newest[b]);
+#ifdef CARRY
+		inherited[b] = PARCELS(newest[b], newestBare[b]);
+		assert((base[b] & ~stored & ~inherited[b]) == 0);
+#endif
 		phase[b] = CONFIGURED;
+		newestBare[b] = false;
 		heard[b] = 0; withLog[b] = 0; sawRestarted[b] = false; newest[b] = 0
 	}
 }
 
 inline reclaim() {
+#ifdef RECLAIM_BARE
+	me.bare = me.bare || final > me.tip;
+#endif
 	me.tip = (final > me.tip -> final : me.tip);
 	me.promised = (GROUP(final) > me.promised -> GROUP(final) : me.promised);
 	me.trusted = true;
@@ -241,6 +271,11 @@ end:	do
 	:: d_step { // Save the group's write, and acknowledge it
 		me.serves > 0 && me.tip == START(g) ->
 		me.tip++;
+#if defined(DROP_UNSTORED)
+		kept[g] = 1 << g;
+#elif defined(CARRY)
+		kept[g] = (acks[g] == 0 -> inherited[g] & ~stored | 1 << g : kept[g]);
+#endif
 		acks[g] = MIN(acks[g] + 1, QUORUM);
 		if
 		:: acks[g] == QUORUM && !(committed & 1 << g) ->
@@ -253,6 +288,17 @@ end:	do
 		fi;
 		sort()
 	}
+#ifdef CARRY
+	:: d_step { // Store the parcels
+		me.serves > 0 && (PARCELS(me.tip, me.bare) & ~stored) != 0 -> stored = stored | PARCELS(me.tip, me.bare)
+	}
+	:: d_step { me.serves > 0 && me.bare -> me.bare = false; sort() } // Parcels that follow their tip
+#endif
+#ifdef LOAD_TORN
+	:: d_step { // Lose power while saving the group's write
+		me.serves > 0 && me.tip == START(g) -> me.tip++; me.bare = true; restart(); sort()
+	}
+#endif
 #ifdef RETIRE
 	:: d_step { // Stop on purpose
 		me.serves > 0 && final == EMPTY ->
