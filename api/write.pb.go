@@ -1929,6 +1929,7 @@ type Update struct {
 	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
 	Metadata      *Metadata              `protobuf:"bytes,2,opt,name=metadata" json:"metadata,omitempty"`
 	Quota         *Quota                 `protobuf:"bytes,3,opt,name=quota" json:"quota,omitempty"`
+	Opened        *Opened                `protobuf:"bytes,30,opt,name=opened" json:"opened,omitempty"` // Refuse as STALE if the file has been replaced by one that shuts these out.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1980,6 +1981,13 @@ func (x *Update) GetMetadata() *Metadata {
 func (x *Update) GetQuota() *Quota {
 	if x != nil {
 		return x.Quota
+	}
+	return nil
+}
+
+func (x *Update) GetOpened() *Opened {
+	if x != nil {
+		return x.Opened
 	}
 	return nil
 }
@@ -2427,7 +2435,7 @@ var File_api_write_proto protoreflect.FileDescriptor
 
 const file_api_write_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x14api/readleases.proto\x1a\x0fapi/tasks.proto\x1a\x0fapi/types.proto\x1a\x11api/writers.proto\"\xc4\x02\n" +
+	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x10api/opened.proto\x1a\x14api/readleases.proto\x1a\x0fapi/tasks.proto\x1a\x0fapi/types.proto\x1a\x11api/writers.proto\"\xc4\x02\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -2590,11 +2598,12 @@ const file_api_write_proto_rawDesc = "" +
 	"\x05force\x18\x04 \x01(\bR\x05force\x12!\n" +
 	"\x04only\x18\x06 \x01(\x0e2\r.coppice.KindR\x04only\x12\x1d\n" +
 	"\n" +
-	"skip_trash\x18\a \x01(\bR\tskipTrashJ\x04\b\x05\x10\x06\"q\n" +
+	"skip_trash\x18\a \x01(\bR\tskipTrashJ\x04\b\x05\x10\x06\"\x9a\x01\n" +
 	"\x06Update\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\bmetadata\x18\x02 \x01(\v2\x11.coppice.MetadataR\bmetadata\x12$\n" +
-	"\x05quota\x18\x03 \x01(\v2\x0e.coppice.QuotaR\x05quota\"]\n" +
+	"\x05quota\x18\x03 \x01(\v2\x0e.coppice.QuotaR\x05quota\x12'\n" +
+	"\x06opened\x18\x1e \x01(\v2\x0f.coppice.OpenedR\x06opened\"]\n" +
 	"\x05Guard\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\x04R\x04seen\x12\x1c\n" +
@@ -2685,6 +2694,7 @@ var file_api_write_proto_goTypes = []any{
 	(Save_Result)(0),       // 44: coppice.Save.Result
 	(Kind)(0),              // 45: coppice.Kind
 	(*Quota)(nil),          // 46: coppice.Quota
+	(*Opened)(nil),         // 47: coppice.Opened
 }
 var file_api_write_proto_depIdxs = []int32{
 	2,  // 0: coppice.Write.ops:type_name -> coppice.Op
@@ -2740,13 +2750,14 @@ var file_api_write_proto_depIdxs = []int32{
 	45, // 50: coppice.Remove.only:type_name -> coppice.Kind
 	3,  // 51: coppice.Update.metadata:type_name -> coppice.Metadata
 	46, // 52: coppice.Update.quota:type_name -> coppice.Quota
-	39, // 53: coppice.RenewLease.lease:type_name -> coppice.Lease
-	39, // 54: coppice.DropLease.lease:type_name -> coppice.Lease
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	47, // 53: coppice.Update.opened:type_name -> coppice.Opened
+	39, // 54: coppice.RenewLease.lease:type_name -> coppice.Lease
+	39, // 55: coppice.DropLease.lease:type_name -> coppice.Lease
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_api_write_proto_init() }
@@ -2755,6 +2766,7 @@ func file_api_write_proto_init() {
 		return
 	}
 	file_api_claims_proto_init()
+	file_api_opened_proto_init()
 	file_api_readleases_proto_init()
 	file_api_tasks_proto_init()
 	file_api_types_proto_init()

@@ -172,7 +172,8 @@ type Save struct {
 	// A version that was published before this save was first sent; 0 means Patch.base. A file that has MaxWriters
 	// forgets those that have rested longest. If it may have forgotten this save, that is refused as EXPIRED, which says
 	// nothing of earlier tries. After a first try the writer may send it again, with a newer version here.
-	Since         uint64 `protobuf:"varint,22,opt,name=since" json:"since,omitempty"`
+	Since         uint64  `protobuf:"varint,22,opt,name=since" json:"since,omitempty"`
+	Opened        *Opened `protobuf:"bytes,30,opt,name=opened" json:"opened,omitempty"` // With settle: the save is DISPLACED if the file has been replaced by one that shuts these out.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +306,13 @@ func (x *Save) GetSince() uint64 {
 	return 0
 }
 
+func (x *Save) GetOpened() *Opened {
+	if x != nil {
+		return x.Opened
+	}
+	return nil
+}
+
 // FileAt is a file as it was at a version.
 type FileAt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -425,7 +433,7 @@ var File_api_writers_proto protoreflect.FileDescriptor
 
 const file_api_writers_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/writers.proto\x12\acoppice\x1a\x0fapi/types.proto\"\x8e\x04\n" +
+	"\x11api/writers.proto\x12\acoppice\x1a\x10api/opened.proto\x1a\x0fapi/types.proto\"\xb7\x04\n" +
 	"\x04Save\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12)\n" +
@@ -441,7 +449,8 @@ const file_api_writers_proto_rawDesc = "" +
 	"\acareful\x18\v \x01(\bR\acareful\x12\x18\n" +
 	"\alasting\x18\x14 \x01(\bR\alasting\x12\x19\n" +
 	"\bif_named\x18\x15 \x01(\bR\aifNamed\x12\x14\n" +
-	"\x05since\x18\x16 \x01(\x04R\x05since\"/\n" +
+	"\x05since\x18\x16 \x01(\x04R\x05since\x12'\n" +
+	"\x06opened\x18\x1e \x01(\v2\x0f.coppice.OpenedR\x06opened\"/\n" +
 	"\x05Stage\x12\v\n" +
 	"\aWRITING\x10\x00\x12\v\n" +
 	"\aRESTING\x10\x01\x12\f\n" +
@@ -481,16 +490,18 @@ var file_api_writers_proto_goTypes = []any{
 	(*FileAt)(nil),   // 3: coppice.FileAt
 	(*Finish)(nil),   // 4: coppice.Finish
 	(*Lease)(nil),    // 5: coppice.Lease
+	(*Opened)(nil),   // 6: coppice.Opened
 }
 var file_api_writers_proto_depIdxs = []int32{
 	0, // 0: coppice.Save.stage:type_name -> coppice.Save.Stage
 	5, // 1: coppice.Save.lease:type_name -> coppice.Lease
 	3, // 2: coppice.Save.start:type_name -> coppice.FileAt
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 3: coppice.Save.opened:type_name -> coppice.Opened
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_api_writers_proto_init() }
@@ -498,6 +509,7 @@ func file_api_writers_proto_init() {
 	if File_api_writers_proto != nil {
 		return
 	}
+	file_api_opened_proto_init()
 	file_api_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

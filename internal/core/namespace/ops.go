@@ -264,6 +264,9 @@ func (e *Editor) setMetadata(op *api.Update) (Effect, error) {
 	if err != nil {
 		return Effect{}, err
 	}
+	if at.entry.shutsOut(op.GetOpened()) {
+		return Effect{}, api.Errorf(api.Code_STALE, at.path, "it has been replaced by a file of another owner")
+	}
 	like := at.entry.metadata()
 	if err := like.setMetadata(op.GetMetadata()); err != nil {
 		return Effect{}, err

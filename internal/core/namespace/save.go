@@ -35,6 +35,14 @@ var ErrReplaced = errors.New("namespace: the file has been replaced")
 // ErrCollides is ErrReplaced for a save that is to take the place of its rival's file. See PartRivals.
 var ErrCollides = fmt.Errorf("%w by a rival's bytes", ErrReplaced)
 
+// ErrShutOut is ErrReplaced for a save whose openers may not reach the file that has replaced theirs.
+var ErrShutOut = fmt.Errorf("%w by one that its writers could not open", ErrReplaced)
+
+// shutsOut reports whether e has replaced the file that was opened, and would not let its openers in.
+func (e *Entry) shutsOut(o *api.Opened) bool {
+	return o != nil && o.GetBorn() != e.Born() && !o.Follows(Found{Entry: e}.Describe(""))
+}
+
 // openedHere is the Opened of a record in an entry that is about to be linked, and has no id yet.
 const openedHere = 0
 
@@ -201,6 +209,9 @@ func (e *Editor) checkConflict(op *api.Patch, file *Entry) error {
 	replaced := save.GetBorn() != 0 && save.GetBorn() != file.Born()
 	if replaced && (save.GetCareful() || !save.GetSettle()) {
 		return api.Errorf(api.Code_CONFLICT, op.GetPath(), "it was replaced in version %d", file.Born())
+	}
+	if save.GetSettle() && file.shutsOut(save.GetOpened()) {
+		return ErrShutOut
 	}
 	if replaced && !save.GetRewrite() && !op.OnlyAppends() {
 		return ErrReplaced

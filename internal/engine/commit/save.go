@@ -6,6 +6,7 @@ package commit
 //	the file is   the save has   result
 //	gone          anything       The writer's own file goes to the trash.
 //	replaced      no edits       Likewise.
+//	replaced      no right to it Likewise: see api.Opened.
 //	replaced      only appends   They go on to the new content, which is the plain case.
 //	replaced      other edits    The writer's own file takes the place, and the other goes to the trash.
 //
@@ -77,6 +78,8 @@ func (tx transaction) save(index int, op *api.Patch) (*api.Patched, error) {
 	switch {
 	case errors.Is(err, namespace.ErrCollides):
 		return tx.saveOverRival(index, op)
+	case errors.Is(err, namespace.ErrShutOut):
+		return tx.saveBeside(index, op)
 	case errors.Is(err, namespace.ErrReplaced):
 		return tx.saveReplaced(index, op)
 	}
@@ -151,6 +154,11 @@ func (tx transaction) saveReplaced(index int, op *api.Patch) (*api.Patched, erro
 			return tx.win(index, op, s)
 		}
 	}
+	return tx.saveBeside(index, op)
+}
+
+// saveBeside puts the writer's own file in the trash, and leaves the bytes of the one that has replaced it.
+func (tx transaction) saveBeside(index int, op *api.Patch) (*api.Patched, error) {
 	other, err := tx.draft.Tree.Identify(op.GetPath())
 	if err != nil {
 		return nil, err

@@ -44,12 +44,7 @@ func (a attrs) isFile() bool { return a.kind() == syscall.S_IFREG }
 
 // attrsOf reads an entry. One that names no owner belongs to whoever mounted it.
 func attrsOf(e *api.Entry, mounter fuse.Owner) attrs {
-	number := func(name string, otherwise uint32) uint32 {
-		if n, err := strconv.ParseUint(string(e.GetAttrs()[name]), 10, 32); err == nil {
-			return uint32(n)
-		}
-		return otherwise
-	}
+	number := e.NumberAttr
 	a := attrs{mode: e.GetMode() & permissions, size: e.GetSize(), mtime: e.GetMtimeNs(), target: e.GetTarget()}
 	a.owner = fuse.Owner{Uid: number(uidAttr, mounter.Uid), Gid: number(gidAttr, mounter.Gid)}
 	a.ctime = cmp.Or(e.GetCtimeNs(), a.mtime)
@@ -112,25 +107,4 @@ func (a attrs) equal(b attrs) bool {
 	a.fill(&x)
 	b.fill(&y)
 	return x == y
-}
-
-// admits reports whether a handle's opener may open the file in that way, whichever other groups they belong to.
-func (a attrs) admits(h *handle) bool {
-	var wanted uint32
-	if mayRead(h.flags) {
-		wanted |= fuse.R_OK
-	}
-	if mayWrite(h.flags) || h.flags&syscall.O_TRUNC != 0 {
-		wanted |= fuse.W_OK
-	}
-	granted := a.mode & (a.mode >> 3)
-	switch {
-	case h.opener.Uid == 0:
-		return true
-	case h.opener.Uid == a.owner.Uid:
-		granted = a.mode >> 6
-	case h.opener.Gid == a.owner.Gid:
-		granted = a.mode >> 3
-	}
-	return wanted&^granted == 0
 }

@@ -183,7 +183,7 @@ func (f *fileSystem) adopt(dir *node, name string, s sight, a attrs) *node {
 		f.table.setName(n, dir, name)
 	}
 	n.lookups++
-	if file := f.table.fileFor(n); file != nil {
+	if file := f.fileFor(n); file != nil {
 		f.attach(n, file)
 	}
 	return n

@@ -61,6 +61,7 @@ type node struct {
 	handles    map[*handle]bool
 	body       *storedBody // It serves reads while there is nothing to save.
 	overshoots [][2]uint64
+	openers    []opener
 }
 
 // nodeState is the part of a node that requests take a copy of.

@@ -192,7 +192,8 @@ func (f *fileSystem) addWriter(ctx context.Context, n *node, h *handle) error {
 func (f *fileSystem) joinWriters(n *node, h *handle) bool {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
-	file := f.table.fileFor(n)
+	f.noteOpener(n, h)
+	file := f.fileFor(n)
 	if file != nil && file.closing != nil {
 		return false
 	}
@@ -218,7 +219,8 @@ func (f *fileSystem) joinWriters(n *node, h *handle) bool {
 // So does a reader of a file that is being written, since the kernel's idea of its size cannot be trusted.
 func (f *fileSystem) addHandle(h *handle, n *node) {
 	t := f.table
-	if file := t.fileFor(n); file != nil {
+	f.noteOpener(n, h)
+	if file := f.fileFor(n); file != nil {
 		f.attach(n, file)
 	}
 	if h.file != nil {

@@ -63,7 +63,8 @@ func (f *fileSystem) writeOptions(file *openFile) write.Options {
 			f.recordSave(file, saved)
 		}
 	}
-	return write.Options{Spool: f.Spool, KeepRecent: true, Settle: true, Saved: saved}
+	opened := func(change *api.Metadata) *api.Opened { return f.openedForSave(file, change) }
+	return write.Options{Spool: f.Spool, KeepRecent: true, Settle: true, Saved: saved, Opened: opened}
 }
 
 func targetOf(s sight) write.Target {
@@ -81,12 +82,12 @@ func (file *openFile) mergesWith(s sight) bool {
 }
 
 // fileFor returns the file that n shows, or would show if it were opened now, or nil.
-func (t *table) fileFor(n *node) *openFile {
+func (f *fileSystem) fileFor(n *node) *openFile {
 	if n.file != nil || n.kind != syscall.S_IFREG {
 		return n.file
 	}
-	for _, file := range slices.Backward(t.files[n.id]) {
-		if file.writers > 0 && file.mergesWith(n.at) {
+	for _, file := range slices.Backward(f.table.files[n.id]) {
+		if file.writers > 0 && file.mergesWith(n.at) && !f.shutsOut(file.first.at, n) {
 			return file
 		}
 	}
@@ -293,6 +294,12 @@ func (f *fileSystem) recordSave(file *openFile, saved write.Saved) {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
 	switch {
+	case saved.ShutOut: // The id is still in the tree, and others may have the successor open.
+		file.state = removed
+		for n := range file.nodes {
+			f.table.unname(n)
+			n.gone = errRemoved
+		}
 	case saved.Gone:
 		file.state = removed
 		f.table.end(file.first)

@@ -72,7 +72,7 @@ func (f *fileSystem) lookForAppends(ctx context.Context, n *node) {
 
 // advance has n show a later sight of its file.
 func (f *fileSystem) advance(ctx context.Context, n *node, s sight) error {
-	for done := false; !done; {
+	for done := !f.mayFollow(n, s); !done; {
 		file, err := f.lockFile(ctx, n)
 		if err != nil {
 			return err
@@ -140,7 +140,7 @@ func (f *fileSystem) refresh(ctx context.Context, h *handle) error {
 	if !a.isFile() {
 		return nil
 	}
-	if !f.mayFollow(n, s, a) {
+	if !f.mayFollow(n, s) {
 		return syscall.EACCES
 	}
 	if err := f.awaitBystanders(ctx, n, s); err != nil {
@@ -148,7 +148,7 @@ func (f *fileSystem) refresh(ctx context.Context, h *handle) error {
 	}
 	nodes := []*node{n}
 	for _, file := range f.filesOf(n.id) {
-		if !f.mayFollow(file.first, s, a) {
+		if !f.mayFollow(file.first, s) {
 			continue
 		}
 		if err := f.lock(ctx, file); err != nil {
@@ -171,13 +171,9 @@ func (f *fileSystem) refresh(ctx context.Context, h *handle) error {
 }
 
 // mayFollow reports false if the file has been rewritten, and may now shut out somebody who has n open.
-func (f *fileSystem) mayFollow(n *node, s sight, a attrs) bool {
-	f.table.mu.Lock()
-	defer f.table.mu.Unlock()
-	if !f.AllowOther || s.GetBorn() == n.at.GetBorn() || (a.owner == n.attrs.owner && n.attrs.mode&^a.mode == 0) {
-		return true
-	}
-	return !n.has(func(h *handle) bool { return !a.admits(h) })
+func (f *fileSystem) mayFollow(n *node, s sight) (may bool) {
+	f.table.locked(func() { may = !f.shutsOut(s, n) })
+	return may
 }
 
 // awaitBystanders waits until no reader would have its bytes changed by another's lock.

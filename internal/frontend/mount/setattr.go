@@ -169,12 +169,16 @@ func (f *fileSystem) truncateByName(ctx context.Context, n *node, size uint64, c
 	if err := f.permitClone(ctx, n); err != nil {
 		return err
 	}
-	bytes := f.files.Open(targetOf(at), write.Options{Spool: f.Spool, Settle: true})
+	opened := func(*api.Metadata) *api.Opened { return f.ownedAs(n) }
+	bytes := f.files.Open(targetOf(at), write.Options{Spool: f.Spool, Settle: true, Opened: opened})
 	defer bytes.Close()
 	if err := bytes.Truncate(ctx, int64(size)); err != nil {
 		return err
 	}
 	saved, err := bytes.Save(ctx, write.SaveOptions{Metadata: change, Stage: api.Save_FINISHED})
+	if saved.ShutOut {
+		return errRemoved
+	}
 	if err != nil || saved.Displaced {
 		return err
 	}
@@ -195,9 +199,10 @@ func (f *fileSystem) renewMode(ctx context.Context, n *node, e edits) error {
 // update commits a change of n's attributes. Apply makes the same change to a node that does not show the
 // entry as it is now, since it has older bytes or has been unlinked.
 func (f *fileSystem) update(ctx context.Context, n *node, change *api.Metadata, apply func(*attrs)) error {
-	op := &api.Op{Base: f.refOf(n), Op: &api.Op_Update{Update: &api.Update{Path: "/", Metadata: change}}}
+	update := &api.Update{Path: "/", Metadata: change, Opened: f.ownedAs(n)}
+	op := &api.Op{Base: f.refOf(n), Op: &api.Op_Update{Update: update}}
 	var displaced *node
-	if change.Mode != nil || change.Attrs[uidAttr] != nil || change.Attrs[gidAttr] != nil {
+	if changesAccess(change) {
 		displaced = n
 	}
 	s, err := f.commit(ctx, n, []*api.Op{op}, displaced)

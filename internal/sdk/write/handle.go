@@ -80,6 +80,8 @@ type Options struct {
 	// Otherwise saves fail if the file has left its path, and those that the handle makes by itself leave it whole.
 	Settle bool
 	Saved  func(Saved) // If it is set, it is told of every save.
+	// Opened, if it is set, returns api.Save.opened for a save with some metadata.
+	Opened func(*api.Metadata) *api.Opened
 }
 
 // Handle changes a file in place. It is not safe for concurrent use.
@@ -140,6 +142,13 @@ func (h *Handle) appendsStart() int64 { return max(h.baseEnd(), h.least) }
 
 // baseEnd returns how much of the base shows.
 func (h *Handle) baseEnd() int64 { return min(h.base.size, h.cut) }
+
+func (h *Handle) opened(change *api.Metadata) *api.Opened {
+	if h.options.Opened == nil {
+		return nil
+	}
+	return h.options.Opened(change)
+}
 
 // Base returns the file that the changes lie over.
 func (h *Handle) Base() Target { return h.base.Target }

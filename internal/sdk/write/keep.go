@@ -42,6 +42,8 @@ type record struct {
 	Seen uint64  `json:"seen,omitempty"`
 	ID   []byte  `json:"id,omitempty"`
 	Born uint64  `json:"born,omitempty"`
+	// Opened says who had the file open, if the mount is for several users.
+	Opened *api.Opened `json:"opened,omitempty"`
 	// Over, if it is set, has the bytes that the changes lie over. Otherwise they are the whole file.
 	Over        *place `json:"over,omitempty"`
 	Size        int64  `json:"size,omitempty"` // This is the size of that. Format 0 lacks it.
@@ -162,6 +164,7 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 		Unsure: h.doubt != nil && h.doubt.to != nil && !h.doubt.first && h.appended.end() > 0,
 		Cut:    json.Number(strconv.FormatInt(h.cut, 10)), Least: h.least, Metadata: metadata,
 	}}
+	kept.record.Opened = h.opened(o.Metadata)
 	if h.baseEnd() > 0 {
 		kept.record.Over = &place{rawName(b.Path), b.Version}
 	}

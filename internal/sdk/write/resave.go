@@ -110,6 +110,7 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 	if target.Path == "" {
 		h.found = &api.Ref{Id: r.ID, Path: string(r.Path), Version: r.Seen}
 	}
+	h.options.Opened = func(*api.Metadata) *api.Opened { return r.Opened }
 	h.kept = kept
 	h.trashOpened = true
 	h.seen, h.seenContent = r.Base, r.BaseContent

@@ -95,6 +95,7 @@ type Saved struct {
 	// Displaced means that the file had been removed or replaced, so what the handle shows went to the trash.
 	Displaced bool
 	Gone      bool   // It had been removed.
+	ShutOut   bool   // It counts as Gone, since what has replaced it would not let its openers in.
 	TrashID   string // This is the item that a displaced save made, if it made any.
 	more      bool   // What was kept needs another save.
 }
@@ -334,6 +335,7 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 	case r.to == nil && h.options.Settle:
 		op.Base, patch.Path = h.ref(), "/"
 		save.Settle = true
+		save.Opened = h.opened(r.Metadata)
 		save.Careful = r.careful
 		if len(patch.Edits) > 0 || (h.writer.edited > 0 && !h.partial) {
 			save.Start = h.start()
@@ -507,6 +509,8 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 	case api.Save_DISPLACED:
 		s.Displaced = true
 		s.Gone = !bytes.Equal(s.Entry.GetId(), h.base.Entry.GetId()) // Another may have its path.
+		s.ShutOut = !s.Gone && !patch.Save.Opened.Follows(s.Entry)
+		s.Gone = s.Gone || s.ShutOut
 		if s.Gone {
 			s.Path, s.Entry = h.ref().Path, nil
 		}
