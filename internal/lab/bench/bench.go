@@ -25,6 +25,7 @@ type Options struct {
 	Rate        int
 	Connections int // at most; further workers share them
 	Frontends   int // This many mounts or S3 endpoints are started, if the workers use those.
+	MountFlags  []string
 	WarmUp      time.Duration
 	Duration    time.Duration
 	StartAt     time.Time // of the warm-up, so that several runs can share a cluster; zero for at once
@@ -53,6 +54,8 @@ func (o Options) validate(t *Target) error {
 		problem = "--via takes sdk, mount or s3"
 	case t != nil && t.own && o.Share.Count > 1:
 		problem = "shares need one cluster: set COPPICE_SERVER"
+	case len(o.MountFlags) > 0 && o.Via != workload.ViaMount:
+		problem = "flags for mounts need --via mount"
 	case o.viaFrontends() && o.Frontends < 1:
 		problem = "there must be at least one mount or S3 endpoint"
 	default:
@@ -113,10 +116,12 @@ func (r *run) prepare(ctx context.Context) error {
 // offer runs the workers, and beside them the analysts, the gauges, the probes and any fault.
 func (r *run) offer(ctx context.Context) error {
 	connections := min(r.Workers, r.Connections)
+	own := connections
 	if r.viaFrontends() {
 		connections = r.Frontends
+		own = len(r.target.client.Servers) // Only the analysts need them.
 	}
-	p, err := dialPool(ctx, r.target.client, connections)
+	p, err := dialPool(ctx, r.target.client, own)
 	if err != nil {
 		return err
 	}
@@ -136,6 +141,7 @@ func (r *run) offer(ctx context.Context) error {
 	}
 	g := newGauges(ctx, r.target, r.workload.Root(), p.client(0))
 	defer g.close()
+	g.frontends = f
 
 	r.Say("offering %d operations a second from %d workers on %d connections, for %v after %v of warm-up",
 		r.Rate, r.Workers, connections, r.Duration, r.WarmUp)

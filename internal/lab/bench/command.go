@@ -116,6 +116,7 @@ func (f *flags) define(cmd *cobra.Command) {
 	set.IntVar(&f.Connections, "connections", MaxConnections, "the most connections; further workers share them")
 	set.StringVar((*string)(&f.Via), "via", string(workload.ViaSDK), "how the workers of lab and lookups reach the tree: sdk, mount or s3")
 	set.IntVar(&f.Frontends, "frontends", 16, "how many mounts, or S3 endpoints, the workers share")
+	f.defineForMounts(cmd)
 	set.DurationVar(&f.Duration, "duration", time.Minute, "the measured time")
 	set.DurationVar(&f.WarmUp, "warmup", 5*time.Second, "load before the measured time; 20s for cold")
 	set.Uint64Var(&f.Seed, "seed", 0, "seed of the workload and of the store's faults (default: a new one)")
@@ -152,6 +153,7 @@ func (f *flags) complete(cmd *cobra.Command, name string) {
 		f.Seed = 1 + rand.Uint64N(1e9)
 	}
 	f.cluster.Seed = f.Seed
+	f.completeForMounts(cmd)
 	for fault, wanted := range map[Fault]bool{Kill: f.kill, Pause: f.pause, Restart: f.restart, KillOther: f.killOther} {
 		if wanted {
 			f.Fault = fault

@@ -9,7 +9,10 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/coppicefs/coppice/internal/lab/cluster"
 	"github.com/coppicefs/coppice/internal/lab/workload"
@@ -73,21 +76,22 @@ func (t *Target) startFrontend(ctx context.Context, o Options, f *frontends, i i
 	if t.own {
 		p.Env = t.cluster.Env()
 	}
-	// Each stands for a machine of its own, with its own cache and a share of the cores.
+	// Each stands for a machine of its own, with its own cache.
 	p.Env = append(p.Env,
 		"COPPICE_SERVER="+strings.Join(rotate(t.client, i).Servers, ","),
-		"XDG_CACHE_HOME="+name+"-cache",
-		fmt.Sprint("GOMAXPROCS=", max(runtime.NumCPU()/o.Frontends, 4)))
+		"XDG_CACHE_HOME="+name+"-cache")
 	f.processes = append(f.processes, p)
 	program, err := os.Executable()
 	if err != nil {
 		return err
 	}
 	if o.Via == workload.ViaMount {
-		p.Argv = []string{program, "mount", name}
+		p.Env = append(p.Env, "GOMAXPROCS=", "GOGC=") // Whatever the load is tuned with, a mount has its defaults.
+		p.Argv = slices.Concat([]string{program, "mount"}, o.MountFlags, []string{name})
 		f.all = append(f.all, mount(name))
 		return cluster.StartMount(ctx, p, name)
 	}
+	p.Env = append(p.Env, fmt.Sprint("GOMAXPROCS=", max(runtime.NumCPU()/o.Frontends, 4)))
 	url, err := startEndpoint(ctx, p, program)
 	if err != nil {
 		return err
@@ -107,9 +111,22 @@ func (f *frontends) crashed() (err error) {
 }
 
 func (f *frontends) stopProcesses() {
+	var stopping sync.WaitGroup
 	for _, p := range f.processes {
-		p.Stop()
+		stopping.Go(p.Stop)
 	}
+	stopping.Wait()
+}
+
+// cpu returns the processor time that they have taken. F may be nil.
+func (f *frontends) cpu() (sum time.Duration) {
+	if f == nil {
+		return 0
+	}
+	for _, p := range f.processes {
+		sum += p.CPU()
+	}
+	return sum
 }
 
 func (f *frontends) stop() {

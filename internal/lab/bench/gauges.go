@@ -34,6 +34,8 @@ type gauges struct {
 	client  workload.Client
 	servers []*serverGauge
 
+	frontends *frontends // It is nil if there are none to measure.
+
 	rss, bucketBytes, liveFiles atomic.Uint64 // the latest
 	peakRSS, peakBucketBytes    uint64
 	trend                       trend
@@ -51,6 +53,7 @@ type serverGauge struct {
 type meters struct {
 	store             *fakestore.Stats // nil if not known
 	loadCPU, storeCPU time.Duration
+	frontendCPU       time.Duration
 }
 
 func newGauges(ctx context.Context, t *Target, root string, c workload.Client) *gauges {
@@ -99,6 +102,7 @@ func (g *gauges) readMeters(ctx context.Context) (m meters) {
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
 		m.loadCPU = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	}
+	m.frontendCPU = g.frontends.cpu()
 	if g.target.own {
 		m.storeCPU = g.target.cluster.Store().CPU()
 	}

@@ -9,8 +9,47 @@ import (
 	"os"
 	"syscall"
 
+	"github.com/spf13/cobra"
+
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/lab/workload"
 )
+
+const (
+	// opsPerWorker is the most that a worker on a mount is offered a second, by default. A new file takes two commits
+	// in turn, so a worker with more to do would mostly wait behind itself.
+	opsPerWorker = 4
+	// workersPerMount is how many share a mount by default, if there are enough for leastMounts.
+	workersPerMount, leastMounts = 400, 16
+)
+
+// mountSwitches are the flags of a mount that the benchmark has too.
+var mountSwitches = []string{"kernel-names", "no-leases"}
+
+func (f *flags) defineForMounts(cmd *cobra.Command) {
+	for _, name := range mountSwitches {
+		cmd.Flags().Bool(name, false, "give every mount --"+name)
+	}
+	cmd.Flags().StringArrayVar(&f.MountFlags, "mount-flag", nil, "one more argument for every mount")
+}
+
+// completeForMounts sizes a run through mounts by its rate, as far as the flags have not.
+func (f *flags) completeForMounts(cmd *cobra.Command) {
+	for _, name := range mountSwitches {
+		if on, _ := cmd.Flags().GetBool(name); on {
+			f.MountFlags = append(f.MountFlags, "--"+name)
+		}
+	}
+	if f.Via != workload.ViaMount {
+		return
+	}
+	if !cmd.Flags().Changed("workers") {
+		f.Workers = max(f.Workers, f.Rate/opsPerWorker)
+	}
+	if !cmd.Flags().Changed("frontends") {
+		f.Frontends = max(leastMounts, f.Workers/workersPerMount)
+	}
+}
 
 // mount is a workload.Frontend that makes system calls beneath a directory.
 type mount string

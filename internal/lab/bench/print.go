@@ -37,6 +37,10 @@ func (r *Report) String() string {
 		line("store", "%.1f PUT/s (%.1f of metadata), %.1f GET/s, %.0f bytes of metadata a write; it holds %.0f MiB",
 			*r.StorePutsPerS, *r.MetadataPutsPerS, *r.StoreGetsPerS, *r.StoreBytesPerWrite, mib(*r.BucketBytes))
 	}
+	if r.MountCPUUSPerOp > 0 {
+		line("mounts", "%.1f µs of CPU, %.2f reads and %.2f writes an operation",
+			r.MountCPUUSPerOp, r.ReadsPerOp, r.WritesPerOp)
+	}
 	if r.StoreCPUUSPerOp != nil {
 		line("apart", "%.1f µs of CPU an operation in the load, %.1f in the store", r.LoadCPUUSPerOp, *r.StoreCPUUSPerOp)
 	}

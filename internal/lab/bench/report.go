@@ -68,6 +68,13 @@ type Report struct {
 	LoadCPUUSPerOp  float64 `json:"load_cpu_us_per_op"`
 	ServerRSSMiB    float64 `json:"server_rss_mib"` // the most that any one had
 
+	// These are only in a run through mounts.
+	MountFlags      []string `json:"mount_flags,omitempty"`
+	MountCPUUSPerOp float64  `json:"mount_cpu_us_per_op,omitempty"`
+	// The servers were sent so many reads, and so many writes, for each operation.
+	ReadsPerOp  float64 `json:"server_reads_per_op,omitempty"`
+	WritesPerOp float64 `json:"server_writes_per_op,omitempty"`
+
 	// These are null where the store's counters, or its process, are out of reach, or it was restarted.
 	StoreCPUUSPerOp    *float64 `json:"store_cpu_us_per_op"`
 	StorePutsPerS      *float64 `json:"store_puts_per_s"` // hedges, retries and uploads included
@@ -122,6 +129,7 @@ func (r *run) second(s load.Second, g *gauges) Second {
 
 func (r *Report) describe(o Options, connections int) {
 	r.Via = string(cmp.Or(o.Via, workload.ViaSDK))
+	r.MountFlags = o.MountFlags
 	r.Workload, r.Seed, r.Rate, r.Workers, r.Connections = o.Workload, o.Seed, o.Rate, o.Workers, connections
 	r.WarmUpS, r.DurationS, r.Fault = o.WarmUp.Seconds(), o.Duration.Seconds(), o.Fault
 }
@@ -140,6 +148,10 @@ func (r *Report) measure(duration time.Duration, l load.Result, g *gauges) {
 	r.SwingsPerS, r.Collections = ratio(g.counted("swings"), seconds), int(g.counted("collections"))
 	r.BlockReadsPerOp, r.CPUUSPerOp = ratio(g.counted("block_reads"), ops), ratio(g.counted("cpu_us"), ops)
 	r.LoadCPUUSPerOp = ratio(float64((g.last.loadCPU - g.first.loadCPU).Microseconds()), ops)
+	if r.Via == string(workload.ViaMount) {
+		r.MountCPUUSPerOp = ratio(float64((g.last.frontendCPU - g.first.frontendCPU).Microseconds()), ops)
+		r.ReadsPerOp, r.WritesPerOp = ratio(g.counted("reads"), ops), ratio(g.counted("writes"), ops)
+	}
 	if g.last.storeCPU > 0 && g.sameStore() {
 		r.StoreCPUUSPerOp = new(ratio(float64((g.last.storeCPU - g.first.storeCPU).Microseconds()), ops))
 	}
