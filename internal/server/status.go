@@ -145,6 +145,8 @@ func (s *Server) Counters() map[string]uint64 {
 		"writes_rechecked": &c.Rechecked, "writes_parked": &c.Parked, "writes_shed": &c.Shed, "recalls": &c.Recalls,
 		"checkpoints_failed": &c.CheckpointFailures, "reply_cache_bytes": &c.ReplyBytes,
 		"checkpoint_us": &c.CheckpointMicros, "collections_finished": &g.Finished, "collection_us": &g.Micros,
+		"writes_serial": &c.Serial, "commit_loop_us": &c.LoopMicros, "replay_us": &t.replica.Replayed().Micros,
+		"changes_replayed": &t.replica.Replayed().Changes, "changes_replayed_serially": &t.replica.Replayed().Serial,
 		"block_reads": &d.BlockReads, "peer_reads": &d.PeerReads,
 		"collections": &g.Collections, "collections_full": &g.Full, "collections_failed": &g.Failed,
 		"gc_traced_blocks": &g.TracedBlocks, "gc_traced_bytes": &g.TracedBytes, "gc_copied_bytes": &g.CopiedBytes,

@@ -246,6 +246,7 @@ func (b *batch) add(p *pending) {
 
 // try applies or refuses a request, gives it the outcome that it had before, or leaves it for later.
 func (b *batch) try(p *pending) {
+	b.sequencer.Serial.Add(1)
 	known, certain := b.sequencer.replyCache.Recall(p.who, p.GetWrite())
 	if !certain {
 		b.sequencer.parkForReplies(b.ctx, p)

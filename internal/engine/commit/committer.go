@@ -108,6 +108,8 @@ type Counters struct {
 	Epochs, Swings, Commits, Checkpoints, Writes, Rechecked, Parked, Shed atomic.Uint64
 
 	Recalls            atomic.Uint64 // So many times has a write waited for mounts to give places up.
+	Serial             atomic.Uint64 // So many times has a write been tried by itself, and not beside others.
+	LoopMicros         atomic.Uint64 // This is the time that the loop has spent on its batches.
 	CheckpointFailures atomic.Uint64
 	CheckpointMicros   atomic.Uint64 // This is the time that the finished checkpoints took.
 	ReplyBytes         atomic.Uint64 // This is no total, but the size of the reply cache after the last commit.

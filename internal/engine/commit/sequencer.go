@@ -131,6 +131,7 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 		return err
 	}
 	pace.Reset(seq.cfg.Cadence)
+	began := time.Now()
 	head := seq.head.Load()
 	c := &commitlog.Commit{
 		ID:     commitlog.ID{Number: head.Number + 1, Epoch: seq.epoch},
@@ -166,6 +167,7 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 	seq.lastCommit = time.Now()
 	seq.checkpoints.count(c, seq.lastCommit)
 	seq.setHead(b.draft.Freeze())
+	seq.LoopMicros.Add(uint64(time.Since(began).Microseconds()))
 	seq.flights <- f // waits while too many are unpublished; the publisher drains it even when the epoch ends
 	return nil
 }

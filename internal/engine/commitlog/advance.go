@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
@@ -13,7 +15,30 @@ import (
 )
 
 type replayOptions struct {
-	pastDamage bool // A change that needs a damaged or missing block is skipped, and does not fail the replay.
+	pastDamage bool          // A change that needs a damaged or missing block is skipped, and does not fail the replay.
+	counts     *ReplayCounts // It may be nil.
+}
+
+// ReplayCounts tell how well a server's replay of the log uses its cores.
+type ReplayCounts struct {
+	Changes atomic.Uint64
+	Serial  atomic.Uint64 // So many of those were replayed one by one, though their commit was large.
+	Micros  atomic.Uint64 // This is the time that the replay took.
+}
+
+// largeCommit is the number of changes from which it matters how many cores replay a commit.
+const largeCommit = 512
+
+func (r *ReplayCounts) add(c *Commit, serial int, took time.Duration) {
+	if r == nil {
+		return
+	}
+	r.Changes.Add(uint64(len(c.Changes)))
+	r.Micros.Add(uint64(took.Microseconds()))
+	// The changes of one transaction come in its sender's order, which may allow nothing better.
+	if len(c.Changes) >= largeCommit && len(c.Changes) <= 2*len(c.Outcomes) {
+		r.Serial.Add(uint64(serial))
+	}
 }
 
 // Advance returns s after the commits that follow it.
@@ -32,12 +57,14 @@ func (l Log) advance(ctx context.Context, src block.Source, s *State, commits []
 	if options.pastDamage {
 		src = impatient
 	}
-	next, err := l.replay(ctx, NewDraft(src, s), src, commits)
+	d := NewDraft(src, s)
+	d.counts = options.counts
+	next, err := l.replay(ctx, d, src, commits)
 	if !block.Unreadable(err) {
 		return next, err
 	}
 	retry.Progressed(ctx)
-	d := NewDraft(src, s)
+	d = NewDraft(src, s)
 	d.replayOptions = options
 	d.Tree.KeepEmptied()
 	next, err = l.replay(ctx, d, src, commits)
@@ -92,7 +119,9 @@ func (d *Draft) Replay(c *Commit) error {
 		return err
 	}
 	displaced := make([]*namespace.Entry, len(c.Changes))
+	began := time.Now()
 	left := d.spread(c.Changes, displaced)
+	defer func() { d.counts.add(c, len(left), time.Since(began)) }()
 	var needed origins
 	var spots []namespace.Spots
 	for _, i := range left {

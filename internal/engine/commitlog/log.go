@@ -104,6 +104,7 @@ type Loader struct {
 	Log
 	// PastDamage has StateAt skip the changes that need a damaged block, rather than fail. See Version.Damage.
 	PastDamage bool
+	Counts     ReplayCounts
 
 	mu      sync.Mutex
 	fetched map[ID]*Commit // These are keyed without their hashes, and are all after the newest checkpoint.
@@ -171,7 +172,7 @@ func (l *Loader) StateAt(ctx context.Context, s *State, head ID) (*State, error)
 			return nil, err
 		}
 	}
-	s, err = l.advance(ctx, src, s, commits, replayOptions{pastDamage: l.PastDamage})
+	s, err = l.advance(ctx, src, s, commits, replayOptions{pastDamage: l.PastDamage, counts: &l.Counts})
 	if err != nil {
 		return nil, err
 	}

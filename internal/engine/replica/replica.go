@@ -72,6 +72,9 @@ func New(log commitlog.Log, reg register.Register, logger *slog.Logger) *Replica
 // Current returns the newest confirmed state here, or nil before there is one.
 func (r *Replica) Current() *commitlog.State { return r.current.Load() }
 
+// Replayed returns the counts of what has been replayed to follow the root.
+func (r *Replica) Replayed() *commitlog.ReplayCounts { return &r.loader.Counts }
+
 // Stuck returns why the replica cannot reach the root, from the second failed attempt in a row. Otherwise it returns nil.
 func (r *Replica) Stuck() error {
 	if err := r.stuck.Load(); err != nil {

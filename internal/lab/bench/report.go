@@ -72,8 +72,12 @@ type Report struct {
 	MountFlags      []string `json:"mount_flags,omitempty"`
 	MountCPUUSPerOp float64  `json:"mount_cpu_us_per_op,omitempty"`
 	// The servers were sent so many reads, and so many writes, for each operation.
-	ReadsPerOp  float64 `json:"server_reads_per_op,omitempty"`
-	WritesPerOp float64 `json:"server_writes_per_op,omitempty"`
+	ReadsPerOp    float64 `json:"server_reads_per_op,omitempty"`
+	WritesPerOp   float64 `json:"server_writes_per_op,omitempty"`
+	CommitterBusy float64 `json:"committer_busy"` // the share of the time that its loop spent on batches
+	ReplayBusy    float64 `json:"replay_busy"`    // likewise, of a follower's replay
+	SerialWrites  float64 `json:"serial_write_share"`
+	SerialReplay  float64 `json:"serial_replay_share"`
 
 	// These are null where the store's counters, or its process, are out of reach, or it was restarted.
 	StoreCPUUSPerOp    *float64 `json:"store_cpu_us_per_op"`
@@ -147,6 +151,10 @@ func (r *Report) measure(duration time.Duration, l load.Result, g *gauges) {
 	r.Servers, r.ServerRSSMiB = len(g.servers), mib(g.peakRSS)
 	r.SwingsPerS, r.Collections = ratio(g.counted("swings"), seconds), int(g.counted("collections"))
 	r.BlockReadsPerOp, r.CPUUSPerOp = ratio(g.counted("block_reads"), ops), ratio(g.counted("cpu_us"), ops)
+	r.CommitterBusy = ratio(g.counted("commit_loop_us"), 1e6*seconds)
+	r.ReplayBusy = ratio(g.counted("replay_us"), 1e6*seconds*float64(r.Servers-1))
+	r.SerialWrites = ratio(g.counted("writes_serial"), g.counted("writes"))
+	r.SerialReplay = ratio(g.counted("changes_replayed_serially"), g.counted("changes_replayed"))
 	r.LoadCPUUSPerOp = ratio(float64((g.last.loadCPU - g.first.loadCPU).Microseconds()), ops)
 	if r.Via == string(workload.ViaMount) {
 		r.MountCPUUSPerOp = ratio(float64((g.last.frontendCPU - g.first.frontendCPU).Microseconds()), ops)

@@ -35,6 +35,10 @@ var totals = map[string]string{
 	"gc_copied_bytes":      "Bytes that collections have copied out of sparse packs.",
 	"gc_deleted_objects":   "Objects that collections have deleted.",
 	"gc_deleted_bytes":     "Bytes that collections have deleted.",
+
+	"writes_serial":             "Times that a write was tried by itself, and not beside others.",
+	"changes_replayed":          "Changes that this server has replayed to follow the committer.",
+	"changes_replayed_serially": "Changes of large commits that it has had to replay on one core.",
 }
 
 // collector is unchecked, in Prometheus's words: it describes no metric in advance.

@@ -37,16 +37,16 @@ type Cluster struct {
 	// Resign, if it is set, is how the nodes started from now on ask for another leader.
 	Resign func(context.Context) error
 
-	t     *testing.T
+	t     testing.TB
 	mu    sync.Mutex
 	nodes map[string]*Node
 }
 
 // New returns a cluster with an empty tree and no nodes.
-func New(t *testing.T, store objstore.Store) *Cluster { return At(t, store, commitlog.NewRoot()) }
+func New(t testing.TB, store objstore.Store) *Cluster { return At(t, store, commitlog.NewRoot()) }
 
 // At returns a cluster whose register holds root.
-func At(t *testing.T, store objstore.Store, root commitlog.Root) *Cluster {
+func At(t testing.TB, store objstore.Store, root commitlog.Root) *Cluster {
 	return &Cluster{
 		Register: &Register{value: root.Encode(), deaf: map[string][]byte{}, changed: make(chan struct{})},
 		Store:    store, CacheBytes: 256 << 20, Logger: slog.New(slog.DiscardHandler), t: t, nodes: map[string]*Node{},
@@ -60,7 +60,7 @@ type Node struct {
 	Committer *commit.Committer
 	Kill      func() // as a crash would
 
-	t     *testing.T
+	t     testing.TB
 	mu    sync.Mutex
 	stops map[commit.Point]*Stop
 }
@@ -115,7 +115,9 @@ func (c *Cluster) Start(name string, options commit.Options) *Node {
 	c.mu.Lock()
 	c.nodes[name] = n
 	c.mu.Unlock()
-	synctest.Wait()
+	if _, onRealClock := c.t.(*testing.B); !onRealClock {
+		synctest.Wait()
+	}
 	return n
 }
 
