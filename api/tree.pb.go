@@ -2304,7 +2304,7 @@ var File_api_tree_proto protoreflect.FileDescriptor
 
 const file_api_tree_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/tree.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x10api/copies.proto\x1a\x14api/readleases.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"8\n" +
+	"\x0eapi/tree.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x10api/copies.proto\x1a\x14api/readleases.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\x1a\x11api/writers.proto\"8\n" +
 	"\bRequests\x12,\n" +
 	"\brequests\x18\x01 \x03(\v2\x10.coppice.RequestR\brequests\"\xa2\x02\n" +
 	"\aRequest\x12\x0e\n" +
@@ -2496,7 +2496,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x12SignUploadResponse\x12*\n" +
 	"\x04puts\x18\x01 \x03(\v2\x16.coppice.SignedRequestR\x04puts\x12*\n" +
 	"\x04gets\x18\x05 \x03(\v2\x16.coppice.SignedRequestR\x04gets\x12\x1b\n" +
-	"\tneeds_md5\x18\x06 \x01(\bR\bneedsMd52\xa0\x03\n" +
+	"\tneeds_md5\x18\x06 \x01(\bR\bneedsMd52\xda\x03\n" +
 	"\x04Tree\x124\n" +
 	"\aSession\x12\x11.coppice.Requests\x1a\x12.coppice.Responses(\x010\x01\x12-\n" +
 	"\x04List\x12\x14.coppice.ListRequest\x1a\r.coppice.Page0\x01\x124\n" +
@@ -2505,7 +2505,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\fListVersions\x12\x1c.coppice.ListVersionsRequest\x1a\x15.coppice.NamedVersion0\x01\x12<\n" +
 	"\tListTrash\x12\x19.coppice.ListTrashRequest\x1a\x12.coppice.TrashItem0\x01\x12E\n" +
 	"\n" +
-	"SignUpload\x12\x1a.coppice.SignUploadRequest\x1a\x1b.coppice.SignUploadResponseB)Z github.com/coppicefs/coppice/api\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"SignUpload\x12\x1a.coppice.SignUploadRequest\x1a\x1b.coppice.SignUploadResponse\x128\n" +
+	"\bFindSave\x12\x18.coppice.FindSaveRequest\x1a\x12.coppice.FoundSaveB)Z github.com/coppicefs/coppice/api\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_api_tree_proto_rawDescOnce sync.Once
@@ -2568,6 +2569,8 @@ var file_api_tree_proto_goTypes = []any{
 	(*Origin)(nil),              // 43: coppice.Origin
 	(*Lease)(nil),               // 44: coppice.Lease
 	(*Chunk)(nil),               // 45: coppice.Chunk
+	(*FindSaveRequest)(nil),     // 46: coppice.FindSaveRequest
+	(*FoundSave)(nil),           // 47: coppice.FoundSave
 }
 var file_api_tree_proto_depIdxs = []int32{
 	2,  // 0: coppice.Requests.requests:type_name -> coppice.Request
@@ -2628,15 +2631,17 @@ var file_api_tree_proto_depIdxs = []int32{
 	23, // 55: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
 	25, // 56: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
 	27, // 57: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
-	3,  // 58: coppice.Tree.Session:output_type -> coppice.Responses
-	16, // 59: coppice.Tree.List:output_type -> coppice.Page
-	18, // 60: coppice.Tree.Diff:output_type -> coppice.Differences
-	21, // 61: coppice.Tree.Watch:output_type -> coppice.Events
-	24, // 62: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
-	26, // 63: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
-	28, // 64: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
-	58, // [58:65] is the sub-list for method output_type
-	51, // [51:58] is the sub-list for method input_type
+	46, // 58: coppice.Tree.FindSave:input_type -> coppice.FindSaveRequest
+	3,  // 59: coppice.Tree.Session:output_type -> coppice.Responses
+	16, // 60: coppice.Tree.List:output_type -> coppice.Page
+	18, // 61: coppice.Tree.Diff:output_type -> coppice.Differences
+	21, // 62: coppice.Tree.Watch:output_type -> coppice.Events
+	24, // 63: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
+	26, // 64: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
+	28, // 65: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
+	47, // 66: coppice.Tree.FindSave:output_type -> coppice.FoundSave
+	59, // [59:67] is the sub-list for method output_type
+	51, // [51:59] is the sub-list for method input_type
 	51, // [51:51] is the sub-list for extension type_name
 	51, // [51:51] is the sub-list for extension extendee
 	0,  // [0:51] is the sub-list for field type_name
@@ -2652,6 +2657,7 @@ func file_api_tree_proto_init() {
 	file_api_readleases_proto_init()
 	file_api_types_proto_init()
 	file_api_write_proto_init()
+	file_api_writers_proto_init()
 	file_api_tree_proto_msgTypes[1].OneofWrappers = []any{
 		(*Request_Write)(nil),
 		(*Request_Stat)(nil),

@@ -26,6 +26,7 @@ const (
 	Tree_ListVersions_FullMethodName = "/coppice.Tree/ListVersions"
 	Tree_ListTrash_FullMethodName    = "/coppice.Tree/ListTrash"
 	Tree_SignUpload_FullMethodName   = "/coppice.Tree/SignUpload"
+	Tree_FindSave_FullMethodName     = "/coppice.Tree/FindSave"
 )
 
 // TreeClient is the client API for Tree service.
@@ -47,6 +48,8 @@ type TreeClient interface {
 	ListVersions(ctx context.Context, in *ListVersionsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[NamedVersion], error)
 	ListTrash(ctx context.Context, in *ListTrashRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[TrashItem], error)
 	SignUpload(ctx context.Context, in *SignUploadRequest, opts ...grpc.CallOption) (*SignUploadResponse, error)
+	// FindSave tells whether a save that named its file by path was applied, wherever the file has gone since.
+	FindSave(ctx context.Context, in *FindSaveRequest, opts ...grpc.CallOption) (*FoundSave, error)
 }
 
 type treeClient struct {
@@ -175,6 +178,16 @@ func (c *treeClient) SignUpload(ctx context.Context, in *SignUploadRequest, opts
 	return out, nil
 }
 
+func (c *treeClient) FindSave(ctx context.Context, in *FindSaveRequest, opts ...grpc.CallOption) (*FoundSave, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FoundSave)
+	err := c.cc.Invoke(ctx, Tree_FindSave_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // TreeServer is the server API for Tree service.
 // All implementations must embed UnimplementedTreeServer
 // for forward compatibility.
@@ -194,6 +207,8 @@ type TreeServer interface {
 	ListVersions(*ListVersionsRequest, grpc.ServerStreamingServer[NamedVersion]) error
 	ListTrash(*ListTrashRequest, grpc.ServerStreamingServer[TrashItem]) error
 	SignUpload(context.Context, *SignUploadRequest) (*SignUploadResponse, error)
+	// FindSave tells whether a save that named its file by path was applied, wherever the file has gone since.
+	FindSave(context.Context, *FindSaveRequest) (*FoundSave, error)
 	mustEmbedUnimplementedTreeServer()
 }
 
@@ -224,6 +239,9 @@ func (UnimplementedTreeServer) ListTrash(*ListTrashRequest, grpc.ServerStreaming
 }
 func (UnimplementedTreeServer) SignUpload(context.Context, *SignUploadRequest) (*SignUploadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SignUpload not implemented")
+}
+func (UnimplementedTreeServer) FindSave(context.Context, *FindSaveRequest) (*FoundSave, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindSave not implemented")
 }
 func (UnimplementedTreeServer) mustEmbedUnimplementedTreeServer() {}
 func (UnimplementedTreeServer) testEmbeddedByValue()              {}
@@ -326,6 +344,24 @@ func _Tree_SignUpload_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Tree_FindSave_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindSaveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TreeServer).FindSave(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Tree_FindSave_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TreeServer).FindSave(ctx, req.(*FindSaveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Tree_ServiceDesc is the grpc.ServiceDesc for Tree service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -336,6 +372,10 @@ var Tree_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SignUpload",
 			Handler:    _Tree_SignUpload_Handler,
+		},
+		{
+			MethodName: "FindSave",
+			Handler:    _Tree_FindSave_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

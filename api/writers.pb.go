@@ -429,6 +429,122 @@ func (x *Finish) GetNumber() uint64 {
 	return 0
 }
 
+// FindSaveRequest takes the right to write at its path. It fails as EXPIRED if the file there does not have the
+// writer, and the history does not reach back far enough.
+type FindSaveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	Writer        uint64                 `protobuf:"fixed64,2,opt,name=writer" json:"writer,omitempty"`
+	After         uint64                 `protobuf:"varint,3,opt,name=after" json:"after,omitempty"` // a version from before the save was first sent
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindSaveRequest) Reset() {
+	*x = FindSaveRequest{}
+	mi := &file_api_writers_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindSaveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindSaveRequest) ProtoMessage() {}
+
+func (x *FindSaveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_writers_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindSaveRequest.ProtoReflect.Descriptor instead.
+func (*FindSaveRequest) Descriptor() ([]byte, []int) {
+	return file_api_writers_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FindSaveRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *FindSaveRequest) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
+	}
+	return 0
+}
+
+func (x *FindSaveRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+// FoundSave is the file as the save left it, or as it is now if it is still at the path.
+// It has no entry if no version up to this one has the save.
+type FoundSave struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
+	Entry         *Entry                 `protobuf:"bytes,2,opt,name=entry" json:"entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundSave) Reset() {
+	*x = FoundSave{}
+	mi := &file_api_writers_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundSave) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundSave) ProtoMessage() {}
+
+func (x *FoundSave) ProtoReflect() protoreflect.Message {
+	mi := &file_api_writers_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundSave.ProtoReflect.Descriptor instead.
+func (*FoundSave) Descriptor() ([]byte, []int) {
+	return file_api_writers_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FoundSave) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *FoundSave) GetEntry() *Entry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
 var File_api_writers_proto protoreflect.FileDescriptor
 
 const file_api_writers_proto_rawDesc = "" +
@@ -467,7 +583,14 @@ const file_api_writers_proto_rawDesc = "" +
 	"\x06Finish\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x06R\x06writer\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06numberB)Z github.com/coppicefs/coppice/api\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x06number\x18\x03 \x01(\x04R\x06number\"S\n" +
+	"\x0fFindSaveRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
+	"\x06writer\x18\x02 \x01(\x06R\x06writer\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"K\n" +
+	"\tFoundSave\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
+	"\x05entry\x18\x02 \x01(\v2\x0e.coppice.EntryR\x05entryB)Z github.com/coppicefs/coppice/api\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_api_writers_proto_rawDescOnce sync.Once
@@ -482,26 +605,30 @@ func file_api_writers_proto_rawDescGZIP() []byte {
 }
 
 var file_api_writers_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_writers_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_api_writers_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_api_writers_proto_goTypes = []any{
-	(Save_Stage)(0),  // 0: coppice.Save.Stage
-	(Save_Result)(0), // 1: coppice.Save.Result
-	(*Save)(nil),     // 2: coppice.Save
-	(*FileAt)(nil),   // 3: coppice.FileAt
-	(*Finish)(nil),   // 4: coppice.Finish
-	(*Lease)(nil),    // 5: coppice.Lease
-	(*Opened)(nil),   // 6: coppice.Opened
+	(Save_Stage)(0),         // 0: coppice.Save.Stage
+	(Save_Result)(0),        // 1: coppice.Save.Result
+	(*Save)(nil),            // 2: coppice.Save
+	(*FileAt)(nil),          // 3: coppice.FileAt
+	(*Finish)(nil),          // 4: coppice.Finish
+	(*FindSaveRequest)(nil), // 5: coppice.FindSaveRequest
+	(*FoundSave)(nil),       // 6: coppice.FoundSave
+	(*Lease)(nil),           // 7: coppice.Lease
+	(*Opened)(nil),          // 8: coppice.Opened
+	(*Entry)(nil),           // 9: coppice.Entry
 }
 var file_api_writers_proto_depIdxs = []int32{
 	0, // 0: coppice.Save.stage:type_name -> coppice.Save.Stage
-	5, // 1: coppice.Save.lease:type_name -> coppice.Lease
+	7, // 1: coppice.Save.lease:type_name -> coppice.Lease
 	3, // 2: coppice.Save.start:type_name -> coppice.FileAt
-	6, // 3: coppice.Save.opened:type_name -> coppice.Opened
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	8, // 3: coppice.Save.opened:type_name -> coppice.Opened
+	9, // 4: coppice.FoundSave.entry:type_name -> coppice.Entry
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_writers_proto_init() }
@@ -517,7 +644,7 @@ func file_api_writers_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_writers_proto_rawDesc), len(file_api_writers_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

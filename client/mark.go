@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
@@ -24,6 +26,7 @@ type Mark struct {
 	lease        *conn.ClaimLease // It is nil unless the mark may be set.
 	path         string           // It was last sent for this path.
 	file         *api.Ref         // It is nil unless the mark is known to have been set.
+	resumed      *api.Ref         // This is the file just after the mark took the place of its dead writers.
 }
 
 // MarkOptions adjusts a mark.
@@ -146,8 +149,11 @@ func (m *Mark) byRef(stage api.Save_Stage) *api.Op {
 	return &api.Op{Base: m.file, Op: &api.Op_Patch{Patch: &api.Patch{Path: "/", Save: m.save(stage)}}}
 }
 
-// commit sends ops together with the change. Send returns the marked file, if it knows it.
-func (c *markChange) commit(ctx context.Context, ops []*api.Op, send func([]*api.Op) (*api.Ref, error)) error {
+// sender commits a transaction, and returns the marked file if it knows it.
+type sender func([]*api.Op) (*api.Ref, error)
+
+// commit sends ops together with the change.
+func (c *markChange) commit(ctx context.Context, ops []*api.Op, send sender) error {
 	path := c.at.GetPath()
 	ops = slices.Clone(ops)
 	if c.file != nil && c.file.GetPath() == path && !c.guarded(ops) {
@@ -187,6 +193,9 @@ func (c *markChange) commit(ctx context.Context, ops []*api.Op, send func([]*api
 	if file != nil {
 		c.file = file
 	}
+	if file != nil && c.resume {
+		c.resumed = file
+	}
 	return err
 }
 
@@ -200,7 +209,7 @@ func (c *markChange) byPath(save *api.Save) []*api.Op {
 }
 
 // end is commit, for a change that finishes the mark.
-func (c *markChange) end(ops, last []*api.Op, send func([]*api.Op) (*api.Ref, error)) (err error) {
+func (c *markChange) end(ops, last []*api.Op, send sender) (err error) {
 	if c.file == nil || c.Lost() {
 		_, err = send(slices.Concat(ops, c.byPath(c.save(api.Save_FINISHED)), last))
 	} else {
@@ -216,6 +225,13 @@ func (c *markChange) end(ops, last []*api.Op, send func([]*api.Op) (*api.Ref, er
 			finish = c.byPath(c.save(api.Save_FINISHED))
 		}
 		_, err = send(slices.Concat(ops[:at], finish, ops[at:], last))
+		if errors.Is(err, ErrDenied) { // Where the token may only read, it can finish a file that has the mark.
+			narrow := proto.CloneOf(finish[0])
+			narrow.GetPatch().Save.IfNamed = true
+			if _, again := send(slices.Concat(ops[:at], []*api.Op{narrow}, ops[at:], last)); !errors.Is(again, ErrConflict) {
+				err = again
+			}
+		}
 		if err == nil && onlyThere { // If the marked file is elsewhere, the mark is abandoned there.
 			abandon := c.byRef(api.Save_WRITING)
 			abandon.GetPatch().Save.IfNamed = true

@@ -189,6 +189,7 @@ func (w *Writer) SaveTo(tx *Tx, path string, o SaveOptions) (Saved, error) {
 		if change.resume {
 			to.Finish.Writer = 0
 		}
+		to.Resumed = change.resumed
 	}
 	var saved write.Saved
 	err := change.commit(w.ctx, to.Before, func(ops []*api.Op) (_ *api.Ref, err error) {

@@ -9,7 +9,6 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -125,11 +124,14 @@ func TestAFirstSaveInDoubtCanBeMadeLongAfterTheOutage(t *testing.T) {
 				ok(t, errors.Join(err, w.Close()))
 				save = func() (client.Saved, error) { return root.Resave(ctx, kept, "") }
 			}
-			if _, err := save(); (err != nil) != taken {
+			if _, err := save(); (err != nil) != (taken && loseWrite) {
 				t.Errorf("%s: %v", path, err)
 			}
 			s.deliver(t, cluster)
 			wantFile(t, root, path, want)
+			if taken && !loseWrite {
+				wantFile(t, root, path+" moved", data)
+			}
 		})
 	}
 	forgetOutcomes(t, cluster)
@@ -140,7 +142,6 @@ func TestAFirstSaveInDoubtCanBeMadeLongAfterTheOutage(t *testing.T) {
 
 // The save that made a log is in doubt, and the log is rotated. Its writer knows no id by which to find it.
 func TestAFirstSaveInDoubtMakesNoSecondFileAfterAMove(t *testing.T) {
-	known.Bug(t)
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t), shortMemory), t.Context()
 	root := cluster.Client()
 	for _, dir := range []string{"/kept", "/forgotten"} {
@@ -158,6 +159,47 @@ func TestAFirstSaveInDoubtMakesNoSecondFileAfterAMove(t *testing.T) {
 			ok(t, second(w.Sync()))
 		}
 		if got := filesIn(t, root, dir); got != "log.1=line" {
+			t.Errorf("%s has %q", dir, got)
+		}
+	}
+}
+
+// The save that is in doubt is a Writer's, or that of a resave. A late copy of it arrives after all else.
+func TestAKeptFirstSaveMakesItsFileOnce(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	root := cluster.Client()
+	for bits := range 1 << 3 {
+		loseWrite, byResave, removed := bits&1 > 0, bits&2 > 0, bits&4 > 0
+		dir, s := fmt.Sprintf("/%03b", bits), new(saboteur)
+		must(t)(root.Mkdir(ctx, dir, client.MkdirOptions{}))
+		c := dialWith(t, cluster, s.use)
+		w := openWriter(t, c, dir+"/log")
+		ok(t, second(w.Append([]byte("line"))))
+		if !byResave {
+			saveInDoubt(t, w, s, loseWrite)
+		}
+		kept, err := w.Keep(t.TempDir(), client.Metadata{})
+		ok(t, errors.Join(err, w.Close()))
+		if byResave {
+			s.arm(loseWrite)
+			wantCode(t, second(c.Resave(ctx, kept, "")), client.ErrUnknown)
+			s.rest()
+		}
+		if loseWrite {
+			ok(t, second(root.Resave(ctx, kept, "")))
+		}
+		want := "log.1=line"
+		must(t)(root.Move(ctx, dir+"/log", dir+"/log.1", client.MoveOptions{}))
+		if removed {
+			want = ""
+			must(t)(root.Remove(ctx, dir+"/log.1", client.RemoveOptions{}))
+		}
+		if !loseWrite {
+			ok(t, second(root.Resave(ctx, kept, "")))
+		}
+		s.deliver(t, cluster)
+		if got := filesIn(t, root, dir); got != want {
 			t.Errorf("%s has %q", dir, got)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -67,7 +66,6 @@ func TestAnEditThatReplacesItsOwnMarkedFileIsWholeAfterAMove(t *testing.T) {
 }
 
 func TestAnEditThatReplacesItsOwnMarkedFileIsWholeAfterAResume(t *testing.T) {
-	known.Bug(t)
 	replaceAfterAResume(t, false)
 }
 
@@ -415,7 +413,6 @@ func TestADisplacedMarkThatWasSetAgainTakesNoPlaceInAnOlderCopy(t *testing.T) {
 }
 
 func TestAGuardedFinishFollowsItsFileToWhereItMayOnlyRead(t *testing.T) {
-	known.Bug(t)
 	t.Parallel()
 	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
 	operator := cluster.Client()

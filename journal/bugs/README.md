@@ -39,6 +39,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A lock took up whatever had its file's old path](a-lock-took-up-another-file.md)
 - [A lookup left a replaced file unfinished](a-lookup-left-a-replaced-file-unfinished.md)
 - [A lost mark took the place of a writer who died later](a-lost-mark-takes-a-later-dead-writers-place.md)
+- [A first save made its file twice](a-first-save-made-its-file-twice.md)
+- [Two uses of a mark left a file unfinished](two-uses-of-a-mark-left-a-file-unfinished.md)
 - [A mark in doubt was taken for a lost one](a-mark-in-doubt-was-taken-for-a-lost-one.md)
 - [A mount finished the part that it joined](a-mount-finished-the-part-that-it-joined.md)
 - [A mount leaves an old mark on a file that it has rewritten](a-mount-leaves-its-mark-on-a-rewritten-file.md)

@@ -250,3 +250,17 @@ func (c *Change) metadataFor(former *Entry) *Entry {
 	like.setWriterSet(set)
 	return &like
 }
+
+// IsSaveBy reports whether c gives its file a record of this writer.
+func (c *Change) IsSaveBy(writer uint64) bool {
+	set := c.writers
+	if c.Type == Put {
+		set = c.Entry.writerSet()
+	}
+	for ; set != "" && c.Type != Copy; set = set.rest() {
+		if set.first().Name == writer && set.state() != removed {
+			return true
+		}
+	}
+	return false
+}

@@ -103,6 +103,10 @@ func row(op *api.Op) Step {
 		traits := Grows | when(o.GetUpload() == nil, Simple, 0) | when(o.GetForce(), Forced, 0)
 		return Step{Name: "put", At: destination(&o.Path, o.GetReplace()), Traits: traits}
 	case *api.Op_Patch:
+		if onlyFinishes(kind.Patch) {
+			at := place(&kind.Patch.Path, Changes, Read, 0)
+			return Step{Name: "patch", At: at, Anywhere: Write, Traits: traitsOfPatch(kind.Patch)}
+		}
 		return Step{Name: "patch", At: place(&kind.Patch.Path, Changes, Write, 0), Traits: traitsOfPatch(kind.Patch)}
 	case *api.Op_Finish:
 		return Step{Name: "finish", At: place(&kind.Finish.Path, Changes, Write, 0)}
@@ -201,4 +205,13 @@ func (s *Step) Subject() string {
 		return s.To.Path
 	}
 	return s.At.Path
+}
+
+// onlyFinishes reports whether a patch can do nothing but take its writer off a file. Nobody else is told a writer's
+// name, so it may do that even if the file has been moved to where it cannot write.
+func onlyFinishes(p *api.Patch) bool {
+	s := p.GetSave()
+	changes := len(p.GetEdits()) > 0 || p.GetMetadata() != nil || p.GetCreate() || p.GetToTrash() ||
+		s.GetRewrite() || s.GetPartial() || s.GetSettle()
+	return s.GetIfNamed() && s.GetStage() == api.Save_FINISHED && !changes
 }

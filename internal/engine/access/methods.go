@@ -40,6 +40,9 @@ func (r rights) call(method string, request any) *api.Error {
 		return r.need(read, "/")
 	case api.Tree_SignUpload_FullMethodName: // and the write lease must be the token's own
 		return r.needSomewhere(write)
+	case api.Tree_FindSave_FullMethodName:
+		find, _ := request.(*api.FindSaveRequest)
+		return r.need(write, cmp.Or(find.GetPath(), "/"))
 	case api.Copies_PutCopy_FullMethodName: // The grant must also have been signed for this token.
 		return r.needSomewhere(write)
 	case api.Copies_GetCopy_FullMethodName: // The same holds here.

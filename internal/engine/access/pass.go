@@ -241,6 +241,14 @@ func (p *Pass) Mask(client []byte) {
 	}
 }
 
+// Entry returns as much of the entry at a path as a writer there may see.
+func (p *Pass) Entry(path string, e *api.Entry) *api.Entry {
+	if p.MayRead(path) {
+		return e
+	}
+	return screened(e)
+}
+
 // Explain gives the true reason for the refusal of a token's write that spared these paths.
 func Explain(who string, spared []string, e *api.Error) *api.Error {
 	if e.GetCode() != api.Code_EXISTS || !slices.Contains(spared, e.GetPath()) {

@@ -58,7 +58,8 @@ type record struct {
 	Rewrite bool   `json:"rewrite,omitempty"`
 	Manual  bool   `json:"manual,omitempty"`
 	// Unsure means that the appends may have been made to a file where no number would show it.
-	Unsure bool `json:"unsure,omitempty"`
+	Unsure bool      `json:"unsure,omitempty"`
+	Tried  *firstTry `json:"tried,omitempty"` // This may have made the file.
 
 	// Cut is written as a string, which binaries that know only format 0 refuse. They would append twice.
 	Cut      json.Number `json:"cut,string"`
@@ -163,6 +164,7 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 		Open: o.Stage == api.Save_WRITING, Rewrite: h.rewrite, Manual: o.Manual,
 		Unsure: h.doubt != nil && h.doubt.to != nil && !h.doubt.first && h.appended.end() > 0,
 		Cut:    json.Number(strconv.FormatInt(h.cut, 10)), Least: h.least, Metadata: metadata,
+		Tried: h.firstTry(),
 	}}
 	kept.record.Opened = h.opened(o.Metadata)
 	if h.baseEnd() > 0 {

@@ -56,7 +56,11 @@ func (f *Files) resave(ctx context.Context, kept *keptFile, path string, careful
 	if err != nil {
 		return Saved{}, err
 	}
-	saved, err := h.send(ctx, r)
+	send := h.send
+	if path == "" && r.to != nil && h.base.Version == 0 {
+		send = h.resendFirst
+	}
+	saved, err := send(ctx, r)
 	if path != "" && errors.Is(err, api.Code_NOT_FOUND) {
 		r.to = &Destination{Path: path, Whole: true, Exclusive: true}
 		saved, err = h.send(ctx, r)
@@ -68,11 +72,11 @@ func (f *Files) resave(ctx context.Context, kept *keptFile, path string, careful
 	if errors.Is(err, api.Code_EXISTS) {
 		return saved, api.Errorf(api.Code_CONFLICT, api.AsError(err).Path, "another file has the name: give a new path")
 	}
-	if err == nil && saved.more {
+	for err == nil && saved.more { // An earlier resave may have made the next save too.
 		r.to = nil
 		r.careful = false // No edits are left, and the file has changed by the repeated save itself.
 		h.options.Settle = true
-		return h.send(ctx, r)
+		saved, err = h.send(ctx, r)
 	}
 	return saved, err
 }

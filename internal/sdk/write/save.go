@@ -84,6 +84,8 @@ type Destination struct {
 	Force     bool // Whole replaces even a file that another client is writing.
 	// Whole starts from a copy of the base, in which all writers are dead. This, if it is set, finishes some more.
 	Finish *api.Finish
+	// Resumed is a file whose dead writers were finished. If it has the bytes of the base, so are those of the copy.
+	Resumed *api.Ref
 }
 
 // Saved is what a save did.
@@ -226,11 +228,14 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 	}
 	patch, outcome, err := h.commit(ctx, r)
 	if r.first && r.ticket.Forgotten() {
-		// If the file at the path does not remember the save, it may be another's, and the first may be elsewhere.
 		h.doubt = new(r)
-		r.earlier, r.ticket = h.doubt, new(conn.Ticket)
-		r.to = &Destination{Path: r.to.Path, Create: true, Exclusive: true}
-		patch, outcome, err = h.commit(ctx, r)
+		h.writer.doubted = true
+		outcome, err = h.findFirst(ctx, h.firstTry())
+		if outcome == nil && err == nil { // A file that is at the path by now is another's.
+			r.earlier, r.ticket = h.doubt, new(conn.Ticket)
+			r.to = &Destination{Path: r.to.Path, Create: true, Exclusive: true}
+			patch, outcome, err = h.commit(ctx, r)
+		}
 	}
 	if errors.Is(err, api.Code_EXPIRED) {
 		if firstTry {
@@ -386,11 +391,34 @@ func (h *Handle) placeBase(ctx context.Context, to *Destination) ([]*api.Op, err
 	}}}}
 	if h.base.file.Entry().GetUnfinished() { // The copy has this writer as a dead one.
 		ops = append(ops, &api.Op{Op: &api.Op_Finish{Finish: &api.Finish{Path: to.Path, Writer: h.writer.name}}})
-		if to.Finish != nil {
+		resumed, err := h.baseWasResumed(ctx, to.Resumed)
+		switch {
+		case err != nil:
+			return nil, err
+		case resumed:
+			ops = append(ops, &api.Op{Op: &api.Op_Finish{Finish: &api.Finish{Path: to.Path}}})
+		case to.Finish != nil:
 			ops = append(ops, &api.Op{Op: &api.Op_Finish{Finish: to.Finish}})
 		}
 	}
 	return ops, nil
+}
+
+// baseWasResumed reports whether a later file has the bytes of the open base, and no writer but the one who resumed it.
+func (h *Handle) baseWasResumed(ctx context.Context, later *api.Ref) (bool, error) {
+	if later.GetVersion() <= h.base.Version {
+		return false, nil
+	}
+	stats, err := h.files.Conn.Stat(ctx, &api.Stat{Paths: []string{later.Path}, At: conn.At(later.Version)})
+	if errors.Is(err, api.Code_EXPIRED) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	was, is := h.base.file.Entry(), stats.Found[0].GetEntry()
+	same := bytes.Equal(was.GetId(), is.GetId()) && was.GetGeneration() == is.GetGeneration()
+	return same && was.GetSize() == is.GetSize() && is.GetWriters() == 1, nil
 }
 
 // buildItem puts the file in the trash, as the handle shows it. If its edits take several writes, each but the last
