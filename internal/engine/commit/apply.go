@@ -14,69 +14,88 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/leases"
 )
 
-// transaction is one request being applied to a draft.
+// transaction is one request being applied to a draft: by itself, beside others, or as a rehearsal.
 type transaction struct {
 	*write
 	draft  *commitlog.Draft
 	commit *commitlog.Commit
+	tree   *namespace.Editor
+	// If beside is set, other transactions are at work in the draft. This one may then change only its own tree, and
+	// leaves its one effect here.
+	beside *namespace.Effect
 }
 
-// apply checks a request against the draft, and applies all of it or none. It returns the result of its last patch, if any.
+// errAlone is returned, with nothing changed, by a transaction that cannot be applied beside others.
+var errAlone = errors.New("commit: the write must be applied by itself")
+
+// apply applies a request that has the draft to itself.
 func apply(draft *commitlog.Draft, c *commitlog.Commit, req *write) (*api.Patched, error) {
 	return applyMetered(draft, c, req, newMeter(draft, req))
 }
 
-func applyMetered(draft *commitlog.Draft, c *commitlog.Commit, req *write, m meter) (patched *api.Patched, err error) {
+func applyMetered(draft *commitlog.Draft, c *commitlog.Commit, req *write, m meter) (*api.Patched, error) {
 	draft.CountReads = true
 	defer func() { draft.CountReads = false }()
-	if err := checkSender(draft, req.Request); err != nil {
+	return transaction{write: req, draft: draft, commit: c, tree: draft.Tree}.apply(m)
+}
+
+// apply checks the request, and applies all of it or none. It returns the result of its last patch, if any.
+func (tx transaction) apply(m meter) (patched *api.Patched, err error) {
+	if err := checkSender(tx.draft, tx.Request); err != nil {
 		return nil, err
 	}
-	if req.GetAmendment() == nil && len(req.GetWrite().GetOps()) == 0 {
+	if tx.GetAmendment() == nil && len(tx.GetWrite().GetOps()) == 0 {
 		return nil, nil // It only renews a claim lease.
 	}
-	if err := req.checkBinding(draft.Tree, outlivesItsFile); err != nil {
+	if err := tx.checkBinding(tx.tree, outlivesItsFile); err != nil {
+		if tx.beside != nil && !errors.Is(err, block.ErrCold) {
+			return nil, errAlone // Its base may only have moved.
+		}
 		return nil, err
 	}
-	undoable := m.trial || !req.plan.OneStep || len(req.GetStarts()) > 0 || disturbsClaims(draft, draft.Tree, req)
-	if !undoable {
-		growth := req.plan.Growth
-		undoable = mayPassShare(draft, req.GetWho(), growth) || movesIntoShare(draft, req, growth)
+	undoable := m.trial || !tx.isPlain()
+	if undoable && tx.beside != nil {
+		return nil, errAlone
 	}
 	if undoable {
-		undo := draft.Mark()
+		undo := tx.draft.Mark()
 		defer func() {
 			if err != nil {
 				undo()
 			}
 		}()
 	}
-	tx := transaction{req, draft, c}
-	if err := tx.amend(req.GetAmendment()); err != nil {
-		return nil, err
+	if amendment := tx.GetAmendment(); amendment != nil {
+		if err := tx.amend(amendment); err != nil {
+			return nil, err
+		}
 	}
 	restored := false
-	for i, op := range req.GetWrite().GetOps() {
+	for i, op := range tx.GetWrite().GetOps() {
 		if restored {
 			op = intoTrash(op) // No version has the item yet, so to destroy it now would be to discard it.
 		}
 		restored = restored || op.GetRestoreTrash() != nil
 		step := func() (err error) {
-			if err := req.recheckBases(draft.Tree, i); err != nil {
+			if err := tx.recheckBases(tx.tree, i); err != nil {
 				return err
 			}
-			if patch := op.GetPatch(); patch != nil {
+			switch patch := op.GetPatch(); {
+			case patch != nil:
 				patched, err = tx.patch(i, patch)
-				return err
+			case undoable:
+				err = tx.doWithClaims(i, op)
+			default:
+				err = tx.do(i, op)
 			}
-			return tx.doWithClaims(i, op)
+			return err
 		}
 		if undoable {
-			err = tx.withinShare(func() error { return m.bound(req, op, step) })
+			err = tx.withinShare(func() error { return m.bound(tx.write, op, step) })
 		} else {
 			err = step()
 		}
-		if errors.Is(err, block.ErrCold) || errors.Is(err, errNeedsStart) {
+		if errors.Is(err, block.ErrCold) || errors.Is(err, errNeedsStart) || errors.Is(err, errAlone) {
 			return nil, err
 		}
 		if err != nil {
@@ -84,6 +103,18 @@ func applyMetered(draft *commitlog.Draft, c *commitlog.Commit, req *write, m met
 		}
 	}
 	return patched, nil
+}
+
+// isPlain reports whether the request is one step that changes no row, and fails before it changes anything.
+func (tx transaction) isPlain() bool {
+	if !tx.plan.OneStep || len(tx.GetStarts()) > 0 || disturbsClaims(tx.draft, tx.tree, tx.write) {
+		return false
+	}
+	if tx.beside != nil {
+		return true // The batch has checked the shares, for all its jobs together.
+	}
+	growth := tx.plan.Growth
+	return !mayPassShare(tx.draft, tx.GetWho(), growth) && !movesIntoShare(tx.draft, tx.write, growth)
 }
 
 func checkSender(draft *commitlog.Draft, req *Request) error {
@@ -107,6 +138,11 @@ func checkSender(draft *commitlog.Draft, req *Request) error {
 // record adds to the commit what an operation did to the tree.
 func (tx transaction) record(effect namespace.Effect) error {
 	effect.Origin = tx.GetWrite().GetOrigin()
+	if tx.beside != nil {
+		effect.Who = tx.GetWho()
+		*tx.beside = effect
+		return nil
+	}
 	return tx.draft.Record(effect, tx.GetWho())
 }
 
@@ -157,7 +193,7 @@ func (tx transaction) linkIn(index int, op *api.Copy, source *catalog.ExternalSu
 	if err := tx.secure(g, op.GetAt()); err != nil {
 		return err
 	}
-	effect, err := tx.draft.Tree.External(op, entry)
+	effect, err := tx.tree.External(op, entry)
 	if err != nil {
 		return err
 	}

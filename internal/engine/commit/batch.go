@@ -113,7 +113,7 @@ func (b *batch) fill(requests []*pending) {
 		if near[jobs[i].who] || near != nil && movesIntoShare(b.draft, &jobs[i].write, growth) {
 			return false
 		}
-		results[i] = b.attemptAndCharge(e, jobs[i].pending)
+		b.attempt(e, jobs[i].pending, &results[i])
 		return results[i].done
 	}) {
 		left = append(left, jobs[i].pending)
@@ -200,39 +200,28 @@ type result struct {
 }
 
 // attempt runs beside others, so it only reads the reply cache and the catalog. It leaves all but the plain case to add.
-func (b *batch) attempt(e *namespace.Editor, p *pending) (r result) {
+func (b *batch) attempt(e *namespace.Editor, p *pending, r *result) {
 	known, certain := b.sequencer.replyCache.Recall(p.who, p.GetWrite())
-	if known != nil || !certain || checkSender(b.draft, p.Request) != nil || disturbsClaims(b.draft, e, &p.write) {
-		return r
+	if known != nil || !certain || b.spending.exhausted(p.who) || len(b.leasedPaths(e, p)) > 0 {
+		return
 	}
-	if p.checkBinding(e, nil) != nil || len(b.leasedPaths(e, p)) > 0 {
-		return r
+	r.obstacle = b.obstacle(e, p)
+	if r.obstacle != "" {
+		r.done = true
+		return
 	}
-	if obstacle := b.obstacle(e, p); obstacle != "" {
-		return result{done: true, obstacle: obstacle}
+	before := e.Work()
+	tx := transaction{write: &p.write, draft: b.draft, commit: b.commit, tree: e, beside: &r.effect}
+	_, r.err = tx.apply(meter{})
+	switch {
+	case errors.Is(r.err, errAlone) || errors.Is(r.err, block.ErrCold):
+	case r.err != nil:
+		r.done = true
+	case r.effect.Type == 0 && p.GetWrite().GetDescribe(): // It has left no stamp, so it needs keepInPlace.
+	default:
+		r.done, r.described = true, p.describe(e)
 	}
-	tx := transaction{&p.write, b.draft, b.commit}
-	for _, op := range p.GetWrite().GetOps() {
-		switch patch := op.GetPatch(); {
-		case patch == nil:
-			r.effect, r.err = e.Do(op)
-		case tx.checkChunks(patch) == nil:
-			r.effect, r.err = tx.patchIn(e, patch, nil)
-		default:
-			return result{}
-		}
-		if errors.Is(r.err, block.ErrCold) || errors.Is(r.err, namespace.ErrReplaced) {
-			return result{}
-		}
-		if r.err != nil {
-			return result{done: true, err: blame(op, r.err)}
-		}
-	}
-	if r.effect.Type == 0 && p.GetWrite().GetDescribe() {
-		return result{} // It has left no stamp, so it needs keepInPlace.
-	}
-	r.done, r.described = true, p.describe(e)
-	return r
+	b.spending.charge(p, cost{work: e.Work() - before, bytes: r.effect.Size() + len(r.described)})
 }
 
 // add tries a request now, unless it has to come last.

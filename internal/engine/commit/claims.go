@@ -81,7 +81,7 @@ func (tx transaction) doWithClaims(index int, op *api.Op) error {
 		return tx.lock(o.Lock)
 	}
 	d := displacementOf(&tx.plan.Steps[index])
-	claimed, err := d.claimed(tx.draft.Catalog(), tx.draft.Tree)
+	claimed, err := d.claimed(tx.draft.Catalog(), tx.tree)
 	if err != nil {
 		return err
 	}
@@ -98,11 +98,11 @@ func (tx transaction) doWithClaims(index int, op *api.Op) error {
 // as far as locks go.
 func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 	own := tx.GetWrite().GetFence().GetLease()
-	tx.draft.Tree.Sender = namespace.WriteLeaseOf(own)
-	defer func() { tx.draft.Tree.Sender = namespace.WriteLeaseOf(nil) }()
+	tx.tree.Sender = namespace.WriteLeaseOf(own)
+	defer func() { tx.tree.Sender = namespace.WriteLeaseOf(nil) }()
 	var busy error
 	if !d.forced || skipsTrash(op) {
-		r, root := tx.draft.Tree.View()
+		r, root := tx.tree.View()
 		busy = claims.CheckNotOpen(tx.draft.Catalog(), r, root, d.path, own)
 	}
 	if busy != nil && !errors.Is(busy, api.Code_BUSY) {
@@ -122,7 +122,7 @@ func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 	if d.from != "" {
 		return tx.claims().Move(d.from, d.path)
 	}
-	return tx.claims().KeepLocksOfFiles(d.path, tx.draft.Tree)
+	return tx.claims().KeepLocksOfFiles(d.path, tx.tree)
 }
 
 func skipsTrash(op *api.Op) bool {
@@ -171,7 +171,7 @@ func (tx transaction) lock(op *api.Lock) error {
 		if path == "" {
 			return api.Errorf(api.Code_INVALID, "", "a new lock needs a path")
 		}
-		if _, err := tx.draft.Tree.File(path); err != nil {
+		if _, err := tx.tree.File(path); err != nil {
 			return err
 		}
 	}

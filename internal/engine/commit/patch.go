@@ -35,7 +35,7 @@ func (tx transaction) patchFile(index int, op *api.Patch) (*api.Patched, error) 
 	if err != nil {
 		return nil, err
 	}
-	effect, err := tx.patchIn(tx.draft.Tree, op, copied)
+	effect, err := tx.patchIn(tx.tree, op, copied)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +58,7 @@ func (tx transaction) patchToTrash(index int, op *api.Patch) (*api.Patched, erro
 	if err != nil {
 		return nil, err
 	}
-	effect, err := tx.draft.Tree.PatchToTrash(op, path, start, copied)
+	effect, err := tx.tree.PatchToTrash(op, path, start, copied)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +104,7 @@ func (req *Request) startOf(index int) *ExternalSubtree {
 // pathInTrash returns the path for an item that is saved to the trash. If its own is taken it gets a longer one,
 // at which it can be restored, unless that is too long or lies outside the sender's rights.
 func (tx transaction) pathInTrash(path string) (string, error) {
-	taken, err := tx.draft.Tree.Exists(path)
+	taken, err := tx.tree.Exists(path)
 	if err != nil || !taken {
 		return path, err
 	}
@@ -119,7 +119,7 @@ func (tx transaction) pathInTrash(path string) (string, error) {
 
 // change does and records an operation that concerns only the tree.
 func (tx transaction) change(op *api.Op) (namespace.Effect, error) {
-	effect, err := tx.draft.Tree.Do(op)
+	effect, err := tx.tree.Do(op)
 	if err != nil {
 		return effect, err
 	}
@@ -148,9 +148,13 @@ const beyondChanges = 1 << 30
 // copyRanges returns the extents of the ranges that a patch copies from files, by the index of the edit.
 // The live tree may have let go of their chunks, so a row tells the collector of them from now on.
 func (tx transaction) copyRanges(index int, op *api.Patch) (map[int][]extent.Extent, error) {
+	sources := externalsOf(tx.GetExternals(), index)
+	if len(sources) == 0 {
+		return nil, nil
+	}
 	copied := map[int][]extent.Extent{}
 	var chunks []extent.Extent
-	for _, g := range externalsOf(tx.GetExternals(), index) {
+	for _, g := range sources {
 		file, err := g.decode()
 		if err != nil {
 			return nil, err

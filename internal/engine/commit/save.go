@@ -66,9 +66,12 @@ func (tx transaction) patchIn(
 func (tx transaction) save(index int, op *api.Patch) (*api.Patched, error) {
 	if step := &tx.plan.Steps[index]; outlivesItsFile(step) {
 		id := namespace.ID(step.At.Base.GetId())
-		there, err := tx.draft.Tree.Holds(op.GetPath(), id)
+		there, err := tx.tree.Holds(op.GetPath(), id)
 		if err != nil {
 			return nil, err
+		}
+		if !there && tx.beside != nil {
+			return nil, errAlone
 		}
 		if !there {
 			return tx.saveToTrash(index, op, namespace.Found{ID: id})
@@ -76,6 +79,8 @@ func (tx transaction) save(index int, op *api.Patch) (*api.Patched, error) {
 	}
 	patched, err := tx.patchFile(index, op)
 	switch {
+	case tx.beside != nil && errors.Is(err, namespace.ErrReplaced):
+		return nil, errAlone
 	case errors.Is(err, namespace.ErrCollides):
 		return tx.saveOverRival(index, op)
 	case errors.Is(err, namespace.ErrShutOut):
@@ -88,7 +93,7 @@ func (tx transaction) save(index int, op *api.Patch) (*api.Patched, error) {
 
 // saveOverRival settles the first edits of one of several who have truncated the same empty file.
 func (tx transaction) saveOverRival(index int, op *api.Patch) (*api.Patched, error) {
-	effect, err := tx.draft.Tree.PartRivals(op.GetPath())
+	effect, err := tx.tree.PartRivals(op.GetPath())
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +164,7 @@ func (tx transaction) saveReplaced(index int, op *api.Patch) (*api.Patched, erro
 
 // saveBeside puts the writer's own file in the trash, and leaves the bytes of the one that has replaced it.
 func (tx transaction) saveBeside(index int, op *api.Patch) (*api.Patched, error) {
-	other, err := tx.draft.Tree.Identify(op.GetPath())
+	other, err := tx.tree.Identify(op.GetPath())
 	if err != nil {
 		return nil, err
 	}
@@ -169,7 +174,7 @@ func (tx transaction) saveBeside(index int, op *api.Patch) (*api.Patched, error)
 		return patched, err
 	}
 	forget := &api.Save{Writer: save.GetWriter(), Number: save.GetNumber(), Stage: api.Save_FINISHED}
-	effect, err := tx.patchIn(tx.draft.Tree, &api.Patch{Path: op.GetPath(), Save: forget}, nil)
+	effect, err := tx.patchIn(tx.tree, &api.Patch{Path: op.GetPath(), Save: forget}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -183,7 +188,7 @@ func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, erro
 	op.Save.Rewrite = s.file == nil
 	op.Base, op.BaseContent, op.Trash = tx.commit.Number, 0, false // The edits meet only what the writer has seen.
 	if s.file != nil {
-		effect, err := tx.draft.Tree.Reinstate(op, s.file)
+		effect, err := tx.tree.Reinstate(op, s.file)
 		if err != nil {
 			return nil, err
 		}
@@ -230,7 +235,7 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	if other.Entry != nil {
 		own.Last, own.Replaced = other.Metadata(), true
 	}
-	effect, err := tx.draft.Tree.SaveToTrash(op, own, copied)
+	effect, err := tx.tree.SaveToTrash(op, own, copied)
 	if err != nil || effect.Displaced.Size == 0 {
 		return patched, err
 	}
@@ -248,7 +253,7 @@ func (tx transaction) nextTrashID() string {
 }
 
 func (tx transaction) finishDead(op *api.Finish) error {
-	effect, err := tx.draft.Tree.Finish(op, claims.Liveness(tx.draft.Catalog()))
+	effect, err := tx.tree.Finish(op, claims.Liveness(tx.draft.Catalog()))
 	if err != nil {
 		return err
 	}
@@ -259,7 +264,7 @@ func (tx transaction) task(op *api.Task) error {
 	if err := claims.CheckSave(tx.draft.Catalog(), &api.Save{Lease: op.GetLease()}, tx.GetWho()); err != nil {
 		return err
 	}
-	effect, err := tx.draft.Tree.Task(op)
+	effect, err := tx.tree.Task(op)
 	if err != nil {
 		return err
 	}

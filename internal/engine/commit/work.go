@@ -157,15 +157,3 @@ func (b *batch) giveBackPostponed() {
 	}
 	b.sequencer.queue.giveBack(others...)
 }
-
-// attemptAndCharge is attempt, for a token that has not had its share of the batch.
-func (b *batch) attemptAndCharge(e *namespace.Editor, p *pending) result {
-	if b.spending.exhausted(p.who) {
-		return result{}
-	}
-	before := e.Work()
-	r := b.attempt(e, p)
-	r.effect.Who, r.effect.Origin = p.who, p.GetWrite().GetOrigin()
-	b.spending.charge(p, cost{work: e.Work() - before, bytes: r.effect.Size() + len(r.described)})
-	return r
-}
