@@ -5,7 +5,9 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
+	"runtime"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -68,12 +70,12 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.node.Trash, "trash", 0, "keep what is deleted in the trash for at least this long (default: as the tree does, 168h if it is new)")
 	flags.DurationVar(&f.node.Collect.Every, "gc-every", 0, "the time between collections; negative for none (default: half of --history, at most 1h)")
 	flags.IntVar(&f.gcMiB, "gc-rate", gc.DefaultRate>>20, "`MiB` a second that a check may read, and a collection move unless the writers need more; each 100 take about a core")
-	flags.Int64Var(&f.cacheMiB, "cache", server.DefaultCache>>20, "`MiB` of blocks and packs to keep in memory")
+	flags.Int64Var(&f.cacheMiB, "cache", 0, "`MiB` of blocks and packs to keep in memory (default: 1024 to 1536, or less if memory is short)")
 	flags.Int64Var(&f.handoverMiB, "handover-memory", server.DefaultHandover>>20, "`MiB` more for copies of fresh chunks, used only if the store hides new objects; 0 for none")
 	flags.Var(&f.diskCache, "disk-cache", "keep this much of what is read from the store in --data too, such as 20GiB")
 	f.bucketReserve = server.DefaultBucketReserve
 	flags.Var(&f.bucketReserve, "bucket-reserve", "keep this much room in the bucket, so that it can be emptied if it ever fills; 0 for none")
-	flags.BoolVar(&f.reserve, "reserve", false, "for the highest rates: take twice --cache plus 5.5 GiB now (default: grow to twice --cache plus 1.5 GiB, or to 3.5 GiB if that is more)")
+	flags.BoolVar(&f.reserve, "reserve", false, "take twice --cache plus 5.5 GiB of memory now, and keep it (default: take memory as the load needs it)")
 	flags.DurationVar(&f.node.Commit.Cadence, "cadence", 0, "the time between commits (default 15ms)")
 	flags.DurationVar(&f.node.Commit.CheckpointEvery, "checkpoint-every", 0, "the time between checkpoints (default 4s, or up to 20s under a long, light load)")
 	flags.IntVar(&f.node.Commit.MaxBatch, "max-batch", 0, "the most operations in a commit (default 16384)")
@@ -96,6 +98,8 @@ func (f *serveFlags) check() error {
 		return usagef("a server needs --peers, and a member needs --data")
 	case f.node.History < 0 || f.node.Trash < 0:
 		return usagef("--history and --trash cannot be negative")
+	case f.cacheMiB < 0:
+		return usagef("--cache cannot be negative")
 	case f.handoverMiB < 0:
 		return usagef("--handover-memory cannot be negative")
 	case f.gcMiB < 1:
@@ -110,8 +114,7 @@ func (f *serveFlags) check() error {
 func (f *serveFlags) run(cmd *cobra.Command, adjust func(*server.NodeConfig)) (err error) {
 	cfg := f.node
 	cfg.BucketReserve = int64(f.bucketReserve)
-	cfg.CacheBytes, cfg.Collect.Rate, cfg.Logger = f.cacheMiB<<20, f.gcMiB<<20, newLogger(cmd)
-	cfg.HandoverBytes = cmp.Or(f.handoverMiB<<20, -1)
+	cfg.Collect.Rate, cfg.Logger = f.gcMiB<<20, newLogger(cmd)
 	cfg.TokenLimits.Memory = f.tokenMiB << 20
 	if cfg.Keys, err = f.keys.load(); err != nil {
 		return err
@@ -136,14 +139,38 @@ func (f *serveFlags) run(cmd *cobra.Command, adjust func(*server.NodeConfig)) (e
 		defer cfg.DiskCache.Close()
 	}
 
+	f.size(cmd.Flags(), &cfg)
 	adjust(&cfg)
-	if f.reserve {
-		memlimit.Reserve(2*cfg.CacheBytes + 5632<<20)
-	} else {
-		// A smaller cache saves little under load: the fresh packs and the edited blocks are held regardless.
-		memlimit.Budget(2*max(cfg.CacheBytes, server.DefaultCache) + 1536<<20)
-	}
 	return f.serve(cmd.Context(), cfg)
+}
+
+// size fits the server and its process to the machine, except where a flag has set a size.
+func (f *serveFlags) size(flags *pflag.FlagSet, cfg *server.NodeConfig) {
+	m := server.Machine{Cores: runtime.GOMAXPROCS(0)}
+	m.Servers = server.ServersBeside(cmp.Or(cfg.Address, f.listen), cfg.Peers)
+	m.Memory, m.Cgroup = memlimit.Available()
+	sizes := m.Sizes()
+	if f.cacheMiB > 0 {
+		sizes.Budget += 2 * max(0, f.cacheMiB<<20-sizes.Cache)
+		sizes.Cache = f.cacheMiB << 20
+	}
+	if flags.Changed("handover-memory") {
+		sizes.Handover = cmp.Or(f.handoverMiB<<20, -1)
+	}
+	// --reserve spares the first seconds of a sudden peak their page faults. It is off because it takes the memory
+	// of an idle server too. Turn it on where a machine is slow to find new pages: see journal/memory.md.
+	var reserved int64
+	if f.reserve {
+		reserved = 2*cmp.Or(f.cacheMiB<<20, server.DefaultCache) + 5632<<20
+		sizes.Budget = max(sizes.Budget, reserved)
+	}
+	cfg.CacheBytes, cfg.FreshBytes, cfg.HandoverBytes = sizes.Cache, sizes.Fresh, sizes.Handover
+	cfg.Commit.MaxTailBytes = int(sizes.Tail)
+	if sizes.Cores < m.Cores && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(sizes.Cores)
+	}
+	memlimit.Govern(sizes.Budget, reserved)
+	cfg.Logger.Info("sized", "memory_mib", sizes.Budget>>20, "cache_mib", sizes.Cache>>20, "cores", runtime.GOMAXPROCS(0))
 }
 
 func newLogger(cmd *cobra.Command) *slog.Logger {

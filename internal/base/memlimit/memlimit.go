@@ -1,10 +1,9 @@
-// Package memlimit sets up the Go heap for a process that holds gigabytes of small, linked objects.
-// GOGC or GOMEMLIMIT, if set, win.
+// Package memlimit finds how much memory a process may take, and runs the Go heap of one that holds gigabytes of
+// small, linked objects. GOGC or GOMEMLIMIT, if set, win. The measurements are in journal/memory.md.
 //
-// Walking a tree misses the TLB at nearly every step, and in a virtual machine
-// that costs more than the cache miss that follows. The runtime has no setting
-// for huge pages, but it does reuse address space: so the heap to be is made as one
-// untouched slice, the kernel is advised on that, and it is let go.
+// A process that allocates little stays small. One that allocates fast grows toward its budget, so that it collects
+// seldom: each collection delays every request. It also collects while there is still plenty of room. Left to
+// itself the runtime starts late, and then makes every goroutine that allocates stop and help.
 package memlimit
 
 import (
@@ -12,72 +11,96 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"slices"
-	"sync"
 	"time"
 )
 
-// Budget keeps the process under limit bytes, for as long as what is live leaves room to work in.
-func Budget(limit int64) {
-	if setByUser() {
+const (
+	tick = 100 * time.Millisecond
+	// collectEvery is the least time between collections, as far as the budget allows.
+	collectEvery = 10 * time.Second
+	// rateTicks is about how many ticks the rate of allocation is averaged over.
+	rateTicks = 30
+	// readyAhead is how long before the heap needs a page it is taken from the kernel.
+	readyAhead = 2 * time.Second
+	// leastPercent is the GOGC of a process that allocates little.
+	leastPercent = 150
+	// smallHeap is the size below which the runtime's own collections are too short to matter.
+	smallHeap = 256 << 20
+)
+
+// Govern keeps the process within budget bytes, for as long as what is live leaves room to work in.
+// It takes reserved of them now, and keeps those.
+func Govern(budget, reserved int64) {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	debug.SetGCPercent(150)
-	hugeRegion(limit - limit/16)
-	runtime.GC()
-	debug.SetMemoryLimit(limit)
-	go yield(limit)
+	debug.SetGCPercent(-1) // No piece of the region may be freed before the last has been made.
+	region := newRegion(budget - budget/16)
+	debug.FreeOSMemory()
+	region.populate(reserved - reserved/16)
+	g := governor{budget: budget, reserved: reserved}
+	go g.run(region)
 }
 
-// Reserve takes limit bytes now, and keeps them. A virtual machine may take seconds
-// to find each gigabyte that is touched for the first time, which is too late under load.
-func Reserve(limit int64) {
-	if setByUser() {
-		return
+// governor decides when to collect.
+type governor struct {
+	budget, reserved int64
+	perTick          int64 // So many bytes have lately been allocated in a tick.
+}
+
+// heapPlan is what a governor wants, for some size of the live heap.
+type heapPlan struct {
+	collectAt int64 // A collection starts when the heap has this size.
+	percent   int   // These two are given to the runtime, which starts one by itself half as late again.
+	limit     int64
+}
+
+func (g *governor) plan(live int64) heapPlan {
+	// A fixed limit would have the runtime collect without pause just when a server
+	// is behind, and so holds the most and can least spare the time.
+	limit := max(g.budget, live*3/2)
+	room := max(live, g.perTick*int64(collectEvery/tick), (g.reserved-live)*2/3)
+	if live > smallHeap {
+		room = max(room, live*leastPercent/100)
 	}
-	debug.SetGCPercent(-1) // or the runtime would give back what it does not need yet
-	touch(hugeRegion(limit - limit/16))
-	runtime.GC()
-	debug.SetMemoryLimit(limit)
-	go collectEarly(uint64(limit))
-}
-
-func setByUser() bool { return os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" }
-
-// yield raises the limit while the live heap is too near it. A fixed one would have the runtime
-// collect without pause just when a server is behind, and so holds the most and can least spare the time.
-func yield(limit int64) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for now := limit; ; time.Sleep(100 * time.Millisecond) {
-		metrics.Read(live)
-		if next := max(limit, int64(live[0].Value.Uint64())*3/2); next != now {
-			now = next
-			debug.SetMemoryLimit(now)
-		}
+	room = min(room, (limit-live)*2/3)
+	return heapPlan{
+		collectAt: max(live+room, min(smallHeap, limit)),
+		percent:   max(leastPercent, int(150*room/max(live, 4<<20))),
+		limit:     limit,
 	}
 }
 
-// collectEarly starts each collection while there is still plenty of room. Left
-// to itself the runtime starts at the limit, and then makes every goroutine that
-// allocates stop and help, which requests feel as a pause of the whole process.
-func collectEarly(limit uint64) {
-	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	for range time.Tick(100 * time.Millisecond) {
+func (g *governor) run(region *region) {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+	}
+	sample := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
+	metrics.Read(samples)
+	var set heapPlan
+	for allocated, last := sample(2), time.Now(); ; time.Sleep(tick) {
 		metrics.Read(samples)
-		if used, live := samples[0].Value.Uint64(), samples[1].Value.Uint64(); used > (live+2*limit)/3 {
+		used, live := sample(0), sample(1)
+		for ticks, i := max(1, int64(time.Since(last)/tick)), int64(0); i < min(ticks, 10*rateTicks); i++ {
+			g.perTick += ((sample(2)-allocated)/ticks - g.perTick) / rateTicks
+		}
+		allocated, last = sample(2), time.Now()
+
+		want := g.plan(live)
+		// Each of these calls stops the world, so small changes are left out.
+		if want.percent > set.percent*9/8 || want.percent < set.percent*2/3 {
+			set.percent = want.percent
+			debug.SetGCPercent(set.percent)
+		}
+		if want.limit != set.limit {
+			set.limit = want.limit
+			debug.SetMemoryLimit(set.limit)
+		}
+		if used > smallHeap {
+			region.populate(min(used, want.collectAt) + g.perTick*int64(readyAhead/tick))
+		}
+		if used > want.collectAt {
 			runtime.GC()
 		}
 	}
-}
-
-func touch(region []byte) {
-	var wg sync.WaitGroup
-	for part := range slices.Chunk(region, len(region)/8+1) {
-		wg.Go(func() {
-			for i := 0; i < len(part); i += os.Getpagesize() {
-				part[i] = 1
-			}
-		})
-	}
-	wg.Wait()
 }

@@ -28,8 +28,7 @@ const (
 	MaxConnections = 4000
 	// gcPercent trades the load's memory for processor time, which it shares with the servers.
 	gcPercent = 400
-	// From reserveRate on, if the machine has the room, the load and the servers take their
-	// memory before they start: a long-running server has it, and would not be growing.
+	// From reserveRate on, if the machine has the room, the load takes its memory before it starts.
 	reserveRate, reserveMachine = 50_000, 60 << 30
 	// loadHeap is the load's memory for each operation a second, which lets it collect garbage
 	// about once a minute. Scanning every worker's stack holds them all up, and is charged to the cluster.
@@ -185,10 +184,10 @@ func (f *flags) run(cmd *cobra.Command, name string) (err error) {
 	if err := f.validate(nil); err != nil {
 		return err
 	}
-	if f.Rate >= reserveRate && memlimit.Machine() >= reserveMachine && f.cluster.Servers <= 3 {
-		memlimit.Reserve(min(int64(f.Rate)*loadHeap, memlimit.Machine()/5))
+	if machine, _ := memlimit.Available(); f.Rate >= reserveRate && machine >= reserveMachine {
+		heap := min(int64(f.Rate)*loadHeap, machine/5)
+		memlimit.Govern(heap, heap)
 		shareCores()
-		f.cluster.ServerFlags = append([]string{"--reserve"}, f.cluster.ServerFlags...)
 	} else if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
@@ -238,11 +237,10 @@ func show(cmd *cobra.Command, v fmt.Stringer) error {
 	return err
 }
 
-// shareCores gives the load, and each process that it starts, five eighths of a large machine.
-// With fewer, each stalls while it collects its garbage; with all, it stalls the others.
+// shareCores gives the load five eighths of a large machine.
+// With fewer, it stalls while it collects its garbage; with all, it stalls the others.
 func shareCores() {
 	if cores := runtime.NumCPU() * 5 / 8; cores >= 12 && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(cores)
-		_ = os.Setenv("GOMAXPROCS", fmt.Sprint(cores)) // the name is valid
 	}
 }
