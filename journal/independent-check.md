@@ -395,7 +395,7 @@ These are all the runs, in order. The five main promises held in each.
 The bugs are [mixed rewrites](bugs/two-rewrites-of-a-new-file-were-mixed.md), [a restore that brought the part](bugs/a-restore-just-after-a-close-brought-the-part.md),
 [a publisher's `ESTALE`](bugs/a-publisher-was-told-estale.md) and [a file that stayed unfinished](bugs/a-closed-file-stayed-unfinished-after-an-outage.md).
 
-**Still broken: P38 on a mount with `--timeout`, if the close meets a longer outage.** The file has all its bytes, and is called unfinished until the mount sends its kept finish, 0.7 s and 14 s after the outage with seed 6101.
+**Left broken then, and [mended since](bugs/a-closed-file-stayed-unfinished-after-an-outage.md): P38 on a mount with `--timeout`, if the close meets a longer outage.** The file has all its bytes, and is called unfinished until the mount sends its kept finish, 0.7 s and 14 s after the outage with seed 6101.
 The times suggest that in `stalls` the server's 10 s for an answer ran out during the outage, and that in `recover` the mount was not asked. That deadline should not run while nobody can commit.
 
 **Changes to the check.** The longest append is 1,020 KiB. `resave` is repeated while the mount itself is sending that save. `failed-saves` holds a lock, so that its save waits for a person, and also demands that one without a lock does not.

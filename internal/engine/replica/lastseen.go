@@ -19,7 +19,7 @@ func (r *Replica) LastSeen(ctx context.Context, v *commitlog.Version, ref *api.R
 		return nil, ctx.Err()
 	}
 	reader := namespace.NewReader(r.log.BlockStore.Source(ctx))
-	at := position{namespace.ID(ref.GetId()), ref.GetPath(), ref.GetVersion()}
+	at := position{id: namespace.ID(ref.GetId()), path: ref.GetPath(), version: ref.GetVersion()}
 	for at.version < v.Number {
 		left, err := r.bisect(ctx, reader, &at, v)
 		if err != nil {

@@ -41,6 +41,7 @@ type position struct {
 	id      namespace.ID
 	path    string
 	version uint64
+	asLocks bool // See api.Ref. The id changes at each restore.
 }
 
 // locator is what a Replica keeps for Locate.
@@ -102,7 +103,8 @@ func (r *Replica) Locate(ctx context.Context, v *commitlog.Version, ref *api.Ref
 func (r *Replica) locate(
 	src block.Source, v *commitlog.Version, ref *api.Ref, search func(position) (string, error),
 ) (string, error) {
-	reader, from := namespace.NewReader(src), position{namespace.ID(ref.GetId()), ref.GetPath(), ref.GetVersion()}
+	reader := namespace.NewReader(src)
+	from := position{namespace.ID(ref.GetId()), ref.GetPath(), ref.GetVersion(), ref.GetAsLocks()}
 	if there, err := reader.Holds(v.Root, from.path, from.id); there || err != nil {
 		return from.path, err
 	}
@@ -110,14 +112,13 @@ func (r *Replica) locate(
 		return "", api.Errorf(api.Code_INVALID, from.path, "a ref cannot be followed back to version %d", v.Number)
 	}
 	path, known := r.locator.follow(from, v.Number)
-	if !known {
-		var err error
-		if path, err = search(from); err != nil {
-			return "", err
+	if known {
+		if there, err := reader.Holds(v.Root, path, from.id); there || err != nil {
+			return path, err
 		}
 	}
-	if path != "" {
-		if there, err := reader.Holds(v.Root, path, from.id); there || err != nil {
+	if !known || from.asLocks {
+		if path, err := search(from); path != "" || err != nil {
 			return path, err
 		}
 	}
@@ -142,15 +143,41 @@ func (r *Replica) search(ctx context.Context, v *commitlog.Version, from positio
 		if err := r.replayMoves(ctx, &at, left.Number); err != nil {
 			return "", err
 		}
-		there, err := reader.Holds(left.Root, at.path, at.id)
-		if err != nil {
+		if err := at.arrive(reader, left.Root); err != nil {
 			return "", err
-		}
-		if !there {
-			at.path = ""
 		}
 	}
 	return "", nil
+}
+
+// arrive checks a position against the tree of its version.
+func (at *position) arrive(reader namespace.Reader, root *namespace.Entry) error {
+	if at.path == "" {
+		return nil
+	}
+	found, err := reader.Identify(root, at.path)
+	switch {
+	case err != nil && !namespace.Absent(err):
+		return err
+	case err == nil && at.asLocks && found.Kind() == api.Kind_FILE:
+		at.id = found.ID
+	case err != nil || found.ID != at.id:
+		at.path = ""
+	}
+	return nil
+}
+
+// pass takes a position through one change.
+func (at *position) pass(c *namespace.Change) {
+	// A copy from another version is logged as a Put.
+	restoresAbove := (c.Type == namespace.Copy || c.Type == namespace.Put) && c.Path != at.path
+	switch {
+	case at.path == "":
+	case at.asLocks && c.Ends(at.path) && !restoresAbove:
+		at.path = ""
+	default:
+		at.path = c.Follow(at.path)
+	}
 }
 
 // bisect is given a version in which an entry is not at its path. It moves at forward, and returns another such
@@ -199,7 +226,7 @@ func (r *Replica) replayMoves(ctx context.Context, at *position, version uint64)
 		}
 		for _, c := range commits {
 			for i := 0; i < len(c.Changes) && c.Number <= version; i++ {
-				at.path = c.Changes[i].Follow(at.path)
+				at.pass(&c.Changes[i])
 			}
 		}
 		at.version = min(through, version)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -64,6 +65,16 @@ func TestAProgramIsToldThatAnotherHasRemovedAllThatItWrote(t *testing.T) {
 		r.fails(file.Close(), syscall.ESTALE)
 		r.newestInTrash(name)
 	}
+}
+
+// Up to the answer to this close, Linux sends just what it would for the last, which must give ESTALE.
+func TestOnlyTheLastCloseTellsOfARemoval(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	file := r.open(r.mount(Config{}).at("f"), os.O_CREATE, "text")
+	r.committed(r.other.Remove(t.Context(), "/f", client.RemoveOptions{Force: true}))
+	r.ok(closeACopy(file))
+	r.fails(file.Close(), syscall.ESTALE)
 }
 
 // A log is rotated twice on another machine, while its writer holds on to the first.

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,11 +83,13 @@ func (f *fileSystem) GetLk(signal <-chan struct{}, in *fuse.LkIn, out *fuse.LkOu
 	o := f.locks.use(f.Client, h, in, false)
 	defer f.locks.done(o)
 	want := lockOptions(in.Lk)
-	want.Base = f.refOf(h.node)
 	blocker := f.locks.blockerHere(o, want.Range())
 	if blocker == nil {
-		var err error
-		_, blocker, err = o.lock.Test(c, "/", want)
+		err := f.atLocksOf(c, h, func(file *api.Ref) (err error) {
+			want.Base = file
+			_, blocker, err = o.lock.Test(c, "/", want)
+			return err
+		})
 		if err != nil && !errors.Is(err, api.Code_STALE) {
 			return c.end(err)
 		}
@@ -135,10 +138,10 @@ func (f *fileSystem) setLock(ctx, waiting context.Context, in *fuse.LkIn) error 
 	if err := f.saveForOthers(ctx, n.id); err != nil { // A change of mode may let others in.
 		return err
 	}
-	err = f.acquire(ctx, n, o, want)
+	err = f.acquire(ctx, h, o, want)
 	if errors.Is(err, client.ErrBusy) && waiting != nil {
 		want.Wait = true
-		err = f.acquire(waiting, n, o, want)
+		err = f.acquire(waiting, h, o, want)
 	}
 	if err != nil {
 		return err
@@ -152,14 +155,50 @@ func (f *fileSystem) setLock(ctx, waiting context.Context, in *fuse.LkIn) error 
 	return err
 }
 
-func (f *fileSystem) acquire(ctx context.Context, n *node, o *owner, want client.LockOptions) error {
-	if state := f.table.stateOf(n); state.gone == nil || len(o.lock.Held()) > 0 {
-		want.Base = state.ref
-		if err := o.lock.Acquire(ctx, "/", want); !errors.Is(err, api.Code_STALE) {
+func (f *fileSystem) acquire(ctx context.Context, h *handle, o *owner, want client.LockOptions) error {
+	if len(o.lock.Held()) > 0 {
+		return o.lock.Acquire(ctx, "/", want)
+	}
+	err := f.atLocksOf(ctx, h, func(file *api.Ref) error {
+		want.Base = file
+		return o.lock.Acquire(ctx, "/", want)
+	})
+	if errors.Is(err, api.Code_STALE) {
+		return f.locks.lockHere(ctx, o, want)
+	}
+	return err
+}
+
+// atLocksOf makes a request about the file that has the locks of a handle's. That is another, its heir, once a
+// directory above it has been restored. It fails as STALE if there is none.
+func (f *fileSystem) atLocksOf(ctx context.Context, h *handle, request func(*api.Ref) error) error {
+	var file *api.Ref
+	f.table.locked(func() {
+		if !h.heirless && h.node.gone != errUnlinked {
+			file = cmp.Or(h.heir, h.node.ref)
+		}
+	})
+	if file == nil {
+		return api.Code_STALE
+	}
+	for range maxRaces {
+		if err := request(file); !errors.Is(err, api.Code_STALE) {
 			return err
 		}
+		from := &api.Ref{Id: file.Id, Path: file.Path, Version: file.Version, AsLocks: true}
+		stats, err := f.conn.Stat(ctx, &api.Stat{Base: from, Paths: []string{"/"}, AsIs: true})
+		if err != nil {
+			f.table.locked(func() { h.heirless = errors.Is(err, api.Code_STALE) })
+			return err
+		}
+		heir := sight{stats.Found[0].GetEntry(), stats.Found[0].GetPath(), stats.Version}
+		if !f.mayFollow(h.node, heir, attrsOf(heir.Entry, f.owner)) {
+			return syscall.EACCES
+		}
+		file = heir.ref()
+		f.table.locked(func() { h.heir = file })
 	}
-	return f.locks.lockHere(ctx, o, want)
+	return syscall.EBUSY
 }
 
 // unlock releases a range, whatever it returns. If it fails, what was written under the lock may not have been saved.

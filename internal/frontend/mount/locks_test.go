@@ -25,7 +25,8 @@ import (
 func TestAnEarlyDescriptorAgreesWithTheCommitterOnWhereItsFileIs(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
-	for seed := range uint64(60) {
+	for seed := range uint64(90) {
+		copiesDirectories := seed >= 60
 		random, top := rand.New(rand.NewPCG(seed, 0)), fmt.Sprint("/", seed)
 		files := []string{top + "/d/f", top + "/d/g", top + "/e/f", top + "/e/g"}
 		r.replace(files[0], "older")
@@ -39,7 +40,8 @@ func TestAnEarlyDescriptorAgreesWithTheCommitterOnWhereItsFileIs(t *testing.T) {
 			for range 1 + random.IntN(2) {
 				from, to := files[random.IntN(len(files))], files[random.IntN(len(files))]
 				op := random.IntN(6)
-				if random.IntN(3) == 0 && op != 3 && op != 4 { // The files in the copy of a directory are other files.
+				// The files in the copy of a directory are other files, which have only the locks of the old ones.
+				if random.IntN(3) == 0 && (copiesDirectories || (op != 3 && op != 4)) {
 					from, to = path.Dir(from), path.Dir(to)
 				}
 				switch op {
@@ -62,20 +64,29 @@ func TestAnEarlyDescriptorAgreesWithTheCommitterOnWhereItsFileIs(t *testing.T) {
 		}
 
 		t.Log("seed", seed)
-		want := []byte("first")
+		want, locked := []byte("first"), false
 		for _, file := range files {
 			_, blocker, _ := r.other.NewLock(client.Flock).Test(t.Context(), file, client.LockOptions{}) // There may be no such file.
 			if blocker == nil {
 				continue
 			}
 			r.fails(flock(early, unix.LOCK_EX|unix.LOCK_NB), syscall.EAGAIN)
+			locked = true
 			var err error
 			want, _, err = r.other.ReadFile(t.Context(), file)
 			r.ok(err)
 		}
 		r.ok(holder.Close(t.Context()))
 		r.ok(flock(early, unix.LOCK_EX|unix.LOCK_NB))
-		r.reads(early, string(want))
+		for _, file := range files {
+			_, blocker, _ := r.other.NewLock(client.Flock).Test(t.Context(), file, client.LockOptions{})
+			if blocker != nil && !locked {
+				t.Fatal("it has locked a stranger,", file)
+			}
+		}
+		if !copiesDirectories {
+			r.reads(early, string(want))
+		}
 		r.ok(early.Close())
 	}
 }
@@ -162,8 +173,12 @@ func TestALockOutlastsTheRestoreOfADirectoryAndADescriptorStaysWithTheOldFile(t 
 			out, extra := r.open(m.at("run/sample/out"), 0, ""), r.openToRead(m.at("run/sample/extra"))
 			r.reads(out, "poor")
 			log := r.open(m.at("run/sample/log"), 0, "late")
+			early := r.openToRead(r.mount(Config{}).at("run/sample/out"))
 			r.ok(flock(out, unix.LOCK_EX))
 			r.restore(monday, dir)
+			r.fails(flock(early, unix.LOCK_EX|unix.LOCK_NB), syscall.EAGAIN)
+			r.restore(monday, dir)
+			r.fails(flock(early, unix.LOCK_EX|unix.LOCK_NB), syscall.EAGAIN)
 			r.replace("/run/sample/extra", "a stranger")
 
 			r.fails(rival.Acquire(t.Context(), "/run/sample/out", client.LockOptions{}), client.ErrBusy)
@@ -176,8 +191,10 @@ func TestALockOutlastsTheRestoreOfADirectoryAndADescriptorStaysWithTheOldFile(t 
 
 			r.ok(flock(extra, unix.LOCK_EX|unix.LOCK_NB))
 			r.reads(extra, "mine")
+			r.ok(r.other.NewLock(client.Flock).Acquire(t.Context(), "/run/sample/extra", client.LockOptions{}))
 
 			r.ok(flock(log, unix.LOCK_EX|unix.LOCK_NB))
+			r.fails(rival.Acquire(t.Context(), "/run/sample/log", client.LockOptions{}), client.ErrBusy)
 			r.fails(log.Close(), syscall.ESTALE)
 			r.holds("/run/sample/log", "good")
 			r.ok(rival.Acquire(t.Context(), "/run/sample/log", client.LockOptions{}))

@@ -28,6 +28,8 @@ type handle struct {
 	// These are under the table's mutex.
 	locker         bool // A lock has been asked for that covers it.
 	closedByOpener bool
+	heir           *api.Ref // See atLocksOf.
+	heirless       bool
 
 	// These are under the file's mu. See noteAppend.
 	mayContinue bool
