@@ -311,7 +311,7 @@ func (b *batch) recordOutcome(p *pending, patched *api.Patched, described commit
 		p.askForStarts()
 		return
 	}
-	if errors.Is(err, api.Code_BUSY) && !p.asked && b.sequencer.leases.Holders() > 0 {
+	if errors.Is(err, api.Code_BUSY) && !p.asked {
 		b.sequencer.parkToAsk(b.ctx, p)
 		return
 	}

@@ -159,7 +159,7 @@ func (b *batch) setAsideForMounts(p *pending) bool {
 		p.fail(api.Errorf(api.Code_UNAVAILABLE, "", "the table of read leases has ended with its epoch"))
 		return true
 	}
-	if !p.asked && seq.leases.Holders() > 0 && slices.ContainsFunc(p.plan.Steps, b.keepsOpenFiles) {
+	if !p.asked && slices.ContainsFunc(p.plan.Steps, b.keepsOpenFiles) {
 		seq.parkToAsk(b.ctx, p)
 		return true
 	}

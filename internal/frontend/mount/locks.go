@@ -192,7 +192,7 @@ func (f *fileSystem) atLocksOf(ctx context.Context, h *handle, request func(*api
 			return err
 		}
 		heir := sight{stats.Found[0].GetEntry(), stats.Found[0].GetPath(), stats.Version}
-		if !f.mayFollow(h.node, heir, attrsOf(heir.Entry, f.owner)) {
+		if !f.mayFollow(h.node, heir) {
 			return syscall.EACCES
 		}
 		file = heir.ref()
