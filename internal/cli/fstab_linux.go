@@ -26,7 +26,7 @@ const (
 // Options of fstab, by what becomes of them.
 var (
 	// These become flags of `coppice mount`, with a hyphen for the underscore.
-	valueOptions = []string{"at", "cache", "timeout", "disk_cache"}
+	valueOptions = []string{"at", "cache", "timeout", "disk_cache", "metrics"}
 	pathOptions  = []string{"spool", "cache_dir"}
 	// These are for mount(8) and systemd, or say what holds anyway.
 	ignoredOptions = []string{

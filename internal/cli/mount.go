@@ -40,6 +40,7 @@ type mountFlags struct {
 	spool      string
 	diskCache  sizeValue
 	cacheDir   string
+	metrics    string
 }
 
 func mountCommand() *cobra.Command {
@@ -73,6 +74,7 @@ this user's mounts share. Give them the same --disk-cache, or each its own --cac
 	cmd.Flags().StringVar(&flags.spool, "spool", "", "local `DIR` for files being written (default: coppice in the user's cache)")
 	cmd.Flags().Var(&flags.diskCache, "disk-cache", "room for the cache of files' bytes; 0 for none (default: a tenth of its disk, up to 32GiB)")
 	cmd.Flags().StringVar(&flags.cacheDir, "cache-dir", "", "local `DIR` for that cache (default: as --spool)")
+	cmd.Flags().StringVar(&flags.metrics, "metrics", "", "serve /metrics for Prometheus at this `ADDRESS`, with no token")
 	timedCommand(withAt(cmd), func(in *invocation) error {
 		if cmd.Flags().Changed("cache") {
 			return usagef("--cache is gone, since it made lookups stale. Leave it out: leases now give its speed, and are exact")

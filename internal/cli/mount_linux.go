@@ -3,6 +3,9 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
+	"net/http"
 	"os/signal"
 	"syscall"
 
@@ -37,9 +40,21 @@ func runMount(in *invocation, flags mountFlags) error {
 			}()
 		}
 	}
+	var metrics net.Listener
+	if flags.metrics != "" {
+		listener, err := new(net.ListenConfig).Listen(in.ctx, "tcp", flags.metrics)
+		if err != nil {
+			return fmt.Errorf("--metrics: %w", err)
+		}
+		defer listener.Close()
+		metrics = listener
+	}
 	m, err := mount.Start(in.ctx, in.args[0], config)
 	if err != nil {
 		return err
+	}
+	if metrics != nil {
+		go serveMountMetrics(metrics, m)
 	}
 	in.print(object{"mounted": in.args[0]}, "mounted on %s", in.args[0])
 	_ = in.flush() // the mount works unheard
@@ -53,4 +68,12 @@ func runMount(in *invocation, flags mountFlags) error {
 	}
 	<-m.Done()
 	return nil
+}
+
+// serveMountMetrics returns once the listener is closed.
+func serveMountMetrics(listener net.Listener, m *mount.Mount) {
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", m.Metrics())
+	server := &http.Server{Handler: routes, ReadTimeout: answerTimeout, WriteTimeout: answerTimeout}
+	_ = server.Serve(listener)
 }

@@ -86,6 +86,9 @@ type Mount struct {
 	number uint64 // This is its device number.
 	fs     *fileSystem
 	done   chan struct{}
+
+	leaving  sync.Mutex
+	leftDead bool // A dead mount has taken its place: see bare.go.
 }
 
 // fileSystem answers the kernel.
@@ -109,6 +112,7 @@ type fileSystem struct {
 	locks    lockTable
 	keeper   keeper
 	recent   recentBodies
+	failures failures
 	listings sync.Map // These are by handle.
 }
 
@@ -118,18 +122,20 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := clearDead(dir); err != nil {
-		return nil, err
-	}
 	f, err := newFileSystem(ctx, config)
 	if err != nil {
+		return nil, err
+	}
+	if err := clearDead(dir); err != nil { // Until now it has kept jobs out of the bare directory.
 		return nil, err
 	}
 	f.ctx, f.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	if f.at == nil {
 		f.leases = lease.Start(f.conn, lease.Options{NoLeases: f.NoLeases, Asked: f.asked})
 	}
+	finishGuard := guardBare(dir)
 	f.device, err = fusedev.Mount(dir, f, f.options(), f.released)
+	finishGuard(err == nil)
 	if err != nil {
 		f.close()
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
@@ -142,6 +148,7 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 	}
 	go func() {
 		defer close(m.done)
+		defer m.clearOwnDead()
 		defer watch.close()
 		f.serve(watch)
 	}()
@@ -167,7 +174,7 @@ func (m *Mount) Stop() error {
 		return nil
 	}
 	if err := m.fs.device.Unmount(); err != nil {
-		return detach(m.dir)
+		return m.leave()
 	}
 	<-m.done
 	return nil

@@ -75,6 +75,8 @@ type Store struct {
 	answers  atomic.Uint64 // It rises when a request is answered, with whatever status, and when bytes arrive.
 	queued   atomic.Int64  // So many bytes have been sent of PUTs that await their answers.
 
+	read, written, failures atomic.Uint64
+
 	mu      sync.Mutex
 	probed  time.Time // The last probe was sent then.
 	silence silence
@@ -95,6 +97,26 @@ func New(c *conn.Conn, client *http.Client) *Store {
 // Close ends the connections that carry copies. Call it after closing the Conn.
 func (s *Store) Close() { s.copies.close() }
 
+// Traffic is what a client has moved to and from the store.
+type Traffic struct {
+	Read, Written uint64 // These count the bytes of the transfers that succeeded.
+	Failures      uint64 // So many attempts failed, if only because a fresh object was still hidden.
+}
+
+// Traffic returns the totals so far.
+func (s *Store) Traffic() Traffic { return Traffic{s.read.Load(), s.written.Load(), s.failures.Load()} }
+
+func (s *Store) count(t Request, failure *api.Error) {
+	switch {
+	case failure != nil:
+		s.failures.Add(1)
+	case t.isPut():
+		s.written.Add(uint64(t.Size))
+	default:
+		s.read.Add(uint64(t.Size))
+	}
+}
+
 // run retries a request until it succeeds, and returns the bytes of a GET.
 func (f *Flow) run(ctx context.Context, t Request) ([]byte, error) {
 	s := f.store
@@ -108,6 +130,9 @@ func (f *Flow) run(ctx context.Context, t Request) ([]byte, error) {
 	var hiddenSince time.Time
 	for strikes := 0; ; {
 		data, failure := s.signAndTry(ctx, &t, job, &signedAt)
+		if ctx.Err() == nil {
+			s.count(t, failure)
+		}
 		if failure == nil {
 			return data, nil
 		}
