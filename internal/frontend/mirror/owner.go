@@ -23,6 +23,9 @@ func currentUser() user {
 	return user{uid: uint32(os.Geteuid()), gid: uint32(os.Getegid()), groups: groups}
 }
 
+// Own returns the metadata that makes a new entry this process's user's.
+func Own() client.Metadata { return currentUser().own() }
+
 // own makes an entry the user's. Root's entries name no owner, so that each mount shows them as its own user's.
 func (u user) own() client.Metadata {
 	if u.uid == 0 {

@@ -3,7 +3,17 @@
 Clients of the old release write throughout. In the end the tree must have every write that was acknowledged, and none
 that was refused. Each step waits for a condition, and none depends on how long anything takes.
 """
-import collections, concurrent.futures, contextlib, itertools, json, os, signal, subprocess, sys, threading, time
+import collections
+import concurrent.futures
+import contextlib
+import itertools
+import json
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
 import urllib.request
 
 old, new, work = sys.argv[1:]

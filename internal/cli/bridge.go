@@ -1,0 +1,27 @@
+package cli
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/frontend/bridge"
+)
+
+func bridgeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "bridge",
+		Short:   "Serve the SDK to the Python package, over the Unix socket that is standard input",
+		Example: "  coppice bridge --timeout 30s <&3",
+		Args:    cobra.NoArgs,
+		Hidden:  true,
+	}
+	timeout := cmd.Flags().Duration("timeout", answerTimeout, "give up on a request that has had no answer for this long")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		config := client.FromEnv()
+		config.TokenFile, config.Timeout = os.Getenv(envTokenFile), *timeout
+		return bridge.Serve(cmd.Context(), os.Stdin, config)
+	}
+	return cmd
+}

@@ -1,0 +1,139 @@
+// Package bridge lets a program in another language drive the SDK, which runs in its child process.
+// The Python package is its client, and ships with the binary that it talks to, so the protocol has no versions.
+//
+// The parent holds one end of a Unix socket, over which it passes further sockets, the channels. A channel carries
+// one call at a time, or one open file or transaction. Closing it cancels that, and closing the first socket ends
+// the bridge. No socket has a name, so no other process can use the bridge's token.
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+type bridge struct {
+	client       *client.Client
+	dialErr      error    // If it is set, it is the answer to every call.
+	transactions sync.Map // It holds each open *transaction by its id.
+}
+
+// Serve connects to a tree, and serves the channels that come over a Unix socket until that is closed.
+func Serve(ctx context.Context, socket *os.File, config client.Config) error {
+	conn, _ := net.FileConn(socket)
+	control, ok := conn.(*net.UnixConn)
+	if !ok {
+		return api.Errorf(api.Code_INVALID, socket.Name(), "it is not a Unix socket")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = control.Close() })
+
+	b := new(bridge)
+	dial := sync.OnceFunc(func() { b.client, b.dialErr = client.Dial(ctx, config) })
+	var serving sync.WaitGroup
+	defer func() {
+		cancel()
+		serving.Wait()
+		if b.client != nil {
+			_ = b.client.Close()
+		}
+	}()
+	for {
+		conn, err := accept(control)
+		if errors.Is(err, io.EOF) || ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		serving.Go(func() {
+			dial()
+			b.serve(ctx, conn)
+		})
+	}
+}
+
+// accept returns the next socket that the parent has passed.
+func accept(control *net.UnixConn) (net.Conn, error) {
+	rights := make([]byte, unix.CmsgSpace(4))
+	_, size, _, _, err := control.ReadMsgUnix(make([]byte, 1), rights)
+	if err != nil {
+		return nil, err
+	}
+	messages, err := unix.ParseSocketControlMessage(rights[:size])
+	if err != nil || len(messages) == 0 {
+		return nil, errors.New("a channel came without its socket; too many files may be open")
+	}
+	descriptors, err := unix.ParseUnixRights(&messages[0])
+	if err != nil {
+		return nil, fmt.Errorf("a channel came without its socket: %w", err)
+	}
+	file := os.NewFile(uintptr(descriptors[0]), "channel")
+	defer file.Close()
+	return net.FileConn(file)
+}
+
+// serve answers the calls of one channel in turn.
+func (b *bridge) serve(ctx context.Context, conn net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ch := openChannel(ctx, conn, cancel)
+	for first := range ch.requests {
+		ch.midStream = first.More
+		c := &call{bridge: b, channel: ch, request: first, ctx: ctx}
+		result, err := c.run()
+		if ch.reply(result, err) != nil || ch.midStream {
+			return
+		}
+	}
+}
+
+// call is a request that is being answered.
+type call struct {
+	*bridge
+	*channel
+	*request
+	ctx context.Context
+}
+
+var handlers = map[string]func(*call) (any, error){
+	"version": (*call).version, "stat": (*call).stat, "list": (*call).list, "diff": (*call).diff,
+	"watch": (*call).watch, "versions": (*call).versions, "trash": (*call).trash, "pin": (*call).pin,
+	"read": (*call).read, "open": (*call).open, "edit": (*call).edit, "download": (*call).download,
+	"put": (*call).put, "put_many": (*call).putMany, "upload": (*call).upload, "begin": (*call).begin,
+	"remove_tree": (*call).removeTree, "restore": (*call).restore, "undelete": (*call).undelete,
+}
+
+func (c *call) run() (any, error) {
+	if err := cmp.Or(c.dialErr, c.mistake); err != nil {
+		return nil, err
+	}
+	if handler, ok := handlers[c.Op]; ok {
+		return handler(c)
+	}
+	if step, ok := steps[c.Op]; ok {
+		return c.change(func(tx *client.Tx) { step(c, tx) })
+	}
+	return nil, api.Errorf(api.Code_INVALID, "", "there is no call %q", c.Op)
+}
+
+func (c *call) view() client.View {
+	view := c.client.ParseView(string(c.At))
+	if c.Unfinished {
+		return view.WithUnfinished()
+	}
+	return view
+}
+
+func (c *call) path() string { return string(c.Path) }

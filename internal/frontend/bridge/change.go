@@ -1,0 +1,184 @@
+package bridge
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"io"
+	"path"
+	"sync"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/frontend/mirror"
+)
+
+// maxInlined is how many bytes of small files a transaction carries itself. Those that follow are uploaded.
+const maxInlined = api.MaxWrite / 2
+
+var errEnded = api.Errorf(api.Code_INVALID, "", "the transaction has ended")
+
+// steps are the changes that are made in the same way alone and in a transaction.
+var steps = map[string]func(*call, *client.Tx){
+	"mkdir": func(c *call, tx *client.Tx) {
+		if c.Parents && !c.Replace {
+			withParent(tx, c.Path)
+		}
+		tx.Mkdir(c.path(), client.MkdirOptions{Parents: c.Replace, Metadata: mirror.Own()})
+	},
+	"move": func(c *call, tx *client.Tx) {
+		withParent(tx, c.To).Move(c.path(), string(c.To), client.MoveOptions{Replace: c.Replace})
+	},
+	"copy": func(c *call, tx *client.Tx) {
+		withParent(tx, c.To).Copy(c.path(), string(c.To), client.CopyOptions{From: c.view(), Replace: c.Replace})
+	},
+	"symlink": func(c *call, tx *client.Tx) { tx.Symlink(string(c.To), c.path(), c.putOptions()) },
+	"remove": func(c *call, tx *client.Tx) {
+		tx.Remove(c.path(), client.RemoveOptions{Only: api.Kind_FILE, Seen: c.Seen, Force: c.Force})
+	},
+	"rmdir":   func(c *call, tx *client.Tx) { tx.Remove(c.path(), client.RemoveOptions{Only: api.Kind_DIRECTORY}) },
+	"guard":   func(c *call, tx *client.Tx) { tx.IfUnchanged(c.path(), c.Version) },
+	"name":    func(c *call, tx *client.Tx) { tx.NameVersion(string(c.Name), c.Version) },
+	"release": func(c *call, tx *client.Tx) { tx.ReleaseVersion(string(c.Name)) },
+}
+
+// withParent has a transaction make the directories that lead to a path. A bad path is left to its own operation.
+func withParent(tx *client.Tx, to name) *client.Tx {
+	if parent := path.Dir(string(to)); parent != "/" && api.CheckPath(string(to)) == nil {
+		tx.Mkdir(parent, client.MkdirOptions{Parents: true, Metadata: mirror.Own()})
+	}
+	return tx
+}
+
+// change commits what build makes, or adds it to the call's transaction.
+func (c *call) change(build func(*client.Tx)) (any, error) {
+	if c.Tx == "" {
+		tx := c.client.Begin()
+		build(tx)
+		return tx.Commit(c.ctx)
+	}
+	t, err := c.transaction()
+	if err != nil {
+		return nil, err
+	}
+	return 0, t.add(build)
+}
+
+func (c *call) guard() client.Guarded {
+	if c.Seen != nil {
+		return client.Guarded{Seen: *c.Seen, Force: c.Force}
+	}
+	return client.Guarded{Force: c.Force, LookFirst: !c.Force}
+}
+
+func (c *call) removeTree() (any, error) {
+	guard := c.guard()
+	if c.Tx == "" {
+		return c.client.RemoveAll(c.ctx, c.path(), guard)
+	}
+	if guard.LookFirst {
+		info, err := c.client.Review(c.ctx, c.path())
+		if err != nil {
+			return nil, err
+		}
+		guard = client.Guarded{Seen: info.Version}
+	}
+	return c.change(func(tx *client.Tx) { tx.RemoveAll(c.path(), guard) })
+}
+
+func (c *call) restore() (any, error) { return c.client.Restore(c.ctx, c.view(), c.path(), c.guard()) }
+
+func (c *call) undelete() (any, error) {
+	if c.Name != "" {
+		return c.client.RestoreWithParents(c.ctx, string(c.Name), string(c.To))
+	}
+	restored, err := c.client.RestorePath(c.ctx, c.path(), client.RestoreOptions{To: string(c.To)})
+	return restored.Version, err
+}
+
+// transaction gathers changes from any number of channels.
+type transaction struct {
+	ctx     context.Context // It ends with the transaction.
+	outcome error           // It may be read once ctx has ended.
+
+	mu      sync.Mutex
+	tx      *client.Tx // It is nil once no more may be added.
+	inlined int
+}
+
+// begin answers with the id of a new transaction. The next frame commits that.
+func (c *call) begin() (any, error) {
+	ctx, end := context.WithCancel(context.WithoutCancel(c.ctx))
+	defer end()
+	t := &transaction{ctx: ctx, outcome: errEnded, tx: c.client.Begin()}
+	id := rand.Text() // One that a forked process has inherited then matches none in its own bridge.
+	c.transactions.Store(id, t)
+	defer c.transactions.Delete(id)
+	if err := c.reply(id, nil); err != nil {
+		return nil, err
+	}
+	if _, err := c.next(); err != nil {
+		return nil, err
+	}
+	t.mu.Lock()
+	tx := t.tx
+	t.tx = nil
+	t.mu.Unlock()
+	if tx.Len() == 0 {
+		return c.version()
+	}
+	version, err := tx.Commit(c.ctx)
+	t.outcome = err
+	return version, err
+}
+
+func (c *call) transaction() (*transaction, error) {
+	found, _ := c.transactions.Load(c.Tx)
+	if t, ok := found.(*transaction); ok {
+		return t, nil
+	}
+	return nil, errEnded
+}
+
+func (t *transaction) add(build func(*client.Tx)) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.tx == nil {
+		return errEnded
+	}
+	build(t.tx)
+	return nil
+}
+
+// reserve reports whether a body of this size may travel in the transaction, and if so counts it.
+func (t *transaction) reserve(size int) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if size > api.MaxInline || t.inlined+size > maxInlined {
+		return false
+	}
+	t.inlined += size
+	return true
+}
+
+// put adds a file. It returns once a large one is uploaded, whose chunks are then held until the transaction ends.
+func (t *transaction) put(c *client.Client, path string, content io.Reader, o client.PutOptions) error {
+	head, err := io.ReadAll(io.LimitReader(content, api.MaxInline+1))
+	if err != nil {
+		return err
+	}
+	if t.reserve(len(head)) {
+		return t.add(func(tx *client.Tx) { tx.Put(path, head, o) })
+	}
+	added := make(chan error, 2)
+	hold := func(lease *client.WriteLease, chunks []*client.Chunk) error {
+		if err := t.add(func(tx *client.Tx) { tx.PutChunks(path, lease, chunks, o) }); err != nil {
+			return err
+		}
+		added <- nil
+		<-t.ctx.Done()
+		return t.outcome
+	}
+	go func() { added <- c.Stage(t.ctx, io.MultiReader(bytes.NewReader(head), content), nil, hold) }()
+	return <-added
+}

@@ -1,0 +1,195 @@
+package bridge
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/frontend/mirror"
+)
+
+// putMany has so many bytes under way, and counts each file as at least manyLeast.
+const (
+	manyBytes = 64 << 20
+	manyLeast = manyBytes / api.MaxInFlight
+)
+
+// read sends a range of a file. Its ends count as those of a slice do in Python.
+func (c *call) read() (any, error) {
+	f, err := c.view().Open(c.ctx, c.path())
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	within := func(offset int64) int64 {
+		if offset < 0 {
+			return max(0, f.Size()+offset)
+		}
+		return min(offset, f.Size())
+	}
+	start, end := within(c.Offset), f.Size()
+	if c.End != nil {
+		end = within(*c.End)
+	}
+	if end <= start {
+		return 0, nil
+	}
+	f.Narrow(start, end-start)
+	return f.WriteTo(c.channel)
+}
+
+// open answers with a file's size and version, and then serves reads of it.
+func (c *call) open() (any, error) {
+	f, err := c.view().Open(c.ctx, c.path())
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return c.serveFile(f, []any{f.Size(), f.Info().Version}, func(r *request) (any, error) {
+		return nil, api.Errorf(api.Code_INVALID, c.path(), "a file that is open for reading has no call %q", r.Op)
+	})
+}
+
+// edit is open for a file that is changed in place. With Parents it makes the file if there is none.
+func (c *call) edit() (any, error) {
+	if c.Parents {
+		if err := c.makeParent(); err != nil {
+			return nil, err
+		}
+	}
+	w, err := c.client.OpenWriter(c.ctx, c.path(), client.WriterOptions{Create: c.Parents})
+	if err != nil {
+		return nil, err
+	}
+	defer w.Close()
+	return c.serveFile(w, w.Size(), func(r *request) (_ any, err error) {
+		switch r.Op {
+		case "write":
+			_, err = w.WriteAt(r.body, r.Offset)
+		case "append":
+			_, err = w.Append(r.body)
+		case "truncate":
+			err = w.Truncate(r.Offset)
+		case "save":
+			_, err = w.Sync()
+		default:
+			err = api.Errorf(api.Code_INVALID, c.path(), "a file has no call %q", r.Op)
+		}
+		return w.Size(), err
+	})
+}
+
+// serveFile answers the calls on an open file until it is closed. It passes on those that are not reads.
+func (c *call) serveFile(file io.ReaderAt, opened any, other func(*request) (any, error)) (any, error) {
+	var buffer []byte
+	for sent := c.reply(opened, nil); sent == nil; {
+		r, err := c.next()
+		if err != nil || r.Op == "close" {
+			return nil, err
+		}
+		if r.Op != "read" || r.End == nil {
+			sent = c.reply(other(r))
+			continue
+		}
+		wanted := int(max(0, min(*r.End-r.Offset, maxBody)))
+		buffer = slices.Grow(buffer, wanted)
+		n, err := file.ReadAt(buffer[:wanted], r.Offset)
+		if err == io.EOF { //nolint:errorlint // A failure that wraps an EOF is not the end of the file.
+			err = nil
+		}
+		sent = c.reply(buffer[:n], err)
+	}
+	return nil, io.ErrClosedPipe
+}
+
+func (c *call) putOptions() client.PutOptions {
+	return client.PutOptions{Replace: c.Replace, IfUnchanged: c.Seen, Parents: true, Metadata: mirror.Own()}
+}
+
+// put makes a file of the bodies of its frames.
+func (c *call) put() (any, error) {
+	content := &bodies{c.channel, c.body}
+	if c.Tx == "" {
+		return c.client.PutFrom(c.ctx, c.path(), content, c.putOptions())
+	}
+	t, err := c.transaction()
+	if err != nil {
+		return nil, err
+	}
+	return 0, t.put(c.client, c.path(), content, c.putOptions())
+}
+
+// putMany makes a file of each frame between its first and its last, many at a time. It stops at the first failure,
+// but waits for the writes that are under way. One of those that ends in doubt says more than any refusal.
+func (c *call) putMany() (any, error) {
+	var (
+		room    = semaphore.NewWeighted(manyBytes)
+		options = c.putOptions()
+		writes  sync.WaitGroup
+		mu      sync.Mutex
+		newest  uint64
+		failure error
+	)
+	record := func(version uint64, err error) (ok bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		newest = max(newest, version)
+		if failure == nil || errors.Is(err, client.ErrUnknown) {
+			failure = err
+		}
+		return failure == nil
+	}
+	for {
+		r, err := c.next()
+		if !record(0, err) || !r.More {
+			break
+		}
+		weight := int64(max(len(r.body), manyLeast))
+		if !record(0, room.Acquire(c.ctx, weight)) {
+			break
+		}
+		writes.Go(func() {
+			defer room.Release(weight)
+			record(c.client.Put(c.ctx, string(r.Path), r.body, options))
+		})
+	}
+	writes.Wait()
+	return newest, failure
+}
+
+func (c *call) upload() (any, error) {
+	putter := mirror.Putter{Client: c.client, Replace: c.Replace, Progress: new(mirror.Progress)}
+	if _, err := os.Stat(string(c.To)); err != nil {
+		return nil, err
+	}
+	if err := c.makeParent(); err != nil {
+		return nil, err
+	}
+	err := putter.Tree(c.ctx, string(c.To), c.path())
+	return putter.Progress.Version.Load(), err
+}
+
+func (c *call) download() (any, error) {
+	getter := mirror.Getter{View: c.view(), Merge: c.Replace, Unfinished: c.Unfinished, Progress: new(mirror.Progress)}
+	err := getter.Tree(c.ctx, c.path(), string(c.To))
+	return getter.Progress.Version.Load(), err
+}
+
+// makeParent makes the directories that lead to the call's path, if they are missing.
+func (c *call) makeParent() error {
+	if err := api.CheckPath(c.path()); err != nil {
+		return err
+	}
+	if _, err := c.client.Stat(c.ctx, path.Dir(c.path())); !errors.Is(err, client.ErrNotFound) {
+		return nil
+	}
+	_, err := withParent(c.client.Begin(), c.Path).Commit(c.ctx)
+	return err
+}

@@ -1,0 +1,145 @@
+"""The calls that change the tree, alone or in a transaction."""
+
+from abc import ABC, abstractmethod
+from typing import IO, Any, Generic, TypeVar
+
+from ._bridge import MAX_BODY, Bridge
+from ._files import Stream, access, buffered
+from ._records import TreePath, Version, directory_text, number, path_text, version_text
+
+Result = TypeVar("Result")
+
+
+class Changes(ABC, Generic[Result]):
+    """On a Client, each call commits and returns its version. In a Transaction it returns None.
+
+    Whatever is removed or replaced goes to the trash. The directories that lead to a new file, a copy or the
+    destination of a move are made as needed. `seen` refuses a change, with ConflictError, if anything at or
+    beneath the path has changed since that version.
+    """
+
+    _bridge: Bridge
+    _tx = ""
+
+    @abstractmethod
+    def _result(self, version: int) -> Result: ...
+
+    def _change(self, op: str, **arguments: Any) -> Result:
+        return self._result(self._bridge.ask(op, tx=self._tx, commits=not self._tx, **arguments))
+
+    def _stream(self, path: str, replace: bool, seen: int | None = None) -> Stream:
+        return Stream(self._bridge, path, tx=self._tx, replace=replace, seen=seen)
+
+    def write_bytes(
+        self, path: TreePath, data: bytes | bytearray | memoryview, *, replace: bool = True, seen: int | None = None
+    ) -> Result:
+        """Makes a file, which appears whole or not at all."""
+        view = memoryview(data).cast("B")
+        if len(view) <= MAX_BODY:
+            return self._change("put", body=view, path=path_text(path), replace=replace, seen=number(seen))
+        with self._stream(path_text(path), replace, number(seen)) as stream:
+            stream.write(view)
+            stream.save()
+        return self._result(stream.version)
+
+    def write_text(self, path: TreePath, text: str, *, replace: bool = True, seen: int | None = None) -> Result:
+        """Is `write_bytes` of the text in UTF-8."""
+        return self.write_bytes(path, text.encode(), replace=replace, seen=seen)
+
+    def mkdir(self, path: TreePath, *, parents: bool = False, exist_ok: bool = False) -> Result:
+        """Makes a directory. `exist_ok` implies `parents`, as in `mkdir -p`."""
+        return self._change("mkdir", path=directory_text(path), parents=parents, replace=exist_ok)
+
+    def symlink(self, target: str, path: TreePath, *, replace: bool = False) -> Result:
+        return self._change("symlink", path=path_text(path), to=path_text(target), replace=replace)
+
+    def move(self, source: TreePath, to: TreePath, *, replace: bool = False) -> Result:
+        """Gives a file or directory a new full path, in one step at any size."""
+        return self._change("move", path=path_text(source), to=path_text(to), replace=replace)
+
+    def copy(self, source: TreePath, to: TreePath, *, at: Version | None = None, replace: bool = False) -> Result:
+        """Clones a file or directory, as it is or as it was at a version. No data is copied."""
+        version = "" if at is None else version_text(at)
+        return self._change("copy", path=directory_text(source), to=path_text(to), at=version, replace=replace)
+
+    def remove(self, path: TreePath, *, seen: int | None = None, force: bool = False) -> Result:
+        """Removes a file or symlink; with `force`, even one that is being written."""
+        return self._change("remove", path=path_text(path), seen=number(seen), force=force)
+
+    def rmdir(self, path: TreePath) -> Result:
+        """Removes an empty directory."""
+        return self._change("rmdir", path=directory_text(path))
+
+    def remove_tree(self, path: TreePath, *, seen: int | None = None, force: bool = False) -> Result:
+        """Removes a directory with all that is in it.
+
+        Without `seen` or `force` it looks first, removes only what it saw, and raises ConflictError if the
+        directory, or something in it, was moved there during the last minute.
+        """
+        return self._change("remove_tree", path=path_text(path), seen=number(seen), force=force)
+
+    def create_version(self, name: str, *, version: int | None = None) -> Result:
+        """Keeps the tree under a name: as this change leaves it, or as it was in an earlier version."""
+        return self._change("name", name=name, version=number(version))
+
+    def release_version(self, name: str) -> Result:
+        return self._change("release", name=name)
+
+
+class Transaction(Changes[None]):
+    """Changes that take effect in order and in one version, or not at all. A `with` block commits at its end."""
+
+    version: int | None = None
+    """The version that it made, once it is committed."""
+
+    def __init__(self, bridge: Bridge) -> None:
+        self._bridge = bridge
+        self._streams: list[Stream] = []
+        self._channel = bridge.take()
+        self._tx = self._channel.ask("begin")
+        self._ended = False
+
+    def __enter__(self) -> "Transaction":
+        return self
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        if kind or self._ended:
+            self.discard()
+        else:
+            self.commit()
+
+    def _result(self, version: int) -> None:
+        if self._ended:
+            raise ValueError("the transaction has ended")
+
+    def _stream(self, path: str, replace: bool, seen: int | None = None) -> Stream:
+        stream = super()._stream(path, replace, seen)
+        self._streams.append(stream)
+        return stream
+
+    def open(self, path: TreePath, mode: str = "w", encoding: str | None = None, **text: str | None) -> IO[Any]:
+        """Opens a new file, with the mode w or x. It joins the transaction when it is closed."""
+        if access(mode) not in ("w", "x"):
+            raise ValueError(f"a transaction opens files only with the mode w or x, and not {mode!r}")
+        return buffered(self._stream(path_text(path), "w" in mode), mode, encoding=encoding or "utf-8", **text)
+
+    def require_unchanged(self, path: TreePath, seen: int) -> None:
+        """Fails the transaction if anything at or beneath the path has changed since a version."""
+        self._change("guard", path=directory_text(path), version=number(seen))
+
+    def commit(self) -> int:
+        """Returns the version that has the changes."""
+        try:
+            self._result(0)
+            for stream in self._streams:
+                if not stream.closed:
+                    raise ValueError(f"{stream.name} is still open, so nothing was committed")
+            self.version = int(self._channel.ask("commit", commits=True))
+            return self.version
+        finally:
+            self.discard()
+
+    def discard(self) -> None:
+        """Ends the transaction, and drops its changes unless they are committed."""
+        self._ended = True
+        self._channel.close()

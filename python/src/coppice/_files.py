@@ -1,0 +1,203 @@
+"""File objects. Each holds a channel, at whose other end the SDK has the file open."""
+
+import errno
+import io
+import os
+import warnings
+from typing import IO, TYPE_CHECKING, Any, cast
+
+from ._bridge import MAX_BODY, PIECE, Bridge
+
+if TYPE_CHECKING:
+    from _typeshed import ReadableBuffer, WriteableBuffer
+
+_BUFFER = 64 << 10  # This is the unit in which the SDK fetches and checks. It reads ahead by itself.
+_MAX_FILE = 1 << 50
+
+
+class RawFile(io.RawIOBase):
+    """A file whose changes are saved only by `save`. Closing it drops any others."""
+
+    def __init__(self, bridge: Bridge, path: str, mode: str) -> None:
+        self.name, self.mode = path, mode + "b"
+        self.size = 0
+        self._offset = 0
+        self._bridge = bridge
+        self._channel = bridge.take()
+
+    def tell(self) -> int:
+        return self._offset
+
+    def save(self) -> None:
+        raise io.UnsupportedOperation("not writable")
+
+    def holds_changes(self) -> bool:
+        """In a forked process it does not, since they are the parent's."""
+        return self.writable() and not self._channel.closed
+
+    def close(self) -> None:
+        if hasattr(self, "_channel"):
+            self._channel.close()
+        super().close()
+
+
+class Stream(RawFile):
+    """A new file that is written from start to end, and appears when it is saved."""
+
+    def __init__(self, bridge: Bridge, path: str, **arguments: Any) -> None:
+        super().__init__(bridge, path, "w")
+        self.version = 0
+        self._commits = not arguments["tx"]
+        self._channel.send("put", path=path, more=True, **arguments)
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: "ReadableBuffer") -> int:
+        view = memoryview(data).cast("B")
+        for start in range(0, len(view), PIECE):
+            self._channel.send("", view[start : start + PIECE], more=True)
+        self.size = self._offset = self._offset + len(view)
+        return len(view)
+
+    def save(self) -> None:
+        self.version = self._channel.ask("", commits=self._commits)
+
+
+class _Seekable(RawFile):
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        starts = {os.SEEK_SET: 0, os.SEEK_CUR: self._offset, os.SEEK_END: self.size}
+        if whence not in starts or not 0 <= starts[whence] + offset <= _MAX_FILE:
+            raise OSError(errno.EINVAL, "there is no such offset", self.name)
+        self._offset = starts[whence] + offset
+        return self._offset
+
+    def readinto(self, buffer: "WriteableBuffer") -> int:
+        view = memoryview(buffer).cast("B")
+        self._channel.send("read", offset=self._offset, end=self._offset + len(view))
+        count: int = self._channel.receive(into=view).result
+        self._offset += count
+        return count
+
+    def readall(self) -> bytes:
+        return b"".join(iter(lambda: self.read(min(MAX_BODY, max(0, self.size - self._offset))), b""))
+
+
+class Reader(_Seekable):
+    """A file as it was at one version, whatever happens to its path later."""
+
+    def __init__(self, bridge: Bridge, path: str, at: str, unfinished: bool) -> None:
+        super().__init__(bridge, path, "r")
+        self.size, self._version = self._channel.ask("open", path=path, at=at, unfinished=unfinished)
+
+    def readinto(self, buffer: "WriteableBuffer") -> int:
+        if self._channel.closed:  # It was lost to a fork or an interrupt, or with the child.
+            channel = self._bridge.take()
+            channel.ask("open", path=self.name, at=str(self._version), unfinished=True)
+            self._channel = channel
+        return super().readinto(buffer)
+
+
+class Editor(_Seekable):
+    """A file that is changed in place, or appended to."""
+
+    def __init__(self, bridge: Bridge, path: str, mode: str) -> None:
+        super().__init__(bridge, path, mode)
+        self._appends = mode.startswith("a")
+        self.size = self._channel.ask("edit", path=path, parents=self._appends)
+        self._offset = self.size if self._appends else 0
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: "ReadableBuffer") -> int:
+        piece = memoryview(data).cast("B")[:MAX_BODY]
+        self.size = self._channel.ask("append" if self._appends else "write", piece, offset=self._offset)
+        self._offset = self.size if self._appends else self._offset + len(piece)
+        return len(piece)
+
+    def truncate(self, size: int | None = None) -> int:
+        self.size = self._channel.ask("truncate", offset=self._offset if size is None else size)
+        return self.size
+
+    def save(self) -> None:
+        self._channel.ask("save", commits=True)
+
+
+class _Saving(io.IOBase):
+    """Saves a file when it is closed on purpose. One that is dropped, or left by an exception, may be only a part."""
+
+    file: RawFile
+
+    @property
+    def size(self) -> int:
+        return self.file.size
+
+    def close(self) -> None:
+        try:
+            if not self.closed and self.writable():
+                self.flush()
+                self.file.save()
+        finally:
+            self.discard()
+
+    def discard(self) -> None:
+        """Closes the file without saving it."""
+        self.file.close()
+
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        if kind:
+            self.discard()
+        self.close()
+
+    def __del__(self) -> None:
+        lost = self.file.holds_changes()
+        self.discard()
+        if lost:
+            warnings.warn(f"{self.file.name} was never closed, so it was not saved", RuntimeWarning, stacklevel=2)
+
+
+class _BufferedReader(_Saving, io.BufferedReader):
+    pass
+
+
+class _BufferedWriter(_Saving, io.BufferedWriter):
+    pass
+
+
+class _BufferedRandom(_Saving, io.BufferedRandom):
+    pass
+
+
+class _Text(_Saving, io.TextIOWrapper):
+    pass
+
+
+def access(mode: str) -> str:
+    """Returns a mode without its letter for bytes or text."""
+    rest = mode.replace("b" if "b" in mode else "t", "", 1)
+    if rest not in ("r", "w", "x", "a", "a+", "r+"):
+        raise ValueError(f"the mode must be r, w, x, a, a+ or r+, with b for bytes, and not {mode!r}")
+    return rest
+
+
+def buffered(raw: RawFile, mode: str, **text: Any) -> IO[Any]:
+    kind = _BufferedReader if not raw.writable() else _BufferedRandom if raw.seekable() else _BufferedWriter
+    binary = kind(raw, _BUFFER if raw.seekable() else PIECE)
+    binary.file = raw
+    if "b" in mode:
+        return cast(IO[Any], binary)
+    lines = _Text.__new__(_Text)
+    lines.file = raw  # It is needed even if the encoding is refused.
+    try:
+        io.TextIOWrapper.__init__(lines, binary, **text)
+    except BaseException:
+        raw.close()
+        raise
+    return lines

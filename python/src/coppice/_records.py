@@ -1,0 +1,143 @@
+"""What calls take and return, and its form on the wire."""
+
+import operator
+import posixpath
+from collections.abc import Generator
+from contextlib import closing
+from dataclasses import dataclass
+from datetime import datetime, timezone
+from pathlib import PurePosixPath
+from typing import TYPE_CHECKING, Any, Literal, TypeAlias, TypeVar
+
+from ._bridge import Answer, unescape
+
+if TYPE_CHECKING:
+    from ._path import Path
+
+TreePath: TypeAlias = "str | PurePosixPath | Path"
+Version: TypeAlias = int | str | datetime
+
+
+def path_text(path: TreePath) -> str:
+    if isinstance(path, str):
+        return path
+    if not hasattr(path, "as_posix"):
+        raise TypeError(f"a path must be a str or a path object, not {type(path).__name__}")
+    return path.as_posix()
+
+
+def directory_text(path: TreePath) -> str:
+    """Allows a last slash. Deletes do not, since it is what f"/runs/{name}" comes to if the name is empty."""
+    text = path_text(path)
+    return text.rstrip("/") or text
+
+
+def number(version: int | None) -> int | None:
+    """Checks a version's number. 0 is what one that was never filled in looks like."""
+    if version is not None and (isinstance(version, bool) or not 0 < operator.index(version) < 1 << 63):
+        raise ValueError(f"versions are numbered from 1, so there is no version {version}")
+    return version
+
+
+def version_text(version: Version) -> str:
+    if isinstance(version, datetime):
+        return "@" + version.astimezone().isoformat()
+    if version is None or version == "":
+        raise ValueError("a version must be a number, a name or a time")
+    return version if isinstance(version, str) else str(number(version))
+
+
+@dataclass(frozen=True, slots=True)
+class Entry:
+    """A file, directory or symlink. A directory's size, files and directories are the totals beneath it."""
+
+    path: str
+    kind: Literal["file", "directory", "symlink"]
+    size: int
+    files: int
+    directories: int
+    mode: int
+    mtime_ns: int
+    target: str
+    unfinished: bool
+    changed: int
+    """The version that last changed it, or anything beneath it."""
+    version: int
+    """The version at which it was seen, which is what `seen` takes."""
+
+    @property
+    def name(self) -> str:
+        return posixpath.basename(self.path)
+
+    @property
+    def mtime(self) -> datetime:
+        return datetime.fromtimestamp(self.mtime_ns / 1e9, timezone.utc)
+
+
+@dataclass(frozen=True, slots=True)
+class Difference:
+    """An entry that differs between two versions. A directory that is in only one of them is one difference."""
+
+    path: str
+    before: Entry | None
+    after: Entry | None
+
+
+@dataclass(frozen=True, slots=True)
+class Event:
+    """One change. `who` is the token's name, which is proven; the user and machine are as the client told them."""
+
+    version: int
+    time: datetime
+    type: Literal["put", "update", "remove", "move", "copy", "patch"]
+    path: str
+    source: str
+    """Where a move or a copy came from."""
+    who: str
+    user: str
+    machine: str
+
+
+@dataclass(frozen=True, slots=True)
+class NamedVersion:
+    """A version that is kept until its name is released."""
+
+    name: str
+    version: int
+    time: datetime
+    who: str
+
+
+@dataclass(frozen=True, slots=True)
+class TrashItem:
+    """Something that was removed or replaced, and can still be restored."""
+
+    id: str
+    path: str
+    version: int
+    time: datetime
+    replaced: bool
+    who: str
+    user: str
+    machine: str
+    entry: Entry
+
+
+Record = TypeVar("Record")
+
+
+def decode(kind: type[Record], fields: dict[str, Any]) -> Record:
+    for key in fields.keys() & {"path", "name", "source", "target"}:
+        fields[key] = unescape(fields[key])
+    for key in fields.keys() & {"entry", "before", "after"}:
+        fields[key] = fields[key] and decode(Entry, fields[key])
+    if "time_ms" in fields:
+        fields["time"] = datetime.fromtimestamp(fields.pop("time_ms") / 1e3, timezone.utc)
+    return kind(**fields)
+
+
+def records(kind: type[Record], pages: Generator[Answer, None, None]) -> Generator[Record, None, None]:
+    with closing(pages):
+        for page in pages:
+            for fields in page.result or ():
+                yield decode(kind, fields)

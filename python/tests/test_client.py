@@ -1,0 +1,247 @@
+"""The client's own calls, and its life under threads, forks and signals."""
+
+import errno
+import gc
+import itertools
+import multiprocessing
+import os
+import pickle
+import random
+import signal
+import socket
+import subprocess
+import sys
+import zipfile
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import coppice
+from coppice import Client
+from coppice._bridge import Channel
+
+LARGE = random.Random(1).randbytes(9 << 20)
+
+
+def test_a_run_is_published_named_deleted_and_brought_back(tree: Client, top: str, name: str) -> None:
+    run = f"{top}/run"
+    events = tree.watch(run)
+    tree.write_many({f"{top}/draft/{i // 100}/{i}": b"%d" % i for i in range(10_000)})
+    published = tree.move(f"{top}/draft", run)
+    named = tree.create_version(name)
+    assert [v.version for v in tree.versions() if v.name == name] == [named]
+    removed = tree.remove_tree(run, seen=published)
+    assert [(e.type, e.version) for e in itertools.islice(events, 2)] == [("move", published), ("remove", removed)]
+    assert [(d.path, d.after) for d in tree.diff(name, path=run)] == [(run, None)]
+    assert tree.at(name).read_text(f"{run}/99/9999") == "9999"
+
+    (item,) = tree.trash(f"{run}/0/0")
+    assert (item.path, item.who, item.entry.files) == (run, "admin", 10_000)
+    tree.undelete(item, f"{top}/again")
+    tree.restore(run, name)
+    tree.release_version(name)
+    assert sum(entry.kind == "file" for entry in tree.walk(top)) == 20_000
+    tree.remove(f"{run}/0/7")
+    tree.undelete(f"{run}/0/7")
+    assert tree.read_text(f"{run}/0/7") == "7"
+
+
+REFUSALS: list[tuple[type[Exception], str, Callable[[Client, str], object]]] = [
+    (FileNotFoundError, "missing", lambda t, d: t.open(f"{d}/missing")),
+    (FileNotFoundError, "missing", lambda t, d: t.open(f"{d}/missing", "r+")),
+    (FileNotFoundError, "missing", lambda t, d: t.mkdir(f"{d}/missing/child")),
+    (FileNotFoundError, "missing", lambda t, d: t.move(f"{d}/missing", f"{d}/new/place")),
+    (FileNotFoundError, "missing", lambda t, d: t.upload("missing", f"{d}/new/place")),
+    (FileNotFoundError, "no version", lambda t, d: t.at("mistyped").exists(d)),
+    (FileExistsError, "file", lambda t, d: t.open(f"{d}/file", "x")),
+    (FileExistsError, "file", lambda t, d: t.write_bytes(f"{d}/file", LARGE, replace=False)),
+    (FileExistsError, "file", lambda t, d: t.write_many([(f"{d}/file", b"x")] * 20_000, replace=False)),
+    (FileExistsError, "exists", lambda t, d: t.mkdir(d, parents=True)),
+    (IsADirectoryError, "directory", lambda t, d: t.open(d, "w")),
+    (IsADirectoryError, "directory", lambda t, d: t.remove(d)),
+    (NotADirectoryError, "file", lambda t, d: t.listdir(f"{d}/file")),
+    (OSError, "not empty", lambda t, d: t.rmdir(d)),
+    (OSError, "cycle", lambda t, d: t.move(d, f"{d}/inside")),
+    (OSError, "cannot be changed", lambda t, d: (t.at(t.version()) / d / "file").unlink()),
+    (coppice.ConflictError, "precondition", lambda t, d: t.remove_tree(d, seen=1)),
+    (coppice.ConflictError, "precondition", lambda t, d: t.write_text(f"{d}/file", "", seen=1)),
+    (ValueError, "from 1", lambda t, d: t.remove_tree(d, seen=0)),
+    (ValueError, "empty", lambda t, d: t.remove_tree(f"{d}/")),
+    (ValueError, "start with /", lambda t, d: t.write_text("relative", "")),
+    (ValueError, "a number, a name", lambda t, d: t.at("")),
+    (ValueError, "mode", lambda t, d: t.open(f"{d}/file", "rw")),
+    (ValueError, "force", lambda t, d: t.remove_tree(d, force="no")),  # type: ignore[arg-type]
+    (LookupError, "encoding", lambda t, d: t.open(f"{d}/file", "w", encoding="none")),
+    (TypeError, "NoneType", lambda t, d: t.remove_tree(None)),  # type: ignore[arg-type]
+    (PermissionError, "denied", lambda t, d: Client(token="wrong")),
+    (ValueError, "HOST:PORT", lambda t, d: Client("")),
+]
+
+
+@pytest.mark.parametrize(("kind", "words", "call"), REFUSALS)
+def test_a_refusal_changes_nothing(
+    tree: Client, top: str, kind: type[Exception], words: str, call: Callable[[Client, str], object]
+) -> None:
+    version = tree.write_text(f"{top}/file", "kept")
+    with pytest.raises(kind, match=words):
+        call(tree, top)
+    assert tree.stat(top).changed == version
+
+
+def test_a_server_that_never_answers_is_unavailable() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as silent, pytest.raises(coppice.UnavailableError):
+        Client(f"127.0.0.1:{silent.getsockname()[1]}", timeout=0.2)
+
+
+def test_files_stream_seek_and_change_in_place(tree: Client, top: str) -> None:
+    path = f"{top}/large"
+    with tree.open(path, "wb") as file:
+        file.write(LARGE)
+        assert not tree.exists(path)
+    with tree.open(path, "rb") as old:
+        with tree.open(path, "r+b") as file:
+            file.seek(3)
+            file.write(b"changed")
+            file.truncate(12)
+        with tree.open(path, "a") as file:
+            file.write("end")
+        assert tree.read_bytes(path) == LARGE[:3] + b"changed" + LARGE[10:12] + b"end"
+        assert [tree.read_bytes(path, *ends) for ends in [(-3, None), (3, -5), (99, 100)]] == [b"end", b"changed", b""]
+        old.seek(-10, os.SEEK_END)
+        assert old.read(20) == LARGE[-10:]
+        old.seek(0)
+        assert old.read() == LARGE
+    with tree.open(f"{top}/a.zip", "wb") as file, zipfile.ZipFile(file, "w") as archive:
+        archive.writestr("inner", "text")
+    with tree.open(f"{top}/a.zip", "rb") as file:
+        assert zipfile.ZipFile(file).read("inner") == b"text"
+
+
+@pytest.mark.parametrize("mode", ["w", "wb", "a", "r+b"])
+def test_only_a_deliberate_close_saves(tree: Client, top: str, mode: str) -> None:
+    path, part = f"{top}/file", b"part" if "b" in mode else "part"
+    tree.write_text(path, "whole")
+    with suppress(ZeroDivisionError), tree.open(path, mode) as file:
+        file.write(part)
+        raise ZeroDivisionError
+    with pytest.warns(RuntimeWarning, match="never closed"):
+        tree.open(path, mode).write(part)
+    gc.collect()
+    assert tree.read_text(path) == "whole"
+
+
+def test_a_transaction_is_all_or_nothing(tree: Client, top: str) -> None:
+    def publish(seen: int) -> int | None:
+        with tree.transaction() as tx:
+            tx.require_unchanged(f"{top}/input", seen)
+            tx.write_bytes(f"{top}/draft/large", LARGE)
+            with tx.open(f"{top}/draft/notes") as file:
+                file.write("done")
+            tx.move(f"{top}/draft", f"{top}/run")
+            tx.symlink("run", f"{top}/latest")
+        return tx.version
+
+    first = tree.write_text(f"{top}/input", "one")
+    second = tree.write_text(f"{top}/input", "two")
+    with pytest.raises(coppice.ConflictError):
+        publish(first)
+    unclosed = tree.transaction()
+    with pytest.raises(ValueError, match="still open"), unclosed.open(f"{top}/part"):
+        unclosed.commit()
+    with pytest.raises(ValueError, match="has ended"):
+        unclosed.mkdir(f"{top}/late")
+    assert tree.transaction().commit() >= second
+    assert tree.listdir(top) == ["input"]
+    assert publish(second) == tree.stat(f"{top}/run/large").changed == tree.stat(f"{top}/latest").changed
+    assert tree.read_bytes(f"{top}/run/large") == LARGE
+
+
+def test_paths_hold_any_name_and_go_to_disk_and_back(tree: Client, top: str, tmp_path: Path) -> None:
+    names = ["%41 ü+?#\n.txt", os.fsdecode(b"latin\xe9.txt"), "*"]
+    for name in names:
+        (tree / top / "run" / name).write_bytes(os.fsencode(name))
+    with tree.snapshot() as before:
+        (tree / top / "run").rename(f"{top}/moved")
+        before.download(f"{top}/run", tmp_path / "run")
+    tree.upload(tmp_path / "run", f"{top}/deep/back")
+    assert {p.name: p.read_bytes() for p in (tree / top / "deep/back").iterdir()} == {n: os.fsencode(n) for n in names}
+    assert len(list((tree / top).rglob("*.txt"))) == 4
+
+
+@pytest.mark.filterwarnings("ignore:.*multi-threaded")
+def test_threads_and_forks_share_a_client(tree: Client, top: str) -> None:
+    def work(who: str) -> None:
+        for i in range(3):
+            tree.write_text(f"{top}/{who}", f"{who} {i}")
+            assert tree.read_text(f"{top}/{who}") == f"{who} {i}"
+
+    def child(who: str) -> None:
+        assert reading.read() == LARGE[:200_000]
+        with pytest.raises(coppice.UnavailableError, match="forked"):
+            writing.close()
+        work(who)
+
+    tree.write_bytes(f"{top}/input", LARGE[:200_000])
+    with (
+        tree.open(f"{top}/input", "rb") as reading,
+        tree.open(f"{top}/output", "w") as writing,
+        ThreadPoolExecutor(32) as pool,
+    ):
+        tree.remove(f"{top}/input")
+        writing.write("once")
+        threads = pool.map(work, [f"thread{i}" for i in range(64)])
+        children = [multiprocessing.get_context("fork").Process(target=child, args=[f"child{i}"]) for i in range(3)]
+        for process in children:
+            process.start()
+        for process in children:
+            process.join()
+        assert [process.exitcode for process in children] == [0, 0, 0]
+        assert len(list(threads)) == 64
+        assert reading.read() == LARGE[:200_000]
+    assert pickle.loads(pickle.dumps(tree)).read_text(f"{top}/output") == "once"
+
+
+def test_the_death_of_the_child_leaves_only_a_write_in_doubt(top: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    send = Channel.send
+
+    def send_to_the_dying(channel: Channel, *args: Any, **kwargs: Any) -> None:
+        channel.process.send_signal(signal.SIGSTOP)
+        os.waitpid(channel.process.pid, os.WUNTRACED)
+        send(channel, *args, **kwargs)
+        channel.process.kill()
+        channel.process.wait()
+
+    with Client() as tree:
+        with monkeypatch.context() as patch:
+            patch.setattr(Channel, "send", send_to_the_dying)
+            with pytest.raises(coppice.OutcomeUnknownError):
+                tree.mkdir(f"{top}/in-doubt")
+            with pytest.raises(coppice.UnavailableError) as failure:
+                tree.exists(top)
+        assert failure.value.errno == errno.EPIPE
+        assert tree.exists(top)
+
+
+def test_an_interrupt_ends_one_call_and_a_crash_saves_nothing(tree: Client, top: str) -> None:
+    script = f"""
+import os, signal, threading, coppice
+signal.signal(signal.SIGINT, signal.default_int_handler)
+tree = coppice.Client()
+events = tree.watch("{top}")
+try:
+    threading.Timer(0.1, os.killpg, [0, signal.SIGINT]).start()
+    next(events)
+except KeyboardInterrupt:
+    tree.write_text("{top}/after", "")
+file = tree.open("{top}/part", "wb")
+file.write(bytes(3 << 20))
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+    # The bridge shares standard error, so this returns only once that has ended too.
+    ended = subprocess.run([sys.executable, "-c", script], stderr=subprocess.PIPE, start_new_session=True, timeout=120)
+    assert (ended.returncode, ended.stderr) == (-signal.SIGKILL, b"")
+    assert tree.listdir(top) == ["after"]

@@ -1,0 +1,109 @@
+"""fsspec's own suite, and the libraries that stand on fsspec."""
+
+import errno
+from typing import Any
+
+import dask.array
+import fsspec
+import numpy
+import pandas
+import pyarrow.dataset
+import pyarrow.parquet
+import pytest
+import zarr
+from fsspec.tests import abstract
+
+import coppice
+
+
+class TestAbstract(
+    abstract.AbstractFixtures,  # type: ignore[misc]
+    abstract.AbstractCopyTests,  # type: ignore[misc]
+    abstract.AbstractGetTests,  # type: ignore[misc]
+    abstract.AbstractPutTests,  # type: ignore[misc]
+    abstract.AbstractOpenTests,  # type: ignore[misc]
+    abstract.AbstractPipeTests,  # type: ignore[misc]
+):
+    @pytest.fixture
+    def fs(self) -> Any:
+        return fsspec.filesystem("coppice", timeout=120)
+
+    @pytest.fixture
+    def fs_path(self, top: str) -> str:
+        return top
+
+
+def test_tables_outlast_their_files(tree: coppice.Client, top: str, name: str) -> None:
+    fs = fsspec.filesystem("coppice")
+    frame = pandas.DataFrame({"depth": numpy.random.default_rng(1).random(30_000), "lane": [1, 2, 3] * 10_000})
+    frame.to_parquet(f"coppice://{top}/run/table.parquet")
+    frame.to_csv(f"coppice://{top}/run/table.csv.gz", index=False)
+    pyarrow.parquet.write_to_dataset(pyarrow.table(frame), f"{top}/run/lanes", ["lane"], filesystem=fs)
+
+    def check(run: str) -> None:
+        pandas.testing.assert_frame_equal(pandas.read_parquet(f"coppice://{run}/table.parquet"), frame)
+        pandas.testing.assert_frame_equal(pandas.read_csv(f"coppice://{run}/table.csv.gz"), frame)
+        lanes = pyarrow.dataset.dataset(f"{run}/lanes", filesystem=fs, partitioning="hive")
+        assert sorted(lanes.to_table()["depth"].to_pylist()) == sorted(frame["depth"])
+
+    check(f"{top}/run")
+    tree.create_version(name)
+    fs.rm(f"{top}/run", recursive=True)
+    assert fs.ls(top) == []
+    check(f"{name}@{top}/run")
+
+
+@pytest.mark.filterwarnings("ignore:.*asynchronous")
+def test_arrays_outlast_their_files(tree: coppice.Client, top: str, name: str) -> None:
+    values = numpy.random.default_rng(2).random((400, 400))
+    zarr.create_array(f"coppice://{top}/by-zarr", data=values, chunks=(100, 100))
+    dask.array.from_array(values, chunks=200).to_zarr(f"coppice://{top}/by-dask")
+    tree.create_version(name)
+    tree.remove_tree(top)
+    assert numpy.array_equal(zarr.open_array(f"coppice://{name}@{top}/by-dask", mode="r")[:], values)
+    lazy = dask.array.from_zarr(f"coppice://{top}/by-zarr", storage_options={"at": name})
+    assert numpy.array_equal(lazy.compute(scheduler="processes", num_workers=2), values)
+
+
+def test_a_version_is_read_and_never_written(tree: coppice.Client, top: str) -> None:
+    fs = fsspec.filesystem("coppice")
+    old = f"{tree.write_text(f'{top}/a.txt', 'old')}@{top}"
+    fs.pipe({f"{top}/a.txt": b"new", f"{top}/b.txt": b"other"})
+    assert fs.cat(f"coppice://{old}/*.txt") == {f"{old}/a.txt": b"old"}
+    for change in (fs.rm, fs.touch, fs.mkdir, lambda path: fs.mv(path, f"{top}/c")):
+        with pytest.raises(OSError, match="cannot be changed") as refusal:
+            change(f"{old}/a.txt")
+        assert refusal.value.errno == errno.EROFS
+    fs.cp(f"{old}/a.txt", f"{top}/b.txt")
+    assert fs.cat(top, recursive=True) == {f"{top}/a.txt": b"new", f"{top}/b.txt": b"old"}
+    with pytest.raises(FileNotFoundError, match="no version"):
+        fs.exists(f"mistyped@{top}")
+    with pytest.raises(TypeError, match="version"):
+        fsspec.filesystem("coppice", version="not the option's name")
+
+
+def test_a_transaction_is_one_version(tree: coppice.Client, top: str) -> None:
+    fs = fsspec.filesystem("coppice")
+    with fs.transaction:
+        fs.pipe(f"{top}/a", b"a")
+        with fs.open(f"{top}/b", "w") as file:
+            file.write("b")
+        assert fs.ls(top) == []
+    assert tree.stat(f"{top}/a").changed == tree.stat(f"{top}/b").changed
+    with pytest.raises(FileExistsError), fs.transaction:
+        fs.pipe({f"{top}/c": b"c", f"{top}/a": b"again"}, mode="create")
+    fs.pipe(f"{top}/d", b"d")
+    assert tree.listdir(top) == ["a", "b", "d"]
+
+
+def test_moves_and_the_guarded_delete(tree: coppice.Client, top: str) -> None:
+    fs = fsspec.filesystem("coppice")
+    fs.pipe({f"{top}/run/a.txt": b"a", f"{top}/run/b.txt": b"b"})
+    fs.mv(f"{top}/run/*.txt", f"{top}/run/texts")
+    fs.mv(f"{top}/run", f"{top}/archive/")
+    assert fs.find(top) == [f"{top}/archive/run/texts/a.txt", f"{top}/archive/run/texts/b.txt"]
+    assert list(tree.trash(top)) == []
+    with pytest.raises(coppice.ConflictError, match="was moved there"):
+        fs.rm(f"{top}/archive", recursive=True)
+    fs.rm(f"{top}/archive/**", recursive=True, force=True)
+    assert fs.find(top) == []
