@@ -5,7 +5,7 @@ import posixpath
 from collections.abc import Generator
 from contextlib import closing
 from dataclasses import dataclass
-from datetime import datetime, timezone
+from datetime import UTC, datetime
 from pathlib import PurePosixPath
 from typing import TYPE_CHECKING, Any, Literal, TypeAlias, TypeVar
 
@@ -71,7 +71,7 @@ class Entry:
 
     @property
     def mtime(self) -> datetime:
-        return datetime.fromtimestamp(self.mtime_ns / 1e9, timezone.utc)
+        return datetime.fromtimestamp(self.mtime_ns / 1e9, UTC)
 
 
 @dataclass(frozen=True, slots=True)
@@ -132,7 +132,7 @@ def decode(kind: type[Record], fields: dict[str, Any]) -> Record:
     for key in fields.keys() & {"entry", "before", "after"}:
         fields[key] = fields[key] and decode(Entry, fields[key])
     if "time_ms" in fields:
-        fields["time"] = datetime.fromtimestamp(fields.pop("time_ms") / 1e3, timezone.utc)
+        fields["time"] = datetime.fromtimestamp(fields.pop("time_ms") / 1e3, UTC)
     return kind(**fields)
 
 
