@@ -84,6 +84,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **Ways in**
 
+- [python.md](python.md): a Python client that drives the Go SDK in a child process
 - [mount-redesign.md](mount-redesign.md): why the mount was written again; what a FUSE request costs; what one kernel inode stands for
 - [read-leases.md](read-leases.md): why the kernel keeps no names; leases on paths; a move under 4,000 holders
 - [ask-the-holder.md](ask-the-holder.md): how a server learns that a file has just been closed
