@@ -1,5 +1,5 @@
 // Package formats_test opens trees that earlier releases stored. Each was made by testdata/make-tree, and comes with
-// what that release answered to commands that read it. Every new format adds a tree from the last release before it.
+// what that release answered to commands that read it. Every format has a tree.
 package formats_test
 
 import (
@@ -40,9 +40,9 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func TestEveryOlderFormatOpensWhole(t *testing.T) {
+func TestEveryFormatOpensWhole(t *testing.T) {
 	t.Parallel()
-	for format := 3; format < commitlog.Format; format++ {
+	for format := 3; format <= commitlog.Format; format++ {
 		t.Run(fmt.Sprint(format), func(t *testing.T) {
 			t.Parallel()
 			tr := unpack(t, format, "tree")
@@ -50,9 +50,11 @@ func TestEveryOlderFormatOpensWhole(t *testing.T) {
 			tr.wantAnswers("answers")
 			tr.exits(0, "get", "-r", "/many", filepath.Join(tr.dir, "many"))
 			tr.exits(0, "fsck", "--data")
-			tr.exits(5, "mkdir", "/new")
-			tr.exits(5, "gc")
-			tr.wantNothingWritten()
+			if format < commitlog.Format {
+				tr.exits(5, "mkdir", "/new")
+				tr.exits(5, "gc")
+				tr.wantNothingWritten()
+			}
 			before := tr.entries()
 
 			tr.exits(0, "upgrade")
@@ -72,14 +74,28 @@ func TestEveryOlderFormatOpensWhole(t *testing.T) {
 	}
 }
 
-func TestABackupOfFormat5IsRestored(t *testing.T) {
-	t.Parallel()
-	unpack(t, 5, "restored").bringBack("answers-of-backup", "backup", "restore", "s3://coppice/vault", "--settle=1ms")
+// sinceFormat5 runs a test for each format whose archive has a backup and a kept save.
+func sinceFormat5(t *testing.T, test func(t *testing.T, format int)) {
+	for format := 5; format <= commitlog.Format; format++ {
+		t.Run(fmt.Sprint(format), func(t *testing.T) {
+			t.Parallel()
+			test(t, format)
+		})
+	}
 }
 
-func TestATreeOfFormat5IsRecovered(t *testing.T) {
+func TestAStoredBackupIsRestored(t *testing.T) {
 	t.Parallel()
-	unpack(t, 5, "tree").bringBack("answers", "recover", "--settle=5s")
+	sinceFormat5(t, func(t *testing.T, format int) {
+		unpack(t, format, "restored").bringBack("answers-of-backup", "backup", "restore", "s3://coppice/vault", "--settle=1ms")
+	})
+}
+
+func TestAStoredTreeIsRecovered(t *testing.T) {
+	t.Parallel()
+	sinceFormat5(t, func(t *testing.T, format int) {
+		unpack(t, format, "tree").bringBack("answers", "recover", "--settle=5s")
+	})
 }
 
 // bringBack gives the blank server a tree by some command, and checks it.
@@ -94,9 +110,13 @@ func (tr tree) bringBack(answers string, command ...string) {
 	tr.use()
 }
 
-func TestAKeptSaveOfFormat5IsSaved(t *testing.T) {
+func TestAStoredKeptSaveIsSaved(t *testing.T) {
 	t.Parallel()
-	tr := unpack(t, 5, "tree")
+	sinceFormat5(t, resave)
+}
+
+func resave(t *testing.T, format int) {
+	tr := unpack(t, format, "tree")
 	tr.serve()
 	tr.exits(0, "upgrade")
 	before := tr.exits(0, "cat", "/first/tiny")
