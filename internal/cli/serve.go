@@ -32,6 +32,7 @@ type serveFlags struct {
 	tokenMiB         int64
 	gcMiB            int
 	diskCache        sizeValue
+	directDisk       bool
 	bucketReserve    sizeValue
 }
 
@@ -72,7 +73,9 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.IntVar(&f.gcMiB, "gc-rate", gc.DefaultRate>>20, "`MiB` a second that a check may read, and a collection move unless the writers need more; each 100 take about a core")
 	flags.Int64Var(&f.cacheMiB, "cache", 0, "`MiB` of blocks and packs to keep in memory (default: 1024 to 1536, or less if memory is short)")
 	flags.Int64Var(&f.handoverMiB, "handover-memory", server.DefaultHandover>>20, "`MiB` more for copies of fresh chunks, used only if the store hides new objects; 0 for none")
-	flags.Var(&f.diskCache, "disk-cache", "keep this much of what is read from the store in --data too, such as 20GiB")
+	flags.Var(&f.diskCache, "disk-cache", "keep up to this much of the tree's packs in --data, such as 20GiB; 0 for none (default: half of the room on that disk)")
+	flags.BoolVar(&f.directDisk, "disk-cache-direct", false, "read the disk cache past the kernel's cache, for a benchmark")
+	_ = flags.MarkHidden("disk-cache-direct")
 	f.bucketReserve = server.DefaultBucketReserve
 	flags.Var(&f.bucketReserve, "bucket-reserve", "keep this much room in the bucket, so that it can be emptied if it ever fills; 0 for none")
 	flags.BoolVar(&f.reserve, "reserve", false, "take twice --cache plus 5.5 GiB of memory now, and keep it (default: take memory as the load needs it)")
@@ -132,11 +135,9 @@ func (f *serveFlags) run(cmd *cobra.Command, adjust func(*server.NodeConfig)) (e
 	cfg.Store, cfg.Signer, cfg.OpenSource, cfg.Owns = s3, s3, s3.OpenSource, f.store.owns
 	cfg.Location = server.LocationOf(f.store.config)
 	cfg.StoreTime, cfg.Probe, cfg.HeadForeign = s3.Time, s3.Probe, s3.HeadForeign
-	if f.diskCache > 0 {
-		if cfg.DiskCache, err = diskcache.Open(filepath.Join(cfg.Dir, "cache"), int64(f.diskCache)); err != nil {
-			return err
-		}
-		defer cfg.DiskCache.Close()
+	if cfg.Dir != "" && (f.diskCache > 0 || !cmd.Flags().Changed("disk-cache")) {
+		disk := diskcache.Directory{Path: filepath.Join(cfg.Dir, "packs"), Direct: f.directDisk}
+		cfg.DiskCache = diskcache.New(disk, int64(f.diskCache))
 	}
 
 	f.size(cmd.Flags(), &cfg)

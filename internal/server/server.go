@@ -213,7 +213,7 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { s.checkStore(ctx, t, objstore.Retry(urgent)) })
 	wg.Go(func() { s.writeUntilStopped(ctx, t, bulk) })
 	wg.Go(func() { t.peers.Run(ctx, t.log.BlockStore.Receive) })
-	wg.Go(func() { s.cfg.DiskCache.Run(ctx) })
+	wg.Go(func() { t.log.BlockStore.FillDisk(ctx) })
 	wg.Go(func() { s.probeStore(ctx) })
 	wg.Go(func() { s.trackMembers(ctx) })
 	wg.Go(func() { s.handover.Run(ctx, s.cfg.HandoverFor) })

@@ -133,7 +133,8 @@ func (s *Server) Counters() map[string]uint64 {
 		counters["store_hides"] = 1
 	}
 	if disk := s.cfg.DiskCache; disk != nil {
-		counters["disk_cache_hits"], counters["disk_cache_failures"] = disk.Hits.Load(), disk.Failures.Load()
+		counters["disk_cache_hits"], counters["disk_cache_failures"] = disk.Reads.Load(), disk.Failures.Load()
+		counters["disk_cache_bytes"] = uint64(disk.Held())
 	}
 	t := s.tree.Load()
 	if t == nil {

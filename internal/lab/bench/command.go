@@ -45,7 +45,8 @@ const help = `Measure a cluster under a seeded workload, check every answer, and
            and one another's files, while analysts move, list, name, clone and delete runs
   lookups  the same, with 90% reads
   bigdir   creates of random names in one directory of 2 million entries
-  cold     lookups and creates spread evenly over 10 million entries, 10 times the caches
+  cold     lookups and creates spread evenly over 50 million entries, 20 times a server's
+           cache; the servers read their disks past the kernel's cache
   moves    moves of directories, some of them crossing
   writes   lab, with 90% writes
   history  lab, while 20 more analysts list runs in versions up to 15 s old
@@ -123,7 +124,7 @@ func (f *flags) define(cmd *cobra.Command) {
 	set.BoolVar(&f.pause, "pause-committer", false, "pause the committer halfway, for up to 10 s")
 	set.BoolVar(&f.restart, "restart-committer", false, "stop the committer halfway with SIGTERM, and start it again")
 	set.BoolVar(&f.killOther, "kill-other", false, "as --kill-committer, but a server that does not commit")
-	set.Uint64Var(&f.Entries, "entries", 0, "what the workload starts with: inputs (1 million), bigdir's (2) or cold's (10)")
+	set.Uint64Var(&f.Entries, "entries", 0, "what the workload starts with: inputs (1 million), bigdir's (2) or cold's (50)")
 	set.Uint64Var(&f.Preload, "preload", 0, "further entries to load first, which nobody touches")
 	set.IntVar(&f.LargeRun, "large-run", 100_000, "files in the busiest project's runs")
 	set.BoolVar(&f.bigRun, "big-run", false, "give the analysts a run of a million files to move, clone and delete")
@@ -165,8 +166,8 @@ func (f *flags) complete(cmd *cobra.Command, name string) {
 		f.WarmUp = coldWarmUp
 	}
 	if name == "cold" {
-		cacheMiB := max(cmp.Or(f.Entries, workload.ColdEntries)*leastEntryBytes/10>>20, 1)
-		f.cluster.ServerFlags = append([]string{fmt.Sprint("--cache=", cacheMiB)}, f.cluster.ServerFlags...)
+		cacheMiB := max(cmp.Or(f.Entries, workload.ColdEntries)*leastEntryBytes/20>>20, 1)
+		f.cluster.ServerFlags = append([]string{fmt.Sprint("--cache=", cacheMiB), "--disk-cache-direct"}, f.cluster.ServerFlags...)
 	}
 	started := time.Now()
 	f.Say = func(format string, args ...any) {

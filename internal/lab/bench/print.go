@@ -35,6 +35,9 @@ func (r *Report) String() string {
 		r.SwingsPerS, r.Collections, r.CPUUSPerOp, r.ServerRSSMiB)
 	line("", "the committer's loop is %.0f%% busy, and a follower's replay %.0f%%; %.1f%% of that is on one core",
 		100*r.CommitterBusy, 100*r.ReplayBusy, 100*r.SerialReplay)
+	if r.DiskReadsPerS > 0 {
+		line("disks", "%.0f reads/s", r.DiskReadsPerS)
+	}
 	if r.StorePutsPerS != nil {
 		line("store", "%.1f PUT/s (%.1f of metadata), %.1f GET/s, %.0f bytes of metadata a write; it holds %.0f MiB",
 			*r.StorePutsPerS, *r.MetadataPutsPerS, *r.StoreGetsPerS, *r.StoreBytesPerWrite, mib(*r.BucketBytes))

@@ -64,6 +64,7 @@ type Report struct {
 	SwingsPerS      float64 `json:"swings_per_s"`
 	Collections     int     `json:"collections"`
 	BlockReadsPerOp float64 `json:"block_reads_per_op"`
+	DiskReadsPerS   float64 `json:"disk_reads_per_s"`
 	CPUUSPerOp      float64 `json:"cpu_us_per_op"` // of all servers together
 	LoadCPUUSPerOp  float64 `json:"load_cpu_us_per_op"`
 	ServerRSSMiB    float64 `json:"server_rss_mib"` // the most that any one had
@@ -155,6 +156,7 @@ func (r *Report) measure(duration time.Duration, l load.Result, g *gauges) {
 	r.ReplayBusy = ratio(g.counted("replay_us"), 1e6*seconds*float64(r.Servers-1))
 	r.SerialWrites = ratio(g.counted("writes_serial"), g.counted("writes"))
 	r.SerialReplay = ratio(g.counted("changes_replayed_serially"), g.counted("changes_replayed"))
+	r.DiskReadsPerS = ratio(g.counted("disk_cache_hits"), seconds)
 	r.LoadCPUUSPerOp = ratio(float64((g.last.loadCPU - g.first.loadCPU).Microseconds()), ops)
 	if r.Via == string(workload.ViaMount) {
 		r.MountCPUUSPerOp = ratio(float64((g.last.frontendCPU - g.first.frontendCPU).Microseconds()), ops)

@@ -10,7 +10,7 @@ import (
 )
 
 // ColdEntries is what the cold workload starts with, unless told otherwise.
-const ColdEntries = 10_000_000
+const ColdEntries = 50_000_000
 
 // stock is the job of adding files evenly all over one input set, and looking others up.
 type stock struct {

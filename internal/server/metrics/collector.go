@@ -20,7 +20,7 @@ var totals = map[string]string{
 	"checkpoints":          "Checkpoints that this server has made.",
 	"checkpoints_failed":   "Checkpoints that this server has given up, and PUTs of their packs that it had to repeat.",
 	"block_reads":          "Reads of blocks that were not in memory.",
-	"disk_cache_hits":      "Blocks that the disk cache supplied.",
+	"disk_cache_hits":      "Reads that the disk cache answered.",
 	"disk_cache_failures":  "Writes to the disk cache that failed: its disk is full or broken.",
 	"peer_reads":           "Reads from other servers, of what the store did not show yet.",
 	"collections":          "Collections that freed data.",
@@ -66,6 +66,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	out.gauge("tail_fill", "The share of its bound that the tail takes. Writes are slowed from 0.75, and refused at 1.", s.GetCheckpoints().GetTailFill())
 	out.gauge("reply_cache_bytes", "The memory that the reply cache took when this server last committed.", float64(s.GetCounters()["reply_cache_bytes"]))
 	out.flag("store_hides", "1 if this server has lately seen the store hide a new object.", s.GetCounters()["store_hides"] == 1)
+	out.gauge("disk_cache_bytes", "About what the disk cache holds.", float64(s.GetCounters()["disk_cache_bytes"]))
 	out.gauge("handover_bytes", "The memory that copies of fresh chunks take.", float64(s.GetCounters()["handover_bytes"]))
 	out.gauge("damaged_blocks", "Damaged blocks that this server has met in the last hour.", float64(len(s.GetDamage())))
 	out.gauge("horizon_version", "Older versions are kept only if named or pinned.", float64(s.GetHorizon()))

@@ -76,6 +76,9 @@ type Store struct {
 	borrowing singleflight.Group
 	damage    damageLog
 	suspects  suspects
+	// storeReads counts the lookups that went to the store for each pack. Those in wanted wait to be copied to the disk.
+	storeReads lately[block.PackID, int]
+	wanted     chan block.PackID
 	// This is since when a pack has had one copy damaged, and the other missing.
 	awaited lately[block.PackID, time.Time]
 	missed  lately[block.PackID, time.Time] // This is since when the store has failed to show each pack. Zero means that it does again.
@@ -145,6 +148,8 @@ func New(ctx context.Context, cfg Config) *Store {
 		missed:     lately[block.PackID, time.Time]{bytes: maxMissed},
 		awaited:    lately[block.PackID, time.Time]{bytes: maxMissed},
 		suspects:   suspects{waiting: map[block.PackID]*Suspect{}, arrival: make(chan struct{}, 1)},
+		storeReads: lately[block.PackID, int]{bytes: maxWanted},
+		wanted:     make(chan block.PackID, maxWanted),
 		flights:    map[flightKey]*flight{},
 	}
 }
@@ -180,7 +185,11 @@ func (d *Store) Offer(want Want) []byte {
 	if data, ok := d.edited.get(keyOf(want.Ref)); ok {
 		return codec.View(data)
 	}
-	data, _ := want.Ref.Open(d.pack(want.Ref.Pack), 0)
+	pack := d.pack(want.Ref.Pack)
+	if pack == nil {
+		return nil
+	}
+	data, _ := want.Ref.Open(pack, 0)
 	return codec.View(data)
 }
 

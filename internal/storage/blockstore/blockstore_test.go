@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"path/filepath"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/coppicefs/coppice/internal/core/block"
-	"github.com/coppicefs/coppice/internal/storage/diskcache"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -97,45 +94,6 @@ func TestPacksStayWhileTheStoreMayHideThem(t *testing.T) {
 		time.Sleep(freshFor)
 		if d.Keep(block.PackID{Part: 1}, make([]byte, 1)); len(d.packs) != few {
 			t.Errorf("held %d old packs, with room for %d", len(d.packs), few)
-		}
-	})
-}
-
-// restarted returns a block store like d with nothing in memory, and a disk cache of 1 MiB in this file.
-func restarted(t *testing.T, d *Store, file string) *Store {
-	t.Helper()
-	cfg := d.Config
-	var err error
-	if cfg.Disk, err = diskcache.Open(file, diskcache.MinSize); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { cfg.Disk.Close() })
-	go cfg.Disk.Run(t.Context())
-	return New(t.Context(), cfg)
-}
-
-func TestTheDiskOutlastsARestartAndAScan(t *testing.T) {
-	file := filepath.Join(t.TempDir(), "cache")
-	synctest.Test(t, func(t *testing.T) {
-		d, refs := stocked(t, 1, 2100, 2000)
-		hot, rest := refs[:100], refs[100:]
-		d = restarted(t, d, file)
-		reads(t, d, d.Source(t.Context()), hot...)
-		scan := d.Scan(t.Context(), time.Minute)
-		for some := range slices.Chunk(rest, 50) {
-			scan.Prefetch(some, plain)
-			reads(t, d, scan, some...)
-			synctest.Wait()
-		}
-
-		d = restarted(t, d, file)
-		if n := reads(t, d, d.Source(t.Context()), hot...); n > 5 { // one of the table's buckets may overflow
-			t.Errorf("%d of %d hot blocks came from the store", n, len(hot))
-		}
-		before, scan := d.Disk.Hits.Load(), d.Scan(t.Context(), time.Minute)
-		scan.Prefetch(rest[100:200], plain)
-		if reads(t, d, scan, rest[100:200]...); d.Disk.Hits.Load()-before < 95 {
-			t.Error("the scan left little on a disk that had room")
 		}
 	})
 }

@@ -79,8 +79,10 @@ func (d *Store) Rescue(ctx context.Context, ref *block.Ref) (data string, ok boo
 	if offered := d.Offer(want); block.Sum(offered) == ref.Hash {
 		return string(offered), true
 	}
-	if data, ok := d.Disk.Get(ref.Hash); ok {
-		return data, true
+	if p, err := d.locate(ctx, ref); err == nil {
+		if data, ok := d.readNearby(p); ok {
+			return data, true
+		}
 	}
 	if d.Peers == nil {
 		return "", false

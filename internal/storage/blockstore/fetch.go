@@ -64,6 +64,12 @@ func (d *Store) land(key flightKey, c *cached, err error) {
 // fly searches until it has an answer, or no bytes come. If they come slowly, one connection may be to blame.
 // So it then begins afresh, with the peers, and allows twice the time, in case all are slow.
 func (d *Store) fly(key flightKey, ref *block.Ref, decode block.Decoder) {
+	// Most blocks have never been moved, so the catalog is not asked yet.
+	if data, ok := d.readNearby(placed{ref, ref.Pack, ref.Offset}); ok {
+		c, err := d.decodeAndCache(ref, data, decode, true)
+		d.land(key, c, err)
+		return
+	}
 	data, ended, err := d.fetchWithin(firstFetchTime, ref, key.urgent)
 	for limit := 2 * firstFetchTime; err != nil && errors.Is(ended, errSlow); limit *= 2 {
 		data, ended, err = d.fetchWithin(limit, ref, true)
@@ -95,10 +101,7 @@ func (d *Store) fetchWithin(limit time.Duration, ref *block.Ref, urgent bool) (d
 
 // fetch returns a block that is not in memory.
 func (d *Store) fetch(ctx context.Context, ref *block.Ref, urgent bool) (string, error) {
-	data, ok := d.Disk.Get(ref.Hash)
-	if ok {
-		return data, nil
-	}
+	var data string
 	err := d.search(ctx, Want{ref.Pack, ref}, urgent,
 		func(offered []byte) bool {
 			data = codec.Freeze(offered)
@@ -113,9 +116,6 @@ func (d *Store) fetch(ctx context.Context, ref *block.Ref, urgent bool) (string,
 		})
 	if ref.Blamed(err) {
 		data, err = d.fetchDamaged(ctx, ref, err)
-	}
-	if err == nil {
-		d.Disk.Put(ref.Hash, data)
 	}
 	return data, err
 }
@@ -172,8 +172,10 @@ func (d *Store) readBlock(ctx context.Context, ref *block.Ref) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if data, ok := d.windows.open(p); ok {
-		return data, nil
+	if p.pack != ref.Pack {
+		if data, ok := d.readNearby(p); ok {
+			return data, nil
+		}
 	}
 	d.BlockReads.Add(1)
 	start := windowStart(p)
@@ -190,7 +192,11 @@ func (d *Store) readBlock(ctx context.Context, ref *block.Ref) (string, error) {
 		if start < p.offset {
 			d.windows.add(p.pack, window{start, stored})
 		}
-		return open(stored)
+		data, err := open(stored)
+		if err == nil {
+			d.noteStoreRead(p.pack)
+		}
+		return data, err
 	case errors.Is(err, objstore.ErrRange):
 		return "", ref.Corrupt("the pack is too short")
 	case errors.Is(err, objstore.ErrMissing) && p.pack.Kind != block.Catalog && d.collected(ctx, ref):

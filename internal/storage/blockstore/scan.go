@@ -125,9 +125,6 @@ func (s *scan) finishFromCache(ctx context.Context, ref *block.Ref, f *flight, d
 	var err error
 	if f.block, err = s.blockStore.resident(ref, decode, false); err == nil {
 		s.land(ref, f)
-	} else if data, ok := s.blockStore.Disk.Get(ref.Hash); ok {
-		f.block, _ = s.blockStore.decodeAndCache(ref, data, decode, false)
-		s.land(ref, f)
 	} else if p, err := s.blockStore.locate(ctx, ref); err != nil {
 		s.land(ref, f)
 	} else if data, ok := s.windows.open(p); ok {
@@ -138,11 +135,8 @@ func (s *scan) finishFromCache(ctx context.Context, ref *block.Ref, f *flight, d
 	return true
 }
 
-// take ends a flight with a block from the store. The disk gets it only while that pushes nothing out.
+// take ends a flight with a block that has been read.
 func (s *scan) take(ref *block.Ref, f *flight, data string, decode block.Decoder) {
-	if s.blockStore.Disk.Roomy() {
-		s.blockStore.Disk.Put(ref.Hash, data)
-	}
 	f.block, _ = s.blockStore.decodeAndCache(ref, data, decode, false)
 	s.land(ref, f)
 }
@@ -165,10 +159,14 @@ func (s *scan) readSpan(span []fetch, decode block.Decoder) {
 	ctx, cancel := context.WithTimeout(s.ctx, flightTime)
 	defer cancel()
 	w := window{start: windowStart(span[0].placed)}
+	r := objstore.Range{Offset: int64(w.start), Length: int64(span[len(span)-1].end() - w.start)}
 	select {
 	case d.ahead <- struct{}{}:
-		d.BlockReads.Add(1)
-		w.bytes, _ = d.get(ctx, pack, objstore.Range{Offset: int64(w.start), Length: int64(span[len(span)-1].end() - w.start)}, nil)
+		w.bytes = d.Disk.Read(pack, r.Offset, r.Length)
+		if w.bytes == nil {
+			d.BlockReads.Add(1)
+			w.bytes, _ = d.get(ctx, pack, r, nil)
+		}
 		<-d.ahead
 		s.windows.add(pack, w)
 	case <-ctx.Done():

@@ -1,126 +1,51 @@
 package diskcache
 
 import (
-	"context"
+	"bytes"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
-	"syscall"
 	"testing"
-	"testing/synctest"
 
-	"github.com/coppicefs/coppice/internal/base/diskring"
 	"github.com/coppicefs/coppice/internal/core/block"
 )
 
-// disk is a file in memory. A write beyond its size panics.
-type disk struct {
-	bytes []byte
-	full  bool
-}
-
-func (d *disk) ReadAt(p []byte, at int64) (int, error) { return copy(p, d.bytes[at:]), nil }
-
-func (*disk) Close() error { return nil }
-
-func (d *disk) WriteAt(p []byte, at int64) (int, error) {
-	if d.full {
-		return copy(d.bytes[at:], p[:len(p)/2]), syscall.ENOSPC
+func TestADirectoryGivesBackAnyRange(t *testing.T) {
+	dir := Directory{Path: filepath.Join(t.TempDir(), "packs")}
+	id, pack := block.PackID{Number: 7, Kind: block.Nodes}, make([]byte, 3*sector+17)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(pack)
+	if err := dir.Write(id, pack); err != nil {
+		t.Fatal(err)
 	}
-	return copy(d.bytes[at:at+int64(len(p))], p), nil
-}
-
-// blocks returns n different blocks of 2,000 bytes: about 500 fill the smallest cache.
-func blocks(seed byte, n int) (all []string) {
-	data, random := make([]byte, 2000), rand.NewChaCha8([32]byte{seed})
-	for range n {
-		_, _ = random.Read(data)
-		all = append(all, string(data))
+	dirs := []Directory{dir}
+	if f, err := os.OpenFile(dir.file(id), direct, 0); err == nil { // Some file systems have no direct reads.
+		f.Close()
+		dirs = append(dirs, Directory{Path: dir.Path, Direct: true})
 	}
-	return all
-}
-
-// live starts a cache on f, and stops it once it has dealt with these blocks as a block store would.
-// It returns how many it had.
-func live(t *testing.T, f File, wanted []string) (hits int) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, stop := context.WithCancel(t.Context())
-		defer stop()
-		c := New(f, MinSize)
-		go c.Run(ctx)
-		for _, want := range wanted {
-			hash := block.Sum([]byte(want))
-			if got, ok := c.Get(hash); !ok {
-				c.Put(hash, want)
-			} else if hits++; got != want {
-				t.Fatalf("block %s came back as another", hash)
+	for _, d := range dirs {
+		for _, r := range [][2]int64{{0, 1}, {sector - 1, 2}, {sector, sector}, {5, 3*sector + 12}} {
+			if got, err := d.Read(id, r[0], r[1]); err != nil || !bytes.Equal(got, pack[r[0]:][:r[1]]) {
+				t.Errorf("%+v: %v is not what was written: %v", d, r, err)
 			}
-			synctest.Wait()
 		}
-	})
-	return hits
+		if _, err := d.Read(id, 3*sector, 18); err == nil {
+			t.Errorf("%+v: a range beyond the end was read", d)
+		}
+	}
 }
 
-func TestBlocksOutlastARestartButNotAResize(t *testing.T) {
-	path, some := filepath.Join(t.TempDir(), "cache"), blocks(1, 300)
-	for _, run := range []struct{ size, hits int }{{MinSize, 0}, {MinSize, len(some)}, {2 * MinSize, 0}} {
-		file, err := diskring.OpenFile(path, int64(run.size))
-		if err != nil {
+func TestLoadingFindsPacksAndLeavesOtherFilesAlone(t *testing.T) {
+	dir, id := Directory{Path: t.TempDir()}, block.PackID{Number: 7, Kind: block.Nodes}
+	New(dir, 0).Put(id, []byte("pack"))
+	for _, name := range []string{"notes", partial + "1"} {
+		if err := os.WriteFile(filepath.Join(dir.Path, name), nil, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if hits := live(t, file, some); hits != run.hits {
-			t.Errorf("%d hits, want %d", hits, run.hits)
-		}
-		file.Close()
-		if info, err := os.Stat(path); err != nil || info.Size() != int64(run.size) {
-			t.Errorf("the file is not of %d bytes: %v", run.size, err)
-		}
 	}
-}
-
-func TestWhatIsInUseSurvivesTheRing(t *testing.T) {
-	d, used, others := &disk{bytes: make([]byte, MinSize)}, blocks(1, 10), blocks(2, 2000)
-	live(t, d, used)
-	for some := range slices.Chunk(others, 50) {
-		if hits := live(t, d, slices.Concat(some, used)); hits != len(used) {
-			t.Fatalf("%d of %d are left", hits, len(used))
-		}
+	c := New(dir, 0)
+	c.Load()
+	files, _ := os.ReadDir(dir.Path)
+	if !c.Has(id) || c.Held() != leastCharge || len(files) != 2 || files[1].Name() != "notes" {
+		t.Errorf("it holds %d bytes, and the directory has %v", c.Held(), files)
 	}
-	if hits := live(t, d, others[:100]); hits != 0 {
-		t.Errorf("%d blocks outlasted four turns unused", hits)
-	}
-}
-
-func TestAFullDiskCostsOnlyHits(t *testing.T) {
-	d, before, after := &disk{bytes: make([]byte, MinSize)}, blocks(1, 100), blocks(2, 100)
-	live(t, d, before)
-	d.full = true
-	if hits := live(t, d, slices.Concat(after, after, before)); hits != len(before) {
-		t.Errorf("%d hits, want the %d from before the disk filled", hits, len(before))
-	}
-}
-
-// Whatever is done to the file, no wrong block comes out of it, and it mends itself.
-func FuzzDamage(f *testing.F) {
-	const tableStart, tableShare = 128, 32
-	ring := uint32(tableStart + MinSize/tableShare)
-	f.Add(uint32(0), uint16(8), []byte{0xff})
-	f.Add(uint32(0), uint16(8), []byte{0})
-	f.Add(uint32(tableStart), uint16(MinSize/tableShare), []byte{1, 2, 0, 0})
-	f.Add(ring, uint16(50_000), []byte("rot"))
-	f.Fuzz(func(t *testing.T, at uint32, n uint16, pattern []byte) {
-		d, some := &disk{bytes: make([]byte, MinSize)}, blocks(1, 50)
-		live(t, d, some)
-		for i := 0; i < int(n) && len(pattern) > 0; i++ {
-			d.bytes[(int(at%MinSize)+i)%MinSize] = pattern[i%len(pattern)]
-		}
-		// Mending one block may overwrite another that an old head did not know of.
-		for range len(some) + 1 {
-			if live(t, d, some) == len(some) {
-				return
-			}
-		}
-		t.Error("it did not mend")
-	})
 }

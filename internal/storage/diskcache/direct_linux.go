@@ -1,0 +1,5 @@
+package diskcache
+
+import "syscall"
+
+const direct = syscall.O_DIRECT

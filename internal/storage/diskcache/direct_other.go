@@ -1,0 +1,5 @@
+//go:build !linux
+
+package diskcache
+
+const direct = 0
