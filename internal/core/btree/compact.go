@@ -6,9 +6,11 @@ import "slices"
 // leaves that a compaction writes again, and one small write to each clone of a large directory could ask for them all.
 const compactUntil = 256 << 20
 
+// minLoose is the fewest loose leaves that the smallest leaf parent takes before it is compacted.
+const minLoose = 4
+
 // buffers reports whether a leaf parent with this many leaves is written with an insert buffer.
-// A smaller one is cheap to rewrite whole, and its fingerprints would only take room.
-func (f *Format[V]) buffers(leaves int) bool { return f.Buffers && leaves >= f.Fanout/2 }
+func (f *Format[V]) buffers(leaves int) bool { return f.Buffers && leaves >= 2 }
 
 // due reports whether t is a dirty leaf parent whose insert buffer has grown too large, or whose leaves are too sparse.
 func (f *Format[V]) due(t Tree[V]) bool {
@@ -29,8 +31,13 @@ func (f *Format[V]) due(t Tree[V]) bool {
 		}
 	}
 	// Leaf parents under an even load fill together. Each has its own limit, so that no one checkpoint compacts them all.
-	limit := f.Fanout/2 + int(checksum(n.keys[len(n.keys)-1].Text)%uint32(f.Fanout))
+	stagger := int(checksum(n.keys[len(n.keys)-1].Text) % uint32(f.Fanout))
 	leaves := len(n.children) + len(fresh)
+	if ordered := len(n.keys); ordered < f.Fanout/2 {
+		// The loose leaves of a small directory have a key or two each, so they do not count as sparse.
+		return leaves-ordered > ordered+minLoose+stagger%(2*minLoose) || 8*keys < f.Fanout*ordered
+	}
+	limit := f.Fanout/2 + stagger
 	return leaves-len(n.keys) > limit || 4*keys < f.Fanout*max(leaves, f.Fanout/2)
 }
 
