@@ -122,9 +122,6 @@ func (r *Ring) Get(key Key, buffer []byte) (data []byte, old bool) {
 	return buffer[:n], age(s, head) > r.ringSize/4*3
 }
 
-// Roomy reports whether a record can be added without pushing another out.
-func (r *Ring) Roomy() bool { return r.head() < r.ringSize/4*3 }
-
 // Put writes records. It takes the room for all of them at once, which makes a clash with another process rare.
 func (r *Ring) Put(records ...Record) error {
 	r.writing.Lock()

@@ -1,0 +1,53 @@
+# Cold trees
+
+After a year nearly all of the lab's tree is in no server's memory. At 0fba283 `bench cold` held under 25,000 operations a
+second, at about 600 µs of the servers' CPU each. Half of the operations made a GET, which costs about 250 µs in the server
+and as much in the store. A create rewrote a whole leaf: 3.5 KB in the checkpoint.
+
+The store cannot serve this. 100,000 GETs a second are 25 cores and a large bill. But an entry takes about 58 bytes in a pack,
+so ten billion fit on one drive.
+
+## Whole packs on each server's disk
+
+| option | reads of the disk for a block | verdict |
+|---|---|---|
+| The old `--disk-cache`: a ring of single blocks, with a hash table on the disk (last in 3fa817b8) | 2, and a random write for each block stored | It filled one miss at a time, so an even load paid a GET for every block of the tree once. |
+| A file for each pack, and their names in memory | 1, which also brings a small node's children | Chosen. One GET of 4 MiB brings about 70,000 entries. |
+| Route reads to servers by subtree | 0 | It multiplies the memory by three, against a tree that is a hundred times too large. |
+
+**Which packs.** A prototype wrote every pack that the committer feeds to the servers. Under `lab` at its highest rates that
+is tens of MB a second on the disk that the register syncs, for packs that nobody reads again. So a pack is copied when
+lookups have gone to the store for it twice. Under `cold` that leaves about one GET in 200 operations. A patrol of the
+catalog also copies the directories' packs that are older than the history, at 16 MiB/s, and removes collected ones.
+Its step is 1,024 packs every 10 s, whatever the tree's size.
+
+**A full cache** evicts one pack at random, once a second at most. Evicting on every miss would fetch 4 MiB for each lookup of
+a tree that is read evenly, and gain nothing. With an uneven load the packs in demand come back, and the others do not.
+
+**A slow disk** gets 256 reads at once and 100 ms for each. What it does not answer goes to the store.
+The committer's loop never reads the disk, since one slow read would then hold every writer. The prototype did, from RAM.
+
+**The old benchmark flattered any disk cache:** the whole tree fitted in the kernel's page cache. `cold` now has 50 million
+entries, a cache of a twentieth of their size at 64 bytes each, and servers that read their disks with `O_DIRECT`.
+Servers still hold the packs of the last 12 s, and the blocks that the last few seconds of commits have changed.
+
+## Insert buffers in small directories
+
+Buffers began at 32 leaves, since a smaller directory is "cheap to rewrite whole". It is, once. Under `cold` each create
+meets another directory, and paid for decoding a leaf, copying it, sending it to each follower, replaying it twice and
+storing it twice. Buffers now begin at two leaves, so a create reads only the directory's root. A small directory is compacted
+when its loose leaves outnumber the others by 4 to 11. The format already allowed this.
+
+## Each change by itself
+
+`coppice bench cold --entries 5000000 --server-flag=--cache=15`, on 4 cores of a busy machine, one run each. The counts
+are exact; the times are only a guide.
+
+| | rate | GET/s | metadata a write | write p50; read p50 | servers' CPU an operation |
+|---|---|---|---|---|---|
+| 3fa817b8 | 4,000 | 3,946 | 7.2 KB | 118; 52 ms | 577 µs |
+| packs on the disk | 4,000 | 33 | 7.3 KB | 75; 5.5 ms | 634 µs |
+| the same | 8,000 | 80 | 7.8 KB | 86; 16 ms | 380 µs |
+| and buffers | 8,000 | 29 | 2.8 KB | 59; 9.9 ms | 360 µs |
+
+Buffers cost `lab` nothing that could be seen: 148 µs an operation at 15,000 a second either way, and 1,474 bytes a write for 1,551.
