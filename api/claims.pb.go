@@ -201,7 +201,10 @@ type Lock struct {
 	Ranges []*LockRange           `protobuf:"bytes,4,rep,name=ranges" json:"ranges,omitempty"` // in order, and apart; up to MaxLockRanges
 	// If another owner is in the way, keep what is held and join the file's queue, instead of
 	// being refused as BUSY. The commit that clears the way grants the ranges: see AwaitLock.
-	Wait          bool `protobuf:"varint,5,opt,name=wait" json:"wait,omitempty"`
+	Wait bool `protobuf:"varint,5,opt,name=wait" json:"wait,omitempty"`
+	// Some of the ranges are only kept in case they are needed again. The write is then refused without asking the
+	// mounts that are in its way, which may be waiting for this client to give those up.
+	HasSpare      bool `protobuf:"varint,6,opt,name=has_spare,json=hasSpare" json:"has_spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +270,13 @@ func (x *Lock) GetRanges() []*LockRange {
 func (x *Lock) GetWait() bool {
 	if x != nil {
 		return x.Wait
+	}
+	return false
+}
+
+func (x *Lock) GetHasSpare() bool {
+	if x != nil {
+		return x.HasSpare
 	}
 	return false
 }
@@ -531,13 +541,14 @@ const file_api_claims_proto_rawDesc = "" +
 	"\x05polls\x18\n" +
 	" \x01(\bR\x05polls\"5\n" +
 	"\rEndClaimLease\x12$\n" +
-	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\"\x86\x01\n" +
+	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\"\xa3\x01\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\x04R\x05claim\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
 	"\x05flock\x18\x03 \x01(\bR\x05flock\x12*\n" +
 	"\x06ranges\x18\x04 \x03(\v2\x12.coppice.LockRangeR\x06ranges\x12\x12\n" +
-	"\x04wait\x18\x05 \x01(\bR\x04wait\"S\n" +
+	"\x04wait\x18\x05 \x01(\bR\x04wait\x12\x1b\n" +
+	"\thas_spare\x18\x06 \x01(\bR\bhasSpare\"S\n" +
 	"\tLockRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x1c\n" +

@@ -213,8 +213,9 @@ func (x *Notice) GetLapsed() bool {
 type Question struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
-	Files         [][]byte               `protobuf:"bytes,2,rep,name=files" json:"files,omitempty"` // their ids
-	All           bool                   `protobuf:"varint,3,opt,name=all" json:"all,omitempty"`    // It is about all the client's files.
+	Files         [][]byte               `protobuf:"bytes,2,rep,name=files" json:"files,omitempty"`           // their ids
+	All           bool                   `protobuf:"varint,3,opt,name=all" json:"all,omitempty"`              // It is about all the client's files.
+	Claims        []uint64               `protobuf:"varint,4,rep,packed,name=claims" json:"claims,omitempty"` // These are in somebody's way. The client gives up what it only keeps of them.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +269,13 @@ func (x *Question) GetAll() bool {
 		return x.All
 	}
 	return false
+}
+
+func (x *Question) GetClaims() []uint64 {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
 }
 
 // ReadLease goes with a request whose path was looked up under that lease. The request is refused
@@ -353,11 +361,12 @@ const file_api_readleases_proto_rawDesc = "" +
 	"\x06places\x18\x05 \x03(\tR\x06places\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12/\n" +
 	"\tquestions\x18\a \x03(\v2\x11.coppice.QuestionR\tquestions\x12\x16\n" +
-	"\x06lapsed\x18\b \x01(\bR\x06lapsed\"B\n" +
+	"\x06lapsed\x18\b \x01(\bR\x06lapsed\"Z\n" +
 	"\bQuestion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\fR\x05files\x12\x10\n" +
-	"\x03all\x18\x03 \x01(\bR\x03all\"Q\n" +
+	"\x03all\x18\x03 \x01(\bR\x03all\x12\x16\n" +
+	"\x06claims\x18\x04 \x03(\x04R\x06claims\"Q\n" +
 	"\tReadLease\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12\x1a\n" +
 	"\breturned\x18\x02 \x03(\tR\breturned\x12\x12\n" +

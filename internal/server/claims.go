@@ -42,7 +42,7 @@ func (se *session) awaitLock(ctx context.Context, req *api.AwaitLock) (*api.Lock
 	}
 	wait, cancel := context.WithTimeout(ctx, lockWait)
 	defer cancel()
-	for {
+	for asked := false; ; asked = true {
 		rows := se.tree.log.Catalog(ctx, s)
 		waiting, err := claims.Waiting(rows, req, se.pass.Name())
 		if err != nil {
@@ -51,6 +51,11 @@ func (se *session) awaitLock(ctx context.Context, req *api.AwaitLock) (*api.Lock
 		state := &api.LockState{Version: s.Number, Waiting: waiting}
 		if !waiting {
 			return state, nil
+		}
+		if !asked { // A mount keeps a lock that has been released until it hears that another wants it.
+			se.tree.tellHolders(wait, s, func(search *leases.Search) {
+				search.Blockers(req.GetLease(), &api.Lock{Claim: req.GetClaim()})
+			})
 		}
 		select {
 		case <-changed:

@@ -97,11 +97,25 @@ func (t *core) findListed(ctx context.Context, v *commitlog.Version, req *api.Li
 	}
 }
 
-func (t *core) ask(ctx context.Context, questions leases.Questions) error {
+// tellHolders is askHolders for a caller that needs no answer, and will try again if this fails.
+func (t *core) tellHolders(ctx context.Context, s *commitlog.State, find func(*leases.Search)) {
+	search := leases.NewSearch(t.log.BlockStore.Source(ctx), s)
+	find(search)
+	if len(search.Questions) > 0 {
+		t.submit(requestOf(search.Questions), func(*api.Outcome) {})
+	}
+}
+
+func requestOf(questions leases.Questions) *commit.Request {
 	req := &commit.Request{}
 	for client, q := range questions {
 		req.Questions = append(req.Questions, &commit.ClientQuestion{Client: []byte(client), Question: q})
 	}
+	return req
+}
+
+func (t *core) ask(ctx context.Context, questions leases.Questions) error {
+	req := requestOf(questions)
 	answer := make(chan *api.Error, 1)
 	t.submit(req, func(outcome *api.Outcome) { answer <- outcome.GetError() })
 	select {

@@ -2,6 +2,7 @@ package claims
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
@@ -86,13 +87,23 @@ func findBlocker(b catalog.Catalog, node string, kind catalog.Claim_Kind, own st
 	return claim{}, nil
 }
 
-// Blockers returns the path of the file that op is about, as Target does, and the keys of the leases of all who are in its way.
-func Blockers(b catalog.Catalog, lease *api.Lease, op *api.Lock) (path string, leases []string, err error) {
+// Blocker is a claim that is in the way of another.
+type Blocker struct {
+	Lease string // This is the key of its lease.
+	Claim uint64
+}
+
+// Blockers returns the path of the file that op is about, as Target does, and all who are in its way.
+// An op with no ranges stands for what its owner is waiting for.
+func Blockers(b catalog.Catalog, lease *api.Lease, op *api.Lock) (path string, blockers []Blocker, err error) {
 	own, err := catalog.Claims.Get(b, claimKey(LeaseKey(lease), op.GetClaim()))
 	if err != nil {
 		return "", nil, err
 	}
 	path, node := op.GetPath(), own.Value.GetNode()
+	if len(op.GetRanges()) == 0 {
+		op = &api.Lock{Flock: own.Value.GetKind() == catalog.Claim_FLOCK, Ranges: own.Value.GetWanted()}
+	}
 	if own.Value != nil {
 		path, err = pathOf(b, node)
 	} else if path != "" {
@@ -107,11 +118,12 @@ func Blockers(b catalog.Catalog, lease *api.Lease, op *api.Lock) (path string, l
 				return "", nil, err
 			}
 			if c.Key != own.Key && api.Blocking(c.Value.GetHeld(), op.GetRanges()) != nil {
-				leases = append(leases, leaseOf(c.Key))
+				lease, number, _ := strings.Cut(c.Key, "/")
+				blockers = append(blockers, Blocker{lease, catalog.Number(number)})
 			}
 		}
 	}
-	return path, leases, nil
+	return path, blockers, nil
 }
 
 // rolesAgainst returns the roles of the holders who could be in the way of wanted.

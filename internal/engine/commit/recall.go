@@ -241,7 +241,7 @@ func (seq *sequencer) questionsFor(ctx context.Context, p *pending) (leases.Ques
 				search.Writers(place.Path, own)
 			}
 		}
-		if lock := step.Op.GetLock(); lock != nil {
+		if lock := step.Op.GetLock(); lock != nil && !lock.GetHasSpare() {
 			search.Blockers(own, lock)
 		}
 	}

@@ -9,6 +9,7 @@ package leases
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -39,6 +40,11 @@ func (qs Questions) add(client []byte, q *api.Question) {
 // widen makes q cover another question too.
 func widen(q, other *api.Question) {
 	q.Files = append(q.Files, other.GetFiles()...)
+	for _, claim := range other.GetClaims() {
+		if !slices.Contains(q.Claims, claim) {
+			q.Claims = append(q.Claims, claim)
+		}
+	}
 	if q.GetAll() || other.GetAll() || len(q.GetFiles()) > maxFiles {
 		q.All = true
 		q.Files = nil

@@ -89,8 +89,9 @@ func (s *Search) Blockers(lease *api.Lease, lock *api.Lock) {
 		}
 		q = &api.Question{Files: [][]byte{file.ID[:]}}
 	}
-	for _, key := range blockers {
-		s.ask(key, q)
+	for _, b := range blockers {
+		q.Claims = []uint64{b.Claim}
+		s.ask(b.Lease, q)
 	}
 }
 

@@ -19,10 +19,12 @@ import (
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/lockranges"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
-// This file answers flock(2) and fcntl(2). Each owner of each file has a client.Lock, so
-// the committer decides between the processes of one mount as it does between mounts.
+// This file answers flock(2) and fcntl(2). Each owner of each file has a conn.Lock, so
+// the committer decides between the processes of one mount as it does between mounts. What an owner releases stays
+// with the mount for a moment, unless another asks for it (sdk/conn/spare.go).
 //
 // Invariants:
 //   - When a lock is granted, the file shows all that was saved before the grant (refresh.go).
@@ -73,6 +75,10 @@ func lockOptions(lk fuse.FileLock) client.LockOptions {
 	return o
 }
 
+func requestFor(file *api.Ref, o client.LockOptions) conn.LockRequest {
+	return conn.LockRequest{Base: file, Path: "/", Range: o.Range(), Wait: o.Wait}
+}
+
 // GetLk gives the process id 0 for the owner that is in the way, as NFS may.
 func (f *fileSystem) GetLk(signal <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	c := f.looking(signal)
@@ -80,14 +86,13 @@ func (f *fileSystem) GetLk(signal <-chan struct{}, in *fuse.LkIn, out *fuse.LkOu
 	if err := f.awaitCloses(c, h.node.id); err != nil {
 		return c.end(err)
 	}
-	o := f.locks.use(f.Client, h, in, false)
+	o := f.locks.use(f.conn, h, in, false)
 	defer f.locks.done(o)
 	want := lockOptions(in.Lk)
 	blocker := f.locks.blockerHere(o, want.Range())
 	if blocker == nil {
 		err := f.atLocksOf(c, h, func(file *api.Ref) (err error) {
-			want.Base = file
-			_, blocker, err = o.lock.Test(c, "/", want)
+			_, blocker, err = o.lock.Test(c, requestFor(file, want))
 			return err
 		})
 		if err != nil && !errors.Is(err, api.Code_STALE) {
@@ -107,7 +112,7 @@ func (f *fileSystem) GetLk(signal <-chan struct{}, in *fuse.LkIn, out *fuse.LkOu
 func (f *fileSystem) setLock(ctx, waiting context.Context, in *fuse.LkIn) error {
 	h := f.table.handle(in.Fh)
 	n, want := h.node, lockOptions(in.Lk)
-	o := f.locks.use(f.Client, h, in, in.Lk.Typ != syscall.F_UNLCK)
+	o := f.locks.use(f.conn, h, in, in.Lk.Typ != syscall.F_UNLCK)
 	defer f.locks.done(o)
 	err := f.locks.awaitRelease(ctx, o)
 	if in.Lk.Typ == syscall.F_UNLCK {
@@ -157,11 +162,10 @@ func (f *fileSystem) setLock(ctx, waiting context.Context, in *fuse.LkIn) error 
 
 func (f *fileSystem) acquire(ctx context.Context, h *handle, o *owner, want client.LockOptions) error {
 	if len(o.lock.Held()) > 0 {
-		return o.lock.Acquire(ctx, "/", want)
+		return o.lock.Acquire(ctx, requestFor(nil, want))
 	}
 	err := f.atLocksOf(ctx, h, func(file *api.Ref) error {
-		want.Base = file
-		return o.lock.Acquire(ctx, "/", want)
+		return o.lock.Acquire(ctx, requestFor(file, want))
 	})
 	if errors.Is(err, api.Code_STALE) {
 		return f.locks.lockHere(ctx, o, want)
@@ -209,7 +213,7 @@ func (f *fileSystem) unlock(ctx context.Context, n *node, o *owner, bytes client
 	}
 	unsaved := f.saveOrSetAside(ctx, n)
 	fence := o.lock.Fence()
-	err := o.lock.Release(ctx, bytes.Offset, bytes.Length)
+	err := o.lock.Release(ctx, bytes.Range())
 	if unanswered(err) {
 		go f.awaitVerdict(fence)
 		return errors.Join(unsaved, errUnconfirmed)
@@ -295,4 +299,11 @@ func (f *fileSystem) unlockAtRelease(ctx context.Context, n *node, owners []*own
 		}
 		f.locks.done(o)
 	}
+}
+
+// yieldLocks follows the unmount. What it cannot give back soon ends with the lease.
+func (f *fileSystem) yieldLocks() {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(f.ctx), tendEvery)
+	defer cancel()
+	_ = f.conn.YieldAll(ctx)
 }

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -308,6 +309,26 @@ func TestAnUnansweredReleaseOfALostLockSavesNothingLater(t *testing.T) {
 	r.fails(result.Close(), syscall.EIO)
 	r.holds("/result", "present")
 	r.fails(released, syscall.ETIMEDOUT)
+}
+
+// Renewals and checkpoints make versions too, and a spare ends on a slow machine, so one quiet round is enough.
+func TestALockThatNobodyElseWantsIsTakenAgainWithoutACommit(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.replace("/db", "")
+	r.await("a round makes no version", func() bool {
+		before := r.version()
+		file := r.open(m.at("db"), 0, "")
+		for _, mode := range []int16{unix.F_RDLCK, unix.F_WRLCK, unix.F_RDLCK, unix.F_UNLCK} {
+			r.ok(setLk(file, unix.F_SETLK, mode, 10, 5))
+		}
+		r.ok(errors.Join(flock(file, unix.LOCK_EX), file.Close()))
+		r.awaitReleases(m)
+		return r.version() == before
+	})
+	for _, kind := range []client.LockKind{client.Flock, client.Fcntl} {
+		r.ok(r.other.NewLock(kind).Acquire(t.Context(), "/db", client.LockOptions{}))
+	}
 }
 
 func TestFlockHoldsAcrossMounts(t *testing.T) {

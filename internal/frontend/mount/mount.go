@@ -190,7 +190,7 @@ func newFileSystem(ctx context.Context, config Config) (*fileSystem, error) {
 		reader:        parts.Reader,
 		files:         parts.Files,
 		owner:         *fuse.CurrentOwner(),
-		locks:         lockTable{files: map[entryID]*lockedFile{}},
+		locks:         lockTable{files: map[entryID]*lockedFile{}, left: map[lockKind]*leftLock{}},
 		keeper:        keeper{wake: make(chan struct{}, 1)},
 	}
 	f.Logger = cmp.Or(f.Logger, slog.Default())
@@ -288,6 +288,7 @@ func (f *fileSystem) serve(watch unmountWatch) {
 		f.released(h.node.number, h.number)
 	}
 	_ = f.awaitAllCloses(context.WithoutCancel(f.ctx)) // It cannot fail.
+	f.yieldLocks()
 	f.close()
 	tending.Wait()
 	if !f.ReadOnly {

@@ -4,19 +4,35 @@ package mount
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/lockranges"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // lockTable holds the owners that have locks, or a request about one under way.
 type lockTable struct {
 	mu    sync.Mutex // It may be taken under the mutex of the table of nodes.
 	files map[entryID]*lockedFile
+	// left has the lock of the last owner of each kind that has gone. It may have a spare, or know that it should keep
+	// none, so the next owner takes it over.
+	left map[lockKind]*leftLock
+}
+
+type lockKind struct {
+	file  entryID
+	flock bool
+}
+
+type leftLock struct {
+	lock   *conn.Lock
+	forget *time.Timer
 }
 
 type lockedFile struct {
@@ -37,7 +53,7 @@ type ownerID struct {
 
 type owner struct {
 	file *lockedFile
-	lock *client.Lock
+	lock *conn.Lock
 
 	// The rest is under the table's mutex.
 	ownerID
@@ -91,7 +107,7 @@ func (t *lockTable) awaitRelease(ctx context.Context, o *owner) error {
 }
 
 // use returns the owner that makes a request. Call done afterwards.
-func (t *lockTable) use(c *client.Client, h *handle, in *fuse.LkIn, locking bool) *owner {
+func (t *lockTable) use(c *conn.Conn, h *handle, in *fuse.LkIn, locking bool) *owner {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	file := t.files[h.node.id]
@@ -99,14 +115,13 @@ func (t *lockTable) use(c *client.Client, h *handle, in *fuse.LkIn, locking bool
 		file = &lockedFile{id: h.node.id, owners: map[ownerID]*owner{}, changed: make(chan struct{})}
 		t.files[file.id] = file
 	}
-	id, kind := ownerID{id: in.Owner}, client.Fcntl
+	id := ownerID{id: in.Owner}
 	if in.LkFlags&fuse.LK_FLOCK != 0 {
 		id = ownerID{flock: true, openFile: h}
-		kind = client.Flock
 	}
 	o := file.owners[id]
 	if o == nil {
-		o = &owner{ownerID: id, file: file, lock: c.NewLock(kind)}
+		o = &owner{ownerID: id, file: file, lock: t.takeLock(c, lockKind{file.id, id.flock})}
 		file.owners[id] = o
 	}
 	o.users++
@@ -114,6 +129,49 @@ func (t *lockTable) use(c *client.Client, h *handle, in *fuse.LkIn, locking bool
 		o.handle = h
 	}
 	return o
+}
+
+// takeLock returns the lock for a new owner. Like leaveLock, it runs under the table's mutex.
+func (t *lockTable) takeLock(c *conn.Conn, kind lockKind) *conn.Lock {
+	left := t.left[kind]
+	if left == nil {
+		return c.NewLingeringLock(kind.flock)
+	}
+	left.forget.Stop()
+	delete(t.left, kind)
+	return left.lock
+}
+
+func (t *lockTable) leaveLock(kind lockKind, lock *conn.Lock) {
+	if t.left[kind] != nil {
+		return // A spare goes back by itself.
+	}
+	left := &leftLock{lock: lock}
+	left.forget = time.AfterFunc(conn.ContendedFor, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.left[kind] == left {
+			delete(t.left, kind)
+		}
+	})
+	t.left[kind] = left
+}
+
+// filesOf returns the files on which owners have some claims.
+func (t *lockTable) filesOf(claims []uint64) (ids []entryID) {
+	if len(claims) == 0 {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for id, file := range t.files {
+		for _, o := range file.owners {
+			if slices.Contains(claims, o.lock.Claim()) {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
 }
 
 // useProcess is use, for a process that may have no lock on a file. Then it returns nil.
@@ -162,6 +220,7 @@ func (t *lockTable) done(o *owner) {
 		return
 	}
 	delete(o.file.owners, o.ownerID)
+	t.leaveLock(lockKind{o.file.id, o.flock}, o.lock)
 	if len(o.file.owners) == 0 {
 		delete(t.files, o.file.id)
 	}
@@ -195,6 +254,12 @@ func (o *owner) blocker(r *client.LockRange) *client.LockRange {
 
 // lockHere locks a file that has no name any more, against the other owners on this mount.
 func (t *lockTable) lockHere(ctx context.Context, o *owner, want client.LockOptions) error {
+	// A spare would let its owner pass what is granted here.
+	for _, lock := range t.locksBeside(o) {
+		if err := lock.StopLingering(ctx); err != nil {
+			return err
+		}
+	}
 	for {
 		t.mu.Lock()
 		changed := o.file.changed
@@ -214,6 +279,19 @@ func (t *lockTable) lockHere(ctx context.Context, o *owner, want client.LockOpti
 			return ctx.Err()
 		}
 	}
+}
+
+// locksBeside returns the locks that any owner of o's file and kind has, or may take over.
+func (t *lockTable) locksBeside(o *owner) (locks []*conn.Lock) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, other := range o.file.owners {
+		locks = append(locks, other.lock)
+	}
+	if left := t.left[lockKind{o.file.id, o.flock}]; left != nil {
+		locks = append(locks, left.lock)
+	}
+	return locks
 }
 
 // unlockHere takes a range out of what lockHere granted, and has those who wait there look again.

@@ -302,7 +302,9 @@ func (f *fileSystem) awaitClosing(ctx context.Context, signOf func(*closing) <-c
 // asked answers a server that is about to refuse somebody because of this mount's open files or locks.
 // It returns once those whose last close has returned are finished and unlocked.
 func (f *fileSystem) asked(ctx context.Context, q *api.Question) {
-	var ids []entryID
+	ids := f.locks.filesOf(q.GetClaims())
+	// From here on a release of those claims is committed. The servers ask again if this fails.
+	_ = f.conn.Yield(ctx, q.GetClaims()...)
 	for _, id := range q.GetFiles() {
 		ids = append(ids, entryID(id))
 	}

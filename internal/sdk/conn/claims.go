@@ -41,6 +41,8 @@ type claimTable struct {
 	lease  *ClaimLease   // It is nil if there is none, or the last has ended.
 	taking chan struct{} // It is closed when the lease that is being taken has been, or has not.
 	lost   int           // How many locks have been lost and not given up.
+
+	lingering map[uint64]*Lock // By claim, these are the locks that may come to have a spare.
 }
 
 // ClaimLease is under the table's mutex.
@@ -375,4 +377,17 @@ func (c *Conn) briefly(task func(context.Context)) {
 // repairLater has repair called once, at the next renewal.
 func (t *claimTable) repairLater(lease *ClaimLease, claim uint64, repair func(context.Context)) {
 	t.locked(func() { lease.repairs[claim] = repair })
+}
+
+// enrol lets Yield find a lock that has joined a lease.
+func (t *claimTable) enrol(l *Lock) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !l.lingers {
+		return
+	}
+	if t.lingering == nil {
+		t.lingering = map[uint64]*Lock{}
+	}
+	t.lingering[l.number] = l
 }

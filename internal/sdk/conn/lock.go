@@ -3,6 +3,7 @@ package conn
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/lockranges"
@@ -21,6 +22,14 @@ type Lock struct {
 	changes uint64           // How many changes have been sent. Each ends the wait that the one before began.
 	awaited uint64           // A call is waiting for this change to be granted, unless it is 0.
 	unsure  bool             // The servers may have something other than held, or a wait.
+
+	// See spare.go. These are under mu.
+	granted    []*api.LockRange // The last change that was committed had these ranges.
+	generation uint64           // Its fence had at least this generation.
+	spare      *spare           // Changing it takes the mutex of the client's claims as well.
+	// These are under that mutex alone.
+	lingers   bool
+	contended time.Time
 }
 
 // NewLock returns an owner that holds nothing. It costs no request.
@@ -63,7 +72,9 @@ func (l *Lock) Acquire(ctx context.Context, o LockRequest) error {
 }
 
 func (l *Lock) acquire(ctx context.Context, o LockRequest) error {
-	l.mu.Lock()
+	if !l.mu.lockWithin(ctx) {
+		return GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, o.Path, "nothing was sent"))
+	}
 	defer l.mu.Unlock()
 	defer l.afterCall()
 	for {
@@ -86,6 +97,7 @@ func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err er
 		if err != nil {
 			return false, err
 		}
+		l.conn.claims.enrol(l)
 	}
 	if len(l.held) > 0 {
 		o.Base, o.Path = nil, ""
@@ -121,6 +133,11 @@ func (l *Lock) obtain(ctx context.Context, op *api.Lock, base *api.Ref) (granted
 			return false, err
 		}
 	}
+	if l.spare != nil {
+		if granted, err := l.takeFromSpare(ctx, op.GetRanges()); granted || err != nil {
+			return granted, err
+		}
+	}
 	if err := l.send(ctx, op, base); err != nil {
 		return false, err
 	}
@@ -148,24 +165,40 @@ func (l *Lock) send(ctx context.Context, op *api.Lock, base *api.Ref) error {
 	op.Claim = l.number
 	op.Flock = l.flock
 	ops := []*api.Op{{Base: base, Op: &api.Op_Lock{Lock: op}}}
+	generation := l.conn.claims.fence(l.lease).GetGeneration()
 	_, err := l.conn.sendUnder(ctx, l.lease, Request{Ops: ops})
 	if err == nil || errors.Is(err, api.Code_UNKNOWN) {
 		l.changes++
 		l.unsure = err != nil || op.GetWait()
 	}
+	switch {
+	case errors.Is(err, api.Code_BUSY):
+		l.conn.claims.locked(func() { l.contend() })
+	case err == nil:
+		l.granted, l.generation = op.GetRanges(), generation
+		if !op.GetHasSpare() {
+			l.conn.claims.locked(l.dropSpare)
+		}
+	}
 	return err
+}
+
+// ask returns the owner's state once it no longer waits, or after a few seconds.
+func (l *Lock) ask(ctx context.Context, lease *ClaimLease) (*api.LockState, error) {
+	state, err := l.conn.askLock(ctx, &api.Request{
+		Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease.id, Claim: l.number}},
+	})
+	if errors.Is(err, api.Code_FENCED) {
+		l.conn.claims.locked(func() { l.conn.claims.end(lease) })
+		return nil, ErrLockLost
+	}
+	return state, err
 }
 
 // await returns once the owner no longer waits, because it has been granted the lock or has changed it.
 func (l *Lock) await(ctx context.Context, lease *ClaimLease) error {
 	for {
-		state, err := l.conn.askLock(ctx, &api.Request{
-			Request: &api.Request_AwaitLock{AwaitLock: &api.AwaitLock{Lease: lease.id, Claim: l.number}},
-		})
-		if errors.Is(err, api.Code_FENCED) {
-			l.conn.claims.locked(func() { l.conn.claims.end(lease) })
-			return ErrLockLost
-		}
+		state, err := l.ask(ctx, lease)
 		// A wait outlasts an outage: Config.Timeout bounds only one answer.
 		outage := api.CodeOf(err).Transient() && ctx.Err() == nil && l.conn.link.ctx.Err() == nil
 		if !outage && !state.GetWaiting() {
@@ -209,10 +242,14 @@ func (l *Lock) hold(ranges []*api.LockRange) error {
 	return nil
 }
 
-// set has the servers replace what the owner holds with ranges, which are all held already.
+// set has the servers replace what the owner holds with ranges, which are all held already. A lock that lingers
+// keeps the rest as a spare.
 func (l *Lock) set(ctx context.Context, ranges []*api.LockRange) error {
 	if err := l.conn.claims.awaitFlights(ctx, l.lease); err != nil {
 		return err
+	}
+	if l.linger() {
+		return l.confirm(ctx)
 	}
 	return l.send(ctx, &api.Lock{Ranges: ranges}, nil)
 }
@@ -220,11 +257,15 @@ func (l *Lock) set(ctx context.Context, ranges []*api.LockRange) error {
 // afterCall runs after each call. It leaves the lease if the lock no longer needs one, or arranges a repair if it
 // needs that.
 func (l *Lock) afterCall() {
+	if l.spare != nil && l.conn.Ended(l.lease) {
+		l.conn.claims.locked(l.dropSpare)
+	}
 	switch {
 	case l.lease == nil:
 	case l.unsure:
 		l.conn.claims.repairLater(l.lease, l.number, l.repair)
-	case len(l.held) == 0:
+	case len(l.held) == 0 && l.spare == nil:
+		l.conn.claims.locked(func() { delete(l.conn.claims.lingering, l.number) })
 		l.conn.LeaveLease(l.lease)
 		l.lease = nil
 		l.changes++ // A wait under that lease has ended too.
