@@ -30,7 +30,7 @@ var ordered = map[string][][]string{
 	"register":    {{"registerpb"}, {""}},
 	"storage":     {{"objstore"}, {"diskcache", "stored"}, {"blockstore"}},
 	"engine":      {{"commitlog"}, {"replica", "access", "stopmarker", "leases"}, {"commit"}},
-	"maintenance": {{"fsck"}, {"backup", "mend"}, {"recovery"}},
+	"maintenance": {{"fsck", "packs"}, {"backup", "gc", "mend"}, {"recovery"}},
 	"server":      {{"handover", "metrics", "peer"}, {""}},
 	"frontend":    {{"health", "fusedev"}, {"mount", "s3api", "console", "mirror"}, {"workspace", "bridge"}},
 }

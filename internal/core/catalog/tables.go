@@ -156,6 +156,26 @@ func (b Catalog) Locate(ref *block.Ref) (block.PackID, uint32, error) {
 	return target, f.GetTo()[i] + ref.Offset - f.GetFrom()[i], nil
 }
 
+// Home returns the object that holds what is left of a pack, and the pack's forwarding if it has any.
+func (b Catalog) Home(id block.PackID) (block.PackID, *Forward, error) {
+	row, err := Forwards.Get(b, id.String())
+	if err != nil || row.Value == nil {
+		return id, nil, err
+	}
+	home, err := Target(row)
+	return home, row.Value, err
+}
+
+// Target checks a row of forwarding, and returns the object that it leads to.
+func Target(row Item[*Forward]) (block.PackID, error) {
+	f := row.Value
+	id, ok := block.ParsePackID(f.GetTarget())
+	if n := len(f.GetFrom()); !ok || n == 0 || len(f.GetTo()) != n || len(f.GetLength()) != n {
+		return id, api.Errorf(api.Code_CORRUPT, "", "the forwarding of pack %s is malformed", row.Key)
+	}
+	return id, nil
+}
+
 // Gone reports whether a pack has been collected, as opposed to not being visible yet.
 func (b Catalog) Gone(pack block.PackID) (bool, error) {
 	horizon, err := b.Horizon()

@@ -103,6 +103,16 @@ func (t *Table) Release(nodes []Node) (dead References, err error) {
 	return t.uncount(lists...)
 }
 
+// Has reports whether an object is in the table.
+func (t *Table) Has(object *block.Ref) (bool, error) {
+	s, err := t.stripe(string(appendRowKey(nil, object)))
+	if err != nil {
+		return false, err
+	}
+	_, found := s.find(object.Offset)
+	return found, nil
+}
+
 // Uncounted returns those of some objects that are not in the table.
 func (t *Table) Uncounted(objects References) (uncounted References, err error) {
 	err = t.eachStripe([]References{objects}, func(s *Stripe, within []*block.Ref) error {
@@ -138,7 +148,7 @@ func (t *Table) uncount(lists ...References) (dead References, err error) {
 			return nil
 		case object.Pack.Kind == block.Nodes:
 			return t.enqueue(Dying, object)
-		case isChunk(object):
+		case IsChunk(object):
 			dead = append(dead, *object)
 		}
 		return t.remove(s, object)

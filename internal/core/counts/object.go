@@ -25,10 +25,11 @@ func LeaseOf(id block.PackID) block.WriteLease {
 	return block.WriteLease{Number: id.Number, Nonce: id.Nonce}
 }
 
-func isChunk(object *block.Ref) bool { return object.Pack.Kind == chunkKind }
+// IsChunk reports whether an object is a chunk, and not a block.
+func IsChunk(object *block.Ref) bool { return object.Pack.Kind == chunkKind }
 
 func describe(object *block.Ref) string {
-	if isChunk(object) {
+	if IsChunk(object) {
 		return fmt.Sprintf("chunk %s/%s", LeaseOf(object.Pack), object.Hash)
 	}
 	return object.String()
@@ -56,7 +57,7 @@ func decodeFixed32(in *codec.Reader) (n uint32) {
 // Two chunks whose leases have one number may share a fingerprint, and so a count. Neither is dead until both are,
 // which is safe. The first to lose its references is then left for a listing to find.
 func appendRowKey(b []byte, object *block.Ref) []byte {
-	if isChunk(object) {
+	if IsChunk(object) {
 		b = appendNumber(append(b, chunkSection...), object.Pack.Number)
 		return codec.AppendFixed(b, Digest(object.Hash)^object.Pack.Nonce)
 	}
@@ -100,6 +101,21 @@ func (r *References) addExtents(t extent.Tree) {
 type Node struct {
 	block.Ref
 	References References
+	// Imports counts its references to objects outside the tree, and ImportedBytes the bytes that those stand for.
+	Imports, ImportedBytes uint64
+}
+
+func (n *Node) addImport(size uint64) {
+	n.Imports++
+	n.ImportedBytes += size
+}
+
+func (n *Node) addImports(t extent.Tree) {
+	t.Walk(func(x extent.Extent) {
+		if x.Kind == extent.Foreign {
+			n.addImport(x.Size)
+		}
+	}, func(extent.Tree) {})
 }
 
 // ParseNode decodes the bytes of a node, which have been checked against its hash.
@@ -109,6 +125,7 @@ func ParseNode(ref block.Ref, data string) (Node, error) {
 		value, err := ref.Parse(data, extent.DecodeBlock)
 		if extents, ok := value.(*extent.Node); ok {
 			n.References.addExtents(extents.Tree())
+			n.addImports(extents.Tree())
 		}
 		return n, err
 	}
@@ -122,6 +139,12 @@ func ParseNode(ref block.Ref, data string) (Node, error) {
 	}
 	for _, e := range decoded.Values {
 		n.References.AddEntry(e)
+		if e.Form == namespace.Foreign {
+			n.addImport(e.Size)
+		}
+		if e.Form == namespace.Large {
+			n.addImports(e.Extents())
+		}
 	}
 	return n, nil
 }

@@ -37,6 +37,7 @@ const (
 	blockSection   = "b" // A pack and a stripe of it.
 	chunkSection   = "c" // The number of a chunk's write lease, and a fingerprint.
 	leaseSection   = "l" // A write lease whose packs and chunks have yet to be judged.
+	noteSection    = "n" // Any key that the table's owner chooses.
 	suspectSection = "p" // A pack that may be dead or sparse.
 	queueSection   = "q" // A Queue and a node.
 	rootSection    = "r" // An object.

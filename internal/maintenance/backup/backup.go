@@ -9,7 +9,8 @@
 //   - Nothing is copied under its own key unchecked, since no later run would replace it.
 //     A pack that may have a damaged block is set aside, under a key that belongs to one backup.
 //   - Damage costs only what needs the damaged object. The manifest counts it, so that a prune does not rely on that backup.
-//   - Collection must be held off while the tree is walked, and the manifest is written only if that is confirmed: see old.go.
+//   - Collection must be held off while the tree is walked, and the manifest is written only if that is confirmed: see take.go.
+//   - A backup takes the last one's word for what that has. If the place loses some of it, only a scrub finds out: see scrub.go.
 //   - A prune deletes what a backup under way has copied or skipped only after making that backup fail: see overlap.go.
 //   - Nothing is written or deleted before the place has been looked at: see place.go.
 //
@@ -18,17 +19,18 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/counts"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/engine/stopmarker"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
@@ -60,7 +62,7 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 		Format: commitlog.Format,
 		ID:     fmt.Sprintf("%s-%08x", time.UnixMilli(state.TimeMs).UTC().Format("20060102T150405.000Z"), uint32(state.Head.Epoch.Nonce)),
 		Root:   commitlog.Root{Tree: root.Tree, Epoch: state.Head.Epoch, Head: state.Head}.Encode(),
-		Tree:   root.Tree, Version: root.Head.Number, TimeMs: state.TimeMs, Uploads: closing.uploads, RestoredFrom: closing.restoredFrom,
+		Tree:   root.Tree, Version: root.Head.Number, TimeMs: state.TimeMs, Followed: c.Followed, RestoredFrom: closing.restoredFrom,
 	}
 	if err := c.wantOwnBackups(ctx, m); err != nil {
 		return nil, err
@@ -68,54 +70,30 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 	if err := c.begin(ctx, m); err != nil {
 		return nil, err
 	}
-	last, err := c.lastSound(ctx)
+	last, err := Open(ctx, c.to, "")
+	if errors.Is(err, api.Code_NOT_FOUND) || errors.Is(err, api.Code_CORRUPT) || err == nil && !m.sameTree(last) {
+		last, err = nil, nil
+	}
 	if err != nil {
 		return nil, err
 	}
 	c.onPack = c.saveSum
-	var putOff atomic.Bool
-	list := &listWriter{store: c.to, manifest: m}
-	save := func(ctx context.Context, object fsck.Object) error {
-		if object.Flawed {
-			return c.saveFlawed(ctx, list, object)
+	blank := *m
+	try := func() error {
+		*m = blank
+		t := &taking{
+			Copier: c, source: source, log: log, state: state, manifest: m, found: found, last: last,
+			catalog: catalog.Open(log.BlockStore.Scan(ctx, fsck.DefaultTimeout), state.Catalog), doubted: map[string]bool{},
 		}
-		it := item{Key: object.Key, Size: object.Size}
-		if object.Unasked {
-			putOff.Store(true)
-			return list.add(ctx, it)
-		}
-		if err := c.copyIfAbsent(ctx, source, root.Tree, it); err != nil {
-			return err
-		}
-		return list.add(ctx, it)
+		return t.run(ctx)
 	}
-	m.Imported, err = fsck.Inventory(ctx, source, log, state, last.follows, save, func(d *api.Damage) {
-		if !d.GetSpared() {
-			m.Damaged++
-		}
-		found(d)
-	})
+	err = try()
+	if ctx.Err() == nil && (errors.Is(err, errNoBase) || errors.Is(err, counts.ErrLost)) {
+		c.Full = true
+		err = try()
+	}
 	if err != nil {
-		return nil, err
-	}
-	if err := list.flush(ctx); err != nil {
-		return nil, err
-	}
-	if err := c.Confirm(); err != nil {
-		return nil, err
-	}
-	if putOff.Load() {
-		c.Release()
-		if err := c.copyOld(ctx, m, last); err != nil {
-			return nil, err
-		}
-	}
-	if err := c.reread(ctx, m, putOff.Load()); err != nil {
-		// A prune that gives up on this backup deletes its lists too.
-		if marker := wantMarker(ctx, c.to, begunPrefix+m.ID, errPruned); api.CodeOf(marker) == api.Code_CONFLICT {
-			return nil, marker
-		}
-		return nil, err
+		return nil, cmp.Or(ctx.Err(), err)
 	}
 	if err := c.finish(ctx, m); err != nil {
 		return nil, err
@@ -124,27 +102,6 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 		return m, api.Errorf(api.Code_CORRUPT, "", "the tree is damaged in %d places: the backup has all the rest", m.Damaged)
 	}
 	return m, nil
-}
-
-// saveFlawed lists the copy of a flawed pack that an earlier backup made, or else sets aside what is left of the pack.
-func (c *Copier) saveFlawed(ctx context.Context, list *listWriter, pack fsck.Object) error {
-	it := item{Key: pack.Key, Size: pack.Size}
-	there, err := c.has(ctx, it)
-	if err != nil {
-		return err
-	}
-	if there {
-		c.Skipped.Add(1)
-		return list.add(ctx, it)
-	}
-	if pack.Missing {
-		return nil
-	}
-	it = item{Key: pack.Key, Size: pack.Found, Aside: true}
-	if err := c.copy(ctx, c.from, list.manifest.Tree, it, list.manifest.keyOf(it)); err != nil {
-		return err
-	}
-	return list.add(ctx, it)
 }
 
 func openLog(ctx context.Context, store objstore.Store, tree block.Layout) commitlog.Log {
@@ -172,8 +129,7 @@ func load(ctx context.Context, log commitlog.Log, head commitlog.ID) (*commitlog
 // closingCommit is a backup's own commit, and what that hides of the tree.
 type closingCommit struct {
 	object       []byte
-	uploads      []uint64 // These are the numbers of the write leases that it ends.
-	restoredFrom uint64   // This is the tree's own catalog.RestoredFromKey, which it replaces.
+	restoredFrom uint64 // This is the tree's own catalog.RestoredFromKey, which it replaces.
 }
 
 // closedState returns the state after a backup's own commit, which follows head.
@@ -198,19 +154,15 @@ func closedState(ctx context.Context, log commitlog.Log, head commitlog.ID) (*co
 		catalog.Settings.Set(catalog.RestoredFromKey, &catalog.Setting{Value: c.Epoch.Nonce}),
 		catalog.Backups.Delete(""),
 	}
-	var uploads []uint64
 	for lease, err := range catalog.Leases.Scan(log.Catalog(ctx, state), "") {
 		if err != nil {
 			return nil, nil, err
 		}
 		c.Rows = append(c.Rows, catalog.EndLease(lease)...)
-		if lease.Value.GetPinned() == 0 {
-			uploads = append(uploads, catalog.Number(lease.Key))
-		}
 	}
 	canonical := c.Seal(0)
 	state, err = log.Advance(ctx, state, []*commitlog.Commit{c})
-	return state, &closingCommit{commitlog.PackCommit(c.Hash, canonical), slices.Compact(uploads), from.Value.GetValue()}, err
+	return state, &closingCommit{commitlog.PackCommit(c.Hash, canonical), from.Value.GetValue()}, err
 }
 
 // withObject is a store in which Get finds one more object, under each of its keys and always whole.

@@ -32,14 +32,20 @@ const DefaultSettle = stored.DefaultDelay
 type Copier struct {
 	// Objects and Bytes count what has been copied so far, and Skipped the objects that were there already.
 	Objects, Bytes, Skipped atomic.Uint64
-	// Reread counts the objects of earlier backups that were checked, and Rotten those that had to be copied again.
-	Reread, Rotten atomic.Uint64
+	// Reread counts the objects that the scrub has read. Rotten and Vanished count those that it had to copy again.
+	Reread, Rotten, Vanished atomic.Uint64
+
+	// Full has a backup read the whole tree and ask about every object, whatever the last one has.
+	// Afterwards it says whether the backup did so.
+	Full bool
+	// Followed marks a backup as one that a Follower may delete.
+	Followed bool
 
 	// Settle is how long after the Copier was made it believes that an object is there. Somebody may just have emptied the place.
 	Settle time.Duration
 	// Confirm is called once a backup has walked the tree. It must fail unless collection has been held off until then.
 	Confirm func() error
-	// Release lets collection go on, after Confirm. If it is set, a backup leaves old chunks until then, and may fail with ErrReleasedTooSoon.
+	// Release lets collection go on, after Confirm. If it is set, a backup may fail with ErrReleasedTooSoon.
 	Release func()
 	// Lost is told of each object that a restore finds missing or damaged in the backup. The restore goes on if it returns nil.
 	Lost func(error) error

@@ -15,7 +15,6 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -178,7 +177,6 @@ func (s counting) Head(ctx context.Context, key string) (objstore.Object, error)
 
 // If a backup's time grows with the tree, daily backups come to overlap, and leave no time for a prune.
 func TestABackupsWorkFollowsWhatHasChanged(t *testing.T) {
-	known.Bug(t)
 	withFirstBackup(t, func(w *world, vault objstore.Store, chunks []string) {
 		w.fill(fmt.Sprint("/", len(chunks)))
 		var asked atomic.Int64

@@ -8,7 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,8 +24,6 @@ const (
 	listPrefix     = "backup-lists/"
 	// sumPrefix, followed by the key of a pack, is the key of that pack's hash.
 	sumPrefix = "backup-sums/"
-	// itemsPerList makes a list of about 8 MB.
-	itemsPerList = 1 << 16
 )
 
 // Manifest describes one finished backup.
@@ -44,8 +42,12 @@ type Manifest struct {
 	Damaged uint64 `json:"damaged,omitempty"`
 	// Imported counts what files only refer to. Those objects are not in the backup.
 	Imported fsck.Imported `json:"imported,omitzero"`
-	// Uploads has the numbers of the write leases that were live at the version, in order.
-	Uploads []uint64 `json:"uploads,omitempty"`
+	// Indexed says that its only list is an indexHead. The lists of an older backup have all its objects.
+	Indexed bool `json:"indexed,omitempty"`
+	// Added counts the objects that it did not take over from the backup before.
+	Added uint64 `json:"added,omitempty"`
+	// Followed says that a Follower took it, and may delete it.
+	Followed bool `json:"followed,omitempty"`
 	// RestoredFrom is the tree's catalog.RestoredFromKey. A restored tree keeps its ID, so only this tells it from the original.
 	RestoredFrom uint64 `json:"restored_from,omitempty"`
 }
@@ -117,25 +119,45 @@ func (m *Manifest) keyOf(it item) string {
 	return it.Key
 }
 
-// eachItem calls use with every object of the backup. It has one list in memory at a time.
-func (m *Manifest) eachItem(ctx context.Context, store objstore.Store, use func(item)) error {
+// eachItem calls use with every object of the backup whose key has a prefix. It has few in memory at a time.
+func (m *Manifest) eachItem(ctx context.Context, store objstore.Store, prefix string, use func(item)) error {
+	if m.Indexed {
+		x, err := newIndexSource(ctx, store).open(m)
+		if err != nil {
+			return err
+		}
+		return asDamage(x.each(prefix, use))
+	}
 	for i := range m.Lists {
 		var items []item
 		if err := getJSON(ctx, store, m.listKey(i), &items); err != nil {
 			return err
 		}
 		for _, it := range items {
-			use(it)
+			if strings.HasPrefix(it.Key, prefix) {
+				use(it)
+			}
 		}
 	}
 	return nil
+}
+
+// load returns the state that the backup holds.
+func (m *Manifest) load(ctx context.Context, store objstore.Store) (commitlog.Log, *commitlog.State, error) {
+	log := openLog(ctx, store, m.Tree)
+	root, err := commitlog.DecodeRoot(m.Root)
+	if err != nil {
+		return log, nil, err
+	}
+	state, err := log.StateAt(ctx, nil, root.Head)
+	return log, state, err
 }
 
 // eachItemAtOnce is eachItem with many calls of use at a time. It returns the first error of any.
 func (m *Manifest) eachItemAtOnce(ctx context.Context, store objstore.Store, use func(context.Context, item) error) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(parallelCopies)
-	err := m.eachItem(ctx, store, func(it item) {
+	err := m.eachItem(ctx, store, "", func(it item) {
 		g.Go(func() error { return use(ctx, it) })
 	})
 	return cmp.Or(g.Wait(), err)
@@ -194,36 +216,4 @@ func Open(ctx context.Context, store objstore.Store, id string) (*Manifest, erro
 	}
 	m := new(Manifest)
 	return m, getJSON(ctx, store, manifestPrefix+id, m)
-}
-
-// listWriter stores the lists of a backup as they fill, and counts them in its manifest.
-type listWriter struct {
-	store    objstore.Store
-	manifest *Manifest
-
-	mu    sync.Mutex
-	items []item
-}
-
-func (w *listWriter) add(ctx context.Context, it item) error {
-	w.mu.Lock()
-	w.items = append(w.items, it)
-	w.manifest.Objects++
-	w.manifest.Bytes += it.Size
-	full := len(w.items) == itemsPerList
-	w.mu.Unlock()
-	if !full {
-		return nil
-	}
-	return w.flush(ctx)
-}
-
-func (w *listWriter) flush(ctx context.Context) error {
-	w.mu.Lock()
-	items := w.items
-	key := w.manifest.listKey(w.manifest.Lists)
-	w.items = nil
-	w.manifest.Lists++
-	w.mu.Unlock()
-	return putJSON(ctx, w.store, key, items)
 }

@@ -18,6 +18,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -243,7 +245,11 @@ func (p *pruner) lookAndDelete(ctx context.Context, keys []string) error {
 	if err := p.look(ctx); err != nil {
 		return err
 	}
-	return p.store.Delete(ctx, keys...)
+	g, ctx := errgroup.WithContext(ctx)
+	for batch := range slices.Chunk(keys, deleteBatch) {
+		g.Go(func() error { return p.store.Delete(ctx, batch...) })
+	}
+	return g.Wait()
 }
 
 // look fails if a backup has begun since the prune did.

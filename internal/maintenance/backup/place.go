@@ -88,11 +88,7 @@ func (c *Copier) claimForRestore(ctx context.Context, m *Manifest, root commitlo
 	for _, key := range stopMarkers(root) {
 		ours[key] = true
 	}
-	err := m.eachItem(ctx, c.from, func(it item) {
-		if strings.HasPrefix(it.Key, block.AllLogs) {
-			ours[it.Key] = true
-		}
-	})
+	err := m.eachItem(ctx, c.from, block.AllLogs, func(it item) { ours[it.Key] = true })
 	if err != nil {
 		return err
 	}

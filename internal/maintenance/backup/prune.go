@@ -5,21 +5,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/counts"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 const (
-	// keysPerPass bounds the keys that are in memory. More are judged in several passes, each of a share of the hashes.
-	keysPerPass = 1 << 24
 	deleteBatch = 250
+	// So many batches are deleted side by side, after one look for backups.
+	parallelDeletes = 8
 )
 
 // PruneOptions say what Prune keeps.
@@ -27,6 +27,8 @@ type PruneOptions struct {
 	Keep   int           // It keeps so many of the newest backups of a sound tree, and at least one, and all that follow them.
 	Settle time.Duration // This must outlast the store's delays.
 	DryRun bool
+	// choose, if set, returns the backups to keep in place of Keep. The newest must be among them.
+	choose func(all []*Manifest) []*Manifest
 }
 
 // Pruned is what Prune deleted, or would have.
@@ -37,7 +39,8 @@ type Pruned struct {
 
 // Prune deletes the older backups, and the objects that no other needs. It makes a backup that is under way fail, and fails itself if one begins later.
 //
-// It deletes nothing unless the place has the backups of only one tree, and every object of those that it keeps.
+// It deletes nothing unless the place has the backups of only one tree, and the backup that takes the place of a
+// deleted one lacks no object that the deleted one could do without.
 //
 // It waits first, so that the listing shows every backup. It waits last, so that the next backup does
 // not skip an object that has been deleted and still shows. It spares objects that are newer than
@@ -57,17 +60,20 @@ func pruneSettled(ctx context.Context, store objstore.Store, o PruneOptions) (*P
 	if len(all) == 0 {
 		return nil, api.Errorf(api.Code_NOT_FOUND, "", "no finished backup is listed there")
 	}
-	tree := all[0].Tree
 	if i := slices.IndexFunc(all, func(m *Manifest) bool { return !m.sameTree(all[0]) }); i >= 0 {
 		return nil, api.Errorf(api.Code_CONFLICT, "", "that place has backups of two trees, %s and %s, so nothing was deleted: give each a place of its own",
 			all[0].treeName(), all[i].treeName())
 	}
 	p := &pruner{
-		store: store, dryRun: o.DryRun, all: all, kept: all[firstKept(all, max(1, o.Keep)):], seed: maphash.MakeSeed(),
-		prefixes: []string{listPrefix, sumPrefix, tree.DataPrefix(), tree.LogPrefix(), tree.PackPrefix()},
-		marker:   fmt.Sprintf("%s%016x", pruningPrefix, commitlog.Nonce()),
+		store: store, dryRun: o.DryRun, all: all, kept: all[firstKept(all, max(1, o.Keep)):],
+		source: newIndexSource(ctx, store),
+		marker: fmt.Sprintf("%s%016x", pruningPrefix, commitlog.Nonce()),
+	}
+	if o.choose != nil {
+		p.kept = o.choose(all)
 	}
 	pruned, err := p.run(ctx, o)
+	err = asDamage(err)
 	if errors.Is(err, api.Code_CORRUPT) || errors.Is(err, objstore.ErrMissing) {
 		return nil, cmp.Or(p.wantKept(ctx, o.Settle), err)
 	}
@@ -99,15 +105,9 @@ func (p *pruner) run(ctx context.Context, o PruneOptions) (*Pruned, error) {
 		return nil, err
 	}
 	p.cutoff = newest.Modified
-	var listed uint64
-	for _, m := range p.kept {
-		listed += m.Objects
-	}
-	p.passes = 1 + listed/keysPerPass
-	for pass := range p.passes {
-		if err := p.check(ctx, pass); err != nil {
-			return nil, fmt.Errorf("nothing was deleted: %w", err)
-		}
+	method, err := p.plan(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was deleted: %w", asDamage(err))
 	}
 	stopped, err := p.begin(ctx, o.Settle)
 	if err != nil {
@@ -124,16 +124,20 @@ func (p *pruner) run(ctx context.Context, o PruneOptions) (*Pruned, error) {
 	if err := p.giveUp(ctx); err != nil {
 		return nil, err
 	}
-	p.Backups = p.all[:len(p.all)-len(p.kept)]
+	p.Backups = slices.DeleteFunc(slices.Clone(p.all), p.keeps)
 	for _, m := range p.Backups {
 		if err := p.delete(ctx, []string{manifestPrefix + m.ID}); err != nil {
 			return nil, err
 		}
 	}
-	for pass := range p.passes {
-		if err := p.sweep(ctx, pass); err != nil {
-			return nil, err
-		}
+	if err := method.sweep(ctx); err != nil {
+		return nil, err
+	}
+	if err := p.sweepIndexes(ctx); err != nil {
+		return nil, err
+	}
+	if err := p.delete(ctx, p.doomed); err != nil {
+		return nil, err
 	}
 	if err := p.end(ctx, o.Settle); err != nil {
 		return nil, err
@@ -156,63 +160,52 @@ func firstKept(all []*Manifest, keep int) int {
 
 type pruner struct {
 	Pruned
-	store    objstore.Store
-	dryRun   bool
-	marker   string
-	all      []*Manifest
-	kept     []*Manifest
-	cutoff   time.Time
-	prefixes []string
-	seed     maphash.Seed
-	passes   uint64
+	store   objstore.Store
+	dryRun  bool
+	marker  string
+	all     []*Manifest
+	kept    []*Manifest
+	cutoff  time.Time
+	source  *indexSource
+	indexes []*index // These are of the kept backups that have one, the newest first.
+	doomed  []string
 }
 
-// hashOf stands for an object's key in memory. If two keys share a hash, that only spares one.
-func (p *pruner) hashOf(key string) uint64 { return maphash.String(p.seed, key) }
+// method is a way to find the objects that no kept backup needs.
+type method interface {
+	// check fails if a kept backup lacks an object.
+	check(context.Context) error
+	// sweep dooms the packs, their sums, the commits and the chunks that are not needed.
+	sweep(context.Context) error
+}
 
-// eachKept calls use with the key and the size of each object of the kept backups that belongs to one pass.
-func (p *pruner) eachKept(ctx context.Context, pass uint64, use func(m *Manifest, key string, size uint64)) error {
-	for _, m := range p.kept {
-		err := m.eachItem(ctx, p.store, func(it item) {
-			if key := m.keyOf(it); p.hashOf(key)%p.passes == pass {
-				use(m, key, it.Size)
-			}
-		})
+// plan chooses the method, and checks what is kept.
+func (p *pruner) plan(ctx context.Context) (method, error) {
+	for _, m := range slices.Backward(p.kept) {
+		if !m.Indexed {
+			continue
+		}
+		x, err := p.source.open(m)
 		if err != nil {
-			return fmt.Errorf("backup %s cannot be restored: %w", m.ID, err)
+			return nil, fmt.Errorf("backup %s cannot be restored: %w", m.ID, err)
+		}
+		p.indexes = append(p.indexes, x)
+	}
+	if !slices.ContainsFunc(p.all, func(m *Manifest) bool { return !m.Indexed }) {
+		quick := &byIndex{pruner: p}
+		if err := quick.check(ctx); !errors.Is(err, counts.ErrLost) {
+			return quick, err
 		}
 	}
-	return nil
+	slow := p.byListing()
+	return slow, slow.check(ctx)
 }
 
-// check fails unless the place has each object of one pass that a kept backup lists, at its size.
-func (p *pruner) check(ctx context.Context, pass uint64) error {
-	unseen := map[uint64]uint64{}
-	err := p.eachKept(ctx, pass, func(_ *Manifest, key string, size uint64) { unseen[p.hashOf(key)] = size })
-	if err != nil {
-		return err
-	}
-	for _, prefix := range p.prefixes {
-		for object, err := range patient(p.store).List(ctx, prefix, "") {
-			if err != nil {
-				return err
-			}
-			if hash := p.hashOf(object.Key); unseen[hash] == uint64(object.Size) {
-				delete(unseen, hash)
-			}
-		}
-	}
-	if len(unseen) == 0 {
-		return nil
-	}
-	// The listing may lag, so each of the rest is asked for by name.
-	var failure error
-	err = p.eachKept(ctx, pass, func(m *Manifest, key string, size uint64) {
-		if _, doubted := unseen[p.hashOf(key)]; doubted && failure == nil {
-			failure = p.want(ctx, m, key, size)
-		}
-	})
-	return cmp.Or(failure, err)
+func (p *pruner) keeps(m *Manifest) bool { return slices.Contains(p.kept, m) }
+
+func (p *pruner) objectPrefixes() []string {
+	tree := p.all[0].Tree
+	return []string{sumPrefix, tree.DataPrefix(), tree.LogPrefix(), tree.PackPrefix()}
 }
 
 func (p *pruner) want(ctx context.Context, m *Manifest, key string, size uint64) error {
@@ -223,42 +216,47 @@ func (p *pruner) want(ctx context.Context, m *Manifest, key string, size uint64)
 	return api.Errorf(api.Code_CORRUPT, "", "backup %s cannot be restored: %s is missing, or has the wrong size", m.ID, key)
 }
 
-// sweep deletes the unneeded objects whose hashes belong to one pass.
-func (p *pruner) sweep(ctx context.Context, pass uint64) error {
-	needed := map[uint64]struct{}{}
-	for _, m := range p.kept {
-		for i := range m.Lists {
-			needed[p.hashOf(m.listKey(i))] = struct{}{}
-		}
-	}
-	err := p.eachKept(ctx, pass, func(_ *Manifest, key string, _ uint64) { needed[p.hashOf(key)] = struct{}{} })
+// sweepIndexes dooms the lists and the packs of indexes that no kept backup has.
+func (p *pruner) sweepIndexes(ctx context.Context) error {
+	err := p.sweepUnder(ctx, listPrefix, func(object objstore.Object) bool {
+		id, _, _ := strings.Cut(strings.TrimPrefix(object.Key, listPrefix), "/")
+		return slices.ContainsFunc(p.kept, func(m *Manifest) bool { return m.ID == id })
+	})
 	if err != nil {
 		return err
 	}
-	var doomed []string
-	for _, prefix := range p.prefixes {
-		for object, err := range patient(p.store).List(ctx, prefix, "") {
-			if err != nil {
-				return err
-			}
-			hash := p.hashOf(strings.TrimPrefix(object.Key, sumPrefix)) // A pack's hash stays as long as the pack.
-			_, isNeeded := needed[hash]
-			if isNeeded || hash%p.passes != pass || object.Modified.After(p.cutoff) {
-				continue
-			}
-			if prefix != sumPrefix {
-				p.Objects++
-				p.Bytes += uint64(object.Size)
-			}
-			doomed = append(doomed, object.Key)
-			if len(doomed) < deleteBatch {
-				continue
-			}
-			if err := p.delete(ctx, doomed); err != nil {
-				return err
-			}
-			doomed = nil
+	return p.sweepUnder(ctx, indexPrefix, func(object objstore.Object) bool {
+		return slices.ContainsFunc(p.indexes, func(x *index) bool { return x.usesPack(object.Key) })
+	})
+}
+
+// sweepUnder dooms all under a prefix that is not needed, and is no newer than the newest manifest.
+func (p *pruner) sweepUnder(ctx context.Context, prefix string, needed func(objstore.Object) bool) error {
+	for object, err := range patient(p.store).List(ctx, prefix, "") {
+		if err != nil {
+			return err
+		}
+		if needed(object) || object.Modified.After(p.cutoff) {
+			continue
+		}
+		if err := p.doom(ctx, item{Key: object.Key, Size: uint64(object.Size)}); err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+// doom counts an object, and deletes it once there are enough.
+func (p *pruner) doom(ctx context.Context, it item) error {
+	if !strings.HasPrefix(it.Key, sumPrefix) {
+		p.Objects++
+		p.Bytes += it.Size
+	}
+	p.doomed = append(p.doomed, it.Key)
+	if len(p.doomed) < parallelDeletes*deleteBatch {
+		return nil
+	}
+	doomed := p.doomed
+	p.doomed = nil
 	return p.delete(ctx, doomed)
 }

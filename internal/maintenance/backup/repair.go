@@ -10,7 +10,6 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
-	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -346,12 +345,7 @@ func (b *opened) locate(ctx context.Context, store objstore.Store, ref *block.Re
 }
 
 func (b *opened) loadCatalog(ctx context.Context, store objstore.Store) (*catalog.Catalog, error) {
-	root, err := commitlog.DecodeRoot(b.Root)
-	if err != nil {
-		return nil, err
-	}
-	log := openLog(ctx, finished{store, b.Manifest}, b.Tree)
-	state, err := log.StateAt(ctx, nil, root.Head)
+	log, state, err := b.load(ctx, finished{store, b.Manifest})
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/counts"
 	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -103,7 +104,7 @@ func (w *walk) commit(version uint64) (link, error) {
 		return link{}, w.judge("", err)
 	}
 	for _, object := range sound {
-		if err := w.visit(w.ctx, object); err != nil {
+		if err := w.taker.Visit(w.ctx, object); err != nil {
 			return link{}, err
 		}
 	}
@@ -123,9 +124,14 @@ func (w *walk) commit(version uint64) (link, error) {
 			continue // A recovery has yet to write it, and checks what it is made of.
 		}
 		if e := change.Entry; whole && (!e.Children.Empty() || e.Body != nil || e.Form == namespace.Large) {
-			t.start(func() error { return w.entry(trailOf(change.Path), e, max(version, written[i])) })
+			t.start(func() error { return w.root(trailOf(change.Path), e, max(version, written[i])) })
 		}
 		for _, edit := range change.Edits {
+			var roots counts.References
+			for _, x := range edit.Extents {
+				roots.AddExtent(x)
+			}
+			w.taker.Roots(roots)
 			t.start(func() error {
 				return w.extents(trailOf(change.Path), extent.Tree{Node: &extent.Node{Extents: edit.Extents}}, version)
 			})

@@ -24,6 +24,9 @@ func (w *walk) file(at *trail, e *namespace.Entry, limit uint64) (err error) {
 	case e.Form == namespace.Large:
 		return w.extents(at, e.Extents(), limit)
 	case e.Body != nil:
+		if has, err := w.taker.HasBlock(e.Body); has || err != nil {
+			return err
+		}
 		found, err = w.once(w.memory.files, identity{pack: e.Body.Pack, offset: e.Body.Offset}, at, func() (summary, error) {
 			w.bodies.Add(1)
 			data, err := w.block(w.ctx, e.Body)
@@ -62,6 +65,9 @@ func (w *walk) extentNode(at *trail, tree extent.Tree, limit uint64) error {
 	if tree.Ref.Pack.Number > limit {
 		return damaged("its extents refer to a pack that is newer than their own")
 	}
+	if has, err := w.taker.HasBlock(tree.Ref); has || err != nil {
+		return err
+	}
 	w.nodes.Add(1)
 	n, err := extent.Reader{Source: source{w.check, w.ctx}}.Root(tree)
 	if err != nil {
@@ -73,8 +79,8 @@ func (w *walk) extentNode(at *trail, tree extent.Tree, limit uint64) error {
 func (w *walk) chunk(chunk *extent.Chunk) error {
 	key := w.Layout.Chunk(chunk.Lease, chunk.Hash)
 	w.chunks.Add(1)
-	if w.unasked(chunk.Lease) {
-		return w.visit(w.ctx, Object{Key: key, Size: chunk.ObjectSize(), Unasked: true})
+	if has, err := w.taker.HasChunk(Object{Key: key, Size: chunk.ObjectSize()}); has || err != nil {
+		return err
 	}
 	err := w.insist(w.ctx, key, w.start, func(ctx context.Context) error {
 		object, err := w.Store.Head(ctx, key)
@@ -92,7 +98,7 @@ func (w *walk) chunk(chunk *extent.Chunk) error {
 			return err
 		}
 	}
-	return w.visit(w.ctx, Object{Key: key, Size: chunk.ObjectSize()})
+	return w.taker.Visit(w.ctx, Object{Key: key, Size: chunk.ObjectSize()})
 }
 
 // chunkData reads a chunk, and checks it as a reader of all of it would, and as readers of its pieces would.

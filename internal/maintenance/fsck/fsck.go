@@ -80,8 +80,7 @@ type check struct {
 	doubled  *otter.Cache[block.PackID, bool]      // This says whether each old pack has been given its second copy.
 	singles  atomic.Bool                           // See hadSingles.
 	memory   *memory
-	visit    Visitor
-	unasked  func(block.WriteLease) bool
+	taker    Taker
 	served   func(block.PackID) // It is told where each sound block was read from.
 	unserved func(key string)   // It is told of each copy of a pack that lacks some block.
 	lister   objstore.Store     // This is Store with more patience, since a page of a listing can be slow.
@@ -110,8 +109,7 @@ func newCheck(cfg Config, req *api.CheckRequest, report func(*api.CheckReport)) 
 		pages:    pages{held: map[page]*reading{}},
 		missed:   otter.Must(&otter.Options[block.PackID, time.Time]{MaximumSize: 1 << 16}),
 		doubled:  otter.Must(&otter.Options[block.PackID, bool]{MaximumSize: 1 << 16}),
-		visit:    func(context.Context, Object) error { return nil },
-		unasked:  func(block.WriteLease) bool { return false },
+		taker:    nobody{},
 		served:   func(block.PackID) {},
 		unserved: func(string) {},
 		turn:     make(chan struct{}, 1),

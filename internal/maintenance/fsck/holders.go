@@ -116,7 +116,7 @@ func (w *walk) checkpoint(f *commitlog.Checkpoint) error {
 	if f.Root.Changed > f.Number {
 		return w.complain(nil, "it is stamped with version %d, in version %d", f.Root.Changed, f.Number)
 	}
-	return w.entry(nil, f.Root, f.Number)
+	return w.root(nil, f.Root, f.Number)
 }
 
 func (c *check) checkHolds(ctx context.Context) error {
@@ -179,7 +179,7 @@ func (w *walk) namedTree(row catalog.Item[*catalog.NamedTree]) error {
 	if v.Root.Changed > v.Number {
 		return w.complain(nil, "it is stamped with version %d, in version %d", v.Root.Changed, v.Number)
 	}
-	return w.entry(nil, v.Root, row.Value.GetWritten())
+	return w.root(nil, v.Root, row.Value.GetWritten())
 }
 
 // checkHistory checks every version from the horizon on, which is to say their checkpoints and commits.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/counts"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -22,21 +23,36 @@ type Object struct {
 	// Missing marks a flawed pack that the store has had its chance to show. Any other has the size Found there.
 	Missing bool
 	Found   uint64
-	// Unasked marks a chunk that the store has not been asked about.
-	Unasked bool
 }
 
-// Visitor is told of an object. It is called from many goroutines, and may be told of one twice. If it fails with CORRUPT, that is damage.
-type Visitor func(context.Context, Object) error
+// Taker is whoever an inventory is made for. Its methods are called from many goroutines.
+type Taker interface {
+	// Visit is told of an object, perhaps twice. If it fails with CORRUPT, that is damage.
+	Visit(context.Context, Object) error
+	// HasBlock reports whether a block, and all beneath it, can be passed over. HasChunk does the same for a chunk.
+	HasBlock(*block.Ref) (bool, error)
+	HasChunk(Object) (bool, error)
+	// Roots is told of the objects from which the walks start.
+	Roots(counts.References)
+	// Packs is called after the walks. It returns the packs to visit, by their keys in the catalog, or else all.
+	Packs(context.Context) (some []string, all bool, err error)
+}
 
-// Inventory checks a state whose objects are not being collected, and visits each object that a server needs to start from it.
-// The state's horizon must be its newest checkpoint. Damage is no error, and hides only what lies beneath it.
-// It does not look for the chunks of a write lease for which unasked is true.
+// nobody is the Taker of an ordinary check.
+type nobody struct{ Taker }
+
+func (nobody) Visit(context.Context, Object) error { return nil }
+func (nobody) HasBlock(*block.Ref) (bool, error)   { return false, nil }
+func (nobody) HasChunk(Object) (bool, error)       { return false, nil }
+func (nobody) Roots(counts.References)             {}
+
+// Inventory checks a state whose objects are not being collected, and visits each object that a server needs to start
+// from it, and that the taker lacks. The state's horizon must be its newest checkpoint. Damage is no error, and hides
+// only what lies beneath it.
 //
 // A pack cannot be checked by itself, so packs are visited last, when it is known which have damaged blocks.
 func Inventory(
-	ctx context.Context, store objstore.Store, log commitlog.Log, s *commitlog.State,
-	unasked func(block.WriteLease) bool, visit Visitor, found func(*api.Damage),
+	ctx context.Context, store objstore.Store, log commitlog.Log, s *commitlog.State, to Taker, found func(*api.Damage),
 ) (Imported, error) {
 	var blamed, needed, lacking sync.Map
 	var blind atomic.Bool // A node is damaged, so the blocks beneath it have not been read. Any pack may have some.
@@ -49,8 +65,7 @@ func Inventory(
 		}
 		found(d)
 	})
-	c.visit = visit
-	c.unasked = unasked
+	c.taker = to
 	c.served = func(pack block.PackID) { needed.LoadOrStore(pack, true) }
 	c.unserved = func(key string) { lacking.Store(key, true) }
 	for _, part := range []func(context.Context) error{c.checkCatalog, c.checkLive, c.checkCommits, c.checkHolds, c.checkTrash} {
@@ -58,7 +73,7 @@ func Inventory(
 			return Imported{}, err
 		}
 	}
-	err := c.eachPack(ctx, func(w *walk, id block.PackID, size uint64) error {
+	visit := func(w *walk, id block.PackID, size uint64) error {
 		var lost error // This is about a copy that was needed, and is missing.
 		var unanswered error
 		enough := false // Some copy has every block that is needed, in one half or the other.
@@ -72,6 +87,9 @@ func Inventory(
 			})
 			if errors.Is(err, objstore.ErrUnanswered) {
 				unanswered = err
+				if err := to.Visit(ctx, Object{Key: key, Size: size, Flawed: true, Missing: true}); err != nil {
+					return err
+				}
 				continue
 			}
 			missing := errors.Is(err, api.Code_CORRUPT)
@@ -87,7 +105,7 @@ func Inventory(
 			_, lacks := lacking.Load(key)
 			enough = enough || !missing && !lacks
 			object := Object{Key: key, Size: size, Flawed: flawed || blind.Load(), Missing: missing, Found: found}
-			if err := w.judge("", visit(ctx, object)); err != nil {
+			if err := w.judge("", to.Visit(ctx, object)); err != nil {
 				return err
 			}
 		}
@@ -98,7 +116,16 @@ func Inventory(
 			lost = sparedError{lost}
 		}
 		return w.judge("", lost)
-	})
+	}
+	some, all, err := to.Packs(ctx)
+	if err != nil {
+		return Imported{}, err
+	}
+	if all {
+		err = c.eachPack(ctx, visit)
+	} else {
+		err = c.somePacks(ctx, some, visit)
+	}
 	if err == nil {
 		c.reportSilent()
 	}

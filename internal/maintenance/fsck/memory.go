@@ -39,7 +39,7 @@ type summary struct {
 	namespace.Totals
 	changed uint64 // the newest stamp in it
 	height  uint8
-	unknown bool // part of it could not be read, which has been reported
+	unknown bool // Part of it was passed over, or could not be read.
 }
 
 func (s *summary) add(part summary) {

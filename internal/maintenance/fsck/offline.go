@@ -73,16 +73,36 @@ func (c *check) checkPacks(ctx context.Context) error {
 	})
 }
 
-// eachPack calls inspect with the id and the size of each pack that the catalog keeps.
-func (c *check) eachPack(ctx context.Context, inspect func(w *walk, id block.PackID, size uint64) error) error {
-	return each(c, catalog.Packs, "", func(row catalog.Item[*catalog.Pack]) error {
-		w := &walk{c, ctx, packsHolder, hasRow(catalog.Packs.Key(row.Key))}
-		id, ok := block.ParsePackID(row.Key)
-		if !ok {
-			return w.judge("", damaged("%q does not name a pack", row.Key))
-		}
-		return inspect(w, id, row.Value.GetSize())
-	})
+// packInspector is given the id and the size of a pack.
+type packInspector func(w *walk, id block.PackID, size uint64) error
+
+// eachPack inspects each pack that the catalog keeps.
+func (c *check) eachPack(ctx context.Context, inspect packInspector) error {
+	return each(c, catalog.Packs, "", func(row catalog.Item[*catalog.Pack]) error { return c.pack(ctx, row, inspect) })
+}
+
+// somePacks inspects the packs that have these keys in the catalog.
+func (c *check) somePacks(ctx context.Context, keys []string, inspect packInspector) error {
+	t := c.tasks()
+	for _, key := range keys {
+		t.start(func() error {
+			row, err := catalog.Packs.Get(c.catalog(), key)
+			if err != nil {
+				return err
+			}
+			return c.pack(ctx, row, inspect)
+		})
+	}
+	return t.wait()
+}
+
+func (c *check) pack(ctx context.Context, row catalog.Item[*catalog.Pack], inspect packInspector) error {
+	w := &walk{c, ctx, packsHolder, hasRow(catalog.Packs.Key(row.Key))}
+	id, ok := block.ParsePackID(row.Key)
+	if !ok {
+		return w.judge("", damaged("%q does not name a pack", row.Key))
+	}
+	return inspect(w, id, row.Value.GetSize())
 }
 
 func (c *check) sizeOf(ctx context.Context, key string) (size uint64, err error) {

@@ -1,17 +1,26 @@
 package fsck
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/counts"
 	"github.com/coppicefs/coppice/internal/core/trash"
 )
 
 // checkTrash checks the trash's own tree, and the items that were in blocks when the check began.
 // Later items are made of the live tree and the commits since.
 func (c *check) checkTrash(ctx context.Context) error {
+	// At the newest version every run is a root, so this reads nothing.
+	var roots counts.References
+	if err := trash.NewReader(c.Catalog).Roots(c.state.Checkpoint.Trash, c.state.Number, roots.AddEntry); err != nil {
+		return err
+	}
+	c.taker.Roots(roots)
 	t := c.tasks()
 	for from := (trash.ID{}); from != trash.Newest; {
 		page := c.readTrash(ctx, from)
@@ -51,7 +60,10 @@ func (c *check) readTrash(ctx context.Context, from trash.ID) trashPage {
 	page := trashPage{next: trash.Newest}
 	stored := c.Replica.Current().Checkpoint.Trash.Open()
 	want := trash.Range{From: from, To: trash.ID{Version: c.state.Base + 1}}
-	for item, err := range trash.NewReader(source{c, ctx}).Scan(stored, want) {
+	for item, err := range trash.NewReader(passingSource{source{c, ctx}}).Scan(stored, want) {
+		if errors.Is(err, errPassedOver) {
+			continue
+		}
 		if err != nil || len(page.items) == 16*scanPage {
 			page.next = item.ID
 			page.err = err
@@ -71,4 +83,16 @@ func (c *check) checkTrashed(ctx context.Context, item trash.Item) error {
 		return unlessReleased(w.judge("", damaged("it has the path %.255q", item.Path)))
 	}
 	return unlessReleased(w.entry(trailOf(item.Path), item.Entry, c.state.Base))
+}
+
+var errPassedOver = errors.New("the taker of the inventory has the block")
+
+// passingSource fails for the blocks that the taker has, so that a scan goes on after them.
+type passingSource struct{ source }
+
+func (s passingSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	if has, err := s.taker.HasBlock(ref); has || err != nil {
+		return nil, cmp.Or(err, errPassedOver)
+	}
+	return s.source.Load(ref, decode)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/btree"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/counts"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/storage/stored"
 )
@@ -122,6 +123,14 @@ func (w *walk) once(seen *otter.Cache[identity, summary], id identity, at *trail
 	}
 }
 
+// root is entry, for one that no node holds.
+func (w *walk) root(at *trail, e *namespace.Entry, limit uint64) error {
+	var roots counts.References
+	roots.AddEntry(e)
+	w.taker.Roots(roots)
+	return w.entry(at, e, limit)
+}
+
 // entry checks a checkpointed entry, and all beneath it. Limit is the highest pack number that it may refer to.
 func (w *walk) entry(at *trail, e *namespace.Entry, limit uint64) error {
 	if ref := e.Children.Ref(); ref != nil && ref.Pack.Number > limit || e.Body != nil && e.Body.Pack.Number > limit {
@@ -178,6 +187,9 @@ func (w *walk) node(dir *trail, ref *block.Ref, names span) (summary, error) {
 		return s, nil
 	}
 	return w.once(w.memory.nodes, id, dir, func() (summary, error) {
+		if has, err := w.taker.HasBlock(ref); has || err != nil {
+			return summary{unknown: true}, err
+		}
 		s, err := w.readNode(dir, ref, names)
 		if err == nil {
 			w.pass(id, s)

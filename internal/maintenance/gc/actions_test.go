@@ -272,7 +272,7 @@ func (w *world) leaksNothing() {
 	}
 	for row, err := range catalog.Forwards.Scan(b, "") {
 		w.must(err)
-		if id, _ := target(row); !named[layout.Pack(id)] {
+		if id, _ := catalog.Target(row); !named[layout.Pack(id)] {
 			w.t.Errorf("pack %s is forwarded to %s, which the catalog does not have", row.Key, id)
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/counts"
+	"github.com/coppicefs/coppice/internal/maintenance/packs"
 )
 
 var (
@@ -92,7 +93,7 @@ func (c *collection) auditStep(ctx context.Context, table *counts.Table) error {
 	return table.Audit(auditRows, func(stripes []*counts.Stripe, visit func(counts.Node)) error {
 		var mu sync.Mutex
 		g, ctx := errgroup.WithContext(ctx)
-		g.SetLimit(readAhead)
+		g.SetLimit(packs.ReadAhead)
 		for len(stripes) > 0 {
 			n := 1
 			for n < len(stripes) && stripes[n].Pack == stripes[0].Pack {
@@ -122,7 +123,7 @@ func (c *collection) readStripes(ctx context.Context, stripes []*counts.Stripe) 
 		if err != nil {
 			return err
 		}
-		nodes, err = src.nodes(stripes)
+		nodes, err = src.Nodes(stripes)
 		return err
 	})
 	return nodes, err

@@ -12,6 +12,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/maintenance/packs"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 	"github.com/coppicefs/coppice/internal/storage/stored"
 )
@@ -249,9 +250,9 @@ func (c *collection) cut(o *candidate, data []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		copied := packSource{data: live, forward: forward}
+		copied := packs.Source{Data: live, Forward: forward}
 		for _, s := range stripes {
-			if _, err := copied.refs(s); err != nil {
+			if _, err := copied.Refs(s); err != nil {
 				return nil, err
 			}
 		}

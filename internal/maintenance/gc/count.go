@@ -76,7 +76,7 @@ func (c *collection) adopt(ctx context.Context, k *kept) error {
 		if err != nil {
 			return err
 		}
-		nodes, err := reader.read(ctx, queued)
+		nodes, err := reader.Read(ctx, queued)
 		if block.Unreadable(err) {
 			return errors.Join(err, c.rollBack(ctx))
 		}
@@ -114,7 +114,7 @@ func (c *collection) release(ctx context.Context, k *kept, stale counts.Referenc
 		if err := c.flushIfDue(ctx); err != nil {
 			return err
 		}
-		nodes, err := reader.read(ctx, queued)
+		nodes, err := reader.Read(ctx, queued)
 		if block.Unreadable(err) { // Nothing else says what it referred to. This is how a discard voids the counts.
 			return fmt.Errorf("%w: a node that is no longer kept is lost: %s", counts.ErrLost, err.Error())
 		}

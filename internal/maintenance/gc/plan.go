@@ -128,7 +128,7 @@ func (c *collection) candidates(suspects []block.PackID) ([]*candidate, error) {
 	var all []*candidate
 	seen, unlisted := map[block.PackID]bool{}, map[block.PackID]*candidate{}
 	for _, suspect := range suspects {
-		home, _, err := homeOf(c.catalog, suspect)
+		home, _, err := c.catalog.Home(suspect)
 		if err != nil {
 			return nil, err
 		}
@@ -162,23 +162,13 @@ func (c *collection) candidates(suspects []block.PackID) ([]*candidate, error) {
 	return all, findUnlistedTenants(c.catalog, unlisted)
 }
 
-// homeOf returns the object that holds what is left of a pack, and the pack's forwarding if it has any.
-func homeOf(b catalog.Catalog, id block.PackID) (block.PackID, *catalog.Forward, error) {
-	row, err := catalog.Forwards.Get(b, id.String())
-	if err != nil || row.Value == nil {
-		return id, nil, err
-	}
-	home, err := target(row)
-	return home, row.Value, err
-}
-
 func (o *candidate) findListedTenants(b catalog.Catalog) error {
 	for _, key := range o.row.GetTenants() {
 		id, err := packOf(key, nil)
 		if err != nil {
 			return err
 		}
-		home, forward, err := homeOf(b, id)
+		home, forward, err := b.Home(id)
 		if err != nil {
 			return err
 		}
@@ -203,7 +193,7 @@ func findUnlistedTenants(b catalog.Catalog, copies map[block.PackID]*candidate) 
 		if err != nil || id.Number > last {
 			return err
 		}
-		home, err := target(row)
+		home, err := catalog.Target(row)
 		if err != nil {
 			return err
 		}

@@ -33,7 +33,7 @@ func (c *collection) crossCheck(ctx context.Context, roots counts.References) er
 		slices.SortStableFunc(waiting, func(a, b block.Ref) int {
 			return cmp.Or(cmp.Compare(b.Pack.Number, a.Pack.Number), cmp.Compare(b.Pack.Part, a.Pack.Part))
 		})
-		nodes, err := reader.read(ctx, waiting)
+		nodes, err := reader.Read(ctx, waiting)
 		if block.Unreadable(err) {
 			return nil
 		}

@@ -1,4 +1,4 @@
-package gc
+package packs
 
 import (
 	"context"
@@ -11,29 +11,27 @@ import (
 	"github.com/coppicefs/coppice/internal/core/counts"
 )
 
-// readAhead is how many packs are read and decoded side by side. Twice as many are kept.
-const readAhead = 16
+// ReadAhead is how many packs are read and decoded side by side. Twice as many are kept.
+const ReadAhead = 16
 
-// nodeReader reads nodes pack by pack: a request costs as much as megabytes do, and the server's cache is left alone.
+// NodeReader reads nodes pack by pack: a request costs as much as megabytes do, and the server's cache is left alone.
 // It keeps the last packs, since a node's children are mostly in its own.
-type nodeReader struct {
-	fetch func(ctx context.Context, id block.PackID, try int) (*packSource, error)
+type NodeReader struct {
+	Fetch func(ctx context.Context, id block.PackID, try int) (*Source, error)
 	packs []*heldPack // The one that was used last comes last.
 }
 
 type heldPack struct {
 	id     block.PackID
-	source *packSource
+	source *Source
 }
 
-func (c *collection) newNodeReader() *nodeReader { return &nodeReader{fetch: c.fetchPack} }
-
-// read returns the first of some nodes, and at least one. Those of one pack should come together.
-func (r *nodeReader) read(ctx context.Context, refs []block.Ref) ([]counts.Node, error) {
+// Read returns the first of some nodes, and at least one. Those of one pack should come together.
+func (r *NodeReader) Read(ctx context.Context, refs []block.Ref) ([]counts.Node, error) {
 	nodes := make([]counts.Node, 0, len(refs))
 	var reading []block.PackID
 	g, ctx := errgroup.WithContext(ctx)
-	for len(refs) > 0 && len(reading) < readAhead && !slices.Contains(reading, refs[0].Pack) {
+	for len(refs) > 0 && len(reading) < ReadAhead && !slices.Contains(reading, refs[0].Pack) {
 		pack, first := r.hold(refs[0].Pack), len(nodes)
 		for len(refs) > 0 && refs[0].Pack == pack.id {
 			nodes = append(nodes, counts.Node{Ref: refs[0]})
@@ -46,12 +44,12 @@ func (r *nodeReader) read(ctx context.Context, refs []block.Ref) ([]counts.Node,
 	return nodes, g.Wait()
 }
 
-func (r *nodeReader) hold(id block.PackID) *heldPack {
+func (r *NodeReader) hold(id block.PackID) *heldPack {
 	pack := &heldPack{id: id}
 	if i := slices.IndexFunc(r.packs, func(p *heldPack) bool { return p.id == id }); i >= 0 {
 		pack = r.packs[i]
 		r.packs = slices.Delete(r.packs, i, i+1)
-	} else if len(r.packs) == 2*readAhead {
+	} else if len(r.packs) == 2*ReadAhead {
 		r.packs = slices.Delete(r.packs, 0, 1)
 	}
 	r.packs = append(r.packs, pack)
@@ -59,13 +57,13 @@ func (r *nodeReader) hold(id block.PackID) *heldPack {
 }
 
 // parse fills in the references of some nodes of a pack. It fetches the pack again if that came damaged.
-func (r *nodeReader) parse(ctx context.Context, pack *heldPack, nodes []counts.Node) error {
+func (r *NodeReader) parse(ctx context.Context, pack *heldPack, nodes []counts.Node) error {
 	for i, n := range nodes {
 		var data string
 		tries := 0
 		err := retry.WhileDamaged(func() (err error) {
 			if pack.source == nil {
-				pack.source, err = r.fetch(ctx, pack.id, tries)
+				pack.source, err = r.Fetch(ctx, pack.id, tries)
 				tries++
 				if err != nil {
 					return err
