@@ -24,9 +24,10 @@ const (
 type HoldCollectionRequest_Step int32
 
 const (
-	HoldCollectionRequest_TAKE  HoldCollectionRequest_Step = 0
-	HoldCollectionRequest_RENEW HoldCollectionRequest_Step = 1 // This fails with EXPIRED once the lease has ended.
-	HoldCollectionRequest_DROP  HoldCollectionRequest_Step = 2
+	HoldCollectionRequest_TAKE   HoldCollectionRequest_Step = 0
+	HoldCollectionRequest_RENEW  HoldCollectionRequest_Step = 1 // This fails with EXPIRED once the lease has ended.
+	HoldCollectionRequest_DROP   HoldCollectionRequest_Step = 2
+	HoldCollectionRequest_FINISH HoldCollectionRequest_Step = 3 // This touches no lease. It records that a complete backup has been made, for the metrics.
 )
 
 // Enum value maps for HoldCollectionRequest_Step.
@@ -35,11 +36,13 @@ var (
 		0: "TAKE",
 		1: "RENEW",
 		2: "DROP",
+		3: "FINISH",
 	}
 	HoldCollectionRequest_Step_value = map[string]int32{
-		"TAKE":  0,
-		"RENEW": 1,
-		"DROP":  2,
+		"TAKE":   0,
+		"RENEW":  1,
+		"DROP":   2,
+		"FINISH": 3,
 	}
 )
 
@@ -1823,6 +1826,8 @@ type HoldCollectionRequest struct {
 	state         protoimpl.MessageState     `protogen:"open.v1"`
 	Nonce         uint64                     `protobuf:"fixed64,1,opt,name=nonce" json:"nonce,omitempty"` // The caller chooses it, so that a request can be repeated.
 	Step          HoldCollectionRequest_Step `protobuf:"varint,2,opt,name=step,enum=coppice.HoldCollectionRequest_Step" json:"step,omitempty"`
+	Follower      bool                       `protobuf:"varint,3,opt,name=follower" json:"follower,omitempty"`           // A follower's lease lets collections go on, and only delays their deletes.
+	TimeMs        int64                      `protobuf:"varint,4,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"` // With FINISH, this is the time of the version that was backed up.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1869,6 +1874,20 @@ func (x *HoldCollectionRequest) GetStep() HoldCollectionRequest_Step {
 		return x.Step
 	}
 	return HoldCollectionRequest_TAKE
+}
+
+func (x *HoldCollectionRequest) GetFollower() bool {
+	if x != nil {
+		return x.Follower
+	}
+	return false
+}
+
+func (x *HoldCollectionRequest) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 type HoldCollectionResponse struct {
@@ -2142,14 +2161,18 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x02on\x18\x01 \x01(\bR\x02on\"E\n" +
 	"\x18SwitchCollectionResponse\x12\x15\n" +
 	"\x06was_on\x18\x01 \x01(\bR\x05wasOn\x12\x12\n" +
-	"\x04root\x18\x02 \x01(\fR\x04root\"\x8d\x01\n" +
+	"\x04root\x18\x02 \x01(\fR\x04root\"\xce\x01\n" +
 	"\x15HoldCollectionRequest\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x127\n" +
-	"\x04step\x18\x02 \x01(\x0e2#.coppice.HoldCollectionRequest.StepR\x04step\"%\n" +
+	"\x04step\x18\x02 \x01(\x0e2#.coppice.HoldCollectionRequest.StepR\x04step\x12\x1a\n" +
+	"\bfollower\x18\x03 \x01(\bR\bfollower\x12\x17\n" +
+	"\atime_ms\x18\x04 \x01(\x03R\x06timeMs\"1\n" +
 	"\x04Step\x12\b\n" +
 	"\x04TAKE\x10\x00\x12\t\n" +
 	"\x05RENEW\x10\x01\x12\b\n" +
-	"\x04DROP\x10\x02\"M\n" +
+	"\x04DROP\x10\x02\x12\n" +
+	"\n" +
+	"\x06FINISH\x10\x03\"M\n" +
 	"\x16HoldCollectionResponse\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x1f\n" +
 	"\vlifetime_ms\x18\x02 \x01(\x04R\n" +

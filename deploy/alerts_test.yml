@@ -49,6 +49,21 @@ tests:
         exp_samples:
           - {labels: '{alertname="CoppiceMiscounted"}', value: 1}
           - {labels: '{alertname="CoppiceGarbageWaiting"}', value: 1}
+  - name: a follower that has stopped is behind for two days, and then its backup is old
+    interval: 1m
+    input_series:
+      - {series: 'coppice_committing{instance="a"}', values: 1x10}
+      - {series: 'coppice_backup_age_seconds{instance="a"}', values: 172500+60x10}
+      - {series: 'coppice_backup_follower_age_seconds{instance="a"}', values: 172500+60x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="CoppiceBackupFollowerBehind"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="CoppiceBackupOld"}', value: 1}
   - name: a server that is stuck lags, and one that was scraped earlier does not
     interval: 15s
     input_series:

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
-	"strings"
 	"sync"
 	"time"
 
@@ -15,7 +13,6 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/server"
@@ -122,73 +119,38 @@ func (f *backupFlags) open(ctx context.Context, url string) (backupStores, error
 
 func backupCommand() *cobra.Command {
 	var f backupFlags
+	take := takeFlags{backupFlags: &f}
 	cmd := clientCommand(&cobra.Command{
 		Use:   "backup s3://BUCKET/PREFIX",
 		Short: "Copy the newest version, the named ones and the trash to another bucket",
 		Long: `Copy the newest version, the named versions and the trash to another bucket,
-while writes go on. Only what is not there yet is copied, so the same command
-makes the next backup, and resumes one that was cut short. History is left out,
-and so are the objects that imported files refer to. Each run also reads a share of
-what earlier ones have copied, and replaces what has rotted.
+while writes go on. Only what has changed since the last backup is read and
+copied, so the same command makes the next backup, and resumes one that was cut
+short. History is left out, and so are the objects that imported files refer to.
+Each run also checks a share of what earlier ones have copied, and replaces what
+has rotted or gone. If you know that the place has lost objects, use --full.
+
+With --follow it runs until it is interrupted, and keeps the place within minutes
+of the tree. Of these backups it keeps the newest, one for each hour of the last
+day, and one for each of --keep-days days. It never deletes any other.
 
 The objects pass through this command, which needs an admin's token and the
 credentials of both stores. --store is by default where the servers have it.
 
-Collection is off until the command has read the tree and copied what is new. It
-resumes within a few minutes if the command dies. A place takes the backups of
-one tree only, so a tree that was restored needs a new one.
+Collection is off until the command has copied what is new; with --follow, only
+its deletes wait. It resumes within a few minutes if the command dies. A place
+takes the backups of one tree only, so a tree that was restored needs a new one.
 
 If the tree is damaged, the command names the damage, backs up all the rest, and
 exits with code 10. Such a backup does not count towards 'prune --keep'.`,
-		Example: "  coppice backup s3://vault/tree",
+		Example: "  coppice backup s3://vault/tree\n  coppice backup --follow s3://vault/tree",
 		Args:    cobra.ExactArgs(1),
-	}, func(in *invocation) error { return in.backup(&f) })
+	}, func(in *invocation) error { return in.backup(&take) })
+	take.add(cmd.Flags())
 	f.add(cmd.PersistentFlags())
 	f.addSettle(cmd.Flags())
-	cmd.AddCommand(backupListCommand(&f), backupPruneCommand(&f), backupRestoreCommand(&f))
+	cmd.AddCommand(backupListCommand(&f), backupPruneCommand(&f), backupRestoreCommand(&f), backupGetCommand(&f))
 	return cmd
-}
-
-func (in *invocation) backup(f *backupFlags) error {
-	err := in.withoutCollection(func(ctx context.Context, root commitlog.Root, confirm func() error, release func()) error {
-		return in.backupFrom(ctx, f, root, confirm, release)
-	})
-	if !errors.Is(err, backup.ErrReleasedTooSoon) {
-		return err
-	}
-	in.warn("%v: starting again, with collection off to the end", err)
-	return in.withoutCollection(func(ctx context.Context, root commitlog.Root, confirm func() error, _ func()) error {
-		return in.backupFrom(ctx, f, root, confirm, nil)
-	})
-}
-
-func (in *invocation) backupFrom(ctx context.Context, f *backupFlags, root commitlog.Root, confirm func() error, release func()) error {
-	// The root has only a digest of a long setting, which it marks with a '#'.
-	if at := root.Store; f.tree.url == "" && !strings.Contains(at.Endpoints+at.Bucket+at.Prefix, "#") {
-		f.tree.url = "s3://" + path.Join(at.Bucket, at.Prefix)
-		if len(f.tree.config.Endpoints) == 0 && at.Endpoints != "" {
-			f.tree.config.Endpoints = strings.Split(at.Endpoints, ",")
-		}
-	}
-	stores, err := f.open(ctx, in.args[0])
-	if err != nil {
-		return err
-	}
-	defer stores.close()
-	if err := server.LocationOf(f.tree.config).Match(root.Store); err != nil {
-		return err
-	}
-	if server.LocationOf(f.backups.config) == root.Store {
-		return usagef("a backup needs another place than the tree's own")
-	}
-	copier := f.newCopier(stores.tree, stores.backups)
-	copier.Confirm = confirm
-	copier.Release = release
-	m, err := copier.Take(ctx, root, in.printDamage)
-	if m != nil {
-		in.printCopy(m, copier)
-	}
-	return midway(err)
 }
 
 func describeBackup(m *backup.Manifest) object {
@@ -208,14 +170,16 @@ func (p *printer) printCopy(m *backup.Manifest, c *backup.Copier) {
 	fields["copied_objects"] = c.Objects.Load()
 	fields["copied_bytes"] = c.Bytes.Load()
 	fields["reread_objects"], fields["rotten_objects"] = c.Reread.Load(), c.Rotten.Load()
+	fields["vanished_objects"], fields["full"] = c.Vanished.Load(), c.Full
 	fields["imported_files"], fields["imported_bytes"] = m.Imported.References, m.Imported.Bytes
 	p.print(fields, "backup   %s: version %d, of %s%s\ncopied   %d objects, %s; %d were there already",
-		m.ID, m.Version, clock(time.UnixMilli(m.TimeMs)), flawsOf(m), c.Objects.Load(), humanize.IBytes(c.Bytes.Load()), c.Skipped.Load())
+		m.ID, m.Version, clock(time.UnixMilli(m.TimeMs)), flawsOf(m), c.Objects.Load(), humanize.IBytes(c.Bytes.Load()),
+		max(c.Skipped.Load(), c.Inherited))
 	if p.json != nil {
 		return
 	}
-	if c.Reread.Load() > 0 {
-		p.print(nil, "checked  %d of those; %d had rotted, and were copied again", c.Reread.Load(), c.Rotten.Load())
+	if bad := c.Rotten.Load() + c.Vanished.Load(); c.Reread.Load()+bad > 0 {
+		p.print(nil, "checked  %d of those; %d had rotted or gone, and were copied again", max(c.Reread.Load(), bad), bad)
 	}
 	if m.Imported.References > 0 {
 		p.print(nil, "left out the objects of %d imported files, %s: their own buckets need a backup too",
@@ -263,7 +227,8 @@ func backupPruneCommand(f *backupFlags) *cobra.Command {
 		Short: "Delete all but the newest backups",
 		Long: `Delete all but the newest backups, and the objects that only they need.
 A backup of a damaged tree does not count towards --keep. Nothing is deleted if
-a backup that stays lacks an object, or if the place has those of two trees.
+the oldest backup that stays lacks an object that is newer than those that go, or
+if the place has the backups of two trees. 'backup --follow' prunes by itself.
 Do not run it while a backup is being taken to the same place. One that it finds
 under way fails, and it then starts again. One that begins while it is deleting
 makes it stop.`,
@@ -274,22 +239,26 @@ makes it stop.`,
 		}
 		pruned, err := backup.Prune(ctx, store, o)
 		if err != nil {
-			return hint(midway(err), api.Code_CORRUPT, "a new backup copies again what is missing, if the tree still has it; "+
+			return hint(midway(err), api.Code_CORRUPT, "'coppice backup --full' copies again what is missing, if the tree still has it; "+
 				"to give a backup up, delete its object under backups/")
 		}
 		p.printBackups(pruned.Backups)
-		verb := "deleted"
-		if o.DryRun {
-			verb = "would delete"
-		}
-		p.print(object{"backups": len(pruned.Backups), "objects": pruned.Objects, "bytes": pruned.Bytes, "dry_run": o.DryRun},
-			"%s %d backups: %d objects, %s", verb, len(pruned.Backups), pruned.Objects, humanize.IBytes(pruned.Bytes))
+		p.printPruned(pruned, o.DryRun)
 		return nil
 	})
 	cmd.Flags().IntVar(&o.Keep, "keep", 0, "how many backups to keep")
 	cmd.Flags().DurationVar(&o.Settle, "settle", recovery.DefaultSettle, "how long to wait, twice before deleting and once after; well over the time that the store's listings lag")
 	cmd.Flags().BoolVar(&o.DryRun, "dry-run", false, "say what would be deleted, and change nothing")
 	return cmd
+}
+
+func (p *printer) printPruned(pruned *backup.Pruned, dryRun bool) {
+	verb := "deleted"
+	if dryRun {
+		verb = "would delete"
+	}
+	p.print(object{"backups": len(pruned.Backups), "objects": pruned.Objects, "bytes": pruned.Bytes, "dry_run": dryRun},
+		"%s %d backups: %d objects, %s", verb, len(pruned.Backups), pruned.Objects, humanize.IBytes(pruned.Bytes))
 }
 
 // restoreFlags are the flags of the backup restore command.

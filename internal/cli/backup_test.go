@@ -36,7 +36,7 @@ func TestBackupRepairAndRestore(t *testing.T) {
 			committest.FlipBit(t, s3, object.Key, int(object.Size-1))
 		}
 	}
-	run(10, "damage   /reads", with("backup", "--settle", "1ms", bucket+"vault")...)
+	run(10, "damage   /reads", with("backup", "--full", "--settle", "1ms", bucket+"vault")...)
 	run(0, "repaired packs/", with("fsck", "--repair-from", bucket+"vault", "--store", bucket+store.Prefix, "--visibility-timeout", "100ms")...)
 
 	run(0, "", "gc", "--pause")

@@ -19,15 +19,18 @@ const renewalsPerLifetime = 5
 
 // backupLease holds collection off for one backup.
 type backupLease struct {
-	client *client.Client
-	nonce  uint64
+	client   *client.Client
+	nonce    uint64
+	follower bool
+	timeMs   int64 // This is for the step FINISH.
 }
 
 // send takes one step, and repeats it until ctx ends for as long as its outcome is unknown.
 func (l backupLease) send(ctx context.Context, step api.HoldCollectionRequest_Step) (answer *api.HoldCollectionResponse, err error) {
+	req := &api.HoldCollectionRequest{Nonce: l.nonce, Step: step, Follower: l.follower, TimeMs: l.timeMs}
 	for {
 		err = l.client.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-			answer, err = api.NewAdminClient(conn).HoldCollection(ctx, &api.HoldCollectionRequest{Nonce: l.nonce, Step: step})
+			answer, err = api.NewAdminClient(conn).HoldCollection(ctx, req)
 			return err
 		})
 		if api.CodeOf(err) != api.Code_UNKNOWN || !retry.Sleep(ctx, statusPoll) {
@@ -49,10 +52,14 @@ func (l backupLease) keepAlive(ctx context.Context, lifetime time.Duration) erro
 	return nil
 }
 
+// heldWork is what withoutCollection runs.
+type heldWork func(ctx context.Context, root commitlog.Root, confirm func() error, release func()) error
+
 // withoutCollection holds collection off until work ends or calls release, and gives it a root from which nothing has been collected.
 // The context of work ends if the lease is lost. If confirm succeeds, the lease has been held until then.
-func (in *invocation) withoutCollection(work func(ctx context.Context, root commitlog.Root, confirm func() error, release func()) error) error {
-	lease := backupLease{in.client, commitlog.Nonce()}
+// For a follower, only the collector's deletes are held off.
+func (in *invocation) withoutCollection(follower bool, work heldWork) error {
+	lease := backupLease{client: in.client, nonce: commitlog.Nonce(), follower: follower}
 	send := func(step api.HoldCollectionRequest_Step) (*api.HoldCollectionResponse, error) {
 		ctx, cancel := in.forOneAnswer()
 		defer cancel()

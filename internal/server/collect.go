@@ -98,7 +98,7 @@ func (s *Server) HoldCollection(ctx context.Context, req *api.HoldCollectionRequ
 	if err != nil {
 		return nil, err
 	}
-	if err := t.collector.HoldForBackup(ctx, req.GetNonce(), req.GetStep()); err != nil {
+	if err := t.collector.HoldForBackup(ctx, req); err != nil {
 		return nil, err
 	}
 	root, err := s.latestRoot(ctx, t)

@@ -62,7 +62,7 @@ func (s *Server) Describe() *api.ServerStatus {
 		status.Horizon, _ = resident.Horizon()
 		off, _ := catalog.Settings.Get(resident, catalog.CollectionOffKey)
 		status.CollectionOff = off.Value != nil
-		backups, _ := catalog.Backups.Get(resident, "")
+		backups, _ := catalog.Backups.Get(resident, catalog.SingleBackups)
 		status.Backups = uint32(len(backups.Value.GetLeases()))
 		if kept, err := resident.Retention(); err == nil {
 			status.Retention = describeRetention(kept)
@@ -159,6 +159,8 @@ func (s *Server) Counters() map[string]uint64 {
 	backlog := g.Backlog()
 	counters["gc_garbage_waiting_ms"] = uint64(backlog.GarbageWaiting.Milliseconds())
 	counters["gc_audit_age_ms"] = uint64(backlog.AuditAge.Milliseconds())
+	counters["backup_age_ms"] = uint64(backlog.BackupAge.Milliseconds())
+	counters["backup_follower_age_ms"] = uint64(backlog.FollowerAge.Milliseconds())
 	if backlog.Miscounted {
 		counters["gc_miscounted"] = 1
 	}

@@ -29,7 +29,7 @@ var (
 	NewNames   = Table[*NewName]{"o"}   // Ascending, of a named version that has yet to get a row in NamedTrees
 
 	Imports         = Table[*Import]{"i"}       // the path imported to, a NUL, and the end of the span
-	Backups         = Table[*BackupLeases]{"b"} // the empty string
+	Backups         = Table[*BackupLeases]{"b"} // SingleBackups or FollowedBackups
 	Schedules       = Table[*Schedule]{"c"}     // the empty string
 	ReferenceCounts = Table[*Counts]{"t"}       // the empty string
 )
@@ -47,6 +47,19 @@ const CollectionOffKey = "collection-off"
 const (
 	HistoryKey = "history"
 	TrashKey   = "trash"
+)
+
+// The rows of Backups: the leases that hold collection off, and those of followers, which only delay its deletes.
+const (
+	SingleBackups   = ""
+	FollowedBackups = "followed"
+)
+
+// BackedUpKey and FollowedKey are the settings for the time, in milliseconds, of the version in the last complete
+// backup that was taken singly, and by a follower.
+const (
+	BackedUpKey = "backed-up"
+	FollowedKey = "followed"
 )
 
 // RestoredFromKey is the setting, in a tree that was restored, for the nonce of its backup's own commit.

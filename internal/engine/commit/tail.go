@@ -14,6 +14,7 @@ package commit
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -82,5 +83,6 @@ func discards(p *pending) bool {
 // holdsForBackup reports whether p only takes, renews or ends the leases of backups.
 func holdsForBackup(p *pending) bool {
 	rows := p.GetAmendment().GetChange()
-	return len(p.GetWrite().GetOps()) == 0 && len(rows) == 1 && string(rows[0].GetKey()) == catalog.Backups.Key("")
+	return len(p.GetWrite().GetOps()) == 0 && len(rows) == 1 &&
+		strings.HasPrefix(string(rows[0].GetKey()), catalog.Backups.Key(""))
 }

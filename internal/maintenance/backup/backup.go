@@ -98,6 +98,7 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 	if err := c.finish(ctx, m); err != nil {
 		return nil, err
 	}
+	c.Inherited = m.Objects - min(m.Objects, c.Objects.Load())
 	if m.Damaged > 0 {
 		return m, api.Errorf(api.Code_CORRUPT, "", "the tree is damaged in %d places: the backup has all the rest", m.Damaged)
 	}
@@ -152,7 +153,8 @@ func closedState(ctx context.Context, log commitlog.Log, head commitlog.ID) (*co
 		catalog.Settings.Set(catalog.HorizonKey, &catalog.Setting{Value: state.Checkpoint.Number}),
 		catalog.Settings.Set(catalog.CollectionOffKey, &catalog.Setting{Value: 1}),
 		catalog.Settings.Set(catalog.RestoredFromKey, &catalog.Setting{Value: c.Epoch.Nonce}),
-		catalog.Backups.Delete(""),
+		catalog.Backups.Delete(catalog.SingleBackups), catalog.Backups.Delete(catalog.FollowedBackups),
+		catalog.Settings.Delete(catalog.BackedUpKey), catalog.Settings.Delete(catalog.FollowedKey),
 	}
 	for lease, err := range catalog.Leases.Scan(log.Catalog(ctx, state), "") {
 		if err != nil {

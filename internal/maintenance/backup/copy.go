@@ -34,6 +34,8 @@ type Copier struct {
 	Objects, Bytes, Skipped atomic.Uint64
 	// Reread counts the objects that the scrub has read. Rotten and Vanished count those that it had to copy again.
 	Reread, Rotten, Vanished atomic.Uint64
+	// Inherited is how many objects a finished backup has taken over from the last, or found there.
+	Inherited uint64
 
 	// Full has a backup read the whole tree and ask about every object, whatever the last one has.
 	// Afterwards it says whether the backup did so.

@@ -150,7 +150,11 @@ func (m *Manifest) load(ctx context.Context, store objstore.Store) (commitlog.Lo
 		return log, nil, err
 	}
 	state, err := log.StateAt(ctx, nil, root.Head)
-	return log, state, err
+	if err != nil {
+		return log, nil, err
+	}
+	log.BlockStore.Guide(state.Number, state.Catalog, state.CatalogSince)
+	return log, state, nil
 }
 
 // eachItemAtOnce is eachItem with many calls of use at a time. It returns the first error of any.

@@ -26,7 +26,7 @@ import (
 const searchKey = "prune-search"
 
 // searchPage is how many listed objects are judged at a time. Each prune takes at least one page of each kind.
-var searchPage = 1000
+var searchPage = 250
 
 // search is how far prunes have come in listing the place.
 type search struct {

@@ -231,7 +231,7 @@ func (c *collection) lookIfOn(ctx context.Context) (bool, error) {
 	if err := c.look(ctx); err != nil {
 		return false, err
 	}
-	if err := c.endSilentBackups(ctx); err != nil {
+	if err := c.endSilentBackups(ctx, catalog.SingleBackups); err != nil {
 		return false, err
 	}
 	for _, row := range expectOn {

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/counts"
@@ -182,7 +183,11 @@ func (c *collection) flush(ctx context.Context) error {
 	if err := c.saveTable(ctx); err != nil {
 		return err
 	}
+	awaitFollowers := sync.OnceValue(func() error { return c.awaitFollowers(ctx) })
 	err := c.table.Dead(c.table.Row.GetDeleted(), parallelChunkDeletes*deleteBatch, func(dead counts.References) error {
+		if err := awaitFollowers(); err != nil {
+			return err
+		}
 		c.cfg.AtPoint(ctx, BeforeChunkDelete)
 		return c.deleteChunks(ctx, dead)
 	})

@@ -115,6 +115,9 @@ func (c *collection) deleteDoomed(ctx context.Context, at Point) error {
 		if !retry.Sleep(ctx, c.cfg.slack()) {
 			return ctx.Err()
 		}
+		if err := c.awaitFollowers(ctx); err != nil {
+			return err
+		}
 		c.cfg.AtPoint(ctx, at)
 	}
 	return c.delete(ctx, doomed)

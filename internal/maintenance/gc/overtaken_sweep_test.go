@@ -51,7 +51,7 @@ func TestASweepUnderWayLeavesABackupTheCommitsOfAReleasedName(t *testing.T) {
 		w.age()
 		s := w.stopAt(BeforeChunks)
 
-		w.must(w.gc.HoldForBackup(w.ctx, 1, api.HoldCollectionRequest_TAKE))
+		w.must(w.gc.HoldForBackup(w.ctx, &api.HoldCollectionRequest{Nonce: 1}))
 		backedUp := w.root.Root().Head
 		w.do(release("held"))
 		w.refused(s.wake(), api.Code_CONFLICT)

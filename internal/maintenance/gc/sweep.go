@@ -49,6 +49,9 @@ func (c *collection) sweep(ctx context.Context) error {
 	if overtaken && !c.DryRun {
 		return errRevoked
 	}
+	if err := c.awaitFollowers(ctx); err != nil {
+		return err
+	}
 	c.cfg.AtPoint(ctx, BeforeSweep)
 	horizon, _, err := c.nextHorizon(0)
 	if err != nil {

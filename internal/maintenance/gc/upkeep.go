@@ -93,8 +93,9 @@ type upkeep struct {
 	tasks [tasks]taskState
 	ended uint64 // This is Schedule.Ended as last seen. It changes when a collection finishes, on any server.
 
-	counts          *catalog.Counts // This is the row as last seen.
-	behind, audited time.Time       // These are Schedule.BehindSinceMs and Counts.AuditedMs on this server's clock, or zero.
+	counts             *catalog.Counts // This is the row as last seen.
+	behind, audited    time.Time       // These are Schedule.BehindSinceMs and Counts.AuditedMs on this server's clock, or zero.
+	backedUp, followed time.Time       // These date the newest backup, and the newest of a follower, or are zero.
 }
 
 type taskState struct {
@@ -143,6 +144,14 @@ func (g *Collector) watch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	backedUp, err := catalog.Settings.Get(c.catalog, catalog.BackedUpKey)
+	if err != nil {
+		return err
+	}
+	followed, err := catalog.Settings.Get(c.catalog, catalog.FollowedKey)
+	if err != nil {
+		return err
+	}
 	owed := horizon.Number > max(1, last.GetHorizon()) || (&kept{horizon: next}).changedSince(last)
 	now, nowMs := time.Now(), c.nowMs()
 
@@ -156,6 +165,8 @@ func (g *Collector) watch(ctx context.Context) error {
 		return now.Add(time.Duration(min(0, ms-nowMs)) * time.Millisecond)
 	}
 	u.behind, u.audited = timeOf(last.GetBehindSinceMs()), timeOf(stored.GetAuditedMs())
+	u.followed = timeOf(int64(followed.Value.GetValue()))
+	u.backedUp = timeOf(int64(max(backedUp.Value.GetValue(), followed.Value.GetValue())))
 	collection := &u.tasks[collecting]
 	if stored.GetPacksJudged() == 0 && !bytes.Equal(stored.GetRoot(), u.counts.GetRoot()) {
 		collection.deadline = time.Time{} // The first count of an old tree may take days. It is late only if it stands still.
@@ -209,6 +220,8 @@ type Backlog struct {
 	GarbageWaiting time.Duration // For so long, every collection has left garbage to the next.
 	AuditAge       time.Duration // The counts were last audited, or begun, so long ago.
 	Miscounted     bool          // The counts are wrong, so nothing is deleted.
+	// These are the ages of the newest complete backup, and of the newest that a follower took. They are 0 for none.
+	BackupAge, FollowerAge time.Duration
 }
 
 // Backlog answers from memory.
@@ -222,6 +235,12 @@ func (g *Collector) Backlog() Backlog {
 	}
 	if !u.audited.IsZero() {
 		b.AuditAge = time.Since(u.audited)
+	}
+	if !u.backedUp.IsZero() {
+		b.BackupAge = max(time.Millisecond, time.Since(u.backedUp))
+	}
+	if !u.followed.IsZero() {
+		b.FollowerAge = max(time.Millisecond, time.Since(u.followed))
 	}
 	return b
 }

@@ -40,7 +40,9 @@ type writeLease struct {
 }
 
 // expectOn is the rows that are absent while collection may go on.
-var expectOn = []catalog.Change{catalog.Settings.Delete(catalog.CollectionOffKey), catalog.Backups.Delete("")}
+var expectOn = []catalog.Change{
+	catalog.Settings.Delete(catalog.CollectionOffKey), catalog.Backups.Delete(catalog.SingleBackups),
+}
 
 // lastWriteLease returns the last collection's lease, if that is live, and the row that names it.
 func (c *collection) lastWriteLease() (lease catalog.Item[*catalog.Lease], row catalog.Change, err error) {

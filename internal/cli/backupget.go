@@ -1,0 +1,175 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/durable"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/maintenance/backup"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+func backupGetCommand(f *backupFlags) *cobra.Command {
+	var id, name string
+	var unfinished *bool
+	cmd := &cobra.Command{
+		Use:   "get s3://BUCKET/PREFIX PATH LOCAL",
+		Short: "Copy one file or directory out of a backup",
+		Long: `Copy one file or directory out of a backup, to LOCAL, which must not exist. This
+needs no server and no token, and reads only the objects that PATH needs.
+
+A file appears whole or not at all. The command leaves out and names those that
+were unfinished, imported or damaged, copies the rest, and then exits with 1.`,
+		Example: "  coppice backup get s3://vault/tree /runs/42 run-42",
+	}
+	onBackups(cmd, f, func(ctx context.Context, p *printer, store objstore.Store) error {
+		path, local := cmd.Flags().Arg(1), filepath.Clean(cmd.Flags().Arg(2))
+		if err := api.CheckPath(path); err != nil {
+			return err
+		}
+		if _, err := os.Lstat(local); err == nil {
+			return api.Errorf(api.Code_EXISTS, local, "it exists")
+		}
+		m, err := f.newCopier(store, nil).Choose(ctx, id)
+		if err != nil {
+			return err
+		}
+		files, err := m.Files(ctx, store, name)
+		if err != nil {
+			return err
+		}
+		x := &extraction{printer: p, files: files, unfinished: *unfinished}
+		if err := x.run(ctx, path, local); err != nil {
+			return err
+		}
+		p.print(object{"id": m.ID, "version": files.Version, "files": x.copied, "bytes": x.bytes, "left_out": x.leftOut},
+			"copied %d files, %s, from version %d in backup %s", x.copied, humanize.IBytes(x.bytes), files.Version, m.ID)
+		if x.leftOut > 0 {
+			return fmt.Errorf("%d files were left out", x.leftOut)
+		}
+		return nil
+	})
+	cmd.Args = cobra.ExactArgs(3)
+	f.addSettle(cmd.Flags())
+	unfinished = unfinishedFlag(cmd)
+	cmd.Flags().StringVar(&id, "id", "", "which backup (default: the newest)")
+	cmd.Flags().StringVar(&name, "at", "", "the `NAME` of a version in that backup (default: its newest version)")
+	return cmd
+}
+
+// extraction copies entries of a backup to a local disk.
+type extraction struct {
+	*printer
+	files      *backup.Files
+	unfinished bool
+	root       *os.Root
+	copies     *errgroup.Group
+
+	mu                     sync.Mutex
+	copied, bytes, leftOut uint64
+}
+
+func (x *extraction) run(ctx context.Context, path, local string) error {
+	top, err := x.files.Lookup(path)
+	if err != nil {
+		return err
+	}
+	x.root, err = os.OpenRoot(filepath.Dir(local))
+	if err != nil {
+		return err
+	}
+	defer x.root.Close()
+	x.copies, ctx = errgroup.WithContext(ctx)
+	x.copies.SetLimit(128)
+	err = x.entry(ctx, path, filepath.Base(local), top)
+	return cmp.Or(x.copies.Wait(), err)
+}
+
+// entry copies an entry and all beneath it. Some of that may still be under way when it returns.
+func (x *extraction) entry(ctx context.Context, path, local string, e *namespace.Entry) error {
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case len(path) > api.MaxPath:
+		x.note(path[:api.MaxPath], e, errors.New("it lies too deep"))
+	case e.IsDir():
+		return x.directory(ctx, path, local, e)
+	case e.Form == namespace.Symlink:
+		x.note(path, e, nil)
+		return x.root.Symlink(e.Data, local)
+	case e.Unfinished() && !x.unfinished:
+		x.note(path, e, errors.New("it was unfinished, and --unfinished copies what there is of it"))
+	default:
+		err := x.file(ctx, local, e)
+		if err != nil && !errors.Is(err, backup.ErrImported) && !errors.Is(err, api.Code_CORRUPT) {
+			return err
+		}
+		x.note(path, e, err)
+	}
+	return nil
+}
+
+func (x *extraction) directory(ctx context.Context, path, local string, dir *namespace.Entry) error {
+	if err := x.root.Mkdir(local, fs.FileMode(dir.Mode).Perm()|0o700); err != nil {
+		return err
+	}
+	for child, err := range x.files.List(dir) {
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		work := func() error {
+			return x.entry(ctx, api.Join(path, child.Name), filepath.Join(local, child.Name), child.Entry)
+		}
+		if x.copies.TryGo(work) {
+			continue
+		}
+		if err := work(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *extraction) file(ctx context.Context, local string, e *namespace.Entry) error {
+	temporary := filepath.Join(filepath.Dir(local), ".coppice-"+rand.Text())
+	out, err := x.root.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fs.FileMode(e.Mode).Perm())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = x.root.Remove(temporary) }() // It is gone unless the copy has failed.
+	err = errors.Join(x.files.Copy(ctx, out, e), out.Truncate(int64(e.Size)), durable.SyncIfSupported(out), out.Close())
+	if err != nil {
+		return err
+	}
+	if err := x.root.Chtimes(temporary, time.Time{}, time.Unix(0, e.Mtime)); err != nil {
+		return err
+	}
+	return x.root.Rename(temporary, local)
+}
+
+// note counts an entry as copied or, if there is a reason, as left out.
+func (x *extraction) note(path string, e *namespace.Entry, reason error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if reason != nil {
+		x.leftOut++
+		x.print(object{"path": path, "reason": reason.Error()}, "left out %q: %v", path, reason)
+		return
+	}
+	x.copied++
+	x.bytes += e.Size
+}
