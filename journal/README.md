@@ -49,9 +49,10 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [real-stores.md](real-stores.md): the dialects of MinIO, SeaweedFS, AWS and GCS, and probing for them
 - [named-trees.md](named-trees.md): named versions that let go of the log, and reporting late routine work
 - [garbage.md](garbage.md), [fsck.md](fsck.md), [recover.md](recover.md): reclaiming, checking and rebuilding
-- [counts.md](counts.md): collection by reference counts, their audit, and how a backup could prune by them
+- [counts.md](counts.md): collection by reference counts, and their audit
 - [quiet-checkpoints.md](quiet-checkpoints.md): fewer checkpoints under a light load
 - [retention.md](retention.md): how long history and trash are kept is stated by the tree, and not by each server
+- [backups-by-change.md](backups-by-change.md): backups and prunes whose cost follows the change, and a follower
 - [backup.md](backup.md): copying one version to another bucket under load, and starting from it
 - [spares.md](spares.md): a second object for each commit and each pack of the catalog, and what that costs
 - [two-copies.md](two-copies.md): racing a commit's copies, a second copy of directories, and what both cost

@@ -129,13 +129,6 @@ A pack that has live blocks has a row in the catalog, and a row of forwarding if
 [there are a fifth as many checkpoints](quiet-checkpoints.md), but a lab that deletes nothing still gains 3 MB of them a day. No step reads them all. To be rid of them, refs would have to be rewritten.
 Each collection also reads a few rows for each name, and a dying node costs a read of all that is left of its pack.
 
-## How a backup should use the lists of the dead
+## The lists of the dead
 
-This is not built. Each chunk that a collection finds dead is listed in the table under a version from which no kept state has it, in the same commit as
-the counts that say so. `counts.Table.Dead` reads the lists from a version on. They are kept as long as history, which a follower of the log has to stay within anyway.
-
-- A follower copies the objects that commits name. At each closing commit it also copies the lists since its last, and the packs whose rows those commits removed.
-- Once its oldest kept point is at or after a list's version, it deletes the list's objects from its own bucket. That replaces `prune`, and the lists of all objects.
-- It needs deletes held only back to its last point. `Counts.deleted` is already a cursor over the lists, so it would stop at the follower's version. Packs would need the same delay.
-- A new `Counts.begun` means that lists may have been lost, and so does a follower that fell behind the horizon. A full bucket's collection stores none, and nor
-  does the small sweep for late chunks. All of that only leaves garbage in the backup, which a daily share of merging its listing with the tree's table would find.
+They were kept as long as history, so that a follower could prune by them. Backups [got counts of their own instead](backups-by-change.md).

@@ -89,7 +89,7 @@ func (g *graph) next(q Queue, limit int) (nodes []Node) {
 	queued, err := g.table.Queued(q, limit)
 	g.must(err)
 	for _, ref := range queued {
-		nodes = append(nodes, Node{ref, g.edges[ref]})
+		nodes = append(nodes, Node{Ref: ref, References: g.edges[ref]})
 	}
 	g.reads += len(nodes)
 	return nodes
@@ -124,7 +124,7 @@ func (g *graph) trace(roots References) (reached map[block.Ref]bool, nodes []Nod
 		if object := waiting[0]; !reached[object] {
 			reached[object] = true
 			waiting = append(waiting, g.edges[object]...)
-			nodes = append(nodes, Node{object, g.edges[object]})
+			nodes = append(nodes, Node{Ref: object, References: g.edges[object]})
 		}
 	}
 	return reached, nodes
@@ -136,7 +136,7 @@ func (g *graph) auditStep(rows int) error {
 			sum := s.Sum
 			for _, m := range s.Members {
 				i := slices.IndexFunc(g.objects, func(o block.Ref) bool { return o.Pack == s.Pack && o.Offset == m.Offset })
-				visit(Node{g.objects[i], g.edges[g.objects[i]]})
+				visit(Node{Ref: g.objects[i], References: g.edges[g.objects[i]]})
 				sum -= Digest(g.objects[i].Hash)
 			}
 			if sum != 0 {

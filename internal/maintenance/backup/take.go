@@ -39,9 +39,10 @@ var (
 // base is the backup that a new one starts from.
 type base struct {
 	*index
-	store      objstore.Store
-	catalog    catalog.Catalog
-	checkpoint uint64
+	store         objstore.Store
+	catalog       catalog.Catalog
+	checkpoint    uint64
+	flawedCatalog bool // It lacks a good copy of some pack of the catalog.
 }
 
 // taking is one try at a backup. It is the fsck.Taker of its own walk.
@@ -155,7 +156,11 @@ func (t *taking) buildOn(ctx context.Context, last *index) error {
 	if single, err := t.catalog.MayBeSingle(block.PackID{}); err != nil || single != wasSingle {
 		return unlessUnanswered(err)
 	}
-	t.base = &base{last, store, former, state.Checkpoint.Number}
+	flawed := slices.ContainsFunc(last.head.Flawed, func(name string) bool {
+		id, _ := block.ParsePackID(name)
+		return id.Kind == block.Catalog
+	})
+	t.base = &base{last, store, former, state.Checkpoint.Number, flawed}
 	t.manifest.Objects, t.manifest.Bytes = t.last.Objects, t.last.Bytes
 	return nil
 }
@@ -172,6 +177,9 @@ func unlessUnanswered(err error) error {
 func (t *taking) HasBlock(ref *block.Ref) (bool, error) {
 	if t.base == nil {
 		return false, nil
+	}
+	if ref.Pack.Kind == block.Catalog { // Those are not counted, but a node that a checkpoint drops never comes back.
+		return ref.Pack.Number <= t.base.checkpoint && !t.base.flawedCatalog, nil
 	}
 	return t.base.Has(ref)
 }

@@ -78,13 +78,30 @@ func (c *check) checkCatalog(ctx context.Context) error {
 		return horizon <= checkpoint.Number, err
 	}}
 	src := source{c, ctx}
-	rows := catalog.Open(src, catalog.Tree{}).Reader.Seek(catalog.TreeAt(checkpoint.Catalog), "")
-	for more := true; more; {
-		_, _, more = rows.Next()
-	}
-	for _, failure := range append(checkpoint.CheckReplyCache(src), rows.Err()) {
+	unread := c.readCatalog(catalog.Open(src, catalog.TreeAt(checkpoint.Catalog)))
+	for _, failure := range append(checkpoint.CheckReplyCache(src), unread) {
 		if err := w.judge("", failure); err != nil {
 			return unlessReleased(err)
+		}
+	}
+	return nil
+}
+
+// readCatalog reads the nodes of a catalog that the taker lacks, up to the first that fails.
+func (c *check) readCatalog(b catalog.Catalog) error {
+	if b.Tree.Empty() {
+		return nil
+	}
+	if has, err := c.taker.HasBlock(b.Tree.Ref()); has || err != nil {
+		return err
+	}
+	n, err := b.Reader.Root(b.Tree)
+	if err != nil {
+		return err
+	}
+	for _, child := range n.Children {
+		if err := c.readCatalog(catalog.Catalog{Reader: b.Reader, Tree: child}); err != nil {
+			return err
 		}
 	}
 	return nil
