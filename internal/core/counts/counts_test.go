@@ -224,7 +224,7 @@ func TestNoCountIsTakenAwayUnlessItIsThereAndFinal(t *testing.T) {
 	}
 }
 
-func TestListsOfTheDeadAreReadAndDroppedByVersion(t *testing.T) {
+func TestListsOfTheDeadAreReadByVersionAndDropped(t *testing.T) {
 	g := newGraph(t, 1)
 	for version := range uint64(10) {
 		for range 100 {
@@ -232,8 +232,7 @@ func TestListsOfTheDeadAreReadAndDroppedByVersion(t *testing.T) {
 		}
 		g.save()
 	}
-	g.must(g.table.ForgetDead(3))
-	for from, want := range map[uint64]int{0: 700, 3: 700, 8: 200, 10: 0} {
+	for from, want := range map[uint64]int{0: 1000, 3: 700, 8: 200, 10: 0} {
 		listed := 0
 		g.must(g.table.Dead(from, 64, func(chunks References) error {
 			listed += len(chunks)
@@ -243,6 +242,8 @@ func TestListsOfTheDeadAreReadAndDroppedByVersion(t *testing.T) {
 			t.Errorf("%d chunks are listed from version %d, want %d", listed, from, want)
 		}
 	}
+	g.must(g.table.ForgetDead())
+	g.must(g.table.Dead(0, 64, func(References) error { return errors.New("a list is left") }))
 }
 
 func FuzzStripe(f *testing.F) {

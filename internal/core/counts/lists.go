@@ -43,13 +43,13 @@ func (t *Table) Dead(version uint64, limit int, visit func(References) error) er
 	}
 }
 
-// ForgetDead drops the lists of the dead from before a version.
-func (t *Table) ForgetDead(version uint64) error {
-	old, err := t.page(deadSection, deadPrefix(version), 1)
+// ForgetDead drops the lists of the dead.
+func (t *Table) ForgetDead() error {
+	old, err := t.page(deadSection, after(deadSection), 1)
 	if err != nil || len(old) == 0 {
 		return err
 	}
-	return t.rows.DeleteBefore(&t.tree, deadPrefix(version))
+	return t.rows.DeleteBefore(&t.tree, after(deadSection))
 }
 
 // Suspect notes that a pack may be dead or sparse.

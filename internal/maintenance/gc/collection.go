@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"math"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -29,12 +31,16 @@ type collection struct {
 	writeLease *writeLease       // nil in a dry run
 	doomed     []object          // condemned, and not yet deleted
 
+	steps   []slog.Attr // These say how long each step has taken.
+	stepped time.Time
+
 	wouldDelete *recentKeys // in a dry run
 
 	table     *counts.Table
 	saved     *catalog.Counts // This is the table's row as the catalog has it.
 	flushed   time.Time
-	scratch   bool   // The table was begun by this collection, and will not be stored.
+	scratch   bool // The table was begun by this collection, and will not be stored.
+	spill     spill
 	forgotten uint64 // A scratch table no longer has the counts from this number on.
 
 	nursery    uint64 // No collection has judged the packs from this number on.
@@ -47,6 +53,7 @@ var errOff = api.Errorf(api.Code_CONFLICT, "", "collection is turned off, by an 
 func (c *collection) run(ctx context.Context) error {
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
+	defer c.spill.dropBefore(math.MaxUint64)
 	switch on, err := c.lookIfOn(ctx); {
 	case err != nil:
 		return err
@@ -170,10 +177,6 @@ func (c *collection) free(ctx context.Context, k *kept) error {
 	if err := c.compact(ctx, sparse); err != nil || !c.stores() {
 		return err
 	}
-	// The lists of the dead last as long as history, so that whoever follows the log can read them.
-	if err := c.table.ForgetDead(k.horizon.Number); err != nil {
-		return err
-	}
 	return c.storeTable(ctx)
 }
 
@@ -199,6 +202,12 @@ func (c *collection) freeAfresh(ctx context.Context, k *kept, why error) error {
 
 // step tells whoever is watching how far the collection has come.
 func (c *collection) step(name string) {
+	if last := c.report.GetStep(); name != last {
+		if last != "" {
+			c.steps = append(c.steps, slog.Duration(last, time.Since(c.stepped).Round(time.Millisecond)))
+		}
+		c.stepped = time.Now()
+	}
 	c.report.Step = name
 	if c.Progress != nil {
 		c.Progress(proto.CloneOf(c.report))

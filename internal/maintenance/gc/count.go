@@ -11,13 +11,12 @@ package gc
 // A full bucket may have no room for a whole table. If it has no counts, they are made in memory and never stored.
 // No node refers to an object with a higher number than its own, and the newest nodes are read first. So the counts
 // above the head of the queue are final. Whenever memory is short, those objects are judged and their counts
-// forgotten.
+// forgotten. What young nodes refer to must be remembered until then, and may go to a disk (spill.go).
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 
@@ -77,6 +76,10 @@ func (c *collection) adopt(ctx context.Context, k *kept) error {
 		if err != nil {
 			return err
 		}
+		if err := c.spillIfLarge(); err != nil {
+			return err
+		}
+		limit = min(limit, c.table.Unsaved()+c.maxUnsaved)
 		nodes, err := reader.Read(ctx, queued)
 		if block.Unreadable(err) {
 			return errors.Join(err, c.rollBack(ctx))
@@ -195,11 +198,10 @@ func (c *collection) flush(ctx context.Context) error {
 		return err
 	}
 	c.flushed = c.cfg.Now()
-	if !c.stores() {
-		return c.table.ForgetDead(math.MaxUint64)
+	if c.stores() {
+		c.table.Row.Deleted = c.writeLease.version()
 	}
-	c.table.Row.Deleted = c.writeLease.version()
-	return nil
+	return c.table.ForgetDead()
 }
 
 func (c *collection) countRead(nodes []counts.Node) {

@@ -2,7 +2,11 @@ package gc
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -155,5 +159,27 @@ func TestALongTraceDoesNotStarveCompactionInAFullBucket(t *testing.T) {
 			t.Errorf("after an hour's trace it compacted %d packs of %d", report.GetCompactedPacks(), packs)
 		}
 		w.readsBack(w.snapshot())
+	})
+}
+
+// One young directory refers to chunks of every age, so none of their counts can be forgotten early.
+// It does not run in parallel, since it sets TMPDIR.
+func TestCountsThatFitNeitherMemoryNorTheBucketGoToADisk(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "later")
+	t.Setenv("TMPDIR", dir)
+	bubble(t, options{1, checkpointEvery}, func(w *world) {
+		for i := range 150 {
+			w.write(fmt.Sprint("/", i), 0, 1, 2, 3, 4, 5, 6, 7)
+		}
+		chunk := w.deleteLargeFile()
+		w.gc.maxUnsaved = 1
+		w.gc.cfg.Full = func() bool { return true }
+		if _, err := w.gc.Collect(w.ctx, Request{Recount: true}); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("with no disk to go to, the collection gave %v", err)
+		}
+		w.must(os.Mkdir(dir, 0o700))
+		w.emptyBucket(chunk, time.Hour)
+		w.readsBack(w.snapshot())
+		w.must(os.Remove(dir)) // It is empty.
 	})
 }

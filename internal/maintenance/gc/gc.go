@@ -207,12 +207,12 @@ func (g *Collector) Collect(ctx context.Context, req Request) (*api.Collection, 
 	began := time.Now()
 	err := c.run(ctx)
 	if !req.DryRun {
-		g.count(c.report, time.Since(began), err)
+		g.count(c.report, time.Since(began), c.steps, err)
 	}
 	return c.report, err
 }
 
-func (g *Collector) count(r *api.Collection, took time.Duration, err error) {
+func (g *Collector) count(r *api.Collection, took time.Duration, steps []slog.Attr, err error) {
 	g.TracedBlocks.Add(r.GetTracedBlocks())
 	g.TracedBytes.Add(r.GetTracedBytes())
 	g.CopiedBytes.Add(r.GetCopiedBytes())
@@ -231,7 +231,8 @@ func (g *Collector) count(r *api.Collection, took time.Duration, err error) {
 			g.Full.Add(1)
 		}
 		g.cfg.Logger.Info("collected", "took", took.Round(time.Millisecond), "from", r.GetFrom(), "horizon", r.GetHorizon(), "traced_blocks", r.GetTracedBlocks(),
-			"live_bytes", r.GetLiveBytes(), "copied_bytes", r.GetCopiedBytes(), "deleted_bytes", r.GetDeletedBytes())
+			"live_bytes", r.GetLiveBytes(), "copied_bytes", r.GetCopiedBytes(), "deleted_bytes", r.GetDeletedBytes(),
+			"step", slog.GroupValue(steps...))
 	}
 }
 

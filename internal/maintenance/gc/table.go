@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -86,7 +87,7 @@ func (c *collection) stores() bool { return !c.DryRun && !c.scratch }
 // saveTable stores the table, and commits its row.
 func (c *collection) saveTable(ctx context.Context) error {
 	if !c.stores() {
-		return nil
+		return c.spillIfLarge()
 	}
 	if err := c.storeTable(ctx); err != nil {
 		return err
@@ -181,6 +182,9 @@ func (c *collection) tableSource(ctx context.Context) block.Source {
 }
 
 func (s tableSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	if isSpilled(ref) {
+		return s.c.spill.load(ref, decode)
+	}
 	if value, err := s.Source.Load(ref, decode); err == nil {
 		return value, nil
 	}
@@ -200,4 +204,8 @@ func (s tableSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
 		return nil, err
 	}
 	return ref.Parse(data, decode)
+}
+
+func (s tableSource) Prefetch(refs []*block.Ref, decode block.Decoder) {
+	s.Source.Prefetch(slices.DeleteFunc(slices.Clone(refs), isSpilled), decode)
 }
