@@ -130,14 +130,14 @@ groups:
           summary: For a day, every collection has left garbage to the next.
           description: That is normal after a huge delete. If the bucket keeps growing, raise the servers' --gc-rate.
       - alert: CoppiceBackupOld
-        expr: min(coppice_backup_age_seconds) > 2 * 86400
+        expr: min(coppice_backup_age_seconds > 0) > 2 * 86400
         labels: {severity: warn}
         annotations:
           summary: The newest complete backup is over two days old.
           description: Run 'coppice backup' to see why. A backup of a damaged tree does not count.
       - alert: CoppiceBackupFollowerBehind
         # It ends after two days, since the follower may have been stopped on purpose. CoppiceBackupOld takes over.
-        expr: min(coppice_backup_follower_age_seconds) > 900 < 2 * 86400
+        expr: min(coppice_backup_follower_age_seconds > 0) > 900 < 2 * 86400
         labels: {severity: warn}
         annotations:
           summary: The followed backup is over 15 minutes behind the tree.

@@ -82,12 +82,10 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	out.gauge("gc_audit_age_seconds", "How long ago the reference counts were last audited, or begun.",
 		float64(s.GetCounters()["gc_audit_age_ms"])/1e3)
 	out.flag("gc_miscounted", "1 if the reference counts are wrong, so that nothing is deleted.", s.GetCounters()["gc_miscounted"] > 0)
-	if age := s.GetCounters()["backup_age_ms"]; age > 0 {
-		out.gauge("backup_age_seconds", "The age of the newest version that a complete backup has.", float64(age)/1e3)
-	}
-	if age := s.GetCounters()["backup_follower_age_ms"]; age > 0 {
-		out.gauge("backup_follower_age_seconds", "The same, of the backups that a follower took.", float64(age)/1e3)
-	}
+	out.gauge("backup_age_seconds", "The age of the newest version that a complete backup has, or 0 if there is none.",
+		float64(s.GetCounters()["backup_age_ms"])/1e3)
+	out.gauge("backup_follower_age_seconds", "The same, of the backups that a follower took.",
+		float64(s.GetCounters()["backup_follower_age_ms"])/1e3)
 	out.upkeep(s.GetUpkeep())
 }
 
