@@ -13,38 +13,44 @@ import (
 	"github.com/coppicefs/coppice/internal/base/filelock"
 )
 
-// Disk keeps one record of a few hundred bytes.
+// Disk keeps one record of a few hundred bytes, and its parcels.
 type Disk interface {
 	// Load returns the record, or nothing if none is intact. It is called once, first.
-	Load() ([]byte, error)
+	Load() (record []byte, parcels [][]byte, err error)
 	// Save replaces the record and returns once that would survive a power
 	// cut. After a failure or a crash the disk holds the old record or the new.
-	Save(record []byte) error
+	Save(record []byte, parcels ...[]byte) error
 	io.Closer
 }
 
 // A slot is: checksum (4 bytes), format (2), length (2), sequence number (8), record.
+// Unless it has bareFormat, its last bytes say where its parcels are: see ring.go.
 const (
 	slotSize   = 4096
 	slotHeader = 16
-	slotFormat = 1
+	bareFormat = 1
+	slotFormat = 2
+	fileName   = "register"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // fileDisk is a file of two slots, written in turn, so that a torn write spoils
-// only the record that nobody has relied on yet. The file never grows: a save
-// changes no metadata, and needs no free space.
+// only the record that nobody has relied on yet. The file grows only for its first parcel:
+// any other save changes no metadata, and needs no free space.
 type fileDisk struct {
 	file     *os.File
 	sequence uint64 // of the newest slot; its lowest bit says which
+	run      run    // of that slot
+	hasRing  bool
+	readOnly bool
 }
 
 func openFileDisk(dir string) (Disk, error) {
 	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	file, err := os.OpenFile(filepath.Join(dir, "register"), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(dir, fileName), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -57,65 +63,106 @@ func openFileDisk(dir string) (Disk, error) {
 	return &fileDisk{file: file}, nil
 }
 
-func (d *fileDisk) Load() ([]byte, error) {
+// SalvageDir is Salvage for the directory of a member. It changes nothing there.
+func SalvageDir(dir string) (Remains, error) {
+	file, err := os.Open(filepath.Join(dir, fileName))
+	if err != nil {
+		return Remains{}, err
+	}
+	defer file.Close()
+	return Salvage(&fileDisk{file: file, readOnly: true})
+}
+
+func (d *fileDisk) Load() ([]byte, [][]byte, error) {
 	slots := make([]byte, 2*slotSize)
 	size, err := d.file.ReadAt(slots, 0)
 	if errors.Is(err, io.EOF) {
 		_, _ = d.file.WriteAt(slots[size:], int64(size)) // if there is no room yet, Save will say so
 	} else if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var newest []byte
 	for i := range 2 {
-		sequence, record, err := decodeSlot(slots[i*slotSize:][:slotSize])
+		s, err := decodeSlot(slots[i*slotSize:][:slotSize])
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		if sequence > d.sequence {
-			d.sequence, newest = sequence, record
+		r, intact, err := d.readRun(s.run)
+		if err != nil {
+			return nil, nil, err
 		}
+		if intact && s.sequence > d.sequence {
+			d.sequence, d.run, newest = s.sequence, r, s.record
+		}
+	}
+	if d.readOnly {
+		return newest, d.run.parcels, nil
 	}
 	// The last incarnation may have died before its sync. The other slot, which is
 	// the next to be overwritten, would then be the only durable one.
-	return newest, durable.Sync(d.file)
+	return newest, d.run.parcels, durable.Sync(d.file)
 }
 
-func (d *fileDisk) Save(record []byte) error {
-	if len(record) > slotSize-slotHeader {
+func (d *fileDisk) Save(record []byte, parcels ...[]byte) error {
+	if len(record) > slotSize-slotHeader-runSize {
 		return fmt.Errorf("a record of %d bytes does not fit its slot", len(record))
 	}
-	sequence := d.sequence + 1
-	if _, err := d.file.WriteAt(encodeSlot(sequence, record), int64(sequence%2)*slotSize); err != nil {
+	r, err := d.writeRun(parcels)
+	if err != nil {
+		return err
+	}
+	s := slot{sequence: d.sequence + 1, record: record}
+	if len(parcels) > 0 {
+		s.run = r.describe()
+	}
+	if _, err := d.file.WriteAt(s.encode(), int64(s.sequence%2)*slotSize); err != nil {
 		return err
 	}
 	if err := durable.SyncData(d.file); err != nil {
 		return err
 	}
-	d.sequence = sequence
+	d.sequence, d.run = s.sequence, r
 	return nil
 }
 
 func (d *fileDisk) Close() error { return filelock.Close(d.file) }
 
-func encodeSlot(sequence uint64, record []byte) []byte {
-	slot := make([]byte, slotSize)
-	binary.LittleEndian.PutUint16(slot[4:], slotFormat)
-	binary.LittleEndian.PutUint16(slot[6:], uint16(len(record)))
-	binary.LittleEndian.PutUint64(slot[8:], sequence)
-	copy(slot[slotHeader:], record)
-	binary.LittleEndian.PutUint32(slot, crc32.Checksum(slot[4:], castagnoli))
-	return slot
+// slot is one record as the file has it.
+type slot struct {
+	sequence uint64
+	record   []byte
+	run      []byte // This describes the run of its parcels. It is nil if there are none.
+}
+
+func (s slot) encode() []byte {
+	format := uint16(slotFormat)
+	if s.run == nil {
+		format = bareFormat
+	}
+	b := make([]byte, slotSize)
+	binary.LittleEndian.PutUint16(b[4:], format)
+	binary.LittleEndian.PutUint16(b[6:], uint16(len(s.record)))
+	binary.LittleEndian.PutUint64(b[8:], s.sequence)
+	copy(b[slotHeader:], s.record)
+	copy(b[slotSize-runSize:], s.run)
+	binary.LittleEndian.PutUint32(b, crc32.Checksum(b[4:], castagnoli))
+	return b
 }
 
 // decodeSlot returns sequence zero for a slot that is unused or damaged. One
 // that is intact but of another format is an error, lest it be overwritten.
-func decodeSlot(slot []byte) (sequence uint64, record []byte, err error) {
-	length := int(binary.LittleEndian.Uint16(slot[6:]))
-	if binary.LittleEndian.Uint32(slot) != crc32.Checksum(slot[4:], castagnoli) || length > slotSize-slotHeader {
-		return 0, nil, nil
+func decodeSlot(b []byte) (slot, error) {
+	length := int(binary.LittleEndian.Uint16(b[6:]))
+	if binary.LittleEndian.Uint32(b) != crc32.Checksum(b[4:], castagnoli) || length > slotSize-slotHeader {
+		return slot{}, nil
 	}
-	if format := binary.LittleEndian.Uint16(slot[4:]); format != slotFormat {
-		return 0, nil, fmt.Errorf("the record has format %d, and this program knows only %d", format, slotFormat)
+	s := slot{sequence: binary.LittleEndian.Uint64(b[8:]), record: b[slotHeader:][:length]}
+	switch format := binary.LittleEndian.Uint16(b[4:]); format {
+	case bareFormat:
+	case slotFormat:
+		s.run = b[slotSize-runSize:]
+	default:
+		return slot{}, fmt.Errorf("the record has format %d, and this program knows only up to %d", format, slotFormat)
 	}
-	return binary.LittleEndian.Uint64(slot[8:]), slot[slotHeader:][:length], nil
+	return s, nil
 }

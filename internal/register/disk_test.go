@@ -20,7 +20,7 @@ func reopen(t *testing.T, dir string, records ...string) string {
 	disk, err := openFileDisk(dir)
 	must(err)
 	defer func() { must(disk.Close()) }()
-	loaded, err := disk.Load()
+	loaded, _, err := disk.Load()
 	must(err)
 	for _, record := range records {
 		must(disk.Save([]byte(record)))
@@ -58,11 +58,11 @@ func TestDamageCostsAtMostWhatItTouches(t *testing.T) {
 }
 
 func TestANewerFormatIsNotTakenForDamage(t *testing.T) {
-	slot := encodeSlot(1, []byte("record"))
+	slot := slot{sequence: 1, record: []byte("record")}.encode()
 	binary.LittleEndian.PutUint16(slot[4:], slotFormat+1)
 	binary.LittleEndian.PutUint32(slot, crc32.Checksum(slot[4:], castagnoli))
-	if _, record, err := decodeSlot(slot); err == nil {
-		t.Errorf("it was read as %q", record)
+	if s, err := decodeSlot(slot); err == nil {
+		t.Errorf("it was read as %q", s.record)
 	}
 }
 
@@ -88,17 +88,17 @@ func TestTheLargestRecordFitsItsSlot(t *testing.T) {
 }
 
 func FuzzSlot(f *testing.F) {
-	f.Add(encodeSlot(7, []byte("record"))[:64])
+	f.Add(slot{sequence: 7, record: []byte("record")}.encode()[:64])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		slot := make([]byte, slotSize)
-		copy(slot, data)
-		sequence, record, err := decodeSlot(slot)
-		if err == nil && sequence > 0 && !bytes.HasPrefix(slot[slotHeader:], record) {
+		b := make([]byte, slotSize)
+		copy(b, data)
+		s, err := decodeSlot(b)
+		if err == nil && s.sequence > 0 && !bytes.HasPrefix(b[slotHeader:], s.record) {
 			t.Fatal("the record is not from the slot")
 		}
-		record = data[:min(len(data), slotSize-slotHeader)]
-		if _, got, err := decodeSlot(encodeSlot(1, record)); err != nil || !bytes.Equal(got, record) {
-			t.Fatalf("saved %q, loaded %q, %v", record, got, err)
+		record := data[:min(len(data), slotSize-slotHeader)]
+		if got, err := decodeSlot(slot{sequence: 1, record: record}.encode()); err != nil || !bytes.Equal(got.record, record) {
+			t.Fatalf("saved %q, loaded %q, %v", record, got.record, err)
 		}
 	})
 }
@@ -112,7 +112,7 @@ func TestAnEmptyDiskLoadsEvenIfItIsFull(t *testing.T) {
 	}
 	disk := &fileDisk{file: unwritable}
 	defer disk.Close()
-	if record, err := disk.Load(); record != nil || err != nil {
+	if record, _, err := disk.Load(); record != nil || err != nil {
 		t.Errorf("loaded %q, %v", record, err)
 	}
 	if disk.Save([]byte("record")) == nil {
@@ -134,7 +134,7 @@ func TestASavedRecordSurvivesAPowerCut(t *testing.T) {
 // A process that dies between its write and its sync leaves a record that the next one acts on.
 func TestALoadedRecordSurvivesAPowerCut(t *testing.T) {
 	machine := durabletest.New(t)
-	must(os.WriteFile(filepath.Join(machine.Dir, "register"), encodeSlot(2, []byte("unsynced")), 0o600))
+	must(os.WriteFile(filepath.Join(machine.Dir, "register"), slot{sequence: 2, record: []byte("unsynced")}.encode(), 0o600))
 	loaded := reopen(t, machine.Dir)
 	if got := reopen(t, machine.PowerCut()); loaded != "unsynced" || got != loaded {
 		t.Errorf("loaded %q, and then %q after a power cut", loaded, got)

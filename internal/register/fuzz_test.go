@@ -15,9 +15,9 @@ var three = []string{"a", "b", "c"}
 // fixedDisk holds a record and takes no other.
 type fixedDisk []byte
 
-func (d fixedDisk) Load() ([]byte, error) { return d, nil }
-func (fixedDisk) Save([]byte) error       { return nil }
-func (fixedDisk) Close() error            { return nil }
+func (d fixedDisk) Load() ([]byte, [][]byte, error) { return d, nil, nil }
+func (fixedDisk) Save([]byte, ...[]byte) error      { return nil }
+func (fixedDisk) Close() error                      { return nil }
 
 // openAlone opens node "a", in incarnation 1, where it can reach nobody.
 func openAlone(t *testing.T, record []byte) *Node {

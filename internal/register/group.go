@@ -18,6 +18,9 @@ import (
 // in memory is at most twice as long, plus what is not yet committed.
 const keptEntries = 256
 
+// maxLogBytes has the log compacted sooner, and then to fewer entries, if those carry large parcels.
+const maxLogBytes = 32 * MaxAddedBytes
+
 // group is this incarnation's part in one Raft instance. It does no I/O: messages and
 // ticks go in, effects come out.
 //
@@ -34,6 +37,7 @@ type group struct {
 
 	state       *pb.State // after the last applied entry
 	applied     uint64
+	logBytes    int    // of the entries applied since the log was last compacted
 	appliedTerm uint64 // zero until something has committed: the configuration's state may never
 
 	read readAnswer // the latest answer to a read index request
@@ -76,7 +80,8 @@ func newGroup(configuration *pb.Configuration, address string) *group {
 		HeartbeatTick:             heartbeatTicks,
 		MaxSizePerMsg:             64 << 10,
 		MaxInflightMsgs:           keptEntries,
-		MaxUncommittedEntriesSize: 256 << 10,
+		MaxInflightBytes:          2 * MaxParcelBytes,
+		MaxUncommittedEntriesSize: 256<<10 + MaxAddedBytes,
 		AsyncStorageWrites:        true,
 		CheckQuorum:               true,
 		PreVote:                   true,
@@ -181,11 +186,17 @@ func (g *group) applyEntries(entries []*raftpb.Entry, e *effects) {
 			g.state, e.outcomes[c.GetId()] = apply(g.state, c)
 		}
 		g.applied, g.appliedTerm = entry.GetIndex(), entry.GetTerm()
+		g.logBytes += len(entry.GetData())
 	}
-	if first, _ := g.log.FirstIndex(); g.applied >= first+2*keptEntries {
+	kept := uint64(keptEntries)
+	if g.logBytes > maxLogBytes {
+		kept = maxLogBytes / MaxAddedBytes / 2
+	}
+	if first, _ := g.log.FirstIndex(); g.applied >= first+2*kept {
 		_, err := g.log.CreateSnapshot(g.applied, g.voters(), encode(g.state))
 		must(err)
-		must(g.log.Compact(g.applied - keptEntries))
+		must(g.log.Compact(g.applied - kept))
+		g.logBytes = 0
 	}
 }
 

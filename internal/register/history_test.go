@@ -74,10 +74,19 @@ func (h *history) read(ctx context.Context, r register.Register) (string, error)
 	return string(value), err
 }
 
+// parcelsFor returns the parcels that go with a value. The first has none, like a third of the others.
+func parcelsFor(value string) (parcels [][]byte) {
+	for i := range value[len(value)-1] % 3 {
+		parcels = append(parcels, fmt.Append(nil, value, " ", i))
+	}
+	return parcels
+}
+
 func (h *history) swap(ctx context.Context, r register.Register, old string) (string, error) {
 	call := h.now()
 	next := fmt.Sprint(call)
-	err := r.Swap(ctx, []byte(old), []byte(next))
+	cargo := register.Cargo{Drop: len(parcelsFor(old)), Add: parcelsFor(next)}
+	err := r.SwapCarrying(ctx, []byte(old), []byte(next), cargo)
 	h.add(call, operation{swap: true, old: old, next: next, err: err})
 	return next, err
 }

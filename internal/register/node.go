@@ -151,7 +151,10 @@ func (n *Node) spawn(task func(context.Context)) {
 func (n *Node) Watch() (View, <-chan struct{}) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return View{Value: valueOf(n.known), Leader: n.leader, Leading: n.leader == n.address}, n.changed.next()
+	return View{
+		Value: valueOf(n.known), Leader: n.leader, Leading: n.leader == n.address,
+		Members: len(n.record.GetTip().GetMembers()),
+	}, n.changed.next()
 }
 
 func (n *Node) keepTime(ctx context.Context) {

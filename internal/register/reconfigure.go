@@ -145,16 +145,33 @@ func (n *Node) collect(ctx context.Context, ballot *pb.Ballot, addresses []strin
 // and serve a lower ballot, all before the last promise is given; the two groups
 // would then know nothing of each other. Those who answer a second time, in the
 // same incarnation, were all bound at the moment between the two questions.
+//
+// Only the first answer has the parcels, so a node whose tip has changed since is left out.
 func (n *Node) confirm(ctx context.Context, ballot *pb.Ballot, promised roll) roll {
-	return n.peers.describe(ctx, promised.addresses()).where(func(address string, report *pb.Report) bool {
-		return report.GetIncarnation() == promised[address].GetIncarnation() && report.GetRecord().GetPromised() == ballot.GetNumber()
+	confirmed := n.peers.describe(ctx, promised.addresses()).where(func(address string, report *pb.Report) bool {
+		return report.GetIncarnation() == promised[address].GetIncarnation() &&
+			report.GetRecord().GetPromised() == ballot.GetNumber() &&
+			compareTips(report.GetRecord().GetTip(), promised[address].GetRecord().GetTip()) == 0
 	})
+	for address, report := range confirmed {
+		report.Record = recordWith(report.GetRecord(), parcelsOf(promised[address].GetRecord()))
+	}
+	return confirmed
 }
+
+// maxBriefBytes is how much a call can carry, and still be expected back at once.
+const maxBriefBytes = 256 << 10
 
 // install starts the group, its first candidate last so that the voters are
 // ready. A node that misses this is a newcomer to the next group.
 func (n *Node) install(ctx context.Context, configuration *pb.Configuration, r roll) {
 	start := func(address string) {
+		if sizeOf(configuration.GetState().GetParcels()) > maxBriefBytes {
+			ctx, cancel := n.clock.within(ctx, promiseTicks)
+			defer cancel()
+			_, _ = n.peers.client(address).Install(ctx, configuration)
+			return
+		}
 		_ = n.peers.briefly(ctx, address, func(ctx context.Context, c pb.RegisterClient) error {
 			_, err := c.Install(ctx, configuration)
 			return err

@@ -53,6 +53,10 @@ type Register interface {
 	Read(ctx context.Context) ([]byte, error)
 	// Swap replaces old with next, if the register holds old.
 	Swap(ctx context.Context, old, next []byte) error
+	// SwapCarrying is Swap, and changes the parcels in the same step. Swap leaves them as they are.
+	SwapCarrying(ctx context.Context, old, next []byte, cargo Cargo) error
+	// Parcels returns those that are here now, oldest first. They may be out of date, or never be committed.
+	Parcels() [][]byte
 	// Watch returns what is known here now, without asking a quorum, and a
 	// channel that is closed when that changes.
 	Watch() (View, <-chan struct{})
@@ -64,4 +68,5 @@ type View struct {
 	Value   []byte // a value that was committed; nil until one is known
 	Leader  string // the leader's address; empty while none is known
 	Leading bool   // this node takes itself for the leader
+	Members int    // how many there are; 0 unless this node is one
 }

@@ -51,10 +51,10 @@ func TestAnOldDiskDoesNotJoinALaggardThatNeverStopped(t *testing.T) {
 }
 
 func TestARejoinFailsNoWriteAndChangesNoLeader(t *testing.T) {
-	for name, spoil := range map[string]func(old []byte) []byte{
-		"old":     func(old []byte) []byte { return old },
-		"empty":   func([]byte) []byte { return nil },
-		"damaged": func(old []byte) []byte { return old[:len(old)-3] },
+	for name, spoil := range map[string]func(old image) image{
+		"old":     func(old image) image { return old },
+		"empty":   func(image) image { return nil },
+		"damaged": func(old image) image { return &registertest.Image{Record: old.Record[:len(old.Record)-3]} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, 3, func(s *scenario) {

@@ -85,12 +85,18 @@ func (r *Remote) Read(ctx context.Context) ([]byte, error) {
 
 // Swap implements Register.
 func (r *Remote) Swap(ctx context.Context, old, next []byte) error {
-	if err := checkValue(old, next); err != nil {
+	return r.SwapCarrying(ctx, old, next, Cargo{})
+}
+
+// SwapCarrying implements Register.
+func (r *Remote) SwapCarrying(ctx context.Context, old, next []byte, cargo Cargo) error {
+	command, err := cargo.command(old, next)
+	if err != nil {
 		return err
 	}
 	r.findLeader(ctx)
 	return r.peers.askLeader(ctx, r, func(ctx context.Context, leader pb.RegisterClient) (*pb.Result, error) {
-		return leader.Propose(ctx, &pb.Command{Old: old, Next: next})
+		return leader.Propose(ctx, command)
 	})
 }
 

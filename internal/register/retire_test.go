@@ -54,10 +54,10 @@ func TestOneCutLinkAndARestartOfTheThirdMember(t *testing.T) {
 }
 
 func TestACleanRestartWhileAnotherMemberIsDead(t *testing.T) {
-	for name, spoil := range map[string]func(old, last []byte) []byte{
-		"sound": func(_, last []byte) []byte { return last },
-		"old":   func(old, _ []byte) []byte { return old },
-		"empty": func(_, _ []byte) []byte { return nil },
+	for name, spoil := range map[string]func(old, last image) image{
+		"sound": func(_, last image) image { return last },
+		"old":   func(old, _ image) image { return old },
+		"empty": func(_, _ image) image { return nil },
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, 3, func(s *scenario) {

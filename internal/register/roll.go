@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/coppicefs/coppice/internal/base/planted"
 	pb "github.com/coppicefs/coppice/internal/register/registerpb"
 )
 
@@ -140,7 +141,11 @@ func (r roll) configuration(ballot *pb.Ballot, decided *pb.Tip) *pb.Configuratio
 	c := &pb.Configuration{Ballot: ballot.GetNumber(), Members: tip.GetMembers(), State: tip.GetState()}
 	if decided != nil && decided.GetBallot() == tip.GetBallot() {
 		c.Members = tip.GetState().GetSuccessors()
-		c.State = &pb.State{Value: tip.GetState().GetValue(), Swaps: tip.GetState().GetSwaps()}
+		c.State = stateWith(tip.GetState(), tip.GetState().GetParcels())
+		c.State.Successors = nil
+	}
+	if planted.On(planted.InstallBare) {
+		c.State = stateWith(c.GetState(), make([][]byte, len(c.GetState().GetParcels())))
 	}
 	for _, address := range c.GetMembers() {
 		c.Incarnations = append(c.Incarnations, r[address].GetIncarnation())

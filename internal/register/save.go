@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/coppicefs/coppice/internal/base/planted"
 	pb "github.com/coppicefs/coppice/internal/register/registerpb"
 )
 
@@ -58,7 +59,7 @@ func (n *Node) load(dir string) (err error) {
 			return fmt.Errorf("register: %w", err)
 		}
 	}
-	data, err := n.disk.Load()
+	data, parcels, err := n.disk.Load()
 	if err != nil {
 		return errors.Join(fmt.Errorf("register: %w", err), n.disk.Close())
 	}
@@ -66,6 +67,10 @@ func (n *Node) load(dir string) (err error) {
 		n.logger.Warn("register: the record is damaged; starting as if the disk were empty", "error", err)
 		n.record = new(pb.Record)
 	}
+	if planted.On(planted.LoadBare) {
+		parcels = make([][]byte, len(parcels))
+	}
+	n.record = recordWith(n.record, parcels)
 	return nil
 }
 
@@ -128,7 +133,7 @@ func (n *Node) writeRecord() error {
 		return nil
 	}
 	began := time.Now()
-	err := n.disk.Save(encode(record))
+	err := n.disk.Save(encode(recordWith(record, nil)), parcelsOf(record)...)
 	took := time.Since(began)
 	if err != nil && s.err == nil {
 		n.logger.Error("register: stepping aside until the disk can be written", "error", err)

@@ -94,7 +94,9 @@ func (s *scenario) wantWaiting(reason string, addresses ...string) {
 	}
 }
 
-func (s *scenario) restartOn(address string, image []byte) {
+type image = *registertest.Image
+
+func (s *scenario) restartOn(address string, image image) {
 	s.Crash(address)
 	s.Disk(address).Restore(image)
 	s.Boot(address)

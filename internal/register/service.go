@@ -30,15 +30,16 @@ func (s service) Read(ctx context.Context, _ *pb.Empty) (*pb.View, error) {
 		return nil, refusal(err)
 	}
 	view, _ := s.view()
-	view.State = state
+	view.State = stateWith(state, nil)
 	return view, nil
 }
 
-func (s service) Propose(ctx context.Context, command *pb.Command) (*pb.Result, error) {
-	if err := checkValue(command.GetOld(), command.GetNext()); err != nil {
+func (s service) Propose(ctx context.Context, swap *pb.Command) (*pb.Result, error) {
+	command, err := Cargo{Drop: int(swap.GetDrop()), Add: swap.GetAdd()}.command(swap.GetOld(), swap.GetNext())
+	if err != nil {
 		return resultOf(err), nil
 	}
-	return resultOf(s.node.propose(ctx, &pb.Command{Old: command.GetOld(), Next: command.GetNext()})), nil
+	return resultOf(s.node.propose(ctx, command)), nil
 }
 
 func (s service) Watch(_ *pb.Empty, stream pb.Register_WatchServer) error {
@@ -64,7 +65,7 @@ func (s service) view() (*pb.View, <-chan struct{}) {
 	defer n.mu.Unlock()
 	return &pb.View{
 		Identity: n.record.GetIdentity(),
-		State:    n.known,
+		State:    stateWith(n.known, nil),
 		Leader:   n.leader,
 		Ballot:   n.record.GetTip().GetBallot(),
 		Term:     n.group.term(),
@@ -83,7 +84,9 @@ func (s service) Describe(context.Context, *pb.Empty) (*pb.Report, error) {
 	if retired || s.node.alive.Err() != nil {
 		return nil, refusal(errClosed)
 	}
-	return s.node.describe(), nil
+	report := s.node.describe()
+	report.Record = recordWith(report.GetRecord(), nil)
+	return report, nil
 }
 
 func (s service) Ping(context.Context, *pb.Empty) (*pb.Speed, error) {

@@ -1,6 +1,7 @@
 package register_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -62,7 +63,7 @@ type simulation struct {
 	history  history
 	outsider *register.Remote // suffers cuts like any node
 	operator *register.Remote // never cut off
-	images   map[string][][]byte
+	images   map[string][]*registertest.Image
 	spoiled  string // the machine whose disk lost writes, or is new, and has yet to vote
 	tasks    sync.WaitGroup
 
@@ -70,7 +71,7 @@ type simulation struct {
 }
 
 func (s *simulation) run(t *testing.T) {
-	s.history.seen, s.images = make(map[string]bool), make(map[string][][]byte)
+	s.history.seen, s.images = make(map[string]bool), make(map[string][]*registertest.Image)
 	s.Cluster = registertest.NewCluster(t, s.seed, machines[:[]int{3, 3, 5}[s.seed%3]]...)
 	if *schedules == 1 {
 		s.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
@@ -85,6 +86,7 @@ func (s *simulation) run(t *testing.T) {
 		// From 1 ms, which lands inside a rejoin, to 1 s, which lets one finish.
 		time.Sleep(time.Duration(math.Pow(1000, s.random.Float64()) * float64(time.Millisecond)))
 		s.Logger.Info("fault", "what", s.fault(ctx))
+		s.demandParcels(t)
 	}
 	s.mend()
 	s.bootAll()
@@ -111,6 +113,17 @@ func (s *simulation) demandHealth(t *testing.T) {
 		}
 		if err != nil {
 			t.Errorf("after the faults stopped: %v", err)
+		}
+	}
+	s.demandParcels(t)
+}
+
+// demandParcels wants each disk to have the parcel that came with its value.
+func (s *simulation) demandParcels(t *testing.T) {
+	for _, address := range machines {
+		left, err := register.Salvage(s.Disk(address).Mount(t.Context()))
+		if err == nil && !slices.EqualFunc(left.Parcels, parcelsFor(string(left.Value)), bytes.Equal) {
+			t.Errorf("%s has saved the value %q with the parcels %q", address, left.Value, left.Parcels)
 		}
 	}
 }

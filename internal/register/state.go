@@ -24,12 +24,17 @@ func apply(s *pb.State, c *pb.Command) (*pb.State, error) {
 	case frozen(s):
 		return s, ErrUnavailable
 	case len(c.GetSuccessors()) > 0:
-		return &pb.State{Value: s.GetValue(), Swaps: s.GetSwaps(), Successors: c.GetSuccessors()}, nil
+		next := stateWith(s, s.GetParcels())
+		next.Successors = c.GetSuccessors()
+		return next, nil
 	case !bytes.Equal(s.GetValue(), c.GetOld()):
 		return s, ErrConflict
-	default:
-		return &pb.State{Value: c.GetNext(), Swaps: s.GetSwaps() + 1}, nil
 	}
+	parcels, err := parcelsAfter(s, c)
+	if err != nil {
+		return s, err
+	}
+	return &pb.State{Value: c.GetNext(), Swaps: s.GetSwaps() + 1, Parcels: parcels}, nil
 }
 
 // frozen reports whether the members have handed the value on. They may not
@@ -87,7 +92,7 @@ func checkStart(members []string, s *pb.State) error {
 	if s == nil {
 		return fmt.Errorf("%w: no state", ErrInvalid)
 	}
-	err := errors.Join(checkMembers(members), checkValue(s.GetValue()))
+	err := errors.Join(checkMembers(members), checkValue(s.GetValue()), checkParcels(s.GetParcels()))
 	if frozen(s) {
 		err = errors.Join(err, checkMembers(s.GetSuccessors()))
 	}

@@ -12,10 +12,15 @@ import (
 // Swap implements Register. A follower passes the swap to the leader. Nothing
 // is ever sent twice, which is why nothing is applied twice.
 func (n *Node) Swap(ctx context.Context, old, next []byte) error {
-	if err := checkValue(old, next); err != nil {
+	return n.SwapCarrying(ctx, old, next, Cargo{})
+}
+
+// SwapCarrying implements Register.
+func (n *Node) SwapCarrying(ctx context.Context, old, next []byte, cargo Cargo) error {
+	command, err := cargo.command(old, next)
+	if err != nil {
 		return err
 	}
-	command := &pb.Command{Old: old, Next: next}
 	if view, _ := n.Watch(); view.Leading {
 		return n.propose(ctx, command)
 	}

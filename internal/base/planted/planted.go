@@ -40,3 +40,15 @@ const (
 	LeaseForEver    Bug = "lease-for-ever"
 	CoverOldAnswers Bug = "cover-old-answers"
 )
+
+// The hazards of answering a write before the bucket has it, which the simulation must catch.
+const (
+	InstallBare      Bug = "install-bare"      // A new group starts without the bytes of its parcels.
+	LoadBare         Bug = "load-bare"         // A member's disk does not keep them.
+	SkipInherited    Bug = "skip-inherited"    // A new committer takes what the register carries for stored.
+	CarryFirst       Bug = "carry-first"       // An epoch's first commit is published before it is stored.
+	CarryForEver     Bug = "carry-for-ever"    // Writes are answered however long the store has taken none.
+	DeleteUnstored   Bug = "delete-unstored"   // Maintenance, and its deletes, do not wait for the bucket.
+	AnnounceUnstored Bug = "announce-unstored" // Nor does a checkpoint.
+	ReuseVersions    Bug = "reuse-versions"    // A recovery goes on from the highest number in the bucket.
+)

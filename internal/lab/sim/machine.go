@@ -155,7 +155,7 @@ func (m *machine) halt() {
 }
 
 // crashTo cuts the power, and turns the disk back to an image.
-func (m *machine) crashTo(image []byte) {
+func (m *machine) crashTo(image *registertest.Image) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.halt()

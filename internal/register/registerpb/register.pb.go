@@ -119,7 +119,9 @@ type State struct {
 	// How many swaps have succeeded, which orders committed states.
 	Swaps uint64 `protobuf:"varint,2,opt,name=swaps,proto3" json:"swaps,omitempty"`
 	// The members to come. Once it is set, no command has any effect.
-	Successors    []string `protobuf:"bytes,3,rep,name=successors,proto3" json:"successors,omitempty"`
+	Successors []string `protobuf:"bytes,3,rep,name=successors,proto3" json:"successors,omitempty"`
+	// Oldest first. The answers to Describe, Read and Watch leave them out.
+	Parcels       [][]byte `protobuf:"bytes,4,rep,name=parcels,proto3" json:"parcels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,13 +177,23 @@ func (x *State) GetSuccessors() []string {
 	return nil
 }
 
+func (x *State) GetParcels() [][]byte {
+	if x != nil {
+		return x.Parcels
+	}
+	return nil
+}
+
 // Command is one entry of a group's log: a swap, unless it names successors.
 type Command struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Old           []byte                 `protobuf:"bytes,2,opt,name=old,proto3" json:"old,omitempty"`
-	Next          []byte                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
-	Successors    []string               `protobuf:"bytes,4,rep,name=successors,proto3" json:"successors,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Old        []byte                 `protobuf:"bytes,2,opt,name=old,proto3" json:"old,omitempty"`
+	Next       []byte                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	Successors []string               `protobuf:"bytes,4,rep,name=successors,proto3" json:"successors,omitempty"`
+	// A swap drops so many of the oldest parcels, and adds these.
+	Drop          uint32   `protobuf:"varint,5,opt,name=drop,proto3" json:"drop,omitempty"`
+	Add           [][]byte `protobuf:"bytes,6,rep,name=add,proto3" json:"add,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +252,20 @@ func (x *Command) GetNext() []byte {
 func (x *Command) GetSuccessors() []string {
 	if x != nil {
 		return x.Successors
+	}
+	return nil
+}
+
+func (x *Command) GetDrop() uint32 {
+	if x != nil {
+		return x.Drop
+	}
+	return 0
+}
+
+func (x *Command) GetAdd() [][]byte {
+	if x != nil {
+		return x.Add
 	}
 	return nil
 }
@@ -1236,20 +1262,23 @@ var File_internal_register_registerpb_register_proto protoreflect.FileDescriptor
 const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\n" +
 	"+internal/register/registerpb/register.proto\x12\x10coppice.register\"\a\n" +
-	"\x05Empty\"S\n" +
+	"\x05Empty\"m\n" +
 	"\x05State\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x14\n" +
 	"\x05swaps\x18\x02 \x01(\x04R\x05swaps\x12\x1e\n" +
 	"\n" +
 	"successors\x18\x03 \x03(\tR\n" +
-	"successors\"_\n" +
+	"successors\x12\x18\n" +
+	"\aparcels\x18\x04 \x03(\fR\aparcels\"\x85\x01\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
 	"\x03old\x18\x02 \x01(\fR\x03old\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\fR\x04next\x12\x1e\n" +
 	"\n" +
 	"successors\x18\x04 \x03(\tR\n" +
-	"successors\"\xaa\x01\n" +
+	"successors\x12\x12\n" +
+	"\x04drop\x18\x05 \x01(\rR\x04drop\x12\x10\n" +
+	"\x03add\x18\x06 \x03(\fR\x03add\"\xaa\x01\n" +
 	"\x06Result\x12:\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2 .coppice.register.Result.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"L\n" +

@@ -1,6 +1,7 @@
 package registertest
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -15,9 +16,15 @@ import (
 type Disk struct {
 	mu      sync.Mutex
 	random  *rand.Rand
-	record  []byte
+	image   *Image
 	latency time.Duration
 	full    bool
+}
+
+// Image is all that a disk holds.
+type Image struct {
+	Record  []byte
+	Parcels [][]byte
 }
 
 // NewDisk returns an empty disk on which a save takes about a millisecond.
@@ -26,17 +33,17 @@ func NewDisk(seed uint64) *Disk {
 }
 
 // Image returns what the disk holds, for Restore.
-func (d *Disk) Image() []byte {
+func (d *Disk) Image() *Image {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.record
+	return d.image
 }
 
 // Restore turns the disk back to an image. Nil wipes it.
-func (d *Disk) Restore(image []byte) {
+func (d *Disk) Restore(image *Image) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.record = image
+	d.image = image
 }
 
 // SetLatency sets the mean time of the saves that start from now on.
@@ -61,11 +68,15 @@ type mounted struct {
 	alive context.Context
 }
 
-func (m mounted) Load() ([]byte, error) { return m.Image(), nil }
-func (m mounted) Close() error          { return nil }
+func (m mounted) Load() ([]byte, [][]byte, error) {
+	image := cmp.Or(m.Image(), new(Image))
+	return image.Record, image.Parcels, nil
+}
+
+func (m mounted) Close() error { return nil }
 
 // Save lands at a random moment while it runs, so a power cut may come before or after.
-func (m mounted) Save(record []byte) error {
+func (m mounted) Save(record []byte, parcels ...[]byte) error {
 	m.mu.Lock()
 	before, after := m.random.Int64N(int64(m.latency)+1), m.random.Int64N(int64(m.latency)+1)
 	full := m.full
@@ -76,7 +87,7 @@ func (m mounted) Save(record []byte) error {
 	if full {
 		return syscall.ENOSPC
 	}
-	m.Restore(record)
+	m.Restore(&Image{record, parcels})
 	retry.Sleep(m.alive, time.Duration(after))
 	return m.alive.Err()
 }

@@ -14,6 +14,7 @@ import (
 type Register struct {
 	mu        sync.Mutex
 	value     []byte
+	parcels   [][]byte
 	leaders   []string
 	deaf      map[string][]byte // the last value that each has heard of
 	intercept func(swap func() error) error
@@ -57,6 +58,17 @@ type member struct {
 func (m member) Read(ctx context.Context) ([]byte, error) { return m.Root().Encode(), ctx.Err() }
 
 func (m member) Swap(ctx context.Context, old, next []byte) error {
+	return m.SwapCarrying(ctx, old, next, register.Cargo{})
+}
+
+// Parcels returns those that the register carries now.
+func (r *Register) Parcels() [][]byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.parcels
+}
+
+func (m member) SwapCarrying(ctx context.Context, old, next []byte, cargo register.Cargo) error {
 	if ctx.Err() != nil {
 		return register.ErrUnavailable
 	}
@@ -64,6 +76,7 @@ func (m member) Swap(ctx context.Context, old, next []byte) error {
 		m.change(func() {
 			if err = register.ErrConflict; bytes.Equal(m.value, old) {
 				m.value, err = next, nil
+				m.parcels = slices.Concat(m.parcels[cargo.Drop:], cargo.Add)
 			}
 		})
 		return err
@@ -80,7 +93,7 @@ func (m member) Swap(ctx context.Context, old, next []byte) error {
 func (m member) Watch() (register.View, <-chan struct{}) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	view := register.View{Value: m.value, Leading: slices.Contains(m.leaders, m.name)}
+	view := register.View{Value: m.value, Leading: slices.Contains(m.leaders, m.name), Members: 3}
 	if old, deaf := m.deaf[m.name]; deaf {
 		view.Value = old
 	}

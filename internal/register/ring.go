@@ -1,0 +1,134 @@
+package register
+
+// A fileDisk keeps its parcels in a ring that follows the two slots, each after its length in 4 bytes. A slot names one
+// run of the ring. A save writes the new parcels after the last run, and then the slot, and syncs both at once.
+//
+// Invariants:
+//   - The ring has room for two runs, so a save never touches the run of the record before it.
+//   - The two writes may land in either order. So a slot counts only if its run matches the checksum in it.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"slices"
+)
+
+const (
+	ringStart  = 2 * slotSize
+	lengthSize = 4
+	maxRun     = MaxParcelBytes + MaxParcels*lengthSize
+	ringSize   = 2 * (maxRun + slotSize)
+	runSize    = 12 // This is the size of a run's description in a slot.
+)
+
+// run is the parcels of one record, and where they are.
+type run struct {
+	start, length int
+	parcels       [][]byte
+	sums          []byte // These are their checksums, of 4 bytes each.
+}
+
+// describe returns what a slot says of r: its start, its length, and a checksum of its checksums.
+func (r run) describe() []byte {
+	b := binary.LittleEndian.AppendUint32(nil, uint32(r.start))
+	b = binary.LittleEndian.AppendUint32(b, uint32(r.length))
+	return binary.LittleEndian.AppendUint32(b, crc32.Checksum(r.sums, castagnoli))
+}
+
+// add extends r by a parcel.
+func (r *run) add(parcel []byte) {
+	r.length += lengthSize + len(parcel)
+	r.parcels = append(r.parcels, parcel)
+	r.sums = binary.LittleEndian.AppendUint32(r.sums, crc32.Checksum(parcel, castagnoli))
+}
+
+// overlap returns the end of r with which some parcels begin. It may be empty.
+func (r run) overlap(parcels [][]byte) run {
+	dropped := max(0, len(r.parcels)-len(parcels))
+	for !slices.EqualFunc(r.parcels[dropped:], parcels[:len(r.parcels)-dropped], bytes.Equal) {
+		dropped++
+	}
+	skipped := dropped*lengthSize + sizeOf(r.parcels[:dropped])
+	return run{
+		start: (r.start + skipped) % ringSize, length: r.length - skipped,
+		parcels: slices.Clone(parcels[:len(r.parcels)-dropped]), sums: slices.Clone(r.sums[dropped*crc32.Size:]),
+	}
+}
+
+// writeRun writes those of the parcels that the last run lacks.
+func (d *fileDisk) writeRun(parcels [][]byte) (run, error) {
+	if err := checkParcels(parcels); err != nil {
+		return run{}, err
+	}
+	r := d.run.overlap(parcels)
+	if len(r.parcels) == len(parcels) {
+		return r, nil
+	}
+	if err := d.makeRing(); err != nil {
+		return run{}, err
+	}
+	at := (r.start + r.length) % ringSize
+	var data []byte
+	for _, parcel := range parcels[len(r.parcels):] {
+		data = append(binary.LittleEndian.AppendUint32(data, uint32(len(parcel))), parcel...)
+		r.add(parcel)
+	}
+	return r, inRing(d.file.WriteAt, data, at)
+}
+
+// makeRing gives the file its full size, once, so that later saves change no metadata and need no free space.
+func (d *fileDisk) makeRing() error {
+	if d.hasRing {
+		return nil
+	}
+	size, err := d.file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	// The kernel may cache a large write as one piece, all of which each later sync would have to go through.
+	for zeros := make([]byte, slotSize); size < ringStart+ringSize; size += slotSize {
+		if _, err := d.file.WriteAt(zeros, size); err != nil {
+			return err
+		}
+	}
+	d.hasRing = true
+	return nil
+}
+
+// readRun returns the run that a slot describes, and whether that is intact.
+func (d *fileDisk) readRun(description []byte) (r run, intact bool, err error) {
+	if description == nil {
+		return run{}, true, nil
+	}
+	start, length := binary.LittleEndian.Uint32(description), binary.LittleEndian.Uint32(description[4:])
+	if start >= ringSize || length > maxRun {
+		return run{}, false, nil
+	}
+	r.start = int(start)
+	data := make([]byte, length)
+	if err := inRing(d.file.ReadAt, data, r.start); err != nil && !errors.Is(err, io.EOF) {
+		return run{}, false, err
+	}
+	for len(data) >= lengthSize {
+		end := lengthSize + int(binary.LittleEndian.Uint32(data))
+		if end > len(data) {
+			return run{}, false, nil
+		}
+		r.add(data[lengthSize:end:end])
+		data = data[end:]
+	}
+	return r, bytes.Equal(r.describe(), description), nil
+}
+
+// inRing reads or writes data at an offset of the ring, and goes on at its start if need be.
+func inRing(transfer func([]byte, int64) (int, error), data []byte, at int) error {
+	fits := min(len(data), ringSize-at)
+	if _, err := transfer(data[:fits], int64(ringStart+at)); err != nil {
+		return err
+	}
+	_, err := transfer(data[fits:], ringStart)
+	return err
+}
