@@ -70,7 +70,97 @@ func (x HoldCollectionRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HoldCollectionRequest_Step.Descriptor instead.
 func (HoldCollectionRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22, 0}
+	return file_api_admin_proto_rawDescGZIP(), []int{24, 0}
+}
+
+// AckRule says when a write is answered: by default once the bucket has it.
+type AckRule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replicated    bool                   `protobuf:"varint,1,opt,name=replicated" json:"replicated,omitempty"` // It is answered once most of the members' disks have it.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AckRule) Reset() {
+	*x = AckRule{}
+	mi := &file_api_admin_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AckRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AckRule) ProtoMessage() {}
+
+func (x *AckRule) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AckRule.ProtoReflect.Descriptor instead.
+func (*AckRule) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *AckRule) GetReplicated() bool {
+	if x != nil {
+		return x.Replicated
+	}
+	return false
+}
+
+// Stored is a version that the bucket has, with all before it. In a request, 0 stands for the newest there is.
+type Stored struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stored) Reset() {
+	*x = Stored{}
+	mi := &file_api_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stored) ProtoMessage() {}
+
+func (x *Stored) ProtoReflect() protoreflect.Message {
+	mi := &file_api_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stored.ProtoReflect.Descriptor instead.
+func (*Stored) Descriptor() ([]byte, []int) {
+	return file_api_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Stored) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type UpgradeRequest struct {
@@ -81,7 +171,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_admin_proto_msgTypes[0]
+	mi := &file_api_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -93,7 +183,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[0]
+	mi := &file_api_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -106,7 +196,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{0}
+	return file_api_admin_proto_rawDescGZIP(), []int{2}
 }
 
 // Upgraded has the format that the root named, and the one that it names now.
@@ -120,7 +210,7 @@ type Upgraded struct {
 
 func (x *Upgraded) Reset() {
 	*x = Upgraded{}
-	mi := &file_api_admin_proto_msgTypes[1]
+	mi := &file_api_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -132,7 +222,7 @@ func (x *Upgraded) String() string {
 func (*Upgraded) ProtoMessage() {}
 
 func (x *Upgraded) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[1]
+	mi := &file_api_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -145,7 +235,7 @@ func (x *Upgraded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upgraded.ProtoReflect.Descriptor instead.
 func (*Upgraded) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{1}
+	return file_api_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Upgraded) GetFrom() uint32 {
@@ -170,7 +260,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_admin_proto_msgTypes[2]
+	mi := &file_api_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -182,7 +272,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[2]
+	mi := &file_api_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -195,7 +285,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{2}
+	return file_api_admin_proto_rawDescGZIP(), []int{4}
 }
 
 type ServerStatus struct {
@@ -232,6 +322,8 @@ type ServerStatus struct {
 	Build             string            `protobuf:"bytes,120,opt,name=build" json:"build,omitempty"`                                                    // This is the version of its binary.
 	WritesFormat      uint32            `protobuf:"varint,121,opt,name=writes_format,json=writesFormat" json:"writes_format,omitempty"`                 // This is the stored format of that binary. Releases before format 6 leave it 0.
 	TreeFormat        uint32            `protobuf:"varint,122,opt,name=tree_format,json=treeFormat" json:"tree_format,omitempty"`                       // The root names this one. Formats 3, 4 and 5 all have 3 there.
+	Replicated        bool              `protobuf:"varint,130,opt,name=replicated" json:"replicated,omitempty"`                                         // See AckRule.
+	Stored            uint64            `protobuf:"varint,131,opt,name=stored" json:"stored,omitempty"`                                                 // The bucket has every version up to this one.
 	Stuck             string            `protobuf:"bytes,63,opt,name=stuck" json:"stuck,omitempty"`                                                     // This is why it cannot read the newest commits, if it has tried more than once.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -239,7 +331,7 @@ type ServerStatus struct {
 
 func (x *ServerStatus) Reset() {
 	*x = ServerStatus{}
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +343,7 @@ func (x *ServerStatus) String() string {
 func (*ServerStatus) ProtoMessage() {}
 
 func (x *ServerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[3]
+	mi := &file_api_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +356,7 @@ func (x *ServerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerStatus.ProtoReflect.Descriptor instead.
 func (*ServerStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ServerStatus) GetAddress() string {
@@ -477,6 +569,20 @@ func (x *ServerStatus) GetTreeFormat() uint32 {
 	return 0
 }
 
+func (x *ServerStatus) GetReplicated() bool {
+	if x != nil {
+		return x.Replicated
+	}
+	return false
+}
+
+func (x *ServerStatus) GetStored() uint64 {
+	if x != nil {
+		return x.Stored
+	}
+	return 0
+}
+
 func (x *ServerStatus) GetStuck() string {
 	if x != nil {
 		return x.Stuck
@@ -505,7 +611,7 @@ type TokenUsage struct {
 
 func (x *TokenUsage) Reset() {
 	*x = TokenUsage{}
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +623,7 @@ func (x *TokenUsage) String() string {
 func (*TokenUsage) ProtoMessage() {}
 
 func (x *TokenUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[4]
+	mi := &file_api_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +636,7 @@ func (x *TokenUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenUsage.ProtoReflect.Descriptor instead.
 func (*TokenUsage) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TokenUsage) GetName() string {
@@ -614,7 +720,7 @@ type WriteStatus struct {
 
 func (x *WriteStatus) Reset() {
 	*x = WriteStatus{}
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +732,7 @@ func (x *WriteStatus) String() string {
 func (*WriteStatus) ProtoMessage() {}
 
 func (x *WriteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[5]
+	mi := &file_api_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +745,7 @@ func (x *WriteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteStatus.ProtoReflect.Descriptor instead.
 func (*WriteStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WriteStatus) GetWaitingMs() uint64 {
@@ -672,7 +778,7 @@ type FailedSaves struct {
 
 func (x *FailedSaves) Reset() {
 	*x = FailedSaves{}
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +790,7 @@ func (x *FailedSaves) String() string {
 func (*FailedSaves) ProtoMessage() {}
 
 func (x *FailedSaves) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[6]
+	mi := &file_api_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +803,7 @@ func (x *FailedSaves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedSaves.ProtoReflect.Descriptor instead.
 func (*FailedSaves) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FailedSaves) GetMachine() string {
@@ -752,7 +858,7 @@ type FailedSave struct {
 
 func (x *FailedSave) Reset() {
 	*x = FailedSave{}
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +870,7 @@ func (x *FailedSave) String() string {
 func (*FailedSave) ProtoMessage() {}
 
 func (x *FailedSave) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[7]
+	mi := &file_api_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +883,7 @@ func (x *FailedSave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailedSave.ProtoReflect.Descriptor instead.
 func (*FailedSave) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FailedSave) GetFile() string {
@@ -802,7 +908,7 @@ type ReportFailedSavesResponse struct {
 
 func (x *ReportFailedSavesResponse) Reset() {
 	*x = ReportFailedSavesResponse{}
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +920,7 @@ func (x *ReportFailedSavesResponse) String() string {
 func (*ReportFailedSavesResponse) ProtoMessage() {}
 
 func (x *ReportFailedSavesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[8]
+	mi := &file_api_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +933,7 @@ func (x *ReportFailedSavesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportFailedSavesResponse.ProtoReflect.Descriptor instead.
 func (*ReportFailedSavesResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_admin_proto_rawDescGZIP(), []int{10}
 }
 
 // CheckpointStatus says whether checkpoints keep up.
@@ -844,7 +950,7 @@ type CheckpointStatus struct {
 
 func (x *CheckpointStatus) Reset() {
 	*x = CheckpointStatus{}
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +962,7 @@ func (x *CheckpointStatus) String() string {
 func (*CheckpointStatus) ProtoMessage() {}
 
 func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[9]
+	mi := &file_api_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +975,7 @@ func (x *CheckpointStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointStatus.ProtoReflect.Descriptor instead.
 func (*CheckpointStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckpointStatus) GetTailFill() float64 {
@@ -904,7 +1010,7 @@ type DamagedBlock struct {
 
 func (x *DamagedBlock) Reset() {
 	*x = DamagedBlock{}
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1022,7 @@ func (x *DamagedBlock) String() string {
 func (*DamagedBlock) ProtoMessage() {}
 
 func (x *DamagedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[10]
+	mi := &file_api_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1035,7 @@ func (x *DamagedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DamagedBlock.ProtoReflect.Descriptor instead.
 func (*DamagedBlock) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DamagedBlock) GetBlock() string {
@@ -957,7 +1063,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1075,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[11]
+	mi := &file_api_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1088,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Latency) GetCounts() []uint64 {
@@ -1025,7 +1131,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1037,7 +1143,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[12]
+	mi := &file_api_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1050,7 +1156,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoreStatus) GetByVerb() map[string]*Traffic {
@@ -1177,7 +1283,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1295,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[13]
+	mi := &file_api_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1308,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Traffic) GetRequests() uint64 {
@@ -1245,7 +1351,7 @@ type Upkeep struct {
 
 func (x *Upkeep) Reset() {
 	*x = Upkeep{}
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1363,7 @@ func (x *Upkeep) String() string {
 func (*Upkeep) ProtoMessage() {}
 
 func (x *Upkeep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[14]
+	mi := &file_api_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1376,7 @@ func (x *Upkeep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upkeep.ProtoReflect.Descriptor instead.
 func (*Upkeep) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Upkeep) GetTask() string {
@@ -1305,7 +1411,7 @@ type DiscardRequest struct {
 
 func (x *DiscardRequest) Reset() {
 	*x = DiscardRequest{}
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1423,7 @@ func (x *DiscardRequest) String() string {
 func (*DiscardRequest) ProtoMessage() {}
 
 func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[15]
+	mi := &file_api_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1436,7 @@ func (x *DiscardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardRequest.ProtoReflect.Descriptor instead.
 func (*DiscardRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DiscardRequest) GetPath() string {
@@ -1371,7 +1477,7 @@ type Discarded struct {
 
 func (x *Discarded) Reset() {
 	*x = Discarded{}
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1489,7 @@ func (x *Discarded) String() string {
 func (*Discarded) ProtoMessage() {}
 
 func (x *Discarded) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[16]
+	mi := &file_api_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1502,7 @@ func (x *Discarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discarded.ProtoReflect.Descriptor instead.
 func (*Discarded) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Discarded) GetVersion() uint64 {
@@ -1460,7 +1566,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1578,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[17]
+	mi := &file_api_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1591,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Loss) GetBlock() string {
@@ -1520,7 +1626,7 @@ type CollectRequest struct {
 
 func (x *CollectRequest) Reset() {
 	*x = CollectRequest{}
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1638,7 @@ func (x *CollectRequest) String() string {
 func (*CollectRequest) ProtoMessage() {}
 
 func (x *CollectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[18]
+	mi := &file_api_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1651,7 @@ func (x *CollectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectRequest.ProtoReflect.Descriptor instead.
 func (*CollectRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CollectRequest) GetDryRun() bool {
@@ -1593,7 +1699,7 @@ type Collection struct {
 
 func (x *Collection) Reset() {
 	*x = Collection{}
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1711,7 @@ func (x *Collection) String() string {
 func (*Collection) ProtoMessage() {}
 
 func (x *Collection) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[19]
+	mi := &file_api_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1724,7 @@ func (x *Collection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collection.ProtoReflect.Descriptor instead.
 func (*Collection) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Collection) GetStep() string {
@@ -1735,7 +1841,7 @@ type SwitchCollectionRequest struct {
 
 func (x *SwitchCollectionRequest) Reset() {
 	*x = SwitchCollectionRequest{}
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1853,7 @@ func (x *SwitchCollectionRequest) String() string {
 func (*SwitchCollectionRequest) ProtoMessage() {}
 
 func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[20]
+	mi := &file_api_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1866,7 @@ func (x *SwitchCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCollectionRequest.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SwitchCollectionRequest) GetOn() bool {
@@ -1780,7 +1886,7 @@ type SwitchCollectionResponse struct {
 
 func (x *SwitchCollectionResponse) Reset() {
 	*x = SwitchCollectionResponse{}
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1898,7 @@ func (x *SwitchCollectionResponse) String() string {
 func (*SwitchCollectionResponse) ProtoMessage() {}
 
 func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[21]
+	mi := &file_api_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1911,7 @@ func (x *SwitchCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchCollectionResponse.ProtoReflect.Descriptor instead.
 func (*SwitchCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SwitchCollectionResponse) GetWasOn() bool {
@@ -1834,7 +1940,7 @@ type HoldCollectionRequest struct {
 
 func (x *HoldCollectionRequest) Reset() {
 	*x = HoldCollectionRequest{}
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1952,7 @@ func (x *HoldCollectionRequest) String() string {
 func (*HoldCollectionRequest) ProtoMessage() {}
 
 func (x *HoldCollectionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[22]
+	mi := &file_api_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1965,7 @@ func (x *HoldCollectionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldCollectionRequest.ProtoReflect.Descriptor instead.
 func (*HoldCollectionRequest) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HoldCollectionRequest) GetNonce() uint64 {
@@ -1900,7 +2006,7 @@ type HoldCollectionResponse struct {
 
 func (x *HoldCollectionResponse) Reset() {
 	*x = HoldCollectionResponse{}
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2018,7 @@ func (x *HoldCollectionResponse) String() string {
 func (*HoldCollectionResponse) ProtoMessage() {}
 
 func (x *HoldCollectionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[23]
+	mi := &file_api_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2031,7 @@ func (x *HoldCollectionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldCollectionResponse.ProtoReflect.Descriptor instead.
 func (*HoldCollectionResponse) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HoldCollectionResponse) GetRoot() []byte {
@@ -1953,7 +2059,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2071,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_api_admin_proto_msgTypes[24]
+	mi := &file_api_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2084,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_api_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Retention) GetHistoryMs() uint64 {
@@ -1999,12 +2105,18 @@ var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/admin.proto\x12\acoppice\"\x10\n" +
+	"\x0fapi/admin.proto\x12\acoppice\")\n" +
+	"\aAckRule\x12\x1e\n" +
+	"\n" +
+	"replicated\x18\x01 \x01(\bR\n" +
+	"replicated\"\"\n" +
+	"\x06Stored\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x10\n" +
 	"\x0eUpgradeRequest\".\n" +
 	"\bUpgraded\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\"\x0f\n" +
-	"\rStatusRequest\"\x80\n" +
+	"\rStatusRequest\"\xba\n" +
 	"\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
@@ -2040,7 +2152,11 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x05build\x18x \x01(\tR\x05build\x12#\n" +
 	"\rwrites_format\x18y \x01(\rR\fwritesFormat\x12\x1f\n" +
 	"\vtree_format\x18z \x01(\rR\n" +
-	"treeFormat\x12\x14\n" +
+	"treeFormat\x12\x1f\n" +
+	"\n" +
+	"replicated\x18\x82\x01 \x01(\bR\n" +
+	"replicated\x12\x17\n" +
+	"\x06stored\x18\x83\x01 \x01(\x04R\x06stored\x12\x14\n" +
 	"\x05stuck\x18? \x01(\tR\x05stuck\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2180,7 +2296,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\tRetention\x12\x1d\n" +
 	"\n" +
 	"history_ms\x18\x01 \x01(\x04R\thistoryMs\x12\x19\n" +
-	"\btrash_ms\x18\x02 \x01(\x04R\atrashMs2\x9d\x04\n" +
+	"\btrash_ms\x18\x02 \x01(\x04R\atrashMs2\xfc\x04\n" +
 	"\x05Admin\x127\n" +
 	"\x06Status\x12\x16.coppice.StatusRequest\x1a\x15.coppice.ServerStatus\x129\n" +
 	"\aCollect\x12\x17.coppice.CollectRequest\x1a\x13.coppice.Collection0\x01\x12W\n" +
@@ -2189,7 +2305,9 @@ const file_api_admin_proto_rawDesc = "" +
 	"\fSetRetention\x12\x12.coppice.Retention\x1a\x12.coppice.Retention\x126\n" +
 	"\aDiscard\x12\x17.coppice.DiscardRequest\x1a\x12.coppice.Discarded\x12M\n" +
 	"\x11ReportFailedSaves\x12\x14.coppice.FailedSaves\x1a\".coppice.ReportFailedSavesResponse\x125\n" +
-	"\aUpgrade\x12\x17.coppice.UpgradeRequest\x1a\x11.coppice.UpgradedB'Z github.com/coppicefs/coppice/api\x92\x03\x02\b\x02b\beditionsp\xe8\a"
+	"\aUpgrade\x12\x17.coppice.UpgradeRequest\x1a\x11.coppice.Upgraded\x12,\n" +
+	"\x06SetAck\x12\x10.coppice.AckRule\x1a\x10.coppice.AckRule\x12/\n" +
+	"\vAwaitStored\x12\x0f.coppice.Stored\x1a\x0f.coppice.StoredB'Z github.com/coppicefs/coppice/api\x92\x03\x02\b\x02b\beditionsp\xe8\a"
 
 var (
 	file_api_admin_proto_rawDescOnce sync.Once
@@ -2204,73 +2322,79 @@ func file_api_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_api_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_admin_proto_goTypes = []any{
 	(HoldCollectionRequest_Step)(0),   // 0: coppice.HoldCollectionRequest.Step
-	(*UpgradeRequest)(nil),            // 1: coppice.UpgradeRequest
-	(*Upgraded)(nil),                  // 2: coppice.Upgraded
-	(*StatusRequest)(nil),             // 3: coppice.StatusRequest
-	(*ServerStatus)(nil),              // 4: coppice.ServerStatus
-	(*TokenUsage)(nil),                // 5: coppice.TokenUsage
-	(*WriteStatus)(nil),               // 6: coppice.WriteStatus
-	(*FailedSaves)(nil),               // 7: coppice.FailedSaves
-	(*FailedSave)(nil),                // 8: coppice.FailedSave
-	(*ReportFailedSavesResponse)(nil), // 9: coppice.ReportFailedSavesResponse
-	(*CheckpointStatus)(nil),          // 10: coppice.CheckpointStatus
-	(*DamagedBlock)(nil),              // 11: coppice.DamagedBlock
-	(*Latency)(nil),                   // 12: coppice.Latency
-	(*StoreStatus)(nil),               // 13: coppice.StoreStatus
-	(*Traffic)(nil),                   // 14: coppice.Traffic
-	(*Upkeep)(nil),                    // 15: coppice.Upkeep
-	(*DiscardRequest)(nil),            // 16: coppice.DiscardRequest
-	(*Discarded)(nil),                 // 17: coppice.Discarded
-	(*Loss)(nil),                      // 18: coppice.Loss
-	(*CollectRequest)(nil),            // 19: coppice.CollectRequest
-	(*Collection)(nil),                // 20: coppice.Collection
-	(*SwitchCollectionRequest)(nil),   // 21: coppice.SwitchCollectionRequest
-	(*SwitchCollectionResponse)(nil),  // 22: coppice.SwitchCollectionResponse
-	(*HoldCollectionRequest)(nil),     // 23: coppice.HoldCollectionRequest
-	(*HoldCollectionResponse)(nil),    // 24: coppice.HoldCollectionResponse
-	(*Retention)(nil),                 // 25: coppice.Retention
-	nil,                               // 26: coppice.ServerStatus.CountersEntry
-	nil,                               // 27: coppice.StoreStatus.ByVerbEntry
+	(*AckRule)(nil),                   // 1: coppice.AckRule
+	(*Stored)(nil),                    // 2: coppice.Stored
+	(*UpgradeRequest)(nil),            // 3: coppice.UpgradeRequest
+	(*Upgraded)(nil),                  // 4: coppice.Upgraded
+	(*StatusRequest)(nil),             // 5: coppice.StatusRequest
+	(*ServerStatus)(nil),              // 6: coppice.ServerStatus
+	(*TokenUsage)(nil),                // 7: coppice.TokenUsage
+	(*WriteStatus)(nil),               // 8: coppice.WriteStatus
+	(*FailedSaves)(nil),               // 9: coppice.FailedSaves
+	(*FailedSave)(nil),                // 10: coppice.FailedSave
+	(*ReportFailedSavesResponse)(nil), // 11: coppice.ReportFailedSavesResponse
+	(*CheckpointStatus)(nil),          // 12: coppice.CheckpointStatus
+	(*DamagedBlock)(nil),              // 13: coppice.DamagedBlock
+	(*Latency)(nil),                   // 14: coppice.Latency
+	(*StoreStatus)(nil),               // 15: coppice.StoreStatus
+	(*Traffic)(nil),                   // 16: coppice.Traffic
+	(*Upkeep)(nil),                    // 17: coppice.Upkeep
+	(*DiscardRequest)(nil),            // 18: coppice.DiscardRequest
+	(*Discarded)(nil),                 // 19: coppice.Discarded
+	(*Loss)(nil),                      // 20: coppice.Loss
+	(*CollectRequest)(nil),            // 21: coppice.CollectRequest
+	(*Collection)(nil),                // 22: coppice.Collection
+	(*SwitchCollectionRequest)(nil),   // 23: coppice.SwitchCollectionRequest
+	(*SwitchCollectionResponse)(nil),  // 24: coppice.SwitchCollectionResponse
+	(*HoldCollectionRequest)(nil),     // 25: coppice.HoldCollectionRequest
+	(*HoldCollectionResponse)(nil),    // 26: coppice.HoldCollectionResponse
+	(*Retention)(nil),                 // 27: coppice.Retention
+	nil,                               // 28: coppice.ServerStatus.CountersEntry
+	nil,                               // 29: coppice.StoreStatus.ByVerbEntry
 }
 var file_api_admin_proto_depIdxs = []int32{
-	26, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
-	12, // 1: coppice.ServerStatus.write_latency:type_name -> coppice.Latency
-	12, // 2: coppice.ServerStatus.read_latency:type_name -> coppice.Latency
-	13, // 3: coppice.ServerStatus.store:type_name -> coppice.StoreStatus
-	25, // 4: coppice.ServerStatus.retention:type_name -> coppice.Retention
-	25, // 5: coppice.ServerStatus.asked_retention:type_name -> coppice.Retention
-	10, // 6: coppice.ServerStatus.checkpoints:type_name -> coppice.CheckpointStatus
-	6,  // 7: coppice.ServerStatus.writes:type_name -> coppice.WriteStatus
-	15, // 8: coppice.ServerStatus.upkeep:type_name -> coppice.Upkeep
-	11, // 9: coppice.ServerStatus.damage:type_name -> coppice.DamagedBlock
-	7,  // 10: coppice.ServerStatus.failed_saves:type_name -> coppice.FailedSaves
-	5,  // 11: coppice.ServerStatus.tokens:type_name -> coppice.TokenUsage
-	8,  // 12: coppice.FailedSaves.examples:type_name -> coppice.FailedSave
-	27, // 13: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
-	18, // 14: coppice.Discarded.losses:type_name -> coppice.Loss
+	28, // 0: coppice.ServerStatus.counters:type_name -> coppice.ServerStatus.CountersEntry
+	14, // 1: coppice.ServerStatus.write_latency:type_name -> coppice.Latency
+	14, // 2: coppice.ServerStatus.read_latency:type_name -> coppice.Latency
+	15, // 3: coppice.ServerStatus.store:type_name -> coppice.StoreStatus
+	27, // 4: coppice.ServerStatus.retention:type_name -> coppice.Retention
+	27, // 5: coppice.ServerStatus.asked_retention:type_name -> coppice.Retention
+	12, // 6: coppice.ServerStatus.checkpoints:type_name -> coppice.CheckpointStatus
+	8,  // 7: coppice.ServerStatus.writes:type_name -> coppice.WriteStatus
+	17, // 8: coppice.ServerStatus.upkeep:type_name -> coppice.Upkeep
+	13, // 9: coppice.ServerStatus.damage:type_name -> coppice.DamagedBlock
+	9,  // 10: coppice.ServerStatus.failed_saves:type_name -> coppice.FailedSaves
+	7,  // 11: coppice.ServerStatus.tokens:type_name -> coppice.TokenUsage
+	10, // 12: coppice.FailedSaves.examples:type_name -> coppice.FailedSave
+	29, // 13: coppice.StoreStatus.by_verb:type_name -> coppice.StoreStatus.ByVerbEntry
+	20, // 14: coppice.Discarded.losses:type_name -> coppice.Loss
 	0,  // 15: coppice.HoldCollectionRequest.step:type_name -> coppice.HoldCollectionRequest.Step
-	14, // 16: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
-	3,  // 17: coppice.Admin.Status:input_type -> coppice.StatusRequest
-	19, // 18: coppice.Admin.Collect:input_type -> coppice.CollectRequest
-	21, // 19: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
-	23, // 20: coppice.Admin.HoldCollection:input_type -> coppice.HoldCollectionRequest
-	25, // 21: coppice.Admin.SetRetention:input_type -> coppice.Retention
-	16, // 22: coppice.Admin.Discard:input_type -> coppice.DiscardRequest
-	7,  // 23: coppice.Admin.ReportFailedSaves:input_type -> coppice.FailedSaves
-	1,  // 24: coppice.Admin.Upgrade:input_type -> coppice.UpgradeRequest
-	4,  // 25: coppice.Admin.Status:output_type -> coppice.ServerStatus
-	20, // 26: coppice.Admin.Collect:output_type -> coppice.Collection
-	22, // 27: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
-	24, // 28: coppice.Admin.HoldCollection:output_type -> coppice.HoldCollectionResponse
-	25, // 29: coppice.Admin.SetRetention:output_type -> coppice.Retention
-	17, // 30: coppice.Admin.Discard:output_type -> coppice.Discarded
-	9,  // 31: coppice.Admin.ReportFailedSaves:output_type -> coppice.ReportFailedSavesResponse
-	2,  // 32: coppice.Admin.Upgrade:output_type -> coppice.Upgraded
-	25, // [25:33] is the sub-list for method output_type
-	17, // [17:25] is the sub-list for method input_type
+	16, // 16: coppice.StoreStatus.ByVerbEntry.value:type_name -> coppice.Traffic
+	5,  // 17: coppice.Admin.Status:input_type -> coppice.StatusRequest
+	21, // 18: coppice.Admin.Collect:input_type -> coppice.CollectRequest
+	23, // 19: coppice.Admin.SwitchCollection:input_type -> coppice.SwitchCollectionRequest
+	25, // 20: coppice.Admin.HoldCollection:input_type -> coppice.HoldCollectionRequest
+	27, // 21: coppice.Admin.SetRetention:input_type -> coppice.Retention
+	18, // 22: coppice.Admin.Discard:input_type -> coppice.DiscardRequest
+	9,  // 23: coppice.Admin.ReportFailedSaves:input_type -> coppice.FailedSaves
+	3,  // 24: coppice.Admin.Upgrade:input_type -> coppice.UpgradeRequest
+	1,  // 25: coppice.Admin.SetAck:input_type -> coppice.AckRule
+	2,  // 26: coppice.Admin.AwaitStored:input_type -> coppice.Stored
+	6,  // 27: coppice.Admin.Status:output_type -> coppice.ServerStatus
+	22, // 28: coppice.Admin.Collect:output_type -> coppice.Collection
+	24, // 29: coppice.Admin.SwitchCollection:output_type -> coppice.SwitchCollectionResponse
+	26, // 30: coppice.Admin.HoldCollection:output_type -> coppice.HoldCollectionResponse
+	27, // 31: coppice.Admin.SetRetention:output_type -> coppice.Retention
+	19, // 32: coppice.Admin.Discard:output_type -> coppice.Discarded
+	11, // 33: coppice.Admin.ReportFailedSaves:output_type -> coppice.ReportFailedSavesResponse
+	4,  // 34: coppice.Admin.Upgrade:output_type -> coppice.Upgraded
+	1,  // 35: coppice.Admin.SetAck:output_type -> coppice.AckRule
+	2,  // 36: coppice.Admin.AwaitStored:output_type -> coppice.Stored
+	27, // [27:37] is the sub-list for method output_type
+	17, // [17:27] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -2287,7 +2411,7 @@ func file_api_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_admin_proto_rawDesc), len(file_api_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,8 @@ const (
 	Admin_Discard_FullMethodName           = "/coppice.Admin/Discard"
 	Admin_ReportFailedSaves_FullMethodName = "/coppice.Admin/ReportFailedSaves"
 	Admin_Upgrade_FullMethodName           = "/coppice.Admin/Upgrade"
+	Admin_SetAck_FullMethodName            = "/coppice.Admin/SetAck"
+	Admin_AwaitStored_FullMethodName       = "/coppice.Admin/AwaitStored"
 )
 
 // AdminClient is the client API for Admin service.
@@ -51,6 +53,11 @@ type AdminClient interface {
 	ReportFailedSaves(ctx context.Context, in *FailedSaves, opts ...grpc.CallOption) (*ReportFailedSavesResponse, error)
 	// Upgrade raises the tree to the format that the server writes. Until then it can only be read.
 	Upgrade(ctx context.Context, in *UpgradeRequest, opts ...grpc.CallOption) (*Upgraded, error)
+	// SetAck changes when the tree's writes are answered. Only the committer takes it.
+	SetAck(ctx context.Context, in *AckRule, opts ...grpc.CallOption) (*AckRule, error)
+	// AwaitStored returns once the bucket has a version. It fails with EXPIRED if a recovery has undone that.
+	// Any token can call it.
+	AwaitStored(ctx context.Context, in *Stored, opts ...grpc.CallOption) (*Stored, error)
 }
 
 type adminClient struct {
@@ -150,6 +157,26 @@ func (c *adminClient) Upgrade(ctx context.Context, in *UpgradeRequest, opts ...g
 	return out, nil
 }
 
+func (c *adminClient) SetAck(ctx context.Context, in *AckRule, opts ...grpc.CallOption) (*AckRule, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AckRule)
+	err := c.cc.Invoke(ctx, Admin_SetAck_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) AwaitStored(ctx context.Context, in *Stored, opts ...grpc.CallOption) (*Stored, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Stored)
+	err := c.cc.Invoke(ctx, Admin_AwaitStored_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -172,6 +199,11 @@ type AdminServer interface {
 	ReportFailedSaves(context.Context, *FailedSaves) (*ReportFailedSavesResponse, error)
 	// Upgrade raises the tree to the format that the server writes. Until then it can only be read.
 	Upgrade(context.Context, *UpgradeRequest) (*Upgraded, error)
+	// SetAck changes when the tree's writes are answered. Only the committer takes it.
+	SetAck(context.Context, *AckRule) (*AckRule, error)
+	// AwaitStored returns once the bucket has a version. It fails with EXPIRED if a recovery has undone that.
+	// Any token can call it.
+	AwaitStored(context.Context, *Stored) (*Stored, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -205,6 +237,12 @@ func (UnimplementedAdminServer) ReportFailedSaves(context.Context, *FailedSaves)
 }
 func (UnimplementedAdminServer) Upgrade(context.Context, *UpgradeRequest) (*Upgraded, error) {
 	return nil, status.Error(codes.Unimplemented, "method Upgrade not implemented")
+}
+func (UnimplementedAdminServer) SetAck(context.Context, *AckRule) (*AckRule, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetAck not implemented")
+}
+func (UnimplementedAdminServer) AwaitStored(context.Context, *Stored) (*Stored, error) {
+	return nil, status.Error(codes.Unimplemented, "method AwaitStored not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -364,6 +402,42 @@ func _Admin_Upgrade_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_SetAck_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AckRule)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetAck(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetAck_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetAck(ctx, req.(*AckRule))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_AwaitStored_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Stored)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).AwaitStored(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_AwaitStored_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).AwaitStored(ctx, req.(*Stored))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -398,6 +472,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Upgrade",
 			Handler:    _Admin_Upgrade_Handler,
+		},
+		{
+			MethodName: "SetAck",
+			Handler:    _Admin_SetAck_Handler,
+		},
+		{
+			MethodName: "AwaitStored",
+			Handler:    _Admin_AwaitStored_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

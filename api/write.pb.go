@@ -162,9 +162,11 @@ type Outcome struct {
 	// If the write succeeded and asked for them: the full path of its last operation that has one (the destination,
 	// if it has two), and what was there just after the write, if anything. Later writes of that version are not in it.
 	// The path and the entry's name are empty if a Ref has led to a name that the sender may not read.
-	Entry         *Entry  `protobuf:"bytes,10,opt,name=entry" json:"entry,omitempty"`
-	Path          string  `protobuf:"bytes,11,opt,name=path" json:"path,omitempty"`
-	Notice        *Notice `protobuf:"bytes,9,opt,name=notice" json:"notice,omitempty"` // the answer to a Poll
+	Entry  *Entry  `protobuf:"bytes,10,opt,name=entry" json:"entry,omitempty"`
+	Path   string  `protobuf:"bytes,11,opt,name=path" json:"path,omitempty"`
+	Notice *Notice `protobuf:"bytes,9,opt,name=notice" json:"notice,omitempty"` // the answer to a Poll
+	// The bucket had every version up to this one less so many. It is 0 unless the tree's rule is "replicated".
+	Unstored      uint64 `protobuf:"varint,14,opt,name=unstored" json:"unstored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +255,13 @@ func (x *Outcome) GetNotice() *Notice {
 		return x.Notice
 	}
 	return nil
+}
+
+func (x *Outcome) GetUnstored() uint64 {
+	if x != nil {
+		return x.Unstored
+	}
+	return 0
 }
 
 type Op struct {
@@ -2448,7 +2457,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\bdescribe\x18\v \x01(\bR\bdescribe\x12\x14\n" +
 	"\x05after\x18\b \x03(\x04R\x05after\x121\n" +
 	"\n" +
-	"read_lease\x18\t \x01(\v2\x12.coppice.ReadLeaseR\treadLeaseJ\x04\b\a\x10\b\"\x8f\x02\n" +
+	"read_lease\x18\t \x01(\v2\x12.coppice.ReadLeaseR\treadLeaseJ\x04\b\a\x10\b\"\xab\x02\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12\x14\n" +
@@ -2459,7 +2468,8 @@ const file_api_write_proto_rawDesc = "" +
 	"\x05entry\x18\n" +
 	" \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x12\n" +
 	"\x04path\x18\v \x01(\tR\x04path\x12'\n" +
-	"\x06notice\x18\t \x01(\v2\x0f.coppice.NoticeR\x06notice\"\xa6\b\n" +
+	"\x06notice\x18\t \x01(\v2\x0f.coppice.NoticeR\x06notice\x12\x1a\n" +
+	"\bunstored\x18\x0e \x01(\x04R\bunstored\"\xa6\b\n" +
 	"\x02Op\x12&\n" +
 	"\x05mkdir\x18\x01 \x01(\v2\x0e.coppice.MkdirH\x00R\x05mkdir\x12 \n" +
 	"\x03put\x18\x02 \x01(\v2\f.coppice.PutH\x00R\x03put\x12#\n" +

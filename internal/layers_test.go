@@ -28,7 +28,7 @@ var ordered = map[string][][]string{
 	"client":      {{""}, {"admin"}},
 	"core":        {{"codec"}, {"block"}, {"btree", "extent"}, {"namespace"}, {"catalog", "trash", "plan"}, {"counts", "claims"}},
 	"register":    {{"registerpb"}, {""}},
-	"storage":     {{"objstore"}, {"diskcache", "stored"}, {"blockstore"}},
+	"storage":     {{"objstore"}, {"diskcache", "segment", "stored"}, {"blockstore"}},
 	"engine":      {{"commitlog"}, {"replica", "access", "stopmarker", "leases"}, {"commit"}},
 	"maintenance": {{"fsck", "packs"}, {"backup", "gc", "mend"}, {"recovery"}},
 	"server":      {{"handover", "metrics", "peer"}, {""}},

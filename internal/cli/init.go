@@ -22,7 +22,7 @@ func initCommand() *cobra.Command {
 		members []string
 		keys    keyFlags
 		timeout time.Duration
-		beside  bool
+		options server.InitOptions
 	)
 	cmd := &cobra.Command{
 		Use:   "init",
@@ -43,7 +43,7 @@ Each server first tries every kind of request on the store.`,
 			case len(members) > 0:
 				ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 				defer cancel()
-				return makeTree(ctx, newPrinter(cmd), keys, members, beside)
+				return makeTree(ctx, newPrinter(cmd), keys, members, options)
 			case keys.dir != "":
 				return makeKeys(newPrinter(cmd), keys.dir)
 			}
@@ -53,11 +53,11 @@ Each server first tries every kind of request on the store.`,
 	keys.add(cmd.Flags())
 	cmd.Flags().StringSliceVar(&members, "peers", nil, "the `ADDRESS`es of the register's members: one, three or five")
 	cmd.Flags().DurationVar(&timeout, "timeout", answerTimeout, "how long to wait for them")
-	cmd.Flags().BoolVar(&beside, "beside", false, "make the tree even if the place holds another, which stays as it is")
+	cmd.Flags().BoolVar(&options.Beside, "beside", false, "make the tree even if the place holds another, which stays as it is")
 	return cmd
 }
 
-func makeTree(ctx context.Context, p *printer, flags keyFlags, members []string, beside bool) error {
+func makeTree(ctx context.Context, p *printer, flags keyFlags, members []string, options server.InitOptions) error {
 	if err := checkAddresses("--peers", members); err != nil {
 		return err
 	}
@@ -65,16 +65,12 @@ func makeTree(ctx context.Context, p *printer, flags keyFlags, members []string,
 	if err != nil {
 		return err
 	}
-	create := server.Init
-	if beside {
-		create = server.InitBeside
-	}
 	dial := server.Dialer(keys.DialOptions()...)
 	versioned, err := server.ProbeStore(ctx, dial, members)
 	if err != nil {
 		return explainInit(err)
 	}
-	if err := create(ctx, dial, members); err != nil {
+	if err := server.InitWith(ctx, dial, members, options); err != nil {
 		return explainInit(err)
 	}
 	text := "The tree is made. To use it, set COPPICE_SERVER=" + strings.Join(members, ",")

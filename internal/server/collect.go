@@ -108,10 +108,13 @@ func (s *Server) HoldCollection(ctx context.Context, req *api.HoldCollectionRequ
 	return &api.HoldCollectionResponse{Root: root, LifetimeMs: uint64(t.collector.BackupLifetime().Milliseconds())}, nil
 }
 
-// latestRoot returns an encoded root that has every commit acknowledged so far.
+// latestRoot returns an encoded root that has every commit acknowledged so far, once the bucket has them.
 func (s *Server) latestRoot(ctx context.Context, t *core) ([]byte, error) {
 	latest, err := t.replica.Latest(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.awaitStored(ctx, latest, latest.Number); err != nil {
 		return nil, err
 	}
 	return commitlog.Root{Tree: t.log.BlockStore.Layout, Epoch: latest.Head.Epoch, Head: latest.Head, Store: s.cfg.Location}.Encode(), nil

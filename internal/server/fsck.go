@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 )
@@ -64,6 +65,9 @@ func (s *Server) checkConfig(ctx context.Context, t *core) fsck.Config {
 	return fsck.Config{
 		Layout: t.log.BlockStore.Layout, Store: t.log.BlockStore.Bulk, Replica: t.replica, Catalog: t.streamingReader(ctx).Source,
 		Counts: t.collector.CheckCounts, ReadOnly: !s.mayWrite(), HeadForeign: s.cfg.HeadForeign,
+		AwaitStored: func(ctx context.Context, state *commitlog.State) error {
+			return s.awaitStored(ctx, state, state.Number)
+		},
 		Rate:   cmp.Or(s.cfg.Collect.Rate, gc.DefaultRate),
 		Commit: func(ctx context.Context, ops ...*api.Op) (uint64, error) { return t.commit(ctx, "(fsck)", nil, ops...) },
 	}

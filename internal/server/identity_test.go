@@ -133,7 +133,7 @@ func TestInitRefusesAPlaceWithATree(t *testing.T) {
 			}
 			c.Restart(0)
 			mentions(t, server.Init(t.Context(), server.Dialer(), c.Addresses), "already holds a tree")
-			noError(t)(nil, server.InitBeside(t.Context(), server.Dialer(), c.Addresses))
+			noError(t)(nil, server.InitWith(t.Context(), server.Dialer(), c.Addresses, server.InitOptions{Beside: true}))
 		})
 	}
 }

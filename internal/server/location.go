@@ -173,27 +173,29 @@ func firstKey(ctx context.Context, store objstore.Store, prefix string) (string,
 
 // Init makes a new, empty tree on a set of running, blank members. It refuses a place where any of them sees a tree.
 func Init(ctx context.Context, dial register.Dial, members []string) error {
-	return initEmpty(ctx, dial, members, false)
+	return InitWith(ctx, dial, members, InitOptions{})
 }
 
-// InitBeside is Init for a place that may hold other trees.
-func InitBeside(ctx context.Context, dial register.Dial, members []string) error {
-	return initEmpty(ctx, dial, members, true)
+// InitOptions are the choices for a new tree.
+type InitOptions struct {
+	Beside     bool // The place may hold other trees.
+	Replicated bool // See commitlog.Root.
 }
 
-func initEmpty(ctx context.Context, dial register.Dial, members []string, beside bool) error {
+// InitWith is Init with options.
+func InitWith(ctx context.Context, dial register.Dial, members []string, o InitOptions) error {
 	all, err := inspectMembers(ctx, dial, members, new(peer.InspectRequest))
 	if err != nil {
 		return err
 	}
 	for i, found := range all {
-		if found.GetOccupant() != "" && !beside {
+		if found.GetOccupant() != "" && !o.Beside {
 			return api.Errorf(api.Code_EXISTS, "", "the store already holds a tree (%s sees %q): start its members, or if their disks "+
 				"are gone run 'coppice recover'; --beside makes another tree all the same", members[i], found.GetOccupant())
 		}
 	}
 	root := commitlog.NewRoot()
-	root.Store = locationIn(all[0])
+	root.Store, root.Replicated = locationIn(all[0]), o.Replicated
 	return register.Init(ctx, dial, members, root.Encode())
 }
 
@@ -314,6 +316,9 @@ func relocate(ctx context.Context, reg register.Register, store objstore.Store, 
 			}
 			copied = true
 			continue // the root has probably moved meanwhile
+		}
+		if root.Unstored > 0 {
+			return fmt.Errorf("%w: the old place does not have the last commits yet", register.ErrUnavailable)
 		}
 		root.Store = to
 		root.Epoch = root.Epoch.Next()

@@ -273,7 +273,9 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 		Serving: func() bool { return !s.turnsClientsAway() && t.replica.Current() != nil },
 	})
 	t.log.BlockStore = blockstore.New(ctx, blockstore.Config{
-		Layout: id, Store: urgent, Bulk: t.marker.GuardDeletes(bulk), Link: &s.link, Peers: t.peers, Disk: cfg.DiskCache,
+		Layout: id, Store: urgent, Bulk: storedFirst{t.marker.GuardDeletes(bulk), s, t},
+		Carried: func(id block.PackID) []byte { return commitlog.FindParcel(cfg.Register.Parcels(), id) },
+		Link:    &s.link, Peers: t.peers, Disk: cfg.DiskCache,
 		CacheBytes: cfg.CacheBytes / 2, RecentBytes: cfg.CacheBytes / 2, FreshBytes: cmp.Or(cfg.FreshBytes, freshBytes),
 		MissingAfter: cfg.MissingAfter,
 	})
@@ -341,6 +343,7 @@ func (s *Server) Drain(ctx context.Context) {
 	if t := s.tree.Load(); t != nil {
 		ctx, cancel := context.WithTimeout(ctx, commitlog.SecondCopyDue)
 		defer cancel()
+		_ = s.awaitAllStored(ctx, t)
 		_ = t.committer.AwaitCopies(ctx, math.MaxUint64) // The next committer stores any that are left.
 	}
 }

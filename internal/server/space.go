@@ -189,4 +189,6 @@ func (k *spaceKeeper) put(ctx context.Context, piece int) error {
 	return k.once.Put(ctx, reserveKey(piece), noise)
 }
 
-func reserveKey(piece int) string { return fmt.Sprintf("reserve/%06d", piece) }
+const reservePrefix = "reserve/"
+
+func reserveKey(piece int) string { return fmt.Sprintf("%s%06d", reservePrefix, piece) }

@@ -36,6 +36,9 @@ func (s *Server) Describe() *api.ServerStatus {
 		StoppedByRecovery: s.stopped(),
 		Build:             release.Build(), WritesFormat: commitlog.Format, TreeFormat: uint32(s.treeFormat()),
 	}
+	if root, err := commitlog.DecodeRoot(view.Value); err == nil {
+		status.Replicated, status.Stored = root.Replicated, root.Stored()
+	}
 	status.ExpiringTokens = s.tokenGate.Load().Expiring()
 	status.ClockAheadMs = s.clock.aheadMs()
 	s.probed.Load().describe(status.Store)

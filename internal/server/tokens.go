@@ -173,6 +173,10 @@ func (s tokens) RevokeToken(ctx context.Context, req *api.RevokeTokenRequest) (*
 		}
 		s.server.cfg.Logger.Info("revoked a token", "name", name, "by", by)
 	}
+	// An earlier call may have revoked it, and still be waiting for the bucket.
+	if err := s.server.awaitAllStored(ctx, s.server.tree.Load()); err != nil {
+		return nil, afterCommit(err)
+	}
 	// It can take no more leases now. If this is cut short, revoking it again drops the rest.
 	if _, err := s.server.dropLeases(ctx, &api.LeaseFilter{Token: name}); err != nil {
 		return nil, afterCommit(err)

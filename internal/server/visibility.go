@@ -38,7 +38,7 @@ func (s *Server) watchHiding(ctx context.Context, t *core) {
 	shown := 0
 	for looks := 1; ; looks++ {
 		state, err := t.replica.AtLeast(ctx, next)
-		if err != nil {
+		if err != nil || s.awaitStored(ctx, state, state.Number) != nil {
 			return
 		}
 		look, cancel := context.WithTimeout(ctx, lookTimeout)

@@ -24,6 +24,8 @@ func (r rights) call(method string, request any) *api.Error {
 	switch method {
 	case api.Admin_Status_FullMethodName, api.Members_ListMembers_FullMethodName, api.Access_Whoami_FullMethodName:
 		return nil
+	case api.Admin_AwaitStored_FullMethodName: // It tells no more than the status does.
+		return nil
 	case api.Tree_Session_FullMethodName: // see Pass.Request
 		return nil
 	case api.Tree_List_FullMethodName, api.Tree_Diff_FullMethodName, api.Tree_Watch_FullMethodName:

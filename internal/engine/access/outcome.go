@@ -40,7 +40,9 @@ func pathsNamed(steps []plan.Step) []string {
 // Outcome returns the outcome of a write, as its sender may see it.
 func (p *Pass) Outcome(sent Sent, outcome *api.Outcome) *api.Outcome {
 	if refusal := outcome.GetError(); refusal.GetCode() == api.Code_EXISTS {
-		outcome = &api.Outcome{Version: outcome.GetVersion(), Error: Explain(p.Name(), sent.spared, refusal)}
+		outcome = &api.Outcome{
+			Version: outcome.GetVersion(), Unstored: outcome.GetUnstored(), Error: Explain(p.Name(), sent.spared, refusal),
+		}
 	}
 	if sent.named == nil {
 		return outcome

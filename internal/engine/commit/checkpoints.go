@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -135,6 +136,11 @@ func (seq *sequencer) checkpoint(ctx context.Context, s *commitlog.State, replie
 	}
 	if _, err := seq.cfg.Replica.AtLeast(ctx, s.Number); err != nil {
 		return err
+	}
+	if !planted.On(planted.AnnounceUnstored) {
+		if err := seq.backlog.await(ctx, s.Number); err != nil {
+			return err
+		}
 	}
 	if err := seq.AwaitCopies(ctx, s.Number); err != nil {
 		return err

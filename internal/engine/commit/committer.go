@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - Store, swing, answer. Refusals wait too: they were worked out on a state
-//     that may never commit.
+//     that may never commit. An owner may let the swing come first: see backlog.go.
 //   - Safety rests on the swing alone. Leading the register only makes it
 //     likely to succeed; two committers at once are slow, but correct.
 //   - A request that has been applied to any draft is never again called
@@ -31,6 +31,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/leases"
 	"github.com/coppicefs/coppice/internal/engine/replica"
 	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/storage/segment"
 )
 
 // Point names a moment at which a test can stop the committer.
@@ -124,6 +125,8 @@ type Committer struct {
 	// gaveWay is for the batch loop too. It says that this server has resigned because of a damaged block: all may lack it.
 	gaveWay bool
 
+	newRule chan bool // See OfferRule.
+
 	owed    owedCopies
 	health  checkpointHealth
 	writes  writeHealth
@@ -136,7 +139,9 @@ type Committer struct {
 // New returns a Committer that refuses everything until it is Run.
 func New(cfg Config) *Committer {
 	cfg.Options = cfg.withDefaults()
-	return &Committer{cfg: cfg, queue: queue{limit: cfg.MaxQueue, ready: make(chan struct{}, 1)}}
+	return &Committer{
+		cfg: cfg, newRule: make(chan bool), queue: queue{limit: cfg.MaxQueue, ready: make(chan struct{}, 1)},
+	}
 }
 
 // Accepting reports whether this is the server to send writes to.
@@ -161,6 +166,7 @@ func (c *Committer) Submit(req *Request, done func(*api.Outcome)) {
 var (
 	errDeposed = errors.New("this server no longer leads")
 	errOutrun  = errors.New("another committer swung the root")
+	errNewRule = errors.New("the tree has another rule for when a write is answered")
 	errNoStore = errors.New("the store does not serve this committer")
 )
 
@@ -193,7 +199,7 @@ func (c *Committer) mayLead(view register.View) bool {
 
 // recover prepares for the epoch after one that ended with err.
 func (c *Committer) recover(ctx context.Context, err error) {
-	if ctx.Err() != nil || errors.Is(err, errDeposed) {
+	if ctx.Err() != nil || errors.Is(err, errDeposed) || errors.Is(err, errNewRule) {
 		return
 	}
 	c.cfg.Logger.Warn("the committer's epoch ended", "error", err)
@@ -270,6 +276,9 @@ func (c *Committer) takeOver(ctx context.Context) (*sequencer, error) {
 	}
 	c.cfg.Replica.Learn(root.Head)
 	root.Epoch = root.Epoch.Next()
+	if root.Replicated {
+		root.Epoch.Nonce = segment.Mark(root.Epoch.Nonce)
+	}
 	if err := c.cfg.Register.Swap(ctx, old, root.Encode()); err != nil {
 		return nil, err
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/storage/segment"
 )
 
 const (
@@ -117,7 +118,8 @@ func (seq *sequencer) copiesPause() time.Duration {
 // inheritCopies sees to the commits of the tail that other committers have made.
 func (seq *sequencer) inheritCopies(head *commitlog.State) {
 	ids := commitlog.IDsOf(head.Since(max(head.Checkpoint.Number, seq.owed.known)))
-	seq.owed.known = head.Number
+	seq.owed.known = seq.root.Stored()
+	ids = slices.DeleteFunc(ids, func(id commitlog.ID) bool { return id.Number > seq.root.Stored() }) // See inheritBacklog.
 	if len(ids) > 0 {
 		log := seq.cfg.Log
 		seq.owed.owe(ids[0].Number, time.Time{}, func(ctx context.Context) error {
@@ -126,8 +128,8 @@ func (seq *sequencer) inheritCopies(head *commitlog.State) {
 	}
 }
 
-// raceCopies returns once either copy of a commit is stored. It owes the other from then on.
-func (c *Committer) raceCopies(ctx context.Context, id commitlog.ID, pack []byte) error {
+// raceCopies returns once either copy of a commit, or of a segment, is stored. It owes the other from then on.
+func (c *Committer) raceCopies(ctx context.Context, id segment.ID, pack []byte) error {
 	if planted.On(planted.StoreNothing) {
 		return nil
 	}
@@ -135,7 +137,7 @@ func (c *Committer) raceCopies(ctx context.Context, id commitlog.ID, pack []byte
 		key string
 		err error
 	}
-	keys := c.cfg.Log.BlockStore.Layout.Copies(id.Pack())
+	keys := id.Copies(c.cfg.Log.BlockStore.Layout)
 	results := make(chan result, len(keys))
 	for _, key := range keys {
 		c.owed.tasks.Go(func() { results <- result{key, c.putWhileMoving(ctx, key, pack)} })
@@ -149,7 +151,7 @@ func (c *Committer) raceCopies(ctx context.Context, id commitlog.ID, pack []byte
 		results <- first
 	}
 	var loser *result
-	c.owed.owe(id.Number, time.Now(), func(ctx context.Context) error {
+	c.owed.owe(id.First.Number, time.Now(), func(ctx context.Context) error {
 		if loser == nil {
 			loser = new(<-results)
 			return loser.err

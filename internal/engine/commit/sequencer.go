@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -32,6 +33,9 @@ type sequencer struct {
 	repliesMerged chan struct{} // It is closed, and replaced, when a segment has been merged.
 
 	flights    chan *flight
+	backlog    *backlog
+	swung      chan struct{} // The publisher signals each swing.
+	lastTurn   time.Time
 	parking    chan struct{} // a slot for each request whose blocks are being fetched
 	rehearsals rehearsalSlots
 	lastSize   int
@@ -43,6 +47,7 @@ func newSequencer(c *Committer, root commitlog.Root, head *commitlog.State, repl
 	seq := &sequencer{
 		Committer: c, root: root, epoch: root.Epoch, replyCache: replyCache,
 		flights: make(chan *flight, maxFlights), parking: make(chan struct{}, maxParked), rehearsals: newRehearsalSlots(),
+		backlog: newBacklog(root), swung: make(chan struct{}, 1),
 		loadedReplies: make(chan *commitlog.LoadedSegment), repliesMerged: make(chan struct{}),
 		checkpoints: checkpoints{stored: make(chan *commitlog.Checkpoint, 1), reloaded: make(chan *commitlog.State, 1)},
 	}
@@ -119,13 +124,10 @@ func (seq *sequencer) loop(ctx context.Context) error {
 // commit waits for its turn, makes one commit of whatever is queued by then,
 // and sends it on its way. It announces checkpoint, unless that is nil.
 func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *commitlog.Checkpoint) error {
-	if !seq.nobodyToWaitFor() {
-		select {
-		case <-pace.C:
-		case <-ctx.Done():
-			return nil
-		}
+	if !seq.awaitTurn(ctx, pace) {
+		return nil
 	}
+	seq.lastTurn = time.Now()
 	// On a thin link requests wait in the queue, which has a bound and lets small ones pass, and not in sealed commits.
 	if err := seq.cfg.Log.BlockStore.Link.AwaitRoom(ctx, uplink.Urgent); err != nil {
 		return err
@@ -156,7 +158,7 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 	}
 	seq.leases.EndBatch(c.Number)
 	canonical := b.seal(seq.lastSize + seq.lastSize/4)
-	f := &flight{id: c.ID, answers: b.answers, stored: make(chan struct{}), sealed: time.Now()}
+	f := &flight{id: c.ID, answers: b.answers, ready: make(chan struct{}), sealed: time.Now()}
 	seq.tasks.Go(func() { seq.store(ctx, f, canonical, b.baseBlocks.Blocks()) })
 	seq.lastSize = c.Size
 	seq.loneWriter = commitlog.ClientID{}
@@ -170,6 +172,31 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 	seq.LoopMicros.Add(uint64(time.Since(began).Microseconds()))
 	seq.flights <- f // waits while too many are unpublished; the publisher drains it even when the epoch ends
 	return nil
+}
+
+// replicatedCadence is the least time between the commits of several clients under the rule "replicated".
+const replicatedCadence = 2 * time.Millisecond
+
+// awaitTurn waits until the next commit is due, and reports whether the epoch goes on.
+// A commit that makes no PUT of its own is due as soon as the last is published.
+func (seq *sequencer) awaitTurn(ctx context.Context, pace *time.Timer) bool {
+	var swung <-chan struct{}
+	if seq.root.Replicated {
+		swung = seq.swung
+	}
+	for !seq.nobodyToWaitFor() {
+		if seq.root.Replicated && seq.published.Load() == seq.head.Load().Number {
+			return retry.Sleep(ctx, replicatedCadence-time.Since(seq.lastTurn))
+		}
+		select {
+		case <-swung:
+		case <-pace.C:
+			return true
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
 // nobodyToWaitFor reports whether one client is writing alone, and waits for each answer. The cadence

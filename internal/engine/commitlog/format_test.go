@@ -139,7 +139,7 @@ func FuzzCheckpoint(f *testing.F) {
 func FuzzRoot(f *testing.F) {
 	long := strings.Repeat("x", 1000)
 	longest := NewLocation([]string{long, long}, long, long)
-	largest := Root{NewRoot().Tree, Epoch{^uint32(0), 1}, ID{^uint64(0), Epoch{^uint32(0), 1}, block.Sum(nil)}, longest, 0}.Encode()
+	largest := Root{NewRoot().Tree, Epoch{^uint32(0), 1}, ID{^uint64(0), Epoch{^uint32(0), 1}, block.Sum(nil)}, longest, 0, true, 1 << 20}.Encode()
 	if len(largest) > register.MaxValue {
 		f.Errorf("a root can take %d bytes", len(largest))
 	}

@@ -13,20 +13,25 @@ package commitlog
 import (
 	"time"
 
+	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 )
 
 const (
 	// versionsPerMs keeps numbers below 2^53, up to which any reader of JSON is exact.
 	versionsPerMs = 10
-	// leastGap is more than the commits that can be in flight. A clock that gives less is taken to be wrong.
-	leastGap = 1 << 10
+	// leastGap is more than the commits that can be in flight, or on the members' disks alone.
+	// A clock that gives less is taken to be wrong.
+	leastGap = 1 << 12
 	// blindGap is then used instead. It is two years of commits.
 	blindGap = 1 << 32
 )
 
 // NumberAfterGap returns the number at which a tree goes on. Highest is the highest that is known to have been used.
 func NumberAfterGap(highest uint64, now time.Time) uint64 {
+	if planted.On(planted.ReuseVersions) {
+		return highest + 1
+	}
 	number := uint64(max(now.UnixMilli(), 0)) * versionsPerMs
 	if number < highest+leastGap {
 		return highest + blindGap

@@ -94,7 +94,16 @@ type Root struct {
 	Store Location // where the tree's objects are
 	// OldFormat is the tree's format, unless that is Format. While it is set, nothing may be written to the tree.
 	OldFormat byte
+	// Replicated has a write answered once most members' disks have it, and not only once the bucket does. That takes a
+	// tenth of the time or less. It is off by default, since the last writes are then lost if most of those disks are
+	// lost at once. Turn it on if programs wait for one write after another: see journal/ack-replicated.md.
+	Replicated bool
+	// Unstored is how many of the last commits the bucket may lack. The register carries those, each as a Parcel.
+	Unstored uint64
 }
+
+// Stored returns the version up to which the bucket has every commit.
+func (r Root) Stored() uint64 { return r.Head.Number - r.Unstored }
 
 // NewRoot returns the root of a new, empty tree, which needs no object in the store.
 func NewRoot() Root {
@@ -106,7 +115,15 @@ func (r Root) Encode() []byte {
 	b := codec.AppendString([]byte{cmp.Or(r.OldFormat, Format)}, string(r.Tree))
 	b = r.Epoch.append(b)
 	b = r.Head.append(b)
-	return r.Store.append(b)
+	b = r.Store.append(b)
+	acknowledgement := r.Unstored << 1
+	if r.Replicated {
+		acknowledgement |= 1
+	}
+	if acknowledgement == 0 {
+		return b
+	}
+	return codec.AppendUint(b, acknowledgement)
 }
 
 // DecodeRoot is the inverse of Encode.
@@ -125,6 +142,12 @@ func DecodeRoot(value []byte) (Root, error) {
 	r := Root{Tree: block.Layout(in.Text()), Epoch: decodeEpoch(in), Head: decodeID(in), Store: decodeLocation(in)}
 	if format != Format {
 		r.OldFormat = format
+	} else if in.More() {
+		acknowledgement := in.Uint()
+		r.Replicated, r.Unstored = acknowledgement&1 != 0, acknowledgement>>1
+		if acknowledgement == 0 || r.Unstored >= r.Head.Number {
+			in.Fail()
+		}
 	}
 	if err := in.Close(); err != nil {
 		return Root{}, api.Errorf(api.Code_CORRUPT, "", "the root: %v", err)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/base/shrink"
@@ -53,7 +54,7 @@ var harshFaults = []fault{
 
 // RunHarsh is Run with more faults, shrunken limits, and a crew of clients beside those that race.
 // It changes variables of other packages, so nothing else may run in the process meanwhile.
-func RunHarsh(t *testing.T, seed uint64) Tally {
+func RunHarsh(t *testing.T, seed uint64, ack api.Ack) Tally {
 	s := drawSettings(seed)
 	d := dice{rand.New(rand.NewPCG(seed, 0x4a45))}
 	shrunk, restore := shrink.Some(seed)
@@ -93,7 +94,7 @@ func RunHarsh(t *testing.T, seed uint64) Tally {
 	for range 1 + d.IntN(3) {
 		s.blows = append(s.blows, blow{drawFault(d, harshFaults), d.between(0, s.duration-500*ms), d.between(0, pick(d, 1500*ms, s.duration)), d.fork()})
 	}
-	return run(t, s)
+	return run(t, s.under(ack))
 }
 
 func (w *world) atLatePoint(ctx context.Context, d dice) *machine {

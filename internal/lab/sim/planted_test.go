@@ -7,20 +7,32 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/planted"
 )
 
 // With -v it tells how rare a catch is, from the first -failures of them.
 func TestEachPlantedBugIsCaught(t *testing.T) {
-	for _, bug := range []planted.Bug{
+	catchEach(t, api.AckStored,
 		planted.AnswerBeforeSwing, planted.RefuseEarly, planted.SkipRecheck, planted.SkipCycleCheck, planted.DropDeleteGuard,
 		planted.ApplyRetryTwice, planted.IgnorePins, planted.VoteFromOldDisk, planted.ReadWhenDeposed, planted.MissingIsEmpty,
 		planted.DropPreconditions, planted.CountTwoAtMost,
-	} {
+	)
+}
+
+func TestEachHazardOfReplicatedIsCaught(t *testing.T) {
+	catchEach(t, api.AckReplicated,
+		planted.InstallBare, planted.LoadBare, planted.SkipInherited, planted.CarryFirst, planted.CarryForEver,
+		planted.DeleteUnstored, planted.AnnounceUnstored, planted.ReuseVersions,
+	)
+}
+
+func catchEach(t *testing.T, ack api.Ack, bugs ...planted.Bug) {
+	for _, bug := range bugs {
 		t.Run(string(bug), func(t *testing.T) {
 			var seeds []uint64
 			why := map[uint64][]byte{}
-			c := &campaign{env: []string{"COPPICE_PLANTED=" + string(bug)}, limit: *maxFailures, failure: func(seed uint64, output []byte) {
+			c := &campaign{ack: ack, env: []string{"COPPICE_PLANTED=" + string(bug)}, limit: *maxFailures, failure: func(seed uint64, output []byte) {
 				seeds, why[seed] = append(seeds, seed), headline.Find(output)
 			}}
 			if c.run(t, cmp.Or(*schedules, 3000)); len(seeds) == 0 {

@@ -33,6 +33,9 @@ type settings struct {
 	lastCollection bool // a full one comes before the audit
 	checkGarbage   bool // collections after the audit must leave no garbage
 
+	replicated bool // The tree starts under that rule.
+	losesDisks bool // The schedule ends with the loss of the register, and a recovery.
+
 	hardship
 }
 

@@ -10,7 +10,8 @@
 // Every answer is checked by package history. The power cut empties every
 // cache, so the audit sees only what the store and the register's disks hold.
 //
-// A harsh schedule (harsh.go) adds more faults and other clients, and shrinks the limits.
+// A harsh schedule (harsh.go) adds more faults and other clients, and shrinks the limits. Either kind can run under the
+// rule "replicated" (replicated.go), and may then end with the loss of every disk (disaster.go).
 //
 // The seed does not fix Go's choice among ready goroutines and select cases,
 // nor the jitter of retries. A seed therefore repeats its settings and faults,
@@ -22,11 +23,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/history"
@@ -50,12 +53,13 @@ type world struct {
 
 	abandoned      sync.Map // Its keys are the block.WriteLeases whose chunks no file has.
 	losses         losses
+	stalls         atomic.Pointer[func(key string) bool] // If it is set, the PUTs of the keys that it picks hang.
 	putArchiveBack func()
 	crew           crew // It is nil unless the schedule is harsh.
 }
 
 // Run runs the schedule of a seed, fails t if it breaks a rule, and returns what it reached.
-func Run(t *testing.T, seed uint64) Tally { return run(t, drawSettings(seed)) }
+func Run(t *testing.T, seed uint64, ack api.Ack) Tally { return run(t, drawSettings(seed).under(ack)) }
 
 func run(t *testing.T, s *settings) Tally {
 	cryptotest.SetGlobalRandom(t, s.seed)
@@ -85,7 +89,8 @@ func (w *world) run(ctx context.Context) {
 	w.bootAll()
 	var connections []*client.Client
 	started := w.step(ctx, "start", func(ctx context.Context) (err error) {
-		if err = server.Init(ctx, w.network.Start("operator").Dial, w.addresses()[:w.members]); err != nil {
+		options := server.InitOptions{Replicated: w.replicated}
+		if err = server.InitWith(ctx, w.network.Start("operator").Dial, w.addresses()[:w.members], options); err != nil {
 			return err
 		}
 		connections, err = w.connectAll(ctx)
@@ -105,6 +110,10 @@ func (w *world) run(ctx context.Context) {
 	closeAll(connections)
 	w.takeStock(load)
 	ok := w.step(ctx, "roll call", w.callRoll)
+	if ok && w.losesDisks {
+		w.disaster(ctx)
+		return
+	}
 	if ok && w.harsh {
 		ok = w.aftermath(ctx)
 	}

@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/lab/sim"
 )
@@ -31,6 +32,7 @@ var (
 	maxFailures = flag.Int("failures", 10, "stop after this many failed schedules")
 	fanout      = flag.Int("fanout", namespace.Format.Fanout, "the entries in a full node of a directory")
 	harsh       = flag.Bool("harsh", false, "whether TestSeed runs harsh schedules")
+	ack         = flag.String("ack", string(api.AckStored), "the rule under which TestSeed starts the tree")
 	keep        = flag.String("keep", "", "the directory for the logs of failures (default: a new one)")
 )
 
@@ -49,7 +51,7 @@ func TestSeed(t *testing.T) {
 		run = sim.RunHarsh
 	}
 	for i := range cmp.Or(*schedules, 1) {
-		tally := run(t, *firstSeed+i)
+		tally := run(t, *firstSeed+i, api.Ack(*ack))
 		if t.Failed() {
 			t.Fatalf("seed %d failed", *firstSeed+i)
 		}
@@ -92,10 +94,27 @@ func TestHarshSchedules(t *testing.T) {
 	}
 }
 
+// Writes are answered before the bucket has them. Half of the ordinary schedules end with the loss of the register.
+func TestReplicatedSchedules(t *testing.T) {
+	for harsh, count := range map[bool]uint64{false: defaultSchedules / 2, true: defaultSchedules / 5} {
+		flags := fmt.Sprint("-ack replicated -harsh=", harsh)
+		c := &campaign{harsh: harsh, ack: api.AckReplicated, limit: *maxFailures}
+		c.failure = func(seed uint64, output []byte) { report(t, seed, flags, output) }
+		c.run(t, cmp.Or(*schedules, count))
+		t.Log(c.summary())
+		for _, what := range []string{"segments", "writes lost with the disks", "commits salvaged", "fault: rule changed"} {
+			if !harsh && c.passed >= 100 && c.reached[what] == 0 {
+				t.Errorf("none of %d schedules had any %s", c.passed, what)
+			}
+		}
+	}
+}
+
 // campaign is the results of many schedules.
 type campaign struct {
 	env     []string
 	harsh   bool
+	ack     api.Ack
 	fanout  int                              // unless 0
 	limit   int                              // of failures
 	failure func(seed uint64, output []byte) // called for one at a time
@@ -128,7 +147,7 @@ func (c *campaign) hopeless() bool {
 // work runs the seeds from first up to end, starting a new process after each failure.
 func (c *campaign) work(first, end uint64) error {
 	for first < end && !c.hopeless() {
-		cmd := exec.Command(os.Args[0], "-test.run=^TestSeed$", "-test.timeout=5m", fmt.Sprint("-seed=", first), fmt.Sprint("-schedules=", end-first), fmt.Sprint("-fanout=", cmp.Or(c.fanout, *fanout)), fmt.Sprint("-harsh=", c.harsh))
+		cmd := exec.Command(os.Args[0], "-test.run=^TestSeed$", "-test.timeout=5m", fmt.Sprint("-seed=", first), fmt.Sprint("-schedules=", end-first), fmt.Sprint("-fanout=", cmp.Or(c.fanout, *fanout)), fmt.Sprint("-harsh=", c.harsh), "-ack="+string(c.ack))
 		cmd.Env = slices.Concat(os.Environ(), c.env, []string{"GOMAXPROCS=1", "GOGC=400", "GODEBUG=gcshrinkstackoff=1"})
 		output, err := cmd.CombinedOutput()
 		if cmd.ProcessState == nil {

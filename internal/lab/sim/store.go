@@ -24,6 +24,10 @@ func (s writeOnce) Put(ctx context.Context, key string, data []byte) error {
 	if first, _ := s.world.contents.LoadOrStore(key, sum); first != sum {
 		s.world.fail("the key " + key + " was written with two contents")
 	}
+	if stalls := s.world.stalls.Load(); stalls != nil && (*stalls)(key) {
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	return s.Store.Put(ctx, key, data)
 }
 

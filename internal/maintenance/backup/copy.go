@@ -16,6 +16,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/segment"
 	"github.com/coppicefs/coppice/internal/storage/stored"
 )
 
@@ -67,7 +68,7 @@ type Copier struct {
 func NewCopier(from, to objstore.Store) *Copier {
 	return &Copier{
 		Settle: DefaultSettle, Confirm: func() error { return nil }, Lost: func(err error) error { return err },
-		made: time.Now(), from: from, to: to, memory: semaphore.NewWeighted(bytesInFlight),
+		made: time.Now(), from: segment.Unpack(from), to: segment.Unpack(to), memory: semaphore.NewWeighted(bytesInFlight),
 	}
 }
 

@@ -62,6 +62,8 @@ type Config struct {
 	HeadForeign func(context.Context, *api.Reference) (objstore.Object, error)
 	// Commit makes one write, and returns its version.
 	Commit func(context.Context, ...*api.Op) (uint64, error)
+	// AwaitStored returns once the bucket has the commits of a state. It may be nil.
+	AwaitStored func(context.Context, *commitlog.State) error
 	// Counts audits the collector's reference counts, and reports whether it could. Wrong counts are CORRUPT. It may be nil.
 	Counts func(context.Context) (checked bool, err error)
 }
@@ -131,6 +133,13 @@ func Check(ctx context.Context, cfg Config, req *api.CheckRequest, report func(*
 	}
 	if err == nil { // a tree too damaged to take a write is checked without
 		defer release()
+	}
+	if c.AwaitStored != nil {
+		asked := time.Now()
+		if err := c.AwaitStored(ctx, c.state); err != nil {
+			return err
+		}
+		c.start = c.start.Add(time.Since(asked))
 	}
 	defer every(ctx, progressEvery, func(context.Context) { c.progress("") })()
 	for _, step := range []struct {

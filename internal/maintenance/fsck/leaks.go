@@ -8,6 +8,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/storage/segment"
 )
 
 // checkCounts reports wrong reference counts as damage. Their audit needs every node, so it is left out if there is other damage.
@@ -57,11 +58,20 @@ func (c *check) wanted(s *commitlog.State, key string) (bool, error) {
 		passed, err := commitlog.EpochPassed(b, epoch)
 		return !passed, err
 	}
+	if id, ok := segment.Parse(c.Layout, key); ok {
+		for i := range id.Count {
+			if id.Commit(i).Number > s.Number {
+				return true, nil
+			}
+			if replayed, err := Replayed(b, id.Commit(i)); replayed || err != nil {
+				return replayed, err
+			}
+		}
+		return false, nil
+	}
 	switch id, ok := c.Layout.ParsePack(key); {
 	case !ok || id.Number > s.Number || id.Kind == block.Counts:
 		return ok, nil
-	case id.Kind == block.Commit:
-		return Replayed(b, id)
 	case id.Number > s.Checkpoint.Number:
 		return true, nil // a checkpoint on its way
 	default:

@@ -9,6 +9,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/counts"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/storage/segment"
 )
 
 // routineSweep is how many packs a routine collection lists. The next goes on from there.
@@ -187,8 +188,20 @@ func (c *collection) judgeCommit(k *kept, key string) (verdict, error) {
 		}
 		return drop, nil
 	}
-	pack, ok := c.cfg.Log.BlockStore.Layout.ParsePack(key)
-	if !ok || pack.Number > c.state.Number {
+	id, ok := segment.Parse(c.cfg.Log.BlockStore.Layout, key)
+	if !ok {
+		return keep, nil
+	}
+	for i := id.Count - 1; i >= 0; i-- { // A segment goes once all its commits may.
+		if v, err := c.judgeOneCommit(k, id.Commit(i)); v != drop {
+			return v, err
+		}
+	}
+	return drop, nil
+}
+
+func (c *collection) judgeOneCommit(k *kept, pack block.PackID) (verdict, error) {
+	if pack.Number > c.state.Number {
 		return keep, nil
 	}
 	if !k.replays(pack.Number) {

@@ -10,6 +10,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
+	"github.com/coppicefs/coppice/internal/storage/segment"
 )
 
 // A patrol's work is fixed, however large the tree is.
@@ -108,28 +109,33 @@ type stretch struct {
 // list looks at about patrolKeys keys. The copies of an object are neighbours there.
 func (m *Mender) list(ctx context.Context, prefix, after string) (s stretch, err error) {
 	layout := m.cfg.Log.BlockStore.Layout
-	sizes, keys := map[block.PackID][]int64{}, 0
+	sizes, keys := map[segment.ID][]int64{}, 0
 	for listed, err := range m.store().List(ctx, prefix, after) {
 		if err != nil {
 			return stretch{}, err
 		}
-		id, isPack := layout.ParsePack(listed.Key)
+		id, isPack := segment.Parse(layout, listed.Key)
+		if !isPack {
+			id.Count = 1
+			id.First, isPack = layout.ParsePack(listed.Key)
+		}
 		if keys >= patrolKeys && sizes[id] == nil {
 			s.last = after
 			break
 		}
-		if isPack && len(layout.Copies(id)) > 1 {
+		if isPack && len(layout.Copies(id.First)) > 1 {
 			sizes[id] = append(sizes[id], listed.Size)
 		}
 		keys++
 		after = listed.Key
 	}
 	for id, found := range sizes {
-		suspect := blockstore.Suspect{Pack: id, Since: time.Now()}
-		if len(found) == 1 || found[0] != found[1] {
-			s.odd = append(s.odd, suspect)
-		} else {
-			s.sample = append(s.sample, suspect)
+		if len(found) > 1 && found[0] == found[1] {
+			s.sample = append(s.sample, blockstore.Suspect{Pack: id.Commit(rand.IntN(id.Count)), Since: time.Now()})
+			continue
+		}
+		for i := range id.Count { // The commits of a segment are mended one by one, under their own keys.
+			s.odd = append(s.odd, blockstore.Suspect{Pack: id.Commit(i), Since: time.Now()})
 		}
 	}
 	rand.Shuffle(len(s.sample), func(i, j int) { s.sample[i], s.sample[j] = s.sample[j], s.sample[i] })

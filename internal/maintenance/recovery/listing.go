@@ -18,6 +18,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/segment"
 )
 
 const (
@@ -82,15 +83,15 @@ func (l bucketLog) listEpochs(ctx context.Context) (epochs map[commitlog.Epoch]*
 			if number, ok := l.tree.ParseEpochRecord(object.Key); ok {
 				highest = number
 			}
-			pack, ok := l.tree.ParsePack(object.Key)
+			held, ok := segment.Parse(l.tree, object.Key)
 			if !ok {
 				continue
 			}
-			id := commitlog.IDOf(pack)
+			id := commitlog.IDOf(held.Commit(held.Count - 1))
 			if !id.Epoch.StartsEra() {
 				highest = id.Epoch.Number
 			}
-			e := cmp.Or(epochs[id.Epoch], &epoch{Epoch: id.Epoch, first: id.Number})
+			e := cmp.Or(epochs[id.Epoch], &epoch{Epoch: id.Epoch, first: held.First.Number})
 			e.last = id.Number
 			epochs[id.Epoch] = e
 			if e.last-e.first >= keysPerEpoch {
@@ -229,6 +230,20 @@ func (l bucketLog) listedAfter(ctx context.Context, before string) (string, erro
 		return object.Key, err
 	}
 	return "", nil
+}
+
+// listed reports whether the listing has a commit under one of its keys, which would come just after before, or in a segment.
+func (l bucketLog) listed(ctx context.Context, id commitlog.ID, key, before string) (bool, error) {
+	for _, held := range segment.Holding(id.Pack()) {
+		wanted := held.Copies(l.tree)[slices.Index(l.copies(id.Epoch, id.Number), key)]
+		for object, err := range l.store.List(ctx, wanted, "") {
+			if err != nil || object.Key == wanted {
+				return err == nil, err
+			}
+		}
+	}
+	next, err := l.listedAfter(ctx, before)
+	return next == key, err
 }
 
 func exists(ctx context.Context, store objstore.Store, key string) (bool, error) {

@@ -3,6 +3,7 @@
 // A commit is stored before it is acknowledged, and an epoch builds on the root
 // that it took over. So the longest unbroken log of the highest epoch has every
 // acknowledged write, and beyond them only writes whose outcome was unknown.
+// Under the rule "replicated" it may lack the last few, which are on the members' disks: see salvage.go.
 //
 //	leave the marker ─▶ wait until the log stands still ─▶ find its end ─▶ check ─▶ a new root
 //
@@ -29,11 +30,14 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
+	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/segment"
 	"github.com/coppicefs/coppice/internal/storage/stored"
 )
 
@@ -57,6 +61,8 @@ var ErrLoss = api.Errorf(api.Code_CORRUPT, "", "acknowledged writes are missing 
 type Config struct {
 	Store objstore.Store
 	Tree  block.Layout // It may be empty if the bucket holds only one.
+	// Disks is what is left of the old members' disks. Under the rule "replicated" they have the last commits.
+	Disks []register.Remains
 	// Settle is how long the log must stand still. It should outlast the store's delays.
 	Settle time.Duration
 	// CheckFor limits the check of the recovered tree.
@@ -72,7 +78,7 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	c.Settle = cmp.Or(c.Settle, DefaultSettle)
 	c.CheckFor = cmp.Or(c.CheckFor, DefaultCheckFor)
-	c.Store = patient(c.Store)
+	c.Store = segment.Unpack(patient(c.Store))
 	if c.Progress == nil {
 		c.Progress = func(string) {}
 	}
@@ -106,6 +112,8 @@ type Plan struct {
 	Damaged int
 	// LostWrites is set if acknowledged versions follow Head. One may have revoked a token, so all are suspended.
 	LostWrites bool
+	// Replicated is set if writes were answered before the bucket had them. Some may follow Head, unless a disk was current.
+	Replicated bool
 	// Unchecked names the parts of the tree whose check ran out of time.
 	Unchecked []string
 
@@ -130,6 +138,10 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	salvaged, err := salvage(log.tree, cfg.Disks)
+	if err != nil {
+		return nil, err
+	}
 	era, err := log.currentEra(ctx)
 	if err != nil {
 		return nil, err
@@ -141,6 +153,10 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 		if err != nil {
 			return nil, err
 		}
+	}
+	log.store, err = log.withSalvaged(ctx, cfg, salvaged)
+	if err != nil {
+		return nil, err
 	}
 	epochs, err := settled(ctx, cfg, log, era, stopping)
 	if err != nil {
@@ -163,6 +179,7 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	plan := &Plan{
 		Tree: log.tree, Head: state.Head, TimeMs: state.TimeMs, Stranded: s.stranded, checkpoint: state.Checkpoint,
 		newest: commitlog.IDsOf(state.Since(state.Checkpoint.Number)), era: era + 1,
+		Replicated: segment.Marked(state.Head.Epoch.Nonce),
 	}
 	for _, e := range epochs {
 		plan.highest = max(plan.highest, e.last)
@@ -195,6 +212,7 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	}
 
 	cfg.Progress(fmt.Sprintf("checking version %d, for at most %v", state.Number, cfg.CheckFor))
+	cfg.Store = log.store
 	plan.Unchecked, err = cfg.check(ctx, s.loader, state, report)
 	if err != nil {
 		return nil, err
@@ -246,6 +264,9 @@ func settled(ctx context.Context, cfg Config, log bucketLog, era uint32, stoppin
 			return nil, errNoCommits
 		case same:
 			return epochs, nil
+		}
+		if round == 0 && len(epochs) > 0 && segment.Marked(epochs[0].Nonce) {
+			wait += commit.MaxExposure // Old servers may store a commit so long after they have published it.
 		}
 		cfg.Progress(fmt.Sprintf("waiting %v to see whether the log stands still", wait.Round(time.Millisecond)))
 		if !retry.Sleep(ctx, wait) {

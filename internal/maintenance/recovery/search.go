@@ -17,8 +17,10 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/segment"
 	"github.com/coppicefs/coppice/internal/storage/stored"
 )
 
@@ -179,7 +181,11 @@ func (s *search) try(ctx context.Context, id commitlog.ID, first uint64) (*commi
 		return nil, err
 	}
 	if !linked {
-		s.passOver(max(h.checkpoint, h.epochStart-1, h.Number-min(h.Number, commit.MaxUnpublished)))
+		inFlight := uint64(commit.MaxUnpublished)
+		if segment.Marked(h.Epoch.Nonce) {
+			inFlight += register.MaxParcels
+		}
+		s.passOver(max(h.checkpoint, h.epochStart-1, h.Number-min(h.Number, inFlight)))
 		return nil, nil
 	}
 
@@ -316,8 +322,8 @@ func (s *search) readCopy(ctx context.Context, id commitlog.ID, key, before stri
 	reader.Since = time.Now().Add(-s.timeout)
 	_, err := reader.Read(ctx, object)
 	if stored.VerdictOf(err) == stored.Lost {
-		listed, listErr := s.log.listedAfter(ctx, before)
-		if listErr != nil || listed != key {
+		listed, listErr := s.log.listed(ctx, id, key, before)
+		if listErr != nil || !listed {
 			return &header{missing: true}, listErr
 		}
 		reader.Since = time.Now()

@@ -23,6 +23,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/storage/diskcache"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/segment"
 	"github.com/coppicefs/coppice/internal/storage/stored"
 )
 
@@ -49,6 +50,8 @@ type Config struct {
 	CacheBytes  int64            // for decoded blocks
 	RecentBytes int64            // for whole packs
 	FreshBytes  int64            // the same, if more are needed to outlast the store's delay
+	// Carried returns a commit that this server's part of the register holds, or nil. It may be nil itself.
+	Carried func(block.PackID) []byte
 	// MissingAfter is how long the store may hide a pack before an Impatient stops waiting for it. Zero means 30 s.
 	MissingAfter time.Duration
 	// GiveUpAfter is how long to wait for one block, or for a pack to show, in a command whose context has no end. Zero means no limit.
@@ -131,6 +134,7 @@ func New(ctx context.Context, cfg Config) *Store {
 		cfg.Link = new(uplink.Link)
 	}
 	cfg.MissingAfter = cmp.Or(cfg.MissingAfter, stored.DefaultDelay)
+	cfg.Store, cfg.Bulk = segment.Unpack(cfg.Store), segment.Unpack(cfg.Bulk)
 	return &Store{
 		Config:   cfg,
 		recent:   newRecent(cfg.RecentBytes, cfg.FreshBytes),
@@ -174,10 +178,21 @@ func (d *Store) catalog(ctx context.Context) catalog.Catalog {
 	return catalog.Open(d.Urgent(ctx), d.newest().catalog)
 }
 
+// Lifetime returns the context that the Store was made with.
+func (d *Store) Lifetime() context.Context { return d.lifetime }
+
+// wholePack returns a pack that is in this server's memory, or nil.
+func (d *Store) wholePack(id block.PackID) []byte {
+	if pack := d.pack(id); pack != nil || id.Kind != block.Commit || d.Carried == nil {
+		return pack
+	}
+	return d.Carried(id)
+}
+
 // Offer returns what a peer wants, if it is in memory.
 func (d *Store) Offer(want Want) []byte {
 	if want.Ref == nil {
-		return d.pack(want.Pack)
+		return d.wholePack(want.Pack)
 	}
 	if c, ok := d.cache.GetEntryQuietly(keyOf(want.Ref)); ok {
 		return codec.View(c.Value.data)

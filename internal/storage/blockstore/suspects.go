@@ -66,7 +66,7 @@ func (d *Store) NextSuspects(ctx context.Context) (all []Suspect) {
 
 // Remembered returns a whole pack, unchecked, from the memory of this server or another. It returns nil if none has it.
 func (d *Store) Remembered(ctx context.Context, id block.PackID) []byte {
-	if pack := d.pack(id); pack != nil || d.Peers == nil {
+	if pack := d.wholePack(id); pack != nil || d.Peers == nil {
 		return pack
 	}
 	return d.Peers.Ask(ctx, Want{Pack: id}, true)

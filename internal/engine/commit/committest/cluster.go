@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/internal/base/uplink"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/engine/replica"
@@ -75,6 +76,7 @@ func (c *Cluster) Start(name string, options commit.Options) *Node {
 	blocks := blockstore.Config{
 		Layout: c.Register.Root().Tree, Store: store, Bulk: store, Peers: peers{c},
 		CacheBytes: c.CacheBytes, RecentBytes: c.CacheBytes,
+		Carried: func(id block.PackID) []byte { return commitlog.FindParcel(reg.Parcels(), id) },
 	}
 	if c.Hedge {
 		meter := objstore.Meter(c.Store)

@@ -1,0 +1,18 @@
+package client
+
+import (
+	"context"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
+)
+
+// AwaitStored returns once the bucket has a version, and all before it. Version 0 stands for the newest, and it returns
+// the number. It fails with ErrExpired if a recovery has undone that version.
+//
+// Only a tree whose owner chose the rule "replicated" answers a write before that. Call it with [Client.Seen] at the
+// end of a job, before telling anything outside the tree that the job is done.
+func (c *Client) AwaitStored(ctx context.Context, version uint64) (uint64, error) {
+	stored, err := conn.Unary(ctx, c.conn, api.NewAdminClient, api.AdminClient.AwaitStored, &api.Stored{Version: version})
+	return stored.GetVersion(), err
+}
