@@ -136,6 +136,8 @@ func (r *ReplyCache) FloorNote(who string, w *api.Write) (note Outcome, needed b
 	return Outcome{Who: who, Sequence: floor, Awaited: floor, Refusal: &api.Error{Code: api.Code_UNKNOWN}}, w.GetSince() < r.floorOf(who)
 }
 
+func (o *Outcome) isFloorNote() bool { return o.Refusal.GetCode() == api.Code_UNKNOWN }
+
 func (t *tokenReplies) recall(w *api.Write) *api.Outcome {
 	c := t.clients[ClientID(w.GetClient())]
 	if c == nil {
@@ -162,7 +164,7 @@ func (t *tokenReplies) recall(w *api.Write) *api.Outcome {
 // Record notes an outcome of a commit.
 func (r *ReplyCache) Record(commit *Commit, o Outcome) {
 	token := r.token(o.Who)
-	if o.Refusal.GetCode() == api.Code_UNKNOWN { // See FloorNote.
+	if o.isFloorNote() {
 		token.floor = max(token.floor, o.Sequence)
 		return
 	}

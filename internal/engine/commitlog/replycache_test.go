@@ -61,9 +61,7 @@ func (r *replyRig) takeOver() {
 		}
 		r.open(index)
 	}
-	for _, c := range r.tail {
-		r.Record(c, c.Outcomes[0])
-	}
+	r.recordTail(r.tail)
 	r.unloaded = r.Unloaded()
 }
 

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
@@ -279,12 +280,51 @@ func (l Log) ReplyCache(ctx context.Context, s *State, limits ReplyLimits) (*Rep
 			r.open(index)
 		}
 	}
-	for _, c := range s.Since(s.Checkpoint.Number) {
-		for _, o := range c.Outcomes {
-			r.Record(c, o)
+	r.recordTail(s.Since(s.Checkpoint.Number))
+	return r, nil
+}
+
+func (r *ReplyCache) recordTail(tail []*Commit) {
+	for i, awaited := range stillAwaited(tail) {
+		for j := range awaited {
+			if awaited[j] {
+				r.Record(tail[i], tail[i].Outcomes[j])
+			}
 		}
 	}
-	return r, nil
+}
+
+// stillAwaited tells of each outcome of some commits whether its client may still ask for it. All writes wait while a
+// new committer reads the tail, which at full load has a million outcomes, and nearly all of those are of no more use.
+func stillAwaited(commits []*Commit) [][]bool {
+	const shards = 8
+	awaited := make([][]bool, len(commits))
+	for i, c := range commits {
+		awaited[i] = make([]bool, len(c.Outcomes))
+	}
+	var scans sync.WaitGroup
+	for shard := range byte(shards) {
+		scans.Go(func() {
+			furthest := map[ClientID]*Outcome{} // Of each client's later outcomes, this one has the highest Awaited.
+			for i, c := range slices.Backward(commits) {
+				for j := len(c.Outcomes) - 1; j >= 0; j-- {
+					o := &c.Outcomes[j]
+					if o.Client[api.ClientSize-1]%shards != shard {
+						continue
+					}
+					later := furthest[o.Client]
+					if o.isFloorNote() || later == nil || later.Who != o.Who || o.Sequence >= later.Awaited {
+						awaited[i][j] = true
+					}
+					if !o.isFloorNote() && (later == nil || o.Awaited > later.Awaited) {
+						furthest[o.Client] = o
+					}
+				}
+			}
+		})
+	}
+	scans.Wait()
+	return awaited
 }
 
 func (r *ReplyCache) open(index *replyIndex) {
