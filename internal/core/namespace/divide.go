@@ -18,6 +18,9 @@ const maxDivideWork = 32 << 20
 // So a test with small nodes divides small batches too.
 func (e *Editor) branchJobs() int { return e.nodes.Format.Fanout * 3 / 4 }
 
+// WorthSpreading reports whether Spread would do any of so many jobs.
+func (e *Editor) WorthSpreading(jobs int) bool { return jobs > e.branchJobs() }
+
 // branch is a run of jobs that all lie beneath one directory, and within one part of it.
 // No other branch touches that part.
 type branch struct {

@@ -420,6 +420,13 @@ func (e *Editor) Replay(c *Change) (displaced *Entry, err error) {
 	return to.entry, nil
 }
 
+// ReplayFrom is Replay, through another source.
+func (e *Editor) ReplayFrom(src block.Source, c *Change) (displaced *Entry, err error) {
+	defer func(own block.Source) { e.nodes.Source = own }(e.nodes.Source)
+	e.nodes.Source = src
+	return e.Replay(c)
+}
+
 // Paths returns the parents that c makes, from the top down, and then its own path.
 func (c *Change) Paths() []string {
 	paths := make([]string, c.Parents+1)

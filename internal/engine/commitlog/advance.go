@@ -120,34 +120,11 @@ func (d *Draft) Replay(c *Commit) error {
 	}
 	displaced := make([]*namespace.Entry, len(c.Changes))
 	began := time.Now()
-	left := d.spread(c.Changes, displaced)
-	defer func() { d.counts.add(c, len(left), time.Since(began)) }()
-	var needed origins
-	var spots []namespace.Spots
-	for _, i := range left {
-		needed.add(&c.Changes[i])
-		spots = append(spots, spotsOf(c.Changes[i:i+1])...)
+	serial, err := d.replayRuns(c, displaced)
+	if err != nil {
+		return fmt.Errorf("replaying commit %d: %w", c.Number, err)
 	}
-	if cold := d.Tree.Prepare(needed.paths, d.quick); len(cold) > 0 && d.fetch != nil {
-		d.fetch(cold)
-	}
-	if cold := d.Tree.Lacking(spots, d.quick); len(cold) > 0 && d.fetchSpots != nil {
-		d.fetchSpots(cold)
-	}
-	for _, i := range left {
-		var err error
-		displaced[i], err = d.Tree.Replay(&c.Changes[i])
-		if d.pastDamage && block.Unreadable(err) {
-			d.state.Damage = err
-			displaced[i], err = d.Tree.Skip(&c.Changes[i], err)
-		}
-		if namespace.Absent(err) {
-			err = api.Errorf(api.Code_CORRUPT, "", "change %d does not fit the tree: %v", i, err)
-		}
-		if err != nil {
-			return fmt.Errorf("replaying commit %d: %w", c.Number, err)
-		}
-	}
+	d.counts.add(c, serial, time.Since(began))
 	for i, entry := range displaced {
 		d.addToTrash(i, entry)
 	}
@@ -156,32 +133,6 @@ func (d *Draft) Replay(c *Commit) error {
 	}
 	d.End()
 	return d.apply(c.Rows...)
-}
-
-// spread replays on several cores what it can, notes what each change displaced, and returns the other changes.
-// The committer puts most in order of scope. One that is out of order gets a wider scope, which is always safe.
-func (d *Draft) spread(changes []namespace.Change, displaced []*namespace.Entry) (left []int) {
-	scopes := make([]namespace.Scope, 0, len(changes))
-	for i := range changes {
-		c := &changes[i]
-		if c.Type == namespace.Copy {
-			break
-		}
-		scope := c.Scope()
-		if i > 0 && scopes[i-1].Compare(scope) > 0 {
-			scope = scope.With(string(scopes[i-1])) // the committer's was wider too, for a guard that left no change
-		}
-		scopes = append(scopes, scope)
-	}
-	left = d.Tree.Spread(scopes, namespace.Totals{}, d.quick, func(e *namespace.Editor, i int) bool {
-		var err error
-		displaced[i], err = e.Replay(&changes[i])
-		return err == nil
-	})
-	for i := len(scopes); i < len(changes); i++ {
-		left = append(left, i)
-	}
-	return left
 }
 
 func spotsOf(changes []namespace.Change) (spots []namespace.Spots) {

@@ -3,7 +3,6 @@ package commitlog
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/coppicefs/coppice/internal/core/block"
@@ -11,9 +10,9 @@ import (
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
 )
 
-// A guard widens the scope by which the committer sorts a request, but leaves no
-// trace in the commit. Replay once gave up on using several cores at the first of those.
-func TestAGuardedChangeDoesNotMakeReplaySerial(t *testing.T) {
+// A guard widens the scope by which the committer sorts a request, but leaves no trace in the commit. Writes that
+// have waited come first, and a copy may come anywhere. None of those may keep the others from several cores.
+func TestChangesOutOfOrderDoNotMakeReplaySerial(t *testing.T) {
 	blocks := new(block.Memory)
 	commit := func(s *State, lines []string) (*State, *Commit) {
 		d, c := NewDraft(blocks, s), &Commit{ID: ID{Number: s.Number + 1}, Checkpoint: s.Checkpoint}
@@ -36,13 +35,15 @@ func TestAGuardedChangeDoesNotMakeReplaySerial(t *testing.T) {
 	}
 	slices.Reverse(changes)
 	before, _ := commit(genesis().state(), dirs)
-	_, c := commit(before, changes)
-
-	d := NewDraft(blocks, before)
-	_ = d.Begin(c)
-	for _, i := range d.spread(c.Changes, make([]*namespace.Entry, len(c.Changes))) {
-		if change := c.Changes[i]; !strings.HasSuffix(change.Path, "/new") {
-			t.Fatalf("%s was left to be done in order", change.Path)
+	for _, strays := range [][]string{nil, {"put /run0/task00/early"}, {"put /run3/a", "cp /run1 /run1.1", "put /run7/a"}} {
+		for _, at := range []int{0, 500} {
+			_, c := commit(before, slices.Insert(slices.Clone(changes), at, strays...))
+			d := NewDraft(blocks, before)
+			_ = d.Begin(c)
+			serial, err := d.replayRuns(c, make([]*namespace.Entry, len(c.Changes)))
+			if err != nil || serial > 10+len(strays) {
+				t.Errorf("with %q at %d, %d changes were left to be done in order: %v", strays, at, serial, err)
+			}
 		}
 	}
 }

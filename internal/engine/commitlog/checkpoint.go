@@ -140,9 +140,9 @@ type Packer struct {
 const (
 	// A Packer has so many packs on their way to the store for each lane that it may use, and in all.
 	lanePuts, maxPuts = 4, 16
-	// laneChanges is how many changes make another core worth the two packs that it adds to a checkpoint.
-	laneChanges = 50_000
-	maxLanes    = 6
+	// laneWeight is how much of a tail makes another core worth the two packs that it adds to a checkpoint.
+	laneWeight = 64 << 20
+	maxLanes   = 6
 	// compactTimeout is how long a checkpoint waits, in all, for leaves to compact.
 	// What has not come by then is left to the next.
 	compactTimeout = 2 * time.Second
@@ -219,12 +219,8 @@ func (p *Packer) Flush() {
 // checkpointTree uses several cores if there is much to do: the longer a checkpoint takes,
 // the more commits every server has to replay on top of it.
 func (p *Packer) checkpointTree(ctx context.Context, s *State) (namespace.Entry, error) {
-	changes := 0
-	for _, c := range s.Since(s.Base) {
-		changes += len(c.Changes)
-	}
 	lanes := []*namespace.Checkpointer{p.Checkpointer}
-	for len(lanes) < min(spareLanes(), changes/laneChanges) {
+	for len(lanes) < min(spareLanes(), s.TailWeight/laneWeight) {
 		lanes = append(lanes, p.newCheckpointer())
 	}
 	ctx, cancel := context.WithTimeout(ctx, compactTimeout)

@@ -222,10 +222,17 @@ func Verdict(ctx context.Context, err error) error {
 	return errors.New(err.Error())
 }
 
-// Err is not nil if any answer was wrong.
+// maxSerialReplay is the share of changes that followers may replay on one core, beyond those that the committer did.
+// Crossing moves allow no other way, and neither do changes that wait for a block.
+const maxSerialReplay = 0.05
+
+// Err is not nil if any answer was wrong, or if replay has stopped using several cores.
 func (r *Report) Err() error {
 	if r.Wrong > 0 {
 		return fmt.Errorf("%d answers were wrong; the first: %s", r.Wrong, r.Examples[0])
+	}
+	if r.SerialReplay > maxSerialReplay+r.SerialWrites && r.Workload != "moves" && r.BlockReadsPerOp == 0 {
+		return fmt.Errorf("%.0f%% of the changes were replayed on one core", 100*r.SerialReplay)
 	}
 	return nil
 }
