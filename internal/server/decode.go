@@ -100,11 +100,11 @@ func (c countingCodec) Marshal(m any) (mem.BufferSlice, error) {
 }
 
 func (c countingCodec) Unmarshal(data mem.BufferSlice, m any) error {
-	if data.Len() <= uncounted || !fromClient(m.(proto.Message).ProtoReflect().Descriptor()) {
-		return cmp.Or(charge(m, data.Len(), 0), c.CodecV2.Unmarshal(data, m))
-	}
 	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer whole.Free()
+	if data.Len() <= uncounted || !fromClient(m.(proto.Message).ProtoReflect().Descriptor()) {
+		return cmp.Or(charge(m, data.Len(), 0), api.Decode(whole.ReadOnlyData(), m.(proto.Message)))
+	}
 	err := checkElements(whole.ReadOnlyData(), m)
 	if errors.Is(err, api.Code_OVERLOADED) {
 		return nil // gRPC would report it as an internal error, which nobody retries. The Incoming reports it.
@@ -112,5 +112,5 @@ func (c countingCodec) Unmarshal(data mem.BufferSlice, m any) error {
 	if err != nil {
 		return err
 	}
-	return c.CodecV2.Unmarshal(mem.BufferSlice{whole}, m)
+	return api.Decode(whole.ReadOnlyData(), m.(proto.Message))
 }

@@ -85,7 +85,7 @@ func (s *Stream) RecvMsg(m any) error {
 				return status.Error(codes.ResourceExhausted, err.Error())
 			}
 		}
-		return proto.Unmarshal(body, m.(proto.Message))
+		return proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, m.(proto.Message)) // See api.Decode.
 	case kind == ending:
 		var st spb.Status
 		if proto.Unmarshal(body, &st) == nil && st.GetCode() != int32(codes.OK) {

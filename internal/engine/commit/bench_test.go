@@ -128,7 +128,7 @@ func benchmarkCommit(b *testing.B, next func(*benchWorker, *commit.Request)) {
 		gate.Lock()
 		for i := range some {
 			req := new(commit.Request)
-			if proto.Unmarshal(some[i].request, req) != nil || commit.Check(req.GetWrite()) != nil {
+			if api.Decode(some[i].request, req) != nil || commit.Check(req.GetWrite()) != nil {
 				b.Errorf("{%v} is invalid", req)
 			}
 			answered.Add(1)

@@ -6,8 +6,6 @@ import (
 	"strconv"
 	"time"
 
-	"google.golang.org/protobuf/reflect/protoreflect"
-
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/namespace"
@@ -15,7 +13,7 @@ import (
 )
 
 // Check refuses a write that no tree could accept. It needs no state, so it runs before the queue.
-// It also drops the fields that this binary does not know, so that nothing is held or stored that was not checked.
+// The write must have been decoded by api.Decode, so that nothing is held or stored that was not checked.
 func Check(w *api.Write) *api.Error {
 	switch {
 	case len(w.GetClient()) != api.ClientSize || w.GetSequence() == 0 || w.GetAwaited() > w.GetSequence():
@@ -29,7 +27,6 @@ func Check(w *api.Write) *api.Error {
 	case max(len(w.GetOrigin().GetUser()), len(w.GetOrigin().GetMachine())) > api.MaxName:
 		return api.Errorf(api.Code_INVALID, "", "a write names its user and its machine in up to %d bytes each", api.MaxName)
 	}
-	dropUnknown(w.ProtoReflect())
 	var patches, edits int
 	for _, op := range w.GetOps() {
 		if err := plan.CheckBound(op, checkOp); err != nil {
@@ -44,26 +41,6 @@ func Check(w *api.Write) *api.Error {
 		}
 	}
 	return nil
-}
-
-// dropUnknown removes the unknown fields of m and of every message in it. The maps of a write hold no messages.
-func dropUnknown(m protoreflect.Message) {
-	if len(m.GetUnknown()) > 0 {
-		m.SetUnknown(nil)
-	}
-	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		switch {
-		case field.Message() == nil || field.IsMap():
-		case field.IsList():
-			list := value.List()
-			for i := range list.Len() {
-				dropUnknown(list.Get(i).Message())
-			}
-		default:
-			dropUnknown(value.Message())
-		}
-		return true
-	})
 }
 
 func checkOp(op *api.Op) error {

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
@@ -31,7 +33,12 @@ type Call struct {
 func (n *Node) Send(w *api.Write) *Call { return n.SendRequest(&commit.Request{Write: w}) }
 
 // SendRequest is Send, for what only a server may ask.
-func (n *Node) SendRequest(req *commit.Request) *Call {
+func (n *Node) SendRequest(sent *commit.Request) *Call {
+	encoded, _ := proto.Marshal(sent)
+	req := new(commit.Request)
+	if err := api.Decode(encoded, req); err != nil {
+		n.t.Error(err)
+	}
 	c := &Call{done: make(chan struct{})}
 	done := func(outcome *api.Outcome) {
 		c.outcome = outcome
