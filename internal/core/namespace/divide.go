@@ -58,10 +58,11 @@ func (e *Editor) divide(scopes []Scope, growth Totals) *division {
 	}
 	root := e.own(&e.root)
 	d.lastWork = e.work + maxDivideWork
+	enough := max(e.branchJobs(), len(scopes)/(2*MaxWorkers)) // Dividing takes one core, so it stops early.
 	for d.large = []branch{{0, beneathRoot, []*Entry{root}, &root.Children, 1}}; len(d.large) > 0; {
 		b := d.large[len(d.large)-1]
 		d.large = d.large[:len(d.large)-1]
-		divisible := b.end-b.first > e.branchJobs() && len(b.dirs) <= branchDepth && checkQuota([]*Entry{b.dir()}, growth, "") == nil
+		divisible := b.end-b.first > enough && len(b.dirs) <= branchDepth && checkQuota([]*Entry{b.dir()}, growth, "") == nil
 		if !divisible || d.work > d.lastWork || !d.byRange(b) && !d.byName(b) {
 			d.small = append(d.small, b)
 		}

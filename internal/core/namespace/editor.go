@@ -74,6 +74,7 @@ type Editor struct {
 	above  []*Entry // These lead from the root to that directory, and end with it.
 	skip   int
 	parent *Editor
+	worker int
 }
 
 // NewEditor starts from root. Call Begin before the first edit.

@@ -9,7 +9,8 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 )
 
-const maxWorkers = 8
+// MaxWorkers is the most Editors that Spread hands out at once.
+const MaxWorkers = 16
 
 // Spread does as many jobs as it can on several cores, and returns the others,
 // for the caller to do in order. The tree ends up as if all had been done in order.
@@ -28,9 +29,10 @@ func (e *Editor) Spread(scopes []Scope, growth Totals, src block.Source, do func
 
 	d := e.divide(scopes, growth)
 	done, outcomes := make([]bool, len(scopes)), make([]outcome, len(d.small))
-	subs := make([]*Editor, min(maxWorkers, len(d.small), len(scopes)/(2*e.branchJobs())+1))
+	subs := make([]*Editor, min(MaxWorkers, len(d.small), len(scopes)/(2*e.branchJobs())+1))
 	for i := range subs {
 		subs[i] = &Editor{meter: e.part(len(subs)), nodes: e.nodes, root: e.root, version: e.version, timeMs: e.timeMs, top: new(Entry), parent: e}
+		subs[i].worker = i
 		subs[i].nodes.Copying = subs[i].chargeCopy
 	}
 	inParallel(len(d.small), subs, func(sub *Editor, next func() (int, bool)) {
@@ -68,6 +70,9 @@ func (e *Editor) Spread(scopes []Scope, growth Totals, src block.Source, do func
 	}
 	return left
 }
+
+// Worker tells apart the Editors that Spread hands out. It is below MaxWorkers.
+func (e *Editor) Worker() int { return e.worker }
 
 // outcome is what the jobs of a branch have done to its directory.
 type outcome struct {

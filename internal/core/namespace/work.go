@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/coppicefs/coppice/internal/core/btree"
 	"github.com/coppicefs/coppice/internal/core/extent"
@@ -102,9 +103,10 @@ func (c *Change) Size() int {
 	if c.Type == 0 {
 		return 0
 	}
-	size := len(c.From) + len(c.writers)
-	for _, path := range c.Paths() {
+	size, path := len(c.From)+len(c.writers), c.Path
+	for range c.Parents + 1 {
 		size += fixedFields + len(c.Who) + len(c.Origin.GetUser()) + len(c.Origin.GetMachine()) + len(path)
+		path = path[:max(0, strings.LastIndexByte(path, '/'))]
 	}
 	addExtent := func(x extent.Extent) { size += perExtent + len(x.Data) }
 	if c.Entry != nil {

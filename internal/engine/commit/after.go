@@ -13,46 +13,50 @@ import (
 const (
 	afterTimeout = time.Second
 	afterRecheck = 5 * time.Millisecond
+	// maxRounds is the longest chain of writes that follow each other in one commit.
+	maxRounds = 4
 )
 
-// fillInOrder applies the requests that follow no other, and then those that do. Both kinds are done side by side.
+// fillInOrder applies the requests that follow no other, then those that follow only these, and so on.
+// Each kind is done side by side.
 func (b *batch) fillInOrder(requests []*pending) {
-	var followers []*pending
-	leaders := requests[:0]
+	b.taken = make(map[writeID]*pending, len(requests))
+	for range maxRounds {
+		var early []*pending
+		due := requests[:0]
+		for _, p := range requests {
+			if b.isEarly(p) {
+				early = append(early, p)
+			} else {
+				due = append(due, p)
+			}
+		}
+		requests = early
+		if len(due) == 0 {
+			break
+		}
+		b.fill(due)
+	}
 	for _, p := range requests {
-		if b.isEarly(p) {
-			followers = append(followers, p)
-		} else {
-			leaders = append(leaders, p)
-		}
+		b.parkEarly(p)
 	}
-	b.fill(leaders)
-	if len(followers) == 0 {
-		return
-	}
-	b.remember()
-	var due []*pending
-	for _, p := range followers {
-		if b.isEarly(p) {
-			b.parkEarly(p)
-		} else {
-			due = append(due, p)
-		}
-	}
-	b.fill(due)
 }
 
 // isEarly reports whether a write that p must follow has no outcome yet.
 func (b *batch) isEarly(p *pending) bool {
-	if !p.follows {
+	if len(p.after) == 0 {
 		return false
 	}
-	w := p.GetWrite()
-	for _, sequence := range w.GetAfter() {
-		if sequence >= w.GetAwaited() && !b.sequencer.replyCache.Settled(p.who, p.id.client, sequence) {
-			known, _ := b.sequencer.replyCache.Recall(p.who, w)
-			return !known.GetStale() && known.GetVersion() == 0 // A repeat needs only its answer.
+	settled := b.sequencer.replyCache.Settled(p.who, p.id.client)
+	for _, sequence := range p.after {
+		if sequence < p.awaited || settled.Has(sequence) {
+			continue
 		}
+		if q := b.taken[writeID{p.id.client, sequence}]; q != nil && q.who == p.who && q.settledIn == b.commit {
+			continue
+		}
+		known, _ := b.sequencer.replyCache.Recall(p.who, p.GetWrite())
+		return !known.GetStale() && known.GetVersion() == 0 // A repeat needs only its answer.
 	}
 	return false
 }

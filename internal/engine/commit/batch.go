@@ -1,10 +1,10 @@
 package commit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/planted"
@@ -26,6 +26,7 @@ type batch struct {
 	source     *loopSource
 	baseBlocks *blockstore.BaseBlocks
 	answers    []*pending
+	taken      map[writeID]*pending // This has the first attempt at each write that fill has been given.
 	// remembered is how many of the commit's outcomes are in the reply cache.
 	remembered int
 	// housekeeping says that the commit is worth making even if it answers nobody.
@@ -42,6 +43,7 @@ type batch struct {
 }
 
 func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *commitlog.Commit) (*batch, error) {
+	seq.remembering.Wait()
 	d := seq.cfg.Log.BlockStore
 	bounded, cancel := context.WithTimeout(ctx, 3*seq.cfg.StoreTimeout)
 	defer cancel()
@@ -100,14 +102,16 @@ func (b *batch) fill(requests []*pending) {
 	b.commit.Changes = slices.Grow(b.commit.Changes, len(requests))
 	b.commit.Outcomes = slices.Grow(b.commit.Outcomes, len(requests))
 	b.answers = slices.Grow(b.answers, len(requests))
-	jobs, others, repeats := sortOut(requests)
+	jobs, others, repeats := b.sortOut(requests)
 
 	scopes, growth := make([]namespace.Scope, len(jobs)), namespace.Totals{}
 	for i, j := range jobs {
 		scopes[i], growth = j.scope, growth.Plus(j.plan.Growth)
 	}
 	near := b.nearShare(jobs, growth)
-	results := make([]result, len(jobs))
+	b.sequencer.results = slices.Grow(b.sequencer.results[:0], len(jobs))
+	results := b.sequencer.results[:len(jobs)]
+	defer clear(results)
 	var left []*pending
 	for _, i := range b.draft.Tree.Spread(scopes, growth, b.baseBlocks, func(e *namespace.Editor, i int) bool {
 		if near[jobs[i].who] || near != nil && movesIntoShare(b.draft, &jobs[i].write, growth) {
@@ -118,10 +122,13 @@ func (b *batch) fill(requests []*pending) {
 	}) {
 		left = append(left, jobs[i].pending)
 	}
+	b.spending.settleTabs()
 
-	lift := b.draft.Tree.Limit(maxBatchWork) // Nobody is charged for this.
-	b.draft.Tree.Prepare(pathsOf(left), b.baseBlocks)
-	lift()
+	if b.draft.Tree.WorthSpreading(len(left)) {
+		lift := b.draft.Tree.Limit(maxBatchWork) // Nobody is charged for this.
+		b.draft.Tree.Prepare(pathsOf(left), b.baseBlocks)
+		lift()
+	}
 	for i, j := range jobs {
 		switch r := &results[i]; {
 		case !r.done:
@@ -129,9 +136,11 @@ func (b *batch) fill(requests []*pending) {
 		case r.obstacle != "":
 			j.obstacle = r.obstacle
 			b.wait(j.pending)
+		case r.err != nil:
+			b.recordRefusal(j.pending, r.err)
 		default:
-			_ = b.draft.Record(r.effect, j.who)
-			b.recordOutcome(j.pending, r.effect.Patched, r.described, r.err)
+			b.draft.Append(&r.effect)
+			b.recordOutcome(j.pending, r.outcome, r.described)
 		}
 	}
 	for _, p := range others {
@@ -144,7 +153,7 @@ func (b *batch) fill(requests []*pending) {
 }
 
 // remember brings the reply cache up to date. Within a batch only a repeat needs that,
-// so it is usually left until the commit is being sealed, and done beside that.
+// so it is usually left until the commit is being sealed, and done beside the loop.
 func (b *batch) remember() {
 	for _, outcome := range b.commit.Outcomes[b.remembered:] {
 		b.sequencer.replyCache.Record(b.commit, outcome)
@@ -156,9 +165,7 @@ func (b *batch) remember() {
 // seal ends the batch, and returns its commit's canonical form.
 func (b *batch) seal(sizeHint int) []byte {
 	b.commit.Trim()
-	var beside sync.WaitGroup
-	defer beside.Wait()
-	beside.Go(b.remember)
+	b.sequencer.remembering.Go(b.remember)
 	b.sequencer.Writes.Add(uint64(len(b.commit.Outcomes)))
 	canonical := b.commit.Seal(sizeHint)
 	b.draft.End()
@@ -172,21 +179,27 @@ type job struct {
 }
 
 // sortOut returns the jobs, in order of scope; the requests that must come one
-// by one after them; and further attempts at any of those.
-func sortOut(requests []*pending) (jobs []job, others, repeats []*pending) {
-	jobs, seen := make([]job, 0, len(requests)), make(map[writeID]struct{}, len(requests))
+// by one after them; and further attempts at any write that the batch has had.
+func (b *batch) sortOut(requests []*pending) (jobs []job, others, repeats []*pending) {
+	jobs = make([]job, 0, len(requests))
 	for _, p := range requests {
-		before := len(seen)
-		switch seen[p.id] = struct{}{}; {
-		case len(seen) == before:
+		if b.taken[p.id] != nil {
 			repeats = append(repeats, p)
-		case p.plan.OneStep:
+			continue
+		}
+		b.taken[p.id] = p
+		if p.plan.OneStep {
 			jobs = append(jobs, job{p.plan.Scope, p})
-		default:
+		} else {
 			others = append(others, p)
 		}
 	}
-	slices.SortFunc(jobs, func(a, b job) int { return a.scope.Compare(b.scope) })
+	slices.SortFunc(jobs, func(a, b job) int {
+		if order := a.scope.Compare(b.scope); order != 0 {
+			return order
+		}
+		return cmp.Compare(a.arrival, b.arrival)
+	})
 	return jobs, others, repeats
 }
 
@@ -196,6 +209,7 @@ type result struct {
 	obstacle  string // If it is set, the job waits for a later commit. That counts as done, so the rest of its branch goes on.
 	effect    namespace.Effect
 	described commitlog.Described
+	outcome   *api.Outcome // It is set if the job has succeeded.
 	err       error
 }
 
@@ -214,14 +228,16 @@ func (b *batch) attempt(e *namespace.Editor, p *pending, r *result) {
 	tx := transaction{write: &p.write, draft: b.draft, commit: b.commit, tree: e, beside: &r.effect}
 	_, r.err = tx.apply(meter{})
 	switch {
-	case errors.Is(r.err, errAlone) || errors.Is(r.err, block.ErrCold):
+	case errors.Is(r.err, errAlone):
+	case errors.Is(r.err, block.ErrCold) && p.held != nil: // Only the loop's own source has what was fetched for it.
 	case r.err != nil:
 		r.done = true
 	case r.effect.Type == 0 && p.GetWrite().GetDescribe(): // It has left no stamp, so it needs keepInPlace.
 	default:
 		r.done, r.described = true, p.describe(e)
+		r.outcome = b.success(p, r.effect.Patched, r.described)
 	}
-	b.spending.charge(p, cost{work: e.Work() - before, bytes: r.effect.Size() + len(r.described)})
+	b.spending.chargeTab(e.Worker(), p, cost{work: e.Work() - before, bytes: r.effect.Size() + len(r.described)})
 }
 
 // add tries a request now, unless it has to come last.
@@ -273,7 +289,16 @@ func (b *batch) try(p *pending) {
 		b.draft.Logged += len(described)
 	}
 	b.spending.charge(p, costOf(b.draft).since(before))
-	b.recordOutcome(p, patched, described, err)
+	if err != nil {
+		b.recordRefusal(p, err)
+		return
+	}
+	b.recordOutcome(p, b.success(p, patched, described), described)
+}
+
+// success returns the outcome of a write that has been applied.
+func (b *batch) success(_ *pending, patched *api.Patched, described commitlog.Described) *api.Outcome {
+	return described.AddTo(&api.Outcome{Version: b.commit.Number, Patched: patched})
 }
 
 // answerKnown answers a request that the reply cache keeps from being applied.
@@ -298,10 +323,11 @@ func (b *batch) answerKnown(p *pending, known *api.Outcome) {
 	}
 }
 
-// recordOutcome records what applying a request returned.
-func (b *batch) recordOutcome(p *pending, patched *api.Patched, described commitlog.Described, err error) {
+// recordRefusal deals with a request whose applying has failed. Some such are only set aside.
+func (b *batch) recordRefusal(p *pending, err error) {
 	if planted.On(planted.SkipRecheck) && p.outcome != nil && p.outcome.GetError() == nil && !errors.Is(err, block.ErrCold) {
-		err = nil // it passed on the tree of a swing that was lost
+		b.recordOutcome(p, b.success(p, nil, ""), "") // It passed on the tree of a swing that was lost.
+		return
 	}
 	if errors.Is(err, block.ErrCold) {
 		b.sequencer.park(b.ctx, p)
@@ -320,20 +346,25 @@ func (b *batch) recordOutcome(p *pending, patched *api.Patched, described commit
 		p.fail(refusal)
 		return
 	}
-	if refusal == nil {
-		b.notePatches(p, patched)
+	b.recordOutcome(p, &api.Outcome{Version: b.commit.Number, Error: refusal}, "")
+	if done := p.done; done != nil && planted.On(planted.RefuseEarly) {
+		p.done = nil
+		done(p.outcome)
 	}
-	outcome := commitlog.Outcome{
+}
+
+// recordOutcome puts the outcome of a request in the commit.
+func (b *batch) recordOutcome(p *pending, outcome *api.Outcome, described commitlog.Described) {
+	if outcome.GetPatched() != nil {
+		b.notePatches(p, outcome.GetPatched())
+	}
+	b.commit.Outcomes = append(b.commit.Outcomes, commitlog.Outcome{
 		Client: p.id.client, Sequence: p.id.sequence, Awaited: p.awaited, Who: p.who,
-		Refusal: refusal, Patched: patched, Described: described,
-	}
-	b.commit.Outcomes = append(b.commit.Outcomes, outcome)
-	p.outcome = described.AddTo(&api.Outcome{Version: b.commit.Number, Error: refusal, Patched: patched})
+		Refusal: outcome.GetError(), Patched: outcome.GetPatched(), Described: described,
+	})
+	p.outcome, p.settledIn = outcome, b.commit
 	p.tried, p.held = true, nil
 	b.answers = append(b.answers, p)
-	if refusal != nil && planted.On(planted.RefuseEarly) {
-		p.answer(p.outcome)
-	}
 }
 
 func pathsOf(requests []*pending) []string {

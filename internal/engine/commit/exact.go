@@ -98,6 +98,9 @@ func (b *batch) formerPlace(id string) *plan.Place {
 // notePatches is for a write that has been applied. A writer who gets no fingerprint knows by its base alone what it has
 // seen of its file. So if another's patch follows its own in this commit, its base must not be this version.
 func (b *batch) notePatches(p *pending, result *api.Patched) {
+	if len(b.lastPatch) == 0 && result.GetBaseContent() != 0 {
+		return
+	}
 	var last *api.Patch
 	for _, op := range p.GetWrite().GetOps() {
 		patch := op.GetPatch()

@@ -41,9 +41,10 @@ type pending struct {
 	obstacle   string             // This is the path that it last had to wait for.
 	passed     int                // So many batches have had no room left for its token.
 	closes     bool               // Nothing may follow it in its commit.
-	follows    bool               // It names writes that it must follow.
+	after      []uint64           // It must follow these writes of its client.
 	earlySince time.Time          // It has waited for them since then.
 	outcome    *api.Outcome       // to be given once its commit is published
+	settledIn  *commitlog.Commit  // This is the last commit that was given its outcome.
 	tried      bool               // some draft has had it
 	held       map[block.Hash]any // blocks fetched for it, which the cache might not keep
 
@@ -63,7 +64,7 @@ func newPending(req *Request, done func(*api.Outcome)) *pending {
 		write: newWrite(req), done: done, count: max(1, len(w.GetOps())),
 		id: writeID{commitlog.ClientID(w.GetClient()), w.GetSequence()}, awaited: w.GetAwaited(), who: req.GetWho(),
 	}
-	p.follows = len(w.GetAfter()) > 0
+	p.after = w.GetAfter()
 	p.size, p.closes = p.plan.Bytes(), p.plan.ClosesCommit()
 	for _, external := range req.GetExternals() {
 		p.size += 2 * len(external.GetEntry()) // it goes into the tree and the catalog

@@ -75,6 +75,7 @@ func (seq *sequencer) loadSegment(ctx context.Context, s *commitlog.Segment) *co
 
 // mergeReplies adds a segment to the reply cache, and wakes the requests that wait for one.
 func (seq *sequencer) mergeReplies(loaded *commitlog.LoadedSegment) {
+	seq.remembering.Wait()
 	seq.replyCache.Merge(loaded)
 	close(seq.repliesMerged)
 	seq.repliesMerged = make(chan struct{})

@@ -41,6 +41,9 @@ type sequencer struct {
 	lastSize   int
 	tasks      sync.WaitGroup
 	end        context.CancelCauseFunc
+
+	results     []result       // Each batch uses this room again.
+	remembering sync.WaitGroup // Until it is done, the reply cache is taking in the last commit.
 }
 
 func newSequencer(c *Committer, root commitlog.Root, head *commitlog.State, replyCache *commitlog.ReplyCache) *sequencer {
@@ -76,6 +79,7 @@ func (seq *sequencer) run(ctx context.Context, end context.CancelCauseFunc) {
 	end(seq.loop(ctx))
 	close(seq.flights)
 	seq.tasks.Wait()
+	seq.remembering.Wait()
 
 	// The next epoch learns from its reply cache which of these did land, and checks the others afresh.
 	seq.Rechecked.Add(uint64(len(unpublished)))

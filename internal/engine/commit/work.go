@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace"
@@ -114,30 +115,86 @@ func (m meter) bound(req *write, op *api.Op, do func() error) error {
 
 // spending is what the writes of one batch have cost. Those that are applied side by side share it.
 type spending struct {
+	anyExhausted atomic.Bool
+
 	mu      sync.Mutex
 	byToken map[string]cost
 	bytes   int
+
+	// Each worker keeps a tab for one token, and settles that when it has grown. So ordinary writes take no lock.
+	tabs [namespace.MaxWorkers]tab
 }
 
+// maxTab is the most bytes that a tab holds, so the bounds may be passed by that much for each worker.
+const maxTab = 16 << 10
+
+type tab struct {
+	who   string
+	bytes int
+	_     [104]byte // This keeps two tabs out of one line of the cache.
+}
+
+// charge is for a write that was applied by itself.
 func (s *spending) charge(p *pending, spent cost) {
+	s.add(p.who, cost{p.excessOf(spent.work), spent.bytes})
+}
+
+func (p *pending) excessOf(work int) int { return max(work-freeWork-freeWorkPerOp*p.count, 0) }
+
+// chargeTab is charge, for a worker. Call settleTabs once they are all done.
+func (s *spending) chargeTab(worker int, p *pending, spent cost) {
+	t := &s.tabs[worker]
+	if t.who != p.who {
+		s.settle(t, 0)
+		t.who = p.who
+	}
+	t.bytes += spent.bytes
+	if excess := p.excessOf(spent.work); excess > 0 || t.bytes > maxTab {
+		s.settle(t, excess)
+	}
+}
+
+func (s *spending) settle(t *tab, work int) {
+	if t.bytes > 0 || work > 0 {
+		s.add(t.who, cost{work, t.bytes})
+		t.bytes = 0
+	}
+}
+
+func (s *spending) settleTabs() {
+	for i := range s.tabs {
+		s.settle(&s.tabs[i], 0)
+	}
+}
+
+func (s *spending) add(who string, spent cost) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.byToken == nil {
 		s.byToken = map[string]cost{}
 	}
-	total := s.byToken[p.who]
-	total.work += max(spent.work-freeWork-freeWorkPerOp*p.count, 0)
+	total := s.byToken[who]
+	total.work += spent.work
 	total.bytes += spent.bytes
-	s.byToken[p.who] = total
+	s.byToken[who] = total
 	s.bytes += spent.bytes
+	if s.isOver(total) {
+		s.anyExhausted.Store(true)
+	}
+}
+
+func (s *spending) isOver(token cost) bool {
+	return token.work > maxBatchWork || token.bytes > maxTokenBytes || s.bytes > maxCommitBytes
 }
 
 // exhausted reports whether a token's further writes must wait for the next batch.
 func (s *spending) exhausted(who string) bool {
+	if !s.anyExhausted.Load() {
+		return false
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	total := s.byToken[who]
-	return total.work > maxBatchWork || total.bytes > maxTokenBytes || s.bytes > maxCommitBytes
+	return s.isOver(s.byToken[who])
 }
 
 // giveBackPostponed leaves writes for the next batch. A batch does not go by order of arrival, so later writes may

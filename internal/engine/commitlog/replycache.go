@@ -17,6 +17,7 @@ import (
 	"cmp"
 	"container/list"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -111,15 +112,34 @@ func (r *ReplyCache) Recall(who string, w *api.Write) (known *api.Outcome, certa
 	return nil, w.GetSince() >= r.unloadedUpTo
 }
 
-// Settled reports whether a write is known to have an outcome, or to be no longer awaited.
-func (r *ReplyCache) Settled(who string, client ClientID, sequence uint64) bool {
-	token := r.tokens[who]
-	if token == nil || token.clients[client] == nil {
-		return false
+// Settled is the writes of one client that are known to have an outcome, or to be no longer awaited.
+type Settled struct {
+	client *client
+	below  uint64 // It has all the sequences below this.
+}
+
+// Settled returns those of a client. The result is good until the cache changes.
+func (r *ReplyCache) Settled(who string, id ClientID) Settled {
+	var c *client
+	if token := r.tokens[who]; token != nil {
+		c = token.clients[id]
 	}
-	c := token.clients[client]
-	_, found := c.find(sequence)
-	return found || sequence < c.awaited
+	if c == nil {
+		return Settled{}
+	}
+	first, _ := c.find(c.awaited)
+	answers := c.answers[first:]
+	gap := sort.Search(len(answers), func(i int) bool { return answers[i].sequence != c.awaited+uint64(i) })
+	return Settled{c, c.awaited + uint64(gap)}
+}
+
+// Has reports whether the write with a sequence is one of them.
+func (s Settled) Has(sequence uint64) bool {
+	if sequence < s.below || s.client == nil {
+		return sequence < s.below
+	}
+	_, found := s.client.find(sequence)
+	return found
 }
 
 func (r *ReplyCache) floorOf(who string) uint64 {

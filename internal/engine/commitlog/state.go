@@ -158,9 +158,16 @@ func (d *Draft) Record(effect namespace.Effect, who string) error {
 	}
 	effect.Who = who
 	d.Logged += effect.Size()
-	d.commit.Changes = append(d.commit.Changes, effect.Change)
-	d.addToTrash(len(d.commit.Changes)-1, effect.Displaced)
+	d.Append(&effect)
 	return nil
+}
+
+// Append is Record, for an effect that has its Who and whose size the caller has counted.
+func (d *Draft) Append(effect *namespace.Effect) {
+	if effect.Type != 0 {
+		d.commit.Changes = append(d.commit.Changes, effect.Change)
+		d.addToTrash(len(d.commit.Changes)-1, effect.Displaced)
+	}
 }
 
 // addToTrash derives an item from a change. It is not logged, as its entry may not be written out yet.
