@@ -3,9 +3,8 @@ package namespace
 import (
 	"errors"
 	"slices"
-	"sync"
-	"sync/atomic"
 
+	"github.com/coppicefs/coppice/internal/base/parallel"
 	"github.com/coppicefs/coppice/internal/core/block"
 )
 
@@ -35,13 +34,13 @@ func (e *Editor) Spread(scopes []Scope, growth Totals, src block.Source, do func
 		subs[i].worker = i
 		subs[i].nodes.Copying = subs[i].chargeCopy
 	}
-	inParallel(len(d.small), subs, func(sub *Editor, next func() (int, bool)) {
-		for i, ok := next(); ok; i, ok = next() {
-			outcomes[i] = sub.workOn(&d.small[i], func(job int) bool {
-				done[job] = do(sub, job)
-				return done[job]
-			})
-		}
+	// The largest go first, so that the workers end together.
+	slices.SortStableFunc(d.small, func(a, b branch) int { return (b.end - b.first) - (a.end - a.first) })
+	parallel.Each(len(d.small), len(subs), func(worker, i int) {
+		outcomes[i] = subs[worker].workOn(&d.small[i], func(job int) bool {
+			done[job] = do(subs[worker], job)
+			return done[job]
+		})
 	})
 	for _, sub := range subs {
 		e.join(sub.meter)
@@ -130,22 +129,4 @@ func (e *Editor) Prepare(paths []string, src block.Source) (cold []string) {
 		}
 	}
 	return cold
-}
-
-// inParallel runs work with each of the editors, on a goroutine of its own. Between them they take each of n tasks once.
-func inParallel(n int, editors []*Editor, work func(e *Editor, next func() (int, bool))) {
-	if len(editors) == 0 {
-		return
-	}
-	var taken atomic.Int64
-	next := func() (int, bool) {
-		i := int(taken.Add(1)) - 1
-		return i, i < n
-	}
-	var wg sync.WaitGroup
-	for _, e := range editors[1:] {
-		wg.Go(func() { work(e, next) })
-	}
-	work(editors[0], next)
-	wg.Wait()
 }

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"sync"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/parallel"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/codec"
@@ -71,11 +73,49 @@ func (c *Commit) Seal(sizeHint int) []byte {
 	b = c.Checkpoint.append(b)
 
 	b = codec.AppendUint(b, uint64(len(c.Changes)))
-	last := new(namespace.Change)
-	for i := range c.Changes {
-		b = c.Changes[i].Append(appendAuthor(b, last, &c.Changes[i]))
-		last = &c.Changes[i]
+	if len(c.Changes) < largeCommit {
+		b = c.appendRest(c.appendChanges(b, 0, len(c.Changes)))
+	} else {
+		b = c.appendInParts(b)
 	}
+	c.Hash, c.Size = block.Sum(b), len(b)
+	return b
+}
+
+// sealParts holds the buffers of appendInParts.
+var sealParts = sync.Pool{New: func() any { return new([5][]byte) }}
+
+// appendInParts encodes the changes and all that follows them, on several cores. The next commit waits for this.
+func (c *Commit) appendInParts(b []byte) []byte {
+	parts, _ := sealParts.Get().(*[5][]byte)
+	defer sealParts.Put(parts)
+	last := len(parts) - 1
+	parallel.Each(len(parts), len(parts), func(_, i int) {
+		if i == last {
+			parts[i] = c.appendRest(parts[i][:0])
+		} else {
+			parts[i] = c.appendChanges(parts[i][:0], i*len(c.Changes)/last, (i+1)*len(c.Changes)/last)
+		}
+	})
+	for _, part := range parts {
+		b = append(b, part...)
+	}
+	return b
+}
+
+func (c *Commit) appendChanges(b []byte, first, end int) []byte {
+	last := new(namespace.Change)
+	for i := first; i < end; i++ {
+		if i > 0 {
+			last = &c.Changes[i-1]
+		}
+		b = c.Changes[i].Append(appendAuthor(b, last, &c.Changes[i]))
+	}
+	return b
+}
+
+// appendRest encodes all that follows the changes.
+func (c *Commit) appendRest(b []byte) []byte {
 	b = codec.AppendUint(b, uint64(len(c.Rows)))
 	for i := range c.Rows {
 		b = c.Rows[i].Append(b)
@@ -95,7 +135,6 @@ func (c *Commit) Seal(sizeHint int) []byte {
 		b = appendWho(b, &who, c.Outcomes[i].Who)
 		b = c.Outcomes[i].append(b)
 	}
-	c.Hash, c.Size = block.Sum(b), len(b)
 	return b
 }
 
