@@ -26,6 +26,7 @@ type Plan struct {
 
 	// OneStep says that the write is guards and then one change to the tree alone, on a short path. Most are.
 	// Those fail before they change anything, so they need no undo and can be applied side by side.
+	// If the write has bases, only Bind sets these three.
 	OneStep bool
 	Scope   namespace.Scope  // All that a one-step write reads or changes is here.
 	Growth  namespace.Totals // This is the most that it adds.
@@ -38,16 +39,24 @@ func Of(ops []*api.Op) Plan {
 		p.Steps[i] = StepOf(op)
 		p.Traits |= p.Steps[i].Traits
 	}
-	if len(ops) == 0 {
-		return p
+	if !p.Traits.Has(Based) {
+		p.findScope()
 	}
-	last := &p.Steps[len(ops)-1]
+	return p
+}
+
+// findScope sets OneStep and what goes with it. The paths must be full ones.
+func (p *Plan) findScope() {
+	if len(p.Steps) == 0 {
+		return
+	}
+	last := &p.Steps[len(p.Steps)-1]
 	if !last.Traits.Has(Simple) || deep(last.At.Path) || deep(last.To.Path) {
-		return p
+		return
 	}
-	for _, op := range ops[:len(ops)-1] {
-		if op.GetGuard() == nil {
-			return p
+	for i := range len(p.Steps) - 1 {
+		if p.Steps[i].Op.GetGuard() == nil {
+			return
 		}
 	}
 	p.OneStep, p.Scope, p.Growth = true, namespace.ScopeOf(last.At.Path), namespace.Growth(last.Op)
@@ -56,7 +65,6 @@ func Of(ops []*api.Op) Plan {
 			p.Scope = p.Scope.With(place.Path)
 		}
 	}
-	return p
 }
 
 func deep(path string) bool { return len(path) > 2*shortPath && strings.Count(path, "/") > shortPath }
@@ -104,14 +112,36 @@ func (p *Plan) Bytes() int {
 	return size
 }
 
-// Bind changes op so that each path that has a base is a full one, and the base has the path that locate gives for it.
-// The bases stay, so that their ids can be checked there. An operation must be bound only once.
-func Bind(op *api.Op, locate func(*api.Ref) string) {
-	step := StepOf(op)
-	for place := range step.Places() {
-		if base := place.Base; base != nil {
-			base.Path = locate(base)
-			*place.field = api.Beneath(base.GetPath(), place.Path)
+// Bind changes the operations so that each path that has a base is a full one.
+// The bases stay, so that their ids can be checked. A plan must be unbound before it is bound again.
+func (p *Plan) Bind() {
+	for i := range p.Steps {
+		p.Steps[i].bind()
+	}
+	p.findScope()
+}
+
+// Unbind gives the operations back the paths that they had before Bind. The plan itself keeps the full ones.
+func (p *Plan) Unbind() {
+	for i := range p.Steps {
+		p.Steps[i].unbind()
+	}
+}
+
+func (s *Step) bind() {
+	for place := range s.Places() {
+		if place.Base != nil {
+			place.sent = place.Path
+			place.Path = api.Beneath(place.Base.GetPath(), place.sent)
+			*place.field = place.Path
+		}
+	}
+}
+
+func (s *Step) unbind() {
+	for place := range s.Places() {
+		if place.Base != nil {
+			*place.field = place.sent
 		}
 	}
 }
@@ -137,10 +167,7 @@ func CheckBound(op *api.Op, check func(*api.Op) error) error {
 			return err
 		}
 	}
-	Bind(op, (*api.Ref).GetPath)
-	err := check(op)
-	for place := range step.Places() {
-		*place.field = place.Path
-	}
-	return err
+	step.bind()
+	defer step.unbind()
+	return check(op)
 }

@@ -21,6 +21,7 @@ type Place struct {
 	Path  string
 	Base  *api.Ref
 	field *string // This is where the operation has the path.
+	sent  string  // This is what it had there before it was bound.
 	Use   Use
 	// It needs one of the first rights at the path, and one of the second on its directory, unless there are none.
 	// The right to delete what it replaces is apart, since a write without that may still find nothing there.

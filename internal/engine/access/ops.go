@@ -2,6 +2,7 @@ package access
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/plan"
@@ -20,6 +21,21 @@ func Authorize(token *api.Token, p plan.Plan) (spared []string, denial *api.Erro
 	return spared, nil
 }
 
+// Unrestricted reports whether Authorize is sure to leave the operations of a plan as they are.
+func Unrestricted(token *api.Token, p *plan.Plan) bool {
+	if token == nil {
+		return true
+	}
+	r := rights{token}
+	for place := range p.Places() {
+		dir := place.Path[:max(1, strings.LastIndexByte(place.Path, '/'))]
+		if place.Path == "/" || !r.has(read, place.Path) || !r.has(write, place.Path) || !r.has(remove, dir) {
+			return false
+		}
+	}
+	return true
+}
+
 // whereFound takes the path out of a denial, since the caller must not learn where an entry has been moved to.
 func whereFound(denial *api.Error) *api.Error {
 	if denial != nil {
@@ -29,7 +45,7 @@ func whereFound(denial *api.Error) *api.Error {
 }
 
 // authorize checks a step, which must have passed commit.Check, and takes from its operation what the token may
-// not ask for. If that is to replace something, it adds the path to spared.
+// not ask for. If that is to replace something, it adds the path to spared. See Unrestricted too.
 func (r rights) authorize(s *plan.Step, spared *[]string) *api.Error {
 	if denial := r.step(s); denial != nil {
 		return denial

@@ -148,6 +148,7 @@ func New(cfg Config) *Committer {
 func (c *Committer) Accepting() bool { return c.queue.open.Load() }
 
 // Submit queues a request that has passed Check. Done is called exactly once, and must not wait.
+// Until then the request is the committer's, which may change it meanwhile.
 func (c *Committer) Submit(req *Request, done func(*api.Outcome)) {
 	if req.ForLeases() {
 		c.submitToLeases(req, done)

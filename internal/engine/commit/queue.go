@@ -75,6 +75,7 @@ func newPending(req *Request, done func(*api.Outcome)) *pending {
 func (p *pending) answer(outcome *api.Outcome) {
 	if done := p.done; done != nil {
 		p.done = nil
+		p.unbind()
 		done(outcome)
 	}
 }

@@ -3,12 +3,14 @@ package commit
 // A path of a write may start from a Ref. The server that received the write has followed each Ref up to its own
 // version, so the committer has only the last few commits' moves to follow, and never reads the history.
 //
-// It binds the write: it makes a copy that has full paths, and checks the sender's rights at those. All else sees
-// only that copy, which is made again whenever a base is not where the copy has it.
+// It binds the write: it gives it full paths, and checks the sender's rights at those. All else sees only the bound
+// write, which is bound afresh whenever a base is not where it has it. Nearly all are bound in place, and unbound
+// before they are answered. A copy is bound if more than that would have to be undone.
 //
 // Invariant: an operation is applied only if each of its bases gives its id, in the tree as it is at that moment.
 
 import (
+	"bytes"
 	"errors"
 	"path"
 
@@ -34,43 +36,58 @@ type write struct {
 	plan plan.Plan
 
 	// These are set only if it has bases.
-	sent    *Request   // This has the paths as they were sent.
+	sent    *Request   // This is the request as it was sent, once it has been unbound.
 	refusal *api.Error // It may not be applied at these paths.
 	spared  []string   // See access.Authorize.
 }
 
 func newWrite(req *Request) write {
-	w := write{Request: req, plan: planOf(req)}
+	w := write{Request: req, plan: plan.Of(req.GetWrite().GetOps())}
 	if w.plan.Traits.Has(plan.Based) {
-		return bind(req, (*api.Ref).GetPath)
+		w.sent = req
+		w.plan.Bind()
+		if !access.Unrestricted(req.GetRights(), &w.plan) {
+			return w.boundAt((*api.Ref).GetPath)
+		}
+		w.authorize()
 	}
+	w.plan.OneStep = w.plan.OneStep && req.GetAmendment() == nil
 	return w
 }
 
-func planOf(req *Request) plan.Plan {
-	p := plan.Of(req.GetWrite().GetOps())
-	if req.GetAmendment() != nil {
-		p.OneStep = false
+// unbind leaves the request as it was sent. After that, w cannot be applied.
+func (w *write) unbind() {
+	if w.sent == w.Request {
+		w.plan.Unbind()
 	}
-	return p
 }
 
-// bind returns a request as a write whose bases are where locate says.
-func bind(sent *Request, locate func(*api.Ref) string) write {
-	w := write{Request: proto.CloneOf(sent), sent: sent}
-	ops := w.GetWrite().GetOps()
-	for _, op := range ops {
-		plan.Bind(op, locate)
-	}
-	w.spared, w.refusal = access.Authorize(w.GetRights(), plan.Of(ops))
-	for _, op := range ops {
-		if err := checkOp(op); err != nil && w.refusal == nil {
-			w.refusal = blame(op, err)
+// boundAt returns a write in place of w, whose bases are where locate says.
+func (w *write) boundAt(locate func(*api.Ref) string) write {
+	w.unbind()
+	bound := write{Request: proto.CloneOf(w.sent), sent: w.sent}
+	ops := bound.GetWrite().GetOps()
+	bound.plan = plan.Of(ops)
+	for place := range bound.plan.Places() {
+		if place.Base != nil {
+			place.Base.Path = locate(place.Base)
 		}
 	}
-	w.plan = planOf(w.Request) // Authorize may have restricted the operations.
-	return w
+	bound.plan.Bind()
+	bound.authorize()
+	for _, op := range ops {
+		if err := checkOp(op); err != nil && bound.refusal == nil {
+			bound.refusal = blame(op, err)
+		}
+	}
+	bound.plan.Unbind()
+	bound.plan = plan.Of(ops) // Authorize may have restricted the operations.
+	bound.plan.Bind()
+	bound.plan.OneStep = bound.plan.OneStep && bound.GetAmendment() == nil
+	return bound
 }
+
+func (w *write) authorize() { w.spared, w.refusal = access.Authorize(w.GetRights(), w.plan) }
 
 // checkBases fails as STALE unless each base of these steps is where they have it.
 // A step for which excused returns true is left out; it may be nil.
@@ -81,7 +98,7 @@ func checkBases(e *namespace.Editor, steps []plan.Step, excused func(*plan.Step)
 			continue
 		}
 		for place := range steps[i].Places() {
-			if place.Base == nil || proto.Equal(place.Base, last) {
+			if place.Base == nil || isSameBase(place.Base, last) {
 				continue
 			}
 			last = place.Base
@@ -95,6 +112,10 @@ func checkBases(e *namespace.Editor, steps []plan.Step, excused func(*plan.Step)
 		}
 	}
 	return nil
+}
+
+func isSameBase(a, b *api.Ref) bool {
+	return a.GetPath() == b.GetPath() && bytes.Equal(a.GetId(), b.GetId())
 }
 
 // checkBinding fails unless w may be applied as it is bound.
@@ -136,7 +157,7 @@ func (b *batch) rebind(p *pending) (failure *api.Error) {
 		there, err := tree.Holds(path, namespace.ID(ref.GetId()))
 		return there || err != nil
 	}
-	p.write = bind(p.sent, func(ref *api.Ref) string {
+	p.write = p.boundAt(func(ref *api.Ref) string {
 		path, known := seq.moves.Follow(ref.GetPath(), ref.GetVersion(), b.commit.Number, &budget)
 		if known && mayHold(path, ref) {
 			return path
