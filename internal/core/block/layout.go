@@ -6,6 +6,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"github.com/coppicefs/coppice/internal/core/codec"
 )
 
 // Layout is a tree's id, and names the tree's objects in the bucket:
@@ -120,7 +122,9 @@ type WriteLease struct {
 	Nonce  uint64
 }
 
-func (t WriteLease) String() string { return fmt.Sprintf("%016x-%016x", t.Number, t.Nonce) }
+func (t WriteLease) String() string {
+	return codec.Freeze(codec.AppendHex(append(codec.AppendHex(make([]byte, 0, 33), t.Number), '-'), t.Nonce))
+}
 
 // ParseWriteLease is the inverse of String.
 func ParseWriteLease(s string) (t WriteLease, ok bool) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/codec"
 )
 
 // The tables, and what each is keyed by.
@@ -76,7 +77,9 @@ const BucketFullKey = "bucket-full"
 const CollectorKey = "collector"
 
 // Ascending is a key that sorts as its number does.
-func Ascending(number uint64) string { return fmt.Sprintf("%016x", number) }
+func Ascending(number uint64) string {
+	return codec.Freeze(codec.AppendHex(make([]byte, 0, 16), number))
+}
 
 // Descending is a key that sorts newest first, so that First finds the newest row at or before a number.
 func Descending(number uint64) string { return Ascending(^number) }

@@ -7,6 +7,7 @@ package codec
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"strings"
 	"unsafe"
@@ -23,6 +24,11 @@ func AppendUint(b []byte, v uint64) []byte { return binary.AppendUvarint(b, v) }
 
 // AppendFixed appends eight bytes, which suits random and very large values.
 func AppendFixed(b []byte, v uint64) []byte { return binary.BigEndian.AppendUint64(b, v) }
+
+// AppendHex appends v as 16 hexadecimal digits.
+func AppendHex(b []byte, v uint64) []byte {
+	return hex.AppendEncode(b, AppendFixed(make([]byte, 0, 8), v))
+}
 
 // AppendString appends s after its length.
 func AppendString(b []byte, s string) []byte { return append(AppendUint(b, uint64(len(s))), s...) }

@@ -62,9 +62,23 @@ func (r Reader) Content(file *Entry) (extent.Tree, error) {
 	return r.ExtentReader().Build([]extent.Extent{{Kind: extent.Inline, Size: file.Size, Data: data}}), nil
 }
 
+// onlyData returns the bytes that some edits write, if all they do is write a small file's worth at the start.
+func onlyData(edits []extent.Edit) (string, bool) {
+	if len(edits) != 1 || edits[0].Offset != 0 || len(edits[0].Extents) != 1 {
+		return "", false
+	}
+	x := &edits[0].Extents[0]
+	return x.Data, x.Kind == extent.Inline && x.Size <= api.MaxInline
+}
+
 // edit applies edits to a file that is not yet shared. It reports whether any of the file's bytes were lost.
 func (r Reader) edit(file *Entry, edits []extent.Edit) (lost bool, err error) {
 	if len(edits) == 0 {
+		return false, nil
+	}
+	if data, ok := onlyData(edits); ok && file.Size == 0 { // Most files are written once, and are small.
+		file.setExtents(extent.Tree{Size: uint64(len(data))})
+		file.Form, file.Data = Small, data
 		return false, nil
 	}
 	t, err := r.Content(file)

@@ -72,6 +72,7 @@ type Editor struct {
 	// An Editor that Spread hands out starts from top, a stand-in for the directory that skip bytes of every path lead to.
 	top    *Entry
 	above  []*Entry // These lead from the root to that directory, and end with it.
+	seed   ID       // This is that directory's, or zero until it is needed.
 	skip   int
 	parent *Editor
 	worker int

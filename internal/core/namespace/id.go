@@ -120,13 +120,13 @@ func (r Reader) Identify(root *Entry, path string) (Found, error) {
 }
 
 func (r Reader) identify(root *Entry, path string, memo *idMemo) (Found, error) {
-	top := Found{Entry: root, PathAttached: root.Attached, ID: RootID, Seed: memo.id(root, ID{}, "")}
+	top := Found{Entry: root, PathAttached: root.Attached, ID: RootID, Seed: memo.id(0, root, ID{}, "")}
 	return r.descend(top, path, 1, memo)
 }
 
-// idMemo has some ids that an Editor has derived, with all that they depend on. A write needs those above its path
-// several times, and the next one in a batch shares most of them.
-type idMemo [64]struct {
+// idMemo has the last id that an Editor has derived at each depth, with all that it depends on. A write needs those
+// above its path several times, and the next one in a batch shares most of them.
+type idMemo [32]struct {
 	from derivation
 	id   ID
 }
@@ -139,11 +139,11 @@ type derivation struct {
 }
 
 // id is Entry.ID. The memo may be nil.
-func (m *idMemo) id(e *Entry, parent ID, name string) ID {
+func (m *idMemo) id(depth int, e *Entry, parent ID, name string) ID {
 	if m == nil {
 		return e.ID(parent, name)
 	}
-	slot, from := &m[int(parent[0])%len(m)], derivation{parent, name, e.Attached, e.ident}
+	slot, from := &m[depth%len(m)], derivation{parent, name, e.Attached, e.ident}
 	if slot.from != from {
 		slot.from, slot.id = from, e.ID(parent, name)
 	}
@@ -156,7 +156,7 @@ func (e *Editor) Identify(path string) (Found, error) {
 	if e.top == nil {
 		return e.reader().identify(e.root, path, &e.memo)
 	}
-	return e.reader().descend(Found{Entry: e.top, Seed: e.memo.seedOf(path, e.above)}, path, e.skip, &e.memo)
+	return e.reader().descend(Found{Entry: e.top, Seed: e.topSeed(path)}, path, e.skip, &e.memo)
 }
 
 // IDAt returns the id of the entry at path. It also takes the paths above a job's scope, which Identify does not.
@@ -166,7 +166,7 @@ func (e *Editor) IDAt(path string) (ID, error) {
 	}
 	e.work += hashWork * strings.Count(path, "/")
 	if e.top != nil && len(path) < e.skip {
-		return e.memo.seedOf(path, e.above[:strings.Count(path, "/")+1]), nil
+		return e.memo.seedOf(ID{}, 0, path, e.above[:strings.Count(path, "/")+1]), nil
 	}
 	found, err := e.Identify(path)
 	return found.ID, err
@@ -191,24 +191,31 @@ func unlessAbsent(err error) error {
 	return err
 }
 
-// seedOf returns the Seed of the last of some directories, which are those along path from the root on.
-func (m *idMemo) seedOf(path string, stretches ...[]*Entry) (id ID) {
-	for _, dirs := range stretches {
-		for _, dir := range dirs {
-			var name string
-			name, path, _ = strings.Cut(path, "/")
-			id = m.id(dir, id, name)
-		}
+// seedOf returns the Seed of the last of some directories, whose names path starts with.
+// The first is at that depth, in a directory with that Seed.
+func (m *idMemo) seedOf(seed ID, depth int, path string, dirs []*Entry) ID {
+	for i, dir := range dirs {
+		var name string
+		name, path, _ = strings.Cut(path, "/")
+		seed = m.id(depth+i, dir, seed, name)
 	}
-	return id
+	return seed
+}
+
+// topSeed returns the Seed of the directory that top stands in for, which path leads through.
+func (e *Editor) topSeed(path string) ID {
+	if e.seed == (ID{}) {
+		e.seed = e.memo.seedOf(ID{}, 0, path, e.above)
+	}
+	return e.seed
 }
 
 // parentSeed returns the Seed of the directory that holds p.
 func (e *Editor) parentSeed(p place) ID {
 	if e.top != nil {
-		return e.memo.seedOf(p.path, e.above, p.dirs[1:])
+		return e.memo.seedOf(e.topSeed(p.path), len(e.above), p.path[e.skip:], p.dirs[1:])
 	}
-	return e.memo.seedOf(p.path, p.dirs)
+	return e.memo.seedOf(ID{}, 0, p.path, p.dirs)
 }
 
 // retire notes that the entry at p, if any, is leaving it. If it came in this version, the next entry to come there

@@ -48,7 +48,7 @@ func (r Reader) Lookup(root *Entry, path string) (Found, error) {
 
 // descend follows path from a directory that its first skip bytes lead to. It derives ids if that has a Seed.
 func (r Reader) descend(found Found, path string, skip int, memo *idMemo) (Found, error) {
-	for rest := path[skip:]; rest != ""; {
+	for rest, depth := path[skip:], strings.Count(path[:skip], "/"); rest != ""; depth++ {
 		if !found.IsDir() {
 			return Found{}, notDirectory(path, rest)
 		}
@@ -65,7 +65,7 @@ func (r Reader) descend(found Found, path string, skip int, memo *idMemo) (Found
 		found.PathAttached = max(found.PathAttached, e.Attached)
 		found.PathMoved = max(found.PathMoved, e.Moved)
 		if found.Seed != (ID{}) {
-			found.ID = memo.id(e, found.Seed, name)
+			found.ID = memo.id(depth, e, found.Seed, name)
 			found.Seed = found.ID
 		}
 	}

@@ -83,7 +83,7 @@ type outcome struct {
 // workOn does the jobs of b. Other branches may be in the same directory, so it works on a stand-in for that.
 func (e *Editor) workOn(b *branch, do func(job int) bool) outcome {
 	dir := b.dir()
-	e.skip, e.above = b.skip, b.dirs
+	e.skip, e.above, e.seed = b.skip, b.dirs, ID{}
 	*e.top = Entry{
 		Size: dir.Size, Files: dir.Files, Dirs: dir.Dirs, Open: dir.Open, Mtime: -1,
 		Mode: dir.Mode, Extra: dir.Extra, Children: *b.part,

@@ -56,8 +56,11 @@ func (tx transaction) patchIn(
 		return e.Patch(op, copied)
 	}
 	rows := tx.draft.Catalog()
-	if err := claims.CheckSave(rows, op.GetSave(), tx.GetWho()); err != nil {
-		return namespace.Effect{}, err
+	fenced := namespace.WriteLeaseOf(tx.GetWrite().GetFence().GetLease()) // This is known to be the sender's.
+	if namespace.WriteLeaseOf(op.GetSave().GetLease()) != fenced {
+		if err := claims.CheckSave(rows, op.GetSave(), tx.GetWho()); err != nil {
+			return namespace.Effect{}, err
+		}
 	}
 	return e.Save(op, copied, claims.Liveness(rows))
 }
