@@ -347,9 +347,8 @@ func (b *batch) recordRefusal(p *pending, err error) {
 		return
 	}
 	b.recordOutcome(p, &api.Outcome{Version: b.commit.Number, Error: refusal}, "")
-	if done := p.done; done != nil && planted.On(planted.RefuseEarly) {
-		p.done = nil
-		done(p.outcome)
+	if planted.On(planted.RefuseEarly) {
+		p.answer(p.outcome)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/engine/leases"
@@ -75,7 +76,9 @@ func newPending(req *Request, done func(*api.Outcome)) *pending {
 func (p *pending) answer(outcome *api.Outcome) {
 	if done := p.done; done != nil {
 		p.done = nil
-		p.unbind()
+		if !planted.On(planted.AnswerBeforeSwing) && !planted.On(planted.RefuseEarly) { // Those may apply it again.
+			p.unbind()
+		}
 		done(outcome)
 	}
 }

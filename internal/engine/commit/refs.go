@@ -75,11 +75,6 @@ func (w *write) boundAt(locate func(*api.Ref) string) write {
 	}
 	bound.plan.Bind()
 	bound.authorize()
-	for _, op := range ops {
-		if err := checkOp(op); err != nil && bound.refusal == nil {
-			bound.refusal = blame(op, err)
-		}
-	}
 	bound.plan.Unbind()
 	bound.plan = plan.Of(ops) // Authorize may have restricted the operations.
 	bound.plan.Bind()
@@ -87,7 +82,15 @@ func (w *write) boundAt(locate func(*api.Ref) string) write {
 	return bound
 }
 
-func (w *write) authorize() { w.spared, w.refusal = access.Authorize(w.GetRights(), w.plan) }
+// authorize checks w at the paths that it has been bound to.
+func (w *write) authorize() {
+	w.spared, w.refusal = access.Authorize(w.GetRights(), w.plan)
+	for _, op := range w.GetWrite().GetOps() {
+		if err := checkOp(op); err != nil && w.refusal == nil {
+			w.refusal = blame(op, err)
+		}
+	}
+}
 
 // checkBases fails as STALE unless each base of these steps is where they have it.
 // A step for which excused returns true is left out; it may be nil.
