@@ -44,8 +44,11 @@ type Write struct {
 	Describe bool    `protobuf:"varint,11,opt,name=describe" json:"describe,omitempty"` // fill in Outcome.entry and Outcome.path
 	// Lower sequences of this client, up to MaxAfter. The write is applied only once each has been applied or refused,
 	// or is no longer awaited. If one of them does not arrive within a second, the answer is UNAVAILABLE.
-	After         []uint64   `protobuf:"varint,8,rep,packed,name=after" json:"after,omitempty"`
-	ReadLease     *ReadLease `protobuf:"bytes,9,opt,name=read_lease,json=readLease" json:"read_lease,omitempty"`
+	After     []uint64   `protobuf:"varint,8,rep,packed,name=after" json:"after,omitempty"`
+	ReadLease *ReadLease `protobuf:"bytes,9,opt,name=read_lease,json=readLease" json:"read_lease,omitempty"`
+	// A refusal need not be recorded, so the writes that follow this one go on waiting. It is then no outcome, and an
+	// earlier attempt may still be applied. This is for operations that can be repeated, and that are sent apart next.
+	Tentative     bool `protobuf:"varint,15,opt,name=tentative" json:"tentative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +151,13 @@ func (x *Write) GetReadLease() *ReadLease {
 		return x.ReadLease
 	}
 	return nil
+}
+
+func (x *Write) GetTentative() bool {
+	if x != nil {
+		return x.Tentative
+	}
+	return false
 }
 
 type Outcome struct {
@@ -2444,7 +2454,7 @@ var File_api_write_proto protoreflect.FileDescriptor
 
 const file_api_write_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x10api/opened.proto\x1a\x14api/readleases.proto\x1a\x0fapi/tasks.proto\x1a\x0fapi/types.proto\x1a\x11api/writers.proto\"\xc4\x02\n" +
+	"\x0fapi/write.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x10api/opened.proto\x1a\x14api/readleases.proto\x1a\x0fapi/tasks.proto\x1a\x0fapi/types.proto\x1a\x11api/writers.proto\"\xe2\x02\n" +
 	"\x05Write\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x18\n" +
@@ -2457,7 +2467,8 @@ const file_api_write_proto_rawDesc = "" +
 	"\bdescribe\x18\v \x01(\bR\bdescribe\x12\x14\n" +
 	"\x05after\x18\b \x03(\x04R\x05after\x121\n" +
 	"\n" +
-	"read_lease\x18\t \x01(\v2\x12.coppice.ReadLeaseR\treadLeaseJ\x04\b\a\x10\b\"\xab\x02\n" +
+	"read_lease\x18\t \x01(\v2\x12.coppice.ReadLeaseR\treadLease\x12\x1c\n" +
+	"\ttentative\x18\x0f \x01(\bR\ttentativeJ\x04\b\a\x10\b\"\xab\x02\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12\x14\n" +

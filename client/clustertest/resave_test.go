@@ -80,7 +80,7 @@ func TestWhereKeptChangesGo(t *testing.T) {
 		var err error
 		notebook := write.Notebook{Dir: spool}
 		if change == "note" {
-			_, err = notebook.Note(ctx, h)
+			err = notebook.NewNotes().Add(h)
 		} else {
 			kept, err = h.Keep(spool, o)
 		}

@@ -342,7 +342,7 @@ func (b *batch) recordRefusal(p *pending, err error) {
 		return
 	}
 	refusal := access.Explain(p.who, p.spared, api.AsError(err))
-	if refusal.GetCode().Transient() {
+	if refusal.GetCode().Transient() || (refusal != nil && p.GetWrite().GetTentative()) {
 		p.fail(refusal)
 		return
 	}

@@ -29,7 +29,7 @@
 //   - A close that has only appended to a file that was not empty puts no name on, so a shared log stays readable.
 //   - A close that leaves the name on succeeds only if the writer is live, so that servers will ask about it.
 //   - Only the RELEASE of the last writing descriptor takes the name off (release.go). No program waits for that,
-//     so it goes on through any outage, whatever the timeout.
+//     so it goes on through any outage, whatever the timeout. Files that are closed together share a write (finish.go).
 //
 // The time between the last close and that commit is hidden in three ways. This mount's later writes are ordered
 // after it. A server that meets the name asks this mount, which answers once it has read and carried out every

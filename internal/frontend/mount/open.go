@@ -182,10 +182,14 @@ func (f *fileSystem) addWriter(ctx context.Context, n *node, h *handle) error {
 	if err := f.permitClone(ctx, n); err != nil {
 		return err
 	}
+	if f.table.stateOf(n).file == nil {
+		f.seeFinished(ctx, n)
+	}
 	for !f.joinWriters(n, h) {
 		if err := f.awaitCloses(ctx, n.id); err != nil {
 			return err
 		}
+		f.seeFinished(ctx, n)
 	}
 	return nil
 }

@@ -45,7 +45,6 @@ type openFile struct {
 	failure   error              // This is why it is in the state failed.
 	unkept    *write.SaveOptions // It is set while the spool refuses to keep that save.
 	manual    bool               // Its failed save is left for coppice resave.
-	queued    func()             // It is called once later writes are sure to come after its finish.
 }
 
 func (file *openFile) nameless() bool {

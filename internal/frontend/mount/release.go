@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -123,6 +122,28 @@ type closing struct {
 	endless atomic.Bool
 }
 
+// beginClosing runs under the table's mutex.
+func (t *table) beginClosing(c *closing) {
+	c.queued, c.done = make(chan struct{}), make(chan struct{})
+	t.closing[c] = true
+	t.unqueued = append(t.unqueued, c)
+}
+
+// markQueued may be called again.
+func (t *table) markQueued(c *closing) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if i := slices.Index(t.unqueued, c); i >= 0 {
+		t.unqueued = slices.Delete(t.unqueued, i, i+1)
+		close(c.queued)
+	}
+}
+
+func (t *table) endClosing(c *closing) {
+	t.locked(func() { delete(t.closing, c) })
+	close(c.done)
+}
+
 // released is RELEASE. The reader of the device calls it before it reads any later request, so it must not wait.
 func (f *fileSystem) released(_, number uint64) {
 	t := f.table
@@ -152,24 +173,25 @@ func (f *fileSystem) released(_, number uint64) {
 	if file == nil && len(owners) == 0 {
 		return
 	}
-	c := &closing{ids: []entryID{n.id}, queued: make(chan struct{}), done: make(chan struct{})}
+	if h.file != nil && file != nil && len(owners) == 0 && f.joinGroup(file) {
+		return
+	}
+	c := &closing{ids: []entryID{n.id}}
 	if file != nil {
 		file.closing = c
 		for _, clone := range file.clones {
 			c.ids = append(c.ids, entryID(clone.Id))
 		}
 	}
-	t.closing[c] = true
+	t.beginClosing(c)
 	go f.carryOut(c, h, file, owners)
 }
 
 // carryOut finishes the file, unless that is nil, and then ends the locks. So the next holder finds it whole.
 func (f *fileSystem) carryOut(c *closing, h *handle, file *openFile, owners []*owner) {
-	queued := sync.OnceFunc(func() { close(c.queued) })
 	if file != nil {
 		file.mu.mustLock()
 		if h.file != nil {
-			file.queued = queued
 			ctx := f.ctx
 			if !file.bytes.Dirty() {
 				ctx = f.endless(c)
@@ -179,10 +201,9 @@ func (f *fileSystem) carryOut(c *closing, h *handle, file *openFile, owners []*o
 		f.letGo(file)
 		file.mu.unlock()
 	}
-	queued()
+	f.table.markQueued(c)
 	f.unlockAtRelease(f.endless(c), h.node, owners)
-	f.table.locked(func() { delete(f.table.closing, c) })
-	close(c.done)
+	f.table.endClosing(c)
 }
 
 func (f *fileSystem) endless(c *closing) context.Context {
@@ -206,22 +227,21 @@ func (f *fileSystem) outwait(ctx context.Context, wait func(context.Context) err
 }
 
 // finish saves any rest, and takes the writer's name off. It runs under the file's mu.
-func (f *fileSystem) finish(ctx context.Context, file *openFile) error {
+// Queued is as in write.SaveOptions.
+func (f *fileSystem) finish(ctx context.Context, file *openFile, queued func()) error {
 	if file.unsaved == nil && !file.announced && !file.bytes.Saves() {
 		return nil
 	}
 	if file.state == clean && file.announced && !file.bytes.Unsaved() {
 		file.bytes.FoundAt(f.refOf(file.first))
-		if erase, err := f.keeper.notebook.Note(ctx, file.bytes); err == nil {
-			defer erase()
-		} else {
-			f.Logger.Warn("the spool has no record that a file is closed", "path", f.pathOf(file.first), "error", err)
-		}
+		notes := f.keeper.notebook.NewNotes()
+		defer notes.Erase()
+		f.note(notes, file)
 	}
 	if file.state == clean || file.state == trashed {
 		f.finishClones(ctx, file)
 	}
-	o := write.SaveOptions{Stage: api.Save_FINISHED, Queued: file.queued}
+	o := write.SaveOptions{Stage: api.Save_FINISHED, Queued: queued}
 	err := f.save(ctx, file, o)
 	// After a long outage the servers may no longer know what became of it. It is then sent as a new write.
 	if errors.Is(err, api.Code_UNKNOWN) && !file.bytes.Dirty() {
@@ -257,46 +277,52 @@ func (f *fileSystem) letGo(file *openFile) {
 // awaitFinishes comes before each write.
 // So if "mv out final" or "touch done" succeeds, what was closed before is whole.
 func (f *fileSystem) awaitFinishes(ctx context.Context) error {
-	return f.awaitClosing(ctx, func(c *closing) <-chan struct{} { return c.queued })
+	var unqueued []*closing
+	f.table.locked(func() { unqueued = slices.Clone(f.table.unqueued) })
+	for _, c := range unqueued {
+		if err := f.awaitSign(ctx, c, c.queued); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // awaitCloses waits until the RELEASEs of some files that have been read so far are carried out.
 func (f *fileSystem) awaitCloses(ctx context.Context, ids ...entryID) error {
-	return f.awaitClosing(ctx, func(c *closing) <-chan struct{} {
-		if slices.ContainsFunc(c.ids, func(id entryID) bool { return slices.Contains(ids, id) }) {
-			return c.done
-		}
-		return nil
-	})
+	return f.awaitClosings(ctx, func(id entryID) bool { return slices.Contains(ids, id) })
 }
 
 func (f *fileSystem) awaitAllCloses(ctx context.Context) error {
-	return f.awaitClosing(conn.WithoutTimeout(ctx), func(c *closing) <-chan struct{} { return c.done })
+	return f.awaitClosings(conn.WithoutTimeout(ctx), func(entryID) bool { return true })
 }
 
-func (f *fileSystem) awaitClosing(ctx context.Context, signOf func(*closing) <-chan struct{}) error {
+func (f *fileSystem) awaitClosings(ctx context.Context, matters func(entryID) bool) error {
 	var awaited []*closing
 	f.table.locked(func() {
 		for c := range f.table.closing {
-			if signOf(c) != nil {
+			if slices.ContainsFunc(c.ids, matters) {
 				awaited = append(awaited, c)
 			}
 		}
 	})
 	for _, c := range awaited {
-		wait := func(ctx context.Context) error {
-			select {
-			case <-signOf(c):
-				return nil
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		if err := f.outwait(ctx, wait, func() *closing { return c }); err != nil {
+		if err := f.awaitSign(ctx, c, c.done); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (f *fileSystem) awaitSign(ctx context.Context, c *closing, sign <-chan struct{}) error {
+	wait := func(ctx context.Context) error {
+		select {
+		case <-sign:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return f.outwait(ctx, wait, func() *closing { return c })
 }
 
 // asked answers a server that is about to refuse somebody because of this mount's open files or locks.

@@ -471,6 +471,42 @@ func TestAFileIsWholeForWhateverBeginsAfterItsLastClose(t *testing.T) {
 	}
 }
 
+// Mappings hold the files, so that their RELEASEs come at once, and after what others have done to some.
+func TestFilesThatAreReleasedTogetherEachEndAsIfAlone(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	names := []string{"a", "removed", "b", "replaced", "moved", "c"}
+	var mappings [][]byte
+	for _, name := range names {
+		file := r.open(m.at(name), os.O_CREATE, name)
+		mapping, err := syscall.Mmap(int(file.Fd()), 0, 1, syscall.PROT_READ, syscall.MAP_SHARED)
+		r.ok(errors.Join(err, file.Close()))
+		mappings = append(mappings, mapping)
+	}
+	r.committed(r.other.Begin().Remove("/removed", client.RemoveOptions{Force: true}).
+		Put("/replaced", []byte("other"), client.PutOptions{Replace: true, Force: true}).
+		Move("/moved", "/there", client.MoveOptions{}).Commit(t.Context()))
+	m.fs.table.locked(func() { m.fs.table.groups += 100 }) // A busy mount gathers for longest.
+	for _, mapping := range mappings {
+		r.ok(syscall.Munmap(mapping))
+	}
+	r.await("the kernel has let go", func() (gone bool) {
+		m.fs.table.locked(func() { gone = len(m.fs.table.handles) == 0 })
+		return gone
+	})
+	r.ok(os.Mkdir(m.at("done"), 0o755))
+	done, err := r.other.Stat(t.Context(), "/done")
+	r.ok(err)
+	for path, want := range map[string]string{"/a": "a", "/b": "b", "/c": "c", "/there": "moved", "/replaced": "other"} {
+		got, _, err := r.other.At(done.Attached).ReadFile(t.Context(), path)
+		r.same(path, got, err, want)
+	}
+	if whole := r.wholeInTrash(); len(whole) != 2 {
+		t.Fatalf("the whole items are %q", whole)
+	}
+	r.trashed("/removed", "removed")
+}
+
 // The job's programs are the system's, and its directory is open to all, so it needs nothing of the test's own.
 func TestEveryKindOfCallerIsServedAlike(t *testing.T) {
 	if os.Geteuid() != 0 {

@@ -87,7 +87,8 @@ func (f *fileSystem) step(ctx context.Context, file *openFile, e event) error {
 	case check:
 		f.checkName(ctx, file)
 	case finish:
-		return f.finish(ctx, file)
+		c := file.closing // Only letGo ends it, which comes later.
+		return f.finish(ctx, file, func() { f.table.markQueued(c) })
 	case leave:
 		f.keep(file, api.Save_FINISHED, file.failure)
 	case refuse:

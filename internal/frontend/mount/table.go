@@ -20,7 +20,11 @@ type table struct {
 	handles map[uint64]*handle
 	open    map[entryID][]*node     // These have handles.
 	files   map[entryID][]*openFile // An id has several if the file was replaced while it was being written.
-	closing map[*closing]bool
+
+	closing   map[*closing]bool
+	unqueued  []*closing // Later writes do not follow these yet.
+	gathering *group     // A plain RELEASE joins this one, unless it is nil.
+	groups    int        // So many are gathering, or on their way.
 }
 
 // kernelName is the one name by which the kernel knows a node. An entry that another client has moved gets a second

@@ -16,6 +16,8 @@ type Request struct {
 	Ticket   *Ticket // If it is set, it is the write's identity.
 	// Queued, if it is set, makes the later writes of the Conn wait for this one. It is called as soon as they do.
 	Queued func()
+
+	instead func() // If it is set, the write is tentative, and this is done if it fails.
 }
 
 // Ticket is an identity for just one write. If that ends as UNKNOWN, it can be made again with the same Ticket,
@@ -79,7 +81,12 @@ func (c *Conn) send(ctx context.Context, fence *api.Fence, r Request) (*api.Outc
 	}
 	defer func() { w.sequences.close(m.Sequence) }()
 
+	m.Tentative = r.instead != nil
 	err := w.run(ctx)
+	if r.instead != nil && (w.final == nil || w.final.Error != nil) {
+		w.replace(ctx, r.instead)
+		return nil, err
+	}
 	// A token that lacks a right at some path is still good for a question.
 	if w.final == nil && w.inDoubt && w.last.GetCode() == api.Code_DENIED && w.last.GetPath() != "" {
 		w.settle(ctx)

@@ -1,6 +1,7 @@
 package write
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,12 +18,12 @@ import (
 
 const (
 	notebookSuffix = ".finishes"
-	// noteSize is the room for one note. Most of it stays a hole.
-	noteSize = 32 << 10
+	// slotSize is the room for some notes. Most of it stays a hole.
+	slotSize = 32 << 10
 )
 
 // Notebook lists the finishes that are under way, so that [Files.FinishNoted] can make them if this process dies.
-// It is one locked local file, with a slot for each. A note costs two writes, and no sync.
+// It is one locked local file, which is never synced.
 // It is safe for concurrent use.
 type Notebook struct {
 	Dir string
@@ -33,20 +34,80 @@ type Notebook struct {
 	free []int64
 }
 
-// note is stored as JSON. A slot that has none starts with a zero.
+// note is stored as JSON. The notes of a slot follow each other, and end with a zero.
 type note struct {
 	Tree   string `json:"tree"`
 	Finish []byte `json:"finish"` // This is an encoded api.Op.
 }
 
-// Note records that a handle which settles, and has saved all, is about to finish its file.
-// Call erase once it has, or has kept that save.
-func (b *Notebook) Note(ctx context.Context, h *Handle) (erase func(), err error) {
+// Notes is some notes in a Notebook, which are erased together. It is not safe for concurrent use.
+type Notes struct {
+	book  *Notebook
+	file  *os.File
+	slots []int64
+	used  int // So much of the last slot is taken.
+}
+
+// NewNotes returns Notes that are empty.
+func (b *Notebook) NewNotes() *Notes { return &Notes{book: b, used: slotSize} }
+
+// Add records that handles which settle, and have saved all, are about to finish their files.
+func (n *Notes) Add(handles ...*Handle) (failure error) {
+	var unwritten []byte
+	for _, h := range handles {
+		encoded, err := h.note()
+		if err == nil && n.used+len(unwritten)+len(encoded) >= slotSize {
+			err = errors.Join(n.write(unwritten), n.nextSlot())
+			unwritten = nil
+		}
+		if err != nil {
+			failure = err
+			continue
+		}
+		unwritten = append(unwritten, encoded...)
+	}
+	return errors.Join(failure, n.write(unwritten))
+}
+
+func (n *Notes) write(encoded []byte) error {
+	if len(encoded) == 0 {
+		return nil
+	}
+	if _, err := n.file.WriteAt(append(encoded, 0), n.slots[len(n.slots)-1]+int64(n.used)); err != nil {
+		return err
+	}
+	n.used += len(encoded)
+	return nil
+}
+
+func (n *Notes) nextSlot() error {
+	file, slot, err := n.book.takeSlot()
+	if err != nil {
+		return err
+	}
+	n.file = file
+	n.slots = append(n.slots, slot)
+	n.used = 0
+	return nil
+}
+
+// Erase ends the notes, once their finishes have been made or kept.
+func (n *Notes) Erase() {
+	for _, slot := range n.slots {
+		_, _ = n.file.WriteAt([]byte{0}, slot) // A finish does no harm if it is made again.
+	}
+	n.book.mu.Lock()
+	defer n.book.mu.Unlock()
+	n.book.free = append(n.book.free, n.slots...)
+}
+
+// note returns the encoded note of the handle's finish.
+func (h *Handle) note() ([]byte, error) {
 	save := &api.Save{Writer: h.writer.name, Number: h.writer.next(), Stage: api.Save_FINISHED}
 	if h.writer.doubted {
 		save.Stage = api.Save_RESTING
 	}
-	ops, err := h.address(ctx, request{}, &api.Patch{Save: save})
+	ops, err := h.address(context.Background(), request{}, &api.Patch{Save: save}) // That needs no request.
 	if err != nil {
 		return nil, err
 	}
@@ -55,24 +116,23 @@ func (b *Notebook) Note(ctx context.Context, h *Handle) (erase func(), err error
 		return nil, err
 	}
 	encoded, _ := json.Marshal(note{h.files.Conn.Tree(), finish}) // It cannot fail.
-	if len(encoded) > noteSize {
+	if len(encoded) >= slotSize {
 		return nil, api.Errorf(api.Code_INVALID, "", "the path is too long for a note")
 	}
-	file, slot, err := b.takeSlot()
-	if err != nil {
-		return nil, err
-	}
-	erase = func() {
-		_, _ = file.WriteAt([]byte{0}, slot) // A finish does no harm if it is made again.
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		b.free = append(b.free, slot)
-	}
-	if _, err := file.WriteAt(encoded, slot); err != nil {
-		erase()
-		return nil, err
-	}
-	return erase, nil
+	return encoded, nil
+}
+
+// OnlyNamed reports whether all that the handle has left to do is to take its name off the file.
+func (h *Handle) OnlyNamed() bool {
+	inOrder := !h.writer.doubted && !h.overtaken && !h.detached && h.kept == nil
+	return inOrder && !h.Unsaved() && h.writer.stage == api.Save_WRITING
+}
+
+// PlainFinish returns the finish of a handle that is OnlyNamed. It is refused if the file has been removed or
+// replaced, and Save then settles that. If it succeeds, the handle can only be closed.
+func (h *Handle) PlainFinish() *api.Op {
+	w := &h.writer
+	return h.bare(&api.Save{Writer: w.name, Number: w.next(), Stage: api.Save_FINISHED, Born: h.base.Entry.GetBorn()})
 }
 
 func (b *Notebook) takeSlot() (_ *os.File, slot int64, err error) {
@@ -85,7 +145,7 @@ func (b *Notebook) takeSlot() (_ *os.File, slot int64, err error) {
 	}
 	if len(b.free) == 0 {
 		b.free = append(b.free, b.end)
-		b.end += noteSize
+		b.end += slotSize
 	}
 	slot = b.free[len(b.free)-1]
 	b.free = b.free[:len(b.free)-1]
@@ -115,7 +175,7 @@ func (b *Notebook) Close() error {
 		return nil
 	}
 	var err error
-	if int64(len(b.free))*noteSize == b.end {
+	if int64(len(b.free))*slotSize == b.end {
 		err = os.Remove(b.file.Name())
 	}
 	return errors.Join(err, filelock.Close(b.file))
@@ -152,29 +212,33 @@ func (f *Files) finishNotedIn(ctx context.Context, name string) (finished int, e
 		return 0, err
 	}
 	var refusals error
-	for slot := int64(0); slot < end; slot += noteSize {
-		var n note
-		var finish api.Op
-		if json.NewDecoder(io.NewSectionReader(file, slot, noteSize)).Decode(&n) != nil {
-			continue // It was erased, or cut short by a crash.
-		}
-		if n.Tree != f.Conn.Tree() {
-			return 0, nil
-		}
-		if err := proto.Unmarshal(n.Finish, &finish); err != nil {
-			return finished, err
-		}
-		switch _, err := f.Conn.Apply(ctx, &finish); {
-		case err == nil:
-			finished++
-		case api.CodeOf(err).Transient():
-			return finished, err
-		case errors.Is(err, api.Code_DENIED) || errors.Is(err, api.Code_FENCED):
-			refusals = errors.Join(refusals, err) // Another mount on this spool may be able to make it.
-			continue
-		}
-		if _, err := file.WriteAt([]byte{0}, slot); err != nil {
-			return finished, err
+	for slot := int64(0); slot < end; slot += slotSize {
+		for notes := json.NewDecoder(io.NewSectionReader(file, slot, slotSize)); ; {
+			var n note
+			var finish api.Op
+			start := notes.InputOffset()
+			if notes.Decode(&n) != nil {
+				break // The rest was erased, or cut short by a crash.
+			}
+			if n.Tree != f.Conn.Tree() {
+				return 0, nil
+			}
+			if err := proto.Unmarshal(n.Finish, &finish); err != nil {
+				return finished, err
+			}
+			switch _, err := f.Conn.Apply(ctx, &finish); {
+			case err == nil:
+				finished++
+			case api.CodeOf(err).Transient():
+				return finished, err
+			case errors.Is(err, api.Code_DENIED) || errors.Is(err, api.Code_FENCED):
+				refusals = errors.Join(refusals, err) // Another mount on this spool may be able to make it.
+				continue
+			}
+			blank := bytes.Repeat([]byte{' '}, int(notes.InputOffset()-start))
+			if _, err := file.WriteAt(blank, slot+start); err != nil {
+				return finished, err
+			}
 		}
 	}
 	if refusals != nil {
