@@ -169,3 +169,6 @@ func RefusedOps() []*Op {
 
 // MaxPlaces bounds each list in a Poll.
 const MaxPlaces = 256
+
+// MaxSubtrees bounds the subtrees that one Poll asks for.
+const MaxSubtrees = 32

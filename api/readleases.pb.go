@@ -24,13 +24,20 @@ const (
 // Poll takes or renews a client's read lease. It is answered with a Notice when there is news, and otherwise within
 // a second. A client has one under way at a time, and ignores the answer to one that it has given up.
 type Poll struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Client        []byte                 `protobuf:"bytes,1,opt,name=client" json:"client,omitempty"`             // as in Write
-	Seen          uint64                 `protobuf:"varint,2,opt,name=seen" json:"seen,omitempty"`                // the serial of the last Notice that the client has obeyed
-	Places        []string               `protobuf:"bytes,3,rep,name=places" json:"places,omitempty"`             // that it would like to hold; up to MaxPlaces
-	Answered      []uint64               `protobuf:"varint,4,rep,packed,name=answered" json:"answered,omitempty"` // the ids of questions; up to MaxPlaces
-	End           bool                   `protobuf:"varint,5,opt,name=end" json:"end,omitempty"`                  // The client holds nothing any more, and will not poll again.
-	Lease         uint64                 `protobuf:"fixed64,6,opt,name=lease" json:"lease,omitempty"`             // that of the last Notice
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Client   []byte                 `protobuf:"bytes,1,opt,name=client" json:"client,omitempty"`             // as in Write
+	Seen     uint64                 `protobuf:"varint,2,opt,name=seen" json:"seen,omitempty"`                // the serial of the last Notice that the client has obeyed
+	Places   []string               `protobuf:"bytes,3,rep,name=places" json:"places,omitempty"`             // that it would like to hold; up to MaxPlaces
+	Answered []uint64               `protobuf:"varint,4,rep,packed,name=answered" json:"answered,omitempty"` // the ids of questions; up to MaxPlaces
+	End      bool                   `protobuf:"varint,5,opt,name=end" json:"end,omitempty"`                  // The client holds nothing any more, and will not poll again.
+	Lease    uint64                 `protobuf:"fixed64,6,opt,name=lease" json:"lease,omitempty"`             // that of the last Notice
+	// It would like to hold these as subtrees; up to MaxSubtrees. One beneath another that is granted is left out.
+	Subtrees []string `protobuf:"bytes,7,rep,name=subtrees" json:"subtrees,omitempty"`
+	// This is the serial of the last Notice that has arrived, if that is later than seen. A client whose kernel keeps
+	// names has obeyed a recall only when those have expired.
+	Heard         uint64   `protobuf:"varint,8,opt,name=heard" json:"heard,omitempty"`
+	Unused        []string `protobuf:"bytes,9,rep,name=unused" json:"unused,omitempty"` // It has given up these very places; up to MaxPlaces.
+	Soon          bool     `protobuf:"varint,10,opt,name=soon" json:"soon,omitempty"`   // It is to be answered within a quarter of a second, so that most of a term is always left.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +114,34 @@ func (x *Poll) GetLease() uint64 {
 	return 0
 }
 
+func (x *Poll) GetSubtrees() []string {
+	if x != nil {
+		return x.Subtrees
+	}
+	return nil
+}
+
+func (x *Poll) GetHeard() uint64 {
+	if x != nil {
+		return x.Heard
+	}
+	return 0
+}
+
+func (x *Poll) GetUnused() []string {
+	if x != nil {
+		return x.Unused
+	}
+	return nil
+}
+
+func (x *Poll) GetSoon() bool {
+	if x != nil {
+		return x.Soon
+	}
+	return false
+}
+
 // Notice answers a Poll. The client obeys its recalls first, and only then takes its grants and its term.
 // Recalls and questions are repeated until a poll has seen them.
 type Notice struct {
@@ -118,7 +153,10 @@ type Notice struct {
 	Places        []string               `protobuf:"bytes,5,rep,name=places" json:"places,omitempty"`                // These are granted.
 	Version       uint64                 `protobuf:"varint,6,opt,name=version" json:"version,omitempty"`             // The places of this notice cover only what was read at this version or later.
 	Questions     []*Question            `protobuf:"bytes,7,rep,name=questions" json:"questions,omitempty"`
-	Lapsed        bool                   `protobuf:"varint,8,opt,name=lapsed" json:"lapsed,omitempty"` // The lease that the poll named has ended, so writes may have stopped waiting for it.
+	Lapsed        bool                   `protobuf:"varint,8,opt,name=lapsed" json:"lapsed,omitempty"`        // The lease that the poll named has ended, so writes may have stopped waiting for it.
+	Subtrees      []string               `protobuf:"bytes,9,rep,name=subtrees" json:"subtrees,omitempty"`     // These are granted, and cover what the places do.
+	Quiet         uint64                 `protobuf:"varint,10,opt,name=quiet" json:"quiet,omitempty"`         // There is no use in asking for a subtree that has changed after this version.
+	Published     uint64                 `protobuf:"varint,11,opt,name=published" json:"published,omitempty"` // This version has been published.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +245,27 @@ func (x *Notice) GetLapsed() bool {
 		return x.Lapsed
 	}
 	return false
+}
+
+func (x *Notice) GetSubtrees() []string {
+	if x != nil {
+		return x.Subtrees
+	}
+	return nil
+}
+
+func (x *Notice) GetQuiet() uint64 {
+	if x != nil {
+		return x.Quiet
+	}
+	return 0
+}
+
+func (x *Notice) GetPublished() uint64 {
+	if x != nil {
+		return x.Published
+	}
+	return 0
 }
 
 // Question is answered once each of its files whose last close has returned has been finished and unlocked.
@@ -345,14 +404,19 @@ var File_api_readleases_proto protoreflect.FileDescriptor
 
 const file_api_readleases_proto_rawDesc = "" +
 	"\n" +
-	"\x14api/readleases.proto\x12\acoppice\"\x8e\x01\n" +
+	"\x14api/readleases.proto\x12\acoppice\"\xec\x01\n" +
 	"\x04Poll\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\fR\x06client\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\x04R\x04seen\x12\x16\n" +
 	"\x06places\x18\x03 \x03(\tR\x06places\x12\x1a\n" +
 	"\banswered\x18\x04 \x03(\x04R\banswered\x12\x10\n" +
 	"\x03end\x18\x05 \x01(\bR\x03end\x12\x14\n" +
-	"\x05lease\x18\x06 \x01(\x06R\x05lease\"\xe4\x01\n" +
+	"\x05lease\x18\x06 \x01(\x06R\x05lease\x12\x1a\n" +
+	"\bsubtrees\x18\a \x03(\tR\bsubtrees\x12\x14\n" +
+	"\x05heard\x18\b \x01(\x04R\x05heard\x12\x16\n" +
+	"\x06unused\x18\t \x03(\tR\x06unused\x12\x12\n" +
+	"\x04soon\x18\n" +
+	" \x01(\bR\x04soon\"\xb4\x02\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x17\n" +
@@ -361,7 +425,11 @@ const file_api_readleases_proto_rawDesc = "" +
 	"\x06places\x18\x05 \x03(\tR\x06places\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12/\n" +
 	"\tquestions\x18\a \x03(\v2\x11.coppice.QuestionR\tquestions\x12\x16\n" +
-	"\x06lapsed\x18\b \x01(\bR\x06lapsed\"Z\n" +
+	"\x06lapsed\x18\b \x01(\bR\x06lapsed\x12\x1a\n" +
+	"\bsubtrees\x18\t \x03(\tR\bsubtrees\x12\x14\n" +
+	"\x05quiet\x18\n" +
+	" \x01(\x04R\x05quiet\x12\x1c\n" +
+	"\tpublished\x18\v \x01(\x04R\tpublished\"Z\n" +
 	"\bQuestion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\fR\x05files\x12\x10\n" +

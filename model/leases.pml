@@ -6,7 +6,16 @@
 // timer fires only after every term has run out that was counted from a poll sent before the timer was set.
 // With FROZEN that is not so, since the mount's clock may stand still, and only its writes are checked.
 //
+// With SUBTREE the place is a subtree, and a move is any write in it. The next committer then waits for a listed mount
+// only if the directory has not changed after the quiet in its row. With KERNEL the mount's kernel may keep an answer,
+// which expires in its own time, but before the term under which it was given.
+//
 // check: pass -DSOUND
+// check: pass -DSUBTREE
+// check: pass -DKERNEL
+// check: fail -DSUBTREE -DEARLY_QUIET  a subtree is granted before its holder's quiet is published
+// check: fail -DKERNEL -DEARLY_ACK     a recall is acknowledged while the kernel keeps the name
+// check: fail -DKERNEL -DRETURN_KEPT   a write returns a place while the kernel keeps the name
 // check: pass -DFROZEN
 // check: fail -DGRANT_PUBLISHED    a grant covers the published version, though a move has been applied
 // check: fail -DCOVER_OLD          a grant covers an answer that was read before its version
@@ -32,14 +41,26 @@
 #define FROZEN 0
 #endif
 
+#ifndef SUBTREE
+#define SUBTREE 0
+#endif
+#ifndef EARLY_QUIET
+#define EARLY_QUIET 0
+#endif
+#ifndef RETURN_KEPT
+#define RETURN_KEPT 0
+#endif
+
 #define MOVES 1
 #define POLLS 3
 
 // A version is a number of moves. The row holds the newest lease, or 0.
 byte epoch, published, publishedRow, leases;
+byte publishedQuiet; // A quiet is one more than the version that it stands for, or 0 if there is none.
 
 typedef Committer {
 	byte applied, row;    // the newest state, published or not
+	byte quiet, inherited; // that of the row, and that which it had at the takeover
 	byte lease, serial;   // its holder, if lease is not 0
 	byte granted;         // the serial of the notice that granted the place, or 0
 	byte recallSerial;    // that of the first notice with the recall
@@ -53,6 +74,8 @@ byte polls, expired;      // Terms that count from the polls up to expired have 
 byte until, lease, seen;  // The mount's term counts from the poll until.
 bool place, known;
 byte since, answer;
+bool kept, lingering;     // The kernel has an answer, and that has been recalled.
+byte keptAnswer, keptUntil, obeyed;
 
 bool polling, answered, nRecall, nPlace; // the poll under way, and its notice
 byte nLease, nSerial, nVersion, nTerm;
@@ -62,6 +85,9 @@ byte wLease, wSeen;
 
 #define VALID (until > expired)
 #define COVERED (place && known && VALID && answer >= since)
+#define OBEYED (lingering -> obeyed : seen)
+#define UNKNOWN (C.unknown && (!SUBTREE || C.applied < C.inherited))
+#define LISTED (!SUBTREE || C.applied < (EARLY_QUIET -> C.quiet : publishedQuiet))
 #define SENT(s) (s > 10 * e && s <= C.serial)
 
 inline give() {
@@ -80,33 +106,37 @@ proctype committer(byte e) {
 	if
 	:: e == 0
 	:: d_step { e == 1 -> // the takeover
-		epoch = 1; C.applied = published; C.row = publishedRow;
+		epoch = 1; C.applied = published; C.row = publishedRow; C.quiet = publishedQuiet; C.inherited = publishedQuiet;
 #ifndef NO_INHERIT
 		C.lease = C.row; C.unknown = C.row != 0; C.recall = C.unknown; C.timer = polls
 #endif
 	}
 	fi;
 end:	do
-	:: d_step { epoch == e && (published != C.applied || publishedRow != C.row) -> published = C.applied; publishedRow = C.row }
+	:: d_step { epoch == e && (published != C.applied || publishedRow != C.row || publishedQuiet != C.quiet) ->
+		published = C.applied; publishedRow = C.row; publishedQuiet = C.quiet
+	}
+	:: d_step { SUBTREE && polling && C.lease != 0 && !C.lapsed && C.quiet <= C.applied -> C.quiet = C.applied + 1 }
 
 	:: d_step { polling && C.lease == 0 && leases < 2 -> leases++; C.lease = leases; C.row = leases; C.timer = polls; give() }
 
 	:: atomic { polling && !answered && C.lease != 0 && !C.lapsed &&
 		(EARLY_LEASE || publishedRow == C.lease) && (NO_CONFIRM || epoch == e) ->
 		if
-		:: C.recall && C.recallSerial != 0 && SENT(seen) && C.recallSerial <= seen ->
+		:: C.recall && C.recallSerial != 0 && SENT(OBEYED) && C.recallSerial <= OBEYED ->
 			C.granted = (C.granted < C.recallSerial -> 0 : C.granted);
 			C.recall = false; C.recallSerial = 0; C.unknown = false
 		:: else
 		fi;
 		C.timer = polls; C.serial++;
-		answered = true; nLease = C.lease; nSerial = C.serial; nTerm = polls; nRecall = C.recall;
+		answered = true; nLease = C.lease; nSerial = C.serial; nTerm = polls;
+		nRecall = C.recall && !(C.recallSerial != 0 && SENT(seen) && C.recallSerial <= seen);
 #ifdef RECALL_ONCE
 		nRecall = C.recall && C.recallSerial == 0;
 #endif
 		C.recallSerial = (C.recall && C.recallSerial == 0 -> C.serial : C.recallSerial);
 		if
-		:: (NO_BAR || !C.waiting) ->
+		:: (NO_BAR || !C.waiting) && LISTED ->
 			nPlace = true; C.granted = C.serial; nVersion = C.applied;
 #ifdef GRANT_PUBLISHED
 			nVersion = published
@@ -121,16 +151,16 @@ end:	do
 		C.granted = 0
 #endif
 	}
-	:: d_step { C.lapsed -> C.row = 0; forget() }
+	:: d_step { C.lapsed -> C.row = 0; C.quiet = 0; C.inherited = 0; forget() }
 
 	// A move arrives, waits for its recall, and is applied. It must not have to wait a second time.
-	:: d_step { C.applied < MOVES && !C.waiting && (C.granted || C.unknown) ->
+	:: d_step { C.applied < MOVES && !C.waiting && (C.granted || UNKNOWN) ->
 		C.waiting = true;
 		if :: C.granted -> give() :: else fi
 	}
 	:: d_step { C.waiting && !C.recall && !C.cleared -> C.cleared = true }
-	:: C.cleared && (C.granted || C.unknown) -> assert(false)
-	:: d_step { C.applied < MOVES && !C.granted && !C.unknown -> C.applied++; C.waiting = false; C.cleared = false }
+	:: C.cleared && (C.granted || UNKNOWN) -> assert(false)
+	:: d_step { C.applied < MOVES && !C.granted && !UNKNOWN -> C.applied++; C.waiting = false; C.cleared = false }
 
 	// The mount's own write arrives. It may return the place.
 	:: d_step { writing && epoch == e ->
@@ -155,6 +185,9 @@ end:	do
 	:: d_step { polling -> endPoll() }
 	:: d_step { answered ->
 		if :: nRecall -> place = false; since = 0; known = false; answer = 0 :: else fi;
+#ifndef EARLY_ACK
+		if :: nRecall && kept && !lingering -> lingering = true; obeyed = seen :: else fi;
+#endif
 		if :: nPlace -> place = true; since = nVersion :: else fi;
 #ifdef COVER_OLD
 		since = 0;
@@ -165,11 +198,18 @@ end:	do
 #endif
 		endPoll()
 	}
-	:: d_step { expired < polls -> expired++ }
+	:: d_step { expired < polls && !(kept && keptUntil == expired + 1) -> expired++ }
+#ifdef KERNEL
+	:: d_step { COVERED && !kept -> kept = true; keptAnswer = answer; keptUntil = until }
+	:: d_step { kept -> kept = false; lingering = false; keptAnswer = 0; keptUntil = 0; obeyed = 0 }
+	:: kept && keptAnswer != published -> assert(false)
+#endif
 	:: d_step { known = true; answer = published }
 #if !FROZEN
 	:: COVERED && answer != published -> assert(false)
-	:: d_step { !writing && place -> place = false; since = 0; known = false; answer = 0; writing = true; wSeen = seen }
+	:: d_step { !writing && place && (RETURN_KEPT || !kept) ->
+		place = false; since = 0; known = false; answer = 0; writing = true; wSeen = seen
+	}
 #else
 	:: d_step { !writing && COVERED && answer != published -> writing = true; misled = true; wLease = lease }
 #endif

@@ -101,7 +101,7 @@ func (e *fstabEntry) addOption(option string, sloppy bool) error {
 		e.flags = append(e.flags, "--read-only")
 	case option == "rw": // Of the two, the last counts.
 		e.flags = slices.DeleteFunc(e.flags, func(flag string) bool { return flag == "--read-only" })
-	case option == "allow_other", option == "no_leases":
+	case option == "allow_other", option == "no_leases", option == "kernel_names":
 		e.flags = append(e.flags, "--"+strings.ReplaceAll(option, "_", "-"))
 	case name == "remount":
 		return errors.New("options cannot be changed: unmount, and mount again")

@@ -32,15 +32,16 @@ func runMountHelper() int {
 
 // mountFlags are what `coppice mount` is told beside --at.
 type mountFlags struct {
-	root       string
-	readOnly   bool
-	source     string
-	noLeases   bool
-	allowOther bool
-	spool      string
-	diskCache  sizeValue
-	cacheDir   string
-	metrics    string
+	root        string
+	readOnly    bool
+	source      string
+	noLeases    bool
+	kernelNames bool
+	allowOther  bool
+	spool       string
+	diskCache   sizeValue
+	cacheDir    string
+	metrics     string
 }
 
 func mountCommand() *cobra.Command {
@@ -68,6 +69,9 @@ this user's mounts share. Give them the same --disk-cache, or each its own --cac
 	cmd.Flags().BoolVar(&flags.readOnly, "read-only", false, "refuse every change")
 	cmd.Flags().StringVar(&flags.source, "source", "coppice", "the `NAME` that df and the table of mounts show")
 	cmd.Flags().BoolVar(&flags.noLeases, "no-leases", false, "ask the servers about every element of a path, and so trust no clock")
+	cmd.Flags().BoolVar(&flags.kernelNames, "kernel-names", false,
+		"let the kernel keep busy names; faster, and exact unless the mount gets no processor for a second")
+	cmd.MarkFlagsMutuallyExclusive("no-leases", "kernel-names")
 	cmd.Flags().String("cache", "", "")
 	cmd.Flag("cache").Hidden = true
 	cmd.Flags().BoolVar(&flags.allowOther, "allow-other", false, "let all users in, subject to owners and modes")

@@ -10,15 +10,17 @@ import (
 	"syscall"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/frugal"
 	"github.com/coppicefs/coppice/internal/frontend/mount"
 )
 
 func runMount(in *invocation, flags mountFlags) error {
 	// Jobs may have files open for longer than the terminal lasts, or the program that reads the log.
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE)
+	defer frugal.Start()()
 	config := mount.Config{
 		Client: in.client, NoLeases: flags.noLeases, AllowOther: flags.allowOther, Spool: flags.spool,
-		Root: flags.root, ReadOnly: flags.readOnly, Source: flags.source,
+		Root: flags.root, ReadOnly: flags.readOnly, Source: flags.source, KernelNames: flags.kernelNames,
 		Logger: newLogger(in.cmd),
 	}
 	if in.at() != "" {

@@ -26,6 +26,9 @@ func (c *call) poll(req *api.Poll) {
 	req.Places = slices.DeleteFunc(req.Places, func(path string) bool {
 		return pass.NeedWhereFound(plan.Read|plan.Pass, path) != nil
 	})
+	req.Subtrees = slices.DeleteFunc(req.Subtrees, func(path string) bool {
+		return pass.NeedWhereFound(plan.Read, path) != nil
+	})
 	pass.Mask(req.Client)
 	c.session.tree.submit(&commit.Request{Poll: req, Who: pass.Name()}, c.answer)
 }

@@ -36,6 +36,9 @@ const (
 	ForgetLeases    Bug = "forget-leases"
 	KernelNames     Bug = "kernel-names" // The kernel keeps names for a second, which a recall waits out.
 	SkipRecall      Bug = "skip-recall"
+	SkipSubtrees    Bug = "skip-subtrees"    // A write recalls no subtree above it.
+	SkipKernelWait  Bug = "skip-kernel-wait" // A recall is acknowledged while the kernel keeps its names.
+	LateTimeouts    Bug = "late-timeouts"    // An answer that is written late keeps its timeouts.
 	SkipAsking      Bug = "skip-asking"
 	LeaseForEver    Bug = "lease-for-ever"
 	CoverOldAnswers Bug = "cover-old-answers"

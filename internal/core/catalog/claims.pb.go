@@ -349,6 +349,7 @@ func (x *ClaimEdge) GetNode() string {
 type ReadLease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Client        []byte                 `protobuf:"bytes,1,opt,name=client" json:"client,omitempty"`
+	Quiet         uint64                 `protobuf:"varint,2,opt,name=quiet" json:"quiet,omitempty"` // It holds no subtree that has changed after this version. With 0 it holds none.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +391,13 @@ func (x *ReadLease) GetClient() []byte {
 	return nil
 }
 
+func (x *ReadLease) GetQuiet() uint64 {
+	if x != nil {
+		return x.Quiet
+	}
+	return 0
+}
+
 var File_internal_core_catalog_claims_proto protoreflect.FileDescriptor
 
 const file_internal_core_catalog_claims_proto_rawDesc = "" +
@@ -423,9 +431,10 @@ const file_internal_core_catalog_claims_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06claims\x18\x03 \x01(\rR\x06claims\"\x1f\n" +
 	"\tClaimEdge\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\"#\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\"9\n" +
 	"\tReadLease\x12\x16\n" +
-	"\x06client\x18\x01 \x01(\fR\x06clientB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x06client\x18\x01 \x01(\fR\x06client\x12\x14\n" +
+	"\x05quiet\x18\x02 \x01(\x04R\x05quietB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_internal_core_catalog_claims_proto_rawDescOnce sync.Once

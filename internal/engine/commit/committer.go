@@ -62,6 +62,8 @@ type Options struct {
 	StoreTimeout time.Duration
 	// AskTimeout is how long a mount that keeps renewing its lease may take to say whether a file is still open.
 	AskTimeout time.Duration
+	// Quiet is how long a directory must have gone without a change before mounts may hold all that is in it.
+	Quiet time.Duration
 	// Rival makes this server commit what it is sent even when it does not lead the register.
 	Rival   bool
 	Now     func() time.Time
@@ -79,6 +81,7 @@ func (o Options) withDefaults() Options {
 	o.MaxTailBytes = cmp.Or(o.MaxTailBytes, 1280<<20)
 	o.StoreTimeout = cmp.Or(o.StoreTimeout, 5*time.Second)
 	o.AskTimeout = cmp.Or(o.AskTimeout, 10*time.Second)
+	o.Quiet = cmp.Or(o.Quiet, 10*time.Second)
 	if o.Now == nil {
 		o.Now = time.Now
 	}

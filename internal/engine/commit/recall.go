@@ -8,14 +8,19 @@ package commit
 import (
 	"context"
 	"crypto/rand"
+	"errors"
+	"path"
 	"slices"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/planted"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/plan"
+	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/engine/leases"
 )
@@ -66,6 +71,8 @@ func (seq *sequencer) startLeases(ctx context.Context) {
 		before = published
 		return committing
 	}
+	cfg.Quiet, cfg.LastChange = seq.cfg.Quiet, seq.lastChange
+	cfg.Published = seq.published.Load
 	seq.leases = leases.New(cfg, head.Number)
 	bounded, cancel := context.WithTimeout(ctx, inheritTimeout)
 	defer cancel()
@@ -91,6 +98,22 @@ func (seq *sequencer) confirm(ctx context.Context) error {
 		return errOutrun
 	}
 	return nil
+}
+
+func (seq *sequencer) lastChange(ctx context.Context, dir string, version uint64) (uint64, error) {
+	for seq.head.Load().Number < version { // Its batch has ended, and is being sealed.
+		if !retry.Sleep(ctx, time.Millisecond) {
+			return 0, ctx.Err()
+		}
+	}
+	found, err := namespace.NewReader(seq.cfg.Log.BlockStore.Source(ctx)).Lookup(seq.head.Load().Root, dir)
+	if err != nil {
+		return 0, err
+	}
+	if !found.IsDir() {
+		return 0, api.Code_NOT_DIRECTORY
+	}
+	return found.Changed, nil
 }
 
 func (seq *sequencer) commitLeaseRows(ctx context.Context, rows []catalog.Change) error {
@@ -131,25 +154,60 @@ func changesLookups(step *plan.Step, place *plan.Place) bool {
 	return metadata.Mode != nil || owner || group
 }
 
-// leasedPaths returns the paths that must be recalled before p is applied. It can run beside others.
-func (b *batch) leasedPaths(e *namespace.Editor, p *pending) (paths []string) {
+// leasedPaths returns what must be recalled before p is applied. It can run beside others.
+func (b *batch) leasedPaths(e *namespace.Editor, p *pending) (paths []leases.Conflict) {
 	table := b.sequencer.leases
 	if table.Holders() == 0 || p.refusal != nil || planted.On(planted.SkipRecall) {
 		return nil
 	}
+	changes := func(path string) {
+		if table.InSubtree(path, func() uint64 { return lastChangeAround(e, path) }) {
+			paths = append(paths, leases.Conflict{Path: path, Above: true})
+		}
+	}
 	for i := range p.plan.Steps {
 		step := &p.plan.Steps[i]
+		if path, _ := b.restoredTo(step); path != "" {
+			changes(path)
+		}
 		for place := range step.Places() {
 			mayBeDirectory := func() bool {
 				found, err := e.Identify(place.Path)
 				return err == nil && found.IsDir() || err != nil && !namespace.Absent(err)
 			}
 			if changesLookups(step, place) && table.Held(place.Path, mayBeDirectory) {
-				paths = append(paths, place.Path)
+				paths = append(paths, leases.Conflict{Path: place.Path})
+			}
+			if place.Use != plan.Reads {
+				changes(place.Path)
 			}
 		}
 	}
 	return paths
+}
+
+// restoredTo returns the path to which a step restores an item, if only the trash knows that.
+func (b *batch) restoredTo(step *plan.Step) (string, error) {
+	restore := step.Op.GetRestoreTrash()
+	if restore == nil || restore.GetTo() != "" {
+		return "", nil
+	}
+	item, err := b.draft.Trashed(trash.IDOf(restore.GetId()))
+	return item.Path, err
+}
+
+// lastChangeAround returns the version that last changed the nearest directory at or above a path, or 0 if that cannot
+// be read.
+func lastChangeAround(e *namespace.Editor, at string) uint64 {
+	for ; ; at = path.Dir(at) {
+		found, err := e.Identify(at)
+		switch {
+		case err == nil && found.IsDir():
+			return found.Changed
+		case err != nil && !namespace.Absent(err), at == "/":
+			return 0
+		}
+	}
 }
 
 // setAsideForMounts reports whether p cannot be applied now, and has been taken care of.
@@ -163,6 +221,12 @@ func (b *batch) setAsideForMounts(p *pending) bool {
 		seq.parkToAsk(b.ctx, p)
 		return true
 	}
+	for i := range p.plan.Steps {
+		if _, err := b.restoredTo(&p.plan.Steps[i]); errors.Is(err, block.ErrCold) && seq.leases.Holders() > 0 {
+			b.recordRefusal(p, err) // The block might arrive between leasedPaths and the restore.
+			return true
+		}
+	}
 	paths := b.leasedPaths(b.draft.Tree, p)
 	if len(paths) > 0 {
 		seq.parkToRecall(b.ctx, p, paths)
@@ -170,7 +234,7 @@ func (b *batch) setAsideForMounts(p *pending) bool {
 	return len(paths) > 0
 }
 
-func (seq *sequencer) parkToRecall(ctx context.Context, p *pending, paths []string) {
+func (seq *sequencer) parkToRecall(ctx context.Context, p *pending, paths []leases.Conflict) {
 	seq.Recalls.Add(1)
 	seq.parkUntil(ctx, p, func() *api.Error {
 		recalls := make([]*leases.Recall, len(paths))

@@ -171,6 +171,97 @@ var stories = map[string]func(*world){
 			w.Error(err)
 		}
 	},
+	"a quiet subtree answers for its files and for absent names": func(w *world) {
+		w.committer().Do("put /a/b/file")
+		m := w.reader("/a/b/file")
+		m.settle("/a/b/none")
+		w.committer().Do("put /x/elsewhere")
+		committest.Pass(time.Minute)
+		before := m.stats.Load()
+		file, _ := m.walk("/a/b/file")
+		none, _ := m.walk("/a/b/none")
+		if file.Found.GetEntry() == nil || none.Found.GetError() == nil || m.stats.Load() != before {
+			w.Errorf("it gave %v and %v, in %d requests", file, none, m.stats.Load()-before)
+		}
+		w.expectWait(0, promptly, op("put /a/b/none"))
+		if none, _ = m.walk("/a/b/none"); none.Found.GetEntry() == nil {
+			w.Errorf("after the put the mount found %v", none)
+		}
+	},
+	"a subtree is not granted while it changes, nor soon after a recall": func(w *world) {
+		m := w.reader("/a/none")
+		w.send(committest.Write("mkdir /a/b")) // It is refused.
+		committest.Pass(30 * time.Second)
+		if m.settle("/a/none") {
+			w.Error("it was granted soon after its recall")
+		}
+		committest.Pass(time.Minute)
+		w.committer().Do("put /a/b/c/file")
+		if m.settle("/a/none") {
+			w.Error("it was granted just after a change")
+		}
+		committest.Pass(time.Minute)
+		if !m.settle("/a/none") {
+			w.Error("it was never granted again")
+		}
+	},
+	"a dead mount's subtree delays only the writes in it": func(w *world) {
+		w.reader("/a/none").cut.Store(true)
+		w.expectWait(0, promptly, op("put /x/file"), op("cp /a /copy"))
+		w.expectWait(3*time.Second, longest, op("put /a/b/file"))
+	},
+	"a new committer holds only writes in quiet directories for a silent mount's subtree": func(w *world) {
+		m := w.reader("/a/none")
+		w.committer().Do("put /x/first")
+		m.cut.Store(true)
+		w.failOver()
+		w.expectWait(0, promptly, op("put /x/second"), op("mkdir /x/y/z -p"))
+		w.expectWait(3*time.Second, longest, op("mkdir /a/none/deeper -p"))
+	},
+	"a mount's own write in a subtree needs no recall": func(w *world) {
+		m := w.reader("/a/none")
+		err := m.change("put /a/none", m.Around(&api.Ref{Path: "/a"})...)
+		after, _ := m.walk("/a/none")
+		recalls := w.committer().Committer.Recalls.Load()
+		if err != nil || recalls != 0 || after.Found.GetEntry() == nil {
+			w.Errorf("it gave %v after %d recalls, and left %v", err, recalls, after)
+		}
+	},
+	"a move waits for the names that a kernel keeps, with few polls": func(w *world) {
+		expired := make(chan struct{})
+		m := w.mount(lease.Options{Lingering: func(top string) <-chan struct{} {
+			if top == "/a" {
+				return expired
+			}
+			return nil
+		}})
+		m.warm("/a")
+		before := m.polls.Load()
+		time.AfterFunc(time.Second, func() { close(expired) })
+		w.expectWait(time.Second, time.Second+promptly, op("mv /a /z"))
+		if polls := m.polls.Load() - before; polls > 10 {
+			w.Errorf("the wait took %d polls", polls)
+		}
+	},
+	"a mount with many places gives up those that it does not use": func(w *world) {
+		const count = 1000
+		var ops []*api.Op
+		for i := range count {
+			ops = append(ops, op(fmt.Sprintf("mkdir /x/%d", i)))
+		}
+		w.committer().DoOps(ops...)
+		m := w.holder("/x")
+		for i := range 2 * count {
+			_, _ = m.walk(fmt.Sprintf("/x/%d", i/2))
+		}
+		committest.Pass(time.Minute)
+		for i := range count {
+			w.committer().Do("rm /x/%d", i)
+		}
+		if recalls := w.committer().Committer.Recalls.Load(); recalls == 0 || recalls > count/3 {
+			w.Errorf("%d places were still held", recalls)
+		}
+	},
 	"a mount with too many places starts afresh": func(w *world) {
 		dir := strings.Repeat("/"+strings.Repeat("d", 240), 4)
 		const count = 3000
@@ -180,8 +271,8 @@ var stories = map[string]func(*world){
 		}
 		w.committer().DoOps(ops...)
 		m := w.holder("/a")
-		for i := range count {
-			_, _ = m.walk(fmt.Sprintf("%s/%d", dir, i))
+		for i := range 2 * count { // A place is asked for at its second lookup.
+			_, _ = m.walk(fmt.Sprintf("%s/%d", dir, i/2))
 		}
 		if answer, _ := m.walk("/a"); answer.Leased {
 			w.Error("it still holds its first place")

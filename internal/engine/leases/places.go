@@ -10,7 +10,7 @@ import (
 
 const (
 	// A holder whose places come to its share of maxWeight, or to maxHolderWeight, gives them all up and starts afresh.
-	maxWeight       = 256 << 20
+	maxWeight       = 512 << 20
 	maxHolderWeight = 2 << 20
 	placeWeight     = 128 // This is about what a place takes beside its path.
 	// maxPlace is the length of the longest path that is granted.
@@ -25,6 +25,13 @@ type grant struct {
 	holder *holder
 }
 
+// place is a grant as its holder's record has it.
+type place struct {
+	key     string
+	serial  uint64 // This is that of the last notice that granted it.
+	subtree bool
+}
+
 func (g grant) less(other grant) bool {
 	if g.key != other.key {
 		return g.key < other.key
@@ -35,13 +42,24 @@ func (g grant) less(other grant) bool {
 // keyOf ends a path with a slash, so that it is a prefix of just the keys at or beneath it.
 func keyOf(path string) string { return strings.TrimSuffix(path, "/") + "/" }
 
-// BeginBatch keeps places from being granted until EndBatch. Between the two, what Held has denied stays false.
+// BeginBatch comes before the batch's writes are checked. A place that is granted meanwhile is announced only after
+// EndBatch, with its version. So the batch never waits for a grant.
 func (t *Table) BeginBatch() { t.applying.Lock() }
 
 // EndBatch takes the version that holds every write that has been applied.
 func (t *Table) EndBatch(version uint64) {
+	if version != t.applied {
+		t.past.note(version, t.cfg.Quiet)
+	}
 	t.applied = version
 	t.applying.Unlock()
+}
+
+// afterBatch returns a version that holds every write which has been checked so far.
+func (t *Table) afterBatch() uint64 {
+	t.applying.Lock()
+	defer t.applying.Unlock()
+	return t.applied
 }
 
 // Held reports whether some mount may hold a place at or beneath a path. It asks mayBeDirectory only while
@@ -64,7 +82,8 @@ func (t *Table) grant(h *holder, path string) bool {
 	if len(path) > maxPlace || t.recalling(key) {
 		return false
 	}
-	if _, held := h.places[key]; !held {
+	p, held := h.places.Get(place{key: key})
+	if !held {
 		if h.weight > min(maxHolderWeight, maxWeight/len(t.holders)) {
 			t.recallFrom(h, "/")
 			return false
@@ -72,14 +91,14 @@ func (t *Table) grant(h *holder, path string) bool {
 		h.weight += placeWeight + len(key)
 		t.grants.ReplaceOrInsert(grant{key, h})
 	}
-	h.places[key] = h.serial
+	h.places.ReplaceOrInsert(place{key, h.serial, p.subtree})
 	return true
 }
 
 // recalling reports whether a write is waiting at or above a key.
 func (t *Table) recalling(key string) bool {
-	for i := range len(key) {
-		if key[i] == '/' && t.recalls[key[:i+1]] != nil {
+	for above := range keysAbove(key) {
+		if t.recalls[above] != nil {
 			return true
 		}
 	}
@@ -89,12 +108,28 @@ func (t *Table) recalling(key string) bool {
 // revoke takes back the places at or beneath a path that were last granted in the notices up to a serial.
 func (t *Table) revoke(h *holder, path string, serial uint64) {
 	prefix := keyOf(path)
-	for key, granted := range h.places {
-		if granted <= serial && strings.HasPrefix(key, prefix) {
-			delete(h.places, key)
-			h.weight -= placeWeight + len(key)
-			t.grants.Delete(grant{key, h})
+	var beneath []place
+	h.places.AscendGreaterOrEqual(place{key: prefix}, func(p place) bool {
+		if !strings.HasPrefix(p.key, prefix) {
+			return false
 		}
+		beneath = append(beneath, p)
+		return true
+	})
+	for _, p := range beneath {
+		t.revokeOne(h, p, serial)
+	}
+}
+
+func (t *Table) revokeOne(h *holder, p place, serial uint64) {
+	if p.serial > serial {
+		return
+	}
+	h.places.Delete(p)
+	h.weight -= placeWeight + len(p.key)
+	t.grants.Delete(grant{p.key, h})
+	if p.subtree {
+		t.revokeSubtree(h, p.key)
 	}
 }
 
@@ -105,6 +140,15 @@ func (t *Table) Return(carried *api.ReadLease) {
 	if h := t.holders[carried.GetLease()]; h != nil && h.sent(carried.GetSeen()) {
 		for _, path := range carried.GetReturned() {
 			t.revoke(h, path, carried.GetSeen())
+		}
+	}
+}
+
+// takeUnused takes back single places that a holder has given up, having heard the notices up to a serial.
+func (t *Table) takeUnused(h *holder, paths []string, heard uint64) {
+	for _, path := range paths {
+		if p, held := h.places.Get(place{key: keyOf(path)}); held {
+			t.revokeOne(h, p, heard)
 		}
 	}
 }
@@ -129,6 +173,10 @@ func (t *Table) acknowledge(h *holder, o *order) {
 		t.revoke(h, o.recall, o.serial-1)
 	}
 	delete(t.unknown, o)
+	delete(t.unknownSubtrees, o)
+	if len(t.unknownSubtrees) == 0 {
+		t.unknownQuiet.Store(0)
+	}
 	close(o.done)
 }
 
@@ -138,12 +186,23 @@ type Recall struct {
 	key    string
 	orders []*order
 	writes int
+	above  bool // It is of the subtrees at and above the key instead, and for one write.
 }
 
-// Recall recalls the places at and beneath a path from all their holders at once, and grants none there until Close.
-func (t *Table) Recall(path string) *Recall {
+// Conflict is a path at which a write would break places.
+type Conflict struct {
+	Path  string
+	Above bool // They are the subtrees at and above it. Otherwise they are all the places at and beneath it.
+}
+
+// Recall recalls the places of a conflict from all their holders at once, and grants none there until Close.
+func (t *Table) Recall(c Conflict) *Recall {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if c.Above {
+		return t.recallSubtrees(keyOf(c.Path))
+	}
+	path := c.Path
 	key := keyOf(path)
 	if r := t.recalls[key]; r != nil {
 		r.writes++
@@ -173,6 +232,10 @@ func (r *Recall) Wait(ctx context.Context) { await(ctx, r.orders) }
 func (r *Recall) Close() {
 	r.table.mu.Lock()
 	defer r.table.mu.Unlock()
+	if r.above {
+		r.table.endRecallOfSubtrees(r.key)
+		return
+	}
 	r.writes--
 	if r.writes == 0 {
 		delete(r.table.recalls, r.key)

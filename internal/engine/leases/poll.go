@@ -1,10 +1,12 @@
 package leases
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -14,6 +16,8 @@ import (
 const (
 	// pollEvery is the longest time between two notices to one holder.
 	pollEvery = time.Second
+	// pollSoon is that for a poll that is to be answered soon.
+	pollSoon = 250 * time.Millisecond
 	// pollGrid makes idle polls fall due together, so that one read of the register serves many.
 	pollGrid = 100 * time.Millisecond
 	// roundGap is the least time between two such reads.
@@ -23,21 +27,26 @@ const (
 
 // poll is a Poll that has not been answered.
 type poll struct {
-	holder  *holder
-	named   uint64 // This is the lease that its client had.
-	places  []string
-	arrived time.Time
-	term    time.Duration // The lease lasts so long from the arrival.
-	timer   *time.Timer
-	done    func(*api.Notice, *api.Error)
+	holder   *holder
+	named    uint64 // This is the lease that its client had.
+	heard    uint64 // Its client has had the notices up to this serial.
+	every    time.Duration
+	places   []string
+	subtrees []string
+	arrived  time.Time
+	term     time.Duration // The lease lasts so long from the arrival.
+	timer    *time.Timer
+	done     func(*api.Notice, *api.Error)
 }
 
 // CheckPoll refuses a poll that is malformed.
 func CheckPoll(req *api.Poll) *api.Error {
-	if len(req.GetClient()) != api.ClientSize || max(len(req.GetPlaces()), len(req.GetAnswered())) > api.MaxPlaces {
-		return api.Errorf(api.Code_INVALID, "", "a poll needs a client, and lists of up to %d", api.MaxPlaces)
+	longest := max(len(req.GetPlaces()), len(req.GetAnswered()), len(req.GetUnused()))
+	if len(req.GetClient()) != api.ClientSize || longest > api.MaxPlaces || len(req.GetSubtrees()) > api.MaxSubtrees {
+		const text = "a poll needs a client, lists of up to %d, and up to %d subtrees"
+		return api.Errorf(api.Code_INVALID, "", text, api.MaxPlaces, api.MaxSubtrees)
 	}
-	for _, path := range req.GetPlaces() {
+	for _, path := range slices.Concat(req.GetPlaces(), req.GetSubtrees()) {
 		if err := api.CheckPath(path); err != nil {
 			return api.AsError(err)
 		}
@@ -74,10 +83,18 @@ func (t *Table) Poll(who string, req *api.Poll, done func(*api.Notice, *api.Erro
 	t.takeAnswers(h.client, req.GetAnswered())
 	now := time.Now()
 	h.renew(now)
-	t.hold(&poll{
-		holder: h, named: req.GetLease(), places: req.GetPlaces(),
+	p := &poll{
+		holder: h, named: req.GetLease(), every: pollEvery, places: req.GetPlaces(), subtrees: req.GetSubtrees(),
 		arrived: now, term: max(0, h.until.Sub(now)), done: done,
-	})
+	}
+	if heard := cmp.Or(req.GetHeard(), req.GetSeen()); h.sent(heard) {
+		p.heard = heard
+		t.takeUnused(h, req.GetUnused(), heard)
+	}
+	if req.GetSoon() {
+		p.every = pollSoon
+	}
+	t.hold(p)
 }
 
 // open returns a new holder, or nil if there are too many.
@@ -107,10 +124,11 @@ func (t *Table) hold(p *poll) {
 	h := p.holder
 	t.release(h) // One of the two has been given up, but they may have overtaken each other.
 	h.held = p
-	due := t.start.Add(h.lastNotice.Add(pollEvery).Sub(t.start).Truncate(pollGrid))
+	due := t.start.Add(h.lastNotice.Add(p.every).Sub(t.start).Truncate(pollGrid))
+	news := len(h.orders) > 0 && !h.orders[len(h.orders)-1].seenBy(p.heard)
 	switch {
 	case h.state == listing:
-	case len(h.orders) > 0 || len(p.places) > 0:
+	case news || len(p.places)+len(p.subtrees) > 0:
 		t.release(h)
 	default:
 		p.timer = time.AfterFunc(due.Sub(p.arrived), func() {
@@ -147,6 +165,8 @@ func (t *Table) give(h *holder, o *order) *order {
 }
 
 func (t *Table) answerPolls(ctx context.Context) {
+	var slow sync.WaitGroup
+	defer slow.Wait()
 	for {
 		select {
 		case <-t.due.ready:
@@ -156,7 +176,7 @@ func (t *Table) answerPolls(ctx context.Context) {
 		t.mu.Lock()
 		polls := t.due.take()
 		t.mu.Unlock()
-		t.answer(ctx, polls)
+		t.answer(ctx, polls, &slow)
 		retry.Sleep(ctx, roundGap)
 	}
 }
@@ -167,32 +187,38 @@ func (t *Table) confirm(ctx context.Context) error {
 	return t.cfg.Confirm(ctx)
 }
 
-func (t *Table) answer(ctx context.Context, polls []*poll) {
+// answer leaves the polls that have to wait for something to goroutines in slow.
+func (t *Table) answer(ctx context.Context, polls []*poll, slow *sync.WaitGroup) {
 	if err := t.confirm(ctx); err != nil {
 		for _, p := range polls {
 			p.done(nil, api.Errorf(api.Code_UNAVAILABLE, "", "this server may no longer be the committer: %v", err))
 		}
 		return
 	}
-	var wanting []*poll
+	granting := map[*poll]*api.Notice{}
 	for _, p := range polls {
-		if len(p.places) > 0 {
-			wanting = append(wanting, p)
-		} else {
+		switch {
+		case len(p.subtrees) > 0:
+			slow.Go(func() { p.done(t.noticeWithSubtrees(ctx, p), nil) })
+		case len(p.places) > 0:
+			granting[p] = t.notice(p)
+		default:
 			p.done(t.notice(p), nil)
 		}
 	}
-	const perTurn = 64 // The batch loop waits for no more than so many.
-	for turn := range slices.Chunk(wanting, perTurn) {
-		t.applying.Lock()
-		for _, p := range turn {
-			p.done(t.notice(p), nil)
-		}
-		t.applying.Unlock()
+	if len(granting) == 0 {
+		return
 	}
+	slow.Go(func() {
+		version := t.afterBatch()
+		for p, n := range granting {
+			n.Version = version
+			p.done(n, nil)
+		}
+	})
 }
 
-// notice makes the answer to a poll. If that asks for places, no batch may be being filled.
+// notice makes the answer to a poll, but for the version of its grants.
 func (t *Table) notice(p *poll) *api.Notice {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -204,16 +230,25 @@ func (t *Table) notice(p *poll) *api.Notice {
 	h.lastNotice = time.Now()
 	n := &api.Notice{Lease: h.lease, Serial: h.serial, TermMs: uint32(p.term.Milliseconds())}
 	n.Lapsed = t.hasEnded(p.named)
+	n.Quiet = t.past.before(t.cfg.Quiet)
+	n.Published = t.cfg.Published()
 	for _, path := range p.places {
 		if t.grant(h, path) {
 			n.Places = append(n.Places, path)
-			n.Version = t.applied
+		}
+	}
+	for _, path := range p.subtrees {
+		if t.grantSubtree(h, path) {
+			n.Subtrees = append(n.Subtrees, path)
 		}
 	}
 	t.sealQuestions(h.client)
 	for _, o := range h.orders {
 		if o.serial == 0 {
 			o.serial = h.serial
+		}
+		if o.seenBy(p.heard) {
+			continue
 		}
 		if o.question != nil {
 			n.Questions = append(n.Questions, o.question)

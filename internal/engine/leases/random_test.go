@@ -1,6 +1,7 @@
 package leases_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
@@ -24,8 +26,9 @@ var (
 // sighting is an answer that a mount gave from memory while a version was the newest.
 type sighting struct {
 	version  uint64
-	path, id string
+	path, id string // There is no id if the name was absent.
 	mode     uint32
+	changed  uint64 // It is 0 unless the answer was from a subtree.
 }
 
 type dice struct{ *rand.Rand }
@@ -41,7 +44,9 @@ func (d dice) path() (path string) {
 }
 
 func (d dice) op() *api.Op {
-	switch d.IntN(8) {
+	switch d.IntN(10) {
+	case 8, 9:
+		return op(fmt.Sprintf("put %s -replace", d.path()))
 	case 0, 1:
 		return op(fmt.Sprintf("mv %s %s -replace", d.path(), d.path()))
 	case 2:
@@ -58,7 +63,8 @@ func (d dice) op() *api.Op {
 func TestNoAnswerFromMemoryIsStale(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			simulate(t, fakestore.Hostile(), func(w *world) { w.check(w.play(seed)) })
+			options := commit.Options{Quiet: 50 * time.Millisecond << (seed % 6)}
+			simulateWith(t, fakestore.Hostile(), options, func(w *world) { w.check(w.play(seed)) })
 		})
 	}
 }
@@ -105,19 +111,22 @@ func (m *mount) observe(path string, sightings *sync.Map) {
 	for name := range strings.SplitSeq(path[1:], "/") {
 		version := newest()
 		answer, err := m.Lookup(m.world.Context(), dir, name)
+		if entry := answer.Found.GetEntry(); answer.Leased && version == newest() {
+			s := sighting{version: version, path: answer.Found.GetPath(), id: string(entry.GetId()), mode: entry.GetMode()}
+			if answer.Still {
+				s.changed = max(entry.GetChanged(), 1)
+			}
+			sightings.Store(s, nil)
+		}
 		if err != nil || answer.Found.GetError() != nil {
 			return
 		}
 		dir = answer.Ref()
-		if answer.Leased && version == newest() {
-			mode := answer.Found.GetEntry().GetMode()
-			sightings.Store(sighting{version, dir.GetPath(), string(dir.GetId()), mode}, nil)
-		}
 	}
 }
 
 func (w *world) check(sightings *sync.Map) {
-	node, count := w.committer(), 0
+	node, count, still := w.committer(), 0, 0
 	node.Latest()
 	for key := range sightings.Range {
 		s := key.(sighting)
@@ -127,13 +136,20 @@ func (w *world) check(sightings *sync.Map) {
 			w.Fatal(err)
 		}
 		found, err := node.Reader().Identify(v.Root, s.path)
-		if err != nil || string(found.ID[:]) != s.id || found.Describe("").GetMode() != s.mode {
+		if s.changed != 0 {
+			still++
+		}
+		if s.id == "" && errors.Is(err, api.Code_NOT_FOUND) {
+			continue
+		}
+		same := err == nil && string(found.ID[:]) == s.id && uint32(found.Mode) == s.mode
+		if !same || (s.changed != 0 && s.changed != found.Changed) {
 			w.Fatalf("at version %d a mount found %x with mode %o at %s; the tree has %x (%v)",
 				s.version, s.id, s.mode, s.path, found.ID, err)
 		}
 	}
-	if count == 0 {
-		w.Error("no answer came from memory")
+	if still == 0 || still == count {
+		w.Error("no answer came from a place, or none from a subtree")
 	}
-	w.Logf("%d different answers from memory", count)
+	w.Logf("%d different answers from memory, %d of them from subtrees", count, still)
 }

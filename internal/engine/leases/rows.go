@@ -33,26 +33,32 @@ func (t *Table) keepRows(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		added, removed := t.takeUnlisted()
+		added, quiet, removed := t.takeUnlisted()
 		// A committer that is short of room still takes removals, so they go in a write of their own.
 		var listed sync.WaitGroup
-		listed.Go(func() { t.addRows(ctx, added) })
+		listed.Go(func() { t.addRows(ctx, added, quiet) })
 		t.removeRows(ctx, removed)
 		listed.Wait()
 	}
 }
 
-func (t *Table) takeUnlisted() (added, removed []*holder) {
+// takeUnlisted returns the holders whose rows are to be set, each with its quiet, and those whose rows are to go.
+func (t *Table) takeUnlisted() (added []*holder, quiet map[*holder]uint64, removed []*holder) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	quiet = map[*holder]uint64{}
 	for _, h := range t.unlisted.take() {
-		if h.state == listing {
+		_, taken := quiet[h]
+		switch {
+		case taken:
+		case h.state != lapsed:
 			added = append(added, h)
-		} else if t.holders[h.lease] != nil {
+			quiet[h] = h.wantedQuiet
+		case t.holders[h.lease] != nil:
 			removed = append(removed, h)
 		}
 	}
-	return added, removed
+	return added, quiet, removed
 }
 
 func (t *Table) commit(ctx context.Context, holders []*holder, change func(*holder) catalog.Change) error {
@@ -67,9 +73,11 @@ func (t *Table) commit(ctx context.Context, holders []*holder, change func(*hold
 }
 
 // addRows gives new holders their leases or, if the committer refuses, tells them that there are none.
-func (t *Table) addRows(ctx context.Context, holders []*holder) {
+// It also raises the quiet of live ones.
+func (t *Table) addRows(ctx context.Context, holders []*holder, quiet map[*holder]uint64) {
 	err := t.commit(ctx, holders, func(h *holder) catalog.Change {
-		return catalog.ReadLeases.Set(catalog.Ascending(h.lease), &catalog.ReadLease{Client: []byte(h.client)})
+		row := &catalog.ReadLease{Client: []byte(h.client), Quiet: quiet[h]}
+		return catalog.ReadLeases.Set(catalog.Ascending(h.lease), row)
 	})
 	if ctx.Err() != nil {
 		return
@@ -77,12 +85,18 @@ func (t *Table) addRows(ctx context.Context, holders []*holder) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, h := range holders {
-		if err != nil {
+		switch {
+		case err != nil && h.listed:
+			h.wantedQuiet = h.quiet
+		case err != nil:
 			t.lapse(h)
 			t.remove(h)
-		} else if h.state == listing {
+		case h.state == listing:
+			h.listed = true
 			h.state = live
 			t.release(h)
+		default:
+			h.quiet = quiet[h]
 		}
 	}
 }

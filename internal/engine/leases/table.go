@@ -6,7 +6,7 @@
 // is a model of these rules.
 //
 // Invariants:
-//   - A place is granted between two batches, and covers only reads that hold every write applied before then.
+//   - A place covers only reads that hold every batch which was begun before it was granted.
 //   - No place is granted where a write is waiting, so no write starves.
 //   - A lease has a row in the catalog before its holder hears of it. Places are only in this table, which lasts one
 //     epoch. So the next epoch takes each listed mount to hold every directory, and recalls "/" from it.
@@ -15,9 +15,8 @@
 //   - A lease does not outlast, by more than a Term, an order that its holder has not acknowledged.
 //   - A lease that lapses counts until the removal of its row has committed. Requests that carry it are refused from
 //     then on, so a holder whose clock has stood still can change nothing by a stale lookup.
-//
-// A place says nothing of what is at its path. To lease absent names or listings, give the grant a kind, and
-// have the committer ask about the paths that a write creates too.
+//   - A lease's row bounds the last change of every subtree that it holds. So the next epoch need not hold up a write
+//     in a directory that has changed since. See subtrees.go.
 package leases
 
 import (
@@ -55,6 +54,13 @@ type Config struct {
 	Committing func() bool
 	// AskTimeout bounds the wait for holders that renew their leases and do not answer.
 	AskTimeout time.Duration
+	// Quiet is how long a directory must have gone without a change to be granted as a subtree.
+	Quiet time.Duration
+	// LastChange returns the version that last changed anything at or beneath a directory, in the newest applied
+	// state, which is to be of that version or a later one.
+	LastChange func(ctx context.Context, dir string, version uint64) (uint64, error)
+	// Published returns a version that has been published.
+	Published func() uint64
 }
 
 // Table holds the read leases of one epoch.
@@ -65,6 +71,11 @@ type Table struct {
 
 	applying sync.Mutex // It is held while a batch is filled, and is taken before mu.
 	applied  uint64     // This is the newest version, published or not.
+	past     past
+
+	// These let most writes pass without the mutex. They change under it.
+	unknownQuiet   atomic.Uint64              // This is the highest quiet of the holders of earlier epochs, while any is unknown.
+	subtreeLengths [maxPlace + 2]atomic.Int32 // It counts the keys of subtrees by their length.
 
 	mu       sync.RWMutex
 	closed   bool
@@ -74,8 +85,12 @@ type Table struct {
 	grants   *btree.BTreeG[grant]
 	unknown  map[*order]bool // These recall "/" from the holders of earlier epochs.
 	recalls  map[string]*Recall
-	due      worklist[*poll]
-	unlisted worklist[*holder] // Their rows are to be added or removed.
+	subtrees map[string]map[*holder]bool // These are by key.
+	restless map[string]restless         // These keys are not granted as subtrees.
+	// These are those of unknown whose holders may have subtrees.
+	unknownSubtrees map[*order]bool
+	due             worklist[*poll]
+	unlisted        worklist[*holder] // Their rows are to be added or removed.
 
 	inboxes   map[string]*inbox // These are by client.
 	unmounted map[string]bool   // These clients have lately said that they will not poll again.
@@ -98,16 +113,20 @@ type holder struct {
 	client string
 	who    *string // This is the name of its token, unless the lease is of an earlier epoch.
 	state  state
+	listed bool      // It has been live.
 	until  time.Time // By its own clock, the mount uses the lease no longer than this.
 	expiry *time.Timer
 
 	// Notices are numbered from a random start, so that the serials of another epoch or lease acknowledge nothing.
 	first, serial uint64
-	orders        []*order          // These are unacknowledged, oldest first.
-	places        map[string]uint64 // By key, this is the serial of the last notice that granted each.
-	weight        int               // This is about the memory that the places take.
+	orders        []*order // These are unacknowledged, oldest first.
+	places        *btree.BTreeG[place]
+	weight        int // This is about the memory that the places take.
 	held          *poll
 	lastNotice    time.Time
+
+	quiet       uint64 // Its published row has this.
+	wantedQuiet uint64 // The row is to have this.
 }
 
 // order is a recall or a question.
@@ -121,13 +140,16 @@ type order struct {
 
 // New returns the table of an epoch that has just taken over at a version. Call Inherit next, and then Run.
 func New(cfg Config, version uint64) *Table {
-	return &Table{
+	t := &Table{
+		subtrees: map[string]map[*holder]bool{}, restless: map[string]restless{}, unknownSubtrees: map[*order]bool{},
 		cfg: cfg, start: time.Now(), applied: version,
 		holders: map[uint64]*holder{}, byClient: map[string]*holder{}, byToken: map[string]int{},
 		grants: btree.NewG(32, grant.less), unknown: map[*order]bool{}, recalls: map[string]*Recall{},
 		due: newWorklist[*poll](), unlisted: newWorklist[*holder](),
 		inboxes: map[string]*inbox{}, unmounted: map[string]bool{}, asked: make(chan struct{}, 1),
 	}
+	t.past.note(version, cfg.Quiet)
+	return t
 }
 
 // Inherit takes over the leases that a catalog lists. If it cannot be read, the table waits as for a silent holder.
@@ -139,11 +161,17 @@ func (t *Table) Inherit(rows catalog.Catalog) {
 	defer t.mu.Unlock()
 	for row, err := range catalog.ReadLeases.Scan(rows, "") {
 		lease, client := catalog.Number(row.Key), string(row.Value.GetClient())
+		quiet := row.Value.GetQuiet()
 		if err != nil {
-			lease, client = unread, ""
+			lease, client, quiet = unread, "", t.applied
 		}
 		h := t.add(lease, client)
-		h.state = live
+		h.quiet, h.wantedQuiet = quiet, quiet
+		t.unknownQuiet.Store(max(quiet, t.unknownQuiet.Load()))
+		if quiet > 0 {
+			t.unknownSubtrees[h.orders[0]] = true
+		}
+		h.state, h.listed = live, true
 		t.unknown[h.orders[0]] = true
 		t.reachable = t.start
 	}
@@ -181,7 +209,7 @@ func (t *Table) Holders() int { return int(t.count.Load()) }
 func (t *Table) add(lease uint64, client string) *holder {
 	h := &holder{
 		lease: lease, client: client, until: time.Now().Add(Term), first: rand.Uint64N(1 << 62),
-		places: map[string]uint64{},
+		places: btree.NewG(8, func(a, b place) bool { return a.key < b.key }),
 	}
 	h.serial = h.first
 	h.expiry = time.AfterFunc(Term+margin, func() { t.expire(h) })

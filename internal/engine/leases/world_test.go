@@ -35,10 +35,14 @@ type world struct {
 var nodeNames = [...]string{"a", "b"}
 
 func simulate(t *testing.T, faults fakestore.Faults, test func(*world)) {
+	simulateWith(t, faults, commit.Options{}, test)
+}
+
+func simulateWith(t *testing.T, faults fakestore.Faults, options commit.Options, test func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{T: t, cluster: committest.New(t, fakestore.NewInProcess(faults, 1))}
-		w.nodes[0] = w.cluster.Lead(nodeNames[0], commit.Options{})
-		w.nodes[1] = w.cluster.Start(nodeNames[1], commit.Options{})
+		w.nodes[0] = w.cluster.Lead(nodeNames[0], options)
+		w.nodes[1] = w.cluster.Start(nodeNames[1], options)
 		version := w.nodes[0].Do("mkdir /a/b/c -p; mkdir /x; put /f")
 		top, _ := w.nodes[0].Reader().Identify(w.nodes[0].Latest().Root, "/")
 		w.root = &api.Ref{Id: top.ID[:], Path: "/", Version: version}
@@ -120,12 +124,34 @@ func (w *world) holder(path string) *mount {
 
 func (m *mount) warm(path string) {
 	for range 100 {
-		if answer, _ := m.walk(path); answer.Leased {
+		before := m.stats.Load()
+		if answer, _ := m.walk(path); answer.Leased && m.stats.Load() == before {
 			return
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
 	m.world.Errorf("%s was never granted", path)
+}
+
+// settle looks a path up until the answer comes from a subtree, and reports false if it never does.
+func (m *mount) settle(path string) bool {
+	for range 200 {
+		if answer, _ := m.walk(path); answer.Still {
+			return true
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	return false
+}
+
+// reader returns a mount that holds the subtree with a path, once that has become quiet.
+func (w *world) reader(path string) *mount {
+	committest.Pass(15 * time.Second)
+	m := w.mount(lease.Options{})
+	if !m.settle(path) {
+		w.Fatalf("no subtree with %s was granted", path)
+	}
+	return m
 }
 
 func (m *mount) walk(path string) (answer lease.Answer, err error) {

@@ -3,7 +3,6 @@
 package fusedev
 
 import (
-	"errors"
 	"os"
 	"slices"
 	"sync"
@@ -15,6 +14,7 @@ import (
 
 // These are the kernel's numbers for requests, from <linux/fuse.h>.
 const (
+	opLookup      = 1
 	opReadlink    = 5
 	opRead        = 15
 	opWrite       = 16
@@ -47,6 +47,8 @@ type Device struct {
 	file     *os.File
 	protocol *fuse.ProtocolServer
 	released func(node, handle uint64)
+	raw      syscall.RawConn
+	atOnce   atOnce
 
 	requests chan request
 	idle     chan struct{} // It has a slot for each worker that waits.
@@ -83,24 +85,25 @@ func (d *Device) serve() {
 	defer d.workers.Wait()
 	defer close(d.requests)
 	defer close(d.gone)
+	defer d.atOnce.deadline.Close()
 	in := buffers.Get().(*buffer)
-	for {
-		n, err := d.file.Read(in[:])
-		if errors.Is(err, syscall.ENOENT) {
-			continue // The request was interrupted while it was being read.
+	// The device never blocks, so the runtime is not told of the reads: that would wake its monitor each time.
+	_ = d.raw.Read(func(fd uintptr) (ended bool) {
+		for {
+			n, _, errno := syscall.RawSyscall(syscall.SYS_READ, fd, uintptr(unsafe.Pointer(in)), uintptr(len(in)))
+			switch {
+			case errno == syscall.ENOENT || errno == syscall.EINTR: // The request was interrupted as it was read.
+			case errno != 0:
+				return errno != syscall.EAGAIN
+			case d.atOnce.answer(fd, in[:n]):
+			case n > headroom:
+				d.dispatch(request{bytes: in[:n], borrowed: in})
+				in = buffers.Get().(*buffer)
+			default:
+				d.dispatch(request{bytes: slices.Clone(in[:n])})
+			}
 		}
-		if err != nil {
-			return
-		}
-		r := request{bytes: in[:n]}
-		if n > headroom {
-			r.borrowed = in
-			in = buffers.Get().(*buffer)
-		} else {
-			r.bytes = slices.Clone(r.bytes)
-		}
-		d.dispatch(r)
-	}
+	})
 }
 
 // dispatch does what must be done in order, and leaves the rest to a worker.
@@ -166,12 +169,8 @@ func (d *Device) answer(r request, out []byte) {
 
 // write sends one message. It avoids os.File's Write, which takes a lock: a notification can wait
 // in the kernel for a page, which only the answer to a READ unlocks.
-func (d *Device) write(message []byte) error {
-	raw, err := d.file.SyscallConn()
-	if err != nil {
-		return syscall.ENODEV
-	}
-	if raw.Control(func(fd uintptr) { _, err = syscall.Write(int(fd), message) }) != nil {
+func (d *Device) write(message []byte) (err error) {
+	if d.raw.Control(func(fd uintptr) { _, err = syscall.Write(int(fd), message) }) != nil {
 		return syscall.ENODEV
 	}
 	return err

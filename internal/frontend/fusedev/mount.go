@@ -50,13 +50,15 @@ func Mount(
 	if err != nil {
 		return nil, err
 	}
-	_ = unix.SetNonblock(fd, true) // If this fails, the reader keeps a thread to itself.
+	_ = unix.SetNonblock(fd, true) // The descriptor is valid.
 	d := &Device{
 		dir: dir, file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, &o),
 		released: released, requests: make(chan request), idle: make(chan struct{}, idleWorkers),
 		gone: make(chan struct{}), done: make(chan struct{}),
 		markers: map[uint64]chan struct{}{}, transfers: map[chan struct{}]uint64{},
 	}
+	d.raw, _ = d.file.SyscallConn() // So is the file.
+	d.atOnce.start(fs)
 	go d.serve()
 	refusePolls(dir)
 	return d, nil

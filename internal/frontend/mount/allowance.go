@@ -6,7 +6,7 @@ import (
 	"context"
 	"syscall"
 
-	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
 
 // allowance is what the token's rights and the quotas let this mount do to a file.
@@ -19,15 +19,18 @@ type allowance struct {
 	delete  bool
 	exist   bool   // The file exists, or a quota has room for one more entry.
 	maxSize uint64 // The largest that the file may be.
+	old     bool   // It is from memory, and a quota above the subtree may have filled since.
 }
 
-func allowanceOf(found *api.Found) allowance {
+func allowanceOf(answer lease.Answer) allowance {
+	found := answer.Found
 	a := found.GetAllowance()
 	return allowance{
 		write:   a.GetWrite(),
 		delete:  a.GetDelete(),
 		exist:   found.GetEntry() != nil || a.GetEntries() > 0,
 		maxSize: found.GetEntry().GetSize() + a.GetBytes(),
+		old:     answer.Leased,
 	}
 }
 
@@ -49,10 +52,10 @@ func (a allowance) check(i intent) error {
 
 // permit returns nil unless a save of the change would be refused.
 func (f *fileSystem) permit(ctx context.Context, n *node, i intent) error {
-	if f.table.stateOf(n).allowance.check(i) == nil {
+	if a := f.table.stateOf(n).allowance; !a.old && a.check(i) == nil {
 		return nil
 	}
-	_, err := f.look(ctx, n)
+	_, err := f.lookBy(ctx, n, f.leases.Ask)
 	if isGone(err) {
 		return nil // No quota applies to the trash.
 	}

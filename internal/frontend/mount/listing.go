@@ -16,6 +16,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
 
 // maxListedNodes keeps a listing of a huge tree from making a node for every entry, when none may ever be used.
@@ -150,13 +151,44 @@ func (f *fileSystem) rewind(l *listing) {
 	})
 }
 
+// list lists a directory, from memory if it has not changed since it was last listed to its end.
+// That listing also answers lookups, for as long as a lease shows that it is still true.
+func (f *fileSystem) list(ctx context.Context, dir sight) iter.Seq2[client.Info, error] {
+	fromServer := f.Client.At(dir.version).List(ctx, dir.path, client.ListOptions{})
+	if f.leases == nil {
+		return fromServer
+	}
+	return func(yield func(client.Info, error) bool) {
+		entries, known := f.leases.Listing(dir.Entry)
+		for _, e := range entries {
+			if !yield(client.Info{Entry: e}, nil) {
+				return
+			}
+		}
+		if known {
+			return
+		}
+		for info, err := range fromServer {
+			if !yield(info, err) || err != nil {
+				return
+			}
+			if len(entries) <= lease.MaxListed {
+				entries = append(entries, info.Entry)
+			}
+		}
+		if len(entries) <= lease.MaxListed {
+			f.leases.Listed(dir.path, dir.Entry, entries)
+		}
+	}
+}
+
 // entriesAt lists a directory.
 // Of one that the token may not read, it lists the entries that lead to the token's own paths.
 func (f *fileSystem) entriesAt(ctx context.Context, dir sight) iter.Seq2[client.Info, error] {
 	return func(yield func(client.Info, error) bool) {
 		var denial error
 		started := false
-		for info, err := range f.Client.At(dir.version).List(ctx, dir.path, client.ListOptions{}) {
+		for info, err := range f.list(ctx, dir) {
 			if !started && errors.Is(err, client.ErrDenied) {
 				denial = err
 				break

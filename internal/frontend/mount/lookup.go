@@ -12,6 +12,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/planted"
+	"github.com/coppicefs/coppice/internal/frontend/fusedev"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
@@ -24,9 +25,6 @@ func (f *fileSystem) Lookup(signal <-chan struct{}, in *fuse.InHeader, name stri
 	if len(name) > api.MaxName {
 		return fuse.Status(syscall.ENAMETOOLONG)
 	}
-	if planted.On(planted.KernelNames) && f.holds(f.table.node(in.NodeId), name) {
-		out.SetEntryTimeout(time.Second)
-	}
 	c := f.looking(signal)
 	n, err := f.lookup(c, f.table.node(in.NodeId), name)
 	if f.at != nil && errors.Is(err, api.Code_NOT_FOUND) {
@@ -36,14 +34,104 @@ func (f *fileSystem) Lookup(signal <-chan struct{}, in *fuse.InHeader, name stri
 	return c.endWithEntry(n, err, out)
 }
 
-// holds reports whether the lease covers a name just now.
-func (f *fileSystem) holds(dir *node, name string) (held bool) {
-	f.table.locked(func() {
-		if n := f.table.child(dir, name); n != nil {
-			_, held = f.leases.Held(n.ref)
-		}
-	})
-	return held
+// LookupAtOnce is Lookup for a name that the lease covers, unless this mount is writing that file.
+func (f *fileSystem) LookupAtOnce(in *fuse.InHeader, name string, out *fuse.EntryOut) (fusedev.Answer, bool) {
+	if f.at != nil {
+		return fusedev.Answer{}, false
+	}
+	answer, n, ok := f.lookupInMemory(in.NodeId, name, out)
+	if !ok {
+		return fusedev.Answer{}, false
+	}
+	var result fusedev.Answer
+	switch {
+	case f.names == nil:
+	case f.names.IsWalker(in.Pid):
+		result.Deadline = f.letKernelKeep(in.NodeId, name, answer, n, out)
+	default:
+		f.names.Note(answer.Found.GetPath())
+	}
+	if n == nil && result.Deadline.IsZero() {
+		result.Status = fuse.ENOENT
+	}
+	if planted.On(planted.KernelNames) {
+		out.SetEntryTimeout(time.Second)
+	}
+	if f.BeforeLeasedAnswer != nil {
+		f.BeforeLeasedAnswer(!result.Deadline.IsZero())
+	}
+	return result, true
+}
+
+// lookupInMemory describes a node and counts it as given to the kernel. The node is nil if the name is absent.
+func (f *fileSystem) lookupInMemory(parent uint64, name string, out *fuse.EntryOut) (lease.Answer, *node, bool) {
+	t := f.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	dir := t.nodes[parent]
+	if dir == nil || dir.gone != nil {
+		return lease.Answer{}, nil, false
+	}
+	answer, held := f.leases.Held(string(dir.id), name)
+	s := sightOf(answer)
+	if !held || (s.GetKind() == api.Kind_FILE && len(t.files[s.id()]) > 0) {
+		return answer, nil, false
+	}
+	n := t.child(dir, name)
+	switch {
+	case s.Entry == nil:
+		dir.allowance.old = true
+		t.unname(n)
+		return answer, nil, true
+	case n != nil && n.knowsDirectory(s): // Nearly every lookup is like this.
+		n.foundAt(s)
+		n.lookups++
+	default:
+		n = f.adopt(dir, name, s, attrsOf(s.Entry, f.owner))
+		n.answered(answer, time.Now())
+		f.recent.add(s, answer.Found.GetBody())
+	}
+	out.NodeId = n.number
+	out.SetAttrTimeout(f.fill(n, &out.Attr))
+	return answer, n, true
+}
+
+// knowsDirectory reports whether n is the directory of s, with attributes that are no older.
+func (n *node) knowsDirectory(s sight) bool {
+	if n.kind != syscall.S_IFDIR || string(n.id) != string(s.GetId()) {
+		return false
+	}
+	// A token that only passes through a directory is told of its mode, but not of its changes.
+	return s.GetChanged() <= n.at.GetChanged() && s.GetMode() == n.at.GetMode()
+}
+
+// letKernelKeep gives an answer to the walker its timeouts, if the lease allows. It returns the time after which they
+// must not reach the kernel, or zero if there are none.
+func (f *fileSystem) letKernelKeep(parent uint64, name string, a lease.Answer, n *node, out *fuse.EntryOut) time.Time {
+	deadline, ok := f.names.Give(a.Found.GetPath(), a.Until)
+	if !ok {
+		return time.Time{}
+	}
+	// From now on a recall waits for this answer. One that came before has left nothing to find.
+	again, held := f.leases.Held(string(f.table.node(parent).id), name)
+	if !held || again.Found.GetEntry() != a.Found.GetEntry() || again.Found.GetPath() != a.Found.GetPath() {
+		return time.Time{}
+	}
+	out.SetEntryTimeout(fusedev.Kept)
+	if n != nil && (a.Still || f.leaseDescribes(n)) {
+		out.SetAttrTimeout(fusedev.Kept)
+	}
+	return deadline
+}
+
+// answered notes what came with a sight of n that was asked for at some time.
+func (n *node) answered(answer lease.Answer, asked time.Time) {
+	if !answer.Leased || answer.Still {
+		n.looked = asked
+	}
+	if n.kind != syscall.S_IFDIR {
+		n.allowance = allowanceOf(answer)
+	}
 }
 
 // Forget undoes lookups.
@@ -58,18 +146,15 @@ func (f *fileSystem) Forget(number, lookups uint64) {
 // lookup returns the node for a name, and counts it as given to the kernel.
 func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node, error) {
 	asked := time.Now()
-	answer, err := f.find(ctx, dir, name)
+	answer, err := f.find(ctx, dir, name, f.leases.Lookup)
 	if errors.Is(err, api.Code_NOT_FOUND) {
 		f.table.locked(func() {
-			dir.allowance = allowanceOf(answer.Found)
+			dir.allowance = allowanceOf(answer)
 			f.table.unname(f.table.child(dir, name))
 		})
 	}
 	if err != nil {
 		return nil, err
-	}
-	if answer.Leased && f.BeforeLeasedAnswer != nil {
-		f.BeforeLeasedAnswer()
 	}
 	s := sightOf(answer)
 	if s.Kind == api.Kind_FILE {
@@ -81,27 +166,24 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node,
 	a := attrsOf(s.Entry, f.owner)
 	f.table.locked(func() {
 		n = f.adopt(dir, name, s, a)
-		if !answer.Leased {
-			n.looked = asked
-		}
-		if !a.isDir() {
-			n.allowance = allowanceOf(answer.Found)
-		}
+		n.answered(answer, asked)
 	})
 	f.recent.add(s, answer.Found.GetBody())
 	f.publish(ctx, n)
 	return n, nil
 }
 
+// finder is a way to look a name up on a live mount.
+type finder func(ctx context.Context, dir *api.Ref, name string) (lease.Answer, error)
+
 // find asks about a name in a directory, or about n itself if the name is empty.
-func (f *fileSystem) find(ctx context.Context, n *node, name string) (lease.Answer, error) {
+func (f *fileSystem) find(ctx context.Context, n *node, name string, ask finder) (lease.Answer, error) {
 	state := f.table.stateOf(n)
 	if state.gone != nil {
 		return lease.Answer{}, state.gone
 	}
-	ask := f.findPinned
-	if f.at == nil {
-		ask = f.leases.Lookup
+	if f.at != nil {
+		ask = f.findPinned
 	}
 	answer, err := ask(ctx, state.ref, name)
 	if refusal := answer.Found.GetError(); refusal != nil {
@@ -137,10 +219,14 @@ func sightOf(a lease.Answer) sight { return sight{a.Found.GetEntry(), a.Found.Ge
 
 func isGone(err error) bool { return err == errRemoved || err == errUnlinked }
 
-// look asks a server about n's entry, wherever it is now. The node keeps its bytes.
+// look finds n's entry as it is, wherever it is now. The node keeps its bytes.
 func (f *fileSystem) look(ctx context.Context, n *node) (sight, error) {
+	return f.lookBy(ctx, n, f.leases.Lookup)
+}
+
+func (f *fileSystem) lookBy(ctx context.Context, n *node, ask finder) (sight, error) {
 	asked := time.Now()
-	answer, err := f.find(ctx, n, "")
+	answer, err := f.find(ctx, n, "", ask)
 	if err != nil {
 		return sight{}, err
 	}
@@ -151,10 +237,7 @@ func (f *fileSystem) look(ctx context.Context, n *node) (sight, error) {
 			f.table.unname(n)
 		}
 		n.learn(s, a)
-		n.looked = asked
-		if !a.isDir() {
-			n.allowance = allowanceOf(answer.Found)
-		}
+		n.answered(answer, asked)
 	})
 	return s, nil
 }
@@ -241,6 +324,11 @@ func (f *fileSystem) describeEntry(n *node, out *fuse.EntryOut) {
 func (f *fileSystem) describe(n *node, out *fuse.Attr) time.Duration {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
+	return f.fill(n, out)
+}
+
+// fill is describe, under the table's mutex.
+func (f *fileSystem) fill(n *node, out *fuse.Attr) time.Duration {
 	n.shown().fill(out)
 	out.Ino = n.id.inode()
 	if f.OwnAll {
@@ -284,7 +372,7 @@ func (f *fileSystem) leaseDescribes(dir *node) bool {
 	if !f.AllowOther || f.at != nil || !recent {
 		return false
 	}
-	answer, held := f.leases.Held(state.ref)
+	answer, held := f.leases.Held(string(dir.id), "")
 	if held && answer.Version > state.ref.Version {
 		s := sightOf(answer)
 		f.table.locked(func() { dir.learn(s, attrsOf(s.Entry, f.owner)) })

@@ -20,6 +20,7 @@ import (
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/frontend/fusedev"
+	"github.com/coppicefs/coppice/internal/frontend/kernelnames"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/sdk/lease"
 	"github.com/coppicefs/coppice/internal/sdk/read"
@@ -45,6 +46,10 @@ type Config struct {
 	// NoLeases asks a server about every element of every path, so a path of depth 12 takes 12 requests and not one.
 	// It is for machines that may be frozen with their clocks: see journal/mount-redesign.md.
 	NoLeases bool
+	// KernelNames lets the kernel keep names that are looked up often, which makes a deep stat many times as cheap.
+	// It is off because a mount that gets no processor for a second can then give a stale answer, and because a move
+	// of such a directory waits a second. Turn it on where lookups dominate: see journal/kernel-names.md.
+	KernelNames bool
 	// AllowOther lets all users in, and has the kernel check their permissions.
 	AllowOther bool
 	// OwnAll shows every entry as the mounter's. It is for a user namespace, which has no other user.
@@ -53,8 +58,8 @@ type Config struct {
 	Spool  string
 	Logger *slog.Logger
 	// BeforeLeasedAnswer, if it is set, is called between a lookup's check of its lease and its reply.
-	// Tests stop there.
-	BeforeLeasedAnswer func()
+	// It is told whether the kernel is to keep that. Tests stop there.
+	BeforeLeasedAnswer func(kept bool)
 
 	// Only tests set these.
 	timing    timing
@@ -96,17 +101,19 @@ type fileSystem struct {
 	fuse.RawFileSystem // It gives ENOSYS for all that is not supported.
 	Config
 
-	ctx     context.Context // It ends with the mount.
-	cancel  context.CancelFunc
-	mounted chan struct{} // It is closed once device is set.
-	device  *fusedev.Device
+	ctx      context.Context // It ends with the mount.
+	cancel   context.CancelFunc
+	mounted  chan struct{} // It is closed once device is set.
+	device   *fusedev.Device
+	deadline *fusedev.Deadline // It is nil without KernelNames.
 
 	conn   *conn.Conn
 	reader *read.Reader
 	files  *write.Files
-	leases *lease.Cache // A pinned mount has none.
-	at     *api.At      // It is nil unless the mount is pinned.
-	owner  fuse.Owner   // It owns the entries that name no owner.
+	leases *lease.Cache       // A pinned mount has none.
+	names  *kernelnames.Names // It is nil without KernelNames.
+	at     *api.At            // It is nil unless the mount is pinned.
+	owner  fuse.Owner         // It owns the entries that name no owner.
 
 	table    *table
 	locks    lockTable
@@ -131,7 +138,10 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 	}
 	f.ctx, f.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	if f.at == nil {
-		f.leases = lease.Start(f.conn, lease.Options{NoLeases: f.NoLeases, Asked: f.asked})
+		if err := f.startLeases(dir); err != nil {
+			f.close()
+			return nil, err
+		}
 	}
 	finishGuard := guardBare(dir)
 	f.device, err = fusedev.Mount(dir, f, f.options(), f.released)
@@ -214,6 +224,28 @@ func newFileSystem(ctx context.Context, config Config) (*fileSystem, error) {
 	}
 	return f, f.openSpool()
 }
+
+func (f *fileSystem) startLeases(dir string) (err error) {
+	options := lease.Options{NoLeases: f.NoLeases, Asked: f.asked}
+	if f.KernelNames {
+		f.deadline, err = fusedev.NewDeadline()
+		if err != nil {
+			return fmt.Errorf("the kernel cannot be let keep names: %w", err)
+		}
+		root := f.table.node(fuse.FUSE_ROOT_ID)
+		f.names, err = kernelnames.Start(f.ctx, dir, func() string { return f.pathOf(root) }, f.Logger)
+		if err != nil {
+			f.deadline.Close()
+			return fmt.Errorf("the kernel cannot be let keep names: %w", err)
+		}
+		options.Lingering = f.names.Lingering
+	}
+	f.leases = lease.Start(f.conn, options)
+	return nil
+}
+
+// Deadline is for the device, which closes it.
+func (f *fileSystem) Deadline() *fusedev.Deadline { return f.deadline }
 
 func (f *fileSystem) openSpool() (err error) {
 	if f.Spool == "" {

@@ -24,7 +24,7 @@ func (f *fileSystem) change(ctx context.Context, n *node, send func(context.Cont
 	if err := f.awaitFinishes(ctx); err != nil {
 		return err
 	}
-	var directories []*api.Ref
+	directories := f.leases.Around(f.refOf(n))
 	for _, each := range displaced {
 		if each != nil && each.kind == syscall.S_IFDIR {
 			directories = append(directories, f.refOf(each))

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -87,6 +88,14 @@ type nodeState struct {
 
 // learn takes from a sight of n's entry all but the bytes.
 func (n *node) learn(s sight, a attrs) {
+	if n.kind == syscall.S_IFDIR && a.isDir() {
+		n.foundAt(s)
+		// A lease gives old attributes with a new version, so that only breaks a tie.
+		if cmp.Or(cmp.Compare(s.GetChanged(), n.at.GetChanged()), cmp.Compare(s.version, n.at.version)) >= 0 {
+			n.at, n.attrs = s, a
+		}
+		return
+	}
 	if s.version < n.ref.Version {
 		return
 	}
@@ -102,6 +111,13 @@ func (n *node) learn(s sight, a attrs) {
 		a.size = n.attrs.size
 		a.mtime = n.attrs.mtime
 		n.attrs = a
+	}
+}
+
+// foundAt moves the Ref on to a sight of n's entry, if that is later.
+func (n *node) foundAt(s sight) {
+	if s.path != "" && (s.version > n.ref.Version || (s.version == n.ref.Version && s.path != n.ref.Path)) {
+		n.ref = s.ref()
 	}
 }
 

@@ -209,7 +209,10 @@ func newRigOn(t testing.TB, faults fakestore.Faults, options ...servertest.Optio
 		t.Skip("no FUSE here:", err)
 	}
 	device.Close()
-	options = append(options, func(_ int, cfg *server.NodeConfig) { cfg.Commit.AskTimeout = 3 * time.Minute })
+	options = append(options, func(_ int, cfg *server.NodeConfig) {
+		cfg.Commit.AskTimeout = 3 * time.Minute
+		cfg.Commit.Quiet = cmp.Or(cfg.Commit.Quiet, time.Hour) // Otherwise counts of commits would depend on the clock.
+	})
 	cluster := servertest.StartOn(t, faults, 3, options...)
 	return &rig{TB: t, cluster: cluster, other: cluster.Client()}
 }

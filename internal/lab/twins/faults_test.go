@@ -17,11 +17,32 @@ func (w *world) running() []*site {
 
 func (w *world) wander(steps int) {
 	for range steps {
-		if w.IntN(20) == 0 {
-			w.pause(pick(w, w.running()...))
-		} else {
-			w.step(pick(w, w.running()...))
+		switch s := pick(w, w.running()...); w.IntN(40) {
+		case 0, 1:
+			w.pause(s)
+		case 2:
+			w.dwell(s)
+		default:
+			w.step(s)
 		}
+	}
+}
+
+// dwell looks some names up so often that the mount comes to hold them, and its kernel may too.
+func (w *world) dwell(s *site) {
+	var paths []string
+	for range 3 {
+		paths = append(paths, w.someEntry(unix.S_IFDIR).path, w.newPath())
+	}
+	w.repeat(s, 12, paths...)
+}
+
+func (w *world) repeat(s *site, times int, paths ...string) {
+	for range times {
+		for _, path := range paths {
+			w.do(s, call{Op: "reach", Path: path})
+		}
+		time.Sleep(15 * time.Millisecond)
 	}
 }
 
@@ -78,10 +99,10 @@ func (w *world) stall(s *site) {
 	next := call{Op: "reach", Path: dir}
 	s.program.begin(next)
 	w.check(s.mount.Process.Signal(unix.SIGCONT))
-	w.resultOf(s.program)
 	time.Sleep(w.timeToErr)
 	s.mount.send("mend")
 	w.hear(s.mount)
+	w.resultOf(s.program) // If it was the walker's lookup that stalled, this call has needed a server.
 	w.compare(s, next)
 
 	w.do(s, call{Op: "mkdir", Path: dir})

@@ -21,6 +21,17 @@ var traps = map[planted.Bug]func(*world){
 	planted.LeaseForEver: (*world).stallFirst,
 	planted.KernelNames:  (*world).stallFirst,
 	planted.SkipAsking:   (*world).closeWhilePaused,
+	planted.SkipSubtrees: func(w *world) { w.makeAbsentName(w.sites[0], w.sites[1]) },
+
+	planted.SkipKernelWait: func(w *world) { w.moveBusyDirectory(w.sites[0], w.sites[1]) },
+	planted.LateTimeouts:   (*world).stallFirst,
+}
+
+func seedFor(bug planted.Bug) uint64 {
+	if bug == planted.SkipKernelWait || bug == planted.LateTimeouts {
+		return kernelNamesSeed
+	}
+	return 0
 }
 
 func (w *world) stallFirst() {
@@ -48,7 +59,7 @@ func TestEachPlantedBugIsCaught(t *testing.T) {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()
 			if planted.On(bug) {
-				play(t, 0, trap)
+				play(t, seedFor(bug), trap)
 				return
 			}
 			run := exec.CommandContext(t.Context(), os.Args[0], "-test.run", fmt.Sprintf("^%s$", t.Name()))

@@ -39,7 +39,7 @@ func TestMain(m *testing.M) {
 	case "program":
 		err = runProgram(os.Args[1])
 	case "mount":
-		err = runMount(os.Args[1], os.Args[2], os.Args[3:])
+		err = runMount(os.Args[1], os.Args[2], os.Args[3] == "true", os.Args[4:])
 	default:
 		m.Run()
 	}
@@ -50,10 +50,10 @@ func TestMain(m *testing.M) {
 
 // runMount serves a mount, and obeys these lines on its input:
 //
-//	watch   Say "leased" at the next answer from memory.
+//	watch   Say "leased" at the next answer from memory. With kernel names, that must be one which is to be kept.
 //	stall   The same, and then stop, before the reply and with the network held up.
 //	mend    Let the network go on.
-func runMount(dir, spool string, servers []string) error {
+func runMount(dir, spool string, kernelNames bool, servers []string) error {
 	var network sync.RWMutex
 	var order atomic.Value
 	order.Store("")
@@ -61,7 +61,10 @@ func runMount(dir, spool string, servers []string) error {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		return heldConn{conn, &network}, err
 	}
-	atAnswer := func() {
+	atAnswer := func(kept bool) {
+		if kernelNames && !kept {
+			return
+		}
 		switch order.Swap("") {
 		case "watch":
 			fmt.Println("leased")
@@ -79,6 +82,7 @@ func runMount(dir, spool string, servers []string) error {
 		return err
 	}
 	config := mount.Config{Client: c, Spool: spool, Logger: slog.Default(), BeforeLeasedAnswer: atAnswer}
+	config.KernelNames = kernelNames
 	if _, err := mount.Start(context.Background(), dir, config); err != nil {
 		return err
 	}

@@ -95,6 +95,8 @@ var stories = map[string]func(w *world, here, elsewhere *site){
 		w.do(here, call{Op: "map", Slot: after.slot, New: after.slot, Flags: unix.PROT_READ})
 		w.do(here, call{Op: "load", Slot: after.slot, Size: 50_000})
 	},
+	"a name that was long absent is seen as soon as it is made": (*world).makeAbsentName,
+	"a busy directory is gone as soon as it is moved":           (*world).moveBusyDirectory,
 	"two mounts write different parts of a new file": func(w *world, here, elsewhere *site) {
 		first, second := w.openAs(here, "/file", unix.O_RDWR|unix.O_CREAT), w.openAs(elsewhere, "/file", unix.O_RDWR)
 		w.do(elsewhere, call{Op: "write", Slot: second.slot, Offset: 100, Size: 100, Fill: 2})
@@ -105,8 +107,32 @@ var stories = map[string]func(w *world, here, elsewhere *site){
 	},
 }
 
+func (w *world) makeAbsentName(here, elsewhere *site) {
+	w.do(here, call{Op: "mkdir", Path: "/quiet"})
+	w.repeat(here, 100, "/quiet/new")
+	w.do(elsewhere, call{Op: "mkdir", Path: "/quiet/new"})
+	w.do(here, call{Op: "reach", Path: "/quiet/new"})
+}
+
+func (w *world) moveBusyDirectory(here, elsewhere *site) {
+	w.do(here, call{Op: "mkdir", Path: "/busy0"})
+	for i, mover := range []*site{elsewhere, elsewhere, here} {
+		from, to := fmt.Sprint("/busy", i), fmt.Sprint("/busy", i+1)
+		w.repeat(here, 30, from)
+		w.do(mover, call{Op: "rename", Path: from, To: to})
+		w.do(here, call{Op: "reach", Path: from})
+	}
+	w.do(elsewhere, call{Op: "rename", Path: "/busy3", To: "/idle"})
+	w.do(here, call{Op: "reach", Path: "/busy3"})
+}
+
 func TestStories(t *testing.T) {
 	for name, story := range stories {
-		t.Run(name, func(t *testing.T) { play(t, 0, func(w *world) { story(w, w.sites[0], w.sites[1]) }) })
+		for _, seed := range []uint64{0, kernelNamesSeed} {
+			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
+				t.Parallel()
+				play(t, seed, func(w *world) { story(w, w.sites[0], w.sites[1]) })
+			})
+		}
 	}
 }

@@ -22,6 +22,8 @@ import (
 
 // world is one run.
 type world struct {
+	kernelNames bool
+
 	model
 	*rand.Rand
 	t         *testing.T
@@ -46,6 +48,9 @@ type site struct {
 	astray               bool // The working directory was moved elsewhere, which this kernel does not know.
 }
 
+// kernelNamesSeed is the first seed whose mounts let the kernel keep names. Every third does.
+const kernelNamesSeed = 2
+
 // play runs a script in a new world. The first difference ends it.
 func play(t *testing.T, seed uint64, script func(*world)) {
 	if os.Geteuid() != 0 || unix.Access("/dev/fuse", unix.W_OK) != nil {
@@ -55,8 +60,12 @@ func play(t *testing.T, seed uint64, script func(*world)) {
 	w := &world{
 		model: model{entries: map[uint64]*entry{}}, Rand: rand.New(rand.NewPCG(seed, 0)),
 		t: t, local: filepath.Join(dir, "local"), began: time.Now(), timeToErr: 300 * time.Millisecond,
+		kernelNames: seed%3 == kernelNamesSeed,
 	}
-	patient := func(_ int, cfg *server.NodeConfig) { cfg.Commit.AskTimeout = stuck }
+	patient := func(_ int, cfg *server.NodeConfig) {
+		cfg.Commit.AskTimeout = stuck
+		cfg.Commit.Quiet = 20 * time.Millisecond // Subtrees are then granted between one step and the next.
+	}
 	w.cluster = servertest.StartOn(t, fakestore.Hostile(), 3, servertest.RealTick, patient)
 	defer w.tearDown()
 	w.setUp(dir)
@@ -83,7 +92,8 @@ func (w *world) setUp(dir string) {
 
 func (w *world) boot(s *site) {
 	var err error
-	s.mount, err = start("mount", w.errors, append([]string{s.dir, s.spool}, w.cluster.Addresses...)...)
+	args := append([]string{s.dir, s.spool, fmt.Sprint(w.kernelNames)}, w.cluster.Addresses...)
+	s.mount, err = start("mount", w.errors, args...)
 	w.check(err)
 	w.hear(s.mount)
 	s.program, err = start("program", w.errors, s.dir)

@@ -1,8 +1,9 @@
-// Package lease lets a mount look directories up without asking a server, and yet never give a stale answer.
+// Package lease lets a mount look names up without asking a server, and yet never give a stale answer.
 //
 // The mount has one read lease, which it renews by polling the committer. Under it the mount is granted places, which
 // are paths. No write moves, removes or replaces a directory at a place, or changes its mode or owner, until the mount
 // has given the place up or its lease has lapsed. The polls also bring questions, such as whether a file is still open.
+// A quiet directory may be granted as a subtree, in which nothing changes at all: see subtree.go.
 //
 // Invariants:
 //   - The clock is read after a lookup has come, and a term counts from before its poll was sent. So no pause of
@@ -16,6 +17,8 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/planted"
@@ -38,11 +41,14 @@ type Options struct {
 	// Asked returns once those of a question's files whose last close has returned are finished and unlocked.
 	// Each call has a goroutine of its own.
 	Asked func(context.Context, *api.Question)
+	// Lingering is set if the kernel may keep some answers. It returns a channel that is closed once all that it may
+	// now have at or beneath a path have expired, or nil if there are none. It must not use the Cache.
+	Lingering func(top string) <-chan struct{}
 	// Now stands in for time.Now, if it is set.
 	Now func() time.Time
 }
 
-// Cache is the directories that one mount holds. It is safe for concurrent use.
+// Cache is what one mount holds. It is safe for concurrent use.
 type Cache struct {
 	conn    Conn
 	options Options
@@ -50,14 +56,23 @@ type Cache struct {
 	tasks   sync.WaitGroup
 	news    chan struct{} // There may be something to send.
 
-	mu       sync.RWMutex
+	mu       sync.Mutex
 	lease    *term
 	misled   time.Time // This is when a lease was last found to have ended though it still seemed good.
 	seen     uint64    // This is the serial of the last notice.
 	byPath   map[string]*place
 	byName   map[name]*place
-	wanted   []string
 	question map[uint64]bool // For each question that the committer may still wait for, whether it has been answered.
+
+	published, quiet uint64 // These are as in the latest notice.
+	kept             kept
+	unobeyed         []unobeyed // These are oldest first.
+
+	// The next poll asks for the first two, and gives up the third.
+	wanted, wantedSubtrees, unused []string
+	asks                           *rate.Limiter
+	mayAsk, willAsk                bool // The next poll may ask, or a timer will see to that.
+	swept                          time.Time
 }
 
 // term is one lease, and how long it is known to last.
@@ -69,20 +84,28 @@ type term struct {
 // name is a name in the directory with some id. An empty name stands for that directory itself.
 type name struct{ dir, name string }
 
-// place is a path that is held or wanted, and the directory that was last found there.
+// place is a path at which a directory has been found, and the last answer that showed it.
 type place struct {
-	since  uint64 // This is the version of the grant, or 0 if there is none yet.
+	since  uint64 // This is the version of the grant, or 0 if there is none.
+	asked  bool   // A poll is to ask for it, or is doing so.
+	used   bool   // It has been looked up since the last sweep.
 	answer Answer
 	names  []name // These lead to it.
+
+	subtree *subtree // It is nil unless the place is held as one.
+	demand  demand
 }
 
 // Answer is what a lookup found.
 type Answer struct {
 	Found   *api.Found // It must not be changed.
 	Version uint64
-	// Leased says that the answer is from memory. It is then a directory, of which only the id, path, mode and owner
-	// are current.
+	// Leased says that the answer is from memory. Unless it is also Still, it is then a directory of which only the
+	// id, path, mode and owner are current.
 	Leased bool
+	// Still says that it is from a subtree, so that all of it is current but its allowance.
+	Still bool
+	Until time.Time // The lease of an answer from memory lasts at least until then.
 }
 
 // Ref returns a reference to the entry that was found.
@@ -99,6 +122,7 @@ func Start(c Conn, options Options) *Cache {
 	cache := &Cache{
 		conn: c, options: options, stop: stop, news: make(chan struct{}, 1), lease: &term{},
 		byPath: map[string]*place{}, byName: map[name]*place{}, question: map[uint64]bool{},
+		asks: rate.NewLimiter(asksPerSecond, asksAtOnce), swept: time.Now(),
 	}
 	c.WillPoll()
 	cache.tasks.Go(func() { cache.run(ctx) })
@@ -111,29 +135,50 @@ func (c *Cache) lasts(t *term) bool {
 	return now.Before(t.until) && now.Round(0).Before(t.until) || planted.On(planted.LeaseForEver)
 }
 
-// Held answers for a directory itself, if it is held.
-func (c *Cache) Held(dir *api.Ref) (Answer, bool) { return c.find(name{dir: string(dir.GetId())}) }
-
-func (c *Cache) find(n name) (Answer, bool) {
-	seen := c.conn.Seen() // If the place is held after this, the directory was there in that version too.
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	p := c.byName[n]
-	if p == nil || p.since == 0 || !c.lasts(c.lease) {
+// Held answers for a name in the directory with some id, or for that entry itself if the name is empty, if that takes
+// no server.
+func (c *Cache) Held(id, child string) (Answer, bool) {
+	seen := c.conn.Seen() // If the place is held after this, the entry was there in that version too.
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	answer, held := c.inPlace(name{id, child})
+	if !held || child == "" {
+		if still, ok := c.inSubtree(name{id, child}); ok {
+			answer, held = still, true
+		}
+	}
+	if !held || !c.lasts(c.lease) {
 		return Answer{}, false
 	}
-	if p.answer.Version < p.since && !planted.On(planted.CoverOldAnswers) {
-		return Answer{}, false
-	}
-	return Answer{Found: p.answer.Found, Version: max(seen, p.answer.Version), Leased: true}, true
+	answer.Version = max(answer.Version, seen, c.published)
+	answer.Leased = true
+	answer.Until = c.lease.until
+	return answer, true
 }
 
-// Lookup finds a name in a directory. With an empty name it finds that entry itself, and always asks a server.
+func (c *Cache) inPlace(n name) (Answer, bool) {
+	p := c.byName[n]
+	if p == nil || p.since == 0 || (p.answer.Version < p.since && !planted.On(planted.CoverOldAnswers)) {
+		return Answer{}, false
+	}
+	p.used = true
+	return p.answer, true
+}
+
+// Lookup finds a name in a directory. With an empty name it finds that entry itself, with current attributes.
 func (c *Cache) Lookup(ctx context.Context, dir *api.Ref, child string) (Answer, error) {
-	n := name{string(dir.GetId()), child}
-	if answer, ok := c.find(n); ok && child != "" {
+	id := string(dir.GetId())
+	if child != "" && c.mayConfirmListing(dir) {
+		_, _ = c.Ask(ctx, dir, "") // The lookup itself will fail as this does.
+	}
+	if answer, ok := c.Held(id, child); ok && (child != "" || answer.Still) {
 		return answer, nil
 	}
+	return c.Ask(ctx, dir, child)
+}
+
+// Ask is Lookup, but always asks a server.
+func (c *Cache) Ask(ctx context.Context, dir *api.Ref, child string) (Answer, error) {
 	var stats *api.Stats
 	err := c.under(nil, func(carried *api.ReadLease) (err error) {
 		stats, err = c.conn.Stat(ctx, &api.Stat{
@@ -145,21 +190,40 @@ func (c *Cache) Lookup(ctx context.Context, dir *api.Ref, child string) (Answer,
 		return Answer{}, err
 	}
 	answer := Answer{Found: stats.GetFound()[0], Version: stats.GetVersion()}
-	if answer.Found.GetEntry().GetKind() == api.Kind_DIRECTORY && !c.options.NoLeases {
-		c.note(n, answer)
+	if !c.options.NoLeases && answer.Found.GetPath() != "" {
+		c.note(name{string(dir.GetId()), child}, answer)
 	}
 	return answer, nil
 }
 
-// note keeps a directory that a server has found by a name, and asks for its place.
+// note keeps what a server has found by a name, and asks for what would have saved the request.
 func (c *Cache) note(n name, answer Answer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	p := c.byPath[answer.Found.GetPath()]
-	if p == nil {
-		p = c.want(answer.Found.GetPath())
+	if s := c.subtreeOver(answer.Found.GetPath(), 1); s != nil {
+		c.keep(s, n, answer)
+	} else if answer.Found.GetEntry().GetKind() == api.Kind_DIRECTORY {
+		c.noteDirectory(n, answer)
 	}
-	if p == nil || answer.Version < p.answer.Version {
+}
+
+// noteDirectory asks for a place at its second lookup. Most directories that others work in are looked up only once.
+func (c *Cache) noteDirectory(n name, answer Answer) {
+	path := answer.Found.GetPath()
+	p := c.byPath[path]
+	switch {
+	case p == nil && len(c.byPath) >= maxKnown:
+		return
+	case p == nil:
+		p = &place{}
+		c.byPath[path] = p
+	case p.since == 0 && !p.asked && len(c.wanted) < api.MaxPlaces:
+		p.asked = true
+		c.wanted = append(c.wanted, path)
+		c.askSoon()
+	}
+	p.used = true
+	if answer.Version < p.answer.Version {
 		return
 	}
 	if p.since == 0 || p.answer.Version < p.since {
@@ -190,16 +254,43 @@ func (c *Cache) unlink(p *place) {
 func (c *Cache) drop(top string) {
 	for path, p := range c.byPath {
 		if api.Within(path, top) {
-			c.unlink(p)
-			delete(c.byPath, path)
+			c.forget(path, p)
+		}
+	}
+}
+
+func (c *Cache) forget(path string, p *place) {
+	c.unlink(p)
+	delete(c.byPath, path)
+	if p.subtree != nil {
+		p.subtree.ended = true
+	}
+}
+
+// sweep now and then forgets the directories that have not been looked up since the last time. Those that are held are
+// given up only while there are many, since each is in the committer's memory and delays a move.
+func (c *Cache) sweep() {
+	if time.Since(c.swept) < sweepEvery {
+		return
+	}
+	c.swept = time.Now()
+	for path, p := range c.byPath {
+		switch {
+		case p.used || p.asked || p.subtree != nil || len(c.byPath) <= fewPlaces:
+			p.used = false
+		case p.since != 0:
+			c.unused = append(c.unused, path)
+			fallthrough
+		default:
+			c.forget(path, p)
 		}
 	}
 }
 
 // Change makes a write whose paths may have been looked up here. Send must make just that one write, with the context
 // that it is given, and may be called again. Displaced are the directories that the write moves, removes or replaces,
-// or whose mode or owner it changes. Their places go back with the write, which so need not wait for them to be
-// recalled.
+// or whose mode or owner it changes, and the subtrees that it is made in. Their places go back with the write, which
+// so need not wait for them to be recalled.
 func (c *Cache) Change(ctx context.Context, send func(context.Context) error, displaced ...*api.Ref) error {
 	err := c.under(displaced, func(carried *api.ReadLease) error {
 		if c.distrust() > 0 {
@@ -219,8 +310,8 @@ var errMisled = errors.New("the path may have been looked up under a lease that 
 // distrust returns for how much longer a write may follow a walk that began while the mount was misled.
 func (c *Cache) distrust() time.Duration {
 	const longestWalk = time.Second
-	c.mu.RLock()
-	defer c.mu.RUnlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	return time.Until(c.misled.Add(longestWalk))
 }
 
@@ -262,8 +353,10 @@ func (c *Cache) carry(displaced []*api.Ref) (*term, *api.ReadLease) {
 	}
 	for _, dir := range displaced {
 		c.drop(dir.GetPath())
-		carried.Returned = append(carried.Returned, dir.GetPath())
-		carried.Seen = c.seen
+		if c.lingering(dir.GetPath()) == nil {
+			carried.Returned = append(carried.Returned, dir.GetPath())
+			carried.Seen = c.seen
+		}
 	}
 	return c.lease, carried
 }

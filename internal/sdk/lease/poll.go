@@ -3,6 +3,7 @@ package lease
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +15,11 @@ import (
 const (
 	// gather is how long a place that is wanted waits for others, such as the rest of its path, to share a poll.
 	gather = 10 * time.Millisecond
+	// These bound the polls that ask, since all of them go to the one committer.
+	asksPerSecond, asksAtOnce = 5, 10
+	// maxKnown bounds the directories that are remembered outside subtrees. Up to fewPlaces are, however long unused.
+	maxKnown, fewPlaces = 1 << 15, 256
+	sweepEvery          = 15 * time.Second
 	// pollTimeout is three times as long as the committer holds a poll.
 	pollTimeout = 3 * time.Second
 	// refusedPause is the time between polls while no lease can be had.
@@ -29,22 +35,26 @@ func (c *Cache) Close() {
 	c.mu.Lock()
 	c.lease = &term{}
 	c.mu.Unlock()
+	if expired := c.lingering("/"); expired != nil { // The mount may live on, in another process.
+		<-expired
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), endTimeout)
 	defer cancel()
 	_, _ = c.conn.Poll(ctx, &api.Poll{End: true})
 }
 
-// want returns a new place that the next poll will ask for, or nil if that poll is full.
-func (c *Cache) want(path string) *place {
-	if len(c.wanted) == api.MaxPlaces {
-		return nil
+// askSoon has a poll sent for what is wanted.
+func (c *Cache) askSoon() {
+	if c.willAsk {
+		return
 	}
-	if len(c.wanted) == 0 {
-		time.AfterFunc(gather, c.signal)
-	}
-	c.wanted = append(c.wanted, path)
-	c.byPath[path] = &place{}
-	return c.byPath[path]
+	c.willAsk = true
+	time.AfterFunc(max(gather, c.asks.Reserve().Delay()), func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.mayAsk = true
+		c.signal()
+	})
 }
 
 func (c *Cache) signal() {
@@ -59,17 +69,22 @@ func (c *Cache) run(ctx context.Context) {
 		poll, sent := c.nextPoll(), c.options.Now()
 		notice, err := c.send(ctx, poll)
 		c.mu.Lock()
+		hadLease := c.seen != 0
 		if err == nil {
-			c.obey(notice, sent)
+			c.obey(ctx, notice, sent)
 			c.answer(ctx, poll, notice)
 		}
-		c.dropRefused(poll)
+		if errors.Is(err, api.Code_DENIED) {
+			c.drop("/") // The token has been revoked, or has expired.
+		}
+		c.noteRefused(poll)
 		c.mu.Unlock()
 		if planted.On(planted.KernelNames) && len(notice.GetRecalls()) > 0 {
 			time.Sleep(time.Second)
 		}
 		gaveUp := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
-		lapsed := err == nil && poll.GetSeen() != 0 // Until it has another lease, this mount is asked no questions.
+		// Until it has another lease, this mount is asked no questions.
+		lapsed := err == nil && hadLease
 		if notice.GetLease() == 0 && !gaveUp && !lapsed {
 			retry.Sleep(ctx, refusedPause)
 		}
@@ -83,8 +98,23 @@ func (c *Cache) nextPoll() *api.Poll {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	poll := &api.Poll{Lease: c.lease.id, Seen: c.seen, Places: c.wanted}
-	c.wanted = nil
+	poll := &api.Poll{Lease: c.lease.id, Seen: c.seen, Soon: c.options.Lingering != nil}
+	c.unobeyed = slices.DeleteFunc(c.unobeyed, unobeyed.over)
+	if len(c.unobeyed) > 0 {
+		poll.Seen, poll.Heard = c.unobeyed[0].before, c.seen
+	}
+	if c.mayAsk {
+		poll.Places, poll.Subtrees = c.wanted, c.wantedSubtrees
+		c.wanted, c.wantedSubtrees = nil, nil
+		c.mayAsk, c.willAsk = false, false
+	}
+	c.sweep()
+	for len(c.unused) > 0 && len(poll.Unused) < api.MaxPlaces {
+		if path := c.unused[0]; c.byPath[path] == nil && c.lingering(path) == nil { // It may be held again by now.
+			poll.Unused = append(poll.Unused, path)
+		}
+		c.unused = c.unused[1:]
+	}
 	for id, answered := range c.question {
 		if answered && len(poll.Answered) < api.MaxPlaces {
 			poll.Answered = append(poll.Answered, id)
@@ -99,7 +129,7 @@ func (c *Cache) send(ctx context.Context, poll *api.Poll) (*api.Notice, error) {
 	defer watcher.Wait()
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	if len(poll.GetPlaces()) == 0 {
+	if len(poll.GetPlaces())+len(poll.GetSubtrees()) == 0 {
 		watcher.Go(func() {
 			select {
 			case <-c.news:
@@ -112,16 +142,20 @@ func (c *Cache) send(ctx context.Context, poll *api.Poll) (*api.Notice, error) {
 }
 
 // obey takes in the answer to a poll that was sent at some time. The first notice of a lease or an epoch recalls "/".
-func (c *Cache) obey(notice *api.Notice, sent time.Time) {
+func (c *Cache) obey(ctx context.Context, notice *api.Notice, sent time.Time) {
 	for _, path := range notice.GetRecalls() {
 		c.drop(path)
+		c.awaitKernel(ctx, path)
 	}
 	for _, path := range notice.GetPlaces() {
-		if c.byPath[path] == nil {
-			c.byPath[path] = &place{}
-		}
-		c.byPath[path].since = notice.GetVersion()
+		c.granted(path).since = notice.GetVersion()
 	}
+	for _, path := range notice.GetSubtrees() {
+		if p := c.granted(path); p.subtree == nil {
+			p.subtree = &subtree{path: path, since: notice.GetVersion()}
+		}
+	}
+	c.published, c.quiet = max(c.published, notice.GetPublished()), notice.GetQuiet()
 	c.seen = notice.GetSerial()
 	if notice.GetLapsed() {
 		c.loseLease()
@@ -134,12 +168,56 @@ func (c *Cache) obey(notice *api.Notice, sent time.Time) {
 	}
 }
 
-// dropRefused forgets the places that a poll did not get. The next lookup asks for them again.
-func (c *Cache) dropRefused(poll *api.Poll) {
+func (c *Cache) granted(path string) *place {
+	if c.byPath[path] == nil {
+		c.byPath[path] = &place{}
+	}
+	return c.byPath[path]
+}
+
+// unobeyed is a recall of names that the kernel may still have.
+type unobeyed struct {
+	before  uint64 // This is the serial of the last notice before it.
+	expired <-chan struct{}
+}
+
+func (u unobeyed) over() bool {
+	select {
+	case <-u.expired:
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *Cache) lingering(top string) <-chan struct{} {
+	if c.options.Lingering == nil {
+		return nil
+	}
+	return c.options.Lingering(top)
+}
+
+// awaitKernel keeps polls from acknowledging a recall until the kernel has dropped its names too.
+func (c *Cache) awaitKernel(ctx context.Context, top string) {
+	expired := c.lingering(top)
+	if expired == nil || planted.On(planted.SkipKernelWait) {
+		return
+	}
+	c.unobeyed = append(c.unobeyed, unobeyed{c.seen, expired})
+	c.tasks.Go(func() {
+		select {
+		case <-expired:
+			c.signal()
+		case <-ctx.Done():
+		}
+	})
+}
+
+// noteRefused lets later lookups ask again for what a poll did not get.
+func (c *Cache) noteRefused(poll *api.Poll) {
 	for _, path := range poll.GetPlaces() {
-		if p := c.byPath[path]; p != nil && p.since == 0 {
-			c.unlink(p)
-			delete(c.byPath, path)
+		if p := c.byPath[path]; p != nil {
+			p.asked = false
 		}
 	}
 }

@@ -1,0 +1,97 @@
+//go:build unix
+
+// Package frugal sizes the Go runtime of a process that mostly passes small messages on, such as a mount.
+//
+// With a spare processor, the runtime wakes a second thread for nearly every goroutine that becomes ready, and that
+// thread spins before it sleeps again. That costs more than the work itself. So the process runs on one processor until
+// it keeps that busy. See journal/the-number-through-mounts.md.
+package frugal
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"syscall"
+	"time"
+)
+
+const (
+	// The process looks at itself so often while it has work, and so often while it has none.
+	busyPause, idlePause = 40 * time.Millisecond, 200 * time.Millisecond
+	// Beneath this share of a processor it has none.
+	idle = 0.02
+	// It takes four times the processors when it uses this share of those that it has.
+	crowded = 0.85
+	// It gives half of them up once the rest would have been this busy at most, in so many looks in a row.
+	roomy, calmLooks = 0.8, 10
+	// While it has work, it lets this much garbage gather even if its heap is small.
+	headroom = 64 << 20
+)
+
+// Start sizes the runtime until stop is called. It leaves alone what GOMAXPROCS and GOGC set.
+func Start() (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	go run(ctx)
+	return stop
+}
+
+func run(ctx context.Context) {
+	s := sizer{most: runtime.GOMAXPROCS(0), processors: 1}
+	percent := 100
+	for busy := 1.0; ctx.Err() == nil; {
+		if os.Getenv("GOMAXPROCS") == "" && s.processors != runtime.GOMAXPROCS(0) {
+			runtime.GOMAXPROCS(s.processors)
+		}
+		if wanted := gcPercent(busy); os.Getenv("GOGC") == "" && wanted != percent {
+			percent = wanted
+			debug.SetGCPercent(percent)
+		}
+		pause := busyPause
+		if busy < idle {
+			pause = idlePause
+		}
+		began, used := time.Now(), cpuTime()
+		time.Sleep(pause)
+		busy = float64(cpuTime()-used) / float64(time.Since(began))
+		s.note(busy)
+	}
+}
+
+// sizer chooses the number of processors.
+type sizer struct {
+	most, processors int
+	calm             int // This many looks in a row have found room for fewer.
+}
+
+// note takes how many processors were busy since the last look.
+func (s *sizer) note(busy float64) {
+	switch {
+	case busy > crowded*float64(s.processors):
+		s.processors = min(4*s.processors, s.most)
+		s.calm = 0
+	case busy > roomy*float64(s.processors/2):
+		s.calm = 0
+	case s.calm < calmLooks:
+		s.calm++
+	default:
+		s.processors = max(s.processors/2, 1)
+		s.calm = 0
+	}
+}
+
+func gcPercent(busy float64) int {
+	if busy < idle {
+		return 100
+	}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	return 100 * int(min(1+headroom/max(live[0].Value.Uint64(), 1), 8))
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // The arguments are valid.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
