@@ -1857,6 +1857,7 @@ func (x *Event) GetOrigin() *Origin {
 	return nil
 }
 
+// ListVersionsRequest asks for the names of all that the caller may read.
 type ListVersionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1899,6 +1900,7 @@ type NamedVersion struct {
 	Version       uint64                 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"`
 	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"` // when it was named
 	Who           string                 `protobuf:"bytes,4,opt,name=who" json:"who,omitempty"`
+	Path          string                 `protobuf:"bytes,5,opt,name=path" json:"path,omitempty"` // the directory that it keeps, which may be "/"
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1957,6 +1959,13 @@ func (x *NamedVersion) GetTimeMs() int64 {
 func (x *NamedVersion) GetWho() string {
 	if x != nil {
 		return x.Who
+	}
+	return ""
+}
+
+func (x *NamedVersion) GetPath() string {
+	if x != nil {
+		return x.Path
 	}
 	return ""
 }
@@ -2460,12 +2469,13 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x04MOVE\x10\x04\x12\b\n" +
 	"\x04COPY\x10\x05\x12\t\n" +
 	"\x05PATCH\x10\x06\"\x15\n" +
-	"\x13ListVersionsRequest\"g\n" +
+	"\x13ListVersionsRequest\"{\n" +
 	"\fNamedVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x10\n" +
-	"\x03who\x18\x04 \x01(\tR\x03who\"\xa4\x01\n" +
+	"\x03who\x18\x04 \x01(\tR\x03who\x12\x12\n" +
+	"\x04path\x18\x05 \x01(\tR\x04path\"\xa4\x01\n" +
 	"\x10ListTrashRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12!\n" +

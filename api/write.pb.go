@@ -2086,6 +2086,7 @@ type NameVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`        // as an entry's name, and neither a number nor a time after "@"
 	Version       uint64                 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"` // 0 for the version that this write makes
+	Path          string                 `protobuf:"bytes,3,opt,name=path" json:"path,omitempty"`        // If it is set, only this directory is kept. With version 0 it must exist.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2132,6 +2133,13 @@ func (x *NameVersion) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *NameVersion) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
 }
 
 type ReleaseVersion struct {
@@ -2629,10 +2637,11 @@ const file_api_write_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\x04R\x04seen\x12\x1c\n" +
 	"\tunchanged\x18\x03 \x01(\bR\tunchanged\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\fR\x02id\";\n" +
+	"\x02id\x18\x04 \x01(\fR\x02id\"O\n" +
 	"\vNameVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\">\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\">\n" +
 	"\x0eReleaseVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"g\n" +

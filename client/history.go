@@ -93,7 +93,7 @@ func (c *Client) WatchPages(ctx context.Context, path string, after uint64) iter
 	}
 }
 
-// Versions yields the named versions.
+// Versions yields the names of the versions and directories that the token may read.
 func (c *Client) Versions(ctx context.Context) iter.Seq2[*NamedVersion, error] {
 	open := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[NamedVersion], error) {
 		return tree.ListVersions(ctx, &api.ListVersionsRequest{})

@@ -57,6 +57,19 @@ func (c *Client) NameVersion(ctx context.Context, name string, version uint64) (
 	return c.Begin().NameVersion(name, version).Commit(ctx)
 }
 
+// NameDirectory is NameVersion for one directory. It needs rights only there, and keeps nothing else:
+// at that name, other paths fail with ErrExpired.
+func (c *Client) NameDirectory(ctx context.Context, name, path string, version uint64) (uint64, error) {
+	if version != 0 && path != "/" { // The committer does not look into an earlier version.
+		for _, err := range c.At(version).List(ctx, path, ListOptions{Limit: 1}) {
+			if err != nil {
+				return 0, err
+			}
+		}
+	}
+	return c.Begin().NameDirectory(name, path, version).Commit(ctx)
+}
+
 // ReleaseVersion gives up a name.
 func (c *Client) ReleaseVersion(ctx context.Context, name string) (uint64, error) {
 	return c.Begin().ReleaseVersion(name).Commit(ctx)

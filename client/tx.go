@@ -152,7 +152,13 @@ func (t *Tx) IfUnchanged(path string, seen uint64) *Tx {
 
 // NameVersion keeps a version until the name is released. Version 0 is the one that this transaction makes.
 func (t *Tx) NameVersion(name string, version uint64) *Tx {
-	return t.Add(&api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: name, Version: version}}})
+	return t.NameDirectory(name, "", version)
+}
+
+// NameDirectory is NameVersion for one directory. It needs rights only there, and keeps nothing else.
+func (t *Tx) NameDirectory(name, path string, version uint64) *Tx {
+	op := &api.NameVersion{Name: name, Version: version, Path: path}
+	return t.Add(&api.Op{Op: &api.Op_NameVersion{NameVersion: op}})
 }
 
 // ReleaseVersion gives up a name.

@@ -38,8 +38,8 @@ func (c *Client) AtTime(t time.Time) View {
 // quorum. That is never older than what this client has written or read.
 func (c *Client) Lagging() View { return View{client: c, lagging: true} }
 
-// ParseView reads a version as a person gives it: a number, "@" and an RFC 3339
-// time, or a name. The empty string is the newest version.
+// ParseView reads a version as a person gives it: a number, "@" and a time as api.ParseTime
+// takes it, or a name. The empty string is the newest version.
 func (c *Client) ParseView(text string) View {
 	if text == "" {
 		return c.View
@@ -47,7 +47,7 @@ func (c *Client) ParseView(text string) View {
 	if number, err := strconv.ParseUint(text, 10, 64); err == nil {
 		return c.At(number)
 	}
-	if t, err := time.Parse("@"+time.RFC3339, text); err == nil {
+	if t, err := api.ParseTime(text[1:], time.Local); err == nil && text[0] == '@' {
 		return c.AtTime(t)
 	}
 	return c.AtName(text)

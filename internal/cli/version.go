@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"context"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/client"
 )
@@ -18,10 +20,16 @@ func versionCommand() *cobra.Command {
 
 func versionCreateCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "create NAME",
-		Short:   "Keep the tree as it is now, under a name, until that is released",
-		Example: "  coppice version create before-cleanup",
-		Args:    cobra.ExactArgs(1),
+		Use:   "create NAME [PATH]",
+		Short: "Keep the tree or one directory as it is now, under a name, until that is released",
+		Long: `Keep the tree or one directory as it is now, under a name, until that is released.
+
+A name for a PATH needs the right to write there, and keeps nothing outside it. Its files are read by their
+full paths. All projects share one set of names.`,
+		Example: `  coppice version create before-cleanup
+  coppice version create liver-paper /runs/42
+  coppice cat --at liver-paper /runs/42/calls.vcf`,
+		Args: cobra.RangeArgs(1, 2),
 	}
 	at := versionFlag(cmd, "at", "name this earlier `VERSION` instead")
 	return clientCommand(cmd, func(in *invocation) error {
@@ -29,17 +37,19 @@ func versionCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		version, err := in.client.NameVersion(in.ctx, in.args[0], named)
+		path := in.arg(1, "/")
+		version, err := in.client.NameDirectory(in.ctx, in.args[0], path, named)
 		if err != nil {
 			return err
 		}
 		if named == 0 {
 			named = version
 		}
-		in.print(object{"name": in.args[0], "version": named}, "%s is version %d", in.name(in.args[0]), named)
-		in.warnOfUnfinished(named, "/")
+		in.print(object{"name": in.args[0], "version": named, "path": path},
+			"%s is version %d", in.name(in.args[0]), named)
+		in.warnOfUnfinished(named, path)
 		return nil
-	}, otherWord)
+	}, otherWord, treePath)
 }
 
 func versionReleaseCommand() *cobra.Command {
@@ -57,21 +67,47 @@ func versionReleaseCommand() *cobra.Command {
 func versionListCommand() *cobra.Command {
 	return clientCommand(&cobra.Command{
 		Use:     "list",
-		Short:   "List the named versions",
+		Short:   "List the names, each with the directory that it keeps, and the size of that",
 		Example: "  coppice version list",
 		Args:    cobra.NoArgs,
 	}, func(in *invocation) error {
-		defer in.table("NAME\tVERSION\tNAMED\tBY")()
+		var names []*client.NamedVersion
 		for v, err := range in.client.Versions(in.ctx) {
 			if err != nil {
 				return err
 			}
+			names = append(names, v)
+		}
+		defer in.table("NAME\tVERSION\tNAMED\tBY\tSIZE\tPATH")()
+		for i, top := range in.topsOf(names) {
+			v, size := names[i], "?"
 			when := time.UnixMilli(v.TimeMs)
-			in.print(object{"name": v.Name, "version": v.Version, "time": when.UTC(), "who": v.Who},
-				"%s\t%d\t%s\t%s", in.name(v.Name), v.Version, clock(when), v.Who)
+			value := object{"name": v.Name, "version": v.Version, "time": when.UTC(), "who": v.Who, "path": v.Path}
+			if top.Entry != nil {
+				value["bytes"], value["files"], size = top.Size, top.Files, in.size(top.Size)
+			}
+			in.print(value, "%s\t%d\t%s\t%s\t%s\t%s",
+				in.name(v.Name), v.Version, clock(when), v.Who, size, in.name(v.Path))
 		}
 		return nil
 	})
+}
+
+// topsOf returns the directory that each name keeps. One that is damaged, slow to open or released by now has no Entry.
+func (in *invocation) topsOf(names []*client.NamedVersion) []client.Info {
+	ctx, cancel := context.WithTimeout(in.ctx, answerTimeout/3)
+	defer cancel()
+	tops := make([]client.Info, len(names))
+	var lookups errgroup.Group
+	lookups.SetLimit(32)
+	for i, v := range names {
+		lookups.Go(func() error {
+			tops[i], _ = in.client.At(v.Version).Stat(ctx, v.Path)
+			return nil
+		})
+	}
+	_ = lookups.Wait()
+	return tops
 }
 
 func diffCommand() *cobra.Command {

@@ -37,7 +37,7 @@ func (t *core) prepareExternals(
 			}
 			continue
 		}
-		external := &commit.ExternalSubtree{Op: uint32(i)}
+		external := &commit.ExternalSubtree{Op: uint32(i), Path: versionSource(op)}
 		entry, from, err := t.externalSource(ctx, req, op)
 		if err == nil {
 			external.Version, external.Base = from.Number, from.Base
@@ -62,6 +62,11 @@ func (t *core) prepareExternals(
 	return nil
 }
 
+// versionSource returns the path in a version that op takes its entry from, if any.
+func versionSource(op *api.Op) string {
+	return cmp.Or(op.GetCopy().GetFrom(), op.GetPatch().GetFromFile().GetPath())
+}
+
 // trashSource returns the id of the item that op takes its entry from, if any.
 func trashSource(op *api.Op) string {
 	return cmp.Or(op.GetRestoreTrash().GetId(), op.GetPatch().GetFromDraft())
@@ -71,7 +76,7 @@ func (t *core) externalSource(ctx context.Context, req *commit.Request, op *api.
 	name := trashSource(op)
 	if name == "" {
 		at := cmp.Or(op.GetCopy().GetAt(), op.GetPatch().StartVersion())
-		path := cmp.Or(op.GetCopy().GetFrom(), op.GetPatch().GetFromFile().GetPath())
+		path := versionSource(op)
 		v, err := t.replica.ResolveFor(ctx, at, path)
 		if err != nil {
 			return nil, nil, err

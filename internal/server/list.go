@@ -16,6 +16,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/engine/leases"
+	"github.com/coppicefs/coppice/internal/engine/replica"
 )
 
 // pageBytes is about the size of one message of a long answer.
@@ -57,7 +58,7 @@ func (s *Server) List(req *api.ListRequest, stream api.Tree_ListServer) error {
 	ctx := stream.Context()
 	within := req.GetPath()
 	if req.GetBase() != nil {
-		within = "/"
+		within = replica.AnyPath
 	}
 	v, latest, err := t.resolveWithState(ctx, req.GetAt(), within)
 	if err != nil {
@@ -73,6 +74,9 @@ func (s *Server) List(req *api.ListRequest, stream api.Tree_ListServer) error {
 	req.Path, err = t.awaitFullPath(ctx, v, req.GetBase(), req.GetPath())
 	if err != nil {
 		return api.AsError(t.explain(ctx, req.GetAt(), v.Number, err))
+	}
+	if err := v.Scope.Check(req.GetPath()); err != nil {
+		return err
 	}
 	dir, err := t.streamingReader(ctx).Identify(v.Root, req.GetPath())
 	if err != nil {
@@ -266,7 +270,10 @@ func (s *Server) ListVersions(_ *api.ListVersionsRequest, stream api.Tree_ListVe
 	for name, err := range catalog.Names.Scan(b, "") {
 		if err == nil {
 			n := name.Value
-			err = stream.Send(&api.NamedVersion{Name: name.Key, Version: n.GetVersion(), TimeMs: n.GetTimeMs(), Who: n.GetWho()})
+			err = stream.Send(&api.NamedVersion{
+				Name: name.Key, Version: n.GetVersion(), TimeMs: n.GetTimeMs(), Who: n.GetWho(),
+				Path: cmp.Or(n.GetPath(), "/"),
+			})
 		}
 		if err != nil {
 			return err

@@ -60,6 +60,7 @@ func (r *rangeCopier) fill(ctx context.Context, from *api.FileRange, external *c
 		return api.Errorf(api.Code_INVALID, from.GetPath(), "the range is too fragmented for one write: copy it in smaller ranges")
 	}
 	external.Version = v.Number
+	external.Path = from.GetPath()
 	external.Entry = entry
 	return nil
 }

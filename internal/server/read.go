@@ -15,6 +15,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/plan"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/engine/leases"
+	"github.com/coppicefs/coppice/internal/engine/replica"
 )
 
 const (
@@ -79,7 +80,7 @@ func (c *call) serveSlowly(at *api.At, latest *commitlog.State, look lookup) {
 	var err error
 	var v *commitlog.Version
 	if latest == nil {
-		v, latest, err = t.resolveWithState(ctx, at, "/")
+		v, latest, err = t.resolveWithState(ctx, at, replica.AnyPath)
 	} else {
 		v = &latest.Version
 	}
@@ -203,9 +204,16 @@ func find(r namespace.Reader, v *commitlog.Version, path string) (found namespac
 	if err := api.CheckPath(path); err != nil {
 		return found, api.AsError(err), nil
 	}
+	covered := v.Scope.Covers(path)
+	if !covered && !v.Scope.LeadsThrough(path) {
+		return found, api.AsError(v.Scope.Check(path)), nil
+	}
 	found, err = r.Identify(v.Root, path)
 	if err != nil && namespace.Absent(err) {
 		return found, api.AsError(err), nil
+	}
+	if err == nil && !covered { // It shows no totals, as on the way to a token's own paths.
+		found.Entry, err = r.Trim(found.Entry, nil)
 	}
 	return found, nil, err
 }

@@ -41,7 +41,7 @@ func (w *warmer) warm(src block.Source) *commitlog.Version {
 			last = path
 		}
 	}
-	return &commitlog.Version{Number: w.cold.Number, Root: w.log.Warm(src, w.cold.Root, batch)}
+	return &commitlog.Version{Number: w.cold.Number, Root: w.log.Warm(src, w.cold.Root, batch), Scope: w.cold.Scope}
 }
 
 // levelsBeyond returns how many names of a path do not lead through the same directories as the last one's.

@@ -32,8 +32,8 @@ def test_a_run_is_published_named_deleted_and_brought_back(tree: Client, top: st
     events = tree.watch(run)
     tree.write_many({f"{top}/draft/{i // 100}/{i}": b"%d" % i for i in range(10_000)})
     published = tree.move(f"{top}/draft", run)
-    named = tree.create_version(name)
-    assert [v.version for v in tree.versions() if v.name == name] == [named]
+    named = tree.create_version(name, run)
+    assert [(v.version, v.path) for v in tree.versions() if v.name == name] == [(named, run)]
     removed = tree.remove_tree(run, seen=published)
     assert [(e.type, e.version) for e in itertools.islice(events, 2)] == [("move", published), ("remove", removed)]
     assert [(d.path, d.after) for d in tree.diff(name, path=run)] == [(run, None)]

@@ -47,7 +47,7 @@ def test_tables_outlast_their_files(tree: coppice.Client, top: str, name: str) -
         assert sorted(lanes.to_table()["depth"].to_pylist()) == sorted(frame["depth"])
 
     check(f"{top}/run")
-    tree.create_version(name)
+    tree.create_version(name, f"{top}/run")
     fs.rm(f"{top}/run", recursive=True)
     assert fs.ls(top) == []
     check(f"{name}@{top}/run")
@@ -58,7 +58,7 @@ def test_arrays_outlast_their_files(tree: coppice.Client, top: str, name: str) -
     values = numpy.random.default_rng(2).random((400, 400))
     zarr.create_array(f"coppice://{top}/by-zarr", data=values, chunks=(100, 100))
     dask.array.from_array(values, chunks=200).to_zarr(f"coppice://{top}/by-dask")
-    tree.create_version(name)
+    tree.create_version(name, top)
     tree.remove_tree(top)
     assert numpy.array_equal(zarr.open_array(f"coppice://{name}@{top}/by-dask", mode="r")[:], values)
     lazy = dask.array.from_zarr(f"coppice://{top}/by-zarr", storage_options={"at": name})

@@ -26,6 +26,7 @@ type Name struct {
 	Version       uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
 	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`
 	Who           string                 `protobuf:"bytes,3,opt,name=who" json:"who,omitempty"`
+	Path          string                 `protobuf:"bytes,4,opt,name=path" json:"path,omitempty"` // the one directory that it keeps; empty for the whole tree
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,12 +82,20 @@ func (x *Name) GetWho() string {
 	return ""
 }
 
+func (x *Name) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
 // NamedTree is a named version, written out so that it needs no checkpoint and no commits.
 type NamedTree struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Root          []byte                 `protobuf:"bytes,1,opt,name=root" json:"root,omitempty"`                    // a namespace.Entry
 	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"` // of the version
 	Written       uint64                 `protobuf:"varint,3,opt,name=written" json:"written,omitempty"`             // the number of the packs that were written for it
+	Paths         []string               `protobuf:"bytes,4,rep,name=paths" json:"paths,omitempty"`                  // the Scope that it has been trimmed to
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +149,13 @@ func (x *NamedTree) GetWritten() uint64 {
 		return x.Written
 	}
 	return 0
+}
+
+func (x *NamedTree) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
 }
 
 type NewName struct {
@@ -273,6 +289,7 @@ func (x *Lease) GetDowntimeMs() uint64 {
 
 type Hold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Paths         []string               `protobuf:"bytes,1,rep,name=paths" json:"paths,omitempty"` // a Scope
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +322,13 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
 	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Hold) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
 }
 
 // ExternalSubtree says where the row's entry was found, so that a recovery can find it again in a tree that it has rebuilt.
@@ -1094,15 +1118,17 @@ var File_internal_core_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"#internal/core/catalog/catalog.proto\x12\x0fcoppice.catalog\"K\n" +
+	"#internal/core/catalog/catalog.proto\x12\x0fcoppice.catalog\"_\n" +
 	"\x04Name\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x10\n" +
-	"\x03who\x18\x03 \x01(\tR\x03who\"R\n" +
+	"\x03who\x18\x03 \x01(\tR\x03who\x12\x12\n" +
+	"\x04path\x18\x04 \x01(\tR\x04path\"h\n" +
 	"\tNamedTree\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x18\n" +
-	"\awritten\x18\x03 \x01(\x04R\awritten\"8\n" +
+	"\awritten\x18\x03 \x01(\x04R\awritten\x12\x14\n" +
+	"\x05paths\x18\x04 \x03(\tR\x05paths\"8\n" +
 	"\aNewName\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x14\n" +
 	"\x05named\x18\x02 \x01(\x04R\x05named\"\x8b\x01\n" +
@@ -1113,8 +1139,9 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\x06pinned\x18\x03 \x01(\x04R\x06pinned\x12\x18\n" +
 	"\alasting\x18\b \x01(\bR\alasting\x12\x1f\n" +
 	"\vdowntime_ms\x18\t \x01(\x04R\n" +
-	"downtimeMs\"\x06\n" +
-	"\x04Hold\"t\n" +
+	"downtimeMs\"\x1c\n" +
+	"\x04Hold\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\"t\n" +
 	"\x0fExternalSubtree\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x19\n" +

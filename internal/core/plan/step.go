@@ -149,11 +149,12 @@ func row(op *api.Op) Step {
 // catalogRow is the rest of the table, with the operations that change the catalog.
 func catalogRow(op *api.Op) Step {
 	switch kind := op.GetOp().(type) {
-	case *api.Op_NameVersion: // A version is of the whole tree, and its name keeps all of that alive.
+	case *api.Op_NameVersion:
 		traits := Grows | when(kind.NameVersion.GetVersion() == 0, KeepsOwnVersion, 0)
-		return Step{Name: "name version", OnRoot: Write, Traits: traits}
-	case *api.Op_ReleaseVersion:
-		return Step{Name: "release version", OnRoot: Delete}
+		dir := place(&kind.NameVersion.Path, Reads, Write, 0)
+		return Step{Name: "name version", At: dir, OnRoot: when(dir.Path == "", Write, 0), Traits: traits}
+	case *api.Op_ReleaseVersion: // The committer knows which directory the name keeps.
+		return Step{Name: "release version", Anywhere: Delete, Traits: LateRights}
 	case *api.Op_TakeLease:
 		o := kind.TakeLease
 		traits := when(o.GetPin() && o.GetVersion() == 0, KeepsOwnVersion, 0)

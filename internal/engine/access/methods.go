@@ -36,10 +36,8 @@ func (r rights) call(method string, request any) *api.Error {
 			return r.need(read, cmp.Or(request.GetPath(), "/"))
 		}
 		return r.needSomewhere(read)
-	case api.Tree_ListTrash_FullMethodName: // see censor
+	case api.Tree_ListTrash_FullMethodName, api.Tree_ListVersions_FullMethodName: // see censor
 		return r.needSomewhere(read)
-	case api.Tree_ListVersions_FullMethodName:
-		return r.need(read, "/")
 	case api.Tree_SignUpload_FullMethodName: // and the write lease must be the token's own
 		return r.needSomewhere(write)
 	case api.Tree_FindSave_FullMethodName:

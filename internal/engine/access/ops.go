@@ -144,3 +144,12 @@ func CheckTrash(token *api.Token, op *api.Op, from string) *api.Error {
 	}
 	return cmp.Or(r.needAbove(remove, from), r.need(write, restore.GetTo())) // as for a move
 }
+
+// CheckRelease returns nil if token, which is nil where there are no tokens, may release the name of a directory.
+// A refusal does not tell which directory that is.
+func CheckRelease(token *api.Token, dir string) *api.Error {
+	if token == nil || (rights{token}).has(remove, dir) {
+		return nil
+	}
+	return api.Errorf(api.Code_DENIED, "", "nothing that token %s may delete has this name", token.GetName())
+}

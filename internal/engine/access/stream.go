@@ -65,6 +65,8 @@ func (r rights) censor(answer any) bool {
 	switch a := answer.(type) {
 	case *api.TrashItem:
 		return r.censorItem(a)
+	case *api.NamedVersion:
+		return r.has(read, a.GetPath())
 	case *api.Events:
 		for _, e := range a.GetEvents() {
 			r.censorEvent(e)

@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/coppicefs/coppice/api"
@@ -238,7 +239,8 @@ func (tx transaction) secure(g *ExternalSubtree, at *api.At) (err error) {
 		return err
 	}
 	if g.GetVersion() != 0 {
-		err = tx.draft.Catalog().CheckBase(g.GetVersion(), g.GetBase())
+		b := tx.draft.Catalog()
+		err = cmp.Or(b.CheckScope(g.GetVersion(), g.GetPath()), b.CheckBase(g.GetVersion(), g.GetBase()))
 	}
 	if err != nil && at.GetWhich() != nil {
 		return err

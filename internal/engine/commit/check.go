@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -46,7 +47,7 @@ func Check(w *api.Write) *api.Error {
 func checkOp(op *api.Op) error {
 	switch o := op.GetOp().(type) {
 	case *api.Op_NameVersion:
-		return checkVersionName(o.NameVersion.GetName())
+		return cmp.Or(checkVersionName(o.NameVersion.GetName()), api.CheckPath(cmp.Or(o.NameVersion.GetPath(), "/")))
 	case *api.Op_ReleaseVersion:
 		return api.CheckName(o.ReleaseVersion.GetName())
 	case *api.Op_TakeLease:
@@ -69,8 +70,11 @@ func checkVersionName(name string) error {
 	if _, err := strconv.ParseUint(name, 10, 64); err == nil {
 		return api.Errorf(api.Code_INVALID, name, "a version's name cannot be a number")
 	}
-	if _, err := time.Parse("@"+time.RFC3339, name); err == nil {
+	if _, err := api.ParseTime(strings.TrimPrefix(name, "@"), time.UTC); err == nil && name[0] == '@' {
 		return api.Errorf(api.Code_INVALID, name, "a version's name cannot be a time")
+	}
+	if strings.TrimSpace(name) != name {
+		return api.Errorf(api.Code_INVALID, "", "a version's name cannot begin or end with a space")
 	}
 	return api.CheckName(name)
 }

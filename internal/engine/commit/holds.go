@@ -7,11 +7,12 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/access"
 )
 
 // hold keeps a version, 0 meaning this commit's, for the row with this key. A
 // version can be held only while it is kept, so a trace never misses a hold.
-func (tx transaction) hold(version uint64, holder string) (uint64, error) {
+func (tx transaction) hold(version uint64, holder string, scope catalog.Scope) (uint64, error) {
 	if version >= tx.commit.Number {
 		return 0, api.Errorf(api.Code_INVALID, "", "there is no version %d yet", version)
 	}
@@ -19,7 +20,19 @@ func (tx transaction) hold(version uint64, holder string) (uint64, error) {
 	if err := tx.draft.Catalog().CheckKept(version); err != nil {
 		return 0, err
 	}
-	return version, tx.draft.Set(catalog.Holds.Set(catalog.HoldKey(version, holder), &catalog.Hold{}))
+	return version, tx.draft.Set(catalog.Holds.Set(catalog.HoldKey(version, holder), &catalog.Hold{Paths: scope}))
+}
+
+// checkNameable refuses a directory that is not there now or, for an earlier version, no longer kept.
+func (tx transaction) checkNameable(version uint64, dir string) error {
+	if version != 0 {
+		return tx.draft.Catalog().CheckScope(version, dir)
+	}
+	found, err := tx.draft.Tree.Identify(dir)
+	if err == nil && !found.IsDir() {
+		return api.Errorf(api.Code_NOT_DIRECTORY, dir, "only a directory can be named")
+	}
+	return err
 }
 
 func (tx transaction) name(op *api.NameVersion) error {
@@ -31,12 +44,16 @@ func (tx transaction) name(op *api.NameVersion) error {
 	if old.Value != nil {
 		return api.Errorf(api.Code_EXISTS, name, "it names version %d", old.Value.GetVersion())
 	}
-	version, err := tx.hold(op.GetVersion(), catalog.Names.Key(name))
+	if err := tx.checkNameable(op.GetVersion(), cmp.Or(op.GetPath(), "/")); err != nil {
+		return err
+	}
+	version, err := tx.hold(op.GetVersion(), catalog.Names.Key(name), catalog.ScopeOf(op.GetPath()))
 	if err != nil {
 		return err
 	}
+	row := &catalog.Name{Version: version, TimeMs: tx.commit.TimeMs, Who: tx.GetWho(), Path: op.GetPath()}
 	return tx.draft.Set(
-		catalog.Names.Set(name, &catalog.Name{Version: version, TimeMs: tx.commit.TimeMs, Who: tx.GetWho()}),
+		catalog.Names.Set(name, row),
 		catalog.NewNames.Set(catalog.Ascending(version), &catalog.NewName{TimeMs: tx.commit.TimeMs, Named: tx.commit.Number}),
 	)
 }
@@ -46,6 +63,9 @@ func (tx transaction) release(op *api.ReleaseVersion) error {
 	old, err := catalog.Names.Get(tx.draft.Catalog(), name)
 	if err != nil {
 		return err
+	}
+	if denial := access.CheckRelease(tx.GetRights(), cmp.Or(old.Value.GetPath(), "/")); denial != nil {
+		return denial
 	}
 	if old.Value == nil {
 		return api.Errorf(api.Code_NOT_FOUND, name, "no version has this name")
@@ -82,7 +102,11 @@ func (tx transaction) takeLease(op *api.TakeLease) error {
 	}
 	lease.Lasting = !op.GetPin() && float64(op.GetSeconds()) == api.MaxLease.Seconds()
 	if op.GetPin() {
-		if lease.Pinned, err = tx.hold(op.GetVersion(), catalog.Leases.Key(key)); err != nil {
+		kept, err := tx.draft.Catalog().KeptScope(cmp.Or(op.GetVersion(), tx.commit.Number))
+		if err != nil {
+			return err
+		}
+		if lease.Pinned, err = tx.hold(op.GetVersion(), catalog.Leases.Key(key), kept); err != nil {
 			return err
 		}
 	}

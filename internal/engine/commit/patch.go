@@ -1,6 +1,7 @@
 package commit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sort"
@@ -194,7 +195,8 @@ func (tx transaction) secureRange(g *ExternalSubtree, at *api.At) error {
 	if err := tx.checkName(at.GetName(), g.GetVersion()); err != nil {
 		return err
 	}
-	err := tx.draft.Catalog().CheckKept(g.GetVersion())
+	b := tx.draft.Catalog()
+	err := cmp.Or(b.CheckKept(g.GetVersion()), b.CheckScope(g.GetVersion(), g.GetPath()))
 	if errors.Is(err, api.Code_EXPIRED) && (at.GetWhich() == nil || at.GetAtLeast() != 0) {
 		return api.Errorf(api.Code_UNAVAILABLE, "", "the collector overtook the preparation of the source")
 	}

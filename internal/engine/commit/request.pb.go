@@ -162,6 +162,7 @@ type ExternalSubtree struct {
 	// For the start of a save whose file is gone: where that was last, and its mode and attributes then, if they are known.
 	LastPath      string        `protobuf:"bytes,9,opt,name=last_path,json=lastPath" json:"last_path,omitempty"`
 	LastMetadata  *api.Metadata `protobuf:"bytes,10,opt,name=last_metadata,json=lastMetadata" json:"last_metadata,omitempty"`
+	Path          string        `protobuf:"bytes,20,opt,name=path" json:"path,omitempty"` // where it was in its version; empty if it is from the trash
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +265,13 @@ func (x *ExternalSubtree) GetLastMetadata() *api.Metadata {
 		return x.LastMetadata
 	}
 	return nil
+}
+
+func (x *ExternalSubtree) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
 }
 
 type ExternalPack struct {
@@ -508,7 +516,7 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\rlease_refusal\x18\x14 \x01(\v2\x0e.coppice.ErrorR\fleaseRefusal\x127\n" +
 	"\x06starts\x18\x15 \x03(\v2\x1f.coppice.commit.ExternalSubtreeR\x06starts\x12!\n" +
 	"\x04poll\x18\x1e \x01(\v2\r.coppice.PollR\x04poll\x12<\n" +
-	"\tquestions\x18\x1f \x03(\v2\x1e.coppice.commit.ClientQuestionR\tquestions\"\xdd\x02\n" +
+	"\tquestions\x18\x1f \x03(\v2\x1e.coppice.commit.ClientQuestionR\tquestions\"\xf1\x02\n" +
 	"\x0fExternalSubtree\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x18\n" +
@@ -521,7 +529,8 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\x04edit\x18\b \x01(\rR\x04edit\x12\x1b\n" +
 	"\tlast_path\x18\t \x01(\tR\blastPath\x126\n" +
 	"\rlast_metadata\x18\n" +
-	" \x01(\v2\x11.coppice.MetadataR\flastMetadata\"2\n" +
+	" \x01(\v2\x11.coppice.MetadataR\flastMetadata\x12\x12\n" +
+	"\x04path\x18\x14 \x01(\tR\x04path\"2\n" +
 	"\fExternalPack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\"\x86\x01\n" +

@@ -80,7 +80,8 @@ func DecodeNamedTree(row catalog.Item[*catalog.NamedTree]) (*Version, error) {
 	if in.Close() != nil || !root.IsDir() {
 		return nil, api.Errorf(api.Code_CORRUPT, "", "the catalog's tree for version %d is malformed", number)
 	}
-	return &Version{Number: number, TimeMs: row.Value.GetTimeMs(), Root: root, Base: number}, nil
+	tree := row.Value
+	return &Version{Number: number, TimeMs: tree.GetTimeMs(), Root: root, Base: number, Scope: tree.GetPaths()}, nil
 }
 
 // Open rebuilds a version that s keeps. Near, if not nil, is a version at or before it that may save work.

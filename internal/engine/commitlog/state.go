@@ -19,6 +19,8 @@ type Version struct {
 	Changes int    // how many those are
 	// Partial says that it is right only for the directory that it was opened for.
 	Partial bool
+	// Scope is all that may be read of it. The directories that lead there are right but for their entries and totals.
+	Scope catalog.Scope
 	// Damage is set if a replay has skipped a change, because a block is damaged or missing. What that touched cannot
 	// be read, and all else is right: see namespace.Editor.Skip. No checkpoint can be made of such a version.
 	Damage error

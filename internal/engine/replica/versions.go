@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -101,6 +103,9 @@ func (r *Replica) Resolve(ctx context.Context, at *api.At) (*commitlog.Version, 
 	return r.ResolveFor(ctx, at, "/")
 }
 
+// AnyPath stands for the directory of one who checks each path against the version's Scope.
+const AnyPath = ""
+
 // ResolveFor is Resolve for one who will read only at and beneath dir, and only
 // once. That can spare the replay of whatever happened elsewhere.
 func (r *Replica) ResolveFor(ctx context.Context, at *api.At, dir string) (*commitlog.Version, error) {
@@ -109,6 +114,7 @@ func (r *Replica) ResolveFor(ctx context.Context, at *api.At, dir string) (*comm
 		return nil, err
 	}
 	number := s.Number
+	var named catalog.Scope
 	switch which := at.GetWhich().(type) {
 	case *api.At_Number:
 		number = which.Number
@@ -117,14 +123,42 @@ func (r *Replica) ResolveFor(ctx context.Context, at *api.At, dir string) (*comm
 	case *api.At_Name:
 		var name catalog.Item[*catalog.Name]
 		if name, err = catalog.Names.Get(r.log.Catalog(ctx, s), which.Name); err == nil && name.Value == nil {
-			err = api.Errorf(api.Code_NOT_FOUND, "", "no version is named %.255q", which.Name)
+			err = noSuchName(which.Name)
 		}
-		number = name.Value.GetVersion()
+		number, named = name.Value.GetVersion(), catalog.ScopeOf(name.Value.GetPath())
 	}
 	if err != nil {
 		return nil, err
 	}
-	return r.open(ctx, s, number, dir)
+	v, err := r.open(ctx, s, number, cmp.Or(dir, "/"))
+	if err != nil {
+		return nil, err
+	}
+	v = within(v, named)
+	if dir != AnyPath && !v.Scope.Covers(dir) {
+		return nil, v.Scope.Check(dir)
+	}
+	return v, nil
+}
+
+func noSuchName(name string) error {
+	advice := ""
+	if _, err := api.ParseTime(name, time.UTC); err == nil {
+		advice = "; for a time, put @ before it"
+	} else if strings.HasPrefix(name, "@") {
+		advice = "; for a time, " + api.TimeForms
+	}
+	return api.Errorf(api.Code_NOT_FOUND, "", "no version is named %.255q%s", name, advice)
+}
+
+// within returns a version of which no more than a scope may be read. It leaves v as it is, since that is shared.
+func within(v *commitlog.Version, scope catalog.Scope) *commitlog.Version {
+	if len(scope) == 0 {
+		return v
+	}
+	narrower := *v
+	narrower.Scope = scope
+	return &narrower
 }
 
 // numberAt refuses a time that has not come yet, which would pass for the present.
@@ -165,6 +199,17 @@ func (r *Replica) open(ctx context.Context, s *commitlog.State, number uint64, d
 	if err := b.CheckKept(number); err != nil {
 		return nil, err
 	}
+	scope, err := b.KeptScope(number)
+	if err != nil {
+		return nil, err
+	}
+	if len(scope) > 0 && hasOwnTree(b, number) { // A tree in the cache may be from before it was trimmed.
+		v, err := r.log.Open(ctx, s, number, nil, dir)
+		if err != nil {
+			return nil, err
+		}
+		return within(v, scope), nil
+	}
 	usable := func(v *commitlog.Version) bool {
 		return v != nil && v.Number == number && b.CheckBase(number, v.Base) == nil
 	}
@@ -190,10 +235,13 @@ func (r *Replica) open(ctx context.Context, s *commitlog.State, number uint64, d
 			}
 		}
 	}
+	if len(v.Scope) > 0 { // It has been trimmed while it was being built.
+		return v, nil
+	}
 	if !v.Partial {
 		r.versionCache.keep(v)
 	}
-	return v, nil
+	return within(v, scope), nil
 }
 
 // build stops replaying as soon as the log lets go of the version, or it would wait for commits that are gone.

@@ -38,7 +38,6 @@ var steps = map[string]func(*call, *client.Tx){
 	},
 	"rmdir":   func(c *call, tx *client.Tx) { tx.Remove(c.path(), client.RemoveOptions{Only: api.Kind_DIRECTORY}) },
 	"guard":   func(c *call, tx *client.Tx) { tx.IfUnchanged(c.path(), c.Version) },
-	"name":    func(c *call, tx *client.Tx) { tx.NameVersion(string(c.Name), c.Version) },
 	"release": func(c *call, tx *client.Tx) { tx.ReleaseVersion(string(c.Name)) },
 }
 
@@ -84,6 +83,13 @@ func (c *call) removeTree() (any, error) {
 		guard = client.Guarded{Seen: info.Version}
 	}
 	return c.change(func(tx *client.Tx) { tx.RemoveAll(c.path(), guard) })
+}
+
+func (c *call) nameVersion() (any, error) {
+	if c.Tx == "" {
+		return c.client.NameDirectory(c.ctx, string(c.Name), c.path(), c.Version)
+	}
+	return c.change(func(tx *client.Tx) { tx.NameDirectory(string(c.Name), c.path(), c.Version) })
 }
 
 func (c *call) restore() (any, error) { return c.client.Restore(c.ctx, c.view(), c.path(), c.guard()) }

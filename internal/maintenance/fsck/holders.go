@@ -196,6 +196,13 @@ func (w *walk) namedTree(row catalog.Item[*catalog.NamedTree]) error {
 	if v.Root.Changed > v.Number {
 		return w.complain(nil, "it is stamped with version %d, in version %d", v.Root.Changed, v.Number)
 	}
+	holds := w.holds
+	w.holds = func(b catalog.Catalog) (bool, error) { // The tree may be trimmed meanwhile.
+		if now, err := catalog.NamedTrees.Get(b, row.Key); err != nil || !proto.Equal(now.Value, row.Value) {
+			return false, err
+		}
+		return holds(b)
+	}
 	return w.root(nil, v.Root, row.Value.GetWritten())
 }
 

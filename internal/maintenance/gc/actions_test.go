@@ -97,7 +97,7 @@ func (w *world) upload(path string, lifetime time.Duration) (string, *api.Op) {
 
 // external prepares an external subtree as a server would, and returns the means to commit op with it later.
 func (w *world) external(op *api.Op, entry *namespace.Entry, from *commitlog.Version) func() error {
-	g := &commit.ExternalSubtree{Version: from.Number, Base: from.Base, WriteLease: w.lease(&api.TakeLease{Seconds: 3600})}
+	g := &commit.ExternalSubtree{Path: op.GetCopy().GetFrom(), Version: from.Number, Base: from.Base, WriteLease: w.lease(&api.TakeLease{Seconds: 3600})}
 	packer := w.log.NewPacker(w.ctx, namespace.WriteLeaseOf(g.GetWriteLease()))
 	var err error
 	g.Entry, err = packer.Append(nil, entry)

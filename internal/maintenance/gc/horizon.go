@@ -130,6 +130,9 @@ func (c *collection) advanceHorizon(ctx context.Context, limit uint64) (*kept, e
 			return nil, err
 		}
 	}
+	if !c.DryRun {
+		c.trimNames(ctx)
+	}
 	if err := c.look(ctx); err != nil {
 		return nil, err
 	}

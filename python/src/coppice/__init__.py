@@ -4,7 +4,7 @@
 
     with coppice.Client() as tree:  # It reads COPPICE_SERVER and COPPICE_TOKEN.
         tree.write_text("/runs/42/notes", "aligned")
-        tree.create_version("paper")
+        tree.create_version("paper", "/runs/42")
         tree.remove_tree("/runs/42")
         print(tree.at("paper").read_text("/runs/42/notes"))
         tree.undelete("/runs/42")

@@ -78,9 +78,9 @@ class Changes(ABC, Generic[Result]):
         """
         return self._change("remove_tree", path=path_text(path), seen=number(seen), force=force)
 
-    def create_version(self, name: str, *, version: int | None = None) -> Result:
-        """Keeps the tree under a name: as this change leaves it, or as it was in an earlier version."""
-        return self._change("name", name=name, version=number(version))
+    def create_version(self, name: str, path: TreePath = "/", *, version: int | None = None) -> Result:
+        """Keeps a directory, and nothing else, under a name: as this change leaves it, or as in an earlier version."""
+        return self._change("name", name=name, path=directory_text(path), version=number(version))
 
     def release_version(self, name: str) -> Result:
         return self._change("release", name=name)

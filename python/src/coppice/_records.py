@@ -100,9 +100,10 @@ class Event:
 
 @dataclass(frozen=True, slots=True)
 class NamedVersion:
-    """A version that is kept until its name is released."""
+    """A version of which the directory `path` is kept until its name is released."""
 
     name: str
+    path: str
     version: int
     time: datetime
     who: str
