@@ -49,6 +49,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [real-stores.md](real-stores.md): the dialects of MinIO, SeaweedFS, AWS and GCS, and probing for them
 - [named-trees.md](named-trees.md): named versions that let go of the log, and reporting late routine work
 - [directory-names.md](directory-names.md): a name that keeps one directory, by trimming its version
+- [expiry.md](expiry.md): scratch that expires, by versions and not by times
 - [garbage.md](garbage.md), [fsck.md](fsck.md), [recover.md](recover.md): reclaiming, checking and rebuilding
 - [counts.md](counts.md): collection by reference counts, and their audit
 - [quiet-checkpoints.md](quiet-checkpoints.md): fewer checkpoints under a light load

@@ -26,7 +26,7 @@ func commands() []*cobra.Command {
 		under(files, mkdirCommand(), putCommand(), catCommand(), getCommand(), lsCommand(), statCommand(), duCommand(),
 			mvCommand(), cpCommand(), lnCommand(), rmCommand(), finishCommand(), importCommand(), mountCommand(), resaveCommand(),
 			runCommand(), bridgeCommand()),
-		under(history, versionCommand(), diffCommand(), restoreCommand(), trashCommand(), watchCommand()),
+		under(history, versionCommand(), diffCommand(), restoreCommand(), trashCommand(), expireCommand(), watchCommand()),
 		under(operation, initCommand(), serveCommand(), statusCommand(), memberCommand(), tokenCommand(), leaseCommand(), keysCommand(), quotaCommand(),
 			gcCommand(), fsckCommand(), discardCommand(), backupCommand(), recoverCommand(), relocateCommand(),
 			upgradeCommand()),

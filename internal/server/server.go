@@ -163,6 +163,7 @@ func (s *Server) Attach(g grpc.ServiceRegistrar) {
 	api.RegisterFsckServer(g, fsckService{server: s, turn: make(chan struct{}, 1)})
 	api.RegisterAccessServer(g, tokens{server: s})
 	api.RegisterLeasesServer(g, leaseService{server: s})
+	api.RegisterExpiryServer(g, expiryService{server: s})
 	api.RegisterImporterServer(g, importer{server: s})
 	api.RegisterMembersServer(g, members{server: s})
 	peer.RegisterPeerServer(g, peer.Service{ServerList: s.serverList, Parts: s.peerParts, ReadClock: s.readClock, InspectStore: s.inspectStore})

@@ -222,5 +222,13 @@ func (t Table[M]) SetWithEntry(key string, value M, entry *namespace.Entry) Chan
 // Delete returns the change that removes key.
 func (t Table[M]) Delete(key string) Change { return Change{Key: t.Key(key), Delete: true} }
 
+// AsIs returns the change that leaves a row as Get has found it. As an expectation, it requires that the row still is.
+func (t Table[M]) AsIs(key string, found Item[M]) Change {
+	if !found.Value.ProtoReflect().IsValid() {
+		return t.Delete(key)
+	}
+	return t.Set(key, found.Value)
+}
+
 // TreeAt returns the checkpointed catalog whose root is ref; nil gives an empty one.
 func TreeAt(ref *block.Ref) Tree { return btree.At[Row](ref) }

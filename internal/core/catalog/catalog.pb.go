@@ -1114,6 +1114,120 @@ func (x *Import) GetSeen() uint64 {
 	return 0
 }
 
+// ExpiryRule sends what has not changed for some time to the trash: see package gc.
+type ExpiryRule struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterMs       int64                  `protobuf:"varint,1,opt,name=after_ms,json=afterMs" json:"after_ms,omitempty"`
+	Who           string                 `protobuf:"bytes,2,opt,name=who" json:"who,omitempty"`
+	Notes         []*ExpiryNote          `protobuf:"bytes,3,rep,name=notes" json:"notes,omitempty"` // the oldest first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryRule) Reset() {
+	*x = ExpiryRule{}
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryRule) ProtoMessage() {}
+
+func (x *ExpiryRule) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryRule.ProtoReflect.Descriptor instead.
+func (*ExpiryRule) Descriptor() ([]byte, []int) {
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ExpiryRule) GetAfterMs() int64 {
+	if x != nil {
+		return x.AfterMs
+	}
+	return 0
+}
+
+func (x *ExpiryRule) GetWho() string {
+	if x != nil {
+		return x.Who
+	}
+	return ""
+}
+
+func (x *ExpiryRule) GetNotes() []*ExpiryNote {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
+}
+
+// ExpiryNote says that a version had been made by some time.
+type ExpiryNote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiryNote) Reset() {
+	*x = ExpiryNote{}
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiryNote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiryNote) ProtoMessage() {}
+
+func (x *ExpiryNote) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiryNote.ProtoReflect.Descriptor instead.
+func (*ExpiryNote) Descriptor() ([]byte, []int) {
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ExpiryNote) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ExpiryNote) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 var File_internal_core_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_core_catalog_catalog_proto_rawDesc = "" +
@@ -1209,7 +1323,16 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\x06Import\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x12\n" +
-	"\x04seen\x18\x03 \x01(\x04R\x04seenB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x04seen\x18\x03 \x01(\x04R\x04seen\"l\n" +
+	"\n" +
+	"ExpiryRule\x12\x19\n" +
+	"\bafter_ms\x18\x01 \x01(\x03R\aafterMs\x12\x10\n" +
+	"\x03who\x18\x02 \x01(\tR\x03who\x121\n" +
+	"\x05notes\x18\x03 \x03(\v2\x1b.coppice.catalog.ExpiryNoteR\x05notes\"?\n" +
+	"\n" +
+	"ExpiryNote\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMsB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_internal_core_catalog_catalog_proto_rawDescOnce sync.Once
@@ -1223,7 +1346,7 @@ func file_internal_core_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_core_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_core_catalog_catalog_proto_goTypes = []any{
 	(*Name)(nil),            // 0: coppice.catalog.Name
 	(*NamedTree)(nil),       // 1: coppice.catalog.NamedTree
@@ -1241,15 +1364,18 @@ var file_internal_core_catalog_catalog_proto_goTypes = []any{
 	(*Schedule)(nil),        // 13: coppice.catalog.Schedule
 	(*Counts)(nil),          // 14: coppice.catalog.Counts
 	(*Import)(nil),          // 15: coppice.catalog.Import
+	(*ExpiryRule)(nil),      // 16: coppice.catalog.ExpiryRule
+	(*ExpiryNote)(nil),      // 17: coppice.catalog.ExpiryNote
 }
 var file_internal_core_catalog_catalog_proto_depIdxs = []int32{
 	12, // 0: coppice.catalog.BackupLeases.leases:type_name -> coppice.catalog.BackupLease
 	14, // 1: coppice.catalog.Counts.before:type_name -> coppice.catalog.Counts
-	2,  // [2:2] is the sub-list for method output_type
-	2,  // [2:2] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	17, // 2: coppice.catalog.ExpiryRule.notes:type_name -> coppice.catalog.ExpiryNote
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_catalog_catalog_proto_init() }
@@ -1263,7 +1389,7 @@ func file_internal_core_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_catalog_catalog_proto_rawDesc), len(file_internal_core_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

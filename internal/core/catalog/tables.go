@@ -29,6 +29,7 @@ var (
 	NamedTrees = Table[*NamedTree]{"v"} // Ascending, of a version that was named
 	NewNames   = Table[*NewName]{"o"}   // Ascending, of a named version that has yet to get a row in NamedTrees
 
+	ExpiryRules     = Table[*ExpiryRule]{"x"}   // the directory's path
 	Imports         = Table[*Import]{"i"}       // the path imported to, a NUL, and the end of the span
 	Backups         = Table[*BackupLeases]{"b"} // SingleBackups or FollowedBackups
 	Schedules       = Table[*Schedule]{"c"}     // the empty string
@@ -72,6 +73,9 @@ const TokensSuspendedKey = "tokens-suspended"
 
 // BucketFullKey is the setting that, while it is there, has servers refuse whatever adds to the bucket.
 const BucketFullKey = "bucket-full"
+
+// RulesKey is the setting that gets a new random value whenever one of ExpiryRules is set or cleared.
+const RulesKey = "rules"
 
 // CollectorKey is the setting for the nonce of the last write lease that a collection took.
 const CollectorKey = "collector"

@@ -28,7 +28,8 @@ func (r rights) call(method string, request any) *api.Error {
 		return nil
 	case api.Tree_Session_FullMethodName: // see Pass.Request
 		return nil
-	case api.Tree_List_FullMethodName, api.Tree_Diff_FullMethodName, api.Tree_Watch_FullMethodName:
+	case api.Tree_List_FullMethodName, api.Tree_Diff_FullMethodName, api.Tree_Watch_FullMethodName,
+		api.Expiry_ListRules_FullMethodName, api.Expiry_Preview_FullMethodName:
 		if list, _ := request.(*api.ListRequest); list.GetBase() != nil {
 			return r.needSomewhere(read) // See Pass.NeedWhereFound.
 		}
@@ -49,6 +50,11 @@ func (r rights) call(method string, request any) *api.Error {
 		return r.needSomewhere(read)
 	case api.Admin_ReportFailedSaves_FullMethodName:
 		return r.needSomewhere(write)
+	case api.Expiry_SetRule_FullMethodName:
+		if rule, ok := request.(*api.ExpiryRule); ok {
+			return r.need(admin, rule.GetPath())
+		}
+		return r.needSomewhere(admin)
 	case api.Importer_Import_FullMethodName:
 		if request, ok := request.(*api.ImportRequest); ok {
 			// A prefix that ends within a name takes that name's neighbours too.

@@ -10,6 +10,7 @@ var upkeepTasks = []struct{ label, words string }{
 	{"collection", "collection"},
 	{"expiry", "the expiry of the trash"},
 	{"names", "the writing out of named versions"},
+	{"rules", "the expiry of old files"},
 	{"audit", "the audit of the reference counts"},
 }
 

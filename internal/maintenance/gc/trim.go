@@ -55,14 +55,11 @@ func (c *collection) dueForTrimming(ctx context.Context) (due []untrimmed, err e
 		key := catalog.Ascending(version)
 		scope, scopeErr := c.catalog.KeptScope(version)
 		tree, treeErr := catalog.NamedTrees.Get(c.catalog, key)
-		switch {
-		case scopeErr != nil || treeErr != nil:
-			return nil, cmp.Or(scopeErr, treeErr)
-		case len(scope) == 0 || slices.Equal(scope, tree.Value.GetPaths()):
-		case tree.Value == nil:
-			due = append(due, untrimmed{version, scope, catalog.NamedTrees.Delete(key)})
-		default:
-			due = append(due, untrimmed{version, scope, catalog.NamedTrees.Set(key, tree.Value)})
+		if err := cmp.Or(scopeErr, treeErr); err != nil {
+			return nil, err
+		}
+		if len(scope) > 0 && !slices.Equal(scope, tree.Value.GetPaths()) {
+			due = append(due, untrimmed{version, scope, catalog.NamedTrees.AsIs(key, tree)})
 		}
 	}
 	return due, nil

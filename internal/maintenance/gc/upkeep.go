@@ -21,11 +21,14 @@ const (
 	collecting task = iota
 	expiring
 	writingNames
+	applyingRules
 	tasks
 )
 
 // taskNames are the labels of the tasks in the status and the metrics.
-var taskNames = [tasks]string{collecting: "collection", expiring: "expiry", writingNames: "names"}
+var taskNames = [tasks]string{
+	collecting: "collection", expiring: "expiry", writingNames: "names", applyingRules: "rules",
+}
 
 var (
 	// The pause between expiries of the trash, and between looks for new names, is that between collections, within these bounds.
@@ -52,6 +55,7 @@ func (g *Collector) Run(ctx context.Context) {
 		loops.Go(func() { g.repeat(ctx, collecting, every, g.collectRoutinely) })
 		loops.Go(func() { g.repeat(ctx, expiring, min(max(every, minSmallPause), maxSmallPause), g.tendTrash) })
 		loops.Go(func() { g.repeat(ctx, writingNames, min(max(every, minSmallPause), maxSmallPause), g.writeNames) })
+		loops.Go(func() { g.repeat(ctx, applyingRules, min(max(every, minSmallPause), maxSmallPause), g.applyRules) })
 	}
 	for retry.Sleep(ctx, watchEvery) {
 		_ = g.watch(ctx) // What it last found goes on ageing.

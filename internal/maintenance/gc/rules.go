@@ -1,0 +1,297 @@
+package gc
+
+// A rule sends to the trash whatever beneath its path has not changed for some time.
+//
+// Age is told by versions, since an entry's times are its writer's choice, and a move or a clone leaves them as they
+// were on all but its top. From time to time a rule notes the newest version. The last note that is old enough is its
+// cutoff, and an entry is old if neither it nor its path has changed since then. That is just what Remove.seen asks,
+// so the committer checks it again, and it refuses files that are being written too. A pass decides nothing by itself.
+//
+// A directory that is all old goes as one item, and one that is all new is skipped, both unread. Any other entry
+// is read about passesPerLifetime times after each change to it, and then expires.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/claims"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+// BeforeRules is no part of a collection. A pass of the rules has its snapshot, and has not acted on it.
+const BeforeRules Point = "before-rules"
+
+const (
+	passesPerLifetime = 32
+	maxRules          = 4096
+	maxRuleLifetime   = 100 * 365 * 24 * time.Hour
+	parallelRemovals  = 256
+)
+
+type rule = catalog.Item[*catalog.ExpiryRule]
+
+// rulebook is the rules of one snapshot.
+type rulebook struct {
+	*collection
+	rules   []rule         // They are in order of path.
+	edition catalog.Change // This row changes whenever a rule is set or cleared.
+	tree    namespace.Reader
+}
+
+func (c *collection) readRules(ctx context.Context) (*rulebook, error) {
+	if err := c.look(ctx); err != nil {
+		return nil, err
+	}
+	b := &rulebook{collection: c, tree: namespace.NewReader(c.catalog.Reader.Source)}
+	for r, err := range catalog.ExpiryRules.Scan(c.catalog, "") {
+		if err != nil {
+			return nil, err
+		}
+		b.rules = append(b.rules, r)
+	}
+	edition, err := catalog.Settings.Get(c.catalog, catalog.RulesKey)
+	b.edition = catalog.Settings.AsIs(catalog.RulesKey, edition)
+	return b, err
+}
+
+// commit makes an edit and some operations, unless the rules have changed.
+func (b *rulebook) commit(ctx context.Context, e edit, ops ...*api.Op) error {
+	expect := commit.RowsOf(append(slices.Clip(e.expect), b.edition)...)
+	_, err := b.cfg.Commit(ctx, &commit.Amendment{Expect: expect, Change: commit.RowsOf(e.change...)}, ops...)
+	return err
+}
+
+// from returns the first rule at or after a path, or one without a Key.
+func (b *rulebook) from(path string) rule {
+	i, _ := slices.BinarySearchFunc(b.rules, path, func(r rule, path string) int { return cmp.Compare(r.Key, path) })
+	if i == len(b.rules) {
+		return rule{}
+	}
+	return b.rules[i]
+}
+
+func (b *rulebook) note() *catalog.ExpiryNote {
+	return &catalog.ExpiryNote{Version: b.state.Number, TimeMs: max(b.nowMs(), b.state.TimeMs)}
+}
+
+// SetRule gives a directory a rule, or with no time takes that away. Ages count from when a path first got its rule.
+func (g *Collector) SetRule(ctx context.Context, wanted *api.ExpiryRule) error {
+	path, afterMs := wanted.GetPath(), wanted.GetAfterMs()
+	switch {
+	case path == "/":
+		return api.Errorf(api.Code_INVALID, path, "a rule is for a directory, and not for the whole tree")
+	case afterMs != 0 && afterMs < 1000 || afterMs > maxRuleLifetime.Milliseconds():
+		return api.Errorf(api.Code_INVALID, path, "a rule's time is from a second to 100 years")
+	}
+	for {
+		b, err := (&collection{Collector: g}).readRules(ctx)
+		if err != nil {
+			return err
+		}
+		row, err := b.rowFor(wanted)
+		if err != nil {
+			return err
+		}
+		next := catalog.Settings.Set(catalog.RulesKey, &catalog.Setting{Value: commitlog.Nonce()})
+		if err := b.commit(ctx, changing(row, next)); !errors.Is(err, api.Code_CONFLICT) {
+			return err
+		}
+	}
+}
+
+func (b *rulebook) rowFor(wanted *api.ExpiryRule) (catalog.Change, error) {
+	path := wanted.GetPath()
+	if wanted.GetAfterMs() == 0 {
+		return catalog.ExpiryRules.Delete(path), nil
+	}
+	row := &catalog.ExpiryRule{AfterMs: wanted.GetAfterMs(), Who: wanted.GetWho()}
+	dir, err := b.tree.Lookup(b.state.Root, path)
+	switch old := b.from(path); {
+	case err != nil:
+		return catalog.Change{}, err
+	case !dir.IsDir():
+		return catalog.Change{}, api.Errorf(api.Code_NOT_DIRECTORY, path, "")
+	case old.Key == path:
+		row.Notes = old.Value.GetNotes()
+	case len(b.rules) >= maxRules:
+		return catalog.Change{}, api.Errorf(api.Code_OVER_QUOTA, path, "a tree can have up to %d rules", maxRules)
+	default:
+		row.Notes = []*catalog.ExpiryNote{b.note()}
+	}
+	return catalog.ExpiryRules.Set(path, row), nil
+}
+
+// concerning returns the rules that hold somewhere at or beneath a path.
+func (b *rulebook) concerning(path string) (rules []rule) {
+	for _, r := range b.rules {
+		if api.Within(path, r.Key) {
+			rules = []rule{r}
+		} else if api.Within(r.Key, path) {
+			rules = append(rules, r)
+		}
+	}
+	return rules
+}
+
+// Rules returns the rules that hold somewhere at or beneath a path.
+func (g *Collector) Rules(ctx context.Context, path string) (*api.ExpiryRules, error) {
+	b, err := (&collection{Collector: g}).readRules(ctx)
+	if err != nil {
+		return nil, err
+	}
+	all := new(api.ExpiryRules)
+	for _, r := range b.concerning(path) {
+		all.Rules = append(all.Rules, &api.ExpiryRule{Path: r.Key, AfterMs: r.Value.GetAfterMs(), Who: r.Value.GetWho()})
+	}
+	return all, nil
+}
+
+// Preview visits what is old enough to expire at or beneath a path, or will be within some time.
+func (g *Collector) Preview(ctx context.Context, req *api.PreviewRequest, visit func(*api.Expiring) error) error {
+	b, err := (&collection{Collector: g}).readRules(ctx)
+	if err != nil {
+		return err
+	}
+	for _, r := range b.concerning(req.GetPath()) {
+		now := b.note()
+		r.Value.Notes = append(r.Value.Notes, now)
+		s := search{rulebook: b, rule: r.Key, cutoff: cutoff(r.Value, now.GetTimeMs()+req.GetWithinMs())}
+		s.found = func(path string, e *namespace.Entry) error {
+			return visit(&api.Expiring{Path: path, Entry: e.Describe("")})
+		}
+		if err := s.start(max(r.Key, req.GetPath())); err != nil { // One is within the other, so this is the deeper.
+			return err
+		}
+	}
+	return nil
+}
+
+// cutoff returns the newest version that a rule knows to be old at some time, or 0.
+func cutoff(r *catalog.ExpiryRule, nowMs int64) (version uint64) {
+	for _, note := range r.GetNotes() {
+		if nowMs-note.GetTimeMs() >= r.GetAfterMs() {
+			version = note.GetVersion()
+		}
+	}
+	return version
+}
+
+// applyRules makes a pass for each rule that is due one. One that fails does not stop the others.
+func (g *Collector) applyRules(ctx context.Context) error {
+	b, err := (&collection{Collector: g}).readRules(ctx)
+	if err != nil {
+		return err
+	}
+	// A tree that was recovered or restored is left as it is until an operator has looked at it.
+	if off, err := catalog.Settings.Has(b.catalog, catalog.CollectionOffKey); err != nil || off {
+		return err
+	}
+	g.cfg.AtPoint(ctx, BeforeRules)
+	var failure error
+	for _, r := range b.rules {
+		failure = cmp.Or(failure, b.pass(ctx, r))
+	}
+	return failure
+}
+
+func (b *rulebook) pass(ctx context.Context, r rule) error {
+	now := b.note()
+	recent := func(n *catalog.ExpiryNote) bool {
+		return now.GetTimeMs()-n.GetTimeMs() < r.Value.GetAfterMs()/passesPerLifetime
+	}
+	if slices.ContainsFunc(r.Value.GetNotes(), recent) {
+		return nil
+	}
+	removals, failed := errgroup.WithContext(ctx)
+	removals.SetLimit(parallelRemovals)
+	s := search{rulebook: b, rule: r.Key, cutoff: cutoff(r.Value, now.GetTimeMs())}
+	s.found = func(path string, _ *namespace.Entry) error {
+		remove := &api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: path, Recursive: true, Seen: s.cutoff}}}
+		on := edit{expect: []catalog.Change{catalog.Settings.Delete(catalog.CollectionOffKey)}}
+		removals.Go(func() error { return unlessOvertaken(b.commit(ctx, on, remove)) })
+		return failed.Err()
+	}
+	err := s.start(r.Key)
+	if err := cmp.Or(removals.Wait(), err); err != nil {
+		return err
+	}
+	next := proto.CloneOf(r.Value)
+	spent := func(n *catalog.ExpiryNote) bool { return n.GetVersion() < s.cutoff }
+	next.Notes = append(slices.DeleteFunc(next.Notes, spent), now)
+	noted := changing(catalog.ExpiryRules.Set(r.Key, next))
+	noted.expect = []catalog.Change{catalog.ExpiryRules.AsIs(r.Key, r)}
+	return unlessOvertaken(b.commit(ctx, noted))
+}
+
+// unlessOvertaken drops a refusal which says only that a writer, or a change of the rules, came first.
+func unlessOvertaken(err error) error {
+	if err == nil || errors.Is(err, api.Code_CONFLICT) || errors.Is(err, api.Code_BUSY) || namespace.Absent(err) {
+		return nil
+	}
+	return err
+}
+
+// search finds what one rule would take.
+type search struct {
+	*rulebook
+	rule   string
+	cutoff uint64
+	found  func(path string, e *namespace.Entry) error
+}
+
+func (s search) start(path string) error {
+	top, err := s.tree.Lookup(s.state.Root, path)
+	if err != nil || top.PathAttached > s.cutoff {
+		return unlessOvertaken(err)
+	}
+	return s.visit(path, top.Entry)
+}
+
+func (s search) visit(path string, e *namespace.Entry) error {
+	if e.Attached > s.cutoff || path != s.rule && s.from(path).Key == path {
+		return nil
+	}
+	if inUse, err := s.hasLiveWriter(e); err != nil || inUse {
+		return err
+	}
+	hasQuota := e.Extra != nil && e.Extra.QuotaBytes|e.Extra.QuotaEntries != 0
+	stays := path == s.rule || hasQuota || e.Open > 0 || api.Within(s.from(path+"/").Key, path)
+	if e.Changed <= s.cutoff && !stays {
+		return s.found(path, e)
+	}
+	if !e.HasEntries() {
+		return nil
+	}
+	for child, err := range s.tree.List(e, namespace.Listing{}) {
+		if err != nil {
+			return err
+		}
+		if err := s.visit(api.Join(path, child.Name), child.Entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasLiveWriter reports whether a file is being written, or a task is running in a directory.
+func (s search) hasLiveWriter(e *namespace.Entry) (bool, error) {
+	for w := range e.Named() {
+		if w.Resting {
+			continue
+		}
+		if live, err := claims.Liveness(s.catalog)(w.Lease); err != nil || live {
+			return live, err
+		}
+	}
+	return false, nil
+}

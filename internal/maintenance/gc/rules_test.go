@@ -1,0 +1,167 @@
+package gc
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+)
+
+var expirySeed = flag.Uint64("expiry-seed", 1, "the first seed of the random test of expiry")
+
+// lifetimes are the rules of these tests. The inner one is the longer, so the outer one must leave its directory alone.
+var lifetimes = map[string]time.Duration{"/s": 20 * time.Second, "/s/a/b": 50 * time.Second}
+
+func (w *world) setRule(path string, after time.Duration) {
+	w.must(w.gc.SetRule(w.ctx, &api.ExpiryRule{Path: path, AfterMs: after.Milliseconds()}))
+}
+
+// ages is the model: when each path was last changed or put in its place, going by the log alone.
+type ages struct {
+	*world
+	touchedMs map[string]int64
+	through   uint64
+	expired   int
+}
+
+func (a *ages) follow() {
+	s := a.latest()
+	commits, err := a.log.Between(a.ctx, s, a.through, s.Number)
+	a.must(err)
+	a.through = s.Number
+	for _, c := range commits {
+		for _, change := range c.Changes {
+			if change.Who == "the collector" {
+				a.judge(change, c.TimeMs)
+			}
+			a.apply(change, c.TimeMs)
+		}
+	}
+}
+
+func (a *ages) apply(c namespace.Change, nowMs int64) {
+	before := maps.Clone(a.touchedMs)
+	maps.DeleteFunc(a.touchedMs, func(path string, _ int64) bool {
+		return c.Type != namespace.Update && api.Within(path, c.Path) || c.Type == namespace.Move && api.Within(path, c.From)
+	})
+	for path := range before {
+		if c.From != "" && api.Within(path, c.From) {
+			a.touchedMs[c.Path+path[len(c.From):]] = nowMs
+		}
+	}
+	for _, path := range c.Paths() {
+		if c.Type != namespace.Remove {
+			a.touchedMs[path] = nowMs
+		}
+	}
+}
+
+func (a *ages) judge(c namespace.Change, nowMs int64) {
+	a.expired++
+	if c.Type != namespace.Remove || !c.Trash {
+		a.t.Fatalf("expiry did not send %s to the trash", c.Path)
+	}
+	for path, touchedMs := range a.touchedMs {
+		rule := "/s"
+		if api.Within(path, "/s/a/b") {
+			rule = "/s/a/b"
+		}
+		age := time.Duration(nowMs-touchedMs) * time.Millisecond
+		if api.Within(path, c.Path) && (age < lifetimes[rule] || !strings.HasPrefix(path, rule+"/")) {
+			a.t.Fatalf("expiry took %s with %s, at the age of %v", path, c.Path, age)
+		}
+	}
+}
+
+func (w *world) randomChange() []*api.Op {
+	pick := func(choices ...string) string { return choices[w.rand.IntN(len(choices))] }
+	dir := func() string { return pick("/s", "/s", "/keep") + pick("/a", "/b", "/c") + pick("", "/a", "/b") }
+	from, to, file := dir(), dir(), pick("/x", "/y", "/z")
+	put := w.put(to + file)
+	put.GetPut().Replace = true
+	tail := []*api.Edit{{Append: true, Content: &api.Edit_Data{Data: []byte("more")}}}
+	longAgo := &api.Metadata{MtimeNs: new(int64(1))}
+	choices := [][]*api.Op{
+		{mkdir(to), put},
+		{mkdir(to), put, {Op: &api.Op_Update{Update: &api.Update{Path: to + file, Metadata: longAgo}}}},
+		{{Op: &api.Op_Patch{Patch: &api.Patch{Path: to + file, Edits: tail}}}},
+		{{Op: &api.Op_Move{Move: &api.Move{From: from + file, To: to + file, Replace: true}}}},
+		{{Op: &api.Op_Move{Move: &api.Move{From: from, To: to}}}},
+		{{Op: &api.Op_Copy{Copy: &api.Copy{From: from, To: to}}}},
+	}
+	return choices[w.rand.IntN(len(choices))]
+}
+
+func TestExpiryRacesWithWritersAndTakesNothingYoung(t *testing.T) {
+	for seed := *expirySeed; seed < *expirySeed+8; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			inWorldWith(t, options{seed, checkpointEvery}, func(w *world) {
+				model := &ages{world: w, touchedMs: map[string]int64{}, through: w.latest().Number}
+				w.do(mkdir("/s/a/b"))
+				for _, path := range slices.Sorted(maps.Keys(lifetimes)) {
+					w.setRule(path, lifetimes[path])
+				}
+				for range 100 {
+					pass := w.stopExpiring() // Writers get in between its look and its removals.
+					for range w.rand.IntN(5) {
+						_, _ = w.try(w.randomChange()...)
+					}
+					w.must(pass.wake())
+					model.follow()
+					time.Sleep(time.Duration(1000+w.rand.IntN(6000)) * time.Millisecond)
+				}
+				for range 12 { // Each level of emptied directories takes a lifetime of its own.
+					w.must(w.gc.applyRules(w.ctx))
+					time.Sleep(time.Minute)
+				}
+				model.follow()
+				for path := range model.touchedMs {
+					if api.Within(path, "/s") && !api.Within("/s/a/b", path) {
+						w.t.Errorf("%s has not expired", path)
+					}
+				}
+				if model.expired < 10 {
+					w.t.Errorf("only %d items expired", model.expired)
+				}
+			})
+		})
+	}
+}
+
+// stopExpiring has another server look at the tree, and stop before it acts on that.
+func (w *world) stopExpiring() *sleeper {
+	s := &sleeper{result: make(chan error, 1)}
+	s.closeAt(string(BeforeRules))
+	g := w.newCollector(&s.gate)
+	go func() { s.result <- g.applyRules(w.ctx) }()
+	<-s.reached
+	return s
+}
+
+func TestARuleThatChangesStopsAPassThatIsUnderWay(t *testing.T) {
+	for label, change := range map[string]func(*world){
+		"cleared":    func(w *world) { w.setRule("/s", 0) },
+		"lengthened": func(w *world) { w.setRule("/s", time.Hour) },
+		"overruled":  func(w *world) { w.setRule("/s/a", time.Hour) },
+	} {
+		t.Run(label, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.fill(3, "/s/a")
+				w.setRule("/s", time.Minute)
+				time.Sleep(2 * time.Minute)
+				before, pass := w.snapshot(), w.stopExpiring()
+				change(w)
+				w.must(pass.wake())
+				if !maps.Equal(w.snapshot().contents, before.contents) {
+					w.t.Error("something expired by the former rule")
+				}
+			})
+		})
+	}
+}
