@@ -1857,9 +1857,9 @@ func (x *Event) GetOrigin() *Origin {
 	return nil
 }
 
-// ListVersionsRequest asks for the names of all that the caller may read.
 type ListVersionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Readable      bool                   `protobuf:"varint,1,opt,name=readable" json:"readable,omitempty"` // only the names of directories that the caller may read; otherwise it must be able to read "/"
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1892,6 +1892,13 @@ func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListVersionsRequest.ProtoReflect.Descriptor instead.
 func (*ListVersionsRequest) Descriptor() ([]byte, []int) {
 	return file_api_tree_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListVersionsRequest) GetReadable() bool {
+	if x != nil {
+		return x.Readable
+	}
+	return false
 }
 
 type NamedVersion struct {
@@ -2468,8 +2475,9 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x06REMOVE\x10\x03\x12\b\n" +
 	"\x04MOVE\x10\x04\x12\b\n" +
 	"\x04COPY\x10\x05\x12\t\n" +
-	"\x05PATCH\x10\x06\"\x15\n" +
-	"\x13ListVersionsRequest\"{\n" +
+	"\x05PATCH\x10\x06\"1\n" +
+	"\x13ListVersionsRequest\x12\x1a\n" +
+	"\breadable\x18\x01 \x01(\bR\breadable\"{\n" +
 	"\fNamedVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +

@@ -93,10 +93,19 @@ func (c *Client) WatchPages(ctx context.Context, path string, after uint64) iter
 	}
 }
 
-// Versions yields the names of the versions and directories that the token may read.
+// Versions yields all the named versions. It needs the right to read "/".
 func (c *Client) Versions(ctx context.Context) iter.Seq2[*NamedVersion, error] {
+	return c.versions(ctx, &api.ListVersionsRequest{})
+}
+
+// ReadableVersions yields the names of the directories that the token may read.
+func (c *Client) ReadableVersions(ctx context.Context) iter.Seq2[*NamedVersion, error] {
+	return c.versions(ctx, &api.ListVersionsRequest{Readable: true})
+}
+
+func (c *Client) versions(ctx context.Context, request *api.ListVersionsRequest) iter.Seq2[*NamedVersion, error] {
 	open := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[NamedVersion], error) {
-		return tree.ListVersions(ctx, &api.ListVersionsRequest{})
+		return tree.ListVersions(ctx, request)
 	}
 	return func(yield func(*NamedVersion, error) bool) {
 		for named, err := range once(ctx, c.conn, open) {

@@ -54,7 +54,7 @@ func completeArguments(kinds []argument) cobra.CompletionFunc {
 }
 
 func completeVersion(ctx context.Context, c *client.Client, typed string) (names []string) {
-	for v, err := range c.Versions(ctx) {
+	for v, err := range c.ReadableVersions(ctx) {
 		if err != nil || len(names) == maxCompletions {
 			break
 		}

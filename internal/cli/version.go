@@ -72,7 +72,7 @@ func versionListCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}, func(in *invocation) error {
 		var names []*client.NamedVersion
-		for v, err := range in.client.Versions(in.ctx) {
+		for v, err := range in.client.ReadableVersions(in.ctx) {
 			if err != nil {
 				return err
 			}

@@ -37,7 +37,12 @@ func (r rights) call(method string, request any) *api.Error {
 			return r.need(read, cmp.Or(request.GetPath(), "/"))
 		}
 		return r.needSomewhere(read)
-	case api.Tree_ListTrash_FullMethodName, api.Tree_ListVersions_FullMethodName: // see censor
+	case api.Tree_ListTrash_FullMethodName: // see censor
+		return r.needSomewhere(read)
+	case api.Tree_ListVersions_FullMethodName: // see censor
+		if request, ok := request.(*api.ListVersionsRequest); ok && !request.GetReadable() {
+			return r.need(read, "/")
+		}
 		return r.needSomewhere(read)
 	case api.Tree_SignUpload_FullMethodName: // and the write lease must be the token's own
 		return r.needSomewhere(write)

@@ -111,6 +111,12 @@ var operations = []operation{
 		return first(c.Diff(s.Context(), c.At(1), c.View, s.at("@/from")))
 	}},
 	{"watch", "r:@/from", func(s scene, c *client.Client) error { return first(c.Watch(s.Context(), s.at("@/from"), s.version-1)) }},
+	{"name a directory", "w:@/from", func(s scene, c *client.Client) error {
+		return failure(c.NameDirectory(s.Context(), s.dir[1:]+"-from", s.at("@/from"), 0))
+	}},
+	{"set an expiry", "a:@/from", func(s scene, c *client.Client) error {
+		return admin.Of(c).SetExpiry(s.Context(), s.at("@/from"), time.Hour)
+	}},
 	{"list versions", "r:/", func(s scene, c *client.Client) error { return first(c.Versions(s.Context())) }},
 
 	{"create a token", "a:/", func(s scene, c *client.Client) error {

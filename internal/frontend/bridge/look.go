@@ -98,7 +98,7 @@ func (c *call) watch() (any, error) {
 }
 
 func (c *call) versions() (any, error) {
-	return sendPages(c, c.client.Versions(c.ctx), func(v *client.NamedVersion) []any {
+	return sendPages(c, c.client.ReadableVersions(c.ctx), func(v *client.NamedVersion) []any {
 		return []any{object{
 			"name": name(v.Name), "path": name(v.Path), "version": v.Version, "time_ms": v.TimeMs, "who": v.Who,
 		}}
