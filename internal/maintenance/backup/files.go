@@ -25,6 +25,7 @@ type Files struct {
 	manifest *Manifest
 	store    objstore.Store
 	reader   namespace.Reader
+	scope    catalog.Scope
 	root     *namespace.Entry
 	memory   *semaphore.Weighted
 }
@@ -51,11 +52,15 @@ func (m *Manifest) Files(ctx context.Context, store objstore.Store, name string)
 		return nil, err
 	}
 	f.Version, f.root = named.Number, named.Root
+	f.scope = catalog.ScopeOf(row.Value.GetPath())
 	return f, nil
 }
 
 // Lookup returns the entry at a valid path.
 func (f *Files) Lookup(path string) (*namespace.Entry, error) {
+	if err := f.scope.Check(path); err != nil {
+		return nil, err
+	}
 	found, err := f.reader.Lookup(f.root, path)
 	return found.Entry, err
 }
