@@ -5,7 +5,7 @@
 // Every entry has an id. Requests name entries by an api.Ref, and the servers find them wherever they have been
 // moved. By default the kernel keeps no name of a live mount, so it looks up each element of every path.
 // Directories, and all that is in a quiet one, are answered from memory under a lease, and the rest by a server
-// (lookup.go). Every change of a name, a plain create too, commits before its call returns (names.go).
+// (lookup.go). Every change of a name, a plain create too, commits before its call returns (names.go, create.go).
 //
 // # Reading
 //

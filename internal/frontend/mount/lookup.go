@@ -158,6 +158,9 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node,
 	}
 	s := sightOf(answer)
 	if s.Kind == api.Kind_FILE {
+		if err := f.awaitPromises(ctx, dir, name); err != nil {
+			return nil, err
+		}
 		if err := f.settleWriters(ctx, s); err != nil {
 			return nil, err
 		}
@@ -348,8 +351,11 @@ func (f *fileSystem) fill(n *node, out *fuse.Attr) time.Duration {
 
 // GetAttr asks a server about a directory. Anything else was looked up by this very system call, or is open.
 func (f *fileSystem) GetAttr(signal <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	c := f.looking(signal)
 	n := f.table.node(in.NodeId)
+	if n.promise != nil {
+		return f.keepPromise(signal, n.promise, out)
+	}
+	c := f.looking(signal)
 	switch {
 	case n.kind == syscall.S_IFREG:
 		f.followAppends(c, n)

@@ -52,12 +52,15 @@ type node struct {
 	id     entryID
 	kind   uint32 // This is S_IFREG, S_IFDIR or the like.
 
+	promise *promise // It is set, for good, if the node only stands in for a new file.
+
 	// publishing is held while the kernel is told that the node has other bytes now.
 	publishing sync.Mutex
 
 	// The rest is under the table's mutex.
 	nodeState
 	lookups    uint64
+	metRival   time.Time // See rivalsFor.
 	name       kernelName
 	handles    map[*handle]bool
 	body       *storedBody // It serves reads while there is nothing to save.

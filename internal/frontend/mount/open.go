@@ -47,10 +47,13 @@ func mayWrite(flags uint32) bool { return flags&syscall.O_ACCMODE != syscall.O_R
 
 // Create commits the new file, with its writer's name.
 func (f *fileSystem) Create(signal <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
-	c := f.changing(signal)
 	dir := f.table.node(in.NodeId)
+	if f.promiseCreate(dir, name, in, out) {
+		return fuse.OK
+	}
+	c := f.changing(signal)
 	for range maxRaces {
-		h, err := f.create(c, dir, name, in)
+		h, err := f.create(c, dir, name, in, nil)
 		if errors.Is(err, api.Code_EXISTS) && in.Flags&syscall.O_EXCL == 0 {
 			h, err = f.openRival(c, dir, name, in)
 			if errors.Is(err, api.Code_NOT_FOUND) {
@@ -66,7 +69,10 @@ func (f *fileSystem) Create(signal <-chan struct{}, in *fuse.CreateIn, name stri
 	return c.end(syscall.EBUSY)
 }
 
-func (f *fileSystem) create(ctx context.Context, dir *node, name string, in *fuse.CreateIn) (*handle, error) {
+// create gives the node and the handle the numbers of p, unless that is nil.
+func (f *fileSystem) create(
+	ctx context.Context, dir *node, name string, in *fuse.CreateIn, p *promise,
+) (*handle, error) {
 	a := newAttrs(in.Owner, syscall.S_IFREG|in.Mode&permissions)
 	h := &handle{flags: in.Flags, opener: in.Caller}
 	if !mayWrite(in.Flags) {
@@ -92,15 +98,10 @@ func (f *fileSystem) create(ctx context.Context, dir *node, name string, in *fus
 	}
 	h.file = file
 	f.table.locked(func() {
-		// Another thread may have looked the file up already. Its node may be in use, and of later bytes.
-		s := sight{saved.Entry, saved.Path, saved.Version}
-		n := f.adopt(dir, name, s, attrsOf(s.Entry, f.owner))
-		if n.file != nil || n.at.compareBytes(s) != 0 {
-			n.lookups--
-			n = f.table.add(s, attrsOf(s.Entry, f.owner))
-			n.lookups++
+		n := f.adoptCreated(dir, name, sight{saved.Entry, saved.Path, saved.Version}, p)
+		if p != nil {
+			h.number = p.handle
 		}
-		n.allowance = dir.allowance
 		f.register(n, file)
 		f.addHandle(h, n)
 	})
@@ -232,8 +233,10 @@ func (f *fileSystem) addHandle(h *handle, n *node) {
 	if h.file != nil {
 		h.file.writers++
 	}
-	t.last++
-	h.number = t.last
+	if h.number == 0 {
+		t.last++
+		h.number = t.last
+	}
 	h.node = n
 	h.direct = n.file != nil || n.shifted || (n.at.GetUnfinished() && f.at == nil)
 	t.handles[h.number] = h

@@ -21,6 +21,8 @@ type table struct {
 	open    map[entryID][]*node     // These have handles.
 	files   map[entryID][]*openFile // An id has several if the file was replaced while it was being written.
 
+	promises map[entryID][]*promise // By directory, these are being committed.
+
 	closing   map[*closing]bool
 	unqueued  []*closing // Later writes do not follow these yet.
 	gathering *group     // A plain RELEASE joins this one, unless it is nil.
@@ -48,6 +50,7 @@ func newTable(root sight, a attrs) *table {
 		last:  fuse.FUSE_ROOT_ID - 1,
 		nodes: map[uint64]*node{}, names: map[kernelName]*node{}, handles: map[uint64]*handle{},
 		open: map[entryID][]*node{}, files: map[entryID][]*openFile{}, closing: map[*closing]bool{},
+		promises: map[entryID][]*promise{},
 	}
 	t.add(root, a).lookups = 1
 	return t
