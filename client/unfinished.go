@@ -11,7 +11,7 @@ import (
 // directories that count an open file. Files that were left unfinished before format 6 are not counted.
 func (v View) UnfinishedFiles(ctx context.Context, path string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		top, err := v.Stat(ctx, path)
+		top, err := v.WithAllBeneath().Stat(ctx, path)
 		if err != nil {
 			yield("", err)
 			return

@@ -17,6 +17,7 @@ type View struct {
 	// allowances makes Stat and StatAll fill in Info.Allowance.
 	allowances bool
 	unfinished bool // Files may be read although they are unfinished.
+	allBeneath bool
 }
 
 // At views a version by its number. An old one may have expired: see [Client.Pin].
@@ -66,6 +67,14 @@ func (v View) WithUnfinished() View {
 	return v
 }
 
+// WithAllBeneath returns a view for a caller who will use the version of a directory's Stat to read or guard what is
+// beneath it. Every file there whose last close on a mount has returned is whole in that version. Any other Stat sees
+// to that only while at most 16 files beneath are unfinished, since each of their mounts must be asked.
+func (v View) WithAllBeneath() View {
+	v.allBeneath = true
+	return v
+}
+
 func (v View) selector() *api.At {
 	if v.lagging {
 		return &api.At{Which: &api.At_AtLeast{AtLeast: v.client.Seen()}}
@@ -75,7 +84,7 @@ func (v View) selector() *api.At {
 
 // Version returns the number of the version that the view sees now.
 func (v View) Version(ctx context.Context) (uint64, error) {
-	info, err := v.Stat(ctx, "/")
+	info, err := v.WithAllBeneath().Stat(ctx, "/")
 	return info.Version, err
 }
 
@@ -126,7 +135,7 @@ func statBatch(paths []string) int {
 }
 
 func (v View) stat(ctx context.Context, paths []string) (*api.Stats, error) {
-	stat := &api.Stat{Paths: paths, At: v.selector(), Allowances: v.allowances}
+	stat := &api.Stat{Paths: paths, At: v.selector(), Allowances: v.allowances, AllBeneath: v.allBeneath}
 	return v.client.conn.Stat(ctx, stat)
 }
 

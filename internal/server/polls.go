@@ -36,6 +36,21 @@ func (c *call) poll(req *api.Poll) {
 // A program's close returns before its mount has finished the file or freed its lock. So a linearizable read that
 // meets a mount's open file or lock has that mount asked, and is then made again. It asks only once.
 
+// asksWriters reports whether a Stat has the writers at or beneath one of its paths asked.
+//
+// That of a directory shows no file, but its version may be used to read or guard what is beneath. So it asks while that
+// is cheap, or if the caller says that it will. Directories before the last path are most often just the way to it.
+func asksWriters(req *api.Stat, last bool, entry *namespace.Entry) bool {
+	const fewOpen = 16
+	switch {
+	case req.GetAsIs():
+		return false
+	case !entry.IsDir():
+		return true
+	}
+	return last && (req.GetAllBeneath() || entry.Totals().Open <= fewOpen)
+}
+
 // noteWriters is for a lookup that has found an entry. The holders of open files there are asked before it is answered.
 func (c *call) noteWriters(v view, path string, entry *namespace.Entry) error {
 	if c.asked || v.latest == nil || entry.Totals().Open == 0 || c.session.pass.NeedWhereFound(plan.Read, path) != nil {

@@ -149,8 +149,7 @@ func (c *call) stat(req *api.Stat) {
 			if refusal == nil {
 				stats.Found[i].Entry = found.Describe(nameOf(path))
 			}
-			// Directories before the last path are most often just the way to it.
-			if refusal == nil && !req.GetAsIs() && (i == len(paths)-1 || !found.IsDir()) {
+			if refusal == nil && asksWriters(req, i == len(paths)-1, found.Entry) {
 				if err := c.noteWriters(v, path, found.Entry); err != nil {
 					return err
 				}

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -468,6 +469,31 @@ func TestAFileIsWholeForWhateverBeginsAfterItsLastClose(t *testing.T) {
 			got, _, err := view.ReadFile(ctx, path)
 			r.same(path, got, err, "all of it")
 		}
+	}
+}
+
+// The mount cannot answer while its files are stalled, and has minutes for that here.
+func TestTheStatOfABusyDirectoryAsksNoMountUnlessItIsTold(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	var mappings [][]byte
+	for i := range 17 {
+		file := r.open(m.at(fmt.Sprint(i)), os.O_CREATE, "all of it")
+		mapping, err := syscall.Mmap(int(file.Fd()), 0, 1, syscall.PROT_READ, syscall.MAP_SHARED)
+		r.ok(errors.Join(err, file.Close()))
+		mappings = append(mappings, mapping)
+	}
+	resume := m.stall()
+	for _, mapping := range mappings {
+		r.ok(syscall.Munmap(mapping))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	plain, err := r.other.Stat(ctx, "/")
+	resume()
+	deep, errDeep := r.other.WithAllBeneath().Stat(t.Context(), "/")
+	if err != nil || errDeep != nil || plain.GetOpen() != 17 || deep.GetOpen() != 0 {
+		t.Fatal("the root was", plain, err, "and then", deep, errDeep)
 	}
 }
 

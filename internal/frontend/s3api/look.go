@@ -20,7 +20,11 @@ type sight struct {
 
 // look fails if there is no bucket, or the caller may not read the place.
 func (c *call) look(ctx context.Context, p place) (sight, error) {
-	trail, err := c.client.ParseView(p.version).StatAll(ctx, p.steps())
+	return c.lookIn(ctx, c.client.ParseView(p.version), p)
+}
+
+func (c *call) lookIn(ctx context.Context, view client.View, p place) (sight, error) {
+	trail, err := view.StatAll(ctx, p.steps())
 	if p.version != "" && (errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrExpired)) {
 		err = errNoSuchVersion
 	}
