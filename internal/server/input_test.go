@@ -131,12 +131,14 @@ func TestAMalformedForwardedWriteIsRefused(t *testing.T) {
 	t.Cleanup(func() { _ = conn.Close() })
 	stream, err := peer.NewPeerClient(conn).Forward(ctx)
 	must(t, err)
-	must(t, stream.Send(&peer.Forwarded{Requests: []*commit.Request{{}, {Write: committest.WriteOf(putOp(&api.Put{}))}}}))
+	noPath, err := proto.Marshal(&commit.Request{Write: committest.WriteOf(putOp(&api.Put{}))})
+	must(t, err)
+	must(t, stream.Send(&peer.Forwarded{Requests: [][]byte{{}, noPath}}))
 	for answered := 0; answered < 2; {
 		frame, err := stream.Recv()
 		must(t, err)
-		for _, r := range frame.GetResponses() {
-			if answered++; codeOf(r) != api.Code_INVALID {
+		for _, r := range frame.GetAnswers() {
+			if answered++; api.DecodePacked(r.GetOutcome()).GetError().GetCode() != api.Code_INVALID {
 				t.Errorf("got {%v}", r)
 			}
 		}

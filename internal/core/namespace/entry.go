@@ -144,6 +144,13 @@ func (e *Entry) Ctime() int64 { return cmp.Or(e.ctime, e.Mtime) }
 
 // Describe returns e as clients see it, but for its id, which depends on where it is.
 func (e *Entry) Describe(name string) *api.Entry {
+	out := e.describeBare(name)
+	out.Attrs = decodeAttrs(e.extra().Attrs)
+	return out
+}
+
+// describeBare is Describe without the attributes.
+func (e *Entry) describeBare(name string) *api.Entry {
 	out := &api.Entry{
 		Name: name, Kind: e.Kind(), Size: e.Size, Files: e.Files, Directories: e.Dirs,
 		Mode: uint32(e.Mode), MtimeNs: e.Mtime, Changed: e.Changed, Attached: e.Attached,
@@ -157,7 +164,6 @@ func (e *Entry) Describe(name string) *api.Entry {
 		out.Reference = e.Reference()
 	}
 	if x := e.Extra; x != nil {
-		out.Attrs = decodeAttrs(x.Attrs)
 		out.Unfinished = !e.IsDir() && e.Unfinished() // A task leaves its directory whole.
 		if x.QuotaBytes != 0 || x.QuotaEntries != 0 {
 			out.Quota = &api.Quota{Bytes: x.QuotaBytes, Entries: x.QuotaEntries}

@@ -4,9 +4,13 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/btree"
+	"github.com/coppicefs/coppice/internal/core/codec"
 )
 
 // Reader reads versions of the tree. Paths given to it must be valid.
@@ -29,6 +33,28 @@ type Found struct {
 
 // Describe returns the entry as clients see it, with its id if that is known.
 func (f Found) Describe(name string) *api.Entry { return f.describeWith(name, f.ID) }
+
+// AppendDescribed appends the encoding of what Describe returns. It makes no map of the attributes, which would take
+// most of the time.
+func (f Found) AppendDescribed(b []byte, name string) []byte {
+	const attrsField, keyField, valueField = 8, 1, 2
+	bare := f.describeBare(name)
+	bare.Id = f.ID[:]
+	b, _ = proto.MarshalOptions{}.MarshalAppend(b, bare) // It cannot fail.
+	attrs := f.extra().Attrs
+	if attrs == "" {
+		return b
+	}
+	in := codec.NewReader(attrs)
+	for range in.Count(2) {
+		key, value := in.Text(), in.Text()
+		size := 2*protowire.SizeTag(valueField) + protowire.SizeBytes(len(key)) + protowire.SizeBytes(len(value))
+		b = protowire.AppendVarint(protowire.AppendTag(b, attrsField, protowire.BytesType), uint64(size))
+		b = protowire.AppendString(protowire.AppendTag(b, keyField, protowire.BytesType), key)
+		b = protowire.AppendString(protowire.AppendTag(b, valueField, protowire.BytesType), value)
+	}
+	return b
+}
 
 // At returns the entry with the path at which it was found.
 func (f Found) At(path string) Named { return Named{path, f.Entry, f.ID} }

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/plan"
 )
@@ -52,7 +50,7 @@ func (p *Pass) Outcome(sent Sent, outcome *api.Outcome) *api.Outcome {
 		leadsToNamed := slices.ContainsFunc(sent.named, func(named string) bool { return api.Within(named, path) })
 		return strings.HasPrefix(path, "/") && !leadsToNamed && !p.has(read, path)
 	}
-	outcome = proto.CloneOf(outcome)
+	outcome = outcome.Unpacked()
 	if outcome.GetEntry() != nil && !p.has(read, outcome.GetPath()) {
 		outcome.Entry = screened(outcome.GetEntry())
 		if isNews(outcome.GetPath()) {

@@ -235,7 +235,7 @@ func (b *batch) attempt(e *namespace.Editor, p *pending, r *result) {
 	case r.effect.Type == 0 && p.GetWrite().GetDescribe(): // It has left no stamp, so it needs keepInPlace.
 	default:
 		r.done, r.described = true, p.describe(e)
-		r.outcome = b.success(p, r.effect.Patched, r.described)
+		r.outcome = b.success(r.effect.Patched, r.described)
 	}
 	b.spending.chargeTab(e.Worker(), p, cost{work: e.Work() - before, bytes: r.effect.Size() + len(r.described)})
 }
@@ -293,11 +293,11 @@ func (b *batch) try(p *pending) {
 		b.recordRefusal(p, err)
 		return
 	}
-	b.recordOutcome(p, b.success(p, patched, described), described)
+	b.recordOutcome(p, b.success(patched, described), described)
 }
 
 // success returns the outcome of a write that has been applied.
-func (b *batch) success(_ *pending, patched *api.Patched, described commitlog.Described) *api.Outcome {
+func (b *batch) success(patched *api.Patched, described commitlog.Described) *api.Outcome {
 	return described.AddTo(&api.Outcome{Version: b.commit.Number, Patched: patched})
 }
 
@@ -326,7 +326,7 @@ func (b *batch) answerKnown(p *pending, known *api.Outcome) {
 // recordRefusal deals with a request whose applying has failed. Some such are only set aside.
 func (b *batch) recordRefusal(p *pending, err error) {
 	if planted.On(planted.SkipRecheck) && p.outcome != nil && p.outcome.GetError() == nil && !errors.Is(err, block.ErrCold) {
-		b.recordOutcome(p, b.success(p, nil, ""), "") // It passed on the tree of a swing that was lost.
+		b.recordOutcome(p, b.success(nil, ""), "") // It passed on the tree of a swing that was lost.
 		return
 	}
 	if errors.Is(err, block.ErrCold) {

@@ -152,6 +152,7 @@ func (c *Committer) Accepting() bool { return c.queue.open.Load() }
 
 // Submit queues a request that has passed Check. Done is called exactly once, and must not wait.
 // Until then the request is the committer's, which may change it meanwhile.
+// The outcome's entry and path are packed: see api.Outcome.Unpacked.
 func (c *Committer) Submit(req *Request, done func(*api.Outcome)) {
 	if req.ForLeases() {
 		c.submitToLeases(req, done)

@@ -12,7 +12,6 @@ package commit
 import (
 	"bytes"
 	"errors"
-	"path"
 
 	"google.golang.org/protobuf/proto"
 
@@ -182,9 +181,6 @@ func (w *write) describe(e *namespace.Editor) commitlog.Described {
 	if last == "" {
 		return ""
 	}
-	found, err := e.Identify(last) // If the write has left an entry there, it has loaded the way to it.
-	if err != nil {
-		return commitlog.Describe(last, nil)
-	}
-	return commitlog.Describe(last, found.Describe(path.Base(last)))
+	found, _ := e.Identify(last) // If the write has left an entry there, it has loaded the way to it.
+	return commitlog.Describe(last, found)
 }

@@ -1,12 +1,12 @@
 package commitlog
 
 import (
+	"path"
 	"strings"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 )
 
 // Described is the path and the entry that a write was answered with, if it asked for them. It is an encoded
@@ -16,16 +16,20 @@ type Described string
 // describedMark comes before it. No result starts with that byte.
 const describedMark = 127
 
-// Describe encodes a path and its entry, which may be nil.
-func Describe(path string, entry *api.Entry) Described {
-	b, _ := proto.MarshalOptions{Deterministic: true}.Marshal(&api.Outcome{Path: path, Entry: entry}) // It cannot fail.
-	return Described(codec.Freeze(b))
+// Describe encodes a path and what was found there, which may have no entry.
+func Describe(at string, found namespace.Found) Described {
+	const usualEntry = 160
+	var entry []byte
+	if found.Entry != nil {
+		entry = found.AppendDescribed(make([]byte, 0, usualEntry), path.Base(at))
+	}
+	return Described(codec.Freeze(api.PackDescription(at, entry)))
 }
 
-// AddTo fills in the path and the entry of o, and returns it.
+// AddTo gives o its path and its entry, still packed, and returns it.
 func (d Described) AddTo(o *api.Outcome) *api.Outcome {
 	if d != "" {
-		_ = proto.UnmarshalOptions{Merge: true}.Unmarshal(codec.View(string(d)), o) // Its hash has been checked.
+		o.SetPacked(codec.View(string(d)))
 	}
 	return o
 }

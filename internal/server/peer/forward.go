@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -22,13 +23,13 @@ const (
 
 // forwarder is one stream to the committer, and the writes that wait on it.
 type forwarder struct {
-	out   *sendqueue.Queue[*commit.Request]
+	out   *sendqueue.Queue[[]byte]
 	watch func() (register.View, <-chan struct{})
+	last  atomic.Uint64 // This is the id of the last request.
 
 	mu      sync.Mutex
 	view    register.View
-	changed <-chan struct{} // closed once view is out of date
-	last    uint64
+	changed <-chan struct{}               // closed once view is out of date
 	waiting map[uint64]func(*api.Outcome) // nil once the stream has broken
 }
 
@@ -41,14 +42,15 @@ func (p *Peers) Forward(req *commit.Request, done func(*api.Outcome)) {
 }
 
 func (f *forwarder) send(req *commit.Request, done func(*api.Outcome)) bool {
+	req.Id = f.last.Add(1)
+	encoded, err := proto.Marshal(req)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.waiting == nil || !f.knowsLeader() {
+	if err != nil || f.waiting == nil || !f.knowsLeader() {
 		return false
 	}
-	f.last++
-	req.Id, f.waiting[f.last] = f.last, done
-	f.out.Put(req)
+	f.waiting[req.GetId()] = done
+	f.out.Put(encoded)
 	return true
 }
 
@@ -65,7 +67,7 @@ func (f *forwarder) knowsLeader() bool {
 
 func newForwarder(watch func() (register.View, <-chan struct{})) *forwarder {
 	f := &forwarder{
-		out:     sendqueue.New(func(r *commit.Request) int { return proto.Size(r) }),
+		out:     sendqueue.New(func(request []byte) int { return len(request) }),
 		watch:   watch,
 		waiting: map[uint64]func(*api.Outcome){},
 	}
@@ -89,7 +91,7 @@ func (p *Peers) runForwarder(ctx context.Context, committer PeerClient) error {
 	defer p.forward.Store(nil)
 	go func() {
 		defer cancel()
-		_ = f.out.Drain(ctx, func(frame []*commit.Request) error {
+		_ = f.out.Drain(ctx, func(frame [][]byte) error {
 			err := stream.Send(&Forwarded{Requests: frame})
 			if len(frame) > 1 && len(frame) < fullFrame {
 				time.Sleep(max(forwardGap, p.cfg.ServerList.Gap()))
@@ -102,21 +104,21 @@ func (p *Peers) runForwarder(ctx context.Context, committer PeerClient) error {
 		if err != nil {
 			return err
 		}
-		f.answer(frame.GetResponses())
+		f.answer(frame.GetAnswers())
 	}
 }
 
-func (f *forwarder) answer(responses []*api.Response) {
-	waiters := make([]func(*api.Outcome), len(responses))
+func (f *forwarder) answer(answers []*Answer) {
+	waiters := make([]func(*api.Outcome), len(answers))
 	f.mu.Lock()
-	for i, r := range responses {
+	for i, r := range answers {
 		waiters[i] = f.waiting[r.GetId()]
 		delete(f.waiting, r.GetId())
 	}
 	f.mu.Unlock()
 	for i, done := range waiters {
 		if done != nil {
-			done(responses[i].GetOutcome())
+			done(api.DecodePacked(answers[i].GetOutcome()))
 		}
 	}
 }

@@ -7,8 +7,6 @@
 package peer
 
 import (
-	api "github.com/coppicefs/coppice/api"
-	commit "github.com/coppicefs/coppice/internal/engine/commit"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -355,7 +353,7 @@ func (x *Servers) GetAddresses() []string {
 
 type Forwarded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*commit.Request      `protobuf:"bytes,1,rep,name=requests" json:"requests,omitempty"`
+	Requests      [][]byte               `protobuf:"bytes,1,rep,name=requests" json:"requests,omitempty"` // each a coppice.commit.Request, so that several cores can encode and decode them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,9 +388,105 @@ func (*Forwarded) Descriptor() ([]byte, []int) {
 	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Forwarded) GetRequests() []*commit.Request {
+func (x *Forwarded) GetRequests() [][]byte {
 	if x != nil {
 		return x.Requests
+	}
+	return nil
+}
+
+type Answers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answers       []*Answer              `protobuf:"bytes,1,rep,name=answers" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answers) Reset() {
+	*x = Answers{}
+	mi := &file_internal_server_peer_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answers) ProtoMessage() {}
+
+func (x *Answers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_peer_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answers.ProtoReflect.Descriptor instead.
+func (*Answers) Descriptor() ([]byte, []int) {
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Answers) GetAnswers() []*Answer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+type Answer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`          // of the request
+	Outcome       []byte                 `protobuf:"bytes,3,opt,name=outcome" json:"outcome,omitempty"` // a coppice.Outcome
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answer) Reset() {
+	*x = Answer{}
+	mi := &file_internal_server_peer_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answer) ProtoMessage() {}
+
+func (x *Answer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_peer_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answer.ProtoReflect.Descriptor instead.
+func (*Answer) Descriptor() ([]byte, []int) {
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Answer) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Answer) GetOutcome() []byte {
+	if x != nil {
+		return x.Outcome
 	}
 	return nil
 }
@@ -407,7 +501,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[7]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +513,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[7]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +526,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FeedRequest) GetCommits() bool {
@@ -453,7 +547,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[8]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +559,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[8]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +572,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Pack) GetId() []byte {
@@ -512,7 +606,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[9]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +618,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[9]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +631,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Want) GetPack() []byte {
@@ -558,7 +652,7 @@ var File_internal_server_peer_peer_proto protoreflect.FileDescriptor
 
 const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/server/peer/peer.proto\x12\fcoppice.peer\x1a\x0eapi/tree.proto\x1a$internal/engine/commit/request.proto\"\r\n" +
+	"\x1finternal/server/peer/peer.proto\x12\fcoppice.peer\"\r\n" +
 	"\vTimeRequest\"A\n" +
 	"\fClockReading\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
@@ -580,9 +674,14 @@ const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\aserving\x18\x02 \x01(\bR\aserving\"'\n" +
 	"\aServers\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"@\n" +
-	"\tForwarded\x123\n" +
-	"\brequests\x18\x01 \x03(\v2\x17.coppice.commit.RequestR\brequests\"'\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"'\n" +
+	"\tForwarded\x12\x1a\n" +
+	"\brequests\x18\x01 \x03(\fR\brequests\"9\n" +
+	"\aAnswers\x12.\n" +
+	"\aanswers\x18\x01 \x03(\v2\x14.coppice.peer.AnswerR\aanswers\"2\n" +
+	"\x06Answer\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aoutcome\x18\x03 \x01(\fR\aoutcome\"'\n" +
 	"\vFeedRequest\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\bR\acommits\"K\n" +
 	"\x04Pack\x12\x0e\n" +
@@ -592,9 +691,9 @@ const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"baseBlocks\",\n" +
 	"\x04Want\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x10\n" +
-	"\x03ref\x18\x02 \x01(\fR\x03ref2\xe7\x02\n" +
-	"\x04Peer\x12:\n" +
-	"\aForward\x12\x17.coppice.peer.Forwarded\x1a\x12.coppice.Responses(\x010\x01\x127\n" +
+	"\x03ref\x18\x02 \x01(\fR\x03ref2\xea\x02\n" +
+	"\x04Peer\x12=\n" +
+	"\aForward\x12\x17.coppice.peer.Forwarded\x1a\x15.coppice.peer.Answers(\x010\x01\x127\n" +
 	"\x04Feed\x12\x19.coppice.peer.FeedRequest\x1a\x12.coppice.peer.Pack0\x01\x12-\n" +
 	"\x03Ask\x12\x12.coppice.peer.Want\x1a\x12.coppice.peer.Pack\x129\n" +
 	"\x06Attend\x12\x18.coppice.peer.Attendance\x1a\x15.coppice.peer.Servers\x12=\n" +
@@ -613,7 +712,7 @@ func file_internal_server_peer_peer_proto_rawDescGZIP() []byte {
 	return file_internal_server_peer_peer_proto_rawDescData
 }
 
-var file_internal_server_peer_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_server_peer_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_server_peer_peer_proto_goTypes = []any{
 	(*TimeRequest)(nil),    // 0: coppice.peer.TimeRequest
 	(*ClockReading)(nil),   // 1: coppice.peer.ClockReading
@@ -622,23 +721,23 @@ var file_internal_server_peer_peer_proto_goTypes = []any{
 	(*Attendance)(nil),     // 4: coppice.peer.Attendance
 	(*Servers)(nil),        // 5: coppice.peer.Servers
 	(*Forwarded)(nil),      // 6: coppice.peer.Forwarded
-	(*FeedRequest)(nil),    // 7: coppice.peer.FeedRequest
-	(*Pack)(nil),           // 8: coppice.peer.Pack
-	(*Want)(nil),           // 9: coppice.peer.Want
-	(*commit.Request)(nil), // 10: coppice.commit.Request
-	(*api.Responses)(nil),  // 11: coppice.Responses
+	(*Answers)(nil),        // 7: coppice.peer.Answers
+	(*Answer)(nil),         // 8: coppice.peer.Answer
+	(*FeedRequest)(nil),    // 9: coppice.peer.FeedRequest
+	(*Pack)(nil),           // 10: coppice.peer.Pack
+	(*Want)(nil),           // 11: coppice.peer.Want
 }
 var file_internal_server_peer_peer_proto_depIdxs = []int32{
-	10, // 0: coppice.peer.Forwarded.requests:type_name -> coppice.commit.Request
+	8,  // 0: coppice.peer.Answers.answers:type_name -> coppice.peer.Answer
 	6,  // 1: coppice.peer.Peer.Forward:input_type -> coppice.peer.Forwarded
-	7,  // 2: coppice.peer.Peer.Feed:input_type -> coppice.peer.FeedRequest
-	9,  // 3: coppice.peer.Peer.Ask:input_type -> coppice.peer.Want
+	9,  // 2: coppice.peer.Peer.Feed:input_type -> coppice.peer.FeedRequest
+	11, // 3: coppice.peer.Peer.Ask:input_type -> coppice.peer.Want
 	4,  // 4: coppice.peer.Peer.Attend:input_type -> coppice.peer.Attendance
 	0,  // 5: coppice.peer.Peer.Time:input_type -> coppice.peer.TimeRequest
 	2,  // 6: coppice.peer.Peer.Inspect:input_type -> coppice.peer.InspectRequest
-	11, // 7: coppice.peer.Peer.Forward:output_type -> coppice.Responses
-	8,  // 8: coppice.peer.Peer.Feed:output_type -> coppice.peer.Pack
-	8,  // 9: coppice.peer.Peer.Ask:output_type -> coppice.peer.Pack
+	7,  // 7: coppice.peer.Peer.Forward:output_type -> coppice.peer.Answers
+	10, // 8: coppice.peer.Peer.Feed:output_type -> coppice.peer.Pack
+	10, // 9: coppice.peer.Peer.Ask:output_type -> coppice.peer.Pack
 	5,  // 10: coppice.peer.Peer.Attend:output_type -> coppice.peer.Servers
 	1,  // 11: coppice.peer.Peer.Time:output_type -> coppice.peer.ClockReading
 	3,  // 12: coppice.peer.Peer.Inspect:output_type -> coppice.peer.Inspection
@@ -660,7 +759,7 @@ func file_internal_server_peer_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_server_peer_peer_proto_rawDesc), len(file_internal_server_peer_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,7 +8,6 @@ package peer
 
 import (
 	context "context"
-	api "github.com/coppicefs/coppice/api"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -35,7 +34,7 @@ const (
 // Peer is what servers offer each other. Each call names its tree in the "coppice-tree" metadata.
 type PeerClient interface {
 	// Forward carries writes to the committer, and their outcomes back. The first frame back is empty.
-	Forward(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Forwarded, api.Responses], error)
+	Forward(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Forwarded, Answers], error)
 	// Feed streams each pack that this server makes or is fed, from now on.
 	Feed(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Pack], error)
 	// Ask returns a pack or a block from memory, or nothing.
@@ -56,18 +55,18 @@ func NewPeerClient(cc grpc.ClientConnInterface) PeerClient {
 	return &peerClient{cc}
 }
 
-func (c *peerClient) Forward(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Forwarded, api.Responses], error) {
+func (c *peerClient) Forward(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Forwarded, Answers], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[0], Peer_Forward_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[Forwarded, api.Responses]{ClientStream: stream}
+	x := &grpc.GenericClientStream[Forwarded, Answers]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Peer_ForwardClient = grpc.BidiStreamingClient[Forwarded, api.Responses]
+type Peer_ForwardClient = grpc.BidiStreamingClient[Forwarded, Answers]
 
 func (c *peerClient) Feed(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Pack], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -135,7 +134,7 @@ func (c *peerClient) Inspect(ctx context.Context, in *InspectRequest, opts ...gr
 // Peer is what servers offer each other. Each call names its tree in the "coppice-tree" metadata.
 type PeerServer interface {
 	// Forward carries writes to the committer, and their outcomes back. The first frame back is empty.
-	Forward(grpc.BidiStreamingServer[Forwarded, api.Responses]) error
+	Forward(grpc.BidiStreamingServer[Forwarded, Answers]) error
 	// Feed streams each pack that this server makes or is fed, from now on.
 	Feed(*FeedRequest, grpc.ServerStreamingServer[Pack]) error
 	// Ask returns a pack or a block from memory, or nothing.
@@ -156,7 +155,7 @@ type PeerServer interface {
 // pointer dereference when methods are called.
 type UnimplementedPeerServer struct{}
 
-func (UnimplementedPeerServer) Forward(grpc.BidiStreamingServer[Forwarded, api.Responses]) error {
+func (UnimplementedPeerServer) Forward(grpc.BidiStreamingServer[Forwarded, Answers]) error {
 	return status.Error(codes.Unimplemented, "method Forward not implemented")
 }
 func (UnimplementedPeerServer) Feed(*FeedRequest, grpc.ServerStreamingServer[Pack]) error {
@@ -196,11 +195,11 @@ func RegisterPeerServer(s grpc.ServiceRegistrar, srv PeerServer) {
 }
 
 func _Peer_Forward_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(PeerServer).Forward(&grpc.GenericServerStream[Forwarded, api.Responses]{ServerStream: stream})
+	return srv.(PeerServer).Forward(&grpc.GenericServerStream[Forwarded, Answers]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Peer_ForwardServer = grpc.BidiStreamingServer[Forwarded, api.Responses]
+type Peer_ForwardServer = grpc.BidiStreamingServer[Forwarded, Answers]
 
 func _Peer_Feed_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(FeedRequest)

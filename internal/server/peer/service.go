@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/parallel"
 	"github.com/coppicefs/coppice/internal/base/sendqueue"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/codec"
@@ -52,7 +53,7 @@ func (s Service) Forward(stream Peer_ForwardServer) error {
 	}
 	ctx, end := context.WithCancelCause(stream.Context())
 	defer end(nil)
-	out := sendqueue.New(func(r *api.Response) int { return proto.Size(r) })
+	out := sendqueue.New(answer.size)
 	out.Put()
 	go func() {
 		for {
@@ -61,20 +62,66 @@ func (s Service) Forward(stream Peer_ForwardServer) error {
 				end(err)
 				return
 			}
-			for _, req := range frame.GetRequests() {
-				answer := func(outcome *api.Outcome) {
-					out.Put(&api.Response{Id: req.GetId(), Response: &api.Response_Outcome{Outcome: outcome}})
+			parts := slices.Collect(slices.Chunk(frame.GetRequests(), requestsPerCore))
+			parallel.Each(len(parts), maxDecoders, func(_, i int) {
+				if err := submit(committer, parts[i], out); err != nil {
+					end(err)
 				}
-				// The sender has checked it, but it may run another release, and the committer trusts what it is given.
-				if err := check(req); err != nil {
-					answer(&api.Outcome{Error: err})
-				} else {
-					committer.Submit(req, answer)
-				}
-			}
+			})
 		}
 	}()
-	return out.Drain(ctx, func(frame []*api.Response) error { return stream.Send(&api.Responses{Responses: frame}) })
+	return out.Drain(ctx, func(frame []answer) error { return stream.Send(encodeAnswers(frame)) })
+}
+
+// A frame is decoded on a core for each requestsPerCore of its requests, up to maxDecoders.
+const requestsPerCore, maxDecoders = 64, 8
+
+// answer is the outcome of a forwarded request.
+type answer struct {
+	id      uint64
+	outcome *api.Outcome
+}
+
+// size returns about how many bytes a takes in a frame.
+func (a answer) size() int {
+	if a.outcome.GetError() != nil || a.outcome.GetNotice() != nil {
+		return proto.Size(a.outcome)
+	}
+	return 48 + len(a.outcome.ProtoReflect().GetUnknown())
+}
+
+func encodeAnswers(frame []answer) *Answers {
+	size := 0
+	for _, a := range frame {
+		size += a.size()
+	}
+	data, room := make([]byte, 0, size), make([]Answer, len(frame))
+	encoded := &Answers{Answers: make([]*Answer, len(frame))}
+	for i, a := range frame {
+		start := len(data)
+		data, _ = proto.MarshalOptions{}.MarshalAppend(data, a.outcome) // It cannot fail.
+		room[i].Id, room[i].Outcome = a.id, data[start:]
+		encoded.Answers[i] = &room[i]
+	}
+	return encoded
+}
+
+func submit(committer *commit.Committer, requests [][]byte, out *sendqueue.Queue[answer]) error {
+	for _, encoded := range requests {
+		req := new(commit.Request)
+		if err := api.Decode(encoded, req); err != nil {
+			return err
+		}
+		id := req.GetId()
+		done := func(outcome *api.Outcome) { out.Put(answer{id, outcome}) }
+		// The sender has checked it, but it may run another release, and the committer trusts what it is given.
+		if err := check(req); err != nil {
+			done(&api.Outcome{Error: err})
+		} else {
+			committer.Submit(req, done)
+		}
+	}
+	return nil
 }
 
 func check(req *commit.Request) *api.Error {

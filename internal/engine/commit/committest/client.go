@@ -41,7 +41,7 @@ func (n *Node) SendRequest(sent *commit.Request) *Call {
 	}
 	c := &Call{done: make(chan struct{})}
 	done := func(outcome *api.Outcome) {
-		c.outcome = outcome
+		c.outcome = outcome.Unpacked()
 		close(c.done) // which panics if it is answered twice
 	}
 	if err := commit.Check(req.GetWrite()); err != nil && !req.ForLeases() {
