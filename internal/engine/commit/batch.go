@@ -112,27 +112,20 @@ func (b *batch) fill(requests []*pending) {
 	b.sequencer.results = slices.Grow(b.sequencer.results[:0], len(jobs))
 	results := b.sequencer.results[:len(jobs)]
 	defer clear(results)
-	var left []*pending
-	for _, i := range b.draft.Tree.Spread(scopes, growth, b.baseBlocks, func(e *namespace.Editor, i int) bool {
-		if near[jobs[i].who] || near != nil && movesIntoShare(b.draft, &jobs[i].write, growth) {
-			return false
+	// A job that is left undone holds up no other, since it is then both applied and logged after them all.
+	b.draft.Tree.Spread(scopes, growth, b.baseBlocks, func(e *namespace.Editor, i int) bool {
+		if near == nil || (!near[jobs[i].who] && !movesIntoShare(b.draft, &jobs[i].write, growth)) {
+			b.attempt(e, jobs[i].pending, &results[i])
 		}
-		b.attempt(e, jobs[i].pending, &results[i])
-		return results[i].done
-	}) {
-		left = append(left, jobs[i].pending)
-	}
+		return true
+	})
 	b.spending.settleTabs()
 
-	if b.draft.Tree.WorthSpreading(len(left)) {
-		lift := b.draft.Tree.Limit(maxBatchWork) // Nobody is charged for this.
-		b.draft.Tree.Prepare(pathsOf(left), b.baseBlocks)
-		lift()
-	}
+	var left []*pending
 	for i, j := range jobs {
 		switch r := &results[i]; {
 		case !r.done:
-			b.add(j.pending)
+			left = append(left, j.pending)
 		case r.obstacle != "":
 			j.obstacle = r.obstacle
 			b.wait(j.pending)
@@ -143,7 +136,12 @@ func (b *batch) fill(requests []*pending) {
 			b.recordOutcome(j.pending, r.outcome, r.described)
 		}
 	}
-	for _, p := range others {
+	if b.draft.Tree.WorthSpreading(len(left)) {
+		lift := b.draft.Tree.Limit(maxBatchWork) // Nobody is charged for this.
+		b.draft.Tree.Prepare(pathsOf(left), b.baseBlocks)
+		lift()
+	}
+	for _, p := range slices.Concat(left, others) {
 		b.add(p)
 	}
 	for _, p := range repeats {
@@ -206,7 +204,7 @@ func (b *batch) sortOut(requests []*pending) (jobs []job, others, repeats []*pen
 // result is what attempting a job came to.
 type result struct {
 	done      bool
-	obstacle  string // If it is set, the job waits for a later commit. That counts as done, so the rest of its branch goes on.
+	obstacle  string // If it is set, the job waits for a later commit. That counts as done.
 	effect    namespace.Effect
 	described commitlog.Described
 	outcome   *api.Outcome // It is set if the job has succeeded.

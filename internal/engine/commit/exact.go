@@ -132,9 +132,14 @@ func (b *batch) mustWait(p *pending) bool {
 	return true
 }
 
-// wait leaves p for a later commit. It keeps its place if it has waited before.
+// wait leaves p for a later commit. It keeps its place if it has one.
+//
+// Most writes wait only once, as a rename does for the finish of its file. So the first time, a write that can be done
+// beside others simply joins the next batch.
 func (b *batch) wait(p *pending) {
-	if p.ticket != 0 {
+	again := p.waited
+	p.waited = true
+	if p.ticket != 0 || (p.plan.OneStep && !again) {
 		b.postponed = append(b.postponed, p)
 		return
 	}

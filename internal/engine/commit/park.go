@@ -55,7 +55,45 @@ func (s *loopSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
 // park takes a request off the loop, so that one cold path stalls nobody else.
 // A rehearsal of it fetches just the blocks that it needs, and then it queues again.
 func (seq *sequencer) park(ctx context.Context, p *pending) {
-	seq.parkUntil(ctx, p, func() *api.Error { return seq.rehearse(ctx, p) })
+	seq.parkUntil(ctx, p, func() *api.Error {
+		ctx, cancel := context.WithTimeout(ctx, parkTimeout)
+		defer cancel()
+		if p.plan.OneStep && !p.lookedUp {
+			p.lookedUp = true
+			if seq.lookUp(ctx, p) {
+				return nil
+			}
+		}
+		return seq.rehearse(ctx, p)
+	})
+}
+
+// lookUp fetches the blocks on the paths of p, which is nearly always all that one step needs, and far cheaper than
+// a rehearsal. It reports whether some were missing, and have come.
+func (seq *sequencer) lookUp(ctx context.Context, p *pending) (fetched bool) {
+	blocks, root := seq.cfg.Log.BlockStore, seq.head.Load().Root
+	src := &fetchingSource{Source: blocks.Editing(ctx), resident: blocks.Resident()}
+	for place := range p.plan.Places() {
+		if _, err := namespace.NewReader(src).Lookup(root, place.Path); err != nil && !namespace.Absent(err) {
+			return false
+		}
+	}
+	return src.fetched
+}
+
+// fetchingSource notes whether it has had to wait for a block.
+type fetchingSource struct {
+	block.Source
+	resident block.Source
+	fetched  bool
+}
+
+func (s *fetchingSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	if value, err := s.resident.Load(ref, decode); err == nil {
+		return value, nil
+	}
+	s.fetched = true
+	return s.Source.Load(ref, decode)
 }
 
 // parkUntil runs wait beside the loop. Then it queues p again, or fails it if wait has failed.
@@ -80,8 +118,6 @@ func (seq *sequencer) parkUntil(ctx context.Context, p *pending, wait func() *ap
 
 // rehearse applies p to a draft that is thrown away. It fails only if a block cannot be had.
 func (seq *sequencer) rehearse(ctx context.Context, p *pending) *api.Error {
-	ctx, cancel := context.WithTimeout(ctx, parkTimeout)
-	defer cancel()
 	if p.held == nil {
 		p.held = map[block.Hash]any{}
 	}

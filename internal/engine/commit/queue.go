@@ -41,6 +41,8 @@ type pending struct {
 	turn       int64              // It is the ticket, or a later number if its token has since gone first in a commit.
 	obstacle   string             // This is the path that it last had to wait for.
 	passed     int                // So many batches have had no room left for its token.
+	waited     bool               // It has had to wait for a later commit.
+	lookedUp   bool               // It has been parked while the blocks on its paths were fetched.
 	closes     bool               // Nothing may follow it in its commit.
 	after      []uint64           // It must follow these writes of its client.
 	earlySince time.Time          // It has waited for them since then.
