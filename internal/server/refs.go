@@ -68,6 +68,23 @@ func (t *core) awaitFullPath(ctx context.Context, v *commitlog.Version, base *ap
 	return t.fullPath(view{Version: v, ctx: ctx, mayWait: true}, base, path)
 }
 
+// recentVersions is about how far back the committer can follow a Ref from memory, even at full load.
+const recentVersions = 256
+
+// hasRecentBases reports whether a write has bases, and all can be left to the committer. Few have moved.
+func (t *core) hasRecentBases(p *plan.Plan) bool {
+	if !p.Traits.Has(plan.Based) {
+		return false
+	}
+	oldest := max(t.replica.Current().Number, recentVersions) - recentVersions
+	for place := range p.Places() {
+		if place.Base != nil && place.Base.GetVersion() < oldest {
+			return false
+		}
+	}
+	return true
+}
+
 // followBases brings the bases of a write up to this server's version, so that the committer needs no history.
 // Only the committer may refuse the write if one is gone, since it may be a repeat of one that was applied.
 func (t *core) followBases(ctx context.Context, p *plan.Plan, mayWait bool) error {

@@ -27,11 +27,26 @@ func (c *call) write(w *api.Write, size int) {
 	}
 	c.sent = sent
 	req := &commit.Request{Write: w, Who: pass.Name(), Rights: pass.ForCommitter(&p), LeaseRefusal: pass.LeaseRefusal(w)}
-	if se.server.mayWrite() && !p.Traits.Has(plan.External) && se.tree.followBases(se.ctx, &p, false) == nil {
+	quick := se.server.mayWrite() && !p.Traits.Has(plan.External)
+	switch {
+	case quick && len(p.Steps) == 1 && se.tree.hasRecentBases(&p):
+		c.submitUnfollowed(req)
+	case quick && se.tree.followBases(se.ctx, &p, false) == nil:
 		c.submit(req)
-		return
+	default:
+		c.prepareAndSubmit(req, p)
 	}
-	c.prepareAndSubmit(req, p)
+}
+
+// submitUnfollowed leaves the bases of a write to the committer. If that cannot follow them, this server does.
+func (c *call) submitUnfollowed(req *commit.Request) {
+	c.session.tree.submit(req, func(outcome *api.Outcome) {
+		if outcome.GetError().GetCode() == api.Code_UNAVAILABLE {
+			c.prepareAndSubmit(req, plan.Of(req.GetWrite().GetOps()))
+		} else {
+			c.answer(outcome)
+		}
+	})
 }
 
 // prepareAndSubmit is the rest of a write for which this server may have to read from the store.

@@ -49,6 +49,9 @@ func NewMoves(since uint64, bytes int) *Moves {
 	}
 }
 
+// Since returns the version after which m has every move.
+func (m *Moves) Since() uint64 { return m.since }
+
 // Version returns the last that has been added whole.
 func (m *Moves) Version() uint64 { return m.whole }
 

@@ -1,7 +1,7 @@
 package commit
 
-// A path of a write may start from a Ref. The server that received the write has followed each Ref up to its own
-// version, so the committer has only the last few commits' moves to follow, and never reads the history.
+// A path of a write may start from a Ref. The server that received the write has followed each old Ref up to its own
+// version, so the committer has only recent moves to follow, and never reads the history.
 //
 // It binds the write: it gives it full paths, and checks the sender's rights at those. All else sees only the bound
 // write, which is bound afresh whenever a base is not where it has it. Nearly all are bound in place, and unbound
@@ -152,6 +152,10 @@ func (b *batch) rebind(p *pending) (failure *api.Error) {
 		return nil
 	}
 	seq, budget := b.sequencer, followBytes
+	published := seq.cfg.Replica.Current().Number // The replica has an index of the moves up to here.
+	if seq.moves == nil || seq.moves.Version() < published {
+		seq.moves = namespace.NewMoves(min(published, b.commit.Number-1), movesBytes)
+	}
 	seq.moves = seq.head.Load().AddMoves(seq.moves, movesBytes)
 	seq.moves.AddDraft(b.commit.Number, b.commit.Changes)
 	// If a block is missing here, applying the write meets that too. It is then bound again once the block has come.
@@ -160,7 +164,13 @@ func (b *batch) rebind(p *pending) (failure *api.Error) {
 		return there || err != nil
 	}
 	p.write = p.boundAt(func(ref *api.Ref) string {
-		path, known := seq.moves.Follow(ref.GetPath(), ref.GetVersion(), b.commit.Number, &budget)
+		path, from, known := ref.GetPath(), max(ref.GetVersion(), seq.moves.Since()), true
+		if from > ref.GetVersion() {
+			path, known = seq.cfg.Replica.FollowMoves(path, ref.GetVersion(), from, &budget)
+		}
+		if known {
+			path, known = seq.moves.Follow(path, from, b.commit.Number, &budget)
+		}
 		if known && mayHold(path, ref) {
 			return path
 		}

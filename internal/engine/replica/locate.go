@@ -72,10 +72,11 @@ func (l *locator) publish(s *commitlog.State) {
 	l.moves = s.AddMoves(l.moves, movesBytes)
 }
 
-func (l *locator) follow(from position, to uint64) (string, bool) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.moves.Follow(from.path, from.version, to, new(followBytes))
+// FollowMoves is namespace.Moves.Follow, for the recent moves up to the current version.
+func (r *Replica) FollowMoves(path string, from, to uint64, budget *int) (string, bool) {
+	r.locator.mu.RLock()
+	defer r.locator.mu.RUnlock()
+	return r.locator.moves.Follow(path, from, to, budget)
 }
 
 // LocateAtOnce is Locate, but fails with block.ErrCold where that would wait.
@@ -111,7 +112,7 @@ func (r *Replica) locate(
 	if from.version > v.Number {
 		return "", api.Errorf(api.Code_INVALID, from.path, "a ref cannot be followed back to version %d", v.Number)
 	}
-	path, known := r.locator.follow(from, v.Number)
+	path, known := r.FollowMoves(from.path, from.version, v.Number, new(followBytes))
 	if known {
 		if there, err := reader.Holds(v.Root, path, from.id); there || err != nil {
 			return path, err
