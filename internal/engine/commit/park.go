@@ -63,6 +63,9 @@ func (seq *sequencer) park(ctx context.Context, p *pending) {
 			if seq.lookUp(ctx, p) {
 				return nil
 			}
+			if ctx.Err() != nil {
+				return api.Errorf(api.Code_UNAVAILABLE, "", "a block has not come from the store: %v", ctx.Err())
+			}
 		}
 		return seq.rehearse(ctx, p)
 	})
