@@ -64,6 +64,9 @@ func (r *Reader) Close() error {
 	return nil
 }
 
+// Rest returns what has not been read yet.
+func (r *Reader) Rest() string { return r.rest }
+
 // More reports whether any input is left.
 func (r *Reader) More() bool { return r.rest != "" }
 

@@ -24,7 +24,7 @@ type agingCatalog struct {
 }
 
 func (a *agingCatalog) coldLog() Log {
-	return Log{blockstore.New(a.t.Context(), blockstore.Config{Layout: "tree", Store: a.store, Bulk: a.store, CacheBytes: 1})}
+	return Log{BlockStore: blockstore.New(a.t.Context(), blockstore.Config{Layout: "tree", Store: a.store, Bulk: a.store, CacheBytes: 1})}
 }
 
 // step sets these rows, or deletes those whose value is 0, writes a checkpoint, and frees the packs that it does not need.

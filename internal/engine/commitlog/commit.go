@@ -29,6 +29,8 @@ type Commit struct {
 	Outcomes   []Outcome
 	OldFormat  byte // It was read in this format, unless that is Format.
 	Size       int  // of the canonical form
+
+	skimmed *skimmed // If this is set, it stands for Changes, and Outcomes has been left out.
 }
 
 // Idle reports whether c does nothing but announce a checkpoint.
@@ -182,8 +184,9 @@ func decodeAuthor(in *codec.Reader, last, c *namespace.Change) {
 	}
 }
 
-func decodeCommit(data string) (*Commit, error) {
-	in := codec.NewCopyingReader(data) // Otherwise whoever kept one name would keep the whole commit.
+// decodeHeader reads all that comes before the changes.
+func decodeHeader(in *codec.Reader) (*Commit, error) {
+	size := len(in.Rest())
 	first := in.Byte()
 	format := first &^ singleFlag
 	switch {
@@ -194,10 +197,22 @@ func decodeCommit(data string) (*Commit, error) {
 	}
 	c := &Commit{
 		ID: ID{Number: in.Uint(), Epoch: decodeEpoch(in)}, Parent: decodeID(in),
-		EpochStart: in.Uint(), TimeMs: int64(in.Fixed()), Checkpoint: decodeCheckpoint(in), Size: len(data),
+		EpochStart: in.Uint(), TimeMs: int64(in.Fixed()), Checkpoint: decodeCheckpoint(in), Size: size,
 	}
 	if format != Format {
 		c.OldFormat = format
+	}
+	if !c.followsParent() || c.EpochStart > c.Number || c.Checkpoint.Number > c.Number {
+		in.Fail()
+	}
+	return c, nil
+}
+
+func decodeCommit(data string) (*Commit, error) {
+	in := codec.NewCopyingReader(data) // Otherwise whoever kept one name would keep the whole commit.
+	c, err := decodeHeader(in)
+	if err != nil {
+		return nil, err
 	}
 	c.Changes = make([]namespace.Change, in.Count(4))
 	last := new(namespace.Change)
@@ -206,6 +221,18 @@ func decodeCommit(data string) (*Commit, error) {
 		c.Changes[i].Decode(in)
 		last = &c.Changes[i]
 	}
+	c.decodeRowsAndTrash(in)
+	c.Outcomes = make([]Outcome, in.Count(api.ClientSize))
+	who := ""
+	for i := range c.Outcomes {
+		who = decodeWho(in, who)
+		c.Outcomes[i].Who = who
+		c.Outcomes[i].decode(in)
+	}
+	return c, in.Close()
+}
+
+func (c *Commit) decodeRowsAndTrash(in *codec.Reader) {
 	c.Rows = make([]catalog.Change, in.Count(2))
 	for i := range c.Rows {
 		c.Rows[i].Decode(in)
@@ -216,17 +243,6 @@ func decodeCommit(data string) (*Commit, error) {
 	if in.Byte() != 0 {
 		c.TrashFloor = new(trash.DecodePosition(in))
 	}
-	c.Outcomes = make([]Outcome, in.Count(api.ClientSize))
-	who := ""
-	for i := range c.Outcomes {
-		who = decodeWho(in, who)
-		c.Outcomes[i].Who = who
-		c.Outcomes[i].decode(in)
-	}
-	if !c.followsParent() || c.EpochStart > c.Number || c.Checkpoint.Number > c.Number {
-		in.Fail()
-	}
-	return c, in.Close()
 }
 
 // PackCommit returns the object for a sealed commit. It carries its own hash, so
@@ -237,8 +253,12 @@ func PackCommit(hash block.Hash, canonical []byte) []byte {
 }
 
 // OpenCommit checks and decodes the object of the commit id, whose hash may be unknown.
-func OpenCommit(id ID, pack []byte) (*Commit, error) {
-	c, err := openCommit(pack)
+func OpenCommit(id ID, pack []byte) (*Commit, error) { return openCommitBy(decodeCommit, id, pack) }
+
+type commitDecoder func(canonical string) (*Commit, error)
+
+func openCommitBy(decode commitDecoder, id ID, pack []byte) (*Commit, error) {
+	c, err := unpackCommit(decode, pack)
 	if errors.Is(err, codec.ErrTooNew) { // Its hash has been checked.
 		return nil, err
 	}
@@ -251,7 +271,7 @@ func OpenCommit(id ID, pack []byte) (*Commit, error) {
 	return c, nil
 }
 
-func openCommit(pack []byte) (*Commit, error) {
+func unpackCommit(decode commitDecoder, pack []byte) (*Commit, error) {
 	var hash block.Hash
 	rest, ok := bytes.CutPrefix(pack, []byte(block.PackHeader))
 	if !ok || len(rest) < len(hash) {
@@ -261,7 +281,7 @@ func openCommit(pack []byte) (*Commit, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := decodeCommit(data)
+	c, err := decode(data)
 	if err == nil {
 		c.Hash = hash
 	}

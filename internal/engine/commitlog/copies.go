@@ -77,6 +77,7 @@ func (l Log) WithRebuiltCopies(ctx context.Context, s *State, commits []*Commit)
 		if c.Epoch.Era() == s.Head.Epoch.Era() {
 			break // No recovery has come since, so the catalog need not be read.
 		}
+		c = c.unskimmed()
 		rebuilt, err := c.RebuiltCopies(b)
 		if err != nil {
 			return nil, err

@@ -24,7 +24,7 @@ import (
 
 func newLog(ctx context.Context) Log {
 	store := objstore.NewMemory()
-	return Log{blockstore.New(ctx, blockstore.Config{Layout: "tree", Store: store, Bulk: store, CacheBytes: 1 << 20, RecentBytes: 1 << 20})}
+	return Log{BlockStore: blockstore.New(ctx, blockstore.Config{Layout: "tree", Store: store, Bulk: store, CacheBytes: 1 << 20, RecentBytes: 1 << 20})}
 }
 
 func sampleCheckpoint() *Checkpoint {
@@ -111,7 +111,7 @@ func FuzzCommit(f *testing.F) {
 	log := newLog(f.Context())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = OpenCommit(ID{}, data)
-		c, err := openCommit(PackCommit(block.Sum(data), data))
+		c, err := unpackCommit(decodeCommit, PackCommit(block.Sum(data), data))
 		if err != nil {
 			return
 		}

@@ -47,6 +47,10 @@ func expired(version uint64) error {
 // Between returns the commits of the history of s that are numbered after one number, up to another.
 // Either may lie in a gap.
 func (l Log) Between(ctx context.Context, s *State, after, last uint64) ([]*Commit, error) {
+	return l.between(ctx, l.Commit, s, after, last)
+}
+
+func (l Log) between(ctx context.Context, fetch commitSource, s *State, after, last uint64) ([]*Commit, error) {
 	if after == last {
 		return nil, nil
 	}
@@ -65,11 +69,11 @@ func (l Log) Between(ctx context.Context, s *State, after, last uint64) ([]*Comm
 	if err != nil {
 		return nil, err
 	}
-	c, err := l.Commit(ctx, id)
+	c, err := fetch(ctx, id)
 	if err != nil {
 		return nil, err
 	}
-	return l.Ancestry(ctx, after, c)
+	return ancestry(ctx, fetch, after, c)
 }
 
 // DecodeNamedTree reads a row of catalog.NamedTrees. The version is its own base.
@@ -105,7 +109,11 @@ func (l Log) Open(ctx context.Context, s *State, number uint64, near *Version, d
 	if near != nil && near.Number >= checkpoint.Number && l.Catalog(ctx, s).CheckBase(number, near.Base) == nil {
 		start.Version = *near
 	}
-	commits, err := l.Between(ctx, s, start.Number, number)
+	fetch := l.skim
+	if dir == "/" {
+		fetch = l.Commit
+	}
+	commits, err := l.between(ctx, fetch, s, start.Number, number)
 	if err != nil {
 		return nil, err
 	}

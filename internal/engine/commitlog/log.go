@@ -19,12 +19,19 @@ import (
 const parallelReads = 512
 
 // Log reads and writes the commit log through a block store.
-type Log struct{ BlockStore *blockstore.Store }
+type Log struct {
+	BlockStore *blockstore.Store
+	Skims      *Skims // It may be nil.
+}
 
 // Commit returns one commit that is known to be stored. Its hash may be unknown.
-func (l Log) Commit(ctx context.Context, id ID) (c *Commit, err error) {
+func (l Log) Commit(ctx context.Context, id ID) (*Commit, error) {
+	return l.commitBy(ctx, decodeCommit, id)
+}
+
+func (l Log) commitBy(ctx context.Context, decode commitDecoder, id ID) (c *Commit, err error) {
 	err = l.BlockStore.Pack(ctx, id.Pack(), func(pack []byte) (err error) {
-		c, err = OpenCommit(id, pack)
+		c, err = openCommitBy(decode, id, pack)
 		return err
 	})
 	if errors.Is(err, api.Code_CORRUPT) {

@@ -1,9 +1,11 @@
 package commitlog
 
 import (
+	"runtime"
 	"slices"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/parallel"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 )
 
@@ -19,12 +21,16 @@ var (
 func narrow(commits []*Commit, dir string) ([]*Commit, bool) {
 	changes := 0
 	for _, c := range commits {
-		changes += len(c.Changes)
+		changes += c.changeCount()
 	}
-	if changes < manyChanges {
-		return commits, false
+	if changes >= manyChanges {
+		if narrowed, ok := (interest{dir}).narrow(commits); ok {
+			return narrowed, true
+		}
 	}
-	return interest{dir}.narrow(commits)
+	whole := make([]*Commit, len(commits))
+	parallel.Each(len(commits), runtime.GOMAXPROCS(0), func(_, i int) { whole[i] = commits[i].unskimmed() })
+	return whole, false
 }
 
 // interest is the paths at and beneath which a replay must come out right. For
@@ -37,6 +43,11 @@ func (in interest) covers(path string) bool {
 
 func (in interest) passes(path string) bool {
 	return slices.ContainsFunc(in, func(dir string) bool { return api.Within(dir, path) })
+}
+
+// meets reports whether a change with this scope may be of concern.
+func (in interest) meets(s namespace.Scope) bool {
+	return s == "" || in.covers(string(s)) || in.passes(string(s))
 }
 
 func (in interest) concerns(c *namespace.Change) bool {
@@ -54,8 +65,8 @@ func (in interest) narrow(commits []*Commit) (narrowed []*Commit, ok bool) {
 		part := &Commit{
 			ID: c.ID, Parent: c.Parent, TimeMs: c.TimeMs, Checkpoint: c.Checkpoint, OldFormat: c.OldFormat, Size: c.Size,
 		}
-		for i := range c.Changes {
-			switch change := &c.Changes[i]; {
+		for change := range c.changesNear(in.meets) {
+			switch {
 			case !in.concerns(change):
 			case change.From != "" && !in.covers(change.From):
 				return append(in, change.From).narrow(commits)

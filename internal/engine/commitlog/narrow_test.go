@@ -52,6 +52,12 @@ func TestNarrowedCommitsGiveTheSameDirectory(t *testing.T) {
 			d.End()
 			whole = d.Freeze()
 
+			if seed%2 == 0 {
+				var err error
+				if c, err = skimCommit(string(c.Seal(0))); err != nil {
+					t.Fatal(err)
+				}
+			}
 			dir := path("")
 			commits, ok := interest{dir}.narrow([]*Commit{c})
 			if !ok {

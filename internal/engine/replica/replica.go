@@ -57,6 +57,7 @@ type Replica struct {
 
 // New returns a Replica that holds nothing until it is Run.
 func New(log commitlog.Log, reg register.Register, logger *slog.Logger) *Replica {
+	log.Skims = commitlog.NewSkims(log.BlockStore.CacheBytes)
 	return &Replica{
 		IndexRequestGap: func() time.Duration { return indexRequestGap },
 		Now:             time.Now,
@@ -137,6 +138,7 @@ func (r *Replica) publish(s *commitlog.State) {
 	r.log.BlockStore.Guide(s.Number, s.Catalog, s.CatalogSince)
 	r.versionCache.publish(s)
 	r.locator.publish(s)
+	r.log.Skims.Tidy()
 	r.current.Store(s)
 	r.mu.Lock()
 	defer r.mu.Unlock()
