@@ -48,6 +48,7 @@ type Write struct {
 	ReadLease *ReadLease `protobuf:"bytes,9,opt,name=read_lease,json=readLease" json:"read_lease,omitempty"`
 	// A refusal need not be recorded, so the writes that follow this one go on waiting. It is then no outcome, and an
 	// earlier attempt may still be applied. This is for operations that can be repeated, and that are sent apart next.
+	// If they are all finishes that change nothing else, some may be applied although the write is refused.
 	Tentative     bool `protobuf:"varint,15,opt,name=tentative" json:"tentative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -67,6 +67,13 @@ func (p *Plan) findScope() {
 	}
 }
 
+// Part returns the plan that one operation of a bound write would have by itself.
+func (p *Plan) Part(index int) Plan {
+	part := Plan{Steps: p.Steps[index : index+1], Traits: p.Steps[index].Traits}
+	part.findScope()
+	return part
+}
+
 func deep(path string) bool { return len(path) > 2*shortPath && strings.Count(path, "/") > shortPath }
 
 // Places yields those of all the steps, in order.

@@ -1,9 +1,12 @@
 package commit_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/engine/commit"
@@ -39,4 +42,52 @@ func TestAWriteFollowsThoseThatItNames(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The groups are many enough to be applied in parts. Some of their files have been moved or removed.
+func TestAGroupOfFinishesSucceedsOnlyIfEachDoes(t *testing.T) {
+	simulate(t, func(t *testing.T, c *committest.Cluster) {
+		const groups, files = 30, 10
+		n := c.Lead("a", commit.Options{})
+		var writes []*api.Write
+		for group := range groups {
+			w := committest.WriteOf()
+			w.Tentative = true
+			for file := range files {
+				n.Do("mkdir -p /%d", file)
+				open := &api.Patch{Path: fmt.Sprint("/", file, "/", group), Create: true, Save: &api.Save{Writer: 1, Number: 1}}
+				o := n.Send(described(&api.Op{Op: &api.Op_Patch{Patch: open}})).Outcome()
+				finish := &api.Patch{Path: "/", Save: &api.Save{Writer: 1, Number: 2, Stage: api.Save_FINISHED}}
+				ref := &api.Ref{Id: o.GetEntry().GetId(), Path: o.GetPath(), Version: o.GetVersion()}
+				w.Ops = append(w.Ops, &api.Op{Base: ref, Op: &api.Op_Patch{Patch: finish}})
+			}
+			writes = append(writes, w)
+		}
+		n.Do("mv /3/0 /3/moved; mv /3/moved /3/0; mv /4/1 /4/moved; rm /5/2 -force")
+		serial := n.Committer.Serial.Load()
+		var calls []*committest.Call
+		for _, w := range writes {
+			calls = append(calls, n.Send(w))
+		}
+		for group, call := range calls {
+			if group == 2 {
+				wantCode(t, call, api.Code_STALE)
+				continue
+			}
+			wantCode(t, call, api.Code_OK)
+			for file := range files {
+				path := fmt.Sprint("/", file, "/", group)
+				if path == "/4/1" {
+					path = "/4/moved"
+				}
+				wantUnfinished(t, n, path, false)
+			}
+		}
+		if tried := n.Committer.Serial.Load() - serial; tried != 2 {
+			t.Errorf("%d groups were tried whole", tried)
+		}
+		if again := c.Lead("b", commit.Options{}).Send(writes[9]).Outcome(); !proto.Equal(again, calls[9].Outcome()) {
+			t.Errorf("a repeat gave {%v}", again)
+		}
+	})
 }

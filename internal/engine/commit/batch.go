@@ -124,6 +124,10 @@ func (b *batch) fill(requests []*pending) {
 	var left []*pending
 	for i, j := range jobs {
 		switch r := &results[i]; {
+		case j.whole != nil:
+			if !b.recordPart(j.pending, r) {
+				left = append(left, j.whole)
+			}
 		case !r.done:
 			left = append(left, j.pending)
 		case r.obstacle != "":
@@ -186,9 +190,15 @@ func (b *batch) sortOut(requests []*pending) (jobs []job, others, repeats []*pen
 			continue
 		}
 		b.taken[p.id] = p
-		if p.plan.OneStep {
+		switch {
+		case p.plan.OneStep:
 			jobs = append(jobs, job{p.plan.Scope, p})
-		} else {
+		case p.parts != nil:
+			p.partsLeft = len(p.parts)
+			for i := range p.parts {
+				jobs = append(jobs, job{p.parts[i].plan.Scope, &p.parts[i]})
+			}
+		default:
 			others = append(others, p)
 		}
 	}
@@ -355,6 +365,10 @@ func (b *batch) recordOutcome(p *pending, outcome *api.Outcome, described commit
 	if outcome.GetPatched() != nil {
 		b.notePatches(p, outcome.GetPatched())
 	}
+	b.logOutcome(p, outcome, described)
+}
+
+func (b *batch) logOutcome(p *pending, outcome *api.Outcome, described commitlog.Described) {
 	b.commit.Outcomes = append(b.commit.Outcomes, commitlog.Outcome{
 		Client: p.id.client, Sequence: p.id.sequence, Awaited: p.awaited, Who: p.who,
 		Refusal: outcome.GetError(), Patched: outcome.GetPatched(), Described: described,

@@ -51,6 +51,10 @@ type pending struct {
 	tried      bool               // some draft has had it
 	held       map[block.Hash]any // blocks fetched for it, which the cache might not keep
 
+	parts     []pending // See parts.go.
+	partsLeft int       // So many of them have yet to be recorded by this batch.
+	whole     *pending  // It is set in a part.
+
 	asked  bool          // The holders of the files that concern it have been asked about them.
 	rowsOf *leases.Table // If it is set, the request changes that table's rows, and no later epoch may apply it.
 }
@@ -72,6 +76,7 @@ func newPending(req *Request, done func(*api.Outcome)) *pending {
 	for _, external := range req.GetExternals() {
 		p.size += 2 * len(external.GetEntry()) // it goes into the tree and the catalog
 	}
+	p.parts = p.split()
 	return p
 }
 

@@ -163,6 +163,7 @@ func (b *batch) rebind(p *pending) (failure *api.Error) {
 		there, err := tree.Holds(path, namespace.ID(ref.GetId()))
 		return there || err != nil
 	}
+	p.parts = nil
 	p.write = p.boundAt(func(ref *api.Ref) string {
 		path, from, known := ref.GetPath(), max(ref.GetVersion(), seq.moves.Since()), true
 		if from > ref.GetVersion() {
