@@ -106,6 +106,7 @@ func (n *Node) listen(receive func() (*pb.Envelope, error)) {
 	}
 	n.update(func() {
 		if n.inGroup(group) {
+			n.tick(1)
 			n.group.lost(sender)
 		}
 	})
@@ -123,8 +124,12 @@ func (n *Node) receive(group uint64, m *raftpb.Message) {
 		}
 	}()
 	n.update(func() {
-		if n.inGroup(group) {
-			n.group.receive(m)
+		if !n.inGroup(group) {
+			return
 		}
+		if m.GetType() == raftpb.MsgHeartbeat && n.group.address(m.GetFrom()) == n.leader {
+			n.tick(heartbeatTicks + 1)
+		}
+		n.group.receive(m)
 	})
 }

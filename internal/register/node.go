@@ -63,7 +63,8 @@ type Node struct {
 	expectedFor int    // ticks for which to go on believing that
 	resignedFor int    // ticks for which to leave leadership to others
 
-	speed speed
+	speed  speed
+	ticker ticker
 
 	known      *pb.State // the newest state known to be committed
 	leader     string
@@ -97,6 +98,7 @@ func Open(cfg Config) (*Node, error) {
 	if err := n.load(cfg.Dir); err != nil {
 		return nil, err
 	}
+	n.ticker = ticker{timer: time.NewTimer(n.clock.ticks(1)), last: time.Now(), planned: 1}
 	n.peers = newPeers(cfg.Dial, n.clock)
 	n.reads.read = n.readOnce
 	n.alive, n.stop = context.WithCancel(context.Background())
@@ -155,21 +157,6 @@ func (n *Node) Watch() (View, <-chan struct{}) {
 		Value: valueOf(n.known), Leader: n.leader, Leading: n.leader == n.address,
 		Members: len(n.record.GetTip().GetMembers()),
 	}, n.changed.next()
-}
-
-func (n *Node) keepTime(ctx context.Context) {
-	for n.clock.sleep(ctx, 1) {
-		n.update(func() {
-			n.expectedFor = max(0, n.expectedFor-1)
-			n.resignedFor = max(0, n.resignedFor-1)
-			n.speed.gaveWayFor = max(0, n.speed.gaveWayFor-1)
-			n.readIndex.age++
-			if n.group != nil {
-				n.group.resigned = n.resignedFor > 0
-				n.group.tick()
-			}
-		})
-	}
 }
 
 // update makes a change under the lock, and then does all that follows from it.
