@@ -23,10 +23,13 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 	"github.com/coppicefs/coppice/internal/storage/segment"
 )
 
 const (
+	// maxThirdBytes is the largest commit whose first key is put twice at once: see journal/three-puts.md.
+	maxThirdBytes = 256 << 10
 	// slowAfter is how long a copy may be owed before commits come more slowly.
 	slowAfter = commitlog.SecondCopyDue / 2
 	// copyPause is the time between tries at copies that the store has refused.
@@ -139,7 +142,12 @@ func (c *Committer) raceCopies(ctx context.Context, id segment.ID, pack []byte) 
 	}
 	keys := id.Copies(c.cfg.Log.BlockStore.Layout)
 	results := make(chan result, len(keys))
-	for _, key := range keys {
+	for i, key := range keys {
+		ctx := ctx
+		// Writers wait for this race, unless their epoch has segments. A third PUT joins it if that costs few bytes.
+		if i == 0 && len(pack) <= maxThirdBytes && !segment.Marked(id.First.Nonce) {
+			ctx = objstore.HedgeAtOnce(ctx)
+		}
 		c.owed.tasks.Go(func() { results <- result{key, c.putWhileMoving(ctx, key, pack)} })
 	}
 	first := <-results

@@ -64,9 +64,16 @@ func Hedge(store Store, cfg HedgeConfig) *Hedged {
 
 // HedgeBoth wraps store twice, on one link: for requests that somebody waits for, and for packs, where hedging less saves bytes.
 func HedgeBoth(store Store, link *uplink.Link) (urgent, bulk *Hedged) {
-	// A commit's two copies race already, so each is repeated later than a lone PUT would be: see journal/two-copies.md.
-	urgent = Hedge(store, HedgeConfig{PutQuantile: 0.5, Link: link})
+	// A commit's copies race already, so each is repeated later than a lone PUT would be: see journal/three-puts.md.
+	urgent = Hedge(store, HedgeConfig{PutQuantile: 0.75, Link: link})
 	return urgent, Hedge(store, HedgeConfig{PutQuantile: 0.95, Link: link, Priority: uplink.Bulk})
+}
+
+type atOnceKey struct{}
+
+// HedgeAtOnce returns a context whose requests get their first repeat with no delay, unless the store is fast anyway.
+func HedgeAtOnce(ctx context.Context) context.Context {
+	return context.WithValue(ctx, atOnceKey{}, true)
 }
 
 // Close cancels all attempts and waits for them. Later Puts and Gets fail.
@@ -174,6 +181,9 @@ func (r *race) run(ctx context.Context) outcome {
 	ticker := time.NewTicker(delay)
 	defer ticker.Stop()
 	r.launch()
+	if ctx.Value(atOnceKey{}) != nil && delay > 2*r.policy.minDelay {
+		r.repeat()
+	}
 	rescue := time.NewTimer(firstRescue)
 	defer rescue.Stop()
 	rescues := 0
