@@ -202,9 +202,16 @@ func (f *fileSystem) find(ctx context.Context, n *node, name string, ask finder)
 }
 
 func (f *fileSystem) findPinned(ctx context.Context, dir *api.Ref, name string) (lease.Answer, error) {
+	if version := f.known.lacks(entryID(dir.GetId()), name); version != 0 {
+		absent := &api.Error{Code: api.Code_NOT_FOUND, Path: api.Join(dir.GetPath(), name)}
+		return lease.Answer{Found: &api.Found{Error: absent, Path: absent.GetPath()}, Version: version}, nil
+	}
 	stats, err := f.conn.Stat(ctx, &api.Stat{Base: dir, Paths: []string{"/" + name}, At: f.at, LastBody: true})
 	if err != nil {
 		return lease.Answer{}, err
+	}
+	if stats.Found[0].GetError().GetCode() == api.Code_NOT_FOUND {
+		f.noteMiss(ctx, dir)
 	}
 	return lease.Answer{Found: stats.Found[0], Version: stats.Version}, nil
 }

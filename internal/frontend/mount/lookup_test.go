@@ -448,6 +448,32 @@ func TestAWalkIsDeniedOnlyWhereALookupWouldBe(t *testing.T) {
 	r.fails(err, syscall.EACCES)
 }
 
+func TestAPinnedMountStopsAskingAboutAbsentNames(t *testing.T) {
+	const files, misses = 5000, 3000 // The first listing is cut short.
+	r := newRig(t)
+	tx := r.other.Begin()
+	for i := range files {
+		tx.Put(fmt.Sprint("/", i), nil, client.PutOptions{})
+	}
+	r.committed(tx.Commit(t.Context()))
+	pin, err := r.other.Pin(t.Context(), 0)
+	r.ok(err)
+	m := r.mount(Config{At: pin.Number()})
+	reads := r.countReads(func() {
+		for i := range misses {
+			_, err := os.Stat(m.at(fmt.Sprint("absent", i)))
+			r.fails(err, syscall.ENOENT)
+			if i < 100 {
+				_, err = os.Stat(m.at(fmt.Sprint(999 - i))) // These are the last in a listing.
+				r.ok(err)
+			}
+		}
+	})
+	if reads > misses/2 {
+		t.Errorf("%d absent names took %d reads", misses, reads)
+	}
+}
+
 func TestAPinnedListingBringsItsAttributes(t *testing.T) {
 	const files = 200
 	r := newRig(t)

@@ -119,6 +119,7 @@ type fileSystem struct {
 	locks    lockTable
 	keeper   keeper
 	recent   recentBodies
+	known    knownNames
 	failures failures
 	listings sync.Map // These are by handle.
 }
