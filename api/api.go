@@ -61,6 +61,9 @@ func SlotsFor(req *Request, size int) int {
 // MaxPace is the most that a server may ask for in Responses.pace_ms.
 const MaxPace = 30 * time.Millisecond
 
+// MaxSlack is the most that a server may ask for in Responses.slack_ms.
+const MaxSlack = 2 * time.Second
+
 // Rest returns how long to wait after sending a frame of a session, so that the
 // next one holds more. That is futile if the frame was well filled, or if no
 // other request is under way: a client that asks one thing at a time never waits.

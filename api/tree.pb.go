@@ -288,7 +288,10 @@ type Responses struct {
 	Hello     *Hello                 `protobuf:"bytes,3,opt,name=hello" json:"hello,omitempty"`      // in the first frame, and whenever it changes
 	// A busy server asks for this long between frames, so that each holds more.
 	// It does not apply to a client that has only one request under way.
-	PaceMs        uint32 `protobuf:"varint,4,opt,name=pace_ms,json=paceMs" json:"pace_ms,omitempty"`
+	PaceMs uint32 `protobuf:"varint,4,opt,name=pace_ms,json=paceMs" json:"pace_ms,omitempty"`
+	// A server that has a crowd of clients asks each to wait about this long before it repeats
+	// a request, and to allow this much more time before it takes the server for dead.
+	SlackMs       uint32 `protobuf:"varint,5,opt,name=slack_ms,json=slackMs" json:"slack_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +350,13 @@ func (x *Responses) GetHello() *Hello {
 func (x *Responses) GetPaceMs() uint32 {
 	if x != nil {
 		return x.PaceMs
+	}
+	return 0
+}
+
+func (x *Responses) GetSlackMs() uint32 {
+	if x != nil {
+		return x.SlackMs
 	}
 	return 0
 }
@@ -2342,12 +2352,13 @@ const file_api_tree_proto_rawDesc = "" +
 	"\ttest_lock\x18\t \x01(\v2\x11.coppice.TestLockH\x00R\btestLock\x12#\n" +
 	"\x04poll\x18\n" +
 	" \x01(\v2\r.coppice.PollH\x00R\x04pollB\t\n" +
-	"\arequest\"\x95\x01\n" +
+	"\arequest\"\xb0\x01\n" +
 	"\tResponses\x12/\n" +
 	"\tresponses\x18\x01 \x03(\v2\x11.coppice.ResponseR\tresponses\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
 	"\x05hello\x18\x03 \x01(\v2\x0e.coppice.HelloR\x05hello\x12\x17\n" +
-	"\apace_ms\x18\x04 \x01(\rR\x06paceMs\"\xa0\x01\n" +
+	"\apace_ms\x18\x04 \x01(\rR\x06paceMs\x12\x19\n" +
+	"\bslack_ms\x18\x05 \x01(\rR\aslackMs\"\xa0\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\tR\aservers\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x16\n" +

@@ -31,7 +31,7 @@ var ordered = map[string][][]string{
 	"storage":     {{"objstore"}, {"diskcache", "segment", "stored"}, {"blockstore"}},
 	"engine":      {{"commitlog"}, {"replica", "access", "stopmarker", "leases"}, {"commit"}},
 	"maintenance": {{"fsck", "packs"}, {"backup", "gc", "mend"}, {"recovery"}},
-	"server":      {{"handover", "metrics", "peer"}, {""}},
+	"server":      {{"crowd", "handover", "metrics", "peer"}, {""}},
 	"frontend":    {{"health", "fusedev"}, {"kernelnames"}, {"mount", "s3api", "console", "mirror"}, {"workspace", "bridge"}},
 }
 

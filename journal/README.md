@@ -73,6 +73,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [parallel-apply.md](parallel-apply.md): one apply loop, or several
 - [huge-directories.md](huge-directories.md): random names, without rewriting every leaf
 - [bare-sessions.md](bare-sessions.md): sessions without HTTP/2
+- [crowds.md](crowds.md): thousands of clients that come at once, and one user's storm
 - [pacing.md](pacing.md): fewer frames when a server is busy
 - [memory.md](memory.md): page faults, and Go's collector
 - [store-client.md](store-client.md): the cost of a request to the store, and the fake store

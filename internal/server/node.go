@@ -20,6 +20,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/framing"
 	"github.com/coppicefs/coppice/internal/base/lobby"
+	"github.com/coppicefs/coppice/internal/base/sockets"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/register"
 )
@@ -131,15 +132,22 @@ func (n *Node) entrance(cfg Config) (options []grpc.ServerOption) {
 	host, _, _ := net.SplitHostPort(cfg.Address)
 	lifetime, end := context.WithCancel(context.Background())
 	n.endFramed = end
+	admit := func(raw net.Conn) error {
+		if n.crowd.Admit() {
+			return nil
+		}
+		return framing.TurnAway(raw)
+	}
 	return append(options, grpc.Creds(framing.Server{
-		TransportCredentials: cfg.Keys.ServerCredentials(host), Lifetime: lifetime, Limit: api.MaxFrame, Check: checkElements, Handle: handle,
-		Hold: access.Hold, Buffer: access.Buffer,
+		TransportCredentials: cfg.Keys.ServerCredentials(admit, host), Lifetime: lifetime, Limit: api.MaxFrame,
+		Check: checkElements, Handle: handle, Hold: access.Hold, Buffer: access.Buffer,
 	}))
 }
 
 // Serve runs the node until ctx ends, and then stops it dead, as a crash would.
 // For a planned stop, call Drain and Retire first.
 func (n *Node) Serve(ctx context.Context, l net.Listener) error {
+	l = sockets.Listener{Listener: l}
 	if n.gate != nil {
 		l = lobby.Listen(l, lobby.Limits{Connections: maxStrangers})
 	}

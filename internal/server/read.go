@@ -48,28 +48,54 @@ func (t *core) reader(ctx context.Context) namespace.Reader {
 	return namespace.NewReader(t.log.BlockStore.Source(ctx))
 }
 
-// serve answers a read. Most are linearizable and find all that they need in
-// memory; those take no goroutine, timer or context of their own.
+// quickLookup is a linearizable read that is first tried on what is in memory.
+type quickLookup struct {
+	call *call
+	look lookup
+}
+
+// serve answers a read, and is for the session's receiver alone. Most reads are linearizable and
+// find all that they need in memory; those take no goroutine, timer or context of their own.
 func (c *call) serve(at *api.At, quick bool, look lookup) {
-	t := c.session.tree
-	c.session.server.reads.Add(1)
-	if at.GetWhich() != nil || !quick {
-		c.spawn(func() { c.serveSlowly(at, nil, look) })
+	if at.GetWhich() == nil && quick {
+		c.session.lookups = append(c.session.lookups, quickLookup{c, look})
 		return
 	}
-	t.replica.WithLatest(func(s *commitlog.State, err error) {
-		if err == nil {
-			err = look(view{namespace.NewReader(t.log.BlockStore.Resident()), &s.Version, c.session.ctx, false, s})
-		}
-		switch {
-		case err == nil:
-			c.finishRead(look)
-		case errors.Is(err, block.ErrCold):
-			c.spawn(func() { c.serveSlowly(at, s, look) })
-		default:
-			c.fail(err)
-		}
+	c.session.server.reads.Add(1)
+	c.spawn(func() { c.serveSlowly(at, nil, look) })
+}
+
+// awaitReadIndex has the quick lookups that have been received made together, once there is a state for them.
+func (se *session) awaitReadIndex() {
+	lookups := se.lookups
+	if len(lookups) == 0 {
+		return
+	}
+	se.lookups = nil
+	se.server.reads.Add(uint64(len(lookups)))
+	se.tree.replica.WithLatest(func(s *commitlog.State, err error) {
+		se.server.pool.Run(se.lane, func() {
+			se.gather(func() {
+				for _, l := range lookups {
+					l.call.serveQuickly(s, err, l.look)
+				}
+			})
+		})
 	})
+}
+
+func (c *call) serveQuickly(s *commitlog.State, err error, look lookup) {
+	if err == nil {
+		err = look(view{namespace.NewReader(c.session.tree.log.BlockStore.Resident()), &s.Version, c.session.ctx, false, s})
+	}
+	switch {
+	case err == nil:
+		c.finishRead(look)
+	case errors.Is(err, block.ErrCold):
+		c.spawn(func() { c.serveSlowly(nil, s, look) })
+	default:
+		c.fail(err)
+	}
 }
 
 func (c *call) serveSlowly(at *api.At, latest *commitlog.State, look lookup) {

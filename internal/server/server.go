@@ -9,6 +9,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/sockets"
+	"github.com/coppicefs/coppice/internal/base/tasks"
 	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/access"
@@ -27,6 +30,7 @@ import (
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/maintenance/mend"
 	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/server/crowd"
 	"github.com/coppicefs/coppice/internal/server/handover"
 	"github.com/coppicefs/coppice/internal/server/metrics"
 	"github.com/coppicefs/coppice/internal/server/peer"
@@ -102,7 +106,10 @@ type Server struct {
 	draining   context.Context // ends when a planned stop begins
 	drain      context.CancelFunc
 	reads      atomic.Uint64
-	sessions   atomic.Int64
+	crowd      crowd.Crowd
+	pool       *tasks.Pool // It does the work of sessions.
+	lane       tasks.Lane  // It is for those that have no token.
+	poller     sockets.Poller
 	pacer      pacer
 	handover   *handover.Service
 	visibility visibility
@@ -146,6 +153,9 @@ func New(cfg Config) *Server {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	s := &Server{cfg: cfg, meter: objstore.Meter(cfg.Store), serverList: peer.NewServerList(cfg.Peers)}
 	s.draining, s.drain = context.WithCancel(context.Background())
+	s.pool = tasks.NewPool(max(1, runtime.GOMAXPROCS(0)*3/4)) // The other cores are for the register and the log.
+	s.crowd.Cores = usefulCores()
+	s.poller.Blocking, s.poller.Gap = s.pool.Blocking, s.pacer.pollGap
 	s.members.Store(&cfg.Peers)
 	s.signable = make(chan struct{})
 	s.handover = handover.New(cmp.Or(cfg.HandoverBytes, DefaultHandover), cfg.Keys)
@@ -220,7 +230,8 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { s.handover.Run(ctx, s.cfg.HandoverFor) })
 	wg.Go(func() { s.watchHiding(ctx, t) })
 	wg.Go(func() { s.trackFreshVersions(ctx, t) })
-	wg.Go(func() { s.pacer.run(ctx) })
+	wg.Go(func() { s.pacer.run(ctx, &s.crowd.Sessions) })
+	wg.Go(func() { s.crowd.Watch(ctx, s.pool.Delay) })
 	err = s.awaitRelocation(ctx)
 	stop()
 	wg.Wait()
@@ -268,7 +279,7 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 	cfg, id, t := s.cfg, root.Tree, &core{id: root.Tree}
 	t.marker = stopmarker.NewWatcher(cfg.Store, id.StopMarker(root.Epoch.Era()))
 	t.checkUpgraded = s.checkUpgraded
-	cfg.Commit.Now = s.clock.Now
+	cfg.Commit.Now, cfg.Commit.Crowded = s.clock.Now, s.crowd.Hinders
 	t.peers = peer.New(peer.Config{
 		Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial, ServerList: s.serverList,
 		Serving: func() bool { return !s.turnsClientsAway() && t.replica.Current() != nil },
@@ -338,7 +349,7 @@ func (s *Server) Drain(ctx context.Context) {
 	if err := s.resign(ctx); err != nil {
 		s.cfg.Logger.Warn("stopping while still the leader", "error", err)
 	}
-	for s.sessions.Load() > 0 && ctx.Err() == nil {
+	for s.crowd.Sessions.Load() > 0 && ctx.Err() == nil {
 		time.Sleep(10 * time.Millisecond)
 	}
 	if t := s.tree.Load(); t != nil {

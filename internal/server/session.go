@@ -5,114 +5,63 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/sendqueue"
+	"github.com/coppicefs/coppice/internal/base/framing"
+	"github.com/coppicefs/coppice/internal/base/sockets"
+	"github.com/coppicefs/coppice/internal/base/tasks"
 	"github.com/coppicefs/coppice/internal/engine/access"
-	"github.com/coppicefs/coppice/internal/engine/leases"
-	"github.com/coppicefs/coppice/internal/engine/stopmarker"
 	"github.com/coppicefs/coppice/internal/server/metrics"
 )
 
-// callBytes is about what a request holds beside its own bytes and those of a large answer.
-const callBytes = 1 << 10
-
-// stackBytes is about what a request holds beyond callBytes if it has a goroutine of its own.
-const stackBytes = 6 << 10
-
-// smallRequest is the size up to which a request has too few elements to be worth counting.
-const smallRequest = 256
+const (
+	// requestsPerTurn is how many requests a session begins before it lets others have the worker.
+	requestsPerTurn = 32
+	// frameBytes is the size at which a frame of answers is full.
+	frameBytes = 1 << 20
+)
 
 // session is one stream from one connection, on behalf of any number of clients.
+//
+// Its work is two tasks, one for each direction. Those of a framed stream run in the server's pool, in the lane of
+// the session's token, and so do the lookups of any session. A stream of gRPC blocks, so its tasks run outside.
 type session struct {
-	server     *Server
-	tree       *core
-	ctx        context.Context
-	pass       *access.Pass
-	memory     *access.Holding
-	out        *sendqueue.Queue[*call]
-	slots      *semaphore.Weighted
-	open       atomic.Int32 // requests received and not yet answered, but for polls: no frame waits for those
-	sayHello   atomic.Bool  // the next frame carries a hello
-	serverList *[]string    // as of the last hello
-	historyMs  uint64       // likewise
-}
+	server *Server
+	tree   *core
+	stream api.Tree_SessionServer
+	ctx    context.Context
+	end    context.CancelCauseFunc
+	pass   *access.Pass
+	memory *access.Holding
+	lane   *tasks.Lane
 
-// call is one request, and then its response.
-type call struct {
-	session  *session
-	slots    int64
-	charged  int64 // These bytes count against the token until the answer is sent.
-	sent     access.Sent
-	began    metrics.Start
-	response api.Response
+	receiver, sender *tasks.Task
 
-	isPoll bool
-	asked  bool           // The holders of the files that it reads have been asked about them.
-	search *leases.Search // This has those whom its lookup has met so far.
-}
+	slots    atomic.Int64 // The unanswered requests take this much of api.MaxInFlight.
+	stalled  atomic.Bool  // The receiver waits for slots.
+	open     atomic.Int32 // So many requests are unanswered, but for polls: no frame waits for those.
+	sayHello atomic.Bool  // The next frame carries a hello.
 
-func (c *call) finish() {
-	if c.began.Sampled() {
-		c.observe()
-	}
-	if c.response.GetOutcome() == nil {
-		c.chargeAnswer()
-	}
-	c.session.pass.Note(cmp.Or(c.response.GetError(), c.response.GetOutcome().GetError()))
-	c.session.out.Put(c)
-}
+	// These belong to the receiver.
+	incoming api.Requests // It has the requests of the last frame that have yet to begin.
+	lookups  []quickLookup
 
-// chargeAnswer replaces a large answer by a refusal if the token has no room for it, as when its client does not read.
-func (c *call) chargeAnswer() {
-	if c.session.memory == nil {
-		return
-	}
-	size := int64(proto.Size(&c.response))
-	if size <= callBytes {
-		return
-	}
-	if refusal := c.charge(size); refusal != nil {
-		c.response.Response = &api.Response_Error{Error: refusal}
-	}
-}
+	mu       sync.Mutex
+	answered []*call
+	due      bool // A frame is to be sent, even if it has no answer.
+	gathers  int  // So many tasks will wake the sender once they have added all their answers.
 
-// charge counts more bytes against the token until the answer is sent, if it has room for them.
-func (c *call) charge(size int64) *api.Error {
-	if refusal := c.session.memory.Take(size); refusal != nil {
-		return refusal
-	}
-	c.charged += size
-	return nil
-}
-
-// spawn goes on with a request that may have to wait, unless the token has no room for that.
-func (c *call) spawn(rest func()) {
-	if refusal := c.charge(stackBytes); refusal != nil {
-		c.fail(refusal)
-		return
-	}
-	go rest()
-}
-
-// chargeAttrs charges for the map of an entry's attributes, which can take ten times their encoded size.
-// It is called as an answer is built, because a token's answers are built side by side.
-func (c *call) chargeAttrs(e *api.Entry) *api.Error {
-	size := attrsBytes(e)
-	if size == 0 {
-		return nil
-	}
-	return c.charge(int64(size))
-}
-
-func (c *call) fail(err error) {
-	c.response.Response = &api.Response_Error{Error: api.AsError(err)}
-	c.finish()
+	// These belong to the sender.
+	sending    sync.Mutex // It is held during a step, since nothing may be sent once Session has returned.
+	spare      []*call
+	outgoing   api.Responses
+	serverList *[]string // These two are as of the last hello.
+	historyMs  uint64
 }
 
 // Session implements api.TreeServer.
@@ -124,35 +73,174 @@ func (s *Server) Session(stream api.Tree_SessionServer) error {
 	if f := s.fitness.Load(); f.denied() {
 		return f.refusal()
 	}
-	s.sessions.Add(1)
-	defer s.sessions.Add(-1)
+	s.crowd.Sessions.Add(1)
+	defer s.crowd.Sessions.Add(-1)
 	ctx, end := context.WithCancelCause(stream.Context())
 	defer end(nil)
-	se := &session{
-		server: s, tree: t, ctx: ctx, pass: access.From(ctx), slots: semaphore.NewWeighted(api.MaxInFlight),
-		out: sendqueue.New(func(c *call) int { return proto.Size(&c.response) }),
-	}
-	se.memory = se.pass.NewHolding()
+	se := &session{server: s, tree: t, stream: stream, ctx: ctx, end: end, pass: access.From(ctx)}
+	se.lane, se.memory = cmp.Or(se.pass.Lane(), &s.lane), se.pass.NewHolding()
 	defer se.memory.Close()
-	go func() { end(se.receive(stream)) }()
-	se.sendHello()
+	se.start()
 	defer context.AfterFunc(s.draining, se.sendHello)()
 
-	var frame api.Responses
-	err = se.out.Drain(ctx, func(calls []*call) error { return se.send(stream, &frame, calls) })
-	if errors.Is(err, io.EOF) {
-		return nil
+	<-ctx.Done()
+	se.sending.Lock()
+	defer se.sending.Unlock()
+	if err := context.Cause(ctx); !errors.Is(err, io.EOF) {
+		return err
 	}
-	return err
+	return nil
+}
+
+func (se *session) start() {
+	var started atomic.Bool
+	ready := func() {
+		if started.Load() {
+			se.receiver.Wake()
+		}
+	}
+	var lane *tasks.Lane
+	if se.server.poller.Adopt(framing.Socket(se.ctx), ready) {
+		lane = se.lane
+	}
+	se.receiver, se.sender = se.server.pool.NewTask(lane, se.receive), se.server.pool.NewTask(lane, se.send)
+	se.sendHello()
+	started.Store(true)
+	se.receiver.Wake()
+}
+
+// receive is a step of the receiver.
+func (se *session) receive() (rest time.Duration) {
+	err := se.beginSome()
+	se.awaitReadIndex()
+	switch {
+	case err == nil:
+		se.receiver.Wake()
+	case !errors.Is(err, sockets.ErrNoInput) && !errors.Is(err, errNoSlots):
+		se.end(err)
+	}
+	return 0
+}
+
+// errNoSlots stops the reading until answers have been sent, which pushes back on this connection alone.
+var errNoSlots = errors.New("the session has too many requests under way")
+
+func (se *session) beginSome() error {
+	if err := se.ctx.Err(); err != nil {
+		return err
+	}
+	for range requestsPerTurn {
+		next := se.beginRequest
+		if len(se.incoming.GetRequests()) == 0 {
+			next = se.readFrame
+		}
+		if err := next(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (se *session) readFrame() error {
+	se.awaitReadIndex() // The read may block.
+	se.incoming.Reset() // It is no longer charged for.
+	if err := se.stream.RecvMsg(&se.incoming); err != nil {
+		return err
+	}
+	n := len(se.incoming.GetRequests())
+	if n == 0 {
+		se.queue(nil)
+	}
+	se.open.Add(int32(n))
+	se.server.pacer.requests.Add(int64(n))
+	se.pass.CountRequests(n)
+	return nil
+}
+
+func (se *session) beginRequest() error {
+	req := se.incoming.GetRequests()[0]
+	size := proto.Size(req)
+	slots := int64(api.SlotsFor(req, size))
+	if se.slots.Load()+slots > api.MaxInFlight {
+		se.stalled.Store(true)
+		if se.slots.Load()+slots > api.MaxInFlight { // The sender may have missed the flag.
+			return errNoSlots
+		}
+	}
+	se.slots.Add(slots)
+	se.incoming.Requests[0] = nil // The frame may be kept for longer than this request is charged.
+	se.incoming.Requests = se.incoming.GetRequests()[1:]
+	c := &call{session: se, slots: slots, began: metrics.Sample()}
+	c.response.Id = req.GetId()
+	return c.begin(req, size)
+}
+
+// queue has an answer sent. With nil, it asks for a frame that may be empty.
+func (se *session) queue(c *call) {
+	se.mu.Lock()
+	if c != nil {
+		se.answered = append(se.answered, c)
+	}
+	wakes := !se.due && se.gathers == 0
+	se.due = true
+	se.mu.Unlock()
+	if wakes {
+		se.sender.Wake()
+	}
+}
+
+// gather puts all the answers that are queued during a call of answer, which must not block, in one frame.
+func (se *session) gather(answer func()) {
+	se.mu.Lock()
+	se.gathers++
+	se.mu.Unlock()
+	answer()
+	se.mu.Lock()
+	se.gathers--
+	se.mu.Unlock()
+	se.sender.Wake()
 }
 
 func (se *session) sendHello() {
 	se.sayHello.Store(true)
-	se.out.Put()
+	se.queue(nil)
 }
 
-func (se *session) send(stream api.Tree_SessionServer, frame *api.Responses, calls []*call) error {
+// send is a step of the sender.
+func (se *session) send() (rest time.Duration) {
+	se.sending.Lock()
+	defer se.sending.Unlock()
+	se.mu.Lock()
+	calls, due := se.answered, se.due
+	se.answered, se.spare, se.due = se.spare, calls[:0], false
+	se.mu.Unlock()
+	if !due {
+		return 0
+	}
+	defer clear(calls)
+	for left := calls; due && se.ctx.Err() == nil; due = len(left) > 0 {
+		frame := left[:frameLength(left)]
+		left = left[len(frame):]
+		if err := se.sendFrame(frame); err != nil {
+			se.end(err)
+		}
+	}
+	return api.Rest(se.server.pacer.pace(), len(calls), int(se.open.Load()))
+}
+
+// frameLength returns how many answers go in one frame.
+func frameLength(calls []*call) (n int) {
+	for bytes := 0; n < len(calls) && bytes < frameBytes; n++ {
+		bytes += calls[n].size
+	}
+	return n
+}
+
+func (se *session) sendFrame(calls []*call) error {
+	frame := &se.outgoing
 	frame.Responses, frame.Hello, frame.Version = frame.Responses[:0], nil, se.tree.replica.Current().Number
+	frame.PaceMs = uint32(se.server.pacer.pace().Milliseconds())
+	frame.SlackMs = uint32(se.server.crowd.Slack().Milliseconds())
 	serverList, historyMs := se.server.serverList.Servers(), se.server.historyMs(se.tree)
 	if se.sayHello.Swap(false) || serverList != se.serverList || historyMs != se.historyMs {
 		se.serverList, se.historyMs = serverList, historyMs
@@ -162,99 +250,19 @@ func (se *session) send(stream api.Tree_SessionServer, frame *api.Responses, cal
 	}
 	var slots, charged int64
 	for _, c := range calls {
-		frame.Responses, slots = append(frame.Responses, &c.response), slots+c.slots
+		frame.Responses = append(frame.Responses, &c.response)
+		slots += c.slots
 		charged += c.charged
-		if c.isPoll {
-			se.open.Add(1)
+		if !c.isPoll {
+			se.open.Add(-1)
 		}
 	}
-	pace := se.server.pacer.pace()
-	frame.PaceMs = uint32(pace.Milliseconds())
-	others := se.open.Add(-int32(len(calls)))
-	err := stream.Send(frame)
-	se.memory.Release(charged)
-	se.slots.Release(slots)
+	err := se.stream.Send(frame)
 	clear(frame.Responses)
-	time.Sleep(api.Rest(pace, len(calls), int(others)))
+	se.memory.Release(charged)
+	se.slots.Add(-slots)
+	if se.stalled.Swap(false) {
+		se.receiver.Wake()
+	}
 	return err
-}
-
-// receive stops reading while the session's slots are taken, which pushes back on this connection alone.
-func (se *session) receive(stream api.Tree_SessionServer) error {
-	for {
-		frame, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		if len(frame.GetRequests()) == 0 {
-			se.out.Put()
-		}
-		se.open.Add(int32(len(frame.GetRequests())))
-		se.server.pacer.requests.Add(int64(len(frame.GetRequests())))
-		se.pass.CountRequests(len(frame.GetRequests()))
-		for i, req := range frame.GetRequests() {
-			frame.Requests[i] = nil // The frame may have to wait here for longer than this request is charged.
-			size := proto.Size(req)
-			c := &call{session: se, slots: int64(api.SlotsFor(req, size)), began: metrics.Sample()}
-			c.response.Id = req.GetId()
-			if !se.slots.TryAcquire(c.slots) {
-				if err := se.slots.Acquire(se.ctx, c.slots); err != nil {
-					return err
-				}
-			}
-			if err := c.begin(req, size); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-// begin charges the token for a request, and starts on it. An error ends the session: even refusals have piled up.
-func (c *call) begin(req *api.Request, size int) error {
-	c.charged = callBytes + int64(size)
-	if size > smallRequest && c.session.memory != nil {
-		decoded := elementBytes * int64(elementsOf(req.ProtoReflect()))
-		access.TakeOut(c.session.ctx, decoded)
-		c.charged += decoded
-	}
-	refusal := c.session.memory.Take(c.charged)
-	if refusal == nil {
-		c.dispatch(req, size)
-		return nil
-	}
-	c.charged = callBytes
-	if err := c.session.memory.Force(c.charged); err != nil {
-		return err
-	}
-	c.fail(refusal)
-	return nil
-}
-
-func (c *call) dispatch(req *api.Request, size int) {
-	if c.session.tree.marker.Stopped() {
-		c.fail(stopmarker.ErrStopped)
-		return
-	}
-	if denial := c.session.pass.Request(c.session.ctx, req); denial != nil {
-		c.fail(denial)
-		return
-	}
-	switch r := req.GetRequest().(type) {
-	case *api.Request_Write:
-		c.write(r.Write, size)
-	case *api.Request_Stat:
-		c.stat(r.Stat)
-	case *api.Request_Read:
-		c.read(r.Read)
-	case *api.Request_Poll:
-		c.isPoll = true
-		c.session.open.Add(-1)
-		c.poll(r.Poll)
-	case *api.Request_AwaitLock:
-		c.answerLock(func(ctx context.Context) (*api.LockState, error) { return c.session.awaitLock(ctx, r.AwaitLock) })
-	case *api.Request_TestLock:
-		c.answerLock(func(ctx context.Context) (*api.LockState, error) { return c.session.testLock(ctx, r.TestLock) })
-	default:
-		c.fail(api.Errorf(api.Code_INVALID, "", "the request is empty, or from a newer client"))
-	}
 }

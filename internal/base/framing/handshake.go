@@ -1,7 +1,9 @@
 package framing
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -9,14 +11,29 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+
+	"github.com/coppicefs/coppice/internal/base/sockets"
 )
 
 // ErrPlainOnly means that the other side speaks only ordinary gRPC, as a proxy would.
 var ErrPlainOnly = errors.New("the server does not take framed streams")
+
+// busy is what a server sends in place of its part of a TLS handshake. It is as long as the header of a TLS record.
+const busy = "busy\n"
+
+// ErrBusy means that the server has too many new connections.
+var ErrBusy = status.Error(codes.Unavailable, "it has too many new connections just now")
+
+// TurnAway makes the Open of a client that has begun a TLS handshake fail with ErrBusy, which it returns.
+func TurnAway(raw net.Conn) error {
+	_, _ = io.WriteString(raw, busy) // The client may be gone.
+	return ErrBusy
+}
 
 // Open connects a stream, which ends with ctx. No message may be over limit bytes.
 func Open(ctx context.Context, address string, creds credentials.TransportCredentials, authorization string, limit int) (*Stream, error) {
@@ -26,6 +43,9 @@ func Open(ctx context.Context, address string, creds credentials.TransportCreden
 	}
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	conn, info, err := creds.ClientHandshake(ctx, address, raw)
+	if record, ok := errors.AsType[tls.RecordHeaderError](err); ok && string(record.RecordHeader[:]) == busy {
+		return nil, ErrBusy
+	}
 	if err != nil {
 		return nil, broken(err)
 	}
@@ -43,7 +63,7 @@ func Open(ctx context.Context, address string, creds credentials.TransportCreden
 	s := newStream(ctx, conn, limit)
 	if !s.expect(preface) {
 		_ = raw.Close()
-		return nil, ErrPlainOnly
+		return nil, cmp.Or(broken(ctx.Err()), ErrPlainOnly)
 	}
 	if heldBack == nil {
 		return s, nil
@@ -105,11 +125,11 @@ func (b Server) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 	defer raw.Close()
 	s := newStream(b.Lifetime, conn, b.Limit)
 	s.hold = hold
-	b.serve(s)
+	b.serve(s, sockets.Beneath(raw))
 	return nil, nil, credentials.ErrConnDispatched
 }
 
-func (b Server) serve(s *Stream) {
+func (b Server) serve(s *Stream, socket *sockets.Conn) {
 	if !s.expect(preface[1:]) {
 		return
 	}
@@ -123,7 +143,8 @@ func (b Server) serve(s *Stream) {
 	ctx, cancel := context.WithCancel(metadata.NewIncomingContext(s.ctx, metadata.Pairs("authorization", string(authorization))))
 	defer cancel()
 	s.ctx = peer.NewContext(ctx, &peer.Peer{Addr: s.conn.RemoteAddr(), LocalAddr: s.conn.LocalAddr()})
-	s.check = b.Check
+	s.ctx = context.WithValue(s.ctx, socketKey{}, socket)
+	s.check, s.socket = b.Check, socket
 	result := status.Convert(b.Handle(s)).Proto()
 	if s.conn.SetWriteDeadline(time.Now().Add(time.Second)) == nil {
 		_ = s.send(ending, result) // the client may be gone

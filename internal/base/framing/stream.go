@@ -21,6 +21,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/internal/base/sockets"
 )
 
 // preface is what each side sends first. HTTP/2 never starts with its first byte.
@@ -49,6 +51,8 @@ type Stream struct {
 	check func([]byte, any) error // may be nil
 	hold  func(bytes int64) error // See Server.Hold.
 	held  int64                   // The last message is held until the next is asked for.
+
+	socket *sockets.Conn // It is beneath conn, or nil.
 }
 
 func holdFreely(int64) error { return nil }
@@ -102,7 +106,7 @@ func (s *Stream) receive(limit int) (kind byte, body []byte, err error) {
 		_ = s.hold(-s.held) // Giving back never fails.
 		s.held = 0
 	}
-	header, err := s.in.Peek(headerSize)
+	header, err := s.peekHeader()
 	if err != nil {
 		return 0, nil, broken(err)
 	}
@@ -127,8 +131,26 @@ func (s *Stream) receive(limit int) (kind byte, body []byte, err error) {
 	return kind, body, broken(err)
 }
 
+// peekHeader waits for the next frame, unless the socket has been adopted.
+func (s *Stream) peekHeader() ([]byte, error) {
+	if s.socket != nil {
+		s.socket.NoWait = true
+		defer func() { s.socket.NoWait = false }()
+	}
+	return s.in.Peek(headerSize)
+}
+
+type socketKey struct{}
+
+// Socket returns the socket of the framed stream that a server handles with this context, or nil.
+// Once that is adopted, RecvMsg fails with sockets.ErrNoInput if no message has begun to arrive.
+func Socket(ctx context.Context) *sockets.Conn {
+	socket, _ := ctx.Value(socketKey{}).(*sockets.Conn)
+	return socket
+}
+
 func broken(err error) error {
-	if err == nil || errors.Is(err, io.EOF) {
+	if err == nil || errors.Is(err, sockets.ErrNoInput) || errors.Is(err, io.EOF) {
 		return err
 	}
 	return status.Error(codes.Unavailable, err.Error())

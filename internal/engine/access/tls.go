@@ -26,6 +26,9 @@ const (
 	authorityYears = 30
 	// backdating lets machines whose clocks are behind accept a new certificate.
 	backdating = 24 * time.Hour
+	// peerProtocol is offered by a server that dials another, and never chosen. It proves
+	// nothing, and only spares the handshake its wait behind a crowd of clients.
+	peerProtocol = "coppice-peer"
 )
 
 // must is for steps that fail only on input that this package never gives them.
@@ -117,13 +120,20 @@ func (k *Keys) ClientTLS() *tls.Config {
 
 // ServerCredentials serve clients and servers on one port: only the second show a
 // certificate. Hosts are as for ServerTLS. With nil keys, all is in plain text.
-func (k *Keys) ServerCredentials(hosts ...string) credentials.TransportCredentials {
+// Before any work is done for the handshake of a client, admit may delay or refuse it.
+func (k *Keys) ServerCredentials(admit func(net.Conn) error, hosts ...string) credentials.TransportCredentials {
 	if k == nil || k.Plaintext {
 		return insecure.NewCredentials()
 	}
 	config := k.ServerTLS(hosts...)
 	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, k.trusted()
 	config.SessionTicketsDisabled = true // connections are long, and no client resumes one
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if slices.Contains(hello.SupportedProtos, peerProtocol) {
+			return nil, nil
+		}
+		return nil, admit(hello.Conn)
+	}
 	return credentials.NewTLS(config)
 }
 
@@ -138,6 +148,7 @@ func (k *Keys) DialOptions() []grpc.DialOption {
 	}
 	config := k.ClientTLS()
 	config.Certificates = k.issue(x509.ExtKeyUsageClientAuth, nil)
+	config.NextProtos = []string{peerProtocol}
 	return []grpc.DialOption{grpc.WithTransportCredentials(credentials.NewTLS(config))}
 }
 

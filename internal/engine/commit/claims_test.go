@@ -252,6 +252,17 @@ func (s stuckStore) Put(ctx context.Context, key string, data []byte) error {
 	return s.Store.Put(ctx, key, data)
 }
 
+func TestSilenceCountsForLessInACrowd(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{Crowded: func() bool { return true }})
+		holder := newClaimant(t, n, "one", 8)
+		Pass(time.Minute)
+		holder.want(api.Code_OK)
+		Pass(70 * time.Second)
+		holder.want(api.Code_FENCED)
+	})
+}
+
 func TestAnOutageOrFailoverEndsNoLiveLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := stuckStore{objstore.NewMemory(), new(atomic.Bool)}

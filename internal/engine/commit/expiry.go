@@ -20,11 +20,14 @@ import (
 //   - A write renews the lease when it arrives, so a store that holds up commits ends no lease.
 //   - Silence is counted in ticks of this process, so a pause of it counts as one tick.
 //   - Each epoch counts from nothing, and its holders get extra time to find the new committer.
+//   - While a crowd may be in a holder's way, its silence counts for less. It still counts, or one user
+//     could keep the locks of another's dead clients for good.
 //
 // A mistake here costs a holder its locks, but never lets two hold one: the fence sees to that.
 const (
 	silenceTick   = 500 * time.Millisecond
 	takeoverGrace = 4 * time.Second
+	crowdedTick   = silenceTick / 8
 	leasesPerEnd  = 64 // in one write
 )
 
@@ -60,7 +63,11 @@ func (s *silence) reset() {
 }
 
 // tick counts one tick against the leases that there are, and returns those that are to be ended.
-func (s *silence) tick(rows []catalog.Item[*catalog.ClaimLease], epochStart uint64) (due []*api.Lease) {
+func (s *silence) tick(rows []catalog.Item[*catalog.ClaimLease], epochStart uint64, crowded bool) (due []*api.Lease) {
+	counts := silenceTick
+	if crowded {
+		counts = crowdedTick
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	leases := make(map[string]*countdown, len(rows))
@@ -74,7 +81,7 @@ func (s *silence) tick(rows []catalog.Item[*catalog.ClaimLease], epochStart uint
 				c.left += takeoverGrace
 			}
 		}
-		c.left -= silenceTick
+		c.left -= counts
 		leases[row.Key] = c
 		if c.left <= 0 || row.Value.GetEnded() {
 			due = append(due, &api.Lease{Version: id.Number, Nonce: id.Nonce})
@@ -100,9 +107,9 @@ func (seq *sequencer) expireClaimLeases(ctx context.Context) {
 			}
 			scanned = head.Number
 		}
-		first := sequence + 1
+		first, crowded := sequence+1, seq.cfg.Crowded != nil && seq.cfg.Crowded()
 		var answers []chan struct{}
-		for leases := range slices.Chunk(seq.silence.tick(rows, seq.root.Head.Number+1), leasesPerEnd) {
+		for leases := range slices.Chunk(seq.silence.tick(rows, seq.root.Head.Number+1, crowded), leasesPerEnd) {
 			sequence++
 			w := &api.Write{Client: client, Sequence: sequence, Awaited: first, Since: head.Number}
 			for _, id := range leases {

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,12 +18,10 @@ const (
 	// indexRequestTimeout is how long readers wait for the read index, and for this server
 	// to catch up with it, before they are told to try another server.
 	indexRequestTimeout = 2 * time.Second
-	// readersPerCore is how many readers of one request run one after another on one goroutine.
-	readersPerCore = 32
 )
 
 // A Reader is given a state that holds every write acknowledged before it
-// asked. It shares a goroutine with others, so it must not wait for anything.
+// asked. It shares a goroutine with others, so it must only hand the state on.
 type Reader func(*commitlog.State, error)
 
 // readIndex holds the readers waiting for the next read index request, which reads the root from
@@ -92,12 +89,8 @@ func (r *Replica) requestReadIndex(ctx context.Context, readers []Reader) {
 			r.Learn(head)
 			s, err = r.AtLeast(ctx, head.Number)
 		}
-		for share := range slices.Chunk(readers, readersPerCore) {
-			go func() {
-				for _, read := range share {
-					read(s, err)
-				}
-			}()
+		for _, read := range readers {
+			read(s, err)
 		}
 	}()
 }

@@ -106,7 +106,7 @@ func (s *session) withdraw(ctx context.Context, c *call) {
 	}
 	s.mu.Lock()
 	if f := s.sent[c.request.Id]; f.call == c {
-		s.sent[c.request.Id] = flight{slots: f.slots}
+		s.sent[c.request.Id] = flight{slots: f.slots, poll: f.poll}
 		c.finish(nil, s.left())
 	}
 	s.mu.Unlock()

@@ -3,6 +3,8 @@ package conn
 import (
 	"sync"
 	"time"
+
+	"github.com/coppicefs/coppice/api"
 )
 
 const (
@@ -10,6 +12,8 @@ const (
 	// pinged, and doubted if it says nothing for pongWithin more.
 	pingAfter  = 300 * time.Millisecond
 	pongWithin = 500 * time.Millisecond
+	// pollHeld is how long a server may hold a poll. If only polls are awaited, that much silence means nothing.
+	pollHeld = time.Second
 	// A timer this late shows that the silence may be our own process's.
 	starved = 50 * time.Millisecond
 	// retirement is how long a replaced session may take over its last answers.
@@ -33,13 +37,22 @@ type health struct {
 
 func (s *session) awaiting() bool { return len(s.queue)+len(s.sent)+s.streams > 0 }
 
-// expect is called just before one more answer is awaited.
-func (s *session) expect() {
-	if !s.awaiting() {
-		s.heard = time.Now()
+// pressing reports whether an answer is awaited that the server is not meant to hold back.
+func (s *session) pressing() bool { return len(s.queue)+len(s.sent)+s.streams > s.polls }
+
+// slack is what the server last asked for in Responses.slack_ms.
+func (s *session) slack() time.Duration {
+	return min(time.Duration(s.slackMs.Load())*time.Millisecond, api.MaxSlack)
+}
+
+// expect is called just before one more answer is awaited, which the server may hold for some time.
+func (s *session) expect(held time.Duration) {
+	if s.pressing() && !s.due.IsZero() || s.awaiting() && s.pinged {
+		return
 	}
-	if s.due.IsZero() {
-		s.checkIn(pingAfter)
+	s.heard = time.Now()
+	if wait := pingAfter + held + s.slack(); s.due.IsZero() || !s.pinged && s.due.Sub(s.heard) > wait {
+		s.checkIn(wait)
 	}
 }
 
@@ -59,15 +72,19 @@ func (s *session) checkIn(d time.Duration) {
 func (s *session) check() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	allowed := pingAfter + s.slack()
+	if !s.pressing() {
+		allowed += pollHeld
+	}
 	switch quiet := time.Since(s.heard); {
 	case s.failure != nil || !s.awaiting():
 		s.due, s.pinged = time.Time{}, false
-	case quiet < pingAfter:
-		s.checkIn(pingAfter - quiet)
+	case quiet < allowed:
+		s.checkIn(allowed - quiet)
 	case !s.pinged:
 		s.pinged, s.pingDue = true, true
 		signal(s.wake)
-		s.checkIn(s.link.timeout.get())
+		s.checkIn(s.link.timeout.get() + s.slack())
 	case s.silent || time.Since(s.due) > starved:
 		s.checkIn(pingAfter)
 	default:
@@ -109,7 +126,7 @@ func (s *session) awaitDoubt() {
 func (s *session) attend() (done func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.expect()
+	s.expect(0)
 	s.streams++
 	return func() {
 		s.mu.Lock()

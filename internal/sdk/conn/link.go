@@ -21,6 +21,8 @@ const (
 	// The pause after all servers have denied the token grows to this, or the workers of a revoked one would flood
 	// them with handshakes.
 	maxDeniedBackoff = time.Minute
+	// The pause after a server has turned the client away lies between these. It is then one of a crowd.
+	minBusyBackoff, maxBusyBackoff = time.Second, 4 * time.Second
 	// moveDelay delays a move to a new server: a short-lived client need not make it, and the others not all at once.
 	moveDelay = 3 * time.Second
 	// sparedWithin is shorter: a server that has just become the committer may be falling behind.
@@ -57,6 +59,8 @@ type link struct {
 	// pinner sends the pins of reads. As a caller's own writes they would keep awaited one that it has given up, which
 	// could then follow its next.
 	pinner *Conn
+	// turnedAway says that a server has been too busy in this round of dials. It belongs to run.
+	turnedAway bool
 
 	mu          sync.Mutex
 	servers     []string // in the order in which they are tried
@@ -189,11 +193,12 @@ func putLast(servers []string, address string) []string {
 func (l *link) connect(old *session) *session {
 	wait, address := firstHelloWait, ""
 	if old != nil {
-		address = old.address
+		wait, address = wait+old.slack(), old.address
 	}
 	var pause retry.Backoff
 	for {
 		denied := true
+		l.turnedAway = false
 		for range l.known() {
 			address = l.after(address)
 			s, failure := l.dial(address, wait)
@@ -210,11 +215,16 @@ func (l *link) connect(old *session) *session {
 		}
 		wait = min(2*wait, lastHelloWait)
 		most := maxDialBackoff
+		if l.turnedAway {
+			pause.Ceiling, most = max(pause.Ceiling, minBusyBackoff/2), maxBusyBackoff
+		}
 		if denied {
 			most = maxDeniedBackoff
 			l.publishDenial()
 		}
-		retry.Sleep(l.ctx, pause.Next(most))
+		if !retry.Sleep(l.ctx, pause.Next(most)) || old.well() {
+			return nil
+		}
 	}
 }
 

@@ -85,6 +85,9 @@ func (f *failures) wait(ctx context.Context, s *session, code api.Code) bool {
 	default:
 		pause = retry.Jitter(maxOutageBackoff)
 	}
+	if slack := s.slack(); slack > pause && s.usable() {
+		pause = max(pause, retry.Jitter(slack))
+	}
 	select {
 	case <-time.After(pause):
 	case <-proberDone:

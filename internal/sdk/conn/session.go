@@ -2,6 +2,7 @@ package conn
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/framing"
 )
 
 const (
@@ -33,6 +35,7 @@ type session struct {
 	cancel  context.CancelFunc
 
 	over    atomic.Bool
+	slackMs atomic.Uint32
 	streaks streaks
 	wake    chan struct{} // to the sender: there may be something to send
 	doubted chan struct{} // to the link: look for another server
@@ -68,7 +71,11 @@ func (l *link) dial(address string, wait time.Duration) (*session, *api.Error) {
 	}
 	s.ctx, s.cancel = context.WithCancel(l.ctx)
 	timer := time.AfterFunc(wait, s.cancel)
-	err = s.sayHello()
+	err = s.sayHello(func() {
+		if timer.Stop() { // The handshake was most of the work, so it is not thrown away for having been slow.
+			timer.Reset(wait)
+		}
+	})
 	if !timer.Stop() {
 		err = api.Errorf(api.Code_UNAVAILABLE, "", "no hello within %v", wait)
 	}
@@ -82,10 +89,12 @@ func (l *link) dial(address string, wait time.Duration) (*session, *api.Error) {
 	return s, nil
 }
 
-func (s *session) sayHello() (err error) {
+func (s *session) sayHello(opened func()) (err error) {
 	if s.stream, err = s.link.config.OpenSession(s.ctx, s.address, s.conn); err != nil {
+		s.link.turnedAway = s.link.turnedAway || errors.Is(err, framing.ErrBusy)
 		return broken(err)
 	}
+	opened()
 	frame, err := s.stream.Recv()
 	switch {
 	case err != nil:
@@ -118,7 +127,11 @@ func (s *session) enqueue(c *call) {
 		c.finish(nil, s.failure)
 		return
 	}
-	s.expect()
+	if c.request.GetPoll() != nil {
+		s.expect(pollHeld)
+	} else {
+		s.expect(0)
+	}
 	s.queue = append(s.queue, c)
 	signal(s.wake)
 }
@@ -210,6 +223,7 @@ func (s *session) deliver(frame *api.Responses) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.hear()
+	s.slackMs.Store(frame.SlackMs)
 	s.pace = time.Duration(frame.PaceMs) * time.Millisecond
 	for _, response := range frame.Responses {
 		f := s.sent[response.Id]

@@ -1,0 +1,143 @@
+package server
+
+import (
+	"cmp"
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/engine/leases"
+	"github.com/coppicefs/coppice/internal/engine/stopmarker"
+	"github.com/coppicefs/coppice/internal/server/metrics"
+)
+
+// callBytes is about what a request holds beside its own bytes and those of a large answer.
+const callBytes = 1 << 10
+
+// stackBytes is about what a request holds beyond callBytes if it has a goroutine of its own.
+const stackBytes = 6 << 10
+
+// smallRequest is the size up to which a request has too few elements to be worth counting.
+const smallRequest = 256
+
+// call is one request, and then its response.
+type call struct {
+	session  *session
+	slots    int64
+	charged  int64 // These bytes count against the token until the answer is sent.
+	sent     access.Sent
+	began    metrics.Start
+	response api.Response
+	size     int // It is that of the encoded response, once the call is finished.
+
+	isPoll bool
+	asked  bool           // The holders of the files that it reads have been asked about them.
+	search *leases.Search // This has those whom its lookup has met so far.
+}
+
+func (c *call) finish() {
+	if c.began.Sampled() {
+		c.observe()
+	}
+	c.size = proto.Size(&c.response)
+	if c.response.GetOutcome() == nil {
+		c.chargeAnswer()
+	}
+	c.session.pass.Note(cmp.Or(c.response.GetError(), c.response.GetOutcome().GetError()))
+	c.session.queue(c)
+}
+
+// chargeAnswer replaces a large answer by a refusal if the token has no room for it, as when its client does not read.
+func (c *call) chargeAnswer() {
+	if c.size <= callBytes {
+		return
+	}
+	if refusal := c.charge(int64(c.size)); refusal != nil {
+		c.response.Response = &api.Response_Error{Error: refusal}
+	}
+}
+
+// charge counts more bytes against the token until the answer is sent, if it has room for them.
+func (c *call) charge(size int64) *api.Error {
+	if refusal := c.session.memory.Take(size); refusal != nil {
+		return refusal
+	}
+	c.charged += size
+	return nil
+}
+
+// spawn goes on with a request that may have to wait, unless the token has no room for that.
+func (c *call) spawn(rest func()) {
+	if refusal := c.charge(stackBytes); refusal != nil {
+		c.fail(refusal)
+		return
+	}
+	go rest()
+}
+
+// chargeAttrs charges for the map of an entry's attributes, which can take ten times their encoded size.
+// It is called as an answer is built, because a token's answers are built side by side.
+func (c *call) chargeAttrs(e *api.Entry) *api.Error {
+	size := attrsBytes(e)
+	if size == 0 {
+		return nil
+	}
+	return c.charge(int64(size))
+}
+
+func (c *call) fail(err error) {
+	c.response.Response = &api.Response_Error{Error: api.AsError(err)}
+	c.finish()
+}
+
+// begin charges the token for a request, and starts on it. An error ends the session: even refusals have piled up.
+func (c *call) begin(req *api.Request, size int) error {
+	c.charged = callBytes + int64(size)
+	if size > smallRequest && c.session.memory != nil {
+		decoded := elementBytes * int64(elementsOf(req.ProtoReflect()))
+		access.TakeOut(c.session.ctx, decoded)
+		c.charged += decoded
+	}
+	refusal := c.session.memory.Take(c.charged)
+	if refusal == nil {
+		c.dispatch(req, size)
+		return nil
+	}
+	c.charged = callBytes
+	if err := c.session.memory.Force(c.charged); err != nil {
+		return err
+	}
+	c.fail(refusal)
+	return nil
+}
+
+func (c *call) dispatch(req *api.Request, size int) {
+	if c.session.tree.marker.Stopped() {
+		c.fail(stopmarker.ErrStopped)
+		return
+	}
+	if denial := c.session.pass.Request(c.session.ctx, req); denial != nil {
+		c.fail(denial)
+		return
+	}
+	switch r := req.GetRequest().(type) {
+	case *api.Request_Write:
+		c.write(r.Write, size)
+	case *api.Request_Stat:
+		c.stat(r.Stat)
+	case *api.Request_Read:
+		c.read(r.Read)
+	case *api.Request_Poll:
+		c.isPoll = true
+		c.session.open.Add(-1)
+		c.poll(r.Poll)
+	case *api.Request_AwaitLock:
+		c.answerLock(func(ctx context.Context) (*api.LockState, error) { return c.session.awaitLock(ctx, r.AwaitLock) })
+	case *api.Request_TestLock:
+		c.answerLock(func(ctx context.Context) (*api.LockState, error) { return c.session.testLock(ctx, r.TestLock) })
+	default:
+		c.fail(api.Errorf(api.Code_INVALID, "", "the request is empty, or from a newer client"))
+	}
+}
