@@ -150,7 +150,7 @@ func (c *call) stat(req *api.Stat) {
 				return err
 			}
 		}
-		paths, err := c.session.tree.fullPaths(v, req.GetBase(), plan.Read|plan.Pass, paths...)
+		start, paths, err := c.session.tree.fullPaths(v, req.GetBase(), plan.Read|plan.Pass, paths...)
 		if err != nil {
 			return err
 		}
@@ -166,8 +166,11 @@ func (c *call) stat(req *api.Stat) {
 		for i, path := range paths {
 			if i == ahead.next {
 				v.Version = ahead.warm(v.Source)
+				if start, err = v.StartAt(v.Version.Root, "/"); err != nil {
+					return err
+				}
 			}
-			found, refusal, err := find(v.Reader, v.Version, path)
+			found, refusal, err := findFrom(v.Reader, v.Version, start, path)
 			if err != nil {
 				return err
 			}
@@ -187,7 +190,7 @@ func (c *call) stat(req *api.Stat) {
 				return refusal
 			}
 			if req.GetAllowances() && api.CheckPath(path) == nil {
-				stats.Found[i].Allowance, err = c.allowance(v, path)
+				stats.Found[i].Allowance, err = c.allowance(v, start, path)
 				if err != nil {
 					return err
 				}
@@ -216,16 +219,26 @@ func (c *call) stat(req *api.Stat) {
 }
 
 // allowance tells of quotas only to a caller who could learn as much by writing.
-func (c *call) allowance(v view, path string) (a *api.Allowance, err error) {
+func (c *call) allowance(v view, start namespace.Start, path string) (a *api.Allowance, err error) {
 	a = c.session.pass.Allowance(path)
 	if a.GetWrite() {
-		a.Bytes, a.Entries, err = v.Room(v.Version.Root, path)
+		a.Bytes, a.Entries, err = v.Room(start, path)
 	}
 	return a, err
 }
 
 // find looks up a path from a client. A refusal is an answer about the version; an error is not.
-func find(r namespace.Reader, v *commitlog.Version, path string) (found namespace.Found, refusal *api.Error, err error) {
+func find(r namespace.Reader, v *commitlog.Version, path string) (namespace.Found, *api.Error, error) {
+	root, err := r.StartAt(v.Root, "/")
+	if err != nil {
+		return namespace.Found{}, nil, err
+	}
+	return findFrom(r, v, root, path)
+}
+
+func findFrom(
+	r namespace.Reader, v *commitlog.Version, start namespace.Start, path string,
+) (found namespace.Found, refusal *api.Error, err error) {
 	if err := api.CheckPath(path); err != nil {
 		return found, api.AsError(err), nil
 	}
@@ -233,7 +246,7 @@ func find(r namespace.Reader, v *commitlog.Version, path string) (found namespac
 	if !covered && !v.Scope.LeadsThrough(path) {
 		return found, api.AsError(v.Scope.Check(path)), nil
 	}
-	found, err = r.Identify(v.Root, path)
+	found, err = r.IdentifyFrom(start, path)
 	if err != nil && namespace.Absent(err) {
 		return found, api.AsError(err), nil
 	}
@@ -245,11 +258,12 @@ func find(r namespace.Reader, v *commitlog.Version, path string) (found namespac
 
 func (c *call) read(req *api.Read) {
 	c.serve(req.GetAt(), true, func(v view) error {
-		path, err := c.session.tree.fullPath(v, req.GetBase(), req.GetPath())
+		base, paths, err := c.session.tree.fullPaths(v, req.GetBase(), plan.Read, req.GetPath())
 		if err != nil {
 			return err
 		}
-		found, refusal, err := find(v.Reader, v.Version, path)
+		path := paths[0]
+		found, refusal, err := findFrom(v.Reader, v.Version, base, path)
 		content := &api.Content{Version: v.Number, Error: refusal}
 		if req.GetBase() != nil {
 			content.Path = path

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/plan"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -17,55 +18,64 @@ func (t *core) locate(v view, ref *api.Ref) (string, error) {
 	return t.replica.LocateAtOnce(v.Version, ref)
 }
 
-// fullPaths returns the paths of a read as full ones. If they have a base it finds that in v, and checks that the
-// caller has one of some rights at each. Ids can be guessed, so that comes before telling that the base is gone.
-func (t *core) fullPaths(v view, base *api.Ref, rights plan.Rights, paths ...string) ([]string, error) {
+// startAt finds a base in v. Nearly always it has not moved.
+func (t *core) startAt(v view, base *api.Ref) (namespace.Start, error) {
+	start, err := v.StartAt(v.Version.Root, base.GetPath())
+	if err == nil && start.ID == namespace.ID(base.GetId()) {
+		return start, nil
+	}
+	path, err := t.locate(v, base)
+	if err != nil {
+		return start, err
+	}
+	return v.StartAt(v.Version.Root, path)
+}
+
+// fullPaths returns the paths of a read as full ones, and where their lookups start. If they have a base it finds
+// that in v, and checks that the caller has one of some rights at each. Ids can be guessed, so that comes before
+// telling that the base is gone.
+func (t *core) fullPaths(
+	v view, base *api.Ref, rights plan.Rights, paths ...string,
+) (namespace.Start, []string, error) {
 	if base == nil {
-		return paths, nil
+		start, err := v.StartAt(v.Version.Root, "/")
+		return start, paths, err
 	}
 	if err := base.Check(); err != nil {
-		return nil, err
+		return namespace.Start{}, nil, err
 	}
-	dir, located := t.locate(v, base)
-	if located != nil {
-		dir = base.GetPath()
-	}
+	start, located := t.startAt(v, base)
 	if code := api.CodeOf(located); located != nil && code != api.Code_STALE && code != api.Code_INVALID {
-		return nil, located
+		return start, nil, located
 	}
-	if len(dir)*len(paths) > maxStats {
-		return nil, api.Errorf(api.Code_INVALID, "", "the answer is too large: ask for fewer paths at a time")
+	if len(start.Path)*len(paths) > maxStats {
+		return start, nil, api.Errorf(api.Code_INVALID, "", "the answer is too large: ask for fewer paths at a time")
 	}
 	full := make([]string, len(paths))
 	for i, path := range paths {
 		if err := api.CheckPath(path); err != nil {
-			return nil, err
+			return start, nil, err
 		}
-		full[i] = api.Beneath(dir, path)
+		full[i] = api.Beneath(start.Path, path)
 		if denial := access.From(v.ctx).NeedWhereFound(rights, full[i]); denial != nil {
-			return nil, denial
+			return start, nil, denial
 		}
 	}
-	return full, located
+	return start, full, located
 }
 
-// fullPath is fullPaths, for one path that is to be read.
-func (t *core) fullPath(v view, base *api.Ref, path string) (string, error) {
+// awaitFullPath is fullPaths, for the one path that is read by a call that has a goroutine of its own.
+func (t *core) awaitFullPath(ctx context.Context, v *commitlog.Version, base *api.Ref, path string) (string, error) {
 	if base == nil {
 		return path, nil
 	}
-	full, err := t.fullPaths(v, base, plan.Read, path)
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	_, full, err := t.fullPaths(view{Reader: t.reader(ctx), Version: v, ctx: ctx, mayWait: true}, base, plan.Read, path)
 	if err != nil {
 		return "", err
 	}
 	return full[0], nil
-}
-
-// awaitFullPath is fullPath, for a call that has a goroutine of its own.
-func (t *core) awaitFullPath(ctx context.Context, v *commitlog.Version, base *api.Ref, path string) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	return t.fullPath(view{Version: v, ctx: ctx, mayWait: true}, base, path)
 }
 
 // recentVersions is about how far back the committer can follow a Ref from memory, even at full load.

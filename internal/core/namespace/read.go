@@ -29,6 +29,8 @@ type Found struct {
 
 	// Only Identify sets these. The ids of a directory's entries derive from Seed, which is ID but for the root.
 	ID, Seed ID
+
+	taken taken // This is of the directories above the entry.
 }
 
 // Describe returns the entry as clients see it, with its id if that is known.
@@ -87,6 +89,7 @@ func (r Reader) descend(found Found, path string, skip int, memo *idMemo) (Found
 		if !ok {
 			return Found{}, refuse(api.Code_NOT_FOUND, path)
 		}
+		found.taken.add(found.Entry)
 		found.Entry = e
 		found.PathAttached = max(found.PathAttached, e.Attached)
 		found.PathMoved = max(found.PathMoved, e.Moved)
@@ -96,33 +99,6 @@ func (r Reader) descend(found Found, path string, skip int, memo *idMemo) (Found
 		}
 	}
 	return found, nil
-}
-
-// Room returns how many more bytes and entries the quotas above path allow. The path need not exist.
-func (r Reader) Room(root *Entry, path string) (bytes, entries uint64, err error) {
-	left := func(have, quota uint64) uint64 {
-		if quota == 0 {
-			return maxTotal // Anything less would tell the totals of a directory that the caller may not read.
-		}
-		return quota - min(have, quota)
-	}
-	bytes = maxTotal
-	entries = maxTotal
-	dir := root
-	for name := range strings.SplitSeq(path[1:], "/") {
-		quotas := dir.extra()
-		bytes = min(bytes, left(dir.Size, quotas.QuotaBytes))
-		entries = min(entries, left(dir.Files+dir.Dirs, quotas.QuotaEntries))
-		child, ok, err := r.Get(dir.Children, name)
-		if err != nil {
-			return 0, 0, err
-		}
-		if !ok || !child.IsDir() {
-			break
-		}
-		dir = child
-	}
-	return bytes, entries, nil
 }
 
 func refuse(code api.Code, path string) error { return &api.Error{Code: code, Path: path} }
