@@ -114,11 +114,11 @@ func (wl *WriteLease) Upload(ctx context.Context, r io.Reader) ([]*Chunk, error)
 }
 
 // UploadChunk stores data as one chunk. A sequential reader holds a whole chunk in memory.
-// Data must never be changed again: a hedged PUT may outlast the call.
+// Data must never be changed again: the sending of a copy to a server may outlast the call.
 func (wl *WriteLease) UploadChunk(ctx context.Context, data []byte) (chunk *Chunk, err error) {
 	flow := wl.client.store.NewFlow()
 	upload := transfer.Upload{
-		Data: data, Copy: true,
+		Data: io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), Copy: true,
 		Lease: func(context.Context) (*api.Lease, error) { return wl.lease.ID, nil },
 	}
 	err = flow.Wait(ctx, 0, func(ctx context.Context) (err error) {

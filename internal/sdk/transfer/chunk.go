@@ -1,9 +1,11 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
 	"crypto/md5"
 	"errors"
+	"io"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -15,8 +17,9 @@ const reportTimeout = 5 * time.Second
 
 // Upload is a chunk to store.
 type Upload struct {
-	// Data must never be changed again: a hedged PUT may outlast the call.
-	Data []byte
+	Data *io.SectionReader
+	// Release, if it is set, is called once Data will not be read again. A copy may put that off beyond the call.
+	Release func()
 	// Lease returns the write lease to store it under. It is called again after a failure that may pass.
 	Lease func(context.Context) (*api.Lease, error)
 	// Copy offers a server a copy, if the store hides fresh objects.
@@ -26,11 +29,18 @@ type Upload struct {
 // Put stores a chunk.
 func (f *Flow) Put(ctx context.Context, u Upload) (*api.Chunk, error) {
 	s := f.store
-	chunk := &api.Chunk{}
-	index := describeChunk(chunk, u.Data)
-	request := &api.SignUploadRequest{Chunks: []*api.Chunk{chunk}}
+	data, endLoan := borrow(u.Data, u.Release)
 	finishCopy := func(context.Context) {}
-	defer func() { finishCopy(ctx) }()
+	defer func() {
+		finishCopy(ctx)
+		endLoan()
+	}()
+	chunk, index, err := describeChunk(data.section())
+	if err != nil {
+		return nil, err
+	}
+	object := func() io.Reader { return io.MultiReader(data.section(), bytes.NewReader(index)) }
+	request := &api.SignUploadRequest{Chunks: []*api.Chunk{chunk}}
 	sign := func(ctx context.Context) (signed *api.SignedRequest, err error) {
 		if request.WriteLease == nil {
 			request.WriteLease, err = u.Lease(ctx)
@@ -38,14 +48,14 @@ func (f *Flow) Put(ctx context.Context, u Upload) (*api.Chunk, error) {
 		if err != nil {
 			return nil, err
 		}
-		signed, err = s.signPut(ctx, request, u.Data, index)
+		signed, err = s.signPut(ctx, request, object)
 		if u.Copy && signed.GetCopy() != nil {
 			u.Copy = false
-			finishCopy = s.copies.put(signed.GetCopy(), u.Data, index)
+			finishCopy = s.copies.put(signed.GetCopy(), object(), data.extend())
 		}
 		return signed, err
 	}
-	_, err := f.run(ctx, Request{Sign: sign, Size: int64(len(u.Data) + len(index)), body: [][]byte{u.Data, index}})
+	_, err = f.run(ctx, Request{Sign: sign, Size: u.Data.Size() + int64(len(index)), body: object})
 	if errors.Is(err, api.Code_OVER_QUOTA) && request.WriteLease != nil {
 		// The servers' own objects are smaller, so they may not know.
 		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
@@ -72,7 +82,9 @@ func (f *Flow) ReadBack(ctx context.Context, lease *api.Lease, chunk *api.Chunk)
 }
 
 // signPut is sign, but adds the MD5 of the object if the store needs that.
-func (s *Store) signPut(ctx context.Context, r *api.SignUploadRequest, data, index []byte) (*api.SignedRequest, error) {
+func (s *Store) signPut(
+	ctx context.Context, r *api.SignUploadRequest, object func() io.Reader,
+) (*api.SignedRequest, error) {
 	if !s.needsMD5.Load() {
 		signed, err := s.sign(ctx, r)
 		if !s.needsMD5.Load() {
@@ -81,8 +93,9 @@ func (s *Store) signPut(ctx context.Context, r *api.SignUploadRequest, data, ind
 	}
 	if r.Md5 == nil {
 		sum := md5.New()
-		sum.Write(data)
-		sum.Write(index)
+		if _, err := io.Copy(sum, object()); err != nil {
+			return nil, err
+		}
 		r.Md5 = [][]byte{sum.Sum(nil)}
 	}
 	return s.sign(ctx, r)

@@ -83,16 +83,19 @@ func (c *copies) close() {
 	c.conns = nil
 }
 
-// put starts to send a copy of a chunk and its index. Call finish once the store has answered.
-func (c *copies) put(grant *api.CopyGrant, data, index []byte) (finish func(context.Context)) {
+// put starts to send a copy of a chunk and its index, and calls done when it has stopped.
+// Call finish once the store has answered.
+func (c *copies) put(grant *api.CopyGrant, object io.Reader, done func()) (finish func(context.Context)) {
 	holder := c.holder(grant.GetServer())
 	if holder == nil {
+		done()
 		return func(context.Context) {}
 	}
 	sending, stop := context.WithTimeout(c.conn.Context(), copyTimeout)
 	go func() {
 		defer stop()
-		_ = sendCopy(sending, holder, grant, data, index)
+		defer done()
+		_ = sendCopy(sending, holder, grant, object)
 	}()
 	return func(ctx context.Context) {
 		select {
@@ -109,19 +112,21 @@ func (c *copies) put(grant *api.CopyGrant, data, index []byte) (finish func(cont
 	}
 }
 
-func sendCopy(ctx context.Context, holder api.CopiesClient, grant *api.CopyGrant, data, index []byte) error {
+func sendCopy(ctx context.Context, holder api.CopiesClient, grant *api.CopyGrant, object io.Reader) error {
 	stream, err := holder.PutCopy(ctx)
 	if err != nil {
 		return err
 	}
-	inWholeFrames := len(data) - len(data)%api.CopyFrameSize
-	for _, bytes := range [][]byte{data[:inWholeFrames], slices.Concat(data[inWholeFrames:], index)} {
-		for frame := range slices.Chunk(bytes, api.CopyFrameSize) {
-			if err := stream.Send(&api.CopyFrame{Grant: grant, Data: frame}); err != nil {
-				return err
-			}
-			grant = nil
+	for left := grant.GetSize(); left > 0; {
+		frame := make([]byte, min(left, api.CopyFrameSize)) // gRPC may use a message after it has been sent.
+		if _, err := io.ReadFull(object, frame); err != nil {
+			return err
 		}
+		if err := stream.Send(&api.CopyFrame{Grant: grant, Data: frame}); err != nil {
+			return err
+		}
+		grant = nil
+		left -= uint64(len(frame))
 	}
 	_, err = stream.CloseAndRecv()
 	return err

@@ -3,29 +3,34 @@ package transfer
 import (
 	"bytes"
 	"crypto/sha256"
+	"io"
 	"slices"
-	"sync"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/twinsha"
 )
 
-// describeChunk fills in the chunk for some data, and returns the index that is stored after the data.
-func describeChunk(chunk *api.Chunk, data []byte) (index []byte) {
-	chunk.Size = uint64(len(data))
-	var indexing sync.WaitGroup
-	if api.IndexSize(chunk.Size) > 0 {
-		indexing.Go(func() {
-			index = hashPieces(data)
-			sum := sha256.Sum256(index)
-			chunk.IndexSha256 = sum[:]
-		})
-	}
+// describeChunk returns the chunk for some data, and the index that is stored after the data.
+func describeChunk(data *io.SectionReader) (_ *api.Chunk, index []byte, _ error) {
+	chunk := &api.Chunk{Size: uint64(data.Size())}
 	whole := sha256.New()
-	whole.Write(data)
-	indexing.Wait()
+	buffer := make([]byte, min(data.Size(), api.PieceSize))
+	for left := data.Size(); left > 0; left -= api.PieceSize {
+		piece := buffer[:min(left, api.PieceSize)]
+		if _, err := io.ReadFull(data, piece); err != nil {
+			return nil, nil, err
+		}
+		sum := twinsha.WriteAndSum(whole, piece)
+		index = append(index, sum[:]...)
+	}
+	index = index[:api.IndexSize(chunk.Size)] // A chunk of one piece has none.
+	if len(index) > 0 {
+		sum := sha256.Sum256(index)
+		chunk.IndexSha256 = sum[:]
+	}
 	whole.Write(index)
 	chunk.Sha256 = whole.Sum(nil)
-	return index
+	return chunk, index, nil
 }
 
 // hashPieces returns the hash of each piece of data in turn.

@@ -11,10 +11,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
@@ -38,7 +36,7 @@ type Request struct {
 	// FirstETag is told the ETag of an object that was referred to without one, and returns the first that it was told.
 	FirstETag func(string) string
 
-	body [][]byte // A PUT sends these one after the other.
+	body func() io.Reader // A PUT sends this.
 	// moved is told how many bytes of an attempt's body have been sent or received so far.
 	moved func(bytes int64)
 }
@@ -83,8 +81,7 @@ func (t Request) request(ctx context.Context) (*http.Request, error) {
 	}
 	if t.isPut() {
 		open := func() io.ReadCloser {
-			body := net.Buffers(slices.Clone(t.body))
-			return io.NopCloser(&watchedReader{from: &body, moved: t.moved})
+			return io.NopCloser(&watchedReader{from: t.body(), moved: t.moved})
 		}
 		request.Method = http.MethodPut
 		request.ContentLength = t.Size

@@ -128,7 +128,7 @@ func (f *Files) Open(t Target, o Options) *Handle {
 	h := &Handle{files: f, options: o, seen: t.Version, cut: uncut, writer: newWriter()}
 	h.setBase(t, int64(t.Entry.GetSize()))
 	h.trashOpened = o.Settle && h.base.size > 0
-	h.written.spool = &spool{dir: o.Spool, budget: f.Budget}
+	h.written.spool = &spool{dir: o.Spool, budget: f.Budget, recent: f.Recent}
 	h.appended.spool = h.written.spool
 	h.uploader = uploader{files: f, flow: f.Store.NewFlow(), keepRecent: o.KeepRecent}
 	h.uploader.ctx, h.uploader.cancel = context.WithCancel(f.Conn.Context())

@@ -55,6 +55,17 @@ func (r *Recent) dropOldest() {
 	r.chunks = slices.Delete(r.chunks, 0, 1)
 }
 
+// shed lets go of the oldest chunk, and reports whether there was one.
+func (r *Recent) shed() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.chunks) == 0 {
+		return false
+	}
+	r.dropOldest()
+	return true
+}
+
 // Clear lets go of all the chunks.
 func (r *Recent) Clear() {
 	r.mu.Lock()

@@ -13,20 +13,19 @@ import (
 
 const spoolPageSize = 64 << 10
 
-// Budget bounds the memory that writes of large files take, however many files
-// are open. Half is for bytes that wait for their chunk to fill, and what does
-// not fit there goes to a file. Half is for chunks on their way to the store,
-// and a writer waits for room in that. So a writer that stalls holds up no other.
+// Budget bounds the memory that writes of large files take, however many files are open. What does not fit goes to a
+// file, so a writer that stalls holds up no other. Chunks are sent from where they lie. Seven eighths of the budget may
+// be on their way to the store, and a writer waits for room in that, so a few streams never touch the disk.
 type Budget struct {
-	waiting *semaphore.Weighted
-	sending *semaphore.Weighted
-	half    int64
+	memory     *semaphore.Weighted
+	sending    *semaphore.Weighted
+	maxSending int64
 }
 
 // NewBudget returns a budget that any number of clients may share.
 func NewBudget(bytes int64) *Budget {
-	half := max(bytes/2, 1)
-	return &Budget{waiting: semaphore.NewWeighted(half), sending: semaphore.NewWeighted(half), half: half}
+	most := max(bytes/8*7, 1)
+	return &Budget{memory: semaphore.NewWeighted(bytes), sending: semaphore.NewWeighted(most), maxSending: most}
 }
 
 var spareSpoolPages = sync.Pool{New: func() any { return new([spoolPageSize]byte) }}
@@ -36,6 +35,7 @@ var spareSpoolPages = sync.Pool{New: func() any { return new([spoolPageSize]byte
 type spool struct {
 	dir    string
 	budget *Budget
+	recent *Recent // It gives way to new bytes.
 
 	mu    sync.Mutex
 	file  *os.File // It is open while any page is in it.
@@ -58,7 +58,7 @@ func (s *spool) newPage(first bool) (*spoolPage, error) {
 	p := &spoolPage{spool: s}
 	p.holders.Store(1)
 	if !first {
-		p.charged = s.budget.waiting.TryAcquire(spoolPageSize)
+		p.charged = s.charge()
 	}
 	if first || p.charged {
 		p.memory = spareSpoolPages.Get().(*[spoolPageSize]byte)
@@ -88,6 +88,16 @@ func (s *spool) newPage(first bool) (*spoolPage, error) {
 	return p, nil
 }
 
+// charge reports whether it has taken a page from the budget.
+func (s *spool) charge() bool {
+	for !s.budget.memory.TryAcquire(spoolPageSize) {
+		if !s.recent.shed() {
+			return false
+		}
+	}
+	return true
+}
+
 func (p *spoolPage) hold() { p.holders.Add(1) }
 
 func (p *spoolPage) release() {
@@ -98,7 +108,7 @@ func (p *spoolPage) release() {
 	if p.memory != nil {
 		spareSpoolPages.Put(p.memory)
 		if p.charged {
-			s.budget.waiting.Release(spoolPageSize)
+			s.budget.memory.Release(spoolPageSize)
 		}
 		return
 	}
@@ -189,6 +199,14 @@ func (s spooled) read(data []byte, offset int64) error {
 		offset += n
 	}
 	return nil
+}
+
+// ReadAt implements io.ReaderAt, for ranges within the string.
+func (s spooled) ReadAt(data []byte, offset int64) (int, error) {
+	if err := s.read(data, offset); err != nil {
+		return 0, err
+	}
+	return len(data), nil
 }
 
 // each gives a range of the string to use, a block at a time, with the block's offset in the range.

@@ -3,6 +3,7 @@ package write
 import (
 	"context"
 	"errors"
+	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -79,7 +80,7 @@ type uploader struct {
 	cancel     context.CancelFunc
 	keepRecent bool
 	idle       bool // It is given chunks only by a save.
-	stream     bool // A chunk that fails is not sent again, so it leaves the spool as its upload starts.
+	stream     bool // A chunk that fails is not sent again.
 
 	uploads []*chunkUpload // These are all since the last save.
 	failed  atomic.Bool    // One of them may be due.
@@ -117,7 +118,7 @@ func (up *uploader) add(ctx context.Context, u *chunkUpload) {
 
 func (up *uploader) start(ctx context.Context, u *chunkUpload) error {
 	budget := up.files.Budget
-	weight := min(u.size, budget.half)
+	weight := min(u.size, budget.maxSending)
 	acquire := func(ctx context.Context) error { return budget.sending.Acquire(ctx, weight) }
 	if err := up.files.Store.Uploads().Wait(ctx, up.leastWait(), acquire); err != nil {
 		return err
@@ -162,18 +163,10 @@ func (up *uploader) flush(ctx context.Context) error {
 }
 
 func (up *uploader) send(u *chunkUpload) error {
-	// The buffer is not reused, because a hedged PUT may still be reading it after its twin has won.
-	data := make([]byte, u.size)
-	if err := u.bytes.read(data, 0); err != nil {
-		return err
-	}
-	if up.stream {
-		u.freeSpool()
-	}
-	err := up.store(u, data)
+	err := up.store(u)
 	if errors.Is(err, api.Code_EXPIRED) && !up.stream {
 		up.giveUp(u.lease)
-		err = up.store(u, data)
+		err = up.store(u)
 	}
 	if err != nil {
 		return err
@@ -187,7 +180,7 @@ func (up *uploader) send(u *chunkUpload) error {
 	return nil
 }
 
-func (up *uploader) store(u *chunkUpload, data []byte) (err error) {
+func (up *uploader) store(u *chunkUpload) (err error) {
 	lease := func(ctx context.Context) (_ *api.Lease, err error) {
 		u.lease, err = up.takeLease(ctx)
 		if err != nil {
@@ -196,8 +189,11 @@ func (up *uploader) store(u *chunkUpload, data []byte) (err error) {
 		return u.lease.ID, nil
 	}
 	// A short chunk always gets a copy: it is usually the end of its file, which many readers look at first.
-	worthCopying := len(data) < firstChunk || up.copied.Add(u.size) <= copiedPerSave
-	u.chunk, err = up.flow.Put(up.ctx, transfer.Upload{Data: data, Lease: lease, Copy: worthCopying})
+	worthCopying := u.size < int64(firstChunk) || up.copied.Add(u.size) <= copiedPerSave
+	u.bytes.hold()
+	u.chunk, err = up.flow.Put(up.ctx, transfer.Upload{
+		Data: io.NewSectionReader(u.bytes, 0, u.size), Release: u.bytes.release, Lease: lease, Copy: worthCopying,
+	})
 	return err
 }
 
