@@ -1102,6 +1102,7 @@ type Part struct {
 	Sha256        []byte `protobuf:"bytes,3,opt,name=sha256" json:"sha256,omitempty"` // of all of it
 	Index         *Index `protobuf:"bytes,9,opt,name=index" json:"index,omitempty"`   // it is whole pieces of a chunk
 	Etag          string `protobuf:"bytes,10,opt,name=etag" json:"etag,omitempty"`
+	IndexSha256   []byte `protobuf:"bytes,11,opt,name=index_sha256,json=indexSha256" json:"index_sha256,omitempty"` // With sha256: that of the chunk's index, by which a cached piece can be checked alone.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1204,6 +1205,13 @@ func (x *Part) GetEtag() string {
 		return x.Etag
 	}
 	return ""
+}
+
+func (x *Part) GetIndexSha256() []byte {
+	if x != nil {
+		return x.IndexSha256
+	}
+	return nil
 }
 
 // Index is the hashes of a chunk's pieces.
@@ -2423,7 +2431,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12#\n" +
 	"\x05parts\x18\x04 \x03(\v2\r.coppice.PartR\x05parts\x12$\n" +
 	"\x05error\x18\x05 \x01(\v2\x0e.coppice.ErrorR\x05error\x12\x12\n" +
-	"\x04path\x18\r \x01(\tR\x04path\"\x95\x02\n" +
+	"\x04path\x18\r \x01(\tR\x04path\"\xb8\x02\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x12\n" +
@@ -2435,7 +2443,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x06sha256\x18\x03 \x01(\fR\x06sha256\x12$\n" +
 	"\x05index\x18\t \x01(\v2\x0e.coppice.IndexR\x05index\x12\x12\n" +
 	"\x04etag\x18\n" +
-	" \x01(\tR\x04etag\"]\n" +
+	" \x01(\tR\x04etag\x12!\n" +
+	"\findex_sha256\x18\v \x01(\fR\vindexSha256\"]\n" +
 	"\x05Index\x12(\n" +
 	"\x03get\x18\x01 \x01(\v2\x16.coppice.SignedRequestR\x03get\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +

@@ -118,6 +118,9 @@ func (l *partList) addChunk(ctx context.Context, x extent.Extent, offset, from, 
 		// One request then does, and the hash of the whole object checks it.
 		to = chunk.ObjectSize()
 		part.Sha256 = chunk.Hash[:]
+		if api.IndexSize(chunk.Size) > 0 {
+			part.IndexSha256 = chunk.Index[:]
+		}
 	} else {
 		size := api.IndexSize(chunk.Size)
 		get, err := l.signer.SignGet(ctx, key, objstore.Range{Offset: int64(chunk.Size), Length: int64(size)})

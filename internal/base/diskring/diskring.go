@@ -122,6 +122,12 @@ func (r *Ring) Get(key Key, buffer []byte) (data []byte, old bool) {
 	return buffer[:n], age(s, head) > r.ringSize/4*3
 }
 
+// Has reports whether Get might find a key.
+func (r *Ring) Has(key Key) bool {
+	_, _, ok := r.find(key, r.head())
+	return ok
+}
+
 // Put writes records. It takes the room for all of them at once, which makes a clash with another process rare.
 func (r *Ring) Put(records ...Record) error {
 	r.writing.Lock()
@@ -142,12 +148,16 @@ func (r *Ring) Put(records ...Record) error {
 	if _, err := r.file.WriteAt(le.AppendUint64(nil, head), 0); err != nil {
 		return err
 	}
-	var stored []byte
+	var joined []byte
 	for i, s := range slots {
 		if s.length == 0 {
 			continue
 		}
-		stored = append(append(stored[:0], records[i].Data...), records[i].Trailer...)
+		stored := records[i].Data
+		if len(records[i].Trailer) > 0 {
+			joined = append(append(joined[:0], stored...), records[i].Trailer...)
+			stored = joined
+		}
 		if _, err := r.file.WriteAt(stored, r.offset(s.position)); err != nil {
 			return err
 		}

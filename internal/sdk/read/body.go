@@ -62,6 +62,9 @@ type body struct {
 	// For each referenced object that has none of its own, this has the ETag that its first range came with.
 	etags sync.Map
 
+	layout layout
+	warm   bool // The layout led to the last buffer in the disk cache, where a second request costs little.
+
 	buffers []*buffer
 	streams []*stream // The one that was read last comes last.
 	closed  bool
@@ -150,6 +153,7 @@ func (b *body) demandEnd(run, offset, length int64) int64 {
 	switch {
 	case b.narrowed > 0:
 		// The length is that of the range, and nothing beyond it is wanted.
+	case b.warm && run == 0:
 	case offset == 0 && b.size <= maxDemand:
 		length = b.size
 	case offset == 0 || run == 0 && length >= pointRead:
@@ -252,12 +256,17 @@ func (b *body) fetchOnDemand(buf *buffer) {
 }
 
 func (b *body) fetch(buf *buffer) {
-	buf.segments, buf.err = b.locateSome(buf.offset, buf.end)
+	buf.segments = b.cached(buf.offset, buf.end)
+	warm := buf.segments != nil
+	if !warm {
+		buf.segments, buf.err = b.locateSome(buf.offset, buf.end)
+	}
 	close(buf.located)
-	complete := buf.err == nil && b.downloadAll(buf.segments, buf.room) == nil
+	complete := warm || (buf.err == nil && b.downloadAll(buf.segments, buf.room) == nil)
 
 	b.pool.mu.Lock()
 	defer b.pool.mu.Unlock()
+	b.warm = warm
 	buf.fetched = true
 	if !complete {
 		b.forget(buf)

@@ -34,8 +34,8 @@ const (
 // file of fixed size. Any number of clients and processes may share that file.
 //
 // A piece is filed under its object's name, which holds the chunk's hash, and
-// not under any path. It is looked up only for a request that a server has just
-// signed, so a token gets nothing from the cache that it could not get from the
+// not under any path. It is looked up only for a range that a server has signed within
+// a minute, so a token gets nothing from the cache that it could not get from the
 // store. What is found is checked as the store's answer would be, and any failure is a miss.
 //
 // A nil DiskCache holds nothing.
@@ -78,53 +78,69 @@ func (r record) checksum() []byte {
 	return binary.LittleEndian.AppendUint64(nil, xxhash.Sum64(r.data)^xxhash.Sum64(r.key[:]))
 }
 
+// hashed reports whether a part is of a chunk, and so can be checked without a checksum.
+func hashed(part *api.Part) bool { return len(part.Sha256) > 0 || part.Index != nil }
+
+// chunkSizeOf returns how many bytes of a chunk's object come before its index.
+func chunkSizeOf(object uint64) uint64 {
+	const withHash = api.PieceSize + sha256.Size
+	if object <= api.PieceSize {
+		return object
+	}
+	return object - (object+withHash-1)/withHash*sha256.Size
+}
+
 // cacheable reports whether a part's range starts at a piece, of an object whose content is known not to change.
 func cacheable(part *api.Part) bool {
-	return part.ObjectOffset%api.PieceSize == 0 && (len(part.Sha256) > 0 || part.Index != nil || part.Etag != "")
+	return part.ObjectOffset%api.PieceSize == 0 && (hashed(part) || part.Etag != "")
 }
 
 // recordsOf cuts the range that a part names, and the index that checks it, into records. They share the memory given.
 func recordsOf(part *api.Part, data, index []byte) []record {
-	if len(part.Sha256) > 0 && len(data) > api.PieceSize {
-		// The range is a whole chunk, with its index at the end.
-		const withHash = api.PieceSize + sha256.Size
-		end := len(data) - (len(data)+withHash-1)/withHash*sha256.Size
+	if len(part.Sha256) > 0 { // The range is a whole chunk, with its index at the end.
+		end := chunkSizeOf(uint64(len(data)))
 		index = data[end:]
 		data = data[:end]
 	}
-	name := []byte(transfer.ObjectOf(part.Get) + "?" + part.Etag)
-	key := func(number int64) diskring.Key {
-		return sha256.Sum256(binary.LittleEndian.AppendUint64(name, uint64(number)))
-	}
 	var records []record
 	if len(index) > 0 {
-		records = append(records, record{key(indexNumber), index})
+		records = append(records, record{keyIn(part, indexNumber), index})
 	}
 	number := int64(part.ObjectOffset / api.PieceSize)
 	for piece := range slices.Chunk(data, api.PieceSize) {
-		records = append(records, record{key(number), piece})
+		records = append(records, record{keyIn(part, number), piece})
 		number++
 	}
 	return records
 }
 
+// keyIn returns the key of a piece, or of the index, of a part's object.
+func keyIn(part *api.Part, number int64) diskring.Key {
+	name := []byte(transfer.ObjectOf(part.Get) + "?" + part.Etag)
+	return sha256.Sum256(binary.LittleEndian.AppendUint64(name, uint64(number)))
+}
+
+// load fills in a record's data, and tells whether it will soon be overwritten.
+func (c *DiskCache) load(r record, hashed bool) (found, old bool) {
+	stored, old := c.ring.Get(r.key, slices.Clip(r.data))
+	if hashed {
+		return len(stored) == len(r.data), old // It was then read in place.
+	}
+	n := copy(r.data, stored)
+	return bytes.Equal(r.checksum(), stored[n:]), old
+}
+
 // get returns the checked range that a part names, if all of it is here.
 func (c *DiskCache) get(part *api.Part) ([]byte, bool) {
-	if c == nil || !cacheable(part) {
+	if c == nil || !cacheable(part) || !c.ring.Has(keyIn(part, int64(part.ObjectOffset/api.PieceSize))) {
 		return nil, false
 	}
 	data := make([]byte, part.Before+part.Size+part.After)
 	index := make([]byte, part.Index.GetSize())
-	var stored []byte
 	anyOld := false
 	for _, r := range recordsOf(part, data, index) {
-		var old bool
-		stored, old = c.ring.Get(r.key, stored)
-		if len(stored) != len(r.data)+checksumSize {
-			return nil, false
-		}
-		copy(r.data, stored)
-		if !bytes.Equal(r.checksum(), stored[len(r.data):]) {
+		found, old := c.load(r, hashed(part))
+		if !found {
 			return nil, false
 		}
 		anyOld = anyOld || old
@@ -156,8 +172,7 @@ func (c *DiskCache) put(part *api.Part, data, index []byte) {
 	if c == nil || !cacheable(part) {
 		return
 	}
-	hashed := len(part.Sha256) > 0 || part.Index != nil
-	if !hashed && (part.ObjectOffset > 0 || !transfer.HasMD5(data, part.Etag)) {
+	if !hashed(part) && (part.ObjectOffset > 0 || !transfer.HasMD5(data, part.Etag)) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), backlogTimeout)
@@ -173,7 +188,11 @@ func (c *DiskCache) put(part *api.Part, data, index []byte) {
 		}
 		var batch []diskring.Record
 		for _, r := range recordsOf(part, data, index) {
-			batch = append(batch, diskring.Record{Key: r.key, Data: r.data, Trailer: r.checksum()})
+			stored := diskring.Record{Key: r.key, Data: r.data}
+			if !hashed(part) {
+				stored.Trailer = r.checksum()
+			}
+			batch = append(batch, stored)
 		}
 		_ = c.ring.Put(batch...) // What is not written is a miss later.
 	}()

@@ -206,6 +206,9 @@ func (b *body) bytesOf(g *segment, download func() ([]byte, error)) ([]byte, err
 func (b *body) download(part *api.Part, r *room) ([]byte, error) {
 	cache := b.reader.Cache
 	if data, ok := cache.get(part); ok {
+		if part.Offset > 0 { // Many who open a large file want only its head.
+			b.learnAround(int64(part.Offset))
+		}
 		return data, nil
 	}
 	data, index, err := b.fromStore(part, r)
