@@ -87,8 +87,10 @@ func (s *Server) grants(ctx context.Context) handover.Grants {
 		return handover.Grants{}
 	}
 	hello := s.hello()
+	view, _ := s.cfg.Register.Watch()
 	return handover.Grants{
 		Keys: s.cfg.Keys, Token: access.From(ctx).Name(),
-		Servers: hello.GetServers(), Avoid: slices.Concat(hello.GetAbsent(), hello.GetSpared()),
+		Servers: hello.GetServers(),
+		Avoid:   slices.Concat(hello.GetAbsent(), handover.Spared(*s.serverList.Servers(), s.memberList(), view.Leader)),
 	}
 }

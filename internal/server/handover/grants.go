@@ -53,3 +53,15 @@ func rank(servers []string, key string) []string {
 	}
 	return slices.SortedFunc(slices.Values(servers), func(a, b string) int { return cmp.Compare(scores[b], scores[a]) })
 }
+
+// Spared returns the running servers that are to hold no copies, since every commit crosses their links: all members
+// of the register, or else the committer, as long as two servers are left.
+func Spared(running, members []string, committer string) []string {
+	for _, spared := range [][]string{members, {committer}} {
+		left := slices.DeleteFunc(slices.Clone(running), func(s string) bool { return slices.Contains(spared, s) })
+		if len(left) >= 2 {
+			return spared
+		}
+	}
+	return nil
+}
