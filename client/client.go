@@ -77,23 +77,28 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if config.Budget == nil {
 		config.Budget = NewBudget(DefaultBudget)
 	}
-	return newClient(config, session, transfer.New(session, config.HTTPClient), new(write.Recent)), nil
+	return newClient(config, session, write.Files{
+		Store: transfer.New(session, config.HTTPClient), Budget: config.Budget.writing,
+		Recent: new(write.Recent), Spares: new(write.Spares),
+	}), nil
 }
 
-func newClient(config Config, session *conn.Conn, store *transfer.Store, recent *write.Recent) *Client {
-	c := &Client{config: config, conn: session, store: store}
+// newClient takes from files all that a client shares with its forks.
+func newClient(config Config, session *conn.Conn, files write.Files) *Client {
+	c := &Client{config: config, conn: session, store: files.Store, files: &files}
 	c.View = View{client: c}
 	c.reader = &read.Reader{
-		Conn: session, Store: store, Pool: config.Budget.reading, Cache: config.DiskCache, Recent: recent.ReadPart,
+		Conn: session, Store: c.store, Pool: config.Budget.reading, Cache: config.DiskCache,
+		Recent: files.Recent.ReadPart,
 	}
-	c.files = &write.Files{Conn: session, Store: store, Reader: c.reader, Budget: config.Budget.writing, Recent: recent}
+	files.Conn, files.Reader = session, c.reader
 	return c
 }
 
 // Fork returns a new client that shares the connection, but has its own id,
 // sequences and read-your-writes version. It costs no request.
 func (c *Client) Fork() *Client {
-	return newClient(c.config, c.conn.Fork(), c.store, c.files.Recent)
+	return newClient(c.config, c.conn.Fork(), *c.files)
 }
 
 // Close ends the connection, for this client and all that share it.

@@ -48,11 +48,11 @@ func (c *Client) upload(ctx context.Context, path string, r io.Reader, o PutOpti
 // Stage uploads all that r holds, and then calls commit, which should make a file of
 // it with [Tx.PutChunks]. If that fails, the chunks are collected. A hash, if there is one, is given all the bytes.
 func (c *Client) Stage(ctx context.Context, r io.Reader, h hash.Hash, commit func(*WriteLease, []*Chunk) error) error {
-	writeLease, err := c.NewWriteLease(ctx, conn.LeaseDuration)
+	lease, err := c.files.TakeLease(ctx)
 	if err != nil {
 		return err
 	}
-	writeLease.Hash = h
+	writeLease := &WriteLease{Hash: h, client: c, lease: lease}
 	stop := writeLease.Keep()
 	chunks, err := writeLease.Upload(ctx, r)
 	if err == nil {

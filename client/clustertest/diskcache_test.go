@@ -3,6 +3,7 @@ package clustertest
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -110,5 +112,49 @@ func TestKnowingAHashGetsNothingFromTheDiskCache(t *testing.T) {
 	wantCode(t, err, client.ErrInternal)
 	if !strings.Contains(err.Error(), "the store says 403") {
 		t.Error("the read did not go to the store:", err)
+	}
+}
+
+func TestAnOpenFileComesToReadFromTheDiskCacheWithoutAServer(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := t.Context(), servertest.Start(t, 1)
+	data := random(chunkSize + 3*api.PieceSize + 1)
+	must(t)(cluster.Client().Put(ctx, "/f", data, client.PutOptions{}))
+	w, patch := openWriter(t, cluster.Client(), "/f"), random(3*api.PieceSize)
+	ok(t, errors.Join(second(w.WriteAt(patch, 1_000_001)), second(w.Sync())))
+	copy(data[1_000_001:], patch)
+
+	path := filepath.Join(t.TempDir(), "cache")
+	var sent atomic.Int64
+	dial := func() (*client.Client, *client.DiskCache) {
+		cache, err := client.OpenDiskCache(path, 32<<20)
+		ok(t, err)
+		return dialWith(t, cluster, func(c *client.Config) {
+			c.DiskCache, c.Budget = cache, client.NewBudget(1)
+			tapRequests(c, func(r *api.Request) {
+				if r.GetRead() != nil {
+					sent.Add(1)
+				}
+			})
+		}), cache
+	}
+	c, cache := dial()
+	wantFile(t, c, "/f", data)
+	ok(t, cache.Close())
+
+	c, cache = dial()
+	defer cache.Close()
+	f, err := c.Internal().Reader.Open(ctx, &api.Read{Path: "/f"})
+	ok(t, err)
+	defer f.Close()
+	for deadline, asked := within(t, time.Minute), true; asked; ok(t, deadline.Err()) {
+		before := sent.Load()
+		for offset := len(data) - 70_000; offset > 0; offset -= 55_555 {
+			got := make([]byte, 70_000)
+			if _, err := f.ReadAt(ctx, got, int64(offset)); err != nil || !bytes.HasPrefix(data[offset:], got) {
+				t.Fatalf("the bytes at %d are wrong: %v", offset, err)
+			}
+		}
+		asked = sent.Load() > before || before == 0
 	}
 }

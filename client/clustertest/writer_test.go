@@ -234,6 +234,9 @@ func (s *saboteur) use(c *client.Config) {
 // answerTo returns what a write is to be told, or OK if it may pass. It needs s.mu.
 func (s *saboteur) answerTo(w *api.Write) api.Code {
 	matters := func(op *api.Op) bool {
+		if take := op.GetTakeLease(); take != nil {
+			return take.Pin // A write lease may be a spare, which is taken in the background.
+		}
 		return op.GetRenewLease() == nil && op.GetDropLease() == nil && op.GetTakeClaimLease() == nil && op.GetEndClaimLease() == nil
 	}
 	switch {

@@ -261,3 +261,21 @@ func TestAReadThatFailsIsNotTheEndOfTheFile(t *testing.T) {
 	r.ok(r.cluster.Store.Control.SetFaults(t.Context(), fakestore.Calm()))
 	r.shows(m.at("f"), text)
 }
+
+func TestTheTimerCutsNoChunkShortWhileItsFileIsGrowing(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{timing: timing{save: 2 * time.Second}})
+	began := time.Now()
+	file := r.open(m.at("f"), os.O_CREATE, "a line")
+	defer file.Close()
+	for i, step := range []struct {
+		text string
+		wait bool
+	}{{"", false}, {noise(100_000), true}, {"more", true}, {"", false}} {
+		r.more(file, step.text)
+		inTime := func() bool { return time.Since(began) < maxSavePause/2 }
+		if got := m.fs.fillsChunk(m.onlyFile()); got != step.wait && inTime() {
+			t.Errorf("at step %d, waiting for more is %v", i, got)
+		}
+	}
+}

@@ -38,6 +38,7 @@ type openFile struct {
 	state     fileState
 	bytes     *write.Handle
 	timer     *time.Timer
+	attended  *edits             // This was unsaved when the timer last fired.
 	readToo   bool               // Its first descriptor may read. Many programs open a file so, and change nothing.
 	announced bool               // A save has made it unfinished, or may have.
 	written   bool               // Bytes have been written to it.
@@ -239,11 +240,28 @@ func (f *fileSystem) attend(file *openFile) {
 	if !open {
 		return
 	}
+	if f.fillsChunk(file) {
+		file.timer.Reset(f.timing.save)
+		return
+	}
 	if err := f.happen(ctx, file, onTimer); err != nil && ctx.Err() == nil {
 		f.Logger.Warn("an open file could not be saved yet", "path", f.pathOf(file.first), "error", err)
 	}
 	pause := max(f.timing.save, min(pausePerSave*time.Since(began), maxSavePause))
 	file.timer.Reset(pause)
+}
+
+// fillsChunk reports whether the timer's save should wait for more bytes. It would cut a chunk short, and hold up a
+// program that is still writing. So such a file is saved only once in maxSavePause.
+func (f *fileSystem) fillsChunk(file *openFile) bool {
+	if file.mu.lock(f.ctx) != nil {
+		return false
+	}
+	defer file.mu.unlock()
+	flowing := file.unsaved != file.attended
+	file.attended = file.unsaved
+	inTime := time.Since(file.bytes.SavedAt())+f.timing.save < maxSavePause
+	return flowing && inTime && file.bytes.Named() && file.bytes.NeedsChunks()
 }
 
 func (f *fileSystem) pathOf(n *node) string { return f.table.stateOf(n).ref.Path }

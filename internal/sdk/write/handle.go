@@ -30,6 +30,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
@@ -55,6 +56,7 @@ type Files struct {
 	Reader *read.Reader
 	Budget *Budget
 	Recent *Recent
+	Spares *Spares
 }
 
 // Target is a file as it was found at a version. Of the entry, only the size is needed if the handle does not settle.
@@ -108,6 +110,7 @@ type Handle struct {
 	partial   bool // The base lacks appends that were saved and overtaken.
 	detached  bool // The file has no place in the tree, so a save would not relieve the handle of its changes.
 
+	savedAt   time.Time
 	uploader  uploader
 	chunkSize int64 // If it is 0, chunks grow with their number.
 	writer    writer
@@ -125,7 +128,7 @@ type base struct {
 
 // Open costs no request. Close the handle.
 func (f *Files) Open(t Target, o Options) *Handle {
-	h := &Handle{files: f, options: o, seen: t.Version, cut: uncut, writer: newWriter()}
+	h := &Handle{files: f, options: o, seen: t.Version, cut: uncut, writer: newWriter(), savedAt: time.Now()}
 	h.setBase(t, int64(t.Entry.GetSize()))
 	h.trashOpened = o.Settle && h.base.size > 0
 	h.written.spool = &spool{dir: o.Spool, budget: f.Budget, recent: f.Recent}
@@ -158,6 +161,23 @@ func (h *Handle) Dirty() bool { return h.dirty }
 
 // Unsaved reports whether a save is needed: for changes, to make the file, or because one is in doubt.
 func (h *Handle) Unsaved() bool { return h.dirty || h.base.Version == 0 || h.doubt != nil }
+
+// NeedsChunks reports whether the unsaved bytes are too many to travel in a commit.
+func (h *Handle) NeedsChunks() bool {
+	return len(h.uploader.uploads) > 0 || h.dirtyBytes() > api.MaxInline
+}
+
+func (h *Handle) dirtyBytes() (total int64) {
+	for _, o := range h.overlays() {
+		for _, s := range o.dirty() {
+			total += s.length()
+		}
+	}
+	return total
+}
+
+// SavedAt returns when the handle was opened, or last saved.
+func (h *Handle) SavedAt() time.Time { return h.savedAt }
 
 // OnlyAppended reports whether all unsaved changes are appends.
 func (h *Handle) OnlyAppended() bool { return h.cut == uncut && h.least == 0 }
@@ -538,6 +558,7 @@ func (h *Handle) Close() {
 
 // discard forgets the unsaved changes.
 func (h *Handle) discard() {
+	h.savedAt = time.Now()
 	h.uploader.forget()
 	h.written.truncate(0)
 	h.appended.truncate(0)

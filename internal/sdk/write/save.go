@@ -461,13 +461,7 @@ func (h *Handle) restoreItem(ctx context.Context, item *api.Patched, path string
 
 // edits returns the unsaved changes, once the store has every chunk that they name.
 func (h *Handle) edits(ctx context.Context) (edits []*api.Edit, err error) {
-	var dirty int64
-	for _, o := range h.overlays() {
-		for _, s := range o.dirty() {
-			dirty += s.length()
-		}
-	}
-	if dirty > api.MaxInline {
+	if h.dirtyBytes() > api.MaxInline {
 		h.uploadDirty(ctx, true)
 	}
 	if err := h.uploader.flush(ctx); err != nil {

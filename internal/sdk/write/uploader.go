@@ -91,6 +91,7 @@ type uploader struct {
 
 	mu           conn.LongMutex // It is held while the lease is being taken.
 	lease        *conn.Lease    // It is taken when the first chunk needs it.
+	brief        bool           // It lasts only minutes from each renewal.
 	leaseTaken   time.Time
 	stopRenewing func()
 }
@@ -182,7 +183,7 @@ func (up *uploader) send(u *chunkUpload) error {
 
 func (up *uploader) store(u *chunkUpload) (err error) {
 	lease := func(ctx context.Context) (_ *api.Lease, err error) {
-		u.lease, err = up.takeLease(ctx)
+		u.lease, err = up.takeLease(ctx, u.retain)
 		if err != nil {
 			return nil, err
 		}
@@ -197,18 +198,32 @@ func (up *uploader) store(u *chunkUpload) (err error) {
 	return err
 }
 
-func (up *uploader) takeLease(ctx context.Context) (*conn.Lease, error) {
+// takeLease returns the lease for a chunk. A brief one will do if the spool retains the bytes until they are saved.
+// Otherwise it must outlast any outage.
+func (up *uploader) takeLease(ctx context.Context, retained bool) (_ *conn.Lease, err error) {
 	up.mu.Lock()
 	defer up.mu.Unlock()
-	if up.lease != nil {
+	if up.lease != nil && (retained || !up.brief) {
 		return up.lease, nil
 	}
-	lease, err := up.files.Conn.TakeLease(ctx, &api.TakeLease{}, api.MaxLease)
+	var lease conn.Lease
+	if up.lease != nil {
+		lease = conn.Lease{Conn: up.files.Conn, ID: up.lease.ID, Duration: api.MaxLease}
+		err = lease.Renew(ctx)
+	}
+	if up.lease == nil || errors.Is(err, api.Code_EXPIRED) {
+		up.leaseTaken = time.Now()
+		if retained {
+			lease, err = up.files.TakeLease(ctx)
+		} else {
+			lease, err = up.files.Conn.TakeLease(ctx, &api.TakeLease{}, api.MaxLease)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	up.lease = &lease
-	up.leaseTaken = time.Now()
+	up.endLease()
+	up.lease, up.brief = &lease, retained
 	up.stopRenewing = lease.Keep()
 	return up.lease, nil
 }
