@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net"
@@ -30,7 +31,7 @@ func TestNoHandshakeWithASilentStoreIsLeftWaitingForEver(t *testing.T) {
 			return near, nil
 		}
 		s := &Store{http: &http.Client{Transport: transport}}
-		put := Request{Signed: &api.SignedRequest{Url: "https://store/chunk"}, body: [][]byte{nil}}
+		put := Request{Signed: &api.SignedRequest{Url: "https://store/chunk"}, body: func() io.Reader { return bytes.NewReader(nil) }}
 		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 		defer cancel()
 		go s.probe(ctx, put.Signed.Url)
