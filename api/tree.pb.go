@@ -79,7 +79,7 @@ func (x Event_Type) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Type.Descriptor instead.
 func (Event_Type) EnumDescriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_tree_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // Requests is one frame. An empty one is a ping, answered with a frame.
@@ -127,6 +127,51 @@ func (x *Requests) GetRequests() []*Request {
 	return nil
 }
 
+// EncodedRequests is Requests as a server reads it: each is decoded only when its turn has come.
+type EncodedRequests struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requests      [][]byte               `protobuf:"bytes,1,rep,name=requests" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EncodedRequests) Reset() {
+	*x = EncodedRequests{}
+	mi := &file_api_tree_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EncodedRequests) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EncodedRequests) ProtoMessage() {}
+
+func (x *EncodedRequests) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tree_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EncodedRequests.ProtoReflect.Descriptor instead.
+func (*EncodedRequests) Descriptor() ([]byte, []int) {
+	return file_api_tree_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EncodedRequests) GetRequests() [][]byte {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"` // echoed in the response
@@ -145,7 +190,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_tree_proto_msgTypes[1]
+	mi := &file_api_tree_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -157,7 +202,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[1]
+	mi := &file_api_tree_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -170,7 +215,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{1}
+	return file_api_tree_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Request) GetId() uint64 {
@@ -298,7 +343,7 @@ type Responses struct {
 
 func (x *Responses) Reset() {
 	*x = Responses{}
-	mi := &file_api_tree_proto_msgTypes[2]
+	mi := &file_api_tree_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +355,7 @@ func (x *Responses) String() string {
 func (*Responses) ProtoMessage() {}
 
 func (x *Responses) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[2]
+	mi := &file_api_tree_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +368,7 @@ func (x *Responses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Responses.ProtoReflect.Descriptor instead.
 func (*Responses) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{2}
+	return file_api_tree_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Responses) GetResponses() []*Response {
@@ -375,7 +420,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_api_tree_proto_msgTypes[3]
+	mi := &file_api_tree_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +432,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[3]
+	mi := &file_api_tree_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +445,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{3}
+	return file_api_tree_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Hello) GetServers() []string {
@@ -462,7 +507,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_tree_proto_msgTypes[4]
+	mi := &file_api_tree_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +519,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[4]
+	mi := &file_api_tree_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +532,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{4}
+	return file_api_tree_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Response) GetId() uint64 {
@@ -603,7 +648,7 @@ type Stat struct {
 
 func (x *Stat) Reset() {
 	*x = Stat{}
-	mi := &file_api_tree_proto_msgTypes[5]
+	mi := &file_api_tree_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +660,7 @@ func (x *Stat) String() string {
 func (*Stat) ProtoMessage() {}
 
 func (x *Stat) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[5]
+	mi := &file_api_tree_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +673,7 @@ func (x *Stat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stat.ProtoReflect.Descriptor instead.
 func (*Stat) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{5}
+	return file_api_tree_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Stat) GetPaths() []string {
@@ -705,7 +750,7 @@ type Stats struct {
 
 func (x *Stats) Reset() {
 	*x = Stats{}
-	mi := &file_api_tree_proto_msgTypes[6]
+	mi := &file_api_tree_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +762,7 @@ func (x *Stats) String() string {
 func (*Stats) ProtoMessage() {}
 
 func (x *Stats) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[6]
+	mi := &file_api_tree_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +775,7 @@ func (x *Stats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats.ProtoReflect.Descriptor instead.
 func (*Stats) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{6}
+	return file_api_tree_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Stats) GetVersion() uint64 {
@@ -769,7 +814,7 @@ type Found struct {
 
 func (x *Found) Reset() {
 	*x = Found{}
-	mi := &file_api_tree_proto_msgTypes[7]
+	mi := &file_api_tree_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +826,7 @@ func (x *Found) String() string {
 func (*Found) ProtoMessage() {}
 
 func (x *Found) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[7]
+	mi := &file_api_tree_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +839,7 @@ func (x *Found) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Found.ProtoReflect.Descriptor instead.
 func (*Found) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{7}
+	return file_api_tree_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Found) GetEntry() *Entry {
@@ -860,7 +905,7 @@ type Allowance struct {
 
 func (x *Allowance) Reset() {
 	*x = Allowance{}
-	mi := &file_api_tree_proto_msgTypes[8]
+	mi := &file_api_tree_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +917,7 @@ func (x *Allowance) String() string {
 func (*Allowance) ProtoMessage() {}
 
 func (x *Allowance) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[8]
+	mi := &file_api_tree_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +930,7 @@ func (x *Allowance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Allowance.ProtoReflect.Descriptor instead.
 func (*Allowance) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{8}
+	return file_api_tree_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Allowance) GetWrite() bool {
@@ -930,7 +975,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_api_tree_proto_msgTypes[9]
+	mi := &file_api_tree_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +987,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[9]
+	mi := &file_api_tree_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1000,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{9}
+	return file_api_tree_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Read) GetPath() string {
@@ -1017,7 +1062,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_api_tree_proto_msgTypes[10]
+	mi := &file_api_tree_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1074,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[10]
+	mi := &file_api_tree_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1087,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{10}
+	return file_api_tree_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Content) GetVersion() uint64 {
@@ -1109,7 +1154,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_api_tree_proto_msgTypes[11]
+	mi := &file_api_tree_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1166,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[11]
+	mi := &file_api_tree_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1179,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{11}
+	return file_api_tree_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Part) GetOffset() uint64 {
@@ -1226,7 +1271,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_api_tree_proto_msgTypes[12]
+	mi := &file_api_tree_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1283,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[12]
+	mi := &file_api_tree_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1296,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{12}
+	return file_api_tree_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Index) GetGet() *SignedRequest {
@@ -1286,7 +1331,7 @@ type SignedRequest struct {
 
 func (x *SignedRequest) Reset() {
 	*x = SignedRequest{}
-	mi := &file_api_tree_proto_msgTypes[13]
+	mi := &file_api_tree_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1343,7 @@ func (x *SignedRequest) String() string {
 func (*SignedRequest) ProtoMessage() {}
 
 func (x *SignedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[13]
+	mi := &file_api_tree_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1356,7 @@ func (x *SignedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedRequest.ProtoReflect.Descriptor instead.
 func (*SignedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{13}
+	return file_api_tree_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SignedRequest) GetUrl() string {
@@ -1351,7 +1396,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_api_tree_proto_msgTypes[14]
+	mi := &file_api_tree_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1408,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[14]
+	mi := &file_api_tree_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1421,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{14}
+	return file_api_tree_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -1440,7 +1485,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_api_tree_proto_msgTypes[15]
+	mi := &file_api_tree_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1497,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[15]
+	mi := &file_api_tree_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1510,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{15}
+	return file_api_tree_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Page) GetVersion() uint64 {
@@ -1500,7 +1545,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_tree_proto_msgTypes[16]
+	mi := &file_api_tree_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1557,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[16]
+	mi := &file_api_tree_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1570,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{16}
+	return file_api_tree_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DiffRequest) GetFrom() *At {
@@ -1560,7 +1605,7 @@ type Differences struct {
 
 func (x *Differences) Reset() {
 	*x = Differences{}
-	mi := &file_api_tree_proto_msgTypes[17]
+	mi := &file_api_tree_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1617,7 @@ func (x *Differences) String() string {
 func (*Differences) ProtoMessage() {}
 
 func (x *Differences) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[17]
+	mi := &file_api_tree_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1630,7 @@ func (x *Differences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Differences.ProtoReflect.Descriptor instead.
 func (*Differences) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{17}
+	return file_api_tree_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Differences) GetFrom() uint64 {
@@ -1621,7 +1666,7 @@ type Difference struct {
 
 func (x *Difference) Reset() {
 	*x = Difference{}
-	mi := &file_api_tree_proto_msgTypes[18]
+	mi := &file_api_tree_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1678,7 @@ func (x *Difference) String() string {
 func (*Difference) ProtoMessage() {}
 
 func (x *Difference) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[18]
+	mi := &file_api_tree_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1691,7 @@ func (x *Difference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Difference.ProtoReflect.Descriptor instead.
 func (*Difference) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{18}
+	return file_api_tree_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Difference) GetPath() string {
@@ -1680,7 +1725,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_tree_proto_msgTypes[19]
+	mi := &file_api_tree_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1737,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[19]
+	mi := &file_api_tree_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1750,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{19}
+	return file_api_tree_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchRequest) GetPath() string {
@@ -1733,7 +1778,7 @@ type Events struct {
 
 func (x *Events) Reset() {
 	*x = Events{}
-	mi := &file_api_tree_proto_msgTypes[20]
+	mi := &file_api_tree_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1790,7 @@ func (x *Events) String() string {
 func (*Events) ProtoMessage() {}
 
 func (x *Events) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[20]
+	mi := &file_api_tree_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1803,7 @@ func (x *Events) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Events.ProtoReflect.Descriptor instead.
 func (*Events) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{20}
+	return file_api_tree_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Events) GetEvents() []*Event {
@@ -1793,7 +1838,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_tree_proto_msgTypes[21]
+	mi := &file_api_tree_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1850,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[21]
+	mi := &file_api_tree_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1863,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{21}
+	return file_api_tree_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Event) GetVersion() uint64 {
@@ -1893,7 +1938,7 @@ type ListVersionsRequest struct {
 
 func (x *ListVersionsRequest) Reset() {
 	*x = ListVersionsRequest{}
-	mi := &file_api_tree_proto_msgTypes[22]
+	mi := &file_api_tree_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1950,7 @@ func (x *ListVersionsRequest) String() string {
 func (*ListVersionsRequest) ProtoMessage() {}
 
 func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[22]
+	mi := &file_api_tree_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1963,7 @@ func (x *ListVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersionsRequest.ProtoReflect.Descriptor instead.
 func (*ListVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{22}
+	return file_api_tree_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListVersionsRequest) GetReadable() bool {
@@ -1941,7 +1986,7 @@ type NamedVersion struct {
 
 func (x *NamedVersion) Reset() {
 	*x = NamedVersion{}
-	mi := &file_api_tree_proto_msgTypes[23]
+	mi := &file_api_tree_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +1998,7 @@ func (x *NamedVersion) String() string {
 func (*NamedVersion) ProtoMessage() {}
 
 func (x *NamedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[23]
+	mi := &file_api_tree_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2011,7 @@ func (x *NamedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedVersion.ProtoReflect.Descriptor instead.
 func (*NamedVersion) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{23}
+	return file_api_tree_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NamedVersion) GetName() string {
@@ -2018,7 +2063,7 @@ type ListTrashRequest struct {
 
 func (x *ListTrashRequest) Reset() {
 	*x = ListTrashRequest{}
-	mi := &file_api_tree_proto_msgTypes[24]
+	mi := &file_api_tree_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2075,7 @@ func (x *ListTrashRequest) String() string {
 func (*ListTrashRequest) ProtoMessage() {}
 
 func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[24]
+	mi := &file_api_tree_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2088,7 @@ func (x *ListTrashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTrashRequest.ProtoReflect.Descriptor instead.
 func (*ListTrashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{24}
+	return file_api_tree_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListTrashRequest) GetPath() string {
@@ -2109,7 +2154,7 @@ type TrashItem struct {
 
 func (x *TrashItem) Reset() {
 	*x = TrashItem{}
-	mi := &file_api_tree_proto_msgTypes[25]
+	mi := &file_api_tree_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2166,7 @@ func (x *TrashItem) String() string {
 func (*TrashItem) ProtoMessage() {}
 
 func (x *TrashItem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[25]
+	mi := &file_api_tree_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2179,7 @@ func (x *TrashItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashItem.ProtoReflect.Descriptor instead.
 func (*TrashItem) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{25}
+	return file_api_tree_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TrashItem) GetId() string {
@@ -2220,7 +2265,7 @@ type SignUploadRequest struct {
 
 func (x *SignUploadRequest) Reset() {
 	*x = SignUploadRequest{}
-	mi := &file_api_tree_proto_msgTypes[26]
+	mi := &file_api_tree_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2277,7 @@ func (x *SignUploadRequest) String() string {
 func (*SignUploadRequest) ProtoMessage() {}
 
 func (x *SignUploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[26]
+	mi := &file_api_tree_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2290,7 @@ func (x *SignUploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignUploadRequest.ProtoReflect.Descriptor instead.
 func (*SignUploadRequest) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{26}
+	return file_api_tree_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SignUploadRequest) GetWriteLease() *Lease {
@@ -2294,7 +2339,7 @@ type SignUploadResponse struct {
 
 func (x *SignUploadResponse) Reset() {
 	*x = SignUploadResponse{}
-	mi := &file_api_tree_proto_msgTypes[27]
+	mi := &file_api_tree_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2351,7 @@ func (x *SignUploadResponse) String() string {
 func (*SignUploadResponse) ProtoMessage() {}
 
 func (x *SignUploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tree_proto_msgTypes[27]
+	mi := &file_api_tree_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2364,7 @@ func (x *SignUploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignUploadResponse.ProtoReflect.Descriptor instead.
 func (*SignUploadResponse) Descriptor() ([]byte, []int) {
-	return file_api_tree_proto_rawDescGZIP(), []int{27}
+	return file_api_tree_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SignUploadResponse) GetPuts() []*SignedRequest {
@@ -2349,7 +2394,9 @@ const file_api_tree_proto_rawDesc = "" +
 	"\n" +
 	"\x0eapi/tree.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x10api/copies.proto\x1a\x14api/readleases.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\x1a\x11api/writers.proto\"8\n" +
 	"\bRequests\x12,\n" +
-	"\brequests\x18\x01 \x03(\v2\x10.coppice.RequestR\brequests\"\xa2\x02\n" +
+	"\brequests\x18\x01 \x03(\v2\x10.coppice.RequestR\brequests\"-\n" +
+	"\x0fEncodedRequests\x12\x1a\n" +
+	"\brequests\x18\x01 \x03(\fR\brequests\"\xa2\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05write\x18\x02 \x01(\v2\x0e.coppice.WriteH\x00R\x05write\x12#\n" +
@@ -2570,125 +2617,126 @@ func file_api_tree_proto_rawDescGZIP() []byte {
 }
 
 var file_api_tree_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_tree_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_api_tree_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_api_tree_proto_goTypes = []any{
 	(Event_Type)(0),             // 0: coppice.Event.Type
 	(*Requests)(nil),            // 1: coppice.Requests
-	(*Request)(nil),             // 2: coppice.Request
-	(*Responses)(nil),           // 3: coppice.Responses
-	(*Hello)(nil),               // 4: coppice.Hello
-	(*Response)(nil),            // 5: coppice.Response
-	(*Stat)(nil),                // 6: coppice.Stat
-	(*Stats)(nil),               // 7: coppice.Stats
-	(*Found)(nil),               // 8: coppice.Found
-	(*Allowance)(nil),           // 9: coppice.Allowance
-	(*Read)(nil),                // 10: coppice.Read
-	(*Content)(nil),             // 11: coppice.Content
-	(*Part)(nil),                // 12: coppice.Part
-	(*Index)(nil),               // 13: coppice.Index
-	(*SignedRequest)(nil),       // 14: coppice.SignedRequest
-	(*ListRequest)(nil),         // 15: coppice.ListRequest
-	(*Page)(nil),                // 16: coppice.Page
-	(*DiffRequest)(nil),         // 17: coppice.DiffRequest
-	(*Differences)(nil),         // 18: coppice.Differences
-	(*Difference)(nil),          // 19: coppice.Difference
-	(*WatchRequest)(nil),        // 20: coppice.WatchRequest
-	(*Events)(nil),              // 21: coppice.Events
-	(*Event)(nil),               // 22: coppice.Event
-	(*ListVersionsRequest)(nil), // 23: coppice.ListVersionsRequest
-	(*NamedVersion)(nil),        // 24: coppice.NamedVersion
-	(*ListTrashRequest)(nil),    // 25: coppice.ListTrashRequest
-	(*TrashItem)(nil),           // 26: coppice.TrashItem
-	(*SignUploadRequest)(nil),   // 27: coppice.SignUploadRequest
-	(*SignUploadResponse)(nil),  // 28: coppice.SignUploadResponse
-	nil,                         // 29: coppice.SignedRequest.HeaderEntry
-	(*Write)(nil),               // 30: coppice.Write
-	(*AwaitLock)(nil),           // 31: coppice.AwaitLock
-	(*TestLock)(nil),            // 32: coppice.TestLock
-	(*Poll)(nil),                // 33: coppice.Poll
-	(*Error)(nil),               // 34: coppice.Error
-	(*Outcome)(nil),             // 35: coppice.Outcome
-	(*LockState)(nil),           // 36: coppice.LockState
-	(*At)(nil),                  // 37: coppice.At
-	(*Ref)(nil),                 // 38: coppice.Ref
-	(*ReadLease)(nil),           // 39: coppice.ReadLease
-	(*Entry)(nil),               // 40: coppice.Entry
-	(*CopyGrant)(nil),           // 41: coppice.CopyGrant
-	(Kind)(0),                   // 42: coppice.Kind
-	(*Origin)(nil),              // 43: coppice.Origin
-	(*Lease)(nil),               // 44: coppice.Lease
-	(*Chunk)(nil),               // 45: coppice.Chunk
-	(*FindSaveRequest)(nil),     // 46: coppice.FindSaveRequest
-	(*FoundSave)(nil),           // 47: coppice.FoundSave
+	(*EncodedRequests)(nil),     // 2: coppice.EncodedRequests
+	(*Request)(nil),             // 3: coppice.Request
+	(*Responses)(nil),           // 4: coppice.Responses
+	(*Hello)(nil),               // 5: coppice.Hello
+	(*Response)(nil),            // 6: coppice.Response
+	(*Stat)(nil),                // 7: coppice.Stat
+	(*Stats)(nil),               // 8: coppice.Stats
+	(*Found)(nil),               // 9: coppice.Found
+	(*Allowance)(nil),           // 10: coppice.Allowance
+	(*Read)(nil),                // 11: coppice.Read
+	(*Content)(nil),             // 12: coppice.Content
+	(*Part)(nil),                // 13: coppice.Part
+	(*Index)(nil),               // 14: coppice.Index
+	(*SignedRequest)(nil),       // 15: coppice.SignedRequest
+	(*ListRequest)(nil),         // 16: coppice.ListRequest
+	(*Page)(nil),                // 17: coppice.Page
+	(*DiffRequest)(nil),         // 18: coppice.DiffRequest
+	(*Differences)(nil),         // 19: coppice.Differences
+	(*Difference)(nil),          // 20: coppice.Difference
+	(*WatchRequest)(nil),        // 21: coppice.WatchRequest
+	(*Events)(nil),              // 22: coppice.Events
+	(*Event)(nil),               // 23: coppice.Event
+	(*ListVersionsRequest)(nil), // 24: coppice.ListVersionsRequest
+	(*NamedVersion)(nil),        // 25: coppice.NamedVersion
+	(*ListTrashRequest)(nil),    // 26: coppice.ListTrashRequest
+	(*TrashItem)(nil),           // 27: coppice.TrashItem
+	(*SignUploadRequest)(nil),   // 28: coppice.SignUploadRequest
+	(*SignUploadResponse)(nil),  // 29: coppice.SignUploadResponse
+	nil,                         // 30: coppice.SignedRequest.HeaderEntry
+	(*Write)(nil),               // 31: coppice.Write
+	(*AwaitLock)(nil),           // 32: coppice.AwaitLock
+	(*TestLock)(nil),            // 33: coppice.TestLock
+	(*Poll)(nil),                // 34: coppice.Poll
+	(*Error)(nil),               // 35: coppice.Error
+	(*Outcome)(nil),             // 36: coppice.Outcome
+	(*LockState)(nil),           // 37: coppice.LockState
+	(*At)(nil),                  // 38: coppice.At
+	(*Ref)(nil),                 // 39: coppice.Ref
+	(*ReadLease)(nil),           // 40: coppice.ReadLease
+	(*Entry)(nil),               // 41: coppice.Entry
+	(*CopyGrant)(nil),           // 42: coppice.CopyGrant
+	(Kind)(0),                   // 43: coppice.Kind
+	(*Origin)(nil),              // 44: coppice.Origin
+	(*Lease)(nil),               // 45: coppice.Lease
+	(*Chunk)(nil),               // 46: coppice.Chunk
+	(*FindSaveRequest)(nil),     // 47: coppice.FindSaveRequest
+	(*FoundSave)(nil),           // 48: coppice.FoundSave
 }
 var file_api_tree_proto_depIdxs = []int32{
-	2,  // 0: coppice.Requests.requests:type_name -> coppice.Request
-	30, // 1: coppice.Request.write:type_name -> coppice.Write
-	6,  // 2: coppice.Request.stat:type_name -> coppice.Stat
-	10, // 3: coppice.Request.read:type_name -> coppice.Read
-	31, // 4: coppice.Request.await_lock:type_name -> coppice.AwaitLock
-	32, // 5: coppice.Request.test_lock:type_name -> coppice.TestLock
-	33, // 6: coppice.Request.poll:type_name -> coppice.Poll
-	5,  // 7: coppice.Responses.responses:type_name -> coppice.Response
-	4,  // 8: coppice.Responses.hello:type_name -> coppice.Hello
-	34, // 9: coppice.Response.error:type_name -> coppice.Error
-	35, // 10: coppice.Response.outcome:type_name -> coppice.Outcome
-	7,  // 11: coppice.Response.stats:type_name -> coppice.Stats
-	11, // 12: coppice.Response.content:type_name -> coppice.Content
-	36, // 13: coppice.Response.lock_state:type_name -> coppice.LockState
-	37, // 14: coppice.Stat.at:type_name -> coppice.At
-	38, // 15: coppice.Stat.base:type_name -> coppice.Ref
-	39, // 16: coppice.Stat.read_lease:type_name -> coppice.ReadLease
-	8,  // 17: coppice.Stats.found:type_name -> coppice.Found
-	40, // 18: coppice.Found.entry:type_name -> coppice.Entry
-	34, // 19: coppice.Found.error:type_name -> coppice.Error
-	9,  // 20: coppice.Found.allowance:type_name -> coppice.Allowance
-	11, // 21: coppice.Found.body:type_name -> coppice.Content
-	37, // 22: coppice.Read.at:type_name -> coppice.At
-	38, // 23: coppice.Read.base:type_name -> coppice.Ref
-	40, // 24: coppice.Content.entry:type_name -> coppice.Entry
-	12, // 25: coppice.Content.parts:type_name -> coppice.Part
-	34, // 26: coppice.Content.error:type_name -> coppice.Error
-	14, // 27: coppice.Part.get:type_name -> coppice.SignedRequest
-	13, // 28: coppice.Part.index:type_name -> coppice.Index
-	14, // 29: coppice.Index.get:type_name -> coppice.SignedRequest
-	29, // 30: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
-	41, // 31: coppice.SignedRequest.copy:type_name -> coppice.CopyGrant
-	37, // 32: coppice.ListRequest.at:type_name -> coppice.At
-	38, // 33: coppice.ListRequest.base:type_name -> coppice.Ref
-	40, // 34: coppice.Page.entries:type_name -> coppice.Entry
-	37, // 35: coppice.DiffRequest.from:type_name -> coppice.At
-	37, // 36: coppice.DiffRequest.to:type_name -> coppice.At
-	19, // 37: coppice.Differences.differences:type_name -> coppice.Difference
-	40, // 38: coppice.Difference.before:type_name -> coppice.Entry
-	40, // 39: coppice.Difference.after:type_name -> coppice.Entry
-	22, // 40: coppice.Events.events:type_name -> coppice.Event
+	3,  // 0: coppice.Requests.requests:type_name -> coppice.Request
+	31, // 1: coppice.Request.write:type_name -> coppice.Write
+	7,  // 2: coppice.Request.stat:type_name -> coppice.Stat
+	11, // 3: coppice.Request.read:type_name -> coppice.Read
+	32, // 4: coppice.Request.await_lock:type_name -> coppice.AwaitLock
+	33, // 5: coppice.Request.test_lock:type_name -> coppice.TestLock
+	34, // 6: coppice.Request.poll:type_name -> coppice.Poll
+	6,  // 7: coppice.Responses.responses:type_name -> coppice.Response
+	5,  // 8: coppice.Responses.hello:type_name -> coppice.Hello
+	35, // 9: coppice.Response.error:type_name -> coppice.Error
+	36, // 10: coppice.Response.outcome:type_name -> coppice.Outcome
+	8,  // 11: coppice.Response.stats:type_name -> coppice.Stats
+	12, // 12: coppice.Response.content:type_name -> coppice.Content
+	37, // 13: coppice.Response.lock_state:type_name -> coppice.LockState
+	38, // 14: coppice.Stat.at:type_name -> coppice.At
+	39, // 15: coppice.Stat.base:type_name -> coppice.Ref
+	40, // 16: coppice.Stat.read_lease:type_name -> coppice.ReadLease
+	9,  // 17: coppice.Stats.found:type_name -> coppice.Found
+	41, // 18: coppice.Found.entry:type_name -> coppice.Entry
+	35, // 19: coppice.Found.error:type_name -> coppice.Error
+	10, // 20: coppice.Found.allowance:type_name -> coppice.Allowance
+	12, // 21: coppice.Found.body:type_name -> coppice.Content
+	38, // 22: coppice.Read.at:type_name -> coppice.At
+	39, // 23: coppice.Read.base:type_name -> coppice.Ref
+	41, // 24: coppice.Content.entry:type_name -> coppice.Entry
+	13, // 25: coppice.Content.parts:type_name -> coppice.Part
+	35, // 26: coppice.Content.error:type_name -> coppice.Error
+	15, // 27: coppice.Part.get:type_name -> coppice.SignedRequest
+	14, // 28: coppice.Part.index:type_name -> coppice.Index
+	15, // 29: coppice.Index.get:type_name -> coppice.SignedRequest
+	30, // 30: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
+	42, // 31: coppice.SignedRequest.copy:type_name -> coppice.CopyGrant
+	38, // 32: coppice.ListRequest.at:type_name -> coppice.At
+	39, // 33: coppice.ListRequest.base:type_name -> coppice.Ref
+	41, // 34: coppice.Page.entries:type_name -> coppice.Entry
+	38, // 35: coppice.DiffRequest.from:type_name -> coppice.At
+	38, // 36: coppice.DiffRequest.to:type_name -> coppice.At
+	20, // 37: coppice.Differences.differences:type_name -> coppice.Difference
+	41, // 38: coppice.Difference.before:type_name -> coppice.Entry
+	41, // 39: coppice.Difference.after:type_name -> coppice.Entry
+	23, // 40: coppice.Events.events:type_name -> coppice.Event
 	0,  // 41: coppice.Event.type:type_name -> coppice.Event.Type
-	42, // 42: coppice.Event.kind:type_name -> coppice.Kind
-	43, // 43: coppice.Event.origin:type_name -> coppice.Origin
-	40, // 44: coppice.TrashItem.entry:type_name -> coppice.Entry
-	40, // 45: coppice.TrashItem.held:type_name -> coppice.Entry
-	43, // 46: coppice.TrashItem.origin:type_name -> coppice.Origin
-	44, // 47: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
-	45, // 48: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
-	14, // 49: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
-	14, // 50: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
+	43, // 42: coppice.Event.kind:type_name -> coppice.Kind
+	44, // 43: coppice.Event.origin:type_name -> coppice.Origin
+	41, // 44: coppice.TrashItem.entry:type_name -> coppice.Entry
+	41, // 45: coppice.TrashItem.held:type_name -> coppice.Entry
+	44, // 46: coppice.TrashItem.origin:type_name -> coppice.Origin
+	45, // 47: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
+	46, // 48: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
+	15, // 49: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
+	15, // 50: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
 	1,  // 51: coppice.Tree.Session:input_type -> coppice.Requests
-	15, // 52: coppice.Tree.List:input_type -> coppice.ListRequest
-	17, // 53: coppice.Tree.Diff:input_type -> coppice.DiffRequest
-	20, // 54: coppice.Tree.Watch:input_type -> coppice.WatchRequest
-	23, // 55: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
-	25, // 56: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
-	27, // 57: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
-	46, // 58: coppice.Tree.FindSave:input_type -> coppice.FindSaveRequest
-	3,  // 59: coppice.Tree.Session:output_type -> coppice.Responses
-	16, // 60: coppice.Tree.List:output_type -> coppice.Page
-	18, // 61: coppice.Tree.Diff:output_type -> coppice.Differences
-	21, // 62: coppice.Tree.Watch:output_type -> coppice.Events
-	24, // 63: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
-	26, // 64: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
-	28, // 65: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
-	47, // 66: coppice.Tree.FindSave:output_type -> coppice.FoundSave
+	16, // 52: coppice.Tree.List:input_type -> coppice.ListRequest
+	18, // 53: coppice.Tree.Diff:input_type -> coppice.DiffRequest
+	21, // 54: coppice.Tree.Watch:input_type -> coppice.WatchRequest
+	24, // 55: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
+	26, // 56: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
+	28, // 57: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
+	47, // 58: coppice.Tree.FindSave:input_type -> coppice.FindSaveRequest
+	4,  // 59: coppice.Tree.Session:output_type -> coppice.Responses
+	17, // 60: coppice.Tree.List:output_type -> coppice.Page
+	19, // 61: coppice.Tree.Diff:output_type -> coppice.Differences
+	22, // 62: coppice.Tree.Watch:output_type -> coppice.Events
+	25, // 63: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
+	27, // 64: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
+	29, // 65: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
+	48, // 66: coppice.Tree.FindSave:output_type -> coppice.FoundSave
 	59, // [59:67] is the sub-list for method output_type
 	51, // [51:59] is the sub-list for method input_type
 	51, // [51:51] is the sub-list for extension type_name
@@ -2707,7 +2755,7 @@ func file_api_tree_proto_init() {
 	file_api_types_proto_init()
 	file_api_write_proto_init()
 	file_api_writers_proto_init()
-	file_api_tree_proto_msgTypes[1].OneofWrappers = []any{
+	file_api_tree_proto_msgTypes[2].OneofWrappers = []any{
 		(*Request_Write)(nil),
 		(*Request_Stat)(nil),
 		(*Request_Read)(nil),
@@ -2715,7 +2763,7 @@ func file_api_tree_proto_init() {
 		(*Request_TestLock)(nil),
 		(*Request_Poll)(nil),
 	}
-	file_api_tree_proto_msgTypes[4].OneofWrappers = []any{
+	file_api_tree_proto_msgTypes[5].OneofWrappers = []any{
 		(*Response_Error)(nil),
 		(*Response_Outcome)(nil),
 		(*Response_Stats)(nil),
@@ -2728,7 +2776,7 @@ func file_api_tree_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tree_proto_rawDesc), len(file_api_tree_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
@@ -30,9 +32,9 @@ type call struct {
 	sent     access.Sent
 	began    metrics.Start
 	response api.Response
-	size     int // It is that of the encoded response, once the call is finished.
+	size     int // It is that of the encoded response, once a read is finished.
 
-	isPoll bool
+	held   bool
 	asked  bool           // The holders of the files that it reads have been asked about them.
 	search *leases.Search // This has those whom its lookup has met so far.
 }
@@ -41,8 +43,8 @@ func (c *call) finish() {
 	if c.began.Sampled() {
 		c.observe()
 	}
-	c.size = proto.Size(&c.response)
 	if c.response.GetOutcome() == nil {
+		c.size = proto.Size(&c.response)
 		c.chargeAnswer()
 	}
 	c.session.pass.Note(cmp.Or(c.response.GetError(), c.response.GetOutcome().GetError()))
@@ -87,30 +89,50 @@ func (c *call) chargeAttrs(e *api.Entry) *api.Error {
 	return c.charge(int64(size))
 }
 
+// hold marks a request that is meant to be answered late, so that no frame waits for it.
+func (c *call) hold() {
+	c.held = true
+	c.session.open.Add(-1)
+}
+
 func (c *call) fail(err error) {
 	c.response.Response = &api.Response_Error{Error: api.AsError(err)}
 	c.finish()
 }
 
-// begin charges the token for a request, and starts on it. An error ends the session: even refusals have piled up.
-func (c *call) begin(req *api.Request, size int) error {
+// begin charges the token for a request, and only then decodes it and starts on it.
+// An error ends the session: the request is malformed, or even refusals have piled up.
+func (c *call) begin(encoded []byte) error {
+	se, size := c.session, len(encoded)
 	c.charged = callBytes + int64(size)
-	if size > smallRequest && c.session.memory != nil {
-		decoded := elementBytes * int64(elementsOf(req.ProtoReflect()))
-		access.TakeOut(c.session.ctx, decoded)
-		c.charged += decoded
+	if size > smallRequest {
+		left, err := requestShape.spend(api.MaxElements, encoded)
+		if err != nil {
+			return status.Error(codes.ResourceExhausted, err.Error())
+		}
+		c.charged += elementBytes * int64(api.MaxElements-left)
 	}
-	refusal := c.session.memory.Take(c.charged)
-	if refusal == nil {
-		c.dispatch(req, size)
+	if refusal := se.memory.Take(c.charged); refusal != nil {
+		c.charged = callBytes
+		if err := se.memory.Force(c.charged); err != nil {
+			return err
+		}
+		c.enter(requestID(encoded), api.Slots(size))
+		c.fail(refusal)
 		return nil
 	}
-	c.charged = callBytes
-	if err := c.session.memory.Force(c.charged); err != nil {
-		return err
+	req := new(api.Request)
+	if err := api.Decode(encoded, req); err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	c.fail(refusal)
+	c.enter(req.GetId(), api.SlotsFor(req, size))
+	c.dispatch(req, size)
 	return nil
+}
+
+func (c *call) enter(id uint64, slots int) {
+	c.response.Id, c.slots = id, int64(slots)
+	c.session.slots.Add(c.slots)
 }
 
 func (c *call) dispatch(req *api.Request, size int) {
@@ -130,10 +152,10 @@ func (c *call) dispatch(req *api.Request, size int) {
 	case *api.Request_Read:
 		c.read(r.Read)
 	case *api.Request_Poll:
-		c.isPoll = true
-		c.session.open.Add(-1)
+		c.hold()
 		c.poll(r.Poll)
 	case *api.Request_AwaitLock:
+		c.hold()
 		c.answerLock(func(ctx context.Context) (*api.LockState, error) { return c.session.awaitLock(ctx, r.AwaitLock) })
 	case *api.Request_TestLock:
 		c.answerLock(func(ctx context.Context) (*api.LockState, error) { return c.session.testLock(ctx, r.TestLock) })

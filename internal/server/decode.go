@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"sync"
 
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
@@ -29,7 +30,7 @@ var errTooManyElements = fmt.Errorf("a message cannot have over %d elements", ap
 func checkElements(data []byte, m any) (err error) {
 	left := api.MaxElements
 	if kind := m.(proto.Message).ProtoReflect().Descriptor(); len(data) > uncounted && fromClient(kind) {
-		left, err = spend(left, data, kind)
+		left, err = shapeOf(kind).spend(left, data)
 	}
 	if err != nil {
 		return cmp.Or(charge(m, len(data), 0), err)
@@ -48,45 +49,82 @@ func charge(m any, size, elements int) error {
 	return nil
 }
 
-// elementsOf counts in a decoded message what spend counts in an encoded one.
-func elementsOf(m protoreflect.Message) (count int) {
-	for field, value := range m.Range {
-		switch {
-		case field.IsMap():
-			count += value.Map().Len()
-		case field.IsList() && field.Message() == nil:
-			count += value.List().Len()
-		case field.IsList():
-			for i := range value.List().Len() {
-				count += 1 + elementsOf(value.List().Get(i).Message())
-			}
-		case field.Message() != nil:
-			count += 1 + elementsOf(value.Message())
+// shape has the fields of a kind of message that count as elements, by number. It spares counting the descriptors.
+type shape struct{ fields []*shape }
+
+var shapes sync.Map // It has the *shape of each protoreflect.MessageDescriptor that has been asked for.
+
+var requestShape = shapeOf(new(api.Request).ProtoReflect().Descriptor())
+
+func shapeOf(kind protoreflect.MessageDescriptor) *shape {
+	s, known := shapes.Load(kind)
+	if !known {
+		s = newShape(kind, map[protoreflect.FullName]*shape{})
+		shapes.Store(kind, s)
+	}
+	return s.(*shape)
+}
+
+func newShape(kind protoreflect.MessageDescriptor, begun map[protoreflect.FullName]*shape) *shape {
+	if s := begun[kind.FullName()]; s != nil {
+		return s
+	}
+	s := new(shape)
+	begun[kind.FullName()] = s
+	for i := range kind.Fields().Len() {
+		field := kind.Fields().Get(i)
+		for len(s.fields) <= int(field.Number()) {
+			s.fields = append(s.fields, nil)
+		}
+		if field.Message() != nil {
+			s.fields[field.Number()] = newShape(field.Message(), begun)
+		} else if field.IsList() {
+			s.fields[field.Number()] = new(shape)
 		}
 	}
-	return count
+	return s
 }
 
 // spend takes one from left for each message in data and each item of a list, at any depth.
-func spend(left int, data []byte, kind protoreflect.MessageDescriptor) (_ int, err error) {
+func (s *shape) spend(left int, data []byte) (_ int, err error) {
 	for len(data) > 0 && err == nil {
 		number, form, n := protowire.ConsumeField(data)
 		if n < 0 {
 			return 0, protowire.ParseError(n)
 		}
-		if field := kind.Fields().ByNumber(number); field != nil && (field.IsList() || field.Message() != nil) {
-			if left--; left < 0 {
-				return 0, errTooManyElements
-			}
-			if field.Message() != nil && form == protowire.BytesType {
-				_, _, tag := protowire.ConsumeTag(data)
-				inner, _ := protowire.ConsumeBytes(data[tag:])
-				left, err = spend(left, inner, field.Message())
-			}
+		field := data[:n]
+		data = data[n:]
+		if int(number) >= len(s.fields) || s.fields[number] == nil {
+			continue
+		}
+		left--
+		if left < 0 {
+			return 0, errTooManyElements
+		}
+		if element := s.fields[number]; len(element.fields) > 0 && form == protowire.BytesType {
+			_, _, tag := protowire.ConsumeTag(field)
+			inner, _ := protowire.ConsumeBytes(field[tag:])
+			left, err = element.spend(left, inner)
+		}
+	}
+	return left, err
+}
+
+// requestID finds the id of a request that is not to be decoded.
+func requestID(data []byte) (id uint64) {
+	const idField = 1
+	for len(data) > 0 {
+		number, form, n := protowire.ConsumeField(data)
+		if n < 0 {
+			break
+		}
+		if number == idField && form == protowire.VarintType {
+			_, _, tag := protowire.ConsumeTag(data)
+			id, _ = protowire.ConsumeVarint(data[tag:])
 		}
 		data = data[n:]
 	}
-	return left, err
+	return id
 }
 
 // countingCodec puts checkElements before gRPC's own codec, and passes on the answers that a token has been charged for.

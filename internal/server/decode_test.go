@@ -14,7 +14,7 @@ func FuzzSpend(f *testing.F) {
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var frame api.Requests
-		left, err := spend(len(data), data, frame.ProtoReflect().Descriptor())
+		left, err := shapeOf(frame.ProtoReflect().Descriptor()).spend(len(data), data)
 		if proto.Unmarshal(data, &frame) != nil {
 			return
 		}

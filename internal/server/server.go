@@ -230,7 +230,7 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { s.handover.Run(ctx, s.cfg.HandoverFor) })
 	wg.Go(func() { s.watchHiding(ctx, t) })
 	wg.Go(func() { s.trackFreshVersions(ctx, t) })
-	wg.Go(func() { s.pacer.run(ctx, &s.crowd.Sessions) })
+	wg.Go(func() { s.pacer.run(ctx) })
 	wg.Go(func() { s.crowd.Watch(ctx, s.pool.Delay) })
 	err = s.awaitRelocation(ctx)
 	stop()
@@ -293,7 +293,7 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 	})
 	t.replica = replica.New(t.log, t.marker.GuardReads(cfg.Register), cfg.Logger)
 	t.replica.Now = s.clock.Now
-	t.replica.IndexRequestGap = s.serverList.Gap
+	t.replica.IndexRequestGap, t.replica.LeastIndexGap = s.serverList.Gap, s.pacer.gatherFor
 	t.committer = commit.New(commit.Config{
 		Options: cfg.Commit, Log: t.log, Register: cfg.Register, Replica: t.replica, Resign: s.resign, Logger: cfg.Logger,
 		Store: cfg.Location, AllowPublish: t.marker.AllowPublish, Founding: s.cfg.foundingRetention().Rows(),

@@ -44,11 +44,11 @@ type session struct {
 
 	slots    atomic.Int64 // The unanswered requests take this much of api.MaxInFlight.
 	stalled  atomic.Bool  // The receiver waits for slots.
-	open     atomic.Int32 // So many requests are unanswered, but for polls: no frame waits for those.
+	open     atomic.Int32 // So many requests are unanswered, not counting those that are held.
 	sayHello atomic.Bool  // The next frame carries a hello.
 
 	// These belong to the receiver.
-	incoming api.Requests // It has the requests of the last frame that have yet to begin.
+	incoming api.EncodedRequests // It has the requests of the last frame that have yet to begin.
 	lookups  []quickLookup
 
 	mu       sync.Mutex
@@ -80,6 +80,7 @@ func (s *Server) Session(stream api.Tree_SessionServer) error {
 	se := &session{server: s, tree: t, stream: stream, ctx: ctx, end: end, pass: access.From(ctx)}
 	se.lane, se.memory = cmp.Or(se.pass.Lane(), &s.lane), se.pass.NewHolding()
 	defer se.memory.Close()
+	defer s.pacer.watch(&se.open)()
 	se.start()
 	defer context.AfterFunc(s.draining, se.sendHello)()
 
@@ -159,20 +160,17 @@ func (se *session) readFrame() error {
 
 func (se *session) beginRequest() error {
 	req := se.incoming.GetRequests()[0]
-	size := proto.Size(req)
-	slots := int64(api.SlotsFor(req, size))
+	slots := int64(api.Slots(len(req)))
 	if se.slots.Load()+slots > api.MaxInFlight {
 		se.stalled.Store(true)
 		if se.slots.Load()+slots > api.MaxInFlight { // The sender may have missed the flag.
 			return errNoSlots
 		}
 	}
-	se.slots.Add(slots)
 	se.incoming.Requests[0] = nil // The frame may be kept for longer than this request is charged.
 	se.incoming.Requests = se.incoming.GetRequests()[1:]
-	c := &call{session: se, slots: slots, began: metrics.Sample()}
-	c.response.Id = req.GetId()
-	return c.begin(req, size)
+	c := &call{session: se, began: metrics.Sample()}
+	return c.begin(req)
 }
 
 // queue has an answer sent. With nil, it asks for a frame that may be empty.
@@ -230,7 +228,11 @@ func (se *session) send() (rest time.Duration) {
 
 // frameLength returns how many answers go in one frame.
 func frameLength(calls []*call) (n int) {
+	const fewOutcomes = 8 // So many fit a frame whatever their size, and are not worth measuring.
 	for bytes := 0; n < len(calls) && bytes < frameBytes; n++ {
+		if c := calls[n]; c.size == 0 && (len(calls) > fewOutcomes || c.held) {
+			c.size = proto.Size(&c.response)
+		}
 		bytes += calls[n].size
 	}
 	return n
@@ -253,7 +255,7 @@ func (se *session) sendFrame(calls []*call) error {
 		frame.Responses = append(frame.Responses, &c.response)
 		slots += c.slots
 		charged += c.charged
-		if !c.isPoll {
+		if !c.held {
 			se.open.Add(-1)
 		}
 	}

@@ -84,6 +84,7 @@ func (g *governor) run(region *region) {
 		for ticks, i := max(1, int64(time.Since(last)/tick)), int64(0); i < min(ticks, 10*rateTicks); i++ {
 			g.perTick += ((sample(2)-allocated)/ticks - g.perTick) / rateTicks
 		}
+		ahead := max(g.perTick, sample(2)-allocated) * int64(readyAhead/tick)
 		allocated, last = sample(2), time.Now()
 
 		want := g.plan(live)
@@ -97,7 +98,7 @@ func (g *governor) run(region *region) {
 			debug.SetMemoryLimit(set.limit)
 		}
 		if used > smallHeap {
-			region.populate(min(used, want.collectAt) + g.perTick*int64(readyAhead/tick))
+			region.populate(min(used+ahead, want.collectAt+ahead/4))
 		}
 		if used > want.collectAt {
 			runtime.GC()

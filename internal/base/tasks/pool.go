@@ -110,7 +110,16 @@ func (p *Pool) Blocking() {
 	p.staff()
 }
 
+// growStack gives a new worker the stack that it will need at once, while there is nothing on it to copy.
+//
+//go:noinline
+func growStack(i int) byte {
+	var room [10 << 10]byte
+	return room[i]
+}
+
 func (p *Pool) work(crew uint64) {
+	growStack(0)
 	for run := p.next(crew); run != nil; run = p.next(crew) {
 		run()
 	}

@@ -156,7 +156,7 @@ func (g *Gate) Stream(service any, s grpc.ServerStream, info *grpc.StreamServerI
 		return handle(service, s)
 	}
 	guarded := &guardedStream{ServerStream: s, pass: p, method: info.FullMethod, last: &Incoming{ctx: ctx}}
-	guarded.ctx = context.WithValue(context.WithValue(ctx, passKey{}, p), incomingKey{}, guarded.last)
+	guarded.ctx = context.WithValue(ctx, passKey{}, p)
 	defer guarded.last.release()
 	return handle(service, guarded)
 }

@@ -3,9 +3,7 @@ package access
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
@@ -19,8 +17,7 @@ type Incoming struct {
 	ctx     context.Context // It is that of the call.
 	refusal error           // If it is set, the message has not been decoded, whatever the decoder returns.
 
-	mu   sync.Mutex
-	held int64        // These bytes of the decoded message are given back when the server is done with it.
+	held atomic.Int64 // These bytes of the decoded message are given back when the server is done with it.
 	wire atomic.Int64 // So are these, which gRPC received.
 }
 
@@ -36,7 +33,7 @@ func (in *Incoming) Charge(wire, decoded int) error {
 	}
 	in.refusal = Hold(localAddress(in.ctx), int64(decoded))
 	if in.refusal == nil {
-		in.add(decoded)
+		in.held.Add(int64(decoded))
 	}
 	return in.refusal
 }
@@ -50,36 +47,13 @@ func (in *Incoming) receive(m any, decode func(any) error) error {
 }
 
 func (in *Incoming) release() {
-	in.giveBack(math.MaxInt64)
+	held := in.held.Swap(0)
+	if held > 0 {
+		_ = Hold(localAddress(in.ctx), -held) // Giving back never fails.
+	}
 	wire := in.wire.Swap(0)
 	if wire > 0 {
 		connectionAt(localAddress(in.ctx)).taken(wire)
-	}
-}
-
-// giveBack frees bytes, but no more than the message is charged with.
-func (in *Incoming) giveBack(bytes int64) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	bytes = min(bytes, in.held)
-	if bytes > 0 {
-		in.held -= bytes
-		_ = Hold(localAddress(in.ctx), -bytes) // Giving back never fails.
-	}
-}
-
-func (in *Incoming) add(bytes int) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.held += int64(bytes)
-}
-
-type incomingKey struct{}
-
-// TakeOut tells the stream of ctx that a part has left its last message, and is charged for elsewhere from now on.
-func TakeOut(ctx context.Context, bytes int64) {
-	if in, ok := ctx.Value(incomingKey{}).(*Incoming); ok {
-		in.giveBack(bytes)
 	}
 }
 

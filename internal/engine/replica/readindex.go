@@ -30,12 +30,14 @@ type readIndex struct {
 	wake    chan struct{}
 	mu      sync.Mutex
 	waiting []Reader
+	reads   int // They will make so many.
 }
 
-// WithLatest calls read once a read index request that begins after now has ended.
-func (r *Replica) WithLatest(read Reader) {
+// WithLatest calls read once a read index request that begins after now has ended. It stands for some reads.
+func (r *Replica) WithLatest(reads int, read Reader) {
 	r.readIndex.mu.Lock()
 	r.readIndex.waiting = append(r.readIndex.waiting, read)
+	r.readIndex.reads += reads
 	r.readIndex.mu.Unlock()
 	signal(r.readIndex.wake)
 }
@@ -47,7 +49,7 @@ func (r *Replica) Latest(ctx context.Context) (*commitlog.State, error) {
 		err   error
 	}
 	done := make(chan result, 1)
-	r.WithLatest(func(s *commitlog.State, err error) { done <- result{s, err} })
+	r.WithLatest(1, func(s *commitlog.State, err error) { done <- result{s, err} })
 	select {
 	case got := <-done:
 		return got.state, got.err
@@ -65,17 +67,20 @@ func (r *Replica) runReadIndex(ctx context.Context) {
 			return
 		}
 		r.readIndex.mu.Lock()
-		readers := r.readIndex.waiting
-		r.readIndex.waiting = make([]Reader, 0, len(readers))
+		readers, reads := r.readIndex.waiting, r.readIndex.reads
+		r.readIndex.waiting, r.readIndex.reads = make([]Reader, 0, len(readers)), 0
 		r.readIndex.mu.Unlock()
 		if len(readers) == 0 {
 			continue
 		}
 		start := time.Now()
 		r.requestReadIndex(ctx, readers)
-		if usual += (float64(len(readers)) - usual) / 32; usual >= crowd {
-			time.Sleep(r.IndexRequestGap() - time.Since(start))
+		usual += (float64(reads) - usual) / 32
+		gap := r.LeastIndexGap()
+		if usual >= crowd {
+			gap = max(gap, r.IndexRequestGap())
 		}
+		time.Sleep(gap - time.Since(start))
 	}
 }
 

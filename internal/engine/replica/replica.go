@@ -33,6 +33,8 @@ const (
 type Replica struct {
 	// IndexRequestGap spaces read index requests under load. It may be replaced before Run.
 	IndexRequestGap func() time.Duration
+	// LeastIndexGap does so however few readers there are, and may be replaced too.
+	LeastIndexGap func() time.Duration
 	// Now tells the time by which commits are dated. It may be replaced before Run.
 	Now func() time.Time
 
@@ -60,6 +62,7 @@ func New(log commitlog.Log, reg register.Register, logger *slog.Logger) *Replica
 	log.Skims = commitlog.NewSkims(log.BlockStore.CacheBytes)
 	return &Replica{
 		IndexRequestGap: func() time.Duration { return indexRequestGap },
+		LeastIndexGap:   func() time.Duration { return 0 },
 		Now:             time.Now,
 		log:             log, loader: commitlog.Loader{Log: log}, register: reg, logger: logger,
 		wake: make(chan struct{}, 1), changed: make(chan struct{}),
