@@ -103,6 +103,10 @@ func (e *Editor) Reset(root *Entry) { e.root = root }
 // Mark freezes the tree, and returns a function that goes back to it. The work that is undone still counts.
 func (e *Editor) Mark() (undo func()) {
 	root, kept := e.Freeze(), e.kept
+	if e.top != nil {
+		top := *e.top
+		return func() { *e.top, e.kept = top, kept }
+	}
 	return func() {
 		e.Reset(root)
 		e.kept = kept

@@ -24,12 +24,15 @@ type Plan struct {
 	// Traits has each trait that any step has.
 	Traits Traits
 
+	// The rest says how the write can be applied beside others. If it has bases, only Bind sets that.
+
 	// OneStep says that the write is guards and then one change to the tree alone, on a short path. Most are.
-	// Those fail before they change anything, so they need no undo and can be applied side by side.
-	// If the write has bases, only Bind sets these three.
+	// Those fail before they change anything, so they need no undo.
 	OneStep bool
-	Scope   namespace.Scope  // All that a one-step write reads or changes is here.
-	Growth  namespace.Totals // This is the most that it adds.
+	// Local says that it is one step, or guards and then a few that only make entries or set their metadata.
+	Local  bool
+	Scope  namespace.Scope  // All that a local write reads or changes is here.
+	Growth namespace.Totals // This is the most that it adds.
 }
 
 // Of returns the plan of a write's operations. It goes on referring to them.
@@ -45,21 +48,36 @@ func Of(ops []*api.Op) Plan {
 	return p
 }
 
-// findScope sets OneStep and what goes with it. The paths must be full ones.
+// maxLocalSteps bounds the work that is thrown away if a local write turns out to need the draft to itself.
+const maxLocalSteps = 256
+
+// findScope sets Local and what goes with it. The paths must be full ones.
 func (p *Plan) findScope() {
 	if len(p.Steps) == 0 {
 		return
 	}
+	oneStep, onlyAdds := true, len(p.Steps) <= maxLocalSteps
 	last := &p.Steps[len(p.Steps)-1]
-	if !last.Traits.Has(Simple) || deep(last.At.Path) || deep(last.To.Path) {
-		return
-	}
-	for i := range len(p.Steps) - 1 {
-		if p.Steps[i].Op.GetGuard() == nil {
+	for i := range p.Steps {
+		s := &p.Steps[i]
+		if s.Op.GetGuard() != nil && !oneStep {
+			return // A guard looks from the root, which does not show the earlier steps yet.
+		}
+		if s.Op.GetGuard() != nil && s != last {
+			continue
+		}
+		oneStep = oneStep && s == last
+		onlyAdds = onlyAdds && s.At.Use != Vacates && s.Op.GetPatch() == nil
+		if !s.Traits.Has(Simple) || deep(s.At.Path) || deep(s.To.Path) || (!oneStep && !onlyAdds) {
 			return
 		}
 	}
-	p.OneStep, p.Scope, p.Growth = true, namespace.ScopeOf(last.At.Path), namespace.Growth(last.Op)
+	p.OneStep, p.Local, p.Scope = oneStep, true, namespace.ScopeOf(last.At.Path)
+	for i := range p.Steps {
+		if op := p.Steps[i].Op; op.GetGuard() == nil {
+			p.Growth = p.Growth.Plus(namespace.Growth(op))
+		}
+	}
 	for place := range p.Places() {
 		if place != &last.At {
 			p.Scope = p.Scope.With(place.Path)

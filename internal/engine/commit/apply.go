@@ -22,8 +22,30 @@ type transaction struct {
 	commit *commitlog.Commit
 	tree   *namespace.Editor
 	// If beside is set, other transactions are at work in the draft. This one may then change only its own tree, and
-	// leaves its one effect here.
-	beside *namespace.Effect
+	// leaves its effects here.
+	beside *effects
+}
+
+// effects is what a transaction has done beside others. Most have only the last.
+type effects struct {
+	earlier []namespace.Effect
+	last    namespace.Effect
+	cost
+}
+
+func (e *effects) add(effect *namespace.Effect) {
+	if e.last.Type != 0 {
+		e.earlier = append(e.earlier, e.last)
+	}
+	e.last = *effect
+	e.bytes += effect.Size()
+}
+
+func (e *effects) appendTo(draft *commitlog.Draft) {
+	for i := range e.earlier {
+		draft.Append(&e.earlier[i])
+	}
+	draft.Append(&e.last)
 }
 
 // errAlone is returned, with nothing changed, by a transaction that cannot be applied beside others.
@@ -54,12 +76,12 @@ func (tx transaction) apply(m meter) (patched *api.Patched, err error) {
 		}
 		return nil, err
 	}
-	undoable := m.trial || !tx.isPlain()
-	if undoable && tx.beside != nil {
+	plain := !m.trial && tx.isPlain()
+	if !plain && tx.beside != nil {
 		return nil, errAlone
 	}
-	if undoable {
-		undo := tx.draft.Mark()
+	if !plain || !tx.plan.OneStep {
+		undo := tx.mark()
 		defer func() {
 			if err != nil {
 				undo()
@@ -84,16 +106,19 @@ func (tx transaction) apply(m meter) (patched *api.Patched, err error) {
 			switch patch := op.GetPatch(); {
 			case patch != nil:
 				patched, err = tx.patch(i, patch)
-			case undoable:
+			case !plain:
 				err = tx.doWithClaims(i, op)
 			default:
 				err = tx.do(i, op)
 			}
 			return err
 		}
-		if undoable {
+		switch {
+		case !plain:
 			err = tx.withinShare(func() error { return m.bound(tx.write, op, step) })
-		} else {
+		case !tx.plan.OneStep:
+			err = tx.whileCheap(i, step)
+		default:
 			err = step()
 		}
 		if errors.Is(err, block.ErrCold) || errors.Is(err, errNeedsStart) || errors.Is(err, errAlone) {
@@ -103,12 +128,23 @@ func (tx transaction) apply(m meter) (patched *api.Patched, err error) {
 			return nil, blame(op, err)
 		}
 	}
+	if tx.beside != nil && tx.beside.last.Type == 0 && tx.GetWrite().GetDescribe() {
+		return nil, errAlone // It has left no stamp, so it needs keepInPlace.
+	}
 	return patched, nil
 }
 
-// isPlain reports whether the request is one step that changes no row, and fails before it changes anything.
+func (tx transaction) mark() (undo func()) {
+	if tx.beside != nil {
+		return tx.tree.Mark()
+	}
+	return tx.draft.Mark()
+}
+
+// isPlain reports whether the request changes no row, and needs no meter.
 func (tx transaction) isPlain() bool {
-	if !tx.plan.OneStep || len(tx.GetStarts()) > 0 || disturbsClaims(tx.draft, tx.tree, tx.write) {
+	local := tx.plan.OneStep || (tx.plan.Local && tx.beside != nil)
+	if !local || len(tx.GetStarts()) > 0 || disturbsClaims(tx.draft, tx.tree, tx.write) {
 		return false
 	}
 	if tx.beside != nil {
@@ -141,7 +177,7 @@ func (tx transaction) record(effect namespace.Effect) error {
 	effect.Origin = tx.GetWrite().GetOrigin()
 	if tx.beside != nil {
 		effect.Who = tx.GetWho()
-		*tx.beside = effect
+		tx.beside.add(&effect)
 		return nil
 	}
 	return tx.draft.Record(effect, tx.GetWho())

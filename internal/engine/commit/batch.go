@@ -136,7 +136,7 @@ func (b *batch) fill(requests []*pending) {
 		case r.err != nil:
 			b.recordRefusal(j.pending, r.err)
 		default:
-			b.draft.Append(&r.effect)
+			r.effects.appendTo(b.draft)
 			b.recordOutcome(j.pending, r.outcome, r.described)
 		}
 	}
@@ -191,7 +191,7 @@ func (b *batch) sortOut(requests []*pending) (jobs []job, others, repeats []*pen
 		}
 		b.taken[p.id] = p
 		switch {
-		case p.plan.OneStep:
+		case p.plan.Local:
 			jobs = append(jobs, job{p.plan.Scope, p})
 		case p.parts != nil:
 			p.partsLeft = len(p.parts)
@@ -215,7 +215,7 @@ func (b *batch) sortOut(requests []*pending) (jobs []job, others, repeats []*pen
 type result struct {
 	done      bool
 	obstacle  string // If it is set, the job waits for a later commit. That counts as done.
-	effect    namespace.Effect
+	effects   effects
 	described commitlog.Described
 	outcome   *api.Outcome // It is set if the job has succeeded.
 	err       error
@@ -233,19 +233,22 @@ func (b *batch) attempt(e *namespace.Editor, p *pending, r *result) {
 		return
 	}
 	before := e.Work()
-	tx := transaction{write: &p.write, draft: b.draft, commit: b.commit, tree: e, beside: &r.effect}
-	_, r.err = tx.apply(meter{})
+	tx := transaction{write: &p.write, draft: b.draft, commit: b.commit, tree: e, beside: &r.effects}
+	patched, err := tx.apply(meter{})
+	r.err = err
+	spent := cost{}
 	switch {
 	case errors.Is(r.err, errAlone):
 	case errors.Is(r.err, block.ErrCold) && p.held != nil: // Only the loop's own source has what was fetched for it.
 	case r.err != nil:
 		r.done = true
-	case r.effect.Type == 0 && p.GetWrite().GetDescribe(): // It has left no stamp, so it needs keepInPlace.
 	default:
 		r.done, r.described = true, p.describe(e)
-		r.outcome = b.success(r.effect.Patched, r.described)
+		r.outcome = b.success(patched, r.described)
+		spent.bytes = r.effects.bytes + len(r.described)
 	}
-	b.spending.chargeTab(e.Worker(), p, cost{work: e.Work() - before, bytes: r.effect.Size() + len(r.described)})
+	spent.work = e.Work() - before
+	b.spending.chargeTab(e.Worker(), p, spent)
 }
 
 // add tries a request now, unless it has to come last.

@@ -10,6 +10,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
@@ -181,5 +182,41 @@ func TestAnAmendmentNeedsItsRowsAsExpected(t *testing.T) {
 		wantCode(t, amend(absent, set(2), WriteOf()), api.Code_CONFLICT) // a row of zeroes is empty, but there
 		wantCode(t, amend(set(1), set(2), WriteOf()), api.Code_CONFLICT)
 		wantCode(t, amend(set(0), absent, WriteOf()), api.Code_OK)
+	})
+}
+
+// A third of the transactions fail at their last operation, in a directory that is divided by range.
+func TestSmallTransactionsAreAppliedSideBySideAndWhole(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		const dirs = 5000
+		n := c.Lead("a", commit.Options{})
+		follower := c.Start("b", commit.Options{})
+		all := func(write func(i int) (*api.Write, api.Code)) {
+			calls := map[*Call]api.Code{}
+			for i := range dirs {
+				w, want := write(i)
+				calls[n.Send(w)] = want
+			}
+			for call, want := range calls {
+				wantCode(t, call, want)
+			}
+		}
+		n.Do("mkdir /big")
+		all(func(i int) (*api.Write, api.Code) { return Write("mkdir -p /big/%d; put /big/%[1]d/0", i), api.Code_OK })
+		serial := n.Committer.Serial.Load()
+		all(func(i int) (*api.Write, api.Code) {
+			w := Write("mkdir -p /big/%d/a/b; put /big/%[1]d/a/b/f xy; put /big/%[1]d/%d", i, i%3)
+			return w, []api.Code{api.Code_EXISTS, api.Code_OK, api.Code_OK}[i%3]
+		})
+		const applied = dirs * 2 / 3
+		want := namespace.Totals{Bytes: 2 * applied, Files: dirs + 2*applied, Dirs: 2 + dirs + 2*applied}
+		for _, node := range []*Node{n, follower} {
+			if got := node.Latest().Root.Totals(); got != want || len(node.Paths()) != int(want.Files+want.Dirs-1) {
+				t.Errorf("the tree has %+v and %d paths, not %+v", got, len(node.Paths()), want)
+			}
+		}
+		if alone := n.Committer.Serial.Load() - serial; alone > dirs/20 {
+			t.Errorf("%d transactions were applied by themselves", alone)
+		}
 	})
 }

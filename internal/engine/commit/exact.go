@@ -139,7 +139,7 @@ func (b *batch) mustWait(p *pending) bool {
 func (b *batch) wait(p *pending) {
 	again := p.waited
 	p.waited = true
-	if p.ticket != 0 || (p.plan.OneStep && !again) {
+	if p.ticket != 0 || (p.plan.Local && !again) {
 		b.postponed = append(b.postponed, p)
 		return
 	}

@@ -39,7 +39,7 @@ func changesNothingElse(finish *api.Patch) bool {
 func (b *batch) recordPart(part *pending, r *result) bool {
 	p := part.whole
 	if r.outcome != nil {
-		b.draft.Append(&r.effect)
+		r.effects.appendTo(b.draft)
 		b.notePatches(part, r.outcome.GetPatched())
 	}
 	part.outcome = r.outcome

@@ -50,8 +50,15 @@ func newWrite(req *Request) write {
 		}
 		w.authorize()
 	}
-	w.plan.OneStep = w.plan.OneStep && req.GetAmendment() == nil
+	w.mindAmendment()
 	return w
+}
+
+// mindAmendment corrects a plan, which knows only the operations.
+func (w *write) mindAmendment() {
+	if w.GetAmendment() != nil {
+		w.plan.OneStep, w.plan.Local = false, false
+	}
 }
 
 // unbind leaves the request as it was sent. After that, w cannot be applied.
@@ -77,7 +84,7 @@ func (w *write) boundAt(locate func(*api.Ref) string) write {
 	bound.plan.Unbind()
 	bound.plan = plan.Of(ops) // Authorize may have restricted the operations.
 	bound.plan.Bind()
-	bound.plan.OneStep = bound.plan.OneStep && bound.GetAmendment() == nil
+	bound.mindAmendment()
 	return bound
 }
 

@@ -113,6 +113,18 @@ func (m meter) bound(req *write, op *api.Op, do func() error) error {
 	return m.check()
 }
 
+// whileCheap does one of several operations beside other writes. A costly write is left to the meter.
+func (tx transaction) whileCheap(index int, do func() error) error {
+	const cheapWork, cheapBytes = 1 << 20, 512 << 10
+	before := tx.tree.Work()
+	err := do()
+	tx.beside.work += tx.tree.Work() - before
+	if tx.beside.work > cheapWork+maxWorkPerOp*index || tx.beside.bytes > cheapBytes {
+		return errAlone
+	}
+	return err
+}
+
 // spending is what the writes of one batch have cost. Those that are applied side by side share it.
 type spending struct {
 	anyExhausted atomic.Bool
