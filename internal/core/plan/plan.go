@@ -74,13 +74,18 @@ func (p *Plan) findScope() {
 	}
 	p.OneStep, p.Local, p.Scope = oneStep, true, namespace.ScopeOf(last.At.Path)
 	for i := range p.Steps {
-		if op := p.Steps[i].Op; op.GetGuard() == nil {
-			p.Growth = p.Growth.Plus(namespace.Growth(op))
+		s := &p.Steps[i]
+		guard := s.Op.GetGuard()
+		if guard != nil && !guard.GetUnchanged() && api.Within(last.At.Path, guard.GetPath()) {
+			continue // It asks only how the way to the scope came there, which no write beside this one can change.
 		}
-	}
-	for place := range p.Places() {
-		if place != &last.At {
-			p.Scope = p.Scope.With(place.Path)
+		if guard == nil {
+			p.Growth = p.Growth.Plus(namespace.Growth(s.Op))
+		}
+		for place := range s.Places() {
+			if place != &last.At {
+				p.Scope = p.Scope.With(place.Path)
+			}
 		}
 	}
 }

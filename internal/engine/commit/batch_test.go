@@ -3,6 +3,7 @@ package commit_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -203,9 +204,11 @@ func TestSmallTransactionsAreAppliedSideBySideAndWhole(t *testing.T) {
 		}
 		n.Do("mkdir /big")
 		all(func(i int) (*api.Write, api.Code) { return Write("mkdir -p /big/%d; put /big/%[1]d/0", i), api.Code_OK })
-		serial := n.Committer.Serial.Load()
+		serial, seen := n.Committer.Serial.Load(), n.Latest().Number
 		all(func(i int) (*api.Write, api.Code) {
 			w := Write("mkdir -p /big/%d/a/b; put /big/%[1]d/a/b/f xy; put /big/%[1]d/%d", i, i%3)
+			guard := &api.Guard{Path: "/big", Seen: seen}
+			w.Ops = slices.Insert(w.Ops, 0, &api.Op{Op: &api.Op_Guard{Guard: guard}})
 			return w, []api.Code{api.Code_EXISTS, api.Code_OK, api.Code_OK}[i%3]
 		})
 		const applied = dirs * 2 / 3
