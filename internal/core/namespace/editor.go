@@ -163,6 +163,12 @@ func (e *Editor) approach(path string, side int) (place, error) {
 	return p, err
 }
 
+// Reach makes the nodes on the way to a path ours to change, as far as that exists. It changes no meaning.
+func (e *Editor) Reach(path string) error {
+	_, err := e.approach(path, 0)
+	return err
+}
+
 // descend follows p.missing from the last of p.dirs, until it ends or meets something that is not a directory.
 func (e *Editor) descend(p *place) error {
 	for dir := p.dirs[len(p.dirs)-1]; ; p.dirs = append(p.dirs, dir) {

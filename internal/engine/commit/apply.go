@@ -70,6 +70,12 @@ func (tx transaction) apply(m meter) (patched *api.Patched, err error) {
 	if tx.GetAmendment() == nil && len(tx.GetWrite().GetOps()) == 0 {
 		return nil, nil // It only renews a claim lease.
 	}
+	// A check that only reads a node decodes it and lets it go. So the way is made ours first, as the change will need.
+	if tx.beside != nil && tx.plan.OneStep && tx.refusal == nil && (tx.sent != nil || len(tx.plan.Steps) > 1) {
+		if err := tx.tree.Reach(tx.plan.LastPath()); errors.Is(err, block.ErrCold) {
+			return nil, err
+		}
+	}
 	if err := tx.checkBinding(tx.tree, outlivesItsFile); err != nil {
 		if tx.beside != nil && !errors.Is(err, block.ErrCold) {
 			return nil, errAlone // Its base may only have moved.
