@@ -16,17 +16,24 @@ import (
 func TestWhichWritesCanBeAppliedSideBySide(t *testing.T) {
 	const inOrder = "in order"
 	for ops, want := range map[string]namespace.Scope{
-		"guard /d seen=1; put /d/f x -replace -trash": "/d",
-		"rm /d/f -trash":               "/d/f",
-		"mv /d/f /d/g -replace -trash": "/d",
-		"mv /d/f /e":                   "",
-		"rm /d -r -force":              inOrder,
-		"cp /d/f /d/g":                 inOrder,
-		"put /d/f; put /d/g":           inOrder,
+		"guard /d seen=1; put /d/f x -replace -trash": "/d/f",
+		"guard /d seen=1 -unchanged; put /d/f":        "/d",
+		"guard /d/g seen=1; put /d/f":                 "/d",
+		"guard /d seen=1; mkdir -p /d/e; put /d/e/f":  "/d/e",
+		"put /d/f; guard /d/f seen=1; put /d/g":       inOrder,
+		"put /d/f; mv /d/f /d/g":                      inOrder,
+		"rm /d/f; put /d/f":                           inOrder,
+		"put /d/f; patch /d/f x":                      inOrder,
+		"rm /d/f -trash":                              "/d/f",
+		"mv /d/f /d/g -replace -trash":                "/d",
+		"mv /d/f /e":                                  "",
+		"rm /d -r -force":                             inOrder,
+		"cp /d/f /d/g":                                inOrder,
+		"put /d/f; put /d/g":                          "/d",
 	} {
 		p := plan.Of(optest.Ops("%s", ops))
-		if p.OneStep == (want == inOrder) || (p.OneStep && p.Scope != want) {
-			t.Errorf("%q: one step is %v, in %q; want %q", ops, p.OneStep, p.Scope, want)
+		if p.Local == (want == inOrder) || (p.Local && p.Scope != want) {
+			t.Errorf("%q: local is %v, in %q; want %q", ops, p.Local, p.Scope, want)
 		}
 	}
 }

@@ -20,7 +20,7 @@ import (
 // that, was attached or vacated in this commit, or if something that it moves, replaces or removes has changed or been described in this commit.
 // A transaction that names or pins its own version needs all of that version to be exact, so it closes its commit. A commit is filled thus:
 //
-//	writes that have waited, oldest first ─▶ new writes ─▶ one that closes the commit
+//	writes that have waited twice, oldest first ─▶ the others ─▶ one that closes the commit
 //
 // The very first meets a commit in which nothing has changed. Tokens take turns at that place, each with its oldest write, so none starves.
 // One that closes cannot go first in that way, or nobody else would commit. Once it has waited, it gets a commit to itself,
