@@ -11,6 +11,7 @@ package backup
 // shown a newer manifest of another process, which it may be giving up.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
@@ -51,7 +52,7 @@ func (f Follower) Run(ctx context.Context) error {
 	s := &sharedPlace{seed: maphash.MakeSeed(), lingers: deleteWithin + f.Settle, deleted: map[uint64]time.Time{}}
 	for thinned := time.Now(); retry.Sleep(ctx, f.Pause); {
 		if err := f.Take(ctx, backupView{f.Store, s}); err != nil {
-			return err
+			return cmp.Or(ctx.Err(), err)
 		}
 		if time.Since(thinned) < thinEvery || !s.beginPrune() {
 			continue

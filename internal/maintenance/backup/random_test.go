@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -17,7 +18,9 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/shrink"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
+	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
@@ -39,6 +42,7 @@ type churn struct {
 	collector *gc.Collector
 	vault     objstore.Store
 	versions  []uint64
+	revivals  int
 
 	paths sync.Map // It has the paths of each version at which a backup has begun.
 }
@@ -69,6 +73,38 @@ func (c *churn) beside(work func(context.Context)) (stop func()) {
 	}
 }
 
+// bringBack copies from an old version, as a server would.
+func (w *world) bringBack(version uint64, from, to string) error {
+	ctx, at := w.t.Context(), &api.At{Which: &api.At_Number{Number: version}}
+	v, err := w.Replica.Resolve(ctx, at)
+	if err != nil {
+		return err
+	}
+	found, err := w.Reader().Lookup(v.Root, from)
+	if err != nil {
+		return err
+	}
+	take := &api.TakeLease{Nonce: commitlog.Nonce(), Seconds: 600}
+	lease := &api.Lease{Nonce: take.GetNonce(), Version: w.DoOps(&api.Op{Op: &api.Op_TakeLease{TakeLease: take}})}
+	source := &commit.ExternalSubtree{Version: v.Number, Base: v.Base, WriteLease: lease}
+	packer := w.Log.NewPacker(ctx, namespace.WriteLeaseOf(lease))
+	source.Entry, err = packer.Append(nil, found.Entry)
+	packer.Flush()
+	if err := errors.Join(err, packer.Wait()); err != nil {
+		return err
+	}
+	for _, pack := range packer.Packs {
+		source.Packs = append(source.Packs, &commit.ExternalPack{Id: pack.ID.String(), Size: pack.Size})
+	}
+	write := WriteOf(&api.Op{Op: &api.Op_Copy{Copy: &api.Copy{From: from, To: to, At: at, Replace: true, Force: true}}})
+	write.Since = w.Replica.Current().Number
+	request := &commit.Request{Write: write, Externals: []*commit.ExternalSubtree{source}}
+	if err := w.SendRequest(request).Outcome().GetError(); err != nil {
+		return err
+	}
+	return nil
+}
+
 // step makes one change, which may be refused.
 func (c *churn) step() {
 	a, b := fmt.Sprint("/", c.random.IntN(6)), fmt.Sprint("/", c.random.IntN(6))
@@ -93,8 +129,9 @@ func (c *churn) step() {
 			ops = append(ops, optest.Ops("rm %s/%03d", a+b, i)...)
 		}
 	default: // This may bring back what no backup has any more.
-		_, _ = c.commit(c.t.Context(), nil, optest.Ops("rm %s -r -force", b)...)
-		ops = []*api.Op{{Op: &api.Op_Copy{Copy: &api.Copy{From: a, To: b, At: &api.At{Which: &api.At_Number{Number: past}}}}}}
+		if c.bringBack(past, a, b) == nil {
+			c.revivals++
+		}
 	}
 	if ops != nil {
 		_, _ = c.commit(c.t.Context(), nil, ops...)
@@ -280,6 +317,7 @@ func (c *churn) run() {
 		}
 	}
 	stopCollector()
+	c.t.Logf("%d directories were brought back from history", c.revivals)
 	c.wantAllRestorable()
 	c.wantNoGarbage(firstOwn)
 }
@@ -329,7 +367,7 @@ func TestABackupAndAPruneCostTheSameInATreeAHundredTimesAsOld(t *testing.T) {
 			w.must(err)
 			for n := range rounds * churned {
 				write(age + n)
-				w.Do("rm %s -r -force", run(n))
+				w.Do("rm %[1]s/large; rm %[1]s -r -force", run(n))
 				if n%churned < churned-1 {
 					continue
 				}
@@ -345,14 +383,14 @@ func TestABackupAndAPruneCostTheSameInATreeAHundredTimesAsOld(t *testing.T) {
 			age, backups, prunes)
 		return backups, prunes
 	}
-	age := 20
+	age, factor := 20, 3.0 // So young a tree is smaller than the least that a scrub or a search takes.
 	if *large {
-		age = 200
+		age, factor = 200, 2
 	}
 	youngBackups, youngPrunes := measure(age)
 	oldBackups, oldPrunes := measure(100 * age)
 	for young, old := range map[cost]cost{youngBackups: oldBackups, youngPrunes: oldPrunes} {
-		if old.requests > 2*young.requests || old.seconds > 2*young.seconds {
+		if old.requests > factor*young.requests || old.seconds > factor*young.seconds {
 			t.Error("the cost follows the tree's age")
 		}
 	}
