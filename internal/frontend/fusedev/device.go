@@ -34,7 +34,7 @@ const (
 	// headroom is enough for the headers of a request, and for any answer but one with data.
 	headroom = 4096
 	// idleWorkers bounds the goroutines that wait for a request. They are kept because their stacks have grown.
-	idleWorkers = 16
+	idleWorkers = 256
 )
 
 type buffer [maxData + headroom]byte

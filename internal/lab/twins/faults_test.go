@@ -99,11 +99,18 @@ func (w *world) stall(s *site) {
 	next := call{Op: "reach", Path: dir}
 	s.program.begin(next)
 	w.check(s.mount.Process.Signal(unix.SIGCONT))
+	aside := make(chan error, 1) // The program may be waiting, so this process looks too.
+	time.AfterFunc(w.timeToErr/20, func() {
+		aside <- unix.Statx(unix.AT_FDCWD, s.dir+dir, unix.AT_STATX_DONT_SYNC, 0, new(unix.Statx_t))
+	})
 	time.Sleep(w.timeToErr)
 	s.mount.send("mend")
 	w.hear(s.mount)
 	w.resultOf(s.program) // If it was the walker's lookup that stalled, this call has needed a server.
 	w.compare(s, next)
+	if <-aside == nil {
+		w.wrong("%s was still found on %s", dir, s.name)
+	}
 
 	w.do(s, call{Op: "mkdir", Path: dir})
 	w.reachLeased(s, "watch", dir) // The servers have it in reach again.
