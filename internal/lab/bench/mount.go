@@ -71,8 +71,18 @@ func fromErrno(err error) error {
 	return api.Errorf(cmp.Or(errnoCodes[errno], api.Code_INTERNAL), "", "%v", err)
 }
 
+// uninterrupted makes a call again if a signal has ended it, as any may once a lookup has waited for a second.
+// The runtime sends signals of its own.
+func uninterrupted(call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, syscall.EINTR) {
+			return fromErrno(err)
+		}
+	}
+}
+
 func (m mount) Mkdir(_ context.Context, path string) error {
-	return fromErrno(syscall.Mkdir(string(m)+path, 0o755))
+	return uninterrupted(func() error { return syscall.Mkdir(string(m)+path, 0o755) })
 }
 
 func (m mount) Create(ctx context.Context, path string, body []byte) error {
@@ -80,13 +90,17 @@ func (m mount) Create(ctx context.Context, path string, body []byte) error {
 }
 
 func (m mount) Rename(_ context.Context, from, to string) error {
-	return fromErrno(syscall.Rename(string(m)+from, string(m)+to))
+	return uninterrupted(func() error { return syscall.Rename(string(m)+from, string(m)+to) })
 }
 
 func (m mount) Stat(_ context.Context, path string) (*api.Entry, error) {
-	info, err := os.Stat(string(m) + path)
+	var info os.FileInfo
+	err := uninterrupted(func() (err error) {
+		info, err = os.Stat(string(m) + path)
+		return err
+	})
 	if err != nil {
-		return nil, fromErrno(err)
+		return nil, err
 	}
 	entry := &api.Entry{Size: uint64(info.Size())}
 	if info.Mode().IsRegular() {
@@ -129,13 +143,14 @@ func (m mount) open(_ context.Context, path string) (io.ReadCloser, int64, error
 // It also keeps it from a server that is started meanwhile, which could not begin until its own close had saved the file.
 func (m mount) withFile(path string, flags int, use func(*os.File) error) error {
 	syscall.ForkLock.RLock()
-	fd, err := syscall.Open(string(m)+path, flags|syscall.O_CLOEXEC, 0o644)
-	for errors.Is(err, syscall.EINTR) { // In an outage any signal may end a lookup.
+	var fd int
+	err := uninterrupted(func() (err error) {
 		fd, err = syscall.Open(string(m)+path, flags|syscall.O_CLOEXEC, 0o644)
-	}
+		return err
+	})
 	if err != nil {
 		syscall.ForkLock.RUnlock()
-		return fromErrno(err)
+		return err
 	}
 	file := os.NewFile(uintptr(fd), path)
 	err = use(file)

@@ -104,7 +104,11 @@ func (c *Cache) subtreeOver(path string, requests int) *subtree {
 func (c *Cache) demand(p *place, requests int) {
 	d, dir := &p.demand, p.answer.Found
 	d.requests += requests
-	if d.requests < worthAsking || dir == nil || max(dir.GetEntry().GetChanged(), 1) > c.quiet {
+	if d.requests < worthAsking {
+		return
+	}
+	d.requests = 0
+	if dir == nil || max(dir.GetEntry().GetChanged(), 1) > c.quiet {
 		return
 	}
 	now := time.Now()
