@@ -41,6 +41,7 @@ type mountFlags struct {
 	spool       string
 	diskCache   sizeValue
 	cacheDir    string
+	takeOver    bool
 	metrics     string
 }
 
@@ -58,6 +59,7 @@ If the spool has no room for them, the command does not end until it has.
 Without --timeout, a system call waits through an outage, until a signal ends it.
 With --at, the version is pinned and the mount is read-only.
 What a killed mount has left on DIR is cleared away first.
+With --take-over and its former flags, it replaces the process that serves DIR. Programs keep their files and locks.
 
 What is read of large files is cached on the local disk, in one file that all of
 this user's mounts share. Give them the same --disk-cache, or each its own --cache-dir.`,
@@ -78,6 +80,7 @@ this user's mounts share. Give them the same --disk-cache, or each its own --cac
 	cmd.Flags().StringVar(&flags.spool, "spool", "", "local `DIR` for files being written (default: coppice in the user's cache)")
 	cmd.Flags().Var(&flags.diskCache, "disk-cache", "room for the cache of files' bytes; 0 for none (default: a tenth of its disk, up to 32GiB)")
 	cmd.Flags().StringVar(&flags.cacheDir, "cache-dir", "", "local `DIR` for that cache (default: as --spool)")
+	cmd.Flags().BoolVar(&flags.takeOver, "take-over", false, "replace the process that serves DIR, under running programs")
 	cmd.Flags().StringVar(&flags.metrics, "metrics", "", "serve /metrics for Prometheus at this `ADDRESS`, with no token")
 	timedCommand(withAt(cmd), func(in *invocation) error {
 		if cmd.Flags().Changed("cache") {

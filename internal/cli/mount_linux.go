@@ -8,9 +8,11 @@ import (
 	"net/http"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/frugal"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/frontend/mount"
 )
 
@@ -21,7 +23,7 @@ func runMount(in *invocation, flags mountFlags) error {
 	config := mount.Config{
 		Client: in.client, NoLeases: flags.noLeases, AllowOther: flags.allowOther, Spool: flags.spool,
 		Root: flags.root, ReadOnly: flags.readOnly, Source: flags.source, KernelNames: flags.kernelNames,
-		Logger: newLogger(in.cmd),
+		TakeOver: flags.takeOver, Replaceable: true, Logger: newLogger(in.cmd),
 	}
 	if in.at() != "" {
 		version, err := in.view.Version(in.ctx)
@@ -42,21 +44,21 @@ func runMount(in *invocation, flags mountFlags) error {
 			}()
 		}
 	}
-	var metrics net.Listener
 	if flags.metrics != "" {
 		listener, err := new(net.ListenConfig).Listen(in.ctx, "tcp", flags.metrics)
-		if err != nil {
+		if err == nil {
+			err = listener.Close()
+		}
+		if err != nil && (!flags.takeOver || !errors.Is(err, syscall.EADDRINUSE)) {
 			return fmt.Errorf("--metrics: %w", err)
 		}
-		defer listener.Close()
-		metrics = listener
 	}
 	m, err := mount.Start(in.ctx, in.args[0], config)
 	if err != nil {
 		return err
 	}
-	if metrics != nil {
-		go serveMountMetrics(metrics, m)
+	if flags.metrics != "" {
+		go serveMountMetrics(in.cmd.Context(), flags.metrics, m)
 	}
 	in.print(object{"mounted": in.args[0]}, "mounted on %s", in.args[0])
 	_ = in.flush() // the mount works unheard
@@ -72,10 +74,11 @@ func runMount(in *invocation, flags mountFlags) error {
 	return nil
 }
 
-// serveMountMetrics returns once the listener is closed.
-func serveMountMetrics(listener net.Listener, m *mount.Mount) {
+// serveMountMetrics waits for its address, which the process that has been taken over may still have.
+func serveMountMetrics(ctx context.Context, address string, m *mount.Mount) {
 	routes := http.NewServeMux()
 	routes.Handle("GET /metrics", m.Metrics())
-	server := &http.Server{Handler: routes, ReadTimeout: answerTimeout, WriteTimeout: answerTimeout}
-	_ = server.Serve(listener)
+	server := &http.Server{Addr: address, Handler: routes, ReadTimeout: answerTimeout, WriteTimeout: answerTimeout}
+	for errors.Is(server.ListenAndServe(), syscall.EADDRINUSE) && retry.Sleep(ctx, time.Second) {
+	}
 }

@@ -49,6 +49,7 @@ type Device struct {
 	released func(node, handle uint64)
 	raw      syscall.RawConn
 	atOnce   atOnce
+	pause    pause
 
 	requests chan request
 	idle     chan struct{} // It has a slot for each worker that waits.
@@ -84,17 +85,27 @@ func (d *Device) serve() {
 	defer d.file.Close()
 	defer d.workers.Wait()
 	defer close(d.requests)
+	defer d.pause.admitting.Lock() //nolint:staticcheck // No request may follow.
 	defer close(d.gone)
 	defer d.atOnce.deadline.Close()
+	d.read()
+	for d.waitIfPaused() {
+		d.read()
+	}
+}
+
+// read returns once the connection has ended, or the device is being paused.
+func (d *Device) read() {
 	in := buffers.Get().(*buffer)
 	// The device never blocks, so the runtime is not told of the reads: that would wake its monitor each time.
 	_ = d.raw.Read(func(fd uintptr) (ended bool) {
-		for {
+		for !d.pause.stopping.Load() {
 			n, _, errno := syscall.RawSyscall(syscall.SYS_READ, fd, uintptr(unsafe.Pointer(in)), uintptr(len(in)))
 			switch {
 			case errno == syscall.ENOENT || errno == syscall.EINTR: // The request was interrupted as it was read.
 			case errno != 0:
 				return errno != syscall.EAGAIN
+			case d.pause.hold(in[:n]):
 			case d.atOnce.answer(fd, in[:n]):
 			case n > headroom:
 				d.dispatch(request{bytes: in[:n], borrowed: in})
@@ -103,6 +114,7 @@ func (d *Device) serve() {
 				d.dispatch(request{bytes: slices.Clone(in[:n])})
 			}
 		}
+		return true
 	})
 }
 
@@ -110,22 +122,21 @@ func (d *Device) serve() {
 func (d *Device) dispatch(r request) {
 	switch header := as[fuse.InHeader](r.bytes); header.Opcode {
 	case opInit:
+		d.pause.init = r.bytes
 		d.answer(r, make([]byte, headroom)) // Every later handler reads the settings that this one writes.
 		return
 	case opNotifyReply:
 		d.sawMarker(header.Unique)
 		return
-	case opRead:
-		r.answered = d.beginTransfer(header.NodeId)
-	case opWrite:
-		if as[fuse.WriteIn](r.bytes).WriteFlags&fuse.WRITE_CACHE != 0 {
-			r.answered = d.beginTransfer(header.NodeId)
-		}
 	case opRelease:
 		if d.released != nil && header.NodeId != probeNode {
 			d.released(header.NodeId, as[fuse.ReleaseIn](r.bytes).Fh)
 		}
 	}
+	if isTransfer(r.bytes) {
+		r.answered = d.beginTransfer(as[fuse.InHeader](r.bytes).NodeId)
+	}
+	d.pause.begin(r)
 	select {
 	case d.requests <- r:
 	default:
@@ -133,11 +144,18 @@ func (d *Device) dispatch(r request) {
 	}
 }
 
+// isTransfer reports whether a request is a READ or a write-back, either of which may have pages locked.
+func isTransfer(request []byte) bool {
+	opcode := as[fuse.InHeader](request).Opcode
+	return opcode == opRead || (opcode == opWrite && as[fuse.WriteIn](request).WriteFlags&fuse.WRITE_CACHE != 0)
+}
+
 // work answers r, and then further requests unless enough other workers are idle.
 func (d *Device) work(r request) {
 	out := make([]byte, headroom)
 	for more := true; more; {
 		d.answer(r, out)
+		d.pause.busy.Add(-1)
 		select {
 		case d.idle <- struct{}{}:
 		default:
@@ -156,7 +174,8 @@ func (d *Device) answer(r request, out []byte) {
 		defer buffers.Put(large)
 		out = large[:]
 	}
-	if n, _ := d.protocol.HandleRequest([][]byte{r.bytes}, [][]byte{out}); n > 0 {
+	n, _ := d.protocol.HandleRequest([][]byte{r.bytes}, [][]byte{out})
+	if n > 0 && !d.withholds(r, out) {
 		_ = d.write(out[:n]) // This fails only if nobody waits for the answer any more.
 	}
 	if r.answered != nil {

@@ -34,11 +34,7 @@ func Mount(
 	if err != nil {
 		return nil, err
 	}
-	o := *opts
-	o.MaxBackground = math.MaxUint16 // Beyond this many, a RELEASE waits in a queue that no marker passes through.
-	if o.MaxWrite <= 0 || o.MaxWrite > maxData {
-		o.MaxWrite = maxData
-	}
+	o := completed(opts)
 	options := append(slices.Clone(o.Options), fmt.Sprintf("max_read=%d", o.MaxWrite))
 	if o.AllowOther {
 		options = append(options, "allow_other")
@@ -50,18 +46,35 @@ func Mount(
 	if err != nil {
 		return nil, err
 	}
-	_ = unix.SetNonblock(fd, true) // The descriptor is valid.
-	d := &Device{
-		dir: dir, file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, &o),
-		released: released, requests: make(chan request), idle: make(chan struct{}, idleWorkers),
-		gone: make(chan struct{}), done: make(chan struct{}),
-		markers: map[uint64]chan struct{}{}, transfers: map[chan struct{}]uint64{},
-	}
-	d.raw, _ = d.file.SyscallConn() // So is the file.
-	d.atOnce.start(fs)
+	d := newDevice(dir, fd, fs, &o, released)
 	go d.serve()
 	refusePolls(dir)
 	return d, nil
+}
+
+func completed(opts *fuse.MountOptions) fuse.MountOptions {
+	o := *opts
+	o.MaxBackground = math.MaxUint16 // Beyond this many, a RELEASE waits in a queue that no marker passes through.
+	if o.MaxWrite <= 0 || o.MaxWrite > maxData {
+		o.MaxWrite = maxData
+	}
+	return o
+}
+
+func newDevice(
+	dir string, fd int, fs fuse.RawFileSystem, o *fuse.MountOptions, released func(node, handle uint64),
+) *Device {
+	_ = unix.SetNonblock(fd, true) // The descriptor is valid.
+	d := &Device{
+		dir: dir, file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, o),
+		released: released, requests: make(chan request), idle: make(chan struct{}, idleWorkers),
+		gone: make(chan struct{}), done: make(chan struct{}),
+		markers: map[uint64]chan struct{}{}, transfers: map[chan struct{}]uint64{},
+		pause: pause{stopped: make(chan struct{}), goOn: make(chan bool), lockWaits: map[uint64]bool{}},
+	}
+	d.raw, _ = d.file.SyscallConn() // So is the file.
+	d.atOnce.start(fs)
+	return d
 }
 
 // refusePolls has the kernel learn that files cannot be polled. Go's runtime polls each file that it opens, without

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -54,6 +55,9 @@ type Config struct {
 	AllowOther bool
 	// OwnAll shows every entry as the mounter's. It is for a user namespace, which has no other user.
 	OwnAll bool
+	// TakeOver replaces the process that serves the directory, which is Replaceable and has the same Spool.
+	// Client must not have written yet, and that process must close its own once its mount is done.
+	TakeOver, Replaceable bool
 	// Spool is the local directory for files being written, and for those that could not be saved.
 	Spool  string
 	Logger *slog.Logger
@@ -62,8 +66,9 @@ type Config struct {
 	BeforeLeasedAnswer func(kept bool)
 
 	// Only tests set these.
-	timing    timing
-	maxUnkept int
+	timing      timing
+	maxUnkept   int
+	beforeReady func() error
 }
 
 // timing is all that the mount does by the clock. No answer's rightness depends on it, but for directory.
@@ -115,6 +120,8 @@ type fileSystem struct {
 	at     *api.At            // It is nil unless the mount is pinned.
 	owner  fuse.Owner         // It owns the entries that name no owner.
 
+	handedOver atomic.Bool // Another process has the device, and the open files.
+
 	table    *table
 	locks    lockTable
 	keeper   keeper
@@ -134,25 +141,27 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := clearDead(dir); err != nil { // Until now it has kept jobs out of the bare directory.
+	f.ctx, f.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	begin := f.mount
+	if f.TakeOver {
+		begin = f.takeOver
+	}
+	if err := f.startKernelNames(dir); err != nil {
+		f.close()
 		return nil, err
 	}
-	f.ctx, f.cancel = context.WithCancel(context.WithoutCancel(ctx))
-	if f.at == nil {
-		if err := f.startLeases(dir); err != nil {
-			f.close()
-			return nil, err
-		}
-	}
-	finishGuard := guardBare(dir)
-	f.device, err = fusedev.Mount(dir, f, f.options(), f.released)
-	finishGuard(err == nil)
+	err = begin(ctx, dir)
 	if err != nil {
 		f.close()
 		return nil, fmt.Errorf("mount %s: %w", dir, err)
 	}
 	close(f.mounted)
 	m := &Mount{dir: dir, number: deviceOf(dir), fs: f, done: make(chan struct{})}
+	if f.Replaceable {
+		if err := m.offer(); err != nil {
+			f.Logger.Warn("no other process will be able to take this mount over", "error", err)
+		}
+	}
 	var watch unmountWatch
 	if !f.ReadOnly {
 		watch = watchUnmount(dir)
@@ -166,7 +175,19 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 	return m, nil
 }
 
-// Done is closed once the tree is unmounted, by whatever means, and the spool has all that could not be saved.
+// mount sets f.device.
+func (f *fileSystem) mount(_ context.Context, dir string) (err error) {
+	if err := clearDead(dir); err != nil { // Until now it has kept jobs out of the bare directory.
+		return err
+	}
+	f.startLeases()
+	finishGuard := guardBare(dir)
+	f.device, err = fusedev.Mount(dir, f, f.options(), f.released)
+	finishGuard(err == nil)
+	return err
+}
+
+// Done is closed once the tree is unmounted or taken over, and the spool has all that could not be saved.
 func (m *Mount) Done() <-chan struct{} { return m.done }
 
 // Stop unmounts. If the mount is in use it is detached: files that are open can still be written and saved,
@@ -226,29 +247,38 @@ func newFileSystem(ctx context.Context, config Config) (*fileSystem, error) {
 	return f, f.openSpool()
 }
 
-func (f *fileSystem) startLeases(dir string) (err error) {
+func (f *fileSystem) startKernelNames(dir string) (err error) {
+	if !f.KernelNames || f.at != nil {
+		return nil
+	}
+	f.deadline, err = fusedev.NewDeadline()
+	if err != nil {
+		return fmt.Errorf("the kernel cannot be let keep names: %w", err)
+	}
+	root := func() string { return f.pathOf(f.table.node(fuse.FUSE_ROOT_ID)) }
+	f.names, err = kernelnames.Start(f.ctx, dir, root, f.Logger)
+	if err != nil {
+		f.deadline.Close()
+		return fmt.Errorf("the kernel cannot be let keep names: %w", err)
+	}
+	return nil
+}
+
+func (f *fileSystem) startLeases() {
+	if f.at != nil {
+		return
+	}
 	options := lease.Options{NoLeases: f.NoLeases, Asked: f.asked}
-	if f.KernelNames {
-		f.deadline, err = fusedev.NewDeadline()
-		if err != nil {
-			return fmt.Errorf("the kernel cannot be let keep names: %w", err)
-		}
-		root := f.table.node(fuse.FUSE_ROOT_ID)
-		f.names, err = kernelnames.Start(f.ctx, dir, func() string { return f.pathOf(root) }, f.Logger)
-		if err != nil {
-			f.deadline.Close()
-			return fmt.Errorf("the kernel cannot be let keep names: %w", err)
-		}
+	if f.names != nil {
 		options.Lingering = f.names.Lingering
 	}
 	f.leases = lease.Start(f.conn, options)
-	return nil
 }
 
 // Deadline is for the device, which closes it.
 func (f *fileSystem) Deadline() *fusedev.Deadline { return f.deadline }
 
-func (f *fileSystem) openSpool() (err error) {
+func (f *fileSystem) makeSpool() error {
 	if f.Spool == "" {
 		cache, err := os.UserCacheDir()
 		if err != nil {
@@ -256,7 +286,11 @@ func (f *fileSystem) openSpool() (err error) {
 		}
 		f.Spool = filepath.Join(cache, "coppice")
 	}
-	if err := os.MkdirAll(f.Spool, 0o700); err != nil {
+	return os.MkdirAll(f.Spool, 0o700)
+}
+
+func (f *fileSystem) openSpool() (err error) {
+	if err := f.makeSpool(); err != nil {
 		return err
 	}
 	f.keeper.dir, err = makeOwnDir(f.Spool, "kept")
@@ -309,7 +343,19 @@ func (f *fileSystem) serve(watch unmountWatch) {
 	late := time.AfterFunc(f.timing.farewell, f.cancel)
 	defer late.Stop()
 	f.device.Wait()
+	if !f.handedOver.Load() {
+		f.closeAll(watch)
+		f.close()
+	}
+	tending.Wait()
+	if !f.ReadOnly {
+		_ = f.keeper.notebook.Close() // Otherwise the next mount removes it.
+		f.keepAtLast()
+	}
+}
 
+// closeAll ends the handles for which no RELEASE will come.
+func (f *fileSystem) closeAll(watch unmountWatch) {
 	var handles []*handle
 	f.table.locked(func() { handles = slices.Collect(maps.Values(f.table.handles)) })
 	if files := f.allFiles(); len(files) > 0 && !watch.saw(f.timing.farewell/2) {
@@ -322,12 +368,6 @@ func (f *fileSystem) serve(watch unmountWatch) {
 	}
 	_ = f.awaitAllCloses(context.WithoutCancel(f.ctx)) // It cannot fail.
 	f.yieldLocks()
-	f.close()
-	tending.Wait()
-	if !f.ReadOnly {
-		_ = f.keeper.notebook.Close() // Otherwise the next mount removes it.
-		f.keepAtLast()
-	}
 }
 
 // cutOff leaves a file unfinished if the kernel's connection was cut while a program had it open.

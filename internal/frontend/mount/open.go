@@ -230,15 +230,21 @@ func (f *fileSystem) addHandle(h *handle, n *node) {
 	if file := f.fileFor(n); file != nil {
 		f.attach(n, file)
 	}
-	if h.file != nil {
-		h.file.writers++
-	}
 	if h.number == 0 {
 		t.last++
 		h.number = t.last
 	}
 	h.node = n
 	h.direct = n.file != nil || n.shifted || (n.at.GetUnfinished() && f.at == nil)
+	f.keepHandle(h)
+}
+
+// keepHandle puts a handle in the table.
+func (f *fileSystem) keepHandle(h *handle) {
+	t, n := f.table, h.node
+	if h.file != nil {
+		h.file.writers++
+	}
 	t.handles[h.number] = h
 	if len(n.handles) == 0 {
 		n.handles = map[*handle]bool{}

@@ -110,11 +110,7 @@ func (t *lockTable) awaitRelease(ctx context.Context, o *owner) error {
 func (t *lockTable) use(c *conn.Conn, h *handle, in *fuse.LkIn, locking bool) *owner {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	file := t.files[h.node.id]
-	if file == nil {
-		file = &lockedFile{id: h.node.id, owners: map[ownerID]*owner{}, changed: make(chan struct{})}
-		t.files[file.id] = file
-	}
+	file := t.fileOf(h.node.id)
 	id := ownerID{id: in.Owner}
 	if in.LkFlags&fuse.LK_FLOCK != 0 {
 		id = ownerID{flock: true, openFile: h}
@@ -129,6 +125,14 @@ func (t *lockTable) use(c *conn.Conn, h *handle, in *fuse.LkIn, locking bool) *o
 		o.handle = h
 	}
 	return o
+}
+
+// fileOf adds a file to the table if need be. It runs under the table's mutex.
+func (t *lockTable) fileOf(id entryID) *lockedFile {
+	if t.files[id] == nil {
+		t.files[id] = &lockedFile{id: id, owners: map[ownerID]*owner{}, changed: make(chan struct{})}
+	}
+	return t.files[id]
 }
 
 // takeLock returns the lock for a new owner. Like leaveLock, it runs under the table's mutex.

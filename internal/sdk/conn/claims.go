@@ -324,12 +324,15 @@ func (c *Conn) takeClaimLease(ctx context.Context) (*ClaimLease, error) {
 	if err != nil {
 		return nil, err
 	}
-	t.lease = &ClaimLease{
-		id: &api.Lease{Version: outcome.GetVersion(), Nonce: take.GetNonce()}, claims: 1, heard: sent,
-		repairs: map[uint64]func(context.Context){}, flights: map[chan struct{}]bool{},
-	}
-	go c.keepClaimLease(t.lease)
+	c.startClaimLease(&api.Lease{Version: outcome.GetVersion(), Nonce: take.GetNonce()})
+	t.lease.claims, t.lease.heard = 1, sent
 	return t.lease, nil
+}
+
+// startClaimLease makes a lease the client's, and keeps it alive. The mutex of the claims must be held.
+func (c *Conn) startClaimLease(id *api.Lease) {
+	c.claims.lease = &ClaimLease{id: id, repairs: map[uint64]func(context.Context){}, flights: map[chan struct{}]bool{}}
+	go c.keepClaimLease(c.claims.lease)
 }
 
 // keepClaimLease renews a lease until it has ended or been idle for a while, or the client closes.

@@ -251,6 +251,13 @@ func (h *Handle) dropKept() {
 
 // keepSpans writes the bytes of a new kept file durably, and lists them in its record.
 func (h *Handle) keepSpans(k *keptFile) error {
+	if err := h.writeSpans(k); err != nil {
+		return err
+	}
+	return durable.Sync(k.file)
+}
+
+func (h *Handle) writeSpans(k *keptFile) error {
 	for _, o := range h.overlays() {
 		for _, s := range o.spans {
 			kept := keptSpan{Append: o == &h.appended, Start: s.start, End: s.end}
@@ -260,7 +267,7 @@ func (h *Handle) keepSpans(k *keptFile) error {
 			k.record.Spans = append(k.record.Spans, kept)
 		}
 	}
-	return durable.Sync(k.file)
+	return nil
 }
 
 func (k *keptFile) keepSpan(kept *keptSpan, o *overlay, s span) error {

@@ -137,7 +137,7 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 		return h, save, r.damaged()
 	}
 	for _, s := range r.Spans {
-		if err := h.restoreSpan(ctx, s); err != nil {
+		if err := h.restoreSpan(ctx, kept, s); err != nil {
 			return h, save, err
 		}
 	}
@@ -151,9 +151,9 @@ func (r *record) damaged() error {
 	return api.Errorf(api.Code_INVALID, string(r.Path), "the record is damaged")
 }
 
-func (h *Handle) restoreSpan(ctx context.Context, s keptSpan) error {
+func (h *Handle) restoreSpan(ctx context.Context, kept *keptFile, s keptSpan) error {
 	if s.Start < 0 || s.End <= s.Start || s.End > api.MaxFile {
-		return h.kept.record.damaged()
+		return kept.record.damaged()
 	}
 	o := &h.written
 	if s.Append {
@@ -167,7 +167,7 @@ func (h *Handle) restoreSpan(ctx context.Context, s keptSpan) error {
 	buffer := make([]byte, min(copyBytes, s.End-s.Start))
 	for at := s.Start; at < s.End; at += copyBytes {
 		part := buffer[:min(copyBytes, s.End-at)]
-		if _, err := io.ReadFull(h.kept.file, part); err != nil {
+		if _, err := io.ReadFull(kept.file, part); err != nil {
 			return fmt.Errorf("the kept bytes: %w", err)
 		}
 		if err := h.write(ctx, o, part, at); err != nil {
