@@ -51,3 +51,20 @@ func TestOnlyAClientThatWritesAloneSkipsTheCadence(t *testing.T) {
 		}
 	})
 }
+
+func TestAFinishSharesItsCommitWithAWriteThatComesJustAfterIt(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		a := c.Lead("a", commit.Options{CheckpointEvery: time.Hour})
+		a.Do("put /f")
+		for gap, shared := range map[time.Duration]bool{2 * time.Millisecond: true, 10 * time.Millisecond: false} {
+			Pass(time.Second)
+			save := &api.Save{Writer: 1, Number: 2, Stage: api.Save_FINISHED}
+			finish := a.Send(WriteOf(&api.Op{Op: &api.Op_Patch{Patch: &api.Patch{Path: "/f", Save: save}}}))
+			Pass(gap)
+			next := a.Send(Write("put /%d", gap))
+			if first, second := finish.Outcome().GetVersion(), next.Outcome().GetVersion(); (first == second) != shared {
+				t.Errorf("writes that were %v apart have the versions %d and %d", gap, first, second)
+			}
+		}
+	})
+}

@@ -224,15 +224,15 @@ func (q *queue) takeWaiting() []*pending {
 	return waiting
 }
 
-// holdsOneWriteOf reports whether all that waits is one small write, from that client.
-func (q *queue) holdsOneWriteOf(client commitlog.ClientID) bool {
+// holdsOnly reports whether one write is queued, and passes a test.
+func (q *queue) holdsOnly(test func(*pending) bool) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.small.turns) != 1 || !q.bulk.empty() || !q.waiting.empty() {
 		return false
 	}
 	waiting := q.small.turns[0].items
-	return len(waiting) == 1 && waiting[0].id.client == client
+	return len(waiting) == 1 && test(waiting[0])
 }
 
 // take returns the next batch, of about maxOps operations at most. Bulk loads

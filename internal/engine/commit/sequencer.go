@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/core/namespace"
@@ -187,6 +188,8 @@ func (seq *sequencer) awaitTurn(ctx context.Context, pace *time.Timer) bool {
 	var swung <-chan struct{}
 	if seq.root.Replicated {
 		swung = seq.swung
+	} else {
+		seq.awaitCompany(ctx)
 	}
 	for !seq.nobodyToWaitFor() {
 		if seq.root.Replicated && seq.published.Load() == seq.head.Load().Number {
@@ -206,7 +209,23 @@ func (seq *sequencer) awaitTurn(ctx context.Context, pace *time.Timer) bool {
 // nobodyToWaitFor reports whether one client is writing alone, and waits for each answer. The cadence
 // would gather nothing for it. Such commits come one at a time, so the store's latency bounds their rate.
 func (seq *sequencer) nobodyToWaitFor() bool {
-	return seq.published.Load() == seq.head.Load().Number && seq.queue.holdsOneWriteOf(seq.loneWriter)
+	isLone := func(p *pending) bool { return p.id.client == seq.loneWriter }
+	return seq.published.Load() == seq.head.Load().Number && seq.queue.holdsOnly(isLone)
+}
+
+// awaitCompany holds back the finish of a file for a moment, if no other write is queued. No program waits for it, and
+// the one that closed the file is likely to write again at once. That would otherwise wait out a whole cadence.
+func (seq *sequencer) awaitCompany(ctx context.Context) {
+	const most, step = 5 * time.Millisecond, 250 * time.Microsecond
+	isFinish := func(p *pending) bool {
+		w := p.GetWrite()
+		return len(w.GetOps()) > 0 && !w.GetDescribe() && w.Ops[0].GetPatch().GetSave().GetStage() == api.Save_FINISHED
+	}
+	for end := time.Now().Add(most); seq.queue.holdsOnly(isFinish) && time.Now().Before(end); {
+		if !retry.Sleep(ctx, step) {
+			return
+		}
+	}
 }
 
 func (seq *sequencer) setHead(s *commitlog.State) {
