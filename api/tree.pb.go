@@ -636,7 +636,7 @@ type Stat struct {
 	Allowances bool                   `protobuf:"varint,40,opt,name=allowances" json:"allowances,omitempty"` // tell each path's Allowance too
 	// Mounts from before format 6 asked for allowances with this field, in every lookup. It has them refused.
 	OldMount  bool       `protobuf:"varint,6,opt,name=old_mount,json=oldMount" json:"old_mount,omitempty"`
-	LastBody  bool       `protobuf:"varint,12,opt,name=last_body,json=lastBody" json:"last_body,omitempty"` // send the last path's body too, if it is a finished file that is stored inline
+	LastBody  bool       `protobuf:"varint,12,opt,name=last_body,json=lastBody" json:"last_body,omitempty"` // send the last path's body too, if it is stored inline, and is finished or of up to 4 KiB
 	Base      *Ref       `protobuf:"bytes,13,opt,name=base" json:"base,omitempty"`                          // what all the paths start from; unset for the root
 	ReadLease *ReadLease `protobuf:"bytes,14,opt,name=read_lease,json=readLease" json:"read_lease,omitempty"`
 	AsIs      bool       `protobuf:"varint,15,opt,name=as_is,json=asIs" json:"as_is,omitempty"` // Do not first ask the mounts that are writing a file whether they have closed it.

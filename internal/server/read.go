@@ -198,7 +198,7 @@ func (c *call) stat(req *api.Stat) {
 			if err := addWriter(v.Source, catalogOf(v.latest), found.At(path), stats.Found[i].GetEntry()); err != nil {
 				return err
 			}
-			if req.GetLastBody() && i == len(paths)-1 && refusal == nil && found.Form == namespace.Small && !stats.Found[i].Entry.GetUnfinished() {
+			if req.GetLastBody() && i == len(paths)-1 && refusal == nil && bringsBody(found.Entry) {
 				data, err := readSmall(v.Reader, found.Entry, 0, found.Size)
 				if err != nil {
 					return err
@@ -216,6 +216,13 @@ func (c *call) stat(req *api.Stat) {
 		c.response.Response = &api.Response_Stats{Stats: stats}
 		return nil
 	})
+}
+
+// bringsBody reports whether a lookup gets a file's bytes too. A file that has just been closed is often still
+// unfinished. So is a growing log, whose readers look it up again and again, so only a short one is sent.
+func bringsBody(file *namespace.Entry) bool {
+	const short = 4 << 10
+	return file.Form == namespace.Small && (!file.Unfinished() || file.Size <= short)
 }
 
 // allowance tells of quotas only to a caller who could learn as much by writing.

@@ -52,6 +52,7 @@ type ClaimLease struct {
 	heard      time.Time // The committer has renewed it since then.
 	claims     int       // How many locks and open files use it, including those on their way.
 	locks      int       // How many of those are locks that hold something, or Fences.
+	joined     bool      // A claim has joined it since the last renewal was due, and may have left again.
 	ended      bool
 	repairs    map[uint64]func(context.Context) // By claim, what makes the servers agree with this client again.
 	flights    map[chan struct{}]bool           // Each is closed when a write that was sent under a lock has ended.
@@ -255,6 +256,7 @@ func (c *Conn) JoinLease(ctx context.Context) (*ClaimLease, error) {
 			return nil, ErrLockLost
 		case lease != nil:
 			lease.claims++
+			lease.joined = true
 			t.mu.Unlock()
 			return lease, nil
 		case taking == nil:
@@ -340,12 +342,13 @@ func (c *Conn) keepClaimLease(lease *ClaimLease) {
 	t := &c.claims
 	for idle := 0; retry.Sleep(c.link.ctx, renewEvery); {
 		t.mu.Lock()
-		ended, repairs := lease.ended, lease.repairs
+		ended, heard, repairs := lease.ended, lease.heard, lease.repairs
 		lease.repairs = map[uint64]func(context.Context){}
 		idle++
-		if lease.claims > 0 || len(repairs) > 0 {
+		if lease.claims > 0 || lease.joined || len(repairs) > 0 {
 			idle = 0
 		}
+		lease.joined = false
 		if idle > idleRenewals {
 			t.end(lease)
 		}
@@ -361,7 +364,9 @@ func (c *Conn) keepClaimLease(lease *ClaimLease) {
 			return
 		}
 		// A renewal counts when it arrives, so the next must not wait for the answer to this one.
-		c.briefly(func(ctx context.Context) { _, _ = c.sendUnder(ctx, lease, Request{}) })
+		if time.Since(heard) > renewEvery/4 { // Any write is one.
+			c.briefly(func(ctx context.Context) { _, _ = c.sendUnder(ctx, lease, Request{}) })
+		}
 		for _, repair := range repairs {
 			c.briefly(repair)
 		}

@@ -104,15 +104,31 @@ func (l *link) pinDelay(most time.Duration) time.Duration {
 }
 
 // PinLater pins a version, unless release is called within a few seconds. Should that fail, the version may expire.
-func (c *Conn) PinLater(version uint64) (release func()) { return c.pinAfter(pinAfter, version) }
+func (c *Conn) PinLater(version uint64) (release func()) {
+	return c.pinAfter(c.link.pinDelay(pinAfter), version)
+}
 
 // PinFresh is PinLater for a version that was the newest just now. The history keeps that, so the pin can wait longer.
-func (c *Conn) PinFresh(version uint64) (release func()) { return c.pinAfter(pinFreshAfter, version) }
+// Release it once, which never waits.
+func (c *Conn) PinFresh(version uint64) (release func()) {
+	released := make(chan struct{})
+	timer := time.AfterFunc(c.link.pinDelay(pinFreshAfter), func() {
+		defer c.pinAfter(0, version)()
+		select {
+		case <-released:
+		case <-c.link.ctx.Done():
+		}
+	})
+	return func() {
+		timer.Stop()
+		close(released)
+	}
+}
 
-func (c *Conn) pinAfter(most time.Duration, version uint64) (release func()) {
+func (c *Conn) pinAfter(delay time.Duration, version uint64) (release func()) {
 	wanted, cancel := context.WithCancel(context.Background())
 	pinned, done := make(chan struct{}), make(chan struct{})
-	timer := time.AfterFunc(c.link.pinDelay(most), func() {
+	timer := time.AfterFunc(delay, func() {
 		defer close(done)
 		pin, err := c.pinWhile(wanted, version)
 		if err != nil {

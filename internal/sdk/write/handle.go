@@ -495,12 +495,11 @@ func (h *Handle) openBase(ctx context.Context) (err error) {
 }
 
 func (h *Handle) setBase(t Target, size int64) {
-	// Either may wait for a server to drop a pin.
 	if h.base.file != nil {
-		go h.base.file.Close()
+		go h.base.file.Close() // It may wait for a server to drop a pin.
 	}
 	if h.base.unpin != nil {
-		go h.base.unpin()
+		h.base.unpin()
 	}
 	h.base = base{Target: t, size: size}
 	if t.Version != 0 {
