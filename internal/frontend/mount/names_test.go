@@ -277,6 +277,14 @@ func TestACreateThatLosesARaceOpensTheWinner(t *testing.T) {
 	in := fuse.CreateIn{Flags: syscall.O_CREAT | syscall.O_WRONLY | syscall.O_TRUNC, Mode: 0o644}
 	in.NodeId, in.Uid = fuse.FUSE_ROOT_ID, 1001
 	walkAgain := fuse.Status(syscall.ESTALE)
+	// The first to lose in a directory hears of it by its open's GETATTR. Those that follow, as its second walk does,
+	// are settled by the CREATE.
+	var promised fuse.CreateOut
+	r.answers(m.fs.Create(nil, &in, "shared", &promised), fuse.OK)
+	check := fuse.GetAttrIn{InHeader: fuse.InHeader{NodeId: promised.NodeId}}
+	r.answers(m.fs.GetAttr(nil, &check, new(fuse.AttrOut)), walkAgain)
+	m.fs.released(promised.NodeId, promised.Fh)
+	r.holds("/shared", "theirs")
 	for name, want := range map[string]fuse.Status{"shared": fuse.OK, "private": walkAgain, "dir": fuse.EISDIR, "link": walkAgain} {
 		var out fuse.CreateOut
 		r.answers(m.fs.Create(nil, &in, name, &out), want)
