@@ -38,7 +38,9 @@ type Token struct {
 	KeyGeneration uint32      `protobuf:"varint,9,opt,name=key_generation,json=keyGeneration" json:"key_generation,omitempty"` // which of the servers' token keys its secret follows from
 	Owner         *TokenOwner `protobuf:"bytes,10,opt,name=owner" json:"owner,omitempty"`
 	// It came back with a backup, and is refused until it is confirmed. Only a listing sets this, and it is not stored.
-	Suspended     bool `protobuf:"varint,11,opt,name=suspended" json:"suspended,omitempty"`
+	Suspended bool `protobuf:"varint,11,opt,name=suspended" json:"suspended,omitempty"`
+	// The names of the tokens that it ends with, its creator last. It has none if an admin of "/" made it.
+	Ancestors     []string `protobuf:"bytes,12,rep,name=ancestors" json:"ancestors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +150,13 @@ func (x *Token) GetSuspended() bool {
 		return x.Suspended
 	}
 	return false
+}
+
+func (x *Token) GetAncestors() []string {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
 }
 
 // TokenOwner is the user and group of the entries that a token makes. They fill in what Metadata.defaults lacks.
@@ -677,7 +686,7 @@ var File_api_access_proto protoreflect.FileDescriptor
 
 const file_api_access_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/access.proto\x12\acoppice\"\xda\x02\n" +
+	"\x10api/access.proto\x12\acoppice\"\xf8\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
@@ -695,7 +704,8 @@ const file_api_access_proto_rawDesc = "" +
 	"\x0ekey_generation\x18\t \x01(\rR\rkeyGeneration\x12)\n" +
 	"\x05owner\x18\n" +
 	" \x01(\v2\x13.coppice.TokenOwnerR\x05owner\x12\x1c\n" +
-	"\tsuspended\x18\v \x01(\bR\tsuspended\"0\n" +
+	"\tsuspended\x18\v \x01(\bR\tsuspended\x12\x1c\n" +
+	"\tancestors\x18\f \x03(\tR\tancestors\"0\n" +
 	"\n" +
 	"TokenOwner\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +

@@ -32,7 +32,8 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Access keeps the tokens. All but Whoami need the admin right on "/".
+// Access keeps the tokens. All but Whoami need the admin right on "/", except that any token may make weaker ones,
+// and revoke those.
 type AccessClient interface {
 	// CreateToken may be repeated with the same id, and gives the same answer.
 	CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*Credential, error)
@@ -140,7 +141,8 @@ func (c *accessClient) Whoami(ctx context.Context, in *WhoamiRequest, opts ...gr
 // All implementations must embed UnimplementedAccessServer
 // for forward compatibility.
 //
-// Access keeps the tokens. All but Whoami need the admin right on "/".
+// Access keeps the tokens. All but Whoami need the admin right on "/", except that any token may make weaker ones,
+// and revoke those.
 type AccessServer interface {
 	// CreateToken may be repeated with the same id, and gives the same answer.
 	CreateToken(context.Context, *CreateTokenRequest) (*Credential, error)

@@ -1718,7 +1718,8 @@ func (x *Difference) GetAfter() *Entry {
 type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
-	After         uint64                 `protobuf:"varint,2,opt,name=after" json:"after,omitempty"` // a version; 0 for now
+	After         uint64                 `protobuf:"varint,2,opt,name=after" json:"after,omitempty"`                          // a version; 0 for now
+	FromStart     bool                   `protobuf:"varint,4,opt,name=from_start,json=fromStart" json:"from_start,omitempty"` // Whenever the feed is behind the history, as it is with after 0, skip to the start of that.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1765,6 +1766,13 @@ func (x *WatchRequest) GetAfter() uint64 {
 		return x.After
 	}
 	return 0
+}
+
+func (x *WatchRequest) GetFromStart() bool {
+	if x != nil {
+		return x.FromStart
+	}
+	return false
 }
 
 // Events holds the changes of whole versions. The first frame is empty and says where the feed starts.
@@ -2527,10 +2535,12 @@ const file_api_tree_proto_rawDesc = "" +
 	"Difference\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12&\n" +
 	"\x06before\x18\x02 \x01(\v2\x0e.coppice.EntryR\x06before\x12$\n" +
-	"\x05after\x18\x03 \x01(\v2\x0e.coppice.EntryR\x05after\">\n" +
+	"\x05after\x18\x03 \x01(\v2\x0e.coppice.EntryR\x05after\"]\n" +
 	"\fWatchRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05afterJ\x04\b\x03\x10\x04\"V\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1d\n" +
+	"\n" +
+	"from_start\x18\x04 \x01(\bR\tfromStartJ\x04\b\x03\x10\x04\"V\n" +
 	"\x06Events\x12&\n" +
 	"\x06events\x18\x01 \x03(\v2\x0e.coppice.EventR\x06events\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athroughJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xdf\x02\n" +

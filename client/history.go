@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
@@ -75,8 +76,12 @@ func (c *Client) Watch(ctx context.Context, path string, after uint64) iter.Seq2
 // WatchPages is Watch in batches of whole versions. A later watch can go on
 // after a batch's Through. The first batch is empty, and says where the feed starts.
 func (c *Client) WatchPages(ctx context.Context, path string, after uint64) iter.Seq2[*api.Events, error] {
+	return c.watch(ctx, &api.WatchRequest{Path: path, After: after})
+}
+
+func (c *Client) watch(ctx context.Context, first *api.WatchRequest) iter.Seq2[*api.Events, error] {
 	return func(yield func(*api.Events, error) bool) {
-		request := &api.WatchRequest{Path: path, After: after}
+		request := proto.CloneOf(first)
 		open := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[api.Events], error) {
 			return tree.Watch(ctx, request)
 		}

@@ -46,6 +46,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [restore-to-a-version.md](restore-to-a-version.md): which items of the trash come back, and in what directories
 - [unsafe-defaults.md](unsafe-defaults.md): one rule for commands that could destroy, leak or mislead
 - [token-lifetimes.md](token-lifetimes.md): tokens after the restore of a backup, and at their end
+- [who-did-it.md](who-did-it.md): users beside tokens, the log of a path, and tokens that tokens make
 - [real-stores.md](real-stores.md): the dialects of MinIO, SeaweedFS, AWS and GCS, and probing for them
 - [named-trees.md](named-trees.md): named versions that let go of the log, and reporting late routine work
 - [directory-names.md](directory-names.md): a name that keeps one directory, by trimming its version

@@ -60,7 +60,10 @@ Rights hold on a path and on all that is beneath it:
   write   create, overwrite, append to and truncate files, and change modes and attributes;
           without delete, a file that so loses bytes goes to the trash
   delete  remove, replace, and with read, move away
-  admin   all those, quotas and emptying the trash; on /, tokens and the cluster`,
+  admin   all those, quotas and emptying the trash; on /, tokens and the cluster
+
+Any token can make one with some of its own rights, to share a directory. Unless an admin of /
+made it, the new token ends with its maker at the latest, who can also revoke it.`,
 		Example: "  coppice token create liver --allow read:/reference --allow read,write,delete:/projects/liver --expires 30d",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -235,6 +238,9 @@ func (p *printer) printTokens(tokens ...*api.Token) {
 		if owner := t.GetOwner(); owner != nil {
 			allows += fmt.Sprintf(" as %d:%d", owner.GetUid(), owner.GetGid())
 		}
+		if len(t.GetAncestors()) > 0 {
+			allows += " made by " + t.GetCreator()
+		}
 		p.print(describeToken(t), "%s\t%s\t%s\t%s", t.GetName(), t.GetId(), tokenEnd(t), p.name(allows))
 	}
 }
@@ -258,6 +264,7 @@ func describeToken(t *api.Token) object {
 	o := object{
 		"name": t.GetName(), "id": t.GetId(), "creator": t.GetCreator(), "suspended": t.GetSuspended(),
 		"allow": formatGrants(t.GetGrants()), "references": append([]string{}, t.GetReferences()...),
+		"ancestors": append([]string{}, t.GetAncestors()...),
 	}
 	if owner := t.GetOwner(); owner != nil {
 		o["uid"], o["gid"] = owner.GetUid(), owner.GetGid()

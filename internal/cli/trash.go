@@ -66,6 +66,7 @@ If the path went to the trash with a directory above it, that directory is liste
 			when, entry := time.UnixMilli(item.TimeMs), item.Entry
 			in.print(object{
 				"id": item.Id, "path": item.Path, "version": item.Version, "time": when.UTC(), "who": item.Who,
+				"user": item.Origin.GetUser(), "machine": item.Origin.GetMachine(),
 				"kind": word(entry.GetKind()), "size": entry.GetSize(), "files": entry.GetFiles(), "replaced": item.Replaced,
 			}, "%s\t%s\t%s\t%s\t%s", item.Id, clock(when), cmp.Or(item.Who, "-"), in.size(entry.GetSize()), in.name(item.Path))
 			listed++

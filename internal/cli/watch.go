@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"iter"
 	"time"
 
@@ -80,5 +81,7 @@ func (p *printer) printEvent(e *client.Event) {
 	if e.Kind != api.Kind_KIND_UNSPECIFIED {
 		value["kind"] = word(e.Kind)
 	}
-	p.print(value, "%d\t%s\t%s\t%s", e.Version, clock(when), word(e.Type), what)
+	value["user"], value["machine"] = e.Origin.GetUser(), e.Origin.GetMachine()
+	p.print(value, "%d\t%s\t%s\t%s\t%s\t%s",
+		e.Version, clock(when), word(e.Type), what, cmp.Or(e.Who, "-"), userAt(e.Origin))
 }

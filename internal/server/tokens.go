@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -59,9 +60,9 @@ func (s tokens) find(ctx context.Context, name string) (*api.Token, error) {
 	return s.server.cfg.Keys.Find(b, name)
 }
 
-// add commits changes unless the first one's row exists. Its callers look again, and so learn who won.
-func (s tokens) add(ctx context.Context, changes ...catalog.Change) error {
-	amendment := &commit.Amendment{Expect: []*commit.Row{{Key: []byte(changes[0].Key), Absent: true}}, Change: commit.RowsOf(changes...)}
+// add commits changes if some rows are as expected. Its callers look again, and so learn who won.
+func (s tokens) add(ctx context.Context, expect, changes []catalog.Change) error {
+	amendment := &commit.Amendment{Expect: commit.RowsOf(expect...), Change: commit.RowsOf(changes...)}
 	_, err := s.server.tree.Load().commit(ctx, access.From(ctx).Name(), amendment)
 	if errors.Is(err, api.Code_CONFLICT) {
 		return nil
@@ -70,36 +71,57 @@ func (s tokens) add(ctx context.Context, changes ...catalog.Change) error {
 }
 
 func (s tokens) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (*api.Credential, error) {
-	wanted, err := access.NewToken(req, access.From(ctx).Name(), s.server.clock.forTokens())
+	caller := access.From(ctx)
+	wanted, err := access.NewToken(req, caller.Name(), s.server.clock.forTokens())
 	if err != nil {
 		return nil, err
 	}
 	wanted.KeyGeneration = s.server.cfg.Keys.Generation()
+	if !caller.Administers() {
+		access.Descend(wanted, caller.Describe(ctx))
+	}
 	name := wanted.GetName()
 	token, err := s.find(ctx, name)
-	if token == nil && err == nil {
-		if err = s.create(ctx, wanted); err == nil {
-			s.server.cfg.Logger.Info("created a token", "name", name, "by", wanted.GetCreator())
-			token, err = s.find(ctx, name)
-			err = afterCommit(err)
+	for token == nil && err == nil {
+		if err := s.create(ctx, wanted); err != nil {
+			return nil, err
 		}
+		token, err = s.find(ctx, name)
+		err = afterCommit(err)
 	}
 	switch {
 	case err != nil:
 		return nil, err
-	case token.GetId() != wanted.GetId():
+	case token.GetId() != wanted.GetId() || !caller.Administers() && !slices.Equal(token.Ancestors, wanted.Ancestors):
 		return nil, api.Errorf(api.Code_EXISTS, name, "a token has had this name, and names are not used twice")
 	}
+	s.server.cfg.Logger.Info("created a token", "name", name, "by", wanted.GetCreator())
 	return s.server.cfg.Keys.Credential(token), nil
 }
 
-// create commits a new token, which no earlier restore suspends.
+// create commits a new token, which no earlier restore suspends, unless its name is taken or its family has changed.
 func (s tokens) create(ctx context.Context, token *api.Token) error {
-	confirmation, err := access.Confirmation(s.Catalog(ctx, s.Current()), token.GetName())
+	b := s.Catalog(ctx, s.Current())
+	changes, err := access.Confirmation(b, token.GetName())
 	if err != nil {
 		return err
 	}
-	return s.add(ctx, append([]catalog.Change{catalog.Tokens.Set(token.GetName(), token)}, confirmation...)...)
+	changes = append(changes, catalog.Tokens.Set(token.GetName(), token))
+	expect := []catalog.Change{catalog.Tokens.Delete(token.GetName())}
+	if len(token.GetAncestors()) > 0 {
+		before, after, err := access.Adoption(b, token, s.server.clock.forTokens)
+		if err != nil {
+			return err
+		}
+		expect, changes = append(expect, before), append(changes, after)
+	}
+	for _, ancestor := range token.GetAncestors() {
+		if err := access.CheckRevoked(b, ancestor); err != nil {
+			return err
+		}
+		expect = append(expect, catalog.Revoked.Delete(ancestor))
+	}
+	return s.add(ctx, expect, changes)
 }
 
 // existing is find for a token that must be there.
@@ -161,27 +183,59 @@ func afterCommit(err error) error {
 }
 
 func (s tokens) RevokeToken(ctx context.Context, req *api.RevokeTokenRequest) (*api.Token, error) {
-	name, by := req.GetName(), access.From(ctx).Name()
+	name, caller := req.GetName(), access.From(ctx)
 	token, err := s.existing(ctx, name)
+	mayRevoke := caller.Administers() || slices.Contains(token.GetAncestors(), caller.Name())
+	if !mayRevoke && !api.CodeOf(err).Transient() {
+		return nil, api.Errorf(api.Code_DENIED, "", "token %s may revoke only those that it has made", caller.Name())
+	}
 	if err != nil {
 		return nil, err
 	}
-	if token.GetRevokedMs() == 0 {
-		token.RevokedMs = s.server.clock.forTokens().UnixMilli()
-		if err := s.add(ctx, catalog.Revoked.Set(name, &catalog.Hold{}), catalog.Tokens.Set(name, token)); err != nil {
-			return nil, err
+	if _, err := s.revokeLine(ctx, token); err != nil {
+		return nil, err
+	}
+	// A child may have been made meanwhile. None can be now, and none of them can take another lease.
+	// If this is cut short, revoking it again does the rest.
+	line, err := s.revokeLine(ctx, token)
+	if err != nil {
+		return nil, afterCommit(err)
+	}
+	for _, ended := range line {
+		if _, err := s.server.dropLeases(ctx, &api.LeaseFilter{Token: ended.GetName()}); err != nil {
+			return nil, afterCommit(err)
 		}
-		s.server.cfg.Logger.Info("revoked a token", "name", name, "by", by)
-	}
-	// An earlier call may have revoked it, and still be waiting for the bucket.
-	if err := s.server.awaitAllStored(ctx, s.server.tree.Load()); err != nil {
-		return nil, afterCommit(err)
-	}
-	// It can take no more leases now. If this is cut short, revoking it again drops the rest.
-	if _, err := s.server.dropLeases(ctx, &api.LeaseFilter{Token: name}); err != nil {
-		return nil, afterCommit(err)
 	}
 	return token, nil
+}
+
+// revokeLine revokes, in one commit, a token and those that descend from it. It returns them all.
+func (s tokens) revokeLine(ctx context.Context, token *api.Token) ([]*api.Token, error) {
+	b, err := s.latestCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	_, family, err := access.Family(b, token)
+	if err != nil {
+		return nil, err
+	}
+	unrelated := func(t *api.Token) bool { return !slices.Contains(t.GetAncestors(), token.GetName()) }
+	line := append(slices.DeleteFunc(family, unrelated), token)
+	var changes []catalog.Change
+	for _, t := range line {
+		if t.GetRevokedMs() == 0 {
+			t.RevokedMs = s.server.clock.forTokens().UnixMilli()
+			changes = append(changes, catalog.Revoked.Set(t.Name, &catalog.Hold{}), catalog.Tokens.Set(t.Name, t))
+		}
+	}
+	if len(changes) == 0 {
+		return line, nil
+	}
+	if err := s.add(ctx, nil, changes); err != nil {
+		return nil, err
+	}
+	s.server.cfg.Logger.Info("revoked a token", "name", token.GetName(), "by", access.From(ctx).Name())
+	return line, nil
 }
 
 func (s tokens) RevealToken(ctx context.Context, req *api.RevealTokenRequest) (*api.Credential, error) {

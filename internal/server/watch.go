@@ -42,6 +42,13 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 	}
 	newest := state.Number // A watch may last for weeks, so it keeps no state, which would keep a whole tail.
 	at := cmp.Or(req.GetAfter(), newest)
+	if req.GetFromStart() {
+		horizon, err := t.log.Catalog(ctx, state).Horizon()
+		if err != nil {
+			return err
+		}
+		at = max(req.GetAfter(), horizon)
+	}
 	if at > newest {
 		return api.Errorf(api.Code_INVALID, "", "there is no version %d yet; the newest is %d", at, newest)
 	}
@@ -67,6 +74,9 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 	feed.Memory = memory
 	for {
 		commits, through, err := t.nextOrPulse(ctx, feed, at)
+		if req.GetFromStart() && api.CodeOf(err) == api.Code_EXPIRED && t.behindHorizon(ctx, at) {
+			return nil // The client opens the feed again.
+		}
 		if err != nil {
 			return api.AsError(err)
 		}
@@ -79,6 +89,11 @@ func (s *Server) Watch(req *api.WatchRequest, stream api.Tree_WatchServer) error
 			retry.Sleep(ctx, rest)
 		}
 	}
+}
+
+func (t *core) behindHorizon(ctx context.Context, version uint64) bool {
+	horizon, err := t.log.Catalog(ctx, t.replica.Current()).Horizon()
+	return err == nil && version < horizon
 }
 
 // tellOf passes on the events of commits that a feed has returned, and returns the version that it has got to.

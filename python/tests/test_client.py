@@ -39,6 +39,9 @@ def test_a_run_is_published_named_deleted_and_brought_back(tree: Client, top: st
     assert [(d.path, d.after) for d in tree.diff(name, path=run)] == [(run, None)]
     assert tree.at(name).read_text(f"{run}/99/9999") == "9999"
 
+    made, moved, gone = tree.log(f"{run}/0/0")
+    assert (made.path, moved.source) == (f"{top}/draft/0/0", f"{top}/draft")
+    assert (gone.type, gone.who, gone.machine) == ("remove", "admin", socket.gethostname())
     (item,) = tree.trash(f"{run}/0/0")
     assert (item.path, item.who, item.entry.files) == (run, "admin", 10_000)
     tree.undelete(item, f"{top}/again")

@@ -1228,6 +1228,51 @@ func (x *ExpiryNote) GetTimeMs() int64 {
 	return 0
 }
 
+// Family names the tokens that descend from one. Those that have ended may be left out.
+type Family struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Members       []string               `protobuf:"bytes,1,rep,name=members" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Family) Reset() {
+	*x = Family{}
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Family) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Family) ProtoMessage() {}
+
+func (x *Family) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Family.ProtoReflect.Descriptor instead.
+func (*Family) Descriptor() ([]byte, []int) {
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Family) GetMembers() []string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
 var File_internal_core_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_core_catalog_catalog_proto_rawDesc = "" +
@@ -1332,7 +1377,9 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
 	"ExpiryNote\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMsB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\"\n" +
+	"\x06Family\x12\x18\n" +
+	"\amembers\x18\x01 \x03(\tR\amembersB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_internal_core_catalog_catalog_proto_rawDescOnce sync.Once
@@ -1346,7 +1393,7 @@ func file_internal_core_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_core_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_core_catalog_catalog_proto_goTypes = []any{
 	(*Name)(nil),            // 0: coppice.catalog.Name
 	(*NamedTree)(nil),       // 1: coppice.catalog.NamedTree
@@ -1366,6 +1413,7 @@ var file_internal_core_catalog_catalog_proto_goTypes = []any{
 	(*Import)(nil),          // 15: coppice.catalog.Import
 	(*ExpiryRule)(nil),      // 16: coppice.catalog.ExpiryRule
 	(*ExpiryNote)(nil),      // 17: coppice.catalog.ExpiryNote
+	(*Family)(nil),          // 18: coppice.catalog.Family
 }
 var file_internal_core_catalog_catalog_proto_depIdxs = []int32{
 	12, // 0: coppice.catalog.BackupLeases.leases:type_name -> coppice.catalog.BackupLease
@@ -1389,7 +1437,7 @@ func file_internal_core_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_catalog_catalog_proto_rawDesc), len(file_internal_core_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

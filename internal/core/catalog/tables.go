@@ -23,6 +23,7 @@ var (
 	Epochs      = Table[*Epoch]{"e"}           // Descending, of the epoch's first version
 	Tokens      = Table[*api.Token]{"k"}       // the token's name
 	Revoked     = Table[*Hold]{"r"}            // the token's name: an index, which spares each write the decoding of its token
+	Families    = Table[*Family]{"F"}          // the name of the token that they descend from
 	Confirmed   = Table[*Setting]{"K"}         // the token's name; see TokensSuspendedKey
 	Settings    = Table[*Setting]{"s"}         // the constants below
 

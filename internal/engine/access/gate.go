@@ -251,7 +251,7 @@ func (g *Gate) pass(ctx context.Context, id string) (*Pass, *api.Error) {
 	if len(g.passes) >= maxPasses {
 		maps.DeleteFunc(g.passes, func(_ string, p *Pass) bool { return p.account.connections.held.Load() == 0 })
 	}
-	p = &Pass{rights: rights{token}, gate: g, mask: g.keys.clientMask(token), account: newAccount(token.GetName(), g.Limits.orDefaults())}
+	p = &Pass{rights: rights{token}, gate: g, mask: g.keys.clientMask(token), account: newAccount(token.GetName(), g.Limits.of(token))}
 	g.passes[id] = p
 	return p, nil
 }

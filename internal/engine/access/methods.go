@@ -55,6 +55,13 @@ func (r rights) call(method string, request any) *api.Error {
 		return r.needSomewhere(read)
 	case api.Admin_ReportFailedSaves_FullMethodName:
 		return r.needSomewhere(write)
+	case api.Access_CreateToken_FullMethodName:
+		if request, ok := request.(*api.CreateTokenRequest); ok {
+			return r.mayGive(request)
+		}
+		return nil
+	case api.Access_RevokeToken_FullMethodName: // The handler knows whom the token descends from.
+		return nil
 	case api.Expiry_SetRule_FullMethodName:
 		if rule, ok := request.(*api.ExpiryRule); ok {
 			return r.need(admin, rule.GetPath())

@@ -76,6 +76,10 @@ func Renewed(t *api.Token, lifetimeMs int64, now time.Time) (*api.Token, error) 
 	if t.GetRevokedMs() != 0 {
 		return nil, api.Errorf(api.Code_CONFLICT, "", "token %s has been revoked for good", t.GetName())
 	}
+	if len(t.GetAncestors()) > 0 {
+		const why = "token %s cannot outlast %s, which can make another"
+		return nil, api.Errorf(api.Code_CONFLICT, "", why, t.GetName(), t.GetCreator())
+	}
 	end, err := endAfter(lifetimeMs, now)
 	if err != nil {
 		return nil, err

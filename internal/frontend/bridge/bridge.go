@@ -113,7 +113,7 @@ var handlers = map[string]func(*call) (any, error){
 	"read": (*call).read, "open": (*call).open, "edit": (*call).edit, "download": (*call).download,
 	"put": (*call).put, "put_many": (*call).putMany, "upload": (*call).upload, "begin": (*call).begin,
 	"remove_tree": (*call).removeTree, "restore": (*call).restore, "undelete": (*call).undelete,
-	"name": (*call).nameVersion,
+	"name": (*call).nameVersion, "log": (*call).log,
 }
 
 func (c *call) run() (any, error) {

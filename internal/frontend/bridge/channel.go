@@ -38,6 +38,7 @@ type request struct {
 	Tx                 string // A change joins this transaction; with none it is committed at once.
 	Version            uint64
 	Seen               *uint64
+	Limit              int
 	Offset             int64
 	End                *int64
 

@@ -81,20 +81,24 @@ func (c *call) diff() (any, error) {
 	})
 }
 
-func eventOf(e *client.Event) object {
-	return object{
-		"version": e.Version, "time_ms": e.TimeMs, "type": strings.ToLower(e.Type.String()), "path": name(e.Path),
-		"source": name(e.From), "who": e.Who, "user": e.Origin.GetUser(), "machine": e.Origin.GetMachine(),
+func eventsOf(page *api.Events) []any {
+	items := []any{}
+	for _, e := range page.GetEvents() {
+		items = append(items, object{
+			"version": e.Version, "time_ms": e.TimeMs, "type": strings.ToLower(e.Type.String()), "path": name(e.Path),
+			"source": name(e.From), "who": e.Who, "user": e.Origin.GetUser(), "machine": e.Origin.GetMachine(),
+		})
 	}
+	return items
 }
 
 func (c *call) watch() (any, error) {
-	return sendPages(c, c.client.WatchPages(c.ctx, c.path(), c.Version), func(page *api.Events) (items []any) {
-		for _, e := range page.GetEvents() {
-			items = append(items, eventOf(e))
-		}
-		return items
-	})
+	return sendPages(c, c.client.WatchPages(c.ctx, c.path(), c.Version), eventsOf)
+}
+
+func (c *call) log() (any, error) {
+	events, err := c.client.Log(c.ctx, c.path(), c.Limit)
+	return eventsOf(&api.Events{Events: events}), err
 }
 
 func (c *call) versions() (any, error) {

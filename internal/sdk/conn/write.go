@@ -67,6 +67,7 @@ type write struct {
 // send makes one write, under a fence unless that is nil.
 func (c *Conn) send(ctx context.Context, fence *api.Fence, r Request) (*api.Outcome, error) {
 	m := &api.Write{Client: c.id[:], Ops: r.Ops, Fence: fence, Describe: r.Describe, ReadLease: ReadLeaseOf(ctx)}
+	m.Origin = originOf(ctx)
 	w := write{link: c.link, message: m, sequences: &c.sequences}
 	switch {
 	case r.Ticket != nil:

@@ -17,6 +17,7 @@ from ._records import (
     TrashItem,
     TreePath,
     Version,
+    decode,
     directory_text,
     number,
     path_text,
@@ -137,6 +138,10 @@ class Client(View, Changes[int]):
         pages = self._bridge.answers("watch", path=directory_text(path), version=number(after))
         next(pages)  # The first page is empty, and comes once the feed has begun.
         return records(Event, pages)
+
+    def log(self, path: TreePath, limit: int = 1000) -> list[Event]:
+        """Returns who last changed, moved or removed a path or anything beneath it, the oldest first."""
+        return [decode(Event, fields) for fields in self._bridge.ask("log", path=directory_text(path), limit=limit)]
 
     def restore(self, path: TreePath, at: Version, *, seen: int | None = None, force: bool = False) -> int:
         """Puts a path back as it was in a version. What is there goes to the trash, guarded as in `remove_tree`."""

@@ -1,0 +1,162 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// maxMoves is through how many moves a log is followed, in each direction.
+const maxMoves = 32
+
+// Log returns the last changes at or beneath a path that the history still has, up to a limit, the oldest first.
+//
+// If something was moved to the path, its changes at its former places are included. If the last thing there was
+// moved away, so are its changes since. If it was removed before the history starts, the trash may still tell of that.
+func (c *Client) Log(ctx context.Context, path string, limit int) ([]*Event, error) {
+	if limit <= 0 {
+		return nil, api.Errorf(ErrInvalid, "", "a log's limit is at least 1")
+	}
+	now, absence := c.Stat(ctx, path)
+	if absence != nil && !Absent(absence) {
+		return nil, absence
+	}
+	t := trail{client: c, limit: limit}
+	own, err := t.eventsAt(ctx, path, 0, now.Version)
+	if err != nil {
+		return nil, err
+	}
+	if len(own) == 0 && absence != nil {
+		return c.removalInTrash(ctx, path, absence)
+	}
+	earlier, earlierErr := t.before(ctx, path, own)
+	later, laterErr := t.after(ctx, path, own, now.Version)
+	if err := cmp.Or(earlierErr, laterErr); err != nil {
+		return nil, err
+	}
+	all := slices.Concat(without(earlier, own), own, without(later, own))
+	slices.SortStableFunc(all, byVersion)
+	return all[max(0, len(all)-limit):], nil
+}
+
+func byVersion(a, b *Event) int { return cmp.Compare(a.Version, b.Version) }
+
+// without removes the events that are among others, as a change to a common ancestor of two places is.
+func without(events, others []*Event) []*Event {
+	return slices.DeleteFunc(events, func(e *Event) bool {
+		first, _ := slices.BinarySearchFunc(others, e, byVersion)
+		end, _ := slices.BinarySearchFunc(others, &Event{Version: e.Version + 1}, byVersion)
+		return slices.ContainsFunc(others[first:end], func(other *Event) bool { return proto.Equal(e, other) })
+	})
+}
+
+func (c *Client) removalInTrash(ctx context.Context, path string, otherwise error) ([]*Event, error) {
+	for item, err := range c.ListTrash(ctx, TrashOptions{Path: path, Holders: true, NewestFirst: true}) {
+		if err != nil {
+			return nil, err
+		}
+		if item.Entry != nil {
+			return []*Event{{
+				Version: item.Version, TimeMs: item.TimeMs, Who: item.Who, Origin: item.Origin,
+				Type: api.Event_REMOVE, Path: item.Path,
+			}}, nil
+		}
+	}
+	return nil, otherwise
+}
+
+// trail follows an entry through its moves.
+type trail struct {
+	client *Client
+	limit  int
+}
+
+// vacates reports whether an event takes away what is at a path.
+func vacates(e *Event, path string) bool {
+	moved := e.Type == api.Event_MOVE && api.Within(path, e.From)
+	return moved || e.Type == api.Event_REMOVE && api.Within(path, e.Path)
+}
+
+func lastIndex(events []*Event, matches func(*Event) bool) int {
+	for i, e := range slices.Backward(events) {
+		if matches(e) {
+			return i
+		}
+	}
+	return -1
+}
+
+// before returns the events at the former places of what was last moved to a path, given those of the path itself.
+func (t trail) before(ctx context.Context, path string, events []*Event) (earlier []*Event, err error) {
+	for range maxMoves {
+		i := lastIndex(events, func(e *Event) bool { return e.Type == api.Event_MOVE && api.Within(path, e.Path) })
+		if i < 0 {
+			break
+		}
+		move := events[i]
+		path = move.From + path[len(move.Path):]
+		if events, err = t.eventsAt(ctx, path, 0, move.Version); err != nil {
+			return earlier, unlessDenied(err)
+		}
+		events = events[:max(0, lastIndex(events, func(e *Event) bool { return proto.Equal(e, move) }))]
+		events = events[1+lastIndex(events, func(e *Event) bool { return vacates(e, path) }):]
+		earlier = slices.Concat(events, earlier)
+	}
+	return earlier, nil
+}
+
+// after returns the events at the later places of what the last of a path's events has moved away.
+func (t trail) after(ctx context.Context, path string, events []*Event, now uint64) (later []*Event, err error) {
+	for range maxMoves {
+		if len(events) == 0 {
+			break
+		}
+		move := events[len(events)-1]
+		if move.Type != api.Event_MOVE || !vacates(move, path) {
+			break
+		}
+		path = move.Path + path[len(move.From):]
+		if events, err = t.eventsAt(ctx, path, move.Version, now); err != nil {
+			return later, unlessDenied(err)
+		}
+		later = append(later, events...)
+	}
+	return later, nil
+}
+
+// unlessDenied lets a trail end at a place that the token may not read.
+func unlessDenied(err error) error {
+	if errors.Is(err, ErrDenied) {
+		return nil
+	}
+	return err
+}
+
+// eventsAt returns the last events of a path up to a version. If after is 0, they are from the whole history.
+// Otherwise they are those of what was there in that version, until it left.
+func (t trail) eventsAt(ctx context.Context, path string, after, through uint64) (events []*Event, err error) {
+	request := &api.WatchRequest{Path: path, After: after, FromStart: after == 0}
+	for page, err := range t.client.watch(ctx, request) {
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range page.Events {
+			if e.Version > through {
+				return events, nil
+			}
+			events = append(events[max(0, len(events)-t.limit):], e)
+			if after != 0 && vacates(e, path) {
+				return events, nil
+			}
+		}
+		if page.Through >= through {
+			break
+		}
+	}
+	return events, nil
+}
