@@ -12,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 var (
@@ -73,8 +74,12 @@ func (f *fileSystem) looking(signal <-chan struct{}) call {
 }
 
 // changing begins a request whose change cannot be called back once it has been sent.
-func (f *fileSystem) changing(signal <-chan struct{}) call {
-	return f.begin(signal, f.timing.interruptChange, syscall.ETIMEDOUT)
+func (f *fileSystem) changing(signal <-chan struct{}, uid uint32) call {
+	c := f.begin(signal, f.timing.interruptChange, syscall.ETIMEDOUT)
+	if f.AllowOther {
+		c.Context = conn.WithUser(c.Context, uid)
+	}
+	return c
 }
 
 func (f *fileSystem) begin(signal <-chan struct{}, deafFor time.Duration, result syscall.Errno) call {

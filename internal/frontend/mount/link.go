@@ -30,7 +30,7 @@ var errUnfinished = fmt.Errorf("the clone of an unfinished file would never be f
 
 // Link makes a clone, since an entry has only one name.
 func (f *fileSystem) Link(signal <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	c := f.changing(signal)
+	c := f.changing(signal, in.Uid)
 	n, err := f.link(c, f.table.node(in.Oldnodeid), f.table.node(in.NodeId), name)
 	return c.endWithEntry(n, err, out)
 }

@@ -141,6 +141,9 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 	if err != nil {
 		return nil, err
 	}
+	if f.AllowOther {
+		ctx = conn.WithUser(ctx, conn.NoUser)
+	}
 	f.ctx, f.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	begin := f.mount
 	if f.TakeOver {

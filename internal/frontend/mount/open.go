@@ -51,7 +51,7 @@ func (f *fileSystem) Create(signal <-chan struct{}, in *fuse.CreateIn, name stri
 	if f.promiseCreate(dir, name, in, out) {
 		return fuse.OK
 	}
-	c := f.changing(signal)
+	c := f.changing(signal, in.Uid)
 	for range maxRaces {
 		h, err := f.create(c, dir, name, in, nil)
 		if errors.Is(err, api.Code_EXISTS) && in.Flags&syscall.O_EXCL == 0 {
@@ -135,11 +135,12 @@ func (f *fileSystem) openRival(ctx context.Context, dir *node, name string, in *
 
 // Open fixes the bytes that will be read: those that the lookup before it saw. Only O_TRUNC commits.
 func (f *fileSystem) Open(signal <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	begin := f.looking
+	var c call
 	if in.Flags&syscall.O_TRUNC != 0 {
-		begin = f.changing
+		c = f.changing(signal, in.Uid)
+	} else {
+		c = f.looking(signal)
 	}
-	c := begin(signal)
 	h := &handle{flags: in.Flags, opener: in.Caller}
 	if err := f.open(c, f.table.node(in.NodeId), h, in.Mode&fuse.OPEN_KILL_SUIDGID != 0); err != nil {
 		return c.end(err)

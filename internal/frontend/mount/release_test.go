@@ -577,6 +577,11 @@ func TestEveryKindOfCallerIsServedAlike(t *testing.T) {
 		if sizes := r.trash()[name+"/scratch"]; slices.Max(append(sizes, 0)) > 0 {
 			t.Errorf("%s: the trash has scratch files of %v bytes", name, sizes)
 		}
+		log, err := r.other.Log(t.Context(), name+"/draft", 1)
+		r.ok(err)
+		if user := log[0].GetOrigin().GetUser(); user == "" || (user == "root") != (caller.Credential == nil) {
+			t.Errorf("%s: the draft was removed by %q", name, user)
+		}
 		r.committed(r.other.RemoveAll(t.Context(), name, client.Guarded{Seen: r.version()}))
 	}
 }

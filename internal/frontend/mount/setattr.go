@@ -91,7 +91,7 @@ func (e edits) metadata(a attrs) *api.Metadata {
 
 // SetAttr commits, unless the file has writes to save: then the change goes with them. A change of size saves them.
 func (f *fileSystem) SetAttr(signal <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	c := f.changing(signal)
+	c := f.changing(signal, in.Uid)
 	n := f.table.node(in.NodeId)
 	err := f.setAttr(c, n, in)
 	out.SetTimeout(f.describe(n, &out.Attr))
