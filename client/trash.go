@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -132,4 +133,27 @@ func (c *Client) EmptyAllTrash(ctx context.Context) (int, error) {
 	}
 	err := writes.wait()
 	return int(discarded.Load()), err
+}
+
+// TrashUsage returns the totals of what the trash holds from at and beneath a path, as far as the token may read it.
+// A server has to read the whole trash for that.
+func (c *Client) TrashUsage(ctx context.Context, path string) (total Usage, err error) {
+	for item, err := range c.ListTrash(ctx, TrashOptions{Path: path, Holders: true}) {
+		if err != nil {
+			return Usage{}, err
+		}
+		info := Info{Entry: cmp.Or(item.Held, item.Entry)}
+		if info.Entry == nil {
+			continue
+		}
+		u := info.Usage()
+		total.Bytes += u.Bytes
+		total.Files += u.Files
+		total.Directories += u.Directories
+		if info.IsDir() {
+			total.Directories++
+		}
+	}
+	total.Version, err = c.Version(ctx)
+	return total, err
 }

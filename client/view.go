@@ -156,12 +156,17 @@ func (v View) Usage(ctx context.Context, path string) (Usage, error) {
 	if err != nil {
 		return Usage{Version: info.Version}, err
 	}
-	usage := Usage{Bytes: info.GetSize(), Files: 1, Version: info.Version}
-	if info.IsDir() {
-		usage.Files, usage.Directories = info.Files, info.Directories
-		usage.Quota = Quota{Bytes: info.Quota.GetBytes(), Entries: info.Quota.GetEntries()}
+	return info.Usage(), nil
+}
+
+// Usage returns the entry's totals.
+func (i Info) Usage() Usage {
+	usage := Usage{Bytes: i.GetSize(), Files: 1, Version: i.Version}
+	if i.IsDir() {
+		usage.Files, usage.Directories = i.Files, i.Directories
+		usage.Quota = Quota{Bytes: i.Quota.GetBytes(), Entries: i.Quota.GetEntries()}
 	}
-	return usage, nil
+	return usage
 }
 
 // mayRead asks by way of a listing, which is denied before the path is looked at.

@@ -11,15 +11,17 @@ import (
 
 func mkdirCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "mkdir [-p] PATH",
+		Use:     "mkdir [-p] PATH...",
 		Short:   "Make a directory",
 		Example: "  coppice mkdir -p /runs/42/aligned",
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MinimumNArgs(1),
 	}
 	parents := cmd.Flags().BoolP("parents", "p", false, "make missing parents too, and accept a directory that exists")
 	return clientCommand(cmd, func(in *invocation) error {
-		version, err := in.client.Mkdir(in.ctx, in.args[0], client.MkdirOptions{Parents: *parents})
-		return in.wrote(object{"path": in.args[0]}, version, hint(err, client.ErrNotFound, "-p makes the missing parents"))
+		return each(in.args, func(path string) error {
+			version, err := in.client.Mkdir(in.ctx, path, client.MkdirOptions{Parents: *parents})
+			return in.wrote(object{"path": path}, version, hint(err, client.ErrNotFound, "-p makes the missing parents"))
+		})
 	}, treePath)
 }
 
@@ -99,7 +101,7 @@ func lnCommand() *cobra.Command {
 
 func rmCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "rm [-r] [--seen VERSION | --force] PATH",
+		Use:   "rm [-r] [--seen VERSION | --force] PATH...",
 		Short: "Remove a file or a directory",
 		Long: `Send a file, a symlink or an empty directory to the trash; with -r, a whole directory.
 Without --force, it names any files that are being written, and refuses.
@@ -109,35 +111,41 @@ something in it, was moved there during the last minute, it names that, and then
 asks on a terminal and refuses elsewhere. It refuses a PATH that ends in a slash,
 which is what /runs/$id comes to if id is not set.`,
 		Example: "  coppice rm /runs/42/tmp.sam\n  coppice rm -r --seen \"$(coppice stat --json /runs/42 | jq .version)\" /runs/42",
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MinimumNArgs(1),
 	}
 	recursive := cmd.Flags().BoolP("recursive", "r", false, "remove a directory with all that is in it, into the trash")
 	seen := versionFlag(cmd, "seen", "only if nothing at or beneath the path has changed since this `VERSION`")
 	force := cmd.Flags().Bool("force", false, "skip the guard, and take files that are being written; it all still goes to the trash")
 	rivalFlags(cmd, "seen", "force")
 	return clientCommand(cmd, func(in *invocation) error {
-		path := in.args[0]
-		version, err := in.number(*seen)
+		looked, err := in.number(*seen)
 		if err != nil {
 			return err
 		}
-		if err := refuseOpenEnd(cmd.Flags().Arg(0)); err != nil && *recursive && !*force {
-			return err
-		}
-		if *recursive {
-			version, err = in.guarded(client.Guarded{Seen: version, Force: *force}, func(g client.Guarded) (uint64, error) {
-				return in.client.RemoveAll(in.ctx, path, g)
-			})
-		} else {
-			o := client.RemoveOptions{Force: *force}
-			if version != 0 {
-				o.Seen = new(version)
+		for _, typed := range cmd.Flags().Args() {
+			if err := refuseOpenEnd(typed); err != nil && *recursive && !*force {
+				return err
 			}
-			version, err = in.client.Remove(in.ctx, path, o)
 		}
-		err = hint(err, client.ErrBusy, forceHint)
-		return in.wrote(object{"path": path}, version, hint(err, client.ErrNotEmpty, "-r sends it to the trash with all that is in it"))
+		return each(in.args, func(path string) error { return in.remove(path, *recursive, looked, *force) })
 	}, treePath)
+}
+
+func (in *invocation) remove(path string, recursive bool, seen uint64, force bool) (err error) {
+	var version uint64
+	if recursive {
+		version, err = in.guarded(client.Guarded{Seen: seen, Force: force}, func(g client.Guarded) (uint64, error) {
+			return in.client.RemoveAll(in.ctx, path, g)
+		})
+	} else {
+		o := client.RemoveOptions{Force: force}
+		if seen != 0 {
+			o.Seen = &seen
+		}
+		version, err = in.client.Remove(in.ctx, path, o)
+	}
+	err = hint(err, client.ErrBusy, forceHint)
+	return in.wrote(object{"path": path}, version, hint(err, client.ErrNotEmpty, "-r sends it to the trash with all that is in it"))
 }
 
 // number returns the number of a version as a flag gives it, or 0 if it gives none.

@@ -25,7 +25,7 @@ func commands() []*cobra.Command {
 	all := slices.Concat(
 		under(files, mkdirCommand(), putCommand(), catCommand(), getCommand(), lsCommand(), statCommand(), duCommand(),
 			mvCommand(), cpCommand(), lnCommand(), rmCommand(), finishCommand(), importCommand(), mountCommand(), resaveCommand(),
-			runCommand(), bridgeCommand()),
+			runCommand(), findCommand(), syncCommand(), chownCommand(), bridgeCommand()),
 		under(history, versionCommand(), diffCommand(), restoreCommand(), trashCommand(), expireCommand(), logCommand(),
 			watchCommand()),
 		under(operation, initCommand(), serveCommand(), statusCommand(), memberCommand(), tokenCommand(), leaseCommand(), keysCommand(), quotaCommand(),

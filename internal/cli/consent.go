@@ -24,7 +24,11 @@ func (in *invocation) unless(flag, effect string, refusal error) error {
 }
 
 // refuseOpenEnd refuses to destroy a path that ends in a slash, which is what /runs/$id comes to if id is not set.
+// Like rm(1), it also refuses "." and "..".
 func refuseOpenEnd(path string) error {
+	if last := path[strings.LastIndexByte(path, '/')+1:]; last == "." || last == ".." {
+		return usagef("%s must be given by its name here", path)
+	}
 	if !strings.HasSuffix(path, "/") || path == "/" {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -75,6 +76,13 @@ func (p *printer) printRow(path string, info client.Info, long bool) {
 		}
 		if info.Unfinished {
 			name += "  (" + printable(info.Progress()) + ")"
+		}
+		id := func(attr string) string { return printable(cmp.Or(string(info.Attrs[attr]), "-")) }
+		owner := id(api.UIDAttr) + ":" + id(api.GIDAttr)
+		if p.terminal {
+			name = fmt.Sprintf("%-11s %s", owner, name)
+		} else if owner != "-:-" { // For a script, the name is always the fifth field.
+			name += "  (owner " + owner + ")"
 		}
 		p.print(nil, "%v %12s %s %s", info.FileMode(), p.size(info.Size), clock(info.ModTime()), name)
 	}

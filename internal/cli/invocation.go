@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -36,7 +38,13 @@ type invocation struct {
 // clientCommand makes cmd check its arguments, connect, and then run. The last
 // kind of argument stands for all that follow.
 func clientCommand(cmd *cobra.Command, run func(*invocation) error, kinds ...argument) *cobra.Command {
-	return timedCommand(cmd, func(in *invocation) error { return in.connected(run) }, kinds...)
+	resolved := func(in *invocation) error {
+		if err := in.resolveMounted(kinds); err != nil {
+			return err
+		}
+		return run(in)
+	}
+	return timedCommand(cmd, func(in *invocation) error { return in.connected(resolved) }, kinds...)
 }
 
 // connected runs a command with its client and its view.
@@ -114,6 +122,44 @@ func (in *invocation) arg(i int, otherwise string) string {
 		return in.args[i]
 	}
 	return otherwise
+}
+
+// each goes on after a path has been refused, as coreutils do, but not after a failure that is about no path.
+func each(paths []string, do func(path string) error) (failures error) {
+	for _, path := range paths {
+		err := do(path)
+		if api.CodeOf(err).Transient() && len(paths) > 1 {
+			return errors.Join(fmt.Errorf("stopped at %s: %w", path, err), failures)
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}
+
+// readEach is each for the paths that a command reads, by default "/". It reads them all from one version.
+func (in *invocation) readEach(do func(path string) error) error {
+	if len(in.args) <= 1 {
+		return do(in.arg(0, "/"))
+	}
+	view, release, err := in.view.Hold(in.ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	in.view = view
+	return each(in.args, do)
+}
+
+// depthFlag adds --depth, which is 0 if it is not given.
+func depthFlag(cmd *cobra.Command) *int {
+	depth := cmd.Flags().Int("depth", 0, "look only `N` levels down")
+	checkFlags(cmd, func(flags *pflag.FlagSet) error {
+		if flags.Changed("depth") && *depth < 1 {
+			return errors.New("--depth is at least 1")
+		}
+		return nil
+	})
+	return depth
 }
 
 // warn says something on standard error that does not fail the command.

@@ -34,7 +34,7 @@ The log is as long as the history, by default a day. A removal is known for as l
 		if len(events) == *limit && !cmd.Flags().Changed("limit") {
 			in.warn("these are the last %d changes; -n shows more", *limit)
 		}
-		defer in.table("VERSION\tTIME\tCHANGE\tPATH\tTOKEN\tUSER")()
+		defer in.table("VERSION\tTIME\tTOKEN\tUSER\tCHANGE\tPATH")()
 		for _, e := range events {
 			in.printEvent(e)
 		}

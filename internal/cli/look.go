@@ -12,31 +12,42 @@ import (
 
 func lsCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "ls [-l] [-R] PATH",
+		Use:     "ls [-l] [-R] PATH...",
 		Short:   "List a directory, all from one version",
 		Example: "  coppice ls -l /runs/42\n  coppice ls -R --at before-cleanup /runs",
-		Args:    cobra.MaximumNArgs(1),
 	}
-	long := cmd.Flags().BoolP("long", "l", false, "show mode, size and time too; a directory's size is all that it holds")
+	long := cmd.Flags().BoolP("long", "l", false, "show mode, size, time and owner too; a directory's size is all that it holds")
 	recursive := cmd.Flags().BoolP("recursive", "R", false, "list all that is beneath, depth first")
 	return withAt(clientCommand(cmd, func(in *invocation) error {
-		// Never touched, so it takes no memory. Without it the heap is so small that a long listing is mostly collecting.
-		defer runtime.KeepAlive(make([]byte, 64<<20))
-		dir := in.arg(0, "/")
-		for info, err := range in.view.List(in.ctx, dir, client.ListOptions{Recursive: *recursive}) {
-			if errors.Is(err, client.ErrNotDirectory) {
-				if info, err = in.view.Stat(in.ctx, dir); err == nil {
-					in.printRow(dir, info, *long)
-				}
-				return err
-			}
-			if err != nil {
-				return err
-			}
-			in.printRow(api.Join(dir, info.Name), info, *long)
-		}
-		return nil
+		defer runtime.KeepAlive(ballast())
+		return in.readEach(func(dir string) error { return in.list(dir, *recursive, *long) })
 	}, treePath))
+}
+
+// ballast is never touched, so it takes no memory. Without it the heap is so small that a listing is mostly collecting.
+func ballast() []byte { return make([]byte, 64<<20) }
+
+// list prints full paths if there are several to list.
+func (in *invocation) list(dir string, recursive, long bool) error {
+	row := func(path string, info client.Info) {
+		if len(in.args) > 1 && in.json == nil {
+			info.Name = path
+		}
+		in.printRow(path, info, long)
+	}
+	for info, err := range in.view.List(in.ctx, dir, client.ListOptions{Recursive: recursive}) {
+		if errors.Is(err, client.ErrNotDirectory) {
+			if info, err = in.view.Stat(in.ctx, dir); err == nil {
+				row(dir, info)
+			}
+			return err
+		}
+		if err != nil {
+			return err
+		}
+		row(api.Join(dir, info.Name), info)
+	}
+	return nil
 }
 
 func statCommand() *cobra.Command {
@@ -59,18 +70,44 @@ func statCommand() *cobra.Command {
 }
 
 func duCommand() *cobra.Command {
-	return withAt(clientCommand(&cobra.Command{
-		Use:     "du PATH",
+	cmd := &cobra.Command{
+		Use:     "du [--children | --trash] PATH...",
 		Short:   "Show the totals beneath a path, at once whatever its size",
-		Example: "  coppice du /runs",
-		Args:    cobra.MaximumNArgs(1),
-	}, func(in *invocation) error {
-		path := in.arg(0, "/")
-		u, err := in.view.Usage(in.ctx, path)
-		if err == nil {
-			in.print(object{"path": path, "bytes": u.Bytes, "files": u.Files, "directories": u.Directories, "version": u.Version},
-				"%s\t%d files\t%d directories\t%s", in.size(u.Bytes), u.Files, u.Directories, in.name(path))
-		}
-		return err
+		Example: "  coppice du /runs\n  coppice du --children /projects | sort -n",
+	}
+	children := cmd.Flags().Bool("children", false, "show each entry of the directory too")
+	trash := cmd.Flags().Bool("trash", false, "show instead what the trash holds from there; that reads the whole trash")
+	rivalFlags(cmd, "trash", "children")
+	rivalFlags(cmd, "trash", "at")
+	return withAt(clientCommand(cmd, func(in *invocation) error {
+		return in.readEach(func(path string) error {
+			measure := in.view.Usage
+			if *trash {
+				measure = in.client.TrashUsage
+			}
+			total, err := measure(in.ctx, path)
+			if err == nil && *children {
+				err = in.printChildren(path, total.Version)
+			}
+			if err == nil {
+				in.printUsage(path, total)
+			}
+			return err
+		})
 	}, treePath))
+}
+
+func (in *invocation) printChildren(dir string, version uint64) error {
+	for info, err := range in.client.At(version).List(in.ctx, dir, client.ListOptions{}) {
+		if err != nil {
+			return err
+		}
+		in.printUsage(api.Join(dir, info.Name), info.Usage())
+	}
+	return nil
+}
+
+func (p *printer) printUsage(path string, u client.Usage) {
+	p.print(object{"path": path, "bytes": u.Bytes, "files": u.Files, "directories": u.Directories, "version": u.Version},
+		"%s\t%d files\t%d directories\t%s", p.size(u.Bytes), u.Files, u.Directories, p.name(path))
 }

@@ -82,3 +82,10 @@ func serveMountMetrics(ctx context.Context, address string, m *mount.Mount) {
 	for errors.Is(server.ListenAndServe(), syscall.EADDRINUSE) && retry.Sleep(ctx, time.Second) {
 	}
 }
+
+// placeOf returns the value of mount.PlaceXattr at a local path, or "".
+func placeOf(local string) string {
+	value := make([]byte, api.MaxPath)
+	n, _ := syscall.Getxattr(local, mount.PlaceXattr, value)
+	return string(value[:max(n, 0)])
+}

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"errors"
+	"fmt"
+	"path"
 	"strconv"
 	"strings"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -17,13 +20,13 @@ func quotaCommand() *cobra.Command {
 		Use:     "quota",
 		Short:   "Bound the bytes and entries beneath a directory",
 		Example: "  coppice quota set --bytes 50TiB /projects/liver\n  coppice quota get /projects/liver",
-	}, quotaGetCommand(), quotaSetCommand(), quotaClearCommand())
+	}, quotaGetCommand(), quotaListCommand(), quotaSetCommand(), quotaClearCommand())
 }
 
 func quotaGetCommand() *cobra.Command {
 	return withAt(clientCommand(&cobra.Command{
 		Use:     "get PATH",
-		Short:   "Show a directory's quota, and how much of it is used",
+		Short:   "Show a directory's quota and those above it, and how much of each is used",
 		Example: "  coppice quota get /projects/liver",
 		Args:    cobra.ExactArgs(1),
 	}, func(in *invocation) error {
@@ -31,11 +34,60 @@ func quotaGetCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		entries := u.Files + u.Directories
-		in.print(object{
-			"path": in.args[0], "version": u.Version,
-			"bytes": u.Bytes, "max_bytes": u.Quota.Bytes, "entries": entries, "max_entries": u.Quota.Entries,
-		}, "bytes:   %d of %s\nentries: %d of %s", u.Bytes, limit(u.Quota.Bytes), entries, limit(u.Quota.Entries))
+		var dirs []string
+		for dir := in.args[0]; dir != "/"; dirs = append(dirs, dir) {
+			dir = path.Dir(dir)
+		}
+		infos, err := in.client.At(u.Version).StatAll(in.ctx, dirs)
+		if err != nil {
+			return err
+		}
+		value, above := describeQuota(in.args[0], u), []object{}
+		text := fmt.Sprintf("bytes:   %d of %s\nentries: %d of %s", quotaFigures(u)...)
+		for i, info := range infos {
+			if u := info.Usage(); u.Quota != (client.Quota{}) {
+				above = append(above, describeQuota(dirs[i], u))
+				text += "\nabove it, " + in.name(dirs[i])
+				text += fmt.Sprintf(" has %d of %s bytes, and %d of %s entries", quotaFigures(u)...)
+			}
+		}
+		value["above"] = above
+		in.print(value, "%s", text)
+		return nil
+	}, treePath))
+}
+
+func describeQuota(path string, u client.Usage) object {
+	return object{
+		"path": path, "version": u.Version, "bytes": u.Bytes, "max_bytes": u.Quota.Bytes,
+		"entries": u.Files + u.Directories, "max_entries": u.Quota.Entries,
+	}
+}
+
+func quotaFigures(u client.Usage) []any {
+	return []any{u.Bytes, limit(u.Quota.Bytes), u.Files + u.Directories, limit(u.Quota.Entries)}
+}
+
+func quotaListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "list [--depth N] [PATH]",
+		Short:   "List the quotas at or beneath a path",
+		Long:    "List the quotas at or beneath a path. That is a search, so in a large tree give --depth.",
+		Example: "  coppice quota list --depth 1 /projects",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	depth := depthFlag(cmd)
+	return withAt(clientCommand(cmd, func(in *invocation) error {
+		defer in.table("BYTES\tOF\tENTRIES\tOF\tPATH")()
+		o := client.FindOptions{Kind: api.Kind_DIRECTORY, Depth: *depth}
+		for info, err := range in.view.Find(in.ctx, in.arg(0, "/"), o) {
+			if err != nil {
+				return err
+			}
+			if u := info.Usage(); u.Quota != (client.Quota{}) {
+				in.print(describeQuota(info.Name, u), "%d\t%s\t%d\t%s\t%s", append(quotaFigures(u), in.name(info.Name))...)
+			}
+		}
 		return nil
 	}, treePath))
 }

@@ -96,12 +96,14 @@ func getCommand() *cobra.Command {
 	return withAt(clientCommand(cmd, func(in *invocation) error {
 		path, local := in.args[0], in.args[1]
 		if local == "-" {
-			return cat(in, *unfinished)
+			return cat(in, path, *unfinished)
 		}
 		err := in.withProgress(path, func(progress *mirror.Progress) error {
 			getter := mirror.Getter{View: in.view, Progress: progress, Unfinished: *unfinished, Merge: *merge}
 			if *recursive {
-				return hint(getter.Tree(in.ctx, path, local), client.ErrUnavailable, "LOCAL may have some of the files; run the command again, with --merge")
+				err := getter.Tree(in.ctx, path, local)
+				err = hint(err, client.ErrUnfinished, "the other files were copied; --unfinished takes what there is")
+				return hint(err, client.ErrUnavailable, "LOCAL may have some of the files; run the command again, with --merge")
 			}
 			return getter.File(in.ctx, path, local)
 		})
@@ -112,14 +114,16 @@ func getCommand() *cobra.Command {
 
 func catCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "cat PATH",
+		Use:     "cat PATH...",
 		Short:   "Write a file to standard output",
 		Long:    "Write a file to standard output. With --json it comes in pieces, each with its offset and its data in base64.",
 		Example: "  coppice cat /runs/42/reads.bam | samtools view -",
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MinimumNArgs(1),
 	}
 	unfinished := unfinishedFlag(cmd)
-	return withAt(clientCommand(cmd, func(in *invocation) error { return cat(in, *unfinished) }, treePath))
+	return withAt(clientCommand(cmd, func(in *invocation) error {
+		return in.readEach(func(path string) error { return cat(in, path, *unfinished) })
+	}, treePath))
 }
 
 func unfinishedFlag(cmd *cobra.Command) *bool {
@@ -127,25 +131,46 @@ func unfinishedFlag(cmd *cobra.Command) *bool {
 }
 
 func finishCommand() *cobra.Command {
-	return clientCommand(&cobra.Command{
-		Use:   "finish PATH",
+	cmd := &cobra.Command{
+		Use:   "finish [-r] PATH...",
 		Short: "Declare whole a file whose writer died",
 		Long: `Declare whole a file whose writer died, such as a log, or a database that has recovered.
 Its bytes stay as they are. While a live writer has it open, it is still unfinished.`,
 		Example: "  coppice finish /runs/42/pipeline.log",
-		Args:    cobra.ExactArgs(1),
-	}, func(in *invocation) error {
-		version, err := in.client.DeclareWhole(in.ctx, in.args[0])
-		return in.wrote(object{"path": in.args[0]}, version, err)
+		Args:    cobra.MinimumNArgs(1),
+	}
+	recursive := cmd.Flags().BoolP("recursive", "r", false, "all those beneath, which 'find --unfinished' lists")
+	return clientCommand(cmd, func(in *invocation) error {
+		if *recursive {
+			return each(in.args, in.finishAll)
+		}
+		return each(in.args, in.finish)
 	}, treePath)
 }
 
-func cat(in *invocation, unfinished bool) error {
+func (in *invocation) finish(path string) error {
+	version, err := in.client.DeclareWhole(in.ctx, path)
+	return in.wrote(object{"path": path}, version, err)
+}
+
+func (in *invocation) finishAll(dir string) error {
+	for path, err := range in.client.UnfinishedFiles(in.ctx, dir) {
+		if err != nil {
+			return err
+		}
+		if err := in.finish(path); err != nil {
+			return midway(err)
+		}
+	}
+	return nil
+}
+
+func cat(in *invocation, path string, unfinished bool) error {
 	view := in.view
 	if unfinished {
 		view = view.WithUnfinished()
 	}
-	f, err := view.Open(in.ctx, in.args[0])
+	f, err := view.Open(in.ctx, path)
 	if err != nil {
 		return err
 	}
@@ -159,7 +184,7 @@ func cat(in *invocation, unfinished bool) error {
 		if _, err := io.ReadFull(f, data); err != nil {
 			return err
 		}
-		in.print(object{"path": in.args[0], "version": f.Info().Version, "size": f.Size(), "offset": offset, "data": data}, "")
+		in.print(object{"path": path, "version": f.Info().Version, "size": f.Size(), "offset": offset, "data": data}, "")
 	}
 	return nil
 }

@@ -153,7 +153,7 @@ func checkArguments(args []string, kinds []argument) error {
 			if len(arg) > 2 {
 				args[i] = strings.TrimSuffix(arg, "/")
 			}
-			if err := api.CheckPath(args[i]); err != nil {
+			if err := api.CheckPath(args[i]); err != nil && !relativeInMount(arg) {
 				return err
 			}
 		case versionName:

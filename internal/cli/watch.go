@@ -83,5 +83,5 @@ func (p *printer) printEvent(e *client.Event) {
 	}
 	value["user"], value["machine"] = e.Origin.GetUser(), e.Origin.GetMachine()
 	p.print(value, "%d\t%s\t%s\t%s\t%s\t%s",
-		e.Version, clock(when), word(e.Type), what, cmp.Or(e.Who, "-"), userAt(e.Origin))
+		e.Version, clock(when), cmp.Or(e.Who, "-"), userAt(e.Origin), word(e.Type), what)
 }

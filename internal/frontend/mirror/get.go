@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -27,7 +28,7 @@ const (
 type Getter struct {
 	View     client.View
 	Progress *Progress
-	// Unfinished copies what there is of unfinished files. Without it, such a file fails the copy.
+	// Unfinished copies what there is of unfinished files. Without it, Tree copies the others, and then fails.
 	Unfinished bool
 	// Merge lets Tree copy into a directory that is not empty, which may then hold files of several versions.
 	Merge bool
@@ -137,14 +138,12 @@ func (g Getter) replace(root *os.Root, name string, info client.Info, create fun
 // it holds. No name or symlink in the tree can make it write outside local,
 // and it writes through no symlink beneath local.
 func (g Getter) Tree(ctx context.Context, from, local string) error {
-	err := g.tree(ctx, from, local)
-	if errors.Is(err, client.ErrUnfinished) && g.View.AwaitFinish(ctx, api.AsError(err).GetPath()) {
-		return g.tree(ctx, from, local) // The version fell between a file's last close and its finish.
+	for name, err := range g.View.UnfinishedFiles(ctx, from) {
+		if err == nil && !g.Unfinished {
+			g.View.AwaitFinish(ctx, name) // The version could fall between a file's last close and its finish.
+		}
+		break
 	}
-	return err
-}
-
-func (g Getter) tree(ctx context.Context, from, local string) error {
 	view, release, err := g.View.Hold(ctx)
 	if err != nil {
 		return err
@@ -161,20 +160,19 @@ func (g Getter) tree(ctx context.Context, from, local string) error {
 	if !g.Merge && hasEntries(local) {
 		return api.Errorf(api.Code_EXISTS, local, "it is not empty, so the copy would be mixed with what is there")
 	}
-	if err := g.checkFinished(ctx, from); err != nil {
-		return err
-	}
 	g.Progress.Total.Add(int64(top.Size))
 	g.Progress.done(0, top.Version)
-	if err := os.MkdirAll(local, dirMode(top)); err != nil {
-		return err
-	}
-	root, err := os.OpenRoot(local)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	return g.walk(ctx, from, root)
+	return g.fetch(ctx, from, top, local, func(fetch func(client.Info) error) error {
+		for info, err := range view.Walk(ctx, from) {
+			if err != nil {
+				return err
+			}
+			if err := fetch(info); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // hasEntries reports whether a local path is a directory with something in it. Other faults are left to the copy.
@@ -188,41 +186,33 @@ func hasEntries(local string) bool {
 	return len(names) > 0
 }
 
-// checkFinished fails if the copy would meet an unfinished file. It comes before anything is
-// written, since a second try is of another version, and must find nothing left of the first.
-func (g Getter) checkFinished(ctx context.Context, from string) error {
-	if g.Unfinished {
-		return nil
-	}
-	for info, err := range g.View.Walk(ctx, from) {
-		if err != nil {
-			return err
-		}
-		if info.Unfinished {
-			return client.UnfinishedError(api.Join(from, info.Name))
-		}
-	}
-	return nil
-}
-
 // dirMode keeps a directory writable by its owner, who has yet to fill it.
 func dirMode(info client.Info) fs.FileMode { return info.FileMode().Perm() | 0o700 }
 
-// walk makes each directory before it starts on what is in it.
-func (g Getter) walk(ctx context.Context, from string, root *os.Root) error {
+// A selection visits some entries beneath a directory, each after those that hold it.
+type selection func(visit func(client.Info) error) error
+
+// fetch copies the selected entries of a directory. It leaves out those that are unfinished, and then fails with them.
+func (g Getter) fetch(ctx context.Context, from string, top client.Info, local string, each selection) error {
+	if err := os.MkdirAll(local, dirMode(top)); err != nil {
+		return err
+	}
+	root, err := os.OpenRoot(local)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelGets)
 	large := make(chan struct{}, parallelLarge)
-	for info, err := range g.View.Walk(ctx, from) {
-		if err == nil && info.IsDir() {
-			err = makeDir(root, info)
-		}
-		if err != nil {
-			group.Go(func() error { return err })
-			break
-		}
+	var left leftOut
+	err = each(func(info client.Info) error {
 		if info.IsDir() {
-			continue
+			return makeDir(root, info)
+		}
+		if info.Unfinished && !g.Unfinished {
+			left.add(client.UnfinishedError(api.Join(from, info.Name)))
+			return nil
 		}
 		group.Go(func() error {
 			if info.Size > largeGet {
@@ -231,8 +221,9 @@ func (g Getter) walk(ctx context.Context, from string, root *os.Root) error {
 			}
 			return g.entry(ctx, from, info, root)
 		})
-	}
-	return group.Wait()
+		return ctx.Err()
+	})
+	return cmp.Or(group.Wait(), err, left.err())
 }
 
 // makeDir refuses a symlink that is in the way, since what is in the directory would be written through it.

@@ -27,6 +27,8 @@ const (
 	parallelBatches = 16
 )
 
+var errChanged = errors.New("changed while it was being read")
+
 // Putter copies into the tree.
 type Putter struct {
 	Client   *client.Client
@@ -134,7 +136,7 @@ func (s source) Read(p []byte) (int, error) {
 		return n, err
 	}
 	if now.Size() != s.opened.Size() || !now.ModTime().Equal(s.opened.ModTime()) {
-		return n, fmt.Errorf("%s changed while it was being read", s.file.Name())
+		return n, fmt.Errorf("%s %w", s.file.Name(), errChanged)
 	}
 	return n, io.EOF
 }
@@ -154,19 +156,30 @@ func (p Putter) Tree(ctx context.Context, local, to string) error {
 	if err != nil {
 		return err
 	}
+	return p.gather(ctx, nil, func(w *putWalk) error {
+		return filepath.WalkDir(local, func(name string, entry fs.DirEntry, err error) error {
+			relative, relErr := filepath.Rel(local, name)
+			if err := errors.Join(err, relErr, w.stopped.Err()); err != nil {
+				return err
+			}
+			info, err := entry.Info()
+			if err != nil {
+				return err
+			}
+			return w.visit(name, path.Join(to, filepath.ToSlash(relative)), info)
+		})
+	})
+}
+
+// gather puts all that a walk visits. A file that changes while it is read stops that, unless it can be left out.
+func (p Putter) gather(ctx context.Context, left *leftOut, walk func(*putWalk) error) error {
 	group, stopped := errgroup.WithContext(ctx)
 	group.SetLimit(parallelBatches)
 	w := &putWalk{
 		Putter: p, ctx: ctx, stopped: stopped, group: group, large: make(chan struct{}, parallelLarge),
-		user: currentUser(), tx: p.Client.Begin(),
+		user: currentUser(), tx: p.Client.Begin(), left: left,
 	}
-	err = filepath.WalkDir(local, func(name string, entry fs.DirEntry, err error) error {
-		relative, relErr := filepath.Rel(local, name)
-		if err := errors.Join(err, relErr, stopped.Err()); err != nil {
-			return err
-		}
-		return w.visit(name, path.Join(to, filepath.ToSlash(relative)), entry)
-	})
+	err := walk(w)
 	if err == nil {
 		w.flush()
 	}
@@ -189,6 +202,7 @@ type putWalk struct {
 	large   chan struct{}
 	doubt   atomic.Pointer[api.Error] // If it is set, a write has ended in doubt, which says more than any refusal.
 
+	left *leftOut
 	user user
 	dirs []directory // The walk is in these, the top one first.
 
@@ -204,22 +218,16 @@ type directory struct {
 	ensure func() error // It commits this directory and those above it, once.
 }
 
-func (w *putWalk) visit(local, to string, entry fs.DirEntry) error {
-	info, err := entry.Info()
-	if err != nil {
-		return err
-	}
-	for len(w.dirs) > 0 && !api.Within(to, w.dirs[len(w.dirs)-1].path) {
-		w.dirs = w.dirs[:len(w.dirs)-1]
-	}
-	w.made = min(w.made, len(w.dirs))
+func (w *putWalk) visit(local, to string, info fs.FileInfo) (err error) {
+	w.climbTo(to)
 	switch mode := info.Mode(); {
 	case mode.IsDir():
 		w.enter(to, info)
+		w.makeDirs()
 	case mode.IsRegular() && info.Size() > api.MaxInline:
 		w.addLarge(local, to, info)
 	case mode.IsRegular():
-		err = w.addSmall(local, to, info)
+		err = w.excuse(w.addSmall(local, to, info))
 	case mode&fs.ModeSymlink != 0:
 		err = w.addSymlink(local, to, info)
 	default:
@@ -231,7 +239,26 @@ func (w *putWalk) visit(local, to string, entry fs.DirEntry) error {
 	return err
 }
 
+// excuse lets the walk go on without a file that has changed or gone, if it may.
+func (w *putWalk) excuse(err error) error {
+	if w.left == nil || !errors.Is(err, errChanged) && !os.IsNotExist(err) {
+		return err
+	}
+	w.left.add(err)
+	return nil
+}
+
+// climbTo leaves the directories that a path is not in.
+func (w *putWalk) climbTo(to string) {
+	for len(w.dirs) > 0 && !api.Within(to, w.dirs[len(w.dirs)-1].path) {
+		w.dirs = w.dirs[:len(w.dirs)-1]
+	}
+	w.made = min(w.made, len(w.dirs))
+}
+
+// enter goes into a directory, which is made once something needs it.
 func (w *putWalk) enter(to string, info fs.FileInfo) {
+	w.climbTo(to)
 	dir := directory{path: to, MkdirOptions: client.MkdirOptions{Parents: true, Metadata: w.user.preserved(info)}}
 	chain := append(slices.Clip(w.dirs), dir)
 	chain[len(chain)-1].ensure = sync.OnceValue(func() error {
@@ -243,7 +270,6 @@ func (w *putWalk) enter(to string, info fs.FileInfo) {
 		return err
 	})
 	w.dirs = chain
-	w.makeDirs()
 }
 
 // makeDirs has the current transaction make the directories that the walk is in.
@@ -344,7 +370,7 @@ func (w *putWalk) flush() {
 
 func (w *putWalk) start(write func() error) {
 	w.group.Go(func() error {
-		err := write()
+		err := w.excuse(write())
 		if errors.Is(err, client.ErrUnknown) {
 			w.doubt.Store(api.AsError(err))
 		}

@@ -1,0 +1,244 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// ErrUnrelated refuses to delete from a destination that has no file in common with its source.
+// That is what an empty mount point, or the wrong directory, looks like.
+var ErrUnrelated = api.Errorf(api.Code_CONFLICT, "", "the source has none of the destination's files, so all would go")
+
+// Syncer makes one directory like another, and copies only what differs. So to run it again is to resume it.
+type Syncer struct {
+	Client *client.Client
+	View   client.View // This is the version that Get reads.
+	Delete bool        // What the source lacks is removed: into the trash, or from a local disk for good.
+	Force  bool        // That goes ahead despite ErrUnrelated, a recent arrival, or a writer.
+	DryRun bool
+	// Tell is told each path of the destination that is to be copied to or deleted.
+	Tell     func(action, path string)
+	Progress *Progress
+}
+
+// syncing is one run of a Syncer.
+type syncing struct {
+	Syncer
+	local, tree string
+	up          bool // The tree is the destination.
+	top         pair
+	left        leftOut
+}
+
+// Put makes a directory of the tree like a local one.
+func (s Syncer) Put(ctx context.Context, local, to string) error {
+	s.View = s.Client.View
+	return (&syncing{Syncer: s, local: local, tree: to, up: true}).run(ctx)
+}
+
+// Get makes a local directory like one version of one in the tree.
+func (s Syncer) Get(ctx context.Context, from, local string) error {
+	return (&syncing{Syncer: s, local: local, tree: from}).run(ctx)
+}
+
+func (s *syncing) run(ctx context.Context) error {
+	if err := s.look(ctx); err != nil {
+		return err
+	}
+	view, release, err := s.Client.At(s.top.tree.Version).Hold(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	s.View = view
+	s.Progress.done(0, s.top.tree.Version)
+	if s.Delete {
+		if err := s.deleteExtras(ctx); err != nil {
+			return err
+		}
+	}
+	switch {
+	case s.DryRun:
+		err = s.eachOfTheSource(ctx, func(pair) error { return nil })
+	case s.up:
+		err = s.put(ctx)
+	default:
+		err = s.get(ctx)
+	}
+	return cmp.Or(err, s.left.err())
+}
+
+func (s *syncing) look(ctx context.Context) (err error) {
+	if s.top.local, err = os.Stat(s.local); err != nil && (s.up || !os.IsNotExist(err) || s.local == "") {
+		return err
+	}
+	if s.top.tree, err = s.View.Stat(ctx, s.tree); err != nil && (!s.up || !errors.Is(err, client.ErrNotFound)) {
+		return err
+	}
+	switch {
+	case s.top.tree.Entry != nil && !s.top.tree.IsDir():
+		return api.Errorf(api.Code_NOT_DIRECTORY, s.tree, "")
+	case s.top.local == nil:
+		return nil
+	case !s.top.local.IsDir():
+		return api.Errorf(api.Code_NOT_DIRECTORY, s.local, "")
+	}
+	s.local, err = filepath.EvalSymlinks(s.local)
+	return err
+}
+
+func (s *syncing) inSource(p pair) bool {
+	return s.up && p.local != nil || !s.up && p.tree.Entry != nil
+}
+
+func (s *syncing) destination(name string) string {
+	if s.up {
+		return path.Join(s.tree, name)
+	}
+	return filepath.Join(s.local, name)
+}
+
+// eachOfTheSource visits the source's entries that differ, and all its directories.
+func (s *syncing) eachOfTheSource(ctx context.Context, visit func(pair) error) error {
+	return compare(ctx, s.View, s.local, s.tree, s.top, func(p pair) error {
+		switch {
+		case !s.inSource(p) || p.same() && !p.tree.IsDir():
+			return ctx.Err()
+		case p.clashes() && !s.Delete:
+			return api.Errorf(api.Code_EXISTS, s.destination(p.name), "only one side has a directory there")
+		case !p.same():
+			s.Tell("copy", s.destination(p.name))
+		}
+		return visit(p)
+	})
+}
+
+// deleteExtras first finds all that is to go, so a refusal changes nothing. A directory goes as one item.
+func (s *syncing) deleteExtras(ctx context.Context) error {
+	var extras []string
+	related := false
+	err := compare(ctx, s.View, s.local, s.tree, s.top, func(p pair) error {
+		related = related || p.onBothSides() && !p.tree.IsDir() && !p.local.IsDir()
+		goesAnyway := len(extras) > 0 && api.Within(p.name, extras[len(extras)-1])
+		if (!s.inSource(p) || p.clashes()) && !goesAnyway {
+			extras = append(extras, p.name)
+		}
+		return ctx.Err()
+	})
+	if err != nil || len(extras) == 0 {
+		return err
+	}
+	if !related && !s.Force {
+		return ErrUnrelated
+	}
+	if s.up && !s.Force {
+		if _, err := s.Client.Review(ctx, s.tree); err != nil {
+			return err
+		}
+	}
+	for _, name := range extras {
+		s.Tell("delete", s.destination(name))
+	}
+	switch {
+	case s.DryRun:
+		return nil
+	case s.up:
+		return s.deleteInTree(ctx, extras)
+	}
+	return s.deleteLocally(extras)
+}
+
+// deleteInTree removes only what is still as it was seen.
+func (s *syncing) deleteInTree(ctx context.Context, names []string) error {
+	for batch := range slices.Chunk(names, batchOps) {
+		tx := s.Client.Begin()
+		for _, name := range batch {
+			tx.RemoveAll(s.destination(name), client.Guarded{Seen: s.top.tree.Version, Force: s.Force})
+		}
+		version, err := tx.Commit(ctx)
+		if err != nil {
+			return err
+		}
+		s.Progress.done(0, version)
+	}
+	return nil
+}
+
+func (s *syncing) deleteLocally(names []string) error {
+	root, err := os.OpenRoot(s.local)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	for _, name := range names {
+		if err := root.RemoveAll(name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *syncing) put(ctx context.Context) error {
+	putter := Putter{Client: s.Client, Replace: true, Force: s.Force, Progress: s.Progress}
+	return putter.gather(ctx, &s.left, func(w *putWalk) error {
+		return s.eachOfTheSource(w.stopped, func(p pair) error {
+			to := s.destination(p.name)
+			if p.same() {
+				w.enter(to, p.local)
+				return nil
+			}
+			return w.visit(filepath.Join(s.local, p.name), to, p.local)
+		})
+	})
+}
+
+func (s *syncing) get(ctx context.Context) error {
+	getter := Getter{View: s.View, Progress: s.Progress}
+	return getter.fetch(ctx, s.tree, s.top.tree, s.local, func(fetch func(client.Info) error) error {
+		return s.eachOfTheSource(ctx, func(p pair) error {
+			if p.same() || p.name == "" {
+				return nil
+			}
+			if !p.tree.IsDir() {
+				s.Progress.Total.Add(int64(p.tree.Size))
+			}
+			return fetch(p.tree)
+		})
+	})
+}
+
+// leftOut gathers the reasons why some files were not copied, while the others are.
+type leftOut struct {
+	mu      sync.Mutex
+	reasons []error
+	more    int
+}
+
+func (l *leftOut) add(reason error) {
+	const most = 100
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.reasons) == most {
+		l.more++
+		return
+	}
+	l.reasons = append(l.reasons, reason)
+}
+
+// err may be called once the copy has ended.
+func (l *leftOut) err() error {
+	if l.more > 0 {
+		return errors.Join(append(l.reasons, fmt.Errorf("%d more files were left out", l.more))...)
+	}
+	return errors.Join(l.reasons...)
+}
