@@ -68,6 +68,8 @@ var routes = []route{
 	{"put --replace of standard input", "put", false, command("put --replace --empty - @/d/f")},
 	{"put -r --replace", "put", false, command("put -r --replace LOCAL @/d")},
 	{"put --replace --force", "put", true, command("put --replace --force LOCAL/f @/d/f")},
+	{"sync", "put", false, command("sync LOCAL @/d")},
+	{"sync --delete --force", "remove", true, command("sync --delete --force LOCAL @")},
 	{"mv --replace", "move", false, command("mv --replace @/other @/d/f")},
 	{"mv --replace --force", "move", true, command("mv --replace --force @/other @/d/f")},
 	{"restore of the file", "copy", false, command("restore --from OLD @/d/f")},
