@@ -137,6 +137,15 @@ func unlessDenied(err error) error {
 	return err
 }
 
+// passesBy reports whether an event is of a directory above a path that was not in it, before or after.
+func (t trail) passesBy(ctx context.Context, e *Event, path string) bool {
+	absentAt := func(version uint64) bool {
+		_, err := t.client.At(version).Stat(ctx, path)
+		return Absent(err)
+	}
+	return !api.Within(e.Path, path) && !api.Within(e.From, path) && absentAt(e.Version-1) && absentAt(e.Version)
+}
+
 // eventsAt returns the last events of a path up to a version. If after is 0, they are from the whole history.
 // Otherwise they are those of what was there in that version, until it left.
 func (t trail) eventsAt(ctx context.Context, path string, after, through uint64) (events []*Event, err error) {
@@ -148,6 +157,9 @@ func (t trail) eventsAt(ctx context.Context, path string, after, through uint64)
 		for _, e := range page.Events {
 			if e.Version > through {
 				return events, nil
+			}
+			if t.passesBy(ctx, e, path) {
+				continue
 			}
 			events = append(events[max(0, len(events)-t.limit):], e)
 			if after != 0 && vacates(e, path) {
