@@ -194,6 +194,7 @@ func (f *serveFlags) serve(ctx context.Context, cfg server.NodeConfig) error {
 			return err
 		}
 		defer web.Close()
+		cfg.Console = consoleURL(web, f.httpAddr, cfg.Config)
 	}
 	node, err := server.NewNode(cfg)
 	if err != nil {

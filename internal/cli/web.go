@@ -61,6 +61,19 @@ func serveWeb(l net.Listener, given string, node *server.Node, cfg server.Config
 	}
 }
 
+// consoleURL says where a browser finds what serveWeb serves.
+func consoleURL(l net.Listener, given string, cfg server.Config) string {
+	host, scheme := hostOf(given), "http://"
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = hostOf(cfg.Address)
+	}
+	if cfg.Keys.ClientTLS() != nil && !access.Loopback(l.Addr().String()) {
+		scheme = "https://"
+	}
+	_, port, _ := net.SplitHostPort(l.Addr().String())
+	return scheme + net.JoinHostPort(host, port)
+}
+
 // profiles are those of net/http/pprof, without the command line, which may hold the store's secret.
 func profiles() http.Handler {
 	mux := http.NewServeMux()

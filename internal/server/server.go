@@ -48,6 +48,7 @@ type Register interface {
 // Config describes a Server. It is given all that it touches outside itself.
 type Config struct {
 	Address  string   // by which others reach it
+	Console  string   // the URL of its web console, if it has one
 	Peers    []string // members of the register, until the register says otherwise
 	Register Register
 	Dial     register.Dial

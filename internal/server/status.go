@@ -31,7 +31,7 @@ func (s *Server) Describe() *api.ServerStatus {
 	view, _ := s.cfg.Register.Watch()
 	status := &api.ServerStatus{
 		Address: s.cfg.Address, Committer: view.Leader, Servers: s.allServers(), Draining: s.draining.Err() != nil,
-		Counters: s.Counters(), Store: s.describeStore(),
+		Counters: s.Counters(), Store: s.describeStore(), Console: s.cfg.Console,
 		WriteLatency: s.latency.write.Describe(), ReadLatency: s.latency.read.Describe(),
 		StoppedByRecovery: s.stopped(),
 		Build:             release.Build(), WritesFormat: commitlog.Format, TreeFormat: uint32(s.treeFormat()),

@@ -30,13 +30,14 @@ type browsePage struct {
 	Later   bool   // this is not the first page
 	Next    string // the name that the next page starts after; empty on the last
 	Preview string
+	Unread  bool // The file could not be read in time for a preview.
 	Cut     bool // The file goes on after its preview.
 }
 
 // browse shows one entry. A directory's pages all come from the version of the
 // first, which is the cursor, and each costs the same however far in it is.
 func browse(v *visit) error {
-	info, err := v.client.ParseView(cmp.Or(v.query.Get("cursor"), v.query.Get("at"))).Stat(v.ctx, v.path())
+	info, err := v.parseView(cmp.Or(v.query.Get("cursor"), v.query.Get("at"))).Stat(v.ctx, v.path())
 	if err != nil {
 		return err
 	}
@@ -45,7 +46,8 @@ func browse(v *visit) error {
 	case api.Kind_DIRECTORY:
 		err = page.list(v, view)
 	case api.Kind_FILE:
-		page.Preview = preview(v.ctx, view, v.path())
+		text, failure := preview(v.ctx, view, v.path())
+		page.Preview, page.Unread = text, failure != nil
 		page.Cut = info.GetSize() > previewBytes
 	default:
 	}
@@ -100,21 +102,24 @@ func entries(ctx context.Context, view client.View, dir string, o client.ListOpt
 	return all, nil
 }
 
-// preview returns the start of a file, or nothing if that is not text or does not come soon.
-func preview(ctx context.Context, view client.View, name string) string {
+// preview returns the start of a file, or nothing if that is not text. It fails if that does not come soon.
+func preview(ctx context.Context, view client.View, name string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, glance)
 	defer cancel()
 	file, err := view.WithUnfinished().Open(ctx, name)
 	if err != nil {
-		return ""
+		return "", err
 	}
 	defer file.Close()
 	head := make([]byte, previewBytes)
 	n, err := file.ReadAt(head, 0)
-	if err != nil && !errors.Is(err, io.EOF) || !strings.HasPrefix(http.DetectContentType(head[:n]), "text/") {
-		return ""
+	if err != nil && !errors.Is(err, io.EOF) {
+		return "", err
 	}
-	return strings.ToValidUTF8(string(head[:n]), string(utf8.RuneError))
+	if !strings.HasPrefix(http.DetectContentType(head[:n]), "text/") {
+		return "", nil
+	}
+	return strings.ToValidUTF8(string(head[:n]), string(utf8.RuneError)), nil
 }
 
 // download may take any time. Should it break off, the length tells the browser so.

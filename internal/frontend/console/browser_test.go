@@ -32,12 +32,14 @@ type browser struct {
 	home string          // as a user's
 }
 
-func newBrowser(t *testing.T) *browser {
+func newBrowser(t *testing.T) *browser { return newBrowserOn(t, 1) }
+
+func newBrowserOn(t *testing.T, servers int) *browser {
 	path, err := exec.LookPath("chromium")
 	if err != nil && os.Getenv("COPPICE_NEED_BROWSER") == "" {
 		t.Skip("there is no chromium")
 	}
-	s := newSite(t, 1)
+	s := newSite(t, servers)
 	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
 	t.Cleanup(cancel)
 	// Chromium leaves a socket behind. The path of t.TempDir is too long for one.

@@ -114,7 +114,7 @@ func (c *Console) signedIn(p page) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		s := c.session(r)
 		if s == nil {
-			http.Redirect(w, r, "/", http.StatusSeeOther)
+			http.Redirect(w, r, link("/", "next", wantedPage(r)), http.StatusSeeOther)
 			return
 		}
 		lobby.AdmitRequest(r)

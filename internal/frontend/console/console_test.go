@@ -15,6 +15,7 @@ import (
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
+	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -24,15 +25,18 @@ type site struct {
 	cluster *servertest.Cluster
 	tree    *client.Client // the admin's
 	url     string
+	web     *httptest.Server
 }
 
 func newSite(t *testing.T, servers int) *site {
-	cluster := servertest.Start(t, servers, servertest.WithKeys(t))
+	cluster := servertest.Start(t, servers, servertest.WithKeys(t), func(i int, cfg *server.NodeConfig) {
+		cfg.Console = fmt.Sprintf("https://server%d.invalid", i)
+	})
 	console := New(Config{Client: client.Config{Servers: cluster.Addresses[:1], TLS: cluster.Keys.ClientTLS()}})
 	web := httptest.NewServer(console)
 	t.Cleanup(console.Close)
 	t.Cleanup(web.Close)
-	return &site{T: t, cluster: cluster, tree: cluster.Client(), url: web.URL}
+	return &site{T: t, cluster: cluster, tree: cluster.Client(), url: web.URL, web: web}
 }
 
 func (s *site) must(version uint64, err error) uint64 {

@@ -18,6 +18,7 @@ import (
 
 var functions = template.FuncMap{
 	"show": show, "link": link, "crumbs": crumbs, "join": api.Join, "kind": kind, "count": count, "share": share,
+	"counted": counted,
 	"bytes":   humanize.IBytes,
 	"whenMs":  func(ms int64) string { return when(time.UnixMilli(ms)) },
 	"whenNs":  func(ns int64) string { return when(time.Unix(0, ns)) },
@@ -59,6 +60,13 @@ func crumbs(p string) (trail []crumb) {
 func kind(e *client.Entry) string { return strings.ToLower(e.GetKind().String()) }
 
 func count(n uint64) string { return humanize.Comma(int64(n)) }
+
+func counted(n uint64, one, several string) string {
+	if n == 1 {
+		return "1 " + one
+	}
+	return count(n) + " " + several
+}
 
 // share is a percentage.
 func share(part, whole uint64) int { return int(100 * float64(part) / float64(max(whole, 1))) }

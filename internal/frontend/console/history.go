@@ -17,7 +17,8 @@ const maxScan = 200_000
 type diffPage struct {
 	From, To uint64
 	Rows     []*client.Difference
-	Next     int // how many rows the next page skips; 0 on the last
+	Later    bool // This is not the first page.
+	Next     int  // how many rows the next page skips; 0 on the last
 }
 
 type diffForm struct {
@@ -29,7 +30,7 @@ func diff(v *visit) error {
 	form := diffForm{From: v.query.Get("from"), To: v.query.Get("to")}
 	if form.From != "" {
 		skip, _ := strconv.Atoi(v.query.Get("skip")) // none is 0
-		page, err := compare(v, v.client.ParseView(form.From), v.client.ParseView(form.To), max(skip, 0))
+		page, err := compare(v, v.parseView(form.From), v.parseView(form.To), max(skip, 0))
 		if err != nil {
 			return err
 		}
@@ -40,6 +41,7 @@ func diff(v *visit) error {
 
 func compare(v *visit, from, to client.View, skip int) (page diffPage, _ error) {
 	passed := 0
+	page.Later = skip > 0
 	for batch, err := range v.client.DiffPages(v.ctx, from, to, v.path()) {
 		if err != nil {
 			return page, err
@@ -101,7 +103,7 @@ func versions(v *visit) error {
 func nameVersion(v *visit) (err error) {
 	name, version := v.r.PostFormValue("name"), uint64(0)
 	if at := v.r.PostFormValue("at"); at != "" {
-		version, err = v.client.ParseView(at).Version(v.ctx)
+		version, err = v.parseView(at).Version(v.ctx)
 	}
 	if err == nil {
 		_, err = v.client.NameVersion(v.ctx, name, version)
@@ -135,9 +137,10 @@ func restoreTrash(v *visit) error {
 	if _, err := v.client.RestoreWithParents(v.ctx, v.query.Get("id"), to); err != nil {
 		return err
 	}
-	to = cmp.Or(to, v.path())
+	to = cmp.Or(withoutLastSlash(to), v.path())
 	notice := "%s is back from the trash."
-	if leftBeneath(v) {
+	// A directory that went with files in it went whole. Whatever else the trash has from there was deleted earlier.
+	if back, _ := v.client.Stat(v.ctx, to); back.GetFiles() == 0 && leftBeneath(v) {
 		notice += " Other items from beneath it are still there: rm -rf on a mount, or a delete through S3, leaves one for each file." +
 			" 'coppice trash restore PATH' brings back all of one removal."
 	}

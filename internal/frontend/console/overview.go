@@ -17,8 +17,9 @@ const glance = 2 * time.Second
 
 type overviewPage struct {
 	health.Cluster
-	Usage *client.Usage // nil if the token may not read "/", or there is no answer
-	Plots []plot
+	Usage  *client.Usage // nil if the token may not read "/", or there is no answer
+	Plots  []plot
+	Others []string // These are the consoles of the other servers.
 }
 
 func (c *Console) overview(v *visit) error {
@@ -49,6 +50,11 @@ func (c *Console) survey(v *visit) (page overviewPage, _ error) {
 	// The plots are shared by all sessions, so it is this survey that shows the token to be good still.
 	if i := slices.IndexFunc(page.Servers, func(s health.Server) bool { return errors.Is(s.Err, client.ErrDenied) }); i >= 0 {
 		return page, page.Servers[i].Err
+	}
+	for _, s := range page.Servers {
+		if url := s.Status.GetConsole(); url != "" && s.Address != config.Servers[0] {
+			page.Others = append(page.Others, url)
+		}
 	}
 	page.Plots = plots(c.pulse.take(now, page.Servers))
 	return page, nil

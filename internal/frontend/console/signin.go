@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"net/url"
+	"path"
+	"slices"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
@@ -37,10 +40,31 @@ func (s *session) setCookie(w http.ResponseWriter, r *http.Request, seconds int)
 type signInPage struct {
 	Open    bool
 	Trouble string
+	Next    string // This is the page to go on to.
 }
 
-func (c *Console) askForToken(w http.ResponseWriter, _ *http.Request) {
-	write(w, http.StatusOK, "signin", signInPage{Open: c.cfg.Open})
+// wantedPage returns where a person without a session was going, such as by a link from somebody else's.
+func wantedPage(r *http.Request) string {
+	if r.Header.Get("Sec-Fetch-Mode") != "navigate" {
+		return ""
+	}
+	return onlyIfItLooks(path.Base(r.URL.Path) + "?" + r.URL.RawQuery)
+}
+
+// onlyIfItLooks returns a page with its query if that only shows something, and otherwise "".
+func onlyIfItLooks(target string) string {
+	page, query, _ := strings.Cut(target, "?")
+	values, err := url.ParseQuery(query)
+	if err != nil || !slices.Contains([]string{"browse", "space", "diff", "versions", "trash"}, page) {
+		return ""
+	}
+	return page + "?" + values.Encode()
+}
+
+func nextPage(r *http.Request) string { return onlyIfItLooks(r.URL.Query().Get("next")) }
+
+func (c *Console) askForToken(w http.ResponseWriter, r *http.Request) {
+	write(w, http.StatusOK, "signin", signInPage{Open: c.cfg.Open, Next: nextPage(r)})
 }
 
 // signIn tries the token on Status, which answers even without a quorum: that is when the console is needed most.
@@ -56,12 +80,12 @@ func (c *Console) signIn(w http.ResponseWriter, r *http.Request) {
 		if errors.Is(err, client.ErrDenied) {
 			trouble = "That token is wrong, expired or revoked."
 		}
-		write(w, statusOf(err), "signin", signInPage{Open: c.cfg.Open, Trouble: trouble})
+		write(w, statusOf(err), "signin", signInPage{Open: c.cfg.Open, Trouble: trouble, Next: nextPage(r)})
 		return
 	}
 	s := c.sessions.begin(config)
 	s.setCookie(w, r, int(sessionLifetime.Seconds()))
-	http.Redirect(w, r, s.home, http.StatusSeeOther)
+	http.Redirect(w, r, s.home+nextPage(r), http.StatusSeeOther)
 }
 
 func (c *Console) signOut(v *visit) error {

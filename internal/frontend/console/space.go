@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
@@ -15,11 +16,11 @@ import (
 // A directory's entry has its totals, so a treemap of two levels costs a few listings, whatever lies
 // beneath. What is not drawn of a wide directory is one tile, whose size is known by subtraction.
 const (
-	outerScan, outerTiles = 20_000, 60
-	innerScan, innerTiles = 2_000, 100
-	scansAtOnce           = 8
-	colours               = 8 // as in the style sheet
-	headingHeight         = 26
+	outerTiles, innerTiles = 60, 100
+	outerScan, innerScan   = timeout / 2, glance // A directory that takes longer to list is compared only in part.
+	scansAtOnce            = 8
+	colours                = 8 // as in the style sheet
+	headingHeight          = 26
 )
 
 var canvas = box{W: 1100, H: 620}
@@ -57,16 +58,17 @@ func space(v *visit) error {
 	}
 	page := spacePage{Info: info, By: v.query.Get("by"), Canvas: canvas}
 	m := mapper{view: v.client.At(info.Version), byFiles: page.By == "files"}
-	if page.Tiles, err = m.divide(v.ctx, m.tile(v.path(), info.Entry), canvas, outerScan, outerTiles); err != nil {
+	if page.Tiles, err = m.divide(v.ctx, m.tile(v.path(), info.Entry), canvas, time.Now().Add(outerScan), outerTiles); err != nil {
 		return err
 	}
+	until := time.Now().Add(innerScan)
 	group, ctx := errgroup.WithContext(v.ctx)
 	group.SetLimit(scansAtOnce)
 	for i := range page.Tiles {
 		t := &page.Tiles[i]
 		if t.Colour = i % colours; t.Dir && t.W > 3*headingHeight && t.H > 3*headingHeight {
 			group.Go(func() (err error) {
-				t.Inner, err = m.divide(ctx, *t, box{t.X + 5, t.Y + headingHeight, t.W - 10, t.H - headingHeight - 5}, innerScan, innerTiles)
+				t.Inner, err = m.divide(ctx, *t, box{t.X + 5, t.Y + headingHeight, t.W - 10, t.H - headingHeight - 5}, until, innerTiles)
 				return err
 			})
 		}
@@ -87,11 +89,12 @@ func (m mapper) tile(path string, e *client.Entry) tile {
 	return t
 }
 
-// divide shares a box out among the heaviest of a directory's first entries, and the rest.
-func (m mapper) divide(ctx context.Context, dir tile, within box, scan uint64, most int) ([]tile, error) {
+// divide shares a box out among the heaviest of a directory's entries, and the rest.
+func (m mapper) divide(ctx context.Context, dir tile, within box, until time.Time, most int) ([]tile, error) {
 	var tiles []tile
 	var scanned uint64
-	for page, err := range m.view.Pages(ctx, dir.Path, client.ListOptions{Limit: scan}) {
+	rest, unseen := tile{Name: "the rest", weight: dir.weight}, dir.weight
+	for page, err := range m.view.Pages(ctx, dir.Path, client.ListOptions{}) {
 		if err != nil {
 			return nil, err
 		}
@@ -99,14 +102,18 @@ func (m mapper) divide(ctx context.Context, dir tile, within box, scan uint64, m
 		for _, e := range page.GetEntries() {
 			if t := m.tile(api.Join(dir.Path, e.GetName()), e); t.weight > 0 {
 				tiles = append(tiles, t)
+				unseen -= min(t.weight, unseen)
 			}
 		}
 		slices.SortStableFunc(tiles, func(a, b tile) int { return cmp.Compare(b.weight, a.weight) })
 		tiles = slices.Delete(tiles, min(len(tiles), most), len(tiles))
-	}
-	rest := tile{Name: "the rest", weight: dir.weight}
-	if scanned == scan {
-		rest.Name = "the rest (only the first " + count(scan) + " entries were compared)"
+		if unseen == 0 || len(tiles) == most && unseen <= tiles[most-1].weight {
+			break
+		}
+		if time.Now().After(until) {
+			rest.Name = "the rest (only the first " + count(scanned) + " entries were compared)"
+			break
+		}
 	}
 	for _, t := range tiles {
 		rest.weight -= min(t.weight, rest.weight)
@@ -126,7 +133,7 @@ func (m mapper) place(tiles []tile, within box) {
 	for i, b := range squarify(weights, within) {
 		t := &tiles[i]
 		if t.box, t.Amount = b.rounded(), humanize.IBytes(t.weight); m.byFiles {
-			t.Amount = count(t.weight) + " files"
+			t.Amount = counted(t.weight, "file", "files")
 		}
 	}
 }

@@ -9,7 +9,10 @@ import (
 	"html/template"
 	"net/http"
 	"net/url"
+	"path"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -39,9 +42,35 @@ type frame struct {
 	Page                     any
 }
 
-func (v *visit) path() string { return cmp.Or(v.query.Get("path"), v.session.rights().home()) }
+// Title names the page in a browser's tab.
+func (f frame) Title() string {
+	switch title := strings.ToUpper(f.Name[:1]) + f.Name[1:]; f.Name {
+	case "browse":
+		return show(f.Path)
+	case "diff":
+		return "Compare " + show(f.Path)
+	case "space", "delete", "restore":
+		return title + " " + show(f.Path)
+	default:
+		return title
+	}
+}
 
-func (v *visit) view() client.View { return v.client.ParseView(v.query.Get("at")) }
+func (v *visit) path() string {
+	return cmp.Or(withoutLastSlash(v.query.Get("path")), v.session.rights().home())
+}
+
+func withoutLastSlash(path string) string { return cmp.Or(strings.TrimSuffix(path, "/"), path) }
+
+// parseView takes a time to be in UTC, as the pages show it, and not in the server's zone.
+func (v *visit) parseView(text string) client.View {
+	if t, err := api.ParseTime(strings.TrimPrefix(text, "@"), time.UTC); err == nil && text[0] == '@' {
+		return v.client.AtTime(t)
+	}
+	return v.client.ParseView(text)
+}
+
+func (v *visit) view() client.View { return v.parseView(v.query.Get("at")) }
 
 // version reads a parameter that must be the number of a version.
 func (v *visit) version(name string) (uint64, error) {
@@ -85,6 +114,7 @@ func write(w http.ResponseWriter, status int, name string, data any) {
 
 type failurePage struct {
 	Title, Detail string
+	Hint, Back    string         // These say what to try next, and on which page.
 	Grants        []*admin.Grant // after a denial: where the token may go
 	Seen, Again   string         // after a guard has held: its version, and the way to look again
 }
@@ -122,6 +152,15 @@ func (v *visit) fail(err error) {
 		page.Grants = token.GetGrants()
 	case (code == client.ErrConflict || code == client.ErrExists) && v.query.Has("seen"):
 		page.Seen, page.Again = v.query.Get("seen"), link(v.r.URL.Path, "path", v.path(), "at", v.query.Get("at"))
+	}
+	switch path.Base(v.r.URL.Path) {
+	case "restore-trash", "discard-trash":
+		page.Back = "trash"
+	case "name-version", "release-version":
+		page.Back = "versions"
+	}
+	if page.Back == "trash" && code == client.ErrExists {
+		page.Hint = `The item is still in the trash. To restore it beside what is there, fill in "To" with a new path.`
 	}
 	write(v.w, statusOf(err), "failure", v.frame("failure", page))
 }

@@ -11,6 +11,23 @@ for (const form of document.querySelectorAll("form[data-go]")) {
   });
 }
 
+// A second click would abandon the answer to the first, and show the refusal of the repeat in its place.
+let sent = false;
+addEventListener("pageshow", () => (sent = false));
+for (const form of document.querySelectorAll("form[method=post]")) {
+  form.addEventListener("submit", (event) => {
+    if (sent) return event.preventDefault();
+    sent = true;
+    setTimeout(() => (sent = false), 20000); // The person may have stopped the load.
+  });
+}
+
+// A listing cannot run backwards, but the browser knows where the last page began.
+for (const button of document.querySelectorAll("[data-back]")) {
+  button.hidden = !document.referrer.includes(location.pathname);
+  button.addEventListener("click", () => history.back());
+}
+
 const live = document.getElementById("live");
 
 async function refresh() {
