@@ -14,8 +14,9 @@ import (
 
 const (
 	// A directory with no more beneath it is read by one recursive listing, and several of those run at once.
-	smallSearch      = 4096
-	parallelSearches = 8
+	// The second bound holds if nothing can be ruled out.
+	smallSearch, smallWalk = 4096, 256 << 10
+	parallelSearches       = 8
 	// If nothing can be ruled out, a directory with more entries of its own is not worth a request for each of them.
 	wideSearch = 256
 )
@@ -123,7 +124,6 @@ func send[T any](ctx context.Context, to chan<- T, value T) error {
 }
 
 func (s *search) visit(ctx context.Context, p string, info Info) error {
-	enter, small := !s.rulesOut(p, info.Entry), info.Files+info.Directories <= smallSearch
 	if s.matches(p, info.Entry) {
 		info.Name = p
 		part := make(chan Info, 1)
@@ -133,11 +133,13 @@ func (s *search) visit(ctx context.Context, p string, info Info) error {
 			return err
 		}
 	}
-	if !enter {
+	if s.rulesOut(p, info.Entry) {
 		return nil
 	}
-	if selective := s.old > 0 || s.MinSize > 0 || s.Unfinished || s.Depth > 0; small || !selective && s.wide(ctx, p) {
-		return s.walk(ctx, p)
+	entries := info.Files + info.Directories
+	selective := s.old > 0 || s.MinSize > 0 || s.Unfinished || s.Depth > 0
+	if entries <= smallSearch || !selective && (entries <= smallWalk || s.wide(ctx, p)) {
+		return s.walk(ctx, p, entries)
 	}
 	for child, err := range s.view.List(ctx, p, ListOptions{}) {
 		if err != nil {
@@ -160,8 +162,8 @@ func (s *search) wide(ctx context.Context, dir string) bool {
 }
 
 // walk starts a part that has all the matches beneath a directory.
-func (s *search) walk(ctx context.Context, dir string) error {
-	part := make(chan Info, smallSearch)
+func (s *search) walk(ctx context.Context, dir string, entries uint64) error {
+	part := make(chan Info, min(entries, smallSearch))
 	go func() {
 		defer close(part)
 		for info, err := range s.view.Walk(ctx, dir) {
