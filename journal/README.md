@@ -93,6 +93,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 **Ways in**
 
+- [find-and-sync.md](find-and-sync.md): searching by totals and versions, a sync with no state, and the console in a browser
 - [python.md](python.md): a Python client that drives the Go SDK in a child process
 - [mount-redesign.md](mount-redesign.md): why the mount was written again; what a FUSE request costs; what one kernel inode stands for
 - [read-leases.md](read-leases.md): why the kernel keeps no names; leases on paths; a move under 4,000 holders
