@@ -17,7 +17,7 @@ func bridgeCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		Hidden:  true,
 	}
-	timeout := cmd.Flags().Duration("timeout", answerTimeout, "give up on a request that has had no answer for this long")
+	timeout := cmd.Flags().Duration("timeout", answerTimeout, "give up when a request has had no answer for so long")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config := client.FromEnv()
 		config.TokenFile, config.Timeout = os.Getenv(envTokenFile), *timeout

@@ -22,7 +22,7 @@ var (
 		"h": time.Hour, "hr": time.Hour, "hour": time.Hour, "d": day, "day": day,
 		"w": 7 * day, "week": 7 * day, "y": 365 * day, "year": 365 * day,
 	}
-	errNotADuration = errors.New("a length of time is a number and a unit, up to 292 years: 90s, 15m, 12h, 30d, 2w or 1y")
+	errNotADuration = errors.New("a time is a number and a unit, up to 292 years: 90s, 15m, 12h, 30d, 2w or 1y")
 )
 
 // acceptDays lets each flag of a command, and of those beneath it, that takes a length of time take days, as in 30d.

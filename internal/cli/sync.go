@@ -26,7 +26,7 @@ into PATH during the last minute, or if the destination ends in a slash, as /run
 	var s mirror.Syncer
 	get := cmd.Flags().Bool("get", false, "copy from the tree to the local disk")
 	cmd.Flags().BoolVar(&s.Delete, "delete", false, "first remove from the destination what the source lacks")
-	cmd.Flags().BoolVar(&s.Force, "force", false, "skip the refusals of --delete, and replace files that are being written")
+	cmd.Flags().BoolVar(&s.Force, "force", false, "skip the refusals of --delete, and replace open files")
 	cmd.Flags().BoolVarP(&s.DryRun, "dry-run", "n", false, "print what would be copied or deleted, and change nothing")
 	verbose := cmd.Flags().BoolP("verbose", "v", false, "print what is copied or deleted")
 	kinds := []argument{localPath, treePath}

@@ -82,7 +82,8 @@ func (s *syncing) look(ctx context.Context) (err error) {
 	if s.top.local, err = os.Stat(s.local); err != nil && (s.up || !os.IsNotExist(err) || s.local == "") {
 		return err
 	}
-	if s.top.tree, err = s.View.WithAllBeneath().Stat(ctx, s.tree); err != nil && (!s.up || !errors.Is(err, client.ErrNotFound)) {
+	s.top.tree, err = s.View.WithAllBeneath().Stat(ctx, s.tree)
+	if err != nil && (!s.up || !errors.Is(err, client.ErrNotFound)) {
 		return err
 	}
 	switch {

@@ -151,7 +151,8 @@ func (g *Collector) Rules(ctx context.Context, path string) (*api.ExpiryRules, e
 	}
 	all := new(api.ExpiryRules)
 	for _, r := range b.concerning(path) {
-		all.Rules = append(all.Rules, &api.ExpiryRule{Path: r.Key, AfterMs: r.Value.GetAfterMs(), Who: r.Value.GetWho()})
+		one := &api.ExpiryRule{Path: r.Key, AfterMs: r.Value.GetAfterMs(), Who: r.Value.GetWho()}
+		all.Rules = append(all.Rules, one)
 	}
 	return all, nil
 }
