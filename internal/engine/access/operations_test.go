@@ -120,7 +120,10 @@ var operations = []operation{
 	{"list versions", "r:/", func(s scene, c *client.Client) error { return first(c.Versions(s.Context())) }},
 
 	{"create a token", "a:/", func(s scene, c *client.Client) error {
-		return failure(admin.Of(c).CreateToken(s.Context(), s.dir[1:], grants("r:/")))
+		return failure(admin.Of(c).CreateToken(s.Context(), s.dir[1:], grants("a:/")))
+	}},
+	{"create a weaker token", "r:@/from d:@/to", func(s scene, c *client.Client) error {
+		return failure(admin.Of(c).CreateToken(s.Context(), s.dir[1:], grants(s.at("r:@/from d:@/to"))))
 	}},
 	{"list tokens", "a:/", func(s scene, c *client.Client) error { return failure(admin.Of(c).Tokens(s.Context())) }},
 	{"reveal a token", "a:/", func(s scene, c *client.Client) error {
