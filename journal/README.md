@@ -98,6 +98,8 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [mount-redesign.md](mount-redesign.md): why the mount was written again; what a FUSE request costs; what one kernel inode stands for
 - [read-leases.md](read-leases.md): why the kernel keeps no names; leases on paths; a move under 4,000 holders
 - [ask-the-holder.md](ask-the-holder.md): how a server learns that a file has just been closed
+- [quiet-subtrees.md](quiet-subtrees.md): leases on whole directories that nobody is changing, and what a new committer does about them
+- [kernel-names.md](kernel-names.md): why names in the kernel cannot be exact, and the guards of `--kernel-names`
 - [three-mounts.md](three-mounts.md): three mounts against a local directory, and two limits of Linux that it found
 - [release-finishes.md](release-finishes.md): every close saves and only the release finishes; unmounts; which failed saves are sent again
 - [mount.md](mount.md): the first mount, which the next three entries and last-close.md also describe

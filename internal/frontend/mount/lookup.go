@@ -85,7 +85,7 @@ func (f *fileSystem) lookupInMemory(parent uint64, name string, out *fuse.EntryO
 		return answer, nil, true
 	case n != nil && n.knowsDirectory(s): // Nearly every lookup is like this.
 		n.foundAt(s)
-		n.lookups++
+		t.countLookup(n)
 	default:
 		n = f.adopt(dir, name, s, attrsOf(s.Entry, f.owner))
 		n.answered(answer, time.Now())
@@ -275,7 +275,7 @@ func (f *fileSystem) adopt(dir *node, name string, s sight, a attrs) *node {
 		n = f.table.add(s, a)
 		f.table.setName(n, dir, name)
 	}
-	n.lookups++
+	f.table.countLookup(n)
 	if file := f.fileFor(n); file != nil {
 		f.attach(n, file)
 	}

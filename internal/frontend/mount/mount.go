@@ -165,6 +165,7 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 			f.Logger.Warn("no other process will be able to take this mount over", "error", err)
 		}
 	}
+	go f.prune(m.number)
 	var watch unmountWatch
 	if !f.ReadOnly {
 		watch = watchUnmount(dir)

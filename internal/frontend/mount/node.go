@@ -60,6 +60,7 @@ type node struct {
 	// The rest is under the table's mutex.
 	nodeState
 	lookups    uint64
+	age        age
 	metRival   time.Time // See rivalsFor.
 	name       kernelName
 	handles    map[*handle]bool

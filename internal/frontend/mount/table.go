@@ -10,7 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
-// table holds the nodes and handles that the kernel has, so the kernel's cache of inodes is its bound.
+// table holds the nodes and handles that the kernel has. See prune.go for its bound.
 // Its mutex is never held over a wait. Only locked, node, handle and stateOf take it: other methods need it held.
 type table struct {
 	mu      sync.Mutex
@@ -18,6 +18,7 @@ type table struct {
 	nodes   map[uint64]*node
 	names   map[kernelName]*node
 	handles map[uint64]*handle
+	aging   []uint64                // These nodes may be pruned, the first first.
 	open    map[entryID][]*node     // These have handles.
 	files   map[entryID][]*openFile // An id has several if the file was replaced while it was being written.
 
