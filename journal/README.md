@@ -60,6 +60,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [spares.md](spares.md): a second object for each commit and each pack of the catalog, and what that costs
 - [two-copies.md](two-copies.md): racing a commit's copies, a second copy of directories, and what both cost
 - [three-puts.md](three-puts.md): how many PUTs should race, also where one key or one moment is slow for all
+- [ack-replicated.md](ack-replicated.md): answering from the members' disks, and storing commits in segments
 - [idle-servers.md](idle-servers.md): why idle servers and a lone commit take CPU
 - [repairs.md](repairs.md): one verdict on a stored object, and how a server finds and repairs a bad copy
 - [gaps.md](gaps.md): why version numbers jump after a recovery or a restore, and how far

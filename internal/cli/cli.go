@@ -30,7 +30,7 @@ func commands() []*cobra.Command {
 			watchCommand()),
 		under(operation, initCommand(), serveCommand(), statusCommand(), memberCommand(), tokenCommand(), leaseCommand(), keysCommand(), quotaCommand(),
 			gcCommand(), fsckCommand(), discardCommand(), backupCommand(), recoverCommand(), relocateCommand(),
-			upgradeCommand()),
+			upgradeCommand(), ackCommand()),
 	)
 	for _, cmd := range all {
 		refuseVoidFlags(cmd)

@@ -23,6 +23,7 @@ func initCommand() *cobra.Command {
 		keys    keyFlags
 		timeout time.Duration
 		options server.InitOptions
+		ack     api.Ack
 	)
 	cmd := &cobra.Command{
 		Use:   "init",
@@ -43,8 +44,9 @@ Each server first tries every kind of request on the store.`,
 			case len(members) > 0:
 				ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
 				defer cancel()
+				options.Replicated = ack == api.AckReplicated
 				return makeTree(ctx, newPrinter(cmd), keys, members, options)
-			case keys.dir != "":
+			case keys.dir != "" && ack == "":
 				return makeKeys(newPrinter(cmd), keys.dir)
 			}
 			return usagef("init needs --keys to make keys, or --peers to make a tree")
@@ -54,6 +56,7 @@ Each server first tries every kind of request on the store.`,
 	cmd.Flags().StringSliceVar(&members, "peers", nil, "the `ADDRESS`es of the register's members: one, three or five")
 	cmd.Flags().DurationVar(&timeout, "timeout", answerTimeout, "how long to wait for them")
 	cmd.Flags().BoolVar(&options.Beside, "beside", false, "make the tree even if the place holds another, which stays as it is")
+	cmd.Flags().Var(&ack, "ack", api.AckUsage)
 	return cmd
 }
 

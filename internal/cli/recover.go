@@ -23,6 +23,7 @@ type recoverFlags struct {
 	store   storeFlags
 	keys    keyFlags
 	members []string
+	disks   []string
 	timeout time.Duration
 }
 
@@ -33,6 +34,8 @@ func recoverCommand() *cobra.Command {
 		Short: "Rebuild the root from the bucket, when the register is lost for good",
 		Long: `Rebuild the root from the bucket, when the register's disks are lost for good.
 Every acknowledged write comes back. So may some whose outcome was unknown.
+But if the tree's rule was 'coppice ack replicated', the bucket may lack the last
+2 s: give each old --data directory that is left, or a copy, as a --disk.
 
   1. Stop every server of the tree, followers too. If one is out of reach,
      revoke the store's credentials that it has, and give the members new ones.
@@ -66,6 +69,7 @@ If it is cut short, run it again, unless 'coppice status' shows the tree.`,
 	f.store.add(flags)
 	f.keys.add(flags)
 	flags.StringSliceVar(&f.members, "peers", nil, "the `ADDRESS`es of the new register's members, running and blank")
+	flags.StringArrayVar(&f.disks, "disk", nil, "an old member's --data `DIR`, which may have the last writes; can be repeated")
 	flags.StringVar((*string)(&f.Tree), "tree", "", "the tree's `ID`, if the bucket holds several")
 	flags.DurationVar(&f.Settle, "settle", recovery.DefaultSettle, "how long the log must stand still; well over the time that the store hides a new object")
 	flags.DurationVar(&f.CheckFor, "check-for", recovery.DefaultCheckFor, "the most time to spend on checking the recovered tree")
@@ -81,6 +85,13 @@ func (f *recoverFlags) run(ctx context.Context, p *printer) error {
 	keys, err := f.keys.load()
 	if err != nil {
 		return err
+	}
+	for _, dir := range f.disks {
+		remains, err := register.SalvageDir(dir)
+		if err != nil {
+			return api.Errorf(api.Code_INVALID, "", "--disk %s: %v", dir, err)
+		}
+		f.Disks = append(f.Disks, remains)
 	}
 	dial := server.Dialer(keys.DialOptions()...)
 	s3, err := f.store.open(ctx)
@@ -119,10 +130,15 @@ func (f *recoverFlags) run(ctx context.Context, p *printer) error {
 	if f.DryRun {
 		next = "a dry run: nothing was changed"
 	}
+	if plan.Replicated {
+		next = "writes were answered once replicated, so up to 2 s of them are lost, unless a --disk had them\n" +
+			"a recovered tree answers once stored, until you run 'coppice ack replicated'\n" + next
+	}
 	checked := describeCoverage(plan.Unchecked)
 	p.print(object{
 		"tree": plan.Tree, "version": plan.Head.Number, "time_ms": plan.TimeMs, "stranded": plan.Stranded,
 		"damaged": plan.Damaged, "unchecked": append([]string{}, plan.Unchecked...), "dry_run": f.DryRun,
+		"was_replicated": plan.Replicated,
 	}, "tree %s goes on from version %d, of %s\n%d later commits lie beyond a gap, and are left out\n%d things are missing or damaged; %s\n%s",
 		plan.Tree, plan.Head.Number, clock(time.UnixMilli(plan.TimeMs)), plan.Stranded, plan.Damaged, checked, next)
 	if plan.LostWrites && keys != nil && !f.DryRun {

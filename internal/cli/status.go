@@ -81,7 +81,8 @@ func (p *printer) printServers(c health.Cluster) {
 		p.print(object{
 			"address": r.Address, "state": r.State(), "register": r.Role(), "ready": s.Ready, "committing": s.Committing, "committer": s.Committer,
 			"version": s.Version, "lag": r.Lag, "epoch": s.Epoch, "checkpointed": s.Checkpointed, "horizon": s.Horizon, "counters": s.Counters, "store": s.Store,
-			"build": s.Build, "writes_format": s.WritesFormat,
+			"build": s.Build, "writes_format": s.WritesFormat, "stored": s.Stored,
+			"round_trip_us": r.Member.GetRoundTripUs(), "sync_us": r.Member.GetSyncUs(),
 		}, "%s\t%s\t%s\t%d\t%d\t%s\t%s\t%d of %d\t%s", r.Address, r.State(), r.Role(), s.Version, r.Lag,
 			milliseconds(s.Store.GetPutUs()), milliseconds(s.Store.GetGetUs()), failed, requests, cmp.Or(printable(s.Build), "-"))
 	}
@@ -106,6 +107,10 @@ func (p *printer) printSummary(c health.Cluster) {
 	if c.Format() != 0 {
 		text += fmt.Sprintf(" Format: %d.", c.Format())
 	}
+	rule, stored := c.Ack()
+	if rule == api.AckReplicated {
+		text += fmt.Sprintf(" Writes are answered once replicated, and the bucket has version %d.", stored)
+	}
 	if len(c.Findings) == 0 {
 		text += " All is well."
 	}
@@ -114,6 +119,6 @@ func (p *printer) printSummary(c health.Cluster) {
 	}
 	p.print(object{
 		"quorum": c.Quorum, "members": c.Members, "voters": c.Voters, "whole": c.Whole(), "findings": append([]health.Finding{}, c.Findings...),
-		"format": c.Format(),
+		"format": c.Format(), "ack": rule, "stored": stored,
 	}, "\n%s", strings.TrimSpace(text))
 }

@@ -132,7 +132,7 @@ func (c Cluster) examineServer(s Server) Finding {
 			Problem: s.Address + " cannot read the newest commits, so it refuses linearizable reads: " + s.Status.GetStuck(),
 			Advice:  `Check its way to the store and to the committer. If every server says so, see "No server can start" in docs/operate/troubleshooting.md.`,
 		}
-	case s.Lag > maxLag:
+	case s.lags():
 		return Finding{
 			Problem: fmt.Sprintf("%s is %d versions behind", s.Address, s.Lag),
 			Advice:  "Its reads are slow, never wrong. Check its processor, its memory, and its way to the store and to the committer.",

@@ -135,6 +135,7 @@ func (f *flags) define(cmd *cobra.Command) {
 	set.IntVar(&f.cluster.ServerCores, "server-cores", 0, "confine each server to this many cores, with taskset")
 	set.StringArrayVar(&f.cluster.ServerFlags, "server-flag", nil, "one more argument for every server, such as --server-flag=--cache=64")
 	set.StringVar(&f.cluster.Store, "store", "hostile", "how its own fake store behaves: hostile or calm")
+	set.Var(&f.cluster.Ack, "ack", "in its own cluster, "+api.AckUsage)
 	set.BoolVar(&f.cluster.TLS, "tls", false, "turn TLS on in its own cluster")
 	set.BoolVar(&f.keep, "keep", false, "keep its own cluster's data and logs, as it does after a failure")
 	set.TimeVar(&f.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "when to begin the warm-up, in RFC 3339")

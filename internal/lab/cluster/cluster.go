@@ -40,11 +40,12 @@ type Config struct {
 	// Members is how many servers are in the register, while the others follow.
 	// By default it is 5 of 5, 1 of fewer than 3, and otherwise 3.
 	Members int
-	Port    int    // the first of consecutive ports; 0 for any that are free
-	Store   string // "hostile", the default, or "calm"
-	Seed    uint64 // of the store's faults
-	Tokens  bool   // the servers ask for one
-	TLS     bool   // and speak TLS, which implies Tokens
+	Port    int     // the first of consecutive ports; 0 for any that are free
+	Store   string  // "hostile", the default, or "calm"
+	Seed    uint64  // of the store's faults
+	Ack     api.Ack // If it is empty, the tree keeps its rule.
+	Tokens  bool    // the servers ask for one
+	TLS     bool    // and speak TLS, which implies Tokens
 
 	History, Trash time.Duration // 0 for the servers' defaults
 	ServerCores    int           // confines each server to this many cores of its own
@@ -134,6 +135,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.upgrade(ctx); err != nil {
 		return err
 	}
+	if c.config.Ack != "" {
+		if err := c.command(ctx, "ack", string(c.config.Ack)); err != nil {
+			return err
+		}
+	}
 	return c.publish()
 }
 
@@ -144,13 +150,18 @@ func (c *Cluster) upgrade(ctx context.Context) error {
 		if err != nil || status.GetTreeFormat() >= status.GetWritesFormat() {
 			return err
 		}
-		cmd := exec.CommandContext(ctx, c.config.Binary, "upgrade")
-		cmd.Env = append(environment(), c.Env()...)
-		if output, err := cmd.CombinedOutput(); err != nil {
-			return fmt.Errorf("coppice upgrade: %w: %s", err, output)
-		}
-		return nil
+		return c.command(ctx, "upgrade")
 	})
+}
+
+// command runs the program as the cluster's administrator.
+func (c *Cluster) command(ctx context.Context, args ...string) error {
+	cmd := exec.CommandContext(ctx, c.config.Binary, args...)
+	cmd.Env = append(environment(), c.Env()...)
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("coppice %s: %w: %s", args[0], err, output)
+	}
+	return nil
 }
 
 func (c *Cluster) startServers() error {

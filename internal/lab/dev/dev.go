@@ -37,6 +37,7 @@ is not restarted: its argv in cluster.json does that.`,
 	flags.StringVar(&config.Store, "store", "hostile", "how the fake store behaves: hostile or calm")
 	flags.DurationVar(&config.History, "history", 0, "keep every version readable for at least this long (default: as the tree does, 24h if it is new)")
 	flags.DurationVar(&config.Trash, "trash", 0, "keep what is deleted in the trash for at least this long (default: as the tree does, 168h if it is new)")
+	flags.Var(&config.Ack, "ack", api.AckUsage)
 	flags.BoolVar(&config.TLS, "tls", false, "speak TLS too; tokens are always on")
 	flags.IntVar(&config.Port, "port", 7600, "the first server's port, which the others follow; 0 for any free ports")
 	flags.StringArrayVar(&config.ServerFlags, "server-flag", nil, "one more argument for every server, such as --server-flag=--cache=64")

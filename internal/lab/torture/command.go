@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/coppicefs/coppice/api"
 )
 
 // Command returns `coppice torture`.
@@ -41,6 +43,7 @@ logs, and the command that repeats it. The kinds of fault are:
 	flags.IntVar(&c.Fanout, "fanout", 0, "entries in a node of a directory: with 4, small ones take the paths of huge ones (default: as always)")
 	flags.StringSliceVar(&c.Faults, "faults", nil, "only these `KIND`s of fault, or "+noFaults)
 	flags.StringVar(&c.Store, "store", c.Store, "the store between faults: hostile, or calm, on which far more collections finish")
+	flags.Var(&c.Ack, "ack", api.AckUsage)
 	flags.BoolVar(&c.Mounts, "mounts", true, "race through two mounts too, if this machine can make them")
 	cmd.AddCommand(attachCommand(), victimCommand(), trackCommand())
 	return cmd

@@ -25,6 +25,7 @@ type config struct {
 	Rate     int
 	Faults   []string
 	Store    string
+	Ack      api.Ack
 	Mounts   bool
 	Dir      string
 	Keep     bool
@@ -65,6 +66,9 @@ func (c config) command() string {
 	text += fmt.Sprintf(" --store %s --mounts=%v --timeout %v", c.Store, c.Mounts, c.Timeout)
 	if c.History > 0 {
 		text += fmt.Sprint(" --history ", c.History)
+	}
+	if c.Ack != "" {
+		text += " --ack " + string(c.Ack)
 	}
 	if c.Fanout > 0 {
 		text += fmt.Sprint(" --fanout ", c.Fanout)

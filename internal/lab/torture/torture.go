@@ -103,7 +103,7 @@ func (r *run) start() (err error) {
 	servers := 0
 	r.cluster, err = cluster.Start(r.ctx, cluster.Config{
 		Dir: r.config.Dir, Servers: r.setup.Servers, Seed: r.config.Seed, History: r.setup.History, Trash: r.setup.Trash,
-		Store: r.config.Store, Front: r.network.front,
+		Store: r.config.Store, Ack: r.config.Ack, Front: r.network.front,
 		Customize: func(p *cluster.Process) {
 			if p.Member {
 				p.Argv = slices.Concat(p.Argv[:1], []string{"torture"}, p.Argv[1:], r.setup.flags(servers),

@@ -26,6 +26,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/segment"
 	"github.com/coppicefs/coppice/internal/storage/stored"
 )
 
@@ -103,6 +104,7 @@ func newCheck(cfg Config, req *api.CheckRequest, report func(*api.CheckReport)) 
 	if !req.GetImports() {
 		cfg.HeadForeign = nil
 	}
+	cfg.Store = segment.Unpack(cfg.Store)
 	lister := objstore.Limit(cfg.Store, objstore.Patience)
 	cfg.Store = objstore.Limit(cfg.Store, max(timeout, DefaultTimeout))
 	return &check{
