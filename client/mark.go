@@ -228,7 +228,8 @@ func (c *markChange) end(ops, last []*api.Op, send sender) (err error) {
 		if errors.Is(err, ErrDenied) { // Where the token may only read, it can finish a file that has the mark.
 			narrow := proto.CloneOf(finish[0])
 			narrow.GetPatch().Save.IfNamed = true
-			if _, again := send(slices.Concat(ops[:at], []*api.Op{narrow}, ops[at:], last)); !errors.Is(again, ErrConflict) {
+			_, again := send(slices.Concat(ops[:at], []*api.Op{narrow}, ops[at:], last))
+			if !errors.Is(again, ErrConflict) {
 				err = again
 			}
 		}

@@ -35,6 +35,9 @@ const (
 	maxDemand = 1 << 20
 	// maxBuffer is the size of a usual chunk, which then takes one request.
 	maxBuffer = 8 << 20
+	// A store sends each answer at a fixed rate, so the same memory moves more in smaller requests.
+	// Streams that have to share the pool therefore go down to crowdedBuffer.
+	crowdedBuffer = 2 << 20
 
 	// A stream gets a window once it has read streamAfter bytes. The window grows
 	// by windowGrowth at each wait, up to windowPerByte times what the stream has read.
@@ -190,7 +193,7 @@ func (b *body) streamAt(offset int64) *stream {
 func (b *body) readAhead(st *stream, offset, until int64) {
 	share := b.pool.shareFor(st)
 	// Several buffers to a window keep requests under way while one buffer is being read.
-	size := min(max(st.window/4, 2*(until-offset)), share/4, maxBuffer)
+	size := min(max(st.window/4, 2*(until-offset)), share/4, max(share/16, crowdedBuffer), maxBuffer)
 	size = 1 << (bits.Len64(uint64(max(size, api.PieceSize))) - 1)
 	limit := until
 	if b.narrowed == 0 && st.window > 0 {

@@ -20,7 +20,7 @@ const (
 	// maxBacklog bytes may wait for the disk. A fetch waits backlogTimeout for
 	// room among them, and is then not cached. So a slow disk slows reads only so far.
 	maxBacklog     = 64 << 20
-	backlogTimeout = 250 * time.Millisecond
+	backlogTimeout = 5 * time.Millisecond
 	// The cache leaves leastFree bytes of its disk to others, such as the spool.
 	leastFree = 1 << 30
 

@@ -31,7 +31,8 @@ func TestNoHandshakeWithASilentStoreIsLeftWaitingForEver(t *testing.T) {
 			return near, nil
 		}
 		s := &Store{http: &http.Client{Transport: transport}}
-		put := Request{Signed: &api.SignedRequest{Url: "https://store/chunk"}, body: func() io.Reader { return bytes.NewReader(nil) }}
+		empty := func() io.Reader { return bytes.NewReader(nil) }
+		put := Request{Signed: &api.SignedRequest{Url: "https://store/chunk"}, body: empty}
 		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 		defer cancel()
 		go s.probe(ctx, put.Signed.Url)

@@ -58,7 +58,7 @@ func (h *Handle) State(bytes *os.File) (State, error) {
 }
 
 // FromState reads a State's bytes from where a local file stands. The handle must not be used before start is called,
-// which must follow [conn.Conn.Assume]. Until then it can be closed without any effect on the handle that had the State.
+// which must follow [conn.Conn.Assume]. Until then it can be closed with no effect on the former handle.
 func (f *Files) FromState(ctx context.Context, s State, bytes *os.File, o Options) (h *Handle, start func(), _ error) {
 	h = f.Open(s.Base, o)
 	h.base.size, h.found = s.Size, s.Found
