@@ -405,6 +405,16 @@ func TestAMoveUnderThousandsOfHolders(t *testing.T) {
 			w.expectWait(0, longest, op("mv /z /a"))
 		}
 		measure("all alive", 2*time.Second, func() {})
+		everybody := &commit.Request{}
+		for _, m := range w.mounts {
+			question := &commit.ClientQuestion{Client: m.client, Question: &api.Question{All: true}}
+			everybody.Questions = append(everybody.Questions, question)
+		}
+		start := time.Now()
+		if err := w.committer().SendRequest(everybody).Outcome().GetError(); err != nil || time.Since(start) > promptly {
+			w.Errorf("a question to all gave %v after %v", err, time.Since(start))
+		}
+		w.Logf("a question to all: %v", time.Since(start))
 		measure("after a failover", 3*time.Second, w.failOver)
 		measure("one dead", longest+time.Second, func() { w.mounts[0].cut.Store(true) })
 	})

@@ -241,6 +241,11 @@ func (f *fileSystem) finish(ctx context.Context, file *openFile, queued func()) 
 	if file.state == clean || file.state == trashed {
 		f.finishClones(ctx, file)
 	}
+	// What another has removed is in no later version, and takes long to reach the trash. So no write waits for it.
+	if queued != nil && f.table.stateOf(file.first).gone == errRemoved {
+		queued()
+		queued = nil
+	}
 	o := write.SaveOptions{Stage: api.Save_FINISHED, Queued: queued}
 	err := f.save(ctx, file, o)
 	// After a long outage the servers may no longer know what became of it. It is then sent as a new write.
