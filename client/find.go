@@ -155,8 +155,11 @@ func (s *search) visit(ctx context.Context, p string, info Info) error {
 // wide leaves any failure to the listing that follows.
 func (s *search) wide(ctx context.Context, dir string) bool {
 	count := 0
-	for range s.view.List(ctx, dir, ListOptions{Limit: wideSearch}) {
-		count++
+	for page, err := range s.view.Pages(ctx, dir, ListOptions{Limit: wideSearch}) {
+		if err != nil {
+			return false
+		}
+		count += len(page.Entries)
 	}
 	return count == wideSearch
 }

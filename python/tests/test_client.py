@@ -39,7 +39,7 @@ def test_a_run_is_published_named_deleted_and_brought_back(tree: Client, top: st
     assert [(d.path, d.after) for d in tree.diff(name, path=run)] == [(run, None)]
     assert tree.at(name).read_text(f"{run}/99/9999") == "9999"
 
-    made, moved, gone = tree.log(f"{run}/0/0")
+    *_parents, made, moved, gone = tree.log(f"{run}/0/0")
     assert (made.path, moved.source) == (f"{top}/draft/0/0", f"{top}/draft")
     assert (gone.type, gone.who, gone.machine) == ("remove", "admin", socket.gethostname())
     (item,) = tree.trash(f"{run}/0/0")
@@ -231,12 +231,18 @@ def test_the_death_of_the_child_leaves_only_a_write_in_doubt(top: str, monkeypat
 
 def test_an_interrupt_ends_one_call_and_a_crash_saves_nothing(tree: Client, top: str) -> None:
     script = f"""
-import os, signal, threading, coppice
-signal.signal(signal.SIGINT, signal.default_int_handler)
+import _thread, os, signal, threading, coppice
+def interrupt_once(*_):
+    signal.signal(signal.SIGINT, lambda *_: None)
+    raise KeyboardInterrupt
+def keep_pressing():  # Python misses a signal that comes just before it blocks.
+    while not threading.Event().wait(0.1):
+        os.killpg(0, signal.SIGINT)
+signal.signal(signal.SIGINT, interrupt_once)
 tree = coppice.Client()
 events = tree.watch("{top}")
 try:
-    threading.Timer(0.1, os.killpg, [0, signal.SIGINT]).start()
+    _thread.start_new_thread(keep_pressing, ())
     next(events)
 except KeyboardInterrupt:
     tree.write_text("{top}/after", "")
