@@ -13,8 +13,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/maypok86/otter/v2"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
@@ -29,10 +27,7 @@ import (
 const (
 	indexPrefix = "backup-index/"
 	spareSuffix = "-spare"
-	// cachedIndexNodes bounds the decoded nodes in memory, at about 20 KB each.
-	cachedIndexNodes = 4096
-	parallelReads    = 64
-	asideSuffix      = " aside"
+	asideSuffix = " aside"
 )
 
 // notesAtOnce is how many rows of an index are read or changed at a time.
@@ -99,15 +94,16 @@ func indexKeys(id block.PackID) []string {
 
 // indexSource yields the nodes of all indexes in one place.
 type indexSource struct {
-	ctx   context.Context
+	*nodeCache
 	store objstore.Store
-	nodes *otter.Cache[block.Ref, any]
 	heads map[string]indexHead
 }
 
 func newIndexSource(ctx context.Context, store objstore.Store) *indexSource {
-	nodes := otter.Must(&otter.Options[block.Ref, any]{MaximumSize: cachedIndexNodes})
-	return &indexSource{ctx, store, nodes, map[string]indexHead{}}
+	s := &indexSource{newNodeCache(ctx), store, map[string]indexHead{}}
+	s.home = func(id block.PackID) (objstore.Store, string) { return store, indexKeys(id)[0] }
+	s.careful = s.read
+	return s
 }
 
 // open returns the index of a backup that has one.
@@ -131,37 +127,24 @@ func (s *indexSource) at(head indexHead) (*index, error) {
 	return &index{table, head}, err
 }
 
-// Load fails with counts.ErrLost, and not CORRUPT, which a walk would take for damage to the tree.
-func (s *indexSource) Load(ref *block.Ref, decode block.Decoder) (any, error) {
-	return s.nodes.Get(s.ctx, *ref, otter.LoaderFunc[block.Ref, any](func(ctx context.Context, _ block.Ref) (any, error) {
-		var data string
-		_, err := stored.Reader{Store: patient(s.store)}.Read(ctx, stored.Object{
-			Keys: indexKeys(ref.Pack), Range: objstore.Range{Offset: int64(ref.Offset), Length: int64(ref.Length)},
-			Check: func(stored []byte) (err error) {
-				data, err = ref.Open(stored, ref.Offset)
-				return err
-			},
-		})
-		if errors.Is(err, api.Code_CORRUPT) {
-			return nil, fmt.Errorf("%w: both copies of %s are lost or damaged", counts.ErrLost, indexKeys(ref.Pack)[0])
-		}
-		if err != nil {
-			return nil, err
-		}
-		return ref.Parse(data, decode)
-	}))
-}
-
-func (s *indexSource) Prefetch(refs []*block.Ref, decode block.Decoder) {
-	var g errgroup.Group
-	g.SetLimit(parallelReads)
-	for _, ref := range refs {
-		g.Go(func() error {
-			_, err := s.Load(ref, decode)
+// read takes a node from either copy. It fails with counts.ErrLost, since a walk would take CORRUPT for damage to the
+// tree.
+func (s *indexSource) read(ref *block.Ref, decode block.Decoder) (any, error) {
+	var data string
+	_, err := stored.Reader{Store: patient(s.store)}.Read(s.ctx, stored.Object{
+		Keys: indexKeys(ref.Pack), Range: objstore.Range{Offset: int64(ref.Offset), Length: int64(ref.Length)},
+		Check: func(stored []byte) (err error) {
+			data, err = ref.Open(stored, ref.Offset)
 			return err
-		})
+		},
+	})
+	if errors.Is(err, api.Code_CORRUPT) {
+		return nil, fmt.Errorf("%w: both copies of %s are lost or damaged", counts.ErrLost, indexKeys(ref.Pack)[0])
 	}
-	_ = g.Wait() // Whoever needs a node that failed will come to it.
+	if err != nil {
+		return nil, err
+	}
+	return ref.Parse(data, decode)
 }
 
 // asDamage makes the loss of an index CORRUPT.

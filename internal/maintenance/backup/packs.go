@@ -22,7 +22,7 @@ func (t *taking) Packs(ctx context.Context) (some []string, all bool, err error)
 	if err := t.count(ctx); err != nil || t.base == nil {
 		return nil, true, err
 	}
-	added, removed, err := t.changedPacks()
+	added, removed, err := t.changedPacks(ctx)
 	if err != nil {
 		return nil, false, unlessUnanswered(err)
 	}
@@ -48,8 +48,8 @@ func (t *taking) Packs(ctx context.Context) (some []string, all bool, err error)
 }
 
 // changedPacks compares the catalog with the base's, and returns keys of catalog.Packs, in order.
-func (t *taking) changedPacks() (added, removed []string, err error) {
-	both := catalog.Open(eitherCatalog{t}, catalog.Tree{}).Reader
+func (t *taking) changedPacks(ctx context.Context) (added, removed []string, err error) {
+	both := catalog.Open(t.bothCatalogs(ctx), catalog.Tree{}).Reader
 	for differ := both.Diff(t.base.catalog.Tree, t.catalog.Tree); ; {
 		pair, more, err := differ.Next()
 		if !more {
@@ -64,29 +64,22 @@ func (t *taking) changedPacks() (added, removed []string, err error) {
 	}
 }
 
-// eitherCatalog yields the blocks of the base's catalog from the base, and the newer ones from the tree.
-type eitherCatalog struct{ *taking }
-
-func (s eitherCatalog) isOld(ref *block.Ref) bool { return ref.Pack.Number <= s.base.checkpoint }
-
-func (s eitherCatalog) Load(ref *block.Ref, decode block.Decoder) (any, error) {
-	if s.isOld(ref) {
-		return s.base.catalog.Reader.Source.Load(ref, decode)
-	}
-	return s.catalog.Reader.Source.Load(ref, decode)
-}
-
-func (s eitherCatalog) Prefetch(refs []*block.Ref, decode block.Decoder) {
-	var old, fresh []*block.Ref
-	for _, ref := range refs {
-		if s.isOld(ref) {
-			old = append(old, ref)
-		} else {
-			fresh = append(fresh, ref)
+// bothCatalogs yields the blocks of the base's catalog from the base, and the newer ones from the tree.
+func (t *taking) bothCatalogs(ctx context.Context) block.Source {
+	both := newNodeCache(ctx)
+	both.home = func(id block.PackID) (objstore.Store, string) {
+		if id.Number <= t.base.checkpoint {
+			return t.base.store, t.manifest.Tree.Pack(id)
 		}
+		return t.from, t.manifest.Tree.Pack(id)
 	}
-	s.base.catalog.Reader.Source.Prefetch(old, decode)
-	s.catalog.Reader.Source.Prefetch(fresh, decode)
+	both.careful = func(ref *block.Ref, decode block.Decoder) (any, error) {
+		if ref.Pack.Number <= t.base.checkpoint {
+			return t.base.catalog.Reader.Source.Load(ref, decode)
+		}
+		return t.catalog.Reader.Source.Load(ref, decode)
+	}
+	return both
 }
 
 // tenant is the counted blocks that a pack has in some object.

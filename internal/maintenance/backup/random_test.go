@@ -366,6 +366,9 @@ func TestABackupAndAPruneCostTheSameInATreeAHundredTimesAsOld(t *testing.T) {
 			_, err = w.prune(vault, 1)
 			w.must(err)
 			for n := range rounds * churned {
+				for i := 0; *large && i < 100; i++ { // That is a third of what the lab writes between two checkpoints.
+					w.fill(fmt.Sprint(run(age+n), "/task", i))
+				}
 				write(age + n)
 				w.Do("rm %[1]s/large; rm %[1]s -r -force", run(n))
 				if n%churned < churned-1 {
