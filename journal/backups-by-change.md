@@ -46,3 +46,50 @@ Any doubt leads to a full backup, which is the same code on an empty index. So w
 
 The follower first pruned between its backups, on paper. But to drop a daily backup of the lab is 15 million deletes, half an hour or more in which the copy would fall behind. Keeping a backup every
 10 minutes for the whole week would make each prune small, and each candidate would cost a lookup in 1,000 indexes. So the prune runs beside the backups, which one process can order with a lock.
+
+## Results
+
+All are single runs on the `hostile` store, on three cores of a shared machine.
+
+**Equal churn, ages 100 times apart** (`TestABackupAndAPruneCostTheSameInATreeAHundredTimesAsOld -large`, simulated time). Each row is the sum of four, with 10,000 new files and five checkpoints before each.
+The times include the waits of `--settle`: 120 s of the backups', and 720 s of the prunes'.
+
+| | checkpoints | requests | time | bytes moved | bytes allocated |
+|---|---|---|---|---|---|
+| backups | 200 | 10,547 | 162 s | 46 MB | 226 MB |
+| | 20,000 | 11,494 | 164 s | 80 MB | 309 MB |
+| prunes | 200 | 2,426 | 730 s | 1.2 MB | 14 MB |
+| | 20,000 | 2,673 | 732 s | 5.2 MB | 36 MB |
+
+So a prune's allocation misses the aim of a factor of 2, by 5 MB a prune. Peak memory was not measured here.
+
+The first try had a hundredth of that churn, and missed it widely: backups took 1,071 and 3,015 requests, and allocated 14 and 94 MB; prunes took 314 and 775. The larger tree had 194 new packs to copy where the smaller had 80,
+and 307 reads of the index against 45. The likely causes are that the catalog's packs outlive a renewal, which takes longer there, and that each save renews at least 16 leaves. Both are bounded for each checkpoint and each backup, but no third size was run to show it.
+Reading neighbouring nodes by one request brought the larger tree's backups to 2,538 requests by itself, and its prunes to 464, for five times the prunes' bytes.
+
+**The loss of everything.** Three servers had 30 s of history and trash, `bench lab` ran at 3,000 operations a second, and a follower with default flags copied to a second store. A server was killed every 80 s,
+and the follower once, just before a backup would have ended. After 290 s the store and all servers were killed, and their disks deleted.
+
+| | |
+|---|---|
+| the age of the restored version | 159 s; at the worst moment of the run it would have been 197 s |
+| the restore | 43 s, of which 30 are `--settle`; 1,953 objects, 193 MiB, 231,126 files |
+| `fsck --data`, of the tree and all its names | no damage |
+| seven names whose contents had been recorded | all equal |
+| `backup get` of a directory of 7 files | 1 s |
+| the follower | 642 MiB at most; 9 s of CPU in 160 s |
+
+A backup took a minute: 8 s for the store to show the newest commit, 30 s of waiting for other processes' prunes, and 20 s of work. In an earlier run, collections that met one took 70 s where they took 20.
+The 30 s could be spared by a follower that kept its marker between backups. That was not built.
+
+**The random test** (`TestRandomHistoriesOfBackups`) mixes clones, names of past versions, restores from history, the trash, compaction, both kinds of lease, a follower, prunes and kills, with shrunken limits. It passed 16 seeds.
+It fails at once if the collector does not wait for followers. `TestAFollowersPruneSparesWhatItsNextBackupNeeds` fails without either half of the follower's lock.
+
+## Wrong guesses
+
+- That the random test restored from history. Every such copy was refused, since its world has no server to prepare the source, and refusals are allowed there. A scripted test of the same step showed it.
+- That skipping known subtrees was enough. The walk still read every node of the catalog, one at a time.
+
+## Not built
+
+One process copies everything, and reads each pack twice. The lab's peak of 1 GB/s of chunks may need the copying divided among machines; its rate was not measured.

@@ -40,6 +40,7 @@ type collection struct {
 	saved     *catalog.Counts // This is the table's row as the catalog has it.
 	flushed   time.Time
 	scratch   bool // The table was begun by this collection, and will not be stored.
+	deletion  *chunkDeletion
 	spill     spill
 	forgotten uint64 // A scratch table no longer has the counts from this number on.
 
@@ -145,6 +146,7 @@ func (c *collection) collect(ctx context.Context, limit uint64) error {
 
 // free brings the counts up to date, deletes what is dead, and compacts what is sparse.
 func (c *collection) free(ctx context.Context, k *kept) error {
+	defer func() { _ = c.endFlush() }() // Deletes are under way here only after another error.
 	c.step("tracing")
 	c.cfg.AtPoint(ctx, BeforeTrace)
 	if err := c.openTable(ctx); err != nil {
@@ -174,7 +176,10 @@ func (c *collection) free(ctx context.Context, k *kept) error {
 
 	// This comes last: copies wait for the store to show them, and that is where a collection is most often cut short.
 	c.step("compacting")
-	if err := c.compact(ctx, sparse); err != nil || !c.stores() {
+	if err := c.compact(ctx, sparse); err != nil {
+		return err
+	}
+	if err := c.endFlush(); err != nil || !c.stores() {
 		return err
 	}
 	return c.storeTable(ctx)

@@ -18,7 +18,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/counts"
@@ -27,7 +26,7 @@ import (
 // roundNodes is how many nodes are read at a time, at about 8 KB each.
 var roundNodes = 2048
 
-// count brings the table up to date, and deletes the dead chunks.
+// count brings the table up to date, and begins to delete the dead chunks.
 func (c *collection) count(ctx context.Context, k *kept) error {
 	began := c.cfg.Now()
 	roots, knownFrom, err := c.roots(ctx, k)
@@ -56,7 +55,7 @@ func (c *collection) count(ctx context.Context, k *kept) error {
 	if err := c.crossCheck(ctx, roots); err != nil {
 		return err
 	}
-	return c.flush(ctx)
+	return c.beginFlush(ctx)
 }
 
 // adopt empties the Born queue. Nothing can be freed until it has, so it leaves no part to the next collection.
@@ -179,29 +178,6 @@ func (c *collection) flushIfDue(ctx context.Context) error {
 	}
 	c.cfg.AtPoint(ctx, AfterProgress)
 	return nil
-}
-
-// flush stores the table, and then deletes the chunks that it lists as dead.
-func (c *collection) flush(ctx context.Context) error {
-	if err := c.saveTable(ctx); err != nil {
-		return err
-	}
-	awaitFollowers := sync.OnceValue(func() error { return c.awaitFollowers(ctx) })
-	err := c.table.Dead(c.table.Row.GetDeleted(), parallelChunkDeletes*deleteBatch, func(dead counts.References) error {
-		if err := awaitFollowers(); err != nil {
-			return err
-		}
-		c.cfg.AtPoint(ctx, BeforeChunkDelete)
-		return c.deleteChunks(ctx, dead)
-	})
-	if err != nil {
-		return err
-	}
-	c.flushed = c.cfg.Now()
-	if c.stores() {
-		c.table.Row.Deleted = c.writeLease.version()
-	}
-	return c.table.ForgetDead()
 }
 
 func (c *collection) countRead(nodes []counts.Node) {

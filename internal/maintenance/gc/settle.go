@@ -21,8 +21,6 @@ import (
 	"iter"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/counts"
@@ -225,23 +223,6 @@ func sizeOf(objects counts.References) (size uint64) {
 		size += uint64(o.Length)
 	}
 	return size
-}
-
-func (c *collection) deleteChunks(ctx context.Context, chunks counts.References) error {
-	dead := make([]object, len(chunks))
-	for i, chunk := range chunks {
-		dead[i] = object{c.cfg.Log.BlockStore.Layout.Chunk(counts.LeaseOf(chunk.Pack), chunk.Hash), uint64(chunk.Length)}
-	}
-	g, deleting := errgroup.WithContext(ctx)
-	g.SetLimit(parallelChunkDeletes)
-	for batch := range slices.Chunk(dead, deleteBatch) {
-		g.Go(func() error { return c.deleteBatch(deleting, c.chunkDeletes, batch) })
-	}
-	if err := g.Wait(); err != nil {
-		return err
-	}
-	c.report.DeadChunks += c.countDeleted(dead)
-	return nil
 }
 
 // hasUnjudged reports whether there are objects that could be judged now, and never have been.

@@ -19,6 +19,7 @@ func init() {
 	shrink.Allow("gc.maxSpans", &maxSpans, 1, 2, 4)
 	shrink.Allow("gc.routineSweep", &routineSweep, 3, 20)
 	shrink.Allow("gc.roundNodes", &roundNodes, 3, 16)
+	shrink.Allow("gc.manyChunks", &manyChunks, 1)
 	shrink.Allow("gc.judgeBatch", &judgeBatch, 2, 16)
 	shrink.Allow("gc.auditRows", &auditRows, 2, 16)
 	shrink.Allow("gc.auditHistories", &auditHistories, 0, 1)

@@ -133,7 +133,12 @@ func (c *collection) sweepChunks(ctx context.Context, row *catalog.Counts, after
 	if err != nil {
 		return "", err
 	}
-	return cursor, c.deleteChunks(ctx, dead)
+	objects := c.chunkObjects(dead)
+	if err := c.deleteChunks(ctx, objects); err != nil {
+		return "", err
+	}
+	c.report.DeadChunks += c.countDeleted(objects)
+	return cursor, nil
 }
 
 // sweepIdle is a sweep with no collection around it. It commits nothing, so that an idle tree stays idle.
