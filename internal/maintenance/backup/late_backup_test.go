@@ -22,7 +22,8 @@ type slowDelete struct {
 }
 
 func (s *slowDelete) Delete(ctx context.Context, keys ...string) error {
-	if before := s.before; before != nil && slices.Contains(keys, s.key) {
+	if slices.Contains(keys, s.key) && s.before != nil { // Other batches are deleted side by side.
+		before := s.before
 		s.before = nil
 		before()
 		select {
