@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -35,6 +36,7 @@ const (
 	passesPerLifetime = 32
 	maxRules          = 4096
 	maxRuleLifetime   = 100 * 365 * 24 * time.Hour
+	rulesGrace        = 3 * grace // A pass may have millions of files to remove.
 	parallelRemovals  = 256
 )
 
@@ -205,12 +207,29 @@ func (g *Collector) applyRules(ctx context.Context) error {
 	return failure
 }
 
+// dueMs returns when a rule's next pass is due.
+func dueMs(r *catalog.ExpiryRule) (ms int64) {
+	for _, note := range r.GetNotes() {
+		ms = max(ms, note.GetTimeMs())
+	}
+	return ms + r.GetAfterMs()/passesPerLifetime
+}
+
+// rulesDueMs returns when the first pass of any rule is due.
+func (c *collection) rulesDueMs() (int64, error) {
+	first := int64(math.MaxInt64)
+	for r, err := range catalog.ExpiryRules.Scan(c.catalog, "") {
+		if err != nil {
+			return 0, err
+		}
+		first = min(first, dueMs(r.Value))
+	}
+	return first, nil
+}
+
 func (b *rulebook) pass(ctx context.Context, r rule) error {
 	now := b.note()
-	recent := func(n *catalog.ExpiryNote) bool {
-		return now.GetTimeMs()-n.GetTimeMs() < r.Value.GetAfterMs()/passesPerLifetime
-	}
-	if slices.ContainsFunc(r.Value.GetNotes(), recent) {
+	if now.GetTimeMs() < dueMs(r.Value) {
 		return nil
 	}
 	removals, failed := errgroup.WithContext(ctx)

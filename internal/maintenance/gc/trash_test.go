@@ -174,6 +174,8 @@ func TestEveryServerReportsWorkThatNoneDoes(t *testing.T) {
 		wantLate(false)
 		w.trashFiles(10)
 		w.nameBetweenCheckpoints()
+		w.do(mkdir("/scratch"))
+		w.setRule("/scratch", time.Hour)
 		wantLate(true)
 		w.running()
 		wantLate(false)
@@ -199,7 +201,10 @@ func TestACollectionThatKeepsFailingIsReported(t *testing.T) {
 func TestACollectorWithAFastClockExpiresNothingEarly(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.trashFiles(10)
+		w.fill(3, "/scratch")
+		w.setRule("/scratch", 24*time.Hour)
 		w.gc.cfg.Now = func() time.Time { return time.Now().Add(365 * 24 * time.Hour) }
+		w.must(w.gc.applyRules(w.ctx))
 		w.must(w.gc.tendTrash(w.ctx))
 		w.collect(Request{})
 		if items := w.countTrash(); items != 10 {

@@ -156,6 +156,10 @@ func (g *Collector) watch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	rulesDueMs, err := c.rulesDueMs()
+	if err != nil {
+		return err
+	}
 	owed := horizon.Number > max(1, last.GetHorizon()) || (&kept{horizon: next}).changedSince(last)
 	now, nowMs := time.Now(), c.nowMs()
 
@@ -188,6 +192,10 @@ func (g *Collector) watch(ctx context.Context) error {
 	u.tasks[expiring].deadline = time.Time{}
 	if overdue := c.trashOverdue(nowMs); on && overdue >= 0 {
 		u.tasks[expiring].deadline = now.Add(grace - overdue)
+	}
+	u.tasks[applyingRules].deadline = time.Time{}
+	if on && rulesDueMs <= nowMs {
+		u.tasks[applyingRules].deadline = timeOf(rulesDueMs).Add(rulesGrace)
 	}
 	u.tasks[writingNames].deadline = time.Time{}
 	if on && name.Value != nil {
