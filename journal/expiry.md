@@ -27,4 +27,6 @@ Finding the rules would also take a count in every ancestor. So rules are rows o
 
 ## The test
 
-`gc/rules_test.go` lets writers, moves and clones in between each pass's look and its removals, and judges every removal by a model that reads only the log.
+`gc/rules_test.go` lets writers, moves and clones in between each pass's look and its removals, and judges every removal by a model that reads only the log. Without the guard, all eight of its seeds fail.
+
+The first version took the present from the collector's clock. A test with that clock a year fast then expired three new files. A pass now commits first, and goes by that commit's time.

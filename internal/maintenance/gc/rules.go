@@ -83,7 +83,15 @@ func (b *rulebook) from(path string) rule {
 }
 
 func (b *rulebook) note() *catalog.ExpiryNote {
-	return &catalog.ExpiryNote{Version: b.state.Number, TimeMs: max(b.nowMs(), b.state.TimeMs)}
+	return &catalog.ExpiryNote{Version: b.state.Number, TimeMs: b.state.TimeMs}
+}
+
+// rulesAsOfNow is readRules after a commit, whose time then stands for the present. This server's clock may be wrong.
+func (g *Collector) rulesAsOfNow(ctx context.Context) (*rulebook, error) {
+	if _, err := g.cfg.Commit(ctx, new(commit.Amendment)); err != nil {
+		return nil, err
+	}
+	return (&collection{Collector: g}).readRules(ctx)
 }
 
 // SetRule gives a directory a rule, or with no time takes that away. Ages count from when a path first got its rule.
@@ -96,7 +104,7 @@ func (g *Collector) SetRule(ctx context.Context, wanted *api.ExpiryRule) error {
 		return api.Errorf(api.Code_INVALID, path, "a rule's time is from a second to 100 years")
 	}
 	for {
-		b, err := (&collection{Collector: g}).readRules(ctx)
+		b, err := g.rulesAsOfNow(ctx)
 		if err != nil {
 			return err
 		}
@@ -167,6 +175,7 @@ func (g *Collector) Preview(ctx context.Context, req *api.PreviewRequest, visit 
 	}
 	for _, r := range b.concerning(req.GetPath()) {
 		now := b.note()
+		now.TimeMs = max(now.TimeMs, b.nowMs())
 		r.Value.Notes = append(r.Value.Notes, now)
 		s := search{rulebook: b, rule: r.Key, cutoff: cutoff(r.Value, now.GetTimeMs()+req.GetWithinMs())}
 		s.found = func(path string, e *namespace.Entry) error {
@@ -198,6 +207,11 @@ func (g *Collector) applyRules(ctx context.Context) error {
 	// A tree that was recovered or restored is left as it is until an operator has looked at it.
 	if off, err := catalog.Settings.Has(b.catalog, catalog.CollectionOffKey); err != nil || off {
 		return err
+	}
+	if slices.ContainsFunc(b.rules, func(r rule) bool { return dueMs(r.Value) <= b.nowMs() }) {
+		if b, err = g.rulesAsOfNow(ctx); err != nil {
+			return err
+		}
 	}
 	g.cfg.AtPoint(ctx, BeforeRules)
 	var failure error
