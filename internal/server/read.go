@@ -162,17 +162,24 @@ func (c *call) stat(req *api.Stat) {
 		} else {
 			ahead.next = len(paths)
 		}
-		size := 0
+		size, last := 0, start // A path often lies beneath the one before it.
 		for i, path := range paths {
 			if i == ahead.next {
 				v.Version = ahead.warm(v.Source)
 				if start, err = v.StartAt(v.Version.Root, "/"); err != nil {
 					return err
 				}
+				last = start
 			}
-			found, refusal, err := findFrom(v.Reader, v.Version, start, path)
+			if i > 0 && (api.CheckPath(path) != nil || !api.Within(path, last.Path)) {
+				last = start
+			}
+			found, refusal, err := findFrom(v.Reader, v.Version, last, path)
 			if err != nil {
 				return err
+			}
+			if refusal == nil && v.Scope.Covers(path) {
+				last = namespace.Start{Found: found, Path: path}
 			}
 			stats.Found[i] = &api.Found{Error: refusal, PathMovedS: int64(found.PathMoved), PathAttached: found.PathAttached}
 			if refusal == nil {

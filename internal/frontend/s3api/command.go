@@ -22,6 +22,9 @@ import (
 // otherMemory is what the process may need beside the bodies.
 const otherMemory = 256 << 20
 
+// gcPercent is high because small requests leave little that is live, and much garbage.
+const gcPercent = 400
+
 // Main runs the command line of coppice-s3 until SIGINT or SIGTERM, and returns the exit code.
 func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -111,6 +114,9 @@ func (o *options) run(cmd *cobra.Command, _ []string) error {
 	}
 	o.Ready = o.announce
 	debug.SetMemoryLimit(memory*3/2 + otherMemory) // or garbage would double what the bodies hold
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	return Serve(cmd.Context(), o.Config)
 }
 
