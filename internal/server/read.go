@@ -74,7 +74,7 @@ func (se *session) awaitReadIndex() {
 	se.lookups = nil
 	se.server.reads.Add(uint64(len(lookups)))
 	se.tree.replica.WithLatest(len(lookups), func(s *commitlog.State, err error) {
-		se.server.pool.Run(se.lane, func() {
+		se.server.pool.Run(&se.user.lane, func() {
 			se.gather(func() {
 				for _, l := range lookups {
 					l.call.serveQuickly(s, err, l.look)

@@ -109,7 +109,7 @@ type Server struct {
 	reads      atomic.Uint64
 	crowd      crowd.Crowd
 	pool       *tasks.Pool // It does the work of sessions.
-	lane       tasks.Lane  // It is for those that have no token.
+	users      users
 	poller     sockets.Poller
 	pacer      pacer
 	handover   *handover.Service
@@ -233,6 +233,7 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { s.trackFreshVersions(ctx, t) })
 	wg.Go(func() { s.pacer.run(ctx) })
 	wg.Go(func() { s.crowd.Watch(ctx, s.pool.Delay) })
+	wg.Go(func() { s.crowd.RunBrake(ctx, func(ctx context.Context) { _, _ = t.replica.Latest(ctx) }) })
 	err = s.awaitRelocation(ctx)
 	stop()
 	wg.Wait()

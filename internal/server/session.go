@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -38,7 +37,7 @@ type session struct {
 	end    context.CancelCauseFunc
 	pass   *access.Pass
 	memory *access.Holding
-	lane   *tasks.Lane
+	user   *user
 
 	receiver, sender *tasks.Task
 
@@ -50,6 +49,7 @@ type session struct {
 	// These belong to the receiver.
 	incoming api.EncodedRequests // It has the requests of the last frame that have yet to begin.
 	lookups  []quickLookup
+	begun    int // So many requests have begun in this step.
 
 	mu       sync.Mutex
 	answered []*call
@@ -78,7 +78,8 @@ func (s *Server) Session(stream api.Tree_SessionServer) error {
 	ctx, end := context.WithCancelCause(stream.Context())
 	defer end(nil)
 	se := &session{server: s, tree: t, stream: stream, ctx: ctx, end: end, pass: access.From(ctx)}
-	se.lane, se.memory = cmp.Or(se.pass.Lane(), &s.lane), se.pass.NewHolding()
+	se.user, se.memory = s.users.join(se.pass.Name()), se.pass.NewHolding()
+	defer s.users.leave(se.pass.Name())
 	defer se.memory.Close()
 	defer s.pacer.watch(&se.open)()
 	se.start()
@@ -102,7 +103,7 @@ func (se *session) start() {
 	}
 	var lane *tasks.Lane
 	if se.server.poller.Adopt(framing.Socket(se.ctx), ready) {
-		lane = se.lane
+		lane = &se.user.lane
 	}
 	se.receiver, se.sender = se.server.pool.NewTask(lane, se.receive), se.server.pool.NewTask(lane, se.send)
 	se.sendHello()
@@ -112,6 +113,7 @@ func (se *session) start() {
 
 // receive is a step of the receiver.
 func (se *session) receive() (rest time.Duration) {
+	se.begun = 0
 	err := se.beginSome()
 	se.awaitReadIndex()
 	switch {
@@ -120,7 +122,7 @@ func (se *session) receive() (rest time.Duration) {
 	case !errors.Is(err, sockets.ErrNoInput) && !errors.Is(err, errNoSlots):
 		se.end(err)
 	}
-	return 0
+	return se.server.crowd.Brake.Count(&se.user.meter, se.begun)
 }
 
 // errNoSlots stops the reading until answers have been sent, which pushes back on this connection alone.
@@ -169,6 +171,7 @@ func (se *session) beginRequest() error {
 	}
 	se.incoming.Requests[0] = nil // The frame may be kept for longer than this request is charged.
 	se.incoming.Requests = se.incoming.GetRequests()[1:]
+	se.begun++
 	c := &call{session: se, began: metrics.Sample()}
 	return c.begin(req)
 }
@@ -223,7 +226,15 @@ func (se *session) send() (rest time.Duration) {
 			se.end(err)
 		}
 	}
-	return api.Rest(se.server.pacer.pace(), len(calls), int(se.open.Load()))
+	return api.Rest(se.pace(), len(calls), int(se.open.Load()))
+}
+
+// pace spares those who add little to the server's load.
+func (se *session) pace() time.Duration {
+	if se.server.crowd.Brake.Bystander(&se.user.meter) {
+		return 0
+	}
+	return se.server.pacer.pace()
 }
 
 // frameLength returns how many answers go in one frame.
@@ -241,8 +252,11 @@ func frameLength(calls []*call) (n int) {
 func (se *session) sendFrame(calls []*call) error {
 	frame := &se.outgoing
 	frame.Responses, frame.Hello, frame.Version = frame.Responses[:0], nil, se.tree.replica.Current().Number
-	frame.PaceMs = uint32(se.server.pacer.pace().Milliseconds())
+	frame.PaceMs = uint32(se.pace().Milliseconds())
 	frame.SlackMs = uint32(se.server.crowd.Slack().Milliseconds())
+	if se.user.meter.Slowed() { // Its pings wait with its requests.
+		frame.SlackMs = uint32(api.MaxSlack.Milliseconds())
+	}
 	serverList, historyMs := se.server.serverList.Servers(), se.server.historyMs(se.tree)
 	if se.sayHello.Swap(false) || serverList != se.serverList || historyMs != se.historyMs {
 		se.serverList, se.historyMs = serverList, historyMs

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/tasks"
 )
 
 // Limits bound what one token may hold. All but Leases are for each server. Zero means the default.
@@ -65,8 +64,6 @@ type account struct {
 	mu   sync.Mutex
 	open map[*connection]bool
 
-	lane tasks.Lane
-
 	history history // It is guarded by Gate.mu.
 }
 
@@ -119,14 +116,6 @@ func (p *Pass) Note(err *api.Error) {
 	if p != nil {
 		p.account.note(err)
 	}
-}
-
-// Lane returns the queue in which the token's work waits for its turn, or nil if it has no account.
-func (p *Pass) Lane() *tasks.Lane {
-	if p == nil || p.account == nil {
-		return nil
-	}
-	return &p.account.lane
 }
 
 // CountRequests adds to the token's use.

@@ -39,6 +39,7 @@ const (
 type Crowd struct {
 	Cores    int // The server can keep so many busy.
 	Sessions atomic.Int64
+	Brake    Brake
 	lateness atomic.Int64 // It is a time.Duration, and 0 while there is no crowd.
 
 	mu      sync.Mutex
@@ -95,6 +96,12 @@ func (c *Crowd) tickDoor() {
 
 func (c *Crowd) strained() bool { return time.Duration(c.lateness.Load()) >= strainedAt }
 
+func (c *Crowd) press() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pressed = time.Now()
+}
+
 // Hinders reports whether a live client may lately have been unable to make itself heard.
 func (c *Crowd) Hinders() bool {
 	c.mu.Lock()
@@ -131,9 +138,7 @@ func (c *Crowd) Watch(ctx context.Context, queued func() time.Duration) {
 		}
 		c.lateness.Store(int64(average))
 		if c.strained() {
-			c.mu.Lock()
-			c.pressed = time.Now()
-			c.mu.Unlock()
+			c.press()
 		}
 	}
 }
