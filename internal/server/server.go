@@ -233,7 +233,9 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { s.trackFreshVersions(ctx, t) })
 	wg.Go(func() { s.pacer.run(ctx) })
 	wg.Go(func() { s.crowd.Watch(ctx, s.pool.Delay) })
-	wg.Go(func() { s.crowd.RunBrake(ctx, func(ctx context.Context) { _, _ = t.replica.Latest(ctx) }) })
+	wg.Go(func() {
+		s.crowd.RunBrake(ctx, func(ctx context.Context) { _, _ = t.replica.Latest(ctx) }, t.replica.QuickestIndex)
+	})
 	err = s.awaitRelocation(ctx)
 	stop()
 	wg.Wait()

@@ -42,7 +42,7 @@ func Open(ctx context.Context, address string, creds credentials.TransportCreden
 		return nil, broken(err)
 	}
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	conn, info, err := creds.ClientHandshake(ctx, address, raw)
+	conn, info, err := creds.ClientHandshake(ctx, address, announcing(ctx, raw))
 	if record, ok := errors.AsType[tls.RecordHeaderError](err); ok && string(record.RecordHeader[:]) == busy {
 		return nil, ErrBusy
 	}
@@ -72,6 +72,32 @@ func Open(ctx context.Context, address string, creds credentials.TransportCreden
 		return nil, broken(err)
 	}
 	return s, nil
+}
+
+type answeredKey struct{}
+
+// WhenAnswered returns a context for Open, which calls answered once the server has sent its first bytes.
+func WhenAnswered(ctx context.Context, answered func()) context.Context {
+	return context.WithValue(ctx, answeredKey{}, answered)
+}
+
+func announcing(ctx context.Context, raw net.Conn) net.Conn {
+	answered, _ := ctx.Value(answeredKey{}).(func())
+	return &announcer{raw, answered}
+}
+
+type announcer struct {
+	net.Conn
+	answered func() // It is nil once it has been called.
+}
+
+func (a *announcer) Read(b []byte) (int, error) {
+	n, err := a.Conn.Read(b)
+	if n > 0 && a.answered != nil {
+		a.answered()
+		a.answered = nil
+	}
+	return n, err
 }
 
 // expect stops at the first byte that differs, as no more may come.

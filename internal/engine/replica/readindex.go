@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -31,6 +32,8 @@ type readIndex struct {
 	mu      sync.Mutex
 	waiting []Reader
 	reads   int // They will make so many.
+
+	quickest atomic.Int64
 }
 
 // WithLatest calls read once a read index request that begins after now has ended. It stands for some reads.
@@ -41,6 +44,9 @@ func (r *Replica) WithLatest(reads int, read Reader) {
 	r.readIndex.mu.Unlock()
 	signal(r.readIndex.wake)
 }
+
+// QuickestIndex returns about the least time that a read index request has taken of late.
+func (r *Replica) QuickestIndex() time.Duration { return time.Duration(r.readIndex.quickest.Load()) }
 
 // Latest is WithLatest for those who can wait.
 func (r *Replica) Latest(ctx context.Context) (*commitlog.State, error) {
@@ -60,6 +66,7 @@ func (r *Replica) Latest(ctx context.Context) (*commitlog.State, error) {
 
 func (r *Replica) runReadIndex(ctx context.Context) {
 	var usual float64 // readers per request, of late
+	var last time.Time
 	for {
 		select {
 		case <-r.readIndex.wake:
@@ -75,6 +82,8 @@ func (r *Replica) runReadIndex(ctx context.Context) {
 		}
 		start := time.Now()
 		r.requestReadIndex(ctx, readers)
+		r.readIndex.quickest.Store(int64(min(time.Since(start), r.QuickestIndex()+time.Since(last)/1000)))
+		last = time.Now()
 		usual += (float64(reads) - usual) / 32
 		gap := r.LeastIndexGap()
 		if usual >= crowd {

@@ -22,7 +22,7 @@ const (
 	// them with handshakes.
 	maxDeniedBackoff = time.Minute
 	// The pause after a server has turned the client away lies between these. It is then one of a crowd.
-	minBusyBackoff, maxBusyBackoff = time.Second, 4 * time.Second
+	minBusyBackoff, maxBusyBackoff = time.Second, 16 * time.Second
 	// moveDelay delays a move to a new server: a short-lived client need not make it, and the others not all at once.
 	moveDelay = 3 * time.Second
 	// sparedWithin is shorter: a server that has just become the committer may be falling behind.
@@ -59,8 +59,8 @@ type link struct {
 	// pinner sends the pins of reads. As a caller's own writes they would keep awaited one that it has given up, which
 	// could then follow its next.
 	pinner *Conn
-	// turnedAway says that a server has been too busy in this round of dials. It belongs to run.
-	turnedAway bool
+	// These say that a server has been too busy, or too slow, in this round of dials. They belong to run.
+	turnedAway, timedOut bool
 
 	mu          sync.Mutex
 	servers     []string // in the order in which they are tried
@@ -192,13 +192,15 @@ func putLast(servers []string, address string) []string {
 // if the link closes, or if old turns out to be well.
 func (l *link) connect(old *session) *session {
 	wait, address := firstHelloWait, ""
+	var slack time.Duration // If the last server had a crowd, all of that may be dialling now.
 	if old != nil {
-		wait, address = wait+old.slack(), old.address
+		slack, address = old.slack(), old.address
+		wait += slack
 	}
 	var pause retry.Backoff
 	for {
 		denied := true
-		l.turnedAway = false
+		l.turnedAway, l.timedOut = false, false
 		for range l.known() {
 			address = l.after(address)
 			s, failure := l.dial(address, wait)
@@ -212,9 +214,14 @@ func (l *link) connect(old *session) *session {
 			}
 			denied = denied && failure.Code == api.Code_DENIED
 			l.passOver(address)
+			if l.turnedAway { // The others have the same crowd.
+				break
+			}
 		}
-		wait = min(2*wait, lastHelloWait)
-		most := maxDialBackoff
+		if l.timedOut {
+			wait = min(2*wait, lastHelloWait)
+		}
+		most := maxDialBackoff + min(4*slack, api.MaxSlack)
 		if l.turnedAway {
 			pause.Ceiling, most = max(pause.Ceiling, minBusyBackoff/2), maxBusyBackoff
 		}

@@ -70,13 +70,10 @@ func (l *link) dial(address string, wait time.Duration) (*session, *api.Error) {
 		wake: make(chan struct{}, 1), doubted: make(chan struct{}, 1),
 	}
 	s.ctx, s.cancel = context.WithCancel(l.ctx)
-	timer := time.AfterFunc(wait, s.cancel)
-	err = s.sayHello(func() {
-		if timer.Stop() { // The handshake was most of the work, so it is not thrown away for having been slow.
-			timer.Reset(wait)
-		}
-	})
-	if !timer.Stop() {
+	deadline := newHelloDeadline(wait, s.cancel)
+	err = s.sayHello(framing.WhenAnswered(s.ctx, deadline.extend))
+	if !deadline.stop() {
+		l.timedOut = true
 		err = api.Errorf(api.Code_UNAVAILABLE, "", "no hello within %v", wait)
 	}
 	if err != nil {
@@ -89,12 +86,11 @@ func (l *link) dial(address string, wait time.Duration) (*session, *api.Error) {
 	return s, nil
 }
 
-func (s *session) sayHello(opened func()) (err error) {
-	if s.stream, err = s.link.config.OpenSession(s.ctx, s.address, s.conn); err != nil {
+func (s *session) sayHello(ctx context.Context) (err error) {
+	if s.stream, err = s.link.config.OpenSession(ctx, s.address, s.conn); err != nil {
 		s.link.turnedAway = s.link.turnedAway || errors.Is(err, framing.ErrBusy)
 		return broken(err)
 	}
-	opened()
 	frame, err := s.stream.Recv()
 	switch {
 	case err != nil:

@@ -14,7 +14,7 @@ import (
 // for which every user's reads wait. So a token that makes nearly all the requests is read more slowly while others
 // suffer. A token that is alone is never slowed, and neither is one that makes under stormRate requests a second.
 const (
-	stormRate  = 2000 // This is for each core.
+	stormRate  = 1000 // This is for each core. A storm may be slowed to half of it.
 	stormShare = 4    // A storm is over this many times all the other tokens' requests.
 	brakeEvery = 50 * time.Millisecond
 	// Others are taken to suffer while a read waits this long for the newest version.
@@ -89,22 +89,23 @@ func (b *Brake) busiest() (top *Meter, most, rest int64) {
 	return top, most, rest
 }
 
-// RunBrake works the brake until ctx ends. Read must wait as a linearizable read does.
-func (c *Crowd) RunBrake(ctx context.Context, read func(context.Context)) {
+// RunBrake works the brake until ctx ends. Read must wait as a linearizable read does,
+// and distance is how much of that no load can explain.
+func (c *Crowd) RunBrake(ctx context.Context, read func(context.Context), distance func() time.Duration) {
 	b, least := &c.Brake, float64(stormRate*c.Cores)
 	var others, stormed time.Time // These are when there were last requests of several tokens, and last a storm.
 	var wait time.Duration
 	var rate, limit float64 // These are the storm's, in requests a second. A limit of 0 is none.
 	for last := time.Now(); retry.Sleep(ctx, brakeEvery); {
 		top, most, rest := b.busiest()
-		topRate := float64(most) / time.Since(last).Seconds()
+		topRate, restRate := float64(most)/time.Since(last).Seconds(), float64(rest)/time.Since(last).Seconds()
 		last = time.Now()
 		if rest > 0 {
 			others = last
 		}
 		storm := b.storm.Load()
 		dominates := most > stormShare*rest && time.Since(others) < othersMemory
-		if dominates && (storm == nil && topRate > least || storm == top && topRate > least/2) {
+		if dominates && (storm == nil && topRate > least || storm == top && topRate > least/4) {
 			storm, stormed, rate = top, last, topRate
 			b.storm.Store(storm)
 		}
@@ -118,20 +119,20 @@ func (c *Crowd) RunBrake(ctx context.Context, read func(context.Context)) {
 			continue
 		}
 
-		probe, cancel := context.WithTimeout(ctx, 3*sufferAt)
+		probe, cancel := context.WithTimeout(ctx, distance()+3*sufferAt)
 		read(probe)
 		cancel()
-		wait = (wait + time.Since(last)) / 2
+		wait = (wait + time.Since(last) - distance()) / 2
 		limit *= faster
 		if wait > sufferAt {
-			limit = max(least, min(rate, cmp.Or(limit, rate))*slower)
+			limit = max(least/2, 2*stormShare*restRate, min(rate, cmp.Or(limit, rate))*slower)
 		} else if limit > 4*rate {
 			limit = 0
 		}
 		var interval float64
 		if limit > 0 {
 			interval = float64(time.Second) / limit
-			c.press() // The renewals of its locks wait with its other requests.
+			c.press(strainMemory) // The renewals of its locks wait with its other requests.
 		}
 		storm.interval.Store(int64(interval))
 	}

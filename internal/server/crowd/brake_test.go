@@ -24,7 +24,7 @@ func TestTheBrake(t *testing.T) {
 		{"two that are alike", 60, 40, 0, 29_000, 31_000, 0},
 		{"a load that is borne", 18, 1, 0, 8900, 9100, sufferAt},
 		{"a storm", 60, 1, 0, 5000, 10_000, 5 * sufferAt},
-		{"a slow register", 60, 1, time.Second, stormRate, 2 * stormRate, 0},
+		{"a slow register", 18, 1, time.Second, 8900, 9100, 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), span)
@@ -52,7 +52,8 @@ func TestTheBrake(t *testing.T) {
 				return sent
 			}
 			var all sync.WaitGroup
-			all.Go(func() { cr.RunBrake(ctx, func(ctx context.Context) { retry.Sleep(ctx, c.distance+add(0)) }) })
+			read := func(ctx context.Context) { retry.Sleep(ctx, c.distance+add(0)) }
+			all.Go(func() { cr.RunBrake(ctx, read, func() time.Duration { return c.distance }) })
 			all.Go(func() { offer(c.second) })
 			rate := offer(c.first) / int(span/time.Second)
 			all.Wait()

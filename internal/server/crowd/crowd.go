@@ -31,8 +31,8 @@ const (
 	strainedAt = 50 * time.Millisecond
 	// slackPerSession keeps the retries of all sessions to a few thousand a second, for each core.
 	slackPerSession = 400 * time.Microsecond
-	// crowdMemory is longer than a client that was turned away stays away.
-	crowdMemory = 5 * time.Second
+	// Clients are taken to be hindered for so long after a strain, and after one was turned away, which then stays away.
+	strainMemory, crowdMemory = 5 * time.Second, 20 * time.Second
 )
 
 // Crowd is what a server knows of the press of its clients.
@@ -45,7 +45,7 @@ type Crowd struct {
 	mu      sync.Mutex
 	entered int       // So many have been let in ahead of the rate.
 	waiting []arrival // The oldest is first.
-	pressed time.Time // This is when the server was last strained, or turned a client away.
+	pressed time.Time // Clients may be hindered until then.
 	ticking bool
 }
 
@@ -74,15 +74,19 @@ func (c *Crowd) serveDoor() {
 	for len(c.waiting) > doorQueue || len(c.waiting) > 0 && time.Since(c.waiting[0].at) >= doorWait {
 		c.waiting[0].admitted <- false
 		c.waiting = c.waiting[1:]
-		c.pressed = time.Now()
+		c.pressed = time.Now().Add(crowdMemory)
+	}
+	if len(c.waiting) > 0 && time.Until(c.pressed) < strainMemory {
+		c.pressed = time.Now().Add(strainMemory)
 	}
 	if c.entered > 0 && !c.ticking {
 		c.ticking = true
-		time.AfterFunc(doorTick, c.tickDoor)
+		since := time.Now()
+		time.AfterFunc(doorTick, func() { c.tickDoor(int(min(time.Since(since), doorWait) / doorTick)) })
 	}
 }
 
-func (c *Crowd) tickDoor() {
+func (c *Crowd) tickDoor(ticks int) {
 	room := doorPerCore * c.Cores
 	if c.strained() {
 		room = 1
@@ -90,23 +94,25 @@ func (c *Crowd) tickDoor() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.ticking = false
-	c.entered = max(0, c.entered-room)
+	c.entered = max(0, c.entered-room*ticks)
 	c.serveDoor()
 }
 
 func (c *Crowd) strained() bool { return time.Duration(c.lateness.Load()) >= strainedAt }
 
-func (c *Crowd) press() {
+func (c *Crowd) press(lasts time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.pressed = time.Now()
+	if until := time.Now().Add(lasts); until.After(c.pressed) {
+		c.pressed = until
+	}
 }
 
 // Hinders reports whether a live client may lately have been unable to make itself heard.
 func (c *Crowd) Hinders() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return time.Since(c.pressed) < crowdMemory
+	return time.Now().Before(c.pressed)
 }
 
 // Slack is the value of Responses.slack_ms.
@@ -138,7 +144,7 @@ func (c *Crowd) Watch(ctx context.Context, queued func() time.Duration) {
 		}
 		c.lateness.Store(int64(average))
 		if c.strained() {
-			c.press()
+			c.press(strainMemory)
 		}
 	}
 }

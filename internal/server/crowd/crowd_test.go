@@ -18,7 +18,7 @@ func TestTheDoor(t *testing.T) {
 		hinders, slack     bool
 	}{
 		{"a few on a slow machine", crowdSize - 1, crowdSize, time.Second, crowdSize, false, false},
-		{"a crowd that is borne", 5000, crowdSize + 100, 0, crowdSize + 100, false, true},
+		{"a crowd that is borne", 5000, crowdSize + 100, 0, crowdSize + 100, true, true},
 		{"a crowd that strains", 5000, 4000, time.Second, crowdSize + ticks, true, true},
 		{"a rush", 0, 4000, 0, crowdSize + min(doorQueue, ticks*doorPerCore*2), true, false},
 	} {
