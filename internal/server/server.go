@@ -283,7 +283,8 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 	cfg, id, t := s.cfg, root.Tree, &core{id: root.Tree}
 	t.marker = stopmarker.NewWatcher(cfg.Store, id.StopMarker(root.Epoch.Era()))
 	t.checkUpgraded = s.checkUpgraded
-	cfg.Commit.Now, cfg.Commit.Crowded = s.clock.Now, s.crowd.Hinders
+	cfg.Commit.Now = s.clock.Now
+	cfg.Commit.Crowded = func(who string) bool { return s.crowd.Hinders() || s.users.slowed(who) }
 	t.peers = peer.New(peer.Config{
 		Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial, ServerList: s.serverList,
 		Serving: func() bool { return !s.turnsClientsAway() && t.replica.Current() != nil },

@@ -17,7 +17,8 @@ func TestCgroupLimit(t *testing.T) {
 		{"a soft one", "0::/a\n", map[string]string{"a/memory.max": "700\n", "a/memory.high": "600\n"}, 600},
 		{"a container on version 1", "5:cpu:/\n4:memory:/docker/1f\n0::/\n",
 			map[string]string{"memory/memory.limit_in_bytes": "500\n"}, 500},
-		{"none on version 1", "4:memory:/\n", map[string]string{"memory/memory.limit_in_bytes": "9223372036854771712\n"}, 0},
+		{"none on version 1", "4:memory:/\n",
+			map[string]string{"memory/memory.limit_in_bytes": "9223372036854771712\n"}, 0},
 	} {
 		root := fstest.MapFS{"proc/self/cgroup": {Data: []byte(c.memberships)}}
 		for name, text := range c.files {

@@ -19,7 +19,8 @@ func TestPlan(t *testing.T) {
 		g := governor{budget: c.budget * mib, reserved: c.reserved * mib, perTick: c.perSecond * mib / 10}
 		p := g.plan(c.live * mib)
 		if p.collectAt != c.collectAt*mib || p.limit != c.limit*mib {
-			t.Errorf("%s: it collects at %d MiB of %d, want %d of %d", c.name, p.collectAt/mib, p.limit/mib, c.collectAt, c.limit)
+			t.Errorf("%s: it collects at %d MiB of %d, want %d of %d",
+				c.name, p.collectAt/mib, p.limit/mib, c.collectAt, c.limit)
 		}
 	}
 }

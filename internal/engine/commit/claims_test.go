@@ -254,7 +254,7 @@ func (s stuckStore) Put(ctx context.Context, key string, data []byte) error {
 
 func TestSilenceCountsForLessInACrowd(t *testing.T) {
 	simulate(t, func(t *testing.T, c *Cluster) {
-		n := c.Lead("a", commit.Options{Crowded: func() bool { return true }})
+		n := c.Lead("a", commit.Options{Crowded: func(string) bool { return true }})
 		holder := newClaimant(t, n, "one", 8)
 		Pass(time.Minute)
 		holder.want(api.Code_OK)

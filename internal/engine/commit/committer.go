@@ -66,8 +66,8 @@ type Options struct {
 	Quiet time.Duration
 	// Rival makes this server commit what it is sent even when it does not lead the register.
 	Rival bool
-	// Crowded, if set, reports whether the server has too many clients to hear them all in time.
-	Crowded func() bool
+	// Crowded, if set, reports whether the server has too many clients to hear all of a token's in time.
+	Crowded func(who string) bool
 	Now     func() time.Time
 	AtPoint func(context.Context, Point) // called at each Point, if set
 }

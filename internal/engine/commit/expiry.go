@@ -63,11 +63,9 @@ func (s *silence) reset() {
 }
 
 // tick counts one tick against the leases that there are, and returns those that are to be ended.
-func (s *silence) tick(rows []catalog.Item[*catalog.ClaimLease], epochStart uint64, crowded bool) (due []*api.Lease) {
-	counts := silenceTick
-	if crowded {
-		counts = crowdedTick
-	}
+func (s *silence) tick(
+	rows []catalog.Item[*catalog.ClaimLease], epochStart uint64, crowded func(who string) bool,
+) (due []*api.Lease) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	leases := make(map[string]*countdown, len(rows))
@@ -80,6 +78,10 @@ func (s *silence) tick(rows []catalog.Item[*catalog.ClaimLease], epochStart uint
 			if id.Number < epochStart {
 				c.left += takeoverGrace
 			}
+		}
+		counts := silenceTick
+		if crowded != nil && crowded(c.who) {
+			counts = crowdedTick
 		}
 		c.left -= counts
 		leases[row.Key] = c
@@ -107,9 +109,9 @@ func (seq *sequencer) expireClaimLeases(ctx context.Context) {
 			}
 			scanned = head.Number
 		}
-		first, crowded := sequence+1, seq.cfg.Crowded != nil && seq.cfg.Crowded()
+		first := sequence + 1
 		var answers []chan struct{}
-		for leases := range slices.Chunk(seq.silence.tick(rows, seq.root.Head.Number+1, crowded), leasesPerEnd) {
+		for leases := range slices.Chunk(seq.silence.tick(rows, seq.root.Head.Number+1, seq.cfg.Crowded), leasesPerEnd) {
 			sequence++
 			w := &api.Write{Client: client, Sequence: sequence, Awaited: first, Since: head.Number}
 			for _, id := range leases {

@@ -104,7 +104,7 @@ func (d *desk) check(c *checker, slot int, e *api.Entry, version uint64) {
 	case writes[shown-1].left(e):
 	case last.at == inDoubt && shown == len(writes)-1 && last.left(e):
 	default:
-		c.wrong(d.path(slot), "lost: version %d has {%v}, and not the write of version %d", version, e, writes[shown-1].at)
+		c.wrong(d.path(slot), "lost: version %d has {%v}, not what %d wrote", version, e, writes[shown-1].at)
 	}
 }
 
@@ -262,7 +262,8 @@ func (j *churn) analysts(dial func() session, note func(Action)) []Analyst {
 		}
 		analysts[i] = func(ctx context.Context) {
 			name := fmt.Sprintf("state-%016x", rng.Uint64())
-			if a := timed("name", answer.ofWrite, func() answer { return s.write(ctx, name, nameVersion(name)) }); a.ok() {
+			a := timed("name", answer.ofWrite, func() answer { return s.write(ctx, name, nameVersion(name)) })
+			if a.ok() {
 				n.names = append(n.names, namedVersion{name: name, version: a.version})
 				n.oldest.Store(n.names[0].version)
 				at := n.names[rng.IntN(len(n.names))].name

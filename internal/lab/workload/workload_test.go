@@ -117,12 +117,14 @@ func TestSharesHaveOneTree(t *testing.T) {
 		var running sync.WaitGroup
 		for i := range uint64(shares) {
 			running.Go(func() {
-				w, _ := New("lab", Config{Seed: 7, Workers: workers, Entries: inputs, LargeRun: 100, Share: Share{i, shares}})
+				config := Config{Seed: 7, Workers: workers, Entries: inputs, LargeRun: 100, Share: Share{i, shares}}
+				w, _ := New("lab", config)
 				if err := w.Prepare(t.Context(), m); err != nil {
 					t.Error(err)
 					return
 				}
-				drive(t.Context(), w, m, workers, time.Duration(2+3*i)*time.Second, func(i int) load.Worker { return w.Worker(i, m) })
+				worker := func(i int) load.Worker { return w.Worker(i, m) }
+				drive(t.Context(), w, m, workers, time.Duration(2+3*i)*time.Second, worker)
 				audited, err := w.Audit(t.Context(), m)
 				if wrong, examples := w.Wrong(); err != nil || wrong > 0 || audited.Files <= inputs {
 					t.Errorf("share %d: %v, %+v audited, and %d wrong: %q", i, err, audited, wrong, examples)
@@ -143,7 +145,8 @@ func TestFilesLieAtDepth12(t *testing.T) {
 	for _, path := range []string{
 		task.path(task.run.place.Load().path, 0, false), l.inputs.path(999_999),
 		newBigdir("/bigdir", 1, c).path(5), newCold("/cold", 1, c).path(ColdEntries + 5),
-		newScattered("/scattered", 1, c).path(5), newLongnames("/long", 1, c).path(5), newChurn("/churn", 1, c).desks[0].path(1),
+		newScattered("/scattered", 1, c).path(5), newLongnames("/long", 1, c).path(5),
+		newChurn("/churn", 1, c).desks[0].path(1),
 		newMoves("/moves", 1, c).crates[0].path() + "/" + manifest,
 	} {
 		if strings.Count(path, "/") != 12 || api.CheckPath(path) != nil {

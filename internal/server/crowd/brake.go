@@ -132,7 +132,6 @@ func (c *Crowd) RunBrake(ctx context.Context, read func(context.Context), distan
 		var interval float64
 		if limit > 0 {
 			interval = float64(time.Second) / limit
-			c.press(strainMemory) // The renewals of its locks wait with its other requests.
 		}
 		storm.interval.Store(int64(interval))
 	}
