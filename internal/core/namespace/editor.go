@@ -76,7 +76,6 @@ type Editor struct {
 	skip   int
 	parent *Editor
 	worker int
-	probed uint64 // What probe reads goes here, so that the compiler keeps the reads.
 }
 
 // NewEditor starts from root. Call Begin before the first edit.

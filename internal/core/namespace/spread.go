@@ -3,11 +3,9 @@ package namespace
 import (
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/coppicefs/coppice/internal/base/parallel"
 	"github.com/coppicefs/coppice/internal/core/block"
-	"github.com/coppicefs/coppice/internal/core/btree"
 )
 
 // MaxWorkers is the most Editors that Spread hands out at once.
@@ -39,7 +37,7 @@ func (e *Editor) Spread(scopes []Scope, growth Totals, src block.Source, do func
 	// The largest go first, so that the workers end together.
 	slices.SortStableFunc(d.small, func(a, b branch) int { return (b.end - b.first) - (a.end - a.first) })
 	parallel.Each(len(d.small), len(subs), func(worker, i int) {
-		outcomes[i] = subs[worker].workOn(&d.small[i], scopes, func(job int) bool {
+		outcomes[i] = subs[worker].workOn(&d.small[i], func(job int) bool {
 			done[job] = do(subs[worker], job)
 			return done[job]
 		})
@@ -83,7 +81,7 @@ type outcome struct {
 }
 
 // workOn does the jobs of b. Other branches may be in the same directory, so it works on a stand-in for that.
-func (e *Editor) workOn(b *branch, scopes []Scope, do func(job int) bool) outcome {
+func (e *Editor) workOn(b *branch, do func(job int) bool) outcome {
 	dir := b.dir()
 	e.skip, e.above, e.seed = b.skip, b.dirs, ID{}
 	*e.top = Entry{
@@ -97,44 +95,10 @@ func (e *Editor) workOn(b *branch, scopes []Scope, do func(job int) bool) outcom
 	}
 	e.vacated = nil
 	for job, more := b.first, true; job < b.end && more; job++ {
-		if (job-b.first)%probesAtOnce == 0 {
-			e.probe(scopes[job:min(job+probesAtOnce, b.end)])
-		}
 		more = do(job)
 		*b.part = e.top.Children // at once: a guard looks its path up from the root
 	}
 	return outcome{e.top.Totals().minus(dir.Totals()), e.top.Changed != 0, e.top.Mtime != -1, e.vacated}
-}
-
-// probesAtOnce is enough to keep the memory busy, and so few that all which they touch stays in the nearest caches.
-const probesAtOnce = 32
-
-// probe brings the ways to some scopes into the processor's cache: see btree.Probe.
-func (e *Editor) probe(scopes []Scope) {
-	const fewest = 4
-	var probes [probesAtOnce]btree.Probe[*Entry]
-	var rests [probesAtOnce]string
-	for i, scope := range scopes {
-		probes[i].Value, rests[i] = e.top, string(scope[e.skip:])
-	}
-	for live := len(scopes); live >= fewest; {
-		for i := range live {
-			if found := probes[i].Value; found != nil {
-				e.probed += found.Changed + found.Open + uint64(found.owner)
-			}
-		}
-		for i := live - 1; i >= 0; i-- {
-			switch p := &probes[i]; {
-			case p.Value != nil && rests[i] != "":
-				p.Tree, p.Value = p.Value.Children, nil
-				p.Key, rests[i], _ = strings.Cut(rests[i], "/")
-			case p.Value != nil || !p.Tree.Dirty():
-				live--
-				probes[i], rests[i] = probes[live], rests[live]
-			}
-		}
-		btree.Step(probes[:live])
-	}
 }
 
 // Prepare brings the nodes on these paths into memory, and makes them ours to change.
