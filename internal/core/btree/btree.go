@@ -127,7 +127,7 @@ func (t Tree[V]) GetDirty(key string) (value V, found bool) {
 	case n == nil || n.unknown != nil:
 		return value, false
 	case n.insertBuffer != nil:
-		for i := range n.suspects(key, n.childFor(key)) {
+		for i := n.childFor(key); i < len(n.children); i = max(i+1, len(n.keys)) { // Few of them are dirty.
 			if value, found = n.children[i].GetDirty(key); found {
 				return value, true
 			}

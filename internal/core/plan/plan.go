@@ -126,7 +126,7 @@ func (p *Plan) ClosesCommit() bool { return len(p.Steps) > 1 && p.Traits.Has(Kee
 // Bytes returns about how much of a batch's memory the write takes.
 func (p *Plan) Bytes() int {
 	const perOp = 128        // This is about what a path and an entry come to.
-	const perPatch = 2 << 10 // A patch may copy a small file whole.
+	const perPatch = 2 << 10 // An edit may copy a small file whole.
 	size := perOp
 	for i := range p.Steps {
 		op := p.Steps[i].Op
@@ -135,7 +135,7 @@ func (p *Plan) Bytes() int {
 		} else {
 			size += perOp + proto.Size(op)
 		}
-		if op.GetPatch() != nil {
+		if len(op.GetPatch().GetEdits()) > 0 {
 			size += perPatch
 		}
 	}
