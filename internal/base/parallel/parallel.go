@@ -2,6 +2,7 @@
 package parallel
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -25,4 +26,31 @@ func Each(tasks, workers int, do func(worker, task int)) {
 	}
 	work(0)
 	unfinished.Wait()
+}
+
+// Sort is slices.SortFunc, on four cores if there are enough items to be worth that.
+func Sort[T any](items []T, compare func(a, b T) int) {
+	const parts, fewest = 4, 1024
+	n := len(items)
+	if n < fewest {
+		slices.SortFunc(items, compare)
+		return
+	}
+	part := func(i int) []T { return items[i*n/parts : (i+1)*n/parts] }
+	Each(parts, parts, func(_, i int) { slices.SortFunc(part(i), compare) })
+	halves := appendMerged(make([]T, 0, n), part(0), part(1), compare)
+	middle := len(halves)
+	halves = appendMerged(halves, part(2), part(3), compare)
+	appendMerged(items[:0], halves[:middle], halves[middle:], compare)
+}
+
+func appendMerged[T any](out, a, b []T, compare func(a, b T) int) []T {
+	for len(a) > 0 && len(b) > 0 {
+		if compare(a[0], b[0]) <= 0 {
+			out, a = append(out, a[0]), a[1:]
+		} else {
+			out, b = append(out, b[0]), b[1:]
+		}
+	}
+	return append(append(out, a...), b...)
 }

@@ -1,6 +1,8 @@
 package parallel_test
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/coppicefs/coppice/internal/base/parallel"
@@ -20,6 +22,18 @@ func TestEachTaskIsDoneOnceByOneWorker(t *testing.T) {
 		for task, calls := range byTask {
 			if calls != 1 || total != c.tasks {
 				t.Fatalf("%+v: task %d had %d of %d calls", c, task, calls, total)
+			}
+		}
+	}
+}
+
+func TestSort(t *testing.T) {
+	for _, n := range []int{0, 1023, 1024, 5003} {
+		items := rand.New(rand.NewPCG(1, 2)).Perm(n)
+		parallel.Sort(items, cmp.Compare)
+		for i, item := range items {
+			if item != i {
+				t.Fatalf("of %d items, %d is at %d", n, item, i)
 			}
 		}
 	}

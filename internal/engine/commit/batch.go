@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/parallel"
 	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
@@ -202,7 +203,7 @@ func (b *batch) sortOut(requests []*pending) (jobs []job, others, repeats []*pen
 			others = append(others, p)
 		}
 	}
-	slices.SortFunc(jobs, func(a, b job) int {
+	parallel.Sort(jobs, func(a, b job) int {
 		if order := a.scope.Compare(b.scope); order != 0 {
 			return order
 		}
