@@ -71,10 +71,11 @@ func writerKey(name, opened uint64) []byte {
 
 // record encodes w. A writer that rests needs no lease, so it has Rested in that place, with a nonce of 0.
 func (w Writer) record(state byte) writerSet {
+	lease := w.Lease
 	if state == resting || state == overtaken {
-		w.Lease = block.WriteLease{Number: w.Rested}
+		lease = block.WriteLease{Number: w.Rested}
 	}
-	b := codec.AppendFixed(codec.AppendFixed(writerKey(w.Name, w.Opened), w.Lease.Number), w.Lease.Nonce)
+	b := codec.AppendFixed(codec.AppendFixed(writerKey(w.Name, w.Opened), lease.Number), lease.Nonce)
 	return writerSet(append(codec.AppendFixed(b, w.Saved), state))
 }
 
