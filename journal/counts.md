@@ -63,7 +63,7 @@ So allow 30 to 60 bytes of bucket for each live chunk. For 2 PB in chunks of 4 M
   and keeps what the block refers to. They are voided when that block dies and cannot be read. A recovery and a restore void them at once.
 - **A full bucket with no counts** may have no room for a table. Marking windows of chunks in memory would have brought the square law back. But nodes
   are read newest first, so all counts above the head of the queue are final: the collector frees by them and forgets them, in one pass. Its memory is then the
-  references from young nodes to old objects, which nothing bounds, and the pass does not outlast a restart. A copy whose tenants straddle two such stages waits for a stored table.
+  references from young nodes to old objects. Nothing bounds those, so beyond 16,384 nodes the table goes to unlinked temporary files, as a dry run's does. The pass does not outlast a restart. A copy whose tenants straddle two such stages waits for a stored table.
 
 ## The audit
 
@@ -131,4 +131,35 @@ Each collection also reads a few rows for each name, and a dying node costs a re
 
 ## The lists of the dead
 
-They were kept as long as history, so that a follower could prune by them. Backups [got counts of their own instead](backups-by-change.md).
+They were first kept as long as history, so that a follower could prune by them. Backups [got counts of their own instead](backups-by-change.md), so a list now goes once its chunks have.
+
+## Keeping up
+
+These are single runs, on three cores of a shared machine unless they say otherwise. A collection's log line now has the time of each step, which is how the causes were found.
+
+**`bench age`** was run as above for 18 days, with `--seed 1`. It is 8.6 labs, and from day 8 it frees about 3,000 chunks a second. Garbage did not level off. A collection deleted its chunks, 2,000 at a time and each time waiting for the slowest request.
+Only then did it make its copies, and wait 10 s for the store to show them. Now the deletes are one pipeline, which runs beside the later steps. The two changes were not measured apart.
+
+| | before | after |
+|---|---|---|
+| a collection on days 10 to 18, s | 30 to 73 | 14 to 18 |
+| garbage chunks on days 9, 12, 15 and 18, in thousands | 91; 183; 283; 306 | 88; 88; 83; 78 |
+| objects in the bucket on those days, in thousands | 631; 724; 829; 854 | 629; 629; 622; 619 |
+| a start with nothing cached, on days 1 and 18 | 0.5 s; 0.9 s | 0.4 s; 0.5 s |
+
+The first run shared its cores with tests of equal priority, and the second with tests of the lowest, so the gain is overstated. What garbage is left is the daily version, which is released just before each measurement.
+
+The catalog's packs still grew by 8 MiB a day to the end, at a constant rate from day 8 on. The likely cause is that none is freed while it is newer than a segment of the reply cache, and the short-lived clients' segments last
+10 minutes, which is 20 of these days. No run was long enough to show that.
+
+**`bench lab`.** At 8,000 writes a second, a collection of 15 s of writes took 0.2 s of CPU in a profile, of which 0.09 were on its one serial goroutine. That is about 1.7 µs a write, and 0.75 serial, against 200 µs that the servers spent on a write and a read.
+The samples are few. On 32 cores, at the 65,000 writes a second that the servers then gave:
+
+| step | seconds |
+|---|---|
+| counting 69,000 nodes, and deleting chunks | 2.3 |
+| condemning and deleting packs, with a second's pause for other servers | 1.3 |
+| the sweep | 1.4 |
+| compaction of 5 MB, nearly all of it waiting for the store | 10.2 |
+
+So 13 s do not depend on the load, and counting takes 2.3 µs of elapsed time a write. By arithmetic that is 35% of the time at 150,000 writes a second, and a collection would settle at 20 to 30 s. Nothing was changed for it, and that rate was not run.

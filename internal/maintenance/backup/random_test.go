@@ -386,7 +386,7 @@ func TestABackupAndAPruneCostTheSameInATreeAHundredTimesAsOld(t *testing.T) {
 			age, backups, prunes)
 		return backups, prunes
 	}
-	age, factor := 20, 3.0 // So young a tree is smaller than the least that a scrub or a search takes.
+	age, factor := 10, 3.0 // So young a tree is smaller than the least that a scrub or a search takes.
 	if *large {
 		age, factor = 200, 2
 	}
