@@ -18,6 +18,7 @@ With a writer, a mapping, a temporary file and two SQLite clients running on the
 Four more new processes were stopped and killed on the way. All the data checked. That is one run, on three busy cores.
 
 One trap: gob drops a pointer to zero, so a pending truncation to 0 would have become no truncation.
+And a wrong guess: a node without lookups was taken for one that the kernel had forgotten. The stand-in for a create has none either, so its `open` gave `EIO`, in 3 of 20 runs of the busy test.
 
 ## The bare directory
 

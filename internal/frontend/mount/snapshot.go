@@ -38,7 +38,8 @@ type snapshot struct {
 }
 
 type nodeRecord struct {
-	Number, Lookups uint64 // A node without lookups is only the first of a file.
+	Number, Lookups uint64
+	Forgotten       bool // It is only the first node of a file.
 	ID              entryID
 	Kind            uint32
 	Dir             entryID
@@ -245,6 +246,7 @@ func (t *table) record(s *snapshot, files []*openFile) error {
 	for _, n := range nodes {
 		r := recordNode(n)
 		r.Named, r.File = t.names[n.name] == n, numbers[n.file]
+		r.Forgotten = t.nodes[n.number] != n
 		s.Nodes = append(s.Nodes, r)
 	}
 	return nil
@@ -392,7 +394,7 @@ func (t *table) restoreNode(r nodeRecord) *node {
 	for _, o := range r.Openers {
 		n.openers = append(n.openers, opener{o.User, o.Needs})
 	}
-	if r.Lookups > 0 || r.Number == fuse.FUSE_ROOT_ID {
+	if !r.Forgotten {
 		t.nodes[n.number] = n
 	}
 	if r.Named {
