@@ -74,6 +74,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [benchmark.md](benchmark.md): how the load is offered, and every answer checked
 - [hedging.md](hedging.md): repeated PUTs, and the cadence of commits
 - [parallel-apply.md](parallel-apply.md): one apply loop, or several
+- [thin-committer.md](thin-committer.md): replay in runs, cheaper saves, and what a write costs
 - [huge-directories.md](huge-directories.md): random names, without rewriting every leaf
 - [bare-sessions.md](bare-sessions.md): sessions without HTTP/2
 - [crowds.md](crowds.md): thousands of clients that come at once, and one user's storm

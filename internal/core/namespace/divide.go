@@ -62,7 +62,8 @@ func (e *Editor) divide(scopes []Scope, growth Totals) *division {
 	for d.large = []branch{{0, beneathRoot, []*Entry{root}, &root.Children, 1}}; len(d.large) > 0; {
 		b := d.large[len(d.large)-1]
 		d.large = d.large[:len(d.large)-1]
-		divisible := b.end-b.first > enough && len(b.dirs) <= branchDepth && checkQuota([]*Entry{b.dir()}, growth, "") == nil
+		divisible := b.end-b.first > enough && len(b.dirs) <= branchDepth &&
+			checkQuota([]*Entry{b.dir()}, growth, "") == nil
 		if !divisible || d.work > d.lastWork || !d.byRange(b) && !d.byName(b) {
 			d.small = append(d.small, b)
 		}

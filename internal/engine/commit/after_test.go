@@ -55,7 +55,8 @@ func TestAGroupOfFinishesSucceedsOnlyIfEachDoes(t *testing.T) {
 			w.Tentative = true
 			for file := range files {
 				n.Do("mkdir -p /%d", file)
-				open := &api.Patch{Path: fmt.Sprint("/", file, "/", group), Create: true, Save: &api.Save{Writer: 1, Number: 1}}
+				open := &api.Patch{Path: fmt.Sprint("/", file, "/", group), Create: true}
+				open.Save = &api.Save{Writer: 1, Number: 1}
 				o := n.Send(described(&api.Op{Op: &api.Op_Patch{Patch: open}})).Outcome()
 				finish := &api.Patch{Path: "/", Save: &api.Save{Writer: 1, Number: 2, Stage: api.Save_FINISHED}}
 				ref := &api.Ref{Id: o.GetEntry().GetId(), Path: o.GetPath(), Version: o.GetVersion()}

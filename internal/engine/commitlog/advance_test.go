@@ -35,7 +35,9 @@ func TestChangesOutOfOrderDoNotMakeReplaySerial(t *testing.T) {
 	}
 	slices.Reverse(changes)
 	before, _ := commit(genesis().state(), dirs)
-	for _, strays := range [][]string{nil, {"put /run0/task00/early"}, {"put /run3/a", "cp /run1 /run1.1", "put /run7/a"}} {
+	for _, strays := range [][]string{
+		nil, {"put /run0/task00/early"}, {"put /run3/a", "cp /run1 /run1.1", "put /run7/a"},
+	} {
 		for _, at := range []int{0, 500} {
 			_, c := commit(before, slices.Insert(slices.Clone(changes), at, strays...))
 			d := NewDraft(blocks, before)

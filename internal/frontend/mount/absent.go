@@ -84,7 +84,8 @@ func (f *fileSystem) noteMiss(ctx context.Context, dir *api.Ref) {
 		return
 	}
 	listed := new(directoryNames)
-	for page, err := range f.conn.Pages(ctx, &api.ListRequest{Base: dir, Path: "/", At: f.at, Limit: limit, AsIs: true}) {
+	request := &api.ListRequest{Base: dir, Path: "/", At: f.at, Limit: limit, AsIs: true}
+	for page, err := range f.conn.Pages(ctx, request) {
 		if err != nil {
 			return // Lookups go on asking a server.
 		}
