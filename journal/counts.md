@@ -150,7 +150,7 @@ Only then did it make its copies, and wait 10 s for the store to show them. Now 
 The first run shared its cores with tests of equal priority, and the second with tests of the lowest, so the gain is overstated. What garbage is left is the daily version, which is released just before each measurement.
 
 The catalog's packs still grew by 8 MiB a day to the end, at a constant rate from day 8 on. The likely cause is that none is freed while it is newer than a segment of the reply cache, and the short-lived clients' segments last
-10 minutes, which is 20 of these days. No run was long enough to show that.
+10 minutes, which is 20 of these days. No run was long enough to show that. Both runs were stopped before their final audit had ended.
 
 **`bench lab`.** At 8,000 writes a second, a collection of 15 s of writes took 0.2 s of CPU in a profile, of which 0.09 were on its one serial goroutine. That is about 1.7 µs a write, and 0.75 serial, against 200 µs that the servers spent on a write and a read.
 The samples are few. On 32 cores, at the 65,000 writes a second that the servers then gave:

@@ -56,8 +56,10 @@ were unfinished, imported or damaged, copies the rest, and then exits with 1.`,
 		if err := x.run(ctx, path, local); err != nil {
 			return err
 		}
-		p.print(object{"id": m.ID, "version": files.Version, "files": x.copied, "bytes": x.bytes, "left_out": x.leftOut},
-			"copied %d files, %s, from version %d in backup %s", x.copied, humanize.IBytes(x.bytes), files.Version, m.ID)
+		fields := object{"id": m.ID, "version": files.Version, "files": x.copied, "bytes": x.bytes}
+		fields["left_out"] = x.leftOut
+		p.print(fields, "copied %d files, %s, from version %d in backup %s",
+			x.copied, humanize.IBytes(x.bytes), files.Version, m.ID)
 		if x.leftOut > 0 {
 			return fmt.Errorf("%d files were left out", x.leftOut)
 		}

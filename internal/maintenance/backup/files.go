@@ -45,7 +45,8 @@ func (m *Manifest) Files(ctx context.Context, store objstore.Store, name string)
 	}
 	row, err := catalog.Names.Get(log.Catalog(ctx, state), name)
 	if row.Value == nil {
-		return nil, cmp.Or[error](err, api.Errorf(api.Code_NOT_FOUND, "", "backup %s has no version named %q", m.ID, name))
+		unknown := api.Errorf(api.Code_NOT_FOUND, "", "backup %s has no version named %q", m.ID, name)
+		return nil, cmp.Or[error](err, unknown)
 	}
 	named, err := log.Open(ctx, state, row.Value.GetVersion(), nil, "/")
 	if err != nil {

@@ -84,7 +84,9 @@ func (f Follower) choose(all []*Manifest) []*Manifest {
 			}
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(all), func(m *Manifest) bool { return m.Followed && !slices.Contains(kept, m) })
+	return slices.DeleteFunc(slices.Clone(all), func(m *Manifest) bool {
+		return m.Followed && !slices.Contains(kept, m)
+	})
 }
 
 // sharedPlace is what the two views share. Keys are held as hashes: a collision only spares an object, or delays one.

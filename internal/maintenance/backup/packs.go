@@ -117,7 +117,8 @@ func (t *taking) checkUnwalked(ctx context.Context, name string, again bool) err
 	}
 	var failures []error
 	for _, key := range keys {
-		object := stored.Object{Keys: []string{key}, Check: func(data []byte) error { return checkTenants(data, tenants) }}
+		object := stored.Object{Keys: []string{key}}
+		object.Check = func(data []byte) error { return checkTenants(data, tenants) }
 		_, err := stored.Reader{Store: patient(t.from)}.Read(ctx, object)
 		if errors.Is(err, api.Code_CORRUPT) || errors.Is(err, objstore.ErrUnanswered) {
 			t.doubt(key)

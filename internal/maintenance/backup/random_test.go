@@ -52,7 +52,8 @@ func newChurn(t *testing.T, seed uint64) *churn {
 	faults := fakestore.Hostile()
 	faults.LandWithin = 15 * time.Second
 	w := start(t, objstore.Retry(fakestore.NewInProcess(fakestore.Hostile(), seed)), commitlog.NewRoot())
-	c := &churn{world: w, random: rand.New(rand.NewPCG(seed, 0)), vault: objstore.Retry(fakestore.NewInProcess(faults, seed))}
+	c := &churn{world: w, random: rand.New(rand.NewPCG(seed, 0))}
+	c.vault = objstore.Retry(fakestore.NewInProcess(faults, seed))
 	kept := []time.Duration{20 * time.Second, 20 * time.Minute}[seed%2]
 	c.collector = gc.New(gc.Config{
 		Options: gc.Options{Every: 20 * time.Second}, History: kept, Trash: kept,
@@ -263,17 +264,22 @@ func (c *churn) wantNoGarbage(firstOwn []string) {
 		return strings.HasPrefix(key, "backup-index/") && !slices.Contains(firstOwn, key)
 	}
 	want, wantOwn := c.objectsIn(fresh)
-	wantOwn = slices.DeleteFunc(wantOwn, func(key string) bool { return ofIndex(key) || strings.HasPrefix(key, "backups-begun/") })
+	wantOwn = slices.DeleteFunc(wantOwn, func(key string) bool {
+		return ofIndex(key) || strings.HasPrefix(key, "backups-begun/")
+	})
 	for prunes := 0; ; prunes++ {
 		_, err := c.prune(c.vault, 1)
 		c.must(err)
 		got, own := c.objectsIn(c.vault)
-		own = slices.DeleteFunc(own, func(key string) bool { return ofIndex(key) || strings.HasPrefix(key, "prunes-begun/") })
+		own = slices.DeleteFunc(own, func(key string) bool {
+			return ofIndex(key) || strings.HasPrefix(key, "prunes-begun/")
+		})
 		if slices.Equal(got, want) && len(own) == len(wantOwn) {
 			return
 		}
 		if prunes > len(want) {
-			c.t.Fatalf("the place has %d and %d objects, and needs %d and %d", len(got), len(own), len(want), len(wantOwn))
+			c.t.Fatalf("the place has %d and %d objects, and needs %d and %d",
+				len(got), len(own), len(want), len(wantOwn))
 		}
 	}
 }
@@ -348,7 +354,9 @@ func TestABackupAndAPruneCostTheSameInATreeAHundredTimesAsOld(t *testing.T) {
 	const rounds, churned = 4, 5
 	measure := func(age int) (backups, prunes cost) {
 		synctest.Test(t, func(t *testing.T) {
-			stores := []*fakestore.InProcess{fakestore.NewInProcess(fakestore.Hostile(), 1), fakestore.NewInProcess(fakestore.Hostile(), 2)}
+			stores := []*fakestore.InProcess{
+				fakestore.NewInProcess(fakestore.Hostile(), 1), fakestore.NewInProcess(fakestore.Hostile(), 2),
+			}
 			w, vault := start(t, objstore.Retry(stores[0]), commitlog.NewRoot()), objstore.Retry(stores[1])
 			run := func(n int) string { return fmt.Sprintf("/runs/%03d/%05d", n/100, n) }
 			write := func(n int) {
@@ -382,7 +390,7 @@ func TestABackupAndAPruneCostTheSameInATreeAHundredTimesAsOld(t *testing.T) {
 				w.must(err)
 			}
 		})
-		t.Logf("after %d checkpoints, the requests, bytes, allocation and seconds were %.0f for backups, and %.0f for prunes",
+		t.Logf("after %d checkpoints, requests, bytes, allocation and seconds: backups %.0f, prunes %.0f",
 			age, backups, prunes)
 		return backups, prunes
 	}

@@ -57,7 +57,8 @@ func (g *Collector) HoldForBackup(ctx context.Context, req *api.HoldCollectionRe
 				return err
 			}
 			expires := c.nowMs() + g.BackupLifetime().Milliseconds()
-			next = append(next, &catalog.BackupLease{Nonce: req.GetNonce(), ExpiresMs: expires, DowntimeMs: uint64(downtime)})
+			lease := &catalog.BackupLease{Nonce: req.GetNonce(), ExpiresMs: expires, DowntimeMs: uint64(downtime)}
+			next = append(next, lease)
 		}
 		if err := c.replaceBackups(ctx, key, old, next); !errors.Is(err, api.Code_CONFLICT) {
 			return err

@@ -78,7 +78,8 @@ func (c *collection) endFlush() error {
 func (c *collection) chunkObjects(chunks counts.References) []object {
 	objects := make([]object, len(chunks))
 	for i, chunk := range chunks {
-		objects[i] = object{c.cfg.Log.BlockStore.Layout.Chunk(counts.LeaseOf(chunk.Pack), chunk.Hash), uint64(chunk.Length)}
+		key := c.cfg.Log.BlockStore.Layout.Chunk(counts.LeaseOf(chunk.Pack), chunk.Hash)
+		objects[i] = object{key, uint64(chunk.Length)}
 	}
 	return objects
 }
