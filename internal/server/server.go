@@ -177,7 +177,10 @@ func (s *Server) Attach(g grpc.ServiceRegistrar) {
 	api.RegisterExpiryServer(g, expiryService{server: s})
 	api.RegisterImporterServer(g, importer{server: s})
 	api.RegisterMembersServer(g, members{server: s})
-	peer.RegisterPeerServer(g, peer.Service{ServerList: s.serverList, Parts: s.peerParts, ReadClock: s.readClock, InspectStore: s.inspectStore})
+	peer.RegisterPeerServer(g, peer.Service{
+		ServerList: s.serverList, Parts: s.peerParts, ReadClock: s.readClock, InspectStore: s.inspectStore,
+		HearCrowded: s.crowd.HearOfAnother,
+	})
 }
 
 func (s *Server) peerParts() (*blockstore.Store, *commit.Committer, error) {
@@ -284,9 +287,10 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 	t.marker = stopmarker.NewWatcher(cfg.Store, id.StopMarker(root.Epoch.Era()))
 	t.checkUpgraded = s.checkUpgraded
 	cfg.Commit.Now = s.clock.Now
-	cfg.Commit.Crowded = func(who string) bool { return s.crowd.Hinders() || s.users.slowed(who) }
+	cfg.Commit.Crowded = func(who string) bool { return s.crowd.HindersAnywhere() || s.users.slowed(who) }
 	t.peers = peer.New(peer.Config{
 		Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial, ServerList: s.serverList,
+		Crowded: s.crowd.Hinders,
 		Serving: func() bool { return !s.turnsClientsAway() && t.replica.Current() != nil },
 	})
 	t.log.BlockStore = blockstore.New(ctx, blockstore.Config{

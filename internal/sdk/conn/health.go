@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -69,7 +70,12 @@ func (s *session) checkIn(d time.Duration) {
 	}
 }
 
+// awaitTurn is for a timer's function, which the runtime puts ahead of all else that can run. Without
+// this it would seem on time in a busy process, and overtake the very answer that it misses.
+func awaitTurn() { runtime.Gosched() }
+
 func (s *session) check() {
+	awaitTurn()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	allowed := pingAfter + s.slack()

@@ -35,6 +35,7 @@ func (d *helloDeadline) extend() {
 }
 
 func (d *helloDeadline) expire() {
+	awaitTurn()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {

@@ -11,6 +11,7 @@ package crowd
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,11 +43,12 @@ type Crowd struct {
 	Brake    Brake
 	lateness atomic.Int64 // It is a time.Duration, and 0 while there is no crowd.
 
-	mu      sync.Mutex
-	entered int       // So many have been let in ahead of the rate.
-	waiting []arrival // The oldest is first.
-	pressed time.Time // Clients may be hindered until then.
-	ticking bool
+	mu        sync.Mutex
+	entered   int       // So many have been let in ahead of the rate.
+	waiting   []arrival // The oldest is first.
+	pressed   time.Time // Clients may be hindered until then.
+	elsewhere time.Time // Those of another server may be, until then.
+	ticking   bool
 }
 
 type arrival struct {
@@ -115,6 +117,20 @@ func (c *Crowd) Hinders() bool {
 	return time.Now().Before(c.pressed)
 }
 
+// HearOfAnother notes that another server has reported that it Hinders.
+func (c *Crowd) HearOfAnother() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.elsewhere = time.Now().Add(strainMemory)
+}
+
+// HindersAnywhere is Hinders, for the servers that report to this one too.
+func (c *Crowd) HindersAnywhere() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Now().Before(c.pressed) || time.Now().Before(c.elsewhere)
+}
+
 // Slack is the value of Responses.slack_ms.
 func (c *Crowd) Slack() time.Duration {
 	sessions := c.Sessions.Load()
@@ -138,6 +154,7 @@ func (c *Crowd) Watch(ctx context.Context, queued func() time.Duration) {
 		}
 		var average time.Duration
 		if every == often {
+			runtime.Gosched() // A goroutine that a timer wakes goes ahead of the others that can run.
 			took := time.Since(slept)
 			late, before := min(took-every+queued(), api.MaxSlack), time.Duration(c.lateness.Load())
 			average = before + (late-before)*min(took, memory/4)/memory

@@ -19,7 +19,8 @@ import (
 // Service answers other servers.
 type Service struct {
 	UnimplementedPeerServer
-	ServerList *ServerList
+	ServerList  *ServerList
+	HearCrowded func() // It is called when another server reports a crowd.
 	// Parts returns this server's block store and committer, or an error before it has them.
 	Parts func() (*blockstore.Store, *commit.Committer, error)
 	// ReadClock and InspectStore answer Time and Inspect.
@@ -151,6 +152,9 @@ func (s Service) Attend(ctx context.Context, report *Attendance) (*Servers, erro
 		return nil, err
 	}
 	s.ServerList.hear(report)
+	if report.GetCrowded() {
+		s.HearCrowded()
+	}
 	return &Servers{Addresses: *s.ServerList.Servers()}, nil
 }
 
