@@ -163,3 +163,8 @@ The samples are few. On 32 cores, at the 65,000 writes a second that the servers
 | compaction of 5 MB, nearly all of it waiting for the store | 10.2 |
 
 So 13 s do not depend on the load, and counting takes 2.3 µs of elapsed time a write. By arithmetic that is 35% of the time at 150,000 writes a second, and a collection would settle at 20 to 30 s. Nothing was changed for it, and that rate was not run.
+
+Ten minutes at 4,000 writes a second, with `--large-run 10000`, had 37 collections and no wrong answer. The bucket's mean size in each two minutes was 132, 290, 259, 253 and 252 MiB, so garbage had stopped growing.
+The run did not hold its p99, which was 41 s: tests and compilers shared its three cores for much of it.
+
+The 10,000 schedules above were run before the deletes moved beside the other steps. Since then 80 new ones have passed.
