@@ -184,7 +184,8 @@ end:	do
 	:: d_step { !polling && polls < POLLS -> polls++; polling = true }
 	:: d_step { polling -> endPoll() }
 	:: d_step { answered ->
-		if :: nRecall -> place = false; since = 0; known = false; answer = 0 :: else fi;
+		// A place that the kernel has is used until that expires, unless the lease is another.
+		if :: nRecall && (!kept || nLease != lease) -> place = false; since = 0; known = false; answer = 0 :: else fi;
 #ifndef EARLY_ACK
 		if :: nRecall && kept && !lingering -> lingering = true; obeyed = seen :: else fi;
 #endif
@@ -201,7 +202,10 @@ end:	do
 	:: d_step { expired < polls && !(kept && keptUntil == expired + 1) -> expired++ }
 #ifdef KERNEL
 	:: d_step { COVERED && !kept -> kept = true; keptAnswer = answer; keptUntil = until }
-	:: d_step { kept -> kept = false; lingering = false; keptAnswer = 0; keptUntil = 0; obeyed = 0 }
+	:: d_step { kept ->
+		if :: lingering -> place = false; since = 0; known = false; answer = 0 :: else fi;
+		kept = false; lingering = false; keptAnswer = 0; keptUntil = 0; obeyed = 0
+	}
 	:: kept && keptAnswer != published -> assert(false)
 #endif
 	:: d_step { known = true; answer = published }

@@ -114,7 +114,8 @@ func (f *fileSystem) letKernelKeep(parent uint64, name string, a lease.Answer, n
 	}
 	// From now on a recall waits for this answer. One that came before has left nothing to find.
 	again, held := f.leases.Held(string(f.table.node(parent).id), name)
-	if !held || again.Found.GetEntry() != a.Found.GetEntry() || again.Found.GetPath() != a.Found.GetPath() {
+	same := again.Found.GetEntry() == a.Found.GetEntry() && again.Found.GetPath() == a.Found.GetPath()
+	if !held || !same || again.Until.IsZero() {
 		return time.Time{}
 	}
 	out.SetEntryTimeout(fusedev.Kept)

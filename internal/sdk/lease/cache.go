@@ -15,6 +15,7 @@ package lease
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -105,7 +106,7 @@ type Answer struct {
 	Leased bool
 	// Still says that it is from a subtree, so that all of it is current but its allowance.
 	Still bool
-	Until time.Time // The lease of an answer from memory lasts at least until then.
+	Until time.Time // The lease of an answer from memory lasts at least until then, unless this is zero.
 }
 
 // Ref returns a reference to the entry that was found.
@@ -152,7 +153,10 @@ func (c *Cache) Held(id, child string) (Answer, bool) {
 	}
 	answer.Version = max(answer.Version, seen, c.published)
 	answer.Leased = true
-	answer.Until = c.lease.until
+	recalled := func(u unobeyed) bool { return api.Within(answer.Found.GetPath(), u.top) }
+	if !slices.ContainsFunc(c.unobeyed, recalled) {
+		answer.Until = c.lease.until
+	}
 	return answer, true
 }
 

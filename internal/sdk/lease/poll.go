@@ -3,7 +3,6 @@ package lease
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -99,7 +98,10 @@ func (c *Cache) nextPoll() *api.Poll {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	poll := &api.Poll{Lease: c.lease.id, Seen: c.seen, Soon: c.options.Lingering != nil}
-	c.unobeyed = slices.DeleteFunc(c.unobeyed, unobeyed.over)
+	for len(c.unobeyed) > 0 && c.unobeyed[0].over() {
+		c.drop(c.unobeyed[0].top)
+		c.unobeyed = c.unobeyed[1:]
+	}
 	if len(c.unobeyed) > 0 {
 		poll.Seen, poll.Heard = c.unobeyed[0].before, c.seen
 	}
@@ -144,8 +146,7 @@ func (c *Cache) send(ctx context.Context, poll *api.Poll) (*api.Notice, error) {
 // obey takes in the answer to a poll that was sent at some time. The first notice of a lease or an epoch recalls "/".
 func (c *Cache) obey(ctx context.Context, notice *api.Notice, sent time.Time) {
 	for _, path := range notice.GetRecalls() {
-		c.drop(path)
-		c.awaitKernel(ctx, path)
+		c.recall(ctx, path)
 	}
 	for _, path := range notice.GetPlaces() {
 		c.granted(path).since = notice.GetVersion()
@@ -177,6 +178,7 @@ func (c *Cache) granted(path string) *place {
 
 // unobeyed is a recall of names that the kernel may still have.
 type unobeyed struct {
+	top     string
 	before  uint64 // This is the serial of the last notice before it.
 	expired <-chan struct{}
 }
@@ -197,13 +199,20 @@ func (c *Cache) lingering(top string) <-chan struct{} {
 	return c.options.Lingering(top)
 }
 
-// awaitKernel keeps polls from acknowledging a recall until the kernel has dropped its names too.
-func (c *Cache) awaitKernel(ctx context.Context, top string) {
+// recall gives up the places at and beneath a path. If the kernel has names there, polls acknowledge that only once
+// those have expired. The write waits until then, so the places are used until then too, but not given to the kernel.
+func (c *Cache) recall(ctx context.Context, top string) {
 	expired := c.lingering(top)
-	if expired == nil || planted.On(planted.SkipKernelWait) {
+	if planted.On(planted.SkipKernelWait) {
+		expired = nil
+	}
+	if expired == nil || top == "/" { // That may be of a new lease, which does not vouch for the old places.
+		c.drop(top)
+	}
+	if expired == nil {
 		return
 	}
-	c.unobeyed = append(c.unobeyed, unobeyed{c.seen, expired})
+	c.unobeyed = append(c.unobeyed, unobeyed{top, c.seen, expired})
 	c.tasks.Go(func() {
 		select {
 		case <-expired:
