@@ -6,6 +6,7 @@ import (
 	"context"
 	"hash/maphash"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -28,8 +29,9 @@ const (
 	// A name is walked if programs have asked the mount about it twice within busy. That is longer than the timeout,
 	// during which they do not ask.
 	busy = fusedev.Kept + time.Second/2
-	// maxRound bounds the paths of a round.
-	maxRound = 4096
+	// A round takes the maxRound paths that were asked about most, of up to maxWanted. On a full machine the walker
+	// makes only a few hundred lookups a second, and those should be of the names that every path goes through.
+	maxRound, maxWanted = 32, 4096
 )
 
 // Names is what the kernel keeps of one mount. It is safe for concurrent use.
@@ -40,7 +42,7 @@ type Names struct {
 
 	mu      sync.Mutex
 	asked   [1 << 14]asking // These are by the hashes of their paths.
-	wanted  map[string]bool
+	wanted  map[string]int
 	walking *round
 	rounds  []*round // These may not have expired. The oldest is first.
 }
@@ -68,7 +70,7 @@ func Start(ctx context.Context, dir string, root func() string, logger *slog.Log
 	}
 	n := &Names{
 		walker: uint32(w.cmd.Process.Pid), seed: maphash.MakeSeed(),
-		wake: make(chan struct{}, 1), wanted: map[string]bool{},
+		wake: make(chan struct{}, 1), wanted: map[string]int{},
 	}
 	go func() {
 		if err := n.run(ctx, w, dir, root); ctx.Err() == nil {
@@ -90,7 +92,7 @@ func (n *Names) Note(path string) {
 	slot := &n.asked[now.hash%uint64(len(n.asked))]
 	last := *slot
 	*slot = now
-	if last.hash != now.hash || now.at-last.at > busy || len(n.wanted) >= maxRound {
+	if last.hash != now.hash || now.at-last.at > busy || len(n.wanted) >= maxWanted {
 		return
 	}
 	if len(n.wanted) == 0 {
@@ -99,8 +101,7 @@ func (n *Names) Note(path string) {
 		default:
 		}
 	}
-	delete(n.wanted, path[:strings.LastIndexByte(path, '/')]) // It is on the way.
-	n.wanted[path] = true
+	n.wanted[path]++
 }
 
 func (n *Names) run(ctx context.Context, w walker, dir string, root func() string) error {
@@ -128,7 +129,8 @@ func (n *Names) run(ctx context.Context, w walker, dir string, root func() strin
 func (n *Names) beginRound(dir, root string) (r *round, paths []string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for path := range n.wanted {
+	busiest := slices.SortedFunc(maps.Keys(n.wanted), func(a, b string) int { return n.wanted[b] - n.wanted[a] })
+	for _, path := range busiest[:min(len(busiest), maxRound)] {
 		if api.Within(path, root) {
 			paths = append(paths, dir+path[len(strings.TrimSuffix(root, "/")):])
 		}
