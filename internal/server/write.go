@@ -28,8 +28,10 @@ func (c *call) write(w *api.Write, size int) {
 	c.sent = sent
 	req := &commit.Request{Write: w, Who: pass.Name(), Rights: pass.ForCommitter(&p), LeaseRefusal: pass.LeaseRefusal(w)}
 	quick := se.server.mayWrite() && !p.Traits.Has(plan.External)
+	// A mount's other writes wait for its finishes, so those must not wait here for a block.
+	few := len(p.Steps) == 1 || (req.GetWrite().GetTentative() && len(p.Steps) <= commit.MaxFinishes)
 	switch {
-	case quick && len(p.Steps) == 1 && se.tree.hasRecentBases(&p):
+	case quick && few && se.tree.hasRecentBases(&p):
 		c.submitUnfollowed(req)
 	case quick && se.tree.followBases(se.ctx, &p, false) == nil:
 		c.submit(req)

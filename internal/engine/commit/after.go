@@ -37,9 +37,7 @@ func (b *batch) fillInOrder(requests []*pending) {
 		}
 		b.fill(due)
 	}
-	for _, p := range requests {
-		b.parkEarly(p)
-	}
+	b.parkEarly(requests)
 }
 
 // isEarly reports whether a write that p must follow has no outcome yet.
@@ -61,18 +59,28 @@ func (b *batch) isEarly(p *pending) bool {
 	return false
 }
 
-// parkEarly sets p aside for a moment. What it follows may be on its way, or parked, or lost.
-func (b *batch) parkEarly(p *pending) {
-	if p.earlySince.IsZero() {
-		p.earlySince = time.Now()
+// parkEarly sets requests aside for a moment. What they follow may be on its way, or parked, or lost.
+// One late finish holds up all its mount's writes, so there may be thousands. They go back together.
+func (b *batch) parkEarly(requests []*pending) {
+	var early []*pending
+	now := time.Now()
+	for _, p := range requests {
+		if p.earlySince.IsZero() {
+			p.earlySince = now
+		}
+		if now.Sub(p.earlySince) > afterTimeout {
+			p.fail(api.Errorf(api.Code_UNAVAILABLE, "", "a write that this one must follow has not been committed yet"))
+		} else {
+			early = append(early, p)
+		}
 	}
-	if time.Since(p.earlySince) > afterTimeout {
-		p.fail(api.Errorf(api.Code_UNAVAILABLE, "", "a write that this one must follow has not been committed yet"))
+	if len(early) == 0 {
 		return
 	}
-	ctx := b.ctx
-	b.sequencer.parkUntil(ctx, p, func() *api.Error {
+	ctx, seq := b.ctx, b.sequencer
+	seq.Parked.Add(uint64(len(early)))
+	seq.tasks.Go(func() {
 		retry.Sleep(ctx, afterRecheck)
-		return nil
+		seq.queue.giveBack(early...)
 	})
 }

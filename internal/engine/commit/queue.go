@@ -18,6 +18,8 @@ import (
 var (
 	// bulkOps is the size from which a transaction waits behind ordinary requests.
 	bulkOps = 32
+	// MaxFinishes is the most files that a mount finishes in one write.
+	MaxFinishes = 128
 	// maxBatchBytes keeps a commit small enough to be stored quickly.
 	maxBatchBytes = 3 << 20
 )
@@ -124,7 +126,8 @@ func (q *queue) laneOf(p *pending) *lane {
 	if p.ticket != 0 {
 		return &q.waiting
 	}
-	if p.count >= bulkOps {
+	finishes := p.parts != nil && p.count <= MaxFinishes // Ordinary requests follow those, so they cannot wait behind.
+	if p.count >= bulkOps && !finishes {
 		return &q.bulk
 	}
 	return &q.small
