@@ -60,6 +60,7 @@ const help = `Measure a cluster under a seeded workload, check every answer, and
 
 With --via mount, workers make system calls on several mounts, and with --via s3, requests
 to several coppice-s3 endpoints. Each is a process with default flags. Analysts keep to the SDK.
+Unless flags say otherwise, there is a worker for every 4 operations a second, and a mount for 200 workers.
 On a mount, each level of a new directory is an operation. Through S3 a rename is a put, and
 since a put makes its directories, analysts move and delete only runs that workers have left.
 

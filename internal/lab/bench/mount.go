@@ -20,7 +20,8 @@ const (
 	// in turn, so a worker with more to do would mostly wait behind itself.
 	opsPerWorker = 4
 	// workersPerMount is how many share a mount by default, if there are enough for leastMounts.
-	workersPerMount, leastMounts = 400, 16
+	// That keeps it half busy on one processor.
+	workersPerMount, leastMounts = 200, 16
 )
 
 // mountSwitches are the flags of a mount that the benchmark has too.
