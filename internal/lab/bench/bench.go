@@ -26,14 +26,11 @@ type Options struct {
 	Connections int // at most; further workers share them
 	Frontends   int // This many mounts or S3 endpoints are started, if the workers use those.
 	MountFlags  []string
-	// Pin keeps each mount and its workers on one core, which spares them the waking of other cores. It is off because
-	// real jobs are not placed so. Turn it on to see what that costs: see journal/the-number-through-mounts.md.
-	Pin        bool
-	WarmUp     time.Duration
-	Duration   time.Duration
-	StartAt    time.Time // of the warm-up, so that several runs can share a cluster; zero for at once
-	Fault      Fault     // befalls the committer halfway through
-	ProfileDir string
+	WarmUp      time.Duration
+	Duration    time.Duration
+	StartAt     time.Time // of the warm-up, so that several runs can share a cluster; zero for at once
+	Fault       Fault     // befalls the committer halfway through
+	ProfileDir  string
 	// RestartTimeout is how long the servers have to come back before the audit; 0 means two minutes.
 	RestartTimeout time.Duration
 
@@ -57,9 +54,7 @@ func (o Options) validate(t *Target) error {
 		problem = "--via takes sdk, mount or s3"
 	case t != nil && t.own && o.Share.Count > 1:
 		problem = "shares need one cluster: set COPPICE_SERVER"
-	case o.Pin && len(allowedCores()) == 0:
-		problem = "--pin needs Linux"
-	case (o.Pin || len(o.MountFlags) > 0) && o.Via != workload.ViaMount:
+	case len(o.MountFlags) > 0 && o.Via != workload.ViaMount:
 		problem = "flags for mounts need --via mount"
 	case o.viaFrontends() && o.Frontends < 1:
 		problem = "there must be at least one mount or S3 endpoint"
@@ -143,9 +138,6 @@ func (r *run) offer(ctx context.Context) error {
 		} else {
 			workers[i] = r.workload.Worker(i, p.client(i))
 		}
-	}
-	if r.Pin {
-		pinWorkers(workers, r.Frontends)
 	}
 	g := newGauges(ctx, r.target, r.workload.Root(), p.client(0))
 	defer g.close()

@@ -88,10 +88,6 @@ func (t *Target) startFrontend(ctx context.Context, o Options, f *frontends, i i
 	if o.Via == workload.ViaMount {
 		p.Env = append(p.Env, "GOMAXPROCS=", "GOGC=") // Whatever the load is tuned with, a mount has its defaults.
 		p.Argv = slices.Concat([]string{program, "mount"}, o.MountFlags, []string{name})
-		if o.Pin {
-			cores := allowedCores()
-			p.Argv = append([]string{"taskset", "-c", fmt.Sprint(cores[i%len(cores)])}, p.Argv...)
-		}
 		f.all = append(f.all, mount(name))
 		return cluster.StartMount(ctx, p, name)
 	}

@@ -7,13 +7,11 @@ import (
 	"errors"
 	"io"
 	"os"
-	"sync"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/lab/load"
 	"github.com/coppicefs/coppice/internal/lab/workload"
 )
 
@@ -33,7 +31,6 @@ func (f *flags) defineForMounts(cmd *cobra.Command) {
 	for _, name := range mountSwitches {
 		cmd.Flags().Bool(name, false, "give every mount --"+name)
 	}
-	cmd.Flags().BoolVar(&f.Pin, "pin", false, "keep each mount and its workers on one core, to see what waking others costs")
 	cmd.Flags().StringArrayVar(&f.MountFlags, "mount-flag", nil, "one more argument for every mount")
 }
 
@@ -52,24 +49,6 @@ func (f *flags) completeForMounts(cmd *cobra.Command) {
 	}
 	if !cmd.Flags().Changed("frontends") {
 		f.Frontends = max(leastMounts, f.Workers/workersPerMount)
-	}
-}
-
-// pinned is a worker that stays on one core.
-type pinned struct {
-	load.Worker
-	pin func()
-}
-
-func (p pinned) Step(ctx context.Context, write bool) (load.Kind, load.Outcome) {
-	p.pin()
-	return p.Worker.Step(ctx, write)
-}
-
-func pinWorkers(workers []load.Worker, mounts int) {
-	cores := allowedCores()
-	for i, w := range workers {
-		workers[i] = pinned{w, sync.OnceFunc(func() { stayOn(cores[i%mounts%len(cores)]) })}
 	}
 }
 

@@ -71,7 +71,6 @@ type Report struct {
 
 	// These are only in a run through mounts.
 	MountFlags      []string `json:"mount_flags,omitempty"`
-	Pinned          bool     `json:"pinned,omitempty"`
 	MountCPUUSPerOp float64  `json:"mount_cpu_us_per_op,omitempty"`
 	// The servers were sent so many reads, and so many writes, for each operation.
 	ReadsPerOp    float64 `json:"server_reads_per_op,omitempty"`
@@ -135,7 +134,7 @@ func (r *run) second(s load.Second, g *gauges) Second {
 
 func (r *Report) describe(o Options, connections int) {
 	r.Via = string(cmp.Or(o.Via, workload.ViaSDK))
-	r.MountFlags, r.Pinned = o.MountFlags, o.Pin
+	r.MountFlags = o.MountFlags
 	r.Workload, r.Seed, r.Rate, r.Workers, r.Connections = o.Workload, o.Seed, o.Rate, o.Workers, connections
 	r.WarmUpS, r.DurationS, r.Fault = o.WarmUp.Seconds(), o.Duration.Seconds(), o.Fault
 }
