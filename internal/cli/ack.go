@@ -62,7 +62,8 @@ func (in *invocation) ack(rule api.Ack, wait bool) (err error) {
 		return err
 	}
 	rule, stored = cmp.Or(rule, api.AckOf(status.GetReplicated())), max(stored, status.GetStored())
-	in.print(object{"ack": rule, "stored": stored}, "Writes are answered once %s. The bucket has version %d.", rule, stored)
+	in.print(object{"ack": rule, "stored": stored},
+		"Writes are answered once %s. The bucket has version %d.", rule, stored)
 	return nil
 }
 

@@ -115,7 +115,8 @@ func TestTheRuleChangesUnderWritesAndABackupHasThemAll(t *testing.T) {
 	bucket := "s3://" + store.Bucket + "/"
 	flags := []string{
 		bucket + "vault", "--settle", "1ms",
-		"--store-endpoint", store.Endpoints[0], "--store-access-key", store.AccessKey, "--store-secret-key", store.SecretKey,
+		"--store-endpoint", store.Endpoints[0],
+		"--store-access-key", store.AccessKey, "--store-secret-key", store.SecretKey,
 	}
 	run(0, "", append([]string{"backup"}, flags...)...)
 	store.Prefix = "fresh"

@@ -55,7 +55,8 @@ Each server first tries every kind of request on the store.`,
 	keys.add(cmd.Flags())
 	cmd.Flags().StringSliceVar(&members, "peers", nil, "the `ADDRESS`es of the register's members: one, three or five")
 	cmd.Flags().DurationVar(&timeout, "timeout", answerTimeout, "how long to wait for them")
-	cmd.Flags().BoolVar(&options.Beside, "beside", false, "make the tree even if the place holds another, which stays as it is")
+	cmd.Flags().BoolVar(&options.Beside, "beside", false,
+		"make the tree even if the place holds another, which stays as it is")
 	cmd.Flags().Var(&ack, "ack", api.AckUsage)
 	return cmd
 }

@@ -69,7 +69,8 @@ If it is cut short, run it again, unless 'coppice status' shows the tree.`,
 	f.store.add(flags)
 	f.keys.add(flags)
 	flags.StringSliceVar(&f.members, "peers", nil, "the `ADDRESS`es of the new register's members, running and blank")
-	flags.StringArrayVar(&f.disks, "disk", nil, "an old member's --data `DIR`, which may have the last writes; can be repeated")
+	flags.StringArrayVar(&f.disks, "disk", nil,
+		"an old member's --data `DIR`, which may have the last writes; can be repeated")
 	flags.StringVar((*string)(&f.Tree), "tree", "", "the tree's `ID`, if the bucket holds several")
 	flags.DurationVar(&f.Settle, "settle", recovery.DefaultSettle, "how long the log must stand still; well over the time that the store hides a new object")
 	flags.DurationVar(&f.CheckFor, "check-for", recovery.DefaultCheckFor, "the most time to spend on checking the recovered tree")

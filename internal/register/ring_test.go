@@ -25,7 +25,8 @@ func TestATornSaveLeavesOneRecordWithAllItsParcels(t *testing.T) {
 		loaded, loadedParcels, err := disk.Load()
 		must(err)
 		if !bytes.Equal(loaded, record) || !slices.EqualFunc(loadedParcels, parcels, bytes.Equal) {
-			t.Fatalf("step %d: loaded %q with %d parcels, want %q with %d", step, loaded, len(loadedParcels), record, len(parcels))
+			t.Fatalf("step %d: loaded %q with %d parcels, want %q with %d",
+				step, loaded, len(loadedParcels), record, len(parcels))
 		}
 		next := slices.Clone(parcels[random.IntN(len(parcels)+1):])
 		if random.IntN(5) == 0 { // Raft has cut the log's end off.

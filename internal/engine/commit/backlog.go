@@ -1,7 +1,8 @@
 package commit
 
 // A tree's owner chooses when a write is answered. Under the rule "stored" the bucket has each commit before its
-// swing. Under "replicated" the swing carries the commit to the members' disks, as a parcel, and the bucket gets it later:
+// swing. Under "replicated" the swing carries the commit to the members' disks, as a parcel, and the bucket gets it
+// later:
 //
 //	stored      sealed ─▶ PUT ─▶ gate ─▶ swing ─▶ answers
 //	replicated  sealed ───────▶ gate ─▶ swing with parcels ─▶ answers

@@ -103,7 +103,8 @@ func TestWhichWritesWaitForTheBucket(t *testing.T) {
 				}
 				r.store.stalled.Store(false)
 				outcome := call.Outcome()
-				if outcome.GetError() != nil || outcome.Stored() < c.stored || outcome.Stored() > r.Register.Root().Stored() {
+				if outcome.GetError() != nil || outcome.Stored() < c.stored ||
+					outcome.Stored() > r.Register.Root().Stored() {
 					t.Errorf("the outcome is %v, want it to say that version %d is stored", outcome, c.stored)
 				}
 			})

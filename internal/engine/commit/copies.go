@@ -122,7 +122,8 @@ func (seq *sequencer) copiesPause() time.Duration {
 func (seq *sequencer) inheritCopies(head *commitlog.State) {
 	ids := commitlog.IDsOf(head.Since(max(head.Checkpoint.Number, seq.owed.known)))
 	seq.owed.known = seq.root.Stored()
-	ids = slices.DeleteFunc(ids, func(id commitlog.ID) bool { return id.Number > seq.root.Stored() }) // See inheritBacklog.
+	// Those that the register carries are left to inheritBacklog.
+	ids = slices.DeleteFunc(ids, func(id commitlog.ID) bool { return id.Number > seq.root.Stored() })
 	if len(ids) > 0 {
 		log := seq.cfg.Log
 		seq.owed.owe(ids[0].Number, time.Time{}, func(ctx context.Context) error {

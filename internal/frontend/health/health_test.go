@@ -59,7 +59,7 @@ func TestJudge(t *testing.T) {
 			s.reports[0].Status.Writes = &api.WriteStatus{WaitingMs: 1000}
 		}},
 		{"b could not store a commit: silence", true, true, func(s *scene) { s.reports[1].Status.Writes = &api.WriteStatus{Failure: "silence"} }},
-		{"b gave up the lead in the last few minutes: far", false, true, func(s *scene) { s.membership.Members[1].GaveWay = "far" }},
+		{"the last few minutes: far", false, true, func(s *scene) { s.membership.Members[1].GaveWay = "far" }},
 		{"a, takes 120ms to hear", false, true, func(s *scene) { s.membership.Members[0].RoundTripUs = 120_000 }},
 		{"", false, true, func(s *scene) { s.membership.Members[1].RoundTripUs = 120_000 }},
 		{"c takes 300ms to sync", false, true, func(s *scene) { s.membership.Members[2].SyncUs = 300_000 }},

@@ -102,7 +102,9 @@ func TestReplicatedSchedules(t *testing.T) {
 		c.failure = func(seed uint64, output []byte) { report(t, seed, flags, output) }
 		c.run(t, cmp.Or(*schedules, count))
 		t.Log(c.summary())
-		for _, what := range []string{"segments", "writes lost with the disks", "commits salvaged", "fault: rule changed"} {
+		for _, what := range []string{
+			"segments", "writes lost with the disks", "commits salvaged", "fault: rule changed",
+		} {
 			if !harsh && c.passed >= 100 && c.reached[what] == 0 {
 				t.Errorf("none of %d schedules had any %s", c.passed, what)
 			}

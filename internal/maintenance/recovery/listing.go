@@ -232,7 +232,8 @@ func (l bucketLog) listedAfter(ctx context.Context, before string) (string, erro
 	return "", nil
 }
 
-// listed reports whether the listing has a commit under one of its keys, which would come just after before, or in a segment.
+// listed reports whether the listing has a commit under one of its keys, which would come just after before,
+// or in a segment.
 func (l bucketLog) listed(ctx context.Context, id commitlog.ID, key, before string) (bool, error) {
 	for _, held := range segment.Holding(id.Pack()) {
 		wanted := held.Copies(l.tree)[slices.Index(l.copies(id.Epoch, id.Number), key)]

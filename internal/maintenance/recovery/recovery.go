@@ -112,7 +112,8 @@ type Plan struct {
 	Damaged int
 	// LostWrites is set if acknowledged versions follow Head. One may have revoked a token, so all are suspended.
 	LostWrites bool
-	// Replicated is set if writes were answered before the bucket had them. Some may follow Head, unless a disk was current.
+	// Replicated is set if writes were answered before the bucket had them.
+	// Some may follow Head, unless a disk was current.
 	Replicated bool
 	// Unchecked names the parts of the tree whose check ran out of time.
 	Unchecked []string

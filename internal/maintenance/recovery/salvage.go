@@ -1,7 +1,8 @@
 package recovery
 
 // A member's disk may hold commits that the bucket lacks. A recovery stores them, and then searches as it always does.
-// That is right even if the disk is old, or its last commits were never published: their committer could have stored them too.
+// That is right even if the disk is old, or its last commits were never published: their committer could have
+// stored them too.
 
 import (
 	"context"
