@@ -42,6 +42,30 @@ while the new one acknowledges another N. A recovery would then find the old N, 
 
 **A recovered tree is `stored`.** The rule is in the root, which is lost. The bucket shows only the rule of the last epoch that committed.
 
+## Figures
+
+Three servers, the `hostile` store and the load share 32 cores with other work, whose load was 50 to 90. Each row is one run of 12 s of `bench lab --entries 100000` at 20,000 a second,
+and of 400 or 500 lone writes through a follower. A slower sync is a sleep after the real one. Times are p50 / p99 in ms, and no answer was wrong.
+
+| | lone write | `lab` write | swings/s | PUT/s | CPU µs/op |
+|---|---|---|---|---|---|
+| `stored` | 20 / 62 | 32 / 76 | 55 | 241 | 281 |
+| `replicated`, at ordinary priority | 1.5 / 7.7 | 4.2 / 64 | 460 | 26 | 328 |
+| `replicated`, ahead of the other work | 2.0 / 2.7 | 4.2 / 15 | 477 | 25 | 293 |
+| that, with syncs 1 ms slower | 3.6 / 7.8 | 6.5 / 24 | 327 | 20 | 268 |
+| that, with syncs 5 ms slower | 7.7 / 15 | 19 / 50 | 104 | 39 | 240 |
+
+The lone writes of the first two rows had three cores, as do the following. At 700 operations a second, the lab's mean, all PUTs came to 250 a second at 0fba283, 232 with `stored` and 15 with `replicated`.
+Killing the committer at 3,000 a second left a gap of 0.2 s.
+
+Thirty everyday tasks on two mounts (300 files, a large one of 32 MB) took 99 s and 119 s in two runs, against 217 s in one run on JuiceFS 1.4.1 with its defaults and the same delays of the store.
+The aim was under half, which only one run met. About 19 s of each are the tasks' own sleeps, and three tasks failed on both for lack of numpy.
+
+| seconds, first run | untar | git clone | SQLite | appends | venv | `rm -rf` | `ls -lR` | 64 writers | 64 publishers | deep `stat` |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `replicated` | 3.2 | 3.7 | 2.9 | 0.6 | 38 | 0.9 | 0.36 | 3.3 | 2.4 | 1.5 |
+| JuiceFS | 16.6 | 17.8 | 14.0 | 9.1 | 86 | 0.8 | 0.02 | 1.8 | 1.2 | 0.05 |
+
 ## Checks
 
 `model/register.pml` has four broken variants for parcels, and `model/ack.pml` seven for the committer. The simulation runs its ordinary and harsh schedules under the new rule, with a fast writer and changes of the rule.
@@ -58,7 +82,7 @@ Half of the ordinary ones end with hanging PUTs, the loss of all disks or some, 
 | a checkpoint does not wait | 4 of 194 |
 | version numbers are used again | 4 of 25 |
 
-`torture --ack replicated` passed. So did the outside check's `servers`, `disks` and `members`, in a copy whose `init` chose the rule.
+`torture --ack replicated` passed. So did the outside check's `servers`, `disks`, `members`, `collector` and `recover-alive`, in a copy whose `init` chose the rule.
 
 ## What went wrong
 
