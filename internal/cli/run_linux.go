@@ -25,7 +25,10 @@ func runTask(in *invocation, flags runFlags) error {
 		return in.listWork(flags.spool)
 	}
 	if !workspace.Isolated() {
-		return taskError(workspace.Isolate())
+		if flags.publish != "" || flags.drop != "" {
+			return taskError(workspace.Isolate(0))
+		}
+		return taskError(workspace.Isolate(workspace.AskFor))
 	}
 	return taskError(in.connected(func(in *invocation) error {
 		config := workspace.Config{Client: in.client, Spool: flags.spool, Logger: newLogger(in.cmd)}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
 )
@@ -18,6 +19,10 @@ import (
 // PlaceXattr is an extended attribute that is never listed, and that a pinned mount lacks.
 // Its value is the identity of the tree, a NUL, and the entry's present path in the tree.
 const PlaceXattr = "system.coppice.place"
+
+// RootXattr is like PlaceXattr, but needs no server. After the NUL is the encoded api.Ref that the mount last had
+// for its root.
+const RootXattr = "system.coppice.root"
 
 const (
 	xattrPrefix = api.XattrPrefix
@@ -57,6 +62,13 @@ func (x xattrs) storedSize() (size int) {
 func (f *fileSystem) GetXAttr(
 	signal <-chan struct{}, in *fuse.InHeader, name string, dest []byte,
 ) (uint32, fuse.Status) {
+	if name == RootXattr && f.at == nil {
+		root, err := proto.Marshal(f.table.stateOf(f.table.node(fuse.FUSE_ROOT_ID)).ref)
+		if err != nil {
+			return 0, f.status(err)
+		}
+		return answerText(f.conn.Tree()+"\x00"+string(root), dest)
+	}
 	if name == PlaceXattr && f.at == nil {
 		c := f.looking(signal)
 		s, err := f.look(c, f.table.node(in.NodeId))

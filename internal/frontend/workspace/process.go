@@ -8,6 +8,7 @@ package workspace
 //
 // A Go program cannot enter a user namespace by itself, hence the second. The third is there because the supervisor
 // serves the mount. A child that touched the mount before its exec could wait for a runtime that is waiting for it.
+// The first also starts a short-lived one, which asks the machine's mounts what they show: see ask.go.
 
 import (
 	"context"
@@ -19,6 +20,7 @@ import (
 	"os/signal"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -28,8 +30,10 @@ import (
 
 const (
 	self = "/proc/self/exe"
-	// These variables tell a process its role. The command sees neither.
-	envIsolated = "COPPICE_RUN_ISOLATED"
+	// These variables tell a process its role. The command sees none of them.
+	envIsolated = "COPPICE_RUN_ISOLATED" // Its value is a descriptor of the machine's table of mounts.
+	envAnswers  = "COPPICE_RUN_ANSWERS"  // Its value is a descriptor of the asker's output.
+	envAskFor   = "COPPICE_RUN_ASK_FOR"
 	envLaunchIn = "COPPICE_RUN_LAUNCH_IN"
 )
 
@@ -53,7 +57,18 @@ func Isolated() bool { return os.Getenv(envIsolated) != "" }
 
 // Isolate runs this program again, with the same arguments, where it may mount and nobody else sees its mounts.
 // It passes signals on, and returns when that process has ended.
-func Isolate() error {
+//
+// If that process is to call Run, askFor is how long the machine's mounts have to say what they show. Otherwise it is 0.
+func Isolate(askFor time.Duration) error {
+	if askFor > 0 && len(ownMounts().coppiceDirs()) > 0 {
+		if err := startAsker(askFor); err != nil {
+			return fmt.Errorf("asking the machine's mounts: %w", err)
+		}
+	}
+	table, err := unix.Open(ownTable, unix.O_RDONLY, 0) // The supervisor inherits it.
+	if err != nil {
+		return &fs.PathError{Op: "open", Path: ownTable, Err: err}
+	}
 	attributes := &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
 	if !mayMount() {
 		uid, gid := os.Geteuid(), os.Getegid()
@@ -64,7 +79,7 @@ func Isolate() error {
 			unix.CAP_SYS_ADMIN, unix.CAP_DAC_OVERRIDE, unix.CAP_FOWNER, unix.CAP_CHOWN, unix.CAP_FSETID,
 		}
 	}
-	err := supervise(os.Args, envIsolated+"=1", attributes, catchSignals())
+	err = supervise(os.Args, envIsolated+"="+strconv.Itoa(table), attributes, catchSignals())
 	if _, ran := errors.AsType[ExitError](err); err != nil && !ran {
 		return fmt.Errorf("a task needs root, or user namespaces, and this machine allows neither: %w", err)
 	}
@@ -184,13 +199,32 @@ func hasOrphans() bool {
 	}
 }
 
-// Launch returns at once, unless this process was started in order to become a task's command.
+// Launch takes up the role in which this process was started, if any. It does not return in a launcher or an asker.
 // A program that calls Run must call this first of all.
 func Launch() {
-	dir := os.Getenv(envLaunchIn)
-	if dir == "" {
-		return
+	switch {
+	case os.Getenv(envLaunchIn) != "":
+		launch(os.Getenv(envLaunchIn))
+	case os.Getenv(envAskFor) != "":
+		askMounts(os.Getenv(envAskFor))
+		os.Exit(0)
+	case Isolated():
+		askerOutput = inheritedFile(envAnswers)
+		go followUnmounts(ownMounts(), inheritedFile(envIsolated))
 	}
+}
+
+// inheritedFile returns the file whose descriptor a variable has, or nil. The command will not inherit it.
+func inheritedFile(variable string) *os.File {
+	fd, err := strconv.Atoi(os.Getenv(variable))
+	if err != nil {
+		return nil
+	}
+	unix.CloseOnExec(fd)
+	return os.NewFile(uintptr(fd), variable)
+}
+
+func launch(dir string) {
 	err := become(dir, os.Args[1:])
 	fmt.Fprintln(os.Stderr, "coppice:", err)
 	if errors.Is(err, exec.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
@@ -204,7 +238,8 @@ func become(dir string, args []string) error {
 	err := errors.Join(
 		unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0),
 		unix.Prctl(unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0),
-		os.Chdir(dir), os.Setenv("PWD", dir), os.Unsetenv(envLaunchIn), os.Unsetenv(envIsolated),
+		os.Chdir(dir), os.Setenv("PWD", dir),
+		os.Unsetenv(envLaunchIn), os.Unsetenv(envIsolated), os.Unsetenv(envAnswers),
 	)
 	if err != nil {
 		return err

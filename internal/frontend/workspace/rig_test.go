@@ -5,6 +5,7 @@ package workspace
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -41,6 +42,7 @@ type job struct {
 	Spool   string
 	Command
 	MaxOps       int
+	AskFor       time.Duration
 	PauseCommit  bool   // It pauses before its first try at the last write.
 	Unprivileged bool   // It runs as a user who needs a user namespace.
 	Mount        string // It only serves an ordinary mount of Path here.
@@ -71,7 +73,7 @@ func exit(err error) {
 }
 
 // leaveOthersMounts moves the tests to a namespace without the FUSE mounts of other packages' tests.
-// Each task would have a copy of those, which would put off their ends.
+// Each task would ask those what they show, and in a user namespace would put off their ends.
 func leaveOthersMounts() {
 	if os.Getenv(envApart) == "" {
 		attributes := &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
@@ -84,7 +86,7 @@ func leaveOthersMounts() {
 	table, _ := os.ReadFile("/proc/self/mountinfo")
 	for line := range strings.Lines(string(table)) {
 		if dir := strings.Fields(line)[4]; strings.Contains(line, " - fuse.") && !strings.HasPrefix(dir, "/proc/") {
-			unix.Unmount(dir, unix.MNT_DETACH)
+			unix.Unmount(unescapeDir.Replace(dir), unix.MNT_DETACH)
 		}
 	}
 }
@@ -96,7 +98,7 @@ func waitForTest() {
 
 func (j job) do() error {
 	if !Isolated() && j.Mount == "" {
-		return Isolate()
+		return Isolate(cmp.Or(j.AskFor, 2*time.Minute))
 	}
 	ctx := context.Background()
 	c, err := client.Dial(ctx, client.Config{Servers: j.Servers, Timeout: 2 * time.Minute})
@@ -131,6 +133,11 @@ type rig struct {
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
+	return newRigAlone(t)
+}
+
+// newRigAlone is for a test whose mounts would hold up the tasks of others.
+func newRigAlone(t *testing.T) *rig {
 	r := &rig{T: t, spool: t.TempDir()}
 	r.needKernel(&syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}, "redirect_dir=on,metacopy=on")
 	r.cluster = servertest.Start(t, 1)
@@ -292,10 +299,16 @@ func (p *running) exits(want int, saying ...string) {
 
 // mount returns an ordinary mount of a directory, which another process serves.
 func (r *rig) mount(path string) string {
+	dir, _ := r.mountBy(path)
+	return dir
+}
+
+// mountBy also returns that process.
+func (r *rig) mountBy(path string) (string, *running) {
 	dir := r.TempDir()
 	p := r.start("", job{Mount: dir, Command: Command{Path: path}}).paused()
 	r.Cleanup(func() { unix.Unmount(dir, unix.MNT_DETACH); p.kill() })
-	return dir
+	return dir, p
 }
 
 func (r *rig) collect() {

@@ -3,19 +3,19 @@
 package workspace
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
@@ -24,8 +24,8 @@ import (
 
 const (
 	mountFlags = unix.MS_NOSUID | unix.MS_NODEV
-	// askMounts bounds the wait for the machine's mounts to say what they show.
-	askMounts = 20 * time.Second
+	// viewSource is what the table of mounts shows as the device of a task's own.
+	viewSource = "coppice-run"
 )
 
 // view is what a command sees: a pinned mount of the whole tree, with an overlay on the task's directory.
@@ -44,7 +44,11 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
 		return v, fmt.Errorf("a task needs root, or user namespaces in which it may mount: %w", err)
 	}
-	ordinary := t.ordinaryMounts()
+	here, _ := unix.Getwd() // It has no path once its mount is released.
+	ordinary, err := t.ordinaryMounts(ctx)
+	if err != nil {
+		return v, err
+	}
 	if err := t.imitate(root); err != nil {
 		return v, fmt.Errorf("%s cannot hold a task's files, so give --spool: %w", t.Spool, err)
 	}
@@ -52,8 +56,9 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	if err := errors.Join(os.Mkdir(tree, 0o700), os.Mkdir(scratch, 0o700)); err != nil {
 		return v, err
 	}
-	_, err := mount.Start(ctx, tree, mount.Config{
+	_, err = mount.Start(ctx, tree, mount.Config{
 		Client: t.Client, At: t.Version, Logger: t.Logger, AllowOther: !t.Unprivileged, OwnAll: t.Unprivileged,
+		Source: viewSource,
 	})
 	if err != nil {
 		return v, fmt.Errorf("a task needs FUSE: %w", err)
@@ -64,7 +69,7 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	if err := t.mountOverlay(v.overlay, scratch); err != nil {
 		return v, fmt.Errorf("a task needs overlayfs, and a --spool on a local disk: %s: %w", t.Spool, err)
 	}
-	return v, v.cover(ordinary, string(t.Path))
+	return v, v.cover(ordinary, string(t.Path), here)
 }
 
 // imitate gives the top of the layer the metadata of the task's directory, since overlayfs shows the former's.
@@ -111,7 +116,7 @@ func (t *task) mountOverlay(lower, scratch string) error {
 		defer unix.Close(fd)
 		options += fmt.Sprintf(",%s=/proc/self/fd/%d", name, fd)
 	}
-	return unix.Mount("coppice-run", lower, "overlay", mountFlags, options)
+	return unix.Mount(viewSource, lower, "overlay", mountFlags, options)
 }
 
 // ordinaryMount is a live mount of the same tree.
@@ -120,56 +125,87 @@ type ordinaryMount struct {
 	path string // It shows this directory of the tree.
 }
 
-// ordinaryMounts asks each of the machine's mounts what it shows. It returns them in order of their directories.
-func (t *task) ordinaryMounts() []ordinaryMount {
-	table, _ := os.ReadFile("/proc/self/mountinfo")
-	unescape := strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
-	silent := map[string]bool{}
-	for line := range strings.Lines(string(table)) {
-		if strings.Contains(line, " - fuse.coppice ") {
-			silent[unescape.Replace(strings.Split(line, " ")[4])] = true
-		}
-	}
-	answers := make(chan ordinaryMount, len(silent))
-	for dir := range silent {
-		go func() { answers <- ordinaryMount{dir, placeOf(dir, t.Tree)} }()
+// ordinaryMounts returns the mounts that the view is to cover, in order of their directories.
+// It seals those that might be such a mount, since a command that wrote there would go around its commit.
+func (t *task) ordinaryMounts(ctx context.Context) ([]ordinaryMount, error) {
+	answers, err := readAnswers()
+	if err != nil {
+		return nil, fmt.Errorf("asking the machine's mounts: %w", err)
 	}
 	var found []ordinaryMount
-	for late := time.After(askMounts); len(silent) > 0; {
-		select {
-		case m := <-answers:
-			delete(silent, m.dir)
-			if m.path != "" {
-				found = append(found, m)
+	table := ownMounts()
+	for _, dir := range table.coppiceDirs() {
+		path, err := t.placeOf(ctx, answers[dir])
+		if err != nil && !errors.Is(err, errUnknownPlace) {
+			return nil, err
+		}
+		if err == nil && path == "" {
+			continue
+		}
+		for _, m := range table {
+			if m.dir == dir && m.coppice {
+				table.release(m, unix.MNT_DETACH) // Once it is covered it cannot be reached.
 			}
-		case <-late:
-			for dir := range silent {
-				t.Logger.Warn("a mount does not answer, so the task's view is not shown there", "dir", dir)
-			}
-			clear(silent)
+		}
+		if path != "" {
+			found = append(found, ordinaryMount{dir, path})
+			continue
+		}
+		t.Logger.Warn("a mount does not say what it shows, so the task cannot use it", "dir", dir)
+		if table.inCoppice(dir) {
+			continue
+		}
+		if err := seal(dir); err != nil && !errors.Is(err, unix.ENOENT) {
+			return nil, fmt.Errorf("keeping the task out of %s: %w", dir, err)
 		}
 	}
-	slices.SortFunc(found, func(a, b ordinaryMount) int { return cmp.Compare(a.dir, b.dir) })
-	return found
+	return found, nil
 }
 
-// placeOf returns the path in a tree that a local directory shows, or "".
-func placeOf(dir, tree string) string {
-	answer, _ := getXattr(dir, mount.PlaceXattr) // Another user's mount refuses, and a pinned one has no answer.
-	if path, ok := strings.CutPrefix(answer, tree+"\x00"); ok && api.CheckPath(path) == nil {
-		return path
+var errUnknownPlace = errors.New("workspace: what a mount shows is not known")
+
+// placeOf returns the path in the task's tree that a mount shows, or "" if the view has nothing for its place.
+func (t *task) placeOf(ctx context.Context, a answer) (string, error) {
+	if a.Silent {
+		return "", errUnknownPlace
 	}
-	return ""
+	encoded, ours := bytes.CutPrefix(a.Root, []byte(t.Tree+"\x00"))
+	root := new(api.Ref)
+	if !ours || proto.Unmarshal(encoded, root) != nil {
+		return "", nil
+	}
+	if root.GetPath() == "/" {
+		return "/", nil
+	}
+	now, _, err := findDirectory(ctx, t.conn, root, "/")
+	switch {
+	case errors.Is(err, api.Code_DENIED) || errors.Is(err, api.Code_STALE):
+		return "", nil
+	case errors.Is(err, api.Code_EXPIRED) || errors.Is(err, api.Code_INVALID):
+		return "", errUnknownPlace
+	}
+	return now.GetPath(), err
+}
+
+// seal covers a directory with a mount that gives ENOTCONN to every call.
+func seal(dir string) error {
+	device, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(device)
+	options := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d", device, unix.S_IFDIR, os.Geteuid(), os.Getegid())
+	return unix.Mount(viewSource, dir, "fuse", mountFlags, options)
 }
 
 // cover shows the view in the place of the ordinary mounts. The command starts in the one that this process was
 // started in, or else in the first that has the task's directory.
-func (v *view) cover(mounts []ordinaryMount, path string) error {
-	here, _ := unix.Getwd()
+func (v *view) cover(mounts []ordinaryMount, path, here string) error {
 	for _, m := range mounts {
 		if err := unix.Mount(filepath.Join(v.tree, m.path), m.dir, "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
 			if !api.Within(path, m.path) {
-				continue // The token may not read what that mount shows.
+				_ = seal(m.dir) // The task's version lacks what that mount shows. If this fails, the directory is gone.
+				continue
 			}
 			return fmt.Errorf("showing the task's view on %s: %w", m.dir, err)
 		}

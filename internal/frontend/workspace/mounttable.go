@@ -1,0 +1,115 @@
+//go:build linux
+
+package workspace
+
+// A new mount namespace has a copy of each of the machine's mounts, and a file system lasts while any copy does.
+// Where mounts are shared, as under systemd, the kernel takes a copy away with its original. Elsewhere the supervisor
+// does, or else a mount's process would outlive its unmount for as long as any task ran.
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+const ownTable = "/proc/self/mountinfo"
+
+// mounted is a line of a table of mounts.
+type mounted struct {
+	parent  string
+	device  string
+	dir     string
+	coppice bool
+	ofTask  bool // It is part of a task's view.
+	slave   bool // The kernel repeats here the unmounts of what is mounted on the original.
+}
+
+// mountTable has its mounts by id.
+type mountTable map[string]mounted
+
+var unescapeDir = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
+
+func parseMounts(text []byte) mountTable {
+	table := mountTable{}
+	for line := range strings.Lines(string(text)) {
+		general, particular, _ := strings.Cut(line, " - ")
+		fields := strings.SplitN(general, " ", 6)
+		if len(fields) < 6 {
+			continue
+		}
+		table[fields[0]] = mounted{
+			parent: fields[1], device: fields[2], dir: unescapeDir.Replace(fields[4]),
+			coppice: strings.HasPrefix(particular, "fuse.coppice "), slave: strings.Contains(fields[5], " master:"),
+			ofTask: strings.Contains(particular, " "+viewSource+" "),
+		}
+	}
+	return table
+}
+
+func ownMounts() mountTable {
+	text, _ := os.ReadFile(ownTable) // Without /proc no task starts.
+	return parseMounts(text)
+}
+
+// coppiceDirs returns the directories that have a Coppice mount, in order.
+func (t mountTable) coppiceDirs() (dirs []string) {
+	for _, m := range t {
+		if m.coppice {
+			dirs = append(dirs, m.dir)
+		}
+	}
+	slices.Sort(dirs)
+	return slices.Compact(dirs)
+}
+
+// release unmounts a copy, unless the kernel will do that in time, or another mount covers it.
+// It fails quietly: the copy may be in use, and a user namespace may not unmount what it has inherited.
+func (t mountTable) release(m mounted, flags int) {
+	if t[m.parent].slave || t.inCoppice(m.dir) {
+		return
+	}
+	var s unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, m.dir, unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, 0, &s)
+	if err == nil && fmt.Sprintf("%d:%d", s.Dev_major, s.Dev_minor) == m.device {
+		_ = unix.Unmount(m.dir, flags|unix.UMOUNT_NOFOLLOW)
+	}
+}
+
+// inCoppice reports whether the path to a mount leads through a Coppice mount, which might not answer.
+func (t mountTable) inCoppice(dir string) bool {
+	for _, above := range t {
+		if above.coppice && strings.HasPrefix(dir, above.dir+"/") {
+			return true
+		}
+	}
+	return false
+}
+
+// followUnmounts releases each inherited mount once the machine's table has lost its file system, and the task
+// does not use it. It runs until the process ends.
+func followUnmounts(inherited mountTable, machine *os.File) {
+	const againMs = 1000
+	change := []unix.PollFd{{Fd: int32(machine.Fd()), Events: unix.POLLPRI}}
+	for {
+		text, err := io.ReadAll(io.NewSectionReader(machine, 0, math.MaxInt64))
+		if err != nil {
+			return
+		}
+		present := map[string]bool{}
+		for _, m := range parseMounts(text) {
+			present[m.device] = true
+		}
+		own := ownMounts()
+		for id, m := range own {
+			if !m.ofTask && inherited[id].device == m.device && !present[m.device] {
+				own.release(m, 0)
+			}
+		}
+		_, _ = unix.Poll(change, againMs)
+	}
+}
