@@ -490,6 +490,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A new committer crashed on a create, while it waited for the mounts](a-new-committer-crashed-on-a-busy-mounts-create.md)
 - [A chain of moves keeps every server from starting](a-chain-of-moves-keeps-servers-from-starting.md)
 - [A change of members blamed healthy disks](a-change-of-members-blamed-healthy-disks.md)
 - [A checkpoint compacts every clone of a large directory](a-checkpoint-compacts-every-clone.md)

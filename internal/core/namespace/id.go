@@ -151,23 +151,29 @@ func (m *idMemo) id(depth int, e *Entry, parent ID, name string) ID {
 }
 
 // Identify returns the entry at path and its ids, in the tree as it stands. The entry is good until the next edit.
-// In an Editor that Spread has handed out, path must be within the scope of the job, and only those fields are right.
+// In an Editor that Spread has handed out, path must be within the scope of the job or above it, and only those fields
+// are right. A directory above the scope may not show yet what the jobs have done.
 func (e *Editor) Identify(path string) (Found, error) {
 	if e.top == nil {
 		return e.reader().identify(e.root, path, &e.memo)
 	}
+	if len(path) < e.skip || path == "/" {
+		dirs := e.above[:strings.Count(string(ScopeOf(path)), "/")+1]
+		found := Found{Entry: dirs[len(dirs)-1], ID: RootID, Seed: e.memo.seedOf(ID{}, 0, path, dirs)}
+		if path != "/" {
+			found.ID = found.Seed
+		}
+		return found, nil
+	}
 	return e.reader().descend(Found{Entry: e.top, Seed: e.topSeed(path)}, path, e.skip, &e.memo)
 }
 
-// IDAt returns the id of the entry at path. It also takes the paths above a job's scope, which Identify does not.
+// IDAt returns the id of the entry at path.
 func (e *Editor) IDAt(path string) (ID, error) {
 	if path == "/" {
 		return RootID, nil
 	}
 	e.work += hashWork * strings.Count(path, "/")
-	if e.top != nil && len(path) < e.skip {
-		return e.memo.seedOf(ID{}, 0, path, e.above[:strings.Count(path, "/")+1]), nil
-	}
 	found, err := e.Identify(path)
 	return found.ID, err
 }

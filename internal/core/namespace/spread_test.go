@@ -124,3 +124,31 @@ func describeAll(t *testing.T, r namespace.Reader, root *namespace.Entry) []*api
 	}
 	return all
 }
+
+func TestAJobCanIdentifyEachDirectoryAboveItsScope(t *testing.T) {
+	e := namespace.NewEditor(namespace.NewReader(nil), namespace.NewRoot())
+	e.Begin(2, 2000)
+	var scopes []namespace.Scope
+	for i := range 200 {
+		dir := fmt.Sprint("/a/", i%5, "/", i%20)
+		_, err := doText(t, e, "mkdir -p "+dir)
+		must(t, err)
+		scopes = append(scopes, namespace.ScopeOf(fmt.Sprint(dir, "/", i)))
+	}
+	slices.SortFunc(scopes, namespace.Scope.Compare)
+	root := e.Freeze()
+	left := e.Spread(scopes, namespace.Totals{}, nil, func(e *namespace.Editor, i int) bool {
+		for at := string(scopes[i]); at != "/"; {
+			at = path.Dir(at)
+			got, err := e.Identify(at)
+			want, _ := namespace.NewReader(nil).Identify(root, at)
+			if err != nil || got.ID != want.ID || got.Changed != want.Changed {
+				t.Errorf("%s is %x, not %x: %v", at, got.ID, want.ID, err)
+			}
+		}
+		return true
+	})
+	if len(left) > 0 {
+		t.Errorf("%d jobs were not spread", len(left))
+	}
+}
