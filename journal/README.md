@@ -79,6 +79,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [bare-sessions.md](bare-sessions.md): sessions without HTTP/2
 - [crowds.md](crowds.md): thousands of clients that come at once, and one user's storm
 - [pacing.md](pacing.md): fewer frames when a server is busy
+- [cheap-sessions.md](cheap-sessions.md): one epoll set and a pool of workers, and what a request still costs
 - [memory.md](memory.md): page faults, and Go's collector
 - [store-client.md](store-client.md): the cost of a request to the store, and the fake store
 - [client-failover.md](client-failover.md): when the SDK retries, and when it leaves a server

@@ -89,3 +89,11 @@ On a machine that other work kept fully busy, so these are upper bounds:
 We had expected the generator to matter. In the profile of the second, the workers' own goroutines take 19%, encoding
 included. The rest is mostly gRPC's goroutines and system calls: at 50 operations a second on each connection, nearly every
 message travels alone.
+
+## Other kinds of traffic
+
+Other people's traffic had held a half to a quarter of `lab`'s rate, so `bench` has six more workloads (d70bcff1). Five are settings of what was there. `churn` needed a checker of its own: it keeps each name's writes
+back to the oldest named version, and so knows what any version must show.
+
+Runs on several machines used to have a seed each, and so a Zipf law each, which divided the busiest project's load by their number. With `--share` they have the same inputs and projects.
+Each still has its own runs within a project, since only their writer can check them. So the busiest project has all of its load, but the busiest run does not.

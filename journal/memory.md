@@ -43,3 +43,13 @@ The load's own collection scans 40,000 stacks and holds up every worker, which i
 
 **Not tried.** Leaves that stay encoded, with no pointers for the collector to follow. By the time it came up, marking in the background and decoding nodes were
 together about 2% of the committer's CPU in `lab` at 200,000 operations/s, and [a huge directory](huge-directories.md) needed something else.
+
+## A server sizes itself
+
+The high rates needed `--reserve` and `GOMAXPROCS`, which `bench` set and no user would. A server in a container of 1 GiB meanwhile aimed at 3.5. Since 9b75a7c4 the budget is half of the machine or three quarters of the
+cgroup, divided among the peers on the same host, and the cache and the tail follow it. A tail of 3 GiB had saved 9 µs an operation at 300,000 a second.
+
+- **Reserving by default** would take gigabytes from every `dev` cluster. Instead the heap may grow by ten seconds of allocation between collections, and the kernel is asked for pages two seconds ahead, in the background.
+  At 16,000 a second on four cores that costs the same as before: 138 against 136 µs an operation, one run each. At 150,000 the faults were 7% of the servers' CPU while the heap grew, so a short run still gains by `--reserve`.
+- **A bug showed on the way.** Two of three small runs had a server of 3 GiB, and the third one of 384 MiB. The likely cause is that the runtime clears a whole slice if any of its pages has been used before, and the slice for
+  the huge pages was the whole budget. It is now made in pieces of 32 MiB.
