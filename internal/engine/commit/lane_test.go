@@ -26,7 +26,7 @@ func TestAFloodDelaysOnlyItsOwnToken(t *testing.T) {
 		}
 		taken := map[string]int{}
 		for batches := 1; !q.small.empty(); batches++ {
-			batch := q.take(16384, maxBatchBytes)
+			batch := q.take(16384)
 			if !slices.IsSortedFunc(batch, func(a, b *pending) int { return cmp.Compare(a.arrival, b.arrival) }) {
 				t.Error("a batch is not in the order of arrival")
 			}

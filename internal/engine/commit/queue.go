@@ -238,12 +238,12 @@ func (q *queue) holdsOnly(test func(*pending) bool) bool {
 	return len(waiting) == 1 && test(waiting[0])
 }
 
-// take returns the next batch, of about maxOps operations at most, and maxBytes of small writes. Bulk loads
+// take returns the next batch, of about maxOps operations at most. Bulk loads
 // always get a turn, but only a quarter of the batch while others are waiting.
-func (q *queue) take(maxOps, maxBytes int) []*pending {
+func (q *queue) take(maxOps int) []*pending {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	batch := q.small.take(nil, maxOps, maxBytes)
+	batch := q.small.take(nil, maxOps, maxBatchBytes)
 	if len(batch) > 0 {
 		batch = q.bulk.take(batch, maxOps/8, maxBatchBytes/4)
 	} else {

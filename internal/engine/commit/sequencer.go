@@ -43,7 +43,6 @@ type sequencer struct {
 	tasks      sync.WaitGroup
 	end        context.CancelCauseFunc
 
-	lastTook    time.Duration  // The loop spent so long on the last commit.
 	results     []result       // Each batch uses this room again.
 	remembering sync.WaitGroup // Until it is done, the reply cache is taking in the last commit.
 }
@@ -155,7 +154,7 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 	}
 	seq.leases.BeginBatch()
 	if b.fillWithWaiting(seq.admit(head, seq.queue.takeWaiting())) {
-		b.fillInOrder(seq.admit(head, seq.queue.take(seq.cfg.MaxBatch, seq.batchBytes())))
+		b.fillInOrder(seq.admit(head, seq.queue.take(seq.cfg.MaxBatch)))
 	}
 	b.close()
 	if len(b.answers) == 0 && checkpoint == nil && !b.housekeeping {
@@ -175,19 +174,9 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 	seq.lastCommit = time.Now()
 	seq.checkpoints.count(c, seq.lastCommit)
 	seq.setHead(b.draft.Freeze())
-	seq.lastTook = time.Since(began)
-	seq.LoopMicros.Add(uint64(seq.lastTook.Microseconds()))
+	seq.LoopMicros.Add(uint64(time.Since(began).Microseconds()))
 	seq.flights <- f // waits while too many are unpublished; the publisher drains it even when the epoch ends
 	return nil
-}
-
-// batchBytes bounds the next batch. While the loop is what holds writes up, fewer and larger commits let it catch up:
-// each copies the upper levels of the tree, and waits for its slowest core.
-func (seq *sequencer) batchBytes() int {
-	if seq.lastTook > seq.cfg.Cadence {
-		return 2 * maxBatchBytes
-	}
-	return maxBatchBytes
 }
 
 // replicatedCadence is the least time between the commits of several clients under the rule "replicated".
