@@ -70,6 +70,9 @@ The server that receives a recent `Ref` no longer walks its path.
 **Walking a branch's paths in step,** 32 at a time and a level at a time, so that their cache misses overlap (3d6093cb, removed by 8625a40e). In `BenchmarkWrites/lab` the descent fell
 from 2.1 s to 1.0, but the walk itself took 0.9. Over eight pairs of runs applying took 4.3 to 6.1 µs against 4.6 to 7.1. Tighter loops gained nothing more. That is about 1% of an operation, for 110 lines.
 
+**Batches of twice the size while the loop is behind** ("commit: a loop that is behind takes larger batches", removed by the next commit). A full batch has about 5,600 writes,
+and a saturated loop makes only those. With 320,000 offered on an overloaded machine it answered 45,000 and 77,000, against 100,000 without. That decides little, and it deserves a quiet machine.
+
 | not built | why |
 |---|---|
 | Sealing behind the loop | The next commit and the offered state both need the hash, and reloads read the commit meanwhile. It would take 0.6 µs off the loop and nothing off a write's latency. Sealing and sorting on several cores shorten both (the sort by 0.6 µs of 9, in two pairs of runs). |
@@ -100,3 +103,26 @@ A quiet 32-core machine, the hostile store, default settings, every answer check
 | `bigdir` | 200,000 | **358** | | 79 + 42 | 92% |
 | `lab`, with the committer killed: a gap of 248 ms, and no error | 250,000 | 377 | 219 | 60 + 38 | 57% |
 | `lab`, the machine's first run | 300,000 | only 205,000 answered | | 81 + 31 | 90% |
+
+A second series, at d634dacf, had runs of 15 s and 80,000 workers for `lab`. Its host was busy: the last column is how long the machine's cores waited for it, in runs of 50 to 80 s.
+
+| workload | offered | answered | write p99, ms | servers + load, µs | the loop is busy | cores waited, s |
+|---|---|---|---|---|---|---|
+| `lab` | 300,000 | 207,000 | fell behind | 71 + 38 | 96% | 119 |
+| `lab` | 275,000 | 253,000 | fell behind | 62 + 35 | 92% | 51 |
+| `lab` | 250,000 | all | 881 | 63 + 37 | 84% | 31 |
+| `lab` | 225,000 | 217,000 | fell behind | 71 + 43 | 89% | 45 |
+| `lab`, with the committer killed: a gap of **417 ms**, and no error | 200,000 | all | 451; over 250 in five seconds, and at most 181 in the others | 68 + 48 | 52% | 10 |
+| `bigdir` | 200,000 | all | 897 | 77 + 38 | 96% | 20 |
+| `longnames`; its audit was cut short | 150,000 | 116,000 | fell behind | 131 + 46 | 95% | 97 |
+| `longnames` | 150,000 | all | 471 | 102 + 55 | 79% | 1 |
+
+## What stands in the way
+
+No run of `lab` from 200,000 up has held, and neither have `bigdir` at 200,000, `longnames` or `find`. The gap after a kill met 0.3 s in one run of two.
+
+- **The machine.** Servers, load and store take about 100 µs an operation, so 300,000 need 30 of 32 cores. The engine's writes are 18 of those µs, and the load is 37.
+- **The loop waits for its slowest helper.** It takes 4.6 µs a write, of which only 3.2 are its own CPU. It joins other cores three times in each commit: to sort, to apply and to seal.
+  If one of those is descheduled, by the kernel or by the host, all writes wait. So at one rate the loop was 57% busy on a quiet host and 84% on a busy one.
+  Sealing behind the loop would hide one of the three joins, which is a better reason for it than the 0.6 µs above.
+- **A huge directory** costs 11.6 µs a write to apply, against 8 to 9 in `lab`. With the same 4.6 µs on the loop, 200,000 writes fill 92% of it.
