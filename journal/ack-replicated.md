@@ -21,7 +21,7 @@ It is not the default. With `stored`, the loss of every machine loses nothing, a
 
 **The bytes are part of the register's state.** The prototype kept a log beside the record. Each way of handing a tip on (snapshot, promise, install, final record, change of members) would then have needed
 its own transfer, ordered before the save. The model shows what happens if one is late. As a field of the state they travel with every tip. The price is that the state must fit in one message,
-so the bound is 4 MiB and not the 32 that were planned. Beyond it the gate waits for the store, which is the default's speed and no failure.
+so the bound is 4 MiB and not the 32 that were planned. Beyond it the gate waits for the store, as it does under the default.
 
 **Segments are aligned.** A lone writer makes 600 commits a second, so one object each would be 1,200 PUTs. A reader must find commit N with no listing.
 
@@ -57,6 +57,8 @@ and of 400 or 500 lone writes through a follower. A slower sync is a sleep after
 
 The lone writes of the first two rows had three cores, as do the following. At 700 operations a second, the lab's mean, all PUTs came to 250 a second at 0fba283, 232 with `stored` and 15 with `replicated`.
 Killing the committer at 3,000 a second left a gap of 0.2 s.
+
+The highest rate is not known. Offered 120,000 a second, the busy machine held under neither rule: `replicated` answered 118,000 and 90,000, and `stored` 108,000.
 
 Thirty everyday tasks on two mounts (300 files, a large one of 32 MB) took 99 s and 119 s in two runs, against 217 s in one run on JuiceFS 1.4.1 with its defaults and the same delays of the store.
 The aim was under half, which only one run met. About 19 s of each are the tasks' own sleeps, and three tasks failed on both for lack of numpy.
