@@ -107,6 +107,8 @@ type options struct {
 	store          string // hostile or calm
 	history, trash time.Duration
 	flags          []string
+	ack            string // stored or replicated
+	kernelNames    bool   // every mount with leases has --kernel-names
 	tls            bool
 	follower       bool   // a further server, with --follow
 	clocks         bool   // uses the product's hidden `torture serve`, the only way to move a Go program's clock
@@ -171,7 +173,7 @@ func (c *cluster) nodes() []*proc {
 
 func (c *cluster) found() {
 	each(c.peers, (*server).start)
-	c.mustCLI(append([]string{"init", "--timeout", "2m", "--peers", c.addresses()}, c.keys...)...)
+	c.mustCLI(append([]string{"init", "--timeout", "2m", "--ack", c.ack, "--peers", c.addresses()}, c.keys...)...)
 	if c.follower {
 		s := c.newServer()
 		s.follows = true

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -27,7 +28,7 @@ import (
 func rot(r *run) {
 	var caches []string
 	each(r.allMounts, func(m *mount) { caches = append(caches, m.diskCache()) })
-	each(r.servers, func(s *server) { caches = append(caches, s.data+"/cache") })
+	packs, spoiled := func() []string { return must(filepath.Glob(r.dir + "/server*/packs/*")) }, 0
 	want := blob(newBlob(r.rng, 3<<20)) // The loads seldom read a large file twice.
 	must(r.clients[0].Put(r.ctx, "/rot", want, client.PutOptions{}))
 	for _, m := range r.allMounts {
@@ -46,16 +47,29 @@ func rot(r *run) {
 	for round := range 6 {
 		for range 10 {
 			each(caches, func(name string) { r.add("bytes of caches spoiled", spoil(r.rng, name)) })
+			each(packs(), func(name string) { spoiled += spoil(r.rng, name) })
 			sleep(1)
 		}
-		name := oneOf(r.rng, caches...)
-		r.note("%s is cut short: %v", name, os.Truncate(name, r.rng.Int64N(1<<20)))
-		name = oneOf(r.rng, caches...)
-		r.note("%s is deleted: %v", name, os.Remove(name))
+		for _, files := range [][]string{caches, packs()} {
+			for range (len(files) + 9) / 10 {
+				name := oneOf(r.rng, files...)
+				if info, err := os.Stat(name); err == nil {
+					r.note("%s is cut short: %v", name, os.Truncate(name, r.rng.Int64N(min(info.Size()+1, 1<<20))))
+				}
+				name = oneOf(r.rng, files...)
+				r.note("%s is deleted: %v", name, os.Remove(name))
+			}
+		}
+		if name := oneOf(r.rng, r.servers...).data + "/packs"; round%2 == 1 {
+			r.note("%s is deleted: %v", name, os.RemoveAll(name))
+		}
 		r.fault("a server and a mount restart with their caches", func() {
 			r.servers[round%len(r.servers)].restart()
 			harmClient(r, r.allMounts[round%len(r.allMounts)], 0, 0)()
 		})
+	}
+	if r.add("bytes of servers' packs spoiled", spoiled); spoiled == 0 {
+		r.violation("the checker", "it found no server's disk cache")
 	}
 }
 

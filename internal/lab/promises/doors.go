@@ -24,8 +24,9 @@ import (
 // The answers must be those of one register.
 type doors struct {
 	*run
-	mu  sync.Mutex
-	all []*door
+	root string
+	mu   sync.Mutex
+	all  []*door
 }
 
 type door struct {
@@ -46,7 +47,8 @@ type visit struct {
 	Call, Return time.Duration
 }
 
-func (w *doors) start() {
+// open makes the first door, and another whenever the history of the last is long enough.
+func (w *doors) open() {
 	w.all = []*door{w.newDoor(w.clients[0], 0)}
 	w.spawn(func(rng *rand.Rand) {
 		for c, n := w.client(rng), 1; w.going(); n++ {
@@ -62,6 +64,10 @@ func (w *doors) start() {
 			w.fork(rng, func(*rand.Rand) { old.users.Wait(); w.checkTrash(c, old) })
 		}
 	})
+}
+
+func (w *doors) start() {
+	w.open()
 	for _, m := range w.mounts {
 		h := w.newHand(m)
 		w.visitor(30, func(d *door, rng *rand.Rand) { w.byMount(h, d, rng) })
@@ -87,7 +93,7 @@ func (w *doors) start() {
 }
 
 func (w *doors) newDoor(c *client.Client, n int) *door {
-	d := &door{dir: fmt.Sprint("/doors/", n), path: fmt.Sprint("/doors/", n, "/f")}
+	d := &door{dir: fmt.Sprint(w.root, "/", n), path: fmt.Sprint(w.root, "/", n, "/f")}
 	must(c.Mkdir(w.ctx, d.dir, client.MkdirOptions{Parents: true}))
 	return d
 }

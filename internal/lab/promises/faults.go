@@ -36,6 +36,13 @@ var standard = []scenario{
 // further are like the standard scenarios, but run only if they are asked for.
 var further = []scenario{
 	{"backups", options{}, backups},
+	{"follow", options{}, follow},
+	{"take-overs", options{}, takeOvers},
+	{"kernel-names", options{kernelNames: true}, func(r *run) { takeOverEach(r); leased(r); mixed(r, 6, 1) }},
+	{"leased", options{crowd: 4, onlyLoads: "^quiet$"}, func(r *run) { leased(r); leased(r); servers(r) }},
+	{"tasks", options{crowd: 4, onlyLoads: "^tasks$"}, func(r *run) { servers(r); mixed(r, 6, 1) }},
+	{"lost-disks", options{idle: true, ack: "replicated", history: time.Hour}, lostDisks},
+	{"scratch", options{trash: time.Hour, onlyLoads: "^$"}, scratch},
 	{"mount-kills", options{}, mountKills},
 	{"rot", options{flags: []string{"--cache=4", "--disk-cache=64MiB"}}, rot},
 	{"short", options{store: "calm", history: time.Hour, trash: time.Hour, alwaysTroubled: true, onlyLoads: "^(cells|keeper0|doors|appends|displace|versions)$"}, short},
@@ -533,10 +540,8 @@ func clocks(r *run) {
 func recovery(r *run) {
 	sleep(20)
 	r.fault("every disk is lost, then recover", func() {
-		each(r.peers, (*server).kill)
-		each(r.peers, (*server).wipe)
-		each(r.peers, (*server).start)
-		out, code := r.recover("--settle", "30s")
+		left := map[string]int{"replicated": 2}[r.ack] // Under that rule, only most of the disks have every write.
+		out, code := r.recover(append(r.loseDisks(left), "--settle", "30s")...)
 		if r.say("recover: %s", brief(out)); code != 0 {
 			panic("recover failed")
 		}
@@ -550,14 +555,7 @@ func backup(r *run) {
 	sleep(15)
 	vault := r.newStore(r.dir+"/vault", "calm")
 	place := []string{"s3://coppice/backups", "--backup-endpoint", "http://" + vault.listen}
-	var audits []func(context.Context, *client.Client)
-	for _, l := range r.loads {
-		if l, ok := l.(interface {
-			soFar() func(context.Context, *client.Client)
-		}); ok {
-			audits = append(audits, l.soFar())
-		}
-	}
+	audits := r.savedSoFar()
 	r.fault("the committer is killed during a backup", func() {
 		var killed sync.WaitGroup
 		defer killed.Wait()
@@ -570,6 +568,18 @@ func backup(r *run) {
 	})
 	r.mustCLI("gc", "--resume")
 	restoreAndRead(r, vault, place, audits)
+}
+
+// savedSoFar returns checks of what the loads have saved or named until now.
+func (r *run) savedSoFar() (audits []func(context.Context, *client.Client)) {
+	for _, l := range r.loads {
+		if l, ok := l.(interface {
+			soFar() func(context.Context, *client.Client)
+		}); ok {
+			audits = append(audits, l.soFar())
+		}
+	}
+	return audits
 }
 
 func restoreAndRead(r *run, vault *store, place []string, audits []func(context.Context, *client.Client)) {

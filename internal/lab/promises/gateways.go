@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -33,6 +34,8 @@ func (r *run) startGateways() {
 		m := &mount{timeout: timeout, token: r.token}
 		if n == 4 {
 			m.noLeases = true
+		} else if r.kernelNames {
+			m.flags = []string{"--kernel-names"}
 		}
 		r.attach(m, fmt.Sprint("mount", n))
 		if r.allMounts = append(r.allMounts, m); !m.noLeases {
@@ -87,15 +90,22 @@ type mount struct {
 
 func (m *mount) diedSince(life int64) bool { return life%2 == 1 || m.life.Load() != life }
 
-func (m *mount) start() {
-	source := fmt.Sprintf("coppice%d %s ", m.life.Load(), m.dir)
-	argv := []string{binary, "mount", "--source", strings.Fields(source)[0], "--spool", m.dir + ".spool", "--disk-cache", "32MiB", "--timeout", m.timeout.String(), m.dir}
+func (m *mount) source() string { return fmt.Sprint("coppice", m.life.Load()) }
+
+// launchAs starts a process for the mount, and does not wait for it.
+func (m *mount) launchAs(p *proc, more ...string) {
+	argv := []string{binary, "mount", "--source", m.source(), "--spool", m.dir + ".spool", "--disk-cache", "32MiB",
+		"--timeout", m.timeout.String(), m.dir}
 	if m.noLeases {
 		argv = append(argv, "--no-leases")
 	}
-	keepStarting(&m.proc, func() {
-		m.launch(append(m.c.env(), "COPPICE_TOKEN="+m.token), append(argv, m.flags...)...)
-	}, func() bool { return bytes.Contains(must(os.ReadFile("/proc/self/mounts")), []byte(source)) })
+	p.launch(append(m.c.env(), "COPPICE_TOKEN="+m.token), slices.Concat(argv, m.flags, more)...)
+}
+
+func (m *mount) start() {
+	row := fmt.Appendf(nil, "%s %s ", m.source(), m.dir)
+	shown := func() bool { return bytes.Contains(must(os.ReadFile("/proc/self/mounts")), row) }
+	keepStarting(&m.proc, func() { m.launchAs(&m.proc) }, shown)
 	m.life.Add(1)
 }
 

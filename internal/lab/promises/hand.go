@@ -223,6 +223,8 @@ func perform(q syscallRequest, a *syscallReply) error {
 		n, err := unix.Getxattr(q.Path, "user.tag", a.Data)
 		a.Data = a.Data[:max(n, 0)]
 		return err
+	case "chmod":
+		return unix.Chmod(q.Path, uint32(q.Flags))
 	case "rmdir":
 		return unix.Rmdir(q.Path)
 	}

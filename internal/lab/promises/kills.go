@@ -3,13 +3,12 @@
 package main
 
 import (
-	"context"
+	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
-
-	"github.com/coppicefs/coppice/client"
 )
 
 // mountKills kills one mount after another, with no warning.
@@ -27,14 +26,7 @@ func backups(r *run) {
 	vault := r.newStore(r.dir+"/vault", "calm")
 	place := []string{"s3://coppice/backups", "--backup-endpoint", "http://" + vault.listen}
 	args := slices.Concat([]string{"backup"}, place, r.peers[0].storeFlags()[2:])
-	var audits []func(context.Context, *client.Client)
-	for _, l := range r.loads {
-		if l, ok := l.(interface {
-			soFar() func(context.Context, *client.Client)
-		}); ok {
-			audits = append(audits, l.soFar())
-		}
-	}
+	audits := r.savedSoFar()
 	var killed time.Duration
 	r.fault("a backup is killed", func() {
 		cmd := command(r.ctx, r.env(), append([]string{binary}, args...)...)
@@ -72,4 +64,55 @@ func backups(r *run) {
 		r.violation("P68 collection stays off after a killed backup", "%s", brief(out))
 	}
 	r.say("collection is on, %.0f s after the kill", (r.now() - killed).Seconds())
+}
+
+// follow keeps a backup up to date while servers, the follower and its store fail, and collection goes on.
+// Then every server and the tree's store die, and a new cluster starts from what the follower left.
+func follow(r *run) {
+	vault := r.newStore(r.dir+"/vault", "hostile")
+	place := []string{"s3://coppice/backups", "--backup-endpoint", "http://" + vault.listen}
+	var follower proc
+	r.enrol(&follower, "follower")
+	argv := slices.Concat([]string{binary, "backup", "--follow", "--pause", "3s"}, place, r.peers[0].storeFlags()[2:])
+	follower.launch(r.env(), argv...)
+	catchUp := func() {
+		from, version := r.now(), must(r.clients[0].Version(r.ctx))
+		if !within(5*time.Minute, func() bool { sleep(2); return r.newestBackup(place) >= version }) {
+			r.violation("P68 a follower is over 5 minutes behind", "no backup has version %d", version)
+		}
+		r.say("a backup has version %d after %.0f s", version, (r.now() - from).Seconds())
+	}
+	catchUp()
+	for _, trouble := range []func(){
+		func() { follower.kill(); follower.launch(r.env(), argv...) },
+		func() { follower.pause(); sleep(30); follower.resume() },
+		func() { defer vault.set("outage", true)(); sleep(15) },
+	} {
+		mixed(r, 2, 1)
+		trouble()
+	}
+	r.stopLoad()
+	audits := r.savedSoFar()
+	catchUp()
+	r.mustCLI("gc")
+	sleep(5 * r.rng.Float64())
+	follower.kill()
+	each(r.peers, (*server).kill)
+	r.store.kill()
+	restoreAndRead(r, vault, place, audits)
+	r.store.start() // The first cluster has its audit too.
+	each(r.peers, (*server).start)
+	r.mustCLI("status", "--wait", "3m")
+}
+
+// newestBackup returns the version of the newest backup that a place lists.
+func (r *run) newestBackup(place []string) (version uint64) {
+	out, _ := r.cli(append([]string{"backup", "list", "--json"}, place...)...)
+	for line := range strings.Lines(out) {
+		var backup struct{ Version uint64 }
+		if json.Unmarshal([]byte(line), &backup) == nil {
+			version = max(version, backup.Version)
+		}
+	}
+	return version
 }

@@ -28,6 +28,7 @@ var (
 	loadsRE = flag.String("loads", ".", "run the loads whose names match this; the journal always runs")
 	atOnce  = flag.Int("jobs", max(1, runtime.NumCPU()/4), "scenarios at a time; each takes about three cores")
 	seed    = flag.Uint64("seed", 1, "of the load, the random faults and the store")
+	ack     = flag.String("ack", "stored", "the rule for when a write is answered: stored or replicated")
 	keep    = flag.Bool("keep", false, "keep the logs of scenarios that pass too")
 
 	binaries, binary, self string
@@ -73,13 +74,13 @@ func main() {
 }
 
 // children are the roles in which this program starts itself.
-var children = map[string]func(args []string){"hand": serveHand, "emit": emit}
+var children = map[string]func(args []string){"hand": serveHand, "emit": emit, "apart": apart}
 
 // report prints a line for each scenario and for each broken promise, and returns the exit code.
 func report(runs []*run) (code int) {
 	slices.SortFunc(runs, func(a, b *run) int { return cmp.Compare(a.name, b.name) })
 	broken := map[string][]string{}
-	fmt.Printf("\nseed %d\n", *seed)
+	fmt.Printf("\nseed %d, ack %s\n", *seed, *ack)
 	for _, r := range runs {
 		r.mu.Lock()
 		verdict, violations := "ok", 0
@@ -108,7 +109,7 @@ const longest = 15 * time.Minute
 func play(s scenario) (r *run) {
 	o := s.options
 	o.members, o.store, o.pile = cmp.Or(o.members, 3), cmp.Or(o.store, "hostile"), cmp.Or(o.pile, 20_000)
-	o.crowd = cmp.Or(o.crowd, 1)
+	o.crowd, o.ack = cmp.Or(o.crowd, 1), cmp.Or(o.ack, *ack)
 	o.history, o.trash = cmp.Or(o.history, 20*time.Second), cmp.Or(o.trash, 60*time.Second)
 	r = newRun(s.name, must(os.MkdirTemp("", "promises-"+s.name+"-")))
 	running.Store(r, nil)

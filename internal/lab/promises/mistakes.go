@@ -195,9 +195,10 @@ func recoverLag(r *run) {
 	sleep(6)
 	r.store.set("list_lag", time.Hour)
 	r.mustCLI("put", "-", "/after")
-	each(r.peers, (*server).kill)
-	each(r.peers, (*server).wipe)
-	each(r.peers, (*server).start)
+	if r.ack == "replicated" {
+		r.mustCLI("ack", "--wait")
+	}
+	r.loseDisks(0)
 	out, code := r.recover()
 	r.say("recover exits %d: %s", code, brief(out))
 	if _, cat := r.cli("cat", "/after"); code == 0 && cat != 0 {

@@ -235,11 +235,13 @@ func (r *run) startLoad() {
 		"keeper0": &keeper{run: r, pile: p, root: "/keeper0"}, "keeper1": &keeper{run: r, pile: p, root: "/keeper1"}}
 	if !r.sdkOnly {
 		r.startGateways()
-		maps.Copy(all, map[string]load{"jobs": &jobs{run: r}, "doors": &doors{run: r}, "appends": &appends{run: r}, "locks": &locks{run: r},
+		maps.Copy(all, map[string]load{"jobs": &jobs{run: r}, "doors": &doors{run: r, root: "/doors"},
+			"appends": &appends{run: r}, "locks": &locks{run: r},
 			"sqlite": &sqlite{run: r}, "pages": &pages{run: r}, "listings": &listings{run: r}, "races": &races{r}, "bulk": &bulk{r}, "scribbles": &scribbles{r}, "readers": &readers{r},
 			"displace": &displace{r}, "publish": &publish{r}, "synced": &synced{run: r}, "hostile": &hostile{run: r}, "oddS3": &oddS3{r},
 			"versions": &versions{run: r}, "trespass": &trespass{run: r}, "nomads": &nomads{run: r},
-			"identities": &identities{r}})
+			"identities": &identities{r}, "quiet": &quiet{r}, "tasks": &tasks{run: r}, "names": &names{run: r},
+			"heirs": &heirs{r}, "python": &python{doors{run: r, root: "/python"}}})
 	}
 	must(r.clients[0].Mkdir(r.ctx, "/pile", client.MkdirOptions{}))
 	for _, name := range slices.Sorted(maps.Keys(all)) {

@@ -172,7 +172,7 @@ func fullDisks(r *run) {
 	for _, s := range r.peers {
 		s.signal(syscall.SIGTERM)
 		restore := s.backUp()
-		fill, free := r.smallDisk(s.data, 8<<20)
+		fill, free := r.smallDisk(s.data, map[string]int{"stored": 8 << 20, "replicated": 16 << 20}[r.ack])
 		fills, frees = append(fills, fill), append(frees, free)
 		restore()
 		s.mayExit.Store(true)
