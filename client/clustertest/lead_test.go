@@ -8,6 +8,8 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -35,5 +37,28 @@ func TestALaterWriteFollowsAllThatLeadThoughOneOfThemIsRefused(t *testing.T) {
 				t.Fatalf("round %d: operation %d gave %v, and the later version %v", round, i, failure, err)
 			}
 		}
+	}
+}
+
+func TestALaterWriteFollowsOneThatLeadsThoughTheClaimLeaseHasEnded(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1), t.Context()
+	c, other := cluster.Client(), cluster.Client()
+	for round := range 10 {
+		_, err := c.Internal().Conn.JoinLease(ctx)
+		ok(t, err)
+		leases, err := admin.Of(other).Leases(ctx, &admin.LeaseFilter{})
+		ok(t, err)
+		for _, each := range leases {
+			ok(t, second(admin.Of(other).DropLeases(ctx, &admin.LeaseFilter{Id: each.GetId()})))
+		}
+		path, queued, ended := fmt.Sprint("/", round), make(chan struct{}), make(chan error, 1)
+		first := conn.Request{
+			Ops:    []*api.Op{{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: path}}}},
+			Queued: sync.OnceFunc(func() { close(queued) }),
+		}
+		go func() { ended <- second(c.Internal().Conn.Do(ctx, first)) }()
+		<-queued
+		ok(t, errors.Join(second(c.Put(ctx, path+"/f", nil, client.PutOptions{})), <-ended))
 	}
 }

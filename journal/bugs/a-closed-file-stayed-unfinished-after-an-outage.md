@@ -20,6 +20,7 @@ All accepted that a finish may time out, and none touched the causes 2 and 3. Th
 - What a RELEASE leaves to do ignores the timeout, unless it has unsaved bytes, which should reach the spool. Programs that wait for it time out instead (`outwait`). That mends the same hole for a `flock`.
 
 Sending the finish again after each timeout would have been simpler. But between two tries the mount's next write could overtake it.
+The new test then failed once in 25 for just that reason: the lease had ended, so the finish was refused as fenced and sent again. A finish now has a fence only while a lock is held.
 
 **The price.** With `--timeout`, a close that meets a long outage now fails with `ETIMEDOUT` even if all its bytes were saved. The mount cannot tell an outage from being cut off, and in that case nobody would ask it.
 Whoever meets a dead mount's open file waits up to 4 s for as long as its writer is live, and not only during the first 4 s.

@@ -89,6 +89,8 @@ func (c *Conn) applyFenced(ctx context.Context, r Request) (*api.Outcome, error)
 			return nil, ErrLockLost
 		case lease == nil:
 			return c.send(ctx, nil, r)
+		case r.Queued != nil && !locking: // If it were fenced and sent again, those that follow it would go first.
+			return c.send(ctx, nil, r)
 		}
 		outcome, err := c.sendUnder(ctx, lease, r)
 		if locking || !errors.Is(err, api.Code_FENCED) {
