@@ -109,9 +109,10 @@ func (s *search) matches(p string, e *Entry) bool {
 	return matched || s.Name == ""
 }
 
+// rulesOut does not go by Open, which leaves out the files whose dead writers have no names.
 func (s *search) rulesOut(dir string, e *Entry) bool {
 	return e.Files+e.Directories == 0 || s.Kind == api.Kind_DIRECTORY && e.Directories == 0 || e.Size < s.MinSize ||
-		e.Changed <= s.old || s.Unfinished && e.Open == 0 || s.Depth > 0 && s.depthOf(dir) >= s.Depth
+		e.Changed <= s.old || s.Depth > 0 && s.depthOf(dir) >= s.Depth
 }
 
 func send[T any](ctx context.Context, to chan<- T, value T) error {
@@ -137,7 +138,7 @@ func (s *search) visit(ctx context.Context, p string, info Info) error {
 		return nil
 	}
 	entries := info.Files + info.Directories
-	selective := s.old > 0 || s.MinSize > 0 || s.Unfinished || s.Depth > 0
+	selective := s.old > 0 || s.MinSize > 0 || s.Depth > 0
 	if entries <= smallSearch || !selective && (entries <= smallWalk || s.wide(ctx, p)) {
 		return s.walk(ctx, p, entries)
 	}

@@ -26,8 +26,7 @@ func findCommand() *cobra.Command {
 
 Times are those at which the servers saw an entry's content, metadata or name change, and not its mtime.
 They are given as an age, such as 10m or 30d, or as a time, such as 2027-01-04 or '2027-01-04 09:00'.
---larger, --newer and --unfinished skip the directories that cannot have a match, so they are quick in any tree.
-But --unfinished can so miss a file that was left unfinished before format 6; 'ls -lR' shows those.`,
+--larger and --newer skip the directories that cannot have a match, so they are quick in any tree.`,
 		Example: "  coppice find /runs --name '*.bam' --larger 10GB\n  coppice find -l / --newer 10m --type f",
 		Args:    cobra.MinimumNArgs(1),
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/sdk/write"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -65,6 +66,22 @@ func TestFindAgreesWithAWalk(t *testing.T) {
 			t.Errorf("%+v found %d entries, and a walk %d", search.FindOptions, len(got), len(want))
 		}
 	}
+}
+
+// No directory counts the dead writer that a copy of a part has.
+func TestACopyOfAPartIsFoundAndFinished(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	run := runner(t, cluster.Addresses[0])
+	run(0, "", "mkdir", "/run")
+	run(0, "", "put", "-", "/run/copy")
+	file := servertest.OpenFile(t, cluster.Client(), "/run/copy")
+	if _, err := file.Save(t.Context(), write.SaveOptions{Stage: api.Save_FINISHED, Partial: true}); err != nil {
+		t.Fatal(err)
+	}
+	run(0, "/run/copy", "find", "--unfinished", "/")
+	run(0, "", "finish", "-r", "/")
+	run(0, "", "cat", "/run/copy")
 }
 
 func TestAnUnfinishedFileDoesNotStopTheRest(t *testing.T) {

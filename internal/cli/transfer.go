@@ -154,11 +154,11 @@ func (in *invocation) finish(path string) error {
 }
 
 func (in *invocation) finishAll(dir string) error {
-	for path, err := range in.client.UnfinishedFiles(in.ctx, dir) {
+	for file, err := range in.client.Find(in.ctx, dir, client.FindOptions{Unfinished: true}) {
 		if err != nil {
 			return err
 		}
-		if err := in.finish(path); err != nil {
+		if err := in.finish(file.Name); err != nil {
 			return midway(err)
 		}
 	}

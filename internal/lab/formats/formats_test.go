@@ -312,6 +312,13 @@ func (tr tree) use() {
 	}
 	tr.exits(0, "mkdir", "/first/run/the-last-that-fits")
 	tr.exits(12, "mkdir", "/first/run/beyond-the-quota")
+	if got := tr.exits(0, "find", "/first", "--unfinished"); !strings.Contains(got, "/first/unfinished\n") {
+		tr.Errorf("the unfinished files are %q", got)
+	}
+	tr.exits(0, "mkdir", "-p", "/newer/directory")
+	tr.exits(0, "cp", "--unfinished", "/first/unfinished", "/newer/directory/copy")
+	tr.exits(0, "finish", "-r", "/newer")
+	tr.exits(0, "cat", "/newer/directory/copy")
 	tr.exits(0, "finish", "/first/unfinished")
 	if got := tr.exits(0, "cat", "/first/unfinished"); got != "the first half\n" {
 		tr.Errorf("the finished file holds %q", got)
