@@ -61,15 +61,26 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 		Source: viewSource,
 	})
 	if err != nil {
-		return v, fmt.Errorf("a task needs FUSE: %w", err)
+		return v, blame("a task needs FUSE", err)
 	}
 	v.tree = tree
 	v.overlay = filepath.Join(tree, string(t.Path))
 	v.start = v.overlay
 	if err := t.mountOverlay(v.overlay, scratch); err != nil {
-		return v, fmt.Errorf("a task needs overlayfs, and a --spool on a local disk: %s: %w", t.Spool, err)
+		return v, blame("a task needs overlayfs, and a --spool on a local disk: "+t.Spool, err)
 	}
 	return v, v.cover(ordinary, string(t.Path), here)
+}
+
+// blame says what a failure to mount points to, unless the servers caused it. Those reach it through the pinned mount too.
+func blame(suspect string, err error) error {
+	if errors.Is(err, unix.EHOSTDOWN) {
+		return api.Errorf(api.Code_UNAVAILABLE, "", "no server has answered in time, so the task was not started")
+	}
+	if _, ok := errors.AsType[*api.Error](err); ok {
+		return err
+	}
+	return fmt.Errorf("%s: %w", suspect, err)
 }
 
 // imitate gives the top of the layer the metadata of the task's directory, since overlayfs shows the former's.
@@ -203,11 +214,11 @@ func seal(dir string) error {
 func (v *view) cover(mounts []ordinaryMount, path, here string) error {
 	for _, m := range mounts {
 		if err := unix.Mount(filepath.Join(v.tree, m.path), m.dir, "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
-			if !api.Within(path, m.path) {
+			if !api.Within(path, m.path) && !errors.Is(err, unix.EHOSTDOWN) {
 				_ = seal(m.dir) // The task's version lacks what that mount shows. If this fails, the directory is gone.
 				continue
 			}
-			return fmt.Errorf("showing the task's view on %s: %w", m.dir, err)
+			return blame("showing the task's view on "+m.dir, err)
 		}
 		if api.Within(path, m.path) && (v.start == v.overlay || api.Within(here, m.dir)) {
 			v.start = filepath.Join(m.dir, strings.TrimPrefix(path, m.path))
