@@ -40,11 +40,11 @@ type aioEvent struct{ data, request, result, result2 uint64 }
 
 // aioRequest is struct iocb of <linux/aio_abi.h>.
 type aioRequest struct {
-	data, keyAndFlags uint64
-	opcode, priority  uint16
-	fd                uint32
-	events            uint64
-	_                 [4]uint64
+	_         [2]uint64 // The first is the data that the event will have.
+	opcode, _ uint16
+	fd        uint32
+	events    uint64
+	_         [4]uint64
 }
 
 const (
