@@ -35,6 +35,7 @@ A quota's room is not covered, so an open for writing in a subtree asks a server
 - A restore from the trash with no destination has no path in its plan. The committer reads the item first.
 - A token that only passes through a directory is shown a last change that never moves. Its listings must not be kept.
 - A lease gives a directory's old attributes with a new version. Ordering sights by version let such an answer overwrite a fresh one, so they are ordered by last change.
+- A new committer looks at the directory above a write. For a write that was applied side by side, that could lie above its editor's scope, and the committer panicked. The outside check found it; the tests here had batches too small to be spread.
 - An unfinished file is never kept: its writer can die with no change to the tree.
 
 ## How it is checked

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -217,6 +218,19 @@ var stories = map[string]func(*world){
 		w.failOver()
 		w.expectWait(0, promptly, op("put /x/second"), op("mkdir /x/y/z -p"))
 		w.expectWait(3*time.Second, longest, op("mkdir /a/none/deeper -p"))
+	},
+	"that holds for writes that are applied side by side": func(w *world) {
+		m := w.reader("/a/none")
+		w.committer().Do("put /x/first")
+		m.cut.Store(true)
+		w.failOver()
+		w.expectWait(0, promptly, op("put /x/second"))
+		var all sync.WaitGroup
+		for i := range 500 {
+			all.Go(func() { w.expectWait(0, promptly, op(fmt.Sprint("put /x/", i))) })
+			all.Go(func() { w.expectWait(3*time.Second, longest, op(fmt.Sprint("put /a/b/c/", i))) })
+		}
+		all.Wait()
 	},
 	"a mount's own write in a subtree needs no recall": func(w *world) {
 		m := w.reader("/a/none")

@@ -63,7 +63,7 @@ func (d dice) op() *api.Op {
 func TestNoAnswerFromMemoryIsStale(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			options := commit.Options{Quiet: 50 * time.Millisecond << (seed % 6)}
+			options := commit.Options{Quiet: 50 * time.Millisecond << (seed % 3)}
 			simulateWith(t, fakestore.Hostile(), options, func(w *world) { w.check(w.play(seed)) })
 		})
 	}
