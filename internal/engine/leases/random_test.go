@@ -61,11 +61,15 @@ func (d dice) op() *api.Op {
 
 // Mounts look paths up while directories change, lines are cut or slow, and committers take over.
 func TestNoAnswerFromMemoryIsStale(t *testing.T) {
+	still := 0
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			options := commit.Options{Quiet: 50 * time.Millisecond << (seed % 3)}
-			simulateWith(t, fakestore.Hostile(), options, func(w *world) { w.check(w.play(seed)) })
+			simulateWith(t, fakestore.Hostile(), options, func(w *world) { still += w.check(w.play(seed)) })
 		})
+	}
+	if still == 0 && *seeds >= 10 { // One seed by itself may have none.
+		t.Error("no answer came from a subtree")
 	}
 }
 
@@ -125,7 +129,8 @@ func (m *mount) observe(path string, sightings *sync.Map) {
 	}
 }
 
-func (w *world) check(sightings *sync.Map) {
+// check returns how many of the sightings were from subtrees.
+func (w *world) check(sightings *sync.Map) int {
 	node, count, still := w.committer(), 0, 0
 	node.Latest()
 	for key := range sightings.Range {
@@ -148,8 +153,9 @@ func (w *world) check(sightings *sync.Map) {
 				s.version, s.id, s.mode, s.path, found.ID, err)
 		}
 	}
-	if still == 0 || still == count {
-		w.Error("no answer came from a place, or none from a subtree")
+	if still == count {
+		w.Error("no answer came from a place")
 	}
 	w.Logf("%d different answers from memory, %d of them from subtrees", count, still)
+	return still
 }
