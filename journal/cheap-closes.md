@@ -95,3 +95,21 @@ In the same run the analysts' slowest move took 272 ms, delete 501, clone 397 an
 - A lookup brings the bytes of an unfinished file of up to 4 KiB, which saves a reader on another mount one request.
 - A client that has written in the last 0.4 s sends no renewal, which is 2,500 writes a second for 4,000 busy mounts.
 - A lease counted as idle if no file was open at five renewals in a row, however many were in between. The next create then waited a commit for a new one.
+
+## Everyday work
+
+These are single runs with default flags, of 3fa817b8 at a load of about 50, and of all this at a load of up to 200. The second also has racing copies and leases on subtrees.
+
+| seconds | before | after |
+|---|---|---|
+| `tar x` of 200 files | 16.0 | 13.4 |
+| `git clone`; `checkout`; `commit` | 20.7; 12.4; 2.7 | 16.2; 8.6; 3.6 |
+| 100 SQLite transactions | 55.3 | 30.7 |
+| 200 times `echo >>` | 12.3 | 12.4 |
+| 64 threads in one directory | 29.5 | 26.4 |
+| Snakemake, 40 jobs | 15.5 | 20.8 |
+| `python -m venv` | 179 | 274 |
+| the same again, both at once on the same cores | 209 | 187 |
+
+The venv is the worst row, and stays so. It makes 1,476 files, 718 renames and 180 directories one after another, which is 3,850 waited commits, or 108 s at the least.
+The rest was not traced. A rename cannot share a commit with its file's finish, since a version must show what each write left. The remedies are `coppice run` and `--ack replicated`.

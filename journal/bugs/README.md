@@ -27,6 +27,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [With --cache, an open followed a directory that had been moved aside](a-cached-path-opened-the-wrong-file.md)
 - [A file that had been closed without an error was unfinished just after an outage](a-closed-file-stayed-unfinished-after-an-outage.md)
 - [After the restore of a directory, two programs could hold one lock](a-restore-let-two-hold-one-lock.md)
+- [A take-over froze its mount for 30 s, and a wait for a lock failed with EHOSTDOWN](a-take-over-waited-for-a-release-to-be-heard.md)
 - [A file stayed unfinished after its last close](a-closed-file-stayed-unfinished.md)
 - [With --cache, cp wrote into a directory that had been moved aside, and mkdir failed in it](a-copy-went-to-the-old-directory.md)
 - [A decimal comma made a quota ten times too large](a-decimal-comma-made-a-quota-ten-times-too-large.md)

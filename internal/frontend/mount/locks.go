@@ -54,7 +54,11 @@ func (f *fileSystem) SetLkw(signal <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	}
 	trying, waiting := f.looking(signal), f.begin(signal, 0, syscall.EINTR)
 	defer trying.end(nil)
-	return waiting.end(lockError(f.setLock(trying, waiting, in)))
+	err := f.setLock(trying, waiting, in)
+	if trying.Err() != nil {
+		<-waiting.Done() // The same signal ends both, in either order, and only that of waiting makes it EINTR.
+	}
+	return waiting.end(lockError(err))
 }
 
 func lockError(err error) error {

@@ -61,7 +61,7 @@ type owner struct {
 	handle *handle // It is the last through which a lock was asked for.
 	// here is what it has locked of a file that has no name any more. Such a lock holds on this mount alone.
 	here []*client.LockRange
-	// release is the one with which a flock changes its mode, until a request has heard how that ended.
+	// release is the one with which a flock changes its mode, until it has succeeded or its failure is heard.
 	release *release
 }
 
@@ -78,11 +78,41 @@ func (t *lockTable) beginRelease(o *owner, unlock func() error) {
 	if o.release == nil {
 		r := &release{done: make(chan struct{})}
 		o.release = r
+		o.users++
 		go func() {
 			defer close(r.done)
-			r.err = unlock()
+			defer t.done(o)
+			err := unlock()
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			r.err = err
+			if err == nil {
+				o.release = nil // There is nothing to hear.
+			}
 		}()
 	}
+}
+
+// awaitReleases waits until no release is under way. It leaves their failures to be heard.
+func (t *lockTable) awaitReleases(ctx context.Context) error {
+	var releases []*release
+	t.mu.Lock()
+	for _, file := range t.files {
+		for _, o := range file.owners {
+			if o.release != nil {
+				releases = append(releases, o.release)
+			}
+		}
+	}
+	t.mu.Unlock()
+	for _, r := range releases {
+		select {
+		case <-r.done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // awaitRelease returns how o's release has ended, if it has one. If ctx ends first, o's next request hears that.

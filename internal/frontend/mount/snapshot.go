@@ -11,6 +11,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -130,6 +131,7 @@ type ownerRecord struct {
 	Flock            bool
 	OpenFile, Handle uint64
 	Held, Here       []*api.LockRange
+	Unheard          syscall.Errno // Unless it is 0, a release has failed with this.
 }
 
 type listingRecord struct {
@@ -145,7 +147,7 @@ func (f *fileSystem) freeze(ctx context.Context, bytes *os.File) (_ *snapshot, t
 	if f.conn.Fenced() {
 		return nil, nil, client.ErrLockLost
 	}
-	if err := errors.Join(f.awaitAllCloses(ctx), f.conn.YieldAll(ctx)); err != nil {
+	if err := errors.Join(f.awaitAllCloses(ctx), f.locks.awaitReleases(ctx), f.conn.YieldAll(ctx)); err != nil {
 		return nil, nil, err
 	}
 	files := f.allFiles()
@@ -292,8 +294,7 @@ func (f *fileSystem) recordLocks(s *snapshot, claims int) (settled bool) {
 				OpenFile: numberOf(o.openFile), Handle: numberOf(o.handle), Here: o.here,
 			})
 			if o.release != nil {
-				f.locks.mu.Unlock()
-				return false
+				s.Owners[len(s.Owners)-1].Unheard = errnoOf(o.release.err)
 			}
 		}
 	}
@@ -371,6 +372,11 @@ func (f *fileSystem) resume(s *snapshot, files []*openFile) {
 		file, id := f.locks.fileOf(r.File), ownerID{r.ID, r.Flock, t.handles[r.OpenFile]}
 		lock := f.conn.AssumeLock(r.Flock, r.Claim, r.Held)
 		file.owners[id] = &owner{ownerID: id, file: file, lock: lock, handle: t.handles[r.Handle], here: r.Here}
+		if r.Unheard != 0 {
+			failed := &release{done: make(chan struct{}), err: r.Unheard}
+			close(failed.done)
+			file.owners[id].release = failed
+		}
 	}
 	for _, file := range files {
 		f.register(file.first, file)

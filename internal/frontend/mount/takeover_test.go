@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -164,6 +165,28 @@ func TestProgramsKeepAllThatTheyHaveThroughATakeOver(t *testing.T) {
 			r.holds("/log", "one two")
 		})
 	}
+}
+
+// The lock is granted, and waits for a reader of the old bytes to go. The pause ends that, and releases it.
+func TestAMountIsTakenOverWhileALockIsBeingGranted(t *testing.T) {
+	r := newRig(t)
+	config := Config{timing: defaultTiming}
+	config.timing.bystander = time.Hour
+	m := r.relay(config)
+	r.replace("/f", "old")
+	locker, bystander := r.openToRead(m.at("f")), r.openToRead(m.at("f"))
+	r.replace("/f", "new")
+	granted := make(chan error, 1)
+	go func() { granted <- flock(locker, unix.LOCK_EX) }()
+	r.await("the servers have granted it", func() bool {
+		_, blocker, _ := r.other.NewLock(client.Flock).Test(t.Context(), "/f", client.LockOptions{})
+		return blocker != nil
+	})
+	r.ok(m.start(m.config))
+	r.ok(bystander.Close())
+	r.ok(<-granted)
+	r.reads(locker, "new")
+	r.ok(locker.Close())
 }
 
 func TestNoCallFailsWhileABusyMountIsTakenOver(t *testing.T) {
