@@ -61,7 +61,7 @@ func drawJob(rng *rand.Rand) spreadJob {
 
 func TestSpreadingIsDoingInOrder(t *testing.T) {
 	var spread atomic.Int64
-	for seed := range uint64(30) {
+	for seed := range uint64(36) {
 		rng, blocks := rand.New(rand.NewPCG(seed, 0)), new(block.Memory)
 		reader, root := namespace.NewReader(blocks), namespace.NewRoot()
 		reader.Format = namespace.NewFormat([]int{2, 3, 64}[seed%3]) // the small ones make directories high enough to divide by range
@@ -75,6 +75,7 @@ func TestSpreadingIsDoingInOrder(t *testing.T) {
 			serial, parallel := namespace.NewEditor(reader, root), namespace.NewEditor(reader, root)
 			serial.Begin(version, int64(version)*1000)
 			parallel.Begin(version, int64(version)*1000)
+			serial.OldFormat, parallel.OldFormat = seed >= 30, seed >= 30
 
 			scopes := make([]namespace.Scope, len(jobs))
 			want, got := make([]*api.Found, len(jobs)), make([]*api.Found, len(jobs))
