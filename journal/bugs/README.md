@@ -23,6 +23,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A large commit of an old format was replayed by the rules of format 6](a-large-old-commit-was-replayed-by-new-rules.md)
 - [On a busy machine, a last close left its file unfinished](a-busy-machine-left-a-closed-file-unfinished.md)
 - [With --cache, an open followed a directory that had been moved aside](a-cached-path-opened-the-wrong-file.md)
 - [A file that had been closed without an error was unfinished just after an outage](a-closed-file-stayed-unfinished-after-an-outage.md)
@@ -103,6 +104,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`token revoke` returns before it has dropped the token's locks](a-revocation-leaves-locks.md)
 - [A client without the CA sent its secret in clear](a-secret-was-sent-in-clear.md)
 - [An allowance tells a token the totals of the whole tree](an-allowance-tells-the-totals-of-the-tree.md)
+- [An outcome told a token of totals and names that it may not read](an-outcome-told-of-what-its-token-may-not-read.md)
 - [Failed saves went to another user's directory in a shared spool](failed-saves-went-to-another-users-directory.md)
 - [Refused clones tell a token the totals of the tree](refused-clones-tell-the-totals-of-the-tree.md)
 - [The disk cache used a file that another user had planted](the-disk-cache-used-a-planted-file.md)

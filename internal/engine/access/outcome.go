@@ -11,7 +11,7 @@ import (
 // Sent is what Pass.Outcome needs to know of a write.
 type Sent struct {
 	spared []string // See Pass.Write.
-	named  []string // These are its paths as the sender knows them. It is nil if that may read all that it may change.
+	named  []string // These are its paths as the sender knows them. It is nil if the outcome needs no screening.
 }
 
 // changesUnread reports whether the token may change some place that it may not read.
@@ -19,6 +19,16 @@ func (r rights) changesUnread() bool {
 	return slices.ContainsFunc(r.token.GetGrants(), func(g *api.Grant) bool {
 		return rightsOf(g)&read == 0 && !r.has(read, g.GetPath())
 	})
+}
+
+// describesGuard reports whether the last path of a write is a guard's, for which the right to pass is enough.
+func describesGuard(steps []plan.Step) bool {
+	for i := len(steps) - 1; i >= 0; i-- {
+		if s := &steps[i]; s.At.Path != "" || s.To.Path != "" {
+			return s.Op.GetGuard() != nil
+		}
+	}
+	return false
 }
 
 func pathsNamed(steps []plan.Step) []string {
@@ -60,8 +70,16 @@ func (p *Pass) Outcome(sent Sent, outcome *api.Outcome) *api.Outcome {
 	if isNews(outcome.GetPath()) {
 		outcome.Path = ""
 	}
+	if refusal := outcome.GetError(); namesOpenFiles(refusal) && !p.has(read, refusal.GetPath()) {
+		refusal.Detail = "a file there is being written"
+	}
 	if isNews(outcome.GetError().GetPath()) {
 		outcome.Error.Path = ""
 	}
 	return outcome
+}
+
+// namesOpenFiles reports whether a refusal is that of claims.CheckNotOpen, whose detail lists paths.
+func namesOpenFiles(refusal *api.Error) bool {
+	return refusal.GetCode() == api.Code_BUSY && strings.HasPrefix(refusal.GetDetail(), "/")
 }

@@ -188,7 +188,7 @@ func (p *Pass) Write(w *api.Write, steps []plan.Step) (sent Sent, denial *api.Er
 	if p == nil {
 		return sent, nil
 	}
-	if p.changesUnread() {
+	if p.changesUnread() || (w.GetDescribe() && describesGuard(steps)) {
 		sent.named = pathsNamed(steps)
 	}
 	for i := range steps {

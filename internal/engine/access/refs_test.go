@@ -86,6 +86,16 @@ func TestAWriteByRefIsRestrictedLikeAnyOther(t *testing.T) {
 	if outcome.GetEntry().GetId() == nil || outcome.GetEntry().GetMtimeNs() != 0 || outcome.GetPatched().GetBaseContent() != 0 {
 		l.Errorf("a token that may not read was told {%v}", outcome)
 	}
+
+	// A guard needs only the right to pass, which a token has on the way to its own paths.
+	l.prepare("mkdir /inbox/own")
+	for _, base := range []*api.Ref{nil, dir} {
+		outcome, err := l.writeFrom(l.holder("rwd:/inbox/own"), base, fmt.Sprint("guard / seen=", dir.GetVersion()))
+		l.ok(err)
+		if e := outcome.GetEntry(); e.GetId() == nil || e.GetFiles() != 0 || e.GetMtimeNs() != 0 {
+			l.Errorf("a token that may only pass was told {%v}", outcome)
+		}
+	}
 }
 
 func TestAWriterIsNotToldANameThatItMayNotRead(t *testing.T) {
@@ -110,6 +120,11 @@ func TestAWriterIsNotToldANameThatItMayNotRead(t *testing.T) {
 		if told := fmt.Sprint(outcome, err); api.CodeOf(err) != c.code || strings.Contains(told, "secret") {
 			t.Errorf("%s was told %s", c.op, told)
 		}
+	}
+
+	_, err := l.writeFrom(l.holder("wd:/inbox"), dir, "rm /open")
+	if api.CodeOf(err) != api.Code_BUSY || strings.Contains(err.Error(), "secret") {
+		t.Errorf("the removal of an open file was told %v", err)
 	}
 
 	l.save(open, "a", 0, saves.SaveOptions{})
