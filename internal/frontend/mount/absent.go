@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/coppicefs/coppice/api"
 )
 
@@ -74,6 +76,16 @@ func (k *knownNames) add(dir entryID, d *directoryNames) {
 		k.dirs, k.names = map[entryID]*directoryNames{}, len(d.hashes)
 	}
 	k.dirs[dir] = d
+}
+
+// missAtOnce answers a lookup in a pinned mount if the name is known to be absent, and reports whether it has.
+func (f *fileSystem) missAtOnce(parent uint64, name string, out *fuse.EntryOut) bool {
+	dir := f.table.node(parent)
+	if dir == nil || f.known.lacks(dir.id, name) == 0 {
+		return false
+	}
+	out.SetEntryTimeout(pinnedCache)
+	return true
 }
 
 // noteMiss follows a lookup that has found nothing in a directory of a pinned mount.

@@ -37,7 +37,7 @@ func (f *fileSystem) Lookup(signal <-chan struct{}, in *fuse.InHeader, name stri
 // LookupAtOnce is Lookup for a name that the lease covers, unless this mount is writing that file.
 func (f *fileSystem) LookupAtOnce(in *fuse.InHeader, name string, out *fuse.EntryOut) (fusedev.Answer, bool) {
 	if f.at != nil {
-		return fusedev.Answer{}, false
+		return fusedev.Answer{}, f.missAtOnce(in.NodeId, name, out)
 	}
 	answer, n, ok := f.lookupInMemory(in.NodeId, name, out)
 	if !ok {
