@@ -8,7 +8,7 @@ and `--replace` sent all 200 files again. One dead writer's log made `get -r` fe
 ## find
 
 It runs in the client. A filter on the servers would save the network, but needs a new call with its own resumption and limits, and the client met the aim of 15 s.
-A directory's totals and last version rule it out for `--larger`, `--newer` and `--unfinished`. Times are over 10 million files, in clones that the servers had cached, on 3 shared cores:
+A directory's totals and last version rule it out for `--larger` and `--newer`. Doing so for `--unfinished` [missed files](bugs/find-missed-unfinished-files.md). Times are over 10 million files, in clones that the servers had cached, on 3 shared cores:
 
 | | time | the client's CPU |
 |---|---|---|

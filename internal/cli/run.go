@@ -64,7 +64,8 @@ It is never published twice, however often that is tried. --list shows it, after
 		in.ctx = starting
 		return runTask(in, flags)
 	}, treePath, localPath)
-	cmd.Flag("timeout").Usage = "give up when a request to the servers has had no answer for this long (default: wait)"
+	cmd.Flag("timeout").Usage = "give up when the start, or a later request, has taken this long " +
+		"(default: " + answerTimeout.String() + " for the start, and then wait)"
 	return cmd
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -24,11 +25,13 @@ func runTask(in *invocation, flags runFlags) error {
 	if flags.list {
 		return in.listWork(flags.spool)
 	}
+	flags.publish, flags.drop = inSpool(flags.spool, flags.publish), inSpool(flags.spool, flags.drop)
 	if !workspace.Isolated() {
 		if flags.publish != "" || flags.drop != "" {
 			return taskError(workspace.Isolate(0))
 		}
-		return taskError(workspace.Isolate(workspace.AskFor))
+		start := cmp.Or(in.config.Timeout, answerTimeout) // A silent mount must not use all of that up.
+		return taskError(workspace.Isolate(min(workspace.AskFor, start/2)))
 	}
 	return taskError(in.connected(func(in *invocation) error {
 		config := workspace.Config{Client: in.client, Spool: flags.spool, Logger: newLogger(in.cmd)}
@@ -45,6 +48,14 @@ func runTask(in *invocation, flags runFlags) error {
 		}
 		return err
 	}))
+}
+
+// inSpool lets work be given by its name alone.
+func inSpool(spool, work string) string {
+	if _, err := os.Lstat(work); err == nil || work != filepath.Base(work) {
+		return work
+	}
+	return filepath.Join(spool, work)
 }
 
 // taskError says what to do with work that is kept, and passes a command's exit code on.

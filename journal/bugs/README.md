@@ -425,6 +425,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [`find --unfinished` and `finish -r` missed files](find-missed-unfinished-files.md)
 - [`mv FILE /archive/` made a file named `/archive`](a-file-took-the-name-of-a-directory.md)
 - [A time in the future meant the present](a-future-time-meant-now.md)
 - [`trash restore --since -2h` ran as if it had no `--since`](a-negative-since-was-passed-over.md)
@@ -461,6 +462,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A hung mount kept every task on the machine from ending](a-hung-mount-held-every-task.md)
 - [A cancelled import could begin one more commit](a-cancelled-import-begins-a-commit.md)
 - [`watch` ended in an outage of over 30 s](a-watch-ended-in-an-outage.md)
 - [An import went on in a full bucket, and used up its reserve](an-import-fills-the-reserve.md)

@@ -12,6 +12,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"time"
 
@@ -173,8 +174,13 @@ func (p *publication) swap(ctx context.Context, r *rebase) (uint64, error) {
 	}
 	replace := clone(nil, api.Beneath(dir, draft), dir, true)
 	replace.GetCopy().Seen = now.GetVersion()
-	return p.commit(ctx, guard(nil, api.Beneath(dir, draft), complete, true), replace,
+	version, err := p.commit(ctx, guard(nil, api.Beneath(dir, draft), complete, true), replace,
 		p.step(nil, dir, api.Task_BEGIN), p.step(nil, dir, api.Task_PUBLISH))
+	if errors.Is(err, api.Code_DENIED) {
+		const advice = "so many changes replace the whole directory: publish with a token that may, or in a directory beneath"
+		return 0, fmt.Errorf("%w\n%s", err, advice)
+	}
+	return version, err
 }
 
 // applyToDraft returns the version of its last write. Each is guarded by the one before, so that

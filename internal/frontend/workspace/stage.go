@@ -67,10 +67,25 @@ func (t *task) sendAll(ctx context.Context, parallel int, ops []*api.Op) error {
 	return s.wait()
 }
 
+// mayStage refuses a token that could make a stage, but neither publish it nor take it away.
+func (t *task) mayStage(ctx context.Context) error {
+	stats, err := t.conn.Stat(ctx, &api.Stat{Base: t.root(), Paths: []string{t.stagePath()}, Allowances: true, AsIs: true})
+	if err != nil {
+		return err
+	}
+	if allowance := stats.GetFound()[0].GetAllowance(); allowance != nil && !allowance.GetDelete() {
+		return api.Errorf(api.Code_DENIED, t.root().GetPath(), "a task this large needs the right to delete there")
+	}
+	return nil
+}
+
 // stage makes all new entries in a hidden directory, from which one move brings a new directory with all that is in it.
 // It returns a version in which the stage is complete.
 func (t *task) stage(ctx context.Context, top *node) (uint64, error) {
 	base := t.root()
+	if err := t.mayStage(ctx); err != nil {
+		return 0, err
+	}
 	top.staged = t.stagePath()
 	mkdir := &api.Mkdir{Path: top.staged, Metadata: &api.Metadata{Mode: new(uint32(0o700))}}
 	first := []*api.Op{{Base: base, Op: &api.Op_Mkdir{Mkdir: mkdir}}}

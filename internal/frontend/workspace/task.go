@@ -87,8 +87,14 @@ func Run(starting context.Context, config Config, command Command) (Result, erro
 	begun := make(chan error, 1)
 	go func() { begun <- t.begin(starting) }()
 	v, err := t.mountView(starting, root)
+	if err == nil {
+		err = t.mayRead(starting)
+	}
 	if err = cmp.Or(<-begun, err, w.shareLock()); err != nil {
 		v.close()
+		if errors.Is(err, api.Code_UNKNOWN) { // Only the task's name is in doubt, and the collector takes that away.
+			err = errNotStarted
+		}
 		return Result{}, errors.Join(err, t.discard())
 	}
 
@@ -222,6 +228,14 @@ func findDirectory(ctx context.Context, c *conn.Conn, base *api.Ref, path string
 		return nil, nil, api.Errorf(api.Code_NOT_DIRECTORY, path, "")
 	}
 	return &api.Ref{Id: entry.GetId(), Path: cmp.Or(found.GetPath(), path), Version: stats.GetVersion()}, entry, nil
+}
+
+// mayRead refuses a token that can only pass through the task's directory, where the command could make no file.
+func (t *task) mayRead(ctx context.Context) error {
+	for _, err := range t.Client.At(t.Version).List(ctx, string(t.Path), client.ListOptions{Limit: 1}) {
+		return err
+	}
+	return nil
 }
 
 func (t *task) root() *api.Ref {

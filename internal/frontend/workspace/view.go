@@ -72,10 +72,12 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	return v, v.cover(ordinary, string(t.Path), here)
 }
 
-// blame says what a failure to mount points to, unless the servers caused it. Those reach it through the pinned mount too.
+var errNotStarted = api.Errorf(api.Code_UNAVAILABLE, "", "no server has answered in time, so the task was not started")
+
+// blame adds the likely cause to a failure to mount, unless the servers were the cause.
 func blame(suspect string, err error) error {
 	if errors.Is(err, unix.EHOSTDOWN) {
-		return api.Errorf(api.Code_UNAVAILABLE, "", "no server has answered in time, so the task was not started")
+		return errNotStarted
 	}
 	if _, ok := errors.AsType[*api.Error](err); ok {
 		return err
