@@ -58,7 +58,7 @@ func (in *invocation) backup(f *takeFlags) error {
 		return err
 	}
 	r := &backupRun{invocation: in, flags: f}
-	err := r.take(nil, f.full)
+	err := r.take(nil)
 	if r.stores == nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func (in *invocation) backup(f *takeFlags) error {
 	}
 	follower := backup.Follower{
 		Store: r.stores.backups, Settle: f.settle, Pause: f.pause, KeepDays: f.keepDays, Pruned: r.pruned,
-		Take: func(_ context.Context, to objstore.Store) error { return r.unlessPassing(r.take(to, false)) },
+		Take: func(_ context.Context, to objstore.Store) error { return r.unlessPassing(r.take(to)) },
 	}
 	if err := follower.Run(in.ctx); in.ctx.Err() == nil {
 		return err
@@ -111,8 +111,8 @@ func (r *backupRun) say(print func()) {
 }
 
 // take makes one backup. If to is not nil, it stands for the place of the backups.
-func (r *backupRun) take(to objstore.Store, full bool) error {
-	m, err := r.try(to, func(c *backup.Copier) { c.Full = full })
+func (r *backupRun) take(to objstore.Store) error {
+	m, err := r.try(to, func(c *backup.Copier) { c.Full = r.flags.full })
 	if errors.Is(err, backup.ErrReleasedTooSoon) {
 		r.say(func() { r.warn("%v: starting again, with collection off to the end", err) })
 		m, err = r.try(to, func(c *backup.Copier) { c.Full, c.Release = true, nil })
@@ -120,6 +120,7 @@ func (r *backupRun) take(to objstore.Store, full bool) error {
 	if err != nil {
 		return err
 	}
+	r.flags.full = false // A follower takes full backups until one has succeeded.
 	ctx, cancel := r.forOneAnswer()
 	defer cancel()
 	record := backupLease{client: r.client, follower: r.flags.follow, timeMs: m.TimeMs}

@@ -54,12 +54,17 @@ func (f Follower) Run(ctx context.Context) error {
 		if err := f.Take(ctx, backupView{f.Store, s}); err != nil {
 			return cmp.Or(ctx.Err(), err)
 		}
-		if time.Since(thinned) < thinEvery || !s.beginPrune() {
+		if time.Since(thinned) < thinEvery {
 			continue
 		}
+		base, begun := s.beginPrune()
+		if !begun {
+			continue
+		}
+		choose := func(all []*Manifest) []*Manifest { return f.choose(all, base) }
 		thinned = time.Now()
 		pruning.Go(func() {
-			pruned, err := Prune(ctx, pruneView{f.Store, s}, PruneOptions{Settle: f.Settle, choose: f.choose})
+			pruned, err := Prune(ctx, pruneView{f.Store, s}, PruneOptions{Settle: f.Settle, choose: choose})
 			s.endPrune(err)
 			if ctx.Err() == nil {
 				f.Pruned(pruned, err)
@@ -71,10 +76,17 @@ func (f Follower) Run(ctx context.Context) error {
 
 // choose keeps every backup that no follower took, the newest two that one did, and the newest sound one.
 // It also keeps the first sound one of each hour for a day, and of each day for KeepDays.
-func (f Follower) choose(all []*Manifest) []*Manifest {
+// And it keeps those that the next backups may build on, from the one at or before base, which is a manifest's key.
+// Another follower may have taken the newest two.
+func (f Follower) choose(all []*Manifest, base string) []*Manifest {
 	followed := slices.DeleteFunc(slices.Clone(all), func(m *Manifest) bool { return !m.Followed })
 	sound := slices.DeleteFunc(slices.Clone(followed), func(m *Manifest) bool { return m.Damaged > 0 })
 	kept := slices.Concat(followed[max(0, len(followed)-2):], sound[max(0, len(sound)-1):])
+	for _, m := range slices.Backward(all) {
+		if kept = append(kept, m); manifestPrefix+m.ID <= base {
+			break
+		}
+	}
 	for period, count := range map[int64]int{time.Hour.Milliseconds(): 24, day.Milliseconds(): f.KeepDays} {
 		next := all[len(all)-1].TimeMs/period - int64(count)
 		for _, m := range sound {
@@ -109,14 +121,14 @@ func (s *sharedPlace) hashOf(key string) uint64 {
 	return maphash.String(s.seed, strings.TrimPrefix(key, sumPrefix))
 }
 
-func (s *sharedPlace) beginPrune() bool {
+func (s *sharedPlace) beginPrune() (newest string, begun bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.claimed != nil || s.newest == "" {
-		return false
+		return "", false
 	}
 	s.claimed, s.markers = map[uint64]bool{}, nil
-	return true
+	return s.newest, true
 }
 
 // endPrune leaves the marker of a prune that has failed for the next backup to find, and remove.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,8 +19,9 @@ import (
 )
 
 // Only backups that the follower is pruning have a chunk. It comes back from history before its delete, or during it.
+// Or the follower's own last backup has it, and two of another follower have come after that.
 func TestAFollowersPruneSparesWhatItsNextBackupNeeds(t *testing.T) {
-	for _, when := range []string{"before", "during"} {
+	for _, when := range []string{"before", "during", "overtaken"} {
 		t.Run(when, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) { reviveBesideAPrune(t, when) })
 		})
@@ -36,31 +38,48 @@ func reviveBesideAPrune(t *testing.T, when string) {
 	}
 	deleting := &slowDelete{Store: vault, wait: 55 * time.Second, before: revive}
 	var place objstore.Store = deleting
-	if when == "before" {
+	if when != "during" {
 		place = beforePruneBegins{vault, func() {
 			revive()
-			Pass(3 * time.Minute)
+			Pass(map[string]time.Duration{"before": 3 * time.Minute, "overtaken": 20 * time.Second}[when])
 		}}
 	}
+	for i := 0; when == "overtaken" && i < 300; i++ { // In a smaller tree the scrub claims every chunk.
+		w.fill(fmt.Sprint("/more/", i))
+	}
 	ctx, stop := context.WithCancel(t.Context())
-	taken := 0
+	taken, began := 0, time.Now()
 	follower := backup.Follower{Store: place, Settle: 5 * time.Second, Pause: 15 * time.Second, KeepDays: 1}
-	follower.Take = func(ctx context.Context, to objstore.Store) error {
-		taken++
-		switch taken {
-		case 3:
-			deleting.key = w.fill("/a")
-			version = w.Latest().Number
-		case 5:
-			w.Do("rm /a/large")
-		default:
-			w.Do("mkdir /%d", taken)
-		}
+	take := func(ctx context.Context, to objstore.Store) error {
 		copier := backup.NewCopier(w.Store, to)
 		copier.Settle, copier.Followed = follower.Settle, true
 		_, err := copier.Take(ctx, w.Register.Root(), func(d *api.Damage) { t.Error(d) })
 		if copier.Vanished.Load() > 0 {
 			t.Error("a backup has lost an object")
+		}
+		return err
+	}
+	overtake := sync.OnceValue(func() error {
+		w.Do("rm /a/large")
+		Pass(time.Minute) // No checkpoint that a backup needs has the file after this.
+		first := take(ctx, vault)
+		w.Do("mkdir /later")
+		return errors.Join(first, take(ctx, vault))
+	})
+	follower.Take = func(ctx context.Context, to objstore.Store) error {
+		taken++
+		switch {
+		case taken == 3:
+			deleting.key = w.fill("/a")
+			version = w.Latest().Number
+		case taken == 5 && when != "overtaken":
+			w.Do("rm /a/large")
+		default:
+			w.Do("mkdir /%d", taken)
+		}
+		err := take(ctx, to)
+		if when == "overtaken" && time.Since(began) >= 15*time.Minute { // The prune is due.
+			err = errors.Join(err, overtake())
 		}
 		return err
 	}
@@ -110,6 +129,13 @@ func TestWithinAMonthBackupsAskAboutEveryChunk(t *testing.T) {
 			chunks = append(chunks, w.fill(fmt.Sprint("/more/", i)))
 		}
 		w.endUploads(vault)
+		Pass(time.Minute)
+		w.must(vault.Delete(w.t.Context(), chunks[0], chunks[100])) // The oldest is missed at once, and then all are.
+		Pass(time.Minute)
+		_, _, err := w.take(vault)
+		if missing := w.countMissing(vault, chunks); err != nil || missing > 0 {
+			w.t.Errorf("the backup gave %v, and lacks %d chunks", err, missing)
+		}
 		w.must(vault.Delete(w.t.Context(), chunks[200]))
 		for week := 1; week <= 5; week++ {
 			Pass(time.Minute)

@@ -213,7 +213,8 @@ func (p *pruner) want(ctx context.Context, m *Manifest, key string, size uint64)
 	if err != nil || shown && found == size {
 		return err
 	}
-	return api.Errorf(api.Code_CORRUPT, "", "backup %s cannot be restored: %s is missing, or has the wrong size", m.ID, key)
+	const why = "backup %s cannot be restored: %s is missing, or has the wrong size; 'backup --full' may replace it"
+	return api.Errorf(api.Code_CORRUPT, "", why, m.ID, key)
 }
 
 // sweepIndexes dooms the lists and the packs of indexes that no kept backup has.

@@ -122,7 +122,7 @@ func (c *churn) step() {
 	case 5:
 		ops = optest.Ops("%s %s %s", []string{"cp", "mv"}[c.random.IntN(2)], a, b)
 	case 6:
-		ops = optest.Ops("name v%s at=%d", a[1:], past)
+		ops = optest.Ops("name v%s %s at=%d", a[1:], []string{"", b}[past%2], past)
 	case 7:
 		ops = optest.Ops("release v%s", a[1:])
 	case 8: // What is left of the pack will be compacted.

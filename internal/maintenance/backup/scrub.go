@@ -5,7 +5,7 @@ package backup
 // from the time between them. One cursor reads objects again. A faster one only asks whether they are there.
 //
 // Losses seldom come singly: a lifecycle rule or a slip of the hand takes many. So if one object is missing, the backup
-// asks about all.
+// asks about all. A lifecycle rule begins with the oldest, so every backup asks about the oldest chunk.
 
 import (
 	"cmp"
@@ -49,6 +49,9 @@ func (t *taking) scrub(ctx context.Context) error {
 	err := t.goOn(ctx, "read ", max(scrubDays, m.Bytes/rereadDaily), 0, t.reread)
 	if err == nil && t.base != nil {
 		err = t.goOn(ctx, "ask ", max(scrubDays, m.Objects/askDaily), minAsked, t.ask)
+	}
+	if err == nil && t.base != nil && t.Vanished.Load() == 0 {
+		err = t.pass(ctx, m.Tree.DataPrefix(), new(cursor), 1, t.ask)
 	}
 	if err == nil && t.base != nil && t.Vanished.Load() > 0 {
 		t.copied = time.Now()

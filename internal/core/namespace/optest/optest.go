@@ -53,7 +53,8 @@ func Parse(text string) *api.Op {
 	case "guard":
 		return &api.Op{Op: &api.Op_Guard{Guard: &api.Guard{Path: a, Seen: l.number("seen"), Unchanged: l.has("-unchanged")}}}
 	case "name":
-		return &api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: a, Version: l.number("at")}}}
+		name := &api.NameVersion{Name: a, Path: l.arg(2), Version: l.number("at")}
+		return &api.Op{Op: &api.Op_NameVersion{NameVersion: name}}
 	case "release":
 		return &api.Op{Op: &api.Op_ReleaseVersion{ReleaseVersion: &api.ReleaseVersion{Name: a}}}
 	}
