@@ -79,6 +79,13 @@ func (tx transaction) doWithClaims(index int, op *api.Op) error {
 		return tx.claims().EndLease(o.EndClaimLease.GetLease(), tx.GetWho())
 	case *api.Op_Lock:
 		return tx.lock(o.Lock)
+	case *api.Op_Remove:
+		if tx.GetAmendment() != nil { // It is by a rule of expiry.
+			r, root := tx.tree.View()
+			if err := claims.CheckUnused(tx.draft.Catalog(), r, root, o.Remove.GetPath()); err != nil {
+				return err
+			}
+		}
 	}
 	d := displacementOf(&tx.plan.Steps[index])
 	claimed, err := d.claimed(tx.draft.Catalog(), tx.tree)

@@ -5,7 +5,7 @@ package gc
 // Age is told by versions, since an entry's times are its writer's choice, and a move or a clone leaves them as they
 // were on all but its top. From time to time a rule notes the newest version. The last note that is old enough is its
 // cutoff, and an entry is old if neither it nor its path has changed since then. That is just what Remove.seen asks,
-// so the committer checks it again, and it refuses files that are being written too. A pass decides nothing by itself.
+// so the committer checks it again, and it refuses whatever is in use too. A pass decides nothing by itself.
 //
 // A directory that is all old goes as one item, and one that is all new is skipped, both unread. Any other entry
 // is read about passesPerLifetime times after each change to it, and then expires.
@@ -288,6 +288,9 @@ func (s search) start(path string) error {
 	if err != nil || top.PathAttached > s.cutoff {
 		return unlessOvertaken(err)
 	}
+	if inTask, err := claims.InTask(s.catalog, s.tree, s.state.Root, path); err != nil || inTask {
+		return err
+	}
 	return s.visit(path, top.Entry)
 }
 
@@ -295,13 +298,17 @@ func (s search) visit(path string, e *namespace.Entry) error {
 	if e.Attached > s.cutoff || path != s.rule && s.from(path).Key == path {
 		return nil
 	}
-	if inUse, err := s.hasLiveWriter(e); err != nil || inUse {
+	if inUse, err := claims.HasLiveWriter(s.catalog, e); err != nil || inUse {
 		return err
 	}
 	hasQuota := e.Extra != nil && e.Extra.QuotaBytes|e.Extra.QuotaEntries != 0
 	stays := path == s.rule || hasQuota || e.Open > 0 || api.Within(s.from(path+"/").Key, path)
 	if e.Changed <= s.cutoff && !stays {
-		return s.found(path, e)
+		if locked, err := claims.Any(s.catalog, path); err != nil {
+			return err
+		} else if !locked {
+			return s.found(path, e)
+		}
 	}
 	if !e.HasEntries() {
 		return nil
@@ -315,17 +322,4 @@ func (s search) visit(path string, e *namespace.Entry) error {
 		}
 	}
 	return nil
-}
-
-// hasLiveWriter reports whether a file is being written, or a task is running in a directory.
-func (s search) hasLiveWriter(e *namespace.Entry) (bool, error) {
-	for w := range e.Named() {
-		if w.Resting {
-			continue
-		}
-		if live, err := claims.Liveness(s.catalog)(w.Lease); err != nil || live {
-			return live, err
-		}
-	}
-	return false, nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/commit"
 )
 
 var expirySeed = flag.Uint64("expiry-seed", 1, "the first seed of the random test of expiry")
@@ -161,6 +162,53 @@ func TestARuleThatChangesStopsAPassThatIsUnderWay(t *testing.T) {
 				if !maps.Equal(w.snapshot().contents, before.contents) {
 					w.t.Error("something expired by the former rule")
 				}
+			})
+		})
+	}
+}
+
+// Neither a lock nor a task changes the stamps of the file that it uses.
+func TestExpirySparesWhatIsInUse(t *testing.T) {
+	taskIn := func(dir string) func(*api.Lease) *api.Op {
+		return func(lease *api.Lease) *api.Op {
+			return &api.Op{Op: &api.Op_Task{Task: &api.Task{Path: dir, Name: 1, Lease: lease}}}
+		}
+	}
+	lock := func(*api.Lease) *api.Op {
+		return &api.Op{Op: &api.Op_Lock{Lock: &api.Lock{Claim: 1, Path: "/p/s/a/used", Ranges: []*api.LockRange{{}}}}}
+	}
+	for label, use := range map[string]func(*api.Lease) *api.Op{
+		"lock": lock, "task": taskIn("/p/s/a"), "task at the rule": taskIn("/p/s"), "task above it": taskIn("/p"),
+	} {
+		t.Run(label, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				want := func(when, path string, there bool) {
+					b, err := (&collection{Collector: w.gc}).readRules(w.ctx)
+					w.must(err)
+					if _, err := b.tree.Lookup(b.state.Root, path); namespace.Absent(err) == there {
+						w.t.Errorf("%s, %s should be there: %t", when, path, there)
+					}
+				}
+				w.do(mkdir("/p/s/a"), w.put("/p/s/a/used"), w.put("/p/s/a/idle"))
+				w.setRule("/p/s", time.Minute)
+				time.Sleep(2 * time.Minute)
+				pass := w.stopExpiring()
+				take := &api.TakeClaimLease{Nonce: 1, Seconds: 30}
+				lease := &api.Lease{Nonce: 1, Version: w.do(&api.Op{Op: &api.Op_TakeClaimLease{TakeClaimLease: take}})}
+				_, err := w.submit(w.ctx, &commit.Request{Write: &api.Write{Fence: &api.Fence{Lease: lease}}}, use(lease))
+				w.must(err)
+				w.must(pass.wake())
+				want("after a pass that had begun", "/p/s/a/used", true)
+				time.Sleep(5 * time.Second)
+				w.must(w.gc.applyRules(w.ctx))
+				want("after the next", "/p/s/a/used", true)
+				want("after the next", "/p/s/a/idle", label != "lock")
+				time.Sleep(2 * time.Minute)
+				for range 2 {
+					w.must(w.gc.applyRules(w.ctx))
+					time.Sleep(2 * time.Minute)
+				}
+				want("once its user has died", "/p/s/a/used", false)
 			})
 		})
 	}

@@ -109,7 +109,7 @@ func (w *world) newCollector(g *gate) *Collector {
 func (w *world) submit(ctx context.Context, req *commit.Request, ops ...*api.Op) (uint64, error) {
 	req.Write = &api.Write{
 		Client:   codec.AppendFixed(codec.AppendFixed(nil, commitlog.Nonce()), commitlog.Nonce()),
-		Sequence: 1, Awaited: 1, Since: w.root.Root().Head.Number, Ops: ops,
+		Sequence: 1, Awaited: 1, Since: w.root.Root().Head.Number, Ops: ops, Fence: req.GetWrite().GetFence(),
 	}
 	for ctx.Err() == nil {
 		answer := make(chan *api.Outcome, 1)
