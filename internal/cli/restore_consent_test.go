@@ -90,6 +90,8 @@ func TestARestoreRevivesNoRevokedToken(t *testing.T) {
 	overseer := o.cluster.Admin
 	create := func(name string) string { return o.run(overseer, 0, "", "token", "create", name, "--allow", "read:/") }
 	stolen, good, former := create("stolen"), create("good"), create("former")
+	o.run(stolen, 0, "", "token", "create", "accomplice", "--allow", "read:/")
+	guest := o.run(good, 0, "", "token", "create", "guest", "--allow", "read:/")
 	o.run(overseer, 0, "", "token", "revoke", "former")
 	o.backup(0, "", o.place("vault"))
 	o.run(overseer, 0, "", "token", "revoke", "stolen")
@@ -100,7 +102,10 @@ func TestARestoreRevivesNoRevokedToken(t *testing.T) {
 	}
 	o.run(overseer, 9, "is suspended", "token", "confirm", "admin")
 	o.run("", 0, "", "token", "confirm", "--keys", o.keys, "admin")
-	o.run(overseer, 0, "", "token", "confirm", "good", "good")
+	o.run(overseer, 0, "", "token", "confirm", "good", "good", "guest")
+	o.run(guest, 0, "", "ls", "/")
+	o.run(overseer, 5, "descends from stolen", "token", "confirm", "accomplice")
+	o.run(overseer, 0, "", "token", "revoke", "accomplice")
 	o.run(overseer, 5, "revoked for good", "token", "confirm", "former")
 	o.run(overseer, 3, "", "token", "confirm", "nobody")
 	o.run(good, 0, "", "ls", "/")

@@ -162,9 +162,18 @@ func (s tokens) ConfirmToken(ctx context.Context, req *api.ConfirmTokenRequest) 
 	if token.GetRevokedMs() != 0 {
 		return nil, api.Errorf(api.Code_CONFLICT, "", "token %s has been revoked for good", name)
 	}
-	confirmation, err := access.Confirmation(s.Catalog(ctx, s.Current()), name)
+	b := s.Catalog(ctx, s.Current())
+	confirmation, err := access.Confirmation(b, name)
 	if err != nil || len(confirmation) == 0 {
 		return token, err
+	}
+	for _, ancestor := range token.GetAncestors() { // The restore may have undone the revocation of any.
+		if pending, err := access.Confirmation(b, ancestor); err != nil {
+			return nil, err
+		} else if len(pending) > 0 {
+			const why = "token %s descends from %s, which must be confirmed first"
+			return nil, api.Errorf(api.Code_CONFLICT, "", why, name, ancestor)
+		}
 	}
 	amendment := &commit.Amendment{Change: commit.RowsOf(confirmation...)}
 	if _, err := s.server.tree.Load().commit(ctx, by, amendment); err != nil {

@@ -1232,6 +1232,7 @@ func (x *ExpiryNote) GetTimeMs() int64 {
 type Family struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Members       []string               `protobuf:"bytes,1,rep,name=members" json:"members,omitempty"`
+	Spent         uint64                 `protobuf:"varint,2,opt,name=spent" json:"spent,omitempty"` // the bytes of all that ever were members, whose rows stay for good
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1271,6 +1272,13 @@ func (x *Family) GetMembers() []string {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Family) GetSpent() uint64 {
+	if x != nil {
+		return x.Spent
+	}
+	return 0
 }
 
 var File_internal_core_catalog_catalog_proto protoreflect.FileDescriptor
@@ -1377,9 +1385,10 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
 	"ExpiryNote\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"\"\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"8\n" +
 	"\x06Family\x12\x18\n" +
-	"\amembers\x18\x01 \x03(\tR\amembersB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\amembers\x18\x01 \x03(\tR\amembers\x12\x14\n" +
+	"\x05spent\x18\x02 \x01(\x04R\x05spentB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_internal_core_catalog_catalog_proto_rawDescOnce sync.Once

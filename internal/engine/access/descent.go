@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 )
@@ -14,6 +16,9 @@ import (
 const (
 	maxDescendants  = 16 // So many may be live in one family.
 	descendantShare = 8  // Each has one part in so many of a token's limits.
+
+	// maxSpent bounds the bytes of all the tokens that a family has ever had. That is about 30,000 plain ones.
+	maxSpent = 4 << 20
 )
 
 // mayGive returns nil if a new token would have no right that this one lacks.
@@ -72,6 +77,10 @@ func Adoption(b catalog.Catalog, child *api.Token, now func() time.Time) (expect
 		return expect, change, err
 	}
 	family := &catalog.Family{Members: []string{child.GetName()}}
+	if family.Spent = row.Value.GetSpent() + uint64(proto.Size(child)); family.Spent > maxSpent {
+		const why = "too many tokens have descended from %s: ask an admin of / for a new one"
+		return expect, change, api.Errorf(api.Code_OVER_QUOTA, "", why, row.Key)
+	}
 	for _, member := range members {
 		if member.GetRevokedMs() == 0 && checkExpiry(member, now) == nil {
 			family.Members = append(family.Members, member.GetName())

@@ -3,6 +3,8 @@ package access_test
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -54,4 +56,20 @@ func TestAFamilyIsBoundedAndEndsWithItsFounder(t *testing.T) {
 			l.Errorf("%d children are live, want %d", live, want)
 		}
 	}
+}
+
+// A token's row stays for good, since names are not used twice.
+func TestAFamilyCannotFillTheCatalogWithTokensThatHaveEnded(t *testing.T) {
+	l := newLab(t)
+	founder := admin.Of(l.holder("r:/a").Client)
+	large := grants("r:" + strings.Repeat("/a", 100) + strings.Repeat("/"+strings.Repeat("b", 250), 15))
+	large.Grants = slices.Repeat(large.Grants, api.MaxGrants)
+	for i := range 20 {
+		name := fmt.Sprint("brief", i)
+		if _, err := founder.CreateToken(l.Context(), name, large); i > 10 && errors.Is(err, client.ErrOverQuota) {
+			return
+		}
+		l.ok(failure(founder.RevokeToken(l.Context(), name)))
+	}
+	l.Error("a token that may only read has added 5 MB to the catalog")
 }
