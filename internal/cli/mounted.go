@@ -19,15 +19,19 @@ var unescapeMountInfo = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "
 // mountPointOf returns the Coppice mount that a local path is in, or "". It touches no file system, which might hang.
 func mountPointOf(local string) (point string) {
 	mounts, _ := os.ReadFile("/proc/self/mountinfo") // Without it there are no mounts.
+	isOurs := false
 	for line := range strings.Lines(string(mounts)) {
 		fields := strings.Fields(line)
 		separator := slices.Index(fields, "-")
-		if separator < 5 || fields[separator+1] != "fuse.coppice" {
+		if separator < 5 {
 			continue
 		}
-		if dir := unescapeMountInfo.Replace(fields[4]); api.Within(local, dir) && len(dir) > len(point) {
-			point = dir
+		if dir := unescapeMountInfo.Replace(fields[4]); api.Within(local, dir) && len(dir) >= len(point) {
+			point, isOurs = dir, fields[separator+1] == "fuse.coppice"
 		}
+	}
+	if !isOurs { // Another file system may hide a part of the mount.
+		return ""
 	}
 	return point
 }
@@ -49,6 +53,11 @@ func relativeInMount(arg string) bool {
 	return point != "" && !filepath.IsAbs(arg)
 }
 
+// isPlain refuses a relative path that cleaning could lead elsewhere: link/../a, or runs/$id/a if id is not set.
+func isPlain(arg string) bool {
+	return path.Clean(arg) == strings.TrimPrefix(strings.TrimSuffix(arg, "/"), "./")
+}
+
 // resolveMounted replaces the arguments that are paths in a mount. If the tree has an entry at the
 // mount point's own path, an absolute one could mean either, and means that of the tree.
 func (in *invocation) resolveMounted(kinds []argument) error {
@@ -67,6 +76,8 @@ func (in *invocation) resolveMounted(kinds []argument) error {
 			} else if !client.Absent(err) && !errors.Is(err, client.ErrDenied) {
 				return err
 			}
+		} else if !isPlain(arg) {
+			return usagef("%s must be given by a plain path, with no empty name, and dots only at its start", arg)
 		}
 		tree, root, _ := strings.Cut(placeOf(point), "\x00")
 		if tree != in.client.Internal().Conn.Tree() {

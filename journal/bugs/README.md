@@ -229,6 +229,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A follower's prune deleted the backup that its next one built on](a-followers-prune-deleted-its-own-base.md)
 - [A backup of a damaged tree left out a fresh pack](a-backup-of-a-damaged-tree-left-out-a-fresh-pack.md)
 - [A backup or a restore succeeded with holes](a-backup-skips-deleted-objects.md)
 - [A backup that began during a prune succeeded with a hole](a-backup-that-begins-during-a-prune-has-holes.md)
@@ -279,6 +280,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [Expiry took a locked file, and the files of a running task](expiry-took-a-locked-file.md)
 - [`gc --pause` and `gc --resume` said that they had not happened, and then did](a-switch-that-timed-out-happened.md)
 
 **Waits, refusals and cost**
@@ -426,6 +428,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Wrong answers**
 
 - [`find --unfinished` and `finish -r` missed files](find-missed-unfinished-files.md)
+- [`get -r` showed more than a directory's name keeps](get-showed-more-than-a-name-keeps.md)
+- [`rm` of a path in a mount took another entry](rm-in-a-mount-took-another-entry.md)
 - [`mv FILE /archive/` made a file named `/archive`](a-file-took-the-name-of-a-directory.md)
 - [A time in the future meant the present](a-future-time-meant-now.md)
 - [`trash restore --since -2h` ran as if it had no `--since`](a-negative-since-was-passed-over.md)
@@ -491,6 +495,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Access**
 
+- [Any token could fill the catalog, and a revoked token's child could be confirmed](tokens-made-by-tokens-had-no-bound.md)
 - [A denied restore takes write leases, and stores packs](a-denied-restore-takes-leases.md)
 
 **Waits, refusals and cost**

@@ -138,6 +138,10 @@ func (g Getter) replace(root *os.Root, name string, info client.Info, create fun
 // it holds. No name or symlink in the tree can make it write outside local,
 // and it writes through no symlink beneath local.
 func (g Getter) Tree(ctx context.Context, from, local string) error {
+	// The copy is made by the version's number, which may still show more than a directory's name keeps.
+	if _, err := g.View.Usage(ctx, from); err != nil {
+		return err
+	}
 	for name, err := range g.View.UnfinishedFiles(ctx, from) {
 		if err == nil && !g.Unfinished {
 			g.View.AwaitFinish(ctx, name) // The version could fall between a file's last close and its finish.

@@ -48,6 +48,9 @@ func (s Syncer) Put(ctx context.Context, local, to string) error {
 
 // Get makes a local directory like one version of one in the tree.
 func (s Syncer) Get(ctx context.Context, from, local string) error {
+	if _, err := s.View.Usage(ctx, from); err != nil { // See Getter.Tree.
+		return err
+	}
 	return (&syncing{Syncer: s, local: local, tree: from}).run(ctx)
 }
 
