@@ -86,6 +86,8 @@ type uploader struct {
 	failed  atomic.Bool    // One of them may be due.
 	copied  atomic.Int64   // So many of their bytes were offered to servers.
 
+	unretained atomic.Bool // It has been given a chunk that the spool does not retain.
+
 	fetched     *chunkUpload // This is the last one that was read back from the store.
 	fetchedData []byte
 
@@ -108,6 +110,9 @@ func (up *uploader) leastWait() time.Duration {
 // to the store's pace. If it gets none, the chunk is left for the flush that then precedes the next change.
 func (up *uploader) add(ctx context.Context, u *chunkUpload) {
 	up.uploads = append(up.uploads, u)
+	if !u.retain {
+		up.unretained.Store(true)
+	}
 	if u.retain || up.failed.Load() {
 		return
 	}
@@ -183,7 +188,7 @@ func (up *uploader) send(u *chunkUpload) error {
 
 func (up *uploader) store(u *chunkUpload) (err error) {
 	lease := func(ctx context.Context) (_ *api.Lease, err error) {
-		u.lease, err = up.takeLease(ctx, u.retain)
+		u.lease, err = up.takeLease(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -198,32 +203,27 @@ func (up *uploader) store(u *chunkUpload) (err error) {
 	return err
 }
 
-// takeLease returns the lease for a chunk. A brief one will do if the spool retains the bytes until they are saved.
-// Otherwise it must outlast any outage.
-func (up *uploader) takeLease(ctx context.Context, retained bool) (_ *conn.Lease, err error) {
+// takeLease returns the lease for a chunk. A brief one will do while the spool retains all bytes until they are saved.
+// Otherwise it must outlast any outage. A brief one is then left to expire, and is not made longer, since one of its
+// renewals could still commit and shorten it again.
+func (up *uploader) takeLease(ctx context.Context) (_ *conn.Lease, err error) {
 	up.mu.Lock()
 	defer up.mu.Unlock()
-	if up.lease != nil && (retained || !up.brief) {
+	brief := !up.unretained.Load()
+	if up.lease != nil && (brief || !up.brief) {
 		return up.lease, nil
 	}
 	var lease conn.Lease
-	if up.lease != nil {
-		lease = conn.Lease{Conn: up.files.Conn, ID: up.lease.ID, Duration: api.MaxLease}
-		err = lease.Renew(ctx)
-	}
-	if up.lease == nil || errors.Is(err, api.Code_EXPIRED) {
-		up.leaseTaken = time.Now()
-		if retained {
-			lease, err = up.files.TakeLease(ctx)
-		} else {
-			lease, err = up.files.Conn.TakeLease(ctx, &api.TakeLease{}, api.MaxLease)
-		}
+	if brief {
+		lease, err = up.files.TakeLease(ctx)
+	} else {
+		lease, err = up.files.Conn.TakeLease(ctx, &api.TakeLease{}, api.MaxLease)
 	}
 	if err != nil {
 		return nil, err
 	}
 	up.endLease()
-	up.lease, up.brief = &lease, retained
+	up.lease, up.brief, up.leaseTaken = &lease, brief, time.Now()
 	up.stopRenewing = lease.Keep()
 	return up.lease, nil
 }
