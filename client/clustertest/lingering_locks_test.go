@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/base/lockranges"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
@@ -28,12 +29,48 @@ func pollers(t *testing.T, count int) (cluster *servertest.Cluster, conns []*con
 	t.Parallel()
 	cluster = servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) { cfg.Commit.AskTimeout = time.Hour })
 	for range count {
-		c := cluster.Client().Internal().Conn
-		asked := func(ctx context.Context, q *api.Question) { _ = c.Yield(ctx, q.GetClaims()...) }
-		t.Cleanup(lease.Start(c, lease.Options{Asked: asked}).Close)
-		conns = append(conns, c)
+		conns = append(conns, polling(t, cluster.Client()))
 	}
 	return cluster, conns
+}
+
+func polling(t *testing.T, of *client.Client) *conn.Conn {
+	c := of.Internal().Conn
+	asked := func(ctx context.Context, q *api.Question) { _ = c.Yield(ctx, q.GetClaims()...) }
+	t.Cleanup(lease.Start(c, lease.Options{Asked: asked}).Close)
+	return c
+}
+
+func TestALockThatWasLongWaitedForGoesToTheNextWaiter(t *testing.T) {
+	cluster, _ := pollers(t, 0)
+	other, ctx := cluster.Client(), t.Context()
+	put(t, other, "/f")
+	try := conn.LockRequest{Path: "/f", Range: &api.LockRange{Last: api.LastByte, Exclusive: true}}
+	holder := other.Internal().Conn.NewLock(true)
+	ok(t, holder.Acquire(ctx, try))
+	queue := func() (*conn.Lock, chan error) {
+		queued, granted := make(chan struct{}), make(chan error, 1)
+		var once sync.Once
+		lock := polling(t, dialWith(t, cluster, func(config *client.Config) {
+			tapRequests(config, func(r *api.Request) {
+				if r.GetAwaitLock().GetClaim() != 0 {
+					once.Do(func() { close(queued) })
+				}
+			})
+		})).NewLingeringLock(true)
+		wantCode(t, lock.Acquire(ctx, try), client.ErrBusy)
+		go func() { granted <- lock.Acquire(ctx, conn.LockRequest{Path: "/f", Range: try.Range, Wait: true}) }()
+		<-queued
+		return lock, granted
+	}
+	first, firstGranted := queue()
+	_, nextGranted := queue()
+	time.Sleep(conn.ContendedFor)
+	ok(t, holder.Close(ctx))
+	ok(t, <-firstGranted)
+	ok(t, first.Release(ctx, try.Range))
+	wantCode(t, first.Acquire(ctx, try), client.ErrBusy)
+	ok(t, <-nextGranted)
 }
 
 // The model has no spares. One owner tends to make several calls in a row, so that it comes to have some.

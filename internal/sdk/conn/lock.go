@@ -150,6 +150,7 @@ func (l *Lock) obtain(ctx context.Context, op *api.Lock, base *api.Ref) (granted
 	err = l.await(ctx, lease)
 	l.mu.Lock()
 	l.awaited = 0
+	l.conn.claims.locked(func() { l.contend() }) // Others may have queued behind it, and no waiter is asked.
 	if l.changes != changes {
 		return false, nil
 	}
