@@ -35,9 +35,9 @@ import (
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-// mountAs mounts the tree with a token that has only this grant.
-func (r *rig) mountAs(name string, grant *admin.Grant) mounted {
-	credential, err := admin.Of(r.other).CreateToken(r.Context(), name, admin.TokenOptions{Grants: []*admin.Grant{grant}})
+// mountAs mounts the tree with a token that has only these grants.
+func (r *rig) mountAs(name string, grants ...*admin.Grant) mounted {
+	credential, err := admin.Of(r.other).CreateToken(r.Context(), name, admin.TokenOptions{Grants: grants})
 	r.ok(err)
 	c, err := client.Dial(r.Context(), r.cluster.Config(credential.Bearer()))
 	r.ok(err)

@@ -10,7 +10,10 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
+	"github.com/coppicefs/coppice/internal/sdk/write"
 	"github.com/coppicefs/coppice/internal/server"
+	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // newEnvironment returns a mount that holds /env, in which jobs have started until that needs no server.
@@ -21,17 +24,21 @@ func newEnvironment(t *testing.T) (*rig, mounted) {
 	}
 	r.committed(r.other.Remove(r.Context(), "/env/lib/removed", client.RemoveOptions{}))
 	m := r.mount(Config{})
+	r.holdEnvironment(m, "env")
+	return r, m
+}
+
+func (r *rig) holdEnvironment(m mounted, dir string) {
 	r.await("a job starts without a request", func() bool {
 		before := r.serverReads()
-		r.lists(m.at("env/lib"), "a", "b")
-		r.stat(m.at("env/lib"))
-		r.shows(m.at("env/lib/a"), "module a")
-		r.shows(m.at("env/lib/b"), "module b")
-		_, err := os.Stat(m.at(fmt.Sprint("env/lib/never-asked-for-", before)))
+		r.lists(m.at(dir+"/lib"), "a", "b")
+		r.stat(m.at(dir + "/lib"))
+		r.shows(m.at(dir+"/lib/a"), "module a")
+		r.shows(m.at(dir+"/lib/b"), "module b")
+		_, err := os.Stat(m.at(fmt.Sprint(dir, "/lib/never-asked-for-", before)))
 		r.fails(err, syscall.ENOENT)
 		return r.serverReads() == before
 	})
-	return r, m
 }
 
 func (r *rig) serverReads() (sum uint64) {
@@ -58,6 +65,33 @@ func TestEveryChangeInAQuietSubtreeShowsAtOnce(t *testing.T) {
 			r.moves("/env/lib/a", "/a")
 			r.lists(m.at("env/lib"), "b")
 		},
+		"a put that makes its parents": func(r *rig, m mounted) {
+			r.replace("/env/lib/new/deep/c", "module c")
+			r.shows(m.at("env/lib/new/deep/c"), "module c")
+		},
+		"a restore of the root": func(r *rig, m mounted) {
+			first, err := r.other.Stat(r.Context(), "/env/lib/a")
+			r.ok(err)
+			r.restore(first.Changed, "/")
+			r.lists(m.at("env/lib"), "a")
+		},
+		"a save by a name from before a move": func(r *rig, m mounted) {
+			info, err := r.other.Stat(r.Context(), "/env/lib/a")
+			r.ok(err)
+			r.moves("/env", "/moved")
+			r.holdEnvironment(m, "moved")
+			target := write.Target{Path: "/env/lib/a", Version: info.Version, Entry: info.Entry}
+			w := otherWriter{r.other.Internal().Files.Open(target, write.Options{Settle: true}), r}
+			defer w.Close()
+			r.ok(w.WriteAt(r.Context(), []byte("M"), 0))
+			w.finish()
+			r.shows(m.at("moved/lib/a"), "Module a")
+		},
+		"a put under the next committer": func(r *rig, m mounted) {
+			r.cluster.Kill(r.cluster.Committer())
+			r.replace("/env/lib/a", "changed")
+			r.shows(m.at("env/lib/a"), "changed")
+		},
 		"its own append": func(r *rig, m mounted) {
 			r.ok(appendTo(m.at("env/lib/a"), []byte("!")))
 			r.settle()
@@ -70,4 +104,15 @@ func TestEveryChangeInAQuietSubtreeShowsAtOnce(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { change(newEnvironment(t)) })
 	}
+}
+
+// A token that only passes through a directory is not told when that last changed.
+func TestAListingIsNotKeptOnceItsDirectoryMayOnlyBePassed(t *testing.T) {
+	r := newRig(t, servertest.WithKeys(t))
+	r.committed(r.other.Mkdir(t.Context(), "/open/p/dir", client.MkdirOptions{Parents: true}))
+	m := r.mountAs("guest", &admin.Grant{Path: "/open", Read: true}, &admin.Grant{Path: "/shut/dir/mine", Read: true})
+	r.lists(m.at("open/p/dir"))
+	r.moves("/open/p", "/shut")
+	r.replace("/shut/dir/mine", "text")
+	r.lists(m.at("shut/dir"), "mine")
 }

@@ -211,7 +211,9 @@ func (c *Cache) Listing(dir *api.Entry) ([]*api.Entry, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	listing := c.kept.get(listingOf(string(dir.GetId())))
-	if listing == nil || listing.changed != dir.GetChanged() {
+	// A token that may only pass through is told no time and no totals, and a last change that stays the same.
+	screened := dir.GetMtimeNs() == 0 && dir.GetFiles() == 0 && dir.GetDirectories() == 0
+	if listing == nil || listing.changed != dir.GetChanged() || screened {
 		return nil, false
 	}
 	return listing.entries, true
