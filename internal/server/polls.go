@@ -39,8 +39,8 @@ func (c *call) poll(req *api.Poll) {
 // asksWriters reports whether a Stat has the writers at or beneath one of its paths asked.
 //
 // That of a directory shows no file, but its version may be used to read or guard what is beneath. So it asks while that
-// is cheap, or if the caller says that it will. Directories before the last path are most often just the way to it.
-func asksWriters(req *api.Stat, last bool, entry *namespace.Entry) bool {
+// is cheap, or if the caller says that it will. Directories above the last path are most often just the way to it.
+func asksWriters(req *api.Stat, onTheWay bool, entry *namespace.Entry) bool {
 	const fewOpen = 16
 	switch {
 	case req.GetAsIs():
@@ -48,7 +48,7 @@ func asksWriters(req *api.Stat, last bool, entry *namespace.Entry) bool {
 	case !entry.IsDir():
 		return true
 	}
-	return last && (req.GetAllBeneath() || entry.Totals().Open <= fewOpen)
+	return !onTheWay && (req.GetAllBeneath() || entry.Totals().Open <= fewOpen)
 }
 
 // noteWriters is for a lookup that has found an entry. The holders of open files there are asked before it is answered.

@@ -451,6 +451,11 @@ func TestAFileIsWholeForWhateverBeginsAfterItsLastClose(t *testing.T) {
 			r.ok(r.other.NewLock(client.Flock).Acquire(ctx, path, client.LockOptions{}))
 			return r.other.At(r.other.Seen()), path
 		},
+		"stat": func(path string) (client.View, string) {
+			infos, err := r.other.StatAll(ctx, []string{"/dir", "/elsewhere"})
+			r.ok(err)
+			return r.other.At(infos[0].Version), path
+		},
 		"next-write": func(path string) (client.View, string) {
 			r.ok(os.Mkdir(m.at(path+".done"), 0o755))
 			info, err := r.other.Stat(ctx, path+".done")
@@ -460,6 +465,10 @@ func TestAFileIsWholeForWhateverBeginsAfterItsLastClose(t *testing.T) {
 	} {
 		for i := range 10 {
 			path := fmt.Sprint("/", name, i)
+			if name == "stat" {
+				r.ok(os.MkdirAll(m.at("dir"), 0o755))
+				path = "/dir" + path
+			}
 			file := r.open(m.at(path), os.O_CREATE, "all of it")
 			if name == "lock" {
 				r.ok(flock(file, unix.LOCK_EX))
