@@ -23,6 +23,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A mount kept showing an old listing of a directory that it could only pass through](a-listing-outlived-the-right-to-read.md)
+- [A stat of several directories gave a version in which a closed file was unfinished](a-stat-of-several-directories-asked-about-the-last.md)
 - [A large commit of an old format was replayed by the rules of format 6](a-large-old-commit-was-replayed-by-new-rules.md)
 - [On a busy machine, a last close left its file unfinished](a-busy-machine-left-a-closed-file-unfinished.md)
 - [With --cache, an open followed a directory that had been moved aside](a-cached-path-opened-the-wrong-file.md)
@@ -111,6 +113,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A mount that had waited long for a lock kept it from the next waiter](a-long-waiter-kept-its-lock-from-the-next.md)
 - [With --cache, a removed file that was being saved failed an open at its path](a-busy-removed-file-failed-an-open-at-its-path.md)
 - [A busy thread held up the saves of a file](a-busy-thread-held-up-saves.md)
 - [With --cache, an open by path gave ESTALE](a-cached-open-gave-estale.md)
@@ -352,6 +355,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A late renewal cut a write lease from seven days to two minutes](a-late-renewal-shortened-a-write-lease.md)
 - [A save that was held up landed on top of a resave](a-held-up-save-landed-on-a-resave.md)
 - [On Ceph, an upload's URL can spoil a committed chunk](an-upload-url-spoils-a-committed-chunk.md)
 - [A redirected upload was acknowledged with nothing stored](redirected-upload-acknowledged.md)
