@@ -19,7 +19,7 @@ It failed if the directory had moved, copied a moved input, left its stage behin
 | Where do outputs wait? | Nowhere, if one write of 4 MiB holds them. Otherwise in a hidden directory within the task's, which the collector removes if the task dies. | A stage at the top of the tree, where a token may have no rights. The trash, which expires by itself but cannot add several writes to one directory. |
 | And over 10,000 operations? | They go to a clone, which replaces the directory. Ids change, and it is refused beside other writers. | Larger writes: the bound is what keeps one client from holding up the committer. |
 | What of processes that outlive the command? | Its process group is waited for, and then a remount as read-only proves that no file is open for writing. | Killing them, which would publish half of `>(gzip >out)` with exit 0. Waiting for all, which any daemon would make endless. |
-| Which mount has the paths? | Each is asked, by an extended attribute, for its tree and its root. | The table of mounts, which knows neither. |
+| Which mount has the paths? | Each is asked, by an extended attribute, for its tree and its root. [One may be hung.](bugs/a-hung-mount-held-every-task.md) | The table of mounts, which knows neither. |
 | Are the command's syncs obeyed? | No (`volatile`). Work is synced when it is kept, and the record knows if the machine stopped before that. | Obeying them: an unmount of overlayfs then syncs the whole local file system. |
 
 Only the prototype and the chosen design were built. The other options were rejected by argument.
@@ -46,7 +46,41 @@ Each is within the aim of twice the local time plus 1 s. The rest was run once:
 - 148,688 files in a directory that existed took 67 s to publish by way of a clone, whose writes go one at a time.
 - A task that does nothing takes 0.41 s from start to end in a directory of 200,000 files.
 
-Not tried: a conda environment, a directory of a million files, 4,000 tasks, and an outage of the store. The outside check does not know this promise yet.
+## At scale, and with faults
+
+These are from `.ci/tasks`, on the hostile store, as root. Tasks, three servers and the store shared 3 cores of a very busy machine.
+
+| trial | result |
+|---|---|
+| A start in one directory of a million files | 0.21–0.28 s in five runs, and 0.27–0.36 s with publishing. The aim was 1 s. |
+| A conda environment with Python and numpy: 9,940 entries, 306 MB, packages cached | Locally 4.5, 4.5, 4.4, and 4.5, 4.6, 5.4 s. As a task 13.1, 10.0, 8.6, and 18.2, 9.1, 10.7 s, of which 2.8–7.3 s was publishing. It imports numpy from the mount afterwards. |
+| 200,000 files in a new directory, with the spool on ext4 | 19.2 s for the command, and 12.8 s more. This ran once, on 32 busy cores. |
+| The store is paused for 45 s as four commands end | The two without `--timeout` exit 0 after it. The two with it exit 7 and 8 during it, and `--publish` then leaves each output whole. |
+| 200 tasks, 40 at once; 11 moves, two committers, the store and 36 tasks killed | Each is whole in one version or absent, as its exit code, `--publish` or `--drop` said. Ten of the killed had landed. |
+
+**The conda environment met the aim of twice local plus 1 s in only three runs of six.** The first on each cluster was the slowest, and why is not known.
+Locally micromamba makes hard links to its cache, where a task must copy every file and then upload it.
+
+**4,000 tasks have still not been shown.** A try with 100 at once failed after about 480, while the machine's load was over 1,000: starts passed their 30 s,
+and so did a request about kept work. A try with 12 at once was stopped for want of time. At 843 published tasks and 75 moves, under the same faults,
+each had all its files from one version, and none had failed unless it was killed.
+
+They found these faults:
+
+- A token without the right to delete could make a stage, but neither publish it nor remove it. Its task was then abandoned, so the collector left the stage too. It is now refused first.
+- A token that could write but not read started its command, which could make no file. It now exits 9 at the start.
+- A token for exactly the task's directory cannot publish by way of a clone, since it may not replace that directory. This stays, and the error says what to do.
+- A start that timed out could exit 8, "it may have happened", or blame the spool. It exits 7.
+
+A new name in a directory that existed still costs one FUSE lookup, though no longer a request to a server. The device's reader now answers it, with no other goroutine.
+By itself that took the command for 40,000 names from 7.4 and 6.3 s to 3.9 and 3.7 s, in turns, with the spool on tmpfs. Before it, 149,000 names took 48 s, and 15 s more to publish.
+
+## A first use
+
+A model that had read only the README, the pages that it links to and `--help` ran a pipeline with a failure and a conflict. It also published, named, removed and
+restored a run from Python, with no stumble but that the README's text did not mention Python. With tasks it met three:
+the guide did not say that the directory must exist, `--publish` refused the name of work without its path, and `coppice log` shows each task's start and end
+as bare updates of the directory. The first two are mended, and the guide tells of the third.
 
 ## Wrong guesses
 

@@ -58,7 +58,7 @@ func Isolated() bool { return os.Getenv(envIsolated) != "" }
 // Isolate runs this program again, with the same arguments, where it may mount and nobody else sees its mounts.
 // It passes signals on, and returns when that process has ended.
 //
-// If that process is to call Run, askFor is how long the machine's mounts have to say what they show. Otherwise it is 0.
+// For Run, askFor is how long the machine's mounts have to say what they show. For Publish and Drop it is 0.
 func Isolate(askFor time.Duration) error {
 	if askFor > 0 && len(ownMounts().coppiceDirs()) > 0 {
 		if err := startAsker(askFor); err != nil {

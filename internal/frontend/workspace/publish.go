@@ -177,7 +177,7 @@ func (p *publication) swap(ctx context.Context, r *rebase) (uint64, error) {
 	version, err := p.commit(ctx, guard(nil, api.Beneath(dir, draft), complete, true), replace,
 		p.step(nil, dir, api.Task_BEGIN), p.step(nil, dir, api.Task_PUBLISH))
 	if errors.Is(err, api.Code_DENIED) {
-		const advice = "so many changes replace the whole directory: publish with a token that may, or in a directory beneath"
+		const advice = "so many changes replace the directory: publish with a token that may, or beneath it"
 		return 0, fmt.Errorf("%w\n%s", err, advice)
 	}
 	return version, err

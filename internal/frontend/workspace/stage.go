@@ -69,7 +69,8 @@ func (t *task) sendAll(ctx context.Context, parallel int, ops []*api.Op) error {
 
 // mayStage refuses a token that could make a stage, but neither publish it nor take it away.
 func (t *task) mayStage(ctx context.Context) error {
-	stats, err := t.conn.Stat(ctx, &api.Stat{Base: t.root(), Paths: []string{t.stagePath()}, Allowances: true, AsIs: true})
+	request := &api.Stat{Base: t.root(), Paths: []string{t.stagePath()}, Allowances: true, AsIs: true}
+	stats, err := t.conn.Stat(ctx, request)
 	if err != nil {
 		return err
 	}
