@@ -54,7 +54,7 @@ These are from `.ci/tasks`, on the hostile store, as root. Tasks, three servers 
 |---|---|
 | A start in one directory of a million files | 0.21–0.28 s in five runs, and 0.27–0.36 s with publishing. The aim was 1 s. |
 | A conda environment with Python and numpy: 9,940 entries, 306 MB, packages cached | Locally 4.5, 4.5, 4.4, and 4.5, 4.6, 5.4 s. As a task 13.1, 10.0, 8.6, and 18.2, 9.1, 10.7 s, of which 2.8–7.3 s was publishing. It imports numpy from the mount afterwards. |
-| 200,000 files in a new directory, with the spool on ext4 | 19.2 s for the command, and 12.8 s more. This ran once, on 32 busy cores. |
+| 200,000 files in a new directory, with the spool on ext4 | 19.1 s for the command, and 13.7 s more; on 32 busy cores, 19.2 and 12.8 s. One version has them all, and the one before none. |
 | The store is paused for 45 s as four commands end | The two without `--timeout` exit 0 after it. The two with it exit 7 and 8 during it, and `--publish` then leaves each output whole. |
 | 200 tasks, 40 at once; 11 moves, two committers, the store and 36 tasks killed | Each is whole in one version or absent, as its exit code, `--publish` or `--drop` said. Ten of the killed had landed. |
 
