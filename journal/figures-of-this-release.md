@@ -15,3 +15,7 @@ At 456d5858, one run of 20 s each. No run had an error or a wrong answer.
 | | 16,000 | 109 | 231 | 93 |
 | through the SDK | 200,000 | 90 | **317** | 238 |
 | | 150,000 | 53 | 111 | 39 |
+
+## Ten minutes
+
+At 0ffe646c `lab --via mount --rate 12000` was sustained, with 37 collections: write p50 81, write p99 145, read p99 29.
