@@ -74,6 +74,7 @@ They found these faults:
 
 A new name in a directory that existed still costs one FUSE lookup, though no longer a request to a server. The device's reader now answers it, with no other goroutine.
 By itself that took the command for 40,000 names from 7.4 and 6.3 s to 3.9 and 3.7 s, in turns, with the spool on tmpfs. Before it, 149,000 names took 48 s, and 15 s more to publish.
+**With the spool on ext4 that is still slow:** 34 s for the command, against 8.8 s locally, and 142 s more. The cause was not measured; removing the local files is a suspect.
 
 ## A first use
 
