@@ -65,3 +65,9 @@ That, a run on one core and CI's failures led to three bugs: [a denial reported 
 A reviewer who wrote none of these found each as strict as before, but that `torture attach` need no longer get work done within 3 s, which was an assertion about the machine.
 
 **Left as it is.** The mount's tests that give a client 2 or 5 s for each answer fail if a longer stall meets a step that should succeed.
+
+## Servers that size themselves, under the race detector
+
+A server sets its heap's address space aside as untouched slices, up to 12 GiB. The race detector clears shadow memory for
+each of them, so a dozen servers of the tests took 82 GiB before they were ready, and the kernel killed some. No package's own
+tests showed it, since only `cmd/coppice` starts real servers. Builds with the detector now set nothing aside.

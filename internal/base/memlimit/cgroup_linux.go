@@ -2,11 +2,24 @@ package memlimit
 
 import (
 	"io/fs"
+	"os"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
+
+// Available returns the bytes of memory that the machine has, and the limit of this process's cgroup.
+// Each is 0 if it is unknown, or if there is none.
+func Available() (machine, cgroup int64) {
+	var info unix.Sysinfo_t
+	if unix.Sysinfo(&info) == nil {
+		machine = int64(info.Totalram) * int64(info.Unit)
+	}
+	return machine, cgroupLimit(os.DirFS("/"))
+}
 
 // cgroupLimit returns the lowest limit on the memory of this process's cgroup and those above it, or 0 for none.
 // A container may have its own cgroup mounted as the top one, so those that are missing are passed over.

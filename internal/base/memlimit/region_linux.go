@@ -1,7 +1,8 @@
+//go:build !race
+
 package memlimit
 
 import (
-	"os"
 	"sync"
 	"unsafe"
 
@@ -51,14 +52,4 @@ func (r *region) populate(bytes int64) {
 		}
 		calls.Wait()
 	}
-}
-
-// Available returns the bytes of memory that the machine has, and the limit of this process's cgroup.
-// Each is 0 if it is unknown, or if there is none.
-func Available() (machine, cgroup int64) {
-	var info unix.Sysinfo_t
-	if unix.Sysinfo(&info) == nil {
-		machine = int64(info.Totalram) * int64(info.Unit)
-	}
-	return machine, cgroupLimit(os.DirFS("/"))
 }

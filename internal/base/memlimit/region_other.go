@@ -1,12 +1,10 @@
-//go:build !linux
+//go:build !linux || race
 
 package memlimit
 
+// region is empty under the race detector too, which would take memory for all of it at once.
 type region struct{}
 
 func newRegion(int64) *region { return nil }
 
 func (*region) populate(int64) {}
-
-// Available returns zeros: how much memory there is is unknown.
-func Available() (machine, cgroup int64) { return 0, 0 }
