@@ -404,3 +404,47 @@ All runs but the last excused more, which a second reviewer found: any harm to t
 
 **Not done.** Only one new seed was run whole, and it did not pass. The checks of P76, P79 and P80 have not been seen to fail. `discard` has not run to its end again.
 `backups` and the other further scenarios under full load were not run.
+
+## After leased subtrees, take-overs, tasks and the rule `replicated`
+
+A model that wrote none of the code ran the check, and added the flag `-ack`, five loads (`quiet` `tasks` `python` `names` `heirs`) and seven scenarios. No bound was changed.
+Under `replicated` alone, `recover` is given two old disks, `recover-lag` waits for the bucket, and the disks of `full-disks` are 8 MiB larger before they are filled.
+`rot` had gone on spoiling a file that servers no longer use. It now fails if it finds none of their packs.
+
+These are all the runs, in order. The machine was shared, at a load of 60 to 280. For about six minutes it was out of memory, at a load of up to 1,337, which is *the stall* below.
+
+| commit | seed | scenarios | result |
+|---|---|---|---|
+| 1981b776, check unchanged | 12001 | the standard ones | `clients` `outage` `hidden` `stalls` `members` passed. **`five` broke P8: two servers panicked.** The run was then stopped, so eight have no verdict. |
+| about 1981b776, check extended | 12002 | `calm` with the new loads; again with `quiet` alone | Both passed. |
+| the same | 12003 | `lost-disks` `take-overs` `tasks` `leased` `scratch` | The first passed. **`take-overs` broke P92, and P8 by the same panic. `tasks` broke P6.** `leased` (5 times) and `scratch` (120) failed on mistakes of the new checks. |
+| f51fd060 | 12004, `replicated` | `servers` `recover` `kernel-names` `rot` `follow` | Three passed. In the stall, **`fsck` in `rot` and `gc` in `follow` failed** on a keepalive's timeout. |
+| f51fd060 | 12006 | `scratch` | passed |
+| f51fd060, as controls | 12005 | `calm` with `skip-subtrees`, and with `skip-kernel-wait`; `lost-disks` with `carry-for-ever` | Each failed, as it should: P44 197 and 35 times, and P95 with 5 s of writes lost. |
+| 0ffe646c | 12101 | all | It began with the stall, and was stopped to free the machine. `short` `scratch` `full-disks` had passed. **`clients` broke P6 once, and `full-spool` did not start.** |
+| e4698094 | 12101 | `clients` `outage` `hidden` `stalls` `five` `members` `tls` `servers` `collector` `mixed` `recover` `backup` `calm` `handovers` `follow` `take-overs` `kernel-names` `tasks` `mount-kills` `rot` `short` `full-spool` `expiry` `habits` `signals` `flock-changes` `failed-saves` `wrong-bucket` `thin-link` `recover-alive` `repair` `formats` `references` `mount-rights` `split-appends` `replaced-appenders` `moved-writers` `spares` | These 38 passed, with 1,325,364 operations and 497 faults. A first start of `follow` failed, since two processes of the check had chosen one address. |
+| e4698094 | 12101 | `damaged-backup` | **It broke P68 once.** |
+| e4698094 | 12102, `replicated` | `outage` `five` `members` `collector` `mixed` `disks` | The first 5 passed, with 304,013 operations and 43 faults. **`disks` broke P6 once.** |
+
+Time ran out on e4698094. Not begun: `backups` `leased` `lost-disks` `scratch` `disks` `full-disks` `greed` `silent-store` `downtime` `imports` `new-keys` `clocks` `pile` `crowd` `flapping` `one-link` `zombies` `slow-store` `full-bucket` `recover-lag` `wrong-year` `damage` `discard` `deep` `sleeper`.
+
+| finding | cause | mended in |
+|---|---|---|
+| A new committer panics, and so can the next. | For an inherited lease on a subtree, a write that was applied beside others looked up a directory above its scope. | f235f7d0 |
+| With no fault, a take-over holds every call for 30 s, and is then refused. | It had interrupted a wait for a lock just as that was granted. | 0ffe646c |
+| `coppice run --timeout` exits 1 in an outage, and blames the spool. | Mounting the overlay met the outage. | 274e0c19 |
+
+**The two failures on 0ffe646c.** In `clients` a read failed after 0.4 ms, as past its deadline of 3 s. That had been set just before the call's time was taken, so the check itself had stood still between the two.
+In `full-spool`, `init` said that it was interrupted, 1.5 s into a timeout of two minutes. Its code allows that only after `SIGINT` or `SIGTERM`. Other work was being stopped just then, but the sender is not known.
+
+**The two failures on e4698094** look like mistakes of the check. Neither check was changed, and neither scenario was run again.
+In `disks`, before any fault, `tee` got `ENOENT` for its output while the directory was being moved. `jobs` starts a rival without waiting for `tee` to open its file. The record lacks the time of that open.
+In `damaged-backup` a pack was spoiled, and the backup said so, but every file still read. The check then restores without `--accept-loss`, which is refused, as documented. Why every file read was not found out.
+
+**Mistakes in the new checks.** `scratch` looked in the trash for the file alone, though an old directory goes as one item. `quiet` did not allow `ESTALE` from a directory that is removed between a listing's open and its read,
+which the mount's guide states. It now allows that only while such a removal is under way. Two of its five failures were read before the evidence was deleted.
+
+**Not explained.** In the first `calm`, six of eight changes to leased directories took 5 to 13 s with no fault, on five cores that three scenarios shared. In the second, at a higher load of the machine but without the other new loads, all took under 2 s.
+One took 18 s in `follow` on e4698094, but another cluster's writes were as slow in the same seconds.
+
+**Not seen to fail:** `python`, `names`, `heirs`, the bound of `scratch`, the restore in `follow`, and the check of `tasks` that every version is whole.
