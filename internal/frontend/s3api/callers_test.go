@@ -28,6 +28,10 @@ func TestStalledPutsTakeOnlyTheirTokensShareUntilItIsRevoked(t *testing.T) {
 		signed := must(s3.NewPresignClient(abuser.Client).PresignPutObject(g.ctx(), &s3.PutObjectInput{Bucket: bucket, Key: new("stalled")}))
 		conn := must(net.Dial("tcp", strings.TrimPrefix(g.url, "http://")))
 		defer conn.Close()
+		// The write then ends only once the request has been let in. A lease does not show that, since it may be a spare.
+		if err := conn.(*net.TCPConn).SetWriteBuffer(64 << 10); err != nil {
+			t.Fatal(err)
+		}
 		target := must(url.Parse(signed.URL))
 		must(fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n%s", http.MethodPut, target.RequestURI(), target.Host, 1<<30, noise(1<<20)))
 		go func() {
