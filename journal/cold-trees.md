@@ -51,3 +51,16 @@ are exact; the times are only a guide.
 | and buffers | 8,000 | 29 | 2.8 KB | 59; 9.9 ms | 360 µs |
 
 Buffers cost `lab` nothing that could be seen: 148 µs an operation at 15,000 a second either way, and 1,474 bytes a write for 1,551.
+
+## At full size
+
+`coppice bench cold`, with its 50 million entries, on a machine of 32 cores, one run each. **The target of 100,000 a second is missed, and no rate that was tried holds.**
+
+| | offered | answered | write p50; write p99; read p99 | disk reads a second | the committer's loop is busy |
+|---|---|---|---|---|---|
+| before parking was [made cheaper](thin-committer.md) | 80,000 | next to nothing | | | |
+| the same | 40,000 | 20,500 | fell behind | 35,000 | 99% |
+| ad62e839, for 20 s, [on a busy host](figures-of-this-release.md#the-other-workloads) | 25,000 | all | 189; 5,243; 5,079 ms | 26,000 | 72% |
+
+The last run made only 195 GETs a second, so the store is no longer the limit. The servers still took 483 µs an operation. Where its slowest operations waited is not known.
+The 25,000 of 0fba283 was on a tree a fifth of this size, so the two cannot be compared.

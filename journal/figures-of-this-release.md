@@ -1,21 +1,77 @@
 # The figures of this release, run by run
 
-Every run is of `coppice bench` with default settings, on a virtual machine of 32 cores (AMD EPYC, 128 GiB, Linux 6.18) that ran nothing else. Its host had other tenants.
-Latencies are in ms, and a p99 over 250 is in bold.
+Every run is of `coppice bench`, with the servers' defaults, on a virtual machine of 32 cores (AMD EPYC, 128 GiB) that ran nothing else. Each of the three series had a new one, whose memory was touched first.
+The hosts had other tenants. *Waited* is how long the machine's cores waited for the host's, summed over a group of runs, beside how long that group took. A blank cell belongs to the group above it.
+No run had an error or a wrong answer, and every audit passed. Latencies are in ms, and a p99 over 250 is in bold. Runs through mounts had 20 s of warm-up.
 
 ## What holds
 
-At 456d5858, one run of 20 s each. No run had an error or a wrong answer.
+At 456d5858, one run of 20 s each. Those through the SDK had 10 s of warm-up, and a worker for every 5 operations a second.
 
-| `lab` | offered and answered | write p50 | write p99 | read p99 |
-|---|---|---|---|---|
-| `--via mount` | 16,000 | 116 | **348** | 193 |
-| | 12,000 | 94 | 218 | 77 |
-| with `--kernel-names` | 20,000 | 124 | **257** | 108 |
-| | 16,000 | 109 | 231 | 93 |
-| through the SDK | 200,000 | 90 | **317** | 238 |
-| | 150,000 | 53 | 111 | 39 |
+| `lab` | offered and answered | write p50 | write p99 | read p99 | µs an operation: servers, mounts, load | largest server, GiB | waited, s |
+|---|---|---|---|---|---|---|---|
+| `--via mount` | 16,000 | 116 | **348** | 193 | 332, 808, 432 | 8.4 | 99 in 135 |
+| | 12,000 | 94 | 218 | 77 | 465, 959, 499 | 5.7 | |
+| and `--kernel-names` | 20,000 | 124 | **257** | 108 | 264, 620, 258 | 7.2 | 115 in 137 |
+| | 16,000 | 109 | 231 | 93 | 340, 676, 275 | 7.9 | |
+| through the SDK | 200,000 | 90 | **317** | 238 | 77, -, 49 | 11.5 | 6 in 131 |
+| | 150,000 | 53 | 111 | 39 | 83, -, 61 | 10.9 | |
 
-## Ten minutes
+## Ten minutes through mounts
 
-At 0ffe646c `lab --via mount --rate 12000` was sustained, with 37 collections: write p50 81, write p99 145, read p99 29.
+`lab --via mount --warmup 20s --duration 10m --series --rate N`
+
+| commit | offered and answered | write p50 | write p99 | write p99.9 | read p99 | slowest analyst | collections | garbage grew | largest server, GiB | waited, s | sustained |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0ffe646c | 12,000 | 81 | 145 | 176 | 29 | 485 | 37 | -0.3% | 8.1 | 9 in 645 | yes |
+| ad62e839 | 16,000 | 114 | **680** | 1,376 | **473** | 1,014 | 38 | 4.5% | 9.2 | 706 in 769, with round 2 below | no |
+
+At 12,000 no second had a write p99 over 203, and 25 cores were busy. At 16,000:
+
+| minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| the median second's write p99 | 303 | 422 | 360 | 432 | 414 | 309 | 297 | 229 | 217 | 198 |
+| seconds over 250 | 40 | 44 | 47 | 46 | 46 | 43 | 35 | 19 | 21 | 4 |
+
+It got better as it went on, so the busy host is a likelier cause than anything that builds up. The wait was not recorded by the minute, and the run was not repeated.
+
+## Against 0fba283
+
+Three rounds of 20 s, the two commits in turn: `lab --rate 150000 --workers 30000`, and then `lab --via mount --rate 16000 --frontends 20`.
+
+| offered | commit | answered | write p50 | write p99 | read p99 | servers' µs an operation | largest server, GiB |
+|---|---|---|---|---|---|---|---|
+| 150,000, SDK | 0fba283 | all | 91, 81, 83 | 172, 152, 164 | 145, 76, 91 | 105, 108, 107 | 7.2, 7.2, 7.2 |
+| | ad62e839 | all | 53, 56, 70 | 118, 162, **307** | 40, 63, 141 | 81, 87, 85 | 11.2, 11.4, 11.5 |
+| 16,000, mounts | 0fba283 | none: its workers were still behind with the warm-up | | **never sent** | **never sent** | | 1.0, 0.9, 1.0 |
+| | ad62e839 | all | 98, 100, 109 | 190, 204, **257** | 63, 79, 122 | 342, 325, 321 | 7.3, 7.3, 8.8 |
+
+| waited, s | round 1 | round 2 | round 3 |
+|---|---|---|---|
+| 0fba283 | 44 in 124 | 6 in 131 | 24 in 124 |
+| ad62e839 | 5 in 121 | 706 in 769, with the ten minutes | 190 in 369, with `cold` |
+
+Through the SDK the median write fell by a third, and the servers' CPU by a fifth.
+
+**What got worse.** The old code held 150,000 in all three rounds, and the new in two. The host was busier in the round that missed, but the committer's loop also [waits for its slowest helper](thin-committer.md#what-stands-in-the-way).
+These runs cannot tell whether the new code bears a busy host less well. A server also takes 4 GiB more at that rate, and 8.6 GiB in the run at 20,000 below, now that it sizes itself by the machine.
+Code older than both once [held 210,000 for ten minutes](earlier-figures.md#sustained), with tokens off.
+
+## The other workloads
+
+One run of 20 s each, at 0ffe646c. `cold` is at ad62e839.
+
+| | offered and answered | write p50 | write p99 | read p99 | longest gap | servers' µs an operation | waited, s |
+|---|---|---|---|---|---|---|---|
+| `lab --ack replicated` | 20,000 | 4.3 | 8.4 | 4.9 | 9 | 284 | 8 in 154 |
+| `lab --via s3` | 40,000 | 61 | 136 | 76 | 60 | 145 | |
+| `lookups --workers 40000` | 400,000 | 85 | 181 | 131 | 46 | 37 | |
+| `lab --workers 30000 --kill-committer`, for 30 s | 150,000 | 57 | 136 | 63 | 236 | 77 | 4 in 129 |
+| `lab --via mount --ack replicated` | 12,000 | 20 | 52 | 25 | 13 | 560 | |
+| [`cold`](cold-trees.md#at-full-size) | 25,000 | 189 | **5,243** | **5,079** | 180 | 483 | 190 in 369, with round 3 above |
+
+## Not measured
+
+- Ten minutes through the SDK, or with `--kernel-names`.
+- `lookups` at its target of 600,000, and S3 at its target of 60,000. At 400,000, `lookups` already takes 26 cores in the servers and the load.
+- A mount of this release beside one of JuiceFS, under the main job's mix.
