@@ -71,3 +71,7 @@ A reviewer who wrote none of these found each as strict as before, but that `tor
 A server sets its heap's address space aside as untouched slices, up to 12 GiB. The race detector clears shadow memory for
 each of them, so a dozen servers of the tests took 82 GiB before they were ready, and the kernel killed some. No package's own
 tests showed it, since only `cmd/coppice` starts real servers. Builds with the detector now set nothing aside.
+
+Two more failures showed only in a whole run. A line that had been added to the README's tour named a file that the tour had
+deleted. And a test of the S3 endpoint counted write leases to learn that its requests had begun, which spare leases made wrong
+now and then. A whole run beside other heavy work, at a load of over 1,000, told nothing and was stopped.
