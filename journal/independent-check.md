@@ -448,3 +448,17 @@ which the mount's guide states. It now allows that only while such a removal is 
 One took 18 s in `follow` on e4698094, but another cluster's writes were as slow in the same seconds.
 
 **Not seen to fail:** `python`, `names`, `heirs`, the bound of `scratch`, the restore in `follow`, and the check of `tasks` that every version is whole.
+
+## The scenarios that were left, on e6fad46e
+
+Seed 12201 ran 18 of them with the check unchanged, on a machine that had room. Fourteen passed: `leased`, `disks`, `greed`, `damage`, `backups`,
+`full-bucket`, `downtime`, `silent-store`, `slow-store`, `zombies`, `one-link`, `clocks`, `sleeper` and `imports`. **Four failed.** None was run again,
+and the readings below have had no independent review.
+
+| scenario | broken | reading |
+|---|---|---|
+| `pile`, `deep` | P75, and in `pile` P22 | The check stops a process that passes 6 GiB, here in the middle of `fsck`. A server used to keep to 3.5 GiB, and now gives itself 12 on such a machine, even with `--cache=16`. Either it takes less, or the check must give it a limit and hold it to that. |
+| `flapping` | P1 | The load `tasks` lists one version, and then reads the files of the newest. A killed task's commit seems to have landed in between. |
+| `crowd` | P6 | A task was killed while it was removing its work. `--publish` of what was left, one empty directory, exited 3. |
+
+`new-keys`, `recover-lag`, `wrong-year` and `discard` have still not run. Beside these ran the simulation, with `-schedules 5000 -seed 3300001`, ordinary and harsh. It passed.
