@@ -75,3 +75,10 @@ tests showed it, since only `cmd/coppice` starts real servers. Builds with the d
 Two more failures showed only in a whole run. A line that had been added to the README's tour named a file that the tour had
 deleted. And a test of the S3 endpoint counted write leases to learn that its requests had begun, which spare leases made wrong
 now and then. A whole run beside other heavy work, at a load of over 1,000, told nothing and was stopped.
+
+## An idle sweep that waited for a deleted node
+
+One schedule in about 20,000 ended with a collection that did not finish, and 400 replays of its seed, 1704, passed. Its stack
+showed a routine collection in its idle sweep, which holds no lease, waiting for a node of the counts. The likely cause is that
+another server's collection had replaced the table and deleted the node. The read then waits 20 s, and a collection that a person
+asks for waits behind it. Such a sweep now ends within a second of the table's replacement. No test reproduces the wait.

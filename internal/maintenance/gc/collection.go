@@ -80,9 +80,14 @@ func (c *collection) run(ctx context.Context) error {
 		if busy, err := c.anotherIsAtWork(); busy || err != nil {
 			return err
 		}
+		stopWatching := c.watchTable(ctx, row, abandon)
 		due, err := c.due(ctx, limit)
 		if err == nil && !due {
 			err = c.sweepIdle(ctx)
+		}
+		stopWatching()
+		if context.Cause(ctx) == errTableReplaced {
+			return nil
 		}
 		if errors.Is(err, counts.ErrLost) {
 			c.finding = &finding{row, err}
