@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strconv"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -82,7 +83,11 @@ func Errorf(code Code, path, format string, args ...any) *Error {
 // Error reads as "op path: code: detail", less what is empty.
 func (e *Error) Error() string {
 	text := e.GetCode().Error()
-	if subject := strings.TrimSpace(e.GetOp() + " " + e.GetPath()); subject != "" {
+	path := e.GetPath()
+	if path != strings.TrimSpace(path) {
+		path = strconv.Quote(path) // A stray space or carriage return is the likely cause, so it must show.
+	}
+	if subject := strings.TrimSpace(e.GetOp() + " " + path); subject != "" {
 		text = subject + ": " + text
 	}
 	if e.GetDetail() != "" {

@@ -67,7 +67,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if len(config.Servers) == 0 {
 		return nil, api.Errorf(ErrInvalid, "", "no server is given: set %s", EnvServer)
 	}
-	if err := config.openTokenFile(); err != nil {
+	if err := config.loadToken(); err != nil {
 		return nil, err
 	}
 	session, err := conn.Dial(ctx, config.options())

@@ -22,6 +22,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/framing"
+	"github.com/coppicefs/coppice/internal/base/textfile"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/sdk/read"
 	"github.com/coppicefs/coppice/internal/sdk/write"
@@ -29,9 +30,10 @@ import (
 
 // The environment variables that FromEnv reads.
 const (
-	EnvServer = "COPPICE_SERVER"
-	EnvToken  = "COPPICE_TOKEN"
-	EnvCA     = "COPPICE_CA"
+	EnvServer    = "COPPICE_SERVER"
+	EnvToken     = "COPPICE_TOKEN"
+	EnvTokenFile = "COPPICE_TOKEN_FILE"
+	EnvCA        = "COPPICE_CA"
 )
 
 const (
@@ -81,29 +83,32 @@ type Config struct {
 	tokenFile *conn.TokenFile
 }
 
-// FromEnv reads COPPICE_SERVER (addresses, comma-separated), COPPICE_TOKEN and COPPICE_CA.
+// FromEnv reads COPPICE_SERVER (addresses, comma-separated), COPPICE_TOKEN or COPPICE_TOKEN_FILE, and COPPICE_CA.
 func FromEnv() Config {
 	isSeparator := func(r rune) bool { return r == ',' || unicode.IsSpace(r) }
 	return Config{
-		Servers: strings.FieldsFunc(os.Getenv(EnvServer), isSeparator),
-		Token:   strings.TrimSpace(os.Getenv(EnvToken)), CA: strings.TrimSpace(os.Getenv(EnvCA)),
+		Servers:   strings.FieldsFunc(os.Getenv(EnvServer), isSeparator),
+		Token:     strings.TrimSpace(os.Getenv(EnvToken)),
+		TokenFile: strings.TrimSpace(os.Getenv(EnvTokenFile)),
+		CA:        strings.TrimSpace(os.Getenv(EnvCA)),
 	}
 }
 
 // Connect returns a plain gRPC connection to one server, with the token and options
 // of the Config. It is for calls that concern that very server.
 func (c Config) Connect(address string) (*grpc.ClientConn, error) {
-	if err := c.openTokenFile(); err != nil {
+	if err := c.loadToken(); err != nil {
 		return nil, err
 	}
 	return c.connect(address)
 }
 
-func (c *Config) openTokenFile() (err error) {
+func (c *Config) loadToken() (err error) {
 	c.tokenFile = nil
-	if c.Token == "" && c.TokenFile != "" {
-		c.tokenFile, err = conn.OpenTokenFile(c.TokenFile)
+	if c.Token != "" || c.TokenFile == "" {
+		return conn.CheckToken(c.Token)
 	}
+	c.tokenFile, err = conn.OpenTokenFile(c.TokenFile)
 	return err
 }
 
@@ -154,7 +159,7 @@ func (c Config) transport() (credentials.TransportCredentials, error) {
 	case c.CA == "":
 		return insecure.NewCredentials(), nil
 	}
-	pem, err := os.ReadFile(c.CA)
+	pem, err := textfile.Read(c.CA)
 	if err != nil {
 		return nil, err
 	}

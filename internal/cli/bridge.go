@@ -20,7 +20,7 @@ func bridgeCommand() *cobra.Command {
 	timeout := cmd.Flags().Duration("timeout", answerTimeout, "give up when a request has had no answer for so long")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config := client.FromEnv()
-		config.TokenFile, config.Timeout = os.Getenv(envTokenFile), *timeout
+		config.Timeout = *timeout
 		return bridge.Serve(cmd.Context(), os.Stdin, config)
 	}
 	return cmd

@@ -115,7 +115,7 @@ unknown, 9 denied, 10 corrupt, 11 version expired, 12 over quota.`,
 		root.AddGroup(&cobra.Group{ID: heading, Title: heading})
 	}
 	root.AddCommand(commands...)
-	acceptDays(root)
+	parseAsPeopleWrite(root)
 	addCompletion(root)
 	return root
 }

@@ -131,7 +131,7 @@ func (e fstabEntry) start() error {
 	cmd := exec.Command(self)
 	cmd.Args = slices.Concat([]string{"coppice", "mount"}, e.flags, []string{e.dir})
 	cmd.Env = append(os.Environ(), client.EnvServer+"="+e.servers, client.EnvCA+"="+e.ca,
-		client.EnvToken+"=", envTokenFile+"="+e.tokenFile)
+		client.EnvToken+"=", client.EnvTokenFile+"="+e.tokenFile)
 	cmd.Dir = "/"
 	cmd.Stderr = log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

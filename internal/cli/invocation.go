@@ -21,9 +21,6 @@ import (
 // answerTimeout is how long each answer of a server is waited for, unless --timeout is given.
 const answerTimeout = 30 * time.Second
 
-// envTokenFile names a file that stands in for COPPICE_TOKEN.
-const envTokenFile = "COPPICE_TOKEN_FILE"
-
 // invocation is one run of a client command.
 type invocation struct {
 	*printer
@@ -84,7 +81,6 @@ func timedCommand(cmd *cobra.Command, run func(*invocation) error, kinds ...argu
 			return err
 		}
 		in := &invocation{printer: newPrinter(cmd), cmd: cmd, ctx: cmd.Context(), args: args, config: client.FromEnv()}
-		in.config.TokenFile = os.Getenv(envTokenFile)
 		if err := checkServers(in.config.Servers); err != nil {
 			return err
 		}

@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"path"
 	"strconv"
-	"strings"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -131,19 +129,4 @@ func limit(n uint64) string {
 		return "unlimited"
 	}
 	return strconv.FormatUint(n, 10)
-}
-
-// sizeValue is a flag that takes a number of bytes, with or without a unit.
-type sizeValue uint64
-
-func (s *sizeValue) String() string { return strconv.FormatUint(uint64(*s), 10) }
-func (s *sizeValue) Type() string   { return "SIZE" }
-
-func (s *sizeValue) Set(text string) error {
-	n, err := humanize.ParseBytes(text)
-	if err != nil || strings.Contains(text, ",") { // The parser drops commas, and would take 1,5GB for 15GB.
-		return errors.New("a size is a number of bytes, with or without a unit, such as 500GB or 1.5TiB")
-	}
-	*s = sizeValue(n)
-	return nil
 }

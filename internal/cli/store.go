@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/coppicefs/coppice/internal/base/textfile"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -47,7 +48,7 @@ func (f *storeFlags) open(ctx context.Context) (*objstore.S3, error) {
 	}
 	c.Bucket, c.Prefix = where.Bucket, where.Prefix
 	if f.secretFile != "" {
-		secret, err := os.ReadFile(f.secretFile)
+		secret, err := textfile.Read(f.secretFile)
 		if err != nil {
 			return nil, err
 		}

@@ -6,6 +6,8 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
+
+	"github.com/coppicefs/coppice/internal/base/textfile"
 )
 
 // FromEnv returns settings that trust the authorities in that file, if it is named, beside the system's.
@@ -14,7 +16,7 @@ func FromEnv() (*tls.Config, error) {
 	if path == "" {
 		return new(tls.Config), nil
 	}
-	pem, err := os.ReadFile(path)
+	pem, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("AWS_CA_BUNDLE: %w", err)
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/durable"
+	"github.com/coppicefs/coppice/internal/base/textfile"
 )
 
 // The files in a directory of keys.
@@ -194,7 +195,7 @@ func LoadKeys(dir string) (*Keys, error) {
 	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o006 != 0 {
 		return nil, fmt.Errorf("%s is open to all users: chmod it to 600", path)
 	}
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

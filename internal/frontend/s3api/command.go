@@ -17,6 +17,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // otherMemory is what the process may need beside the bodies.
@@ -62,8 +63,8 @@ func (o *options) command() *cobra.Command {
 		Long: `Serve a Coppice tree over the S3 protocol. Top-level directories are buckets,
 and the bucket BUCKET--at--VERSION shows one as it was in a version.
 
-It reads COPPICE_SERVER (addresses, comma-separated) and COPPICE_TOKEN. A
-caller's access key and secret are those of its own token, whose rights it has.
+It reads COPPICE_SERVER (addresses, comma-separated) and COPPICE_TOKEN or COPPICE_TOKEN_FILE.
+A caller's access key and secret are those of its own token, whose rights it has.
 With an admin's token the endpoint serves every caller; with any other, only
 that token. It keeps no state, so run as many as you like behind one name.`,
 		Example: `  . /tmp/tree/env
@@ -121,6 +122,13 @@ func (o *options) run(cmd *cobra.Command, _ []string) error {
 }
 
 func keyring(ctx context.Context, config client.Config, c *client.Client) (Keyring, error) {
+	if config.Token == "" && config.TokenFile != "" { // Only an admin can ask the servers for a secret, even its own.
+		file, err := conn.OpenTokenFile(config.TokenFile)
+		if err != nil {
+			return nil, err
+		}
+		config.Token = file.Token()
+	}
 	if _, err := c.Whoami(ctx); !errors.Is(err, client.ErrInvalid) {
 		return NewTokens(config, c), err
 	}

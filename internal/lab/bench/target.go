@@ -125,7 +125,7 @@ func (t *Target) needsToken(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, dialWithin)
 	defer cancel()
 	stranger := t.client
-	stranger.Token = ""
+	stranger.Token, stranger.TokenFile = "", ""
 	return errors.Is(statRoot(ctx, stranger), api.Code_DENIED)
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/textfile"
 )
 
 // Ready is the one line of JSON that `coppice fakestore` prints, once it answers requests.
@@ -66,7 +67,7 @@ func (f *commandFlags) run(cmd *cobra.Command) (err error) {
 		return api.Errorf(api.Code_INVALID, "", "%v", err)
 	}
 	if f.credentialsFile != "" {
-		pairs, err := os.ReadFile(f.credentialsFile)
+		pairs, err := textfile.Read(f.credentialsFile)
 		if err != nil {
 			return err
 		}

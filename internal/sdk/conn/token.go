@@ -8,12 +8,11 @@ package conn
 
 import (
 	"fmt"
-	"io"
-	"os"
 	"strings"
 	"sync"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/textfile"
 )
 
 // TokenFile is a token that is kept in a file. A nil TokenFile has none.
@@ -32,21 +31,28 @@ func OpenTokenFile(path string) (*TokenFile, error) {
 }
 
 func readToken(path string) (string, error) {
-	const maxToken = 4 << 10
-	file, err := os.Open(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return "", err
 	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxToken))
-	if err != nil {
-		return "", err
-	}
-	token := strings.TrimSpace(strings.TrimPrefix(string(text), "\ufeff"))
+	token := strings.TrimSpace(string(text))
 	if token == "" {
 		return "", fmt.Errorf("%s holds no token", path)
 	}
+	if err := CheckToken(token); err != nil {
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
 	return token, nil
+}
+
+// CheckToken refuses a token that has been copied with something around it.
+func CheckToken(token string) error {
+	for _, r := range token {
+		if r <= ' ' || r > '~' || strings.ContainsRune(`"'=`, r) {
+			return api.Errorf(api.Code_DENIED, "", "a token is ID:SECRET and nothing else, but this one has %+q in it", r)
+		}
+	}
+	return nil
 }
 
 // Token returns the token in use.

@@ -3,11 +3,13 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"math/big"
 	"regexp"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 )
@@ -25,19 +27,37 @@ var (
 	errNotADuration = errors.New("a time is a number and a unit, up to 292 years: 90s, 15m, 12h, 30d, 2w or 1y")
 )
 
-// acceptDays lets each flag of a command, and of those beneath it, that takes a length of time take days, as in 30d.
-func acceptDays(cmd *cobra.Command) {
+// parseAsPeopleWrite changes the flags of a command, and of those beneath it: a length of time can be in days, as in
+// 30d, and a number is always decimal.
+func parseAsPeopleWrite(cmd *cobra.Command) {
 	cmd.LocalFlags().VisitAll(func(flag *pflag.Flag) {
-		if flag.Value.Type() == "duration" {
+		switch flag.Value.Type() {
+		case "duration":
 			flag.Value = withDays{flag.Value}
-		}
-		if flag.Value.Type() == "duration" && flag.DefValue == "0s" {
-			flag.DefValue = "0" // The help leaves out a default that it knows for zero.
+			if flag.DefValue == "0s" {
+				flag.DefValue = "0" // The help leaves out a default that it knows for zero.
+			}
+		case "int", "int32", "int64", "uint", "uint32", "uint64":
+			flag.Value = decimal{flag.Value}
 		}
 	})
 	for _, sub := range cmd.Commands() {
-		acceptDays(sub)
+		parseAsPeopleWrite(sub)
 	}
+}
+
+// decimal is an integer flag for which 010 is ten, and not eight as in Go.
+type decimal struct{ pflag.Value }
+
+func (v decimal) Set(text string) error {
+	n, ok := new(big.Int).SetString(strings.ReplaceAll(strings.TrimSpace(text), "_", ""), 10)
+	if !ok {
+		return errors.New("give a whole number in plain digits, such as 1000")
+	}
+	if v.Value.Set(n.String()) != nil {
+		return errors.New("the number is out of range")
+	}
+	return nil
 }
 
 // withDays is a duration flag that takes what parseDuration does.
@@ -74,4 +94,19 @@ func inDays(d time.Duration) string {
 		return fmt.Sprintf("%dd", d/day)
 	}
 	return d.String()
+}
+
+// sizeValue is a flag that takes a number of bytes, with or without a unit.
+type sizeValue uint64
+
+func (s *sizeValue) String() string { return strconv.FormatUint(uint64(*s), 10) }
+func (s *sizeValue) Type() string   { return "SIZE" }
+
+func (s *sizeValue) Set(text string) error {
+	n, err := humanize.ParseBytes(strings.TrimSpace(text))
+	if err != nil || strings.Contains(text, ",") { // The parser drops commas, and would take 1,5GB for 15GB.
+		return errors.New("a size is a number of bytes, with or without a unit, such as 500GB or 1.5TiB")
+	}
+	*s = sizeValue(n)
+	return nil
 }
