@@ -222,3 +222,13 @@ func TestLargeFilesUploadWhileTheCommandRuns(t *testing.T) {
 		t.Fatal("the file has other bytes than the command left")
 	}
 }
+
+func TestATaskFinishesTheRemovalOfOneThatWasKilled(t *testing.T) {
+	r := newRig(t)
+	left := filepath.Join(r.spool, doomedPrefix+"1")
+	r.ok(os.MkdirAll(filepath.Join(left, "files"), 0o700))
+	r.start("echo 1 >a", job{}).exits(0)
+	if _, err := os.Stat(left); !errors.Is(err, os.ErrNotExist) {
+		t.Error("it is still in the spool:", err)
+	}
+}

@@ -31,7 +31,10 @@ const (
 	Published State = "published"
 )
 
-const recordName = "task.json"
+const (
+	recordName   = "task.json"
+	doomedPrefix = ".removed-task-"
+)
 
 // record is what a later process needs in order to publish a task's work. Paths are bytes, as they need not be UTF-8.
 type record struct {
@@ -181,16 +184,29 @@ func (w *work) keep(cause error) error {
 	return &KeptError{Work: w.dir, Files: w.upper(), Cause: cause}
 }
 
-// remove takes the record last, so that work which is half removed can still be dropped. It cannot be published.
+// remove first renames the work, so that it is whole or gone whenever the process is killed.
 func (w *work) remove() error {
-	doomed := w.upper() + ".doomed"
-	if err := os.Rename(w.upper(), doomed); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	spool := filepath.Dir(w.dir)
+	doomed := filepath.Join(spool, fmt.Sprintf("%s%016x", doomedPrefix, w.Name))
+	if err := os.Rename(w.dir, doomed); err != nil {
 		return err
 	}
-	if err := os.RemoveAll(doomed); err != nil {
-		return err
+	defer sweep(spool)
+	return os.RemoveAll(doomed)
+}
+
+// sweep finishes the removals of processes that were killed. What it cannot remove is left to a later task.
+func sweep(spool string) {
+	entries, _ := os.ReadDir(spool)
+	for _, entry := range entries {
+		if !entry.IsDir() || !strings.HasPrefix(entry.Name(), doomedPrefix) {
+			continue
+		}
+		if w, err := lockWork(filepath.Join(spool, entry.Name())); err == nil {
+			_ = os.RemoveAll(w.dir)
+			w.close()
+		}
 	}
-	return os.RemoveAll(w.dir)
 }
 
 // KeptError says that a task's work is still on the local disk.
@@ -221,7 +237,7 @@ func List(spool string) ([]Summary, error) {
 	for _, entry := range entries {
 		dir := filepath.Join(spool, entry.Name())
 		r, err := readRecord(dir)
-		if err != nil {
+		if err != nil || strings.HasPrefix(entry.Name(), doomedPrefix) {
 			continue
 		}
 		if r.State == Running {
