@@ -71,7 +71,7 @@ func (f *serveFlags) add(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.node.Trash, "trash", 0, "keep what is deleted in the trash for at least this long (default: as the tree does, 168h if it is new)")
 	flags.DurationVar(&f.node.Collect.Every, "gc-every", 0, "the time between collections; negative for none (default: half of --history, at most 1h)")
 	flags.IntVar(&f.gcMiB, "gc-rate", gc.DefaultRate>>20, "`MiB` a second that a check may read, and a collection move unless the writers need more; each 100 take about a core")
-	flags.Int64Var(&f.cacheMiB, "cache", 0, "`MiB` of blocks and packs to keep in memory (default: 1024 to 1536, or less if memory is short)")
+	flags.Int64Var(&f.cacheMiB, "cache", 0, "`MiB` of blocks and packs to keep in memory; the server then keeps to twice that plus 1.5 GiB, or to 3.5 GiB if that is more (default: all is sized by the machine)")
 	flags.Int64Var(&f.handoverMiB, "handover-memory", server.DefaultHandover>>20, "`MiB` more for copies of fresh chunks, used only if the store hides new objects; 0 for none")
 	flags.Var(&f.diskCache, "disk-cache", "keep up to this much of the tree's packs in --data, such as 20GiB; 0 for none (default: half of the room on that disk)")
 	flags.BoolVar(&f.directDisk, "disk-cache-direct", false, "read the disk cache past the kernel's cache, for a benchmark")
@@ -150,11 +150,7 @@ func (f *serveFlags) size(flags *pflag.FlagSet, cfg *server.NodeConfig) {
 	m := server.Machine{Cores: runtime.GOMAXPROCS(0)}
 	m.Servers = server.ServersBeside(cmp.Or(cfg.Address, f.listen), cfg.Peers)
 	m.Memory, m.Cgroup = memlimit.Available()
-	sizes := m.Sizes()
-	if f.cacheMiB > 0 {
-		sizes.Budget += 2 * max(0, f.cacheMiB<<20-sizes.Cache)
-		sizes.Cache = f.cacheMiB << 20
-	}
+	sizes := m.Sizes(f.cacheMiB << 20)
 	if flags.Changed("handover-memory") {
 		sizes.Handover = cmp.Or(f.handoverMiB<<20, -1)
 	}

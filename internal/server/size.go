@@ -29,7 +29,8 @@ type Sizes struct {
 }
 
 // Sizes gives the servers half of a machine, which may have other work, or three quarters of a cgroup's limit.
-func (m Machine) Sizes() Sizes {
+// If the operator has chosen a cache, the budget follows from that instead, and a large machine does not raise it.
+func (m Machine) Sizes(cache int64) Sizes {
 	budget := int64(usualBudget)
 	if m.Memory > 0 {
 		budget = m.Memory / 2 / int64(m.Servers)
@@ -38,10 +39,17 @@ func (m Machine) Sizes() Sizes {
 		budget = m.Cgroup / 4 * 3 / int64(m.Servers)
 	}
 	budget = min(max(budget, leastBudget), mostBudget)
+	if cache > 0 {
+		budget = min(budget, usualBudget)
+	}
 	shrunk := func(usual int64) int64 { return usual >> 20 * min(budget, usualBudget) / usualBudget << 20 }
 	s := Sizes{
 		Budget: budget, Cache: max(shrunk(DefaultCache), budget/8), Tail: max(shrunk(usualTail), budget/4),
 		Fresh: shrunk(freshBytes), Handover: shrunk(DefaultHandover), Cores: m.Cores,
+	}
+	if cache > 0 {
+		s.Budget += 2 * max(0, cache-s.Cache)
+		s.Cache = cache
 	}
 	// With all the cores of a large machine, a server that collects its garbage stalls the others.
 	if shared := m.Cores * 5 / 8; m.Servers > 1 && shared >= mostCores {

@@ -18,8 +18,18 @@ func TestAServerSizesItself(t *testing.T) {
 			Sizes{768 * mib, 219 * mib, 274 * mib, 219 * mib, 219 * mib, 2}},
 	} {
 		c.machine.Servers = ServersBeside(c.peers[0], c.peers)
-		if got := c.machine.Sizes(); got != c.want {
+		if got := c.machine.Sizes(0); got != c.want {
 			t.Errorf("%s: got %+v, want %+v", c.name, got, c.want)
+		}
+	}
+}
+
+func TestAChosenCacheBoundsAServer(t *testing.T) {
+	const mib = 1 << 20
+	large := Machine{Memory: 512 << 30, Cores: 32, Servers: 1}
+	for cache, budget := range map[int64]int64{16: 3584, 1024: 3584, 8192: 2*8192 + 1536} {
+		if got := large.Sizes(cache * mib); got.Cache != cache*mib || got.Budget != budget*mib {
+			t.Errorf("with a cache of %d MiB: got %+v, want a budget of %d MiB", cache, got, budget)
 		}
 	}
 }
