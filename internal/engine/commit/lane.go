@@ -24,12 +24,34 @@ type lane struct {
 	returns  int64 // It counts down, so what is given back comes before all that has arrived.
 }
 
-// flow is one token's requests in a lane, oldest first.
+// flow is one token's requests in a lane.
 type flow struct {
-	who    string
-	items  []*pending
-	bytes  int
-	credit int // It is negative after a request that was larger than a turn.
+	who string
+	// Those that were given back go first, from the end. On a cold tree that is nearly every request, one at a time.
+	returned []*pending
+	arrived  []*pending // The oldest is first.
+	bytes    int
+	credit   int // It is negative after a request that was larger than a turn.
+}
+
+func (f *flow) len() int { return len(f.returned) + len(f.arrived) }
+
+func (f *flow) first() *pending {
+	if n := len(f.returned); n > 0 {
+		return f.returned[n-1]
+	}
+	return f.arrived[0]
+}
+
+func (f *flow) pop() *pending {
+	p := f.first()
+	if n := len(f.returned); n > 0 {
+		f.returned = slices.Delete(f.returned, n-1, n)
+	} else {
+		f.arrived[0] = nil
+		f.arrived = f.arrived[1:]
+	}
+	return p
 }
 
 func (l *lane) empty() bool { return len(l.turns) == 0 }
@@ -67,20 +89,16 @@ func (l *lane) push(p *pending) {
 	l.arrivals++
 	p.arrival = l.arrivals
 	f := l.charge(p)
-	f.items = append(f.items, p)
+	f.arrived = append(f.arrived, p)
 }
 
 // pushFront puts requests before the others of their tokens.
 func (l *lane) pushFront(requests []*pending) {
-	l.returns -= int64(len(requests))
-	fronts := map[*flow][]*pending{}
-	for i, p := range requests {
-		p.arrival = l.returns + int64(i)
+	for _, p := range slices.Backward(requests) {
+		l.returns--
+		p.arrival = l.returns
 		f := l.charge(p)
-		fronts[f] = append(fronts[f], p)
-	}
-	for f, front := range fronts {
-		f.items = append(front, f.items...)
+		f.returned = append(f.returned, p)
 	}
 }
 
@@ -93,10 +111,8 @@ func (l *lane) take(batch []*pending, ops, bytes int) []*pending {
 	for !l.empty() && room() {
 		f := l.turns[0]
 		f.credit += turnBytes
-		for f.credit > 0 && len(f.items) > 0 && room() {
-			p := f.items[0]
-			f.items[0] = nil
-			f.items = f.items[1:]
+		for f.credit > 0 && f.len() > 0 && room() {
+			p := f.pop()
 			f.credit -= p.size
 			f.bytes -= p.size
 			l.bytes -= p.size
@@ -106,7 +122,7 @@ func (l *lane) take(batch []*pending, ops, bytes int) []*pending {
 		}
 		f.credit = min(f.credit, 0)
 		l.turns = l.turns[1:]
-		if len(f.items) > 0 {
+		if f.len() > 0 {
 			l.turns = append(l.turns, f)
 		} else {
 			delete(l.byToken, f.who)
@@ -121,7 +137,9 @@ func (l *lane) take(batch []*pending, ops, bytes int) []*pending {
 // drain empties the lane.
 func (l *lane) drain() (all []*pending) {
 	for _, f := range l.turns {
-		all = append(all, f.items...)
+		for f.len() > 0 {
+			all = append(all, f.pop())
+		}
 	}
 	*l = lane{}
 	return all

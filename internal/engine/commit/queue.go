@@ -234,8 +234,8 @@ func (q *queue) holdsOnly(test func(*pending) bool) bool {
 	if len(q.small.turns) != 1 || !q.bulk.empty() || !q.waiting.empty() {
 		return false
 	}
-	waiting := q.small.turns[0].items
-	return len(waiting) == 1 && test(waiting[0])
+	waiting := q.small.turns[0]
+	return waiting.len() == 1 && test(waiting.first())
 }
 
 // take returns the next batch, of about maxOps operations at most. Bulk loads
