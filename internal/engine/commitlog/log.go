@@ -40,15 +40,11 @@ func (l Log) commitBy(ctx context.Context, decode commitDecoder, id ID) (c *Comm
 	return c, err
 }
 
-// Ancestry returns the commits from the one after a version up to last, checked link by link.
-// Within an epoch the keys are known beforehand, so they are fetched side by side.
-func (l Log) Ancestry(ctx context.Context, after uint64, last *Commit) ([]*Commit, error) {
-	return ancestry(ctx, l.Commit, after, last)
-}
-
 // commitSource returns one commit, as Log.Commit does.
 type commitSource func(context.Context, ID) (*Commit, error)
 
+// ancestry returns the commits from the one after a version up to last, checked link by link.
+// Within an epoch the keys are known beforehand, so they are fetched side by side.
 func ancestry(ctx context.Context, fetch commitSource, after uint64, last *Commit) ([]*Commit, error) {
 	if last.Number <= after {
 		return nil, nil

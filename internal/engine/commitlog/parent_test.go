@@ -30,7 +30,7 @@ func TestACommitThatIsNotTheParentIsCorrupt(t *testing.T) {
 		if err := log.BlockStore.Put(t.Context(), c.first.Pack(), c.pack); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := log.Ancestry(t.Context(), start.Number, last); !errors.Is(err, c.want) {
+		if _, err := ancestry(t.Context(), log.Commit, start.Number, last); !errors.Is(err, c.want) {
 			t.Errorf("fetching: got %v, want %v", err, c.want)
 		}
 		if _, err := log.Advance(t.Context(), start, []*Commit{c.first, last}); !errors.Is(err, c.want) {

@@ -67,12 +67,6 @@ func (x spans) coarsen(limit int) spans {
 	return out
 }
 
-// covers reports whether merged spans hold the byte at offset.
-func (x spans) covers(offset uint32) bool {
-	i, exact := slices.BinarySearchFunc(x, offset, func(e span, o uint32) int { return cmp.Compare(e.start, o) })
-	return exact || i > 0 && offset < x[i-1].end
-}
-
 // piece is a span of a pack, and where it lies in the object that holds it now.
 type piece struct {
 	span

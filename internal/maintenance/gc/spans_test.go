@@ -36,7 +36,8 @@ func FuzzExtents(f *testing.F) {
 			for b := e.start; b < e.end; b++ {
 				want, there := place[b]
 				i := slices.IndexFunc(pieces, func(p piece) bool { return p.start <= b && b < p.end })
-				if !x.covers(b) || there != (i >= 0) || there && pieces[i].at+b-pieces[i].start != want {
+				covered := slices.ContainsFunc(x, func(s span) bool { return s.start <= b && b < s.end })
+				if !covered || there != (i >= 0) || there && pieces[i].at+b-pieces[i].start != want {
 					t.Fatalf("byte %d is lost or misplaced in %v", b, pieces)
 				}
 			}

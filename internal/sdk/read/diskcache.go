@@ -25,7 +25,6 @@ const (
 	leastFree = 1 << 30
 
 	bytesPerSlot = api.PieceSize / 16
-	checksumSize = 8
 	// indexNumber stands for a chunk's index among the numbers of its pieces.
 	indexNumber = -1
 )
