@@ -124,18 +124,24 @@ func (r Reader) Data(e *Entry) (string, error) {
 
 // LastChange returns a version after which, up to that of root, nothing happened at or beneath
 // path, nor did path come to lead elsewhere. If path exists, something did happen in that version.
-func (r Reader) LastChange(root *Entry, path string) (uint64, error) {
+//
+// If a directory lacks the next name of path, that is returned too. Others may have changed what is beneath it, but
+// since the version attached it has been there, and since its change time none of its own names has come or gone.
+func (r Reader) LastChange(root *Entry, path string) (changed, attached uint64, lacking *Entry, err error) {
 	e, attached := root, root.Attached
 	for name := range strings.FieldsFuncSeq(path, func(c rune) bool { return c == '/' }) {
 		child, ok, err := r.Get(e.Children, name)
 		if err != nil {
-			return 0, err
+			return 0, 0, nil, err
 		}
 		if !ok {
+			if e.IsDir() {
+				lacking = e
+			}
 			break // Whatever came and went at path has stamped e.
 		}
 		e = child
 		attached = max(attached, e.Attached)
 	}
-	return max(attached, e.Changed), nil
+	return max(attached, e.Changed), attached, lacking, nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
@@ -101,7 +102,7 @@ func (f *Feed) GiveBack(version uint64) bool {
 func (f *Feed) skip(ctx context.Context, s *commitlog.State) {
 	start := f.at
 	busy := s.Number + 1 // The first version that is known to need reading.
-	sightings := []sighting{f.sight(ctx, s.Number, s.Root)}
+	sightings := []sighting{f.sight(ctx, s, s.Number, s.Root)}
 	for {
 		left := busy - f.at
 		for _, seen := range sightings {
@@ -131,12 +132,41 @@ func (f *Feed) skip(ctx context.Context, s *commitlog.State) {
 // sighting says that nothing happened to the path after changed, up to version. The zero sighting says nothing.
 type sighting struct{ version, changed uint64 }
 
-func (f *Feed) sight(ctx context.Context, version uint64, root *namespace.Entry) sighting {
-	changed, err := namespace.NewReader(f.replica.log.BlockStore.Source(ctx)).LastChange(root, f.path)
+func (f *Feed) sight(ctx context.Context, s *commitlog.State, version uint64, root *namespace.Entry) sighting {
+	changed, attached, lacking, err := namespace.NewReader(f.replica.log.BlockStore.Source(ctx)).LastChange(root, f.path)
 	if err != nil {
 		return sighting{}
 	}
+	if lacking != nil && changed > f.at {
+		later, err := versionAfter(f.replica.log.Catalog(ctx, s), lacking.Ctime()/1e6, f.at, changed)
+		if err == nil {
+			changed = max(attached, later)
+		}
+	}
 	return sighting{version, changed}
+}
+
+// versionAfter returns the first checkpoint between two versions that is later than a change time, or else the last version.
+// Commits of formats before 6 set no change times, so it is after all of those too.
+func versionAfter(b catalog.Catalog, timeMs int64, first, last uint64) (uint64, error) {
+	upgrade, err := catalog.Settings.Get(b, catalog.CopiesFromKey)
+	if err != nil || upgrade.Value == nil {
+		return last, err
+	}
+	first = max(first, upgrade.Value.GetValue())
+	for first < last {
+		middle := first + (last-first)/2
+		checkpoint, err := commitlog.CheckpointAt(b, middle)
+		switch {
+		case err != nil:
+			return 0, err
+		case checkpoint != nil && checkpoint.TimeMs > timeMs:
+			last = middle
+		default:
+			first = middle + 1
+		}
+	}
+	return last, nil
 }
 
 // probe looks at checkpoints that are spread evenly from the feed's position to just before busy, and returns them in order.
@@ -148,7 +178,7 @@ func (f *Feed) probe(ctx context.Context, s *commitlog.State, busy uint64) []sig
 			version := f.at + (busy-1-f.at)*uint64(i+1)/probes
 			checkpoint, err := commitlog.CheckpointAt(f.replica.log.Catalog(ctx, s), version)
 			if err == nil && checkpoint != nil && checkpoint.Number > f.at {
-				sightings[i] = f.sight(ctx, checkpoint.Number, checkpoint.Root)
+				sightings[i] = f.sight(ctx, s, checkpoint.Number, checkpoint.Root)
 			}
 		})
 	}

@@ -24,6 +24,8 @@ func TestAFeedSkipsOnlyWhatCannotConcernItsPath(t *testing.T) {
 		{"touch /p/dir/f mtime=1", "/p/dir /p/dir/f"},
 		{"mv /p/dir /out", "/p/dir /p/dir/f"},
 		{"cp /out /p/dir", "/p/dir /p/dir/f"},
+		{"put /brief; rm /brief; touch / mtime=1", "/brief"},
+		{"mkdir /late; put /late/f", "/late/f"},
 	}
 	synctest.Test(t, func(t *testing.T) {
 		c := New(t, fakestore.NewInProcess(fakestore.Calm(), 1))
