@@ -102,7 +102,7 @@ func TestAStoredTreeIsRecovered(t *testing.T) {
 func (tr tree) bringBack(answers string, command ...string) {
 	tr.exits(0, append(command, tr.blankFlags()...)...)
 	tr.cluster.Await(0, (*api.ServerStatus).GetReady)
-	for _, name := range []string{"admin", "live"} {
+	for _, name := range tr.tokens {
 		tr.exits(0, "token", "confirm", "--plaintext", "--keys", filepath.Join(tr.dir, "keys"), name)
 	}
 	tr.wantAnswers(answers)
@@ -134,6 +134,7 @@ type tree struct {
 	dir     string
 	store   objstore.S3Config
 	cluster *servertest.Cluster
+	tokens  []string // These have not been revoked.
 }
 
 func (tr tree) ok(err error) {
@@ -152,6 +153,10 @@ func (tr tree) read(name string) []byte {
 // unpack puts an archive's objects in a new store, and starts a blank server on one prefix of that.
 func unpack(t *testing.T, format int, prefix string) tree {
 	tr := tree{T: t, dir: t.TempDir(), store: fakestoretest.Start(t, fakestore.Calm()).Config}
+	tr.tokens = []string{"admin", "live"}
+	if format >= 6 {
+		tr.tokens = append(tr.tokens, "child", "owner")
+	}
 	packed, err := os.ReadFile(fmt.Sprintf("testdata/format-%d.tar.gz", format))
 	tr.ok(err)
 	unzipped, err := gzip.NewReader(bytes.NewReader(packed))
