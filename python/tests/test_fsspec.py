@@ -1,6 +1,7 @@
 """fsspec's own suite, and the libraries that stand on fsspec."""
 
 import errno
+from pathlib import Path
 from typing import Any
 
 import dask.array
@@ -107,3 +108,22 @@ def test_moves_and_the_guarded_delete(tree: coppice.Client, top: str) -> None:
         fs.rm(f"{top}/archive", recursive=True)
     fs.rm(f"{top}/archive/**", recursive=True, force=True)
     assert fs.find(top) == []
+
+
+def test_a_directory_is_measured_copied_and_fetched_whole(tree: coppice.Client, top: str, tmp_path: Path) -> None:
+    fs = fsspec.filesystem("coppice")
+    fs.pipe({f"{top}/run/{i % 3}/{i}": b"four" for i in range(100)})
+    tree.symlink("0/0", f"{top}/run/link")
+    assert fs.du(f"{top}/run") == sum(fs.du(f"{top}/run", total=False).values())
+    assert fs.du(f"{top}/run/0", maxdepth=1) == 34 * 4
+    assert fs.du(f"{top}/run/0/0") == 4
+
+    fs.copy(f"{top}/run", f"{top}/new/clone", recursive=True)
+    assert len({event.version for event in tree.log(f"{top}/new")}) == 1
+    fs.get(f"{top}/new/clone", str(tmp_path / "new/local"), recursive=True)
+    assert [path.read_bytes() for path in tmp_path.glob("new/local/*/*")] == [b"four"] * 100
+
+    fs.copy([f"{top}/run/0", f"{top}/run/0/3"], [f"{top}/part", f"{top}/part/3"])
+    assert tree.listdir(f"{top}/part") == ["3"]
+    fs.copy(f"{top}/run/1/", f"{top}/part", recursive=True)
+    assert len(tree.listdir(f"{top}/part")) == 1 + 33

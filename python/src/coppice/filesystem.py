@@ -9,6 +9,7 @@ import posixpath
 import re
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from datetime import datetime
 from glob import has_magic
 from pathlib import Path
@@ -149,6 +150,12 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         infos = {info["name"]: info for info in self._describe(path, wanted)}
         return infos if detail else list(infos)
 
+    def du(self, path: str, total: bool = True, maxdepth: int | None = None, withdirs: bool = False, **_: Any) -> Any:
+        if total and maxdepth is None and self.isdir(path):
+            return View.stat(*self._locate(path)).size
+        sizes = {name: info["size"] for name, info in self.find(path, maxdepth, withdirs, detail=True).items()}
+        return sum(sizes.values()) if total else sizes
+
     def _open(self, path: str, mode: str = "rb", **_: Any) -> IO[Any]:
         opener, plain = self._locate(path) if mode == "rb" else self._target(path)
         return opener.open(plain, mode)
@@ -241,8 +248,24 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         plan(*args, gather=pairs, **kwargs)
         return pairs
 
+    def _is_whole_directory(self, pairs: list[tuple[str, str]]) -> bool:
+        """Tells whether the first pair is a directory, and the others take all that is beneath it along."""
+        if len(pairs) < 2 or not all(isinstance(path, str) for path in pairs[0]):
+            return False
+        (top, to), beneath = pairs[0], set(pairs[1:])
+        if not all(str(one).startswith(top + "/") and new == to + str(one)[len(top) :] for one, new in beneath):
+            return False
+        entry = View.stat(*self._locate(top))
+        return entry.files + entry.directories == len(beneath)
+
     def copy(self, *args: Any, **kwargs: Any) -> None:
-        _side_by_side(self.cp_file, self._pairs(super().copy, *args, **kwargs))
+        pairs = self._pairs(super().copy, *args, **kwargs)
+        if not self._intrans and self._is_whole_directory(pairs):
+            (view, source), (changes, to) = self._locate(pairs[0][0]), self._target(pairs[0][1])
+            with suppress(FileExistsError):  # Then the two are merged, file by file.
+                changes.copy(source, to, at=view._at or None)
+                return
+        _side_by_side(self.cp_file, pairs)
 
     def cp_file(self, path1: str, path2: str, gather: list[Any] | None = None, **_: Any) -> None:
         if gather is not None:
@@ -254,7 +277,11 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             changes.copy(source, to, at=view._at or None, replace=True)
 
     def get(self, *args: Any, **kwargs: Any) -> None:
-        _side_by_side(self.get_file, self._pairs(super().get, *args, **kwargs))
+        pairs = self._pairs(super().get, *args, **kwargs)
+        if self._is_whole_directory(pairs) and not os.path.lexists(pairs[0][1]):
+            View.download(*self._locate(pairs[0][0]), pairs[0][1])
+        else:
+            _side_by_side(self.get_file, pairs)
 
     def get_file(self, rpath: str, lpath: Any = None, gather: list[Any] | None = None, **kwargs: Any) -> None:
         if gather is not None:
