@@ -26,6 +26,7 @@ type Options struct {
 	Connections int // at most; further workers share them
 	Frontends   int // This many mounts or S3 endpoints are started, if the workers use those.
 	MountFlags  []string
+	Mounted     []string // If any are given, these running mounts are used, and none is started.
 	WarmUp      time.Duration
 	Duration    time.Duration
 	StartAt     time.Time // of the warm-up, so that several runs can share a cluster; zero for at once
@@ -56,6 +57,8 @@ func (o Options) validate(t *Target) error {
 		problem = "shares need one cluster: set COPPICE_SERVER"
 	case len(o.MountFlags) > 0 && o.Via != workload.ViaMount:
 		problem = "flags for mounts need --via mount"
+	case len(o.Mounted) > 0 && (o.Via != workload.ViaMount || len(o.MountFlags) > 0 || t != nil && t.own):
+		problem = "--mounted needs --via mount and COPPICE_SERVER, and takes no flags for mounts"
 	case o.viaFrontends() && o.Frontends < 1:
 		problem = "there must be at least one mount or S3 endpoint"
 	default:

@@ -47,10 +47,13 @@ type frontends struct {
 	stopWithContext func() bool
 }
 
-// startFrontends starts none if the workers use the SDK.
+// startFrontends starts none if the workers use the SDK, or mounts that are running.
 func (t *Target) startFrontends(ctx context.Context, o Options) (*frontends, error) {
 	f := &frontends{}
-	if !o.viaFrontends() {
+	for _, dir := range o.Mounted {
+		f.all = append(f.all, mount(dir))
+	}
+	if !o.viaFrontends() || len(o.Mounted) > 0 {
 		return f, nil
 	}
 	dir, err := os.MkdirTemp("", "coppice-frontends-")
@@ -130,6 +133,9 @@ func (f *frontends) cpu() (sum time.Duration) {
 }
 
 func (f *frontends) stop() {
+	if f.dir == "" {
+		return // None was started.
+	}
 	if f.stopWithContext != nil {
 		f.stopWithContext()
 	}

@@ -32,6 +32,7 @@ func (f *flags) defineForMounts(cmd *cobra.Command) {
 		cmd.Flags().Bool(name, false, "give every mount --"+name)
 	}
 	cmd.Flags().StringArrayVar(&f.MountFlags, "mount-flag", nil, "one more argument for every mount")
+	cmd.Flags().StringSliceVar(&f.Mounted, "mounted", nil, "start no mounts, but use those of the whole tree that run on these `DIR`s")
 }
 
 // completeForMounts sizes a run through mounts by its rate, as far as the flags have not.
@@ -47,7 +48,9 @@ func (f *flags) completeForMounts(cmd *cobra.Command) {
 	if !cmd.Flags().Changed("workers") {
 		f.Workers = max(f.Workers, f.Rate/opsPerWorker)
 	}
-	if !cmd.Flags().Changed("frontends") {
+	if len(f.Mounted) > 0 {
+		f.Frontends = len(f.Mounted)
+	} else if !cmd.Flags().Changed("frontends") {
 		f.Frontends = max(leastMounts, f.Workers/workersPerMount)
 	}
 }
