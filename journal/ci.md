@@ -79,6 +79,6 @@ now and then. A whole run beside other heavy work, at a load of over 1,000, told
 ## An idle sweep that waited for a deleted node
 
 One schedule in about 20,000 ended with a collection that did not finish, and 400 replays of its seed, 1704, passed. Its stack
-showed a routine collection in its idle sweep, which holds no lease, waiting for a node of the counts. The likely cause is that
-another server's collection had replaced the table and deleted the node. The read then waits 20 s, and a collection that a person
-asks for waits behind it. Such a sweep now ends within a second of the table's replacement. No test reproduces the wait.
+showed a routine collection in its idle sweep, which holds no lease, waiting for a node of the counts. Most likely another server's
+collection had replaced the table and deleted the node: see [the bug's file](bugs/readers-without-a-lease-waited-for-deleted-counts.md).
+A test now brings that wait about at will, though the schedule itself has never failed again.

@@ -300,6 +300,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A truncated pack stopped collections and backups, while `fsck` found nothing](a-short-pack-stops-collection.md)
 - [An old miss of a pack counted for ever](an-old-miss-of-a-pack-counted-for-ever.md)
 - [A collection waited two minutes for a commit that was rightly deleted](an-overtaken-collector-still-sweeps.md)
+- [An idle sweep, a dry run and `fsck` waited minutes for counts that were rightly deleted](readers-without-a-lease-waited-for-deleted-counts.md)
 - [Compaction took the reserve of a full bucket, and the collection hung](compaction-fills-the-reserve.md)
 - [Compaction held up the emptying of a full bucket](compaction-held-up-the-emptying-of-a-full-bucket.md)
 - [The manual did not say that a damaged list of extents stops collection](damaged-extents-stop-collection.md)

@@ -199,6 +199,10 @@ func Target(row Item[*Forward]) (block.PackID, error) {
 
 // Gone reports whether a pack has been collected, as opposed to not being visible yet.
 func (b Catalog) Gone(pack block.PackID) (bool, error) {
+	if pack.Kind == block.Counts { // These have no rows, and are freed by age.
+		row, err := ReferenceCounts.Get(b, "")
+		return pack.Number < row.Value.LastWhole().GetSince(), err
+	}
 	horizon, err := b.Horizon()
 	if err != nil || pack.Number > horizon {
 		return false, err
@@ -210,6 +214,15 @@ func (b Catalog) Gone(pack block.PackID) (bool, error) {
 	// Written under a write lease, by a commit that this catalog may not have yet.
 	lease, err := Leases.Get(b, block.WriteLease{Number: pack.Number, Nonce: pack.Nonce}.String())
 	return lease.Value == nil, err
+}
+
+// LastWhole returns the table as it was when it was last stored with no new node left to read. Nothing has been freed
+// by a later one.
+func (row *Counts) LastWhole() *Counts {
+	if row.GetBefore() != nil {
+		return row.GetBefore()
+	}
+	return row
 }
 
 // Collected is the error for a block that the collector has taken.

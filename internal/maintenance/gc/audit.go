@@ -34,7 +34,7 @@ var (
 const (
 	// auditShare is the part of the time between collections that a routine one may give to the audit.
 	auditShare = 4
-	// checkTries is how often CheckCounts starts again because a collection has changed what it was reading.
+	// checkTries is how often CheckCounts or a dry run starts, if collections keep changing what it reads.
 	checkTries = 3
 )
 
@@ -164,8 +164,11 @@ func (g *Collector) CheckCounts(ctx context.Context) (checked bool, err error) {
 		if row.GetMiscount() != "" {
 			return true, miscounted(row.GetMiscount())
 		}
+		err = c.auditStored(ctx, row.LastWhole())
+		if errors.Is(err, errOvertaken) {
+			continue
+		}
 		last = row
-		err = c.auditStored(ctx, lastWhole(row))
 		if errors.Is(err, counts.ErrMiscount) {
 			// Only a collection may change the row, and beginning one ends any that is deleting.
 			_, stopErr := g.Collect(ctx, Request{finding: &finding{row, err}})

@@ -80,18 +80,16 @@ func (c *collection) run(ctx context.Context) error {
 		if busy, err := c.anotherIsAtWork(); busy || err != nil {
 			return err
 		}
-		stopWatching := c.watchTable(ctx, row, abandon)
 		due, err := c.due(ctx, limit)
 		if err == nil && !due {
-			err = c.sweepIdle(ctx)
+			err = c.sweep(ctx) // It commits nothing, so that an idle tree stays idle.
 		}
-		stopWatching()
-		if context.Cause(ctx) == errTableReplaced {
+		switch {
+		case errors.Is(err, errOvertaken) || err == errRevoked || err == errOff:
 			return nil
-		}
-		if errors.Is(err, counts.ErrLost) {
+		case errors.Is(err, counts.ErrLost):
 			c.finding = &finding{row, err}
-		} else if err != nil || !due {
+		case err != nil || !due:
 			return err
 		}
 	}

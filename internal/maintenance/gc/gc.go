@@ -28,6 +28,7 @@ package gc
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -203,13 +204,17 @@ func (g *Collector) Collect(ctx context.Context, req Request) (*api.Collection, 
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	c := &collection{Collector: g, Request: req, report: &api.Collection{DryRun: req.DryRun}, began: g.cfg.Now()}
-	began := time.Now()
-	err := c.run(ctx)
-	if !req.DryRun {
-		g.count(c.report, time.Since(began), c.steps, err)
+	for try := 1; ; try++ {
+		c := &collection{Collector: g, Request: req, report: &api.Collection{DryRun: req.DryRun}, began: g.cfg.Now()}
+		began := time.Now()
+		err := c.run(ctx)
+		if !req.DryRun {
+			g.count(c.report, time.Since(began), c.steps, err)
+		}
+		if !errors.Is(err, errOvertaken) || try == checkTries {
+			return c.report, err
+		}
 	}
-	return c.report, err
 }
 
 func (g *Collector) count(r *api.Collection, took time.Duration, steps []slog.Attr, err error) {

@@ -2,10 +2,13 @@ package gc
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
 // A collector that has been overtaken would sweep by a newer catalog than its successor traces by.
@@ -88,4 +91,69 @@ func TestAnOvertakenCompactionGivesUp(t *testing.T) {
 		w.refused(overtaken.wake(), api.Code_CONFLICT)
 		w.readsBack(w.snapshot())
 	})
+}
+
+// These read the counts with no write lease, so nothing stops another collection from deleting what they read.
+// A wait for that would also hold up the next collection on their server.
+func TestNobodyWaitsForCountsThatAnotherCollectionHasDeleted(t *testing.T) {
+	const afterSnapshot = "after-snapshot"
+	collect := func(req Request) func(context.Context, *Collector) error {
+		return func(ctx context.Context, g *Collector) error {
+			_, err := g.Collect(ctx, req)
+			return err
+		}
+	}
+	for name, reader := range map[string]struct {
+		stop Point
+		run  func(context.Context, *Collector) error
+	}{
+		"the look for work": {afterSnapshot, collect(Request{Routine: true})},
+		"an idle sweep":     {BeforeSweep, collect(Request{Routine: true})},
+		"a dry run":         {BeforeTrace, collect(Request{DryRun: true})},
+		"fsck": {afterSnapshot, func(ctx context.Context, g *Collector) error {
+			checked, err := g.CheckCounts(ctx)
+			if err == nil && !checked {
+				return errors.New("the counts were not checked")
+			}
+			return err
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.litter()
+				for i := range 300 { // The table has several leaves, and a sweep reads more of them than the look for work.
+					w.write(fmt.Sprint("/large", i), 0)
+				}
+				for range 3 {
+					w.collect(Request{})
+					w.age()
+				}
+				s := &sleeper{result: make(chan error, 1)}
+				s.closeAt(string(reader.stop))
+				g := w.newCollector(&s.gate)
+				g.cfg.Log = w.log // As on a server, its block store knows the newest catalog.
+				g.cfg.Latest = func(ctx context.Context) (*commitlog.State, error) {
+					defer s.atPoint(ctx, afterSnapshot)
+					return w.replica.Latest(ctx)
+				}
+				w.collect(Request{Recount: true})
+				go func() { s.result <- reader.run(w.ctx, g) }()
+				<-s.reached
+
+				// With a long history, the horizon does not say that the old table has gone.
+				w.gc.cfg.History = time.Hour
+				time.Sleep(storeLag)
+				w.collect(Request{Recount: true})
+				time.Sleep(storeLag)
+
+				began, begun := time.Now(), w.counts().GetBegun()
+				if err := s.wake(); err != nil || time.Since(began) >= catalogTimeout/2 {
+					w.t.Errorf("it ended after %v with %v", time.Since(began).Round(time.Second), err)
+				}
+				if w.counts().GetBegun() != begun {
+					w.t.Error("sound counts were thrown away")
+				}
+			})
+		})
+	}
 }

@@ -2,6 +2,7 @@ package gc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -21,7 +22,42 @@ const (
 )
 
 func (c *collection) storedReader() stored.Reader {
-	return stored.Reader{Store: c.cfg.Log.BlockStore.Bulk, Delay: showTimeout}
+	store := c.cfg.Log.BlockStore.Bulk
+	if c.writeLease == nil {
+		store = unleased{store, c}
+	}
+	return stored.Reader{Store: store, Delay: showTimeout}
+}
+
+var errOvertaken = errors.New("a collection has deleted what was being read")
+
+// unleased is the store of whoever reads with no write lease: an idle sweep, a dry run, or a check of the counts.
+// Nothing ends those when a collection overtakes them. So before they wait for a pack, they ask whether it has gone.
+type unleased struct {
+	objstore.Store
+	reader *collection
+}
+
+func (s unleased) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
+	data, err := s.Store.Get(ctx, key, r)
+	id, isPack := s.reader.cfg.Log.BlockStore.Layout.ParsePack(key)
+	if errors.Is(err, objstore.ErrMissing) && isPack && s.reader.goneSinceSnapshot(ctx, id) {
+		return nil, fmt.Errorf("%w: %w", api.Errorf(api.Code_UNAVAILABLE, "", "%s is gone", key), errOvertaken)
+	}
+	return data, err
+}
+
+// goneSinceSnapshot reports whether the newest catalog has let go of a pack that the snapshot keeps.
+func (c *collection) goneSinceSnapshot(ctx context.Context, id block.PackID) bool {
+	if gone, err := c.catalog.Gone(id); gone || err != nil {
+		return false
+	}
+	now := &collection{Collector: c.Collector}
+	if err := now.look(ctx); err != nil {
+		return false
+	}
+	gone, err := now.catalog.Gone(id)
+	return gone && err == nil
 }
 
 // unlessLost keeps a lost object from being taken for a damaged one, which callers would read again.

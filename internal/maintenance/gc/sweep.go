@@ -72,7 +72,7 @@ func (c *collection) sweep(ctx context.Context) error {
 	if _, err := c.sweepUnder(ctx, layout.LogPrefix(), "", math.MaxInt, judgeCommit); err != nil {
 		return err
 	}
-	if err := c.deleteTablePacks(ctx, 0, lastWhole(row).GetSince()); err != nil {
+	if err := c.deleteTablePacks(ctx, 0, row.LastWhole().GetSince()); err != nil {
 		return err
 	}
 	switch {
@@ -104,6 +104,7 @@ func (c *collection) sweepChunks(ctx context.Context, row *catalog.Counts, after
 	if row.GetChunksJudged() == 0 || row.GetMiscount() != "" {
 		return "", nil
 	}
+	row = row.LastWhole()
 	table, err := counts.Open(c.tableSource(ctx), row)
 	if err != nil {
 		return "", err
@@ -139,15 +140,6 @@ func (c *collection) sweepChunks(ctx context.Context, row *catalog.Counts, after
 	}
 	c.report.DeadChunks += c.countDeleted(objects)
 	return cursor, nil
-}
-
-// sweepIdle is a sweep with no collection around it. It commits nothing, so that an idle tree stays idle.
-func (c *collection) sweepIdle(ctx context.Context) error {
-	err := c.sweep(ctx)
-	if err == errRevoked || err == errOff {
-		return nil
-	}
-	return err
 }
 
 // sweepUnder judges up to budget keys. It returns the key after which to go on, or nothing if it came to the end.

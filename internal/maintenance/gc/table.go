@@ -126,19 +126,10 @@ func (c *collection) storeTable(ctx context.Context) error {
 	}
 	c.table.Row.Before = nil
 	if len(born) > 0 {
-		c.table.Row.Before = lastWhole(c.saved)
+		c.table.Row.Before = c.saved.LastWhole()
 	}
 	c.cfg.AtPoint(ctx, BeforeCounts)
 	return nil
-}
-
-// lastWhole returns the table as it was when its Born queue was last stored empty. Nothing has been freed by a later
-// one.
-func lastWhole(row *catalog.Counts) *catalog.Counts {
-	if row.GetBefore() != nil {
-		return row.GetBefore()
-	}
-	return row
 }
 
 // rollBack gives up a stored Born queue that leads to a node which cannot be read.
