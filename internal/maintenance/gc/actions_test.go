@@ -97,7 +97,15 @@ func (w *world) upload(path string, lifetime time.Duration) (string, *api.Op) {
 
 // external prepares an external subtree as a server would, and returns the means to commit op with it later.
 func (w *world) external(op *api.Op, entry *namespace.Entry, from *commitlog.Version) func() error {
-	g := &commit.ExternalSubtree{Path: op.GetCopy().GetFrom(), Version: from.Number, Base: from.Base, WriteLease: w.lease(&api.TakeLease{Seconds: 3600})}
+	g := w.prepare(op.GetCopy().GetFrom(), entry, from)
+	return func() error {
+		_, err := w.submit(w.ctx, &commit.Request{Externals: []*commit.ExternalSubtree{g}}, op)
+		return err
+	}
+}
+
+func (w *world) prepare(path string, entry *namespace.Entry, from *commitlog.Version) *commit.ExternalSubtree {
+	g := &commit.ExternalSubtree{Path: path, Version: from.Number, Base: from.Base, WriteLease: w.lease(&api.TakeLease{Seconds: 3600})}
 	packer := w.log.NewPacker(w.ctx, namespace.WriteLeaseOf(g.GetWriteLease()))
 	var err error
 	g.Entry, err = packer.Append(nil, entry)
@@ -106,10 +114,7 @@ func (w *world) external(op *api.Op, entry *namespace.Entry, from *commitlog.Ver
 	for _, pack := range packer.Packs {
 		g.Packs = append(g.Packs, &commit.ExternalPack{Id: pack.ID.String(), Size: pack.Size})
 	}
-	return func() error {
-		_, err := w.submit(w.ctx, &commit.Request{Externals: []*commit.ExternalSubtree{g}}, op)
-		return err
-	}
+	return g
 }
 
 func (w *world) restore(version uint64, from, to string) func() error {

@@ -19,7 +19,8 @@ type churn struct {
 	*world
 	versions []snapshot
 	names    []string
-	saving   *api.Lease // Patches upload under this, until it is dropped or expires.
+	saving   *api.Lease   // Patches upload under this, until it is dropped or expires.
+	other    func() error // If it is set, it takes the place of step.
 }
 
 func TestEveryKeptVersionReadsBack(t *testing.T) {
@@ -69,8 +70,12 @@ func (c *churn) kept() []snapshot {
 func (c *churn) path() string { return fmt.Sprintf("/%d/%d", c.rand.IntN(3), c.rand.IntN(4)) }
 
 func (c *churn) steps(n int) {
+	step := c.step
+	if c.other != nil {
+		step = c.other
+	}
 	for range n {
-		switch err := c.step(); api.CodeOf(err) {
+		switch err := step(); api.CodeOf(err) {
 		case api.Code_OK, api.Code_NOT_FOUND, api.Code_EXISTS, api.Code_EXPIRED, api.Code_UNAVAILABLE:
 		default:
 			c.must(err)

@@ -119,7 +119,7 @@ func (w *world) submit(ctx context.Context, req *commit.Request, ops ...*api.Op)
 			if o.GetError() == nil {
 				return o.GetVersion(), nil
 			}
-			if !o.GetError().GetCode().Transient() || o.GetStale() || len(req.GetExternals()) > 0 {
+			if !o.GetError().GetCode().Transient() || o.GetStale() || len(req.GetExternals())+len(req.GetStarts()) > 0 {
 				return 0, o.GetError()
 			}
 			time.Sleep(50 * time.Millisecond)
