@@ -188,3 +188,35 @@ func TestTheDiskFollowsTheCatalog(t *testing.T) {
 		wantAfter(1, catalog.Packs.Delete(first))
 	})
 }
+
+func TestADamagedCopyOnTheDiskIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, refs := stocked(t, 1, blocks, blockSize)
+		k := &disk{size: ample}
+		settledReads(t, withDisk(t, d, k, 0), refs)
+		_ = k.Write(refs[0].Pack, make([]byte, k.List()[refs[0].Pack]))
+		for _, want := range []int{2, 0} {
+			if n := settledReads(t, withDisk(t, d, k, 0), refs); n != want {
+				t.Errorf("%d blocks came from the store, want %d", n, want)
+			}
+		}
+	})
+}
+
+func TestAScanDoesNotFlushTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, refs := stocked(t, 1, blocks, blockSize)
+		k, hot, rest := &disk{size: ample}, refs[:blocks/packs], refs[blocks/packs:]
+		d = withDisk(t, d, k, block.PackSize+block.PackSize/2)
+		settledReads(t, d, hot)
+		scan := d.Scan(t.Context(), time.Minute)
+		for some := range slices.Chunk(rest, 4) {
+			scan.Prefetch(some, plain)
+			reads(t, d, scan, some...)
+			time.Sleep(time.Second)
+		}
+		if held := k.List(); len(held) != 1 || held[hot[0].Pack] == 0 {
+			t.Errorf("the disk has %v", held)
+		}
+	})
+}
