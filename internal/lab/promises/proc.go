@@ -139,7 +139,7 @@ func command(ctx context.Context, env []string, argv ...string) *exec.Cmd {
 	own := slices.DeleteFunc(os.Environ(), func(v string) bool {
 		return strings.HasPrefix(v, "AWS_") || strings.HasPrefix(v, "COPPICE_") && !strings.HasPrefix(v, "COPPICE_PLANTED=")
 	})
-	cmd.Env = slices.Concat(own, []string{"COPPICE_STORE_ACCESS_KEY=key", "COPPICE_STORE_SECRET_KEY=secret", "GOMAXPROCS=4", "LC_ALL=C"}, env)
+	cmd.Env = slices.Concat(own, []string{"COPPICE_STORE_ACCESS_KEY=key", "COPPICE_STORE_SECRET_KEY=secret", "AWS_EC2_METADATA_DISABLED=true", "GOMAXPROCS=4", "LC_ALL=C"}, env)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	cmd.WaitDelay = 5 * time.Second
 	return cmd
