@@ -213,6 +213,12 @@ func (s *server) start() {
 func (s *server) wipe()    { check(os.RemoveAll(s.data)) }
 func (s *server) restart() { s.kill(); s.start() }
 
+// chill kills a server and deletes its disk cache, so that in its next life it must read everything from the bucket.
+func (s *server) chill() {
+	s.kill()
+	check(os.RemoveAll(s.data + "/packs"))
+}
+
 func (s *server) backUp() (restore func()) {
 	file := filepath.Join(s.data, "register")
 	old := must(os.ReadFile(file))

@@ -133,7 +133,7 @@ func damage(r *run) {
 		sound := must(r.store.get(key))
 		spoiled, at := slices.Clone(sound), r.rng.IntN(len(sound))
 		spoiled[at] ^= 1 << r.rng.IntN(8)
-		each(r.peers, (*server).kill)
+		each(r.peers, (*server).chill)
 		r.store.put(key, spoiled)
 		if round >= len(keys) { // A directory is lost only with both its copies.
 			r.store.putEveryCopy(key, spoiled)

@@ -85,7 +85,7 @@ func (l *ledger) unreadable() map[string]error {
 }
 
 func (c *cluster) coldStart() {
-	each(c.peers, (*server).kill)
+	each(c.peers, (*server).chill)
 	each(c.peers, (*server).start)
 	c.serves(time.Minute)
 }

@@ -291,7 +291,7 @@ func (r *run) audit() {
 		r.violation("P22 gc fails", "exit %d: %s", code, brief(out))
 	}
 	r.note("gc has ended")
-	each(r.servers, (*server).kill)
+	each(r.servers, (*server).chill)
 	each(r.peers, (*server).start)
 	ctx, cancel := context.WithTimeout(r.ctx, 4*time.Minute)
 	defer cancel()

@@ -58,7 +58,7 @@ func spares(r *run) {
 			tokens = append(tokens, must(admin.Of(l.c).CreateToken(r.ctx, fmt.Sprint("reader", len(tokens)), admin.TokenOptions{Grants: []*admin.Grant{{Path: "/files", Read: true}}})).Bearer())
 			sleep(2 + 3*r.rng.Float64())
 			harmAll()
-			each(r.peers, (*server).kill)
+			each(r.peers, (*server).chill)
 			harmAll() // those that have been stored since
 			each(r.peers, (*server).start)
 			r.count("faults")
@@ -102,7 +102,7 @@ func (r *run) harmObject(key, how string) {
 // withoutBothCopies shows that a start needs the objects beneath a prefix, and that the spare alone is enough for one that waits.
 func (l *ledger) withoutBothCopies(prefix string) {
 	l.serves(time.Minute) // so that there is a tail
-	each(l.peers, (*server).kill)
+	each(l.peers, (*server).chill)
 	taken := map[string][]byte{}
 	for _, key := range l.store.twins(prefix) {
 		taken[key] = must(l.store.get(key))
