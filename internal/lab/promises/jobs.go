@@ -46,7 +46,8 @@ var ways = []way{
 	{"exec", `exec 3> "$OUT"; emit 0 1 >&3; emit 1 $N >&3; exec 3>&-`, false, true},
 	{"append", `emit 0 $N >> "$OUT"`, false, true},
 	{"later", `exec 3> "$OUT"; LINGER=0s emit 0 $N >&3; emit $N $N 3>&-; exec 3>&-`, false, true},
-	{"tee", `emit 0 $N | tee "$OUT" > /dev/null`, true, false},
+	// tee passes on nothing until its open has returned.
+	{"tee", `emit 0 $N | tee "$OUT" | { head -c 1; echo tried >&2; cat; } > /dev/null`, true, false},
 }
 
 // rival is what somebody else does to a job's output.
@@ -85,6 +86,9 @@ func byShell(script string, sameMount bool) func(*job, *rand.Rand) error {
 // rewrite opens the output with O_TRUNC. If both then write to one file, as they would on a local disk, neither has it whole.
 const rewrite = "rewrite on another mount"
 
+// moveOfDirectory may come before tee has opened the output, since a rival waits only for the program that feeds tee.
+const moveOfDirectory = "mv of the directory"
+
 var rivals = []rival{
 	{name: "none", do: func(*job, *rand.Rand) error { return nil }},
 	{name: "rm -r", removes: true, polite: true, do: byCommand("rm -r DIR")},
@@ -94,7 +98,7 @@ var rivals = []rival{
 	{name: "put --replace --force", replaces: true, do: byCommand("put --replace --force - OUT")},
 	{name: "mv --replace", replaces: true, polite: true, do: byCommand("mv --replace OTHER OUT")},
 	{name: "mv --replace --force", replaces: true, do: byCommand("mv --replace --force OTHER OUT")},
-	{name: "mv of the directory", do: byCommand("mv DIR ELSEWHERE")},
+	{name: moveOfDirectory, do: byCommand("mv DIR ELSEWHERE")},
 	{name: "mv of the file", do: byCommand("mv OUT ELSEWHERE")},
 	{name: "cp of the directory", do: byCommand("cp DIR ELSEWHERE")},
 	{name: "rm -rf on its mount", removes: true, do: byShell(`rm -rf "$ROOT/run"`, true)},
@@ -130,6 +134,7 @@ type job struct {
 	code                    int
 	said                    string
 	mountDied               bool
+	missed                  time.Duration // By then the open of tee had failed with ENOENT; 0 if it did not.
 	rivalCall, rivalReturn  time.Duration
 	rivalErr                error
 	opened                  time.Duration // from when the file is known to have had a live writer
@@ -269,6 +274,10 @@ func (j *job) play(rng *rand.Rand) {
 		var nanos int64
 		if lines.Text() == "writing" {
 			begin()
+		} else if lines.Text() == "tried" {
+			if strings.HasSuffix(strings.ToLower(j.said), syscall.ENOENT.Error()) {
+				j.missed = j.now()
+			}
 		} else if _, err := fmt.Sscanf(lines.Text(), "closing %d", &nanos); err != nil {
 			j.said = strings.TrimSpace(j.said + " " + strings.ReplaceAll(lines.Text(), j.m.dir, ""))
 		} else if j.closing == 0 {
@@ -398,7 +407,9 @@ func (j *job) judge(rng *rand.Rand) {
 	takes := j.rival.removes || j.rival.replaces
 	toldStale := j.code != 0 && takes && rivalMayHave && strings.HasSuffix(strings.ToLower(j.said), syscall.ESTALE.Error()) && (j.way.name == "tee" || strings.HasPrefix(j.said, "close: "))
 	succeeded := j.code == 0 && (j.way.checksClose || !j.mountDied) || toldStale
-	if !succeeded && !j.troubled(j.started) && j.ended-j.started < 20*time.Second && j.m.timeout > impatient && !takes {
+	forestalled := j.rival.name == moveOfDirectory && rivalMayHave && j.rivalCall < j.missed
+	hindered := takes || forestalled || j.troubled(j.started)
+	if !succeeded && !hindered && j.ended-j.started < 20*time.Second && j.m.timeout > impatient {
 		broken("P6 a job fails though nothing is amiss", "It should have succeeded")
 	}
 	if j.rival.polite && rivalDone && j.opened > 0 && j.opened < j.rivalCall && j.rivalReturn < j.closing && !mountHarmed && j.m.timeout > impatient {
@@ -411,7 +422,12 @@ func (j *job) judge(rng *rand.Rand) {
 	spooled := len(j.m.kept(j.root)) > 0 // The mount may make such a save just after the files have been gathered.
 	restored, looked := false, time.Now()
 	if strings.HasPrefix(j.rival.name, "rm -r") && rivalDone && j.ended-j.rivalReturn < 50*time.Second {
-		_, err := c.RestorePath(j.ctx, j.dir, client.RestoreOptions{})
+		got, err := c.RestorePath(j.ctx, j.dir, client.RestoreOptions{})
+		// A pause of a minute makes two removals of one rm. The restore of the second must then tell of the first.
+		if err == nil && got.Older.Items > 0 && j.rivalReturn-j.rivalCall >= time.Minute {
+			j.count("removals that a pause cut in two")
+			_, err = c.RestorePath(j.ctx, j.dir, client.RestoreOptions{})
+		}
 		restored = err == nil
 	}
 	files, err := j.gather(c)

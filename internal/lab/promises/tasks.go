@@ -101,21 +101,33 @@ func (t *task) play(rng *rand.Rand) {
 	if !explained && code != 0 {
 		t.outcome(&exitError{code, complaints}, call, "a task that "+fate+" in "+t.root)
 	}
-	t.published = must(t.judge(t.ctx, t.c.View, true))
-	if doubt := killed || code == 8; !doubt && t.published != (code == 0) {
+	view, doubt := t.c.View, killed || code == 8
+	if doubt { // Its commit may still land, between the listing and the reads.
+		pin := must(t.c.Pin(t.ctx, 0))
+		defer func() { _ = pin.Release(t.ctx) }()
+		view = pin.View
+	}
+	t.published = must(t.judge(t.ctx, view, true))
+	if !doubt && t.published != (code == 0) {
 		t.violation("P94 a task's exit code is wrong", "%s: exit %d, and published: %v", t.root, code, t.published)
 	}
 	work, _ := filepath.Glob(t.local + "/spool/task-*")
 	if (killed || code == 7 || code == 8) && t.reached("ended") && len(work) == 1 {
 		call := t.now()
 		_, err := t.coppice(rng, nil, "run", "--spool", t.local+"/spool", "--publish", work[0])
-		if t.outcome(err, call, "publishing the work of "+t.root) != done {
+		var exit *exitError
+		beaten := rivalled && errors.As(err, &exit) && exit.code == 5
+		if !beaten && t.outcome(err, call, "publishing the work of "+t.root) != done {
 			return
 		}
-		if t.published = must(t.judge(t.ctx, t.c.View, true)); !t.published {
-			t.violation("P94 a task's exit code is wrong", "%s is not there after --publish", t.root)
+		if rivalled && !beaten {
+			t.violation("P94 a task has removed another's file", "%s, by --publish", t.root)
 		}
-		t.count("tasks published later")
+		t.published = must(t.judge(t.ctx, t.c.View, true))
+		if t.published == beaten {
+			t.violation("P94 a task's exit code is wrong", "%s: --publish gave %v, and published: %v", t.root, err, t.published)
+		}
+		t.count(fmt.Sprint("tasks published later: ", t.published))
 	}
 	os.RemoveAll(t.local)
 	t.mu.Lock()
