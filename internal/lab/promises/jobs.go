@@ -5,6 +5,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -394,6 +395,32 @@ func (j *job) gather(c *client.Client) (files map[string]found, err error) {
 	return files, nil
 }
 
+// restore undoes the rival's rm, and reports whether all of it should now be back.
+// A pause of a minute makes two removals of one rm. The restore of the later one must then tell of the earlier.
+func (j *job) restore(c *client.Client) bool {
+	paused := j.rivalReturn-j.rivalCall >= time.Minute && j.longestPause(c) >= time.Minute
+	got, err := c.RestorePath(j.ctx, j.dir, client.RestoreOptions{})
+	if err != nil || !paused || got.Older.Items == 0 {
+		return err == nil
+	}
+	j.count("removals that a pause cut in two")
+	_, err = c.RestorePath(j.ctx, j.dir, client.RestoreOptions{})
+	return classify(err) != nothing && classify(err) != unknown
+}
+
+// longestPause is the longest time between two items that have gone from the job's directory to the trash.
+func (j *job) longestPause(c *client.Client) (longest time.Duration) {
+	var last time.Duration
+	for item, err := range c.ListTrash(j.ctx, client.TrashOptions{Path: j.dir}) {
+		if j.unexpected(err, "listing the trash of "+j.dir) {
+			break
+		}
+		at := time.Duration(item.TimeMs) * time.Millisecond
+		longest, last = max(longest, at-cmp.Or(last, at)), at
+	}
+	return longest
+}
+
 func (j *job) judge(rng *rand.Rand) {
 	c := j.client(rng)
 	right := true
@@ -422,13 +449,7 @@ func (j *job) judge(rng *rand.Rand) {
 	spooled := len(j.m.kept(j.root)) > 0 // The mount may make such a save just after the files have been gathered.
 	restored, looked := false, time.Now()
 	if strings.HasPrefix(j.rival.name, "rm -r") && rivalDone && j.ended-j.rivalReturn < 50*time.Second {
-		got, err := c.RestorePath(j.ctx, j.dir, client.RestoreOptions{})
-		// A pause of a minute makes two removals of one rm. The restore of the second must then tell of the first.
-		if err == nil && got.Older.Items > 0 && j.rivalReturn-j.rivalCall >= time.Minute {
-			j.count("removals that a pause cut in two")
-			_, err = c.RestorePath(j.ctx, j.dir, client.RestoreOptions{})
-		}
-		restored = err == nil
+		restored = j.restore(c)
 	}
 	files, err := j.gather(c)
 	if j.now()-j.started >= j.options.trash-2*time.Second || classify(err) == nothing && j.troubled(j.started) {

@@ -101,13 +101,14 @@ func (t *task) play(rng *rand.Rand) {
 	if !explained && code != 0 {
 		t.outcome(&exitError{code, complaints}, call, "a task that "+fate+" in "+t.root)
 	}
-	view, doubt := t.c.View, killed || code == 8
+	doubt := killed || code == 8
 	if doubt { // Its commit may still land, between the listing and the reads.
 		pin := must(t.c.Pin(t.ctx, 0))
-		defer func() { _ = pin.Release(t.ctx) }()
-		view = pin.View
+		t.published = must(t.judge(t.ctx, pin.View, true))
+		_ = pin.Release(t.ctx)
+	} else {
+		t.published = must(t.judge(t.ctx, t.c.View, true))
 	}
-	t.published = must(t.judge(t.ctx, view, true))
 	if !doubt && t.published != (code == 0) {
 		t.violation("P94 a task's exit code is wrong", "%s: exit %d, and published: %v", t.root, code, t.published)
 	}
