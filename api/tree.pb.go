@@ -635,13 +635,12 @@ type Stat struct {
 	At         *At                    `protobuf:"bytes,2,opt,name=at" json:"at,omitempty"`
 	Allowances bool                   `protobuf:"varint,40,opt,name=allowances" json:"allowances,omitempty"` // tell each path's Allowance too
 	// Mounts from before format 6 asked for allowances with this field, in every lookup. It has them refused.
-	OldMount  bool       `protobuf:"varint,6,opt,name=old_mount,json=oldMount" json:"old_mount,omitempty"`
-	LastBody  bool       `protobuf:"varint,12,opt,name=last_body,json=lastBody" json:"last_body,omitempty"` // send the last path's body too, if it is stored inline, and is finished or of up to 4 KiB
-	Base      *Ref       `protobuf:"bytes,13,opt,name=base" json:"base,omitempty"`                          // what all the paths start from; unset for the root
-	ReadLease *ReadLease `protobuf:"bytes,14,opt,name=read_lease,json=readLease" json:"read_lease,omitempty"`
-	AsIs      bool       `protobuf:"varint,15,opt,name=as_is,json=asIs" json:"as_is,omitempty"` // Do not first ask the mounts that are writing a file whether they have closed it.
-	// If the last path is a directory, ask about the files beneath it however many are open, and not only if few are.
-	AllBeneath    bool `protobuf:"varint,25,opt,name=all_beneath,json=allBeneath" json:"all_beneath,omitempty"`
+	OldMount      bool       `protobuf:"varint,6,opt,name=old_mount,json=oldMount" json:"old_mount,omitempty"`
+	LastBody      bool       `protobuf:"varint,12,opt,name=last_body,json=lastBody" json:"last_body,omitempty"` // send the last path's body too, if it is stored inline, and is finished or of up to 4 KiB
+	Base          *Ref       `protobuf:"bytes,13,opt,name=base" json:"base,omitempty"`                          // what all the paths start from; unset for the root
+	ReadLease     *ReadLease `protobuf:"bytes,14,opt,name=read_lease,json=readLease" json:"read_lease,omitempty"`
+	AsIs          bool       `protobuf:"varint,15,opt,name=as_is,json=asIs" json:"as_is,omitempty"` // Do not first ask the mounts that are writing a file whether they have closed it.
+	Shallow       bool       `protobuf:"varint,25,opt,name=shallow" json:"shallow,omitempty"`       // Ask them only about the files that are named, and not about those beneath a directory.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -732,9 +731,9 @@ func (x *Stat) GetAsIs() bool {
 	return false
 }
 
-func (x *Stat) GetAllBeneath() bool {
+func (x *Stat) GetShallow() bool {
 	if x != nil {
-		return x.AllBeneath
+		return x.Shallow
 	}
 	return false
 }
@@ -2439,7 +2438,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\n" +
 	"lock_state\x18\b \x01(\v2\x12.coppice.LockStateH\x00R\tlockStateB\n" +
 	"\n" +
-	"\bresponse\"\x9e\x02\n" +
+	"\bresponse\"\x97\x02\n" +
 	"\x04Stat\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x1e\n" +
@@ -2451,9 +2450,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x04base\x18\r \x01(\v2\f.coppice.RefR\x04base\x121\n" +
 	"\n" +
 	"read_lease\x18\x0e \x01(\v2\x12.coppice.ReadLeaseR\treadLease\x12\x13\n" +
-	"\x05as_is\x18\x0f \x01(\bR\x04asIs\x12\x1f\n" +
-	"\vall_beneath\x18\x19 \x01(\bR\n" +
-	"allBeneath\"\\\n" +
+	"\x05as_is\x18\x0f \x01(\bR\x04asIs\x12\x18\n" +
+	"\ashallow\x18\x19 \x01(\bR\ashallow\"\\\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05found\x18\x02 \x03(\v2\x0e.coppice.FoundR\x05found\x12\x13\n" +

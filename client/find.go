@@ -76,7 +76,7 @@ func (s *search) begin(ctx context.Context, v View) (Info, error) {
 	if _, err := path.Match(s.Name, ""); err != nil || strings.Contains(s.Name, "/") {
 		return Info{}, api.Errorf(ErrInvalid, "", "%q is not a pattern for one name, such as '*.bam'", s.Name)
 	}
-	info, err := v.WithAllBeneath().Stat(ctx, s.top)
+	info, err := v.Stat(ctx, s.top)
 	if err == nil {
 		s.view = v.client.At(info.Version)
 		err = v.mayRead(ctx, s.top) // Otherwise the totals that rule things out would be hidden.

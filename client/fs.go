@@ -24,7 +24,6 @@ type treeFS struct {
 }
 
 func (t treeFS) Open(name string) (fs.File, error) {
-	t.view = t.view.WithAllBeneath() // A directory is listed at the version that this finds.
 	resolved, info, err := t.resolve(name, true)
 	if err != nil {
 		return nil, pathError("open", name, err)

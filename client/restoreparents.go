@@ -25,7 +25,7 @@ func (r *restorer) makeParents(ctx context.Context, tx *Tx, item *TrashItem) err
 		dirs = append(dirs, dir)
 	}
 	slices.Reverse(dirs)
-	found, err := r.client.WithAllowances().StatAll(ctx, dirs)
+	found, err := r.client.WithAllowances().Shallow().StatAll(ctx, dirs)
 	if errors.Is(err, ErrDenied) { // The token may write at the new place, and not look.
 		found = make([]Info, len(dirs))
 		for i, dir := range dirs {

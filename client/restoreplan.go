@@ -103,7 +103,7 @@ func (c *Client) itemsOfVersion(ctx context.Context, from string, version uint64
 		}
 	}
 	dirs := slices.Collect(maps.Keys(arrivals))
-	live, err := c.StatAll(ctx, dirs)
+	live, err := c.Shallow().StatAll(ctx, dirs)
 	if err != nil {
 		return nil, err
 	}
@@ -264,7 +264,7 @@ func (o OlderItems) String() string {
 func (c *Client) olderItems(ctx context.Context, p *restorePlan) (older OlderItems, _ error) {
 	top := p.chosen[p.path].GetEntry()
 	if top == nil {
-		live, _ := c.Stat(ctx, p.path) // Without it, the search only goes further back.
+		live, _ := c.Shallow().Stat(ctx, p.path) // Without it, the search only goes further back.
 		top = live.Entry
 	}
 	if p.saved[p.path] != nil || top != nil && top.Kind != api.Kind_DIRECTORY {

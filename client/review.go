@@ -84,7 +84,7 @@ func (c *Client) Restore(ctx context.Context, from View, path string, g Guarded)
 // Review is Stat for one who is about to delete: it fails with an
 // *ArrivalError if a directory, or something in it, was moved there of late.
 func (c *Client) Review(ctx context.Context, path string) (Info, error) {
-	stats, err := c.WithAllBeneath().stat(ctx, []string{path})
+	stats, err := c.stat(ctx, []string{path})
 	if err != nil {
 		return Info{}, err
 	}
@@ -113,7 +113,7 @@ func (v View) movedAncestor(ctx context.Context, dir string, when int64) string 
 	for p := dir; p != "/"; p = path.Dir(p) {
 		paths = append(paths, p)
 	}
-	infos, _ := v.StatAll(ctx, paths)
+	infos, _ := v.Shallow().StatAll(ctx, paths)
 	for i, info := range infos {
 		if info.GetMovedS() == when {
 			return paths[i]

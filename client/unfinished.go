@@ -12,7 +12,7 @@ import (
 // from a part, or was saved to the trash. [View.Find] reads everything, and misses none.
 func (v View) UnfinishedFiles(ctx context.Context, path string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		top, err := v.WithAllBeneath().Stat(ctx, path)
+		top, err := v.Stat(ctx, path)
 		if err != nil {
 			yield("", err)
 			return

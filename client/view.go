@@ -17,7 +17,7 @@ type View struct {
 	// allowances makes Stat and StatAll fill in Info.Allowance.
 	allowances bool
 	unfinished bool // Files may be read although they are unfinished.
-	allBeneath bool
+	shallow    bool
 }
 
 // At views a version by its number. An old one may have expired: see [Client.Pin].
@@ -67,11 +67,11 @@ func (v View) WithUnfinished() View {
 	return v
 }
 
-// WithAllBeneath returns a view for a caller who will use the version of a directory's Stat to read or guard what is
-// beneath it. Every file there whose last close on a mount has returned is whole in that version. Any other Stat sees
-// to that only while at most 16 files beneath are unfinished, since each of their mounts must be asked.
-func (v View) WithAllBeneath() View {
-	v.allBeneath = true
+// Shallow returns a view whose Stat of a directory does not wait for the mounts that have files open beneath it.
+// Any other Stat has each of them asked whether it has closed its files, which takes about as long as a write.
+// So at the Info.Version of a shallow one, a file there that has just been closed may still be unfinished.
+func (v View) Shallow() View {
+	v.shallow = true
 	return v
 }
 
@@ -84,7 +84,7 @@ func (v View) selector() *api.At {
 
 // Version returns the number of the version that the view sees now.
 func (v View) Version(ctx context.Context) (uint64, error) {
-	info, err := v.WithAllBeneath().Stat(ctx, "/")
+	info, err := v.Stat(ctx, "/")
 	return info.Version, err
 }
 
@@ -135,7 +135,7 @@ func statBatch(paths []string) int {
 }
 
 func (v View) stat(ctx context.Context, paths []string) (*api.Stats, error) {
-	stat := &api.Stat{Paths: paths, At: v.selector(), Allowances: v.allowances, AllBeneath: v.allBeneath}
+	stat := &api.Stat{Paths: paths, At: v.selector(), Allowances: v.allowances, Shallow: v.shallow}
 	return v.client.conn.Stat(ctx, stat)
 }
 

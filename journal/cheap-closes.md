@@ -78,6 +78,10 @@ The kernel repeats only once, so for a minute afterwards that directory's plain 
 The `stat` of a directory asked every mount with a file open beneath it, in case its version would be used to read them. It now does so for up to 16 files, and beyond that only if the caller says that it will.
 Asking never would be simpler, but `stat` and then `rm -r --seen` just after a job would fail by chance.
 
+That was later turned round. It broke P38 for a program written to the earlier documents, and only under load: with 17 files open, `Stat` and then `At(info.Version)` could find a closed file unfinished.
+A `Stat` now always asks, also about the directories on the way to another path. The callers that gained by not asking say `Shallow`: every S3 request but a listing, `put`, restores, and the Python package's check of a parent.
+A mount never asked. `TestOnlyAShallowStatOfABusyDirectoryAsksNoMount` failed before.
+
 A listing of the trash still asks every mount that has files open, and shows what that costs. These are whole commands, beside `bench lab` on 48 mounts at 12,000 operations a second, which overloaded the machine (write p50 186 ms):
 
 | 25 of each | median | longest |

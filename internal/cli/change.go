@@ -52,7 +52,7 @@ func (in *invocation) checkSlash() error {
 	if !strings.HasSuffix(in.cmd.Flags().Arg(1), "/") {
 		return nil
 	}
-	info, err := in.view.Stat(in.ctx, in.args[0])
+	info, err := in.view.Shallow().Stat(in.ctx, in.args[0])
 	if err == nil && !info.IsDir() {
 		return usagef("DST must end in the file's new name")
 	}

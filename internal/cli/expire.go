@@ -109,7 +109,7 @@ func expireDryRunCommand() *cobra.Command {
 		if *within < 0 {
 			return usagef("--within cannot be negative")
 		}
-		if _, err := in.view.Stat(in.ctx, in.arg(0, "/")); err != nil {
+		if _, err := in.view.Shallow().Stat(in.ctx, in.arg(0, "/")); err != nil {
 			return err
 		}
 		return admin.Of(in.client).PreviewExpiry(in.ctx, in.arg(0, "/"), *within, func(e *api.Expiring) {

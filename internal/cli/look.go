@@ -58,7 +58,7 @@ func statCommand() *cobra.Command {
 		Example: "  coppice stat /runs/42 /runs/42/reads.bam\n  coppice stat --json /runs/42 | jq .version",
 		Args:    cobra.MinimumNArgs(1),
 	}, func(in *invocation) error {
-		infos, err := in.view.WithAllBeneath().StatAll(in.ctx, in.args)
+		infos, err := in.view.StatAll(in.ctx, in.args)
 		failures := []error{err}
 		for i, info := range infos {
 			if failures = append(failures, info.Err); info.Err == nil {

@@ -70,7 +70,7 @@ func (in *invocation) resolveMounted(kinds []argument) error {
 			continue
 		}
 		if filepath.IsAbs(arg) {
-			_, err := in.client.Stat(in.ctx, point)
+			_, err := in.client.Shallow().Stat(in.ctx, point)
 			if err == nil {
 				continue
 			} else if !client.Absent(err) && !errors.Is(err, client.ErrDenied) {

@@ -30,7 +30,7 @@ func quotaGetCommand() *cobra.Command {
 		Example: "  coppice quota get /projects/liver",
 		Args:    cobra.ExactArgs(1),
 	}, func(in *invocation) error {
-		u, err := in.view.Usage(in.ctx, in.args[0])
+		u, err := in.view.Shallow().Usage(in.ctx, in.args[0])
 		if err != nil {
 			return err
 		}

@@ -38,17 +38,9 @@ func (c *call) poll(req *api.Poll) {
 
 // asksWriters reports whether a Stat has the writers at or beneath one of its paths asked.
 //
-// That of a directory shows no file, but its version may be used to read or guard what is beneath. So it asks while that
-// is cheap, or if the caller says that it will. Directories above the last path are most often just the way to it.
-func asksWriters(req *api.Stat, onTheWay bool, entry *namespace.Entry) bool {
-	const fewOpen = 16
-	switch {
-	case req.GetAsIs():
-		return false
-	case !entry.IsDir():
-		return true
-	}
-	return !onTheWay && (req.GetAllBeneath() || entry.Totals().Open <= fewOpen)
+// That of a directory shows no file, but its version may be used to read or guard what is beneath.
+func asksWriters(req *api.Stat, entry *namespace.Entry) bool {
+	return !req.GetAsIs() && (!entry.IsDir() || !req.GetShallow())
 }
 
 // noteWriters is for a lookup that has found an entry. The holders of open files there are asked before it is answered.

@@ -185,8 +185,7 @@ func (c *call) stat(req *api.Stat) {
 			if refusal == nil {
 				stats.Found[i].Entry = found.Describe(nameOf(path))
 			}
-			onTheWay := i < len(paths)-1 && api.Within(paths[len(paths)-1], path)
-			if refusal == nil && asksWriters(req, onTheWay, found.Entry) {
+			if refusal == nil && asksWriters(req, found.Entry) {
 				if err := c.noteWriters(v, path, found.Entry); err != nil {
 					return err
 				}

@@ -187,7 +187,7 @@ func (c *call) makeParent() error {
 	if err := api.CheckPath(c.path()); err != nil {
 		return err
 	}
-	if _, err := c.client.Stat(c.ctx, path.Dir(c.path())); !errors.Is(err, client.ErrNotFound) {
+	if _, err := c.client.Shallow().Stat(c.ctx, path.Dir(c.path())); !errors.Is(err, client.ErrNotFound) {
 		return nil
 	}
 	_, err := withParent(c.client.Begin(), c.Path).Commit(c.ctx)

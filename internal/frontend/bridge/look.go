@@ -56,7 +56,7 @@ func sendPages[P any](c *call, pages iter.Seq2[P, error], convert func(P) []any)
 func (c *call) version() (any, error) { return c.view().Version(c.ctx) }
 
 func (c *call) stat() (any, error) {
-	info, err := c.view().WithAllBeneath().Stat(c.ctx, c.path())
+	info, err := c.view().Stat(c.ctx, c.path())
 	return entryOf(c.path(), info.Entry, info.Version), err
 }
 

@@ -60,7 +60,7 @@ func reviewRestore(v *visit) error {
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return err
 	}
-	if page.From, err = v.view().WithAllBeneath().Stat(v.ctx, v.path()); err != nil {
+	if page.From, err = v.view().Stat(v.ctx, v.path()); err != nil {
 		return err
 	}
 	for found, err := range v.client.At(page.From.Version).UnfinishedFiles(v.ctx, v.path()) {

@@ -139,7 +139,7 @@ func (g Getter) replace(root *os.Root, name string, info client.Info, create fun
 // and it writes through no symlink beneath local.
 func (g Getter) Tree(ctx context.Context, from, local string) error {
 	// The copy is made by the version's number, which may still show more than a directory's name keeps.
-	if _, err := g.View.Usage(ctx, from); err != nil {
+	if _, err := g.View.Shallow().Usage(ctx, from); err != nil {
 		return err
 	}
 	for name, err := range g.View.UnfinishedFiles(ctx, from) {

@@ -40,7 +40,7 @@ type Putter struct {
 
 // foresee fails now if the commit at the end of a long upload would, as things stand.
 func (p Putter) foresee(ctx context.Context, to string) error {
-	infos, err := p.Client.StatAll(ctx, []string{path.Dir(to), to})
+	infos, err := p.Client.Shallow().StatAll(ctx, []string{path.Dir(to), to})
 	switch {
 	case errors.Is(err, client.ErrDenied):
 		return p.mayWrite(ctx, to) // A token may allow the write and not the look.

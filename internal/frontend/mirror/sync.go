@@ -48,7 +48,7 @@ func (s Syncer) Put(ctx context.Context, local, to string) error {
 
 // Get makes a local directory like one version of one in the tree.
 func (s Syncer) Get(ctx context.Context, from, local string) error {
-	if _, err := s.View.Usage(ctx, from); err != nil { // See Getter.Tree.
+	if _, err := s.View.Shallow().Usage(ctx, from); err != nil { // See Getter.Tree.
 		return err
 	}
 	return (&syncing{Syncer: s, local: local, tree: from}).run(ctx)
@@ -85,7 +85,7 @@ func (s *syncing) look(ctx context.Context) (err error) {
 	if s.top.local, err = os.Stat(s.local); err != nil && (s.up || !os.IsNotExist(err) || s.local == "") {
 		return err
 	}
-	s.top.tree, err = s.View.WithAllBeneath().Stat(ctx, s.tree)
+	s.top.tree, err = s.View.Stat(ctx, s.tree)
 	if err != nil && (!s.up || !errors.Is(err, client.ErrNotFound)) {
 		return err
 	}

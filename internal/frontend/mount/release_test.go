@@ -482,7 +482,7 @@ func TestAFileIsWholeForWhateverBeginsAfterItsLastClose(t *testing.T) {
 }
 
 // The mount cannot answer while its files are stalled, and has minutes for that here.
-func TestTheStatOfABusyDirectoryAsksNoMountUnlessItIsTold(t *testing.T) {
+func TestOnlyAShallowStatOfABusyDirectoryAsksNoMount(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
 	var mappings [][]byte
@@ -496,13 +496,21 @@ func TestTheStatOfABusyDirectoryAsksNoMountUnlessItIsTold(t *testing.T) {
 	for _, mapping := range mappings {
 		r.ok(syscall.Munmap(mapping))
 	}
+	for _, paths := range [][]string{{"/"}, {"/", "/absent"}} {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		infos, err := r.other.StatAll(ctx, paths)
+		cancel()
+		if err == nil {
+			t.Error("before the mount had answered,", paths, "gave", infos[0])
+		}
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	plain, err := r.other.Stat(ctx, "/")
+	shallow, err := r.other.Shallow().Stat(ctx, "/")
 	resume()
-	deep, errDeep := r.other.WithAllBeneath().Stat(t.Context(), "/")
-	if err != nil || errDeep != nil || plain.GetOpen() != 17 || deep.GetOpen() != 0 {
-		t.Fatal("the root was", plain, err, "and then", deep, errDeep)
+	plain, errPlain := r.other.Stat(t.Context(), "/")
+	if err != nil || errPlain != nil || shallow.GetOpen() != 17 || plain.GetOpen() != 0 {
+		t.Fatal("the root was", shallow, err, "and then", plain, errPlain)
 	}
 }
 

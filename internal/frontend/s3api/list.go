@@ -31,7 +31,7 @@ func (c *call) list(ctx context.Context, bucket string, prefix, delimiter *strin
 		p.version = strconv.FormatUint(from.version, 10)
 	}
 	var found page
-	s, err := c.lookIn(ctx, c.client.ParseView(p.version).WithAllBeneath(), p)
+	s, err := c.lookIn(ctx, c.client.ParseView(p.version), p)
 	if err == nil {
 		found, err = c.walk(ctx, s, q)
 	}

@@ -20,7 +20,7 @@ type sight struct {
 
 // look fails if there is no bucket, or the caller may not read the place.
 func (c *call) look(ctx context.Context, p place) (sight, error) {
-	return c.lookIn(ctx, c.client.ParseView(p.version), p)
+	return c.lookIn(ctx, c.client.ParseView(p.version).Shallow(), p)
 }
 
 func (c *call) lookIn(ctx context.Context, view client.View, p place) (sight, error) {

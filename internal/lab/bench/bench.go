@@ -139,7 +139,7 @@ func (r *run) offer(ctx context.Context) error {
 			workers[i] = r.workload.Worker(i, p.client(i))
 		}
 	}
-	g := newGauges(ctx, r.target, r.workload.Root(), p.client(0))
+	g := newGauges(ctx, r.target, r.workload.Root(), p[0].Shallow())
 	defer g.close()
 	g.frontends = f
 

@@ -11,11 +11,11 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/load"
-	"github.com/coppicefs/coppice/internal/lab/workload"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -31,7 +31,7 @@ const (
 type gauges struct {
 	target  *Target
 	root    string
-	client  workload.Client
+	client  client.View
 	servers []*serverGauge
 
 	frontends *frontends // It is nil if there are none to measure.
@@ -56,7 +56,7 @@ type meters struct {
 	frontendCPU       time.Duration
 }
 
-func newGauges(ctx context.Context, t *Target, root string, c workload.Client) *gauges {
+func newGauges(ctx context.Context, t *Target, root string, c client.View) *gauges {
 	g := &gauges{target: t, root: root, client: c}
 	ctx, cancel := context.WithTimeout(ctx, sampleWithin)
 	defer cancel()
@@ -125,7 +125,7 @@ func (g *gauges) sample(ctx context.Context, within time.Duration) (sawBucket bo
 		asking.Go(func() { s.sample(ctx) })
 	}
 	asking.Go(func() {
-		if root, _, err := g.client.Stat(ctx, g.root); err == nil {
+		if root, err := g.client.Stat(ctx, g.root); err == nil {
 			g.liveFiles.Store(root.GetFiles())
 		}
 	})
