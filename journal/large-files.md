@@ -43,6 +43,7 @@ The aim was 1.5 in the first four rows, and only one clearly has it. JuiceFS's l
 | The timer saves a growing file once in 8 to 10 s | Five files at 250 KB/s for 26 s, and 21 small ones: 110 PUTs to 48. It also ends a stall of 0.2 s in every 2 s of a fast stream. Waiting 30 s would fill whole chunks, but P41 promises 10. By arithmetic the lab's 164 million chunks a day become about 40. |
 | Spare write leases, from the second file in a minute on | The close of a file of 256 KiB: 116 to 60 ms, at the median. That includes faster commits, which came at the same time. A lone `coppice put` still takes three steps. |
 | An open file learns the chunks of 256 MiB at once, after its first hit in the disk cache | Random reads 524 to 1,070 a second, and the servers' CPU 7.0 to 1.4 s a GB. |
+| Each of those reads has its token checked again, while the disk is read | As first built, a revoked token read on for a minute, where 0fba283 checked it at every fetch. Random reads of 128 KiB through the SDK, with the server in the same process, in turns on three busy cores: 902, 1,104 and 1,146 a second if each is signed; 4,281, 4,486 and 4,502 with no check; **2,895, 3,306 and 3,181** with it. The table above is from before this. Waiting to be told of a revocation would cost nothing, but a client that is cut off is never told. |
 | A jump that the cache can serve is not widened to 256 KiB | 1,070 to 1,896. |
 | Four streams fetch 2 MiB a request | 937 at 8 MiB, 1,108 at 4, and 1,261 at 2. It takes five times the GETs or more, so a lone stream stays at 8 MiB, although it too gained (716 to 1,020). |
 | A fetch waits 5 ms, not 250, for the cache's disk | With 1 ms, four streams went from 1,261 to 1,674, and roughly a tenth was not cached. With requests of 8 MiB it had gained nothing, which hid this limit at first. |

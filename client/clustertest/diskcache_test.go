@@ -15,6 +15,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -115,9 +116,12 @@ func TestKnowingAHashGetsNothingFromTheDiskCache(t *testing.T) {
 	}
 }
 
-func TestAnOpenFileComesToReadFromTheDiskCacheWithoutAServer(t *testing.T) {
+func TestAnOpenFileReadsFromTheDiskCacheWithNoSignaturesUntilItsTokenIsRevoked(t *testing.T) {
 	t.Parallel()
-	ctx, cluster := t.Context(), servertest.Start(t, 1)
+	ctx, cluster := t.Context(), servertest.Start(t, 1, servertest.WithKeys(t))
+	tokens := admin.Of(cluster.Client())
+	reader, err := tokens.CreateToken(ctx, "reader", admin.TokenOptions{Grants: []*api.Grant{{Path: "/", Read: true}}})
+	ok(t, err)
 	data := random(chunkSize + 3*api.PieceSize + 1)
 	must(t)(cluster.Client().Put(ctx, "/f", data, client.PutOptions{}))
 	w, patch := openWriter(t, cluster.Client(), "/f"), random(3*api.PieceSize)
@@ -130,9 +134,9 @@ func TestAnOpenFileComesToReadFromTheDiskCacheWithoutAServer(t *testing.T) {
 		cache, err := client.OpenDiskCache(path, 32<<20)
 		ok(t, err)
 		return dialWith(t, cluster, func(c *client.Config) {
-			c.DiskCache, c.Budget = cache, client.NewBudget(1)
+			c.Token, c.DiskCache, c.Budget = reader.Bearer(), cache, client.NewBudget(1)
 			tapRequests(c, func(r *api.Request) {
-				if r.GetRead() != nil {
+				if r.GetRead().GetLength() > 0 {
 					sent.Add(1)
 				}
 			})
@@ -157,4 +161,11 @@ func TestAnOpenFileComesToReadFromTheDiskCacheWithoutAServer(t *testing.T) {
 		}
 		asked = sent.Load() > before || before == 0
 	}
+
+	ok(t, second(tokens.RevokeToken(ctx, "reader")))
+	for deadline := within(t, time.Minute); second(c.Lagging().Stat(ctx, "/f")) == nil; {
+		ok(t, deadline.Err())
+	}
+	_, err = f.ReadAt(ctx, make([]byte, 1000), 5<<20)
+	wantCode(t, err, client.ErrDenied)
 }

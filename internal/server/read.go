@@ -311,6 +311,9 @@ func (c *call) read(req *api.Read) {
 		case namespace.Small:
 			content.Data, err = readSmall(v.Reader, found.Entry, start, end)
 		default:
+			if start == end {
+				return nil
+			}
 			if !v.mayWait {
 				return block.ErrCold // signing may have to wait for credentials
 			}

@@ -259,9 +259,9 @@ func (b *body) fetchOnDemand(buf *buffer) {
 }
 
 func (b *body) fetch(buf *buffer) {
-	buf.segments = b.cached(buf.offset, buf.end)
+	buf.segments, buf.err = b.cached(buf.offset, buf.end)
 	warm := buf.segments != nil
-	if !warm {
+	if !warm && buf.err == nil {
 		buf.segments, buf.err = b.locateSome(buf.offset, buf.end)
 	}
 	close(buf.located)

@@ -34,8 +34,8 @@ const (
 // file of fixed size. Any number of clients and processes may share that file.
 //
 // A piece is filed under its object's name, which holds the chunk's hash, and
-// not under any path. It is looked up only for a range that a server has signed within
-// a minute, so a token gets nothing from the cache that it could not get from the
+// not under any path. It is used only if a server has just let the token read the
+// file, so a token gets nothing from the cache that it could not get from the
 // store. What is found is checked as the store's answer would be, and any failure is a miss.
 //
 // A nil DiskCache holds nothing.
@@ -130,9 +130,14 @@ func (c *DiskCache) load(r record, hashed bool) (found, old bool) {
 	return bytes.Equal(r.checksum(), stored[n:]), old
 }
 
+// mayHave reports whether the first piece of a part, which may be nil, is here.
+func (c *DiskCache) mayHave(part *api.Part) bool {
+	return c != nil && part != nil && cacheable(part) && c.ring.Has(keyIn(part, int64(part.ObjectOffset/api.PieceSize)))
+}
+
 // get returns the checked range that a part names, if all of it is here.
 func (c *DiskCache) get(part *api.Part) ([]byte, bool) {
-	if c == nil || !cacheable(part) || !c.ring.Has(keyIn(part, int64(part.ObjectOffset/api.PieceSize))) {
+	if !c.mayHave(part) {
 		return nil, false
 	}
 	data := make([]byte, part.Before+part.Size+part.After)

@@ -3,7 +3,6 @@ package read
 import (
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/sdk/transfer"
@@ -11,15 +10,14 @@ import (
 
 // The disk cache files pieces by their object, and only a server knows which objects hold a range of a file. To ask
 // takes several times as long as the disk does. So once a read has found its bytes in the cache, the body learns the
-// chunks of the whole region around it, and looks there first for later reads.
+// chunks of the whole region around it, and looks there first for later reads. Each of those still has a server check its
+// token, but that signs nothing, and is done while the disk is read.
 
 const (
 	// regionBytes is 32 usual chunks, which a server signs in under a millisecond.
 	regionBytes = 256 << 20
 	// maxRegions bounds a file's layout to a few MiB, however fragmented it is.
 	maxRegions = 64
-	// layoutFor bounds how long a token that has been revoked can read on.
-	layoutFor = time.Minute
 )
 
 // layout is what a body has learned of where its bytes lie.
@@ -29,27 +27,29 @@ type layout struct {
 }
 
 type region struct {
-	asked time.Time
 	parts []*api.Part // These have an Index, and no signatures.
 }
 
-// learnAround asks for the region that holds an offset, in the background, unless that has been done lately.
+// learnAround asks for the region that holds an offset, in the background, unless that has been done already.
 func (b *body) learnAround(offset int64) {
 	l, start := &b.layout, offset-offset%regionBytes
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if r := l.regions[start]; b.size <= maxDemand || (r != nil && time.Since(r.asked) < layoutFor) {
+	if b.size <= maxDemand || l.regions[start] != nil {
 		return
 	}
 	if l.regions == nil || len(l.regions) == maxRegions {
 		l.regions = map[int64]*region{}
 	}
-	r := &region{asked: time.Now()}
+	r := new(region)
 	l.regions[start] = r
 	go func() {
-		parts, _ := b.locate(b.ctx, start, min(regionBytes, b.size-start)) // Without them, each read asks.
+		parts, err := b.locate(b.ctx, start, min(regionBytes, b.size-start))
 		l.mu.Lock()
 		defer l.mu.Unlock()
+		if err != nil {
+			delete(l.regions, start) // The next hit tries again.
+		}
 		for _, part := range parts {
 			if wellFormed(part) && part.Get != nil && (part.Index != nil || len(part.IndexSha256) > 0) {
 				r.parts = append(r.parts, unsigned(part))
@@ -78,7 +78,7 @@ func (l *layout) piecesAt(offset, end int64) *api.Part {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r := l.regions[offset-offset%regionBytes]
-	if r == nil || time.Since(r.asked) >= layoutFor {
+	if r == nil {
 		return nil
 	}
 	part := partAt(r.parts, offset)
@@ -96,7 +96,21 @@ func (l *layout) piecesAt(offset, end int64) *api.Part {
 }
 
 // cached returns the finished segments of a range, or nil unless the layout leads to all of it in the disk cache.
-func (b *body) cached(offset, end int64) (segments []*segment) {
+func (b *body) cached(offset, end int64) ([]*segment, error) {
+	if !b.reader.Cache.mayHave(b.layout.piecesAt(offset, end)) {
+		return nil, nil
+	}
+	loaded := make(chan []*segment, 1)
+	go func() { loaded <- b.loadCached(offset, end) }()
+	_, err := b.source.read(b.ctx, b.size, 0)
+	segments := <-loaded
+	if err != nil {
+		return nil, err
+	}
+	return segments, nil
+}
+
+func (b *body) loadCached(offset, end int64) (segments []*segment) {
 	for offset < end {
 		part := b.layout.piecesAt(offset, end)
 		if part == nil {
