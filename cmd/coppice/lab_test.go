@@ -125,6 +125,11 @@ func TestDev(t *testing.T) {
 	output(t, client+`"$0" import --settle 0 s3://nowhere/x /x 2>&1 | grep '"nowhere" is not there'`)
 	checkReport(t, output(t, client+`"$0" bench moves --duration 2s`+smallBench))
 
+	// The benchmark uses the directory that it is given, sees that the tree is not there, and does not remove it.
+	bare := t.TempDir()
+	output(t, client+`"$0" bench lookups --duration 1s --via mount --mounted `+bare+smallBench+
+		` 2>&1 | grep 'answers were wrong' && test -d `+bare)
+
 	// It outlives a server, which its argv brings back.
 	_ = syscall.Kill(processes[0].PID, syscall.SIGKILL)
 	output(t, client+`"$0" mkdir /without-one`)

@@ -192,7 +192,7 @@ func (r *run) start() time.Time {
 }
 
 func (r *run) startAnalysts(ctx context.Context, group *sync.WaitGroup, p pool) {
-	n := 0
+	n := int(r.Share.Index) // Otherwise one server would make the listings of every share.
 	dial := func() workload.Client { n++; return p.client(n) }
 	note := func(a workload.Action) {
 		if time.Now().After(r.schedule.From()) {

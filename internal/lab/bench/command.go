@@ -72,6 +72,7 @@ and trash for 30 s, unless COPPICE_SERVER is set. Each seed keeps to a directory
 its own, so several runs can share a cluster: give them different seeds and one --start-at.
 For one Zipf law over the load of several machines, give lab or one of its variations the same
 seed everywhere, and each machine its --share. They then have the same inputs and projects.
+Each has runs and analysts of its own, but only the first names versions.
 
 A few probes, which are not counted, try what must be refused: a name that is taken,
 a cycle. At the end every server is killed and started again, and the tree is audited.

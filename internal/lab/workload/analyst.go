@@ -155,8 +155,12 @@ func (a *analyst) cloneRun(ctx context.Context) {
 	})
 }
 
-// rotateNames names a version, and releases the oldest name.
+// rotateNames names a version, and releases the oldest name. A name is of the whole tree, and has the writers of
+// every share asked, so only the first share gives any.
 func (a *analyst) rotateNames(ctx context.Context) {
+	if a.lab.config.Share.Index > 0 {
+		return
+	}
 	a.withRun(30, anyRun, func(r *run) {
 		name := fmt.Sprintf("review-%016x", a.rng.Uint64())
 		asked := moment()
