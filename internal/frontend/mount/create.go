@@ -113,13 +113,13 @@ func (f *fileSystem) awaitPromises(ctx context.Context, dir *node, name string) 
 func (f *fileSystem) adoptCreated(dir *node, name string, s sight, p *promise) *node {
 	t := f.table
 	n := t.add(s, attrsOf(s.Entry, f.owner))
-	n.lookups = 1
 	n.allowance = dir.allowance
 	if p != nil {
 		delete(t.nodes, n.number)
 		n.number = p.node.number
 		t.nodes[n.number] = n
 	}
+	t.countLookup(n)
 	// Another thread may have looked the file up already. Its node may be in use, and of later bytes.
 	if other := t.child(dir, name); other == nil || other.ref.Version < s.version {
 		t.setName(n, dir, name)

@@ -39,6 +39,10 @@ func (t *table) countLookup(n *node) {
 		n.age = used
 		return
 	}
+	t.enqueue(n)
+}
+
+func (t *table) enqueue(n *node) {
 	n.age = unused
 	t.aging = append(t.aging, n.number)
 }
@@ -51,8 +55,7 @@ func (t *table) takeOldest() (numbers []uint64) {
 		switch {
 		case n == nil:
 		case n.age == used || len(n.handles) > 0:
-			n.age = unused
-			t.aging = append(t.aging, n.number)
+			t.enqueue(n)
 		case n.paged && n.attrs.size > api.MaxInline:
 			n.age = unqueued
 		default:

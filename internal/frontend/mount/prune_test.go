@@ -20,11 +20,13 @@ func TestTheKernelIsMadeToForgetOnlyWhatIsNotInUse(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			m := r.mount(Config{})
+			m := r.mount(Config{AllowOther: os.Geteuid() == 0}) // A new file then changes its number.
 			for i := range 10 {
 				r.replace(fmt.Sprint("/dir/", i), "text")
 				r.stat(m.at(fmt.Sprint("dir/", i)))
 			}
+			r.write(m.at("dir/made"), "text")
+			r.settle()
 			open := r.openToRead(m.at("dir/0"))
 			err := prune(m.fs, m.dir)
 			if errors.Is(err, syscall.EINVAL) { // The kernel is older than 6.18.
