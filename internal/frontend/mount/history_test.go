@@ -4,12 +4,15 @@ package mount
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/server"
@@ -75,6 +78,12 @@ func (r *rig) unseenBy(m mounted, change func()) {
 	r.Helper()
 	defer m.stall()()
 	change()
+	r.passHistory()
+}
+
+// passHistory returns once the newest version has left the history.
+func (r *rig) passHistory() {
+	r.Helper()
 	r.replace("/clock", "tick") // The mount may have pinned the version before this.
 	version := r.version()
 	r.await("the history has passed", func() bool {
@@ -127,4 +136,30 @@ func TestAShortHistoryDoesNotLeadAnOpenFileToAnotherThatHasReplacedIt(t *testing
 		got, _, _ := r.other.WithUnfinished().ReadFile(t.Context(), "/moved")
 		return string(got) == "another file"
 	})
+}
+
+func TestAnUnchangedFileIsOpenedThoughItsLookupHasLeftTheHistory(t *testing.T) {
+	r := newForgetfulRig(t)
+	m := r.mount(Config{})
+	large := noise(300_000)
+	r.replace("/input", large)
+	place, err := os.OpenFile(m.at("input"), unix.O_PATH, 0)
+	r.ok(err)
+	defer place.Close()
+	r.passHistory()
+	r.await("it is read before the history passes again", func() bool {
+		got, _ := os.ReadFile(fmt.Sprint("/proc/self/fd/", place.Fd()))
+		return string(got) == large
+	})
+}
+
+func TestASmallFileThatNoVersionHasIsReadAfterATakeOver(t *testing.T) {
+	r := newForgetfulRig(t)
+	m := r.relay(Config{})
+	r.replace("/script", "text")
+	script := r.openToRead(m.at("script"))
+	r.replace("/script", "another")
+	r.passHistory()
+	r.ok(m.start(m.config))
+	r.reads(script, "text")
 }

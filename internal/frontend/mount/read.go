@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -106,7 +107,7 @@ type storedBody struct {
 	reads sync.WaitGroup
 
 	mu   slowMutex
-	file *read.File // The first read opens it.
+	file atomic.Pointer[read.File] // The first read opens it.
 }
 
 // holdBody sees to it that n's readers can go on reading. Like dropBody, it runs under the table's mutex.
@@ -134,8 +135,8 @@ func (f *fileSystem) dropBody(n *node) {
 func (b *storedBody) close() {
 	b.reads.Wait()
 	b.unpin()
-	if b.file != nil {
-		b.file.Close()
+	if file := b.file.Load(); file != nil {
+		file.Close()
 	}
 }
 
@@ -159,28 +160,57 @@ func (f *fileSystem) openBody(ctx context.Context, n *node, b *storedBody) (*rea
 		return nil, err
 	}
 	defer b.mu.unlock()
-	if b.file != nil {
-		return b.file, nil
+	if file := b.file.Load(); file != nil {
+		return file, nil
 	}
-	request := &api.Read{Base: b.at.ref(), Path: "/", At: conn.At(b.at.version), AsIs: true}
 	if data, ok := f.recent.find(b.at); ok {
-		b.file = f.reader.FileOf(request, &api.Content{Version: b.at.version, Entry: b.at.Entry, Data: data})
-		b.unpin()
-		return b.file, nil
+		return f.fillBody(b, data), nil
 	}
-	file, err := f.reader.Open(ctx, request)
+	file, err := f.reader.Open(ctx, b.at.request())
+	if errors.Is(err, api.Code_EXPIRED) { // The sight was old, or an outage has outlasted its pin.
+		file, err = f.openUnchanged(ctx, n, b.at, err)
+	}
 	if err != nil {
 		return nil, err
 	}
-	b.file = file
-	b.unpin() // The File pins its version, if it needs that.
-
+	b.opened(file)
 	// A save's answer tells of the file just after it. Another client's save may have followed in the same version.
-	if s := (sight{file.Entry(), b.at.path, b.at.version}); s.compareBytes(b.at) != 0 {
+	if s := sightOfFile(file); s.compareBytes(b.at) != 0 {
 		return file, f.advance(ctx, n, s)
 	}
 	return file, nil
 }
+
+// openUnchanged opens n's file in the newest version, if that still has the bytes of a sight which has expired.
+func (f *fileSystem) openUnchanged(ctx context.Context, n *node, old sight, expiry error) (*read.File, error) {
+	now, err := f.look(ctx, n)
+	if unanswered(err) {
+		return nil, err
+	}
+	if err != nil || now.compareBytes(old) != 0 {
+		return nil, expiry
+	}
+	return f.reader.Open(ctx, now.request())
+}
+
+// fillBody opens a small file whose bytes are at hand.
+func (f *fileSystem) fillBody(b *storedBody, data []byte) *read.File {
+	content := &api.Content{Path: b.at.path, Version: b.at.version, Entry: b.at.Entry, Data: data}
+	file := f.reader.FileOf(b.at.request(), content)
+	b.opened(file)
+	return file
+}
+
+func (b *storedBody) opened(file *read.File) {
+	b.file.Store(file)
+	b.unpin() // The File pins its version, if it needs that.
+}
+
+func (s sight) request() *api.Read {
+	return &api.Read{Base: s.ref(), Path: "/", At: conn.At(s.version), AsIs: true}
+}
+
+func sightOfFile(file *read.File) sight { return sight{file.Entry(), file.Path(), file.Version()} }
 
 // recentBodies has the small files that the latest lookups have brought, so that an open need not ask for them.
 type recentBodies struct {

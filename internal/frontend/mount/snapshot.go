@@ -53,6 +53,7 @@ type nodeRecord struct {
 	Gone            int // This is an index of goneReasons.
 	Promise         *promiseRecord
 	Openers         []openerRecord
+	Body            *bodyRecord
 	Touched         time.Time
 
 	Mode, Rdev   uint32
@@ -75,6 +76,12 @@ type promiseRecord struct {
 	Name        string
 	In          fuse.CreateIn
 	Begun       bool
+}
+
+// bodyRecord has the bytes of a small file, whose version nothing pins. Of a large one it has the version that is pinned.
+type bodyRecord struct {
+	At     write.Target
+	Inline []byte
 }
 
 type openerRecord struct {
@@ -271,6 +278,12 @@ func recordNode(n *node) nodeRecord {
 	} else {
 		r.Stale, r.Grown = true, true // The kernel may not be told all.
 	}
+	if b := n.body; b != nil {
+		r.Body = &bodyRecord{At: targetOf(b.at)}
+		if file := b.file.Load(); file != nil {
+			r.Body = &bodyRecord{targetOf(sightOfFile(file)), file.Inline()}
+		}
+	}
 	if p := n.promise; p != nil {
 		r.Promise = &promiseRecord{p.dir.number, p.handle, p.name, p.in, p.begun}
 	}
@@ -334,6 +347,12 @@ func (f *fileSystem) restore(s *snapshot, bytes *os.File) (start func(), err err
 		n := nodes[r.Number]
 		if n.file = files[r.File]; n.file != nil {
 			n.file.nodes[n] = true
+		}
+		if b := r.Body; b != nil {
+			n.body = f.newBody(sightOfTarget(b.At))
+			if uint64(len(b.Inline)) == b.At.Entry.GetSize() {
+				f.fillBody(n.body, b.Inline)
+			}
 		}
 		if p := r.Promise; p != nil {
 			n.promise = &promise{nodes[p.Dir], p.Name, p.In, n, p.Handle, p.Begun, make(chan struct{})}
@@ -402,6 +421,7 @@ func (t *table) restoreNode(r nodeRecord) *node {
 	}
 	if !r.Forgotten {
 		t.nodes[n.number] = n
+		t.enqueue(n)
 	}
 	if r.Named {
 		t.names[n.name] = n

@@ -167,6 +167,28 @@ func TestProgramsKeepAllThatTheyHaveThroughATakeOver(t *testing.T) {
 	}
 }
 
+// Only that version is pinned, so a later one would expire under the reader.
+func TestAReaderStaysWithItsVersionThroughATakeOver(t *testing.T) {
+	r := newRig(t)
+	m := r.relay(Config{})
+	large := noise(300_000)
+	r.replace("/input", large)
+	input := r.openToRead(m.at("input"))
+	readAt := func() uint64 {
+		source, err := m.fs.storedSource(t.Context(), m.node("input"))
+		r.ok(err)
+		return source.version
+	}
+	opened := readAt()
+	r.replace("/clock", "tick")
+	r.stat(m.at("input"))
+	r.ok(m.start(m.config))
+	if now := readAt(); now != opened {
+		t.Errorf("it was opened in version %d, and is read in %d", opened, now)
+	}
+	r.reads(input, large)
+}
+
 // The lock is granted, and waits for a reader of the old bytes to go. The pause ends that, and releases it.
 func TestAMountIsTakenOverWhileALockIsBeingGranted(t *testing.T) {
 	r := newRig(t)
@@ -236,6 +258,7 @@ func TestATakeOverKnowsEveryField(t *testing.T) {
 	for kind, want := range map[reflect.Type]int{
 		reflect.TypeFor[node](): 14, reflect.TypeFor[nodeState](): 14, reflect.TypeFor[handle](): 12,
 		reflect.TypeFor[openFile](): 20, reflect.TypeFor[owner](): 7, reflect.TypeFor[write.Handle](): 22,
+		reflect.TypeFor[storedBody](): 5,
 	} {
 		if kind.NumField() != want {
 			t.Errorf("%v has %d fields, and a take-over knows of %d", kind, kind.NumField(), want)

@@ -220,7 +220,7 @@ func (f *fileSystem) storedSource(ctx context.Context, n *node) (sight, error) {
 	if err != nil {
 		return sight{}, err
 	}
-	return sight{stored.Entry(), stored.Path(), body.at.version}, nil
+	return sightOfFile(stored), nil
 }
 
 // showsPart reports whether a copy from a handle is of less than a whole file.

@@ -79,6 +79,9 @@ func (f *File) Path() string { return f.path }
 // Version returns the version that was opened.
 func (f *File) Version() uint64 { return f.version }
 
+// Inline returns the bytes of a file that came whole with its open, and so pins nothing. They must not be changed.
+func (f *File) Inline() []byte { return f.inline }
+
 // Size returns the file's length.
 func (f *File) Size() int64 { return int64(f.entry.Size) }
 
