@@ -55,6 +55,8 @@ type Config struct {
 	AllowOther bool
 	// OwnAll shows every entry as the mounter's. It is for a user namespace, which has no other user.
 	OwnAll bool
+	// TraceParts is the directory of a pinned mount that lies beneath overlayfs, if any: see parts.go.
+	TraceParts string
 	// TakeOver replaces the process that serves the directory, which is Replaceable and has the same Spool.
 	// Client must not have written yet, and that process must close its own once its mount is done.
 	TakeOver, Replaceable bool
@@ -129,6 +131,8 @@ type fileSystem struct {
 	known    knownNames
 	failures failures
 	listings sync.Map // These are by handle.
+	// unflushed has, by handle, the PartXattr of each file that has been opened and that no program has closed.
+	unflushed sync.Map
 }
 
 // Start mounts the tree on dir, and returns once it can be used. The context bounds only that.

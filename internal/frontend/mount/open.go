@@ -261,7 +261,9 @@ func (f *fileSystem) describeHandle(h *handle, out *fuse.OpenOut) {
 	if h.direct {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
-	if f.at != nil { // Otherwise even a reader's close matters: it releases the process's fcntl locks.
+	if part := f.partName(h.node); part != "" && h.flags&syscall.O_NOATIME != 0 {
+		f.unflushed.Store(h.number, part)
+	} else if f.at != nil { // Otherwise even a reader's close matters: it releases the process's fcntl locks.
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
 }

@@ -120,7 +120,15 @@ func (f *fileSystem) currentXattrs(signal <-chan struct{}, in *fuse.InHeader) (x
 			return nil, status
 		}
 	}
-	return f.table.stateOf(n).attrs.xattrs, fuse.OK
+	stored := f.table.stateOf(n).attrs.xattrs
+	part := f.partName(n)
+	if part == "" {
+		return stored, fuse.OK
+	}
+	shown := xattrs{}
+	maps.Copy(shown, stored)
+	shown[PartXattr] = part
+	return shown, fuse.OK
 }
 
 // SetXAttr commits before it returns.

@@ -79,12 +79,20 @@ func (w *work) create(n *node, base *api.Ref, path string, replace bool) ([]*api
 		}
 	case n.is(unix.S_IFREG):
 		data, err := os.ReadFile(w.upper() + n.path)
+		if err != nil {
+			return nil, err
+		}
 		put.Content = &api.Put_Data{Data: data}
-		return ops, err
 	case n.is(unix.S_IFLNK):
 		target, err := os.Readlink(w.upper() + n.path)
+		if err != nil {
+			return nil, err
+		}
 		put.Content = &api.Put_Target{Target: target}
-		return ops, err
+	}
+	if w.isPart(n) {
+		save := &api.Save{Writer: w.Name, Number: 1, Stage: api.Save_FINISHED, Partial: true}
+		ops = append(ops, &api.Op{Base: base, Op: &api.Op_Patch{Patch: &api.Patch{Path: path, Save: save}}})
 	}
 	return ops, nil
 }

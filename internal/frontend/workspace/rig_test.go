@@ -26,6 +26,7 @@ import (
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/frontend/mount"
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
+	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -140,7 +141,7 @@ func newRig(t *testing.T) *rig {
 func newRigAlone(t *testing.T) *rig {
 	r := &rig{T: t, spool: t.TempDir()}
 	r.needKernel(&syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}, "redirect_dir=on,metacopy=on")
-	r.cluster = servertest.Start(t, 1)
+	r.cluster = servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) { cfg.Commit.AskTimeout = time.Minute })
 	r.client = r.cluster.Client()
 	r.committed(r.client.Mkdir(t.Context(), "/run", client.MkdirOptions{}))
 	return r

@@ -16,12 +16,14 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/frontend/mount"
 )
 
 // node is an entry of the upper layer. Its paths start from the task's directory.
@@ -72,7 +74,15 @@ func (w *work) overlayXattr(name string) string {
 
 // isUsersXattr reports whether an extended attribute is one that is published.
 func isUsersXattr(name string) bool {
-	return strings.HasPrefix(name, "user.") && !strings.HasPrefix(name, "user.overlay.")
+	return strings.HasPrefix(name, "user.") && !strings.HasPrefix(name, "user.overlay.") && name != mount.PartXattr
+}
+
+// isPart reports whether a new file began as the bytes of an unfinished one. Either a program copied that with its
+// attributes, or overlayfs did, which marks its own copies.
+func (w *work) isPart(n *node) bool {
+	name, marked := n.xattrs[mount.PartXattr]
+	_, copiedUp := n.xattrs[w.overlayXattr("origin")]
+	return marked && n.is(unix.S_IFREG) && (!copiedUp || w.CopiedParts == nil || w.CopiedParts[name])
 }
 
 // sized makes a call that tells how much room it needs.
@@ -116,8 +126,8 @@ func (w *work) readNode(path, name, dirOrigin string) (*node, error) {
 		return nil, &os.PathError{Op: "getxattr", Path: w.upper() + path, Err: err}
 	}
 	n := &node{
-		path: path, mode: s.Mode, uid: s.Uid, gid: s.Gid, rdev: s.Rdev, size: s.Size, mtime: s.Mtim.Nano(),
-		xattrs: xattrs,
+		path: path, mode: s.Mode, uid: s.Uid, gid: s.Gid, rdev: s.Rdev, size: s.Size,
+		mtime: api.Nanoseconds(time.Unix(s.Mtim.Unix())), xattrs: xattrs,
 	}
 	if dirOrigin != "" {
 		n.slot = api.Join(dirOrigin, name)

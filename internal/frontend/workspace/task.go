@@ -69,13 +69,17 @@ type Result struct {
 func Run(starting context.Context, config Config, command Command) (Result, error) {
 	signals := catchSignals()
 	c := config.Client.Internal().Conn
-	ref, root, err := findDirectory(starting, c, nil, command.Path)
+	// Unlike findDirectory, this finds a version in which the files that have just been closed there are whole.
+	root, err := config.Client.Stat(starting, command.Path)
 	if err != nil {
 		return Result{}, err
 	}
-	defer c.PinLater(ref.GetVersion())()
+	if !root.IsDir() {
+		return Result{}, api.Errorf(api.Code_NOT_DIRECTORY, command.Path, "")
+	}
+	defer c.PinLater(root.Version)()
 	w, err := newWork(config.Spool, record{
-		Tree: c.Tree(), Name: rand.Uint64() | 1, ID: ref.GetId(), Path: []byte(command.Path), Version: ref.GetVersion(),
+		Tree: c.Tree(), Name: rand.Uint64() | 1, ID: root.GetId(), Path: []byte(command.Path), Version: root.Version,
 		Command: command.Args, State: Running, Unprivileged: inUserNamespace(), UnsyncedIn: bootID(),
 	})
 	if err != nil {
@@ -86,7 +90,7 @@ func Run(starting context.Context, config Config, command Command) (Result, erro
 
 	begun := make(chan error, 1)
 	go func() { begun <- t.begin(starting) }()
-	v, err := t.mountView(starting, root)
+	v, err := t.mountView(starting, root.Entry)
 	if err == nil {
 		err = t.mayRead(starting)
 	}
@@ -113,6 +117,9 @@ func Run(starting context.Context, config Config, command Command) (Result, erro
 	}
 	ended()
 	helpers.Wait()
+	if wanted && err == nil { // Otherwise a process of the command may yet open more.
+		w.CopiedParts = v.pinned.CopiedParts()
+	}
 	v.close()
 
 	w.State = Ready

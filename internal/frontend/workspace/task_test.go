@@ -3,16 +3,20 @@
 package workspace
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/frontend/mount"
+	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
 
 // ways has limits under which the tasks of these tests are published directly, staged, and swapped.
@@ -231,4 +235,55 @@ func TestATaskFinishesTheRemovalOfOneThatWasKilled(t *testing.T) {
 	if _, err := os.Stat(left); !errors.Is(err, os.ErrNotExist) {
 		t.Error("it is still in the spool:", err)
 	}
+}
+
+func TestAPartOfAFileDoesNotPassForTheWholeAfterATask(t *testing.T) {
+	const script = `set -e; touch touched; echo more >>log; mv moved new; chmod 600 closed; cp -a copied copy
+		mv both renamed; touch renamed; echo more >>draft; mv draft final; mv dir other
+		cat redone >/dev/null; echo part and rest >redone; rm remade; echo whole >remade; echo >notes`
+	for name, j := range map[string]job{"root": {}, "user": {Unprivileged: true}, "staged": {MaxOps: 8}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			for name := range strings.FieldsSeq("touched log moved closed copied both draft dir/f redone remade") {
+				r.put("/run/"+name, "part")
+				dead := &api.Patch{Path: "/run/" + name, Save: &api.Save{Writer: 1, Number: 1}}
+				_, err := r.client.Internal().Conn.Apply(t.Context(), &api.Op{Op: &api.Op_Patch{Patch: dead}})
+				r.ok(err)
+			}
+			r.start(script, j).exits(0)
+			var whole []string
+			for info, err := range r.client.Walk(t.Context(), "/run") {
+				r.ok(err)
+				if !info.IsDir() && !info.Unfinished {
+					whole = append(whole, info.Name)
+				}
+				if info.Attrs[api.XattrPrefix+mount.PartXattr] != nil {
+					t.Error(info.Name, "has the view's attribute")
+				}
+			}
+			if got := strings.Join(whole, " "); got != "notes redone remade" {
+				t.Error("these are whole:", got)
+			}
+		})
+	}
+}
+
+func TestATaskBeginsAfterTheFinishOfAFileThatWasJustClosed(t *testing.T) {
+	r := newRig(t)
+	writer := r.cluster.Client().Internal()
+	step := func(number uint64, stage api.Save_Stage, lease *api.Lease) error {
+		save := &api.Save{Writer: 1, Number: number, Stage: stage, Lease: lease}
+		patch := &api.Patch{Path: "/run/input", Create: lease != nil, Save: save}
+		_, err := writer.Conn.Apply(t.Context(), &api.Op{Op: &api.Op_Patch{Patch: patch}})
+		return err
+	}
+	finish := sync.OnceValue(func() error { return step(2, api.Save_FINISHED, nil) })
+	defer lease.Start(writer.Conn, lease.Options{Asked: func(context.Context, *api.Question) { finish() }}).Close()
+	claim, err := writer.Conn.JoinLease(t.Context())
+	r.ok(err)
+	r.ok(step(1, api.Save_WRITING, claim.ID()))
+	task := r.start("mv input done; "+pause, job{}).paused()
+	r.ok(finish())
+	task.exits(0)
+	r.has("/run", "done=")
 }

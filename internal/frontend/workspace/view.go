@@ -33,6 +33,7 @@ type view struct {
 	start   string // The command starts here.
 	overlay string
 	tree    string
+	pinned  *mount.Mount
 }
 
 // mountView mounts the view, in the work's directory and over the machine's ordinary mounts. Close it even if it fails.
@@ -56,9 +57,9 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	if err := errors.Join(os.Mkdir(tree, 0o700), os.Mkdir(scratch, 0o700)); err != nil {
 		return v, err
 	}
-	_, err = mount.Start(ctx, tree, mount.Config{
+	v.pinned, err = mount.Start(ctx, tree, mount.Config{
 		Client: t.Client, At: t.Version, Logger: t.Logger, AllowOther: !t.Unprivileged, OwnAll: t.Unprivileged,
-		Source: viewSource,
+		Source: viewSource, TraceParts: string(t.Path),
 	})
 	if err != nil {
 		return v, blame("a task needs FUSE", err)

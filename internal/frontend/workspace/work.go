@@ -51,6 +51,8 @@ type record struct {
 	UnsyncedIn string
 	// SwappedAt is where a write was sent that replaces the task's directory, and so gives that another id.
 	SwappedAt []byte
+	// CopiedParts is the view's mount.CopiedParts. If it is nil, any unfinished file may have been copied.
+	CopiedParts map[string]bool
 }
 
 // work is a task's local directory, which one process holds at a time.
