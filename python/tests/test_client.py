@@ -16,6 +16,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from threading import Thread
 from typing import Any
 
 import pytest
@@ -254,3 +255,49 @@ os.kill(os.getpid(), signal.SIGKILL)
     ended = subprocess.run([sys.executable, "-c", script], stderr=subprocess.PIPE, start_new_session=True, timeout=120)
     assert (ended.returncode, ended.stderr) == (-signal.SIGKILL, b"")
     assert tree.listdir(top) == ["after"]
+
+
+def test_a_client_that_was_unpickled_in_an_outage_works_after_it(top: str) -> None:
+    def pump(source: socket.socket, to: socket.socket) -> None:
+        with suppress(OSError), to:
+            while data := source.recv(1 << 16):
+                to.sendall(data)
+
+    def relay() -> None:
+        host, _, port = os.environ["COPPICE_SERVER"].split(",")[0].rpartition(":")
+        with suppress(OSError):
+            while near := door.accept()[0]:
+                if outage:
+                    near.close()
+                    continue
+                far = socket.create_connection((host, int(port)))
+                for ends in (near, far), (far, near):
+                    Thread(target=pump, args=ends, daemon=True).start()
+
+    def eventually(call: Callable[[], Any]) -> Any:
+        for _ in range(100):
+            with suppress(coppice.UnavailableError):
+                return call()
+        return call()
+
+    outage = False
+    with socket.create_server(("127.0.0.1", 0)) as door:
+        Thread(target=relay, daemon=True).start()
+        with eventually(lambda: Client(f"127.0.0.1:{door.getsockname()[1]}", timeout=1)) as first:
+            pickled = pickle.dumps(first)
+        outage = True
+        with pickle.loads(pickled) as worker:
+            with pytest.raises(coppice.UnavailableError):
+                worker.exists(top)
+            outage = False
+            assert eventually(lambda: worker.exists(top))
+
+
+def test_a_transaction_is_not_committed_without_a_file_that_was_never_closed(tree: Client, top: str) -> None:
+    tx = tree.transaction()
+    with pytest.warns(RuntimeWarning):
+        tx.open(f"{top}/calls").write("all")
+    tx.write_text(f"{top}/done", "")
+    with pytest.raises(ValueError, match="calls was not closed"):
+        tx.commit()
+    assert tree.listdir(top) == []

@@ -107,3 +107,19 @@ def test_moves_and_the_guarded_delete(tree: coppice.Client, top: str) -> None:
         fs.rm(f"{top}/archive", recursive=True)
     fs.rm(f"{top}/archive/**", recursive=True, force=True)
     assert fs.find(top) == []
+
+
+def test_a_walk_takes_no_failure_for_an_empty_directory(top: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    def scandir(view: coppice.View, path: str) -> object:
+        if path == f"{top}/lane":
+            raise coppice.UnavailableError
+        return working(view, path)
+
+    fs = fsspec.filesystem("coppice")
+    fs.pipe(f"{top}/lane/reads", b"")
+    assert list(fs.walk(top)) == [(top, ["lane"], []), (f"{top}/lane", [], ["reads"])]
+    assert list(fs.walk(f"{top}/absent")) == []
+    working = coppice.View.scandir
+    monkeypatch.setattr(coppice.View, "scandir", scandir)
+    with pytest.raises(coppice.UnavailableError):
+        list(fs.walk(top))

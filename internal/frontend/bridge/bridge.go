@@ -7,7 +7,6 @@
 package bridge
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -23,8 +23,8 @@ import (
 )
 
 type bridge struct {
-	client       *client.Client
-	dialErr      error    // If it is set, it is the answer to every call.
+	config       client.Config
+	connected    atomic.Pointer[client.Client]
 	transactions sync.Map // It holds each open *transaction by its id.
 }
 
@@ -39,14 +39,13 @@ func Serve(ctx context.Context, socket *os.File, config client.Config) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = control.Close() })
 
-	b := new(bridge)
-	dial := sync.OnceFunc(func() { b.client, b.dialErr = client.Dial(ctx, config) })
+	b := &bridge{config: config}
 	var serving sync.WaitGroup
 	defer func() {
 		cancel()
 		serving.Wait()
-		if b.client != nil {
-			_ = b.client.Close()
+		if c := b.connected.Load(); c != nil {
+			_ = c.Close()
 		}
 	}()
 	for {
@@ -57,11 +56,23 @@ func Serve(ctx context.Context, socket *os.File, config client.Config) error {
 		if err != nil {
 			return err
 		}
-		serving.Go(func() {
-			dial()
-			b.serve(ctx, conn)
-		})
+		serving.Go(func() { b.serve(ctx, conn) })
 	}
+}
+
+// connect returns the client. Until there is one, each call dials for itself, so that it has its own timeout.
+func (b *bridge) connect(ctx context.Context) (*client.Client, error) {
+	if c := b.connected.Load(); c != nil {
+		return c, nil
+	}
+	c, err := client.Dial(ctx, b.config)
+	if err != nil {
+		return nil, err
+	}
+	if !b.connected.CompareAndSwap(nil, c) {
+		_ = c.Close()
+	}
+	return b.connected.Load(), nil
 }
 
 // accept returns the next socket that the parent has passed.
@@ -104,7 +115,8 @@ type call struct {
 	*bridge
 	*channel
 	*request
-	ctx context.Context
+	ctx    context.Context
+	client *client.Client
 }
 
 var handlers = map[string]func(*call) (any, error){
@@ -116,8 +128,12 @@ var handlers = map[string]func(*call) (any, error){
 	"name": (*call).nameVersion, "log": (*call).log,
 }
 
-func (c *call) run() (any, error) {
-	if err := cmp.Or(c.dialErr, c.mistake); err != nil {
+func (c *call) run() (_ any, err error) {
+	if c.mistake != nil {
+		return nil, c.mistake
+	}
+	c.client, err = c.connect(c.ctx)
+	if err != nil {
 		return nil, err
 	}
 	if handler, ok := handlers[c.Op]; ok {

@@ -134,6 +134,8 @@ class Transaction(Changes[None]):
             for stream in self._streams:
                 if not stream.closed:
                     raise ValueError(f"{stream.name} is still open, so nothing was committed")
+                if stream.lost:
+                    raise ValueError(f"{stream.name} was not closed, so nothing was committed")
             self.version = int(self._channel.ask("commit", commits=True))
             return self.version
         finally:

@@ -21,6 +21,7 @@ class RawFile(io.RawIOBase):
     def __init__(self, bridge: Bridge, path: str, mode: str) -> None:
         self.name, self.mode = path, mode + "b"
         self.size = 0
+        self.lost = False  # It was dropped with its changes, and neither closed nor discarded.
         self._offset = 0
         self._bridge = bridge
         self._channel = bridge.take()
@@ -160,6 +161,7 @@ class _Saving(io.IOBase):
         lost = self.file.holds_changes()
         self.discard()
         if lost:
+            self.file.lost = True
             warnings.warn(f"{self.file.name} was never closed, so it was not saved", RuntimeWarning, stacklevel=2)
 
 

@@ -7,7 +7,7 @@ when the scheme is stripped, so no file system can take it for the live tree.
 import os
 import posixpath
 import re
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from glob import has_magic
@@ -128,6 +128,17 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         except NotADirectoryError:
             infos = [self.info(path)]
         return infos if detail else [info["name"] for info in infos]
+
+    def walk(
+        self, path: str, maxdepth: int | None = None, topdown: bool = True, on_error: Any = None, **kwargs: Any
+    ) -> Iterator[Any]:
+        """By default it leaves out only what is absent or denied. The base class would do so in an outage too."""
+
+        def pass_over(failure: OSError) -> None:
+            if not isinstance(failure, FileNotFoundError | NotADirectoryError | PermissionError):
+                raise failure
+
+        yield from super().walk(path, maxdepth, topdown, on_error or pass_over, **kwargs)
 
     def find(
         self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **_: Any
