@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
+	"regexp"
 	"runtime"
 	"strings"
 	"time"
@@ -44,7 +46,7 @@ They are given as an age, such as 10m or 30d, or as a time, such as 2027-01-04 o
 	long := flags.BoolP("long", "l", false, "show mode, size, mtime and owner too")
 	return withAt(clientCommand(cmd, func(in *invocation) error {
 		defer runtime.KeepAlive(ballast())
-		o.Name, o.Kind, o.Depth = strings.ReplaceAll(*name, "[!", "[^"), kindsByWord[strings.ToLower(*kind)], *depth
+		o.Name, o.Kind, o.Depth = fromShellPattern(*name), kindsByWord[strings.ToLower(*kind)], *depth
 		if *kind != "" && o.Kind == 0 {
 			return usagef("--type is f, d or l, for files, directories or symlinks")
 		}
@@ -90,4 +92,27 @@ func (m *momentValue) Set(text string) error {
 	}
 	*m = momentValue(t)
 	return nil
+}
+
+var (
+	// A bracket has its negation and its members as groups. An escaped character matches too, and has neither.
+	shellBracket = regexp.MustCompile(`\\.|\[([!^]?)(\]?(?:\[:\w+:\]|\\.|[^]])*)\]`)
+	shellMember  = regexp.MustCompile(`\[:\w+:\]|\\?.-\\?.|\\?.`)
+	shellMembers = map[string]string{
+		"-": `\-`, "]": `\]`, "[:digit:]": "0-9", "[:lower:]": "a-z", "[:upper:]": "A-Z", "[:alpha:]": "a-zA-Z",
+		"[:alnum:]": "a-zA-Z0-9", "[:xdigit:]": "a-fA-F0-9", "[:space:]": " \t-\r", "[:blank:]": " \t",
+		"[:punct:]": "!-.:-@[-`{-~", "[:graph:]": "!-~", "[:print:]": " -~", "[:cntrl:]": "\x01-\x1f\x7f",
+	}
+)
+
+// fromShellPattern rewrites a pattern's brackets for path.Match, which lacks "!" and classes, and wants more escapes.
+func fromShellPattern(pattern string) string {
+	return shellBracket.ReplaceAllStringFunc(pattern, func(bracket string) string {
+		parts := shellBracket.FindStringSubmatch(bracket)
+		if parts[2] == "" {
+			return bracket
+		}
+		members := shellMember.ReplaceAllStringFunc(parts[2], func(m string) string { return cmp.Or(shellMembers[m], m) })
+		return "[" + strings.ReplaceAll(parts[1], "!", "^") + members + "]"
+	})
 }

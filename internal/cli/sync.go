@@ -16,7 +16,7 @@ func syncCommand() *cobra.Command {
 copied, each whole or not at all. So after an interruption, run it again. In the tree, what is replaced or deleted
 goes to the trash. On the local disk it is gone for good.
 
-A file that is still being written is left out and named, and the command then fails once it has copied the rest.
+A file that is still being written, a FIFO or a socket is left out and named, and the command fails once it has copied the rest.
 
 --delete removes only what it saw. It refuses if the two sides have no file in common, if something was moved
 into PATH during the last minute, or if the destination ends in a slash, as /runs/$id does if id is not set.`,

@@ -27,7 +27,10 @@ const (
 	parallelBatches = 16
 )
 
-var errChanged = errors.New("changed while it was being read")
+var (
+	errChanged = errors.New("changed while it was being read")
+	errSpecial = errors.New("is not a file, a directory or a symlink")
+)
 
 // Putter copies into the tree.
 type Putter struct {
@@ -231,7 +234,7 @@ func (w *putWalk) visit(local, to string, info fs.FileInfo) (err error) {
 	case mode&fs.ModeSymlink != 0:
 		err = w.addSymlink(local, to, info)
 	default:
-		err = fmt.Errorf("%s is not a file, a directory or a symlink", local)
+		err = w.excuse(fmt.Errorf("%s %w", local, errSpecial))
 	}
 	if w.size += 2 * len(to); w.size >= batchBytes || w.tx.Len() >= batchOps {
 		w.flush()
@@ -239,9 +242,9 @@ func (w *putWalk) visit(local, to string, info fs.FileInfo) (err error) {
 	return err
 }
 
-// excuse lets the walk go on without a file that has changed or gone, if it may.
+// excuse lets the walk go on without a file that has changed or gone, or is of a kind that has no bytes, if it may.
 func (w *putWalk) excuse(err error) error {
-	if w.left == nil || !errors.Is(err, errChanged) && !os.IsNotExist(err) {
+	if w.left == nil || !errors.Is(err, errChanged) && !errors.Is(err, errSpecial) && !os.IsNotExist(err) {
 		return err
 	}
 	w.left.add(err)
