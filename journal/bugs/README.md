@@ -23,6 +23,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [After a take-over, a file that had long been open gave `ESTALE`](a-take-over-lost-old-readers.md)
 - [A mount kept showing an old listing of a directory that it could only pass through](a-listing-outlived-the-right-to-read.md)
 - [A stat of several directories gave a version in which a closed file was unfinished](a-stat-of-several-directories-asked-about-the-last.md)
 - [A large commit of an old format was replayed by the rules of format 6](a-large-old-commit-was-replayed-by-new-rules.md)
@@ -113,6 +114,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A mount grew by 3 KiB for each file that it created](created-files-were-never-pruned.md)
 - [A mount that had waited long for a lock kept it from the next waiter](a-long-waiter-kept-its-lock-from-the-next.md)
 - [With --cache, a removed file that was being saved failed an open at its path](a-busy-removed-file-failed-an-open-at-its-path.md)
 - [A busy thread held up the saves of a file](a-busy-thread-held-up-saves.md)
@@ -364,6 +366,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [Python left a file out of a transaction, and took an outage for an empty directory](python-passed-over-failures.md)
 - [A copy over the sender's own mark made a part whole](a-copy-over-ones-own-mark-made-a-part-whole.md)
 - [A forgotten finish was judged by another file of its name](a-forgotten-finish-was-judged-by-another-file.md)
 - [A mark's guarded finish made a rotated log whole without its last bytes](a-guarded-finish-followed-a-rotated-log.md)
@@ -431,6 +434,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A task made a dead writer's part pass for a whole file](a-task-finished-a-part.md)
+- [A task that began just after a close had a false conflict](a-task-began-before-a-finish.md)
 - [`find --unfinished` and `finish -r` missed files](find-missed-unfinished-files.md)
 - [`get -r` showed more than a directory's name keeps](get-showed-more-than-a-name-keeps.md)
 - [`rm` of a path in a mount took another entry](rm-in-a-mount-took-another-entry.md)
