@@ -593,3 +593,28 @@ func TestAMountFinishesAFileWhoseCloseWasAppliedAndNotAnswered(t *testing.T) {
 		return string(got) == "result"
 	})
 }
+
+func TestTheTimerSendsAFailedSaveAgainOnlyIfItHadNoAnswer(t *testing.T) {
+	r := newRig(t)
+	var cut atomic.Bool
+	m := r.mount(Config{Client: r.impatientClient(&cut)})
+	r.ok(os.Mkdir(m.at("run"), 0o755))
+	r.refusedFile(m, "refused")
+	r.committed(r.other.SetQuota(t.Context(), "/run", client.Quota{}))
+	file := r.open(m.at("f"), os.O_CREATE, "text")
+	cut.Store(true)
+	r.fails(file.Sync(), syscall.ETIMEDOUT)
+	cut.Store(false)
+	read := func(path string) string {
+		got, _, err := r.other.WithUnfinished().ReadFile(t.Context(), path)
+		r.ok(err)
+		return string(got)
+	}
+	r.await("it is saved", func() bool {
+		m.attend()
+		return read("/f") == "text"
+	})
+	if got := read("/run/refused"); got != "" {
+		t.Errorf("a save that was refused has left %q", got)
+	}
+}

@@ -45,6 +45,7 @@ const (
 	none     action = iota
 	announce        // Put the writer's name in the entry, unless it is there or the file may never be written.
 	try             // Save, with the name.
+	resend          // Save, with the name, unless what has failed is left for coppice resave.
 	save            // Save, with the name. If that fails, keep the bytes on the local disk.
 	check           // If anything was written, ask whether the file still has its name.
 	finish          // Save, and take the name off. If that fails, keep both for later.
@@ -61,7 +62,7 @@ var rules = [...]struct {
 	//                                  timer, publish, sync, close, release
 	clean:    {dirty, [events]action{announce, none, none, check, finish}},
 	dirty:    {dirty, [events]action{try, try, save, save, finish}},
-	failed:   {dirty, [events]action{none, try, save, save, leave}},
+	failed:   {dirty, [events]action{resend, try, save, save, leave}},
 	removed:  {removed, [events]action{none, none, save, save, finish}},
 	trashed:  {removed, [events]action{none, none, none, none, finish}},
 	scratch:  {scratch, [events]action{none, none, save, none, none}},
@@ -78,6 +79,10 @@ func (f *fileSystem) step(ctx context.Context, file *openFile, e event) error {
 		}
 	case try:
 		return f.save(ctx, file, write.SaveOptions{})
+	case resend:
+		if !file.manual {
+			return f.resend(ctx, file)
+		}
 	case save:
 		o := write.SaveOptions{}
 		if e == onClose && f.onlyAddsToLog(file) {
@@ -98,12 +103,21 @@ func (f *fileSystem) step(ctx context.Context, file *openFile, e event) error {
 	return nil
 }
 
+// resend makes a kept save of a file that is still open. A refusal leaves it for coppice resave.
+func (f *fileSystem) resend(ctx context.Context, file *openFile) error {
+	err := f.save(ctx, file, write.SaveOptions{})
+	if unanswered(err) {
+		return err
+	}
+	return f.keepIfFailed(file, write.SaveOptions{}, err)
+}
+
 // onlyAddsToLog reports whether a close may leave the file whole. With many appenders it would otherwise never be.
 func (f *fileSystem) onlyAddsToLog(file *openFile) bool {
 	return !file.announced && file.bytes.OnlyAppended() && f.table.stateOf(file.first).at.GetSize() > 0
 }
 
-// keepIfFailed follows a save that no timer will try again.
+// keepIfFailed follows a save whose bytes must not be left in memory alone.
 func (f *fileSystem) keepIfFailed(file *openFile, o write.SaveOptions, err error) error {
 	if err == nil {
 		return nil
