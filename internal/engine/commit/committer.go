@@ -126,6 +126,7 @@ type Committer struct {
 	Counters
 	cfg   Config
 	queue queue
+	ahead lookAhead
 	clock commitlog.Clock // for the batch loop; it outlasts epochs, however short
 	// gaveWay is for the batch loop too. It says that this server has resigned because of a damaged block: all may lack it.
 	gaveWay bool
@@ -163,6 +164,12 @@ func (c *Committer) Submit(req *Request, done func(*api.Outcome)) {
 	c.takeReturns(req.GetWrite().GetReadLease())
 	c.silence.hear(req)
 	p := newPending(req, done)
+	if !c.ahead.start(p) {
+		c.enqueue(p)
+	}
+}
+
+func (c *Committer) enqueue(p *pending) {
 	if code := c.queue.push(p); code != api.Code_OK {
 		c.Shed.Add(1)
 		p.fail(api.Errorf(code, "", "this server cannot commit now"))

@@ -70,6 +70,8 @@ func (seq *sequencer) run(ctx context.Context, end context.CancelCauseFunc) {
 	seq.end = end
 	seq.cfg.Replica.Offer(seq.head.Load())
 	defer seq.cfg.Replica.Offer(nil)
+	seq.ahead.sequencer.Store(seq)
+	defer seq.ahead.sequencer.Store(nil)
 
 	seq.startLeases(ctx)
 	var unpublished []*pending
