@@ -109,6 +109,7 @@ type options struct {
 	flags          []string
 	ack            string // stored or replicated
 	kernelNames    bool   // every mount with leases has --kernel-names
+	noTimeouts     bool   // no mount but the impatient one has --timeout
 	tls            bool
 	follower       bool   // a further server, with --follow
 	clocks         bool   // uses the product's hidden `torture serve`, the only way to move a Go program's clock

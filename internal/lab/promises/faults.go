@@ -39,6 +39,8 @@ var further = []scenario{
 	{"follow", options{}, follow},
 	{"take-overs", options{}, takeOvers},
 	{"kernel-names", options{kernelNames: true}, func(r *run) { takeOverEach(r); leased(r); mixed(r, 6, 1) }},
+	{"no-timeout", options{noTimeouts: true, trash: 150 * time.Second}, func(r *run) { outage(r); mixed(r, 8, 1) }},
+	{"waits", options{sdkOnly: true, onlyLoads: "^$"}, waits},
 	{"leased", options{crowd: 4, onlyLoads: "^quiet$"}, func(r *run) { leased(r); leased(r); servers(r) }},
 	{"tasks", options{crowd: 4, onlyLoads: "^tasks$"}, func(r *run) { servers(r); mixed(r, 6, 1) }},
 	{"lost-disks", options{idle: true, ack: "replicated", history: time.Hour}, lostDisks},

@@ -29,9 +29,15 @@ import (
 // impatient is the --timeout of one mount and one endpoint, so that they give up during most faults.
 const impatient = 3 * time.Second
 
+// noTimeout stands for the default, a mount without --timeout. No scenario lasts as long.
+const noTimeout = 24 * time.Hour
+
 func (r *run) startGateways() {
 	for n, timeout := range []time.Duration{2 * time.Minute, 2 * time.Minute, 2 * time.Minute, impatient, 2 * time.Minute} {
 		m := &mount{timeout: timeout, token: r.token}
+		if r.noTimeouts && timeout > impatient {
+			m.timeout = noTimeout
+		}
 		if n == 4 {
 			m.noLeases = true
 		} else if r.kernelNames {
@@ -94,8 +100,10 @@ func (m *mount) source() string { return fmt.Sprint("coppice", m.life.Load()) }
 
 // launchAs starts a process for the mount, and does not wait for it.
 func (m *mount) launchAs(p *proc, more ...string) {
-	argv := []string{binary, "mount", "--source", m.source(), "--spool", m.dir + ".spool", "--disk-cache", "32MiB",
-		"--timeout", m.timeout.String(), m.dir}
+	argv := []string{binary, "mount", "--source", m.source(), "--spool", m.dir + ".spool", "--disk-cache", "32MiB", m.dir}
+	if m.timeout != noTimeout {
+		argv = append(argv, "--timeout", m.timeout.String())
+	}
 	if m.noLeases {
 		argv = append(argv, "--no-leases")
 	}

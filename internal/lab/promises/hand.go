@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,6 +31,7 @@ type syscallRequest struct {
 	FD, Flags    int
 	Offset       int64
 	Data         []byte
+	SignalAfter  time.Duration // If it is set, the calling thread gets a handled signal then.
 }
 
 type syscallReply struct {
@@ -157,6 +159,9 @@ func serveHand([]string) {
 }
 
 func perform(q syscallRequest, a *syscallReply) error {
+	if q.SignalAfter > 0 {
+		defer signalThisThread(q.SignalAfter).Stop()
+	}
 	count := func(n int, err error) error { a.N = int64(n); return err }
 	whole := func(n int, err error) error {
 		if a.N = int64(n); err == nil && n < len(q.Data) {
@@ -195,8 +200,6 @@ func perform(q syscallRequest, a *syscallReply) error {
 		return unix.Flock(q.FD, q.Flags)
 	case "fcntl":
 		return unix.FcntlFlock(uintptr(q.FD), unix.F_SETLKW, &unix.Flock_t{Type: int16(q.Flags)})
-	case "lock-until-signal":
-		return lockUntilSignal(q)
 	case "stat":
 		var st unix.Stat_t
 		err := unix.Stat(q.Path, &st)

@@ -17,17 +17,15 @@ import (
 // signalBound is how long a wait may outlast its signal. It is well short of the outages in which some are sent.
 const signalBound = 6 * time.Second
 
-// lockUntilSignal waits for a lock of the kind in To, and sends its own thread a handled signal after Offset nanoseconds.
-func lockUntilSignal(q syscallRequest) error {
+// signalThisThread sends it a handled signal after a time, which does not restart the call that it interrupts.
+func signalThisThread(after time.Duration) *time.Timer {
 	var action struct{ handler, flags, restorer, mask uint64 }
 	const restart = 0x10000000 // SA_RESTART, with which Go installs its handlers
 	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(unix.SIGUSR1), 0, uintptr(unsafe.Pointer(&action)), 8, 0, 0)
 	action.flags &^= restart
 	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(unix.SIGUSR1), uintptr(unsafe.Pointer(&action)), 0, 8, 0, 0)
 	thread := unix.Gettid()
-	defer time.AfterFunc(time.Duration(q.Offset), func() { _ = unix.Tgkill(unix.Getpid(), thread, unix.SIGUSR1) }).Stop()
-	q.Op = q.To
-	return perform(q, new(syscallReply))
+	return time.AfterFunc(after, func() { _ = unix.Tgkill(unix.Getpid(), thread, unix.SIGUSR1) })
 }
 
 // contest is a file that a holder, a waiter and a latecomer have open, each on another mount.
@@ -52,7 +50,7 @@ func (c *contest) hold() {
 // wait reports whether the lock was granted before a signal, which comes after a time.
 func (c *contest) wait(d *descriptor, signalAfter time.Duration) (granted bool) {
 	call := c.now()
-	_, err := d.do(syscallRequest{Op: "lock-until-signal", To: c.kind, Path: d.path, FD: d.fd, Flags: c.exclusive(), Offset: int64(signalAfter)})
+	_, err := d.do(syscallRequest{Op: c.kind, Path: d.path, FD: d.fd, Flags: c.exclusive(), SignalAfter: signalAfter})
 	if over := c.now() - call - signalAfter; over > signalBound {
 		c.violation("P34 a signal does not end a wait for a lock", "%s of %s gave %v, %v after the signal", c.kind, d.path, err, over)
 	} else if err != nil && (err != syscall.EINTR || over < 0) {

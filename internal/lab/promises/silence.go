@@ -111,7 +111,7 @@ func flockChanges(r *run) {
 func (c *contest) changeMode(from, to int, then string, outageEnded chan struct{}) {
 	const signalAfter = time.Second
 	d, call := c.holder, c.now()
-	_, err := d.do(syscallRequest{Op: "lock-until-signal", To: "flock", Path: d.path, FD: d.fd, Flags: to, Offset: int64(signalAfter)})
+	_, err := d.do(syscallRequest{Op: "flock", Path: d.path, FD: d.fd, Flags: to, SignalAfter: signalAfter})
 	if over := c.now() - call - signalAfter; over > signalBound {
 		c.violation("P34 a signal does not end a change of a flock's mode", "%s gave %v, %v after the signal", d.path, err, over)
 	} else if err != nil && (err != syscall.EINTR || over < 0) {
