@@ -91,6 +91,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [bounded-checkpoints.md](bounded-checkpoints.md): a catalog, a reply cache and a tail that are never handled whole; damage
 - [import.md](import.md): a billion entries, node size and compression
 - [cold-reads.md](cold-reads.md), [scale-out.md](scale-out.md): trees beyond memory, and more servers
+- [four-thousand-mounts.md](four-thousand-mounts.md): the main job, and faults, with 4,000 mounts on separate machines
 - [age.md](age.md): the lab's days speeded up, what grows with them, and what breaks first
 - [thin-link.md](thin-link.md): sharing a thin link to the store
 - [costly-writes.md](costly-writes.md): charging a write for its work
