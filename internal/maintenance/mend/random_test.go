@@ -19,7 +19,9 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
+	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/segment"
 )
 
 var (
@@ -30,11 +32,18 @@ var (
 // Each round keeps a tree busy, loses or damages one object of its metadata whose second copy is due, and kills every
 // server in the middle of writes. Sometimes the register is lost too.
 func TestOneLostObjectLosesNoWrite(t *testing.T) {
+	t.Run("stored", func(t *testing.T) { loseObjects(t, false) })
+	t.Run("replicated", func(t *testing.T) { loseObjects(t, true) })
+}
+
+func loseObjects(t *testing.T, replicated bool) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
-				b := &busy{world: newWorld(t, seed), dice: rand.New(rand.NewPCG(seed, 0)), files: map[string][]string{}}
+				root := commitlog.NewRoot()
+				root.Replicated = replicated
+				b := &busy{world: newWorldAt(t, seed, root), dice: rand.New(rand.NewPCG(seed, 0)), files: map[string][]string{}}
 				b.start()
 				for round := 0; round < 5 && !t.Failed(); round++ {
 					b.round(round)
@@ -130,7 +139,9 @@ func (b *busy) victim() string {
 	for k := range b.store.first.Range {
 		key := fmt.Sprint(k)
 		id, isPack := b.Log.BlockStore.Layout.ParsePack(key)
-		if !isPack {
+		if _, inLog := segment.Parse(b.Log.BlockStore.Layout, key); inLog {
+			id.Kind = block.Commit
+		} else if !isPack {
 			id.Kind = 0 // It is an epoch's record.
 		}
 		if time.Since(b.store.recordOf(key).at) >= commitlog.SecondCopyDue && b.fake.Usage(key).Objects > 0 {
@@ -151,10 +162,15 @@ func (b *busy) victim() string {
 func (b *busy) recover() {
 	store := objstore.Retry(b.store)
 	note := func(d *api.Damage) { b.t.Logf("recover: {%v}", d) }
-	plan, err := recovery.Survey(b.t.Context(), recovery.Config{Store: store, Damage: note})
+	cfg := recovery.Config{Store: store, Damage: note}
+	if root := b.Register.Root(); root.Replicated {
+		cfg.Disks = []register.Remains{{Value: root.Encode(), Parcels: b.Register.Parcels()}}
+	}
+	plan, err := recovery.Survey(b.t.Context(), cfg)
 	b.must(err)
 	root, err := plan.Root(b.t.Context(), store)
 	b.must(err)
+	root.Replicated = plan.Replicated
 	b.Cluster = At(b.t, b.store, root)
 	b.Hedge = true
 }

@@ -12,11 +12,13 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/maintenance/mend"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/segment"
 )
 
 // world is a tree on the hostile store, with one server that repairs it.
@@ -55,10 +57,12 @@ func (s *recording) recordOf(key string) record {
 	return r
 }
 
-func newWorld(t *testing.T, seed uint64) *world {
+func newWorld(t *testing.T, seed uint64) *world { return newWorldAt(t, seed, commitlog.NewRoot()) }
+
+func newWorldAt(t *testing.T, seed uint64, root commitlog.Root) *world {
 	w := &world{t: t, fake: fakestore.NewInProcess(fakestore.Hostile(), seed), stop: func() {}}
 	w.store = &recording{Store: w.fake}
-	w.Cluster = New(t, w.store)
+	w.Cluster = At(t, w.store, root)
 	w.Hedge = true
 	return w
 }
@@ -151,14 +155,27 @@ func (w *world) check() (found []*api.Damage) {
 	return found
 }
 
+// keysIn returns a key or, if it is a segment's, the keys by which its commits are read.
+func (w *world) keysIn(key string) (keys []string) {
+	layout := w.Log.BlockStore.Layout
+	id, inLog := segment.Parse(layout, key)
+	if !inLog {
+		return []string{key}
+	}
+	for i := range id.Count {
+		keys = append(keys, layout.Copies(id.Commit(i))[slices.Index(id.Copies(layout), key)])
+	}
+	return keys
+}
+
 // repairFindings passes the findings of a check on, as a server does.
 // They may blame only one key, and must then be gone.
 func (w *world) repairFindings(key string) {
 	for _, d := range w.check() {
-		if !d.GetSpared() || d.GetObject() != key {
+		if !d.GetSpared() || !slices.Contains(w.keysIn(key), d.GetObject()) {
 			w.t.Errorf("fsck: {%v}", d)
 		}
-		pack, _ := w.Log.BlockStore.Layout.ParsePack(key)
+		pack, _ := w.Log.BlockStore.Layout.ParsePack(d.GetObject())
 		w.Log.BlockStore.Suspect(pack, fsck.BlockOf(d))
 	}
 	Pass(time.Minute)
