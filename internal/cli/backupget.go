@@ -18,6 +18,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/durable"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -61,7 +62,7 @@ were unfinished, imported or damaged, copies the rest, and then exits with 1.`,
 		p.print(fields, "copied %d files, %s, from version %d in backup %s",
 			x.copied, humanize.IBytes(x.bytes), files.Version, m.ID)
 		if x.leftOut > 0 {
-			return fmt.Errorf("%d files were left out", x.leftOut)
+			return fmt.Errorf("%d files or directories were left out", x.leftOut)
 		}
 		return nil
 	})
@@ -117,7 +118,7 @@ func (x *extraction) entry(ctx context.Context, path, local string, e *namespace
 		x.note(path, e, errors.New("it was unfinished, and --unfinished copies what there is of it"))
 	default:
 		err := x.file(ctx, local, e)
-		if err != nil && !errors.Is(err, backup.ErrImported) && !errors.Is(err, api.Code_CORRUPT) {
+		if err != nil && !errors.Is(err, backup.ErrImported) && !block.Unreadable(err) {
 			return err
 		}
 		x.note(path, e, err)
@@ -130,6 +131,10 @@ func (x *extraction) directory(ctx context.Context, path, local string, dir *nam
 		return err
 	}
 	for child, err := range x.files.List(dir) {
+		if block.Unreadable(err) {
+			x.note(path, dir, fmt.Errorf("it cannot be listed to its end: %w", err))
+			return nil
+		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}

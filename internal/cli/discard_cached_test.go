@@ -42,6 +42,12 @@ func TestDiscardStoresAnewWhatAServerStillHas(t *testing.T) {
 
 	run(10, "damage   /d in the live tree", "fsck")
 	run(0, "damaged in the store", "status")
+	run(0, "", "put", "-", "/d/out")
+	writer := servertest.LiveWriter(t, c.Client(), "/d/out")
+	run(5, "/d/out is being written", "discard", "/d")
+	if err := writer.Abandon(t.Context()); err != nil {
+		t.Fatal(err)
+	}
 	run(0, "0 directories, 0 B, in 0 blocks; a server still had 1 more", "discard", "/d")
 	version := c.Status(0).GetVersion()
 	c.Await(0, func(s *api.ServerStatus) bool { return s.GetCheckpointed()+1 >= version })

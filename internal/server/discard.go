@@ -6,6 +6,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -49,11 +50,29 @@ func (s *Server) Discard(ctx context.Context, req *api.DiscardRequest) (*api.Dis
 	if report.GetBlocks() == 0 && report.GetRescued() == 0 || req.GetDryRun() {
 		return report, nil
 	}
+	if err := t.checkNotWritten(ctx, stored, v, path); err != nil {
+		return nil, err
+	}
 	report.Version, err = t.replaceDirectory(ctx, v, path, salvaged)
 	if err != nil {
 		return nil, err
 	}
 	return report, nil
+}
+
+// checkNotWritten fails as BUSY if a file beneath a directory is being written, unless that file is lost.
+// The committer cannot check this, since it would need the lost blocks.
+func (t *core) checkNotWritten(ctx context.Context, stored block.Source, v *commitlog.Version, path string) error {
+	rows, reader := t.log.Catalog(ctx, t.replica.Current()), namespace.NewReader(t.rescuer(ctx, stored))
+	for open, err := range claims.Writers(rows, reader, v.Root, path) {
+		if err == nil {
+			return api.Errorf(api.Code_BUSY, path, "%s is being written", open.Path)
+		}
+		if !block.Unreadable(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 // salvage returns the directory at path in v without what is lost, and says what that is.
@@ -68,10 +87,7 @@ func (t *core) salvage(ctx context.Context, stored block.Source, v *commitlog.Ve
 	if err := wantLost(stored, v.Missing); err != nil {
 		return nil, nil, err
 	}
-	source := &rescuer{
-		Source:    stored,
-		elsewhere: func(ref *block.Ref) (string, bool) { return t.log.BlockStore.Rescue(ctx, ref) },
-	}
+	source := t.rescuer(ctx, stored)
 	salvaged, losses, err := namespace.NewReader(source).Salvage(dir.Entry)
 	if err != nil {
 		return nil, nil, t.replica.Explain(ctx, v.Number, err)
@@ -112,6 +128,13 @@ type rescuer struct {
 	count     uint64
 }
 
+func (t *core) rescuer(ctx context.Context, stored block.Source) *rescuer {
+	return &rescuer{
+		Source:    stored,
+		elsewhere: func(ref *block.Ref) (string, bool) { return t.log.BlockStore.Rescue(ctx, ref) },
+	}
+}
+
 func (r *rescuer) Load(ref *block.Ref, decode block.Decoder) (any, error) {
 	value, err := r.Source.Load(ref, decode)
 	if !ref.Blamed(err) {
@@ -138,6 +161,7 @@ func (t *core) replaceDirectory(ctx context.Context, v *commitlog.Version, path 
 		return 0, err
 	}
 	replace := &api.Copy{From: path, To: path, At: &api.At{Which: &api.At_Number{Number: v.Number}}, Replace: true, Seen: v.Number}
+	replace.Force = true // No writer was there in version v, and a new one would have changed it.
 	req := &commit.Request{Who: commit.Discarder, Externals: []*commit.ExternalSubtree{external}}
 	return t.insist(ctx, req, &api.Op{Op: &api.Op_Copy{Copy: replace}})
 }

@@ -56,7 +56,11 @@ func (c *call) noteWriters(v view, path string, entry *namespace.Entry) error {
 	if c.asked || v.latest == nil || entry.Totals().Open == 0 || c.session.pass.NeedWhereFound(plan.Read, path) != nil {
 		return nil
 	}
-	if c.search == nil {
+	switch {
+	case c.search != nil:
+	case v.mayWait:
+		c.search = leases.NewSearchOf(v.ctx, c.session.tree.log.BlockStore, v.latest)
+	default:
 		c.search = leases.NewSearch(v.Source, v.latest)
 	}
 	c.search.Writers(path, nil)
@@ -88,7 +92,7 @@ func (t *core) askHolders(
 ) (*commitlog.State, error) {
 	bounded, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	search := leases.NewSearch(t.log.BlockStore.Source(bounded), s)
+	search := leases.NewSearchOf(bounded, t.log.BlockStore, s)
 	find(search)
 	if search.Err != nil {
 		return nil, api.AsError(search.Err)
@@ -117,7 +121,7 @@ func (t *core) findListed(ctx context.Context, v *commitlog.Version, req *api.Li
 
 // tellHolders is askHolders for a caller that needs no answer, and will try again if this fails.
 func (t *core) tellHolders(ctx context.Context, s *commitlog.State, find func(*leases.Search)) {
-	search := leases.NewSearch(t.log.BlockStore.Source(ctx), s)
+	search := leases.NewSearchOf(ctx, t.log.BlockStore, s)
 	find(search)
 	if len(search.Questions) > 0 {
 		t.submit(requestOf(search.Questions), func(*api.Outcome) {})

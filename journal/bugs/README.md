@@ -246,6 +246,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [Under `--ack replicated`, `backup get` failed and every backup was a full one](backups-of-a-replicated-tree-could-not-be-read.md)
 - [A gateway's page acknowledged a delete](a-gateways-page-acknowledged-a-delete.md)
 - [A restore passed over the backup that had just finished](a-restore-passed-over-the-newest-backup.md)
 - [`relocate` moved a tree in with its restored backup](a-tree-moves-in-with-its-restored-backup.md)
@@ -333,6 +334,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A lost directory with an unfinished file could not be discarded, and stopped `stat /`](a-lost-directory-with-an-unfinished-file-could-not-be-discarded.md)
 - [A damaged record of an epoch stopped `recover`](a-damaged-epoch-record-stopped-recover.md)
 - [A failed release was not made good during a wait](a-failed-release-was-not-made-good-during-a-wait.md)
 - [A good half of a pack of the catalog went unused](a-good-half-of-a-catalog-pack-went-unused.md)

@@ -108,12 +108,15 @@ func Writers(b catalog.Catalog, r namespace.Reader, root *namespace.Entry, path 
 		searched := 0
 		for file, err := range r.OpenBeneath(top, path) {
 			searched++
-			if err == nil && searched > maxSearched {
-				err = ErrTooManyOpen
+			if searched > maxSearched {
+				yield(OpenFile{}, ErrTooManyOpen)
+				return
 			}
 			if err != nil {
-				yield(OpenFile{}, err)
-				return
+				if !yield(OpenFile{}, err) {
+					return
+				}
+				continue
 			}
 			if b.Meter != nil {
 				b.Meter.Work += workPerFile + file.StringBytes()

@@ -12,6 +12,7 @@ import (
 // OpenBeneath yields the entries at or beneath top that have named writers who are not resting, in no order, with
 // their full paths for names. Top is what Identify found at path. It loads only the blocks that lead to them.
 // A clone can multiply such entries, so the caller must bound how many it takes; top.Open says how many there are.
+// After a block that cannot be read it yields the error, and the caller may go on with the rest.
 func (r Reader) OpenBeneath(top Found, path string) iter.Seq2[Named, error] {
 	return r.open(top, path, true)
 }
@@ -40,8 +41,8 @@ func (r Reader) open(top Found, path string, recursive bool) iter.Seq2[Named, er
 			pending = pending[:len(pending)-1]
 			n, err := r.Root(s.tree)
 			if err != nil {
-				yield(Named{}, err)
-				return
+				more = yield(Named{}, err)
+				continue
 			}
 			for _, child := range n.Children {
 				if child.MayCount() {

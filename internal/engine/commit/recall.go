@@ -295,7 +295,7 @@ func (seq *sequencer) questionsFor(ctx context.Context, p *pending) (leases.Ques
 	ctx, cancel := context.WithTimeout(ctx, parkTimeout)
 	defer cancel()
 	own := p.GetWrite().GetFence().GetLease()
-	search := leases.NewSearch(seq.cfg.Log.BlockStore.Source(ctx), seq.head.Load())
+	search := leases.NewSearchOf(ctx, seq.cfg.Log.BlockStore, seq.head.Load())
 	for _, step := range p.plan.Steps {
 		if path := keptBy(step); path != "" {
 			search.Writers(path, own)

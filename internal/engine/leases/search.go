@@ -1,6 +1,7 @@
 package leases
 
 import (
+	"context"
 	"iter"
 
 	"github.com/coppicefs/coppice/api"
@@ -9,6 +10,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/storage/blockstore"
 )
 
 // maxSearched bounds the files that a Search looks at. Beyond that it is cheaper to ask every mount that has any claim.
@@ -33,10 +35,15 @@ func NewSearch(source block.Source, s *commitlog.State) *Search {
 	}
 }
 
-// failed notes an error, and reports whether there was one. A path that leads nowhere has nobody to ask,
-// and damage is left for a request to meet if it needs that block.
+// NewSearchOf is NewSearch for one who can wait for the store, but not for a pack that has long been missing.
+func NewSearchOf(ctx context.Context, blocks *blockstore.Store, s *commitlog.State) *Search {
+	return NewSearch(blocks.Impatient(ctx, blocks.Source(ctx)), s)
+}
+
+// failed notes an error, and reports whether there was one. A path that leads nowhere has nobody to ask.
+// Nor has a block that is damaged or lost, since no file in it can be finished.
 func (s *Search) failed(err error) bool {
-	if err != nil && s.Err == nil && !namespace.Absent(err) && api.CodeOf(err) != api.Code_CORRUPT {
+	if err != nil && s.Err == nil && !namespace.Absent(err) && !block.Unreadable(err) {
 		s.Err = err
 	}
 	return err != nil
@@ -64,8 +71,12 @@ func (s *Search) writersOf(files iter.Seq2[namespace.Named, error], own *api.Lea
 		if s.files == maxSearched {
 			s.Everybody()
 		}
-		if s.failed(err) || s.files >= maxSearched {
+		failed := s.failed(err)
+		if s.Err != nil || s.files >= maxSearched {
 			return
+		}
+		if failed {
+			continue
 		}
 		for open, err := range claims.WritersOf(s.rows, file) {
 			if !s.failed(err) && claims.LeaseKey(open.Lease) != claims.LeaseKey(own) {

@@ -149,3 +149,36 @@ func TestWithinAMonthBackupsAskAboutEveryChunk(t *testing.T) {
 		w.restore(vault, "").wantSound(w.Paths())
 	})
 }
+
+// A backup has each commit under its own key, and a reader of such an epoch first looks for a segment.
+func TestBackupsCanBeReadUnderTheRuleReplicated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		root := commitlog.NewRoot()
+		root.Replicated = true
+		w, vault := start(t, hostile(), root), hostile()
+		w.fill("/a")
+		w.collect()
+		body := w.bodyOf("/a/019")
+		var m *backup.Manifest
+		for _, full := range []bool{true, false} {
+			w.fill("/in-the-tail")
+			taken, copier, err := w.take(vault)
+			w.must(err)
+			if copier.Full != full {
+				t.Errorf("the backup was full: %v", copier.Full)
+			}
+			m = taken
+			Pass(time.Minute)
+		}
+		if _, err := m.Files(t.Context(), vault, ""); err != nil {
+			t.Errorf("its files cannot be read: %v", err)
+		}
+
+		w.thin("/a", 0, 14, body) // Only a backup's catalog can now say where that has the block.
+		key, offset := w.placeOf(body)
+		FlipBit(t, w.Store, key, offset)
+		Pass(time.Minute)
+		w.repairAll(vault)
+		w.wantSound(w.Paths())
+	})
+}

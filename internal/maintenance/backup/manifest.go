@@ -142,14 +142,14 @@ func (m *Manifest) eachItem(ctx context.Context, store objstore.Store, prefix st
 	return nil
 }
 
-// load returns the state that the backup holds.
+// load returns the state that the backup holds, less any changes that need a block which it has lost.
 func (m *Manifest) load(ctx context.Context, store objstore.Store) (commitlog.Log, *commitlog.State, error) {
 	log := openLog(ctx, store, m.Tree)
 	root, err := commitlog.DecodeRoot(m.Root)
 	if err != nil {
 		return log, nil, err
 	}
-	state, err := log.StateAt(ctx, nil, root.Head)
+	state, err := load(ctx, log, root.Head)
 	if err != nil {
 		return log, nil, err
 	}

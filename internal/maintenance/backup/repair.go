@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/coppicefs/coppice/api"
@@ -364,7 +365,7 @@ func (s finished) Get(ctx context.Context, key string, r objstore.Range) ([]byte
 		data, err = s.Store.Get(ctx, s.manifest.keyOf(item{Key: key, Aside: true}), r)
 	}
 	if errors.Is(err, objstore.ErrMissing) {
-		return nil, errors.New("it is missing")
+		return nil, fmt.Errorf("it is missing: %w", block.ErrMissing)
 	}
 	return data, err
 }

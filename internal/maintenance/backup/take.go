@@ -147,6 +147,9 @@ func (t *taking) buildOn(ctx context.Context, last *index) error {
 	if err != nil {
 		return unlessUnanswered(err)
 	}
+	if state.Damage != nil {
+		return errNoBase
+	}
 	former := catalog.Open(log.BlockStore.Scan(ctx, fsck.DefaultTimeout), state.Catalog)
 	// Old packs get their second copies with no change to their rows.
 	wasSingle, err := former.MayBeSingle(block.PackID{})

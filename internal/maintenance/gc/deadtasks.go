@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 )
@@ -22,7 +23,7 @@ func (g *Collector) abandonDeadTasks(ctx context.Context) error {
 		return err
 	}
 	rows := g.cfg.Log.Catalog(ctx, s)
-	reader := namespace.NewReader(rows.Reader.Source)
+	reader := namespace.NewReader(g.cfg.Log.BlockStore.Impatient(ctx, rows.Reader.Source))
 	top, err := reader.Identify(s.Root, "/")
 	if err != nil {
 		return err
@@ -32,10 +33,10 @@ func (g *Collector) abandonDeadTasks(ctx context.Context) error {
 	searched := 0
 	for dir, err := range reader.OpenBeneath(top, "/") {
 		searched++
-		if err != nil || searched > maxOpenSearched {
+		if (err != nil && !block.Unreadable(err)) || searched > maxOpenSearched {
 			return errors.Join(err, commits.Wait())
 		}
-		if !dir.IsDir() {
+		if err != nil || !dir.IsDir() {
 			continue
 		}
 		for w := range dir.Entry.Named() {

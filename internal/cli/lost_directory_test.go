@@ -1,0 +1,95 @@
+package cli_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// harms take the first block of a pack from every copy.
+var harms = map[string]func(t *testing.T, store objstore.Store, key string){
+	"damaged": func(t *testing.T, store objstore.Store, key string) {
+		committest.FlipBit(t, committest.EveryCopy(store), key, len(block.PackHeader)+4)
+	},
+	"missing": func(t *testing.T, store objstore.Store, key string) {
+		if err := committest.EveryCopy(store).Delete(t.Context(), key); err != nil {
+			t.Fatal(err)
+		}
+	},
+}
+
+// Whoever looks for the files that are being written beneath a directory is led to the block that is lost.
+func TestALostDirectoryWithAnUnfinishedFileStopsNothingElse(t *testing.T) {
+	t.Parallel()
+	for name, harm := range harms {
+		for _, changed := range []string{"/sound", "/d"} {
+			t.Run(name+", with a tail in "+changed, func(t *testing.T) {
+				t.Parallel()
+				c := startTailCluster(t)
+				part := &api.Patch{Path: "/d/part", Create: true, Save: &api.Save{Writer: 1, Number: 1}}
+				version, err := c.Client().Apply(t.Context(),
+					&api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: "/d"}}}, &api.Op{Op: &api.Op_Patch{Patch: part}})
+				if err != nil {
+					t.Fatal(err)
+				}
+				c.awaitCheckpoint(version)
+				key := c.keyOf("*-n00000000")
+				c.awaitCheckpoint(c.mkdirs("/sound"))
+				c.crashAfter(changed + "/new")
+				harm(t, c.s3, key)
+				c.Restart(0)
+				c.Await(0, (*api.ServerStatus).GetReady)
+
+				c.run(map[string]int{"damaged": 10, "missing": 7}[name], "", "ls", "--timeout", "5s", "/d")
+				c.run(0, "", "stat", "--timeout", "2m", "/")
+				c.run(0, "", "version", "create", "later")
+				c.run(0, "lost     1 files", "discard", "--visibility-timeout", "100ms", "/d")
+				c.run(0, "", "ls", "/d")
+			})
+		}
+	}
+}
+
+func TestBackupGetLeavesOutOnlyWhatIsLost(t *testing.T) {
+	t.Parallel()
+	for name, harm := range harms {
+		for lost, pattern := range map[string]string{"/d": "*-n00000000", "/d/file": "*-b00000000"} {
+			t.Run(name+" "+lost, func(t *testing.T) {
+				t.Parallel()
+				c := startTailCluster(t)
+				put := func(dir string) {
+					body := &api.Put_Data{Data: []byte(strings.Repeat(dir, 100))}
+					op := &api.Op{Op: &api.Op_Put{Put: &api.Put{Path: dir + "/file", Content: body}}}
+					version, err := c.Client().Apply(t.Context(), &api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: dir}}}, op)
+					if err != nil {
+						t.Fatal(err)
+					}
+					c.awaitCheckpoint(version)
+				}
+				put("/d")
+				key := c.keyOf("%s", pattern)
+				put("/sound")
+				c.held.Store(true)
+				c.mkdirs("/d/in-the-tail")
+				vault := c.Store.Config
+				vault.Prefix = "vault"
+				url := "s3://" + vault.Bucket + "/vault"
+				c.run(0, "copied", c.withStore("backup", "--settle", "1ms", url)...)
+				harm(t, fakestoretest.Open(t, vault), key)
+
+				local := filepath.Join(t.TempDir(), "tree")
+				c.run(1, `left out "`+lost+`"`, c.withStore("backup", "get", "--settle", "1ms", url, "/", local)...)
+				if _, err := os.Stat(filepath.Join(local, "sound/file")); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+}
