@@ -149,7 +149,7 @@ func (m *Manifest) load(ctx context.Context, store objstore.Store) (commitlog.Lo
 	if err != nil {
 		return log, nil, err
 	}
-	state, err := load(ctx, log, root.Head)
+	state, err := (&commitlog.Loader{Log: log, PastDamage: true}).StateAt(ctx, nil, root.Head)
 	if err != nil {
 		return log, nil, err
 	}
