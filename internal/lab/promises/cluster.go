@@ -109,6 +109,7 @@ type options struct {
 	flags          []string
 	ack            string // stored or replicated
 	kernelNames    bool   // every mount with leases has --kernel-names
+	noTimeouts     bool   // no mount but the impatient one has --timeout
 	tls            bool
 	follower       bool   // a further server, with --follow
 	clocks         bool   // uses the product's hidden `torture serve`, the only way to move a Go program's clock
@@ -212,6 +213,12 @@ func (s *server) start() {
 
 func (s *server) wipe()    { check(os.RemoveAll(s.data)) }
 func (s *server) restart() { s.kill(); s.start() }
+
+// chill kills a server and deletes its disk cache, so that in its next life it must read everything from the bucket.
+func (s *server) chill() {
+	s.kill()
+	check(os.RemoveAll(s.data + "/packs"))
+}
 
 func (s *server) backUp() (restore func()) {
 	file := filepath.Join(s.data, "register")
