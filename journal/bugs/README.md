@@ -23,6 +23,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A save that had no answer was not sent again while its file stayed open](an-open-file-was-not-sent-again.md)
+- [After a take-over, a file that had long been open gave `ESTALE`](a-take-over-lost-old-readers.md)
 - [A mount kept showing an old listing of a directory that it could only pass through](a-listing-outlived-the-right-to-read.md)
 - [A stat of several directories gave a version in which a closed file was unfinished](a-stat-of-several-directories-asked-about-the-last.md)
 - [A large commit of an old format was replayed by the rules of format 6](a-large-old-commit-was-replayed-by-new-rules.md)
@@ -113,6 +115,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A mount grew by 3 KiB for each file that it created](created-files-were-never-pruned.md)
 - [A mount that had waited long for a lock kept it from the next waiter](a-long-waiter-kept-its-lock-from-the-next.md)
 - [With --cache, a removed file that was being saved failed an open at its path](a-busy-removed-file-failed-an-open-at-its-path.md)
 - [A busy thread held up the saves of a file](a-busy-thread-held-up-saves.md)
@@ -246,6 +249,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [Under `--ack replicated`, `backup get` failed and every backup was a full one](backups-of-a-replicated-tree-could-not-be-read.md)
 - [A gateway's page acknowledged a delete](a-gateways-page-acknowledged-a-delete.md)
 - [A restore passed over the backup that had just finished](a-restore-passed-over-the-newest-backup.md)
 - [`relocate` moved a tree in with its restored backup](a-tree-moves-in-with-its-restored-backup.md)
@@ -300,6 +304,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A truncated pack stopped collections and backups, while `fsck` found nothing](a-short-pack-stops-collection.md)
 - [An old miss of a pack counted for ever](an-old-miss-of-a-pack-counted-for-ever.md)
 - [A collection waited two minutes for a commit that was rightly deleted](an-overtaken-collector-still-sweeps.md)
+- [An idle sweep, a dry run and `fsck` waited minutes for counts that were rightly deleted](readers-without-a-lease-waited-for-deleted-counts.md)
 - [Compaction took the reserve of a full bucket, and the collection hung](compaction-fills-the-reserve.md)
 - [Compaction held up the emptying of a full bucket](compaction-held-up-the-emptying-of-a-full-bucket.md)
 - [The manual did not say that a damaged list of extents stops collection](damaged-extents-stop-collection.md)
@@ -332,6 +337,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A lost directory with an unfinished file could not be discarded, and stopped `stat /`](a-lost-directory-with-an-unfinished-file-could-not-be-discarded.md)
 - [A damaged record of an epoch stopped `recover`](a-damaged-epoch-record-stopped-recover.md)
 - [A failed release was not made good during a wait](a-failed-release-was-not-made-good-during-a-wait.md)
 - [A good half of a pack of the catalog went unused](a-good-half-of-a-catalog-pack-went-unused.md)
@@ -364,6 +370,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [Python left a file out of a transaction, and took an outage for an empty directory](python-passed-over-failures.md)
 - [A copy over the sender's own mark made a part whole](a-copy-over-ones-own-mark-made-a-part-whole.md)
 - [A forgotten finish was judged by another file of its name](a-forgotten-finish-was-judged-by-another-file.md)
 - [A mark's guarded finish made a rotated log whole without its last bytes](a-guarded-finish-followed-a-rotated-log.md)
@@ -431,6 +438,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A task made a dead writer's part pass for a whole file](a-task-finished-a-part.md)
+- [A task that began just after a close had a false conflict](a-task-began-before-a-finish.md)
 - [`find --unfinished` and `finish -r` missed files](find-missed-unfinished-files.md)
 - [`get -r` showed more than a directory's name keeps](get-showed-more-than-a-name-keeps.md)
 - [`rm` of a path in a mount took another entry](rm-in-a-mount-took-another-entry.md)

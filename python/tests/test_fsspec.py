@@ -127,3 +127,19 @@ def test_a_directory_is_measured_copied_and_fetched_whole(tree: coppice.Client, 
     assert tree.listdir(f"{top}/part") == ["3"]
     fs.copy(f"{top}/run/1/", f"{top}/part", recursive=True)
     assert len(tree.listdir(f"{top}/part")) == 1 + 33
+
+
+def test_a_walk_takes_no_failure_for_an_empty_directory(top: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    def scandir(view: coppice.View, path: str) -> object:
+        if path == f"{top}/lane":
+            raise coppice.UnavailableError
+        return working(view, path)
+
+    fs = fsspec.filesystem("coppice")
+    fs.pipe(f"{top}/lane/reads", b"")
+    assert list(fs.walk(top)) == [(top, ["lane"], []), (f"{top}/lane", [], ["reads"])]
+    assert list(fs.walk(f"{top}/absent")) == []
+    working = coppice.View.scandir
+    monkeypatch.setattr(coppice.View, "scandir", scandir)
+    with pytest.raises(coppice.UnavailableError):
+        list(fs.walk(top))
