@@ -23,7 +23,7 @@ var effects = []string{"net", "os", "time"}
 // ordered lists, from the bottom up, the packages of each folder that may use one another.
 // Each may import only those before it, and a package that is not listed imports none of its neighbours.
 var ordered = map[string][][]string{
-	"base":        {{"retry", "sockets"}, {"uplink", "framing"}},
+	"base":        {{"retry", "sockets", "textfile"}, {"uplink", "framing", "cabundle"}},
 	"sdk":         {{"conn"}, {"transfer", "lease"}, {"read"}, {"write"}},
 	"client":      {{""}, {"admin"}},
 	"core":        {{"codec"}, {"block"}, {"btree", "extent"}, {"namespace"}, {"catalog", "trash", "plan"}, {"counts", "claims"}},

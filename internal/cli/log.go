@@ -17,7 +17,8 @@ func logCommand() *cobra.Command {
 It follows what was moved there back to where it came from, and what was moved away to where it went.
 
 Each change has the name of its token, which is proven, and the user and machine that the client gave.
-The log is as long as the history, by default a day. A removal is known for as long as the trash keeps it.`,
+The log is as long as the history, by default a day. A removal is known for as long as the trash keeps it.
+It is slow for a path that is always busy, or that was made lately in a directory whose names change all the time.`,
 		Example: "  coppice log /runs/42/calls.vcf\n  coppice log --json -n 1 /runs/42 | jq .user",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -50,7 +50,7 @@ It refuses a place that lacks the newest version, or holds backups, or that a
 restored copy of the tree has used. Nothing has changed then.
 
 Imported files name only a bucket and a key, so their objects are looked for at
-the new endpoint too. Copy those as well: 'coppice fsck' does not check them.`,
+the new endpoint too. Copy those as well, and check them with 'coppice fsck --imports'.`,
 		Example: `  coppice relocate --keys ./keys --peers a:7300,b:7300,c:7300 --store s3://lab/tree --store-endpoint https://s3.new.example`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

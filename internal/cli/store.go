@@ -54,8 +54,8 @@ func (f *storeFlags) open(ctx context.Context) (*objstore.S3, error) {
 		}
 		c.SecretKey = strings.TrimSpace(string(secret))
 	}
-	c.AccessKey = cmp.Or(c.AccessKey, os.Getenv("COPPICE_STORE_ACCESS_KEY"))
-	c.SecretKey = cmp.Or(c.SecretKey, os.Getenv("COPPICE_STORE_SECRET_KEY"))
+	c.AccessKey = cmp.Or(c.AccessKey, strings.TrimSpace(os.Getenv("COPPICE_STORE_ACCESS_KEY")))
+	c.SecretKey = cmp.Or(c.SecretKey, strings.TrimSpace(os.Getenv("COPPICE_STORE_SECRET_KEY")))
 	s3, err := objstore.OpenS3(ctx, *c)
 	if err != nil {
 		return nil, err

@@ -34,9 +34,7 @@ func parseAsPeopleWrite(cmd *cobra.Command) {
 		switch flag.Value.Type() {
 		case "duration":
 			flag.Value = withDays{flag.Value}
-			if flag.DefValue == "0s" {
-				flag.DefValue = "0" // The help leaves out a default that it knows for zero.
-			}
+			flag.DefValue = shownDefault(flag.DefValue)
 		case "int", "int32", "int64", "uint", "uint32", "uint64":
 			flag.Value = decimal{flag.Value}
 		}
@@ -44,6 +42,15 @@ func parseAsPeopleWrite(cmd *cobra.Command) {
 	for _, sub := range cmd.Commands() {
 		parseAsPeopleWrite(sub)
 	}
+}
+
+// shownDefault rewrites the default of a duration flag for the help, which leaves out only a plain 0.
+func shownDefault(text string) string {
+	d, _ := time.ParseDuration(text) // The flag has printed it.
+	if d == 0 {
+		return "0"
+	}
+	return inDays(d)
 }
 
 // decimal is an integer flag for which 010 is ten, and not eight as in Go.
