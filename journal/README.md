@@ -101,6 +101,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 - [find-and-sync.md](find-and-sync.md): searching by totals and versions, a sync with no state, and the console in a browser
 - [python.md](python.md): a Python client that drives the Go SDK in a child process
+- [each-way-in.md](each-way-in.md): everyday jobs timed through the SDK, the command line, Python, a mount and S3, and values as people type them
 - [mount-redesign.md](mount-redesign.md): why the mount was written again; what a FUSE request costs; what one kernel inode stands for
 - [read-leases.md](read-leases.md): why the kernel keeps no names; leases on paths; a move under 4,000 holders
 - [ask-the-holder.md](ask-the-holder.md): how a server learns that a file has just been closed

@@ -89,3 +89,23 @@ s3-tests also found a doubled ETag header, which broke boto3's large downloads w
 `coppice torture` plays four races through two endpoints, which it kills too (481eadf). To see that they can
 fail, we removed in turn the guard of `If-Match`, the version in a cursor, and the emptiness check in pruning.
 The first or second race of its kind caught each.
+
+## Large files
+
+1 GiB on the `hostile` store, 8 parts at a time, against the same client with the same parts straight to the
+store. MiB/s, the range of three runs, on a machine that other work kept overloaded, with the store's files on tmpfs.
+That is older code, from before extents and the servers' copies of fresh chunks. The shares are of the same run's straight transfer. The goal was 80%.
+
+| route | parts | up | straight | | down | straight | |
+|---|---|---|---|---|---|---|---|
+| Go SDK | 8 MiB | 391-448 | 430-442 | 91-101% | 439-477 | 361-533 | 84-132% |
+| endpoint | 8 MiB | 345-380 | 430-442 | **79**-88% | 684-688 | 361-533 | 129-190% |
+| endpoint | 16 MiB | 570-589 | 336-530 | 111-170% | 1,017-1,115 | 535-597 | 177-206% |
+| endpoint | 64 MiB | 874-997 | 535-566 | 163-176% | 1,888-2,501 | 659-673 | 287-379% |
+
+Each part waits for a commit, so uploads in small parts only just reach the goal: use larger parts, or more at once.
+The endpoint moves a part as several chunks side by side, and repeats the slowest fifth of them, which is how it
+can beat one request to the store. To repeat it: `go test ./internal/frontend/s3api -run '^$' -bench LargeFile -benchtime 1x -count 3`.
+
+With the present read path and the default `--memory 1024`, an endpoint peaked at 797 MiB with 24 gets of 200 MB at once.
+That is `VmHWM` in `/proc/PID/status`, from [one run](reader.md) on a shared machine.
