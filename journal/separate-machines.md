@@ -87,3 +87,9 @@ Both show as a want of progress, and neither as a wrong answer.
 - A power cut planned for the end of the third run came after its load, and is not counted. The fourth run made up for it.
 - After the first run `attach` took 53 s to finish its rounds, against 4 to 13 s after the others. The cause is not known.
 - No block was torn, and no disk lied about a sync. Five members, and a new member at a new address, were not tried here.
+
+## Again at format 6, through mounts
+
+**The question.** The runs above were of format 2, and through the SDK alone. Since then a write is answered at its first copy, or from the members' disks,
+and mounts have read leases, named writers and locks that linger. Does all that a program on a mount was told still hold when the power is cut,
+when a link fails one way, and when a member's or its own machine is destroyed? One machine cannot say: its page cache outlives every process.
