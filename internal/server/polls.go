@@ -38,17 +38,9 @@ func (c *call) poll(req *api.Poll) {
 
 // asksWriters reports whether a Stat has the writers at or beneath one of its paths asked.
 //
-// That of a directory shows no file, but its version may be used to read or guard what is beneath. So it asks while that
-// is cheap, or if the caller says that it will. Directories above the last path are most often just the way to it.
-func asksWriters(req *api.Stat, onTheWay bool, entry *namespace.Entry) bool {
-	const fewOpen = 16
-	switch {
-	case req.GetAsIs():
-		return false
-	case !entry.IsDir():
-		return true
-	}
-	return !onTheWay && (req.GetAllBeneath() || entry.Totals().Open <= fewOpen)
+// That of a directory shows no file, but its version may be used to read or guard what is beneath.
+func asksWriters(req *api.Stat, entry *namespace.Entry) bool {
+	return !req.GetAsIs() && (!entry.IsDir() || !req.GetShallow())
 }
 
 // noteWriters is for a lookup that has found an entry. The holders of open files there are asked before it is answered.
@@ -56,7 +48,11 @@ func (c *call) noteWriters(v view, path string, entry *namespace.Entry) error {
 	if c.asked || v.latest == nil || entry.Totals().Open == 0 || c.session.pass.NeedWhereFound(plan.Read, path) != nil {
 		return nil
 	}
-	if c.search == nil {
+	switch {
+	case c.search != nil:
+	case v.mayWait:
+		c.search = leases.NewSearchOf(v.ctx, c.session.tree.log.BlockStore, v.latest)
+	default:
 		c.search = leases.NewSearch(v.Source, v.latest)
 	}
 	c.search.Writers(path, nil)
@@ -88,7 +84,7 @@ func (t *core) askHolders(
 ) (*commitlog.State, error) {
 	bounded, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	search := leases.NewSearch(t.log.BlockStore.Source(bounded), s)
+	search := leases.NewSearchOf(bounded, t.log.BlockStore, s)
 	find(search)
 	if search.Err != nil {
 		return nil, api.AsError(search.Err)
@@ -117,7 +113,7 @@ func (t *core) findListed(ctx context.Context, v *commitlog.Version, req *api.Li
 
 // tellHolders is askHolders for a caller that needs no answer, and will try again if this fails.
 func (t *core) tellHolders(ctx context.Context, s *commitlog.State, find func(*leases.Search)) {
-	search := leases.NewSearch(t.log.BlockStore.Source(ctx), s)
+	search := leases.NewSearchOf(ctx, t.log.BlockStore, s)
 	find(search)
 	if len(search.Questions) > 0 {
 		t.submit(requestOf(search.Questions), func(*api.Outcome) {})
