@@ -171,6 +171,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Faults of tests**
 
 - [A test of the benchmark's checker failed when its lie was never told](a-lie-that-was-never-told.md)
+- [The benchmark took a failed close for a write that never happened](bench-takes-a-failed-close-for-no-write.md)
 - [A test of pins failed now and then, because its server dropped the connection](a-scripted-server-drops-a-client-that-pings.md)
 - [A test that maps a file of its own mount hung for good](a-test-that-maps-its-own-mount-hung.md)
 - [The test of unfinished messages raced itself](the-test-of-unfinished-messages-raced-itself.md)

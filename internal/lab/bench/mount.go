@@ -159,5 +159,9 @@ func (m mount) withFile(path string, flags int, use func(*os.File) error) error 
 	file := os.NewFile(uintptr(fd), path)
 	err = use(file)
 	syscall.ForkLock.RUnlock()
-	return fromErrno(errors.Join(err, file.Close()))
+	closeErr := file.Close()
+	if err == nil && errors.Is(closeErr, syscall.ESTALE) {
+		return errors.Join(fromErrno(closeErr), workload.ErrRemovedOpen)
+	}
+	return fromErrno(errors.Join(err, closeErr))
 }

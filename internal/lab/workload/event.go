@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"errors"
 	"math"
 	"sync/atomic"
 
@@ -13,6 +14,8 @@ type event uint64
 const (
 	never   event = 0              // it was not sent, or certainly had no effect
 	inDoubt event = math.MaxUint64 // it is unanswered, or its outcome is unknown
+	// removedOpen is a create whose file was removed before its close. Earlier versions may show it, but only as unfinished.
+	removedOpen = inDoubt - 1
 )
 
 func (a answer) event() event {
@@ -23,6 +26,8 @@ func (a answer) event() event {
 		return event(a.version)
 	case a.code == api.Code_UNKNOWN:
 		return inDoubt
+	case errors.Is(a.err, ErrRemovedOpen):
+		return removedOpen
 	}
 	return never
 }

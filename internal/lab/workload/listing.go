@@ -179,6 +179,9 @@ func (l *runListing) visitFile(e *api.Entry) bool {
 	if open && t.via == ViaMount && e.GetUnfinished() && e.GetSize() <= t.body(i).size() {
 		return true // A mount shows a file from its create on.
 	}
+	if t.files[i].created.get() == removedOpen {
+		l.wrong(path, "listed as whole, though it was removed before its close")
+	}
 	l.checkFile(path, e, t.body(i), t.attached(i, draft))
 	if l.sample != nil {
 		l.sample(path, t.body(i))

@@ -91,13 +91,13 @@ func (w *pipeline) publish(ctx context.Context, t *task, i int) answer {
 }
 
 // change makes and checks a write to the task in hand. One that had no effect
-// is made again at the next step; one in doubt ends the task.
+// is made again at the next step; any other failure ends the task.
 func (w *pipeline) change(p *place, rec *record, write func() answer) answer {
 	a := rec.track(write)
 	w.checkWrite(p, a)
 	if a.ok() {
 		w.changed(w.task.run, a)
-	} else if a.event() == inDoubt {
+	} else if a.event() != never {
 		w.leaveTask()
 	}
 	return a

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -30,6 +31,9 @@ type Frontend interface {
 	Stat(ctx context.Context, path string) (*api.Entry, error)
 	Read(ctx context.Context, path string) ([]byte, error)
 }
+
+// ErrRemovedOpen is joined to the NOT_FOUND of a Create that made its file, and found it removed at the close.
+var ErrRemovedOpen = errors.New("the file was removed while it was open")
 
 // unversioned marks an event that holds the time of its acknowledgement, and no version.
 const unversioned event = 1 << 63

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -95,6 +96,32 @@ func TestAnswersWithoutVersionsAreChecked(t *testing.T) {
 					t.Errorf("%d files were created, and %d answers were wrong:\n%s", result.Creates, wrong, strings.Join(examples, "\n"))
 				}
 			})
+		})
+	}
+}
+
+func TestWhatAListingMayShowOfACreateThatFailed(t *testing.T) {
+	notFound := api.Errorf(api.Code_NOT_FOUND, "", "")
+	for _, c := range []struct {
+		name              string
+		err               error
+		unfinished, wrong bool
+	}{
+		{"the close failed, and it is unfinished", errors.Join(notFound, ErrRemovedOpen), true, false},
+		{"the close failed, and it is whole", errors.Join(notFound, ErrRemovedOpen), false, true},
+		{"the open failed", notFound, true, true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			made := newTask(&run{project: &project{via: ViaMount}}, 0)
+			made.made.set(moment())
+			made.files[0].created.set(unversionedAnswer("", 1, c.err).event())
+			l := runListing{checker: &checker{}, asked: moment(), task: made, shown: map[*task]*shown{made: {task: true}}}
+			name := made.path("", 0, made.drafted(0))[1:]
+			l.visitFile(&api.Entry{Name: name, Kind: api.Kind_FILE, Size: made.body(0).size(), Unfinished: c.unfinished})
+			l.compare(made, view{asked: l.asked})
+			if (len(l.examples) > 0) != c.wrong {
+				t.Errorf("the wrong answers are %q", l.examples)
+			}
 		})
 	}
 }
