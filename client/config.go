@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -167,11 +168,26 @@ func (c Config) transport() (credentials.TransportCredentials, error) {
 	}), nil
 }
 
+func (c Config) knock(ctx context.Context, address string, k framing.Knock) error {
+	switch {
+	case c.TLS != nil:
+		host, _, _ := net.SplitHostPort(address)
+		return k.Send(ctx, address, cmp.Or(c.TLS.ServerName, host, api.ServerName))
+	case c.CA != "":
+		return k.Send(ctx, address, api.ServerName)
+	}
+	return k.Send(ctx, address, "")
+}
+
 func (c Config) options() conn.Options {
-	return conn.Options{
+	o := conn.Options{
 		Servers: c.Servers, InOrder: c.InOrder, NoDiscovery: c.NoDiscovery, NoRetryOverloaded: c.NoRetryOverloaded,
 		Timeout: c.Timeout, TokenFile: c.tokenFile, Connect: c.connect, OpenSession: c.openSession,
 	}
+	if len(c.DialOptions) == 0 { // They may say how servers are reached, and apply to gRPC alone.
+		o.Knock = c.knock
+	}
+	return o
 }
 
 // DefaultBudget is the size of the Budget of a client that is given none.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
@@ -132,15 +133,11 @@ func (n *Node) entrance(cfg Config) (options []grpc.ServerOption) {
 	host, _, _ := net.SplitHostPort(cfg.Address)
 	lifetime, end := context.WithCancel(context.Background())
 	n.endFramed = end
-	admit := func(raw net.Conn) error {
-		if n.crowd.Admit() {
-			return nil
-		}
-		return framing.TurnAway(raw)
-	}
+	admit := func(hello *tls.ClientHelloInfo) error { return n.admit(hello) } // There is no Server yet.
 	return append(options, grpc.Creds(framing.Server{
 		TransportCredentials: cfg.Keys.ServerCredentials(admit, host), Lifetime: lifetime, Limit: api.MaxFrame,
 		Check: checkElements, Handle: handle, Hold: access.Hold, Buffer: access.Buffer,
+		Knocked: func(k framing.Knock) { n.knocked(k) },
 	}))
 }
 

@@ -108,7 +108,8 @@ type Server struct {
 	drain      context.CancelFunc
 	reads      atomic.Uint64
 	crowd      crowd.Crowd
-	pool       *tasks.Pool // It does the work of sessions.
+	knocks     atomic.Int64 // So many are on their way to the committer.
+	pool       *tasks.Pool  // It does the work of sessions.
 	users      users
 	poller     sockets.Poller
 	pacer      pacer
@@ -179,7 +180,6 @@ func (s *Server) Attach(g grpc.ServiceRegistrar) {
 	api.RegisterMembersServer(g, members{server: s})
 	peer.RegisterPeerServer(g, peer.Service{
 		ServerList: s.serverList, Parts: s.peerParts, ReadClock: s.readClock, InspectStore: s.inspectStore,
-		HearCrowded: s.crowd.HearOfAnother,
 	})
 }
 
@@ -287,10 +287,8 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 	t.marker = stopmarker.NewWatcher(cfg.Store, id.StopMarker(root.Epoch.Era()))
 	t.checkUpgraded = s.checkUpgraded
 	cfg.Commit.Now = s.clock.Now
-	cfg.Commit.Crowded = func(who string) bool { return s.crowd.HindersAnywhere() || s.users.slowed(who) }
 	t.peers = peer.New(peer.Config{
 		Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial, ServerList: s.serverList,
-		Crowded: s.crowd.Hinders,
 		Serving: func() bool { return !s.turnsClientsAway() && t.replica.Current() != nil },
 	})
 	t.log.BlockStore = blockstore.New(ctx, blockstore.Config{

@@ -33,13 +33,6 @@ func (all *users) join(name string) *user {
 	return all.byName[name]
 }
 
-// slowed reports whether a token's requests are being held back, and with them the renewals of its locks.
-func (all *users) slowed(name string) bool {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	return all.byName[name] != nil && all.byName[name].meter.Slowed()
-}
-
 func (all *users) leave(name string) {
 	all.mu.Lock()
 	defer all.mu.Unlock()

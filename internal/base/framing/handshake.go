@@ -35,6 +35,12 @@ func TurnAway(raw net.Conn) error {
 	return ErrBusy
 }
 
+// turnedAway reports whether a TLS handshake has failed because of TurnAway.
+func turnedAway(err error) bool {
+	record, ok := errors.AsType[tls.RecordHeaderError](err)
+	return ok && string(record.RecordHeader[:]) == busy
+}
+
 // Open connects a stream, which ends with ctx. No message may be over limit bytes.
 func Open(ctx context.Context, address string, creds credentials.TransportCredentials, authorization string, limit int) (*Stream, error) {
 	raw, err := new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -43,7 +49,7 @@ func Open(ctx context.Context, address string, creds credentials.TransportCreden
 	}
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	conn, info, err := creds.ClientHandshake(ctx, address, announcing(ctx, raw))
-	if record, ok := errors.AsType[tls.RecordHeaderError](err); ok && string(record.RecordHeader[:]) == busy {
+	if turnedAway(err) {
 		return nil, ErrBusy
 	}
 	if err != nil {
@@ -117,6 +123,7 @@ type Server struct {
 	Limit    int
 	Check    func(encoded []byte, m any) error // if set, it sees each message before that is decoded
 	Handle   func(grpc.ServerStream) error
+	Knocked  func(Knock) // If set, it is given each knock that comes without TLS. For the others, see KnockIn.
 	// Hold, if set, is told of the bytes of messages that a framed stream makes the server hold, and its error ends the connection.
 	// The stream gives them back, as a negative number.
 	Hold func(local net.Addr, bytes int64) error
@@ -135,6 +142,9 @@ func (b Server) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, e
 	var first [1]byte
 	if _, err := io.ReadFull(conn, first[:]); err != nil {
 		return nil, nil, err
+	}
+	if first[0] == knockByte && b.Knocked != nil {
+		return nil, nil, b.serveKnock(conn)
 	}
 	local := raw.LocalAddr()
 	if first[0] != preface[0] {

@@ -121,7 +121,9 @@ func (k *Keys) ClientTLS() *tls.Config {
 // ServerCredentials serve clients and servers on one port: only the second show a
 // certificate. Hosts are as for ServerTLS. With nil keys, all is in plain text.
 // Before any work is done for the handshake of a client, admit may delay or refuse it.
-func (k *Keys) ServerCredentials(admit func(net.Conn) error, hosts ...string) credentials.TransportCredentials {
+func (k *Keys) ServerCredentials(
+	admit func(*tls.ClientHelloInfo) error, hosts ...string,
+) credentials.TransportCredentials {
 	if k == nil || k.Plaintext {
 		return insecure.NewCredentials()
 	}
@@ -132,7 +134,7 @@ func (k *Keys) ServerCredentials(admit func(net.Conn) error, hosts ...string) cr
 		if slices.Contains(hello.SupportedProtos, peerProtocol) {
 			return nil, nil
 		}
-		return nil, admit(hello.Conn)
+		return nil, admit(hello)
 	}
 	return credentials.NewTLS(config)
 }

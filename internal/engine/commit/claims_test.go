@@ -252,13 +252,23 @@ func (s stuckStore) Put(ctx context.Context, key string, data []byte) error {
 	return s.Store.Put(ctx, key, data)
 }
 
-func TestSilenceCountsForLessInACrowd(t *testing.T) {
+func TestKnocksKeepTheirOwnLeaseForAMinuteAfterEachWrite(t *testing.T) {
 	simulate(t, func(t *testing.T, c *Cluster) {
-		n := c.Lead("a", commit.Options{Crowded: func(string) bool { return true }})
-		holder := newClaimant(t, n, "one", 8)
-		Pass(time.Minute)
+		n := c.Lead("a", commit.Options{})
+		holder, dead := newClaimant(t, n, "one", 8), newClaimant(t, n, "one", 8)
+		knockFor := func(seconds int) {
+			for range seconds {
+				n.Committer.Submit(&commit.Request{Knock: holder.fence.GetLease()}, func(*api.Outcome) {})
+				Pass(time.Second)
+			}
+		}
+		knockFor(10)
+		dead.want(api.Code_FENCED)
+		knockFor(50)
 		holder.want(api.Code_OK)
-		Pass(70 * time.Second)
+		knockFor(60)
+		holder.want(api.Code_OK)
+		knockFor(70)
 		holder.want(api.Code_FENCED)
 	})
 }

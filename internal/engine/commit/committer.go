@@ -65,9 +65,7 @@ type Options struct {
 	// Quiet is how long a directory must have gone without a change before mounts may hold all that is in it.
 	Quiet time.Duration
 	// Rival makes this server commit what it is sent even when it does not lead the register.
-	Rival bool
-	// Crowded, if set, reports whether the server has too many clients to hear all of a token's in time.
-	Crowded func(who string) bool
+	Rival   bool
 	Now     func() time.Time
 	AtPoint func(context.Context, Point) // called at each Point, if set
 }

@@ -20,14 +20,14 @@ import (
 //   - A write renews the lease when it arrives, so a store that holds up commits ends no lease.
 //   - Silence is counted in ticks of this process, so a pause of it counts as one tick.
 //   - Each epoch counts from nothing, and its holders get extra time to find the new committer.
-//   - While a crowd may be in a holder's way, its silence counts for less. It still counts, or one user
-//     could keep the locks of another's dead clients for good.
+//   - A holder whose writes do not get through knocks, which renews the lease too. Since a knock shows no token, it
+//     counts only for knocksFor after the last write, or whoever had overheard one could keep a dead client's locks.
 //
 // A mistake here costs a holder its locks, but never lets two hold one: the fence sees to that.
 const (
 	silenceTick   = 500 * time.Millisecond
 	takeoverGrace = 4 * time.Second
-	crowdedTick   = silenceTick / 8
+	knocksFor     = time.Minute
 	leasesPerEnd  = 64 // in one write
 )
 
@@ -40,6 +40,7 @@ type silence struct {
 type countdown struct {
 	who        string
 	term, left time.Duration
+	unproven   time.Duration // So long has passed since the last write.
 }
 
 // hear renews the lease of a request's fence.
@@ -53,6 +54,15 @@ func (s *silence) hear(req *Request) {
 	defer s.mu.Unlock()
 	if c := s.leases[key]; c != nil && c.who == req.GetWho() {
 		c.left = max(c.left, c.term)
+		c.unproven = 0
+	}
+}
+
+func (s *silence) knock(lease *api.Lease) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.leases[claims.LeaseKey(lease)]; c != nil && c.unproven < knocksFor {
+		c.left = max(c.left, c.term)
 	}
 }
 
@@ -63,9 +73,7 @@ func (s *silence) reset() {
 }
 
 // tick counts one tick against the leases that there are, and returns those that are to be ended.
-func (s *silence) tick(
-	rows []catalog.Item[*catalog.ClaimLease], epochStart uint64, crowded func(who string) bool,
-) (due []*api.Lease) {
+func (s *silence) tick(rows []catalog.Item[*catalog.ClaimLease], epochStart uint64) (due []*api.Lease) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	leases := make(map[string]*countdown, len(rows))
@@ -79,11 +87,8 @@ func (s *silence) tick(
 				c.left += takeoverGrace
 			}
 		}
-		counts := silenceTick
-		if crowded != nil && crowded(c.who) {
-			counts = crowdedTick
-		}
-		c.left -= counts
+		c.left -= silenceTick
+		c.unproven += silenceTick
 		leases[row.Key] = c
 		if c.left <= 0 || row.Value.GetEnded() {
 			due = append(due, &api.Lease{Version: id.Number, Nonce: id.Nonce})
@@ -111,7 +116,7 @@ func (seq *sequencer) expireClaimLeases(ctx context.Context) {
 		}
 		first := sequence + 1
 		var answers []chan struct{}
-		for leases := range slices.Chunk(seq.silence.tick(rows, seq.root.Head.Number+1, seq.cfg.Crowded), leasesPerEnd) {
+		for leases := range slices.Chunk(seq.silence.tick(rows, seq.root.Head.Number+1), leasesPerEnd) {
 			sequence++
 			w := &api.Write{Client: client, Sequence: sequence, Awaited: first, Since: head.Number}
 			for _, id := range leases {

@@ -33,11 +33,16 @@ const (
 	maxReturned = 8
 )
 
-// ForLeases reports whether a request is for the table of read leases, and so has no write.
-func (r *Request) ForLeases() bool { return r.GetPoll() != nil || len(r.GetQuestions()) > 0 }
+// ForLeases reports whether a request has no write: it is a knock, or is for the table of read leases.
+func (r *Request) ForLeases() bool {
+	return r.GetPoll() != nil || len(r.GetQuestions()) > 0 || r.GetKnock() != nil
+}
 
 func (c *Committer) submitToLeases(req *Request, done func(*api.Outcome)) {
 	switch table := c.leaseTable.Load(); {
+	case req.GetKnock() != nil:
+		c.silence.knock(req.GetKnock())
+		done(&api.Outcome{})
 	case table == nil:
 		done(&api.Outcome{Error: api.Errorf(api.Code_UNAVAILABLE, "", "this server is not the committer")})
 	case req.GetPoll() != nil:

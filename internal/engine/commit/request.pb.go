@@ -34,9 +34,10 @@ type Request struct {
 	Rights       *api.Token         `protobuf:"bytes,6,opt,name=rights" json:"rights,omitempty"`
 	LeaseRefusal *api.Error         `protobuf:"bytes,20,opt,name=lease_refusal,json=leaseRefusal" json:"lease_refusal,omitempty"` // If who has too many leases, this is the answer to taking another.
 	Starts       []*ExternalSubtree `protobuf:"bytes,21,rep,name=starts" json:"starts,omitempty"`                                 // of its saves, once the committer has asked for them
-	// A request with one of these has no write, and is for the table of read leases.
+	// A request with one of these has no write.
 	Poll          *api.Poll         `protobuf:"bytes,30,opt,name=poll" json:"poll,omitempty"`
 	Questions     []*ClientQuestion `protobuf:"bytes,31,rep,name=questions" json:"questions,omitempty"` // The outcome comes when all these have been answered, or have timed out.
+	Knock         *api.Lease        `protobuf:"bytes,32,opt,name=knock" json:"knock,omitempty"`         // Somebody, who has shown no token, says that the holder of this claim lease lives.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +138,13 @@ func (x *Request) GetPoll() *api.Poll {
 func (x *Request) GetQuestions() []*ClientQuestion {
 	if x != nil {
 		return x.Questions
+	}
+	return nil
+}
+
+func (x *Request) GetKnock() *api.Lease {
+	if x != nil {
+		return x.Knock
 	}
 	return nil
 }
@@ -505,7 +513,7 @@ var File_internal_engine_commit_request_proto protoreflect.FileDescriptor
 
 const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\n" +
-	"$internal/engine/commit/request.proto\x12\x0ecoppice.commit\x1a\x10api/access.proto\x1a\x14api/readleases.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"\xc0\x03\n" +
+	"$internal/engine/commit/request.proto\x12\x0ecoppice.commit\x1a\x10api/access.proto\x1a\x14api/readleases.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"\xe6\x03\n" +
 	"\aRequest\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.coppice.WriteR\x05write\x12\x10\n" +
 	"\x03who\x18\x02 \x01(\tR\x03who\x12=\n" +
@@ -516,7 +524,8 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\rlease_refusal\x18\x14 \x01(\v2\x0e.coppice.ErrorR\fleaseRefusal\x127\n" +
 	"\x06starts\x18\x15 \x03(\v2\x1f.coppice.commit.ExternalSubtreeR\x06starts\x12!\n" +
 	"\x04poll\x18\x1e \x01(\v2\r.coppice.PollR\x04poll\x12<\n" +
-	"\tquestions\x18\x1f \x03(\v2\x1e.coppice.commit.ClientQuestionR\tquestions\"\xf1\x02\n" +
+	"\tquestions\x18\x1f \x03(\v2\x1e.coppice.commit.ClientQuestionR\tquestions\x12$\n" +
+	"\x05knock\x18  \x01(\v2\x0e.coppice.LeaseR\x05knock\"\xf1\x02\n" +
 	"\x0fExternalSubtree\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x18\n" +
@@ -585,18 +594,19 @@ var file_internal_engine_commit_request_proto_depIdxs = []int32{
 	1,  // 5: coppice.commit.Request.starts:type_name -> coppice.commit.ExternalSubtree
 	9,  // 6: coppice.commit.Request.poll:type_name -> coppice.Poll
 	5,  // 7: coppice.commit.Request.questions:type_name -> coppice.commit.ClientQuestion
-	10, // 8: coppice.commit.ExternalSubtree.write_lease:type_name -> coppice.Lease
-	2,  // 9: coppice.commit.ExternalSubtree.packs:type_name -> coppice.commit.ExternalPack
-	8,  // 10: coppice.commit.ExternalSubtree.refusal:type_name -> coppice.Error
-	11, // 11: coppice.commit.ExternalSubtree.last_metadata:type_name -> coppice.Metadata
-	4,  // 12: coppice.commit.Amendment.expect:type_name -> coppice.commit.Row
-	4,  // 13: coppice.commit.Amendment.change:type_name -> coppice.commit.Row
-	12, // 14: coppice.commit.ClientQuestion.question:type_name -> coppice.Question
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 8: coppice.commit.Request.knock:type_name -> coppice.Lease
+	10, // 9: coppice.commit.ExternalSubtree.write_lease:type_name -> coppice.Lease
+	2,  // 10: coppice.commit.ExternalSubtree.packs:type_name -> coppice.commit.ExternalPack
+	8,  // 11: coppice.commit.ExternalSubtree.refusal:type_name -> coppice.Error
+	11, // 12: coppice.commit.ExternalSubtree.last_metadata:type_name -> coppice.Metadata
+	4,  // 13: coppice.commit.Amendment.expect:type_name -> coppice.commit.Row
+	4,  // 14: coppice.commit.Amendment.change:type_name -> coppice.commit.Row
+	12, // 15: coppice.commit.ClientQuestion.question:type_name -> coppice.Question
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_commit_request_proto_init() }

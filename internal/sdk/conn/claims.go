@@ -54,6 +54,7 @@ type ClaimLease struct {
 	locks      int       // How many of those are locks that hold something, or Fences.
 	joined     bool      // A claim has joined it since the last renewal was due, and may have left again.
 	ended      bool
+	denied     bool                             // The token was refused at the last renewal, so the lease is not worth a knock.
 	repairs    map[uint64]func(context.Context) // By claim, what makes the servers agree with this client again.
 	flights    map[chan struct{}]bool           // Each is closed when a write that was sent under a lock has ended.
 }
@@ -344,7 +345,7 @@ func (c *Conn) keepClaimLease(lease *ClaimLease) {
 	t := &c.claims
 	for idle := 0; retry.Sleep(c.link.ctx, renewEvery); {
 		t.mu.Lock()
-		ended, heard, repairs := lease.ended, lease.heard, lease.repairs
+		ended, denied, heard, repairs := lease.ended, lease.denied, lease.heard, lease.repairs
 		lease.repairs = map[uint64]func(context.Context){}
 		idle++
 		if lease.claims > 0 || lease.joined || len(repairs) > 0 {
@@ -367,7 +368,13 @@ func (c *Conn) keepClaimLease(lease *ClaimLease) {
 		}
 		// A renewal counts when it arrives, so the next must not wait for the answer to this one.
 		if time.Since(heard) > renewEvery/4 { // Any write is one.
-			c.briefly(func(ctx context.Context) { _, _ = c.sendUnder(ctx, lease, Request{}) })
+			c.briefly(func(ctx context.Context) {
+				_, err := c.sendUnder(ctx, lease, Request{})
+				t.locked(func() { lease.denied = errors.Is(err, api.Code_DENIED) })
+			})
+		}
+		if time.Since(heard) > knockAfter && !denied && c.link.config.Knock != nil {
+			c.briefly(func(ctx context.Context) { c.link.knock(ctx, lease.id) })
 		}
 		for _, repair := range repairs {
 			c.briefly(repair)

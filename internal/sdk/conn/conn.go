@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/framing"
 )
 
 // Options say how to reach the servers. The fields without a comment are those of client.Config.
@@ -34,6 +35,8 @@ type Options struct {
 	Connect func(address string, extra ...grpc.DialOption) (*grpc.ClientConn, error)
 	// OpenSession starts the stream of requests to a server, to which there is such a connection.
 	OpenSession func(ctx context.Context, address string, conn *grpc.ClientConn) (api.Tree_SessionClient, error)
+	// Knock, unless it is nil, sends a knock to a server.
+	Knock func(ctx context.Context, address string, k framing.Knock) error
 }
 
 // Bound returns a context that ends after a timeout, unless that is 0.

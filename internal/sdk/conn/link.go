@@ -51,6 +51,7 @@ type link struct {
 	current   atomic.Pointer[session]
 	newest    watermark // of any server, for Write.since
 	ids       atomic.Uint64
+	knocks    atomic.Uint64          // It chooses the server for the next knock.
 	historyMs atomic.Uint64          // by the last hello
 	tree      atomic.Pointer[string] // likewise
 	timeout   timeout
@@ -77,6 +78,7 @@ func newLink(config Options) *link {
 	l := &link{config: config, done: make(chan struct{}), changed: make(chan struct{})}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.tree.Store(new(""))
+	l.knocks.Store(uint64(rand.Uint32()))
 	l.pinner = newConn(l)
 	for _, address := range config.Servers {
 		if !slices.Contains(l.servers, address) {

@@ -4,7 +4,7 @@
 // and dial other servers, that takes the processor from the register, and then nobody is answered at all. So a server
 //   - lets new connections in at a rate that it can bear, and turns the rest away before their handshake;
 //   - tells its clients to allow it more time, the more of them there are and the later it runs;
-//   - does not hold it against a lock's holder that it has not been heard meanwhile.
+//   - takes a knock from a lock's holder that cannot get through, which needs no handshake (server/knock.go).
 //
 // None of this touches fewer than crowdSize clients, however slow the machine is. See journal/crowds.md.
 package crowd
@@ -32,8 +32,6 @@ const (
 	strainedAt = 50 * time.Millisecond
 	// slackPerSession keeps the retries of all sessions to a few thousand a second, for each core.
 	slackPerSession = 400 * time.Microsecond
-	// Clients are taken to be hindered for so long after a strain, and after one was turned away, which then stays away.
-	strainMemory, crowdMemory = 5 * time.Second, 20 * time.Second
 )
 
 // Crowd is what a server knows of the press of its clients.
@@ -43,12 +41,10 @@ type Crowd struct {
 	Brake    Brake
 	lateness atomic.Int64 // It is a time.Duration, and 0 while there is no crowd.
 
-	mu        sync.Mutex
-	entered   int       // So many have been let in ahead of the rate.
-	waiting   []arrival // The oldest is first.
-	pressed   time.Time // Clients may be hindered until then.
-	elsewhere time.Time // Those of another server may be, until then.
-	ticking   bool
+	mu      sync.Mutex
+	entered int       // So many have been let in ahead of the rate.
+	waiting []arrival // The oldest is first.
+	ticking bool
 }
 
 type arrival struct {
@@ -76,10 +72,6 @@ func (c *Crowd) serveDoor() {
 	for len(c.waiting) > doorQueue || len(c.waiting) > 0 && time.Since(c.waiting[0].at) >= doorWait {
 		c.waiting[0].admitted <- false
 		c.waiting = c.waiting[1:]
-		c.pressed = time.Now().Add(crowdMemory)
-	}
-	if len(c.waiting) > 0 && time.Until(c.pressed) < strainMemory {
-		c.pressed = time.Now().Add(strainMemory)
 	}
 	if c.entered > 0 && !c.ticking {
 		c.ticking = true
@@ -101,35 +93,6 @@ func (c *Crowd) tickDoor(ticks int) {
 }
 
 func (c *Crowd) strained() bool { return time.Duration(c.lateness.Load()) >= strainedAt }
-
-func (c *Crowd) press(lasts time.Duration) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if until := time.Now().Add(lasts); until.After(c.pressed) {
-		c.pressed = until
-	}
-}
-
-// Hinders reports whether a live client may lately have been unable to make itself heard.
-func (c *Crowd) Hinders() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return time.Now().Before(c.pressed)
-}
-
-// HearOfAnother notes that another server has reported that it Hinders.
-func (c *Crowd) HearOfAnother() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.elsewhere = time.Now().Add(strainMemory)
-}
-
-// HindersAnywhere is Hinders, for the servers that report to this one too.
-func (c *Crowd) HindersAnywhere() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return time.Now().Before(c.pressed) || time.Now().Before(c.elsewhere)
-}
 
 // Slack is the value of Responses.slack_ms.
 func (c *Crowd) Slack() time.Duration {
@@ -160,8 +123,5 @@ func (c *Crowd) Watch(ctx context.Context, queued func() time.Duration) {
 			average = before + (late-before)*min(took, memory/4)/memory
 		}
 		c.lateness.Store(int64(average))
-		if c.strained() {
-			c.press(strainMemory)
-		}
 	}
 }

@@ -15,12 +15,12 @@ func TestTheDoor(t *testing.T) {
 		sessions, arrivals int64
 		delay              time.Duration
 		admitted           int64
-		hinders, slack     bool
+		slack              bool
 	}{
-		{"a few on a slow machine", crowdSize - 1, crowdSize, time.Second, crowdSize, false, false},
-		{"a crowd that is borne", 5000, crowdSize + 100, 0, crowdSize + 100, true, true},
-		{"a crowd that strains", 5000, 4000, time.Second, crowdSize + ticks, true, true},
-		{"a rush", 0, 4000, 0, crowdSize + min(doorQueue, ticks*doorPerCore*2), true, false},
+		{"a few on a slow machine", crowdSize - 1, crowdSize, time.Second, crowdSize, false},
+		{"a crowd that is borne", 5000, crowdSize + 100, 0, crowdSize + 100, true},
+		{"a crowd that strains", 5000, 4000, time.Second, crowdSize + ticks, true},
+		{"a rush", 0, 4000, 0, crowdSize + min(doorQueue, ticks*doorPerCore*2), false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			cr := Crowd{Cores: 2}
@@ -41,12 +41,12 @@ func TestTheDoor(t *testing.T) {
 			if admitted.Load() != c.admitted || time.Since(start) > doorWait {
 				t.Errorf("%s: %d got in within %v, want %d", c.name, admitted.Load(), time.Since(start), c.admitted)
 			}
-			if cr.Hinders() != c.hinders || (cr.Slack() > 0) != c.slack {
-				t.Errorf("%s: hinders is %v, and the slack %v", c.name, cr.Hinders(), cr.Slack())
+			if (cr.Slack() > 0) != c.slack {
+				t.Errorf("%s: the slack is %v", c.name, cr.Slack())
 			}
 			cr.Sessions.Store(0)
-			time.Sleep(2 * crowdMemory)
-			if cr.Hinders() || cr.Slack() > 0 {
+			time.Sleep(40 * time.Second)
+			if cr.Slack() > 0 {
 				t.Errorf("%s: the crowd has gone, but still counts", c.name)
 			}
 		})

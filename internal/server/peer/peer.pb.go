@@ -259,7 +259,6 @@ type Attendance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address" json:"address,omitempty"`
 	Serving       bool                   `protobuf:"varint,2,opt,name=serving" json:"serving,omitempty"`
-	Crowded       bool                   `protobuf:"varint,3,opt,name=crowded" json:"crowded,omitempty"` // Its clients may be unable to make themselves heard.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,13 +303,6 @@ func (x *Attendance) GetAddress() string {
 func (x *Attendance) GetServing() bool {
 	if x != nil {
 		return x.Serving
-	}
-	return false
-}
-
-func (x *Attendance) GetCrowded() bool {
-	if x != nil {
-		return x.Crowded
 	}
 	return false
 }
@@ -676,12 +668,11 @@ const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"\x06denial\x18\x05 \x01(\tR\x06denial\x12\x1a\n" +
 	"\boccupant\x18\x06 \x01(\tR\boccupant\x12\x18\n" +
 	"\arefuses\x18\x14 \x01(\tR\arefuses\x12\x1c\n" +
-	"\tversioned\x18\x15 \x01(\bR\tversioned\"Z\n" +
+	"\tversioned\x18\x15 \x01(\bR\tversioned\"@\n" +
 	"\n" +
 	"Attendance\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
-	"\aserving\x18\x02 \x01(\bR\aserving\x12\x18\n" +
-	"\acrowded\x18\x03 \x01(\bR\acrowded\"'\n" +
+	"\aserving\x18\x02 \x01(\bR\aserving\"'\n" +
 	"\aServers\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"'\n" +
 	"\tForwarded\x12\x1a\n" +

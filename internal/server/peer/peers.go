@@ -37,7 +37,6 @@ type Config struct {
 	Dial       register.Dial
 	ServerList *ServerList
 	Serving    func() bool // whether clients should come here
-	Crowded    func() bool // It is reported to the leader.
 }
 
 // Peers is one server's connections to the others.

@@ -99,7 +99,7 @@ func (r *ServerList) publish() {
 func (p *Peers) Attend(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(p.named(ctx), askTimeout)
 	defer cancel()
-	report := &Attendance{Address: p.cfg.Self, Serving: p.cfg.Serving(), Crowded: p.cfg.Crowded()}
+	report := &Attendance{Address: p.cfg.Self, Serving: p.cfg.Serving()}
 	view, _ := p.cfg.Register.Watch()
 	if p.cfg.ServerList.ledBy(view.Leader); view.Leader == p.cfg.Self {
 		p.cfg.ServerList.hear(report)

@@ -19,8 +19,7 @@ import (
 // Service answers other servers.
 type Service struct {
 	UnimplementedPeerServer
-	ServerList  *ServerList
-	HearCrowded func() // It is called when another server reports a crowd.
+	ServerList *ServerList
 	// Parts returns this server's block store and committer, or an error before it has them.
 	Parts func() (*blockstore.Store, *commit.Committer, error)
 	// ReadClock and InspectStore answer Time and Inspect.
@@ -127,7 +126,7 @@ func submit(committer *commit.Committer, requests [][]byte, out *sendqueue.Queue
 
 func check(req *commit.Request) *api.Error {
 	if req.ForLeases() {
-		return nil // It is for the table of read leases, which takes any.
+		return nil // It has no write to check.
 	}
 	return commit.Check(req.GetWrite())
 }
@@ -152,9 +151,6 @@ func (s Service) Attend(ctx context.Context, report *Attendance) (*Servers, erro
 		return nil, err
 	}
 	s.ServerList.hear(report)
-	if report.GetCrowded() {
-		s.HearCrowded()
-	}
 	return &Servers{Addresses: *s.ServerList.Servers()}, nil
 }
 
