@@ -1,0 +1,51 @@
+//go:build linux
+
+package mount
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/client/admin"
+	"github.com/coppicefs/coppice/internal/server"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+// No server knows of a file that is open but neither locked nor written, so a rule of expiry takes it.
+func TestAnOpenFileThatExpiresLosesNoReadAndNoWrite(t *testing.T) {
+	for name, old := range map[string]string{"small": "old", "large": strings.Repeat("old", 1<<20)} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, servertest.RealTick, func(_ int, cfg *server.NodeConfig) {
+				cfg.History, cfg.Commit.CheckpointEvery = 10*time.Second, time.Second
+			})
+			m, ctx := r.mount(Config{}), t.Context()
+			for _, path := range []string{"/scratch/run/read", "/scratch/run/edited", "/scratch/log"} {
+				r.replace(path, old)
+			}
+			read := r.openToRead(m.at("scratch/run/read"))
+			edited, log := r.open(m.at("scratch/run/edited"), 0, ""), r.open(m.at("scratch/log"), os.O_APPEND, "")
+
+			r.ok(admin.Of(r.other).SetExpiry(ctx, "/scratch", time.Second))
+			r.await("all has expired", func() bool {
+				usage, err := r.other.Usage(ctx, "/scratch")
+				return err == nil && usage.Files == 0
+			})
+			r.unseenBy(m, func() {})
+
+			r.reads(read, old)
+			r.more(edited, "new")
+			r.reads(edited, "new"+old[3:])
+			r.more(log, "more")
+			if err, errLog := edited.Close(), log.Close(); !errors.Is(err, syscall.ESTALE) || !errors.Is(errLog, syscall.ESTALE) {
+				t.Error("the closes gave", err, "and", errLog)
+			}
+			r.awaitReleases(m)
+			r.trashed("/scratch/run/edited", "new"+old[3:])
+			r.trashed("/scratch/log", old+"more")
+		})
+	}
+}
