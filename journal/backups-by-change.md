@@ -35,6 +35,24 @@ Three things had to be added because the walk no longer reads everything:
 
 Any doubt leads to a full backup, which is the same code on an empty index. So while a tree is damaged every backup is a full one, a follower's too. Counting around damage was not built.
 
+## What a backup vouches for
+
+As first built, a backup exited 0 for up to a month after its place had lost one object, and could not be restored. At 0fba283 the next backup mended that.
+
+The two aims cannot both hold. Take two places that differ only in that one has lost the object X. A backup whose work follows the change has answers about few objects, so for most X it gets the same answers
+from both, and does the same in both. It succeeds in the sound one, and so in the other. A store tells of nothing by itself, and a listing tells of 1,000 objects, so a backup that vouches for N needs N/1,000 requests.
+
+| option | verdict |
+|---|---|
+| A plain backup is a full one, as before | A request for each object, and all metadata read: 14 days after a year of the lab. |
+| **A plain backup lists the place beside its index,** and asks about what the listing lacks | Chosen. It is at that bound, but for the reads of the index. It was once rejected for needing sorted keys; the index now has them. It trusts a listing after `--settle`, as prunes do. |
+| A follower does so too | It would fall behind once a listing takes minutes. It lists 65,536 chunks in each backup, which is all of a small place. `--quick` gives a single backup that bound. |
+
+So safety is the default, and invariant 9 holds for `--follow` and `--quick`. One listing runs at a time: by arithmetic 40,000 keys a second, or 7 hours for a billion objects. That was not measured.
+`TestTheNextBackupCopiesAgainAnyOneObjectThatItsPlaceHasLost` failed before. An object that rots and keeps its size still waits for the scrub; 0fba283 never found one.
+
+One difference stays. 0fba283 exited 10 for damage in the tree to a pack that its place had a good copy of. Now that pack is not read, and the backup is whole and says so. `TestBackupRepairAndRestore` reads the file back from it.
+
 ## How a follower lives with the collector
 
 | option | verdict |

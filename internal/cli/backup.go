@@ -127,8 +127,8 @@ func backupCommand() *cobra.Command {
 while writes go on. Only what has changed since the last backup is read and
 copied, so the same command makes the next backup, and resumes one that was cut
 short. History is left out, and so are the objects that imported files refer to.
-Each run also checks a share of what earlier ones have copied, and replaces what
-has rotted or gone. If you know that the place has lost objects, use --full.
+Each run also lists the place, and copies again what that has lost. It reads a
+share of the older objects, and replaces those that have rotted.
 
 With --follow it runs until it is interrupted, and keeps the place within minutes
 of the tree. Of these backups it keeps the newest, one for each hour of the last

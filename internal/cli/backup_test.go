@@ -1,6 +1,8 @@
 package cli_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -36,6 +38,14 @@ func TestBackupRepairAndRestore(t *testing.T) {
 			committest.FlipBit(t, s3, object.Key, int(object.Size-1))
 		}
 	}
+	// Damage costs a backup nothing if its place has a good copy. Otherwise it is named.
+	run(10, "damage   /reads", with("backup", "--settle", "1ms", bucket+"empty")...)
+	run(0, "were there already", with("backup", "--settle", "1ms", bucket+"vault")...)
+	local := filepath.Join(t.TempDir(), "reads")
+	run(0, "", with("backup", "get", bucket+"vault", "/reads", local)...)
+	if data, err := os.ReadFile(local); err != nil || !strings.Contains(string(data), "ACGT") {
+		t.Fatalf("the backup of the damaged tree has %q: %v", data, err)
+	}
 	run(10, "damage   /reads", with("backup", "--full", "--settle", "1ms", bucket+"vault")...)
 	run(0, "repaired packs/", with("fsck", "--repair-from", bucket+"vault", "--store", bucket+store.Prefix, "--visibility-timeout", "100ms")...)
 
@@ -43,7 +53,7 @@ func TestBackupRepairAndRestore(t *testing.T) {
 	run(0, "were there already", with("backup", "--settle", "1ms", bucket+"vault")...)
 	run(5, "turned off", "gc")
 	run(0, "INCOMPLETE", with("backup", "list", bucket+"vault")...)
-	run(0, "deleted 2 backups", with("backup", "prune", "--keep", "1", "--settle", "1ms", bucket+"vault")...)
+	run(0, "deleted 3 backups", with("backup", "prune", "--keep", "1", "--settle", "1ms", bucket+"vault")...)
 	run(0, "version", with("backup", "list", bucket+"vault")...)
 
 	fresh := store

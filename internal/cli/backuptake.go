@@ -21,15 +21,16 @@ import (
 // takeFlags are the flags of the backup command itself.
 type takeFlags struct {
 	*backupFlags
-	full, follow bool
-	pause        time.Duration
-	keepDays     int
-	set          *pflag.FlagSet
+	full, quick, follow bool
+	pause               time.Duration
+	keepDays            int
+	set                 *pflag.FlagSet
 }
 
 func (f *takeFlags) add(flags *pflag.FlagSet) {
 	f.set = flags
 	flags.BoolVar(&f.full, "full", false, "read the whole tree, and ask the place about every object")
+	flags.BoolVar(&f.quick, "quick", false, "list only a share of the place, as --follow does, and trust that it has the rest")
 	flags.BoolVar(&f.follow, "follow", false, "go on taking backups, and prune the older ones of those")
 	flags.DurationVar(&f.pause, "pause", time.Minute, "with --follow, the time between two backups")
 	flags.IntVar(&f.keepDays, "keep-days", 7, "with --follow, for how many days to keep one backup of each")
@@ -39,6 +40,8 @@ func (f *takeFlags) check() error {
 	switch {
 	case !f.follow && (f.set.Changed("pause") || f.set.Changed("keep-days")):
 		return usagef("--pause and --keep-days need --follow")
+	case f.quick && f.full:
+		return usagef("give --quick or --full, not both")
 	case f.pause <= 0 || f.keepDays < 1:
 		return usagef("--pause and --keep-days must be above 0")
 	}
@@ -112,7 +115,7 @@ func (r *backupRun) say(print func()) {
 
 // take makes one backup. If to is not nil, it stands for the place of the backups.
 func (r *backupRun) take(to objstore.Store) error {
-	m, err := r.try(to, func(c *backup.Copier) { c.Full = r.flags.full })
+	m, err := r.try(to, func(c *backup.Copier) { c.Full, c.Quick = r.flags.full, r.flags.quick || r.flags.follow })
 	if errors.Is(err, backup.ErrReleasedTooSoon) {
 		r.say(func() { r.warn("%v: starting again, with collection off to the end", err) })
 		m, err = r.try(to, func(c *backup.Copier) { c.Full, c.Release = true, nil })

@@ -19,4 +19,5 @@ By [arithmetic](../../docs/design/scale.md), after four to seven weeks at the la
 and its work follows the size of the tree. A listing would only make that cheaper.
 
 **Mended** by [giving that promise up for a weaker one](../backups-by-change.md). A backup takes the last one's word, and scrubs a share. It asks about at least 16 chunks, and about all
-if one is missing, so both tests above still pass. A single lost object can now go unnoticed for a month.
+if one is missing, so both tests above still pass. A single lost object could then go unnoticed for a month.
+So that became `--quick`, and [a plain backup lists its place](../backups-by-change.md#what-a-backup-vouches-for).

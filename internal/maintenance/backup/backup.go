@@ -10,7 +10,7 @@
 //     A pack that may have a damaged block is set aside, under a key that belongs to one backup.
 //   - Damage costs only what needs the damaged object. The manifest counts it, so that a prune does not rely on that backup.
 //   - Collection must be held off while the tree is walked, and the manifest is written only if that is confirmed: see take.go.
-//   - A backup takes the last one's word for what that has. If the place loses some of it, only a scrub finds out: see scrub.go.
+//   - The place has shown every object of a backup, unless that is Quick: see listing.go. Only a scrub finds one that has rotted.
 //   - A prune deletes what a backup under way has copied or skipped only after making that backup fail: see overlap.go.
 //   - Nothing is written or deleted before the place has been looked at: see place.go.
 //

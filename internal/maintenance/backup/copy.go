@@ -41,6 +41,8 @@ type Copier struct {
 	// Full has a backup read the whole tree and ask about every object, whatever the last one has.
 	// Afterwards it says whether the backup did so.
 	Full bool
+	// Quick has a backup look for only a share of the last one's objects, and take its word for the rest.
+	Quick bool
 	// Followed marks a backup as one that a Follower may delete.
 	Followed bool
 

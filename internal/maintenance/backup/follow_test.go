@@ -149,3 +149,47 @@ func TestWithinAMonthBackupsAskAboutEveryChunk(t *testing.T) {
 		w.restore(vault, "").wantSound(w.Paths())
 	})
 }
+
+func TestTheNextBackupCopiesAgainAnyOneObjectThatItsPlaceHasLost(t *testing.T) {
+	withFirstBackup(t, func(w *world, vault objstore.Store, chunks []string) {
+		for i := range 200 {
+			chunks = append(chunks, w.fill(fmt.Sprint("/more/", i)))
+		}
+		w.endUploads(vault)
+		pack := w.Register.Root().Tree.Pack(w.bodyOf("/more/100/019").Pack)
+		for _, key := range []string{chunks[150], pack, chunks[len(chunks)-1]} {
+			for _, lose := range []func() error{
+				func() error { return vault.Delete(w.t.Context(), key) },
+				func() error { return vault.Put(w.t.Context(), key, []byte("cut short")) },
+			} {
+				Pass(2 * time.Minute)
+				w.must(lose())
+				Pass(2 * time.Minute)
+				m, err := w.takeReleasing(w.Store, vault, func() {})
+				w.must(err)
+				w.restore(vault, m.ID).wantSound(w.Paths())
+			}
+		}
+	})
+}
+
+func TestQuickBackupsListThePlaceAShareAtATime(t *testing.T) {
+	defer backup.ListAtOnce(50)()
+	withFirstBackup(t, func(w *world, vault objstore.Store, chunks []string) {
+		for i := range 200 {
+			chunks = append(chunks, w.fill(fmt.Sprint("/more/", i)))
+		}
+		w.endUploads(vault)
+		w.must(vault.Delete(w.t.Context(), chunks[120], chunks[210]))
+		for _, want := range []int{2, 2, 0} { // Once it has missed one, it lists all.
+			Pass(time.Minute)
+			c := backup.NewCopier(w.Store, vault)
+			c.Quick = true
+			_, err := c.Take(w.t.Context(), w.Register.Root(), func(d *api.Damage) { w.t.Error(d) })
+			Pass(time.Minute) // The store hides what has just been copied.
+			if missing := w.countMissing(vault, chunks); err != nil || missing != want {
+				w.t.Errorf("the backup gave %v, and lacks %d chunks, want %d", err, missing, want)
+			}
+		}
+	})
+}

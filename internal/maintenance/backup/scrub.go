@@ -2,7 +2,8 @@ package backup
 
 // All backups in one place share one copy of each object. If that rots or is lost it spoils them all, and only a
 // restore would show it. So each backup goes on through the index from where the last stopped, by a share that follows
-// from the time between them. One cursor reads objects again. A faster one only asks whether they are there.
+// from the time between them. One cursor reads objects again. A faster one only asks whether they are there,
+// which a listing (listing.go) tells sooner, unless it lags by more than Settle.
 //
 // Losses seldom come singly: a lifecycle rule or a slip of the hand takes many. So if one object is missing, the backup
 // asks about all. A lifecycle rule begins with the oldest, so every backup asks about the oldest chunk.
@@ -56,6 +57,8 @@ func (t *taking) scrub(ctx context.Context) error {
 	if err == nil && t.base != nil && t.Vanished.Load() > 0 {
 		t.copied = time.Now()
 		err = t.pass(ctx, "", new(cursor), math.MaxInt, t.ask)
+	} else if err == nil && t.base != nil {
+		err = t.listOld(ctx)
 	}
 	if t.Release != nil && (errors.Is(err, api.Code_CORRUPT) || errors.Is(err, counts.ErrLost)) {
 		// A prune that gives up on this backup deletes its objects too.
@@ -88,6 +91,13 @@ type checker func(context.Context, item) error
 
 // pass checks at most so many of the objects under a prefix, from a cursor on and round to it again.
 func (t *taking) pass(ctx context.Context, prefix string, at *cursor, budget int, check checker) error {
+	return t.passExcept(ctx, prefix, at, budget, check, func(item) (bool, error) { return false, nil })
+}
+
+// passExcept is pass, but does not check the objects that are known to be good. It calls known for one after another.
+func (t *taking) passExcept(
+	ctx context.Context, prefix string, at *cursor, budget int, check checker, known func(item) (bool, error),
+) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(parallelCopies)
 	first, wrapped := at.Next, false
@@ -110,7 +120,12 @@ func (t *taking) pass(ctx context.Context, prefix string, at *cursor, budget int
 			}
 			at.Next = n.Key + "\x00"
 			budget--
-			if it := itemOf(n); !it.Aside {
+			it := itemOf(n)
+			good, err := known(it)
+			if err != nil {
+				return cmp.Or(g.Wait(), err)
+			}
+			if !good && !it.Aside {
 				g.Go(func() error { return check(ctx, it) })
 			}
 		}
