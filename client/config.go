@@ -135,9 +135,13 @@ func (c Config) connect(address string, extra ...grpc.DialOption) (*grpc.ClientC
 // openSession opens a framed stream if it can, which costs both sides far less,
 // and leaves conn idle until it is needed. DialOptions apply to gRPC alone.
 func (c Config) openSession(
-	ctx context.Context, address string, conn *grpc.ClientConn,
+	ctx context.Context, address string, conn *grpc.ClientConn, k *framing.Knock,
 ) (api.Tree_SessionClient, error) {
-	if transport, err := c.transport(); err == nil && len(c.DialOptions) == 0 {
+	var protocols []string
+	if k != nil {
+		protocols = []string{k.Protocol()}
+	}
+	if transport, err := c.transport(protocols...); err == nil && len(c.DialOptions) == 0 {
 		switch stream, err := framing.Open(ctx, address, transport, c.token(), api.MaxFrame); {
 		case err == nil:
 			return &grpc.GenericClientStream[api.Requests, api.Responses]{ClientStream: stream}, nil
@@ -148,10 +152,12 @@ func (c Config) openSession(
 	return api.NewTreeClient(conn).Session(ctx)
 }
 
-func (c Config) transport() (credentials.TransportCredentials, error) {
+func (c Config) transport(protocols ...string) (credentials.TransportCredentials, error) {
 	switch {
 	case c.TLS != nil:
-		return credentials.NewTLS(c.TLS), nil
+		config := c.TLS.Clone()
+		config.NextProtos = slices.Concat(config.NextProtos, protocols)
+		return credentials.NewTLS(config), nil
 	case c.CA == "":
 		return insecure.NewCredentials(), nil
 	}
@@ -164,7 +170,7 @@ func (c Config) transport() (credentials.TransportCredentials, error) {
 		return nil, fmt.Errorf("%s holds no certificate", c.CA)
 	}
 	return credentials.NewTLS(&tls.Config{
-		MinVersion: tls.VersionTLS13, RootCAs: authority, ServerName: api.ServerName,
+		MinVersion: tls.VersionTLS13, RootCAs: authority, ServerName: api.ServerName, NextProtos: protocols,
 	}), nil
 }
 

@@ -13,9 +13,11 @@ const maxKnocks = 1 << 15
 
 // admit decides whether a client's TLS handshake goes on.
 func (s *Server) admit(hello *tls.ClientHelloInfo) error {
-	if k, ok := framing.KnockIn(hello); ok {
+	k, knocks := framing.KnockIn(hello)
+	if knocks {
 		s.knocked(k)
-	} else if s.crowd.Admit() {
+	}
+	if wantsIn := !knocks || len(hello.SupportedProtos) > 1; wantsIn && s.crowd.Admit() {
 		return nil
 	}
 	return framing.TurnAway(hello.Conn)

@@ -49,7 +49,7 @@ func listen(t *testing.T, options ...grpc.ServerOption) string {
 }
 
 func serveEcho(t *testing.T) string {
-	return listen(t, grpc.Creds(Server{insecure.NewCredentials(), t.Context(), testLimit, nil, echo, nil, nil}))
+	return listen(t, grpc.Creds(Server{insecure.NewCredentials(), t.Context(), testLimit, nil, echo, nil, nil, nil}))
 }
 
 func open(t *testing.T, address string) *Stream {
@@ -110,7 +110,7 @@ func FuzzServer(f *testing.F) {
 			near.Write(sent)
 			near.Close()
 		}()
-		Server{insecure.NewCredentials(), context.Background(), testLimit, nil, echo, nil, nil}.ServerHandshake(far)
+		Server{insecure.NewCredentials(), context.Background(), testLimit, nil, echo, nil, nil, nil}.ServerHandshake(far)
 		far.Close()
 	})
 }

@@ -123,13 +123,14 @@ type Server struct {
 	Limit    int
 	Check    func(encoded []byte, m any) error // if set, it sees each message before that is decoded
 	Handle   func(grpc.ServerStream) error
-	Knocked  func(Knock) // If set, it is given each knock that comes without TLS. For the others, see KnockIn.
 	// Hold, if set, is told of the bytes of messages that a framed stream makes the server hold, and its error ends the connection.
 	// The stream gives them back, as a negative number.
 	Hold func(local net.Addr, bytes int64) error
 	// Buffer is Hold for a connection of gRPC, where whoever takes a message has to give its bytes back.
 	// Some are never taken, so it is also told the most that the calls still under way can have.
 	Buffer func(local net.Addr, arrived, ceiling int64) error
+	// Knocked, if set, is given each knock that comes without TLS. For the others, see KnockIn.
+	Knocked func(Knock)
 }
 
 // ServerHandshake serves a framed stream to its end, and leaves any other connection to gRPC.

@@ -11,7 +11,8 @@ import (
 )
 
 // A Knock is a few bytes that reach a server without a handshake, a credential or a place in any queue.
-// It has a connection of its own, which the server ends with TurnAway. Anybody on the way can read it, or repeat it.
+// It rides on a TLS hello, or has a connection of its own, which the server ends with TurnAway.
+// Anybody on the way can read it, or repeat it.
 type Knock [16]byte
 
 const (
@@ -20,6 +21,9 @@ const (
 	// Without, it follows this byte.
 	knockByte = 0xc1
 )
+
+// Protocol returns what a TLS hello offers, so as to carry the knock. One that offers nothing else wants no handshake.
+func (k Knock) Protocol() string { return knockProtocol + hex.EncodeToString(k[:]) }
 
 // Send returns nil once a server has had the knock. The name is that of a server with TLS, and otherwise empty.
 func (k Knock) Send(ctx context.Context, address, serverName string) error {
@@ -38,7 +42,7 @@ func (k Knock) Send(ctx context.Context, address, serverName string) error {
 	}
 	err = tls.Client(raw, &tls.Config{
 		MinVersion: tls.VersionTLS13, ServerName: serverName,
-		NextProtos:       []string{knockProtocol + hex.EncodeToString(k[:])},
+		NextProtos:       []string{k.Protocol()},
 		CurvePreferences: []tls.CurveID{tls.CurveP256}, // The key is never used, and this is the cheapest to make.
 	}).HandshakeContext(ctx)
 	if turnedAway(err) {
@@ -47,7 +51,7 @@ func (k Knock) Send(ctx context.Context, address, serverName string) error {
 	return errors.Join(ErrPlainOnly, err)
 }
 
-// KnockIn returns the knock that a TLS hello is, if it is one.
+// KnockIn returns the knock that a TLS hello carries, if any.
 func KnockIn(hello *tls.ClientHelloInfo) (k Knock, ok bool) {
 	for _, protocol := range hello.SupportedProtos {
 		digits, found := strings.CutPrefix(protocol, knockProtocol)

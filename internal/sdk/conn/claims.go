@@ -54,7 +54,6 @@ type ClaimLease struct {
 	locks      int       // How many of those are locks that hold something, or Fences.
 	joined     bool      // A claim has joined it since the last renewal was due, and may have left again.
 	ended      bool
-	denied     bool                             // The token was refused at the last renewal, so the lease is not worth a knock.
 	repairs    map[uint64]func(context.Context) // By claim, what makes the servers agree with this client again.
 	flights    map[chan struct{}]bool           // Each is closed when a write that was sent under a lock has ended.
 }
@@ -342,10 +341,11 @@ func (c *Conn) startClaimLease(id *api.Lease) {
 
 // keepClaimLease renews a lease until it has ended or been idle for a while, or the client closes.
 func (c *Conn) keepClaimLease(lease *ClaimLease) {
-	t := &c.claims
+	t, k := &c.claims, &knocker{conn: c, lease: lease.id}
+	defer c.link.holder.CompareAndSwap(k, nil)
 	for idle := 0; retry.Sleep(c.link.ctx, renewEvery); {
 		t.mu.Lock()
-		ended, denied, heard, repairs := lease.ended, lease.denied, lease.heard, lease.repairs
+		ended, heard, repairs := lease.ended, lease.heard, lease.repairs
 		lease.repairs = map[uint64]func(context.Context){}
 		idle++
 		if lease.claims > 0 || lease.joined || len(repairs) > 0 {
@@ -370,12 +370,10 @@ func (c *Conn) keepClaimLease(lease *ClaimLease) {
 		if time.Since(heard) > renewEvery/4 { // Any write is one.
 			c.briefly(func(ctx context.Context) {
 				_, err := c.sendUnder(ctx, lease, Request{})
-				t.locked(func() { lease.denied = errors.Is(err, api.Code_DENIED) })
+				k.denied.Store(errors.Is(err, api.Code_DENIED))
 			})
 		}
-		if time.Since(heard) > knockAfter && !denied && c.link.config.Knock != nil {
-			c.briefly(func(ctx context.Context) { c.link.knock(ctx, lease.id) })
-		}
+		k.tick(heard)
 		for _, repair := range repairs {
 			c.briefly(repair)
 		}

@@ -34,7 +34,10 @@ type Options struct {
 	// Connect returns a gRPC connection to one server.
 	Connect func(address string, extra ...grpc.DialOption) (*grpc.ClientConn, error)
 	// OpenSession starts the stream of requests to a server, to which there is such a connection.
-	OpenSession func(ctx context.Context, address string, conn *grpc.ClientConn) (api.Tree_SessionClient, error)
+	// Its TLS hello carries the knock, if there is one.
+	OpenSession func(
+		ctx context.Context, address string, conn *grpc.ClientConn, k *framing.Knock,
+	) (api.Tree_SessionClient, error)
 	// Knock, unless it is nil, sends a knock to a server.
 	Knock func(ctx context.Context, address string, k framing.Knock) error
 }

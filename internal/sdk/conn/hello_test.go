@@ -42,7 +42,7 @@ func TestAClientThatIsTurnedAwayStaysAway(t *testing.T) {
 				Connect: func(address string, _ ...grpc.DialOption) (*grpc.ClientConn, error) {
 					return grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
 				},
-				OpenSession: func(context.Context, string, *grpc.ClientConn) (api.Tree_SessionClient, error) {
+				OpenSession: func(context.Context, string, *grpc.ClientConn, *framing.Knock) (api.Tree_SessionClient, error) {
 					dials++
 					return nil, c.failure
 				},

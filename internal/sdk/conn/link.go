@@ -63,6 +63,9 @@ type link struct {
 	// These say that a server has been too busy, or too slow, in this round of dials. They belong to run.
 	turnedAway, timedOut bool
 
+	holder  atomic.Pointer[knocker] // Each dial carries its knock. It is nil if there is no claim lease.
+	keptOut atomic.Bool             // The last dial was turned away.
+
 	mu          sync.Mutex
 	servers     []string // in the order in which they are tried
 	running     []string // by the last hello or, before one, as configured

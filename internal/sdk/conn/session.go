@@ -87,8 +87,15 @@ func (l *link) dial(address string, wait time.Duration) (*session, *api.Error) {
 }
 
 func (s *session) sayHello(ctx context.Context) (err error) {
-	if s.stream, err = s.link.config.OpenSession(ctx, s.address, s.conn); err != nil {
-		s.link.turnedAway = s.link.turnedAway || errors.Is(err, framing.ErrBusy)
+	holder := s.link.holder.Load()
+	s.stream, err = s.link.config.OpenSession(ctx, s.address, s.conn, holder.knock())
+	busy := errors.Is(err, framing.ErrBusy)
+	s.link.turnedAway = s.link.turnedAway || busy
+	s.link.keptOut.Store(busy)
+	if busy && holder != nil {
+		holder.knocked.Store(new(time.Now()))
+	}
+	if err != nil {
 		return broken(err)
 	}
 	frame, err := s.stream.Recv()
