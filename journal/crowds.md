@@ -28,7 +28,7 @@ Raft's goroutines meanwhile waited in Go's run queues behind thousands of sessio
 - **A held poll is not pinged** for 1.3 s.
 - **A handshake that has been answered** gets three times as long.
 - **Silence counts at an eighth** against a lock while any server has a queue at its door, or runs late. It still counts, or anybody could keep a dead client's locks.
-  This is a change to promise P34, and the price: in a crowd a dead holder keeps its locks for up to about 70 s.
+  So in a crowd a dead holder kept its locks for up to about 70 s, which broke promise P34. [Knocks](#telling-the-dead-from-the-waiting) have replaced this.
 
 None of it applies below 256 clients.
 
@@ -56,6 +56,32 @@ The benchmark gains most by this, since its clients share a process.
 - Holding a newcomer at the door for as long as it takes. That costs no redial, but a client cannot be told to wait in the middle of a handshake, and the lobby is bounded.
 - Ending no lease while many are overdue at once. A rack that has really died looks the same.
 - A door without TLS, where a handshake costs nothing.
+
+## Telling the dead from the waiting
+
+To the committer a holder that is kept at the door is as silent as a dead one. So any rule of time alone either takes the locks of the first, or leaves those of the second. The holder has to say that it lives, by a way
+that the crowd does not block. Its TLS hello now names its lease, as one of the protocols that it offers, and the server passes that *knock* to the committer before the door. Silence counts in full again.
+
+| option | verdict |
+|---|---|
+| Let holders past the door | After a restart all 4,000 are holders. |
+| Count at an eighth only for holders that this committer has not heard yet | One that died in the outage would still keep its locks for 70 s. |
+| A knock by UDP | It is the cheapest, but a firewall would drop it in silence. |
+| A knock on a connection of its own, at every renewal after an unanswered one (76c3ebe7) | **It brought the collapse back.** After the restart the steady writer got nothing through in four minutes, 3,970 clients failed and 1,165 locks were lost. The knocks come to 2,500 more connections a second, at the worst moment: the very mistake in the first table. |
+| **Every dial carries the knock.** One is sent alone only after a server has turned the client away or slowed it, and then every 3.2 s (84a4fce3) | Chosen. |
+
+`bench crowd`, in turns, on cores that other work sometimes took. Each cell has the seconds until all had written again after the restart, and the locks that were lost in the whole run.
+
+| | silence at an eighth (b0452a31) | knocks | neither |
+|---|---|---|---|
+| 4,000 clients, three servers, two cores | 11.1, 11.1, 11.7 s; none | 12.3, 10.8, 10.2 s; none | |
+| 4,000 clients, one server, whose door is the limit | 17.6 s; none | 17.7 s; none | 18.0 s; 128 |
+| 7,000 clients, three servers, two cores | 31.1 s; 2,693 | 32.5 s; 1,508 | 23.4 s; 978 |
+
+The price is that the steady writer's first write came later in the first row: after 8.4 to 9.6 s, and not 5.8 to 7.4. The last row is too much for every design. Our guess, which we did not check, is that the one process
+of all clients then gets to send nothing for 8 s.
+
+A knock shows no token, and whoever overhears one can repeat it. So knocks count only for a minute after a lease's last write. The worst that a stranger can do is then what any crowd did before.
 
 ## One user's storm
 
