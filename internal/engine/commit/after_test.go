@@ -2,6 +2,7 @@ package commit_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,6 +43,52 @@ func TestAWriteFollowsThoseThatItNames(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Under overload thousands of writes wait so. If each batch took them up again, it would have no room for any other.
+func TestAWriteRestsUntilTheOneThatItFollowsHasCome(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const followers = 100
+		n := committest.New(t, fakestore.NewInProcess(fakestore.Calm(), 1)).Lead("a", commit.Options{})
+		first := committest.Write("mkdir /d")
+		var calls []*committest.Call
+		for i := range uint64(followers) {
+			w := committest.Write("put /d/%d", i)
+			w.Client, w.Sequence, w.After = first.GetClient(), 2+i, []uint64{1}
+			calls = append(calls, n.Send(w))
+		}
+		time.Sleep(800 * time.Millisecond)
+		wantCode(t, n.Send(first), api.Code_OK)
+		later := n.Do("mkdir /later")
+		for _, call := range calls {
+			if o := call.Outcome(); o.GetError() != nil || o.GetVersion() > later {
+				t.Fatalf("a follower got {%v}, and a later write version %d", o, later)
+			}
+		}
+		if parked := n.Committer.Parked.Load(); parked > 5*followers {
+			t.Errorf("%d writes were set aside %d times", followers, parked)
+		}
+	})
+}
+
+func TestAFullQueueStillTakesAFinish(t *testing.T) {
+	simulate(t, func(t *testing.T, c *committest.Cluster) {
+		n := c.Lead("a", commit.Options{MaxQueue: 1 << 20})
+		save := func(save *api.Save) *api.Op {
+			return &api.Op{Op: &api.Op_Patch{Patch: &api.Patch{Path: "/f", Create: save.GetNumber() == 1, Save: save}}}
+		}
+		n.DoOps(save(&api.Save{Writer: 1, Number: 1}))
+		stop := n.StopAt(commit.BeforeSwing)
+		var last *committest.Call
+		for i := range 400 {
+			last = n.Send(committest.Write("put /%d %s", i, strings.Repeat("x", 16<<10)))
+			committest.Pass(5 * time.Millisecond)
+		}
+		finish := n.Send(committest.WriteOf(save(&api.Save{Writer: 1, Number: 2, Stage: api.Save_FINISHED})))
+		stop.Release()
+		wantCode(t, last, api.Code_OVERLOADED)
+		wantCode(t, finish, api.Code_OK)
+	})
 }
 
 // The groups are many enough to be applied in parts. Some of their files have been moved or removed.

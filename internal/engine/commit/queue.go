@@ -27,6 +27,9 @@ var (
 // Every commit goes through all the requests that have had to wait, so their lane has only this fraction of another's limit.
 const waitingShare = 8
 
+// Finishes may exceed a lane's limit by this fraction of it.
+const finishShare = 4
+
 // pending is a request on its way through the committer.
 type pending struct {
 	write
@@ -47,6 +50,7 @@ type pending struct {
 	lookedUp   bool               // It has been parked while the blocks on its paths were fetched.
 	closes     bool               // Nothing may follow it in its commit.
 	after      []uint64           // It must follow these writes of its client.
+	leader     uint64             // This is the last of them that had no outcome.
 	earlySince time.Time          // It has waited for them since then.
 	outcome    *api.Outcome       // to be given once its commit is published
 	settledIn  *commitlog.Commit  // This is the last commit that was given its outcome.
@@ -133,14 +137,24 @@ func (q *queue) laneOf(p *pending) *lane {
 	return &q.small
 }
 
+// isFinish reports whether p is of the kind that a mount's later writes follow.
+func isFinish(p *pending) bool {
+	w := p.GetWrite()
+	return len(w.GetOps()) > 0 && !w.GetDescribe() && w.Ops[0].GetPatch().GetSave().GetStage() == api.Save_FINISHED
+}
+
 func (q *queue) push(p *pending) api.Code {
+	limit := q.limit
+	if isFinish(p) {
+		limit += limit / finishShare // To shed it would waste the room of all that are let in to follow it.
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	l := q.laneOf(p)
 	switch {
 	case !q.open.Load():
 		return api.Code_UNAVAILABLE
-	case l.full(p.who, q.limit):
+	case l.full(p.who, limit):
 		return api.Code_OVERLOADED
 	}
 	if l.empty() {

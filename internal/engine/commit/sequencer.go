@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/base/uplink"
 	"github.com/coppicefs/coppice/internal/core/namespace"
@@ -38,6 +37,7 @@ type sequencer struct {
 	swung      chan struct{} // The publisher signals each swing.
 	lastTurn   time.Time
 	parking    chan struct{} // a slot for each request whose blocks are being fetched
+	followers  followers
 	rehearsals rehearsalSlots
 	lastSize   int
 	tasks      sync.WaitGroup
@@ -51,7 +51,7 @@ func newSequencer(c *Committer, root commitlog.Root, head *commitlog.State, repl
 	seq := &sequencer{
 		Committer: c, root: root, epoch: root.Epoch, replyCache: replyCache,
 		flights: make(chan *flight, maxFlights), parking: make(chan struct{}, maxParked), rehearsals: newRehearsalSlots(),
-		backlog: newBacklog(root), swung: make(chan struct{}, 1),
+		backlog: newBacklog(root), swung: make(chan struct{}, 1), followers: followers{of: map[writeID]*following{}},
 		loadedReplies: make(chan *commitlog.LoadedSegment), repliesMerged: make(chan struct{}),
 		checkpoints: checkpoints{stored: make(chan *commitlog.Checkpoint, 1), reloaded: make(chan *commitlog.State, 1)},
 	}
@@ -159,6 +159,7 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 		b.fillInOrder(seq.admit(head, seq.queue.take(seq.cfg.MaxBatch)))
 	}
 	b.close()
+	seq.followers.wake(b.answers)
 	if len(b.answers) == 0 && checkpoint == nil && !b.housekeeping {
 		seq.leases.EndBatch(head.Number)
 		return nil
@@ -219,10 +220,6 @@ func (seq *sequencer) nobodyToWaitFor() bool {
 // the one that closed the file is likely to write again at once. That would otherwise wait out a whole cadence.
 func (seq *sequencer) awaitCompany(ctx context.Context) {
 	const most, step = 5 * time.Millisecond, 250 * time.Microsecond
-	isFinish := func(p *pending) bool {
-		w := p.GetWrite()
-		return len(w.GetOps()) > 0 && !w.GetDescribe() && w.Ops[0].GetPatch().GetSave().GetStage() == api.Save_FINISHED
-	}
 	for end := time.Now().Add(most); seq.queue.holdsOnly(isFinish) && time.Now().Before(end); {
 		if !retry.Sleep(ctx, step) {
 			return
