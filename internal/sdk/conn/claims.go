@@ -341,7 +341,8 @@ func (c *Conn) startClaimLease(id *api.Lease) {
 
 // keepClaimLease renews a lease until it has ended or been idle for a while, or the client closes.
 func (c *Conn) keepClaimLease(lease *ClaimLease) {
-	t := &c.claims
+	t, k := &c.claims, &knocker{conn: c, lease: lease.id}
+	defer c.link.holder.CompareAndSwap(k, nil)
 	for idle := 0; retry.Sleep(c.link.ctx, renewEvery); {
 		t.mu.Lock()
 		ended, heard, repairs := lease.ended, lease.heard, lease.repairs
@@ -367,8 +368,12 @@ func (c *Conn) keepClaimLease(lease *ClaimLease) {
 		}
 		// A renewal counts when it arrives, so the next must not wait for the answer to this one.
 		if time.Since(heard) > renewEvery/4 { // Any write is one.
-			c.briefly(func(ctx context.Context) { _, _ = c.sendUnder(ctx, lease, Request{}) })
+			c.briefly(func(ctx context.Context) {
+				_, err := c.sendUnder(ctx, lease, Request{})
+				k.denied.Store(errors.Is(err, api.Code_DENIED))
+			})
 		}
+		k.tick(heard)
 		for _, repair := range repairs {
 			c.briefly(repair)
 		}
