@@ -53,6 +53,9 @@ func (f *storeFlags) open(ctx context.Context) (*objstore.S3, error) {
 			return nil, err
 		}
 		c.SecretKey = strings.TrimSpace(string(secret))
+		if c.SecretKey == "" {
+			return nil, usagef("%s holds no secret key", f.secretFile)
+		}
 	}
 	c.AccessKey = cmp.Or(c.AccessKey, strings.TrimSpace(os.Getenv("COPPICE_STORE_ACCESS_KEY")))
 	c.SecretKey = cmp.Or(c.SecretKey, strings.TrimSpace(os.Getenv("COPPICE_STORE_SECRET_KEY")))
