@@ -90,3 +90,11 @@ func TestAPromiseThatIsNotMadeIsRefused(t *testing.T) {
 		r.expect("put", code(r.PutObject(r.ctx(), &in)), "NotImplemented")
 	}
 }
+
+func TestAClientThatAsksIsToldToContinue(t *testing.T) {
+	r := newRig(t)
+	for _, expect := range []string{"100-continue", "100-Continue"} {
+		header := http.Header{"X-Amz-Content-Sha256": {"UNSIGNED-PAYLOAD"}, "Expect": {expect}}
+		r.expect(expect, r.sendRaw(header, 4, "ACGT"), "100 Continue")
+	}
+}

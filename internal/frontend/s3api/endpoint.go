@@ -80,6 +80,7 @@ func Serve(ctx context.Context, config Config) error {
 	// Or a form of any size is spooled to disk before its signature is looked at.
 	app.Server().DisablePreParseMultipartForm = true
 	app.Server().Handler = b.around(app.Server().Handler)
+	continueInAnyCase(app.Server())
 	app.Server().ReadTimeout, app.Server().IdleTimeout = clientTimeout, idleTimeout
 	report := app.Server().ErrorHandler
 	app.Server().ErrorHandler = func(request *fasthttp.RequestCtx, err error) {
