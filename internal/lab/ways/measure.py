@@ -111,8 +111,8 @@ def measure(tree, s3, source, files, job, way):
 
 def main(cleanup):
     def start(*argv):
-        process = subprocess.Popen(argv, stdout=subprocess.PIPE)
-        cleanup.callback(lambda: (process.terminate(), process.wait()))
+        process = cleanup.enter_context(subprocess.Popen(argv, stdout=subprocess.PIPE))
+        cleanup.callback(process.terminate)
         return json.loads(process.stdout.readline())
 
     os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
