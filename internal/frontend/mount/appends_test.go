@@ -215,3 +215,18 @@ func TestACloseThatOnlyAppendsLeavesALogWholeUnlessItsWriterHasBeenNamed(t *test
 	r.ok(file.Close())
 	r.holds("/log", "one two three ")
 }
+
+// The appender's record leaves the entry a commit after its close. Nobody asks about it, since the file is whole.
+func TestAGuardedDeleteJustAfterAnAppendIsNotRefused(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.replace("/run/log", "one ")
+	log := r.open(m.at("run/log"), os.O_APPEND, "two")
+	r.ok(closeACopy(log))
+	seen, err := r.other.Review(t.Context(), "/run") // To the mount, this is between the last close and its RELEASE.
+	r.ok(err)
+	r.ok(log.Close())
+	r.settle()
+	r.committed(r.other.RemoveAll(t.Context(), "/run", client.Guarded{Seen: seen.Version}))
+}

@@ -163,3 +163,19 @@ func TestASmallFileThatNoVersionHasIsReadAfterATakeOver(t *testing.T) {
 	r.ok(m.start(m.config))
 	r.reads(script, "text")
 }
+
+func TestAnIdleWorkingDirectoryLearnsOfAMoveWhileTheHistoryHasIt(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.MkdirAll(m.at("run/job"), 0o755))
+	dir := r.openToRead(m.at("run/job"))
+	job := m.node("run/job")
+	r.moves("/run", "/moved")
+	moved := r.version()
+	m.fs.findIdle(moved)
+	if ref := m.fs.refOf(job); ref.Path != "/moved/job" || ref.Version < moved {
+		t.Fatalf("to find it from %v would take the history of version %d", ref, moved)
+	}
+	r.ok(unix.Mkdirat(int(dir.Fd()), "out", 0o755))
+	r.lists(m.at("moved/job"), "out")
+}

@@ -199,7 +199,7 @@ func (f *fileSystem) atLocksOf(ctx context.Context, h *handle, request func(*api
 			f.table.locked(func() { h.heirless = errors.Is(err, api.Code_STALE) })
 			return err
 		}
-		heir := sight{stats.Found[0].GetEntry(), stats.Found[0].GetPath(), stats.Version}
+		heir := firstSight(stats)
 		if !f.mayFollow(h.node, heir) {
 			return syscall.EACCES
 		}

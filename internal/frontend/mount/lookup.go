@@ -226,6 +226,10 @@ func (f *fileSystem) stat(ctx context.Context, path string) (sight, error) {
 	return sight{stats.Found[0].GetEntry(), path, stats.Version}, conn.Err(stats.Found[0].GetError())
 }
 
+func firstSight(stats *api.Stats) sight {
+	return sight{stats.Found[0].GetEntry(), stats.Found[0].GetPath(), stats.Version}
+}
+
 func sightOf(a lease.Answer) sight { return sight{a.Found.GetEntry(), a.Found.GetPath(), a.Version} }
 
 func isGone(err error) bool { return err == errRemoved || err == errUnlinked }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -28,8 +29,12 @@ import (
 	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
-// tendEvery is how often the Refs of the root and of files being written are renewed.
-const tendEvery = 5 * time.Second
+const (
+	// tendEvery is how often the Refs of the root and of files being written are renewed.
+	tendEvery = 5 * time.Second
+	// Those of idle nodes are renewed at most once in leastIdle, with idlePause after each.
+	leastIdle, idlePause = 10 * time.Minute, 100 * time.Millisecond
+)
 
 // Config says what to mount, and how. Only Client is required.
 type Config struct {
@@ -343,6 +348,7 @@ func (f *fileSystem) serve(watch unmountWatch) {
 	var tending sync.WaitGroup
 	if f.at == nil {
 		tending.Go(f.tend)
+		tending.Go(f.tendIdle)
 	}
 	if !f.ReadOnly {
 		tending.Go(f.tendKept)
@@ -410,6 +416,43 @@ func (f *fileSystem) tend() {
 		}
 		if f.Root != "/" {
 			_, _ = f.look(f.ctx, f.table.node(fuse.FUSE_ROOT_ID)) // If that fails, the next system call will say so.
+		}
+	}
+}
+
+// tendIdle does the same, a few times in each history, for the nodes through which a program may come back with no
+// lookup. The kernel does not tell which directory is a job's working directory, so that is every one.
+func (f *fileSystem) tendIdle() {
+	for {
+		began := f.conn.Seen()
+		if !retry.Sleep(f.ctx, max(f.conn.History()/4, leastIdle)) {
+			return
+		}
+		f.findIdle(began)
+	}
+}
+
+// findIdle looks for the directories and open files that have not been seen after a version.
+func (f *fileSystem) findIdle(version uint64) {
+	var idle []*node
+	f.table.locked(func() {
+		for _, n := range f.table.nodes {
+			if n.gone == nil && n.ref.Version <= version && (n.kind == syscall.S_IFDIR || len(n.handles) > 0) {
+				idle = append(idle, n)
+			}
+		}
+	})
+	unleased := func(ctx context.Context, ref *api.Ref, _ string) (lease.Answer, error) { // No place is worth holding.
+		stats, err := f.conn.Stat(ctx, &api.Stat{Base: ref, Paths: []string{"/"}, Allowances: true, AsIs: true})
+		if err != nil {
+			return lease.Answer{}, err
+		}
+		return lease.Answer{Found: stats.Found[0], Version: stats.Version}, nil
+	}
+	for _, n := range idle {
+		_, _ = f.lookBy(f.ctx, n, unleased) // If that fails, the next system call will say so.
+		if !retry.Sleep(f.ctx, idlePause) {
+			return
 		}
 	}
 }

@@ -266,5 +266,5 @@ func (f *fileSystem) askWriters(ctx context.Context, n *node) (sight, error) {
 	if err != nil {
 		return sight{}, err
 	}
-	return sight{stats.Found[0].GetEntry(), stats.Found[0].GetPath(), stats.Version}, nil
+	return firstSight(stats), nil
 }

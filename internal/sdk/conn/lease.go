@@ -93,6 +93,11 @@ func (l Lease) Keep() (stop func()) {
 	return cancel
 }
 
+// History returns for how long the servers keep every version, or 0 if they have not said.
+func (c *Conn) History() time.Duration {
+	return time.Duration(c.link.historyMs.Load()) * time.Millisecond
+}
+
 // pinDelay returns a delay of up to most, which leaves a pin most of the history in which to be committed.
 func (l *link) pinDelay(most time.Duration) time.Duration {
 	const share = 4
