@@ -29,6 +29,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
@@ -173,6 +174,9 @@ func (f *fileSystem) checkTerms(ctx context.Context, in *gob.Decoder) error {
 	var theirs terms
 	if err := in.Decode(&theirs); err != nil {
 		return err
+	}
+	if root, _ := f.look(ctx, f.table.node(fuse.FUSE_ROOT_ID)); theirs.Root == root.path {
+		theirs.Root = f.Root // It may have been moved since it was mounted.
 	}
 	ours, err := f.terms(ctx)
 	if err == nil && theirs != ours {

@@ -265,3 +265,17 @@ func TestATakeOverKnowsEveryField(t *testing.T) {
 		}
 	}
 }
+
+func TestAMountWhoseRootHasMovedIsTakenOverByItsNewPath(t *testing.T) {
+	r := newRig(t)
+	r.replace("/project/f", "text")
+	m := r.relay(Config{Root: "/project"})
+	r.moves("/project", "/moved")
+	m.config.Root = "/"
+	if m.start(m.config) == nil {
+		t.Fatal("it was taken over as another directory")
+	}
+	m.config.Root = "/moved"
+	r.ok(m.start(m.config))
+	r.shows(m.at("f"), "text")
+}
