@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
@@ -48,11 +49,23 @@ type comparison struct {
 	ahead client.Info // This is the listing's next entry. It has no Entry at the end.
 }
 
+// walk is View.Walk without the stages of tasks, which hold a part of work that is not published.
+func walk(ctx context.Context, view client.View, dir string) iter.Seq2[client.Info, error] {
+	return func(yield func(client.Info, error) bool) {
+		for info, err := range view.Walk(ctx, dir) {
+			staged := slices.ContainsFunc(strings.Split(info.GetName(), "/"), api.IsStageName)
+			if !staged && !yield(info, err) {
+				return
+			}
+		}
+	}
+}
+
 // compare visits every name of two directories, of which top describes both. It holds neither in memory.
 func compare(ctx context.Context, view client.View, local, tree string, top pair, visit func(pair) error) error {
 	listing := func(func(client.Info, error) bool) {}
 	if top.tree.IsDir() {
-		listing = view.Walk(ctx, tree)
+		listing = walk(ctx, view, tree)
 	}
 	next, stop := iter.Pull2(listing)
 	defer stop()

@@ -167,7 +167,7 @@ func (g Getter) Tree(ctx context.Context, from, local string) error {
 	g.Progress.Total.Add(int64(top.Size))
 	g.Progress.done(0, top.Version)
 	return g.fetch(ctx, from, top, local, func(fetch func(client.Info) error) error {
-		for info, err := range view.Walk(ctx, from) {
+		for info, err := range walk(ctx, view, from) {
 			if err != nil {
 				return err
 			}
