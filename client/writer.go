@@ -65,6 +65,9 @@ func (c *Client) newWriter(ctx context.Context, file write.Target, o WriterOptio
 // Size returns the length of the file with the unsaved changes.
 func (w *Writer) Size() int64 { return w.handle.Size() }
 
+// IsNew reports whether there was no file, so that the next save is to make it.
+func (w *Writer) IsNew() bool { return w.handle.Base().Version == 0 }
+
 // Dirty reports whether the content has changed since the last save.
 func (w *Writer) Dirty() bool { return w.handle.Dirty() }
 

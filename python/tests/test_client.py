@@ -301,3 +301,11 @@ def test_a_transaction_is_not_committed_without_a_file_that_was_never_closed(tre
     with pytest.raises(ValueError, match="calls was not closed"):
         tx.commit()
     assert tree.listdir(top) == []
+
+
+def test_a_file_that_an_append_makes_belongs_to_its_user(top: str) -> None:
+    as_user = ["/usr/bin/unshare", "--map-user=1234", "--map-group=1234", sys.executable, "-c"]
+    if subprocess.run([*as_user, ""]).returncode:
+        pytest.skip("there are no user namespaces here")
+    subprocess.run([*as_user, f"import coppice; coppice.Client().open('{top}/log', 'a').close()"], check=True)
+    assert b'posix.uid="1234"' in subprocess.check_output(["coppice", "stat", f"{top}/log"])

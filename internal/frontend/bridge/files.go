@@ -78,7 +78,11 @@ func (c *call) edit() (any, error) {
 		case "truncate":
 			err = w.Truncate(r.Offset)
 		case "save":
-			_, err = w.Sync()
+			if w.IsNew() {
+				_, err = w.SaveTo(c.client.Begin(), c.path(), client.SaveOptions{Create: true, Metadata: mirror.Own()})
+			} else {
+				_, err = w.Sync()
+			}
 		default:
 			err = api.Errorf(api.Code_INVALID, c.path(), "a file has no call %q", r.Op)
 		}
