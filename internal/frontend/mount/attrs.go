@@ -13,14 +13,6 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
-// What POSIX has and an entry lacks is kept among the entry's attributes, in decimal.
-const (
-	uidAttr  = "posix.uid"
-	gidAttr  = "posix.gid"
-	typeAttr = api.TypeAttr // of a FIFO, socket or device, which is an empty file to other clients
-	rdevAttr = api.RdevAttr
-)
-
 const (
 	blockSize   = 4096
 	permissions = 0o7777
@@ -46,16 +38,16 @@ func (a attrs) isFile() bool { return a.kind() == syscall.S_IFREG }
 func attrsOf(e *api.Entry, mounter fuse.Owner) attrs {
 	number := e.NumberAttr
 	a := attrs{mode: e.GetMode() & permissions, size: e.GetSize(), mtime: e.GetMtimeNs(), target: e.GetTarget()}
-	a.owner = fuse.Owner{Uid: number(uidAttr, mounter.Uid), Gid: number(gidAttr, mounter.Gid)}
+	a.owner = fuse.Owner{Uid: number(api.UIDAttr, mounter.Uid), Gid: number(api.GIDAttr, mounter.Gid)}
 	a.ctime = cmp.Or(e.GetCtimeNs(), a.mtime)
 	a.xattrs = xattrsOf(e)
-	switch kind := number(typeAttr, 0); {
+	switch kind := number(api.TypeAttr, 0); {
 	case e.GetKind() == api.Kind_DIRECTORY:
 		a.mode, a.size = a.mode|syscall.S_IFDIR, blockSize
 	case e.GetKind() == api.Kind_SYMLINK:
 		a.mode |= syscall.S_IFLNK
 	case special(kind) && a.size == 0:
-		a.mode, a.rdev = a.mode|kind, number(rdevAttr, 0)
+		a.mode, a.rdev = a.mode|kind, number(api.RdevAttr, 0)
 	default:
 		a.mode |= syscall.S_IFREG
 	}
@@ -71,7 +63,7 @@ func (a attrs) metadata() *api.Metadata {
 	m := &api.Metadata{MtimeNs: &a.mtime, Attrs: map[string][]byte{}}
 	m.Defaults = &api.Defaults{Mode: new(a.mode & permissions), Uid: &a.owner.Uid, Gid: &a.owner.Gid}
 	if special(a.kind()) {
-		m.Attrs[typeAttr], m.Attrs[rdevAttr] = decimal(a.kind()), decimal(a.rdev)
+		m.Attrs[api.TypeAttr], m.Attrs[api.RdevAttr] = decimal(a.kind()), decimal(a.rdev)
 	}
 	return m
 }

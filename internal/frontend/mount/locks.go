@@ -194,12 +194,12 @@ func (f *fileSystem) atLocksOf(ctx context.Context, h *handle, request func(*api
 			return err
 		}
 		from := &api.Ref{Id: file.Id, Path: file.Path, Version: file.Version, AsLocks: true}
-		stats, err := f.conn.Stat(ctx, &api.Stat{Base: from, Paths: []string{"/"}, AsIs: true})
+		answer, err := f.askServer(ctx, &api.Stat{Base: from, Paths: []string{"/"}, AsIs: true})
 		if err != nil {
 			f.table.locked(func() { h.heirless = errors.Is(err, api.Code_STALE) })
 			return err
 		}
-		heir := firstSight(stats)
+		heir := sightOf(answer)
 		if !f.mayFollow(h.node, heir) {
 			return syscall.EACCES
 		}

@@ -207,14 +207,11 @@ func (f *fileSystem) findPinned(ctx context.Context, dir *api.Ref, name string) 
 		absent := &api.Error{Code: api.Code_NOT_FOUND, Path: api.Join(dir.GetPath(), name)}
 		return lease.Answer{Found: &api.Found{Error: absent, Path: absent.GetPath()}, Version: version}, nil
 	}
-	stats, err := f.conn.Stat(ctx, &api.Stat{Base: dir, Paths: []string{"/" + name}, At: f.at, LastBody: true})
-	if err != nil {
-		return lease.Answer{}, err
-	}
-	if stats.Found[0].GetError().GetCode() == api.Code_NOT_FOUND {
+	answer, err := f.askServer(ctx, &api.Stat{Base: dir, Paths: []string{"/" + name}, At: f.at, LastBody: true})
+	if answer.Found.GetError().GetCode() == api.Code_NOT_FOUND {
 		f.noteMiss(ctx, dir)
 	}
-	return lease.Answer{Found: stats.Found[0], Version: stats.Version}, nil
+	return answer, err
 }
 
 // stat asks about a path. Like most of the mount's reads, it takes a file as it is, without asking its writers.
@@ -226,8 +223,13 @@ func (f *fileSystem) stat(ctx context.Context, path string) (sight, error) {
 	return sight{stats.Found[0].GetEntry(), path, stats.Version}, conn.Err(stats.Found[0].GetError())
 }
 
-func firstSight(stats *api.Stats) sight {
-	return sight{stats.Found[0].GetEntry(), stats.Found[0].GetPath(), stats.Version}
+// askServer looks one path up, with no lease.
+func (f *fileSystem) askServer(ctx context.Context, stat *api.Stat) (lease.Answer, error) {
+	stats, err := f.conn.Stat(ctx, stat)
+	if err != nil {
+		return lease.Answer{}, err
+	}
+	return lease.Answer{Found: stats.Found[0], Version: stats.Version}, nil
 }
 
 func sightOf(a lease.Answer) sight { return sight{a.Found.GetEntry(), a.Found.GetPath(), a.Version} }

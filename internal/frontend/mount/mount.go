@@ -443,11 +443,7 @@ func (f *fileSystem) findIdle(version uint64) {
 		}
 	})
 	unleased := func(ctx context.Context, ref *api.Ref, _ string) (lease.Answer, error) { // No place is worth holding.
-		stats, err := f.conn.Stat(ctx, &api.Stat{Base: ref, Paths: []string{"/"}, Allowances: true, AsIs: true})
-		if err != nil {
-			return lease.Answer{}, err
-		}
-		return lease.Answer{Found: stats.Found[0], Version: stats.Version}, nil
+		return f.askServer(ctx, &api.Stat{Base: ref, Paths: []string{"/"}, Allowances: true, AsIs: true})
 	}
 	for _, n := range idle {
 		_, _ = f.lookBy(f.ctx, n, unleased) // If that fails, the next system call will say so.

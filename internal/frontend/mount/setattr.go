@@ -81,10 +81,10 @@ func (e edits) metadata(a attrs) *api.Metadata {
 		m.Mode = new(e.over(a).mode & permissions)
 	}
 	if e.uid != nil {
-		m.Attrs[uidAttr] = decimal(*e.uid)
+		m.Attrs[api.UIDAttr] = decimal(*e.uid)
 	}
 	if e.gid != nil {
-		m.Attrs[gidAttr] = decimal(*e.gid)
+		m.Attrs[api.GIDAttr] = decimal(*e.gid)
 	}
 	return m
 }

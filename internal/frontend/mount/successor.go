@@ -95,5 +95,5 @@ func (f *fileSystem) ownedAs(n *node) (o *api.Opened) {
 }
 
 func changesAccess(change *api.Metadata) bool {
-	return change != nil && (change.Mode != nil || change.Attrs[uidAttr] != nil || change.Attrs[gidAttr] != nil)
+	return change != nil && (change.Mode != nil || change.Attrs[api.UIDAttr] != nil || change.Attrs[api.GIDAttr] != nil)
 }

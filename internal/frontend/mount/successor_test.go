@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -24,7 +25,7 @@ func newSharedMount(t *testing.T) (*rig, mounted) {
 }
 
 func (r *rig) putOwned(text string, uid, mode uint32) {
-	owned := client.Metadata{Mode: &mode, Attrs: map[string][]byte{uidAttr: decimal(uid), gidAttr: decimal(uid)}}
+	owned := client.Metadata{Mode: &mode, Attrs: map[string][]byte{api.UIDAttr: decimal(uid), api.GIDAttr: decimal(uid)}}
 	options := client.PutOptions{Replace: true, Force: true, Metadata: owned}
 	r.committed(r.other.Put(r.Context(), "/shared/f", []byte(text), options))
 }
@@ -32,7 +33,7 @@ func (r *rig) putOwned(text string, uid, mode uint32) {
 func (r *rig) staysOwned(mode uint32) {
 	r.Helper()
 	info, err := r.other.Stat(r.Context(), "/shared/f")
-	if err != nil || info.Mode != mode || info.NumberAttr(uidAttr, 0) != laterUser {
+	if err != nil || info.Mode != mode || info.NumberAttr(api.UIDAttr, 0) != laterUser {
 		r.Fatal("it has become", info, err)
 	}
 }

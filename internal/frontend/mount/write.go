@@ -259,12 +259,12 @@ func (f *fileSystem) showsPart(ctx context.Context, from *handle, to *openFile, 
 
 // askWriters looks at a file once its writers have said whether they have closed it. The sight is empty if it is gone.
 func (f *fileSystem) askWriters(ctx context.Context, n *node) (sight, error) {
-	stats, err := f.conn.Stat(ctx, &api.Stat{Base: f.refOf(n), Paths: []string{"/"}})
+	answer, err := f.askServer(ctx, &api.Stat{Base: f.refOf(n), Paths: []string{"/"}})
 	if errors.Is(err, api.Code_STALE) {
 		return sight{}, nil
 	}
 	if err != nil {
 		return sight{}, err
 	}
-	return firstSight(stats), nil
+	return sightOf(answer), nil
 }

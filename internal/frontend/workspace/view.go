@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
@@ -106,13 +105,10 @@ func (t *task) imitate(root *api.Entry) error {
 
 // ownerOf returns the owner or the group that a mount shows for an entry.
 func ownerOf(e *api.Entry, attr string) int {
-	if id, err := strconv.ParseUint(string(e.GetAttrs()[attr]), 10, 32); err == nil {
-		return int(id)
-	}
 	if attr == api.UIDAttr {
-		return os.Getuid()
+		return int(e.NumberAttr(attr, uint32(os.Getuid())))
 	}
-	return os.Getgid()
+	return int(e.NumberAttr(attr, uint32(os.Getgid())))
 }
 
 func (t *task) mountOverlay(lower, scratch string) error {
