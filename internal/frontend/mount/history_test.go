@@ -153,14 +153,20 @@ func TestAnUnchangedFileIsOpenedThoughItsLookupHasLeftTheHistory(t *testing.T) {
 	})
 }
 
-func TestASmallFileThatNoVersionHasIsReadAfterATakeOver(t *testing.T) {
+func TestWhatNoVersionHasIsStillReadAfterATakeOver(t *testing.T) {
 	r := newForgetfulRig(t)
 	m := r.relay(Config{})
 	r.replace("/script", "text")
 	script := r.openToRead(m.at("script"))
+	dir := r.openToRead(m.dir)
+	_, err := unix.Getdents(int(dir.Fd()), make([]byte, 24)) // This holds "." alone.
+	r.ok(err)
 	r.replace("/script", "another")
 	r.passHistory()
-	r.ok(m.start(m.config))
+	r.ok(errors.Join(m.start(m.config), m.start(m.config)))
+	if names, err := dir.Readdirnames(0); err != nil || !slices.Equal(names, []string{"script"}) {
+		t.Errorf("the listing went on with %q: %v", names, err)
+	}
 	r.reads(script, "text")
 }
 

@@ -37,8 +37,10 @@ type listing struct {
 	next   func() (listed, error, bool)
 	stop   func()
 	cancel context.CancelFunc // It ends the stream, also while a request waits for it.
+	unpin  func()             // If it is set, the listing came with a take-over, and has no stream to pin its version.
 	offset uint64             // of window[0]
 	window []listed
+	ended  bool // The window reaches the end of the stream, which no longer pins its version.
 	err    error
 }
 
@@ -118,8 +120,14 @@ func (f *fileSystem) readDir(ctx context.Context, in *fuse.ReadIn, add func(list
 
 // ReleaseDir ends the stream, and lets its version go.
 func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
-	if l, ok := f.listings.LoadAndDelete(in.Fh); ok {
-		l.(*listing).close()
+	found, ok := f.listings.LoadAndDelete(in.Fh)
+	if !ok {
+		return
+	}
+	l := found.(*listing)
+	l.close()
+	if l.unpin != nil {
+		l.unpin()
 	}
 }
 
@@ -131,7 +139,7 @@ func (f *fileSystem) rewind(l *listing) {
 	l.close()
 	ctx, cancel := context.WithCancel(f.ctx)
 	l.cancel = cancel
-	l.offset, l.window, l.err = 0, nil, nil
+	l.offset, l.window, l.ended, l.err = 0, nil, false, nil
 	l.next, l.stop = iter.Pull2(func(yield func(listed, error) bool) {
 		for _, e := range l.dots {
 			if !yield(listed{DirEntry: e}, nil) {
@@ -160,6 +168,9 @@ func (f *fileSystem) list(ctx context.Context, dir sight) iter.Seq2[client.Info,
 	}
 	return func(yield func(client.Info, error) bool) {
 		entries, known := f.leases.Listing(dir.Entry)
+		if known {
+			defer f.conn.PinLater(dir.version)() // After a take-over, the rest would come from a server.
+		}
 		for _, e := range entries {
 			if !yield(client.Info{Entry: e}, nil) {
 				return
@@ -251,7 +262,8 @@ func (l *listing) seek(offset uint64) {
 func (l *listing) extendTo(i int) bool {
 	if i == len(l.window) && l.err == nil {
 		e, err, ok := l.next()
-		if l.err = err; ok && err == nil {
+		l.ended, l.err = !ok, err
+		if ok && err == nil {
 			l.window = append(l.window, e)
 		}
 	}

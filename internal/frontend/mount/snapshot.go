@@ -145,6 +145,10 @@ type listingRecord struct {
 	Handle uint64
 	Dir    write.Target
 	Dots   []fuse.DirEntry
+	// If its stream has ended, Rest has all the entries from Offset on.
+	Ended  bool
+	Offset uint64
+	Rest   []fuse.DirEntry
 }
 
 func sightOfTarget(t write.Target) sight { return sight{t.Entry, t.Path, t.Version} }
@@ -189,8 +193,7 @@ func (f *fileSystem) freeze(ctx context.Context, bytes *os.File) (_ *snapshot, t
 	}
 	s.Seen = f.conn.Seen()
 	for number, value := range f.listings.Range {
-		l := value.(*listing)
-		s.Listings = append(s.Listings, listingRecord{number.(uint64), targetOf(l.dir), l.dots})
+		s.Listings = append(s.Listings, recordListing(number.(uint64), value.(*listing)))
 	}
 	return s, thaw, nil
 }
@@ -365,9 +368,8 @@ func (f *fileSystem) restore(s *snapshot, bytes *os.File) (start func(), err err
 			mayContinue: r.MayContinue,
 		})
 	}
-	for _, r := range s.Listings { // With an error, the next request starts the stream again, in the same version.
-		l := &listing{dir: sightOfTarget(r.Dir), dots: r.Dots, stop: func() {}, cancel: func() {}, err: context.Canceled}
-		f.listings.Store(r.Handle, l)
+	for _, r := range s.Listings {
+		f.listings.Store(r.Handle, f.restoreListing(r))
 	}
 	return func() {
 		if f.at == nil { // A pinned mount has no claims, and its client has written already.
@@ -440,4 +442,29 @@ func restoreFile(r fileRecord, first *node) *openFile {
 		}
 	}
 	return file
+}
+
+func recordListing(handle uint64, l *listing) listingRecord {
+	r := listingRecord{Handle: handle, Dir: targetOf(l.dir), Dots: l.dots}
+	if !l.ended || l.err != nil {
+		return r
+	}
+	r.Ended, r.Offset = true, l.offset
+	for _, e := range l.window {
+		r.Rest = append(r.Rest, e.DirEntry)
+	}
+	return r
+}
+
+func (f *fileSystem) restoreListing(r listingRecord) *listing {
+	l := &listing{dir: sightOfTarget(r.Dir), dots: r.Dots, offset: r.Offset, ended: r.Ended}
+	l.next, l.stop, l.cancel = func() (listed, error, bool) { return listed{}, nil, false }, func() {}, func() {}
+	for _, e := range r.Rest {
+		l.window = append(l.window, listed{DirEntry: e})
+	}
+	if !r.Ended && l.dir.Entry != nil {
+		l.err = context.Canceled // So the next request starts the stream again, in the same version.
+		l.unpin = f.conn.PinLater(l.dir.version)
+	}
+	return l
 }

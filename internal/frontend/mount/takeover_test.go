@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
@@ -278,4 +279,29 @@ func TestAMountWhoseRootHasMovedIsTakenOverByItsNewPath(t *testing.T) {
 	m.config.Root = "/moved"
 	r.ok(m.start(m.config))
 	r.shows(m.at("f"), "text")
+}
+
+// A loop over a directory may come back for more entries after a day.
+func TestAListingStaysPinnedThroughATakeOver(t *testing.T) {
+	r := newRig(t)
+	m := r.relay(Config{})
+	tx := r.other.Begin().Mkdir("/dir", client.MkdirOptions{})
+	for i := range 1000 {
+		tx.Put(fmt.Sprintf("/dir/%0200d", i), nil, client.PutOptions{})
+	}
+	r.committed(tx.Commit(t.Context()))
+	_, err := unix.Getdents(int(r.openToRead(m.at("dir")).Fd()), make([]byte, 4096))
+	r.ok(err)
+	seen := map[string]bool{}
+	pinsSoFar := func() int {
+		leases, err := admin.Of(r.other).Leases(t.Context(), new(admin.LeaseFilter))
+		r.ok(err)
+		for _, pin := range leases {
+			seen[pin.GetId()] = true
+		}
+		return len(seen)
+	}
+	r.await("the old process pins it", func() bool { return pinsSoFar() > 0 })
+	r.ok(m.start(m.config))
+	r.await("the new one does too", func() bool { return pinsSoFar() > 1 })
 }
