@@ -51,7 +51,7 @@ Nearly all the rest lie where two features meet that were built apart, such as t
 
 ## The two gaps of `coppice run`
 
-Neither showed again, and nothing was changed for speed. The [first figures](workspaces.md) were taken on a machine whose load was over 1,000 at times; here it was 60 to 85, and others kept off these three cores. That is a likely cause, and not a proven one.
+Neither showed again, and nothing was changed for speed. The [first figures](workspaces.md) were taken on a machine whose load was over 1,000 at times; here it was 60 to 85. That is a likely cause, and not a proven one.
 
 - 149,000 new names in a directory that existed, from a spool on ext4, took 12.3 s to publish, and not 142 s: 1.4 s to read the layer, 2.7 s to stage, 4.0 s to fill the clone and 2.2 s to remove the local files.
   The guess that removal is slow once the files have been written back was wrong: after a wait of 40 s it took 2.2 s again, and publishing 11.4 s.
