@@ -162,3 +162,36 @@ func TestACopyThatHasLostOnlyDeadDirectoriesStopsNoCollection(t *testing.T) {
 		w.readsBack(w.snapshot())
 	})
 }
+
+// The search for dead tasks is led to every directory that has an unfinished file.
+func TestALostDirectoryWithAnUnfinishedFileHoldsUpNoCollection(t *testing.T) {
+	inWorld(t, func(w *world) {
+		part := patch("/lost/part")
+		part.GetPatch().Save = &api.Save{Writer: 1, Number: 1}
+		w.do(mkdir("/lost"), part)
+		w.age()
+		w.do(mkdir("/dead"))
+		w.age()
+		w.collect(Request{})
+		found, err := namespace.NewReader(w.log.BlockStore.Source(w.ctx)).Lookup(w.latest().Root, "/lost")
+		w.must(err)
+		pack, _, err := w.log.Catalog(w.ctx, w.latest()).Locate(found.Children.Ref())
+		w.must(err)
+		w.must(w.store.Delete(w.ctx, w.log.BlockStore.Layout.Copies(pack)...))
+		w.do(&api.Op{Op: &api.Op_Task{Task: &api.Task{Path: "/dead", Name: 1}}})
+		w.age()
+
+		w.gc.cfg.Log, w.gc.cfg.Miscounted = w.newLog(catalogOnly{w}), nil
+		for range 2 {
+			began := time.Now()
+			w.collect(Request{})
+			if took := time.Since(began); took > 5*time.Minute {
+				t.Errorf("a collection took %v", took.Round(time.Second))
+			}
+			w.age()
+		}
+		if open := w.latest().Root.Open; open != 1 {
+			t.Errorf("%d entries have writers, so the dead task is still there", open)
+		}
+	})
+}

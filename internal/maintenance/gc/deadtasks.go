@@ -17,13 +17,9 @@ const maxOpenSearched = 1 << 20
 
 // abandonDeadTasks takes the names of dead tasks (see api.Task) off their directories, and sends their stages to the
 // trash. A task that was only cut off loses nothing, since it has its work on its own disk.
-func (g *Collector) abandonDeadTasks(ctx context.Context) error {
-	s, err := g.cfg.Latest(ctx)
-	if err != nil {
-		return err
-	}
-	rows := g.cfg.Log.Catalog(ctx, s)
-	reader := namespace.NewReader(g.cfg.Log.BlockStore.Impatient(ctx, rows.Reader.Source))
+func (c *collection) abandonDeadTasks(ctx context.Context) error {
+	s, rows := c.state, c.catalog
+	reader := namespace.NewReader(c.cfg.Log.BlockStore.Impatient(ctx, rows.Reader.Source))
 	top, err := reader.Identify(s.Root, "/")
 	if err != nil {
 		return err
@@ -46,7 +42,7 @@ func (g *Collector) abandonDeadTasks(ctx context.Context) error {
 			}
 			if copied := w.Opened != dir.Opened(dir.ID); !w.Resting && (!live || copied) {
 				ref := &api.Ref{Id: dir.ID[:], Path: dir.Name, Version: s.Number}
-				commits.Go(func() error { return g.abandonTask(ctx, ref, w) })
+				commits.Go(func() error { return c.abandonTask(ctx, ref, w) })
 			}
 		}
 	}
