@@ -2,12 +2,17 @@ package segment_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 	"github.com/coppicefs/coppice/internal/storage/segment"
@@ -110,4 +115,34 @@ func TestDamageIsNeverServedNorCalledMissingAndCanBeMended(t *testing.T) {
 			}
 		}
 	}
+}
+
+// trickling takes a minute over each GET, whose bytes move all the while.
+type trickling struct{ objstore.Store }
+
+func (s trickling) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
+	for i := range int64(60) {
+		if !retry.Sleep(ctx, time.Second) {
+			return nil, ctx.Err()
+		}
+		objstore.Moved(ctx, i, i+1)
+	}
+	return s.Store.Get(ctx, key, r)
+}
+
+func TestAllWhoShareASlowReadSeeItMove(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := objstore.NewMemory()
+		cover(t, store, 128, 192)
+		limited := objstore.Limit(segment.Unpack(trickling{store}), 10*time.Second)
+		var readers sync.WaitGroup
+		for number := range uint64(4) {
+			readers.Go(func() {
+				if _, err := limited.Get(t.Context(), tree.Pack(commit(128+number)), objstore.Range{}); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		readers.Wait()
+	})
 }

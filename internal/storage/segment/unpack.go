@@ -41,6 +41,8 @@ type read struct {
 	key   string
 	began time.Time
 	done  chan struct{}
+	// Those who have joined it are told of its progress, or they would take it to have stalled. It needs unpacking.mu.
+	joined []context.Context
 
 	packs     [][]byte
 	err       error
@@ -114,7 +116,7 @@ func (u *unpacking) find(ctx context.Context, key string) (pack []byte, damaged 
 
 func (u *unpacking) get(ctx context.Context, key string, count int) ([][]byte, error) {
 	for {
-		r, mine := u.join(key)
+		r, mine := u.join(ctx, key)
 		if mine {
 			u.fetch(ctx, r, count)
 			return r.packs, r.err
@@ -131,11 +133,12 @@ func (u *unpacking) get(ctx context.Context, key string, count int) ([][]byte, e
 }
 
 // join returns the read of a key, and whether the caller must make it.
-func (u *unpacking) join(key string) (r *read, mine bool) {
+func (u *unpacking) join(ctx context.Context, key string) (r *read, mine bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.reads = slices.DeleteFunc(u.reads, func(r *read) bool { return time.Since(r.began) > keptFor })
 	if i := slices.IndexFunc(u.reads, func(r *read) bool { return r.key == key }); i >= 0 {
+		u.reads[i].joined = append(u.reads[i].joined, ctx)
 		return u.reads[i], false
 	}
 	r = &read{key: key, began: time.Now(), done: make(chan struct{})}
@@ -146,6 +149,14 @@ func (u *unpacking) join(key string) (r *read, mine bool) {
 // fetch makes a read. It is kept only if it brings a whole segment, since bytes may be garbled on their way.
 func (u *unpacking) fetch(ctx context.Context, r *read, count int) {
 	defer close(r.done)
+	ctx = objstore.OnMove(ctx, func(from, to int64) {
+		u.mu.Lock()
+		joined := r.joined
+		u.mu.Unlock()
+		for _, other := range joined {
+			objstore.Moved(other, from, to)
+		}
+	})
 	object, err := u.Store.Get(ctx, r.key, objstore.Range{})
 	packs, whole := decode(object, count)
 	r.packs, r.err, r.abandoned = packs, err, err != nil && ctx.Err() != nil
