@@ -500,6 +500,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [After a failover, a part could reach the trash as a whole file](a-repeated-patch-forgot-that-its-start-was-a-part.md)
 - [A final record outlives an operator's word, and forks the root](a-final-record-outlives-a-vouch.md)
 - [An interrupted `init` said "it did not happen"](an-interrupted-init-said-that-nothing-happened.md)
 - [An append whose outcome was forgotten before its swing landed twice](forgotten-append-landed-twice.md)

@@ -36,10 +36,11 @@ func (o *Outcome) decode(in *codec.Reader) {
 
 // The result of a write starts with one byte. That is an api.Code, or these bits if it was a patch that succeeded.
 const (
-	resultPatched = 1 << 7
-	resultTrashed = 1 << 0
-	resultUnseen  = 1 << 1
-	resultSettled = 1 << 2 // A save's result and an id in the trash follow.
+	resultPatched  = 1 << 7
+	resultTrashed  = 1 << 0
+	resultUnseen   = 1 << 1
+	resultSettled  = 1 << 2 // A save's result and an id in the trash follow.
+	resultFromPart = 1 << 3
 )
 
 // appendResult encodes what a write came to. At most one of refusal and patched is set.
@@ -58,6 +59,9 @@ func appendResult(b []byte, refusal *api.Error, patched *api.Patched) []byte {
 	if patched.GetUnseen() {
 		head |= resultUnseen
 	}
+	if patched.GetFromPart() {
+		head |= resultFromPart
+	}
 	if patched.GetResult() != api.Save_APPLIED || patched.GetTrashId() != "" {
 		head |= resultSettled
 	}
@@ -74,7 +78,7 @@ func decodeResult(in *codec.Reader) (*api.Error, *api.Patched) {
 	switch {
 	case head&resultPatched != 0:
 		patched := &api.Patched{
-			Trashed: head&resultTrashed != 0, Unseen: head&resultUnseen != 0,
+			Trashed: head&resultTrashed != 0, Unseen: head&resultUnseen != 0, FromPart: head&resultFromPart != 0,
 			Size: in.Uint(), Base: in.Uint(), BaseContent: in.Fixed(),
 		}
 		if head&resultSettled != 0 {
