@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/coppicefs/coppice/internal/base/textfile"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -47,14 +48,14 @@ func (f *storeFlags) open(ctx context.Context) (*objstore.S3, error) {
 	}
 	c.Bucket, c.Prefix = where.Bucket, where.Prefix
 	if f.secretFile != "" {
-		secret, err := os.ReadFile(f.secretFile)
+		secret, err := textfile.Read(f.secretFile)
 		if err != nil {
 			return nil, err
 		}
 		c.SecretKey = strings.TrimSpace(string(secret))
 	}
-	c.AccessKey = cmp.Or(c.AccessKey, os.Getenv("COPPICE_STORE_ACCESS_KEY"))
-	c.SecretKey = cmp.Or(c.SecretKey, os.Getenv("COPPICE_STORE_SECRET_KEY"))
+	c.AccessKey = cmp.Or(c.AccessKey, strings.TrimSpace(os.Getenv("COPPICE_STORE_ACCESS_KEY")))
+	c.SecretKey = cmp.Or(c.SecretKey, strings.TrimSpace(os.Getenv("COPPICE_STORE_SECRET_KEY")))
 	s3, err := objstore.OpenS3(ctx, *c)
 	if err != nil {
 		return nil, err
