@@ -181,7 +181,8 @@ func TestQuickBackupsListThePlaceAShareAtATime(t *testing.T) {
 		}
 		w.endUploads(vault)
 		w.must(vault.Delete(w.t.Context(), chunks[120], chunks[210]))
-		for _, want := range []int{2, 2, 0} { // Once it has missed one, it lists all.
+		for i, want := range []int{2, 2, 0} { // Once it has missed one, it lists all.
+			w.Do("mkdir /tick%d", i) // Backups sort by the time of their version, which the command's lease moves on.
 			Pass(time.Minute)
 			c := backup.NewCopier(w.Store, vault)
 			c.Quick = true
