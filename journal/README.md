@@ -102,6 +102,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 - [find-and-sync.md](find-and-sync.md): searching by totals and versions, a sync with no state, and the console in a browser
 - [python.md](python.md): a Python client that drives the Go SDK in a child process
+- [each-way-in.md](each-way-in.md): everyday jobs timed through the SDK, the command line, Python, a mount and S3, and values as people type them
 - [mount-redesign.md](mount-redesign.md): why the mount was written again; what a FUSE request costs; what one kernel inode stands for
 - [read-leases.md](read-leases.md): why the kernel keeps no names; leases on paths; a move under 4,000 holders
 - [ask-the-holder.md](ask-the-holder.md): how a server learns that a file has just been closed
@@ -135,6 +136,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 - [torture.md](torture.md), [simulation.md](simulation.md), [separate-machines.md](separate-machines.md): faults, and how the answers are checked
 - [independent-check.md](independent-check.md): the promises, checked by someone who wrote none of the code
+- [last-reading-of-the-engine.md](last-reading-of-the-engine.md): a fresh reading of collection, backups, commits and servers, with its false alarms
 - [mutations.md](mutations.md): checks and syncs taken out one at a time, and the test that notices each
 - [breaking-the-fixes.md](breaking-the-fixes.md): an attempt on the defaults, the copies and the counts, and a review of their tests
 - [fault-test-review.md](fault-test-review.md): two reviews of changes that eased the tests, and what was put back
