@@ -375,7 +375,8 @@ func (t *task) finish(ctx context.Context) (Result, error) {
 
 func (t *task) explain(err error) error {
 	if errors.Is(err, api.Code_STALE) {
-		return api.Errorf(api.Code_CONFLICT, t.root().GetPath(), "the task's directory has been removed or replaced")
+		const text = "the task's directory has been removed or replaced, or was moved before the history starts"
+		return api.Errorf(api.Code_CONFLICT, t.root().GetPath(), text)
 	}
 	return err
 }
