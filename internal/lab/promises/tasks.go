@@ -114,10 +114,15 @@ func (t *task) play(rng *rand.Rand) {
 	}
 	work, _ := filepath.Glob(t.local + "/spool/task-*")
 	if (killed || code == 7 || code == 8) && t.reached("ended") && len(work) == 1 {
-		call := t.now()
-		_, err := t.coppice(rng, nil, "run", "--spool", t.local+"/spool", "--publish", work[0])
-		var exit *exitError
-		beaten := rivalled && errors.As(err, &exit) && exit.code == 5
+		began, call := call, t.now()
+		again := []string{"run", "--spool", t.local + "/spool", "--publish", work[0]}
+		_, err := t.coppice(rng, nil, again...)
+		// A move is followed only while it is in the history. After that the new place must be named.
+		if conflicts(err) && strings.HasPrefix(fate, "is moved") && t.now()-began > t.history {
+			t.count("tasks whose move had left the history")
+			_, err = t.coppice(rng, nil, append(again, "--force", t.root+"/b")...)
+		}
+		beaten := rivalled && conflicts(err)
 		if !beaten && t.outcome(err, call, "publishing the work of "+t.root) != done {
 			return
 		}
@@ -134,6 +139,11 @@ func (t *task) play(rng *rand.Rand) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.ended = append(t.ended, t)
+}
+
+func conflicts(err error) bool {
+	var exit *exitError
+	return errors.As(err, &exit) && exit.code == 5
 }
 
 func (t *task) reached(step string) bool { _, err := os.Stat(t.local + "/" + step); return err == nil }
