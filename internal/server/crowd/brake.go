@@ -3,7 +3,6 @@ package crowd
 import (
 	"cmp"
 	"context"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -110,9 +109,6 @@ func (c *Crowd) RunBrake(ctx context.Context, read func(context.Context), distan
 			storm, stormed, rate = top, last, topRate
 			b.storm.Store(storm)
 		}
-		if storm != nil && hard && storm.behind() {
-			stormed = last
-		}
 		if storm == nil {
 			continue
 		}
@@ -128,9 +124,7 @@ func (c *Crowd) RunBrake(ctx context.Context, read func(context.Context), distan
 		cancel()
 		wait = (wait + time.Since(last) - distance()) / 2
 		limit *= faster
-		if hard && wait > hardAt {
-			limit = max(least/10, restRate, min(rate, cmp.Or(limit, rate))*slower)
-		} else if wait > sufferAt {
+		if wait > sufferAt {
 			limit = max(least/2, 2*stormShare*restRate, min(rate, cmp.Or(limit, rate))*slower)
 		} else if limit > 4*rate {
 			limit = 0
@@ -141,17 +135,4 @@ func (c *Crowd) RunBrake(ctx context.Context, read func(context.Context), distan
 		}
 		storm.interval.Store(int64(interval))
 	}
-}
-
-// An experiment: COPPICE_BRAKE_AT replaces sufferAt, and lets a storm be slowed to the rate of the other tokens.
-var (
-	hardAt, _ = time.ParseDuration(os.Getenv("COPPICE_BRAKE_AT"))
-	hard      = hardAt > 0
-)
-
-// behind reports whether some of the token's sessions are waiting for their turn.
-func (m *Meter) behind() bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return time.Until(m.free) > brakeEvery
 }
