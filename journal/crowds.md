@@ -82,6 +82,7 @@ The price is that the steady writer's first write came later in the first row: a
 of all clients then gets to send nothing for 8 s.
 
 A knock shows no token, and whoever overhears one can repeat it. So knocks count only for a minute after a lease's last write. The worst that a stranger can do is then what any crowd did before.
+The lease's name gives no other right: a fence, a save, a task, a wait and the lease's end are each refused to any other token.
 
 ## One user's storm
 
@@ -103,3 +104,18 @@ Other runs beside it were also several times too slow, and two repeats did not s
 We expected turns in the pool to be enough. They are not: the storm's cost is in commits and replay, and everybody's reads wait for the replay. So a server probes how long a
 read waits, less the register's best recent round trip. While that is over 20 ms it cuts the rate of a token that makes over four fifths of its requests by a quarter, and otherwise raises it by 2%.
 The price is the storm's throughput. A token that is alone on a server is never slowed, and neither are several of like size.
+
+### A harder brake
+
+The aim was that no p99 doubles. 61747e46 lowers the 20 ms, and lets the storm be slowed to the other tokens' own rate, where the floor is eight times that. The next commit removes it.
+The loads were as above, but shared one core, the storm's at the lowest priority. The three settings took turns.
+
+| the brake acts at | write p99 | read p99 | files made a second, by both |
+|---|---|---|---|
+| **20 ms** | 67 → 100, 67 → 133, 64 → 88 | 3.3 → 21, 3.1 → 91, 3.7 → 36 | 6,938, 7,329, 7,192 |
+| 5 ms | 70 → 69, 66 → 73, 63 → 76 | 3.6 → 8.8, 3.8 → 9.0, 3.8 → 12 | 3,820, 2,881, 3,438 |
+| 1 ms | 71 → 61, 63 → 64, 69 → 68 | 3.1 → 5.2, 3.1 → 4.3, 3.5 → 5.0 | 1,379, 539, 638 |
+
+These cores were quieter than before, so the same brake now shows as a factor of 6 to 29. The aim can be met, but only by keeping the servers nearly idle, for 80 to 93% of the storm's throughput:
+a linearizable read waits for the replay of whatever was just committed. And no server can tell a storm from the main job, which is one pipeline's token beside a few analysts'.
+So the brake stays at 20 ms, where every p99 is far within the 250 ms that the job allows, and the aim is missed for reads.

@@ -26,6 +26,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A save that had no answer was not sent again while its file stayed open](an-open-file-was-not-sent-again.md)
 - [After a take-over, a file that had long been open gave `ESTALE`](a-take-over-lost-old-readers.md)
 - [A mount kept showing an old listing of a directory that it could only pass through](a-listing-outlived-the-right-to-read.md)
+- [A stat of a busy directory gave a version in which a closed file was unfinished](a-stat-of-a-busy-directory-asked-nobody.md)
 - [A stat of several directories gave a version in which a closed file was unfinished](a-stat-of-several-directories-asked-about-the-last.md)
 - [A large commit of an old format was replayed by the rules of format 6](a-large-old-commit-was-replayed-by-new-rules.md)
 - [On a busy machine, a last close left its file unfinished](a-busy-machine-left-a-closed-file-unfinished.md)
@@ -236,6 +237,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A backup succeeded without an object that its place had lost](a-backup-succeeded-without-a-lost-object.md)
 - [A follower's prune deleted the backup that its next one built on](a-followers-prune-deleted-its-own-base.md)
 - [A backup of a damaged tree left out a fresh pack](a-backup-of-a-damaged-tree-left-out-a-fresh-pack.md)
 - [A backup or a restore succeeded with holes](a-backup-skips-deleted-objects.md)

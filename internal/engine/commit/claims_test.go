@@ -273,6 +273,21 @@ func TestKnocksKeepTheirOwnLeaseForAMinuteAfterEachWrite(t *testing.T) {
 	})
 }
 
+// A knock shows the name of its lease to anybody on the way.
+func TestAnotherTokenCanDoNothingWithTheNameOfALease(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{})
+		holder := newClaimant(t, n, "one", 60)
+		fenced := WriteOf(optest.Ops("put /f")...)
+		fenced.Fence = holder.fence
+		end := &api.Op{Op: &api.Op_EndClaimLease{EndClaimLease: &api.EndClaimLease{Lease: holder.fence.GetLease()}}}
+		for _, w := range []*api.Write{fenced, WriteOf(end)} {
+			wantCode(t, n.SendRequest(&commit.Request{Write: w, Who: "another"}), api.Code_DENIED)
+		}
+		holder.want(api.Code_OK)
+	})
+}
+
 func TestAnOutageOrFailoverEndsNoLiveLease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := stuckStore{objstore.NewMemory(), new(atomic.Bool)}
