@@ -3,6 +3,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"google.golang.org/grpc"
@@ -37,6 +38,9 @@ func unaryAt[S, Req, Resp any](
 	ctx context.Context, at server, bind conn.Binder[S], call conn.Method[S, Req, Resp], req *Req,
 ) (*Resp, error) {
 	direct, err := at.connect(at.address)
+	if errors.Is(err, client.ErrDenied) {
+		return nil, err
+	}
 	if err != nil {
 		return nil, api.Errorf(client.ErrInvalid, "", "server %s: %v", at.address, err)
 	}
