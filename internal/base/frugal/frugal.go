@@ -52,9 +52,9 @@ func run(ctx context.Context) {
 		if busy < idle {
 			pause = idlePause
 		}
-		began, used := time.Now(), cpuTime()
+		began, used := time.Now(), workTime()
 		time.Sleep(pause)
-		busy = float64(cpuTime()-used) / float64(time.Since(began))
+		busy = float64(workTime()-used) / float64(time.Since(began))
 		s.note(busy)
 	}
 }
@@ -90,8 +90,9 @@ func gcPercent(busy float64) int {
 	return 100 * int(min(1+headroom/max(live[0].Value.Uint64(), 1), 8))
 }
 
-func cpuTime() time.Duration {
+// workTime is the processor time that the process has taken, other than for spinning.
+func workTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // The arguments are valid.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano() - spun.Load())
 }

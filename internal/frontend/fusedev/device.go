@@ -7,9 +7,12 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/coppicefs/coppice/internal/base/frugal"
 )
 
 // These are the kernel's numbers for requests, from <linux/fuse.h>.
@@ -97,21 +100,39 @@ func (d *Device) serve() {
 // read returns once the connection has ended, or the device is being paused.
 func (d *Device) read() {
 	in := buffers.Get().(*buffer)
+	var spinner frugal.Spinner
 	// The device never blocks, so the runtime is not told of the reads: that would wake its monitor each time.
 	_ = d.raw.Read(func(fd uintptr) (ended bool) {
+		spinner.Slept()
+		// A program that has been told of a directory is about to ask for the next name of its path. It is spared the
+		// waking of this thread, unless a worker may be waiting for the processor.
+		var midPath, dispatched bool
 		for !d.pause.stopping.Load() {
 			n, _, errno := syscall.RawSyscall(syscall.SYS_READ, fd, uintptr(unsafe.Pointer(in)), uintptr(len(in)))
+			switch errno {
+			case 0:
+				spinner.Found()
+			case syscall.ENOENT, syscall.EINTR: // The request was interrupted as it was read.
+				continue
+			case syscall.EAGAIN:
+				if midPath && !dispatched && spinner.Again(time.Now()) {
+					continue
+				}
+				return false
+			default:
+				return true
+			}
 			switch {
-			case errno == syscall.ENOENT || errno == syscall.EINTR: // The request was interrupted as it was read.
-			case errno != 0:
-				return errno != syscall.EAGAIN
 			case d.pause.hold(in[:n]):
 			case d.atOnce.answer(fd, in[:n]):
+				midPath = d.atOnce.reply.IsDir()
 			case n > headroom:
 				d.dispatch(request{bytes: in[:n], borrowed: in})
 				in = buffers.Get().(*buffer)
+				dispatched = true
 			default:
 				d.dispatch(request{bytes: slices.Clone(in[:n])})
+				dispatched = true
 			}
 		}
 		return true
