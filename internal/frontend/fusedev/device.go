@@ -18,14 +18,20 @@ import (
 // These are the kernel's numbers for requests, from <linux/fuse.h>.
 const (
 	opLookup      = 1
+	opGetattr     = 3
 	opReadlink    = 5
+	opMkdir       = 9
+	opRename      = 12
+	opOpen        = 14
 	opRead        = 15
 	opWrite       = 16
 	opRelease     = 18
 	opGetxattr    = 22
 	opListxattr   = 23
+	opFlush       = 25
 	opInit        = 26
 	opReaddir     = 28
+	opCreate      = 35
 	opIoctl       = 39
 	opNotifyReply = 41
 	opReaddirPlus = 44
@@ -197,13 +203,28 @@ func (d *Device) answer(r request, out []byte) {
 	}
 	n, _ := d.protocol.HandleRequest([][]byte{r.bytes}, [][]byte{out})
 	if n > 0 && !d.withholds(r, out) {
-		_ = d.write(out[:n]) // This fails only if nobody waits for the answer any more.
+		d.reply(r, out[:n])
 	}
 	if r.answered != nil {
 		d.endTransfer(r.answered)
 	}
 	if r.borrowed != nil {
 		buffers.Put(r.borrowed)
+	}
+}
+
+// reply sends an answer, which fails only if nobody waits for it any more.
+//
+// The commonest answers do no more than wake the thread that asked. So the runtime is not told of them, as it is not of
+// reads. With others the kernel may go on to work on pages or to drop an inode, and that can wait.
+func (d *Device) reply(r request, answer []byte) {
+	switch as[fuse.InHeader](r.bytes).Opcode {
+	case opLookup, opGetattr, opMkdir, opRename, opOpen, opFlush, opCreate:
+		_ = d.raw.Control(func(fd uintptr) {
+			_, _, _ = syscall.RawSyscall(syscall.SYS_WRITE, fd, uintptr(unsafe.Pointer(&answer[0])), uintptr(len(answer)))
+		})
+	default:
+		_ = d.write(answer)
 	}
 }
 
