@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -26,6 +27,8 @@ const (
 	crowded = 0.85
 	// It gives half of them up once the rest would have been this busy at most, in so many looks in a row.
 	roomy, calmLooks = 0.8, 10
+	// It goes by the average of about usualLooks, except for bulkLooks after it has moved bulkBytes between two.
+	usualLooks, bulkLooks, bulkBytes = 8, 50, 1 << 20
 	// While it has work, it lets this much garbage gather even if its heap is small.
 	headroom = 64 << 20
 )
@@ -55,28 +58,46 @@ func run(ctx context.Context) {
 		began, used := time.Now(), workTime()
 		time.Sleep(pause)
 		busy = float64(workTime()-used) / float64(time.Since(began))
-		s.note(busy)
+		s.note(busy, moved.Swap(0) > bulkBytes)
 	}
 }
+
+var moved atomic.Int64
+
+// Moved counts bytes that have passed through the process. While there are many, it takes processors without delay.
+func Moved(bytes int) { moved.Add(int64(bytes)) }
 
 // sizer chooses the number of processors.
 type sizer struct {
 	most, processors int
-	calm             int // This many looks in a row have found room for fewer.
+	calm             int     // This many looks in a row have found room for fewer.
+	usual            float64 // This many processors have been busy of late.
+	bulk             int     // For this many more looks, the process counts as moving much data.
 }
 
 // note takes how many processors were busy since the last look.
-func (s *sizer) note(busy float64) {
+func (s *sizer) note(busy float64, bulk bool) {
+	s.usual += (busy - s.usual) / usualLooks
+	s.bulk = max(s.bulk-1, 0)
+	if bulk {
+		s.bulk = bulkLooks
+	}
+	room := roomy
+	if s.bulk == 0 {
+		// Small messages come in bursts, which pass. They also cost less once there are fewer processors.
+		busy, room = s.usual, 1
+	}
 	switch {
 	case busy > crowded*float64(s.processors):
 		s.processors = min(4*s.processors, s.most)
 		s.calm = 0
-	case busy > roomy*float64(s.processors/2):
+	case busy > room*float64(s.processors/2):
 		s.calm = 0
 	case s.calm < calmLooks:
 		s.calm++
 	default:
 		s.processors = max(s.processors/2, 1)
+		s.usual = min(s.usual, roomy*float64(s.processors))
 		s.calm = 0
 	}
 }

@@ -11,7 +11,34 @@ func TestProcessorsFollowTheDemand(t *testing.T) {
 		looks, want int
 	}{{0.5, 100, 1}, {10, 2, 16}, {100, 1, 32}, {0, calmLooks, 32}, {1.2, 100, 2}, {0.5, 100, 1}} {
 		for range step.looks {
-			s.note(min(step.demand, float64(s.processors)))
+			s.note(min(step.demand, float64(s.processors)), true)
+		}
+		if s.processors != step.want {
+			t.Fatalf("after %+v it has %d", step, s.processors)
+		}
+	}
+}
+
+func TestSmallMessagesGetMoreProcessorsOnlyIfTheyKeepOneFull(t *testing.T) {
+	s := sizer{most: 32, processors: 1}
+	for range 100 {
+		for _, busy := range []float64{1, 1, 0.4, 0.4} {
+			s.note(busy, false)
+			if s.processors != 1 {
+				t.Fatalf("a burst has got it %d", s.processors)
+			}
+		}
+	}
+	for _, step := range []struct {
+		demand float64
+		want   int
+	}{{2.5, 4}, {0.75, 1}} {
+		for range 100 {
+			cost := step.demand
+			if s.processors > 1 {
+				cost *= 1.25
+			}
+			s.note(min(cost, float64(s.processors)), false)
 		}
 		if s.processors != step.want {
 			t.Fatalf("after %+v it has %d", step, s.processors)

@@ -202,6 +202,7 @@ func (d *Device) answer(r request, out []byte) {
 		out = large[:]
 	}
 	n, _ := d.protocol.HandleRequest([][]byte{r.bytes}, [][]byte{out})
+	frugal.Moved(len(r.bytes) + n)
 	if n > 0 && !d.withholds(r, out) {
 		d.reply(r, out[:n])
 	}
