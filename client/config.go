@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/framing"
+	"github.com/coppicefs/coppice/internal/base/textfile"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/sdk/read"
 	"github.com/coppicefs/coppice/internal/sdk/write"
@@ -29,9 +31,10 @@ import (
 
 // The environment variables that FromEnv reads.
 const (
-	EnvServer = "COPPICE_SERVER"
-	EnvToken  = "COPPICE_TOKEN"
-	EnvCA     = "COPPICE_CA"
+	EnvServer    = "COPPICE_SERVER"
+	EnvToken     = "COPPICE_TOKEN"
+	EnvTokenFile = "COPPICE_TOKEN_FILE"
+	EnvCA        = "COPPICE_CA"
 )
 
 const (
@@ -81,29 +84,32 @@ type Config struct {
 	tokenFile *conn.TokenFile
 }
 
-// FromEnv reads COPPICE_SERVER (addresses, comma-separated), COPPICE_TOKEN and COPPICE_CA.
+// FromEnv reads COPPICE_SERVER (addresses, comma-separated), COPPICE_TOKEN or COPPICE_TOKEN_FILE, and COPPICE_CA.
 func FromEnv() Config {
 	isSeparator := func(r rune) bool { return r == ',' || unicode.IsSpace(r) }
 	return Config{
-		Servers: strings.FieldsFunc(os.Getenv(EnvServer), isSeparator),
-		Token:   strings.TrimSpace(os.Getenv(EnvToken)), CA: strings.TrimSpace(os.Getenv(EnvCA)),
+		Servers:   strings.FieldsFunc(os.Getenv(EnvServer), isSeparator),
+		Token:     strings.TrimSpace(os.Getenv(EnvToken)),
+		TokenFile: strings.TrimSpace(os.Getenv(EnvTokenFile)),
+		CA:        strings.TrimSpace(os.Getenv(EnvCA)),
 	}
 }
 
 // Connect returns a plain gRPC connection to one server, with the token and options
 // of the Config. It is for calls that concern that very server.
 func (c Config) Connect(address string) (*grpc.ClientConn, error) {
-	if err := c.openTokenFile(); err != nil {
+	if err := c.loadToken(); err != nil {
 		return nil, err
 	}
 	return c.connect(address)
 }
 
-func (c *Config) openTokenFile() (err error) {
+func (c *Config) loadToken() (err error) {
 	c.tokenFile = nil
-	if c.Token == "" && c.TokenFile != "" {
-		c.tokenFile, err = conn.OpenTokenFile(c.TokenFile)
+	if c.Token != "" || c.TokenFile == "" {
+		return conn.CheckToken(c.Token)
 	}
+	c.tokenFile, err = conn.OpenTokenFile(c.TokenFile)
 	return err
 }
 
@@ -134,9 +140,13 @@ func (c Config) connect(address string, extra ...grpc.DialOption) (*grpc.ClientC
 // openSession opens a framed stream if it can, which costs both sides far less,
 // and leaves conn idle until it is needed. DialOptions apply to gRPC alone.
 func (c Config) openSession(
-	ctx context.Context, address string, conn *grpc.ClientConn,
+	ctx context.Context, address string, conn *grpc.ClientConn, k *framing.Knock,
 ) (api.Tree_SessionClient, error) {
-	if transport, err := c.transport(); err == nil && len(c.DialOptions) == 0 {
+	var protocols []string
+	if k != nil {
+		protocols = []string{k.Protocol()}
+	}
+	if transport, err := c.transport(protocols...); err == nil && len(c.DialOptions) == 0 {
 		switch stream, err := framing.Open(ctx, address, transport, c.token(), api.MaxFrame); {
 		case err == nil:
 			return &grpc.GenericClientStream[api.Requests, api.Responses]{ClientStream: stream}, nil
@@ -147,14 +157,16 @@ func (c Config) openSession(
 	return api.NewTreeClient(conn).Session(ctx)
 }
 
-func (c Config) transport() (credentials.TransportCredentials, error) {
+func (c Config) transport(protocols ...string) (credentials.TransportCredentials, error) {
 	switch {
 	case c.TLS != nil:
-		return credentials.NewTLS(c.TLS), nil
+		config := c.TLS.Clone()
+		config.NextProtos = slices.Concat(config.NextProtos, protocols)
+		return credentials.NewTLS(config), nil
 	case c.CA == "":
 		return insecure.NewCredentials(), nil
 	}
-	pem, err := os.ReadFile(c.CA)
+	pem, err := textfile.Read(c.CA)
 	if err != nil {
 		return nil, err
 	}
@@ -163,15 +175,30 @@ func (c Config) transport() (credentials.TransportCredentials, error) {
 		return nil, fmt.Errorf("%s holds no certificate", c.CA)
 	}
 	return credentials.NewTLS(&tls.Config{
-		MinVersion: tls.VersionTLS13, RootCAs: authority, ServerName: api.ServerName,
+		MinVersion: tls.VersionTLS13, RootCAs: authority, ServerName: api.ServerName, NextProtos: protocols,
 	}), nil
 }
 
+func (c Config) knock(ctx context.Context, address string, k framing.Knock) error {
+	switch {
+	case c.TLS != nil:
+		host, _, _ := net.SplitHostPort(address)
+		return k.Send(ctx, address, cmp.Or(c.TLS.ServerName, host, api.ServerName))
+	case c.CA != "":
+		return k.Send(ctx, address, api.ServerName)
+	}
+	return k.Send(ctx, address, "")
+}
+
 func (c Config) options() conn.Options {
-	return conn.Options{
+	o := conn.Options{
 		Servers: c.Servers, InOrder: c.InOrder, NoDiscovery: c.NoDiscovery, NoRetryOverloaded: c.NoRetryOverloaded,
 		Timeout: c.Timeout, TokenFile: c.tokenFile, Connect: c.connect, OpenSession: c.openSession,
 	}
+	if len(c.DialOptions) == 0 { // They may say how servers are reached, and apply to gRPC alone.
+		o.Knock = c.knock
+	}
+	return o
 }
 
 // DefaultBudget is the size of the Budget of a client that is given none.

@@ -51,6 +51,7 @@ type link struct {
 	current   atomic.Pointer[session]
 	newest    watermark // of any server, for Write.since
 	ids       atomic.Uint64
+	knocks    atomic.Uint64          // It chooses the server for the next knock.
 	historyMs atomic.Uint64          // by the last hello
 	tree      atomic.Pointer[string] // likewise
 	timeout   timeout
@@ -61,6 +62,9 @@ type link struct {
 	pinner *Conn
 	// These say that a server has been too busy, or too slow, in this round of dials. They belong to run.
 	turnedAway, timedOut bool
+
+	holder  atomic.Pointer[knocker] // Each dial carries its knock. It is nil if there is no claim lease.
+	keptOut atomic.Bool             // The last dial was turned away.
 
 	mu          sync.Mutex
 	servers     []string // in the order in which they are tried
@@ -77,6 +81,7 @@ func newLink(config Options) *link {
 	l := &link{config: config, done: make(chan struct{}), changed: make(chan struct{})}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.tree.Store(new(""))
+	l.knocks.Store(uint64(rand.Uint32()))
 	l.pinner = newConn(l)
 	for _, address := range config.Servers {
 		if !slices.Contains(l.servers, address) {
