@@ -48,7 +48,7 @@ func Open(ctx context.Context, address string, creds credentials.TransportCreden
 		return nil, broken(err)
 	}
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	conn, info, err := creds.ClientHandshake(ctx, address, announcing(ctx, raw))
+	conn, info, err := creds.ClientHandshake(ctx, address, announcing(ctx, sockets.Direct(raw)))
 	if turnedAway(err) {
 		return nil, ErrBusy
 	}
