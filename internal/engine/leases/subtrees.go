@@ -70,8 +70,8 @@ func (t *Table) InSubtree(path string, lastChange func() uint64) bool {
 }
 
 func (t *Table) isSubtree(path string) bool {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
+	t.subtreeKeys.RLock()
+	defer t.subtreeKeys.RUnlock()
 	return t.subtrees[path+"/"] != nil
 }
 
@@ -141,7 +141,9 @@ func (t *Table) grantSubtree(h *holder, path string) bool {
 	}
 	h.places.ReplaceOrInsert(place{key, h.serial, true})
 	if t.subtrees[key] == nil {
+		t.subtreeKeys.Lock()
 		t.subtrees[key] = map[*holder]bool{}
+		t.subtreeKeys.Unlock()
 		t.subtreeLengths[len(key)].Add(1)
 	}
 	t.subtrees[key][h] = true
@@ -151,7 +153,9 @@ func (t *Table) grantSubtree(h *holder, path string) bool {
 func (t *Table) revokeSubtree(h *holder, key string) {
 	delete(t.subtrees[key], h)
 	if len(t.subtrees[key]) == 0 {
+		t.subtreeKeys.Lock()
 		delete(t.subtrees, key)
+		t.subtreeKeys.Unlock()
 		t.subtreeLengths[len(key)].Add(-1)
 	}
 }

@@ -76,6 +76,8 @@ type Table struct {
 	// These let most writes pass without the mutex. They change under it.
 	unknownQuiet   atomic.Uint64              // This is the highest quiet of the holders of earlier epochs, while any is unknown.
 	subtreeLengths [maxPlace + 2]atomic.Int32 // It counts the keys of subtrees by their length.
+	// A key is added to subtrees, or removed, under this too. Writes take only this, since polls keep mu busy.
+	subtreeKeys sync.RWMutex
 
 	mu       sync.RWMutex
 	closed   bool
