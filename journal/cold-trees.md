@@ -64,3 +64,18 @@ Buffers cost `lab` nothing that could be seen: 148 µs an operation at 15,000 a 
 
 The last run made only 195 GETs a second, so the store is no longer the limit. The servers still took 483 µs an operation. Where its slowest operations waited is not known.
 The 25,000 of 0fba283 was on a tree a fifth of this size, so the two cannot be compared.
+
+## Why it collapsed
+
+At 50,000 offered, with 20,000 workers, b0452a31 answered 16,000 to 50,000 in each second of a quiet machine. Its loop was 95% busy and made five commits a second, though the whole committer used under 7 cores.
+In a smaller run the loop had the processor for only 5% of that time. It parked thousands of writes at the end of each batch, and then seems to have waited for a core behind their reads.
+Such a burst is also far more than the disk's 256 slots, which would explain the 1,700 GETs a second.
+
+| change | result |
+|---|---|
+| A write that comes back no longer copies the queue (0261e579). That cost the square of a backlog. | Not shown. Its one run answered only 15,000 to 39,000 a second, but that host was nine times as busy, and the same commit has [less memory](memory.md#a-chosen-cache-is-a-bound) under `cold`. |
+| While writes keep needing blocks, each is looked up as it arrives, and queues afterwards (`commit/ahead.go`). | 8 million entries on 16 shared cores, one run each. Of 36,000 offered, 27,500 were answered before and 33,900 after, with 3.6 and 18 commits a second. At 15,000 there was no difference. |
+
+**The roofline is the disk.** An operation makes 0.55 to 0.8 direct reads, of about 20 KiB for a small node with its children. `fio` gets 50,000 of those a second from the one disk that our three servers share,
+and 114,000 of 4 KiB. So that machine cannot pass 60,000 to 90,000, and at 170 to 260 µs an operation in the servers its cores end at about the same place.
+[The release's figures](figures-of-this-release.md) have the last run at full size.

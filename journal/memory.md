@@ -53,3 +53,9 @@ cgroup, divided among the peers on the same host, and the cache and the tail fol
   At 16,000 a second on four cores that costs the same as before: 138 against 136 µs an operation, one run each. At 150,000 the faults were 7% of the servers' CPU while the heap grew, so a short run still gains by `--reserve`.
 - **A bug showed on the way.** Two of three small runs had a server of 3 GiB, and the third one of 384 MiB. The likely cause is that the runtime clears a whole slice if any of its pages has been used before, and the slice for
   the huge pages was the whole budget. It is now made in pieces of 32 MiB.
+
+## A chosen cache is a bound
+
+At first `--cache` could only raise the budget. So a server that had been given `--cache 16`, and had kept to 3.5 GiB, now grew towards 12 during a `fsck`. The outside check stops a process at 6, and its `pile` and `deep` failed.
+Raising that limit would have hidden a real change: whoever had sized a machine by the documented rule would have run out of memory. So the old rule holds again wherever `--cache` is given.
+`bench cold` gives it, and so its servers collect their garbage more often than they did.
