@@ -41,6 +41,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [cheap-closes.md](cheap-closes.md): the requests of a small file; finishes in groups; creates outside the directory's lock; whom a stat asks
 - [named-writers.md](named-writers.md): writers with names and saves with numbers, in place of marks
 - [review-of-the-write-path.md](review-of-the-write-path.md): an independent review of the new mount, the write handle and marks
+- [last-reading-of-the-front-ends.md](last-reading-of-the-front-ends.md): a second reading of the mount, tasks, `sync` and Python, with its false alarms
 - [owners-and-times.md](owners-and-times.md): one set of rules for owners, groups, modes and times
 - [downtime.md](downtime.md): why no lease runs during an outage
 - [extents.md](extents.md): large files as trees of extents, and collecting chunks that have no rows
@@ -135,6 +136,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 - [torture.md](torture.md), [simulation.md](simulation.md), [separate-machines.md](separate-machines.md): faults, and how the answers are checked
 - [independent-check.md](independent-check.md): the promises, checked by someone who wrote none of the code
+- [last-reading-of-the-engine.md](last-reading-of-the-engine.md): a fresh reading of collection, backups, commits and servers, with its false alarms
 - [mutations.md](mutations.md): checks and syncs taken out one at a time, and the test that notices each
 - [breaking-the-fixes.md](breaking-the-fixes.md): an attempt on the defaults, the copies and the counts, and a review of their tests
 - [fault-test-review.md](fault-test-review.md): two reviews of changes that eased the tests, and what was put back

@@ -7,22 +7,31 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/coppicefs/coppice/internal/base/frugal"
 )
 
 // These are the kernel's numbers for requests, from <linux/fuse.h>.
 const (
 	opLookup      = 1
+	opGetattr     = 3
 	opReadlink    = 5
+	opMkdir       = 9
+	opRename      = 12
+	opOpen        = 14
 	opRead        = 15
 	opWrite       = 16
 	opRelease     = 18
 	opGetxattr    = 22
 	opListxattr   = 23
+	opFlush       = 25
 	opInit        = 26
 	opReaddir     = 28
+	opCreate      = 35
 	opIoctl       = 39
 	opNotifyReply = 41
 	opReaddirPlus = 44
@@ -97,21 +106,39 @@ func (d *Device) serve() {
 // read returns once the connection has ended, or the device is being paused.
 func (d *Device) read() {
 	in := buffers.Get().(*buffer)
+	var spinner frugal.Spinner
 	// The device never blocks, so the runtime is not told of the reads: that would wake its monitor each time.
 	_ = d.raw.Read(func(fd uintptr) (ended bool) {
+		spinner.Slept()
+		// A program that has been told of a directory is about to ask for the next name of its path. It is spared the
+		// waking of this thread, unless a worker may be waiting for the processor.
+		var midPath, dispatched bool
 		for !d.pause.stopping.Load() {
 			n, _, errno := syscall.RawSyscall(syscall.SYS_READ, fd, uintptr(unsafe.Pointer(in)), uintptr(len(in)))
+			switch errno {
+			case 0:
+				spinner.Found()
+			case syscall.ENOENT, syscall.EINTR: // The request was interrupted as it was read.
+				continue
+			case syscall.EAGAIN:
+				if midPath && !dispatched && spinner.Again(time.Now()) {
+					continue
+				}
+				return false
+			default:
+				return true
+			}
 			switch {
-			case errno == syscall.ENOENT || errno == syscall.EINTR: // The request was interrupted as it was read.
-			case errno != 0:
-				return errno != syscall.EAGAIN
 			case d.pause.hold(in[:n]):
 			case d.atOnce.answer(fd, in[:n]):
+				midPath = d.atOnce.reply.IsDir()
 			case n > headroom:
 				d.dispatch(request{bytes: in[:n], borrowed: in})
 				in = buffers.Get().(*buffer)
+				dispatched = true
 			default:
 				d.dispatch(request{bytes: slices.Clone(in[:n])})
+				dispatched = true
 			}
 		}
 		return true
@@ -175,14 +202,30 @@ func (d *Device) answer(r request, out []byte) {
 		out = large[:]
 	}
 	n, _ := d.protocol.HandleRequest([][]byte{r.bytes}, [][]byte{out})
+	frugal.Moved(len(r.bytes) + n)
 	if n > 0 && !d.withholds(r, out) {
-		_ = d.write(out[:n]) // This fails only if nobody waits for the answer any more.
+		d.reply(r, out[:n])
 	}
 	if r.answered != nil {
 		d.endTransfer(r.answered)
 	}
 	if r.borrowed != nil {
 		buffers.Put(r.borrowed)
+	}
+}
+
+// reply sends an answer, which fails only if nobody waits for it any more.
+//
+// The commonest answers do no more than wake the thread that asked. So the runtime is not told of them, as it is not of
+// reads. With others the kernel may go on to work on pages or to drop an inode, and that can wait.
+func (d *Device) reply(r request, answer []byte) {
+	switch as[fuse.InHeader](r.bytes).Opcode {
+	case opLookup, opGetattr, opMkdir, opRename, opOpen, opFlush, opCreate:
+		_ = d.raw.Control(func(fd uintptr) {
+			_, _, _ = syscall.RawSyscall(syscall.SYS_WRITE, fd, uintptr(unsafe.Pointer(&answer[0])), uintptr(len(answer)))
+		})
+	default:
+		_ = d.write(answer)
 	}
 }
 

@@ -153,13 +153,35 @@ func TestAnUnchangedFileIsOpenedThoughItsLookupHasLeftTheHistory(t *testing.T) {
 	})
 }
 
-func TestASmallFileThatNoVersionHasIsReadAfterATakeOver(t *testing.T) {
+func TestWhatNoVersionHasIsStillReadAfterATakeOver(t *testing.T) {
 	r := newForgetfulRig(t)
 	m := r.relay(Config{})
 	r.replace("/script", "text")
 	script := r.openToRead(m.at("script"))
+	dir := r.openToRead(m.dir)
+	_, err := unix.Getdents(int(dir.Fd()), make([]byte, 24)) // This holds "." alone.
+	r.ok(err)
 	r.replace("/script", "another")
 	r.passHistory()
-	r.ok(m.start(m.config))
+	r.ok(errors.Join(m.start(m.config), m.start(m.config)))
+	if names, err := dir.Readdirnames(0); err != nil || !slices.Equal(names, []string{"script"}) {
+		t.Errorf("the listing went on with %q: %v", names, err)
+	}
 	r.reads(script, "text")
+}
+
+func TestAnIdleWorkingDirectoryLearnsOfAMoveWhileTheHistoryHasIt(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.MkdirAll(m.at("run/job"), 0o755))
+	dir := r.openToRead(m.at("run/job"))
+	job := m.node("run/job")
+	r.moves("/run", "/moved")
+	moved := r.version()
+	m.fs.findIdle(moved)
+	if ref := m.fs.refOf(job); ref.Path != "/moved/job" || ref.Version < moved {
+		t.Fatalf("to find it from %v would take the history of version %d", ref, moved)
+	}
+	r.ok(unix.Mkdirat(int(dir.Fd()), "out", 0o755))
+	r.lists(m.at("moved/job"), "out")
 }
