@@ -61,7 +61,7 @@ These are from `.ci/tasks`, on the hostile store, as root. Tasks, three servers 
 **The conda environment met the aim of twice local plus 1 s in only three runs of six.** The first on each cluster was the slowest, and why is not known.
 Locally micromamba makes hard links to its cache, where a task must copy every file and then upload it.
 
-**4,000 tasks have still not been shown.** A try with 100 at once failed after about 480, while the machine's load was over 1,000: starts passed their 30 s,
+**4,000 tasks under faults have still not been shown;** [without faults they have](four-thousand-mounts.md#4000-tasks). A try with 100 at once failed after about 480, while the machine's load was over 1,000: starts passed their 30 s,
 and so did a request about kept work. A try with 12 at once was stopped for want of time. At 843 published tasks and 75 moves, under the same faults,
 each had all its files from one version, and none had failed unless it was killed.
 
