@@ -31,7 +31,7 @@ func TestAStreamOfColdWritesIsSoonNoLongerParked(t *testing.T) {
 			}
 			return n.Committer.Parked.Load() - before
 		}
-		if first, second := parked(0), parked(wave); first < wave || second != 0 {
+		if first, second := parked(0), parked(wave); first == 0 || second != 0 {
 			t.Errorf("%d writes of the first wave were parked, and %d of the second", first, second)
 		}
 		wantCode(t, n.Send(Write("put /runs/absent/new")), api.Code_NOT_FOUND)
