@@ -74,7 +74,7 @@ func (f *fileSystem) keep(file *openFile, stage api.Save_Stage, why error) {
 	f.keeper.poke()
 }
 
-// retire lets go of a file that has ended. It runs under the file's mu.
+// retire lets go of a file that has ended, and nothing else may then use its bytes. It runs under the file's mu.
 func (f *fileSystem) retire(file *openFile) {
 	if file.unkept != nil {
 		return

@@ -344,3 +344,25 @@ func TestASaveThatWasRefusedIsNotMadeByAMount(t *testing.T) {
 	r.holdsUnfinished("/f", "")
 	r.kept(m, "result")
 }
+
+// The handle of such a file belongs to the goroutine that retires it. The race detector sees any other use.
+func TestTheTimersLeaveAFileAloneOnceItHasEnded(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.Mkdir(m.at("run"), 0o755))
+	refused := r.refusedFile(m, "log")
+	file := m.fs.allFiles()[0]
+	r.fails(refused.Close(), syscall.EDQUOT)
+	r.await("it has no live writer", func() bool {
+		m.fs.keepTrack(file)
+		m.fs.fillsChunk(file)
+		info, err := r.other.Stat(t.Context(), "/run/log")
+		r.ok(err)
+		return info.GetWriter() == nil
+	})
+	m.fs.keepTrack(file)
+	if m.fs.fillsChunk(file) {
+		t.Error("a file that has ended waits for more bytes")
+	}
+	r.kept(m, "result")
+}

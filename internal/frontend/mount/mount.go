@@ -459,6 +459,9 @@ func (f *fileSystem) keepTrack(file *openFile) {
 		return
 	}
 	defer file.mu.unlock()
+	if file.state == ended {
+		return
+	}
 	file.bytes.FoundAt(s.ref())
 	// A save that meets a conflict starts from its base, and so inherits the writers that the file had then.
 	base := sight{Entry: file.bytes.Base().Entry}

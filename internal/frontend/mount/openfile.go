@@ -258,6 +258,9 @@ func (f *fileSystem) fillsChunk(file *openFile) bool {
 		return false
 	}
 	defer file.mu.unlock()
+	if file.state == ended {
+		return false
+	}
 	flowing := file.unsaved != file.attended
 	file.attended = file.unsaved
 	inTime := time.Since(file.bytes.SavedAt())+f.timing.save < maxSavePause
