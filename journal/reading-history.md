@@ -34,4 +34,4 @@ The first attempt at a busy path read 512 commits and waited for all of them. It
 slowest request. A sliding window of 128 reaches 2,900, and holds less memory. The second column was measured with the batches, before that change.
 
 **The limit.** While a path does not exist, only its nearest ancestor's stamp can vouch for it. If that ancestor is busy, every commit is read, which would take
-half an hour for a day. A directory's mtime would help, but a user can set it back.
+half an hour for a day. A directory's mtime would help, but a user can set it back. [Its change time](each-way-in.md) later did.
