@@ -21,7 +21,7 @@ If names keep changing in the nearest directory, every commit is still read. Tha
 Only an index of the log by path would mend that. Starting at the version that attached the path was rejected, since the log would then leave out what was there before.
 
 **rclone.** The first guess was that other work had disturbed the run, and the second that parts of 5 MiB wait for too many commits. But boto3 took 3.4 s with the same parts.
-rclone's own dump then showed 1.2 s for each part. CI had run rclone all along, and passed. Most of what is left is rclone's own hashing, 3.4 s of CPU.
+rclone's own dump then showed 1.2 s for each part. CI had run rclone all along, and passed. Of what is left, rclone's own CPU is over 3 s.
 Putting the header in lower case for good would fail a client that signs it, so it is put back before the signature is checked.
 
 ## What stays
