@@ -1,10 +1,42 @@
 # The figures of this release, run by run
 
-Every run is of `coppice bench`, with the servers' defaults, on a virtual machine of 32 cores (AMD EPYC, 128 GiB) that ran nothing else. Each of the three series had a new one, whose memory was touched first.
+Every run is of `coppice bench`, with the servers' defaults, on a virtual machine of 32 cores (AMD EPYC, 128 GiB) that ran nothing else. Each series had a new one, whose memory was touched first.
 The hosts had other tenants. *Waited* is how long the machine's cores waited for the host's, summed over a group of runs, beside how long that group took. A blank cell belongs to the group above it.
-No run had an error or a wrong answer, and every audit passed. Latencies are in ms, and a p99 over 250 is in bold. Runs through mounts had 20 s of warm-up.
+No run of this release had an error or a wrong answer, and every audit passed. Latencies are in ms, and a p99 over 250 is in bold. Runs through mounts had 20 s of warm-up.
 
-## What holds
+## The final code through mounts
+
+`lab --via mount --warmup 20s --duration D --rate N`, in the order of the runs. At 16,000 both commits were given `--frontends 20`, which is the new default for that rate.
+
+| commit | D | offered | write p50 | write p99 | write p99.9 | read p99 | slowest analyst | µs an operation: servers, mounts, load | largest server, GiB | waited, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 0fba283 | 20 s | 16,000 | | **never sent** | | **never sent** | 41,360 | | 1.0 | 0.5 in 65 |
+| 1fc96e3e | 20 s | 16,000 | 87 | 148 | 175 | 39 | 247 | 366, 691, 411 | 8.4 | 3 in 207 |
+| 1fc96e3e | 20 s | 20,000 | 100 | 202 | 281 | 74 | 479 | 277, 630, 361 | 7.9 | |
+| 1fc96e3e | 20 s | 24,000 | 141 | **330** | 451 | 167 | 542 | 216, 568, 327 | 8.7 | |
+| 0fba283 | 20 s | 16,000 | | **never sent** | | **never sent** | 40,904 | | 0.9 | 0.3 in 67 |
+| 1fc96e3e | 20 s | 16,000 | 90 | 159 | 198 | 51 | 301 | 371, 689, 413 | 7.0 | 7 in 717 |
+| 1fc96e3e | 10 minutes | 20,000 | 110 | 230 | 317 | 95 | 583 | 281, 645, 357 | 8.5 | |
+| 0fba283 | 20 s | 16,000 | | **never sent** | | **never sent** | 40,782 | | 1.0 | 0.1 in 66 |
+| 1fc96e3e | 20 s | 16,000 | 85 | 158 | 188 | 42 | 221 | 365, 683, 411 | 6.9 | 0.7 in 65 |
+
+The new code answered all that was offered. The workers of 0fba283 were still behind with the warm-up when the run ended.
+Its second run also reported one wrong answer: a file in a cloned run was "unfinished" where its benchmark wanted it whole. That was not looked into.
+
+**20,000 is sustained, with little to spare.** 37 collections freed data, garbage grew by 2.2%, and 99.7% of the writes changed the tree. 34,952 of the 12 million operations were late.
+
+| minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| the median second's write p99 | 197 | 208 | 226 | 206 | 211 | 205 | 207 | 208 | 195 | 194 |
+| the worst second's | 299 | 307 | 360 | 380 | 286 | 360 | 346 | 364 | 368 | 387 |
+| seconds over 250 | 4 | 7 | 14 | 15 | 9 | 8 | 11 | 10 | 9 | 5 |
+
+It is one run, on the quietest host of any series. On a busy one, earlier code [missed at 16,000](#ten-minutes-through-mounts), and these runs cannot say how much of the difference is the code's.
+The target of 40,000 is out of this machine's reach: at 24,000 the servers, the mounts and the load already take 27 of its 32 cores.
+
+## Earlier code of this release
+
+### What held
 
 At 456d5858, one run of 20 s each. Those through the SDK had 10 s of warm-up, and a worker for every 5 operations a second.
 
@@ -17,7 +49,7 @@ At 456d5858, one run of 20 s each. Those through the SDK had 10 s of warm-up, an
 | through the SDK | 200,000 | 90 | **317** | 238 | 77, -, 49 | 11.5 | 6 in 131 |
 | | 150,000 | 53 | 111 | 39 | 83, -, 61 | 10.9 | |
 
-## Ten minutes through mounts
+### Ten minutes through mounts
 
 `lab --via mount --warmup 20s --duration 10m --series --rate N`
 
@@ -35,7 +67,7 @@ At 12,000 no second had a write p99 over 203, and 25 cores were busy. At 16,000:
 
 It got better as it went on, so the busy host is a likelier cause than anything that builds up. The wait was not recorded by the minute, and the run was not repeated.
 
-## Against 0fba283
+### The first comparison with 0fba283
 
 Three rounds of 20 s, the two commits in turn: `lab --rate 150000 --workers 30000`, and then `lab --via mount --rate 16000 --frontends 20`.
 
@@ -57,7 +89,7 @@ Through the SDK the median write fell by a third, and the servers' CPU by a fift
 These runs cannot tell whether the new code bears a busy host less well. A server also takes 4 GiB more at that rate, and 8.6 GiB in the run at 20,000 below, now that it sizes itself by the machine.
 Code older than both once [held 210,000 for ten minutes](earlier-figures.md#sustained), with tokens off.
 
-## The other workloads
+### The other workloads
 
 One run of 20 s each, at 0ffe646c. `cold` is at ad62e839.
 
@@ -69,9 +101,3 @@ One run of 20 s each, at 0ffe646c. `cold` is at ad62e839.
 | `lab --workers 30000 --kill-committer`, for 30 s | 150,000 | 57 | 136 | 63 | 236 | 77 | 4 in 129 |
 | `lab --via mount --ack replicated` | 12,000 | 20 | 52 | 25 | 13 | 560 | |
 | [`cold`](cold-trees.md#at-full-size) | 25,000 | 189 | **5,243** | **5,079** | 180 | 483 | 190 in 369, with round 3 above |
-
-## Not measured
-
-- Ten minutes through the SDK, or with `--kernel-names`.
-- `lookups` at its target of 600,000, and S3 at its target of 60,000. At 400,000, `lookups` already takes 26 cores in the servers and the load.
-- A mount of this release beside one of JuiceFS, under the main job's mix.
