@@ -121,6 +121,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [open-files.md](open-files.md): files that stay open show as being written; which close is the last; output that outlives its directory
 - [reader.md](reader.md): one read path: how far to read ahead, one memory budget, and a cache on the client's disk
 - [large-files.md](large-files.md): large files through a mount, beside JuiceFS: the roofline, and each change's gain
+- [against-juicefs.md](against-juicefs.md): two mounts side by side, rate by rate; the older comparison of libraries
 - [take-over.md](take-over.md): replacing a mount's process under running jobs, and keeping jobs out of the bare directory
 - [workspaces.md](workspaces.md): `coppice run`, which works on the local disk and publishes in one commit
 - [write-handle.md](write-handle.md): a save in doubt is sent again; kept saves; how the SDK was cut into layers

@@ -199,4 +199,4 @@ That was before commits had [spares](spares.md), which nearly double the PUTs, a
 ### Against JuiceFS
 
 Its best run was 38,400 operations a second. Ours is 5.5 times that, so the aim of ten times is missed, and its lone write is much faster
-than ours. See [peers.md](../docs/peers.md).
+than ours. That was between libraries: see [against-juicefs.md](against-juicefs.md#before-the-two-libraries).
