@@ -5,6 +5,7 @@
 
 **The result.** On separate machines, 34 faults in 925 s of load lost nothing and gave no wrong answer: 2.8 million
 acknowledged writes checked against the model, and 8.0 million more by the benchmark. No bug of the system turned up.
+It was done [again at format 6, through mounts](#again-at-format-6-through-mounts).
 
 ## How
 
@@ -93,3 +94,54 @@ Both show as a want of progress, and neither as a wrong answer.
 **The question.** The runs above were of format 2, and through the SDK alone. Since then a write is answered at its first copy, or from the members' disks,
 and mounts have read leases, named writers and locks that linger. Does all that a program on a mount was told still hold when the power is cut,
 when a link fails one way, and when a member's or its own machine is destroyed? One machine cannot say: its page cache outlives every process.
+
+**The result.** At 1fc96e3e, 27 faults in 670 s lost nothing and gave no wrong answer, under either rule. An earlier run found a bug of the benchmark's check, and none of the system.
+
+**How.** Eight virtual machines with 32 cores in all, tokens and TLS: three members, the `hostile` store, three workers, and one for the record and the audit. History and trash were 30 s.
+Two workers each ran the first command, and the last machine, which no partition cut off, ran the second:
+
+    coppice bench lab --via mount --rate 1000 --workers 500 --frontends 4 --entries 20000 --audit-server h:7300
+    coppice torture attach --rate 500 --tracks 8 --history 30s --trash 30s --audit-server h:7300 -v
+
+Both keep their record in memory, so neither can speak for a destroyed machine. For that, 17 more programs on each of the three workers told a recorder on the last machine of each call and answer before going on.
+They created, renamed, rewrote and removed files, appended to one log, synced a file that stayed open, wrote under `flock` and `fcntl` locks, and read one another's counters, also under read leases.
+One on each worker kept a lock that the others waited for. Afterwards all of it was compared with the tree, through a new server and a new mount. The script is `witness.py` in 75b5ab0c.
+
+| | b0452a31, `stored` | b0452a31, `replicated` | 1fc96e3e, `stored` | 1fc96e3e, `replicated` |
+|---|---|---|---|---|
+| seconds; faults | 330; 9 | 140; 4 | 470; 19 | 200; 8 |
+| `bench`: operations through mounts, none of which failed | 635,105 | not noted | 919,915 | 379,999 |
+| `attach`: acknowledged writes | 181,980 | 101,578 | 245,133 | 115,527 |
+| recorded: acknowledged writes; reads | 68,084; 274,356 | no verdict | 83,516; 382,764 | 66,717; 165,056 |
+| collections | 15 | 2 | 16 | 6 |
+| reported as wrong, lost or damaged | **7** | 0 by `bench` and `attach` | 0 | 0 |
+
+The longest gap between `attach`'s acknowledged writes at 1fc96e3e, in seconds. A dash is under 0.25 s. The power stayed off for 4 s.
+
+| fault | `stored` | `replicated` |
+|---|---|---|
+| power: the committer | 0.45, 0.45 | 0.70 |
+| power: another member | - | - |
+| power: the store | 8.1 | |
+| power: all members and the store | 12.0 | 8.9 |
+| the same, and again 4 s into the recovery | 17.0 for both | |
+| one way, for 6 or 7 s: the committer is not heard | 0.49, 0.54 | 0.53 |
+| one way: it does not hear | 0.72, 0.67 | 0.75 |
+| one way: another member | -, - | |
+| one way, for 14 s: workers and the members | -, -, - | - |
+| a member's machine destroyed, and replaced by a blank one | - | 0.50 (the committer's) |
+| a worker's power cut; its machine destroyed | -; - | destroyed just before the power cut of all |
+
+A worker that died or was cut off lost its lock to a waiter 8.4 to 8.7 s after its last write, or 22 s when all servers lost their power too.
+Only mounts that had been cut off with a lock gave `EIO`, and none of their late writes replaced the next holder's. A dead worker's open file had every synced byte, and `coppice cat` refused it as unfinished.
+
+**The check can fail.** One worker got a mount whose `close` and `fsync` saved nothing, and whose read lease never ended. It was cut off one way, and then lost its power.
+The check reported 73 stale reads, and a file that lacked 1.5 MB of synced bytes. Killed on one machine, the same mount also gave six reports of writes lost under a lock.
+
+**What went wrong, and what is not shown.**
+
+- The seven reports match [a mistake of the benchmark's](bugs/bench-takes-a-failed-close-for-no-write.md), which was reproduced on one machine. That run did not log which call had failed.
+  With the mend, four more such partitions gave none.
+- The second run's record got no verdict: we had set too short a time limit, which ended its check after about 45 s.
+- In the last run, as the loads started and before any fault, the lead went to another member and back. Each change cost under 0.5 s. The cause was not looked for.
+- The load was about 3,500 operations a second, far from a peak. Syncs were not taken out of the servers again. `--kernel-names`, `coppice run`, S3 and five members were not tried.
