@@ -27,7 +27,27 @@ When it was behind with half writes, JuiceFS answered 2,600 to 3,500 a second, a
 Each of its closes waits for a PUT whose p99 is 200 ms, so it is near the limit at any rate.
 
 **A wrong guess.** We expected JuiceFS to take far more on 32 cores than on 8, began high, and went down on the same mounts. So with 90% reads no rate was low enough for it,
-and most of its runs came just after an overload.
+and most of its runs came just after an overload. A second series, at 1fc96e3e and on another such machine, went upwards on new mounts, and gave JuiceFS fewer of them too:
+
+| | mounts; workers | offered: the worse p99 | waited for the host, s |
+|---|---|---|---|
+| JuiceFS, half writes | 8; 1,024 | 3,000: **217**; 4,000: **238**; 5,000: 820 | 40 |
+| JuiceFS, 90% reads | 8; 1,024 | 6,000: **196**; 9,000: **207**; 12,000: **226**; 16,000: behind | 1 |
+| | 4; 1,024 | 9,000: 259 | 41 |
+| | 24; 6,000 | 4,000: **226**; 6,000: behind | 50 |
+| Coppice, 90% reads | 24; 6,000 | 20,000: **242**; 24,000: 587 | 36 |
+| | the same | 20,000: 344 | 31 |
+
+JuiceFS left most of the cores idle. We did not find out what bounds it, and tried no database but one Redis.
+
+## Against the aims
+
+| aim | result | |
+|---|---|---|
+| 3 times its rate | 3 to 5 | met |
+| twice its rate with 90% reads | 2.0 in the best run alone | missed |
+| 1.5 times its MB/s | 1.7 and 1.5 in writing, 2.0 and 1.2 in reading | missed in reading with four streams |
+| with `--kernel-names`, no slower at reading files that were left alone | slower in every task but reading one large file | missed |
 
 ## Before: the two libraries
 
