@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/plan"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commit"
@@ -40,51 +41,78 @@ func (c *call) prepareStarts(ctx context.Context, req *commit.Request) *api.Erro
 			req.Starts = append(req.Starts, &commit.ExternalSubtree{Op: uint32(i), Refusal: denial})
 			continue
 		}
-		ops := []*api.Op{{Op: &api.Op_Copy{Copy: &api.Copy{From: start.GetPath(), At: start.At()}}}}
-		source := &commit.Request{Write: &api.Write{Ops: ops}, Who: req.GetWho()}
-		if err := c.session.tree.prepareExternals(ctx, source, plan.Of(ops).Steps, c.charge); err != nil {
+		external, err := c.prepareStart(ctx, req.GetWho(), op)
+		if err != nil {
 			return err
 		}
-		external := source.GetExternals()[0]
 		external.Op = uint32(i)
-		if err := api.AsError(c.addLastSeen(ctx, op, external)); err.GetCode().Transient() {
-			return api.Errorf(api.Code_UNAVAILABLE, "", "%s", err.GetDetail())
-		}
 		req.Starts = append(req.Starts, external)
 	}
 	return nil
 }
 
-// addLastSeen tells what others did to the file of a save before it was removed. The writer may know of neither
-// a move nor a chmod, and its item in the trash must undo neither. Without this, the item is like the start.
-func (c *call) addLastSeen(ctx context.Context, op *api.Op, external *commit.ExternalSubtree) error {
+// prepareStart also tells what others did to the file of a save before it was removed. The writer may not know of
+// a move, a chmod or an append, and its item in the trash must undo none of those.
+func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commit.ExternalSubtree, *api.Error) {
+	start := op.GetPatch().GetSave().GetStart()
+	last, err := c.findLastSeen(ctx, op)
+	if err := api.AsError(err); err.GetCode().Transient() {
+		return nil, api.Errorf(api.Code_UNAVAILABLE, "", "%s", err.GetDetail())
+	}
+	if last.isStart {
+		start = last.at
+	}
+	ops := []*api.Op{{Op: &api.Op_Copy{Copy: &api.Copy{From: start.GetPath(), At: start.At()}}}}
+	source := &commit.Request{Write: &api.Write{Ops: ops}, Who: who}
+	if err := c.session.tree.prepareExternals(ctx, source, plan.Of(ops).Steps, c.charge); err != nil {
+		return nil, err
+	}
+	external := source.GetExternals()[0]
+	external.LastPath = last.at.GetPath()
+	external.LastMetadata = last.metadata
+	return external, nil
+}
+
+// lastSeen is the file of a save in the last version that had it. It is zero if that is not known.
+type lastSeen struct {
+	at       *api.FileAt
+	metadata *api.Metadata
+	isStart  bool // It takes the place of the start that the writer has named.
+}
+
+func (c *call) findLastSeen(ctx context.Context, op *api.Op) (lastSeen, error) {
 	if op.GetBase() == nil {
-		return nil
+		return lastSeen{}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	t, start := c.session.tree, op.GetPatch().GetSave().GetStart()
 	latest, err := t.replica.Latest(ctx)
 	if err != nil {
-		return err
+		return lastSeen{}, err
 	}
 	ref := &api.Ref{Id: op.GetBase().GetId(), Path: start.GetPath(), Version: start.GetVersion()}
 	last, err := t.replica.LastSeen(ctx, &latest.Version, ref)
 	if err != nil {
-		return err
+		return lastSeen{}, err
 	}
 	if denial := access.CheckRead(c.session.pass.Token(), last.GetPath()); denial != nil {
-		return denial
+		return lastSeen{}, denial
 	}
-	v, err := t.replica.ResolveFor(ctx, last.At(), last.GetPath())
+	file, err := t.entryAt(ctx, last)
 	if err != nil {
-		return err
+		return lastSeen{}, err
 	}
-	file, err := t.reader(ctx).Lookup(v.Root, last.GetPath())
+	own, err := t.entryAt(ctx, start)
+	isStart := err == nil && file.MayStandFor(own, namespace.ID(ref.GetId()), op.GetPatch())
+	return lastSeen{last, file.Metadata(), isStart}, err
+}
+
+func (t *core) entryAt(ctx context.Context, at *api.FileAt) (*namespace.Entry, error) {
+	v, err := t.replica.ResolveFor(ctx, at.At(), at.GetPath())
 	if err != nil {
-		return t.replica.Explain(ctx, v.Number, err)
+		return nil, err
 	}
-	external.LastPath = last.GetPath()
-	external.LastMetadata = file.Metadata()
-	return nil
+	found, err := t.reader(ctx).Lookup(v.Root, at.GetPath())
+	return found.Entry, t.replica.Explain(ctx, v.Number, err)
 }

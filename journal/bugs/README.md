@@ -25,6 +25,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [A save that had no answer was not sent again while its file stayed open](an-open-file-was-not-sent-again.md)
 - [After a take-over, a file that had long been open gave `ESTALE`](a-take-over-lost-old-readers.md)
+- [A log came back from the trash without other mounts' appends](a-restored-log-lacked-other-appends.md)
 - [A mount kept showing an old listing of a directory that it could only pass through](a-listing-outlived-the-right-to-read.md)
 - [A stat of a busy directory gave a version in which a closed file was unfinished](a-stat-of-a-busy-directory-asked-nobody.md)
 - [A stat of several directories gave a version in which a closed file was unfinished](a-stat-of-several-directories-asked-about-the-last.md)

@@ -418,6 +418,21 @@ func (e *Entry) Metadata() *api.Metadata {
 	return &api.Metadata{Mode: new(uint32(e.Mode)), Attrs: decodeAttrs(e.extra().Attrs)}
 }
 
+// MayStandFor reports whether e, a later state of the file with that id, is a better start for a save than its own.
+// It is if others have made it longer, and the save has nothing but appends that e is sure to lack.
+func (e *Entry) MayStandFor(start *Entry, id ID, op *api.Patch) bool {
+	save, opened := op.GetSave(), start.Opened(id)
+	if e.Born() != start.Born() || e.Size <= start.Size || save.GetRewrite() {
+		return false
+	}
+	if len(op.GetEdits()) == 0 {
+		return true
+	}
+	before, _ := start.FindWriter(save.GetWriter(), opened)
+	after, _ := e.FindWriter(save.GetWriter(), opened)
+	return op.OnlyAppends() && after.Saved == before.Saved && !e.mayHaveForgotten(op, opened)
+}
+
 // Displaced is a writer's own file, which is no longer in the tree.
 type Displaced struct {
 	ID    ID

@@ -141,9 +141,9 @@ func (tx transaction) takeSaveStart(index int, op *api.Patch) (start, error) {
 }
 
 // recordFrom records a change that has the content of a start.
-func (tx transaction) recordFrom(s start, op *api.Patch, effect namespace.Effect) error {
+func (tx transaction) recordFrom(s start, effect namespace.Effect) error {
 	if s.file != nil {
-		source := &catalog.ExternalSubtree{Path: op.GetSave().GetStart().GetPath()}
+		source := &catalog.ExternalSubtree{Path: s.external.GetPath()}
 		if err := tx.adopt(s.external, s.file, source); err != nil {
 			return err
 		}
@@ -195,7 +195,7 @@ func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, erro
 		if err != nil {
 			return nil, err
 		}
-		if err := tx.recordFrom(s, op, effect); err != nil {
+		if err := tx.recordFrom(s, effect); err != nil {
 			return nil, err
 		}
 	}
@@ -247,7 +247,7 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	}
 	patched.Size = effect.Displaced.Size
 	patched.TrashId = tx.nextTrashID()
-	return patched, tx.recordFrom(s, op, effect)
+	return patched, tx.recordFrom(s, effect)
 }
 
 // nextTrashID returns the id of the item that the next change makes.

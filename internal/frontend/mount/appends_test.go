@@ -230,3 +230,42 @@ func TestAGuardedDeleteJustAfterAnAppendIsNotRefused(t *testing.T) {
 	r.settle()
 	r.committed(r.other.RemoveAll(t.Context(), "/run", client.Guarded{Seen: seen.Version}))
 }
+
+// removedAfterAnAppend has another mount move the log /f to a path, append " three" to it and remove it.
+// Then it writes more, closes the log, and returns what a restore brings back.
+func (r *rig) removedAfterAnAppend(log *os.File, path, more string) string {
+	r.Helper()
+	other := r.mount(Config{})
+	r.ok(os.Rename(other.at("f"), other.at(path)))
+	r.ok(r.open(other.at(path), os.O_APPEND, " three").Close())
+	r.ok(os.Remove(other.at(path)))
+	r.more(log, more)
+	r.fails(log.Close(), syscall.ESTALE)
+	r.settle()
+	_, err := r.other.RestorePath(r.Context(), path, client.RestoreOptions{})
+	r.ok(err)
+	got, _, err := r.other.ReadFile(r.Context(), path)
+	r.ok(err)
+	return string(got)
+}
+
+func TestARemovedLogComesBackWithWhatOthersHadAppended(t *testing.T) {
+	for _, test := range []struct{ path, more string }{{"/f", ""}, {"/f", " four"}, {"/moved", " four"}} {
+		t.Run(test.path[1:]+test.more, func(t *testing.T) {
+			r := newRig(t)
+			log := r.open(r.mount(Config{}).at("f"), os.O_CREATE|os.O_APPEND, "one two")
+			r.ok(log.Sync())
+			if got := r.removedAfterAnAppend(log, test.path, test.more); got != "one two three"+test.more {
+				t.Errorf("the log came back as %q", got)
+			}
+		})
+	}
+}
+
+func TestAnAppendInDoubtIsInARemovedLogOnce(t *testing.T) {
+	r := newRig(t)
+	_, log := r.appendInDoubt()
+	if got := r.removedAfterAnAppend(log, "/f", " four"); strings.Replace(got, " three", "", 1) != "one two four" {
+		t.Errorf("the log came back as %q", got)
+	}
+}
