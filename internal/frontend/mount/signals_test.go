@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -240,6 +241,12 @@ func TestAChangeThatASignalEndsMayHaveHappenedAndItsBytesAreSavedLater(t *testin
 	r.answers(status, fuse.OK)
 	line.Cut()
 	go m.attend() // The timer's save waits through the outage, and must give way.
+	stacks := make([]byte, 16<<20)
+	r.await("the timer's save has begun", func() bool {
+		return slices.ContainsFunc(bytes.Split(stacks[:runtime.Stack(stacks, true)], []byte("\n\n")), func(stack []byte) bool {
+			return bytes.Contains(stack, []byte("(*fileSystem).save(")) && bytes.Contains(stack, []byte(t.Name()))
+		})
+	})
 
 	giveUp := func(request func(context.Context) error) fuse.Status {
 		c := m.fs.begin(signalled, 0, syscall.ETIMEDOUT)
