@@ -87,5 +87,5 @@ The kernel also kept an inode, and so the mount a node, for every file that had 
 
 - Every create first looks its name up at a server: 0.4 reads an operation. A lease on a directory that only its maker writes would save that, but a new committer could not tell such directories from others.
 - A new place costs three reads before it is held. The committer could vouch for the first answer.
-- The reader could spin for the next lookup of a path, which would save a lone program one waking in two.
+- The reader could spin for the next lookup of a path, which would save a lone program one waking in two. [It does now](waking-cores.md).
 - The benchmark's one mount for 200 workers is reasoned and not measured: with one for 312, each used 0.85 of its processor at 20,000 a second.
