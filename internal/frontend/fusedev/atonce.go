@@ -66,6 +66,10 @@ func (a *atOnce) answer(fd uintptr, request []byte) bool {
 	if answer.Status != fuse.OK {
 		r.Length = uint32(unsafe.Sizeof(r.OutHeader))
 	}
+	if xIdle > 0 && r.Mode&syscall.S_IFMT == syscall.S_IFDIR {
+		policy(5)
+		defer policy(0)
+	}
 	// The write fails only if nobody waits for the answer any more.
 	if answer.Deadline.IsZero() || planted.On(planted.LateTimeouts) {
 		_, _, _ = syscall.RawSyscall(syscall.SYS_WRITE, fd, uintptr(unsafe.Pointer(r)), uintptr(r.Length))

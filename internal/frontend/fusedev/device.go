@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -88,6 +89,7 @@ func (d *Device) serve() {
 	defer d.pause.admitting.Lock() //nolint:staticcheck // No request may follow.
 	defer close(d.gone)
 	defer d.atOnce.deadline.Close()
+	trialStart(d.dir)
 	d.read()
 	for d.waitIfPaused() {
 		d.read()
@@ -99,18 +101,28 @@ func (d *Device) read() {
 	in := buffers.Get().(*buffer)
 	// The device never blocks, so the runtime is not told of the reads: that would wake its monitor each time.
 	_ = d.raw.Read(func(fd uintptr) (ended bool) {
+		var until time.Time
 		for !d.pause.stopping.Load() {
 			n, _, errno := syscall.RawSyscall(syscall.SYS_READ, fd, uintptr(unsafe.Pointer(in)), uintptr(len(in)))
 			switch {
 			case errno == syscall.ENOENT || errno == syscall.EINTR: // The request was interrupted as it was read.
+			case errno == syscall.EAGAIN && xSpin > 0 && time.Now().Before(until):
+				if xYield > 0 {
+					syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0)
+				}
 			case errno != 0:
 				return errno != syscall.EAGAIN
 			case d.pause.hold(in[:n]):
 			case d.atOnce.answer(fd, in[:n]):
+				until = time.Time{}
+				if xSpin > 0 && d.atOnce.reply.Mode&syscall.S_IFMT == syscall.S_IFDIR {
+					until = time.Now().Add(xSpin)
+				}
 			case n > headroom:
 				d.dispatch(request{bytes: in[:n], borrowed: in})
 				in = buffers.Get().(*buffer)
 			default:
+				until = time.Time{}
 				d.dispatch(request{bytes: slices.Clone(in[:n])})
 			}
 		}
