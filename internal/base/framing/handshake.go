@@ -42,7 +42,7 @@ func Open(ctx context.Context, address string, creds credentials.TransportCreden
 		return nil, broken(err)
 	}
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	conn, info, err := creds.ClientHandshake(ctx, address, announcing(ctx, raw))
+	conn, info, err := creds.ClientHandshake(ctx, address, announcing(ctx, sockets.Direct(raw)))
 	if record, ok := errors.AsType[tls.RecordHeaderError](err); ok && string(record.RecordHeader[:]) == busy {
 		return nil, ErrBusy
 	}

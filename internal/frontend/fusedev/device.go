@@ -4,6 +4,7 @@ package fusedev
 
 import (
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -107,7 +108,10 @@ func (d *Device) read() {
 			switch {
 			case errno == syscall.ENOENT || errno == syscall.EINTR: // The request was interrupted as it was read.
 			case errno == syscall.EAGAIN && xSpin > 0 && time.Now().Before(until):
-				if xYield > 0 {
+				if xYield == 2 {
+					runtime.Gosched()
+				}
+				if xYield == 1 {
 					syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0)
 				}
 			case errno != 0:
@@ -188,7 +192,10 @@ func (d *Device) answer(r request, out []byte) {
 	}
 	n, _ := d.protocol.HandleRequest([][]byte{r.bytes}, [][]byte{out})
 	if n > 0 && !d.withholds(r, out) {
-		_ = d.write(out[:n]) // This fails only if nobody waits for the answer any more.
+		if op := as[fuse.InHeader](r.bytes).Opcode; xRaw > 0 && n <= headroom && r.answered == nil && (op != opRelease || xRaw > 1) {
+			_ = d.raw.Control(func(fd uintptr) { syscall.RawSyscall(syscall.SYS_WRITE, fd, uintptr(unsafe.Pointer(&out[0])), uintptr(n)) })
+		} else {
+		_ = d.write(out[:n]) } // This fails only if nobody waits for the answer any more.
 	}
 	if r.answered != nil {
 		d.endTransfer(r.answered)

@@ -19,6 +19,7 @@ var (
 	xSpin  = time.Duration(knob("XSPIN")) * time.Microsecond
 	xYield = knob("XYIELD")
 	xIdle  = knob("XIDLE")
+	xRaw = knob("XRAW")
 	xPin   = knob("XPIN")
 )
 

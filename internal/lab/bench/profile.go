@@ -34,16 +34,18 @@ func (r *run) profile(ctx context.Context) error {
 		path := filepath.Join(r.ProfileDir, name)
 		g.Go(func() error { return errors.Join(save(path+".cpu", cpu), save(path+".heap", heap)) })
 	}
-	both("load", ownCPU(ctx, span), pprof.WriteHeapProfile)
+	_ = both
+	//both("load", ownCPU(ctx, span), pprof.WriteHeapProfile)
 	if !r.target.own {
 		return g.Wait()
 	}
 	for _, p := range r.target.cluster.Servers() {
 		name, url := p.Name, "http://"+p.HTTP+"/debug/pprof/"
 		if status, _ := r.target.cluster.Status(ctx, p); status.GetCommitting() {
-			name += "-committer"
+			_ = name
+			g.Go(func() error { return save(r.ProfileDir+"/trace", r.fetch(ctx, url+"trace?seconds=2")) })
 		}
-		both(name, r.fetch(ctx, fmt.Sprint(url, "profile?seconds=", span.Seconds())), r.fetch(ctx, url+"heap"))
+		//both(name, r.fetch(ctx, fmt.Sprint(url, "profile?seconds=", span.Seconds())), r.fetch(ctx, url+"heap"))
 	}
 	return g.Wait()
 }

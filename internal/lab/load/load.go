@@ -9,6 +9,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+"sync/atomic"
+"fmt"
 	"time"
 
 	"github.com/coppicefs/coppice/internal/base/retry"
@@ -89,6 +91,15 @@ func Run(ctx context.Context, s Schedule, workers []Worker, each func(Second)) R
 		each(m.second(n))
 	}
 	running.Wait()
+	var all []int
+	for i := range late {
+		for range late[i].Load() {
+			all = append(all, i)
+		}
+	}
+	if len(all) > 0 {
+		fmt.Printf("gen %d/%d\n", all[len(all)/2], all[len(all)*99/100])
+	}
 	return m.result()
 }
 
@@ -104,6 +115,9 @@ func drive(ctx context.Context, w Worker, m *meter, s *shard, due, period time.D
 		}
 		if wait := due - now; wait < time.Second {
 			time.Sleep(wait) // far cheaper than a wait that ctx can end
+			if due > 13*time.Second {
+				late[min((m.now()-due)/time.Millisecond, 999)*time.Duration(min(max(wait, 0), 1))].Add(1)
+			}
 		} else if !retry.Sleep(ctx, wait) {
 			return
 		}
@@ -126,3 +140,4 @@ func EverySecond(ctx context.Context, start, end time.Time, f func(context.Conte
 		f(ctx)
 	}
 }
+var late [1000]atomic.Int64
