@@ -15,7 +15,7 @@ for h in H: h.kill(); h.wait()
 for t in ['0']+os.listdir(f'/proc/{pid}/task'): os.sched_setaffinity(int(t),{max(A)})
 print(*r,'one',go(1))
 P
-rm -rf lonedev; $X/coppice dev --dir lonedev --port 0 --servers 1 > dev.out 2>&1 & d=$!
+mkdir -p lonem; export XDG_CACHE_HOME=$PWD/lonecache; rm -rf lonedev; $X/coppice dev --dir lonedev --port 0 --servers 1 > dev.out 2>&1 & d=$!
 for i in $(seq 200); do [ -e lonedev/env ] && break; sleep .1; done; . lonedev/env || exit
-for v in "$@"; do env $v $X/coppice mount lonem >/dev/null 2>&1 & m=$!; for i in $(seq 50); do mountpoint -q lonem && break; sleep .1; done
+for v in "$@"; do env $v $X/coppice mount lonem >m.out 2>&1 & m=$!; for i in $(seq 50); do mountpoint -q lonem && break; sleep .1; done
 mountpoint -q lonem && echo $v: $(python3 lone.py $PWD/lonem $m); kill $m; wait $m; done; kill $d; wait $d
