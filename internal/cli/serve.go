@@ -167,6 +167,7 @@ func (f *serveFlags) size(flags *pflag.FlagSet, cfg *server.NodeConfig) {
 		runtime.GOMAXPROCS(sizes.Cores)
 	}
 	memlimit.Govern(sizes.Budget, reserved)
+if n := len(os.Getenv("XSP")); n > 0 { runtime.GOMAXPROCS(n) }
 	cfg.Logger.Info("sized", "memory_mib", sizes.Budget>>20, "cache_mib", sizes.Cache>>20, "cores", runtime.GOMAXPROCS(0))
 }
 

@@ -58,7 +58,7 @@ func run(ctx context.Context) {
 		began, used := time.Now(), workTime()
 		time.Sleep(pause)
 		busy = float64(workTime()-used) / float64(time.Since(began))
-		s.note(busy, moved.Swap(0) > bulkBytes)
+		s.note(busy, moved.Swap(0) > bulkBytes || os.Getenv("NOAVG") != "")
 	}
 }
 

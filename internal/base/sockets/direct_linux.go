@@ -16,7 +16,7 @@ import (
 // just been idle, which costs more than a small message does. Concurrent writes may be interleaved.
 func Direct(conn net.Conn) net.Conn {
 	tcp, isTCP := conn.(*net.TCPConn)
-	if !isTCP {
+	if _, off := syscall.Getenv("NORAW"); off || !isTCP {
 		return conn
 	}
 	raw, _ := tcp.SyscallConn() // Only a nil connection has none.

@@ -121,7 +121,7 @@ func (d *Device) read() {
 			case syscall.ENOENT, syscall.EINTR: // The request was interrupted as it was read.
 				continue
 			case syscall.EAGAIN:
-				if midPath && !dispatched && spinner.Again(time.Now()) {
+				if !noSpin && midPath && !dispatched && spinner.Again(time.Now()) {
 					continue
 				}
 				return false
@@ -219,6 +219,7 @@ func (d *Device) answer(r request, out []byte) {
 // The commonest answers do no more than wake the thread that asked. So the runtime is not told of them, as it is not of
 // reads. With others the kernel may go on to work on pages or to drop an inode, and that can wait.
 func (d *Device) reply(r request, answer []byte) {
+if noRaw { d.write(answer); return }
 	switch as[fuse.InHeader](r.bytes).Opcode {
 	case opLookup, opGetattr, opMkdir, opRename, opOpen, opFlush, opCreate:
 		_ = d.raw.Control(func(fd uintptr) {
@@ -237,3 +238,4 @@ func (d *Device) write(message []byte) (err error) {
 	}
 	return err
 }
+var noSpin, noRaw = os.Getenv("NOSPIN") != "", os.Getenv("NORAW") != ""

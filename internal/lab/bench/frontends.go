@@ -89,7 +89,7 @@ func (t *Target) startFrontend(ctx context.Context, o Options, f *frontends, i i
 		return err
 	}
 	if o.Via == workload.ViaMount {
-		p.Env = append(p.Env, "GOMAXPROCS=", "GOGC=") // Whatever the load is tuned with, a mount has its defaults.
+		p.Env = append(p.Env, "GOMAXPROCS="+os.Getenv("XP"), "GOGC=") // Whatever the load is tuned with, a mount has its defaults.
 		p.Argv = slices.Concat([]string{program, "mount"}, o.MountFlags, []string{name})
 		f.all = append(f.all, mount(name))
 		return cluster.StartMount(ctx, p, name)
