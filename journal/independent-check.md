@@ -462,3 +462,65 @@ and the readings below have had no independent review.
 | `crowd` | P6 | A task was killed while it was removing its work. `--publish` of what was left, one empty directory, exited 3. |
 
 `new-keys`, `recover-lag`, `wrong-year` and `discard` have still not run. Beside these ran the simulation, with `-schedules 5000 -seed 3300001`, ordinary and harsh. It passed.
+
+## Every scenario, on three new seeds
+
+A model that wrote none of the product ran all 66 scenarios, two of them new, on a shared machine at a load of 15 to 160. It then mended one bug itself, the data race below.
+The code changed meanwhile, so each row has its commit. These are all the runs.
+
+| commit | seed | scenarios | result |
+|---|---|---|---|
+| b0452a31 | 13001 | `new-keys` `recover-lag` `wrong-year` `discard` | All passed. |
+| be8dffd4 | 13001 | 54 others | 51 passed. **`outage` broke P25, `tasks` P6, and `kernel-names` P1,** by mistakes of the check. |
+| be8dffd4 | 12101 | `damaged-backup`, to find its cause | **It broke P68 ten times,** by a mistake of the check. |
+| 692e754b | 12101 | the same, corrected | passed |
+| 692e754b | 13001 | `pile` `deep` `crowd`, after the mends of memory and of a task's removal | All passed. |
+| bc8ef835 | 13001 | `flapping` `disks` `damaged-backup` | All passed. |
+| 3f228b19 | 13001 | `no-timeout` `waits` | **`waits` failed three times, on a bug.** |
+| 3a1be8c6 | 13002, race detector | 36 with few loads or none | All passed. |
+| b54fcb98 | 13002, race detector | `waits`, and 18 with all loads | 18 passed. **`collector` broke P6,** by a mistake of the check. |
+| 8c9f64ee | 13002, race detector | `backups` `follow` `disks` `new-keys` `flapping` `slow-store` | All passed. |
+| f5c87f1c | 13002, race detector | `one-link` `zombies` `pile` `deep` | Two passed. **`pile` broke P75, and so P22.** `deep` had two holes: `fsck` and `backup` outlasted their 150 s. |
+| 06f64092 | 13002, race detector | `crowd` | **It broke P8 by a data race, and P75 and so P22.** |
+| 06f64092 | 13002, race detector | `pile`, with its heap traced | **It failed as before.** |
+| 1fc96e3e | 13004, `replicated` | `follow` `backups` `disks` `repair` `damaged-backup` `full-disks` `recover-lag` | All passed. |
+| 415f423f | 13003 | all 66 | 64 passed. **`clients` broke P25, and `zombies` P8.** |
+| 4c6a2c13 | 13003, `replicated` | the 14 standard ones | 13 passed. **`hidden` broke P40.** |
+
+**So no seed passed whole. The last three failures are open.** They came too late to be mended, none was run again, and the readings are not proven.
+
+| scenario | what happened | reading |
+|---|---|---|
+| `hidden`, P40 | Another mount renamed a file over a job's output, of which a fifth had been saved. Writes then stopped for 49 s, with a history of 20 s. The job's last two items in the trash had the right length, but not the right bytes. Both were marked unfinished, and the mount logged no failed save. | The version on which the unsaved bytes rest may have expired before it was pinned, so that the items lack that first fifth. An item of just that length was in the trash too. |
+| `clients`, P25 | A job's directory was removed, and its mount was cut off, and lost a lock. One close saved the whole output to the trash, and a later save was refused. `trash restore` then put an unfinished file of the right length in place. The whole output was in another item. | Nothing was lost. Why the restore did not choose the whole item was not found. |
+| `zombies`, P8 | A call of the SDK's `CreateToken`, with no timeout, was still trying again 3 minutes after the last fault, with the cluster well. All three members had been replaced, and the load revokes that client's token at just that time. | The client may have known only removed members, and have been unable to learn of the others with a revoked token. |
+
+**Bugs in the product.**
+
+- [A save that had no answer was not sent again while its file stayed open](bugs/an-open-file-was-not-sent-again.md). Every mount of the check had been given `--timeout`,
+  so the default had never run in it. `waits` and `no-timeout` now do that, and the first found this at once.
+- A mount's timer used the handle of a file that had just ended, while another goroutine closed it. Its test shows the race in two runs of five without the mend.
+- `coppice run --publish` called a directory removed that had only been moved, longer ago than the history.
+
+**The cold readings were not cold.** Since servers keep packs on their disks, a restart no longer sent them to the bucket. So each audit, and `damage`, `repair`, `discard` and `spares`,
+had become weaker with no change to their code. `damaged-backup` gave that away: it learns what is lost by reading, and servers read 10 of a lost block's 64 files from their own disks.
+The check now deletes those packs first. The runs on b0452a31 and be8dffd4 are from before that.
+
+**Other mistakes of the check.** No bound was changed. Another model reviewed the corrections of the first four, and of the cold readings, and had two of them narrowed.
+
+| mistake | evidence | now |
+|---|---|---|
+| `tasks` listed one version, and read the newest. | It came again in `kernel-names`, 34 ms after a kill. The three files that did not read back were just those that the task changes. | A task in doubt is judged at a pin. |
+| A rival could move the directory before `tee` had opened its output. | With `tee` delayed by a second, 20 jobs got that `ENOENT`. The first case's own times were never recorded. | It is excused only if the move was sent before that open returned. |
+| One `rm -rf` counted as one removal, though an outage of 70 s had cut it in two. | The help of 0fba283 has the rule of a minute. | The restore must tell of the older removal, and a second must bring it back. With the pause forced, 13 of 13 did. |
+| `--publish` had to succeed, even for a task that a rival had beaten. | The record has the rival, and the refusal names its file. | It must be refused, and nothing published. |
+| `--publish` had to follow a move that had left a history of 2 s. | The guide leaves that to `--force`. | `--force` with the new place must give the whole task. With the delay forced, 22 of 22 did. |
+
+The forced cases were two further runs with a changed load, of `calm` with `jobs` and of `collector` with `tasks`. Both passed.
+
+**Left failing: P75 under the race detector.** The check stops a process at 6 GiB of resident memory, and that counts the detector's shadow memory, which Go's limit does not see.
+In the traced `pile` the server was stopped during `fsck`, at 6.8 GiB. Its last collection had found a heap of 2.2 GB, of which 280 MB was live, under a bound of 3.5 GiB.
+`crowd` was stopped in `fsck` too, but was not traced. The check was left as it is. Without the detector, `fsck` and `backup` in `deep` took 60 and 80 s.
+
+**Against the promises of 0fba283.** P34, P38 and P68 had been weakened, and have their old strength again. Two departures are left, both limits of Linux and both in the known issues:
+every close of a removed file gives `ESTALE` (P40), and a directory's times can be a second old under `--allow-other` (P44). Of the check's bounds only that of `thin-link` is looser, by the second copy of each commit.
