@@ -34,6 +34,28 @@ Its second run also reported one wrong answer: a file in a cloned run was "unfin
 It is one run, on the quietest host of any series. On a busy one, earlier code [missed at 16,000](#ten-minutes-through-mounts), and these runs cannot say how much of the difference is the code's.
 The target of 40,000 is out of this machine's reach: at 24,000 the servers, the mounts and the load already take 27 of its 32 cores.
 
+## The final code's other runs
+
+One run each at 6a07f6fb, in this order. The host was busier: the cores waited 134 s in the 498 that all six took. The wait was not recorded for each run.
+
+| `coppice bench` | offered | answered | write p50 | write p99 | read p99 | longest gap | servers' µs an operation | the loop is busy | largest server, GiB |
+|---|---|---|---|---|---|---|---|---|---|
+| `cold --workers 15000 --warmup 30s --duration 20s` | 30,000 | all | 65 | **4,620** | **4,358** | 533 | 520 | 63% | 3.5 |
+| `lab --kill-committer --workers 35000 --duration 30s` | 175,000 | all | 72 | 161 | 75 | 206 | 74 | 36% | 11.5 |
+| `bigdir --workers 1 --entries 1000 --warmup 1s --duration 10s` | 10 | all | 18.6 | 58 | | | | | 0.1 |
+| that, with `--ack replicated` | 10 | all | 3.2 | 5.4 | | | | | 0.1 |
+| `lab --via mount --kernel-names --duration 20s` | 22,000 | all | 141 | **332** | 162 | 74 | 235 | 66% | 8.1 |
+| `lab --via s3 --workers 12000 --duration 20s` | 60,000 | 59,370 | 401 | **never sent** | **never sent** | 37 | 119 | 57% | 11.5 |
+
+- **`cold` still does not hold.** Its median write fell from 189 ms to 65, at a higher rate, but its slowest operations still take seconds, and where they wait is not known. It made 29,500 reads of the disk and 397 GETs a second.
+- **`--kernel-names` showed no gain.** It missed at 22,000 by as much as the default did at 24,000 on the quieter host.
+- **The lone writes** are 100 creates each, 100 ms apart on average.
+
+## Not measured
+
+- Ten minutes through the SDK, or with `--kernel-names`. The SDK's 175,000 is one short run, and no higher rate was tried on the final code.
+- On the final code: the SDK beside 0fba283, `lookups`, `bigdir` under load, `--no-leases`, and S3 at a rate that holds.
+
 ## Earlier code of this release
 
 ### What held
