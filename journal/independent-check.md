@@ -491,7 +491,7 @@ The code changed meanwhile, so each row has its commit. These are all the runs.
 
 | scenario | what happened | reading |
 |---|---|---|
-| `hidden`, P40 | Another mount renamed a file over a job's output, of which a fifth had been saved. Writes then stopped for 49 s, with a history of 20 s. The job's last two items in the trash had the right length, but not the right bytes. Both were marked unfinished, and the mount logged no failed save. | The version on which the unsaved bytes rest may have expired before it was pinned, so that the items lack that first fifth. An item of just that length was in the trash too. |
+| `hidden`, P40 | Another mount renamed a file over a job's output, of which a fifth had been saved. Writes then stopped for 49 s, with a history of 20 s. The job's last two items in the trash had the right length, but not the right bytes. Both were marked unfinished, and the mount logged no failed save. | The version on which the unsaved bytes rest may have expired before it was pinned, so that the items lack that first fifth. An item of just that length was in the trash too. The committer does go on with a save whose start has expired (`commit/save.go`), where it could refuse it. |
 | `clients`, P25 | A job's directory was removed, and its mount was cut off, and lost a lock. One close saved the whole output to the trash, and a later save was refused. `trash restore` then put an unfinished file of the right length in place. The whole output was in another item. | Nothing was lost. Why the restore did not choose the whole item was not found. |
 | `zombies`, P8 | A call of the SDK's `CreateToken`, with no timeout, was still trying again 3 minutes after the last fault, with the cluster well. All three members had been replaced, and the load revokes that client's token at just that time. | The client may have known only removed members, and have been unable to learn of the others with a revoked token. |
 
