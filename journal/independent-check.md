@@ -486,8 +486,9 @@ The code changed meanwhile, so each row has its commit. These are all the runs.
 | 1fc96e3e | 13004, `replicated` | `follow` `backups` `disks` `repair` `damaged-backup` `full-disks` `recover-lag` | All passed. |
 | 415f423f | 13003 | all 66 | 64 passed. **`clients` broke P25, and `zombies` P8.** |
 | 4c6a2c13 | 13003, `replicated` | the 14 standard ones | 13 passed. **`hidden` broke P40.** |
+| 772eb9af | 13005 | the 14 standard ones, after a late fix of the product | All passed. |
 
-**So no seed passed whole. The last three failures are open.** They came too late to be mended, none was run again, and the readings are not proven.
+**So none of the three seeds passed whole. The last three failures are open.** They came too late to be mended, none was run again, and the readings are not proven.
 
 | scenario | what happened | reading |
 |---|---|---|
