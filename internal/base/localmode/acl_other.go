@@ -1,0 +1,6 @@
+//go:build !linux
+
+package localmode
+
+// ReadACL returns nil, since only the ACLs of Linux are understood.
+func ReadACL(string) ([]byte, error) { return nil, nil }

@@ -1,0 +1,54 @@
+// Package localmode narrows the mode of a file whose ACL or group cannot be carried over, so that nobody gains a right.
+//
+// The tree stores no ACLs. The group's bits of a local file that has one are the ACL's mask, which is the most that
+// any named user or group may do. Stored as they are, they would give all of that to the file's group.
+package localmode
+
+import "encoding/binary"
+
+// ACLXattr is the extended attribute in which Linux shows a file's ACL.
+const ACLXattr = "system.posix_acl_access"
+
+// The value of ACLXattr is a version and then the entries, as in Linux's include/uapi/linux/posix_acl_xattr.h.
+const (
+	aclVersion = 2
+	headerSize = 4
+	entrySize  = 8
+
+	namedUser   = 0x02
+	owningGroup = 0x04
+	namedGroup  = 0x08
+)
+
+// WithoutACL returns a mode that by itself allows nobody more than a file's mode and its ACLXattr do together.
+// An empty ACL changes nothing. One that is not understood leaves only the owner's rights.
+func WithoutACL(mode uint32, acl []byte) uint32 {
+	if len(acl) == 0 {
+		return mode
+	}
+	if len(acl)%entrySize != headerSize || binary.LittleEndian.Uint32(acl) != aclVersion {
+		return mode &^ 0o077
+	}
+	mask := mode >> 3 & 7
+	group, others := mask, mode&7
+	for entry := acl[headerSize:]; len(entry) > 0; entry = entry[entrySize:] {
+		rights := uint32(binary.LittleEndian.Uint16(entry[2:])) & mask
+		switch binary.LittleEndian.Uint16(entry) {
+		case owningGroup:
+			group &= rights
+		case namedGroup: // Its members will count as others, unless they have the owning group's rights anyway.
+			others &= rights
+		case namedUser: // Nothing says whether the user is in the owning group.
+			group &= rights
+			others &= rights
+		}
+	}
+	return mode&^0o077 | group<<3 | others
+}
+
+// InOtherGroup returns the mode for a file that cannot keep its group. Members of the new group were others,
+// and members of the old one become others, so both get only the rights that both had.
+func InOtherGroup(mode uint32) uint32 {
+	both := mode >> 3 & mode & 7
+	return mode&^0o077 | both<<3 | both
+}
