@@ -42,6 +42,7 @@ type markChange struct {
 	*Mark
 	at             *api.Patch // This has the path, and no save yet.
 	resume, finish bool
+	refusal        error // If it is set, the transaction fails with this.
 }
 
 // NewMark returns a mark that is on no file yet. Once a transaction has had it, it must be finished or abandoned.
@@ -63,22 +64,36 @@ func (c *Client) after(before *Tx) *Tx {
 	if before == nil {
 		return c.Begin()
 	}
-	return &Tx{client: c, ops: slices.Clone(before.ops)}
+	return &Tx{client: c, ops: slices.Clone(before.ops), mark: before.mark}
 }
 
 // Mark leaves the file at path marked by m, after all the transaction's operations, whenever those are added.
 // Resume is as in [MarkOptions]. If m has been lost, and the file where it was set has been replaced since,
 // the transaction fails with [ErrConflict], unless it has a guard of its own on path.
+//
+// A transaction can set or finish only one mark, at one path. With more it fails with [ErrInvalid].
 func (t *Tx) Mark(m *Mark, path string, resume bool) *Tx {
-	t.mark = &markChange{Mark: m, at: &api.Patch{Path: path}, resume: resume}
-	return t
+	return t.changeMark(&markChange{Mark: m, at: &api.Patch{Path: path}, resume: resume})
 }
 
 // Finish is the reverse of [Tx.Mark], and works also if the mark has been lost or was never set.
 // It can be set again. A live mark is finished wherever its file is now. But if the transaction guards path,
 // a file that has moved away from there stays unfinished.
 func (t *Tx) Finish(m *Mark, path string, resume bool) *Tx {
-	t.mark = &markChange{Mark: m, at: &api.Patch{Path: path}, resume: resume, finish: true}
+	return t.changeMark(&markChange{Mark: m, at: &api.Patch{Path: path}, resume: resume, finish: true})
+}
+
+// changeMark allows one mark, since the answer to a write describes only one file, and a mark must know its own.
+func (t *Tx) changeMark(change *markChange) *Tx {
+	if earlier := t.mark; earlier != nil {
+		change.resume = change.resume || earlier.resume
+		change.refusal = earlier.refusal
+		if earlier.Mark != change.Mark || earlier.at.GetPath() != change.at.GetPath() {
+			change.refusal = api.Errorf(ErrInvalid, change.at.GetPath(),
+				"a transaction can set or finish only one mark, and this has one on %s", earlier.at.GetPath())
+		}
+	}
+	t.mark = change
 	return t
 }
 
@@ -154,6 +169,9 @@ type sender func([]*api.Op) (*api.Ref, error)
 
 // commit sends ops together with the change.
 func (c *markChange) commit(ctx context.Context, ops []*api.Op, send sender) error {
+	if c.refusal != nil {
+		return c.refusal
+	}
 	path := c.at.GetPath()
 	ops = slices.Clone(ops)
 	if c.file != nil && c.file.GetPath() == path && !c.guarded(ops) {

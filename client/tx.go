@@ -4,11 +4,14 @@ import (
 	"context"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/api"
 )
 
 // Tx builds a transaction: its operations take effect in order and in one
-// version, or none does. Nothing is sent until Commit.
+// version, or none does. Nothing is sent until Commit. Each method copies its
+// arguments, so the caller may use their memory again at once.
 type Tx struct {
 	client *Client
 	ops    []*api.Op
@@ -34,9 +37,9 @@ func (t *Tx) Commit(ctx context.Context) (uint64, error) {
 // Len returns the number of operations so far. The limit is api.MaxOps.
 func (t *Tx) Len() int { return len(t.ops) }
 
-// Add appends an operation of the wire contract.
+// Add appends a copy of an operation of the wire contract.
 func (t *Tx) Add(op *api.Op) *Tx {
-	t.ops = append(t.ops, op)
+	t.ops = append(t.ops, proto.CloneOf(op))
 	return t
 }
 

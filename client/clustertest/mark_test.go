@@ -57,3 +57,45 @@ func TestAMarkSaysThatAFileIsBeingWritten(t *testing.T) {
 	ok(t, second(w.SaveTo(c.Begin().Finish(m, "/out", false), "/out", client.SaveOptions{})))
 	wantFile(t, other, "/out", []byte("onetwo"))
 }
+
+func TestATransactionWithTwoMarksIsRefused(t *testing.T) {
+	t.Parallel()
+	c, ctx := servertest.Start(t, 1).Client(), t.Context()
+	must(t)(c.Put(ctx, "/b", nil, client.PutOptions{}))
+	live, _, err := c.Mark(ctx, "/b", client.MarkOptions{})
+	ok(t, err)
+	m := c.NewMark()
+	marking := func() *client.Tx {
+		return c.Begin().Put("/a", []byte("part"), client.PutOptions{}).Mark(m, "/a", false)
+	}
+	_, _, asBefore := c.Mark(ctx, "/b", client.MarkOptions{Before: marking()})
+	for _, err := range []error{
+		asBefore,
+		second(marking().Mark(c.NewMark(), "/b", false).Commit(ctx)),
+		second(marking().Mark(m, "/b", false).Commit(ctx)),
+		second(marking().Finish(live, "/b", false).Finish(live, "/b", false).Commit(ctx)),
+		second(live.Finish(ctx, marking())),
+		second(openWriter(t, c, "/b").SaveTo(marking().Finish(live, "/b", false), "/b", client.SaveOptions{})),
+	} {
+		wantCode(t, err, client.ErrInvalid)
+	}
+	wantCode(t, second(c.Stat(ctx, "/a")), client.ErrNotFound)
+	must(t)(marking().Finish(m, "/a", false).Commit(ctx))
+	wantFile(t, c, "/a", []byte("part"))
+}
+
+func TestATransactionKeepsNoneOfItsCallersMemory(t *testing.T) {
+	t.Parallel()
+	c, ctx := servertest.Start(t, 1).Client(), t.Context()
+	buffer, mode := []byte("one"), uint32(0o600)
+	metadata := client.Metadata{Mode: &mode, Attrs: map[string][]byte{"user.sample": buffer}}
+	tx := c.Begin().Put("/f", buffer, client.PutOptions{Metadata: metadata})
+	copy(buffer, "two")
+	mode = 0o666
+	must(t)(tx.Commit(ctx))
+	data, info, err := c.ReadFile(ctx, "/f")
+	ok(t, err)
+	if string(data) != "one" || info.Mode != 0o600 || string(info.Attrs["user.sample"]) != "one" {
+		t.Errorf("the file has %q, and is %v", data, info.Entry)
+	}
+}
