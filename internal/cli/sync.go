@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"os"
+	"path/filepath"
+
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -12,9 +15,15 @@ func syncCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "sync [--delete] LOCAL PATH | --get [--delete] PATH LOCAL",
 		Short: "Make a directory like another, copying only what differs",
-		Long: `Make PATH hold what LOCAL holds or, with --get, the reverse. Only files whose size or mtime differs are
-copied, each whole or not at all. So after an interruption, run it again. In the tree, what is replaced or deleted
-goes to the trash. On the local disk it is gone for good.
+		Long: `Make PATH hold what LOCAL holds or, with --get, the reverse. Only files that differ are copied, each whole
+or not at all. So after an interruption, run it again. In the tree, what is replaced or deleted goes to the trash.
+On the local disk it is gone for good.
+
+Files of one size and mtime are compared byte by byte, unless an earlier sync left them equal and neither has changed
+or moved since. That is remembered in coppice/sync, in the user's cache directory.
+
+The group and others lose their rights on what they cannot read in the source, and a file is executable if its source is.
+What exists is never opened to more readers.
 
 A file that is still being written, a FIFO or a socket is left out and named, and the command fails once it has copied the rest.
 
@@ -43,6 +52,9 @@ into PATH during the last minute, or if the destination ends in a slash, as /run
 			return err
 		}
 		s.Client, s.View = in.client, in.view
+		if cache, err := os.UserCacheDir(); err == nil {
+			s.Cache = filepath.Join(cache, "coppice", "sync")
+		}
 		s.Tell = func(action, path string) {
 			if s.DryRun || *verbose {
 				in.print(object{"action": action, "path": path}, "%s\t%s", action, in.name(path))

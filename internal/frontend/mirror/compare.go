@@ -18,27 +18,32 @@ import (
 type pair struct {
 	name   string // This is the path below the two tops, and empty for those.
 	local  fs.FileInfo
-	target string // This is that of a local symlink.
-	tree   client.Info
+	target string      // This is that of a local symlink.
+	tree   client.Info // Its PathAttached is set, though a listing gives none.
+	parent *pair       // It is nil for the tops, and for what only the tree has.
+	same   bool        // Both sides have the same content. Only eachVerified sets this.
 }
+
+// unchangedSince returns the version since which a path has led to this entry, as it is.
+func unchangedSince(info client.Info) uint64 { return max(info.Changed, info.PathAttached) }
 
 func (p pair) onBothSides() bool { return p.local != nil && p.tree.Entry != nil }
 
 // clashes reports whether one side has a directory and the other something else.
 func (p pair) clashes() bool { return p.onBothSides() && p.local.IsDir() != p.tree.IsDir() }
 
-// same goes by size and mtime, as rsync does.
-func (p pair) same() bool {
-	switch {
-	case !p.onBothSides():
-		return false
-	case p.tree.Kind == api.Kind_FILE:
-		return p.local.Mode().IsRegular() && !p.tree.Unfinished &&
-			uint64(p.local.Size()) == p.tree.Size && api.Nanoseconds(p.local.ModTime()) == p.tree.MtimeNs
-	case p.tree.Kind == api.Kind_SYMLINK:
+// filesLookAlike reports whether both sides have a whole file, of one size and mtime.
+func (p pair) filesLookAlike() bool {
+	return p.onBothSides() && p.tree.Kind == api.Kind_FILE && p.local.Mode().IsRegular() && !p.tree.Unfinished &&
+		uint64(p.local.Size()) == p.tree.Size && api.Nanoseconds(p.local.ModTime()) == p.tree.MtimeNs
+}
+
+// sameWithoutBytes reports whether both sides have a directory, or the same symlink.
+func (p pair) sameWithoutBytes() bool {
+	if p.tree.GetKind() == api.Kind_SYMLINK {
 		return p.target == p.tree.Target
 	}
-	return p.local.IsDir()
+	return p.onBothSides() && p.local.IsDir() && p.tree.IsDir()
 }
 
 // comparison walks a local directory beside a listing. Both are depth first and in order of name.
@@ -50,9 +55,15 @@ type comparison struct {
 }
 
 // walk is View.Walk without the stages of tasks, which hold a part of work that is not published.
-func walk(ctx context.Context, view client.View, dir string) iter.Seq2[client.Info, error] {
+// It works out each entry's PathAttached from that of top, which describes dir.
+func walk(ctx context.Context, view client.View, dir string, top client.Info) iter.Seq2[client.Info, error] {
 	return func(yield func(client.Info, error) bool) {
+		attached := []uint64{top.PathAttached} // This has an item for each depth, down to the last entry.
 		for info, err := range view.Walk(ctx, dir) {
+			depth := strings.Count(info.GetName(), "/") + 1
+			attached = attached[:min(depth, len(attached))]
+			info.PathAttached = max(attached[len(attached)-1], info.GetAttached())
+			attached = append(attached, info.PathAttached)
 			staged := slices.ContainsFunc(strings.Split(info.GetName(), "/"), api.IsStageName)
 			if !staged && !yield(info, err) {
 				return
@@ -65,7 +76,7 @@ func walk(ctx context.Context, view client.View, dir string) iter.Seq2[client.In
 func compare(ctx context.Context, view client.View, local, tree string, top pair, visit func(pair) error) error {
 	listing := func(func(client.Info, error) bool) {}
 	if top.tree.IsDir() {
-		listing = walk(ctx, view, tree)
+		listing = walk(ctx, view, tree, top.tree)
 	}
 	next, stop := iter.Pull2(listing)
 	defer stop()
@@ -118,6 +129,7 @@ func (c *comparison) descend(p pair) error {
 		if child.local == nil && child.tree.Entry == nil {
 			continue
 		}
+		child.parent = &p
 		if err := c.descend(child); err != nil {
 			return err
 		}

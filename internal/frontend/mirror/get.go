@@ -17,6 +17,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/durable"
+	"github.com/coppicefs/coppice/internal/base/localmode"
 )
 
 const (
@@ -32,6 +33,8 @@ type Getter struct {
 	Unfinished bool
 	// Merge lets Tree copy into a directory that is not empty, which may then hold files of several versions.
 	Merge bool
+
+	matches *matches // It is told of each file that is copied from a directory.
 }
 
 func (g Getter) open(ctx context.Context, path string) (*client.File, error) {
@@ -76,7 +79,8 @@ func (g Getter) File(ctx context.Context, from, local string) error {
 		return err
 	}
 	defer root.Close()
-	return g.save(f, root, filepath.Base(local))
+	_, err = g.save(f, root, filepath.Base(local))
+	return err
 }
 
 // writeInto copies into what is open already, and closes it.
@@ -93,9 +97,10 @@ func (g Getter) copy(f *client.File, out *os.File) error {
 	return err
 }
 
-func (g Getter) save(f *client.File, root *os.Root, name string) error {
-	return g.replace(root, name, f.Info(), func(temporary string) error {
-		out, err := root.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, modeAt(root, name, f.Info()))
+// save returns the local file as it was before it got its name.
+func (g Getter) save(f *client.File, root *os.Root, name string) (saved fs.FileInfo, err error) {
+	err = g.replace(root, name, f.Info(), func(temporary string) error {
+		out, err := currentUser().createFor(root, temporary, name, f.Info())
 		if err != nil {
 			return err
 		}
@@ -106,17 +111,13 @@ func (g Getter) save(f *client.File, root *os.Root, name string) error {
 		if err := errors.Join(err, out.Close()); err != nil {
 			return err
 		}
-		return root.Chtimes(temporary, f.Info().ModTime(), f.Info().ModTime())
+		if err := root.Chtimes(temporary, f.Info().ModTime(), f.Info().ModTime()); err != nil {
+			return err
+		}
+		saved, err = root.Lstat(temporary)
+		return err
 	})
-}
-
-// modeAt returns the mode for a copy. Its group and others get no right that they lack on a file which it replaces.
-func modeAt(root *os.Root, name string, info client.Info) fs.FileMode {
-	old, err := root.Lstat(name)
-	if err != nil {
-		return info.FileMode()
-	}
-	return info.FileMode() &^ (0o077 &^ old.Mode())
+	return saved, err
 }
 
 // replace has a file made under another name, and then puts it in place.
@@ -167,7 +168,7 @@ func (g Getter) Tree(ctx context.Context, from, local string) error {
 	g.Progress.Total.Add(int64(top.Size))
 	g.Progress.done(0, top.Version)
 	return g.fetch(ctx, from, top, local, func(fetch func(client.Info) error) error {
-		for info, err := range walk(ctx, view, from) {
+		for info, err := range walk(ctx, view, from, top) {
 			if err != nil {
 				return err
 			}
@@ -190,15 +191,34 @@ func hasEntries(local string) bool {
 	return len(names) > 0
 }
 
-// dirMode keeps a directory writable by its owner, who has yet to fill it.
-func dirMode(info client.Info) fs.FileMode { return info.FileMode().Perm() | 0o700 }
+// makeTop makes the directory that a copy goes into, unless it exists.
+func makeTop(local string, top client.Info) error {
+	_, err := os.Stat(local)
+	if !errors.Is(err, fs.ErrNotExist) || local == "" {
+		return err
+	}
+	mode := uint32(top.FileMode().Perm())
+	if !groupMatters(mode) {
+		return os.MkdirAll(local, fs.FileMode(mode|0o700))
+	}
+	local = filepath.Clean(local)
+	if err := os.MkdirAll(filepath.Dir(local), fs.FileMode(mode|0o700)); err != nil {
+		return err
+	}
+	parent, err := os.OpenRoot(filepath.Dir(local))
+	if err != nil { // It may allow the write and not the look.
+		return os.Mkdir(local, fs.FileMode(localmode.InOtherGroup(mode)|0o700))
+	}
+	defer parent.Close()
+	return currentUser().createDir(parent, filepath.Base(local), top)
+}
 
 // A selection visits some entries beneath a directory, each after those that hold it.
 type selection func(visit func(client.Info) error) error
 
 // fetch copies the selected entries of a directory. It leaves out those that are unfinished, and then fails with them.
 func (g Getter) fetch(ctx context.Context, from string, top client.Info, local string, each selection) error {
-	if err := os.MkdirAll(local, dirMode(top)); err != nil {
+	if err := makeTop(local, top); err != nil {
 		return err
 	}
 	root, err := os.OpenRoot(local)
@@ -236,7 +256,7 @@ func makeDir(root *os.Root, dir client.Info) error {
 	if err == nil && old.Mode()&fs.ModeSymlink != 0 {
 		return fmt.Errorf("%s is a symlink here, but a directory in the tree: remove the link, and try again", filepath.Join(root.Name(), dir.Name))
 	}
-	return root.MkdirAll(dir.Name, dirMode(dir))
+	return currentUser().createDir(root, dir.Name, dir)
 }
 
 func (g Getter) entry(ctx context.Context, dir string, info client.Info, root *os.Root) error {
@@ -248,5 +268,13 @@ func (g Getter) entry(ctx context.Context, dir string, info client.Info, root *o
 		return err
 	}
 	defer f.Close()
-	return g.save(f, root, info.Name)
+	saved, err := g.save(f, root, info.Name)
+	if err != nil || g.matches == nil {
+		return err
+	}
+	named, err := root.Lstat(info.Name) // The rename has moved its ctime.
+	if err == nil && os.SameFile(saved, named) {
+		g.matches.add(stampOf(named, api.Join(dir, info.Name), unchangedSince(info)))
+	}
+	return nil
 }

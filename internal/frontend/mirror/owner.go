@@ -9,6 +9,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/localmode"
 )
 
 // user is whom a copy is made for. Its methods give the metadata of new entries. Nearly all of that is in defaults,
@@ -34,9 +35,35 @@ func (u user) own() client.Metadata {
 	return client.Metadata{Defaults: &api.Defaults{Uid: &u.uid, Gid: &u.gid}}
 }
 
-// fresh is own, with the mode and time of a local entry.
+// mayGive reports whether chown(2) would let the user give a file to a group.
+func (u user) mayGive(gid uint32) bool {
+	return u.uid == 0 || gid == u.gid || slices.Contains(u.groups, int(gid))
+}
+
+// OwnDirectory is Own for a copy of a local directory, and makes that no more open than its source.
+func OwnDirectory(local string) (client.Metadata, error) {
+	info, err := os.Stat(local)
+	if err != nil {
+		return client.Metadata{}, err
+	}
+	info, err = withoutACL(local, info)
+	if err != nil {
+		return client.Metadata{}, err
+	}
+	return currentUser().fresh(info), nil
+}
+
+// fresh is own, with the mode and time of a local entry. If that gives another group than the user's rights of its own,
+// the copy has that group too, or else lacks those rights.
 func (u user) fresh(info fs.FileInfo) client.Metadata {
-	m, mode := u.own(), uint32(info.Mode().Perm())
+	m, mode := u.own(), permOf(info)
+	if local := statOf(info); local != nil && local.Gid != u.gid && groupMatters(mode) {
+		if u.mayGive(local.Gid) {
+			m.Defaults.Gid = &local.Gid
+		} else {
+			mode = localmode.InOtherGroup(mode)
+		}
+	}
 	switch {
 	case info.Mode().IsRegular():
 		m.Defaults.Mode, m.ModTime = &mode, info.ModTime()
@@ -55,8 +82,8 @@ func (u user) fresh(info fs.FileInfo) client.Metadata {
 // preserved is fresh, but keeps an owner or a group that is not the user's own, as far as chown(2) would allow.
 func (u user) preserved(info fs.FileInfo) client.Metadata {
 	m := u.fresh(info)
-	local, ok := info.Sys().(*syscall.Stat_t)
-	if !ok {
+	local := statOf(info)
+	if local == nil {
 		return m
 	}
 	m.Attrs = map[string][]byte{}
@@ -64,7 +91,7 @@ func (u user) preserved(info fs.FileInfo) client.Metadata {
 	if othersFile {
 		m.Attrs[api.UIDAttr] = strconv.AppendUint(nil, uint64(local.Uid), 10)
 	}
-	if othersFile || local.Gid != u.gid && (u.uid == 0 || slices.Contains(u.groups, int(local.Gid))) {
+	if othersFile || local.Gid != u.gid && u.mayGive(local.Gid) {
 		m.Attrs[api.GIDAttr] = strconv.AppendUint(nil, uint64(local.Gid), 10)
 	}
 	return m

@@ -16,14 +16,15 @@ func TestACopyKeepsTheOwnersThatItsUserMayGive(t *testing.T) {
 		by       user
 		uid, gid uint32
 		want     string
+		mode     uint32
 	}{
-		{root, 7, 100, "7:100, or else 0:0"},
-		{root, 7, 0, "7:0, or else 0:0"},
-		{root, 0, 100, ":100, or else 0:0"},
-		{root, 0, 0, ":, or else 0:0"},
-		{member, 7, 70, ":, or else 7:70"},
-		{member, 8, 100, ":100, or else 7:70"},
-		{member, 8, 80, ":, or else 7:70"},
+		{root, 7, 100, "7:100, or else 0:100", 0o2770},
+		{root, 7, 0, "7:0, or else 0:0", 0o2770},
+		{root, 0, 100, ":100, or else 0:100", 0o2770},
+		{root, 0, 0, ":, or else 0:0", 0o2770},
+		{member, 7, 70, ":, or else 7:70", 0o2770},
+		{member, 8, 100, ":100, or else 7:100", 0o2770},
+		{member, 8, 80, ":, or else 7:70", 0o2700}, // Group 70 does not get the rights of group 80.
 	} {
 		local := fstest.MapFS{
 			"d": {Mode: fs.ModeDir | fs.ModeSetgid | 0o770, Sys: &syscall.Stat_t{Uid: c.uid, Gid: c.gid}},
@@ -40,7 +41,7 @@ func TestACopyKeepsTheOwnersThatItsUserMayGive(t *testing.T) {
 			m.Defaults.GetUid(),
 			m.Defaults.GetGid(),
 		)
-		if got != c.want || m.Mode != nil || m.Defaults.GetMode() != 0o2770 {
+		if got != c.want || m.Mode != nil || m.Defaults.GetMode() != c.mode {
 			t.Errorf(
 				"user %d's copy of %d:%d is %s, with %v; want %s",
 				c.by.uid,

@@ -27,10 +27,7 @@ const (
 	parallelBatches = 16
 )
 
-var (
-	errChanged = errors.New("changed while it was being read")
-	errSpecial = errors.New("is not a file, a directory or a symlink")
-)
+var errSpecial = errors.New("is not a file, a directory or a symlink")
 
 // Putter copies into the tree.
 type Putter struct {
@@ -39,6 +36,8 @@ type Putter struct {
 	Force    bool // even those that another client is writing
 	Empty    bool // A stream that has no bytes may replace a file that has some.
 	Progress *Progress
+
+	matches *matches // It is told of each file that is copied.
 }
 
 // foresee fails now if the commit at the end of a long upload would, as things stand.
@@ -70,12 +69,12 @@ func (p Putter) mayWrite(ctx context.Context, to string) error {
 	return api.Errorf(api.Code_DENIED, to, "token %s has no write right there", token.GetName())
 }
 
-func (p Putter) stream(ctx context.Context, r io.Reader, to string, o client.PutOptions) error {
+func (p Putter) stream(ctx context.Context, r io.Reader, to string, o client.PutOptions) (uint64, error) {
 	version, err := p.Client.PutFrom(ctx, to, io.TeeReader(r, p.Progress), o)
 	if err == nil {
 		p.Progress.done(1, version)
 	}
-	return err
+	return version, err
 }
 
 // File copies one local file.
@@ -101,47 +100,13 @@ func (p Putter) File(ctx context.Context, local, to string) error {
 		}
 	}
 	p.Progress.Total.Add(info.Size())
-	f, err := openSource(local)
+	f, err := OpenSource(local)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	return p.stream(ctx, f, to, p.options(currentUser().fresh(info)))
-}
-
-// source reads a local file, and fails at its end if it has changed since it was opened. What has been read may then be a part, or a mix.
-type source struct {
-	file   *os.File
-	opened fs.FileInfo
-}
-
-func openSource(local string) (source, error) {
-	file, err := os.Open(local)
-	if err != nil {
-		return source{}, err
-	}
-	opened, err := file.Stat() // On NFS, a look from before the open may be stale.
-	if err != nil {
-		return source{}, errors.Join(err, file.Close())
-	}
-	return source{file, opened}, nil
-}
-
-func (s source) Close() error { return s.file.Close() }
-
-func (s source) Read(p []byte) (int, error) {
-	n, err := s.file.Read(p)
-	if !errors.Is(err, io.EOF) {
-		return n, err
-	}
-	now, err := s.file.Stat()
-	if err != nil {
-		return n, err
-	}
-	if now.Size() != s.opened.Size() || !now.ModTime().Equal(s.opened.ModTime()) {
-		return n, fmt.Errorf("%s %w", s.file.Name(), errChanged)
-	}
-	return n, io.EOF
+	_, err = p.stream(ctx, f, to, p.options(f.Metadata()))
+	return err
 }
 
 func (p Putter) options(m client.Metadata) client.PutOptions {
@@ -169,7 +134,7 @@ func (p Putter) Tree(ctx context.Context, local, to string) error {
 			if err != nil {
 				return err
 			}
-			return w.visit(name, path.Join(to, filepath.ToSlash(relative)), info)
+			return w.visit(name, path.Join(to, filepath.ToSlash(relative)), info, nil)
 		})
 	})
 }
@@ -212,6 +177,25 @@ type putWalk struct {
 	tx          *client.Tx
 	made        int // So many of dirs are made by tx.
 	files, size int
+	copies      []copied // These are the files of tx that can be remembered.
+}
+
+// copied is a local file as it was read, and its path in the tree.
+type copied struct {
+	local fs.FileInfo
+	to    string
+}
+
+// A modeRule returns the mode that the copy of a local file must be given, or nil to leave that to the servers.
+type modeRule func(local fs.FileInfo) *uint32
+
+// optionsFor goes by the file that was opened, since the walk's look may be from before a chmod.
+func (w *putWalk) optionsFor(f *Source, rule modeRule) client.PutOptions {
+	o := w.options(w.user.preserved(f.opened))
+	if rule != nil {
+		o.Mode = rule(f.opened)
+	}
+	return o
 }
 
 // directory is one that a walk has to make, unless it exists.
@@ -221,24 +205,21 @@ type directory struct {
 	ensure func() error // It commits this directory and those above it, once.
 }
 
-func (w *putWalk) visit(local, to string, info fs.FileInfo) (err error) {
+func (w *putWalk) visit(local, to string, info fs.FileInfo, rule modeRule) (err error) {
 	w.climbTo(to)
 	switch mode := info.Mode(); {
 	case mode.IsDir():
-		w.enter(to, info)
-		w.makeDirs()
+		err = w.addDirectory(local, to, info)
 	case mode.IsRegular() && info.Size() > api.MaxInline:
-		w.addLarge(local, to, info)
+		w.addLarge(local, to, info, rule)
 	case mode.IsRegular():
-		err = w.excuse(w.addSmall(local, to, info))
+		err = w.excuse(w.addSmall(local, to, rule))
 	case mode&fs.ModeSymlink != 0:
 		err = w.addSymlink(local, to, info)
 	default:
 		err = w.excuse(fmt.Errorf("%s %w", local, errSpecial))
 	}
-	if w.size += 2 * len(to); w.size >= batchBytes || w.tx.Len() >= batchOps {
-		w.flush()
-	}
+	w.added(to)
 	return err
 }
 
@@ -292,8 +273,31 @@ func addMkdirs(tx *client.Tx, dirs []directory) (size int) {
 	return size
 }
 
-func (w *putWalk) addLarge(local, to string, info fs.FileInfo) {
-	o := w.options(w.user.preserved(info))
+func (w *putWalk) addDirectory(local, to string, info fs.FileInfo) error {
+	info, err := withoutACL(local, info)
+	if err != nil {
+		return err
+	}
+	w.enter(to, info)
+	w.makeDirs()
+	return nil
+}
+
+// addMode changes the mode of an entry, unless it has changed since the version seen.
+func (w *putWalk) addMode(to string, mode uint32, seen uint64) {
+	w.tx.IfUnchanged(to, seen).Update(to, client.Metadata{Mode: &mode})
+	w.added(to)
+}
+
+// added sends the current transaction if it is full, now that it has an operation on one more path.
+func (w *putWalk) added(to string) {
+	w.size += 2 * len(to)
+	if w.size >= batchBytes || w.tx.Len() >= batchOps {
+		w.flush()
+	}
+}
+
+func (w *putWalk) addLarge(local, to string, info fs.FileInfo, rule modeRule) {
 	ensureParent := w.dirs[len(w.dirs)-1].ensure
 	w.Progress.Total.Add(info.Size())
 	w.large <- struct{}{}
@@ -302,12 +306,16 @@ func (w *putWalk) addLarge(local, to string, info fs.FileInfo) {
 		if err := ensureParent(); err != nil {
 			return err
 		}
-		f, err := openSource(local)
+		f, err := OpenSource(local)
 		if err != nil {
 			return err
 		}
 		defer f.Close()
-		return w.stream(w.ctx, stoppable{w.stopped, f}, to, o)
+		version, err := w.stream(w.ctx, stoppable{w.stopped, f}, to, w.optionsFor(f, rule))
+		if err == nil && f.isSettled() {
+			w.matches.add(stampOf(f.opened, to, version))
+		}
+		return err
 	})
 }
 
@@ -324,8 +332,8 @@ func (s stoppable) Read(p []byte) (int, error) {
 	return s.r.Read(p)
 }
 
-func (w *putWalk) addSmall(local, to string, info fs.FileInfo) error {
-	f, err := openSource(local)
+func (w *putWalk) addSmall(local, to string, rule modeRule) error {
+	f, err := OpenSource(local)
 	if err != nil {
 		return err
 	}
@@ -335,7 +343,10 @@ func (w *putWalk) addSmall(local, to string, info fs.FileInfo) error {
 		return err
 	}
 	w.makeDirs()
-	w.tx.Put(to, data, w.options(w.user.preserved(info)))
+	w.tx.Put(to, data, w.optionsFor(f, rule))
+	if w.matches != nil && f.isSettled() {
+		w.copies = append(w.copies, copied{f.opened, to})
+	}
 	w.files, w.size = w.files+1, w.size+len(data)
 	w.Progress.Total.Add(int64(len(data)))
 	w.Progress.Bytes.Add(int64(len(data)))
@@ -354,8 +365,8 @@ func (w *putWalk) addSymlink(local, to string, info fs.FileInfo) error {
 }
 
 func (w *putWalk) flush() {
-	tx, files := w.tx, w.files
-	w.tx, w.made, w.files, w.size = w.Client.Begin(), 0, 0, 0
+	tx, files, copies := w.tx, w.files, w.copies
+	w.tx, w.made, w.files, w.size, w.copies = w.Client.Begin(), 0, 0, 0, nil
 	if tx.Len() == 0 {
 		return
 	}
@@ -364,10 +375,16 @@ func (w *putWalk) flush() {
 			return err
 		}
 		version, err := tx.Commit(w.ctx)
-		if err == nil {
-			w.Progress.done(files, version)
+		if err != nil {
+			return err
 		}
-		return err
+		w.Progress.done(files, version)
+		var stamps []stamp
+		for _, c := range copies {
+			stamps = append(stamps, stampOf(c.local, c.to, version))
+		}
+		w.matches.add(stamps...)
+		return nil
 	})
 }
 

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,5 +25,32 @@ func TestTheEndOfAStreamCountsOnlyIfNoInterruptFollowsAtOnce(t *testing.T) {
 				t.Errorf("with an interrupt after %v, the stream ended with %v", delay, err)
 			}
 		})
+	}
+}
+
+// Linux moves a file's times only when a mapped page first gets dirty.
+func TestASourceThatChangesThroughAMappingFails(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "matrix"))
+	if err := errors.Join(err, file.Truncate(2)); err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	mapped, err := syscall.Mmap(int(file.Fd()), 0, 2, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = syscall.Munmap(mapped) }()
+	copy(mapped, "11")
+	source, err := OpenSource(file.Name())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer source.Close()
+	if _, err := source.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	copy(mapped, "22")
+	if _, err := io.ReadAll(source); !errors.Is(err, errChanged) {
+		t.Errorf("the read of a mix ended with %v", err)
 	}
 }

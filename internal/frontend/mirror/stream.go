@@ -44,7 +44,8 @@ func (p Putter) Output(ctx context.Context, command []string, to string) error {
 		}
 		in.CloseWithError(err)
 	}()
-	return p.stream(ctx, out, to, p.options(Own()))
+	_, err := p.stream(ctx, out, to, p.options(Own()))
+	return err
 }
 
 // Stream makes a file of all that r holds. It ends with the context even if
@@ -60,7 +61,8 @@ func (p Putter) Stream(ctx context.Context, r io.Reader, to string) error {
 	if errors.Is(err, io.EOF) && p.Replace && !p.Empty && p.mayHaveBytes(ctx, to) {
 		return ErrEmptyStream
 	}
-	return p.stream(ctx, buffered, to, p.options(Own()))
+	_, err = p.stream(ctx, buffered, to, p.options(Own()))
+	return err
 }
 
 // mayHaveBytes reports false only for a path that is known to be absent or empty.

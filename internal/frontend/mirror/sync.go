@@ -5,14 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/localmode"
 )
 
 // ErrUnrelated refuses to delete from a destination that has no file in common with its source.
@@ -26,7 +29,10 @@ type Syncer struct {
 	Delete bool        // What the source lacks is removed: into the trash, or from a local disk for good.
 	Force  bool        // That goes ahead despite ErrUnrelated, a recent arrival, or a writer.
 	DryRun bool
-	// Tell is told each path of the destination that is to be copied to or deleted.
+	// Cache is a local directory in which to remember the files that are equal.
+	// Without it, every run compares the bytes of all files that have one size and mtime.
+	Cache string
+	// Tell is told each path of the destination that is to be copied to, deleted, or given another mode.
 	Tell     func(action, path string)
 	Progress *Progress
 }
@@ -38,6 +44,8 @@ type syncing struct {
 	up          bool // The tree is the destination.
 	top         pair
 	left        leftOut
+	user        user
+	matches     *matches
 }
 
 // Put makes a directory of the tree like a local one.
@@ -70,15 +78,22 @@ func (s *syncing) run(ctx context.Context) error {
 			return err
 		}
 	}
+	s.user = currentUser()
+	s.matches = openMatches(s.Cache, s.Client.Internal().Conn.Tree(), s.tree, s.local)
+	defer s.matches.close()
 	switch {
 	case s.DryRun:
-		err = s.eachOfTheSource(ctx, func(pair) error { return nil })
+		err = s.eachOfTheSource(ctx, func(pair, *uint32) error { return nil })
 	case s.up:
 		err = s.put(ctx)
 	default:
 		err = s.get(ctx)
 	}
-	return cmp.Or(err, s.left.err())
+	if err != nil {
+		return err
+	}
+	s.matches.forgetOthers()
+	return s.left.err()
 }
 
 func (s *syncing) look(ctx context.Context) (err error) {
@@ -113,18 +128,84 @@ func (s *syncing) destination(name string) string {
 }
 
 // eachOfTheSource visits the source's entries that differ, and all its directories.
-func (s *syncing) eachOfTheSource(ctx context.Context, visit func(pair) error) error {
-	return compare(ctx, s.View, s.local, s.tree, s.top, func(p pair) error {
+// The mode is the new one for an entry of the destination that is otherwise the same, or nil.
+func (s *syncing) eachOfTheSource(ctx context.Context, visit func(p pair, mode *uint32) error) error {
+	return s.eachVerified(ctx, func(p pair) error {
 		switch {
-		case !s.inSource(p) || p.same() && !p.tree.IsDir():
+		case !s.inSource(p):
 			return ctx.Err()
 		case p.clashes() && !s.Delete:
 			return api.Errorf(api.Code_EXISTS, s.destination(p.name), "only one side has a directory there")
-		case !p.same():
+		case !p.same:
 			s.Tell("copy", s.destination(p.name))
+			return visit(p, nil)
 		}
-		return visit(p)
+		mode, err := s.newMode(p)
+		switch {
+		case err != nil:
+			return err
+		case mode != nil:
+			s.Tell("chmod", s.destination(p.name))
+		case !p.tree.IsDir():
+			return ctx.Err()
+		}
+		return visit(p, mode)
 	})
+}
+
+// newMode returns the mode that the destination of an equal pair should have, or nil if it has that.
+// The root and a sticky top, such as /tmp, are there for everybody, and stay as they are.
+func (s *syncing) newMode(p pair) (*uint32, error) {
+	var old, mode uint32
+	if s.up {
+		local, err := withoutACL(filepath.Join(s.local, p.name), p.local)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		old, mode = p.tree.Mode, s.modeInTree(p, local, s.user.groupOf(p.tree))
+	} else {
+		old = uint32(statOf(p.local).Mode) & 0o7777 //nolint:unconvert // It has 16 bits on macOS.
+		dir := cmp.Or(p.parent, &p).local
+		mode = modeOver(old, s.user.localMode(p.tree, statOf(p.local).Gid, dir), p.tree.IsDir())
+	}
+	common := s.destination(p.name) == "/" || p.name == "" && old&syscall.S_ISVTX != 0
+	if mode == old || common || p.tree.Kind == api.Kind_SYMLINK {
+		return nil, nil
+	}
+	return &mode, nil
+}
+
+// modeInTree returns the mode for the tree's side of a pair, if that has a group and is made like a local entry.
+// Whoever copies into a setgid directory asks for its group in place of their own.
+func (s *syncing) modeInTree(p pair, local fs.FileInfo, gid uint32) uint32 {
+	source, dir := permOf(local), cmp.Or(p.parent, &p).tree
+	asked := statOf(local).Gid == s.user.gid && dir.Mode&syscall.S_ISGID != 0 && gid == s.user.groupOf(dir)
+	if gid != statOf(local).Gid && !asked {
+		source = localmode.InOtherGroup(source)
+	}
+	return modeOver(p.tree.Mode, source, p.tree.IsDir())
+}
+
+// ruleFor returns the rule for the mode of a local file that is copied over the tree's side of a pair.
+func (s *syncing) ruleFor(p pair) modeRule {
+	if p.tree.Entry == nil || p.tree.Kind != api.Kind_FILE {
+		return nil
+	}
+	return func(local fs.FileInfo) *uint32 {
+		gid := s.user.groupOf(p.tree)
+		_, setsGroup := s.user.preserved(local).Attrs[api.GIDAttr]
+		if setsGroup {
+			gid = statOf(local).Gid
+		}
+		mode := s.modeInTree(p, local, gid)
+		if mode == p.tree.Mode { // Then a chmod in the tree since the listing stands too.
+			return nil
+		}
+		return new(mode &^ (syscall.S_ISUID | syscall.S_ISGID))
+	}
 }
 
 // deleteExtras first finds all that is to go, so a refusal changes nothing. A directory goes as one item.
@@ -193,24 +274,37 @@ func (s *syncing) deleteLocally(names []string) error {
 }
 
 func (s *syncing) put(ctx context.Context) error {
-	putter := Putter{Client: s.Client, Replace: true, Force: s.Force, Progress: s.Progress}
+	putter := Putter{Client: s.Client, Replace: true, Force: s.Force, Progress: s.Progress, matches: s.matches}
 	return putter.gather(ctx, &s.left, func(w *putWalk) error {
-		return s.eachOfTheSource(w.stopped, func(p pair) error {
-			to := s.destination(p.name)
-			if p.same() {
-				w.enter(to, p.local)
+		return s.eachOfTheSource(w.stopped, func(p pair, mode *uint32) error {
+			to, seen := s.destination(p.name), s.top.tree.Version
+			switch {
+			case !p.same:
+				return w.visit(filepath.Join(s.local, p.name), to, p.local, s.ruleFor(p))
+			case !p.tree.IsDir():
+				w.addMode(to, *mode, seen)
 				return nil
+			case mode != nil: // A directory is shut before anything is put into it.
+				version, err := s.Client.Begin().IfSame(to, seen).Update(to, client.Metadata{Mode: mode}).Commit(ctx)
+				if err != nil {
+					return err
+				}
+				s.Progress.done(0, version)
 			}
-			return w.visit(filepath.Join(s.local, p.name), to, p.local)
+			w.enter(to, p.local)
+			return nil
 		})
 	})
 }
 
 func (s *syncing) get(ctx context.Context) error {
-	getter := Getter{View: s.View, Progress: s.Progress}
+	getter := Getter{View: s.View, Progress: s.Progress, matches: s.matches}
 	return getter.fetch(ctx, s.tree, s.top.tree, s.local, func(fetch func(client.Info) error) error {
-		return s.eachOfTheSource(ctx, func(p pair) error {
-			if p.same() || p.name == "" {
+		return s.eachOfTheSource(ctx, func(p pair, mode *uint32) error {
+			if mode != nil {
+				return s.chmodLocally(p, *mode)
+			}
+			if p.same || p.name == "" {
 				return nil
 			}
 			if !p.tree.IsDir() {
@@ -219,6 +313,20 @@ func (s *syncing) get(ctx context.Context) error {
 			return fetch(p.tree)
 		})
 	})
+}
+
+// chmodLocally fails only if the entry stays open to somebody. It may be another user's, or on a disk without modes.
+func (s *syncing) chmodLocally(p pair, mode uint32) error {
+	root, err := os.OpenRoot(s.local)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	err = root.Chmod(cmp.Or(p.name, "."), narrowed{p.local, mode & 0o777}.Mode())
+	if !p.local.IsDir() && permOf(p.local)&^mode&0o044 == 0 {
+		return nil
+	}
+	return err
 }
 
 // leftOut gathers the reasons why some files were not copied, while the others are.

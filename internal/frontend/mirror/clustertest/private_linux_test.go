@@ -1,0 +1,82 @@
+package clustertest
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/localmode"
+	"github.com/coppicefs/coppice/internal/frontend/mirror"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+func TestACopyOutOfTheTreeGivesNoOtherGroupItsRights(t *testing.T) {
+	if err := os.Chown(t.TempDir(), 24001, 24100); err != nil {
+		t.Skip("it takes root to give files away:", err)
+	}
+	tree, ctx := servertest.Start(t, 1).Client(), t.Context()
+	group := map[string][]byte{api.GIDAttr: []byte("24100")}
+	_, err := tree.Begin().
+		Mkdir("/d", client.MkdirOptions{Metadata: client.Metadata{Mode: new(uint32(0o750)), Attrs: group}}).
+		Put("/d/f", []byte("new"), client.PutOptions{Metadata: client.Metadata{Mode: new(uint32(0o640)), Attrs: group}}).
+		Commit(ctx)
+	ok(t, err)
+	getter := mirror.Getter{View: tree.View, Merge: true, Progress: new(mirror.Progress)}
+	var stat syscall.Stat_t
+	for gid, want := range map[int]string{24100: "24001:24100 640", 24200: "24001:24200 600"} {
+		file := filepath.Join(t.TempDir(), "f")
+		ok(t, errors.Join(os.WriteFile(file, nil, 0o600), os.Chmod(file, 0o640), os.Chown(file, 24001, gid)))
+		ok(t, getter.Tree(ctx, "/d", filepath.Dir(file)))
+		ok(t, syscall.Stat(file, &stat))
+		if got := fmt.Sprintf("%d:%d %o", stat.Uid, stat.Gid, stat.Mode&0o777); got != want || stat.Size == 0 {
+			t.Errorf("the copy over a file is %s, with %d bytes; want %s", got, stat.Size, want)
+		}
+	}
+	fresh := filepath.Join(t.TempDir(), "d")
+	ok(t, getter.Tree(ctx, "/d", fresh))
+	for _, name := range []string{fresh, fresh + "/f"} {
+		ok(t, syscall.Stat(name, &stat))
+		if stat.Gid != 24100 && stat.Mode&0o070 != 0 {
+			t.Errorf("%s has mode %o in group %d", name, stat.Mode, stat.Gid)
+		}
+	}
+}
+
+// After `setfacl -m u:24001:r` on a file of mode 600, stat shows 640. The group still has no right.
+func TestAnACLIsNotTakenForTheRightsOfTheGroup(t *testing.T) {
+	acl := binary.LittleEndian.AppendUint32(nil, 2)
+	for _, tagAndRights := range [][2]byte{{0x01, 6}, {0x02, 4}, {0x04, 0}, {0x10, 4}, {0x20, 0}} {
+		acl = binary.LittleEndian.AppendUint32(append(acl, tagAndRights[0], 0, tagAndRights[1], 0), 24001)
+	}
+	file := filepath.Join(t.TempDir(), "f")
+	ok(t, os.WriteFile(file, nil, 0o600))
+	if err := syscall.Setxattr(file, localmode.ACLXattr, acl, 0); err != nil {
+		t.Skip("this file system takes no ACL:", err)
+	}
+	tree, ctx := servertest.Start(t, 1).Client(), t.Context()
+	putter := mirror.Putter{Client: tree, Progress: new(mirror.Progress)}
+	ok(t, putter.File(ctx, file, "/f"))
+	ok(t, putter.Tree(ctx, filepath.Dir(file), "/d"))
+	for _, path := range []string{"/f", "/d/f"} {
+		if info, err := tree.Stat(ctx, path); err != nil || info.Mode != 0o600 {
+			t.Errorf("%s has mode %o: %v", path, info.GetMode(), err)
+		}
+	}
+
+	_, err := tree.Put(ctx, "/public", []byte("new"), client.PutOptions{})
+	ok(t, err)
+	ok(t, mirror.Getter{View: tree.View, Progress: new(mirror.Progress)}.File(ctx, "/public", file))
+	info, err := os.Stat(file)
+	ok(t, err)
+	kept, err := localmode.ReadACL(file)
+	ok(t, err)
+	if len(kept) != len(acl) || localmode.WithoutACL(uint32(info.Mode()), kept) != 0o600 {
+		t.Errorf("the copy over the file has mode %v and the ACL %x", info.Mode(), kept)
+	}
+}

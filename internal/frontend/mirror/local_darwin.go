@@ -1,0 +1,7 @@
+package mirror
+
+import "syscall"
+
+func ctimeNs(stat *syscall.Stat_t) int64 { return stat.Ctimespec.Nano() }
+
+func isInMemory(string) bool { return false }
