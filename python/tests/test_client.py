@@ -17,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from threading import Thread
+from types import FrameType
 from typing import Any
 
 import pytest
@@ -309,3 +310,59 @@ def test_a_file_that_an_append_makes_belongs_to_its_user(top: str) -> None:
         pytest.skip("there are no user namespaces here")
     subprocess.run([*as_user, f"import coppice; coppice.Client().open('{top}/log', 'a').close()"], check=True)
     assert b'posix.uid="1234"' in subprocess.check_output(["coppice", "stat", f"{top}/log"])
+
+
+def interrupted(line: int, call: Callable[..., object], *arguments: object) -> bool:
+    """Makes a call with a Ctrl-C before the given one of the package's lines that it runs, if it runs so many."""
+    lines = itertools.count()
+
+    def trace(frame: FrameType, event: str, _argument: object) -> Any:
+        # No signal is handled between the end of a `with` block and the release of its lock.
+        if not frame.f_globals["__name__"].startswith("coppice.") or frame.f_code.co_name in ("take", "give_back"):
+            return None
+        if event == "line" and not collecting(frame) and next(lines) == line:
+            raise KeyboardInterrupt
+        return trace
+
+    def collecting(frame: FrameType | None) -> bool:
+        return frame is not None and (frame.f_code.co_name == "__del__" or collecting(frame.f_back))
+
+    try:
+        sys.settrace(trace)
+        call(*arguments)
+    except KeyboardInterrupt:
+        return True
+    finally:
+        sys.settrace(None)
+    return False
+
+
+@pytest.mark.parametrize("size", [1 << 16, -1])
+def test_reads_are_right_after_an_interrupt_at_any_line(tree: Client, top: str, size: int) -> None:
+    tree.write_bytes(f"{top}/file", LARGE[:500_000])
+    for line in itertools.count():
+        with tree.open(f"{top}/file", "rb") as file:
+            if not interrupted(line, file.read, size):
+                break
+            for offset in (file.tell(), 300_000, 5, 100_000):
+                file.seek(offset)
+                assert file.read(10) == LARGE[offset : offset + 10], line
+    assert line > 10
+
+
+@pytest.mark.parametrize("mode", ["wb", "ab"])
+def test_an_interrupted_write_is_never_saved_twice(tree: Client, top: str, mode: str) -> None:
+    for line in itertools.count():
+        file = tree.open(f"{top}/{line}", mode)
+        file.write(b"once")
+        cut = interrupted(line, file.flush)
+        try:
+            file.close()
+        except coppice.UnavailableError:
+            assert cut
+            assert not tree.exists(f"{top}/{line}")
+        else:
+            assert tree.read_bytes(f"{top}/{line}") == b"once"
+        if not cut:
+            break
+    assert line > 10

@@ -125,7 +125,8 @@ var handlers = map[string]func(*call) (any, error){
 	"read": (*call).read, "open": (*call).open, "edit": (*call).edit, "download": (*call).download,
 	"put": (*call).put, "put_many": (*call).putMany, "upload": (*call).upload, "begin": (*call).begin,
 	"remove_tree": (*call).removeTree, "restore": (*call).restore, "undelete": (*call).undelete,
-	"name": (*call).nameVersion, "log": (*call).log,
+	"name": (*call).nameVersion, "log": (*call).log, "hold": (*call).hold, "usage": (*call).usage,
+	"mkdir": (*call).mkdir,
 }
 
 func (c *call) run() (_ any, err error) {

@@ -20,12 +20,6 @@ var errEnded = api.Errorf(api.Code_INVALID, "", "the transaction has ended")
 
 // steps are the changes that are made in the same way alone and in a transaction.
 var steps = map[string]func(*call, *client.Tx){
-	"mkdir": func(c *call, tx *client.Tx) {
-		if c.Parents && !c.Replace {
-			withParent(tx, c.Path)
-		}
-		tx.Mkdir(c.path(), client.MkdirOptions{Parents: c.Replace, Metadata: mirror.Own()})
-	},
 	"move": func(c *call, tx *client.Tx) {
 		withParent(tx, c.To).Move(c.path(), string(c.To), client.MoveOptions{Replace: c.Replace})
 	},
@@ -61,6 +55,22 @@ func (c *call) change(build func(*client.Tx)) (any, error) {
 		return nil, err
 	}
 	return 0, t.add(build)
+}
+
+func (c *call) mkdir() (_ any, err error) {
+	metadata := mirror.Own()
+	if c.Local != "" {
+		metadata, err = mirror.OwnDirectory(string(c.Local))
+		if err != nil {
+			return nil, err
+		}
+	}
+	return c.change(func(tx *client.Tx) {
+		if c.Parents && !c.Replace {
+			withParent(tx, c.Path)
+		}
+		tx.Mkdir(c.path(), client.MkdirOptions{Parents: c.Replace, Metadata: metadata})
+	})
 }
 
 func (c *call) guard() client.Guarded {

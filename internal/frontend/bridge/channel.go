@@ -35,6 +35,7 @@ func (n *name) UnmarshalText(text []byte) error {
 type request struct {
 	Op                 string
 	Path, To, At, Name name
+	Local              name   // A new file or directory is a copy of this local one.
 	Tx                 string // A change joins this transaction; with none it is committed at once.
 	Version            uint64
 	Seen               *uint64

@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path"
@@ -117,17 +118,56 @@ func (c *call) putOptions() client.PutOptions {
 	return client.PutOptions{Replace: c.Replace, IfUnchanged: c.Seen, Parents: true, Metadata: mirror.Own()}
 }
 
-// put makes a file of the bodies of its frames.
+// put makes a file of the bodies of its frames, or of a local file.
 func (c *call) put() (any, error) {
-	content := &bodies{c.channel, c.body}
-	if c.Tx == "" {
-		return c.client.PutFrom(c.ctx, c.path(), content, c.putOptions())
+	if c.Local == "" {
+		return c.putFrom(&bodies{c.channel, c.body}, c.putOptions())
 	}
-	t, err := c.transaction()
+	source, options, err := c.openLocal(c.Local)
 	if err != nil {
 		return nil, err
 	}
-	return 0, t.put(c.client, c.path(), content, c.putOptions())
+	defer source.Close()
+	return c.putFrom(source, options)
+}
+
+// openLocal also returns the options for a copy, which has the source's mode, and the time of its commit.
+func (c *call) openLocal(local name) (*mirror.Source, client.PutOptions, error) {
+	options := c.putOptions()
+	source, err := mirror.OpenSource(string(local))
+	if err != nil {
+		return nil, options, err
+	}
+	options.Defaults = source.Metadata().Defaults
+	return source, options, nil
+}
+
+func (c *call) putFrom(content io.Reader, options client.PutOptions) (uint64, error) {
+	if c.Tx == "" {
+		return c.client.PutFrom(c.ctx, c.path(), content, options)
+	}
+	t, err := c.transaction()
+	if err != nil {
+		return 0, err
+	}
+	return 0, t.put(c.client, c.path(), content, options)
+}
+
+// smallFile returns the bytes and the options for a frame of putMany, which has a body or names a local file.
+func (c *call) smallFile(r *request) ([]byte, client.PutOptions, error) {
+	if r.Local == "" {
+		return r.body, c.putOptions(), nil
+	}
+	source, options, err := c.openLocal(r.Local)
+	if err != nil {
+		return nil, options, err
+	}
+	defer source.Close()
+	data, err := io.ReadAll(io.LimitReader(source, maxBody+1))
+	if len(data) > maxBody {
+		return nil, options, fmt.Errorf("%s grew while it was being copied", r.Local)
+	}
+	return data, options, err
 }
 
 // putMany makes a file of each frame between its first and its last, many at a time. It stops at the first failure,
@@ -135,7 +175,6 @@ func (c *call) put() (any, error) {
 func (c *call) putMany() (any, error) {
 	var (
 		room    = semaphore.NewWeighted(manyBytes)
-		options = c.putOptions()
 		writes  sync.WaitGroup
 		mu      sync.Mutex
 		newest  uint64
@@ -155,13 +194,17 @@ func (c *call) putMany() (any, error) {
 		if !record(0, err) || !r.More {
 			break
 		}
-		weight := int64(max(len(r.body), manyLeast))
+		data, options, err := c.smallFile(r)
+		if !record(0, err) {
+			break
+		}
+		weight := int64(max(len(data), manyLeast))
 		if !record(0, room.Acquire(c.ctx, weight)) {
 			break
 		}
 		writes.Go(func() {
 			defer room.Release(weight)
-			record(c.client.Put(c.ctx, string(r.Path), r.body, options))
+			record(c.client.Put(c.ctx, string(r.Path), data, options))
 		})
 	}
 	writes.Wait()

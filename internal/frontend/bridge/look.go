@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"context"
+	"encoding/hex"
 	"iter"
 	"strings"
 	"time"
@@ -27,6 +28,7 @@ type entry struct {
 	Unfinished  bool   `json:"unfinished"`
 	Changed     uint64 `json:"changed"`
 	Version     uint64 `json:"version"`
+	ID          string `json:"id"`
 }
 
 func entryOf(path string, e *api.Entry, version uint64) *entry {
@@ -36,7 +38,7 @@ func entryOf(path string, e *api.Entry, version uint64) *entry {
 	return &entry{
 		Path: name(path), Kind: strings.ToLower(e.Kind.String()), Size: e.Size, Files: e.Files,
 		Directories: e.Directories, Mode: e.Mode, MtimeNs: e.MtimeNs, Target: name(e.Target),
-		Unfinished: e.Unfinished, Changed: e.Changed, Version: version,
+		Unfinished: e.Unfinished, Changed: e.Changed, Version: version, ID: hex.EncodeToString(e.Id),
 	}
 }
 
@@ -58,6 +60,11 @@ func (c *call) version() (any, error) { return c.view().Version(c.ctx) }
 func (c *call) stat() (any, error) {
 	info, err := c.view().Stat(c.ctx, c.path())
 	return entryOf(c.path(), info.Entry, info.Version), err
+}
+
+func (c *call) usage() (any, error) {
+	usage, err := c.view().Usage(c.ctx, c.path())
+	return usage.Bytes, err
 }
 
 func (c *call) list() (any, error) {
@@ -135,6 +142,20 @@ func (c *call) pin() (any, error) {
 		_ = pin.Release(ctx)
 	}()
 	if err := c.reply(pin.Number(), nil); err != nil {
+		return nil, err
+	}
+	_, err = c.next()
+	return nil, err
+}
+
+// hold is pin for reads that are mostly brief. See client.View.Hold.
+func (c *call) hold() (any, error) {
+	version, err := c.client.Version(c.ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer c.client.Internal().Conn.PinLater(version)()
+	if err := c.reply(version, nil); err != nil {
 		return nil, err
 	}
 	_, err = c.next()

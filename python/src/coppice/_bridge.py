@@ -31,12 +31,17 @@ class Answer(NamedTuple):
 
 
 class Channel:
-    """One socket to the bridge. It serves one caller at a time, and closing it cancels what it was doing."""
+    """One socket to the bridge. It serves one caller at a time, and closing it cancels what it was doing.
+
+    Answers carry no number, and an interrupt can come between any two lines. So a channel counts as out of step from
+    before a frame is sent until all that answers it has been read, and one that was left so is never used again.
+    """
 
     def __init__(self, end: socket.socket, process: "subprocess.Popen[bytes]") -> None:
         self.process = process
         self._socket = end
         self._ahead = bytearray()
+        self._in_step = True
         end.settimeout(None)
         _channels.add(self)
 
@@ -45,15 +50,23 @@ class Channel:
 
     def close(self) -> None:
         self._socket.close()
+        self._ahead.clear()
 
     @property
     def closed(self) -> bool:
         return self._socket.fileno() < 0
 
+    @property
+    def ready(self) -> bool:
+        return self._in_step and not self.closed
+
     def send(self, op: str, body: bytes | memoryview = b"", **arguments: object) -> None:
         """Sends one frame. If that fails, the bridge has not got all of it, and so does not act on it."""
         fields = {k: quote(v, errors="surrogateescape") if isinstance(v, str) else v for k, v in arguments.items()}
         line = json.dumps({"op": op, "length": len(body), **fields}, default=int).encode() + b"\n"
+        if not self._in_step:
+            self.close()
+        self._in_step = False
         try:
             self._socket.sendall(line)
             if len(body):
@@ -65,6 +78,7 @@ class Channel:
             finally:
                 self.close()
             raise
+        self._in_step = bool(arguments.get("more"))  # Such a frame gets no answer.
 
     def receive(self, *, commits: bool = False, into: memoryview | None = None) -> Answer:
         """Returns the next frame. With `into`, its body goes there, and the result is the body's length."""
@@ -78,9 +92,10 @@ class Channel:
             if lost and commits:
                 raise OutcomeUnknownError("the coppice process ended before it answered") from failure
             if lost:
-                why = "the coppice process has ended, or belongs to the process that forked this one"
+                why = "an earlier call was cut short, the coppice process has ended, or this one was forked since"
                 raise UnavailableError(errno.EPIPE, why) from failure
             raise
+        self._in_step = not frame["more"]
         if error := frame.get("error"):
             raise exception_for(error["code"], error["errno"], error["text"], unescape(error["path"]))
         if into is not None:

@@ -1,9 +1,12 @@
 """The calls that change the tree, alone or in a transaction."""
 
 from abc import ABC, abstractmethod
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import IO, Any, Generic, TypeVar
 
 from ._bridge import MAX_BODY, Bridge
+from ._errors import is_refusal
 from ._files import Stream, access, buffered
 from ._records import TreePath, Version, directory_text, number, path_text, version_text
 
@@ -95,6 +98,7 @@ class Transaction(Changes[None]):
     def __init__(self, bridge: Bridge) -> None:
         self._bridge = bridge
         self._streams: list[Stream] = []
+        self._unsettled: set[object] = set()  # This has an item for each call that is under way, or was cut short.
         self._channel = bridge.take()
         self._tx = self._channel.ask("begin")
         self._ended = False
@@ -112,8 +116,34 @@ class Transaction(Changes[None]):
         if self._ended:
             raise ValueError("the transaction has ended")
 
+    def _added(self, op: str, **arguments: Any) -> None:
+        """Is told of each step that has joined the transaction."""
+
+    def _spoil(self) -> None:
+        """Fails the commit, because a call has added only some of its steps."""
+        self._unsettled.add(object())
+
+    @contextmanager
+    def _adding(self, op: str, **arguments: Any) -> Iterator[None]:
+        """Surrounds the sending of a step. Nobody knows whether an interrupted one has joined, so the commit fails."""
+        call = object()
+        self._unsettled.add(call)
+        try:
+            yield
+        except Exception as failure:
+            if is_refusal(failure):
+                self._unsettled.remove(call)
+            raise
+        self._added(op, **arguments)
+        self._unsettled.remove(call)
+
+    def _change(self, op: str, **arguments: Any) -> None:
+        with self._adding(op, **arguments):
+            super()._change(op, **arguments)
+
     def _stream(self, path: str, replace: bool, seen: int | None = None) -> Stream:
         stream = super()._stream(path, replace, seen)
+        stream.saving = lambda: self._adding("put", path=path)
         self._streams.append(stream)
         return stream
 
@@ -136,6 +166,8 @@ class Transaction(Changes[None]):
                     raise ValueError(f"{stream.name} is still open, so nothing was committed")
                 if stream.lost:
                     raise ValueError(f"{stream.name} was not closed, so nothing was committed")
+            if self._unsettled:
+                raise ValueError("a call was cut short or is still under way, so nothing was committed")
             self.version = int(self._channel.ask("commit", commits=True))
             return self.version
         finally:
@@ -144,4 +176,5 @@ class Transaction(Changes[None]):
     def discard(self) -> None:
         """Ends the transaction, and drops its changes unless they are committed."""
         self._ended = True
+        self._streams.clear()
         self._channel.close()

@@ -4,7 +4,7 @@ import errno
 import math
 import os
 from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 
 from ._bridge import MAX_BODY, Bridge
 from ._changes import Changes, Transaction
@@ -106,6 +106,14 @@ class Client(View, Changes[int]):
                     channel.send("", view, path=path_text(path), more=True)
             return max(newest, int(channel.ask("", commits=True)))
 
+    def _upload_many(self, files: Mapping[str, str], replace: bool) -> None:
+        """Is `write_many` for small local files, which it takes by their absolute paths."""
+        with self._bridge.lend() as channel:
+            channel.send("put_many", replace=replace, more=True)
+            for path, local in files.items():
+                channel.send("", path=path, local=local, more=True)
+            channel.ask("", commits=True)
+
     def upload(self, local: str | os.PathLike[str], path: TreePath, *, replace: bool = False) -> int:
         """Copies a local file or directory to a full path, as `coppice put -r` does. Files appear one by one."""
         return self._change("upload", path=path_text(path), to=os.path.abspath(local), replace=replace)
@@ -124,6 +132,12 @@ class Client(View, Changes[int]):
                 channel.ask("release")
         finally:
             channel.close()
+
+    @contextmanager
+    def _hold(self) -> Iterator[View]:
+        """Is `snapshot` for one call. It commits no pin unless the block lasts some seconds."""
+        with closing(self._bridge.take()) as channel:
+            yield self.at(channel.ask("hold"))
 
     def versions(self) -> list[NamedVersion]:
         return list(records(NamedVersion, self._bridge.answers("versions")))

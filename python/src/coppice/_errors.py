@@ -61,3 +61,12 @@ def exception_for(code: str, number: int, text: str, path: str) -> Exception:
 
 def read_only(path: object) -> OSError:
     return OSError(errno.EROFS, "a version cannot be changed", str(path))
+
+
+def not_found(path: object) -> OSError:
+    return FileNotFoundError(errno.ENOENT, "not found", str(path))
+
+
+def is_refusal(failure: BaseException) -> bool:
+    """Tells an answer from an interrupt. The TimeoutError of a signal's handler has no errno."""
+    return isinstance(failure, ValueError | TypeError) or (isinstance(failure, OSError) and failure.errno is not None)

@@ -4,9 +4,12 @@ import errno
 import io
 import os
 import warnings
+from collections.abc import Callable
+from contextlib import AbstractContextManager, nullcontext
 from typing import IO, TYPE_CHECKING, Any, cast
 
 from ._bridge import MAX_BODY, PIECE, Bridge
+from ._errors import is_refusal
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -21,7 +24,7 @@ class RawFile(io.RawIOBase):
     def __init__(self, bridge: Bridge, path: str, mode: str) -> None:
         self.name, self.mode = path, mode + "b"
         self.size = 0
-        self.lost = False  # It was dropped with its changes, and neither closed nor discarded.
+        self.lost = False  # Its changes are gone, though nobody discarded them.
         self._offset = 0
         self._bridge = bridge
         self._channel = bridge.take()
@@ -36,6 +39,11 @@ class RawFile(io.RawIOBase):
         """In a forked process it does not, since they are the parent's."""
         return self.writable() and not self._channel.closed
 
+    def spoil(self) -> None:
+        """Makes every later write and save fail. After a write that was cut short, nobody knows what the file holds."""
+        self._channel.close()
+        self.lost = True
+
     def close(self) -> None:
         if hasattr(self, "_channel"):
             self._channel.close()
@@ -48,6 +56,7 @@ class Stream(RawFile):
     def __init__(self, bridge: Bridge, path: str, **arguments: Any) -> None:
         super().__init__(bridge, path, "w")
         self.version = 0
+        self.saving: Callable[[], AbstractContextManager[None]] = nullcontext  # The save is made within this.
         self._commits = not arguments["tx"]
         self._channel.send("put", path=path, more=True, **arguments)
 
@@ -56,13 +65,18 @@ class Stream(RawFile):
 
     def write(self, data: "ReadableBuffer") -> int:
         view = memoryview(data).cast("B")
-        for start in range(0, len(view), PIECE):
-            self._channel.send("", view[start : start + PIECE], more=True)
-        self.size = self._offset = self._offset + len(view)
-        return len(view)
+        try:
+            for start in range(0, len(view), PIECE):
+                self._channel.send("", view[start : start + PIECE], more=True)
+            self.size = self._offset = self._offset + len(view)
+            return len(view)
+        except BaseException:
+            self.spoil()
+            raise
 
     def save(self) -> None:
-        self.version = self._channel.ask("", commits=self._commits)
+        with self.saving():
+            self.version = self._channel.ask("", commits=self._commits)
 
 
 class _Seekable(RawFile):
@@ -81,13 +95,23 @@ class _Seekable(RawFile):
 
     def readinto(self, buffer: "WriteableBuffer") -> int:
         view = memoryview(buffer).cast("B")
-        self._channel.send("read", offset=self._offset, end=self._offset + len(view))
-        count: int = self._channel.receive(into=view).result
-        self._offset += count
-        return count
+        start = self._offset
+        try:
+            self._channel.send("read", offset=start, end=start + len(view))
+            count: int = self._channel.receive(into=view).result
+            self._offset = start + count
+            return count
+        except BaseException:
+            self._offset = start  # The buffer above takes it that a read which fails has not moved.
+            raise
 
     def readall(self) -> bytes:
-        return b"".join(iter(lambda: self.read(min(MAX_BODY, max(0, self.size - self._offset))), b""))
+        start = self._offset
+        try:
+            return b"".join(iter(lambda: self.read(min(MAX_BODY, max(0, self.size - self._offset))), b""))
+        except BaseException:
+            self._offset = start
+            raise
 
 
 class Reader(_Seekable):
@@ -98,7 +122,7 @@ class Reader(_Seekable):
         self.size, self._version = self._channel.ask("open", path=path, at=at, unfinished=unfinished)
 
     def readinto(self, buffer: "WriteableBuffer") -> int:
-        if self._channel.closed:  # It was lost to a fork or an interrupt, or with the child.
+        if not self._channel.ready:  # It was lost to a fork or an interrupt, or with the child.
             channel = self._bridge.take()
             channel.ask("open", path=self.name, at=str(self._version), unfinished=True)
             self._channel = channel
@@ -119,9 +143,14 @@ class Editor(_Seekable):
 
     def write(self, data: "ReadableBuffer") -> int:
         piece = memoryview(data).cast("B")[:MAX_BODY]
-        self.size = self._channel.ask("append" if self._appends else "write", piece, offset=self._offset)
-        self._offset = self.size if self._appends else self._offset + len(piece)
-        return len(piece)
+        try:
+            self.size = self._channel.ask("append" if self._appends else "write", piece, offset=self._offset)
+            self._offset = self.size if self._appends else self._offset + len(piece)
+            return len(piece)
+        except BaseException as failure:
+            if not is_refusal(failure):
+                self.spoil()
+            raise
 
     def truncate(self, size: int | None = None) -> int:
         self.size = self._channel.ask("truncate", offset=self._offset if size is None else size)
@@ -143,10 +172,13 @@ class _Saving(io.IOBase):
     def close(self) -> None:
         try:
             if not self.closed and self.writable():
-                self.flush()
-                self.file.save()
+                self._save()
         finally:
             self.discard()
+
+    def _save(self) -> None:
+        self.flush()
+        self.file.save()
 
     def discard(self) -> None:
         """Closes the file without saving it."""
@@ -164,6 +196,11 @@ class _Saving(io.IOBase):
             self.file.lost = True
             warnings.warn(f"{self.file.name} was never closed, so it was not saved", RuntimeWarning, stacklevel=2)
 
+    def _dealloc_warn(self, wrapper: object) -> None:
+        """CPython calls this before a text wrapper that was dropped closes its file. `fsspec.open` adds such a one."""
+        if type(wrapper).__module__ == "fsspec.core":
+            self.__del__()
+
 
 class _BufferedReader(_Saving, io.BufferedReader):
     pass
@@ -178,7 +215,89 @@ class _BufferedRandom(_Saving, io.BufferedRandom):
 
 
 class _Text(_Saving, io.TextIOWrapper):
-    pass
+    binary: _Saving
+
+    def _save(self) -> None:
+        self.flush()
+        self.binary.close()
+
+    def discard(self) -> None:
+        self.binary.discard()
+
+
+class _Outlet(io.RawIOBase):
+    """Is what a compressor writes to. It cannot close the file, and drops what comes after that is discarded."""
+
+    def __init__(self, binary: Any) -> None:
+        self._binary = binary
+
+    def writable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return int(self._binary.tell())
+
+    def write(self, data: "ReadableBuffer") -> int:
+        if not self._binary.closed:
+            self._binary.write(data)
+        return memoryview(data).nbytes
+
+    def close(self) -> None:
+        pass
+
+
+class _Compressed(_Saving, io.BufferedIOBase):
+    """Writes through a compressor. That alone would leave its file open when it is closed, and so unsaved."""
+
+    def __init__(self, binary: _Saving, compressor: IO[bytes]) -> None:
+        self.file, self.name, self.mode = binary.file, binary.file.name, binary.file.mode
+        self._binary, self._compressor = binary, compressor
+
+    @property
+    def closed(self) -> bool:
+        return self.file.closed
+
+    def writable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return self._compressor.tell()
+
+    def write(self, data: "ReadableBuffer") -> int:
+        view = memoryview(data)
+        self._compress(self._compressor.write, view)
+        return view.nbytes
+
+    def flush(self) -> None:
+        self._compress(self._compressor.flush)
+
+    def _compress(self, call: Callable[..., object], *arguments: object) -> None:
+        try:
+            call(*arguments)
+        except BaseException:
+            if not self.closed:
+                self.file.spoil()
+            raise
+
+    def _save(self) -> None:
+        self._compressor.close()
+        self._binary.close()
+
+    def discard(self) -> None:
+        self.file.close()
+        self._compressor.close()
+
+
+class Codec:
+    """Stands in for one of fsspec's codecs. It differs only for a file of ours that is written."""
+
+    def __init__(self, plain: Callable[..., Any]) -> None:
+        self._plain = plain
+
+    def __call__(self, file: Any, *args: Any, **kwargs: Any) -> Any:
+        if isinstance(file, _Saving) and "r" not in kwargs.get("mode", "r"):
+            return _Compressed(file, self._plain(_Outlet(file), *args, **kwargs))
+        return self._plain(file, *args, **kwargs)
 
 
 def access(mode: str) -> str:
@@ -193,13 +312,16 @@ def buffered(raw: RawFile, mode: str, **text: Any) -> IO[Any]:
     kind = _BufferedReader if not raw.writable() else _BufferedRandom if raw.seekable() else _BufferedWriter
     binary = kind(raw, _BUFFER if raw.seekable() else PIECE)
     binary.file = raw
-    if "b" in mode:
-        return cast(IO[Any], binary)
+    return cast(IO[Any], binary) if "b" in mode else as_text(binary, **text)
+
+
+def as_text(binary: Any, **text: Any) -> IO[Any]:
     lines = _Text.__new__(_Text)
-    lines.file = raw  # It is needed even if the encoding is refused.
+    lines.file, lines.binary = binary.file, binary  # They are needed even if the encoding is refused.
     try:
-        io.TextIOWrapper.__init__(lines, binary, **text)
+        # A wrapper that held text back would drop it if a later write were interrupted.
+        io.TextIOWrapper.__init__(lines, binary, write_through=True, **text)
     except BaseException:
-        raw.close()
+        binary.discard()
         raise
     return lines

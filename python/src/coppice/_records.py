@@ -64,6 +64,8 @@ class Entry:
     """The version that last changed it, or anything beneath it."""
     version: int
     """The version at which it was seen, which is what `seen` takes."""
+    id: str = ""
+    """No other entry of its version has this id, which stays with it when it is moved."""
 
     @property
     def name(self) -> str:

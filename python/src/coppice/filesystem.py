@@ -4,25 +4,36 @@ A URL is coppice:///PATH, or coppice://VERSION@/PATH for a version's number or n
 when the scheme is stripped, so no file system can take it for the live tree.
 """
 
+import errno
 import os
 import posixpath
 import re
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, nullcontext, suppress
 from datetime import datetime
 from glob import has_magic
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, Self
 
 import fsspec
+from fsspec.callbacks import DEFAULT_CALLBACK
+from fsspec.compression import compr
+from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import stringify_path
 
 from . import Client, Entry, Transaction, View
 from ._bridge import MAX_BODY
+from ._draft import Draft, Origin, Outline, Preview
+from ._errors import not_found
+from ._files import Codec, access, as_text
+from ._pairs import by_directory, expand, is_pattern, listed, outermost, pair_up, takes_all
 
 _VERSIONED = re.compile(r"([^/]+)@(?:/(.*))?", re.DOTALL)
 _THREADS = 32
+# One commit of a call takes so many steps, or steps whose paths have so many bytes. Both are well within its limits.
+_BATCH_STEPS = 1000
+_BATCH_BYTES = 512 << 10
 
 
 def _side_by_side(work: Callable[..., Any], jobs: Iterable[Iterable[Any]]) -> list[Any]:
@@ -30,12 +41,53 @@ def _side_by_side(work: Callable[..., Any], jobs: Iterable[Iterable[Any]]) -> li
         return list(pool.map(lambda job: work(*job), jobs))
 
 
+def _batches(steps: Sequence[tuple[str, ...]]) -> Iterator[Sequence[tuple[str, ...]]]:
+    start = size = 0
+    for end, paths in enumerate(steps, 1):
+        size += sum(len(os.fsencode(path)) for path in paths)
+        if end in (len(steps), start + _BATCH_STEPS) or size >= _BATCH_BYTES:
+            yield steps[start:end]
+            start, size = end, 0
+
+
+def _replaces(mode: str) -> bool:
+    if mode not in ("overwrite", "create"):
+        raise ValueError(f"the mode must be overwrite or create, and not {mode!r}")
+    return mode == "overwrite"
+
+
+def _put_step(changes: Client | Transaction, local: str, to: str, replace: bool) -> None:
+    """Copies a local file, or makes a directory. What is new is no more open than the local entry."""
+    if not os.path.isdir(local):
+        changes._change("put", path=to, local=local, replace=replace)
+    elif to != "/":
+        changes._change("mkdir", path=to, local=local, replace=True)
+
+
+def _adapt_codecs() -> None:
+    """Has each of fsspec's compressors close a file of ours when it is closed itself.
+
+    fsspec counts on a file being saved when it is collected, which ours never is. `fsspec.open` and the caching file
+    systems add the compressor after our own code has returned, so its table is the one place that they all pass.
+    """
+    for name, codec in list(compr.items()):
+        if name is not None and not isinstance(codec, Codec):
+            compr[name] = Codec(codec)
+
+
 class _Transaction(fsspec.transaction.Transaction):  # type: ignore[misc]
     """Commits all the changes of a `with fs.transaction` block in one version."""
 
     def __init__(self, fs: "CoppiceFileSystem") -> None:
         super().__init__(fs)
-        self.changes = fs.client.transaction()
+        self.changes = Draft(fs.client._bridge, Outline())
+        self._entered = False
+
+    def start(self) -> None:
+        if self._entered:  # The end of the inner block would commit a part of the outer one.
+            raise ValueError("the file system is in a transaction already")
+        self._entered = True
+        super().start()
 
     def complete(self, commit: bool = True) -> None:
         self.fs._intrans, self.fs._transaction = False, None
@@ -46,7 +98,11 @@ class _Transaction(fsspec.transaction.Transaction):  # type: ignore[misc]
 
 
 class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
-    """Takes the options of `coppice.Client`, and `at`, the version of paths that give none. It caches nothing."""
+    """Takes the options of `coppice.Client`, and `at`, the version of paths that give none. It caches nothing.
+
+    A call reads one version, and its steps take effect in order. In a transaction, reads show the committed tree,
+    while each change acts on what the changes before it have left.
+    """
 
     protocol = "coppice"
     root_marker = "/"
@@ -90,6 +146,46 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         client = view._writer(path)
         return self.transaction.changes if self._intrans else client, plain
 
+    def _writable(self, path: str) -> str:
+        return self._target(path)[1]
+
+    def _showing(self, view: View) -> Self:
+        """Returns a file system that only reads, and has this view for paths that give no version."""
+        other = object.__new__(type(self))
+        other.__dict__.update(self.__dict__, _view=view)
+        return other
+
+    @contextmanager
+    def _one_version(self) -> Iterator[Self]:
+        if self._view is not self.client:
+            yield self
+            return
+        with self.client._hold() as view:
+            yield self._showing(view)
+
+    @contextmanager
+    def _preview(self, one_version: bool) -> Iterator[Preview]:
+        """Yields what a change is planned from. A plan that takes only one look need not fix a version."""
+        outline = self.transaction.changes.outline if self._intrans else Outline()
+        with self._one_version() if one_version else nullcontext(self) as fs:
+            yield Preview(fs._view, outline)
+
+    def _in_order(self, preview: Preview, step: Callable[..., object], steps: Sequence[tuple[str, ...]]) -> None:
+        """Calls `step` with a transaction and each of `steps`. Unless they are very many, all take effect or none."""
+        if not self._intrans:
+            for batch in _batches(steps):
+                with Draft(self.client._bridge, preview.outline) as changes:
+                    for paths in batch:
+                        step(changes, *paths)
+            return
+        try:
+            for paths in steps:
+                step(self.transaction.changes, *paths)
+        except BaseException:
+            if len(steps) > 1:
+                self.transaction.changes._spoil()
+            raise
+
     def _describe(self, asked: str, entries: Iterable[Entry]) -> list[dict[str, Any]]:
         versioned = _VERSIONED.fullmatch(self._strip_protocol(asked))
         return [
@@ -101,6 +197,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
                 "mode": entry.mode,
                 "islink": entry.kind == "symlink",
                 "destination": entry.target,
+                "id": entry.id,  # `ukey` and `checksum` hash all this, and must differ for another file.
                 "changed": entry.changed,
                 "unfinished": entry.unfinished,
             }
@@ -139,7 +236,20 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             if not isinstance(failure, FileNotFoundError | NotADirectoryError | PermissionError):
                 raise failure
 
-        yield from super().walk(path, maxdepth, topdown, on_error or pass_over, **kwargs)
+        with self._one_version() as fs:
+            yield from super(CoppiceFileSystem, fs).walk(path, maxdepth, topdown, on_error or pass_over, **kwargs)
+
+    def tree(self, *args: Any, **kwargs: Any) -> Any:
+        with self._one_version() as fs:
+            return super(CoppiceFileSystem, fs).tree(*args, **kwargs)
+
+    def sizes(self, paths: Iterable[str]) -> list[int]:
+        with self._one_version() as fs:
+            return [fs.size(path) for path in paths]
+
+    def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> list[str]:
+        with self._one_version() as fs:
+            return expand(fs, path, recursive, maxdepth)
 
     def find(
         self, path: str, maxdepth: int | None = None, withdirs: bool = False, detail: bool = False, **_: Any
@@ -163,43 +273,79 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
 
     def du(self, path: str, total: bool = True, maxdepth: int | None = None, withdirs: bool = False, **_: Any) -> Any:
         if total and maxdepth is None and self.isdir(path):
-            return View.stat(*self._locate(path)).size
+            view, plain = self._locate(path)
+            return view._bridge.ask("usage", path=plain, at=view._at)
         sizes = {name: info["size"] for name, info in self.find(path, maxdepth, withdirs, detail=True).items()}
         return sum(sizes.values()) if total else sizes
 
-    def _open(self, path: str, mode: str = "rb", **_: Any) -> IO[Any]:
-        opener, plain = self._locate(path) if mode == "rb" else self._target(path)
-        return opener.open(plain, mode)
+    def open(self, path: str, mode: str = "rb", *args: Any, **kwargs: Any) -> Any:
+        """Opens a file as `Client.open` does. The base class's text files would save a part when they are dropped."""
+        if self._intrans:
+            kwargs["autocommit"] = True  # The file joins by itself. The base class would keep it from being dropped.
+        if access(mode) == "r" or "b" in mode:
+            return super().open(path, mode, *args, **kwargs)
+        text = {key: kwargs.pop(key, None) for key in ("encoding", "errors", "newline")}
+        return as_text(super().open(path, access(mode) + "b", *args, **kwargs), **text)
+
+    def _open(self, path: str, mode: str = "rb", *, autocommit: bool = True, **_: Any) -> IO[Any]:
+        if access(mode) == "r":
+            return View.open(*self._locate(path), mode)
+        if not autocommit and not self._intrans:
+            raise NotImplementedError("to commit a file later than its close, open it within `with fs.transaction:`")
+        _adapt_codecs()
+        changes, plain = self._target(path)
+        return changes.open(plain, mode)
+
+    def touch(self, path: str, truncate: bool = True, **_: Any) -> None:
+        changes, plain = self._target(path)
+        with self._preview(one_version=False) as preview:
+            if not truncate and preview.exists(plain):
+                raise NotImplementedError("the time of a file that exists cannot be set")
+        changes.write_bytes(plain, b"", replace=truncate)
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **_: Any) -> bytes:
         return View.read_bytes(*self._locate(path), start, end)
 
+    def cat_ranges(self, *args: Any, **kwargs: Any) -> Any:
+        with self._one_version() as fs:
+            return super(CoppiceFileSystem, fs).cat_ranges(*args, **kwargs)
+
     def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **kwargs: Any) -> Any:
-        if isinstance(path, str) and not has_magic(path) and not (recursive and self.isdir(path)):
+        if isinstance(path, str) and not is_pattern(self, path) and not (recursive and self.isdir(path)):
             return self.cat_file(path, **kwargs)
 
         def read(one: str) -> bytes | OSError:
             try:
-                return self.cat_file(one, **kwargs)
+                return fs.cat_file(one, **kwargs)
             except OSError as failure:
                 if on_error == "raise" and not (recursive and isinstance(failure, IsADirectoryError)):
                     raise
                 return failure
 
-        paths = self.expand_path(path, recursive=recursive)
-        results = zip(paths, _side_by_side(read, zip(paths)), strict=True)
+        with self._one_version() as fs:
+            paths = expand(fs, path, recursive)
+            results = zip(paths, _side_by_side(read, zip(paths)), strict=True)
         return {one: result for one, result in results if on_error == "return" or isinstance(result, bytes)}
 
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **_: Any) -> None:
         changes, plain = self._target(path)
-        changes.write_bytes(plain, value, replace=mode != "create")
+        changes.write_bytes(plain, value, replace=_replaces(mode))
 
     def pipe(self, path: Any, value: bytes | None = None, mode: str = "overwrite", **_: Any) -> None:
         if isinstance(path, dict) and not self._intrans:
-            files = [(self._target(one)[1], data) for one, data in path.items()]
-            self.client.write_many(files, replace=mode != "create")
+            self.client.write_many(self._last_of_each(path.items(), mode), replace=_replaces(mode))
         else:
             super().pipe(path, value, mode=mode)
+
+    def _last_of_each(self, writes: Iterable[tuple[str, Any]], mode: str) -> dict[str, Any]:
+        """Returns the writes that would count if all were made in order. Those can be made in any order."""
+        last: dict[str, Any] = {}
+        for path, content in writes:
+            plain = self._writable(path)
+            if plain in last and not _replaces(mode):
+                raise FileExistsError(errno.EEXIST, "it would be created twice", plain)
+            last[plain] = content
+        return last
 
     def mkdir(self, path: str, create_parents: bool = True, **_: Any) -> None:
         changes, plain = self._target(path)
@@ -221,104 +367,161 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None, force: bool = False) -> None:
         """Sends each path to the trash as one item. A directory is guarded as in `Client.remove_tree`."""
 
-        def remove(one: str) -> None:
-            changes, plain = self._target(one)
-            (changes.remove_tree if recursive else changes.remove)(plain, force=force)
+        def remove(changes: Transaction, one: str) -> None:
+            # The guard looks at the committed tree, which lacks a file that this transaction has put there.
+            own_file = preview.origin(one) != Origin(preview._at, one) and preview.stat(one).kind != "directory"
+            (changes.remove_tree if recursive and not own_file else changes.remove)(one, force=force)
 
-        if recursive and maxdepth is not None:
-            paths = {one for one in self.expand_path(path, True, maxdepth) if not self.isdir(one)}
-        else:
-            paths = set(self.expand_path(path))
-        _side_by_side(remove, ([one] for one in paths if paths.isdisjoint(map(str, Path(one).parents))))
+        given = [self._writable(one) for one in listed(path)]
+        shallow = recursive and maxdepth is not None
+        with self._preview(one_version=shallow or any(map(has_magic, given))) as preview:
+            plan = self._showing(preview)
+            if shallow:
+                paths = [one for one in expand(plan, given, True, maxdepth) if not plan.isdir(one)]
+            else:
+                paths = outermost(expand(plan, given))
+            self._in_order(preview, remove, list(zip(paths)))
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """Moves as mv(1) does. Each file or directory goes in one step, whatever its size."""
         if maxdepth is not None:
             raise ValueError("a directory is moved whole, so there can be no maxdepth")
-        if isinstance(path2, list):
-            pairs = list(zip(path1, path2, strict=True))
-        elif self._strip_protocol(path1) == self._strip_protocol(path2):
-            return
-        else:
-            sources, to = self.expand_path(stringify_path(path1)), self._strip_protocol(path2)
-            into = sources != [self._strip_protocol(path1)] or str(path2).endswith("/") or self.isdir(to)
-            pairs = [(one, posixpath.join(to, posixpath.basename(one)) if into else to) for one in sources]
-        if len({to for _source, to in pairs}) < len(pairs):
-            raise ValueError("two of the paths would be moved to the same place")
-
-        def move(source: str, to: str) -> None:
-            changes, plain = self._target(source)
-            changes.move(plain, self._target(to)[1], replace=True)
-
-        _side_by_side(move, pairs)
-
-    # For copy, get and put, the base class works out which path goes where, and calls the method for one file
-    # with each pair in turn. That would wait for a commit a file, so here those methods first only gather the pairs.
-    def _pairs(self, plan: Callable[..., None], *args: Any, **kwargs: Any) -> list[tuple[str, str]]:
-        pairs: list[tuple[str, str]] = []
-        plan(*args, gather=pairs, **kwargs)
-        return pairs
-
-    def _is_whole_directory(self, pairs: list[tuple[str, str]]) -> bool:
-        """Tells whether the first pair is a directory, and the others take all that is beneath it along."""
-        if len(pairs) < 2 or not all(isinstance(path, str) for path in pairs[0]):
-            return False
-        (top, to), beneath = pairs[0], set(pairs[1:])
-        if not all(str(one).startswith(top + "/") and new == to + str(one)[len(top) :] for one, new in beneath):
-            return False
-        entry = View.stat(*self._locate(top))
-        return entry.files + entry.directories == len(beneath)
-
-    def copy(self, *args: Any, **kwargs: Any) -> None:
-        pairs = self._pairs(super().copy, *args, **kwargs)
-        if not self._intrans and self._is_whole_directory(pairs):
-            (view, source), (changes, to) = self._locate(pairs[0][0]), self._target(pairs[0][1])
-            with suppress(FileExistsError):  # Then the two are merged, file by file.
-                changes.copy(source, to, at=view._at or None)
+        given = [self._writable(one) for one in listed(path1)]
+        with self._preview(one_version=any(map(has_magic, given))) as preview:
+            plan = self._showing(preview)
+            if isinstance(path2, list):
+                pairs = list(zip(given, map(self._writable, path2), strict=True))
+            elif self._strip_protocol(path1) == self._strip_protocol(path2):
                 return
-        _side_by_side(self.cp_file, pairs)
+            else:
+                sources, to = outermost(expand(plan, given)), self._writable(path2)
+                into = sources != [self._strip_protocol(path1)] or str(path2).endswith("/") or plan.isdir(to)
+                pairs = [(one, posixpath.join(to, posixpath.basename(one)) if into else to) for one in sources]
+            if len({to for _source, to in pairs}) < len(pairs):
+                raise ValueError("two of the paths would be moved to the same place")
+            self._in_order(preview, lambda changes, source, to: changes.move(source, to, replace=True), pairs)
 
-    def cp_file(self, path1: str, path2: str, gather: list[Any] | None = None, **_: Any) -> None:
-        if gather is not None:
-            gather.append((path1, path2))
-        elif self.isdir(path1):
-            self.makedirs(path2, exist_ok=True)
+    def copy(
+        self,
+        path1: Any,
+        path2: Any,
+        recursive: bool = False,
+        maxdepth: int | None = None,
+        on_error: str | None = None,
+        **_: Any,
+    ) -> None:
+        """Clones each directory whose destination is free, and merges the others file by file."""
+        whole = takes_all(path1, recursive, maxdepth) and not isinstance(path2, list)
+
+        def step(changes: Transaction, source: str, to: str) -> None:
+            if on_error != "ignore" or plan.exists(source):
+                plan._copy_step(changes, source, to, whole=whole, alone=len(pairs) == 1)
+
+        with self._preview(one_version=recursive or not isinstance(path1, str) or has_magic(path1)) as preview:
+            plan = self._showing(preview)
+            pairs = [(one, self._writable(to)) for one, to in pair_up(plan, path1, plan, path2, recursive, maxdepth)]
+            if whole:
+                pairs = by_directory(pairs, plan.exists)
+            self._in_order(preview, step, pairs)
+
+    def cp_file(self, path1: str, path2: str, **_: Any) -> None:
+        changes, to = self._target(path2)
+        with self._preview(one_version=False) as preview:
+            self._showing(preview)._copy_step(changes, path1, to, whole=False, alone=True)
+
+    def _copy_step(self, changes: Client | Transaction, source: str, to: str, *, whole: bool, alone: bool) -> None:
+        """Copies one entry of a preview. One that is not alone in its call comes from the version of the plan."""
+        view, plain = self._locate(source)
+        kind, there = view.kind(plain), None
+        with suppress(PermissionError):  # A token may allow the write and not the look.
+            there = self._view.kind(to)
+        if kind is None:
+            raise not_found(source)
+        if kind == "directory" and (there or not whole):
+            if there != "directory":
+                changes.mkdir(to, exist_ok=True)
+            return
+        if there == "directory":
+            raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), to)
+        if not isinstance(view, Preview):
+            origin = Origin(view._at, plain)
         else:
-            (view, source), (changes, to) = self._locate(path1), self._target(path2)
-            changes.copy(source, to, at=view._at or None, replace=True)
+            origin = view.origin(plain) or Origin("", plain)
+            if alone or not origin.at:
+                origin = Origin("", plain)
+        changes.copy(origin.path, to, at=origin.at or None, replace=kind != "directory")
 
-    def get(self, *args: Any, **kwargs: Any) -> None:
-        pairs = self._pairs(super().get, *args, **kwargs)
-        if self._is_whole_directory(pairs) and not os.path.lexists(pairs[0][1]):
-            View.download(*self._locate(pairs[0][0]), pairs[0][1])
-        else:
-            _side_by_side(self.get_file, pairs)
+    def get(
+        self,
+        rpath: Any,
+        lpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        **_: Any,
+    ) -> None:
+        whole = takes_all(rpath, recursive, maxdepth) and not isinstance(lpath, list)
+        disk = LocalFileSystem()
 
-    def get_file(self, rpath: str, lpath: Any = None, gather: list[Any] | None = None, **kwargs: Any) -> None:
-        if gather is not None:
-            gather.append((rpath, lpath))
-        elif isinstance(lpath, str | os.PathLike) and self.isfile(rpath):
+        def fetch(local: Any, source: str) -> None:
+            reader = self if len(pairs) == 1 else fs  # Only a read of the newest version waits for an open file.
+            if whole and not os.path.lexists(local) and reader.isdir(source):
+                View.download(*reader._locate(source), local)
+            else:
+                reader.get_file(source, local)
+
+        several = recursive or not isinstance(rpath, str) or has_magic(rpath)
+        with self._one_version() if several else nullcontext(self) as fs:
+            pairs = pair_up(fs, rpath, disk, lpath, recursive, maxdepth)
+            count = len(pairs)
+            callback.set_size(count)
+            if whole:
+                pairs = by_directory(pairs, os.path.lexists)
+            last = {os.path.abspath(to) if isinstance(to, str | os.PathLike) else to: one for one, to in pairs}
+            _side_by_side(fetch, last.items())
+        callback.relative_update(count)
+
+    def get_file(self, rpath: str, lpath: Any = None, **kwargs: Any) -> None:
+        if isinstance(lpath, str | os.PathLike) and kwargs.get("outfile") is None and self.isfile(rpath):
             Path(lpath).parent.mkdir(parents=True, exist_ok=True)
             View.download(*self._locate(rpath), lpath)
         else:
             super().get_file(rpath, lpath, **kwargs)
 
-    def put(self, *args: Any, mode: str = "overwrite", **kwargs: Any) -> None:
-        small, others = [], []
-        for local, to in self._pairs(super().put, *args, **kwargs):
-            if not self._intrans and os.path.isfile(local) and os.path.getsize(local) <= MAX_BODY:
-                small.append((local, self._target(to)[1]))
-            else:
-                others.append((local, to, mode))
-        _side_by_side(self.put_file, others)
-        self.client.write_many(((to, Path(local).read_bytes()) for local, to in small), replace=mode != "create")
-
-    def put_file(
-        self, lpath: str, rpath: str, mode: str = "overwrite", gather: list[Any] | None = None, **kwargs: Any
+    def put(
+        self,
+        lpath: Any,
+        rpath: Any,
+        recursive: bool = False,
+        callback: Any = DEFAULT_CALLBACK,
+        maxdepth: int | None = None,
+        mode: str = "overwrite",
+        **_: Any,
     ) -> None:
-        if gather is not None:
-            gather.append((lpath, rpath))
-        elif self._intrans or os.path.isdir(lpath):
-            super().put_file(lpath, rpath, mode=mode, **kwargs)
+        """Copies in as `Client.upload` does. Outside a transaction, the files appear one by one."""
+        replace = _replaces(mode)
+        with self._preview(one_version=False) as preview:
+            found = pair_up(LocalFileSystem(), lpath, self._showing(preview), rpath, recursive, maxdepth)
+            ordered, files = [], []
+            for local, to in found:
+                os.stat(local)  # A source that is missing fails the call before it has changed anything.
+                if self._intrans or os.path.isdir(local):
+                    ordered.append((local, self._writable(to)))
+                else:
+                    files.append((to, local))
+            last = self._last_of_each(files, mode)
+            callback.set_size(len(found))
+            self._in_order(preview, lambda changes, local, to: _put_step(changes, local, to, replace), ordered)
+        small = {
+            to: local for to, local in last.items() if os.path.isfile(local) and os.path.getsize(local) <= MAX_BODY
+        }
+        _side_by_side(self.put_file, ((local, to, mode) for to, local in last.items() if to not in small))
+        self.client._upload_many(small, replace)
+        callback.relative_update(len(found))
+
+    def put_file(self, lpath: str, rpath: str, mode: str = "overwrite", **_: Any) -> None:
+        changes, to = self._target(rpath)
+        if self._intrans or os.path.isdir(lpath):
+            _put_step(changes, os.path.abspath(lpath), to, _replaces(mode))
         else:
-            self.client.upload(lpath, self._target(rpath)[1], replace=mode != "create")
+            self.client.upload(lpath, to, replace=_replaces(mode))

@@ -1,0 +1,101 @@
+"""Which paths an fsspec call means, and where each goes.
+
+These are the rules of fsspec's base class, with one difference: a name such as "plate[1]" is a pattern only if nothing
+has just that name. Each function takes the file system of the sources, which may be the local one.
+"""
+
+import os
+import posixpath
+from collections.abc import Callable, Container
+from glob import has_magic
+from typing import Any
+
+from fsspec.utils import other_paths, stringify_path
+
+from ._errors import not_found
+
+
+def listed(paths: Any) -> list[str]:
+    return [stringify_path(path) for path in ([paths] if isinstance(paths, str | os.PathLike) else paths)]
+
+
+def is_pattern(fs: Any, path: str) -> bool:
+    try:
+        return has_magic(path) and not fs.lexists(path)
+    except (PermissionError, ValueError):  # A pattern may be too long for a name, or lie above what may be read.
+        return True
+
+
+def is_beneath(path: str, directories: Container[str]) -> bool:
+    while path != posixpath.dirname(path):
+        path = posixpath.dirname(path)
+        if path in directories:
+            return True
+    return False
+
+
+def outermost(paths: list[str]) -> list[str]:
+    """Leaves out the paths that lie beneath another."""
+    every = set(paths)
+    return [path for path in paths if not is_beneath(path, every)]
+
+
+def expand(fs: Any, paths: Any, recursive: bool = False, maxdepth: int | None = None) -> list[str]:
+    if maxdepth is not None and maxdepth < 1:
+        raise ValueError("maxdepth must be at least 1")
+    found: set[str] = set()
+    for path in map(fs._strip_protocol, listed(paths)):
+        if is_pattern(fs, path):
+            matches = fs.glob(path, maxdepth=maxdepth)
+            depth = None if maxdepth is None else maxdepth - 1
+        else:
+            matches = [path] if not recursive or fs.exists(path) else []
+            depth = maxdepth
+        found.update(matches)
+        if recursive and depth != 0:
+            for match in matches:
+                found.update(fs.find(match, maxdepth=depth, withdirs=True))
+    if not found:
+        raise not_found(paths)
+    return sorted(found)
+
+
+def pair_up(fs: Any, source: Any, to_fs: Any, to: Any, recursive: bool, maxdepth: int | None) -> list[tuple[str, Any]]:
+    """Returns the source and the destination of each file and directory of a copy, in order."""
+    if isinstance(source, list) and isinstance(to, list):
+        return list(zip(map(fs._strip_protocol, source), to, strict=True))
+    single = isinstance(source, str)
+    sources = expand(fs, source, recursive, maxdepth)
+    if single and not takes_all(source, recursive, maxdepth):
+        sources = [path for path in sources if not fs.isdir(path)]
+    if not sources:
+        return []
+    if isinstance(to, list):
+        return list(zip(sources, to, strict=True))
+    if not single:
+        into = True
+    elif is_pattern(fs, source):
+        into = len(sources) == 1
+    else:
+        into = not source.endswith("/") and (stringify_path(to).endswith("/") or to_fs.isdir(to))
+    places = other_paths(sources, to_fs._strip_protocol(to), exists=into, flatten=not single)
+    return list(zip(sources, places, strict=True))
+
+
+def takes_all(source: Any, recursive: bool, maxdepth: int | None) -> bool:
+    """Tells whether each directory of a copy arrives with all that is beneath it."""
+    return isinstance(source, str) and recursive and maxdepth is None
+
+
+def by_directory(pairs: list[tuple[str, str]], exists: Callable[[str], bool]) -> list[tuple[str, str]]:
+    """Leaves out what is beneath each directory whose destination is free, since that can be copied in one step."""
+    parents = {posixpath.dirname(source) for source, _to in pairs}
+    whole: set[str] = set()
+    kept = []
+    for source, to in pairs:
+        if is_beneath(source, whole):
+            continue
+        kept.append((source, to))
+        if source in parents and not exists(to):
+            whole.add(source)
+    return kept

@@ -1,0 +1,317 @@
+"""What the file system promises beyond fsspec's own suite. These tests need no library but fsspec."""
+
+import gc
+import os
+import random
+import shutil
+from collections.abc import Callable, Iterator
+from contextlib import nullcontext, suppress
+from pathlib import Path
+from typing import Any
+
+import fsspec
+import pytest
+from fsspec.implementations.local import LocalFileSystem
+
+import coppice
+
+
+@pytest.fixture
+def fs() -> Iterator[Any]:
+    own = fsspec.filesystem("coppice", timeout=120, skip_instance_cache=True)
+    with own.client:
+        yield own
+
+
+def contents(fs: Any, top: str) -> dict[str, bytes | None]:
+    """Returns the bytes of each file beneath a directory, and None for each directory."""
+    found = fs.find(top, withdirs=True, detail=True)
+    files = {path: fs.cat_file(path) if info["type"] == "file" else None for path, info in found.items()}
+    return {path[len(top) + 1 :]: data for path, data in files.items() if path != top}
+
+
+@pytest.mark.parametrize("compression", [None, "gzip", "bz2", "xz", "zip"])
+@pytest.mark.parametrize("mode", ["w", "wb", "xt", "a"])
+def test_a_close_saves_and_nothing_else_does(fs: Any, top: str, mode: str, compression: str | None) -> None:
+    data = b"part" if "b" in mode else "part"
+    openers: list[Callable[[str], Any]] = [
+        lambda path: fs.open(path, mode, compression=compression),
+        lambda path: fsspec.core.OpenFile(fs, path, mode, compression).open(),
+    ]
+    with suppress(ZeroDivisionError), openers[0](f"{top}/raised") as file:
+        file.write(data)
+        raise ZeroDivisionError
+    for opener in openers:
+        with pytest.warns(RuntimeWarning, match="never closed"):
+            opener(f"{top}/dropped").write(data)
+    fs.start_transaction()
+    fs.touch(f"{top}/done")
+    with pytest.warns(RuntimeWarning):
+        fs.open(f"{top}/dropped", mode.replace("a", "w"), compression=compression).write(data)
+    with pytest.raises(ValueError, match="nothing was committed"):
+        fs.end_transaction()
+    gc.collect()
+    assert fs.ls(top) == []
+
+    for number, opener in enumerate(openers):
+        file = opener(f"{top}/{number}")
+        file.write(data)
+        file.close()
+        if (mode, compression) != ("a", "zip"):  # That gives no archive on a local disk either.
+            with fs.open(f"{top}/{number}", compression=compression) as saved:
+                assert saved.read() == b"part"
+
+
+def test_what_would_commit_too_early_is_refused(fs: Any, top: str) -> None:
+    def nested() -> None:
+        with fs.transaction:
+            fs.touch(f"{top}/first")
+            with fs.transaction:
+                fs.touch(f"{top}/second")
+
+    with pytest.raises(NotImplementedError, match="transaction"):
+        fs.open(f"{top}/file", "wb", autocommit=False)
+    with pytest.raises(ValueError, match="already"):
+        nested()
+    assert fs.ls(top) == []
+
+
+@pytest.mark.parametrize("within", [False, True])
+@pytest.mark.parametrize("call", ["mv", "copy"])
+def test_the_pairs_of_a_call_take_effect_in_order(fs: Any, top: str, call: str, within: bool) -> None:
+    logs = [f"{top}/log.{i}" for i in range(1100, -1, -1)]  # They are too many for one batch.
+    fs.pipe({log: log.encode() for log in logs[1:]})
+    with fs.transaction if within else nullcontext():
+        getattr(fs, call)(logs[1:], logs[:-1])
+    assert fs.cat(logs[:-1]) == {to: log.encode() for log, to in zip(logs[1:], logs, strict=False)}
+    with fs.transaction if within else nullcontext():
+        getattr(fs, call)([logs[0], f"{top}/b"], [f"{top}/b", f"{top}/c"])
+    assert fs.cat(f"{top}/c") == logs[1].encode()
+
+
+@pytest.mark.parametrize("fill", ["mv", "copy", "put"])
+@pytest.mark.parametrize("clear", ["mv", "rm"])
+def test_a_transaction_plans_from_its_own_steps(fs: Any, top: str, tmp_path: Path, clear: str, fill: str) -> None:
+    fs.pipe({f"{top}/current/a": b"old", f"{top}/new/a": b"new"})
+    for name in "ab":
+        (tmp_path / name).write_bytes(b"new")
+    with fs.transaction:
+        fs.pipe(f"{top}/new/b", b"new")
+        if clear == "mv":
+            fs.mv(f"{top}/current", f"{top}/old")
+        else:
+            fs.rm(f"{top}/current", recursive=True)
+        getattr(fs, fill)(str(tmp_path) if fill == "put" else f"{top}/new", f"{top}/current", recursive=True)
+    assert contents(fs, f"{top}/current") == {"a": b"new", "b": b"new"}
+
+
+CREATES: list[Callable[[Any, str], object]] = [
+    lambda fs, path: fs.put(__file__, path, mode="create"),
+    lambda fs, path: fs.put_file(__file__, path, mode="create"),
+    lambda fs, path: fs.touch(path, truncate=False),
+    lambda fs, path: fs.open(path, "x").close(),
+]
+
+
+@pytest.mark.parametrize("create", CREATES)
+def test_the_commit_decides_a_create(fs: Any, tree: coppice.Client, top: str, create: Callable[..., object]) -> None:
+    fs.start_transaction()
+    create(fs, f"{top}/claim")
+    tree.write_text(f"{top}/claim", "first")
+    with pytest.raises(FileExistsError):
+        fs.end_transaction()
+    assert tree.read_text(f"{top}/claim") == "first"
+
+
+@pytest.mark.parametrize("call", ["get", "copy", "cat", "cat_ranges", "sizes", "walk"])
+def test_a_call_reads_one_version(
+    fs: Any, tree: coppice.Client, top: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, call: str
+) -> None:
+    paths = [f"{top}/run/{name}/out" for name in "abc"]
+    sizes = iter(range(1, 10_000))
+
+    def publish_and_take() -> Any:
+        with tree.transaction() as tx:
+            data = bytes(next(sizes))
+            for path in paths:
+                tx.write_bytes(path, data)
+        return take()
+
+    for name in "abc":
+        fs.makedirs(f"{top}/copy/run/{name}")
+        (tmp_path / "run" / name).mkdir(parents=True)
+    take = fs.client._bridge.take
+    with monkeypatch.context() as patch:  # Another run is published before each request.
+        patch.setattr(fs.client._bridge, "take", publish_and_take)
+        patch.setattr("coppice.filesystem._THREADS", 1)
+        match call:
+            case "get":
+                fs.get(f"{top}/run", str(tmp_path), recursive=True)
+                found = [path.stat().st_size for path in tmp_path.rglob("out")]
+            case "copy":
+                fs.copy(f"{top}/run", f"{top}/copy", recursive=True)
+                found = [entry.size for entry in tree.walk(f"{top}/copy") if entry.kind == "file"]
+            case "cat":
+                found = [len(data) for data in fs.cat(f"{top}/run/*/out").values()]
+            case "cat_ranges":
+                found = [len(data) for data in fs.cat_ranges(paths, 0, None)]
+            case "sizes":
+                found = fs.sizes(paths)
+            case _:
+                found = [info["size"] for *_, files in fs.walk(f"{top}/run", detail=True) for info in files.values()]
+    assert found == found[:1] * 3 != []
+
+
+def test_a_name_is_no_pattern_if_something_has_it(fs: Any, top: str, tmp_path: Path) -> None:
+    fs.pipe({f"{top}/{name}": name.encode() for name in ("plate[1]/f", "plate1/f", "a[1]", "a1")})
+    assert fs.cat(f"{top}/a[1]") == b"a[1]"
+    fs.get(f"{top}/a[1]", f"{tmp_path}/a[1]")
+    fs.put(f"{tmp_path}/a[1]", f"{top}/put")
+    fs.copy(f"{top}/a[1]", f"{top}/copied")
+    fs.mv(f"{top}/a[1]", f"{top}/moved")
+    fs.rm(f"{top}/plate[1]", recursive=True)
+    others = {"a1": b"a1", "plate1": None, "plate1/f": b"plate1/f"}
+    assert contents(fs, top) == others | dict.fromkeys(["put", "copied", "moved"], b"a[1]")
+
+
+def test_swapped_files_have_other_keys(fs: Any, top: str) -> None:
+    with fs.transaction:
+        fs.pipe({f"{top}/a/genotype": b"AA", f"{top}/b/genotype": b"TT"})
+    before = fs.ukey(f"{top}/a/genotype")
+    fs.mv(f"{top}/a", f"{top}/aside")
+    fs.mv(f"{top}/b", f"{top}/a")
+    assert fs.ukey(f"{top}/a/genotype") != before
+
+
+def test_hidden_totals_are_not_given_as_zero(fs: Any, tree: coppice.Client, top: str, name: str) -> None:
+    fs.pipe(f"{top}/run/file", b"12345")
+    tree.create_version(name, f"{top}/run")
+    assert fs.du(f"{name}@{top}/run") == 5
+    with pytest.raises(coppice.ExpiredError):
+        fs.du(f"{name}@{top}")
+
+
+@pytest.mark.parametrize("within", [False, True])
+def test_private_stays_private(fs: Any, top: str, tmp_path: Path, within: bool) -> None:
+    (tmp_path / "clinical").mkdir(0o700)
+    (tmp_path / "clinical/calls").touch(0o600)
+    fs.makedirs(f"{top}/merged/other")
+    with fs.transaction if within else nullcontext():
+        fs.put(str(tmp_path), f"{top}/run", recursive=True)
+        fs.copy(f"{top}/run/", f"{top}/merged", recursive=True)
+    for run in (f"{top}/run", f"{top}/merged"):
+        assert [fs.info(f"{run}/{name}")["mode"] for name in ("clinical", "clinical/calls")] == [0o700, 0o600]
+
+
+class Disk(LocalFileSystem):  # type: ignore[misc]
+    """The local file system, with the lists and patterns that its own `mv` and `rm` lack."""
+
+    def mv(self, path1: Any, path2: Any) -> None:
+        if isinstance(path2, list):
+            for source, to in zip(path1, path2, strict=True):
+                super().mv(source, to)
+        elif "*" in path1:
+            for source in self.expand_path(path1):
+                super().mv(source, f"{path2}/{os.path.basename(source)}")
+        elif path1 != path2:
+            to = f"{path2}/{os.path.basename(path1)}" if os.path.isdir(path2) else path2
+            os.makedirs(os.path.dirname(to), exist_ok=True)
+            os.rename(path1, to)
+
+    def rm(self, path: Any, recursive: bool = False) -> None:
+        super().rm(self.expand_path(path), recursive)
+
+
+Call = tuple[str, list[Any], dict[str, Any]]
+
+
+def random_call(rng: random.Random, there: dict[str, bytes | None]) -> Call:
+    """Returns a method, its paths below the top, and its other arguments."""
+
+    def directory() -> str:
+        return "/".join(rng.choices(["d", "d e", "dü%41"], k=rng.randint(1, 2)))
+
+    def file() -> str:
+        return f"{directory()}/{rng.choice(['f.txt', 'f#2.txt', 'f@'])}"
+
+    def old_file() -> str:
+        return rng.choice([path for path, data in there.items() if data is not None] or [file()])
+
+    def old_directory() -> str:
+        return rng.choice([path for path, data in there.items() if data is None] or [directory()])
+
+    data, between, slash = str(rng.random()), file(), rng.choice(["", "/"])
+    calls: list[Call] = [
+        ("pipe", [file()], {"value": data.encode(), "mode": rng.choice(["overwrite", "create"])}),
+        ("write_text", [file()], {"value": data, "compression": rng.choice([None, "bz2", "xz"])}),
+        ("touch", [file()], {}),
+        ("makedirs", [directory()], {"exist_ok": True}),
+        ("rmdir", [old_directory()], {}),
+        ("rm", [[old_file(), old_file()]], {}),
+        ("rm", [old_directory() + rng.choice(["", "/*"])], {"recursive": True}),
+        ("put", [directory() + slash], {"recursive": True}),
+        ("copy", [old_directory() + slash, directory()], {"recursive": True, "maxdepth": rng.choice([None, None, 1])}),
+        ("mv", [old_directory(), directory()], {}),
+    ]
+    for method in ("mv", "copy"):
+        calls += [
+            (method, [old_file(), rng.choice([file(), old_directory()])], {}),
+            (method, [[old_file(), between], [between, file()]], {}),
+            (method, [old_directory() + "/*.txt", directory() + "/"], {}),
+        ]
+    return rng.choice(calls)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("RANDOM_SEEDS", "12"))))
+def test_random_calls_act_as_on_a_local_disk(fs: Any, top: str, tmp_path: Path, seed: int) -> None:
+    rng, disk, local, saved = random.Random(seed), Disk(auto_mkdir=True), f"{tmp_path}/tree", f"{tmp_path}/saved"
+    disk.pipe({f"{tmp_path}/d/f.txt": b"put", f"{tmp_path}/d/d e/f@": b"put too"})
+    os.mkdir(local)
+
+    def make(on: Any, under: str, call: Call) -> None:
+        method, names, options = call
+        paths = [f"{under}/{n}" if isinstance(n, str) else [f"{under}/{one}" for one in n] for n in names]
+        if method == "put":
+            paths.insert(0, f"{tmp_path}/d")
+        if method == "rm" and on is fs:
+            options = {**options, "force": True}  # The guard would refuse what has just been moved.
+        getattr(on, method)(*paths, **options)
+
+    made = 0
+    for _ in range(40):
+        before, within, calls = contents(disk, local), rng.random() < 0.5, []
+        shutil.copytree(local, saved)
+        wanted = None
+        with suppress(OSError):
+            for _ in range(rng.randint(2, 5) if within else 1):
+                call = random_call(rng, contents(disk, local))
+                # On a disk, a copy into its own source reads what it has just written.
+                if call[0] == "copy" and call[2] and os.path.commonpath(call[1]):
+                    continue
+                calls.append(call)
+                make(disk, local, call)
+            wanted = contents(disk, local)
+        if wanted is None:  # The disk has refused, perhaps half way.
+            shutil.rmtree(local)
+            os.rename(saved, local)
+            with suppress(OSError, ValueError), fs.transaction:
+                for call in calls:
+                    make(fs, top, call)
+                raise ValueError("the block fails")
+            assert contents(fs, top) == before, calls
+            continue
+        try:
+            with fs.transaction if within else nullcontext():
+                for call in calls:
+                    make(fs, top, call)
+        except ValueError as refusal:
+            if "to the same place" not in str(refusal):
+                raise
+            wanted = before
+            shutil.rmtree(local)
+            os.rename(saved, local)
+        else:
+            made += 1
+            shutil.rmtree(saved)
+        assert contents(fs, top) == wanted, calls
+    assert made >= 5
