@@ -371,6 +371,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A redirected upload was acknowledged with nothing stored](redirected-upload-acknowledged.md)
 - [resave blended two files](resave-blended-two-files.md)
 - [A save to another file overwrote it without the trash](save-elsewhere-skipped-the-trash.md)
+- [A compressed file that Python closed was not saved](fsspec-compressed-write-saves-nothing.md)
+- [A text file of fsspec saved a part](fsspec-text-file-saves-a-part.md)
+- [The pairs of one fsspec move overwrote each other](fsspec-list-move-loses-files.md)
+- [A create-only put in an fsspec transaction replaced a file](fsspec-create-only-put-overwrites-in-transaction.md)
+- [fsspec took a name with brackets for a pattern](fsspec-rm-of-a-bracketed-name-takes-another.md)
+- [`Tx.Put` kept its caller's buffer](tx-put-keeps-the-callers-buffer.md)
 
 **Wrong answers**
 
@@ -401,12 +407,20 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A Writer decided what to do before it knew what its last save had done](writer-decided-before-its-doubt.md)
 - [A Writer read zeros where another had cut its file](writer-read-zeros-after-a-cut.md)
 - [A file with 4,096 writers forgot an append, which then landed twice](a-full-file-forgot-an-append.md)
+- [An fsspec transaction ignored its own earlier steps](fsspec-transaction-plans-from-the-old-tree.md)
+- [One fsspec call read several versions](fsspec-recursive-get-and-copy-mix-versions.md)
+- [After an interrupt, Python's reads gave other bytes](python-read-after-an-interrupt-gives-other-bytes.md)
+- [fsspec's checked cache missed a swap of two directories](fsspec-checked-cache-misses-a-swap.md)
+- [fsspec's `du` gave 0 for hidden totals](fsspec-du-gives-zero-above-what-it-may-read.md)
+- [A nested fsspec transaction committed a part of the outer one](fsspec-nested-transaction-commits-a-part.md)
+- [A transaction's second mark dropped its first](second-mark-in-a-transaction-drops-the-first.md)
 
 **Access**
 
 - [A token that might only write read small files by their fingerprints](a-write-only-token-read-files-by-fingerprints.md)
 - [A token that might only write learnt a file's new name](a-write-only-token-learnt-a-new-name.md)
 - [Two jobs with write-only tokens mixed their bytes](writers-who-could-not-read-mixed-their-bytes.md)
+- [fsspec's `put` and `copy` opened private files](fsspec-put-opens-private-files.md)
 
 **Waits, refusals and cost**
 
@@ -473,6 +487,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`trash restore` exited with 0, and left files in the trash without a word](trash-restore-left-items-in-silence.md)
 - [`trash restore` brought back an older directory in place of the files that had followed it](trash-restore-preferred-an-older-directory.md)
 - [`trash restore` still brought back an old file in place of one that went with a directory](trash-restore-still-brought-back-a-stale-file.md)
+- [`sync` took two files of one size and mtime for equal](sync-get-keeps-stale-bytes.md)
+- [`put` took a mix of a file that changed through a mapping](put-takes-a-mix-of-a-mapped-file.md)
 
 **Access**
 
@@ -480,6 +496,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`get` over a private local file made it readable by all](get-opened-a-private-local-file.md)
 - [`get -r` wrote through a local symlink](get-wrote-through-a-local-symlink.md)
 - [A restore or a put opened up what was private](private-directories-were-opened-up.md)
+- [`sync` published a file that had been made private](sync-publishes-a-private-file.md)
+- [`get` over a local file gave it to another group](get-over-a-file-changes-its-group.md)
 
 **Waits, refusals and cost**
 
