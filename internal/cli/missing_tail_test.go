@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -28,21 +29,28 @@ type tailCluster struct {
 	t      *testing.T
 	s3     objstore.Store
 	run    func(code int, want string, args ...string)
-	held   atomic.Bool // No checkpoint is announced.
-	locked atomic.Bool
+	held   atomic.Bool  // No checkpoint is announced.
+	locked atomic.Bool  // The store refuses the server's writes.
+	puts   sync.RWMutex // Each PUT of the server shares this until the store has answered it.
 }
 
-// lockableStore refuses a server's writes while locked is set.
+// lockableStore lets a test refuse a server's writes, and wait for those that are under way.
 type lockableStore struct {
 	objstore.Store
-	locked *atomic.Bool
+	cluster *tailCluster
 }
 
+// Put is never cancelled halfway. The slower of two hedged PUTs would then land at some time that nobody knows.
 func (s lockableStore) Put(ctx context.Context, key string, data []byte) error {
-	if s.locked.Load() {
+	s.cluster.puts.RLock()
+	defer s.cluster.puts.RUnlock()
+	if s.cluster.locked.Load() {
 		return errors.New("the test has locked the store")
 	}
-	return s.Store.Put(ctx, key, data)
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return s.Store.Put(context.WithoutCancel(ctx), key, data)
 }
 
 func startTailCluster(t *testing.T) *tailCluster {
@@ -55,7 +63,7 @@ func startTailCluster(t *testing.T) *tailCluster {
 			}
 		}
 		cfg.MissingAfter = time.Second
-		cfg.Store = lockableStore{cfg.Store, &c.locked}
+		cfg.Store = lockableStore{cfg.Store, c}
 	})
 	c.s3 = fakestoretest.Open(t, c.Store.Config)
 	c.run = runner(t, c.Addresses[0])
@@ -284,6 +292,8 @@ func TestALostCopyOfACommitIsRepairedWithoutABackup(t *testing.T) {
 	c.awaitCheckpoint(version)
 	key := c.keyOf("%016x", version)
 	lose := func() {
+		c.puts.Lock()
+		defer c.puts.Unlock()
 		if err := c.s3.Delete(t.Context(), key); err != nil {
 			t.Fatal(err)
 		}
