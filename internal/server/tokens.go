@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -201,50 +202,34 @@ func (s tokens) RevokeToken(ctx context.Context, req *api.RevokeTokenRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if _, err := s.revokeLine(ctx, token); err != nil {
+	// The committer revokes its descendants in the same commit.
+	revocation := access.Revocation(token, cmp.Or(token.GetRevokedMs(), s.server.clock.forTokens().UnixMilli()))
+	if err := s.add(ctx, nil, revocation); err != nil {
 		return nil, err
 	}
-	// A child may have been made meanwhile. None can be now, and none of them can take another lease.
-	// If this is cut short, revoking it again does the rest.
-	line, err := s.revokeLine(ctx, token)
-	if err != nil {
+	s.server.cfg.Logger.Info("revoked a token", "name", name, "by", caller.Name())
+	if err := s.dropLeasesOfLine(ctx, token); err != nil {
 		return nil, afterCommit(err)
-	}
-	for _, ended := range line {
-		if _, err := s.server.dropLeases(ctx, &api.LeaseFilter{Token: ended.GetName()}); err != nil {
-			return nil, afterCommit(err)
-		}
 	}
 	return token, nil
 }
 
-// revokeLine revokes, in one commit, a token and those that descend from it. It returns them all.
-func (s tokens) revokeLine(ctx context.Context, token *api.Token) ([]*api.Token, error) {
+// dropLeasesOfLine ends the leases of a revoked token and its descendants, which can take no more.
+func (s tokens) dropLeasesOfLine(ctx context.Context, token *api.Token) error {
 	b, err := s.latestCatalog(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	_, family, err := access.Family(b, token)
+	descendants, err := access.Descendants(b, token)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	unrelated := func(t *api.Token) bool { return !slices.Contains(t.GetAncestors(), token.GetName()) }
-	line := append(slices.DeleteFunc(family, unrelated), token)
-	var changes []catalog.Change
-	for _, t := range line {
-		if t.GetRevokedMs() == 0 {
-			t.RevokedMs = s.server.clock.forTokens().UnixMilli()
-			changes = append(changes, catalog.Revoked.Set(t.Name, &catalog.Hold{}), catalog.Tokens.Set(t.Name, t))
+	for _, ended := range append(descendants, token) {
+		if _, err := s.server.dropLeases(ctx, &api.LeaseFilter{Token: ended.GetName()}); err != nil {
+			return err
 		}
 	}
-	if len(changes) == 0 {
-		return line, nil
-	}
-	if err := s.add(ctx, nil, changes); err != nil {
-		return nil, err
-	}
-	s.server.cfg.Logger.Info("revoked a token", "name", token.GetName(), "by", access.From(ctx).Name())
-	return line, nil
+	return nil
 }
 
 func (s tokens) RevealToken(ctx context.Context, req *api.RevealTokenRequest) (*api.Credential, error) {

@@ -53,8 +53,8 @@ func Descend(child, parent *api.Token) {
 	}
 }
 
-// Family returns the row of a token's family, and its members. The founder is not among them.
-func Family(b catalog.Catalog, t *api.Token) (row catalog.Item[*catalog.Family], members []*api.Token, err error) {
+// family returns the row of a token's family, and its members. The founder is not among them.
+func family(b catalog.Catalog, t *api.Token) (row catalog.Item[*catalog.Family], members []*api.Token, err error) {
 	founder := append(slices.Clip(t.GetAncestors()), t.GetName())[0]
 	if row, err = catalog.Families.Get(b, founder); err != nil {
 		return row, nil, err
@@ -70,9 +70,42 @@ func Family(b catalog.Catalog, t *api.Token) (row catalog.Item[*catalog.Family],
 	return row, members, nil
 }
 
+// Descendants returns those members of a token's family that descend from it.
+func Descendants(b catalog.Catalog, t *api.Token) ([]*api.Token, error) {
+	_, members, err := family(b, t)
+	unrelated := func(member *api.Token) bool { return !slices.Contains(member.GetAncestors(), t.GetName()) }
+	return slices.DeleteFunc(members, unrelated), err
+}
+
+// Revocation marks a token as revoked at a time, and returns the changes that record that.
+func Revocation(t *api.Token, timeMs int64) []catalog.Change {
+	t.RevokedMs = timeMs
+	return []catalog.Change{catalog.Revoked.Set(t.GetName(), &catalog.Hold{}), catalog.Tokens.Set(t.GetName(), t)}
+}
+
+// Consequences returns what must commit together with a change: if that revokes a token, the end of its descendants.
+// Only the committer can know who those are, since a child may be made while the change is on its way.
+func Consequences(b catalog.Catalog, change catalog.Change) ([]catalog.Change, error) {
+	row, err := catalog.Tokens.SetBy(change)
+	if err != nil || row.Value.GetRevokedMs() == 0 {
+		return nil, err
+	}
+	descendants, err := Descendants(b, row.Value)
+	if err != nil {
+		return nil, err
+	}
+	var changes []catalog.Change
+	for _, t := range descendants {
+		if t.GetRevokedMs() == 0 {
+			changes = append(changes, Revocation(t, row.Value.GetRevokedMs())...)
+		}
+	}
+	return changes, nil
+}
+
 // Adoption returns the change that adds a new child to its family, and the row that this must replace.
 func Adoption(b catalog.Catalog, child *api.Token, now func() time.Time) (expect, change catalog.Change, err error) {
-	row, members, err := Family(b, child)
+	row, members, err := family(b, child)
 	if err != nil {
 		return expect, change, err
 	}

@@ -55,7 +55,7 @@ func (p *Pass) live(ctx context.Context) *api.Error {
 	if state.Number == p.checked.Load() {
 		return nil
 	}
-	if err := CheckRevoked(p.gate.tree.Catalog(ctx, state), p.Name()); err != nil {
+	if err := checkLineage(p.gate.tree.Catalog(ctx, state), p.token); err != nil {
 		return unreadable(err)
 	}
 	if err := p.checkSuspended(ctx, state); err != nil {

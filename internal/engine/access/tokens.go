@@ -118,12 +118,23 @@ func CheckRevoked(b catalog.Catalog, name string) error {
 	return err
 }
 
+// checkLineage refuses a token if it, or one that it descends from, has been revoked.
+// A tree of format 6 can have a child that its maker's revocation missed.
+func checkLineage(b catalog.Catalog, t *api.Token) error {
+	for _, name := range append([]string{t.GetName()}, t.GetAncestors()...) {
+		if err := CheckRevoked(b, name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // CheckLive refuses a token that has expired, or is revoked or suspended.
 func CheckLive(b catalog.Catalog, t *api.Token, now func() time.Time) error {
 	if err := checkExpiry(t, now); err != nil {
 		return err
 	}
-	if err := CheckRevoked(b, t.GetName()); err != nil {
+	if err := checkLineage(b, t); err != nil {
 		return err
 	}
 	return checkSuspended(b, t.GetName())

@@ -324,7 +324,11 @@ func (tx transaction) amend(a *Amendment) error {
 	}
 	for _, row := range a.GetChange() {
 		change := catalog.Change{Key: string(row.GetKey()), Row: catalog.Row{Value: string(row.GetValue())}, Delete: row.GetAbsent()}
-		if err := tx.draft.Set(change); err != nil {
+		consequences, err := access.Consequences(tx.draft.Catalog(), change)
+		if err != nil {
+			return err
+		}
+		if err := tx.draft.Set(append(consequences, change)...); err != nil {
 			return err
 		}
 	}
