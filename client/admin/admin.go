@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -49,6 +50,24 @@ func unaryAt[S, Req, Resp any](
 	defer cancel()
 	resp, err := call(bind(direct), ctx, req)
 	return resp, conn.Err(api.AsError(err))
+}
+
+// change calls a method that changes something, until it is answered. Once an attempt may have arrived, a refusal of
+// a later one does not say that nothing happened.
+func change[S, Req, Resp any](
+	ctx context.Context, c *conn.Conn, bind conn.Binder[S], call conn.Method[S, Req, Resp], req *Req,
+) (resp *Resp, err error) {
+	inDoubt := false
+	err = c.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+		resp, err = call(bind(conn), ctx, req)
+		unanswered := api.CodeOf(err).Transient() && len(status.Convert(err).Details()) == 0
+		inDoubt = inDoubt || unanswered || api.CodeOf(err) == api.Code_UNKNOWN
+		return err
+	})
+	if err != nil && inDoubt {
+		return nil, api.Errorf(client.ErrUnknown, "", "%v", err)
+	}
+	return doubtful(resp, err)
 }
 
 // doubtful is for a change whose call cannot tell whether an attempt that got no answer arrived.

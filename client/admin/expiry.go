@@ -28,7 +28,7 @@ func (c Client) ClearExpiry(ctx context.Context, path string) error {
 }
 
 func (c Client) setRule(ctx context.Context, rule *api.ExpiryRule) error {
-	_, err := doubtful(conn.Unary(ctx, c.conn, api.NewExpiryClient, api.ExpiryClient.SetRule, rule))
+	_, err := change(ctx, c.conn, api.NewExpiryClient, api.ExpiryClient.SetRule, rule)
 	return err
 }
 

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 type (
@@ -42,6 +41,6 @@ func (c Client) Leases(ctx context.Context, filter *LeaseFilter) (leases []*Held
 
 // DropLeases ends the leases that match, and returns how many its last attempt found. It needs the admin right on "/".
 func (c Client) DropLeases(ctx context.Context, filter *LeaseFilter) (uint64, error) {
-	dropped, err := doubtful(conn.Unary(ctx, c.conn, api.NewLeasesClient, api.LeasesClient.DropLeases, filter))
+	dropped, err := change(ctx, c.conn, api.NewLeasesClient, api.LeasesClient.DropLeases, filter)
 	return dropped.GetCount(), err
 }

@@ -32,7 +32,7 @@ func (c Client) Members(ctx context.Context) (*Membership, error) {
 // AddMember makes a running server with an empty disk a member of the register. It needs the admin right on "/".
 func (c Client) AddMember(ctx context.Context, address string) (*Membership, error) {
 	request := &api.MemberRequest{Address: address}
-	return doubtful(conn.Unary(ctx, c.conn, api.NewMembersClient, api.MembersClient.AddMember, request))
+	return change(ctx, c.conn, api.NewMembersClient, api.MembersClient.AddMember, request)
 }
 
 // RemoveMemberOptions are the options of RemoveMember.
@@ -43,5 +43,5 @@ type RemoveMemberOptions struct {
 // RemoveMember ends the membership of a server, which need not be running. It needs the admin right on "/".
 func (c Client) RemoveMember(ctx context.Context, address string, o RemoveMemberOptions) (*Membership, error) {
 	request := &api.MemberRequest{Address: address, Force: o.Force}
-	return doubtful(conn.Unary(ctx, c.conn, api.NewMembersClient, api.MembersClient.RemoveMember, request))
+	return change(ctx, c.conn, api.NewMembersClient, api.MembersClient.RemoveMember, request)
 }

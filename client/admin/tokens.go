@@ -43,13 +43,13 @@ func (c Client) CreateToken(ctx context.Context, name string, o TokenOptions) (*
 	if o.Lifetime != 0 && req.LifetimeMs == 0 {
 		return nil, api.Errorf(client.ErrInvalid, "", "a token lasts a millisecond at least")
 	}
-	return doubtful(conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.CreateToken, req))
+	return change(ctx, c.conn, api.NewAccessClient, api.AccessClient.CreateToken, req)
 }
 
 // RevokeToken ends a token for good, on connections that are open too.
 func (c Client) RevokeToken(ctx context.Context, name string) (*Token, error) {
 	request := &api.RevokeTokenRequest{Name: name}
-	return doubtful(conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.RevokeToken, request))
+	return change(ctx, c.conn, api.NewAccessClient, api.AccessClient.RevokeToken, request)
 }
 
 // RenewToken makes a token last at least so long from now, or for ever if that is 0.
@@ -58,13 +58,13 @@ func (c Client) RenewToken(ctx context.Context, name string, lifetime time.Durat
 	if lifetime != 0 && req.LifetimeMs == 0 {
 		return nil, api.Errorf(api.Code_INVALID, "", "a token lasts a millisecond at least")
 	}
-	return doubtful(conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.RenewToken, req))
+	return change(ctx, c.conn, api.NewAccessClient, api.AccessClient.RenewToken, req)
 }
 
 // ConfirmToken lets a token that came back with a backup be used again.
 func (c Client) ConfirmToken(ctx context.Context, name string) (*Token, error) {
 	req := &api.ConfirmTokenRequest{Name: name}
-	return doubtful(conn.Unary(ctx, c.conn, api.NewAccessClient, api.AccessClient.ConfirmToken, req))
+	return change(ctx, c.conn, api.NewAccessClient, api.AccessClient.ConfirmToken, req)
 }
 
 // RevealToken returns the credential with a public id, for a gateway that verifies

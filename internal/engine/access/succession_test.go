@@ -1,12 +1,18 @@
 package access_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -89,4 +95,28 @@ func TestATokenThatMayNotDeleteSendsWhatItCutsOffToTheTrash(t *testing.T) {
 	if item, err := l.admin.FindTrash(l.Context(), "/f"); item.GetEntry().GetSize() != uint64(len("results")) {
 		l.Errorf("the trash has %v (%v)", item, err)
 	}
+}
+
+func TestAChangeWhoseAnswerWasLostIsNotCalledRefused(t *testing.T) {
+	l := newLab(t)
+	boss, guest := l.credential("a:/", 0), l.credential("r:/", time.Hour)
+	var once sync.Once
+	loseFirstAnswer := func(
+		ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, o ...grpc.CallOption,
+	) error {
+		err := invoke(ctx, method, req, reply, conn, o...)
+		if err == nil && method == api.Access_RenewToken_FullMethodName {
+			once.Do(func() {
+				endings["revoked"](l, boss)
+				err = status.Error(codes.Unavailable, "the connection has broken")
+			})
+		}
+		return err
+	}
+	config := l.cluster.Config(boss.Bearer())
+	config.DialOptions = append(config.DialOptions, grpc.WithChainUnaryInterceptor(loseFirstAnswer))
+	c, err := client.Dial(l.Context(), config)
+	l.ok(err)
+	defer c.Close()
+	l.is("the renewal", failure(admin.Of(c).RenewToken(l.Context(), guest.GetToken().GetName(), 0)), client.ErrUnknown)
 }
