@@ -227,8 +227,9 @@ func backupPruneCommand(f *backupFlags) *cobra.Command {
 		Short: "Delete all but the newest backups",
 		Long: `Delete all but the newest backups, and the objects that only they need.
 A backup of a damaged tree does not count towards --keep. Nothing is deleted if
-the oldest backup that stays lacks an object that is newer than those that go, or
-if the place has the backups of two trees. 'backup --follow' prunes by itself.
+the place has the backups of two trees, or if the oldest backup that stays has lost
+an object that is newer than those that go: it reads each of those.
+'backup --follow' prunes by itself.
 Do not run it while a backup is being taken to the same place. One that it finds
 under way fails, and it then starts again. One that begins while it is deleting
 makes it stop.`,
@@ -239,7 +240,7 @@ makes it stop.`,
 		}
 		pruned, err := backup.Prune(ctx, store, o)
 		if err != nil {
-			return hint(midway(err), api.Code_CORRUPT, "'coppice backup --full' copies again what is missing, if the tree still has it; "+
+			return hint(midway(err), api.Code_CORRUPT, "'coppice backup --full' copies again what is missing or damaged, if the tree still has it; "+
 				"to give a backup up, delete its object under backups/")
 		}
 		p.printBackups(pruned.Backups)

@@ -29,7 +29,7 @@ type takeFlags struct {
 
 func (f *takeFlags) add(flags *pflag.FlagSet) {
 	f.set = flags
-	flags.BoolVar(&f.full, "full", false, "read the whole tree, and ask the place about every object")
+	flags.BoolVar(&f.full, "full", false, "read the whole tree, and every object in the place")
 	flags.BoolVar(&f.quick, "quick", false, "list only a share of the place, as --follow does, and trust that it has the rest")
 	flags.BoolVar(&f.follow, "follow", false, "go on taking backups, and prune the older ones of those")
 	flags.DurationVar(&f.pause, "pause", time.Minute, "with --follow, the time between two backups")
@@ -84,7 +84,7 @@ func (in *invocation) backup(f *takeFlags) error {
 
 // unlessPassing returns an error that ends a follower. It only prints one that another try may get past.
 func (r *backupRun) unlessPassing(err error) error {
-	for _, lasting := range []error{api.Code_EXISTS, api.Code_DENIED, codec.ErrTooNew, objstore.ErrRefused} {
+	for _, lasting := range []error{api.Code_EXISTS, api.Code_DENIED, codec.ErrTooNew, objstore.ErrRefused, errRelocated} {
 		if errors.Is(err, lasting) {
 			return err
 		}
@@ -115,10 +115,14 @@ func (r *backupRun) say(print func()) {
 
 // take makes one backup. If to is not nil, it stands for the place of the backups.
 func (r *backupRun) take(to objstore.Store) error {
-	m, err := r.try(to, func(c *backup.Copier) { c.Full, c.Quick = r.flags.full, r.flags.quick || r.flags.follow })
+	var first *backup.Copier
+	m, err := r.try(to, func(c *backup.Copier) {
+		first = c
+		c.Full, c.Quick = r.flags.full, r.flags.quick || r.flags.follow
+	})
 	if errors.Is(err, backup.ErrReleasedTooSoon) {
 		r.say(func() { r.warn("%v: starting again, with collection off to the end", err) })
-		m, err = r.try(to, func(c *backup.Copier) { c.Full, c.Release = true, nil })
+		m, err = r.try(to, func(c *backup.Copier) { c.Full, c.Release, c.Unsound = true, nil, first.Unsound })
 	}
 	if err != nil {
 		return err
@@ -143,6 +147,7 @@ func (r *backupRun) try(to objstore.Store, adjust func(*backup.Copier)) (m *back
 		}
 		copier := r.flags.newCopier(r.stores.tree, to)
 		copier.Confirm, copier.Release, copier.Followed = confirm, release, r.flags.follow
+		copier.ReadBack = r.flags.full
 		adjust(copier)
 		m, err = copier.Take(ctx, root, func(d *api.Damage) { r.say(func() { r.printDamage(d) }) })
 		if m != nil {
@@ -154,11 +159,17 @@ func (r *backupRun) try(to objstore.Store, adjust func(*backup.Copier)) (m *back
 	return m, err
 }
 
+// errRelocated ends a follower, which cannot know whether its credentials, and the place of the backups, have moved too.
+var errRelocated = errors.New("the tree has been relocated since this command began: start it again")
+
 // openStores opens the stores unless they are open, and checks that the tree is in the one.
 func (r *backupRun) openStores(at commitlog.Location) error {
 	f := r.flags.backupFlags
 	if r.stores != nil {
-		return server.LocationOf(f.tree.config).Match(at)
+		if server.LocationOf(f.tree.config) != at {
+			return errRelocated
+		}
+		return nil
 	}
 	// The root has only a digest of a long setting, which it marks with a '#'.
 	if f.tree.url == "" && !strings.Contains(at.Endpoints+at.Bucket+at.Prefix, "#") {

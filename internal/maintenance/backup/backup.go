@@ -11,6 +11,7 @@
 //   - Damage costs only what needs the damaged object. The manifest counts it, so that a prune does not rely on that backup.
 //   - Collection must be held off while the tree is walked, and the manifest is written only if that is confirmed: see take.go.
 //   - The place has shown every object of a backup, unless that is Quick: see listing.go. Only a scrub finds one that has rotted.
+//   - A prune reads each object that a backup needs and that those which it replaces could do without.
 //   - A prune deletes what a backup under way has copied or skipped only after making that backup fail: see overlap.go.
 //   - Nothing is written or deleted before the place has been looked at: see place.go.
 //
@@ -25,6 +26,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
@@ -209,13 +212,14 @@ func (c *Copier) Restore(ctx context.Context, m *Manifest) (commitlog.Root, erro
 	}
 	c.onPack = c.checkSum
 	closing := m.Tree.Copies(root.Head.Pack())
-	err = m.eachItemAtOnce(ctx, c.from, func(ctx context.Context, it item) error {
-		if slices.Contains(closing, it.Key) {
-			return nil
+	copies, copying := errgroup.WithContext(ctx)
+	copies.SetLimit(parallelCopies)
+	err = c.eachNeeded(copying, m, "", func(it item) {
+		if !slices.Contains(closing, it.Key) {
+			copies.Go(func() error { return c.restore(copying, m, it) })
 		}
-		return c.restore(ctx, m, it)
 	})
-	if err != nil {
+	if err := cmp.Or(copies.Wait(), err); err != nil {
 		return commitlog.Root{}, err
 	}
 	for _, key := range stopMarkers(root) {

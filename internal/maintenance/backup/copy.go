@@ -41,6 +41,11 @@ type Copier struct {
 	// Full has a backup read the whole tree and ask about every object, whatever the last one has.
 	// Afterwards it says whether the backup did so.
 	Full bool
+	// ReadBack has a backup read every one of its objects from the place, and replace those that have rotted.
+	ReadBack bool
+	// Unsound has the keys of the objects that a backup found rotten or gone, and could not replace.
+	// Give them to another try, which then looks at those first.
+	Unsound []string
 	// Quick has a backup look for only a share of the last one's objects, and take its word for the rest.
 	Quick bool
 	// Followed marks a backup as one that a Follower may delete.
@@ -147,6 +152,18 @@ func (c *Copier) copy(ctx context.Context, from objstore.Store, tree block.Layou
 	c.Bytes.Add(it.Size)
 	return nil
 }
+
+// verify judges an object in a place of backups as a restore would.
+func verify(ctx context.Context, place objstore.Store, memory *semaphore.Weighted, it item) error {
+	trial := &Copier{from: place, to: discarding{place}, memory: memory}
+	trial.onPack = trial.checkSum
+	return trial.copy(ctx, place, treeOf(it.Key), it, it.Key)
+}
+
+// discarding is a store whose Put does nothing.
+type discarding struct{ objstore.Store }
+
+func (discarding) Put(context.Context, string, []byte) error { return nil }
 
 // saveSum stores a pack's hash beside it in the place of the backups, since a pack has none of its own.
 func (c *Copier) saveSum(ctx context.Context, key string, sum block.Hash) error {

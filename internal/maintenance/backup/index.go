@@ -44,6 +44,8 @@ type indexHead struct {
 	// Flawed has the packs of which some copy is not under its own key. The next backup tries them again.
 	Flawed []string          `json:"flawed,omitempty"`
 	Scrub  map[string]cursor `json:"scrub,omitempty"`
+	// Unsound has the objects that are bad in the place and in the tree. The next backup reads them again.
+	Unsound []string `json:"unsound,omitempty"`
 }
 
 // index is the objects of one backup.

@@ -2,15 +2,12 @@ package backup
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
@@ -155,16 +152,6 @@ func (m *Manifest) load(ctx context.Context, store objstore.Store) (commitlog.Lo
 	}
 	log.BlockStore.Guide(state.Number, state.Catalog, state.CatalogSince)
 	return log, state, nil
-}
-
-// eachItemAtOnce is eachItem with many calls of use at a time. It returns the first error of any.
-func (m *Manifest) eachItemAtOnce(ctx context.Context, store objstore.Store, use func(context.Context, item) error) error {
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(parallelCopies)
-	err := m.eachItem(ctx, store, "", func(it item) {
-		g.Go(func() error { return use(ctx, it) })
-	})
-	return cmp.Or(g.Wait(), err)
 }
 
 // List returns the backups that the store's listing shows, the oldest first.

@@ -88,7 +88,7 @@ func (c *Copier) claimForRestore(ctx context.Context, m *Manifest, root commitlo
 	for _, key := range stopMarkers(root) {
 		ours[key] = true
 	}
-	err := m.eachItem(ctx, c.from, block.AllLogs, func(it item) { ours[it.Key] = true })
+	err := c.eachNeeded(ctx, m, block.AllLogs, func(it item) { ours[it.Key] = true })
 	if err != nil {
 		return err
 	}

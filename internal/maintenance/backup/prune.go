@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/counts"
@@ -40,7 +42,7 @@ type Pruned struct {
 // Prune deletes the older backups, and the objects that no other needs. It makes a backup that is under way fail, and fails itself if one begins later.
 //
 // It deletes nothing unless the place has the backups of only one tree, and the backup that takes the place of a
-// deleted one lacks no object that the deleted one could do without.
+// deleted one has a sound copy of each object that the deleted one could do without.
 //
 // It waits first, so that the listing shows every backup. It waits last, so that the next backup does
 // not skip an object that has been deleted and still shows. It spares objects that are newer than
@@ -66,7 +68,7 @@ func pruneSettled(ctx context.Context, store objstore.Store, o PruneOptions) (*P
 	}
 	p := &pruner{
 		store: store, dryRun: o.DryRun, all: all, kept: all[firstKept(all, max(1, o.Keep)):],
-		source: newIndexSource(ctx, store),
+		source: newIndexSource(ctx, store), memory: semaphore.NewWeighted(bytesInFlight),
 		marker: fmt.Sprintf("%s%016x", pruningPrefix, commitlog.Nonce()),
 	}
 	if o.choose != nil {
@@ -167,6 +169,7 @@ type pruner struct {
 	kept    []*Manifest
 	cutoff  time.Time
 	source  *indexSource
+	memory  *semaphore.Weighted
 	indexes []*index // These are of the kept backups that have one, the newest first.
 	doomed  []string
 }
@@ -215,6 +218,17 @@ func (p *pruner) want(ctx context.Context, m *Manifest, key string, size uint64)
 	}
 	const why = "backup %s cannot be restored: %s is missing, or has the wrong size; 'backup --full' may replace it"
 	return api.Errorf(api.Code_CORRUPT, "", why, m.ID, key)
+}
+
+// wantSound is want, but also reads the object.
+func (p *pruner) wantSound(ctx context.Context, m *Manifest, it item) error {
+	if err := p.want(ctx, m, m.keyOf(it), it.Size); err != nil || it.Aside {
+		return err
+	}
+	if err := verify(ctx, p.store, p.memory, it); err != nil {
+		return fmt.Errorf("backup %s cannot be restored: %w", m.ID, err)
+	}
+	return nil
 }
 
 // sweepIndexes dooms the lists and the packs of indexes that no kept backup has.

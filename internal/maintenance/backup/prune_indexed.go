@@ -63,7 +63,7 @@ func (p *byIndex) eachChange(visit func(heir int, key, before, after string) err
 	return nil
 }
 
-// check asks about each object that an heir has, and that a backup before it does not.
+// check reads each object that an heir has, and that a backup before it does not.
 // If any other is missing, the backups that go cannot be restored either, so nothing is lost with them.
 func (p *byIndex) check(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
@@ -75,7 +75,7 @@ func (p *byIndex) check(ctx context.Context) error {
 		value, err := p.indexes[heir].Note(key)
 		if value != "" {
 			m, it := p.kept[len(p.kept)-1-heir], itemOf(counts.Note{Key: key, Value: value})
-			g.Go(func() error { return p.want(ctx, m, m.keyOf(it), it.Size) })
+			g.Go(func() error { return p.wantSound(ctx, m, it) })
 		}
 		return cmp.Or(err, ctx.Err())
 	})

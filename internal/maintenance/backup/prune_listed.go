@@ -6,10 +6,14 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -31,7 +35,13 @@ func (p *pruner) byListing() *byListing {
 	return &byListing{p, maphash.MakeSeed(), 1 + listed/keysPerPass}
 }
 
-func (p *byListing) check(ctx context.Context) error { return p.eachPass(ctx, p.checkPass) }
+func (p *byListing) check(ctx context.Context) error {
+	if err := p.eachPass(ctx, p.checkPass); err != nil {
+		return err
+	}
+	return p.eachPass(ctx, p.readPass)
+}
+
 func (p *byListing) sweep(ctx context.Context) error { return p.eachPass(ctx, p.sweepPass) }
 
 func (p *byListing) eachPass(ctx context.Context, do func(context.Context, uint64) error) error {
@@ -89,6 +99,37 @@ func (p *byListing) checkPass(ctx context.Context, pass uint64) error {
 		}
 	})
 	return cmp.Or(failure, err)
+}
+
+// readPass reads the objects of one pass that a kept backup has, unless all the backups that it replaces have them too.
+func (p *byListing) readPass(ctx context.Context, pass uint64) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(parallelCopies)
+	replaced, listedBy := 0, map[uint64]int{}
+	for _, m := range p.all {
+		kept := p.keeps(m)
+		if kept && replaced == 0 {
+			continue
+		}
+		err := m.eachItem(ctx, p.store, "", func(it item) {
+			switch hash := p.hashOf(m.keyOf(it)); {
+			case hash%p.passes != pass:
+			case !kept && listedBy[hash] == replaced:
+				listedBy[hash]++
+			case kept && listedBy[hash] < replaced:
+				g.Go(func() error { return p.wantSound(ctx, m, it) })
+			}
+		})
+		if err != nil && (kept || !errors.Is(err, api.Code_CORRUPT)) { // A lost list of one that goes only makes more to read.
+			return cmp.Or(g.Wait(), err)
+		}
+		replaced++
+		if kept {
+			replaced = 0
+			clear(listedBy)
+		}
+	}
+	return g.Wait()
 }
 
 // sweepPass deletes the unneeded objects whose hashes belong to one pass.

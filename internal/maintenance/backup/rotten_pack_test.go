@@ -3,6 +3,7 @@ package backup_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,4 +61,106 @@ func TestWithinAMonthABackupReplacesWhatHasRotted(t *testing.T) {
 			w.t.Errorf("%d objects were replaced, and the restore gave %v", rotten, err)
 		}
 	})
+}
+
+func TestABackupThatReadsAllBackReplacesWhatHasRotted(t *testing.T) {
+	withFirstBackup(t, func(w *world, vault objstore.Store, chunks []string) {
+		key, offset := w.placeOf(w.bodyOf("/7/019"))
+		FlipBit(w.t, vault, key, offset)
+		FlipBit(w.t, vault, chunks[17], 5)
+		Pass(time.Minute)
+		copier := backup.NewCopier(w.Store, vault)
+		copier.Full, copier.ReadBack = true, true
+		m, err := copier.Take(w.t.Context(), w.Register.Root(), func(d *api.Damage) { w.t.Error(d) })
+		w.must(err)
+		Pass(time.Minute)
+		w.restore(vault, m.ID).wantSound(w.Paths())
+	})
+}
+
+func TestAPruneDeletesNothingIfWhatItKeepsHasRotted(t *testing.T) {
+	for _, of := range []string{"chunk", "pack", "chunk, and the older backup has lost its list"} {
+		withFirstBackup(t, func(w *world, vault objstore.Store, _ []string) {
+			older, err := backup.Open(w.t.Context(), vault, "")
+			w.must(err)
+			key, offset := w.fill("/new"), 0
+			Checkpoint()
+			if of == "pack" {
+				key, offset = w.placeOf(w.bodyOf("/new/019"))
+			}
+			_, _, err = w.take(vault)
+			w.must(err)
+			Pass(time.Minute)
+			FlipBit(w.t, vault, key, offset)
+			if strings.HasSuffix(of, "list") {
+				w.must(vault.Delete(w.t.Context(), "backup-lists/"+older.ID+"/00000000"))
+			}
+			if _, err := w.prune(vault, 1); !errors.Is(err, api.Code_CORRUPT) || !strings.Contains(err.Error(), key) {
+				w.t.Errorf("with a rotten %s, the prune gave %v", of, err)
+			}
+			if !has(w.t, vault, "backups/"+older.ID) {
+				w.t.Errorf("with a rotten %s, the older backup has gone", of)
+			}
+		})
+	}
+}
+
+// Later backups would take the object for sound by its size, if they had not been told.
+func TestNoBackupIsCompleteWhileAnObjectIsBadInTheTreeAndThePlace(t *testing.T) {
+	withFirstBackup(t, func(w *world, vault objstore.Store, chunks []string) {
+		FlipBit(w.t, vault, chunks[17], 5)
+		FlipBit(w.t, w.Store, chunks[17], 5)
+		for i := range 3 {
+			Pass(time.Minute)
+			w.Do("mkdir /later%d", i)
+			copier := backup.NewCopier(w.Store, vault)
+			copier.ReadBack = i == 0
+			m, err := copier.Take(w.t.Context(), w.Register.Root(), func(*api.Damage) {})
+			if !errors.Is(err, api.Code_CORRUPT) || m == nil || m.Damaged != 1 {
+				w.t.Fatalf("backup %d gave %+v and %v", i, m, err)
+			}
+		}
+		FlipBit(w.t, w.Store, chunks[17], 5)
+		Pass(time.Minute)
+		w.Do("mkdir /mended")
+		m, _, err := w.take(vault)
+		w.must(err)
+		Pass(time.Minute)
+		w.restore(vault, m.ID).wantSound(w.Paths())
+	})
+}
+
+func TestAPackThatThePlaceHasLostIsNotReplacedByADamagedOne(t *testing.T) {
+	withFirstBackup(t, func(w *world, vault objstore.Store, _ []string) {
+		key, offset := w.placeOf(w.bodyOf("/7/019"))
+		FlipBit(w.t, w.Store, key, offset)
+		w.must(vault.Delete(w.t.Context(), key))
+		Pass(time.Minute)
+		if _, _, err := w.take(vault); !errors.Is(err, api.Code_CORRUPT) {
+			w.t.Errorf("the backup gave %v", err)
+		}
+		Pass(time.Minute)
+		if has(w.t, vault, key) {
+			w.t.Error("the damaged pack is in the place, under its own key")
+		}
+	})
+}
+
+func TestABackupThatHasLostItsIndexIsRestoredWhole(t *testing.T) {
+	for _, lost := range []string{"backup-lists/", "backup-index/"} {
+		withFirstBackup(t, func(w *world, vault objstore.Store, _ []string) {
+			w.DoOps(&api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: "kept"}}})
+			w.fill("/3")
+			w.Do("rm /4/large")
+			m, _, err := w.take(vault)
+			w.must(err)
+			Pass(time.Minute)
+			for object, err := range vault.List(w.t.Context(), lost, "") {
+				w.must(err)
+				w.must(vault.Delete(w.t.Context(), object.Key))
+			}
+			Pass(time.Minute)
+			w.restore(vault, m.ID).wantSound(w.Paths())
+		})
+	}
 }

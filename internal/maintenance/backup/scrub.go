@@ -9,10 +9,12 @@ package backup
 // asks about all. A lifecycle rule begins with the oldest, so every backup asks about the oldest chunk.
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,7 +22,6 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/counts"
-	"github.com/coppicefs/coppice/internal/storage/objstore"
 	"github.com/coppicefs/coppice/internal/storage/stored"
 )
 
@@ -32,6 +33,10 @@ const (
 	askDaily    = 1 << 24
 	// minAsked is how many chunks, and how many packs, every backup asks about.
 	minAsked = 16
+	// minReread is how many of each a backup reads again, unless it is Quick.
+	minReread = 4
+	// maxUnsound bounds the bad objects that are remembered. After so many, the next backup reads all.
+	maxUnsound = 4096
 )
 
 // cursor is how far a pass through the chunks, or the packs, has come.
@@ -43,11 +48,8 @@ type cursor struct {
 
 // scrub checks a share of the objects, and replaces those that have rotted or gone.
 func (t *taking) scrub(ctx context.Context) error {
-	if t.last == nil {
-		return nil
-	}
 	m := t.manifest
-	err := t.goOn(ctx, "read ", max(scrubDays, m.Bytes/rereadDaily), 0, t.reread)
+	err := t.rereadShare(ctx)
 	if err == nil && t.base != nil {
 		err = t.goOn(ctx, "ask ", max(scrubDays, m.Objects/askDaily), minAsked, t.ask)
 	}
@@ -64,7 +66,41 @@ func (t *taking) scrub(ctx context.Context) error {
 		// A prune that gives up on this backup deletes its objects too.
 		return cmp.Or(wantMarker(ctx, t.to, begunPrefix+m.ID, errPruned), ErrReleasedTooSoon)
 	}
+	t.index.head.Unsound = t.Unsound
 	return err
+}
+
+// rereadShare reads the objects that were last found bad, and those whose turn it is.
+func (t *taking) rereadShare(ctx context.Context) error {
+	suspects := slices.Concat(t.Unsound, t.index.head.Unsound)
+	t.Unsound = nil
+	if t.ReadBack || len(suspects) >= maxUnsound {
+		return t.pass(ctx, "", new(cursor), math.MaxInt, t.reread)
+	}
+	if err := t.rereadKeys(ctx, suspects); err != nil || t.last == nil {
+		return err
+	}
+	least := minReread
+	if t.Quick {
+		least = 0
+	}
+	return t.goOn(ctx, "read ", max(scrubDays, t.manifest.Bytes/rereadDaily), least, t.reread)
+}
+
+// rereadKeys reads those of some objects that the backup has.
+func (t *taking) rereadKeys(ctx context.Context, keys []string) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(parallelCopies)
+	for _, key := range keys {
+		value, err := t.index.Note(key)
+		if err != nil {
+			return cmp.Or(g.Wait(), err)
+		}
+		if it := itemOf(counts.Note{Key: key, Value: value}); value != "" && !it.Aside {
+			g.Go(func() error { return t.reread(ctx, it) })
+		}
+	}
+	return g.Wait()
 }
 
 // goOn moves two cursors on, that of the chunks and that of the packs.
@@ -149,12 +185,10 @@ func (t *taking) ask(ctx context.Context, it item) error {
 	return t.replace(ctx, it)
 }
 
-// reread judges an object as a restore would.
+// reread replaces an object that a restore would refuse.
 func (t *taking) reread(ctx context.Context, it item) error {
 	t.Reread.Add(1)
-	trial := &Copier{from: t.to, to: discarding{t.to}, memory: t.memory}
-	trial.onPack = trial.checkSum
-	switch err := trial.copy(ctx, t.to, t.manifest.Tree, it, it.Key); {
+	switch err := verify(ctx, t.to, t.memory, it); {
 	case errors.Is(err, block.ErrMissing):
 		t.Vanished.Add(1)
 	case errors.Is(err, api.Code_CORRUPT):
@@ -167,8 +201,17 @@ func (t *taking) reread(ctx context.Context, it item) error {
 
 // replace copies an object again. If the tree lacks it too, that is damage, unless it may have been collected by now.
 func (t *taking) replace(ctx context.Context, it item) error {
-	err := t.copy(ctx, t.source, t.manifest.Tree, it, it.Key)
-	if t.Release != nil || !errors.Is(err, api.Code_CORRUPT) {
+	again := &Copier{to: t.to, memory: t.memory, onPack: t.vouch}
+	err := again.copy(ctx, t.source, t.manifest.Tree, it, it.Key)
+	t.Objects.Add(again.Objects.Load())
+	t.Bytes.Add(again.Bytes.Load())
+	if !errors.Is(err, api.Code_CORRUPT) {
+		return err
+	}
+	if known := t.noteUnsound(it.Key); known {
+		return nil
+	}
+	if t.Release != nil {
 		return err
 	}
 	if t.base != nil {
@@ -178,7 +221,31 @@ func (t *taking) replace(ctx context.Context, it item) error {
 	return nil
 }
 
-// discarding is a store whose Put does nothing.
-type discarding struct{ objstore.Store }
+// vouch lets a pack of the tree replace the one in the place only if this backup's walk has found it sound,
+// or it still has the hash with which it was first backed up.
+func (t *taking) vouch(ctx context.Context, key string, sum block.Hash) error {
+	if _, flawed := t.flawed.Load(key); t.base == nil && !flawed {
+		return t.saveSum(ctx, key, sum)
+	}
+	for _, copyKey := range copiesOf(key) {
+		first, err := whole(ctx, t.to, sumPrefix+copyKey)
+		if err != nil {
+			return err
+		}
+		if bytes.Equal(first, sum[:]) {
+			return t.saveSum(ctx, key, sum)
+		}
+	}
+	return api.Errorf(api.Code_CORRUPT, "", "%s may have changed since it was backed up", key)
+}
 
-func (discarding) Put(context.Context, string, []byte) error { return nil }
+// noteUnsound remembers a bad object, and reports whether this try has met it before.
+func (t *taking) noteUnsound(key string) (known bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	known = slices.Contains(t.Unsound, key)
+	if !known && len(t.Unsound) < maxUnsound {
+		t.Unsound = append(t.Unsound, key)
+	}
+	return known
+}

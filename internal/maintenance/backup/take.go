@@ -63,6 +63,7 @@ type taking struct {
 	mu      sync.Mutex
 	roots   counts.References
 	doubted map[string]bool // The blocks in these copies of packs have not been found sound.
+	flawed  sync.Map        // Its keys are those, and the copies in which the walk has found a flaw.
 }
 
 // run makes the backup, but for its manifest.
@@ -122,7 +123,7 @@ func (t *taking) start(ctx context.Context) (err error) {
 		case err != nil:
 			return err
 		case t.Full || !last.head.Counted || t.last.Damaged > 0 || t.last.Version > t.manifest.Version:
-			head.Scrub = last.head.Scrub
+			head.Scrub, head.Unsound = last.head.Scrub, last.head.Unsound
 		default:
 			if err := t.buildOn(ctx, last); err != nil {
 				return err
@@ -217,6 +218,7 @@ func (t *taking) Visit(ctx context.Context, object fsck.Object) error {
 
 // saveFlawed lists the copy of a flawed pack that an earlier backup made, or else sets aside what is left of the pack.
 func (t *taking) saveFlawed(ctx context.Context, pack fsck.Object) error {
+	t.flawed.Store(pack.Key, true)
 	it := item{Key: pack.Key, Size: pack.Size}
 	there, err := t.has(ctx, it)
 	if err != nil {
