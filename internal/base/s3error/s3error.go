@@ -67,6 +67,8 @@ type Error struct {
 	Code, Message string // These are empty if the answer has no error document, as that to a HEAD never has.
 	Region        string // This is the bucket's, if the store told it.
 	DeleteMarker  bool
+	// Foreign marks an answer to a GET that has no error document. Something before the store has sent it.
+	Foreign bool
 }
 
 // maxBody bounds what is read of a refusal.
@@ -81,6 +83,7 @@ func Parse(reply *http.Response) *Error {
 		Status: reply.StatusCode, Code: document.Code, Message: document.Message,
 		Region:       cmp.Or(reply.Header.Get("X-Amz-Bucket-Region"), document.Region),
 		DeleteMarker: reply.Header.Get("X-Amz-Delete-Marker") == "true",
+		Foreign:      document.Code == "" && reply.Request != nil && reply.Request.Method == http.MethodGet,
 	}
 }
 
@@ -114,6 +117,8 @@ func (e *Error) Kind() Kind {
 		return Range
 	case status == http.StatusPreconditionFailed:
 		return Condition
+	case e.Foreign && status == http.StatusNotFound: // Some proxies say that while the store is away.
+		return Passing
 	case bare && status == http.StatusNotFound:
 		return Missing
 	case bare && status == http.StatusForbidden:

@@ -51,7 +51,7 @@ type S3 struct {
 	// These adapt to what the store has shown of itself: see Probe.
 	upload    atomic.Int32 // It is the uploadForm that SignPut uses.
 	writeOnce atomic.Bool  // A signed PUT cannot replace its object.
-	sendMD5   atomic.Bool  // Each Put has a Content-MD5.
+	omitMD5   atomic.Bool  // A Put needs no Content-MD5.
 }
 
 // OpenS3 prepares a client. It does not contact the store.
@@ -124,15 +124,15 @@ func (s *S3) owner(fullKey string) *endpoint {
 	return s.endpoints[xxhash.Sum64String(fullKey)%uint64(len(s.endpoints))]
 }
 
-// Put implements Store. The signature covers the SHA-256 of data, so the store
-// refuses a body that was damaged on the way.
+// Put implements Store. It gives the store the means to refuse a body that was damaged on the way: the SHA-256 that
+// the signature covers and, since some stores ignore that, an MD5 unless a probe has shown that this one does not.
 func (s *S3) Put(ctx context.Context, key string, data []byte) error {
 	key = s.prefix + key
-	withMD5 := s.sendMD5.Load()
+	withMD5 := !s.omitMD5.Load()
 	err := s.put(ctx, key, data, withMD5)
 	// A bucket with Object Lock wants a checksum too, and says so in this way. Others are spared its cost.
 	if err != nil && !withMD5 && slices.Contains([]string{"InvalidRequest", "MissingContentMD5"}, Refusal(err).Code) {
-		s.sendMD5.Store(true)
+		s.omitMD5.Store(false)
 		err = s.put(ctx, key, data, true)
 	}
 	return translate("put", key, err)

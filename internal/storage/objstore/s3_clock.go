@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// leastSkew is how far a signature's date must be from the store's for that to be the cause of a refusal. S3 allows 15 minutes.
+const leastSkew = 4 * time.Minute
+
 // storeClock tells the time by the store's clock, which is what the store checks a signature's date against.
 // So a machine whose own clock is wrong signs requests that work, for itself and for its clients.
 // Each endpoint checks by its own clock, so it keeps their times apart.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 )
 
 // maxGet bounds what one Get holds in memory, whatever length the store claims.
@@ -39,7 +40,23 @@ func (s *S3) get(ctx context.Context, key string, r Range) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return readExactly(&watchedBody{Reader: reply.Body, ctx: ctx, dog: dog}, length)
+	body := &watchedBody{Reader: reply.Body, ctx: ctx, dog: dog}
+	if length < 0 && slices.Contains(reply.TransferEncoding, "chunked") {
+		return readChunked(body)
+	}
+	return readExactly(body, length)
+}
+
+// readChunked reads a body of no stated length. HTTP's chunks mark its end, so one that is cut short gives an error.
+func readChunked(body io.Reader) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(body, maxGet+1))
+	if err != nil {
+		return nil, fmt.Errorf("body ended after %d bytes: %w", len(data), err)
+	}
+	if len(data) > maxGet {
+		return nil, fmt.Errorf("%w: cannot hold a body of over %d bytes", ErrRefused, maxGet)
+	}
+	return data, nil
 }
 
 func (r Range) header() string {

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 )
 
@@ -79,6 +80,8 @@ type listing struct {
 	page     []Object
 	// If the query has a delimiter, these are the full prefixes that the page has in place of their objects.
 	directories []string
+	// lastVersioned is the last key in any page's versioned, since its older versions may be on later pages.
+	lastVersioned string
 }
 
 func (s *S3) newListing(e *endpoint, prefix, after string) *listing {
@@ -95,6 +98,17 @@ func (s *S3) newListing(e *endpoint, prefix, after string) *listing {
 		query.Set(start, s.prefix+after)
 	}
 	return &listing{store: s, endpoint: e, query: query}
+}
+
+// withoutOutdated returns the objects of a page, but for each null version of a key that has another newest one.
+// SeaweedFS calls both the latest.
+func (l *listing) withoutOutdated(p page) []Object {
+	versioned := map[string]bool{l.lastVersioned: true}
+	for _, key := range p.versioned {
+		versioned[key] = true
+		l.lastVersioned = key
+	}
+	return slices.DeleteFunc(p.objects, func(o Object) bool { return o.Version == nullVersion && versioned[o.Key] })
 }
 
 // fetch replaces the page by the next.
@@ -120,7 +134,7 @@ func (l *listing) fetch(ctx context.Context) error {
 	default:
 		l.query.Set("continuation-token", p.next)
 	}
-	l.page, l.directories = p.objects, p.directories
+	l.page, l.directories = l.withoutOutdated(p), p.directories
 	for i := range l.page {
 		l.page[i].Key = strings.TrimPrefix(l.page[i].Key, l.store.prefix)
 	}

@@ -15,9 +15,14 @@ import (
 type page struct {
 	objects     []Object
 	directories []string
+	// versioned has the keys whose newest version, or delete, has an id. It was made after versioning was turned on.
+	versioned []string
 	// The next page starts at this token, or at this key and version. They are empty on the last.
 	next, nextVersion string
 }
+
+// nullVersion is the id of a version that was stored while its bucket kept none.
+const nullVersion = "null"
 
 var errBadPage = errors.New("the listing is cut short, or is not one")
 
@@ -53,6 +58,9 @@ func parsePage(document string) (p page, err error) {
 			if tag == "/Contents" || tag == "/Version" && latest {
 				p.objects = append(p.objects, o)
 			}
+			if latest && o.Version != nullVersion {
+				p.versioned = append(p.versioned, o.Key)
+			}
 			o, latest = Object{}, false
 		case "Prefix":
 			prefix = html.UnescapeString(text)
@@ -82,6 +90,9 @@ func parsePage(document string) (p page, err error) {
 	}
 	for i := range p.directories {
 		decode(&p.directories[i])
+	}
+	for i := range p.versioned {
+		decode(&p.versioned[i])
 	}
 	decode(&nextKey)
 	p.next = cmp.Or(p.next, nextKey)

@@ -36,3 +36,26 @@ func FuzzParsePage(f *testing.F) {
 		}
 	})
 }
+
+func TestANullVersionIsNotTheLatestBesideAnother(t *testing.T) {
+	row := func(kind, key, version string) string {
+		return "<" + kind + "><Key>" + key + "</Key><VersionId>" + version + "</VersionId><IsLatest>true</IsLatest></" + kind + ">"
+	}
+	var l listing
+	var got string
+	for _, rows := range []string{
+		row("Version", "deleted", "null") + row("DeleteMarker", "deleted", "1") + row("Version", "kept", "null") + row("Version", "redone", "2"),
+		row("Version", "redone", "null"),
+	} {
+		p, err := parsePage("<?xml?><ListVersionsResult>" + rows + "</ListVersionsResult>")
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, o := range l.withoutOutdated(p) {
+			got += o.Key + "@" + o.Version + " "
+		}
+	}
+	if want := "kept@null redone@2 "; got != want {
+		t.Errorf("it lists %q, want %q", got, want)
+	}
+}

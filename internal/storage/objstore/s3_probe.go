@@ -105,7 +105,8 @@ func (p *probe) chooseForm(ctx context.Context) error {
 		p.traits.Versioned = version != "" && version != "null"
 		_, err = p.bear(ctx, http.MethodPut, signed, bytes.ToUpper(p.data))
 		if turnedDown(err) {
-			p.adopt(form)
+			p.upload.Store(int32(form))
+			p.omitMD5.Store(form != byMD5) // A store that ignores the SHA-256 of a client's upload may ignore a server's too.
 			return nil
 		}
 		if err != nil {
@@ -116,16 +117,9 @@ func (p *probe) chooseForm(ctx context.Context) error {
 	if len(accepted) == 0 {
 		return refusal
 	}
-	p.adopt(accepted[0])
+	p.upload.Store(int32(accepted[0]))
 	p.traits.TakesWrongBodies = true
 	return nil
-}
-
-func (p *probe) adopt(form uploadForm) {
-	p.upload.Store(int32(form))
-	if form == byMD5 { // A store that ignores the SHA-256 of a client's upload may ignore a server's too.
-		p.sendMD5.Store(true)
-	}
 }
 
 func turnedDown(err error) bool { return errors.Is(err, ErrRefused) || errors.Is(err, errDoubtful) }

@@ -77,6 +77,9 @@ func (e *endpoint) locate(ctx context.Context, b bucket) (url.URL, error) {
 		Bucket: &b.name, Region: &b.region, Endpoint: e.address, ForcePathStyle: new(e.address != nil),
 		UseFIPS: &e.fips, UseDualStack: &e.dualStack,
 	})
+	// The signer leaves a scheme's usual port out of what it signs, so the Host header must not have it either.
+	usualPort := map[string]string{"http": ":80", "https": ":443"}[found.URI.Scheme]
+	found.URI.Host = strings.TrimSuffix(found.URI.Host, usualPort)
 	return found.URI, err
 }
 
@@ -112,7 +115,8 @@ func (e *endpoint) send(ctx context.Context, client *http.Client, r request) (*h
 	}
 	digest := cmp.Or(r.digest, emptyDigest)
 	out.Header.Set("X-Amz-Content-Sha256", digest)
-	err = e.signer.SignHTTP(ctx, credentials, out, digest, "s3", r.bucket.region, e.clock.now(e.home.Host))
+	signedAt := e.clock.now(e.home.Host)
+	err = e.signer.SignHTTP(ctx, credentials, out, digest, "s3", r.bucket.region, signedAt)
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +129,9 @@ func (e *endpoint) send(ctx context.Context, client *http.Client, r request) (*h
 	}
 	defer reply.Body.Close()
 	refusal := s3error.Parse(reply)
+	if refusal.Code == "" && refusal.Status == http.StatusForbidden && e.clock.now(e.home.Host).Sub(signedAt).Abs() > leastSkew {
+		refusal.Code = "RequestTimeTooSkewed" // The answer to a HEAD cannot say so, but its date has just shown it.
+	}
 	if cache, ok := e.credentials.(*aws.CredentialsCache); ok && refusal.Kind() == s3error.Expired {
 		cache.Invalidate()
 	}

@@ -118,8 +118,8 @@ func (s *S3) presign(ctx context.Context, r request) (SignedRequest, error) {
 		return SignedRequest{}, translate("sign", r.key, err)
 	}
 	credentials, err := e.credentials.Retrieve(ctx)
-	if err != nil {
-		return SignedRequest{}, translate("sign", r.key, err)
+	if err != nil { // The service that renews them may be back soon, and a client should wait for that.
+		return SignedRequest{}, api.Errorf(api.Code_UNAVAILABLE, "", "%v", translate("sign", r.key, err))
 	}
 	payload := cmp.Or(r.digest, "UNSIGNED-PAYLOAD")
 	address, _, err := e.signer.PresignHTTP(

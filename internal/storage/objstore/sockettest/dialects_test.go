@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
@@ -174,5 +175,23 @@ func TestTheUsualSettingsOfTheSDKAreHeeded(t *testing.T) {
 		SignGet(t.Context(), "key", objstore.Range{})
 	if !strings.HasPrefix(get.URL, "https://lab.s3-fips.us-east-2.amazonaws.com/key?") {
 		t.Errorf("with FIPS, the URL is %s (%v)", get.URL, err)
+	}
+}
+
+// Commands do not probe, and some stores check nothing else.
+func TestAPutHasAnMD5UntilAProbeHasShownThatItNeedsNone(t *testing.T) {
+	var withMD5 atomic.Bool
+	cfg, _ := dialect(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		withMD5.Store(r.Header.Get("Content-Md5") != "")
+		store.ServeHTTP(w, r)
+	}).start(t, httptest.NewServer)
+	store := fakestoretest.Open(t, cfg)
+	for _, want := range []bool{true, false} {
+		if err := store.Put(t.Context(), "key", []byte("body")); err != nil || withMD5.Load() != want {
+			t.Errorf("a PUT gave %v, and had an MD5: %v", err, withMD5.Load())
+		}
+		if _, err := store.Probe(t.Context()); err != nil {
+			t.Fatal(err)
+		}
 	}
 }

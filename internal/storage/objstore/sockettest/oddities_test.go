@@ -1,0 +1,92 @@
+package sockettest
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+func storeAt(t *testing.T, endpoint string) *objstore.S3 {
+	return fakestoretest.Open(t, objstore.S3Config{Endpoints: []string{endpoint}, Bucket: "bucket", AccessKey: "a", SecretKey: "s"})
+}
+
+func storeServedBy(t *testing.T, handler http.HandlerFunc) *objstore.S3 {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return storeAt(t, server.URL)
+}
+
+func TestAProxysPlain404DoesNotSayThatAnObjectIsMissing(t *testing.T) {
+	_, err := storeServedBy(t, http.NotFound).Get(t.Context(), "key", objstore.Range{})
+	if err == nil || errors.Is(err, objstore.ErrMissing) || errors.Is(err, objstore.ErrRefused) {
+		t.Errorf("the GET gave %v", err)
+	}
+}
+
+func TestAnObjectMayComeInChunksIfItComesWhole(t *testing.T) {
+	store := storeServedBy(t, func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, "body")
+		_ = http.NewResponseController(w).Flush()
+		if strings.HasSuffix(r.URL.Path, "cut") {
+			panic(http.ErrAbortHandler)
+		}
+	})
+	if data, err := store.Get(t.Context(), "whole", objstore.Range{}); err != nil || string(data) != "body" {
+		t.Errorf("the whole one gave %q, %v", data, err)
+	}
+	if data, err := store.Get(t.Context(), "cut", objstore.Range{}); err == nil {
+		t.Errorf("the one that was cut short gave %q", data)
+	}
+}
+
+func TestAHeadThatIsRefusedForItsDateIsSignedAgain(t *testing.T) {
+	store := storeServedBy(t, func(w http.ResponseWriter, r *http.Request) {
+		now := time.Now().Add(time.Hour)
+		w.Header().Set("Date", now.UTC().Format(http.TimeFormat))
+		w.Header().Set("Etag", "tag")
+		if signed, _ := time.Parse("20060102T150405Z", r.Header.Get("X-Amz-Date")); now.Sub(signed) > 15*time.Minute {
+			w.WriteHeader(http.StatusForbidden)
+		}
+	})
+	if _, err := objstore.Retry(store).Head(t.Context(), "key"); err != nil {
+		t.Error(err)
+	}
+}
+
+// Nothing is sent to these addresses.
+func TestASignedURLLeavesOutTheUsualPort(t *testing.T) {
+	for endpoint, want := range map[string]string{
+		"http://127.0.0.1:80": "http://127.0.0.1/", "https://127.0.0.1:443": "https://127.0.0.1/", "http://127.0.0.1:443": "http://127.0.0.1:443/",
+	} {
+		signed, err := storeAt(t, endpoint).SignGet(t.Context(), "key", objstore.Range{Length: 1})
+		if err != nil || !strings.HasPrefix(signed.URL, want) {
+			t.Errorf("for %s it signed %s, %v", endpoint, signed.URL, err)
+		}
+	}
+}
+
+func TestCredentialsThatCannotBeRenewedAreWorthWaitingFor(t *testing.T) {
+	config := filepath.Join(t.TempDir(), "config")
+	if err := os.WriteFile(config, []byte("[profile late]\ncredential_process = false\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for name, value := range map[string]string{
+		"AWS_EC2_METADATA_DISABLED": "true", "AWS_CONFIG_FILE": config, "AWS_PROFILE": "late", "AWS_ACCESS_KEY_ID": "",
+	} {
+		t.Setenv(name, value)
+	}
+	store := fakestoretest.Open(t, objstore.S3Config{Endpoints: []string{"http://127.0.0.1"}, Bucket: "bucket", Region: "here"})
+	if _, err := store.SignGet(t.Context(), "key", objstore.Range{Length: 1}); !api.CodeOf(err).Transient() {
+		t.Errorf("signing gave %v", err)
+	}
+}
