@@ -44,7 +44,7 @@ func (r *rangedStore) dial(t *testing.T, adjust ...func(*client.Config)) *client
 		end := min(read.Offset+read.Length, c.Entry.Size)
 		for offset := read.Offset; offset < end; {
 			size := min(end-offset, 4<<20-offset%(4<<20))
-			get := &api.SignedRequest{Url: "http://store" + read.Path, Header: map[string]string{"Range": fmt.Sprintf("bytes=%d-%d", offset, offset+size-1)}}
+			get := &api.SignedRequest{Url: "https://store" + read.Path, Header: map[string]string{"Range": fmt.Sprintf("bytes=%d-%d", offset, offset+size-1)}}
 			c.Parts = append(c.Parts, &api.Part{Offset: offset, Size: size, ObjectOffset: offset, Etag: cmp.Or(r.etag, "tag"), Get: get})
 			offset += size
 		}

@@ -74,7 +74,7 @@ func TestALargeFileArrivesOverAThinLink(t *testing.T) {
 			c := &api.Content{Version: 7, Entry: &api.Entry{Size: size}}
 			for offset, end := read.Offset, min(read.Offset+read.Length, size); offset < end; {
 				length := min(end-offset, partSize-offset%partSize)
-				get := &api.SignedRequest{Url: "http://store/f", Header: map[string]string{"Range": fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)}}
+				get := &api.SignedRequest{Url: "https://store/f", Header: map[string]string{"Range": fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)}}
 				c.Parts = append(c.Parts, &api.Part{Offset: offset, Size: length, ObjectOffset: offset, Etag: "tag", Get: get})
 				offset += length
 			}

@@ -63,7 +63,7 @@ func oneObject(s *stage, entry *api.Entry, sum []byte) {
 	for offset := uint64(0); offset < entry.Size; offset += step {
 		size := min(step, entry.Size-offset)
 		parts = append(parts, &api.Part{Offset: offset, Size: size, Sha256: sum, ObjectOffset: offset, Etag: entry.Reference.GetEtag(), Get: &api.SignedRequest{
-			Url: "http://store/the-object?signature=secret", Header: map[string]string{"Range": fmt.Sprintf("bytes=%d-%d", offset, offset+size-1)},
+			Url: "https://store/the-object?signature=secret", Header: map[string]string{"Range": fmt.Sprintf("bytes=%d-%d", offset, offset+size-1)},
 		}})
 	}
 	s.answer = func(_ *actor, r *api.Request) *api.Response {

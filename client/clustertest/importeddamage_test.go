@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/md5"
 	"encoding/hex"
+	"errors"
 	"io"
 	"net/http"
 	"path/filepath"
@@ -20,6 +21,9 @@ type oneObject struct {
 	data    []byte
 	etag    string
 	damaged atomic.Bool
+
+	garbling atomic.Bool // Each answer has another byte wrong.
+	answers  atomic.Int64
 }
 
 func (o *oneObject) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -29,6 +33,9 @@ func (o *oneObject) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	answer := &recordedAnswer{header: http.Header{"Etag": {`"` + o.etag + `"`}}}
 	http.ServeContent(answer, r, "", time.Time{}, bytes.NewReader(data))
+	if o.garbling.Load() {
+		answer.Bytes()[o.answers.Add(1)%int64(answer.Len())] ^= 1
+	}
 	return &http.Response{
 		Request: r, StatusCode: answer.status, Header: answer.header, ContentLength: int64(answer.Len()), Body: io.NopCloser(answer),
 	}, nil
@@ -70,5 +77,36 @@ func TestDamagedBytesOfAnImportedObjectAreNeitherReturnedNorCached(t *testing.T)
 	ok(t, err)
 	if !bytes.Equal(got, want) {
 		t.Error("the store is sound again, and the cache still gives the wrong bytes")
+	}
+}
+
+func TestDamageToAnImportedObjectThatComesInRangesFailsTheRead(t *testing.T) {
+	ctx, want := t.Context(), random(20<<20+17)
+	sum := md5.Sum(want)
+	object := &oneObject{data: want, etag: hex.EncodeToString(sum[:])}
+	config := servertest.Start(t, 1).Config("")
+	config.HTTPClient = &http.Client{Transport: object}
+	c, err := client.Dial(ctx, config)
+	ok(t, err)
+	defer c.Close()
+	reference := &client.Reference{Bucket: "archive", Key: "reads.fq", Size: uint64(len(want)), Etag: object.etag}
+	_, err = c.PutReference(ctx, "/reads.fq", reference, client.PutOptions{})
+	ok(t, err)
+	if got, _, err := c.ReadFile(ctx, "/reads.fq"); err != nil || !bytes.Equal(got, want) {
+		t.Fatal("the sound object is not read as it is:", err)
+	}
+
+	object.damaged.Store(true)
+	if _, _, err := c.ReadFile(ctx, "/reads.fq"); !errors.Is(err, client.ErrCorrupt) {
+		t.Error("reading all of an object that has rotted gave", err)
+	}
+	object.damaged.Store(false)
+
+	object.garbling.Store(true)
+	file, err := c.Open(ctx, "/reads.fq")
+	ok(t, err)
+	defer file.Close()
+	if _, err := file.ReadAt(make([]byte, 1000), 9<<20); !errors.Is(err, client.ErrCorrupt) {
+		t.Error("reading a range that is damaged on the way gave", err)
 	}
 }

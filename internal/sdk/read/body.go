@@ -64,6 +64,8 @@ type body struct {
 
 	// For each referenced object that has none of its own, this has the ETag that its first range came with.
 	etags sync.Map
+	// This has an *objectSum for each referenced object that comes in ranges, and whose ETag is its MD5.
+	sums sync.Map
 
 	layout layout
 	warm   bool // The layout led to the last buffer in the disk cache, where a second request costs little.
@@ -279,6 +281,23 @@ func (b *body) fetch(buf *buffer) {
 
 // wait returns the bytes from offset to the end of a segment, and whether they had yet to come.
 func (buf *buffer) wait(ctx context.Context, least time.Duration, offset int64) (data []byte, waited bool, err error) {
+	g, waited, err := buf.segmentAt(ctx, least, offset)
+	if err != nil {
+		return nil, waited, err
+	}
+	if g.data == nil {
+		return zeros[:min(int64(len(zeros)), g.end-offset)], waited, nil
+	}
+	if err := buf.body.checkSum(ctx, least, g); err != nil {
+		return nil, waited, err
+	}
+	return g.data[offset-g.offset:], waited, nil
+}
+
+// segmentAt returns the segment that holds an offset, once that has been fetched, and whether it had yet to come.
+func (buf *buffer) segmentAt(
+	ctx context.Context, least time.Duration, offset int64,
+) (_ *segment, waited bool, _ error) {
 	waited = pending(buf.located)
 	if err := buf.body.flow.Await(ctx, least, buf.located); err != nil {
 		return nil, waited, err
@@ -292,14 +311,11 @@ func (buf *buffer) wait(ctx context.Context, least time.Duration, offset int64) 
 	if err := buf.body.flow.Await(ctx, least, g.done); err != nil {
 		return nil, waited, err
 	}
-	switch {
-	case g.err != nil:
+	if g.err != nil {
 		buf.abandon()
 		return nil, waited, g.err
-	case g.data == nil:
-		return zeros[:min(int64(len(zeros)), g.end-offset)], waited, nil
 	}
-	return g.data[offset-g.offset:], waited, nil
+	return g, waited, nil
 }
 
 // abandon makes sure that a reader who tries again after an error gets a new fetch.

@@ -29,9 +29,12 @@ type segment struct {
 	// It is dropped once it has been fetched. It is nil from the start for the rest of a fragmented buffer.
 	part *api.Part
 
-	done chan struct{} // It is closed once the next two fields are set.
+	done chan struct{} // It is closed once the fields below are set.
 	data []byte        // It is nil for a hole.
 	err  error
+	// If sum is not nil, the data is a range of that imported object, and begins at objectOffset there.
+	sum          *objectSum
+	objectOffset int64
 }
 
 // locateSome returns the segments that make up a range of the file.
@@ -151,6 +154,8 @@ func (b *body) downloadParts(segments []*segment, r *room) error {
 			download := sync.OnceValues(func() ([]byte, error) { return b.download(first, r) })
 			for _, g := range same {
 				g.data, g.err = b.bytesOf(g, download)
+				g.sum = b.sumOf(g.part)
+				g.objectOffset = int64(g.part.ObjectOffset+g.part.Before) + g.offset - int64(g.part.Offset)
 				g.part = nil
 				failure = cmp.Or(failure, g.err)
 				close(g.done)
@@ -225,6 +230,7 @@ func (b *body) fromStore(part *api.Part, r *room) (data, index []byte, err error
 	t := transfer.Request{
 		Signed: part.Get, Sign: b.signer(part, (*api.Part).GetGet), Admit: r.admit(size),
 		Offset: int64(part.ObjectOffset), Size: size, SHA256: part.Sha256, ETag: part.Etag,
+		RangeOfMD5: func(objectSize int64) { b.expectSum(part, objectSize) },
 	}
 	if len(part.Sha256) == 0 && part.Index == nil && part.Etag == "" {
 		t.FirstETag = func(etag string) string {

@@ -13,6 +13,8 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
@@ -35,6 +37,8 @@ type Request struct {
 	Index  func() ([]byte, error) // This waits for the index of the chunk.
 	// FirstETag is told the ETag of an object that was referred to without one, and returns the first that it was told.
 	FirstETag func(string) string
+	// RangeOfMD5, if it is set, is told the size of an object whose ETag is its MD5, if the answer has only a part of it.
+	RangeOfMD5 func(objectSize int64)
 
 	body func() io.Reader // A PUT sends this.
 	// moved is told how many bytes of an attempt's body have been sent or received so far.
@@ -54,7 +58,58 @@ func ObjectOf(signed *api.SignedRequest) string {
 	return object
 }
 
+// attempt makes one request. If neither a hash nor TLS vouches for the bytes of a GET, it fetches them twice.
 func (s *Store) attempt(ctx context.Context, t Request) ([]byte, *api.Error) {
+	response, failure := s.send(ctx, t)
+	if failure != nil {
+		return nil, failure
+	}
+	defer response.Body.Close()
+	data, failure := t.receive(response)
+	if failure != nil || t.isPut() || len(t.SHA256) > 0 || t.Index != nil {
+		return data, failure
+	}
+	size, isMD5 := t.sizeUnderMD5(response)
+	if isMD5 && size == t.Size {
+		if !HasMD5(data, t.ETag) {
+			return nil, t.failure(api.Code_CORRUPT, "its MD5 is not its ETag, %s", t.ETag)
+		}
+		return data, nil
+	}
+	if isMD5 && t.RangeOfMD5 != nil {
+		t.RangeOfMD5(size)
+	}
+	if strings.HasPrefix(t.Signed.GetUrl(), "https:") {
+		return data, nil
+	}
+	response.Body.Close() // The second request may need this connection.
+	return data, s.compare(ctx, t, data)
+}
+
+// compare fetches a range again, and fails unless it is the same as before.
+func (s *Store) compare(ctx context.Context, t Request, before []byte) *api.Error {
+	response, failure := s.send(ctx, t)
+	if failure != nil {
+		return failure
+	}
+	defer response.Body.Close()
+	if failure := t.judge(response); failure != nil {
+		return failure
+	}
+	again := &watchedReader{from: response.Body, moved: t.moved, total: t.Size}
+	got := make([]byte, min(t.Size, api.PieceSize))
+	for want := range slices.Chunk(before, api.PieceSize) {
+		if _, err := io.ReadFull(again, got[:len(want)]); err != nil {
+			return t.failure(api.Code_UNAVAILABLE, "%v", err)
+		}
+		if !bytes.Equal(got[:len(want)], want) {
+			return t.failure(api.Code_CORRUPT, "two reads of its bytes from %d on differ", t.Offset)
+		}
+	}
+	return nil
+}
+
+func (s *Store) send(ctx context.Context, t Request) (*http.Response, *api.Error) {
 	request, err := t.request(ctx)
 	if err != nil {
 		return nil, conn.Malformed()
@@ -70,8 +125,7 @@ func (s *Store) attempt(ctx context.Context, t Request) ([]byte, *api.Error) {
 		return nil, t.failure(api.Code_UNAVAILABLE, "%v", err)
 	}
 	s.answers.Add(1)
-	defer response.Body.Close()
-	return t.receive(response)
+	return response, nil
 }
 
 func (t Request) request(ctx context.Context) (*http.Request, error) {
@@ -126,23 +180,26 @@ func (t Request) receive(response *http.Response) ([]byte, *api.Error) {
 	if failure := t.check(data); failure != nil {
 		return nil, failure
 	}
-	if t.etagIsMD5(response) && !HasMD5(data, t.ETag) {
-		return nil, t.failure(api.Code_CORRUPT, "its MD5 is not its ETag, %s", t.ETag)
-	}
 	return data, nil
 }
 
-// etagIsMD5 reports whether the answer holds all of a referenced object, whose ETag S3 defines to be its MD5.
+// sizeUnderMD5 returns the size of a referenced object, if S3 defines its ETag to be its MD5.
 // It does not if the object was uploaded in parts, is encrypted with a key other than S3's own, or is in a directory
 // bucket.
-func (t Request) etagIsMD5(response *http.Response) bool {
+func (t Request) sizeUnderMD5(response *http.Response) (size int64, isMD5 bool) {
 	header := response.Header
-	whole := response.StatusCode == http.StatusOK ||
-		header.Get("Content-Range") == fmt.Sprintf("bytes 0-%d/%d", t.Size-1, t.Size)
 	plain := cmp.Or(header.Get("X-Amz-Server-Side-Encryption"), "AES256") == "AES256" &&
 		header.Get("X-Amz-Server-Side-Encryption-Customer-Algorithm") == "" &&
 		!strings.HasPrefix(header.Get("X-Amz-Storage-Class"), "EXPRESS")
-	return whole && plain && md5In(t.ETag) != nil
+	if !plain || md5In(t.ETag) == nil {
+		return 0, false
+	}
+	if response.StatusCode == http.StatusOK {
+		return t.Size, true
+	}
+	_, total, _ := strings.Cut(header.Get("Content-Range"), "/")
+	size, err := strconv.ParseInt(total, 10, 64)
+	return size, err == nil
 }
 
 // md5In returns what an ETag spells, if it has the form of an MD5.
@@ -154,14 +211,16 @@ func md5In(etag string) []byte {
 	return sum
 }
 
+// IsMD5 reports whether an ETag spells this sum.
+func IsMD5(etag string, sum []byte) bool { return bytes.Equal(md5In(etag), sum) }
+
 // HasMD5 reports whether an ETag is the MD5 of data.
 func HasMD5(data []byte, etag string) bool {
-	want := md5In(etag)
-	if want == nil {
+	if md5In(etag) == nil {
 		return false
 	}
 	sum := md5.Sum(data)
-	return bytes.Equal(sum[:], want)
+	return IsMD5(etag, sum[:])
 }
 
 func (t Request) check(data []byte) *api.Error {

@@ -51,8 +51,15 @@ var sharedHTTP = &http.Client{Transport: &http.Transport{
 	TLSHandshakeTimeout: handshakeWait,
 	IdleConnTimeout:     time.Minute,
 	DisableCompression:  true,
-	ForceAttemptHTTP2:   true, // As it would be without a TLSClientConfig.
+	Protocols:           onlyHTTP1(),
 }}
+
+// onlyHTTP1 gives a repeat, and a twin, a connection of its own. Under HTTP/2 they would share the one that has died.
+func onlyHTTP1() *http.Protocols {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	return protocols
+}
 
 // trust heeds AWS_CA_BUNDLE. If that cannot be read, a store that needs it fails for its certificate.
 func trust() *tls.Config {
