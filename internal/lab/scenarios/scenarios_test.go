@@ -30,7 +30,7 @@ func TestScenarios(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	programs := t.TempDir()
+	programs := publicDir(t)
 	if out, err := exec.CommandContext(t.Context(), "go", "build", "-o", programs+"/", "../../../cmd/...").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
@@ -38,13 +38,10 @@ func TestScenarios(t *testing.T) {
 	env := slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		return strings.HasPrefix(variable, "COPPICE_") || strings.HasPrefix(variable, "AWS_")
 	})
-	env = append(env, "REPRO_LIB="+library, "PATH="+programs+":"+os.Getenv("PATH"))
-	scripts, _ := filepath.Glob(folder + "/*.sh")
+	env = append(env, "AWS_EC2_METADATA_DISABLED=true", "REPRO_LIB="+library, "PATH="+programs+":"+os.Getenv("PATH"))
+	scripts, _ := filepath.Glob(folder + "/*/check")
 	for _, script := range scripts {
-		if script == library {
-			continue
-		}
-		t.Run(strings.TrimSuffix(filepath.Base(script), ".sh"), func(t *testing.T) {
+		t.Run(filepath.Base(filepath.Dir(script)), func(t *testing.T) {
 			text, err := os.ReadFile(script)
 			if err != nil {
 				t.Fatal(err)
@@ -58,12 +55,21 @@ func TestScenarios(t *testing.T) {
 	}
 }
 
-func play(t *testing.T, script string, env []string) {
-	scratch, err := os.MkdirTemp("", "scenario") // The path of a test's own directory can be too long for a socket.
+// publicDir returns a directory that other users can enter. Unlike a test's own, its path is short enough for a socket.
+func publicDir(t *testing.T) string {
+	dir, err := os.MkdirTemp("", "scenario")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer os.RemoveAll(scratch)
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	if err := os.Chmod(dir, 0o755); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+func play(t *testing.T, script string, env []string) {
+	scratch := publicDir(t)
 	defer unmountUnder(scratch)
 	output, err := os.Create(filepath.Join(scratch, "output"))
 	if err != nil {
