@@ -238,6 +238,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A backup to SeaweedFS stored a body that was damaged on the way](backup-stores-a-body-damaged-on-the-way.md)
+- [One lost list made a whole backup useless](one-lost-list-voids-a-backup.md)
+- [A backup replaced a lost pack by a damaged one, and gave it a new hash](backup-copies-damage-over-a-lost-pack.md)
+- [A full backup, and the prune after it, passed an object that had rotted](backups-succeed-over-a-rotted-object.md)
 - [A backup succeeded without an object that its place had lost](a-backup-succeeded-without-a-lost-object.md)
 - [A follower's prune deleted the backup that its next one built on](a-followers-prune-deleted-its-own-base.md)
 - [A backup of a damaged tree left out a fresh pack](a-backup-of-a-damaged-tree-left-out-a-fresh-pack.md)
@@ -266,6 +270,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A wrong clock stopped `backup` and `recover`](clock-skew-stops-backup-and-recover.md)
+- [A follower never backed up again after `relocate`, and never exited](follower-never-backs-up-after-relocate.md)
 - [A backup's work follows the size of the tree](a-backup-asks-about-every-chunk.md)
 - [A deep tree counted as damaged, and was not backed up](a-deep-tree-counts-as-damaged.md)
 - [A chunk of over 1 GiB failed every backup](a-huge-chunk-fails-every-backup.md)
@@ -330,6 +336,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A proxy's 404 passed for lost data](gateways-404-passes-for-lost-data.md)
 - [A gateway's page was taken for a stop marker](a-gateways-page-was-taken-for-a-stop-marker.md)
 - [A gateway's pages misled a recovery](a-gateways-pages-misled-a-recovery.md)
 - [A recovery returned an abandoned restore](an-abandoned-restore-misleads-a-recovery.md)
@@ -359,6 +366,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Faults of tests**
 
+- [A late PUT put back the object that a test had deleted](a-late-put-undid-a-tests-loss.md)
 - [Four tests failed in a shell that was set up for TLS](tests-take-settings-from-the-shell.md)
 
 ## The SDK
@@ -374,6 +382,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
+- [Damaged bytes of a large imported object were returned as data](damaged-range-of-an-import-is-returned.md)
 - [Python left a file out of a transaction, and took an outage for an empty directory](python-passed-over-failures.md)
 - [A copy over the sender's own mark made a part whole](a-copy-over-ones-own-mark-made-a-part-whole.md)
 - [A forgotten finish was judged by another file of its name](a-forgotten-finish-was-judged-by-another-file.md)
@@ -410,6 +420,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [One dead HTTP/2 connection hung every transfer of a mount](one-dead-http2-connection-hangs-a-mount.md)
 - [A forced put lost its sender's own mark](a-forced-put-lost-its-own-mark.md)
 - [A pin or write lease stopped being renewed after one refusal](a-pin-stopped-being-renewed.md)
 - [A read failed as expired before it had pinned its version](a-read-expired-before-its-pin.md)
@@ -504,6 +515,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [An import from SeaweedFS brought back deleted objects](import-brings-back-a-deleted-object.md)
 - [After a failover, a part could reach the trash as a whole file](a-repeated-patch-forgot-that-its-start-was-a-part.md)
 - [A final record outlives an operator's word, and forks the root](a-final-record-outlives-a-vouch.md)
 - [An interrupted `init` said "it did not happen"](an-interrupted-init-said-that-nothing-happened.md)
@@ -513,11 +525,15 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Access**
 
+- [A token that was made during its maker's revocation stayed valid](child-token-outlives-a-revoke.md)
 - [Any token could fill the catalog, and a revoked token's child could be confirmed](tokens-made-by-tokens-had-no-bound.md)
 - [A denied restore takes write leases, and stores packs](a-denied-restore-takes-leases.md)
 
 **Waits, refusals and cost**
 
+- [An endpoint that named its usual port spoiled every signed URL](endpoint-with-its-default-port-breaks-large-files.md)
+- [Credentials that were renewed late failed a read at once](late-credentials-fail-a-mount-at-once.md)
+- [No server could start behind a gateway that sends chunks](chunked-get-stops-every-start.md)
 - [A new committer crashed on a create, while it waited for the mounts](a-new-committer-crashed-on-a-busy-mounts-create.md)
 - [A chain of moves keeps every server from starting](a-chain-of-moves-keeps-servers-from-starting.md)
 - [A change of members blamed healthy disks](a-change-of-members-blamed-healthy-disks.md)

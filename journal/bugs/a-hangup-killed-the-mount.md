@@ -6,7 +6,7 @@
 
 **Fix.** The mount ignores it, and `SIGPIPE` from a log that nobody reads any more.
 
-**Test.** `.ci/scenarios/a-mount-outlasts-its-terminal.sh`.
+**Test.** `.ci/scenarios/a-mount-outlasts-its-terminal`.
 
 **Cost.** Closing the terminal no longer ends a mount.
 

@@ -8,7 +8,7 @@ the child was the missing server, nothing could save the file. If Go stopped the
 **Fix.** Each track of races through the mounts has a process to itself, and reports its outcomes on a pipe. The process that starts servers holds no
 file on a mount, and the one track that starts shells holds none either.
 
-**Test.** `cmd/coppice.TestTorture`, and `.ci/scenarios/torture-restarts-servers-beside-open-files.sh`, which widens the window.
+**Test.** `cmd/coppice.TestTorture`, and `.ci/scenarios/torture-restarts-servers-beside-open-files`, which widens the window.
 
 **Cost.** Six more small processes in a run.
 
