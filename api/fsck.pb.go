@@ -207,10 +207,11 @@ func (*CheckReport_Landmark) isCheckReport_Report() {}
 // Landmark is a node with much beneath it, all of which has been found sound.
 // It is named by its place, so it holds whatever is moved or written afterwards.
 type Landmark struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Pack   string                 `protobuf:"bytes,1,opt,name=pack" json:"pack,omitempty"`
-	Offset uint32                 `protobuf:"varint,2,opt,name=offset" json:"offset,omitempty"`
-	Data   bool                   `protobuf:"varint,3,opt,name=data" json:"data,omitempty"` // as in the request
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Pack    string                 `protobuf:"bytes,1,opt,name=pack" json:"pack,omitempty"`
+	Offset  uint32                 `protobuf:"varint,2,opt,name=offset" json:"offset,omitempty"`
+	Data    bool                   `protobuf:"varint,3,opt,name=data" json:"data,omitempty"`        // as in the request
+	Imports bool                   `protobuf:"varint,10,opt,name=imports" json:"imports,omitempty"` // as in the request
 	// What its parent is checked against.
 	Bytes         uint64 `protobuf:"varint,4,opt,name=bytes" json:"bytes,omitempty"`
 	Files         uint64 `protobuf:"varint,5,opt,name=files" json:"files,omitempty"`
@@ -269,6 +270,13 @@ func (x *Landmark) GetOffset() uint32 {
 func (x *Landmark) GetData() bool {
 	if x != nil {
 		return x.Data
+	}
+	return false
+}
+
+func (x *Landmark) GetImports() bool {
+	if x != nil {
+		return x.Imports
 	}
 	return false
 }
@@ -636,11 +644,13 @@ const file_api_fsck_proto_rawDesc = "" +
 	"\x06damage\x18\x02 \x01(\v2\x0f.coppice.DamageH\x00R\x06damage\x12#\n" +
 	"\x04leak\x18\x03 \x01(\v2\r.coppice.LeakH\x00R\x04leak\x12/\n" +
 	"\blandmark\x18\x04 \x01(\v2\x11.coppice.LandmarkH\x00R\blandmarkB\b\n" +
-	"\x06report\"\xde\x01\n" +
+	"\x06report\"\xf8\x01\n" +
 	"\bLandmark\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\tR\x04pack\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\bR\x04data\x12\x14\n" +
+	"\x04data\x18\x03 \x01(\bR\x04data\x12\x18\n" +
+	"\aimports\x18\n" +
+	" \x01(\bR\aimports\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x14\n" +
 	"\x05files\x18\x05 \x01(\x04R\x05files\x12 \n" +
 	"\vdirectories\x18\x06 \x01(\x04R\vdirectories\x12\x18\n" +

@@ -13,6 +13,13 @@ import (
 // Only a tree whose owner chose the rule "replicated" answers a write before that. Call it with [Client.Seen] at the
 // end of a job, before telling anything outside the tree that the job is done.
 func (c *Client) AwaitStored(ctx context.Context, version uint64) (uint64, error) {
+	if version == 0 { // A repeat must not take it for the newest version of a tree that has been recovered meanwhile.
+		newest, err := c.Shallow().Version(ctx)
+		if err != nil {
+			return 0, err
+		}
+		version = newest
+	}
 	stored, err := conn.Unary(ctx, c.conn, api.NewAdminClient, api.AdminClient.AwaitStored, &api.Stored{Version: version})
 	return stored.GetVersion(), err
 }

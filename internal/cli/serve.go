@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/coppicefs/coppice/internal/base/logwriter"
 	"github.com/coppicefs/coppice/internal/base/memlimit"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
@@ -171,10 +172,15 @@ func (f *serveFlags) size(flags *pflag.FlagSet, cfg *server.NodeConfig) {
 }
 
 func newLogger(cmd *cobra.Command) *slog.Logger {
+	var logger *slog.Logger
+	log := logwriter.New(cmd.ErrOrStderr(), func(dropped int) {
+		logger.Warn("the log could not be written for a while", "dropped", dropped)
+	})
+	logger = slog.New(slog.NewTextHandler(log, nil))
 	if wantsJSON(cmd) {
-		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))
+		logger = slog.New(slog.NewJSONHandler(log, nil))
 	}
-	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+	return logger
 }
 
 func (f *serveFlags) serve(ctx context.Context, cfg server.NodeConfig) error {

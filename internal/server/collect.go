@@ -12,6 +12,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/leases"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 )
 
@@ -100,6 +101,15 @@ func (s *Server) HoldCollection(ctx context.Context, req *api.HoldCollectionRequ
 	}
 	if err := t.collector.HoldForBackup(ctx, req); err != nil {
 		return nil, err
+	}
+	if req.GetStep() == api.HoldCollectionRequest_TAKE { // A file that has been closed must be whole in the backup.
+		latest, err := t.replica.Latest(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := t.askHolders(ctx, latest, (*leases.Search).Everybody); err != nil {
+			return nil, err
+		}
 	}
 	root, err := s.latestRoot(ctx, t)
 	if err != nil {

@@ -142,6 +142,9 @@ func (t Totals) minus(u Totals) Totals {
 // Formats before 6 did not record that, and give the mtime.
 func (e *Entry) Ctime() int64 { return cmp.Or(e.ctime, e.Mtime) }
 
+// SetCtime gives a time of change, in Unix milliseconds, to an entry that is built without an Editor.
+func (e *Entry) SetCtime(timeMs int64) { e.ctime = timeMs * 1e6 }
+
 // Describe returns e as clients see it, but for its id, which depends on where it is.
 func (e *Entry) Describe(name string) *api.Entry {
 	out := e.describeBare(name)

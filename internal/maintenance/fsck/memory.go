@@ -54,7 +54,8 @@ func newMemory(req *api.CheckRequest) *memory {
 	}
 	m := &memory{bounded(maxRemembered), bounded(maxRemembered), bounded(MaxLandmarks)}
 	for _, l := range req.GetPassed() {
-		if pack, ok := block.ParsePackID(l.GetPack()); ok && (l.GetData() || !req.GetData()) {
+		asDeeply := (l.GetData() || !req.GetData()) && (l.GetImports() || !req.GetImports())
+		if pack, ok := block.ParsePackID(l.GetPack()); ok && asDeeply {
 			m.landmarks.Set(identity{pack: pack, offset: l.GetOffset()}, summary{
 				Totals:  namespace.Totals{Bytes: l.GetBytes(), Files: l.GetFiles(), Dirs: l.GetDirectories(), Open: l.GetOpen()},
 				changed: l.GetChanged(), height: uint8(l.GetHeight()),
@@ -74,7 +75,7 @@ func (c *check) pass(id identity, s summary) {
 	c.memory.landmarks.Set(id, s)
 	if c.damaged.Load() == 0 && !c.backlog.owing() {
 		c.send(&api.CheckReport{Report: &api.CheckReport_Landmark{Landmark: &api.Landmark{
-			Pack: id.pack.String(), Offset: id.offset, Data: c.data,
+			Pack: id.pack.String(), Offset: id.offset, Data: c.data, Imports: c.HeadForeign != nil,
 			Bytes: s.Bytes, Files: s.Files, Directories: s.Dirs, Open: s.Open, Changed: s.changed, Height: uint32(s.height),
 		}}})
 	}

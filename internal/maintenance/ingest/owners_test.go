@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -37,9 +38,13 @@ func TestImportedEntriesHaveTheTokensOwnerAndASetgidDirectorysGroup(t *testing.T
 		t.Fatal(err)
 	}
 	got := map[string]string{}
+	before := credential.GetToken().GetCreatedMs()*1e6 - time.Minute.Nanoseconds()
 	for e, err := range c.Walk(t.Context(), "/project") {
 		if err != nil {
 			t.Fatal(err)
+		}
+		if e.GetCtimeNs() < before {
+			t.Errorf("%s has the change time %v, from before its import", e.GetName(), time.Unix(0, e.GetCtimeNs()))
 		}
 		got[e.GetName()] = fmt.Sprintf("%s:%s %o", e.GetAttrs()[api.UIDAttr], e.GetAttrs()[api.GIDAttr], e.GetMode())
 	}

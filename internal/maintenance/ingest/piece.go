@@ -149,20 +149,22 @@ func (j *job) reference(o objstore.Object) *api.Reference {
 }
 
 // build returns the directory of the objects under prefix. It is as new as the newest of them.
-// Its entries have the owner, group and mode of new ones in top.
+// Its entries have the owner, group and mode of new ones in top, and have changed at timeMs.
 func (j *job) build(
-	nodes *btree.Editor[*namespace.Entry], top *namespace.Entry, prefix string, objects []objstore.Object,
+	nodes *btree.Editor[*namespace.Entry], top *namespace.Entry, timeMs int64, prefix string, objects []objstore.Object,
 ) *namespace.Entry {
 	dir := &namespace.Entry{Attached: j.seen, Changed: j.seen, Mtime: objects[0].Modified.UnixNano()}
 	dir.InheritFrom(top)
+	dir.SetCtime(timeMs)
 	children(prefix, objects, func(key string, objects []objstore.Object) {
 		var e *namespace.Entry
 		name, isDir := strings.CutSuffix(key[len(prefix):], "/")
 		if isDir {
-			e = j.build(nodes, top, key, objects)
+			e = j.build(nodes, top, timeMs, key, objects)
 		} else {
 			e = &namespace.Entry{Form: namespace.Foreign, Attached: j.seen, Changed: j.seen, Mtime: objects[0].Modified.UnixNano()}
 			e.InheritFrom(top)
+			e.SetCtime(timeMs)
 			e.SetReference(j.reference(objects[0]))
 		}
 		_ = nodes.Put(&dir.Children, name, e) // it fails only to load a block, and there are none
@@ -177,7 +179,12 @@ func (p *piece) store(ctx context.Context) (externals []*commit.ExternalSubtree,
 	if len(p.whole) == 0 {
 		return nil, nil
 	}
-	latest, err := p.Latest(ctx)
+	take := &api.TakeLease{Nonce: commitlog.Nonce(), Seconds: writeLeaseSeconds}
+	writeLease := &api.Lease{Nonce: take.GetNonce()}
+	if writeLease.Version, err = p.Commit(ctx, new(commit.Request), &api.Op{Op: &api.Op_TakeLease{TakeLease: take}}); err != nil {
+		return nil, err
+	}
+	latest, err := p.Latest(ctx) // Since it follows the lease, its time is the servers' present.
 	if err != nil {
 		return nil, err
 	}
@@ -185,14 +192,9 @@ func (p *piece) store(ctx context.Context) (externals []*commit.ExternalSubtree,
 	if err != nil {
 		return nil, err
 	}
-	take := &api.TakeLease{Nonce: commitlog.Nonce(), Seconds: writeLeaseSeconds}
-	writeLease := &api.Lease{Nonce: take.GetNonce()}
-	if writeLease.Version, err = p.Commit(ctx, new(commit.Request), &api.Op{Op: &api.Op_TakeLease{TakeLease: take}}); err != nil {
-		return nil, err
-	}
 	packer, nodes := p.Log.NewPacker(ctx, namespace.WriteLeaseOf(writeLease)), btree.NewEditor(namespace.NewReader(nil).Reader)
 	for _, s := range p.whole {
-		entry, checkpointErr := packer.Append(nil, p.build(&nodes, top.Entry, s.prefix, s.objects))
+		entry, checkpointErr := packer.Append(nil, p.build(&nodes, top.Entry, latest.TimeMs, s.prefix, s.objects))
 		externals, err = append(externals, &commit.ExternalSubtree{Op: uint32(s.op), Entry: entry}), errors.Join(err, checkpointErr)
 	}
 	packer.Flush()
