@@ -514,6 +514,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [One unreadable object made an import drop every object's version](import-drops-versions-for-one-unreadable-object.md)
 - [`recover` dropped the writes that were made without a block](recover-dropped-the-writes-made-without-a-block.md)
 
 **Wrong answers**

@@ -82,16 +82,41 @@ func (s *S3) useVersions(ctx context.Context, prefix string) error {
 	}
 	s.byVersion = true
 	object, err := s.first(ctx, prefix)
-	if err == nil && object.Key != "" {
-		_, err = s.HeadForeign(ctx, &api.Reference{
-			Bucket: s.bucket.name, Key: object.Key, VersionId: object.Version, RequesterPays: s.bucket.requesterPays,
-		})
-	}
-	if errors.Is(err, ErrRefused) || errors.Is(err, ErrMissing) {
+	if unreadable(err) {
 		s.byVersion = false
 		return nil
 	}
+	if err != nil || object.Key == "" {
+		return err
+	}
+	s.byVersion, err = s.mayReadVersions(ctx, object)
 	return err
+}
+
+func unreadable(err error) bool { return errors.Is(err, ErrRefused) || errors.Is(err, ErrMissing) }
+
+// mayReadVersions is false only if an object can be read without its version, and time after time not with it.
+// An object that is hidden for now, or that we may not read at all, says nothing of the others.
+func (s *S3) mayReadVersions(ctx context.Context, object Object) (bool, error) {
+	const tries = 20
+	head := func(version string) error {
+		_, err := s.HeadForeign(ctx, &api.Reference{
+			Bucket: s.bucket.name, Key: object.Key, VersionId: version, RequesterPays: s.bucket.requesterPays,
+		})
+		return err
+	}
+	for range tries {
+		if err := head(object.Version); !unreadable(err) {
+			return true, err
+		}
+		switch err := head(""); {
+		case unreadable(err):
+			return true, nil
+		case err != nil:
+			return false, err
+		}
+	}
+	return false, nil
 }
 
 // HeadForeign looks for an object that a file refers to. It repeats a request that fails for a passing reason.

@@ -90,3 +90,46 @@ func TestCredentialsThatCannotBeRenewedAreWorthWaitingFor(t *testing.T) {
 		t.Errorf("signing gave %v", err)
 	}
 }
+
+func TestAnImportGivesUpVersionsOnlyIfItMayNotReadThem(t *testing.T) {
+	for name, c := range map[string]struct {
+		byVersion, plain int // These are the answers to a HEAD of the first object.
+		want             string
+	}{
+		"it is hidden":             {http.StatusNotFound, http.StatusNotFound, "v1"},
+		"it is private":            {http.StatusForbidden, http.StatusForbidden, "v1"},
+		"versions may not be read": {http.StatusForbidden, http.StatusOK, ""},
+	} {
+		cfg, _ := dialect(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+			switch query := r.URL.Query(); {
+			case !strings.HasPrefix(r.URL.Path, "/archive"):
+				store.ServeHTTP(w, r)
+			case query.Has("versioning"):
+				fmt.Fprint(w, "<Status>Enabled</Status>")
+			case query.Has("versions"):
+				fmt.Fprint(w, "<ListVersionsResult><Version><Key>a</Key><VersionId>v1</VersionId><IsLatest>true</IsLatest></Version></ListVersionsResult>")
+			case query.Has("list-type"):
+				fmt.Fprint(w, "<ListBucketResult><Contents><Key>a</Key></Contents></ListBucketResult>")
+			case query.Has("versionId"):
+				w.WriteHeader(c.byVersion)
+			default:
+				w.Header().Set("Etag", "tag")
+				w.WriteHeader(c.plain)
+			}
+		}).start(t, httptest.NewServer)
+		source, err := fakestoretest.Open(t, cfg).OpenSource(t.Context(), &api.ImportRequest{Bucket: "archive"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var got []string
+		for object, err := range source.List(t.Context(), "", "") {
+			if err != nil {
+				t.Fatal(err)
+			}
+			got = append(got, object.Version)
+		}
+		if len(got) != 1 || got[0] != c.want {
+			t.Errorf("%s: the versions are %q", name, got)
+		}
+	}
+}
