@@ -59,6 +59,8 @@ type Client struct {
 	store  *transfer.Store
 	reader *read.Reader
 	files  *write.Files
+	unsure unsureMarks
+	marked markedFiles
 }
 
 // Dial connects to one of the servers, and keeps trying until the context

@@ -25,6 +25,10 @@ type treeFS struct {
 
 func (t treeFS) Open(name string) (fs.File, error) {
 	resolved, info, err := t.resolve(name, true)
+	// A symlink on the way fixes the version before the file's writer has been asked whether it has closed it.
+	if err == nil && info.Unfinished && !t.view.unfinished && t.view.AwaitFinish(t.ctx, resolved) {
+		resolved, info, err = t.resolve(name, true)
+	}
 	if err != nil {
 		return nil, pathError("open", name, err)
 	}

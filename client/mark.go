@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -27,6 +28,7 @@ type Mark struct {
 	path         string           // It was last sent for this path.
 	file         *api.Ref         // It is nil unless the mark is known to have been set.
 	resumed      *api.Ref         // This is the file just after the mark took the place of its dead writers.
+	doubt        *markDoubt       // It is nil unless the outcome of the mark's last transaction is unknown.
 }
 
 // MarkOptions adjusts a mark.
@@ -49,9 +51,14 @@ type markChange struct {
 func (c *Client) NewMark() *Mark { return &Mark{client: c, name: rand.Uint64() | 1} }
 
 // Mark marks a file, and returns the version that did so or refused to.
+// A repeat after [ErrUnknown] commits Before again. To have that applied only once, repeat a transaction with [Tx.Mark].
 func (c *Client) Mark(ctx context.Context, path string, o MarkOptions) (*Mark, uint64, error) {
-	m := c.NewMark()
+	m := cmp.Or(c.unsure.take(path), c.NewMark())
+	repeated := m.number > 0
 	version, err := c.after(o.Before).Mark(m, path, o.Resume).Commit(ctx)
+	if errors.Is(err, ErrUnknown) || err != nil && repeated {
+		c.unsure.add(m)
+	}
 	if err != nil {
 		m.Forget()
 		return nil, version, err
@@ -104,20 +111,22 @@ func (m *Mark) Lost() bool { return m.lease != nil && m.client.conn.Ended(m.leas
 // committed in the same transaction. If the mark is Lost, Finish fails with [ErrFenced]: use [Tx.Finish],
 // which names the file. After any other failure the mark may remain, so call Finish again, or Abandon.
 func (m *Mark) Finish(ctx context.Context, before *Tx) (uint64, error) {
-	switch {
-	case m.Lost():
-		return 0, api.Errorf(ErrFenced, m.path, "the mark has been lost")
-	case m.lease == nil:
-		return m.client.after(before).Commit(ctx)
+	tx := m.client.after(before)
+	if m.lease == nil {
+		return tx.Commit(ctx)
 	}
-	return m.client.after(before).Finish(m, m.path, false).Commit(ctx)
+	tx.Finish(m, m.path, false)
+	if m.Lost() && !m.doubt.isRepeatedBy(tx.mark, tx.ops) {
+		return 0, api.Errorf(ErrFenced, m.path, "the mark has been lost")
+	}
+	return tx.Commit(ctx)
 }
 
 // Abandon ends the mark, and leaves the file unfinished. If that cannot be done now, it is done in the background.
 // The Mark is then as a new one.
 func (m *Mark) Abandon(ctx context.Context) {
 	if m.file != nil {
-		if _, err := m.client.Apply(ctx, m.byRef(api.Save_WRITING)); !api.CodeOf(err).Transient() {
+		if _, err := m.client.Apply(ctx, m.abandonment()); !api.CodeOf(err).Transient() {
 			m.renew()
 		}
 	}
@@ -129,7 +138,7 @@ func (m *Mark) Forget() {
 	files := m.client.Internal().Files
 	switch {
 	case m.file != nil:
-		go files.Insist(m.byRef(api.Save_WRITING))
+		go files.Insist(m.abandonment())
 	case m.lease != nil: // It may have been set. A file that lacks its name stays as it is.
 		save := m.save(api.Save_WRITING)
 		save.IfNamed = true
@@ -142,7 +151,7 @@ func (m *Mark) Forget() {
 // A mark that was set before then no longer guards its path.
 func (m *Mark) Redirect(_ context.Context, attached uint64) error {
 	if m.Lost() && attached > m.file.GetVersion() {
-		m.file = nil
+		m.setFile(nil)
 	}
 	return nil
 }
@@ -151,6 +160,7 @@ func (m *Mark) renew() {
 	if m.lease != nil {
 		m.client.conn.LeaveLease(m.lease)
 	}
+	m.setFile(nil)
 	*m = *m.client.NewMark()
 }
 
@@ -162,6 +172,13 @@ func (m *Mark) save(stage api.Save_Stage) *api.Save {
 
 func (m *Mark) byRef(stage api.Save_Stage) *api.Op {
 	return &api.Op{Base: m.file, Op: &api.Op_Patch{Patch: &api.Patch{Path: "/", Save: m.save(stage)}}}
+}
+
+// abandonment leaves the mark as a dead writer. A file that has been finished or rewritten since stays as it is.
+func (m *Mark) abandonment() *api.Op {
+	op := m.byRef(api.Save_WRITING)
+	op.GetPatch().Save.IfNamed = true
+	return op
 }
 
 // sender commits a transaction, and returns the marked file if it knows it.
@@ -202,14 +219,14 @@ func (c *markChange) commit(ctx context.Context, ops []*api.Op, send sender) err
 		return err
 	}
 	if file != nil && c.file != nil && !slices.Equal(file.GetId(), c.file.GetId()) {
-		go c.client.Internal().Files.Insist(c.byRef(api.Save_WRITING)) // The mark leaves its former file unfinished.
+		go c.client.Internal().Files.Insist(c.abandonment()) // The mark leaves its former file unfinished.
 	}
 	if c.lease != nil {
 		c.client.conn.LeaveLease(c.lease)
 	}
 	c.lease, c.path = lease, path
 	if file != nil {
-		c.file = file
+		c.setFile(file)
 	}
 	if file != nil && c.resume {
 		c.resumed = file
@@ -252,9 +269,7 @@ func (c *markChange) end(ops, last []*api.Op, send sender) (err error) {
 			}
 		}
 		if err == nil && onlyThere { // If the marked file is elsewhere, the mark is abandoned there.
-			abandon := c.byRef(api.Save_WRITING)
-			abandon.GetPatch().Save.IfNamed = true
-			go c.client.Internal().Files.Insist(abandon)
+			go c.client.Internal().Files.Insist(c.abandonment())
 		}
 		if errors.Is(err, api.Code_STALE) { // The mark has gone with its file.
 			_, err = send(slices.Concat(ops, last))

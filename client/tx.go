@@ -198,7 +198,7 @@ func (t *Tx) CommitPatch(ctx context.Context) (uint64, *api.Patched, error) {
 	}
 	var outcome *api.Outcome
 	err := t.mark.commit(ctx, t.ops, func(ops []*api.Op) (_ *api.Ref, err error) {
-		outcome, err = t.client.conn.Describe(ctx, ops...)
+		outcome, err = t.mark.sendOnce(ctx, t.ops, ops)
 		if err != nil {
 			return nil, err
 		}

@@ -7,6 +7,10 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
+// Unfinished reports whether the file was unfinished when [Client.OpenWriter] opened it, so that ReadAt shows a part.
+// Ask before the first save.
+func (w *Writer) Unfinished() bool { return w.handle.Base().Entry.GetUnfinished() }
+
 // UnfinishedFiles yields the paths of the unfinished files at or beneath a path, all of one version. It lists only the
 // directories that count an open file. Those leave out a file that was left unfinished before format 6, was made
 // from a part, or was saved to the trash. [View.Find] reads everything, and misses none.

@@ -175,6 +175,7 @@ func (w *Writer) SaveTo(tx *Tx, path string, o SaveOptions) (Saved, error) {
 	}
 	options := write.SaveOptions{Stage: api.Save_RESTING, Metadata: o.message()}
 	if tx.mark == nil {
+		tx.client.keepOwnMark(w.ctx, to)
 		return savedOf(w.handle.SaveTo(w.ctx, to, options))
 	}
 

@@ -99,3 +99,68 @@ func TestATransactionKeepsNoneOfItsCallersMemory(t *testing.T) {
 		t.Errorf("the file has %q, and is %v", data, info.Entry)
 	}
 }
+
+func TestAnAbandonedMarkLeavesAnothersRewriteWhole(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1), t.Context()
+	c, rerun := cluster.Client(), cluster.Client()
+	put(t, c, "/out")
+	m, _, err := c.Mark(ctx, "/out", client.MarkOptions{})
+	ok(t, err)
+	must(t)(rerun.Put(ctx, "/out", []byte("whole"), client.PutOptions{Replace: true, Force: true}))
+	m.Abandon(ctx)
+	wantFile(t, rerun, "/out", []byte("whole"))
+}
+
+func TestAMarksCallInDoubtCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	for dir, loseWrite := range map[string]bool{"/applied": false, "/lost": true} {
+		var s saboteur
+		c := dialWith(t, cluster, s.use)
+		twice := func(t *testing.T, call func() error) {
+			t.Helper()
+			s.arm(loseWrite)
+			wantCode(t, call(), client.ErrUnknown)
+			s.rest()
+			ok(t, call())
+		}
+		put(t, c, dir+"/old")
+		t.Run("by the client"+dir, func(t *testing.T) {
+			var m *client.Mark
+			twice(t, func() (err error) {
+				m, _, err = c.Mark(ctx, dir+"/old", client.MarkOptions{})
+				return err
+			})
+			wantUnfinished(t, c, dir+"/old", true)
+			must(t)(m.Finish(ctx, nil))
+			wantUnfinished(t, c, dir+"/old", false)
+		})
+		t.Run("in transactions"+dir, func(t *testing.T) {
+			m, tmp, out := c.NewMark(), dir+"/out.tmp", dir+"/out"
+			twice(t, func() error {
+				return second(c.Begin().Put(tmp, []byte("whole"), client.PutOptions{}).Mark(m, tmp, false).Commit(ctx))
+			})
+			wantUnfinished(t, c, tmp, true)
+			twice(t, func() error { return second(m.Finish(ctx, c.Begin().Move(tmp, out, client.MoveOptions{}))) })
+			wantFile(t, c, out, []byte("whole"))
+		})
+	}
+}
+
+func TestAMarkOutlastsItsClientsReplacingSave(t *testing.T) {
+	t.Parallel()
+	c, ctx := servertest.Start(t, 1).Client(), t.Context()
+	put(t, c, "/out")
+	m, _, err := c.Mark(ctx, "/out", client.MarkOptions{})
+	ok(t, err)
+	w, elsewhere := openWriter(t, c, "/out"), openWriter(t, c, "/out")
+	ok(t, second(w.Append([]byte(", and more"))))
+	must(t)(c.Move(ctx, "/out", "/moved", client.MoveOptions{}))
+	ok(t, second(elsewhere.SaveTo(c.Begin(), "/part", client.SaveOptions{Replace: true})))
+	ok(t, second(w.SaveTo(c.Begin(), "/moved", client.SaveOptions{Replace: true})))
+	wantUnfinished(t, c, "/moved", true)
+	must(t)(m.Finish(ctx, nil))
+	wantFile(t, c, "/moved", []byte("/out, and more"))
+	wantUnfinished(t, c, "/part", true)
+}

@@ -481,6 +481,18 @@ func TestAFileIsWholeForWhateverBeginsAfterItsLastClose(t *testing.T) {
 	}
 }
 
+func TestAClosedFileIsWholeForAReadThroughASymlink(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.Symlink(".", m.at("latest")))
+	for i := range 20 {
+		r.ok(r.open(m.at(fmt.Sprint(i)), os.O_CREATE, "all of it").Close())
+		file, err := r.other.FS(t.Context()).Open(fmt.Sprint("latest/", i))
+		r.ok(err)
+		r.ok(file.Close())
+	}
+}
+
 // The mount cannot answer while its files are stalled, and has minutes for that here.
 func TestOnlyAShallowStatOfABusyDirectoryAsksNoMount(t *testing.T) {
 	r := newRig(t)
