@@ -6,7 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/frontend/mirror"
 )
 
 func mkdirCommand() *cobra.Command {
@@ -19,7 +21,8 @@ func mkdirCommand() *cobra.Command {
 	parents := cmd.Flags().BoolP("parents", "p", false, "make missing parents too, and accept a directory that exists")
 	return clientCommand(cmd, func(in *invocation) error {
 		return each(in.args, func(path string) error {
-			version, err := in.client.Mkdir(in.ctx, path, client.MkdirOptions{Parents: *parents})
+			o := client.MkdirOptions{Parents: *parents, Metadata: mirror.Own(api.Kind_DIRECTORY)}
+			version, err := in.client.Mkdir(in.ctx, path, o)
 			return in.wrote(object{"path": path}, version, hint(err, client.ErrNotFound, "-p makes the missing parents"))
 		})
 	}, treePath)
@@ -91,7 +94,8 @@ func lnCommand() *cobra.Command {
 		if strings.HasSuffix(in.cmd.Flags().Arg(1), "/") {
 			return usagef("PATH must end in the link's name")
 		}
-		version, err := in.client.Symlink(in.ctx, in.args[0], in.args[1], client.PutOptions{})
+		o := client.PutOptions{Metadata: mirror.Own(api.Kind_SYMLINK)}
+		version, err := in.client.Symlink(in.ctx, in.args[0], in.args[1], o)
 		return in.wrote(object{"path": in.args[1], "target": in.args[0]}, version, err)
 	}, otherWord, treePath)
 	cmd.Flags().BoolP("symbolic", "s", false, "required: there are no hard links, but 'cp' is as cheap")

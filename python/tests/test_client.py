@@ -74,6 +74,12 @@ REFUSALS: list[tuple[type[Exception], str, Callable[[Client, str], object]]] = [
     (OSError, "cannot be changed", lambda t, d: (t.at(t.version()) / d / "file").unlink()),
     (coppice.ConflictError, "precondition", lambda t, d: t.remove_tree(d, seen=1)),
     (coppice.ConflictError, "precondition", lambda t, d: t.write_text(f"{d}/file", "", seen=1)),
+    (ValueError, "in version", lambda t, d: t.remove(t.at(t.version()) / d / "file")),
+    (ValueError, "in version", lambda t, d: t.read_text(t.at(t.version()) / d / "file")),
+    (ValueError, "in version", lambda t, d: t.download(t.at(t.version()) / d / "file", os.devnull)),
+    (ValueError, "is empty", lambda t, d: t.upload("", f"{d}/all")),
+    (ValueError, "open file", lambda t, d: t.download(f"{d}/file", "/dev/stdout")),
+    (ValueError, "open file", lambda t, d: t.upload("/dev/fd/1", f"{d}/file", replace=True)),
     (ValueError, "from 1", lambda t, d: t.remove_tree(d, seen=0)),
     (ValueError, "empty", lambda t, d: t.remove_tree(f"{d}/")),
     (ValueError, "start with /", lambda t, d: t.write_text("relative", "")),
@@ -310,6 +316,51 @@ def test_a_file_that_an_append_makes_belongs_to_its_user(top: str) -> None:
         pytest.skip("there are no user namespaces here")
     subprocess.run([*as_user, f"import coppice; coppice.Client().open('{top}/log', 'a').close()"], check=True)
     assert b'posix.uid="1234"' in subprocess.check_output(["coppice", "stat", f"{top}/log"])
+
+
+def test_what_has_no_local_source_gets_its_makers_owner_and_umask(tree: Client, top: str) -> None:
+    as_user = ["/usr/bin/unshare", "--map-user=1234", "--map-group=1234"]
+    if subprocess.run([*as_user, sys.executable, "-c", ""]).returncode:
+        pytest.skip("there are no user namespaces here")
+    write = "import coppice, sys; coppice.Client().write_text(sys.argv[1], '')"
+    for name, command, mode in [
+        ("directory", ["coppice", "mkdir"], 0o700),
+        ("link", ["coppice", "ln", "-s", "target"], 0o777),
+        ("stream", ["coppice", "put", "-"], 0o600),
+        ("text", [sys.executable, "-c", write], 0o600),
+    ]:
+        subprocess.run([*as_user, *command, f"{top}/{name}"], input=b"", umask=0o077, check=True)
+        assert b'posix.uid="1234"' in subprocess.check_output(["coppice", "stat", f"{top}/{name}"])
+        assert tree.stat(f"{top}/{name}").mode == mode
+
+
+@pytest.mark.parametrize("mode", ["r+b", "a+b"])
+def test_no_mode_reads_an_unfinished_file(tree: Client, top: str, tmp_path: Path, mode: str) -> None:
+    (tmp_path / "lab").mkdir()
+    with subprocess.Popen(["coppice", "mount", "--spool", tmp_path / "spool", tmp_path / "lab"]) as mount:
+        try:
+            while not (tmp_path / "lab").is_mount():
+                with suppress(subprocess.TimeoutExpired):
+                    pytest.skip(f"a mount ends with {mount.wait(0.05)} here")
+            with open(f"{tmp_path}/lab{top}/calls", "wb", buffering=0) as writer:
+                writer.write(b"half")
+                os.fsync(writer)
+                with tree.open(f"{top}/calls", mode) as file:
+                    file.seek(0)
+                    with pytest.raises(coppice.UnfinishedError):
+                        file.read()
+        finally:
+            mount.terminate()
+
+
+def test_a_path_means_what_it_did_to_its_caller(tree: Client, top: str, tmp_path: Path) -> None:
+    (tmp_path / "runs/42").mkdir(parents=True)
+    (tmp_path / "latest").symlink_to("runs/42")
+    (tmp_path / "runs/sheet").write_text("meant")
+    old = tree.at(tree.upload(f"{tmp_path}/latest/../sheet", f"{top}/sheet")) / top / "sheet"
+    tree.write_text(f"{top}/sheet", "later")
+    tree.copy(old, f"{top}/again")
+    assert tree.read_text(f"{top}/again") == "meant"
 
 
 def interrupted(line: int, call: Callable[..., object], *arguments: object) -> bool:

@@ -174,6 +174,12 @@ def test_a_name_is_no_pattern_if_something_has_it(fs: Any, top: str, tmp_path: P
     assert contents(fs, top) == others | dict.fromkeys(["put", "copied", "moved"], b"a[1]")
 
 
+def test_a_removal_whose_last_name_is_missing_is_refused(fs: Any, top: str) -> None:
+    with pytest.raises(ValueError, match="slash"):
+        fs.rm(f"{top}/", recursive=True)
+    assert fs.exists(top)
+
+
 def test_swapped_files_have_other_keys(fs: Any, top: str) -> None:
     with fs.transaction:
         fs.pipe({f"{top}/a/genotype": b"AA", f"{top}/b/genotype": b"TT"})

@@ -38,7 +38,7 @@ var steps = map[string]func(*call, *client.Tx){
 // withParent has a transaction make the directories that lead to a path. A bad path is left to its own operation.
 func withParent(tx *client.Tx, to name) *client.Tx {
 	if parent := path.Dir(string(to)); parent != "/" && api.CheckPath(string(to)) == nil {
-		tx.Mkdir(parent, client.MkdirOptions{Parents: true, Metadata: mirror.Own()})
+		tx.Mkdir(parent, client.MkdirOptions{Parents: true, Metadata: mirror.Own(api.Kind_DIRECTORY)})
 	}
 	return tx
 }
@@ -58,7 +58,7 @@ func (c *call) change(build func(*client.Tx)) (any, error) {
 }
 
 func (c *call) mkdir() (_ any, err error) {
-	metadata := mirror.Own()
+	metadata := mirror.Own(api.Kind_DIRECTORY)
 	if c.Local != "" {
 		metadata, err = mirror.OwnDirectory(string(c.Local))
 		if err != nil {

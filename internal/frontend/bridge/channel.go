@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/frontend/mirror"
 )
 
 // A frame, in either direction, is a line of JSON and then a body of as many bytes as its field "length" says.
@@ -35,7 +36,7 @@ func (n *name) UnmarshalText(text []byte) error {
 type request struct {
 	Op                 string
 	Path, To, At, Name name
-	Local              name   // A new file or directory is a copy of this local one.
+	Local              name   // This is the local file or directory that is copied from or to.
 	Tx                 string // A change joins this transaction; with none it is committed at once.
 	Version            uint64
 	Seen               *uint64
@@ -48,7 +49,7 @@ type request struct {
 	Length  int
 	More    bool // The call goes on in the next frame.
 	body    []byte
-	mistake error // It is set if an argument has the wrong type.
+	mistake error // It is set if an argument cannot be used.
 }
 
 // answer is a frame to the parent.
@@ -117,6 +118,9 @@ func readRequest(in *bufio.Reader) (*request, error) {
 		r.mistake = api.Errorf(api.Code_INVALID, "", "%s cannot be this %s", strings.ToLower(wrong.Field), wrong.Value)
 	} else if err != nil {
 		return nil, err
+	}
+	if r.Local != "" && mirror.IsDescriptor(string(r.Local)) { // It would be one of the bridge's, and not the parent's.
+		r.mistake = api.Errorf(api.Code_INVALID, string(r.Local), "an open file cannot be given by name: open it, and copy its bytes")
 	}
 	if r.Length < 0 || r.Length > maxBody {
 		return nil, errors.New("the body is too long")

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path"
 	"slices"
 	"sync"
 
@@ -61,7 +60,7 @@ func (c *call) open() (any, error) {
 // edit is open for a file that is changed in place. With Parents it makes the file if there is none.
 func (c *call) edit() (any, error) {
 	if c.Parents {
-		if err := c.makeParent(); err != nil {
+		if err := mirror.MakeParent(c.ctx, c.client, c.path()); err != nil {
 			return nil, err
 		}
 	}
@@ -70,7 +69,11 @@ func (c *call) edit() (any, error) {
 		return nil, err
 	}
 	defer w.Close()
-	return c.serveFile(w, w.Size(), func(r *request) (_ any, err error) {
+	var reads io.ReaderAt = w
+	if w.Unfinished() {
+		reads = refusedReads{client.UnfinishedError(c.path())}
+	}
+	return c.serveFile(reads, w.Size(), func(r *request) (_ any, err error) {
 		switch r.Op {
 		case "write":
 			_, err = w.WriteAt(r.body, r.Offset)
@@ -80,7 +83,7 @@ func (c *call) edit() (any, error) {
 			err = w.Truncate(r.Offset)
 		case "save":
 			if w.IsNew() {
-				_, err = w.SaveTo(c.client.Begin(), c.path(), client.SaveOptions{Create: true, Metadata: mirror.Own()})
+				_, err = w.SaveTo(c.client.Begin(), c.path(), client.SaveOptions{Create: true, Metadata: mirror.Own(api.Kind_FILE)})
 			} else {
 				_, err = w.Sync()
 			}
@@ -90,6 +93,11 @@ func (c *call) edit() (any, error) {
 		return w.Size(), err
 	})
 }
+
+// refusedReads fails every read.
+type refusedReads struct{ err error }
+
+func (r refusedReads) ReadAt([]byte, int64) (int, error) { return 0, r.err }
 
 // serveFile answers the calls on an open file until it is closed. It passes on those that are not reads.
 func (c *call) serveFile(file io.ReaderAt, opened any, other func(*request) (any, error)) (any, error) {
@@ -115,7 +123,7 @@ func (c *call) serveFile(file io.ReaderAt, opened any, other func(*request) (any
 }
 
 func (c *call) putOptions() client.PutOptions {
-	return client.PutOptions{Replace: c.Replace, IfUnchanged: c.Seen, Parents: true, Metadata: mirror.Own()}
+	return client.PutOptions{Replace: c.Replace, IfUnchanged: c.Seen, Parents: true, Metadata: mirror.Own(api.Kind_FILE)}
 }
 
 // put makes a file of the bodies of its frames, or of a local file.
@@ -213,30 +221,18 @@ func (c *call) putMany() (any, error) {
 
 func (c *call) upload() (any, error) {
 	putter := mirror.Putter{Client: c.client, Replace: c.Replace, Progress: new(mirror.Progress)}
-	if _, err := os.Stat(string(c.To)); err != nil {
+	if _, err := os.Stat(string(c.Local)); err != nil {
 		return nil, err
 	}
-	if err := c.makeParent(); err != nil {
+	if err := mirror.MakeParent(c.ctx, c.client, c.path()); err != nil {
 		return nil, err
 	}
-	err := putter.Tree(c.ctx, string(c.To), c.path())
+	err := putter.Tree(c.ctx, string(c.Local), c.path())
 	return putter.Progress.Version.Load(), err
 }
 
 func (c *call) download() (any, error) {
 	getter := mirror.Getter{View: c.view(), Merge: c.Replace, Unfinished: c.Unfinished, Progress: new(mirror.Progress)}
-	err := getter.Tree(c.ctx, c.path(), string(c.To))
+	err := getter.Tree(c.ctx, c.path(), string(c.Local))
 	return getter.Progress.Version.Load(), err
-}
-
-// makeParent makes the directories that lead to the call's path, if they are missing.
-func (c *call) makeParent() error {
-	if err := api.CheckPath(c.path()); err != nil {
-		return err
-	}
-	if _, err := c.client.Shallow().Stat(c.ctx, path.Dir(c.path())); !errors.Is(err, client.ErrNotFound) {
-		return nil
-	}
-	_, err := withParent(c.client.Begin(), c.Path).Commit(c.ctx)
-	return err
 }

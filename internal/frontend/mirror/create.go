@@ -38,7 +38,7 @@ func (u user) createFor(root *os.Root, temporary, name string, source client.Inf
 			return root.OpenFile(temporary, exclusive, mode)
 		})
 	}
-	acl, err := localmode.ReadACL(filepath.Join(root.Name(), name))
+	acl, err := localmode.ReadACL(root.Name() + "/" + name)
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,12 @@ const maxLinks = 40
 
 var descriptorDir = regexp.MustCompile(`^(/dev|/proc/\d+(/task/\d+)?)/fd$`)
 
+// IsDescriptor reports whether a local name stands for an open file, and so may mean another in each process.
+func IsDescriptor(name string) bool {
+	_, _, ok := descriptorOf(name)
+	return ok
+}
+
 // descriptorOf reports whether a name, such as /dev/stderr or /dev/fd/3, stands for an open file.
 // To replace that file would lose what it has, and leave its holder with one that has no name.
 func descriptorOf(name string) (dir string, number int, ok bool) {

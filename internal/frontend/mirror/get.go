@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -55,7 +56,7 @@ func (g Getter) File(ctx context.Context, from, local string) error {
 	switch info, err := os.Stat(local); {
 	case err != nil:
 	case info.IsDir():
-		local = filepath.Join(local, path.Base(from))
+		local += "/" + path.Base(from)
 	case !info.Mode().IsRegular(): // a device or a pipe is written to, never replaced
 		out, err := os.OpenFile(local, os.O_WRONLY, 0)
 		if err != nil {
@@ -74,13 +75,20 @@ func (g Getter) File(ctx context.Context, from, local string) error {
 			return err
 		}
 	}
-	root, err := os.OpenRoot(filepath.Dir(local))
+	dir, name := split(local)
+	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	_, err = g.save(f, root, filepath.Base(local))
+	_, err = g.save(f, root, name)
 	return err
+}
+
+// split returns the directory of a local path, and the name in it. To clean it would misread a ".." after a symlink.
+func split(local string) (dir, name string) {
+	dir, name = filepath.Split(local)
+	return cmp.Or(dir, "."), name
 }
 
 // writeInto copies into what is open already, and closes it.
@@ -201,16 +209,16 @@ func makeTop(local string, top client.Info) error {
 	if !groupMatters(mode) {
 		return os.MkdirAll(local, fs.FileMode(mode|0o700))
 	}
-	local = filepath.Clean(local)
-	if err := os.MkdirAll(filepath.Dir(local), fs.FileMode(mode|0o700)); err != nil {
+	dir, name := split(strings.TrimRight(local, "/"))
+	if err := os.MkdirAll(dir, fs.FileMode(mode|0o700)); err != nil {
 		return err
 	}
-	parent, err := os.OpenRoot(filepath.Dir(local))
+	parent, err := os.OpenRoot(dir)
 	if err != nil { // It may allow the write and not the look.
 		return os.Mkdir(local, fs.FileMode(localmode.InOtherGroup(mode)|0o700))
 	}
 	defer parent.Close()
-	return currentUser().createDir(parent, filepath.Base(local), top)
+	return currentUser().createDir(parent, name, top)
 }
 
 // A selection visits some entries beneath a directory, each after those that hold it.

@@ -1,7 +1,12 @@
 package mirror
 
-import "syscall"
+import (
+	"os"
+	"syscall"
+)
 
 func ctimeNs(stat *syscall.Stat_t) int64 { return stat.Ctimespec.Nano() }
 
 func isInMemory(string) bool { return false }
+
+func hasWriter(*os.File) bool { return false }

@@ -24,8 +24,26 @@ func currentUser() user {
 	return user{uid: uint32(os.Geteuid()), gid: uint32(os.Getegid()), groups: groups}
 }
 
-// Own returns the metadata that makes a new entry this process's user's.
-func Own() client.Metadata { return currentUser().own() }
+// umask is read before the program's own code runs, since to read it is to change it for a moment.
+var umask = func() uint32 {
+	mask := syscall.Umask(0o077)
+	syscall.Umask(mask)
+	return uint32(mask)
+}()
+
+// Own returns the metadata that makes a new entry of a kind this process's user's.
+// Its directory decides the mode, unless the umask keeps somebody from reading.
+func Own(kind api.Kind) client.Metadata {
+	m := currentUser().own()
+	switch {
+	case umask&0o044 == 0:
+	case kind == api.Kind_DIRECTORY:
+		m.Defaults.Mode = new(0o777 &^ umask)
+	default:
+		m.Defaults.Mode = new(0o666 &^ umask)
+	}
+	return m
+}
 
 // own makes an entry the user's. Root's entries name no owner, so that each mount shows them as its own user's.
 func (u user) own() client.Metadata {
@@ -92,6 +110,19 @@ func (u user) preserved(info fs.FileInfo) client.Metadata {
 		m.Attrs[api.UIDAttr] = strconv.AppendUint(nil, uint64(local.Uid), 10)
 	}
 	if othersFile || local.Gid != u.gid && u.mayGive(local.Gid) {
+		m.Attrs[api.GIDAttr] = strconv.AppendUint(nil, uint64(local.Gid), 10)
+	}
+	return m
+}
+
+// preservedIn is preserved for an entry of a local directory. It also names the user's own ids where the copy would
+// otherwise inherit others from the copy of that directory.
+func (u user) preservedIn(dir, info fs.FileInfo) client.Metadata {
+	m, above, local := u.preserved(info), statOf(dir), statOf(info)
+	if u.uid == 0 && local.Uid != above.Uid {
+		m.Attrs[api.UIDAttr] = strconv.AppendUint(nil, uint64(local.Uid), 10)
+	}
+	if local.Gid != above.Gid && u.mayGive(local.Gid) {
 		m.Attrs[api.GIDAttr] = strconv.AppendUint(nil, uint64(local.Gid), 10)
 	}
 	return m

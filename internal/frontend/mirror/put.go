@@ -11,7 +11,6 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -27,7 +26,10 @@ const (
 	parallelBatches = 16
 )
 
-var errSpecial = errors.New("is not a file, a directory or a symlink")
+var (
+	errSpecial = errors.New("is not a file, a directory or a symlink")
+	errOpen    = errors.New("is still being written")
+)
 
 // Putter copies into the tree.
 type Putter struct {
@@ -149,6 +151,7 @@ func (p Putter) gather(ctx context.Context, left *leftOut, walk func(*putWalk) e
 	}
 	err := walk(w)
 	if err == nil {
+		w.dirs = nil // No later transaction uses them.
 		w.flush()
 	}
 	failure := group.Wait()
@@ -172,12 +175,13 @@ type putWalk struct {
 
 	left *leftOut
 	user user
-	dirs []directory // The walk is in these, the top one first.
+	dirs []*directory // The walk is in these, the top one first.
 
 	tx          *client.Tx
 	made        int // So many of dirs are made by tx.
 	files, size int
-	copies      []copied // These are the files of tx that can be remembered.
+	copies      []copied     // These are the files of tx that can be remembered.
+	required    []*directory // tx uses these together with other transactions.
 }
 
 // copied is a local file as it was read, and its path in the tree.
@@ -190,19 +194,12 @@ type copied struct {
 type modeRule func(local fs.FileInfo) *uint32
 
 // optionsFor goes by the file that was opened, since the walk's look may be from before a chmod.
-func (w *putWalk) optionsFor(f *Source, rule modeRule) client.PutOptions {
-	o := w.options(w.user.preserved(f.opened))
+func (w *putWalk) optionsFor(dir *directory, f *Source, rule modeRule) client.PutOptions {
+	o := w.options(w.metadataIn(dir, f.opened))
 	if rule != nil {
 		o.Mode = rule(f.opened)
 	}
 	return o
-}
-
-// directory is one that a walk has to make, unless it exists.
-type directory struct {
-	path string
-	client.MkdirOptions
-	ensure func() error // It commits this directory and those above it, once.
 }
 
 func (w *putWalk) visit(local, to string, info fs.FileInfo, rule modeRule) (err error) {
@@ -225,52 +222,12 @@ func (w *putWalk) visit(local, to string, info fs.FileInfo, rule modeRule) (err 
 
 // excuse lets the walk go on without a file that has changed or gone, or is of a kind that has no bytes, if it may.
 func (w *putWalk) excuse(err error) error {
-	if w.left == nil || !errors.Is(err, errChanged) && !errors.Is(err, errSpecial) && !os.IsNotExist(err) {
+	excusable := errors.Is(err, errChanged) || errors.Is(err, errOpen) || errors.Is(err, errSpecial) || os.IsNotExist(err)
+	if w.left == nil || !excusable {
 		return err
 	}
 	w.left.add(err)
 	return nil
-}
-
-// climbTo leaves the directories that a path is not in.
-func (w *putWalk) climbTo(to string) {
-	for len(w.dirs) > 0 && !api.Within(to, w.dirs[len(w.dirs)-1].path) {
-		w.dirs = w.dirs[:len(w.dirs)-1]
-	}
-	w.made = min(w.made, len(w.dirs))
-}
-
-// enter goes into a directory, which is made once something needs it.
-func (w *putWalk) enter(to string, info fs.FileInfo) {
-	w.climbTo(to)
-	dir := directory{path: to, MkdirOptions: client.MkdirOptions{Parents: true, Metadata: w.user.preserved(info)}}
-	chain := append(slices.Clip(w.dirs), dir)
-	chain[len(chain)-1].ensure = sync.OnceValue(func() error {
-		tx := w.Client.Begin()
-		if addMkdirs(tx, chain) == 0 {
-			return nil
-		}
-		_, err := tx.Commit(w.ctx)
-		return err
-	})
-	w.dirs = chain
-}
-
-// makeDirs has the current transaction make the directories that the walk is in.
-func (w *putWalk) makeDirs() {
-	w.size += addMkdirs(w.tx, w.dirs[w.made:])
-	w.made = len(w.dirs)
-}
-
-// addMkdirs returns about how many bytes it has added to tx.
-func addMkdirs(tx *client.Tx, dirs []directory) (size int) {
-	for _, dir := range dirs {
-		if dir.path != "/" {
-			tx.Mkdir(dir.path, dir.MkdirOptions)
-			size += len(dir.path)
-		}
-	}
-	return size
 }
 
 func (w *putWalk) addDirectory(local, to string, info fs.FileInfo) error {
@@ -278,7 +235,7 @@ func (w *putWalk) addDirectory(local, to string, info fs.FileInfo) error {
 	if err != nil {
 		return err
 	}
-	w.enter(to, info)
+	w.enter(to, info, 0)
 	w.makeDirs()
 	return nil
 }
@@ -292,31 +249,52 @@ func (w *putWalk) addMode(to string, mode uint32, seen uint64) {
 // added sends the current transaction if it is full, now that it has an operation on one more path.
 func (w *putWalk) added(to string) {
 	w.size += 2 * len(to)
-	if w.size >= batchBytes || w.tx.Len() >= batchOps {
+	if w.size >= batchBytes || w.tx.Len()+len(w.required) >= batchOps {
 		w.flush()
 	}
 }
 
 func (w *putWalk) addLarge(local, to string, info fs.FileInfo, rule modeRule) {
-	ensureParent := w.dirs[len(w.dirs)-1].ensure
+	dir := w.current()
+	if !slices.Contains(w.required, dir) {
+		w.required = append(w.required, dir)
+	}
 	w.Progress.Total.Add(info.Size())
 	w.large <- struct{}{}
 	w.start(func() error {
 		defer func() { <-w.large }()
-		if err := ensureParent(); err != nil {
+		tx := w.Client.Begin()
+		if err := dir.require(tx); err != nil {
 			return err
 		}
-		f, err := OpenSource(local)
+		f, err := w.open(local)
 		if err != nil {
 			return err
 		}
 		defer f.Close()
-		version, err := w.stream(w.ctx, stoppable{w.stopped, f}, to, w.optionsFor(f, rule))
-		if err == nil && f.isSettled() {
-			w.matches.add(stampOf(f.opened, to, version))
-		}
-		return err
+		content := io.TeeReader(stoppable{w.stopped, f}, w.Progress)
+		return w.Client.Stage(w.ctx, content, nil, func(lease *client.WriteLease, chunks []*client.Chunk) error {
+			version, err := tx.PutChunks(to, lease, chunks, w.optionsFor(dir, f, rule)).Commit(w.ctx)
+			if err != nil {
+				return err
+			}
+			w.Progress.done(1, version)
+			if f.isSettled() {
+				w.matches.add(stampOf(f.opened, to, version))
+			}
+			return nil
+		})
 	})
+}
+
+// open refuses a file that a program has open for writing, if the walk can go on without it.
+func (w *putWalk) open(local string) (*Source, error) {
+	f, err := OpenSource(local)
+	if err == nil && w.left != nil && hasWriter(f.file) {
+		_ = f.Close()
+		return nil, fmt.Errorf("%s %w", local, errOpen)
+	}
+	return f, err
 }
 
 // stoppable is a reader that fails once ctx has ended. That stops an upload, but not its commit.
@@ -333,7 +311,7 @@ func (s stoppable) Read(p []byte) (int, error) {
 }
 
 func (w *putWalk) addSmall(local, to string, rule modeRule) error {
-	f, err := OpenSource(local)
+	f, err := w.open(local)
 	if err != nil {
 		return err
 	}
@@ -343,7 +321,7 @@ func (w *putWalk) addSmall(local, to string, rule modeRule) error {
 		return err
 	}
 	w.makeDirs()
-	w.tx.Put(to, data, w.optionsFor(f, rule))
+	w.tx.Put(to, data, w.optionsFor(w.current(), f, rule))
 	if w.matches != nil && f.isSettled() {
 		w.copies = append(w.copies, copied{f.opened, to})
 	}
@@ -359,7 +337,7 @@ func (w *putWalk) addSymlink(local, to string, info fs.FileInfo) error {
 		return err
 	}
 	w.makeDirs()
-	w.tx.Symlink(target, to, w.options(w.user.preserved(info)))
+	w.tx.Symlink(target, to, w.options(w.metadataIn(w.current(), info)))
 	w.files, w.size = w.files+1, w.size+len(target)
 	return nil
 }
@@ -367,12 +345,19 @@ func (w *putWalk) addSymlink(local, to string, info fs.FileInfo) error {
 func (w *putWalk) flush() {
 	tx, files, copies := w.tx, w.files, w.copies
 	w.tx, w.made, w.files, w.size, w.copies = w.Client.Begin(), 0, 0, 0, nil
+	required := append(slices.Clip(w.required), w.current())
+	w.required = []*directory{w.current()}
 	if tx.Len() == 0 {
 		return
 	}
 	w.start(func() error {
 		if err := w.stopped.Err(); err != nil {
 			return err
+		}
+		for _, dir := range required {
+			if err := dir.require(tx); err != nil {
+				return err
+			}
 		}
 		version, err := tx.Commit(w.ctx)
 		if err != nil {

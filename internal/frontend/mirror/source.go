@@ -38,7 +38,8 @@ func OpenSource(local string) (*Source, error) {
 	}
 	opened, err = withoutACL(local, opened)
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		_ = file.Close()
+		return nil, err
 	}
 	s := &Source{file: file, opened: opened}
 	if opened.Mode().IsRegular() && opened.Size() > 0 && !isSettled(local, opened) {

@@ -44,7 +44,7 @@ func (p Putter) Output(ctx context.Context, command []string, to string) error {
 		}
 		in.CloseWithError(err)
 	}()
-	_, err := p.stream(ctx, out, to, p.options(Own()))
+	_, err := p.stream(ctx, out, to, p.options(Own(api.Kind_FILE)))
 	return err
 }
 
@@ -61,7 +61,7 @@ func (p Putter) Stream(ctx context.Context, r io.Reader, to string) error {
 	if errors.Is(err, io.EOF) && p.Replace && !p.Empty && p.mayHaveBytes(ctx, to) {
 		return ErrEmptyStream
 	}
-	_, err = p.stream(ctx, buffered, to, p.options(Own()))
+	_, err = p.stream(ctx, buffered, to, p.options(Own(api.Kind_FILE)))
 	return err
 }
 

@@ -196,7 +196,7 @@ func (s *syncing) ruleFor(p pair) modeRule {
 	}
 	return func(local fs.FileInfo) *uint32 {
 		gid := s.user.groupOf(p.tree)
-		_, setsGroup := s.user.preserved(local).Attrs[api.GIDAttr]
+		_, setsGroup := s.user.preservedIn(p.parent.local, local).Attrs[api.GIDAttr]
 		if setsGroup {
 			gid = statOf(local).Gid
 		}
@@ -291,7 +291,7 @@ func (s *syncing) put(ctx context.Context) error {
 				}
 				s.Progress.done(0, version)
 			}
-			w.enter(to, p.local)
+			w.enter(to, p.local, seen)
 			return nil
 		})
 	})

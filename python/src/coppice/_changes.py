@@ -8,7 +8,7 @@ from typing import IO, Any, Generic, TypeVar
 from ._bridge import MAX_BODY, Bridge
 from ._errors import is_refusal
 from ._files import Stream, access, buffered
-from ._records import TreePath, Version, directory_text, number, path_text, version_text
+from ._records import TreePath, Version, directory_text, number, path_text, version_of, version_text
 
 Result = TypeVar("Result")
 
@@ -62,12 +62,13 @@ class Changes(ABC, Generic[Result]):
 
     def copy(self, source: TreePath, to: TreePath, *, at: Version | None = None, replace: bool = False) -> Result:
         """Clones a file or directory, as it is or as it was at a version. No data is copied."""
-        version = "" if at is None else version_text(at)
-        return self._change("copy", path=directory_text(source), to=path_text(to), at=version, replace=replace)
+        version = version_of(source) if at is None else version_text(at)
+        path = directory_text(source, any_version=True)
+        return self._change("copy", path=path, to=path_text(to), at=version, replace=replace)
 
     def remove(self, path: TreePath, *, seen: int | None = None, force: bool = False) -> Result:
         """Removes a file or symlink; with `force`, even one that is being written."""
-        return self._change("remove", path=path_text(path), seen=number(seen), force=force)
+        return self._change("remove", path=path_text(path, any_version=bool(seen)), seen=number(seen), force=force)
 
     def rmdir(self, path: TreePath) -> Result:
         """Removes an empty directory."""
@@ -79,11 +80,13 @@ class Changes(ABC, Generic[Result]):
         Without `seen` or `force` it looks first, removes only what it saw, and raises ConflictError if the
         directory, or something in it, was moved there during the last minute.
         """
-        return self._change("remove_tree", path=path_text(path), seen=number(seen), force=force)
+        return self._change("remove_tree", path=path_text(path, any_version=bool(seen)), seen=number(seen), force=force)
 
     def create_version(self, name: str, path: TreePath = "/", *, version: int | None = None) -> Result:
         """Keeps a directory, and nothing else, under a name: as this change leaves it, or as in an earlier version."""
-        return self._change("name", name=name, path=directory_text(path), version=number(version))
+        return self._change(
+            "name", name=name, path=directory_text(path, any_version=bool(version)), version=number(version)
+        )
 
     def release_version(self, name: str) -> Result:
         return self._change("release", name=name)
@@ -155,7 +158,7 @@ class Transaction(Changes[None]):
 
     def require_unchanged(self, path: TreePath, seen: int) -> None:
         """Fails the transaction if anything at or beneath the path has changed since a version."""
-        self._change("guard", path=directory_text(path), version=number(seen))
+        self._change("guard", path=directory_text(path, any_version=True), version=number(seen))
 
     def commit(self) -> int:
         """Returns the version that has the changes."""

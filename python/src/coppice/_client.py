@@ -19,6 +19,7 @@ from ._records import (
     Version,
     decode,
     directory_text,
+    local_text,
     number,
     path_text,
     records,
@@ -116,7 +117,7 @@ class Client(View, Changes[int]):
 
     def upload(self, local: str | os.PathLike[str], path: TreePath, *, replace: bool = False) -> int:
         """Copies a local file or directory to a full path, as `coppice put -r` does. Files appear one by one."""
-        return self._change("upload", path=path_text(path), to=os.path.abspath(local), replace=replace)
+        return self._change("upload", path=path_text(path), local=local_text(local), replace=replace)
 
     def at(self, version: Version) -> View:
         """Returns a view of a version, given by its number, its name or a time."""
@@ -145,29 +146,37 @@ class Client(View, Changes[int]):
     def diff(self, old: Version, new: Version | None = None, path: TreePath = "/") -> Iterator[Difference]:
         """Yields what differs at or beneath a path between two versions. The second is by default the newest."""
         to = "" if new is None else version_text(new)
-        return records(Difference, self._bridge.answers("diff", path=directory_text(path), at=version_text(old), to=to))
+        return records(
+            Difference,
+            self._bridge.answers("diff", path=directory_text(path, any_version=True), at=version_text(old), to=to),
+        )
 
     def watch(self, path: TreePath = "/", *, after: int | None = None) -> Generator[Event, None, None]:
         """Yields each change at or beneath a path after a version, or after this call, in order and without end."""
-        pages = self._bridge.answers("watch", path=directory_text(path), version=number(after))
+        pages = self._bridge.answers("watch", path=directory_text(path, any_version=True), version=number(after))
         next(pages)  # The first page is empty, and comes once the feed has begun.
         return records(Event, pages)
 
     def log(self, path: TreePath, limit: int = 1000) -> list[Event]:
         """Returns who last changed, moved or removed a path or anything beneath it, the oldest first."""
-        return [decode(Event, fields) for fields in self._bridge.ask("log", path=directory_text(path), limit=limit)]
+        return [
+            decode(Event, fields)
+            for fields in self._bridge.ask("log", path=directory_text(path, any_version=True), limit=limit)
+        ]
 
     def restore(self, path: TreePath, at: Version, *, seen: int | None = None, force: bool = False) -> int:
         """Puts a path back as it was in a version. What is there goes to the trash, guarded as in `remove_tree`."""
-        return self._change("restore", path=path_text(path), at=version_text(at), seen=number(seen), force=force)
+        return self._change(
+            "restore", path=path_text(path, any_version=True), at=version_text(at), seen=number(seen), force=force
+        )
 
     def trash(self, path: TreePath = "/") -> Iterator[TrashItem]:
         """Yields what was removed at or beneath a path, or took it along, the oldest first."""
-        return records(TrashItem, self._bridge.answers("trash", path=directory_text(path)))
+        return records(TrashItem, self._bridge.answers("trash", path=directory_text(path, any_version=True)))
 
     def undelete(self, what: "TreePath | TrashItem", to: "TreePath | None" = None) -> int:
         """Brings back an item of the trash, or undoes the last removal at a path. It replaces nothing."""
         place = "" if to is None else path_text(to)
         if isinstance(what, TrashItem):
             return self._change("undelete", name=what.id, to=place)
-        return self._change("undelete", path=directory_text(what), to=place)
+        return self._change("undelete", path=directory_text(what, any_version=True), to=place)

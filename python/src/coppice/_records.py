@@ -1,6 +1,7 @@
 """What calls take and return, and its form on the wire."""
 
 import operator
+import os
 import posixpath
 from collections.abc import Generator
 from contextlib import closing
@@ -18,18 +19,33 @@ TreePath: TypeAlias = "str | PurePosixPath | Path"
 Version: TypeAlias = int | str | datetime
 
 
-def path_text(path: TreePath) -> str:
+def path_text(path: TreePath, *, any_version: bool = False) -> str:
+    """Refuses a Path of an old version, unless the call names its version itself. It would mean the live entry."""
     if isinstance(path, str):
         return path
     if not hasattr(path, "as_posix"):
         raise TypeError(f"a path must be a str or a path object, not {type(path).__name__}")
+    if version_of(path) and not any_version:
+        raise ValueError(f"{path} is a path in version {version_of(path)}; for the live tree, give str(path)")
     return path.as_posix()
 
 
-def directory_text(path: TreePath) -> str:
+def version_of(path: TreePath) -> str:
+    """Returns the version that a path is in, which is empty for the newest."""
+    return str(path.view._at) if hasattr(path, "view") else ""
+
+
+def directory_text(path: TreePath, *, any_version: bool = False) -> str:
     """Allows a last slash. Deletes do not, since it is what f"/runs/{name}" comes to if the name is empty."""
-    text = path_text(path)
+    text = path_text(path, any_version=any_version)
     return text.rstrip("/") or text
+
+
+def local_text(local: str | os.PathLike[str]) -> str:
+    """Makes a local path absolute. To clean it would misread a ".." after a symlink."""
+    if not os.fspath(local):
+        raise ValueError("the local path is empty")
+    return os.fspath(local) if os.path.isabs(local) else os.path.join(os.getcwd(), local)
 
 
 def number(version: int | None) -> int | None:

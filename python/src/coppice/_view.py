@@ -8,7 +8,7 @@ from ._bridge import Bridge
 from ._errors import read_only
 from ._files import RawFile, Reader, access, buffered
 from ._path import Path
-from ._records import Entry, TreePath, decode, directory_text, path_text, records
+from ._records import Entry, TreePath, decode, directory_text, local_text, path_text, records
 
 if TYPE_CHECKING:
     from ._client import Client
@@ -32,7 +32,9 @@ class View:
         return int(self._bridge.ask("version", at=self._at))
 
     def stat(self, path: TreePath) -> Entry:
-        return decode(Entry, self._bridge.ask("stat", path=directory_text(path), at=self._at))
+        return decode(
+            Entry, self._bridge.ask("stat", path=directory_text(path, any_version=bool(self._at)), at=self._at)
+        )
 
     def kind(self, path: TreePath) -> str | None:
         """Returns an entry's kind, or None if the path leads nowhere. Any other failure is raised."""
@@ -48,19 +50,31 @@ class View:
 
     def scandir(self, path: TreePath = "/") -> Iterator[Entry]:
         """Yields a directory's entries in order of name, all from one version."""
-        return records(Entry, self._bridge.answers("list", path=directory_text(path), at=self._at))
+        return records(
+            Entry, self._bridge.answers("list", path=directory_text(path, any_version=bool(self._at)), at=self._at)
+        )
 
     def listdir(self, path: TreePath = "/") -> list[str]:
         return [entry.name for entry in self.scandir(path)]
 
     def walk(self, path: TreePath = "/") -> Iterator[Entry]:
         """Yields all that is beneath a directory, depth first and from one version."""
-        return records(Entry, self._bridge.answers("list", path=directory_text(path), at=self._at, recursive=True))
+        return records(
+            Entry,
+            self._bridge.answers(
+                "list", path=directory_text(path, any_version=bool(self._at)), at=self._at, recursive=True
+            ),
+        )
 
     def read_bytes(self, path: TreePath, start: int | None = None, end: int | None = None) -> bytes:
         """Returns a file's bytes, or the slice [start:end] of them."""
         pieces = self._bridge.answers(
-            "read", path=path_text(path), at=self._at, unfinished=self._unfinished, offset=start, end=end
+            "read",
+            path=path_text(path, any_version=bool(self._at)),
+            at=self._at,
+            unfinished=self._unfinished,
+            offset=start,
+            end=end,
         )
         return b"".join(piece.body for piece in pieces)
 
@@ -79,14 +93,16 @@ class View:
 
         What is written is saved by `close`, or at the end of a `with` block that raised nothing.
         """
-        raw = self._raw(path_text(path), access(mode))
+        raw = self._raw(path_text(path, any_version=bool(self._at)), access(mode))
         return buffered(raw, mode, encoding=encoding or "utf-8", errors=errors, newline=newline)
 
     def download(self, path: TreePath, local: str | os.PathLike[str], *, merge: bool = False) -> int:
         """Copies a file or directory to the local disk, as `coppice get -r` does, and returns the version read."""
-        to = os.path.abspath(local)
+        to = local_text(local)
         arguments = {"at": self._at, "unfinished": self._unfinished, "replace": merge}
-        return int(self._bridge.ask("download", path=directory_text(path), to=to, **arguments))
+        return int(
+            self._bridge.ask("download", path=directory_text(path, any_version=bool(self._at)), local=to, **arguments)
+        )
 
     def _raw(self, path: str, mode: str) -> RawFile:
         if mode != "r":

@@ -28,6 +28,7 @@ from ._draft import Draft, Origin, Outline, Preview
 from ._errors import not_found
 from ._files import Codec, access, as_text
 from ._pairs import by_directory, expand, is_pattern, listed, outermost, pair_up, takes_all
+from ._records import local_text
 
 _VERSIONED = re.compile(r"([^/]+)@(?:/(.*))?", re.DOTALL)
 _THREADS = 32
@@ -373,6 +374,8 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             (changes.remove_tree if recursive and not own_file else changes.remove)(one, force=force)
 
         given = [self._writable(one) for one in listed(path)]
+        if recursive and not force and any(one.endswith("/") and not has_magic(one) for one in listed(path)):
+            raise ValueError(f"{path} ends in a slash, as if its last name were missing; leave the slash out")
         shallow = recursive and maxdepth is not None
         with self._preview(one_version=shallow or any(map(has_magic, given))) as preview:
             plan = self._showing(preview)
@@ -477,7 +480,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             callback.set_size(count)
             if whole:
                 pairs = by_directory(pairs, os.path.lexists)
-            last = {os.path.abspath(to) if isinstance(to, str | os.PathLike) else to: one for one, to in pairs}
+            last = {local_text(to) if isinstance(to, str | os.PathLike) else to: one for one, to in pairs}
             _side_by_side(fetch, last.items())
         callback.relative_update(count)
 
@@ -500,6 +503,8 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
     ) -> None:
         """Copies in as `Client.upload` does. Outside a transaction, the files appear one by one."""
         replace = _replaces(mode)
+        if "" in listed(lpath):
+            raise ValueError("the local path is empty")
         with self._preview(one_version=False) as preview:
             found = pair_up(LocalFileSystem(), lpath, self._showing(preview), rpath, recursive, maxdepth)
             ordered, files = [], []
@@ -522,6 +527,6 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
     def put_file(self, lpath: str, rpath: str, mode: str = "overwrite", **_: Any) -> None:
         changes, to = self._target(rpath)
         if self._intrans or os.path.isdir(lpath):
-            _put_step(changes, os.path.abspath(lpath), to, _replaces(mode))
+            _put_step(changes, local_text(lpath), to, _replaces(mode))
         else:
             self.client.upload(lpath, to, replace=_replaces(mode))

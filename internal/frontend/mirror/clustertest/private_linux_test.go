@@ -80,3 +80,20 @@ func TestAnACLIsNotTakenForTheRightsOfTheGroup(t *testing.T) {
 		t.Errorf("the copy over the file has mode %v and the ACL %x", info.Mode(), kept)
 	}
 }
+
+func TestRootsCopyGivesAUserOnlyWhatWasTheirs(t *testing.T) {
+	local := t.TempDir()
+	ok(t, errors.Join(os.Mkdir(local+"/audit", 0o750), os.WriteFile(local+"/key", nil, 0o600)))
+	if err := os.Chown(local, 24001, 24100); err != nil {
+		t.Skip("it takes root to give files away:", err)
+	}
+	tree := servertest.Start(t, 1).Client()
+	ok(t, mirror.Putter{Client: tree, Progress: new(mirror.Progress)}.Tree(t.Context(), local, "/projects/liver"))
+	for path, want := range map[string]string{"": ":", "/liver": "24001:24100", "/liver/audit": "0:0", "/liver/key": "0:0"} {
+		info, err := tree.Stat(t.Context(), "/projects"+path)
+		ok(t, err)
+		if got := fmt.Sprintf("%s:%s", info.Attrs[api.UIDAttr], info.Attrs[api.GIDAttr]); got != want {
+			t.Errorf("/projects%s belongs to %q; want %q", path, got, want)
+		}
+	}
+}

@@ -45,3 +45,22 @@ func TestAPipeThatIsGivenByNameEndsAtAnInterrupt(t *testing.T) {
 		t.Errorf("the copy ended with %v, and a look at its file with %v", err, absent)
 	}
 }
+
+func TestASyncLeavesOutAFileThatIsOpenForWriting(t *testing.T) {
+	local, err := os.MkdirTemp("/dev/shm", "") //nolint:usetesting // Not every file system tells of writers, but tmpfs does.
+	if err != nil {
+		t.Skip(err)
+	}
+	defer os.RemoveAll(local)
+	writer, err := os.Create(local + "/reads")
+	ok(t, err)
+	defer writer.Close()
+	tree := servertest.Start(t, 1).Client()
+	syncer := mirror.Syncer{Client: tree, Tell: func(string, string) {}, Progress: new(mirror.Progress)}
+	err = syncer.Put(t.Context(), local, "/run")
+	if _, absent := tree.Stat(t.Context(), "/run/reads"); err == nil || !errors.Is(absent, client.ErrNotFound) {
+		t.Errorf("the sync ended with %v, and a look at its file with %v", err, absent)
+	}
+	ok(t, writer.Close())
+	ok(t, syncer.Put(t.Context(), local, "/run"))
+}

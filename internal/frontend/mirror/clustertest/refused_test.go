@@ -16,7 +16,7 @@ import (
 	"github.com/coppicefs/coppice/internal/frontend/mirror"
 )
 
-// halfRefuser waits for two writes. It refuses the first, and gives the second its outcome a little later.
+// halfRefuser waits for two writes of files. It refuses the first, and gives the second its outcome a little later.
 type halfRefuser struct {
 	api.UnimplementedTreeServer
 	second *api.Error
@@ -32,8 +32,14 @@ func (s halfRefuser) Session(stream api.Tree_SessionServer) error {
 		if err != nil {
 			return err
 		}
-		held = append(held, in.Requests...)
 		answers := &api.Responses{}
+		for _, request := range in.Requests {
+			if ops := request.GetWrite().GetOps(); len(ops) == 1 && ops[0].GetMkdir() != nil {
+				answers.Responses = append(answers.Responses, outcome(request, nil))
+			} else {
+				held = append(held, request)
+			}
+		}
 		if len(held) == 2 {
 			_ = stream.Send(&api.Responses{Responses: []*api.Response{outcome(held[0], &api.Error{Code: api.Code_EXISTS})}})
 			time.Sleep(100 * time.Millisecond)

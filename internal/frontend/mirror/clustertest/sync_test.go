@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -55,13 +56,15 @@ func TestASyncTellsApartFilesOfOneSizeAndTime(t *testing.T) {
 					ok(t, os.Rename(move[0], move[1]))
 				}
 			}
+			if side == "tree" {
+				ok(t, syncer.Get(ctx, tops["tree"], tops["source"]))
+			}
 			sync()
-			want, err := os.ReadFile(tops["source"] + "/a/calls")
-			ok(t, err)
+			want := map[string]string{"source": "b", "tree": "b", "copy": "a"}[side]
 			got, err := os.ReadFile(tops["copy"] + "/a/calls")
 			ok(t, err)
-			if string(got) != string(want) {
-				t.Errorf("the copy has sample %s, and the source %s", got[100_000:], want[100_000:])
+			if string(got[100_000:]) != want {
+				t.Errorf("the copy has sample %s, and not %s", got[100_000:], want)
 			}
 
 			for range 2 {
@@ -71,5 +74,47 @@ func TestASyncTellsApartFilesOfOneSizeAndTime(t *testing.T) {
 				ok(t, os.RemoveAll(syncer.Cache))
 			}
 		})
+	}
+}
+
+func TestASyncDoesNotGoOnInASecondDirectoryAfterAMove(t *testing.T) {
+	local := t.TempDir()
+	ok(t, os.Mkdir(local+"/lane", 0o700))
+	for i := range 600 { // They take two transactions.
+		ok(t, os.WriteFile(fmt.Sprint(local, "/lane/", i), nil, 0o600))
+	}
+	tree, ctx := servertest.Start(t, 1).Client(), t.Context()
+	for _, size := range []int{1, 100_000} {
+		ok(t, os.WriteFile(local+"/lane/last", make([]byte, size), 0o600))
+		for i, moved := range []string{"", "/run", "/run/lane"} {
+			top := fmt.Sprint("/cohort", size+i)
+			syncer := mirror.Syncer{Client: tree, Progress: new(mirror.Progress)}
+			syncer.Tell = func(_, path string) {
+				if path != top+"/run/lane/last" {
+					return
+				}
+				for syncer.Progress.Files.Load() == 0 {
+					time.Sleep(time.Millisecond)
+				}
+				_, err := tree.Move(ctx, top+moved, top+"-moved", client.MoveOptions{})
+				ok(t, err)
+			}
+			err := syncer.Put(ctx, local, top+"/run")
+			if _, absent := tree.Stat(ctx, top+moved); err == nil || !client.Absent(absent) {
+				t.Errorf("the sync ended with %v, and a look at %s with %v", err, top+moved, absent)
+			}
+		}
+	}
+}
+
+func TestDotsAfterALocalSymlinkLeadWhereLinuxTakesThem(t *testing.T) {
+	tree, home := servertest.Start(t, 1).Client(), t.TempDir()
+	_, err := tree.Put(t.Context(), "/calls", nil, client.PutOptions{})
+	ok(t, err)
+	ok(t, os.MkdirAll(home+"/runs/42", 0o700))
+	ok(t, os.Symlink("runs/42", home+"/latest"))
+	for _, local := range []string{"/latest/../calls", "/latest/.."} {
+		ok(t, mirror.Getter{View: tree.View, Progress: new(mirror.Progress)}.File(t.Context(), "/calls", home+local))
+		ok(t, os.Remove(home+"/runs/calls"))
 	}
 }
