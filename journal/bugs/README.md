@@ -427,6 +427,14 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [fsspec's `du` gave 0 for hidden totals](fsspec-du-gives-zero-above-what-it-may-read.md)
 - [A nested fsspec transaction committed a part of the outer one](fsspec-nested-transaction-commits-a-part.md)
 - [A transaction's second mark dropped its first](second-mark-in-a-transaction-drops-the-first.md)
+- [A Python path lost its version](python-path-loses-its-version.md)
+- [Python's download to `/dev/stdout` gave nothing](python-download-to-stdout-gives-nothing.md)
+- [Python's `r+` read an unfinished file](python-rplus-reads-an-unfinished-file.md)
+- [`View.FS` refused a closed file behind a symlink](fs-refuses-a-closed-file-through-a-symlink.md)
+- [An abandoned mark spoiled another's rewrite](abandoned-mark-spoils-the-reruns-file.md)
+- [A repeated finish denied its own commit](repeated-finish-denies-its-own-commit.md)
+- [A repeated `Client.Mark` left its file unfinished](repeated-mark-leaves-the-file-unfinished.md)
+- [A replacing save left its client's own mark as a dead writer](saveto-replace-kills-the-clients-own-mark.md)
 
 **Access**
 
@@ -467,6 +475,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Without a terminal, commands went on where they would have asked](scripts-were-not-asked.md)
 - [Synced output vanished after `rm -rf` on the job's own machine](synced-output-of-an-unlinked-file-vanished.md)
 - [`trash empty` discarded what others removed while it ran](trash-empty-took-what-came-later.md)
+- [A local path was cleaned into another](local-path-is-cleaned-into-another.md)
 
 **Wrong answers**
 
@@ -503,6 +512,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`trash restore` still brought back an old file in place of one that went with a directory](trash-restore-still-brought-back-a-stale-file.md)
 - [`sync` took two files of one size and mtime for equal](sync-get-keeps-stale-bytes.md)
 - [`put` took a mix of a file that changed through a mapping](put-takes-a-mix-of-a-mapped-file.md)
+- [A copy went on in a second directory after a move](sync-splits-a-run-that-is-moved-meanwhile.md)
+- [`sync` took a local file that was still being written](sync-takes-a-file-that-is-being-written.md)
 
 **Access**
 
@@ -512,6 +523,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A restore or a put opened up what was private](private-directories-were-opened-up.md)
 - [`sync` published a file that had been made private](sync-publishes-a-private-file.md)
 - [`get` over a local file gave it to another group](get-over-a-file-changes-its-group.md)
+- [Root's copy gave root's files to a user](roots-sync-gives-roots-files-to-a-user.md)
+- [Root's copy gave its missing parents to a user](roots-sync-gives-the-parents-to-a-user.md)
+- [A stream's file ignored the umask](put-of-a-stream-ignores-the-umask.md)
+- [A user's `mkdir` made another's directory](users-mkdir-belongs-to-another.md)
 
 **Waits, refusals and cost**
 
