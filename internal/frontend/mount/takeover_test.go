@@ -258,7 +258,7 @@ func TestNoCallFailsWhileABusyMountIsTakenOver(t *testing.T) {
 func TestATakeOverKnowsEveryField(t *testing.T) {
 	for kind, want := range map[reflect.Type]int{
 		reflect.TypeFor[node](): 14, reflect.TypeFor[nodeState](): 14, reflect.TypeFor[handle](): 12,
-		reflect.TypeFor[openFile](): 20, reflect.TypeFor[owner](): 7, reflect.TypeFor[write.Handle](): 22,
+		reflect.TypeFor[openFile](): 20, reflect.TypeFor[owner](): 7, reflect.TypeFor[write.Handle](): 23,
 		reflect.TypeFor[storedBody](): 5,
 	} {
 		if kind.NumField() != want {

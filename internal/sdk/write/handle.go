@@ -102,6 +102,7 @@ type Handle struct {
 	least    int64 // Writes and truncations have made the file at least this long.
 	written  overlay
 	appended overlay // Its offsets count from the first appended byte.
+	held     overlay // It lies over both, and waits for their save: see held.go.
 	rewrite  bool    // The changes are to take the place of the file, as api.Save.rewrite describes.
 	dirty    bool    // Something has changed since the last save.
 	// overtaken means that the changes were saved, by a save in doubt, to a file that has been replaced since.
@@ -133,13 +134,16 @@ func (f *Files) Open(t Target, o Options) *Handle {
 	h.trashOpened = o.Settle && h.base.size > 0
 	h.written.spool = &spool{dir: o.Spool, budget: f.Budget, recent: f.Recent}
 	h.appended.spool = h.written.spool
+	h.held.spool = h.written.spool
 	h.uploader = uploader{files: f, flow: f.Store.NewFlow(), keepRecent: o.KeepRecent}
 	h.uploader.ctx, h.uploader.cancel = context.WithCancel(f.Conn.Context())
 	return h
 }
 
 // Size returns the length of the file with the unsaved changes.
-func (h *Handle) Size() int64 { return h.appendsStart() + h.appended.end() }
+func (h *Handle) Size() int64 { return max(h.appendsEnd(), h.held.end()) }
+
+func (h *Handle) appendsEnd() int64 { return h.appendsStart() + h.appended.end() }
 
 func (h *Handle) appendsStart() int64 { return max(h.baseEnd(), h.least) }
 
@@ -157,10 +161,10 @@ func (h *Handle) opened(change *api.Metadata) *api.Opened {
 func (h *Handle) Base() Target { return h.base.Target }
 
 // Dirty reports whether the content has changed since the last save that is known to have been applied.
-func (h *Handle) Dirty() bool { return h.dirty }
+func (h *Handle) Dirty() bool { return h.dirty || h.holds() }
 
 // Unsaved reports whether a save is needed: for changes, to make the file, or because one is in doubt.
-func (h *Handle) Unsaved() bool { return h.dirty || h.base.Version == 0 || h.doubt != nil }
+func (h *Handle) Unsaved() bool { return h.Dirty() || h.base.Version == 0 || h.doubt != nil }
 
 // NeedsChunks reports whether the unsaved bytes are too many to travel in a commit.
 func (h *Handle) NeedsChunks() bool {
@@ -180,7 +184,7 @@ func (h *Handle) dirtyBytes() (total int64) {
 func (h *Handle) SavedAt() time.Time { return h.savedAt }
 
 // OnlyAppended reports whether all unsaved changes are appends.
-func (h *Handle) OnlyAppended() bool { return h.cut == uncut && h.least == 0 }
+func (h *Handle) OnlyAppended() bool { return h.cut == uncut && h.least == 0 && !h.holds() }
 
 // Append adds all of data, or none, to the end of the file. It returns the
 // offset at which the handle shows it. If others append first, it lands later.
@@ -200,12 +204,19 @@ func (h *Handle) WriteAt(ctx context.Context, data []byte, offset int64) error {
 	if len(data) == 0 {
 		return nil
 	}
+	if err := h.writeHeld(ctx); err != nil {
+		return err
+	}
+	return h.writeAt(ctx, data, offset)
+}
+
+func (h *Handle) writeAt(ctx context.Context, data []byte, offset int64) error {
 	end := offset + int64(len(data))
 	kind := overwriting
 	if end > h.appendsStart() {
 		kind = reshaping
 	}
-	if err := h.prepare(ctx, offset, int64(len(data)), kind); err != nil {
+	if err := h.makeWay(ctx, offset, int64(len(data)), kind); err != nil {
 		return err
 	}
 	if err := h.write(ctx, &h.written, data, offset); err != nil {
@@ -238,6 +249,14 @@ const (
 
 // prepare checks a range that is about to change, and does what must come first.
 func (h *Handle) prepare(ctx context.Context, offset, length int64, c change) error {
+	if err := h.writeHeld(ctx); err != nil {
+		return err
+	}
+	return h.makeWay(ctx, offset, length, c)
+}
+
+// makeWay is prepare, but leaves alone what is held.
+func (h *Handle) makeWay(ctx context.Context, offset, length int64, c change) error {
 	if offset < 0 || length < 0 || offset > api.MaxFile-length {
 		return api.Errorf(api.Code_INVALID, h.base.Path, "a file cannot reach from %d for %d bytes", offset, length)
 	}
@@ -255,9 +274,8 @@ func (h *Handle) prepare(ctx context.Context, offset, length int64, c change) er
 			return err
 		}
 	}
-	full := len(h.written.spans)+len(h.appended.spans)+len(h.uploader.uploads) >= maxSpans
 	inTheWay := c == reshaping && h.appended.end() > 0
-	if (full || inTheWay) && !h.detached {
+	if (h.full() || inTheWay) && !h.detached {
 		if _, err := h.send(ctx, h.ownSave()); err != nil {
 			return err
 		}
@@ -271,6 +289,10 @@ func (h *Handle) prepare(ctx context.Context, offset, length int64, c change) er
 		return h.uploader.flush(ctx)
 	}
 	return nil
+}
+
+func (h *Handle) full() bool {
+	return len(h.written.spans)+len(h.appended.spans)+len(h.uploader.uploads) >= maxSpans
 }
 
 // moveOn starts the save after one that was overtaken. More appends go on to the file that has the name by now.
@@ -319,7 +341,7 @@ func (h *Handle) write(ctx context.Context, o *overlay, data []byte, offset int6
 		return err
 	}
 	h.dirty = true
-	if h.uploader.idle {
+	if h.uploader.idle || o == &h.held {
 		return nil
 	}
 	for size := h.nextChunkSize(); dirty.length() >= size; size = h.nextChunkSize() {
@@ -413,19 +435,19 @@ func (h *Handle) copyPart(ctx context.Context, offset int64, from *api.FileRange
 	return nil
 }
 
-// ReadAt is as in io.ReaderAt. It reads the file with the unsaved changes.
-func (h *Handle) ReadAt(ctx context.Context, data []byte, offset int64) (int, error) {
+// readBeneath is ReadAt without what is held.
+func (h *Handle) readBeneath(ctx context.Context, data []byte, offset int64) (int, error) {
 	if offset < 0 {
 		return 0, api.Errorf(api.Code_INVALID, h.base.Path, "the offset is negative")
 	}
-	size := h.Size()
+	size := h.appendsEnd()
 	n := min(int64(len(data)), max(size-offset, 0))
 	fixed := min(n, max(h.appendsStart()-offset, 0))
 	if err := h.read(ctx, &h.written, data[:fixed], offset); err != nil {
 		return 0, err
 	}
-	if h.Size() < size { // The base has turned out to be shorter.
-		return h.ReadAt(ctx, data, offset)
+	if h.appendsEnd() < size { // The base has turned out to be shorter.
+		return h.readBeneath(ctx, data, offset)
 	}
 	if err := h.read(ctx, &h.appended, data[fixed:n], offset+fixed-h.appendsStart()); err != nil {
 		return 0, err
@@ -507,11 +529,28 @@ func (h *Handle) setBase(t Target, size int64) {
 	}
 }
 
-// Rebase lays the unsaved changes over a later state of the file. It does nothing while a save is in doubt.
+// Rebase lays the unsaved changes over a later state of the file. It does nothing if that may have them already,
+// by a save in doubt: see Resolve.
 func (h *Handle) Rebase(t Target) {
-	if h.doubt == nil && t.Version >= h.base.Version {
+	if !h.inDoubtAt(t.Version) && t.Version >= h.base.Version {
 		h.setBase(t, int64(t.Entry.GetSize()))
 	}
+}
+
+func (h *Handle) inDoubtAt(version uint64) bool {
+	return h.doubt != nil && h.dirty && version > h.doubt.absentAt
+}
+
+// Resolve finds out whether a version has the changes of a save in doubt, so that Rebase can go on to it.
+// That makes the save, unless it would overwrite what others have written since.
+func (h *Handle) Resolve(ctx context.Context, version uint64) error {
+	if !h.inDoubtAt(version) {
+		return nil
+	}
+	if _, err := h.sendDoubt(ctx, true); h.inDoubtAt(version) {
+		return err
+	}
+	return nil
 }
 
 // FoundAt says where the file was seen lately. Servers follow its moves only as far back as the history goes.
@@ -528,7 +567,7 @@ func (h *Handle) ref() *api.Ref {
 // Accept says that the caller knows what others have written up to the version
 // last given to Rebase, as under a lock. Writing over that needs no trash.
 func (h *Handle) Accept() {
-	if !h.dirty && h.seen != h.base.Version {
+	if !h.Dirty() && h.seen != h.base.Version {
 		h.seen = h.base.Version
 		h.seenContent = 0
 	}
@@ -544,6 +583,7 @@ func (h *Handle) Detach() {
 func (h *Handle) Close() {
 	h.uploader.cancel()
 	h.discard()
+	h.held.truncate(0)
 	h.setBase(Target{}, 0)
 	h.leaveLease()
 	if lease := h.uploader.endLease(); lease != nil && !h.kept.needsLease() {

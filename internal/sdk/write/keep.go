@@ -79,6 +79,7 @@ type place struct {
 // keptSpan has its bytes in a chunk if it names one. If not, they are the next in the kept file.
 type keptSpan struct {
 	Append     bool       `json:"append,omitempty"`
+	Held       bool       `json:"held,omitempty"` // It belongs to the save after this one: see held.go.
 	Start      int64      `json:"start"`
 	End        int64      `json:"end"`
 	WriteLease string     `json:"write_lease,omitempty"`
@@ -258,9 +259,9 @@ func (h *Handle) keepSpans(k *keptFile) error {
 }
 
 func (h *Handle) writeSpans(k *keptFile) error {
-	for _, o := range h.overlays() {
+	for _, o := range []*overlay{&h.written, &h.appended, &h.held} {
 		for _, s := range o.spans {
-			kept := keptSpan{Append: o == &h.appended, Start: s.start, End: s.end}
+			kept := keptSpan{Append: o == &h.appended, Held: o == &h.held, Start: s.start, End: s.end}
 			if err := k.keepSpan(&kept, o, s); err != nil {
 				return err
 			}

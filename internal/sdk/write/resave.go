@@ -56,7 +56,11 @@ func (f *Files) resave(ctx context.Context, kept *keptFile, path string, careful
 	if err != nil {
 		return Saved{}, err
 	}
-	send := h.send
+	last := r
+	if h.holds() {
+		r.Stage = api.Save_WRITING
+	}
+	send := h.sendAgain
 	if path == "" && r.to != nil && h.base.Version == 0 {
 		send = h.resendFirst
 	}
@@ -64,6 +68,11 @@ func (f *Files) resave(ctx context.Context, kept *keptFile, path string, careful
 	if path != "" && errors.Is(err, api.Code_NOT_FOUND) {
 		r.to = &Destination{Path: path, Whole: true, Exclusive: true}
 		saved, err = h.send(ctx, r)
+	}
+	if err == nil && h.holds() {
+		last.to = nil
+		saved, err = h.resaveHeld(ctx, last)
+		r = last
 	}
 	if code := api.CodeOf(err); careful && slices.Contains(needPerson, code) {
 		record.Manual = true // Otherwise its bytes would be uploaded again at every try.
@@ -79,6 +88,15 @@ func (f *Files) resave(ctx context.Context, kept *keptFile, path string, careful
 		saved, err = h.send(ctx, r)
 	}
 	return saved, err
+}
+
+// resaveHeld makes the second save of a kept file.
+func (h *Handle) resaveHeld(ctx context.Context, r request) (Saved, error) {
+	h.options.Settle = true
+	if err := h.writeHeld(ctx); err != nil {
+		return Saved{}, err
+	}
+	return h.send(ctx, r)
 }
 
 // destination returns where kept changes go first. It is nil for their own file.
@@ -156,7 +174,12 @@ func (h *Handle) restoreSpan(ctx context.Context, kept *keptFile, s keptSpan) er
 		return kept.record.damaged()
 	}
 	o := &h.written
-	if s.Append {
+	switch {
+	case s.Held && s.Chunk != nil:
+		return kept.record.damaged()
+	case s.Held:
+		o = &h.held
+	case s.Append:
 		o = &h.appended
 	}
 	if s.Chunk != nil {

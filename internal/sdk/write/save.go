@@ -67,6 +67,7 @@ type SaveOptions struct {
 	Stage    api.Save_Stage // This is what the writer is afterwards. The handle can go on after any.
 	Rewrite  bool           // The changes, which follow a truncation to 0, take the place of the file: see api.Save.
 	Partial  bool           // Bytes of an unfinished file are being copied in: see api.Save.
+	Careful  bool           // It is refused as a CONFLICT if it has more than appends, and others have changed the file.
 	Manual   bool           // Keep makes a record that ResaveAll leaves alone.
 	// Queued, if it is set, is called once all later writes of the client are sure to follow the save, or it has
 	// failed.
@@ -114,6 +115,8 @@ type request struct {
 	first   bool         // It is to make the handle's own file.
 	dead    bool         // The writer gets no lease.
 	careful bool         // The save is refused if others have changed the file.
+	// A save in doubt had not been applied by this version.
+	absentAt uint64
 }
 
 // ownSave returns the request of a save that the handle makes by itself.
@@ -173,11 +176,11 @@ func (h *Handle) SaveTo(ctx context.Context, to *Destination, o SaveOptions) (Sa
 	}
 	r := request{SaveOptions: o, to: to}
 	if earlier := h.doubt; earlier != nil {
-		saved, err := h.send(ctx, *earlier)
+		saved, err := h.sendDoubt(ctx, o.Careful)
 		// The whole file can be put anywhere, whatever became of its changes.
 		hopeless := !api.CodeOf(err).Transient() || earlier.ticket.Forgotten()
 		switch {
-		case err == nil && earlier.sameAs(r):
+		case err == nil && earlier.sameAs(r) && !h.holds():
 			return saved, nil
 		case err == nil && to != nil && !to.Whole && to.Path != saved.Path:
 			const text = "an earlier save has put the changes in %s"
@@ -189,8 +192,23 @@ func (h *Handle) SaveTo(ctx context.Context, to *Destination, o SaveOptions) (Sa
 			return Saved{}, err
 		}
 	}
+	if err := h.writeHeld(ctx); err != nil {
+		return Saved{}, err
+	}
+	r.careful = o.Careful && !h.OnlyAppended()
 	h.rewrite = h.rewrite || o.Rewrite
 	return h.send(ctx, r)
+}
+
+// sendDoubt sends the save in doubt again.
+func (h *Handle) sendDoubt(ctx context.Context, careful bool) (Saved, error) {
+	r := *h.doubt
+	r.careful = careful && !h.OnlyAppended()
+	saved, err := h.sendAgain(ctx, r)
+	if r.careful && h.doubt != nil && errors.Is(err, api.Code_CONFLICT) {
+		h.doubt.absentAt = saved.Version
+	}
+	return saved, err
 }
 
 // sameAs reports whether a save leaves nothing for another to do.
@@ -252,6 +270,7 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 		return h.saved(r, patch, outcome), nil
 	case errors.Is(err, api.Code_UNKNOWN):
 		r.Queued = nil
+		r.careful = false
 		h.doubt = &r
 		h.writer.doubted = h.writer.doubted || patch.Save.Stage != api.Save_FINISHED
 	case outcome != nil && r.ticket != nil:
@@ -548,7 +567,7 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 	}
 	// A kept save that was repeated may have been made before the file was closed, or given its last metadata.
 	s.more = result == api.Save_REPEATED && r.dead && r.Stage != api.Save_WRITING
-	if !s.more {
+	if !s.more && !h.holds() {
 		h.dropKept()
 	}
 	if r.Stage == api.Save_FINISHED {

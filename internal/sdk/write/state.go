@@ -33,7 +33,7 @@ type State struct {
 
 // State appends the bytes that are only in the spool to a local file. It leaves the handle as it is.
 func (h *Handle) State(bytes *os.File) (State, error) {
-	if h.doubt != nil || h.kept != nil {
+	if h.doubt != nil || h.kept != nil || h.holds() {
 		return State{}, ErrUnsettled
 	}
 	kept := &keptFile{file: bytes}
