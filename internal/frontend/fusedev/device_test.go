@@ -5,7 +5,6 @@ package fusedev
 import (
 	"context"
 	"errors"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"sync/atomic"
@@ -147,22 +146,22 @@ func TestASignalCancelsAHandler(t *testing.T) {
 	}
 }
 
-func TestTheCacheCanBeFilledAndDropped(t *testing.T) {
+func TestAFileIsExtendedWithoutAChangeOfItsPages(t *testing.T) {
 	f := mountOneFile(t)
 	close(f.mayRead)
 	fd := f.openFile(t)
 	defer unix.Close(fd)
-	page := make([]byte, os.Getpagesize())
-	expect := func(status fuse.Status, want byte) {
-		t.Helper()
-		_, err := unix.Pread(fd, page, 0)
-		if !status.Ok() || err != nil || page[0] != want {
-			t.Fatalf("got %v, %v and byte %d, not %d", status, err, page[0], want)
+	for _, size := range []uint64{fileAttr.Size + 1, fileAttr.Size + 5000} {
+		status := f.Extend(fileNode, size)
+		var known unix.Statx_t
+		check(t, unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &known))
+		if !status.Ok() || known.Size != size {
+			t.Fatalf("got %v and the size %d, not %d", status, known.Size, size)
 		}
 	}
-	page[0] = 7
-	expect(f.InodeNotifyStoreCache(fileNode, 0, page), 7)
-	expect(f.InodeNotify(fileNode, 0, 0), 0)
+	if status := f.InodeNotify(fileNode, 0, 0); !status.Ok() {
+		t.Fatal(status)
+	}
 }
 
 func TestTheHelperOfLibfuseMountsAndUnmounts(t *testing.T) {

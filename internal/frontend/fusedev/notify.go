@@ -115,10 +115,28 @@ func (d *Device) InodeNotify(node uint64, offset, length int64) fuse.Status {
 	return fuse.ToStatus(notify(d, notifyInvalidate, pages, nil))
 }
 
-// InodeNotifyStoreCache puts data in the kernel's cache of a file, and extends the file's size to cover it.
-func (d *Device) InodeNotifyStoreCache(node uint64, offset int64, data []byte) fuse.Status {
-	store := fuse.NotifyStoreOut{Nodeid: node, Offset: uint64(offset), Size: uint32(len(data))}
-	return fuse.ToStatus(notify(d, notifyStore, store, data))
+// Extend raises the kernel's size of a file, and changes none of its pages.
+//
+// Only a store into the cache does that, and a stored byte could land on one that a mapping has just written. But Linux
+// sets the size before it copies anything (fuse_notify_store). So this announces the last byte, at an address that
+// cannot be read. The notification then ends with EFAULT.
+func (d *Device) Extend(node, size uint64) fuse.Status {
+	message := struct {
+		fuse.OutHeader
+		fuse.NotifyStoreOut
+	}{fuse.OutHeader{Status: notifyStore}, fuse.NotifyStoreOut{Nodeid: node, Offset: size - 1, Size: 1}}
+	message.Length = uint32(unsafe.Sizeof(message)) + 1
+	parts := [2]syscall.Iovec{{Base: &bytesOf(&message)[0]}, {Base: nil}}
+	parts[0].SetLen(int(unsafe.Sizeof(message)))
+	parts[1].SetLen(1)
+	errno := syscall.ENODEV
+	_ = d.raw.Control(func(fd uintptr) { // If it fails, the device is closed.
+		_, _, errno = syscall.Syscall(syscall.SYS_WRITEV, fd, uintptr(unsafe.Pointer(&parts)), uintptr(len(parts)))
+	})
+	if errno == syscall.EFAULT {
+		return fuse.OK
+	}
+	return fuse.Status(errno)
 }
 
 func notify[T any](d *Device, code int32, body T, data []byte) error {

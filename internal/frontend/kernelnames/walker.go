@@ -78,3 +78,24 @@ func (w walker) walk(paths []string) error {
 	_, err := io.ReadFull(w.reports, make([]byte, 1))
 	return err
 }
+
+// LookUp has a walker of its own look one path up.
+func LookUp(ctx context.Context, path string) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	w, err := startWalker(ctx)
+	if err != nil {
+		return err
+	}
+	done := make(chan error, 1)
+	go func() {
+		done <- w.walk([]string{path})
+		_ = w.cmd.Wait() // It is killed.
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

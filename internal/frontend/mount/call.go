@@ -12,13 +12,14 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 var (
 	errUnlinked = fmt.Errorf("it was removed through this mount: %w", syscall.ENOENT)
 	errRemoved  = fmt.Errorf("another client has removed it, or a directory above it: %w", syscall.ESTALE)
-	errSetAside = fmt.Errorf("its writes could not be saved before a lock ended: %w", syscall.EIO)
+	errSetAside = fmt.Errorf("its writes could not be saved, and have been set aside: %w", syscall.EIO)
 	errNoAnswer = api.Errorf(api.Code_UNAVAILABLE, "", "no server has answered in time")
 )
 
@@ -59,8 +60,11 @@ func unanswered(err error) bool {
 	return errors.Is(err, context.Canceled) || (err != nil && api.CodeOf(err).Transient())
 }
 
-// call is the context of one request. The kernel tells of a signal, but not whether it is fatal, and few programs
-// expect a file system to heed one. So a request heeds it only once it has waited unusually long.
+// signalPause is the time between looks at the signals of a caller who has had one.
+const signalPause = 100 * time.Millisecond
+
+// call is the context of one request. Few programs expect a file system to heed a signal, so a request does that only
+// once it has waited unusually long.
 type call struct {
 	context.Context
 	fs     *fileSystem
@@ -68,9 +72,21 @@ type call struct {
 	timer  *time.Timer
 }
 
-// looking begins a request that changes nothing.
-func (f *fileSystem) looking(signal <-chan struct{}) call {
-	return f.begin(signal, f.timing.interruptLook, syscall.EINTR)
+// looking begins a thread's request that changes nothing. Which signals end it is told in signals.go.
+func (f *fileSystem) looking(signal <-chan struct{}, thread uint32) call {
+	began := time.Now()
+	return f.beginHeeding(signal, f.timing.interruptLook, syscall.EINTR, func() bool {
+		switch urgencyOf(thread) {
+		case fatalSignal:
+			return true
+		case stopRequest:
+			return time.Since(began) >= f.timing.interruptHandled
+		case unknownSignal:
+			return time.Since(began) >= f.timing.interruptChange
+		default:
+			return false
+		}
+	})
 }
 
 // changing begins a request whose change cannot be called back once it has been sent.
@@ -83,13 +99,26 @@ func (f *fileSystem) changing(signal <-chan struct{}, uid uint32) call {
 }
 
 func (f *fileSystem) begin(signal <-chan struct{}, deafFor time.Duration, result syscall.Errno) call {
+	return f.beginHeeding(signal, deafFor, result, func() bool { return true })
+}
+
+// beginHeeding asks again and again whether to heed a signal, since the kernel tells only of the first.
+func (f *fileSystem) beginHeeding(
+	signal <-chan struct{}, deafFor time.Duration, result syscall.Errno, heeds func() bool,
+) call {
 	ctx, cancel := context.WithCancelCause(f.ctx)
 	timer := time.AfterFunc(deafFor, func() {
 		select {
 		case <-signal:
-			cancel(result)
 		case <-ctx.Done():
+			return
 		}
+		for !heeds() {
+			if !retry.Sleep(ctx, signalPause) {
+				return
+			}
+		}
+		cancel(result)
 	})
 	return call{ctx, f, cancel, timer}
 }

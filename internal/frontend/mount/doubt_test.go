@@ -618,3 +618,32 @@ func TestTheTimerSendsAFailedSaveAgainOnlyIfItHadNoAnswer(t *testing.T) {
 		t.Errorf("a save that was refused has left %q", got)
 	}
 }
+
+// mountWithOutage returns a mount whose writes are in doubt while out is set. They are applied unless they are lost.
+func (r *rig) mountWithOutage(lost bool) (m mounted, out *atomic.Bool) {
+	out = new(atomic.Bool)
+	return r.tappedMount(out, func(write *api.Write) {
+		if lost && out.Load() {
+			write.Ops = api.RefusedOps()
+		}
+	}), out
+}
+
+func TestASaveThatIsSentAgainLeavesALaterChangeAlone(t *testing.T) {
+	for name, flags := range map[string]int{"rewritten": os.O_TRUNC, "edited": 0} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m, out := r.mountWithOutage(true)
+			r.replace("/f", "old")
+			file := r.open(m.at("f"), 0, "failed")
+			out.Store(true)
+			r.fails(file.Sync(), syscall.ETIMEDOUT)
+			out.Store(false)
+			r.ok(r.open(r.mount(Config{}).at("f"), flags, "the later").Close())
+			r.stat(m.at("f"))
+			m.attend()
+			r.holds("/f", "the later")
+			r.kept(m, "failed")
+		})
+	}
+}

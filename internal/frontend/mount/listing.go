@@ -53,13 +53,13 @@ func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenO
 
 // ReadDir reads from the version that was the newest when it was last asked for offset 0.
 func (f *fileSystem) ReadDir(signal <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	c := f.looking(signal)
+	c := f.looking(signal, in.Pid)
 	return c.end(f.readDir(c, in, func(e listed) bool { return out.AddDirEntry(e.DirEntry) }))
 }
 
 // ReadDirPlus is ReadDir with a lookup of each entry. Only a pinned mount is asked for it.
 func (f *fileSystem) ReadDirPlus(signal <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	c := f.looking(signal)
+	c := f.looking(signal, in.Pid)
 	dir := f.table.node(in.NodeId)
 	return c.end(f.readDir(c, in, func(e listed) bool {
 		entry := out.AddDirLookupEntry(e.DirEntry)

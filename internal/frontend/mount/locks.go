@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"syscall"
@@ -28,7 +27,9 @@ import (
 //
 // Invariants:
 //   - When a lock is granted, the file shows all that was saved before the grant (refresh.go).
-//   - When a lock is released, what was written to the file is saved first, or else never.
+//   - When a lock is released, what was written to the file is saved first, or else never. So is any other file
+//     whose save has failed while a lock was held, since nothing says which files a lock is for.
+//   - A request for a lock that fails leaves its owner with no more than it had.
 //   - A lost lock is given up only after all the mount's unsaved writes have been dropped. Until
 //     then the SDK refuses every write, so nothing that was done under the lock lands after it.
 //     That holds too while it is unknown whether a lock that has been released was lost before.
@@ -52,7 +53,7 @@ func (f *fileSystem) SetLkw(signal <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	if in.Lk.Typ == syscall.F_UNLCK {
 		return f.SetLk(signal, in)
 	}
-	trying, waiting := f.looking(signal), f.begin(signal, 0, syscall.EINTR)
+	trying, waiting := f.begin(signal, f.timing.interruptLook, syscall.EINTR), f.begin(signal, 0, syscall.EINTR)
 	defer trying.end(nil)
 	err := f.setLock(trying, waiting, in)
 	if trying.Err() != nil {
@@ -85,7 +86,7 @@ func requestFor(file *api.Ref, o client.LockOptions) conn.LockRequest {
 
 // GetLk gives the process id 0 for the owner that is in the way, as NFS may.
 func (f *fileSystem) GetLk(signal <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
-	c := f.looking(signal)
+	c := f.looking(signal, in.Pid)
 	h := f.table.handle(in.Fh)
 	if err := f.awaitCloses(c, h.node.id); err != nil {
 		return c.end(err)
@@ -147,6 +148,13 @@ func (f *fileSystem) setLock(ctx, waiting context.Context, in *fuse.LkIn) error 
 	if err := f.saveForOthers(ctx, n.id); err != nil { // A change of mode may let others in.
 		return err
 	}
+	if !lockranges.Equal(lockranges.With(held, want.Range()), lockranges.Strongest(held, want.Range())) {
+		// A signal must not have other files set aside.
+		f.locks.beginRelease(o, func() error { f.settleFailures(f.ctx); return nil })
+		if err := f.locks.awaitRelease(ctx, o); err != nil {
+			return err
+		}
+	}
 	err = f.acquire(ctx, h, o, want)
 	if errors.Is(err, client.ErrBusy) && waiting != nil {
 		want.Wait = true
@@ -156,10 +164,26 @@ func (f *fileSystem) setLock(ctx, waiting context.Context, in *fuse.LkIn) error 
 		return err
 	}
 	err = f.refresh(ctx, h)
-	if err != nil && len(held) == 0 {
-		// A signal may have ended ctx, and must not have other descriptors' writes set aside.
-		f.locks.beginRelease(o, func() error { return f.unlock(f.ctx, n, o, client.LockOptions{}) })
+	if err != nil {
+		// A signal may have ended ctx.
+		f.locks.beginRelease(o, func() error { return f.giveBack(f.ctx, o, want.Range(), held) })
 		_ = f.locks.awaitRelease(ctx, o) // err says more.
+	}
+	return err
+}
+
+// giveBack undoes the grant of a range to an owner that held some others. Nothing has been written under it.
+func (f *fileSystem) giveBack(ctx context.Context, o *owner, granted *api.LockRange, held []*api.LockRange) (err error) {
+	gained := []*api.LockRange{granted}
+	for _, r := range held {
+		gained = lockranges.Without(gained, r)
+		shared := &api.LockRange{First: max(r.First, granted.First), Last: min(r.Last, granted.Last)}
+		if granted.Exclusive && !r.Exclusive && shared.First <= shared.Last {
+			err = errors.Join(err, o.lock.Acquire(ctx, conn.LockRequest{Range: shared}))
+		}
+	}
+	for _, r := range gained {
+		err = errors.Join(err, f.release(ctx, o, r))
 	}
 	return err
 }
@@ -211,24 +235,33 @@ func (f *fileSystem) atLocksOf(ctx context.Context, h *handle, request func(*api
 
 // unlock releases a range, whatever it returns. If it fails, what was written under the lock may not have been saved.
 func (f *fileSystem) unlock(ctx context.Context, n *node, o *owner, bytes client.LockOptions) error {
-	defer f.locks.unlockHere(o, bytes.Range())
+	var unsaved error
+	if len(o.lock.Held()) > 0 {
+		unsaved = f.saveOrSetAside(ctx, n)
+		f.settleFailures(ctx)
+	}
+	return errors.Join(unsaved, f.release(ctx, o, bytes.Range()))
+}
+
+// release is unlock without the saves.
+func (f *fileSystem) release(ctx context.Context, o *owner, r *api.LockRange) error {
+	defer f.locks.unlockHere(o, r)
 	if len(o.lock.Held()) == 0 {
 		return nil
 	}
-	unsaved := f.saveOrSetAside(ctx, n)
 	fence := o.lock.Fence()
-	err := o.lock.Release(ctx, bytes.Range())
+	err := o.lock.Release(ctx, r)
 	if unanswered(err) {
 		go f.awaitVerdict(fence)
-		return errors.Join(unsaved, errUnconfirmed)
+		return errUnconfirmed
 	}
 	defer fence.Close()
 	if !errors.Is(err, client.ErrFenced) {
-		return errors.Join(unsaved, err)
+		return err
 	}
 	f.setAllAside(err)
 	// An owner that gives up only a part still counts on the rest, so the mount stays fenced.
-	if len(lockranges.Without(o.lock.Held(), bytes.Range())) == 0 {
+	if len(lockranges.Without(o.lock.Held(), r)) == 0 {
 		_ = o.lock.Close(ctx) // It fails as Release did.
 	}
 	return err
@@ -237,12 +270,37 @@ func (f *fileSystem) unlock(ctx context.Context, n *node, o *owner, bytes client
 // saveOrSetAside sees to it that what has been written to n's file is saved now or never.
 func (f *fileSystem) saveOrSetAside(ctx context.Context, n *node) (unsaved error) {
 	for _, file := range f.filesOf(n.id) {
+		f.collectPages(file)
 		if err := f.happen(ctx, file, onPublish); err != nil {
 			f.setAside(file, err)
 			unsaved = err
 		}
 	}
 	return unsaved
+}
+
+// noteFailure follows a save that a program has asked for.
+func (f *fileSystem) noteFailure(file *openFile, err error) {
+	if err != nil && f.locks.inUse() {
+		f.table.locked(func() { file.failedUnderLock = true })
+	}
+}
+
+// settleFailures comes before a lock is released or weakened. Each save that has failed under a lock is made now or never.
+func (f *fileSystem) settleFailures(ctx context.Context) {
+	files := f.allFiles()
+	f.table.locked(func() {
+		files = slices.DeleteFunc(files, func(file *openFile) bool { return !file.failedUnderLock })
+	})
+	var err error
+	for _, file := range files {
+		if !unanswered(err) { // One timeout is enough.
+			err = cmp.Or(f.awaitCloses(ctx, file.first.id), f.happen(ctx, file, onSync))
+		}
+		if err != nil {
+			f.setAside(file, err)
+		}
+	}
 }
 
 // awaitVerdict follows a release that no server has answered.
@@ -268,11 +326,7 @@ func (f *fileSystem) setAllAside(why error) {
 
 // setAside sees to it that a file's unsaved writes, if it has any, are never saved. They are kept on this machine.
 func (f *fileSystem) setAside(file *openFile, why error) {
-	var nodes []*node
-	f.table.locked(func() { nodes = slices.Collect(maps.Keys(file.nodes)) })
-	for _, n := range nodes {
-		f.kernel().InodeNotify(n.number, 0, 0) // That writes back, or discards, what a mapping has changed.
-	}
+	f.collectPages(file)
 	if f.lock(context.WithoutCancel(f.ctx), file) != nil {
 		return // It is closing, and has no unsaved writes.
 	}

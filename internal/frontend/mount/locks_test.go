@@ -16,10 +16,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
 // A descriptor goes by its id, and a lock by its path. Here the lock is the model.
@@ -511,4 +513,120 @@ func TestAMountThatLostALockChangesNothingUntilItGivesThatUp(t *testing.T) {
 		r.holds("/"+name, "old")
 		r.shows(sleeper.at(name), "old")
 	}
+}
+
+// A helper process lowers the kernel's size, so this does not run in parallel.
+func TestAnAppenderThatHoldsALockIsToldWhereItsRecordIs(t *testing.T) {
+	r := newLoneRig(t)
+	a, b := r.mount(Config{}), r.mount(Config{})
+	for _, mode := range []int{os.O_WRONLY, os.O_RDWR} {
+		r.write(b.at("pack"), "")
+		pack, err := os.OpenFile(a.at("pack"), mode|os.O_APPEND, 0)
+		r.ok(err)
+		r.Cleanup(func() { pack.Close() })
+		for i, change := range []func() error{
+			func() error { return appendTo(b.at("pack"), []byte("another's record")) },
+			func() error { return os.Truncate(b.at("pack"), 3) },
+			func() error { return os.WriteFile(b.at("pack"), nil, 0o644) },
+		} {
+			r.ok(change())
+			r.ok(flock(pack, unix.LOCK_EX))
+			r.more(pack, "record")
+			told, err := pack.Seek(0, io.SeekCurrent)
+			r.ok(errors.Join(err, flock(pack, unix.LOCK_UN)))
+			if end := r.stat(b.at("pack")).Size(); told != end {
+				t.Fatalf("after change %d the record ends at %d, and its writer is told %d", i, end, told)
+			}
+		}
+		r.ok(pack.Close())
+	}
+}
+
+func TestASaveInDoubtHidesNothingFromALockOrAnOpen(t *testing.T) {
+	for name, story := range map[string]struct {
+		flags      int
+		text, want string
+		lost       bool
+	}{
+		"an empty save":           {os.O_APPEND, "", "1 3", false},
+		"an append":               {os.O_APPEND, " 2", "1 2 3", false},
+		"an append that was lost": {os.O_APPEND, " 2", "1 3 2", true},
+		"an edit":                 {0, "2", "2 3", false},
+		"an edit that was lost":   {0, "2", "2 3", true},
+	} {
+		for _, by := range []string{"lock", "open"} {
+			t.Run(name+"/"+by, func(t *testing.T) {
+				r := newRig(t)
+				m, out := r.mountWithOutage(story.lost)
+				r.replace("/ledger", "1")
+				file := r.open(m.at("ledger"), story.flags, story.text)
+				waiter := m.fs.table.handle(r.lockRequest(m, "ledger").Fh)
+				out.Store(true)
+				open := m.onlyFile()
+				open.mu.mustLock()
+				err := m.fs.save(t.Context(), open, write.SaveOptions{}) // The timer does so.
+				open.mu.unlock()
+				r.fails(err, client.ErrUnknown)
+				out.Store(false)
+				r.ok(appendTo(r.mount(Config{}).at("ledger"), []byte(" 3")))
+				if by == "open" {
+					r.shows(m.at("ledger"), story.want)
+					return
+				}
+				r.ok(m.fs.refresh(t.Context(), waiter)) // The doubt has arisen during its wait.
+				r.reads(file, story.want)
+			})
+		}
+	}
+}
+
+func TestASaveThatHasFailedUnderALockIsMadeBeforeTheReleaseOrNever(t *testing.T) {
+	for name, mode := range map[string]int16{"released": unix.F_UNLCK, "weakened": unix.F_RDLCK} {
+		for _, lasting := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/lasting=", lasting), func(t *testing.T) {
+				r := newRig(t)
+				m := r.mount(Config{})
+				r.replace("/d/data", "old")
+				lock := r.open(m.at("lock"), os.O_CREATE, "")
+				r.ok(setLk(lock, unix.F_SETLK, unix.F_WRLCK, 0, 0))
+				data := r.open(m.at("d/data"), 0, "the first")
+				r.committed(r.other.SetQuota(t.Context(), "/d", client.Quota{Bytes: 3}))
+				r.fails(data.Sync(), syscall.EDQUOT)
+				if !lasting {
+					r.committed(r.other.SetQuota(t.Context(), "/d", client.Quota{}))
+				}
+				r.ok(setLk(lock, unix.F_SETLK, mode, 0, 0))
+
+				r.committed(r.other.SetQuota(t.Context(), "/d", client.Quota{}))
+				r.ok(r.open(r.mount(Config{}).at("d/data"), 0, "the second").Close())
+				if lasting {
+					r.fails(data.Close(), syscall.EIO)
+					r.kept(m, "the first")
+				} else {
+					r.ok(data.Close())
+				}
+				r.holds("/d/data", "the second")
+			})
+		}
+	}
+}
+
+func TestALockThatFailsLeavesItsOwnerWithWhatItHad(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{timing: timing{bystander: bystanderPause}})
+	r.replace("/f", "old")
+	r.openToRead(m.at("f"))
+	file := r.open(m.at("f"), 0, "")
+	request := r.lockRequest(m, "f")
+	request.LkFlags, request.Lk = 0, fuse.FileLock{Start: 1, End: 1, Typ: unix.F_RDLCK}
+	r.answers(m.fs.SetLk(nil, request), fuse.OK)
+	r.replace("/f", "new")
+	request.Lk = fuse.FileLock{End: 2, Typ: unix.F_WRLCK}
+	r.answers(m.fs.SetLk(nil, request), fuse.Status(syscall.ESTALE))
+
+	rival := r.other.NewLock(client.Fcntl)
+	r.ok(rival.Acquire(t.Context(), "/f", client.LockOptions{Shared: true}))
+	r.ok(rival.Acquire(t.Context(), "/f", client.LockOptions{Offset: 2}))
+	r.fails(rival.Acquire(t.Context(), "/f", client.LockOptions{Offset: 1}), client.ErrBusy)
+	r.ok(file.Close())
 }

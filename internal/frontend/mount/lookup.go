@@ -25,8 +25,8 @@ func (f *fileSystem) Lookup(signal <-chan struct{}, in *fuse.InHeader, name stri
 	if len(name) > api.MaxName {
 		return fuse.Status(syscall.ENAMETOOLONG)
 	}
-	c := f.looking(signal)
-	n, err := f.lookup(c, f.table.node(in.NodeId), name)
+	c := f.looking(signal, in.Pid)
+	n, err := f.lookup(c, f.table.node(in.NodeId), name, in.Pid)
 	if f.at != nil && errors.Is(err, api.Code_NOT_FOUND) {
 		out.SetEntryTimeout(pinnedCache) // With no node, the kernel remembers that the name is missing.
 		return c.end(nil)
@@ -39,7 +39,13 @@ func (f *fileSystem) LookupAtOnce(in *fuse.InHeader, name string, out *fuse.Entr
 	if f.at != nil {
 		return fusedev.Answer{}, f.missAtOnce(in.NodeId, name, out)
 	}
-	answer, n, ok := f.lookupInMemory(in.NodeId, name, out)
+	var aliased *node
+	f.table.locked(func() { aliased = f.table.takeAlias(name) })
+	if aliased != nil {
+		f.describeEntry(aliased, out)
+		return fusedev.Answer{}, true
+	}
+	answer, n, ok := f.lookupInMemory(in, name, out)
 	if !ok {
 		return fusedev.Answer{}, false
 	}
@@ -64,11 +70,11 @@ func (f *fileSystem) LookupAtOnce(in *fuse.InHeader, name string, out *fuse.Entr
 }
 
 // lookupInMemory describes a node and counts it as given to the kernel. The node is nil if the name is absent.
-func (f *fileSystem) lookupInMemory(parent uint64, name string, out *fuse.EntryOut) (lease.Answer, *node, bool) {
+func (f *fileSystem) lookupInMemory(in *fuse.InHeader, name string, out *fuse.EntryOut) (lease.Answer, *node, bool) {
 	t := f.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	dir := t.nodes[parent]
+	dir := t.nodes[in.NodeId]
 	if dir == nil || dir.gone != nil {
 		return lease.Answer{}, nil, false
 	}
@@ -89,6 +95,7 @@ func (f *fileSystem) lookupInMemory(parent uint64, name string, out *fuse.EntryO
 	default:
 		n = f.adopt(dir, name, s, attrsOf(s.Entry, f.owner))
 		n.answered(answer, time.Now())
+		t.noteFind(in.Pid, s)
 		f.recent.add(s, answer.Found.GetBody())
 	}
 	out.NodeId = n.number
@@ -145,7 +152,7 @@ func (f *fileSystem) Forget(number, lookups uint64) {
 }
 
 // lookup returns the node for a name, and counts it as given to the kernel.
-func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node, error) {
+func (f *fileSystem) lookup(ctx context.Context, dir *node, name string, thread uint32) (*node, error) {
 	asked := time.Now()
 	answer, err := f.find(ctx, dir, name, f.leases.Lookup)
 	if errors.Is(err, api.Code_NOT_FOUND) {
@@ -162,7 +169,8 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node,
 		if err := f.awaitPromises(ctx, dir, name); err != nil {
 			return nil, err
 		}
-		if err := f.settleWriters(ctx, s); err != nil {
+		// After a refusal the name must still be found, if only to be removed. It is the open that fails.
+		if err := f.catchUp(ctx, s); unanswered(err) {
 			return nil, err
 		}
 	}
@@ -171,9 +179,10 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string) (*node,
 	f.table.locked(func() {
 		n = f.adopt(dir, name, s, a)
 		n.answered(answer, asked)
+		f.table.noteFind(thread, s)
 	})
 	f.recent.add(s, answer.Found.GetBody())
-	f.publish(ctx, n)
+	f.publish(n)
 	return n, nil
 }
 
@@ -358,28 +367,36 @@ func (f *fileSystem) fill(n *node, out *fuse.Attr) time.Duration {
 	case f.at != nil:
 		return pinnedCache
 	case n.kind == syscall.S_IFREG && n.file == nil && !n.shifted && !n.at.GetUnfinished():
-		return f.timing.tail // Only an open descriptor reaches a node without a lookup.
+		return f.timing.tail // A lookup renews them, and so does an open.
 	}
 	return 0
 }
 
-// GetAttr asks a server about a directory. Anything else was looked up by this very system call, or is open.
+// GetAttr asks a server about a directory, and about a file that is neither open nor just looked up.
 func (f *fileSystem) GetAttr(signal <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := f.table.node(in.NodeId)
 	if n.promise != nil {
 		return f.keepPromise(signal, n.promise, out)
 	}
-	c := f.looking(signal)
+	c := f.looking(signal, in.Pid)
 	switch {
 	case n.kind == syscall.S_IFREG:
+		if err := f.renewUnopened(c, n, in.Pid); err != nil {
+			return c.end(err)
+		}
 		f.followAppends(c, n)
-		f.publish(c, n)
+		f.publish(n)
 	case n.kind == syscall.S_IFDIR && !f.leaseDescribes(n):
 		if err := f.renewDirectory(c, n); err != nil {
 			return c.end(err)
 		}
 	}
-	out.SetTimeout(f.describe(n, &out.Attr))
+	f.table.locked(func() {
+		timeout := f.fill(n, &out.Attr)
+		if f.at != nil || len(n.handles) > 0 { // Otherwise the next stat may come with no lookup too.
+			out.SetTimeout(timeout)
+		}
+	})
 	return c.end(nil)
 }
 

@@ -567,3 +567,44 @@ func TestWithAllowOtherADirectorysTimeShowsAnotherClientsCreateAtOnce(t *testing
 		t.Errorf("its time is %v, and not %v", got, info.ModTime())
 	}
 }
+
+// Linux looks nothing up for /proc/self/fd, just as for a file that is bound into a container.
+func TestAnOpenOrAStatWithNoLookupIsNotStale(t *testing.T) {
+	bothKinds(t, func(r *rig, config Config) {
+		config.timing.tail, config.timing.bystander = time.Nanosecond, bystanderPause
+		m := r.mount(config)
+		r.replace("/f", "first")
+		opened := make(chan int)
+		go func() {
+			runtime.LockOSThread() // The thread that has made the lookup makes no other call.
+			fd, _ := unix.Open(m.at("f"), unix.O_PATH|unix.O_CLOEXEC, 0)
+			opened <- fd
+		}()
+		fd := <-opened
+		defer unix.Close(fd)
+		bound := fmt.Sprint("/proc/self/fd/", fd)
+		for _, text := range []string{"second, and longer", "third"} {
+			r.replace("/f", text)
+			r.shows(bound, text)
+		}
+
+		r.replace("/f", "the fourth")
+		var status unix.Statx_t
+		r.ok(unix.Statx(unix.AT_FDCWD, bound, unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, &status))
+		if status.Size != 10 {
+			r.Fatalf("the size is %d", status.Size)
+		}
+
+		r.replace("/f", "fifth")
+		r.ok(r.open(bound, 0, "F").Close())
+		r.holds("/f", "Fifth")
+
+		reader := r.openToRead(bound)
+		r.replace("/f", "sixth")
+		_, err := os.ReadFile(bound)
+		r.fails(err, syscall.ESTALE)
+		r.reads(reader, "Fifth")
+		r.ok(reader.Close())
+		r.shows(bound, "sixth")
+	})
+}

@@ -80,21 +80,22 @@ type Config struct {
 
 // timing is all that the mount does by the clock. No answer's rightness depends on it, but for directory.
 type timing struct {
-	announce        time.Duration // A file gets its writer's name this long after its open, if no save has come first.
-	save            time.Duration // This is the least time between the timer's saves.
-	tail            time.Duration // This is the least time between a reader's looks for appends.
-	directory       time.Duration // With AllowOther, a leased directory's times may be this old.
-	bystander       time.Duration // A lock waits this long for readers of older bytes to close.
-	interruptLook   time.Duration // A request that changes nothing heeds signals after this long.
-	interruptChange time.Duration // Any other does after this long.
-	resave          time.Duration // Kept saves are sent again, and reported, this often.
-	farewell        time.Duration // An unmount waits this long for the last finishes, and then keeps them.
+	announce         time.Duration // A file gets its writer's name this long after its open, if no save has come first.
+	save             time.Duration // This is the least time between the timer's saves.
+	tail             time.Duration // This is the least time between a reader's looks for appends.
+	directory        time.Duration // With AllowOther, a leased directory's times may be this old.
+	bystander        time.Duration // A lock waits this long for readers of older bytes to close.
+	interruptLook    time.Duration // A request that changes nothing heeds a fatal signal after this long.
+	interruptHandled time.Duration // It heeds a request to stop, for which the program has a handler, after this long.
+	interruptChange  time.Duration // Any other request heeds any signal after this long.
+	resave           time.Duration // Kept saves are sent again, and reported, this often.
+	farewell         time.Duration // An unmount waits this long for the last finishes, and then keeps them.
 }
 
 var defaultTiming = timing{
 	announce: 700 * time.Millisecond, save: 2 * time.Second, tail: 500 * time.Millisecond, directory: time.Second,
 	bystander: 2 * time.Second, interruptLook: time.Second, interruptChange: 30 * time.Second,
-	resave: 15 * time.Second, farewell: 30 * time.Second,
+	interruptHandled: 5 * time.Second, resave: 15 * time.Second, farewell: 30 * time.Second,
 }
 
 // Mount is a mounted tree.
@@ -113,6 +114,7 @@ type fileSystem struct {
 	fuse.RawFileSystem // It gives ENOSYS for all that is not supported.
 	Config
 
+	dir      string          // This is the mount point.
 	ctx      context.Context // It ends with the mount.
 	cancel   context.CancelFunc
 	mounted  chan struct{} // It is closed once device is set.
@@ -150,6 +152,7 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 	if err != nil {
 		return nil, err
 	}
+	f.dir = dir
 	if f.AllowOther {
 		ctx = conn.WithUser(ctx, conn.NoUser)
 	}

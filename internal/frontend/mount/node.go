@@ -86,8 +86,9 @@ type nodeState struct {
 	// shifted means that it has moved on to bytes that the kernel did not write through it.
 	// Descriptors that are opened from then on bypass the kernel's pages and its idea of the size.
 	shifted bool
-	// stale means that it has done so since the kernel was last told, and grown that this made it longer.
-	stale, grown bool
+	// stale means that it has done so since the kernel was last told.
+	// Grown and shrunk mean that the kernel's size of it may be too small, or too large.
+	stale, grown, shrunk bool
 }
 
 // learn takes from a sight of n's entry all but the bytes.

@@ -113,7 +113,7 @@ func (f *fileSystem) create(
 // The kernel checks no permissions on a file that it believes to be new, and the mount can neither follow a symlink
 // nor see the caller's other groups. In those cases ESTALE has the kernel walk the path again.
 func (f *fileSystem) openRival(ctx context.Context, dir *node, name string, in *fuse.CreateIn) (*handle, error) {
-	n, err := f.lookup(ctx, dir, name)
+	n, err := f.lookup(ctx, dir, name, in.Pid)
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +124,7 @@ func (f *fileSystem) openRival(ctx context.Context, dir *node, name string, in *
 	case n.kind != syscall.S_IFREG || (f.AllowOther && !f.table.stateOf(n).attrs.admits(h)):
 		err = syscall.ESTALE
 	default:
-		err = f.open(ctx, n, h, in.Uid != 0)
+		err = f.open(ctx, n, h, sight{}, in.Uid != 0)
 	}
 	if err != nil {
 		f.Forget(n.number, 1)
@@ -133,23 +133,24 @@ func (f *fileSystem) openRival(ctx context.Context, dir *node, name string, in *
 	return h, nil
 }
 
-// Open fixes the bytes that will be read: those that the lookup before it saw. Only O_TRUNC commits.
+// Open fixes the bytes that will be read, which are the newest: see fresh.go. Only O_TRUNC commits.
 func (f *fileSystem) Open(signal <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	var c call
 	if in.Flags&syscall.O_TRUNC != 0 {
 		c = f.changing(signal, in.Uid)
 	} else {
-		c = f.looking(signal)
+		c = f.looking(signal, in.Pid)
 	}
 	h := &handle{flags: in.Flags, opener: in.Caller}
-	if err := f.open(c, f.table.node(in.NodeId), h, in.Mode&fuse.OPEN_KILL_SUIDGID != 0); err != nil {
+	if err := f.openFresh(c, f.table.node(in.NodeId), h, in.Mode&fuse.OPEN_KILL_SUIDGID != 0); err != nil {
 		return c.end(err)
 	}
 	f.describeHandle(h, out)
 	return c.end(nil)
 }
 
-func (f *fileSystem) open(ctx context.Context, n *node, h *handle, dropSetID bool) error {
+// open gives n a handle. If that joins the mount's writers of the file, they first catch up with a sight of it.
+func (f *fileSystem) open(ctx context.Context, n *node, h *handle, s sight, dropSetID bool) error {
 	truncating := h.flags&syscall.O_TRUNC != 0
 	if mayWrite(h.flags) || truncating {
 		if err := f.addWriter(ctx, n, h); err != nil {
@@ -159,7 +160,11 @@ func (f *fileSystem) open(ctx context.Context, n *node, h *handle, dropSetID boo
 		f.table.locked(func() { f.addHandle(h, n) })
 	}
 	var err error
+	if s.Entry != nil && s.compareBytes(f.table.stateOf(n).at) > 0 {
+		err = f.catchUp(ctx, s)
+	}
 	switch {
+	case err != nil:
 	case truncating:
 		err = f.rewrite(ctx, h, dropSetID)
 	case mayRead(h.flags):
@@ -169,7 +174,7 @@ func (f *fileSystem) open(ctx context.Context, n *node, h *handle, dropSetID boo
 		f.released(n.number, h.number)
 		return err
 	}
-	f.publish(ctx, n)
+	f.publish(n)
 	return nil
 }
 
@@ -287,6 +292,8 @@ func (f *fileSystem) rewrite(ctx context.Context, h *handle, dropSetID bool) err
 	f.table.locked(func() { alone = file.writers == 1 })
 	if err != nil && wasClean && alone {
 		f.withdraw(file) // The open has failed, so its truncation is never to be sent again.
+		return err
 	}
-	return err
+	f.noteFailure(file, err)
+	return mayYetHappen(err)
 }

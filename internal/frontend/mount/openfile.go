@@ -31,7 +31,11 @@ type openFile struct {
 	renamed bool       // A program on this mount has moved it while it was open.
 	unsaved *edits     // It is nil if the entry has all. It is never changed in place, and setting it takes mu too.
 	clones  []*api.Ref // These links to it are finished with it.
-	yield   func()     // It ends a save that the timer has begun, so that a close which gives up can keep the bytes.
+	// namedIn is the birth of the content whose entry had the writer's name after its last save, or 0.
+	namedIn uint64
+	// failedUnderLock means that a program was told of a failed save while a lock was held, and none has succeeded since.
+	failedUnderLock bool
+	yield           func() // It ends a save that the timer has begun, so that a close which gives up can keep the bytes.
 
 	// mu orders all that uses the rest. It is held while a server is waited for.
 	mu        slowMutex
@@ -43,8 +47,9 @@ type openFile struct {
 	announced bool               // A save has made it unfinished, or may have.
 	written   bool               // Bytes have been written to it.
 	ofPart    bool               // Its entry has been told that bytes of an unfinished file were copied into it.
-	failure   error              // This is why it is in the state failed.
+	failure   error              // This is why it is in the state failed, or could not become live. A save clears it.
 	unkept    *write.SaveOptions // It is set while the spool refuses to keep that save.
+	aside     *edits             // It has been set aside, and this was unsaved when it was last kept.
 	manual    bool               // Its failed save is left for coppice resave.
 }
 
@@ -97,6 +102,7 @@ func (f *fileSystem) fileFor(n *node) *openFile {
 // register makes file that of n. Like attach, detach, moveOn and shift, it runs under the table's mutex.
 func (f *fileSystem) register(n *node, file *openFile) {
 	file.first = n
+	file.noteName()
 	file.timer = time.AfterFunc(f.timing.announce, func() { f.attend(file) })
 	f.table.files[n.id] = append(f.table.files[n.id], file)
 	f.attach(n, file)
@@ -134,7 +140,7 @@ func (f *fileSystem) moveOn(n *node, s sight, foreign bool) {
 		n.learn(s, a)
 		return
 	}
-	before := n.shown().size
+	before, extends := n.shown().size, s.extends(n.at)
 	n.at = s
 	n.attrs.size = a.size
 	n.attrs.mtime = a.mtime
@@ -144,7 +150,7 @@ func (f *fileSystem) moveOn(n *node, s sight, foreign bool) {
 	f.dropBody(n)
 	f.holdBody(n)
 	if foreign {
-		n.grown = n.grown || a.size > before
+		n.shrunk = n.shrunk || (!extends && a.size < before)
 		f.shift(n)
 	}
 }
@@ -152,10 +158,11 @@ func (f *fileSystem) moveOn(n *node, s sight, foreign bool) {
 // shift notes that what the kernel has of n is stale.
 func (f *fileSystem) shift(n *node) {
 	if !n.stale {
-		go f.publish(f.ctx, n)
+		go f.publish(n)
 	}
 	n.shifted = true
 	n.stale = true
+	n.grown = true
 }
 
 // lock takes the mu of a file that the caller has no writing handle on, and that may therefore be closing.
@@ -215,6 +222,7 @@ func (f *fileSystem) allFiles() (all []*openFile) {
 // saveForOthers saves all that this mount has written to an entry, before an act that hands it to others.
 func (f *fileSystem) saveForOthers(ctx context.Context, id entryID) error {
 	for _, file := range f.filesOf(id) {
+		f.collectPages(file)
 		unsaved := false
 		f.table.locked(func() { unsaved = file.unsaved != nil })
 		if !unsaved {
@@ -289,6 +297,8 @@ func (f *fileSystem) save(ctx context.Context, file *openFile, o write.SaveOptio
 	}
 	file.unkept = nil
 	file.manual = false
+	file.failure = nil
+	f.table.locked(func() { file.failedUnderLock = false })
 	if saved.Gone || (hadBytes && saved.TrashID != "") {
 		file.state = trashed
 		return nil
@@ -313,6 +323,7 @@ func (f *fileSystem) recordSave(file *openFile, saved write.Saved) {
 	}
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
+	file.noteName()
 	switch {
 	case saved.ShutOut: // The id is still in the tree, and others may have the successor open.
 		file.state = removed

@@ -96,33 +96,25 @@ func (f *fileSystem) advance(ctx context.Context, n *node, s sight) error {
 //
 // The kernel asks for the size again at the next read. But it drops the answer if another notification comes
 // meanwhile, and the read then ends at the old size. For a mapping it never asks.
-// So it is also given the last byte, which sets the size.
-func (f *fileSystem) publish(ctx context.Context, n *node) {
+// Nor does it before an append, whose position it takes from the size. So it is also given the size.
+func (f *fileSystem) publish(n *node) {
 	if n.kind != syscall.S_IFREG || !f.table.stateOf(n).shifted {
 		return
 	}
 	n.publishing.Lock()
 	defer n.publishing.Unlock()
-	var stale, needsSize bool
-	var last int64
+	var stale, grown bool
+	var size uint64
 	f.table.locked(func() {
-		stale = n.stale
-		last = int64(n.shown().size) - 1
-		usesSize := func(h *handle) bool { return mayRead(h.flags) && (!h.direct || h.locker || n.paged) }
-		needsSize = n.grown && last >= 0 && n.has(usesSize)
+		stale, grown, size = n.stale, n.grown, n.shown().size
 		n.stale = false
-		n.grown = n.grown && !needsSize
+		n.grown = false
 	})
+	if grown && size > 0 { // This comes first, since the kernel cuts what it writes back at its own size.
+		f.kernel().Extend(n.number, size)
+	}
 	if stale {
 		f.kernel().InodeNotify(n.number, 0, 0)
-	}
-	if !needsSize {
-		return
-	}
-	data := make([]byte, 1)
-	if count, _ := f.read(ctx, n, data, last); count == 1 { // If it fails, so will the program's read.
-		f.kernel().InodeNotifyStoreCache(n.number, last, data)
-		f.kernel().InodeNotify(n.number, last, 1) // A write may have changed it meanwhile.
 	}
 }
 
@@ -154,6 +146,10 @@ func (f *fileSystem) refresh(ctx context.Context, h *handle) error {
 		if err := f.lock(ctx, file); err != nil {
 			return err
 		}
+		if err := f.resolve(ctx, file, s); err != nil {
+			file.mu.unlock()
+			return err
+		}
 		f.rebase(file, s)
 		if file.state != ended {
 			file.bytes.Accept()
@@ -165,9 +161,48 @@ func (f *fileSystem) refresh(ctx context.Context, h *handle) error {
 		return err
 	}
 	for _, each := range nodes {
-		f.publish(ctx, each)
+		f.publish(each)
+		if err := f.shorten(ctx, each); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+// catchUp is settleWriters, even for a writer whose save is in doubt.
+func (f *fileSystem) catchUp(ctx context.Context, s sight) error {
+	for _, file := range f.filesOf(s.id()) {
+		behind := false
+		f.table.locked(func() { behind = file.writers > 0 && s.compareBytes(file.first.at) > 0 && file.mergesWith(s) })
+		if !behind {
+			continue
+		}
+		if err := file.mu.lock(ctx); err != nil {
+			return err
+		}
+		err := f.resolve(ctx, file, s)
+		file.mu.unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return f.settleWriters(ctx, s)
+}
+
+// resolve comes before a rebase that must succeed. If a sight may have some of the unsaved writes already, by a save
+// in doubt, it finds that out. It runs under the file's mu.
+func (f *fileSystem) resolve(ctx context.Context, file *openFile, s sight) error {
+	if file.state > failed || !file.bytes.Dirty() || s.compareBytes(f.table.stateOf(file.first).at) <= 0 {
+		return nil
+	}
+	err := file.bytes.Resolve(ctx, s.version)
+	if unanswered(err) {
+		return fmt.Errorf("%w: %v", errNoAnswer, err) // The caller's own request has changed nothing.
+	}
+	if !file.bytes.Unsaved() {
+		file.state = rules[file.state].written // The kept save is made. The next has the attributes, and the stage.
+	}
+	return err
 }
 
 // mayFollow reports false if the file has been rewritten, and may now shut out somebody who has n open.

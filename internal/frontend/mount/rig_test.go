@@ -227,6 +227,7 @@ func (r *rig) mount(config Config) mounted {
 	for _, wait := range []*time.Duration{&t.announce, &t.save, &t.tail, &t.interruptLook, &t.interruptChange, &t.resave} {
 		*wait = cmp.Or(*wait, time.Hour)
 	}
+	t.interruptHandled = cmp.Or(t.interruptHandled, t.interruptLook)
 	t.bystander = cmp.Or(t.bystander, time.Minute)
 	t.farewell = cmp.Or(t.farewell, time.Second)
 	config.Spool, config.Logger = m.spool, slog.New(slog.NewTextHandler(r.Output(), nil))

@@ -263,3 +263,46 @@ func TestAChangeThatASignalEndsMayHaveHappenedAndItsBytesAreSavedLater(t *testin
 	line.Mend()
 	r.comesToHold("/f", "result")
 }
+
+// The shell waits in a lookup, which keeps its signal pending. The mount's verdict on that can then be read.
+func TestOnlyASignalThatIsMeantToEndAProgramEndsItsLookup(t *testing.T) {
+	r := newLoneRig(t)
+	c, line := r.cluster.ClientOnLine()
+	defer line.Mend()
+	m := r.mount(Config{Client: c, timing: timing{interruptLook: time.Nanosecond}})
+	r.replace("/a", "one")
+	for _, story := range []struct {
+		trap        string
+		first, then syscall.Signal
+	}{
+		{"CHLD", syscall.SIGCHLD, 0},
+		{"USR1", syscall.SIGUSR1, 0},
+		{"ALRM", syscall.SIGALRM, syscall.SIGKILL},
+		{"CHLD", syscall.SIGCHLD, syscall.SIGUSR2},
+		{"CHLD TERM", syscall.SIGCHLD, syscall.SIGTERM},
+	} {
+		line.Cut()
+		shell := exec.Command("sh", "-c", `trap : `+story.trap+`; test -e "$0"`, m.at("a"))
+		r.ok(shell.Start())
+		exit := make(chan error, 1)
+		go func() { exit <- shell.Wait() }()
+		r.await("the lookup waits", func() bool { return isRunning(").Lookup(", "(*fileSystem).find(") })
+		r.ok(shell.Process.Signal(story.first))
+		r.await("the signal is judged", func() bool { return len(exit) > 0 || isRunning("beginHeeding", "retry.Sleep") })
+		if story.then == 0 {
+			line.Mend()
+			r.ok(<-exit)
+			continue
+		}
+		r.ok(shell.Process.Signal(story.then))
+		r.await("the shell has ended", func() bool { return len(exit) > 0 })
+	}
+}
+
+// isRunning reports whether one goroutine is in all of some functions.
+func isRunning(functions ...string) bool {
+	stacks := make([]byte, 16<<20)
+	return slices.ContainsFunc(bytes.Split(stacks[:runtime.Stack(stacks, true)], []byte("\n\n")), func(stack []byte) bool {
+		return !slices.ContainsFunc(functions, func(name string) bool { return !bytes.Contains(stack, []byte(name)) })
+	})
+}

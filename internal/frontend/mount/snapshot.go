@@ -66,7 +66,7 @@ type nodeRecord struct {
 	MayWrite, MayDelete, MayExist, OldAllowance bool
 	MaxSize                                     uint64
 
-	DisplacedHere, Diverged, Paged, Shifted, Stale, Grown bool
+	DisplacedHere, Diverged, Paged, Shifted, Stale, Grown, Shrunk bool
 }
 
 var goneReasons = []error{nil, errRemoved, errUnlinked}
@@ -274,7 +274,7 @@ func recordNode(n *node) nodeRecord {
 		Owner: a.owner, Target: a.target, Xattrs: a.xattrs,
 		MayWrite: may.write, MayDelete: may.delete, MayExist: may.exist, OldAllowance: may.old, MaxSize: may.maxSize,
 		DisplacedHere: n.displacedHere, Diverged: n.diverged, Paged: n.paged,
-		Shifted: n.shifted, Stale: n.stale, Grown: n.grown,
+		Shifted: n.shifted, Stale: n.stale, Grown: n.grown, Shrunk: n.shrunk,
 	}
 	if n.publishing.TryLock() {
 		n.publishing.Unlock()
@@ -404,7 +404,7 @@ func (f *fileSystem) resume(s *snapshot, files []*openFile) {
 	}
 	for _, n := range t.nodes {
 		if n.stale {
-			go f.publish(f.ctx, n)
+			go f.publish(n)
 		}
 	}
 }
@@ -416,7 +416,7 @@ func (t *table) restoreNode(r nodeRecord) *node {
 		attrs:         attrs{r.Mode, r.Size, r.Mtime, r.Ctime, r.Owner, r.Rdev, r.Target, r.Xattrs},
 		allowance:     allowance{r.MayWrite, r.MayDelete, r.MayExist, r.MaxSize, r.OldAllowance},
 		displacedHere: r.DisplacedHere, diverged: r.Diverged, paged: r.Paged,
-		shifted: r.Shifted, stale: r.Stale, grown: r.Grown,
+		shifted: r.Shifted, stale: r.Stale, grown: r.Grown, shrunk: r.Shrunk,
 	}
 	for _, o := range r.Openers {
 		n.openers = append(n.openers, opener{o.User, o.Needs})

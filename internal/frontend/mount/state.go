@@ -50,7 +50,7 @@ const (
 	check           // If anything was written, ask whether the file still has its name.
 	finish          // Save, and take the name off. If that fails, keep both for later.
 	leave           // Record that the kept bytes are the last, so that their save finishes the file.
-	refuse          // Fail with EIO.
+	refuse          // Keep what a mapping has written since the file was set aside, and fail with EIO.
 )
 
 // rules is the whole life of an open file. A save that succeeds leads to clean, or to trashed if the file has been
@@ -66,12 +66,20 @@ var rules = [...]struct {
 	removed:  {removed, [events]action{none, none, save, save, finish}},
 	trashed:  {removed, [events]action{none, none, none, none, finish}},
 	scratch:  {scratch, [events]action{none, none, save, none, none}},
-	setAside: {setAside, [events]action{none, refuse, refuse, refuse, none}},
+	setAside: {setAside, [events]action{none, refuse, refuse, refuse, refuse}},
 	ended:    {ended, [events]action{none, none, none, none, none}},
 }
 
 // step does what the rules say about an event. It runs under the file's mu.
 func (f *fileSystem) step(ctx context.Context, file *openFile, e event) error {
+	err := f.act(ctx, file, e)
+	if e != onTimer {
+		f.noteFailure(file, err)
+	}
+	return err
+}
+
+func (f *fileSystem) act(ctx context.Context, file *openFile, e event) error {
 	switch rules[file.state].on[e] {
 	case announce:
 		if !file.bytes.Named() && (file.written || !file.readToo) {
@@ -97,15 +105,17 @@ func (f *fileSystem) step(ctx context.Context, file *openFile, e event) error {
 	case leave:
 		f.keep(file, api.Save_FINISHED, file.failure)
 	case refuse:
+		f.keepAside(file)
 		return errSetAside
 	case none:
 	}
 	return nil
 }
 
-// resend makes a kept save of a file that is still open. A refusal leaves it for coppice resave.
+// resend makes a kept save of a file that is still open, unless others have changed that since.
+// A refusal leaves it for the program's next sync or close, or for coppice resave.
 func (f *fileSystem) resend(ctx context.Context, file *openFile) error {
-	err := f.save(ctx, file, write.SaveOptions{})
+	err := f.save(ctx, file, write.SaveOptions{Careful: true})
 	if unanswered(err) {
 		return err
 	}
@@ -140,12 +150,21 @@ func mayYetHappen(err error) error {
 func (f *fileSystem) withdraw(file *openFile) {
 	file.state = setAside
 	file.manual = true
+	file.aside = file.unsaved
 	f.table.locked(func() {
 		without(f.table.files, file.first.id, file)
 		for n := range file.nodes {
 			f.table.unname(n)
 		}
 	})
+}
+
+// keepAside keeps a file that has been set aside again, if a mapping has changed it since.
+func (f *fileSystem) keepAside(file *openFile) {
+	if file.aside != file.unsaved {
+		file.aside = file.unsaved
+		f.keep(file, api.Save_WRITING, errSetAside)
+	}
 }
 
 // loseName follows an unlink of the file on this mount, or a rename over it.

@@ -30,7 +30,7 @@ func (c capacity) tighter(d capacity) capacity {
 // StatFs reports the quota with the least room, of those on and above the directory that is asked about.
 // If there is none, it reports the totals of the mount's root.
 func (f *fileSystem) StatFs(signal <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	c := f.looking(signal)
+	c := f.looking(signal, in.Pid)
 	bytes, entries, err := f.capacities(c, f.table.node(in.NodeId))
 	if err != nil {
 		return c.end(err)

@@ -22,6 +22,8 @@ type table struct {
 	open    map[entryID][]*node     // These have handles.
 	files   map[entryID][]*openFile // An id has several if the file was replaced while it was being written.
 
+	aliases  map[string]*node       // See shorten.go.
+	finds    map[uint32]lastFind    // These are by thread.
 	promises map[entryID][]*promise // By directory, these are being committed.
 
 	closing   map[*closing]bool
@@ -51,7 +53,7 @@ func newTable(root sight, a attrs) *table {
 		last:  fuse.FUSE_ROOT_ID - 1,
 		nodes: map[uint64]*node{}, names: map[kernelName]*node{}, handles: map[uint64]*handle{},
 		open: map[entryID][]*node{}, files: map[entryID][]*openFile{}, closing: map[*closing]bool{},
-		promises: map[entryID][]*promise{},
+		promises: map[entryID][]*promise{}, finds: map[uint32]lastFind{}, aliases: map[string]*node{},
 	}
 	t.add(root, a).lookups = 1
 	return t

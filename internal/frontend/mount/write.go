@@ -30,7 +30,13 @@ func (f *fileSystem) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte
 	c := f.changing(signal, in.Uid)
 	h := f.table.handle(in.Fh)
 	mapped := in.WriteFlags&fuse.WRITE_CACHE != 0
-	offset, err := f.write(c, h, in, data)
+	offset := int64(in.Offset)
+	var err error
+	if mapped {
+		err = f.writeBack(c, h.file, data, offset)
+	} else {
+		offset, err = f.write(c, h, in, data)
+	}
 	f.dropPages(h, offset, len(data), mapped)
 	if err != nil {
 		return 0, c.end(err)
@@ -42,10 +48,9 @@ func (f *fileSystem) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte
 func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, data []byte) (offset int64, err error) {
 	file := h.file
 	offset = int64(in.Offset)
-	mapped := in.WriteFlags&fuse.WRITE_CACHE != 0
-	appending := !mapped && in.Flags&syscall.O_APPEND != 0
+	appending := in.Flags&syscall.O_APPEND != 0
 	// Linux sends an fsync only after a write through its cache. O_SYNC includes O_DSYNC.
-	synchronous := !mapped && in.Flags&syscall.O_DSYNC != 0
+	synchronous := in.Flags&syscall.O_DSYNC != 0
 	if synchronous {
 		if err := f.awaitFinishes(ctx); err != nil {
 			return offset, err
@@ -153,6 +158,7 @@ func (f *fileSystem) resize(ctx context.Context, n *node, file *openFile, size u
 	f.table.locked(func() {
 		for other := range file.nodes {
 			if other != n {
+				other.shrunk = true
 				f.shift(other)
 			}
 		}
@@ -206,6 +212,7 @@ func (f *fileSystem) copyRange(ctx context.Context, from, to *handle, in *fuse.C
 	shared := &api.FileRange{Path: source.path, At: conn.At(source.version), Offset: in.OffIn, Length: length}
 	err = file.bytes.CopyRange(ctx, int64(in.OffOut), shared)
 	f.modified(file, false)
+	f.noteFailure(file, err)
 	return length, err
 }
 

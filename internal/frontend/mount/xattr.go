@@ -70,7 +70,7 @@ func (f *fileSystem) GetXAttr(
 		return answerText(f.conn.Tree()+"\x00"+string(root), dest)
 	}
 	if name == PlaceXattr && f.at == nil {
-		c := f.looking(signal)
+		c := f.looking(signal, in.Pid)
 		s, err := f.look(c, f.table.node(in.NodeId))
 		if status := c.end(err); !status.Ok() {
 			return 0, status
@@ -115,7 +115,7 @@ func answerText(text string, dest []byte) (uint32, fuse.Status) {
 func (f *fileSystem) currentXattrs(signal <-chan struct{}, in *fuse.InHeader) (xattrs, fuse.Status) {
 	n := f.table.node(in.NodeId)
 	if n.kind == syscall.S_IFDIR {
-		c := f.looking(signal)
+		c := f.looking(signal, in.Pid)
 		if status := c.end(f.renewDirectory(c, n)); !status.Ok() {
 			return nil, status
 		}

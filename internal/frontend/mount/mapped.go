@@ -1,0 +1,72 @@
+//go:build linux
+
+package mount
+
+// What a program writes through a shared mapping stays in the kernel's pages. The mount hears of it only by a
+// write-back: at msync, close and munmap, when it has the pages dropped, or whenever the kernel likes.
+//
+// Invariants:
+//   - The kernel keeps no copy of a page whose write-back fails. So no outage, quota or lost lock refuses one: it is
+//     the save that fails, and keeps the bytes. If the spool itself has no room, the file is never finished.
+//   - No close follows the last write-back of a mapping, and nobody waits for the RELEASE that saves it. So the writer
+//     is live before a write-back is answered, and whoever reads the file next has this mount asked.
+//   - The mount never stores a byte in the kernel's pages, since any of them may be dirty.
+
+import (
+	"context"
+	"errors"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/write"
+)
+
+// writeBack takes pages that a mapping has changed.
+func (f *fileSystem) writeBack(ctx context.Context, file *openFile, data []byte, offset int64) error {
+	file.mu.mustLock()
+	defer file.mu.unlock()
+	f.becomeLive(ctx, file)
+	file.written = true
+	err := file.bytes.Hold(ctx, data, offset)
+	if err != nil && file.state <= failed && f.save(ctx, file, write.SaveOptions{}) == nil {
+		err = file.bytes.Hold(ctx, data, offset) // The save has freed the file's room in the spool.
+	}
+	f.modified(file, false)
+	if err != nil && file.state != setAside {
+		f.withdraw(file)
+		f.keep(file, api.Save_WRITING, errors.Join(errPagesLost, err))
+	}
+	return err
+}
+
+var errPagesLost = errors.New("the spool had no room for pages of a mapping, which are lost")
+
+// becomeLive puts the writer's name in the entry, under a lease that lasts. If that fails, the timer's save does it,
+// and no more write-backs wait until then. It runs under the file's mu.
+func (f *fileSystem) becomeLive(ctx context.Context, file *openFile) {
+	if file.state > dirty || file.failure != nil {
+		return
+	}
+	// A file that has the name is unfinished in any case, so that is not worth waiting through an outage for.
+	briefly, cancel := context.WithTimeout(ctx, tendEvery)
+	defer cancel()
+	live, err := file.bytes.StaysNamed(briefly)
+	if err == nil && !live {
+		err = f.save(ctx, file, write.SaveOptions{})
+	}
+	file.failure = err
+}
+
+// collectPages has the kernel write back what mappings have changed in a file. No mutex may be held.
+func (f *fileSystem) collectPages(file *openFile) {
+	var numbers []uint64
+	f.table.locked(func() {
+		for n := range file.nodes {
+			if n.paged && n.has(func(h *handle) bool { return h.file != nil && mayRead(h.flags) }) {
+				numbers = append(numbers, n.number)
+			}
+		}
+	})
+	for _, number := range numbers {
+		f.kernel().InodeNotify(number, 0, 0) // It waits for the write-back of each page that it drops.
+	}
+}

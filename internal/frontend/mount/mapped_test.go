@@ -1,0 +1,211 @@
+//go:build linux
+
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// pages returns a page of each letter.
+func pages(letters string) (text string) {
+	for _, letter := range letters {
+		text += strings.Repeat(string(letter), os.Getpagesize())
+	}
+	return text
+}
+
+// mapping is a shared mapping of a whole file.
+type mapping struct {
+	r     *rig
+	bytes []byte
+	end   func() error
+}
+
+func (r *rig) mapShared(file *os.File) mapping {
+	r.Helper()
+	info, err := file.Stat()
+	r.ok(err)
+	bytes, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	r.ok(err)
+	p := mapping{r, bytes, sync.OnceValue(func() error { return unix.Munmap(bytes) })}
+	r.Cleanup(func() { r.ok(p.end()) })
+	return p
+}
+
+// fill writes pages by a system call, since a thread that faults cannot be stopped while this process serves the fault.
+func (p mapping) fill(first int, letters string) {
+	p.r.Helper()
+	source := p.r.TempDir() + "/source"
+	p.r.write(source, pages(letters))
+	_, err := p.r.openToRead(source).Read(p.bytes[first*os.Getpagesize():])
+	p.r.ok(err)
+}
+
+func (p mapping) sync() error { return unix.Msync(p.bytes, unix.MS_SYNC) }
+
+func TestAStatLeavesTheLastByteOfAMappingAlone(t *testing.T) {
+	r := newRig(t)
+	a, b := r.mount(Config{}), r.mount(Config{})
+	file := r.open(a.at("f"), os.O_CREATE, "")
+	r.ok(r.open(b.at("f"), 0, pages("bb")).Close())
+	r.stat(a.at("f"))
+	p := r.mapShared(file)
+	p.fill(1, "a")
+	r.stat(a.at("f"))
+	r.ok(errors.Join(p.end(), file.Close()))
+	r.holds("/f", pages("ba"))
+}
+
+func TestWhateverHandsAFileToOthersTakesItsMappedPagesAlong(t *testing.T) {
+	for name, publish := range map[string]func(mounted, *os.File) error{
+		"linked": func(m mounted, _ *os.File) error { return os.Link(m.at("f"), m.at("linked")) },
+		"moved":  func(m mounted, _ *os.File) error { return os.Rename(m.at("f"), m.at("moved")) },
+		"f":      func(_ mounted, file *os.File) error { return flock(file, unix.LOCK_UN) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m := r.mount(Config{})
+			r.replace("/f", pages("oo"))
+			file := r.open(m.at("f"), 0, "")
+			r.ok(flock(file, unix.LOCK_EX))
+			p := r.mapShared(file)
+			p.fill(0, "nn")
+			r.ok(publish(m, file))
+			r.holdsUnfinished("/"+name, pages("nn"))
+			r.ok(errors.Join(p.end(), file.Close()))
+			r.holds("/"+name, pages("nn"))
+		})
+	}
+}
+
+// The save of the mapping's pages is held up until a server has asked about them.
+func TestOthersSeeWhatAMappingWroteOnceItHasEnded(t *testing.T) {
+	for _, reader := range []string{"a client", "a mount"} {
+		t.Run(reader, func(t *testing.T) {
+			r := newLoneRig(t)
+			proceed := make(chan struct{})
+			m := r.tappedMount(new(atomic.Bool), func(write *api.Write) {
+				if len(write.Ops) > 0 && len(write.Ops[0].GetPatch().GetEdits()) > 0 {
+					<-proceed
+				}
+			})
+			other := r.mount(Config{})
+			r.replace("/f", pages("o"))
+			file := r.open(m.at("f"), 0, "")
+			p := r.mapShared(file)
+			r.ok(file.Close())
+			p.fill(0, "n")
+			r.ok(p.end())
+
+			var got []byte
+			done := make(chan error, 1)
+			go func() {
+				var err error
+				if reader == "a client" {
+					got, _, err = r.other.ReadFile(t.Context(), "/f")
+				} else {
+					got, err = os.ReadFile(other.at("f"))
+				}
+				done <- err
+			}()
+			r.await("the mount is asked", func() bool { return len(done) > 0 || isRunning("(*fileSystem).asked(") })
+			close(proceed)
+			err := <-done
+			r.same("/f", got, err, pages("n"))
+		})
+	}
+}
+
+func TestPagesThatAreWrittenBackInAnOutageAreSavedAfterIt(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		for _, then := range []string{"synced", "sent again", "closed", "closed and overtaken"} {
+			t.Run(fmt.Sprint(then, "/lost=", lost), func(t *testing.T) {
+				r := newRig(t)
+				m, out := r.mountWithOutage(lost)
+				file := r.open(m.at("f"), os.O_CREATE, pages("000"))
+				r.ok(file.Sync())
+				p := r.mapShared(file)
+				out.Store(true)
+				p.fill(0, "11")
+				r.fails(p.sync(), syscall.ETIMEDOUT)
+				p.fill(1, "22")
+				r.fails(p.sync(), syscall.ETIMEDOUT)
+				r.reads(file, pages("122"))
+				switch then {
+				case "synced":
+					out.Store(false)
+					r.ok(p.sync())
+					r.holdsUnfinished("/f", pages("122"))
+				case "sent again":
+					out.Store(false)
+					m.attend()
+					r.holdsUnfinished("/f", pages("122"))
+				default:
+					r.ok(p.end())
+					r.fails(file.Close(), syscall.ETIMEDOUT)
+					r.awaitReleases(m)
+				}
+				switch then {
+				case "closed":
+					out.Store(false)
+					m.fs.keeper.poke()
+					r.comesToHold("/f", pages("122"))
+				case "closed and overtaken":
+					r.ok(r.open(r.mount(Config{}).at("f"), 0, pages("333")).Close())
+					out.Store(false)
+					m.fs.resave(t.Context())
+					r.holdsUnfinished("/f", pages("333"))
+				}
+			})
+		}
+	}
+}
+
+func TestALostLockSetsTheMappedPagesOfOtherFilesAside(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.replace("/lock", "")
+	lock, file := r.openToRead(m.at("lock")), r.open(m.at("f"), os.O_CREATE, pages("00"))
+	p := r.mapShared(file)
+	r.ok(errors.Join(file.Close(), flock(lock, unix.LOCK_EX)))
+	p.fill(0, "1")
+	r.endLeases()
+	r.fails(os.Mkdir(m.at("d"), 0o755), syscall.EIO)
+	r.fails(flock(lock, unix.LOCK_UN), syscall.EIO)
+	p.fill(1, "2")
+	r.ok(p.end())
+	r.holdsUnfinished("/f", pages("00"))
+	r.kept(m, pages("12"))
+}
+
+func TestAFileWhosePagesTheSpoolHasRefusedIsNeverFinished(t *testing.T) {
+	r := newRig(t)
+	config := r.cluster.Config("")
+	config.Budget = client.NewBudget(0)
+	c, err := client.Dial(t.Context(), config)
+	r.ok(err)
+	r.Cleanup(func() { c.Close() })
+	m, old := r.mount(Config{Client: c}), pages(strings.Repeat("o", 20))
+	r.replace("/f", old)
+	file := r.open(m.at("f"), 0, "")
+	p := r.mapShared(file)
+	r.ok(os.RemoveAll(m.spool))
+	p.fill(19, "n")
+	r.fails(p.sync(), syscall.ENOENT)
+	r.fails(p.sync(), syscall.EIO)
+	r.ok(p.end())
+	r.fails(file.Close(), syscall.EIO)
+	r.holdsUnfinished("/f", old)
+}

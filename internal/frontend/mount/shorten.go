@@ -1,0 +1,55 @@
+//go:build linux
+
+package mount
+
+// Linux takes an appender's position from its own size of the file, for which it does not ask first. No notification
+// lowers that size. The answer to a lookup does, so the mount has a helper process look the node up, by a name that
+// exists only for that moment. A thread would not do: if the mount were killed, it would wait for itself for good.
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"path/filepath"
+	"syscall"
+
+	"github.com/coppicefs/coppice/internal/frontend/kernelnames"
+)
+
+// shorten tells the kernel the size of a node that is open for appends, if that has fallen.
+func (f *fileSystem) shorten(ctx context.Context, n *node) error {
+	t, name := f.table, ".coppice-size-"+rand.Text()
+	due := false
+	t.locked(func() {
+		due = n.shrunk && n.has(func(h *handle) bool { return h.file != nil && h.flags&syscall.O_APPEND != 0 })
+		if due {
+			t.aliases[name] = n
+		}
+	})
+	if !due {
+		return nil
+	}
+	err := kernelnames.LookUp(ctx, filepath.Join(f.dir, name))
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.aliases[name] == nil {
+		return nil
+	}
+	delete(t.aliases, name)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return fmt.Errorf("the kernel could not be told that the file is shorter (%v): %w", err, syscall.ESTALE)
+}
+
+// takeAlias returns the node to which shorten has given a name, or nil. It counts that as given to the kernel.
+func (t *table) takeAlias(name string) *node {
+	n := t.aliases[name]
+	delete(t.aliases, name)
+	if n == nil || t.nodes[n.number] != n {
+		return nil
+	}
+	n.shrunk = false
+	t.countLookup(n)
+	return n
+}
