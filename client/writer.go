@@ -101,7 +101,8 @@ func (w *Writer) ReadAt(data []byte, offset int64) (int, error) {
 
 // CopyRange writes length bytes of one version of another file at offset, and saves. The two
 // files then share chunks, so no bytes move. A long range may take several saves: if one but
-// the first fails, so does CopyRange, with ErrUnknown.
+// the first fails, so does CopyRange, with ErrUnknown. What the source only refers to, as an imported file does,
+// is read and stored.
 func (w *Writer) CopyRange(offset int64, from View, path string, fromOffset, length int64) error {
 	source, err := from.Stat(w.ctx, path)
 	switch {
@@ -116,7 +117,7 @@ func (w *Writer) CopyRange(offset int64, from View, path string, fromOffset, len
 	shared := &api.FileRange{
 		Path: path, At: conn.At(source.Version), Offset: uint64(fromOffset), Length: uint64(length),
 	}
-	return w.handle.CopyRange(w.ctx, offset, shared)
+	return w.handle.CopyStored(w.ctx, offset, shared)
 }
 
 // Saved is what a save did.

@@ -145,3 +145,21 @@ func (f *File) CopyTo(ctx context.Context, w io.Writer, start, end int64) (int64
 	}
 	return offset - start, nil
 }
+
+// Refers reports whether any byte of a range is only in an object that the file refers to. Its owner may replace or
+// delete that, so a copy that is to stand by itself must not share the range.
+func (f *File) Refers(ctx context.Context, offset, length int64) (bool, error) {
+	for end := min(offset+length, f.Size()); f.body != nil && offset < end; {
+		parts, err := f.body.locate(ctx, offset, end-offset)
+		if err != nil {
+			return false, err
+		}
+		for _, part := range parts {
+			if part.Get != nil && part.Index == nil && len(part.Sha256) == 0 {
+				return true, nil
+			}
+			offset = max(offset, int64(part.Offset+part.Size))
+		}
+	}
+	return false, nil
+}

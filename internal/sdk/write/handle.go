@@ -422,6 +422,37 @@ func (h *Handle) copyPart(ctx context.Context, offset int64, from *api.FileRange
 		return err
 	}
 	defer source.Close()
+	return h.writeFrom(ctx, offset, source, from)
+}
+
+// CopyStored is CopyRange, but copies the bytes of a range that its file only refers to.
+func (h *Handle) CopyStored(ctx context.Context, offset int64, from *api.FileRange) error {
+	source, err := h.files.Reader.Open(ctx, &api.Read{Path: from.Path, At: from.At})
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	refers, err := source.Refers(ctx, int64(from.Offset), int64(from.Length))
+	if err != nil {
+		return err
+	}
+	if !refers {
+		return h.CopyRange(ctx, offset, from)
+	}
+	if err := h.prepare(ctx, offset, int64(from.Length), reshaping); err != nil {
+		return err
+	}
+	err = h.writeFrom(ctx, offset, source, from)
+	if err == nil {
+		_, err = h.send(ctx, h.ownSave())
+	}
+	if err != nil {
+		return api.Errorf(api.Code_UNKNOWN, h.base.Path, "the next save has what was copied before this: %v", err)
+	}
+	return nil
+}
+
+func (h *Handle) writeFrom(ctx context.Context, offset int64, source *read.File, from *api.FileRange) error {
 	buffer := make([]byte, copyBytes)
 	for done := int64(0); done < int64(from.Length); done += copyBytes {
 		data := buffer[:min(copyBytes, int64(from.Length)-done)]
