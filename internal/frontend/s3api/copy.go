@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"net/url"
 	"strings"
 	"time"
@@ -13,10 +14,11 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
-// copyObject clones the source's entry, whatever its size. No byte of it is read.
+// copyObject clones the source's entry, whatever its size. No byte of it is read, unless it was imported.
 func (c *call) copyObject(ctx context.Context, in *s3response.CopyObjectInput) (out s3response.CopyObjectOutput, err error) {
 	to, err := address{bucket: *in.Bucket, key: *in.Key}.live()
 	if err != nil {
@@ -26,6 +28,8 @@ func (c *call) copyObject(ctx context.Context, in *s3response.CopyObjectInput) (
 	var l label
 	var m client.Metadata
 	when := conditions{c.etagHeader("If-Match"), c.etagHeader("If-None-Match")}
+	var stored storedImport
+	defer stored.close()
 	version, err := c.change(ctx, to, func(s sight, tx *client.Tx) error {
 		from, err := c.source(ctx, *in.CopySource, protocol.PreConditions{
 			IfMatch: in.CopySourceIfMatch, IfNoneMatch: in.CopySourceIfNoneMatch,
@@ -40,8 +44,13 @@ func (c *call) copyObject(ctx context.Context, in *s3response.CopyObjectInput) (
 		if l, err = relabel(from.object.label, in); err != nil {
 			return err
 		}
+		if from.place != to && !to.folder {
+			if err := stored.fill(ctx, c, from); err != nil {
+				return err
+			}
+		}
 		m = l.seal(from.length)
-		return c.clone(from, s, tx, when, m)
+		return c.clone(from, s, tx, when, m, stored.edits)
 	})
 	out.CopyObjectResult = &s3response.CopyObjectResult{ETag: new(l.etag(to.path, version)), LastModified: new(m.ModTime.UTC().Truncate(time.Second))}
 	return out, err
@@ -106,7 +115,8 @@ func relabel(old label, in *s3response.CopyObjectInput) (label, error) {
 }
 
 // clone adds a copy to a transaction, and guards the source, whose label it carries.
-func (c *call) clone(from excerpt, to sight, tx *client.Tx, when conditions, m client.Metadata) error {
+// The edits, if there are any, give the copy bytes of its own.
+func (c *call) clone(from excerpt, to sight, tx *client.Tx, when conditions, m client.Metadata, edits []*api.Edit) error {
 	options := client.CopyOptions{From: c.client.At(from.seen)}
 	if from.version == "" {
 		options.From = c.client.View
@@ -122,6 +132,9 @@ func (c *call) clone(from excerpt, to sight, tx *client.Tx, when conditions, m c
 	if from.place != to.place {
 		options.Replace = replace
 		tx.Copy(from.path, to.path, options)
+	}
+	if len(edits) > 0 { // They overwrite only the clone, which is not to go to the trash.
+		tx.Patch(&api.Patch{Path: to.path, Edits: edits, Base: math.MaxUint64})
 	}
 	tx.Update(to.path, m)
 	return err

@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 	"crypto/sha256"
@@ -149,6 +150,9 @@ func (c *call) copyPart(ctx context.Context, in *s3.UploadPartCopyInput) (out s3
 func (c *call) sharePart(ctx context.Context, u upload, number int32, from excerpt) (label, error) {
 	if from.length <= api.MaxInline || from.length > maxPartSize || u.label.checksum().algorithm != "" {
 		return nil, client.ErrInvalid
+	}
+	if refers, err := c.refers(ctx, from); refers || err != nil {
+		return nil, cmp.Or[error](err, client.ErrInvalid)
 	}
 	source := &api.FileRange{
 		Path: from.path, At: &api.At{Which: &api.At_Number{Number: from.seen}}, Offset: uint64(from.offset), Length: uint64(from.length),

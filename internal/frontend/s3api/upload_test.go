@@ -14,6 +14,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
 )
 
 var largeKey = new("a/large")
@@ -175,4 +177,28 @@ func TestAPartWithTooManyExtentsToShareIsCopied(t *testing.T) {
 	r.expect("the ETag of bytes that passed through", *copied.CopyPartResult.ETag, fmt.Sprintf(`"%x"`, md5.Sum([]byte(text))))
 	must(r.complete(id, types.CompletedPart{PartNumber: new(int32(1)), ETag: copied.CopyPartResult.ETag}))
 	r.expect("bytes", r.get(*largeKey), text)
+}
+
+func TestACopyOfAnImportedFileHasBytesOfItsOwn(t *testing.T) {
+	r := newRig(t)
+	object := &api.Reference{Bucket: fakestore.ArchiveBucket, Key: fakestore.DefaultArchive().Key(7), Size: 100_000}
+	must(r.tree.PutReference(r.ctx(), "/runs/source", object, client.PutOptions{Metadata: client.Metadata{Mode: new(uint32(0o600))}}))
+	stored := func() int64 { return must(r.cluster.Store.Usage(r.ctx(), dataPrefix(r))).Bytes / 100_000 }
+
+	etag := *must(r.CopyObject(r.ctx(), &s3.CopyObjectInput{Bucket: bucket, Key: new("copy"), CopySource: new("runs/source")})).CopyObjectResult.ETag
+	r.expect("copies that are stored", fmt.Sprint(stored()), "1")
+	r.expect("bytes", r.get("copy"), r.get("source"))
+	r.expect("the ETag", *must(r.head("copy")).ETag, etag)
+	r.expect("the mode", fmt.Sprintf("%o", must(r.tree.Stat(r.ctx(), "/runs/copy")).GetMode()), "600")
+	r.expect("the trash", r.trash(), "")
+	must(r.CopyObject(r.ctx(), &s3.CopyObjectInput{Bucket: bucket, Key: new("clone"), CopySource: new("runs/copy")}))
+	r.expect("copies that are stored", fmt.Sprint(stored()), "1")
+
+	id := r.begin()
+	copied := must(r.UploadPartCopy(r.ctx(), &s3.UploadPartCopyInput{
+		Bucket: bucket, Key: largeKey, UploadId: id, PartNumber: new(int32(1)), CopySource: new("runs/source"),
+	}))
+	must(r.complete(id, types.CompletedPart{PartNumber: new(int32(1)), ETag: copied.CopyPartResult.ETag}))
+	r.expect("copies that are stored", fmt.Sprint(stored()), "2")
+	r.expect("bytes", r.get(*largeKey), r.get("source"))
 }
