@@ -32,6 +32,7 @@ type syscallRequest struct {
 	Offset       int64
 	Data         []byte
 	SignalAfter  time.Duration // If it is set, the calling thread gets a handled signal then.
+	Stop         bool          // That signal asks the program to stop.
 }
 
 type syscallReply struct {
@@ -160,7 +161,11 @@ func serveHand([]string) {
 
 func perform(q syscallRequest, a *syscallReply) error {
 	if q.SignalAfter > 0 {
-		defer signalThisThread(q.SignalAfter).Stop()
+		sig := unix.SIGUSR1
+		if q.Stop {
+			sig = unix.SIGINT
+		}
+		defer signalThisThread(sig, q.SignalAfter).Stop()
 	}
 	count := func(n int, err error) error { a.N = int64(n); return err }
 	whole := func(n int, err error) error {

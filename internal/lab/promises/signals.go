@@ -5,6 +5,8 @@ package main
 import (
 	"maps"
 	"math/rand/v2"
+	"os"
+	"os/signal"
 	"slices"
 	"sync"
 	"syscall"
@@ -17,15 +19,19 @@ import (
 // signalBound is how long a wait may outlast its signal. It is well short of the outages in which some are sent.
 const signalBound = 6 * time.Second
 
+// handled keeps the signals that a thread is sent from ending its process.
+var handled = make(chan os.Signal, 1)
+
 // signalThisThread sends it a handled signal after a time, which does not restart the call that it interrupts.
-func signalThisThread(after time.Duration) *time.Timer {
+func signalThisThread(sig unix.Signal, after time.Duration) *time.Timer {
+	signal.Notify(handled, sig)
 	var action struct{ handler, flags, restorer, mask uint64 }
 	const restart = 0x10000000 // SA_RESTART, with which Go installs its handlers
-	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(unix.SIGUSR1), 0, uintptr(unsafe.Pointer(&action)), 8, 0, 0)
+	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(sig), 0, uintptr(unsafe.Pointer(&action)), 8, 0, 0)
 	action.flags &^= restart
-	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(unix.SIGUSR1), uintptr(unsafe.Pointer(&action)), 0, 8, 0, 0)
+	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(sig), uintptr(unsafe.Pointer(&action)), 0, 8, 0, 0)
 	thread := unix.Gettid()
-	return time.AfterFunc(after, func() { _ = unix.Tgkill(unix.Getpid(), thread, unix.SIGUSR1) })
+	return time.AfterFunc(after, func() { _ = unix.Tgkill(unix.Getpid(), thread, sig) })
 }
 
 // contest is a file that a holder, a waiter and a latecomer have open, each on another mount.

@@ -91,6 +91,9 @@ func (w *waitingCall) make() {
 	if w.signalled {
 		q.SignalAfter = signalComes
 	}
+	if q.Op == "stat" { // Only a request to stop may end a lookup, so the other one gets a harmless signal.
+		q.SignalAfter, q.Stop = signalComes, w.signalled
+	}
 	call := w.now()
 	_, w.err = w.do(q)
 	w.took = w.now() - call

@@ -7,8 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// uninterrupted repeats a call that a signal has ended, as package os does. In an outage any signal may end a lookup,
-// even the SIGCHLD of a killed server.
+// uninterrupted repeats a call that a signal has ended, as package os does.
 func uninterrupted(call func() error) error {
 	for {
 		if err := call(); !errors.Is(err, syscall.EINTR) {
