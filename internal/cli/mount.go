@@ -56,7 +56,7 @@ A file that stays open for writing shows elsewhere as being written, and is save
 It is certain to be saved when its close or fsync returns. If that fails, its bytes are
 kept under the spool's directory, and a line of the log says where; see 'resave'.
 If the spool has no room for them, the command does not end until it has.
-Without --timeout, a system call waits through an outage, until a signal ends it.
+Without --timeout, a system call waits through an outage, until its program is stopped.
 With --at, the version is pinned and the mount is read-only.
 What a killed mount has left on DIR is cleared away first.
 With --take-over and its former flags, it replaces the process that serves DIR. Programs keep their files and locks.

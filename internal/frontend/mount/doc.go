@@ -1,4 +1,4 @@
-// Package mount shows the tree as a Linux file system, through FUSE. It uses only what is in a FUSE request.
+// Package mount shows the tree as a Linux file system, through FUSE.
 //
 // # Names
 //
@@ -11,8 +11,9 @@
 //
 // One kernel inode, a node, is one state of one file (node.go). A file that another client has changed is a new
 // node at the next lookup, with the same inode number. So the page cache is never stale, and a reader keeps the
-// bytes that it opened. A node moves on to newer bytes in three cases: they were only appended, the file is open
-// for writing on this mount, or a lock is taken through the node (refresh.go).
+// bytes that it opened. A node moves on to newer bytes in four cases: they were only appended, the file is open
+// for writing on this mount, a lock is taken through the node (refresh.go), or it is reached with no lookup while
+// nobody has it open (fresh.go).
 //
 // # Writing, and what happens at each close
 //

@@ -101,6 +101,8 @@ func TestOthersSeeWhatAMappingWroteOnceItHasEnded(t *testing.T) {
 					<-proceed
 				}
 			})
+			r.endLeases() // No server would ask about the one that was taken before the mount.
+			r.ok(os.Mkdir(m.at("d"), 0o755))
 			other := r.mount(Config{})
 			r.replace("/f", pages("o"))
 			file := r.open(m.at("f"), 0, "")

@@ -17,8 +17,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -222,3 +224,31 @@ func randomChange(rng *rand.Rand, data []byte) func(*os.File) error {
 }
 
 var turns = flag.Int("turns", 20, "how often the randomized test opens its file")
+
+// The source has been edited, so only its extents tell that it refers to an object.
+func TestACopyOfAnImportedFileHasBytesOfItsOwn(t *testing.T) {
+	const size = 2 * leastShared
+	r := newRig(t)
+	m := r.mount(Config{})
+	object := &api.Reference{Bucket: fakestore.ArchiveBucket, Key: fakestore.DefaultArchive().Key(0), Size: size}
+	r.committed(r.other.PutReference(t.Context(), "/source", object, client.PutOptions{}))
+	r.ok(r.open(m.at("source"), 0, "head").Close())
+	want, err := os.ReadFile(m.at("source"))
+	r.ok(err)
+
+	target := r.open(m.at("by-mount"), os.O_CREATE, "")
+	_, err = target.ReadFrom(r.openToRead(m.at("source")))
+	r.ok(errors.Join(err, target.Close()))
+	r.holds("/by-mount", string(want))
+
+	w, err := r.other.OpenWriter(t.Context(), "/by-writer", client.WriterOptions{Create: true})
+	r.ok(err)
+	r.ok(w.CopyRange(0, r.other.View, "/source", 0, size))
+	w.Close()
+	r.holds("/by-writer", string(want))
+
+	usage, err := r.cluster.Store.Usage(t.Context(), r.cluster.Store.Config.Prefix+"data/")
+	if err != nil || usage.Bytes < 2*size {
+		t.Fatalf("two copies have stored %d bytes: %v", usage.Bytes, err)
+	}
+}

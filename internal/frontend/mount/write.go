@@ -190,6 +190,11 @@ func (f *fileSystem) copyRange(ctx context.Context, from, to *handle, in *fuse.C
 	if err != nil {
 		return 0, err
 	}
+	length := min(in.Len, source.GetSize()-min(in.OffIn, source.GetSize()), maxShared)
+	shares, err := f.mayShare(ctx, source, in.OffIn, length)
+	if err != nil {
+		return 0, err
+	}
 	file := to.file
 	if err := file.mu.lock(ctx); err != nil {
 		return 0, err
@@ -201,8 +206,7 @@ func (f *fileSystem) copyRange(ctx context.Context, from, to *handle, in *fuse.C
 		}
 		file.ofPart = true
 	}
-	length := min(in.Len, source.GetSize()-min(in.OffIn, source.GetSize()), maxShared)
-	if length < leastShared || file.nameless() {
+	if !shares || file.nameless() {
 		return 0, syscall.EOPNOTSUPP
 	}
 	if err := f.permitSize(ctx, to.node, file, in.OffOut+length); err != nil {
@@ -214,6 +218,18 @@ func (f *fileSystem) copyRange(ctx context.Context, from, to *handle, in *fuse.C
 	f.modified(file, false)
 	f.noteFailure(file, err)
 	return length, err
+}
+
+// mayShare reports false if a range is short, or if its file only refers to some of it, as an imported one does.
+func (f *fileSystem) mayShare(ctx context.Context, source sight, offset, length uint64) (bool, error) {
+	if length < leastShared {
+		return false, nil
+	}
+	content := &api.Content{Path: source.path, Version: source.version, Entry: source.Entry}
+	stored := f.reader.FileOf(source.request(), content)
+	defer stored.Close()
+	refers, err := stored.Refers(ctx, int64(offset), int64(length))
+	return !refers, err
 }
 
 // storedSource returns where a version has the bytes that n shows. That is empty if n has writes to save.
