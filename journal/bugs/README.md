@@ -20,6 +20,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An open file was patched into the one that a restore of `/` had put there](an-open-file-patched-a-restored-one.md)
 - [A replacing save took the place of a directory](save-replaced-a-directory.md)
 - [The timer emptied a file whose first save was in doubt](the-timer-emptied-a-file-whose-save-was-in-doubt.md)
+- [A `stat` undid the last byte of a mapping](mapped-last-byte-is-undone.md)
+- [A second `msync` in an outage dropped its pages](msync-in-an-outage-drops-pages.md)
+- [A lost lock dropped another program's mapped pages](lost-lock-drops-mapped-pages.md)
+- [`ln` of a mapped file cloned its old bytes](ln-of-a-mapped-file-clones-old-bytes.md)
+- [A failed save outlived its lock](failed-save-outlives-its-lock.md)
+- [`cp` of an imported file stored nothing](cp-of-an-imported-file-stores-nothing.md)
 
 **Wrong answers**
 
@@ -102,6 +108,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Files made by the user who mounted stored no owner](the-mounters-files-had-no-owner.md)
 - [Two jobs that published one name got a mix of both files](two-publishers-mixed-their-files.md)
 - [Two jobs that made one file with O_TRUNC left a mix of both](two-rewrites-of-a-new-file-were-mixed.md)
+- [What a mapping wrote was stale after its program's exit](mapped-output-is-stale-after-exit.md)
+- [An open with no lookup read old bytes](open-without-lookup-reads-old-bytes.md)
+- [An appender's position was wrong under a lock](append-offset-is-stale-under-a-lock.md)
+- [A lock showed old bytes after an outage](lock-shows-old-bytes-after-an-outage.md)
+- [A pause of the servers cut a shell's glob short](a-shells-glob-is-cut-short-by-a-pause.md)
+- [A lock that had failed stayed held](failed-lock-stays-held.md)
+- [A save that was sent again replaced a later file](resend-overwrites-a-later-file.md)
 
 **Access**
 

@@ -1,0 +1,13 @@
+# An appender's position was wrong under a lock
+
+**Found by** an independent test of mounts under faults.
+
+**How it showed.** Programs on two mounts appended under `flock`, and `tell()` pointed at each other's records.
+
+**Cause.** Linux takes the position from its own size of the file. The mount raised that only for handles that may read, and never lowered it.
+
+**Fix.** The size is always raised. No notification lowers it, so a lock has a helper process look the inode up if the file has shrunk. Failing that lock instead would break every logger whose file is rotated by `copytruncate`.
+
+**Test.** `TestAnAppenderThatHoldsALockIsToldWhereItsRecordIs`.
+
+**Cost.** A short process for the first lock after another client has shortened a file that is open for appends.
