@@ -171,6 +171,9 @@ func (f *fileSystem) refresh(ctx context.Context, h *handle) error {
 
 // catchUp is settleWriters, even for a writer whose save is in doubt.
 func (f *fileSystem) catchUp(ctx context.Context, s sight) error {
+	if err := f.settleWriters(ctx, s); err != nil {
+		return err
+	}
 	for _, file := range f.filesOf(s.id()) {
 		behind := false
 		f.table.locked(func() { behind = file.writers > 0 && s.compareBytes(file.first.at) > 0 && file.mergesWith(s) })
