@@ -76,10 +76,15 @@ func taskError(err error) error {
 func adviceFor(kept *workspace.KeptError) string {
 	publish := "nothing was published; 'coppice run --publish %s' publishes it"
 	switch code := api.CodeOf(kept); {
+	case errors.Is(kept, workspace.ErrDamaged):
+		publish = "nothing was published; 'coppice run --publish %s --force' publishes its files as unfinished"
 	case code == api.Code_CONFLICT || code == api.Code_EXPIRED:
 		publish = "nothing was published; 'coppice run --publish %s --force [PATH]' publishes it over what is there now"
 	case code.Transient():
 		publish = "'coppice run --publish %s' publishes it, unless that has happened"
+	}
+	if kept.Cut && !errors.Is(kept, workspace.ErrDamaged) {
+		publish += " (files that may have been cut off stay unfinished)"
 	}
 	const rest = ", and 'coppice run --drop %s' discards it; the files that it wrote are in %s"
 	return fmt.Sprintf(publish+rest, kept.Work, kept.Work, kept.Files)

@@ -11,7 +11,6 @@ package workspace
 // The first also starts a short-lived one, which asks the machine's mounts what they show: see ask.go.
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,12 +41,16 @@ type ExitError int
 
 func (e ExitError) Error() string { return fmt.Sprintf("the command exited with %d", int(e)) }
 
+func codeOf(status syscall.WaitStatus) int {
+	if status.Signaled() {
+		return 128 + int(status.Signal())
+	}
+	return status.ExitStatus()
+}
+
 func exitOf(status syscall.WaitStatus) error {
-	switch {
-	case status.Signaled():
-		return ExitError(128 + int(status.Signal()))
-	case status.ExitStatus() != 0:
-		return ExitError(status.ExitStatus())
+	if code := codeOf(status); code != 0 {
+		return ExitError(code)
 	}
 	return nil
 }
@@ -110,25 +113,6 @@ func catchSignals() chan os.Signal {
 	return signals
 }
 
-// untilSignal returns a context that SIGINT or SIGTERM ends. One that is sent to a whole job comes here twice,
-// perhaps after it has ended the command, so none counts during the first second.
-func untilSignal(ctx context.Context, signals <-chan os.Signal) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	began := time.Now()
-	go func() {
-		for ctx.Err() == nil {
-			select {
-			case s := <-signals:
-				if (s == unix.SIGINT || s == unix.SIGTERM) && time.Since(began) > time.Second {
-					cancel()
-				}
-			case <-ctx.Done():
-			}
-		}
-	}()
-	return ctx, cancel
-}
-
 // fromKeyboard reports whether a signal is one that the terminal sends to this whole process group.
 func fromKeyboard(s os.Signal) bool {
 	if s != unix.SIGINT && s != unix.SIGQUIT {
@@ -143,60 +127,9 @@ func fromKeyboard(s os.Signal) bool {
 	return err == nil && foreground == unix.Getpgrp()
 }
 
-// supervise runs this program in a role, and passes signals on to it. Meanwhile it reaps all children.
+// supervise runs this program in a role, and passes signals on to it.
 func supervise(args []string, role string, attributes *syscall.SysProcAttr, signals <-chan os.Signal) error {
-	runtime.LockOSThread() // Pdeathsig comes when the thread ends.
-	defer runtime.UnlockOSThread()
-	child, err := os.StartProcess(self, args, &os.ProcAttr{
-		Env: append(os.Environ(), role), Files: []*os.File{os.Stdin, os.Stdout, os.Stderr}, Sys: attributes,
-	})
-	if err != nil {
-		return err
-	}
-	ended := make(chan error, 1)
-	go func() { ended <- reapUntil(child.Pid) }()
-	for {
-		select {
-		case err := <-ended:
-			return err
-		case s := <-signals:
-			if !fromKeyboard(s) {
-				_ = child.Signal(s) // It may just have ended.
-			}
-		}
-	}
-}
-
-func reapUntil(pid int) error {
-	for {
-		var status syscall.WaitStatus
-		reaped, err := syscall.Wait4(-1, &status, 0, nil)
-		if reaped == pid {
-			return exitOf(status)
-		}
-		if err != nil && !errors.Is(err, unix.EINTR) {
-			return os.NewSyscallError("wait", err)
-		}
-	}
-}
-
-// runCommand runs a command in a directory. Its orphans become this process's children.
-func runCommand(dir string, args []string, signals <-chan os.Signal) error {
-	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
-		return os.NewSyscallError("prctl", err)
-	}
-	args = append([]string{os.Args[0]}, args...)
-	return supervise(args, envLaunchIn+"="+dir, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}, signals)
-}
-
-// hasOrphans reports whether the command has left a process running. One that has left the group is a daemon.
-func hasOrphans() bool {
-	for {
-		pid, err := syscall.Wait4(0, nil, syscall.WNOHANG, nil)
-		if pid <= 0 {
-			return !errors.Is(err, unix.ECHILD)
-		}
-	}
+	return newFamily(signals).run(args, role, attributes)
 }
 
 // Launch takes up the role in which this process was started, if any. It does not return in a launcher or an asker.

@@ -135,6 +135,9 @@ func (p *publication) commit(ctx context.Context, ops ...*api.Op) (uint64, error
 	if p.beforeCommit != nil {
 		p.beforeCommit()
 	}
+	if err := p.checkDisk(); err != nil {
+		return 0, err
+	}
 	outcome, err := p.conn.Apply(ctx, ops...)
 	if err != nil {
 		return 0, overtaken(err)

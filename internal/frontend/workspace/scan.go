@@ -34,6 +34,7 @@ type node struct {
 	rdev     uint64
 	size     int64
 	mtime    int64
+	ctime    int64
 	xattrs   map[string]string
 	children []*node
 
@@ -42,6 +43,7 @@ type node struct {
 	origin string     // It is the entry that had this path, changed or moved. A new entry has none.
 	source *api.Entry // This is that entry.
 
+	cut    bool        // Its writer may have been stopped halfway.
 	edits  []*api.Edit // These make a large file, once it is uploaded.
 	staged string      // It has been made at this path, in the stage.
 }
@@ -77,12 +79,13 @@ func isUsersXattr(name string) bool {
 	return strings.HasPrefix(name, "user.") && !strings.HasPrefix(name, "user.overlay.") && name != mount.PartXattr
 }
 
-// isPart reports whether a new file began as the bytes of an unfinished one. Either a program copied that with its
-// attributes, or overlayfs did, which marks its own copies.
+// isPart reports whether a new file was cut off, or began as the bytes of an unfinished one. Either a program copied
+// that with its attributes, or overlayfs did, which marks its own copies.
 func (w *work) isPart(n *node) bool {
 	name, marked := n.xattrs[mount.PartXattr]
 	_, copiedUp := n.xattrs[w.overlayXattr("origin")]
-	return marked && n.is(unix.S_IFREG) && (!copiedUp || w.CopiedParts == nil || w.CopiedParts[name])
+	copied := marked && (!copiedUp || w.CopiedParts == nil || w.CopiedParts[name])
+	return n.is(unix.S_IFREG) && (n.cut || copied)
 }
 
 // sized makes a call that tells how much room it needs.
@@ -127,7 +130,7 @@ func (w *work) readNode(path, name, dirOrigin string) (*node, error) {
 	}
 	n := &node{
 		path: path, mode: s.Mode, uid: s.Uid, gid: s.Gid, rdev: s.Rdev, size: s.Size,
-		mtime: api.Nanoseconds(time.Unix(s.Mtim.Unix())), xattrs: xattrs,
+		mtime: api.Nanoseconds(time.Unix(s.Mtim.Unix())), ctime: s.Ctim.Nano(), xattrs: xattrs,
 	}
 	if dirOrigin != "" {
 		n.slot = api.Join(dirOrigin, name)
@@ -174,6 +177,12 @@ func (t *task) scan(ctx context.Context) (*node, error) {
 			next = append(next, n.children...)
 		}
 		level = next
+	}
+	if t.Cut {
+		closed := t.closedFiles()
+		for n := range top.all {
+			n.cut = !closed.has(n.ctime)
+		}
 	}
 	return top, nil
 }

@@ -21,6 +21,9 @@ import (
 // farewell bounds the wait for a write that only tidies up, or that may settle a doubt.
 const farewell = 10 * time.Second
 
+// lastWords bounds the wait for what a failed command has left running, such as the tee that writes its log.
+const lastWords = time.Second
+
 // Config is what every task needs.
 type Config struct {
 	Client *client.Client
@@ -67,7 +70,7 @@ type Result struct {
 // Run runs a command, and publishes its work. The process must be one that Isolate has started. The context bounds only
 // the start. If the command fails the error has an ExitError, and if work is left it is a KeptError.
 func Run(starting context.Context, config Config, command Command) (Result, error) {
-	signals := catchSignals()
+	processes := newFamily(catchSignals())
 	c := config.Client.Internal().Conn
 	// Unlike findDirectory, this finds a version in which the files that have just been closed there are whole.
 	root, err := config.Client.Stat(starting, command.Path)
@@ -80,7 +83,7 @@ func Run(starting context.Context, config Config, command Command) (Result, erro
 	defer c.PinLater(root.Version)()
 	w, err := newWork(config.Spool, record{
 		Tree: c.Tree(), Name: rand.Uint64() | 1, ID: root.GetId(), Path: []byte(command.Path), Version: root.Version,
-		Command: command.Args, State: Running, Unprivileged: inUserNamespace(), UnsyncedIn: bootID(),
+		Command: command.Args, State: Running, Unprivileged: inUserNamespace(), UnsyncedIn: bootID(), Cut: true,
 	})
 	if err != nil {
 		return Result{}, err
@@ -103,38 +106,54 @@ func Run(starting context.Context, config Config, command Command) (Result, erro
 	}
 
 	ctx := context.WithoutCancel(starting)
-	running, ended := context.WithCancel(ctx)
-	var helpers sync.WaitGroup
-	helpers.Go(func() { t.tend(running) })
-	helpers.Go(func() { t.uploads.follow(running, w) })
-	failure := runCommand(v.start, command.Args, signals)
-
-	ctx, stop := untilSignal(ctx, signals)
-	defer stop()
-	wanted := failure == nil || command.PublishFailed
-	if wanted {
-		err = v.freeze(ctx, t.Logger)
-	}
-	ended()
-	helpers.Wait()
-	if wanted && err == nil { // Otherwise a process of the command may yet open more.
-		w.CopiedParts = v.pinned.CopiedParts()
-	}
+	wanted, failure := t.execute(ctx, processes, &v, command)
 	v.close()
-
-	w.State = Ready
-	if failure != nil || err != nil {
-		w.State = Failed
+	if !wanted {
+		return Result{}, t.giveUp(failure)
 	}
-	if !wanted || err != nil {
-		return Result{}, t.giveUp(errors.Join(failure, err))
-	}
-	_ = w.save() // A full disk must not keep the work from being published.
+	ctx, stop := processes.untilSignal(ctx)
+	defer stop()
 	result, err := t.finish(ctx)
 	if err != nil {
 		return Result{}, err
 	}
 	return result, failure
+}
+
+// execute runs the command, waits for what that leaves running, and records how they have ended.
+// It reports whether the work is to be published now.
+func (t *task) execute(ctx context.Context, processes *family, v *view, command Command) (wanted bool, failure error) {
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	helpers.Go(func() { t.tend(ctx) })
+	helpers.Go(func() { t.uploads.follow(ctx, t.work) })
+	helpers.Go(func() { t.noteClosedFiles(ctx, processes) })
+
+	failure = processes.runCommand(v.start, command.Args)
+	hopeless := failure != nil && !command.PublishFailed
+	if hopeless {
+		defer time.AfterFunc(lastWords, cancel).Stop()
+	}
+	err := processes.await(ctx, v, t.Logger)
+	if !hopeless {
+		failure = errors.Join(failure, cmp.Or(err, processes.orphansFailure()))
+	}
+	if err == nil { // Otherwise a process of the command may yet open more.
+		t.CopiedParts = v.pinned.CopiedParts()
+	}
+	seen, reported := processes.kills()
+	t.Cut = err != nil || seen
+	if reported {
+		t.cutAll()
+	}
+	t.State = Ready
+	if failure != nil {
+		t.State = Failed
+	}
+	_ = t.save() // A full disk must not keep the work from being published.
+	return err == nil && (failure == nil || command.PublishFailed), failure
 }
 
 // Again says how to publish work that was kept.
@@ -160,6 +179,11 @@ func Publish(ctx context.Context, config Config, dir string, again Again) (Resul
 		return Result{Path: t.root().GetPath()}, t.conclude()
 	case err != nil && !errors.Is(err, api.Code_STALE):
 		return Result{}, t.keep(err)
+	}
+	t.settle()
+	switch {
+	case !again.Force && t.Damaged:
+		return Result{}, t.keep(ErrDamaged)
 	case !again.Force && t.UnsyncedIn != "" && t.UnsyncedIn != bootID():
 		const text = "the machine stopped before the work was on its disk, so files may be damaged"
 		return Result{}, t.keep(api.Errorf(api.Code_CONFLICT, "", text))

@@ -7,9 +7,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,7 +17,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/frontend/mount"
 )
 
@@ -31,6 +30,7 @@ const (
 type view struct {
 	start   string // The command starts here.
 	overlay string
+	places  []string // These local paths show the task's directory, or a part of it.
 	tree    string
 	pinned  *mount.Mount
 }
@@ -65,9 +65,13 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	}
 	v.tree = tree
 	v.overlay = filepath.Join(tree, string(t.Path))
-	v.start = v.overlay
+	v.start, v.places = v.overlay, []string{v.overlay}
 	if err := t.mountOverlay(v.overlay, scratch); err != nil {
 		return v, blame("a task needs overlayfs, and a --spool on a local disk: "+t.Spool, err)
+	}
+	t.overlayTop, err = os.Open(v.overlay)
+	if err != nil {
+		return v, err
 	}
 	return v, v.cover(ordinary, string(t.Path), here)
 }
@@ -219,29 +223,27 @@ func (v *view) cover(mounts []ordinaryMount, path, here string) error {
 			}
 			return blame("showing the task's view on "+m.dir, err)
 		}
-		if api.Within(path, m.path) && (v.start == v.overlay || api.Within(here, m.dir)) {
-			v.start = filepath.Join(m.dir, strings.TrimPrefix(path, m.path))
+		if api.Within(path, m.path) {
+			place := filepath.Join(m.dir, strings.TrimPrefix(path, m.path))
+			v.places = append(v.places, place)
+			if v.start == v.overlay || api.Within(here, m.dir) {
+				v.start = place
+			}
+		} else if api.Within(m.path, path) {
+			v.places = append(v.places, m.dir)
 		}
 	}
 	return nil
 }
 
-// freeze waits for what the command has left running, such as the gzip of >(gzip >out), and then makes the overlay
-// read-only. The kernel refuses that while any file is open for writing.
-func (v *view) freeze(ctx context.Context, log *slog.Logger) error {
-	slow := time.AfterFunc(3*time.Second, func() { log.Warn("waiting for processes that the command has left") })
-	defer slow.Stop()
-	for {
-		if !hasOrphans() {
-			err := unix.Mount("", v.overlay, "", mountFlags|unix.MS_REMOUNT|unix.MS_RDONLY, "")
-			if !errors.Is(err, unix.EBUSY) {
-				return os.NewSyscallError("remount", err)
-			}
-		}
-		if !retry.Sleep(ctx, 10*time.Millisecond) {
-			return errors.New("interrupted while processes of the command were still running")
-		}
-	}
+// contains reports whether a local path leads into the task's directory.
+func (v *view) contains(local string) bool {
+	return slices.ContainsFunc(v.places, func(place string) bool { return api.Within(local, place) })
+}
+
+// freeze makes the overlay read-only. The kernel refuses that as EBUSY while any file is open for writing.
+func (v *view) freeze() error {
+	return os.NewSyscallError("remount", unix.Mount("", v.overlay, "", mountFlags|unix.MS_REMOUNT|unix.MS_RDONLY, ""))
 }
 
 // close takes the view out of the work's directory. Its other mounts end with the namespace.

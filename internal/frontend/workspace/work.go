@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
@@ -53,6 +52,10 @@ type record struct {
 	SwappedAt []byte
 	// CopiedParts is the view's mount.CopiedParts. If it is nil, any unfinished file may have been copied.
 	CopiedParts map[string]bool
+	// Cut says that a writer may have been stopped halfway, so that only the files in closedFiles are whole.
+	Cut bool
+	// Damaged says that the disk has failed a write while some of the layer was not yet on it.
+	Damaged bool
 }
 
 // work is a task's local directory, which one process holds at a time.
@@ -60,6 +63,8 @@ type work struct {
 	record
 	dir  string
 	lock *os.File
+	// overlayTop is the top of the overlay, in the process that has mounted that.
+	overlayTop *os.File
 }
 
 func (w *work) upper() string { return filepath.Join(w.dir, "files") }
@@ -133,7 +138,10 @@ func openWork(dir string) (*work, error) {
 }
 
 // close leaves the lock to any process of the command that is still running.
-func (w *work) close() { _ = w.lock.Close() }
+func (w *work) close() {
+	_ = w.overlayTop.Close() // It may be nil.
+	_ = w.lock.Close()
+}
 
 // shareLock has the command inherit the lock, so that work is not published while a stray process writes to it.
 func (w *work) shareLock() error {
@@ -161,29 +169,11 @@ func (w *work) save() error {
 	return errors.Join(os.Rename(name+".new", name), durable.SyncDir(w.dir), durable.SyncDir(filepath.Dir(w.dir)))
 }
 
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(durable.Sync(file), file.Close())
-}
-
 // keep makes the work outlast a power cut, and returns the error that says where it is.
 func (w *work) keep(cause error) error {
-	var syncing errgroup.Group
-	syncing.SetLimit(64)
-	err := filepath.WalkDir(w.upper(), func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && (entry.IsDir() || entry.Type().IsRegular()) {
-			syncing.Go(func() error { return syncPath(path) })
-		}
-		return err
-	})
-	if errors.Join(err, syncing.Wait()) == nil && w.UnsyncedIn == bootID() {
-		w.UnsyncedIn = ""
-	}
+	w.syncLayer()
 	_ = w.save() // On a full disk the former record stays, and serves too.
-	return &KeptError{Work: w.dir, Files: w.upper(), Cause: cause}
+	return &KeptError{Work: w.dir, Files: w.upper(), Cut: w.Cut, Cause: cause}
 }
 
 // remove first renames the work, so that it is whole or gone whenever the process is killed.
@@ -215,6 +205,7 @@ func sweep(spool string) {
 type KeptError struct {
 	Work  string // This is for Publish and Drop.
 	Files string // This directory has the files that the task wrote.
+	Cut   bool   // Some of them may be published only as unfinished.
 	Cause error
 }
 

@@ -1,0 +1,101 @@
+//go:build linux
+
+package workspace
+
+// Once a writer is dead, nothing says which files it had open. So while the command runs, the supervisor keeps
+// noting which files are closed. After a kill, all others are published as unfinished.
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/internal/base/retry"
+)
+
+const (
+	closedName = "closed.json"
+	noteEvery  = 100 * time.Millisecond
+)
+
+// closedFiles says which files nobody had open for writing at some moment. A file is known by its change time, which
+// is the same in the view and in the layer, and which a later write sets. The zero value has no file.
+type closedFiles struct {
+	Before int64   // The files that last changed before this time were closed,
+	Except []int64 // unless it was at one of these. They are sorted.
+}
+
+func (c closedFiles) has(ctime int64) bool {
+	_, open := slices.BinarySearch(c.Except, ctime)
+	return ctime < c.Before && !open
+}
+
+func findClosedFiles(c *census) (closedFiles, error) {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &now); err != nil { // Files get their times from this clock.
+		return closedFiles{}, err
+	}
+	closed := closedFiles{Before: now.Nano()}
+	members, _ := c.descendants()
+	for _, p := range members {
+		open, openErr := p.openForWriting()
+		mapped, mappedErr := p.mappedForWriting()
+		if err := errors.Join(openErr, mappedErr); err != nil && !p.exiting {
+			return closedFiles{}, err
+		}
+		for _, path := range append(open, mapped...) {
+			var s unix.Statx_t
+			err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE|unix.STATX_CTIME, &s)
+			if err == nil && s.Mode&unix.S_IFMT == unix.S_IFREG {
+				closed.Except = append(closed.Except, time.Unix(s.Ctime.Sec, int64(s.Ctime.Nsec)).UnixNano())
+			}
+		}
+	}
+	slices.Sort(closed.Except)
+	closed.Except = slices.Compact(closed.Except)
+	return closed, nil
+}
+
+// noteClosedFiles runs until ctx ends or the family is disturbed, and works for at most a twentieth of the time.
+// Each note is held back for one turn, since a writer's files are closed before anybody hears of its death.
+// If it fails, more files count as open.
+func (w *work) noteClosedFiles(ctx context.Context, f *family) {
+	file, err := os.OpenFile(filepath.Join(w.dir, closedName), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	var c census
+	var note []byte
+	for pause := noteEvery; retry.Sleep(ctx, pause) && !f.disturbed.Load(); {
+		_, _ = file.WriteAt(note, 0) // The end of a longer note may stay behind it.
+		began := time.Now()
+		if closed, err := findClosedFiles(&c); err == nil {
+			note, _ = json.Marshal(closed)
+		}
+		pause = max(noteEvery, 20*time.Since(began))
+	}
+}
+
+// closedFiles returns the last note.
+func (w *work) closedFiles() closedFiles {
+	var closed closedFiles
+	note, _ := os.ReadFile(filepath.Join(w.dir, closedName))
+	if json.NewDecoder(bytes.NewReader(note)).Decode(&closed) != nil {
+		return closedFiles{}
+	}
+	return closed
+}
+
+// cutAll has every file that the task wrote count as unfinished.
+func (w *work) cutAll() {
+	w.Cut = true
+	_ = os.Remove(filepath.Join(w.dir, closedName)) // There may be none.
+}

@@ -1,0 +1,91 @@
+//go:build linux
+
+package workspace
+
+// The overlay is volatile, so no call of the command hears that the disk has failed to store a page. Linux then drops
+// the page sooner or later, and the file reads as zeros. So the task asks for itself, before it trusts what it has read.
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/internal/base/durable"
+)
+
+// ErrDamaged says that the files of a task may not have the bytes that its command wrote.
+var ErrDamaged = errors.New("the disk of the spool has failed a write, so the task's files may be damaged")
+
+func (w *work) noteDamage() {
+	w.Damaged = true
+	w.cutAll()
+}
+
+// checkDisk fails if the spool's file system has failed to write any page since the overlay was mounted.
+// On a volatile overlay, that is all that syncfs does: see the kernel's Documentation/filesystems/overlayfs.rst.
+func (w *work) checkDisk() error {
+	if w.overlayTop == nil {
+		return nil
+	}
+	if err := unix.Syncfs(int(w.overlayTop.Fd())); err != nil {
+		w.noteDamage()
+		return fmt.Errorf("%w: %v", ErrDamaged, err)
+	}
+	return nil
+}
+
+// settle is for work that a killed process has left in the page cache. Once it is on the disk, no page can be lost.
+// The whole file system is asked, since a file forgets its error when it leaves the cache.
+func (w *work) settle() {
+	if w.UnsyncedIn != bootID() {
+		return
+	}
+	if err := unix.Syncfs(int(w.lock.Fd())); err != nil {
+		w.noteDamage()
+	}
+	w.syncLayer()
+}
+
+// syncLayer puts the layer on the disk, and notes in the record how that has gone.
+func (w *work) syncLayer() {
+	var damaged atomic.Bool
+	var syncing errgroup.Group
+	syncing.SetLimit(64)
+	err := filepath.WalkDir(w.upper(), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && (entry.IsDir() || entry.Type().IsRegular()) {
+			syncing.Go(func() error {
+				err := syncPath(path)
+				if errors.Is(err, ErrDamaged) {
+					damaged.Store(true)
+				}
+				return err
+			})
+		}
+		return err
+	})
+	err = errors.Join(err, syncing.Wait(), w.checkDisk())
+	if damaged.Load() {
+		w.noteDamage()
+	}
+	if err == nil && w.UnsyncedIn == bootID() {
+		w.UnsyncedIn = ""
+	}
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := durable.Sync(file); err != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return nil
+}

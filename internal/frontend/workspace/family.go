@@ -1,0 +1,281 @@
+//go:build linux
+
+package workspace
+
+// A command may end before the processes that write its outputs, such as the gzip of >(gzip >out). The supervisor
+// inherits those orphans, waits for them, and judges their ends, since nobody else can:
+//
+//	it ends by SIGPIPE                  well: its reader had had enough, as in "head <(yes)"
+//	it ends after the command           well only with exit code 0
+//	it was dead or dying by then        well, since commands stop their helpers; but not if it has crashed, or if
+//	                                    its signal has come to the supervisor too, and so from outside
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// echoTime is how long after the command's end a signal may be one that the command has had already.
+// What is sent to a whole job comes to the supervisor twice.
+const echoTime = time.Second
+
+var (
+	// stopSignals end the wait for orphans. The other signals that are caught may be mere notices.
+	stopSignals = []os.Signal{unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGXCPU}
+	// crashSignals are those with which no program stops another.
+	crashSignals = []os.Signal{
+		unix.SIGILL, unix.SIGABRT, unix.SIGBUS, unix.SIGFPE, unix.SIGSEGV, unix.SIGXCPU, unix.SIGXFSZ, unix.SIGSYS,
+	}
+
+	errInterrupted = errors.New("interrupted while processes of the command were still running")
+)
+
+// family is a child of this process, and all that it starts.
+type family struct {
+	signals <-chan os.Signal
+	census  census
+
+	// disturbed is set once a signal has come or the child has ended. A file may then be closed by its writer's death.
+	disturbed atomic.Bool
+	received  map[os.Signal]bool
+	status    syscall.WaitStatus // This is the child's.
+	endedAt   time.Time
+
+	names map[int]string                // These are the names of the processes that were last seen, by pid.
+	dying map[int]bool                  // These were dead or dying when the child ended.
+	early map[syscall.WaitStatus]bool   // Orphans have ended so, that were dead or dying by then.
+	late  map[syscall.WaitStatus]string // Other orphans have ended so. Each status has the name of one.
+}
+
+func newFamily(signals <-chan os.Signal) *family {
+	return &family{
+		signals: signals, received: map[os.Signal]bool{}, names: map[int]string{}, dying: map[int]bool{},
+		early: map[syscall.WaitStatus]bool{}, late: map[syscall.WaitStatus]string{},
+	}
+}
+
+// run runs this program in a role, and passes signals on to it. Meanwhile it reaps all children.
+func (f *family) run(args []string, role string, attributes *syscall.SysProcAttr) error {
+	runtime.LockOSThread() // Pdeathsig comes when the thread ends.
+	defer runtime.UnlockOSThread()
+	child, err := os.StartProcess(self, args, &os.ProcAttr{
+		Env: append(os.Environ(), role), Files: []*os.File{os.Stdin, os.Stdout, os.Stderr}, Sys: attributes,
+	})
+	if err != nil {
+		return err
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- f.reapUntil(child.Pid) }()
+	for {
+		select {
+		case err := <-ended:
+			f.disturbed.Store(true)
+			f.endedAt = time.Now()
+			return err
+		case s := <-f.signals:
+			f.disturbed.Store(true)
+			f.received[s] = true
+			if !fromKeyboard(s) {
+				_ = child.Signal(s) // It may just have ended.
+			}
+		}
+	}
+}
+
+func (f *family) reapUntil(pid int) error {
+	for {
+		var status syscall.WaitStatus
+		reaped, err := syscall.Wait4(-1, &status, 0, nil)
+		switch {
+		case reaped == pid:
+			f.status = status
+			return exitOf(status)
+		case err == nil:
+			f.early[status] = true
+		case !errors.Is(err, unix.EINTR):
+			return os.NewSyscallError("wait", err)
+		}
+	}
+}
+
+// runCommand runs a command in a directory. Its orphans become this process's children.
+func (f *family) runCommand(dir string, args []string) error {
+	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return os.NewSyscallError("prctl", err)
+	}
+	args = append([]string{os.Args[0]}, args...)
+	err := f.run(args, envLaunchIn+"="+dir, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL})
+	left, _ := f.members()
+	for _, p := range left {
+		f.dying[p.pid] = p.exiting || p.hasSignal()
+	}
+	return err
+}
+
+// hasChildren counts zombies too. With P_PGID it counts only those in this process's group.
+func hasChildren(which int) bool {
+	var info unix.Siginfo
+	return !errors.Is(unix.Waitid(which, 0, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil), unix.ECHILD)
+}
+
+func (f *family) members() (members []process, self process) {
+	if !hasChildren(unix.P_ALL) {
+		return nil, process{}
+	}
+	members, self = f.census.descendants()
+	clear(f.names)
+	for _, p := range members {
+		f.names[p.pid] = p.name
+	}
+	return members, self
+}
+
+// reap notes how the orphans that have ended did so.
+func (f *family) reap() {
+	for {
+		var status syscall.WaitStatus
+		pid, _ := syscall.Wait4(-1, &status, syscall.WNOHANG, nil)
+		switch {
+		case pid <= 0:
+			return
+		case f.dying[pid]:
+			f.early[status] = true
+			delete(f.dying, pid)
+		default:
+			f.late[status] = f.names[pid]
+		}
+	}
+}
+
+// isWorking reports whether any process but a daemon is left. A zombie counts, so one that forks and
+// ends during the count is not missed.
+func (f *family) isWorking(v *view) bool {
+	f.reap()
+	if hasChildren(unix.P_PGID) {
+		return true
+	}
+	members, self := f.members()
+	return slices.ContainsFunc(members, func(p process) bool {
+		_, hasLeader := f.names[p.session]
+		switch {
+		case p.session == self.session:
+			return true
+		case p.exiting: // A daemon's files are closed before wait can tell how it has ended.
+			return p.parent == self.pid && p.status != 0
+		case !hasLeader && v.contains(p.link("cwd")) && hasStream(p):
+			// It is left over from the likes of "su -c". A daemon that forks twice lets go of those.
+			return true
+		}
+		mapped, _ := p.mappedForWriting() // A remount does not notice these.
+		return slices.ContainsFunc(mapped, v.contains)
+	})
+}
+
+func hasStream(p process) bool {
+	streams := []string{p.link("fd/0"), p.link("fd/1"), p.link("fd/2")}
+	return slices.ContainsFunc(streams, func(target string) bool { return target != "" && target != os.DevNull })
+}
+
+// await waits for what the command has left running, and then freezes the view.
+func (f *family) await(ctx context.Context, v *view, log *slog.Logger) error {
+	slow := time.AfterFunc(3*time.Second, func() { log.Warn("waiting for processes that the command has left") })
+	defer slow.Stop()
+	for {
+		if !f.isWorking(v) {
+			err := v.freeze()
+			if err != nil && !errors.Is(err, unix.EBUSY) {
+				return err
+			}
+			if err == nil && !f.isWorking(v) { // A daemon may have died in between.
+				for len(f.signals) > 0 {
+					f.received[<-f.signals] = true
+				}
+				return nil
+			}
+		}
+		select {
+		case s := <-f.signals:
+			echo := (f.received[s] || f.status != 0) && time.Since(f.endedAt) < echoTime
+			f.received[s] = true
+			if !echo && slices.Contains(stopSignals, s) {
+				return errInterrupted
+			}
+		case <-ctx.Done():
+			return errInterrupted
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+}
+
+// signalOf returns the signal that has ended a process, or the child whose end a shell passes on.
+func signalOf(status syscall.WaitStatus) os.Signal { return syscall.Signal(max(codeOf(status)-128, 0)) }
+
+// badEnds returns the statuses of the orphans that have not ended well.
+func (f *family) badEnds() (bad []syscall.WaitStatus) {
+	for status := range f.early {
+		if s := signalOf(status); f.received[s] || slices.Contains(crashSignals, s) {
+			bad = append(bad, status)
+		}
+	}
+	for status := range f.late {
+		if status != 0 && signalOf(status) != unix.SIGPIPE {
+			bad = append(bad, status)
+		}
+	}
+	return bad
+}
+
+// orphansFailure returns an error unless all orphans have ended well.
+func (f *family) orphansFailure() error {
+	bad := f.badEnds()
+	if len(bad) == 0 {
+		return nil
+	}
+	status, subject := slices.Min(bad), "a process that the command left in the background"
+	if name := f.late[status]; name != "" {
+		subject += fmt.Sprintf(", %q,", name)
+	}
+	if status.Signaled() {
+		return fmt.Errorf("%s was ended by %s", subject, unix.SignalName(status.Signal()))
+	}
+	return fmt.Errorf("%s exited with %d", subject, status.ExitStatus())
+}
+
+// kills reports whether a signal has ended the command or an orphan, and whether the exit code of one says
+// that a child of its own was killed, at a time that nobody knows.
+func (f *family) kills() (seen, reported bool) {
+	for _, status := range append(f.badEnds(), f.status) {
+		seen = seen || status.Signaled()
+		// The first two are the codes of timeout and xargs. A shell adds 128 to the signal, and Python takes it from 256.
+		code := status.ExitStatus()
+		reported = reported || code == 124 || code == 125 || code > 128 && code < 255
+	}
+	return seen, reported
+}
+
+// untilSignal returns a context that SIGINT or SIGTERM ends, unless that may be one that the command has had.
+func (f *family) untilSignal(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		for ctx.Err() == nil {
+			select {
+			case s := <-f.signals:
+				if (s == unix.SIGINT || s == unix.SIGTERM) && time.Since(f.endedAt) > echoTime {
+					cancel()
+				}
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return ctx, cancel
+}

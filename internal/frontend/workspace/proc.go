@@ -1,0 +1,135 @@
+//go:build linux
+
+package workspace
+
+// This file reads /proc, as proc(5) describes it.
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// process is what /proc says of a process, which may have ended since.
+type process struct {
+	pid, parent, session int
+	name                 string
+	exiting              bool // It is past its last instruction, and may be a zombie.
+	status               int  // If it is exiting, wait will give this.
+}
+
+func (p process) file(name string) string { return "/proc/" + strconv.Itoa(p.pid) + "/" + name }
+
+func readProcess(pid string) (process, bool) {
+	const exitingFlag = 4 // This is Linux's PF_EXITING.
+	stat, _ := os.ReadFile("/proc/" + pid + "/stat")
+	pid, rest, _ := strings.Cut(string(stat), " (")
+	end := strings.LastIndexByte(rest, ')')
+	fields := append([]string{"", pid, ""}, strings.Fields(rest[end+1:])...) // They are numbered as in the manual.
+	if end < 0 || len(fields) <= 52 {
+		return process{}, false
+	}
+	number := func(field int) int {
+		n, _ := strconv.Atoi(fields[field])
+		return n
+	}
+	return process{
+		pid: number(1), name: rest[:end], parent: number(4), session: number(6),
+		exiting: number(9)&exitingFlag != 0, status: number(52),
+	}, true
+}
+
+// hasSignal reports whether a signal has been sent to p that it has neither blocked nor handled.
+func (p process) hasSignal() bool {
+	status, _ := os.ReadFile(p.file("status"))
+	set := func(name string) uint64 {
+		_, rest, _ := strings.Cut(string(status), "\n"+name+":\t")
+		digits, _, _ := strings.Cut(rest, "\n")
+		bits, _ := strconv.ParseUint(digits, 16, 64)
+		return bits
+	}
+	return set("ShdPnd")&^set("SigBlk")&^(1<<(unix.SIGCHLD-1)) != 0
+}
+
+// link returns where one of p's symlinks leads, or "".
+func (p process) link(name string) string {
+	target, _ := os.Readlink(p.file(name))
+	return target
+}
+
+// unlessEnded drops the error of asking about a process, or a descriptor, that is no more.
+func unlessEnded(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) {
+		return nil
+	}
+	return err
+}
+
+// mappedForWriting returns the paths of the files that p can change through its memory.
+func (p process) mappedForWriting() (paths []string, err error) {
+	maps, err := os.ReadFile(p.file("maps"))
+	for line := range strings.Lines(string(maps)) {
+		_, rights, _ := strings.Cut(line, " ")
+		_, path, isFile := strings.Cut(strings.TrimSuffix(line, "\n"), " /")
+		if isFile && rights[1] == 'w' && rights[3] == 's' && !strings.HasSuffix(path, " (deleted)") {
+			paths = append(paths, "/"+strings.ReplaceAll(path, `\012`, "\n"))
+		}
+	}
+	return paths, unlessEnded(err)
+}
+
+// openForWriting returns paths that lead to the files that p has open for writing.
+func (p process) openForWriting() (paths []string, err error) {
+	descriptors, err := os.ReadDir(p.file("fd"))
+	for _, fd := range descriptors {
+		if link, err := fd.Info(); err == nil && link.Mode()&unix.S_IWUSR != 0 {
+			paths = append(paths, p.file("fd/"+fd.Name()))
+		}
+	}
+	return paths, unlessEnded(err)
+}
+
+// census finds the descendants of this process.
+type census struct {
+	strangers map[int]bool // These were none at the last count, so they need not be read again.
+}
+
+func (c *census) descendants() (found []process, self process) {
+	self, _ = readProcess("self")
+	entries, _ := os.ReadDir("/proc") // Without /proc no task starts.
+	strangers := map[int]bool{0: true}
+	children := map[int][]process{}
+	for _, entry := range entries {
+		pid, err := strconv.Atoi(entry.Name())
+		if err != nil || pid == self.pid {
+			continue
+		}
+		if c.strangers[pid] {
+			strangers[pid] = true
+		} else if p, ok := readProcess(entry.Name()); ok {
+			children[p.parent] = append(children[p.parent], p)
+		}
+	}
+	takeBeneath := func(pid int) []process {
+		all := []process{{pid: pid}}
+		for i := 0; i < len(all); i++ {
+			all = append(all, children[all[i].pid]...)
+			delete(children, all[i].pid)
+		}
+		return all[1:]
+	}
+	found = takeBeneath(self.pid)
+	for parent := range children {
+		if strangers[parent] {
+			for _, p := range takeBeneath(parent) {
+				strangers[p.pid] = true
+			}
+		}
+	}
+	c.strangers = strangers
+	return found, self
+}
