@@ -34,6 +34,9 @@ func runTask(in *invocation, flags runFlags) error {
 		return taskError(workspace.Isolate(min(workspace.AskFor, start/2)))
 	}
 	return taskError(in.connected(func(in *invocation) error {
+		if err := in.resolveMounted([]argument{treePath, localPath}); err != nil {
+			return err
+		}
 		config := workspace.Config{Client: in.client, Spool: flags.spool, Logger: newLogger(in.cmd)}
 		switch {
 		case flags.publish != "":
@@ -76,6 +79,8 @@ func taskError(err error) error {
 func adviceFor(kept *workspace.KeptError) string {
 	publish := "nothing was published; 'coppice run --publish %s' publishes it"
 	switch code := api.CodeOf(kept); {
+	case kept.Untraced:
+		publish = "'coppice run --publish %s --force PATH' publishes it in PATH, unless that directory has it already"
 	case errors.Is(kept, workspace.ErrDamaged):
 		publish = "nothing was published; 'coppice run --publish %s --force' publishes its files as unfinished"
 	case code == api.Code_CONFLICT || code == api.Code_EXPIRED:

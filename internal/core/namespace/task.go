@@ -18,7 +18,7 @@ func (e *Editor) Task(op *api.Task) (Effect, error) {
 	}
 	last, known := at.entry.FindWriter(next.Name, next.Opened)
 	switch {
-	case last.Resting && step != api.Task_FORGET:
+	case at.entry.hasPublished(next.Name) && step != api.Task_FORGET:
 		return Effect{}, api.Errorf(api.Code_EXISTS, at.path, "the task has published already")
 	case step == api.Task_PUBLISH && !known && at.entry.forgottenUpTo(next.Opened) > next.Lease.Number:
 		return Effect{}, errForgotten(at.path)
@@ -41,4 +41,14 @@ func (e *Editor) Task(op *api.Task) (Effect, error) {
 		like.SetWriter(next)
 	}
 	return e.updateWriters(at, like), nil
+}
+
+// hasPublished reports whether a task has published in this directory, or in one of which it is a later copy.
+func (e *Entry) hasPublished(task uint64) bool {
+	for w := range e.Named() {
+		if w.Name == task && w.Resting {
+			return true
+		}
+	}
+	return false
 }

@@ -24,6 +24,9 @@ const PlaceXattr = "system.coppice.place"
 // for its root.
 const RootXattr = "system.coppice.root"
 
+// RefXattr is like RootXattr, but has the Ref of the entry that is asked, which may be the top of a bind mount.
+const RefXattr = "system.coppice.ref"
+
 const (
 	xattrPrefix = api.XattrPrefix
 	xattrLead   = api.XattrLead
@@ -62,12 +65,16 @@ func (x xattrs) storedSize() (size int) {
 func (f *fileSystem) GetXAttr(
 	signal <-chan struct{}, in *fuse.InHeader, name string, dest []byte,
 ) (uint32, fuse.Status) {
-	if name == RootXattr && f.at == nil {
-		root, err := proto.Marshal(f.table.stateOf(f.table.node(fuse.FUSE_ROOT_ID)).ref)
+	if (name == RootXattr || name == RefXattr) && f.at == nil {
+		asked := in.NodeId
+		if name == RootXattr {
+			asked = fuse.FUSE_ROOT_ID
+		}
+		ref, err := proto.Marshal(f.table.stateOf(f.table.node(asked)).ref)
 		if err != nil {
 			return 0, f.status(err)
 		}
-		return answerText(f.conn.Tree()+"\x00"+string(root), dest)
+		return answerText(f.conn.Tree()+"\x00"+string(ref), dest)
 	}
 	if name == PlaceXattr && f.at == nil {
 		c := f.looking(signal)
@@ -121,13 +128,18 @@ func (f *fileSystem) currentXattrs(signal <-chan struct{}, in *fuse.InHeader) (x
 		}
 	}
 	stored := f.table.stateOf(n).attrs.xattrs
-	part := f.partName(n)
-	if part == "" {
+	part, owner := f.partName(n), f.hiddenOwner(n)
+	if part == "" && owner == "" {
 		return stored, fuse.OK
 	}
 	shown := xattrs{}
 	maps.Copy(shown, stored)
-	shown[PartXattr] = part
+	if part != "" {
+		shown[PartXattr] = part
+	}
+	if owner != "" {
+		shown[OwnerXattr] = owner
+	}
 	return shown, fuse.OK
 }
 

@@ -23,7 +23,8 @@ const AskFor = 5 * time.Second
 // answer is what the asker has learnt of a mount.
 type answer struct {
 	Silent bool
-	Root   []byte // This is its mount.RootXattr. Another user's mount refuses, and a pinned one has none.
+	Ref    []byte // This is its mount.RefXattr. Another user's mount refuses, and a pinned one has none.
+	Above  bool   // The Ref is only of a directory above what it shows.
 }
 
 // askerOutput is set in a supervisor, unless the machine has no Coppice mount.
@@ -53,29 +54,39 @@ func startAsker(askFor time.Duration) error {
 // askMounts is the asker's work.
 func askMounts(askFor string) {
 	closeInherited()
-	type reply struct{ dir, root string }
-	dirs := ownMounts().coppiceDirs()
+	type reply struct {
+		dir string
+		answer
+	}
+	table := ownMounts()
+	dirs := table.coppiceDirs()
 	replies := make(chan reply, len(dirs))
 	answers := map[string]answer{}
 	for _, dir := range dirs {
 		answers[dir] = answer{Silent: true}
-		go func() {
-			root, _ := getXattr(dir, mount.RootXattr)
-			replies <- reply{dir, root}
-		}()
+		go func() { replies <- reply{dir, table.ask(dir)} }()
 	}
 	limit, _ := time.ParseDuration(askFor)
 	late := time.After(limit)
 	for waiting := len(dirs); waiting > 0; waiting-- {
 		select {
 		case r := <-replies:
-			answers[r.dir] = answer{Root: []byte(r.root)}
+			answers[r.dir] = r.answer
 		case <-late:
 			waiting = 0
 		}
 	}
 	_ = gob.NewEncoder(os.Stdout).Encode(answers) // The supervisor may have ended.
 	_ = os.Stdout.Close()
+}
+
+func (t mountTable) ask(dir string) answer {
+	ref, err := getXattr(dir, mount.RefXattr)
+	if err == nil {
+		return answer{Ref: []byte(ref)}
+	}
+	root, _ := getXattr(dir, mount.RootXattr) // A mount of an earlier release must not be left open to the command.
+	return answer{Ref: []byte(root), Above: t.has(func(m mounted) bool { return m.dir == dir && m.coppice && m.partial })}
 }
 
 // closeInherited closes the descriptors beyond the standard three that were meant for the command.

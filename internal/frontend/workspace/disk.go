@@ -28,12 +28,13 @@ func (w *work) noteDamage() {
 }
 
 // checkDisk fails if the spool's file system has failed to write any page since the overlay was mounted.
-// On a volatile overlay, that is all that syncfs does: see the kernel's Documentation/filesystems/overlayfs.rst.
+// On a volatile overlay, that is all that fsync does: see the kernel's Documentation/filesystems/overlayfs.rst.
+// A syncfs would tell nothing, since the overlay is read-only by now.
 func (w *work) checkDisk() error {
 	if w.overlayTop == nil {
 		return nil
 	}
-	if err := unix.Syncfs(int(w.overlayTop.Fd())); err != nil {
+	if err := unix.Fsync(int(w.overlayTop.Fd())); err != nil {
 		w.noteDamage()
 		return fmt.Errorf("%w: %v", ErrDamaged, err)
 	}

@@ -117,7 +117,7 @@ func (f *family) runCommand(dir string, args []string) error {
 	err := f.run(args, envLaunchIn+"="+dir, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL})
 	left, _ := f.members()
 	for _, p := range left {
-		f.dying[p.pid] = p.exiting || p.hasSignal()
+		f.dying[p.pid] = p.isDying()
 	}
 	return err
 }

@@ -9,6 +9,7 @@ package workspace
 import (
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"os"
 	"slices"
@@ -24,6 +25,8 @@ type mounted struct {
 	parent  string
 	device  string
 	dir     string
+	source  string
+	partial bool // It is a bind of something beneath the root of its file system.
 	coppice bool
 	ofTask  bool // It is part of a task's view.
 	slave   bool // The kernel repeats here the unmounts of what is mounted on the original.
@@ -42,10 +45,12 @@ func parseMounts(text []byte) mountTable {
 		if len(fields) < 6 {
 			continue
 		}
+		_, source, _ := strings.Cut(particular, " ")
+		source, _, _ = strings.Cut(source, " ")
 		table[fields[0]] = mounted{
 			parent: fields[1], device: fields[2], dir: unescapeDir.Replace(fields[4]),
 			coppice: strings.HasPrefix(particular, "fuse.coppice "), slave: strings.Contains(fields[5], " master:"),
-			ofTask: strings.Contains(particular, " "+viewSource+" "),
+			source: source, partial: fields[3] != "/", ofTask: strings.HasPrefix(source, viewSource),
 		}
 	}
 	return table
@@ -65,6 +70,36 @@ func (t mountTable) coppiceDirs() (dirs []string) {
 	}
 	slices.Sort(dirs)
 	return slices.Compact(dirs)
+}
+
+// has reports whether any mount is such a one.
+func (t mountTable) has(such func(mounted) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(t)), such)
+}
+
+// copyInside returns copies of the mounts on the entries of the one that a directory shows, with those on theirs.
+func (t mountTable) copyInside(dir string) (map[string]*os.File, error) {
+	var s unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &s); err != nil {
+		return nil, &os.PathError{Op: "statx", Path: dir, Err: err}
+	}
+	copies := map[string]*os.File{}
+	for _, m := range t {
+		if m.parent != fmt.Sprint(s.Mnt_id) {
+			continue
+		}
+		hides := func(other mounted) bool { return other.parent == m.parent && strings.HasPrefix(m.dir, other.dir+"/") }
+		if t.has(hides) {
+			continue
+		}
+		const flags = unix.OPEN_TREE_CLONE | unix.OPEN_TREE_CLOEXEC | unix.AT_RECURSIVE | unix.AT_NO_AUTOMOUNT
+		fd, err := unix.OpenTree(unix.AT_FDCWD, m.dir, flags)
+		if err != nil {
+			return nil, &os.PathError{Op: "open_tree", Path: m.dir, Err: err}
+		}
+		copies[m.dir] = os.NewFile(uintptr(fd), m.dir)
+	}
+	return copies, nil
 }
 
 // release unmounts a copy, unless the kernel will do that in time, or another mount covers it.

@@ -19,9 +19,17 @@ const editsPerPatch = 4096
 
 func decimal[N int | uint32 | uint64](n N) []byte { return strconv.AppendUint(nil, uint64(n), 10) }
 
+// idAttr returns the value of an attribute for an owner or a group. An empty one removes it.
+func idAttr(id uint32) []byte {
+	if id == noID {
+		return []byte{}
+	}
+	return decimal(id)
+}
+
 // metadata returns all of n's, as a mount would store it.
 func (n *node) metadata() *api.Metadata {
-	attrs := map[string][]byte{api.UIDAttr: decimal(n.uid), api.GIDAttr: decimal(n.gid)}
+	attrs := map[string][]byte{api.UIDAttr: idAttr(n.uid), api.GIDAttr: idAttr(n.gid)}
 	if !n.isDir() && !n.is(unix.S_IFREG) && !n.is(unix.S_IFLNK) {
 		attrs[api.TypeAttr], attrs[api.RdevAttr] = decimal(n.mode&unix.S_IFMT), decimal(n.rdev)
 	}
@@ -48,7 +56,7 @@ func (n *node) changesTo(e *api.Entry) *api.Metadata {
 	}
 	for key, value := range m.Attrs {
 		old := e.GetAttrs()[key]
-		if key == api.UIDAttr || key == api.GIDAttr {
+		if len(value) > 0 && (key == api.UIDAttr || key == api.GIDAttr) {
 			old = decimal(ownerOf(e, key))
 		}
 		if bytes.Equal(old, value) {
@@ -64,8 +72,11 @@ func (n *node) changesTo(e *api.Entry) *api.Metadata {
 	return m
 }
 
-// create returns the operations that make a new entry, without what is in it.
+// create returns the operations that make a new entry, without the nodes that are in it.
 func (w *work) create(n *node, base *api.Ref, path string, replace bool) ([]*api.Op, error) {
+	if n.clones != "" {
+		return w.cloneSeen(n, base, path, replace), nil
+	}
 	if n.isDir() {
 		return []*api.Op{{Base: base, Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: path, Metadata: n.metadata()}}}}, nil
 	}
@@ -95,6 +106,19 @@ func (w *work) create(n *node, base *api.Ref, path string, replace bool) ([]*api
 		ops = append(ops, &api.Op{Base: base, Op: &api.Op_Patch{Patch: &api.Patch{Path: path, Save: save}}})
 	}
 	return ops, nil
+}
+
+// cloneSeen is create for a clone of an entry of the task's version.
+func (w *work) cloneSeen(n *node, base *api.Ref, path string, replace bool) []*api.Op {
+	op := &api.Copy{
+		From: api.Beneath(string(w.Path), n.clones), At: &api.At{Which: &api.At_Number{Number: w.Version}},
+		To: path, Replace: replace, SameOwner: true,
+	}
+	ops := []*api.Op{{ToBase: base, Op: &api.Op_Copy{Copy: op}}}
+	if n.is(unix.S_IFREG) { // Otherwise it is untouched.
+		ops = append(ops, update(base, path, n.changesTo(n.source)))
+	}
+	return ops
 }
 
 func update(base *api.Ref, path string, m *api.Metadata) *api.Op {

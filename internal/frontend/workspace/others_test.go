@@ -12,7 +12,11 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/coppicefs/coppice/client/admin"
+	tokens "github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/frontend/fusedev"
+	"github.com/coppicefs/coppice/internal/server"
+	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // hung reads each request for an attribute, and heeds no interrupt.
@@ -62,4 +66,52 @@ func TestAMountEndsWhileATaskRuns(t *testing.T) {
 	ourServer.exits(0)
 	task.exits(0)
 	r.has("/moved", "f=1 g=2")
+}
+
+func TestEachPathShowsWhatItShowedOutside(t *testing.T) {
+	for name, j := range map[string]job{"root": {}, "user": {Unprivileged: true}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRigAlone(t)
+			r.put("/ref", "mouse")
+			r.put("/liver/ref", "human")
+			r.put("/liver/scratch/hidden", "0")
+			r.put("/run/out/old", "0")
+			lab, local, binds := r.mount("/"), t.TempDir(), t.TempDir()
+			r.shell(binds, "mkdir data out; touch ref; echo local >"+local+"/f\n")
+			for _, bind := range [][2]string{
+				{lab + "/liver", binds + "/data"}, {lab + "/run/out", binds + "/out"},
+				{lab + "/liver/ref", binds + "/ref"}, {local, lab + "/liver/scratch"},
+			} {
+				r.ok(unix.Mount(bind[0], bind[1], "", unix.MS_BIND, ""))
+				defer unix.Unmount(bind[1], unix.MNT_DETACH)
+			}
+			const script = "set -e; cp %[1]s/data/ref a; cp %[1]s/ref b; cp %[2]s/liver/scratch/f c; echo 1 >%[1]s/out/new"
+			task := r.start(fmt.Sprintf(script, binds, lab)+"; "+pause, j).paused()
+			r.has("/run", "out/old=0")
+			task.exits(0)
+			r.has("/run", "a=human b=human c=local out/new=1 out/old=0")
+		})
+	}
+}
+
+func TestATaskCannotWriteThroughAMountOfWhatItMayNotRead(t *testing.T) {
+	keys := tokens.NewKeys()
+	keys.Plaintext = true
+	r := newRigAlone(t, func(cfg *server.NodeConfig) { servertest.With(keys)(0, cfg) })
+	r.put("/reference/index", "whole")
+	dir := r.mount("/reference")
+	grants := []*admin.Grant{{Path: "/run", Read: true, Write: true, Delete: true}}
+	credential, err := admin.Of(r.client).CreateToken(t.Context(), "narrow", admin.TokenOptions{Grants: grants})
+	r.ok(err)
+	for _, j := range []job{{}, {Unprivileged: true}} {
+		j.Token = credential.Bearer()
+		r.start(fmt.Sprintf("cp %[1]s/index . && ! (echo part >%[1]s/index)", dir), j).exits(0)
+		r.has("/", "reference/index=whole run/index=whole")
+	}
+}
+
+func TestATaskWithinATaskIsRefused(t *testing.T) {
+	r := newRigAlone(t)
+	r.start(`if [ "$INNER" ]; then echo 1 >inner; else ! INNER=1 /proc/$PPID/exe; fi`, job{}).exits(0, "within another")
+	r.has("/run", "")
 }

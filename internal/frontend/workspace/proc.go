@@ -25,7 +25,7 @@ type process struct {
 func (p process) file(name string) string { return "/proc/" + strconv.Itoa(p.pid) + "/" + name }
 
 func readProcess(pid string) (process, bool) {
-	const exitingFlag = 4 // This is Linux's PF_EXITING.
+	const exitingFlags = 0x404 // These are Linux's PF_EXITING and PF_SIGNALED.
 	stat, _ := os.ReadFile("/proc/" + pid + "/stat")
 	pid, rest, _ := strings.Cut(string(stat), " (")
 	end := strings.LastIndexByte(rest, ')')
@@ -39,12 +39,12 @@ func readProcess(pid string) (process, bool) {
 	}
 	return process{
 		pid: number(1), name: rest[:end], parent: number(4), session: number(6),
-		exiting: number(9)&exitingFlag != 0, status: number(52),
+		exiting: number(9)&exitingFlags != 0, status: number(52),
 	}, true
 }
 
-// hasSignal reports whether a signal has been sent to p that it has neither blocked nor handled.
-func (p process) hasSignal() bool {
+// isDying reports whether p is exiting, or has been sent a signal that it has neither blocked nor handled.
+func (p process) isDying() bool {
 	status, _ := os.ReadFile(p.file("status"))
 	set := func(name string) uint64 {
 		_, rest, _ := strings.Cut(string(status), "\n"+name+":\t")
@@ -52,7 +52,8 @@ func (p process) hasSignal() bool {
 		bits, _ := strconv.ParseUint(digits, 16, 64)
 		return bits
 	}
-	return set("ShdPnd")&^set("SigBlk")&^(1<<(unix.SIGCHLD-1)) != 0
+	now, _ := readProcess(strconv.Itoa(p.pid)) // It may have taken its signal just now.
+	return now.exiting || set("ShdPnd")&^set("SigBlk")&^(1<<(unix.SIGCHLD-1)) != 0
 }
 
 // link returns where one of p's symlinks leads, or "".

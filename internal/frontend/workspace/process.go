@@ -100,8 +100,14 @@ func inUserNamespace() bool {
 	return err == nil && !slices.Equal(strings.Fields(string(mapping)), []string{"0", "0", "4294967295"})
 }
 
+// interruptIgnored is noted before the program catches SIGINT for ends of its own.
+var interruptIgnored = signal.Ignored(unix.SIGINT)
+
 // catchSignals leaves alone those that are ignored, as under nohup, so that the command inherits that.
 func catchSignals() chan os.Signal {
+	if interruptIgnored {
+		signal.Ignore(unix.SIGINT)
+	}
 	signals := make(chan os.Signal, 16)
 	for _, s := range []os.Signal{
 		unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGUSR1, unix.SIGUSR2, unix.SIGALRM, unix.SIGXCPU,

@@ -48,10 +48,43 @@ type publication struct {
 
 // publish commits the task's changes, and returns their version.
 func (t *task) publish(ctx context.Context) (uint64, error) {
+	if err := t.savePlace(); err != nil {
+		return 0, err
+	}
+	if t.forced {
+		return t.publishByForce(ctx)
+	}
 	top, err := t.scan(ctx)
 	if err != nil {
 		return 0, err
 	}
+	return t.publishNodes(ctx, top)
+}
+
+// publishByForce starts again if another client changes something after the task's changes were restated.
+func (t *task) publishByForce(ctx context.Context) (uint64, error) {
+	for attempt := 1; ; attempt++ {
+		if err := t.begin(ctx); err != nil { // The directory may be a copy of one in which the task has published.
+			return 0, err
+		}
+		top, err := t.scan(ctx)
+		if err != nil {
+			return 0, err
+		}
+		if err := t.restate(ctx, top); err != nil {
+			return 0, err
+		}
+		version, err := t.publishNodes(ctx, top)
+		if _, again := errors.AsType[changedError](err); !again || attempt == maxAttempts {
+			return version, err
+		}
+		if err := t.abandon(ctx); err != nil {
+			return 0, err
+		}
+	}
+}
+
+func (t *task) publishNodes(ctx context.Context, top *node) (uint64, error) {
 	p := &publication{task: t, top: top}
 	for attempt := 1; ; attempt++ {
 		version, err := p.attempt(ctx)
@@ -138,8 +171,14 @@ func (p *publication) commit(ctx context.Context, ops ...*api.Op) (uint64, error
 	if err := p.checkDisk(); err != nil {
 		return 0, err
 	}
+	if err := errors.Join(p.savePlace(), p.noteSent()); err != nil {
+		return 0, err
+	}
 	outcome, err := p.conn.Apply(ctx, ops...)
 	if err != nil {
+		if !errors.Is(err, api.Code_UNKNOWN) {
+			p.noteUnsent()
+		}
 		return 0, overtaken(err)
 	}
 	return outcome.GetVersion(), nil

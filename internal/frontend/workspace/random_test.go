@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -97,6 +98,7 @@ var (
 	// No serial order gives these the same result, if a rival changes one name of a file, or a directory's time.
 	loneChanges = []string{"touch -h -d @N ANY", "touch -h -d @N DIR", "ln -T FILE NEW", "mkfifo NEW.fifo"}
 	rootChanges = []string{"chown -h N:N ANY"}
+	sureChange  = []string{"echo N >>ran"}
 )
 
 // invent returns random commands that suit a local directory, having run them there.
@@ -218,6 +220,121 @@ func TestRivalsGiveASerialOrderOrAConflict(t *testing.T) {
 		}
 		if published == 0 {
 			r.Fatal("every task met a conflict")
+		}
+		r.isTidy()
+	})
+}
+
+// seedTree is a command that makes something for random commands to change.
+const seedTree = "for d in a b c d; do mkdir -p $d/a $d/b; echo $d >$d/c; echo $d$d >$d/a/c; done\n"
+
+func TestForcingOverACloneEqualsALocalCopy(t *testing.T) {
+	eachSeed(t, func(r *rig, dice *rand.Rand, j job) {
+		r.maxOps = j.MaxOps
+		mounted := r.mount("/") + "/run"
+		r.start(seedTree, job{}).exits(0)
+		forms := slices.Concat(changes, loneChanges)
+		if !j.Unprivileged {
+			forms = append(forms, rootChanges...)
+		}
+		for range 4 {
+			local := r.copyOf(mounted)
+			script := r.invent(dice, local, 15, forms) + r.invent(dice, local, 1, sureChange)
+			r.start(script+"exit 42", j).exits(42)
+			r.committed(r.client.Copy(r.Context(), "/run", "/clone", client.CopyOptions{}))
+			r.removeAll("/run")
+			r.move("/clone", "/run") // No entry is the one that the task saw.
+			_, err := r.publish(r.kept(Failed), Again{Force: true, Path: "/run"})
+			r.ok(err)
+			if wrong := differences(r.snapshot(mounted, !j.Unprivileged), r.snapshot(local, !j.Unprivileged)); wrong != "" {
+				r.Fatalf("after\n%s\n%s", script, wrong)
+			}
+		}
+		r.isTidy()
+	})
+}
+
+func TestForceWinsItsConflictsAndChangesNothingElse(t *testing.T) {
+	eachSeed(t, func(r *rig, dice *rand.Rand, j job) {
+		r.maxOps = j.MaxOps
+		mounted := r.mount("/") + "/run"
+		r.start(seedTree, job{}).exits(0)
+		// bytesOf returns the size and hash in a file's description, or else "".
+		bytesOf := func(text string) string {
+			if fields := strings.Fields(text); strings.HasPrefix(text, "100") {
+				return strings.Join(fields[len(fields)-2:], " ")
+			}
+			return ""
+		}
+		for range 5 {
+			before, ours := r.snapshot(mounted, true), r.copyOf(mounted)
+			script := r.invent(dice, ours, 5, changes) + r.invent(dice, ours, 1, sureChange)
+			rival := r.invent(dice, r.copyOf(mounted), 10, slices.Concat(changes, rootChanges))
+			r.start(script+"exit 42", j).exits(42)
+			work := r.kept(Failed)
+			r.start(rival+"true", job{}).exits(0)
+			theirs := r.snapshot(mounted, true)
+			_, err := r.publish(work, Again{Force: true})
+			r.ok(err)
+
+			got, old := r.snapshot(mounted, true), map[string]bool{}
+			for _, text := range before {
+				old[bytesOf(text)] = true
+			}
+			for path, text := range r.snapshot(ours, true) {
+				if !old[bytesOf(text)] && bytesOf(got[path]) != bytesOf(text) {
+					r.Errorf("%s is %q, and the task wrote %q", path, got[path], text)
+				}
+			}
+			for path, text := range theirs {
+				top, _, _ := strings.Cut(strings.TrimPrefix(path, "./"), "/")
+				named := regexp.MustCompile(`[ >](\./)?` + regexp.QuoteMeta(top) + `[/\s]`).MatchString(script)
+				if (!named || path == ".") && got[path] != text {
+					r.Errorf("%s is %q, and was %q", path, got[path], text)
+				}
+			}
+			if r.Failed() {
+				r.Fatalf("the task was\n%sbeside\n%s", script, rival)
+			}
+		}
+		r.isTidy()
+	})
+}
+
+func TestASignalAtAnyStagePublishesAllOrNothing(t *testing.T) {
+	eachSeed(t, func(r *rig, dice *rand.Rand, j job) {
+		mounted := r.mount("/") + "/run"
+		r.start(seedTree, job{}).exits(0)
+		signals := []syscall.Signal{unix.SIGTERM, unix.SIGHUP, unix.SIGINT, unix.SIGUSR1, unix.SIGKILL}
+		for round := range 6 {
+			before, local := r.snapshot(mounted, !j.Unprivileged), r.copyOf(mounted)
+			first, second := r.invent(dice, local, 4, changes), r.invent(dice, local, 4, changes)
+			j.TellOfEnd, j.PauseCommit = true, round%3 == 2
+			switch round % 3 {
+			case 0:
+				first += pause + "\n"
+			case 1:
+				second = pause + " <&3\n" + second
+			}
+			wrapper := []string{"", "timeout 1h"}[dice.IntN(2)] // The signal misses a process in another group.
+			script := fmt.Sprintf("exec 3<&0\n%s(%sexec %s sh -c '%strue') &", first, untilJudged, wrapper, second)
+			task := r.start(script, j).paused()
+			task.signalJob(signals[dice.IntN(len(signals))])
+			code, output := task.wait()
+			want := before
+			if code == 0 {
+				want = r.snapshot(local, !j.Unprivileged)
+			}
+			if wrong := differences(r.snapshot(mounted, !j.Unprivileged), want); wrong != "" {
+				r.Fatalf("the task\n%s\nexited with %d: %s\n%s", script, code, output, wrong)
+			}
+			r.await("what it has left is dropped", func() bool {
+				left, _ := List(r.spool)
+				for _, w := range left {
+					Drop(r.Context(), Config{Client: r.client}, w.Work)
+				}
+				return len(left) == 0
+			})
 		}
 		r.isTidy()
 	})

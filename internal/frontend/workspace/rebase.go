@@ -79,8 +79,16 @@ func (t *task) compare(ctx context.Context, top *node) (*rebase, error) {
 	for n := range top.all {
 		r.checkRemoval(n)
 	}
-	return r, r.conflict()
+	if err := r.conflict(); err != nil {
+		return nil, changedError{err}
+	}
+	return r, nil
 }
+
+// changedError is a conflict that a comparison has found.
+type changedError struct{ error }
+
+func (e changedError) Unwrap() error { return e.error }
 
 // checkOrigin is for a node that keeps the content of an entry.
 func (r *rebase) checkOrigin(n *node) {
@@ -113,12 +121,27 @@ func (r *rebase) checkSlot(n *node, slot string) {
 	case n.rewrites():
 		r.expect(slot, n.former, true)
 	case there == nil || n.former != nil || n.isWhiteout():
-	case n.isNew() && n.isDir() && there.GetKind() == api.Kind_DIRECTORY && there.GetMode() == n.mode&0o7777:
-		r.joined[n] = true // Both have run mkdir -p.
-		r.guards[slot] = false
+	case n.isNew() && n.isDir() && there.GetKind() == api.Kind_DIRECTORY:
+		r.checkJoin(n, slot)
 	default:
 		r.object(slot, "has been made by another")
 	}
+}
+
+// checkJoin is for a new directory that another client has made too, as when both have run mkdir -p.
+func (r *rebase) checkJoin(n *node, slot string) {
+	alike := n.access().mayJoin(accessOf(r.has[slot]))
+	for name, theirs := range usersXattrs(r.has[slot]) {
+		if ours, set := n.xattrs[name]; set && ours != theirs {
+			alike = false
+		}
+	}
+	if !alike {
+		r.object(slot, "has been made by another, with another mode, owner or attribute")
+		return
+	}
+	r.joined[n] = true
+	r.guards[slot] = false
 }
 
 // checkRemoval is for a node whose name had an entry that is now nowhere.
@@ -203,6 +226,8 @@ func (s *script) takeOut() error {
 	}
 	for _, old := range slices.Backward(leaving) {
 		switch e := s.has[old]; {
+		case s.isPlainRename(old):
+			s.add(move(s.base, old, s.taken[old][0].slot))
 		case !s.removed[old]:
 			s.park(old)
 		case !opened[old] && !s.private:
@@ -214,6 +239,15 @@ func (s *script) takeOut() error {
 		}
 	}
 	return s.conflict()
+}
+
+// isPlainRename reports whether an entry only takes a free name in its own directory, so that it need not be parked.
+func (s *script) isPlainRename(old string) bool {
+	if len(s.taken[old]) != 1 || s.stays[old] {
+		return false
+	}
+	slot := s.taken[old][0].slot
+	return slot != "" && path.Dir(slot) == path.Dir(old) && s.has[slot] == nil
 }
 
 // park takes an entry that moves out of the way. One that has several names, through hard links, is cloned.
@@ -239,8 +273,9 @@ func (s *script) place(n *node) (linked bool, err error) {
 	switch {
 	case n.inPlace() || s.joined[n]:
 		linked = false
-	case !n.isNew():
+	case s.parked[n] != "":
 		s.add(move(s.base, s.parked[n], n.path))
+	case !n.isNew(): // It has been renamed already.
 	case n.staged == "":
 		ops, err := s.create(n, s.base, n.path, replace)
 		if err != nil {

@@ -40,11 +40,13 @@ const (
 // job is what a child of the tests is to do.
 type job struct {
 	Servers []string
+	Token   string
 	Spool   string
 	Command
 	MaxOps       int
 	AskFor       time.Duration
 	PauseCommit  bool   // It pauses before its first try at the last write.
+	TellOfEnd    bool   // Once its command has ended, it makes a file in $SPOOL that has the supervisor's id as its name.
 	Unprivileged bool   // It runs as a user who needs a user namespace.
 	Mount        string // It only serves an ordinary mount of Path here.
 }
@@ -102,7 +104,7 @@ func (j job) do() error {
 		return Isolate(cmp.Or(j.AskFor, 2*time.Minute))
 	}
 	ctx := context.Background()
-	c, err := client.Dial(ctx, client.Config{Servers: j.Servers, Timeout: 2 * time.Minute})
+	c, err := client.Dial(ctx, client.Config{Servers: j.Servers, Token: j.Token, Timeout: 2 * time.Minute})
 	if err != nil {
 		return err
 	}
@@ -120,6 +122,10 @@ func (j job) do() error {
 			waitForTest()
 		}
 	}}
+	if j.TellOfEnd {
+		os.Setenv("SPOOL", j.Spool)
+		config.afterCommand = func() { os.WriteFile(fmt.Sprint(j.Spool, "/", os.Getpid()), nil, 0o600) }
+	}
 	_, err = Run(ctx, config, j.Command)
 	return err
 }
@@ -130,18 +136,24 @@ type rig struct {
 	cluster *servertest.Cluster
 	client  *client.Client
 	spool   string
+	maxOps  int // This is for publishing kept work.
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T, options ...func(*server.NodeConfig)) *rig {
 	t.Parallel()
-	return newRigAlone(t)
+	return newRigAlone(t, options...)
 }
 
 // newRigAlone is for a test whose mounts would hold up the tasks of others.
-func newRigAlone(t *testing.T) *rig {
+func newRigAlone(t *testing.T, options ...func(*server.NodeConfig)) *rig {
 	r := &rig{T: t, spool: t.TempDir()}
 	r.needKernel(&syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}, "redirect_dir=on,metacopy=on")
-	r.cluster = servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) { cfg.Commit.AskTimeout = time.Minute })
+	r.cluster = servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) {
+		cfg.Commit.AskTimeout = time.Minute
+		for _, option := range options {
+			option(cfg)
+		}
+	})
 	r.client = r.cluster.Client()
 	r.committed(r.client.Mkdir(t.Context(), "/run", client.MkdirOptions{}))
 	return r
@@ -191,13 +203,15 @@ func (r *rig) move(from, to string) {
 	r.committed(r.client.Move(r.Context(), from, to, client.MoveOptions{}))
 }
 
-// has checks all the files beneath a directory, each given as "path=text".
+// has checks all the files beneath a directory, each given as "path=text", or as "path?" if it is unfinished.
 func (r *rig) has(dir, want string) {
 	r.Helper()
 	var got []string
 	for info, err := range r.client.List(r.Context(), dir, client.ListOptions{Recursive: true}) {
 		r.ok(err)
-		if info.Kind == api.Kind_FILE {
+		if info.Kind == api.Kind_FILE && info.Unfinished {
+			got = append(got, info.Name+"?")
+		} else if info.Kind == api.Kind_FILE {
 			data, _, err := r.client.ReadFile(r.Context(), api.Join(dir, info.Name))
 			r.ok(err)
 			got = append(got, info.Name+"="+strings.TrimSpace(string(data)))
@@ -206,6 +220,36 @@ func (r *rig) has(dir, want string) {
 	if !slices.Equal(got, strings.Fields(want)) {
 		r.Fatalf("%s has %q, want %q", dir, got, want)
 	}
+}
+
+// give sets an entry's mode, owner and group.
+func (r *rig) give(path string, mode uint32, uid, gid int) {
+	r.Helper()
+	m := &api.Metadata{Mode: &mode, Attrs: map[string][]byte{api.UIDAttr: decimal(uid), api.GIDAttr: decimal(gid)}}
+	_, err := r.client.Internal().Conn.Apply(r.Context(), update(nil, path, m))
+	r.ok(err)
+}
+
+// allows checks entries, each given as "path=mode" or "path=mode:owner:group".
+func (r *rig) allows(want string) {
+	r.Helper()
+	for entry := range strings.FieldsSeq(want) {
+		path, _, _ := strings.Cut(entry, "=")
+		info, err := r.client.Stat(r.Context(), path)
+		r.ok(err)
+		got := fmt.Sprintf("%s=%o", path, info.GetMode())
+		if strings.Contains(entry, ":") {
+			got += fmt.Sprintf(":%s:%s", info.Attrs[api.UIDAttr], info.Attrs[api.GIDAttr])
+		}
+		if got != entry {
+			r.Errorf("got %s, want %s", got, entry)
+		}
+	}
+}
+
+func (r *rig) removeAll(path string) {
+	r.Helper()
+	r.committed(r.client.RemoveAll(r.Context(), path, client.Guarded{Force: true}))
 }
 
 func (r *rig) await(what string, done func() bool) {
@@ -231,7 +275,7 @@ func (r *rig) kept(state State) string {
 // publish tries again while a child that another test is starting has a copy of the work's lock.
 func (r *rig) publish(work string, again Again) (result Result, err error) {
 	r.await("the work is free", func() bool {
-		result, err = Publish(r.Context(), Config{Client: r.client}, work, again)
+		result, err = Publish(r.Context(), Config{Client: r.client, maxOps: r.maxOps}, work, again)
 		return !errors.Is(err, api.Code_BUSY)
 	})
 	return result, err
@@ -250,16 +294,19 @@ type running struct {
 func (r *rig) start(script string, j job) *running {
 	r.Helper()
 	j.Servers, j.Spool, j.Args = r.cluster.Addresses, r.spool, []string{"sh", "-c", script}
+	j.Token = cmp.Or(j.Token, r.cluster.Admin)
 	if j.Path == "" {
 		j.Path = "/run"
 	}
 	text, _ := json.Marshal(j)
 	p := &running{rig: r, cmd: exec.Command(self)}
 	p.cmd.Env, p.cmd.Dir, p.cmd.Stderr = append(os.Environ(), envJob+"="+string(text)), "/", &p.stderr
+	p.cmd.SysProcAttr = new(syscall.SysProcAttr)
 	if j.Unprivileged {
 		r.needKernel(asUser(0), "userxattr")
 		p.cmd.SysProcAttr = asUser(1000)
 	}
+	p.cmd.SysProcAttr.Setpgid = true
 	p.in, _ = p.cmd.StdinPipe()
 	out, _ := p.cmd.StdoutPipe()
 	p.out = bufio.NewReader(out)
@@ -271,6 +318,20 @@ func (r *rig) start(script string, j job) *running {
 func (p *running) kill() {
 	p.cmd.Process.Kill()
 	p.cmd.Wait()
+}
+
+// signalJob sends a signal to the child's whole process group, as a scheduler does.
+func (p *running) signalJob(s syscall.Signal) { p.ok(syscall.Kill(-p.cmd.Process.Pid, s)) }
+
+// line returns the next line that the child prints.
+func (p *running) line() string {
+	p.Helper()
+	line, err := p.out.ReadString('\n')
+	if err != nil {
+		p.kill()
+		p.Fatalf("it has printed nothing: %v\n%s", err, &p.stderr)
+	}
+	return strings.TrimSpace(line)
 }
 
 func (p *running) paused() *running {
@@ -323,6 +384,26 @@ func (r *rig) collect() {
 		}
 		return err
 	}))
+}
+
+// expireHistory returns once all versions so far have left the history, which is then long again.
+func (r *rig) expireHistory() {
+	retain := func(history time.Duration) {
+		r.ok(r.client.Call(r.Context(), func(ctx context.Context, conn grpc.ClientConnInterface) error {
+			_, err := api.NewAdminClient(conn).SetRetention(ctx, &api.Retention{HistoryMs: uint64(history.Milliseconds())})
+			return err
+		}))
+	}
+	last, err := r.client.Stat(r.Context(), "/")
+	r.ok(err)
+	retain(200 * time.Millisecond)
+	r.await("the version has expired", func() bool {
+		r.put("/clock", "")
+		r.collect()
+		_, err := r.client.At(last.Version).Stat(r.Context(), "/")
+		return errors.Is(err, client.ErrExpired)
+	})
+	retain(time.Hour)
 }
 
 func (r *rig) storedBytes() (bytes int64) {

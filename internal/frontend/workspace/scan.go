@@ -23,6 +23,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/localmode"
 	"github.com/coppicefs/coppice/internal/frontend/mount"
 )
 
@@ -42,6 +43,7 @@ type node struct {
 	former *api.Entry // This was there, if anything was.
 	origin string     // It is the entry that had this path, changed or moved. A new entry has none.
 	source *api.Entry // This is that entry.
+	clones string     // It is new, and is a clone of the source, which had this path in the task's version: see force.go.
 
 	cut    bool        // Its writer may have been stopped halfway.
 	edits  []*api.Edit // These make a large file, once it is uploaded.
@@ -52,7 +54,8 @@ func (n *node) is(kind uint32) bool { return n.mode&unix.S_IFMT == kind }
 func (n *node) isDir() bool         { return n.is(unix.S_IFDIR) }
 func (n *node) isWhiteout() bool    { return n.is(unix.S_IFCHR) && n.rdev == 0 }
 func (n *node) isNew() bool         { return n.origin == "" && !n.isWhiteout() }
-func (n *node) isLarge() bool       { return n.is(unix.S_IFREG) && n.size > api.MaxInline }
+func (n *node) isLarge() bool       { return n.is(unix.S_IFREG) && n.size > api.MaxInline && n.clones == "" }
+func (n *node) isSpecial() bool     { return !n.is(unix.S_IFREG) && !n.isDir() }
 func (n *node) inPlace() bool       { return n.origin != "" && n.origin == n.slot }
 
 // rewrites reports whether n is new content for a file, which then keeps its id and its locks.
@@ -76,7 +79,19 @@ func (w *work) overlayXattr(name string) string {
 
 // isUsersXattr reports whether an extended attribute is one that is published.
 func isUsersXattr(name string) bool {
-	return strings.HasPrefix(name, "user.") && !strings.HasPrefix(name, "user.overlay.") && name != mount.PartXattr
+	return strings.HasPrefix(name, "user.") && !strings.HasPrefix(name, "user.overlay.") &&
+		name != mount.PartXattr && name != mount.OwnerXattr
+}
+
+// usersXattrs returns those of an entry.
+func usersXattrs(e *api.Entry) map[string]string {
+	all := map[string]string{}
+	for key, value := range e.GetAttrs() {
+		if name, ok := strings.CutPrefix(key, api.XattrPrefix); ok && isUsersXattr(name) {
+			all[name] = strings.TrimPrefix(string(value), api.XattrLead)
+		}
+	}
+	return all
 }
 
 // isPart reports whether a new file was cut off, or began as the bytes of an unfinished one. Either a program copied
@@ -88,14 +103,19 @@ func (w *work) isPart(n *node) bool {
 	return n.is(unix.S_IFREG) && (n.cut || copied)
 }
 
-// sized makes a call that tells how much room it needs.
+// sized makes a call that tells how much room it needs. A mount's answer may grow in between.
 func sized(call func([]byte) (int, error)) (string, error) {
+	const most = 64 << 10
 	size, err := call(nil)
 	if err != nil || size == 0 {
 		return "", err
 	}
 	room := make([]byte, size)
 	size, err = call(room)
+	if errors.Is(err, unix.ERANGE) {
+		room = make([]byte, most)
+		size, err = call(room)
+	}
 	return string(room[:max(size, 0)]), err
 }
 
@@ -129,7 +149,8 @@ func (w *work) readNode(path, name, dirOrigin string) (*node, error) {
 		return nil, &os.PathError{Op: "getxattr", Path: w.upper() + path, Err: err}
 	}
 	n := &node{
-		path: path, mode: s.Mode, uid: s.Uid, gid: s.Gid, rdev: s.Rdev, size: s.Size,
+		path: path, mode: localmode.WithoutACL(s.Mode, []byte(xattrs[localmode.ACLXattr])),
+		uid: s.Uid, gid: s.Gid, rdev: s.Rdev, size: s.Size,
 		mtime: api.Nanoseconds(time.Unix(s.Mtim.Unix())), ctime: s.Ctim.Nano(), xattrs: xattrs,
 	}
 	if dirOrigin != "" {
@@ -178,6 +199,14 @@ func (t *task) scan(ctx context.Context) (*node, error) {
 		}
 		level = next
 	}
+	if !t.expired {
+		t.baseline = baselineOf(top)
+	}
+	if t.Unprivileged {
+		if err := t.restoreOwners(ctx, top); err != nil {
+			return nil, err
+		}
+	}
 	if t.Cut {
 		closed := t.closedFiles()
 		for n := range top.all {
@@ -197,9 +226,6 @@ func (t *task) readChildren(dir *node) error {
 		if err != nil {
 			return err
 		}
-		if t.Unprivileged && dir.mode&unix.S_ISGID != 0 {
-			n.gid = dir.gid // The kernel could not pass on a group that it was not shown.
-		}
 		dir.children = append(dir.children, n)
 	}
 	return nil
@@ -210,7 +236,7 @@ func (t *task) resolve(ctx context.Context, level []*node) error {
 	for _, n := range level {
 		paths = append(paths, n.slot, n.origin)
 	}
-	found, err := t.lookUp(ctx, t.ref(), paths)
+	found, err := t.saw(ctx, paths)
 	if err != nil {
 		return err
 	}
@@ -222,13 +248,9 @@ func (t *task) resolve(ctx context.Context, level []*node) error {
 		}
 		if n.origin != "" && n.source.GetKind() != kind {
 			if !n.isDir() || !n.inPlace() {
-				path := api.Beneath(string(t.Path), n.origin)
-				return api.Errorf(api.Code_NOT_FOUND, path, "the task's %s is made from it", n.path[1:])
+				return t.errGone(n)
 			}
 			n.origin, n.source = "", nil
-		}
-		if t.Unprivileged && (n.inPlace() || n.rewrites()) {
-			n.uid, n.gid = uint32(ownerOf(n.former, api.UIDAttr)), uint32(ownerOf(n.former, api.GIDAttr))
 		}
 	}
 	return nil

@@ -136,7 +136,11 @@ func (t *task) stage(ctx context.Context, top *node) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	if stage.GetFiles() != uint64(len(files)) || stage.GetDirectories() != uint64(len(first)-1) {
+	entries := uint64(len(files) + len(first) - 1)
+	for _, n := range files {
+		entries += n.source.GetFiles() + n.source.GetDirectories() // A clone may be of a directory.
+	}
+	if stage.GetFiles()+stage.GetDirectories() != entries {
 		return 0, errDisturbed
 	}
 	return ref.GetVersion(), nil

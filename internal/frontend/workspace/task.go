@@ -32,6 +32,7 @@ type Config struct {
 
 	// Only tests set these.
 	maxOps       int
+	afterCommand func()
 	beforeCommit func()
 }
 
@@ -42,6 +43,10 @@ type task struct {
 	conn    *conn.Conn
 	uploads *uploader
 
+	forced   bool                  // The task wins its conflicts.
+	expired  bool                  // It is forced, and its version has left the history.
+	baseline map[string]*api.Entry // These are the entries that the layer covers, by their old paths, once they are known.
+
 	mu    sync.Mutex
 	place *api.Ref // This is where the directory was last found.
 	lease *conn.ClaimLease
@@ -51,7 +56,7 @@ func newTask(config Config, w *work) *task {
 	config.maxOps = cmp.Or(config.maxOps, api.MaxOps)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	c := config.Client
-	return &task{Config: config, work: w, conn: c.Internal().Conn, uploads: newUploader(c), place: w.ref()}
+	return &task{Config: config, work: w, conn: c.Internal().Conn, uploads: newUploader(c), place: w.Target.ref(w.ref())}
 }
 
 // Command says what Run is to do.
@@ -72,6 +77,10 @@ type Result struct {
 func Run(starting context.Context, config Config, command Command) (Result, error) {
 	processes := newFamily(catchSignals())
 	c := config.Client.Internal().Conn
+	if ownMounts().has(func(m mounted) bool { return m.source == pinnedSource(c.Tree()) }) {
+		// It would not see the changes of the outer task, and could write into that one's work by its paths.
+		return Result{}, api.Errorf(api.Code_INVALID, "", "a task cannot start within another; run its command directly")
+	}
 	// Unlike findDirectory, this finds a version in which the files that have just been closed there are whole.
 	root, err := config.Client.Stat(starting, command.Path)
 	if err != nil {
@@ -132,6 +141,9 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	helpers.Go(func() { t.noteClosedFiles(ctx, processes) })
 
 	failure = processes.runCommand(v.start, command.Args)
+	if t.afterCommand != nil {
+		t.afterCommand()
+	}
 	hopeless := failure != nil && !command.PublishFailed
 	if hopeless {
 		defer time.AfterFunc(lastWords, cancel).Stop()
@@ -152,88 +164,8 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	if failure != nil {
 		t.State = Failed
 	}
-	_ = t.save() // A full disk must not keep the work from being published.
+	_ = t.savePlace() // A full disk must not keep the work from being published.
 	return err == nil && (failure == nil || command.PublishFailed), failure
-}
-
-// Again says how to publish work that was kept.
-type Again struct {
-	// Force lays the work over the newest version, so that it wins every conflict. What it displaces goes to the trash.
-	Force bool
-	Path  string // With Force, this directory takes the place of the task's own.
-}
-
-// Publish publishes work that was kept, unless that has happened already. The Result then has no version.
-func Publish(ctx context.Context, config Config, dir string, again Again) (Result, error) {
-	t, err := openTask(config, dir)
-	if err != nil {
-		return Result{}, err
-	}
-	defer t.close()
-	if t.State == Published {
-		return Result{Path: string(t.Path)}, t.conclude()
-	}
-	err = t.abandon(ctx) // No earlier attempt can land after this.
-	switch {
-	case errors.Is(err, errPublished):
-		return Result{Path: t.root().GetPath()}, t.conclude()
-	case err != nil && !errors.Is(err, api.Code_STALE):
-		return Result{}, t.keep(err)
-	}
-	t.settle()
-	switch {
-	case !again.Force && t.Damaged:
-		return Result{}, t.keep(ErrDamaged)
-	case !again.Force && t.UnsyncedIn != "" && t.UnsyncedIn != bootID():
-		const text = "the machine stopped before the work was on its disk, so files may be damaged"
-		return Result{}, t.keep(api.Errorf(api.Code_CONFLICT, "", text))
-	}
-	if again.Force {
-		base, path := t.root(), "/"
-		if again.Path != "" {
-			base, path = nil, again.Path
-		}
-		ref, _, err := findDirectory(ctx, t.conn, base, path)
-		if err != nil {
-			return Result{}, t.keep(t.explain(err))
-		}
-		t.place = ref
-		t.setRef(ref)
-		if err := t.save(); err != nil {
-			return Result{}, err
-		}
-	}
-	defer t.conn.PinLater(t.Version)()
-	return t.finish(ctx)
-}
-
-// Drop discards work that was kept. It reports whether that had been published after all.
-func Drop(ctx context.Context, config Config, dir string) (published bool, err error) {
-	t, err := openTask(config, dir)
-	if err != nil {
-		return false, err
-	}
-	defer t.close()
-	err = t.abandon(ctx)
-	if t.State == Published || errors.Is(err, errPublished) {
-		return true, t.conclude()
-	}
-	if api.CodeOf(err).Transient() {
-		return false, err
-	}
-	return false, t.remove()
-}
-
-func openTask(config Config, dir string) (*task, error) {
-	w, err := openWork(dir)
-	if err != nil {
-		return nil, err
-	}
-	if w.Tree != config.Client.Internal().Conn.Tree() {
-		w.close()
-		return nil, api.Errorf(api.Code_INVALID, dir, "it belongs to another tree")
-	}
-	return newTask(config, w), nil
 }
 
 func (t *task) close() {
@@ -244,8 +176,17 @@ func (t *task) close() {
 	t.work.close()
 }
 
-// findDirectory looks a directory up in the newest version. The base may be nil.
+// findDirectory is findEntry for a directory.
 func findDirectory(ctx context.Context, c *conn.Conn, base *api.Ref, path string) (*api.Ref, *api.Entry, error) {
+	ref, entry, err := findEntry(ctx, c, base, path)
+	if err == nil && entry.GetKind() != api.Kind_DIRECTORY {
+		return nil, nil, api.Errorf(api.Code_NOT_DIRECTORY, path, "")
+	}
+	return ref, entry, err
+}
+
+// findEntry looks an entry up in the newest version. The base may be nil.
+func findEntry(ctx context.Context, c *conn.Conn, base *api.Ref, path string) (*api.Ref, *api.Entry, error) {
 	stats, err := c.Stat(ctx, &api.Stat{Base: base, Paths: []string{path}, AsIs: true})
 	if err != nil {
 		return nil, nil, err
@@ -255,9 +196,6 @@ func findDirectory(ctx context.Context, c *conn.Conn, base *api.Ref, path string
 		return nil, nil, found.GetError()
 	}
 	entry := found.GetEntry()
-	if entry.GetKind() != api.Kind_DIRECTORY {
-		return nil, nil, api.Errorf(api.Code_NOT_DIRECTORY, path, "")
-	}
 	return &api.Ref{Id: entry.GetId(), Path: cmp.Or(found.GetPath(), path), Version: stats.GetVersion()}, entry, nil
 }
 
@@ -348,15 +286,21 @@ func (t *task) abandon(ctx context.Context) error {
 	if errors.Is(err, api.Code_NOT_FOUND) || errors.Is(err, api.Code_DENIED) {
 		err = t.takeStep(ctx, abandon)
 	}
-	if !errors.Is(err, api.Code_STALE) || t.SwappedAt == nil {
+	if err == nil {
+		t.noteUnsent()
+	}
+	if !errors.Is(err, api.Code_STALE) || !t.sent {
 		return err
 	}
-	there := t.takeStep(ctx, t.step(nil, string(t.SwappedAt), api.Task_ABANDON))
-	if there == nil || client.Absent(there) {
+	// A copy may have taken the directory's place, by a large task or a restore. That has the mark too.
+	there := t.takeStep(ctx, t.step(nil, t.lastPath(), api.Task_ABANDON))
+	if there == nil || client.Absent(there) || errors.Is(there, api.Code_NOT_DIRECTORY) {
 		return err
 	}
 	return there
 }
+
+func (t *task) lastPath() string { return cmp.Or(string(t.SwappedAt), t.root().GetPath()) }
 
 func (t *task) briefly(do func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(t.conn.Context(), farewell)
@@ -375,7 +319,14 @@ func (t *task) giveUp(cause error) error {
 	if entries, err := os.ReadDir(t.upper()); err == nil && len(entries) == 0 {
 		return errors.Join(cause, t.discard())
 	}
-	_ = t.briefly(t.abandon) // Otherwise the collector does it.
+	_ = t.briefly(func(ctx context.Context) error { // Otherwise the collector abandons it, and it has no baseline.
+		_ = t.abandon(ctx)
+		_, err := t.scan(ctx)
+		return err
+	})
+	if t.CopiedParts == nil { // The layer may still be changing.
+		t.baseline = nil
+	}
 	return t.keep(cause)
 }
 
@@ -405,19 +356,21 @@ func (t *task) explain(err error) error {
 	return err
 }
 
+func (t *task) forget(ctx context.Context) error {
+	err := t.takeStep(ctx, t.step(t.root(), "/", api.Task_FORGET))
+	if errors.Is(err, api.Code_STALE) {
+		return t.takeStep(ctx, t.step(nil, t.lastPath(), api.Task_FORGET))
+	}
+	return err
+}
+
 // conclude cleans up after a task that is published. The servers may forget that only once the record says so.
 func (t *task) conclude() error {
 	t.State = Published
 	var forgetting sync.WaitGroup
 	defer forgetting.Wait()
 	if t.save() == nil {
-		forget := t.step(t.root(), "/", api.Task_FORGET)
-		if t.SwappedAt != nil {
-			forget = t.step(nil, string(t.SwappedAt), api.Task_FORGET)
-		}
-		forgetting.Go(func() { // If this fails, the entry only stays a little larger.
-			_ = t.briefly(func(ctx context.Context) error { return t.takeStep(ctx, forget) })
-		})
+		forgetting.Go(func() { _ = t.briefly(t.forget) }) // If this fails, the entry only stays a little larger.
 	}
 	forgetting.Go(t.uploads.close)
 	return t.remove()

@@ -149,6 +149,14 @@ func TestAQuotaLosesNothing(t *testing.T) {
 	r.has("/run", "f=1")
 }
 
+func TestARenameNeedsNoRoomUnderAQuota(t *testing.T) {
+	r := newRig(t)
+	r.put("/run/d/f", "over")
+	r.committed(r.client.Begin().SetQuota("/run/d", client.Quota{Bytes: 1}).Commit(t.Context()))
+	r.start("mv d/f d/g", job{}).exits(0)
+	r.has("/run", "d/g=over")
+}
+
 func TestAKilledTaskIsCollectedAndCanBePublished(t *testing.T) {
 	r := newRig(t)
 	r.start(bulk+"echo 1 >f", job{MaxOps: 20, PauseCommit: true}).paused().kill()

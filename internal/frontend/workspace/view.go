@@ -3,18 +3,15 @@
 package workspace
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/frontend/mount"
@@ -25,6 +22,9 @@ const (
 	// viewSource is what the table of mounts shows as the device of a task's own.
 	viewSource = "coppice-run"
 )
+
+// pinnedSource is the viewSource of the pinned mount, by which a task within the task knows its tree.
+func pinnedSource(tree string) string { return fmt.Sprintf("%s:%x", viewSource, tree) }
 
 // view is what a command sees: a pinned mount of the whole tree, with an overlay on the task's directory.
 type view struct {
@@ -56,9 +56,13 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	if err := errors.Join(os.Mkdir(tree, 0o700), os.Mkdir(scratch, 0o700)); err != nil {
 		return v, err
 	}
+	tree, err = filepath.EvalSymlinks(tree) // The kernel tells of the command's files by such paths.
+	if err != nil {
+		return v, err
+	}
 	v.pinned, err = mount.Start(ctx, tree, mount.Config{
 		Client: t.Client, At: t.Version, Logger: t.Logger, AllowOther: !t.Unprivileged, OwnAll: t.Unprivileged,
-		Source: viewSource, TraceParts: string(t.Path),
+		Source: pinnedSource(t.Tree), TraceParts: string(t.Path),
 	})
 	if err != nil {
 		return v, blame("a task needs FUSE", err)
@@ -97,11 +101,8 @@ func (t *task) imitate(root *api.Entry) error {
 	if !t.Unprivileged {
 		err = errors.Join(err, os.Chown(top, ownerOf(root, api.UIDAttr), ownerOf(root, api.GIDAttr)))
 	}
-	for key, value := range root.GetAttrs() {
-		if name, ok := strings.CutPrefix(key, api.XattrPrefix); ok && isUsersXattr(name) {
-			text := strings.TrimPrefix(string(value), api.XattrLead)
-			err = errors.Join(err, unix.Setxattr(top, name, []byte(text), 0))
-		}
+	for name, value := range usersXattrs(root) {
+		err = errors.Join(err, unix.Setxattr(top, name, []byte(value), 0))
 	}
 	mtime := time.Unix(0, root.GetMtimeNs())
 	return errors.Join(err, unix.Chmod(top, root.GetMode()), os.Chtimes(top, mtime, mtime))
@@ -131,109 +132,6 @@ func (t *task) mountOverlay(lower, scratch string) error {
 		options += fmt.Sprintf(",%s=/proc/self/fd/%d", name, fd)
 	}
 	return unix.Mount(viewSource, lower, "overlay", mountFlags, options)
-}
-
-// ordinaryMount is a live mount of the same tree.
-type ordinaryMount struct {
-	dir  string
-	path string // It shows this directory of the tree.
-}
-
-// ordinaryMounts returns the mounts that the view is to cover, in order of their directories.
-// It seals those that might be such a mount, since a command that wrote there would go around its commit.
-func (t *task) ordinaryMounts(ctx context.Context) ([]ordinaryMount, error) {
-	answers, err := readAnswers()
-	if err != nil {
-		return nil, fmt.Errorf("asking the machine's mounts: %w", err)
-	}
-	var found []ordinaryMount
-	table := ownMounts()
-	for _, dir := range table.coppiceDirs() {
-		path, err := t.placeOf(ctx, answers[dir])
-		if err != nil && !errors.Is(err, errUnknownPlace) {
-			return nil, err
-		}
-		if err == nil && path == "" {
-			continue
-		}
-		for _, m := range table {
-			if m.dir == dir && m.coppice {
-				table.release(m, unix.MNT_DETACH) // Once it is covered it cannot be reached.
-			}
-		}
-		if path != "" {
-			found = append(found, ordinaryMount{dir, path})
-			continue
-		}
-		t.Logger.Warn("a mount does not say what it shows, so the task cannot use it", "dir", dir)
-		if table.inCoppice(dir) {
-			continue
-		}
-		if err := seal(dir); err != nil && !errors.Is(err, unix.ENOENT) {
-			return nil, fmt.Errorf("keeping the task out of %s: %w", dir, err)
-		}
-	}
-	return found, nil
-}
-
-var errUnknownPlace = errors.New("workspace: what a mount shows is not known")
-
-// placeOf returns the path in the task's tree that a mount shows, or "" if the view has nothing for its place.
-func (t *task) placeOf(ctx context.Context, a answer) (string, error) {
-	if a.Silent {
-		return "", errUnknownPlace
-	}
-	encoded, ours := bytes.CutPrefix(a.Root, []byte(t.Tree+"\x00"))
-	root := new(api.Ref)
-	if !ours || proto.Unmarshal(encoded, root) != nil {
-		return "", nil
-	}
-	if root.GetPath() == "/" {
-		return "/", nil
-	}
-	now, _, err := findDirectory(ctx, t.conn, root, "/")
-	switch {
-	case errors.Is(err, api.Code_DENIED) || errors.Is(err, api.Code_STALE):
-		return "", nil
-	case errors.Is(err, api.Code_EXPIRED) || errors.Is(err, api.Code_INVALID):
-		return "", errUnknownPlace
-	}
-	return now.GetPath(), err
-}
-
-// seal covers a directory with a mount that gives ENOTCONN to every call.
-func seal(dir string) error {
-	device, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	defer unix.Close(device)
-	options := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d", device, unix.S_IFDIR, os.Geteuid(), os.Getegid())
-	return unix.Mount(viewSource, dir, "fuse", mountFlags, options)
-}
-
-// cover shows the view in the place of the ordinary mounts. The command starts in the one that this process was
-// started in, or else in the first that has the task's directory.
-func (v *view) cover(mounts []ordinaryMount, path, here string) error {
-	for _, m := range mounts {
-		if err := unix.Mount(filepath.Join(v.tree, m.path), m.dir, "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
-			if !api.Within(path, m.path) && !errors.Is(err, unix.EHOSTDOWN) {
-				_ = seal(m.dir) // The task's version lacks what that mount shows. If this fails, the directory is gone.
-				continue
-			}
-			return blame("showing the task's view on "+m.dir, err)
-		}
-		if api.Within(path, m.path) {
-			place := filepath.Join(m.dir, strings.TrimPrefix(path, m.path))
-			v.places = append(v.places, place)
-			if v.start == v.overlay || api.Within(here, m.dir) {
-				v.start = place
-			}
-		} else if api.Within(m.path, path) {
-			v.places = append(v.places, m.dir)
-		}
-	}
-	return nil
 }
 
 // contains reports whether a local path leads into the task's directory.

@@ -39,7 +39,7 @@ const (
 type record struct {
 	Tree    string
 	Name    uint64
-	ID      []byte // These three are the Ref of the directory that the task saw.
+	ID      []byte // These three are the Ref of the directory that the task saw. They never change.
 	Path    []byte
 	Version uint64
 	Command []string
@@ -48,6 +48,11 @@ type record struct {
 	Unprivileged bool
 	// UnsyncedIn names the boot whose page cache may hold some of the layer. It is empty once all is on the disk.
 	UnsyncedIn string
+	// Home is where the task's own directory was last found, and Target where that of the last attempt to publish was.
+	// Either may be nil, for the place that the task saw.
+	Home, Target *place
+	// Untraced says that a commit was sent to a directory that was not found again, so that it may have landed.
+	Untraced bool
 	// SwappedAt is where a write was sent that replaces the task's directory, and so gives that another id.
 	SwappedAt []byte
 	// CopiedParts is the view's mount.CopiedParts. If it is nil, any unfinished file may have been copied.
@@ -58,11 +63,25 @@ type record struct {
 	Damaged bool
 }
 
+// place is the Ref of a directory.
+type place struct {
+	ID, Path []byte
+	Version  uint64
+}
+
+func (p *place) ref(ifNil *api.Ref) *api.Ref {
+	if p == nil {
+		return ifNil
+	}
+	return &api.Ref{Id: p.ID, Path: string(p.Path), Version: p.Version}
+}
+
 // work is a task's local directory, which one process holds at a time.
 type work struct {
 	record
 	dir  string
 	lock *os.File
+	sent bool // The last commit may have landed.
 	// overlayTop is the top of the overlay, in the process that has mounted that.
 	overlayTop *os.File
 }
@@ -71,9 +90,8 @@ func (w *work) upper() string { return filepath.Join(w.dir, "files") }
 
 func (w *work) ref() *api.Ref { return &api.Ref{Id: w.ID, Path: string(w.Path), Version: w.Version} }
 
-func (w *work) setRef(ref *api.Ref) {
-	w.ID, w.Path, w.Version = ref.GetId(), []byte(ref.GetPath()), ref.GetVersion()
-}
+// outlivedItsBoot reports whether the machine has stopped before all of the work was on its disk.
+func (w *work) outlivedItsBoot() bool { return w.UnsyncedIn != "" && w.UnsyncedIn != bootID() }
 
 func bootID() string {
 	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without /proc no task can start.
@@ -98,7 +116,12 @@ func lockWork(dir string) (*work, error) {
 
 func newWork(spool string, r record) (*work, error) {
 	dir := filepath.Join(spool, fmt.Sprintf("task-%016x", r.Name))
-	if err := os.MkdirAll(filepath.Join(dir, "files"), 0o700); err != nil {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	// The task's files must inherit neither an ACL nor a group from the spool.
+	_ = unix.Removexattr(dir, "system.posix_acl_default") // Mostly there is none.
+	if err := errors.Join(os.Chmod(dir, 0o700), os.Mkdir(filepath.Join(dir, "files"), 0o700)); err != nil {
 		return nil, err
 	}
 	w, err := lockWork(dir)
@@ -106,6 +129,7 @@ func newWork(spool string, r record) (*work, error) {
 		return nil, err
 	}
 	w.record = r
+	w.noteUnsent()
 	if err := w.save(); err != nil {
 		defer w.close()
 		return nil, errors.Join(err, w.remove())
@@ -134,6 +158,8 @@ func openWork(dir string) (*work, error) {
 		w.close()
 		return nil, err
 	}
+	_, err = os.Stat(filepath.Join(w.dir, unsentName))
+	w.sent = err != nil || w.outlivedItsBoot()
 	return w, nil
 }
 
@@ -169,13 +195,6 @@ func (w *work) save() error {
 	return errors.Join(os.Rename(name+".new", name), durable.SyncDir(w.dir), durable.SyncDir(filepath.Dir(w.dir)))
 }
 
-// keep makes the work outlast a power cut, and returns the error that says where it is.
-func (w *work) keep(cause error) error {
-	w.syncLayer()
-	_ = w.save() // On a full disk the former record stays, and serves too.
-	return &KeptError{Work: w.dir, Files: w.upper(), Cut: w.Cut, Cause: cause}
-}
-
 // remove first renames the work, so that it is whole or gone whenever the process is killed.
 func (w *work) remove() error {
 	spool := filepath.Dir(w.dir)
@@ -206,7 +225,9 @@ type KeptError struct {
 	Work  string // This is for Publish and Drop.
 	Files string // This directory has the files that the task wrote.
 	Cut   bool   // Some of them may be published only as unfinished.
-	Cause error
+	// Untraced says that it may have been published in a directory that can no longer be found.
+	Untraced bool
+	Cause    error
 }
 
 func (e *KeptError) Error() string { return fmt.Sprintf("%v\nthe work is kept in %s", e.Cause, e.Work) }

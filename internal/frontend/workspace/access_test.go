@@ -1,0 +1,93 @@
+//go:build linux
+
+package workspace
+
+// These tests are about who may use what a task has published.
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/internal/base/localmode"
+)
+
+// oneReader is the ACL that "setfacl -m u:7:r" gives a file of mode 600.
+const oneReader = "\x02\x00\x00\x00" +
+	"\x01\x00\x06\x00\xff\xff\xff\xff\x02\x00\x04\x00\x07\x00\x00\x00\x04\x00\x00\x00\xff\xff\xff\xff" +
+	"\x10\x00\x04\x00\xff\xff\xff\xff\x20\x00\x00\x00\xff\xff\xff\xff"
+
+func TestTheSpoolsACLIsNotInherited(t *testing.T) {
+	r := newRig(t)
+	if err := unix.Setxattr(r.spool, "system.posix_acl_default", []byte(oneReader), 0); err != nil {
+		t.Skip("the spool has no ACLs:", err)
+	}
+	r.start("umask 002; echo 1 >f", job{}).exits(0)
+	r.allows("/run/f=664")
+}
+
+func TestAnACLsMaskIsNotGivenToTheGroup(t *testing.T) {
+	r := newRig(t)
+	r.put("/run/input", "1")
+	task := r.start("echo 2 >new; mkdir dir; echo /proc/$$/cwd/; read _", job{})
+	dir := task.line()
+	for _, name := range []string{"input", "new", "dir"} {
+		if err := unix.Setxattr(dir+name, localmode.ACLXattr, []byte(oneReader), 0); err != nil {
+			t.Skip("the spool has no ACLs:", err)
+		}
+	}
+	task.exits(0)
+	r.allows("/run/input=600 /run/new=600 /run/dir=600")
+}
+
+func TestAUsersTaskKeepsOwners(t *testing.T) {
+	r := newRig(t)
+	for path := range strings.FieldsSeq("/run/f /run/edited /run/linked /run/copied /run/over /run/remade /run/sed /run/inplace /run/dir/f /outside") {
+		r.put(path, "secret")
+		r.give(path, 0o640, 7, 8)
+	}
+	r.give("/run/dir", 0o2750, 7, 8)
+	r.put("/run/shared/old", "1")
+	r.put("/run/nobodys", "1")
+	r.put("/run/own", "1")
+	r.give("/run/own", 0o640, 1000, 1000)
+	r.give("/run/shared", 0o2770, 5, 6)
+	r.start("ln -s f dir/link; chown -h 7:8 dir/link", job{}).exits(0)
+
+	r.start(`set -e; mv f f2; echo more >>edited; mv edited edited2; ln linked linked2; cp -a copied copied2
+		mv over shared/old; mv dir own shared; echo 1 >shared/new; echo more >>nobodys; cp -a ../outside .
+		sed -i s/s/S/ sed; echo 1 >inplace; mkdir shared/out; echo 1 >shared/out/f; chmod 00750 shared/out
+		umask 077; rm remade; echo mine >remade`, job{Unprivileged: true}).exits(0)
+	r.allows(`/run/f2=640:7:8 /run/edited2=640:7:8 /run/linked2=640:7:8 /run/shared/old=640:7:8
+		/run/shared/dir=2750:7:8 /run/shared/dir/f=640:7:8 /run/shared/dir/link=777:7:8 /run/shared/own=640:1000:1000
+		/run/copied2=640:1000:8 /run/outside=640:1000:8 /run/shared/new=644:1000:6 /run/nobodys=644::
+		/run/sed=640:1000:8 /run/inplace=640:7:8 /run/shared/out/f=644:1000:6 /run/remade=600:1000:1000`)
+	if info, err := r.client.Stat(t.Context(), "/run/f2"); err != nil || len(info.Attrs) != 2 {
+		t.Error("it has the view's attribute:", info, err)
+	}
+}
+
+func TestDirectoriesAreJoinedOnlyIfTheyAdmitTheSameUsers(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		script   string
+		mode     uint32
+		uid, gid int
+		code     int
+	}{
+		"the same":          {"mkdir -m 750 out; chown 7:8 out", 0o750, 7, 8, 0},
+		"another group":     {"mkdir -m 750 out; chown 7:8 out", 0o750, 7, 9, 5},
+		"another owner":     {"mkdir -m 700 out", 0o700, 7, os.Getgid(), 5},
+		"another's, shared": {"mkdir -m 770 out", 0o770, 7, os.Getgid(), 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			task := r.start(c.script+"; echo 1 >out/ours; "+pause, job{}).paused()
+			r.put("/run/out/theirs", "2")
+			r.give("/run/out", c.mode, c.uid, c.gid)
+			task.exits(c.code)
+		})
+	}
+}

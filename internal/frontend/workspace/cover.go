@@ -1,0 +1,168 @@
+//go:build linux
+
+package workspace
+
+// Each path in a task shows what it showed outside. So the view takes the place of every live mount of its tree, and
+// of every bind of a part of one, and whatever was mounted inside those is mounted again.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// ordinaryMount is a live mount of the same tree, or one that might be.
+type ordinaryMount struct {
+	dir    string
+	path   string // It shows this entry of the task's version. If that is not known, this is empty.
+	beyond bool   // It shows what the view cannot: something that the task may not read, or that has left the tree.
+	// inside has copies of the mounts that are on its entries, by their directories.
+	inside map[string]*os.File
+}
+
+// ordinaryMounts returns the mounts that the view is to cover, in order of their directories.
+func (t *task) ordinaryMounts(ctx context.Context) ([]ordinaryMount, error) {
+	answers, err := readAnswers()
+	if err != nil {
+		return nil, fmt.Errorf("asking the machine's mounts: %w", err)
+	}
+	var found []ordinaryMount
+	table := ownMounts()
+	for _, dir := range table.coppiceDirs() {
+		path, err := t.placeOf(ctx, answers[dir])
+		switch {
+		case errors.Is(err, errUnknownPlace):
+			t.Logger.Warn("a mount does not say what it shows, so the task cannot use it", "dir", dir)
+			found = append(found, ordinaryMount{dir: dir})
+		case errors.Is(err, api.Code_DENIED) || errors.Is(err, api.Code_STALE):
+			found = append(found, ordinaryMount{dir: dir, beyond: true})
+		case err != nil:
+			return nil, err
+		case path != "":
+			inside, err := table.copyInside(dir)
+			if err != nil {
+				return nil, err
+			}
+			found = append(found, ordinaryMount{dir: dir, path: path, inside: inside})
+		}
+	}
+	return found, nil
+}
+
+var errUnknownPlace = errors.New("workspace: what a mount shows is not known")
+
+// placeOf returns the path in the task's version that a mount shows, or "" if it is no live mount of this tree.
+func (t *task) placeOf(ctx context.Context, a answer) (string, error) {
+	if a.Silent {
+		return "", errUnknownPlace
+	}
+	encoded, ours := bytes.CutPrefix(a.Ref, []byte(t.Tree+"\x00"))
+	shown := new(api.Ref)
+	if !ours || proto.Unmarshal(encoded, shown) != nil {
+		return "", nil
+	}
+	if a.Above {
+		return "", errUnknownPlace
+	}
+	if shown.GetPath() == "/" {
+		return "/", nil
+	}
+	now, _, err := findEntry(ctx, t.conn, shown, "/")
+	switch {
+	case errors.Is(err, api.Code_EXPIRED) || errors.Is(err, api.Code_INVALID):
+		return "", errUnknownPlace
+	case err != nil:
+		return "", err
+	}
+	// It may have moved since the task's version.
+	then, err := t.lookUp(ctx, &api.Ref{Path: "/", Version: t.Version}, []string{now.GetPath(), shown.GetPath()})
+	if err != nil {
+		return "", err
+	}
+	for path, entry := range then {
+		if bytes.Equal(entry.GetId(), shown.GetId()) {
+			return path, nil
+		}
+	}
+	return "", errUnknownPlace
+}
+
+// cover shows the view in the place of the ordinary mounts. Those for which it has nothing are made read-only, or are
+// sealed, since a command that wrote there would go around its commit.
+func (v *view) cover(mounts []ordinaryMount, path, here string) error {
+	for _, m := range mounts {
+		if m.beyond && unix.Mount("", m.dir, "", mountFlags|unix.MS_BIND|unix.MS_REMOUNT|unix.MS_RDONLY, "") == nil {
+			continue
+		}
+		table := ownMounts()
+		for _, old := range table {
+			if old.dir == m.dir && old.coppice {
+				table.release(old, unix.MNT_DETACH) // Once it is covered it cannot be reached.
+			}
+		}
+		if m.path == "" {
+			if err := seal(m.dir); err != nil {
+				return fmt.Errorf("keeping the task out of %s: %w", m.dir, err)
+			}
+			continue
+		}
+		if err := unix.Mount(filepath.Join(v.tree, m.path), m.dir, "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
+			return blame("showing the task's view on "+m.dir, err)
+		}
+		for dir, inner := range m.inside {
+			err := unix.MoveMount(int(inner.Fd()), "", unix.AT_FDCWD, dir, unix.MOVE_MOUNT_F_EMPTY_PATH)
+			_ = inner.Close()
+			if err != nil {
+				return blame("showing the task what is mounted on "+dir, err)
+			}
+		}
+		v.addPlace(m, path, here)
+	}
+	return nil
+}
+
+// addPlace notes where a mount shows the task's directory. The command starts in the mount that this process was
+// started in, or else in the first that has all of that directory.
+func (v *view) addPlace(m ordinaryMount, path, here string) {
+	switch {
+	case api.Within(path, m.path):
+		place := filepath.Join(m.dir, strings.TrimPrefix(path, m.path))
+		v.places = append(v.places, place)
+		if v.start == v.overlay || api.Within(here, m.dir) {
+			v.start = place
+		}
+	case api.Within(m.path, path):
+		v.places = append(v.places, m.dir)
+	}
+}
+
+// seal covers a directory or a file with a mount that gives ENOTCONN to every call, unless it is out of reach already.
+func seal(path string) error {
+	err := sealAs(path, unix.S_IFDIR)
+	if errors.Is(err, unix.ENOTDIR) {
+		err = sealAs(path, unix.S_IFREG)
+	}
+	if errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTCONN) {
+		return nil
+	}
+	return err
+}
+
+func sealAs(path string, kind uint32) error {
+	device, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(device)
+	options := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d", device, kind, os.Geteuid(), os.Getegid())
+	return unix.Mount(viewSource, path, "fuse", mountFlags, options)
+}

@@ -1,0 +1,164 @@
+//go:build linux
+
+package workspace
+
+// These tests are about what a command leaves running, and about writers and disks that fail.
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// untilJudged is a command for a background process. It returns once the supervisor has noted that the
+// process outlives the command, which the test has that say by a file in the spool.
+const untilJudged = `until [ -e "$SPOOL/$PPID" ]; do sleep 0.01; done; `
+
+func TestOrphansAreWaitedForAndJudged(t *testing.T) {
+	t.Parallel()
+	const late = "(" + untilJudged + "echo 2 >late) &"
+	// A shell that another program starts is told the supervisor's id.
+	const inner = `sh -c '(until [ -e "$SPOOL/$0" ]; do sleep 0.01; done; sleep 0.1; echo 2 >late) &' $PPID`
+	for name, c := range map[string]struct {
+		script string
+		code   int
+		want   string // If the task fails, this is what publishing its work gives.
+	}{
+		"in the group":        {late, 0, "f=1 late=2"},
+		"in another group":    {"timeout 1h " + inner, 0, "f=1 late=2"},
+		"in an ended session": {"setsid -w " + inner, 0, "f=1 late=2"},
+		"a stopped helper":    {"mkfifo p; sh -c 'echo >p; exec sleep 1000' & read _ <p; rm p; kill $!", 0, "f=1"},
+		"an unheard speaker":  {"(" + untilJudged + "exec sh -c 'kill -PIPE $$') &", 0, "f=1"},
+		"failed":              {"(" + untilJudged + "exit 3) &", 1, "f=1"},
+		"killed":              {"(" + untilJudged + "exec sh -c 'kill -KILL $$' >>f) &", 1, "f?"},
+		"a killed daemon": {
+			`exec 3>>f; setsid sh -c 'until [ -e "$SPOOL/$0" ]; do sleep 0.01; done; kill -KILL $$' $PPID &`, 1, "f?",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.start("echo 1 >f; "+c.script, job{TellOfEnd: true}).exits(c.code)
+			if c.code != 0 {
+				r.has("/run", "")
+				_, err := r.publish(r.kept(Failed), Again{})
+				r.ok(err)
+			}
+			r.has("/run", c.want)
+		})
+	}
+}
+
+func TestADaemonThatWritesNothingIsNotWaitedFor(t *testing.T) {
+	r := newRig(t)
+	task := r.start("echo 1 >f; setsid sleep 1000 >/dev/null 2>&1 & echo $!", job{})
+	daemon, err := strconv.Atoi(task.line())
+	r.ok(err)
+	defer unix.Kill(daemon, unix.SIGKILL)
+	task.exits(0)
+	r.has("/run", "f=1")
+}
+
+func TestASignalToTheJobPublishesNoPart(t *testing.T) {
+	t.Parallel()
+	for _, s := range []syscall.Signal{unix.SIGTERM, unix.SIGUSR1, unix.SIGALRM, unix.SIGKILL} {
+		t.Run(s.String(), func(t *testing.T) {
+			r := newRig(t)
+			script := "(" + untilJudged + "exec 3>out; echo half >&3; echo paused; exec sleep 1000) &"
+			task := r.start(script, job{TellOfEnd: true}).paused()
+			task.signalJob(s)
+			if code, output := task.wait(); code == 0 {
+				t.Fatal("it has succeeded:", output)
+			}
+			r.has("/run", "")
+			state := Failed
+			if s == unix.SIGKILL {
+				state = Killed
+			}
+			_, err := r.publish(r.kept(state), Again{})
+			r.ok(err)
+			r.has("/run", "out?")
+		})
+	}
+}
+
+func TestASignalEndsTheWaitForOrphans(t *testing.T) {
+	r := newRig(t)
+	script := "echo 1 >f; (" + untilJudged + "echo paused; while kill -0 $PPID; do sleep 0.01; done) &"
+	task := r.start(script, job{TellOfEnd: true}).paused()
+	r.ok(task.cmd.Process.Signal(unix.SIGTERM))
+	r.kept(Failed)
+	task.exits(1, "interrupted")
+}
+
+func TestWhatAKilledCommandHadOpenIsUnfinished(t *testing.T) {
+	t.Parallel()
+	const writer = "exec 3>out; echo half >&3; "
+	for script, code := range map[string]int{
+		writer + "kill -KILL $$":                       128 + 9,
+		"sh -c '" + writer + "kill -KILL $$'; exit $?": 128 + 9,
+		"sh -c '" + writer + "kill $$'; exit 124":      124, // So does timeout.
+	} {
+		t.Run("", func(t *testing.T) {
+			r := newRig(t)
+			r.put("/run/out", "whole")
+			r.start(script, job{Command: Command{PublishFailed: true}}).exits(code)
+			r.has("/run", "out?")
+		})
+	}
+}
+
+func TestWhatAKilledTaskHadClosedIsWhole(t *testing.T) {
+	t.Parallel()
+	for name, j := range map[string]job{"root": {}, "user": {Unprivileged: true}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.put("/run/edited", "0")
+			task := r.start("exec 3>open 4>>edited; echo 1 >&3; echo 2 >closed; "+pause+"; touch closed; "+pause, j).paused()
+			w := &work{dir: r.kept(Running)}
+			isClosed := func() bool {
+				var s unix.Stat_t
+				return unix.Stat(w.upper()+"/closed", &s) == nil && w.closedFiles().Before > s.Ctim.Nano()
+			}
+			r.await("the clock has moved on", isClosed) // Files of one change time share their fate.
+			task.in.Write([]byte("\n"))
+			task.paused()
+			r.await("the supervisor has looked", isClosed)
+			task.kill()
+			_, err := r.publish(r.kept(Killed), Again{})
+			r.ok(err)
+			r.has("/run", "closed=2 edited? open?")
+		})
+	}
+}
+
+func TestAWriteErrorInTheSpoolFailsTheTask(t *testing.T) {
+	r := newRigAlone(t)
+	pool := t.TempDir()
+	r.ok(unix.Mount("pool", pool, "tmpfs", 0, "size=16m"))
+	defer unix.Unmount(pool, unix.MNT_DETACH)
+	const thin = `truncate -s 64M "$0/disk"; mkfs.ext4 -q -O ^has_journal "$0/disk"; mount -n -o loop "$0/disk" "$1"`
+	if output, err := exec.Command("sh", "-ec", thin, pool, r.spool).CombinedOutput(); err != nil {
+		t.Skipf("no file system on a loop device: %v: %s", err, output)
+	}
+	defer unix.Unmount(r.spool, unix.MNT_DETACH)
+
+	task := r.start("head -c 24M /dev/urandom >out; "+pause, job{}).paused()
+	out, err := os.Open(filepath.Join(r.kept(Running), "files", "out"))
+	r.ok(err)
+	defer out.Close()
+	if out.Sync() == nil {
+		t.Fatal("the disk has taken more than its pool holds")
+	}
+	r.ok(unix.Mount("pool", pool, "tmpfs", unix.MS_REMOUNT, "size=80m"))
+	task.exits(1, "may be damaged")
+	if _, err := r.publish(r.kept(Ready), Again{}); !errors.Is(err, ErrDamaged) {
+		t.Fatal("publishing it gave", err)
+	}
+	r.has("/run", "")
+}

@@ -1,0 +1,154 @@
+//go:build linux
+
+package workspace
+
+// These tests are about work that was kept.
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/server"
+)
+
+// failed returns the work of a script that has run, and then failed.
+func (r *rig) failed(script string) string {
+	r.Helper()
+	r.start("set -e; "+script+"; exit 42", job{}).exits(42)
+	return r.kept(Failed)
+}
+
+func (r *rig) refuses(work string, again Again, code api.Code) {
+	r.Helper()
+	if _, err := r.publish(work, again); !errors.Is(err, code) {
+		r.Fatalf("publishing gave %v, want %v", err, code)
+	}
+}
+
+func TestForce(t *testing.T) {
+	t.Parallel()
+	remake := func(r *rig) { r.removeAll("/run"); r.put("/run/d/f", "B") }
+	rewrite := func(r *rig) { r.put("/run/d/f", "B") }
+	for name, c := range map[string]struct {
+		script       string
+		rival        func(*rig)
+		want, allows string
+	}{
+		"mv, remade":       {"mv d/f a", remake, "a=A", ""},
+		"mv, rewritten":    {"mv d/f a", rewrite, "a=A d/e/g=G", ""},
+		"mv, removed":      {"mv d/f a", func(r *rig) { r.removeAll("/run/d") }, "a=A", ""},
+		"chmod, rewritten": {"chmod 600 d/f", rewrite, "d/e/g=G d/f=A", "/run/d/f=600"},
+		"ln, remade":       {"ln d/f a", remake, "a=A d/f=A", ""},
+		"mv of a directory, remade": {
+			"mv d new; echo 1 >new/h; mv new/f a", remake, "a=A new/e/g=G new/h=1", "",
+		},
+		"made private": {
+			"echo 1 >d/h; echo 2 >d/f",
+			func(r *rig) {
+				r.give("/run", 0o700, 7, 8)
+				r.give("/run/d", 0o750, 7, 8)
+				r.give("/run/d/f", 0o600, 7, 8)
+			},
+			"d/e/g=G d/f=2 d/h=1", "/run=700:7:8 /run/d=750:7:8 /run/d/f=600:7:8",
+		},
+		"remade private": {
+			"echo 2 >d/f",
+			func(r *rig) { remake(r); r.give("/run", 0o700, 7, 8); r.give("/run/d/f", 0o600, 7, 8) },
+			"d/f=2", "/run=700:7:8 /run/d/f=600",
+		},
+		"two modes": {"chmod 710 d", func(r *rig) { r.give("/run/d", 0o777, 7, 0) }, "d/e/g=G d/f=A", "/run/d=710:7:0"},
+		"two directories of one name": {
+			"mkdir -m 700 out; echo 1 >out/secret", func(r *rig) { r.put("/run/out/other", "2") },
+			"d/e/g=G d/f=A out/other=2 out/secret=1", "/run/out=755 /run/out/secret=600",
+		},
+	} {
+		for way, maxOps := range ways {
+			t.Run(name+"/"+way, func(t *testing.T) {
+				r := newRig(t)
+				r.maxOps = maxOps
+				r.put("/run/d/f", "A")
+				r.put("/run/d/e/g", "G")
+				work := r.failed(bulk + c.script)
+				c.rival(r)
+				_, err := r.publish(work, Again{Force: true, Path: "/run"})
+				r.ok(err)
+				r.has("/run", c.want)
+				r.allows(c.allows)
+				r.isTidy()
+			})
+		}
+	}
+}
+
+func TestForceAfterTheTasksVersionHasExpired(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ baseline, rewritten bool }{
+		"kept": {true, false}, "killed": {false, false}, "kept, input lost": {true, true}, "killed, input lost": {false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, func(cfg *server.NodeConfig) { cfg.Commit.CheckpointEvery = 50 * time.Millisecond })
+			r.put("/run/d/f", "A")
+			work := r.failed("mv d/f a; echo 1 >d/h")
+			if !c.baseline {
+				os.Remove(filepath.Join(work, baselineName))
+			}
+			r.give("/run/d", 0o700, 7, 8)
+			if c.rewritten {
+				r.put("/run/d/f", "B")
+			}
+			r.expireHistory()
+			if c.rewritten {
+				r.refuses(work, Again{Force: true}, api.Code_NOT_FOUND)
+				r.has("/run", "d/f=B")
+				return
+			}
+			_, err := r.publish(work, Again{Force: true})
+			r.ok(err)
+			r.has("/run", "a=A d/h=1")
+			r.allows("/run/d=700:7:8")
+		})
+	}
+}
+
+func TestARefusedForceChangesNothing(t *testing.T) {
+	r := newRig(t)
+	work := r.failed("echo task >f; echo 1 >g")
+	r.put("/run/f", "rival")
+	r.put("/other/f", "rival")
+	r.committed(r.client.Begin().SetQuota("/other", client.Quota{Entries: 1}).Commit(t.Context()))
+	r.refuses(work, Again{Force: true, Path: "/other"}, api.Code_OVER_QUOTA)
+	r.committed(r.client.Begin().SetQuota("/other", client.Quota{}).Commit(t.Context()))
+	r.refuses(work, Again{}, api.Code_CONFLICT)
+	r.removeAll("/run/f")
+	_, err := r.publish(work, Again{})
+	r.ok(err)
+	r.has("/", "other/f=rival run/f=task run/g=1")
+}
+
+// The process dies between its commit and the answer, and then the directory loses its id.
+func TestWorkThatHasLandedIsNeverToldThatItHasNot(t *testing.T) {
+	r := newRig(t)
+	r.put("/run/current", "old")
+	work := r.failed("mv current previous; echo new >current")
+	var task *task
+	r.await("the work is free", func() bool {
+		task, _ = openTask(Config{Client: r.cluster.Client()}, work)
+		return task != nil
+	})
+	r.committed(task.publish(t.Context()))
+	task.close()
+	r.start(bulk+"echo 1 >f", job{MaxOps: ways["swapped"]}).exits(0)
+
+	r.move("/run", "/moved")
+	r.refuses(work, Again{}, api.Code_UNKNOWN)
+	r.move("/moved", "/run")
+	if result, err := r.publish(work, Again{}); err != nil || result.Version != 0 {
+		t.Fatal("publishing again gave", result, err)
+	}
+	r.has("/run", "current=new f=1 previous=old")
+}
