@@ -36,10 +36,12 @@ on this machine, it has the paths of that mount. It needs root, or user namespac
 When COMMAND succeeds, all that it did is published in one commit. Exit 0 means that it is saved.
 Others' changes are kept, and PATH is followed if it has moved. If another has changed something
 that COMMAND changed or removed, nothing is published, the paths are named, and the exit code is 5.
-If COMMAND fails, nothing is published, and the exit code is its own.
+If COMMAND fails, nothing is published, and the exit code is its own. Processes that it leaves in
+the background are waited for, and must succeed too.
 
 Work that is not published is kept on this machine, until you give it to --publish or --drop.
-It is never published twice, however often that is tried. --list shows it, after a kill too.`,
+It is never published twice, however often that is tried. --list shows it, after a kill too.
+Files that a kill may have cut off are published as unfinished.`,
 		Example: `  coppice run /runs/42 -- tar -xf /tmp/src.tar
   coppice run --publish-failed /runs/42 -- sh -c 'make >make.log 2>&1'
   coppice run --list
@@ -51,7 +53,7 @@ It is never published twice, however often that is tried. --list shows it, after
 	set.BoolVar(&flags.publishFailed, "publish-failed", false, "publish even if the command fails, as for its logs")
 	set.StringVar(&flags.publish, "publish", "", "run nothing, and publish the `WORK` that was kept")
 	set.BoolVar(&flags.force, "force", false,
-		"with --publish: win every conflict, and send what loses to the trash; a PATH may name another directory")
+		"with --publish: win every conflict but with a live writer, and trash what loses; a PATH may name another directory")
 	set.StringVar(&flags.drop, "drop", "", "run nothing, and discard the `WORK` that was kept, for good")
 	set.BoolVar(&flags.list, "list", false, "run nothing, and list the work on this machine")
 	rivalFlags(cmd, "publish-failed", "publish", "drop", "list")

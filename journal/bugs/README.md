@@ -439,6 +439,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Without a terminal, commands went on where they would have asked](scripts-were-not-asked.md)
 - [Synced output vanished after `rm -rf` on the job's own machine](synced-output-of-an-unlinked-file-vanished.md)
 - [`trash empty` discarded what others removed while it ran](trash-empty-took-what-came-later.md)
+- [A task under `timeout` lost its background output](run-under-timeout-loses-background-output.md)
+- [A signal to the job published a part, with exit 0](sigterm-publishes-a-part-with-exit-0.md)
+- [A task published zeros after a write error on its disk](run-publishes-zeros-after-a-scratch-write-error.md)
+- [A forced task gave a moved file another's bytes](forced-publish-gives-a-moved-file-other-bytes.md)
+- [A refused `--force` took the checks from the next `--publish`](refused-force-disarms-the-next-publish.md)
+- [A task was published twice after its directory was replaced](task-is-published-twice-after-a-large-task.md)
 
 **Wrong answers**
 
@@ -473,6 +479,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`trash restore` exited with 0, and left files in the trash without a word](trash-restore-left-items-in-silence.md)
 - [`trash restore` brought back an older directory in place of the files that had followed it](trash-restore-preferred-an-older-directory.md)
 - [`trash restore` still brought back an old file in place of one that went with a directory](trash-restore-still-brought-back-a-stale-file.md)
+- [A task saw the top of the tree in a bind mount](run-shows-the-wrong-directory-in-a-bind-mount.md)
+- [A task within a task published a part](task-within-a-task-publishes-a-part.md)
+- [A killed task's half-written file was published as whole](publish-failed-makes-a-killed-writers-file-whole.md)
+- [A task wrote around its commit, through a mount that it might not read](narrow-tokens-task-writes-around-its-commit.md)
 
 **Access**
 
@@ -480,6 +490,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`get` over a private local file made it readable by all](get-opened-a-private-local-file.md)
 - [`get -r` wrote through a local symlink](get-wrote-through-a-local-symlink.md)
 - [A restore or a put opened up what was private](private-directories-were-opened-up.md)
+- [A forced task opened a private directory](forced-publish-opens-a-private-directory.md)
+- [A task gave an ACL's rights to the file's group](run-turns-an-acl-into-group-access.md)
+- [A default ACL of the spool opened a task's files](spools-default-acl-opens-a-tasks-files.md)
+- [A move in a user's task changed the owner and group](rename-in-a-users-task-changes-owner-and-group.md)
+- [A user's task gave its new file to the owner of the old one](users-task-gives-its-private-file-to-another.md)
+- [A user's task lost the group of a setgid directory](users-task-takes-groups-from-the-last-mode.md)
+- [A task's output landed in another group's directory](run-joins-a-directory-of-another-group.md)
 
 **Waits, refusals and cost**
 

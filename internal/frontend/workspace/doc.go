@@ -2,7 +2,7 @@
 //
 // The view is overlayfs over a pinned mount, so the command's changes gather in a local directory, the upper layer:
 //
-//	begin ─▶ mount (view.go) ─▶ run (process.go) ─▶ read the layer (scan.go) ─▶ upload (upload.go)
+//	begin ─▶ mount (view.go) ─▶ run (family.go) ─▶ read the layer (scan.go) ─▶ upload (upload.go)
 //	      ─▶ compare with the newest version (rebase.go) ─▶ stage, if it is large (stage.go) ─▶ commit (publish.go)
 //
 // Invariants:
@@ -10,5 +10,7 @@
 //   - That write also marks the task as published, in its directory's entry. So nobody guesses whether it landed,
 //     and it never lands twice.
 //   - The local work is removed only once it is published, or is empty, or its owner drops it.
+//   - What a task has changed is always worked out against the version that it saw, under force too.
+//   - A file that a killed writer or a failing disk may have spoilt is never published as whole.
 //   - Nothing can write to the layer while it is read.
 package workspace
