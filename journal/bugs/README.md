@@ -20,6 +20,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An open file was patched into the one that a restore of `/` had put there](an-open-file-patched-a-restored-one.md)
 - [A replacing save took the place of a directory](save-replaced-a-directory.md)
 - [The timer emptied a file whose first save was in doubt](the-timer-emptied-a-file-whose-save-was-in-doubt.md)
+- [A `stat` undid the last byte of a mapping](mapped-last-byte-is-undone.md)
+- [A second `msync` in an outage dropped its pages](msync-in-an-outage-drops-pages.md)
+- [A lost lock dropped another program's mapped pages](lost-lock-drops-mapped-pages.md)
+- [`ln` of a mapped file cloned its old bytes](ln-of-a-mapped-file-clones-old-bytes.md)
+- [A failed save outlived its lock](failed-save-outlives-its-lock.md)
+- [`cp` of an imported file stored nothing](cp-of-an-imported-file-stores-nothing.md)
 
 **Wrong answers**
 
@@ -102,6 +108,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Files made by the user who mounted stored no owner](the-mounters-files-had-no-owner.md)
 - [Two jobs that published one name got a mix of both files](two-publishers-mixed-their-files.md)
 - [Two jobs that made one file with O_TRUNC left a mix of both](two-rewrites-of-a-new-file-were-mixed.md)
+- [What a mapping wrote was stale after its program's exit](mapped-output-is-stale-after-exit.md)
+- [An open with no lookup read old bytes](open-without-lookup-reads-old-bytes.md)
+- [An appender's position was wrong under a lock](append-offset-is-stale-under-a-lock.md)
+- [A lock showed old bytes after an outage](lock-shows-old-bytes-after-an-outage.md)
+- [A pause of the servers cut a shell's glob short](a-shells-glob-is-cut-short-by-a-pause.md)
+- [A lock that had failed stayed held](failed-lock-stays-held.md)
+- [A save that was sent again replaced a later file](resend-overwrites-a-later-file.md)
 
 **Access**
 
@@ -382,6 +395,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A redirected upload was acknowledged with nothing stored](redirected-upload-acknowledged.md)
 - [resave blended two files](resave-blended-two-files.md)
 - [A save to another file overwrote it without the trash](save-elsewhere-skipped-the-trash.md)
+- [A compressed file that Python closed was not saved](fsspec-compressed-write-saves-nothing.md)
+- [A text file of fsspec saved a part](fsspec-text-file-saves-a-part.md)
+- [The pairs of one fsspec move overwrote each other](fsspec-list-move-loses-files.md)
+- [A create-only put in an fsspec transaction replaced a file](fsspec-create-only-put-overwrites-in-transaction.md)
+- [fsspec took a name with brackets for a pattern](fsspec-rm-of-a-bracketed-name-takes-another.md)
+- [`Tx.Put` kept its caller's buffer](tx-put-keeps-the-callers-buffer.md)
 
 **Wrong answers**
 
@@ -414,12 +433,20 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A Writer decided what to do before it knew what its last save had done](writer-decided-before-its-doubt.md)
 - [A Writer read zeros where another had cut its file](writer-read-zeros-after-a-cut.md)
 - [A file with 4,096 writers forgot an append, which then landed twice](a-full-file-forgot-an-append.md)
+- [An fsspec transaction ignored its own earlier steps](fsspec-transaction-plans-from-the-old-tree.md)
+- [One fsspec call read several versions](fsspec-recursive-get-and-copy-mix-versions.md)
+- [After an interrupt, Python's reads gave other bytes](python-read-after-an-interrupt-gives-other-bytes.md)
+- [fsspec's checked cache missed a swap of two directories](fsspec-checked-cache-misses-a-swap.md)
+- [fsspec's `du` gave 0 for hidden totals](fsspec-du-gives-zero-above-what-it-may-read.md)
+- [A nested fsspec transaction committed a part of the outer one](fsspec-nested-transaction-commits-a-part.md)
+- [A transaction's second mark dropped its first](second-mark-in-a-transaction-drops-the-first.md)
 
 **Access**
 
 - [A token that might only write read small files by their fingerprints](a-write-only-token-read-files-by-fingerprints.md)
 - [A token that might only write learnt a file's new name](a-write-only-token-learnt-a-new-name.md)
 - [Two jobs with write-only tokens mixed their bytes](writers-who-could-not-read-mixed-their-bytes.md)
+- [fsspec's `put` and `copy` opened private files](fsspec-put-opens-private-files.md)
 
 **Waits, refusals and cost**
 
@@ -497,6 +524,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A task within a task published a part](task-within-a-task-publishes-a-part.md)
 - [A killed task's half-written file was published as whole](publish-failed-makes-a-killed-writers-file-whole.md)
 - [A task wrote around its commit, through a mount that it might not read](narrow-tokens-task-writes-around-its-commit.md)
+- [`sync` took two files of one size and mtime for equal](sync-get-keeps-stale-bytes.md)
+- [`put` took a mix of a file that changed through a mapping](put-takes-a-mix-of-a-mapped-file.md)
 
 **Access**
 
@@ -511,6 +540,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A user's task gave its new file to the owner of the old one](users-task-gives-its-private-file-to-another.md)
 - [A user's task lost the group of a setgid directory](users-task-takes-groups-from-the-last-mode.md)
 - [A task's output landed in another group's directory](run-joins-a-directory-of-another-group.md)
+- [`sync` published a file that had been made private](sync-publishes-a-private-file.md)
+- [`get` over a local file gave it to another group](get-over-a-file-changes-its-group.md)
 
 **Waits, refusals and cost**
 
@@ -531,6 +562,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [One unreadable object made an import drop every object's version](import-drops-versions-for-one-unreadable-object.md)
 - [`recover` dropped the writes that were made without a block](recover-dropped-the-writes-made-without-a-block.md)
 
 **Wrong answers**
