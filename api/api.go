@@ -154,6 +154,9 @@ func (x *Patch) NamesChunks() bool {
 // TrashID returns the id of the item that one change of a version has added to the trash.
 func TrashID(version uint64, index uint32) string { return fmt.Sprintf("%016x-%08x", version, index) }
 
+// MaxOutputRanges is how many ranges an Output names as saved.
+const MaxOutputRanges = 4096
+
 // MaxFailedSaveExamples is how many saves one FailedSaves names.
 const MaxFailedSaveExamples = 3
 

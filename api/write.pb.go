@@ -1569,13 +1569,15 @@ type Patched struct {
 	Size  uint64                 `protobuf:"varint,1,opt,name=size" json:"size,omitempty"` // of the file just after the patch; so appends of n bytes in all landed at size - n
 	// The base for this writer's next patch. It is the outcome's version, unless the file
 	// still holds changes that the writer has not seen and that are not in the trash.
-	Base          uint64      `protobuf:"varint,2,opt,name=base" json:"base,omitempty"`
-	Trashed       bool        `protobuf:"varint,3,opt,name=trashed" json:"trashed,omitempty"`                             // the former file went to the trash
-	Unseen        bool        `protobuf:"varint,4,opt,name=unseen" json:"unseen,omitempty"`                               // the file had changed since Patch.base, so what the writer has cached of it is stale
-	BaseContent   uint64      `protobuf:"fixed64,5,opt,name=base_content,json=baseContent" json:"base_content,omitempty"` // goes with base into the next patch: a fingerprint of the content that base stands for, or 0
-	Result        Save_Result `protobuf:"varint,6,opt,name=result,enum=coppice.Save_Result" json:"result,omitempty"`      // of a save
-	TrashId       string      `protobuf:"bytes,7,opt,name=trash_id,json=trashId" json:"trash_id,omitempty"`               // of the item that the edits made, if they went straight to the trash
-	FromPart      bool        `protobuf:"varint,8,opt,name=from_part,json=fromPart" json:"from_part,omitempty"`           // Patch.from_file had a writer beside Patch.own_writer; a draft does not remember that
+	Base        uint64      `protobuf:"varint,2,opt,name=base" json:"base,omitempty"`
+	Trashed     bool        `protobuf:"varint,3,opt,name=trashed" json:"trashed,omitempty"`                             // the former file went to the trash
+	Unseen      bool        `protobuf:"varint,4,opt,name=unseen" json:"unseen,omitempty"`                               // the file had changed since Patch.base, so what the writer has cached of it is stale
+	BaseContent uint64      `protobuf:"fixed64,5,opt,name=base_content,json=baseContent" json:"base_content,omitempty"` // goes with base into the next patch: a fingerprint of the content that base stands for, or 0
+	Result      Save_Result `protobuf:"varint,6,opt,name=result,enum=coppice.Save_Result" json:"result,omitempty"`      // of a save
+	TrashId     string      `protobuf:"bytes,7,opt,name=trash_id,json=trashId" json:"trash_id,omitempty"`               // of the item that the edits made, if they went straight to the trash
+	// Patch.from_file had a writer beside Patch.own_writer; a draft does not remember that. Or the bytes that a save goes
+	// on from are lost, so what it has made is unfinished.
+	FromPart      bool `protobuf:"varint,8,opt,name=from_part,json=fromPart" json:"from_part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

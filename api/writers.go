@@ -15,10 +15,29 @@ func (p *Patch) Appends() bool { return slices.ContainsFunc(p.GetEdits(), (*Edit
 // OnlyAppends reports whether p has edits, and all of them go at the end of the file.
 func (p *Patch) OnlyAppends() bool {
 	return len(p.GetEdits()) > 0 && !slices.ContainsFunc(p.GetEdits(), func(edit *Edit) bool {
-		_, resizes := edit.GetContent().(*Edit_Size)
-		return resizes || !edit.GetAppend()
+		return edit.Resizes() || !edit.GetAppend()
 	})
 }
+
+// Resizes reports whether e sets the size, and so writes no bytes.
+func (e *Edit) Resizes() bool {
+	_, resizes := e.GetContent().(*Edit_Size)
+	return resizes
+}
+
+// WritesBytes reports whether p has an edit that does more than set the size.
+func (p *Patch) WritesBytes() bool {
+	return slices.ContainsFunc(p.GetEdits(), func(edit *Edit) bool { return !edit.Resizes() })
+}
+
+// CutsAll reports whether p's first edit cuts the file to 0 bytes.
+func (p *Patch) CutsAll() bool {
+	edits := p.GetEdits()
+	return len(edits) > 0 && edits[0].Resizes() && edits[0].GetSize() == 0
+}
+
+// Empties reports whether p leaves none of the bytes that its file had.
+func (p *Patch) Empties() bool { return p.GetSave().GetRewrite() || p.CutsAll() }
 
 // At returns the version that f is of.
 func (f *FileAt) At() *At { return &At{Which: &At_Number{Number: f.GetVersion()}} }

@@ -159,8 +159,8 @@ type Save struct {
 	Exclusive bool    `protobuf:"varint,8,opt,name=exclusive" json:"exclusive,omitempty"` // with Patch.create: refuse as EXISTS if there is a file, unless this is a repeat
 	// Empty the file before the edits, as O_TRUNC does. It keeps its id, mode and attributes, and loses its dead writers.
 	// Unless it was empty it gets a new born, its other writers come to rest, and the former file goes to the trash.
-	// If it was empty, its writers go on sharing it, until the first edits of one, with settle, meet another's bytes at
-	// the start of the file. That save then wins, as if the other had replaced the file.
+	// If it was empty, or another writer has only set its size, its writers go on sharing it: see Output.
+	// They also do after a save whose first edit cuts the file to 0 bytes, which finishes the dead writers too.
 	Rewrite bool `protobuf:"varint,9,opt,name=rewrite" json:"rewrite,omitempty"`
 	Partial bool `protobuf:"varint,10,opt,name=partial" json:"partial,omitempty"` // The edits come from an unfinished file, so this one gets a dead writer that has no name.
 	// Refuse as CONFLICT, even with settle, if the file has been replaced or has changed since Patch.base.
@@ -172,8 +172,17 @@ type Save struct {
 	// A version that was published before this save was first sent; 0 means Patch.base. A file that has MaxWriters
 	// forgets those that have rested longest. If it may have forgotten this save, that is refused as EXPIRED, which says
 	// nothing of earlier tries. After a first try the writer may send it again, with a newer version here.
-	Since         uint64  `protobuf:"varint,22,opt,name=since" json:"since,omitempty"`
-	Opened        *Opened `protobuf:"bytes,30,opt,name=opened" json:"opened,omitempty"` // With settle: the save is DISPLACED if the file has been replaced by one that shuts these out.
+	Since  uint64  `protobuf:"varint,22,opt,name=since" json:"since,omitempty"`
+	Opened *Opened `protobuf:"bytes,30,opt,name=opened" json:"opened,omitempty"` // With settle: the save is DISPLACED if the file has been replaced by one that shuts these out.
+	Output *Output `protobuf:"bytes,31,opt,name=output" json:"output,omitempty"` // set by a writer that has made or emptied the file
+	// The writer has no output. If a save with settle has neither, its first edits of an empty file that another has
+	// emptied too take the file's place if they meet any bytes at its start.
+	InPlace bool `protobuf:"varint,32,opt,name=in_place,json=inPlace" json:"in_place,omitempty"`
+	// The version of the writer's last save that had edits, and the size of the file that it saw last. If a recovery has
+	// undone that save, or bytes that the edits go on from, the save counts as partial. Without settle, one that has
+	// edits is refused as CONFLICT.
+	EditedIn      uint64 `protobuf:"varint,33,opt,name=edited_in,json=editedIn" json:"edited_in,omitempty"`
+	BaseSize      uint64 `protobuf:"varint,34,opt,name=base_size,json=baseSize" json:"base_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +322,126 @@ func (x *Save) GetOpened() *Opened {
 	return nil
 }
 
+func (x *Save) GetOutput() *Output {
+	if x != nil {
+		return x.Output
+	}
+	return nil
+}
+
+func (x *Save) GetInPlace() bool {
+	if x != nil {
+		return x.InPlace
+	}
+	return false
+}
+
+func (x *Save) GetEditedIn() uint64 {
+	if x != nil {
+		return x.EditedIn
+	}
+	return 0
+}
+
+func (x *Save) GetBaseSize() uint64 {
+	if x != nil {
+		return x.BaseSize
+	}
+	return 0
+}
+
+// Output is what a writer has saved since it made or emptied its file. Writers who have each done that to one file are
+// rivals. They share it until one changes bytes of another, and from then on each has a file of its own.
+//
+// A save is refused as EXISTS if its writer has rivals and does not say so, or if its edits write over or cut off
+// anything but holes outside saved and equal. The writer compares those bytes with its own, and sends the save again.
+//
+// If another has emptied the file of what was saved, and it has new bytes, it counts as replaced.
+type Output struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The start and the end of each range, in rising order; up to MaxOutputRanges. Without rivals, one around all will do.
+	Saved         []uint64 `protobuf:"varint,1,rep,packed,name=saved" json:"saved,omitempty"`
+	Size          uint64   `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`          // how long the file would be if nobody else had written it
+	At            *FileAt  `protobuf:"bytes,3,opt,name=at" json:"at,omitempty"`               // where the file last had all of saved, if that is not Save.start
+	Rivals        bool     `protobuf:"varint,4,opt,name=rivals" json:"rivals,omitempty"`      // The writer knows of rivals. Its own file is then only what saved names of its start.
+	Equal         []uint64 `protobuf:"varint,5,rep,packed,name=equal" json:"equal,omitempty"` // as saved, and up to MaxEdits: where the edits write the bytes that the file has already
+	Parts         bool     `protobuf:"varint,6,opt,name=parts" json:"parts,omitempty"`        // With settle: the edits change a rival's bytes, so the writer's own file takes the place.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Output) Reset() {
+	*x = Output{}
+	mi := &file_api_writers_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Output) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Output) ProtoMessage() {}
+
+func (x *Output) ProtoReflect() protoreflect.Message {
+	mi := &file_api_writers_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Output.ProtoReflect.Descriptor instead.
+func (*Output) Descriptor() ([]byte, []int) {
+	return file_api_writers_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Output) GetSaved() []uint64 {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
+}
+
+func (x *Output) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Output) GetAt() *FileAt {
+	if x != nil {
+		return x.At
+	}
+	return nil
+}
+
+func (x *Output) GetRivals() bool {
+	if x != nil {
+		return x.Rivals
+	}
+	return false
+}
+
+func (x *Output) GetEqual() []uint64 {
+	if x != nil {
+		return x.Equal
+	}
+	return nil
+}
+
+func (x *Output) GetParts() bool {
+	if x != nil {
+		return x.Parts
+	}
+	return false
+}
+
 // FileAt is a file as it was at a version.
 type FileAt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -324,7 +453,7 @@ type FileAt struct {
 
 func (x *FileAt) Reset() {
 	*x = FileAt{}
-	mi := &file_api_writers_proto_msgTypes[1]
+	mi := &file_api_writers_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +465,7 @@ func (x *FileAt) String() string {
 func (*FileAt) ProtoMessage() {}
 
 func (x *FileAt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_writers_proto_msgTypes[1]
+	mi := &file_api_writers_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +478,7 @@ func (x *FileAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileAt.ProtoReflect.Descriptor instead.
 func (*FileAt) Descriptor() ([]byte, []int) {
-	return file_api_writers_proto_rawDescGZIP(), []int{1}
+	return file_api_writers_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FileAt) GetPath() string {
@@ -380,7 +509,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_api_writers_proto_msgTypes[2]
+	mi := &file_api_writers_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +521,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_api_writers_proto_msgTypes[2]
+	mi := &file_api_writers_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +534,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_api_writers_proto_rawDescGZIP(), []int{2}
+	return file_api_writers_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Finish) GetPath() string {
@@ -442,7 +571,7 @@ type FindSaveRequest struct {
 
 func (x *FindSaveRequest) Reset() {
 	*x = FindSaveRequest{}
-	mi := &file_api_writers_proto_msgTypes[3]
+	mi := &file_api_writers_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +583,7 @@ func (x *FindSaveRequest) String() string {
 func (*FindSaveRequest) ProtoMessage() {}
 
 func (x *FindSaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_writers_proto_msgTypes[3]
+	mi := &file_api_writers_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +596,7 @@ func (x *FindSaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindSaveRequest.ProtoReflect.Descriptor instead.
 func (*FindSaveRequest) Descriptor() ([]byte, []int) {
-	return file_api_writers_proto_rawDescGZIP(), []int{3}
+	return file_api_writers_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FindSaveRequest) GetPath() string {
@@ -503,7 +632,7 @@ type FoundSave struct {
 
 func (x *FoundSave) Reset() {
 	*x = FoundSave{}
-	mi := &file_api_writers_proto_msgTypes[4]
+	mi := &file_api_writers_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +644,7 @@ func (x *FoundSave) String() string {
 func (*FoundSave) ProtoMessage() {}
 
 func (x *FoundSave) ProtoReflect() protoreflect.Message {
-	mi := &file_api_writers_proto_msgTypes[4]
+	mi := &file_api_writers_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +657,7 @@ func (x *FoundSave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundSave.ProtoReflect.Descriptor instead.
 func (*FoundSave) Descriptor() ([]byte, []int) {
-	return file_api_writers_proto_rawDescGZIP(), []int{4}
+	return file_api_writers_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FoundSave) GetVersion() uint64 {
@@ -549,7 +678,7 @@ var File_api_writers_proto protoreflect.FileDescriptor
 
 const file_api_writers_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/writers.proto\x12\acoppice\x1a\x10api/opened.proto\x1a\x0fapi/types.proto\"\xb7\x04\n" +
+	"\x11api/writers.proto\x12\acoppice\x1a\x10api/opened.proto\x1a\x0fapi/types.proto\"\xb5\x05\n" +
 	"\x04Save\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12)\n" +
@@ -566,7 +695,11 @@ const file_api_writers_proto_rawDesc = "" +
 	"\alasting\x18\x14 \x01(\bR\alasting\x12\x19\n" +
 	"\bif_named\x18\x15 \x01(\bR\aifNamed\x12\x14\n" +
 	"\x05since\x18\x16 \x01(\x04R\x05since\x12'\n" +
-	"\x06opened\x18\x1e \x01(\v2\x0f.coppice.OpenedR\x06opened\"/\n" +
+	"\x06opened\x18\x1e \x01(\v2\x0f.coppice.OpenedR\x06opened\x12'\n" +
+	"\x06output\x18\x1f \x01(\v2\x0f.coppice.OutputR\x06output\x12\x19\n" +
+	"\bin_place\x18  \x01(\bR\ainPlace\x12\x1b\n" +
+	"\tedited_in\x18! \x01(\x04R\beditedIn\x12\x1b\n" +
+	"\tbase_size\x18\" \x01(\x04R\bbaseSize\"/\n" +
 	"\x05Stage\x12\v\n" +
 	"\aWRITING\x10\x00\x12\v\n" +
 	"\aRESTING\x10\x01\x12\f\n" +
@@ -576,7 +709,14 @@ const file_api_writers_proto_rawDesc = "" +
 	"\bREPEATED\x10\x01\x12\r\n" +
 	"\tOVERTAKEN\x10\x02\x12\a\n" +
 	"\x03WON\x10\x03\x12\r\n" +
-	"\tDISPLACED\x10\x04\"6\n" +
+	"\tDISPLACED\x10\x04\"\x97\x01\n" +
+	"\x06Output\x12\x14\n" +
+	"\x05saved\x18\x01 \x03(\x04R\x05saved\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1f\n" +
+	"\x02at\x18\x03 \x01(\v2\x0f.coppice.FileAtR\x02at\x12\x16\n" +
+	"\x06rivals\x18\x04 \x01(\bR\x06rivals\x12\x14\n" +
+	"\x05equal\x18\x05 \x03(\x04R\x05equal\x12\x14\n" +
+	"\x05parts\x18\x06 \x01(\bR\x05parts\"6\n" +
 	"\x06FileAt\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"L\n" +
@@ -605,30 +745,33 @@ func file_api_writers_proto_rawDescGZIP() []byte {
 }
 
 var file_api_writers_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_writers_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_writers_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_writers_proto_goTypes = []any{
 	(Save_Stage)(0),         // 0: coppice.Save.Stage
 	(Save_Result)(0),        // 1: coppice.Save.Result
 	(*Save)(nil),            // 2: coppice.Save
-	(*FileAt)(nil),          // 3: coppice.FileAt
-	(*Finish)(nil),          // 4: coppice.Finish
-	(*FindSaveRequest)(nil), // 5: coppice.FindSaveRequest
-	(*FoundSave)(nil),       // 6: coppice.FoundSave
-	(*Lease)(nil),           // 7: coppice.Lease
-	(*Opened)(nil),          // 8: coppice.Opened
-	(*Entry)(nil),           // 9: coppice.Entry
+	(*Output)(nil),          // 3: coppice.Output
+	(*FileAt)(nil),          // 4: coppice.FileAt
+	(*Finish)(nil),          // 5: coppice.Finish
+	(*FindSaveRequest)(nil), // 6: coppice.FindSaveRequest
+	(*FoundSave)(nil),       // 7: coppice.FoundSave
+	(*Lease)(nil),           // 8: coppice.Lease
+	(*Opened)(nil),          // 9: coppice.Opened
+	(*Entry)(nil),           // 10: coppice.Entry
 }
 var file_api_writers_proto_depIdxs = []int32{
-	0, // 0: coppice.Save.stage:type_name -> coppice.Save.Stage
-	7, // 1: coppice.Save.lease:type_name -> coppice.Lease
-	3, // 2: coppice.Save.start:type_name -> coppice.FileAt
-	8, // 3: coppice.Save.opened:type_name -> coppice.Opened
-	9, // 4: coppice.FoundSave.entry:type_name -> coppice.Entry
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0,  // 0: coppice.Save.stage:type_name -> coppice.Save.Stage
+	8,  // 1: coppice.Save.lease:type_name -> coppice.Lease
+	4,  // 2: coppice.Save.start:type_name -> coppice.FileAt
+	9,  // 3: coppice.Save.opened:type_name -> coppice.Opened
+	3,  // 4: coppice.Save.output:type_name -> coppice.Output
+	4,  // 5: coppice.Output.at:type_name -> coppice.FileAt
+	10, // 6: coppice.FoundSave.entry:type_name -> coppice.Entry
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_writers_proto_init() }
@@ -644,7 +787,7 @@ func file_api_writers_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_writers_proto_rawDesc), len(file_api_writers_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

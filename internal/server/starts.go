@@ -33,10 +33,13 @@ func (c *call) submit(req *commit.Request) {
 // prepareStarts adds the starts of req's saves. Each is prepared as the source of a copy from its version would be.
 func (c *call) prepareStarts(ctx context.Context, req *commit.Request) *api.Error {
 	for i, op := range req.GetWrite().GetOps() {
-		start := op.GetPatch().GetSave().GetStart()
-		if start == nil {
+		if op.GetPatch().GetSave().GetStart() == nil {
 			continue
 		}
+		if err := c.startBeforeCut(ctx, op); err != nil {
+			return err
+		}
+		start := op.GetPatch().GetSave().GetStart()
 		if denial := access.CheckRead(c.session.pass.Token(), start.GetPath()); denial != nil {
 			req.Starts = append(req.Starts, &commit.ExternalSubtree{Op: uint32(i), Refusal: denial})
 			continue
@@ -47,6 +50,25 @@ func (c *call) prepareStarts(ctx context.Context, req *commit.Request) *api.Erro
 		}
 		external.Op = uint32(i)
 		req.Starts = append(req.Starts, external)
+	}
+	return nil
+}
+
+// startBeforeCut has a save start from where its output was last, unless its own start is sure to have that too.
+// The writer may have looked at the file after another had emptied it.
+func (c *call) startBeforeCut(ctx context.Context, op *api.Op) *api.Error {
+	save := op.GetPatch().GetSave()
+	if save.GetOutput().GetAt() == nil || op.GetBase() == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	file, err := c.session.tree.entryAt(ctx, save.GetStart())
+	if err := api.AsError(err); err.GetCode().Transient() {
+		return api.Errorf(api.Code_UNAVAILABLE, "", "%s", err.GetDetail())
+	}
+	if err != nil || file.EmptiedUnder(save.GetWriter(), namespace.ID(op.GetBase().GetId())) {
+		save.Start = save.GetOutput().GetAt()
 	}
 	return nil
 }
@@ -68,6 +90,11 @@ func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commi
 		return nil, err
 	}
 	external := source.GetExternals()[0]
+	if external.GetRefusal().GetCode() == api.Code_EXPIRED && op.GetBase() != nil {
+		if trashed, err := c.prepareTrashedStart(ctx, who, op); trashed != nil || err != nil {
+			return trashed, err
+		}
+	}
 	external.LastPath = last.at.GetPath()
 	external.LastMetadata = last.metadata
 	return external, nil

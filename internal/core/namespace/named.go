@@ -18,8 +18,8 @@ type Writer struct {
 	Resting bool             // The record only remembers Saved, and does not make the entry unfinished.
 	// Overtaken says that the file has been replaced since that save. The writer is then resting.
 	Overtaken bool
-	// Rival says that the file was truncated while several had it open and it was empty, and that this writer has saved
-	// no edits since.
+	// Rival says that the file was emptied in place while several had it open, and that this writer has saved no
+	// edits since. Of one that rests, only Entry.recordOf tells.
 	Rival bool
 	// Lasting says that it goes on writing if its own client puts a file over this one.
 	Lasting bool
@@ -46,7 +46,7 @@ const (
 
 func (w Writer) state() byte {
 	switch {
-	case w.Overtaken:
+	case w.Overtaken || (w.Resting && w.Rival):
 		return overtaken
 	case w.Resting:
 		return resting

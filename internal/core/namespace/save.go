@@ -18,8 +18,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
@@ -72,7 +70,7 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 
 	former := at.entry
 	opened := e.openedAt(at)
-	last, known := former.FindWriter(save.GetWriter(), opened)
+	last, known := former.recordOf(save.GetWriter(), opened)
 	// A transaction that replaces the file and then saves it does both again if it is repeated.
 	remade := last.Overtaken && former.Born() == e.version
 	if known && last.Saved >= save.GetNumber() && !remade {
@@ -90,115 +88,42 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 	if err := e.checkConflict(op, former); err != nil {
 		return Effect{}, err
 	}
-	if save.GetRewrite() && former.Size > 0 {
+	if err := e.checkRivals(op, former, last); err != nil {
+		return Effect{}, err
+	}
+	if e.startsAfresh(op, former, last, opened) {
 		return e.rewrite(at, op, copied)
 	}
-
-	collides, err := e.collides(op, former, last)
+	like, err := e.writersAfter(op, former, last, opened, live)
 	if err != nil {
 		return Effect{}, err
-	}
-	if collides {
-		return Effect{}, ErrCollides
-	}
-
-	like := former.metadata()
-	if save.GetRewrite() {
-		e.modify(like)
-		if err := like.finishDead(opened, e.version, live); err != nil {
-			return Effect{}, err
-		}
-	}
-	if err := like.recordSave(save, opened, e.version); err != nil {
-		return Effect{}, err
-	}
-	if save.GetRewrite() {
-		like.makeRivals(opened)
-	}
-	if w, stays := like.FindWriter(save.GetWriter(), opened); stays {
-		w.Rival = (w.Rival || last.Rival) && !w.Resting && bringsNothing(op)
-		like.SetWriter(w)
 	}
 	return e.patchInPlace(at, like, op, copied)
 }
 
-// bringsNothing reports whether a save has no edits, but for the truncation that a rewrite may spell out.
-func bringsNothing(op *api.Patch) bool {
-	return !slices.ContainsFunc(op.GetEdits(), func(edit *api.Edit) bool {
-		resize, ok := edit.GetContent().(*api.Edit_Size)
-		return !ok || resize.Size != 0 || !op.GetSave().GetRewrite()
-	})
-}
-
-// makeRivals is for an empty file that is truncated, and is not yet shared. If several have it open, they may be
-// the ranks of one job, which write different parts, or two jobs that each mean to write all of it. The first edits
-// of each tell: those of the second kind collide.
-func (e *Entry) makeRivals(opened uint64) {
-	var records []byte
-	for w := range e.Named() {
-		if w.Opened == opened && !w.Resting && !w.Lasting {
-			records = append(records, w.record(rival)...)
+// writersAfter returns the metadata of a file with the records that a save in place leaves. Last is its writer's.
+func (e *Editor) writersAfter(op *api.Patch, former *Entry, last Writer, opened uint64, live Liveness) (*Entry, error) {
+	save, like := op.GetSave(), former.metadata()
+	isRival := last.Rival && len(op.GetEdits()) == 0
+	if op.Empties() {
+		e.modify(like)
+		if err := like.finishDead(opened, e.version, live); err != nil {
+			return nil, err
 		}
-	}
-	if len(records) > writerSize {
-		e.setWriterSet(e.writerSet().with(writerSet(records)))
-	}
-}
-
-// collides reports whether the first edits of a rival write the start of a file, which another has written unseen.
-// They then take the file's place, as if the other had replaced it.
-func (e *Editor) collides(op *api.Patch, file *Entry, w Writer) (bool, error) {
-	if !w.Rival || !op.GetSave().GetSettle() || op.GetBaseContent() != EmptyContent {
-		return false, nil
-	}
-	var end uint64
-	for _, edit := range op.GetEdits() {
-		if edit.GetOffset() == 0 && !edit.GetAppend() {
-			end = max(end, min(lengthOf(edit), file.Size))
+		others := e.makeRivals(former, like, save.GetWriter(), opened)
+		if output := save.GetOutput(); others && op.WritesBytes() && output != nil && !output.GetRivals() {
+			return nil, errRivals(op.GetPath()) // Its record cannot tell it later, since it has bytes in the file.
 		}
+		isRival = others && !op.WritesBytes()
 	}
-	if end == 0 {
-		return false, nil
+	if err := like.recordSave(save, opened, e.version); err != nil {
+		return nil, err
 	}
-	content, err := e.reader().Content(file)
-	if err != nil {
-		return false, err
+	if w, stays := like.FindWriter(save.GetWriter(), opened); stays && isRival && !w.Lasting {
+		w.Rival = true
+		like.SetWriter(w)
 	}
-	for x, err := range e.reader().ExtentReader().Range(content, 0, end) {
-		if err != nil {
-			return false, err
-		}
-		// A small file has zeros in place of a hole.
-		if x.Kind != extent.Hole && (x.Kind != extent.Inline || strings.Trim(x.Data, "\x00") != "") {
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// PartRivals brings the rivals of a file to rest, before one of them replaces it. They have no byte in it, so it
-// goes to the trash as a whole file if its own writer has finished.
-func (e *Editor) PartRivals(path string) (Effect, error) {
-	at, err := e.walkToEntry(path, 0)
-	if err != nil {
-		return Effect{}, err
-	}
-	like, opened := at.entry.metadata(), e.openedAt(at)
-	var records []byte
-	for w := range like.Named() {
-		if w.Rival && w.Opened == opened {
-			w.rest(e.version)
-			records = append(records, w.record(resting)...)
-		}
-	}
-	like.setWriterSet(like.writerSet().with(writerSet(records)))
-	return e.updateWriters(at, like), nil
-}
-
-// MayWin reports whether a save with edits may take the place of this file, which has that id.
-func (e *Entry) MayWin(save *api.Save, id ID) bool {
-	w, _ := e.FindWriter(save.GetWriter(), e.Opened(id))
-	return w.Rival || (save.GetBorn() != 0 && save.GetBorn() != e.Born())
+	return like, nil
 }
 
 func (e *Editor) openedAt(p place) uint64 { return p.entry.Opened(p.entry.ID(e.parentSeed(p), p.name)) }
@@ -233,8 +158,8 @@ func (e *Editor) repeatSave(at place, op *api.Patch, last Writer) Effect {
 		Result: api.Save_REPEATED, Size: at.entry.Size, Unseen: true,
 		Base: op.GetBase(), BaseContent: baseContent(op),
 	}
-	if save := op.GetSave(); bringsNothing(op) && (save.GetRewrite() || save.GetExclusive()) {
-		effect.Patched.BaseContent = EmptyContent // The first answer said so, and collides depends on it.
+	if save := op.GetSave(); !op.WritesBytes() && (save.GetRewrite() || save.GetExclusive()) {
+		effect.Patched.BaseContent = EmptyContent // The first answer said so, and checkSilentRival depends on it.
 	}
 	if last.Overtaken {
 		effect.Patched.Result = api.Save_OVERTAKEN
@@ -250,7 +175,11 @@ func (e *Editor) rewrite(p place, op *api.Patch, copied map[int][]extent.Extent)
 	if err := file.recordSave(op.GetSave(), openedHere, e.version); err != nil {
 		return Effect{}, err
 	}
-	return e.putPatched(p, file, op, copied)
+	effect, err := e.putPatched(p, file, op, copied)
+	if err == nil && p.entry.Size == 0 { // The writer learns that its file was emptied, as it would of a save in place.
+		effect.Patched.Unseen, effect.Patched.Trashed = true, false
+	}
+	return effect, err
 }
 
 // takeAttributes gives a file that is not yet shared the mode and attributes of one with other content.
@@ -392,12 +321,6 @@ func withoutWriter(start *Entry, id ID, save *api.Save) *Entry {
 	return &file
 }
 
-// dropRivals is for the start of a save whose file has been replaced, once it is no longer shared. Its rivals have
-// no byte in it and never will, since each now has a file of its own. So they do not make it unfinished.
-func (e *Entry) dropRivals(opened uint64) {
-	e.RemoveWriters(func(w Writer) bool { return w.Rival && w.Opened == opened })
-}
-
 // Reinstate puts the checkpointed start of a save in the place of the file that has replaced it, which goes to the
 // trash but leaves its attributes. The start's other writers stay in it, as dead ones.
 func (e *Editor) Reinstate(op *api.Patch, start *Entry) (Effect, error) {
@@ -407,7 +330,7 @@ func (e *Editor) Reinstate(op *api.Patch, start *Entry) (Effect, error) {
 	}
 	id := at.entry.ID(e.parentSeed(at), at.name)
 	file := e.attached(withoutWriter(start, id, op.GetSave()))
-	file.dropRivals(start.Opened(id))
+	file.dropRivals(op.GetSave(), start.Opened(id))
 	file.RemoveWriters(func(w Writer) bool { return w.Resting })
 	file.takeAttributes(at.entry)
 	return e.copyTo(&api.Copy{To: at.path, Replace: true, SameOwner: true}, file, Change{Type: Put, Entry: file})
@@ -433,6 +356,16 @@ func (e *Entry) MayStandFor(start *Entry, id ID, op *api.Patch) bool {
 	return op.OnlyAppends() && after.Saved == before.Saved && !e.mayHaveForgotten(op, opened)
 }
 
+// IsStartOf reports whether e, which went to the trash after the start of a save, is still the file with that id that
+// the save goes on from: it has not been emptied, and does not have the save yet.
+func (e *Entry) IsStartOf(save *api.Save, id ID) bool {
+	if e.Unknown() != nil || e.Kind() != api.Kind_FILE || e.Born() != save.GetBorn() || e.Changed < save.GetEditedIn() {
+		return false
+	}
+	w, named := e.recordOf(save.GetWriter(), e.Opened(id))
+	return named && !w.Rival && w.Saved < save.GetNumber()
+}
+
 // Displaced is a writer's own file, which is no longer in the tree.
 type Displaced struct {
 	ID    ID
@@ -453,7 +386,7 @@ func (e *Editor) SaveToTrash(op *api.Patch, own Displaced, copied map[int][]exte
 	case own.Start != nil:
 		file = e.attached(withoutWriter(own.Start, own.ID, save))
 		if own.Replaced {
-			file.dropRivals(own.Start.Opened(own.ID))
+			file.dropRivals(save, own.Start.Opened(own.ID))
 		}
 	}
 	if own.Last != nil {

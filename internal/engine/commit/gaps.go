@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -28,16 +29,38 @@ func checkSeen(draft *commitlog.Draft, w *api.Write) error {
 	return nil
 }
 
-// withoutUndoneBase has the writer of a patch count as having seen nothing, if a recovery has undone what it saw.
-// Its bytes are then saved, and a file that loses any to them goes to the trash.
-func withoutUndoneBase(draft *commitlog.Draft, op *api.Patch) (*api.Patch, error) {
-	if !draft.MayHaveSkipped(op.GetBase()) {
-		return op, nil
+// afterRecovery returns a patch as it must be applied if a recovery has undone what its writer saw. The writer counts
+// as having seen nothing, so a file that loses any bytes goes to the trash. If the patch is a save that goes on from
+// bytes which are undone, it reports that, and the save leaves its file unfinished.
+func afterRecovery(draft *commitlog.Draft, e *namespace.Editor, op *api.Patch) (_ *api.Patch, undone bool, _ error) {
+	save := op.GetSave()
+	if !draft.MayHaveSkipped(op.GetBase()) && !draft.MayHaveSkipped(save.GetEditedIn()) {
+		return op, false, nil
 	}
 	gaps, err := draft.Catalog().Gaps()
-	if gaps.Skips(op.GetBase()) {
-		op = proto.CloneOf(op)
-		op.Base = 0
+	if err != nil {
+		return nil, false, err
 	}
-	return op, err
+	undone = gaps.Skips(save.GetEditedIn())
+	if !undone && !gaps.Skips(op.GetBase()) {
+		return op, false, nil
+	}
+	if !undone && save != nil && len(op.GetEdits()) > 0 && !op.OnlyAppends() {
+		file, err := e.Identify(op.GetPath())
+		if err != nil && !namespace.Absent(err) {
+			return nil, false, err
+		}
+		undone = err == nil && file.Size < save.GetBaseSize()
+	}
+	undone = undone && !op.Empties()
+	if undone && !save.GetSettle() && len(op.GetEdits()) > 0 {
+		const text = "a recovery or a restore has undone the bytes that this save goes on from"
+		return nil, false, api.Errorf(api.Code_CONFLICT, op.GetPath(), text)
+	}
+	op = proto.CloneOf(op)
+	op.Base = 0
+	if undone {
+		op.Save.Partial = true
+	}
+	return op, undone, nil
 }

@@ -9,6 +9,7 @@ package commit
 //	replaced      no right to it Likewise: see api.Opened.
 //	replaced      only appends   They go on to the new content, which is the plain case.
 //	replaced      other edits    The writer's own file takes the place, and the other goes to the trash.
+//	a rival's     other edits    Likewise, if they change the rival's bytes: see api.Output.
 //
 // The writer's own file is its start, from an older version, with the edits. To prepare a start is costly, and few
 // saves need one. So a server sends none, and prepares it only when the committer answers that it is needed.
@@ -48,7 +49,7 @@ func outlivesItsFile(s *plan.Step) bool {
 func (tx transaction) patchIn(
 	e *namespace.Editor, op *api.Patch, copied map[int][]extent.Extent,
 ) (namespace.Effect, error) {
-	op, err := withoutUndoneBase(tx.draft, op)
+	op, undone, err := afterRecovery(tx.draft, e, op)
 	if err != nil {
 		return namespace.Effect{}, err
 	}
@@ -62,7 +63,11 @@ func (tx transaction) patchIn(
 			return namespace.Effect{}, err
 		}
 	}
-	return e.Save(op, copied, claims.Liveness(rows))
+	effect, err := e.Save(op, copied, claims.Liveness(rows))
+	if err == nil {
+		effect.Patched.FromPart = undone
+	}
+	return effect, err
 }
 
 // save applies a patch that has a Save.
@@ -94,16 +99,36 @@ func (tx transaction) save(index int, op *api.Patch) (*api.Patched, error) {
 	return patched, err
 }
 
-// saveOverRival settles the first edits of one of several who have truncated the same empty file.
+// saveOverRival settles a save whose writer parts from its rivals.
 func (tx transaction) saveOverRival(index int, op *api.Patch) (*api.Patched, error) {
-	effect, err := tx.tree.PartRivals(op.GetPath())
+	var s start
+	if len(op.GetSave().GetOutput().GetSaved()) > 0 {
+		var err error
+		s, err = tx.takeSaveStart(index, op)
+		if err != nil {
+			return nil, err
+		}
+		if s.lost {
+			return tx.saveBeside(index, op)
+		}
+	}
+	undo := tx.mark() // A write of one step is not undone for it, and a quota may yet refuse this one.
+	patched, err := tx.partAndWin(index, op, s)
+	if err != nil {
+		undo()
+	}
+	return patched, err
+}
+
+func (tx transaction) partAndWin(index int, op *api.Patch, s start) (*api.Patched, error) {
+	effect, err := tx.tree.PartRivals(op)
 	if err != nil {
 		return nil, err
 	}
 	if err := tx.record(effect); err != nil {
 		return nil, err
 	}
-	return tx.win(index, op, start{})
+	return tx.win(index, op, s)
 }
 
 // start is the file that the edits of a save were made to.
@@ -125,11 +150,13 @@ func (tx transaction) takeSaveStart(index int, op *api.Patch) (start, error) {
 	}
 	file, err := prepared[0].decode()
 	if err == nil {
-		err = tx.secure(prepared[0], from.At())
+		err = tx.secureStart(prepared[0], op.GetSave())
 	}
 	// A writer who may not read its file must still be able to finish.
 	if errors.Is(err, api.Code_EXPIRED) || (errors.Is(err, api.Code_DENIED) && len(op.GetEdits()) == 0) {
-		return start{lost: true}, nil
+		output := op.GetSave().GetOutput()
+		needless := op.Empties() || (output != nil && output.GetSize() == 0 && op.GetSave().GetBaseSize() == 0)
+		return start{lost: !needless}, nil
 	}
 	if err != nil {
 		return start{}, err
@@ -138,6 +165,19 @@ func (tx transaction) takeSaveStart(index int, op *api.Patch) (start, error) {
 		return start{}, api.Errorf(api.Code_INVALID, from.GetPath(), "the start of a save must be a regular file")
 	}
 	return start{file: file, external: prepared[0]}, nil
+}
+
+// secureStart fails as EXPIRED unless a start has all that its writer has saved, and the collector has left it alone.
+func (tx transaction) secureStart(prepared *ExternalSubtree, save *api.Save) error {
+	if tx.draft.MayHaveSkipped(save.GetEditedIn()) {
+		if err := tx.draft.Catalog().CheckNotSkipped(save.GetEditedIn()); err != nil {
+			return err
+		}
+	}
+	if prepared.GetPath() == "" { // It is from the trash, where a retry finds it afresh.
+		return tx.secure(prepared, nil)
+	}
+	return tx.secure(prepared, save.GetStart().At())
 }
 
 // recordFrom records a change that has the content of a start.
@@ -187,6 +227,7 @@ func (tx transaction) saveBeside(index int, op *api.Patch) (*api.Patched, error)
 // win puts the writer's own file in the place of the one that has replaced it.
 func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, error) {
 	op = proto.CloneOf(op)
+	op.Edits = namespace.WithoutRivals(op)
 	op.Save.Born = 0
 	op.Save.Rewrite = s.file == nil
 	op.Base, op.BaseContent, op.Trash = tx.commit.Number, 0, false // The edits meet only what the writer has seen.
@@ -199,6 +240,7 @@ func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, erro
 			return nil, err
 		}
 	}
+	op.Save.Output, op.Save.InPlace = nil, true
 	patched, err := tx.patchFile(index, op)
 	if err != nil {
 		return nil, err
@@ -218,9 +260,12 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	if err != nil {
 		return nil, err
 	}
-	if s.lost && !op.GetSave().GetRewrite() {
-		op = proto.CloneOf(op)
-		op.Save.Partial = true
+	op = proto.CloneOf(op)
+	patched.FromPart = s.lost && len(op.GetEdits()) > 0
+	op.Save.Partial = op.Save.Partial || s.lost
+	if other.Entry != nil && s.file != nil {
+		op.Save.Partial = op.Save.Partial || namespace.LeavesGaps(op)
+		op.Edits = namespace.WithoutRivals(op)
 	}
 	path := s.external.GetLastPath()
 	if rights := tx.GetRights(); path == "" || (rights != nil && !access.MayWrite(rights, path)) {

@@ -30,6 +30,7 @@ type handle struct {
 	closedByOpener bool
 	heir           *api.Ref // See atLocksOf.
 	heirless       bool
+	role           role
 
 	// These are under the file's mu. See noteAppend.
 	mayContinue bool
@@ -97,6 +98,7 @@ func (f *fileSystem) create(
 		return nil, err
 	}
 	h.file = file
+	h.role.Rewrites = true
 	f.table.locked(func() {
 		n := f.adoptCreated(dir, name, sight{saved.Entry, saved.Path, saved.Version}, p)
 		if p != nil {
@@ -278,6 +280,7 @@ func (f *fileSystem) rewrite(ctx context.Context, h *handle, dropSetID bool) err
 		return err
 	}
 	defer file.mu.unlock()
+	f.noteEmptying(h)
 	wasClean := file.state == clean
 	if err := f.resize(ctx, h.node, file, 0, dropSetID); err != nil || file.nameless() {
 		return err

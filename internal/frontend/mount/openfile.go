@@ -43,6 +43,7 @@ type openFile struct {
 	announced bool               // A save has made it unfinished, or may have.
 	written   bool               // Bytes have been written to it.
 	ofPart    bool               // Its entry has been told that bytes of an unfinished file were copied into it.
+	lostStart bool               // Bytes that it had saved are lost, so every sync and close fails until it is emptied.
 	failure   error              // This is why it is in the state failed.
 	unkept    *write.SaveOptions // It is set while the spool refuses to keep that save.
 	manual    bool               // Its failed save is left for coppice resave.
@@ -310,6 +311,10 @@ func (f *fileSystem) recordSave(file *openFile, saved write.Saved) {
 	if saved.Gone && file.written {
 		f.Logger.Warn("a file was removed while it was being written, and has been saved to the trash",
 			"path", f.pathOf(file.first))
+	}
+	if saved.Incomplete && !file.lostStart {
+		file.lostStart = true
+		f.Logger.Error("a file has been saved only in part", "path", f.pathOf(file.first), "error", errLostStart)
 	}
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()

@@ -146,9 +146,12 @@ func (f *fileSystem) refresh(ctx context.Context, h *handle) error {
 	if err := f.awaitBystanders(ctx, n, s); err != nil {
 		return err
 	}
+	if file := f.table.stateOf(n).file; file != nil && f.staysBehind(file, h, s) {
+		return errOldWriter
+	}
 	nodes := []*node{n}
 	for _, file := range f.filesOf(n.id) {
-		if !f.mayFollow(file.first, s) {
+		if !f.mayFollow(file.first, s) || f.staysBehind(file, h, s) {
 			continue
 		}
 		if err := f.lock(ctx, file); err != nil {
@@ -157,6 +160,7 @@ func (f *fileSystem) refresh(ctx context.Context, h *handle) error {
 		f.rebase(file, s)
 		if file.state != ended {
 			file.bytes.Accept()
+			f.noteLock(h, file)
 		}
 		f.table.locked(func() { nodes = slices.AppendSeq(nodes, maps.Keys(file.nodes)) })
 		file.mu.unlock()

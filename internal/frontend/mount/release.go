@@ -50,8 +50,14 @@ func (f *fileSystem) saveForProgram(ctx context.Context, file *openFile, e event
 		return err
 	}
 	defer file.mu.unlock()
-	if err := f.step(ctx, file, e); err != nil || e != onClose {
+	if err := f.step(ctx, file, e); err != nil {
 		return err
+	}
+	if file.lostStart {
+		return errLostStart
+	}
+	if e != onClose {
+		return nil
 	}
 	if err := f.keepLive(ctx, file); err != nil {
 		return mayYetHappen(err)
@@ -59,7 +65,12 @@ func (f *fileSystem) saveForProgram(ctx context.Context, file *openFile, e event
 	if f.takenAway(ctx, file) {
 		return errRemoved // The program should know that its output is not where it put it.
 	}
-	return nil
+	lacks, err := file.bytes.Lacks(ctx)
+	if lacks {
+		f.Logger.Error("a file is closed, and is not whole", "path", f.pathOf(file.first), "error", errLacks)
+		return errLacks
+	}
+	return mayYetHappen(err)
 }
 
 // keepLive ends every close. Servers ask only about live writers, so a close that leaves the file unfinished succeeds

@@ -142,6 +142,9 @@ func (f *fileSystem) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAtt
 			return true, err
 		}
 	}
+	if number, ok := in.GetFh(); ok && resized && size == 0 {
+		f.noteEmptying(f.table.handle(number))
+	}
 	f.edit(file, func(e *edits) { e.note(in) })
 	state := f.table.stateOf(n)
 	switch {

@@ -96,7 +96,7 @@ type fileRecord struct {
 	Unsaved *editsRecord
 	Clones  []*api.Ref
 
-	Renamed, ReadToo, Announced, Written, OfPart bool
+	Renamed, ReadToo, Announced, Written, OfPart, LostStart bool
 }
 
 // editsRecord has lists of one in place of pointers, since gob drops a pointer to zero.
@@ -130,6 +130,8 @@ type handleRecord struct {
 	Heir         *api.Ref
 
 	Direct, Locker, ClosedByOpener, Heirless, MayContinue bool
+
+	Role role
 }
 
 type ownerRecord struct {
@@ -226,6 +228,7 @@ func recordFile(file *openFile, bytes write.State) fileRecord {
 	r := fileRecord{
 		First: file.first.number, State: file.state, Bytes: bytes, Clones: file.clones, Renamed: file.renamed,
 		ReadToo: file.readToo, Announced: file.announced, Written: file.written, OfPart: file.ofPart,
+		LostStart: file.lostStart,
 	}
 	if e := file.unsaved; e != nil {
 		r.Unsaved = &editsRecord{
@@ -252,7 +255,7 @@ func (t *table) record(s *snapshot, files []*openFile) error {
 		}
 		s.Handles = append(s.Handles, handleRecord{
 			h.number, h.node.number, numbers[h.file], h.flags, h.opener, h.heir,
-			h.direct, h.locker, h.closedByOpener, h.heirless, h.mayContinue,
+			h.direct, h.locker, h.closedByOpener, h.heirless, h.mayContinue, h.role,
 		})
 	}
 	for _, n := range nodes {
@@ -365,7 +368,7 @@ func (f *fileSystem) restore(s *snapshot, bytes *os.File) (start func(), err err
 		f.keepHandle(&handle{
 			number: r.Number, node: nodes[r.Node], file: files[r.File], flags: r.Flags, opener: r.Opener,
 			heir: r.Heir, direct: r.Direct, locker: r.Locker, closedByOpener: r.ClosedByOpener, heirless: r.Heirless,
-			mayContinue: r.MayContinue,
+			mayContinue: r.MayContinue, role: r.Role,
 		})
 	}
 	for _, r := range s.Listings {
@@ -435,6 +438,7 @@ func restoreFile(r fileRecord, first *node) *openFile {
 	file := newOpenFile(0)
 	file.first, file.state, file.clones, file.renamed = first, r.State, r.Clones, r.Renamed
 	file.readToo, file.announced, file.written, file.ofPart = r.ReadToo, r.Announced, r.Written, r.OfPart
+	file.lostStart = r.LostStart
 	if e := r.Unsaved; e != nil {
 		file.unsaved = &edits{
 			firstOf(e.Size), firstOf(e.Mtime), firstOf(e.Mode), firstOf(e.UID), firstOf(e.GID),

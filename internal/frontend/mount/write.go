@@ -66,6 +66,9 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 		return offset, err
 	}
 	file.written = true
+	if !appending && !mapped {
+		f.noteWrite(h)
+	}
 	if appending {
 		offset, err = file.bytes.Append(ctx, data)
 	} else {
@@ -149,6 +152,7 @@ func (f *fileSystem) resize(ctx context.Context, n *node, file *openFile, size u
 		return err
 	}
 	file.ofPart = file.ofPart && size > 0
+	file.lostStart = file.lostStart && size > 0
 	f.modified(file, dropSetID)
 	f.table.locked(func() {
 		for other := range file.nodes {
@@ -203,6 +207,7 @@ func (f *fileSystem) copyRange(ctx context.Context, from, to *handle, in *fuse.C
 		return 0, err
 	}
 	file.written = true
+	f.noteWrite(to)
 	shared := &api.FileRange{Path: source.path, At: conn.At(source.version), Offset: in.OffIn, Length: length}
 	err = file.bytes.CopyRange(ctx, int64(in.OffOut), shared)
 	f.modified(file, false)

@@ -110,6 +110,11 @@ type Handle struct {
 	partial   bool // The base lacks appends that were saved and overtaken.
 	detached  bool // The file has no place in the tree, so a save would not relieve the handle of its changes.
 
+	output      *output // It is nil unless the handle has made or emptied the file.
+	unpinOutput func()  // It is set while the output is in an older version than the base.
+	rivals      bool    // Others have made or emptied the file too.
+	openedBusy  bool    // Another was writing the file when it was opened, and the handle has not emptied it since.
+
 	savedAt   time.Time
 	uploader  uploader
 	chunkSize int64 // If it is 0, chunks grow with their number.
@@ -131,6 +136,7 @@ func (f *Files) Open(t Target, o Options) *Handle {
 	h := &Handle{files: f, options: o, seen: t.Version, cut: uncut, writer: newWriter(), savedAt: time.Now()}
 	h.setBase(t, int64(t.Entry.GetSize()))
 	h.trashOpened = o.Settle && h.base.size > 0
+	h.openedBusy = t.Entry.GetWriters() > t.Entry.GetDeadWriters()
 	h.written.spool = &spool{dir: o.Spool, budget: f.Budget, recent: f.Recent}
 	h.appended.spool = h.written.spool
 	h.uploader = uploader{files: f, flow: f.Store.NewFlow(), keepRecent: o.KeepRecent}
@@ -498,7 +504,10 @@ func (h *Handle) setBase(t Target, size int64) {
 	if h.base.file != nil {
 		go h.base.file.Close() // It may wait for a server to drop a pin.
 	}
-	if h.base.unpin != nil {
+	switch {
+	case h.output != nil && h.output.At.Version == h.base.Version && h.unpinOutput == nil:
+		h.unpinOutput = h.base.unpin
+	case h.base.unpin != nil:
 		h.base.unpin()
 	}
 	h.base = base{Target: t, size: size}
@@ -510,6 +519,7 @@ func (h *Handle) setBase(t Target, size int64) {
 // Rebase lays the unsaved changes over a later state of the file. It does nothing while a save is in doubt.
 func (h *Handle) Rebase(t Target) {
 	if h.doubt == nil && t.Version >= h.base.Version {
+		h.joinOutput(t)
 		h.setBase(t, int64(t.Entry.GetSize()))
 	}
 }
@@ -544,6 +554,7 @@ func (h *Handle) Detach() {
 func (h *Handle) Close() {
 	h.uploader.cancel()
 	h.discard()
+	h.setOutput(nil)
 	h.setBase(Target{}, 0)
 	h.leaveLease()
 	if lease := h.uploader.endLease(); lease != nil && !h.kept.needsLease() {

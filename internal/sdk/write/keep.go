@@ -50,6 +50,12 @@ type record struct {
 	Base        uint64 `json:"base_version,omitempty"`
 	BaseContent uint64 `json:"base_content,omitempty"`
 
+	// Older records lack these.
+	Output   *output `json:"output,omitempty"`
+	Rivals   bool    `json:"rivals,omitempty"`
+	InPlace  bool    `json:"in_place,omitempty"` // There is no output.
+	EditedIn uint64  `json:"edited_in,omitempty"`
+
 	Writer  uint64 `json:"writer"`
 	Last    uint64 `json:"last"` // The save has the next number after this.
 	Edited  uint64 `json:"edited,omitempty"`
@@ -164,7 +170,7 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 		Open: o.Stage == api.Save_WRITING, Rewrite: h.rewrite, Manual: o.Manual,
 		Unsure: h.doubt != nil && h.doubt.to != nil && !h.doubt.first && h.appended.end() > 0,
 		Cut:    json.Number(strconv.FormatInt(h.cut, 10)), Least: h.least, Metadata: metadata,
-		Tried: h.firstTry(),
+		Tried: h.firstTry(), Output: h.output, Rivals: h.rivals, InPlace: h.output == nil, EditedIn: w.editedIn,
 	}}
 	kept.record.Opened = h.opened(o.Metadata)
 	if h.baseEnd() > 0 {

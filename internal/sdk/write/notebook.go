@@ -107,6 +107,7 @@ func (h *Handle) note() ([]byte, error) {
 	if h.writer.doubted {
 		save.Stage = api.Save_RESTING
 	}
+	save.Partial = len(h.holes()) > 0
 	ops, err := h.address(context.Background(), request{}, &api.Patch{Save: save}) // That needs no request.
 	if err != nil {
 		return nil, err
@@ -124,7 +125,7 @@ func (h *Handle) note() ([]byte, error) {
 
 // OnlyNamed reports whether all that the handle has left to do is to take its name off the file.
 func (h *Handle) OnlyNamed() bool {
-	inOrder := !h.writer.doubted && !h.overtaken && !h.detached && h.kept == nil
+	inOrder := !h.writer.doubted && !h.overtaken && !h.detached && h.kept == nil && len(h.holes()) == 0
 	return inOrder && !h.Unsaved() && h.writer.stage == api.Save_WRITING
 }
 
@@ -132,7 +133,9 @@ func (h *Handle) OnlyNamed() bool {
 // replaced, and Save then settles that. If it succeeds, the handle can only be closed.
 func (h *Handle) PlainFinish() *api.Op {
 	w := &h.writer
-	return h.bare(&api.Save{Writer: w.name, Number: w.next(), Stage: api.Save_FINISHED, Born: h.base.Entry.GetBorn()})
+	save := &api.Save{Writer: w.name, Number: w.next(), Stage: api.Save_FINISHED, Born: h.base.Entry.GetBorn()}
+	h.describeBase(request{}, save)
+	return h.bare(save)
 }
 
 func (b *Notebook) takeSlot() (_ *os.File, slot int64, err error) {

@@ -122,6 +122,7 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 	// An earlier try may still be on its way.
 	h.writer = writer{name: r.Writer, last: r.Last, edited: r.Edited, stage: api.Save_WRITING, doubted: true}
 	h.writer.since = r.Since
+	h.restoreOutput(r)
 
 	save := request{SaveOptions: SaveOptions{Stage: api.Save_FINISHED}, dead: true}
 	if r.Open {
@@ -133,7 +134,7 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 		save.Metadata = new(api.Metadata)
 		err = errors.Join(err, proto.Unmarshal(r.Metadata, save.Metadata))
 	}
-	if err != nil || min(h.cut, r.Least, r.Size) < 0 {
+	if err != nil || min(h.cut, r.Least, r.Size) < 0 || !r.Output.valid() {
 		return h, save, r.damaged()
 	}
 	for _, s := range r.Spans {
@@ -145,6 +146,22 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 		return h, save, api.Errorf(api.Code_INVALID, target.Path, "%s has more bytes than its record says", kept.name)
 	}
 	return h, save, nil
+}
+
+// restoreOutput also makes up for what an older record does not say.
+func (h *Handle) restoreOutput(r *record) {
+	h.output, h.rivals, h.writer.editedIn = r.Output, r.Rivals, r.EditedIn
+	if r.Output == nil && !r.InPlace && r.Edited > 0 && r.Over != nil {
+		h.writer.editedIn = r.Over.Version
+	}
+	if r.Over != nil || r.InPlace || r.ID == nil {
+		return
+	}
+	// The changes are the whole file, so any bytes that it had when it was last seen are another's.
+	h.rivals = true
+	if h.output == nil {
+		h.output = new(output)
+	}
 }
 
 func (r *record) damaged() error {

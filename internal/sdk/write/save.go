@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/byteset"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
@@ -32,6 +33,8 @@ type writer struct {
 	lease  *conn.ClaimLease // It makes the writer live. It is nil unless a save has been sent under it.
 	// A save that was ever in doubt may still be on its way. So the entry must then never forget the number.
 	doubted bool
+	// editedIn is the version of the last save that had edits and reached the tree.
+	editedIn uint64
 }
 
 func newWriter() writer { return writer{name: rand.Uint64() | 1, stage: api.Save_FINISHED} }
@@ -99,7 +102,9 @@ type Saved struct {
 	Gone      bool   // It had been removed.
 	ShutOut   bool   // It counts as Gone, since what has replaced it would not let its openers in.
 	TrashID   string // This is the item that a displaced save made, if it made any.
-	more      bool   // What was kept needs another save.
+	// Incomplete means that bytes which the save goes on from are lost, so what it has made stays unfinished.
+	Incomplete bool
+	more       bool // What was kept needs another save.
 }
 
 // request is all that a save has beside the handle's changes.
@@ -114,6 +119,8 @@ type request struct {
 	first   bool         // It is to make the handle's own file.
 	dead    bool         // The writer gets no lease.
 	careful bool         // The save is refused if others have changed the file.
+	equal   byteset.Set  // This and parts are as in api.Output.
+	parts   bool
 }
 
 // ownSave returns the request of a save that the handle makes by itself.
@@ -226,7 +233,7 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 	if firstTry {
 		h.writer.since = max(h.files.Conn.Seen(), h.base.Version)
 	}
-	patch, outcome, err := h.commit(ctx, r)
+	patch, outcome, err := h.commitAmongRivals(ctx, r)
 	if r.first && r.ticket.Forgotten() {
 		h.doubt = new(r)
 		h.writer.doubted = true
@@ -234,7 +241,7 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 		if outcome == nil && err == nil { // A file that is at the path by now is another's.
 			r.earlier, r.ticket = h.doubt, new(conn.Ticket)
 			r.to = &Destination{Path: r.to.Path, Create: true, Exclusive: true}
-			patch, outcome, err = h.commit(ctx, r)
+			patch, outcome, err = h.commitAmongRivals(ctx, r)
 		}
 	}
 	if errors.Is(err, api.Code_EXPIRED) {
@@ -243,7 +250,7 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 		}
 		replaced := h.uploader.replaceEndedLeases(ctx)
 		if replaced || firstTry {
-			patch, outcome, err = h.commit(ctx, r)
+			patch, outcome, err = h.commitAmongRivals(ctx, r)
 		}
 	}
 	switch {
@@ -291,7 +298,11 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	patch := &api.Patch{
 		Metadata: r.Metadata, Base: h.seen, BaseContent: h.seenContent, Trash: h.trashOpened, Save: save,
 	}
-	save.Partial = r.Partial || (h.partial && !h.OnlyAppended())
+	lacks, err := h.Lacks(ctx) // Every save asks, since what it reads may have left the history by the last.
+	if err != nil {
+		return patch, nil, err
+	}
+	save.Partial = r.Partial || (h.partial && !h.OnlyAppended()) || (lacks && r.Stage == api.Save_FINISHED)
 	edits, err := h.edits(ctx)
 	if err != nil {
 		return patch, nil, err
@@ -336,6 +347,7 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 	if r.to == nil && !h.rewrite {
 		save.Born = h.base.Entry.GetBorn()
 	}
+	h.describeBase(r, save)
 	switch {
 	case r.to == nil && h.options.Settle:
 		op.Base, patch.Path = h.ref(), "/"
@@ -363,6 +375,15 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 	patch.Trash = false
 	patch.Edits = slices.Insert(patch.Edits, 0, resize(h.baseEnd()))
 	return slices.Concat(r.to.Before, ops, []*api.Op{op}), err
+}
+
+// describeBase says in a save what its edits go on from.
+func (h *Handle) describeBase(r request, save *api.Save) {
+	save.Output = h.describeOutput(r)
+	save.InPlace = save.Output == nil
+	if h.staysInFile(r) {
+		save.EditedIn, save.BaseSize = h.writer.editedIn, uint64(h.baseEnd())
+	}
 }
 
 func ifSame(path string, seen uint64) *api.Op {
@@ -442,6 +463,7 @@ func (h *Handle) buildItem(ctx context.Context, whole *api.Patch) (*api.Outcome,
 			return nil, conn.Malformed()
 		case !step.Draft:
 			outcome.Patched.Result = api.Save_DISPLACED
+			outcome.Patched.FromPart = false // Of a save, that would say that bytes are lost.
 			return outcome, nil
 		}
 		step.Start = &api.Patch_FromDraft{FromDraft: outcome.Patched.TrashId}
@@ -512,6 +534,7 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		Target:  Target{Path: outcome.Path, Version: outcome.Version, Entry: outcome.Entry},
 		Size:    int64(patched.GetSize()),
 		Trashed: patched.GetTrashed(), TrashID: patched.GetTrashId(),
+		Incomplete: patched.GetFromPart(),
 	}
 	h.dirty = false
 	h.overtaken = result == api.Save_OVERTAKEN
@@ -521,6 +544,11 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		h.trashOpened = h.trashOpened && !s.Trashed && !h.rewrite
 		h.seen, h.seenContent = patched.GetBase(), patched.GetBaseContent()
 		h.detached, h.uploader.idle = false, false
+		h.setOutput(h.outputAfter(r, patch, patched, s))
+		h.openedBusy = h.openedBusy && !h.empties()
+		if len(patch.Edits) > 0 {
+			h.writer.editedIn = s.Version
+		}
 		h.discard()
 		if s.Path == "" {
 			h.found = h.ref()

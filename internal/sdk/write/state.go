@@ -25,6 +25,10 @@ type State struct {
 
 	TrashOpened, Rewrite, Dirty, Overtaken, Partial, Detached, Idle bool
 
+	Output             *output
+	Rivals, OpenedBusy bool
+	EditedIn           uint64
+
 	Writer, Last, Edited, Since uint64
 	Stage                       api.Save_Stage
 	Doubted                     bool
@@ -47,6 +51,7 @@ func (h *Handle) State(bytes *os.File) (State, error) {
 		TrashOpened: h.trashOpened, Rewrite: h.rewrite, Dirty: h.dirty, Overtaken: h.overtaken, Partial: h.partial,
 		Detached: h.detached, Idle: up.idle,
 		Writer: w.name, Last: w.last, Edited: w.edited, Since: w.since, Stage: w.stage, Doubted: w.doubted,
+		Output: h.output, Rivals: h.rivals, OpenedBusy: h.openedBusy, EditedIn: w.editedIn,
 		Claims: w.lease != nil && !h.files.Conn.Ended(w.lease),
 	}
 	up.mu.Lock()
@@ -67,6 +72,10 @@ func (f *Files) FromState(ctx context.Context, s State, bytes *os.File, o Option
 	if h.base.unpin != nil { // The base may be far older than the history.
 		h.base.unpin()
 		h.base.unpin = f.Conn.PinLater(s.Base.Version)
+	}
+	h.output, h.rivals, h.openedBusy, h.writer.editedIn = s.Output, s.Rivals, s.OpenedBusy, s.EditedIn
+	if h.output != nil && h.output.At.Version != s.Base.Version {
+		h.unpinOutput = f.Conn.PinLater(h.output.At.Version)
 	}
 	up := &h.uploader
 	up.idle = true

@@ -1,0 +1,246 @@
+package namespace
+
+// Writers who have each made or emptied one file are rivals. They may be the ranks of one job, which write different
+// parts, or two jobs that each mean to write all of it, and both make the same calls. So they share the file until one
+// changes bytes of another that it has not seen. Its own output then takes the file's place.
+//
+// The entry keeps one fact: a save that empties the file in place leaves Writer.Rival on the records that it finds,
+// until each one's next edits. The writers keep the rest, and send it as an api.Output. For a writer who has one:
+//
+//	its record is  its bytes were  the file         the save
+//	a rival's      cut off         has new bytes    is one of a file that has been replaced.
+//	a rival's      cut off         is still empty   goes on in the empty file, as after copytruncate.
+//	anything       anything        has others' bytes under its edits   is refused, until the writer has compared them.
+//
+// Only the writer can compare, since the bytes may be in chunks, which the committer never reads.
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/byteset"
+	"github.com/coppicefs/coppice/internal/core/extent"
+)
+
+// errRivals is the refusal that api.Output describes.
+func errRivals(path string) error {
+	return api.Errorf(api.Code_EXISTS, path, "another writer has emptied it too")
+}
+
+// recordOf is FindWriter, and also tells a rival that rests from a writer whose file has been replaced.
+// They are stored alike, but the former came to rest after the file's birth.
+func (e *Entry) recordOf(name, opened uint64) (Writer, bool) {
+	w, found := e.FindWriter(name, opened)
+	return e.interpret(w), found
+}
+
+func (e *Entry) interpret(w Writer) Writer {
+	if w.Overtaken && w.Rested > e.Born() {
+		w.Overtaken, w.Rival = false, true
+	}
+	return w
+}
+
+// EmptiedUnder reports whether this file, which has that id, has been emptied since a writer's last edits.
+func (e *Entry) EmptiedUnder(writer uint64, id ID) bool {
+	w, _ := e.recordOf(writer, e.Opened(id))
+	return w.Rival
+}
+
+// makeRivals is for a file that a writer empties, and that is not yet shared. It reports whether that has any others.
+func (e *Editor) makeRivals(former, file *Entry, writer, opened uint64) bool {
+	var records []byte
+	for w := range file.Named() {
+		w = former.interpret(w)
+		if w.Opened != opened || w.Name == writer || w.Name == floorName || w.Overtaken || w.Lasting {
+			continue
+		}
+		w.Rival, w.Rested = true, e.version
+		records = append(records, w.record(w.state())...)
+	}
+	file.setWriterSet(file.writerSet().with(writerSet(records)))
+	return len(records) > 0
+}
+
+// hasOther reports whether a writer of this very file, other than that of a save, is writing and passes a test.
+func (e *Entry) hasOther(save *api.Save, opened uint64, test func(Writer) bool) bool {
+	for w := range e.Named() {
+		if w.Opened == opened && w.Name != save.GetWriter() && !w.Resting && test(w) {
+			return true
+		}
+	}
+	return false
+}
+
+// wasCut reports whether another has emptied the file of the bytes that a save goes on from.
+func wasCut(op *api.Patch, w Writer) bool {
+	return w.Rival && len(op.GetSave().GetOutput().GetSaved()) > 0 && !op.Empties()
+}
+
+// checkRivals fails unless the writer of a save can go on sharing its file. W is its record.
+func (e *Editor) checkRivals(op *api.Patch, file *Entry, w Writer) error {
+	save, output := op.GetSave(), op.GetSave().GetOutput()
+	rewritten := wasCut(op, w) && file.Size > 0
+	switch {
+	case rewritten && !save.GetSettle():
+		return api.Errorf(api.Code_CONFLICT, op.GetPath(), "another writer has emptied and rewritten it")
+	case rewritten && len(op.GetEdits()) == 0:
+		return ErrReplaced
+	case len(op.GetEdits()) == 0 || op.Empties():
+		return nil
+	case output == nil:
+		return e.checkSilentRival(op, file, w)
+	case w.Rival && !output.GetRivals():
+		return errRivals(op.GetPath())
+	case rewritten || output.GetParts():
+		return ErrCollides
+	case !output.GetRivals():
+		return nil
+	}
+	meets, err := e.hasBytesIn(op, file, touches(op).Without(output.GetSaved()).Without(output.GetEqual()))
+	if meets {
+		return errRivals(op.GetPath())
+	}
+	return err
+}
+
+// checkSilentRival is for a writer who says neither what its output is nor that it has none, and so compares nothing.
+// If its first edits of an empty file meet any bytes, they take the file's place.
+func (e *Editor) checkSilentRival(op *api.Patch, file *Entry, w Writer) error {
+	if save := op.GetSave(); !w.Rival || !save.GetSettle() || save.GetInPlace() || op.GetBaseContent() != EmptyContent {
+		return nil
+	}
+	touched := touches(op)
+	if len(touched) == 0 || touched[0] != 0 {
+		return nil
+	}
+	meets, err := e.hasBytesIn(op, file, touched[:2])
+	if meets {
+		return ErrCollides
+	}
+	return err
+}
+
+// touches returns what the edits of a patch write over or cut off, in a file of any size.
+func touches(op *api.Patch) byteset.Set {
+	var ranges []byteset.Range
+	for _, edit := range op.GetEdits() {
+		switch {
+		case edit.Resizes():
+			ranges = append(ranges, byteset.Range{Start: edit.GetSize(), End: api.MaxFile})
+		case !edit.GetAppend():
+			ranges = append(ranges, byteset.Range{Start: edit.GetOffset(), End: edit.GetOffset() + lengthOf(edit)})
+		}
+	}
+	return byteset.Of(ranges)
+}
+
+// hasBytesIn reports whether a file has anything but holes at some offsets. A file that is or was small has zeros in
+// place of holes, which only a sender who may read it can find out.
+func (e *Editor) hasBytesIn(op *api.Patch, file *Entry, offsets byteset.Set) (bool, error) {
+	if len(offsets) == 0 || offsets[0] >= file.Size {
+		return false, nil
+	}
+	content, err := e.reader().Content(file)
+	if err != nil {
+		return false, err
+	}
+	for at, end := range offsets.All() {
+		for x, err := range e.reader().ExtentReader().Range(content, at, end) {
+			if err != nil {
+				return false, err
+			}
+			at += x.Size
+			mayBeHole := x.Kind == extent.Inline && at <= api.MaxInline && !op.GetNoFingerprint()
+			if x.Kind != extent.Hole && (!mayBeHole || strings.Trim(x.Data, "\x00") != "") {
+				return true, nil
+			}
+		}
+	}
+	return false, nil
+}
+
+// startsAfresh reports whether a save gives its file a new birth, and so parts it from its other writers.
+func (e *Editor) startsAfresh(op *api.Patch, file *Entry, w Writer, opened uint64) bool {
+	save := op.GetSave()
+	if !save.GetRewrite() {
+		// Whoever has emptied the file may be about to write it, and must then not join the rest of this output.
+		return wasCut(op, w) && save.GetSettle() && len(op.GetEdits()) > 0 &&
+			file.hasOther(save, opened, func(other Writer) bool { return other.Rival })
+	}
+	if file.Size == 0 {
+		return false
+	}
+	if !op.CutsAll() || !file.hasOther(save, opened, func(other Writer) bool { return !other.Lasting }) {
+		return true
+	}
+	// Another rank may only have set the size. A file whose extents are not at hand has more than that.
+	written, err := e.hasBytesIn(op, file, byteset.Between(0, file.Size))
+	return written || err != nil
+}
+
+// PartRivals comes before a save takes the place of its rivals' file, which is to go to the trash as a whole one if
+// they have finished. So those who have no byte in it come to rest. The save's writer also does if the others' bytes go
+// straight on from a start that it has in common with them.
+func (e *Editor) PartRivals(op *api.Patch) (Effect, error) {
+	at, err := e.walkToEntry(op.GetPath(), 0)
+	if err != nil {
+		return Effect{}, err
+	}
+	common := false
+	if saved := op.GetSave().GetOutput().GetSaved(); len(saved) == 0 {
+		common = true
+	} else if len(saved) == 2 && saved[0] == 0 {
+		common, err = e.hasBytesIn(op, at.entry, byteset.Between(saved[1], saved[1]+1))
+		if err != nil {
+			return Effect{}, err
+		}
+	}
+	like, opened := at.entry.metadata(), e.openedAt(at)
+	var records []byte
+	for w := range like.Named() {
+		if w.Opened == opened && (w.Rival || (common && w.Name == op.GetSave().GetWriter())) {
+			w.rest(e.version)
+			records = append(records, w.record(resting)...)
+		}
+	}
+	like.setWriterSet(like.writerSet().with(writerSet(records)))
+	return e.updateWriters(at, like), nil
+}
+
+// MayWin reports whether a save with edits may take the place of this file, which has that id.
+func (e *Entry) MayWin(save *api.Save, id ID) bool {
+	replaced := save.GetBorn() != 0 && save.GetBorn() != e.Born()
+	return replaced || save.GetOutput().GetParts() || e.EmptiedUnder(save.GetWriter(), id)
+}
+
+// dropRivals is for the start of a save whose file has been replaced, once it is no longer shared. Its rivals have
+// no byte in what the save makes of it, so they do not make that unfinished.
+func (e *Entry) dropRivals(save *api.Save, opened uint64) {
+	e.RemoveWriters(func(w Writer) bool { return w.Opened == opened && (w.Rival || save.GetOutput().GetRivals()) })
+}
+
+// WithoutRivals returns the edits of a save, after some that take its rivals' bytes out of its start.
+func WithoutRivals(op *api.Patch) []*api.Edit {
+	output := op.GetSave().GetOutput()
+	if !output.GetRivals() || op.Empties() {
+		return op.GetEdits()
+	}
+	saved := byteset.Set(output.GetSaved())
+	edits := []*api.Edit{{Content: &api.Edit_Size{Size: saved.End()}}}
+	for start, end := range byteset.Between(0, output.GetSize()).Without(saved).All() {
+		edits = append(edits, &api.Edit{Offset: start, Content: &api.Edit_Hole{Hole: end - start}})
+	}
+	return append(edits, op.GetEdits()...)
+}
+
+// LeavesGaps reports whether the writer of a save has rivals, and has not written all of its own file.
+func LeavesGaps(op *api.Patch) bool {
+	output := op.GetSave().GetOutput()
+	if !output.GetRivals() {
+		return false
+	}
+	written := touches(op).With(output.GetSaved())
+	return !slices.Equal(written, byteset.Between(0, max(written.End(), output.GetSize())))
+}

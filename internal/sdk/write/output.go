@@ -1,0 +1,182 @@
+package write
+
+// A handle that has made or emptied its file is writing an output, which must never be mixed with another's. The entry
+// has no room for who wrote what, so the handle keeps account of its own bytes, and sends that with each save as an
+// api.Output. rivals.go has what it does when others write the same file.
+
+import (
+	"cmp"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/byteset"
+)
+
+// output is what a handle has saved since it made or emptied its file. It is part of a kept record, and of a State.
+type output struct {
+	Saved byteset.Set `json:"saved,omitempty"`
+	Size  uint64      `json:"size,omitempty"` // The file would be this long if nobody else had written it.
+	At    place       `json:"at"`             // The file had all of Saved there.
+	// Emptied says that the handle has emptied the file, and not just made it.
+	Emptied bool `json:"emptied,omitempty"`
+	// Joined says that the base may have bytes of others too.
+	Joined bool `json:"joined,omitempty"`
+	// Rival is the output of the rivals, if they had all finished before the handle saved its first byte.
+	Rival *place `json:"rival,omitempty"`
+	// Dropped is where others had bytes that have left the tree because of this output. Unread is more files of that
+	// kind, which are looked at only if the output has holes.
+	Dropped byteset.Set `json:"dropped,omitempty"`
+	Unread  []place     `json:"unread,omitempty"`
+}
+
+func (o *output) valid() bool { return o == nil || (o.Saved.Valid() && o.Dropped.Valid()) }
+
+func (t Target) place() place { return place{rawName(t.Path), t.Version} }
+
+func (p place) fileAt() *api.FileAt {
+	return &api.FileAt{Path: cmp.Or(string(p.Path), "/"), Version: p.Version}
+}
+
+// empties reports whether the unsaved changes leave nothing of the stored file.
+func (h *Handle) empties() bool { return h.cut == 0 || h.rewrite }
+
+// isLog reports whether the unsaved changes show the file to be a log, whose appends go on in whatever it has become.
+func (h *Handle) isLog() bool {
+	emptied := h.empties() || (h.output != nil && h.output.Emptied)
+	return h.appended.end() > 0 && (h.options.Settle || !emptied)
+}
+
+// staysInFile reports whether a save patches the file that the handle has been writing.
+func (h *Handle) staysInFile(r request) bool {
+	return r.to == nil || (!r.to.Whole && !r.to.Exclusive && r.to.Path == h.base.Path && h.base.Version != 0)
+}
+
+// describeOutput returns api.Save.output for the next save.
+func (h *Handle) describeOutput(r request) *api.Output {
+	switch {
+	case !h.staysInFile(r) || h.isLog():
+		return nil
+	case h.empties():
+		return &api.Output{Rivals: h.rivals}
+	case h.output == nil:
+		return nil
+	}
+	o := h.output
+	described := &api.Output{Size: o.Size, Saved: o.Saved, Rivals: h.rivals, Equal: r.equal, Parts: r.parts}
+	if !h.rivals && len(o.Saved) > 0 {
+		described.Saved = byteset.Between(o.Saved[0], o.Saved.End())
+	}
+	if o.At.Version != h.base.Version && o.At.Version != 0 {
+		described.At = o.At.fileAt()
+	}
+	return described
+}
+
+// unsavedWrites returns the offsets that a save writes, but for its appends.
+func (h *Handle) unsavedWrites(r request) byteset.Set {
+	ranges := make([]byteset.Range, len(h.written.spans))
+	for i, s := range h.written.spans {
+		ranges[i] = byteset.Range{Start: uint64(s.start), End: uint64(s.end)}
+	}
+	return byteset.Of(ranges).With(r.copied())
+}
+
+// copied returns the offsets that CopyRange writes.
+func (r *request) copied() byteset.Set {
+	return byteset.Between(r.copying.GetOffset(), r.copying.GetOffset()+r.copying.GetFile().GetLength())
+}
+
+// outputAfter returns the output once a save has reached the tree. The handle must still have that save's changes.
+func (h *Handle) outputAfter(r request, patch *api.Patch, patched *api.Patched, s Saved) *output {
+	o, writing := h.outputBefore(r, patch, patched, s)
+	if !writing {
+		return nil
+	}
+	if len(patch.Edits) > 0 || !s.Merged || o.At.Version == 0 {
+		o.At = s.place()
+	}
+	size := uint64(s.Size)
+	appended := byteset.Between(size-min(size, uint64(h.appended.end())), size)
+	o.Saved = o.Saved.Within(byteset.Between(0, uint64(h.cut))).With(h.unsavedWrites(r)).With(appended)
+	o.Saved = o.Saved.Coarsened(api.MaxOutputRanges)
+	o.Size = max(min(o.Size, uint64(h.cut)), uint64(h.least), o.Saved.End())
+	return &o
+}
+
+// outputBefore returns the output that the edits of a save turn out to have been added to, if there is one.
+func (h *Handle) outputBefore(r request, patch *api.Patch, patched *api.Patched, s Saved) (o output, writing bool) {
+	reborn := s.Entry.GetBorn() != h.base.Entry.GetBorn()
+	former := place{rawName(s.Path), s.Version - 1}
+	if reborn {
+		former.Version = s.Entry.GetBorn() - 1
+	}
+	switch {
+	case h.isLog():
+		return o, false
+	case r.to != nil && r.to.Whole:
+		return output{Saved: byteset.Between(0, uint64(s.Size))}, true
+	case h.empties():
+		o.Emptied = true
+		if h.options.Settle && s.Trashed && (h.openedBusy || s.Merged) {
+			o.drop(former)
+		}
+		return o, true
+	case !h.staysInFile(r):
+		return o, r.to.Create && (r.to.Exclusive || s.Entry.GetBorn() == s.Version)
+	case h.output == nil:
+		return o, false
+	}
+	o = *h.output
+	foundEmpty := s.Merged && !s.Trashed && patched.GetBase() == s.Version
+	switch {
+	case foundEmpty && len(patch.Edits) > 0: // Its own bytes have been cut off, and it goes on without them.
+		return output{Emptied: o.Emptied}, true
+	case reborn && h.options.Settle: // It has won.
+		if o.Joined && h.rivals {
+			o.drop(h.base.place())
+		}
+		o.drop(former)
+		o.Joined = o.Joined && !h.rivals
+		o.Rival = nil
+	default:
+		o.Joined = o.Joined || s.Merged
+	}
+	return o, true
+}
+
+// drop notes that the bytes of a file have made way for the output.
+func (o *output) drop(file place) {
+	const maxUnread = 8
+	if len(o.Unread) == maxUnread {
+		o.Dropped, o.Unread = byteset.Between(0, api.MaxFile), nil
+		return
+	}
+	o.Unread = append(o.Unread[:len(o.Unread):len(o.Unread)], file)
+}
+
+// setOutput lets go of the version that had the former output, unless the new one is there too.
+func (h *Handle) setOutput(o *output) {
+	if h.unpinOutput != nil && (o == nil || o.At != h.output.At) {
+		h.unpinOutput()
+		h.unpinOutput = nil
+	}
+	h.output = o
+}
+
+// joinOutput comes before the base moves on to a state of the file that others have made.
+func (h *Handle) joinOutput(t Target) {
+	switch {
+	case h.output == nil:
+	case t.Entry.GetBorn() != h.base.Entry.GetBorn():
+		h.setOutput(nil)
+	default:
+		h.output.Joined = true
+	}
+}
+
+// EditInPlace says that the caller works on the file as the handle shows it. If that has bytes of others, the handle
+// has no output of its own any more.
+func (h *Handle) EditInPlace() {
+	if h.output != nil && h.output.Joined {
+		h.setOutput(nil)
+	}
+}

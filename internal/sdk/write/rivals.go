@@ -1,0 +1,204 @@
+package write
+
+// Handles that have each made or emptied one file are rivals: see api.Output. The committer refuses a save that would
+// change a rival's bytes, and the handle compares those with its own. Equal bytes change nothing. Otherwise the two
+// part, and the handle then sees to it that no hole passes for the bytes that have made way.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/byteset"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
+)
+
+const (
+	// A save parts from its rivals if they have written more under its edits after each of maxComparisons.
+	maxComparisons = 16
+	// Beyond maxLayoutReads answers about where a file has holes, it is taken to have none.
+	maxLayoutReads = 64
+)
+
+// metRivals reports whether a save was refused as api.Output describes.
+func metRivals(patch *api.Patch, err error) bool {
+	return patch.Save.Output != nil && errors.Is(err, api.Code_EXISTS) && api.AsError(err).GetOp() == "patch"
+}
+
+// commitAmongRivals is commit, as often as it takes to settle whether the save shares its file or parts from it.
+func (h *Handle) commitAmongRivals(ctx context.Context, r request) (*api.Patch, *api.Outcome, error) {
+	for comparisons := 0; ; comparisons++ {
+		patch, outcome, err := h.commit(ctx, r)
+		if !metRivals(patch, err) || r.parts {
+			if r.parts && err == nil {
+				h.trashRival(ctx)
+			}
+			return patch, outcome, err
+		}
+		same := true
+		if !h.empties() {
+			r.equal, same, err = h.compare(ctx, r)
+			if err != nil {
+				return patch, nil, err
+			}
+		}
+		h.rivals = true
+		r.parts = !same || comparisons == maxComparisons
+		if r.parts && (!h.options.Settle || r.to != nil) {
+			return patch, outcome, api.Errorf(api.Code_CONFLICT, h.base.Path, "another writer is rewriting it")
+		}
+	}
+}
+
+// compare reports whether a save leaves all the bytes of others as they are now. If so, it returns those that it meets.
+func (h *Handle) compare(ctx context.Context, r request) (equal byteset.Set, same bool, err error) {
+	request := &api.Read{Path: h.base.Path, AsIs: true}
+	if h.options.Settle && r.to == nil {
+		request.Base, request.Path = h.ref(), "/"
+	}
+	file, err := h.files.Reader.Open(ctx, request)
+	switch {
+	case errors.Is(err, api.Code_DENIED):
+		return nil, !h.rivals, nil // The first refusal tells only that there are rivals, and any other of their bytes.
+	case errors.Is(err, api.Code_STALE):
+		return nil, true, nil // The committer settles the save of a file that is gone.
+	case err != nil:
+		return nil, false, err
+	}
+	defer file.Close()
+	now, size := place{rawName(file.Path()), file.Version()}, uint64(file.Size())
+	if len(h.output.Saved) == 0 && size > 0 && file.Entry().GetWriters() <= 1 {
+		h.output.Rival = &now
+	}
+
+	written := h.unsavedWrites(r)
+	touched := written.With(byteset.Between(uint64(h.cut), size)).Without(h.output.Saved)
+	theirs, err := h.bytesIn(ctx, now, touched)
+	if err != nil {
+		return nil, false, err
+	}
+	if len(theirs.Without(written.Without(r.copied()))) > 0 {
+		return nil, false, nil
+	}
+	mine, other := make([]byte, copyBytes), make([]byte, copyBytes)
+	for start, end := range theirs.All() {
+		for at := start; at < end; at += copyBytes {
+			n := min(copyBytes, end-at)
+			if _, err := file.ReadAt(ctx, other[:n], int64(at)); err != nil && err != io.EOF {
+				return nil, false, err
+			}
+			if err := h.read(ctx, &h.written, mine[:n], int64(at)); err != nil {
+				return nil, false, err
+			}
+			if !bytes.Equal(mine[:n], other[:n]) {
+				return nil, false, nil
+			}
+		}
+	}
+	return theirs.Coarsened(api.MaxEdits), true, nil
+}
+
+// bytesIn returns those of some offsets at which a file has no hole. A file that is or was small has zeros for holes.
+func (h *Handle) bytesIn(ctx context.Context, file place, offsets byteset.Set) (byteset.Set, error) {
+	var found []byteset.Range
+	unread := offsets
+	for reads := 0; len(unread) > 0 && reads < maxLayoutReads; reads++ {
+		start := unread[0]
+		content, err := h.files.Conn.Read(ctx, &api.Read{
+			Path: file.fileAt().Path, At: conn.At(file.Version), AsIs: true, Offset: start, Length: unread.End() - start,
+		})
+		if err != nil {
+			return nil, err
+		}
+		parts := content.Parts
+		if len(parts) == 0 {
+			parts = []*api.Part{{Offset: start, Size: uint64(len(content.Data)), Data: content.Data}}
+		}
+		for _, part := range parts {
+			found = appendBytesOf(found, part)
+		}
+		last := parts[len(parts)-1]
+		unread = unread.Within(byteset.Between(last.Offset+last.Size, content.Entry.GetSize()))
+	}
+	return byteset.Of(found).Within(offsets).With(unread), nil
+}
+
+func appendBytesOf(ranges []byteset.Range, part *api.Part) []byteset.Range {
+	at := part.Offset
+	if part.Get != nil {
+		return append(ranges, byteset.Range{Start: at, End: at + part.Size})
+	}
+	small := part.Data[:min(uint64(len(part.Data)), api.MaxInline-min(at, api.MaxInline))]
+	ranges = append(ranges, byteset.Range{Start: at + uint64(len(small)), End: at + uint64(len(part.Data))})
+	for run := range bytes.SplitSeq(small, []byte{0}) {
+		if len(run) > 0 {
+			ranges = append(ranges, byteset.Range{Start: at, End: at + uint64(len(run))})
+		}
+		at += uint64(len(run)) + 1
+	}
+	return ranges
+}
+
+// trashRival follows a save that has parted from its rivals. The file that it displaced also has the handle's earlier
+// bytes, so the rivals' output goes to the trash once more, as they finished it.
+func (h *Handle) trashRival(ctx context.Context) {
+	o := h.output
+	if o == nil || o.Rival == nil || len(o.Saved) == 0 {
+		return
+	}
+	item := &api.Patch{
+		Path: h.ref().Path, ToTrash: true, OwnWriter: h.writer.name,
+		Start: &api.Patch_FromFile{FromFile: o.Rival.fileAt()},
+	}
+	_, _ = h.files.Conn.Apply(ctx, &api.Op{Op: &api.Op_Patch{Patch: item}}) // The trash has its bytes either way.
+}
+
+// holes returns the offsets that the output leaves out, if bytes of others have made way for it.
+func (h *Handle) holes() byteset.Set {
+	o := h.output
+	if o == nil || h.empties() || (len(o.Dropped) == 0 && len(o.Unread) == 0) {
+		return nil
+	}
+	size := max(min(o.Size, uint64(h.cut)), uint64(h.least))
+	return byteset.Between(0, size).Without(o.Saved).Without(h.unsavedWrites(request{}))
+}
+
+// Lacks reports whether the file has a hole where bytes of another writer were, which have made way for the handle's.
+// A finish then leaves it unfinished.
+func (h *Handle) Lacks(ctx context.Context) (bool, error) {
+	holes := h.holes()
+	if len(holes) == 0 {
+		return false, nil
+	}
+	if err := h.readDropped(ctx); err != nil {
+		return false, err
+	}
+	holes = holes.Within(h.output.Dropped)
+	if !h.output.Joined {
+		return len(holes) > 0, nil
+	}
+	filled, err := h.bytesIn(ctx, h.base.place(), holes)
+	if api.CodeOf(err).Transient() {
+		return false, err
+	}
+	return len(holes.Without(filled)) > 0, nil
+}
+
+// readDropped finds out where the files that have made way had bytes. One that cannot be read had them everywhere.
+func (h *Handle) readDropped(ctx context.Context) error {
+	o, all := h.output, byteset.Between(0, api.MaxFile)
+	for len(o.Unread) > 0 {
+		dropped, err := h.bytesIn(ctx, o.Unread[0], all)
+		if api.CodeOf(err).Transient() {
+			return err
+		}
+		if err != nil {
+			dropped = all
+		}
+		o.Dropped = o.Dropped.With(dropped).Coarsened(api.MaxOutputRanges)
+		o.Unread = o.Unread[1:]
+	}
+	return nil
+}
