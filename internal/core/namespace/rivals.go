@@ -124,16 +124,23 @@ func (e *Editor) checkSilentRival(op *api.Patch, file *Entry, w Writer) error {
 
 // touches returns what the edits of a patch write over or cut off, in a file of any size.
 func touches(op *api.Patch) byteset.Set {
+	written, cut := writes(op)
+	return written.With(byteset.Between(cut, api.MaxFile))
+}
+
+// writes returns the offsets that a patch writes, but for its appends, and the lowest size that it sets.
+func writes(op *api.Patch) (_ byteset.Set, cut uint64) {
 	var ranges []byteset.Range
+	cut = api.MaxFile
 	for _, edit := range op.GetEdits() {
 		switch {
 		case edit.Resizes():
-			ranges = append(ranges, byteset.Range{Start: edit.GetSize(), End: api.MaxFile})
+			cut = min(cut, edit.GetSize())
 		case !edit.GetAppend():
 			ranges = append(ranges, byteset.Range{Start: edit.GetOffset(), End: edit.GetOffset() + lengthOf(edit)})
 		}
 	}
-	return byteset.Of(ranges)
+	return byteset.Of(ranges), cut
 }
 
 // hasBytesIn reports whether a file has anything but holes at some offsets. A file that is or was small has zeros in
@@ -235,12 +242,13 @@ func WithoutRivals(op *api.Patch) []*api.Edit {
 	return append(edits, op.GetEdits()...)
 }
 
-// LeavesGaps reports whether the writer of a save has rivals, and has not written all of its own file.
+// LeavesGaps reports whether the writer of a save has an output, and has not written all of that.
 func LeavesGaps(op *api.Patch) bool {
 	output := op.GetSave().GetOutput()
-	if !output.GetRivals() {
+	if output == nil || op.Empties() {
 		return false
 	}
-	written := touches(op).With(output.GetSaved())
-	return !slices.Equal(written, byteset.Between(0, max(written.End(), output.GetSize())))
+	written, cut := writes(op)
+	written = byteset.Between(0, cut).Within(output.GetSaved()).With(written)
+	return !slices.Equal(written, byteset.Between(0, max(written.End(), min(cut, output.GetSize()))))
 }

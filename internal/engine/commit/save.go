@@ -227,6 +227,9 @@ func (tx transaction) saveBeside(index int, op *api.Patch) (*api.Patched, error)
 // win puts the writer's own file in the place of the one that has replaced it.
 func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, error) {
 	op = proto.CloneOf(op)
+	// A writer who goes on can find out whether its gaps are where the other file had bytes. This one cannot.
+	lacks := op.GetSave().GetStage() != api.Save_WRITING && namespace.LeavesGaps(op)
+	op.Save.Partial = op.Save.Partial || lacks
 	op.Edits = namespace.WithoutRivals(op)
 	op.Save.Born = 0
 	op.Save.Rewrite = s.file == nil
@@ -246,6 +249,7 @@ func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, erro
 		return nil, err
 	}
 	patched.Result = api.Save_WON
+	patched.FromPart = patched.GetFromPart() || lacks
 	patched.Trashed = patched.GetTrashed() || s.file != nil
 	return patched, nil
 }
@@ -263,7 +267,7 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	op = proto.CloneOf(op)
 	patched.FromPart = s.lost && len(op.GetEdits()) > 0
 	op.Save.Partial = op.Save.Partial || s.lost
-	if other.Entry != nil && s.file != nil {
+	if other.Entry != nil && op.GetSave().GetOutput().GetRivals() {
 		op.Save.Partial = op.Save.Partial || namespace.LeavesGaps(op)
 		op.Edits = namespace.WithoutRivals(op)
 	}
