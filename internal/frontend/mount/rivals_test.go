@@ -1,0 +1,203 @@
+//go:build linux
+
+package mount
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/coppicefs/coppice/client"
+)
+
+// Each story is steps on one file, by programs that each have a mount of their own. A step that ends in "!" must fail
+// with EIO. In a result "." is a zero, and "?" follows what is unfinished.
+var rivalStories = map[string]struct{ steps, tree, wholeInTrash string }{
+	"ranks with one header": {
+		"a trunc; b trunc; c trunc; a 0 HH; a 2 00; a sync; b 0 HH; b 4 11; b sync; c 0 HH; c 6 22; c close; b close; a close",
+		"HH001122", "",
+	},
+	"ranks in reverse, and the header changed by its writer": {
+		"a trunc; b trunc; b 0 HH; b 4 11; b sync; a 0 HH00; a sync; a 0 GG; a close; b close", "GG0011", "",
+	},
+	"ranks that each set the size": {
+		"a trunc; a size 4; b trunc; b size 4; b 2 11; b close; a 0 00; a close", "0011", "",
+	},
+	"ranks of which one empties an old file": {
+		"c put old; a open; b open; a size 0; a size 4; a 0 00; a close; b 1 111; b close", "0111", "",
+	},
+	"a rank overwrites one that did not empty the file": {
+		"a trunc; b open; b 0 1111; b close; a 1 0; a close", "1011", "",
+	},
+	"ranks with two headers": {
+		"a trunc; b trunc; a 0 HH00; a close; b 0 GG; b 4 11; b close!", "GG..11?", "HH00",
+	},
+	"a late rank":              {"a trunc; a 0 00; a sync; b trunc; b 2 11; b close!; a close", "..11?", "00"},
+	"a late rank by ftruncate": {"a trunc; a 0 00; a sync; b open; b size 0; b 2 11; b close!; a close", "..11?", "00"},
+	"two sparse outputs": {
+		"a trunc; b trunc; a 0 A; a 3 A; a close; b 0 B; b 3 B; b close", "B..B", "A..A",
+	},
+	"the header last": {"a trunc; b trunc; a 0 aaAAAA; a close; b 2 BB; b sync; b 0 bb; b close", "bbBB", "aaAAAA"},
+	"the header last, of a longer output": {
+		"a trunc; b trunc; a 0 aa; a close; b 3 BB; b sync; b 0 bbb; b close", "bbbBB", "aa",
+	},
+	"one header and two bodies": {"a trunc; b trunc; b 0 H; b sync; a 0 HAAA; a close; b 1 B; b close", "HB", "HAAA"},
+	"two outputs in turns": {
+		"a trunc; b trunc; a 0 A; a sync; b 1 BB; b sync; a 1 A; a sync; b 0 B; b close; a close", "BBB", "AA",
+	},
+	"a cut into the other's bytes": {"a trunc; b trunc; a 0 AAAA; a close; b size 2; b 0 BB; b close", "BB", "AAAA"},
+	"a maker and a rewriter":       {"a open; b trunc; b 0 BBB; b close; a 0 A; a close", "A", "BBB"},
+	"a rerun beside a dead writer": {"a trunc; a dies; b trunc; b 0 BBB; b close; a 0 A; a close", "A", "BBB"},
+	"a dead writer before its rerun": {
+		"a trunc; a dies; b trunc; a 0 AAA; a close; b 0 B; b close", "B", "AAA",
+	},
+	"a rival that dies": {"a trunc; b trunc; b 0 BBB; b close; a dies; c finish; a 0 A; a close", "A", "BBB"},
+	"a rewrite by ftruncate": {
+		"a trunc; a 0 AA; a sync; b open; b size 0; b 0 B; b close; a 2 AA; a close", "AAAA", "B",
+	},
+	"a rewrite by ftruncate, and a look": {
+		"a trunc; a 0 AA; a sync; b open; b size 0; b 0 B; b close; a cat; a 2 AA; a close", "AAAA", "B",
+	},
+	"a rewrite by ftruncate, a look and a third": {
+		"a trunc; a 0 AA; a sync; b open; b size 0; b 0 B; b close; a cat; c put C; a 2 AA; a close", "AAAA", "C",
+	},
+	"a rewrite by ftruncate before the close": {
+		"a trunc; a 0 AA; a sync; b open; b size 0; b 0 B; b close; a close", "B", "AA",
+	},
+	"a save between the ftruncate and the rewrite": {
+		"a trunc; a 0 AA; a sync; b open; b size 0; a 2 AA; a close; b 0 B; b close", "B", "",
+	},
+	"a save between the ftruncate and the rewrite, and one after": {
+		"a trunc; a 0 AA; a sync; b open; b size 0; a 2 A; a sync; b 0 B; b close; a 3 A; a close!", "..AA?", "B",
+	},
+	"a rewrite after a truncation": {
+		"a trunc; a 0 AA; a sync; b empty; b trunc; b 0 BBB; b close; a 2 AA; a close", "AAAA", "BBB",
+	},
+	"copytruncate": {"a trunc; a 0 AA; a sync; b empty; a 2 A; a sync; b empty; a 3 A; a close", "...A", ""},
+	"copytruncate that is slow to close": {
+		"a trunc; a 0 AA; a sync; b open; b size 0; a 2 AA; a close; b close", "..AA", "",
+	},
+	"a reader's lock after a rewrite": {
+		"a trunc; a 0 A; a sync; b trunc; b 0 BBB; b close; a lockedcat; a 1 A; a close", "AA", "BBB",
+	},
+	"a reader's lock before the first byte": {
+		"a trunc; b trunc; b 0 BBB; b close; a lockedcat; a 0 A; a close", "A", "BBB",
+	},
+	"a reader's lock beside an edit": {
+		"c put old; a open; a 0 A; a sync; b trunc; b 0 BBBB; b close; a lockedcat; a 1 A; a close", "AAd", "BBBB",
+	},
+	"a writer's own lock": {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
+}
+
+func TestWritersShareAFileUntilOneChangesAnothersBytes(t *testing.T) {
+	t.Parallel()
+	for name, want := range rivalStories {
+		for _, scale := range []int{1, 70_000} { // The larger bytes are in chunks.
+			t.Run(fmt.Sprint(name, "/", scale), func(t *testing.T) {
+				s := story{rig: newRig(t), scale: scale, machines: map[string]mounted{}, files: map[string]*os.File{}}
+				for step := range strings.SplitSeq(want.steps, "; ") {
+					t.Log(step)
+					if step, fails := strings.CutSuffix(step, "!"); fails {
+						s.fails(s.do(strings.Fields(step)), syscall.EIO)
+					} else {
+						s.ok(s.do(strings.Fields(step)))
+					}
+					s.settle()
+				}
+				if got := s.result("/f"); got != want.tree {
+					t.Errorf("the tree has %q, not %q", got, want.tree)
+				}
+				if got := s.trashResults(); want.wholeInTrash != "" && !slices.Contains(got, want.wholeInTrash) {
+					t.Errorf("the trash has %q, and not %q", got, want.wholeInTrash)
+				}
+			})
+		}
+	}
+}
+
+// story is a rig in which each byte of a step stands for scale bytes.
+type story struct {
+	*rig
+	scale    int
+	machines map[string]mounted
+	files    map[string]*os.File
+}
+
+func (s story) do(words []string) (err error) {
+	who, last := words[0], words[len(words)-1]
+	if _, known := s.machines[who]; !known {
+		s.machines[who] = s.mount(Config{})
+	}
+	path, file := s.machines[who].at("f"), s.files[who]
+	switch words[1] {
+	case "open":
+		s.files[who] = s.open(path, os.O_CREATE, "")
+	case "trunc":
+		s.files[who] = s.open(path, os.O_CREATE|os.O_TRUNC, "")
+	case "size":
+		return file.Truncate(s.offset(last))
+	case "empty":
+		return os.Truncate(path, 0)
+	case "sync":
+		return file.Sync()
+	case "close":
+		return file.Close()
+	case "lock":
+		return flock(file, syscall.LOCK_EX)
+	case "cat":
+		_, err = os.ReadFile(path)
+	case "lockedcat":
+		reader := s.openToRead(path)
+		s.ok(flock(reader, syscall.LOCK_SH))
+		return reader.Close()
+	case "put":
+		_, err = s.other.Put(s.Context(), "/f", s.bytes(last), client.PutOptions{Replace: true, Force: true})
+	case "dies":
+		s.endLeases()
+	case "finish":
+		s.declareWhole("/f")
+	default:
+		_, err = file.WriteAt(s.bytes(last), s.offset(words[1]))
+	}
+	return err
+}
+
+func (s story) offset(word string) int64 {
+	n, err := strconv.Atoi(word)
+	s.ok(err)
+	return int64(n * s.scale)
+}
+
+func (s story) bytes(text string) (data []byte) {
+	for _, c := range []byte(text) {
+		data = append(data, slices.Repeat([]byte{c}, s.scale)...)
+	}
+	return data
+}
+
+func (s story) result(path string) string {
+	data, info, err := s.other.WithUnfinished().ReadFile(s.Context(), path)
+	s.ok(err)
+	var text string
+	for run := range slices.Chunk(data, s.scale) {
+		text += string(run[:1])
+	}
+	s.same(path, data, nil, string(s.bytes(text)))
+	if info.Unfinished {
+		text += "?"
+	}
+	return strings.ReplaceAll(text, "\x00", ".")
+}
+
+func (s story) trashResults() (results []string) {
+	for item, err := range s.other.Trash(s.Context()) {
+		s.ok(err)
+		s.committed(s.other.Begin().RestoreTrash(item.Id, "/"+item.Id).Commit(s.Context()))
+		results = append(results, s.result("/"+item.Id))
+	}
+	return results
+}
