@@ -28,12 +28,17 @@ type WriterOptions struct {
 // ranges are all kept. Where those overlap the last save wins, and the former
 // file goes to the trash. A Writer is not safe for concurrent use.
 //
+// A Writer that has made its file, or truncated it to 0, is rewriting it. Two rewrites are never mixed: a save fails with
+// [ErrConflict] if another rewrite has taken the place of what was saved, or if it would change another's bytes.
+//
 // A Writer saves by itself when it has thousands of separate ranges, and before a write or truncation that reaches
 // unsaved appends. After a save has ended in [ErrUnknown], the next change or save first sends that one again,
 // and it is still applied only once.
 type Writer struct {
 	ctx    context.Context
 	handle *write.Handle
+	// meantFor is the destination of the last save that the caller asked for, if that was a SaveTo that has failed.
+	meantFor *write.Destination
 }
 
 // OpenWriter opens a file to change it. The context bounds all that the Writer does. Close it.
@@ -59,7 +64,9 @@ func (c *Client) NewWriter(ctx context.Context, path string, version uint64, siz
 }
 
 func (c *Client) newWriter(ctx context.Context, file write.Target, o WriterOptions) *Writer {
-	return &Writer{ctx: ctx, handle: c.files.Open(file, write.Options{Spool: o.Spool})}
+	w := &Writer{ctx: ctx}
+	w.handle = c.files.Open(file, write.Options{Spool: o.Spool, Saved: func(write.Saved) { w.meantFor = nil }})
+	return w
 }
 
 // Size returns the length of the file with the unsaved changes.
@@ -135,7 +142,7 @@ type Saved struct {
 func savedOf(s write.Saved, err error) (Saved, error) {
 	return Saved{
 		Path: s.Path, Version: s.Version, Size: s.Size, Trashed: s.Trashed, Merged: s.Merged,
-		Unfinished: s.Entry.GetUnfinished(), TrashID: s.TrashID,
+		Unfinished: s.Incomplete || (s.Entry.GetUnfinished() && s.TrashID == ""), TrashID: s.TrashID,
 	}, err
 }
 
@@ -146,6 +153,7 @@ func (w *Writer) Sync() (Saved, error) {
 	if !w.handle.Unsaved() {
 		return savedOf(write.Saved{Target: w.handle.Base(), Size: w.Size()}, nil)
 	}
+	w.meantFor = nil
 	return savedOf(w.handle.Save(w.ctx, write.SaveOptions{Stage: api.Save_RESTING}))
 }
 
@@ -166,13 +174,16 @@ type SaveOptions struct {
 // SaveTo commits tx, followed by the changes as a patch of the file at path. It leaves
 // tx as it was. From then on the Writer is of that file.
 //
-// If an earlier save ended in ErrUnknown, its changes go to its file, and only Replace puts them in another too.
+// After ErrUnknown, call it again with the same operations, path and Replace: they are committed only once.
+// If another save ended in ErrUnknown, its changes go to its file, and only Replace puts them in another too.
 // Replace works even if that save can no longer be made.
 func (w *Writer) SaveTo(tx *Tx, path string, o SaveOptions) (Saved, error) {
 	to := &write.Destination{
 		Before: tx.ops, Path: path, Create: o.Create, Whole: o.Replace, Force: o.Force,
 		Exclusive: o.Replace && o.Exclusive,
 	}
+	to.Asked = askedBy(tx)
+	w.meantFor = to
 	options := write.SaveOptions{Stage: api.Save_RESTING, Metadata: o.message()}
 	if tx.mark == nil {
 		return savedOf(w.handle.SaveTo(w.ctx, to, options))
@@ -206,13 +217,25 @@ func (w *Writer) SaveTo(tx *Tx, path string, o SaveOptions) (Saved, error) {
 	return savedOf(saved, err)
 }
 
+// askedBy returns the operations of a transaction in a form that is the same at every try. A mark's own are not.
+func askedBy(tx *Tx) []*api.Op {
+	asked := slices.Clone(tx.ops)
+	if change := tx.mark; change != nil {
+		save := &api.Save{Writer: change.name, Lasting: !change.finish}
+		asked = append(asked, &api.Op{Op: &api.Op_Patch{Patch: &api.Patch{Path: change.at.GetPath(), Save: save}}})
+	}
+	return asked
+}
+
 // Keep is for changes that could not be saved. It copies them to a new file in a local directory, with a record beside
 // it, and returns its name. The chunks of a large file that are in the store already stay there, for five days or more.
 //
 // A later Keep takes the place of both, and a save that succeeds removes them.
-// Once the Writer is closed, [Client.Resave] can make the save.
+// Once the Writer is closed, [Client.Resave] can make the save. If that was a SaveTo of another file, Resave must be
+// given the path, and does not commit the transaction.
 func (w *Writer) Keep(dir string, m Metadata) (name string, err error) {
-	return w.handle.Keep(dir, write.SaveOptions{Stage: api.Save_RESTING, Metadata: m.message(), Manual: true})
+	o := write.SaveOptions{Stage: api.Save_RESTING, Metadata: m.message(), Manual: true, MeantFor: w.meantFor}
+	return w.handle.Keep(dir, o)
 }
 
 // Close drops what has not been saved. It does not save: call Sync first.

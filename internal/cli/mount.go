@@ -178,6 +178,10 @@ store already is kept for five days, unless the mount's token is revoked.`,
 func (in *invocation) printResaved(saved client.Saved) {
 	fields := object{"path": saved.Path, "version": saved.Version}
 	switch {
+	case saved.TrashID != "" && saved.Unfinished:
+		fields["trash_id"], fields["unfinished"] = saved.TrashID, true
+		const text = "the earlier bytes of %s are lost, so only its last changes were saved, to the trash as %s"
+		in.print(fields, text, saved.Path, saved.TrashID)
 	case saved.TrashID != "":
 		fields["trash_id"] = saved.TrashID
 		in.print(fields, "%s has been removed, so it was saved to the trash as %s", saved.Path, saved.TrashID)

@@ -36,8 +36,12 @@ var rivalStories = map[string]struct{ steps, tree, wholeInTrash string }{
 	"ranks with two headers": {
 		"a trunc; b trunc; a 0 HH00; a close; b 0 GG; b 4 11; b close!", "GG..11?", "HH00",
 	},
-	"a late rank":              {"a trunc; a 0 00; a sync; b trunc; b 2 11; b close!; a close", "..11?", "00"},
-	"a late rank by ftruncate": {"a trunc; a 0 00; a sync; b open; b size 0; b 2 11; b close!; a close", "..11?", "00"},
+	"a rank that opens after another's save": {
+		"a trunc; a 2 11; a sync; b trunc; b 0 00; b close; a 4 1; a close!", "..111?", "00",
+	},
+	"a rank that cuts off another's part": {
+		"a trunc; b open; a 0 00; a sync; b size 0; b 2 11; b close!; a close", "..11?", "00",
+	},
 	"two sparse outputs": {
 		"a trunc; b trunc; a 0 A; a 3 A; a close; b 0 B; b 3 B; b close", "B..B", "A..A",
 	},

@@ -257,8 +257,8 @@ func TestNoCallFailsWhileABusyMountIsTakenOver(t *testing.T) {
 // can do without it, and then count it here.
 func TestATakeOverKnowsEveryField(t *testing.T) {
 	for kind, want := range map[reflect.Type]int{
-		reflect.TypeFor[node](): 14, reflect.TypeFor[nodeState](): 14, reflect.TypeFor[handle](): 12,
-		reflect.TypeFor[openFile](): 20, reflect.TypeFor[owner](): 7, reflect.TypeFor[write.Handle](): 23,
+		reflect.TypeFor[node](): 14, reflect.TypeFor[nodeState](): 14, reflect.TypeFor[handle](): 13,
+		reflect.TypeFor[openFile](): 21, reflect.TypeFor[owner](): 7, reflect.TypeFor[write.Handle](): 27,
 		reflect.TypeFor[storedBody](): 5,
 	} {
 		if kind.NumField() != want {

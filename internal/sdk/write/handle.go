@@ -94,6 +94,7 @@ type Handle struct {
 
 	base  base
 	found *api.Ref // If it is set, the file was there. It may be newer than the base.
+	left  *place   // If it is set, the file has left the place that it was opened at, and only the base has followed it.
 	// A save may overwrite what the file held at this version, with this fingerprint, without the trash. See api.Patch.
 	seen, seenContent uint64
 	trashOpened       bool // The bytes that were opened are to go to the trash before any is overwritten.
@@ -114,7 +115,6 @@ type Handle struct {
 	output      *output // It is nil unless the handle has made or emptied the file.
 	unpinOutput func()  // It is set while the output is in an older version than the base.
 	rivals      bool    // Others have made or emptied the file too.
-	openedBusy  bool    // Another was writing the file when it was opened, and the handle has not emptied it since.
 
 	savedAt   time.Time
 	uploader  uploader
@@ -137,7 +137,6 @@ func (f *Files) Open(t Target, o Options) *Handle {
 	h := &Handle{files: f, options: o, seen: t.Version, cut: uncut, writer: newWriter(), savedAt: time.Now()}
 	h.setBase(t, int64(t.Entry.GetSize()))
 	h.trashOpened = o.Settle && h.base.size > 0
-	h.openedBusy = t.Entry.GetWriters() > t.Entry.GetDeadWriters()
 	h.written.spool = &spool{dir: o.Spool, budget: f.Budget, recent: f.Recent}
 	h.appended.spool = h.written.spool
 	h.held.spool = h.written.spool
@@ -267,12 +266,12 @@ func (h *Handle) makeWay(ctx context.Context, offset, length int64, c change) er
 		return api.Errorf(api.Code_INVALID, h.base.Path, "a file cannot reach from %d for %d bytes", offset, length)
 	}
 	if ctx.Err() != nil || h.uploader.ctx.Err() != nil {
-		return conn.GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, h.base.Path, "the writer has ended"))
+		return conn.GaveUp(ctx, h.errEnded())
 	}
 	h.reopen()
 	if h.doubt != nil {
 		if _, err := h.send(ctx, *h.doubt); err != nil {
-			return err
+			return h.unlessInDoubt(err)
 		}
 	}
 	if h.overtaken {
@@ -295,6 +294,10 @@ func (h *Handle) makeWay(ctx context.Context, offset, length int64, c change) er
 		return h.uploader.flush(ctx)
 	}
 	return nil
+}
+
+func (h *Handle) errEnded() *api.Error {
+	return api.Errorf(api.Code_UNAVAILABLE, h.base.Path, "the writer has ended")
 }
 
 func (h *Handle) full() bool {

@@ -66,6 +66,9 @@ type record struct {
 	// Unsure means that the appends may have been made to a file where no number would show it.
 	Unsure bool      `json:"unsure,omitempty"`
 	Tried  *firstTry `json:"tried,omitempty"` // This may have made the file.
+	// MeantFor is set if the changes were last sent to a path that may not be their own file's. Whole is as in Destination.
+	MeantFor rawName `json:"meant_for,omitempty"`
+	Whole    bool    `json:"whole,omitempty"`
 
 	// Cut is written as a string, which binaries that know only format 0 refuse. They would append twice.
 	Cut      json.Number `json:"cut,string"`
@@ -174,6 +177,9 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 		Tried: h.firstTry(), Output: h.output, Rivals: h.rivals, InPlace: h.output == nil, EditedIn: w.editedIn,
 	}}
 	kept.record.Opened = h.opened(o.Metadata)
+	if to := h.otherDestination(o.MeantFor); to != nil {
+		kept.record.MeantFor, kept.record.Whole = rawName(to.Path), to.Whole
+	}
 	if h.baseEnd() > 0 {
 		kept.record.Over = &place{rawName(b.Path), b.Version}
 	}
@@ -181,6 +187,23 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 		return nil, errors.Join(err, kept.remove())
 	}
 	return kept, nil
+}
+
+// otherDestination returns where the changes were last sent, unless that is sure to be the handle's own file.
+func (h *Handle) otherDestination(refused *Destination) *Destination {
+	to := refused
+	if h.doubt != nil {
+		to = h.doubt.to
+	}
+	if to == nil {
+		return nil
+	}
+	takesAway := func(op *api.Op) bool { return op.GetMove() != nil || op.GetRemove() != nil }
+	mayHaveLeft := h.doubt != nil && h.base.Version != 0 && slices.ContainsFunc(to.Before, takesAway)
+	if to.Path == h.base.Path && !mayHaveLeft {
+		return nil
+	}
+	return to
 }
 
 // Keep is for a save that has failed. It copies the bytes that are in the spool to a new file in a local directory,

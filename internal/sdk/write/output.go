@@ -116,7 +116,7 @@ func (h *Handle) outputBefore(r request, patch *api.Patch, patched *api.Patched,
 		return output{Saved: byteset.Between(0, uint64(s.Size))}, true
 	case h.empties():
 		o.Emptied = true
-		if h.options.Settle && s.Trashed && (h.openedBusy || s.Merged) {
+		if h.options.Settle && s.Trashed && s.Merged { // It has cut off bytes that it had not seen.
 			o.drop(former)
 		}
 		return o, true

@@ -87,21 +87,58 @@ func (o *overlay) insert(s span) span {
 }
 
 // write returns the dirty span that data has become part of.
-// If it fails, it may have changed bytes that were dirty already.
+//
+// If the spool has no room, nothing is changed. So the bytes that need room go first, where no span shows them yet,
+// and those that were dirty already are overwritten last.
 func (o *overlay) write(data []byte, offset int64) (span, error) {
+	end := offset + int64(len(data))
+	from, to := o.overlapping(offset, end)
+	at := offset
+	for _, s := range o.spans[from:to] {
+		if s.upload != nil {
+			continue
+		}
+		s = s.clip(offset, end)
+		if err := o.store(data[at-offset:s.start-offset], at); err != nil {
+			return span{}, err
+		}
+		for index := s.start / spoolPageSize; index*spoolPageSize < s.end; index++ {
+			if _, err := o.ownPage(index); err != nil {
+				return span{}, err
+			}
+		}
+		at = s.end
+	}
+	if err := o.store(data[at-offset:], at); err != nil {
+		return span{}, err
+	}
+	for _, s := range o.spans[from:to] {
+		if s.upload != nil {
+			continue
+		}
+		s = s.clip(offset, end)
+		if err := o.store(data[s.start-offset:s.end-offset], s.start); err != nil {
+			return span{}, err
+		}
+	}
+	return o.insert(span{start: offset, end: end}), nil
+}
+
+// store puts data in the pages, and leaves the spans alone.
+func (o *overlay) store(data []byte, offset int64) error {
 	end := offset + int64(len(data))
 	for at := offset; at < end; {
 		page, err := o.ownPage(at / spoolPageSize)
 		if err != nil {
-			return span{}, err
+			return err
 		}
 		n := min(spoolPageSize-at%spoolPageSize, end-at)
 		if err := page.write(data[at-offset:][:n], at%spoolPageSize); err != nil {
-			return span{}, err
+			return err
 		}
 		at += n
 	}
-	return o.insert(span{start: offset, end: end}), nil
+	return nil
 }
 
 // ownPage returns a page that no upload shares.

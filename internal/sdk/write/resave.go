@@ -107,6 +107,11 @@ func (h *Handle) destination(r *record, path string) (*Destination, error) {
 		return nil, api.Errorf(api.Code_UNKNOWN, own, "an earlier save may have appended these bytes: give a new path")
 	case r.Unsure:
 		return &Destination{Path: path, Whole: true, Exclusive: true}, nil
+	case r.MeantFor != "" && path == "":
+		const text = "the changes were last sent to %s, and may be there: give the path that they are for"
+		return nil, api.Errorf(api.Code_CONFLICT, own, text, r.MeantFor)
+	case r.Whole && path == string(r.MeantFor):
+		return &Destination{Path: path, Whole: true}, nil
 	case path != "":
 		return &Destination{Path: path, Whole: r.Over == nil && !h.OnlyAppended()}, nil
 	case r.ID != nil:

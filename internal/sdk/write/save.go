@@ -72,6 +72,8 @@ type SaveOptions struct {
 	Partial  bool           // Bytes of an unfinished file are being copied in: see api.Save.
 	Careful  bool           // It is refused as a CONFLICT if it has more than appends, and others have changed the file.
 	Manual   bool           // Keep makes a record that ResaveAll leaves alone.
+	// MeantFor is where the caller of Keep last tried to save the changes, if that has failed.
+	MeantFor *Destination
 	// Queued, if it is set, is called once all later writes of the client are sure to follow the save, or it has
 	// failed.
 	Queued func()
@@ -90,6 +92,17 @@ type Destination struct {
 	Finish *api.Finish
 	// Resumed is a file whose dead writers were finished. If it has the bytes of the base, so are those of the copy.
 	Resumed *api.Ref
+	// Asked is what the caller wants of Before, which may itself differ from one try to the next.
+	Asked []*api.Op
+}
+
+// repeats reports whether d asks for the transaction of an earlier Destination. Either may be nil.
+func (d *Destination) repeats(earlier *Destination) bool {
+	if d == nil || earlier == nil || d.Path != earlier.Path || (d.Whole && !earlier.Whole) {
+		return false
+	}
+	same := func(a, b *api.Op) bool { return proto.Equal(a, b) }
+	return len(d.Asked) > 0 && slices.EqualFunc(d.Asked, earlier.Asked, same)
 }
 
 // Saved is what a save did.
@@ -122,6 +135,8 @@ type request struct {
 	careful bool         // The save is refused if others have changed the file.
 	equal   byteset.Set  // This and parts are as in api.Output.
 	parts   bool
+	// restOf is set if the save only adds metadata to one that was applied, and whose caller has yet to hear so.
+	restOf *Destination
 	// A save in doubt had not been applied by this version.
 	absentAt uint64
 }
@@ -181,14 +196,22 @@ func (h *Handle) SaveTo(ctx context.Context, to *Destination, o SaveOptions) (Sa
 		o.Queued = sync.OnceFunc(o.Queued)
 		defer o.Queued()
 	}
+	if h.uploader.ctx.Err() != nil {
+		return Saved{}, h.unlessInDoubt(h.errEnded())
+	}
 	r := request{SaveOptions: o, to: to}
 	if earlier := h.doubt; earlier != nil {
 		saved, err := h.sendDoubt(ctx, o.Careful)
 		// The whole file can be put anywhere, whatever became of its changes.
 		hopeless := !api.CodeOf(err).Transient() || earlier.ticket.Forgotten()
+		repeats := to.repeats(cmp.Or(earlier.to, earlier.restOf))
 		switch {
 		case err == nil && earlier.sameAs(r) && !h.holds():
 			return saved, nil
+		case err == nil && repeats:
+			return h.saveRest(ctx, r)
+		case repeats && h.doubt != nil:
+			return Saved{}, h.unlessInDoubt(err)
 		case err == nil && to != nil && !to.Whole && to.Path != saved.Path:
 			const text = "an earlier save has put the changes in %s"
 			return Saved{}, api.Errorf(api.Code_CONFLICT, to.Path, text, saved.Path)
@@ -196,7 +219,7 @@ func (h *Handle) SaveTo(ctx context.Context, to *Destination, o SaveOptions) (Sa
 		case hopeless && to != nil && to.Whole:
 			r.earlier = earlier
 		default:
-			return Saved{}, err
+			return Saved{}, h.unlessInDoubt(err)
 		}
 	}
 	if err := h.writeHeld(ctx); err != nil {
@@ -220,7 +243,9 @@ func (h *Handle) sendDoubt(ctx context.Context, careful bool) (Saved, error) {
 
 // sameAs reports whether a save leaves nothing for another to do.
 func (r *request) sameAs(other request) bool {
-	sameFile := other.to == nil || (r.to != nil && r.to.Path == other.to.Path && len(other.to.Before) == 0)
+	to := other.to
+	sameFile := to == nil || to.repeats(cmp.Or(r.to, r.restOf)) ||
+		(r.to != nil && r.to.Path == to.Path && len(to.Before) == 0 && (r.to.Whole || !to.Whole))
 	return sameFile && r.Stage == other.Stage && r.Partial == other.Partial && proto.Equal(r.Metadata, other.Metadata)
 }
 
@@ -282,6 +307,10 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 		h.writer.doubted = h.writer.doubted || patch.Save.Stage != api.Save_FINISHED
 	case outcome != nil && r.ticket != nil:
 		h.doubt = r.earlier // This refusal is that of the earlier tries too.
+	case h.doubt != nil && r.to == nil && r.restOf == nil && outcome.GetError().GetOp() == "guard":
+		if saved, applied := h.settleMoved(ctx, r, patch); applied {
+			return saved, nil
+		}
 	}
 	return Saved{Target: Target{Version: outcome.GetVersion()}}, err
 }
@@ -379,7 +408,8 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 		return []*api.Op{op}, nil
 	case r.to == nil:
 		patch.Path = h.base.Path
-		return []*api.Op{ifSame(h.base.Path, h.base.Version), op}, nil
+		opened := cmp.Or(h.left, new(h.base.place()))
+		return []*api.Op{ifSame(string(opened.Path), opened.Version), op}, nil
 	}
 	op.Base, patch.Path = r.dir, r.to.Path
 	if patch.Path != h.base.Path {
@@ -564,11 +594,11 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		h.seen, h.seenContent = patched.GetBase(), patched.GetBaseContent()
 		h.detached, h.uploader.idle = false, false
 		h.setOutput(h.outputAfter(r, patch, patched, s))
-		h.openedBusy = h.openedBusy && !h.empties()
 		if len(patch.Edits) > 0 {
 			h.writer.editedIn = s.Version
 		}
 		h.discard()
+		h.left = nil
 		if s.Path == "" {
 			h.found = h.ref()
 		}

@@ -25,9 +25,9 @@ type State struct {
 
 	TrashOpened, Rewrite, Dirty, Overtaken, Partial, Detached, Idle bool
 
-	Output             *output
-	Rivals, OpenedBusy bool
-	EditedIn           uint64
+	Output   *output
+	Rivals   bool
+	EditedIn uint64
 
 	Writer, Last, Edited, Since uint64
 	Stage                       api.Save_Stage
@@ -51,7 +51,7 @@ func (h *Handle) State(bytes *os.File) (State, error) {
 		TrashOpened: h.trashOpened, Rewrite: h.rewrite, Dirty: h.dirty, Overtaken: h.overtaken, Partial: h.partial,
 		Detached: h.detached, Idle: up.idle,
 		Writer: w.name, Last: w.last, Edited: w.edited, Since: w.since, Stage: w.stage, Doubted: w.doubted,
-		Output: h.output, Rivals: h.rivals, OpenedBusy: h.openedBusy, EditedIn: w.editedIn,
+		Output: h.output, Rivals: h.rivals, EditedIn: w.editedIn,
 		Claims: w.lease != nil && !h.files.Conn.Ended(w.lease),
 	}
 	up.mu.Lock()
@@ -73,7 +73,7 @@ func (f *Files) FromState(ctx context.Context, s State, bytes *os.File, o Option
 		h.base.unpin()
 		h.base.unpin = f.Conn.PinLater(s.Base.Version)
 	}
-	h.output, h.rivals, h.openedBusy, h.writer.editedIn = s.Output, s.Rivals, s.OpenedBusy, s.EditedIn
+	h.output, h.rivals, h.writer.editedIn = s.Output, s.Rivals, s.EditedIn
 	if h.output != nil && h.output.At.Version != s.Base.Version {
 		h.unpinOutput = f.Conn.PinLater(h.output.At.Version)
 	}
