@@ -431,3 +431,26 @@ func TestASaveElsewhereAfterOneInDoubtHasTheContent(t *testing.T) {
 	ok(t, second(w.SaveTo(c.Begin(), "/elsewhere", client.SaveOptions{Replace: true})))
 	wantFile(t, c, "/elsewhere", []byte("new"))
 }
+
+func TestAClosedWriterSavesNothing(t *testing.T) {
+	c := start(t)
+	must(t)(c.Put(t.Context(), "/f", []byte("saved"), client.PutOptions{}))
+	w := openWriter(t, c, "/f")
+	ok(t, w.Close())
+	wantCode(t, second(w.SaveTo(c.Begin(), "/f", client.SaveOptions{Replace: true})), client.ErrUnavailable)
+	wantFile(t, c, "/f", []byte("saved"))
+}
+
+func TestAWriteThatTheSpoolRefusesChangesNothing(t *testing.T) {
+	t.Parallel()
+	c := dialWith(t, servertest.Start(t, 1), func(c *client.Config) { c.Budget = client.NewBudget(1 << 20) })
+	w, err := c.OpenWriter(t.Context(), "/f", client.WriterOptions{Create: true, Spool: t.TempDir() + "/gone"})
+	ok(t, err)
+	defer w.Close()
+	ok(t, errors.Join(second(w.WriteAt([]byte("one"), 0)), second(w.WriteAt([]byte("two"), 4))))
+	if _, err := w.WriteAt(random(4<<20), 1); err == nil {
+		t.Fatal("the write needed no spool")
+	}
+	ok(t, second(w.Sync()))
+	wantFile(t, c, "/f", []byte("one\x00two"))
+}

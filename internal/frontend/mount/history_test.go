@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -184,4 +185,69 @@ func TestAnIdleWorkingDirectoryLearnsOfAMoveWhileTheHistoryHasIt(t *testing.T) {
 	}
 	r.ok(unix.Mkdirat(int(dir.Fd()), "out", 0o755))
 	r.lists(m.at("moved/job"), "out")
+}
+
+// outlast keeps a mount cut off until what change does has left the history, and so has all that the mount had pinned.
+func (r *rig) outlast(line *servertest.Line, change func()) {
+	r.Helper()
+	line.Cut()
+	defer line.Mend()
+	change()
+	var before []uint64
+	for version := range r.version() {
+		before = append(before, version+1)
+	}
+	r.await("the history has passed", func() bool {
+		r.replace("/clock", "tick")
+		leases, err := admin.Of(r.other).Leases(r.Context(), &admin.LeaseFilter{})
+		for _, lease := range leases {
+			_, err = admin.Of(r.other).DropLeases(r.Context(), &admin.LeaseFilter{Id: lease.GetId()})
+		}
+		before = slices.DeleteFunc(before, func(version uint64) bool {
+			_, err := r.other.At(version).Stat(r.Context(), "/")
+			return errors.Is(err, client.ErrExpired)
+		})
+		return err == nil && len(before) == 0
+	})
+}
+
+func TestAWriterWhoseStartHasExpiredGoesOnFromTheTrashOrFails(t *testing.T) {
+	replace := func(r *rig) {
+		r.committed(r.other.Put(r.Context(), "/run/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
+	}
+	for name, c := range map[string]struct {
+		change func(*rig)
+		close  error
+		want   string
+	}{
+		"replaced": {replace, nil, "head tail"},
+		"removed with its directory": {func(r *rig) {
+			r.committed(r.other.Begin().RemoveAll("/run", client.Guarded{Force: true}).Commit(r.Context()))
+		}, syscall.ESTALE, "head tail"},
+		"replaced, and discarded": {func(r *rig) {
+			replace(r)
+			for item, err := range r.other.Trash(r.Context()) {
+				r.ok(err)
+				r.committed(r.other.Begin().EmptyTrash(item.Id).Commit(r.Context()))
+			}
+		}, syscall.EIO, "another"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newForgetfulRig(t)
+			distant, line := r.cluster.ClientOnLine()
+			m := r.mount(Config{Client: distant, NoLeases: true})
+			r.ok(os.Mkdir(m.at("run"), 0o755))
+			file := r.openSynced(m, "run/f", "head ")
+			r.endLeases()
+			r.outlast(line, func() { c.change(r) })
+			r.more(file, "tail")
+			r.fails(file.Close(), c.close)
+			r.awaitReleases(m)
+			if c.close == syscall.ESTALE {
+				_, err := r.other.RestorePath(t.Context(), "/run", client.RestoreOptions{})
+				r.ok(err)
+			}
+			r.comesToHold("/run/f", c.want)
+		})
+	}
 }

@@ -224,3 +224,37 @@ func TestAPatchFromAnUndoneVersionKeepsWhatItOverwrites(t *testing.T) {
 		}
 	})
 }
+
+func TestASaveThatGoesOnFromUndoneBytesLeavesItsFileUnfinished(t *testing.T) {
+	data := &api.Edit_Data{Data: []byte("C")}
+	written, appended := []*api.Edit{{Offset: 2, Content: data}}, []*api.Edit{{Append: true, Content: data}}
+	for name, c := range map[string]struct {
+		edits      []*api.Edit
+		ownUndone  bool // The undone bytes are the writer's own, and not just ones that it saw.
+		unfinished bool
+	}{
+		"a write":                  {written, true, true},
+		"an append":                {appended, true, true},
+		"only the finish":          {nil, true, true},
+		"a rewrite":                {[]*api.Edit{{Content: &api.Edit_Size{}}, {Content: data}}, true, false},
+		"a write after another's":  {written, false, true},
+		"an append to another log": {appended, false, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g := &gapped{Cluster: New(t, objstore.NewMemory()), t: t}
+			g.Node = g.Lead("a", commit.Options{})
+			save := &api.Save{Writer: 1, Number: 4, Stage: api.Save_RESTING, Settle: true, BaseSize: 2}
+			save.EditedIn = g.Do("put /f A")
+			g.recoverCopy()
+			if c.ownUndone {
+				save.EditedIn = g.issued
+			}
+			w := WriteOf(&api.Op{Op: &api.Op_Patch{Patch: &api.Patch{Path: "/f", Base: g.issued, Edits: c.edits, Save: save}}})
+			w.Since, w.Describe = g.Latest().Number, true
+			o := g.Send(w).Outcome()
+			if o.GetError() != nil || o.GetEntry().GetUnfinished() != c.unfinished || o.GetPatched().GetFromPart() != c.unfinished {
+				t.Errorf("%s comes to %v", name, o)
+			}
+		})
+	}
+}

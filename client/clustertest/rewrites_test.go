@@ -1,0 +1,67 @@
+package clustertest
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/sdk/write"
+	"github.com/coppicefs/coppice/internal/server/servertest"
+)
+
+func TestAWriterThatEmptiesAFileRewritesIt(t *testing.T) {
+	c := start(t)
+	for name, add := range map[string]func(w *client.Writer, text string) error{
+		"/at offsets": func(w *client.Writer, text string) error { return second(w.WriteAt([]byte(text), w.Size())) },
+		"/by appends": func(w *client.Writer, text string) error { return second(w.Write([]byte(text))) },
+	} {
+		rewrite := func(text string) *client.Writer {
+			w := openWriter(t, c, name)
+			ok(t, errors.Join(w.Truncate(0), add(w, text), second(w.Sync())))
+			return w
+		}
+		put(t, c, name)
+		servertest.DeadWriter(t, c, name)
+		first := rewrite("A1")
+		wantFile(t, c, name, []byte("A1"))
+		ok(t, rewrite("B1B2B3").Close())
+		ok(t, add(first, "A2"))
+		wantCode(t, second(first.Sync()), client.ErrConflict)
+		wantFile(t, c, name, []byte("B1B2B3"))
+		ok(t, second(first.SaveTo(c.Begin(), name, client.SaveOptions{Replace: true})))
+		wantFile(t, c, name, []byte("A1A2"))
+	}
+}
+
+func TestWritersThatEmptyOneFileShareItUntilOneWouldChangeAnothersBytes(t *testing.T) {
+	c := start(t)
+	put(t, c, "/f")
+	a, b := openWriter(t, c, "/f"), openWriter(t, c, "/f")
+	save := func(w *client.Writer, offset int64, text string) error {
+		ok(t, second(w.WriteAt([]byte(text), offset)))
+		return second(w.Sync())
+	}
+	ok(t, errors.Join(a.Truncate(0), second(a.Sync()), b.Truncate(0)))
+	ok(t, errors.Join(save(b, 0, "Hb"), save(a, 0, "H"), save(a, 2, "a")))
+	wantCode(t, save(a, 1, "a"), client.ErrConflict)
+	wantCode(t, save(b, 2, "b"), client.ErrConflict)
+	wantFile(t, c, "/f", []byte("Hba"))
+}
+
+func TestAKeptOutputIsNotMixedWithThatOfARerun(t *testing.T) {
+	c, ctx := start(t), t.Context()
+	put(t, c, "/f")
+	job := func(output string) *write.Handle {
+		h := servertest.OpenFile(t, c, "/f")
+		ok(t, errors.Join(h.Truncate(ctx, 0), second(h.Save(ctx, write.SaveOptions{Rewrite: true}))))
+		ok(t, h.WriteAt(ctx, []byte(output), 0))
+		return h
+	}
+	first := job("first")
+	kept, err := first.Keep(t.TempDir(), finishing)
+	ok(t, errors.Join(err, first.Abandon(ctx)))
+	first.Close()
+	ok(t, second(job("the longer rerun").Save(ctx, finishing)))
+	ok(t, second(c.Resave(ctx, kept, "")))
+	wantFile(t, c, "/f", []byte("first"))
+}
