@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 	"github.com/coppicefs/coppice/internal/server/servertest"
@@ -64,4 +65,33 @@ func TestAKeptOutputIsNotMixedWithThatOfARerun(t *testing.T) {
 	ok(t, second(job("the longer rerun").Save(ctx, finishing)))
 	ok(t, second(c.Resave(ctx, kept, "")))
 	wantFile(t, c, "/f", []byte("first"))
+}
+
+// That is how the committer knows a save whose earlier bytes a recovery has undone.
+func TestEverySaveSaysWhichSaveItGoesOnFrom(t *testing.T) {
+	t.Parallel()
+	var s saboteur
+	c, ctx := dialWith(t, servertest.Start(t, 1), s.use), t.Context()
+	put(t, c, "/f")
+	h := servertest.OpenFile(t, c, "/f")
+	ok(t, second(h.Append(ctx, []byte("first"))))
+	first, err := h.Save(ctx, write.SaveOptions{})
+	ok(t, errors.Join(err, second(h.Save(ctx, write.SaveOptions{}))))
+	saves := map[string]*api.Op{"the finish": h.PlainFinish()}
+
+	ok(t, second(h.Append(ctx, []byte("second"))))
+	s.arm(true)
+	wantCode(t, second(h.Save(ctx, finishing)), client.ErrUnknown)
+	saves["the next save"] = s.victim.Ops[0]
+	kept, err := h.Keep(t.TempDir(), finishing)
+	ok(t, err)
+	h.Close()
+	s.arm(true)
+	wantCode(t, second(c.Resave(ctx, kept, "")), client.ErrUnknown)
+	saves["the kept save"] = s.victim.Ops[0]
+	for name, op := range saves {
+		if got := op.GetPatch().GetSave().GetEditedIn(); got != first.Version {
+			t.Errorf("%s goes on from version %d, not %d", name, got, first.Version)
+		}
+	}
 }

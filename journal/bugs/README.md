@@ -18,6 +18,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A truncation cut off what another mount appended after it](a-truncation-cut-off-later-appends.md)
 - [A write at an offset cut off appends that had been saved in doubt](a-write-at-an-offset-cut-appends-in-doubt.md)
 - [An open file was patched into the one that a restore of `/` had put there](an-open-file-patched-a-restored-one.md)
+- [Ranks that wrote the same header lost their parts](ranks-with-one-header-lose-their-parts.md)
+- [A reader's lock mixed two rewrites](readers-lock-mixes-two-rewrites.md)
+- [A replaced output reached the trash with holes, and its `close` succeeded](replaced-output-has-holes.md)
 - [A replacing save took the place of a directory](save-replaced-a-directory.md)
 - [The timer emptied a file whose first save was in doubt](the-timer-emptied-a-file-whose-save-was-in-doubt.md)
 
@@ -49,6 +52,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A lookup left a replaced file unfinished](a-lookup-left-a-replaced-file-unfinished.md)
 - [A lost mark took the place of a writer who died later](a-lost-mark-takes-a-later-dead-writers-place.md)
 - [A first save made its file twice](a-first-save-made-its-file-twice.md)
+- [A rewrite by `ftruncate` was mixed with another](ftruncate-mixes-two-rewrites.md)
+- [Two rewrites were mixed if one wrote its header last](header-last-mixes-two-rewrites.md)
+- [A job that was cut off was mixed with its rerun](rerun-mixes-with-a-writer-that-was-cut-off.md)
+- [Two rewrites were mixed around a truncation](rewrite-after-truncate-mixes.md)
 - [Two uses of a mark left a file unfinished](two-uses-of-a-mark-left-a-file-unfinished.md)
 - [A mark in doubt was taken for a lost one](a-mark-in-doubt-was-taken-for-a-lost-one.md)
 - [A mount finished the part that it joined](a-mount-finished-the-part-that-it-joined.md)
@@ -342,6 +349,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A recovery returned an abandoned restore](an-abandoned-restore-misleads-a-recovery.md)
 - [An interrupted prune, recovery or repair said "it did not happen"](an-interrupted-prune-said-that-nothing-happened.md)
 - [A request for another range released one ahead of its write](another-range-released-one-ahead-of-its-write.md)
+- [A kept save made a whole file of a restored part](kept-save-makes-a-whole-of-a-part-after-restore.md)
+- [A file that was open across a recovery passed for whole, without its middle](open-file-gets-a-hole-after-recover.md)
 - [`relocate` could say "it did not happen" with a swap on its way](relocate-forgot-a-swap-in-doubt.md)
 - [The restore of a directory let a second client take a lock in it](restore-of-a-directory-dropped-its-locks.md)
 - [Version numbers were used again](version-numbers-were-used-again.md)
@@ -376,7 +385,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A late renewal cut a write lease from seven days to two minutes](a-late-renewal-shortened-a-write-lease.md)
 - [A save that was held up landed on top of a resave](a-held-up-save-landed-on-a-resave.md)
 - [On Ceph, an upload's URL can spoil a committed chunk](an-upload-url-spoils-a-committed-chunk.md)
+- [A closed `Writer` replaced a file by an empty one](closed-writer-saves-an-empty-file.md)
 - [A redirected upload was acknowledged with nothing stored](redirected-upload-acknowledged.md)
+- [A repeated `SaveTo` committed its transaction twice](repeated-saveto-commits-its-transaction-twice.md)
 - [resave blended two files](resave-blended-two-files.md)
 - [A save to another file overwrote it without the trash](save-elsewhere-skipped-the-trash.md)
 
@@ -384,6 +395,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
 - [Damaged bytes of a large imported object were returned as data](damaged-range-of-an-import-is-returned.md)
+- [A refused `WriteAt` was saved in part](failed-writeat-is-saved-in-part.md)
+- [A kept `SaveTo` was resaved into its source](kept-saveto-is-resaved-into-its-source.md)
 - [Python left a file out of a transaction, and took an outage for an empty directory](python-passed-over-failures.md)
 - [A copy over the sender's own mark made a part whole](a-copy-over-ones-own-mark-made-a-part-whole.md)
 - [A forgotten finish was judged by another file of its name](a-forgotten-finish-was-judged-by-another-file.md)
@@ -408,9 +421,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A pin that may exist was reported as not taken](pin-in-doubt-reported-as-refused.md)
 - [resave saved to another name if the right one was not UTF-8](resave-changed-a-name.md)
 - [A resave misjudged whether a file was whole](resave-misjudged-whether-a-file-was-whole.md)
+- [A repeated `Sync` denied an append that had been saved](sync-denies-an-append-that-was-saved.md)
 - [A Writer decided what to do before it knew what its last save had done](writer-decided-before-its-doubt.md)
 - [A Writer read zeros where another had cut its file](writer-read-zeros-after-a-cut.md)
 - [A file with 4,096 writers forgot an append, which then landed twice](a-full-file-forgot-an-append.md)
+- [A `Writer`'s rewrite was no rewrite](writers-rewrite-is-no-rewrite.md)
 
 **Access**
 

@@ -1,0 +1,37 @@
+# Two jobs, or two ranks
+
+## The problem
+
+Two jobs that write one file must not be mixed. The ranks of one job must be. Both open the file with `O_TRUNC` and write at offsets, so the calls do not tell them apart.
+The committer used to guess: a first edit that met bytes at offset 0 was a second job. Seven reproductions showed that guess wrong, in both directions.
+
+The rule is now: writers on different mounts that have each made or emptied a file share it, until one changes bytes of another that it has not seen. Equal bytes change nothing.
+[docs/design/saves.md](../docs/design/saves.md#rivals) says how that is done.
+
+## Options
+
+Only the last two rows were built. The others were given up on a counter-example.
+
+| option | why not |
+|---|---|
+| Every truncation to 0 is a new birth. | copytruncate would free nothing, since the logger wins its whole file back. After a collective open, one rank's `ftruncate` would part it from the others. |
+| A new birth when a rewrite finishes a dead writer. | It parts a rank that was silent for 8 s from its job. |
+| The committer compares the bytes. | It never reads chunks, and a header is in a chunk as soon as its save is over 64 KiB. |
+| The answer says who the rivals are, and which ranges were dropped. | Outcomes are stored in commits, so that is a new format. |
+| The entry stores who wrote which range. | A new format, and a list without a bound in the entry. |
+| A truncation of a file that another is writing fails the `close`, if holes remain where that one's bytes were. | It catches a rank that opens after another's save. But `lab/twins` failed on its first seeds: a program that empties a file which it has seen, and then writes it sparsely, is right to expect what a local disk does. Only bytes that were cut off unseen count now. |
+| **The writer keeps account, and compares.** | Chosen. Nothing new is stored. |
+
+A rival that rests needed a state that format 6 lacks. It is stored as *overtaken*, with a later version of rest than the file's birth, which no record had before.
+
+## What it costs
+
+These are counts of requests; nothing was timed. A writer without rivals makes the same requests as before, each some 20 bytes longer.
+One with rivals makes a second commit at its first save, and at each that meets others' bytes, which it also reads. That is tried up to 16 times while the others write on.
+
+## What is left
+
+- In a file of up to 64 KiB, zeros cannot be told from holes. A rival's zeros there are overwritten as if they were not there.
+- Bytes that two rivals have both written, alike, are each one's own. One may then change them in place, as a rank does with a header. The former file goes to the trash.
+- Beyond 4,096 separate ranges, a writer counts its narrowest gaps as its own.
+- If another mount appends to a log between a copytruncate and the next save of a logger without `O_APPEND`, that looks like a rewrite, and the logger brings its file back.
