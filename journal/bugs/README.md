@@ -23,6 +23,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A replaced output reached the trash with holes, and its `close` succeeded](replaced-output-has-holes.md)
 - [A replacing save took the place of a directory](save-replaced-a-directory.md)
 - [The timer emptied a file whose first save was in doubt](the-timer-emptied-a-file-whose-save-was-in-doubt.md)
+- [A `stat` undid the last byte of a mapping](mapped-last-byte-is-undone.md)
+- [A second `msync` in an outage dropped its pages](msync-in-an-outage-drops-pages.md)
+- [A lost lock dropped another program's mapped pages](lost-lock-drops-mapped-pages.md)
+- [`ln` of a mapped file cloned its old bytes](ln-of-a-mapped-file-clones-old-bytes.md)
+- [A failed save outlived its lock](failed-save-outlives-its-lock.md)
+- [`cp` of an imported file stored nothing](cp-of-an-imported-file-stores-nothing.md)
 
 **Wrong answers**
 
@@ -109,6 +115,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Files made by the user who mounted stored no owner](the-mounters-files-had-no-owner.md)
 - [Two jobs that published one name got a mix of both files](two-publishers-mixed-their-files.md)
 - [Two jobs that made one file with O_TRUNC left a mix of both](two-rewrites-of-a-new-file-were-mixed.md)
+- [What a mapping wrote was stale after its program's exit](mapped-output-is-stale-after-exit.md)
+- [An open with no lookup read old bytes](open-without-lookup-reads-old-bytes.md)
+- [An appender's position was wrong under a lock](append-offset-is-stale-under-a-lock.md)
+- [A lock showed old bytes after an outage](lock-shows-old-bytes-after-an-outage.md)
+- [A pause of the servers cut a shell's glob short](a-shells-glob-is-cut-short-by-a-pause.md)
+- [A lock that had failed stayed held](failed-lock-stays-held.md)
+- [A save that was sent again replaced a later file](resend-overwrites-a-later-file.md)
 
 **Access**
 
@@ -264,6 +277,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A file that was closed before a backup was unfinished in it](backup-has-a-closed-file-unfinished.md)
 - [Under `--ack replicated`, `backup get` failed and every backup was a full one](backups-of-a-replicated-tree-could-not-be-read.md)
 - [A gateway's page acknowledged a delete](a-gateways-page-acknowledged-a-delete.md)
 - [A restore passed over the backup that had just finished](a-restore-passed-over-the-newest-backup.md)
@@ -343,6 +357,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A resumed `fsck --imports` skipped what had been checked without that flag](resumed-fsck-skips-the-imports.md)
+- [`ack --wait` succeeded for a write that a recovery had lost](ack-wait-succeeds-for-a-write-that-recover-lost.md)
 - [A proxy's 404 passed for lost data](gateways-404-passes-for-lost-data.md)
 - [A gateway's page was taken for a stop marker](a-gateways-page-was-taken-for-a-stop-marker.md)
 - [A gateway's pages misled a recovery](a-gateways-pages-misled-a-recovery.md)
@@ -390,6 +406,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A repeated `SaveTo` committed its transaction twice](repeated-saveto-commits-its-transaction-twice.md)
 - [resave blended two files](resave-blended-two-files.md)
 - [A save to another file overwrote it without the trash](save-elsewhere-skipped-the-trash.md)
+- [A compressed file that Python closed was not saved](fsspec-compressed-write-saves-nothing.md)
+- [A text file of fsspec saved a part](fsspec-text-file-saves-a-part.md)
+- [The pairs of one fsspec move overwrote each other](fsspec-list-move-loses-files.md)
+- [A create-only put in an fsspec transaction replaced a file](fsspec-create-only-put-overwrites-in-transaction.md)
+- [fsspec took a name with brackets for a pattern](fsspec-rm-of-a-bracketed-name-takes-another.md)
+- [`Tx.Put` kept its caller's buffer](tx-put-keeps-the-callers-buffer.md)
 
 **Wrong answers**
 
@@ -426,12 +448,20 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A Writer read zeros where another had cut its file](writer-read-zeros-after-a-cut.md)
 - [A file with 4,096 writers forgot an append, which then landed twice](a-full-file-forgot-an-append.md)
 - [A `Writer`'s rewrite was no rewrite](writers-rewrite-is-no-rewrite.md)
+- [An fsspec transaction ignored its own earlier steps](fsspec-transaction-plans-from-the-old-tree.md)
+- [One fsspec call read several versions](fsspec-recursive-get-and-copy-mix-versions.md)
+- [After an interrupt, Python's reads gave other bytes](python-read-after-an-interrupt-gives-other-bytes.md)
+- [fsspec's checked cache missed a swap of two directories](fsspec-checked-cache-misses-a-swap.md)
+- [fsspec's `du` gave 0 for hidden totals](fsspec-du-gives-zero-above-what-it-may-read.md)
+- [A nested fsspec transaction committed a part of the outer one](fsspec-nested-transaction-commits-a-part.md)
+- [A transaction's second mark dropped its first](second-mark-in-a-transaction-drops-the-first.md)
 
 **Access**
 
 - [A token that might only write read small files by their fingerprints](a-write-only-token-read-files-by-fingerprints.md)
 - [A token that might only write learnt a file's new name](a-write-only-token-learnt-a-new-name.md)
 - [Two jobs with write-only tokens mixed their bytes](writers-who-could-not-read-mixed-their-bytes.md)
+- [fsspec's `put` and `copy` opened private files](fsspec-put-opens-private-files.md)
 
 **Waits, refusals and cost**
 
@@ -499,6 +529,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`trash restore` exited with 0, and left files in the trash without a word](trash-restore-left-items-in-silence.md)
 - [`trash restore` brought back an older directory in place of the files that had followed it](trash-restore-preferred-an-older-directory.md)
 - [`trash restore` still brought back an old file in place of one that went with a directory](trash-restore-still-brought-back-a-stale-file.md)
+- [`sync` took two files of one size and mtime for equal](sync-get-keeps-stale-bytes.md)
+- [`put` took a mix of a file that changed through a mapping](put-takes-a-mix-of-a-mapped-file.md)
 
 **Access**
 
@@ -506,6 +538,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`get` over a private local file made it readable by all](get-opened-a-private-local-file.md)
 - [`get -r` wrote through a local symlink](get-wrote-through-a-local-symlink.md)
 - [A restore or a put opened up what was private](private-directories-were-opened-up.md)
+- [`sync` published a file that had been made private](sync-publishes-a-private-file.md)
+- [`get` over a local file gave it to another group](get-over-a-file-changes-its-group.md)
 
 **Waits, refusals and cost**
 
@@ -526,10 +560,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [One unreadable object made an import drop every object's version](import-drops-versions-for-one-unreadable-object.md)
 - [`recover` dropped the writes that were made without a block](recover-dropped-the-writes-made-without-a-block.md)
 
 **Wrong answers**
 
+- [Files that had just been imported looked years old to `find`](imported-files-look-years-old-to-find.md)
 - [An import from SeaweedFS brought back deleted objects](import-brings-back-a-deleted-object.md)
 - [After a failover, a part could reach the trash as a whole file](a-repeated-patch-forgot-that-its-start-was-a-part.md)
 - [A final record outlives an operator's word, and forks the root](a-final-record-outlives-a-vouch.md)
@@ -546,6 +582,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A committer whose log could not be written stopped all writes](a-committer-whose-log-blocks-stops-all-writes.md)
 - [An endpoint that named its usual port spoiled every signed URL](endpoint-with-its-default-port-breaks-large-files.md)
 - [Credentials that were renewed late failed a read at once](late-credentials-fail-a-mount-at-once.md)
 - [No server could start behind a gateway that sends chunks](chunked-get-stops-every-start.md)
