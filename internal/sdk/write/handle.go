@@ -94,6 +94,7 @@ type Handle struct {
 
 	base  base
 	found *api.Ref // If it is set, the file was there. It may be newer than the base.
+	left  *place   // If it is set, the file has left the place that it was opened at, and only the base has followed it.
 	// A save may overwrite what the file held at this version, with this fingerprint, without the trash. See api.Patch.
 	seen, seenContent uint64
 	trashOpened       bool // The bytes that were opened are to go to the trash before any is overwritten.
@@ -110,6 +111,10 @@ type Handle struct {
 	overtaken bool
 	partial   bool // The base lacks appends that were saved and overtaken.
 	detached  bool // The file has no place in the tree, so a save would not relieve the handle of its changes.
+
+	output      *output // It is nil unless the handle has made or emptied the file.
+	unpinOutput func()  // It is set while the output is in an older version than the base.
+	rivals      bool    // Others have made or emptied the file too.
 
 	savedAt   time.Time
 	uploader  uploader
@@ -261,12 +266,12 @@ func (h *Handle) makeWay(ctx context.Context, offset, length int64, c change) er
 		return api.Errorf(api.Code_INVALID, h.base.Path, "a file cannot reach from %d for %d bytes", offset, length)
 	}
 	if ctx.Err() != nil || h.uploader.ctx.Err() != nil {
-		return conn.GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, h.base.Path, "the writer has ended"))
+		return conn.GaveUp(ctx, h.errEnded())
 	}
 	h.reopen()
 	if h.doubt != nil {
 		if _, err := h.send(ctx, *h.doubt); err != nil {
-			return err
+			return h.unlessInDoubt(err)
 		}
 	}
 	if h.overtaken {
@@ -289,6 +294,10 @@ func (h *Handle) makeWay(ctx context.Context, offset, length int64, c change) er
 		return h.uploader.flush(ctx)
 	}
 	return nil
+}
+
+func (h *Handle) errEnded() *api.Error {
+	return api.Errorf(api.Code_UNAVAILABLE, h.base.Path, "the writer has ended")
 }
 
 func (h *Handle) full() bool {
@@ -551,7 +560,10 @@ func (h *Handle) setBase(t Target, size int64) {
 	if h.base.file != nil {
 		go h.base.file.Close() // It may wait for a server to drop a pin.
 	}
-	if h.base.unpin != nil {
+	switch {
+	case h.output != nil && h.output.At.Version == h.base.Version && h.unpinOutput == nil:
+		h.unpinOutput = h.base.unpin
+	case h.base.unpin != nil:
 		h.base.unpin()
 	}
 	h.base = base{Target: t, size: size}
@@ -564,6 +576,7 @@ func (h *Handle) setBase(t Target, size int64) {
 // by a save in doubt: see Resolve.
 func (h *Handle) Rebase(t Target) {
 	if !h.inDoubtAt(t.Version) && t.Version >= h.base.Version {
+		h.joinOutput(t)
 		h.setBase(t, int64(t.Entry.GetSize()))
 	}
 }
@@ -614,6 +627,7 @@ func (h *Handle) Detach() {
 func (h *Handle) Close() {
 	h.uploader.cancel()
 	h.discard()
+	h.setOutput(nil)
 	h.held.truncate(0)
 	h.setBase(Target{}, 0)
 	h.leaveLease()
