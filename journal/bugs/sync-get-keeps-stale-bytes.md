@@ -13,3 +13,12 @@
 **Test.** `TestASyncTellsApartFilesOfOneSizeAndTime`, in `internal/frontend/mirror/clustertest`.
 
 **Cost.** The first sync of an existing copy reads both sides in full, and so does each without a cache directory. A file that was sent within two minutes of its mtime is compared by the next sync too. The cache takes 8 bytes a file on disk, and twice that in memory.
+
+These are the times of `coppice sync` for 100,000 files of 6 bytes, against `coppice dev` on 3 cores of a busy machine. Old and new ran in turn, three times each.
+The new ones include the other mends of `sync`: ACLs, open files and moved directories.
+
+| | 2b84dc28 | now |
+|---|---|---|
+| the first copy | 0.86–1.01 s | 1.39–1.76 s |
+| nothing has changed | 0.23–0.30 s | 0.48–0.64 s |
+| likewise, with the cache lost | 0.26–0.28 s | 2.15–2.72 s |
