@@ -33,6 +33,9 @@ const (
 	ClientSize  = 16 // bytes in Write.client
 )
 
+// RecentArrival is how long a move counts as one that a deleter may not know of.
+const RecentArrival = time.Minute
+
 // CopyFrameSize is how many bytes of a fresh chunk's copy travel in one message.
 const CopyFrameSize = 256 << 10
 

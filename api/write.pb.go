@@ -1868,6 +1868,7 @@ type Remove struct {
 	Force         bool   `protobuf:"varint,4,opt,name=force" json:"force,omitempty"`                          // even if another client is writing a file there
 	Only          Kind   `protobuf:"varint,6,opt,name=only,enum=coppice.Kind" json:"only,omitempty"`          // DIRECTORY for rmdir, FILE for unlink (symlinks too); unset for either
 	SkipTrash     bool   `protobuf:"varint,7,opt,name=skip_trash,json=skipTrash" json:"skip_trash,omitempty"` // as in Put; a recursive delete never skips it
+	Look          *Look  `protobuf:"bytes,8,opt,name=look" json:"look,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1944,6 +1945,69 @@ func (x *Remove) GetSkipTrash() bool {
 	return false
 }
 
+func (x *Remove) GetLook() *Look {
+	if x != nil {
+		return x.Look
+	}
+	return nil
+}
+
+// Look is what a delete of many entries goes by. The removal of one is refused as BUSY, even with force,
+// if a move has brought it there since.
+type Look struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // The delete began to look at this version.
+	// Only a move of one of so many elements at the end of the path counts: with 1, only that of the entry itself.
+	// With 0, all count.
+	Depth         uint32 `protobuf:"varint,2,opt,name=depth" json:"depth,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Look) Reset() {
+	*x = Look{}
+	mi := &file_api_write_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Look) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Look) ProtoMessage() {}
+
+func (x *Look) ProtoReflect() protoreflect.Message {
+	mi := &file_api_write_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Look.ProtoReflect.Descriptor instead.
+func (*Look) Descriptor() ([]byte, []int) {
+	return file_api_write_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Look) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Look) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
 type Update struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
@@ -1956,7 +2020,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_api_write_proto_msgTypes[16]
+	mi := &file_api_write_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2032,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[16]
+	mi := &file_api_write_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2045,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{16}
+	return file_api_write_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Update) GetPath() string {
@@ -2015,18 +2079,21 @@ func (x *Update) GetOpened() *Opened {
 // Guard fails its transaction with CONFLICT unless the path still leads to the
 // entry that it led to at the version seen (NOT_FOUND if it leads nowhere).
 type Guard struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
-	Seen          uint64                 `protobuf:"varint,2,opt,name=seen" json:"seen,omitempty"`
-	Unchanged     bool                   `protobuf:"varint,3,opt,name=unchanged" json:"unchanged,omitempty"` // and nothing at or beneath it has changed
-	Id            []byte                 `protobuf:"bytes,4,opt,name=id" json:"id,omitempty"`                // If this is set, the entry must have this id, and seen may be 0.
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Path      string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
+	Seen      uint64                 `protobuf:"varint,2,opt,name=seen" json:"seen,omitempty"`
+	Unchanged bool                   `protobuf:"varint,3,opt,name=unchanged" json:"unchanged,omitempty"` // and nothing at or beneath it has changed
+	Id        []byte                 `protobuf:"bytes,4,opt,name=id" json:"id,omitempty"`                // If this is set, the entry must have this id, and seen may be 0.
+	// Fail as BUSY if the entry, a directory above it or anything beneath it was moved there within RecentArrival.
+	// Time in which nobody could commit does not count.
+	Settled       bool `protobuf:"varint,5,opt,name=settled" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_api_write_proto_msgTypes[17]
+	mi := &file_api_write_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2105,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[17]
+	mi := &file_api_write_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2118,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{17}
+	return file_api_write_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Guard) GetPath() string {
@@ -2082,6 +2149,13 @@ func (x *Guard) GetId() []byte {
 	return nil
 }
 
+func (x *Guard) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
 // NameVersion keeps a version readable until the name is released.
 type NameVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2094,7 +2168,7 @@ type NameVersion struct {
 
 func (x *NameVersion) Reset() {
 	*x = NameVersion{}
-	mi := &file_api_write_proto_msgTypes[18]
+	mi := &file_api_write_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2180,7 @@ func (x *NameVersion) String() string {
 func (*NameVersion) ProtoMessage() {}
 
 func (x *NameVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[18]
+	mi := &file_api_write_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2193,7 @@ func (x *NameVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameVersion.ProtoReflect.Descriptor instead.
 func (*NameVersion) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{18}
+	return file_api_write_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NameVersion) GetName() string {
@@ -2153,7 +2227,7 @@ type ReleaseVersion struct {
 
 func (x *ReleaseVersion) Reset() {
 	*x = ReleaseVersion{}
-	mi := &file_api_write_proto_msgTypes[19]
+	mi := &file_api_write_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2239,7 @@ func (x *ReleaseVersion) String() string {
 func (*ReleaseVersion) ProtoMessage() {}
 
 func (x *ReleaseVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[19]
+	mi := &file_api_write_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2252,7 @@ func (x *ReleaseVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseVersion.ProtoReflect.Descriptor instead.
 func (*ReleaseVersion) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{19}
+	return file_api_write_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReleaseVersion) GetName() string {
@@ -2210,7 +2284,7 @@ type TakeLease struct {
 
 func (x *TakeLease) Reset() {
 	*x = TakeLease{}
-	mi := &file_api_write_proto_msgTypes[20]
+	mi := &file_api_write_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2296,7 @@ func (x *TakeLease) String() string {
 func (*TakeLease) ProtoMessage() {}
 
 func (x *TakeLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[20]
+	mi := &file_api_write_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2309,7 @@ func (x *TakeLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeLease.ProtoReflect.Descriptor instead.
 func (*TakeLease) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{20}
+	return file_api_write_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TakeLease) GetNonce() uint64 {
@@ -2276,7 +2350,7 @@ type RenewLease struct {
 
 func (x *RenewLease) Reset() {
 	*x = RenewLease{}
-	mi := &file_api_write_proto_msgTypes[21]
+	mi := &file_api_write_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2362,7 @@ func (x *RenewLease) String() string {
 func (*RenewLease) ProtoMessage() {}
 
 func (x *RenewLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[21]
+	mi := &file_api_write_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2375,7 @@ func (x *RenewLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLease.ProtoReflect.Descriptor instead.
 func (*RenewLease) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{21}
+	return file_api_write_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RenewLease) GetLease() *Lease {
@@ -2327,7 +2401,7 @@ type DropLease struct {
 
 func (x *DropLease) Reset() {
 	*x = DropLease{}
-	mi := &file_api_write_proto_msgTypes[22]
+	mi := &file_api_write_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2413,7 @@ func (x *DropLease) String() string {
 func (*DropLease) ProtoMessage() {}
 
 func (x *DropLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[22]
+	mi := &file_api_write_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2426,7 @@ func (x *DropLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLease.ProtoReflect.Descriptor instead.
 func (*DropLease) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{22}
+	return file_api_write_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DropLease) GetLease() *Lease {
@@ -2372,7 +2446,7 @@ type RestoreTrash struct {
 
 func (x *RestoreTrash) Reset() {
 	*x = RestoreTrash{}
-	mi := &file_api_write_proto_msgTypes[23]
+	mi := &file_api_write_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2458,7 @@ func (x *RestoreTrash) String() string {
 func (*RestoreTrash) ProtoMessage() {}
 
 func (x *RestoreTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[23]
+	mi := &file_api_write_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2471,7 @@ func (x *RestoreTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrash.ProtoReflect.Descriptor instead.
 func (*RestoreTrash) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{23}
+	return file_api_write_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RestoreTrash) GetId() string {
@@ -2424,7 +2498,7 @@ type EmptyTrash struct {
 
 func (x *EmptyTrash) Reset() {
 	*x = EmptyTrash{}
-	mi := &file_api_write_proto_msgTypes[24]
+	mi := &file_api_write_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2510,7 @@ func (x *EmptyTrash) String() string {
 func (*EmptyTrash) ProtoMessage() {}
 
 func (x *EmptyTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[24]
+	mi := &file_api_write_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2523,7 @@ func (x *EmptyTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyTrash.ProtoReflect.Descriptor instead.
 func (*EmptyTrash) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{24}
+	return file_api_write_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EmptyTrash) GetId() string {
@@ -2620,7 +2694,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\x0fspare_directory\x18\x14 \x01(\bR\x0espareDirectory\x12\x1d\n" +
 	"\n" +
 	"same_owner\x18\x16 \x01(\bR\tsameOwner\x12(\n" +
-	"\x06as_put\x18\x17 \x01(\v2\x11.coppice.DefaultsR\x05asPut\"\xac\x01\n" +
+	"\x06as_put\x18\x17 \x01(\v2\x11.coppice.DefaultsR\x05asPut\"\xcf\x01\n" +
 	"\x06Remove\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x12\n" +
@@ -2628,17 +2702,22 @@ const file_api_write_proto_rawDesc = "" +
 	"\x05force\x18\x04 \x01(\bR\x05force\x12!\n" +
 	"\x04only\x18\x06 \x01(\x0e2\r.coppice.KindR\x04only\x12\x1d\n" +
 	"\n" +
-	"skip_trash\x18\a \x01(\bR\tskipTrashJ\x04\b\x05\x10\x06\"\x9a\x01\n" +
+	"skip_trash\x18\a \x01(\bR\tskipTrash\x12!\n" +
+	"\x04look\x18\b \x01(\v2\r.coppice.LookR\x04lookJ\x04\b\x05\x10\x06\"6\n" +
+	"\x04Look\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05depth\x18\x02 \x01(\rR\x05depth\"\x9a\x01\n" +
 	"\x06Update\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\bmetadata\x18\x02 \x01(\v2\x11.coppice.MetadataR\bmetadata\x12$\n" +
 	"\x05quota\x18\x03 \x01(\v2\x0e.coppice.QuotaR\x05quota\x12'\n" +
-	"\x06opened\x18\x1e \x01(\v2\x0f.coppice.OpenedR\x06opened\"]\n" +
+	"\x06opened\x18\x1e \x01(\v2\x0f.coppice.OpenedR\x06opened\"w\n" +
 	"\x05Guard\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\x04R\x04seen\x12\x1c\n" +
 	"\tunchanged\x18\x03 \x01(\bR\tunchanged\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\fR\x02id\"O\n" +
+	"\x02id\x18\x04 \x01(\fR\x02id\x12\x18\n" +
+	"\asettled\x18\x05 \x01(\bR\asettled\"O\n" +
 	"\vNameVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
@@ -2676,7 +2755,7 @@ func file_api_write_proto_rawDescGZIP() []byte {
 	return file_api_write_proto_rawDescData
 }
 
-var file_api_write_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_write_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_api_write_proto_goTypes = []any{
 	(*Write)(nil),          // 0: coppice.Write
 	(*Outcome)(nil),        // 1: coppice.Outcome
@@ -2694,101 +2773,103 @@ var file_api_write_proto_goTypes = []any{
 	(*Move)(nil),           // 13: coppice.Move
 	(*Copy)(nil),           // 14: coppice.Copy
 	(*Remove)(nil),         // 15: coppice.Remove
-	(*Update)(nil),         // 16: coppice.Update
-	(*Guard)(nil),          // 17: coppice.Guard
-	(*NameVersion)(nil),    // 18: coppice.NameVersion
-	(*ReleaseVersion)(nil), // 19: coppice.ReleaseVersion
-	(*TakeLease)(nil),      // 20: coppice.TakeLease
-	(*RenewLease)(nil),     // 21: coppice.RenewLease
-	(*DropLease)(nil),      // 22: coppice.DropLease
-	(*RestoreTrash)(nil),   // 23: coppice.RestoreTrash
-	(*EmptyTrash)(nil),     // 24: coppice.EmptyTrash
-	nil,                    // 25: coppice.Metadata.AttrsEntry
-	(*Fence)(nil),          // 26: coppice.Fence
-	(*Origin)(nil),         // 27: coppice.Origin
-	(*ReadLease)(nil),      // 28: coppice.ReadLease
-	(*Error)(nil),          // 29: coppice.Error
-	(*Entry)(nil),          // 30: coppice.Entry
-	(*Notice)(nil),         // 31: coppice.Notice
-	(*TakeClaimLease)(nil), // 32: coppice.TakeClaimLease
-	(*EndClaimLease)(nil),  // 33: coppice.EndClaimLease
-	(*Lock)(nil),           // 34: coppice.Lock
-	(*Finish)(nil),         // 35: coppice.Finish
-	(*Task)(nil),           // 36: coppice.Task
-	(*Ref)(nil),            // 37: coppice.Ref
-	(*Reference)(nil),      // 38: coppice.Reference
-	(*Lease)(nil),          // 39: coppice.Lease
-	(*Chunk)(nil),          // 40: coppice.Chunk
-	(*FileAt)(nil),         // 41: coppice.FileAt
-	(*Save)(nil),           // 42: coppice.Save
-	(*At)(nil),             // 43: coppice.At
-	(Save_Result)(0),       // 44: coppice.Save.Result
-	(Kind)(0),              // 45: coppice.Kind
-	(*Quota)(nil),          // 46: coppice.Quota
-	(*Opened)(nil),         // 47: coppice.Opened
+	(*Look)(nil),           // 16: coppice.Look
+	(*Update)(nil),         // 17: coppice.Update
+	(*Guard)(nil),          // 18: coppice.Guard
+	(*NameVersion)(nil),    // 19: coppice.NameVersion
+	(*ReleaseVersion)(nil), // 20: coppice.ReleaseVersion
+	(*TakeLease)(nil),      // 21: coppice.TakeLease
+	(*RenewLease)(nil),     // 22: coppice.RenewLease
+	(*DropLease)(nil),      // 23: coppice.DropLease
+	(*RestoreTrash)(nil),   // 24: coppice.RestoreTrash
+	(*EmptyTrash)(nil),     // 25: coppice.EmptyTrash
+	nil,                    // 26: coppice.Metadata.AttrsEntry
+	(*Fence)(nil),          // 27: coppice.Fence
+	(*Origin)(nil),         // 28: coppice.Origin
+	(*ReadLease)(nil),      // 29: coppice.ReadLease
+	(*Error)(nil),          // 30: coppice.Error
+	(*Entry)(nil),          // 31: coppice.Entry
+	(*Notice)(nil),         // 32: coppice.Notice
+	(*TakeClaimLease)(nil), // 33: coppice.TakeClaimLease
+	(*EndClaimLease)(nil),  // 34: coppice.EndClaimLease
+	(*Lock)(nil),           // 35: coppice.Lock
+	(*Finish)(nil),         // 36: coppice.Finish
+	(*Task)(nil),           // 37: coppice.Task
+	(*Ref)(nil),            // 38: coppice.Ref
+	(*Reference)(nil),      // 39: coppice.Reference
+	(*Lease)(nil),          // 40: coppice.Lease
+	(*Chunk)(nil),          // 41: coppice.Chunk
+	(*FileAt)(nil),         // 42: coppice.FileAt
+	(*Save)(nil),           // 43: coppice.Save
+	(*At)(nil),             // 44: coppice.At
+	(Save_Result)(0),       // 45: coppice.Save.Result
+	(Kind)(0),              // 46: coppice.Kind
+	(*Quota)(nil),          // 47: coppice.Quota
+	(*Opened)(nil),         // 48: coppice.Opened
 }
 var file_api_write_proto_depIdxs = []int32{
 	2,  // 0: coppice.Write.ops:type_name -> coppice.Op
-	26, // 1: coppice.Write.fence:type_name -> coppice.Fence
-	27, // 2: coppice.Write.origin:type_name -> coppice.Origin
-	28, // 3: coppice.Write.read_lease:type_name -> coppice.ReadLease
-	29, // 4: coppice.Outcome.error:type_name -> coppice.Error
+	27, // 1: coppice.Write.fence:type_name -> coppice.Fence
+	28, // 2: coppice.Write.origin:type_name -> coppice.Origin
+	29, // 3: coppice.Write.read_lease:type_name -> coppice.ReadLease
+	30, // 4: coppice.Outcome.error:type_name -> coppice.Error
 	12, // 5: coppice.Outcome.patched:type_name -> coppice.Patched
-	30, // 6: coppice.Outcome.entry:type_name -> coppice.Entry
-	31, // 7: coppice.Outcome.notice:type_name -> coppice.Notice
+	31, // 6: coppice.Outcome.entry:type_name -> coppice.Entry
+	32, // 7: coppice.Outcome.notice:type_name -> coppice.Notice
 	5,  // 8: coppice.Op.mkdir:type_name -> coppice.Mkdir
 	6,  // 9: coppice.Op.put:type_name -> coppice.Put
 	13, // 10: coppice.Op.move:type_name -> coppice.Move
 	14, // 11: coppice.Op.copy:type_name -> coppice.Copy
 	15, // 12: coppice.Op.remove:type_name -> coppice.Remove
-	16, // 13: coppice.Op.update:type_name -> coppice.Update
-	17, // 14: coppice.Op.guard:type_name -> coppice.Guard
-	18, // 15: coppice.Op.name_version:type_name -> coppice.NameVersion
-	19, // 16: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
-	20, // 17: coppice.Op.take_lease:type_name -> coppice.TakeLease
-	21, // 18: coppice.Op.renew_lease:type_name -> coppice.RenewLease
-	22, // 19: coppice.Op.drop_lease:type_name -> coppice.DropLease
-	23, // 20: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
-	24, // 21: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
-	32, // 22: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
-	33, // 23: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
-	34, // 24: coppice.Op.lock:type_name -> coppice.Lock
+	17, // 13: coppice.Op.update:type_name -> coppice.Update
+	18, // 14: coppice.Op.guard:type_name -> coppice.Guard
+	19, // 15: coppice.Op.name_version:type_name -> coppice.NameVersion
+	20, // 16: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
+	21, // 17: coppice.Op.take_lease:type_name -> coppice.TakeLease
+	22, // 18: coppice.Op.renew_lease:type_name -> coppice.RenewLease
+	23, // 19: coppice.Op.drop_lease:type_name -> coppice.DropLease
+	24, // 20: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
+	25, // 21: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
+	33, // 22: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
+	34, // 23: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
+	35, // 24: coppice.Op.lock:type_name -> coppice.Lock
 	8,  // 25: coppice.Op.patch:type_name -> coppice.Patch
-	35, // 26: coppice.Op.finish:type_name -> coppice.Finish
-	36, // 27: coppice.Op.task:type_name -> coppice.Task
-	37, // 28: coppice.Op.base:type_name -> coppice.Ref
-	37, // 29: coppice.Op.to_base:type_name -> coppice.Ref
-	25, // 30: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
+	36, // 26: coppice.Op.finish:type_name -> coppice.Finish
+	37, // 27: coppice.Op.task:type_name -> coppice.Task
+	38, // 28: coppice.Op.base:type_name -> coppice.Ref
+	38, // 29: coppice.Op.to_base:type_name -> coppice.Ref
+	26, // 30: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
 	4,  // 31: coppice.Metadata.defaults:type_name -> coppice.Defaults
 	3,  // 32: coppice.Mkdir.metadata:type_name -> coppice.Metadata
 	3,  // 33: coppice.Put.metadata:type_name -> coppice.Metadata
 	7,  // 34: coppice.Put.upload:type_name -> coppice.Upload
-	38, // 35: coppice.Put.reference:type_name -> coppice.Reference
-	39, // 36: coppice.Upload.write_lease:type_name -> coppice.Lease
-	40, // 37: coppice.Upload.chunks:type_name -> coppice.Chunk
+	39, // 35: coppice.Put.reference:type_name -> coppice.Reference
+	40, // 36: coppice.Upload.write_lease:type_name -> coppice.Lease
+	41, // 37: coppice.Upload.chunks:type_name -> coppice.Chunk
 	9,  // 38: coppice.Patch.edits:type_name -> coppice.Edit
 	3,  // 39: coppice.Patch.metadata:type_name -> coppice.Metadata
-	41, // 40: coppice.Patch.from_file:type_name -> coppice.FileAt
-	42, // 41: coppice.Patch.save:type_name -> coppice.Save
+	42, // 40: coppice.Patch.from_file:type_name -> coppice.FileAt
+	43, // 41: coppice.Patch.save:type_name -> coppice.Save
 	10, // 42: coppice.Edit.chunk:type_name -> coppice.ChunkRange
 	11, // 43: coppice.Edit.file:type_name -> coppice.FileRange
-	39, // 44: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
-	40, // 45: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
-	43, // 46: coppice.FileRange.at:type_name -> coppice.At
-	44, // 47: coppice.Patched.result:type_name -> coppice.Save.Result
-	43, // 48: coppice.Copy.at:type_name -> coppice.At
+	40, // 44: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
+	41, // 45: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
+	44, // 46: coppice.FileRange.at:type_name -> coppice.At
+	45, // 47: coppice.Patched.result:type_name -> coppice.Save.Result
+	44, // 48: coppice.Copy.at:type_name -> coppice.At
 	4,  // 49: coppice.Copy.as_put:type_name -> coppice.Defaults
-	45, // 50: coppice.Remove.only:type_name -> coppice.Kind
-	3,  // 51: coppice.Update.metadata:type_name -> coppice.Metadata
-	46, // 52: coppice.Update.quota:type_name -> coppice.Quota
-	47, // 53: coppice.Update.opened:type_name -> coppice.Opened
-	39, // 54: coppice.RenewLease.lease:type_name -> coppice.Lease
-	39, // 55: coppice.DropLease.lease:type_name -> coppice.Lease
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	46, // 50: coppice.Remove.only:type_name -> coppice.Kind
+	16, // 51: coppice.Remove.look:type_name -> coppice.Look
+	3,  // 52: coppice.Update.metadata:type_name -> coppice.Metadata
+	47, // 53: coppice.Update.quota:type_name -> coppice.Quota
+	48, // 54: coppice.Update.opened:type_name -> coppice.Opened
+	40, // 55: coppice.RenewLease.lease:type_name -> coppice.Lease
+	40, // 56: coppice.DropLease.lease:type_name -> coppice.Lease
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_api_write_proto_init() }
@@ -2847,7 +2928,7 @@ func file_api_write_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_write_proto_rawDesc), len(file_api_write_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

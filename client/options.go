@@ -75,6 +75,16 @@ type RemoveOptions struct {
 	Force     bool     // remove it even if another client is writing it
 	SkipTrash bool     // it is left only in the history, unless another client is writing it
 	Trash     bool     // it goes to the trash even with SkipTrash
+	// Listed, unless it is 0, is the version in which the caller found the path. If the entry, or a directory above it,
+	// has been moved there since, the removal is ErrBusy.
+	Listed uint64
+}
+
+func lookAt(version uint64) *api.Look {
+	if version == 0 {
+		return nil
+	}
+	return &api.Look{Version: version}
 }
 
 // Guarded says what protects a directory that is about to be removed or

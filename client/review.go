@@ -11,14 +11,10 @@ import (
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
-const (
-	// recentSeconds is how long a move counts as one that the deleter may not know of.
-	recentSeconds = 60
-	// maxSearch bounds the entries read to put a name to an arrival.
-	maxSearch = 250_000
-)
+// maxSearch bounds the entries read to put a name to an arrival.
+const maxSearch = 250_000
 
-// ArrivalError refuses to remove or replace a directory because it, or
+// ArrivalError refuses to remove or replace an entry because it, or
 // something in it, was moved there during the last minute. It matches ErrConflict.
 // Once a person has agreed, try again with Guarded{Seen: e.Seen}.
 type ArrivalError struct {
@@ -82,7 +78,8 @@ func (c *Client) Restore(ctx context.Context, from View, path string, g Guarded)
 }
 
 // Review is Stat for one who is about to delete: it fails with an
-// *ArrivalError if a directory, or something in it, was moved there of late.
+// *ArrivalError if the entry, or something in it, was moved there during the last minute.
+// Time in which nobody could commit does not count. Only the committer knows that, so an older move costs a write.
 func (c *Client) Review(ctx context.Context, path string) (Info, error) {
 	stats, err := c.stat(ctx, []string{path})
 	if err != nil {
@@ -90,14 +87,18 @@ func (c *Client) Review(ctx context.Context, path string) (Info, error) {
 	}
 	found := stats.Found[0]
 	info := Info{Entry: found.Entry, Version: stats.Version}
-	if !info.IsDir() {
+	when := max(info.GetArrivedS(), found.PathMovedS)
+	if found.Error != nil || when == 0 {
 		return info, conn.Err(found.Error)
 	}
-	when := max(info.ArrivedS, found.PathMovedS)
-	if when == 0 || stats.NowS-when > recentSeconds {
-		return info, nil
-	}
 	e := &ArrivalError{Path: path, Ago: time.Duration(max(stats.NowS-when, 0)) * time.Second, Seen: info.Version}
+	if e.Ago > api.RecentArrival {
+		guard := &api.Guard{Path: path, Seen: info.Version, Settled: true}
+		_, err := c.Begin().Add(&api.Op{Op: &api.Op_Guard{Guard: guard}}).Commit(ctx)
+		if !errors.Is(err, ErrBusy) {
+			return info, err
+		}
+	}
 	if view := c.At(info.Version); when == found.PathMovedS {
 		e.Arrival, e.Exact = view.movedAncestor(ctx, path, when), true
 	} else {
@@ -106,7 +107,7 @@ func (c *Client) Review(ctx context.Context, path string) (Info, error) {
 	return info, e
 }
 
-// movedAncestor returns the directory, at or above dir, that was moved at a time.
+// movedAncestor returns the entry, at or above dir, that was moved at a time.
 // The refusal stands without a name, so errors only make this and findArrival vaguer.
 func (v View) movedAncestor(ctx context.Context, dir string, when int64) string {
 	var paths []string

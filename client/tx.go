@@ -105,7 +105,7 @@ func (t *Tx) Copy(from, to string, o CopyOptions) *Tx {
 func (t *Tx) Remove(path string, o RemoveOptions) *Tx {
 	seen := t.guardVersion(path, o.Seen)
 	return t.Add(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{
-		Path: path, Only: o.Only, Seen: seen, Force: o.Force, SkipTrash: o.SkipTrash && !o.Trash,
+		Path: path, Only: o.Only, Seen: seen, Force: o.Force, SkipTrash: o.SkipTrash && !o.Trash, Look: lookAt(o.Listed),
 	}}})
 }
 

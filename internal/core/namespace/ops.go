@@ -252,6 +252,9 @@ func (e *Editor) remove(op *api.Remove) (Effect, error) {
 	if err != nil {
 		return Effect{}, err
 	}
+	if err := e.checkLook(at, op.GetLook()); err != nil {
+		return Effect{}, err
+	}
 	e.retire(at)
 	e.link(at, nil)
 	e.vacate(op.GetPath())

@@ -210,6 +210,10 @@ func (tx transaction) do(index int, op *api.Op) error {
 		if o.Copy.GetAt().GetWhich() != nil {
 			return tx.linkIn(index, o.Copy, &catalog.ExternalSubtree{Path: o.Copy.GetFrom()})
 		}
+	case *api.Op_Guard:
+		if err := tx.checkSettled(o.Guard); err != nil {
+			return err
+		}
 	case *api.Op_Finish:
 		return tx.finishDead(o.Finish)
 	case *api.Op_Task:

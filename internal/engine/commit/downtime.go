@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 )
@@ -17,6 +18,9 @@ import (
 //
 // Each commit adds what is known before any of its writes is applied. So a collector that judged by less
 // finds the row changed.
+//
+// Nor does downtime count against the minute in which a move is a recent arrival. A move that waits through an outage
+// is dated before it, and only the committer can know that until it has made one more commit.
 const (
 	downtimeTick = time.Second
 	minDowntime  = 5 * time.Second // A shorter delay is not counted.
@@ -27,6 +31,7 @@ type downtime struct {
 	mu      sync.Mutex
 	upTo    time.Time // The time before this has been judged.
 	pending time.Duration
+	ended   time.Time // The pending time ended then.
 }
 
 // observe judges the time up to now. Working says that a write could have been committed just now.
@@ -40,18 +45,33 @@ func (d *downtime) observe(working bool) {
 	gap := now.Sub(d.upTo)
 	if gap >= minDowntime {
 		d.pending += gap
+		d.ended = now
 	}
 	if gap >= minDowntime || working {
 		d.upTo = now
 	}
 }
 
-// add changes the pending downtime, and returns it.
-func (d *downtime) add(more time.Duration) time.Duration {
+// add counts downtime that has just ended.
+func (d *downtime) add(more time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.pending += more
-	return d.pending
+	d.ended = time.Now().Round(0)
+}
+
+// unrecorded returns the pending downtime, and how long ago it ended.
+func (d *downtime) unrecorded() (pending, ago time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.pending, max(time.Since(d.ended), 0)
+}
+
+// recorded takes off what the catalog now counts.
+func (d *downtime) recorded(counted time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.pending -= counted
 }
 
 // measureDowntime runs for one epoch.
@@ -69,7 +89,7 @@ func (seq *sequencer) measureDowntime(ctx context.Context) {
 func (b *batch) recordDowntime() error {
 	d := &b.sequencer.downtime
 	d.observe(false)
-	pending := d.add(0)
+	pending, ago := d.unrecorded()
 	if pending == 0 {
 		return nil
 	}
@@ -77,7 +97,25 @@ func (b *batch) recordDowntime() error {
 	if err != nil {
 		return nil //nolint:nilerr // The collector cannot read the row either, and so ends no lease.
 	}
-	d.add(-pending)
+	last, err := b.draft.Catalog().LastOutage()
+	if err != nil {
+		return nil //nolint:nilerr // Nor can a guard read it, and so none passes.
+	}
+	d.recorded(pending)
 	b.housekeeping = true
-	return b.draft.Set((total + catalog.Downtime(pending.Milliseconds())).Row())
+	total += catalog.Downtime(pending.Milliseconds())
+	last = last.Then(catalog.Outage{EndMs: b.commit.TimeMs - ago.Milliseconds(), LengthMs: pending.Milliseconds()})
+	return b.draft.Set(append(last.Rows(), total.Row())...)
+}
+
+// checkSettled is the part of a guard that goes by the time.
+func (tx transaction) checkSettled(guard *api.Guard) error {
+	if !guard.GetSettled() {
+		return nil
+	}
+	last, err := tx.draft.Catalog().LastOutage()
+	if err != nil {
+		return err
+	}
+	return tx.tree.CheckSettled(guard.GetPath(), last.RecentFromMs(tx.commit.TimeMs)/1000)
 }

@@ -33,6 +33,7 @@ type listed struct {
 type listing struct {
 	mu     sync.Mutex
 	dir    sight
+	visit  *visit // It is nil on a read-only mount.
 	dots   []fuse.DirEntry
 	next   func() (listed, error, bool)
 	stop   func()
@@ -88,11 +89,12 @@ func (f *fileSystem) readDir(ctx context.Context, in *fuse.ReadIn, add func(list
 	fresh := in.Offset == 0 || l.dir.Entry == nil
 	if fresh {
 		dir := f.table.node(in.NodeId)
-		s, err := f.look(ctx, dir)
+		s, visit, err := f.visitDir(ctx, in.Pid, in.Fh, dir)
 		if err != nil {
 			return err
 		}
-		l.dir = s
+		f.endVisit(l)
+		l.dir, l.visit = s, visit
 		f.table.locked(func() {
 			l.dots = []fuse.DirEntry{
 				{Name: ".", Mode: syscall.S_IFDIR, Ino: dir.id.inode()},
@@ -115,8 +117,11 @@ func (f *fileSystem) readDir(ctx context.Context, in *fuse.ReadIn, add func(list
 	if i > 0 {
 		return nil
 	}
+	f.walks.update(l.visit, func() { l.visit.Whole = l.err == nil })
 	return l.err
 }
+
+func (f *fileSystem) endVisit(l *listing) { f.walks.update(l.visit, func() { l.visit.Handle = 0 }) }
 
 // ReleaseDir ends the stream, and lets its version go.
 func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
@@ -126,6 +131,7 @@ func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
 	}
 	l := found.(*listing)
 	l.close()
+	f.endVisit(l)
 	if l.unpin != nil {
 		l.unpin()
 	}

@@ -130,6 +130,7 @@ type fileSystem struct {
 	handedOver atomic.Bool // Another process has the device, and the open files.
 
 	table    *table
+	walks    *walks
 	locks    lockTable
 	keeper   keeper
 	recent   recentBodies
@@ -234,6 +235,7 @@ func newFileSystem(ctx context.Context, config Config) (*fileSystem, error) {
 		conn:          parts.Conn,
 		reader:        parts.Reader,
 		files:         parts.Files,
+		walks:         newWalks(),
 		owner:         *fuse.CurrentOwner(),
 		locks:         lockTable{files: map[entryID]*lockedFile{}, left: map[lockKind]*leftLock{}},
 		keeper:        keeper{wake: make(chan struct{}, 1)},

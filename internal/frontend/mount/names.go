@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"syscall"
 	"time"
@@ -106,21 +107,33 @@ func (f *fileSystem) Symlink(
 // Unlink sends a file to the trash: rm -rf arrives here, and POSIX does not let it fail for an open file.
 func (f *fileSystem) Unlink(signal <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	c := f.changing(signal, in.Uid)
-	return c.end(f.remove(c, f.table.node(in.NodeId), name, api.Kind_FILE))
+	return c.end(f.remove(c, in.Pid, f.table.node(in.NodeId), name, api.Kind_FILE))
 }
 
 // Rmdir sends an empty directory to the trash, so that an rm -rf can be undone whole.
 func (f *fileSystem) Rmdir(signal <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	c := f.changing(signal, in.Uid)
-	return c.end(f.remove(c, f.table.node(in.NodeId), name, api.Kind_DIRECTORY))
+	return c.end(f.remove(c, in.Pid, f.table.node(in.NodeId), name, api.Kind_DIRECTORY))
 }
 
-func (f *fileSystem) remove(ctx context.Context, dir *node, name string, kind api.Kind) error {
-	remove := &api.Remove{Path: "/" + name, Only: kind, Force: kind == api.Kind_FILE}
-	op := &api.Op{Base: f.refOf(dir), Op: &api.Op_Remove{Remove: remove}}
+// remove gives EBUSY for what has been moved there since the thread's process began to look: see walks.go.
+func (f *fileSystem) remove(ctx context.Context, thread uint32, dir *node, name string, kind api.Kind) error {
 	victim := f.childOf(dir, name)
+	r, err := f.prepareRemoval(ctx, thread, dir, victim, name)
+	if err != nil {
+		return err
+	}
+	remove := &api.Remove{Path: "/" + name, Only: kind, Force: kind == api.Kind_FILE, Look: r.look}
+	op := &api.Op{Base: f.refOf(dir), Op: &api.Op_Remove{Remove: remove}}
 	return f.displace(ctx, victim, true, func() error {
-		_, err := f.commit(ctx, dir, []*api.Op{op}, victim)
+		s, err := f.commit(ctx, dir, []*api.Op{op}, victim)
+		refused := errors.Is(err, api.Code_BUSY)
+		if refused {
+			f.Logger.Warn("a removal was refused", "error", err)
+		}
+		if refused || err == nil {
+			f.walks.removed(r, s.version, refused)
+		}
 		return err
 	})
 }
@@ -151,6 +164,9 @@ func (f *fileSystem) Rename(signal <-chan struct{}, in *fuse.RenameIn, oldName, 
 	defer f.touched(to)
 	return c.end(f.displace(c, victim, false, func() error {
 		s, err := f.commit(c, from, []*api.Op{op}, n, victim)
+		if err == nil {
+			f.noteMoved(in.Pid, to, s)
+		}
 		if err == nil && n != nil && n.id == s.id() {
 			f.table.locked(func() {
 				f.table.setName(n, to, newName)

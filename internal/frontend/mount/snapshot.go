@@ -36,6 +36,7 @@ type snapshot struct {
 	Handles  []handleRecord
 	Owners   []ownerRecord
 	Listings []listingRecord
+	Walks    walksRecord
 }
 
 type nodeRecord struct {
@@ -192,6 +193,7 @@ func (f *fileSystem) freeze(ctx context.Context, bytes *os.File) (_ *snapshot, t
 		}
 	}
 	s.Seen = f.conn.Seen()
+	s.Walks = f.walks.record()
 	for number, value := range f.listings.Range {
 		s.Listings = append(s.Listings, recordListing(number.(uint64), value.(*listing)))
 	}
@@ -371,6 +373,7 @@ func (f *fileSystem) restore(s *snapshot, bytes *os.File) (start func(), err err
 	for _, r := range s.Listings {
 		f.listings.Store(r.Handle, f.restoreListing(r))
 	}
+	f.restoreWalks(s.Walks)
 	return func() {
 		if f.at == nil { // A pinned mount has no claims, and its client has written already.
 			f.conn.Assume(s.Identity)

@@ -134,7 +134,7 @@ func (t *table) forget(n *node, lookups uint64) {
 }
 
 // without takes a value out of its list in an index.
-func without[V comparable](index map[entryID][]V, id entryID, value V) {
+func without[K, V comparable](index map[K][]V, id K, value V) {
 	index[id] = slices.DeleteFunc(index[id], func(v V) bool { return v == value })
 	if len(index[id]) == 0 {
 		delete(index, id)

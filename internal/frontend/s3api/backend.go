@@ -19,6 +19,7 @@ type backend struct {
 	lifetime context.Context
 	keys     Keyring
 	callers  *callers
+	listings *listings
 }
 
 // call is one request whose signature is good.
@@ -26,6 +27,7 @@ type call struct {
 	client    *client.Client
 	accessKey string
 	http      *fasthttp.RequestCtx
+	listings  *listings
 
 	hoistedMetadata map[string]string // This came as parameters.
 	form            *form             // This is nil unless the request is one.

@@ -74,6 +74,9 @@ func (c *call) source(ctx context.Context, header string, when protocol.PreCondi
 	if errors.Is(err, s3err.GetAPIError(s3err.ErrNotModified)) {
 		err = s3err.GetAPIError(s3err.ErrPreconditionFailed)
 	}
+	if err == nil {
+		c.noteRead(s)
+	}
 	return excerpt{sight: s, object: o, length: o.size()}, err
 }
 

@@ -75,8 +75,8 @@ func together(n int, do func(i int)) {
 	group.Wait()
 }
 
-// remove sends one object to the trash. It never removes what is beneath a
-// folder, so a delete by prefix cannot take a file that its listing did not show.
+// remove sends one object to the trash. It never removes what is beneath a folder, nor what has been moved to a key
+// since that was listed. So a delete by prefix cannot take a file that was moved in meanwhile.
 func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentifier) (place, error) {
 	p, err := address{bucket, aws.ToString(id.Key), aws.ToString(id.VersionId)}.live()
 	if err != nil {
@@ -102,8 +102,14 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 			tx.IfUnchanged(p.path, s.seen)
 		}
 		switch {
-		case !p.folder:
+		case !p.folder && when.IfMatch != nil: // The caller has said which file it means.
 			tx.Remove(p.path, client.RemoveOptions{Only: api.Kind_FILE})
+		case !p.folder:
+			listed, err := c.listedIn(ctx, s)
+			if err != nil {
+				return err
+			}
+			tx.Remove(p.path, client.RemoveOptions{Only: api.Kind_FILE, Listed: listed})
 		case outright && o.Files+o.Directories == 0 && o.Quota == nil:
 			tx.IfUnchanged(p.path, s.seen).Remove(p.path, client.RemoveOptions{Only: api.Kind_DIRECTORY})
 		default:
@@ -111,12 +117,42 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 		}
 		return protocol.EvaluateObjectDeletePreconditions(o.etag, o.modified(), o.size(), when)
 	}
-	_, err = c.change(ctx, p, plan)
+	version, err := c.change(ctx, p, plan)
 	if p.folder && errors.Is(err, client.ErrDenied) { // It may be the directory that the caller was granted.
 		outright = false
-		_, err = c.change(ctx, p, plan)
+		version, err = c.change(ctx, p, plan)
+	}
+	switch {
+	case err == nil:
+		c.listings.deleted(c.lister(), p.fullKey(), version)
+	case errors.Is(err, client.ErrBusy):
+		c.listings.learn(c.lister(), p.fullKey(), version)
 	}
 	return p, err
+}
+
+// listedIn returns the version at which the caller began to look for a file that it deletes, or 0 if it goes by the name alone.
+func (c *call) listedIn(ctx context.Context, s sight) (uint64, error) {
+	since, listed := c.listings.lookFor(c.lister(), s.path)
+	if since == 0 || s.moved() <= max(since, listed) {
+		return since, nil
+	}
+	shown, err := c.client.Internal().Conn.MayHaveHad(ctx, listed, s.path)
+	if !shown {
+		return 0, err
+	}
+	return since, nil
+}
+
+// noteRead lets the caller delete an arrival that it has read.
+func (c *call) noteRead(s sight) {
+	if s.version != "" || s.moved() == 0 {
+		return
+	}
+	who := c.lister()
+	if since, _ := c.listings.lookFor(who, s.path); since != 0 && since < s.moved() {
+		c.listings.learn(who, s.path, s.seen)
+	}
 }
 
 // home returns the directory that may be empty once the object is gone.

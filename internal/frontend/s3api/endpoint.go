@@ -63,7 +63,7 @@ type Config struct {
 func Serve(ctx context.Context, config Config) error {
 	lifetime, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	b := &backend{lifetime: lifetime, keys: config.Keys, callers: newCallers(lifetime, config)}
+	b := &backend{lifetime: lifetime, keys: config.Keys, callers: newCallers(lifetime, config), listings: newListings()}
 	server, err := newGateway(b, config)
 	if err != nil {
 		return err

@@ -27,6 +27,7 @@ func (c *call) list(ctx context.Context, bucket string, prefix, delimiter *strin
 	if err != nil {
 		return page{}, cursor{}, c.headBucket(ctx, bucket) // no key has such a prefix
 	}
+	live := p.version == ""
 	if from.version != 0 {
 		p.version = strconv.FormatUint(from.version, 10)
 	}
@@ -41,6 +42,9 @@ func (c *call) list(ctx context.Context, bucket string, prefix, delimiter *strin
 	}
 	if from.version != 0 && (errors.Is(err, errNoSuchVersion) || errors.Is(err, client.ErrExpired)) {
 		err = errExpired
+	}
+	if err == nil && live && q.limit > 0 {
+		c.listings.add(c.lister(), bucket, q, found, s.seen)
 	}
 	if err != nil || !found.truncated {
 		return found, cursor{}, err
