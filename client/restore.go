@@ -19,8 +19,9 @@ const parallelRestores = 512
 // RestoreOptions change what RestorePath brings back, and where. From and Since exclude each other.
 type RestoreOptions struct {
 	To string // If it is set, this takes the place of the path. It may end in a slash only if that was a directory.
-	// If From is set, what was there in that version and has been removed since comes back. The version
-	// need not be kept.
+	// If From is set, what was there in that version and has been removed since comes back, to the place that
+	// it had then. The version need not be kept, but without the history an item that was moved since cannot be placed.
+	// Nor can a file that went with a newer directory. Such items are Left, and the error is ErrConflict.
 	From uint64
 	// If Since is set, all that anybody has removed since then comes back, even what was made later.
 	Since time.Time
@@ -65,7 +66,8 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 		}
 	}
 	r := c.newRestorer(from, o.To)
-	r.result.From = plan.after
+	r.version = o.From
+	r.result.From, r.result.Left = plan.after, plan.unplaced
 	if o.From == 0 && o.Since.IsZero() {
 		r.result.Older, err = c.olderItems(ctx, plan)
 		if err != nil {
@@ -83,6 +85,10 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 	result := r.result
 	slices.SortFunc(result.Left, func(a, b *TrashItem) int { return cmp.Compare(a.Id, b.Id) })
 	slices.Sort(result.Occupied)
+	if err == nil && len(plan.unplaced) > 0 {
+		const why = "%d items stay in the trash that may have been there in version %d, or hold what was: restore them by their ids"
+		return result, api.Errorf(ErrConflict, from, why, len(plan.unplaced), o.From)
+	}
 	if err != nil || len(result.Occupied) == 0 {
 		return result, err
 	}
@@ -116,6 +122,7 @@ func (c *Client) RestoreWithParents(ctx context.Context, id, to string) (uint64,
 type restorer struct {
 	client   *Client
 	from, to string
+	version  uint64   // Unless it is 0, the items have the paths that they had in this version.
 	former   sync.Map // It has a function for each missing directory, which returns the entry that this had.
 
 	mu     sync.Mutex

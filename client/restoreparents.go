@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -91,12 +92,14 @@ func (r *restorer) findFormer(ctx context.Context, dir string, item *TrashItem) 
 			}
 		}
 	}
-	then, err := r.client.At(item.Version-1).Stat(ctx, dir)
-	switch {
-	case then.IsDir():
-		return then.Entry, nil
-	case err != nil && !Absent(err) && !errors.Is(err, ErrExpired):
-		return nil, err
+	for _, version := range slices.Compact([]uint64{cmp.Or(r.version, item.Version-1), item.Version - 1}) {
+		then, err := r.client.At(version).Stat(ctx, dir)
+		switch {
+		case then.IsDir():
+			return then.Entry, nil
+		case err != nil && !Absent(err) && !errors.Is(err, ErrExpired):
+			return nil, err
+		}
 	}
 	private := &Entry{Mode: ownerOnly, Attrs: map[string][]byte{}}
 	for _, name := range []string{api.UIDAttr, api.GIDAttr} {

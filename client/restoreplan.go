@@ -6,14 +6,13 @@ package client
 //  2. Go through the items removed after it, the newest first. Each claims its place, and one whose place a newer item
 //     has claimed stays in the trash. So an older file never passes for the last that was at its path.
 //
-// If the caller gave the version, step 2 sees only the items that were in their places in it.
+// If the caller gave the version, each item that was there in it comes back to the place that it had: see restoreversion.go.
 
 import (
 	"cmp"
 	"context"
 	"fmt"
 	"iter"
-	"maps"
 	"path"
 	"slices"
 	"time"
@@ -34,6 +33,9 @@ type restorePlan struct {
 	after  uint64 // The removals after this version are undone.
 	oldest string // This is the id of the oldest item that was considered.
 
+	ofOneVersion bool         // The items were all in the tree at once, so none claims another's place.
+	unplaced     []*TrashItem // These may have been there in that version, or hold what was, but cannot be put back.
+
 	chosen map[string]*TrashItem // These come back. They are keyed by path.
 	saved  map[string]*TrashItem // So do these, afterwards. Their writers saved them to the trash.
 
@@ -47,7 +49,7 @@ type restorePlan struct {
 
 func (c *Client) planRestore(ctx context.Context, from string, o RestoreOptions) (*restorePlan, error) {
 	p := &restorePlan{
-		path: from, chosen: map[string]*TrashItem{}, saved: map[string]*TrashItem{},
+		path: from, ofOneVersion: o.From != 0, chosen: map[string]*TrashItem{}, saved: map[string]*TrashItem{},
 		madeAgain: map[string]bool{}, parents: map[string]bool{}, filled: map[string]bool{},
 	}
 	var items []*TrashItem
@@ -57,7 +59,7 @@ func (c *Client) planRestore(ctx context.Context, from string, o RestoreOptions)
 	case o.From != 0 && !o.Since.IsZero():
 		err = api.Errorf(ErrInvalid, from, "a restore cannot have both From and Since")
 	case o.From != 0:
-		items, err = c.itemsOfVersion(ctx, from, o.From)
+		items, p.unplaced, err = c.itemsOfVersion(ctx, from, o.From)
 	case !o.Since.IsZero():
 		items, err = c.itemsAfter(ctx, TrashOptions{Path: from, Since: o.Since})
 	default:
@@ -65,6 +67,10 @@ func (c *Client) planRestore(ctx context.Context, from string, o RestoreOptions)
 	}
 	if err != nil {
 		return nil, err
+	}
+	if len(items) == 0 && len(p.unplaced) > 0 {
+		p.after = o.From
+		return p, nil
 	}
 	if err := p.choose(items, last); err != nil {
 		return nil, err
@@ -87,52 +93,6 @@ func (c *Client) itemsAfter(ctx context.Context, o TrashOptions) (items []*Trash
 	}
 	slices.Reverse(items)
 	return items, nil
-}
-
-// itemsOfVersion returns the items that were at or beneath a path in a version, the newest first. An item was not, if
-// it, or a directory that it was in, came to its place later.
-func (c *Client) itemsOfVersion(ctx context.Context, from string, version uint64) ([]*TrashItem, error) {
-	items, err := c.itemsAfter(ctx, TrashOptions{Path: from, After: api.TrashID(version, ^uint32(0))})
-	if err != nil {
-		return nil, err
-	}
-	arrivals := map[string][]uint64{} // For each directory above an item, it has the versions that put one there.
-	for _, item := range items {
-		for dir := range ancestors(item.Path) {
-			arrivals[dir] = nil
-		}
-	}
-	dirs := slices.Collect(maps.Keys(arrivals))
-	live, err := c.Shallow().StatAll(ctx, dirs)
-	if err != nil {
-		return nil, err
-	}
-	for i, dir := range dirs {
-		arrivals[dir] = []uint64{live[i].GetAttached()}
-	}
-	for _, item := range items {
-		if arrivals[item.Path] != nil {
-			arrivals[item.Path] = append(arrivals[item.Path], item.Entry.GetAttached())
-		}
-	}
-	there := map[string]*TrashItem{} // Of several from one path, the first to go is the one that was there.
-	for _, item := range items {
-		cameLater := max(item.Entry.GetAttached(), item.Held.GetAttached()) > version
-		for dir := range ancestors(item.Path) {
-			cameLater = cameLater ||
-				slices.ContainsFunc(arrivals[dir], func(v uint64) bool { return v > version && v < item.Version })
-		}
-		if !cameLater {
-			there[item.Path] = item
-		}
-	}
-	return slices.DeleteFunc(items, func(item *TrashItem) bool {
-		finishes := savedToTrash(item) && there[item.Path].GetEntry().GetUnfinished()
-		if there[item.Path] == item {
-			item.Replaced = false // However it went, it is wanted back.
-		}
-		return there[item.Path] != item && !finishes
-	}), nil
 }
 
 // lastRemoval proposes how far to go back. It returns the last item to be removed at or beneath a path, and all items
@@ -210,7 +170,7 @@ func (p *restorePlan) choose(items []*TrashItem, last *TrashItem) error {
 		}
 	}
 	switch {
-	case len(p.chosen)+len(p.saved) > 0:
+	case len(p.chosen)+len(p.saved)+len(p.unplaced) > 0:
 		return nil
 	case replaced == nil:
 		return notInTrash(p.path)
@@ -237,6 +197,9 @@ func (p *restorePlan) claim(item *TrashItem, sealed bool) {
 // claimed reports whether newer items have taken an item's place: its path was used again, or it was removed from an
 // earlier directory of the same name.
 func (p *restorePlan) claimed(item *TrashItem) bool {
+	if p.ofOneVersion {
+		return false
+	}
 	if _, filled := p.filled[item.Path]; filled && hasFiles(item) || p.chosen[item.Path] != nil {
 		return true
 	}

@@ -112,6 +112,12 @@ func TestRemoveAllNamesWhatArrived(t *testing.T) {
 		Move("/old", "/new", client.MoveOptions{}).
 		Commit(ctx))
 	must(t)(c.RemoveAll(ctx, "/quiet", client.Guarded{LookFirst: true})) // a rename within is no arrival
+	for _, file := range []string{"/run/z/deep/precious", "/new/place/f"} {
+		_, err := c.RemoveAll(ctx, file, client.Guarded{LookFirst: true})
+		wantCode(t, err, client.ErrConflict)
+		_, err = c.Restore(ctx, c.At(c.Internal().Conn.Seen()), file, client.Guarded{LookFirst: true})
+		wantCode(t, err, client.ErrConflict)
+	}
 
 	for path, want := range map[string]string{"/run": "/run/z/deep/precious", "/new/place": "/new"} {
 		_, err := c.RemoveAll(ctx, path, client.Guarded{LookFirst: true})

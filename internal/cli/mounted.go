@@ -58,32 +58,57 @@ func isPlain(arg string) bool {
 	return path.Clean(arg) == strings.TrimPrefix(strings.TrimSuffix(arg, "/"), "./")
 }
 
-// resolveMounted replaces the arguments that are paths in a mount. If the tree has an entry at the
-// mount point's own path, an absolute one could mean either, and means that of the tree.
-func (in *invocation) resolveMounted(kinds []argument) error {
+// startOf splits a plain path into a directory in a mount that it starts from, and the rest. It reports false if
+// that directory is outside. The kernel's name for it is out of date if another client has moved it.
+func startOf(arg, point string) (start, rest string, ok bool) {
+	start, rest = ".", path.Clean(arg)
+	for rest == ".." || strings.HasPrefix(rest, "../") {
+		start, rest = start+"/..", strings.TrimPrefix(rest[len(".."):], "/")
+	}
+	in, _ := inMount(start)
+	return start, rest, in == point && !filepath.IsAbs(arg)
+}
+
+// resolveMounted replaces the arguments that are paths in a mount.
+func (in *invocation) resolveMounted(kinds []argument) (err error) {
 	for i, arg := range in.args {
 		if kindOf(kinds, i) != treePath {
 			continue
 		}
-		point, rest := inMount(arg)
-		if point == "" {
-			continue
+		in.args[i], err = in.inTree(arg)
+		if err != nil {
+			return err
 		}
-		if filepath.IsAbs(arg) {
-			_, err := in.client.Shallow().Stat(in.ctx, point)
-			if err == nil {
-				continue
-			} else if !client.Absent(err) && !errors.Is(err, client.ErrDenied) {
-				return err
-			}
-		} else if !isPlain(arg) {
-			return usagef("%s must be given by a plain path, with no empty name, and dots only at its start", arg)
-		}
-		tree, root, _ := strings.Cut(placeOf(point), "\x00")
-		if tree != in.client.Internal().Conn.Tree() {
-			return usagef("%s is not a live mount of the tree that %s names", point, client.EnvServer)
-		}
-		in.args[i] = path.Join(root, rest)
 	}
 	return nil
+}
+
+// inTree returns the tree's path for one in a mount, and any other as it is. If the tree has an entry at the
+// mount point's own path, an absolute one could mean either, and means that of the tree.
+func (in *invocation) inTree(arg string) (string, error) {
+	point, rest := inMount(arg)
+	if point == "" {
+		return arg, nil
+	}
+	if filepath.IsAbs(arg) {
+		_, err := in.client.Shallow().Stat(in.ctx, point)
+		if !client.Absent(err) && !errors.Is(err, client.ErrDenied) {
+			return arg, err
+		}
+	} else if !isPlain(arg) {
+		return "", usagef("%s must be given by a plain path, with no empty name, and dots only at its start", arg)
+	}
+	tree, from, _ := strings.Cut(placeOf(point), "\x00")
+	if tree != in.client.Internal().Conn.Tree() {
+		return "", usagef("%s is not a live mount of the tree that %s names", point, client.EnvServer)
+	}
+	start, below, ok := startOf(arg, point)
+	if !ok {
+		return path.Join(from, rest), nil
+	}
+	from, found := strings.CutPrefix(placeOf(start), tree+"\x00")
+	if !found {
+		return "", api.Errorf(client.ErrNotFound, arg, "the directory that it starts from is no longer in the tree")
+	}
+	return path.Join(from, below), nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -86,8 +87,9 @@ func trashRestoreCommand() *cobra.Command {
 Missing parents are made again, with the owners and modes that they had.
 
 An 'rm -rf' on a mount, or a delete by prefix through S3, leaves an item for each file. With --from, those
-come back that were at or beneath PATH in that version. A number will do even if its version has expired.
-Without it, the last removal is undone: the newest item, and those that the same token removed before it
+come back that were at or beneath PATH in that version, to the places that they had then. A number will do
+even if its version has expired, but what has been moved since is then only named, and the command fails.
+Without --from, the last removal is undone: the newest item, and those that the same token removed before it
 with no pause of a minute or more. If older items stay, the command says how many, and how to get them.
 
 Of several items from one path, the newest comes back, and a directory that was removed whole comes back
@@ -102,13 +104,19 @@ If PATH went to the trash with a directory above it, nothing comes back, and tha
 	from := versionFlag(cmd, "from", "bring back what was at or beneath PATH in this `VERSION`, and has been removed since")
 	rivalFlags(cmd, "since", "from")
 	return clientCommand(cmd, func(in *invocation) error {
-		what, to := in.args[0], cmd.Flags().Arg(1) // A last slash says that the item is a directory.
+		what, to := in.args[0], in.arg(1, "")
+		if strings.HasSuffix(cmd.Flags().Arg(1), "/") && to != "/" {
+			to += "/" // It says that the item is a directory.
+		}
 		if strings.HasPrefix(what, "/") {
 			version, err := in.number(*from)
 			if err != nil {
 				return err
 			}
-			path := cmp.Or(strings.TrimSuffix(what, "/"), "/")
+			path, err := in.trashPath(cmp.Or(strings.TrimSuffix(what, "/"), "/"))
+			if err != nil {
+				return err
+			}
 			return in.restorePath(path, client.RestoreOptions{To: to, Since: since(), From: version})
 		}
 		if len(given(cmd.Flags(), []string{"since", "from"})) > 0 {
@@ -178,6 +186,18 @@ func (in *invocation) trashID(idOrPath string) (string, error) {
 	if err := refuseOpenEnd(idOrPath); err != nil {
 		return "", err
 	}
-	item, err := in.client.FindTrash(in.ctx, idOrPath)
+	path, err := in.trashPath(idOrPath)
+	if err != nil {
+		return "", err
+	}
+	item, err := in.client.FindTrash(in.ctx, path)
 	return item.GetId(), err
+}
+
+// trashPath is for an argument that could have been an id, and so has not been treated as a path yet.
+func (in *invocation) trashPath(arg string) (string, error) {
+	if err := api.CheckPath(arg); err != nil {
+		return "", err
+	}
+	return in.inTree(arg)
 }

@@ -23,6 +23,11 @@ func TestCommandsTakePathsInAMount(t *testing.T) {
 		{s.waysIn, "rm -r .", "by its name"},
 		{s.waysIn, "rm -r ''", "does not start with /"},
 		{other, "rm f", "not a live mount of the tree"},
+		{s.waysIn, `rm f && coppice trash restore "$0/f" "$0/g" && coppice mv g f && cat f`, formerBytes},
+		{s.waysIn, `cp f g && rm g && coppice trash empty --json "$0/g"`, `"discarded":1`},
+		// The working directory follows a move that is made elsewhere, though the kernel's name for it does not.
+		{s.waysIn, "mv /scene/d /scene/e && coppice mkdir /scene/d && coppice find . --type f", "/scene/e/f\n"},
+		{s.waysIn, "rm /scene/d && coppice mv /scene/e /scene/d && coppice rm f", "no longer in the tree"},
 	} {
 		// A child that changed its directory before its exec would wait for this process, which serves the mount.
 		cmd := exec.CommandContext(s.ctx, "sh", "-c", `cd "$0" && coppice `+c.line, s.mounted("d"))

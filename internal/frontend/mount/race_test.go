@@ -240,7 +240,8 @@ func TestRemoveAllRacingAMoveLosesNothing(t *testing.T) {
 			}
 			return nil
 		})
-		if removing != nil && !errors.Is(removing, syscall.ENOTEMPTY) || moving != nil && moving != syscall.ENOENT {
+		refused := errors.Is(removing, syscall.ENOTEMPTY) || errors.Is(removing, syscall.EBUSY) && moved > 0
+		if removing != nil && !refused || moving != nil && moving != syscall.ENOENT {
 			return errors.Join(removing, moving)
 		}
 		trash := r.trash()

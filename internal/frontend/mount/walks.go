@@ -115,7 +115,7 @@ func (w *walks) find(line []process, dir entryID, at string) (best *visit) {
 		return rank
 	}
 	for _, v := range w.of(dir, at) {
-		if v.hasLapsed(now) || !v.serves(line) {
+		if v.hasLapsed(now) || len(v.family(line)) == 0 {
 			continue
 		}
 		if best == nil || cmp.Or(cmp.Compare(rank(v), rank(best)), cmp.Compare(v.Version, best.Version)) >= 0 {
@@ -125,12 +125,20 @@ func (w *walks) find(line []process, dir entryID, at string) (best *visit) {
 	return best
 }
 
-// serves reports whether the first process of a lineage may have got names from v.
-func (v *visit) serves(line []process) bool {
+// family returns a lineage up to the process that has made v, or has started the command that did.
+// It is empty if the first of the lineage cannot have got names from v.
+func (v *visit) family(line []process) []process {
 	lister := v.by.Process
-	return lister.ID == line[0].ID || slices.ContainsFunc(line, func(p process) bool {
-		return (p.Parent == lister.ID.Number && p.Parent != 0 || lister.precedes(p)) && p.ID.Started-v.Used <= api.RecentArrival
-	})
+	if lister.ID == line[0].ID {
+		return line[:1]
+	}
+	for i, p := range line {
+		related := p.Parent == lister.ID.Number && p.Parent != 0 || lister.precedes(p)
+		if related && p.ID.Started-v.Used <= api.RecentArrival {
+			return line[:min(i+2, len(line))]
+		}
+	}
+	return nil
 }
 
 // lineageIn returns p's lineage, or p alone if no other process could have listed a directory for it.
@@ -257,6 +265,7 @@ func (w *walks) prepare(p process, dir *api.Ref, name string, steps []entryID) r
 	switch {
 	case r.visit != nil && !slices.Contains(r.visit.Removed, crc32.ChecksumIEEE([]byte(name))): // Else it is a new file.
 		r.look = &api.Look{Version: max(r.visit.Since, r.visit.Told[name]), Depth: r.visit.depthIn(id)}
+		line = r.visit.family(line)
 	case p.isOneDelete() && own.First != 0:
 		r.look = &api.Look{Version: own.First, Depth: 1}
 	default:

@@ -17,7 +17,7 @@ import (
 //	mv FROM TO [-replace] [-trash] [-force]
 //	patch PATH [DATA] [at=N | -append] [size=N] [base=V] [-create] [-trash]
 //	cp FROM TO [-replace] [-force] [seen=V]
-//	rm PATH [-r] [-force] [-trash] [seen=V]
+//	rm PATH [-r] [-force] [-trash] [seen=V] [look=V [depth=N]]
 //	touch PATH mtime=N
 //	quota PATH [bytes=N] [entries=N]
 //	guard PATH seen=V [-unchanged]
@@ -44,7 +44,7 @@ func Parse(text string) *api.Op {
 		}}}
 	case "rm":
 		return &api.Op{Op: &api.Op_Remove{Remove: &api.Remove{
-			Path: a, Recursive: l.has("-r"), Force: l.has("-force"), SkipTrash: !l.has("-trash"), Seen: l.number("seen"),
+			Path: a, Recursive: l.has("-r"), Force: l.has("-force"), SkipTrash: !l.has("-trash"), Seen: l.number("seen"), Look: l.look(),
 		}}}
 	case "touch":
 		return &api.Op{Op: &api.Op_Update{Update: &api.Update{Path: a, Metadata: &api.Metadata{MtimeNs: new(int64(l.number("mtime")))}}}}
@@ -72,6 +72,13 @@ func Ops(format string, args ...any) (ops []*api.Op) {
 type line []string
 
 func (l line) has(flag string) bool { return slices.Contains(l, flag) }
+
+func (l line) look() *api.Look {
+	if l.number("look") == 0 {
+		return nil
+	}
+	return &api.Look{Version: l.number("look"), Depth: uint32(l.number("depth"))}
+}
 
 // patch writes its data, if there is any, and then sets the size, if that is given.
 func (l line) patch() *api.Patch {

@@ -1,0 +1,278 @@
+package client
+
+// An item knows only the path from which it went. The history tells where it was in an earlier version, by the moves since.
+// Without the history, the stamps in the items still tell which of them have stayed in their places.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"path"
+	"slices"
+	"sort"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+// whereabouts says where an item was in some version.
+type whereabouts struct {
+	path     string // It is empty if the item was not at or beneath the path that is being restored, or is unplaced.
+	unplaced bool   // It may have been there, or hold what was.
+}
+
+// itemsOfVersion returns the items that were at or beneath a path in a version, the newest first, each with the path
+// that it had then. It also returns those that it cannot place.
+func (c *Client) itemsOfVersion(ctx context.Context, from string, version uint64) (placed, unplaced []*TrashItem, _ error) {
+	moves, err := c.movesSince(ctx, from, version)
+	if err != nil && !errors.Is(err, ErrExpired) && !errors.Is(err, ErrDenied) {
+		return nil, nil, err
+	}
+	after := api.TrashID(version, ^uint32(0))
+	items, err := c.itemsAfter(ctx, TrashOptions{Path: from, After: after})
+	if err != nil {
+		return nil, nil, err
+	}
+	locate := moves.locate
+	if moves == nil {
+		locate, err = c.locateByStamps(ctx, items, version)
+	} else {
+		items, err = c.addMovedAway(ctx, items, moves, after)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	taken := map[string]bool{}
+	unfinished := map[string]string{} // For the path from which such a file went, it has the place that this had.
+	for _, item := range slices.Backward(items) {
+		switch was := locate(item); {
+		case savedToTrash(item) && unfinished[item.Path] != "":
+			item.Path = unfinished[item.Path]
+			placed = append(placed, item)
+		case was.unplaced:
+			unplaced = append(unplaced, item)
+		case (was.path != "" || item.HiddenPath != "") && !taken[was.path]: // The first to go is the one that was there.
+			taken[was.path] = true
+			if item.Entry.GetUnfinished() {
+				unfinished[item.Path] = was.path
+			}
+			item.Path = was.path
+			item.Replaced = false // However it went, it is wanted back.
+			placed = append(placed, item)
+		}
+	}
+	slices.Reverse(placed)
+	return placed, unplaced, nil
+}
+
+// locateByStamps places the items that have not come to their places after a version, nor have their directories.
+func (c *Client) locateByStamps(ctx context.Context, items []*TrashItem, version uint64) (func(*TrashItem) whereabouts, error) {
+	above := map[string][]*Entry{} // For each directory above an item, it has those that are known to have been there.
+	for _, item := range items {
+		for dir := range ancestors(item.Path) {
+			above[dir] = nil
+		}
+	}
+	dirs := slices.Collect(maps.Keys(above))
+	live, err := c.Shallow().StatAll(ctx, dirs)
+	if err != nil {
+		return nil, err
+	}
+	for i, dir := range dirs {
+		above[dir] = []*Entry{live[i].Entry}
+	}
+	for _, item := range items {
+		if above[item.Path] != nil {
+			above[item.Path] = append(above[item.Path], item.Entry)
+		}
+	}
+	return func(item *TrashItem) whereabouts {
+		steps := []*Entry{item.Entry, item.Held}
+		for dir := range ancestors(item.Path) {
+			for _, entry := range above[dir] {
+				if entry.GetAttached() < item.Version {
+					steps = append(steps, entry)
+				}
+			}
+		}
+		later := slices.DeleteFunc(steps, func(step *Entry) bool { return step.GetAttached() <= version })
+		if len(later) == 0 {
+			return whereabouts{path: item.Path}
+		}
+		moved := slices.ContainsFunc(later, func(step *Entry) bool { return step.MovedS != 0 })
+		return whereabouts{unplaced: moved && item.Entry.GetBorn() <= version || item.Entry.GetArrivedS() != 0 && hasFiles(item)}
+	}, nil
+}
+
+// addMovedAway adds the items that went from the places to which something has been moved. The newest stays first.
+func (c *Client) addMovedAway(ctx context.Context, items []*TrashItem, moves *moveLog, after string) ([]*TrashItem, error) {
+	if moves.scope == moves.top {
+		return items, nil
+	}
+	for item, err := range c.ListTrash(ctx, TrashOptions{Path: moves.scope, After: after}) {
+		if err != nil {
+			return nil, err
+		}
+		listed := api.Within(item.Path, moves.top) || api.Within(moves.top, item.Path)
+		if item.Entry != nil && !listed && !isDraft(item) && moves.concerns(item.Path) {
+			items = append(items, item)
+		}
+	}
+	slices.SortFunc(items, func(a, b *TrashItem) int { return cmp.Compare(b.Id, a.Id) })
+	return items, nil
+}
+
+// moveLog has the moves that can have taken what was at or beneath a path in a version elsewhere, and the directories
+// that were made where they led.
+type moveLog struct {
+	top     string
+	version uint64
+	scope   string // The history was read for this path.
+	needs   string // All the moves have stayed beneath this one.
+
+	events []*Event
+	at     map[string][]int // These are the indexes of the events that have put something at each path.
+	into   map[string][]int // These are those of the moves into each directory, from outside it.
+	// places has each path that those moves have led to. It is false for the directories above them.
+	places map[string]bool
+}
+
+// movesSince reads the history of a path, and then of as much more as its moves lead to and the token may read.
+func (c *Client) movesSince(ctx context.Context, top string, version uint64) (*moveLog, error) {
+	now, err := c.Shallow().Stat(ctx, top)
+	if err != nil && !Absent(err) {
+		return nil, err
+	}
+	log, err := c.readMoves(ctx, top, top, version, now.Version)
+	for err == nil && log.needs != log.scope {
+		narrow := log
+		log, err = c.readMoves(ctx, top, narrow.needs, version, now.Version)
+		if errors.Is(err, ErrDenied) {
+			return narrow, nil
+		}
+	}
+	return log, err
+}
+
+func (c *Client) readMoves(ctx context.Context, top, scope string, after, through uint64) (*moveLog, error) {
+	log := &moveLog{
+		top: top, version: after, scope: scope, needs: scope,
+		at: map[string][]int{}, into: map[string][]int{}, places: map[string]bool{},
+	}
+	log.reach(top)
+	if after >= through {
+		return log, nil
+	}
+	for page, err := range c.WatchPages(ctx, scope, after) {
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range page.Events {
+			log.add(e)
+		}
+		if page.Through >= through {
+			break
+		}
+	}
+	return log, nil
+}
+
+func (log *moveLog) reach(place string) {
+	log.places[place] = true
+	for dir := range ancestors(place) {
+		if _, known := log.places[dir]; !known {
+			log.places[dir] = false
+		}
+	}
+	for !api.Within(place, log.needs) {
+		log.needs = path.Dir(log.needs)
+	}
+}
+
+// concerns reports whether a path is at, above or beneath one of the places.
+func (log *moveLog) concerns(at string) bool {
+	for dir := range ancestors(at) {
+		if log.places[dir] {
+			return true
+		}
+	}
+	_, known := log.places[at]
+	return known
+}
+
+func (log *moveLog) add(e *Event) {
+	moves := e.Type == api.Event_MOVE
+	if moves && e.Path != "" && log.concerns(e.From) {
+		log.reach(e.Path)
+	}
+	// A file that is put needs no event, since it knows when it was born.
+	makes := e.Type == api.Event_COPY || e.Type == api.Event_PUT && e.Kind == api.Kind_DIRECTORY
+	if !moves && !makes || !log.concerns(e.Path) {
+		return
+	}
+	log.at[e.Path] = append(log.at[e.Path], len(log.events))
+	for dir := range ancestors(e.Path) {
+		if moves && !api.Within(e.From, dir) {
+			log.into[dir] = append(log.into[dir], len(log.events))
+		}
+	}
+	log.events = append(log.events, e)
+}
+
+// stay is a stretch of the log, between two indexes, in which an entry had one path.
+type stay struct {
+	path       string
+	first, end int
+}
+
+// trace follows what was at a path before an event back to the log's version. It returns the path that this had then,
+// or "" if it came into being, or into the token's sight, later.
+func (log *moveLog) trace(at string, end int) (origin string, stays []stay) {
+	for {
+		last := -1
+		for _, step := range slices.AppendSeq([]string{at}, ancestors(at)) {
+			if n := sort.SearchInts(log.at[step], end); n > 0 {
+				last = max(last, log.at[step][n-1])
+			}
+		}
+		stays = append(stays, stay{at, last + 1, end})
+		if last < 0 {
+			return at, stays
+		}
+		e := log.events[last]
+		if e.Type != api.Event_MOVE || e.From == "" {
+			return "", stays
+		}
+		at, end = e.From+at[len(e.Path):], last
+	}
+}
+
+func (log *moveLog) locate(item *TrashItem) whereabouts {
+	if item.Entry == nil {
+		return whereabouts{}
+	}
+	// Only its own transaction can have moved an item in the version that removed it.
+	end := sort.Search(len(log.events), func(i int) bool {
+		return log.events[i].Version > max(item.Version-1, item.Entry.Attached)
+	})
+	origin, stays := log.trace(item.Path, end)
+	switch {
+	case origin == "" || max(item.Entry.Born, item.Held.GetAttached()) > log.version:
+	case api.Within(origin, log.top), origin == item.Path && api.Within(log.top, origin):
+		return whereabouts{path: origin}
+	case api.Within(log.top, origin):
+		return whereabouts{unplaced: hasFiles(item)}
+	}
+	return whereabouts{unplaced: hasFiles(item) && slices.ContainsFunc(stays, log.received)}
+}
+
+// received reports whether something from the log's top was moved into a directory during a stay.
+func (log *moveLog) received(s stay) bool {
+	return slices.ContainsFunc(log.into[s.path], func(i int) bool {
+		if i < s.first || i >= s.end {
+			return false
+		}
+		origin, _ := log.trace(log.events[i].From, i)
+		return origin != "" && (api.Within(origin, log.top) || api.Within(log.top, origin))
+	})
+}

@@ -1,0 +1,56 @@
+package commit_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+)
+
+func TestAnOutageDoesNotUseUpTheMinuteOfAnArrival(t *testing.T) {
+	const outage = 5 * time.Minute
+	for _, story := range []string{"move", "delayed", "delayed failover", "move down", "move down failover down"} {
+		simulate(t, func(t *testing.T, c *Cluster) {
+			n := c.Lead("first", commit.Options{})
+			n.Do("mkdir /run; mkdir /older; put /result; put /earlier; mv /earlier /older/f")
+			Pass(2 * api.RecentArrival)
+			for i, step := range strings.Fields(story) {
+				switch step {
+				case "move":
+					n.Do("mv /result /run/result")
+				case "delayed":
+					stop := n.StopAt(commit.BeforeSwing)
+					move := n.Send(Write("mv /result /run/result"))
+					stop.Await()
+					Pass(outage)
+					stop.Release()
+					move.Outcome()
+				default:
+					n.Kill()
+					if step == "down" {
+						Pass(outage)
+					}
+					n = c.Lead(string(rune('a'+i)), commit.Options{})
+					n.Do("mkdir -p /run")
+				}
+			}
+			expect := func(path string, want api.Code) {
+				guard := &api.Guard{Path: path, Seen: n.Latest().Number, Settled: true}
+				w := WriteOf(&api.Op{Op: &api.Op_Guard{Guard: guard}})
+				w.Since = guard.Seen
+				if got := n.Send(w).Code(); got != want {
+					t.Errorf("after %q, the guard of %s gave %v, not %v", story, path, got, want)
+				}
+			}
+			Pass(api.RecentArrival / 2)
+			expect("/run", api.Code_BUSY)
+			expect("/run/result", api.Code_BUSY)
+			expect("/older", api.Code_OK)
+			Pass(api.RecentArrival)
+			expect("/run", api.Code_OK)
+		})
+	}
+}

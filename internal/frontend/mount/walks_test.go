@@ -1,0 +1,197 @@
+//go:build linux
+
+package mount
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+const deep = "run/z/3/4/5/6/7/8/9/10/11/12"
+
+// plantRun makes a run that is to be deleted, and things that can be moved into it.
+func (r *rig) plantRun(top string) {
+	tx := r.other.Begin()
+	for _, name := range []string{"run/a/first", "run/a/second", "run/z/old", deep + "/old"} {
+		tx.Put(top+"/"+name, nil, client.PutOptions{Parents: true})
+	}
+	for _, name := range []string{"result", "rerun/a/second", "rerun/z/old"} {
+		tx.Put(top+"/"+name, []byte("precious"), client.PutOptions{Parents: true})
+	}
+	r.committed(tx.Commit(r.Context()))
+}
+
+// Each script removes run/a/first, and then waits for its input while the moves are made.
+func TestADeleteThatIsUnderWayLeavesWhatIsMovedIn(t *testing.T) {
+	const (
+		rm   = `yes=3; agree | rm -ri run`
+		find = `find run -delete -name first -exec head -n 1 \;`
+		glob = `set -- run/a/*; rm "$1"; read _; rm "$2"`
+	)
+	r := newRig(t)
+	m := r.mount(Config{})
+	for i, c := range []struct{ script, moves, stays string }{
+		{rm, "result run/z/new", "run/z/new"},
+		{rm, "result " + deep + "/new", deep + "/new"},
+		{rm, "rerun run/z/new", "run/z/new/z/old"},
+		{rm, "run/z aside rerun/z run/z", "run/z/old"},
+		{"yes=2; agree | rm -ri run/a run/z", "result run/z/new", "run/z/new"},
+		{"yes=1; agree | rm -i run/a/first run/a/second", "result run/a/second", "run/a/second"},
+		{find, "result " + deep + "/new", deep + "/new"},
+		{glob, "result run/a/second", "run/a/second"},
+		{glob, "run aside rerun run", "run/a/second"},
+		{`for dir in run/*; do rm -r "$dir" || exit; read _; done`, "result run/z/new", "run/z/new"},
+		{`find run -name first -delete -exec sh -c 'read _' \; -o -type f -print | xargs rm`, "result run/z/new", "run/z/new"},
+	} {
+		for _, mover := range []string{"elsewhere", "here"} {
+			top := fmt.Sprint("/", mover, i)
+			r.plantRun(top)
+			var said bytes.Buffer
+			cmd := exec.Command("sh", "-c", `cd "$0" || exit; agree() { yes | head -n $yes; cat; }; `+c.script, m.at(top))
+			cmd.Stderr = &said
+			input, err := cmd.StdinPipe()
+			r.ok(errors.Join(err, cmd.Start()))
+			r.await("the first removal", func() bool {
+				_, err := r.other.Stat(t.Context(), top+"/run/a/first")
+				return client.Absent(err)
+			})
+			for paths := strings.Fields(c.moves); len(paths) > 0; paths = paths[2:] {
+				from, to := top+"/"+paths[0], top+"/"+paths[1]
+				if mover == "here" {
+					r.ok(syscall.Rename(m.at(from), m.at(to)))
+				} else {
+					r.moves(from, to)
+				}
+			}
+			_, err = io.WriteString(input, strings.Repeat("y\n", 100))
+			r.ok(errors.Join(err, input.Close()))
+			failure := cmd.Wait()
+			if _, err := r.other.Stat(t.Context(), top+"/"+c.stays); err != nil || failure == nil {
+				t.Errorf("%q, after the moves %q %s: %v; it ended with %v, and said %q", c.script, c.moves, mover, err, failure, &said)
+			}
+			if said, err := exec.Command("rm", "-rf", m.at(top+"/run")).CombinedOutput(); err != nil {
+				t.Errorf("after %q, a new attempt failed: %s", c.script, said)
+			}
+		}
+	}
+}
+
+func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	for name, story := range map[string]string{
+		"a queue":                    "list run/z; move result run/z/new; list run/z; remove run/z/new",
+		"a queue in an open parent":  "hold run; list run/z; move result run/z/new; list run/z; remove run/z/new",
+		"a name that was not listed": "list run/z; remove run/z/old; move result run/z/new; remove run/z/new",
+		"a name that is used again":  "list run/z; remove run/z/old; move result run/z/old; remove run/z/old",
+		"a file that was read":       "list run/z; move result run/z/old; read run/z/old; remove run/z/old",
+		"a job that was read":        "hold run; move rerun/a run/z/job; hold run/z; list run/z/job; read run/z/job/second; remove run/z/job/second",
+		"a directory not listed":     "hold run; move rerun run/new; clear run/new",
+		"one task after another":     "clear run/a; move result run/z/new; clear run/z",
+		"a look long before":         "list run; move result run/z/new; clear run/z",
+		"its own move":               "hold run; rename result run/z/new; clear run/z",
+		"its own swap":               "list run/z; rename run aside; rename rerun run; remove run/z/old",
+		"a run that was moved":       "list run/a; remove run/a/first; move run aside; remove aside/a/second",
+		"a second attempt":           "list run/z; move result run/z/old; busy run/z/old; remove run/z/old",
+		"a second walk":              "list run; clear run/a; move result run/z/new; list run/z; busy run/z/new; clear run/z",
+	} {
+		top := "/" + name + "/"
+		r.plantRun("/" + name)
+		for step := range strings.SplitSeq(story, ";") {
+			words := strings.Fields(step)
+			path, err := m.at(top+words[1]), error(nil)
+			switch words[0] {
+			case "list":
+				_, err = os.ReadDir(path)
+				r.awaitClosed(m, top+words[1])
+			case "hold":
+				dir := r.openToRead(path)
+				defer dir.Close()
+				_, err = dir.ReadDir(0)
+			case "move":
+				r.moves(top+words[1], top+words[2])
+			case "rename":
+				err = os.Rename(path, m.at(top+words[2]))
+			case "read":
+				_, err = os.ReadFile(path)
+			case "remove":
+				err = syscall.Unlink(path)
+			case "clear":
+				err = os.RemoveAll(path)
+			case "busy":
+				r.fails(syscall.Unlink(path), syscall.EBUSY)
+			}
+			if err != nil {
+				t.Errorf("%s: %s: %v", name, step, err)
+			}
+		}
+	}
+}
+
+// awaitClosed waits until the kernel has told the mount that a directory's listings are closed.
+func (r *rig) awaitClosed(m mounted, path string) {
+	r.await("the end of a listing", func() bool {
+		m.fs.walks.mu.Lock()
+		defer m.fs.walks.mu.Unlock()
+		return m.fs.walks.byPath[path][0].Handle == 0
+	})
+}
+
+func TestADeleteInBatchesIsOneWalk(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{})
+	tx := r.other.Begin().Put("/result", nil, client.PutOptions{})
+	for i := range batchRemovals + 1 {
+		tx.Put(fmt.Sprint("/run/", i), nil, client.PutOptions{Parents: true})
+	}
+	r.committed(tx.Commit(t.Context()))
+	dir := r.openToRead(m.at("run"))
+	batch, err := dir.Readdirnames(batchRemovals)
+	r.ok(errors.Join(err, dir.Close()))
+	for _, name := range batch {
+		r.ok(syscall.Unlink(m.at("run/" + name)))
+	}
+	r.moves("/result", "/run/result")
+	r.fails(os.RemoveAll(m.at("run")), syscall.EBUSY)
+	r.lists(m.at("run"), "result")
+}
+
+func TestAWalkOutlastsATakeOver(t *testing.T) {
+	r := newRig(t)
+	m := r.relay(Config{})
+	r.plantRun("")
+	dir := r.openToRead(m.at("run"))
+	defer dir.Close()
+	_, err := dir.ReadDir(0)
+	r.ok(errors.Join(err, m.start(m.config)))
+	r.moves("/result", "/run/z/new")
+	r.fails(os.RemoveAll(m.at("run/z")), syscall.EBUSY)
+	r.lists(m.at("run/z"), "new")
+}
+
+func TestWalksAreBoundedAtTheCostOfTheLongest(t *testing.T) {
+	w := newWalks()
+	list := func(number, version int) *visit {
+		path := fmt.Sprint("/", version)
+		return w.begin(process{ID: processID{Number: number}}, 0, sight{&api.Entry{Id: []byte(path)}, path, uint64(version)}, descent{})
+	}
+	stopped := list(os.Getpid(), 1)
+	for i := range 2 * maxNotes {
+		v := list(os.Getppid(), 2+i%(2*maxVisits))
+		note(w, &v.by.Known, entryID(fmt.Sprint(i)), uint64(i))
+	}
+	known := len(w.walkers[processID{Number: os.Getppid()}].Known)
+	if !w.visits[stopped] || max(len(w.visits), len(w.byID), len(w.byPath)) > maxVisits || known > maxNotes {
+		t.Errorf("there are %d visits and %d notes; the first visit is among them: %v", len(w.visits), known, w.visits[stopped])
+	}
+}

@@ -1,0 +1,87 @@
+package s3api
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/coppicefs/coppice/client"
+)
+
+func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
+	const swap = "move run aside; move rerun run"
+	r := newRig(t)
+	for name, story := range map[string]string{
+		"a swapped run":          "list run/; " + swap + "; refused run/a/1; delete run/a/1",
+		"a batch":                "list run/; " + swap + "; batch run/a/1",
+		"a replaced file":        "list run/; move result run/z/1; refused run/z/1; list run/; delete run/z/1",
+		"another's listing":      "list run/; " + swap + "; browse run/; refused run/a/1",
+		"a probe of one key":     "list run/; " + swap + "; page run/; refused run/z/1",
+		"a look at the head":     "list run/; " + swap + "; head run/a/1; refused run/a/1",
+		"directory by directory": "dir run/; dir run/a/; delete run/a/1; move result run/z/2; dir run/z/; refused run/z/2; delete run/z/1",
+		"page by page":           "page run/; delete run/a/1; move result run/z/2; page run/ run/a/1; page run/ run/z/1; refused run/z/2",
+		"a queue":                "list run/; delete run/a/1; move result run/a/2; list run/; delete run/a/2",
+		"no listing":             swap + "; delete run/a/1",
+		"a key not listed":       "list run/; delete run/a/1; move result run/z/2; delete run/z/2",
+		"a key used again":       "list run/; delete run/a/1; move result run/a/1; delete run/a/1",
+		"a key that was read":    "list run/; move result run/z/1; read run/z/1; delete run/z/1",
+		"a key put afterwards":   "list run/; " + swap + "; put run/a/1; delete run/a/1",
+		"a look long before":     "dir run/; move result run/z/2; dir run/z/; delete run/z/2",
+	} {
+		top, tx := name+"/", r.tree.Begin()
+		for _, key := range strings.Fields("run/a/1 run/z/1 rerun/a/1 rerun/z/1 result") {
+			tx.Put("/runs/"+top+key, nil, client.PutOptions{Parents: true})
+		}
+		must(tx.Commit(r.ctx()))
+		for step := range strings.SplitSeq(story, ";") {
+			words := append(strings.Fields(step), "")
+			key, what := top+words[1], name+": "+step
+			list := &s3.ListObjectsV2Input{Bucket: bucket, Prefix: &key}
+			switch words[0] {
+			case "list":
+				must(r.ListObjectsV2(r.ctx(), list))
+			case "browse":
+				must(r.ListObjectsV2(r.ctx(), list, func(o *s3.Options) { o.AppID = "browser" }))
+			case "dir":
+				list.Delimiter = new("/")
+				must(r.ListObjectsV2(r.ctx(), list))
+			case "page":
+				list.MaxKeys, list.StartAfter = new(int32(1)), new(top+words[2])
+				must(r.ListObjectsV2(r.ctx(), list))
+			case "move":
+				must(r.tree.Move(r.ctx(), "/runs/"+key, "/runs/"+top+words[2], client.MoveOptions{Replace: true}))
+			case "head":
+				must(r.head(key))
+			case "read":
+				r.get(key)
+			case "put":
+				must(r.put(key, ""))
+			case "delete":
+				if _, err := r.delete(key); err != nil {
+					t.Errorf("%s: %v", what, err)
+				}
+			case "refused":
+				r.expect(what, code(r.delete(key)), "OperationAborted")
+			case "batch":
+				keys := &types.Delete{Objects: []types.ObjectIdentifier{{Key: &key}}}
+				out := must(r.DeleteObjects(r.ctx(), &s3.DeleteObjectsInput{Bucket: bucket, Delete: keys}))
+				r.expect(what, fmt.Sprint(len(out.Errors), len(out.Deleted)), "1 0")
+			}
+		}
+	}
+}
+
+func TestOneTokensListingsDoNotPushOutAnothers(t *testing.T) {
+	all, quiet := newListings(), lister{token: "quiet"}
+	all.add(quiet, "runs", query{prefix: "42/"}, page{}, 7)
+	long := strings.Repeat("x", maxKey)
+	for i := range 2 * maxListingBytes / maxKey {
+		all.add(lister{token: "busy"}, "runs", query{prefix: fmt.Sprint(i, long)}, page{}, 8)
+	}
+	if since, _ := all.lookFor(quiet, "/runs/42/f"); since != 7 || len(all.shelves) > maxListingBytes/maxKey {
+		t.Errorf("among %d listings, the first is of version %d", len(all.shelves), since)
+	}
+}
