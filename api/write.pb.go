@@ -737,10 +737,12 @@ func (x *Metadata) GetDefaults() *Defaults {
 // Defaults are what a new entry gets if the rest of its Metadata does not say, and it inherits nothing else:
 // a file keeps the owner, group and mode of one that it replaces, and a setgid directory passes its group on.
 type Defaults struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Mode          *uint32                `protobuf:"varint,1,opt,name=mode" json:"mode,omitempty"`
-	Uid           *uint32                `protobuf:"varint,2,opt,name=uid" json:"uid,omitempty"`
-	Gid           *uint32                `protobuf:"varint,3,opt,name=gid" json:"gid,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mode  *uint32                `protobuf:"varint,1,opt,name=mode" json:"mode,omitempty"`
+	Uid   *uint32                `protobuf:"varint,2,opt,name=uid" json:"uid,omitempty"`
+	Gid   *uint32                `protobuf:"varint,3,opt,name=gid" json:"gid,omitempty"`
+	// They are those of a file from which the content is copied, and the entry gets what a Copy of that would.
+	OfSource      bool `protobuf:"varint,4,opt,name=of_source,json=ofSource" json:"of_source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -794,6 +796,13 @@ func (x *Defaults) GetGid() uint32 {
 		return *x.Gid
 	}
 	return 0
+}
+
+func (x *Defaults) GetOfSource() bool {
+	if x != nil {
+		return x.OfSource
+	}
+	return false
 }
 
 type Mkdir struct {
@@ -2601,11 +2610,12 @@ const file_api_write_proto_rawDesc = "" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"W\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"t\n" +
 	"\bDefaults\x12\x19\n" +
 	"\x04mode\x18\x01 \x01(\rB\x05\xaa\x01\x02\b\x01R\x04mode\x12\x17\n" +
 	"\x03uid\x18\x02 \x01(\rB\x05\xaa\x01\x02\b\x01R\x03uid\x12\x17\n" +
-	"\x03gid\x18\x03 \x01(\rB\x05\xaa\x01\x02\b\x01R\x03gid\"d\n" +
+	"\x03gid\x18\x03 \x01(\rB\x05\xaa\x01\x02\b\x01R\x03gid\x12\x1b\n" +
+	"\tof_source\x18\x04 \x01(\bR\bofSource\"d\n" +
 	"\x05Mkdir\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aparents\x18\x02 \x01(\bR\aparents\x12-\n" +

@@ -202,11 +202,11 @@ func (log *moveLog) concerns(at string) bool {
 
 func (log *moveLog) add(e *Event) {
 	moves := e.Type == api.Event_MOVE
-	if moves && e.Path != "" && log.concerns(e.From) {
+	if moves && log.concerns(e.From) {
 		log.reach(e.Path)
 	}
-	// A file that is put needs no event, since it knows when it was born.
-	makes := e.Type == api.Event_COPY || e.Type == api.Event_PUT && e.Kind == api.Kind_DIRECTORY
+	// A file that is put needs no event, since it knows when it was born. A move from out of sight is a put of no kind.
+	makes := e.Type == api.Event_COPY || e.Type == api.Event_PUT && e.Kind != api.Kind_FILE
 	if !moves && !makes || !log.concerns(e.Path) {
 		return
 	}
@@ -240,7 +240,7 @@ func (log *moveLog) trace(at string, end int) (origin string, stays []stay) {
 			return at, stays
 		}
 		e := log.events[last]
-		if e.Type != api.Event_MOVE || e.From == "" {
+		if e.Type != api.Event_MOVE {
 			return "", stays
 		}
 		at, end = e.From+at[len(e.Path):], last

@@ -103,9 +103,13 @@ func (dir ownership) passOn(o ownership, form Form) ownership {
 // newEntryAt returns an entry for p. A file has the ownership of a file that it replaces, less the set-id bits.
 func (e *Editor) newEntryAt(p place, form Form, defaults *api.Defaults) *Entry {
 	entry := e.newEntry(form)
-	if isRewrite(p.entry, entry) {
+	switch {
+	case defaults.GetOfSource():
+		entry.setOwnership(ownership{}.ofNew(form, defaults))
+		entry.setOwnership(copiedOwnership(p, entry))
+	case isRewrite(p.entry, entry):
 		entry.setOwnership(p.entry.rewrittenOwnership())
-	} else {
+	default:
 		entry.setOwnership(p.dir().ofNew(form, defaults))
 	}
 	return entry

@@ -212,6 +212,9 @@ func giveOwner(op *api.Op, owner *api.TokenOwner) {
 		return
 	}
 	owned := func(m *api.Metadata) *api.Metadata {
+		if m.GetDefaults().GetOfSource() {
+			return m
+		}
 		m = cmp.Or(m, new(api.Metadata))
 		m.Defaults = cmp.Or(m.Defaults, new(api.Defaults))
 		m.Defaults.Uid = cmp.Or(m.Defaults.Uid, new(owner.GetUid()))

@@ -112,12 +112,14 @@ func (c *call) join(ctx context.Context, u upload, in *s3.CompleteMultipartUploa
 			}
 			replace, err := when.check(s, tx)
 			at := &api.At{Which: &api.At_Number{Number: s.seen}}
-			clone := &api.Copy{From: draft, To: s.path, At: at, Replace: replace, AsPut: new(api.Defaults)}
+			clone := &api.Copy{From: draft, To: s.path, At: at, Replace: replace, AsPut: sourceOf(parts)}
 			tx.Add(&api.Op{Op: &api.Op_Copy{Copy: clone}})
 			tx.Update(s.path, m).DropWriteLease(u.writeLease)
 			return err
-		case slices.ContainsFunc(parts, func(p part) bool { return p.shared }):
-			err := content{}.put(s, tx, when, client.Metadata{})
+		case slices.ContainsFunc(parts, func(p part) bool { return p.shared || p.label.field(fieldSourceMode) != nil }):
+			replace, err := when.check(s, tx)
+			empty := &api.Put{Path: s.path, Replace: replace, Metadata: &api.Metadata{Defaults: sourceOf(parts)}}
+			tx.Add(&api.Op{Op: &api.Op_Put{Put: empty}})
 			patch := u.appending(s.path, parts, s.seen)
 			patch.Metadata = &api.Metadata{MtimeNs: new(m.ModTime.UnixNano()), Attrs: m.Attrs}
 			tx.Patch(patch).DropWriteLease(u.writeLease)

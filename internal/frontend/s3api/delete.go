@@ -163,8 +163,8 @@ func (p place) home() place {
 	return place{path: path.Dir(p.path)}
 }
 
-// prune removes a directory, and those above it, as far as they hold nothing, have
-// no quota, and only a key had implied them. It follows the delete, since deletes that
+// prune removes a directory, and those above it, as far as they hold nothing, and have
+// no more to them than a key had implied. It follows the delete, since deletes that
 // run side by side each see the others' files. Listings do not show empty
 // directories, so a failure leaves only clutter.
 func (c *call) prune(ctx context.Context, dir place) {
@@ -174,7 +174,7 @@ func (c *call) prune(ctx context.Context, dir place) {
 		if err != nil {
 			return
 		}
-		dead := s.deadEnd()
+		dead := c.deadEnd(ctx, s)
 		if dead = dead[:min(len(dead), most)]; len(dead) == 0 {
 			return
 		}
@@ -192,15 +192,14 @@ func (c *call) prune(ctx context.Context, dir place) {
 }
 
 // deadEnd returns the steps that can be pruned, the deepest first.
-func (s sight) deadEnd() (dead []string) {
+func (c *call) deadEnd(ctx context.Context, s sight) (dead []string) {
 	steps := s.steps()
 	for i := len(steps) - 1; i > 0; i-- {
 		dir := s.trail[i]
 		if client.Absent(dir.Err) {
 			continue
 		}
-		wanted := dir.GetAttrs()[impliedAttr] == nil || dir.Attrs[labelAttr] != nil || dir.Quota != nil
-		if !dir.IsDir() || wanted || dir.Files+dir.Directories > uint64(len(dead)) {
+		if !dir.IsDir() || dir.Files+dir.Directories > uint64(len(dead)) || !c.isOnlyImplied(ctx, dir, s.trail[i-1]) {
 			break
 		}
 		dead = append(dead, steps[i])

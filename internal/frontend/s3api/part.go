@@ -110,7 +110,7 @@ func (c *call) uploadPart(ctx context.Context, in *s3.UploadPartInput) (*s3.Uplo
 	if err != nil {
 		return nil, err
 	}
-	l, err := c.storePart(ctx, u, *in.PartNumber, b)
+	l, err := c.storePart(ctx, u, *in.PartNumber, label{}, b)
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +153,8 @@ func (c *call) sharePart(ctx context.Context, u upload, number int32, from excer
 	source := &api.FileRange{
 		Path: from.path, At: &api.At{Which: &api.At_Number{Number: from.seen}}, Offset: uint64(from.offset), Length: uint64(from.length),
 	}
-	l := label{fieldETag: fmt.Sprintf("%x", md5.Sum(fmt.Append(nil, from.path, " ", from.seen, from.offset, from.length)))}
+	l := partLabel(from.object)
+	l[fieldETag] = fmt.Sprintf("%x", md5.Sum(fmt.Append(nil, from.path, " ", from.seen, from.offset, from.length)))
 	return l, c.recordPart(ctx, u, number, l, nil, source)
 }
 
@@ -163,7 +164,7 @@ func (c *call) copyBytes(ctx context.Context, u upload, number int32, from excer
 		return nil, err
 	}
 	defer source.Close()
-	return c.storePart(ctx, u, number, newBody(source, from.length))
+	return c.storePart(ctx, u, number, partLabel(from.object), newBody(source, from.length))
 }
 
 func chunkSizeOf(partSize int64) int {
@@ -171,7 +172,7 @@ func chunkSizeOf(partSize int64) int {
 }
 
 // storePart records a part only once all its chunks are stored: a recorded one can be made part of a file.
-func (c *call) storePart(ctx context.Context, u upload, number int32, b *body) (label, error) {
+func (c *call) storePart(ctx context.Context, u upload, number int32, l label, b *body) (label, error) {
 	if b.length > maxPartSize {
 		return nil, s3err.GetEntityTooLargeErr(b.length, maxPartSize)
 	}
@@ -189,7 +190,6 @@ func (c *call) storePart(ctx context.Context, u upload, number int32, b *body) (
 	if err != nil {
 		return nil, err
 	}
-	l := label{}
 	b.describe(l)
 	return l, c.recordPart(ctx, u, number, l, chunks, nil)
 }
