@@ -43,6 +43,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [review-of-the-write-path.md](review-of-the-write-path.md): an independent review of the new mount, the write handle and marks
 - [last-reading-of-the-front-ends.md](last-reading-of-the-front-ends.md): a second reading of the mount, tasks, `sync` and Python, with its false alarms
 - [owners-and-times.md](owners-and-times.md): one set of rules for owners, groups, modes and times
+- [arrivals.md](arrivals.md): how a delete on a mount or through S3 leaves what was moved in meanwhile
 - [downtime.md](downtime.md): why no lease runs during an outage
 - [extents.md](extents.md): large files as trees of extents, and collecting chunks that have no rows
 - [trash.md](trash.md): a trash that expires in one step, and undoing `rm -rf`

@@ -20,6 +20,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An open file was patched into the one that a restore of `/` had put there](an-open-file-patched-a-restored-one.md)
 - [A replacing save took the place of a directory](save-replaced-a-directory.md)
 - [The timer emptied a file whose first save was in doubt](the-timer-emptied-a-file-whose-save-was-in-doubt.md)
+- [`rm -r` on a mount took a file that was moved in meanwhile](mount-rm-rf-swallows-a-file-moved-in-meanwhile.md)
 
 **Wrong answers**
 
@@ -193,6 +194,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [S3 took a put that stated no length for an empty one](s3-put-of-no-length-emptied-the-object.md)
 - [An S3 request that was not understood replaced or deleted the object](s3-request-not-understood-replaces-the-object.md)
 - [A request for something else was carried out as a plain put or delete](s3-took-another-request-for-a-plain-put.md)
+- [A delete by prefix took a run that had been swapped in](s3-delete-swallows-a-file-moved-in-meanwhile.md)
 
 **Wrong answers**
 
@@ -215,6 +217,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An encoded slash got round the bound on XML](s3-encoded-slash-lifts-the-bound-on-xml.md)
 - [A copy in parts showed a private file to every user of a mount](s3-parts-showed-private-bytes.md)
 - [A streamed chunk with a false signature was saved](s3-streamed-chunk-with-a-false-signature.md)
+- [A large copy through S3 made a private file public](s3-move-of-a-large-file-makes-it-public.md)
+- [A private directory went with its last key](s3-delete-drops-a-private-directory.md)
 
 **Waits, refusals and cost**
 
@@ -382,6 +386,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A redirected upload was acknowledged with nothing stored](redirected-upload-acknowledged.md)
 - [resave blended two files](resave-blended-two-files.md)
 - [A save to another file overwrote it without the trash](save-elsewhere-skipped-the-trash.md)
+- [`restore` and `rm -r` took a file that had just been moved to their path](restore-takes-a-file-just-moved-there.md)
+- [An outage used up the minute in which a move is guarded](move-delayed-by-an-outage-is-swallowed.md)
+- [`trash restore --from` left out what had been renamed](trash-restore-from-leaves-out-renamed-files.md)
 
 **Wrong answers**
 
@@ -453,6 +460,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Without a terminal, commands went on where they would have asked](scripts-were-not-asked.md)
 - [Synced output vanished after `rm -rf` on the job's own machine](synced-output-of-an-unlinked-file-vanished.md)
 - [`trash empty` discarded what others removed while it ran](trash-empty-took-what-came-later.md)
+- [A relative path acted on another directory than the working one](relative-path-acts-on-another-directory.md)
 
 **Wrong answers**
 
@@ -487,6 +495,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`trash restore` exited with 0, and left files in the trash without a word](trash-restore-left-items-in-silence.md)
 - [`trash restore` brought back an older directory in place of the files that had followed it](trash-restore-preferred-an-older-directory.md)
 - [`trash restore` still brought back an old file in place of one that went with a directory](trash-restore-still-brought-back-a-stale-file.md)
+- [`trash restore` took a path in a mount for one of the tree](trash-restore-takes-a-mount-path-literally.md)
 
 **Access**
 

@@ -66,7 +66,8 @@ and the bucket BUCKET--at--VERSION shows one as it was in a version.
 It reads COPPICE_SERVER (addresses, comma-separated) and COPPICE_TOKEN or COPPICE_TOKEN_FILE.
 A caller's access key and secret are those of its own token, whose rights it has.
 With an admin's token the endpoint serves every caller; with any other, only
-that token. It keeps no state, so run as many as you like behind one name.`,
+that token. Run as many as you like behind one name, but keep each client on one:
+only the endpoint that has listed a key guards its delete against a move.`,
 		Example: `  . /tmp/tree/env
   coppice-s3 --listen 127.0.0.1:9000 &
   aws --endpoint-url http://127.0.0.1:9000 s3 cp reads.bam s3://runs/42/reads.bam`,

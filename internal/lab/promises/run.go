@@ -241,7 +241,7 @@ func (r *run) startLoad() {
 			"displace": &displace{r}, "publish": &publish{r}, "synced": &synced{run: r}, "hostile": &hostile{run: r}, "oddS3": &oddS3{r},
 			"versions": &versions{run: r}, "trespass": &trespass{run: r}, "nomads": &nomads{run: r},
 			"identities": &identities{r}, "quiet": &quiet{r}, "tasks": &tasks{run: r}, "names": &names{run: r},
-			"heirs": &heirs{r}, "python": &python{doors{run: r, root: "/python"}}})
+			"heirs": &heirs{r}, "sweeps": &sweeps{r}, "python": &python{doors{run: r, root: "/python"}}})
 	}
 	must(r.clients[0].Mkdir(r.ctx, "/pile", client.MkdirOptions{}))
 	for _, name := range slices.Sorted(maps.Keys(all)) {
