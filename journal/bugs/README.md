@@ -21,6 +21,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A replacing save took the place of a directory](save-replaced-a-directory.md)
 - [The timer emptied a file whose first save was in doubt](the-timer-emptied-a-file-whose-save-was-in-doubt.md)
 - [`rm -r` on a mount took a file that was moved in meanwhile](mount-rm-rf-swallows-a-file-moved-in-meanwhile.md)
+- [A `stat` undid the last byte of a mapping](mapped-last-byte-is-undone.md)
+- [A second `msync` in an outage dropped its pages](msync-in-an-outage-drops-pages.md)
+- [A lost lock dropped another program's mapped pages](lost-lock-drops-mapped-pages.md)
+- [`ln` of a mapped file cloned its old bytes](ln-of-a-mapped-file-clones-old-bytes.md)
+- [A failed save outlived its lock](failed-save-outlives-its-lock.md)
+- [`cp` of an imported file stored nothing](cp-of-an-imported-file-stores-nothing.md)
 
 **Wrong answers**
 
@@ -103,6 +109,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Files made by the user who mounted stored no owner](the-mounters-files-had-no-owner.md)
 - [Two jobs that published one name got a mix of both files](two-publishers-mixed-their-files.md)
 - [Two jobs that made one file with O_TRUNC left a mix of both](two-rewrites-of-a-new-file-were-mixed.md)
+- [What a mapping wrote was stale after its program's exit](mapped-output-is-stale-after-exit.md)
+- [An open with no lookup read old bytes](open-without-lookup-reads-old-bytes.md)
+- [An appender's position was wrong under a lock](append-offset-is-stale-under-a-lock.md)
+- [A lock showed old bytes after an outage](lock-shows-old-bytes-after-an-outage.md)
+- [A pause of the servers cut a shell's glob short](a-shells-glob-is-cut-short-by-a-pause.md)
+- [A lock that had failed stayed held](failed-lock-stays-held.md)
+- [A save that was sent again replaced a later file](resend-overwrites-a-later-file.md)
 
 **Access**
 
@@ -389,6 +402,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`restore` and `rm -r` took a file that had just been moved to their path](restore-takes-a-file-just-moved-there.md)
 - [An outage used up the minute in which a move is guarded](move-delayed-by-an-outage-is-swallowed.md)
 - [`trash restore --from` left out what had been renamed](trash-restore-from-leaves-out-renamed-files.md)
+- [A compressed file that Python closed was not saved](fsspec-compressed-write-saves-nothing.md)
+- [A text file of fsspec saved a part](fsspec-text-file-saves-a-part.md)
+- [The pairs of one fsspec move overwrote each other](fsspec-list-move-loses-files.md)
+- [A create-only put in an fsspec transaction replaced a file](fsspec-create-only-put-overwrites-in-transaction.md)
+- [fsspec took a name with brackets for a pattern](fsspec-rm-of-a-bracketed-name-takes-another.md)
+- [`Tx.Put` kept its caller's buffer](tx-put-keeps-the-callers-buffer.md)
 
 **Wrong answers**
 
@@ -421,12 +440,20 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A Writer decided what to do before it knew what its last save had done](writer-decided-before-its-doubt.md)
 - [A Writer read zeros where another had cut its file](writer-read-zeros-after-a-cut.md)
 - [A file with 4,096 writers forgot an append, which then landed twice](a-full-file-forgot-an-append.md)
+- [An fsspec transaction ignored its own earlier steps](fsspec-transaction-plans-from-the-old-tree.md)
+- [One fsspec call read several versions](fsspec-recursive-get-and-copy-mix-versions.md)
+- [After an interrupt, Python's reads gave other bytes](python-read-after-an-interrupt-gives-other-bytes.md)
+- [fsspec's checked cache missed a swap of two directories](fsspec-checked-cache-misses-a-swap.md)
+- [fsspec's `du` gave 0 for hidden totals](fsspec-du-gives-zero-above-what-it-may-read.md)
+- [A nested fsspec transaction committed a part of the outer one](fsspec-nested-transaction-commits-a-part.md)
+- [A transaction's second mark dropped its first](second-mark-in-a-transaction-drops-the-first.md)
 
 **Access**
 
 - [A token that might only write read small files by their fingerprints](a-write-only-token-read-files-by-fingerprints.md)
 - [A token that might only write learnt a file's new name](a-write-only-token-learnt-a-new-name.md)
 - [Two jobs with write-only tokens mixed their bytes](writers-who-could-not-read-mixed-their-bytes.md)
+- [fsspec's `put` and `copy` opened private files](fsspec-put-opens-private-files.md)
 
 **Waits, refusals and cost**
 
@@ -496,6 +523,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`trash restore` brought back an older directory in place of the files that had followed it](trash-restore-preferred-an-older-directory.md)
 - [`trash restore` still brought back an old file in place of one that went with a directory](trash-restore-still-brought-back-a-stale-file.md)
 - [`trash restore` took a path in a mount for one of the tree](trash-restore-takes-a-mount-path-literally.md)
+- [`sync` took two files of one size and mtime for equal](sync-get-keeps-stale-bytes.md)
+- [`put` took a mix of a file that changed through a mapping](put-takes-a-mix-of-a-mapped-file.md)
 
 **Access**
 
@@ -503,6 +532,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`get` over a private local file made it readable by all](get-opened-a-private-local-file.md)
 - [`get -r` wrote through a local symlink](get-wrote-through-a-local-symlink.md)
 - [A restore or a put opened up what was private](private-directories-were-opened-up.md)
+- [`sync` published a file that had been made private](sync-publishes-a-private-file.md)
+- [`get` over a local file gave it to another group](get-over-a-file-changes-its-group.md)
 
 **Waits, refusals and cost**
 

@@ -1,6 +1,6 @@
 # A relative path acted on another directory than the working one
 
-**Found by** an independent test of the mount.
+**Found by** an independent test of tasks and the command line.
 
 **How it showed.** A shell stood in a run that another client had moved away and made again. `coppice rm -r tmp` removed the new run's `tmp`.
 
