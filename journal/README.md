@@ -40,6 +40,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [lingering-locks.md](lingering-locks.md): why a released lock stays with its mount, and how that stays exact
 - [cheap-closes.md](cheap-closes.md): the requests of a small file; finishes in groups; creates outside the directory's lock; whom a stat asks
 - [named-writers.md](named-writers.md): writers with names and saves with numbers, in place of marks
+- [rivals.md](rivals.md): how two jobs that write one file are told from two ranks
 - [review-of-the-write-path.md](review-of-the-write-path.md): an independent review of the new mount, the write handle and marks
 - [last-reading-of-the-front-ends.md](last-reading-of-the-front-ends.md): a second reading of the mount, tasks, `sync` and Python, with its false alarms
 - [owners-and-times.md](owners-and-times.md): one set of rules for owners, groups, modes and times
@@ -126,6 +127,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [against-juicefs.md](against-juicefs.md): two mounts side by side, rate by rate; the older comparison of libraries
 - [take-over.md](take-over.md): replacing a mount's process under running jobs, and keeping jobs out of the bare directory
 - [workspaces.md](workspaces.md): `coppice run`, which works on the local disk and publishes in one commit
+- [forcing-a-task.md](forcing-a-task.md): how kept work wins its conflicts, and undoes nothing else
 - [write-handle.md](write-handle.md): a save in doubt is sent again; kept saves; how the SDK was cut into layers
 - [store-deadline.md](store-deadline.md): transfers outlast an outage, and only those who wait have a deadline
 - [handover.md](handover.md): reading a fresh file that the store still hides

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/byteset"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
@@ -32,6 +33,8 @@ type writer struct {
 	lease  *conn.ClaimLease // It makes the writer live. It is nil unless a save has been sent under it.
 	// A save that was ever in doubt may still be on its way. So the entry must then never forget the number.
 	doubted bool
+	// editedIn is the version of the last save that had edits and reached the tree.
+	editedIn uint64
 }
 
 func newWriter() writer { return writer{name: rand.Uint64() | 1, stage: api.Save_FINISHED} }
@@ -69,6 +72,8 @@ type SaveOptions struct {
 	Partial  bool           // Bytes of an unfinished file are being copied in: see api.Save.
 	Careful  bool           // It is refused as a CONFLICT if it has more than appends, and others have changed the file.
 	Manual   bool           // Keep makes a record that ResaveAll leaves alone.
+	// MeantFor is where the caller of Keep last tried to save the changes, if that has failed.
+	MeantFor *Destination
 	// Queued, if it is set, is called once all later writes of the client are sure to follow the save, or it has
 	// failed.
 	Queued func()
@@ -87,6 +92,17 @@ type Destination struct {
 	Finish *api.Finish
 	// Resumed is a file whose dead writers were finished. If it has the bytes of the base, so are those of the copy.
 	Resumed *api.Ref
+	// Asked is what the caller wants of Before, which may itself differ from one try to the next.
+	Asked []*api.Op
+}
+
+// repeats reports whether d asks for the transaction of an earlier Destination. Either may be nil.
+func (d *Destination) repeats(earlier *Destination) bool {
+	if d == nil || earlier == nil || d.Path != earlier.Path || (d.Whole && !earlier.Whole) {
+		return false
+	}
+	same := func(a, b *api.Op) bool { return proto.Equal(a, b) }
+	return len(d.Asked) > 0 && slices.EqualFunc(d.Asked, earlier.Asked, same)
 }
 
 // Saved is what a save did.
@@ -100,7 +116,9 @@ type Saved struct {
 	Gone      bool   // It had been removed.
 	ShutOut   bool   // It counts as Gone, since what has replaced it would not let its openers in.
 	TrashID   string // This is the item that a displaced save made, if it made any.
-	more      bool   // What was kept needs another save.
+	// Incomplete means that bytes which the save goes on from are lost, so what it has made stays unfinished.
+	Incomplete bool
+	more       bool // What was kept needs another save.
 }
 
 // request is all that a save has beside the handle's changes.
@@ -115,6 +133,10 @@ type request struct {
 	first   bool         // It is to make the handle's own file.
 	dead    bool         // The writer gets no lease.
 	careful bool         // The save is refused if others have changed the file.
+	equal   byteset.Set  // This and parts are as in api.Output.
+	parts   bool
+	// restOf is set if the save only adds metadata to one that was applied, and whose caller has yet to hear so.
+	restOf *Destination
 	// A save in doubt had not been applied by this version.
 	absentAt uint64
 }
@@ -174,14 +196,22 @@ func (h *Handle) SaveTo(ctx context.Context, to *Destination, o SaveOptions) (Sa
 		o.Queued = sync.OnceFunc(o.Queued)
 		defer o.Queued()
 	}
+	if h.uploader.ctx.Err() != nil {
+		return Saved{}, h.unlessInDoubt(h.errEnded())
+	}
 	r := request{SaveOptions: o, to: to}
 	if earlier := h.doubt; earlier != nil {
 		saved, err := h.sendDoubt(ctx, o.Careful)
 		// The whole file can be put anywhere, whatever became of its changes.
 		hopeless := !api.CodeOf(err).Transient() || earlier.ticket.Forgotten()
+		repeats := to.repeats(cmp.Or(earlier.to, earlier.restOf))
 		switch {
 		case err == nil && earlier.sameAs(r) && !h.holds():
 			return saved, nil
+		case err == nil && repeats:
+			return h.saveRest(ctx, r)
+		case repeats && h.doubt != nil:
+			return Saved{}, h.unlessInDoubt(err)
 		case err == nil && to != nil && !to.Whole && to.Path != saved.Path:
 			const text = "an earlier save has put the changes in %s"
 			return Saved{}, api.Errorf(api.Code_CONFLICT, to.Path, text, saved.Path)
@@ -189,7 +219,7 @@ func (h *Handle) SaveTo(ctx context.Context, to *Destination, o SaveOptions) (Sa
 		case hopeless && to != nil && to.Whole:
 			r.earlier = earlier
 		default:
-			return Saved{}, err
+			return Saved{}, h.unlessInDoubt(err)
 		}
 	}
 	if err := h.writeHeld(ctx); err != nil {
@@ -213,7 +243,9 @@ func (h *Handle) sendDoubt(ctx context.Context, careful bool) (Saved, error) {
 
 // sameAs reports whether a save leaves nothing for another to do.
 func (r *request) sameAs(other request) bool {
-	sameFile := other.to == nil || (r.to != nil && r.to.Path == other.to.Path && len(other.to.Before) == 0)
+	to := other.to
+	sameFile := to == nil || to.repeats(cmp.Or(r.to, r.restOf)) ||
+		(r.to != nil && r.to.Path == to.Path && len(to.Before) == 0 && (r.to.Whole || !to.Whole))
 	return sameFile && r.Stage == other.Stage && r.Partial == other.Partial && proto.Equal(r.Metadata, other.Metadata)
 }
 
@@ -244,7 +276,7 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 	if firstTry {
 		h.writer.since = max(h.files.Conn.Seen(), h.base.Version)
 	}
-	patch, outcome, err := h.commit(ctx, r)
+	patch, outcome, err := h.commitAmongRivals(ctx, r)
 	if r.first && r.ticket.Forgotten() {
 		h.doubt = new(r)
 		h.writer.doubted = true
@@ -252,7 +284,7 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 		if outcome == nil && err == nil { // A file that is at the path by now is another's.
 			r.earlier, r.ticket = h.doubt, new(conn.Ticket)
 			r.to = &Destination{Path: r.to.Path, Create: true, Exclusive: true}
-			patch, outcome, err = h.commit(ctx, r)
+			patch, outcome, err = h.commitAmongRivals(ctx, r)
 		}
 	}
 	if errors.Is(err, api.Code_EXPIRED) {
@@ -261,7 +293,7 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 		}
 		replaced := h.uploader.replaceEndedLeases(ctx)
 		if replaced || firstTry {
-			patch, outcome, err = h.commit(ctx, r)
+			patch, outcome, err = h.commitAmongRivals(ctx, r)
 		}
 	}
 	switch {
@@ -275,6 +307,10 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 		h.writer.doubted = h.writer.doubted || patch.Save.Stage != api.Save_FINISHED
 	case outcome != nil && r.ticket != nil:
 		h.doubt = r.earlier // This refusal is that of the earlier tries too.
+	case h.doubt != nil && r.to == nil && r.restOf == nil && outcome.GetError().GetOp() == "guard":
+		if saved, applied := h.settleMoved(ctx, r, patch); applied {
+			return saved, nil
+		}
 	}
 	return Saved{Target: Target{Version: outcome.GetVersion()}}, err
 }
@@ -310,7 +346,11 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	patch := &api.Patch{
 		Metadata: r.Metadata, Base: h.seen, BaseContent: h.seenContent, Trash: h.trashOpened, Save: save,
 	}
-	save.Partial = r.Partial || (h.partial && !h.OnlyAppended())
+	lacks, err := h.Lacks(ctx) // Every save asks, since what it reads may have left the history by the last.
+	if err != nil {
+		return patch, nil, err
+	}
+	save.Partial = r.Partial || (h.partial && !h.OnlyAppended()) || (lacks && r.Stage == api.Save_FINISHED)
 	edits, err := h.edits(ctx)
 	if err != nil {
 		return patch, nil, err
@@ -355,6 +395,7 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 	if r.to == nil && !h.rewrite {
 		save.Born = h.base.Entry.GetBorn()
 	}
+	h.describeBase(r, save)
 	switch {
 	case r.to == nil && h.options.Settle:
 		op.Base, patch.Path = h.ref(), "/"
@@ -367,7 +408,8 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 		return []*api.Op{op}, nil
 	case r.to == nil:
 		patch.Path = h.base.Path
-		return []*api.Op{ifSame(h.base.Path, h.base.Version), op}, nil
+		opened := cmp.Or(h.left, new(h.base.place()))
+		return []*api.Op{ifSame(string(opened.Path), opened.Version), op}, nil
 	}
 	op.Base, patch.Path = r.dir, r.to.Path
 	if patch.Path != h.base.Path {
@@ -382,6 +424,15 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 	patch.Trash = false
 	patch.Edits = slices.Insert(patch.Edits, 0, resize(h.baseEnd()))
 	return slices.Concat(r.to.Before, ops, []*api.Op{op}), err
+}
+
+// describeBase says in a save what its edits go on from.
+func (h *Handle) describeBase(r request, save *api.Save) {
+	save.Output = h.describeOutput(r)
+	save.InPlace = save.Output == nil
+	if h.staysInFile(r) {
+		save.EditedIn, save.BaseSize = h.writer.editedIn, uint64(h.baseEnd())
+	}
 }
 
 func ifSame(path string, seen uint64) *api.Op {
@@ -461,6 +512,7 @@ func (h *Handle) buildItem(ctx context.Context, whole *api.Patch) (*api.Outcome,
 			return nil, conn.Malformed()
 		case !step.Draft:
 			outcome.Patched.Result = api.Save_DISPLACED
+			outcome.Patched.FromPart = false // Of a save, that would say that bytes are lost.
 			return outcome, nil
 		}
 		step.Start = &api.Patch_FromDraft{FromDraft: outcome.Patched.TrashId}
@@ -531,6 +583,7 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		Target:  Target{Path: outcome.Path, Version: outcome.Version, Entry: outcome.Entry},
 		Size:    int64(patched.GetSize()),
 		Trashed: patched.GetTrashed(), TrashID: patched.GetTrashId(),
+		Incomplete: patched.GetFromPart(),
 	}
 	h.dirty = false
 	h.overtaken = result == api.Save_OVERTAKEN
@@ -540,7 +593,12 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		h.trashOpened = h.trashOpened && !s.Trashed && !h.rewrite
 		h.seen, h.seenContent = patched.GetBase(), patched.GetBaseContent()
 		h.detached, h.uploader.idle = false, false
+		h.setOutput(h.outputAfter(r, patch, patched, s))
+		if len(patch.Edits) > 0 {
+			h.writer.editedIn = s.Version
+		}
 		h.discard()
+		h.left = nil
 		if s.Path == "" {
 			h.found = h.ref()
 		}
