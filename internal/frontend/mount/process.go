@@ -8,6 +8,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -33,13 +34,30 @@ type process struct {
 	Parent, Session int
 }
 
+// procIsOwn reports whether /proc numbers threads as the mount's requests do.
+var procIsOwn = sync.OnceValue(func() bool {
+	self, _ := os.Readlink("/proc/self") // Without one it is empty.
+	return self == strconv.Itoa(os.Getpid())
+})
+
+// statusOf returns the fields of a thread's status by name, or nil if /proc does not show it.
+func statusOf(thread uint32) map[string]string {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
+	if err != nil || !procIsOwn() {
+		return nil
+	}
+	status := map[string]string{}
+	for line := range strings.Lines(string(text)) {
+		name, value, _ := strings.Cut(line, ":")
+		status[name] = strings.TrimSpace(value)
+	}
+	return status
+}
+
 // processOf returns the process of a thread. If /proc does not show that, the thread counts as a process with no parent.
 // So all that are outside the mount's PID namespace count as one.
 func processOf(thread uint32) process {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
-	_, rest, _ := strings.Cut(string(status), "\nTgid:\t")
-	text, _, _ := strings.Cut(rest, "\n")
-	number, err := strconv.Atoi(text)
+	number, err := strconv.Atoi(statusOf(thread)["Tgid"])
 	if err != nil {
 		return process{ID: processID{Number: int(thread)}}
 	}

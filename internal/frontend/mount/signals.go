@@ -7,11 +7,7 @@ package mount
 // which signals are pending, and heeds only those that are meant to end the program.
 
 import (
-	"fmt"
-	"os"
 	"strconv"
-	"strings"
-	"sync"
 	"syscall"
 )
 
@@ -39,21 +35,14 @@ var (
 		syscall.SIGSTOP, syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU)
 )
 
-// procIsOwn reports whether /proc numbers threads as the mount's requests do.
-var procIsOwn = sync.OnceValue(func() bool {
-	self, _ := os.Readlink("/proc/self") // Without one it is empty.
-	return self == strconv.Itoa(os.Getpid())
-})
-
 func urgencyOf(thread uint32) urgency {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
-	if err != nil || !procIsOwn() {
+	status := statusOf(thread)
+	if status == nil {
 		return unknownSignal
 	}
 	masks := map[string]uint64{}
-	for line := range strings.Lines(string(status)) {
-		name, value, _ := strings.Cut(line, ":")
-		masks[name], _ = strconv.ParseUint(strings.TrimSpace(value), 16, 64) // Most lines are no masks.
+	for name, value := range status {
+		masks[name], _ = strconv.ParseUint(value, 16, 64) // Most lines are no masks.
 	}
 	pending := (masks["SigPnd"] | masks["ShdPnd"]) &^ (masks["SigBlk"] | masks["SigIgn"])
 	switch {

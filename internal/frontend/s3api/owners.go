@@ -8,6 +8,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/localmode"
 )
 
 // These fields of a copied part's label say what its source had.
@@ -45,12 +46,11 @@ func sourceOf(parts []part) *api.Defaults {
 	if first == nil {
 		return new(api.Defaults)
 	}
-	everybody := mode & (mode >> 3) & 0o7
 	if !oneGroup {
-		mode = mode&0o700 | everybody<<3 | everybody
+		mode = localmode.InOtherGroup(mode)
 	}
 	source := &api.Defaults{OfSource: true, Mode: &mode, Uid: parseID(first[fieldSourceUID]), Gid: parseID(first[fieldSourceGID])}
-	if !oneOwner && everybody&0o4 == 0 {
+	if !oneOwner && mode&0o044 != 0o044 {
 		source.Uid = new(uint32(0))
 	}
 	return source
