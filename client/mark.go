@@ -45,6 +45,7 @@ type markChange struct {
 	at             *api.Patch // This has the path, and no save yet.
 	resume, finish bool
 	refusal        error // If it is set, the transaction fails with this.
+	resent         bool  // The last commit only sent an earlier attempt again, which has the lease that the mark had then.
 }
 
 // NewMark returns a mark that is on no file yet. Once a transaction has had it, it must be finished or abandoned.
@@ -213,6 +214,7 @@ func (c *markChange) commit(ctx context.Context, ops []*api.Op, send sender) err
 	}
 	save := c.save(api.Save_WRITING)
 	save.Lease, save.Lasting = lease.ID(), true
+	c.resent = false
 	file, err := send(slices.Concat(ops, c.byPath(save), last))
 	if err != nil && !errors.Is(err, ErrUnknown) {
 		c.client.conn.LeaveLease(lease)
@@ -221,10 +223,14 @@ func (c *markChange) commit(ctx context.Context, ops []*api.Op, send sender) err
 	if file != nil && c.file != nil && !slices.Equal(file.GetId(), c.file.GetId()) {
 		go c.client.Internal().Files.Insist(c.abandonment()) // The mark leaves its former file unfinished.
 	}
-	if c.lease != nil {
-		c.client.conn.LeaveLease(c.lease)
+	unused := lease
+	if !c.resent {
+		unused = c.lease
+		c.lease, c.path = lease, path
 	}
-	c.lease, c.path = lease, path
+	if unused != nil {
+		c.client.conn.LeaveLease(unused)
+	}
 	if file != nil {
 		c.setFile(file)
 	}

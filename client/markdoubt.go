@@ -22,9 +22,9 @@ type markDoubt struct {
 	ticket conn.Ticket
 }
 
-// isRepeatedBy reports whether a change asks for the same again. A mark that has been lost since must be set anew.
+// isRepeatedBy reports whether a change asks for the same again.
 func (d *markDoubt) isRepeatedBy(c *markChange, asked []*api.Op) bool {
-	if d == nil || !c.finish && c.Lost() {
+	if d == nil {
 		return false
 	}
 	return d.change.finish == c.finish && d.change.resume == c.resume && d.change.at.GetPath() == c.at.GetPath() &&
@@ -38,6 +38,7 @@ func (c *markChange) sendOnce(ctx context.Context, asked, ops []*api.Op) (*api.O
 		// The servers may forget the outcome. What changes only the mark does no harm if it is made twice.
 		changes := slices.ContainsFunc(asked, func(op *api.Op) bool { return op.GetGuard() == nil })
 		if err == nil || c.doubt != nil && (changes || !c.doubt.ticket.Forgotten()) {
+			c.resent = true
 			return outcome, err
 		}
 	}

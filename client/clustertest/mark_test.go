@@ -145,6 +145,22 @@ func TestAMarksCallInDoubtCanBeRepeated(t *testing.T) {
 			twice(t, func() error { return second(m.Finish(ctx, c.Begin().Move(tmp, out, client.MoveOptions{}))) })
 			wantFile(t, c, out, []byte("whole"))
 		})
+		t.Run("after the lease"+dir, func(t *testing.T) {
+			m, path, conn := c.NewMark(), dir+"/late", c.Internal().Conn
+			tx := c.Begin().Put(path, nil, client.PutOptions{}).Mark(m, path, false)
+			s.arm(loseWrite)
+			wantCode(t, second(tx.Commit(ctx)), client.ErrUnknown)
+			s.rest()
+			lease, err := conn.JoinLease(ctx)
+			ok(t, err)
+			defer conn.LeaveLease(lease)
+			must(t)(c.Apply(ctx, &api.Op{Op: &api.Op_EndClaimLease{EndClaimLease: &api.EndClaimLease{Lease: lease.ID()}}}))
+			ok(t, conn.AskAbout(ctx, lease))
+			must(t)(tx.Commit(ctx))
+			if m.Lost() == loseWrite {
+				t.Errorf("Lost is %v", m.Lost())
+			}
+		})
 	}
 }
 
