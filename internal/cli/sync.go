@@ -22,8 +22,8 @@ On the local disk it is gone for good.
 Files of one size and mtime are compared byte by byte, unless an earlier sync left them equal and neither has changed
 or moved since. That is remembered in coppice/sync, in the user's cache directory.
 
-The group and others lose their rights on what they cannot read in the source, and a file is executable if its source is.
-What exists is never opened to more readers.
+On what is copied, and on the caller's own entries, the group and others lose their rights if they cannot read the
+source, and a file is executable if its source is. No right to read is ever added to what exists.
 
 A file that is still being written, a FIFO or a socket is left out and named, and the command fails once it has copied the rest.
 

@@ -419,6 +419,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A create-only put in an fsspec transaction replaced a file](fsspec-create-only-put-overwrites-in-transaction.md)
 - [fsspec took a name with brackets for a pattern](fsspec-rm-of-a-bracketed-name-takes-another.md)
 - [`Tx.Put` kept its caller's buffer](tx-put-keeps-the-callers-buffer.md)
+- [A repeated transaction with a lost mark was committed twice](repeated-mark-commits-twice-after-its-lease-is-lost.md)
 
 **Wrong answers**
 
@@ -470,6 +471,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A repeated finish denied its own commit](repeated-finish-denies-its-own-commit.md)
 - [A repeated `Client.Mark` left its file unfinished](repeated-mark-leaves-the-file-unfinished.md)
 - [A replacing save left its client's own mark as a dead writer](saveto-replace-kills-the-clients-own-mark.md)
+- [fsspec's `put` refused the name of a descriptor](fsspec-put-of-a-descriptor-is-refused.md)
 
 **Access**
 
@@ -561,6 +563,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`put` took a mix of a file that changed through a mapping](put-takes-a-mix-of-a-mapped-file.md)
 - [A copy went on in a second directory after a move](sync-splits-a-run-that-is-moved-meanwhile.md)
 - [`sync` took a local file that was still being written](sync-takes-a-file-that-is-being-written.md)
+- [`put` took a mix of a file that was rewritten with its mtime](put-takes-a-mix-of-a-file-rewritten-with-its-mtime.md)
 
 **Access**
 
@@ -581,6 +584,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Root's copy gave its missing parents to a user](roots-sync-gives-the-parents-to-a-user.md)
 - [A stream's file ignored the umask](put-of-a-stream-ignores-the-umask.md)
 - [A user's `mkdir` made another's directory](users-mkdir-belongs-to-another.md)
+- [A copy gave private bytes to the owner of the file that it replaced](sync-gives-a-private-file-to-the-former-owner.md)
+- [Syncs in both directions locked a group out](sync-both-ways-locks-the-group-out.md)
+- [`sync` shut other users' files](sync-shuts-other-users-files.md)
+- [A sync took files out of a setgid directory's group](sync-back-takes-files-out-of-the-labs-group.md)
 
 **Waits, refusals and cost**
 

@@ -4,6 +4,7 @@ import gc
 import os
 import random
 import shutil
+import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import nullcontext, suppress
 from pathlib import Path
@@ -178,6 +179,17 @@ def test_a_removal_whose_last_name_is_missing_is_refused(fs: Any, top: str) -> N
     with pytest.raises(ValueError, match="slash"):
         fs.rm(f"{top}/", recursive=True)
     assert fs.exists(top)
+
+
+def test_a_descriptors_name_means_the_callers_file(fs: Any, top: str) -> None:
+    with tempfile.TemporaryFile(buffering=0) as file:
+        file.write(b"mine")
+        fs.put(f"/dev/fd/{file.fileno()}", f"{top}/out")
+    ours, theirs = os.pipe()
+    fs.client.download(f"{top}/out", f"/dev/fd/{theirs}")
+    os.close(theirs)
+    with open(ours, "rb") as pipe:
+        assert pipe.read() == b"mine"
 
 
 def test_swapped_files_have_other_keys(fs: Any, top: str) -> None:

@@ -119,8 +119,8 @@ func readRequest(in *bufio.Reader) (*request, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if r.Local != "" && mirror.IsDescriptor(string(r.Local)) { // It would be one of the bridge's, and not the parent's.
-		r.mistake = api.Errorf(api.Code_INVALID, string(r.Local), "an open file cannot be given by name: open it, and copy its bytes")
+	if r.Local != "" && mirror.IsOwnDescriptor(string(r.Local)) { // It would be one of the bridge's, and not the parent's.
+		r.mistake = api.Errorf(api.Code_INVALID, string(r.Local), "an open file cannot be given by this name: open it, and copy its bytes")
 	}
 	if r.Length < 0 || r.Length > maxBody {
 		return nil, errors.New("the body is too long")

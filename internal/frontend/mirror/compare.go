@@ -21,6 +21,7 @@ type pair struct {
 	target string      // This is that of a local symlink.
 	tree   client.Info // Its PathAttached is set, though a listing gives none.
 	parent *pair       // It is nil for the tops, and for what only the tree has.
+	shield uint32      // A copy must lack these rights, as a directory above it is more open than its source.
 	same   bool        // Both sides have the same content. Only eachVerified sets this.
 }
 

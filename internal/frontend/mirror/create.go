@@ -55,11 +55,15 @@ func (u user) createFor(root *os.Root, temporary, name string, source client.Inf
 // takeOver gives a private file the owner, group and ACL of the one that it is to replace, as far as the user may.
 // The mode makes up for what it cannot give.
 func (u user) takeOver(out *os.File, old fs.FileInfo, acl []byte, source client.Info, dir fs.FileInfo) error {
-	gid, err := tryGroup(out, statOf(old).Gid)
+	group := statOf(old).Gid
+	if group == u.gid && u.localMode(source, group, dir)&0o040 < source.Mode&0o040 {
+		group = u.groupOf(source) // Nobody chose the user's own group, and it may not read the source.
+	}
+	gid, err := tryGroup(out, group)
 	if err != nil {
 		return err
 	}
-	sameGroup, limit := gid == statOf(old).Gid, u.localMode(source, gid, dir)
+	sameGroup, limit := gid == group || gid == statOf(old).Gid, u.localMode(source, gid, dir)
 	mode := localmode.WithoutACL(permOf(old), acl)
 	if !sameGroup {
 		mode = localmode.InOtherGroup(mode)
@@ -71,8 +75,10 @@ func (u user) takeOver(out *os.File, old fs.FileInfo, acl []byte, source client.
 			mode = permOf(old)
 		}
 	}
-	_ = out.Chmod(fs.FileMode(modeOver(mode, limit, false))) // If the file system refuses, the file stays private.
-	_ = out.Chown(int(statOf(old).Uid), -1)                  // Only root may give a file away.
+	_ = out.Chmod(fs.FileMode(modeOver(mode, limit, false)))    // If the file system refuses, the file stays private.
+	if statOf(old).Uid == ownerOf(source) || limit&0o044 != 0 { // Any other could not read the source.
+		_ = out.Chown(int(statOf(old).Uid), -1) // Only root may give a file away.
+	}
 	return nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"syscall"
 )
 
@@ -14,10 +15,14 @@ const maxLinks = 40
 
 var descriptorDir = regexp.MustCompile(`^(/dev|/proc/\d+(/task/\d+)?)/fd$`)
 
-// IsDescriptor reports whether a local name stands for an open file, and so may mean another in each process.
-func IsDescriptor(name string) bool {
-	_, _, ok := descriptorOf(name)
-	return ok
+// IsOwnDescriptor reports whether a local name stands for a file that this process has open.
+func IsOwnDescriptor(name string) bool {
+	dir, _, ok := descriptorOf(name)
+	if !ok {
+		return false
+	}
+	own, err := filepath.EvalSymlinks("/dev/fd")
+	return err != nil || strings.HasPrefix(dir, filepath.Dir(own)+"/")
 }
 
 // descriptorOf reports whether a name, such as /dev/stderr or /dev/fd/3, stands for an open file.

@@ -81,7 +81,7 @@ func (g Getter) File(ctx context.Context, from, local string) error {
 		return err
 	}
 	defer root.Close()
-	_, err = g.save(f, root, name)
+	_, err = g.save(f, f.Info(), root, name)
 	return err
 }
 
@@ -105,10 +105,10 @@ func (g Getter) copy(f *client.File, out *os.File) error {
 	return err
 }
 
-// save returns the local file as it was before it got its name.
-func (g Getter) save(f *client.File, root *os.Root, name string) (saved fs.FileInfo, err error) {
+// save makes a local file that is no more open than the entry like. It returns that file as it was before it got its name.
+func (g Getter) save(f *client.File, like client.Info, root *os.Root, name string) (saved fs.FileInfo, err error) {
 	err = g.replace(root, name, f.Info(), func(temporary string) error {
-		out, err := currentUser().createFor(root, temporary, name, f.Info())
+		out, err := currentUser().createFor(root, temporary, name, like)
 		if err != nil {
 			return err
 		}
@@ -276,7 +276,7 @@ func (g Getter) entry(ctx context.Context, dir string, info client.Info, root *o
 		return err
 	}
 	defer f.Close()
-	saved, err := g.save(f, root, info.Name)
+	saved, err := g.save(f, info, root, info.Name)
 	if err != nil || g.matches == nil {
 		return err
 	}

@@ -42,6 +42,12 @@ func withoutACL(local string, info fs.FileInfo) (fs.FileInfo, error) {
 // groupMatters reports whether a mode treats the group and others differently.
 func groupMatters(mode uint32) bool { return mode != localmode.InOtherGroup(mode) }
 
+// ownerOf returns the owner of an entry of the tree. Root's entries name none.
+func ownerOf(info client.Info) uint32 {
+	uid, _ := strconv.ParseUint(string(info.GetAttrs()[api.UIDAttr]), 10, 32)
+	return uint32(uid)
+}
+
 // groupOf returns the group of an entry of the tree. One that names none counts as the user's, as on a mount.
 func (u user) groupOf(info client.Info) uint32 {
 	gid, err := strconv.ParseUint(string(info.GetAttrs()[api.GIDAttr]), 10, 32)

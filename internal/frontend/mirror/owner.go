@@ -122,7 +122,11 @@ func (u user) preservedIn(dir, info fs.FileInfo) client.Metadata {
 	if u.uid == 0 && local.Uid != above.Uid {
 		m.Attrs[api.UIDAttr] = strconv.AppendUint(nil, uint64(local.Uid), 10)
 	}
-	if local.Gid != above.Gid && u.mayGive(local.Gid) {
+	if local.Gid == above.Gid || !u.mayGive(local.Gid) {
+		return m
+	}
+	m.Defaults.Gid = &local.Gid
+	if dir.Mode()&fs.ModeSetgid != 0 { // Then somebody has chosen the group.
 		m.Attrs[api.GIDAttr] = strconv.AppendUint(nil, uint64(local.Gid), 10)
 	}
 	return m

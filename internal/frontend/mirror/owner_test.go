@@ -54,3 +54,17 @@ func TestACopyKeepsTheOwnersThatItsUserMayGive(t *testing.T) {
 		}
 	}
 }
+
+func TestAUsersOwnGroupGivesWayToASetgidDirectoryUnlessItWasChosen(t *testing.T) {
+	for mode, want := range map[fs.FileMode]string{0: "", fs.ModeSetgid: "70"} {
+		local := fstest.MapFS{
+			"d":   {Mode: fs.ModeDir | mode | 0o770, Sys: &syscall.Stat_t{Uid: 7, Gid: 100}},
+			"d/f": {Mode: 0o660, Sys: &syscall.Stat_t{Uid: 7, Gid: 70}},
+		}
+		dir, _ := local.Stat("d")
+		file, _ := local.Stat("d/f")
+		if got := (user{uid: 7, gid: 70}).preservedIn(dir, file).Attrs[api.GIDAttr]; string(got) != want {
+			t.Errorf("in a local directory of mode %v, a file sets the group %q", dir.Mode(), got)
+		}
+	}
+}

@@ -190,14 +190,14 @@ type copied struct {
 	to    string
 }
 
-// A modeRule returns the mode that the copy of a local file must be given, or nil to leave that to the servers.
-type modeRule func(local fs.FileInfo) *uint32
+// A modeRule adjusts the metadata for the copy of a local file.
+type modeRule func(local fs.FileInfo, m *client.Metadata)
 
 // optionsFor goes by the file that was opened, since the walk's look may be from before a chmod.
 func (w *putWalk) optionsFor(dir *directory, f *Source, rule modeRule) client.PutOptions {
 	o := w.options(w.metadataIn(dir, f.opened))
 	if rule != nil {
-		o.Mode = rule(f.opened)
+		rule(f.opened, &o.Metadata)
 	}
 	return o
 }
@@ -279,7 +279,7 @@ func (w *putWalk) addLarge(local, to string, info fs.FileInfo, rule modeRule) {
 				return err
 			}
 			w.Progress.done(1, version)
-			if f.isSettled() {
+			if f.settled {
 				w.matches.add(stampOf(f.opened, to, version))
 			}
 			return nil
@@ -322,7 +322,7 @@ func (w *putWalk) addSmall(local, to string, rule modeRule) error {
 	}
 	w.makeDirs()
 	w.tx.Put(to, data, w.optionsFor(w.current(), f, rule))
-	if w.matches != nil && f.isSettled() {
+	if w.matches != nil && f.settled {
 		w.copies = append(w.copies, copied{f.opened, to})
 	}
 	w.files, w.size = w.files+1, w.size+len(data)

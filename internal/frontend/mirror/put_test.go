@@ -54,3 +54,32 @@ func TestASourceThatChangesThroughAMappingFails(t *testing.T) {
 		t.Errorf("the read of a mix ended with %v", err)
 	}
 }
+
+func TestOnlyOtherBytesFailASourceThatKeepsItsMtime(t *testing.T) {
+	for rewritten, want := range map[string]error{"11": nil, "22": errChanged} {
+		name, old := filepath.Join(t.TempDir(), "calls"), time.Unix(1e9, 0)
+		write := func(data string) int64 {
+			err := errors.Join(os.WriteFile(name, []byte(data), 0o600), os.Chtimes(name, old, old))
+			info, statErr := os.Stat(name)
+			if err := errors.Join(err, statErr); err != nil {
+				t.Fatal(err)
+			}
+			return ctimeNs(statOf(info))
+		}
+		before := write("11")
+		source, err := OpenSource(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer source.Close()
+		if _, err := source.Read(make([]byte, 1)); err != nil {
+			t.Fatal(err)
+		}
+		for ctime := before; ctime == before; { // The file system's clock may be coarse.
+			ctime = write(rewritten)
+		}
+		if _, err := io.ReadAll(source); !errors.Is(err, want) {
+			t.Errorf("after a rewrite with %s, the read ended with %v", rewritten, err)
+		}
+	}
+}

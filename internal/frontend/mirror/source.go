@@ -21,9 +21,10 @@ var errChanged = errors.New("changed while it was being read")
 // Source reads a local file, and fails at its end if it has changed since it was opened.
 // What has been read may then be a part, or a mix.
 type Source struct {
-	file   *os.File
-	opened fs.FileInfo
-	read   *maphash.Hash // This has all that was read. It is nil if the file's times would tell of any change.
+	file    *os.File
+	opened  fs.FileInfo
+	read    maphash.Hash // This has all that was read.
+	settled bool         // The file's times would tell of any change.
 }
 
 // OpenSource opens a local file that is to be copied into the tree.
@@ -41,19 +42,13 @@ func OpenSource(local string) (*Source, error) {
 		_ = file.Close()
 		return nil, err
 	}
-	s := &Source{file: file, opened: opened}
-	if opened.Mode().IsRegular() && opened.Size() > 0 && !isSettled(local, opened) {
-		s.read = new(maphash.Hash)
-	}
-	return s, nil
+	return &Source{file: file, opened: opened, settled: opened.Size() == 0 || isSettled(local, opened)}, nil
 }
 
 // isSettled reports whether any change to a local file from now on will show in its times.
 func isSettled(local string, info fs.FileInfo) bool {
 	return time.Since(info.ModTime()).Abs() > settlesAfter && !isInMemory(local)
 }
-
-func (s *Source) isSettled() bool { return s.read == nil }
 
 // Metadata returns what makes a new file this process's user's, and no more open than the source.
 func (s *Source) Metadata() client.Metadata { return currentUser().fresh(s.opened) }
@@ -64,9 +59,7 @@ func (s *Source) Close() error { return s.file.Close() }
 // Read implements io.Reader.
 func (s *Source) Read(p []byte) (int, error) {
 	n, err := s.file.Read(p)
-	if !s.isSettled() {
-		_, _ = s.read.Write(p[:n])
-	}
+	_, _ = s.read.Write(p[:n])
 	if !errors.Is(err, io.EOF) || !s.opened.Mode().IsRegular() {
 		return n, err
 	}
@@ -88,7 +81,8 @@ func (s *Source) hasChanged() (bool, error) {
 	if now.Size() != s.opened.Size() || !now.ModTime().Equal(s.opened.ModTime()) {
 		return true, nil
 	}
-	if s.isSettled() {
+	// A writer can put the mtime back. A chmod moves the ctime too, so the bytes decide.
+	if s.settled && ctimeNs(statOf(now)) == ctimeNs(statOf(s.opened)) {
 		return false, nil
 	}
 	var again maphash.Hash

@@ -1,21 +1,18 @@
 package mirror
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/base/localmode"
 )
 
 // ErrUnrelated refuses to delete from a destination that has no file in common with its source.
@@ -130,82 +127,37 @@ func (s *syncing) destination(name string) string {
 // eachOfTheSource visits the source's entries that differ, and all its directories.
 // The mode is the new one for an entry of the destination that is otherwise the same, or nil.
 func (s *syncing) eachOfTheSource(ctx context.Context, visit func(p pair, mode *uint32) error) error {
+	shields := []uint32{0} // This has the shield for each depth, down to the last entry.
 	return s.eachVerified(ctx, func(p pair) error {
-		switch {
-		case !s.inSource(p):
+		if !s.inSource(p) {
 			return ctx.Err()
+		}
+		if p.name != "" {
+			shields = shields[:strings.Count(p.name, "/")+2]
+		}
+		p.shield = shields[len(shields)-1]
+		shields = append(shields, 0) // A new directory is shut itself.
+		switch {
 		case p.clashes() && !s.Delete:
 			return api.Errorf(api.Code_EXISTS, s.destination(p.name), "only one side has a directory there")
 		case !p.same:
 			s.Tell("copy", s.destination(p.name))
 			return visit(p, nil)
 		}
-		mode, err := s.newMode(p)
-		switch {
-		case err != nil:
-			return err
-		case mode != nil:
-			s.Tell("chmod", s.destination(p.name))
-		case !p.tree.IsDir():
-			return ctx.Err()
-		}
-		return visit(p, mode)
-	})
-}
-
-// newMode returns the mode that the destination of an equal pair should have, or nil if it has that.
-// The root and a sticky top, such as /tmp, are there for everybody, and stay as they are.
-func (s *syncing) newMode(p pair) (*uint32, error) {
-	var old, mode uint32
-	if s.up {
-		local, err := withoutACL(filepath.Join(s.local, p.name), p.local)
-		if errors.Is(err, fs.ErrNotExist) {
-			return nil, nil
-		}
+		m, err := s.modesOf(p)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		old, mode = p.tree.Mode, s.modeInTree(p, local, s.user.groupOf(p.tree))
-	} else {
-		old = uint32(statOf(p.local).Mode) & 0o7777 //nolint:unconvert // It has 16 bits on macOS.
-		dir := cmp.Or(p.parent, &p).local
-		mode = modeOver(old, s.user.localMode(p.tree, statOf(p.local).Gid, dir), p.tree.IsDir())
-	}
-	common := s.destination(p.name) == "/" || p.name == "" && old&syscall.S_ISVTX != 0
-	if mode == old || common || p.tree.Kind == api.Kind_SYMLINK {
-		return nil, nil
-	}
-	return &mode, nil
-}
-
-// modeInTree returns the mode for the tree's side of a pair, if that has a group and is made like a local entry.
-// Whoever copies into a setgid directory asks for its group in place of their own.
-func (s *syncing) modeInTree(p pair, local fs.FileInfo, gid uint32) uint32 {
-	source, dir := permOf(local), cmp.Or(p.parent, &p).tree
-	asked := statOf(local).Gid == s.user.gid && dir.Mode&syscall.S_ISGID != 0 && gid == s.user.groupOf(dir)
-	if gid != statOf(local).Gid && !asked {
-		source = localmode.InOtherGroup(source)
-	}
-	return modeOver(p.tree.Mode, source, p.tree.IsDir())
-}
-
-// ruleFor returns the rule for the mode of a local file that is copied over the tree's side of a pair.
-func (s *syncing) ruleFor(p pair) modeRule {
-	if p.tree.Entry == nil || p.tree.Kind != api.Kind_FILE {
-		return nil
-	}
-	return func(local fs.FileInfo) *uint32 {
-		gid := s.user.groupOf(p.tree)
-		_, setsGroup := s.user.preservedIn(p.parent.local, local).Attrs[api.GIDAttr]
-		if setsGroup {
-			gid = statOf(local).Gid
+		shields[len(shields)-1] = m.shieldWithin(p.shield)
+		switch {
+		case m.next != m.old:
+			s.Tell("chmod", s.destination(p.name))
+			return visit(p, &m.next)
+		case p.tree.IsDir():
+			return visit(p, nil)
 		}
-		mode := s.modeInTree(p, local, gid)
-		if mode == p.tree.Mode { // Then a chmod in the tree since the listing stands too.
-			return nil
-		}
-		return new(mode &^ (syscall.S_ISUID | syscall.S_ISGID))
-	}
+		return ctx.Err()
+	})
 }
 
 // deleteExtras first finds all that is to go, so a refusal changes nothing. A directory goes as one item.
@@ -280,7 +232,8 @@ func (s *syncing) put(ctx context.Context) error {
 			to, seen := s.destination(p.name), s.top.tree.Version
 			switch {
 			case !p.same:
-				return w.visit(filepath.Join(s.local, p.name), to, p.local, s.ruleFor(p))
+				local := narrowed{p.local, permOf(p.local) &^ p.shield}
+				return w.visit(filepath.Join(s.local, p.name), to, local, s.ruleFor(p))
 			case !p.tree.IsDir():
 				w.addMode(to, *mode, seen)
 				return nil
@@ -310,23 +263,10 @@ func (s *syncing) get(ctx context.Context) error {
 			if !p.tree.IsDir() {
 				s.Progress.Total.Add(int64(p.tree.Size))
 			}
+			p.tree.Mode &^= p.shield
 			return fetch(p.tree)
 		})
 	})
-}
-
-// chmodLocally fails only if the entry stays open to somebody. It may be another user's, or on a disk without modes.
-func (s *syncing) chmodLocally(p pair, mode uint32) error {
-	root, err := os.OpenRoot(s.local)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	err = root.Chmod(cmp.Or(p.name, "."), narrowed{p.local, mode & 0o777}.Mode())
-	if !p.local.IsDir() && permOf(p.local)&^mode&0o044 == 0 {
-		return nil
-	}
-	return err
 }
 
 // leftOut gathers the reasons why some files were not copied, while the others are.

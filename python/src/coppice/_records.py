@@ -3,8 +3,9 @@
 import operator
 import os
 import posixpath
+import re
 from collections.abc import Generator
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import PurePosixPath
@@ -17,6 +18,9 @@ if TYPE_CHECKING:
 
 TreePath: TypeAlias = "str | PurePosixPath | Path"
 Version: TypeAlias = int | str | datetime
+
+_DESCRIPTOR = re.compile(r"(?:/dev|/proc/self)/fd/(\d+)")
+_STANDARD = {"/dev/stdin": "/dev/fd/0", "/dev/stdout": "/dev/fd/1", "/dev/stderr": "/dev/fd/2"}
 
 
 def path_text(path: TreePath, *, any_version: bool = False) -> str:
@@ -45,6 +49,9 @@ def local_text(local: str | os.PathLike[str]) -> str:
     """Makes a local path absolute. To clean it would misread a ".." after a symlink."""
     if not os.fspath(local):
         raise ValueError("the local path is empty")
+    if descriptor := _DESCRIPTOR.fullmatch(_STANDARD.get(os.fspath(local), os.fspath(local))):
+        with suppress(OSError):  # The bridge would find its own by that name, and refuses it where there is no /proc.
+            return f"/proc/{os.readlink('/proc/self')}/fd/{descriptor[1]}"
     return os.fspath(local) if os.path.isabs(local) else os.path.join(os.getcwd(), local)
 
 

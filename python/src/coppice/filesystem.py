@@ -511,9 +511,9 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             for local, to in found:
                 os.stat(local)  # A source that is missing fails the call before it has changed anything.
                 if self._intrans or os.path.isdir(local):
-                    ordered.append((local, self._writable(to)))
+                    ordered.append((local_text(local), self._writable(to)))
                 else:
-                    files.append((to, local))
+                    files.append((to, local_text(local)))
             last = self._last_of_each(files, mode)
             callback.set_size(len(found))
             self._in_order(preview, lambda changes, local, to: _put_step(changes, local, to, replace), ordered)

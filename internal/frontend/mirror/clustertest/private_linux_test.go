@@ -29,7 +29,7 @@ func TestACopyOutOfTheTreeGivesNoOtherGroupItsRights(t *testing.T) {
 	ok(t, err)
 	getter := mirror.Getter{View: tree.View, Merge: true, Progress: new(mirror.Progress)}
 	var stat syscall.Stat_t
-	for gid, want := range map[int]string{24100: "24001:24100 640", 24200: "24001:24200 600"} {
+	for gid, want := range map[int]string{24100: "24001:24100 640", 24200: "0:24200 600", os.Getegid(): "24001:24100 640"} {
 		file := filepath.Join(t.TempDir(), "f")
 		ok(t, errors.Join(os.WriteFile(file, nil, 0o600), os.Chmod(file, 0o640), os.Chown(file, 24001, gid)))
 		ok(t, getter.Tree(ctx, "/d", filepath.Dir(file)))

@@ -1,0 +1,119 @@
+package mirror
+
+// This file keeps a sync from showing new bytes to anybody who could not read them at their source.
+//
+// It takes rights away from the caller's own entries. Another user's entry stays as it is unless its bytes are
+// replaced. Where a directory thus stays more open than its source, what is copied into it is shut instead.
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/localmode"
+)
+
+// modes are those of a pair whose sides have the same content.
+type modes struct {
+	old, next uint32 // The destination has the one, and is to have the other.
+	source    uint32 // This is the source's, as it counts for the destination's group.
+}
+
+func (s *syncing) modesOf(p pair) (modes, error) {
+	stat := statOf(p.local)
+	m := modes{old: uint32(stat.Mode) & 0o7777, source: p.tree.Mode} //nolint:unconvert // It has 16 bits on macOS.
+	var excused uint32
+	if s.up {
+		local, err := withoutACL(filepath.Join(s.local, p.name), p.local)
+		if errors.Is(err, fs.ErrNotExist) {
+			local, err = p.local, nil
+		}
+		if err != nil {
+			return m, err
+		}
+		m = modes{old: p.tree.Mode, source: m.old&^0o777 | permOf(local)}
+		excused = shutByUmask()
+	}
+	m.next = m.old
+	if s.mayChmod(p, m) {
+		m.next = modeOver(m.old, m.source|excused&m.old, p.tree.IsDir())
+	}
+	if stat.Gid != s.user.gid && stat.Gid != s.user.groupOf(p.tree) {
+		m.source = localmode.InOtherGroup(m.source)
+	}
+	return m, nil
+}
+
+// shutByUmask returns all the rights of those who can read nothing that the user fetches. To lack them is no sign of a chmod.
+func shutByUmask() uint32 { return umask & 0o044 >> 2 * 7 }
+
+// mayChmod reports whether the destination's mode is the caller's to change. Root acts for one who owns both sides.
+// The root, and a top such as /tmp or a group's shared directory, are there for others too.
+func (s *syncing) mayChmod(p pair, m modes) bool {
+	const shared = syscall.S_ISGID | syscall.S_ISVTX
+	if p.tree.Kind == api.Kind_SYMLINK || s.destination(p.name) == "/" || p.name == "" && m.old&^m.source&shared != 0 {
+		return false
+	}
+	owner, sourcesOwner := statOf(p.local).Uid, ownerOf(p.tree)
+	if s.up {
+		owner, sourcesOwner = sourcesOwner, owner
+	}
+	return owner == s.user.uid || s.user.uid == 0 && owner == sourcesOwner
+}
+
+// shieldWithin returns the rights that copies into a directory must lack, given those for the one that holds it.
+// They are all the rights of those who can get there in the destination, and not in the source.
+func (m modes) shieldWithin(above uint32) uint32 {
+	return (above | ^m.source) & m.next & 0o011 * 7
+}
+
+// ruleFor returns what makes the copy of a local file no more open than that is, at the tree's side of a pair.
+func (s *syncing) ruleFor(p pair) modeRule {
+	return func(local fs.FileInfo, m *client.Metadata) {
+		m.Defaults.Mode = new(m.Defaults.GetMode() &^ p.shield)
+		if p.tree.Entry == nil || p.tree.Kind != api.Kind_FILE {
+			return
+		}
+		stat, source := statOf(local), permOf(local)&^p.shield
+		anothers := ownerOf(p.tree) != stat.Uid && ownerOf(p.tree) != s.user.uid
+		if anothers {
+			source |= shutByUmask() & p.tree.Mode
+		}
+		if !s.groupStandsFor(p, stat.Gid) && m.Attrs[api.GIDAttr] == nil {
+			source = localmode.InOtherGroup(source)
+		}
+		if anothers && source&0o044 == 0 && m.Attrs[api.UIDAttr] == nil {
+			m.Attrs[api.UIDAttr] = strconv.AppendUint(nil, uint64(s.user.uid), 10)
+		}
+		if mode := modeOver(p.tree.Mode, source, false); mode != p.tree.Mode { // Otherwise a chmod since the listing stands.
+			m.Mode = new(mode &^ (syscall.S_ISUID | syscall.S_ISGID))
+		}
+	}
+}
+
+// groupStandsFor reports whether the group of the tree's side of a pair may have the rights of a local one.
+// Whoever copies into a setgid directory asks for its group in place of their own.
+func (s *syncing) groupStandsFor(p pair, local uint32) bool {
+	gid, dir := s.user.groupOf(p.tree), p.parent.tree
+	return gid == local || local == s.user.gid && dir.Mode&syscall.S_ISGID != 0 && gid == s.user.groupOf(dir)
+}
+
+// chmodLocally changes the mode of an entry of the caller's, unless its disk has no modes.
+func (s *syncing) chmodLocally(p pair, mode uint32) error {
+	root, err := os.OpenRoot(s.local)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	err = root.Chmod(cmp.Or(p.name, "."), narrowed{p.local, mode & 0o777}.Mode())
+	if errors.Is(err, syscall.EPERM) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}

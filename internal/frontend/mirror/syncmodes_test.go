@@ -1,0 +1,58 @@
+package mirror
+
+import (
+	"fmt"
+	"io/fs"
+	"syscall"
+	"testing"
+	"testing/fstest"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+// User 7, whose own group is 70, syncs with entries of group 100 in a setgid directory.
+func TestASyncShutsOnlyWhatIsItsCallers(t *testing.T) {
+	defer func(was uint32) { umask = was }(umask)
+	for _, c := range []struct {
+		story, what        string
+		umask, local, tree uint32
+		owner, want        string
+	}{
+		{"her directory is made private", "up", 0o022, 0o700, 0o2770, "7", "2700, shielding 0"},
+		{"another's stays shared", "up", 0o022, 0o700, 0o2770, "8", "2770, shielding 70"},
+		{"so does a shared top", "top", 0o022, 0o700, 0o2775, "7", "2775, shielding 77"},
+		{"her umask is no chmod", "up", 0o077, 0o700, 0o2770, "7", "2770, shielding 70"},
+		{"her own group keeps its rights", "down", 0o007, 0o770, 0o2770, "7", "770, shielding 0"},
+		{"her private bytes replace another's", "rewrite", 0o022, 0o600, 0o660, "8", "600 of 7"},
+		{"she edits what she has fetched", "rewrite", 0o077, 0o600, 0o660, "8", "as it was"},
+		{"she fills her own file", "rewrite", 0o077, 0o600, 0o660, "7", "600 of "},
+	} {
+		umask = c.umask
+		entry := func(kind api.Kind, mode uint32) client.Info {
+			ids := map[string][]byte{api.UIDAttr: []byte(c.owner), api.GIDAttr: []byte("100")}
+			return client.Info{Entry: &api.Entry{Kind: kind, Mode: mode, Attrs: ids}}
+		}
+		stat := &syscall.Stat_t{Uid: 7, Gid: 70, Mode: 0o770}
+		local, _ := fstest.MapFS{"e": {Mode: fs.FileMode(c.local), Sys: stat}}.Stat("e")
+		s := &syncing{local: t.TempDir(), tree: "/lab", up: c.what != "down", user: user{uid: 7, gid: 70}}
+		p := pair{name: "e", local: local, tree: entry(api.Kind_DIRECTORY, c.tree)}
+		if c.what == "top" {
+			p.name = ""
+		}
+		m, err := s.modesOf(p)
+		got := fmt.Sprintf("%o, shielding %o", m.next, m.shieldWithin(0))
+		if c.what == "rewrite" {
+			p.tree, p.parent = entry(api.Kind_FILE, c.tree), &pair{tree: entry(api.Kind_DIRECTORY, 0o2770)}
+			metadata := s.user.preserved(local)
+			s.ruleFor(p)(local, &metadata)
+			got = "as it was"
+			if metadata.Mode != nil {
+				got = fmt.Sprintf("%o of %s", *metadata.Mode, metadata.Attrs[api.UIDAttr])
+			}
+		}
+		if got != c.want || err != nil {
+			t.Errorf("%s: got %q, %v; want %q", c.story, got, err, c.want)
+		}
+	}
+}
