@@ -157,9 +157,13 @@ func TestAMarksCallInDoubtCanBeRepeated(t *testing.T) {
 			must(t)(c.Apply(ctx, &api.Op{Op: &api.Op_EndClaimLease{EndClaimLease: &api.EndClaimLease{Lease: lease.ID()}}}))
 			ok(t, conn.AskAbout(ctx, lease))
 			must(t)(tx.Commit(ctx))
-			if m.Lost() == loseWrite {
-				t.Errorf("Lost is %v", m.Lost())
+			info, err := c.Stat(ctx, path)
+			ok(t, err)
+			if !m.Lost() || info.Writer != nil || !info.Unfinished {
+				t.Errorf("Lost is %v, and the file is %v", m.Lost(), info.Entry)
 			}
+			must(t)(c.Begin().Finish(m, path, false).Commit(ctx))
+			wantUnfinished(t, c, path, false)
 		})
 	}
 }

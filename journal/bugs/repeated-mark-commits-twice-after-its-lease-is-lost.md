@@ -6,8 +6,8 @@
 
 **Cause.** The repeat of a lost mark counted as a new transaction.
 
-**Fix.** The attempt in doubt is always sent first. If it was applied, the mark keeps the lease that it had, and so is `Lost`.
+**Fix.** The attempt in doubt is always sent first. If it was applied, or is now, the mark keeps the lease that it had, and so is `Lost`.
 
 **Test.** `TestAMarksCallInDoubtCanBeRepeated`, in `client/clustertest`.
 
-**Cost.** None.
+**Cost.** Such a mark must be set again, or finished by `Tx.Finish`, as any that is lost.
