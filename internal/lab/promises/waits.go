@@ -41,6 +41,7 @@ func waits(r *run) {
 			for _, signalled := range []bool{false, true} {
 				w := &waitingCall{hand: r.newHand(m), signalled: signalled}
 				w.prepare(op, fmt.Sprint("/waits/", round, "-", op, "-", signalled))
+				w.inLookup = op == "stat" || (round > 0 && !w.saves()) // Servers need no store for a lookup.
 				calls = append(calls, w)
 			}
 		}
@@ -62,6 +63,7 @@ type waitingCall struct {
 	dir       string
 	request   syscallRequest
 	signalled bool
+	inLookup  bool   // It is the lookup of its path that waits.
 	want      []byte // These are the bytes of new, once the call has taken effect.
 	err       error
 	took      time.Duration
@@ -91,7 +93,7 @@ func (w *waitingCall) make() {
 	if w.signalled {
 		q.SignalAfter = signalComes
 	}
-	if q.Op == "stat" { // Only a request to stop may end a lookup, so the other one gets a harmless signal.
+	if w.inLookup { // Only a request to stop may end a lookup, so the others get a harmless signal.
 		q.SignalAfter, q.Stop = signalComes, w.signalled
 	}
 	call := w.now()
