@@ -79,7 +79,8 @@ func (l *Lock) Acquire(ctx context.Context, path string, o LockOptions) error {
 }
 
 // Release gives up a range, where a length of 0 means up to the end. It first waits for the client's writes that are
-// on their way. If the lock was lost, it fails with [ErrFenced] and gives up nothing.
+// on their way, including puts and saves that began under a lock and are still uploading.
+// If the lock was lost, it fails with [ErrFenced] and gives up nothing.
 // After any other failure, the range is released in the background.
 func (l *Lock) Release(ctx context.Context, offset, length uint64) error {
 	return l.owner.Release(ctx, LockOptions{Offset: offset, Length: length}.Range())

@@ -37,6 +37,8 @@ func (c *Client) upload(ctx context.Context, path string, r io.Reader, o PutOpti
 	if err := api.CheckPath(path); err != nil {
 		return 0, err
 	}
+	ctx, end := c.conn.BeginWrite(ctx)
+	defer end()
 	var version uint64
 	err := c.Stage(ctx, r, nil, func(writeLease *WriteLease, chunks []*Chunk) (err error) {
 		version, err = c.PutChunks(ctx, path, writeLease, chunks, o)

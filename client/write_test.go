@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -361,5 +362,21 @@ func TestAWriteInDoubtIsNotRepeatedUnderANewToken(t *testing.T) {
 		wantCode(t, err, client.ErrUnknown)
 		_, err = c.Mkdir(t.Context(), "/b", client.MkdirOptions{})
 		wantCode(t, err, api.Code_OK)
+	})
+}
+
+func TestRenewalsPassWritesThatWaitForRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a")
+		s.inTurn(applied(11), applied(12), nil)
+		c, data := s.dial(), make([]byte, api.MaxInline)
+		ok(t, c.NewLock(client.Flock).Acquire(t.Context(), "/lock", client.LockOptions{}))
+		for range 200 {
+			go func() { _, _ = c.Put(t.Context(), "/f", data, client.PutOptions{}) }()
+		}
+		time.Sleep(7 * time.Second)
+		if !slices.ContainsFunc(s.received(), func(w *api.Write) bool { return len(w.Ops) == 0 }) {
+			t.Error("no renewal was sent")
+		}
 	})
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -119,4 +120,31 @@ func TestAnotherRangeDoesNotReleaseOneWhoseWriteIsOnItsWay(t *testing.T) {
 		wantFile(t, other, "/data", []byte("second holder"))
 	}
 	ok(t, next.Acquire(ctx, "/f", client.LockOptions{Length: 1, Wait: true}))
+}
+
+// The put's source holds it up between its first bytes and its commit.
+func TestAPutThatIsStillUploadingCommitsUnderItsLockOrNever(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1), t.Context()
+	holder, rival := cluster.Client(), cluster.Client()
+	must(t)(holder.Put(ctx, "/lock", nil, client.PutOptions{}))
+	lock := holder.NewLock(client.Flock)
+	ok(t, lock.Acquire(ctx, "/lock", client.LockOptions{}))
+	source, feed := io.Pipe()
+	put := make(chan error, 1)
+	go func() { put <- second(holder.PutFrom(ctx, "/result", source, client.PutOptions{})) }()
+	ok(t, second(feed.Write(make([]byte, 2*api.MaxInline))))
+
+	wantCode(t, lock.Release(within(t, 100*time.Millisecond), 0, 0), client.ErrUnavailable)
+	wantCode(t, rival.NewLock(client.Flock).Acquire(ctx, "/lock", client.LockOptions{}), client.ErrBusy)
+
+	leases, err := admin.Of(rival).Leases(ctx, &admin.LeaseFilter{})
+	ok(t, err)
+	for _, lease := range leases {
+		if lease.GetKind() == api.HeldLease_LOCKS {
+			must(t)(admin.Of(rival).DropLeases(ctx, &admin.LeaseFilter{Id: lease.GetId()}))
+		}
+	}
+	ok(t, feed.Close())
+	wantCode(t, <-put, client.ErrFenced)
 }

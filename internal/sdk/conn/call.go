@@ -63,6 +63,12 @@ func (s *spareCalls) put(c *call) {
 	}
 }
 
+// renews reports whether the request keeps a lease alive, and so must not wait for the answers to others.
+func (c *call) renews() bool {
+	w := c.request.GetWrite()
+	return c.request.GetPoll() != nil || (w.GetFence() != nil && len(w.GetOps()) == 0)
+}
+
 func (c *call) finish(response *api.Response, failure *api.Error) {
 	c.response, c.failure = response, failure
 	c.done <- struct{}{}

@@ -77,8 +77,31 @@ func needsFence(op *api.Op) bool {
 	return op.GetTakeLease() == nil && op.GetRenewLease() == nil && op.GetDropLease() == nil
 }
 
+type begunUnder struct{}
+
+// BeginWrite is for a write that has to upload chunks before it can be sent. If a lock is held, the write is on its way
+// from now on: a release waits for it, and it fails if the lock is lost. Make it with the context, and then call end.
+func (c *Conn) BeginWrite(ctx context.Context) (_ context.Context, end func()) {
+	var lease *ClaimLease
+	c.claims.locked(func() {
+		if held := c.claims.lease; held != nil && held.locks > 0 {
+			lease = held
+		}
+		if c.claims.lost > 0 {
+			lease = &ClaimLease{ended: true}
+		}
+	})
+	if lease == nil {
+		return ctx, func() {}
+	}
+	return context.WithValue(ctx, begunUnder{}, lease), c.claims.takeOff(lease)
+}
+
 // applyFenced is Do, for a client that may have a claim lease.
 func (c *Conn) applyFenced(ctx context.Context, r Request) (*api.Outcome, error) {
+	if lease, ok := ctx.Value(begunUnder{}).(*ClaimLease); ok {
+		return c.sendUnder(ctx, lease, r)
+	}
 	for {
 		c.claims.mu.Lock()
 		lease, lost := c.claims.lease, c.claims.lost > 0
@@ -336,6 +359,7 @@ func (c *Conn) takeClaimLease(ctx context.Context) (*ClaimLease, error) {
 // startClaimLease makes a lease the client's, and keeps it alive. The mutex of the claims must be held.
 func (c *Conn) startClaimLease(id *api.Lease) {
 	c.claims.lease = &ClaimLease{id: id, repairs: map[uint64]func(context.Context){}, flights: map[chan struct{}]bool{}}
+	c.link.renews.Store(true)
 	go c.keepClaimLease(c.claims.lease)
 }
 

@@ -64,6 +64,7 @@ type link struct {
 	turnedAway, timedOut bool
 
 	holder  atomic.Pointer[knocker] // Each dial carries its knock. It is nil if there is no claim lease.
+	renews  atomic.Bool             // The client has had a claim lease, so sessions keep room for its renewals.
 	keptOut atomic.Bool             // The last dial was turned away.
 
 	mu          sync.Mutex

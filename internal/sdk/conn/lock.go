@@ -9,6 +9,9 @@ import (
 	"github.com/coppicefs/coppice/internal/base/lockranges"
 )
 
+// While one call of an owner waits at the servers, its others ask again at this interval.
+const secondWaiterPause = 250 * time.Millisecond
+
 // Lock is what one owner has locked of one file, as client.Lock describes. It is safe for concurrent use.
 type Lock struct {
 	conn   *Conn
@@ -58,11 +61,24 @@ func (l *Lock) Acquire(ctx context.Context, o LockRequest) error {
 	if !o.Wait {
 		return l.acquire(ctx, o)
 	}
-	select {
-	case l.waiter <- struct{}{}:
-	case <-ctx.Done():
-		return GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, o.Path, "nothing was sent"))
+	for {
+		select {
+		case l.waiter <- struct{}{}:
+			return l.queue(ctx, o)
+		case <-ctx.Done():
+			return GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, o.Path, "the lock was not granted"))
+		case <-time.After(secondWaiterPause):
+		}
+		err := l.acquire(ctx, LockRequest{Base: o.Base, Path: o.Path, Range: o.Range})
+		outage := api.CodeOf(err).Transient() && ctx.Err() == nil && l.conn.link.ctx.Err() == nil
+		if !outage && !errors.Is(err, api.Code_BUSY) {
+			return err
+		}
 	}
+}
+
+// queue is Acquire for the call that has the token of waiter, which it gives back.
+func (l *Lock) queue(ctx context.Context, o LockRequest) error {
 	err := l.acquire(ctx, o)
 	<-l.waiter
 	if err != nil {

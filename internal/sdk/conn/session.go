@@ -3,6 +3,7 @@ package conn
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,8 @@ const (
 	keptBuffer = 8 << 10
 	// requestsField is the number of Requests.requests.
 	requestsField = 1
+	// renewalSlots of api.MaxInFlight are kept for renewals and polls. They last through minutes without a commit.
+	renewalSlots = 256
 )
 
 // session is one stream to one server, with a goroutine each way.
@@ -135,7 +138,11 @@ func (s *session) enqueue(c *call) {
 	} else {
 		s.expect(0)
 	}
-	s.queue = append(s.queue, c)
+	at := len(s.queue)
+	if c.renews() {
+		at = 0
+	}
+	s.queue = slices.Insert(s.queue, at, c)
 	signal(s.wake)
 }
 
@@ -180,7 +187,11 @@ func (s *session) fill(frame []byte) (_ []byte, rest time.Duration, due bool) {
 	for ; n < len(s.queue) && len(frame) < frameTarget; n++ {
 		c := s.queue[n]
 		slots := api.SlotsFor(&c.request, len(c.encoded))
-		if s.slots+slots > api.MaxInFlight {
+		room := api.MaxInFlight
+		if s.link.renews.Load() && !c.renews() {
+			room -= renewalSlots
+		}
+		if s.slots+slots > room {
 			break // the server would stop reading, pings too, and seem dead
 		}
 		poll := c.request.GetPoll() != nil

@@ -219,6 +219,11 @@ func (r *request) sameAs(other request) bool {
 
 // send makes the next save.
 func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
+	if !h.options.Settle { // A mount itself decides which saves a release waits for.
+		var end func()
+		ctx, end = h.files.Conn.BeginWrite(ctx)
+		defer end()
+	}
 	if r.to == nil && h.base.Version == 0 {
 		r.to = &Destination{Path: h.base.Path, Create: true}
 		r.first = true
