@@ -115,6 +115,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A pause of the servers cut a shell's glob short](a-shells-glob-is-cut-short-by-a-pause.md)
 - [A lock that had failed stayed held](failed-lock-stays-held.md)
 - [A save that was sent again replaced a later file](resend-overwrites-a-later-file.md)
+- [A large put committed after its lock's release](a-large-put-commits-after-its-lock-is-released.md)
+- [A write-back undid a time that had been set](utime-after-mapped-writes-is-undone.md)
 
 **Access**
 
@@ -182,6 +184,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Threads outside the mount's PID namespace share one retry of an open](threads-of-another-namespace-share-one-retry.md)
 - [A file of tiny extents took its reader's memory](tiny-extents-took-a-readers-memory.md)
 - [Work on locks and marks is not counted](work-on-claims-is-not-counted.md)
+- [A busy holder lost its lock to a slow store](a-busy-holder-loses-its-lock-to-a-slow-store.md)
+- [A second waiting thread never got a free range](second-waiting-thread-never-gets-a-free-lock.md)
+- [Half-read listings took megabytes each](open-listings-have-no-bound.md)
 
 **Faults of tests**
 

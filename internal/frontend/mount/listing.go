@@ -162,7 +162,7 @@ func (f *fileSystem) rewind(l *listing) {
 // list lists a directory, from memory if it has not changed since it was last listed to its end.
 // That listing also answers lookups, for as long as a lease shows that it is still true.
 func (f *fileSystem) list(ctx context.Context, dir sight) iter.Seq2[client.Info, error] {
-	fromServer := f.Client.At(dir.version).List(ctx, dir.path, client.ListOptions{})
+	fromServer := f.listInBatches(ctx, dir)
 	if f.leases == nil {
 		return fromServer
 	}

@@ -630,3 +630,22 @@ func TestALockThatFailsLeavesItsOwnerWithWhatItHad(t *testing.T) {
 	r.fails(rival.Acquire(t.Context(), "/f", client.LockOptions{Offset: 1}), client.ErrBusy)
 	r.ok(file.Close())
 }
+
+func TestAThreadGetsAFreeRangeWhileAnotherOfItsProcessWaits(t *testing.T) {
+	r := newLoneRig(t)
+	m, holder := r.mount(Config{}), r.other.NewLock(client.Fcntl)
+	file := r.open(m.at("f"), os.O_CREATE, "")
+	r.ok(holder.Acquire(t.Context(), "/f", client.LockOptions{}))
+	defer holder.Close(t.Context())
+	first, second := make(chan error, 1), make(chan error, 1)
+	go func() { first <- setLk(file, unix.F_SETLKW, unix.F_WRLCK, 0, 1) }()
+	r.await("the first waits", func() bool { return isRunning("(*Lock).await(") })
+	go func() { second <- setLk(file, unix.F_SETLKW, unix.F_WRLCK, 1, 1) }()
+	r.await("the second waits", func() bool {
+		return isRunning("[select]:\ngithub.com/coppicefs/coppice/internal/sdk/conn.(*Lock).Acquire(")
+	})
+	r.ok(holder.Release(t.Context(), 1, 1))
+	r.await("the second has its range", func() bool { return len(second) > 0 })
+	r.ok(errors.Join(<-second, holder.Release(t.Context(), 0, 0), <-first))
+	r.fails(holder.Acquire(t.Context(), "/f", client.LockOptions{Offset: 1}), client.ErrBusy)
+}

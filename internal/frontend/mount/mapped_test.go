@@ -5,12 +5,15 @@ package mount
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -39,9 +42,22 @@ func (r *rig) mapShared(file *os.File) mapping {
 	r.ok(err)
 	bytes, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	r.ok(err)
-	p := mapping{r, bytes, sync.OnceValue(func() error { return unix.Munmap(bytes) })}
+	p := mapping{r, bytes, sync.OnceValue(func() error { return r.unmap(bytes) })}
 	r.Cleanup(func() { r.ok(p.end()) })
 	return p
+}
+
+// unmap first has the dirty pages written back. Munmap would do that too, but with this process's memory locked, and
+// the mount that is to answer could then take no page fault.
+func (r *rig) unmap(bytes []byte) error {
+	for _, m := range r.mounts {
+		var handles []*handle
+		m.fs.table.locked(func() { handles = slices.Collect(maps.Values(m.fs.table.handles)) })
+		for _, h := range handles {
+			m.fs.kernel().InodeNotify(h.node.number, 0, 0)
+		}
+	}
+	return unix.Munmap(bytes)
 }
 
 // fill writes pages by a system call, since a thread that faults cannot be stopped while this process serves the fault.
@@ -210,4 +226,18 @@ func TestAFileWhosePagesTheSpoolHasRefusedIsNeverFinished(t *testing.T) {
 	r.ok(p.end())
 	r.fails(file.Close(), syscall.EIO)
 	r.holdsUnfinished("/f", old)
+}
+
+func TestATimeThatIsSetAfterWritesThroughAMappingStays(t *testing.T) {
+	r := newRig(t)
+	m, set := r.mount(Config{}), time.Unix(1e9, 0)
+	file := r.open(m.at("f"), os.O_CREATE, pages("0"))
+	p := r.mapShared(file)
+	p.fill(0, "1")
+	times := unix.NsecToTimeval(set.UnixNano())
+	r.ok(errors.Join(unix.Futimes(int(file.Fd()), []unix.Timeval{times, times}), p.end(), file.Close()))
+	r.holds("/f", pages("1"))
+	if got := r.stat(m.at("f")).ModTime(); !got.Equal(set) {
+		t.Fatal("the time is", got)
+	}
 }

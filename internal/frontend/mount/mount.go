@@ -137,7 +137,8 @@ type fileSystem struct {
 	recent   recentBodies
 	known    knownNames
 	failures failures
-	listings sync.Map // These are by handle.
+	batching atomic.Int64 // So many listings hold a batch of entries.
+	listings sync.Map     // These are by handle.
 	// unflushed has, by handle, the PartXattr of each file that has been opened and that no program has closed.
 	unflushed sync.Map
 }

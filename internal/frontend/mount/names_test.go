@@ -293,3 +293,29 @@ func TestACreateThatLosesARaceOpensTheWinner(t *testing.T) {
 	r.holds("/shared", "")
 	r.holds("/private", "theirs")
 }
+
+// It looks at all goroutines, so it does not run in parallel.
+func TestListingsThatAreHalfReadKeepNoStreamsOpen(t *testing.T) {
+	const files = maxBatch + 100
+	r := newLoneRig(t)
+	m, tx := r.mount(Config{}), r.other.Begin().Mkdir("/big", client.MkdirOptions{})
+	for i := range files {
+		tx.Put(fmt.Sprintf("/big/%0200d", i), nil, client.PutOptions{})
+	}
+	r.committed(tx.Commit(t.Context()))
+	var dirs []*os.File
+	for range 8 {
+		dirs = append(dirs, r.openToRead(m.at("big")))
+		_, err := dirs[len(dirs)-1].Readdirnames(1)
+		r.ok(err)
+	}
+	if isRunning("(*Conn).Pages") {
+		t.Fatal("a stream is open")
+	}
+	r.replace("/big/later", "")
+	for _, dir := range dirs {
+		if rest, err := dir.Readdirnames(0); err != nil || len(rest) != files-1 {
+			t.Fatalf("%d names are left: %v", len(rest), err)
+		}
+	}
+}

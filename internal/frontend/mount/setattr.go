@@ -102,6 +102,10 @@ func (f *fileSystem) setAttr(ctx context.Context, n *node, in *fuse.SetAttrIn) e
 	if err := f.awaitFinishes(ctx); err != nil {
 		return err
 	}
+	// A later write-back would stamp the file again. During a truncation Linux lets none through.
+	if file := f.table.stateOf(n).file; file != nil && in.Valid&(fuse.FATTR_MTIME|fuse.FATTR_SIZE) == fuse.FATTR_MTIME {
+		f.collectPages(file)
+	}
 	if done, err := f.setAttrOfOpen(ctx, n, in); done || err != nil {
 		return err
 	}
