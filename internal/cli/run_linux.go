@@ -34,6 +34,9 @@ func runTask(in *invocation, flags runFlags) error {
 		return taskError(workspace.Isolate(min(workspace.AskFor, start/2)))
 	}
 	return taskError(in.connected(func(in *invocation) error {
+		if err := in.resolveMounted([]argument{treePath, localPath}); err != nil {
+			return err
+		}
 		config := workspace.Config{Client: in.client, Spool: flags.spool, Logger: newLogger(in.cmd)}
 		switch {
 		case flags.publish != "":
@@ -76,10 +79,17 @@ func taskError(err error) error {
 func adviceFor(kept *workspace.KeptError) string {
 	publish := "nothing was published; 'coppice run --publish %s' publishes it"
 	switch code := api.CodeOf(kept); {
+	case kept.Untraced:
+		publish = "'coppice run --publish %s --force PATH' publishes it in PATH, unless that directory has it already"
+	case errors.Is(kept, workspace.ErrDamaged):
+		publish = "nothing was published; 'coppice run --publish %s --force' publishes its files as unfinished"
 	case code == api.Code_CONFLICT || code == api.Code_EXPIRED:
 		publish = "nothing was published; 'coppice run --publish %s --force [PATH]' publishes it over what is there now"
 	case code.Transient():
 		publish = "'coppice run --publish %s' publishes it, unless that has happened"
+	}
+	if kept.Cut && !errors.Is(kept, workspace.ErrDamaged) {
+		publish += " (files that may have been cut off stay unfinished)"
 	}
 	const rest = ", and 'coppice run --drop %s' discards it; the files that it wrote are in %s"
 	return fmt.Sprintf(publish+rest, kept.Work, kept.Work, kept.Files)

@@ -50,6 +50,12 @@ type record struct {
 	Base        uint64 `json:"base_version,omitempty"`
 	BaseContent uint64 `json:"base_content,omitempty"`
 
+	// Older records lack these.
+	Output   *output `json:"output,omitempty"`
+	Rivals   bool    `json:"rivals,omitempty"`
+	InPlace  bool    `json:"in_place,omitempty"` // There is no output.
+	EditedIn uint64  `json:"edited_in,omitempty"`
+
 	Writer  uint64 `json:"writer"`
 	Last    uint64 `json:"last"` // The save has the next number after this.
 	Edited  uint64 `json:"edited,omitempty"`
@@ -60,6 +66,9 @@ type record struct {
 	// Unsure means that the appends may have been made to a file where no number would show it.
 	Unsure bool      `json:"unsure,omitempty"`
 	Tried  *firstTry `json:"tried,omitempty"` // This may have made the file.
+	// MeantFor is set if the changes were last sent to a path that may not be their own file's. Whole is as in Destination.
+	MeantFor rawName `json:"meant_for,omitempty"`
+	Whole    bool    `json:"whole,omitempty"`
 
 	// Cut is written as a string, which binaries that know only format 0 refuse. They would append twice.
 	Cut      json.Number `json:"cut,string"`
@@ -165,9 +174,12 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 		Open: o.Stage == api.Save_WRITING, Rewrite: h.rewrite, Manual: o.Manual,
 		Unsure: h.doubt != nil && h.doubt.to != nil && !h.doubt.first && h.appended.end() > 0,
 		Cut:    json.Number(strconv.FormatInt(h.cut, 10)), Least: h.least, Metadata: metadata,
-		Tried: h.firstTry(),
+		Tried: h.firstTry(), Output: h.output, Rivals: h.rivals, InPlace: h.output == nil, EditedIn: w.editedIn,
 	}}
 	kept.record.Opened = h.opened(o.Metadata)
+	if to := h.otherDestination(o.MeantFor); to != nil {
+		kept.record.MeantFor, kept.record.Whole = rawName(to.Path), to.Whole
+	}
 	if h.baseEnd() > 0 {
 		kept.record.Over = &place{rawName(b.Path), b.Version}
 	}
@@ -175,6 +187,23 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 		return nil, errors.Join(err, kept.remove())
 	}
 	return kept, nil
+}
+
+// otherDestination returns where the changes were last sent, unless that is sure to be the handle's own file.
+func (h *Handle) otherDestination(refused *Destination) *Destination {
+	to := refused
+	if h.doubt != nil {
+		to = h.doubt.to
+	}
+	if to == nil {
+		return nil
+	}
+	takesAway := func(op *api.Op) bool { return op.GetMove() != nil || op.GetRemove() != nil }
+	mayHaveLeft := h.doubt != nil && h.base.Version != 0 && slices.ContainsFunc(to.Before, takesAway)
+	if to.Path == h.base.Path && !mayHaveLeft {
+		return nil
+	}
+	return to
 }
 
 // Keep is for a save that has failed. It copies the bytes that are in the spool to a new file in a local directory,
