@@ -23,6 +23,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A replaced output reached the trash with holes, and its `close` succeeded](replaced-output-has-holes.md)
 - [A replacing save took the place of a directory](save-replaced-a-directory.md)
 - [The timer emptied a file whose first save was in doubt](the-timer-emptied-a-file-whose-save-was-in-doubt.md)
+- [`rm -r` on a mount took a file that was moved in meanwhile](mount-rm-rf-swallows-a-file-moved-in-meanwhile.md)
 - [A `stat` undid the last byte of a mapping](mapped-last-byte-is-undone.md)
 - [A second `msync` in an outage dropped its pages](msync-in-an-outage-drops-pages.md)
 - [A lost lock dropped another program's mapped pages](lost-lock-drops-mapped-pages.md)
@@ -218,6 +219,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [S3 took a put that stated no length for an empty one](s3-put-of-no-length-emptied-the-object.md)
 - [An S3 request that was not understood replaced or deleted the object](s3-request-not-understood-replaces-the-object.md)
 - [A request for something else was carried out as a plain put or delete](s3-took-another-request-for-a-plain-put.md)
+- [A delete by prefix took a run that had been swapped in](s3-delete-swallows-a-file-moved-in-meanwhile.md)
 
 **Wrong answers**
 
@@ -240,6 +242,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An encoded slash got round the bound on XML](s3-encoded-slash-lifts-the-bound-on-xml.md)
 - [A copy in parts showed a private file to every user of a mount](s3-parts-showed-private-bytes.md)
 - [A streamed chunk with a false signature was saved](s3-streamed-chunk-with-a-false-signature.md)
+- [A large copy through S3 made a private file public](s3-move-of-a-large-file-makes-it-public.md)
+- [A private directory went with its last key](s3-delete-drops-a-private-directory.md)
 
 **Waits, refusals and cost**
 
@@ -411,6 +415,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A repeated `SaveTo` committed its transaction twice](repeated-saveto-commits-its-transaction-twice.md)
 - [resave blended two files](resave-blended-two-files.md)
 - [A save to another file overwrote it without the trash](save-elsewhere-skipped-the-trash.md)
+- [`restore` and `rm -r` took a file that had just been moved to their path](restore-takes-a-file-just-moved-there.md)
+- [An outage used up the minute in which a move is guarded](move-delayed-by-an-outage-is-swallowed.md)
+- [`trash restore --from` left out what had been renamed](trash-restore-from-leaves-out-renamed-files.md)
 - [A compressed file that Python closed was not saved](fsspec-compressed-write-saves-nothing.md)
 - [A text file of fsspec saved a part](fsspec-text-file-saves-a-part.md)
 - [The pairs of one fsspec move overwrote each other](fsspec-list-move-loses-files.md)
@@ -509,6 +516,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Synced output vanished after `rm -rf` on the job's own machine](synced-output-of-an-unlinked-file-vanished.md)
 - [`trash empty` discarded what others removed while it ran](trash-empty-took-what-came-later.md)
 - [A local path was cleaned into another](local-path-is-cleaned-into-another.md)
+- [A relative path acted on another directory than the working one](relative-path-acts-on-another-directory.md)
 - [A task under `timeout` lost its background output](run-under-timeout-loses-background-output.md)
 - [A signal to the job published a part, with exit 0](sigterm-publishes-a-part-with-exit-0.md)
 - [A task published zeros after a write error on its disk](run-publishes-zeros-after-a-scratch-write-error.md)
@@ -549,6 +557,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`trash restore` exited with 0, and left files in the trash without a word](trash-restore-left-items-in-silence.md)
 - [`trash restore` brought back an older directory in place of the files that had followed it](trash-restore-preferred-an-older-directory.md)
 - [`trash restore` still brought back an old file in place of one that went with a directory](trash-restore-still-brought-back-a-stale-file.md)
+- [`trash restore` took a path in a mount for one of the tree](trash-restore-takes-a-mount-path-literally.md)
 - [A task saw the top of the tree in a bind mount](run-shows-the-wrong-directory-in-a-bind-mount.md)
 - [A task within a task published a part](task-within-a-task-publishes-a-part.md)
 - [A killed task's half-written file was published as whole](publish-failed-makes-a-killed-writers-file-whole.md)
