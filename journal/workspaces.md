@@ -83,6 +83,17 @@ restored a run from Python, with no stumble but that the README's text did not m
 the guide did not say that the directory must exist, `--publish` refused the name of work without its path, and `coppice log` shows each task's start and end
 as bare updates of the directory. The first two are mended, and the guide tells of the third.
 
+## A large task and an idle descriptor
+
+Publishing by way of a clone gives every file a new id. Named writers stop that, but a mount does not name a program that has opened a file for reading and writing
+and has yet to write. Its later bytes go to the trash, and its `close` fails. That is not mended. These ways were worked through, and none was built:
+
+- The clone takes the directory's id, from which the ids of untouched entries would follow. But the committer cannot tell that clone from one of an older version,
+  so a client could give two entries one id. It would have to store where a clone came from.
+- The last write moves the untouched entries out and back. That fits only some thousands of them, cannot be done in `/`, needs force to replace a directory that the same write has changed,
+  and leaves only a part of the former directory in the trash.
+- Mounts are asked for their open files first. A question now goes only to a mount that has a claim there, and its answer says nothing. This seems the best way, and changes the protocol.
+
 ## Wrong guesses
 
 - A killed task left its command running, in one of the first three tries. The signal for a parent's death belongs to a thread, and a Go program may exec from any.

@@ -572,6 +572,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`status` took a stall of its own machine for an outage](status-took-its-own-stall-for-an-outage.md)
 - [`status` was silent while the bucket had no room for a chunk](status-was-silent-while-no-chunk-fitted.md)
 - [`trash empty` ended in a refusal, without a word of what it had discarded](trash-empty-was-refused-half-done.md)
+- [Three small faults of tasks](small-faults-of-tasks.md)
 
 ## Servers
 
