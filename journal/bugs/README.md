@@ -561,6 +561,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`put` took a mix of a file that changed through a mapping](put-takes-a-mix-of-a-mapped-file.md)
 - [A copy went on in a second directory after a move](sync-splits-a-run-that-is-moved-meanwhile.md)
 - [`sync` took a local file that was still being written](sync-takes-a-file-that-is-being-written.md)
+- [A failed task made inputs unfinished that it had only moved](failed-users-task-makes-moved-inputs-unfinished.md)
+- [A task failed for a helper that it had stopped itself](task-fails-for-a-helper-that-it-stopped.md)
+- [Killed work of an earlier release was published as whole](killed-work-of-the-old-binary-is-published-as-whole.md)
+- [A background writer was killed while the command ran, and its part passed for whole](orphan-killed-before-the-commands-end-is-published-whole.md)
 
 **Access**
 
@@ -581,6 +585,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Root's copy gave its missing parents to a user](roots-sync-gives-the-parents-to-a-user.md)
 - [A stream's file ignored the umask](put-of-a-stream-ignores-the-umask.md)
 - [A user's `mkdir` made another's directory](users-mkdir-belongs-to-another.md)
+- [A user's task gave its private copy to the owner of the source](users-task-gives-its-private-copy-to-the-sources-owner.md)
+- [A user's task opened an edited file to its own group](users-task-opens-an-edited-file-to-its-own-group.md)
 
 **Waits, refusals and cost**
 

@@ -44,7 +44,7 @@ func TestAnACLsMaskIsNotGivenToTheGroup(t *testing.T) {
 
 func TestAUsersTaskKeepsOwners(t *testing.T) {
 	r := newRig(t)
-	for path := range strings.FieldsSeq("/run/f /run/edited /run/linked /run/copied /run/over /run/remade /run/sed /run/inplace /run/dir/f /outside") {
+	for path := range strings.FieldsSeq("/run/f /run/edited /run/linked /run/copied /run/over /run/remade /run/sed /run/inplace /run/template /run/dir/f /outside") {
 		r.put(path, "secret")
 		r.give(path, 0o640, 7, 8)
 	}
@@ -58,12 +58,13 @@ func TestAUsersTaskKeepsOwners(t *testing.T) {
 
 	r.start(`set -e; mv f f2; echo more >>edited; mv edited edited2; ln linked linked2; cp -a copied copied2
 		mv over shared/old; mv dir own shared; echo 1 >shared/new; echo more >>nobodys; cp -a ../outside .
-		sed -i s/s/S/ sed; echo 1 >inplace; mkdir shared/out; echo 1 >shared/out/f; chmod 00750 shared/out
+		sed -i s/s/S/ sed; chmod ug+x sed; echo 1 >inplace; mkdir shared/out; echo 1 >shared/out/f; chmod 00750 shared/out
+		cp -a template mine; chmod 600 mine; echo used >>template
 		umask 077; rm remade; echo mine >remade`, job{Unprivileged: true}).exits(0)
 	r.allows(`/run/f2=640:7:8 /run/edited2=640:7:8 /run/linked2=640:7:8 /run/shared/old=640:7:8
 		/run/shared/dir=2750:7:8 /run/shared/dir/f=640:7:8 /run/shared/dir/link=777:7:8 /run/shared/own=640:1000:1000
 		/run/copied2=640:1000:8 /run/outside=640:1000:8 /run/shared/new=644:1000:6 /run/nobodys=644::
-		/run/sed=640:1000:8 /run/inplace=640:7:8 /run/shared/out/f=644:1000:6 /run/remade=600:1000:1000`)
+		/run/mine=600:1000:1000 /run/sed=750:1000:8 /run/inplace=640:7:8 /run/shared/out/f=644:1000:6 /run/remade=600:1000:1000`)
 	if info, err := r.client.Stat(t.Context(), "/run/f2"); err != nil || len(info.Attrs) != 2 {
 		t.Error("it has the view's attribute:", info, err)
 	}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,13 +38,16 @@ func (c closedFiles) has(ctime int64) bool {
 	return ctime < c.Before && !open
 }
 
-func findClosedFiles(c *census) (closedFiles, error) {
+// fileClock reads the clock from which files get their times.
+func fileClock() int64 {
 	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &now); err != nil { // Files get their times from this clock.
-		return closedFiles{}, err
-	}
-	closed := closedFiles{Before: now.Nano()}
-	members, _ := c.descendants()
+	_ = unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &now) // Linux has it, and a time of 0 errs on the safe side.
+	return now.Nano()
+}
+
+// findClosedFiles is given the processes that were running at a time.
+func findClosedFiles(at int64, members []process) (closedFiles, error) {
+	closed := closedFiles{Before: at}
 	for _, p := range members {
 		open, openErr := p.openForWriting()
 		mapped, mappedErr := p.mappedForWriting()
@@ -66,7 +70,7 @@ func findClosedFiles(c *census) (closedFiles, error) {
 // noteClosedFiles runs until ctx ends or the family is disturbed, and works for at most a twentieth of the time.
 // Each note is held back for one turn, since a writer's files are closed before anybody hears of its death.
 // If it fails, more files count as open.
-func (w *work) noteClosedFiles(ctx context.Context, f *family) {
+func (w *work) noteClosedFiles(ctx context.Context, f *family, v *view) {
 	file, err := os.OpenFile(filepath.Join(w.dir, closedName), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return
@@ -77,7 +81,10 @@ func (w *work) noteClosedFiles(ctx context.Context, f *family) {
 	for pause := noteEvery; retry.Sleep(ctx, pause) && !f.disturbed.Load(); {
 		_, _ = file.WriteAt(note, 0) // The end of a longer note may stay behind it.
 		began := time.Now()
-		if closed, err := findClosedFiles(&c); err == nil {
+		at := fileClock()
+		members, self := c.descendants()
+		f.noteWriters(members, self, v)
+		if closed, err := findClosedFiles(at, members); err == nil {
 			note, _ = json.Marshal(closed)
 		}
 		pause = max(noteEvery, 20*time.Since(began))
@@ -92,6 +99,20 @@ func (w *work) closedFiles() closedFiles {
 		return closedFiles{}
 	}
 	return closed
+}
+
+// isUnwrittenSince reports whether all files of the layer are among those that were closed at some moment.
+func (w *work) isUnwrittenSince(closed closedFiles) bool {
+	written := false
+	err := filepath.WalkDir(w.upper(), func(path string, entry fs.DirEntry, err error) error {
+		var s unix.Stat_t
+		if err == nil && entry.Type().IsRegular() && (unix.Lstat(path, &s) != nil || !closed.has(s.Ctim.Nano())) {
+			written = true
+			return fs.SkipAll
+		}
+		return err
+	})
+	return err == nil && !written
 }
 
 // cutAll has every file that the task wrote count as unfinished.

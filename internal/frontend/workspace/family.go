@@ -7,8 +7,9 @@ package workspace
 //
 //	it ends by SIGPIPE                  well: its reader had had enough, as in "head <(yes)"
 //	it ends after the command           well only with exit code 0
-//	it was dead or dying by then        well, since commands stop their helpers; but not if it has crashed, or if
-//	                                    its signal has come to the supervisor too, and so from outside
+//	it was dead or dying by then        well, since commands stop their helpers; but not if it has crashed, is a writer
+//	                                    that has met SIGKILL, or if its signal has come to the supervisor too
+//	it handles SIGTERM, and then ends   likewise, if no file was open or has been written since the command's end
 
 import (
 	"context"
@@ -18,6 +19,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -55,12 +57,20 @@ type family struct {
 	dying map[int]bool                  // These were dead or dying when the child ended.
 	early map[syscall.WaitStatus]bool   // Orphans have ended so, that were dead or dying by then.
 	late  map[syscall.WaitStatus]string // Other orphans have ended so. Each status has the name of one.
+
+	writers    sync.Map // These orphans, by pid, have been seen writing in the view while the child ran.
+	lostWriter bool     // One of them has met SIGKILL while it did, as from the OOM killer.
+
+	helpers     map[int]bool                  // These had a handler for SIGTERM when the child ended, so they may have been stopping.
+	stopped     map[syscall.WaitStatus]string // Such helpers have ended by SIGTERM, and are yet to be judged.
+	closedAtEnd closedFiles
 }
 
 func newFamily(signals <-chan os.Signal) *family {
 	return &family{
 		signals: signals, received: map[os.Signal]bool{}, names: map[int]string{}, dying: map[int]bool{},
 		early: map[syscall.WaitStatus]bool{}, late: map[syscall.WaitStatus]string{},
+		helpers: map[int]bool{}, stopped: map[syscall.WaitStatus]string{},
 	}
 }
 
@@ -102,6 +112,8 @@ func (f *family) reapUntil(pid int) error {
 			return exitOf(status)
 		case err == nil:
 			f.early[status] = true
+			_, wrote := f.writers.LoadAndDelete(reaped)
+			f.lostWriter = f.lostWriter || wrote && signalOf(status) == unix.SIGKILL
 		case !errors.Is(err, unix.EINTR):
 			return os.NewSyscallError("wait", err)
 		}
@@ -118,8 +130,42 @@ func (f *family) runCommand(dir string, args []string) error {
 	left, _ := f.members()
 	for _, p := range left {
 		f.dying[p.pid] = p.isDying()
+		if p.handles(unix.SIGTERM) {
+			f.helpers[p.pid] = true
+		}
+	}
+	if len(f.helpers) > 0 {
+		f.closedAtEnd, _ = findClosedFiles(f.endedAt.UnixNano(), left) // If that fails, no file counts as closed.
 	}
 	return err
+}
+
+// noteWriters notes each orphan that has a file of the view open for writing, or has a descendant that has.
+func (f *family) noteWriters(members []process, self process, v *view) {
+	eldest := map[int]int{} // Parents come before their children.
+	for _, p := range members {
+		eldest[p.pid] = eldest[p.parent]
+		if p.parent == self.pid {
+			eldest[p.pid] = p.pid
+		}
+		open, _ := p.openForWriting()
+		for _, fd := range open {
+			if path, _ := os.Readlink(fd); v.contains(path) {
+				f.writers.Store(eldest[p.pid], true)
+			}
+		}
+	}
+}
+
+// judgeHelpers takes the stopped helpers for ones that the command has stopped, unless they may have cut a file off.
+func (f *family) judgeHelpers(isUnwrittenSince func(closedFiles) bool) {
+	for status, name := range f.stopped {
+		if isUnwrittenSince(f.closedAtEnd) {
+			f.early[status] = true
+		} else {
+			f.late[status] = name
+		}
+	}
 }
 
 // hasChildren counts zombies too. With P_PGID it counts only those in this process's group.
@@ -151,6 +197,8 @@ func (f *family) reap() {
 		case f.dying[pid]:
 			f.early[status] = true
 			delete(f.dying, pid)
+		case f.helpers[pid] && signalOf(status) == unix.SIGTERM:
+			f.stopped[status] = f.names[pid]
 		default:
 			f.late[status] = f.names[pid]
 		}
@@ -220,10 +268,15 @@ func (f *family) await(ctx context.Context, v *view, log *slog.Logger) error {
 // signalOf returns the signal that has ended a process, or the child whose end a shell passes on.
 func signalOf(status syscall.WaitStatus) os.Signal { return syscall.Signal(max(codeOf(status)-128, 0)) }
 
+// isUnbidden reports whether a signal that has ended an early orphan is taken for none of the command's.
+func (f *family) isUnbidden(s os.Signal) bool {
+	return slices.Contains(crashSignals, s) || f.lostWriter && s == unix.SIGKILL
+}
+
 // badEnds returns the statuses of the orphans that have not ended well.
 func (f *family) badEnds() (bad []syscall.WaitStatus) {
 	for status := range f.early {
-		if s := signalOf(status); f.received[s] || slices.Contains(crashSignals, s) {
+		if s := signalOf(status); f.received[s] || f.isUnbidden(s) {
 			bad = append(bad, status)
 		}
 	}
@@ -251,14 +304,15 @@ func (f *family) orphansFailure() error {
 	return fmt.Errorf("%s exited with %d", subject, status.ExitStatus())
 }
 
-// kills reports whether a signal has ended the command or an orphan, and whether the exit code of one says
-// that a child of its own was killed, at a time that nobody knows.
+// kills reports whether a signal has ended the command or an orphan, and whether any process was killed at a time
+// that nobody has noted: an early orphan, or a child of which only an exit code tells.
 func (f *family) kills() (seen, reported bool) {
 	for _, status := range append(f.badEnds(), f.status) {
 		seen = seen || status.Signaled()
 		// The first two are the codes of timeout and xargs. A shell adds 128 to the signal, and Python takes it from 256.
 		code := status.ExitStatus()
-		reported = reported || code == 124 || code == 125 || code > 128 && code < 255
+		tells := code == 124 || code == 125 || code > 128 && code < 255 && signalOf(status) != unix.SIGPIPE
+		reported = reported || tells || status != 0 && f.early[status] && f.isUnbidden(signalOf(status))
 	}
 	return seen, reported
 }

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,6 +24,8 @@ const untilJudged = `until [ -e "$SPOOL/$PPID" ]; do sleep 0.01; done; `
 func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 	t.Parallel()
 	const late = "(" + untilJudged + "echo 2 >late) &"
+	const slowHelper = "mkfifo p; (trap '" + untilJudged + "exit 143' TERM; echo >p; while :; do sleep 0.01; done) & " +
+		"read _ <p; rm p; kill $!"
 	// A shell that another program starts is told the supervisor's id.
 	const inner = `sh -c '(until [ -e "$SPOOL/$0" ]; do sleep 0.01; done; sleep 0.1; echo 2 >late) &' $PPID`
 	for name, c := range map[string]struct {
@@ -30,13 +33,15 @@ func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 		code   int
 		want   string // If the task fails, this is what publishing its work gives.
 	}{
-		"in the group":        {late, 0, "f=1 late=2"},
-		"in another group":    {"timeout 1h " + inner, 0, "f=1 late=2"},
-		"in an ended session": {"setsid -w " + inner, 0, "f=1 late=2"},
-		"a stopped helper":    {"mkfifo p; sh -c 'echo >p; exec sleep 1000' & read _ <p; rm p; kill $!", 0, "f=1"},
-		"an unheard speaker":  {"(" + untilJudged + "exec sh -c 'kill -PIPE $$') &", 0, "f=1"},
-		"failed":              {"(" + untilJudged + "exit 3) &", 1, "f=1"},
-		"killed":              {"(" + untilJudged + "exec sh -c 'kill -KILL $$' >>f) &", 1, "f?"},
+		"in the group":                  {late, 0, "f=1 late=2"},
+		"in another group":              {"timeout 1h " + inner, 0, "f=1 late=2"},
+		"in an ended session":           {"setsid -w " + inner, 0, "f=1 late=2"},
+		"a stopped helper":              {"mkfifo p; sh -c 'echo >p; exec sleep 1000' & read _ <p; rm p; kill $!", 0, "f=1"},
+		"a helper that is slow to stop": {slowHelper, 0, "f=1"},
+		"a writer that is slow to stop": {"exec 3>>f; " + slowHelper, 1, "f?"},
+		"an unheard speaker":            {"(" + untilJudged + "exec sh -c 'kill -PIPE $$') &", 0, "f=1"},
+		"failed":                        {"(" + untilJudged + "exit 3) &", 1, "f=1"},
+		"killed":                        {"(" + untilJudged + "exec sh -c 'kill -KILL $$' >>f) &", 1, "f?"},
 		"a killed daemon": {
 			`exec 3>>f; setsid sh -c 'until [ -e "$SPOOL/$0" ]; do sleep 0.01; done; kill -KILL $$' $PPID &`, 1, "f?",
 		},
@@ -119,7 +124,7 @@ func TestWhatAKilledTaskHadClosedIsWhole(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			r.put("/run/edited", "0")
-			task := r.start("exec 3>open 4>>edited; echo 1 >&3; echo 2 >closed; "+pause+"; touch closed; "+pause, j).paused()
+			task := r.start("exec 3>open 4>>edited; echo 1 >&3; echo 1 >&4; echo 2 >closed; "+pause+"; touch closed; "+pause, j).paused()
 			w := &work{dir: r.kept(Running)}
 			isClosed := func() bool {
 				var s unix.Stat_t
@@ -135,6 +140,31 @@ func TestWhatAKilledTaskHadClosedIsWhole(t *testing.T) {
 			r.has("/run", "closed=2 edited? open?")
 		})
 	}
+}
+
+func TestAWriterThatIsKilledWhileTheCommandRunsFailsTheTask(t *testing.T) {
+	r := newRig(t)
+	task := r.start("(sleep 1000 >>out & echo $!) 3>>out; "+pause, job{})
+	writer, err := strconv.Atoi(task.line())
+	r.ok(err)
+	task.paused()
+	w := &work{dir: r.kept(Running)}
+	since := time.Now().UnixNano()
+	r.await("the supervisor has looked", func() bool { return w.closedFiles().Before > since })
+	r.ok(unix.Kill(writer, unix.SIGKILL))
+	r.await("it is reaped", func() bool { return unix.Kill(writer, 0) != nil })
+	task.exits(1, "SIGKILL")
+	r.has("/run", "")
+}
+
+func TestAKillLeavesInputsWholeThatWereOnlyMoved(t *testing.T) {
+	r := newRig(t)
+	r.put("/run/a", "1")
+	r.put("/run/d/b", "2")
+	j := job{Unprivileged: true, Command: Command{PublishFailed: true}}
+	r.start("echo 3 >log; exit 141", j).exits(141) // A reader has had enough, and nobody is killed.
+	r.start("mv a moved; mv d e; echo half >out; exit 137", j).exits(137)
+	r.has("/run", "e/b=2 log=3 moved=1 out?")
 }
 
 func TestAWriteErrorInTheSpoolFailsTheTask(t *testing.T) {

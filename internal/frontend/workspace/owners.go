@@ -7,7 +7,6 @@ package workspace
 
 import (
 	"context"
-	"errors"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -26,46 +25,58 @@ type likeness struct {
 
 // departures are the entries that no longer have the names that the task saw.
 type departures struct {
-	ids     map[string]bool
+	ids map[string]bool
+	// modes has, by id, those that only a program's copy can have moved: directories, and what was in them.
+	modes   map[string]uint32
 	special map[likeness]*api.Entry
-	unknown bool // There are others, in a version that has left the history.
 }
 
-func (d *departures) add(e *api.Entry) {
+func (d *departures) add(e *api.Entry, needsCopy bool) {
 	d.ids[string(e.GetId())] = true
+	if needsCopy {
+		d.modes[string(e.GetId())] = e.GetMode()
+	}
 	if e.GetKind() == api.Kind_SYMLINK || e.GetAttrs()[api.TypeAttr] != nil {
 		d.special[likeness{e.GetTarget(), e.GetMtimeNs()}] = e
 	}
 }
 
+// isMove reports whether a program's copy of an entry stands for that entry itself.
+func (d *departures) isMove(n *node, original *api.Entry) bool {
+	mode, gone := d.modes[string(original.GetId())]
+	return gone && mode&0o777 == n.mode&0o777
+}
+
+// findDepartures misses what was in directories, if the task's version has expired. Their copies then count as copies.
 func (t *task) findDepartures(ctx context.Context, top *node) (*departures, error) {
-	d := &departures{ids: map[string]bool{}, special: map[likeness]*api.Entry{}}
+	d := &departures{ids: map[string]bool{}, modes: map[string]uint32{}, special: map[likeness]*api.Entry{}}
 	hasCopies := false
 	for n := range top.all {
-		hasCopies = hasCopies || n.isNew() && (n.xattrs[mount.OwnerXattr] != "" || n.isSpecial())
+		hasCopies = hasCopies || n.isNew() && (n.original() != nil || n.isSpecial())
 	}
 	for n := range top.all {
-		if !hasCopies || n.former == nil || n.inPlace() {
+		if !hasCopies || n.former == nil || n.inPlace() || n.rewrites() && sameEntry(n.original(), n.former) {
 			continue
 		}
-		d.add(n.former)
-		if n.former.GetFiles()+n.former.GetDirectories() == 0 {
+		d.add(n.former, n.former.GetKind() == api.Kind_DIRECTORY)
+		if t.expired || n.former.GetFiles()+n.former.GetDirectories() == 0 {
 			continue
 		}
 		dir := api.Beneath(string(t.Path), n.slot)
 		for info, err := range t.Client.At(t.Version).List(ctx, dir, client.ListOptions{Recursive: true}) {
-			if errors.Is(err, api.Code_EXPIRED) {
-				d.unknown = true
-				break
-			}
 			if err != nil {
 				return nil, err
 			}
-			d.add(info.Entry)
+			d.add(info.Entry, true)
 		}
 	}
-	d.unknown = d.unknown || t.expired && t.baseline == nil
 	return d, nil
+}
+
+// original returns the id, owner and group of the entry of which n is a copy, or nil.
+func (n *node) original() *api.Entry {
+	e, _ := mount.ParseOwnerXattr(n.xattrs[mount.OwnerXattr])
+	return e
 }
 
 // restoreOwners gives the nodes of a user's task the owners and groups that they would have had on a mount.
@@ -93,33 +104,36 @@ func (t *task) restoreBeneath(dir *node, inSetgid bool, gone *departures) {
 }
 
 func (t *task) restoreOwner(n *node, gone *departures) {
-	original, copied := mount.ParseOwnerXattr(n.xattrs[mount.OwnerXattr])
+	original := n.original()
 	_, copiedUp := n.xattrs[t.overlayXattr("origin")]
 	switch {
 	case n.isWhiteout():
-	case n.inPlace(), n.rewrites() && copiedUp && !copied:
+	case n.inPlace(), n.rewrites() && copiedUp && (original == nil || sameEntry(original, n.former)):
 		n.takeOwners(n.former)
 	case n.isSpecial():
 		target, _ := os.Readlink(t.upper() + n.path)
 		if e := gone.special[likeness{target, n.mtime}]; e != nil {
 			n.takeOwners(e)
 		}
-	case !copied:
+	case original == nil:
 		// An editor gives its new file the old one's mode and group, of which only the mode shows.
-		if n.rewrites() && n.mode&0o7777 == n.former.GetMode() {
+		alike := n.mode&0o077 == n.former.GetMode()&0o077 || groupMatters(n.mode) && groupMatters(n.former.GetMode())
+		if n.rewrites() && alike {
 			n.gid = n.former.NumberAttr(api.GIDAttr, noID)
 		}
-	case gone.ids[string(original.GetId())] || gone.unknown || copiedUp && !n.rewrites(): // It is moved or linked.
+	case copiedUp && (gone.ids[string(original.GetId())] || !n.rewrites()), gone.isMove(n, original):
 		n.takeOwners(original)
 	default: // As with cp -a, a copy does not get its source's owner, but it gets the group if that matters.
 		if copiedUp {
 			n.takeOwners(n.former)
 		}
-		if localmode.InOtherGroup(n.mode) != n.mode {
+		if groupMatters(n.mode) || gone.ids[string(original.GetId())] || sameEntry(original, n.former) {
 			n.gid = original.NumberAttr(api.GIDAttr, noID)
 		}
 	}
 }
+
+func groupMatters(mode uint32) bool { return localmode.InOtherGroup(mode) != mode }
 
 func (n *node) takeOwners(e *api.Entry) {
 	n.uid, n.gid = e.NumberAttr(api.UIDAttr, noID), e.NumberAttr(api.GIDAttr, noID)

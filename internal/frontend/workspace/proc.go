@@ -43,17 +43,22 @@ func readProcess(pid string) (process, bool) {
 	}, true
 }
 
+// signalSet returns one of the sets of signals in p's status, in which the lowest bit is signal 1.
+func (p process) signalSet(name string) uint64 {
+	status, _ := os.ReadFile(p.file("status"))
+	_, rest, _ := strings.Cut(string(status), "\n"+name+":\t")
+	digits, _, _ := strings.Cut(rest, "\n")
+	bits, _ := strconv.ParseUint(digits, 16, 64)
+	return bits
+}
+
+func (p process) handles(s unix.Signal) bool { return p.signalSet("SigCgt")&(1<<(s-1)) != 0 }
+
 // isDying reports whether p is exiting, or has been sent a signal that it has neither blocked nor handled.
 func (p process) isDying() bool {
-	status, _ := os.ReadFile(p.file("status"))
-	set := func(name string) uint64 {
-		_, rest, _ := strings.Cut(string(status), "\n"+name+":\t")
-		digits, _, _ := strings.Cut(rest, "\n")
-		bits, _ := strconv.ParseUint(digits, 16, 64)
-		return bits
-	}
+	pending := p.signalSet("ShdPnd") &^ p.signalSet("SigBlk") &^ (1 << (unix.SIGCHLD - 1))
 	now, _ := readProcess(strconv.Itoa(p.pid)) // It may have taken its signal just now.
-	return now.exiting || set("ShdPnd")&^set("SigBlk")&^(1<<(unix.SIGCHLD-1)) != 0
+	return pending != 0 || now.exiting
 }
 
 // link returns where one of p's symlinks leads, or "".

@@ -210,7 +210,9 @@ func (t *task) scan(ctx context.Context) (*node, error) {
 	if t.Cut {
 		closed := t.closedFiles()
 		for n := range top.all {
-			n.cut = !closed.has(n.ctime)
+			_, copiedUp := n.xattrs[t.overlayXattr("origin")]
+			onlyCopied := (copiedUp || n.original() != nil) && n.mtime < t.Began // A copy gets its time once it is whole.
+			n.cut = !closed.has(n.ctime) && !onlyCopied
 		}
 	}
 	return top, nil

@@ -92,7 +92,7 @@ func Run(starting context.Context, config Config, command Command) (Result, erro
 	defer c.PinLater(root.Version)()
 	w, err := newWork(config.Spool, record{
 		Tree: c.Tree(), Name: rand.Uint64() | 1, ID: root.GetId(), Path: []byte(command.Path), Version: root.Version,
-		Command: command.Args, State: Running, Unprivileged: inUserNamespace(), UnsyncedIn: bootID(), Cut: true,
+		Command: command.Args, State: Running, Unprivileged: inUserNamespace(), UnsyncedIn: bootID(), Began: fileClock(),
 	})
 	if err != nil {
 		return Result{}, err
@@ -138,7 +138,7 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	defer cancel()
 	helpers.Go(func() { t.tend(ctx) })
 	helpers.Go(func() { t.uploads.follow(ctx, t.work) })
-	helpers.Go(func() { t.noteClosedFiles(ctx, processes) })
+	helpers.Go(func() { t.noteClosedFiles(ctx, processes, v) })
 
 	failure = processes.runCommand(v.start, command.Args)
 	if t.afterCommand != nil {
@@ -149,6 +149,7 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 		defer time.AfterFunc(lastWords, cancel).Stop()
 	}
 	err := processes.await(ctx, v, t.Logger)
+	processes.judgeHelpers(t.isUnwrittenSince)
 	if !hopeless {
 		failure = errors.Join(failure, cmp.Or(err, processes.orphansFailure()))
 	}

@@ -44,6 +44,7 @@ type record struct {
 	Version uint64
 	Command []string
 	State   State
+	Began   int64 // No file that the task has written has an earlier time, unless it has set that.
 	// Unprivileged says that the layer was made in a user namespace, where all files seem to be the user's.
 	Unprivileged bool
 	// UnsyncedIn names the boot whose page cache may hold some of the layer. It is empty once all is on the disk.
@@ -158,6 +159,7 @@ func openWork(dir string) (*work, error) {
 		w.close()
 		return nil, err
 	}
+	w.Cut = w.Cut || w.State == Running // Its process has been killed.
 	_, err = os.Stat(filepath.Join(w.dir, unsentName))
 	w.sent = err != nil || w.outlivedItsBoot()
 	return w, nil
