@@ -119,7 +119,7 @@ func (t *task) play(rng *rand.Rand) {
 		_, err := t.coppice(rng, nil, again...)
 		// A move is followed only while it is in the history. After that the new place must be named.
 		// A task whose commit may have landed then says so, in place of a conflict.
-		lost := conflicts(err) || classify(err) == unknown && strings.Contains(err.Error(), "an earlier attempt may")
+		lost := conflicts(err) || doubt && classify(err) == unknown && strings.Contains(err.Error(), "an earlier attempt may")
 		if lost && strings.HasPrefix(fate, "is moved") && t.now()-began > t.history {
 			t.count("tasks whose move had left the history")
 			_, err = t.coppice(rng, nil, append(again, "--force", t.root+"/b")...)
