@@ -569,6 +569,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A copy went on in a second directory after a move](sync-splits-a-run-that-is-moved-meanwhile.md)
 - [`sync` took a local file that was still being written](sync-takes-a-file-that-is-being-written.md)
 - [`put` took a mix of a file that was rewritten with its mtime](put-takes-a-mix-of-a-file-rewritten-with-its-mtime.md)
+- [A failed task made inputs unfinished that it had only moved](failed-users-task-makes-moved-inputs-unfinished.md)
+- [A task failed for a helper that it had stopped itself](task-fails-for-a-helper-that-it-stopped.md)
+- [Killed work of an earlier release was published as whole](killed-work-of-the-old-binary-is-published-as-whole.md)
+- [A background writer was killed while the command ran, and its part passed for whole](orphan-killed-before-the-commands-end-is-published-whole.md)
 
 **Access**
 
@@ -593,6 +597,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Syncs in both directions locked a group out](sync-both-ways-locks-the-group-out.md)
 - [`sync` shut other users' files](sync-shuts-other-users-files.md)
 - [A sync took files out of a setgid directory's group](sync-back-takes-files-out-of-the-labs-group.md)
+- [A user's task gave its private copy to the owner of the source](users-task-gives-its-private-copy-to-the-sources-owner.md)
+- [A user's task opened an edited file to its own group](users-task-opens-an-edited-file-to-its-own-group.md)
 
 **Waits, refusals and cost**
 
@@ -608,6 +614,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`status` took a stall of its own machine for an outage](status-took-its-own-stall-for-an-outage.md)
 - [`status` was silent while the bucket had no room for a chunk](status-was-silent-while-no-chunk-fitted.md)
 - [`trash empty` ended in a refusal, without a word of what it had discarded](trash-empty-was-refused-half-done.md)
+- [Three small faults of tasks](small-faults-of-tasks.md)
 
 ## Servers
 
