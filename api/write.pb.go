@@ -2097,7 +2097,10 @@ type Guard struct {
 	Id        []byte                 `protobuf:"bytes,4,opt,name=id" json:"id,omitempty"`                // If this is set, the entry must have this id, and seen may be 0.
 	// Fail as BUSY if the entry, a directory above it or anything beneath it was moved there within RecentArrival.
 	// Time in which nobody could commit does not count.
-	Settled       bool `protobuf:"varint,5,opt,name=settled" json:"settled,omitempty"`
+	Settled bool `protobuf:"varint,5,opt,name=settled" json:"settled,omitempty"`
+	// If there are any, this is the only test: the path must be free, or have an entry with one of these owners. Each is a
+	// user id in decimal, or empty for an entry that has none. It is for a sticky directory.
+	Owners        []string `protobuf:"bytes,6,rep,name=owners" json:"owners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2165,6 +2168,13 @@ func (x *Guard) GetSettled() bool {
 		return x.Settled
 	}
 	return false
+}
+
+func (x *Guard) GetOwners() []string {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
 }
 
 // NameVersion keeps a version readable until the name is released.
@@ -2723,13 +2733,14 @@ const file_api_write_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\bmetadata\x18\x02 \x01(\v2\x11.coppice.MetadataR\bmetadata\x12$\n" +
 	"\x05quota\x18\x03 \x01(\v2\x0e.coppice.QuotaR\x05quota\x12'\n" +
-	"\x06opened\x18\x1e \x01(\v2\x0f.coppice.OpenedR\x06opened\"w\n" +
+	"\x06opened\x18\x1e \x01(\v2\x0f.coppice.OpenedR\x06opened\"\x8f\x01\n" +
 	"\x05Guard\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\x04R\x04seen\x12\x1c\n" +
 	"\tunchanged\x18\x03 \x01(\bR\tunchanged\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\fR\x02id\x12\x18\n" +
-	"\asettled\x18\x05 \x01(\bR\asettled\"O\n" +
+	"\asettled\x18\x05 \x01(\bR\asettled\x12\x16\n" +
+	"\x06owners\x18\x06 \x03(\tR\x06owners\"O\n" +
 	"\vNameVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +

@@ -1,6 +1,11 @@
 package client
 
-import "context"
+import (
+	"context"
+	"path"
+
+	"github.com/coppicefs/coppice/api"
+)
 
 // Each of these is a transaction of one operation, and returns what Tx.Commit does.
 
@@ -33,7 +38,23 @@ func (c *Client) Move(ctx context.Context, from, to string, o MoveOptions) (uint
 
 // Copy clones a file or a whole directory, at the cost of one entry.
 func (c *Client) Copy(ctx context.Context, from, to string, o CopyOptions) (uint64, error) {
-	return c.Begin().Copy(from, to, o).Commit(ctx)
+	if o.Seen == nil || *o.Seen == 0 || api.CheckPath(to) != nil {
+		return c.Begin().Copy(from, to, o).Commit(ctx)
+	}
+	// A free path has no stamps by which the committer could tell since when it has been free. The history can.
+	anchor := to
+	taken, err := c.conn.MayHaveHad(ctx, *o.Seen, to)
+	if err != nil {
+		return 0, err
+	}
+	if !taken {
+		anchor = path.Dir(to)
+	}
+	version, err := c.Begin().IfSame(anchor, *o.Seen).Copy(from, to, o).Commit(ctx)
+	if taken && Absent(err) && api.AsError(err).GetOp() == "guard" {
+		err = api.Errorf(ErrConflict, to, "nothing is there, and it is not known to have been free in version %d", *o.Seen)
+	}
+	return version, err
 }
 
 // Remove sends a file, a symlink or an empty directory to the trash.

@@ -63,8 +63,10 @@ type CopyOptions struct {
 	// Replace sends whatever is at the destination to the trash. A directory
 	// that is not empty needs Seen or Force too.
 	Replace bool
-	Seen    *uint64 // only if the destination has not changed since this version, which may not be 0
-	Force   bool
+	// With Seen, which may not be 0, the destination must not have changed since that version. A [Tx] cannot tell
+	// whether a free one was free then, and lets it pass: add IfSame if something was there.
+	Seen  *uint64
+	Force bool
 }
 
 // RemoveOptions adjusts Remove. What is removed goes to the trash, and a file that another client is writing is

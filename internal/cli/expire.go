@@ -27,6 +27,7 @@ func expireSetCommand() *cobra.Command {
 		Long: `Have whatever is beneath a directory go to the trash once it has not changed for some time.
 
 That time counts from now at the earliest, and starts again when something is moved, copied or restored there.
+To set the time that PATH has already does not start it again.
 Reading does not count, nor does a file's mtime. A file that is open for writing stays.
 
 The rule belongs to the path: it does not follow a move or a copy. A rule on a deeper directory overrides it.

@@ -135,6 +135,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Failed saves went to another user's directory in a shared spool](failed-saves-went-to-another-users-directory.md)
 - [Refused clones tell a token the totals of the tree](refused-clones-tell-the-totals-of-the-tree.md)
 - [The disk cache used a file that another user had planted](the-disk-cache-used-a-planted-file.md)
+- [A rename replaced another user's file in a sticky directory](rename-replaces-anothers-file-in-a-sticky-directory.md)
 
 **Waits, refusals and cost**
 
@@ -215,6 +216,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An S3 request that was not understood replaced or deleted the object](s3-request-not-understood-replaces-the-object.md)
 - [A request for something else was carried out as a plain put or delete](s3-took-another-request-for-a-plain-put.md)
 - [A delete by prefix took a run that had been swapped in](s3-delete-swallows-a-file-moved-in-meanwhile.md)
+- [An abort in a bucket's clone ended the original's upload](s3-abort-in-a-clone-spoils-the-upload.md)
 
 **Wrong answers**
 
@@ -230,6 +232,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A directory that cannot be a key was listed as empty](s3-odd-prefix-lists-as-empty.md)
 - [A delete's body, and two checksums, were passed over](s3-passed-over-a-body-or-a-checksum.md)
 - [S3 takes an empty version for the newest](s3-took-an-empty-version-for-the-newest.md)
+- [A key outside a directory's name got 503 for good](s3-outside-a-name-is-unavailable.md)
+- [A rewritten object was still served as gzip](s3-keeps-gzip-header-after-a-rewrite.md)
 
 **Access**
 
@@ -239,6 +243,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A streamed chunk with a false signature was saved](s3-streamed-chunk-with-a-false-signature.md)
 - [A large copy through S3 made a private file public](s3-move-of-a-large-file-makes-it-public.md)
 - [A private directory went with its last key](s3-delete-drops-a-private-directory.md)
+- [An endpoint ignored the new token in its file](s3-endpoint-ignores-its-new-token.md)
 
 **Waits, refusals and cost**
 
@@ -319,6 +324,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An outage ended the uploads of live clients](an-outage-ended-the-uploads-of-live-clients.md)
 - [An append in the commit of a rewrite was overwritten without a trace](append-behind-a-rewrite-was-overwritten.md)
 - [Compaction copied damage that repeated, and deleted the sound pack](compaction-copied-damage-that-repeated.md)
+- [Expiry took the parts of a running upload](expiry-takes-parts-of-a-running-s3-upload.md)
+- [A changed or cleared rule expired files at once](changed-rule-expires-at-once.md)
 
 **Wrong answers**
 
@@ -419,6 +426,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A create-only put in an fsspec transaction replaced a file](fsspec-create-only-put-overwrites-in-transaction.md)
 - [fsspec took a name with brackets for a pattern](fsspec-rm-of-a-bracketed-name-takes-another.md)
 - [`Tx.Put` kept its caller's buffer](tx-put-keeps-the-callers-buffer.md)
+- [fsspec's `rm` of a pattern took what was moved there meanwhile](fsspec-rm-of-a-pattern-takes-an-arrival.md)
 
 **Wrong answers**
 
@@ -470,6 +478,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A repeated finish denied its own commit](repeated-finish-denies-its-own-commit.md)
 - [A repeated `Client.Mark` left its file unfinished](repeated-mark-leaves-the-file-unfinished.md)
 - [A replacing save left its client's own mark as a dead writer](saveto-replace-kills-the-clients-own-mark.md)
+- [A guarded restore passed a removal of its path](restore-seen-ignores-a-removal.md)
 
 **Access**
 
@@ -614,6 +623,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An append whose outcome was forgotten before its swing landed twice](forgotten-append-landed-twice.md)
 - [A write that was answered as forgotten was applied by the next committer](forgotten-write-was-applied-by-the-next-committer.md)
 - [`status` says that all is well when only a follower answers](status-misses-that-no-member-answers.md)
+- [A restore took a directory's quota away](restore-drops-the-quota.md)
 
 **Access**
 

@@ -321,3 +321,22 @@ def test_random_calls_act_as_on_a_local_disk(fs: Any, top: str, tmp_path: Path, 
             shutil.rmtree(saved)
         assert contents(fs, top) == wanted, calls
     assert made >= 5
+
+
+def test_rm_of_a_pattern_leaves_what_is_moved_there_meanwhile(
+    fs: Any, top: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    fs.pipe({f"{top}/run/calls.vcf": b"old", f"{top}/rerun/calls.vcf": b"new"})
+    in_order = type(fs)._in_order
+
+    def after_a_swap(*arguments: Any) -> None:
+        fs.client.move(f"{top}/run", f"{top}/aside")
+        fs.client.move(f"{top}/rerun", f"{top}/run")
+        in_order(*arguments)
+
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="moved there"):
+        patch.setattr(type(fs), "_in_order", after_a_swap)
+        fs.rm(f"{top}/run/*")
+    assert contents(fs, f"{top}/run") == {"calls.vcf": b"new"}
+    fs.rm(f"{top}/run/*")
+    assert contents(fs, f"{top}/run") == {}

@@ -40,7 +40,7 @@ func Check(op *api.Op) error {
 	case *api.Op_Guard:
 		path, id := op.Guard.GetPath(), op.Guard.GetId()
 		return cmp.Or(api.CheckPath(path),
-			require(op.Guard.GetSeen() != 0 || len(id) != 0, path, "a guard needs the version seen, or an id"),
+			require(op.Guard.GetSeen() != 0 || len(id) != 0 || len(op.Guard.GetOwners()) != 0, path, "a guard needs the version seen, or an id"),
 			require(len(id) == 0 || len(id) == api.IDSize, path, "an id has 16 bytes"))
 	}
 	return require(false, "", "the operation is empty, or from a newer client")

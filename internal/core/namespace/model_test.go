@@ -232,6 +232,12 @@ func (m *model) copy(op *api.Copy, source *model) api.Code {
 			code = first(code, when(!op.GetForce() && len(m.beneath(to)) > 0, api.Code_NOT_EMPTY))
 		}
 	}
+	if top, quota := copied[""], m.items[to].quota; top.dir && quota != 0 {
+		n := len(copied) - 1
+		code = first(code, when(n > int(quota) && n > len(m.beneath(to)), api.Code_OVER_QUOTA))
+		top.quota = quota
+		copied[""] = top
+	}
 	m.write(to, copied)
 	return code
 }

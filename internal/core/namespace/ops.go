@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
@@ -222,6 +223,9 @@ func (e *Editor) copyTo(op *api.Copy, entry *Entry, c Change) (Effect, error) {
 		return Effect{}, err
 	}
 	source := entry.metadata()
+	if err := entry.keepQuota(to.entry, c.Path); err != nil {
+		return Effect{}, err
+	}
 	if op.GetAsPut() != nil {
 		entry.setOwnership(e.newEntryAt(to, entry.Form, op.GetAsPut()).ownership())
 	} else if !op.GetSameOwner() && op.GetFrom() != op.GetTo() {
@@ -234,6 +238,24 @@ func (e *Editor) copyTo(op *api.Copy, entry *Entry, c Change) (Effect, error) {
 		effect.alwaysLogWriters(source)
 	}
 	return effect, err
+}
+
+// keepQuota gives a directory that is not yet shared the quota of one that it replaces, if it fits that.
+func (e *Entry) keepQuota(former *Entry, path string) error {
+	if former == nil || !e.IsDir() {
+		return nil
+	}
+	limits := former.extra()
+	if limits.QuotaBytes == 0 && limits.QuotaEntries == 0 {
+		return nil
+	}
+	if checkQuota([]*Entry{former}, e.Totals().minus(former.Totals()), path) != nil {
+		return api.Errorf(api.Code_OVER_QUOTA, path, "it would hold more than its quota allows")
+	}
+	x := e.extra()
+	x.QuotaBytes, x.QuotaEntries = limits.QuotaBytes, limits.QuotaEntries
+	e.setExtra(x)
+	return nil
 }
 
 func (e *Editor) remove(op *api.Remove) (Effect, error) {
@@ -285,7 +307,21 @@ func (e *Editor) setMetadata(op *api.Update) (Effect, error) {
 	return e.update(at, like), nil
 }
 
+func (e *Editor) checkOwner(path string, owners []string) error {
+	found, err := e.reader().Lookup(e.root, path)
+	if err != nil {
+		return unlessAbsent(err)
+	}
+	if !slices.Contains(owners, found.ownership().uid) {
+		return api.Errorf(api.Code_CONFLICT, path, "it has another owner")
+	}
+	return nil
+}
+
 func (e *Editor) checkGuard(op *api.Guard) error {
+	if len(op.GetOwners()) != 0 {
+		return e.checkOwner(op.GetPath(), op.GetOwners())
+	}
 	if len(op.GetId()) != 0 {
 		id, err := e.IDAt(op.GetPath())
 		if err != nil {

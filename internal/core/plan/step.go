@@ -136,7 +136,8 @@ func row(op *api.Op) Step {
 		at := when(o.GetQuota() != nil, place(&o.Path, Changes, 0, Admin), place(&o.Path, Changes, Write, 0))
 		return Step{Name: "update", At: at, Traits: Simple | Grows}
 	case *api.Op_Guard: // It may tell no more than a write there, or a Stat, would.
-		rights := when(kind.Guard.GetUnchanged() || kind.Guard.GetSettled(), Read, Read|Write|Delete|Pass)
+		tells := kind.Guard.GetUnchanged() || kind.Guard.GetSettled() || len(kind.Guard.GetOwners()) > 0
+		rights := when(tells, Read, Read|Write|Delete|Pass)
 		return Step{Name: "guard", At: place(&kind.Guard.Path, Reads, rights, 0), Traits: Simple}
 	case *api.Op_RestoreTrash: // Only the trash knows where the item was, and the rights depend on that.
 		return Step{Name: "trash", To: place(&kind.RestoreTrash.To, Changes, 0, 0), Traits: Grows | External | LateRights}

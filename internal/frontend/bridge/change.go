@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"io"
@@ -28,7 +29,7 @@ var steps = map[string]func(*call, *client.Tx){
 	},
 	"symlink": func(c *call, tx *client.Tx) { tx.Symlink(string(c.To), c.path(), c.putOptions()) },
 	"remove": func(c *call, tx *client.Tx) {
-		tx.Remove(c.path(), client.RemoveOptions{Only: api.Kind_FILE, Seen: c.Seen, Force: c.Force})
+		tx.Remove(c.path(), client.RemoveOptions{Only: api.Kind_FILE, Seen: c.Seen, Force: c.Force, Listed: c.Version})
 	},
 	"rmdir":   func(c *call, tx *client.Tx) { tx.Remove(c.path(), client.RemoveOptions{Only: api.Kind_DIRECTORY}) },
 	"guard":   func(c *call, tx *client.Tx) { tx.IfUnchanged(c.path(), c.Version) },
@@ -90,7 +91,7 @@ func (c *call) removeTree() (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		guard = client.Guarded{Seen: info.Version}
+		guard = client.Guarded{Seen: cmp.Or(c.Version, info.Version)} // The caller may have found the path in an earlier version.
 	}
 	return c.change(func(tx *client.Tx) { tx.RemoveAll(c.path(), guard) })
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -107,26 +108,26 @@ func (f *fileSystem) Symlink(
 // Unlink sends a file to the trash: rm -rf arrives here, and POSIX does not let it fail for an open file.
 func (f *fileSystem) Unlink(signal <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	c := f.changing(signal, in.Uid)
-	return c.end(f.remove(c, in.Pid, f.table.node(in.NodeId), name, api.Kind_FILE))
+	return c.end(f.remove(c, in.Caller, f.table.node(in.NodeId), name, api.Kind_FILE))
 }
 
 // Rmdir sends an empty directory to the trash, so that an rm -rf can be undone whole.
 func (f *fileSystem) Rmdir(signal <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	c := f.changing(signal, in.Uid)
-	return c.end(f.remove(c, in.Pid, f.table.node(in.NodeId), name, api.Kind_DIRECTORY))
+	return c.end(f.remove(c, in.Caller, f.table.node(in.NodeId), name, api.Kind_DIRECTORY))
 }
 
-// remove gives EBUSY for what has been moved there since the thread's process began to look: see walks.go.
-func (f *fileSystem) remove(ctx context.Context, thread uint32, dir *node, name string, kind api.Kind) error {
+// remove gives EBUSY for what has been moved there since the caller began to look: see walks.go.
+func (f *fileSystem) remove(ctx context.Context, caller fuse.Caller, dir *node, name string, kind api.Kind) error {
 	victim := f.childOf(dir, name)
-	r, err := f.prepareRemoval(ctx, thread, dir, victim, name)
+	r, err := f.prepareRemoval(ctx, caller.Pid, dir, victim, name)
 	if err != nil {
 		return err
 	}
 	remove := &api.Remove{Path: "/" + name, Only: kind, Force: kind == api.Kind_FILE, Look: r.look}
 	op := &api.Op{Base: f.refOf(dir), Op: &api.Op_Remove{Remove: remove}}
 	return f.displace(ctx, victim, true, func() error {
-		s, err := f.commit(ctx, dir, []*api.Op{op}, victim)
+		s, err := f.commit(ctx, dir, append(f.stickyGuard(caller.Uid, dir, victim, name), op), victim)
 		refused := errors.Is(err, api.Code_BUSY)
 		if refused {
 			f.Logger.Warn("a removal was refused", "error", err)
@@ -134,7 +135,7 @@ func (f *fileSystem) remove(ctx context.Context, thread uint32, dir *node, name 
 		if refused || err == nil {
 			f.walks.removed(r, s.version, refused)
 		}
-		return err
+		return stickyRefusal(err)
 	})
 }
 
@@ -163,7 +164,11 @@ func (f *fileSystem) Rename(signal <-chan struct{}, in *fuse.RenameIn, oldName, 
 	op := &api.Op{Base: f.refOf(from), ToBase: f.refOf(to), Op: &api.Op_Move{Move: move}}
 	defer f.touched(to)
 	return c.end(f.displace(c, victim, false, func() error {
-		s, err := f.commit(c, from, []*api.Op{op}, n, victim)
+		guards := f.stickyGuard(in.Uid, from, n, oldName)
+		if move.Replace {
+			guards = append(guards, f.stickyGuard(in.Uid, to, victim, newName)...)
+		}
+		s, err := f.commit(c, from, append(guards, op), n, victim)
 		if err == nil {
 			f.noteMoved(in.Pid, to, s)
 		}
@@ -176,8 +181,31 @@ func (f *fileSystem) Rename(signal <-chan struct{}, in *fuse.RenameIn, oldName, 
 				n.learn(s, attrsOf(s.Entry, f.owner))
 			})
 		}
-		return err
+		return stickyRefusal(err)
 	}))
+}
+
+// stickyGuard keeps a user from taking another's name in a sticky directory. The kernel has checked the node that
+// it found there, which may be nil, but another entry may come before the commit.
+func (f *fileSystem) stickyGuard(uid uint32, dir, checked *node, name string) []*api.Op {
+	a := f.table.stateOf(dir).attrs
+	privileged := uid == 0 || uid == a.owner.Uid || checked != nil && f.table.stateOf(checked).attrs.owner.Uid != uid
+	if !f.AllowOther || a.mode&syscall.S_ISVTX == 0 || privileged {
+		return nil
+	}
+	guard := &api.Guard{Path: "/" + name, Owners: []string{strconv.FormatUint(uint64(uid), 10)}}
+	if uid == f.owner.Uid {
+		guard.Owners = append(guard.Owners, "")
+	}
+	return []*api.Op{{Base: f.refOf(dir), Op: &api.Op_Guard{Guard: guard}}}
+}
+
+// stickyRefusal gives the failure of a stickyGuard the errno that POSIX has for it.
+func stickyRefusal(err error) error {
+	if errors.Is(err, api.Code_CONFLICT) && api.AsError(err).GetOp() == "guard" {
+		return syscall.EPERM
+	}
+	return err
 }
 
 // displace runs a commit that removes or replaces what has a name. The kernel believes that to be victim,

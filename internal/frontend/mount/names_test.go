@@ -293,3 +293,27 @@ func TestACreateThatLosesARaceOpensTheWinner(t *testing.T) {
 	r.holds("/shared", "")
 	r.holds("/private", "theirs")
 }
+
+// The kernel has checked the names as they were. Another user's file may come there before the commit.
+func TestAStickyDirectoryKeepsAFileThatHasJustCome(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{AllowOther: os.Getuid() == 0})
+	if !m.fs.AllowOther {
+		t.Skip("only root can let others in")
+	}
+	of := func(uid string) client.PutOptions {
+		return client.PutOptions{Metadata: client.Metadata{Attrs: map[string][]byte{api.UIDAttr: []byte(uid)}}}
+	}
+	sticky := client.MkdirOptions{Metadata: client.Metadata{Mode: new(uint32(0o1777))}}
+	r.committed(r.other.Begin().Mkdir("/tmp", sticky).Put("/tmp/draft", nil, of("24001")).Commit(t.Context()))
+	r.stat(m.at("tmp/draft"))
+	r.committed(r.other.Begin().Put("/tmp/theirs", nil, of("24002")).Put("/tmp/own", nil, of("24001")).Commit(t.Context()))
+
+	dir := m.node("tmp").number
+	in := &fuse.RenameIn{InHeader: fuse.InHeader{NodeId: dir, Caller: fuse.Caller{Owner: fuse.Owner{Uid: 24001}}}, Newdir: dir}
+	r.answers(m.fs.Rename(nil, in, "draft", "theirs"), fuse.EPERM)
+	r.answers(m.fs.Rename(nil, in, "theirs", "taken"), fuse.EPERM)
+	r.answers(m.fs.Unlink(nil, &in.InHeader, "theirs"), fuse.EPERM)
+	r.answers(m.fs.Rename(nil, in, "draft", "own"), fuse.OK)
+	r.answers(m.fs.Rename(nil, in, "own", "free"), fuse.OK)
+}

@@ -254,7 +254,7 @@ func TestAChangeThatASignalEndsMayHaveHappenedAndItsBytesAreSavedLater(t *testin
 	}
 	timedOut, file := fuse.Status(syscall.ETIMEDOUT), m.fs.allFiles()[0]
 	r.answers(giveUp(func(ctx context.Context) error {
-		return m.fs.remove(ctx, 0, m.fs.table.node(root.NodeId), "other", api.Kind_FILE)
+		return m.fs.remove(ctx, fuse.Caller{}, m.fs.table.node(root.NodeId), "other", api.Kind_FILE)
 	}), timedOut)
 	r.answers(giveUp(func(ctx context.Context) error { return m.fs.saveForProgram(ctx, file, onClose) }), timedOut)
 	m.fs.released(made.NodeId, made.Fh)

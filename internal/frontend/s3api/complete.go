@@ -158,6 +158,7 @@ func (u upload) describe(parts []part, etag string, claim checksum) (label, erro
 	}
 	l := maps.Clone(u.label)
 	delete(l, fieldKey)
+	delete(l, fieldBucket)
 	delete(l, fieldOwner)
 	delete(l, fieldJoin)
 	l.setChecksum(sum)

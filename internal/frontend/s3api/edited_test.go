@@ -18,6 +18,7 @@ func TestMetadataGoesWithTheBytesThatItDescribed(t *testing.T) {
 	for _, text := range []string{"sample=AAAA", noise(api.MaxInline + 1)} {
 		must(r.PutObject(r.ctx(), &s3.PutObjectInput{
 			Bucket: bucket, Key: new("sheet"), Body: strings.NewReader(text), Metadata: map[string]string{"mtime": "7"},
+			ContentEncoding: new("br"),
 		}))
 		must(r.tree.Begin().Update("/runs/sheet", client.Metadata{Mode: new(uint32(0o600)), ModTime: time.Unix(9, 0)}).Commit(r.ctx()))
 		r.expect("after chmod and touch", fmt.Sprint(must(r.head("sheet")).Metadata), "map[mtime:7]")
@@ -27,6 +28,7 @@ func TestMetadataGoesWithTheBytesThatItDescribed(t *testing.T) {
 		for _, key := range []string{"sheet", "copy"} {
 			head := must(r.head(key))
 			r.expect("the metadata of "+key, fmt.Sprint(head.Metadata), "map[]")
+			r.expect("the encoding of "+key, fmt.Sprint(head.ContentEncoding), "<nil>")
 			r.expectIn("the ETag of "+key, *head.ETag, "-1")
 		}
 	}

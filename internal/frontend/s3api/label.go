@@ -33,9 +33,10 @@ const (
 	fieldParts    = "parts"
 	fieldPartSize = "part-size" // if all parts but the last have the same
 	fieldUpload   = "upload"
-	fieldKey      = "key"   // of an upload
-	fieldOwner    = "owner" // the access key that began an upload
-	fieldJoin     = "join"  // how an upload makes one checksum of its parts'
+	fieldKey      = "key"    // of an upload
+	fieldBucket   = "bucket" // of an upload
+	fieldOwner    = "owner"  // the access key that began an upload
+	fieldJoin     = "join"   // how an upload makes one checksum of its parts'
 	metaPrefix    = "meta-"
 	tagPrefix     = "tag-"
 )

@@ -33,6 +33,9 @@ func (c *call) list(ctx context.Context, bucket string, prefix, delimiter *strin
 	}
 	var found page
 	s, err := c.lookIn(ctx, c.client.ParseView(p.version), p)
+	if err == nil && !live && from.version == 0 {
+		err = c.checkKept(ctx, s)
+	}
 	if err == nil {
 		found, err = c.walk(ctx, s, q)
 	}
@@ -40,7 +43,7 @@ func (c *call) list(ctx context.Context, bucket string, prefix, delimiter *strin
 	if err == nil && !s.last().IsDir() && strings.Contains(p.path, string(utf8.RuneError)) {
 		err = invalid("No directory has this name, which may stand for one that XML cannot hold. List with encoding-type=url.")
 	}
-	if from.version != 0 && (errors.Is(err, errNoSuchVersion) || errors.Is(err, client.ErrExpired)) {
+	if from.version != 0 && (errors.Is(err, errNoSuchVersion) || errors.Is(err, errOutsideName) || errors.Is(err, client.ErrExpired)) {
 		err = errExpired
 	}
 	if err == nil && live && q.limit > 0 {
@@ -50,6 +53,16 @@ func (c *call) list(ctx context.Context, bucket string, prefix, delimiter *strin
 		return found, cursor{}, err
 	}
 	return found, from.hold(ctx, c.client, s.seen).beyond(found, q.prefix), nil
+}
+
+// checkKept refuses to list a directory above the one that a name keeps. A walk goes by the version's number, and would not be.
+func (c *call) checkKept(ctx context.Context, s sight) error {
+	for _, err := range c.client.ParseView(s.version).List(ctx, s.path, client.ListOptions{Limit: 1}) {
+		if errors.Is(err, client.ErrExpired) {
+			return errOutsideName
+		}
+	}
+	return nil // The walk meets any other error too.
 }
 
 func (c *call) listObjects(ctx context.Context, in *s3.ListObjectsInput) (s3response.ListObjectsResult, error) {

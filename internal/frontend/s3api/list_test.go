@@ -138,3 +138,15 @@ func TestAListingWhoseVersionHasExpiredFails(t *testing.T) {
 	r.expect("the next page", code(r.ListObjectsV2(r.ctx(), in)), "ExpiredToken")
 	r.expect("a version id", r.fetch(&s3.GetObjectInput{Bucket: bucket, Key: new("a"), VersionId: new(fmt.Sprint(stale.version))}), "NoSuchVersion")
 }
+
+func TestWhatIsOutsideADirectorysNameIsRefusedForGood(t *testing.T) {
+	r := newRig(t)
+	must(r.put("42/f", "kept"))
+	must(r.put("43/f", "outside"))
+	must(r.tree.NameDirectory(r.ctx(), "paper", "/runs/42", 0))
+	named := new("runs" + atVersion + "paper")
+	r.expect("inside", r.fetch(&s3.GetObjectInput{Bucket: named, Key: new("42/f")}), "kept")
+	r.expect("a listing inside", fmt.Sprint(r.listAll(s3.ListObjectsV2Input{Bucket: named, Prefix: new("42/")})), "[42/f]")
+	r.expect("outside", code(r.GetObject(r.ctx(), &s3.GetObjectInput{Bucket: named, Key: new("43/f")})), "AccessDenied")
+	r.expect("a listing above", code(r.ListObjectsV2(r.ctx(), &s3.ListObjectsV2Input{Bucket: named})), "AccessDenied")
+}

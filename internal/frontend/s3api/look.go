@@ -35,6 +35,8 @@ func (c *call) lookIn(ctx context.Context, view client.View, p place) (sight, er
 		switch {
 		case i == 0 && (client.Absent(step.Err) || step.Err == nil && !step.IsDir()):
 			return sight{}, errNoSuchBucket
+		case p.version != "" && errors.Is(step.Err, client.ErrExpired):
+			return sight{}, errOutsideName
 		case step.Err != nil && !client.Absent(step.Err):
 			return sight{}, step.Err
 		}

@@ -23,6 +23,7 @@ func objectOf(info client.Info, path string, attached uint64) (object, bool) {
 	edited := !info.IsDir() && info.Attrs[intactAttr] == nil
 	if edited {
 		o.label.setGroup(metaPrefix, nil) // Tools keep hashes and times there, under any name.
+		delete(o.label, "encoding")
 	}
 	// A tool may also have copied the attributes to other bytes.
 	if edited || !info.IsDir() && o.label[fieldWritten] != written(o.size(), o.ModTime()) {

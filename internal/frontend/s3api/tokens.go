@@ -7,6 +7,7 @@ import (
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // maxIdleTokens bounds the secrets and connections that are kept for callers with no request under way.
@@ -50,6 +51,12 @@ func (t *Tokens) Secret(ctx context.Context, id string) (string, error) {
 	t.mu.Unlock()
 	if h != nil {
 		return h.secret, nil
+	}
+	if t.config.TokenFile != "" { // The endpoint's own token may have been changed.
+		file, _ := conn.OpenTokenFile(t.config.TokenFile) // If that fails, it has no token.
+		if ownID, secret, _ := strings.Cut(file.Token(), ":"); id == ownID && secret != "" {
+			return secret, nil
+		}
 	}
 	credential, err := admin.Of(t.own).RevealToken(ctx, id)
 	return credential.GetSecret(), err

@@ -1,6 +1,8 @@
 package s3api
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -120,4 +122,26 @@ func TestAnEndpointWithoutTheAdminRightServesItsOwnTokenAlone(t *testing.T) {
 	g.expect("another", g.as("other", &admin.Grant{Path: "/", Read: true}).get("file"), "InvalidAccessKeyId")
 	g.Client = dial(g.url, own.Token.Id, own.Secret)
 	g.expect("its own", g.get("file"), "results")
+}
+
+func TestAnEndpointServesTheNewTokenInItsFile(t *testing.T) {
+	r := newRig(t, servertest.WithKeys(t))
+	config := r.cluster.Config("")
+	config.TokenFile = filepath.Join(t.TempDir(), "token")
+	install := func(name string) (id, secret string) {
+		grants := []*admin.Grant{{Path: "/runs", Read: true, Write: true}}
+		credential := must(admin.Of(r.tree).CreateToken(r.ctx(), name, admin.TokenOptions{Grants: grants}))
+		must(0, os.WriteFile(config.TokenFile, []byte(credential.Bearer()), 0o600))
+		return credential.Token.Id, credential.Secret
+	}
+	install("old")
+	own := must(client.Dial(r.ctx(), config))
+	defer own.Close()
+	keys := must(keyring(r.ctx(), config, own))
+	t.Cleanup(keys.(*Tokens).Close)
+	id, secret := install("new")
+	r.Client = dial(start(t, keys), id, secret)
+	if _, err := r.put("f", "x"); err != nil {
+		t.Error(err)
+	}
 }

@@ -20,7 +20,7 @@ import (
 
 const (
 	// uploadPrefix starts the name of an upload's directory. S3 never shows one.
-	uploadPrefix = ".s3-upload-"
+	uploadPrefix = api.UploadPrefix
 	// maxUploadDuration is how long an upload may take. Then its chunks are collected.
 	maxUploadDuration = api.MaxLease
 )
@@ -65,11 +65,15 @@ func (c *call) findUpload(ctx context.Context, bucket, key, id *string) (upload,
 		return upload{}, err
 	}
 	u.label, u.started, u.seen = labelOf(s.last().Entry), s.last().ModTime(), s.seen
-	if u.label[fieldKey] != *key {
+	if u.label[fieldKey] != *key || !u.label.isOfBucket(*bucket) {
 		return upload{}, errNoSuchUpload
 	}
 	return u, nil
 }
+
+// isOfBucket reports whether an upload was begun in a bucket. A clone of that has a copy of its directory, which must
+// not end the write lease that both name. Older uploads do not say.
+func (l label) isOfBucket(bucket string) bool { return cmp.Or(l[fieldBucket], bucket) == bucket }
 
 func (c *call) createUpload(ctx context.Context, in *s3response.CreateMultipartUploadInput) (out s3response.InitiateMultipartUploadResult, err error) {
 	target, err := address{bucket: *in.Bucket, key: *in.Key}.live()
@@ -86,7 +90,7 @@ func (c *call) createUpload(ctx context.Context, in *s3response.CreateMultipartU
 		return out, err
 	}
 	l[fieldKey], l[fieldJoin] = *in.Key, string(in.ChecksumType)
-	l[fieldOwner] = c.accessKey
+	l[fieldOwner], l[fieldBucket] = c.accessKey, *in.Bucket
 	l.setChecksum(checksum{algorithm: in.ChecksumAlgorithm})
 	if err := cmp.Or(l.check(), c.rehearse(ctx, target, conditions{})); err != nil {
 		return out, err

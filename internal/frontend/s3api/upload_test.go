@@ -202,3 +202,17 @@ func TestACopyOfAnImportedFileHasBytesOfItsOwn(t *testing.T) {
 	r.expect("copies that are stored", fmt.Sprint(stored()), "2")
 	r.expect("bytes", r.get(*largeKey), r.get("source"))
 }
+
+func TestACloneOfABucketHasNoneOfItsUploads(t *testing.T) {
+	r := newRig(t)
+	id, clone := r.begin(), new("clone")
+	part := must(r.part(id, 1, "reads"))
+	must(r.tree.Copy(r.ctx(), "/runs", "/clone", client.CopyOptions{}))
+	listed := must(r.ListMultipartUploads(r.ctx(), &s3.ListMultipartUploadsInput{Bucket: clone}))
+	r.expect("the clone's uploads", fmt.Sprint(len(listed.Uploads)), "0")
+	abort := &s3.AbortMultipartUploadInput{Bucket: clone, Key: largeKey, UploadId: id}
+	r.expect("an abort there", code(r.AbortMultipartUpload(r.ctx(), abort)), "NoSuchUpload")
+	if _, err := r.complete(id, part); err != nil {
+		t.Error(err)
+	}
+}

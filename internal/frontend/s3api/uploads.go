@@ -127,8 +127,12 @@ func (c *call) uploadsAbove(ctx context.Context, a address) (uploads []s3respons
 			return nil, err
 		}
 		for _, dir := range dirs {
+			l := labelOf(dir.Entry)
+			if !l.isOfBucket(a.bucket) {
+				continue
+			}
 			uploads = append(uploads, s3response.Upload{
-				Key: labelOf(dir.Entry)[fieldKey], UploadID: strings.TrimPrefix(dir.Name, uploadPrefix), Initiated: dir.ModTime().UTC(),
+				Key: l[fieldKey], UploadID: strings.TrimPrefix(dir.Name, uploadPrefix), Initiated: dir.ModTime().UTC(),
 				Owner: owner, Initiator: s3response.Initiator(owner), StorageClass: types.StorageClassStandard,
 			})
 		}

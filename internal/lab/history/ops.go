@@ -175,6 +175,13 @@ func (e *edit) copyTo(op *api.Copy, event Event, n *node) api.Code {
 	if code != ok {
 		return code
 	}
+	if old != nil && old.quota != 0 && n.isDir() {
+		if n.Files+n.Dirs > max(old.quota, old.Files+old.Dirs) {
+			return api.Code_OVER_QUOTA
+		}
+		n = new(*n)
+		n.quota = old.quota
+	}
 	return e.place(event, n, true)
 }
 

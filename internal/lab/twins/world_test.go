@@ -46,6 +46,9 @@ type site struct {
 	mount, program, twin *process
 	cwd                  *entry
 	astray               bool // The working directory was moved elsewhere, which this kernel does not know.
+
+	looks         map[lookKey]look
+	movedByOthers map[*entry]int // Each was last moved, alone or with a directory, when the story was so long.
 }
 
 // kernelNamesSeed is the first seed whose mounts let the kernel keep names. Every third does.
@@ -92,6 +95,7 @@ func (w *world) setUp(dir string) {
 
 func (w *world) boot(s *site) {
 	var err error
+	s.looks, s.movedByOthers = map[lookKey]look{}, map[*entry]int{}
 	args := append([]string{s.dir, s.spool, fmt.Sprint(w.kernelNames)}, w.cluster.Addresses...)
 	s.mount, err = start("mount", w.errors, args...)
 	w.check(err)
@@ -162,9 +166,14 @@ func (w *world) do(s *site, c call) (*entry, bool) {
 
 // compare is do, for a call that the program has been sent. The twin is first, so that nothing delays a hand-off.
 func (w *world) compare(s *site, c call) (*entry, bool) {
+	arrival, paths := w.removesArrival(s, c), map[*entry]string{}
+	for _, e := range w.present {
+		paths[e] = e.path
+	}
 	s.twin.begin(c)
 	want := w.resultOf(s.twin)
 	w.survey(s)
+	w.noteMoves(s, paths)
 	e := w.entries[want.Inode]
 	about := e
 	if i := w.indexOf(c.Slot); i >= 0 {
@@ -172,6 +181,14 @@ func (w *world) compare(s *site, c call) (*entry, bool) {
 	}
 	w.note("%v%s %v: %d %s", about, s.name, c, want.Errno, want.Text)
 	got := w.resultOf(s.program)
+	if arrival && got.Errno == unix.EBUSY {
+		w.note("%s was refused the arrival, and tries again", s.name)
+		s.program.begin(c)
+		got = w.resultOf(s.program)
+	}
+	if c.Op == "list" && want.Errno == 0 {
+		w.noteLook(s, w.resolve(s, c.Path+"/."), want.Text)
+	}
 
 	if e != nil && got.Errno == 0 {
 		w.checkInode(e, got.Inode)

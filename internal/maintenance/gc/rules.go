@@ -16,6 +16,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,12 +41,23 @@ const (
 	parallelRemovals  = 256
 )
 
+// clearedMs is the time of a row that stands for a rule which has been cleared. Its one note says when. The rule above
+// leaves that path alone until its own cutoff has reached the note, and then removes the row.
+const clearedMs = int64(maxRuleLifetime/time.Millisecond) + 1
+
 type rule = catalog.Item[*catalog.ExpiryRule]
+
+func isCleared(r *catalog.ExpiryRule) bool { return r.GetAfterMs() == clearedMs }
+
+// overrides reports whether a row keeps the rule above it, which has that cutoff, from its path.
+func overrides(r *catalog.ExpiryRule, cutoff uint64) bool {
+	return !isCleared(r) || slices.ContainsFunc(r.GetNotes(), func(n *catalog.ExpiryNote) bool { return n.GetVersion() > cutoff })
+}
 
 // rulebook is the rules of one snapshot.
 type rulebook struct {
 	*collection
-	rules   []rule         // They are in order of path.
+	rules   []rule         // They are in order of path, and some may have been cleared.
 	edition catalog.Change // This row changes whenever a rule is set or cleared.
 	tree    namespace.Reader
 }
@@ -94,7 +106,7 @@ func (g *Collector) rulesAsOfNow(ctx context.Context) (*rulebook, error) {
 	return (&collection{Collector: g}).readRules(ctx)
 }
 
-// SetRule gives a directory a rule, or with no time takes that away. Ages count from when a path first got its rule.
+// SetRule gives a directory a rule, or with no time takes that away. Ages count from when a path got its present time.
 func (g *Collector) SetRule(ctx context.Context, wanted *api.ExpiryRule) error {
 	path, afterMs := wanted.GetPath(), wanted.GetAfterMs()
 	switch {
@@ -122,7 +134,10 @@ func (g *Collector) SetRule(ctx context.Context, wanted *api.ExpiryRule) error {
 func (b *rulebook) rowFor(wanted *api.ExpiryRule) (catalog.Change, error) {
 	path := wanted.GetPath()
 	if wanted.GetAfterMs() == 0 {
-		return catalog.ExpiryRules.Delete(path), nil
+		if b.from(path).Key != path || b.above(path).Key == "" {
+			return catalog.ExpiryRules.Delete(path), nil
+		}
+		return catalog.ExpiryRules.Set(path, &catalog.ExpiryRule{AfterMs: clearedMs, Notes: []*catalog.ExpiryNote{b.note()}}), nil
 	}
 	row := &catalog.ExpiryRule{AfterMs: wanted.GetAfterMs(), Who: wanted.GetWho()}
 	dir, err := b.tree.Lookup(b.state.Root, path)
@@ -131,9 +146,9 @@ func (b *rulebook) rowFor(wanted *api.ExpiryRule) (catalog.Change, error) {
 		return catalog.Change{}, err
 	case !dir.IsDir():
 		return catalog.Change{}, api.Errorf(api.Code_NOT_DIRECTORY, path, "")
-	case old.Key == path:
+	case old.Key == path && old.Value.GetAfterMs() == row.AfterMs:
 		row.Notes = old.Value.GetNotes()
-	case len(b.rules) >= maxRules:
+	case old.Key != path && len(b.rules) >= maxRules:
 		return catalog.Change{}, api.Errorf(api.Code_OVER_QUOTA, path, "a tree can have up to %d rules", maxRules)
 	default:
 		row.Notes = []*catalog.ExpiryNote{b.note()}
@@ -141,12 +156,25 @@ func (b *rulebook) rowFor(wanted *api.ExpiryRule) (catalog.Change, error) {
 	return catalog.ExpiryRules.Set(path, row), nil
 }
 
+// above returns the nearest rule above a path, or one without a Key.
+func (b *rulebook) above(path string) rule {
+	for strings.Count(path, "/") > 1 {
+		path = path[:strings.LastIndexByte(path, '/')]
+		if r := b.from(path); r.Key == path && !isCleared(r.Value) {
+			return r
+		}
+	}
+	return rule{}
+}
+
 // concerning returns the rules that hold somewhere at or beneath a path.
 func (b *rulebook) concerning(path string) (rules []rule) {
 	for _, r := range b.rules {
-		if api.Within(path, r.Key) {
+		switch {
+		case isCleared(r.Value):
+		case api.Within(path, r.Key):
 			rules = []rule{r}
-		} else if api.Within(r.Key, path) {
+		case api.Within(r.Key, path):
 			rules = append(rules, r)
 		}
 	}
@@ -223,6 +251,9 @@ func (g *Collector) applyRules(ctx context.Context) error {
 
 // dueMs returns when a rule's next pass is due.
 func dueMs(r *catalog.ExpiryRule) (ms int64) {
+	if isCleared(r) {
+		return math.MaxInt64
+	}
 	for _, note := range r.GetNotes() {
 		ms = max(ms, note.GetTimeMs())
 	}
@@ -243,6 +274,9 @@ func (c *collection) rulesDueMs() (int64, error) {
 
 func (b *rulebook) pass(ctx context.Context, r rule) error {
 	now := b.note()
+	if above := b.above(r.Key); isCleared(r.Value) && (above.Key == "" || !overrides(r.Value, cutoff(above.Value, now.GetTimeMs()))) {
+		return unlessOvertaken(b.commit(ctx, changing(catalog.ExpiryRules.Delete(r.Key))))
+	}
 	if now.GetTimeMs() < dueMs(r.Value) {
 		return nil
 	}
@@ -283,7 +317,22 @@ type search struct {
 	found  func(path string, e *namespace.Entry) error
 }
 
+// isLiveUpload reports whether a path is that of an upload through S3 which can still be completed.
+func (s search) isLiveUpload(path string) (bool, error) {
+	name := path[strings.LastIndexByte(path, '/')+1:]
+	if !strings.HasPrefix(name, api.UploadPrefix) {
+		return false, nil
+	}
+	return catalog.Leases.Has(s.catalog, namespace.WriteLeaseOf(api.UploadLease(name)).String())
+}
+
 func (s search) start(path string) error {
+	shields := func(r rule) bool {
+		return len(r.Key) > len(s.rule) && api.Within(path, r.Key) && overrides(r.Value, s.cutoff)
+	}
+	if path != s.rule && slices.ContainsFunc(s.rules, shields) {
+		return nil
+	}
 	top, err := s.tree.Lookup(s.state.Root, path)
 	if err != nil || top.PathAttached > s.cutoff {
 		return unlessOvertaken(err)
@@ -295,8 +344,11 @@ func (s search) start(path string) error {
 }
 
 func (s search) visit(path string, e *namespace.Entry) error {
-	if e.Attached > s.cutoff || path != s.rule && s.from(path).Key == path {
+	if deeper := s.from(path); e.Attached > s.cutoff || path != s.rule && deeper.Key == path && overrides(deeper.Value, s.cutoff) {
 		return nil
+	}
+	if underWay, err := s.isLiveUpload(path); err != nil || underWay {
+		return err
 	}
 	if inUse, err := claims.HasLiveWriter(s.catalog, e); err != nil || inUse {
 		return err

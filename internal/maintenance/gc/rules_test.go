@@ -167,6 +167,63 @@ func TestARuleThatChangesStopsAPassThatIsUnderWay(t *testing.T) {
 	}
 }
 
+// expires makes a pass of the rules every minute for some time, and reports whether a directory has gone by then.
+func (w *world) expires(dir string, within time.Duration) bool {
+	for range within / time.Minute {
+		time.Sleep(time.Minute)
+		w.must(w.stopExpiring().wake())
+	}
+	_, stays := w.snapshot().contents[dir+"/"]
+	return !stays
+}
+
+func TestAgesCountFromWhenAPathCameUnderItsRule(t *testing.T) {
+	const short, long = 10 * time.Minute, time.Hour
+	for label, after := range map[string]time.Duration{"shortened": short, "cleared": 0} {
+		t.Run(label, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.do(mkdir("/s/a/keep/d"))
+				w.setRule("/s", short)
+				w.setRule("/s/a/keep", long)
+				w.expires("/s", short)
+				w.do(mkdir("/s/other"))
+				w.expires("/s", short/2)
+				w.setRule("/s/a/keep", after)
+				if w.expires("/s/a/keep/d", short-2*time.Minute) {
+					w.t.Error("it went before its new time")
+				}
+				if !w.expires("/s/other", 0) {
+					w.t.Error("the change has delayed the rule above")
+				}
+				if !w.expires("/s/a/keep/d", short) {
+					w.t.Error("it has outlasted its new time")
+				}
+				b, err := w.newCollector(new(gate)).rulesAsOfNow(w.ctx)
+				w.must(err)
+				if rows := len(b.rules); after == 0 && rows != 1 {
+					w.t.Errorf("one rule is left, in %d rows", rows)
+				}
+			})
+		})
+	}
+}
+
+func TestExpirySparesAnUploadWhileItsLeaseLasts(t *testing.T) {
+	inWorld(t, func(w *world) {
+		lease := w.lease(&api.TakeLease{Seconds: uint32(api.MaxLease.Seconds())})
+		part := fmt.Sprintf("/s/.s3-upload-0.%d-%016x/00001", lease.Version, lease.Nonce)
+		w.do(mkdir(part))
+		w.setRule("/s", time.Minute)
+		if w.expires(part, 5*time.Minute) {
+			w.t.Error("a part went while its upload could be completed")
+		}
+		w.do(&api.Op{Op: &api.Op_DropLease{DropLease: &api.DropLease{Lease: lease}}})
+		if !w.expires(part, time.Minute) {
+			w.t.Error("a part has outlasted its upload")
+		}
+	})
+}
+
 // Neither a lock nor a task changes the stamps of the file that it uses.
 func TestExpirySparesWhatIsInUse(t *testing.T) {
 	taskIn := func(dir string) func(*api.Lease) *api.Op {

@@ -370,8 +370,13 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
 
         def remove(changes: Transaction, one: str) -> None:
             # The guard looks at the committed tree, which lacks a file that this transaction has put there.
-            own_file = preview.origin(one) != Origin(preview._at, one) and preview.stat(one).kind != "directory"
-            (changes.remove_tree if recursive and not own_file else changes.remove)(one, force=force)
+            own = preview.origin(one) != Origin(preview._at, one)
+            own_file = own and preview.stat(one).kind != "directory"
+            op = "remove_tree" if recursive and not own_file else "remove"
+            if own or force or not preview._at:
+                getattr(changes, op)(one, force=force)
+            else:  # What has been moved there since the paths were expanded must stay.
+                changes._change(op, path=one, version=int(preview._at))
 
         given = [self._writable(one) for one in listed(path)]
         if recursive and not force and any(one.endswith("/") and not has_magic(one) for one in listed(path)):

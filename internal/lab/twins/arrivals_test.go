@@ -1,0 +1,84 @@
+//go:build linux
+
+package twins
+
+import (
+	"path"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// look is a program's last listing of a directory. Times are lengths of the story.
+type look struct {
+	text  string
+	since int // Its walk began no earlier.
+}
+
+// noteLook records a listing, which may go on with the walk that listed the parent.
+func (w *world) noteLook(s *site, dir *entry, text string) {
+	l := look{text, len(w.story)}
+	for key, above := range s.looks {
+		if dir.path != "/" && (key.path == path.Dir(dir.path) || key.dir.path == path.Dir(dir.path)) {
+			l.since = min(l.since, above.since)
+		}
+	}
+	s.looks[lookKey{dir, dir.path}] = l
+}
+
+// lookKey is a directory, and the path at which it was listed.
+type lookKey struct {
+	dir  *entry
+	path string
+}
+
+// resolve returns the entry at a path, as a site's twin finds it, or nil.
+func (w *world) resolve(s *site, at string) *entry {
+	s.twin.begin(call{Op: "stat", Path: at})
+	return w.entries[w.resultOf(s.twin).Inode]
+}
+
+// removesArrival reports whether a call removes a name that its program has listed, and to which another site has moved
+// something since. A mount may refuse that once, where a local directory does not.
+func (w *world) removesArrival(s *site, c call) bool {
+	if c.Op != "unlink" && c.Op != "rmdir" {
+		return false
+	}
+	victim, dir := w.resolve(s, c.Path), w.resolve(s, path.Dir(c.Path)+"/.")
+	if victim == nil || dir == nil {
+		return false
+	}
+	for key, l := range s.looks {
+		shown := strings.Contains(strings.NewReplacer("/", " ", "]", " ").Replace(l.text), " "+path.Base(c.Path)+" ")
+		if (key.dir == dir || key.path == dir.path) && shown && s.movedByOthers[victim] >= l.since {
+			return true
+		}
+	}
+	return false
+}
+
+// noteMoves tells the other sites' records which entries have left the paths that they had.
+func (w *world) noteMoves(mover *site, before map[*entry]string) {
+	for e, was := range before {
+		for _, s := range w.sites {
+			if e.path != was && s != mover {
+				s.movedByOthers[e] = len(w.story)
+			}
+		}
+	}
+}
+
+func TestAListedNameThatAnotherMountReplacesIsRefusedOnce(t *testing.T) {
+	play(t, 0, func(w *world) {
+		a, b := w.sites[0], w.sites[1]
+		w.do(b, call{Op: "mkdir", Path: "/a"})
+		w.do(b, call{Op: "mkdir", Path: "/b"})
+		w.do(a, call{Op: "list", Path: "/"})
+		w.do(b, call{Op: "rename", Path: "/b", To: "/a"})
+		w.do(a, call{Op: "rmdir", Path: "/a"})
+		if !strings.Contains(w.story[len(w.story)-1], "refused") {
+			w.wrong("the arrival was removed at once")
+		}
+	})
+}
