@@ -334,9 +334,10 @@ def test_rm_of_a_pattern_leaves_what_is_moved_there_meanwhile(
         fs.client.move(f"{top}/rerun", f"{top}/run")
         in_order(*arguments)
 
-    with monkeypatch.context() as patch, pytest.raises(OSError, match="moved there"):
+    with monkeypatch.context() as patch:
         patch.setattr(type(fs), "_in_order", after_a_swap)
-        fs.rm(f"{top}/run/*")
+        with pytest.raises(OSError, match="moved there"):
+            fs.rm(f"{top}/run/*")
     assert contents(fs, f"{top}/run") == {"calls.vcf": b"new"}
     fs.rm(f"{top}/run/*")
     assert contents(fs, f"{top}/run") == {}
