@@ -51,8 +51,11 @@ func (w *Writer) Write(line []byte) (int, error) {
 }
 
 func (w *Writer) resumeAfter(written <-chan error) {
-	<-written
+	err := <-written
 	w.mu.Lock()
+	if err != nil {
+		w.dropped++
+	}
 	dropped := w.dropped
 	w.stuck, w.dropped = false, 0
 	w.mu.Unlock()

@@ -79,7 +79,7 @@ func play(t *testing.T, script string, env []string) {
 	ctx, cancel := context.WithTimeout(t.Context(), limit)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, "bash", script)
-	cmd.Dir = filepath.Join(filepath.Dir(script), "../..")
+	cmd.Dir = filepath.Join(filepath.Dir(script), "../../..")
 	cmd.Env = slices.Concat(env, []string{"TMPDIR=" + scratch})
 	cmd.Stdout, cmd.Stderr = output, output
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
