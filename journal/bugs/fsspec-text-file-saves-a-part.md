@@ -10,4 +10,5 @@
 
 **Test.** `test_a_close_saves_and_nothing_else_does` and `test_what_would_commit_too_early_is_refused`, in `python/tests`.
 
-**Cost.** None. `with fsspec.open(...)` still closes its file after an error, as the guide says.
+**Cost.** `with fsspec.open(...)` closes its file without passing on the exception, so importing our file system wraps fsspec's `OpenFile.__exit__`. The wrapper touches only our files.
+pandas closes its file itself after an error, and so still saves a part, as the guide says.

@@ -39,9 +39,10 @@ def test_a_close_saves_and_nothing_else_does(fs: Any, top: str, mode: str, compr
         lambda path: fs.open(path, mode, compression=compression),
         lambda path: fsspec.core.OpenFile(fs, path, mode, compression).open(),
     ]
-    with suppress(ZeroDivisionError), openers[0](f"{top}/raised") as file:
-        file.write(data)
-        raise ZeroDivisionError
+    for block in openers[0](f"{top}/raised"), fsspec.core.OpenFile(fs, f"{top}/raised too", mode, compression):
+        with suppress(ZeroDivisionError), block as file:
+            file.write(data)
+            raise ZeroDivisionError
     for opener in openers:
         with pytest.warns(RuntimeWarning, match="never closed"):
             opener(f"{top}/dropped").write(data)

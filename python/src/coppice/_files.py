@@ -300,6 +300,13 @@ class Codec:
         return self._plain(file, *args, **kwargs)
 
 
+def discard_layers(layers: list[Any]) -> None:
+    """Discards a file of ours, of which fsspec has a list of layers, from the innermost out."""
+    for layer in reversed(layers):
+        if isinstance(layer, _Saving):
+            layer.discard()
+
+
 def access(mode: str) -> str:
     """Returns a mode without its letter for bytes or text."""
     rest = mode.replace("b" if "b" in mode else "t", "", 1)

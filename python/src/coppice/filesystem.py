@@ -26,7 +26,7 @@ from . import Client, Entry, Transaction, View
 from ._bridge import MAX_BODY
 from ._draft import Draft, Origin, Outline, Preview
 from ._errors import not_found
-from ._files import Codec, access, as_text
+from ._files import Codec, access, as_text, discard_layers
 from ._pairs import by_directory, expand, is_pattern, listed, outermost, pair_up, takes_all
 from ._records import local_text
 
@@ -74,6 +74,19 @@ def _adapt_codecs() -> None:
     for name, codec in list(compr.items()):
         if name is not None and not isinstance(codec, Codec):
             compr[name] = Codec(codec)
+
+
+_plain_exit = fsspec.core.OpenFile.__exit__
+
+
+def _exit(opened: Any, *raised: object) -> Any:
+    """Ends a `with fsspec.open(...)` block. fsspec closes the file without saying that the block has raised."""
+    if raised and raised[0]:
+        discard_layers(opened.fobjects)
+    return _plain_exit(opened, *raised)
+
+
+fsspec.core.OpenFile.__exit__ = _exit
 
 
 class _Transaction(fsspec.transaction.Transaction):  # type: ignore[misc]
