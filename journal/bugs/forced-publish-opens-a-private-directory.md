@@ -8,6 +8,9 @@
 
 **Fix.** Only what differs from the task's own version is set. See [forcing a task](../forcing-a-task.md).
 
-**Test.** `workspace.TestForce` and `TestForceWinsItsConflictsAndChangesNothingElse`.
+The first fix took a mode as one value, so a task's `chmod u+x` still undid another's `chmod 600`. So did a move in a user's task, which is a copy.
+Now the rights that another has taken away stay away in both cases.
+
+**Test.** `workspace.TestForce`, `TestForceKeepsPrivateWhatAUsersTaskHasMoved` and `TestForceWinsItsConflictsAndChangesNothingElse`.
 
 **Cost.** A failed task looks up the entries that it covers, for up to 10 s, and keeps them with its work.

@@ -10,6 +10,7 @@
 If only an exit code tells of the kill, its time is unknown, and no note counts.
 
 Marking every file was rejected, since a task that is killed as it ends has whole files. A lease would tell whether a file is open, but fails the command's own non-blocking opens. Fanotify needs root.
+The first try knew a file by its change time alone, which one that was closed often shares with the next one that is opened. Its name now counts too.
 
 **Test.** `workspace.TestWhatAKilledCommandHadOpenIsUnfinished` and `TestWhatAKilledTaskHadClosedIsWhole`.
 

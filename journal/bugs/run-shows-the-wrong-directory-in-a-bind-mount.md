@@ -8,6 +8,7 @@
 
 **Fix.** A mount tells the Ref of the entry that is asked, and the task checks that its own version has that id at that path. Mounts inside are copied first, and put back on the view.
 The attribute is a new one, so that a bind of an older mount is sealed and not misread.
+Once the kernel has forgotten a bound entry's name, a user namespace can neither cover nor unmount that bind. It then stays, read-only.
 
 **Test.** `workspace.TestEachPathShowsWhatItShowedOutside`.
 

@@ -10,10 +10,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -26,16 +28,38 @@ const (
 	noteEvery  = 100 * time.Millisecond
 )
 
-// closedFiles says which files nobody had open for writing at some moment. A file is known by its change time, which
-// is the same in the view and in the layer, and which a later write sets. The zero value has no file.
+// closedFiles says which files nobody had open for writing at some moment. A file is known by its name and its change
+// time, which is the same in the view and in the layer, and which a later write or rename sets. The zero value has no file.
 type closedFiles struct {
-	Before int64   // The files that last changed before this time were closed,
-	Except []int64 // unless it was at one of these. They are sorted.
+	Before int64              // The files that last changed before this time were closed,
+	Except map[int64][]uint32 // unless it was at one of these, and they have one of its names.
 }
 
-func (c closedFiles) has(ctime int64) bool {
-	_, open := slices.BinarySearch(c.Except, ctime)
-	return ctime < c.Before && !open
+// anyName is for an open file that may have another name than the one by which it was opened.
+const anyName = 0
+
+func nameOf(path string) uint32 { return crc32.ChecksumIEEE([]byte(filepath.Base(path))) }
+
+func (c closedFiles) has(path string, ctime int64) bool {
+	open := c.Except[ctime]
+	return ctime < c.Before && !slices.Contains(open, nameOf(path)) && !slices.Contains(open, anyName)
+}
+
+// except notes an open file. The path leads to it, and the kernel calls it by that name, if by any.
+func (c closedFiles) except(path, called string) {
+	var s unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_BASIC_STATS, &s)
+	if err != nil || s.Mode&unix.S_IFMT != unix.S_IFREG {
+		return
+	}
+	name := nameOf(called)
+	if s.Nlink > 1 || called == "" || strings.HasSuffix(called, " (deleted)") {
+		name = anyName
+	}
+	ctime := time.Unix(s.Ctime.Sec, int64(s.Ctime.Nsec)).UnixNano()
+	if !slices.Contains(c.Except[ctime], name) {
+		c.Except[ctime] = append(c.Except[ctime], name)
+	}
 }
 
 // fileClock reads the clock from which files get their times.
@@ -47,23 +71,21 @@ func fileClock() int64 {
 
 // findClosedFiles is given the processes that were running at a time.
 func findClosedFiles(at int64, members []process) (closedFiles, error) {
-	closed := closedFiles{Before: at}
+	closed := closedFiles{Before: at, Except: map[int64][]uint32{}}
 	for _, p := range members {
 		open, openErr := p.openForWriting()
 		mapped, mappedErr := p.mappedForWriting()
 		if err := errors.Join(openErr, mappedErr); err != nil && !p.exiting {
 			return closedFiles{}, err
 		}
-		for _, path := range append(open, mapped...) {
-			var s unix.Statx_t
-			err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE|unix.STATX_CTIME, &s)
-			if err == nil && s.Mode&unix.S_IFMT == unix.S_IFREG {
-				closed.Except = append(closed.Except, time.Unix(s.Ctime.Sec, int64(s.Ctime.Nsec)).UnixNano())
-			}
+		for _, descriptor := range open {
+			called, _ := os.Readlink(descriptor)
+			closed.except(descriptor, called)
+		}
+		for _, path := range mapped {
+			closed.except(path, path)
 		}
 	}
-	slices.Sort(closed.Except)
-	closed.Except = slices.Compact(closed.Except)
 	return closed, nil
 }
 
@@ -106,7 +128,7 @@ func (w *work) isUnwrittenSince(closed closedFiles) bool {
 	written := false
 	err := filepath.WalkDir(w.upper(), func(path string, entry fs.DirEntry, err error) error {
 		var s unix.Stat_t
-		if err == nil && entry.Type().IsRegular() && (unix.Lstat(path, &s) != nil || !closed.has(s.Ctim.Nano())) {
+		if err == nil && entry.Type().IsRegular() && (unix.Lstat(path, &s) != nil || !closed.has(path, s.Ctim.Nano())) {
 			written = true
 			return fs.SkipAll
 		}

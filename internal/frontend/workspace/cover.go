@@ -100,7 +100,7 @@ func (t *task) placeOf(ctx context.Context, a answer) (string, error) {
 // sealed, since a command that wrote there would go around its commit.
 func (v *view) cover(mounts []ordinaryMount, path, here string) error {
 	for _, m := range mounts {
-		if m.beyond && unix.Mount("", m.dir, "", mountFlags|unix.MS_BIND|unix.MS_REMOUNT|unix.MS_RDONLY, "") == nil {
+		if m.beyond && makeReadOnly(m.dir) == nil {
 			continue
 		}
 		table := ownMounts()
@@ -115,7 +115,11 @@ func (v *view) cover(mounts []ordinaryMount, path, here string) error {
 			}
 			continue
 		}
-		if err := unix.Mount(filepath.Join(v.tree, m.path), m.dir, "", unix.MS_BIND|unix.MS_REC, ""); err != nil {
+		err := unix.Mount(filepath.Join(v.tree, m.path), m.dir, "", unix.MS_BIND|unix.MS_REC, "")
+		if errors.Is(err, unix.ENOENT) && makeReadOnly(m.dir) == nil {
+			continue // Nothing can be mounted on a bind of an entry whose name the kernel has forgotten.
+		}
+		if err != nil {
 			return blame("showing the task's view on "+m.dir, err)
 		}
 		for dir, inner := range m.inside {
@@ -143,6 +147,10 @@ func (v *view) addPlace(m ordinaryMount, path, here string) {
 	case api.Within(m.path, path):
 		v.places = append(v.places, m.dir)
 	}
+}
+
+func makeReadOnly(dir string) error {
+	return unix.Mount("", dir, "", mountFlags|unix.MS_BIND|unix.MS_REMOUNT|unix.MS_RDONLY, "")
 }
 
 // seal covers a directory or a file with a mount that gives ENOTCONN to every call, unless it is out of reach already.

@@ -124,16 +124,9 @@ func TestWhatAKilledTaskHadClosedIsWhole(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			r.put("/run/edited", "0")
-			task := r.start("exec 3>open 4>>edited; echo 1 >&3; echo 1 >&4; echo 2 >closed; "+pause+"; touch closed; "+pause, j).paused()
-			w := &work{dir: r.kept(Running)}
-			isClosed := func() bool {
-				var s unix.Stat_t
-				return unix.Stat(w.upper()+"/closed", &s) == nil && w.closedFiles().Before > s.Ctim.Nano()
-			}
-			r.await("the clock has moved on", isClosed) // Files of one change time share their fate.
-			task.in.Write([]byte("\n"))
-			task.paused()
-			r.await("the supervisor has looked", isClosed)
+			task := r.start("exec 4>>edited; echo 1 >&4; echo 2 >closed; exec 3>open; echo 1 >&3; "+pause, j).paused()
+			w, since := &work{dir: r.kept(Running)}, time.Now().UnixNano()
+			r.await("the supervisor has looked", func() bool { return w.closedFiles().Before > since })
 			task.kill()
 			_, err := r.publish(r.kept(Killed), Again{})
 			r.ok(err)

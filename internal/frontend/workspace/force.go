@@ -35,6 +35,9 @@ func (t *task) restate(ctx context.Context, top *node) error {
 	if err != nil {
 		return err
 	}
+	if err := t.narrowCopies(ctx, top, now); err != nil {
+		return err
+	}
 	for level := []restated{{node: top, slot: "/"}}; len(level) > 0; {
 		var paths []string
 		for _, r := range level {
@@ -65,6 +68,32 @@ func (t *task) restate(ctx context.Context, top *node) error {
 			}
 		}
 		level = next
+	}
+	return nil
+}
+
+// narrowCopies is for a user's task, whose moves are copies. If another has made the source private, so is the copy.
+func (t *task) narrowCopies(ctx context.Context, top *node, now *api.Ref) error {
+	if !t.Unprivileged {
+		return nil
+	}
+	covering := map[string]*node{} // By id, this node has the entry's old name.
+	var slots []string
+	for n := range top.all {
+		if n.former != nil && !n.inPlace() {
+			covering[string(n.former.GetId())] = n
+			slots = append(slots, n.slot)
+		}
+	}
+	has, err := t.lookUp(ctx, now, slots)
+	if err != nil {
+		return err
+	}
+	for n := range top.all {
+		old := covering[string(n.original().GetId())]
+		if old != nil && old != n && sameEntry(old.former, has[old.slot]) && !sameAccess(old.former, has[old.slot]) {
+			n.mode = n.access().noMoreOpenThan(accessOf(has[old.slot]))
+		}
 	}
 	return nil
 }
@@ -115,7 +144,7 @@ func (t *task) restateFile(r *restated, has map[string]*api.Entry) error {
 	}
 	switch {
 	case sameEntry(saw, now):
-		n.merge(n.changesTo(saw), now)
+		n.merge(n.changesTo(saw), saw, now)
 	case n.is(unix.S_IFREG) && there.GetKind() == api.Kind_FILE && !sameAccess(n.former, there):
 		n.mode = n.access().noMoreOpenThan(accessOf(there))
 	}
@@ -162,7 +191,7 @@ func (t *task) adopt(n *node, now *api.Entry) {
 			t.Logger.Warn("it is not known who has changed a directory's mode, owner or attributes, so they stay", "dir", n.path)
 		}
 	}
-	n.merge(changes, now)
+	n.merge(changes, n.source, now)
 	if n.mtime == n.source.GetMtimeNs() {
 		n.mtime = now.GetMtimeNs()
 	}
@@ -170,7 +199,8 @@ func (t *task) adopt(n *node, now *api.Entry) {
 }
 
 // merge gives n the owner, group, mode and attributes of an entry, but for those that the task has changed.
-func (n *node) merge(changes *api.Metadata, e *api.Entry) {
+// A right that another has taken from the group or from others stays away.
+func (n *node) merge(changes *api.Metadata, saw, e *api.Entry) {
 	ours, theirs := n.access(), accessOf(e)
 	changed := func(attr string) bool { return changes.GetAttrs()[attr] != nil }
 	if !changed(api.UIDAttr) {
@@ -184,6 +214,7 @@ func (n *node) merge(changes *api.Metadata, e *api.Entry) {
 	} else if n.access().gid != ours.gid {
 		n.mode &= localmode.InOtherGroup(n.mode) | theirs.mode
 	}
+	n.mode &^= saw.GetMode() &^ theirs.mode & 0o077
 	xattrs := map[string]string{}
 	maps.Copy(xattrs, n.xattrs)
 	maps.DeleteFunc(xattrs, func(name, _ string) bool { return isUsersXattr(name) && !changed(api.XattrPrefix+name) })

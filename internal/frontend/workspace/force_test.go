@@ -61,6 +61,9 @@ func TestForce(t *testing.T) {
 			func(r *rig) { remake(r); r.give("/run", 0o700, 7, 8); r.give("/run/d/f", 0o600, 7, 8) },
 			"d/f=2", "/run=700:7:8 /run/d/f=600",
 		},
+		"chmod u+x, made private": {
+			"chmod u+x d/f", func(r *rig) { r.give("/run/d/f", 0o600, 0, 0) }, "d/e/g=G d/f=A", "/run/d/f=700",
+		},
 		"two modes": {"chmod 710 d", func(r *rig) { r.give("/run/d", 0o777, 7, 0) }, "d/e/g=G d/f=A", "/run/d=710:7:0"},
 		"two directories of one name": {
 			"mkdir -m 700 out; echo 1 >out/secret", func(r *rig) { r.put("/run/out/other", "2") },
@@ -113,6 +116,18 @@ func TestForceAfterTheTasksVersionHasExpired(t *testing.T) {
 			r.allows("/run/d=700:7:8")
 		})
 	}
+}
+
+func TestForceKeepsPrivateWhatAUsersTaskHasMoved(t *testing.T) {
+	r := newRig(t)
+	r.put("/run/f", "1")
+	r.put("/run/d/g", "2")
+	r.start("mv f f2; mv d d2; exit 42", job{Unprivileged: true}).exits(42)
+	r.give("/run/f", 0o600, 7, 8)
+	r.give("/run/d", 0o700, 7, 8)
+	_, err := r.publish(r.kept(Failed), Again{Force: true})
+	r.ok(err)
+	r.allows("/run/f2=600 /run/d2=700")
 }
 
 func TestARefusedForceChangesNothing(t *testing.T) {

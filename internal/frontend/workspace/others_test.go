@@ -90,6 +90,13 @@ func TestEachPathShowsWhatItShowedOutside(t *testing.T) {
 			r.has("/run", "out/old=0")
 			task.exits(0)
 			r.has("/run", "a=human b=human c=local out/new=1 out/old=0")
+
+			// The kernel forgets the name of a bound entry, once it finds that changed or moved.
+			r.put("/liver/ref", "newer")
+			r.move("/run/out", "/run/moved")
+			r.shell(lab, "cat liver/ref; ls run/out\n")
+			r.start(fmt.Sprintf("cp %[1]s/ref a && cp %[1]s/out/new b", binds), j).exits(0)
+			r.has("/run", "a=newer b=1 c=local moved/new=1 moved/old=0")
 		})
 	}
 }

@@ -212,7 +212,7 @@ func (t *task) scan(ctx context.Context) (*node, error) {
 		for n := range top.all {
 			_, copiedUp := n.xattrs[t.overlayXattr("origin")]
 			onlyCopied := (copiedUp || n.original() != nil) && n.mtime < t.Began // A copy gets its time once it is whole.
-			n.cut = !closed.has(n.ctime) && !onlyCopied
+			n.cut = !closed.has(n.path, n.ctime) && !onlyCopied
 		}
 	}
 	return top, nil
