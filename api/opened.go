@@ -18,15 +18,29 @@ func (o *Opened) Follows(e *Entry) bool {
 		Uid: e.NumberAttr(UIDAttr, o.GetMounter().GetUid()),
 		Gid: e.NumberAttr(GIDAttr, o.GetMounter().GetGid()),
 	}
-	if owner.Uid == o.GetOwner().GetUid() && owner.Gid == o.GetOwner().GetGid() && o.GetMode()&^e.GetMode()&0o777 == 0 {
+	sameOwner := owner.Uid == o.GetOwner().GetUid() && owner.Gid == o.GetOwner().GetGid()
+	if sameOwner && o.GetMode()&^e.GetMode()&0o777 == 0 {
 		return true
 	}
 	for _, opener := range o.GetOpeners() {
-		if !opener.Admitted(e.GetMode(), owner) {
+		stays := sameOwner && opener.staysAdmitted(o.GetMode(), e.GetMode(), owner)
+		if !stays && !opener.Admitted(e.GetMode(), owner) {
 			return false
 		}
 	}
 	return true
+}
+
+// staysAdmitted is for an opener who may or may not be in the group of its file. It reports whether a new mode gives
+// what it needs to every class that could have let it in.
+func (o *Opened_Opener) staysAdmitted(before, after uint32, owner *Opened_User) bool {
+	if o.GetUser().GetUid() == owner.GetUid() || o.GetUser().GetGid() == owner.GetGid() {
+		return false
+	}
+	const group, others = 3, 0
+	gives := func(mode uint32, class int) bool { return o.GetNeeds()&^(mode>>class&7) == 0 }
+	asMember, asOther := gives(before, group), gives(before, others)
+	return (asMember || asOther) && (!asMember || gives(after, group)) && (!asOther || gives(after, others))
 }
 
 // Admitted reports whether a file gives o what it needs, whichever other groups its user belongs to.

@@ -739,10 +739,13 @@ func (x *Stat) GetShallow() bool {
 }
 
 type Stats struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
-	Found         []*Found               `protobuf:"bytes,2,rep,name=found" json:"found,omitempty"`            // one for each path
-	NowS          int64                  `protobuf:"varint,3,opt,name=now_s,json=nowS" json:"now_s,omitempty"` // the server's clock, to compare with moved_s and arrived_s
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
+	Found   []*Found               `protobuf:"bytes,2,rep,name=found" json:"found,omitempty"`            // one for each path
+	NowS    int64                  `protobuf:"varint,3,opt,name=now_s,json=nowS" json:"now_s,omitempty"` // the server's clock, to compare with moved_s and arrived_s
+	// For each of the latest recoveries and restores, the first version that it undid, and the one at which it went on.
+	// Ids, generations and sizes from the versions between say nothing of the tree now. Only a linearizable read has this.
+	Undone        []uint64 `protobuf:"varint,20,rep,packed,name=undone" json:"undone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +799,13 @@ func (x *Stats) GetNowS() int64 {
 		return x.NowS
 	}
 	return 0
+}
+
+func (x *Stats) GetUndone() []uint64 {
+	if x != nil {
+		return x.Undone
+	}
+	return nil
 }
 
 type Found struct {
@@ -2451,11 +2461,12 @@ const file_api_tree_proto_rawDesc = "" +
 	"\n" +
 	"read_lease\x18\x0e \x01(\v2\x12.coppice.ReadLeaseR\treadLease\x12\x13\n" +
 	"\x05as_is\x18\x0f \x01(\bR\x04asIs\x12\x18\n" +
-	"\ashallow\x18\x19 \x01(\bR\ashallow\"\\\n" +
+	"\ashallow\x18\x19 \x01(\bR\ashallow\"t\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05found\x18\x02 \x03(\v2\x0e.coppice.FoundR\x05found\x12\x13\n" +
-	"\x05now_s\x18\x03 \x01(\x03R\x04nowS\"\x86\x02\n" +
+	"\x05now_s\x18\x03 \x01(\x03R\x04nowS\x12\x16\n" +
+	"\x06undone\x18\x14 \x03(\x04R\x06undone\"\x86\x02\n" +
 	"\x05Found\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.coppice.EntryR\x05entry\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12 \n" +

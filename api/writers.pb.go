@@ -366,6 +366,7 @@ type Output struct {
 	Rivals        bool     `protobuf:"varint,4,opt,name=rivals" json:"rivals,omitempty"`      // The writer knows of rivals. Its own file is then only what saved names of its start.
 	Equal         []uint64 `protobuf:"varint,5,rep,packed,name=equal" json:"equal,omitempty"` // as saved, and up to MaxEdits: where the edits write the bytes that the file has already
 	Parts         bool     `protobuf:"varint,6,opt,name=parts" json:"parts,omitempty"`        // With settle: the edits change a rival's bytes, so the writer's own file takes the place.
+	Common        bool     `protobuf:"varint,7,opt,name=common" json:"common,omitempty"`      // With parts: the rivals have written all of saved too, so their file is whole without this writer.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +439,13 @@ func (x *Output) GetEqual() []uint64 {
 func (x *Output) GetParts() bool {
 	if x != nil {
 		return x.Parts
+	}
+	return false
+}
+
+func (x *Output) GetCommon() bool {
+	if x != nil {
+		return x.Common
 	}
 	return false
 }
@@ -709,14 +717,15 @@ const file_api_writers_proto_rawDesc = "" +
 	"\bREPEATED\x10\x01\x12\r\n" +
 	"\tOVERTAKEN\x10\x02\x12\a\n" +
 	"\x03WON\x10\x03\x12\r\n" +
-	"\tDISPLACED\x10\x04\"\x97\x01\n" +
+	"\tDISPLACED\x10\x04\"\xaf\x01\n" +
 	"\x06Output\x12\x14\n" +
 	"\x05saved\x18\x01 \x03(\x04R\x05saved\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1f\n" +
 	"\x02at\x18\x03 \x01(\v2\x0f.coppice.FileAtR\x02at\x12\x16\n" +
 	"\x06rivals\x18\x04 \x01(\bR\x06rivals\x12\x14\n" +
 	"\x05equal\x18\x05 \x03(\x04R\x05equal\x12\x14\n" +
-	"\x05parts\x18\x06 \x01(\bR\x05parts\"6\n" +
+	"\x05parts\x18\x06 \x01(\bR\x05parts\x12\x16\n" +
+	"\x06common\x18\a \x01(\bR\x06common\"6\n" +
 	"\x06FileAt\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"L\n" +

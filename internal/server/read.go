@@ -155,6 +155,10 @@ func (c *call) stat(req *api.Stat) {
 			return err
 		}
 		stats := &api.Stats{Version: v.Number, Found: make([]*api.Found, len(paths)), NowS: c.session.server.clock.Now().Unix()}
+		stats.Undone, err = c.session.tree.undoneVersions(v)
+		if err != nil && api.CodeOf(err) != api.Code_CORRUPT { // A damaged catalog must not keep the tree from being read.
+			return err
+		}
 		ahead := warmer{log: c.session.tree.log, cold: v.Version, paths: paths}
 		if v.mayWait && len(paths) > 1 {
 			ahead.memory = c.session.pass.NewHolding()

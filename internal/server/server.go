@@ -146,6 +146,7 @@ type core struct {
 	lockWaiters rowWaiters
 	touched     touchedPaths
 	history     atomic.Pointer[knownHistory]
+	gaps        atomic.Pointer[knownGaps]
 }
 
 // New returns a Server that answers UNAVAILABLE until it is Run.

@@ -131,7 +131,10 @@ func (c *call) findLastSeen(ctx context.Context, op *api.Op) (lastSeen, error) {
 		return lastSeen{}, err
 	}
 	own, err := t.entryAt(ctx, start)
-	isStart := err == nil && file.MayStandFor(own, namespace.ID(ref.GetId()), op.GetPatch())
+	if err != nil {
+		return lastSeen{at: last, metadata: file.Metadata()}, err
+	}
+	isStart, err := t.reader(ctx).MayStandFor(file, own, namespace.ID(ref.GetId()), op.GetPatch())
 	return lastSeen{last, file.Metadata(), isStart}, err
 }
 

@@ -15,7 +15,6 @@ package namespace
 // Only the writer can compare, since the bytes may be in chunks, which the committer never reads.
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
@@ -98,7 +97,7 @@ func (e *Editor) checkRivals(op *api.Patch, file *Entry, w Writer) error {
 	case !output.GetRivals():
 		return nil
 	}
-	meets, err := e.hasBytesIn(op, file, touches(op).Without(output.GetSaved()).Without(output.GetEqual()))
+	meets, err := e.reader().hasBytesIn(op, file, touches(op).Without(output.GetSaved()).Without(output.GetEqual()))
 	if meets {
 		return errRivals(op.GetPath())
 	}
@@ -115,7 +114,7 @@ func (e *Editor) checkSilentRival(op *api.Patch, file *Entry, w Writer) error {
 	if len(touched) == 0 || touched[0] != 0 {
 		return nil
 	}
-	meets, err := e.hasBytesIn(op, file, touched[:2])
+	meets, err := e.reader().hasBytesIn(op, file, touched[:2])
 	if meets {
 		return ErrCollides
 	}
@@ -145,16 +144,16 @@ func writes(op *api.Patch) (_ byteset.Set, cut uint64) {
 
 // hasBytesIn reports whether a file has anything but holes at some offsets. A file that is or was small has zeros in
 // place of holes, which only a sender who may read it can find out.
-func (e *Editor) hasBytesIn(op *api.Patch, file *Entry, offsets byteset.Set) (bool, error) {
+func (r Reader) hasBytesIn(op *api.Patch, file *Entry, offsets byteset.Set) (bool, error) {
 	if len(offsets) == 0 || offsets[0] >= file.Size {
 		return false, nil
 	}
-	content, err := e.reader().Content(file)
+	content, err := r.Content(file)
 	if err != nil {
 		return false, err
 	}
 	for at, end := range offsets.All() {
-		for x, err := range e.reader().ExtentReader().Range(content, at, end) {
+		for x, err := range r.ExtentReader().Range(content, at, end) {
 			if err != nil {
 				return false, err
 			}
@@ -183,7 +182,7 @@ func (e *Editor) startsAfresh(op *api.Patch, file *Entry, w Writer, opened uint6
 		return true
 	}
 	// Another rank may only have set the size. A file whose extents are not at hand has more than that.
-	written, err := e.hasBytesIn(op, file, byteset.Between(0, file.Size))
+	written, err := e.reader().hasBytesIn(op, file, byteset.Between(0, file.Size))
 	return written || err != nil
 }
 
@@ -198,8 +197,8 @@ func (e *Editor) PartRivals(op *api.Patch) (Effect, error) {
 	common := false
 	if saved := op.GetSave().GetOutput().GetSaved(); len(saved) == 0 {
 		common = true
-	} else if len(saved) == 2 && saved[0] == 0 {
-		common, err = e.hasBytesIn(op, at.entry, byteset.Between(saved[1], saved[1]+1))
+	} else if len(saved) == 2 && saved[0] == 0 && op.GetSave().GetOutput().GetCommon() {
+		common, err = e.reader().hasBytesIn(op, at.entry, byteset.Between(saved[1], saved[1]+1))
 		if err != nil {
 			return Effect{}, err
 		}
@@ -242,13 +241,18 @@ func WithoutRivals(op *api.Patch) []*api.Edit {
 	return append(edits, op.GetEdits()...)
 }
 
-// LeavesGaps reports whether the writer of a save has an output, and has not written all of that.
-func LeavesGaps(op *api.Patch) bool {
+// Gaps returns the offsets of its output that the writer of a save has not written.
+func Gaps(op *api.Patch) byteset.Set {
 	output := op.GetSave().GetOutput()
 	if output == nil || op.Empties() {
-		return false
+		return nil
 	}
 	written, cut := writes(op)
 	written = byteset.Between(0, cut).Within(output.GetSaved()).With(written)
-	return !slices.Equal(written, byteset.Between(0, max(written.End(), min(cut, output.GetSize()))))
+	return byteset.Between(0, max(written.End(), min(cut, output.GetSize()))).Without(written)
+}
+
+// LacksRivals reports whether WithoutRivals leaves a hole where the start of a save has bytes.
+func (e *Editor) LacksRivals(op *api.Patch, start *Entry) (bool, error) {
+	return e.reader().hasBytesIn(op, start, Gaps(op))
 }

@@ -20,6 +20,7 @@ import (
 	"fmt"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/byteset"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/extent"
 )
@@ -341,19 +342,26 @@ func (e *Entry) Metadata() *api.Metadata {
 	return &api.Metadata{Mode: new(uint32(e.Mode)), Attrs: decodeAttrs(e.extra().Attrs)}
 }
 
-// MayStandFor reports whether e, a later state of the file with that id, is a better start for a save than its own.
-// It is if others have made it longer, and the save has nothing but appends that e is sure to lack.
-func (e *Entry) MayStandFor(start *Entry, id ID, op *api.Patch) bool {
+// MayStandFor reports whether last, a later state of the file with that id, is a better start for a save than its own.
+// It is if it has all that the writer has saved, and the edits spoil nothing that others have added to it.
+func (r Reader) MayStandFor(last, start *Entry, id ID, op *api.Patch) (bool, error) {
 	save, opened := op.GetSave(), start.Opened(id)
-	if e.Born() != start.Born() || e.Size <= start.Size || save.GetRewrite() {
-		return false
-	}
-	if len(op.GetEdits()) == 0 {
-		return true
-	}
 	before, _ := start.FindWriter(save.GetWriter(), opened)
-	after, _ := e.FindWriter(save.GetWriter(), opened)
-	return op.OnlyAppends() && after.Saved == before.Saved && !e.mayHaveForgotten(op, opened)
+	after, _ := last.recordOf(save.GetWriter(), opened)
+	switch {
+	case last.Born() != start.Born() || last.Size < start.Size || op.Empties() || wasCut(op, after):
+		return false, nil
+	case len(op.GetEdits()) == 0:
+		return true, nil
+	case op.Appends() && (after.Saved != before.Saved || last.mayHaveForgotten(op, opened)):
+		return false, nil
+	}
+	own := byteset.Between(0, start.Size)
+	if output := save.GetOutput(); output != nil && (output.GetRivals() || after.Rival) {
+		own = output.GetSaved()
+	}
+	spoils, err := r.hasBytesIn(op, last, touches(op).Without(own))
+	return !spoils && err == nil, err
 }
 
 // IsStartOf reports whether e, which went to the trash after the start of a save, is still the file with that id that

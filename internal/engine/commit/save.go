@@ -228,7 +228,7 @@ func (tx transaction) saveBeside(index int, op *api.Patch) (*api.Patched, error)
 func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, error) {
 	op = proto.CloneOf(op)
 	// A writer who goes on can find out whether its gaps are where the other file had bytes. This one cannot.
-	lacks := op.GetSave().GetStage() != api.Save_WRITING && namespace.LeavesGaps(op)
+	lacks := op.GetSave().GetStage() != api.Save_WRITING && len(namespace.Gaps(op)) > 0
 	op.Save.Partial = op.Save.Partial || lacks
 	op.Edits = namespace.WithoutRivals(op)
 	op.Save.Born = 0
@@ -267,8 +267,12 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	op = proto.CloneOf(op)
 	patched.FromPart = s.lost && len(op.GetEdits()) > 0
 	op.Save.Partial = op.Save.Partial || s.lost
-	if other.Entry != nil && op.GetSave().GetOutput().GetRivals() {
-		op.Save.Partial = op.Save.Partial || namespace.LeavesGaps(op)
+	if other.Entry != nil && s.file != nil && op.GetSave().GetOutput().GetRivals() {
+		lacks, err := tx.tree.LacksRivals(op, s.file)
+		if err != nil {
+			return nil, err
+		}
+		op.Save.Partial = op.Save.Partial || lacks
 		op.Edits = namespace.WithoutRivals(op)
 	}
 	path := s.external.GetLastPath()
@@ -291,12 +295,22 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	if err != nil || effect.Displaced.Size == 0 {
 		return patched, err
 	}
+	if wroteNothing(op) && effect.Displaced.Unfinished() {
+		return patched, nil // The trash has that already, and may have it whole by now.
+	}
 	if op.GetSave().GetRewrite() {
 		s.file = nil // The item has only its attributes.
 	}
 	patched.Size = effect.Displaced.Size
 	patched.TrashId = tx.nextTrashID()
 	return patched, tx.recordFrom(s, effect)
+}
+
+// wroteNothing reports whether the writer of a save says that it has never had an edit.
+func wroteNothing(op *api.Patch) bool {
+	save := op.GetSave()
+	tells := save.GetInPlace() || save.GetOutput() != nil
+	return tells && save.GetEditedIn() == 0 && len(op.GetEdits()) == 0
 }
 
 // nextTrashID returns the id of the item that the next change makes.

@@ -502,3 +502,53 @@ func TestAFileThatWasOpenBeforeARestoreOfTheRootIsNotTheRestoredOne(t *testing.T
 		r.newestInTrash("aaaaaaaaaab")
 	}
 }
+
+func TestARemovedFileIsRestoredWithAllThatItsWritersHadSaved(t *testing.T) {
+	for name, c := range map[string]struct {
+		flags          int
+		own, another   string
+		want           string
+		anotherIsFirst bool
+	}{
+		"another wrote its own part":    {own: "A", another: "B", want: "A.B"},
+		"another finished a log":        {flags: os.O_APPEND, own: "A", another: "B", want: "...BA", anotherIsFirst: true},
+		"the last writer wrote nothing": {flags: os.O_APPEND, want: "..."},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m, elsewhere := r.mount(Config{}), r.mount(Config{})
+			r.replace("/run/f", "...")
+			file, err := os.OpenFile(m.at("run/f"), os.O_WRONLY|c.flags, 0)
+			r.ok(err)
+			defer file.Close()
+			another := r.open(elsewhere.at("run/f"), c.flags, "")
+			_, err = another.Seek(2, 0)
+			r.ok(err)
+			r.more(another, c.another)
+			if c.anotherIsFirst {
+				r.ok(another.Sync())
+			}
+			r.more(file, c.own)
+			m.attend()
+			r.ok(another.Close())
+			r.awaitReleases(elsewhere)
+			r.committed(r.other.Remove(t.Context(), "/run/f", client.RemoveOptions{Force: true}))
+			if err := file.Close(); c.own != "" {
+				r.fails(err, syscall.ESTALE)
+			}
+			r.trashed("/run/f", c.want)
+		})
+	}
+}
+
+func TestWhatAnEarlierOpenWroteGoesToTheTrashThoughTheFileStayedOpen(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	idle := r.open(m.at("f"), os.O_CREATE|os.O_APPEND, "")
+	r.ok(appendTo(m.at("f"), []byte("first")))
+	r.ok(r.open(m.at("f"), 0, "SECOND").Close())
+	r.ok(idle.Close())
+	if sizes := r.trash()["/f"]; !slices.Equal(sizes, []uint64{5}) {
+		t.Errorf("the trash has files of %v bytes", sizes)
+	}
+}

@@ -21,11 +21,13 @@ import (
 )
 
 // writeBack takes pages that a mapping has changed.
-func (f *fileSystem) writeBack(ctx context.Context, file *openFile, data []byte, offset int64) error {
+func (f *fileSystem) writeBack(ctx context.Context, h *handle, data []byte, offset int64) error {
+	file := h.file
 	file.mu.mustLock()
 	defer file.mu.unlock()
 	f.becomeLive(ctx, file)
 	file.written = true
+	f.noteWrite(h)
 	err := file.bytes.Hold(ctx, data, offset)
 	if err != nil && file.state <= failed && f.save(ctx, file, write.SaveOptions{}) == nil {
 		err = file.bytes.Hold(ctx, data, offset) // The save has freed the file's room in the spool.

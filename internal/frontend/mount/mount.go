@@ -284,6 +284,7 @@ func (f *fileSystem) startLeases() {
 	if f.at != nil {
 		return
 	}
+	f.conn.OnUndone(f.forgetUndone)
 	options := lease.Options{NoLeases: f.NoLeases, Asked: f.asked}
 	if f.names != nil {
 		options.Lingering = f.names.Lingering

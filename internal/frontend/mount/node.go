@@ -38,7 +38,8 @@ func (s sight) compareBytes(t sight) int {
 	if s.GetKind() == api.Kind_DIRECTORY {
 		return 0
 	}
-	return cmp.Or(cmp.Compare(s.GetGeneration(), t.GetGeneration()), cmp.Compare(s.GetSize(), t.GetSize()))
+	generations := cmp.Compare(int64(s.GetGeneration()), int64(t.GetGeneration())) // See undoneGeneration.
+	return cmp.Or(generations, cmp.Compare(s.GetSize(), t.GetSize()))
 }
 
 // extends reports whether s has all the bytes of t, an earlier sight of the same file.

@@ -16,7 +16,7 @@ import (
 
 // Each story is steps on one file, by programs that each have a mount of their own. A step that ends in "!" must fail
 // with EIO. In a result "." is a zero, and "?" follows what is unfinished.
-var rivalStories = map[string]struct{ steps, tree, wholeInTrash string }{
+var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"ranks with one header": {
 		"a trunc; b trunc; c trunc; a 0 HH; a 2 00; a sync; b 0 HH; b 4 11; b sync; c 0 HH; c 6 22; c close; b close; a close",
 		"HH001122", "",
@@ -94,6 +94,16 @@ var rivalStories = map[string]struct{ steps, tree, wholeInTrash string }{
 	"a reader's lock beside an edit": {
 		"c put old; a open; a 0 A; a sync; b trunc; b 0 BBBB; b close; a lockedcat; a 1 A; a close", "AAd", "BBBB",
 	},
+	"a sparse output that loses before its close": {
+		"a trunc; b trunc; a 0 A; a 2 A; a sync; b 0 B; b close; a close", "B", "A.A",
+	},
+	"a rank that overwrites another's part": {"a trunc; b trunc; b 0 B; b sync; a 1 A; a close; b 1 B; b close", "BB", "BA?"},
+	"a job that also appends": {
+		"a trunc; a 0 A; a sync; a append a; a sync; b open; b size 0; b 0 BBB; b close; a 2 A; a close", "AaA", "BBB",
+	},
+	"a job whose append goes on to its rerun": {
+		"a trunc; a 0 A; a sync; a append a; b trunc; b 0 B; b close; a 1 A; a close", "AA", "Ba?",
+	},
 	"a writer's own lock": {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
 }
 
@@ -115,8 +125,8 @@ func TestWritersShareAFileUntilOneChangesAnothersBytes(t *testing.T) {
 				if got := s.result("/f"); got != want.tree {
 					t.Errorf("the tree has %q, not %q", got, want.tree)
 				}
-				if got := s.trashResults(); want.wholeInTrash != "" && !slices.Contains(got, want.wholeInTrash) {
-					t.Errorf("the trash has %q, and not %q", got, want.wholeInTrash)
+				if got := s.trashResults(); want.inTrash != "" && !slices.Contains(got, want.inTrash) {
+					t.Errorf("the trash has %q, and not %q", got, want.inTrash)
 				}
 			})
 		}
@@ -142,6 +152,9 @@ func (s story) do(words []string) (err error) {
 		s.files[who] = s.open(path, os.O_CREATE, "")
 	case "trunc":
 		s.files[who] = s.open(path, os.O_CREATE|os.O_TRUNC, "")
+	case "append":
+		appender := s.open(path, os.O_APPEND, string(s.bytes(last)))
+		s.files[who+" appends"] = appender
 	case "size":
 		return file.Truncate(s.offset(last))
 	case "empty":
@@ -149,6 +162,9 @@ func (s story) do(words []string) (err error) {
 	case "sync":
 		return file.Sync()
 	case "close":
+		if appender := s.files[who+" appends"]; appender != nil {
+			s.ok(appender.Close())
+		}
 		return file.Close()
 	case "lock":
 		return flock(file, syscall.LOCK_EX)

@@ -16,6 +16,7 @@ var errOldWriter = fmt.Errorf("it has been replaced, and a writer with no lock h
 // role is what a handle has done to its file. It is under the table's mutex.
 type role struct {
 	Rewrites bool // It has made or emptied the file.
+	Changed  bool // It has changed the file other than by appends.
 	Guard    guard
 }
 
@@ -30,23 +31,44 @@ const (
 
 // noteEmptying is for a handle through which the file is truncated to 0.
 func (f *fileSystem) noteEmptying(h *handle) {
-	if h != nil {
-		f.table.locked(func() { h.role.Rewrites = true })
-	}
+	f.table.locked(func() { h.role.Rewrites = true })
 }
 
-// noteWrite comes before a write at an offset. Like noteLock, it runs under the file's mu.
+// noteResize follows a truncation through h, or by name if that is nil.
+// Like the rest of the notes, it runs under the file's mu.
+func (f *fileSystem) noteResize(h *handle, file *openFile, size uint64) {
+	if h == nil || h.file != file {
+		h = &handle{file: file}
+	}
+	if size == 0 {
+		f.noteEmptying(h)
+	}
+	f.noteChange(h)
+}
+
+// noteWrite comes before a write at an offset.
 func (f *fileSystem) noteWrite(h *handle) {
-	var r role
 	f.table.locked(func() {
 		now := unguarded
 		if f.locks.isLocked(h.node.id) {
 			now = guarded
 		}
 		h.role.Guard = max(h.role.Guard, now)
-		r = h.role
 	})
-	if !r.Rewrites {
+	f.noteChange(h)
+}
+
+// noteChange is for any change through h that is no append.
+func (f *fileSystem) noteChange(h *handle) {
+	var before role
+	f.table.locked(func() {
+		before = h.role
+		h.role.Changed = true
+	})
+	if !before.Changed {
+		h.file.bytes.Reopened()
+	}
+	if !before.Rewrites {
 		h.file.bytes.EditInPlace()
 	}
 }

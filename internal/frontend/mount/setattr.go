@@ -142,8 +142,9 @@ func (f *fileSystem) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAtt
 			return true, err
 		}
 	}
-	if number, ok := in.GetFh(); ok && resized && size == 0 {
-		f.noteEmptying(f.table.handle(number))
+	if resized {
+		number, _ := in.GetFh() // No handle has the number 0.
+		f.noteResize(f.table.handle(number), file, size)
 	}
 	f.edit(file, func(e *edits) { e.note(in) })
 	state := f.table.stateOf(n)

@@ -33,7 +33,7 @@ func (f *fileSystem) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte
 	offset := int64(in.Offset)
 	var err error
 	if mapped {
-		err = f.writeBack(c, h.file, data, offset)
+		err = f.writeBack(c, h, data, offset)
 	} else {
 		offset, err = f.write(c, h, in, data)
 	}

@@ -66,6 +66,7 @@ type Conn struct {
 	seen      watermark
 	claims    claimTable
 	polls     atomic.Bool // See WillPoll.
+	undoings  undoings
 }
 
 // Dial connects to one of the servers, and keeps trying until the context ends.

@@ -27,6 +27,7 @@ func (c *Conn) Stat(ctx context.Context, stat *api.Stat) (*api.Stats, error) {
 	if len(stats.GetFound()) != len(stat.GetPaths()) {
 		return nil, Malformed()
 	}
+	c.undoings.hear(stats.GetUndone())
 	c.Saw(stats.GetVersion())
 	return stats, nil
 }

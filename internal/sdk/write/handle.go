@@ -577,6 +577,9 @@ func (h *Handle) setBase(t Target, size int64) {
 func (h *Handle) Rebase(t Target) {
 	if !h.inDoubtAt(t.Version) && t.Version >= h.base.Version {
 		h.joinOutput(t)
+		if t.Entry.GetBorn() != h.base.Entry.GetBorn() {
+			h.writer.editedIn = 0
+		}
 		h.setBase(t, int64(t.Entry.GetSize()))
 	}
 }
@@ -616,6 +619,9 @@ func (h *Handle) Accept() {
 		h.seenContent = 0
 	}
 }
+
+// Reopened says that the file has been opened once more, so what it has now is to go to the trash before it is overwritten.
+func (h *Handle) Reopened() { h.trashOpened = h.base.size > 0 }
 
 // Detach is for a scratch file. From now on all that is written stays in the spool, unless Save is called.
 func (h *Handle) Detach() {

@@ -18,6 +18,11 @@ type output struct {
 	At    place       `json:"at"`             // The file had all of Saved there.
 	// Emptied says that the handle has emptied the file, and not just made it.
 	Emptied bool `json:"emptied,omitempty"`
+	// Born is set if appends have taken the handle on to a file that has replaced the one with this birth.
+	Born uint64 `json:"born,omitempty"`
+	// Alone says that the handle has saved bytes that no rival had written. Generation is that of the file at At.
+	Alone      bool   `json:"alone,omitempty"`
+	Generation uint64 `json:"generation,omitempty"`
 	// Joined says that the base may have bytes of others too.
 	Joined bool `json:"joined,omitempty"`
 	// Rival is the output of the rivals, if they had all finished before the handle saved its first byte.
@@ -62,6 +67,7 @@ func (h *Handle) describeOutput(r request) *api.Output {
 	}
 	o := h.output
 	described := &api.Output{Size: o.Size, Saved: o.Saved, Rivals: h.rivals, Equal: r.equal, Parts: r.parts}
+	described.Common = r.common
 	if !h.rivals && len(o.Saved) > 0 {
 		described.Saved = byteset.Between(o.Saved[0], o.Saved.End())
 	}
@@ -87,13 +93,41 @@ func (r *request) copied() byteset.Set {
 
 // outputAfter returns the output once a save has reached the tree. The handle must still have that save's changes.
 func (h *Handle) outputAfter(r request, patch *api.Patch, patched *api.Patched, s Saved) *output {
+	r.equal = patch.Save.GetOutput().GetEqual()
+	if h.isLog() {
+		return h.outputAfterAppends(r, s)
+	}
 	o, writing := h.outputBefore(r, patch, patched, s)
 	if !writing {
 		return nil
 	}
-	if len(patch.Edits) > 0 || !s.Merged || o.At.Version == 0 {
-		o.At = s.place()
+	if len(patch.Edits) == 0 && (s.Merged || o.Born != 0) && o.At.Version != 0 {
+		return &o
 	}
+	return h.extended(o, r, s)
+}
+
+// outputAfterAppends is outputAfter for a log. A job may append to its own output too, as with ">out 2>>out".
+// That stays an output until others add to it.
+func (h *Handle) outputAfterAppends(r request, s Saved) *output {
+	if h.output == nil || !h.options.Settle || !h.staysInFile(r) || len(h.output.Saved)+len(h.written.spans) == 0 {
+		return nil
+	}
+	o, born := *h.output, h.base.Entry.GetBorn()
+	switch {
+	case h.OnlyAppended() && (o.Born != 0 || s.Entry.GetBorn() != born):
+		o.Born, o.Joined = cmp.Or(o.Born, born), true
+		return &o
+	case s.Merged || o.Joined || h.empties():
+		return nil
+	}
+	return h.extended(o, r, s)
+}
+
+// extended returns o with the changes that a save has just made.
+func (h *Handle) extended(o output, r request, s Saved) *output {
+	o.At, o.Generation, o.Born = s.place(), s.Entry.GetGeneration(), 0
+	o.Alone = o.Alone || len(h.unsavedWrites(r).Without(r.equal)) > 0
 	size := uint64(s.Size)
 	appended := byteset.Between(size-min(size, uint64(h.appended.end())), size)
 	o.Saved = o.Saved.Within(byteset.Between(0, uint64(h.cut))).With(h.unsavedWrites(r)).With(appended)
@@ -110,8 +144,6 @@ func (h *Handle) outputBefore(r request, patch *api.Patch, patched *api.Patched,
 		former.Version = s.Entry.GetBorn() - 1
 	}
 	switch {
-	case h.isLog():
-		return o, false
 	case r.to != nil && r.to.Whole:
 		return output{Saved: byteset.Between(0, uint64(s.Size))}, true
 	case h.empties():

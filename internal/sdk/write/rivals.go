@@ -39,7 +39,7 @@ func (h *Handle) commitAmongRivals(ctx context.Context, r request) (*api.Patch, 
 		}
 		same := true
 		if !h.empties() {
-			r.equal, same, err = h.compare(ctx, r)
+			same, err = h.compare(ctx, &r)
 			if err != nil {
 				return patch, nil, err
 			}
@@ -52,8 +52,8 @@ func (h *Handle) commitAmongRivals(ctx context.Context, r request) (*api.Patch, 
 	}
 }
 
-// compare reports whether a save leaves all the bytes of others as they are now. If so, it returns those that it meets.
-func (h *Handle) compare(ctx context.Context, r request) (equal byteset.Set, same bool, err error) {
+// compare reports whether a save leaves all the bytes of others as they are now. It notes in r what they share.
+func (h *Handle) compare(ctx context.Context, r *request) (same bool, err error) {
 	request := &api.Read{Path: h.base.Path, AsIs: true}
 	if h.options.Settle && r.to == nil {
 		request.Base, request.Path = h.ref(), "/"
@@ -61,43 +61,46 @@ func (h *Handle) compare(ctx context.Context, r request) (equal byteset.Set, sam
 	file, err := h.files.Reader.Open(ctx, request)
 	switch {
 	case errors.Is(err, api.Code_DENIED):
-		return nil, !h.rivals, nil // The first refusal tells only that there are rivals, and any other of their bytes.
+		return !h.rivals, nil // The first refusal tells only that there are rivals, and any other of their bytes.
 	case errors.Is(err, api.Code_STALE):
-		return nil, true, nil // The committer settles the save of a file that is gone.
+		return true, nil // The committer settles the save of a file that is gone.
 	case err != nil:
-		return nil, false, err
+		return false, err
 	}
 	defer file.Close()
 	now, size := place{rawName(file.Path()), file.Version()}, uint64(file.Size())
 	if len(h.output.Saved) == 0 && size > 0 && file.Entry().GetWriters() <= 1 {
 		h.output.Rival = &now
 	}
+	// Whoever has overwritten bytes of a file that had only the handle's has written those too.
+	r.common = !h.output.Alone || (!h.output.Joined && file.Entry().GetGeneration() > h.output.Generation)
 
-	written := h.unsavedWrites(r)
+	written := h.unsavedWrites(*r)
 	touched := written.With(byteset.Between(uint64(h.cut), size)).Without(h.output.Saved)
 	theirs, err := h.bytesIn(ctx, now, touched)
 	if err != nil {
-		return nil, false, err
+		return false, err
 	}
 	if len(theirs.Without(written.Without(r.copied()))) > 0 {
-		return nil, false, nil
+		return false, nil
 	}
 	mine, other := make([]byte, copyBytes), make([]byte, copyBytes)
 	for start, end := range theirs.All() {
 		for at := start; at < end; at += copyBytes {
 			n := min(copyBytes, end-at)
 			if _, err := file.ReadAt(ctx, other[:n], int64(at)); err != nil && err != io.EOF {
-				return nil, false, err
+				return false, err
 			}
 			if err := h.read(ctx, &h.written, mine[:n], int64(at)); err != nil {
-				return nil, false, err
+				return false, err
 			}
 			if !bytes.Equal(mine[:n], other[:n]) {
-				return nil, false, nil
+				return false, nil
 			}
 		}
 	}
-	return theirs.Coarsened(api.MaxEdits), true, nil
+	r.equal = theirs.Coarsened(api.MaxEdits)
+	return true, nil
 }
 
 // bytesIn returns those of some offsets at which a file has no hole. A file that is or was small has zeros for holes.

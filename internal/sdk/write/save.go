@@ -133,7 +133,8 @@ type request struct {
 	first   bool         // It is to make the handle's own file.
 	dead    bool         // The writer gets no lease.
 	careful bool         // The save is refused if others have changed the file.
-	equal   byteset.Set  // This and parts are as in api.Output.
+	equal   byteset.Set  // This, parts and common are as in api.Output.
+	common  bool
 	parts   bool
 	// restOf is set if the save only adds metadata to one that was applied, and whose caller has yet to hear so.
 	restOf *Destination
@@ -402,8 +403,12 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 		save.Settle = true
 		save.Opened = h.opened(r.Metadata)
 		save.Careful = r.careful
-		if len(patch.Edits) > 0 || (h.writer.edited > 0 && !h.partial) {
+		leftUnfinished := h.writer.edited > 0 || h.writer.stage == api.Save_WRITING
+		if len(patch.Edits) > 0 || (leftUnfinished && !h.partial) {
 			save.Start = h.start()
+		}
+		if o := h.output; o != nil && o.Born != 0 && !h.OnlyAppended() && !h.empties() {
+			save.Born, save.Start = o.Born, o.At.fileAt()
 		}
 		return []*api.Op{op}, nil
 	case r.to == nil:

@@ -1,0 +1,95 @@
+//go:build linux
+
+package mount
+
+import (
+	"io"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
+	"github.com/coppicefs/coppice/internal/maintenance/recovery"
+	"github.com/coppicefs/coppice/internal/server"
+)
+
+// undo has a recovery undo what change does. The mounts go on running.
+func (r *rig) undo(change func()) {
+	r.Helper()
+	c, ctx := r.cluster, r.Context()
+	store := fakestoretest.Open(r, c.Store.Config)
+	stop := func() (keys map[string]bool) {
+		for i := range c.Addresses {
+			c.Kill(i)
+		}
+		keys = map[string]bool{}
+		for object, err := range store.List(ctx, "", "") {
+			r.ok(err)
+			keys[object.Key] = true
+		}
+		return keys
+	}
+	r.settle()
+	before := stop()
+	for i := range c.Addresses {
+		c.Restart(i)
+	}
+	change()
+	for key := range stop() {
+		if !before[key] {
+			r.ok(store.Delete(ctx, key))
+		}
+	}
+	plan, err := recovery.Survey(ctx, recovery.Config{Store: store, Settle: time.Millisecond, AcceptLoss: true})
+	r.ok(err)
+	root, err := plan.Root(ctx, store)
+	r.ok(err)
+	root.Store = server.LocationOf(c.Store.Config)
+	for i := range c.Addresses {
+		c.Wipe(i)
+		c.Restart(i)
+	}
+	r.ok(server.InitAt(ctx, server.Dialer(), c.Addresses, root))
+	for i := range c.Addresses {
+		c.Await(i, (*api.ServerStatus).GetReady)
+	}
+	r.other = c.Client()
+}
+
+func TestNothingOnAMountGoesOnFromBytesThatARecoveryHasUndone(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{NoLeases: true})
+	r.replace("/counter", "100")
+	r.replace("/read", "AAAA")
+	written, closed := r.openSynced(m, "written", "A"), r.openSynced(m, "closed", "A")
+	var counter, reader *os.File
+	r.undo(func() {
+		for _, file := range []*os.File{written, closed} {
+			r.more(file, "B")
+			r.ok(file.Sync())
+		}
+		r.replace("/counter", "200")
+		r.replace("/read", "BB")
+		counter, reader = r.open(m.at("counter"), 0, ""), r.openToRead(m.at("read"))
+		r.reads(counter, "200")
+		_, err := io.ReadAll(reader)
+		r.ok(err)
+	})
+	r.replace("/counter", "500")
+	r.replace("/read", "CCCC")
+
+	r.shows(m.at("counter"), "500")
+	m.fs.lookForAppends(t.Context(), m.node("read"))
+	if rest, _ := io.ReadAll(reader); len(rest) > 0 {
+		t.Errorf("the reader of BB goes on with %q", rest)
+	}
+	r.more(written, "C")
+	r.fails(written.Close(), syscall.EIO)
+	_ = closed.Close() // It fails only if its lease has ended meanwhile.
+	r.holdsUnfinished("/written", "A\x00C")
+	r.holdsUnfinished("/closed", "A")
+	r.ok(flock(counter, syscall.LOCK_EX))
+	r.reads(counter, "500")
+}
