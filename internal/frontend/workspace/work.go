@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
@@ -40,7 +39,7 @@ const (
 type record struct {
 	Tree    string
 	Name    uint64
-	ID      []byte // These three are the Ref of the directory that the task saw.
+	ID      []byte // These three are the Ref of the directory that the task saw. They never change.
 	Path    []byte
 	Version uint64
 	Command []string
@@ -49,10 +48,32 @@ type record struct {
 	Unprivileged bool
 	// UnsyncedIn names the boot whose page cache may hold some of the layer. It is empty once all is on the disk.
 	UnsyncedIn string
+	// Home is where the task's own directory was last found, and Target where that of the last attempt to publish was.
+	// Either may be nil, for the place that the task saw.
+	Home, Target *place
+	// Untraced says that a commit was sent to a directory that was not found again, so that it may have landed.
+	Untraced bool
 	// SwappedAt is where a write was sent that replaces the task's directory, and so gives that another id.
 	SwappedAt []byte
 	// CopiedParts is the view's mount.CopiedParts. If it is nil, any unfinished file may have been copied.
 	CopiedParts map[string]bool
+	// Cut says that a writer may have been stopped halfway, so that only the files in closedFiles are whole.
+	Cut bool
+	// Damaged says that the disk has failed a write while some of the layer was not yet on it.
+	Damaged bool
+}
+
+// place is the Ref of a directory.
+type place struct {
+	ID, Path []byte
+	Version  uint64
+}
+
+func (p *place) ref(ifNil *api.Ref) *api.Ref {
+	if p == nil {
+		return ifNil
+	}
+	return &api.Ref{Id: p.ID, Path: string(p.Path), Version: p.Version}
 }
 
 // work is a task's local directory, which one process holds at a time.
@@ -60,15 +81,17 @@ type work struct {
 	record
 	dir  string
 	lock *os.File
+	sent bool // The last commit may have landed.
+	// overlayTop is the top of the overlay, in the process that has mounted that.
+	overlayTop *os.File
 }
 
 func (w *work) upper() string { return filepath.Join(w.dir, "files") }
 
 func (w *work) ref() *api.Ref { return &api.Ref{Id: w.ID, Path: string(w.Path), Version: w.Version} }
 
-func (w *work) setRef(ref *api.Ref) {
-	w.ID, w.Path, w.Version = ref.GetId(), []byte(ref.GetPath()), ref.GetVersion()
-}
+// outlivedItsBoot reports whether the machine has stopped before all of the work was on its disk.
+func (w *work) outlivedItsBoot() bool { return w.UnsyncedIn != "" && w.UnsyncedIn != bootID() }
 
 func bootID() string {
 	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without /proc no task can start.
@@ -93,7 +116,12 @@ func lockWork(dir string) (*work, error) {
 
 func newWork(spool string, r record) (*work, error) {
 	dir := filepath.Join(spool, fmt.Sprintf("task-%016x", r.Name))
-	if err := os.MkdirAll(filepath.Join(dir, "files"), 0o700); err != nil {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	// The task's files must inherit neither an ACL nor a group from the spool.
+	_ = unix.Removexattr(dir, "system.posix_acl_default") // Mostly there is none.
+	if err := errors.Join(os.Chmod(dir, 0o700), os.Mkdir(filepath.Join(dir, "files"), 0o700)); err != nil {
 		return nil, err
 	}
 	w, err := lockWork(dir)
@@ -101,6 +129,7 @@ func newWork(spool string, r record) (*work, error) {
 		return nil, err
 	}
 	w.record = r
+	w.noteUnsent()
 	if err := w.save(); err != nil {
 		defer w.close()
 		return nil, errors.Join(err, w.remove())
@@ -129,11 +158,16 @@ func openWork(dir string) (*work, error) {
 		w.close()
 		return nil, err
 	}
+	_, err = os.Stat(filepath.Join(w.dir, unsentName))
+	w.sent = err != nil || w.outlivedItsBoot()
 	return w, nil
 }
 
 // close leaves the lock to any process of the command that is still running.
-func (w *work) close() { _ = w.lock.Close() }
+func (w *work) close() {
+	_ = w.overlayTop.Close() // It may be nil.
+	_ = w.lock.Close()
+}
 
 // shareLock has the command inherit the lock, so that work is not published while a stray process writes to it.
 func (w *work) shareLock() error {
@@ -159,31 +193,6 @@ func (w *work) save() error {
 		return err
 	}
 	return errors.Join(os.Rename(name+".new", name), durable.SyncDir(w.dir), durable.SyncDir(filepath.Dir(w.dir)))
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(durable.Sync(file), file.Close())
-}
-
-// keep makes the work outlast a power cut, and returns the error that says where it is.
-func (w *work) keep(cause error) error {
-	var syncing errgroup.Group
-	syncing.SetLimit(64)
-	err := filepath.WalkDir(w.upper(), func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && (entry.IsDir() || entry.Type().IsRegular()) {
-			syncing.Go(func() error { return syncPath(path) })
-		}
-		return err
-	})
-	if errors.Join(err, syncing.Wait()) == nil && w.UnsyncedIn == bootID() {
-		w.UnsyncedIn = ""
-	}
-	_ = w.save() // On a full disk the former record stays, and serves too.
-	return &KeptError{Work: w.dir, Files: w.upper(), Cause: cause}
 }
 
 // remove first renames the work, so that it is whole or gone whenever the process is killed.
@@ -215,7 +224,10 @@ func sweep(spool string) {
 type KeptError struct {
 	Work  string // This is for Publish and Drop.
 	Files string // This directory has the files that the task wrote.
-	Cause error
+	Cut   bool   // Some of them may be published only as unfinished.
+	// Untraced says that it may have been published in a directory that can no longer be found.
+	Untraced bool
+	Cause    error
 }
 
 func (e *KeptError) Error() string { return fmt.Sprintf("%v\nthe work is kept in %s", e.Cause, e.Work) }
