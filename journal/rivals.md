@@ -33,5 +33,7 @@ One with rivals makes a second commit at its first save, and at each that meets 
 
 - In a file of up to 64 KiB, zeros cannot be told from holes. A rival's zeros there are overwritten as if they were not there.
 - Bytes that two rivals have both written, alike, are each one's own. One may then change them in place, as a rank does with a header. The former file goes to the trash.
+- A displaced file stays unfinished in the trash if it may have bytes of the winner that its own writers did not write too. At first any common start counted as shared, and the exhaustive test found half of a job in a whole item.
+- A rank that truncates the file after it could see another's part, and then leaves a hole there, gets what a local disk would give it. The other's part is in the trash.
 - Beyond 4,096 separate ranges, a writer counts its narrowest gaps as its own.
 - If another mount appends to a log between a copytruncate and the next save of a logger without `O_APPEND`, that looks like a rewrite, and the logger brings its file back.

@@ -18,6 +18,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A truncation cut off what another mount appended after it](a-truncation-cut-off-later-appends.md)
 - [A write at an offset cut off appends that had been saved in doubt](a-write-at-an-offset-cut-appends-in-doubt.md)
 - [An open file was patched into the one that a restore of `/` had put there](an-open-file-patched-a-restored-one.md)
+- [An overwrite skipped the trash while another descriptor was open](overwrite-skips-the-trash-while-the-file-stays-open.md)
 - [Ranks that wrote the same header lost their parts](ranks-with-one-header-lose-their-parts.md)
 - [A reader's lock mixed two rewrites](readers-lock-mixes-two-rewrites.md)
 - [A replaced output reached the trash with holes, and its `close` succeeded](replaced-output-has-holes.md)
@@ -58,9 +59,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A lookup left a replaced file unfinished](a-lookup-left-a-replaced-file-unfinished.md)
 - [A lost mark took the place of a writer who died later](a-lost-mark-takes-a-later-dead-writers-place.md)
 - [A first save made its file twice](a-first-save-made-its-file-twice.md)
+- [A writer that had finished came back as a dead one](finished-writer-returns-as-dead.md)
 - [A rewrite by `ftruncate` was mixed with another](ftruncate-mixes-two-rewrites.md)
+- [A group member's appends missed a log that had been rotated](group-members-appends-miss-a-rotated-log.md)
 - [Two rewrites were mixed if one wrote its header last](header-last-mixes-two-rewrites.md)
+- [A writer that wrote nothing left a removed file unfinished](idle-writer-leaves-removed-file-unfinished.md)
 - [A job that was cut off was mixed with its rerun](rerun-mixes-with-a-writer-that-was-cut-off.md)
+- [A restored file lacked what another mount had written](restored-file-lacks-another-mounts-write.md)
 - [Two rewrites were mixed around a truncation](rewrite-after-truncate-mixes.md)
 - [Two uses of a mark left a file unfinished](two-uses-of-a-mark-left-a-file-unfinished.md)
 - [A mark in doubt was taken for a lost one](a-mark-in-doubt-was-taken-for-a-lost-one.md)
@@ -357,6 +362,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A mount went on showing bytes that a recovery had undone](mount-keeps-undone-bytes-after-recover.md)
+- [A reader got the start of an undone file and the end of its successor](reader-mixes-two-files-after-recover.md)
 - [A resumed `fsck --imports` skipped what had been checked without that flag](resumed-fsck-skips-the-imports.md)
 - [`ack --wait` succeeded for a write that a recovery had lost](ack-wait-succeeds-for-a-write-that-recover-lost.md)
 - [A proxy's 404 passed for lost data](gateways-404-passes-for-lost-data.md)

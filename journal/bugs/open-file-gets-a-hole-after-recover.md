@@ -11,4 +11,4 @@ The base alone would not do: it stays behind while the file has changes that the
 
 **Cost.** Two numbers in each save. If the job only closes the file, the close succeeds and the file stays unfinished.
 
-**Test.** `recovery.TestASaveThatGoesOnFromUndoneBytesLeavesItsFileUnfinished`, and `clustertest.TestEverySaveSaysWhichSaveItGoesOnFrom`.
+**Test.** `mount.TestNothingOnAMountGoesOnFromBytesThatARecoveryHasUndone`, `recovery.TestASaveThatGoesOnFromUndoneBytesLeavesItsFileUnfinished`, and `clustertest.TestEverySaveSaysWhichSaveItGoesOnFrom`.
