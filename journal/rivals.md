@@ -28,6 +28,7 @@ A rival that rests needed a state that format 6 lacks. It is stored as *overtake
 
 These are counts of requests; nothing was timed. A writer without rivals makes the same requests as before, each some 20 bytes longer.
 One with rivals makes a second commit at its first save, and at each that meets others' bytes, which it also reads. That is tried up to 16 times while the others write on.
+A writer that displaces a file reads at once where that had bytes. At first it put that off until its close, and so failed a sparse output that had stayed open for longer than the history.
 
 ## What is left
 

@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -92,6 +93,24 @@ func TestEverySaveSaysWhichSaveItGoesOnFrom(t *testing.T) {
 	for name, op := range saves {
 		if got := op.GetPatch().GetSave().GetEditedIn(); got != first.Version {
 			t.Errorf("%s goes on from version %d, not %d", name, got, first.Version)
+		}
+	}
+}
+
+// The file that it has displaced may have left the history by its close.
+func TestAWinnerKnowsAtOnceWhereTheLoserHadBytes(t *testing.T) {
+	c, ctx := start(t), t.Context()
+	put(t, c, "/f")
+	h := servertest.OpenFile(t, c, "/f")
+	ok(t, errors.Join(h.Truncate(ctx, 0), second(h.Save(ctx, write.SaveOptions{Rewrite: true}))))
+	must(t)(c.Put(ctx, "/f", []byte("BB"), client.PutOptions{Replace: true, Force: true}))
+	ok(t, errors.Join(h.WriteAt(ctx, []byte("A"), 0), second(h.Save(ctx, write.SaveOptions{}))))
+	offline, cancel := context.WithCancel(ctx)
+	cancel()
+	for _, offset := range []int64{9, 1} {
+		ok(t, h.WriteAt(ctx, []byte("A"), offset))
+		if lacks, err := h.Lacks(offline); err != nil || lacks != (offset == 9) {
+			t.Errorf("after a write at %d it lacks bytes: %v, %v", offset, lacks, err)
 		}
 	}
 }

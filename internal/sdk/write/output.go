@@ -28,7 +28,7 @@ type output struct {
 	// Rival is the output of the rivals, if they had all finished before the handle saved its first byte.
 	Rival *place `json:"rival,omitempty"`
 	// Dropped is where others had bytes that have left the tree because of this output. Unread is more files of that
-	// kind, which are looked at only if the output has holes.
+	// kind, which have yet to be looked at.
 	Dropped byteset.Set `json:"dropped,omitempty"`
 	Unread  []place     `json:"unread,omitempty"`
 }

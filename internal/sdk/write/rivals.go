@@ -189,10 +189,11 @@ func (h *Handle) Lacks(ctx context.Context) (bool, error) {
 	return len(holes.Without(filled)) > 0, nil
 }
 
-// readDropped finds out where the files that have made way had bytes. One that cannot be read had them everywhere.
+// readDropped finds out where the files that have made way had bytes, while the history still has them.
+// One that cannot be read had them everywhere.
 func (h *Handle) readDropped(ctx context.Context) error {
 	o, all := h.output, byteset.Between(0, api.MaxFile)
-	for len(o.Unread) > 0 {
+	for o != nil && len(o.Unread) > 0 {
 		dropped, err := h.bytesIn(ctx, o.Unread[0], all)
 		if api.CodeOf(err).Transient() {
 			return err

@@ -300,7 +300,9 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 	switch {
 	case err == nil:
 		h.doubt = nil
-		return h.saved(r, patch, outcome), nil
+		saved := h.saved(r, patch, outcome)
+		_ = h.readDropped(ctx) // If it fails, Lacks tries again.
+		return saved, nil
 	case errors.Is(err, api.Code_UNKNOWN):
 		r.Queued = nil
 		r.careful = false
@@ -347,7 +349,7 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	patch := &api.Patch{
 		Metadata: r.Metadata, Base: h.seen, BaseContent: h.seenContent, Trash: h.trashOpened, Save: save,
 	}
-	lacks, err := h.Lacks(ctx) // Every save asks, since what it reads may have left the history by the last.
+	lacks, err := h.Lacks(ctx)
 	if err != nil {
 		return patch, nil, err
 	}
