@@ -77,6 +77,9 @@ func wasCut(op *api.Patch, w Writer) bool {
 	return w.Rival && len(op.GetSave().GetOutput().GetSaved()) > 0 && !op.Empties()
 }
 
+// goesOnAnyway reports whether a save only has a mount's appends, which go to whatever the file has become.
+func goesOnAnyway(op *api.Patch) bool { return op.GetSave().GetSettle() && op.OnlyAppends() }
+
 // checkRivals fails unless the writer of a save can go on sharing its file. W is its record.
 func (e *Editor) checkRivals(op *api.Patch, file *Entry, w Writer) error {
 	save, output := op.GetSave(), op.GetSave().GetOutput()
@@ -86,7 +89,7 @@ func (e *Editor) checkRivals(op *api.Patch, file *Entry, w Writer) error {
 		return api.Errorf(api.Code_CONFLICT, op.GetPath(), "another writer has emptied and rewritten it")
 	case rewritten && len(op.GetEdits()) == 0:
 		return ErrReplaced
-	case len(op.GetEdits()) == 0 || op.Empties():
+	case len(op.GetEdits()) == 0 || op.Empties() || goesOnAnyway(op):
 		return nil
 	case output == nil:
 		return e.checkSilentRival(op, file, w)
@@ -97,7 +100,14 @@ func (e *Editor) checkRivals(op *api.Patch, file *Entry, w Writer) error {
 	case !output.GetRivals():
 		return nil
 	}
-	meets, err := e.reader().hasBytesIn(op, file, touches(op).Without(output.GetSaved()).Without(output.GetEqual()))
+	offsets := touches(op).Without(output.GetSaved()).Without(output.GetEqual())
+	if op.GetNoFingerprint() { // No refusal may tell a sender who cannot read the file where that has zeros.
+		if w.Rival && save.GetSettle() && len(output.GetSaved()) == 0 {
+			return e.collidesAt(file, offsets)
+		}
+		offsets = offsets.Without(byteset.Between(0, api.MaxInline))
+	}
+	meets, err := e.reader().hasBytesIn(op, file, offsets)
 	if meets {
 		return errRivals(op.GetPath())
 	}
@@ -114,7 +124,12 @@ func (e *Editor) checkSilentRival(op *api.Patch, file *Entry, w Writer) error {
 	if len(touched) == 0 || touched[0] != 0 {
 		return nil
 	}
-	meets, err := e.reader().hasBytesIn(op, file, touched[:2])
+	return e.collidesAt(file, touched[:2])
+}
+
+// collidesAt is for the first edits of a rival who compares nothing.
+func (e *Editor) collidesAt(file *Entry, offsets byteset.Set) error {
+	meets, err := e.reader().hasBytesIn(nil, file, offsets)
 	if meets {
 		return ErrCollides
 	}
@@ -143,7 +158,7 @@ func writes(op *api.Patch) (_ byteset.Set, cut uint64) {
 }
 
 // hasBytesIn reports whether a file has anything but holes at some offsets. A file that is or was small has zeros in
-// place of holes, which only a sender who may read it can find out.
+// place of holes, which the sender of op, unless that is nil, can find out only if it may read the file.
 func (r Reader) hasBytesIn(op *api.Patch, file *Entry, offsets byteset.Set) (bool, error) {
 	if len(offsets) == 0 || offsets[0] >= file.Size {
 		return false, nil
@@ -172,7 +187,7 @@ func (e *Editor) startsAfresh(op *api.Patch, file *Entry, w Writer, opened uint6
 	save := op.GetSave()
 	if !save.GetRewrite() {
 		// Whoever has emptied the file may be about to write it, and must then not join the rest of this output.
-		return wasCut(op, w) && save.GetSettle() && len(op.GetEdits()) > 0 &&
+		return wasCut(op, w) && save.GetSettle() && len(op.GetEdits()) > 0 && !goesOnAnyway(op) &&
 			file.hasOther(save, opened, func(other Writer) bool { return other.Rival })
 	}
 	if file.Size == 0 {

@@ -105,7 +105,8 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 // writersAfter returns the metadata of a file with the records that a save in place leaves. Last is its writer's.
 func (e *Editor) writersAfter(op *api.Patch, former *Entry, last Writer, opened uint64, live Liveness) (*Entry, error) {
 	save, like := op.GetSave(), former.metadata()
-	isRival := last.Rival && len(op.GetEdits()) == 0
+	staysCut := wasCut(op, last) && goesOnAnyway(op) && former.Size > 0 // Its next other edit is to bring its output back.
+	isRival := staysCut || (last.Rival && len(op.GetEdits()) == 0)
 	if op.Empties() {
 		e.modify(like)
 		if err := like.finishDead(opened, e.version, live); err != nil {

@@ -104,6 +104,12 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"a job whose append goes on to its rerun": {
 		"a trunc; a 0 A; a sync; a append a; b trunc; b 0 B; b close; a 1 A; a close", "AA", "Ba?",
 	},
+	"a job whose append goes on to a rewrite by ftruncate": {
+		"a trunc; a 0 A; a sync; a append a; b open; b size 0; b 0 B; b close; a 1 A; a close", "AA", "Ba",
+	},
+	"copytruncate of a job that also appends": {
+		"a trunc; a 0 AA; a sync; b empty; a append a; a sync; a 2 A; a close", "a.A", "",
+	},
 	"a writer's own lock": {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
 }
 

@@ -18,7 +18,7 @@ type output struct {
 	At    place       `json:"at"`             // The file had all of Saved there.
 	// Emptied says that the handle has emptied the file, and not just made it.
 	Emptied bool `json:"emptied,omitempty"`
-	// Born is set if appends have taken the handle on to a file that has replaced the one with this birth.
+	// Born is set if appends have taken the handle on to bytes that may have replaced its own, which had this birth.
 	Born uint64 `json:"born,omitempty"`
 	// Alone says that the handle has saved bytes that no rival had written. Generation is that of the file at At.
 	Alone      bool   `json:"alone,omitempty"`
@@ -58,11 +58,13 @@ func (h *Handle) staysInFile(r request) bool {
 // describeOutput returns api.Save.output for the next save.
 func (h *Handle) describeOutput(r request) *api.Output {
 	switch {
-	case !h.staysInFile(r) || h.isLog():
+	case !h.staysInFile(r) || (h.isLog() && !h.options.Settle):
 		return nil
 	case h.empties():
 		return &api.Output{Rivals: h.rivals}
 	case h.output == nil:
+		return nil
+	case h.output.Born != 0 && h.OnlyAppended() && !h.isLog(): // With no edits, it stays where its appends have gone.
 		return nil
 	}
 	o := h.output
@@ -95,7 +97,7 @@ func (r *request) copied() byteset.Set {
 func (h *Handle) outputAfter(r request, patch *api.Patch, patched *api.Patched, s Saved) *output {
 	r.equal = patch.Save.GetOutput().GetEqual()
 	if h.isLog() {
-		return h.outputAfterAppends(r, s)
+		return h.outputAfterAppends(r, patched, s)
 	}
 	o, writing := h.outputBefore(r, patch, patched, s)
 	if !writing {
@@ -109,13 +111,15 @@ func (h *Handle) outputAfter(r request, patch *api.Patch, patched *api.Patched, 
 
 // outputAfterAppends is outputAfter for a log. A job may append to its own output too, as with ">out 2>>out".
 // That stays an output until others add to it.
-func (h *Handle) outputAfterAppends(r request, s Saved) *output {
+func (h *Handle) outputAfterAppends(r request, patched *api.Patched, s Saved) *output {
 	if h.output == nil || !h.options.Settle || !h.staysInFile(r) || len(h.output.Saved)+len(h.written.spans) == 0 {
 		return nil
 	}
 	o, born := *h.output, h.base.Entry.GetBorn()
 	switch {
-	case h.OnlyAppended() && (o.Born != 0 || s.Entry.GetBorn() != born):
+	case foundEmpty(patched, s):
+		return nil
+	case h.OnlyAppended() && (o.Born != 0 || s.Merged || s.Entry.GetBorn() != born):
 		o.Born, o.Joined = cmp.Or(o.Born, born), true
 		return &o
 	case s.Merged || o.Joined || h.empties():
@@ -158,9 +162,8 @@ func (h *Handle) outputBefore(r request, patch *api.Patch, patched *api.Patched,
 		return o, false
 	}
 	o = *h.output
-	foundEmpty := s.Merged && !s.Trashed && patched.GetBase() == s.Version
 	switch {
-	case foundEmpty && len(patch.Edits) > 0: // Its own bytes have been cut off, and it goes on without them.
+	case foundEmpty(patched, s) && len(patch.Edits) > 0: // Its own bytes have been cut off, and it goes on without them.
 		return output{Emptied: o.Emptied}, true
 	case reborn && h.options.Settle: // It has won.
 		if o.Joined && h.rivals {
@@ -173,6 +176,11 @@ func (h *Handle) outputBefore(r request, patch *api.Patch, patched *api.Patched,
 		o.Joined = o.Joined || s.Merged
 	}
 	return o, true
+}
+
+// foundEmpty reports whether a save met a file that another had emptied.
+func foundEmpty(patched *api.Patched, s Saved) bool {
+	return s.Merged && !s.Trashed && patched.GetBase() == s.Version
 }
 
 // drop notes that the bytes of a file have made way for the output.
