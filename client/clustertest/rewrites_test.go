@@ -114,3 +114,32 @@ func TestAWinnerKnowsAtOnceWhereTheLoserHadBytes(t *testing.T) {
 		}
 	}
 }
+
+func TestAHandleOfAnOlderReleaseIsNotMixedWithItsRival(t *testing.T) {
+	c, ctx := start(t), t.Context()
+	for path, byHand := range map[string]bool{"/taken over": false, "/kept": true} {
+		put(t, c, path)
+		older, rival := servertest.OpenFile(t, c, path), servertest.OpenFile(t, c, path)
+		for _, h := range []*write.Handle{older, rival} {
+			ok(t, errors.Join(h.Truncate(ctx, 0), second(h.Save(ctx, write.SaveOptions{Rewrite: true}))))
+		}
+		state, err := older.State(nil)
+		ok(t, err)
+		state.Output, state.Tracked, state.Claims = nil, false, false
+		h, begin, err := c.Internal().Files.FromState(ctx, state, nil, write.Options{Settle: true})
+		ok(t, err)
+		begin()
+		ok(t, errors.Join(rival.WriteAt(ctx, []byte("BBB"), 0), second(rival.Save(ctx, finishing))))
+		h.Rebase(rival.Base())
+		ok(t, h.WriteAt(ctx, []byte("A"), 0))
+		if byHand {
+			kept, err := h.Keep(t.TempDir(), finishing)
+			h.Close()
+			ok(t, errors.Join(err, second(c.Resave(ctx, kept, ""))))
+		} else {
+			ok(t, second(h.Save(ctx, finishing)))
+			h.Close()
+		}
+		wantFile(t, c, path, []byte("A"))
+	}
+}

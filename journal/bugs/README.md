@@ -34,6 +34,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [An append let two rewrites mix](an-append-lets-two-rewrites-mix.md)
 - [A save that had no answer was not sent again while its file stayed open](an-open-file-was-not-sent-again.md)
 - [After a take-over, a file that had long been open gave `ESTALE`](a-take-over-lost-old-readers.md)
 - [A log came back from the trash without other mounts' appends](a-restored-log-lacked-other-appends.md)
@@ -60,14 +61,22 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A lookup left a replaced file unfinished](a-lookup-left-a-replaced-file-unfinished.md)
 - [A lost mark took the place of a writer who died later](a-lost-mark-takes-a-later-dead-writers-place.md)
 - [A first save made its file twice](a-first-save-made-its-file-twice.md)
+- [A closed output was in the trash only as unfinished](closed-output-is-only-unfinished-in-the-trash.md)
+- [copytruncate left a shared log unfinished](copytruncate-leaves-a-shared-log-unfinished.md)
 - [A writer that had finished came back as a dead one](finished-writer-returns-as-dead.md)
+- [`flock` failed beside another opener of the lock file](flock-fails-beside-another-opener-of-a-pid-file.md)
 - [A rewrite by `ftruncate` was mixed with another](ftruncate-mixes-two-rewrites.md)
 - [A group member's appends missed a log that had been rotated](group-members-appends-miss-a-rotated-log.md)
 - [Two rewrites were mixed if one wrote its header last](header-last-mixes-two-rewrites.md)
 - [A writer that wrote nothing left a removed file unfinished](idle-writer-leaves-removed-file-unfinished.md)
+- [An older release's kept save mixed two rewrites](old-kept-save-mixes-two-rewrites.md)
+- [A rank that reserved room lost its part](preallocating-rank-loses-its-part.md)
+- [The rank that had made a file dropped another's part](rank-that-made-the-file-drops-the-others-part.md)
 - [A job that was cut off was mixed with its rerun](rerun-mixes-with-a-writer-that-was-cut-off.md)
 - [A restored file lacked what another mount had written](restored-file-lacks-another-mounts-write.md)
 - [Two rewrites were mixed around a truncation](rewrite-after-truncate-mixes.md)
+- [Two rewrites that began alike were mixed](rewrites-that-begin-alike-are-mixed.md)
+- [A take-over from an older release mixed two rewrites](take-over-from-the-old-binary-mixes-two-rewrites.md)
 - [Two uses of a mark left a file unfinished](two-uses-of-a-mark-left-a-file-unfinished.md)
 - [A mark in doubt was taken for a lost one](a-mark-in-doubt-was-taken-for-a-lost-one.md)
 - [A mount finished the part that it joined](a-mount-finished-the-part-that-it-joined.md)

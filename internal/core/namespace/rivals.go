@@ -84,6 +84,10 @@ func goesOnAnyway(op *api.Patch) bool { return op.GetSave().GetSettle() && op.On
 func (e *Editor) checkRivals(op *api.Patch, file *Entry, w Writer) error {
 	save, output := op.GetSave(), op.GetSave().GetOutput()
 	rewritten := wasCut(op, w) && file.Size > 0
+	if wasCut(op, w) && len(op.GetEdits()) == 0 && save.GetStage() == api.Save_FINISHED {
+		// Whoever has emptied the file may yet write it, and this output must then be whole in the trash.
+		rewritten = rewritten || file.hasOther(save, w.Opened, func(other Writer) bool { return other.Rival })
+	}
 	switch {
 	case rewritten && !save.GetSettle():
 		return api.Errorf(api.Code_CONFLICT, op.GetPath(), "another writer has emptied and rewritten it")
@@ -100,7 +104,14 @@ func (e *Editor) checkRivals(op *api.Patch, file *Entry, w Writer) error {
 	case !output.GetRivals():
 		return nil
 	}
-	offsets := touches(op).Without(output.GetSaved()).Without(output.GetEqual())
+	offsets := touches(op).Without(output.GetEqual())
+	unseen, err := e.unseen(op, file)
+	if err != nil {
+		return err
+	}
+	if !unseen || op.GetNoFingerprint() { // Otherwise a rival who wrote the same bytes may have changed them since.
+		offsets = offsets.Without(output.GetSaved())
+	}
 	if op.GetNoFingerprint() { // No refusal may tell a sender who cannot read the file where that has zeros.
 		if w.Rival && save.GetSettle() && len(output.GetSaved()) == 0 {
 			return e.collidesAt(file, offsets)

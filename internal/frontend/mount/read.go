@@ -43,6 +43,9 @@ func (f *fileSystem) Read(signal <-chan struct{}, in *fuse.ReadIn, buf []byte) (
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, c.end(err) // With a result beside it, the library would drop the error.
 	}
+	if !forCache {
+		f.noteRead(c, in, count)
+	}
 	return fuse.ReadResultData(buf[:count]), c.end(nil)
 }
 

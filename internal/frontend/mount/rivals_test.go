@@ -110,6 +110,27 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"copytruncate of a job that also appends": {
 		"a trunc; a 0 AA; a sync; b empty; a append a; a sync; a 2 A; a close", "a.A", "",
 	},
+	"two outputs that begin alike": {
+		"a trunc; b trunc; a 0 --; a sync; b 0 --; b sync; a 0 A; a sync; b 0 BB; b close; a 1 A; a close", "AA", "BB",
+	},
+	"two outputs that differ in their last header": {
+		"a trunc; b trunc; b 0 -; b sync; a 0 -xx; a sync; a 0 A; a close; b 1 x; b sync; b 0 B; b close", "Bx", "",
+	},
+	"an output that ends in an append": {"a trunc; b trunc; b 0 BBB; b close; a 0 A; a append a; a close", "Aa", "BBB"},
+	"copytruncate of a log that another has added to": {
+		"a trunc; a 0 A; a sync; b open; b append b; b close; a empty; a 1 A; a close", ".A", "",
+	},
+	"a rank that only made the file": {"b open; a trunc; a 0 hA; a close; b 2 B; b sync; b 0 H; b close", "HAB", ""},
+	"a rank that reads the header first": {
+		"b trunc; a trunc; a 0 hA; a close; b 2 B; b sync; b read; b 0 H; b close", "HAB", "",
+	},
+	"a rank that reserves room": {"a trunc; b trunc; a reserve 2; a sync; a 0 A; b 1 B; a close; b close", "AB", ""},
+	"a lock beside another opener": {
+		"a trunc; a waits; b trunc; b 0 B; b close; b trunc; b 0 B; b close; a lock; a 0 A; a close", "A", "",
+	},
+	"a close between the ftruncate and the rewrite": {
+		"a trunc; a 0 AA; a sync; b open; b size 0; a close; b 0 B; b close", "B", "AA",
+	},
 	"a writer's own lock": {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
 }
 
@@ -160,7 +181,13 @@ func (s story) do(words []string) (err error) {
 		s.files[who] = s.open(path, os.O_CREATE|os.O_TRUNC, "")
 	case "append":
 		appender := s.open(path, os.O_APPEND, string(s.bytes(last)))
-		s.files[who+" appends"] = appender
+		s.files[who+" too"] = appender
+	case "waits":
+		s.files[who+" too"] = s.open(path, os.O_TRUNC, "")
+	case "read":
+		_, err = file.ReadAt(make([]byte, s.scale), 0)
+	case "reserve":
+		_, err = file.WriteAt([]byte{0}, s.offset(last)-1)
 	case "size":
 		return file.Truncate(s.offset(last))
 	case "empty":
@@ -168,8 +195,8 @@ func (s story) do(words []string) (err error) {
 	case "sync":
 		return file.Sync()
 	case "close":
-		if appender := s.files[who+" appends"]; appender != nil {
-			s.ok(appender.Close())
+		if second := s.files[who+" too"]; second != nil {
+			s.ok(second.Close())
 		}
 		return file.Close()
 	case "lock":

@@ -7,8 +7,11 @@ package mount
 // of another job.
 
 import (
+	"context"
 	"fmt"
 	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 var errOldWriter = fmt.Errorf("it has been replaced, and a writer with no lock has the old file: %w", syscall.ESTALE)
@@ -73,6 +76,20 @@ func (f *fileSystem) noteChange(h *handle) {
 	}
 }
 
+// noteRead follows a read that a program has made itself, unlike one for the page cache.
+func (f *fileSystem) noteRead(ctx context.Context, in *fuse.ReadIn, length int) {
+	h, rewrites := f.table.handle(in.Fh), false
+	if h == nil || h.file == nil {
+		return
+	}
+	f.table.locked(func() { rewrites = h.role.Rewrites })
+	if !rewrites || h.file.mu.lock(ctx) != nil {
+		return
+	}
+	defer h.file.mu.unlock()
+	h.file.bytes.Saw(int64(in.Offset), int64(length))
+}
+
 // noteLock follows a lock through h, which has brought a file its newest bytes.
 func (f *fileSystem) noteLock(h *handle, file *openFile) {
 	rewrites := false
@@ -87,7 +104,9 @@ func (f *fileSystem) noteLock(h *handle, file *openFile) {
 func (f *fileSystem) staysBehind(file *openFile, h *handle, s sight) (stays bool) {
 	heedless := func(other *handle) bool {
 		r := other.role
-		writes := r.Guard == unguarded || (r.Guard == unwritten && r.Rewrites && other.flags&syscall.O_APPEND == 0)
+		// One that has only emptied the file may be about to lock it too, so it must not fail the lock of another.
+		waits := r.Guard == unwritten && r.Rewrites && other.flags&syscall.O_APPEND == 0 && h.node.file != file
+		writes := r.Guard == unguarded || waits
 		return other != h && other.file == file && !other.locker && writes
 	}
 	f.table.locked(func() {

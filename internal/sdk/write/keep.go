@@ -174,7 +174,8 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 		Open: o.Stage == api.Save_WRITING, Rewrite: h.rewrite, Manual: o.Manual,
 		Unsure: h.doubt != nil && h.doubt.to != nil && !h.doubt.first && h.appended.end() > 0,
 		Cut:    json.Number(strconv.FormatInt(h.cut, 10)), Least: h.least, Metadata: metadata,
-		Tried: h.firstTry(), Output: h.output, Rivals: h.rivals, InPlace: h.output == nil, EditedIn: w.editedIn,
+		Tried: h.firstTry(), Output: h.output, Rivals: h.rivals, EditedIn: w.editedIn,
+		InPlace: h.output == nil && !w.untracked,
 	}}
 	kept.record.Opened = h.opened(o.Metadata)
 	if to := h.otherDestination(o.MeantFor); to != nil {

@@ -16,6 +16,11 @@ type output struct {
 	Saved byteset.Set `json:"saved,omitempty"`
 	Size  uint64      `json:"size,omitempty"` // The file would be this long if nobody else had written it.
 	At    place       `json:"at"`             // The file had all of Saved there.
+	// First has the handle's first bytes, and FirstSaved says which of them it has not written again.
+	// A rival may have written those too, such as a header, and changed them before At.
+	First      place       `json:"first"`
+	FirstSaved byteset.Set `json:"first_saved,omitempty"`
+	Seen       byteset.Set `json:"seen,omitempty"` // The writer has read these offsets while they could show others' bytes.
 	// Emptied says that the handle has emptied the file, and not just made it.
 	Emptied bool `json:"emptied,omitempty"`
 	// Born is set if appends have taken the handle on to bytes that may have replaced its own, which had this birth.
@@ -33,7 +38,9 @@ type output struct {
 	Unread  []place     `json:"unread,omitempty"`
 }
 
-func (o *output) valid() bool { return o == nil || (o.Saved.Valid() && o.Dropped.Valid()) }
+func (o *output) valid() bool {
+	return o == nil || (o.Saved.Valid() && o.Dropped.Valid() && o.FirstSaved.Valid() && o.Seen.Valid())
+}
 
 func (t Target) place() place { return place{rawName(t.Path), t.Version} }
 
@@ -96,7 +103,7 @@ func (r *request) copied() byteset.Set {
 // outputAfter returns the output once a save has reached the tree. The handle must still have that save's changes.
 func (h *Handle) outputAfter(r request, patch *api.Patch, patched *api.Patched, s Saved) *output {
 	r.equal = patch.Save.GetOutput().GetEqual()
-	if h.isLog() {
+	if h.isLog() && (h.OnlyAppended() || !h.options.Settle) {
 		return h.outputAfterAppends(r, patched, s)
 	}
 	o, writing := h.outputBefore(r, patch, patched, s)
@@ -110,20 +117,17 @@ func (h *Handle) outputAfter(r request, patch *api.Patch, patched *api.Patched, 
 }
 
 // outputAfterAppends is outputAfter for a log. A job may append to its own output too, as with ">out 2>>out".
-// That stays an output until others add to it.
 func (h *Handle) outputAfterAppends(r request, patched *api.Patched, s Saved) *output {
-	if h.output == nil || !h.options.Settle || !h.staysInFile(r) || len(h.output.Saved)+len(h.written.spans) == 0 {
+	if h.output == nil || !h.options.Settle || !h.staysInFile(r) || len(h.output.Saved) == 0 {
 		return nil
 	}
 	o, born := *h.output, h.base.Entry.GetBorn()
 	switch {
 	case foundEmpty(patched, s):
 		return nil
-	case h.OnlyAppended() && (o.Born != 0 || s.Merged || s.Entry.GetBorn() != born):
+	case o.Born != 0 || o.Joined || s.Merged || s.Entry.GetBorn() != born:
 		o.Born, o.Joined = cmp.Or(o.Born, born), true
 		return &o
-	case s.Merged || o.Joined || h.empties():
-		return nil
 	}
 	return h.extended(o, r, s)
 }
@@ -131,6 +135,11 @@ func (h *Handle) outputAfterAppends(r request, patched *api.Patched, s Saved) *o
 // extended returns o with the changes that a save has just made.
 func (h *Handle) extended(o output, r request, s Saved) *output {
 	o.At, o.Generation, o.Born = s.place(), s.Entry.GetGeneration(), 0
+	o.FirstSaved = o.FirstSaved.Within(byteset.Between(0, uint64(h.cut))).Without(h.unsavedWrites(r))
+	if len(o.Saved) == 0 {
+		o.First, o.FirstSaved = o.At, h.unsavedWrites(r)
+	}
+	o.FirstSaved = o.FirstSaved[:min(len(o.FirstSaved), 2*api.MaxOutputRanges)]
 	o.Alone = o.Alone || len(h.unsavedWrites(r).Without(r.equal)) > 0
 	size := uint64(s.Size)
 	appended := byteset.Between(size-min(size, uint64(h.appended.end())), size)
@@ -152,7 +161,8 @@ func (h *Handle) outputBefore(r request, patch *api.Patch, patched *api.Patched,
 		return output{Saved: byteset.Between(0, uint64(s.Size))}, true
 	case h.empties():
 		o.Emptied = true
-		if h.options.Settle && s.Trashed && s.Merged { // It has cut off bytes that it had not seen.
+		if h.options.Settle && s.Trashed && s.Merged && h.writer.editedIn == 0 {
+			// It has begun by cutting off bytes that it had not seen. A later truncation is that of a log.
 			o.drop(former)
 		}
 		return o, true
@@ -171,7 +181,9 @@ func (h *Handle) outputBefore(r request, patch *api.Patch, patched *api.Patched,
 		}
 		o.drop(former)
 		o.Joined = o.Joined && !h.rivals
-		o.Rival = nil
+		o.Rival, o.Seen = nil, nil
+	case h.rivals && !o.Emptied && s.Merged && len(o.Saved) == 0 && len(r.equal) == 0 && patch.WritesBytes():
+		return o, false // It only made the file, and has begun beside the others' bytes, as a rank does.
 	default:
 		o.Joined = o.Joined || s.Merged
 	}
@@ -210,6 +222,13 @@ func (h *Handle) joinOutput(t Target) {
 		h.setOutput(nil)
 	default:
 		h.output.Joined = true
+	}
+}
+
+// Saw says that the writer of the output has read a range, so it may overwrite what others have there.
+func (h *Handle) Saw(offset, length int64) {
+	if o := h.output; o != nil && o.Joined {
+		o.Seen = o.Seen.With(byteset.Between(uint64(offset), uint64(offset+length))).Coarsened(api.MaxOutputRanges)
 	}
 }
 

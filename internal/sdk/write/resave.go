@@ -174,7 +174,8 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 // restoreOutput also makes up for what an older record does not say.
 func (h *Handle) restoreOutput(r *record) {
 	h.output, h.rivals, h.writer.editedIn = r.Output, r.Rivals, r.EditedIn
-	if r.Output == nil && !r.InPlace && r.Edited > 0 && r.Over != nil {
+	h.writer.untracked = r.Output == nil && !r.InPlace
+	if h.writer.untracked && r.Edited > 0 && r.Over != nil {
 		h.writer.editedIn = r.Over.Version
 	}
 	if r.Over != nil || r.InPlace || r.ID == nil {

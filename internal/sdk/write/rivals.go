@@ -13,6 +13,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/byteset"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
+	"github.com/coppicefs/coppice/internal/sdk/read"
 )
 
 const (
@@ -76,31 +77,91 @@ func (h *Handle) compare(ctx context.Context, r *request) (same bool, err error)
 	r.common = !h.output.Alone || (!h.output.Joined && file.Entry().GetGeneration() > h.output.Generation)
 
 	written := h.unsavedWrites(*r)
-	touched := written.With(byteset.Between(uint64(h.cut), size)).Without(h.output.Saved)
-	theirs, err := h.bytesIn(ctx, now, touched)
+	met, err := h.bytesIn(ctx, now, written.With(byteset.Between(uint64(h.cut), size)))
 	if err != nil {
 		return false, err
 	}
-	if len(theirs.Without(written.Without(r.copied()))) > 0 {
-		return false, nil
+	r.equal = met.Coarsened(api.MaxEdits)
+	changed, err := h.unknownIn(ctx, file, met, written.Without(r.copied()))
+	return len(changed) == 0, err
+}
+
+// unknownIn returns those of some offsets at which a file has bytes that the handle has not seen, did not leave there,
+// and is not about to write too. It may stop at the first.
+func (h *Handle) unknownIn(ctx context.Context, file *read.File, offsets, written byteset.Set) (byteset.Set, error) {
+	o := h.output
+	unknown := offsets.Without(o.Seen)
+	first := unknown.Within(o.FirstSaved)
+	for _, own := range []struct {
+		offsets byteset.Set
+		at      place
+	}{{first, o.First}, {unknown.Within(o.Saved).Without(first), o.At}} {
+		intact, err := h.intactIn(ctx, file, own.offsets, own.at)
+		if errors.Is(err, api.Code_EXPIRED) {
+			intact, err = h.intactIn(ctx, file, own.offsets, o.At)
+		}
+		if err != nil && !errors.Is(err, api.Code_EXPIRED) {
+			return nil, err
+		}
+		unknown = unknown.Without(intact)
 	}
-	mine, other := make([]byte, copyBytes), make([]byte, copyBytes)
-	for start, end := range theirs.All() {
+	// To reserve room, programs write a zero at the end, or one in each block. Of those bytesIn lists only the first.
+	const maxFiller, manyFillers = 16, 1024
+	theirs, mine := make([]byte, copyBytes), make([]byte, copyBytes)
+	for start, end := range unknown.All() {
+		mayBeFiller := end-start <= maxFiller || len(unknown) > 2*manyFillers
 		for at := start; at < end; at += copyBytes {
 			n := min(copyBytes, end-at)
-			if _, err := file.ReadAt(ctx, other[:n], int64(at)); err != nil && err != io.EOF {
-				return false, err
+			block := byteset.Between(at, at+n)
+			if _, err := file.ReadAt(ctx, theirs[:n], int64(at)); err != nil && err != io.EOF {
+				return nil, err
+			}
+			if mayBeFiller && len(bytes.TrimLeft(theirs[:n], "\x00")) == 0 {
+				continue
+			}
+			if len(block.Without(written)) > 0 {
+				return block, nil
 			}
 			if err := h.read(ctx, &h.written, mine[:n], int64(at)); err != nil {
-				return false, err
+				return nil, err
 			}
-			if !bytes.Equal(mine[:n], other[:n]) {
-				return false, nil
+			if !bytes.Equal(mine[:n], theirs[:n]) {
+				return block, nil
 			}
 		}
 	}
-	r.equal = theirs.Coarsened(api.MaxEdits)
-	return true, nil
+	return nil, nil
+}
+
+// intactIn returns those of some offsets at which a file still has what it had earlier.
+func (h *Handle) intactIn(ctx context.Context, file *read.File, offsets byteset.Set, earlier place) (byteset.Set, error) {
+	if len(offsets) == 0 || (earlier == h.output.At && file.Entry().GetGeneration() == h.output.Generation) {
+		return offsets, nil
+	}
+	former, err := h.files.Reader.Open(ctx, &api.Read{Path: earlier.fileAt().Path, At: conn.At(earlier.Version), AsIs: true})
+	if err != nil {
+		return nil, err
+	}
+	defer former.Close()
+	var intact []byteset.Range
+	is, was := make([]byte, copyBytes), make([]byte, copyBytes)
+	for start, end := range offsets.All() {
+		for at := start; at < end; at += copyBytes {
+			n := min(copyBytes, end-at)
+			has, err := file.ReadAt(ctx, is[:n], int64(at))
+			if err != nil && err != io.EOF {
+				return nil, err
+			}
+			had, err := former.ReadAt(ctx, was[:n], int64(at))
+			if err != nil && err != io.EOF {
+				return nil, err
+			}
+			if bytes.Equal(is[:has], was[:had]) {
+				intact = append(intact, byteset.Range{Start: at, End: at + n})
+			}
+		}
+	}
+	return byteset.Of(intact), nil
 }
 
 // bytesIn returns those of some offsets at which a file has no hole. A file that is or was small has zeros for holes.

@@ -35,6 +35,8 @@ type writer struct {
 	doubted bool
 	// editedIn is the version of the last save that had edits and reached the tree.
 	editedIn uint64
+	// untracked says that an older release opened the file, which kept no account of an output.
+	untracked bool
 }
 
 func newWriter() writer { return writer{name: rand.Uint64() | 1, stage: api.Save_FINISHED} }
@@ -417,6 +419,9 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 		if o := h.output; o != nil && o.Born != 0 && !h.OnlyAppended() && !h.empties() {
 			save.Born, save.Start = o.Born, o.At.fileAt()
 		}
+		if r.parts && save.Output.GetAt() != nil { // The base may have a rival's changes of bytes that both wrote.
+			save.Start = save.Output.At
+		}
 		return []*api.Op{op}, nil
 	case r.to == nil:
 		patch.Path = h.base.Path
@@ -441,7 +446,7 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 // describeBase says in a save what its edits go on from.
 func (h *Handle) describeBase(r request, save *api.Save) {
 	save.Output = h.describeOutput(r)
-	save.InPlace = save.Output == nil
+	save.InPlace = save.Output == nil && !h.writer.untracked
 	if h.staysInFile(r) {
 		save.EditedIn, save.BaseSize = h.writer.editedIn, uint64(h.baseEnd())
 	}

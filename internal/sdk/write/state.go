@@ -26,6 +26,7 @@ type State struct {
 	TrashOpened, Rewrite, Dirty, Overtaken, Partial, Detached, Idle bool
 
 	Output   *output
+	Tracked  bool // It is the reverse of writer.untracked.
 	Rivals   bool
 	EditedIn uint64
 
@@ -51,7 +52,7 @@ func (h *Handle) State(bytes *os.File) (State, error) {
 		TrashOpened: h.trashOpened, Rewrite: h.rewrite, Dirty: h.dirty, Overtaken: h.overtaken, Partial: h.partial,
 		Detached: h.detached, Idle: up.idle,
 		Writer: w.name, Last: w.last, Edited: w.edited, Since: w.since, Stage: w.stage, Doubted: w.doubted,
-		Output: h.output, Rivals: h.rivals, EditedIn: w.editedIn,
+		Output: h.output, Rivals: h.rivals, Tracked: !w.untracked, EditedIn: w.editedIn,
 		Claims: w.lease != nil && !h.files.Conn.Ended(w.lease),
 	}
 	up.mu.Lock()
@@ -74,6 +75,7 @@ func (f *Files) FromState(ctx context.Context, s State, bytes *os.File, o Option
 		h.base.unpin = f.Conn.PinLater(s.Base.Version)
 	}
 	h.output, h.rivals, h.writer.editedIn = s.Output, s.Rivals, s.EditedIn
+	h.writer.untracked = !s.Tracked
 	if h.output != nil && h.output.At.Version != s.Base.Version {
 		h.unpinOutput = f.Conn.PinLater(h.output.At.Version)
 	}
