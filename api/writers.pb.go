@@ -360,13 +360,15 @@ func (x *Save) GetBaseSize() uint64 {
 type Output struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The start and the end of each range, in rising order; up to MaxOutputRanges. Without rivals, one around all will do.
-	Saved         []uint64 `protobuf:"varint,1,rep,packed,name=saved" json:"saved,omitempty"`
-	Size          uint64   `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`          // how long the file would be if nobody else had written it
-	At            *FileAt  `protobuf:"bytes,3,opt,name=at" json:"at,omitempty"`               // where the file last had all of saved, if that is not Save.start
-	Rivals        bool     `protobuf:"varint,4,opt,name=rivals" json:"rivals,omitempty"`      // The writer knows of rivals. Its own file is then only what saved names of its start.
-	Equal         []uint64 `protobuf:"varint,5,rep,packed,name=equal" json:"equal,omitempty"` // as saved, and up to MaxEdits: where the edits write the bytes that the file has already
-	Parts         bool     `protobuf:"varint,6,opt,name=parts" json:"parts,omitempty"`        // With settle: the edits change a rival's bytes, so the writer's own file takes the place.
-	Common        bool     `protobuf:"varint,7,opt,name=common" json:"common,omitempty"`      // With parts: the rivals have written all of saved too, so their file is whole without this writer.
+	Saved  []uint64 `protobuf:"varint,1,rep,packed,name=saved" json:"saved,omitempty"`
+	Size   uint64   `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`          // how long the file would be if nobody else had written it
+	At     *FileAt  `protobuf:"bytes,3,opt,name=at" json:"at,omitempty"`               // where the file last had all of saved, if that is not Save.start
+	Rivals bool     `protobuf:"varint,4,opt,name=rivals" json:"rivals,omitempty"`      // The writer knows of rivals. Its own file is then only what saved names of its start.
+	Equal  []uint64 `protobuf:"varint,5,rep,packed,name=equal" json:"equal,omitempty"` // as saved, and up to MaxEdits: where the edits write the bytes that the file has already
+	Parts  bool     `protobuf:"varint,6,opt,name=parts" json:"parts,omitempty"`        // With settle: the edits change a rival's bytes, so the writer's own file takes the place.
+	Common bool     `protobuf:"varint,7,opt,name=common" json:"common,omitempty"`      // With parts: the rivals have written all of saved too, so their file is whole without this writer.
+	// Patch.base may have bytes of others. If so, or if the file has changed since, edits within saved are refused too.
+	Joined        bool `protobuf:"varint,8,opt,name=joined" json:"joined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +448,13 @@ func (x *Output) GetParts() bool {
 func (x *Output) GetCommon() bool {
 	if x != nil {
 		return x.Common
+	}
+	return false
+}
+
+func (x *Output) GetJoined() bool {
+	if x != nil {
+		return x.Joined
 	}
 	return false
 }
@@ -717,7 +726,7 @@ const file_api_writers_proto_rawDesc = "" +
 	"\bREPEATED\x10\x01\x12\r\n" +
 	"\tOVERTAKEN\x10\x02\x12\a\n" +
 	"\x03WON\x10\x03\x12\r\n" +
-	"\tDISPLACED\x10\x04\"\xaf\x01\n" +
+	"\tDISPLACED\x10\x04\"\xc7\x01\n" +
 	"\x06Output\x12\x14\n" +
 	"\x05saved\x18\x01 \x03(\x04R\x05saved\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1f\n" +
@@ -725,7 +734,8 @@ const file_api_writers_proto_rawDesc = "" +
 	"\x06rivals\x18\x04 \x01(\bR\x06rivals\x12\x14\n" +
 	"\x05equal\x18\x05 \x03(\x04R\x05equal\x12\x14\n" +
 	"\x05parts\x18\x06 \x01(\bR\x05parts\x12\x16\n" +
-	"\x06common\x18\a \x01(\bR\x06common\"6\n" +
+	"\x06common\x18\a \x01(\bR\x06common\x12\x16\n" +
+	"\x06joined\x18\b \x01(\bR\x06joined\"6\n" +
 	"\x06FileAt\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"L\n" +

@@ -6,7 +6,7 @@
 
 **Cause.** Equal bytes became each writer's own, and nobody looked at a writer's own ranges again.
 
-**Fix.** A rival's save over its own ranges is compared too, if the file has unseen changes: with what the writer left there, in the version of its first or its last save.
+**Fix.** A rival's save over its own ranges is compared too, if the file has bytes of others: with what the writer left there, in the version of its first or its last save.
 
 **Cost.** Such a save takes a second commit, and reads those ranges twice.
 

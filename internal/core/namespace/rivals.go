@@ -109,7 +109,8 @@ func (e *Editor) checkRivals(op *api.Patch, file *Entry, w Writer) error {
 	if err != nil {
 		return err
 	}
-	if !unseen || op.GetNoFingerprint() { // Otherwise a rival who wrote the same bytes may have changed them since.
+	// A rival who wrote the same bytes as this writer may have changed them since.
+	if shared := unseen || output.GetJoined(); !shared || op.GetNoFingerprint() {
 		offsets = offsets.Without(output.GetSaved())
 	}
 	if op.GetNoFingerprint() { // No refusal may tell a sender who cannot read the file where that has zeros.

@@ -99,16 +99,16 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	},
 	"a rank that overwrites another's part": {"a trunc; b trunc; b 0 B; b sync; a 1 A; a close; b 1 B; b close", "BB", "BA?"},
 	"a job that also appends": {
-		"a trunc; a 0 A; a sync; a append a; a sync; b open; b size 0; b 0 BBB; b close; a 2 A; a close", "AaA", "BBB",
+		"a trunc; a 0 A; a sync; a log; a append a; a sync; b open; b size 0; b 0 BBB; b close; a 2 A; a close", "AaA", "BBB",
 	},
 	"a job whose append goes on to its rerun": {
-		"a trunc; a 0 A; a sync; a append a; b trunc; b 0 B; b close; a 1 A; a close", "AA", "Ba?",
+		"a trunc; a 0 A; a sync; a log; a append a; b trunc; b 0 B; b close; a 1 A; a close", "AA", "Ba?",
 	},
 	"a job whose append goes on to a rewrite by ftruncate": {
-		"a trunc; a 0 A; a sync; a append a; b open; b size 0; b 0 B; b close; a 1 A; a close", "AA", "Ba",
+		"a trunc; a 0 A; a sync; a log; a append a; b open; b size 0; b 0 B; b close; a 1 A; a close", "AA", "Ba",
 	},
 	"copytruncate of a job that also appends": {
-		"a trunc; a 0 AA; a sync; b empty; a append a; a sync; a 2 A; a close", "a.A", "",
+		"a trunc; a 0 AA; a sync; b empty; a log; a append a; a sync; a 2 A; a close", "a.A", "",
 	},
 	"two outputs that begin alike": {
 		"a trunc; b trunc; a 0 --; a sync; b 0 --; b sync; a 0 A; a sync; b 0 BB; b close; a 1 A; a close", "AA", "BB",
@@ -116,9 +116,9 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"two outputs that differ in their last header": {
 		"a trunc; b trunc; b 0 -; b sync; a 0 -xx; a sync; a 0 A; a close; b 1 x; b sync; b 0 B; b close", "Bx", "",
 	},
-	"an output that ends in an append": {"a trunc; b trunc; b 0 BBB; b close; a 0 A; a append a; a close", "Aa", "BBB"},
+	"an output that ends in an append": {"a trunc; b trunc; a log; b 0 BBB; b close; a 0 A; a append a; a close", "Aa", "BBB"},
 	"copytruncate of a log that another has added to": {
-		"a trunc; a 0 A; a sync; b open; b append b; b close; a empty; a 1 A; a close", ".A", "",
+		"a trunc; a 0 A; a sync; b open; b log; b append b; b close; a empty; a 1 A; a close", ".A", "",
 	},
 	"a rank that only made the file": {"b open; a trunc; a 0 hA; a close; b 2 B; b sync; b 0 H; b close", "HAB", ""},
 	"a rank that reads the header first": {
@@ -179,9 +179,10 @@ func (s story) do(words []string) (err error) {
 		s.files[who] = s.open(path, os.O_CREATE, "")
 	case "trunc":
 		s.files[who] = s.open(path, os.O_CREATE|os.O_TRUNC, "")
+	case "log":
+		s.files[who+" too"] = s.open(path, os.O_APPEND, "")
 	case "append":
-		appender := s.open(path, os.O_APPEND, string(s.bytes(last)))
-		s.files[who+" too"] = appender
+		_, err = s.files[who+" too"].Write(s.bytes(last))
 	case "waits":
 		s.files[who+" too"] = s.open(path, os.O_TRUNC, "")
 	case "read":

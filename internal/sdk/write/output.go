@@ -76,7 +76,7 @@ func (h *Handle) describeOutput(r request) *api.Output {
 	}
 	o := h.output
 	described := &api.Output{Size: o.Size, Saved: o.Saved, Rivals: h.rivals, Equal: r.equal, Parts: r.parts}
-	described.Common = r.common
+	described.Common, described.Joined = r.common, o.Joined
 	if !h.rivals && len(o.Saved) > 0 {
 		described.Saved = byteset.Between(o.Saved[0], o.Saved.End())
 	}
