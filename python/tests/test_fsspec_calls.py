@@ -4,6 +4,7 @@ import gc
 import os
 import random
 import shutil
+import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import nullcontext, suppress
 from pathlib import Path
@@ -180,6 +181,17 @@ def test_a_removal_whose_last_name_is_missing_is_refused(fs: Any, top: str) -> N
     assert fs.exists(top)
 
 
+def test_a_descriptors_name_means_the_callers_file(fs: Any, top: str) -> None:
+    with tempfile.TemporaryFile(buffering=0) as file:
+        file.write(b"mine")
+        fs.put(f"/dev/fd/{file.fileno()}", f"{top}/out")
+    ours, theirs = os.pipe()
+    fs.client.download(f"{top}/out", f"/dev/fd/{theirs}")
+    os.close(theirs)
+    with open(ours, "rb") as pipe:
+        assert pipe.read() == b"mine"
+
+
 def test_swapped_files_have_other_keys(fs: Any, top: str) -> None:
     with fs.transaction:
         fs.pipe({f"{top}/a/genotype": b"AA", f"{top}/b/genotype": b"TT"})
@@ -321,3 +333,23 @@ def test_random_calls_act_as_on_a_local_disk(fs: Any, top: str, tmp_path: Path, 
             shutil.rmtree(saved)
         assert contents(fs, top) == wanted, calls
     assert made >= 5
+
+
+def test_rm_of_a_pattern_leaves_what_is_moved_there_meanwhile(
+    fs: Any, top: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    fs.pipe({f"{top}/run/calls.vcf": b"old", f"{top}/rerun/calls.vcf": b"new"})
+    in_order = type(fs)._in_order
+
+    def after_a_swap(*arguments: Any) -> None:
+        fs.client.move(f"{top}/run", f"{top}/aside")
+        fs.client.move(f"{top}/rerun", f"{top}/run")
+        in_order(*arguments)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(type(fs), "_in_order", after_a_swap)
+        with pytest.raises(OSError, match="moved there"):
+            fs.rm(f"{top}/run/*")
+    assert contents(fs, f"{top}/run") == {"calls.vcf": b"new"}
+    fs.rm(f"{top}/run/*")
+    assert contents(fs, f"{top}/run") == {}
