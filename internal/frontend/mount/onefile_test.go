@@ -1,0 +1,132 @@
+//go:build linux
+
+package mount
+
+import (
+	"flag"
+	"hash/fnv"
+	"runtime/debug"
+	"slices"
+	"testing"
+
+	"github.com/coppicefs/coppice/internal/lab/onefile"
+)
+
+var (
+	deeper    = flag.Int("deeper", 0, "TestEveryShortStory takes so many more steps; each costs about 8 times as much")
+	onlyStory = flag.String("story", "", "TestEveryShortStory plays only this story, and logs each call")
+)
+
+// The beginnings of the scopes spend no depth on what nearly every story needs. A step can be several calls.
+var storyScopes = []struct {
+	name      string
+	beginning onefile.Story
+	depth     int
+	steps     [][]onefile.Story
+}{
+	{"anything", "", 2, anySteps},
+	{"anything-beside-a-job", "a1 trunc write sync", 2, anySteps},
+	{"rivals", "a1 trunc; b1 trunc", 3, [][]onefile.Story{
+		onefile.Steps("a1 b1", "header", "write", "at1 sync", "at0 sync", "close"),
+	}},
+	{"ranks", "a1 trunc; b1 trunc; a1 header at1 sync", 2, [][]onefile.Story{
+		onefile.Steps("a1 b1", "header", "at2", "at0 sync", "cut", "lock", "close"),
+	}},
+	{"rewrites", "a1 trunc write sync", 3, [][]onefile.Story{
+		onefile.Steps("a1", "write sync"),
+		onefile.Steps("a2", "read lock close", "log write"),
+		onefile.Steps("b1", "trunc write close", "open empty write close"),
+		onefile.Steps("b", "truncate"),
+		onefile.Steps("c1", "open empty write close"),
+	}},
+	{"removals", "c put; a1 open; b1 open", 3, [][]onefile.Story{
+		onefile.Steps("a1", "at0 sync", "close"),
+		onefile.Steps("b1", "at1 sync", "at2 close"),
+		onefile.Steps("c", "rm", "rmdir", "restore", "put"),
+	}},
+	{"logs", "a1 log write sync; b1 log", 3, [][]onefile.Story{
+		onefile.Steps("a1 b1", "write sync", "close"),
+		onefile.Steps("a", "deaf", "rm", "truncate"),
+	}},
+	{"outages", "a1 trunc", 3, [][]onefile.Story{
+		onefile.Steps("a1", "write", "write close"),
+		onefile.Steps("a", "away", "doubt", "kill"),
+		onefile.Steps("b1", "trunc write write close"),
+	}},
+	{"expiry", "a1 trunc write sync; a away", 2, [][]onefile.Story{
+		onefile.Steps("a1", "write"),
+		onefile.Steps("c", "put age", "rm age", "mv age restart"),
+	}},
+	{"lost-locks", "a hold; a1 trunc write sync", 2, [][]onefile.Story{
+		onefile.Steps("a1", "write", "lock", "close"),
+		onefile.Steps("a", "away back"),
+		onefile.Steps("c", "rm"),
+	}},
+}
+
+var anySteps = [][]onefile.Story{
+	onefile.Steps("a1 a2 b1 b2", "trunc", "open", "log", "read"),
+	onefile.Steps("a1 a2 b1 b2", "write", "at0", "at2", "empty", "cut", "sync", "flush", "close", "exit", "lock", "unlock"),
+	onefile.Steps("c1", "open", "append", "at0", "empty", "sync", "close"),
+	onefile.Steps("a", "cat", "rm", "mv", "truncate", "deaf", "doubt", "away", "back", "kill"),
+	onefile.Steps("c", "put", "rm", "rmdir", "tidy", "mv", "restore", "revert", "wait"),
+}
+
+// TestEveryShortStory needs no FUSE. It is not parallel: see onefile.NewStage.
+func TestEveryShortStory(t *testing.T) {
+	if *onlyStory != "" {
+		keepsPromises(t, onefile.Story(*onlyStory))
+		return
+	}
+	for _, s := range storyScopes {
+		t.Run(s.name, func(t *testing.T) {
+			scope := onefile.Scope{Beginning: s.beginning, Steps: slices.Concat(s.steps...), Depth: s.depth + *deeper}
+			if detectsRaces() { // Each story then costs about as much as a step more would.
+				scope.Depth--
+			}
+			searchStories(t, scope)
+		})
+	}
+}
+
+func searchStories(t *testing.T, scope onefile.Scope) {
+	const maxReports = 3 // There are so many for each kind of breach.
+	played, digest := 0, fnv.New32()
+	reports, knownBugs := map[onefile.Breach]int{}, map[string]int{}
+	for result := range newStage(t).Search(scope) {
+		played++
+		digest.Write([]byte(result.String()))
+		for _, v := range result.Violations {
+			if name := result.KnownAs(v); name != "" {
+				knownBugs[name]++
+				continue
+			}
+			reports[v.Breach]++
+			if reports[v.Breach] <= maxReports {
+				t.Error(result)
+			}
+			break
+		}
+	}
+	if played == 0 {
+		t.Error("the scope has no story")
+	}
+	t.Logf("%d stories, whose results have the digest %08x; violations by known bugs: %v", played, digest.Sum32(), knownBugs)
+}
+
+func detectsRaces() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+func keepsPromises(t *testing.T, story onefile.Story) {
+	t.Helper()
+	result, ok := newStage(t).Play(story)
+	if !ok {
+		t.Fatalf("%s: one of its calls cannot be made", story)
+	}
+	t.Log(result)
+	if len(result.Violations) > 0 {
+		t.Fail()
+	}
+}

@@ -1,0 +1,269 @@
+//go:build linux
+
+package onefile
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/coppicefs/coppice/client"
+)
+
+// Breach is a way to break a promise.
+type Breach string
+
+// Each of these has one check below, but for the last, which compares two stories.
+const (
+	Garbled    Breach = "a byte is misplaced, repeated or made up (P3, P45)"
+	Lost       Breach = "a confirmed byte is in neither the tree nor the trash (P1, P24, P47)"
+	Mixed      Breach = "two rewrites are mixed (P47)"
+	Part       Breach = "a part passes for the whole (P37)"
+	Holed      Breach = "a whole file has a hole in place of a rival's bytes (P46)"
+	Scattered  Breach = "no file has all of a closed output (P40)"
+	NeverWhole Breach = "a closed rewrite is whole nowhere (P40, P47)"
+	Missing    Breach = "the file lacks what one of its writers saved (P25, P45, P46, P49)"
+	Unfinished Breach = "the file is unfinished after its last close (P38, P41)"
+	Refused    Breach = "a call fails for no reason (P6, P40)"
+	Stale      Breach = "an open shows old bytes (P44)"
+	Disturbed  Breach = "a reader or a lost answer changes the result (P3, P48)"
+)
+
+// Violation is a broken promise.
+type Violation struct {
+	Breach Breach
+	Detail string
+}
+
+// Each check describes the first violation that it finds, or returns "".
+var checks = []struct {
+	breach Breach
+	find   func(*record) string
+}{
+	{Garbled, (*record).garbled}, {Lost, (*record).lost}, {Mixed, (*record).mixed}, {Part, (*record).part},
+	{Holed, (*record).holed}, {Scattered, (*record).scattered}, {NeverWhole, (*record).neverWhole},
+	{Missing, (*record).missing}, {Unfinished, (*record).unfinished}, {Refused, (*record).refused},
+	{Stale, (*record).stale},
+}
+
+func (r *record) violations() (all []Violation) {
+	for _, check := range checks {
+		if detail := check.find(r); detail != "" {
+			all = append(all, Violation{check.breach, detail})
+		}
+	}
+	return all
+}
+
+func (r *record) garbled() string {
+	for _, s := range r.sightings() {
+		lastAppend := map[*opening]moment{}
+		for offset, tag := range []byte(s.bytes) {
+			if tag == hole {
+				continue
+			}
+			i := slices.IndexFunc(r.changes, func(c *change) bool { return c.tag == tag })
+			if i < 0 || strings.IndexByte(s.bytes, tag) != offset {
+				return fmt.Sprintf("%c in %v", tag, s.file)
+			}
+			b := r.changes[i]
+			if (b.kind == wrote && b.offset != offset) || (b.kind == appended && b.made < lastAppend[b.by.opening]) {
+				return fmt.Sprintf("%c in %v", tag, s.file)
+			}
+			if b.kind == appended {
+				lastAppend[b.by.opening] = b.made
+			}
+		}
+	}
+	return ""
+}
+
+func (r *record) lost() string {
+	for _, b := range r.changes {
+		kept := slices.ContainsFunc(r.ends(), func(f file) bool { return f.has(b) })
+		if b.tag != 0 && b.confirmed != never && !kept && !r.knowinglyDestroyed(b) {
+			return fmt.Sprintf("%c", b.tag)
+		}
+	}
+	return ""
+}
+
+func (r *record) mixed() string {
+	for _, s := range r.sightings() {
+		for i, x := range r.outputs {
+			for _, y := range r.outputs[:i] {
+				if s.whole && s.hasSomeOf(x) && s.hasSomeOf(y) && r.rivals(x, y, s.at) {
+					return s.file.String()
+				}
+			}
+		}
+	}
+	return ""
+}
+
+// part leaves out Writers, each of whose saves is whole, and appenders, whose closes may be.
+func (r *record) part() string {
+	for _, s := range r.sightings() {
+		for _, o := range r.outputs {
+			if !s.whole || !o.onMount() || o.Verb == "log" || !s.hasSomeOf(o) {
+				continue
+			}
+			if s.at < o.closed {
+				return fmt.Sprintf("%v, which %s has not closed", s.file, o.Actor)
+			}
+			if all := r.lasting(o); !s.hasAll(all) {
+				return fmt.Sprintf("%v, though %s wrote %s", s.file, o.Actor, tagsOf(all))
+			}
+		}
+	}
+	return ""
+}
+
+// holed looks at a rewrite that has taken the place of a rival's confirmed bytes, and has written nothing there.
+// A truncation under a writer, as by copytruncate, may leave any hole.
+func (r *record) holed() string {
+	for _, x := range r.outputs {
+		if !r.final.whole || !x.onMount() || !r.final.hasSomeOf(x) || len(r.lasting(x)) < len(x.bytes) {
+			continue
+		}
+		for _, b := range r.changes {
+			if b.kind != wrote || b.offset >= len(r.final.bytes) || r.final.bytes[b.offset] != hole {
+				continue
+			}
+			together := b.by.openAt(x.began) || (x.openAt(b.by.began) && r.treeAt(b.by.began-1).bytes == "")
+			removed := r.removedDuring(x.opening) || r.removedDuring(b.by.opening)
+			lasts := slices.Contains(r.lasting(b.by), b)
+			if together && !removed && lasts && b.by.onMount() && b.confirmed < x.closed && r.rivals(x, b.by, x.closed) {
+				return fmt.Sprintf("%v lacks %c", r.final, b.tag)
+			}
+		}
+	}
+	return ""
+}
+
+func (r *record) scattered() string {
+	for _, o := range r.outputs {
+		all := r.lasting(o)
+		found := slices.ContainsFunc(r.ends(), func(f file) bool { return f.hasAll(all) })
+		if o.closed != never && o.failed == never && !found {
+			return fmt.Sprintf("%s wrote %s", o.Actor, tagsOf(all))
+		}
+	}
+	return ""
+}
+
+// neverWhole concerns a rewrite that has met nobody but one rival. Any other writer may have left it unfinished.
+func (r *record) neverWhole() string {
+	for _, o := range r.outputs {
+		met := slices.DeleteFunc(slices.Clone(r.outputs), func(other *output) bool {
+			return other == o || !other.mayWrite() || other.closed < o.began
+		})
+		shared := len(met) > 1 || slices.ContainsFunc(met, func(other *output) bool {
+			return other.began != other.opened || o.began != o.opened || !r.rivals(o, other, never-1)
+		})
+		if !o.rewrite || len(o.bytes) == 0 || shared || o.failed != never || r.lastMishap() != 0 {
+			continue
+		}
+		all := r.lasting(o)
+		if !slices.ContainsFunc(r.ends(), func(f file) bool { return f.whole && f.hasAll(all) }) {
+			return fmt.Sprintf("%s wrote %s", o.Actor, tagsOf(all))
+		}
+	}
+	return ""
+}
+
+// missing concerns those who have shared the file since it last began anew. It demands nothing if some of them are
+// rivals, or if a writer of the former file may have brought that back, since then the last save wins.
+func (r *record) missing() string {
+	start := r.lastFreshStart()
+	var due []*change
+	for _, b := range r.changes {
+		former := b.by.began < start
+		switch {
+		case former && b.kind != appended && b.confirmed > start && b.by.mayActAfter(start):
+			return ""
+		case former && (b.made < start || r.removedDuring(b.by.opening)):
+		case b.tag != 0 && r.mayHaveRival(b):
+			return ""
+		case b.tag == 0 || b.confirmed == never:
+		case !slices.ContainsFunc(r.changes, func(c *change) bool { return c.mayDestroy(b) }):
+			due = append(due, b)
+		}
+	}
+	if r.final.hasAll(due) {
+		return ""
+	}
+	return fmt.Sprintf("%v, and not all of %s", r.final, tagsOf(due))
+}
+
+// unfinished excuses a mishap, unless the file was rewritten afterwards while nobody else had it open.
+func (r *record) unfinished() string {
+	mishap := r.lastMishap()
+	rewritten := slices.ContainsFunc(r.outputs, func(o *output) bool {
+		alone := !slices.ContainsFunc(r.openings, func(other *opening) bool {
+			return other != o.opening && other.closed > o.began && other.died > o.began
+		})
+		return o.rewrite && o.opened > mishap && o.failed == never && len(o.bytes) > 0 && alone
+	})
+	for _, f := range []file{r.final, r.atOnce} {
+		if f.exists && !f.whole && (mishap == 0 || rewritten) {
+			return f.String()
+		}
+	}
+	return ""
+}
+
+func (r *record) refused() string {
+	for _, c := range r.calls {
+		if c.err != nil && !r.mayFail(c) {
+			return fmt.Sprintf("%v: %v", c.Call, c.err)
+		}
+	}
+	return ""
+}
+
+// mayFail reports whether the documents give a reason for the failure of a call.
+func (r *record) mayFail(c outcome) bool {
+	meanwhile := func(verbs ...string) bool {
+		return r.happened(func(other outcome) bool {
+			return other.Is(verbs...) && other.machine() != c.machine() && c.through.opened < other.at && other.at < c.at
+		})
+	}
+	beingWritten := slices.ContainsFunc(r.openings, func(o *opening) bool { return o.mayActAfter(c.at) })
+	switch {
+	case wentToTrash(c.Call, c.err):
+		return meanwhile("rm", "rmdir", "tidy")
+	case r.wasCutOff(c.machine(), c.at):
+		return true
+	case c.Is("tidy", "restore"):
+		return beingWritten || r.happened(outcome.isOutage)
+	case c.Verb == "revert":
+		return errors.Is(c.err, client.ErrExpired)
+	case c.through == nil:
+		return false
+	case c.Verb == "lock" && (errors.Is(c.err, syscall.EAGAIN) || errors.Is(c.err, syscall.ESTALE)):
+		return slices.ContainsFunc(r.openings, func(o *opening) bool { return o != c.through && o.openAt(c.at) }) ||
+			r.happened(outcome.isOutage)
+	case !c.through.onMount(): // A Writer settles no conflict (P54).
+		overlaps := slices.ContainsFunc(r.openings, func(o *opening) bool {
+			return o != c.through && o.opened < c.at && (o.opened > c.through.opened || o.mayActAfter(c.through.opened))
+		})
+		return overlaps || meanwhile("rm", "rmdir", "tidy", "mv")
+	}
+	return errors.Is(c.err, syscall.EIO) && r.leftHole(c.machine())
+}
+
+// stale concerns a mount that is not writing the file, and so has nothing of its own to show.
+func (r *record) stale() string {
+	for _, c := range r.calls {
+		writing := slices.ContainsFunc(r.openings, func(o *opening) bool {
+			return o.machine() == c.Actor && o.mayActAfter(c.at)
+		})
+		if c.read.exists && !writing && c.read.bytes != c.tree.bytes && c.read.bytes != r.treeAt(c.at-1).bytes {
+			return fmt.Sprintf("%v, and not %v", c.read, c.tree)
+		}
+	}
+	return ""
+}
