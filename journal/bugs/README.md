@@ -18,8 +18,17 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A truncation cut off what another mount appended after it](a-truncation-cut-off-later-appends.md)
 - [A write at an offset cut off appends that had been saved in doubt](a-write-at-an-offset-cut-appends-in-doubt.md)
 - [An open file was patched into the one that a restore of `/` had put there](an-open-file-patched-a-restored-one.md)
+- [Ranks that wrote the same header lost their parts](ranks-with-one-header-lose-their-parts.md)
+- [A reader's lock mixed two rewrites](readers-lock-mixes-two-rewrites.md)
+- [A replaced output reached the trash with holes, and its `close` succeeded](replaced-output-has-holes.md)
 - [A replacing save took the place of a directory](save-replaced-a-directory.md)
 - [The timer emptied a file whose first save was in doubt](the-timer-emptied-a-file-whose-save-was-in-doubt.md)
+- [A `stat` undid the last byte of a mapping](mapped-last-byte-is-undone.md)
+- [A second `msync` in an outage dropped its pages](msync-in-an-outage-drops-pages.md)
+- [A lost lock dropped another program's mapped pages](lost-lock-drops-mapped-pages.md)
+- [`ln` of a mapped file cloned its old bytes](ln-of-a-mapped-file-clones-old-bytes.md)
+- [A failed save outlived its lock](failed-save-outlives-its-lock.md)
+- [`cp` of an imported file stored nothing](cp-of-an-imported-file-stores-nothing.md)
 
 **Wrong answers**
 
@@ -49,6 +58,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A lookup left a replaced file unfinished](a-lookup-left-a-replaced-file-unfinished.md)
 - [A lost mark took the place of a writer who died later](a-lost-mark-takes-a-later-dead-writers-place.md)
 - [A first save made its file twice](a-first-save-made-its-file-twice.md)
+- [A rewrite by `ftruncate` was mixed with another](ftruncate-mixes-two-rewrites.md)
+- [Two rewrites were mixed if one wrote its header last](header-last-mixes-two-rewrites.md)
+- [A job that was cut off was mixed with its rerun](rerun-mixes-with-a-writer-that-was-cut-off.md)
+- [Two rewrites were mixed around a truncation](rewrite-after-truncate-mixes.md)
 - [Two uses of a mark left a file unfinished](two-uses-of-a-mark-left-a-file-unfinished.md)
 - [A mark in doubt was taken for a lost one](a-mark-in-doubt-was-taken-for-a-lost-one.md)
 - [A mount finished the part that it joined](a-mount-finished-the-part-that-it-joined.md)
@@ -102,6 +115,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Files made by the user who mounted stored no owner](the-mounters-files-had-no-owner.md)
 - [Two jobs that published one name got a mix of both files](two-publishers-mixed-their-files.md)
 - [Two jobs that made one file with O_TRUNC left a mix of both](two-rewrites-of-a-new-file-were-mixed.md)
+- [What a mapping wrote was stale after its program's exit](mapped-output-is-stale-after-exit.md)
+- [An open with no lookup read old bytes](open-without-lookup-reads-old-bytes.md)
+- [An appender's position was wrong under a lock](append-offset-is-stale-under-a-lock.md)
+- [A lock showed old bytes after an outage](lock-shows-old-bytes-after-an-outage.md)
+- [A pause of the servers cut a shell's glob short](a-shells-glob-is-cut-short-by-a-pause.md)
+- [A lock that had failed stayed held](failed-lock-stays-held.md)
+- [A save that was sent again replaced a later file](resend-overwrites-a-later-file.md)
 
 **Access**
 
@@ -238,6 +258,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A backup to SeaweedFS stored a body that was damaged on the way](backup-stores-a-body-damaged-on-the-way.md)
+- [One lost list made a whole backup useless](one-lost-list-voids-a-backup.md)
+- [A backup replaced a lost pack by a damaged one, and gave it a new hash](backup-copies-damage-over-a-lost-pack.md)
+- [A full backup, and the prune after it, passed an object that had rotted](backups-succeed-over-a-rotted-object.md)
 - [A backup succeeded without an object that its place had lost](a-backup-succeeded-without-a-lost-object.md)
 - [A follower's prune deleted the backup that its next one built on](a-followers-prune-deleted-its-own-base.md)
 - [A backup of a damaged tree left out a fresh pack](a-backup-of-a-damaged-tree-left-out-a-fresh-pack.md)
@@ -253,6 +277,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A file that was closed before a backup was unfinished in it](backup-has-a-closed-file-unfinished.md)
 - [Under `--ack replicated`, `backup get` failed and every backup was a full one](backups-of-a-replicated-tree-could-not-be-read.md)
 - [A gateway's page acknowledged a delete](a-gateways-page-acknowledged-a-delete.md)
 - [A restore passed over the backup that had just finished](a-restore-passed-over-the-newest-backup.md)
@@ -266,6 +291,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A wrong clock stopped `backup` and `recover`](clock-skew-stops-backup-and-recover.md)
+- [A follower never backed up again after `relocate`, and never exited](follower-never-backs-up-after-relocate.md)
 - [A backup's work follows the size of the tree](a-backup-asks-about-every-chunk.md)
 - [A deep tree counted as damaged, and was not backed up](a-deep-tree-counts-as-damaged.md)
 - [A chunk of over 1 GiB failed every backup](a-huge-chunk-fails-every-backup.md)
@@ -330,11 +357,16 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A resumed `fsck --imports` skipped what had been checked without that flag](resumed-fsck-skips-the-imports.md)
+- [`ack --wait` succeeded for a write that a recovery had lost](ack-wait-succeeds-for-a-write-that-recover-lost.md)
+- [A proxy's 404 passed for lost data](gateways-404-passes-for-lost-data.md)
 - [A gateway's page was taken for a stop marker](a-gateways-page-was-taken-for-a-stop-marker.md)
 - [A gateway's pages misled a recovery](a-gateways-pages-misled-a-recovery.md)
 - [A recovery returned an abandoned restore](an-abandoned-restore-misleads-a-recovery.md)
 - [An interrupted prune, recovery or repair said "it did not happen"](an-interrupted-prune-said-that-nothing-happened.md)
 - [A request for another range released one ahead of its write](another-range-released-one-ahead-of-its-write.md)
+- [A kept save made a whole file of a restored part](kept-save-makes-a-whole-of-a-part-after-restore.md)
+- [A file that was open across a recovery passed for whole, without its middle](open-file-gets-a-hole-after-recover.md)
 - [`relocate` could say "it did not happen" with a swap on its way](relocate-forgot-a-swap-in-doubt.md)
 - [The restore of a directory let a second client take a lock in it](restore-of-a-directory-dropped-its-locks.md)
 - [Version numbers were used again](version-numbers-were-used-again.md)
@@ -359,6 +391,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Faults of tests**
 
+- [A late PUT put back the object that a test had deleted](a-late-put-undid-a-tests-loss.md)
 - [Four tests failed in a shell that was set up for TLS](tests-take-settings-from-the-shell.md)
 
 ## The SDK
@@ -368,12 +401,24 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A late renewal cut a write lease from seven days to two minutes](a-late-renewal-shortened-a-write-lease.md)
 - [A save that was held up landed on top of a resave](a-held-up-save-landed-on-a-resave.md)
 - [On Ceph, an upload's URL can spoil a committed chunk](an-upload-url-spoils-a-committed-chunk.md)
+- [A closed `Writer` replaced a file by an empty one](closed-writer-saves-an-empty-file.md)
 - [A redirected upload was acknowledged with nothing stored](redirected-upload-acknowledged.md)
+- [A repeated `SaveTo` committed its transaction twice](repeated-saveto-commits-its-transaction-twice.md)
 - [resave blended two files](resave-blended-two-files.md)
 - [A save to another file overwrote it without the trash](save-elsewhere-skipped-the-trash.md)
+- [A compressed file that Python closed was not saved](fsspec-compressed-write-saves-nothing.md)
+- [A text file of fsspec saved a part](fsspec-text-file-saves-a-part.md)
+- [The pairs of one fsspec move overwrote each other](fsspec-list-move-loses-files.md)
+- [A create-only put in an fsspec transaction replaced a file](fsspec-create-only-put-overwrites-in-transaction.md)
+- [fsspec took a name with brackets for a pattern](fsspec-rm-of-a-bracketed-name-takes-another.md)
+- [`Tx.Put` kept its caller's buffer](tx-put-keeps-the-callers-buffer.md)
 
 **Wrong answers**
 
+- [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
+- [Damaged bytes of a large imported object were returned as data](damaged-range-of-an-import-is-returned.md)
+- [A refused `WriteAt` was saved in part](failed-writeat-is-saved-in-part.md)
+- [A kept `SaveTo` was resaved into its source](kept-saveto-is-resaved-into-its-source.md)
 - [Python left a file out of a transaction, and took an outage for an empty directory](python-passed-over-failures.md)
 - [A copy over the sender's own mark made a part whole](a-copy-over-ones-own-mark-made-a-part-whole.md)
 - [A forgotten finish was judged by another file of its name](a-forgotten-finish-was-judged-by-another-file.md)
@@ -398,18 +443,29 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A pin that may exist was reported as not taken](pin-in-doubt-reported-as-refused.md)
 - [resave saved to another name if the right one was not UTF-8](resave-changed-a-name.md)
 - [A resave misjudged whether a file was whole](resave-misjudged-whether-a-file-was-whole.md)
+- [A repeated `Sync` denied an append that had been saved](sync-denies-an-append-that-was-saved.md)
 - [A Writer decided what to do before it knew what its last save had done](writer-decided-before-its-doubt.md)
 - [A Writer read zeros where another had cut its file](writer-read-zeros-after-a-cut.md)
 - [A file with 4,096 writers forgot an append, which then landed twice](a-full-file-forgot-an-append.md)
+- [A `Writer`'s rewrite was no rewrite](writers-rewrite-is-no-rewrite.md)
+- [An fsspec transaction ignored its own earlier steps](fsspec-transaction-plans-from-the-old-tree.md)
+- [One fsspec call read several versions](fsspec-recursive-get-and-copy-mix-versions.md)
+- [After an interrupt, Python's reads gave other bytes](python-read-after-an-interrupt-gives-other-bytes.md)
+- [fsspec's checked cache missed a swap of two directories](fsspec-checked-cache-misses-a-swap.md)
+- [fsspec's `du` gave 0 for hidden totals](fsspec-du-gives-zero-above-what-it-may-read.md)
+- [A nested fsspec transaction committed a part of the outer one](fsspec-nested-transaction-commits-a-part.md)
+- [A transaction's second mark dropped its first](second-mark-in-a-transaction-drops-the-first.md)
 
 **Access**
 
 - [A token that might only write read small files by their fingerprints](a-write-only-token-read-files-by-fingerprints.md)
 - [A token that might only write learnt a file's new name](a-write-only-token-learnt-a-new-name.md)
 - [Two jobs with write-only tokens mixed their bytes](writers-who-could-not-read-mixed-their-bytes.md)
+- [fsspec's `put` and `copy` opened private files](fsspec-put-opens-private-files.md)
 
 **Waits, refusals and cost**
 
+- [One dead HTTP/2 connection hung every transfer of a mount](one-dead-http2-connection-hangs-a-mount.md)
 - [A forced put lost its sender's own mark](a-forced-put-lost-its-own-mark.md)
 - [A pin or write lease stopped being renewed after one refusal](a-pin-stopped-being-renewed.md)
 - [A read failed as expired before it had pinned its version](a-read-expired-before-its-pin.md)
@@ -473,6 +529,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`trash restore` exited with 0, and left files in the trash without a word](trash-restore-left-items-in-silence.md)
 - [`trash restore` brought back an older directory in place of the files that had followed it](trash-restore-preferred-an-older-directory.md)
 - [`trash restore` still brought back an old file in place of one that went with a directory](trash-restore-still-brought-back-a-stale-file.md)
+- [`sync` took two files of one size and mtime for equal](sync-get-keeps-stale-bytes.md)
+- [`put` took a mix of a file that changed through a mapping](put-takes-a-mix-of-a-mapped-file.md)
 
 **Access**
 
@@ -480,6 +538,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`get` over a private local file made it readable by all](get-opened-a-private-local-file.md)
 - [`get -r` wrote through a local symlink](get-wrote-through-a-local-symlink.md)
 - [A restore or a put opened up what was private](private-directories-were-opened-up.md)
+- [`sync` published a file that had been made private](sync-publishes-a-private-file.md)
+- [`get` over a local file gave it to another group](get-over-a-file-changes-its-group.md)
 
 **Waits, refusals and cost**
 
@@ -500,10 +560,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [One unreadable object made an import drop every object's version](import-drops-versions-for-one-unreadable-object.md)
 - [`recover` dropped the writes that were made without a block](recover-dropped-the-writes-made-without-a-block.md)
 
 **Wrong answers**
 
+- [Files that had just been imported looked years old to `find`](imported-files-look-years-old-to-find.md)
+- [An import from SeaweedFS brought back deleted objects](import-brings-back-a-deleted-object.md)
 - [After a failover, a part could reach the trash as a whole file](a-repeated-patch-forgot-that-its-start-was-a-part.md)
 - [A final record outlives an operator's word, and forks the root](a-final-record-outlives-a-vouch.md)
 - [An interrupted `init` said "it did not happen"](an-interrupted-init-said-that-nothing-happened.md)
@@ -513,11 +576,16 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Access**
 
+- [A token that was made during its maker's revocation stayed valid](child-token-outlives-a-revoke.md)
 - [Any token could fill the catalog, and a revoked token's child could be confirmed](tokens-made-by-tokens-had-no-bound.md)
 - [A denied restore takes write leases, and stores packs](a-denied-restore-takes-leases.md)
 
 **Waits, refusals and cost**
 
+- [A committer whose log could not be written stopped all writes](a-committer-whose-log-blocks-stops-all-writes.md)
+- [An endpoint that named its usual port spoiled every signed URL](endpoint-with-its-default-port-breaks-large-files.md)
+- [Credentials that were renewed late failed a read at once](late-credentials-fail-a-mount-at-once.md)
+- [No server could start behind a gateway that sends chunks](chunked-get-stops-every-start.md)
 - [A new committer crashed on a create, while it waited for the mounts](a-new-committer-crashed-on-a-busy-mounts-create.md)
 - [A chain of moves keeps every server from starting](a-chain-of-moves-keeps-servers-from-starting.md)
 - [A change of members blamed healthy disks](a-change-of-members-blamed-healthy-disks.md)

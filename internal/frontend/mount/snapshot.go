@@ -66,7 +66,7 @@ type nodeRecord struct {
 	MayWrite, MayDelete, MayExist, OldAllowance bool
 	MaxSize                                     uint64
 
-	DisplacedHere, Diverged, Paged, Shifted, Stale, Grown bool
+	DisplacedHere, Diverged, Paged, Shifted, Stale, Grown, Shrunk bool
 }
 
 var goneReasons = []error{nil, errRemoved, errUnlinked}
@@ -96,7 +96,7 @@ type fileRecord struct {
 	Unsaved *editsRecord
 	Clones  []*api.Ref
 
-	Renamed, ReadToo, Announced, Written, OfPart bool
+	Renamed, ReadToo, Announced, Written, OfPart, LostStart bool
 }
 
 // editsRecord has lists of one in place of pointers, since gob drops a pointer to zero.
@@ -130,6 +130,8 @@ type handleRecord struct {
 	Heir         *api.Ref
 
 	Direct, Locker, ClosedByOpener, Heirless, MayContinue bool
+
+	Role role
 }
 
 type ownerRecord struct {
@@ -226,6 +228,7 @@ func recordFile(file *openFile, bytes write.State) fileRecord {
 	r := fileRecord{
 		First: file.first.number, State: file.state, Bytes: bytes, Clones: file.clones, Renamed: file.renamed,
 		ReadToo: file.readToo, Announced: file.announced, Written: file.written, OfPart: file.ofPart,
+		LostStart: file.lostStart,
 	}
 	if e := file.unsaved; e != nil {
 		r.Unsaved = &editsRecord{
@@ -252,7 +255,7 @@ func (t *table) record(s *snapshot, files []*openFile) error {
 		}
 		s.Handles = append(s.Handles, handleRecord{
 			h.number, h.node.number, numbers[h.file], h.flags, h.opener, h.heir,
-			h.direct, h.locker, h.closedByOpener, h.heirless, h.mayContinue,
+			h.direct, h.locker, h.closedByOpener, h.heirless, h.mayContinue, h.role,
 		})
 	}
 	for _, n := range nodes {
@@ -274,7 +277,7 @@ func recordNode(n *node) nodeRecord {
 		Owner: a.owner, Target: a.target, Xattrs: a.xattrs,
 		MayWrite: may.write, MayDelete: may.delete, MayExist: may.exist, OldAllowance: may.old, MaxSize: may.maxSize,
 		DisplacedHere: n.displacedHere, Diverged: n.diverged, Paged: n.paged,
-		Shifted: n.shifted, Stale: n.stale, Grown: n.grown,
+		Shifted: n.shifted, Stale: n.stale, Grown: n.grown, Shrunk: n.shrunk,
 	}
 	if n.publishing.TryLock() {
 		n.publishing.Unlock()
@@ -365,7 +368,7 @@ func (f *fileSystem) restore(s *snapshot, bytes *os.File) (start func(), err err
 		f.keepHandle(&handle{
 			number: r.Number, node: nodes[r.Node], file: files[r.File], flags: r.Flags, opener: r.Opener,
 			heir: r.Heir, direct: r.Direct, locker: r.Locker, closedByOpener: r.ClosedByOpener, heirless: r.Heirless,
-			mayContinue: r.MayContinue,
+			mayContinue: r.MayContinue, role: r.Role,
 		})
 	}
 	for _, r := range s.Listings {
@@ -404,7 +407,7 @@ func (f *fileSystem) resume(s *snapshot, files []*openFile) {
 	}
 	for _, n := range t.nodes {
 		if n.stale {
-			go f.publish(f.ctx, n)
+			go f.publish(n)
 		}
 	}
 }
@@ -416,7 +419,7 @@ func (t *table) restoreNode(r nodeRecord) *node {
 		attrs:         attrs{r.Mode, r.Size, r.Mtime, r.Ctime, r.Owner, r.Rdev, r.Target, r.Xattrs},
 		allowance:     allowance{r.MayWrite, r.MayDelete, r.MayExist, r.MaxSize, r.OldAllowance},
 		displacedHere: r.DisplacedHere, diverged: r.Diverged, paged: r.Paged,
-		shifted: r.Shifted, stale: r.Stale, grown: r.Grown,
+		shifted: r.Shifted, stale: r.Stale, grown: r.Grown, shrunk: r.Shrunk,
 	}
 	for _, o := range r.Openers {
 		n.openers = append(n.openers, opener{o.User, o.Needs})
@@ -435,6 +438,7 @@ func restoreFile(r fileRecord, first *node) *openFile {
 	file := newOpenFile(0)
 	file.first, file.state, file.clones, file.renamed = first, r.State, r.Clones, r.Renamed
 	file.readToo, file.announced, file.written, file.ofPart = r.ReadToo, r.Announced, r.Written, r.OfPart
+	file.lostStart = r.LostStart
 	if e := r.Unsaved; e != nil {
 		file.unsaved = &edits{
 			firstOf(e.Size), firstOf(e.Mtime), firstOf(e.Mode), firstOf(e.UID), firstOf(e.GID),

@@ -56,7 +56,11 @@ func (f *Files) resave(ctx context.Context, kept *keptFile, path string, careful
 	if err != nil {
 		return Saved{}, err
 	}
-	send := h.send
+	last := r
+	if h.holds() {
+		r.Stage = api.Save_WRITING
+	}
+	send := h.sendAgain
 	if path == "" && r.to != nil && h.base.Version == 0 {
 		send = h.resendFirst
 	}
@@ -64,6 +68,11 @@ func (f *Files) resave(ctx context.Context, kept *keptFile, path string, careful
 	if path != "" && errors.Is(err, api.Code_NOT_FOUND) {
 		r.to = &Destination{Path: path, Whole: true, Exclusive: true}
 		saved, err = h.send(ctx, r)
+	}
+	if err == nil && h.holds() {
+		last.to = nil
+		saved, err = h.resaveHeld(ctx, last)
+		r = last
 	}
 	if code := api.CodeOf(err); careful && slices.Contains(needPerson, code) {
 		record.Manual = true // Otherwise its bytes would be uploaded again at every try.
@@ -81,6 +90,15 @@ func (f *Files) resave(ctx context.Context, kept *keptFile, path string, careful
 	return saved, err
 }
 
+// resaveHeld makes the second save of a kept file.
+func (h *Handle) resaveHeld(ctx context.Context, r request) (Saved, error) {
+	h.options.Settle = true
+	if err := h.writeHeld(ctx); err != nil {
+		return Saved{}, err
+	}
+	return h.send(ctx, r)
+}
+
 // destination returns where kept changes go first. It is nil for their own file.
 func (h *Handle) destination(r *record, path string) (*Destination, error) {
 	own := string(r.Path)
@@ -89,6 +107,11 @@ func (h *Handle) destination(r *record, path string) (*Destination, error) {
 		return nil, api.Errorf(api.Code_UNKNOWN, own, "an earlier save may have appended these bytes: give a new path")
 	case r.Unsure:
 		return &Destination{Path: path, Whole: true, Exclusive: true}, nil
+	case r.MeantFor != "" && path == "":
+		const text = "the changes were last sent to %s, and may be there: give the path that they are for"
+		return nil, api.Errorf(api.Code_CONFLICT, own, text, r.MeantFor)
+	case r.Whole && path == string(r.MeantFor):
+		return &Destination{Path: path, Whole: true}, nil
 	case path != "":
 		return &Destination{Path: path, Whole: r.Over == nil && !h.OnlyAppended()}, nil
 	case r.ID != nil:
@@ -122,6 +145,7 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 	// An earlier try may still be on its way.
 	h.writer = writer{name: r.Writer, last: r.Last, edited: r.Edited, stage: api.Save_WRITING, doubted: true}
 	h.writer.since = r.Since
+	h.restoreOutput(r)
 
 	save := request{SaveOptions: SaveOptions{Stage: api.Save_FINISHED}, dead: true}
 	if r.Open {
@@ -133,7 +157,7 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 		save.Metadata = new(api.Metadata)
 		err = errors.Join(err, proto.Unmarshal(r.Metadata, save.Metadata))
 	}
-	if err != nil || min(h.cut, r.Least, r.Size) < 0 {
+	if err != nil || min(h.cut, r.Least, r.Size) < 0 || !r.Output.valid() {
 		return h, save, r.damaged()
 	}
 	for _, s := range r.Spans {
@@ -147,6 +171,22 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 	return h, save, nil
 }
 
+// restoreOutput also makes up for what an older record does not say.
+func (h *Handle) restoreOutput(r *record) {
+	h.output, h.rivals, h.writer.editedIn = r.Output, r.Rivals, r.EditedIn
+	if r.Output == nil && !r.InPlace && r.Edited > 0 && r.Over != nil {
+		h.writer.editedIn = r.Over.Version
+	}
+	if r.Over != nil || r.InPlace || r.ID == nil {
+		return
+	}
+	// The changes are the whole file, so any bytes that it had when it was last seen are another's.
+	h.rivals = true
+	if h.output == nil {
+		h.output = new(output)
+	}
+}
+
 func (r *record) damaged() error {
 	return api.Errorf(api.Code_INVALID, string(r.Path), "the record is damaged")
 }
@@ -156,7 +196,12 @@ func (h *Handle) restoreSpan(ctx context.Context, kept *keptFile, s keptSpan) er
 		return kept.record.damaged()
 	}
 	o := &h.written
-	if s.Append {
+	switch {
+	case s.Held && s.Chunk != nil:
+		return kept.record.damaged()
+	case s.Held:
+		o = &h.held
+	case s.Append:
 		o = &h.appended
 	}
 	if s.Chunk != nil {
