@@ -15,6 +15,8 @@ import (
 var (
 	deeper    = flag.Int("deeper", 0, "TestEveryShortStory takes so many more steps; each costs about 8 times as much")
 	onlyStory = flag.String("story", "", "TestEveryShortStory plays only this story, and logs each call")
+	wanders   = flag.Uint64("wanders", 0, "TestLongStoriesAtRandom plays so many")
+	firstSeed = flag.Uint64("wander-seed", 1, "TestLongStoriesAtRandom begins with this seed")
 )
 
 // The beginnings of the scopes spend no depth on what nearly every story needs. A step can be several calls.
@@ -24,7 +26,7 @@ var storyScopes = []struct {
 	depth     int
 	steps     [][]onefile.Story
 }{
-	{"anything", "", 2, anySteps},
+	{"anything", "c put", 2, anySteps},
 	{"anything-beside-a-job", "a1 trunc write sync", 2, anySteps},
 	{"rivals", "a1 trunc; b1 trunc", 3, [][]onefile.Story{
 		onefile.Steps("a1 b1", "header", "write", "at1 sync", "at0 sync", "close"),
@@ -48,10 +50,16 @@ var storyScopes = []struct {
 		onefile.Steps("a1 b1", "write sync", "close"),
 		onefile.Steps("a", "deaf", "rm", "truncate"),
 	}},
+	{"short-appends", "c put; a1 log", 3, [][]onefile.Story{
+		onefile.Steps("a1", "write", "exit"),
+		onefile.Steps("b", "cat"),
+		onefile.Steps("c", "wait", "tidy", "rm"),
+	}},
 	{"outages", "a1 trunc", 3, [][]onefile.Story{
 		onefile.Steps("a1", "write", "write close"),
 		onefile.Steps("a", "away", "doubt", "kill"),
 		onefile.Steps("b1", "trunc write write close"),
+		onefile.Steps("c1", "open empty write close"),
 	}},
 	{"expiry", "a1 trunc write sync; a away", 2, [][]onefile.Story{
 		onefile.Steps("a1", "write"),
@@ -112,6 +120,23 @@ func searchStories(t *testing.T, scope onefile.Scope) {
 		t.Error("the scope has no story")
 	}
 	t.Logf("%d stories, whose results have the digest %08x; violations by known bugs: %v", played, digest.Sum32(), knownBugs)
+}
+
+// TestLongStoriesAtRandom is for finding leads. Long stories combine the open bugs in ways that have no condition yet.
+func TestLongStoriesAtRandom(t *testing.T) {
+	if *wanders == 0 {
+		t.Skip("it runs only with -wanders")
+	}
+	stage := newStage(t)
+	unexplained := func(r onefile.Result) bool { return len(r.Unexplained()) > 0 }
+	for seed := *firstSeed; seed < *firstSeed+*wanders; seed++ {
+		s := storyScopes[seed%uint64(len(storyScopes))]
+		steps := slices.Concat(slices.Concat(anySteps, slices.Repeat(s.steps, 3))...)
+		result := stage.Wander(onefile.Scope{Beginning: s.beginning, Steps: steps, Depth: 10}, seed)
+		if unexplained(result) {
+			t.Errorf("seed %d: %v", seed, stage.Shorten(result, unexplained))
+		}
+	}
 }
 
 func detectsRaces() bool {

@@ -34,7 +34,7 @@ type descriptor struct {
 func (p *player) process() uint32 { return 1<<23 + uint32(p.now()) }
 
 func (p *player) newOpening(c Call) *opening {
-	o := &opening{Call: c, opened: p.now(), closed: never, failed: never, died: never}
+	o := &opening{Call: c, opened: p.now(), closed: never, failed: never, died: never, released: never}
 	p.openings = append(p.openings, o)
 	return o
 }
@@ -177,6 +177,11 @@ func (p *player) truncate(d *descriptor, verb string) error {
 
 // lock begins a new output, since a lock shows the newest bytes (P32). What follows is a change of those.
 func (p *player) lock(d *descriptor) error {
+	for _, other := range p.descriptors {
+		if other.Verb == "log" && other.kernel == d.kernel {
+			return errPointless // The mount may have to tell an appender's kernel the size, which takes a real one.
+		}
+	}
 	kind := uint32(syscall.F_WRLCK)
 	if d.Verb == "read" {
 		kind = syscall.F_RDLCK
@@ -289,6 +294,11 @@ func (p *player) kill(name string) error {
 	spool := old + "+"
 	if err := os.CopyFS(spool, os.DirFS(old)); err != nil {
 		return err
+	}
+	for _, o := range p.openings {
+		if o.machine() == name && o.released == never {
+			o.died = min(o.died, p.now())
+		}
 	}
 	p.unmount(name)
 	if err := p.mount(name, spool); err != nil {

@@ -68,6 +68,12 @@ func (k *kernel) drain() {
 	k.queued = nil
 }
 
+func (k *kernel) drained() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return len(k.queued) == 0
+}
+
 func (k *kernel) walk(process uint32, names ...string) (node uint64, err error) {
 	node = fuse.FUSE_ROOT_ID
 	for _, name := range names {

@@ -122,17 +122,19 @@ func (r *record) part() string {
 }
 
 // holed looks at a rewrite that has taken the place of a rival's confirmed bytes, and has written nothing there.
-// A truncation under a writer, as by copytruncate, may leave any hole.
+// Both must have begun on an empty file: one who empties a file of bytes that it can see may leave any hole.
 func (r *record) holed() string {
 	for _, x := range r.outputs {
 		if !r.final.whole || !x.onMount() || !r.final.hasSomeOf(x) || len(r.lasting(x)) < len(x.bytes) {
 			continue
 		}
 		for _, b := range r.changes {
-			if b.kind != wrote || b.offset >= len(r.final.bytes) || r.final.bytes[b.offset] != hole {
+			within := slices.ContainsFunc(x.bytes, func(own *change) bool { return own.offset > b.offset })
+			if b.kind != wrote || !within || b.offset >= len(r.final.bytes) || r.final.bytes[b.offset] != hole {
 				continue
 			}
-			together := b.by.openAt(x.began) || (x.openAt(b.by.began) && r.treeAt(b.by.began-1).bytes == "")
+			later := max(x.began, b.by.began)
+			together := min(x.closed, b.by.closed) > later && r.treeAt(later-1).bytes == ""
 			removed := r.removedDuring(x.opening) || r.removedDuring(b.by.opening)
 			lasts := slices.Contains(r.lasting(b.by), b)
 			if together && !removed && lasts && b.by.onMount() && b.confirmed < x.closed && r.rivals(x, b.by, x.closed) {
@@ -228,7 +230,7 @@ func (r *record) refused() string {
 func (r *record) mayFail(c outcome) bool {
 	meanwhile := func(verbs ...string) bool {
 		return r.happened(func(other outcome) bool {
-			return other.Is(verbs...) && other.machine() != c.machine() && c.through.opened < other.at && other.at < c.at
+			return other.Is(verbs...) && (other.machine() != c.machine() || c.Actor == "c1") && c.through.opened < other.at && other.at < c.at
 		})
 	}
 	beingWritten := slices.ContainsFunc(r.openings, func(o *opening) bool { return o.mayActAfter(c.at) })

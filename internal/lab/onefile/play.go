@@ -120,7 +120,6 @@ func (p *player) unmount(name string) {
 	m.cut()
 	for actor, d := range p.descriptors {
 		if d.machine() == name {
-			d.died = p.now()
 			m.release(d.file)
 			delete(p.descriptors, actor)
 		}
@@ -149,6 +148,11 @@ func (p *player) call(c Call) (err error) {
 		return errPointless
 	}
 	time.Sleep(afterCall)
+	for _, o := range p.openings {
+		if o.onMount() && o.closed != never && p.mounts[o.machine()].drained() {
+			o.released = min(o.released, p.now())
+		}
+	}
 	result.tree, err = p.look(&api.Stat{AsIs: true}) // That asks no mount, so it changes nothing.
 	p.calls = append(p.calls, result)
 	return err

@@ -59,6 +59,7 @@ func (f file) hasSomeOf(o *output) bool {
 type opening struct {
 	Call                         // This call began it.
 	opened, closed, failed, died moment
+	released                     moment // Its mount read the RELEASE during this call.
 }
 
 // output is what has been written through one opening since it was opened, emptied the file, or took a lock.

@@ -105,8 +105,9 @@ func (s Story) Has(verbs ...string) bool {
 }
 
 // wellFormed reports whether each descriptor is used only while it is open, and as its flags allow.
+// A machine begins with its first descriptor, since the other way round is the same story.
 func (s Story) wellFormed() bool {
-	opened := map[string]string{}
+	opened, used := map[string]string{}, map[string]bool{}
 	for _, c := range s.Calls() {
 		how, ok := opened[c.Actor], false
 		switch {
@@ -115,7 +116,8 @@ func (s Story) wellFormed() bool {
 		case !c.ofDescriptor() && slices.Contains(mountVerbs, c.Verb):
 			ok = true
 		case slices.Contains(openVerbs, c.Verb):
-			ok = how == ""
+			ok = how == "" && (c.Actor[1] == '1' || used[c.machine()])
+			used[c.machine()] = true
 			opened[c.Actor] = c.Verb
 		case slices.Contains(changeVerbs, c.Verb):
 			ok = how == "open" || how == "trunc" || (how == "log" && c.Verb == "write")

@@ -23,7 +23,7 @@ func (o *opening) mayActAfter(at moment) bool {
 }
 
 func (r *record) removedDuring(o *opening) bool {
-	return r.happened(func(c outcome) bool { return c.isRemoval() && o.openAt(c.at) })
+	return r.happened(func(c outcome) bool { return c.isRemoval() && o.opened < c.at && c.at <= min(o.released, o.died) })
 }
 
 // wasCutOff reports whether a machine may have been out of reach, by some moment.
@@ -91,7 +91,10 @@ func (r *record) rivals(x, y *output, by moment) bool {
 	changes := func(x, y *output) bool {
 		return slices.ContainsFunc(y.bytes, func(b *change) bool {
 			if b.confirmed < x.began {
-				return r.standsAt(b, x.began)
+				emptiedAtHome := slices.ContainsFunc(r.outputs, func(o *output) bool {
+					return o.rewrite && o.machine() == y.machine() && b.made < o.began && o.began <= by
+				})
+				return r.standsAt(b, x.began) && !emptiedAtHome
 			}
 			return slices.ContainsFunc(x.bytes, func(c *change) bool {
 				saved := max(b.confirmed, c.confirmed)
@@ -187,7 +190,7 @@ func (r *record) leftHole(machine string) bool {
 }
 
 // lastMishap returns when a writer last died or could not save its bytes, or 0. Either may leave a file unfinished.
-// So may a mount that dies before it has read the RELEASE (P38).
+// A writer also dies if its mount does before it has read the RELEASE (P38).
 func (r *record) lastMishap() (at moment) {
 	for _, o := range r.openings {
 		if !o.onMount() || !o.mayWrite() {
@@ -201,15 +204,6 @@ func (r *record) lastMishap() (at moment) {
 		}
 		if o.died != never {
 			at = max(at, o.died)
-		}
-	}
-	queued := map[string]bool{}
-	for _, c := range r.calls {
-		if c.Verb == "kill" && queued[c.Actor] {
-			at = max(at, c.at)
-		}
-		if !c.Is("deaf", "doubt") {
-			queued[c.machine()] = c.Verb == "exit"
 		}
 	}
 	return at
