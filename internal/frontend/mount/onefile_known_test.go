@@ -17,7 +17,7 @@ func TestStoryOfOverwriteThroughASecondOpen(t *testing.T) {
 
 func TestStoryOfAppenderBesideARewrite(t *testing.T) {
 	known.Bug(t)
-	keepsPromises(t, "a1 trunc write sync; a2 log write; b1 trunc write close; a1 write")
+	keepsPromises(t, "a1 trunc write sync; a2 log write; b1 open empty write close; a1 write")
 }
 
 func TestStoryOfRivalsThatPart(t *testing.T) {
@@ -58,6 +58,11 @@ func TestStoryOfReplacedAndRemoved(t *testing.T) {
 func TestStoryOfOldMove(t *testing.T) {
 	known.Bug(t)
 	keepsPromises(t, "a1 trunc write sync; a away; c mv age restart")
+}
+
+func TestStoryOfSparseOutputOutlastingTheHistory(t *testing.T) {
+	known.Bug(t)
+	keepsPromises(t, "a1 trunc at1 sync; b1 trunc close; a1 at1 sync; c age")
 }
 
 func TestStoryOfClosedAfterALostLock(t *testing.T) {

@@ -65,6 +65,10 @@ var storyScopes = []struct {
 		onefile.Steps("a1", "write"),
 		onefile.Steps("c", "put age", "rm age", "mv age restart"),
 	}},
+	{"sparse-outputs", "a1 trunc at1 sync; b1 trunc close", 2, [][]onefile.Story{
+		onefile.Steps("a1", "at0 sync", "at1 sync"),
+		onefile.Steps("c", "age"),
+	}},
 	{"lost-locks", "a hold; a1 trunc write sync", 2, [][]onefile.Story{
 		onefile.Steps("a1", "write", "lock", "close"),
 		onefile.Steps("a", "away back"),

@@ -2,7 +2,10 @@
 
 package onefile
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // knownBugs are the bugs that are still open. A violation counts as one of them only if it is one of that bug's
 // breaches, in a story that meets its condition. Each has a marked test of the same name, which has its shortest story.
@@ -22,6 +25,7 @@ var knownBugs = []struct {
 	{"DirectoryRemovedBeforeASave", []Breach{Missing}, (*record).directoryRemovedBeforeSave},
 	{"ReplacedAndRemoved", []Breach{Missing}, (*record).replacedAndRemoved},
 	{"OldMove", []Breach{Scattered, NeverWhole, Missing, Unfinished, Refused}, (*record).oldMove},
+	{"SparseOutputOutlastingTheHistory", []Breach{Unfinished, Refused}, (*record).sparseOutputOutlastsHistory},
 	{"ClosedAfterALostLock", []Breach{Unfinished}, (*record).closedAfterLostLock},
 	{"RemovalAfterAShortAppend", []Breach{Refused}, (*record).removalAfterShortAppend},
 }
@@ -61,7 +65,7 @@ func (r *record) during(o *opening, verbs ...string) moment {
 // replacedAt returns when another machine first emptied or replaced a file that was open, or never.
 func (r *record) replacedAt(o *opening) moment {
 	for _, other := range r.outputs {
-		if other.rewrite && other.machine() != o.machine() && o.mayActAfter(other.began) {
+		if other.rewrite && other.machine() != o.machine() && o.opened < other.began && other.began <= o.released {
 			return other.began
 		}
 	}
@@ -162,6 +166,13 @@ func (r *record) oldMove() bool {
 	})
 }
 
+// An open file was replaced, and its output, which has a hole, stayed open until that had left the history.
+func (r *record) sparseOutputOutlastsHistory() bool {
+	return strings.ContainsRune(r.final.bytes, hole) && r.anyWriter(func(o *opening) bool {
+		return o.failed != never && r.replacedAt(o) != never && r.during(o, "age") != never
+	})
+}
+
 // A file was released on a mount that had taken a lock and had then been cut off.
 func (r *record) closedAfterLostLock() bool {
 	return r.anyWriter(func(o *opening) bool {
@@ -171,9 +182,11 @@ func (r *record) closedAfterLostLock() bool {
 	})
 }
 
-// A guarded removal began after an appender's close, whose RELEASE was still queued.
+// A guarded removal began after the close of a log or of a replaced file, whose RELEASE was still queued.
 func (r *record) removalAfterShortAppend() bool {
 	return r.anyWriter(func(o *opening) bool {
-		return o.Verb == "log" && r.happened(func(c outcome) bool { return c.Verb == "tidy" && o.closed < c.at && c.at <= o.released })
+		return (o.Verb == "log" || r.replacedAt(o) != never) && r.happened(func(c outcome) bool {
+			return c.Verb == "tidy" && o.closed < c.at && c.at <= o.released
+		})
 	})
 }

@@ -134,10 +134,11 @@ func (r *record) holed() string {
 				continue
 			}
 			later := max(x.began, b.by.began)
-			together := min(x.closed, b.by.closed) > later && r.treeAt(later-1).bytes == ""
+			together := min(x.closed, b.by.closed) > later && r.treeAt(later-1).bytes == "" && b.confirmed > later
 			removed := r.removedDuring(x.opening) || r.removedDuring(b.by.opening)
 			lasts := slices.Contains(r.lasting(b.by), b)
-			if together && !removed && lasts && b.by.onMount() && b.confirmed < x.closed && r.rivals(x, b.by, x.closed) {
+			emptiedAgain := slices.ContainsFunc(r.outputs, func(o *output) bool { return o.rewrite && o.began > later })
+			if together && !emptiedAgain && !removed && lasts && b.by.onMount() && b.confirmed < x.closed && r.rivals(x, b.by, x.closed) {
 				return fmt.Sprintf("%v lacks %c", r.final, b.tag)
 			}
 		}
