@@ -35,11 +35,18 @@ It predicts no result. It knows nothing of births, records or saves, and checks 
 | The same story without its readers and lost answers ends with the same bytes. | P3, P48 |
 
 A *scope* is a beginning, some steps and a depth. The search plays every order of those steps, the shortest first, and does not go on from a violation.
-Two scopes have nearly all verbs, and nine have a few steps of several calls each.
+Two scopes have nearly all verbs, and ten have a few steps of several calls each.
 
 ## How deep it goes
 
-@@DEPTH@@
+| run | steps after the beginning | stories | time on one core |
+|---|---|---|---|
+| `go test` | 2 of nearly any kind; 2 or 3 in the other scopes | about 4,200 | 43 to 47 s |
+| with `-race` | one fewer | about 430 | 26 s |
+| `-deeper 1` | one more | about 72,000 | 12 minutes |
+
+A beginning has up to five calls and a step up to four, so the default's longest stories have 15 calls, and then the closes. It is exhaustive only within each scope.
+The test logs a digest of all its results, which was the same in 12 runs of 12.
 
 ## What it finds in 2b84dc28
 
@@ -70,7 +77,20 @@ The third is a mount that is killed a millisecond after a close. Here a mount di
 
 ## What it has found since
 
-@@SINCE@@
+Each bug that is still open has a condition in [known.go](../internal/lab/onefile/known.go), and its shortest story as [a marked test](../internal/frontend/mount/onefile_known_test.go).
+Any other violation fails the search. These were not known before; the marked tests say which remain.
+
+| story | result | since |
+|---|---|---|
+| `a1 trunc write sync; a2 log write; b1 trunc write close; a1 write` | An appender on the same mount has two rewrites mixed, as `PB`. So it does if `b1` uses `ftruncate`. | 2b84dc28 |
+| `a1 trunc; b1 trunc; a1 at1; b1 write sync write` | Rivals part, and the mix `PA` passes for whole. | 2b84dc28 |
+| `a1 trunc; b1 trunc; a1 write; b1 at1 sync header` | The loser's closed output is whole nowhere. | 2b84dc28 |
+| `a1 trunc; c put; a1 lock; a2 open write` | A byte of the put is in neither the tree nor the trash. | 2b84dc28 |
+| `a1 open; b1 open; c put; b1 write` | The file in the tree is unfinished for good. | 2b84dc28 |
+| `c put; a1 open; c rmdir; a1 write` | A restore of the directory leaves the closed output in the trash. | 2b84dc28 |
+| `a1 trunc write sync; c put rm` | A restore brings the replaced output, and not the file that was removed. | 2b84dc28 |
+| `a1 log write; b1 trunc write sync write` | The trash has half of an output as a whole file. | the first mend of rivals |
+| `a1 trunc at1 sync; b1 trunc close; a1 at1 sync; c age` | A sparse output's `close` gives `EIO`, with no fault. | the first mend of rivals |
 
 ## What it leaves out
 

@@ -109,7 +109,8 @@ func (s Story) Has(verbs ...string) bool {
 func (s Story) wellFormed() bool {
 	opened, used := map[string]string{}, map[string]bool{}
 	for _, c := range s.Calls() {
-		how, ok := opened[c.Actor], false
+		how := opened[c.Actor]
+		var ok bool
 		switch {
 		case c.Actor == "c" && slices.Contains(clientVerbs, c.Verb):
 			ok = true
