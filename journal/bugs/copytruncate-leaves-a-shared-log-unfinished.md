@@ -6,7 +6,7 @@
 
 **Cause.** The truncation had cut off unseen bytes, so the hole before the job's offset passed for another rank's lost part.
 
-**Fix.** That holds only for a truncation that is a writer's first edit.
+**Fix.** That holds only for a truncation that is a writer's first edit, of a file that it saw empty.
 
 **Cost.** None.
 

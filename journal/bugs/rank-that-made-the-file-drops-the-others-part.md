@@ -8,6 +8,8 @@
 
 **Fix.** A writer that only made the file stops being a rival if its first bytes go beside the others'. And what a rewriter has read through its own descriptor, it may overwrite.
 
+**Tried first.** That also let off a job that had made the file with `O_TRUNC`, and the exhaustive test found the mix.
+
 **Cost.** Such a read takes the file's mutex once more.
 
 **Test.** `mount.TestWritersShareAFileUntilOneChangesAnothersBytes`, "a rank that only made the file" and "a rank that reads the header first".

@@ -90,7 +90,7 @@ func (f *fileSystem) create(
 	file := newOpenFile(in.Flags)
 	var saved write.Saved
 	err := f.change(ctx, dir, func(ctx context.Context) (err error) {
-		o := write.CreateOptions{Exclusive: true, Metadata: a.metadata()}
+		o := write.CreateOptions{Exclusive: true, Emptying: in.Flags&syscall.O_TRUNC != 0, Metadata: a.metadata()}
 		file.bytes, saved, err = f.files.Create(ctx, f.refOf(dir), name, o, f.writeOptions(file))
 		return err
 	})

@@ -131,6 +131,12 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"a close between the ftruncate and the rewrite": {
 		"a trunc; a 0 AA; a sync; b open; b size 0; a close; b 0 B; b close", "B", "AA",
 	},
+	"a maker with O_TRUNC that begins beside the other's bytes": {
+		"a trunc; b trunc; b 1 BB; b sync; a 0 A; a sync; a 1 A; a close; b close", "AA", "",
+	},
+	"a sparse rewrite after another's finish": {
+		"a trunc; a 0 AA; a sync; b open; a close; b size 0; b size 2; b close", "..", "",
+	},
 	"a writer's own lock": {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
 }
 

@@ -161,8 +161,8 @@ func (h *Handle) outputBefore(r request, patch *api.Patch, patched *api.Patched,
 		return output{Saved: byteset.Between(0, uint64(s.Size))}, true
 	case h.empties():
 		o.Emptied = true
-		if h.options.Settle && s.Trashed && s.Merged && h.writer.editedIn == 0 {
-			// It has begun by cutting off bytes that it had not seen. A later truncation is that of a log.
+		if h.options.Settle && s.Trashed && h.base.size == 0 && h.writer.editedIn == 0 {
+			// It has begun by cutting off bytes of a file that it saw empty. A later truncation is that of a log.
 			o.drop(former)
 		}
 		return o, true

@@ -155,6 +155,7 @@ func (h *Handle) ownSave() request {
 // CreateOptions adjust Create.
 type CreateOptions struct {
 	Exclusive bool
+	Emptying  bool // The caller would have emptied a file that was there.
 	Metadata  *api.Metadata
 }
 
@@ -167,6 +168,9 @@ func (f *Files) Create(
 	saved, err := h.send(ctx, request{SaveOptions: SaveOptions{Metadata: create.Metadata}, to: to, dir: dir})
 	if err == nil {
 		h.trashOpened = o.Settle && saved.Size > 0
+		if h.output != nil {
+			h.output.Emptied = create.Emptying
+		}
 		return h, saved, nil
 	}
 	if h.doubt != nil {
