@@ -10,14 +10,9 @@ import (
 
 // These are the shortest stories of the bugs in internal/lab/onefile/known.go.
 
-func TestStoryOfOverwriteThroughASecondOpen(t *testing.T) {
-	known.Bug(t)
-	keepsPromises(t, "a1 trunc write sync; a2 open write")
-}
-
 func TestStoryOfAppenderBesideARewrite(t *testing.T) {
 	known.Bug(t)
-	keepsPromises(t, "a1 trunc write sync; a2 log write; b1 open empty write close; a1 write")
+	keepsPromises(t, "c put; a1 open at2 sync; a2 log; b1 trunc; a2 write sync; a1 at0")
 }
 
 func TestStoryOfRivalsThatPart(t *testing.T) {
@@ -58,11 +53,6 @@ func TestStoryOfReplacedAndRemoved(t *testing.T) {
 func TestStoryOfOldMove(t *testing.T) {
 	known.Bug(t)
 	keepsPromises(t, "a1 trunc write sync; a away; c mv age restart")
-}
-
-func TestStoryOfSparseOutputOutlastingTheHistory(t *testing.T) {
-	known.Bug(t)
-	keepsPromises(t, "a1 trunc at1 sync; b1 trunc close; a1 at1 sync; c age")
 }
 
 func TestStoryOfClosedAfterALostLock(t *testing.T) {

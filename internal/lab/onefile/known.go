@@ -4,7 +4,6 @@ package onefile
 
 import (
 	"slices"
-	"strings"
 )
 
 // knownBugs are the bugs that are still open. A violation counts as one of them only if it is one of that bug's
@@ -15,7 +14,6 @@ var knownBugs = []struct {
 	breaches  []Breach
 	condition func(*record) bool
 }{
-	{"OverwriteThroughASecondOpen", []Breach{Lost}, (*record).overwrittenThroughSecondOpen},
 	{"AppenderBesideARewrite", []Breach{Mixed, Part, Holed, Scattered}, (*record).appenderBesideRewrite},
 	{"RivalsThatPart", []Breach{Mixed, Part, NeverWhole}, (*record).partedAfterSharing},
 	{"SharedFileRemoved", []Breach{Missing, Unfinished}, (*record).sharedFileRemoved},
@@ -25,7 +23,6 @@ var knownBugs = []struct {
 	{"DirectoryRemovedBeforeASave", []Breach{Missing}, (*record).directoryRemovedBeforeSave},
 	{"ReplacedAndRemoved", []Breach{Missing}, (*record).replacedAndRemoved},
 	{"OldMove", []Breach{Scattered, NeverWhole, Missing, Unfinished, Refused}, (*record).oldMove},
-	{"SparseOutputOutlastingTheHistory", []Breach{Unfinished, Refused}, (*record).sparseOutputOutlastsHistory},
 	{"ClosedAfterALostLock", []Breach{Unfinished}, (*record).closedAfterLostLock},
 	{"RemovalAfterAShortAppend", []Breach{Refused}, (*record).removalAfterShortAppend},
 }
@@ -77,16 +74,6 @@ func (r *record) sharedBefore(o *opening, at moment) bool {
 	return at != never && slices.ContainsFunc(r.openings, func(other *opening) bool {
 		return other.ofDescriptor() && other.machine() != o.machine() && other.opened < at &&
 			other.mayActAfter(max(o.opened, other.opened+1))
-	})
-}
-
-// A descriptor overwrote a byte, and was opened while its mount had the file open for writing.
-func (r *record) overwrittenThroughSecondOpen() bool {
-	return slices.ContainsFunc(r.changes, func(c *change) bool {
-		overwrites := slices.ContainsFunc(r.changes, func(b *change) bool { return b.tag != 0 && c.mayDestroy(b) })
-		return c.kind != replaced && overwrites && r.anyWriter(func(first *opening) bool {
-			return first.machine() == c.by.machine() && first.openAt(c.by.opened)
-		})
 	})
 }
 
@@ -163,13 +150,6 @@ func (r *record) oldMove() bool {
 	return r.anyWriter(func(o *opening) bool {
 		moved := r.during(o, "mv")
 		return r.wasCutOff(o.machine(), moved) && max(moved, r.during(o, "age"), r.during(o, "restart")) != never
-	})
-}
-
-// An open file was replaced, and its output, which has a hole, stayed open until that had left the history.
-func (r *record) sparseOutputOutlastsHistory() bool {
-	return strings.ContainsRune(r.final.bytes, hole) && r.anyWriter(func(o *opening) bool {
-		return o.failed != never && r.replacedAt(o) != never && r.during(o, "age") != never
 	})
 }
 
