@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -93,5 +94,52 @@ func TestEverySaveSaysWhichSaveItGoesOnFrom(t *testing.T) {
 		if got := op.GetPatch().GetSave().GetEditedIn(); got != first.Version {
 			t.Errorf("%s goes on from version %d, not %d", name, got, first.Version)
 		}
+	}
+}
+
+// The file that it has displaced may have left the history by its close.
+func TestAWinnerKnowsAtOnceWhereTheLoserHadBytes(t *testing.T) {
+	c, ctx := start(t), t.Context()
+	put(t, c, "/f")
+	h := servertest.OpenFile(t, c, "/f")
+	ok(t, errors.Join(h.Truncate(ctx, 0), second(h.Save(ctx, write.SaveOptions{Rewrite: true}))))
+	must(t)(c.Put(ctx, "/f", []byte("BB"), client.PutOptions{Replace: true, Force: true}))
+	ok(t, errors.Join(h.WriteAt(ctx, []byte("A"), 0), second(h.Save(ctx, write.SaveOptions{}))))
+	offline, cancel := context.WithCancel(ctx)
+	cancel()
+	for _, offset := range []int64{9, 1} {
+		ok(t, h.WriteAt(ctx, []byte("A"), offset))
+		if lacks, err := h.Lacks(offline); err != nil || lacks != (offset == 9) {
+			t.Errorf("after a write at %d it lacks bytes: %v, %v", offset, lacks, err)
+		}
+	}
+}
+
+func TestAHandleOfAnOlderReleaseIsNotMixedWithItsRival(t *testing.T) {
+	c, ctx := start(t), t.Context()
+	for path, byHand := range map[string]bool{"/taken over": false, "/kept": true} {
+		put(t, c, path)
+		older, rival := servertest.OpenFile(t, c, path), servertest.OpenFile(t, c, path)
+		for _, h := range []*write.Handle{older, rival} {
+			ok(t, errors.Join(h.Truncate(ctx, 0), second(h.Save(ctx, write.SaveOptions{Rewrite: true}))))
+		}
+		state, err := older.State(nil)
+		ok(t, err)
+		state.Output, state.Tracked, state.Claims = nil, false, false
+		h, begin, err := c.Internal().Files.FromState(ctx, state, nil, write.Options{Settle: true})
+		ok(t, err)
+		begin()
+		ok(t, errors.Join(rival.WriteAt(ctx, []byte("BBB"), 0), second(rival.Save(ctx, finishing))))
+		h.Rebase(rival.Base())
+		ok(t, h.WriteAt(ctx, []byte("A"), 0))
+		if byHand {
+			kept, err := h.Keep(t.TempDir(), finishing)
+			h.Close()
+			ok(t, errors.Join(err, second(c.Resave(ctx, kept, ""))))
+		} else {
+			ok(t, second(h.Save(ctx, finishing)))
+			h.Close()
+		}
+		wantFile(t, c, path, []byte("A"))
 	}
 }

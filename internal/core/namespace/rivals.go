@@ -15,7 +15,6 @@ package namespace
 // Only the writer can compare, since the bytes may be in chunks, which the committer never reads.
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
@@ -78,16 +77,23 @@ func wasCut(op *api.Patch, w Writer) bool {
 	return w.Rival && len(op.GetSave().GetOutput().GetSaved()) > 0 && !op.Empties()
 }
 
+// goesOnAnyway reports whether a save only has a mount's appends, which go to whatever the file has become.
+func goesOnAnyway(op *api.Patch) bool { return op.GetSave().GetSettle() && op.OnlyAppends() }
+
 // checkRivals fails unless the writer of a save can go on sharing its file. W is its record.
 func (e *Editor) checkRivals(op *api.Patch, file *Entry, w Writer) error {
 	save, output := op.GetSave(), op.GetSave().GetOutput()
 	rewritten := wasCut(op, w) && file.Size > 0
+	if wasCut(op, w) && len(op.GetEdits()) == 0 && save.GetStage() == api.Save_FINISHED {
+		// Whoever has emptied the file may yet write it, and this output must then be whole in the trash.
+		rewritten = rewritten || file.hasOther(save, w.Opened, func(other Writer) bool { return other.Rival })
+	}
 	switch {
 	case rewritten && !save.GetSettle():
 		return api.Errorf(api.Code_CONFLICT, op.GetPath(), "another writer has emptied and rewritten it")
 	case rewritten && len(op.GetEdits()) == 0:
 		return ErrReplaced
-	case len(op.GetEdits()) == 0 || op.Empties():
+	case len(op.GetEdits()) == 0 || op.Empties() || goesOnAnyway(op):
 		return nil
 	case output == nil:
 		return e.checkSilentRival(op, file, w)
@@ -98,7 +104,22 @@ func (e *Editor) checkRivals(op *api.Patch, file *Entry, w Writer) error {
 	case !output.GetRivals():
 		return nil
 	}
-	meets, err := e.hasBytesIn(op, file, touches(op).Without(output.GetSaved()).Without(output.GetEqual()))
+	offsets := touches(op).Without(output.GetEqual())
+	unseen, err := e.unseen(op, file)
+	if err != nil {
+		return err
+	}
+	// A rival who wrote the same bytes as this writer may have changed them since.
+	if shared := unseen || output.GetJoined(); !shared || op.GetNoFingerprint() {
+		offsets = offsets.Without(output.GetSaved())
+	}
+	if op.GetNoFingerprint() { // No refusal may tell a sender who cannot read the file where that has zeros.
+		if w.Rival && save.GetSettle() && len(output.GetSaved()) == 0 {
+			return e.collidesAt(file, offsets)
+		}
+		offsets = offsets.Without(byteset.Between(0, api.MaxInline))
+	}
+	meets, err := e.reader().hasBytesIn(op, file, offsets)
 	if meets {
 		return errRivals(op.GetPath())
 	}
@@ -115,7 +136,12 @@ func (e *Editor) checkSilentRival(op *api.Patch, file *Entry, w Writer) error {
 	if len(touched) == 0 || touched[0] != 0 {
 		return nil
 	}
-	meets, err := e.hasBytesIn(op, file, touched[:2])
+	return e.collidesAt(file, touched[:2])
+}
+
+// collidesAt is for the first edits of a rival who compares nothing.
+func (e *Editor) collidesAt(file *Entry, offsets byteset.Set) error {
+	meets, err := e.reader().hasBytesIn(nil, file, offsets)
 	if meets {
 		return ErrCollides
 	}
@@ -144,17 +170,17 @@ func writes(op *api.Patch) (_ byteset.Set, cut uint64) {
 }
 
 // hasBytesIn reports whether a file has anything but holes at some offsets. A file that is or was small has zeros in
-// place of holes, which only a sender who may read it can find out.
-func (e *Editor) hasBytesIn(op *api.Patch, file *Entry, offsets byteset.Set) (bool, error) {
+// place of holes, which the sender of op, unless that is nil, can find out only if it may read the file.
+func (r Reader) hasBytesIn(op *api.Patch, file *Entry, offsets byteset.Set) (bool, error) {
 	if len(offsets) == 0 || offsets[0] >= file.Size {
 		return false, nil
 	}
-	content, err := e.reader().Content(file)
+	content, err := r.Content(file)
 	if err != nil {
 		return false, err
 	}
 	for at, end := range offsets.All() {
-		for x, err := range e.reader().ExtentReader().Range(content, at, end) {
+		for x, err := range r.ExtentReader().Range(content, at, end) {
 			if err != nil {
 				return false, err
 			}
@@ -173,7 +199,7 @@ func (e *Editor) startsAfresh(op *api.Patch, file *Entry, w Writer, opened uint6
 	save := op.GetSave()
 	if !save.GetRewrite() {
 		// Whoever has emptied the file may be about to write it, and must then not join the rest of this output.
-		return wasCut(op, w) && save.GetSettle() && len(op.GetEdits()) > 0 &&
+		return wasCut(op, w) && save.GetSettle() && len(op.GetEdits()) > 0 && !goesOnAnyway(op) &&
 			file.hasOther(save, opened, func(other Writer) bool { return other.Rival })
 	}
 	if file.Size == 0 {
@@ -183,7 +209,7 @@ func (e *Editor) startsAfresh(op *api.Patch, file *Entry, w Writer, opened uint6
 		return true
 	}
 	// Another rank may only have set the size. A file whose extents are not at hand has more than that.
-	written, err := e.hasBytesIn(op, file, byteset.Between(0, file.Size))
+	written, err := e.reader().hasBytesIn(op, file, byteset.Between(0, file.Size))
 	return written || err != nil
 }
 
@@ -198,8 +224,8 @@ func (e *Editor) PartRivals(op *api.Patch) (Effect, error) {
 	common := false
 	if saved := op.GetSave().GetOutput().GetSaved(); len(saved) == 0 {
 		common = true
-	} else if len(saved) == 2 && saved[0] == 0 {
-		common, err = e.hasBytesIn(op, at.entry, byteset.Between(saved[1], saved[1]+1))
+	} else if len(saved) == 2 && saved[0] == 0 && op.GetSave().GetOutput().GetCommon() {
+		common, err = e.reader().hasBytesIn(op, at.entry, byteset.Between(saved[1], saved[1]+1))
 		if err != nil {
 			return Effect{}, err
 		}
@@ -242,13 +268,18 @@ func WithoutRivals(op *api.Patch) []*api.Edit {
 	return append(edits, op.GetEdits()...)
 }
 
-// LeavesGaps reports whether the writer of a save has an output, and has not written all of that.
-func LeavesGaps(op *api.Patch) bool {
+// Gaps returns the offsets of its output that the writer of a save has not written.
+func Gaps(op *api.Patch) byteset.Set {
 	output := op.GetSave().GetOutput()
 	if output == nil || op.Empties() {
-		return false
+		return nil
 	}
 	written, cut := writes(op)
 	written = byteset.Between(0, cut).Within(output.GetSaved()).With(written)
-	return !slices.Equal(written, byteset.Between(0, max(written.End(), min(cut, output.GetSize()))))
+	return byteset.Between(0, max(written.End(), min(cut, output.GetSize()))).Without(written)
+}
+
+// LacksRivals reports whether WithoutRivals leaves a hole where the start of a save has bytes.
+func (e *Editor) LacksRivals(op *api.Patch, start *Entry) (bool, error) {
+	return e.reader().hasBytesIn(op, start, Gaps(op))
 }

@@ -16,7 +16,7 @@ import (
 
 // Each story is steps on one file, by programs that each have a mount of their own. A step that ends in "!" must fail
 // with EIO. In a result "." is a zero, and "?" follows what is unfinished.
-var rivalStories = map[string]struct{ steps, tree, wholeInTrash string }{
+var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"ranks with one header": {
 		"a trunc; b trunc; c trunc; a 0 HH; a 2 00; a sync; b 0 HH; b 4 11; b sync; c 0 HH; c 6 22; c close; b close; a close",
 		"HH001122", "",
@@ -94,6 +94,49 @@ var rivalStories = map[string]struct{ steps, tree, wholeInTrash string }{
 	"a reader's lock beside an edit": {
 		"c put old; a open; a 0 A; a sync; b trunc; b 0 BBBB; b close; a lockedcat; a 1 A; a close", "AAd", "BBBB",
 	},
+	"a sparse output that loses before its close": {
+		"a trunc; b trunc; a 0 A; a 2 A; a sync; b 0 B; b close; a close", "B", "A.A",
+	},
+	"a rank that overwrites another's part": {"a trunc; b trunc; b 0 B; b sync; a 1 A; a close; b 1 B; b close", "BB", "BA?"},
+	"a job that also appends": {
+		"a trunc; a 0 A; a sync; a log; a append a; a sync; b open; b size 0; b 0 BBB; b close; a 2 A; a close", "AaA", "BBB",
+	},
+	"a job whose append goes on to its rerun": {
+		"a trunc; a 0 A; a sync; a log; a append a; b trunc; b 0 B; b close; a 1 A; a close", "AA", "Ba?",
+	},
+	"a job whose append goes on to a rewrite by ftruncate": {
+		"a trunc; a 0 A; a sync; a log; a append a; b open; b size 0; b 0 B; b close; a 1 A; a close", "AA", "Ba",
+	},
+	"copytruncate of a job that also appends": {
+		"a trunc; a 0 AA; a sync; b empty; a log; a append a; a sync; a 2 A; a close", "a.A", "",
+	},
+	"two outputs that begin alike": {
+		"a trunc; b trunc; a 0 --; a sync; b 0 --; b sync; a 0 A; a sync; b 0 BB; b close; a 1 A; a close", "AA", "BB",
+	},
+	"two outputs that differ in their last header": {
+		"a trunc; b trunc; b 0 -; b sync; a 0 -xx; a sync; a 0 A; a close; b 1 x; b sync; b 0 B; b close", "Bx", "",
+	},
+	"an output that ends in an append": {"a trunc; b trunc; a log; b 0 BBB; b close; a 0 A; a append a; a close", "Aa", "BBB"},
+	"copytruncate of a log that another has added to": {
+		"a trunc; a 0 A; a sync; b open; b log; b append b; b close; a empty; a 1 A; a close", ".A", "",
+	},
+	"a rank that only made the file": {"b open; a trunc; a 0 hA; a close; b 2 B; b sync; b 0 H; b close", "HAB", ""},
+	"a rank that reads the header first": {
+		"b trunc; a trunc; a 0 hA; a close; b 2 B; b sync; b read; b 0 H; b close", "HAB", "",
+	},
+	"a rank that reserves room": {"a trunc; b trunc; a reserve 2; a sync; a 0 A; b 1 B; a close; b close", "AB", ""},
+	"a lock beside another opener": {
+		"a trunc; a waits; b trunc; b 0 B; b close; b trunc; b 0 B; b close; a lock; a 0 A; a close", "A", "",
+	},
+	"a close between the ftruncate and the rewrite": {
+		"a trunc; a 0 AA; a sync; b open; b size 0; a close; b 0 B; b close", "B", "AA",
+	},
+	"a maker with O_TRUNC that begins beside the other's bytes": {
+		"a trunc; b trunc; b 1 BB; b sync; a 0 A; a sync; a 1 A; a close; b close", "AA", "",
+	},
+	"a sparse rewrite after another's finish": {
+		"a trunc; a 0 AA; a sync; b open; a close; b size 0; b size 2; b close", "..", "",
+	},
 	"a writer's own lock": {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
 }
 
@@ -115,8 +158,8 @@ func TestWritersShareAFileUntilOneChangesAnothersBytes(t *testing.T) {
 				if got := s.result("/f"); got != want.tree {
 					t.Errorf("the tree has %q, not %q", got, want.tree)
 				}
-				if got := s.trashResults(); want.wholeInTrash != "" && !slices.Contains(got, want.wholeInTrash) {
-					t.Errorf("the trash has %q, and not %q", got, want.wholeInTrash)
+				if got := s.trashResults(); want.inTrash != "" && !slices.Contains(got, want.inTrash) {
+					t.Errorf("the trash has %q, and not %q", got, want.inTrash)
 				}
 			})
 		}
@@ -142,6 +185,16 @@ func (s story) do(words []string) (err error) {
 		s.files[who] = s.open(path, os.O_CREATE, "")
 	case "trunc":
 		s.files[who] = s.open(path, os.O_CREATE|os.O_TRUNC, "")
+	case "log":
+		s.files[who+" too"] = s.open(path, os.O_APPEND, "")
+	case "append":
+		_, err = s.files[who+" too"].Write(s.bytes(last))
+	case "waits":
+		s.files[who+" too"] = s.open(path, os.O_TRUNC, "")
+	case "read":
+		_, err = file.ReadAt(make([]byte, s.scale), 0)
+	case "reserve":
+		_, err = file.WriteAt([]byte{0}, s.offset(last)-1)
 	case "size":
 		return file.Truncate(s.offset(last))
 	case "empty":
@@ -149,6 +202,9 @@ func (s story) do(words []string) (err error) {
 	case "sync":
 		return file.Sync()
 	case "close":
+		if second := s.files[who+" too"]; second != nil {
+			s.ok(second.Close())
+		}
 		return file.Close()
 	case "lock":
 		return flock(file, syscall.LOCK_EX)

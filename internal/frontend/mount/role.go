@@ -7,8 +7,11 @@ package mount
 // of another job.
 
 import (
+	"context"
 	"fmt"
 	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 var errOldWriter = fmt.Errorf("it has been replaced, and a writer with no lock has the old file: %w", syscall.ESTALE)
@@ -16,6 +19,7 @@ var errOldWriter = fmt.Errorf("it has been replaced, and a writer with no lock h
 // role is what a handle has done to its file. It is under the table's mutex.
 type role struct {
 	Rewrites bool // It has made or emptied the file.
+	Changed  bool // It has changed the file other than by appends.
 	Guard    guard
 }
 
@@ -30,25 +34,60 @@ const (
 
 // noteEmptying is for a handle through which the file is truncated to 0.
 func (f *fileSystem) noteEmptying(h *handle) {
-	if h != nil {
-		f.table.locked(func() { h.role.Rewrites = true })
-	}
+	f.table.locked(func() { h.role.Rewrites = true })
 }
 
-// noteWrite comes before a write at an offset. Like noteLock, it runs under the file's mu.
+// noteResize follows a truncation through h, or by name if that is nil.
+// Like the rest of the notes, it runs under the file's mu.
+func (f *fileSystem) noteResize(h *handle, file *openFile, size uint64) {
+	if h == nil || h.file != file {
+		h = &handle{file: file}
+	}
+	if size == 0 {
+		f.noteEmptying(h)
+	}
+	f.noteChange(h)
+}
+
+// noteWrite comes before a write at an offset.
 func (f *fileSystem) noteWrite(h *handle) {
-	var r role
 	f.table.locked(func() {
 		now := unguarded
 		if f.locks.isLocked(h.node.id) {
 			now = guarded
 		}
 		h.role.Guard = max(h.role.Guard, now)
-		r = h.role
 	})
-	if !r.Rewrites {
+	f.noteChange(h)
+}
+
+// noteChange is for any change through h that is no append.
+func (f *fileSystem) noteChange(h *handle) {
+	var before role
+	f.table.locked(func() {
+		before = h.role
+		h.role.Changed = true
+	})
+	if !before.Changed {
+		h.file.bytes.Reopened()
+	}
+	if !before.Rewrites {
 		h.file.bytes.EditInPlace()
 	}
+}
+
+// noteRead follows a read that a program has made itself, unlike one for the page cache.
+func (f *fileSystem) noteRead(ctx context.Context, in *fuse.ReadIn, length int) {
+	h, rewrites := f.table.handle(in.Fh), false
+	if h == nil || h.file == nil {
+		return
+	}
+	f.table.locked(func() { rewrites = h.role.Rewrites })
+	if !rewrites || h.file.mu.lock(ctx) != nil {
+		return
+	}
+	defer h.file.mu.unlock()
+	h.file.bytes.Saw(int64(in.Offset), int64(length))
 }
 
 // noteLock follows a lock through h, which has brought a file its newest bytes.
@@ -65,7 +104,9 @@ func (f *fileSystem) noteLock(h *handle, file *openFile) {
 func (f *fileSystem) staysBehind(file *openFile, h *handle, s sight) (stays bool) {
 	heedless := func(other *handle) bool {
 		r := other.role
-		writes := r.Guard == unguarded || (r.Guard == unwritten && r.Rewrites && other.flags&syscall.O_APPEND == 0)
+		// One that has only emptied the file may be about to lock it too, so it must not fail the lock of another.
+		waits := r.Guard == unwritten && r.Rewrites && other.flags&syscall.O_APPEND == 0 && h.node.file != file
+		writes := r.Guard == unguarded || waits
 		return other != h && other.file == file && !other.locker && writes
 	}
 	f.table.locked(func() {

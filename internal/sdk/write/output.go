@@ -16,19 +16,31 @@ type output struct {
 	Saved byteset.Set `json:"saved,omitempty"`
 	Size  uint64      `json:"size,omitempty"` // The file would be this long if nobody else had written it.
 	At    place       `json:"at"`             // The file had all of Saved there.
+	// First has the handle's first bytes, and FirstSaved says which of them it has not written again.
+	// A rival may have written those too, such as a header, and changed them before At.
+	First      place       `json:"first"`
+	FirstSaved byteset.Set `json:"first_saved,omitempty"`
+	Seen       byteset.Set `json:"seen,omitempty"` // The writer has read these offsets while they could show others' bytes.
 	// Emptied says that the handle has emptied the file, and not just made it.
 	Emptied bool `json:"emptied,omitempty"`
+	// Born is set if appends have taken the handle on to bytes that may have replaced its own, which had this birth.
+	Born uint64 `json:"born,omitempty"`
+	// Alone says that the handle has saved bytes that no rival had written. Generation is that of the file at At.
+	Alone      bool   `json:"alone,omitempty"`
+	Generation uint64 `json:"generation,omitempty"`
 	// Joined says that the base may have bytes of others too.
 	Joined bool `json:"joined,omitempty"`
 	// Rival is the output of the rivals, if they had all finished before the handle saved its first byte.
 	Rival *place `json:"rival,omitempty"`
 	// Dropped is where others had bytes that have left the tree because of this output. Unread is more files of that
-	// kind, which are looked at only if the output has holes.
+	// kind, which have yet to be looked at.
 	Dropped byteset.Set `json:"dropped,omitempty"`
 	Unread  []place     `json:"unread,omitempty"`
 }
 
-func (o *output) valid() bool { return o == nil || (o.Saved.Valid() && o.Dropped.Valid()) }
+func (o *output) valid() bool {
+	return o == nil || (o.Saved.Valid() && o.Dropped.Valid() && o.FirstSaved.Valid() && o.Seen.Valid())
+}
 
 func (t Target) place() place { return place{rawName(t.Path), t.Version} }
 
@@ -53,15 +65,18 @@ func (h *Handle) staysInFile(r request) bool {
 // describeOutput returns api.Save.output for the next save.
 func (h *Handle) describeOutput(r request) *api.Output {
 	switch {
-	case !h.staysInFile(r) || h.isLog():
+	case !h.staysInFile(r) || (h.isLog() && !h.options.Settle):
 		return nil
 	case h.empties():
 		return &api.Output{Rivals: h.rivals}
 	case h.output == nil:
 		return nil
+	case h.output.Born != 0 && h.OnlyAppended() && !h.isLog(): // With no edits, it stays where its appends have gone.
+		return nil
 	}
 	o := h.output
 	described := &api.Output{Size: o.Size, Saved: o.Saved, Rivals: h.rivals, Equal: r.equal, Parts: r.parts}
+	described.Common, described.Joined = r.common, o.Joined
 	if !h.rivals && len(o.Saved) > 0 {
 		described.Saved = byteset.Between(o.Saved[0], o.Saved.End())
 	}
@@ -87,13 +102,45 @@ func (r *request) copied() byteset.Set {
 
 // outputAfter returns the output once a save has reached the tree. The handle must still have that save's changes.
 func (h *Handle) outputAfter(r request, patch *api.Patch, patched *api.Patched, s Saved) *output {
+	r.equal = patch.Save.GetOutput().GetEqual()
+	if h.isLog() && (h.OnlyAppended() || !h.options.Settle) {
+		return h.outputAfterAppends(r, patched, s)
+	}
 	o, writing := h.outputBefore(r, patch, patched, s)
 	if !writing {
 		return nil
 	}
-	if len(patch.Edits) > 0 || !s.Merged || o.At.Version == 0 {
-		o.At = s.place()
+	if len(patch.Edits) == 0 && (s.Merged || o.Born != 0) && o.At.Version != 0 {
+		return &o
 	}
+	return h.extended(o, r, s)
+}
+
+// outputAfterAppends is outputAfter for a log. A job may append to its own output too, as with ">out 2>>out".
+func (h *Handle) outputAfterAppends(r request, patched *api.Patched, s Saved) *output {
+	if h.output == nil || !h.options.Settle || !h.staysInFile(r) || len(h.output.Saved) == 0 {
+		return nil
+	}
+	o, born := *h.output, h.base.Entry.GetBorn()
+	switch {
+	case foundEmpty(patched, s):
+		return nil
+	case o.Born != 0 || o.Joined || s.Merged || s.Entry.GetBorn() != born:
+		o.Born, o.Joined = cmp.Or(o.Born, born), true
+		return &o
+	}
+	return h.extended(o, r, s)
+}
+
+// extended returns o with the changes that a save has just made.
+func (h *Handle) extended(o output, r request, s Saved) *output {
+	o.At, o.Generation, o.Born = s.place(), s.Entry.GetGeneration(), 0
+	o.FirstSaved = o.FirstSaved.Within(byteset.Between(0, uint64(h.cut))).Without(h.unsavedWrites(r))
+	if len(o.Saved) == 0 {
+		o.First, o.FirstSaved = o.At, h.unsavedWrites(r)
+	}
+	o.FirstSaved = o.FirstSaved[:min(len(o.FirstSaved), 2*api.MaxOutputRanges)]
+	o.Alone = o.Alone || len(h.unsavedWrites(r).Without(r.equal)) > 0
 	size := uint64(s.Size)
 	appended := byteset.Between(size-min(size, uint64(h.appended.end())), size)
 	o.Saved = o.Saved.Within(byteset.Between(0, uint64(h.cut))).With(h.unsavedWrites(r)).With(appended)
@@ -110,13 +157,12 @@ func (h *Handle) outputBefore(r request, patch *api.Patch, patched *api.Patched,
 		former.Version = s.Entry.GetBorn() - 1
 	}
 	switch {
-	case h.isLog():
-		return o, false
 	case r.to != nil && r.to.Whole:
 		return output{Saved: byteset.Between(0, uint64(s.Size))}, true
 	case h.empties():
 		o.Emptied = true
-		if h.options.Settle && s.Trashed && s.Merged { // It has cut off bytes that it had not seen.
+		if h.options.Settle && s.Trashed && h.base.size == 0 && h.writer.editedIn == 0 {
+			// It has begun by cutting off bytes of a file that it saw empty. A later truncation is that of a log.
 			o.drop(former)
 		}
 		return o, true
@@ -126,9 +172,8 @@ func (h *Handle) outputBefore(r request, patch *api.Patch, patched *api.Patched,
 		return o, false
 	}
 	o = *h.output
-	foundEmpty := s.Merged && !s.Trashed && patched.GetBase() == s.Version
 	switch {
-	case foundEmpty && len(patch.Edits) > 0: // Its own bytes have been cut off, and it goes on without them.
+	case foundEmpty(patched, s) && len(patch.Edits) > 0: // Its own bytes have been cut off, and it goes on without them.
 		return output{Emptied: o.Emptied}, true
 	case reborn && h.options.Settle: // It has won.
 		if o.Joined && h.rivals {
@@ -136,11 +181,18 @@ func (h *Handle) outputBefore(r request, patch *api.Patch, patched *api.Patched,
 		}
 		o.drop(former)
 		o.Joined = o.Joined && !h.rivals
-		o.Rival = nil
+		o.Rival, o.Seen = nil, nil
+	case h.rivals && !o.Emptied && s.Merged && len(o.Saved) == 0 && len(r.equal) == 0 && patch.WritesBytes():
+		return o, false // It only made the file, and has begun beside the others' bytes, as a rank does.
 	default:
 		o.Joined = o.Joined || s.Merged
 	}
 	return o, true
+}
+
+// foundEmpty reports whether a save met a file that another had emptied.
+func foundEmpty(patched *api.Patched, s Saved) bool {
+	return s.Merged && !s.Trashed && patched.GetBase() == s.Version
 }
 
 // drop notes that the bytes of a file have made way for the output.
@@ -170,6 +222,13 @@ func (h *Handle) joinOutput(t Target) {
 		h.setOutput(nil)
 	default:
 		h.output.Joined = true
+	}
+}
+
+// Saw says that the writer of the output has read a range, so it may overwrite what others have there.
+func (h *Handle) Saw(offset, length int64) {
+	if o := h.output; o != nil && o.Joined {
+		o.Seen = o.Seen.With(byteset.Between(uint64(offset), uint64(offset+length))).Coarsened(api.MaxOutputRanges)
 	}
 }
 

@@ -35,6 +35,8 @@ type writer struct {
 	doubted bool
 	// editedIn is the version of the last save that had edits and reached the tree.
 	editedIn uint64
+	// untracked says that an older release opened the file, which kept no account of an output.
+	untracked bool
 }
 
 func newWriter() writer { return writer{name: rand.Uint64() | 1, stage: api.Save_FINISHED} }
@@ -133,7 +135,8 @@ type request struct {
 	first   bool         // It is to make the handle's own file.
 	dead    bool         // The writer gets no lease.
 	careful bool         // The save is refused if others have changed the file.
-	equal   byteset.Set  // This and parts are as in api.Output.
+	equal   byteset.Set  // This, parts and common are as in api.Output.
+	common  bool
 	parts   bool
 	// restOf is set if the save only adds metadata to one that was applied, and whose caller has yet to hear so.
 	restOf *Destination
@@ -152,6 +155,7 @@ func (h *Handle) ownSave() request {
 // CreateOptions adjust Create.
 type CreateOptions struct {
 	Exclusive bool
+	Emptying  bool // The caller would have emptied a file that was there.
 	Metadata  *api.Metadata
 }
 
@@ -164,6 +168,9 @@ func (f *Files) Create(
 	saved, err := h.send(ctx, request{SaveOptions: SaveOptions{Metadata: create.Metadata}, to: to, dir: dir})
 	if err == nil {
 		h.trashOpened = o.Settle && saved.Size > 0
+		if h.output != nil {
+			h.output.Emptied = create.Emptying
+		}
 		return h, saved, nil
 	}
 	if h.doubt != nil {
@@ -304,7 +311,9 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 	switch {
 	case err == nil:
 		h.doubt = nil
-		return h.saved(r, patch, outcome), nil
+		saved := h.saved(r, patch, outcome)
+		_ = h.readDropped(ctx) // If it fails, Lacks tries again.
+		return saved, nil
 	case errors.Is(err, api.Code_UNKNOWN):
 		r.Queued = nil
 		r.careful = false
@@ -351,7 +360,7 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	patch := &api.Patch{
 		Metadata: r.Metadata, Base: h.seen, BaseContent: h.seenContent, Trash: h.trashOpened, Save: save,
 	}
-	lacks, err := h.Lacks(ctx) // Every save asks, since what it reads may have left the history by the last.
+	lacks, err := h.Lacks(ctx)
 	if err != nil {
 		return patch, nil, err
 	}
@@ -407,8 +416,15 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 		save.Settle = true
 		save.Opened = h.opened(r.Metadata)
 		save.Careful = r.careful
-		if len(patch.Edits) > 0 || (h.writer.edited > 0 && !h.partial) {
+		leftUnfinished := h.writer.edited > 0 || h.writer.stage == api.Save_WRITING
+		if len(patch.Edits) > 0 || (leftUnfinished && !h.partial) {
 			save.Start = h.start()
+		}
+		if o := h.output; o != nil && o.Born != 0 && !h.OnlyAppended() && !h.empties() {
+			save.Born, save.Start = o.Born, o.At.fileAt()
+		}
+		if r.parts && save.Output.GetAt() != nil { // The base may have a rival's changes of bytes that both wrote.
+			save.Start = save.Output.At
 		}
 		return []*api.Op{op}, nil
 	case r.to == nil:
@@ -434,7 +450,7 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 // describeBase says in a save what its edits go on from.
 func (h *Handle) describeBase(r request, save *api.Save) {
 	save.Output = h.describeOutput(r)
-	save.InPlace = save.Output == nil
+	save.InPlace = save.Output == nil && !h.writer.untracked
 	if h.staysInFile(r) {
 		save.EditedIn, save.BaseSize = h.writer.editedIn, uint64(h.baseEnd())
 	}
