@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -9,12 +10,14 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/sdk/write"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -206,4 +209,22 @@ func TestAHoleOfATerabyteCostsNothing(t *testing.T) {
 	if !bytes.Equal(got, make([]byte, len(got))) {
 		t.Error("a hole is not all zeros")
 	}
+}
+
+func TestAFileWithNoNameHasABoundedNumberOfRanges(t *testing.T) {
+	const most = 1 << 19
+	c, ctx := start(t), t.Context()
+	h := c.Internal().Files.Open(write.Target{}, write.Options{Spool: t.TempDir()})
+	defer h.Close()
+	h.Detach()
+	for i := range int64(most) {
+		if err := h.WriteAt(ctx, []byte("x"), 2*i); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := h.WriteAt(ctx, []byte("x"), 2*most); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatal("one more range gave", err)
+	}
+	ok(t, h.WriteAt(ctx, []byte("x"), 1))
+	ok(t, h.WriteAt(ctx, []byte("x"), 2*most))
 }

@@ -28,8 +28,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math"
+	"syscall"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -41,6 +43,8 @@ import (
 const (
 	// A handle saves by itself when it has maxSpans, so that a save fits in one write.
 	maxSpans = 16_000
+	// No save relieves a file that has left the tree. Once it has so many spans, a write must touch one of them.
+	maxDetachedSpans = 1 << 19
 	// It uploads all that is dirty when that takes maxDirtyPages, however scattered it is.
 	maxDirtyPages = 256 << 20 / spoolPageSize
 	// copyBytes is how much is copied at a time, from a stream or between local files.
@@ -211,6 +215,10 @@ func (h *Handle) WriteAt(ctx context.Context, data []byte, offset int64) error {
 	}
 	if err := h.writeHeld(ctx); err != nil {
 		return err
+	}
+	from, to := h.written.overlapping(offset-1, offset+int64(len(data))+1)
+	if from == to && len(h.written.spans) >= maxDetachedSpans {
+		return fmt.Errorf("a file with no name has been written in too many separate ranges: %w", syscall.ENOSPC)
 	}
 	return h.writeAt(ctx, data, offset)
 }
@@ -549,11 +557,31 @@ func (h *Handle) openBase(ctx context.Context) (err error) {
 		request.Base, request.Path = b.ref(), "/"
 	}
 	b.file, err = h.files.Reader.Open(ctx, request)
+	if errors.Is(err, api.Code_EXPIRED) && b.Entry.GetChanged() != 0 { // A kept save knows too little of its base.
+		b.file, err = h.openUnchanged(ctx, err)
+	}
 	if err != nil {
 		return err
 	}
 	b.size = min(b.size, b.file.Size())
 	return nil
+}
+
+// openUnchanged opens the file in the newest version, if that still has the bytes of a base which has expired.
+func (h *Handle) openUnchanged(ctx context.Context, expiry error) (*read.File, error) {
+	file, err := h.files.Reader.Open(ctx, &api.Read{Base: h.ref(), Path: "/", AsIs: true})
+	if api.CodeOf(err).Transient() {
+		return nil, err
+	}
+	if err != nil {
+		return nil, expiry
+	}
+	was, is := h.base.Entry, file.Entry()
+	if is.GetBorn() != was.GetBorn() || is.GetGeneration() != was.GetGeneration() || is.GetSize() < was.GetSize() {
+		file.Close()
+		return nil, expiry
+	}
+	return file, nil
 }
 
 func (h *Handle) setBase(t Target, size int64) {
@@ -638,6 +666,16 @@ func (h *Handle) Close() {
 		_ = h.kept.close() // Its bytes were synced when they were kept.
 		h.kept = nil
 	}
+}
+
+// Revert forgets the unsaved changes, unless a save in doubt may have them. It reports whether it has.
+func (h *Handle) Revert() bool {
+	if h.doubt != nil {
+		return false
+	}
+	h.discard()
+	h.dirty = false
+	return true
 }
 
 // discard forgets the unsaved changes.
