@@ -125,6 +125,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A save that was sent again replaced a later file](resend-overwrites-a-later-file.md)
 - [A large put committed after its lock's release](a-large-put-commits-after-its-lock-is-released.md)
 - [A write-back undid a time that had been set](utime-after-mapped-writes-is-undone.md)
+- [A truncation that had been refused happened later](refused-truncation-happens-later.md)
 
 **Access**
 
@@ -195,6 +196,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A busy holder lost its lock to a slow store](a-busy-holder-loses-its-lock-to-a-slow-store.md)
 - [A second waiting thread never got a free range](second-waiting-thread-never-gets-a-free-lock.md)
 - [Half-read listings took megabytes each](open-listings-have-no-bound.md)
+- [A dropped save left a live writer](dropped-save-leaves-a-live-writer.md)
+- [An open file could not be read once its version had expired](open-file-unreadable-after-its-version-expires.md)
+- [An unlinked file grew its mount without bound](unlinked-file-grows-the-mount.md)
 
 **Faults of tests**
 

@@ -647,3 +647,55 @@ func TestASaveThatIsSentAgainLeavesALaterChangeAlone(t *testing.T) {
 		})
 	}
 }
+
+func TestATruncationThatIsRefusedNeverHappens(t *testing.T) {
+	for name, truncate := range map[string]func(*os.File) error{
+		"ftruncate": func(file *os.File) error { return file.Truncate(0) },
+		"O_TRUNC":   func(file *os.File) error { return os.WriteFile(file.Name(), nil, 0o644) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			var refusing atomic.Bool
+			m := r.tappedMount(new(atomic.Bool), func(write *api.Write) {
+				if refusing.Load() {
+					write.Ops = api.RefusedOps()
+				}
+			})
+			r.replace("/f", "results")
+			file := r.open(m.at("f"), 0, "")
+			refusing.Store(true)
+			if err := truncate(file); err == nil || errors.Is(err, syscall.ETIMEDOUT) {
+				t.Fatal("the truncation gave", err)
+			}
+			refusing.Store(false)
+			r.reads(file, "results")
+			r.more(file, "R")
+			r.ok(file.Sync())
+			r.holdsUnfinished("/f", "Results")
+
+			r.more(file, "E")
+			refusing.Store(true)
+			r.fails(truncate(file), syscall.ETIMEDOUT)
+			refusing.Store(false)
+		})
+	}
+}
+
+func TestAClosedFileWhoseKeptSaveIsRefusedHasNoLiveWriter(t *testing.T) {
+	r := newRig(t)
+	m, out := r.mountWithOutage(true)
+	file := r.open(m.at("f"), os.O_CREATE, "failed")
+	out.Store(true)
+	r.fails(file.Close(), syscall.ETIMEDOUT)
+	r.ok(appendTo(r.mount(Config{}).at("f"), []byte("later")))
+	r.settle()
+	out.Store(false)
+	r.await("the writer is dead", func() bool {
+		m.fs.resave(t.Context())
+		info, err := r.other.Stat(t.Context(), "/f")
+		return err == nil && info.GetWriter() == nil
+	})
+	r.kept(m, "failed")
+	r.declareWhole("/f")
+	r.holds("/f", "later")
+}

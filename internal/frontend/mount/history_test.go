@@ -16,6 +16,7 @@ import (
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
+	"github.com/coppicefs/coppice/internal/sdk/write"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -250,4 +251,19 @@ func TestAWriterWhoseStartHasExpiredGoesOnFromTheTrashOrFails(t *testing.T) {
 			r.comesToHold("/run/f", c.want)
 		})
 	}
+}
+
+func TestAnEditedFileIsReadThoughItsOpenHasLeftTheHistory(t *testing.T) {
+	r := newForgetfulRig(t)
+	r.replace("/f", "old")
+	info, err := r.other.Stat(t.Context(), "/f")
+	r.ok(err)
+	r.passHistory() // No pin holds it, as after an outage.
+	target := write.Target{Path: "/f", Version: info.Version, Entry: info.Entry}
+	h := r.other.Internal().Files.Open(target, write.Options{Settle: true})
+	defer h.Close()
+	r.ok(h.WriteAt(t.Context(), []byte("O"), 0))
+	got := make([]byte, 3)
+	_, err = h.ReadAt(t.Context(), got, 0)
+	r.same("/f", got, err, "Old")
 }

@@ -31,6 +31,7 @@ type keeper struct {
 	notebook write.Notebook
 	wake     chan struct{}
 	unkept   sync.Map // These files, as keys, have the only copy of their bytes: the spool has refused them.
+	orphans  sync.Map // The keys are the live writers of closed files whose kept saves are to be sent again.
 }
 
 func (k *keeper) unkeptCount() (count int) {
@@ -80,6 +81,9 @@ func (f *fileSystem) retire(file *openFile) {
 		return
 	}
 	if !file.manual || !file.announced {
+		if orphan := file.bytes.Orphan(); orphan != nil && file.announced {
+			f.keeper.orphans.Store(orphan, nil)
+		}
 		file.bytes.Close()
 		return
 	}
@@ -149,6 +153,11 @@ func (f *fileSystem) resave(ctx context.Context) {
 	saved, errSaving := f.files.ResaveAll(ctx, f.keeper.dir)
 	if err := errors.Join(errFinishing, errSaving); err != nil && ctx.Err() == nil {
 		f.Logger.Warn("kept saves could not be made yet", "error", err)
+	}
+	for orphan := range f.keeper.orphans.Range {
+		if f.files.Settle(ctx, orphan.(*write.Orphan)) {
+			f.keeper.orphans.Delete(orphan)
+		}
 	}
 	if count := finished + saved; count > 0 {
 		f.Logger.Info("kept saves have been made good", "files", count)

@@ -287,17 +287,17 @@ func (f *fileSystem) rewrite(ctx context.Context, h *handle, dropSetID bool) err
 	}
 	defer file.mu.unlock()
 	f.noteEmptying(h)
-	wasClean := file.state == clean
+	before := file.beforeResize()
 	if err := f.resize(ctx, h.node, file, 0, dropSetID); err != nil || file.nameless() {
 		return err
 	}
 	err := f.save(ctx, file, write.SaveOptions{Rewrite: f.table.stateOf(h.node).allowance.delete})
 	alone := false
 	f.table.locked(func() { alone = file.writers == 1 })
-	if err != nil && wasClean && alone {
+	if err != nil && before.state == clean && alone {
 		f.withdraw(file) // The open has failed, so its truncation is never to be sent again.
 		return err
 	}
 	f.noteFailure(file, err)
-	return mayYetHappen(err)
+	return f.afterResize(file, before, err)
 }

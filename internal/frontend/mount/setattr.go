@@ -141,6 +141,7 @@ func (f *fileSystem) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAtt
 	if !concerned() {
 		return false, nil
 	}
+	before := file.beforeResize()
 	if resized {
 		if err := f.resize(ctx, n, file, size, false); err != nil {
 			return true, err
@@ -156,6 +157,9 @@ func (f *fileSystem) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAtt
 		err = f.save(ctx, file, write.SaveOptions{Rewrite: state.allowance.delete}) // None of their part is left.
 	case resized || file.state == failed || file.state == setAside:
 		err = f.step(ctx, file, onPublish)
+	}
+	if resized {
+		return true, f.afterResize(file, before, err)
 	}
 	return true, mayYetHappen(err)
 }

@@ -5,6 +5,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"fmt"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -168,6 +169,35 @@ func (f *fileSystem) resize(ctx context.Context, n *node, file *openFile, size u
 		}
 	})
 	return nil
+}
+
+// unresized is what resize changes of a file, beside its bytes.
+type unresized struct {
+	state             fileState
+	ofPart, lostStart bool
+}
+
+func (file *openFile) beforeResize() unresized {
+	return unresized{file.state, file.ofPart, file.lostStart}
+}
+
+// afterResize returns what a program is told of the save of its truncation. One that is refused must never happen, so
+// it is taken back. If it has cut into other unsaved changes it cannot be, and the program is told that it may yet.
+func (f *fileSystem) afterResize(file *openFile, before unresized, err error) error {
+	if err == nil || unanswered(err) || errors.Is(err, client.ErrFenced) { // A lost lock sets the file aside.
+		return mayYetHappen(err)
+	}
+	if before.state != clean || !file.bytes.Revert() {
+		return fmt.Errorf("%w, and the truncation goes with the next save: %v", syscall.ETIMEDOUT, err)
+	}
+	file.state, file.ofPart, file.lostStart = before.state, before.ofPart, before.lostStart
+	f.table.locked(func() {
+		file.unsaved = nil
+		for n := range file.nodes {
+			f.shift(n)
+		}
+	})
+	return err
 }
 
 // CopyFileRange shares the source's chunks. On EOPNOTSUPP the kernel reads and writes instead.
