@@ -11,3 +11,7 @@
 **Test.** `TestAnOpenOrAStatWithNoLookupIsNotStale`.
 
 **Cost.** One more request for an open that is held up after its lookup. A bound file that has changed is read without the page cache.
+
+**A regression.** An independent test of the fix found that `/proc/PID/exe` gave `ESTALE` after a rewrite. A running program's inode now keeps its bytes for readers, as it would on a local disk: `TestARunningProgramCanReadItselfAfterARewrite`.
+
+**Left.** `/dev/stdin` gives `ESTALE` if its file has been rewritten since the shell opened it. The old descriptor must keep its bytes and the new one must not, and one inode has one size and one cache.

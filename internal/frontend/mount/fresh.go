@@ -23,6 +23,8 @@ const (
 	sameCall = time.Millisecond
 	// maxFinds bounds the threads whose last lookups are remembered.
 	maxFinds = 4096
+	// openedToRun is the kernel's __FMODE_EXEC, which is among the flags of the open that execve makes.
+	openedToRun = 0x20
 )
 
 var errOldInode = fmt.Errorf("it has changed, and its old bytes are still open through this inode: %w", syscall.ESTALE)
@@ -108,6 +110,9 @@ func (f *fileSystem) openFresh(ctx context.Context, n *node, h *handle, dropSetI
 	t.locked(func() {
 		if s.Entry != nil && len(n.handles) > 0 && f.shutsOut(s, n) && !attrsOf(s.Entry, f.owner).admits(h) {
 			s = sight{} // To those whom a successor shuts out, their file counts as removed.
+		}
+		if !mayWrite(h.flags) && n.has(func(h *handle) bool { return h.flags&openedToRun != 0 }) {
+			s = sight{} // On a local disk a running program can only be replaced, and its inode keeps its bytes.
 		}
 	})
 	err = f.renew(ctx, n, s)

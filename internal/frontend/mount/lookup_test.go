@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
 	"strings"
 	"syscall"
@@ -607,4 +608,27 @@ func TestAnOpenOrAStatWithNoLookupIsNotStale(t *testing.T) {
 		r.ok(reader.Close())
 		r.shows(bound, "sixth")
 	})
+}
+
+func TestARunningProgramCanReadItselfAfterARewrite(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{timing: timing{bystander: bystanderPause}})
+	program, err := os.ReadFile("/bin/sh")
+	r.ok(err)
+	r.committed(r.other.Put(t.Context(), "/sh", program, client.PutOptions{Metadata: client.Metadata{Mode: new(uint32(0o755))}}))
+	shell := exec.Command("sh", "-c", `exec "$0" -c 'echo; read go; :'`, m.at("sh"))
+	feed, err := shell.StdinPipe()
+	r.ok(err)
+	started, err := shell.StdoutPipe()
+	r.ok(err)
+	r.ok(shell.Start())
+	defer func() {
+		feed.Close()
+		r.ok(shell.Wait())
+	}()
+	_, err = started.Read(make([]byte, 1))
+	r.ok(err)
+	r.replace("/sh", "the next release")
+	r.shows(fmt.Sprintf("/proc/%d/exe", shell.Process.Pid), string(program))
+	r.shows(m.at("sh"), "the next release")
 }
