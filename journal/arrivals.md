@@ -27,7 +27,7 @@ The rule is `Look` in `core/namespace/arrival.go`. A mount (`mount/walks.go`) an
 | the program | how it is told |
 |---|---|
 | `rmtree`, Go's `RemoveAll` | It lists a directory while its listing of the parent is still open. |
-| `os.walk`, a shell's loop, rclone | The parent's listing showed the directory, and removals beneath that have had no pause of a minute. The walk counts from the first. |
+| `os.walk`, a shell's loop, rsync | The parent's listing showed the directory, and removals beneath that have had no pause of a minute. The walk counts from the first. Only names that a listing showed count, and each subdirectory is emptied once. |
 | `rm *`, `find \| xargs rm` | A process without a listing of its own goes by a parent's, or an earlier command's of its shell. |
 | `rm -r a b`, `find` | By its name. Its calls are just those of a workflow that clears one task and then the next. |
 | A queue's consumer | It lists the same directory again, which begins a new walk. Or it has opened the job. |
@@ -41,10 +41,14 @@ Now only the ancestors up to the lister count.
 
 - A move that lands before the delete's first listing. That is `mv`, and then `rm -r`.
 - A program that lists a directory again and again until it is empty, or one that closes each listing and has removed nothing yet when it lists the arrival. Its calls are those of a queue's consumer.
+- A program that answers a refusal by running its whole delete again, as rclone does by default. It logs the refusal.
+- `for d in $(ls run); do rm -r run/$d; done`. Its calls are those of a person who runs `ls` and later removes two directories by name.
 - A delete whose listing the mount or endpoint has not seen: it came from another machine or endpoint, or from before a restart. A plain DELETE carries nothing of its listing.
   To share listings would make each a write. `If-Match` is exact in every case.
 
-The price of doubt is one refusal. A program that lists a name, which another client then replaces by a rename, and that removes it unread, gets `EBUSY` once.
+The price of doubt is one refusal. A program that lists a name, which another client then replaces by a rename, and that removes it unread, gets `EBUSY` until it looks again, or for a minute.
+So does a loop over a listing that, for each directory, waits for another machine to save there by a rename and then removes it, with under a minute between removals.
+Its calls are those of a slow delete. A shorter limit would take the guard from a delete that waits for an election.
 
 ## The last minute
 

@@ -24,6 +24,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A replacing save took the place of a directory](save-replaced-a-directory.md)
 - [The timer emptied a file whose first save was in doubt](the-timer-emptied-a-file-whose-save-was-in-doubt.md)
 - [`rm -r` on a mount took a file that was moved in meanwhile](mount-rm-rf-swallows-a-file-moved-in-meanwhile.md)
+- [A long loop of `rm` lost its guard after a minute](long-rm-loop-loses-its-guard-after-a-minute.md)
+- [`find | xargs -n 1 rm -r` took an arrival](rm-of-each-listed-directory-swallows-an-arrival.md)
+- [`rsync --delete` took an arrival in silence](rsync-delete-swallows-an-arrival-in-silence.md)
+- [A queue's consumer was refused every job after its first](queue-consumer-is-refused-after-a-glob-above.md)
+- [A script could not remove what it had renamed itself](make-cannot-remove-what-it-renamed.md)
 - [A `stat` undid the last byte of a mapping](mapped-last-byte-is-undone.md)
 - [A second `msync` in an outage dropped its pages](msync-in-an-outage-drops-pages.md)
 - [A lost lock dropped another program's mapped pages](lost-lock-drops-mapped-pages.md)
@@ -221,6 +226,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An S3 request that was not understood replaced or deleted the object](s3-request-not-understood-replaces-the-object.md)
 - [A request for something else was carried out as a plain put or delete](s3-took-another-request-for-a-plain-put.md)
 - [A delete by prefix took a run that had been swapped in](s3-delete-swallows-a-file-moved-in-meanwhile.md)
+- [An S3 client could not delete a new prefix that it had just listed](s3-cannot-delete-a-new-prefix-that-it-has-just-listed.md)
 - [An abort in a bucket's clone ended the original's upload](s3-abort-in-a-clone-spoils-the-upload.md)
 
 **Wrong answers**

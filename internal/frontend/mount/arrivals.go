@@ -63,7 +63,8 @@ func (f *fileSystem) prepareRemoval(ctx context.Context, thread uint32, dir, vic
 		}
 	})
 	r := f.walks.prepare(processOf(thread), f.refOf(dir), name, steps)
-	if r.look == nil || r.visit == nil || !r.visit.missed(dir.id, at) {
+	r.unlisted = r.visit != nil && r.visit.missed(dir.id, at)
+	if r.look == nil || !r.unlisted {
 		return r, nil
 	}
 	if r.visit.Dir == dir.id && (at.GetMovedS() == 0 || at.GetAttached() <= r.look.Version) {

@@ -10,8 +10,10 @@ package mount
 //   - A removal goes by its process's last listing of the directory. Without one it goes by that of a parent, as in
 //     "rm *", or of an earlier command, as in "find | xargs rm". Without either it is by name, and has no guard.
 //   - A listing goes on with the walk that listed the directory above, if that is still open, or is being emptied.
-//   - To list a directory again is to begin again, as the consumer of a queue does.
-//   - A process knows of an arrival if it, or a child, has moved or opened that, or has been refused it once.
+//     Only the removal of what a listing showed empties it.
+//   - To list a directory again is to begin again, as the consumer of a queue does. A walk empties each directory once.
+//   - A process knows of an arrival if it, or a child, has moved or opened that.
+//   - A refusal lets a new attempt through: another command, or another listing. To repeat the call, as rsync does, is none.
 
 import (
 	"cmp"
@@ -48,6 +50,7 @@ type walker struct {
 	Process process
 	First   uint64             // This is the version of its first listing or removal, or 0.
 	Known   map[entryID]uint64 // It has moved or opened each of these entries in that version.
+	Barred  time.Duration      // Its refusals stand until this time, by sinceBoot.
 }
 
 // visit is one listing of a directory by one process.
@@ -73,6 +76,7 @@ type visitState struct {
 	// Removals beneath the directory have followed one another from this version until that time.
 	EmptiedSince uint64
 	EmptiedUntil time.Duration
+	FirstCommand processID // This is the first process but the lister to have removed one of its names.
 
 	Told map[string]uint64 // A removal at or beneath each of these names was refused in that version.
 }
@@ -80,7 +84,24 @@ type visitState struct {
 func (v *visit) hasLapsed(now time.Duration) bool { return v.Handle == 0 && now-v.Used > visitLife }
 
 func (v *visit) isBeingEmptied(now time.Duration) bool {
-	return v.EmptiedSince != 0 && now-v.EmptiedUntil <= api.RecentArrival
+	return v.EmptiedUntil != 0 && now-v.EmptiedUntil <= api.RecentArrival
+}
+
+// origin returns the visit with which v's walk began.
+func (v *visit) origin() *visit {
+	for v.above != nil && v.Since < v.Version {
+		v = v.above
+	}
+	return v
+}
+
+// lastUse returns when v was last used, or the glob that it is a part of.
+func (v *visit) lastUse() time.Duration {
+	used := v.Used
+	for above := v.above; above != nil && above.by == v.by; above = above.above {
+		used = max(used, above.EmptiedUntil)
+	}
+	return used
 }
 
 // missed reports whether an entry has come to its name in a directory since the listing.
@@ -134,7 +155,7 @@ func (v *visit) family(line []process) []process {
 	}
 	for i, p := range line {
 		related := p.Parent == lister.ID.Number && p.Parent != 0 || lister.precedes(p)
-		if related && p.ID.Started-v.Used <= api.RecentArrival {
+		if related && p.ID.Started-v.lastUse() <= api.RecentArrival {
 			return line[:min(i+2, len(line))]
 		}
 	}
@@ -146,7 +167,7 @@ func (w *walks) lineageIn(p process, dir entryID, at string) []process {
 	w.mu.Lock()
 	alone := len(w.of(dir, at)) == 0
 	if own := w.find([]process{p}, dir, at); own != nil && own.by.Process.ID == p.ID {
-		alone = true
+		alone = own.origin().by == own.by
 	}
 	w.mu.Unlock()
 	if alone {
@@ -178,13 +199,18 @@ func (w *walks) descend(p process, parent entryID, dir sight) descent {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	from := w.find(line, parent, path.Dir(dir.path))
-	if from == nil || !slices.ContainsFunc(line, func(p process) bool { return p.ID.Number == from.by.Process.ID.Number }) {
+	isLister := func(p process) bool { return p.ID.Number == from.by.Process.ID.Number }
+	if from == nil || !slices.ContainsFunc(line, isLister) && !isPartOfOneDelete(line) {
 		return descent{} // An earlier command, such as ls, begins no walk for later ones.
 	}
 	d := descent{from: from, depth: from.depthIn(parent) + 1}
 	if from.by.Process.ID == p.ID && (from.Handle != 0 || p.isOneDelete()) {
 		d.since = from.Since
 		return d
+	}
+	emptied := func(v *visit) bool { return v.above == from && v.Whole && v.EmptiedSince != 0 }
+	if slices.ContainsFunc(w.of(dir.id(), dir.path), emptied) {
+		return descent{} // That walk has been here already.
 	}
 	now, name := sinceBoot(), path.Base(dir.path)
 	for v := from; v != nil; v = v.above {
@@ -252,6 +278,8 @@ type removal struct {
 	name  string
 	visit *visit    // It may be nil.
 	look  *api.Look // It is nil if the removal is by name.
+
+	unlisted bool // The entry is newer than the visit.
 }
 
 // prepare finds what a removal goes by. The steps are the ids of the entry and the directories above it, from the entry up.
@@ -264,8 +292,12 @@ func (w *walks) prepare(p process, dir *api.Ref, name string, steps []entryID) r
 	own := cmp.Or(w.walkers[p.ID], &walker{})
 	switch {
 	case r.visit != nil && !slices.Contains(r.visit.Removed, crc32.ChecksumIEEE([]byte(name))): // Else it is a new file.
-		r.look = &api.Look{Version: max(r.visit.Since, r.visit.Told[name]), Depth: r.visit.depthIn(id)}
-		line = r.visit.family(line)
+		r.look = &api.Look{Version: r.visit.Since, Depth: r.visit.depthIn(id)}
+		if sinceBoot() > own.Barred {
+			r.look.Version = max(r.look.Version, r.visit.Told[name])
+		}
+		// A command that takes a walk over from its shell also knows what that knows.
+		line = line[:max(len(r.visit.family(line)), len(r.visit.origin().family(line)))]
 	case p.isOneDelete() && own.First != 0:
 		r.look = &api.Look{Version: own.First, Depth: 1}
 	default:
@@ -299,16 +331,31 @@ func (w *walks) removed(r removal, version uint64, refused bool) {
 		r.visit.Removed = append(r.visit.Removed, crc32.ChecksumIEEE([]byte(r.name)))
 	}
 	r.visit.touch()
-	now, name := sinceBoot(), r.name
-	for v := r.visit; v != nil; v = v.above {
-		if !v.isBeingEmptied(now) {
-			v.EmptiedSince = version
+	if refused && r.visit.Told[r.name] == 0 {
+		own.Barred = sinceBoot() + api.RecentArrival
+	}
+	for v, name := r.visit, r.name; refused && v != nil; v, name = v.above, path.Base(v.Path) {
+		note(w, &v.Told, name, version)
+	}
+	if refused || !r.unlisted {
+		r.visit.noteEmptied(r.by.ID, version)
+	}
+}
+
+// noteEmptied notes that a process has removed a name that v showed.
+func (v *visit) noteEmptied(by processID, version uint64) {
+	if by != v.by.Process.ID {
+		v.FirstCommand = cmp.Or(v.FirstCommand, by)
+	}
+	now := sinceBoot()
+	for each := v; each != nil; each = each.above {
+		if !each.isBeingEmptied(now) {
+			each.EmptiedSince = version
 		}
-		v.EmptiedUntil = now
-		if refused {
-			note(w, &v.Told, name, version)
+		// One command, such as "rm *.log", is not yet a loop that will come to the subdirectories.
+		if each != v || by == v.by.Process.ID || by != v.FirstCommand {
+			each.EmptiedUntil = now
 		}
-		name = path.Base(v.Path)
 	}
 }
 

@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
@@ -48,6 +49,7 @@ func TestADeleteThatIsUnderWayLeavesWhatIsMovedIn(t *testing.T) {
 		{"yes=2; agree | rm -ri run/a run/z", "result run/z/new", "run/z/new"},
 		{"yes=1; agree | rm -i run/a/first run/a/second", "result run/a/second", "run/a/second"},
 		{find, "result " + deep + "/new", deep + "/new"},
+		{`ls run >names; { echo a; read _; echo z; } | xargs -I % rm -r run/%`, "result run/z/new", "run/z/new"},
 		{glob, "result run/a/second", "run/a/second"},
 		{glob, "run aside rerun run", "run/a/second"},
 		{`for dir in run/*; do rm -r "$dir" || exit; read _; done`, "result run/z/new", "run/z/new"},
@@ -99,10 +101,11 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 		"a directory not listed":     "hold run; move rerun run/new; clear run/new",
 		"one task after another":     "clear run/a; move result run/z/new; clear run/z",
 		"a look long before":         "list run; move result run/z/new; clear run/z",
+		"a lock file of its own":     "list run; write run/lock; remove run/lock; move result run/z/new; clear run/z",
 		"its own move":               "hold run; rename result run/z/new; clear run/z",
 		"its own swap":               "list run/z; rename run aside; rename rerun run; remove run/z/old",
 		"a run that was moved":       "list run/a; remove run/a/first; move run aside; remove aside/a/second",
-		"a second attempt":           "list run/z; move result run/z/old; busy run/z/old; remove run/z/old",
+		"a second attempt":           "list run/z; move result run/z/old; busy run/z/old; busy run/z/old; list run/z; remove run/z/old",
 		"a second walk":              "list run; clear run/a; move result run/z/new; list run/z; busy run/z/new; clear run/z",
 	} {
 		top := "/" + name + "/"
@@ -124,6 +127,8 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 				err = os.Rename(path, m.at(top+words[2]))
 			case "read":
 				_, err = os.ReadFile(path)
+			case "write":
+				err = os.WriteFile(path, nil, 0o600)
 			case "remove":
 				err = syscall.Unlink(path)
 			case "clear":
@@ -135,6 +140,55 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 				t.Errorf("%s: %s: %v", name, step, err)
 			}
 		}
+	}
+}
+
+// In each script, "elsewhere" has another client make a move, and waits for that.
+func TestScriptsRemoveWhatArrivedBeforeTheyLooked(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{})
+	for name, script := range map[string]string{
+		"its own move":           `: run/*; rm -r run/a; mv result run/z; rm -r run/z`,
+		"its own save":           `: run/*; rm -r run/a; sed -i s/a/b/ ` + deep + `/old; find run/z -delete`,
+		"a directory made again": `: run/*; rm -r run/a; mkdir run/a; elsewhere result run/a/new; rm -r run/a`,
+		"old logs":               `touch run/1.log run/2.log; rm run/*.log; elsewhere result run/z/new; rm -r run/z`,
+		"a queue":                `: run/*; ls run/a >&2; rm run/a/first; elsewhere rerun run/a/job; ls run/a >&2; rm -r run/a/job`,
+	} {
+		top := "/" + name
+		r.plantRun(top)
+		var said bytes.Buffer
+		cmd := exec.Command("sh", "-ec", `cd "$0"; elsewhere() { echo "$@"; read _; }; `+script+"; true", m.at(top))
+		cmd.Stderr = &said
+		input, err := cmd.StdinPipe()
+		r.ok(err)
+		output, err := cmd.StdoutPipe()
+		r.ok(errors.Join(err, cmd.Start()))
+		for lines := bufio.NewScanner(output); lines.Scan(); {
+			from, to, _ := strings.Cut(lines.Text(), " ")
+			r.moves(top+"/"+from, top+"/"+to)
+			_, err = io.WriteString(input, "\n")
+			r.ok(err)
+		}
+		if err := cmd.Wait(); err != nil {
+			t.Errorf("%s: %v: %s", name, err, &said)
+		}
+	}
+}
+
+func TestAGlobCountsForAsLongAsItsLoopRemoves(t *testing.T) {
+	w, shell := newWalks(), process{ID: processID{Number: 1}}
+	list := func(path string, from *visit) *visit {
+		return w.begin(shell, 0, sight{&api.Entry{Id: []byte(path)}, path, 1}, descent{from: from})
+	}
+	run := list("/run", nil)
+	last := list("/run/z", run)
+	rm := []process{{ID: processID{Number: 2, Started: last.Used + 2*api.RecentArrival}, Parent: 1}, shell}
+	if len(last.family(rm)) != 0 {
+		t.Error("a command goes by an old glob of an idle shell")
+	}
+	run.EmptiedUntil = rm[0].ID.Started
+	if len(last.family(rm)) == 0 {
+		t.Error("a command does not go by the glob whose names are still being removed")
 	}
 }
 

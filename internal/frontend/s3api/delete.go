@@ -5,6 +5,7 @@ import (
 	"encoding/xml"
 	"errors"
 	"maps"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -93,11 +94,13 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 		when.IfMatch = new(strings.Trim(*id.ETag, `"`)) // An empty one matches nothing.
 	}
 	outright := true // An empty folder is removed, which even a full store takes.
+	attached := uint64(math.MaxUint64)
 	plan := func(s sight, tx *client.Tx) error {
 		o, ok := s.object()
 		if !ok {
 			return nil
 		}
+		attached = o.GetAttached()
 		if when != (protocol.ObjectDeletePreconditions{}) {
 			tx.IfUnchanged(p.path, s.seen)
 		}
@@ -124,7 +127,7 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 	}
 	switch {
 	case err == nil:
-		c.listings.deleted(c.lister(), p.fullKey(), version)
+		c.listings.deleted(c.lister(), p.fullKey(), attached, version)
 	case errors.Is(err, client.ErrBusy):
 		c.listings.learn(c.lister(), p.fullKey(), version)
 	}

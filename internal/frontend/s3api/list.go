@@ -47,12 +47,26 @@ func (c *call) list(ctx context.Context, bucket string, prefix, delimiter *strin
 		err = errExpired
 	}
 	if err == nil && live && q.limit > 0 {
-		c.listings.add(c.lister(), bucket, q, found, s.seen)
+		err = c.noteListed(ctx, s, bucket, q, found)
 	}
 	if err != nil || !found.truncated {
 		return found, cursor{}, err
 	}
 	return found, from.hold(ctx, c.client, s.seen).beyond(found, q.prefix), nil
+}
+
+// noteListed remembers a page of a directory, for the deletes that may follow.
+func (c *call) noteListed(ctx context.Context, dir sight, bucket string, q query, found page) (err error) {
+	who := c.lister()
+	above := c.listings.versionAbove(who, "/"+bucket+"/"+q.prefix)
+	shown := above != 0
+	if shown && dir.last().GetAttached() > above {
+		if shown, err = c.client.Internal().Conn.MayHaveHad(ctx, above, dir.path); err != nil {
+			return err
+		}
+	}
+	c.listings.add(who, bucket, q, found, dir.seen, shown)
+	return nil
 }
 
 // checkKept refuses to list a directory above the one that a name keeps. A walk goes by the version's number, and would not be.

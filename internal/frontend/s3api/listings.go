@@ -6,7 +6,8 @@ package s3api
 //
 //   - A delete goes by its token's last listing that took in the key, and by its own program's if there is one.
 //     If that did not show the key, the delete is by name, and has no guard.
-//   - A listing goes on with an earlier one if it is the next page, or if it descends from one whose keys are being deleted.
+//   - A listing goes on with an earlier one if it is the next page, or if it descends from one that showed its prefix,
+//     and whose keys are being deleted.
 //   - A program knows of an arrival once it has read or copied that, or has been refused it.
 
 import (
@@ -98,8 +99,18 @@ func (all *listings) find(who lister, key string, asCommon bool) (best *survey) 
 	return best
 }
 
-// add notes a page of a version that has been listed in a bucket.
-func (all *listings) add(who lister, bucket string, q query, found page, version uint64) {
+// versionAbove returns the version of the listing that one of a prefix would descend from, or 0.
+func (all *listings) versionAbove(who lister, prefix string) uint64 {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if above := all.find(who, prefix, true); above != nil && above.lister == who {
+		return above.version
+	}
+	return 0
+}
+
+// add notes a page of a version that has been listed in a bucket. Shown says that a listing above has had its prefix.
+func (all *listings) add(who lister, bucket string, q query, found page, version uint64, shown bool) {
 	top, now := "/"+bucket+"/", time.Now()
 	l := &survey{lister: who, version: version, since: version, begun: now, used: now}
 	l.query = query{prefix: top + q.prefix, delimiter: strings.Clone(q.delimiter), after: top + q.after}
@@ -125,7 +136,7 @@ func (all *listings) add(who lister, bucket string, q query, found page, version
 		former = other
 	}
 	// To list a directory again is to begin again, as the consumer of a queue does.
-	if above := all.find(who, l.prefix, true); above != nil && above.lister == who && (former == nil || former.begun.Before(above.begun)) {
+	if above := all.find(who, l.prefix, true); shown && above != nil && above.lister == who && (former == nil || former.begun.Before(above.begun)) {
 		l.descendFrom(above)
 	}
 	all.forget(at, func(other *survey) bool {
@@ -156,13 +167,16 @@ func (all *listings) lookFor(who lister, key string) (since, listed uint64) {
 	return max(l.since, l.known[who.program+key]), l.version
 }
 
-// deleted notes that a key was deleted in a version.
-func (all *listings) deleted(who lister, key string, version uint64) {
+// deleted notes that a key was deleted in a version. Its entry had been there since the version attached.
+func (all *listings) deleted(who lister, key string, attached, version uint64) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	l := all.find(who, key, false)
 	if l != nil && l.lister == who && len(l.gone) < maxGone {
 		l.gone = append(l.gone, crc32.ChecksumIEEE([]byte(key)))
+	}
+	if l != nil && attached > l.version {
+		return // What the listing did not show is no part of its delete.
 	}
 	for ; l != nil; l = l.above {
 		if !l.isBeingEmptied() {

@@ -29,6 +29,8 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 		"a key used again":       "list run/; delete run/a/1; move result run/a/1; delete run/a/1",
 		"a key that was read":    "list run/; move result run/z/1; read run/z/1; delete run/z/1",
 		"a key put afterwards":   "list run/; " + swap + "; put run/a/1; delete run/a/1",
+		"a prefix not listed":    "dir run/; list run/a/; delete run/a/1; put run/n/1; move result run/n/2; list run/n/; delete run/n/2",
+		"a lock of its own":      "dir run/; put run/lock; delete run/lock; delete run/none; move result run/z/2; list run/z/; delete run/z/2",
 		"a look long before":     "dir run/; move result run/z/2; dir run/z/; delete run/z/2",
 	} {
 		top, tx := name+"/", r.tree.Begin()
@@ -76,10 +78,10 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 
 func TestOneTokensListingsDoNotPushOutAnothers(t *testing.T) {
 	all, quiet := newListings(), lister{token: "quiet"}
-	all.add(quiet, "runs", query{prefix: "42/"}, page{}, 7)
+	all.add(quiet, "runs", query{prefix: "42/"}, page{}, 7, false)
 	long := strings.Repeat("x", maxKey)
 	for i := range 2 * maxListingBytes / maxKey {
-		all.add(lister{token: "busy"}, "runs", query{prefix: fmt.Sprint(i, long)}, page{}, 8)
+		all.add(lister{token: "busy"}, "runs", query{prefix: fmt.Sprint(i, long)}, page{}, 8, false)
 	}
 	if since, _ := all.lookFor(quiet, "/runs/42/f"); since != 7 || len(all.shelves) > maxListingBytes/maxKey {
 		t.Errorf("among %d listings, the first is of version %d", len(all.shelves), since)

@@ -25,6 +25,17 @@ func (w *world) noteLook(s *site, dir *entry, text string) {
 	s.looks[lookKey{dir, dir.path}] = l
 }
 
+// homeOf returns the directory in which a call's name is.
+func homeOf(c call) string { return path.Dir(c.Path) + "/." }
+
+// lookAnew has a program begin a new walk in a directory. Its first listing may still go on with the parent's.
+func (w *world) lookAnew(s *site, dir *entry, at string) {
+	for range 2 {
+		s.program.begin(call{Op: "list", Path: at})
+		w.noteLook(s, dir, w.resultOf(s.program).Text)
+	}
+}
+
 // lookKey is a directory, and the path at which it was listed.
 type lookKey struct {
 	dir  *entry
@@ -38,12 +49,12 @@ func (w *world) resolve(s *site, at string) *entry {
 }
 
 // removesArrival reports whether a call removes a name that its program has listed, and to which another site has moved
-// something since. A mount may refuse that once, where a local directory does not.
+// something since. A mount may refuse that until it looks again, where a local directory does not.
 func (w *world) removesArrival(s *site, c call) bool {
 	if c.Op != "unlink" && c.Op != "rmdir" {
 		return false
 	}
-	victim, dir := w.resolve(s, c.Path), w.resolve(s, path.Dir(c.Path)+"/.")
+	victim, dir := w.resolve(s, c.Path), w.resolve(s, homeOf(c))
 	if victim == nil || dir == nil {
 		return false
 	}

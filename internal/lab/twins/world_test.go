@@ -170,6 +170,10 @@ func (w *world) compare(s *site, c call) (*entry, bool) {
 	for _, e := range w.present {
 		paths[e] = e.path
 	}
+	var home *entry
+	if arrival {
+		home = w.resolve(s, homeOf(c))
+	}
 	s.twin.begin(c)
 	want := w.resultOf(s.twin)
 	w.survey(s)
@@ -183,6 +187,7 @@ func (w *world) compare(s *site, c call) (*entry, bool) {
 	got := w.resultOf(s.program)
 	if arrival && got.Errno == unix.EBUSY {
 		w.note("%s was refused the arrival, and tries again", s.name)
+		w.lookAnew(s, home, homeOf(c))
 		s.program.begin(c)
 		got = w.resultOf(s.program)
 	}
