@@ -39,7 +39,7 @@ func TestADeleteThatIsUnderWayLeavesWhatIsMovedIn(t *testing.T) {
 		find = `find run -delete -name first -exec head -n 1 \;`
 		glob = `set -- run/a/*; rm "$1"; read _; rm "$2"`
 	)
-	r := newRig(t)
+	r := newLoneRig(t)
 	m := r.mount(Config{})
 	for i, c := range []struct{ script, moves, stays string }{
 		{rm, "result run/z/new", "run/z/new"},
