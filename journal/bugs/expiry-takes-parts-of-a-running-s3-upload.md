@@ -10,4 +10,4 @@
 
 **Test.** `gc.TestExpirySparesAnUploadWhileItsLeaseLasts`.
 
-**Cost.** An abandoned upload stays for its seven days. One that lies deeper than the rule, and is idle, still goes with a directory that is all old.
+**Cost.** An abandoned upload stays for its seven days. One that lies deeper than the rule, and is idle, [still went](expiry-takes-a-projects-paused-upload.md) with a directory that was all old.

@@ -7,8 +7,8 @@ package gc
 // cutoff, and an entry is old if neither it nor its path has changed since then. That is just what Remove.seen asks,
 // so the committer checks it again, and it refuses whatever is in use too. A pass decides nothing by itself.
 //
-// A directory that is all old goes as one item, and one that is all new is skipped, both unread. Any other entry
-// is read about passesPerLifetime times after each change to it, and then expires.
+// A directory that is all old goes as one item, after a short search for uploads. One that is all new is skipped unread.
+// Any other entry is read about passesPerLifetime times after each change to it, and then expires.
 
 import (
 	"cmp"
@@ -317,13 +317,12 @@ type search struct {
 	found  func(path string, e *namespace.Entry) error
 }
 
-// isLiveUpload reports whether a path is that of an upload through S3 which can still be completed.
-func (s search) isLiveUpload(path string) (bool, error) {
-	name := path[strings.LastIndexByte(path, '/')+1:]
-	if !strings.HasPrefix(name, api.UploadPrefix) {
-		return false, nil
+// isHeld reports whether a lock or an upload keeps an old entry from going whole.
+func (s search) isHeld(path string, e *namespace.Entry) (bool, error) {
+	if locked, err := claims.Any(s.catalog, path); err != nil || locked {
+		return locked, err
 	}
-	return catalog.Leases.Has(s.catalog, namespace.WriteLeaseOf(api.UploadLease(name)).String())
+	return s.hasLiveUpload(e)
 }
 
 func (s search) start(path string) error {
@@ -356,9 +355,9 @@ func (s search) visit(path string, e *namespace.Entry) error {
 	hasQuota := e.Extra != nil && e.Extra.QuotaBytes|e.Extra.QuotaEntries != 0
 	stays := path == s.rule || hasQuota || e.Open > 0 || api.Within(s.from(path+"/").Key, path)
 	if e.Changed <= s.cutoff && !stays {
-		if locked, err := claims.Any(s.catalog, path); err != nil {
+		if held, err := s.isHeld(path, e); err != nil {
 			return err
-		} else if !locked {
+		} else if !held {
 			return s.found(path, e)
 		}
 	}

@@ -209,9 +209,15 @@ func TestAgesCountFromWhenAPathCameUnderItsRule(t *testing.T) {
 }
 
 func TestExpirySparesAnUploadWhileItsLeaseLasts(t *testing.T) {
+	for _, home := range []string{"/s", "/s/project", "/s/lab/project"} {
+		t.Run(home, func(t *testing.T) { checkUploadIsSpared(t, home) })
+	}
+}
+
+func checkUploadIsSpared(t *testing.T, home string) {
 	inWorld(t, func(w *world) {
 		lease := w.lease(&api.TakeLease{Seconds: uint32(api.MaxLease.Seconds())})
-		part := fmt.Sprintf("/s/.s3-upload-0.%d-%016x/00001", lease.Version, lease.Nonce)
+		part := fmt.Sprintf("%s/.s3-upload-0.%d-%016x/00001", home, lease.Version, lease.Nonce)
 		w.do(mkdir(part))
 		w.setRule("/s", time.Minute)
 		if w.expires(part, 5*time.Minute) {
