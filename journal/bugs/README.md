@@ -244,6 +244,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A delete's body, and two checksums, were passed over](s3-passed-over-a-body-or-a-checksum.md)
 - [S3 takes an empty version for the newest](s3-took-an-empty-version-for-the-newest.md)
 - [A key outside a directory's name got 503 for good](s3-outside-a-name-is-unavailable.md)
+- [A named directory without its slash was called another directory](s3-refuses-a-named-directory-without-its-slash.md)
 - [A rewritten object was still served as gzip](s3-keeps-gzip-header-after-a-rewrite.md)
 
 **Access**
@@ -336,6 +337,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An append in the commit of a rewrite was overwritten without a trace](append-behind-a-rewrite-was-overwritten.md)
 - [Compaction copied damage that repeated, and deleted the sound pack](compaction-copied-damage-that-repeated.md)
 - [Expiry took the parts of a running upload](expiry-takes-parts-of-a-running-s3-upload.md)
+- [Expiry took a project's paused upload](expiry-takes-a-projects-paused-upload.md)
 - [A changed or cleared rule expired files at once](changed-rule-expires-at-once.md)
 
 **Wrong answers**

@@ -22,7 +22,7 @@ var (
 	errUnavailable   = refusal(http.StatusServiceUnavailable, "ServiceUnavailable", "")
 	errTimeout       = refusal(http.StatusBadRequest, "RequestTimeout", "The request took too long to arrive.")
 	errReadOnly      = refusal(http.StatusForbidden, "AccessDenied", "A version of the tree cannot be changed.")
-	errOutsideName   = refusal(http.StatusForbidden, "AccessDenied", "Only another directory is kept of this version.")
+	errOutsideName   = refusal(http.StatusForbidden, "AccessDenied", "This version keeps only one directory. Give its path and a slash.")
 	errEmptyVersion  = invalid("A version id cannot be empty.")
 	errBadCursor     = invalid("The continuation token is not one that a listing gave.")
 	errExpired       = refusal(http.StatusBadRequest, "ExpiredToken", "The version that this listing began at is no longer kept.")

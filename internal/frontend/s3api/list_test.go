@@ -149,4 +149,8 @@ func TestWhatIsOutsideADirectorysNameIsRefusedForGood(t *testing.T) {
 	r.expect("a listing inside", fmt.Sprint(r.listAll(s3.ListObjectsV2Input{Bucket: named, Prefix: new("42/")})), "[42/f]")
 	r.expect("outside", code(r.GetObject(r.ctx(), &s3.GetObjectInput{Bucket: named, Key: new("43/f")})), "AccessDenied")
 	r.expect("a listing above", code(r.ListObjectsV2(r.ctx(), &s3.ListObjectsV2Input{Bucket: named})), "AccessDenied")
+	_, err := r.ListObjectsV2(r.ctx(), &s3.ListObjectsV2Input{Bucket: named, Prefix: new("42")})
+	if !strings.Contains(fmt.Sprint(err), "slash") {
+		t.Errorf("the refusal of the directory's bare name does not say what it lacks: %v", err)
+	}
 }
