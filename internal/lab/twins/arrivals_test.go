@@ -11,13 +11,17 @@ import (
 // look is a program's last listing of a directory. Times are lengths of the story.
 type look struct {
 	text  string
+	at    int
 	since int // Its walk began no earlier.
 }
 
 // noteLook records a listing, which may go on with the walk that listed the parent.
 func (w *world) noteLook(s *site, dir *entry, text string) {
-	l := look{text, len(w.story)}
+	l, last := look{text, len(w.story), len(w.story)}, s.looks[lookKey{dir, dir.path}]
 	for key, above := range s.looks {
+		if above.at < last.at {
+			continue // To list again is to begin again.
+		}
 		if dir.path != "/" && (key.path == path.Dir(dir.path) || key.dir.path == path.Dir(dir.path)) {
 			l.since = min(l.since, above.since)
 		}
