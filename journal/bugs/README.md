@@ -25,6 +25,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A replacing save took the place of a directory](save-replaced-a-directory.md)
 - [The timer emptied a file whose first save was in doubt](the-timer-emptied-a-file-whose-save-was-in-doubt.md)
 - [`rm -r` on a mount took a file that was moved in meanwhile](mount-rm-rf-swallows-a-file-moved-in-meanwhile.md)
+- [A long loop of `rm` lost its guard after a minute](long-rm-loop-loses-its-guard-after-a-minute.md)
+- [`find | xargs -n 1 rm -r` took an arrival](rm-of-each-listed-directory-swallows-an-arrival.md)
+- [`rsync --delete` took an arrival in silence](rsync-delete-swallows-an-arrival-in-silence.md)
+- [A queue's consumer was refused every job after its first](queue-consumer-is-refused-after-a-glob-above.md)
+- [A script could not remove what it had renamed itself](make-cannot-remove-what-it-renamed.md)
 - [A `stat` undid the last byte of a mapping](mapped-last-byte-is-undone.md)
 - [A second `msync` in an outage dropped its pages](msync-in-an-outage-drops-pages.md)
 - [A lost lock dropped another program's mapped pages](lost-lock-drops-mapped-pages.md)
@@ -239,6 +244,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An S3 request that was not understood replaced or deleted the object](s3-request-not-understood-replaces-the-object.md)
 - [A request for something else was carried out as a plain put or delete](s3-took-another-request-for-a-plain-put.md)
 - [A delete by prefix took a run that had been swapped in](s3-delete-swallows-a-file-moved-in-meanwhile.md)
+- [An S3 client could not delete a new prefix that it had just listed](s3-cannot-delete-a-new-prefix-that-it-has-just-listed.md)
 - [An abort in a bucket's clone ended the original's upload](s3-abort-in-a-clone-spoils-the-upload.md)
 
 **Wrong answers**
@@ -256,6 +262,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A delete's body, and two checksums, were passed over](s3-passed-over-a-body-or-a-checksum.md)
 - [S3 takes an empty version for the newest](s3-took-an-empty-version-for-the-newest.md)
 - [A key outside a directory's name got 503 for good](s3-outside-a-name-is-unavailable.md)
+- [A named directory without its slash was called another directory](s3-refuses-a-named-directory-without-its-slash.md)
 - [A rewritten object was still served as gzip](s3-keeps-gzip-header-after-a-rewrite.md)
 
 **Access**
@@ -348,6 +355,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An append in the commit of a rewrite was overwritten without a trace](append-behind-a-rewrite-was-overwritten.md)
 - [Compaction copied damage that repeated, and deleted the sound pack](compaction-copied-damage-that-repeated.md)
 - [Expiry took the parts of a running upload](expiry-takes-parts-of-a-running-s3-upload.md)
+- [Expiry took a project's paused upload](expiry-takes-a-projects-paused-upload.md)
 - [A changed or cleared rule expired files at once](changed-rule-expires-at-once.md)
 
 **Wrong answers**
