@@ -608,6 +608,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A sync took files out of a setgid directory's group](sync-back-takes-files-out-of-the-labs-group.md)
 - [A user's task gave its private copy to the owner of the source](users-task-gives-its-private-copy-to-the-sources-owner.md)
 - [A user's task opened an edited file to its own group](users-task-opens-an-edited-file-to-its-own-group.md)
+- [A user's task gave its copy away if the source was removed](users-task-gives-its-copy-away-if-the-source-is-removed.md)
+- [A worker that was terminated long after the command passed for a stopped helper](worker-terminated-after-the-command-is-published.md)
+- [A killed writer's part passed for whole if its parent never waited](killed-process-substitution-is-published-whole.md)
+- [A user's task opened a moved and edited file to its own group](users-task-opens-a-moved-and-edited-file-to-its-own-group.md)
+- [A task failed for a stopped helper that had a log](task-fails-for-a-stopped-helper-that-has-a-log.md)
 
 **Waits, refusals and cost**
 

@@ -70,6 +70,28 @@ func TestAUsersTaskKeepsOwners(t *testing.T) {
 	}
 }
 
+func TestAUsersTaskTellsCopiesAndEditsFromMoves(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ script, want string }{
+		"a copy of what is removed": {"cp -a d/f g; echo mine >>g; rm -r d", "/run/g=640:1000:8"},
+		"an unchanged copy":         {"cp -a d/f g; rm -r d", "/run/g=640:1000:8"},
+		"a copy of what is moved":   {"cp -a d/f g; mv d e; echo more >>e/f", "/run/g=640:1000:8 /run/e/f=640:7:8"},
+		"moved twice":               {"mv d e; mv e/f g", "/run/g=640:7:8"},
+		"moved and edited":          {"mv d e; sed -i s/s/S/ e/f", "/run/e/f=640:1000:8"},
+		"edited and moved":          {"sed -i s/s/S/ d/f; mv d/f g", "/run/g=600:1000:1000"},
+		"edited and carried":        {"sed -i s/s/S/ d/f; mv d e", "/run/e/f=640:1000:8"},
+		"new beside an edit":        {"sed -i s/s/S/ d/f; umask 027; echo 1 >g", "/run/g=640:1000:1000"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.put("/run/d/f", "secret")
+			r.give("/run/d/f", 0o640, 7, 8)
+			r.start("set -e; "+c.script, job{Unprivileged: true}).exits(0)
+			r.allows(c.want)
+		})
+	}
+}
+
 func TestDirectoriesAreJoinedOnlyIfTheyAdmitTheSameUsers(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

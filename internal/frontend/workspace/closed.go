@@ -123,18 +123,16 @@ func (w *work) closedFiles() closedFiles {
 	return closed
 }
 
-// isUnwrittenSince reports whether all files of the layer are among those that were closed at some moment.
-func (w *work) isUnwrittenSince(closed closedFiles) bool {
-	written := false
-	err := filepath.WalkDir(w.upper(), func(path string, entry fs.DirEntry, err error) error {
+// writtenSince returns the paths of the layer's files that are not among those that were closed at some moment.
+func (w *work) writtenSince(closed closedFiles) (written []string, err error) {
+	err = filepath.WalkDir(w.upper(), func(path string, entry fs.DirEntry, err error) error {
 		var s unix.Stat_t
 		if err == nil && entry.Type().IsRegular() && (unix.Lstat(path, &s) != nil || !closed.has(path, s.Ctim.Nano())) {
-			written = true
-			return fs.SkipAll
+			written = append(written, strings.TrimPrefix(path, w.upper()))
 		}
 		return err
 	})
-	return err == nil && !written
+	return written, err
 }
 
 // cutAll has every file that the task wrote count as unfinished.

@@ -9,14 +9,17 @@ package workspace
 //	it ends after the command           well only with exit code 0
 //	it was dead or dying by then        well, since commands stop their helpers; but not if it has crashed, is a writer
 //	                                    that has met SIGKILL, or if its signal has come to the supervisor too
-//	it handles SIGTERM, and then ends   likewise, if no file was open or has been written since the command's end
+//	it handles SIGTERM, and then ends   likewise, if it does so within stopTime, and no file but its streams was open
+//	                                    or has been written since the command's end
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -30,6 +33,9 @@ import (
 // echoTime is how long after the command's end a signal may be one that the command has had already.
 // What is sent to a whole job comes to the supervisor twice.
 const echoTime = time.Second
+
+// stopTime is how long after the command's end a process may take to end by a SIGTERM that the command has sent.
+const stopTime = 3 * time.Second
 
 var (
 	// stopSignals end the wait for orphans. The other signals that are caught may be mere notices.
@@ -58,19 +64,30 @@ type family struct {
 	early map[syscall.WaitStatus]bool   // Orphans have ended so, that were dead or dying by then.
 	late  map[syscall.WaitStatus]string // Other orphans have ended so. Each status has the name of one.
 
-	writers    sync.Map // These orphans, by pid, have been seen writing in the view while the child ran.
-	lostWriter bool     // One of them has met SIGKILL while it did, as from the OOM killer.
+	lastWriters map[int]process // These, or their descendants, had been seen writing in the view by the last look.
+	writers     sync.Map        // Those of them whose ends no parent may heed have a writerState here, by pid.
+	lostWriter  bool            // One of them has met SIGKILL while it did, as from the OOM killer.
 
 	helpers     map[int]bool                  // These had a handler for SIGTERM when the child ended, so they may have been stopping.
 	stopped     map[syscall.WaitStatus]string // Such helpers have ended by SIGTERM, and are yet to be judged.
 	closedAtEnd closedFiles
+	logs        map[string]bool // The helpers' output and error streams led to these paths then.
+	stopTime    time.Duration
 }
+
+// writerState says why no parent may heed the end of a writer.
+type writerState int
+
+const (
+	orphaned writerState = iota // Its parent has ended.
+	unreaped                    // It has been dead for a whole turn, and its parent has not waited for it.
+)
 
 func newFamily(signals <-chan os.Signal) *family {
 	return &family{
 		signals: signals, received: map[os.Signal]bool{}, names: map[int]string{}, dying: map[int]bool{},
 		early: map[syscall.WaitStatus]bool{}, late: map[syscall.WaitStatus]string{},
-		helpers: map[int]bool{}, stopped: map[syscall.WaitStatus]string{},
+		helpers: map[int]bool{}, stopped: map[syscall.WaitStatus]string{}, logs: map[string]bool{},
 	}
 }
 
@@ -132,6 +149,8 @@ func (f *family) runCommand(dir string, args []string) error {
 		f.dying[p.pid] = p.isDying()
 		if p.handles(unix.SIGTERM) {
 			f.helpers[p.pid] = true
+			f.logs[p.link("fd/1")] = true
+			f.logs[p.link("fd/2")] = true
 		}
 	}
 	if len(f.helpers) > 0 {
@@ -140,32 +159,52 @@ func (f *family) runCommand(dir string, args []string) error {
 	return err
 }
 
-// noteWriters notes each orphan that has a file of the view open for writing, or has a descendant that has.
+// noteWriters notes each process that has had a file of the view open for writing, or a descendant that had.
+// One that dies together with its parent, as under "timeout -s KILL", is the command's to report.
 func (f *family) noteWriters(members []process, self process, v *view) {
-	eldest := map[int]int{} // Parents come before their children.
-	for _, p := range members {
-		eldest[p.pid] = eldest[p.parent]
-		if p.parent == self.pid {
-			eldest[p.pid] = p.pid
+	writers, parents := map[int]process{}, map[int]bool{}
+	for _, p := range slices.Backward(members) { // So children come before their parents.
+		before, wrote := f.lastWriters[p.pid]
+		if !wrote && !parents[p.pid] && !writesIn(p, v) {
+			continue
 		}
-		open, _ := p.openForWriting()
-		for _, fd := range open {
-			if path, _ := os.Readlink(fd); v.contains(path) {
-				f.writers.Store(eldest[p.pid], true)
-			}
+		writers[p.pid] = p
+		parents[p.parent] = true
+		if before.exiting {
+			f.writers.Store(p.pid, unreaped)
+		} else if p.parent == self.pid && !p.exiting {
+			f.writers.Store(p.pid, orphaned)
 		}
 	}
+	f.lastWriters = writers
 }
 
-// judgeHelpers takes the stopped helpers for ones that the command has stopped, unless they may have cut a file off.
-func (f *family) judgeHelpers(isUnwrittenSince func(closedFiles) bool) {
-	for status, name := range f.stopped {
-		if isUnwrittenSince(f.closedAtEnd) {
-			f.early[status] = true
-		} else {
-			f.late[status] = name
-		}
+func writesIn(p process, v *view) bool {
+	open, _ := p.openForWriting()
+	return slices.ContainsFunc(open, func(fd string) bool {
+		path, _ := os.Readlink(fd)
+		return v.contains(path)
+	})
+}
+
+// judgeHelpers takes the stopped helpers for ones that the command has stopped, unless they may have cut off a file
+// that is none of their logs. If it does, it returns the logs that they may have cut off.
+func (f *family) judgeHelpers(w *work, v *view) (logs []string) {
+	if len(f.stopped) == 0 {
+		return nil
 	}
+	written, err := w.writtenSince(f.closedAtEnd)
+	isNoLog := func(path string) bool {
+		return !slices.ContainsFunc(v.places, func(place string) bool { return f.logs[filepath.Join(place, path)] })
+	}
+	if err != nil || slices.ContainsFunc(written, isNoLog) {
+		maps.Copy(f.late, f.stopped)
+		return nil
+	}
+	for status := range f.stopped {
+		f.early[status] = true
+	}
+	return written
 }
 
 // hasChildren counts zombies too. With P_PGID it counts only those in this process's group.
@@ -197,7 +236,9 @@ func (f *family) reap() {
 		case f.dying[pid]:
 			f.early[status] = true
 			delete(f.dying, pid)
-		case f.helpers[pid] && signalOf(status) == unix.SIGTERM:
+			state, _ := f.writers.Load(pid)
+			f.lostWriter = f.lostWriter || state == unreaped && signalOf(status) == unix.SIGKILL
+		case f.helpers[pid] && signalOf(status) == unix.SIGTERM && time.Since(f.endedAt) < f.stopTime:
 			f.stopped[status] = f.names[pid]
 		default:
 			f.late[status] = f.names[pid]

@@ -21,11 +21,13 @@ import (
 // process outlives the command, which the test has that say by a file in the spool.
 const untilJudged = `until [ -e "$SPOOL/$PPID" ]; do sleep 0.01; done; `
 
+// slowHelper starts a helper and stops it. That ends after the command.
+const slowHelper = "mkfifo p; (trap '" + untilJudged + "exit 143' TERM; echo >p; while :; do sleep 0.01; done) & " +
+	"read _ <p; rm p; kill $!"
+
 func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 	t.Parallel()
 	const late = "(" + untilJudged + "echo 2 >late) &"
-	const slowHelper = "mkfifo p; (trap '" + untilJudged + "exit 143' TERM; echo >p; while :; do sleep 0.01; done) & " +
-		"read _ <p; rm p; kill $!"
 	// A shell that another program starts is told the supervisor's id.
 	const inner = `sh -c '(until [ -e "$SPOOL/$0" ]; do sleep 0.01; done; sleep 0.1; echo 2 >late) &' $PPID`
 	for name, c := range map[string]struct {
@@ -39,6 +41,7 @@ func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 		"a stopped helper":              {"mkfifo p; sh -c 'echo >p; exec sleep 1000' & read _ <p; rm p; kill $!", 0, "f=1"},
 		"a helper that is slow to stop": {slowHelper, 0, "f=1"},
 		"a writer that is slow to stop": {"exec 3>>f; " + slowHelper, 1, "f?"},
+		"a helper that has a log":       {"{ " + slowHelper + "; } >log", 0, "f=1 log?"},
 		"an unheard speaker":            {"(" + untilJudged + "exec sh -c 'kill -PIPE $$') &", 0, "f=1"},
 		"failed":                        {"(" + untilJudged + "exit 3) &", 1, "f=1"},
 		"killed":                        {"(" + untilJudged + "exec sh -c 'kill -KILL $$' >>f) &", 1, "f?"},
@@ -57,6 +60,12 @@ func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 			r.has("/run", c.want)
 		})
 	}
+}
+
+func TestAWorkerThatIsTerminatedLongAfterTheCommandFailsTheTask(t *testing.T) {
+	r := newRig(t)
+	r.start("echo 1 >f; "+slowHelper, job{TellOfEnd: true, StopTime: time.Nanosecond}).exits(1, "143")
+	r.has("/run", "")
 }
 
 func TestADaemonThatWritesNothingIsNotWaitedFor(t *testing.T) {
@@ -125,8 +134,7 @@ func TestWhatAKilledTaskHadClosedIsWhole(t *testing.T) {
 			r := newRig(t)
 			r.put("/run/edited", "0")
 			task := r.start("exec 4>>edited; echo 1 >&4; echo 2 >closed; exec 3>open; echo 1 >&3; "+pause, j).paused()
-			w, since := &work{dir: r.kept(Running)}, time.Now().UnixNano()
-			r.await("the supervisor has looked", func() bool { return w.closedFiles().Before > since })
+			r.awaitLook()
 			task.kill()
 			_, err := r.publish(r.kept(Killed), Again{})
 			r.ok(err)
@@ -141,13 +149,47 @@ func TestAWriterThatIsKilledWhileTheCommandRunsFailsTheTask(t *testing.T) {
 	writer, err := strconv.Atoi(task.line())
 	r.ok(err)
 	task.paused()
-	w := &work{dir: r.kept(Running)}
-	since := time.Now().UnixNano()
-	r.await("the supervisor has looked", func() bool { return w.closedFiles().Before > since })
+	r.awaitLook()
 	r.ok(unix.Kill(writer, unix.SIGKILL))
 	r.await("it is reaped", func() bool { return unix.Kill(writer, 0) != nil })
 	task.exits(1, "SIGKILL")
 	r.has("/run", "")
+}
+
+func TestAKilledWriterWhoseParentNeverWaitsFailsTheTask(t *testing.T) {
+	t.Parallel()
+	const parent = `sh -c 'exec 3>out; sleep 1000 & echo $!; exec head -n1 3>&-'`
+	for name, script := range map[string]string{"a child": parent + "; :", "the command": "exec " + parent} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			task := r.start(script, job{})
+			pid := task.line()
+			writer, ok := readProcess(pid)
+			if !ok {
+				t.Fatal("there is no writer", pid)
+			}
+			r.await("its parent is no shell", func() bool {
+				p, _ := readProcess(strconv.Itoa(writer.parent))
+				return p.name == "head"
+			})
+			r.awaitLook()
+			r.ok(unix.Kill(writer.pid, unix.SIGKILL))
+			r.await("it is dead", func() bool {
+				p, _ := readProcess(pid)
+				return p.exiting
+			})
+			r.awaitLook()
+			r.awaitLook()
+			task.exits(1, "SIGKILL")
+			r.has("/run", "")
+		})
+	}
+}
+
+// awaitLook returns once the supervisor of the running task has looked at its processes anew.
+func (r *rig) awaitLook() {
+	w, since := &work{dir: r.kept(Running)}, time.Now().UnixNano()
+	r.await("the supervisor has looked", func() bool { return w.closedFiles().Before > since })
 }
 
 func TestAKillLeavesInputsWholeThatWereOnlyMoved(t *testing.T) {

@@ -8,6 +8,8 @@ package workspace
 import (
 	"context"
 	"os"
+	"path"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -25,52 +27,122 @@ type likeness struct {
 
 // departures are the entries that no longer have the names that the task saw.
 type departures struct {
-	ids map[string]bool
-	// modes has, by id, those that only a program's copy can have moved: directories, and what was in them.
-	modes   map[string]uint32
+	paths   map[string]string     // These are the paths that they had in the tree, by id.
+	entries map[string]*api.Entry // These are the entries, by those paths.
 	special map[likeness]*api.Entry
+	// carried has the ids of those that mv has copied: directories, and the files that still have their names in them.
+	carried map[string]bool
 }
 
-func (d *departures) add(e *api.Entry, needsCopy bool) {
-	d.ids[string(e.GetId())] = true
-	if needsCopy {
-		d.modes[string(e.GetId())] = e.GetMode()
-	}
+func (d *departures) add(at string, e *api.Entry) {
+	d.paths[string(e.GetId())] = at
+	d.entries[at] = e
 	if e.GetKind() == api.Kind_SYMLINK || e.GetAttrs()[api.TypeAttr] != nil {
 		d.special[likeness{e.GetTarget(), e.GetMtimeNs()}] = e
 	}
 }
 
-// isMove reports whether a program's copy of an entry stands for that entry itself.
-func (d *departures) isMove(n *node, original *api.Entry) bool {
-	mode, gone := d.modes[string(original.GetId())]
-	return gone && mode&0o777 == n.mode&0o777
+func (d *departures) pathOf(e *api.Entry) string { return d.paths[string(e.GetId())] }
+func (d *departures) has(e *api.Entry) bool      { return d.pathOf(e) != "" }
+
+// namesake returns the file that had the name of a new file in its directory, wherever that directory was.
+func (d *departures) namesake(dir, n *node) *api.Entry {
+	if from := d.pathOf(dir.original()); from != "" && n.is(unix.S_IFREG) {
+		if e := d.entries[api.Join(from, path.Base(n.path))]; e.GetKind() == api.Kind_FILE {
+			return e
+		}
+	}
+	if n.rewrites() {
+		return n.former
+	}
+	return nil
+}
+
+func (d *departures) noteCarried(top *node) {
+	for dir := range top.all {
+		if !dir.isDir() || !d.has(dir.original()) {
+			continue
+		}
+		d.carried[string(dir.original().GetId())] = true
+		for _, n := range dir.children {
+			if e := d.namesake(dir, n); e != nil && sameEntry(n.original(), e) {
+				d.carried[string(e.GetId())] = true
+			}
+		}
+	}
+}
+
+// isMove reports whether a program's copy of an entry stands for that entry itself. Mv copies a file only with its
+// directory. One that has another name since may be the work of cp too, and so it must hold nothing of the user's.
+func (d *departures) isMove(dir, n *node) bool {
+	from := d.pathOf(n.original())
+	e := d.entries[from]
+	if e == nil || e.GetMode()&0o777 != n.mode&0o777 {
+		return false
+	}
+	if n.isDir() {
+		return true
+	}
+	renamed := !d.carried[string(e.GetId())] && n.mtime == e.GetMtimeNs()
+	return d.carried[string(d.entries[path.Dir(from)].GetId())] && (renamed || sameEntry(e, d.namesake(dir, n)))
 }
 
 // findDepartures misses what was in directories, if the task's version has expired. Their copies then count as copies.
 func (t *task) findDepartures(ctx context.Context, top *node) (*departures, error) {
-	d := &departures{ids: map[string]bool{}, modes: map[string]uint32{}, special: map[likeness]*api.Entry{}}
+	d := &departures{
+		paths: map[string]string{}, entries: map[string]*api.Entry{}, special: map[likeness]*api.Entry{}, carried: map[string]bool{},
+	}
 	hasCopies := false
 	for n := range top.all {
-		hasCopies = hasCopies || n.isNew() && (n.original() != nil || n.isSpecial())
+		hasCopies = hasCopies || n.isNew() && (n.original() != nil || n.isSpecial() || n.isReadByGroup())
 	}
 	for n := range top.all {
 		if !hasCopies || n.former == nil || n.inPlace() || n.rewrites() && sameEntry(n.original(), n.former) {
 			continue
 		}
-		d.add(n.former, n.former.GetKind() == api.Kind_DIRECTORY)
+		at := api.Beneath(string(t.Path), n.slot)
+		d.add(at, n.former)
 		if t.expired || n.former.GetFiles()+n.former.GetDirectories() == 0 {
 			continue
 		}
-		dir := api.Beneath(string(t.Path), n.slot)
-		for info, err := range t.Client.At(t.Version).List(ctx, dir, client.ListOptions{Recursive: true}) {
+		for info, err := range t.Client.At(t.Version).List(ctx, at, client.ListOptions{Recursive: true}) {
 			if err != nil {
 				return nil, err
 			}
-			d.add(info.Entry, true)
+			d.add(api.Join(at, info.GetName()), info.Entry)
 		}
 	}
+	d.noteCarried(top)
 	return d, nil
+}
+
+// isReadByGroup reports whether n is a file whose group decides who may read it.
+func (n *node) isReadByGroup() bool {
+	return n.is(unix.S_IFREG) && (localmode.InOtherGroup(n.mode)^n.mode)&0o044 != 0
+}
+
+// shieldStrays is for a file that was edited and then moved, of whose source nothing tells. A new file that has the mode
+// of a vanished one, but the user's group in place of that one's, is opened to neither group.
+func (d *departures) shieldStrays(top *node, strays []*node) {
+	traced := map[string]bool{}
+	for dir := range top.all {
+		for _, n := range dir.children {
+			traced[string(n.original().GetId())] = true
+			traced[string(d.namesake(dir, n).GetId())] = true
+		}
+	}
+	groups := map[uint32][]uint32{} // These are the vanished files' groups, by mode.
+	for _, e := range d.entries {
+		mode, gid := e.GetMode()&0o777, e.NumberAttr(api.GIDAttr, noID)
+		if e.GetKind() == api.Kind_FILE && !traced[string(e.GetId())] && gid != noID && !slices.Contains(groups[mode], gid) {
+			groups[mode] = append(groups[mode], gid)
+		}
+	}
+	for _, n := range strays {
+		if slices.ContainsFunc(groups[n.mode&0o777], func(gid uint32) bool { return gid != n.gid }) {
+			n.mode = localmode.InOtherGroup(n.mode)
+		}
+	}
 }
 
 // original returns the id, owner and group of the entry of which n is a copy, or nil.
@@ -86,24 +158,31 @@ func (t *task) restoreOwners(ctx context.Context, top *node) error {
 		return err
 	}
 	top.takeOwners(top.former)
-	t.restoreBeneath(top, false, gone)
+	strays := t.restoreBeneath(top, false, gone)
+	gone.shieldStrays(top, strays)
 	return nil
 }
 
 // restoreBeneath also does the work of a setgid directory, whose group the kernel was not shown. It goes by the
 // mode that a directory began with too, since tar and its like set the last one after they have filled it.
-func (t *task) restoreBeneath(dir *node, inSetgid bool, gone *departures) {
+// It returns the new files whose group decides who reads them, and to which nothing has given one.
+func (t *task) restoreBeneath(dir *node, inSetgid bool, gone *departures) (strays []*node) {
 	setgid := (dir.mode|dir.source.GetMode())&unix.S_ISGID != 0 || dir.isNew() && inSetgid
 	for _, n := range dir.children {
 		if setgid {
 			n.gid = dir.gid
 		}
-		t.restoreOwner(n, gone)
-		t.restoreBeneath(n, setgid, gone)
+		t.restoreOwner(dir, n, gone)
+		if !setgid && n.isNew() && n.isReadByGroup() && n.original() == nil && gone.namesake(dir, n) == nil {
+			strays = append(strays, n)
+		}
+		beneath := t.restoreBeneath(n, setgid, gone)
+		strays = append(strays, beneath...)
 	}
+	return strays
 }
 
-func (t *task) restoreOwner(n *node, gone *departures) {
+func (t *task) restoreOwner(dir, n *node, gone *departures) {
 	original := n.original()
 	_, copiedUp := n.xattrs[t.overlayXattr("origin")]
 	switch {
@@ -117,17 +196,18 @@ func (t *task) restoreOwner(n *node, gone *departures) {
 		}
 	case original == nil:
 		// An editor gives its new file the old one's mode and group, of which only the mode shows.
-		alike := n.mode&0o077 == n.former.GetMode()&0o077 || groupMatters(n.mode) && groupMatters(n.former.GetMode())
-		if n.rewrites() && alike {
-			n.gid = n.former.NumberAttr(api.GIDAttr, noID)
+		old := gone.namesake(dir, n)
+		alike := n.mode&0o077 == old.GetMode()&0o077 || groupMatters(n.mode) && groupMatters(old.GetMode())
+		if old != nil && alike {
+			n.gid = old.NumberAttr(api.GIDAttr, noID)
 		}
-	case copiedUp && (gone.ids[string(original.GetId())] || !n.rewrites()), gone.isMove(n, original):
+	case copiedUp && (gone.has(original) || !n.rewrites()), gone.isMove(dir, n):
 		n.takeOwners(original)
 	default: // As with cp -a, a copy does not get its source's owner, but it gets the group if that matters.
 		if copiedUp {
 			n.takeOwners(n.former)
 		}
-		if groupMatters(n.mode) || gone.ids[string(original.GetId())] || sameEntry(original, n.former) {
+		if groupMatters(n.mode) || gone.has(original) || sameEntry(original, n.former) {
 			n.gid = original.NumberAttr(api.GIDAttr, noID)
 		}
 	}

@@ -45,10 +45,11 @@ type job struct {
 	Command
 	MaxOps       int
 	AskFor       time.Duration
-	PauseCommit  bool   // It pauses before its first try at the last write.
-	TellOfEnd    bool   // Once its command has ended, it makes a file in $SPOOL that has the supervisor's id as its name.
-	Unprivileged bool   // It runs as a user who needs a user namespace.
-	Mount        string // It only serves an ordinary mount of Path here.
+	StopTime     time.Duration // By default a helper has an hour to stop in.
+	PauseCommit  bool          // It pauses before its first try at the last write.
+	TellOfEnd    bool          // Once its command has ended, it makes a file in $SPOOL that has the supervisor's id as its name.
+	Unprivileged bool          // It runs as a user who needs a user namespace.
+	Mount        string        // It only serves an ordinary mount of Path here.
 }
 
 func TestMain(m *testing.M) {
@@ -122,6 +123,7 @@ func (j job) do() error {
 			waitForTest()
 		}
 	}}
+	config.stopTime = cmp.Or(j.StopTime, time.Hour)
 	if j.TellOfEnd {
 		os.Setenv("SPOOL", j.Spool)
 		config.afterCommand = func() { os.WriteFile(fmt.Sprint(j.Spool, "/", os.Getpid()), nil, 0o600) }

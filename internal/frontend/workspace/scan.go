@@ -215,6 +215,9 @@ func (t *task) scan(ctx context.Context) (*node, error) {
 			n.cut = !closed.has(n.path, n.ctime) && !onlyCopied
 		}
 	}
+	for n := range top.all {
+		n.cut = n.cut || slices.ContainsFunc(t.CutLogs, func(path []byte) bool { return string(path) == n.path })
+	}
 	return top, nil
 }
 

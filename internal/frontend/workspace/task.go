@@ -32,6 +32,7 @@ type Config struct {
 
 	// Only tests set these.
 	maxOps       int
+	stopTime     time.Duration
 	afterCommand func()
 	beforeCommit func()
 }
@@ -76,6 +77,7 @@ type Result struct {
 // the start. If the command fails the error has an ExitError, and if work is left it is a KeptError.
 func Run(starting context.Context, config Config, command Command) (Result, error) {
 	processes := newFamily(catchSignals())
+	processes.stopTime = cmp.Or(config.stopTime, stopTime)
 	c := config.Client.Internal().Conn
 	if ownMounts().has(func(m mounted) bool { return m.source == pinnedSource(c.Tree()) }) {
 		// It would not see the changes of the outer task, and could write into that one's work by its paths.
@@ -149,7 +151,10 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 		defer time.AfterFunc(lastWords, cancel).Stop()
 	}
 	err := processes.await(ctx, v, t.Logger)
-	processes.judgeHelpers(t.isUnwrittenSince)
+	for _, path := range processes.judgeHelpers(t.work, v) {
+		t.Logger.Warn("a stopped process that the command did not wait for leaves its output unfinished", "path", path)
+		t.CutLogs = append(t.CutLogs, []byte(path))
+	}
 	if !hopeless {
 		failure = errors.Join(failure, cmp.Or(err, processes.orphansFailure()))
 	}
