@@ -45,6 +45,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [last-reading-of-the-front-ends.md](last-reading-of-the-front-ends.md): a second reading of the mount, tasks, `sync` and Python, with its false alarms
 - [owners-and-times.md](owners-and-times.md): one set of rules for owners, groups, modes and times
 - [arrivals.md](arrivals.md): how a delete on a mount or through S3 leaves what was moved in meanwhile
+- [cost-of-the-fixes-to-saves.md](cost-of-the-fixes-to-saves.md): the main job, timed before and after those fixes
 - [downtime.md](downtime.md): why no lease runs during an outage
 - [extents.md](extents.md): large files as trees of extents, and collecting chunks that have no rows
 - [trash.md](trash.md): a trash that expires in one step, and undoing `rm -rf`

@@ -84,6 +84,12 @@ func TestAMappingBesideADescriptorThatWasOpenedAfterAMoveElsewhere(t *testing.T)
 	})
 }
 
+// An entry does not say who has emptied its file: see journal/rivals.md.
+func TestAWriterThatNeverEmptiedAFileIsNoRival(t *testing.T) {
+	known.Bug(t)
+	play(t, 2017, (*world).wanderUnderFaults)
+}
+
 // stories are cases that random runs have led to.
 var stories = map[string]func(w *world, here, elsewhere *site){
 	"a lock lets a mapping reach what was written by a former name": func(w *world, here, elsewhere *site) {

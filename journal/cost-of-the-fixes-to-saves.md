@@ -1,0 +1,15 @@
+# What the fixes to saves, opens and deletes cost
+
+Those fixes lie on the hot path of a mount: each save describes its output, each open checks that its lookup is fresh, and each removal reads `/proc`. So we timed the main job before and after them.
+
+The command was `coppice bench lab --via mount --rate 16000 --warmup 15s --duration 20s`, on 32 cores. 2b84dc28 and e24952cb ran alternately, three times each. No answer was wrong.
+
+| | 2b84dc28 | e24952cb |
+|---|---|---|
+| calls answered a second | 12,847 · 14,610 · 16,000 | 5,728 · 16,000 · 16,000 |
+| the mounts' CPU for a call, in µs | 661 · 615 · 651 | 1,201 · 687 · 639 |
+| time spent waiting for the host's CPUs, in s | 263 · 374 · 218 | 575 · 9 · 237 |
+
+The host was busy, and the rates follow its waits more than the commit. So this shows no cost, and could not have shown one of under about a tenth. The fixes after e24952cb have not been timed.
+
+`sync` now does more for each file. For 100,000 files, the first one went from 0.9–1.0 s to 1.4–1.8 s, and one with no changes from 0.2–0.3 s to 0.5–0.6 s. With its cache lost, that takes 2.2–2.7 s.
