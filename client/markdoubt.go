@@ -49,12 +49,19 @@ func (c *markChange) sendOnce(ctx context.Context, asked, ops []*api.Op) (*api.O
 // settle sends the transaction in doubt. The doubt ends if that is applied, or never will be.
 func (m *Mark) settle(ctx context.Context) (*api.Outcome, error) {
 	outcome, err := m.client.conn.Do(ctx, conn.Request{Ops: m.doubt.sent, Describe: true, Ticket: &m.doubt.ticket})
-	if m.doubt.ticket.Stub() == nil {
-		m.doubt = nil
-	} else if !errors.Is(err, ErrUnknown) {
-		err = api.Errorf(ErrUnknown, m.path, "an earlier attempt may have been applied; last: %v", err)
+	if m.doubt.ticket.Stub() != nil {
+		return outcome, m.stillUnknown(err)
 	}
+	m.doubt = nil
 	return outcome, err
+}
+
+// stillUnknown returns the error of a call that leaves its transaction in doubt.
+func (m *Mark) stillUnknown(err error) error {
+	if errors.Is(err, ErrUnknown) {
+		return err
+	}
+	return api.Errorf(ErrUnknown, m.path, "an earlier attempt may have been applied; last: %v", err)
 }
 
 // maxUnsureMarks bounds the calls of Client.Mark that are remembered as in doubt.

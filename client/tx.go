@@ -204,5 +204,8 @@ func (t *Tx) CommitPatch(ctx context.Context) (uint64, *api.Patched, error) {
 		}
 		return &api.Ref{Id: outcome.GetEntry().GetId(), Path: outcome.GetPath(), Version: outcome.GetVersion()}, nil
 	})
+	if err != nil && t.mark.doubt.isRepeatedBy(t.mark, t.ops) {
+		err = t.mark.stillUnknown(err) // It may have failed before it could ask about the earlier attempt.
+	}
 	return outcome.GetVersion(), outcome.GetPatched(), err
 }

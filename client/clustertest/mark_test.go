@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"context"
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
@@ -156,6 +157,9 @@ func TestAMarksCallInDoubtCanBeRepeated(t *testing.T) {
 			defer conn.LeaveLease(lease)
 			must(t)(c.Apply(ctx, &api.Op{Op: &api.Op_EndClaimLease{EndClaimLease: &api.EndClaimLease{Lease: lease.ID()}}}))
 			ok(t, conn.AskAbout(ctx, lease))
+			ended, cancel := context.WithCancel(ctx)
+			cancel()
+			wantCode(t, second(tx.Commit(ended)), client.ErrUnknown)
 			must(t)(tx.Commit(ctx))
 			info, err := c.Stat(ctx, path)
 			ok(t, err)
