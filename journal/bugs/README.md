@@ -606,6 +606,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Syncs in both directions locked a group out](sync-both-ways-locks-the-group-out.md)
 - [`sync` shut other users' files](sync-shuts-other-users-files.md)
 - [A sync took files out of a setgid directory's group](sync-back-takes-files-out-of-the-labs-group.md)
+- [A sync from a temporary directory took a colleague's file](sync-from-mktemp-takes-a-colleagues-file.md)
+- [A file of a private directory was left open to a group](syncs-shield-leaves-a-private-file-open-to-the-group.md)
+- [`sync --get` opened a group's files to the caller's own group](sync-get-opens-the-labs-files-to-the-primary-group.md)
+- [Private bytes still went to the owner of the file that they replaced](sync-up-leaves-private-bytes-with-the-former-owner.md)
 - [A user's task gave its private copy to the owner of the source](users-task-gives-its-private-copy-to-the-sources-owner.md)
 - [A user's task opened an edited file to its own group](users-task-opens-an-edited-file-to-its-own-group.md)
 

@@ -16,13 +16,13 @@ import (
 
 // pair is what the local disk and the tree have at one name. Either side may lack it.
 type pair struct {
-	name   string // This is the path below the two tops, and empty for those.
-	local  fs.FileInfo
-	target string      // This is that of a local symlink.
-	tree   client.Info // Its PathAttached is set, though a listing gives none.
-	parent *pair       // It is nil for the tops, and for what only the tree has.
-	shield uint32      // A copy must lack these rights, as a directory above it is more open than its source.
-	same   bool        // Both sides have the same content. Only eachVerified sets this.
+	name    string // This is the path below the two tops, and empty for those.
+	local   fs.FileInfo
+	target  string      // This is that of a local symlink.
+	tree    client.Info // Its PathAttached is set, though a listing gives none.
+	parent  *pair       // It is nil for the tops, and for what only the tree has.
+	shields shields     // These shut a copy, as a directory above it is more open than its source.
+	same    bool        // Both sides have the same content. Only eachVerified sets this.
 }
 
 // unchangedSince returns the version since which a path has led to this entry, as it is.
@@ -33,9 +33,14 @@ func (p pair) onBothSides() bool { return p.local != nil && p.tree.Entry != nil 
 // clashes reports whether one side has a directory and the other something else.
 func (p pair) clashes() bool { return p.onBothSides() && p.local.IsDir() != p.tree.IsDir() }
 
+// replacesFile reports whether both sides have a file, so that the copy of one takes the other's place.
+func (p pair) replacesFile() bool {
+	return p.onBothSides() && p.tree.Kind == api.Kind_FILE && p.local.Mode().IsRegular()
+}
+
 // filesLookAlike reports whether both sides have a whole file, of one size and mtime.
 func (p pair) filesLookAlike() bool {
-	return p.onBothSides() && p.tree.Kind == api.Kind_FILE && p.local.Mode().IsRegular() && !p.tree.Unfinished &&
+	return p.replacesFile() && !p.tree.Unfinished &&
 		uint64(p.local.Size()) == p.tree.Size && api.Nanoseconds(p.local.ModTime()) == p.tree.MtimeNs
 }
 

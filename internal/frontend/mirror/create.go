@@ -75,8 +75,11 @@ func (u user) takeOver(out *os.File, old fs.FileInfo, acl []byte, source client.
 			mode = permOf(old)
 		}
 	}
-	_ = out.Chmod(fs.FileMode(modeOver(mode, limit, false)))    // If the file system refuses, the file stays private.
-	if statOf(old).Uid == ownerOf(source) || limit&0o044 != 0 { // Any other could not read the source.
+	_ = out.Chmod(fs.FileMode(modeOver(mode, limit, false))) // If the file system refuses, the file stays private.
+	if gid != statOf(old).Gid {
+		limit = localmode.InOtherGroup(limit) // The old owner counts as a member of the old file's group, and of no other.
+	}
+	if statOf(old).Uid == ownerOf(source) || limit&0o040 != 0 { // Any other could not read the source.
 		_ = out.Chown(int(statOf(old).Uid), -1) // Only root may give a file away.
 	}
 	return nil

@@ -80,7 +80,7 @@ func (s *syncing) run(ctx context.Context) error {
 	defer s.matches.close()
 	switch {
 	case s.DryRun:
-		err = s.eachOfTheSource(ctx, func(pair, *uint32) error { return nil })
+		err = s.eachOfTheSource(ctx, func(pair, *modes) error { return nil })
 	case s.up:
 		err = s.put(ctx)
 	default:
@@ -125,18 +125,18 @@ func (s *syncing) destination(name string) string {
 }
 
 // eachOfTheSource visits the source's entries that differ, and all its directories.
-// The mode is the new one for an entry of the destination that is otherwise the same, or nil.
-func (s *syncing) eachOfTheSource(ctx context.Context, visit func(p pair, mode *uint32) error) error {
-	shields := []uint32{0} // This has the shield for each depth, down to the last entry.
+// The modes are given only for an entry of the destination that is the same but for its mode or group.
+func (s *syncing) eachOfTheSource(ctx context.Context, visit func(pair, *modes) error) error {
+	byDepth := []shields{{}} // This has the shields for each depth, down to the last entry.
 	return s.eachVerified(ctx, func(p pair) error {
 		if !s.inSource(p) {
 			return ctx.Err()
 		}
 		if p.name != "" {
-			shields = shields[:strings.Count(p.name, "/")+2]
+			byDepth = byDepth[:strings.Count(p.name, "/")+2]
 		}
-		p.shield = shields[len(shields)-1]
-		shields = append(shields, 0) // A new directory is shut itself.
+		p.shields = byDepth[len(byDepth)-1]
+		byDepth = append(byDepth, shields{}) // A new directory is shut itself.
 		switch {
 		case p.clashes() && !s.Delete:
 			return api.Errorf(api.Code_EXISTS, s.destination(p.name), "only one side has a directory there")
@@ -148,11 +148,11 @@ func (s *syncing) eachOfTheSource(ctx context.Context, visit func(p pair, mode *
 		if err != nil {
 			return err
 		}
-		shields[len(shields)-1] = m.shieldWithin(p.shield)
+		byDepth[len(byDepth)-1] = p.shields.within(p, m)
 		switch {
-		case m.next != m.old:
+		case m.next != m.old, !s.up && m.gid != statOf(p.local).Gid:
 			s.Tell("chmod", s.destination(p.name))
-			return visit(p, &m.next)
+			return visit(p, &m)
 		case p.tree.IsDir():
 			return visit(p, nil)
 		}
@@ -228,17 +228,17 @@ func (s *syncing) deleteLocally(names []string) error {
 func (s *syncing) put(ctx context.Context) error {
 	putter := Putter{Client: s.Client, Replace: true, Force: s.Force, Progress: s.Progress, matches: s.matches}
 	return putter.gather(ctx, &s.left, func(w *putWalk) error {
-		return s.eachOfTheSource(w.stopped, func(p pair, mode *uint32) error {
+		return s.eachOfTheSource(w.stopped, func(p pair, m *modes) error {
 			to, seen := s.destination(p.name), s.top.tree.Version
 			switch {
 			case !p.same:
-				local := narrowed{p.local, permOf(p.local) &^ p.shield}
+				local := narrowed{p.local, permOf(p.local) &^ s.shutInTree(p, p.shields.all)}
 				return w.visit(filepath.Join(s.local, p.name), to, local, s.ruleFor(p))
 			case !p.tree.IsDir():
-				w.addMode(to, *mode, seen)
+				w.addMode(to, m.next, seen)
 				return nil
-			case mode != nil: // A directory is shut before anything is put into it.
-				version, err := s.Client.Begin().IfSame(to, seen).Update(to, client.Metadata{Mode: mode}).Commit(ctx)
+			case m != nil: // A directory is shut before anything is put into it.
+				version, err := s.Client.Begin().IfSame(to, seen).Update(to, client.Metadata{Mode: &m.next}).Commit(ctx)
 				if err != nil {
 					return err
 				}
@@ -253,9 +253,9 @@ func (s *syncing) put(ctx context.Context) error {
 func (s *syncing) get(ctx context.Context) error {
 	getter := Getter{View: s.View, Progress: s.Progress, matches: s.matches}
 	return getter.fetch(ctx, s.tree, s.top.tree, s.local, func(fetch func(client.Info) error) error {
-		return s.eachOfTheSource(ctx, func(p pair, mode *uint32) error {
-			if mode != nil {
-				return s.chmodLocally(p, *mode)
+		return s.eachOfTheSource(ctx, func(p pair, m *modes) error {
+			if m != nil {
+				return s.chmodLocally(p, *m)
 			}
 			if p.same || p.name == "" {
 				return nil
@@ -263,7 +263,7 @@ func (s *syncing) get(ctx context.Context) error {
 			if !p.tree.IsDir() {
 				s.Progress.Total.Add(int64(p.tree.Size))
 			}
-			p.tree.Mode &^= p.shield
+			s.shieldSource(p)
 			return fetch(p.tree)
 		})
 	})

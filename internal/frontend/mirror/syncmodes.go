@@ -22,12 +22,15 @@ import (
 // modes are those of a pair whose sides have the same content.
 type modes struct {
 	old, next uint32 // The destination has the one, and is to have the other.
-	source    uint32 // This is the source's, as it counts for the destination's group.
+	source    uint32
+	gid       uint32 // The destination is to have this group.
+	sourceGID uint32 // This is the source's group, or the one that stands for it.
 }
 
 func (s *syncing) modesOf(p pair) (modes, error) {
 	stat := statOf(p.local)
 	m := modes{old: uint32(stat.Mode) & 0o7777, source: p.tree.Mode} //nolint:unconvert // It has 16 bits on macOS.
+	m.gid, m.sourceGID = stat.Gid, s.user.groupOf(p.tree)
 	var excused uint32
 	if s.up {
 		local, err := withoutACL(filepath.Join(s.local, p.name), p.local)
@@ -38,16 +41,27 @@ func (s *syncing) modesOf(p pair) (modes, error) {
 			return m, err
 		}
 		m = modes{old: p.tree.Mode, source: m.old&^0o777 | permOf(local)}
+		m.gid, m.sourceGID = s.user.groupOf(p.tree), stat.Gid
+		if stat.Gid == s.user.gid && p.tree.Mode&syscall.S_ISGID != 0 {
+			m.sourceGID = m.gid // See groupStandsFor.
+		}
 		excused = shutByUmask()
 	}
 	m.next = m.old
 	if s.mayChmod(p, m) {
 		m.next = modeOver(m.old, m.source|excused&m.old, p.tree.IsDir())
 	}
-	if stat.Gid != s.user.gid && stat.Gid != s.user.groupOf(p.tree) {
-		m.source = localmode.InOtherGroup(m.source)
+	if s.takesSourcesGroup(p, m) {
+		m.gid = m.sourceGID
+		m.next &= localmode.InOtherGroup(m.old)
 	}
 	return m, nil
+}
+
+// takesSourcesGroup reports whether a local directory that was open to all is being left to a group that nobody chose.
+func (s *syncing) takesSourcesGroup(p pair, m modes) bool {
+	return !s.up && p.tree.IsDir() && m.old&0o011 == 0o011 && m.next&0o011 == 0o010 &&
+		m.gid == s.user.gid && m.gid != m.sourceGID && m.old&syscall.S_ISGID == 0 && s.user.mayGive(m.sourceGID)
 }
 
 // shutByUmask returns all the rights of those who can read nothing that the user fetches. To lack them is no sign of a chmod.
@@ -67,34 +81,46 @@ func (s *syncing) mayChmod(p pair, m modes) bool {
 	return owner == s.user.uid || s.user.uid == 0 && owner == sourcesOwner
 }
 
-// shieldWithin returns the rights that copies into a directory must lack, given those for the one that holds it.
-// They are all the rights of those who can get there in the destination, and not in the source.
-func (m modes) shieldWithin(above uint32) uint32 {
-	return (above | ^m.source) & m.next & 0o011 * 7
-}
-
 // ruleFor returns what makes the copy of a local file no more open than that is, at the tree's side of a pair.
 func (s *syncing) ruleFor(p pair) modeRule {
 	return func(local fs.FileInfo, m *client.Metadata) {
-		m.Defaults.Mode = new(m.Defaults.GetMode() &^ p.shield)
-		if p.tree.Entry == nil || p.tree.Kind != api.Kind_FILE {
+		shut := s.shutInTree(p, p.shields.all)
+		m.Defaults.Mode = new(m.Defaults.GetMode() &^ shut)
+		if !p.replacesFile() {
 			return
 		}
-		stat, source := statOf(local), permOf(local)&^p.shield
+		stat, source := statOf(local), permOf(local)
 		anothers := ownerOf(p.tree) != stat.Uid && ownerOf(p.tree) != s.user.uid
-		if anothers {
+		if anothers && s.isShared(p) {
 			source |= shutByUmask() & p.tree.Mode
 		}
-		if !s.groupStandsFor(p, stat.Gid) && m.Attrs[api.GIDAttr] == nil {
-			source = localmode.InOtherGroup(source)
+		if anothers && stat.Uid == s.user.uid {
+			shut = s.shutInTree(p, p.shields.chosen)
 		}
-		if anothers && source&0o044 == 0 && m.Attrs[api.UIDAttr] == nil {
+		source &^= shut
+		inOldGroup := source // The old owner counts as a member of the old file's group, and of no other.
+		if !s.groupStandsFor(p, stat.Gid) {
+			inOldGroup = localmode.InOtherGroup(source)
+		}
+		if m.Attrs[api.GIDAttr] == nil {
+			source = inOldGroup
+		}
+		if anothers && inOldGroup&0o040 == 0 && m.Attrs[api.UIDAttr] == nil {
 			m.Attrs[api.UIDAttr] = strconv.AppendUint(nil, uint64(s.user.uid), 10)
 		}
 		if mode := modeOver(p.tree.Mode, source, false); mode != p.tree.Mode { // Otherwise a chmod since the listing stands.
 			m.Mode = new(mode &^ (syscall.S_ISUID | syscall.S_ISGID))
 		}
 	}
+}
+
+// isShared reports whether the tree's side of a pair is there for the caller to edit: by its mode, or by its directory.
+func (s *syncing) isShared(p pair) bool {
+	write := uint32(0o002)
+	if s.user.mayGive(s.user.groupOf(p.tree)) {
+		write = 0o020
+	}
+	return s.user.uid == 0 || p.tree.Mode&write != 0 || p.parent.tree.Mode&syscall.S_ISGID != 0
 }
 
 // groupStandsFor reports whether the group of the tree's side of a pair may have the rights of a local one.
@@ -104,14 +130,20 @@ func (s *syncing) groupStandsFor(p pair, local uint32) bool {
 	return gid == local || local == s.user.gid && dir.Mode&syscall.S_ISGID != 0 && gid == s.user.groupOf(dir)
 }
 
-// chmodLocally changes the mode of an entry of the caller's, unless its disk has no modes.
-func (s *syncing) chmodLocally(p pair, mode uint32) error {
+// chmodLocally changes the mode and group of an entry of the caller's, unless its disk has no modes.
+func (s *syncing) chmodLocally(p pair, m modes) error {
 	root, err := os.OpenRoot(s.local)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	err = root.Chmod(cmp.Or(p.name, "."), narrowed{p.local, mode & 0o777}.Mode())
+	name, mode := cmp.Or(p.name, "."), m.next
+	if m.gid != statOf(p.local).Gid {
+		if err := root.Lchown(name, -1, int(m.gid)); err != nil {
+			mode = localmode.InOtherGroup(mode)
+		}
+	}
+	err = root.Chmod(name, narrowed{p.local, mode & 0o777}.Mode())
 	if errors.Is(err, syscall.EPERM) || errors.Is(err, errors.ErrUnsupported) {
 		return nil
 	}

@@ -20,10 +20,10 @@ func TestASyncShutsOnlyWhatIsItsCallers(t *testing.T) {
 		owner, want        string
 	}{
 		{"her directory is made private", "up", 0o022, 0o700, 0o2770, "7", "2700, shielding 0"},
-		{"another's stays shared", "up", 0o022, 0o700, 0o2770, "8", "2770, shielding 70"},
+		{"another's stays shared", "up", 0o022, 0o700, 0o2770, "8", "2770, shielding 77"},
 		{"so does a shared top", "top", 0o022, 0o700, 0o2775, "7", "2775, shielding 77"},
-		{"her umask is no chmod", "up", 0o077, 0o700, 0o2770, "7", "2770, shielding 70"},
-		{"her own group keeps its rights", "down", 0o007, 0o770, 0o2770, "7", "770, shielding 0"},
+		{"her umask is no chmod", "up", 0o077, 0o700, 0o2770, "7", "2770, shielding 77"},
+		{"her own group keeps its rights", "down", 0o007, 0o770, 0o2770, "7", "770, shielding 7"},
 		{"her private bytes replace another's", "rewrite", 0o022, 0o600, 0o660, "8", "600 of 7"},
 		{"she edits what she has fetched", "rewrite", 0o077, 0o600, 0o660, "8", "as it was"},
 		{"she fills her own file", "rewrite", 0o077, 0o600, 0o660, "7", "600 of "},
@@ -41,7 +41,7 @@ func TestASyncShutsOnlyWhatIsItsCallers(t *testing.T) {
 			p.name = ""
 		}
 		m, err := s.modesOf(p)
-		got := fmt.Sprintf("%o, shielding %o", m.next, m.shieldWithin(0))
+		got := fmt.Sprintf("%o, shielding %o", m.next, shield{}.within(m).shuts)
 		if c.what == "rewrite" {
 			p.tree, p.parent = entry(api.Kind_FILE, c.tree), &pair{tree: entry(api.Kind_DIRECTORY, 0o2770)}
 			metadata := s.user.preserved(local)
@@ -53,6 +53,32 @@ func TestASyncShutsOnlyWhatIsItsCallers(t *testing.T) {
 		}
 		if got != c.want || err != nil {
 			t.Errorf("%s: got %q, %v; want %q", c.story, got, err, c.want)
+		}
+	}
+}
+
+// User 7, of the groups 70, 100 and 200, syncs a file over one of user 8 and group 100.
+func TestAnothersFileStaysTheirsIfTheyMayReadItsNewBytes(t *testing.T) {
+	defer func(was uint32) { umask = was }(umask)
+	for _, c := range []struct {
+		umask, local, gid, tree uint32
+		want                    string
+	}{
+		{0o022, 0o640, 100, 0o644, ""},
+		{0o022, 0o640, 200, 0o644, "7"},
+		{0o077, 0o600, 70, 0o664, ""},
+		{0o077, 0o600, 70, 0o644, "7"},
+	} {
+		umask = c.umask
+		ids := map[string][]byte{api.UIDAttr: []byte("8"), api.GIDAttr: []byte("100")}
+		local, _ := fstest.MapFS{"f": {Mode: fs.FileMode(c.local), Sys: &syscall.Stat_t{Uid: 7, Gid: c.gid}}}.Stat("f")
+		p := pair{name: "f", local: local, tree: client.Info{Entry: &api.Entry{Kind: api.Kind_FILE, Mode: c.tree, Attrs: ids}}}
+		p.parent = &pair{tree: client.Info{Entry: &api.Entry{Kind: api.Kind_DIRECTORY, Mode: 0o777}}}
+		s := &syncing{up: true, user: user{uid: 7, gid: 70, groups: []int{100, 200}}}
+		metadata := s.user.preserved(local)
+		s.ruleFor(p)(local, &metadata)
+		if got := string(metadata.Attrs[api.UIDAttr]); got != c.want {
+			t.Errorf("%o of group %d over %o, with umask %o, sets the owner %q", c.local, c.gid, c.tree, c.umask, got)
 		}
 	}
 }

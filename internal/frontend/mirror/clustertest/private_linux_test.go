@@ -29,7 +29,7 @@ func TestACopyOutOfTheTreeGivesNoOtherGroupItsRights(t *testing.T) {
 	ok(t, err)
 	getter := mirror.Getter{View: tree.View, Merge: true, Progress: new(mirror.Progress)}
 	var stat syscall.Stat_t
-	for gid, want := range map[int]string{24100: "24001:24100 640", 24200: "0:24200 600", os.Getegid(): "24001:24100 640"} {
+	for gid, want := range map[int]string{24100: "24001:24100 640", 24200: "0:24200 600", os.Getegid(): "0:24100 640"} {
 		file := filepath.Join(t.TempDir(), "f")
 		ok(t, errors.Join(os.WriteFile(file, nil, 0o600), os.Chmod(file, 0o640), os.Chown(file, 24001, gid)))
 		ok(t, getter.Tree(ctx, "/d", filepath.Dir(file)))
@@ -94,6 +94,58 @@ func TestRootsCopyGivesAUserOnlyWhatWasTheirs(t *testing.T) {
 		ok(t, err)
 		if got := fmt.Sprintf("%s:%s", info.Attrs[api.UIDAttr], info.Attrs[api.GIDAttr]); got != want {
 			t.Errorf("/projects%s belongs to %q; want %q", path, got, want)
+		}
+	}
+}
+
+// Each local top holds d/f, or gets it. The tree's entries are user 24002's, in group 24100.
+func TestASyncShutsACopyToThoseWhoCannotReachItsSource(t *testing.T) {
+	if err := os.Chown(t.TempDir(), 24001, 24100); err != nil {
+		t.Skip("it takes root to give files away:", err)
+	}
+	tree, ctx := servertest.Start(t, 1).Client(), t.Context()
+	theirs := func(mode uint32) client.Metadata {
+		return client.Metadata{Mode: &mode, Attrs: map[string][]byte{api.UIDAttr: []byte("24002"), api.GIDAttr: []byte("24100")}}
+	}
+	for i, c := range []struct {
+		story, what       string
+		localTop, treeTop uint32
+		want              string
+	}{
+		{"an edit in a top from mktemp", "rewrite", 0o700, 0o2775, "24002:24100 664"},
+		{"the directory's group are others to the file", "up", 0o700, 0o770, "24002:24100 600"},
+		{"the file gets a group that could not enter", "up", 0o750, 0o755, "24002:24100 600"},
+		{"an open top gets the source's group", "down", 0o755, 0o2770, "top 24100 750"},
+		{"a shut top keeps its own", "down", 0o750, 0o2770, "file shut"},
+	} {
+		local, top := t.TempDir(), fmt.Sprint("/", i)
+		ok(t, errors.Join(syscall.Chmod(local, c.localTop), os.Mkdir(local+"/d", 0o700), os.Chmod(local+"/d", 0o755)))
+		tx := tree.Begin().Mkdir(top, client.MkdirOptions{Metadata: theirs(c.treeTop)})
+		tx.Mkdir(top+"/d", client.MkdirOptions{Metadata: theirs(0o775)})
+		if c.what != "up" {
+			tx.Put(top+"/d/f", []byte("old"), client.PutOptions{Metadata: theirs(0o664)})
+		}
+		_, err := tx.Commit(ctx)
+		ok(t, err)
+		syncer := mirror.Syncer{Client: tree, View: tree.View, Tell: func(_, _ string) {}, Progress: new(mirror.Progress)}
+		var got string
+		if c.what == "down" {
+			var dir, file syscall.Stat_t
+			ok(t, syncer.Get(ctx, top, local))
+			ok(t, errors.Join(syscall.Stat(local, &dir), syscall.Stat(local+"/d/f", &file)))
+			got = fmt.Sprintf("top %d %o", dir.Gid, dir.Mode&0o777)
+			if dir.Gid != 24100 && file.Mode&0o007 == 0 && (file.Gid == 24100 || file.Mode&0o070 == 0) {
+				got = "file shut"
+			}
+		} else {
+			ok(t, errors.Join(os.WriteFile(local+"/d/f", []byte("newer"), 0o600), os.Chmod(local+"/d/f", 0o644)))
+			ok(t, syncer.Put(ctx, local, top))
+			info, err := tree.Stat(ctx, top+"/d/f")
+			ok(t, err)
+			got = fmt.Sprintf("%s:%s %o", info.Attrs[api.UIDAttr], info.Attrs[api.GIDAttr], info.Mode)
+		}
+		if got != c.want {
+			t.Errorf("%s: got %q; want %q", c.story, got, c.want)
 		}
 	}
 }
