@@ -606,6 +606,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Syncs in both directions locked a group out](sync-both-ways-locks-the-group-out.md)
 - [`sync` shut other users' files](sync-shuts-other-users-files.md)
 - [A sync took files out of a setgid directory's group](sync-back-takes-files-out-of-the-labs-group.md)
+- [`sync` shut a file that was shared by `chgrp`](sync-shuts-a-groups-file-without-setgid.md)
+- [Root's edit took a user's private file](roots-sync-back-takes-a-users-private-file.md)
 - [A sync from a temporary directory took a colleague's file](sync-from-mktemp-takes-a-colleagues-file.md)
 - [A file of a private directory was left open to a group](syncs-shield-leaves-a-private-file-open-to-the-group.md)
 - [`sync --get` opened a group's files to the caller's own group](sync-get-opens-the-labs-files-to-the-primary-group.md)

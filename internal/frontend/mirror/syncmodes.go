@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 
@@ -105,7 +106,7 @@ func (s *syncing) ruleFor(p pair) modeRule {
 		if m.Attrs[api.GIDAttr] == nil {
 			source = inOldGroup
 		}
-		if anothers && inOldGroup&0o040 == 0 && m.Attrs[api.UIDAttr] == nil {
+		if anothers && inOldGroup&0o040 == 0 && m.Attrs[api.UIDAttr] == nil && !s.actsForOwner(p) {
 			m.Attrs[api.UIDAttr] = strconv.AppendUint(nil, uint64(s.user.uid), 10)
 		}
 		if mode := modeOver(p.tree.Mode, source, false); mode != p.tree.Mode { // Otherwise a chmod since the listing stands.
@@ -124,10 +125,28 @@ func (s *syncing) isShared(p pair) bool {
 }
 
 // groupStandsFor reports whether the group of the tree's side of a pair may have the rights of a local one.
-// Whoever copies into a setgid directory asks for its group in place of their own.
+// Whoever copies into a setgid directory asks for its group in place of their own. So does one who edits a file that
+// she has shared with a group, or that a group of hers may write.
 func (s *syncing) groupStandsFor(p pair, local uint32) bool {
 	gid, dir := s.user.groupOf(p.tree), p.parent.tree
-	return gid == local || local == s.user.gid && dir.Mode&syscall.S_ISGID != 0 && gid == s.user.groupOf(dir)
+	switch {
+	case gid == local:
+		return true
+	case local != s.user.gid:
+		return false
+	case dir.Mode&syscall.S_ISGID != 0 && gid == s.user.groupOf(dir):
+		return true
+	case ownerOf(p.tree) == s.user.uid:
+		return groupMatters(p.tree.Mode)
+	}
+	return p.tree.Mode&0o022 == 0o020 && slices.Contains(s.user.groups, int(gid))
+}
+
+// actsForOwner reports whether root replaces a user's private file in that user's directory, from a copy that is root's
+// as a whole. All that root fetches is such a copy.
+func (s *syncing) actsForOwner(p pair) bool {
+	return s.user.uid == 0 && statOf(p.parent.local).Uid == 0 &&
+		p.tree.Mode&0o077 == 0 && ownerOf(p.tree) == ownerOf(p.parent.tree)
 }
 
 // chmodLocally changes the mode and group of an entry of the caller's, unless its disk has no modes.

@@ -82,3 +82,39 @@ func TestAnothersFileStaysTheirsIfTheyMayReadItsNewBytes(t *testing.T) {
 		}
 	}
 }
+
+// The file has one mode on both sides. In the tree it is of group 100, in a directory that is not setgid.
+func TestAnEditThatIsSyncedBackLocksNobodyOut(t *testing.T) {
+	member := user{uid: 7, gid: 70, groups: []int{100}}
+	defer func(was uint32) { umask = was }(umask)
+	umask = 0o022
+	for _, c := range []struct {
+		story            string
+		by               user
+		mode             uint32
+		owner, dirsOwner string
+		stays            bool
+	}{
+		{"her file, which she gave to the group", member, 0o640, "7", "0", true},
+		{"a colleague's that she may write", member, 0o660, "8", "0", true},
+		{"a colleague's that she may not", member, 0o640, "8", "0", false},
+		{"root edits a user's file in his directory", user{}, 0o600, "8", "8", true},
+		{"root's secret replaces a user's file elsewhere", user{}, 0o600, "8", "0", false},
+	} {
+		entry := func(kind api.Kind, mode uint32, owner string) client.Info {
+			ids := map[string][]byte{api.UIDAttr: []byte(owner), api.GIDAttr: []byte("100")}
+			return client.Info{Entry: &api.Entry{Kind: kind, Mode: mode, Attrs: ids}}
+		}
+		stat := &syscall.Stat_t{Uid: c.by.uid, Gid: c.by.gid}
+		disk := fstest.MapFS{"d": {Mode: fs.ModeDir | 0o755, Sys: stat}, "d/f": {Mode: fs.FileMode(c.mode), Sys: stat}}
+		dir, _ := disk.Stat("d")
+		local, _ := disk.Stat("d/f")
+		p := pair{name: "f", local: local, tree: entry(api.Kind_FILE, c.mode, c.owner)}
+		p.parent = &pair{local: dir, tree: entry(api.Kind_DIRECTORY, 0o770, c.dirsOwner)}
+		m := c.by.preserved(local)
+		(&syncing{up: true, user: c.by}).ruleFor(p)(local, &m)
+		if stays := m.Mode == nil && len(m.Attrs) == 0; stays != c.stays {
+			t.Errorf("%s: that the owner and mode stay is %t", c.story, stays)
+		}
+	}
+}
