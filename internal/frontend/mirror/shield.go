@@ -98,6 +98,9 @@ func (s *syncing) shutInTree(p pair, by shield) uint32 {
 	if by.shuts == 0 {
 		return 0
 	}
+	if p.replacesFile() && s.groupStandsFor(p, by.gid) {
+		by.gid = s.user.groupOf(p.tree)
+	}
 	return by.shutIn(s.groupInTree(p))
 }
 

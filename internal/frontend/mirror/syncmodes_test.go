@@ -111,6 +111,7 @@ func TestAnEditThatIsSyncedBackLocksNobodyOut(t *testing.T) {
 		local, _ := disk.Stat("d/f")
 		p := pair{name: "f", local: local, tree: entry(api.Kind_FILE, c.mode, c.owner)}
 		p.parent = &pair{local: dir, tree: entry(api.Kind_DIRECTORY, 0o770, c.dirsOwner)}
+		p.shields.all = shieldOf(0o770, c.by.gid)
 		m := c.by.preserved(local)
 		(&syncing{up: true, user: c.by}).ruleFor(p)(local, &m)
 		if stays := m.Mode == nil && len(m.Attrs) == 0; stays != c.stays {
