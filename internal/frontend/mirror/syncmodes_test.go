@@ -20,10 +20,10 @@ func TestASyncShutsOnlyWhatIsItsCallers(t *testing.T) {
 		owner, want        string
 	}{
 		{"her directory is made private", "up", 0o022, 0o700, 0o2770, "7", "2700, shielding 0"},
-		{"another's stays shared", "up", 0o022, 0o700, 0o2770, "8", "2770, shielding 70"},
+		{"another's stays shared", "up", 0o022, 0o700, 0o2770, "8", "2770, shielding 77"},
 		{"so does a shared top", "top", 0o022, 0o700, 0o2775, "7", "2775, shielding 77"},
-		{"her umask is no chmod", "up", 0o077, 0o700, 0o2770, "7", "2770, shielding 70"},
-		{"her own group keeps its rights", "down", 0o007, 0o770, 0o2770, "7", "770, shielding 0"},
+		{"her umask is no chmod", "up", 0o077, 0o700, 0o2770, "7", "2770, shielding 77"},
+		{"her own group keeps its rights", "down", 0o007, 0o770, 0o2770, "7", "770, shielding 7"},
 		{"her private bytes replace another's", "rewrite", 0o022, 0o600, 0o660, "8", "600 of 7"},
 		{"she edits what she has fetched", "rewrite", 0o077, 0o600, 0o660, "8", "as it was"},
 		{"she fills her own file", "rewrite", 0o077, 0o600, 0o660, "7", "600 of "},
@@ -41,7 +41,7 @@ func TestASyncShutsOnlyWhatIsItsCallers(t *testing.T) {
 			p.name = ""
 		}
 		m, err := s.modesOf(p)
-		got := fmt.Sprintf("%o, shielding %o", m.next, m.shieldWithin(0))
+		got := fmt.Sprintf("%o, shielding %o", m.next, shield{}.within(m).shuts)
 		if c.what == "rewrite" {
 			p.tree, p.parent = entry(api.Kind_FILE, c.tree), &pair{tree: entry(api.Kind_DIRECTORY, 0o2770)}
 			metadata := s.user.preserved(local)
@@ -53,6 +53,69 @@ func TestASyncShutsOnlyWhatIsItsCallers(t *testing.T) {
 		}
 		if got != c.want || err != nil {
 			t.Errorf("%s: got %q, %v; want %q", c.story, got, err, c.want)
+		}
+	}
+}
+
+// User 7, of the groups 70, 100 and 200, syncs a file over one of user 8 and group 100.
+func TestAnothersFileStaysTheirsIfTheyMayReadItsNewBytes(t *testing.T) {
+	defer func(was uint32) { umask = was }(umask)
+	for _, c := range []struct {
+		umask, local, gid, tree uint32
+		want                    string
+	}{
+		{0o022, 0o640, 100, 0o644, ""},
+		{0o022, 0o640, 200, 0o644, "7"},
+		{0o077, 0o600, 70, 0o664, ""},
+		{0o077, 0o600, 70, 0o644, "7"},
+	} {
+		umask = c.umask
+		ids := map[string][]byte{api.UIDAttr: []byte("8"), api.GIDAttr: []byte("100")}
+		local, _ := fstest.MapFS{"f": {Mode: fs.FileMode(c.local), Sys: &syscall.Stat_t{Uid: 7, Gid: c.gid}}}.Stat("f")
+		p := pair{name: "f", local: local, tree: client.Info{Entry: &api.Entry{Kind: api.Kind_FILE, Mode: c.tree, Attrs: ids}}}
+		p.parent = &pair{tree: client.Info{Entry: &api.Entry{Kind: api.Kind_DIRECTORY, Mode: 0o777}}}
+		s := &syncing{up: true, user: user{uid: 7, gid: 70, groups: []int{100, 200}}}
+		metadata := s.user.preserved(local)
+		s.ruleFor(p)(local, &metadata)
+		if got := string(metadata.Attrs[api.UIDAttr]); got != c.want {
+			t.Errorf("%o of group %d over %o, with umask %o, sets the owner %q", c.local, c.gid, c.tree, c.umask, got)
+		}
+	}
+}
+
+// The file has one mode on both sides. In the tree it is of group 100, in a directory that is not setgid.
+func TestAnEditThatIsSyncedBackLocksNobodyOut(t *testing.T) {
+	member := user{uid: 7, gid: 70, groups: []int{100}}
+	defer func(was uint32) { umask = was }(umask)
+	umask = 0o022
+	for _, c := range []struct {
+		story            string
+		by               user
+		mode             uint32
+		owner, dirsOwner string
+		stays            bool
+	}{
+		{"her file, which she gave to the group", member, 0o640, "7", "0", true},
+		{"a colleague's that she may write", member, 0o660, "8", "0", true},
+		{"a colleague's that she may not", member, 0o640, "8", "0", false},
+		{"root edits a user's file in his directory", user{}, 0o600, "8", "8", true},
+		{"root's secret replaces a user's file elsewhere", user{}, 0o600, "8", "0", false},
+	} {
+		entry := func(kind api.Kind, mode uint32, owner string) client.Info {
+			ids := map[string][]byte{api.UIDAttr: []byte(owner), api.GIDAttr: []byte("100")}
+			return client.Info{Entry: &api.Entry{Kind: kind, Mode: mode, Attrs: ids}}
+		}
+		stat := &syscall.Stat_t{Uid: c.by.uid, Gid: c.by.gid}
+		disk := fstest.MapFS{"d": {Mode: fs.ModeDir | 0o755, Sys: stat}, "d/f": {Mode: fs.FileMode(c.mode), Sys: stat}}
+		dir, _ := disk.Stat("d")
+		local, _ := disk.Stat("d/f")
+		p := pair{name: "f", local: local, tree: entry(api.Kind_FILE, c.mode, c.owner)}
+		p.parent = &pair{local: dir, tree: entry(api.Kind_DIRECTORY, 0o770, c.dirsOwner)}
+		p.shields.all = shieldOf(0o770, c.by.gid)
+		m := c.by.preserved(local)
+		(&syncing{up: true, user: c.by}).ruleFor(p)(local, &m)
+		if stays := m.Mode == nil && len(m.Attrs) == 0; stays != c.stays {
+			t.Errorf("%s: that the owner and mode stay is %t", c.story, stays)
 		}
 	}
 }
