@@ -126,7 +126,7 @@ func (s *syncing) isShared(p pair) bool {
 
 // groupStandsFor reports whether the group of the tree's side of a pair may have the rights of a local one.
 // Whoever copies into a setgid directory asks for its group in place of their own. So does one who edits a file that
-// she has shared with a group, or that a group of hers may write.
+// she has shared with a group, or a file of a group of hers that the group may write, or that all may read.
 func (s *syncing) groupStandsFor(p pair, local uint32) bool {
 	gid, dir := s.user.groupOf(p.tree), p.parent.tree
 	switch {
@@ -136,10 +136,11 @@ func (s *syncing) groupStandsFor(p pair, local uint32) bool {
 		return false
 	case dir.Mode&syscall.S_ISGID != 0 && gid == s.user.groupOf(dir):
 		return true
-	case ownerOf(p.tree) == s.user.uid:
-		return groupMatters(p.tree.Mode)
+	case ownerOf(p.tree) == s.user.uid && groupMatters(p.tree.Mode):
+		return true
 	}
-	return p.tree.Mode&0o022 == 0o020 && slices.Contains(s.user.groups, int(gid))
+	shared := p.tree.Mode&0o022 == 0o020 || p.tree.Mode&0o044 == 0o044
+	return shared && slices.Contains(s.user.groups, int(gid))
 }
 
 // actsForOwner reports whether root replaces a user's private file in that user's directory, from a copy that is root's

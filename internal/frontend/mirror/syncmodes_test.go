@@ -119,3 +119,21 @@ func TestAnEditThatIsSyncedBackLocksNobodyOut(t *testing.T) {
 		}
 	}
 }
+
+// The umask 027 makes the copy of a 0644 file 0640, in the user's own group.
+func TestAnEditUnderANarrowUmaskStaysOpenToTheUsersLab(t *testing.T) {
+	defer func(was uint32) { umask = was }(umask)
+	umask = 0o027
+	for group, want := range map[string]uint32{"100": 0o640, "200": 0o600} {
+		ids := map[string][]byte{api.UIDAttr: []byte("7"), api.GIDAttr: []byte(group)}
+		local, _ := fstest.MapFS{"f": {Mode: 0o640, Sys: &syscall.Stat_t{Uid: 7, Gid: 70}}}.Stat("f")
+		p := pair{name: "f", local: local, tree: client.Info{Entry: &api.Entry{Kind: api.Kind_FILE, Mode: 0o644, Attrs: ids}}}
+		p.parent = &pair{tree: client.Info{Entry: &api.Entry{Kind: api.Kind_DIRECTORY, Mode: 0o750, Attrs: ids}}}
+		s := &syncing{up: true, user: user{uid: 7, gid: 70, groups: []int{100}}}
+		metadata := s.user.preserved(local)
+		s.ruleFor(p)(local, &metadata)
+		if metadata.Mode == nil || *metadata.Mode != want {
+			t.Errorf("a file of group %s does not get the mode %o", group, want)
+		}
+	}
+}
