@@ -100,7 +100,16 @@ func TestDamageToAnImportedObjectThatComesInRangesFailsTheRead(t *testing.T) {
 	if _, _, err := c.ReadFile(ctx, "/reads.fq"); !errors.Is(err, client.ErrCorrupt) {
 		t.Error("reading all of an object that has rotted gave", err)
 	}
+	again, err := c.Open(ctx, "/reads.fq")
+	ok(t, err)
+	defer again.Close()
+	if _, err := again.ReadAt(make([]byte, 17), 20<<20); !errors.Is(err, client.ErrCorrupt) {
+		t.Error("reading only the end of an object that is known to have rotted gave", err)
+	}
 	object.damaged.Store(false)
+	if got, _, err := c.ReadFile(ctx, "/reads.fq"); err != nil || !bytes.Equal(got, want) {
+		t.Fatal("the mended object is not read as it is:", err)
+	}
 
 	object.garbling.Store(true)
 	file, err := c.Open(ctx, "/reads.fq")

@@ -464,6 +464,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
 - [Damaged bytes of a large imported object were returned as data](damaged-range-of-an-import-is-returned.md)

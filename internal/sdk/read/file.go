@@ -11,6 +11,7 @@ import (
 	"context"
 	"io"
 	"io/fs"
+	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -26,6 +27,8 @@ type Reader struct {
 	Cache *DiskCache // It may be nil.
 	// Recent returns the bytes of a part if this client has just stored them, since the store may still hide them.
 	Recent func(*api.Part) ([]byte, bool)
+
+	rotted sync.Map // This has the error of each imported object whose last sum was wrong, by its name and ETag.
 }
 
 // File reads one file as it was at one version, whatever happens to it later. It is safe for concurrent use.

@@ -2,7 +2,8 @@ package read
 
 // A range of an imported object has no hash. But the ETag of an object that was stored in one request is the MD5 of
 // all of it. So a file that is read from start to end is summed on the way, and its last bytes are withheld if the
-// sum is wrong. A reader that skips a stretch leaves the sum unfinished.
+// sum is wrong. A reader that skips a stretch leaves the sum unfinished. It is refused if the last sum was wrong,
+// since it may have the damaged stretch from the kernel's cache.
 
 import (
 	"context"
@@ -59,11 +60,29 @@ func (s *objectSum) add(g *segment) (gap int64, damage error) {
 }
 
 // checkSum sums a segment that is about to be handed out.
-// Reads that run side by side overtake each other, so it first sums the segments just before, if they are in memory.
 func (b *body) checkSum(ctx context.Context, least time.Duration, g *segment) error {
-	if g.sum == nil {
+	s := g.sum
+	if s == nil {
 		return nil
 	}
+	err := b.sumUpTo(ctx, least, g)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch key := s.object + s.etag; {
+	case s.damage != nil:
+		b.reader.rotted.Store(key, s.damage)
+	case s.summed == s.size:
+		b.reader.rotted.Delete(key)
+	case s.summed < g.objectOffset:
+		if damage, known := b.reader.rotted.Load(key); known {
+			return damage.(error)
+		}
+	}
+	return err
+}
+
+// sumUpTo first sums the segments just before g, if they are in memory: reads that run side by side overtake each other.
+func (b *body) sumUpTo(ctx context.Context, least time.Duration, g *segment) error {
 	for widest := int64(maxDisorder); ; {
 		gap, err := g.sum.add(g)
 		if err != nil || gap == 0 || gap > widest {
