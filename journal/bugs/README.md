@@ -435,6 +435,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Faults of tests**
 
+- [A kept segment passed for a leaked commit](a-kept-segment-passed-for-a-leaked-commit.md)
 - [A late PUT put back the object that a test had deleted](a-late-put-undid-a-tests-loss.md)
 - [Four tests failed in a shell that was set up for TLS](tests-take-settings-from-the-shell.md)
 

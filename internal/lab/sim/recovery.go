@@ -139,12 +139,18 @@ func (w *world) collectGarbage(ctx context.Context) error {
 		if err = w.collectAll(ctx); err != nil {
 			return fmt.Errorf("%w; still there: %v", err, left)
 		}
-		left = slices.DeleteFunc(left, func(key string) bool { return w.store.Usage(key).Objects == 0 })
+		left = slices.DeleteFunc(left, w.isGone)
 		if len(left) > 0 && !retry.Sleep(ctx, w.history) {
 			return fmt.Errorf("%w; still there: %v", ctx.Err(), left)
 		}
 	}
 	return err
+}
+
+// isGone reports whether an object and its spare have left the store.
+// A commit's key also starts those of the segments that end with it, which may hold commits that are kept.
+func (w *world) isGone(key string) bool {
+	return w.store.Usage(key).Objects == w.store.Usage(key+"-x").Objects
 }
 
 func (w *world) noteAbandoned(lease *api.Lease) {
