@@ -170,6 +170,7 @@ type Outcome struct {
 	Stale      bool     `protobuf:"varint,3,opt,name=stale" json:"stale,omitempty"`
 	Patched    *Patched `protobuf:"bytes,8,opt,name=patched" json:"patched,omitempty"`                           // if the write succeeded and held a Patch: what the last one did
 	NeedsStart bool     `protobuf:"varint,25,opt,name=needs_start,json=needsStart" json:"needs_start,omitempty"` // Only servers see this. The write must come again, with the starts of its saves.
+	Returned   *Ref     `protobuf:"bytes,26,opt,name=returned" json:"returned,omitempty"`                        // With the refusal of a save whose file has come back into the tree: what that is now.
 	// If the write succeeded and asked for them: the full path of its last operation that has one (the destination,
 	// if it has two), and what was there just after the write, if anything. Later writes of that version are not in it.
 	// The path and the entry's name are empty if a Ref has led to a name that the sender may not read.
@@ -245,6 +246,13 @@ func (x *Outcome) GetNeedsStart() bool {
 		return x.NeedsStart
 	}
 	return false
+}
+
+func (x *Outcome) GetReturned() *Ref {
+	if x != nil {
+		return x.Returned
+	}
+	return nil
 }
 
 func (x *Outcome) GetEntry() *Entry {
@@ -2572,14 +2580,15 @@ const file_api_write_proto_rawDesc = "" +
 	"\x05after\x18\b \x03(\x04R\x05after\x121\n" +
 	"\n" +
 	"read_lease\x18\t \x01(\v2\x12.coppice.ReadLeaseR\treadLease\x12\x1c\n" +
-	"\ttentative\x18\x0f \x01(\bR\ttentativeJ\x04\b\a\x10\b\"\xab\x02\n" +
+	"\ttentative\x18\x0f \x01(\bR\ttentativeJ\x04\b\a\x10\b\"\xd5\x02\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12\x14\n" +
 	"\x05stale\x18\x03 \x01(\bR\x05stale\x12*\n" +
 	"\apatched\x18\b \x01(\v2\x10.coppice.PatchedR\apatched\x12\x1f\n" +
 	"\vneeds_start\x18\x19 \x01(\bR\n" +
-	"needsStart\x12$\n" +
+	"needsStart\x12(\n" +
+	"\breturned\x18\x1a \x01(\v2\f.coppice.RefR\breturned\x12$\n" +
 	"\x05entry\x18\n" +
 	" \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x12\n" +
 	"\x04path\x18\v \x01(\tR\x04path\x12'\n" +
@@ -2811,14 +2820,14 @@ var file_api_write_proto_goTypes = []any{
 	(*Origin)(nil),         // 28: coppice.Origin
 	(*ReadLease)(nil),      // 29: coppice.ReadLease
 	(*Error)(nil),          // 30: coppice.Error
-	(*Entry)(nil),          // 31: coppice.Entry
-	(*Notice)(nil),         // 32: coppice.Notice
-	(*TakeClaimLease)(nil), // 33: coppice.TakeClaimLease
-	(*EndClaimLease)(nil),  // 34: coppice.EndClaimLease
-	(*Lock)(nil),           // 35: coppice.Lock
-	(*Finish)(nil),         // 36: coppice.Finish
-	(*Task)(nil),           // 37: coppice.Task
-	(*Ref)(nil),            // 38: coppice.Ref
+	(*Ref)(nil),            // 31: coppice.Ref
+	(*Entry)(nil),          // 32: coppice.Entry
+	(*Notice)(nil),         // 33: coppice.Notice
+	(*TakeClaimLease)(nil), // 34: coppice.TakeClaimLease
+	(*EndClaimLease)(nil),  // 35: coppice.EndClaimLease
+	(*Lock)(nil),           // 36: coppice.Lock
+	(*Finish)(nil),         // 37: coppice.Finish
+	(*Task)(nil),           // 38: coppice.Task
 	(*Reference)(nil),      // 39: coppice.Reference
 	(*Lease)(nil),          // 40: coppice.Lease
 	(*Chunk)(nil),          // 41: coppice.Chunk
@@ -2837,62 +2846,63 @@ var file_api_write_proto_depIdxs = []int32{
 	29, // 3: coppice.Write.read_lease:type_name -> coppice.ReadLease
 	30, // 4: coppice.Outcome.error:type_name -> coppice.Error
 	12, // 5: coppice.Outcome.patched:type_name -> coppice.Patched
-	31, // 6: coppice.Outcome.entry:type_name -> coppice.Entry
-	32, // 7: coppice.Outcome.notice:type_name -> coppice.Notice
-	5,  // 8: coppice.Op.mkdir:type_name -> coppice.Mkdir
-	6,  // 9: coppice.Op.put:type_name -> coppice.Put
-	13, // 10: coppice.Op.move:type_name -> coppice.Move
-	14, // 11: coppice.Op.copy:type_name -> coppice.Copy
-	15, // 12: coppice.Op.remove:type_name -> coppice.Remove
-	17, // 13: coppice.Op.update:type_name -> coppice.Update
-	18, // 14: coppice.Op.guard:type_name -> coppice.Guard
-	19, // 15: coppice.Op.name_version:type_name -> coppice.NameVersion
-	20, // 16: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
-	21, // 17: coppice.Op.take_lease:type_name -> coppice.TakeLease
-	22, // 18: coppice.Op.renew_lease:type_name -> coppice.RenewLease
-	23, // 19: coppice.Op.drop_lease:type_name -> coppice.DropLease
-	24, // 20: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
-	25, // 21: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
-	33, // 22: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
-	34, // 23: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
-	35, // 24: coppice.Op.lock:type_name -> coppice.Lock
-	8,  // 25: coppice.Op.patch:type_name -> coppice.Patch
-	36, // 26: coppice.Op.finish:type_name -> coppice.Finish
-	37, // 27: coppice.Op.task:type_name -> coppice.Task
-	38, // 28: coppice.Op.base:type_name -> coppice.Ref
-	38, // 29: coppice.Op.to_base:type_name -> coppice.Ref
-	26, // 30: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
-	4,  // 31: coppice.Metadata.defaults:type_name -> coppice.Defaults
-	3,  // 32: coppice.Mkdir.metadata:type_name -> coppice.Metadata
-	3,  // 33: coppice.Put.metadata:type_name -> coppice.Metadata
-	7,  // 34: coppice.Put.upload:type_name -> coppice.Upload
-	39, // 35: coppice.Put.reference:type_name -> coppice.Reference
-	40, // 36: coppice.Upload.write_lease:type_name -> coppice.Lease
-	41, // 37: coppice.Upload.chunks:type_name -> coppice.Chunk
-	9,  // 38: coppice.Patch.edits:type_name -> coppice.Edit
-	3,  // 39: coppice.Patch.metadata:type_name -> coppice.Metadata
-	42, // 40: coppice.Patch.from_file:type_name -> coppice.FileAt
-	43, // 41: coppice.Patch.save:type_name -> coppice.Save
-	10, // 42: coppice.Edit.chunk:type_name -> coppice.ChunkRange
-	11, // 43: coppice.Edit.file:type_name -> coppice.FileRange
-	40, // 44: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
-	41, // 45: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
-	44, // 46: coppice.FileRange.at:type_name -> coppice.At
-	45, // 47: coppice.Patched.result:type_name -> coppice.Save.Result
-	44, // 48: coppice.Copy.at:type_name -> coppice.At
-	4,  // 49: coppice.Copy.as_put:type_name -> coppice.Defaults
-	46, // 50: coppice.Remove.only:type_name -> coppice.Kind
-	16, // 51: coppice.Remove.look:type_name -> coppice.Look
-	3,  // 52: coppice.Update.metadata:type_name -> coppice.Metadata
-	47, // 53: coppice.Update.quota:type_name -> coppice.Quota
-	48, // 54: coppice.Update.opened:type_name -> coppice.Opened
-	40, // 55: coppice.RenewLease.lease:type_name -> coppice.Lease
-	40, // 56: coppice.DropLease.lease:type_name -> coppice.Lease
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	31, // 6: coppice.Outcome.returned:type_name -> coppice.Ref
+	32, // 7: coppice.Outcome.entry:type_name -> coppice.Entry
+	33, // 8: coppice.Outcome.notice:type_name -> coppice.Notice
+	5,  // 9: coppice.Op.mkdir:type_name -> coppice.Mkdir
+	6,  // 10: coppice.Op.put:type_name -> coppice.Put
+	13, // 11: coppice.Op.move:type_name -> coppice.Move
+	14, // 12: coppice.Op.copy:type_name -> coppice.Copy
+	15, // 13: coppice.Op.remove:type_name -> coppice.Remove
+	17, // 14: coppice.Op.update:type_name -> coppice.Update
+	18, // 15: coppice.Op.guard:type_name -> coppice.Guard
+	19, // 16: coppice.Op.name_version:type_name -> coppice.NameVersion
+	20, // 17: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
+	21, // 18: coppice.Op.take_lease:type_name -> coppice.TakeLease
+	22, // 19: coppice.Op.renew_lease:type_name -> coppice.RenewLease
+	23, // 20: coppice.Op.drop_lease:type_name -> coppice.DropLease
+	24, // 21: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
+	25, // 22: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
+	34, // 23: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
+	35, // 24: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
+	36, // 25: coppice.Op.lock:type_name -> coppice.Lock
+	8,  // 26: coppice.Op.patch:type_name -> coppice.Patch
+	37, // 27: coppice.Op.finish:type_name -> coppice.Finish
+	38, // 28: coppice.Op.task:type_name -> coppice.Task
+	31, // 29: coppice.Op.base:type_name -> coppice.Ref
+	31, // 30: coppice.Op.to_base:type_name -> coppice.Ref
+	26, // 31: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
+	4,  // 32: coppice.Metadata.defaults:type_name -> coppice.Defaults
+	3,  // 33: coppice.Mkdir.metadata:type_name -> coppice.Metadata
+	3,  // 34: coppice.Put.metadata:type_name -> coppice.Metadata
+	7,  // 35: coppice.Put.upload:type_name -> coppice.Upload
+	39, // 36: coppice.Put.reference:type_name -> coppice.Reference
+	40, // 37: coppice.Upload.write_lease:type_name -> coppice.Lease
+	41, // 38: coppice.Upload.chunks:type_name -> coppice.Chunk
+	9,  // 39: coppice.Patch.edits:type_name -> coppice.Edit
+	3,  // 40: coppice.Patch.metadata:type_name -> coppice.Metadata
+	42, // 41: coppice.Patch.from_file:type_name -> coppice.FileAt
+	43, // 42: coppice.Patch.save:type_name -> coppice.Save
+	10, // 43: coppice.Edit.chunk:type_name -> coppice.ChunkRange
+	11, // 44: coppice.Edit.file:type_name -> coppice.FileRange
+	40, // 45: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
+	41, // 46: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
+	44, // 47: coppice.FileRange.at:type_name -> coppice.At
+	45, // 48: coppice.Patched.result:type_name -> coppice.Save.Result
+	44, // 49: coppice.Copy.at:type_name -> coppice.At
+	4,  // 50: coppice.Copy.as_put:type_name -> coppice.Defaults
+	46, // 51: coppice.Remove.only:type_name -> coppice.Kind
+	16, // 52: coppice.Remove.look:type_name -> coppice.Look
+	3,  // 53: coppice.Update.metadata:type_name -> coppice.Metadata
+	47, // 54: coppice.Update.quota:type_name -> coppice.Quota
+	48, // 55: coppice.Update.opened:type_name -> coppice.Opened
+	40, // 56: coppice.RenewLease.lease:type_name -> coppice.Lease
+	40, // 57: coppice.DropLease.lease:type_name -> coppice.Lease
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_api_write_proto_init() }

@@ -181,8 +181,15 @@ type Save struct {
 	// The version of the writer's last save that had edits, and the size of the file that it saw last. If a recovery has
 	// undone that save, or bytes that the edits go on from, the save counts as partial. Without settle, one that has
 	// edits is refused as CONFLICT.
-	EditedIn      uint64 `protobuf:"varint,33,opt,name=edited_in,json=editedIn" json:"edited_in,omitempty"`
-	BaseSize      uint64 `protobuf:"varint,34,opt,name=base_size,json=baseSize" json:"base_size,omitempty"`
+	EditedIn uint64 `protobuf:"varint,33,opt,name=edited_in,json=editedIn" json:"edited_in,omitempty"`
+	BaseSize uint64 `protobuf:"varint,34,opt,name=base_size,json=baseSize" json:"base_size,omitempty"`
+	// With settle: the writer shares its file's home with others, and follows the file back into the tree. The outcome
+	// may then describe another id. Without this, a conflict gives it a file of its own.
+	Sent *Sent `protobuf:"bytes,35,opt,name=sent" json:"sent,omitempty"`
+	// A server sets this if a restore or a win has brought the file back. The writer's record there is its own again.
+	Returned bool `protobuf:"varint,36,opt,name=returned" json:"returned,omitempty"`
+	// The mtime in Patch.metadata is only that of the last write. It does not undo a later one that another has caused.
+	MtimeOfWrite  bool `protobuf:"varint,37,opt,name=mtime_of_write,json=mtimeOfWrite" json:"mtime_of_write,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +357,27 @@ func (x *Save) GetBaseSize() uint64 {
 	return 0
 }
 
+func (x *Save) GetSent() *Sent {
+	if x != nil {
+		return x.Sent
+	}
+	return nil
+}
+
+func (x *Save) GetReturned() bool {
+	if x != nil {
+		return x.Returned
+	}
+	return false
+}
+
+func (x *Save) GetMtimeOfWrite() bool {
+	if x != nil {
+		return x.MtimeOfWrite
+	}
+	return false
+}
+
 // Output is what a writer has saved since it made or emptied its file. Writers who have each done that to one file are
 // rivals. They share it until one changes bytes of another, and from then on each has a file of its own.
 //
@@ -459,6 +487,59 @@ func (x *Output) GetJoined() bool {
 	return false
 }
 
+// Sent says which edits of a save an earlier one has had too, which was DISPLACED.
+type Sent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number" json:"number,omitempty"`      // of the last such save, or 0
+	Edits         []uint32               `protobuf:"varint,2,rep,packed,name=edits" json:"edits,omitempty"` // their indexes, in rising order
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sent) Reset() {
+	*x = Sent{}
+	mi := &file_api_writers_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sent) ProtoMessage() {}
+
+func (x *Sent) ProtoReflect() protoreflect.Message {
+	mi := &file_api_writers_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sent.ProtoReflect.Descriptor instead.
+func (*Sent) Descriptor() ([]byte, []int) {
+	return file_api_writers_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Sent) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Sent) GetEdits() []uint32 {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
+}
+
 // FileAt is a file as it was at a version.
 type FileAt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -470,7 +551,7 @@ type FileAt struct {
 
 func (x *FileAt) Reset() {
 	*x = FileAt{}
-	mi := &file_api_writers_proto_msgTypes[2]
+	mi := &file_api_writers_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +563,7 @@ func (x *FileAt) String() string {
 func (*FileAt) ProtoMessage() {}
 
 func (x *FileAt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_writers_proto_msgTypes[2]
+	mi := &file_api_writers_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +576,7 @@ func (x *FileAt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileAt.ProtoReflect.Descriptor instead.
 func (*FileAt) Descriptor() ([]byte, []int) {
-	return file_api_writers_proto_rawDescGZIP(), []int{2}
+	return file_api_writers_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FileAt) GetPath() string {
@@ -526,7 +607,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_api_writers_proto_msgTypes[3]
+	mi := &file_api_writers_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +619,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_api_writers_proto_msgTypes[3]
+	mi := &file_api_writers_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +632,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_api_writers_proto_rawDescGZIP(), []int{3}
+	return file_api_writers_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Finish) GetPath() string {
@@ -588,7 +669,7 @@ type FindSaveRequest struct {
 
 func (x *FindSaveRequest) Reset() {
 	*x = FindSaveRequest{}
-	mi := &file_api_writers_proto_msgTypes[4]
+	mi := &file_api_writers_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +681,7 @@ func (x *FindSaveRequest) String() string {
 func (*FindSaveRequest) ProtoMessage() {}
 
 func (x *FindSaveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_writers_proto_msgTypes[4]
+	mi := &file_api_writers_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +694,7 @@ func (x *FindSaveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindSaveRequest.ProtoReflect.Descriptor instead.
 func (*FindSaveRequest) Descriptor() ([]byte, []int) {
-	return file_api_writers_proto_rawDescGZIP(), []int{4}
+	return file_api_writers_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FindSaveRequest) GetPath() string {
@@ -649,7 +730,7 @@ type FoundSave struct {
 
 func (x *FoundSave) Reset() {
 	*x = FoundSave{}
-	mi := &file_api_writers_proto_msgTypes[5]
+	mi := &file_api_writers_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +742,7 @@ func (x *FoundSave) String() string {
 func (*FoundSave) ProtoMessage() {}
 
 func (x *FoundSave) ProtoReflect() protoreflect.Message {
-	mi := &file_api_writers_proto_msgTypes[5]
+	mi := &file_api_writers_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +755,7 @@ func (x *FoundSave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundSave.ProtoReflect.Descriptor instead.
 func (*FoundSave) Descriptor() ([]byte, []int) {
-	return file_api_writers_proto_rawDescGZIP(), []int{5}
+	return file_api_writers_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FoundSave) GetVersion() uint64 {
@@ -695,7 +776,7 @@ var File_api_writers_proto protoreflect.FileDescriptor
 
 const file_api_writers_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/writers.proto\x12\acoppice\x1a\x10api/opened.proto\x1a\x0fapi/types.proto\"\xb5\x05\n" +
+	"\x11api/writers.proto\x12\acoppice\x1a\x10api/opened.proto\x1a\x0fapi/types.proto\"\x9a\x06\n" +
 	"\x04Save\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12)\n" +
@@ -716,7 +797,10 @@ const file_api_writers_proto_rawDesc = "" +
 	"\x06output\x18\x1f \x01(\v2\x0f.coppice.OutputR\x06output\x12\x19\n" +
 	"\bin_place\x18  \x01(\bR\ainPlace\x12\x1b\n" +
 	"\tedited_in\x18! \x01(\x04R\beditedIn\x12\x1b\n" +
-	"\tbase_size\x18\" \x01(\x04R\bbaseSize\"/\n" +
+	"\tbase_size\x18\" \x01(\x04R\bbaseSize\x12!\n" +
+	"\x04sent\x18# \x01(\v2\r.coppice.SentR\x04sent\x12\x1a\n" +
+	"\breturned\x18$ \x01(\bR\breturned\x12$\n" +
+	"\x0emtime_of_write\x18% \x01(\bR\fmtimeOfWrite\"/\n" +
 	"\x05Stage\x12\v\n" +
 	"\aWRITING\x10\x00\x12\v\n" +
 	"\aRESTING\x10\x01\x12\f\n" +
@@ -735,7 +819,10 @@ const file_api_writers_proto_rawDesc = "" +
 	"\x05equal\x18\x05 \x03(\x04R\x05equal\x12\x14\n" +
 	"\x05parts\x18\x06 \x01(\bR\x05parts\x12\x16\n" +
 	"\x06common\x18\a \x01(\bR\x06common\x12\x16\n" +
-	"\x06joined\x18\b \x01(\bR\x06joined\"6\n" +
+	"\x06joined\x18\b \x01(\bR\x06joined\"4\n" +
+	"\x04Sent\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05edits\x18\x02 \x03(\rR\x05edits\"6\n" +
 	"\x06FileAt\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"L\n" +
@@ -764,33 +851,35 @@ func file_api_writers_proto_rawDescGZIP() []byte {
 }
 
 var file_api_writers_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_writers_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_writers_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_writers_proto_goTypes = []any{
 	(Save_Stage)(0),         // 0: coppice.Save.Stage
 	(Save_Result)(0),        // 1: coppice.Save.Result
 	(*Save)(nil),            // 2: coppice.Save
 	(*Output)(nil),          // 3: coppice.Output
-	(*FileAt)(nil),          // 4: coppice.FileAt
-	(*Finish)(nil),          // 5: coppice.Finish
-	(*FindSaveRequest)(nil), // 6: coppice.FindSaveRequest
-	(*FoundSave)(nil),       // 7: coppice.FoundSave
-	(*Lease)(nil),           // 8: coppice.Lease
-	(*Opened)(nil),          // 9: coppice.Opened
-	(*Entry)(nil),           // 10: coppice.Entry
+	(*Sent)(nil),            // 4: coppice.Sent
+	(*FileAt)(nil),          // 5: coppice.FileAt
+	(*Finish)(nil),          // 6: coppice.Finish
+	(*FindSaveRequest)(nil), // 7: coppice.FindSaveRequest
+	(*FoundSave)(nil),       // 8: coppice.FoundSave
+	(*Lease)(nil),           // 9: coppice.Lease
+	(*Opened)(nil),          // 10: coppice.Opened
+	(*Entry)(nil),           // 11: coppice.Entry
 }
 var file_api_writers_proto_depIdxs = []int32{
 	0,  // 0: coppice.Save.stage:type_name -> coppice.Save.Stage
-	8,  // 1: coppice.Save.lease:type_name -> coppice.Lease
-	4,  // 2: coppice.Save.start:type_name -> coppice.FileAt
-	9,  // 3: coppice.Save.opened:type_name -> coppice.Opened
+	9,  // 1: coppice.Save.lease:type_name -> coppice.Lease
+	5,  // 2: coppice.Save.start:type_name -> coppice.FileAt
+	10, // 3: coppice.Save.opened:type_name -> coppice.Opened
 	3,  // 4: coppice.Save.output:type_name -> coppice.Output
-	4,  // 5: coppice.Output.at:type_name -> coppice.FileAt
-	10, // 6: coppice.FoundSave.entry:type_name -> coppice.Entry
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	4,  // 5: coppice.Save.sent:type_name -> coppice.Sent
+	5,  // 6: coppice.Output.at:type_name -> coppice.FileAt
+	11, // 7: coppice.FoundSave.entry:type_name -> coppice.Entry
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_writers_proto_init() }
@@ -806,7 +895,7 @@ func file_api_writers_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_writers_proto_rawDesc), len(file_api_writers_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

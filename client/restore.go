@@ -169,8 +169,7 @@ func (r *restorer) restoreAll(ctx context.Context, plan *restorePlan) error {
 	}
 	for _, item := range plan.saved {
 		r.result.ID = cmp.Or(r.result.ID, item.Id)
-		version, err := r.restoreOverUnfinished(ctx, item)
-		if err := r.note(item, version, err); err != nil {
+		if err := r.restoreSaved(ctx, plan, item); err != nil {
 			return err
 		}
 	}
@@ -213,15 +212,24 @@ func (r *restorer) restore(ctx context.Context, item *TrashItem) (uint64, error)
 	return tx.RestoreTrash(item.Id, r.target(item)).Commit(ctx)
 }
 
-// restoreOverUnfinished is restore, but sends a file that is in the way to the trash if it is unfinished
-// and has no writer.
-func (r *restorer) restoreOverUnfinished(ctx context.Context, item *TrashItem) (uint64, error) {
-	to := r.target(item)
+// restoreSaved brings back what a writer has saved to the trash. An earlier state of that file goes there in exchange.
+func (r *restorer) restoreSaved(ctx context.Context, plan *restorePlan, item *TrashItem) error {
+	to, outcome := r.target(item), isBlocked
 	info, err := r.client.Stat(ctx, to)
-	if err != nil || !info.Unfinished || info.Writer != nil {
-		return r.restore(ctx, item)
+	if err == nil {
+		outcome = plan.savedOver(item, info)
 	}
-	return r.client.Begin().Remove(to, RemoveOptions{Seen: &info.Version}).RestoreTrash(item.Id, to).Commit(ctx)
+	var version uint64
+	switch outcome {
+	case givesWay:
+		r.result.Left = append(r.result.Left, item)
+		return nil
+	case replacesIt:
+		version, err = r.client.Begin().Remove(to, RemoveOptions{Seen: &info.Version}).RestoreTrash(item.Id, to).Commit(ctx)
+	case isBlocked:
+		version, err = r.restore(ctx, item)
+	}
+	return r.note(item, version, err)
 }
 
 // checkSlash refuses a new place that ends in a slash if the item is no directory. A file that was meant

@@ -106,6 +106,15 @@ func (c *Client) lastRemoval(ctx context.Context, from string) (items []*TrashIt
 		if isDraft(item) {
 			continue
 		}
+		if item.Path == from && isHome(item) {
+			outdated, err := c.isOutdated(ctx, item)
+			if err != nil {
+				return nil, nil, err
+			}
+			if outdated {
+				continue
+			}
+		}
 		items = append(items, item)
 		if !item.Replaced || holds(item, from) || item.Path == from && standsAlone(item) {
 			last = item
@@ -134,6 +143,49 @@ func (c *Client) lastRemoval(ctx context.Context, from string) (items []*TrashIt
 		}
 	}
 	return items, last, nil
+}
+
+// isOutdated reports whether another file has had the path of a home since, and has been removed too.
+func (c *Client) isOutdated(ctx context.Context, home *TrashItem) (bool, error) {
+	for item, err := range c.ListTrash(ctx, TrashOptions{Path: home.Path, After: home.Id, NewestFirst: true}) {
+		if err != nil || item.Version <= home.Entry.GetBorn() {
+			return false, err
+		}
+		if item.Path == home.Path && !item.Replaced {
+			return item.Entry.GetBorn() != home.Entry.GetBorn() && item.Entry.GetAttached() > home.Entry.GetBorn(), nil
+		}
+	}
+	return false, nil
+}
+
+// savedOver says what becomes of a saved item if the plan, or anything else, has put a file in its way.
+type savedOver int
+
+const (
+	isBlocked savedOver = iota
+	replacesIt
+	givesWay // The file has taken the place of the item's, so nothing is missing.
+)
+
+func (p *restorePlan) savedOver(item *TrashItem, file Info) savedOver {
+	born := cmp.Or(p.chosen[item.Path].GetEntry(), file.Entry).GetBorn()
+	switch untouched := file.Changed < item.Version; {
+	case file.Writer != nil:
+		return isBlocked
+	case isHome(item) && born != item.Entry.GetBorn() && born < item.Version:
+		return givesWay
+	case file.Unfinished:
+		return replacesIt
+	case isHome(item) && born == item.Entry.GetBorn() && (untouched || isAsRemoved(file, p.chosen[item.Path])):
+		return replacesIt
+	}
+	return isBlocked
+}
+
+// isAsRemoved reports whether a file is what a restore has made of an item, which may be nil, and has not changed since.
+func isAsRemoved(file Info, item *TrashItem) bool {
+	was := item.GetEntry()
+	return was != nil && file.Changed == file.Attached && file.MtimeNs == was.MtimeNs && file.GetSize() == was.Size
 }
 
 // choose sorts items, the newest first, into the plan. If last is set, only its token's come back.
@@ -289,3 +341,6 @@ func isDraft(item *TrashItem) bool { return item.Entry.GetUnfinished() && item.E
 func savedToTrash(item *TrashItem) bool {
 	return item.Replaced && item.Entry.GetKind() == api.Kind_FILE && item.Entry.GetAttached() == item.Version
 }
+
+// isHome reports whether such an item has the birth of the file that it is a later state of.
+func isHome(item *TrashItem) bool { return savedToTrash(item) && item.Entry.GetBorn() < item.Version }

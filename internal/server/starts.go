@@ -1,15 +1,30 @@
 package server
 
+// The committer asks for the start of a save whose file is not as its writer left it. That is the file's home, which
+// homes.go finds. Only a writer who cannot share that starts from the version that it saw last.
+
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/plan"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+const (
+	// A write is prepared again if others have changed its home meanwhile. After maxPreparations its client retries.
+	maxPreparations = 4
+	// preparationPause leaves time for such a change to be published.
+	preparationPause = 20 * time.Millisecond
 )
 
 // submit hands a client's write to the committer. If that needs the starts of its saves, it is sent again with them.
@@ -19,130 +34,189 @@ func (c *call) submit(req *commit.Request) {
 			c.answer(outcome)
 			return
 		}
-		c.spawn(func() {
-			req := proto.CloneOf(req)
-			if err := c.prepareStarts(c.session.ctx, req); err != nil {
-				c.answer(&api.Outcome{Error: err})
-				return
-			}
-			c.session.tree.submit(req, c.answer)
-		})
+		c.spawn(func() { c.submitWithStarts(req, 0) })
 	})
 }
 
-// prepareStarts adds the starts of req's saves. Each is prepared as the source of a copy from its version would be.
+func (c *call) submitWithStarts(sent *commit.Request, earlierTries int) {
+	if earlierTries > 0 {
+		retry.Sleep(c.session.ctx, preparationPause<<earlierTries)
+	}
+	req := proto.CloneOf(sent)
+	if err := c.prepareStarts(c.session.ctx, req); err != nil {
+		c.answer(&api.Outcome{Error: err})
+		return
+	}
+	var returned *api.Ref
+	for _, op := range req.GetWrite().GetOps() {
+		if op.GetPatch().GetSave().GetReturned() {
+			returned = proto.CloneOf(op.GetBase())
+		}
+	}
+	c.session.tree.submit(req, func(outcome *api.Outcome) {
+		if outcome.GetNeedsStart() && earlierTries+1 < maxPreparations {
+			c.spawn(func() { c.submitWithStarts(sent, earlierTries+1) })
+			return
+		}
+		if returned != nil && outcome.GetError() != nil {
+			outcome = proto.CloneOf(outcome)
+			outcome.Returned = returned
+		}
+		c.answer(outcome)
+	})
+}
+
+// prepareStarts adds the starts of req's saves, and addresses each save to its home.
 func (c *call) prepareStarts(ctx context.Context, req *commit.Request) *api.Error {
 	for i, op := range req.GetWrite().GetOps() {
 		if op.GetPatch().GetSave().GetStart() == nil {
-			continue
-		}
-		if err := c.startBeforeCut(ctx, op); err != nil {
-			return err
-		}
-		start := op.GetPatch().GetSave().GetStart()
-		if denial := access.CheckRead(c.session.pass.Token(), start.GetPath()); denial != nil {
-			req.Starts = append(req.Starts, &commit.ExternalSubtree{Op: uint32(i), Refusal: denial})
 			continue
 		}
 		external, err := c.prepareStart(ctx, req.GetWho(), op)
 		if err != nil {
 			return err
 		}
-		external.Op = uint32(i)
-		req.Starts = append(req.Starts, external)
+		if external != nil {
+			external.Op = uint32(i)
+			req.Starts = append(req.Starts, external)
+		}
 	}
 	return nil
 }
 
-// startBeforeCut has a save start from where its output was last, unless its own start is sure to have that too.
-// The writer may have looked at the file after another had emptied it.
-func (c *call) startBeforeCut(ctx context.Context, op *api.Op) *api.Error {
+func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commit.ExternalSubtree, *api.Error) {
+	searching, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	t := c.session.tree
+	latest, err := t.replica.Latest(searching)
+	if err != nil {
+		return nil, unprepared(err)
+	}
+	h, err := c.findHome(searching, latest, op)
+	if isTransient(err) {
+		return nil, unprepared(err)
+	}
+	if err != nil {
+		return c.prepareOwnStart(ctx, who, op)
+	}
+	unsent, err := c.shareOf(searching, h, op)
+	if isTransient(err) {
+		return nil, unprepared(err)
+	}
+	var external *commit.ExternalSubtree
+	var failure *api.Error
+	if unsent == nil || h.found == nil { // In the tree, the writer may yet part from its rivals.
+		external, failure = c.prepareOwnStart(ctx, who, op)
+	} else {
+		external, failure = c.prepareHome(ctx, who, latest, h)
+	}
+	if failure != nil {
+		return nil, failure
+	}
+	// The writer may not know of a move or a chmod, and its item in the trash must undo neither.
+	external.LastPath, external.LastMetadata = cmp.Or(h.lostAt, h.path), h.file.Metadata()
+	if unsent == nil {
+		return external, nil
+	}
+	if unsent.GetSave().GetSent() != nil && c.mayWrite(h.path) {
+		external.Home, external.HomeInTree = h.found, h.found == nil
+	}
+	if h.hasReturned(op) {
+		op.Base = h.Ref
+		unsent.Save.Born, unsent.Save.Returned = h.born, true
+	}
+	op.Op = &api.Op_Patch{Patch: unsent}
+	return external, nil
+}
+
+func unprepared(err error) *api.Error {
+	return api.Errorf(api.Code_UNAVAILABLE, "", "%s", api.AsError(err).GetDetail())
+}
+
+// findHome fails unless a save has a home that its sender may read.
+func (c *call) findHome(ctx context.Context, latest *commitlog.State, op *api.Op) (home, error) {
 	save := op.GetPatch().GetSave()
-	if save.GetOutput().GetAt() == nil || op.GetBase() == nil {
-		return nil
+	if op.GetBase() == nil || op.GetPatch().GetPath() != "/" || save.GetBorn() == 0 || save.GetRewrite() {
+		return home{}, errNoHome
+	}
+	h, err := homeSearch{c.session.tree, ctx, latest, save}.find(content{op.GetBase(), save.GetBorn()})
+	if err != nil {
+		return home{}, err
+	}
+	if denial := access.CheckRead(c.session.pass.Token(), h.path); denial != nil {
+		return home{}, denial
+	}
+	return h, nil
+}
+
+func (c *call) mayWrite(path string) bool {
+	token := c.session.pass.Token()
+	return token == nil || access.MayWrite(token, path)
+}
+
+// hasReturned reports whether the content of a save has been given another id or birth.
+func (h home) hasReturned(op *api.Op) bool {
+	return h.born != op.GetPatch().GetSave().GetBorn() || !bytes.Equal(h.GetId(), op.GetBase().GetId())
+}
+
+// shareOf returns what a save has to do to its home, or nil if its writer must keep a file of its own.
+func (c *call) shareOf(ctx context.Context, h home, op *api.Op) (*api.Patch, error) {
+	patch := op.GetPatch()
+	if h.hasReturned(op) && (patch.GetSave().GetSent() == nil || !c.mayWrite(h.path)) {
+		return nil, nil
+	}
+	unsent := h.file.Unsent(patch)
+	if unsent == nil || h.found == nil {
+		return unsent, nil
+	}
+	if parts, err := c.session.tree.reader(ctx).PartsFrom(h.file, unsent); parts || err != nil {
+		return nil, err
+	}
+	return unsent, nil
+}
+
+// prepareHome is for a home that is outside the tree.
+func (c *call) prepareHome(ctx context.Context, who string, latest *commitlog.State, h home) (*commit.ExternalSubtree, *api.Error) {
+	if h.at != nil {
+		return c.prepareVersion(ctx, who, h.at)
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	file, err := c.session.tree.entryAt(ctx, save.GetStart())
-	if err := api.AsError(err); err.GetCode().Transient() {
-		return api.Errorf(api.Code_UNAVAILABLE, "", "%s", err.GetDetail())
+	external := &commit.ExternalSubtree{Version: latest.Number, Base: latest.Base, TrashId: h.trashID}
+	if err := c.session.tree.checkpointExternal(ctx, who, h.file, external); err != nil {
+		return nil, unprepared(err)
 	}
-	if err != nil || file.EmptiedUnder(save.GetWriter(), namespace.ID(op.GetBase().GetId())) {
-		save.Start = save.GetOutput().GetAt()
-	}
-	return nil
+	return external, c.charge(int64(len(external.GetEntry())))
 }
 
-// prepareStart also tells what others did to the file of a save before it was removed. The writer may not know of
-// a move, a chmod or an append, and its item in the trash must undo none of those.
-func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commit.ExternalSubtree, *api.Error) {
-	start := op.GetPatch().GetSave().GetStart()
-	last, err := c.findLastSeen(ctx, op)
-	if err := api.AsError(err); err.GetCode().Transient() {
-		return nil, api.Errorf(api.Code_UNAVAILABLE, "", "%s", err.GetDetail())
+// prepareOwnStart prepares the version that the writer saw last. If it may have looked only after another had emptied
+// the file, that is where its output was last.
+func (c *call) prepareOwnStart(ctx context.Context, who string, op *api.Op) (*commit.ExternalSubtree, *api.Error) {
+	save := op.GetPatch().GetSave()
+	if save.GetOutput().GetAt() == nil || op.GetBase() == nil {
+		return c.prepareVersion(ctx, who, save.GetStart())
 	}
-	if last.isStart {
-		start = last.at
+	reading, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	file, err := c.session.tree.entryAt(reading, save.GetStart())
+	if isTransient(err) {
+		return nil, unprepared(err)
 	}
-	ops := []*api.Op{{Op: &api.Op_Copy{Copy: &api.Copy{From: start.GetPath(), At: start.At()}}}}
+	if err != nil || file.EmptiedUnder(save.GetWriter(), namespace.ID(op.GetBase().GetId())) {
+		return c.prepareVersion(ctx, who, save.GetOutput().GetAt())
+	}
+	return c.prepareVersion(ctx, who, save.GetStart())
+}
+
+// prepareVersion prepares a file as the source of a copy from its version would be.
+func (c *call) prepareVersion(ctx context.Context, who string, file *api.FileAt) (*commit.ExternalSubtree, *api.Error) {
+	if denial := access.CheckRead(c.session.pass.Token(), file.GetPath()); denial != nil {
+		return &commit.ExternalSubtree{Refusal: denial}, nil
+	}
+	ops := []*api.Op{{Op: &api.Op_Copy{Copy: &api.Copy{From: file.GetPath(), At: file.At()}}}}
 	source := &commit.Request{Write: &api.Write{Ops: ops}, Who: who}
 	if err := c.session.tree.prepareExternals(ctx, source, plan.Of(ops).Steps, c.charge); err != nil {
 		return nil, err
 	}
-	external := source.GetExternals()[0]
-	if external.GetRefusal().GetCode() == api.Code_EXPIRED && op.GetBase() != nil {
-		if trashed, err := c.prepareTrashedStart(ctx, who, op); trashed != nil || err != nil {
-			return trashed, err
-		}
-	}
-	external.LastPath = last.at.GetPath()
-	external.LastMetadata = last.metadata
-	return external, nil
-}
-
-// lastSeen is the file of a save in the last version that had it. It is zero if that is not known.
-type lastSeen struct {
-	at       *api.FileAt
-	metadata *api.Metadata
-	isStart  bool // It takes the place of the start that the writer has named.
-}
-
-func (c *call) findLastSeen(ctx context.Context, op *api.Op) (lastSeen, error) {
-	if op.GetBase() == nil {
-		return lastSeen{}, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	t, start := c.session.tree, op.GetPatch().GetSave().GetStart()
-	latest, err := t.replica.Latest(ctx)
-	if err != nil {
-		return lastSeen{}, err
-	}
-	ref := &api.Ref{Id: op.GetBase().GetId(), Path: start.GetPath(), Version: start.GetVersion()}
-	last, err := t.replica.LastSeen(ctx, &latest.Version, ref)
-	if err != nil {
-		return lastSeen{}, err
-	}
-	if denial := access.CheckRead(c.session.pass.Token(), last.GetPath()); denial != nil {
-		return lastSeen{}, denial
-	}
-	file, err := t.entryAt(ctx, last)
-	if err != nil {
-		return lastSeen{}, err
-	}
-	own, err := t.entryAt(ctx, start)
-	if err != nil {
-		return lastSeen{at: last, metadata: file.Metadata()}, err
-	}
-	isStart, err := t.reader(ctx).MayStandFor(file, own, namespace.ID(ref.GetId()), op.GetPatch())
-	return lastSeen{last, file.Metadata(), isStart}, err
-}
-
-func (t *core) entryAt(ctx context.Context, at *api.FileAt) (*namespace.Entry, error) {
-	v, err := t.replica.ResolveFor(ctx, at.At(), at.GetPath())
-	if err != nil {
-		return nil, err
-	}
-	found, err := t.reader(ctx).Lookup(v.Root, at.GetPath())
-	return found.Entry, t.replica.Explain(ctx, v.Number, err)
+	return source.GetExternals()[0], nil
 }

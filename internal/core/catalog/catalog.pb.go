@@ -402,6 +402,153 @@ func (x *ExternalSubtree) GetRebuilt() uint64 {
 	return 0
 }
 
+// Home says where a save has last put some content that had left the tree.
+type Home struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // of that save
+	Path    string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`        // where the tree had it last
+	// The item that has it. If there is none, the save has won, and the content has that version as its birth.
+	TrashId       string `protobuf:"bytes,3,opt,name=trash_id,json=trashId" json:"trash_id,omitempty"`
+	ItemPath      string `protobuf:"bytes,4,opt,name=item_path,json=itemPath" json:"item_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Home) Reset() {
+	*x = Home{}
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Home) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Home) ProtoMessage() {}
+
+func (x *Home) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Home.ProtoReflect.Descriptor instead.
+func (*Home) Descriptor() ([]byte, []int) {
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Home) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Home) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Home) GetTrashId() string {
+	if x != nil {
+		return x.TrashId
+	}
+	return ""
+}
+
+func (x *Home) GetItemPath() string {
+	if x != nil {
+		return x.ItemPath
+	}
+	return ""
+}
+
+// Restore says where an item of the trash has gone.
+type Restore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // of the restore
+	Path          string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`
+	Id            []byte                 `protobuf:"bytes,3,opt,name=id" json:"id,omitempty"`              // that it got there
+	Born          uint64                 `protobuf:"varint,4,opt,name=born" json:"born,omitempty"`         // of the item's entry
+	Replaced      bool                   `protobuf:"varint,5,opt,name=replaced" json:"replaced,omitempty"` // as in the item
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Restore) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Restore) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Restore) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Restore) GetBorn() uint64 {
+	if x != nil {
+		return x.Born
+	}
+	return 0
+}
+
+func (x *Restore) GetReplaced() bool {
+	if x != nil {
+		return x.Replaced
+	}
+	return false
+}
+
 type Pack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Added         uint64                 `protobuf:"varint,1,opt,name=added" json:"added,omitempty"` // the first version that may use it
@@ -414,7 +561,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +573,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +586,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pack) GetAdded() uint64 {
@@ -484,7 +631,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +643,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +656,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Forward) GetTarget() string {
@@ -549,7 +696,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +708,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +721,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Checkpoint) GetRecord() []byte {
@@ -594,7 +741,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +753,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +766,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -645,7 +792,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +804,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +817,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Setting) GetValue() uint64 {
@@ -690,7 +837,7 @@ type BackupLeases struct {
 
 func (x *BackupLeases) Reset() {
 	*x = BackupLeases{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +849,7 @@ func (x *BackupLeases) String() string {
 func (*BackupLeases) ProtoMessage() {}
 
 func (x *BackupLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +862,7 @@ func (x *BackupLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupLeases.ProtoReflect.Descriptor instead.
 func (*BackupLeases) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BackupLeases) GetLeases() []*BackupLease {
@@ -737,7 +884,7 @@ type BackupLease struct {
 
 func (x *BackupLease) Reset() {
 	*x = BackupLease{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +896,7 @@ func (x *BackupLease) String() string {
 func (*BackupLease) ProtoMessage() {}
 
 func (x *BackupLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +909,7 @@ func (x *BackupLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupLease.ProtoReflect.Descriptor instead.
 func (*BackupLease) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BackupLease) GetNonce() uint64 {
@@ -802,7 +949,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +961,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +974,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Schedule) GetHorizon() uint64 {
@@ -906,7 +1053,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1065,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1078,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Counts) GetBegun() uint64 {
@@ -1065,7 +1212,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1224,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1237,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Import) GetSource() string {
@@ -1126,7 +1273,7 @@ type ExpiryRule struct {
 
 func (x *ExpiryRule) Reset() {
 	*x = ExpiryRule{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[16]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1285,7 @@ func (x *ExpiryRule) String() string {
 func (*ExpiryRule) ProtoMessage() {}
 
 func (x *ExpiryRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[16]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1298,7 @@ func (x *ExpiryRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryRule.ProtoReflect.Descriptor instead.
 func (*ExpiryRule) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExpiryRule) GetAfterMs() int64 {
@@ -1186,7 +1333,7 @@ type ExpiryNote struct {
 
 func (x *ExpiryNote) Reset() {
 	*x = ExpiryNote{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[17]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1345,7 @@ func (x *ExpiryNote) String() string {
 func (*ExpiryNote) ProtoMessage() {}
 
 func (x *ExpiryNote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[17]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1358,7 @@ func (x *ExpiryNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryNote.ProtoReflect.Descriptor instead.
 func (*ExpiryNote) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExpiryNote) GetVersion() uint64 {
@@ -1239,7 +1386,7 @@ type Family struct {
 
 func (x *Family) Reset() {
 	*x = Family{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[18]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1398,7 @@ func (x *Family) String() string {
 func (*Family) ProtoMessage() {}
 
 func (x *Family) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[18]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1411,7 @@ func (x *Family) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Family.ProtoReflect.Descriptor instead.
 func (*Family) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Family) GetMembers() []string {
@@ -1313,7 +1460,18 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x19\n" +
 	"\btrash_id\x18\x03 \x01(\tR\atrashId\x12\x18\n" +
-	"\arebuilt\x18\x04 \x01(\x04R\arebuilt\"b\n" +
+	"\arebuilt\x18\x04 \x01(\x04R\arebuilt\"l\n" +
+	"\x04Home\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x19\n" +
+	"\btrash_id\x18\x03 \x01(\tR\atrashId\x12\x1b\n" +
+	"\titem_path\x18\x04 \x01(\tR\bitemPath\"w\n" +
+	"\aRestore\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\fR\x02id\x12\x12\n" +
+	"\x04born\x18\x04 \x01(\x04R\x04born\x12\x1a\n" +
+	"\breplaced\x18\x05 \x01(\bR\breplaced\"b\n" +
 	"\x04Pack\x12\x14\n" +
 	"\x05added\x18\x01 \x01(\x04R\x05added\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
@@ -1402,7 +1560,7 @@ func file_internal_core_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_core_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_core_catalog_catalog_proto_goTypes = []any{
 	(*Name)(nil),            // 0: coppice.catalog.Name
 	(*NamedTree)(nil),       // 1: coppice.catalog.NamedTree
@@ -1410,24 +1568,26 @@ var file_internal_core_catalog_catalog_proto_goTypes = []any{
 	(*Lease)(nil),           // 3: coppice.catalog.Lease
 	(*Hold)(nil),            // 4: coppice.catalog.Hold
 	(*ExternalSubtree)(nil), // 5: coppice.catalog.ExternalSubtree
-	(*Pack)(nil),            // 6: coppice.catalog.Pack
-	(*Forward)(nil),         // 7: coppice.catalog.Forward
-	(*Checkpoint)(nil),      // 8: coppice.catalog.Checkpoint
-	(*Epoch)(nil),           // 9: coppice.catalog.Epoch
-	(*Setting)(nil),         // 10: coppice.catalog.Setting
-	(*BackupLeases)(nil),    // 11: coppice.catalog.BackupLeases
-	(*BackupLease)(nil),     // 12: coppice.catalog.BackupLease
-	(*Schedule)(nil),        // 13: coppice.catalog.Schedule
-	(*Counts)(nil),          // 14: coppice.catalog.Counts
-	(*Import)(nil),          // 15: coppice.catalog.Import
-	(*ExpiryRule)(nil),      // 16: coppice.catalog.ExpiryRule
-	(*ExpiryNote)(nil),      // 17: coppice.catalog.ExpiryNote
-	(*Family)(nil),          // 18: coppice.catalog.Family
+	(*Home)(nil),            // 6: coppice.catalog.Home
+	(*Restore)(nil),         // 7: coppice.catalog.Restore
+	(*Pack)(nil),            // 8: coppice.catalog.Pack
+	(*Forward)(nil),         // 9: coppice.catalog.Forward
+	(*Checkpoint)(nil),      // 10: coppice.catalog.Checkpoint
+	(*Epoch)(nil),           // 11: coppice.catalog.Epoch
+	(*Setting)(nil),         // 12: coppice.catalog.Setting
+	(*BackupLeases)(nil),    // 13: coppice.catalog.BackupLeases
+	(*BackupLease)(nil),     // 14: coppice.catalog.BackupLease
+	(*Schedule)(nil),        // 15: coppice.catalog.Schedule
+	(*Counts)(nil),          // 16: coppice.catalog.Counts
+	(*Import)(nil),          // 17: coppice.catalog.Import
+	(*ExpiryRule)(nil),      // 18: coppice.catalog.ExpiryRule
+	(*ExpiryNote)(nil),      // 19: coppice.catalog.ExpiryNote
+	(*Family)(nil),          // 20: coppice.catalog.Family
 }
 var file_internal_core_catalog_catalog_proto_depIdxs = []int32{
-	12, // 0: coppice.catalog.BackupLeases.leases:type_name -> coppice.catalog.BackupLease
-	14, // 1: coppice.catalog.Counts.before:type_name -> coppice.catalog.Counts
-	17, // 2: coppice.catalog.ExpiryRule.notes:type_name -> coppice.catalog.ExpiryNote
+	14, // 0: coppice.catalog.BackupLeases.leases:type_name -> coppice.catalog.BackupLease
+	16, // 1: coppice.catalog.Counts.before:type_name -> coppice.catalog.Counts
+	19, // 2: coppice.catalog.ExpiryRule.notes:type_name -> coppice.catalog.ExpiryNote
 	3,  // [3:3] is the sub-list for method output_type
 	3,  // [3:3] is the sub-list for method input_type
 	3,  // [3:3] is the sub-list for extension type_name
@@ -1446,7 +1606,7 @@ func file_internal_core_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_catalog_catalog_proto_rawDesc), len(file_internal_core_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

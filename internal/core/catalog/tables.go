@@ -30,6 +30,9 @@ var (
 	NamedTrees = Table[*NamedTree]{"v"} // Ascending, of a version that was named
 	NewNames   = Table[*NewName]{"o"}   // Ascending, of a named version that has yet to get a row in NamedTrees
 
+	Homes    = Table[*Home]{"m"}    // HomeKey
+	Restores = Table[*Restore]{"z"} // RestoreKey
+
 	ExpiryRules     = Table[*ExpiryRule]{"x"}   // the directory's path
 	Imports         = Table[*Import]{"i"}       // the path imported to, a NUL, and the end of the span
 	Backups         = Table[*BackupLeases]{"b"} // SingleBackups or FollowedBackups

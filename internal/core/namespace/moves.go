@@ -19,9 +19,12 @@ func (c *Change) Follow(path string) string {
 }
 
 // Ends reports whether c takes the entry that is at path, and its id, out of the tree.
-func (c *Change) Ends(path string) bool {
+func (c *Change) Ends(path string) bool { return c.Displaces(path) && !c.rewrites() }
+
+// Displaces reports whether c takes the entry that is at path out of the tree. Another file may get its id.
+func (c *Change) Displaces(path string) bool {
 	links := c.Type == Put || c.Type == Copy || c.Type == Move || c.Type == Remove
-	return links && api.Within(path, c.Path) && !c.rewrites()
+	return links && api.Within(path, c.Path)
 }
 
 // Moves is an index of all the moves of a stretch of versions, by which an entry is followed from where it was.

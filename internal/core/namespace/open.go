@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/btree"
 )
 
@@ -20,6 +21,27 @@ func (r Reader) OpenBeneath(top Found, path string) iter.Seq2[Named, error] {
 // OpenIn is OpenBeneath, without the entries in top's subdirectories.
 func (r Reader) OpenIn(top Found, path string) iter.Seq2[Named, error] {
 	return r.open(top, path, false)
+}
+
+// FindOpen returns the path of the entry with an id, if it is among the first so many that OpenBeneath yields of a tree.
+// It passes over what is damaged.
+func (r Reader) FindOpen(root *Entry, id ID, limit int) (string, error) {
+	top, err := r.Identify(root, "/")
+	if err != nil {
+		return "", err
+	}
+	for file, err := range r.OpenBeneath(top, "/") {
+		limit--
+		switch {
+		case err != nil && !block.Unreadable(err):
+			return "", err
+		case err == nil && file.ID == id:
+			return file.Name, nil
+		case limit == 0:
+			return "", nil
+		}
+	}
+	return "", nil
 }
 
 func (r Reader) open(top Found, path string, recursive bool) iter.Seq2[Named, error] {

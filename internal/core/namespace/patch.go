@@ -3,12 +3,16 @@ package namespace
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/core/extent"
 )
+
+// An mtime that is more than maxSkew ahead of the committer's clock has been set, and is not that of a write.
+const maxSkew = time.Minute
 
 // Patch is Do for a patch. Copied holds the extents of each of its ranges of other files, by the index of the edit.
 func (e *Editor) Patch(op *api.Patch, copied map[int][]extent.Extent) (Effect, error) {
@@ -61,6 +65,15 @@ func (e *Editor) patched(
 	}
 	if err := like.setMetadata(metadata); err != nil {
 		return patching{}, err
+	}
+	if op.GetSave().GetMtimeOfWrite() && former != like && like.Mtime < former.Mtime && former.Mtime <= e.timeMs*1e6+int64(maxSkew) {
+		unseen, err := e.unseen(op, former)
+		if err != nil {
+			return patching{}, err
+		}
+		if unseen {
+			like.Mtime = max(former.Mtime, e.timeMs*1e6)
+		}
 	}
 	file := e.updated(former, like)
 	e.work += patchWeight(former.Size, edits)
@@ -146,10 +159,11 @@ func (e *Editor) PatchToTrash(op *api.Patch, path string, start *Entry, copied m
 		file.setOwnership(start.rewrittenOwnership())
 		file = e.attached(e.updated(start, file))
 	}
-	if op.GetUnfinished() || op.GetDraft() || FromPart(op, start) {
-		file.setNameless(1)
+	if op.GetUnfinished() || FromPart(op, start) {
+		file.markAsPart()
 	}
 	if op.GetDraft() {
+		file.setNameless(1)
 		file.Changed = 0
 	}
 	return e.itemFrom(file, op, path, copied)

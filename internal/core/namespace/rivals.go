@@ -215,7 +215,7 @@ func (e *Editor) startsAfresh(op *api.Patch, file *Entry, w Writer, opened uint6
 
 // PartRivals comes before a save takes the place of its rivals' file, which is to go to the trash as a whole one if
 // they have finished. So those who have no byte in it come to rest. The save's writer also does if the others' bytes go
-// straight on from a start that it has in common with them.
+// straight on from a start that it has in common with them. Otherwise the file is a mix, which no rival goes on from.
 func (e *Editor) PartRivals(op *api.Patch) (Effect, error) {
 	at, err := e.walkToEntry(op.GetPath(), 0)
 	if err != nil {
@@ -239,6 +239,9 @@ func (e *Editor) PartRivals(op *api.Patch) (Effect, error) {
 		}
 	}
 	like.setWriterSet(like.writerSet().with(writerSet(records)))
+	if !common {
+		like.markAsPart()
+	}
 	return e.updateWriters(at, like), nil
 }
 
@@ -252,6 +255,11 @@ func (e *Entry) MayWin(save *api.Save, id ID) bool {
 // no byte in what the save makes of it, so they do not make that unfinished.
 func (e *Entry) dropRivals(save *api.Save, opened uint64) {
 	e.RemoveWriters(func(w Writer) bool { return w.Opened == opened && (w.Rival || save.GetOutput().GetRivals()) })
+}
+
+// dropIdleRivals is dropRivals for a home. Only those go who have saved nothing since it was emptied.
+func (e *Entry) dropIdleRivals(save *api.Save) {
+	e.RemoveWriters(func(w Writer) bool { return w.Rival && w.Name != save.GetWriter() })
 }
 
 // WithoutRivals returns the edits of a save, after some that take its rivals' bytes out of its start.

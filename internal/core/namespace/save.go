@@ -18,9 +18,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/byteset"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/extent"
 )
@@ -71,11 +71,14 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 
 	former := at.entry
 	opened := e.openedAt(at)
+	if save.GetReturned() && save.GetBorn() == former.Born() {
+		former = former.adopting(save.GetWriter(), opened)
+	}
 	last, known := former.recordOf(save.GetWriter(), opened)
 	// A transaction that replaces the file and then saves it does both again if it is repeated.
 	remade := last.Overtaken && former.Born() == e.version
 	if known && last.Saved >= save.GetNumber() && !remade {
-		return e.repeatSave(at, op, last), nil
+		return e.repeatSave(at, former.metadata(), op, last), nil
 	}
 	if !known && former.mayHaveForgotten(op, opened) {
 		return Effect{}, errForgotten(at.path)
@@ -154,8 +157,8 @@ func (e *Editor) checkConflict(op *api.Patch, file *Entry) error {
 }
 
 // repeatSave answers a save that has been applied before. It stamps the file, so that the version is exact for it.
-func (e *Editor) repeatSave(at place, op *api.Patch, last Writer) Effect {
-	effect := e.updateWriters(at, at.entry.metadata())
+func (e *Editor) repeatSave(at place, like *Entry, op *api.Patch, last Writer) Effect {
+	effect := e.updateWriters(at, like)
 	effect.Patched = &api.Patched{
 		Result: api.Save_REPEATED, Size: at.entry.Size, Unseen: true,
 		Base: op.GetBase(), BaseContent: baseContent(op),
@@ -239,7 +242,7 @@ func (e *Editor) bindWriters(p place, file *Entry) {
 // recordSave notes a save in a file that is not yet shared.
 func (e *Entry) recordSave(save *api.Save, opened, version uint64) error {
 	if save.GetPartial() {
-		e.setNameless(max(1, e.Writers()))
+		e.markAsPart()
 	}
 	w := Writer{
 		Name: save.GetWriter(), Opened: opened, Lease: WriteLeaseOf(save.GetLease()),
@@ -258,6 +261,18 @@ func (e *Entry) recordSave(save *api.Save, opened, version uint64) error {
 	}
 	e.SetWriter(w)
 	return nil
+}
+
+// partMark is the dead writer of a file that is only a part. No entry's Opened is even, so nobody can claim it.
+// It is a record so that the directories above count the file.
+var partMark = Writer{Name: math.MaxUint64 - 1, Opened: 2}
+
+// markAsPart leaves a file that is not yet shared unfinished, until it is rewritten or finished by hand.
+func (e *Entry) markAsPart() { e.SetWriter(partMark) }
+
+func (e *Entry) isPart() bool {
+	_, marked := e.FindWriter(partMark.Name, partMark.Opened)
+	return marked
 }
 
 // setNameless sets the count of dead writers without names, in a file that is not yet shared.
@@ -318,13 +333,16 @@ func (e *Editor) Finish(op *api.Finish, live Liveness) (Effect, error) {
 // withoutWriter returns the start of a save, less the record that its writer had there. The id is that of the file.
 func withoutWriter(start *Entry, id ID, save *api.Save) *Entry {
 	file := *start
+	if save.GetReturned() {
+		file = *start.adopting(save.GetWriter(), start.Opened(id))
+	}
 	file.owner = 0
 	file.RemoveWriter(Writer{Name: save.GetWriter(), Opened: start.Opened(id)})
 	return &file
 }
 
 // Reinstate puts the checkpointed start of a save in the place of the file that has replaced it, which goes to the
-// trash but leaves its attributes. The start's other writers stay in it, as dead ones.
+// trash but leaves its attributes. The start's other writers stay in it, and are dead until they save again.
 func (e *Editor) Reinstate(op *api.Patch, start *Entry) (Effect, error) {
 	at, err := e.walkToEntry(op.GetPath(), 0)
 	if err != nil {
@@ -343,38 +361,6 @@ func (e *Entry) Metadata() *api.Metadata {
 	return &api.Metadata{Mode: new(uint32(e.Mode)), Attrs: decodeAttrs(e.extra().Attrs)}
 }
 
-// MayStandFor reports whether last, a later state of the file with that id, is a better start for a save than its own.
-// It is if it has all that the writer has saved, and the edits spoil nothing that others have added to it.
-func (r Reader) MayStandFor(last, start *Entry, id ID, op *api.Patch) (bool, error) {
-	save, opened := op.GetSave(), start.Opened(id)
-	before, _ := start.FindWriter(save.GetWriter(), opened)
-	after, _ := last.recordOf(save.GetWriter(), opened)
-	switch {
-	case last.Born() != start.Born() || last.Size < start.Size || op.Empties() || wasCut(op, after):
-		return false, nil
-	case len(op.GetEdits()) == 0:
-		return true, nil
-	case op.Appends() && (after.Saved != before.Saved || last.mayHaveForgotten(op, opened)):
-		return false, nil
-	}
-	own := byteset.Between(0, start.Size)
-	if output := save.GetOutput(); output != nil && (output.GetRivals() || after.Rival) {
-		own = output.GetSaved()
-	}
-	spoils, err := r.hasBytesIn(op, last, touches(op).Without(own))
-	return !spoils && err == nil, err
-}
-
-// IsStartOf reports whether e, which went to the trash after the start of a save, is still the file with that id that
-// the save goes on from: it has not been emptied, and does not have the save yet.
-func (e *Entry) IsStartOf(save *api.Save, id ID) bool {
-	if e.Unknown() != nil || e.Kind() != api.Kind_FILE || e.Born() != save.GetBorn() || e.Changed < save.GetEditedIn() {
-		return false
-	}
-	w, named := e.recordOf(save.GetWriter(), e.Opened(id))
-	return named && !w.Rival && w.Saved < save.GetNumber()
-}
-
 // Displaced is a writer's own file, which is no longer in the tree.
 type Displaced struct {
 	ID    ID
@@ -385,7 +371,7 @@ type Displaced struct {
 	Replaced bool
 }
 
-// SaveToTrash is PatchToTrash for a save. The item is unfinished if the start had other writers.
+// SaveToTrash is PatchToTrash for a save that has no home. The item is unfinished if the start had other writers.
 func (e *Editor) SaveToTrash(op *api.Patch, own Displaced, copied map[int][]extent.Extent) (Effect, error) {
 	save := op.GetSave()
 	file := e.newEntryAt(place{}, Small, op.GetMetadata().GetDefaults())
@@ -398,6 +384,17 @@ func (e *Editor) SaveToTrash(op *api.Patch, own Displaced, copied map[int][]exte
 			file.dropRivals(save, own.Start.Opened(own.ID))
 		}
 	}
+	isPart := file.Unfinished() || save.GetPartial() || save.GetStage() == api.Save_WRITING
+	file.setWriterSet("")
+	file.setNameless(0)
+	if isPart {
+		file.markAsPart()
+	}
+	return e.savedItem(file, op, own, copied)
+}
+
+// savedItem is itemFrom for a save, and a file that has the writers which that leaves.
+func (e *Editor) savedItem(file *Entry, op *api.Patch, own Displaced, copied map[int][]extent.Extent) (Effect, error) {
 	if own.Last != nil {
 		last := new(Entry)
 		if err := last.setMetadata(own.Last); err != nil {
@@ -405,10 +402,6 @@ func (e *Editor) SaveToTrash(op *api.Patch, own Displaced, copied map[int][]exte
 		}
 		file.takeAttributes(last)
 	}
-	if file.Unfinished() || save.GetPartial() || save.GetStage() == api.Save_WRITING {
-		file.setNameless(1)
-	}
-	file.setWriterSet("")
 	if len(op.GetEdits()) > 0 {
 		e.modify(file)
 		file.dropContentAttrs()

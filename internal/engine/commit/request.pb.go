@@ -170,7 +170,10 @@ type ExternalSubtree struct {
 	// For the start of a save whose file is gone: where that was last, and its mode and attributes then, if they are known.
 	LastPath      string        `protobuf:"bytes,9,opt,name=last_path,json=lastPath" json:"last_path,omitempty"`
 	LastMetadata  *api.Metadata `protobuf:"bytes,10,opt,name=last_metadata,json=lastMetadata" json:"last_metadata,omitempty"`
-	Path          string        `protobuf:"bytes,20,opt,name=path" json:"path,omitempty"` // where it was in its version; empty if it is from the trash
+	Path          string        `protobuf:"bytes,20,opt,name=path" json:"path,omitempty"`                                  // where it was in its version; empty if it is from the trash
+	TrashId       string        `protobuf:"bytes,21,opt,name=trash_id,json=trashId" json:"trash_id,omitempty"`             // of the start of a save, if that is an item by itself
+	Home          *FoundHome    `protobuf:"bytes,22,opt,name=home" json:"home,omitempty"`                                  // set if the start of a save is its home
+	HomeInTree    bool          `protobuf:"varint,23,opt,name=home_in_tree,json=homeInTree" json:"home_in_tree,omitempty"` // The start is the writer's own only because its home was in the tree.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +285,89 @@ func (x *ExternalSubtree) GetPath() string {
 	return ""
 }
 
+func (x *ExternalSubtree) GetTrashId() string {
+	if x != nil {
+		return x.TrashId
+	}
+	return ""
+}
+
+func (x *ExternalSubtree) GetHome() *FoundHome {
+	if x != nil {
+		return x.Home
+	}
+	return nil
+}
+
+func (x *ExternalSubtree) GetHomeInTree() bool {
+	if x != nil {
+		return x.HomeInTree
+	}
+	return false
+}
+
+// FoundHome is what must still hold when a save is made to a home outside the tree.
+type FoundHome struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Row   uint64                 `protobuf:"varint,1,opt,name=row" json:"row,omitempty"` // the version of its row in the catalog, or 0 if it had none
+	// It went to the trash in this version and from this path, and has not been restored. 0 means that this does not matter.
+	TrashedIn     uint64 `protobuf:"varint,2,opt,name=trashed_in,json=trashedIn" json:"trashed_in,omitempty"`
+	TrashedAt     string `protobuf:"bytes,3,opt,name=trashed_at,json=trashedAt" json:"trashed_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundHome) Reset() {
+	*x = FoundHome{}
+	mi := &file_internal_engine_commit_request_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundHome) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundHome) ProtoMessage() {}
+
+func (x *FoundHome) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_engine_commit_request_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundHome.ProtoReflect.Descriptor instead.
+func (*FoundHome) Descriptor() ([]byte, []int) {
+	return file_internal_engine_commit_request_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FoundHome) GetRow() uint64 {
+	if x != nil {
+		return x.Row
+	}
+	return 0
+}
+
+func (x *FoundHome) GetTrashedIn() uint64 {
+	if x != nil {
+		return x.TrashedIn
+	}
+	return 0
+}
+
+func (x *FoundHome) GetTrashedAt() string {
+	if x != nil {
+		return x.TrashedAt
+	}
+	return ""
+}
+
 type ExternalPack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id" json:"id,omitempty"`
@@ -292,7 +378,7 @@ type ExternalPack struct {
 
 func (x *ExternalPack) Reset() {
 	*x = ExternalPack{}
-	mi := &file_internal_engine_commit_request_proto_msgTypes[2]
+	mi := &file_internal_engine_commit_request_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +390,7 @@ func (x *ExternalPack) String() string {
 func (*ExternalPack) ProtoMessage() {}
 
 func (x *ExternalPack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_commit_request_proto_msgTypes[2]
+	mi := &file_internal_engine_commit_request_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +403,7 @@ func (x *ExternalPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExternalPack.ProtoReflect.Descriptor instead.
 func (*ExternalPack) Descriptor() ([]byte, []int) {
-	return file_internal_engine_commit_request_proto_rawDescGZIP(), []int{2}
+	return file_internal_engine_commit_request_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ExternalPack) GetId() string {
@@ -347,7 +433,7 @@ type Amendment struct {
 
 func (x *Amendment) Reset() {
 	*x = Amendment{}
-	mi := &file_internal_engine_commit_request_proto_msgTypes[3]
+	mi := &file_internal_engine_commit_request_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +445,7 @@ func (x *Amendment) String() string {
 func (*Amendment) ProtoMessage() {}
 
 func (x *Amendment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_commit_request_proto_msgTypes[3]
+	mi := &file_internal_engine_commit_request_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +458,7 @@ func (x *Amendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
 func (*Amendment) Descriptor() ([]byte, []int) {
-	return file_internal_engine_commit_request_proto_rawDescGZIP(), []int{3}
+	return file_internal_engine_commit_request_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Amendment) GetExpect() []*Row {
@@ -407,7 +493,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_engine_commit_request_proto_msgTypes[4]
+	mi := &file_internal_engine_commit_request_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +505,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_commit_request_proto_msgTypes[4]
+	mi := &file_internal_engine_commit_request_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +518,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_engine_commit_request_proto_rawDescGZIP(), []int{4}
+	return file_internal_engine_commit_request_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Row) GetKey() []byte {
@@ -467,7 +553,7 @@ type ClientQuestion struct {
 
 func (x *ClientQuestion) Reset() {
 	*x = ClientQuestion{}
-	mi := &file_internal_engine_commit_request_proto_msgTypes[5]
+	mi := &file_internal_engine_commit_request_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +565,7 @@ func (x *ClientQuestion) String() string {
 func (*ClientQuestion) ProtoMessage() {}
 
 func (x *ClientQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_engine_commit_request_proto_msgTypes[5]
+	mi := &file_internal_engine_commit_request_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +578,7 @@ func (x *ClientQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientQuestion.ProtoReflect.Descriptor instead.
 func (*ClientQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_engine_commit_request_proto_rawDescGZIP(), []int{5}
+	return file_internal_engine_commit_request_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClientQuestion) GetClient() []byte {
@@ -525,7 +611,7 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\x06starts\x18\x15 \x03(\v2\x1f.coppice.commit.ExternalSubtreeR\x06starts\x12!\n" +
 	"\x04poll\x18\x1e \x01(\v2\r.coppice.PollR\x04poll\x12<\n" +
 	"\tquestions\x18\x1f \x03(\v2\x1e.coppice.commit.ClientQuestionR\tquestions\x12$\n" +
-	"\x05knock\x18  \x01(\v2\x0e.coppice.LeaseR\x05knock\"\xf1\x02\n" +
+	"\x05knock\x18  \x01(\v2\x0e.coppice.LeaseR\x05knock\"\xdd\x03\n" +
 	"\x0fExternalSubtree\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x18\n" +
@@ -539,7 +625,17 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\tlast_path\x18\t \x01(\tR\blastPath\x126\n" +
 	"\rlast_metadata\x18\n" +
 	" \x01(\v2\x11.coppice.MetadataR\flastMetadata\x12\x12\n" +
-	"\x04path\x18\x14 \x01(\tR\x04path\"2\n" +
+	"\x04path\x18\x14 \x01(\tR\x04path\x12\x19\n" +
+	"\btrash_id\x18\x15 \x01(\tR\atrashId\x12-\n" +
+	"\x04home\x18\x16 \x01(\v2\x19.coppice.commit.FoundHomeR\x04home\x12 \n" +
+	"\fhome_in_tree\x18\x17 \x01(\bR\n" +
+	"homeInTree\"[\n" +
+	"\tFoundHome\x12\x10\n" +
+	"\x03row\x18\x01 \x01(\x04R\x03row\x12\x1d\n" +
+	"\n" +
+	"trashed_in\x18\x02 \x01(\x04R\ttrashedIn\x12\x1d\n" +
+	"\n" +
+	"trashed_at\x18\x03 \x01(\tR\ttrashedAt\"2\n" +
 	"\fExternalPack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\"\x86\x01\n" +
@@ -569,44 +665,46 @@ func file_internal_engine_commit_request_proto_rawDescGZIP() []byte {
 	return file_internal_engine_commit_request_proto_rawDescData
 }
 
-var file_internal_engine_commit_request_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_engine_commit_request_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_engine_commit_request_proto_goTypes = []any{
 	(*Request)(nil),         // 0: coppice.commit.Request
 	(*ExternalSubtree)(nil), // 1: coppice.commit.ExternalSubtree
-	(*ExternalPack)(nil),    // 2: coppice.commit.ExternalPack
-	(*Amendment)(nil),       // 3: coppice.commit.Amendment
-	(*Row)(nil),             // 4: coppice.commit.Row
-	(*ClientQuestion)(nil),  // 5: coppice.commit.ClientQuestion
-	(*api.Write)(nil),       // 6: coppice.Write
-	(*api.Token)(nil),       // 7: coppice.Token
-	(*api.Error)(nil),       // 8: coppice.Error
-	(*api.Poll)(nil),        // 9: coppice.Poll
-	(*api.Lease)(nil),       // 10: coppice.Lease
-	(*api.Metadata)(nil),    // 11: coppice.Metadata
-	(*api.Question)(nil),    // 12: coppice.Question
+	(*FoundHome)(nil),       // 2: coppice.commit.FoundHome
+	(*ExternalPack)(nil),    // 3: coppice.commit.ExternalPack
+	(*Amendment)(nil),       // 4: coppice.commit.Amendment
+	(*Row)(nil),             // 5: coppice.commit.Row
+	(*ClientQuestion)(nil),  // 6: coppice.commit.ClientQuestion
+	(*api.Write)(nil),       // 7: coppice.Write
+	(*api.Token)(nil),       // 8: coppice.Token
+	(*api.Error)(nil),       // 9: coppice.Error
+	(*api.Poll)(nil),        // 10: coppice.Poll
+	(*api.Lease)(nil),       // 11: coppice.Lease
+	(*api.Metadata)(nil),    // 12: coppice.Metadata
+	(*api.Question)(nil),    // 13: coppice.Question
 }
 var file_internal_engine_commit_request_proto_depIdxs = []int32{
-	6,  // 0: coppice.commit.Request.write:type_name -> coppice.Write
+	7,  // 0: coppice.commit.Request.write:type_name -> coppice.Write
 	1,  // 1: coppice.commit.Request.externals:type_name -> coppice.commit.ExternalSubtree
-	3,  // 2: coppice.commit.Request.amendment:type_name -> coppice.commit.Amendment
-	7,  // 3: coppice.commit.Request.rights:type_name -> coppice.Token
-	8,  // 4: coppice.commit.Request.lease_refusal:type_name -> coppice.Error
+	4,  // 2: coppice.commit.Request.amendment:type_name -> coppice.commit.Amendment
+	8,  // 3: coppice.commit.Request.rights:type_name -> coppice.Token
+	9,  // 4: coppice.commit.Request.lease_refusal:type_name -> coppice.Error
 	1,  // 5: coppice.commit.Request.starts:type_name -> coppice.commit.ExternalSubtree
-	9,  // 6: coppice.commit.Request.poll:type_name -> coppice.Poll
-	5,  // 7: coppice.commit.Request.questions:type_name -> coppice.commit.ClientQuestion
-	10, // 8: coppice.commit.Request.knock:type_name -> coppice.Lease
-	10, // 9: coppice.commit.ExternalSubtree.write_lease:type_name -> coppice.Lease
-	2,  // 10: coppice.commit.ExternalSubtree.packs:type_name -> coppice.commit.ExternalPack
-	8,  // 11: coppice.commit.ExternalSubtree.refusal:type_name -> coppice.Error
-	11, // 12: coppice.commit.ExternalSubtree.last_metadata:type_name -> coppice.Metadata
-	4,  // 13: coppice.commit.Amendment.expect:type_name -> coppice.commit.Row
-	4,  // 14: coppice.commit.Amendment.change:type_name -> coppice.commit.Row
-	12, // 15: coppice.commit.ClientQuestion.question:type_name -> coppice.Question
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 6: coppice.commit.Request.poll:type_name -> coppice.Poll
+	6,  // 7: coppice.commit.Request.questions:type_name -> coppice.commit.ClientQuestion
+	11, // 8: coppice.commit.Request.knock:type_name -> coppice.Lease
+	11, // 9: coppice.commit.ExternalSubtree.write_lease:type_name -> coppice.Lease
+	3,  // 10: coppice.commit.ExternalSubtree.packs:type_name -> coppice.commit.ExternalPack
+	9,  // 11: coppice.commit.ExternalSubtree.refusal:type_name -> coppice.Error
+	12, // 12: coppice.commit.ExternalSubtree.last_metadata:type_name -> coppice.Metadata
+	2,  // 13: coppice.commit.ExternalSubtree.home:type_name -> coppice.commit.FoundHome
+	5,  // 14: coppice.commit.Amendment.expect:type_name -> coppice.commit.Row
+	5,  // 15: coppice.commit.Amendment.change:type_name -> coppice.commit.Row
+	13, // 16: coppice.commit.ClientQuestion.question:type_name -> coppice.Question
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_commit_request_proto_init() }
@@ -620,7 +718,7 @@ func file_internal_engine_commit_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_engine_commit_request_proto_rawDesc), len(file_internal_engine_commit_request_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

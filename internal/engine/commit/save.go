@@ -1,18 +1,11 @@
 package commit
 
 // A save whose file is where its writer left it is a plain change to the tree: see namespace.Editor.Save.
-// This file settles the others, so that the writer never has to look at the tree and guess:
+// This file settles the others, so that the writer never has to look at the tree and guess.
+// docs/design/saves.md#what-a-save-does has the table.
 //
-//	the file is   the save has   result
-//	gone          anything       The writer's own file goes to the trash.
-//	replaced      no edits       Likewise.
-//	replaced      no right to it Likewise: see api.Opened.
-//	replaced      only appends   They go on to the new content, which is the plain case.
-//	replaced      other edits    The writer's own file takes the place, and the other goes to the trash.
-//	a rival's     other edits    Likewise, if they change the rival's bytes: see api.Output.
-//
-// The writer's own file is its start, from an older version, with the edits. To prepare a start is costly, and few
-// saves need one. So a server sends none, and prepares it only when the committer answers that it is needed.
+// Such a save needs a start: the home of its file, or else the version that its writer saw last. To prepare that is
+// costly, and few saves need one. So a server sends none, and prepares it only when the committer asks.
 
 import (
 	"errors"
@@ -138,6 +131,8 @@ type start struct {
 	external *ExternalSubtree
 }
 
+func (s start) isHome() bool { return s.external.GetHome() != nil }
+
 // takeSaveStart returns the start of a save, or errNeedsStart.
 func (tx transaction) takeSaveStart(index int, op *api.Patch) (start, error) {
 	from := op.GetSave().GetStart()
@@ -147,6 +142,11 @@ func (tx transaction) takeSaveStart(index int, op *api.Patch) (start, error) {
 	prepared := externalsOf(tx.GetStarts(), index)
 	if len(prepared) == 0 {
 		return start{}, errNeedsStart
+	}
+	if found := prepared[0].GetHome(); found != nil {
+		if err := tx.checkHome(index, op.GetSave(), found); err != nil {
+			return start{}, err
+		}
 	}
 	file, err := prepared[0].decode()
 	if err == nil {
@@ -183,7 +183,7 @@ func (tx transaction) secureStart(prepared *ExternalSubtree, save *api.Save) err
 // recordFrom records a change that has the content of a start.
 func (tx transaction) recordFrom(s start, effect namespace.Effect) error {
 	if s.file != nil {
-		source := &catalog.ExternalSubtree{Path: s.external.GetPath()}
+		source := &catalog.ExternalSubtree{Path: s.external.GetPath(), TrashId: s.external.GetTrashId()}
 		if err := tx.adopt(s.external, s.file, source); err != nil {
 			return err
 		}
@@ -227,6 +227,9 @@ func (tx transaction) saveBeside(index int, op *api.Patch) (*api.Patched, error)
 // win puts the writer's own file in the place of the one that has replaced it.
 func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, error) {
 	op = proto.CloneOf(op)
+	if s.isHome() {
+		op.Save.Output = nil // It comes back with the bytes of all who share it.
+	}
 	// A writer who goes on can find out whether its gaps are where the other file had bytes. This one cannot.
 	lacks := op.GetSave().GetStage() != api.Save_WRITING && len(namespace.Gaps(op)) > 0
 	op.Save.Partial = op.Save.Partial || lacks
@@ -251,6 +254,9 @@ func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, erro
 	patched.Result = api.Save_WON
 	patched.FromPart = patched.GetFromPart() || lacks
 	patched.Trashed = patched.GetTrashed() || s.file != nil
+	if s.isHome() {
+		return patched, tx.setHome(index, &catalog.Home{Path: op.GetPath()})
+	}
 	return patched, nil
 }
 
@@ -264,10 +270,13 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	if err != nil {
 		return nil, err
 	}
+	if s.external.GetHomeInTree() && other.Entry == nil {
+		return nil, errNeedsStart
+	}
 	op = proto.CloneOf(op)
 	patched.FromPart = s.lost && len(op.GetEdits()) > 0
 	op.Save.Partial = op.Save.Partial || s.lost
-	if other.Entry != nil && s.file != nil && op.GetSave().GetOutput().GetRivals() {
+	if other.Entry != nil && s.file != nil && !s.isHome() && op.GetSave().GetOutput().GetRivals() {
 		lacks, err := tx.tree.LacksRivals(op, s.file)
 		if err != nil {
 			return nil, err
@@ -279,7 +288,7 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	if rights := tx.GetRights(); path == "" || (rights != nil && !access.MayWrite(rights, path)) {
 		path = op.GetPath()
 	}
-	path, err = tx.pathInTrash(path)
+	itemPath, err := tx.pathInTrash(path)
 	if err != nil {
 		return nil, err
 	}
@@ -287,9 +296,20 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	if err != nil {
 		return nil, err
 	}
-	own := namespace.Displaced{ID: other.ID, Path: path, Start: s.file, Last: s.external.GetLastMetadata()}
+	own := namespace.Displaced{ID: other.ID, Path: itemPath, Start: s.file, Last: s.external.GetLastMetadata()}
 	if other.Entry != nil {
 		own.Last, own.Replaced = other.Metadata(), true
+	}
+	if s.isHome() {
+		effect, err := tx.tree.SaveAtHome(op, own, copied, claims.Liveness(tx.draft.Catalog()))
+		if err != nil || effect.Type == 0 {
+			return patched, err
+		}
+		patched.Size, patched.TrashId = effect.Displaced.Size, tx.nextTrashID()
+		if err := tx.recordFrom(s, effect); err != nil {
+			return nil, err
+		}
+		return patched, tx.setHome(index, &catalog.Home{Path: path, TrashId: patched.GetTrashId(), ItemPath: itemPath})
 	}
 	effect, err := tx.tree.SaveToTrash(op, own, copied)
 	if err != nil || effect.Displaced.Size == 0 {

@@ -10,37 +10,40 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/access"
 )
 
-// takeTrash takes out the item that op restores or discards, and returns the path that it had.
-func (tx transaction) takeTrash(op *api.Op, name string) (string, error) {
+// takeTrash takes out the item that op restores or discards, and returns it.
+func (tx transaction) takeTrash(op *api.Op, name string) (trash.Item, error) {
 	id := trash.IDOf(name)
 	item, err := tx.draft.Trashed(id)
 	if err != nil {
-		return "", err
+		return trash.Item{}, err
 	}
 	if rights := tx.GetRights(); rights != nil {
 		if err := access.CheckTrash(rights, op, item.Path); err != nil {
-			return "", err
+			return trash.Item{}, err
 		}
 	}
 	if item.Entry == nil {
-		return "", api.Errorf(api.Code_NOT_FOUND, name, "it is not in the trash")
+		return trash.Item{}, api.Errorf(api.Code_NOT_FOUND, name, "it is not in the trash")
 	}
 	removal := trash.Removal{ID: id}
 	if op.GetEmptyTrash() != nil {
 		removal.Discarded = trash.TallyOf(item.Entry)
 	}
 	tx.draft.Untrash(removal)
-	return item.Path, nil
+	return item, nil
 }
 
 func (tx transaction) restoreTrash(index int, op *api.Op) error {
 	restore := op.GetRestoreTrash()
-	from, err := tx.takeTrash(op, restore.GetId())
+	item, err := tx.takeTrash(op, restore.GetId())
 	if err != nil {
 		return err
 	}
-	to := &api.Copy{To: cmp.Or(restore.GetTo(), from), SameOwner: true}
-	return tx.linkIn(index, to, &catalog.ExternalSubtree{TrashId: restore.GetId()})
+	to := &api.Copy{To: cmp.Or(restore.GetTo(), item.Path), SameOwner: true}
+	if err := tx.linkIn(index, to, &catalog.ExternalSubtree{TrashId: restore.GetId()}); err != nil {
+		return err
+	}
+	return tx.noteRestore(item, to.GetTo())
 }
 
 // expireTrash takes an encoded trash.Position, or nothing.

@@ -190,6 +190,9 @@ func (d *Draft) Trashed(id trash.ID) (trash.Item, error) {
 	return trash.NewReader(d.rows.Source).Get(d.state.Trash, id)
 }
 
+// TrashFloor returns a version before which all items of the trash have expired.
+func (d *Draft) TrashFloor() uint64 { return d.state.Trash.Floor.ID.Version }
+
 // Untrash takes an item out of the trash, as part of the commit begun.
 func (d *Draft) Untrash(r trash.Removal) {
 	d.commit.Untrashed = append(d.commit.Untrashed, r)

@@ -83,6 +83,18 @@ func (s *Search) writersOf(files iter.Seq2[namespace.Named, error], own *api.Lea
 				s.ask(claims.LeaseKey(open.Lease), &api.Question{Files: [][]byte{open.ID[:]}})
 			}
 		}
+		s.formerWriters(file, own)
+	}
+}
+
+// formerWriters finds those who opened a file under another id or birth. If it has come back from the trash, their
+// finishes follow it.
+func (s *Search) formerWriters(file namespace.Named, own *api.Lease) {
+	opened := file.Opened(file.ID)
+	for w := range file.Entry.Named() {
+		if w.Opened != opened && w.Lease != (block.WriteLease{}) && w.Lease != namespace.WriteLeaseOf(own) {
+			s.ask(w.Lease.String(), &api.Question{All: true})
+		}
 	}
 }
 

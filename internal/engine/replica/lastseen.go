@@ -9,9 +9,9 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
-// LastSeen returns the last version that had the entry of a Ref which is gone by v, and its path there.
+// LastSeen returns the last version that had the file of a Ref with some birth, which v has not, and its path there.
 // It fails as EXPIRED if the history does not reach back to the Ref, and as NOT_FOUND if the history does not tell.
-func (r *Replica) LastSeen(ctx context.Context, v *commitlog.Version, ref *api.Ref) (*api.FileAt, error) {
+func (r *Replica) LastSeen(ctx context.Context, v *commitlog.Version, ref *api.Ref, born uint64) (*api.FileAt, error) {
 	select {
 	case r.locator.searches <- struct{}{}:
 		defer func() { <-r.locator.searches }()
@@ -19,7 +19,7 @@ func (r *Replica) LastSeen(ctx context.Context, v *commitlog.Version, ref *api.R
 		return nil, ctx.Err()
 	}
 	reader := namespace.NewReader(r.log.BlockStore.Source(ctx))
-	at := position{id: namespace.ID(ref.GetId()), path: ref.GetPath(), version: ref.GetVersion()}
+	at := position{id: namespace.ID(ref.GetId()), path: ref.GetPath(), version: ref.GetVersion(), born: born}
 	for at.version < v.Number {
 		left, err := r.bisect(ctx, reader, &at, v)
 		if err != nil {
@@ -36,7 +36,7 @@ func (r *Replica) LastSeen(ctx context.Context, v *commitlog.Version, ref *api.R
 	return nil, &api.Error{Code: api.Code_NOT_FOUND, Path: ref.GetPath()}
 }
 
-// followUntilGone takes at through the commits up to a version at least, but stops before one that ends its entry.
+// followUntilGone takes at through the commits up to a version at least, but stops before one that displaces its entry.
 func (r *Replica) followUntilGone(ctx context.Context, at *position, version uint64) (gone bool, err error) {
 	feed := r.Feed("/", at.version)
 	feed.searchAt = math.MaxUint64
@@ -48,7 +48,7 @@ func (r *Replica) followUntilGone(ctx context.Context, at *position, version uin
 		for _, c := range commits {
 			path := at.path
 			for i := range c.Changes {
-				if c.Changes[i].Ends(path) {
+				if c.Changes[i].Displaces(path) {
 					return true, nil
 				}
 				path = c.Changes[i].Follow(path)

@@ -6,6 +6,7 @@ package replica
 //  2. The recent moves, which it keeps in memory.
 //  3. The history. A search of the checkpoints finds two neighbours between which the entry left its path, and only
 //     the commits between those are read. That is repeated from where they lead.
+//  4. The files that are being written, if the history does not reach back so far. The directories' counts lead to them.
 //
 // Invariant: a path is returned only if it gives the id in the version asked for. So what a server has forgotten
 // can make a Ref stale, but cannot lead to another entry.
@@ -32,6 +33,8 @@ const (
 	followBytes = 256 << 10
 	// maxSearches bounds the searches of the history that run at once.
 	maxSearches = 8
+	// maxOpenSearched bounds the unfinished files among which one is looked for.
+	maxOpenSearched = 1 << 17
 	// progressBytes bounds what is remembered of searches.
 	progressBytes = 8 << 20
 )
@@ -41,7 +44,17 @@ type position struct {
 	id      namespace.ID
 	path    string
 	version uint64
-	asLocks bool // See api.Ref. The id changes at each restore.
+	asLocks bool   // See api.Ref. The id changes at each restore.
+	born    uint64 // Unless it is 0, a file that has another birth counts as gone.
+}
+
+// isIn reports whether a tree has the entry at its path.
+func (at *position) isIn(reader namespace.Reader, root *namespace.Entry) (bool, error) {
+	found, err := reader.Identify(root, at.path)
+	if namespace.Absent(err) {
+		return false, nil
+	}
+	return err == nil && found.ID == at.id && (at.born == 0 || found.Born() == at.born), err
 }
 
 // locator is what a Replica keeps for Locate.
@@ -95,7 +108,7 @@ func (r *Replica) Locate(ctx context.Context, v *commitlog.Version, ref *api.Ref
 		}
 		path, err := r.search(ctx, v, from)
 		if errors.Is(err, api.Code_EXPIRED) {
-			return "", api.Errorf(api.Code_STALE, from.path, "it left there before the history starts")
+			return r.searchOpenFiles(ctx, v, from)
 		}
 		return path, err
 	})
@@ -105,7 +118,7 @@ func (r *Replica) locate(
 	src block.Source, v *commitlog.Version, ref *api.Ref, search func(position) (string, error),
 ) (string, error) {
 	reader := namespace.NewReader(src)
-	from := position{namespace.ID(ref.GetId()), ref.GetPath(), ref.GetVersion(), ref.GetAsLocks()}
+	from := position{id: namespace.ID(ref.GetId()), path: ref.GetPath(), version: ref.GetVersion(), asLocks: ref.GetAsLocks()}
 	if there, err := reader.Holds(v.Root, from.path, from.id); there || err != nil {
 		return from.path, err
 	}
@@ -149,6 +162,15 @@ func (r *Replica) search(ctx context.Context, v *commitlog.Version, from positio
 		}
 	}
 	return "", nil
+}
+
+// searchOpenFiles finds an entry if it is an unfinished file. Otherwise it fails as STALE.
+func (r *Replica) searchOpenFiles(ctx context.Context, v *commitlog.Version, from position) (string, error) {
+	path, err := namespace.NewReader(r.log.BlockStore.Source(ctx)).FindOpen(v.Root, from.id, maxOpenSearched)
+	if path == "" && err == nil {
+		return "", api.Errorf(api.Code_STALE, from.path, "it left there before the history starts")
+	}
+	return path, err
 }
 
 // arrive checks a position against the tree of its version.
@@ -202,7 +224,7 @@ func (r *Replica) bisect(
 			low = middle
 			continue
 		}
-		there, err := reader.Holds(checkpoint.Root, at.path, at.id)
+		there, err := at.isIn(reader, checkpoint.Root)
 		if err != nil {
 			return nil, err
 		}

@@ -56,7 +56,7 @@ func (f *fileSystem) joinGroup(file *openFile) bool {
 	file.bytes.FoundAt(file.first.ref)
 	file.closing = &g.closing
 	g.files = append(g.files, file)
-	g.ids = append(g.ids, file.first.id)
+	g.ids = append(g.ids, file.ids...)
 	select {
 	case g.grown <- struct{}{}:
 	default:

@@ -61,7 +61,7 @@ func (f *fileSystem) roomToWrite() error {
 // Nor does it if a program holds a lock, which the bytes may depend on and must not outlast.
 func (f *fileSystem) keep(file *openFile, stage api.Save_Stage, why error) {
 	file.manual = file.manual || file.state == setAside || !unanswered(why) || f.locks.inUse()
-	o := write.SaveOptions{Metadata: f.unsavedMetadata(file), Stage: stage, Manual: file.manual && file.bytes.Dirty()}
+	o := f.withMetadata(file, write.SaveOptions{Stage: stage, Manual: file.manual && file.bytes.Dirty()})
 	path := f.pathOf(file.first)
 	kept, err := file.bytes.Keep(f.keeper.dir, o)
 	file.unkept = nil

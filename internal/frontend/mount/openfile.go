@@ -26,6 +26,7 @@ type openFile struct {
 
 	// These are under the table's mutex.
 	nodes   map[*node]bool
+	ids     []entryID  // The table has it under these. A restore from the trash adds one.
 	writers int        // This many handles may write it.
 	closing *closing   // It is set if the last of those has gone, and that has yet to be carried out.
 	renamed bool       // A program on this mount has moved it while it was open.
@@ -105,7 +106,8 @@ func (f *fileSystem) register(n *node, file *openFile) {
 	file.first = n
 	file.noteName()
 	file.timer = time.AfterFunc(f.timing.announce, func() { f.attend(file) })
-	f.table.files[n.id] = append(f.table.files[n.id], file)
+	f.table.addFile(n.id, file)
+	f.table.addFile(n.at.id(), file)
 	f.attach(n, file)
 }
 
@@ -123,7 +125,7 @@ func (f *fileSystem) attach(n *node, file *openFile) {
 
 // detach leaves file's nodes with what was last saved.
 func (f *fileSystem) detach(file *openFile) {
-	without(f.table.files, file.first.id, file)
+	f.table.dropFile(file)
 	for n := range file.nodes {
 		n.file = nil
 		f.holdBody(n)
@@ -136,11 +138,16 @@ func (f *fileSystem) detach(file *openFile) {
 
 // moveOn has n show the bytes of s. Foreign means that they are not just what was written through this mount.
 func (f *fileSystem) moveOn(n *node, s sight, foreign bool) {
-	a := attrsOf(s.Entry, f.owner)
 	if s.compareBytes(n.at) == 0 {
-		n.learn(s, a)
+		n.learn(s, attrsOf(s.Entry, f.owner))
 		return
 	}
+	f.replaceSight(n, s, foreign)
+}
+
+// replaceSight is moveOn for bytes that may differ, whatever their age says.
+func (f *fileSystem) replaceSight(n *node, s sight, foreign bool) {
+	a := attrsOf(s.Entry, f.owner)
 	before, extends := n.shown().size, s.extends(n.at)
 	n.at = s
 	n.attrs.size = a.size
@@ -213,8 +220,12 @@ func (f *fileSystem) filesOf(id entryID) (files []*openFile) {
 
 func (f *fileSystem) allFiles() (all []*openFile) {
 	f.table.locked(func() {
-		for _, files := range f.table.files {
-			all = append(all, files...)
+		for id, files := range f.table.files {
+			for _, file := range files {
+				if id == file.first.id {
+					all = append(all, file)
+				}
+			}
 		}
 	})
 	return all
@@ -287,7 +298,7 @@ func (f *fileSystem) save(ctx context.Context, file *openFile, o write.SaveOptio
 			return err
 		}
 	}
-	o.Metadata = f.unsavedMetadata(file)
+	o = f.withMetadata(file, o)
 	file.bytes.FoundAt(f.refOf(file.first))
 	announced, hadBytes := file.announced, file.bytes.Dirty()
 	saved, err := file.bytes.Save(ctx, o)
@@ -309,11 +320,13 @@ func (f *fileSystem) save(ctx context.Context, file *openFile, o write.SaveOptio
 	return nil
 }
 
-func (f *fileSystem) unsavedMetadata(file *openFile) *api.Metadata {
-	if file.unsaved == nil {
-		return nil
+// withMetadata adds the changes of attributes that wait for a save.
+func (f *fileSystem) withMetadata(file *openFile, o write.SaveOptions) write.SaveOptions {
+	if e := file.unsaved; e != nil {
+		o.Metadata = e.metadata(f.table.stateOf(file.first).attrs)
+		o.MtimeOfWrite = e.mtime != nil && *e.mtime == e.wrote
 	}
-	return file.unsaved.metadata(f.table.stateOf(file.first).attrs)
+	return o
 }
 
 // recordSave follows every save, also one that the handle makes by itself.
@@ -339,10 +352,23 @@ func (f *fileSystem) recordSave(file *openFile, saved write.Saved) {
 	case saved.Gone:
 		file.state = removed
 		f.table.end(file.first)
+	case !saved.Displaced && entryID(saved.Entry.GetId()) != file.first.at.id():
+		f.followRestore(file, sight{saved.Entry, saved.Path, saved.Version})
 	case !saved.Displaced:
 		for n := range file.nodes {
 			f.moveOn(n, sight{saved.Entry, saved.Path, saved.Version}, saved.Merged)
 		}
+	}
+}
+
+// followRestore has a file go on in what a restore from the trash has made of it. Its nodes keep their inode numbers.
+// It runs under the table's mutex too.
+func (f *fileSystem) followRestore(file *openFile, s sight) {
+	f.table.addFile(s.id(), file)
+	for n := range file.nodes {
+		f.table.unname(n)
+		n.ref, n.gone, n.displacedHere = s.ref(), nil, false
+		f.replaceSight(n, s, true)
 	}
 }
 
@@ -381,7 +407,7 @@ func (f *fileSystem) modified(file *openFile, dropSetID bool) {
 	file.state = rules[file.state].written
 	f.edit(file, func(e *edits) {
 		e.ctime = time.Now().UnixNano()
-		e.mtime = new(e.ctime)
+		e.mtime, e.wrote = new(e.ctime), e.ctime
 		e.unprivileged = e.unprivileged || dropSetID
 	})
 }

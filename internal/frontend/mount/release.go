@@ -188,7 +188,7 @@ func (f *fileSystem) released(_, number uint64) {
 	if h.file != nil && file != nil && len(owners) == 0 && f.joinGroup(file) {
 		return
 	}
-	c := &closing{ids: []entryID{n.id}}
+	c := &closing{ids: []entryID{n.id, n.at.id()}}
 	if file != nil {
 		file.closing = c
 		for _, clone := range file.clones {
@@ -357,7 +357,7 @@ func (f *fileSystem) asked(ctx context.Context, q *api.Question) {
 			for _, n := range nodes {
 				claimed := n.has(func(h *handle) bool { return h.file != nil || h.locker })
 				cloned := n.file != nil && len(n.file.clones) > 0
-				if claimed && (q.GetAll() || cloned || slices.Contains(ids, n.id)) {
+				if claimed && (q.GetAll() || cloned || slices.Contains(ids, n.id) || slices.Contains(ids, n.at.id())) {
 					numbers = append(numbers, n.number)
 				}
 			}

@@ -71,7 +71,7 @@ func (f *fileSystem) noteChange(h *handle) {
 	if !before.Changed {
 		h.file.bytes.Reopened()
 	}
-	if !before.Rewrites {
+	if !before.Rewrites && (!before.Changed || !h.file.bytes.HasMovedOn()) {
 		h.file.bytes.EditInPlace()
 	}
 }
@@ -92,9 +92,9 @@ func (f *fileSystem) noteRead(ctx context.Context, in *fuse.ReadIn, length int) 
 
 // noteLock follows a lock through h, which has brought a file its newest bytes.
 func (f *fileSystem) noteLock(h *handle, file *openFile) {
-	rewrites := false
-	f.table.locked(func() { rewrites = h.role.Rewrites })
-	if h.file == file && rewrites {
+	var r role
+	f.table.locked(func() { r = h.role })
+	if h.file == file && (r.Rewrites || (r.Changed && file.bytes.HasMovedOn())) {
 		file.bytes.EditInPlace()
 	}
 }

@@ -16,6 +16,7 @@ import (
 // edits is what programs have done to an entry's attributes. A commit sends just that, so it leaves alone what others
 // have changed. A nil field has not been set.
 type edits struct {
+	wrote          int64 // This is the time of the last write. An mtime that differs has been set.
 	size           *uint64
 	mtime          *int64
 	mode, uid, gid *uint32

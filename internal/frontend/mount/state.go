@@ -6,11 +6,15 @@ import (
 	"context"
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 )
+
+// maxWithdrawal is how long a close waits for a commit that only tidies up.
+const maxWithdrawal = 2 * time.Second
 
 // fileState is the state of a file that is open for writing.
 type fileState int
@@ -96,7 +100,10 @@ func (f *fileSystem) act(ctx context.Context, file *openFile, e event) error {
 		if e == onClose && f.onlyAddsToLog(file) {
 			o.Stage = api.Save_RESTING
 		}
-		return f.keepIfFailed(file, o, f.save(ctx, file, o))
+		if err := f.save(ctx, file, o); err != nil || o.Stage != api.Save_RESTING {
+			return f.keepIfFailed(file, o, err)
+		}
+		f.withdrawName(ctx, file, file.bytes.Base().Entry.GetBorn())
 	case check:
 		f.checkName(ctx, file)
 	case finish:
@@ -127,6 +134,13 @@ func (f *fileSystem) onlyAddsToLog(file *openFile) bool {
 	return !file.announced && file.bytes.OnlyAppended() && f.table.stateOf(file.first).at.GetSize() > 0
 }
 
+// withdrawName is write.Handle.Withdraw for a close. All is saved, so that does not wait through an outage.
+func (f *fileSystem) withdrawName(ctx context.Context, file *openFile, born uint64) {
+	ctx, cancel := context.WithTimeout(ctx, maxWithdrawal)
+	defer cancel()
+	file.bytes.Withdraw(ctx, born)
+}
+
 // keepIfFailed follows a save whose bytes must not be left in memory alone.
 func (f *fileSystem) keepIfFailed(file *openFile, o write.SaveOptions, err error) error {
 	if err == nil {
@@ -152,7 +166,7 @@ func (f *fileSystem) withdraw(file *openFile) {
 	file.manual = true
 	file.aside = file.unsaved
 	f.table.locked(func() {
-		without(f.table.files, file.first.id, file)
+		f.table.dropFile(file)
 		for n := range file.nodes {
 			f.table.unname(n)
 		}
@@ -184,10 +198,14 @@ func (f *fileSystem) loseName(file *openFile, unlinked bool) {
 // checkName finds out whether another client has removed a file since its last save. It makes nothing of one that
 // another file has taken the place of: a program that publishes by a rename before it closes must expect that.
 func (f *fileSystem) checkName(ctx context.Context, file *openFile) {
-	if !file.written {
+	if !file.written && !file.announced {
 		return
 	}
-	if _, err := f.look(ctx, file.first); !isGone(err) {
+	s, err := f.look(ctx, file.first)
+	if err == nil {
+		f.withdrawName(ctx, file, s.GetBorn())
+	}
+	if !isGone(err) || !file.written {
 		return
 	}
 	if _, err := f.stat(ctx, f.pathOf(file.first)); client.Absent(err) {

@@ -135,6 +135,19 @@ func (t *table) forget(n *node, lookups uint64) {
 	}
 }
 
+func (t *table) addFile(id entryID, file *openFile) {
+	if !slices.Contains(file.ids, id) {
+		file.ids = append(file.ids, id)
+		t.files[id] = append(t.files[id], file)
+	}
+}
+
+func (t *table) dropFile(file *openFile) {
+	for _, id := range file.ids {
+		without(t.files, id, file)
+	}
+}
+
 // without takes a value out of its list in an index.
 func without[K, V comparable](index map[K][]V, id K, value V) {
 	index[id] = slices.DeleteFunc(index[id], func(v V) bool { return v == value })

@@ -14,17 +14,7 @@ var knownBugs = []struct {
 	breaches  []Breach
 	condition func(*record) bool
 }{
-	{"AppenderBesideARewrite", []Breach{Mixed, Part, Holed, Scattered}, (*record).appenderBesideRewrite},
 	{"RivalsThatPart", []Breach{Mixed, Part, NeverWhole}, (*record).partedAfterSharing},
-	{"SharedFileRemoved", []Breach{Missing, Unfinished}, (*record).sharedFileRemoved},
-	{"SharedFileReplaced", []Breach{Unfinished}, (*record).sharedFileReplaced},
-	{"RestoredWhileOpen", []Breach{Missing, Unfinished}, (*record).restoredWhileOpen},
-	{"RemovedWithoutBytes", []Breach{Unfinished}, (*record).removedWithoutBytes},
-	{"DirectoryRemovedBeforeASave", []Breach{Missing}, (*record).directoryRemovedBeforeSave},
-	{"ReplacedAndRemoved", []Breach{Missing}, (*record).replacedAndRemoved},
-	{"OldMove", []Breach{Scattered, NeverWhole, Missing, Unfinished, Refused}, (*record).oldMove},
-	{"ClosedAfterALostLock", []Breach{Unfinished}, (*record).closedAfterLostLock},
-	{"RemovalAfterAShortAppend", []Breach{Refused}, (*record).removalAfterShortAppend},
 }
 
 // KnownAs returns the name of the open bug that explains a violation, or "".

@@ -108,15 +108,15 @@ func (c *Conn) applyFenced(ctx context.Context, r Request) (*api.Outcome, error)
 		locking := lease != nil && lease.locks > 0
 		c.claims.mu.Unlock()
 		switch {
-		case lost:
+		case lost && !r.Unfenced:
 			return nil, ErrLockLost
-		case lease == nil:
+		case lost || lease == nil:
 			return c.send(ctx, nil, r)
 		case r.Queued != nil && !locking: // If it were fenced and sent again, those that follow it would go first.
 			return c.send(ctx, nil, r)
 		}
 		outcome, err := c.sendUnder(ctx, lease, r)
-		if locking || !errors.Is(err, api.Code_FENCED) {
+		if (locking && !r.Unfenced) || !errors.Is(err, api.Code_FENCED) {
 			return outcome, err
 		}
 	}

@@ -16,6 +16,8 @@ type Request struct {
 	Ticket   *Ticket // If it is set, it is the write's identity.
 	// Queued, if it is set, makes the later writes of the Conn wait for this one. It is called as soon as they do.
 	Queued func()
+	// Unfenced says that the write changes nothing that a lock may protect, so it is made even if one has been lost.
+	Unfenced bool
 
 	instead func() // If it is set, the write is tentative, and this is done if it fails.
 }

@@ -115,10 +115,12 @@ type Handle struct {
 	overtaken bool
 	partial   bool // The base lacks appends that were saved and overtaken.
 	detached  bool // The file has no place in the tree, so a save would not relieve the handle of its changes.
+	sent      *sent
 
 	output      *output // It is nil unless the handle has made or emptied the file.
 	unpinOutput func()  // It is set while the output is in an older version than the base.
 	rivals      bool    // Others have made or emptied the file too.
+	editedBorn  uint64  // The handle has last saved more than appends to the content with this birth.
 
 	savedAt   time.Time
 	uploader  uploader
@@ -236,6 +238,7 @@ func (h *Handle) writeAt(ctx context.Context, data []byte, offset int64) error {
 		return err
 	}
 	h.least = max(h.least, end)
+	h.sent.noteWrite(offset, end)
 	return nil
 }
 
@@ -246,6 +249,7 @@ func (h *Handle) Truncate(ctx context.Context, size int64) error {
 	}
 	h.written.truncate(size)
 	h.cut = min(h.cut, size)
+	h.sent.noteCut(size)
 	h.least = size
 	h.dirty = true
 	return nil
@@ -288,7 +292,8 @@ func (h *Handle) makeWay(ctx context.Context, offset, length int64, c change) er
 		}
 	}
 	inTheWay := c == reshaping && h.appended.end() > 0
-	if (h.full() || inTheWay) && !h.detached {
+	unsent := h.sent != nil && h.appended.end() > h.sent.Appended // Others may append to it in the trash too.
+	if ((h.full() || inTheWay) && !h.detached) || (inTheWay && unsent) {
 		if _, err := h.send(ctx, h.ownSave()); err != nil {
 			return err
 		}
@@ -694,4 +699,5 @@ func (h *Handle) discard() {
 	h.least = 0
 	h.rewrite = false
 	h.partial = false
+	h.sent = nil
 }

@@ -31,6 +31,7 @@ func (h *Handle) Hold(ctx context.Context, data []byte, offset int64) error {
 		return err
 	}
 	h.least = max(h.least, end)
+	h.sent.noteWrite(offset, end)
 	return nil
 }
 

@@ -55,6 +55,7 @@ type record struct {
 	Rivals   bool    `json:"rivals,omitempty"`
 	InPlace  bool    `json:"in_place,omitempty"` // There is no output.
 	EditedIn uint64  `json:"edited_in,omitempty"`
+	Sent     *sent   `json:"sent,omitempty"`
 
 	Writer  uint64 `json:"writer"`
 	Last    uint64 `json:"last"` // The save has the next number after this.
@@ -71,10 +72,11 @@ type record struct {
 	Whole    bool    `json:"whole,omitempty"`
 
 	// Cut is written as a string, which binaries that know only format 0 refuse. They would append twice.
-	Cut      json.Number `json:"cut,string"`
-	Least    int64       `json:"least"`
-	Spans    []keptSpan  `json:"spans"`
-	Metadata []byte      `json:"metadata"` // This is an encoded api.Metadata.
+	Cut          json.Number `json:"cut,string"`
+	Least        int64       `json:"least"`
+	Spans        []keptSpan  `json:"spans"`
+	Metadata     []byte      `json:"metadata"` // This is an encoded api.Metadata.
+	MtimeOfWrite bool        `json:"mtime_of_write,omitempty"`
 	// Staged names the file, in the same directory, that has the bytes for as long as it exists.
 	Staged rawName `json:"staged,omitempty"`
 }
@@ -175,7 +177,7 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 		Unsure: h.doubt != nil && h.doubt.to != nil && !h.doubt.first && h.appended.end() > 0,
 		Cut:    json.Number(strconv.FormatInt(h.cut, 10)), Least: h.least, Metadata: metadata,
 		Tried: h.firstTry(), Output: h.output, Rivals: h.rivals, EditedIn: w.editedIn,
-		InPlace: h.output == nil && !w.untracked,
+		InPlace: h.output == nil && !w.untracked, Sent: h.sent, MtimeOfWrite: o.MtimeOfWrite,
 	}}
 	kept.record.Opened = h.opened(o.Metadata)
 	if to := h.otherDestination(o.MeantFor); to != nil {

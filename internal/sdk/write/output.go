@@ -5,6 +5,7 @@ package write
 // api.Output. rivals.go has what it does when others write the same file.
 
 import (
+	"bytes"
 	"cmp"
 
 	"github.com/coppicefs/coppice/api"
@@ -118,12 +119,21 @@ func (h *Handle) outputAfter(r request, patch *api.Patch, patched *api.Patched, 
 
 // outputAfterAppends is outputAfter for a log. A job may append to its own output too, as with ">out 2>>out".
 func (h *Handle) outputAfterAppends(r request, patched *api.Patched, s Saved) *output {
-	if h.output == nil || !h.options.Settle || !h.staysInFile(r) || len(h.output.Saved) == 0 {
+	if !h.options.Settle || !h.staysInFile(r) {
 		return nil
 	}
-	o, born := *h.output, h.base.Entry.GetBorn()
+	born := h.base.Entry.GetBorn()
+	movedOn := s.Entry.GetBorn() != born && bytes.Equal(s.Entry.GetId(), h.base.Entry.GetId())
+	if h.output == nil && h.editedBorn == born && movedOn { // The file that it has edited is what it must come back to.
+		size := uint64(h.base.size)
+		return &output{Saved: byteset.Between(0, size), Size: size, At: h.base.place(), Born: born, Joined: true}
+	}
+	if h.output == nil || len(h.output.Saved) == 0 {
+		return nil
+	}
+	o := *h.output
 	switch {
-	case foundEmpty(patched, s):
+	case foundEmpty(patched, s) && !movedOn && o.Born == 0:
 		return nil
 	case o.Born != 0 || o.Joined || s.Merged || s.Entry.GetBorn() != born:
 		o.Born, o.Joined = cmp.Or(o.Born, born), true
@@ -151,7 +161,7 @@ func (h *Handle) extended(o output, r request, s Saved) *output {
 
 // outputBefore returns the output that the edits of a save turn out to have been added to, if there is one.
 func (h *Handle) outputBefore(r request, patch *api.Patch, patched *api.Patched, s Saved) (o output, writing bool) {
-	reborn := s.Entry.GetBorn() != h.base.Entry.GetBorn()
+	reborn := s.Entry.GetBorn() != h.base.Entry.GetBorn() && !h.hasReturned(patched, s)
 	former := place{rawName(s.Path), s.Version - 1}
 	if reborn {
 		former.Version = s.Entry.GetBorn() - 1
@@ -188,6 +198,15 @@ func (h *Handle) outputBefore(r request, patch *api.Patch, patched *api.Patched,
 		o.Joined = o.Joined || s.Merged
 	}
 	return o, true
+}
+
+// hasReturned is for a save whose file has a new birth. It reports whether that is the work of another, who has brought
+// the file back into the tree.
+func (h *Handle) hasReturned(patched *api.Patched, s Saved) bool {
+	if patched.GetResult() == api.Save_REPEATED {
+		return !bytes.Equal(s.Entry.GetId(), h.base.Entry.GetId())
+	}
+	return s.Entry.GetBorn() != s.Version
 }
 
 // foundEmpty reports whether a save met a file that another had emptied.
@@ -230,6 +249,11 @@ func (h *Handle) Saw(offset, length int64) {
 	if o := h.output; o != nil && o.Joined {
 		o.Seen = o.Seen.With(byteset.Between(uint64(offset), uint64(offset+length))).Coarsened(api.MaxOutputRanges)
 	}
+}
+
+// HasMovedOn reports whether appends have taken the handle to a file that has replaced the one which it was writing.
+func (h *Handle) HasMovedOn() bool {
+	return h.output != nil && h.output.Born != 0 && h.output.Born != h.base.Entry.GetBorn()
 }
 
 // EditInPlace says that the caller works on the file as the handle shows it. If that has bytes of others, the handle

@@ -141,13 +141,13 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 	h.kept = kept
 	h.trashOpened = true
 	h.seen, h.seenContent = r.Base, r.BaseContent
-	h.least, h.rewrite = r.Least, r.Rewrite
+	h.least, h.rewrite, h.sent = r.Least, r.Rewrite, r.Sent
 	// An earlier try may still be on its way.
 	h.writer = writer{name: r.Writer, last: r.Last, edited: r.Edited, stage: api.Save_WRITING, doubted: true}
 	h.writer.since = r.Since
 	h.restoreOutput(r)
 
-	save := request{SaveOptions: SaveOptions{Stage: api.Save_FINISHED}, dead: true}
+	save := request{SaveOptions: SaveOptions{Stage: api.Save_FINISHED, MtimeOfWrite: r.MtimeOfWrite}, dead: true}
 	if r.Open {
 		save.Stage = api.Save_WRITING
 	}

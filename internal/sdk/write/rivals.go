@@ -6,6 +6,7 @@ package write
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -39,6 +40,7 @@ func (h *Handle) commitAmongRivals(ctx context.Context, r request) (*api.Patch, 
 			return patch, outcome, err
 		}
 		same := true
+		r.returned = outcome.GetReturned()
 		if !h.empties() {
 			same, err = h.compare(ctx, &r)
 			if err != nil {
@@ -57,7 +59,7 @@ func (h *Handle) commitAmongRivals(ctx context.Context, r request) (*api.Patch, 
 func (h *Handle) compare(ctx context.Context, r *request) (same bool, err error) {
 	request := &api.Read{Path: h.base.Path, AsIs: true}
 	if h.options.Settle && r.to == nil {
-		request.Base, request.Path = h.ref(), "/"
+		request.Base, request.Path = cmp.Or(r.returned, h.ref()), "/"
 	}
 	file, err := h.files.Reader.Open(ctx, request)
 	switch {

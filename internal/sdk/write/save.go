@@ -69,11 +69,13 @@ func (h *Handle) Saves() bool { return h.writer.stage != api.Save_FINISHED || h.
 // SaveOptions adjust a save.
 type SaveOptions struct {
 	Metadata *api.Metadata
-	Stage    api.Save_Stage // This is what the writer is afterwards. The handle can go on after any.
-	Rewrite  bool           // The changes, which follow a truncation to 0, take the place of the file: see api.Save.
-	Partial  bool           // Bytes of an unfinished file are being copied in: see api.Save.
-	Careful  bool           // It is refused as a CONFLICT if it has more than appends, and others have changed the file.
-	Manual   bool           // Keep makes a record that ResaveAll leaves alone.
+	// MtimeOfWrite says that no program has set the mtime in Metadata: see api.Save.
+	MtimeOfWrite bool
+	Stage        api.Save_Stage // This is what the writer is afterwards. The handle can go on after any.
+	Rewrite      bool           // The changes, which follow a truncation to 0, take the place of the file: see api.Save.
+	Partial      bool           // Bytes of an unfinished file are being copied in: see api.Save.
+	Careful      bool           // It is refused as a CONFLICT if it has more than appends, and others have changed the file.
+	Manual       bool           // Keep makes a record that ResaveAll leaves alone.
 	// MeantFor is where the caller of Keep last tried to save the changes, if that has failed.
 	MeantFor *Destination
 	// Queued, if it is set, is called once all later writes of the client are sure to follow the save, or it has
@@ -138,6 +140,8 @@ type request struct {
 	equal   byteset.Set  // This, parts and common are as in api.Output.
 	common  bool
 	parts   bool
+	// returned is where a refusal has said that the file is, now that it is back in the tree.
+	returned *api.Ref
 	// restOf is set if the save only adds metadata to one that was applied, and whose caller has yet to hear so.
 	restOf *Destination
 	// A save in doubt had not been applied by this version.
@@ -360,6 +364,7 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	patch := &api.Patch{
 		Metadata: r.Metadata, Base: h.seen, BaseContent: h.seenContent, Trash: h.trashOpened, Save: save,
 	}
+	save.MtimeOfWrite = r.MtimeOfWrite
 	lacks, err := h.Lacks(ctx)
 	if err != nil {
 		return patch, nil, err
@@ -369,9 +374,9 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	if err != nil {
 		return patch, nil, err
 	}
-	patch.Edits = edits
+	patch.Edits, save.Sent = edits.edits, h.describeSent(edits)
 	if r.copying != nil {
-		patch.Edits = append(edits, r.copying)
+		patch.Edits = append(patch.Edits, r.copying)
 	}
 	// The entry must remember the number for as long as a save with edits may come again.
 	mayComeAgain := len(patch.Edits) > 0 || w.doubted
@@ -392,7 +397,10 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	if err != nil {
 		return patch, nil, err
 	}
-	outcome, err := h.files.Conn.Do(ctx, conn.Request{Ops: ops, Describe: true, Ticket: r.ticket, Queued: r.Queued})
+	onlyFinishes := save.Settle && r.Stage == api.Save_FINISHED && !h.dirty && len(patch.Edits) == len(edits.old) &&
+		(r.Metadata == nil || h.sent != nil)
+	write := conn.Request{Ops: ops, Describe: true, Ticket: r.ticket, Queued: r.Queued, Unfenced: onlyFinishes}
+	outcome, err := h.files.Conn.Do(ctx, write)
 	if outcome.GetPatched().GetResult() != api.Save_OVERTAKEN || r.Stage != api.Save_FINISHED {
 		return patch, outcome, err
 	}
@@ -552,34 +560,14 @@ func (h *Handle) restoreItem(ctx context.Context, item *api.Patched, path string
 }
 
 // edits returns the unsaved changes, once the store has every chunk that they name.
-func (h *Handle) edits(ctx context.Context) (edits []*api.Edit, err error) {
+func (h *Handle) edits(ctx context.Context) (editList, error) {
 	if h.dirtyBytes() > api.MaxInline {
 		h.uploadDirty(ctx, true)
 	}
 	if err := h.uploader.flush(ctx); err != nil {
-		return nil, err
+		return editList{}, err
 	}
-	if h.cut != uncut {
-		edits = append(edits, resize(h.cut))
-	}
-	for _, s := range h.written.spans {
-		edit := &api.Edit{Offset: uint64(s.start)}
-		if err := h.written.fillIn(edit, s); err != nil {
-			return nil, err
-		}
-		edits = append(edits, edit)
-	}
-	if h.least > max(h.cut, h.written.end()) {
-		edits = append(edits, resize(h.least))
-	}
-	for _, s := range h.appended.spans {
-		edit := &api.Edit{Append: true}
-		if err := h.appended.fillIn(edit, s); err != nil {
-			return nil, err
-		}
-		edits = append(edits, edit)
-	}
-	return edits, nil
+	return h.listEdits()
 }
 
 // fillIn gives an edit the content of a span.
@@ -618,6 +606,9 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		if len(patch.Edits) > 0 {
 			h.writer.editedIn = s.Version
 		}
+		if !h.OnlyAppended() {
+			h.editedBorn = s.Entry.GetBorn()
+		}
 		h.discard()
 		h.left = nil
 		if s.Path == "" {
@@ -634,7 +625,10 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		if s.Gone {
 			s.Path, s.Entry = h.ref().Path, nil
 		}
-		h.detached = h.detached || len(patch.Edits) > 0
+		if len(patch.Edits) > 0 {
+			h.detached = true
+			h.sent = &sent{Number: patch.Save.Number, Appended: h.appended.end(), Cut: uncut}
+		}
 	}
 	w := &h.writer
 	w.name, w.stage = r.name, patch.Save.Stage
@@ -684,6 +678,23 @@ func (h *Handle) Forget(ctx context.Context) error {
 	}
 	_, err := h.files.Conn.Apply(ctx, forget)
 	return err
+}
+
+// Withdraw takes the writer's name off a file that does not count it as writing: it has come to rest there, or that
+// birth has replaced its own. No server asks about such a writer, so to do that later would trip the guard of somebody
+// who has looked meanwhile. If it fails, the finish makes up for it.
+func (h *Handle) Withdraw(ctx context.Context, born uint64) {
+	w := &h.writer
+	rests := w.stage == api.Save_RESTING && born == h.base.Entry.GetBorn()
+	isReplaced := w.stage == api.Save_WRITING && born != h.base.Entry.GetBorn()
+	if (!rests && !isReplaced) || w.doubted || h.Unsaved() || h.kept != nil {
+		return
+	}
+	// Its number is below that of any later save, which a late copy of it must not make the file forget.
+	finish := &api.Save{Writer: w.name, Number: w.last + 1, Stage: api.Save_FINISHED, Born: born}
+	if _, err := h.files.Conn.Apply(ctx, h.bare(finish)); err == nil && rests {
+		w.stage = api.Save_FINISHED
+	}
 }
 
 // Abandon makes the writer a dead one, and sends none of its changes. A later save of it still mends the file.

@@ -25,10 +25,11 @@ type State struct {
 
 	TrashOpened, Rewrite, Dirty, Overtaken, Partial, Detached, Idle bool
 
-	Output   *output
-	Tracked  bool // It is the reverse of writer.untracked.
-	Rivals   bool
-	EditedIn uint64
+	Sent                 *sent
+	Output               *output
+	Tracked              bool // It is the reverse of writer.untracked.
+	Rivals               bool
+	EditedIn, EditedBorn uint64
 
 	Writer, Last, Edited, Since uint64
 	Stage                       api.Save_Stage
@@ -50,7 +51,7 @@ func (h *Handle) State(bytes *os.File) (State, error) {
 		Base: h.base.Target, Size: h.base.size, Found: h.found, Seen: h.seen, SeenContent: h.seenContent,
 		Cut: h.cut, Least: h.least, Spans: kept.record.Spans,
 		TrashOpened: h.trashOpened, Rewrite: h.rewrite, Dirty: h.dirty, Overtaken: h.overtaken, Partial: h.partial,
-		Detached: h.detached, Idle: up.idle,
+		Detached: h.detached, Idle: up.idle, Sent: h.sent, EditedBorn: h.editedBorn,
 		Writer: w.name, Last: w.last, Edited: w.edited, Since: w.since, Stage: w.stage, Doubted: w.doubted,
 		Output: h.output, Rivals: h.rivals, Tracked: !w.untracked, EditedIn: w.editedIn,
 		Claims: w.lease != nil && !h.files.Conn.Ended(w.lease),
@@ -76,6 +77,7 @@ func (f *Files) FromState(ctx context.Context, s State, bytes *os.File, o Option
 	}
 	h.output, h.rivals, h.writer.editedIn = s.Output, s.Rivals, s.EditedIn
 	h.writer.untracked = !s.Tracked
+	h.sent, h.editedBorn = s.Sent, s.EditedBorn
 	if h.output != nil && h.output.At.Version != s.Base.Version {
 		h.unpinOutput = f.Conn.PinLater(h.output.At.Version)
 	}

@@ -1,0 +1,114 @@
+package write
+
+// No version has what a save puts in the trash, so the handle keeps those changes in order to read them, and sends them
+// again with each save. But others may be writing the same file there. So it says which of its edits are old, and the
+// servers use those only if the file's home is lost. See api.Sent.
+
+import (
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/byteset"
+)
+
+// sent says which of a handle's changes a displaced save has had. It is part of a kept record, and of a State.
+// If it is nil, none has had any.
+type sent struct {
+	Number   uint64 `json:"number"`   // This was the last such save.
+	Appended int64  `json:"appended"` // It had so many of the appended bytes.
+	// The rest is what has changed since. Cut is as in a Handle.
+	Cut     int64           `json:"cut"`
+	Written []byteset.Range `json:"written,omitempty"`
+}
+
+func (s *sent) noteWrite(start, end int64) {
+	if s == nil {
+		return
+	}
+	if len(s.Written) == cap(s.Written) { // It grows only with the number of separate ranges.
+		merged := byteset.Of(s.Written)
+		s.Written = make([]byteset.Range, 0, len(merged)+16)
+		for start, end := range merged.All() {
+			s.Written = append(s.Written, byteset.Range{Start: start, End: end})
+		}
+	}
+	s.Written = append(s.Written, byteset.Range{Start: uint64(start), End: uint64(end)})
+}
+
+func (s *sent) noteCut(size int64) {
+	if s != nil {
+		s.Cut = min(s.Cut, size)
+	}
+}
+
+// editList is the edits of a save, as they are put together.
+type editList struct {
+	edits []*api.Edit
+	old   []uint32 // This is api.Sent.edits.
+}
+
+func (l *editList) add(edit *api.Edit, old bool) {
+	if old {
+		l.old = append(l.old, uint32(len(l.edits)))
+	}
+	l.edits = append(l.edits, edit)
+}
+
+// addSpans adds the spans of an overlay, divided where they pass into or out of the offsets that are fresh.
+func (l *editList) addSpans(o *overlay, fresh byteset.Set, appends bool) error {
+	bound := 0 // This is the index of the next start or end in fresh. It is odd within a range.
+	for _, s := range o.spans {
+		for at := s.start; at < s.end; {
+			for bound < len(fresh) && int64(fresh[bound]) <= at {
+				bound++
+			}
+			part := s.clip(at, s.end)
+			if bound < len(fresh) {
+				part = s.clip(at, int64(fresh[bound]))
+			}
+			edit := &api.Edit{Offset: uint64(at)}
+			if appends {
+				edit = &api.Edit{Append: true}
+			}
+			if err := o.fillIn(edit, part); err != nil {
+				return err
+			}
+			l.add(edit, bound%2 == 0)
+			at = part.end
+		}
+	}
+	return nil
+}
+
+// listEdits returns the unsaved changes.
+func (h *Handle) listEdits() (l editList, err error) {
+	written, appended := byteset.Between(0, api.MaxFile), byteset.Between(0, api.MaxFile)
+	cutAgain := false
+	if s := h.sent; s != nil {
+		written, appended = byteset.Of(s.Written), byteset.Between(uint64(s.Appended), api.MaxFile)
+		cutAgain = s.Cut != uncut
+	}
+	if h.cut != uncut {
+		l.add(resize(h.cut), h.sent != nil)
+	}
+	if cutAgain {
+		l.add(resize(h.sent.Cut), false)
+	}
+	if err := l.addSpans(&h.written, written, false); err != nil {
+		return l, err
+	}
+	if h.least > max(h.cut, h.written.end()) {
+		l.add(resize(h.least), h.sent != nil && !cutAgain)
+	}
+	err = l.addSpans(&h.appended, appended, true)
+	return l, err
+}
+
+// describeSent returns api.Save.sent for some edits.
+func (h *Handle) describeSent(l editList) *api.Sent {
+	switch {
+	case h.writer.untracked:
+		return nil
+	case h.sent == nil:
+		return &api.Sent{}
+	}
+	return &api.Sent{Number: h.sent.Number, Edits: l.old}
+}

@@ -1,0 +1,316 @@
+package server
+
+// This file finds the home of a save: the newest state of the content that it is made to. Each step looks in turn at
+//
+//  1. the tree, which may still have the content;
+//  2. its row in the catalog, which a save has written if it has gone to the trash or has won;
+//  3. the history, for the last version that had it;
+//  4. the trash, which is kept for longer, and where the file still has the writer's record.
+//
+// A win or a restore has given the content another id or birth, and the next step looks for that.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/trash"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+)
+
+const (
+	// maxItemsSearched bounds each search of the trash, or of what has been restored from it.
+	maxItemsSearched = 100_000
+	// maxReturns is how often content may have come back to the tree between two saves of one writer.
+	maxReturns = 64
+)
+
+var errNoHome = api.Errorf(api.Code_NOT_FOUND, "", "nothing tells what became of the file")
+
+// content is what a file has had since a birth. The Ref says where the file was, at some time since then.
+type content struct {
+	*api.Ref
+	born uint64
+}
+
+func (c content) id() namespace.ID { return namespace.ID(c.GetId()) }
+
+// home is the newest state of a content.
+type home struct {
+	content
+	file    *namespace.Entry  // It is nil if the content has only been followed to its next id and birth.
+	path    string            // The tree had it there last.
+	lostAt  string            // It is set if the content was restored to another path than this, and has left the tree again.
+	found   *commit.FoundHome // It is nil if the tree still has it.
+	at      *api.FileAt       // A version has the file there. If this is nil, only the trash has.
+	trashID string            // It is set if the file is an item by itself.
+}
+
+// homeSearch looks for the home of one save, in one state.
+type homeSearch struct {
+	*core
+	ctx   context.Context
+	state *commitlog.State
+	save  *api.Save
+}
+
+func (s homeSearch) find(c content) (home, error) {
+	lostAt := ""
+	for range maxReturns {
+		h, err := s.step(c)
+		lostAt = cmp.Or(lostAt, h.lostAt)
+		if h.found != nil {
+			h.lostAt = lostAt
+		}
+		if err != nil || h.file != nil {
+			return h, err
+		}
+		c = h.content
+	}
+	return home{}, errNoHome
+}
+
+func (s homeSearch) step(c content) (home, error) {
+	now := c
+	path, err := s.replica.Locate(s.ctx, &s.state.Version, c.Ref)
+	if err != nil && !errors.Is(err, api.Code_STALE) {
+		return home{}, err
+	}
+	var successor namespace.Found
+	if err == nil {
+		now.Ref = &api.Ref{Id: c.GetId(), Path: path, Version: s.state.Number}
+		successor, err = s.reader(s.ctx).Lookup(s.state.Root, path)
+		if err != nil || successor.Born() == c.born {
+			return home{content: now, file: successor.Entry, path: path}, err
+		}
+	}
+	rows := s.log.Catalog(s.ctx, s.state)
+	row, err := catalog.Homes.Get(rows, catalog.HomeKey(c.id(), c.born))
+	var h home
+	switch won := row.Value; {
+	case err != nil:
+	case row.Value == nil:
+		h, err = s.asItLeft(c, successor.Entry)
+	case row.Value.GetTrashId() != "":
+		h, err = s.itemOf(row.Value)
+	default:
+		h.content = content{&api.Ref{Id: c.GetId(), Path: won.GetPath(), Version: won.GetVersion()}, won.GetVersion()}
+	}
+	isReplaced := successor.Entry != nil
+	switch {
+	case err != nil:
+		return home{}, err
+	case h.file == nil && isReplaced && h.id() != c.id():
+		return home{}, errNoHome // Its writers can still win their own file back, and so follow no restore.
+	case h.file == nil:
+		return h, nil
+	}
+	h.content = now
+	if isReplaced {
+		h.found.TrashedIn = 0
+		return h, nil
+	}
+	restore, rest, err := rows.RestoreOf(h.found.GetTrashedIn(), h.found.GetTrashedAt(), c.born)
+	if err != nil || restore == nil {
+		return h, err
+	}
+	restored, _, err := s.restored(restore, rest, c.born)
+	return followed(restored, h.path), err
+}
+
+// followed returns the step to where a restore has put what was at a path.
+func followed(restored content, from string) home {
+	if restored.GetPath() == from {
+		return home{content: restored}
+	}
+	return home{content: restored, lostAt: from}
+}
+
+// itemOf returns the home that a save has put in the trash. It may have been restored since.
+func (s homeSearch) itemOf(row *catalog.Home) (home, error) {
+	item, err := s.trashReader(s.ctx).Get(s.state.Trash, trash.IDOf(row.GetTrashId()))
+	if err != nil {
+		return home{}, err
+	}
+	if item.Entry != nil {
+		found := &commit.FoundHome{Row: row.GetVersion(), TrashedIn: row.GetVersion(), TrashedAt: item.Path}
+		return home{file: item.Entry, path: row.GetPath(), found: found, trashID: row.GetTrashId()}, item.Entry.Unknown()
+	}
+	restore, err := catalog.Restores.Get(s.log.Catalog(s.ctx, s.state), catalog.RestoreKey(row.GetVersion(), row.GetItemPath()))
+	if err != nil {
+		return home{}, err
+	}
+	if restore.Value == nil {
+		return home{}, errNoHome
+	}
+	return followed(restoredFile(restore.Value), row.GetPath()), nil
+}
+
+func restoredFile(r *catalog.Restore) content {
+	return content{&api.Ref{Id: r.GetId(), Path: r.GetPath(), Version: r.GetVersion()}, r.GetVersion()}
+}
+
+// restored returns what a restore has made of a file in its item, and a state of that file if one is at hand.
+func (s homeSearch) restored(r *catalog.Restore, rest string, born uint64) (content, *namespace.Entry, error) {
+	path := api.Beneath(r.GetPath(), "/"+strings.TrimPrefix(rest, "/"))
+	if rest == "" {
+		born = r.GetVersion()
+	}
+	for _, version := range []uint64{r.GetVersion(), s.state.Number} {
+		top, errTop := s.entryAt(s.ctx, &api.FileAt{Path: r.GetPath(), Version: version})
+		file, errFile := s.entryAt(s.ctx, &api.FileAt{Path: path, Version: version})
+		if err := cmp.Or(errTop, errFile); isTransient(err) {
+			return content{}, nil, err
+		}
+		if errTop == nil && errFile == nil && top.ID == namespace.ID(r.GetId()) && file.Born() == born {
+			return content{&api.Ref{Id: file.ID[:], Path: path, Version: version}, born}, file.Entry, nil
+		}
+	}
+	if rest == "" {
+		return restoredFile(r), nil, nil
+	}
+	return content{}, nil, errNoHome
+}
+
+// asItLeft returns the state in which a content left the tree. Successor is what has its id now, or nil.
+func (s homeSearch) asItLeft(c content, successor *namespace.Entry) (home, error) {
+	for _, from := range []*api.FileAt{{Path: c.GetPath(), Version: c.GetVersion()}, s.save.GetStart()} {
+		if h, err := s.inHistory(c, from); err == nil || isTransient(err) {
+			return h, err
+		}
+	}
+	since := s.save.GetStart().GetVersion() + 1
+	// A file that has replaced the writer's tells when that was, however much has gone to the trash meanwhile.
+	if successor != nil {
+		w, _ := successor.FindWriter(s.save.GetWriter(), successor.Opened(c.id()))
+		if w.Rested > since {
+			if h, err := s.inTrash(c, w.Rested); !errors.Is(err, errNoHome) {
+				return h, err
+			}
+		}
+	}
+	if h, err := s.amongRestored(c, since); !errors.Is(err, errNoHome) {
+		return h, err
+	}
+	return s.inTrash(c, since)
+}
+
+func (s homeSearch) inHistory(c content, from *api.FileAt) (home, error) {
+	isIt := func(at *api.FileAt) (*namespace.Entry, error) {
+		file, err := s.entryAt(s.ctx, at)
+		if err == nil && (file.ID != c.id() || file.Born() != c.born || file.Kind() != api.Kind_FILE) {
+			return nil, errNoHome
+		}
+		return file.Entry, err
+	}
+	if _, err := isIt(from); err != nil {
+		return home{}, err
+	}
+	ref := &api.Ref{Id: c.GetId(), Path: from.GetPath(), Version: from.GetVersion()}
+	last, err := s.replica.LastSeen(s.ctx, &s.state.Version, ref, c.born)
+	if err != nil {
+		return home{}, err
+	}
+	file, err := isIt(last)
+	found := &commit.FoundHome{TrashedIn: last.GetVersion() + 1, TrashedAt: last.GetPath()}
+	return home{file: file, path: last.GetPath(), found: found, at: last}, err
+}
+
+// paths returns where the writer has known a content to be.
+func (s homeSearch) paths(c content) []string {
+	return slices.Compact([]string{s.save.GetStart().GetPath(), c.GetPath()})
+}
+
+// inTrash returns the last state of a content that went to the trash from some version on.
+// The earlier ones are what saves have overwritten.
+func (s homeSearch) inTrash(c content, since uint64) (home, error) {
+	var h home
+	left := maxItemsSearched
+	for item, err := range s.trashReader(s.ctx).Scan(s.state.Trash, trash.Range{From: trash.ID{Version: since}, To: trash.Newest}) {
+		if err != nil {
+			return home{}, err
+		}
+		for _, path := range s.paths(c) {
+			file, err := s.fileIn(item, path)
+			if err != nil {
+				return home{}, err
+			}
+			if file != nil && file.HasSavesOf(s.save, c.id(), c.born) {
+				h = home{file: file, path: path, found: &commit.FoundHome{TrashedIn: item.ID.Version, TrashedAt: path}}
+			}
+			if file != nil && h.file != nil && (!item.Replaced || file.Born() != c.born) {
+				return h, nil
+			}
+		}
+		left--
+		if left == 0 {
+			break
+		}
+	}
+	if h.file == nil {
+		return home{}, errNoHome
+	}
+	return h, nil
+}
+
+// fileIn returns what an item has taken from a path, or nil.
+func (s homeSearch) fileIn(item trash.Item, path string) (*namespace.Entry, error) {
+	if path == item.Path {
+		return item.Entry, nil
+	}
+	rest, beneath := strings.CutPrefix(path, item.Path+"/")
+	if !beneath {
+		return nil, nil
+	}
+	file, err := s.reader(s.ctx).Lookup(item.Entry, "/"+rest)
+	if namespace.Absent(err) || errors.Is(err, api.Code_CORRUPT) {
+		return nil, nil
+	}
+	return file.Entry, err
+}
+
+// amongRestored is inTrash for the items that have been restored.
+func (s homeSearch) amongRestored(c content, since uint64) (home, error) {
+	rows := s.log.Catalog(s.ctx, s.state)
+	for range maxItemsSearched {
+		next, err := catalog.Restores.First(rows, catalog.Ascending(since))
+		if err != nil {
+			return home{}, err
+		}
+		if next.Value == nil {
+			break
+		}
+		for _, path := range s.paths(c) {
+			restore, rest, err := rows.RestoreOf(catalog.Number(next.Key), path, c.born)
+			if err != nil {
+				return home{}, err
+			}
+			if restore == nil || restore.GetReplaced() {
+				continue // What was replaced may be only an earlier state, which a save has overwritten.
+			}
+			restored, file, err := s.restored(restore, rest, c.born)
+			if isTransient(err) || (file != nil && file.HasWriter(s.save.GetWriter())) {
+				return followed(restored, path), err
+			}
+		}
+		since = catalog.Number(next.Key) + 1
+	}
+	return home{}, errNoHome
+}
+
+func isTransient(err error) bool { return api.AsError(err).GetCode().Transient() }
+
+func (t *core) entryAt(ctx context.Context, at *api.FileAt) (namespace.Found, error) {
+	v, err := t.replica.ResolveFor(ctx, at.At(), at.GetPath())
+	if err != nil {
+		return namespace.Found{}, err
+	}
+	found, err := t.reader(ctx).Identify(v.Root, at.GetPath())
+	return found, t.replica.Explain(ctx, v.Number, err)
+}
