@@ -129,6 +129,9 @@ func requestOf(questions leases.Questions) *commit.Request {
 }
 
 func (t *core) ask(ctx context.Context, questions leases.Questions) error {
+	if api.CodeOf(t.checkUpgraded(ctx)) == api.Code_NEEDS_UPGRADE {
+		return nil // There is no committer, so no holder could finish a file or free a lock.
+	}
 	req := requestOf(questions)
 	answer := make(chan *api.Error, 1)
 	t.submit(req, func(outcome *api.Outcome) { answer <- outcome.GetError() })

@@ -63,9 +63,9 @@ type Editor struct {
 	uses    map[ID]uint64   // So many entries have had each of these natural ids in this version, and left.
 	memo    idMemo
 
-	// OldFormat is for replaying a commit of a format before 6. The checkpoints of those have no
+	// BeforeFormat6 is for replaying a commit of a format before 6. The checkpoints of those have no
 	// change times and no generations, so the replay sets none.
-	OldFormat bool
+	BeforeFormat6 bool
 	// Sender is the claim lease of the write that replaces an open file, while that is being applied.
 	Sender block.WriteLease
 
@@ -235,7 +235,7 @@ func (e *Editor) modify(dir *Entry) { dir.Mtime, dir.ctime = e.timeMs*1e6, 0 }
 // stamp sets the change time of an entry that is not yet shared, and whose mtime is final.
 func (e *Editor) stamp(entry *Entry) {
 	entry.ctime = e.timeMs * 1e6
-	if e.OldFormat || entry.ctime == entry.Mtime {
+	if e.BeforeFormat6 || entry.ctime == entry.Mtime {
 		entry.ctime = 0
 	}
 }

@@ -130,7 +130,7 @@ func isRewrite(former, entry *Entry) bool {
 // parentsOwnership returns that of the directories which are made at p on the way to leaf. They have its owner
 // and group. A replay works this out too, so it must stay as it is for as long as the format does.
 func (e *Editor) parentsOwnership(p place, leaf *Entry) ownership {
-	if e.OldFormat {
+	if e.BeforeFormat6 {
 		return ownership{mode: 0o755}
 	}
 	o := leaf.ownership()

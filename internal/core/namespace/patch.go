@@ -130,7 +130,7 @@ func (e *Editor) patchInPlace(at place, like *Entry, op *api.Patch, copied map[i
 
 // noteOverwrite starts a new generation of file, unless the edits that made it from former only went beyond the end.
 func (e *Editor) noteOverwrite(file, former *Entry, edits []extent.Edit) {
-	if !e.OldFormat && slices.ContainsFunc(edits, func(edit extent.Edit) bool { return edit.Offset < former.Size }) {
+	if !e.BeforeFormat6 && slices.ContainsFunc(edits, func(edit extent.Edit) bool { return edit.Offset < former.Size }) {
 		file.nextGeneration()
 	}
 }

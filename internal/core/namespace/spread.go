@@ -31,7 +31,7 @@ func (e *Editor) Spread(scopes []Scope, growth Totals, src block.Source, do func
 	subs := make([]*Editor, min(MaxWorkers, len(d.small), len(scopes)/(2*e.branchJobs())+1))
 	for i := range subs {
 		subs[i] = &Editor{meter: e.part(len(subs)), nodes: e.nodes, root: e.root, version: e.version, timeMs: e.timeMs, top: new(Entry), parent: e}
-		subs[i].worker, subs[i].OldFormat = i, e.OldFormat
+		subs[i].worker, subs[i].BeforeFormat6 = i, e.BeforeFormat6
 		subs[i].nodes.Copying = subs[i].chargeCopy
 	}
 	// The largest go first, so that the workers end together.

@@ -75,7 +75,7 @@ func TestSpreadingIsDoingInOrder(t *testing.T) {
 			serial, parallel := namespace.NewEditor(reader, root), namespace.NewEditor(reader, root)
 			serial.Begin(version, int64(version)*1000)
 			parallel.Begin(version, int64(version)*1000)
-			serial.OldFormat, parallel.OldFormat = seed >= 30, seed >= 30
+			serial.BeforeFormat6, parallel.BeforeFormat6 = seed >= 30, seed >= 30
 
 			scopes := make([]namespace.Scope, len(jobs))
 			want, got := make([]*api.Found, len(jobs)), make([]*api.Found, len(jobs))

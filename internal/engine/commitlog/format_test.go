@@ -62,6 +62,7 @@ func sampleCommit(t testing.TB) *Commit {
 // If this fails, buckets written before can no longer be read: the format needs a new number.
 func TestTheFormatIsPinned(t *testing.T) {
 	c := sampleCommit(t)
+	c.OldFormat = 6 // Format 7 changes none of these fields.
 	c.Seal(0)
 	withTotals := c.Hash
 	for i := range c.Changes { // Changes once had no totals, and those must stay readable.
@@ -69,7 +70,7 @@ func TestTheFormatIsPinned(t *testing.T) {
 		c.Changes[i].After = namespace.Totals{}
 	}
 	c.Seal(0)
-	root := Root{Tree: "0123456789abcdef", Epoch: Epoch{5, 6}, Head: c.ID, Store: NewLocation([]string{"https://s3.example"}, "lab", "tree")}.Encode()
+	root := Root{OldFormat: 6, Tree: "0123456789abcdef", Epoch: Epoch{5, 6}, Head: c.ID, Store: NewLocation([]string{"https://s3.example"}, "lab", "tree")}.Encode()
 	for _, pin := range []struct{ what, got, want string }{
 		{"commit", c.Hash.String(), "858e0d4bb8aefecb823b01d28492649bf2c3760cceffe3d067e283ee63e55378"},
 		{"commit with totals", withTotals.String(), "d9800ce09a3e6a0e7e303cd1a03a92af09c7d8b5da009cad88ce72dd48f574d3"},

@@ -19,7 +19,7 @@ import (
 )
 
 // Format is the number of the stored format that this binary writes.
-const Format = 6
+const Format = 7
 
 // oldestFormat is the oldest that it reads. The root went on naming it while commits had formats 4 and 5.
 const oldestFormat = 3
@@ -142,7 +142,8 @@ func DecodeRoot(value []byte) (Root, error) {
 	r := Root{Tree: block.Layout(in.Text()), Epoch: decodeEpoch(in), Head: decodeID(in), Store: decodeLocation(in)}
 	if format != Format {
 		r.OldFormat = format
-	} else if in.More() {
+	}
+	if format >= 6 && in.More() {
 		acknowledgement := in.Uint()
 		r.Replicated, r.Unstored = acknowledgement&1 != 0, acknowledgement>>1
 		if acknowledgement == 0 || r.Unstored >= r.Head.Number {

@@ -117,7 +117,7 @@ func (d *Draft) Catalog() catalog.Catalog {
 func (d *Draft) Begin(c *Commit) error {
 	d.commit, d.state.Number, d.state.TimeMs = c, c.Number, c.TimeMs
 	d.Tree.Begin(c.Number, c.TimeMs)
-	d.Tree.OldFormat = c.OldFormat != 0
+	d.Tree.BeforeFormat6 = c.OldFormat != 0 && c.OldFormat < 6
 	if c.Checkpoint.Number <= d.state.Checkpoint.Number && c.Epoch.StartsEra() {
 		d.state.Checkpoint = c.Checkpoint // A recovery may have rebuilt it, or withdrawn the later ones. The catalog has had its rows already.
 	}

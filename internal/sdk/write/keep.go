@@ -30,7 +30,8 @@ const (
 	// RecordSuffix is added to the name of a file that Keep made, for its record.
 	RecordSuffix = ".resave"
 	// recordFormat is that of the records that are written. Those of format 0 have no writer, number or id.
-	recordFormat = 1
+	// Those of format 1 do not say whether the writer had emptied its file, or was saving to another.
+	recordFormat = 2
 )
 
 // record describes a save. It is stored as JSON.
