@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"strings"
 
@@ -103,6 +104,12 @@ func (s homeSearch) step(c content) (home, error) {
 		h.content = content{&api.Ref{Id: c.GetId(), Path: won.GetPath(), Version: won.GetVersion()}, won.GetVersion()}
 	}
 	isReplaced := successor.Entry != nil
+	if err == nil && !isReplaced && h.file != nil { // It may have been moved there before the history starts.
+		isReplaced, err = s.reader(s.ctx).Holds(s.state.Root, h.path, c.id())
+		if isReplaced {
+			now.Ref = &api.Ref{Id: c.GetId(), Path: h.path, Version: s.state.Number}
+		}
+	}
 	switch {
 	case err != nil:
 		return home{}, err
@@ -198,7 +205,10 @@ func (s homeSearch) asItLeft(c content, successor *namespace.Entry) (home, error
 	if h, err := s.amongRestored(c, since); !errors.Is(err, errNoHome) {
 		return h, err
 	}
-	return s.inTrash(c, since)
+	if h, err := s.inTrash(c, since); !errors.Is(err, errNoHome) {
+		return h, err
+	}
+	return s.anywhereInTrash(c, since)
 }
 
 func (s homeSearch) inHistory(c content, from *api.FileAt) (home, error) {
@@ -231,8 +241,7 @@ func (s homeSearch) paths(c content) []string {
 // The earlier ones are what saves have overwritten.
 func (s homeSearch) inTrash(c content, since uint64) (home, error) {
 	var h home
-	left := maxItemsSearched
-	for item, err := range s.trashReader(s.ctx).Scan(s.state.Trash, trash.Range{From: trash.ID{Version: since}, To: trash.Newest}) {
+	for item, err := range s.itemsSince(since) {
 		if err != nil {
 			return home{}, err
 		}
@@ -248,15 +257,47 @@ func (s homeSearch) inTrash(c content, since uint64) (home, error) {
 				return h, nil
 			}
 		}
-		left--
-		if left == 0 {
-			break
-		}
 	}
 	if h.file == nil {
 		return home{}, errNoHome
 	}
 	return h, nil
+}
+
+// anywhereInTrash is inTrash for a file that had been moved. The counts of unfinished files lead to it.
+func (s homeSearch) anywhereInTrash(c content, since uint64) (home, error) {
+	h, failure, left := home{}, error(errNoHome), maxItemsSearched
+	for item, err := range s.itemsSince(since) {
+		if err != nil {
+			return home{}, err
+		}
+		for file, err := range s.reader(s.ctx).OpenBeneath(namespace.Found{Entry: item.Entry}, item.Path) {
+			left--
+			switch {
+			case isTransient(err):
+				return home{}, err
+			case left == 0:
+				return h, failure
+			case err == nil && file.HasSavesOf(s.save, c.id(), c.born) && (h.file == nil || file.Changed > h.file.Changed):
+				found := &commit.FoundHome{TrashedIn: item.ID.Version, TrashedAt: file.Name}
+				h, failure = home{file: file.Entry, path: file.Name, found: found}, nil
+			}
+		}
+	}
+	return h, failure
+}
+
+// itemsSince yields the first maxItemsSearched items from a version on.
+func (s homeSearch) itemsSince(version uint64) iter.Seq2[trash.Item, error] {
+	return func(yield func(trash.Item, error) bool) {
+		left := maxItemsSearched
+		for item, err := range s.trashReader(s.ctx).Scan(s.state.Trash, trash.Range{From: trash.ID{Version: version}, To: trash.Newest}) {
+			left--
+			if !yield(item, err) || left == 0 {
+				return
+			}
+		}
+	}
 }
 
 // fileIn returns what an item has taken from a path, or nil.

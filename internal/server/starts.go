@@ -122,10 +122,9 @@ func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commi
 		external.Home, external.HomeInTree = h.found, h.found == nil
 	}
 	if h.hasReturned(op) {
-		op.Base = h.Ref
 		unsent.Save.Born, unsent.Save.Returned = h.born, true
 	}
-	op.Op = &api.Op_Patch{Patch: unsent}
+	op.Base, op.Op = h.Ref, &api.Op_Patch{Patch: unsent}
 	return external, nil
 }
 

@@ -239,7 +239,7 @@ func (e *Editor) PartRivals(op *api.Patch) (Effect, error) {
 		}
 	}
 	like.setWriterSet(like.writerSet().with(writerSet(records)))
-	if !common {
+	if w, named := like.FindWriter(op.GetSave().GetWriter(), opened); named && !w.Resting {
 		like.markAsPart()
 	}
 	return e.updateWriters(at, like), nil

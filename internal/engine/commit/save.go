@@ -121,7 +121,13 @@ func (tx transaction) partAndWin(index int, op *api.Patch, s start) (*api.Patche
 	if err := tx.record(effect); err != nil {
 		return nil, err
 	}
-	return tx.win(index, op, s)
+	// The rivals' home is the item that the win makes, since no version has their file with these records.
+	rest := &catalog.Home{Path: op.GetPath(), TrashId: tx.nextTrashID(), ItemPath: op.GetPath()}
+	patched, err := tx.win(index, op, s)
+	if err != nil || !outlivesItsFile(&tx.plan.Steps[index]) {
+		return patched, err
+	}
+	return patched, tx.setHome(index, rest)
 }
 
 // start is the file that the edits of a save were made to.
@@ -213,7 +219,8 @@ func (tx transaction) saveBeside(index int, op *api.Patch) (*api.Patched, error)
 	}
 	patched, err := tx.saveToTrash(index, op, other)
 	save := op.GetSave()
-	if err != nil || save.GetStage() != api.Save_FINISHED {
+	_, remembered := other.FindWriter(save.GetWriter(), other.Opened(other.ID))
+	if err != nil || save.GetStage() != api.Save_FINISHED || !remembered {
 		return patched, err
 	}
 	forget := &api.Save{Writer: save.GetWriter(), Number: save.GetNumber(), Stage: api.Save_FINISHED}

@@ -101,6 +101,23 @@ func TestEveryShortStory(t *testing.T) {
 	}
 }
 
+func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
+	for name, story := range map[string]onefile.Story{
+		"appender beside a rewrite":       "c put; a1 open at2 sync; a2 log; b1 trunc; a2 write sync; a1 at0",
+		"shared file removed":             "c put; a1 open; b1 open at1 sync; a1 at0 sync; c rm",
+		"shared file replaced":            "a1 open; b1 open; c put; b1 write",
+		"restored while open":             "a1 trunc write sync; c rm restore",
+		"removed without bytes":           "a1 trunc; c rm",
+		"directory removed before a save": "c put; a1 open; c rmdir; a1 write",
+		"replaced and removed":            "a1 trunc write sync; c put rm",
+		"old move":                        "a1 trunc write sync; a away; c mv age restart",
+		"closed after a lost lock":        "a hold; a1 trunc; a away",
+		"removal after a short append":    "c put; a1 log write exit; c tidy",
+	} {
+		t.Run(name, func(t *testing.T) { keepsPromises(t, story) })
+	}
+}
+
 func searchStories(t *testing.T, scope onefile.Scope) {
 	const maxReports = 3 // There are so many for each kind of breach.
 	played, digest := 0, fnv.New32()

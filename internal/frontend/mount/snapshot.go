@@ -107,6 +107,7 @@ type editsRecord struct {
 	Mode, UID, GID            []uint32
 	Unprivileged, FromScratch bool
 	Ctime                     int64
+	Wrote                     int64
 }
 
 func listOf[T any](value *T) []T {
@@ -235,7 +236,7 @@ func recordFile(file *openFile, bytes write.State) fileRecord {
 	if e := file.unsaved; e != nil {
 		r.Unsaved = &editsRecord{
 			listOf(e.size), listOf(e.mtime), listOf(e.mode), listOf(e.uid), listOf(e.gid),
-			e.unprivileged, e.fromScratch, e.ctime,
+			e.unprivileged, e.fromScratch, e.ctime, e.wrote,
 		}
 	}
 	return r
@@ -444,7 +445,7 @@ func restoreFile(r fileRecord, first *node) *openFile {
 	file.lostStart = r.LostStart
 	if e := r.Unsaved; e != nil {
 		file.unsaved = &edits{
-			firstOf(e.Size), firstOf(e.Mtime), firstOf(e.Mode), firstOf(e.UID), firstOf(e.GID),
+			e.Wrote, firstOf(e.Size), firstOf(e.Mtime), firstOf(e.Mode), firstOf(e.UID), firstOf(e.GID),
 			e.Unprivileged, e.FromScratch, e.Ctime,
 		}
 	}

@@ -15,6 +15,7 @@ var knownBugs = []struct {
 	condition func(*record) bool
 }{
 	{"RivalsThatPart", []Breach{Mixed, Part, NeverWhole}, (*record).partedAfterSharing},
+	{"OldMoveOfASuccessor", []Breach{Refused}, (*record).oldMoveOfSuccessor},
 }
 
 // KnownAs returns the name of the open bug that explains a violation, or "".
@@ -59,23 +60,6 @@ func (r *record) replacedAt(o *opening) moment {
 	return never
 }
 
-// sharedBefore reports whether a writer on another machine had the file open at the same time, before some moment.
-func (r *record) sharedBefore(o *opening, at moment) bool {
-	return at != never && slices.ContainsFunc(r.openings, func(other *opening) bool {
-		return other.ofDescriptor() && other.machine() != o.machine() && other.opened < at &&
-			other.mayActAfter(max(o.opened, other.opened+1))
-	})
-}
-
-// An open file was replaced, and another descriptor of its own mount appended while it was open.
-func (r *record) appenderBesideRewrite() bool {
-	return slices.ContainsFunc(r.outputs, func(o *output) bool {
-		return o.Verb != "log" && r.replacedAt(o.opening) != never && slices.ContainsFunc(r.changes, func(c *change) bool {
-			return c.kind == appended && c.by.machine() == o.machine() && o.openAt(c.made)
-		})
-	})
-}
-
 // Two machines made or emptied a file that had no bytes, and nothing is wrong with any file that the tree had.
 func (r *record) partedAfterSharing() bool {
 	tree := *r
@@ -86,77 +70,12 @@ func (r *record) partedAfterSharing() bool {
 	})
 }
 
-// A file was removed while it was open, and two machines had had it open for writing at once.
-func (r *record) sharedFileRemoved() bool {
-	return r.anyWriter(func(o *opening) bool { return r.sharedBefore(o, r.during(o, "rm", "rmdir", "tidy")) })
-}
-
-// A file was replaced while it was open, and two machines had had it open for writing at once.
-func (r *record) sharedFileReplaced() bool {
-	return r.anyWriter(func(o *opening) bool {
-		return slices.ContainsFunc(r.outputs, func(other *output) bool {
-			replaces := other.rewrite && other.machine() != o.machine() && o.openAt(other.began)
-			return replaces && r.sharedBefore(o, other.opened)
-		})
-	})
-}
-
-// A file was restored from the trash while it was open.
-func (r *record) restoredWhileOpen() bool {
-	return r.anyWriter(func(o *opening) bool { return r.during(o, "restore") != never })
-}
-
-// A file was removed while it was open, and its writer wrote nothing, or nothing since it was emptied.
-func (r *record) removedWithoutBytes() bool {
-	return r.anyWriter(func(o *opening) bool {
-		hasBytes := false
-		for _, c := range r.changes {
-			switch {
-			case c.tag != 0 && c.by.opening == o:
-				hasBytes = true
-			case c.tag == 0 && c.offset == 0:
-				hasBytes = false
-			}
-		}
-		return r.removedDuring(o) && !hasBytes
-	})
-}
-
-// The directory of an open file was removed while the file still counted as whole.
-func (r *record) directoryRemovedBeforeSave() bool {
-	return r.anyWriter(func(o *opening) bool {
-		at := r.during(o, "rmdir", "tidy")
-		return at != never && r.treeAt(at-1).whole
-	})
-}
-
-// An open file was replaced, and removed too.
-func (r *record) replacedAndRemoved() bool {
-	return r.anyWriter(func(o *opening) bool { return r.replacedAt(o) != never && r.removedDuring(o) })
-}
-
-// An open file was moved while its mount was cut off. The move left the history, and the server was restarted.
-func (r *record) oldMove() bool {
+// An open file was replaced, and then moved, while its mount was cut off. The move left the history, and the server
+// was restarted.
+func (r *record) oldMoveOfSuccessor() bool {
 	return r.anyWriter(func(o *opening) bool {
 		moved := r.during(o, "mv")
-		return r.wasCutOff(o.machine(), moved) && max(moved, r.during(o, "age"), r.during(o, "restart")) != never
-	})
-}
-
-// A file was released on a mount that had taken a lock and had then been cut off.
-func (r *record) closedAfterLostLock() bool {
-	return r.anyWriter(func(o *opening) bool {
-		return r.wasCutOff(o.machine(), min(o.released, never-1)+1) && r.happened(func(c outcome) bool {
-			return c.Is("hold", "lock") && c.machine() == o.machine() && c.err == nil
-		})
-	})
-}
-
-// A guarded removal began after the close of a log or of a replaced file, whose RELEASE was still queued.
-func (r *record) removalAfterShortAppend() bool {
-	return r.anyWriter(func(o *opening) bool {
-		return (o.Verb == "log" || r.replacedAt(o) != never) && r.happened(func(c outcome) bool {
-			return c.Verb == "tidy" && o.closed < c.at && c.at <= o.released
-		})
+		forgotten := max(moved, r.during(o, "age"), r.during(o, "restart")) != never
+		return forgotten && r.wasCutOff(o.machine(), moved) && r.replacedAt(o) < moved
 	})
 }

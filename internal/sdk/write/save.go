@@ -625,8 +625,8 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		if s.Gone {
 			s.Path, s.Entry = h.ref().Path, nil
 		}
-		if len(patch.Edits) > 0 {
-			h.detached = true
+		h.detached = h.detached || len(patch.Edits) > 0
+		if len(patch.Edits) > len(patch.Save.GetSent().GetEdits()) {
 			h.sent = &sent{Number: patch.Save.Number, Appended: h.appended.end(), Cut: uncut}
 		}
 	}
