@@ -12,8 +12,8 @@ import (
 func (w *Writer) Unfinished() bool { return w.handle.Base().Entry.GetUnfinished() }
 
 // UnfinishedFiles yields the paths of the unfinished files at or beneath a path, all of one version. It lists only the
-// directories that count an open file. Those leave out a file that was left unfinished before format 6, was made
-// from a part, or was saved to the trash. [View.Find] reads everything, and misses none.
+// directories that count an open file. Those leave out a file that was left unfinished before format 6, or was made
+// from a part or saved to the trash before format 7. [View.Find] reads everything, and misses none.
 func (v View) UnfinishedFiles(ctx context.Context, path string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
 		top, err := v.Stat(ctx, path)

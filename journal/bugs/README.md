@@ -39,6 +39,15 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A file that was removed under two writers came back without one's bytes](removed-under-two-writers-loses-a-write.md)
+- [A file that was restored while it was open stayed unfinished](restored-while-open-stays-unfinished.md)
+- [A restore missed an open file's last bytes, or brought back an earlier file](restore-picks-the-wrong-saved-item.md)
+- [An old move counted as a removal](old-move-counts-as-a-removal.md)
+- [An appender made an editor on its mount write into another's rewrite](appender-beside-a-rewrite.md)
+- [A closed file stayed unfinished until a lost lock was given up](restore-is-unfinished-after-a-lost-lock.md)
+- [`rm -r` conflicted with a close that had returned](rm-refused-after-a-short-append.md)
+- [A late append set a log's mtime back](late-append-moves-mtime-back.md)
+- [`cp` and `version create` missed a mount's copy of an unfinished file](clone-misses-an-unfinished-file.md)
 - [An append let two rewrites mix](an-append-lets-two-rewrites-mix.md)
 - [A save that had no answer was not sent again while its file stayed open](an-open-file-was-not-sent-again.md)
 - [After a take-over, a file that had long been open gave `ESTALE`](a-take-over-lost-old-readers.md)

@@ -70,12 +70,12 @@ func (r *record) partedAfterSharing() bool {
 	})
 }
 
-// An open file was replaced, and then moved, while its mount was cut off. The move left the history, and the server
+// An open file was both replaced and moved while its mount was cut off. The move left the history, and the server
 // was restarted.
 func (r *record) oldMoveOfSuccessor() bool {
 	return r.anyWriter(func(o *opening) bool {
 		moved := r.during(o, "mv")
 		forgotten := max(moved, r.during(o, "age"), r.during(o, "restart")) != never
-		return forgotten && r.wasCutOff(o.machine(), moved) && r.replacedAt(o) < moved
+		return forgotten && r.wasCutOff(o.machine(), moved) && r.replacedAt(o) != never
 	})
 }
