@@ -94,6 +94,18 @@ func (r Reader) PartsFrom(home *Entry, op *api.Patch) (bool, error) {
 	return r.hasBytesIn(op, home, touches(op).Without(output.GetSaved()))
 }
 
+// CheckRivalsKnown refuses the edits of a writer who has yet to hear that it shares this home with rivals.
+func (e *Entry) CheckRivalsKnown(op *api.Patch) error {
+	w, _ := e.recordAtHome(op.GetSave().GetWriter())
+	if output := op.GetSave().GetOutput(); w.Rival && output != nil && !output.GetRivals() && len(op.GetEdits()) > 0 {
+		return errRivals(op.GetPath())
+	}
+	return nil
+}
+
+// IsBaseOf reports whether a home has just the bytes that the writer of a save has seen.
+func (e *Entry) IsBaseOf(op *api.Patch) bool { return baseContent(op) == e.fingerprint() }
+
 // SaveAtHome returns the change that puts the next state of a home in the trash. The item keeps the content's birth.
 // The change has no type if the save leaves the home as it is.
 func (e *Editor) SaveAtHome(op *api.Patch, home Displaced, copied map[int][]extent.Extent, live Liveness) (Effect, error) {

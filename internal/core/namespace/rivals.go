@@ -235,7 +235,7 @@ func (e *Editor) PartRivals(op *api.Patch) (Effect, error) {
 	for w := range like.Named() {
 		if w.Opened == opened && (w.Rival || (common && w.Name == op.GetSave().GetWriter())) {
 			w.rest(e.version)
-			records = append(records, w.record(resting)...)
+			records = append(records, w.record(w.state())...)
 		}
 	}
 	like.setWriterSet(like.writerSet().with(writerSet(records)))

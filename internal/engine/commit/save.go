@@ -170,7 +170,11 @@ func (tx transaction) takeSaveStart(index int, op *api.Patch) (start, error) {
 	if file.Kind() != api.Kind_FILE {
 		return start{}, api.Errorf(api.Code_INVALID, from.GetPath(), "the start of a save must be a regular file")
 	}
-	return start{file: file, external: prepared[0]}, nil
+	s := start{file: file, external: prepared[0]}
+	if s.isHome() {
+		return s, file.CheckRivalsKnown(op)
+	}
+	return s, nil
 }
 
 // secureStart fails as EXPIRED unless a start has all that its writer has saved, and the collector has left it alone.
@@ -234,6 +238,7 @@ func (tx transaction) saveBeside(index int, op *api.Patch) (*api.Patched, error)
 // win puts the writer's own file in the place of the one that has replaced it.
 func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, error) {
 	op = proto.CloneOf(op)
+	unseen := s.isHome() && !s.file.IsBaseOf(op)
 	if s.isHome() {
 		op.Save.Output = nil // It comes back with the bytes of all who share it.
 	}
@@ -259,6 +264,7 @@ func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, erro
 		return nil, err
 	}
 	patched.Result = api.Save_WON
+	patched.Unseen = patched.GetUnseen() || unseen
 	patched.FromPart = patched.GetFromPart() || lacks
 	patched.Trashed = patched.GetTrashed() || s.file != nil
 	if s.isHome() {

@@ -103,16 +103,22 @@ func TestEveryShortStory(t *testing.T) {
 
 func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 	for name, story := range map[string]onefile.Story{
-		"appender beside a rewrite":       "c put; a1 open at2 sync; a2 log; b1 trunc; a2 write sync; a1 at0",
-		"shared file removed":             "c put; a1 open; b1 open at1 sync; a1 at0 sync; c rm",
-		"shared file replaced":            "a1 open; b1 open; c put; b1 write",
-		"restored while open":             "a1 trunc write sync; c rm restore",
-		"removed without bytes":           "a1 trunc; c rm",
-		"directory removed before a save": "c put; a1 open; c rmdir; a1 write",
-		"replaced and removed":            "a1 trunc write sync; c put rm",
-		"old move":                        "a1 trunc write sync; a away; c mv age restart",
-		"closed after a lost lock":        "a hold; a1 trunc; a away",
-		"removal after a short append":    "c put; a1 log write exit; c tidy",
+		"appender beside a rewrite":            "c put; a1 open at2 sync; a2 log; b1 trunc; a2 write sync; a1 at0",
+		"shared file removed":                  "c put; a1 open; b1 open at1 sync; a1 at0 sync; c rm",
+		"shared file replaced":                 "a1 open; b1 open; c put; b1 write",
+		"restored while open":                  "a1 trunc write sync; c rm restore",
+		"removed without bytes":                "a1 trunc; c rm",
+		"directory removed before a save":      "c put; a1 open; c rmdir; a1 write",
+		"replaced and removed":                 "a1 trunc write sync; c put rm",
+		"old move":                             "a1 trunc write sync; a away; c mv age restart",
+		"closed after a lost lock":             "a hold; a1 trunc; a away",
+		"removal after a short append":         "c put; a1 log write exit; c tidy",
+		"rewrites in turn":                     "a1 trunc; b1 open; c1 open empty sync; a1 at0 sync; b1 at0 sync; a1 at0 sync",
+		"a rival that wins a shared file back": "a1 trunc; b1 trunc at0 at1 close; c put; a1 at2 sync at0",
+		"a rival in the trash":                 "a1 trunc; b1 trunc at0 at1 close; c rm; a1 at2 sync at0",
+		"two logs in the trash":                "a1 log write sync; b1 log; c rm; a1 write sync; b1 write sync; a1 write sync; b1 write",
+		"restored after a save to the trash":   "a1 log write sync; c rm; a1 write sync; c restore; a1 write sync write",
+		"a shared file that is won back":       "c put; a1 open at0 sync; b1 open at1 sync; c put; b1 at2 close",
 	} {
 		t.Run(name, func(t *testing.T) { keepsPromises(t, story) })
 	}

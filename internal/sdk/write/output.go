@@ -190,7 +190,7 @@ func (h *Handle) outputBefore(r request, patch *api.Patch, patched *api.Patched,
 			o.drop(h.base.place())
 		}
 		o.drop(former)
-		o.Joined = o.Joined && !h.rivals
+		o.Joined = (o.Joined && !h.rivals) || (s.Merged && patched.GetResult() == api.Save_WON)
 		o.Rival, o.Seen = nil, nil
 	case h.rivals && !o.Emptied && s.Merged && len(o.Saved) == 0 && len(r.equal) == 0 && patch.WritesBytes():
 		return o, false // It only made the file, and has begun beside the others' bytes, as a rank does.
