@@ -358,6 +358,9 @@ func (f *fileSystem) fill(n *node, out *fuse.Attr) time.Duration {
 	n.shown().fill(out)
 	out.Ino = n.id.inode()
 	if f.OwnAll {
+		if f.Hiding != nil {
+			f.Hiding(out)
+		}
 		out.Owner = f.owner
 	}
 	if n.gone != nil {

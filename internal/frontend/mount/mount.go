@@ -60,6 +60,8 @@ type Config struct {
 	AllowOther bool
 	// OwnAll shows every entry as the mounter's. It is for a user namespace, which has no other user.
 	OwnAll bool
+	// Hiding, if it is set, is told the true attributes of each entry that OwnAll shows. It must not use the mount.
+	Hiding func(*fuse.Attr)
 	// TraceParts is the directory of a pinned mount that lies beneath overlayfs, if any: see parts.go.
 	TraceParts string
 	// TakeOver replaces the process that serves the directory, which is Replaceable and has the same Spool.
