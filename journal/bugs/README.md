@@ -650,6 +650,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A worker that was terminated long after the command passed for a stopped helper](worker-terminated-after-the-command-is-published.md)
 - [A killed writer's part passed for whole if its parent never waited](killed-process-substitution-is-published-whole.md)
 - [A user's task opened a moved and edited file to its own group](users-task-opens-a-moved-and-edited-file-to-its-own-group.md)
+- [A copy in a user's task was opened to the user's primary group](users-copy-gets-the-primary-group.md)
 - [A task failed for a stopped helper that had a log](task-fails-for-a-stopped-helper-that-has-a-log.md)
 
 **Waits, refusals and cost**

@@ -5,6 +5,7 @@ package workspace
 // These tests are about who may use what a task has published.
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -88,6 +89,33 @@ func TestAUsersTaskTellsCopiesAndEditsFromMoves(t *testing.T) {
 			r.give("/run/d/f", 0o640, 7, 8)
 			r.start("set -e; "+c.script, job{Unprivileged: true}).exits(0)
 			r.allows(c.want)
+		})
+	}
+}
+
+func TestAUsersCopyThatKeepsTimesKeepsTheGroup(t *testing.T) {
+	t.Parallel()
+	const script = `set -e; cp -p d/f copied; cp -p d/f edited; echo more >>edited; cat edited; cp -p ../outside .
+		cp -rp d e; echo 1 >e/new; mkdir x; tar -c d | tar -x -C x; cp -p d/f over; cp -p d/f shared; cp -p twin1 twin
+		cp d/f plain; gzip -k d/f; cat twin2; `
+	const want = `/run/copied=640:1000:8 /run/d/f.gz=640:1000:8 /run/edited=640:1000:8 /run/outside=640:1000:9
+		/run/e=750:1000:8 /run/e/f=640:1000:8 /run/x/d=750:1000:8 /run/x/d/f=640:1000:8 /run/over=600:7:9 /run/shared/f=640:1000:8
+		/run/twin=600:1000:1000 /run/plain=640:1000:1000 /run/e/new=644:1000:1000`
+	for name, code := range map[string]int{"at once": 0, "later": 42} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.start(`set -e; umask 027; cd run; mkdir d; mkdir -m 2770 shared; echo secret | tee d/f over twin1 twin2 ../outside
+				chown 7:8 d d/f twin1; chown 7:9 over twin2 ../outside shared
+				touch -d @1.5 d d/f; touch -d @2.5 twin1 twin2; touch -d @3.5 ../outside shared`, job{Command: Command{Path: "/"}}).exits(0)
+			r.start(fmt.Sprint(script, "exit ", code), job{Unprivileged: true}).exits(code)
+			if code != 0 {
+				_, err := r.publish(r.kept(Failed), Again{})
+				r.ok(err)
+				// This process is outside the user's namespace, where the user has other ids.
+				r.allows(strings.ReplaceAll(want, ":1000", ":0"))
+				return
+			}
+			r.allows(want)
 		})
 	}
 }

@@ -157,6 +157,11 @@ func (t *task) restoreOwners(ctx context.Context, top *node) error {
 	if err != nil {
 		return err
 	}
+	if t.shown == nil {
+		if t.shown, err = t.loadGroups(); err != nil {
+			return err
+		}
+	}
 	top.takeOwners(top.former)
 	strays := t.restoreBeneath(top, false, gone)
 	gone.shieldStrays(top, strays)
@@ -173,7 +178,8 @@ func (t *task) restoreBeneath(dir *node, inSetgid bool, gone *departures) (stray
 			n.gid = dir.gid
 		}
 		t.restoreOwner(dir, n, gone)
-		if !setgid && n.isNew() && n.isReadByGroup() && n.original() == nil && gone.namesake(dir, n) == nil {
+		traced := t.restoreSourcesGroup(n)
+		if !setgid && !traced && n.isNew() && n.isReadByGroup() && n.original() == nil && gone.namesake(dir, n) == nil {
 			strays = append(strays, n)
 		}
 		beneath := t.restoreBeneath(n, setgid, gone)
@@ -211,6 +217,34 @@ func (t *task) restoreOwner(dir, n *node, gone *departures) {
 			n.gid = original.NumberAttr(api.GIDAttr, noID)
 		}
 	}
+}
+
+// restoreSourcesGroup is for a copy that has taken its source's times along, and no attribute: see groups.go.
+// It reports whether n is one. If it is in doubt which group that is to have, no group gets rights of its own.
+func (t *task) restoreSourcesGroup(n *node) bool {
+	if !n.isNew() || n.isSpecial() || !groupMatters(n.mode) {
+		return false
+	}
+	var gid uint32
+	var found bool
+	switch original := n.original(); {
+	case original == nil:
+		gid, found = t.shown.ofSource(n, t.Began)
+	case n.rewrites() && sameEntry(original, n.former) && n.mtime != n.former.GetMtimeNs():
+		// A copy over this file cannot be told from touch -r.
+		gid, found = t.shown.find(traceOf(n.mode, n.mtime, n.size))
+		if gid != n.access().gid {
+			gid = mixedGroups
+		}
+	}
+	switch {
+	case !found || gid == n.access().gid:
+	case gid == mixedGroups:
+		n.mode = localmode.InOtherGroup(n.mode)
+	default:
+		n.gid = gid
+	}
+	return found
 }
 
 func groupMatters(mode uint32) bool { return localmode.InOtherGroup(mode) != mode }

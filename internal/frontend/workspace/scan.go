@@ -36,6 +36,7 @@ type node struct {
 	size     int64
 	mtime    int64
 	ctime    int64
+	atime    int64
 	xattrs   map[string]string
 	children []*node
 
@@ -151,7 +152,7 @@ func (w *work) readNode(path, name, dirOrigin string) (*node, error) {
 	n := &node{
 		path: path, mode: localmode.WithoutACL(s.Mode, []byte(xattrs[localmode.ACLXattr])),
 		uid: s.Uid, gid: s.Gid, rdev: s.Rdev, size: s.Size,
-		mtime: api.Nanoseconds(time.Unix(s.Mtim.Unix())), ctime: s.Ctim.Nano(), xattrs: xattrs,
+		mtime: api.Nanoseconds(time.Unix(s.Mtim.Unix())), ctime: s.Ctim.Nano(), atime: s.Atim.Nano(), xattrs: xattrs,
 	}
 	if dirOrigin != "" {
 		n.slot = api.Join(dirOrigin, name)

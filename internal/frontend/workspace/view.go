@@ -60,9 +60,13 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	if err != nil {
 		return v, err
 	}
+	hiding, err := t.startGroups()
+	if err != nil {
+		return v, err
+	}
 	v.pinned, err = mount.Start(ctx, tree, mount.Config{
 		Client: t.Client, At: t.Version, Logger: t.Logger, AllowOther: !t.Unprivileged, OwnAll: t.Unprivileged,
-		Source: pinnedSource(t.Tree), TraceParts: string(t.Path),
+		Source: pinnedSource(t.Tree), TraceParts: string(t.Path), Hiding: hiding,
 	})
 	if err != nil {
 		return v, blame("a task needs FUSE", err)
@@ -131,7 +135,7 @@ func (t *task) mountOverlay(lower, scratch string) error {
 		defer unix.Close(fd)
 		options += fmt.Sprintf(",%s=/proc/self/fd/%d", name, fd)
 	}
-	return unix.Mount(viewSource, lower, "overlay", mountFlags, options)
+	return unix.Mount(viewSource, lower, "overlay", mountFlags|unix.MS_NOATIME, options) // See groups.go.
 }
 
 // contains reports whether a local path leads into the task's directory.

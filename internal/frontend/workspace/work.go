@@ -87,6 +87,7 @@ type work struct {
 	sent bool // The last commit may have landed.
 	// overlayTop is the top of the overlay, in the process that has mounted that.
 	overlayTop *os.File
+	shown      *shownGroups // It is nil until it is needed.
 }
 
 func (w *work) upper() string { return filepath.Join(w.dir, "files") }
@@ -170,6 +171,7 @@ func openWork(dir string) (*work, error) {
 // close leaves the lock to any process of the command that is still running.
 func (w *work) close() {
 	_ = w.overlayTop.Close() // It may be nil.
+	w.shown.close()
 	_ = w.lock.Close()
 }
 

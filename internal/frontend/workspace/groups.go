@@ -1,0 +1,142 @@
+//go:build linux
+
+package workspace
+
+// In a user namespace every entry seems to be of the user's own group. So a program that gives a copy its source's
+// mode and group, as cp -p, gzip and rsync -a do, opens it to the wrong one. Such programs copy times too, and by
+// those the source's group is found again: the supervisor notes them for each entry that the view shows.
+//
+// A mount shows the mtime as the atime, and the overlay keeps no atimes. So the atime still tells after the copy is changed.
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	groupsName = "groups"
+	// A note is a trace and a group, in that file.
+	noteSize = 12
+	maxNotes = 3 << 20
+	// mixedGroups stands for the group of a source that is not known for sure.
+	mixedGroups = noID
+)
+
+// A trace is a hash of what a copy may have in common with its source.
+type trace uint64
+
+// anySize is for a copy that may have another size than its source.
+const anySize = -1
+
+func traceOf(mode uint32, time, size int64) trace {
+	if mode&unix.S_IFMT != unix.S_IFREG {
+		size = anySize
+	}
+	return trace(xxhash.Sum64(fmt.Append(nil, mode&unix.S_IFMT, time, size)))
+}
+
+// shownGroups has the groups of the entries that a view has shown, if their modes set the group apart.
+type shownGroups struct {
+	mu     sync.Mutex
+	groups map[trace]uint32
+	notes  int      // Once there are maxNotes, entries may be missing.
+	file   *os.File // This has the notes, for the process that publishes kept work.
+}
+
+// loadGroups returns none for work that has no such file.
+func (w *work) loadGroups() (*shownGroups, error) {
+	notes, err := os.ReadFile(filepath.Join(w.dir, groupsName))
+	if err != nil && !os.IsNotExist(err) {
+		return nil, err
+	}
+	g := &shownGroups{groups: map[trace]uint32{}, notes: len(notes) / noteSize}
+	for ; len(notes) >= noteSize; notes = notes[noteSize:] {
+		g.groups[trace(binary.LittleEndian.Uint64(notes))] = binary.LittleEndian.Uint32(notes[8:])
+	}
+	return g, nil
+}
+
+// startGroups returns what the view is to tell of each entry that it shows.
+func (w *work) startGroups() (func(*fuse.Attr), error) {
+	w.keepAtimes()
+	file, err := os.OpenFile(filepath.Join(w.dir, groupsName), os.O_WRONLY|os.O_CREATE, 0o600)
+	w.shown = &shownGroups{groups: map[trace]uint32{}, file: file}
+	return w.shown.note, err
+}
+
+// keepAtimes is chattr +A of the empty layer, which all that is made there inherits. So no look at it changes an atime.
+func (w *work) keepAtimes() {
+	const noAtime = 0x80 // This is Linux's FS_NOATIME_FL.
+	top, err := os.Open(w.upper())
+	if err != nil {
+		return
+	}
+	defer top.Close()
+	if flags, err := unix.IoctlGetUint32(int(top.Fd()), unix.FS_IOC_GETFLAGS); err == nil {
+		_ = unix.IoctlSetPointerInt(int(top.Fd()), unix.FS_IOC_SETFLAGS, int(flags|noAtime)) // Otherwise only mtimes tell.
+	}
+}
+
+func (g *shownGroups) note(a *fuse.Attr) {
+	if !groupMatters(a.Mode) {
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	second := int64(a.Mtime) * 1e9
+	exact := second + int64(a.Mtimensec)
+	g.add(traceOf(a.Mode, exact, int64(a.Size)), a.Gid)
+	g.add(traceOf(a.Mode, exact, anySize), a.Gid)
+	g.add(traceOf(a.Mode, second, int64(a.Size)), a.Gid) // Tar keeps only whole seconds.
+}
+
+func (g *shownGroups) add(t trace, gid uint32) {
+	former, known := g.groups[t]
+	if known && former != gid {
+		gid = mixedGroups
+	}
+	if known && former == gid || g.notes >= maxNotes {
+		return
+	}
+	g.groups[t] = gid
+	g.notes++
+	if _, err := g.file.Write(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, uint64(t)), gid)); err != nil {
+		_ = g.file.Truncate(maxNotes * noteSize) // That says that some are missing, and takes no room.
+	}
+}
+
+// find returns the group that the first known one of some traces has.
+func (g *shownGroups) find(traces ...trace) (gid uint32, found bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, t := range traces {
+		if gid, found := g.groups[t]; found {
+			return gid, true
+		}
+	}
+	return mixedGroups, false
+}
+
+// ofSource returns the group of the entry of which a new one is a copy, if it is one. The task began at that time.
+func (g *shownGroups) ofSource(n *node, began int64) (gid uint32, found bool) {
+	gid, found = g.find(traceOf(n.mode, n.mtime, n.size), traceOf(n.mode, n.mtime, anySize), traceOf(n.mode, n.atime, anySize))
+	if n.isDir() && n.mtime%1e9 == 0 && n.mtime > began-1e9 { // It may be tar's copy of one that the task has made.
+		gid = mixedGroups
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return gid, found || g.notes >= maxNotes && min(n.mtime, n.atime) < began
+}
+
+func (g *shownGroups) close() {
+	if g != nil {
+		_ = g.file.Close() // It may be nil.
+	}
+}
