@@ -652,6 +652,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A user's task opened a moved and edited file to its own group](users-task-opens-a-moved-and-edited-file-to-its-own-group.md)
 - [A copy in a user's task was opened to the user's primary group](users-copy-gets-the-primary-group.md)
 - [A task failed for a stopped helper that had a log](task-fails-for-a-stopped-helper-that-has-a-log.md)
+- [A stopped helper left the job's own output unfinished](stopped-helper-leaves-the-jobs-own-output-unfinished.md)
+- [A task failed for a helper that it had killed, and other kills went unseen](task-fails-for-a-child-that-it-killed-long-before.md)
 
 **Waits, refusals and cost**
 

@@ -89,7 +89,7 @@ func findClosedFiles(at int64, members []process) (closedFiles, error) {
 	return closed, nil
 }
 
-// noteClosedFiles runs until ctx ends or the family is disturbed, and works for at most a twentieth of the time.
+// noteClosedFiles runs until the command ends, and works for at most a twentieth of the time. It keeps no note once the family is disturbed.
 // Each note is held back for one turn, since a writer's files are closed before anybody hears of its death.
 // If it fails, more files count as open.
 func (w *work) noteClosedFiles(ctx context.Context, f *family, v *view) {
@@ -100,12 +100,16 @@ func (w *work) noteClosedFiles(ctx context.Context, f *family, v *view) {
 	defer file.Close()
 	var c census
 	var note []byte
-	for pause := noteEvery; retry.Sleep(ctx, pause) && !f.disturbed.Load(); {
-		_, _ = file.WriteAt(note, 0) // The end of a longer note may stay behind it.
+	for pause := noteEvery; retry.Sleep(ctx, pause); {
+		if !f.disturbed.Load() {
+			_, _ = file.WriteAt(note, 0) // The end of a longer note may stay behind it.
+		}
 		began := time.Now()
 		at := fileClock()
 		members, self := c.descendants()
-		f.noteWriters(members, self, v)
+		if running := f.writers.look(members, self, v); !running {
+			return
+		}
 		if closed, err := findClosedFiles(at, members); err == nil {
 			note, _ = json.Marshal(closed)
 		}

@@ -140,12 +140,12 @@ func (v *view) addPlace(m ordinaryMount, path, here string) {
 	switch {
 	case api.Within(path, m.path):
 		place := filepath.Join(m.dir, strings.TrimPrefix(path, m.path))
-		v.places = append(v.places, place)
+		v.places[place] = "/"
 		if v.start == v.overlay || api.Within(here, m.dir) {
 			v.start = place
 		}
 	case api.Within(m.path, path):
-		v.places = append(v.places, m.dir)
+		v.places[m.dir] = filepath.Join("/", m.path[len(path):])
 	}
 }
 

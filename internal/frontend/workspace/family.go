@@ -7,22 +7,20 @@ package workspace
 //
 //	it ends by SIGPIPE                  well: its reader had had enough, as in "head <(yes)"
 //	it ends after the command           well only with exit code 0
-//	it was dead or dying by then        well, since commands stop their helpers; but not if it has crashed, is a writer
-//	                                    that has met SIGKILL, or if its signal has come to the supervisor too
+//	it was dead or dying by then        well, since commands stop their helpers; but not if it has crashed, is a worker
+//	                                    that has met SIGKILL (writers.go), or if its signal has come to the supervisor too
 //	it handles SIGTERM, and then ends   likewise, if it does so within stopTime, and no file but its streams was open
-//	                                    or has been written since the command's end
+//	                                    or has been written since the command's end (helpers.go)
 
 import (
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"os"
-	"path/filepath"
+	"os/signal"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -33,9 +31,6 @@ import (
 // echoTime is how long after the command's end a signal may be one that the command has had already.
 // What is sent to a whole job comes to the supervisor twice.
 const echoTime = time.Second
-
-// stopTime is how long after the command's end a process may take to end by a SIGTERM that the command has sent.
-const stopTime = 3 * time.Second
 
 var (
 	// stopSignals end the wait for orphans. The other signals that are caught may be mere notices.
@@ -60,34 +55,30 @@ type family struct {
 	endedAt   time.Time
 
 	names map[int]string                // These are the names of the processes that were last seen, by pid.
-	dying map[int]bool                  // These were dead or dying when the child ended.
+	dying map[int]bool                  // These were left when the child ended. With true, they were dead or dying.
 	early map[syscall.WaitStatus]bool   // Orphans have ended so, that were dead or dying by then.
 	late  map[syscall.WaitStatus]string // Other orphans have ended so. Each status has the name of one.
 
-	lastWriters map[int]process // These, or their descendants, had been seen writing in the view by the last look.
-	writers     sync.Map        // Those of them whose ends no parent may heed have a writerState here, by pid.
-	lostWriter  bool            // One of them has met SIGKILL while it did, as from the OOM killer.
+	writers writers
 
-	helpers     map[int]bool                  // These had a handler for SIGTERM when the child ended, so they may have been stopping.
-	stopped     map[syscall.WaitStatus]string // Such helpers have ended by SIGTERM, and are yet to be judged.
+	helpers     map[int]*helper
+	stopped     map[int]end // Such helpers have ended by SIGTERM, and are yet to be judged.
 	closedAtEnd closedFiles
-	logs        map[string]bool // The helpers' output and error streams led to these paths then.
 	stopTime    time.Duration
 }
 
-// writerState says why no parent may heed the end of a writer.
-type writerState int
-
-const (
-	orphaned writerState = iota // Its parent has ended.
-	unreaped                    // It has been dead for a whole turn, and its parent has not waited for it.
-)
+// end is how a process of some name has ended.
+type end struct {
+	status syscall.WaitStatus
+	name   string
+}
 
 func newFamily(signals <-chan os.Signal) *family {
 	return &family{
 		signals: signals, received: map[os.Signal]bool{}, names: map[int]string{}, dying: map[int]bool{},
 		early: map[syscall.WaitStatus]bool{}, late: map[syscall.WaitStatus]string{},
-		helpers: map[int]bool{}, stopped: map[syscall.WaitStatus]string{}, logs: map[string]bool{},
+		helpers: map[int]*helper{}, stopped: map[int]end{},
+		writers: writers{cut: map[string]bool{}, heeded: map[string]bool{}},
 	}
 }
 
@@ -129,82 +120,27 @@ func (f *family) reapUntil(pid int) error {
 			return exitOf(status)
 		case err == nil:
 			f.early[status] = true
-			_, wrote := f.writers.LoadAndDelete(reaped)
-			f.lostWriter = f.lostWriter || wrote && signalOf(status) == unix.SIGKILL
+			f.writers.reaped(reaped, status, false)
 		case !errors.Is(err, unix.EINTR):
 			return os.NewSyscallError("wait", err)
 		}
 	}
 }
 
-// runCommand runs a command in a directory. Its orphans become this process's children.
-func (f *family) runCommand(dir string, args []string) error {
+// runCommand runs a command in a view. Its orphans become this process's children.
+func (f *family) runCommand(v *view, args []string) error {
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return os.NewSyscallError("prctl", err)
 	}
 	args = append([]string{os.Args[0]}, args...)
-	err := f.run(args, envLaunchIn+"="+dir, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL})
-	left, _ := f.members()
+	err := f.run(args, envLaunchIn+"="+v.start, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL})
+	f.writers.end()
+	left, self := f.members()
 	for _, p := range left {
 		f.dying[p.pid] = p.isDying()
-		if p.handles(unix.SIGTERM) {
-			f.helpers[p.pid] = true
-			f.logs[p.link("fd/1")] = true
-			f.logs[p.link("fd/2")] = true
-		}
 	}
-	if len(f.helpers) > 0 {
-		f.closedAtEnd, _ = findClosedFiles(f.endedAt.UnixNano(), left) // If that fails, no file counts as closed.
-	}
+	f.noteHelpers(left, self, v)
 	return err
-}
-
-// noteWriters notes each process that has had a file of the view open for writing, or a descendant that had.
-// One that dies together with its parent, as under "timeout -s KILL", is the command's to report.
-func (f *family) noteWriters(members []process, self process, v *view) {
-	writers, parents := map[int]process{}, map[int]bool{}
-	for _, p := range slices.Backward(members) { // So children come before their parents.
-		before, wrote := f.lastWriters[p.pid]
-		if !wrote && !parents[p.pid] && !writesIn(p, v) {
-			continue
-		}
-		writers[p.pid] = p
-		parents[p.parent] = true
-		if before.exiting {
-			f.writers.Store(p.pid, unreaped)
-		} else if p.parent == self.pid && !p.exiting {
-			f.writers.Store(p.pid, orphaned)
-		}
-	}
-	f.lastWriters = writers
-}
-
-func writesIn(p process, v *view) bool {
-	open, _ := p.openForWriting()
-	return slices.ContainsFunc(open, func(fd string) bool {
-		path, _ := os.Readlink(fd)
-		return v.contains(path)
-	})
-}
-
-// judgeHelpers takes the stopped helpers for ones that the command has stopped, unless they may have cut off a file
-// that is none of their logs. If it does, it returns the logs that they may have cut off.
-func (f *family) judgeHelpers(w *work, v *view) (logs []string) {
-	if len(f.stopped) == 0 {
-		return nil
-	}
-	written, err := w.writtenSince(f.closedAtEnd)
-	isNoLog := func(path string) bool {
-		return !slices.ContainsFunc(v.places, func(place string) bool { return f.logs[filepath.Join(place, path)] })
-	}
-	if err != nil || slices.ContainsFunc(written, isNoLog) {
-		maps.Copy(f.late, f.stopped)
-		return nil
-	}
-	for status := range f.stopped {
-		f.early[status] = true
-	}
-	return written
 }
 
 // hasChildren counts zombies too. With P_PGID it counts only those in this process's group.
@@ -233,13 +169,14 @@ func (f *family) reap() {
 		switch {
 		case pid <= 0:
 			return
+		case status.Stopped():
+			f.passOn(pid, status)
 		case f.dying[pid]:
 			f.early[status] = true
 			delete(f.dying, pid)
-			state, _ := f.writers.Load(pid)
-			f.lostWriter = f.lostWriter || state == unreaped && signalOf(status) == unix.SIGKILL
-		case f.helpers[pid] && signalOf(status) == unix.SIGTERM && time.Since(f.endedAt) < f.stopTime:
-			f.stopped[status] = f.names[pid]
+			f.writers.reaped(pid, status, true)
+		case f.helpers[pid] != nil && signalOf(status) == unix.SIGTERM && time.Since(f.endedAt) < f.stopTime:
+			f.stopped[pid] = end{status, f.names[pid]}
 		default:
 			f.late[status] = f.names[pid]
 		}
@@ -279,6 +216,9 @@ func hasStream(p process) bool {
 func (f *family) await(ctx context.Context, v *view, log *slog.Logger) error {
 	slow := time.AfterFunc(3*time.Second, func() { log.Warn("waiting for processes that the command has left") })
 	defer slow.Stop()
+	children := make(chan os.Signal, 1) // A traced helper waits at each signal until it is passed on.
+	signal.Notify(children, unix.SIGCHLD)
+	defer signal.Stop(children)
 	for {
 		if !f.isWorking(v) {
 			err := v.freeze()
@@ -301,6 +241,7 @@ func (f *family) await(ctx context.Context, v *view, log *slog.Logger) error {
 			}
 		case <-ctx.Done():
 			return errInterrupted
+		case <-children:
 		case <-time.After(10 * time.Millisecond):
 		}
 	}
@@ -311,7 +252,7 @@ func signalOf(status syscall.WaitStatus) os.Signal { return syscall.Signal(max(c
 
 // isUnbidden reports whether a signal that has ended an early orphan is taken for none of the command's.
 func (f *family) isUnbidden(s os.Signal) bool {
-	return slices.Contains(crashSignals, s) || f.lostWriter && s == unix.SIGKILL
+	return slices.Contains(crashSignals, s) || f.writers.lost && s == unix.SIGKILL
 }
 
 // badEnds returns the statuses of the orphans that have not ended well.

@@ -6,10 +6,13 @@ package workspace
 
 import (
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -24,6 +27,24 @@ const untilJudged = `until [ -e "$SPOOL/$PPID" ]; do sleep 0.01; done; `
 // slowHelper starts a helper and stops it. That ends after the command.
 const slowHelper = "mkfifo p; (trap '" + untilJudged + "exit 143' TERM; echo >p; while :; do sleep 0.01; done) & " +
 	"read _ <p; rm p; kill $!"
+
+// slowWrapper is slowHelper with a log, and with a child to which it passes the signal on.
+const slowWrapper = "mkfifo p; (trap '" + untilJudged + "kill $!; wait; exit 143' TERM; " +
+	"sh -c 'echo >p; exec sleep 1000' & wait) >log & read _ <p; rm p; kill $!"
+
+// needTracing skips the test unless a process may trace its child.
+func (r *rig) needTracing() {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	child := exec.Command("sleep", "1000")
+	r.ok(child.Start())
+	err := unix.PtraceSeize(child.Process.Pid)
+	child.Process.Kill()
+	child.Wait()
+	if err != nil {
+		r.Skip("no ptrace here:", err)
+	}
+}
 
 func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 	t.Parallel()
@@ -41,7 +62,10 @@ func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 		"a stopped helper":              {"mkfifo p; sh -c 'echo >p; exec sleep 1000' & read _ <p; rm p; kill $!", 0, "f=1"},
 		"a helper that is slow to stop": {slowHelper, 0, "f=1"},
 		"a writer that is slow to stop": {"exec 3>>f; " + slowHelper, 1, "f?"},
-		"a helper that has a log":       {"{ " + slowHelper + "; } >log", 0, "f=1 log?"},
+		"a helper that has a log":       {"{ " + slowHelper + "; } >log", 0, "f=1 log="},
+		"a helper that then ignores it": {strings.Replace(slowHelper, "trap '", `trap 'trap "" TERM; echo >q; `, 1) +
+			"; until [ -s q ]; do sleep 0.01; done; rm q", 0, "f=1"},
+		"a helper that stops its child": {slowWrapper, 0, "f=1 log?"},
 		"an unheard speaker":            {"(" + untilJudged + "exec sh -c 'kill -PIPE $$') &", 0, "f=1"},
 		"failed":                        {"(" + untilJudged + "exit 3) &", 1, "f=1"},
 		"killed":                        {"(" + untilJudged + "exec sh -c 'kill -KILL $$' >>f) &", 1, "f?"},
@@ -51,6 +75,9 @@ func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
+			if strings.Contains(c.want, "log=") {
+				r.needTracing()
+			}
 			r.start("echo 1 >f; "+c.script, job{TellOfEnd: true}).exits(c.code)
 			if c.code != 0 {
 				r.has("/run", "")
@@ -66,6 +93,87 @@ func TestAWorkerThatIsTerminatedLongAfterTheCommandFailsTheTask(t *testing.T) {
 	r := newRig(t)
 	r.start("echo 1 >f; "+slowHelper, job{TellOfEnd: true, StopTime: time.Nanosecond}).exits(1, "143")
 	r.has("/run", "")
+}
+
+func TestAWorkerThatIsTerminatedSoonAfterTheCommandFailsTheTask(t *testing.T) {
+	r := newRig(t)
+	r.needTracing()
+	const script = `mkfifo p; sh -c 'trap "exit 143" TERM; echo 1 >>out; echo >p
+		until [ -e "$SPOOL/$0" ]; do sleep 0.01; done; echo $$; while :; do sleep 0.01; done' $PPID & read _ <p; rm p; ` + pause
+	task := r.start(script, job{TellOfEnd: true}).paused()
+	r.awaitLook() // So the file has an earlier time than the command's end.
+	io.WriteString(task.in, "\n")
+	r.ok(unix.Kill(task.pid(), unix.SIGTERM))
+	task.exits(1, "143")
+	r.has("/run", "")
+}
+
+func (p *running) pid() int {
+	pid, err := strconv.Atoi(p.line())
+	p.ok(err)
+	return pid
+}
+
+func TestAnOutputThatAStoppedHelperHasInheritedIsWhole(t *testing.T) {
+	r := newRig(t)
+	r.needTracing()
+	helper := strings.NewReplacer(">log", "", "rm p;", "rm p; { "+pause+"; } >&3;").Replace(slowWrapper)
+	task := r.start("exec 3>&1 >out; echo 1; "+helper, job{TellOfEnd: true}).paused()
+	r.awaitLook()
+	task.exits(0)
+	r.has("/run", "out=1")
+}
+
+// Each script prints the id of a writer, which is killed while the command runs.
+func TestWhatAKilledWriterLeavesNeverPassesForWhole(t *testing.T) {
+	t.Parallel()
+	const writer = `sh -c 'echo $$ >&9; exec sleep 1000'`
+	for name, c := range map[string]struct {
+		script string
+		signal syscall.Signal
+		code   int
+		want   string
+	}{
+		"a helper with a log":      {"(" + writer + " >server.log &); read _", unix.SIGKILL, 0, "f=1 server.log?"},
+		"a helper with its errors": {"(" + writer + " >told 2>&1 &); read _", unix.SIGKILL, 0, "f=1 told?"},
+		"a log that is then moved": {"(" + writer + " >log &); read _; mv log out", unix.SIGKILL, 1, "f? out?"},
+		"a job with an output":     {"(" + writer + " >out &); read _", unix.SIGKILL, 1, "f? out?"},
+		"a filter":                 {"(: | " + writer + " >log &); read _", unix.SIGKILL, 1, "f? log?"},
+		"a terminated filter":      {"(: | " + writer + " >out &); read _", unix.SIGTERM, 0, "f=1 out?"},
+		"a recipe of make":         {writer + " >out; read _; exit 2", unix.SIGKILL, 2, "f=1 out?"},
+		"a helper that is awaited": {writer + " >log; read _", unix.SIGKILL, 0, "f=1 log="},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			task := r.start("exec 9>&1; echo 1 >f; "+c.script, job{Command: Command{PublishFailed: true}})
+			pid := task.pid()
+			handle, err := unix.PidfdOpen(pid, 0)
+			r.ok(err)
+			defer unix.Close(handle)
+			r.await("it is an orphan, if it is to be one", func() bool {
+				p, _ := readProcess(strconv.Itoa(pid))
+				parent, found := readProcess(strconv.Itoa(p.parent))
+				return c.script[0] != '(' || found && parent.name != "sh"
+			})
+			r.awaitLook()
+			r.ok(unix.Kill(pid, c.signal))
+			r.await("it is reaped", func() bool { return unix.Kill(pid, 0) != nil })
+			if c.code == 2 && unix.IoctlPidfdInfo(handle, &unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}) != nil {
+				t.Skip("this kernel does not tell how another's child has ended")
+			}
+			task.exits(c.code)
+			r.has("/run", c.want)
+		})
+	}
+}
+
+func TestAWriterThatIsKilledWithItsParentLeavesItsFileUnfinished(t *testing.T) {
+	r := newRig(t)
+	const script = `echo 1 >f; mkfifo p; setsid sh -c '(echo >p; exec sleep 1000) >out & read _ <p; rm p; ` + pause + `; kill -KILL 0'; :`
+	task := r.start(script, job{}).paused()
+	r.awaitLook()
+	task.exits(0)
+	r.has("/run", "f=1 out?")
 }
 
 func TestADaemonThatWritesNothingIsNotWaitedFor(t *testing.T) {

@@ -52,11 +52,17 @@ func (p process) signalSet(name string) uint64 {
 	return bits
 }
 
-func (p process) handles(s unix.Signal) bool { return p.signalSet("SigCgt")&(1<<(s-1)) != 0 }
+// handles counts a signal that is ignored too, since timeout ignores the one that it is passing on.
+func (p process) handles(s unix.Signal) bool {
+	return (p.signalSet("SigCgt")|p.signalSet("SigIgn"))&(1<<(s-1)) != 0
+}
+
+// awaits reports whether p has been sent a signal that it has yet to take.
+func (p process) awaits(s unix.Signal) bool { return p.signalSet("ShdPnd")&(1<<(s-1)) != 0 }
 
 // isDying reports whether p is exiting, or has been sent a signal that it has neither blocked nor handled.
 func (p process) isDying() bool {
-	pending := p.signalSet("ShdPnd") &^ p.signalSet("SigBlk") &^ (1 << (unix.SIGCHLD - 1))
+	pending := p.signalSet("ShdPnd") &^ p.signalSet("SigBlk") &^ p.signalSet("SigCgt") &^ (1 << (unix.SIGCHLD - 1))
 	now, _ := readProcess(strconv.Itoa(p.pid)) // It may have taken its signal just now.
 	return pending != 0 || now.exiting
 }

@@ -216,8 +216,12 @@ func (t *task) scan(ctx context.Context) (*node, error) {
 			n.cut = !closed.has(n.path, n.ctime) && !onlyCopied
 		}
 	}
+	cut := map[string]bool{}
+	for _, path := range t.CutLogs {
+		cut[string(path)] = true
+	}
 	for n := range top.all {
-		n.cut = n.cut || slices.ContainsFunc(t.CutLogs, func(path []byte) bool { return string(path) == n.path })
+		n.cut = n.cut || cut[n.path]
 	}
 	return top, nil
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -142,7 +143,9 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	helpers.Go(func() { t.uploads.follow(ctx, t.work) })
 	helpers.Go(func() { t.noteClosedFiles(ctx, processes, v) })
 
-	failure = processes.runCommand(v.start, command.Args)
+	runtime.LockOSThread() // A tracer is a thread.
+	defer runtime.UnlockOSThread()
+	failure = processes.runCommand(v, command.Args)
 	if t.afterCommand != nil {
 		t.afterCommand()
 	}
@@ -151,8 +154,8 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 		defer time.AfterFunc(lastWords, cancel).Stop()
 	}
 	err := processes.await(ctx, v, t.Logger)
-	for _, path := range processes.judgeHelpers(t.work, v) {
-		t.Logger.Warn("a stopped process that the command did not wait for leaves its output unfinished", "path", path)
+	for _, path := range append(processes.judgeHelpers(t.work), processes.writers.cutPaths(t.work, failure != nil)...) {
+		t.Logger.Warn("a killed process had this file open, so it is unfinished until 'coppice finish' accepts it", "path", path)
 		t.CutLogs = append(t.CutLogs, []byte(path))
 	}
 	if !hopeless {
@@ -163,7 +166,7 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	}
 	seen, reported := processes.kills()
 	t.Cut = err != nil || seen
-	if reported {
+	if reported || processes.writers.lost {
 		t.cutAll()
 	}
 	t.State = Ready

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -30,7 +30,7 @@ func pinnedSource(tree string) string { return fmt.Sprintf("%s:%x", viewSource, 
 type view struct {
 	start   string // The command starts here.
 	overlay string
-	places  []string // These local paths show the task's directory, or a part of it.
+	places  map[string]string // These local paths show the task's directory, or the part of it that has this path in it.
 	tree    string
 	pinned  *mount.Mount
 }
@@ -73,7 +73,7 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	}
 	v.tree = tree
 	v.overlay = filepath.Join(tree, string(t.Path))
-	v.start, v.places = v.overlay, []string{v.overlay}
+	v.start, v.places = v.overlay, map[string]string{v.overlay: "/"}
 	if err := t.mountOverlay(v.overlay, scratch); err != nil {
 		return v, blame("a task needs overlayfs, and a --spool on a local disk: "+t.Spool, err)
 	}
@@ -139,8 +139,20 @@ func (t *task) mountOverlay(lower, scratch string) error {
 }
 
 // contains reports whether a local path leads into the task's directory.
-func (v *view) contains(local string) bool {
-	return slices.ContainsFunc(v.places, func(place string) bool { return api.Within(local, place) })
+func (v *view) contains(local string) bool { return v.pathOf(local) != "" }
+
+// pathOf returns where a local path leads in the task's directory, or "".
+func (v *view) pathOf(local string) string {
+	var nearest string
+	for place := range v.places {
+		if len(place) > len(nearest) && api.Within(local, place) {
+			nearest = place
+		}
+	}
+	if nearest == "" {
+		return ""
+	}
+	return filepath.Join(v.places[nearest], strings.TrimPrefix(local, nearest))
 }
 
 // freeze makes the overlay read-only. The kernel refuses that as EBUSY while any file is open for writing.

@@ -60,7 +60,7 @@ type record struct {
 	CopiedParts map[string]bool
 	// Cut says that a writer may have been stopped halfway, so that only the files in closedFiles are whole.
 	Cut bool
-	// CutLogs are the paths of the files that helpers were writing when they were stopped. Those are not whole either.
+	// CutLogs are the paths of the files that single processes had open when they were killed. Those are not whole either.
 	CutLogs [][]byte
 	// Damaged says that the disk has failed a write while some of the layer was not yet on it.
 	Damaged bool
