@@ -1,9 +1,6 @@
 package cli
 
 import (
-	"os"
-	"path/filepath"
-
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -24,6 +21,7 @@ or moved since. That is remembered in coppice/sync, in the user's cache director
 
 On what is copied, and on the caller's own entries, the group and others lose their rights if they cannot read the
 source, and a file is executable if its source is. No right to read is ever added to what exists.
+What was fetched by sync --get or get -r keeps its owner, group and mode in the tree, unless they have been changed since.
 
 A file that is still being written, a FIFO or a socket is left out and named, and the command fails once it has copied the rest.
 
@@ -52,9 +50,7 @@ into PATH during the last minute, or if the destination ends in a slash, as /run
 			return err
 		}
 		s.Client, s.View = in.client, in.view
-		if cache, err := os.UserCacheDir(); err == nil {
-			s.Cache = filepath.Join(cache, "coppice", "sync")
-		}
+		s.Cache = mirror.DefaultCache()
 		s.Tell = func(action, path string) {
 			if s.DryRun || *verbose {
 				in.print(object{"action": action, "path": path}, "%s\t%s", action, in.name(path))

@@ -617,6 +617,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Access**
 
 - [An edit that was synced back made a 0644 file private](sync-back-makes-a-world-readable-file-private.md)
+- [`sync` made an edited file private, or the caller's](an-edit-that-is-synced-back-keeps-its-owners.md)
 - [The console's restore opened a private directory, and was silent about parts](console-restore-opened-a-private-directory.md)
 - [`get` over a private local file made it readable by all](get-opened-a-private-local-file.md)
 - [`get -r` wrote through a local symlink](get-wrote-through-a-local-symlink.md)

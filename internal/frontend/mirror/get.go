@@ -34,6 +34,8 @@ type Getter struct {
 	Unfinished bool
 	// Merge lets Tree copy into a directory that is not empty, which may then hold files of several versions.
 	Merge bool
+	// Tree remembers what it has made in Cache, if that is set, for a Syncer of the tree with this id.
+	Cache, TreeID string
 
 	matches *matches // It is told of each file that is copied from a directory.
 }
@@ -175,12 +177,19 @@ func (g Getter) Tree(ctx context.Context, from, local string) error {
 	}
 	g.Progress.Total.Add(int64(top.Size))
 	g.Progress.done(0, top.Version)
-	return g.fetch(ctx, from, top, local, func(fetch func(client.Info) error) error {
+	if err := makeTop(local, top); err != nil {
+		return err
+	}
+	fetches := openFetches(g.Cache, g.TreeID, from, local, true)
+	defer fetches.own.close()
+	fetches.expect(local, from, top)()
+	return g.fetch(ctx, from, local, func(fetch fetcher) error {
 		for info, err := range walk(ctx, view, from, top) {
 			if err != nil {
 				return err
 			}
-			if err := fetch(info); err != nil {
+			done := fetches.expect(local+"/"+info.Name, api.Join(from, info.Name), info)
+			if err := fetch(info, done); err != nil {
 				return err
 			}
 		}
@@ -222,13 +231,13 @@ func makeTop(local string, top client.Info) error {
 }
 
 // A selection visits some entries beneath a directory, each after those that hold it.
-type selection func(visit func(client.Info) error) error
+type selection func(fetcher) error
+
+// A fetcher copies an entry, and calls done once that is in place.
+type fetcher func(info client.Info, done func()) error
 
 // fetch copies the selected entries of a directory. It leaves out those that are unfinished, and then fails with them.
-func (g Getter) fetch(ctx context.Context, from string, top client.Info, local string, each selection) error {
-	if err := makeTop(local, top); err != nil {
-		return err
-	}
+func (g Getter) fetch(ctx context.Context, from string, local string, each selection) error {
 	root, err := os.OpenRoot(local)
 	if err != nil {
 		return err
@@ -238,9 +247,15 @@ func (g Getter) fetch(ctx context.Context, from string, top client.Info, local s
 	group.SetLimit(parallelGets)
 	large := make(chan struct{}, parallelLarge)
 	var left leftOut
-	err = each(func(info client.Info) error {
+	err = each(func(info client.Info, done func()) error {
+		finish := func(err error) error {
+			if err == nil {
+				done()
+			}
+			return err
+		}
 		if info.IsDir() {
-			return makeDir(root, info)
+			return finish(makeDir(root, info))
 		}
 		if info.Unfinished && !g.Unfinished {
 			left.add(client.UnfinishedError(api.Join(from, info.Name)))
@@ -251,7 +266,7 @@ func (g Getter) fetch(ctx context.Context, from string, top client.Info, local s
 				large <- struct{}{}
 				defer func() { <-large }()
 			}
-			return g.entry(ctx, from, info, root)
+			return finish(g.entry(ctx, from, info, root))
 		})
 		return ctx.Err()
 	})

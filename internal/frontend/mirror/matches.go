@@ -30,7 +30,11 @@ type stamp uint64
 // No program can set a ctime, and any write or rename of the file moves it.
 func stampOf(local fs.FileInfo, path string, since uint64) stamp {
 	stat := statOf(local)
-	sum := sha256.Sum256(fmt.Appendln(nil, stat.Ino, ctimeNs(stat), local.ModTime().UnixNano(), local.Size(), since, path))
+	return hash(stat.Ino, ctimeNs(stat), local.ModTime().UnixNano(), local.Size(), since, path)
+}
+
+func hash(values ...any) stamp {
+	sum := sha256.Sum256(fmt.Appendln(nil, values...))
 	return stamp(binary.LittleEndian.Uint64(sum[:]))
 }
 
@@ -49,22 +53,33 @@ func openMatches(cache, tree, path, local string) *matches {
 	if err != nil || cache == "" {
 		return nil
 	}
-	if err := os.MkdirAll(cache, 0o700); err != nil {
+	return openRecord(recordName(cache, tree, path, local))
+}
+
+func recordName(cache, tree, path, local string) string {
+	return filepath.Join(cache, fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q%q%q", tree, path, local))))
+}
+
+func openRecord(name string) *matches {
+	if err := os.MkdirAll(filepath.Dir(name), 0o700); err != nil {
 		return nil
 	}
-	name := filepath.Join(cache, fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q%q%q", tree, path, local))))
 	record, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil
 	}
-	m := &matches{record: record}
+	m := &matches{record: record, known: readRecord(name)}
+	forgetOldest(filepath.Dir(name))
+	return m
+}
+
+func readRecord(name string) (known []stamp) {
 	data, _ := os.ReadFile(name)
 	for ; len(data) >= stampSize; data = data[stampSize:] {
-		m.known = append(m.known, stamp(binary.LittleEndian.Uint64(data)))
+		known = append(known, stamp(binary.LittleEndian.Uint64(data)))
 	}
-	slices.Sort(m.known)
-	forgetOldest(cache)
-	return m
+	slices.Sort(known)
+	return known
 }
 
 func forgetOldest(cache string) {

@@ -67,11 +67,16 @@ type shields struct {
 	all shield
 	// This leaves out the top, which mktemp may have made, and what the umask explains. So it stems from a chmod.
 	chosen shield
-	dir    modes
+	// This leaves out the directories that are as they were fetched.
+	changed shield
+	dir     modes
 }
 
 func (s shields) within(dir pair, m modes) shields {
 	s.all, s.dir = s.all.within(m), m
+	if !dir.fetched {
+		s.changed = s.changed.within(m)
+	}
 	if dir.name != "" {
 		m.source |= shutByUmask()
 		s.chosen = s.chosen.within(m)

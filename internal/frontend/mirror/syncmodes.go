@@ -49,7 +49,11 @@ func (s *syncing) modesOf(p pair) (modes, error) {
 		excused = shutByUmask()
 	}
 	m.next = m.old
-	if s.mayChmod(p, m) {
+	switch {
+	case !s.mayChmod(p, m):
+	case s.up && p.fetched:
+		m.next = modeOfEdit(p.tree, m.source)
+	default:
 		m.next = modeOver(m.old, m.source|excused&m.old, p.tree.IsDir())
 	}
 	if s.takesSourcesGroup(p, m) {
@@ -91,6 +95,11 @@ func (s *syncing) ruleFor(p pair) modeRule {
 			return
 		}
 		stat, source := statOf(local), permOf(local)
+		if p.fetched && p.shields.changed.shuts == 0 && stat.Mode == statOf(p.local).Mode {
+			m.Attrs = nil
+			setMode(m, modeOfEdit(p.tree, source), p.tree.Mode)
+			return
+		}
 		anothers := ownerOf(p.tree) != stat.Uid && ownerOf(p.tree) != s.user.uid
 		if anothers && s.isShared(p) {
 			source |= shutByUmask() & p.tree.Mode
@@ -109,9 +118,14 @@ func (s *syncing) ruleFor(p pair) modeRule {
 		if anothers && inOldGroup&0o040 == 0 && m.Attrs[api.UIDAttr] == nil && !s.actsForOwner(p) {
 			m.Attrs[api.UIDAttr] = strconv.AppendUint(nil, uint64(s.user.uid), 10)
 		}
-		if mode := modeOver(p.tree.Mode, source, false); mode != p.tree.Mode { // Otherwise a chmod since the listing stands.
-			m.Mode = new(mode &^ (syscall.S_ISUID | syscall.S_ISGID))
-		}
+		setMode(m, modeOver(p.tree.Mode, source, false), p.tree.Mode)
+	}
+}
+
+// setMode sets none if it is the listed one, so that a chmod since the listing stands.
+func setMode(m *client.Metadata, mode, listed uint32) {
+	if mode != listed {
+		m.Mode = new(mode &^ (syscall.S_ISUID | syscall.S_ISGID))
 	}
 }
 
