@@ -3,7 +3,6 @@ package namespace
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
@@ -11,8 +10,8 @@ import (
 	"github.com/coppicefs/coppice/internal/core/extent"
 )
 
-// An mtime that is more than maxSkew ahead of the committer's clock has been set, and is not that of a write.
-const maxSkew = time.Minute
+// An mtime that is more than maxSkewNs ahead of the committer's clock has been set, and is not that of a write.
+const maxSkewNs = 60e9
 
 // Patch is Do for a patch. Copied holds the extents of each of its ranges of other files, by the index of the edit.
 func (e *Editor) Patch(op *api.Patch, copied map[int][]extent.Extent) (Effect, error) {
@@ -66,7 +65,7 @@ func (e *Editor) patched(
 	if err := like.setMetadata(metadata); err != nil {
 		return patching{}, err
 	}
-	if op.GetSave().GetMtimeOfWrite() && former != like && like.Mtime < former.Mtime && former.Mtime <= e.timeMs*1e6+int64(maxSkew) {
+	if op.GetSave().GetMtimeOfWrite() && former != like && like.Mtime < former.Mtime && former.Mtime <= e.timeMs*1e6+maxSkewNs {
 		unseen, err := e.unseen(op, former)
 		if err != nil {
 			return patching{}, err

@@ -115,7 +115,7 @@ func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 		"removal after a short append":         "c put; a1 log write exit; c tidy",
 		"rewrites in turn":                     "a1 trunc; b1 open; c1 open empty sync; a1 at0 sync; b1 at0 sync; a1 at0 sync",
 		"a rival that wins a shared file back": "a1 trunc; b1 trunc at0 at1 close; c put; a1 at2 sync at0",
-		"a rival in the trash":                 "a1 trunc; b1 trunc at0 at1 close; c rm; a1 at2 sync at0",
+		"a rival in the trash":                 "a1 trunc; b1 trunc at0 at1 close; c rm; a1 at2 sync",
 		"two logs in the trash":                "a1 log write sync; b1 log; c rm; a1 write sync; b1 write sync; a1 write sync; b1 write",
 		"restored after a save to the trash":   "a1 log write sync; c rm; a1 write sync; c restore; a1 write sync write",
 		"a shared file that is won back":       "c put; a1 open at0 sync; b1 open at1 sync; c put; b1 at2 close",
