@@ -165,6 +165,10 @@ func (c *call) shareOf(ctx context.Context, h home, op *api.Op) (*api.Patch, err
 		return nil, nil
 	}
 	unsent := h.file.Unsent(patch)
+	isRestored := !bytes.Equal(h.GetId(), op.GetBase().GetId())
+	if isRestored && patch.GetSave().GetSent().GetUnderLock() && !h.file.OnlyGrowsBy(unsent) {
+		return nil, nil
+	}
 	if unsent == nil || h.found == nil {
 		return unsent, nil
 	}

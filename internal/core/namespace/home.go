@@ -54,19 +54,12 @@ func (e *Entry) Unsent(op *api.Patch) *api.Patch {
 	if (hadRecord && !known) || w.Saved < sent.GetNumber() || (!known && e.hasForgotten(op)) {
 		return nil
 	}
-	all, earlier := op.GetEdits(), new(api.Patch)
+	all := op.GetEdits()
 	op.Edits = nil
 	for i, edit := range all {
-		if _, marked := slices.BinarySearch(sent.GetEdits(), uint32(i)); marked || w.Saved >= save.GetNumber() {
-			earlier.Edits = append(earlier.Edits, edit)
-		} else {
+		if _, old := slices.BinarySearch(sent.GetEdits(), uint32(i)); !old && w.Saved < save.GetNumber() {
 			op.Edits = append(op.Edits, edit)
 		}
-	}
-	if output := save.GetOutput(); output != nil {
-		written, cut := writes(earlier)
-		saved := byteset.Between(0, cut).Within(output.GetSaved()).With(written).Coarsened(api.MaxOutputRanges)
-		output.Saved, output.Size = saved, max(min(output.GetSize(), cut), saved.End())
 	}
 	if sent != nil {
 		sent.Edits = nil
@@ -81,7 +74,7 @@ func (e *Entry) hasForgotten(op *api.Patch) bool {
 }
 
 // PartsFrom reports whether the writer of a save can no longer share a home that is outside the tree with its rivals.
-// It cannot read that, so any bytes of theirs under its edits count as different from its own.
+// It cannot read that, so bytes of theirs under its edits count as different from its own if either are in chunks.
 func (r Reader) PartsFrom(home *Entry, op *api.Patch) (bool, error) {
 	w, _ := home.recordAtHome(op.GetSave().GetWriter())
 	output := op.GetSave().GetOutput()
@@ -91,7 +84,44 @@ func (r Reader) PartsFrom(home *Entry, op *api.Patch) (bool, error) {
 	case output == nil || (!output.GetRivals() && !w.Rival) || op.Empties():
 		return false, nil
 	}
-	return r.hasBytesIn(op, home, touches(op).Without(output.GetSaved()))
+	equal, err := r.equalIn(home, op)
+	if err != nil {
+		return false, err
+	}
+	return r.hasBytesIn(op, home, touches(op).Without(output.GetSaved()).Without(equal))
+}
+
+// equalIn returns where the inline edits of a patch write the inline bytes that a file has already.
+func (r Reader) equalIn(file *Entry, op *api.Patch) (byteset.Set, error) {
+	content, err := r.Content(file)
+	if err != nil {
+		return nil, err
+	}
+	var equal []byteset.Range
+	for _, edit := range op.GetEdits() {
+		at, data := edit.GetOffset(), edit.GetData()
+		if edit.GetAppend() || len(data) == 0 || at >= file.Size {
+			continue
+		}
+		for x, err := range r.ExtentReader().Range(content, at, at+uint64(len(data))) {
+			if err != nil {
+				return nil, err
+			}
+			same := 0
+			for x.Kind == extent.Inline && same < len(x.Data) && x.Data[same] == data[same] {
+				same++
+			}
+			equal = append(equal, byteset.Range{Start: at, End: at + uint64(same)})
+			at, data = at+x.Size, data[x.Size:]
+		}
+	}
+	return byteset.Of(equal), nil
+}
+
+// OnlyGrowsBy reports whether a patch leaves all the bytes of a file as they are.
+func (e *Entry) OnlyGrowsBy(op *api.Patch) bool {
+	touched := touches(op)
+	return len(touched) == 0 || touched[0] >= e.Size
 }
 
 // CheckRivalsKnown refuses the edits of a writer who has yet to hear that it shares this home with rivals.

@@ -23,6 +23,8 @@ type Writer struct {
 	Rival bool
 	// Lasting says that it goes on writing if its own client puts a file over this one.
 	Lasting bool
+	// InPlace says that it is writing, and has no output: it has neither made nor emptied the file. So it is nobody's rival.
+	InPlace bool
 }
 
 // writerSet holds records of one size, in order of their keys. So it is used as it is stored, and compared with ==.
@@ -42,6 +44,7 @@ const (
 	overtaken
 	rival
 	lasting
+	inPlace
 )
 
 func (w Writer) state() byte {
@@ -54,6 +57,8 @@ func (w Writer) state() byte {
 		return rival
 	case w.Lasting:
 		return lasting
+	case w.InPlace:
+		return inPlace
 	}
 	return writing
 }
@@ -90,7 +95,7 @@ func (s writerSet) first() Writer {
 	w := Writer{
 		Name: in.Fixed(), Opened: in.Fixed(), Lease: block.WriteLease{Number: in.Fixed(), Nonce: in.Fixed()},
 		Saved: in.Fixed(), Resting: !s.writes(), Overtaken: s.state() == overtaken,
-		Rival: s.state() == rival, Lasting: s.state() == lasting,
+		Rival: s.state() == rival, Lasting: s.state() == lasting, InPlace: s.state() == inPlace,
 	}
 	if w.Resting {
 		w.Rested = flag(w.Lease.Nonce == 0, w.Lease.Number)
@@ -102,7 +107,7 @@ func (s writerSet) first() Writer {
 func decodeWriterSet(in *codec.Reader) writerSet {
 	set := writerSet(in.Text())
 	for s, last := set, ""; s != ""; s = s.rest() {
-		if len(s) < writerSize || s.key() <= last || s.state() > lasting {
+		if len(s) < writerSize || s.key() <= last || s.state() > inPlace {
 			in.Fail()
 			return ""
 		}

@@ -52,7 +52,7 @@ func (e *Editor) makeRivals(former, file *Entry, writer, opened uint64) bool {
 	var records []byte
 	for w := range file.Named() {
 		w = former.interpret(w)
-		if w.Opened != opened || w.Name == writer || w.Name == floorName || w.Overtaken || w.Lasting {
+		if w.Opened != opened || w.Name == writer || w.Name == floorName || w.Overtaken || w.Lasting || w.InPlace {
 			continue
 		}
 		w.Rival, w.Rested = true, e.version

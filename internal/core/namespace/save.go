@@ -158,6 +158,10 @@ func (e *Editor) checkConflict(op *api.Patch, file *Entry) error {
 
 // repeatSave answers a save that has been applied before. It stamps the file, so that the version is exact for it.
 func (e *Editor) repeatSave(at place, like *Entry, op *api.Patch, last Writer) Effect {
+	if abandons(op, last) {
+		last.Lease = block.WriteLease{}
+		like.SetWriter(last)
+	}
 	effect := e.updateWriters(at, like)
 	effect.Patched = &api.Patched{
 		Result: api.Save_REPEATED, Size: at.entry.Size, Unseen: true,
@@ -170,6 +174,13 @@ func (e *Editor) repeatSave(at place, like *Entry, op *api.Patch, last Writer) E
 		effect.Patched.Result = api.Save_OVERTAKEN
 	}
 	return effect
+}
+
+// abandons reports whether a writer gives up its lease, without knowing that its last save has been applied.
+func abandons(op *api.Patch, last Writer) bool {
+	save := op.GetSave()
+	bare := len(op.GetEdits()) == 0 && !save.GetSettle() && save.GetLease() == nil
+	return bare && save.GetStage() == api.Save_WRITING && save.GetNumber() == last.Saved-1 && !last.Resting
 }
 
 // rewrite puts what a save makes of an empty file in the place of the one at p, with that one's attributes.
@@ -246,7 +257,7 @@ func (e *Entry) recordSave(save *api.Save, opened, version uint64) error {
 	}
 	w := Writer{
 		Name: save.GetWriter(), Opened: opened, Lease: WriteLeaseOf(save.GetLease()),
-		Saved: save.GetNumber(), Lasting: save.GetLasting(),
+		Saved: save.GetNumber(), Lasting: save.GetLasting(), InPlace: save.GetInPlace() && save.GetSettle(),
 	}
 	if save.GetStage() == api.Save_RESTING {
 		w.rest(version)
@@ -380,7 +391,7 @@ func (e *Editor) SaveToTrash(op *api.Patch, own Displaced, copied map[int][]exte
 		file.takeAttributes(own.Start)
 	case own.Start != nil:
 		file = e.attached(withoutWriter(own.Start, own.ID, save))
-		if own.Replaced {
+		if own.Replaced || save.GetOutput().GetRivals() {
 			file.dropRivals(save, own.Start.Opened(own.ID))
 		}
 	}

@@ -289,7 +289,7 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	op = proto.CloneOf(op)
 	patched.FromPart = s.lost && len(op.GetEdits()) > 0
 	op.Save.Partial = op.Save.Partial || s.lost
-	if other.Entry != nil && s.file != nil && !s.isHome() && op.GetSave().GetOutput().GetRivals() {
+	if s.file != nil && !s.isHome() && op.GetSave().GetOutput().GetRivals() {
 		lacks, err := tx.tree.LacksRivals(op, s.file)
 		if err != nil {
 			return nil, err

@@ -71,7 +71,8 @@ func (f *fileSystem) writeOptions(file *openFile) write.Options {
 		}
 	}
 	opened := func(change *api.Metadata) *api.Opened { return f.openedForSave(file, change) }
-	return write.Options{Spool: f.Spool, KeepRecent: true, Settle: true, Saved: saved, Opened: opened}
+	underLock := func() bool { return f.mayDependOnLock(file) }
+	return write.Options{Spool: f.Spool, KeepRecent: true, Settle: true, Saved: saved, Opened: opened, UnderLock: underLock}
 }
 
 func targetOf(s sight) write.Target {

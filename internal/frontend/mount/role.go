@@ -39,14 +39,17 @@ func (f *fileSystem) noteEmptying(h *handle) {
 
 // noteResize follows a truncation through h, or by name if that is nil.
 // Like the rest of the notes, it runs under the file's mu.
-func (f *fileSystem) noteResize(h *handle, file *openFile, size uint64) {
+func (f *fileSystem) noteResize(h *handle, file *openFile, size uint64) (undo func()) {
 	if h == nil || h.file != file {
 		h = &handle{file: file}
 	}
+	var before role
+	f.table.locked(func() { before = h.role })
 	if size == 0 {
 		f.noteEmptying(h)
 	}
 	f.noteChange(h)
+	return func() { f.table.locked(func() { h.role = before }) }
 }
 
 // noteWrite comes before a write at an offset.
@@ -118,6 +121,16 @@ func (f *fileSystem) staysBehind(file *openFile, h *handle, s sight) (stays bool
 		}
 	})
 	return stays
+}
+
+// mayDependOnLock reports whether a program on this mount has any lock, or has taken one through a handle on a file.
+func (f *fileSystem) mayDependOnLock(file *openFile) (may bool) {
+	f.table.locked(func() {
+		for n := range file.nodes {
+			may = may || n.has(func(h *handle) bool { return h.locker })
+		}
+	})
+	return may || f.locks.inUse()
 }
 
 // isLocked reports whether a program on this mount has a lock on a file, or is asking for one.

@@ -150,7 +150,12 @@ func (f *fileSystem) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAtt
 	}
 	if resized {
 		number, _ := in.GetFh() // No handle has the number 0.
-		f.noteResize(f.table.handle(number), file, size)
+		undo := f.noteResize(f.table.handle(number), file, size)
+		defer func() {
+			if err != nil && !file.bytes.Dirty() { // The truncation has been taken back.
+				undo()
+			}
+		}()
 	}
 	f.edit(file, func(e *edits) { e.note(in) })
 	state := f.table.stateOf(n)

@@ -14,7 +14,7 @@ var knownBugs = []struct {
 	breaches  []Breach
 	condition func(*record) bool
 }{
-	{"RivalsThatPart", []Breach{Mixed, Part, NeverWhole}, (*record).partedAfterSharing},
+	{"RivalsThatPart", []Breach{NeverWhole}, (*record).partedAfterSharing},
 	{"OldMoveOfASuccessor", []Breach{Refused}, (*record).oldMoveOfSuccessor},
 }
 

@@ -84,9 +84,7 @@ func TestAMappingBesideADescriptorThatWasOpenedAfterAMoveElsewhere(t *testing.T)
 	})
 }
 
-// An entry does not say who has emptied its file: see journal/rivals.md.
 func TestAWriterThatNeverEmptiedAFileIsNoRival(t *testing.T) {
-	known.Bug(t)
 	play(t, 2017, (*world).wanderUnderFaults)
 }
 

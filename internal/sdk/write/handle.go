@@ -88,6 +88,8 @@ type Options struct {
 	Saved  func(Saved) // If it is set, it is told of every save.
 	// Opened, if it is set, returns api.Save.opened for a save with some metadata.
 	Opened func(*api.Metadata) *api.Opened
+	// UnderLock, if it is set, returns api.Sent.under_lock.
+	UnderLock func() bool
 }
 
 // Handle changes a file in place. It is not safe for concurrent use.

@@ -68,6 +68,8 @@ func (h *Handle) describeOutput(r request) *api.Output {
 	switch {
 	case !h.staysInFile(r) || (h.isLog() && !h.options.Settle):
 		return nil
+	case h.empties() && h.sent != nil:
+		return &api.Output{Rivals: h.rivals, Saved: h.sent.Output, Size: h.sent.Output.End()}
 	case h.empties():
 		return &api.Output{Rivals: h.rivals}
 	case h.output == nil:
@@ -80,6 +82,9 @@ func (h *Handle) describeOutput(r request) *api.Output {
 	described.Common, described.Joined = r.common, o.Joined
 	if !h.rivals && len(o.Saved) > 0 {
 		described.Saved = byteset.Between(o.Saved[0], o.Saved.End())
+	}
+	if h.sent != nil {
+		described.Saved, described.Size = h.sent.Output, max(o.Size, h.sent.Output.End())
 	}
 	if o.At.Version != h.base.Version && o.At.Version != 0 {
 		described.At = o.At.fileAt()

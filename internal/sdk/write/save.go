@@ -606,6 +606,9 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		if len(patch.Edits) > 0 {
 			h.writer.editedIn = s.Version
 		}
+		if patch.Empties() && !patch.WritesBytes() {
+			h.rivals = false // Its record now says whether it has any.
+		}
 		if !h.OnlyAppended() {
 			h.editedBorn = s.Entry.GetBorn()
 		}
@@ -627,7 +630,7 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		}
 		h.detached = h.detached || len(patch.Edits) > 0
 		if len(patch.Edits) > len(patch.Save.GetSent().GetEdits()) {
-			h.sent = &sent{Number: patch.Save.Number, Appended: h.appended.end(), Cut: uncut}
+			h.noteSent(patch.Save.Number)
 		}
 	}
 	w := &h.writer

@@ -12,8 +12,9 @@ import (
 // sent says which of a handle's changes a displaced save has had. It is part of a kept record, and of a State.
 // If it is nil, none has had any.
 type sent struct {
-	Number   uint64 `json:"number"`   // This was the last such save.
-	Appended int64  `json:"appended"` // It had so many of the appended bytes.
+	Number   uint64      `json:"number"`           // This was the last such save.
+	Appended int64       `json:"appended"`         // It had so many of the appended bytes.
+	Output   byteset.Set `json:"output,omitempty"` // It made this of output.Saved.
 	// The rest is what has changed since. Cut is as in a Handle.
 	Cut     int64           `json:"cut"`
 	Written []byteset.Range `json:"written,omitempty"`
@@ -104,11 +105,21 @@ func (h *Handle) listEdits() (l editList, err error) {
 
 // describeSent returns api.Save.sent for some edits.
 func (h *Handle) describeSent(l editList) *api.Sent {
-	switch {
-	case h.writer.untracked:
+	if h.writer.untracked || !h.options.Settle {
 		return nil
-	case h.sent == nil:
-		return &api.Sent{}
 	}
-	return &api.Sent{Number: h.sent.Number, Edits: l.old}
+	described := &api.Sent{Edits: l.old, UnderLock: h.options.UnderLock != nil && h.options.UnderLock()}
+	if h.sent != nil {
+		described.Number = h.sent.Number
+	}
+	return described
+}
+
+// noteSent follows a displaced save that has had new edits.
+func (h *Handle) noteSent(number uint64) {
+	own := h.unsavedWrites(request{})
+	if h.output != nil {
+		own = own.With(h.output.Saved.Within(byteset.Between(0, uint64(h.cut))))
+	}
+	h.sent = &sent{Number: number, Appended: h.appended.end(), Output: own.Coarsened(api.MaxOutputRanges), Cut: uncut}
 }
