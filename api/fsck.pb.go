@@ -25,9 +25,10 @@ type CheckRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Data  bool                   `protobuf:"varint,1,opt,name=data" json:"data,omitempty"` // read and hash the chunks of large files, rather than only look for them
 	// How long the store may hide an object before it counts as missing; 0 for the default.
-	TimeoutMs     uint32      `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs" json:"timeout_ms,omitempty"`
-	Passed        []*Landmark `protobuf:"bytes,3,rep,name=passed" json:"passed,omitempty"`     // by a check that was cut short; what lies beneath them is not read again
-	Imports       bool        `protobuf:"varint,20,opt,name=imports" json:"imports,omitempty"` // also look for the objects that files refer to
+	TimeoutMs     uint32         `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs" json:"timeout_ms,omitempty"`
+	Passed        []*Landmark    `protobuf:"bytes,3,rep,name=passed" json:"passed,omitempty"`                               // by a check that was cut short; what lies beneath them is not read again
+	Imports       bool           `protobuf:"varint,20,opt,name=imports" json:"imports,omitempty"`                           // also look for the objects that files refer to
+	RepairsInto   *StoreLocation `protobuf:"bytes,21,opt,name=repairs_into,json=repairsInto" json:"repairs_into,omitempty"` // If this is set, the check is refused unless the tree is there.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -90,6 +91,74 @@ func (x *CheckRequest) GetImports() bool {
 	return false
 }
 
+func (x *CheckRequest) GetRepairsInto() *StoreLocation {
+	if x != nil {
+		return x.RepairsInto
+	}
+	return nil
+}
+
+// StoreLocation is a place in a store, spelt as the root spells it.
+type StoreLocation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Endpoints     string                 `protobuf:"bytes,1,opt,name=endpoints" json:"endpoints,omitempty"`
+	Bucket        string                 `protobuf:"bytes,2,opt,name=bucket" json:"bucket,omitempty"`
+	Prefix        string                 `protobuf:"bytes,3,opt,name=prefix" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreLocation) Reset() {
+	*x = StoreLocation{}
+	mi := &file_api_fsck_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreLocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreLocation) ProtoMessage() {}
+
+func (x *StoreLocation) ProtoReflect() protoreflect.Message {
+	mi := &file_api_fsck_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreLocation.ProtoReflect.Descriptor instead.
+func (*StoreLocation) Descriptor() ([]byte, []int) {
+	return file_api_fsck_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoreLocation) GetEndpoints() string {
+	if x != nil {
+		return x.Endpoints
+	}
+	return ""
+}
+
+func (x *StoreLocation) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *StoreLocation) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
 type CheckReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Report:
@@ -105,7 +174,7 @@ type CheckReport struct {
 
 func (x *CheckReport) Reset() {
 	*x = CheckReport{}
-	mi := &file_api_fsck_proto_msgTypes[1]
+	mi := &file_api_fsck_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -117,7 +186,7 @@ func (x *CheckReport) String() string {
 func (*CheckReport) ProtoMessage() {}
 
 func (x *CheckReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fsck_proto_msgTypes[1]
+	mi := &file_api_fsck_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -130,7 +199,7 @@ func (x *CheckReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReport.ProtoReflect.Descriptor instead.
 func (*CheckReport) Descriptor() ([]byte, []int) {
-	return file_api_fsck_proto_rawDescGZIP(), []int{1}
+	return file_api_fsck_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CheckReport) GetReport() isCheckReport_Report {
@@ -225,7 +294,7 @@ type Landmark struct {
 
 func (x *Landmark) Reset() {
 	*x = Landmark{}
-	mi := &file_api_fsck_proto_msgTypes[2]
+	mi := &file_api_fsck_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +306,7 @@ func (x *Landmark) String() string {
 func (*Landmark) ProtoMessage() {}
 
 func (x *Landmark) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fsck_proto_msgTypes[2]
+	mi := &file_api_fsck_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +319,7 @@ func (x *Landmark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Landmark.ProtoReflect.Descriptor instead.
 func (*Landmark) Descriptor() ([]byte, []int) {
-	return file_api_fsck_proto_rawDescGZIP(), []int{2}
+	return file_api_fsck_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Landmark) GetPack() string {
@@ -345,7 +414,7 @@ type CheckTotals struct {
 
 func (x *CheckTotals) Reset() {
 	*x = CheckTotals{}
-	mi := &file_api_fsck_proto_msgTypes[3]
+	mi := &file_api_fsck_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +426,7 @@ func (x *CheckTotals) String() string {
 func (*CheckTotals) ProtoMessage() {}
 
 func (x *CheckTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fsck_proto_msgTypes[3]
+	mi := &file_api_fsck_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +439,7 @@ func (x *CheckTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckTotals.ProtoReflect.Descriptor instead.
 func (*CheckTotals) Descriptor() ([]byte, []int) {
-	return file_api_fsck_proto_rawDescGZIP(), []int{3}
+	return file_api_fsck_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CheckTotals) GetStep() string {
@@ -484,7 +553,7 @@ type Damage struct {
 
 func (x *Damage) Reset() {
 	*x = Damage{}
-	mi := &file_api_fsck_proto_msgTypes[4]
+	mi := &file_api_fsck_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -496,7 +565,7 @@ func (x *Damage) String() string {
 func (*Damage) ProtoMessage() {}
 
 func (x *Damage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fsck_proto_msgTypes[4]
+	mi := &file_api_fsck_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -509,7 +578,7 @@ func (x *Damage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Damage.ProtoReflect.Descriptor instead.
 func (*Damage) Descriptor() ([]byte, []int) {
-	return file_api_fsck_proto_rawDescGZIP(), []int{4}
+	return file_api_fsck_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Damage) GetHolder() string {
@@ -586,7 +655,7 @@ type Leak struct {
 
 func (x *Leak) Reset() {
 	*x = Leak{}
-	mi := &file_api_fsck_proto_msgTypes[5]
+	mi := &file_api_fsck_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +667,7 @@ func (x *Leak) String() string {
 func (*Leak) ProtoMessage() {}
 
 func (x *Leak) ProtoReflect() protoreflect.Message {
-	mi := &file_api_fsck_proto_msgTypes[5]
+	mi := &file_api_fsck_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +680,7 @@ func (x *Leak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leak.ProtoReflect.Descriptor instead.
 func (*Leak) Descriptor() ([]byte, []int) {
-	return file_api_fsck_proto_rawDescGZIP(), []int{5}
+	return file_api_fsck_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Leak) GetKey() string {
@@ -632,13 +701,18 @@ var File_api_fsck_proto protoreflect.FileDescriptor
 
 const file_api_fsck_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/fsck.proto\x12\acoppice\"\x86\x01\n" +
+	"\x0eapi/fsck.proto\x12\acoppice\"\xc1\x01\n" +
 	"\fCheckRequest\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\bR\x04data\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12)\n" +
 	"\x06passed\x18\x03 \x03(\v2\x11.coppice.LandmarkR\x06passed\x12\x18\n" +
-	"\aimports\x18\x14 \x01(\bR\aimports\"\xc8\x01\n" +
+	"\aimports\x18\x14 \x01(\bR\aimports\x129\n" +
+	"\frepairs_into\x18\x15 \x01(\v2\x16.coppice.StoreLocationR\vrepairsInto\"]\n" +
+	"\rStoreLocation\x12\x1c\n" +
+	"\tendpoints\x18\x01 \x01(\tR\tendpoints\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\tR\x06prefix\"\xc8\x01\n" +
 	"\vCheckReport\x12.\n" +
 	"\x06totals\x18\x01 \x01(\v2\x14.coppice.CheckTotalsH\x00R\x06totals\x12)\n" +
 	"\x06damage\x18\x02 \x01(\v2\x0f.coppice.DamageH\x00R\x06damage\x12#\n" +
@@ -704,28 +778,30 @@ func file_api_fsck_proto_rawDescGZIP() []byte {
 	return file_api_fsck_proto_rawDescData
 }
 
-var file_api_fsck_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_fsck_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_fsck_proto_goTypes = []any{
-	(*CheckRequest)(nil), // 0: coppice.CheckRequest
-	(*CheckReport)(nil),  // 1: coppice.CheckReport
-	(*Landmark)(nil),     // 2: coppice.Landmark
-	(*CheckTotals)(nil),  // 3: coppice.CheckTotals
-	(*Damage)(nil),       // 4: coppice.Damage
-	(*Leak)(nil),         // 5: coppice.Leak
+	(*CheckRequest)(nil),  // 0: coppice.CheckRequest
+	(*StoreLocation)(nil), // 1: coppice.StoreLocation
+	(*CheckReport)(nil),   // 2: coppice.CheckReport
+	(*Landmark)(nil),      // 3: coppice.Landmark
+	(*CheckTotals)(nil),   // 4: coppice.CheckTotals
+	(*Damage)(nil),        // 5: coppice.Damage
+	(*Leak)(nil),          // 6: coppice.Leak
 }
 var file_api_fsck_proto_depIdxs = []int32{
-	2, // 0: coppice.CheckRequest.passed:type_name -> coppice.Landmark
-	3, // 1: coppice.CheckReport.totals:type_name -> coppice.CheckTotals
-	4, // 2: coppice.CheckReport.damage:type_name -> coppice.Damage
-	5, // 3: coppice.CheckReport.leak:type_name -> coppice.Leak
-	2, // 4: coppice.CheckReport.landmark:type_name -> coppice.Landmark
-	0, // 5: coppice.Fsck.Check:input_type -> coppice.CheckRequest
-	1, // 6: coppice.Fsck.Check:output_type -> coppice.CheckReport
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 0: coppice.CheckRequest.passed:type_name -> coppice.Landmark
+	1, // 1: coppice.CheckRequest.repairs_into:type_name -> coppice.StoreLocation
+	4, // 2: coppice.CheckReport.totals:type_name -> coppice.CheckTotals
+	5, // 3: coppice.CheckReport.damage:type_name -> coppice.Damage
+	6, // 4: coppice.CheckReport.leak:type_name -> coppice.Leak
+	3, // 5: coppice.CheckReport.landmark:type_name -> coppice.Landmark
+	0, // 6: coppice.Fsck.Check:input_type -> coppice.CheckRequest
+	2, // 7: coppice.Fsck.Check:output_type -> coppice.CheckReport
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_fsck_proto_init() }
@@ -733,7 +809,7 @@ func file_api_fsck_proto_init() {
 	if File_api_fsck_proto != nil {
 		return
 	}
-	file_api_fsck_proto_msgTypes[1].OneofWrappers = []any{
+	file_api_fsck_proto_msgTypes[2].OneofWrappers = []any{
 		(*CheckReport_Totals)(nil),
 		(*CheckReport_Damage)(nil),
 		(*CheckReport_Leak)(nil),
@@ -745,7 +821,7 @@ func file_api_fsck_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_fsck_proto_rawDesc), len(file_api_fsck_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [format-6-against-5.md](format-6-against-5.md): what ids, two copies and the new mount did to the main job's figures
 - [figures-of-this-release.md](figures-of-this-release.md): every run behind the figures in the README, the bad ones too
 - [format-gate.md](format-gate.md): how a format is raised, and stored trees in the tests
+- [format-7.md](format-7.md): what had taken "older" to mean "before 6"
 - [prior-art.md](prior-art.md): what was taken from ZFS, WAFL, Dolt, lakeFS, Icechunk and Hyder
 - [baseline.md](baseline.md): the first version that did the whole job, and its figures
 - [when-to-fold.md](when-to-fold.md): a checkpoint in every commit, or every few seconds

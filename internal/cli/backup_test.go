@@ -47,11 +47,16 @@ func TestBackupRepairAndRestore(t *testing.T) {
 		t.Fatalf("the backup of the damaged tree has %q: %v", data, err)
 	}
 	run(10, "damage   /reads", with("backup", "--full", "--settle", "1ms", bucket+"vault")...)
+	another := store
+	another.Prefix = "another"
+	servertest.Start(t, 1, servertest.On(t, another)).Await(0, (*api.ServerStatus).GetReady)
+	run(2, "not where the tree is", with("fsck", "--repair-from", bucket+"vault", "--store", bucket+"another")...)
 	run(0, "repaired packs/", with("fsck", "--repair-from", bucket+"vault", "--store", bucket+store.Prefix, "--visibility-timeout", "100ms")...)
 
 	run(0, "", "gc", "--pause")
 	run(0, "were there already", with("backup", "--settle", "1ms", bucket+"vault")...)
 	run(5, "turned off", "gc")
+	run(0, "copied", with("backup", "--settle", "1ms", bucket+"vault/backups")...) // This is where the manifests are.
 	run(0, "INCOMPLETE", with("backup", "list", bucket+"vault")...)
 	run(0, "deleted 3 backups", with("backup", "prune", "--keep", "1", "--settle", "1ms", bucket+"vault")...)
 	run(0, "version", with("backup", "list", bucket+"vault")...)

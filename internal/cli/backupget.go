@@ -9,7 +9,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -18,6 +20,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/durable"
+	"github.com/coppicefs/coppice/internal/base/localmode"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
@@ -84,6 +87,13 @@ type extraction struct {
 
 	mu                     sync.Mutex
 	copied, bytes, leftOut uint64
+	readOnly               []lateMode // Each directory comes before those within it.
+}
+
+// lateMode is the mode of a directory that could not be filled if it had that from the start.
+type lateMode struct {
+	local string
+	mode  fs.FileMode
 }
 
 func (x *extraction) run(ctx context.Context, path, local string) error {
@@ -99,7 +109,36 @@ func (x *extraction) run(ctx context.Context, path, local string) error {
 	x.copies, ctx = errgroup.WithContext(ctx)
 	x.copies.SetLimit(128)
 	err = x.entry(ctx, path, filepath.Base(local), top)
-	return cmp.Or(x.copies.Wait(), err)
+	if err := cmp.Or(x.copies.Wait(), err); err != nil {
+		return err
+	}
+	for _, dir := range slices.Backward(x.readOnly) {
+		_ = x.root.Chmod(dir.local, dir.mode) // The disk may have no modes.
+	}
+	return nil
+}
+
+// share gives a copy, which is private so far, the group and mode of its entry. A group that it cannot be given gets
+// no rights of its own. A file belongs to the caller, so it loses setuid and setgid.
+func (x *extraction) share(local string, e *namespace.Entry) {
+	bits, gid := uint32(e.Mode), e.Describe("").NumberAttr(api.GIDAttr, uint32(os.Getegid()))
+	if err := x.root.Chown(local, -1, int(gid)); err != nil {
+		bits = localmode.InOtherGroup(bits)
+	}
+	mode := fs.FileMode(bits).Perm()
+	if e.IsDir() && e.Mode&syscall.S_ISGID != 0 {
+		mode |= fs.ModeSetgid
+	}
+	if e.Mode&syscall.S_ISVTX != 0 {
+		mode |= fs.ModeSticky
+	}
+	if e.IsDir() && mode&0o700 != 0o700 {
+		x.mu.Lock()
+		x.readOnly = append(x.readOnly, lateMode{local, mode})
+		x.mu.Unlock()
+		mode |= 0o700
+	}
+	_ = x.root.Chmod(local, mode) // The disk may have no modes.
 }
 
 // entry copies an entry and all beneath it. Some of that may still be under way when it returns.
@@ -127,13 +166,14 @@ func (x *extraction) entry(ctx context.Context, path, local string, e *namespace
 }
 
 func (x *extraction) directory(ctx context.Context, path, local string, dir *namespace.Entry) error {
-	if err := x.root.Mkdir(local, fs.FileMode(dir.Mode).Perm()|0o700); err != nil {
+	if err := x.root.Mkdir(local, 0o700); err != nil {
 		return err
 	}
+	x.share(local, dir)
 	for child, err := range x.files.List(dir) {
 		if block.Unreadable(err) {
-			x.note(path, dir, fmt.Errorf("it cannot be listed to its end: %w", err))
-			return nil
+			x.note(path, dir, fmt.Errorf("some of its entries are lost: %w", err))
+			continue
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
@@ -153,7 +193,7 @@ func (x *extraction) directory(ctx context.Context, path, local string, dir *nam
 
 func (x *extraction) file(ctx context.Context, local string, e *namespace.Entry) error {
 	temporary := filepath.Join(filepath.Dir(local), ".coppice-"+rand.Text())
-	out, err := x.root.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, fs.FileMode(e.Mode).Perm())
+	out, err := x.root.OpenFile(temporary, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
@@ -162,6 +202,7 @@ func (x *extraction) file(ctx context.Context, local string, e *namespace.Entry)
 	if err != nil {
 		return err
 	}
+	x.share(temporary, e)
 	if err := x.root.Chtimes(temporary, time.Time{}, time.Unix(0, e.Mtime)); err != nil {
 		return err
 	}

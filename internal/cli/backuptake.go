@@ -174,9 +174,7 @@ func (r *backupRun) openStores(at commitlog.Location) error {
 	// The root has only a digest of a long setting, which it marks with a '#'.
 	if f.tree.url == "" && !strings.Contains(at.Endpoints+at.Bucket+at.Prefix, "#") {
 		f.tree.url = "s3://" + path.Join(at.Bucket, at.Prefix)
-		if len(f.tree.config.Endpoints) == 0 && at.Endpoints != "" {
-			f.tree.config.Endpoints = strings.Split(at.Endpoints, ",")
-		}
+		f.tree.defaultTo(r.ctx, at)
 	}
 	stores, err := f.open(r.ctx, r.args[0])
 	if err != nil {

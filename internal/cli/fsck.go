@@ -17,6 +17,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
+	"github.com/coppicefs/coppice/internal/server"
 )
 
 func fsckCommand() *cobra.Command {
@@ -111,6 +112,8 @@ func (in *invocation) repair(checker api.FsckClient, req *api.CheckRequest, leak
 	if err := wantTree(in.ctx, stores.tree); err != nil {
 		return err
 	}
+	place := server.LocationOf(places.tree.config)
+	req.RepairsInto = &api.StoreLocation{Endpoints: place.Endpoints, Bucket: place.Bucket, Prefix: place.Prefix}
 	copier := backup.NewCopier(stores.backups, stores.tree)
 	copier.AcceptLoss = acceptLoss
 	check := func(observe func(*api.CheckReport)) error { return in.fsck(checker, req, leaks, io.Discard, observe) }

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -91,5 +92,42 @@ func TestBackupGetLeavesOutOnlyWhatIsLost(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestBackupGetGoesOnPastALostBlockAndKeepsModes(t *testing.T) {
+	t.Parallel()
+	c := startTailCluster(t)
+	mkdirs := func(mode uint32, paths ...string) {
+		var ops []*api.Op
+		for _, path := range paths {
+			ops = append(ops, &api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: path, Metadata: &api.Metadata{Mode: &mode}}}})
+		}
+		version, err := c.Client().Apply(t.Context(), ops...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.awaitCheckpoint(version)
+	}
+	numbered := func(prefix string) (paths []string) {
+		for i := range 300 {
+			paths = append(paths, fmt.Sprint(prefix, 100+i))
+		}
+		return paths
+	}
+	mkdirs(0o755, append([]string{"/d"}, numbered("/d/a")...)...)
+	key := c.keyOf("*-n00000000")
+	mkdirs(0o3575, numbered("/d/z")...)
+	vault := c.Store.Config
+	vault.Prefix = "vault"
+	url := "s3://" + vault.Bucket + "/vault"
+	c.run(0, "copied", c.withStore("backup", "--settle", "1ms", url)...)
+	harms["missing"](t, fakestoretest.Open(t, vault), key)
+
+	local := filepath.Join(t.TempDir(), "d")
+	c.run(1, `left out "/d"`, c.withStore("backup", "get", "--settle", "1ms", url, "/d", local)...)
+	info, err := os.Stat(filepath.Join(local, "z399"))
+	if want := os.ModeDir | os.ModeSetgid | os.ModeSticky | 0o575; err != nil || info.Mode() != want {
+		t.Errorf("the last entry is %v, %v, want the mode %v", info, err, want)
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/coppicefs/coppice/internal/base/textfile"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -64,7 +66,24 @@ func (f *storeFlags) open(ctx context.Context) (*objstore.S3, error) {
 		return nil, err
 	}
 	c.Endpoints = s3.Endpoints() // The root records where the tree really is.
+	c.Region = s3.Region()
 	return s3, nil
+}
+
+// defaultTo takes the tree's own endpoints if the flags name none. If the AWS SDK's settings name the same,
+// they are about that store, and so give its region too.
+func (f *storeFlags) defaultTo(ctx context.Context, at commitlog.Location) {
+	if len(f.config.Endpoints) > 0 || at.Endpoints == "" {
+		return
+	}
+	bySDK := *f
+	if s3, err := bySDK.open(ctx); err == nil {
+		s3.Close()
+	}
+	if server.LocationOf(bySDK.config) == at {
+		f.config.Region = bySDK.config.Region
+	}
+	f.config.Endpoints = strings.Split(at.Endpoints, ",")
 }
 
 // owns reports whether an object is, or on some stores could be taken for, one of the tree's.

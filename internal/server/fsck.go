@@ -27,6 +27,12 @@ func (f fsckService) Check(req *api.CheckRequest, stream api.Fsck_CheckServer) e
 	if err != nil {
 		return err
 	}
+	if place := req.GetRepairsInto(); place != nil {
+		given := commitlog.Location{Endpoints: place.GetEndpoints(), Bucket: place.GetBucket(), Prefix: place.GetPrefix()}
+		if err := given.Match(t.location); err != nil {
+			return err
+		}
+	}
 	select {
 	case f.turn <- struct{}{}:
 		defer func() { <-f.turn }()

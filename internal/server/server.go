@@ -140,6 +140,7 @@ type core struct {
 	mender    *mend.Mender
 	peers     *peer.Peers
 	marker    *stopmarker.Watcher
+	location  commitlog.Location
 
 	checkUpgraded func(context.Context) error
 
@@ -284,7 +285,7 @@ func (s *Server) stopped() bool {
 }
 
 func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk objstore.Store) *core {
-	cfg, id, t := s.cfg, root.Tree, &core{id: root.Tree}
+	cfg, id, t := s.cfg, root.Tree, &core{id: root.Tree, location: root.Store}
 	t.marker = stopmarker.NewWatcher(cfg.Store, id.StopMarker(root.Epoch.Era()))
 	t.checkUpgraded = s.checkUpgraded
 	cfg.Commit.Now = s.clock.Now

@@ -39,6 +39,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [The kernel's pages turned off the check of an imported file](peek-turns-off-the-check-of-an-import.md)
 - [An append let two rewrites mix](an-append-lets-two-rewrites-mix.md)
 - [A save that had no answer was not sent again while its file stayed open](an-open-file-was-not-sent-again.md)
 - [After a take-over, a file that had long been open gave `ESTALE`](a-take-over-lost-old-readers.md)
@@ -297,6 +298,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [`backup get` stopped at a lost block of a directory](backup-get-stops-at-a-lost-block.md)
+- [One rotted bit in a manifest voided its backup](one-rotted-manifest-voids-a-backup.md)
+- [One 404 dropped a pack from a backup that was listed as complete](one-404-drops-a-pack-from-a-complete-backup.md)
 - [A backup to SeaweedFS stored a body that was damaged on the way](backup-stores-a-body-damaged-on-the-way.md)
 - [One lost list made a whole backup useless](one-lost-list-voids-a-backup.md)
 - [A backup replaced a lost pack by a damaged one, and gave it a new hash](backup-copies-damage-over-a-lost-pack.md)
@@ -316,6 +320,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [Backups at PLACE/backups spoilt those at PLACE](a-place-within-a-place-spoils-its-listing.md)
+- [A prune was refused for one rotted copy of two](prune-is-refused-for-one-rotted-spare.md)
 - [A file that was closed before a backup was unfinished in it](backup-has-a-closed-file-unfinished.md)
 - [Under `--ack replicated`, `backup get` failed and every backup was a full one](backups-of-a-replicated-tree-could-not-be-read.md)
 - [A gateway's page acknowledged a delete](a-gateways-page-acknowledged-a-delete.md)
@@ -326,10 +332,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Access**
 
+- [`backup get` changed modes](backup-get-changes-modes.md)
 - [A restore revived revoked tokens, and preferred an incomplete backup](a-restore-revived-revoked-tokens.md)
 
 **Waits, refusals and cost**
 
+- [`backup` ignored AWS_REGION](backup-ignores-the-sdks-region.md)
 - [A wrong clock stopped `backup` and `recover`](clock-skew-stops-backup-and-recover.md)
 - [A follower never backed up again after `relocate`, and never exited](follower-never-backs-up-after-relocate.md)
 - [A backup's work follows the size of the tree](a-backup-asks-about-every-chunk.md)
@@ -399,6 +407,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A repair wrote into another tree's store](repair-writes-into-another-trees-store.md)
+- [A proxy's 404 to a HEAD passed for lost data](proxys-404-to-a-head-passes-for-lost-data.md)
 - [A mount went on showing bytes that a recovery had undone](mount-keeps-undone-bytes-after-recover.md)
 - [A reader got the start of an undone file and the end of its successor](reader-mixes-two-files-after-recover.md)
 - [A resumed `fsck --imports` skipped what had been checked without that flag](resumed-fsck-skips-the-imports.md)

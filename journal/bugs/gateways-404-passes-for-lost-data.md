@@ -8,6 +8,4 @@
 
 **Fix.** To a GET, such a 404 is a passing failure.
 
-**Left.** A HEAD cannot tell the two apart.
-
 **Test.** `TestAProxysPlain404DoesNotSayThatAnObjectIsMissing`.

@@ -69,6 +69,8 @@ type Error struct {
 	DeleteMarker  bool
 	// Foreign marks an answer to a GET that has no error document. Something before the store has sent it.
 	Foreign bool
+	// Identified marks an answer that has the id which S3 gives to every request. A proxy's own answer has none.
+	Identified bool
 }
 
 // maxBody bounds what is read of a refusal.
@@ -83,6 +85,7 @@ func Parse(reply *http.Response) *Error {
 		Status: reply.StatusCode, Code: document.Code, Message: document.Message,
 		Region:       cmp.Or(reply.Header.Get("X-Amz-Bucket-Region"), document.Region),
 		DeleteMarker: reply.Header.Get("X-Amz-Delete-Marker") == "true",
+		Identified:   reply.Header.Get("X-Amz-Request-Id") != "",
 		Foreign:      document.Code == "" && reply.Request != nil && reply.Request.Method == http.MethodGet,
 	}
 }

@@ -66,6 +66,7 @@ type node struct {
 	name       kernelName
 	handles    map[*handle]bool
 	body       *storedBody // It serves reads while there is nothing to save.
+	unchecked  bool        // The kernel may have pages that the next open must drop: see read.File.Unchecked.
 	overshoots [][2]uint64
 	openers    []opener
 }

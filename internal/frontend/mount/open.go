@@ -24,6 +24,8 @@ type handle struct {
 	flags  uint32
 	opener fuse.Caller
 	direct bool // Its reads and writes bypass the page cache.
+	// dropsPages has the kernel drop the node's pages at this open.
+	dropsPages bool
 
 	// These are under the table's mutex.
 	locker         bool // A lock has been asked for that covers it.
@@ -260,12 +262,17 @@ func (f *fileSystem) keepHandle(h *handle) {
 		t.open[n.id] = append(t.open[n.id], n)
 	}
 	n.handles[h] = true
+	h.dropsPages = n.unchecked
+	n.unchecked = false
 	f.holdBody(n)
 }
 
 func (f *fileSystem) describeHandle(h *handle, out *fuse.OpenOut) {
 	out.Fh = h.number
 	out.OpenFlags = fuse.FOPEN_KEEP_CACHE
+	if h.dropsPages {
+		out.OpenFlags = 0
+	}
 	if h.direct {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}

@@ -130,6 +130,9 @@ func (f *fileSystem) newBody(s sight) *storedBody {
 
 func (f *fileSystem) dropBody(n *node) {
 	if n.body != nil {
+		if file := n.body.file.Load(); file != nil && file.Unchecked() {
+			n.unchecked = true
+		}
 		go n.body.close()
 		n.body = nil
 	}

@@ -101,6 +101,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.control.ServeHTTP(w, r)
 		return
 	}
+	w.Header().Set("X-Amz-Request-Id", "0")
 	x := &exchange{engine: s.engine, w: w, r: r, query: r.URL.Query(), caller: caller{arrived: time.Now()}}
 	if err := s.serve(x); err != nil {
 		x.fail(err)

@@ -221,6 +221,7 @@ func TestARottenManifestHidesNoOtherBackup(t *testing.T) {
 		w.must(err)
 		Pass(time.Minute)
 		FlipBit(t, vault, "backups/"+rotten.ID, 0)
+		FlipBit(t, vault, "backup-lists/"+rotten.ID+"/manifest", 0)
 
 		w.collect()
 		w.fill("/a")

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/extent"
 	"github.com/coppicefs/coppice/internal/core/namespace"
@@ -66,9 +67,39 @@ func (f *Files) Lookup(path string) (*namespace.Entry, error) {
 	return found.Entry, err
 }
 
-// List yields the entries of a directory.
+// List yields the entries of a directory. If it meets damage it yields that error, and goes on with all that is sound.
 func (f *Files) List(dir *namespace.Entry) iter.Seq2[namespace.Named, error] {
-	return f.reader.List(dir, namespace.Listing{})
+	return func(yield func(namespace.Named, error) bool) {
+		var rest namespace.Listing
+		var damaged bool
+		for child, err := range f.reader.List(dir, namespace.Listing{}) {
+			if !yield(child, err) {
+				return
+			}
+			rest.After = cmp.Or(child.Name, rest.After)
+			damaged = block.Unreadable(err)
+		}
+		if !damaged {
+			return
+		}
+		salvaged, _, err := namespace.NewReader(lostIfMissing{f.reader.Source}).Salvage(dir)
+		if err != nil {
+			yield(namespace.Named{}, err)
+			return
+		}
+		f.reader.List(salvaged, rest)(yield)
+	}
+}
+
+// lostIfMissing takes a missing block for a damaged one, since nothing more comes into a finished backup.
+type lostIfMissing struct{ block.Source }
+
+func (s lostIfMissing) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	value, err := s.Source.Load(ref, decode)
+	if errors.Is(err, block.ErrMissing) {
+		return nil, ref.Corrupt(err)
+	}
+	return value, err
 }
 
 // Copy writes the bytes of a file, but for its holes. Each has been checked against its hash.

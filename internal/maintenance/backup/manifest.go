@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -100,8 +101,30 @@ func getJSON(ctx context.Context, store objstore.Store, key string, value any) e
 	return json.Unmarshal(data[:len(data)-hashSize], value)
 }
 
+// spareManifestKey is among a backup's lists, so that a prune deletes it with those.
+func spareManifestKey(id string) string { return listPrefix + id + "/manifest" }
+
 func (m *Manifest) write(ctx context.Context, store objstore.Store) error {
+	if err := putJSON(ctx, store, spareManifestKey(m.ID), m); err != nil {
+		return err
+	}
 	return putJSON(ctx, store, manifestPrefix+m.ID, m)
+}
+
+// readManifest takes the spare for a manifest that has rotted. It does not for a missing one, since that
+// backup was never finished, or is being pruned.
+func readManifest(ctx context.Context, store objstore.Store, id string) (*Manifest, error) {
+	m := new(Manifest)
+	damage := getJSON(ctx, store, manifestPrefix+id, m)
+	if !errors.Is(damage, api.Code_CORRUPT) {
+		return m, damage
+	}
+	for _, key := range []string{manifestPrefix + id, spareManifestKey(id)} {
+		if _, shown, err := head(ctx, store, key); !shown {
+			return m, cmp.Or(err, damage)
+		}
+	}
+	return m, getJSON(ctx, store, spareManifestKey(id), m)
 }
 
 func (m *Manifest) listKey(index int) string {
@@ -164,8 +187,7 @@ func List(ctx context.Context, store objstore.Store) ([]*Manifest, error) {
 	var all []*Manifest
 	var damage error
 	for _, id := range ids {
-		m := new(Manifest)
-		err := getJSON(ctx, store, manifestPrefix+id, m)
+		m, err := readManifest(ctx, store, id)
 		switch {
 		case errors.Is(err, api.Code_CORRUPT):
 			// The read has waited for the store to settle. If the manifest is no longer listed, a prune has deleted it.
@@ -205,6 +227,5 @@ func Open(ctx context.Context, store objstore.Store, id string) (*Manifest, erro
 	if givenUp {
 		return nil, api.Errorf(api.Code_NOT_FOUND, "", "backup %s was not finished in time, and a prune has given it up", id)
 	}
-	m := new(Manifest)
-	return m, getJSON(ctx, store, manifestPrefix+id, m)
+	return readManifest(ctx, store, id)
 }

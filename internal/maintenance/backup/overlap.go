@@ -63,7 +63,8 @@ func finishedIDs(ctx context.Context, store objstore.Store) (ids []string, err e
 	}
 	for _, key := range manifests {
 		id := strings.TrimPrefix(key, manifestPrefix)
-		if !slices.Contains(givenUp, givenUpPrefix+id) {
+		ofInnerPlace := id == backupsMarker || strings.Contains(id, "/") // Somebody has backed up to PLACE/backups.
+		if !ofInnerPlace && !slices.Contains(givenUp, givenUpPrefix+id) {
 			ids = append(ids, id)
 		}
 	}

@@ -120,10 +120,13 @@ func (t *taking) checkUnwalked(ctx context.Context, name string, again bool) err
 		object := stored.Object{Keys: []string{key}}
 		object.Check = func(data []byte) error { return checkTenants(data, tenants) }
 		_, err := stored.Reader{Store: patient(t.from)}.Read(ctx, object)
-		if errors.Is(err, api.Code_CORRUPT) || errors.Is(err, objstore.ErrUnanswered) {
+		switch {
+		case err == nil:
+			t.relied.Store(key, true)
+		case errors.Is(err, api.Code_CORRUPT), errors.Is(err, objstore.ErrUnanswered):
 			t.doubt(key)
 			failures = append(failures, err)
-		} else if err != nil {
+		default:
 			return err
 		}
 	}

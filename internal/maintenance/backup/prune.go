@@ -220,8 +220,29 @@ func (p *pruner) want(ctx context.Context, m *Manifest, key string, size uint64)
 	return api.Errorf(api.Code_CORRUPT, "", why, m.ID, key)
 }
 
-// wantSound is want, but also reads the object.
+// wantSound fails unless the place has a sound copy of an object. A restore takes whichever that is.
 func (p *pruner) wantSound(ctx context.Context, m *Manifest, it item) error {
+	damage := p.wantSoundCopy(ctx, m, it)
+	if !errors.Is(damage, api.Code_CORRUPT) {
+		return damage
+	}
+	for _, key := range copiesOf(it.Key) {
+		if key == it.Key {
+			continue
+		}
+		var listed []item // Only a copy that the backup lists outlasts the prune.
+		if err := m.eachItem(ctx, p.store, key, func(it item) { listed = append(listed, it) }); err != nil {
+			return err
+		}
+		if other := (item{Key: key, Size: it.Size}); slices.Contains(listed, other) {
+			return p.wantSoundCopy(ctx, m, other)
+		}
+	}
+	return damage
+}
+
+// wantSoundCopy is want, but also reads the object.
+func (p *pruner) wantSoundCopy(ctx context.Context, m *Manifest, it item) error {
 	if err := p.want(ctx, m, m.keyOf(it), it.Size); err != nil || it.Aside {
 		return err
 	}

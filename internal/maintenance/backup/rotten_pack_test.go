@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -163,4 +165,74 @@ func TestABackupThatHasLostItsIndexIsRestoredWhole(t *testing.T) {
 			w.restore(vault, m.ID).wantSound(w.Paths())
 		})
 	}
+}
+
+func TestABackupOutlastsARottedManifest(t *testing.T) {
+	withFirstBackup(t, func(w *world, vault objstore.Store, _ []string) {
+		m, err := backup.Open(w.t.Context(), vault, "")
+		w.must(err)
+		FlipBit(w.t, vault, "backups/"+m.ID, 30)
+		Pass(time.Minute)
+		w.restore(vault, "").wantSound(w.Paths())
+
+		w.must(vault.Delete(w.t.Context(), "backups/"+m.ID)) // A prune begins so.
+		Pass(time.Minute)
+		if _, err := backup.Open(w.t.Context(), vault, m.ID); err == nil {
+			w.t.Error("the spare has brought back a backup that was deleted")
+		}
+	})
+}
+
+func TestAPruneNeedsOneSoundCopyOfAnObject(t *testing.T) {
+	for rotted, want := range map[int]error{1: nil, 2: api.Code_CORRUPT} {
+		withFirstBackup(t, func(w *world, vault objstore.Store, _ []string) {
+			w.fill("/new")
+			m, _, err := w.take(vault)
+			w.must(err)
+			root, err := commitlog.DecodeRoot(m.Root)
+			w.must(err)
+			Pass(time.Minute)
+			for _, key := range m.Tree.Copies(root.Head.Pack())[:rotted] {
+				FlipBit(w.t, vault, key, 40)
+			}
+			Pass(time.Minute)
+			if _, err := w.prune(vault, 1); !errors.Is(err, want) {
+				w.t.Errorf("with %d rotted copies the prune gave %v", rotted, err)
+			}
+			if want == nil {
+				w.restore(vault, "").wantSound(w.Paths())
+			}
+		})
+	}
+}
+
+// headless is a store that answers no HEAD of one object, though it answers a GET.
+type headless struct {
+	objstore.Store
+	key string
+}
+
+func (s headless) Head(ctx context.Context, key string) (objstore.Object, error) {
+	if key == s.key {
+		return objstore.Object{}, objstore.ErrMissing
+	}
+	return s.Store.Head(ctx, key)
+}
+
+func TestABackupNeverDropsACompactedPackInSilence(t *testing.T) {
+	withFirstBackup(t, func(w *world, vault objstore.Store, _ []string) {
+		w.fill("/a")
+		w.collect()
+		_, _, err := w.take(vault)
+		w.must(err)
+		body := w.bodyOf("/a/019")
+		w.thin("/a", 0, 14, body)
+		key, _ := w.placeOf(body)
+		Pass(time.Minute)
+		_, err = backup.NewCopier(headless{w.Store, key}, vault).Take(w.t.Context(), w.Register.Root(), func(*api.Damage) {})
+		Pass(time.Minute)
+		if err == nil && !has(w.t, vault, key) {
+			w.t.Error("the backup has succeeded without the pack")
+		}
+	})
 }

@@ -63,7 +63,8 @@ type taking struct {
 	mu      sync.Mutex
 	roots   counts.References
 	doubted map[string]bool // The blocks in these copies of packs have not been found sound.
-	flawed  sync.Map        // Its keys are those, and the copies in which the walk has found a flaw.
+	relied  sync.Map        // Its keys are the copies in which they have been.
+	flawed  sync.Map        // Its keys are the doubted ones, and the copies in which the walk has found a flaw.
 }
 
 // run makes the backup, but for its manifest.
@@ -227,6 +228,9 @@ func (t *taking) saveFlawed(ctx context.Context, pack fsck.Object) error {
 	if there {
 		t.Skipped.Add(1)
 		return t.index.add(ctx, it)
+	}
+	if _, relied := t.relied.Load(pack.Key); relied && pack.Missing {
+		return errNoBase // The walk has passed over its blocks, so only a full backup can say what is lost.
 	}
 	t.noteFlawed(pack.Key)
 	if pack.Missing {

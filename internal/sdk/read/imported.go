@@ -10,6 +10,7 @@ import (
 	"crypto/md5"
 	"hash"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -20,6 +21,7 @@ import (
 type objectSum struct {
 	object, etag string
 	size         int64
+	right        atomic.Bool // The sum is finished, and is the ETag.
 
 	mu     sync.Mutex
 	hash   hash.Hash
@@ -31,6 +33,20 @@ type objectSum struct {
 func (b *body) expectSum(part *api.Part, size int64) {
 	object := transfer.ObjectOf(part.Get)
 	b.sums.LoadOrStore(object+part.Etag, &objectSum{object: object, etag: part.Etag, size: size, hash: md5.New()})
+}
+
+// Unchecked reports whether f has read a part of an imported object whose sum is unfinished or wrong.
+// A reader that is given those bytes from a cache would skip them here, and so would go without any check.
+func (f *File) Unchecked() bool {
+	if f.body == nil {
+		return false
+	}
+	for _, value := range f.body.sums.Range {
+		if !value.(*objectSum).right.Load() {
+			return true
+		}
+	}
+	return false
 }
 
 // sumOf returns the sum of a part's object, or nil if nothing can be compared with that.
@@ -72,6 +88,7 @@ func (b *body) checkSum(ctx context.Context, least time.Duration, g *segment) er
 	case s.damage != nil:
 		b.reader.rotted.Store(key, s.damage)
 	case s.summed == s.size:
+		s.right.Store(true)
 		b.reader.rotted.Delete(key)
 	case s.summed < g.objectOffset:
 		if damage, known := b.reader.rotted.Load(key); known {

@@ -94,6 +94,9 @@ func OpenS3(ctx context.Context, cfg S3Config) (*S3, error) {
 // Endpoints returns those of the S3Config, or else the one that the AWS SDK's settings name. None means AWS.
 func (s *S3) Endpoints() []string { return s.addresses }
 
+// Region returns the one for which requests are signed.
+func (s *S3) Region() string { return s.bucket.region }
+
 // newHTTPClient keeps every connection that it opens, and queues requests when
 // all are busy. Without that bound a short stall makes each new request dial,
 // dialling takes the processor, and the stall never ends.
@@ -213,7 +216,15 @@ func (s *S3) Head(ctx context.Context, key string) (Object, error) {
 
 func (s *S3) head(ctx context.Context, r request) (Object, error) {
 	r.method = http.MethodHead
-	reply, _, err := s.ask(ctx, s.owner(r.key), r)
+	e := s.owner(r.key)
+	reply, _, err := s.ask(ctx, e, r)
+	if refusal := Refusal(err); refusal.Status == http.StatusNotFound && !refusal.Identified {
+		// A proxy may say that while the store is away. So ask again once the store has answered a listing.
+		if _, err := s.listNothing(ctx, e); err != nil {
+			return Object{}, err
+		}
+		reply, _, err = s.ask(ctx, e, r)
+	}
 	if err != nil {
 		return Object{}, translate("head", r.key, err)
 	}
@@ -231,14 +242,21 @@ func (s *S3) head(ctx context.Context, r request) (Object, error) {
 // Time returns the time of day by the store's clock, to the second. It asks with a
 // listing, whose refusal says what is wrong. It returns the zero time if the store sends no date.
 func (s *S3) Time(ctx context.Context) (time.Time, error) {
-	prefix := s.prefix + "time" // nothing is there, so the store has nothing to search
-	query := url.Values{"list-type": {"2"}, "prefix": {prefix}, "max-keys": {"1"}}
-	reply, _, err := s.ask(ctx, s.owner(prefix), request{method: http.MethodGet, bucket: s.bucket, query: query})
+	reply, err := s.listNothing(ctx, s.owner(s.prefix+emptyPrefix))
 	if err != nil {
-		return time.Time{}, translate("list", s.prefix, err)
+		return time.Time{}, err
 	}
 	date, _ := http.ParseTime(reply.Header.Get("Date"))
 	return date, nil
+}
+
+// emptyPrefix starts no key, so a store that lists it has nothing to search.
+const emptyPrefix = "time"
+
+func (s *S3) listNothing(ctx context.Context, e *endpoint) (*http.Response, error) {
+	query := url.Values{"list-type": {"2"}, "prefix": {s.prefix + emptyPrefix}, "max-keys": {"1"}}
+	reply, _, err := s.ask(ctx, e, request{method: http.MethodGet, bucket: s.bucket, query: query})
+	return reply, translate("list", s.prefix, err)
 }
 
 // Delete implements Store.

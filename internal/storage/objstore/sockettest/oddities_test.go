@@ -133,3 +133,16 @@ func TestAnImportGivesUpVersionsOnlyIfItMayNotReadThem(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlain404ToAHeadIsBelievedOnlyIfTheStoreIsThere(t *testing.T) {
+	for _, there := range []bool{false, true} {
+		store := storeServedBy(t, func(w http.ResponseWriter, r *http.Request) {
+			if !there || r.Method == http.MethodHead {
+				http.NotFound(w, r)
+			}
+		})
+		if _, err := store.Head(t.Context(), "key"); err == nil || errors.Is(err, objstore.ErrMissing) != there {
+			t.Errorf("the store is there: %v; the HEAD gave %v", there, err)
+		}
+	}
+}
