@@ -1,6 +1,7 @@
 package register_test
 
 import (
+	"context"
 	"strings"
 	"testing"
 	"time"
@@ -83,5 +84,51 @@ func TestAPowerCutAfterANewcomersDiskWasTriedChangesNothing(t *testing.T) {
 		s.wantWhole("a", "b", "c")
 		check(s.t, s.Node("b").Add(s.t.Context(), "d"))
 		s.wantWhole(machines[:4]...)
+	})
+}
+
+// A member that has crashed is not trusted, so the next group needs the promise of the slow one too.
+func TestAGroupFormsThoughAPromiseTakesLong(t *testing.T) {
+	for _, sync := range []time.Duration{3 * time.Second, 15 * time.Second} {
+		for _, crashed := range [][]string{{"a"}, {"c"}, {"a", "b", "c"}} {
+			play(t, 3, func(s *scenario) {
+				s.Disk("b").SetLatency(sync)
+				s.write("a")
+				s.Crash(crashed...)
+				for _, address := range crashed {
+					s.Boot(address)
+				}
+				s.pass(10 * sync)
+				s.wantServing("a", "c")
+			})
+		}
+	}
+}
+
+func TestAMemberWithAHungDiskDoesNotKeepTheLeaderFromResigning(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		s.Crash("b")
+		s.Disk("b").SetLatency(1000 * time.Hour)
+		s.Boot("b")
+		stop := s.keepWriting("a")
+		s.pass(10 * time.Second)
+		stop()
+		ctx, cancel := context.WithTimeout(s.t.Context(), 4*time.Second)
+		defer cancel()
+		check(s.t, s.Node("a").Resign(ctx))
+	})
+}
+
+// Once it has joined it is trusted, so that it and one other suffice.
+func TestAMemberWithASlowDiskRejoins(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		s.Crash("b")
+		s.Disk("b").SetLatency(10 * time.Second)
+		s.Boot("b")
+		s.pass(time.Minute)
+		s.Crash("c")
+		s.Disk("b").SetLatency(time.Millisecond)
+		s.pass(time.Minute)
+		s.wantServing("a", "b")
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -43,6 +44,7 @@ type Node struct {
 	closing func() error
 	dirty   chan struct{} // wakes the goroutine that saves the record
 	turn    chan struct{} // held while forming a group or resigning
+	queued  atomic.Int32  // So many wait for the turn.
 
 	mu       sync.Mutex
 	record   *pb.Record // ahead of the disk while saving.durable lags

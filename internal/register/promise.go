@@ -22,6 +22,7 @@ func (n *Node) describe() *pb.Report {
 		Trusted:     n.trusted || (planted.On(planted.VoteFromOldDisk) && n.record.GetTip() != nil),
 		Serving:     n.group != nil,
 		Saved:       n.saving.durable >= n.joinedAt,
+		Saving:      n.saving.durable < n.saving.revision,
 		Leader:      n.group.leader(),
 		Forming:     n.forming,
 		Deadlocked:  n.group != nil && n.group.leaderless > deadlockTicks,

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	pb "github.com/coppicefs/coppice/internal/register/registerpb"
 )
@@ -30,6 +31,8 @@ func (n *Node) keepReconfiguring(ctx context.Context) {
 }
 
 func (n *Node) takeTurn(ctx context.Context) error {
+	n.queued.Add(1)
+	defer n.queued.Add(-1)
 	select {
 	case n.turn <- struct{}{}:
 		return nil
@@ -106,13 +109,18 @@ func (n *Node) reconfigure(ctx context.Context, r roll) error {
 	promised, rest := make(roll), r.addresses()
 	if n.isLeading() && decided == nil {
 		rest = r.serving().addresses()
-		promised = n.collect(ctx, ballot, without(r.addresses(), rest...), nil)
+		newcomers := without(r.addresses(), rest...)
+		promised = n.collect(ctx, ballot, newcomers, nil, func(promised roll) bool {
+			return len(promised) == 0 && n.isLeading() && n.stillSaving(ctx, ballot, r, newcomers)
+		})
 		if len(promised) == 0 {
 			return errors.New("no newcomer promised")
 		}
 		defer n.drain(ctx)()
 	}
-	promised = n.collect(ctx, ballot, rest, promised)
+	promised = n.collect(ctx, ballot, rest, promised, func(promised roll) bool {
+		return n.stillSaving(ctx, ballot, r, without(r.addresses(), promised.addresses()...))
+	})
 
 	confirmed := n.confirm(ctx, ballot, promised)
 	if !confirmed.suffices() {
@@ -125,18 +133,46 @@ func (n *Node) reconfigure(ctx context.Context, r roll) error {
 }
 
 // collect asks for promises, and returns them together with the earlier ones.
-func (n *Node) collect(ctx context.Context, ballot *pb.Ballot, addresses []string, earlier roll) roll {
-	ctx, cancel := n.clock.within(ctx, promiseTicks)
+// It waits for promiseTicks, and then for as long as worthWaiting says so of the promises that it has.
+func (n *Node) collect(ctx context.Context, ballot *pb.Ballot, addresses []string, earlier roll, worthWaiting func(roll) bool) roll {
+	ctx, cancel := n.clock.within(ctx, slowPromiseTicks)
 	defer cancel()
 	withEarlier := func(r roll) roll {
 		maps.Copy(r, earlier)
 		return r
 	}
+	var soFar atomic.Pointer[roll]
+	soFar.Store(&earlier)
+	go func() {
+		defer cancel()
+		for wait := promiseTicks; n.clock.sleep(ctx, wait) && worthWaiting(*soFar.Load()); {
+			wait = retryTicks
+		}
+	}()
 	return withEarlier(n.peers.gather(ctx, addresses,
 		func(ctx context.Context, address string) (*pb.Report, error) {
 			return n.peers.client(address).Promise(ctx, ballot)
 		},
-		func(r roll) bool { return withEarlier(maps.Clone(r)).suffices() }))
+		func(r roll) bool {
+			all := withEarlier(maps.Clone(r))
+			soFar.Store(&all)
+			return all.suffices()
+		}))
+}
+
+// stillSaving reports whether an attempt that began with a roll waits only for the disks of some nodes. To give it up
+// would gain nothing then, since the next ballot would have to be saved by the same disks.
+func (n *Node) stillSaving(ctx context.Context, ballot *pb.Ballot, before roll, awaited []string) bool {
+	now := n.callRoll(ctx)
+	now = now.able(involved(now.newest()))
+	same := maps.EqualFunc(before, now, func(was, is *pb.Report) bool {
+		return is.GetIncarnation() == was.GetIncarnation() && is.GetTrusted() == was.GetTrusted() &&
+			is.GetRecord().GetPromised() <= ballot.GetNumber()
+	})
+	saving := now.able(awaited).where(func(_ string, report *pb.Report) bool {
+		return report.GetSaving() && report.GetRecord().GetPromised() == ballot.GetNumber()
+	})
+	return same && len(saving) == len(awaited) && n.queued.Load() == 0
 }
 
 // confirm returns the nodes that still hold to their promise.

@@ -27,6 +27,8 @@ const (
 	readTicks = 3 * electionTicks
 	// A promise may wait for two writes to a slow disk.
 	promiseTicks = 8 * electionTicks
+	// One that no group can be formed without is waited for this long, while its node says that it is saving it.
+	slowPromiseTicks = 100 * promiseTicks
 	// A group with no leader for this long is replaced: its members may be unable to reach each other.
 	deadlockTicks = 4 * electionTicks
 	// How long a node that resigned leaves leadership to the others.

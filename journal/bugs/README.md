@@ -695,6 +695,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [One slow disk kept the register from forming](one-slow-disk-keeps-the-register-from-forming.md)
 - [A committer whose log could not be written stopped all writes](a-committer-whose-log-blocks-stops-all-writes.md)
 - [An endpoint that named its usual port spoiled every signed URL](endpoint-with-its-default-port-breaks-large-files.md)
 - [Credentials that were renewed late failed a read at once](late-credentials-fail-a-mount-at-once.md)

@@ -718,8 +718,10 @@ type Report struct {
 	// The name by which the node knows itself, whatever name it was reached by.
 	Address string `protobuf:"bytes,21,opt,name=address,proto3" json:"address,omitempty"`
 	// If it leads: the members, itself included, whose acknowledgements it cannot count on.
-	Unheard       []string `protobuf:"bytes,22,rep,name=unheard,proto3" json:"unheard,omitempty"`
-	Speed         *Speed   `protobuf:"bytes,23,opt,name=speed,proto3" json:"speed,omitempty"`
+	Unheard []string `protobuf:"bytes,22,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	Speed   *Speed   `protobuf:"bytes,23,opt,name=speed,proto3" json:"speed,omitempty"`
+	// Its record is not on its disk yet.
+	Saving        bool `protobuf:"varint,24,opt,name=saving,proto3" json:"saving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,6 +845,13 @@ func (x *Report) GetSpeed() *Speed {
 		return x.Speed
 	}
 	return nil
+}
+
+func (x *Report) GetSaving() bool {
+	if x != nil {
+		return x.Saving
+	}
+	return false
 }
 
 // Speed is the medians of what a node has timed of late. Zero stands for too few samples.
@@ -1311,7 +1320,7 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\"(\n" +
 	"\fVouchRequest\x12\x18\n" +
-	"\astopped\x18\x01 \x03(\tR\astopped\"\x96\x03\n" +
+	"\astopped\x18\x01 \x03(\tR\astopped\"\xae\x03\n" +
 	"\x06Report\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.coppice.register.RecordR\x06record\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1328,7 +1337,8 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"deadlocked\x12\x18\n" +
 	"\aaddress\x18\x15 \x01(\tR\aaddress\x12\x18\n" +
 	"\aunheard\x18\x16 \x03(\tR\aunheard\x12-\n" +
-	"\x05speed\x18\x17 \x01(\v2\x17.coppice.register.SpeedR\x05speed\"\xcd\x01\n" +
+	"\x05speed\x18\x17 \x01(\v2\x17.coppice.register.SpeedR\x05speed\x12\x16\n" +
+	"\x06saving\x18\x18 \x01(\bR\x06saving\"\xcd\x01\n" +
 	"\x05Speed\x12O\n" +
 	"\x0eround_trips_us\x18\x01 \x03(\v2).coppice.register.Speed.RoundTripsUsEntryR\froundTripsUs\x12\x17\n" +
 	"\async_us\x18\x02 \x01(\x04R\x06syncUs\x12\x19\n" +
