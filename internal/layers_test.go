@@ -29,7 +29,7 @@ var ordered = map[string][][]string{
 	"core":        {{"codec"}, {"block"}, {"btree", "extent"}, {"namespace"}, {"catalog", "trash", "plan"}, {"counts", "claims"}},
 	"register":    {{"registerpb"}, {""}},
 	"storage":     {{"objstore"}, {"diskcache", "segment", "stored"}, {"blockstore"}},
-	"engine":      {{"commitlog"}, {"replica", "access", "stopmarker", "leases"}, {"commit"}},
+	"engine":      {{"commitlog"}, {"replica", "access", "stopmarker", "rollback", "leases"}, {"commit"}},
 	"maintenance": {{"fsck", "packs"}, {"backup", "gc", "mend"}, {"recovery"}},
 	"server":      {{"crowd", "handover", "metrics", "peer"}, {""}},
 	"frontend":    {{"health", "fusedev"}, {"kernelnames"}, {"mount", "s3api", "console", "mirror"}, {"workspace", "bridge"}},

@@ -51,6 +51,7 @@ type Node struct {
 	saving   saving
 	group    *group // nil while this incarnation serves in none
 	joinedAt uint64 // the revision of the record at which it joined that group
+	lineage  uint64 // This is that of the last group that it joined.
 	trusted  bool
 	retired  bool // It has left its final record, and takes no further part.
 	forming  bool
@@ -157,7 +158,7 @@ func (n *Node) Watch() (View, <-chan struct{}) {
 	defer n.mu.Unlock()
 	return View{
 		Value: valueOf(n.known), Leader: n.leader, Leading: n.leader == n.address,
-		Members: len(n.record.GetTip().GetMembers()),
+		Members: len(n.record.GetTip().GetMembers()), Lineage: n.lineage,
 	}, n.changed.next()
 }
 

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -113,6 +114,10 @@ func (n *Node) join(configuration *pb.Configuration) error {
 		}
 		n.logger.Info("register: joined a group", "ballot", configuration.GetBallot(), "members", configuration.GetMembers())
 		n.group, n.trusted = newGroup(configuration, n.address), true
+		if lineage := cmp.Or(configuration.GetLineage(), configuration.GetId()); lineage != n.lineage {
+			n.lineage = lineage
+			n.changed.fire()
+		}
 		n.joinedAt = n.save(n.record.GetIdentity(), configuration.GetBallot(), n.group.tip())
 		n.expected, n.expectedFor = configuration.GetFirst(), electionTicks
 		n.relink(configuration.GetMembers())

@@ -103,6 +103,7 @@ func (n *Node) reconfigure(ctx context.Context, r roll) error {
 	defer n.update(func() { n.forming = false })
 	ballot := &pb.Ballot{Identity: r[n.address].GetRecord().GetIdentity(), Number: r.nextBallot(), Coordinator: n.address}
 	decided := n.decided()
+	before, _ := n.Watch()
 
 	// Newcomers promise first: until the others do, the old group keeps serving,
 	// and a newcomer with a slow or failing disk costs it nothing.
@@ -128,6 +129,9 @@ func (n *Node) reconfigure(ctx context.Context, r roll) error {
 	}
 	configuration := confirmed.configuration(ballot, decided)
 	configuration.Id = rand.Uint64()
+	if r.serving()[n.address] != nil && confirmed.carriesOnFrom(r) {
+		configuration.Lineage = before.Lineage
+	}
 	n.install(ctx, configuration, confirmed)
 	return nil
 }

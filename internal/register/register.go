@@ -69,4 +69,7 @@ type View struct {
 	Leader  string // the leader's address; empty while none is known
 	Leading bool   // this node takes itself for the leader
 	Members int    // how many there are; 0 unless this node is one
+	// Lineage stays the same while each group gets the value from members that were serving in the last. It changes when
+	// one is formed on the word of disks or of an operator. Only then can the value have gone back in time.
+	Lineage uint64
 }

@@ -34,6 +34,7 @@ type Remote struct {
 	identity string
 	ballot   uint64                        // of the newest group heard of
 	watching map[string]context.CancelFunc // its members, and the seeds
+	lineage  uint64                        // This is that of the group that answered the last read.
 	views    map[string]*pb.View           // from the nodes that are being heard
 	untried  map[string]bool               // Those of the watched that have neither answered nor failed to.
 	known    *pb.State
@@ -74,7 +75,7 @@ func (r *Remote) Close() error {
 func (r *Remote) Watch() (View, <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return View{Value: valueOf(r.known), Leader: r.leader}, r.changed.next()
+	return View{Value: valueOf(r.known), Leader: r.leader, Lineage: r.lineage}, r.changed.next()
 }
 
 // Read implements Register.
@@ -134,10 +135,21 @@ func (r *Remote) readOnce() (*pb.State, error) {
 		if err != nil {
 			failure = fmt.Errorf("%w: %s: %w", ErrUnavailable, address, err)
 		} else if r.hear(address, view) && view.GetState() != nil {
+			r.noteLineage(view.GetLineage())
 			return view.GetState(), nil
 		}
 	}
 	return nil, failure
+}
+
+// noteLineage takes the lineage of a group that has answered a read. Ballots cannot say which is the newest: they go back with the disks.
+func (r *Remote) noteLineage(lineage uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if lineage != r.lineage {
+		r.lineage = lineage
+		r.changed.fire()
+	}
 }
 
 // readOrder puts the leader first, which saves a hop, and leaves out the silent

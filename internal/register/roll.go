@@ -59,6 +59,16 @@ func (r roll) covers(members []string) bool {
 	return trusted+restarted+empty >= quorum(members) && sure > len(members)-quorum(members)
 }
 
+// carriesOnFrom reports whether every quorum of the group that served at an earlier roll call has a member
+// that was serving then, and is here in the same incarnation.
+func (r roll) carriesOnFrom(earlier roll) bool {
+	stayed := earlier.serving().where(func(address string, report *pb.Report) bool {
+		return report.GetIncarnation() == r[address].GetIncarnation()
+	})
+	members := r.newest().GetMembers()
+	return r.newest().GetBallot() == earlier.newest().GetBallot() && len(stayed) > len(members)-quorum(members)
+}
+
 func quorum(members []string) int { return len(members)/2 + 1 }
 
 // involved returns the members of a log and their successors.

@@ -70,6 +70,7 @@ func (s service) view() (*pb.View, <-chan struct{}) {
 		Ballot:   n.record.GetTip().GetBallot(),
 		Term:     n.group.term(),
 		Members:  n.record.GetTip().GetMembers(),
+		Lineage:  n.lineage,
 	}, n.changed.next()
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/engine/replica"
+	"github.com/coppicefs/coppice/internal/engine/rollback"
 	"github.com/coppicefs/coppice/internal/engine/stopmarker"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/maintenance/mend"
@@ -57,7 +58,8 @@ type Config struct {
 	Location commitlog.Location // of Store, which the root must agree with
 	// StoreTime reads the store's clock, as objstore.S3.Time does. It may be nil.
 	StoreTime func(context.Context) (time.Time, error)
-	// Probe and HeadForeign are those of objstore.S3. They may be nil.
+	// Probe, HeadForeign and LastLeap are those of objstore.S3. They may be nil.
+	LastLeap    func() time.Time
 	Probe       func(context.Context) (objstore.Traits, error)
 	HeadForeign func(context.Context, *api.Reference) (objstore.Object, error)
 	// Owns reports whether an object lies in Store, where the collector may delete it.
@@ -140,6 +142,7 @@ type core struct {
 	mender    *mend.Mender
 	peers     *peer.Peers
 	marker    *stopmarker.Watcher
+	rollback  *rollback.Guard
 
 	checkUpgraded func(context.Context) error
 
@@ -196,8 +199,8 @@ var errStarting = api.Errorf(api.Code_UNAVAILABLE, "", "this server has not load
 
 // ready returns the tree once there is a version to answer from.
 func (s *Server) ready() (*core, error) {
-	if s.stopped() {
-		return nil, stopmarker.ErrStopped
+	if err := s.stopped(); err != nil {
+		return nil, err
 	}
 	t := s.tree.Load()
 	if t == nil || t.replica.Current() == nil {
@@ -246,7 +249,8 @@ func (s *Server) Run(ctx context.Context) error {
 	return err
 }
 
-// writeUntilStopped commits and collects until a recovery leaves its marker. The server then stays up, only to say so.
+// writeUntilStopped commits and collects until a recovery leaves its marker, or the register turns out to have gone back
+// in time. The server then stays up, only to say so.
 func (s *Server) writeUntilStopped(ctx context.Context, t *core, once objstore.Store) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -262,8 +266,13 @@ func (s *Server) writeUntilStopped(ctx context.Context, t *core, once objstore.S
 		wg.Go(func() { s.lengthenRetention(ctx, t) })
 		wg.Go(func() { s.keepSpace(ctx, t, once) })
 	})
-	if t.marker.Run(ctx) {
-		s.cfg.Logger.Error("refusing all requests from now on", "error", stopmarker.ErrStopped)
+	wg.Go(func() {
+		t.rollback.Run(ctx)
+		cancel()
+	})
+	t.marker.Run(ctx)
+	if err := s.stopped(); err != nil {
+		s.cfg.Logger.Error("refusing all requests from now on", "error", err)
 		s.drain()
 	}
 }
@@ -277,15 +286,25 @@ func (s *Server) lastAnswer() time.Time {
 	return last
 }
 
-// stopped reports whether a recovery has replaced this server's register.
-func (s *Server) stopped() bool {
+// stopped returns why this server has given its register up for good, if it has.
+func (s *Server) stopped() error {
 	t := s.tree.Load()
-	return t != nil && t.marker.Stopped()
+	switch {
+	case t == nil:
+		return nil
+	case t.marker.Stopped():
+		return stopmarker.ErrStopped
+	}
+	return t.rollback.Stopped()
 }
 
 func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk objstore.Store) *core {
 	cfg, id, t := s.cfg, root.Tree, &core{id: root.Tree}
 	t.marker = stopmarker.NewWatcher(cfg.Store, id.StopMarker(root.Epoch.Era()))
+	if cfg.LastLeap != nil {
+		t.marker.LastLeap = cfg.LastLeap
+	}
+	t.rollback = rollback.NewGuard(cfg.Store, cfg.Register, func() bool { return t.replica.Current() != nil })
 	t.checkUpgraded = s.checkUpgraded
 	cfg.Commit.Now = s.clock.Now
 	t.peers = peer.New(peer.Config{
@@ -299,11 +318,11 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 		CacheBytes: cfg.CacheBytes / 2, RecentBytes: cfg.CacheBytes / 2, FreshBytes: cmp.Or(cfg.FreshBytes, freshBytes),
 		MissingAfter: cfg.MissingAfter,
 	})
-	t.replica = replica.New(t.log, t.marker.GuardReads(cfg.Register), cfg.Logger)
+	t.replica = replica.New(t.log, t.marker.GuardReads(t.rollback.ForReads()), cfg.Logger)
 	t.replica.Now = s.clock.Now
 	t.replica.IndexRequestGap, t.replica.LeastIndexGap = s.serverList.Gap, s.pacer.gatherFor
 	t.committer = commit.New(commit.Config{
-		Options: cfg.Commit, Log: t.log, Register: cfg.Register, Replica: t.replica, Resign: s.resign, Logger: cfg.Logger,
+		Options: cfg.Commit, Log: t.log, Register: t.rollback.ForWrites(), Replica: t.replica, Resign: s.resign, Logger: cfg.Logger,
 		Store: cfg.Location, AllowPublish: t.marker.AllowPublish, Founding: s.cfg.foundingRetention().Rows(),
 	})
 	t.collector = s.newCollector(t)

@@ -33,8 +33,7 @@ func (s *Server) Describe() *api.ServerStatus {
 		Address: s.cfg.Address, Committer: view.Leader, Servers: s.allServers(), Draining: s.draining.Err() != nil,
 		Counters: s.Counters(), Store: s.describeStore(), Console: s.cfg.Console,
 		WriteLatency: s.latency.write.Describe(), ReadLatency: s.latency.read.Describe(),
-		StoppedByRecovery: s.stopped(),
-		Build:             release.Build(), WritesFormat: commitlog.Format, TreeFormat: uint32(s.treeFormat()),
+		Build: release.Build(), WritesFormat: commitlog.Format, TreeFormat: uint32(s.treeFormat()),
 	}
 	if root, err := commitlog.DecodeRoot(view.Value); err == nil {
 		status.Replicated, status.Stored = root.Replicated, root.Stored()
@@ -47,12 +46,16 @@ func (s *Server) Describe() *api.ServerStatus {
 		status.Store.Trouble = fitness.err.Error()
 		status.Store.Denied = fitness.denied()
 	}
-	if t := s.tree.Load(); t != nil { // Damage may be why it is not ready.
+	if t := s.tree.Load(); t != nil { // These may be why it is not ready.
+		status.StoppedByRecovery, status.RolledBack = t.marker.Stopped(), t.rollback.Evidence()
+		if err := t.rollback.Failure(); err != nil && status.Store.Trouble == "" {
+			status.Store.Trouble = strings.ToValidUTF8(err.Error(), "?")
+		}
 		for _, damage := range t.log.BlockStore.Damage() {
 			status.Damage = append(status.Damage, &api.DamagedBlock{Block: damage.Ref.String(), Spared: damage.Spared})
 		}
 	}
-	if t, err := s.ready(); err == nil && fitness.checked() {
+	if t, err := s.ready(); err == nil && fitness.checked() && t.rollback.AllowsReads() {
 		state := t.replica.Current()
 		status.Checkpoints = t.committer.DescribeCheckpoints(state)
 		status.Writes = t.committer.DescribeWrites(state)
@@ -103,7 +106,7 @@ func (s *Server) describeStore() *api.StoreStatus {
 // Check returns nil if a client should be sent here: the server could answer a linearizable read just now,
 // and the store accepts it.
 func (s *Server) Check(ctx context.Context) error {
-	if s.draining.Err() != nil && !s.stopped() {
+	if s.draining.Err() != nil && s.stopped() == nil {
 		return api.Errorf(api.Code_UNAVAILABLE, "", "this server is stopping")
 	}
 	if err := s.fitness.Load().refusal(); err != nil {

@@ -36,6 +36,9 @@ type Commit struct {
 // Idle reports whether c does nothing but announce a checkpoint.
 func (c *Commit) Idle() bool { return len(c.Changes)+len(c.Rows)+len(c.Outcomes) == 0 }
 
+// KnownPublished returns a version that the root had reached when c was sealed. C itself may never have been published.
+func (c *Commit) KnownPublished() uint64 { return max(c.EpochStart-1, c.Checkpoint.Number) }
+
 // Weight returns about how much memory c takes as part of a tail, with the entries that it makes. The nodes that it copies are counted by a Draft.
 func (c *Commit) Weight() int {
 	weight := c.DecodedSize()

@@ -11,6 +11,7 @@
 // Invariants:
 //   - A commit is published only if it was stored within Lease of the start of a look
 //     that found no marker. So a recovery that waits long enough finds every published commit.
+//     That is by this machine's clocks and by the store's, which dates the answer to the commit's PUT.
 //   - Each delete follows a look of its own.
 //   - A look that is too old is replaced by a new one, which counts however long it takes.
 //     So a pause or a slow store costs only time.
@@ -108,6 +109,9 @@ var ErrStopped = api.Errorf(api.Code_UNAVAILABLE, "", "this cluster has stopped 
 
 // Watcher looks for one marker on behalf of one server.
 type Watcher struct {
+	// LastLeap is objstore.S3.LastLeap. It may be replaced before the first look.
+	LastLeap func() time.Time
+
 	store   objstore.Store
 	key     string
 	stopped chan struct{}
@@ -121,7 +125,10 @@ type Watcher struct {
 // NewWatcher returns a Watcher of the marker with this key.
 func NewWatcher(store objstore.Store, key string) *Watcher {
 	stopped := make(chan struct{})
-	return &Watcher{store: &reading{Store: store}, key: key, stopped: stopped, stop: sync.OnceFunc(func() { close(stopped) })}
+	return &Watcher{
+		LastLeap: func() time.Time { return time.Time{} },
+		store:    &reading{Store: store}, key: key, stopped: stopped, stop: sync.OnceFunc(func() { close(stopped) }),
+	}
 }
 
 // Run makes routine looks until it has found the marker, and then returns true, or until ctx ends.
@@ -185,12 +192,13 @@ func (w *Watcher) look(ctx context.Context) error {
 func (w *Watcher) recent() (absent, tried bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return withinLease(w.absentAt), withinLease(w.triedAt)
+	return w.withinLease(w.absentAt), w.withinLease(w.triedAt)
 }
 
-// withinLease asks both clocks. The monotonic one stands still while a machine is suspended, and the other may be set back.
-func withinLease(t time.Time) bool {
-	return time.Since(t) <= Lease && time.Since(t.Round(0)) <= Lease
+// withinLease asks three clocks. The monotonic one stands still while a machine is suspended, the wall clock may be
+// set back, and only the store's goes on while a virtual machine is frozen.
+func (w *Watcher) withinLease(t time.Time) bool {
+	return time.Since(t) <= Lease && time.Since(t.Round(0)) <= Lease && t.After(w.LastLeap())
 }
 
 // AllowPublish returns nil if the commits that are stored by now may be published. Normally it makes no request.

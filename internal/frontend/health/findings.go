@@ -39,6 +39,14 @@ func (c Cluster) examine() []Finding {
 				`If there is no such cluster, see "A lost register" in docs/operate/troubleshooting.md.`,
 		}}
 	}
+	for _, s := range c.Servers {
+		if evidence := s.Status.GetRolledBack(); evidence != "" {
+			return []Finding{{
+				Grave: true, Problem: "this cluster has stopped, because the members' disks are older than the bucket: " + evidence,
+				Advice: `The bucket still has the later writes. Bring them back with 'coppice recover': see "A lost register" in docs/operate/troubleshooting.md.`,
+			}}
+		}
+	}
 	all := []Finding{c.examineFormat(), c.examineSpace(), c.examineRegister()}
 	for _, s := range c.Servers {
 		all = append(all, c.examineServer(s), cmp.Or(c.examineStore(s), examineWrites(s)), examineClock(s), examineRetention(s), examineCheckpoints(s), examineDamage(s))

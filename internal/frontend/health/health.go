@@ -168,7 +168,7 @@ func (s Server) State() string {
 		return "denies access"
 	case s.Err != nil:
 		return "down"
-	case s.Status.GetStoppedByRecovery():
+	case s.Status.GetStoppedByRecovery(), s.Status.GetRolledBack() != "":
 		return "stopped for good"
 	case s.Status.GetDraining():
 		return "stopping"

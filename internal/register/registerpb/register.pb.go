@@ -990,7 +990,9 @@ type Configuration struct {
 	Incarnations []uint64 `protobuf:"fixed64,4,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
 	State        *State   `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// The member that stands for election at once.
-	First         string `protobuf:"bytes,6,opt,name=first,proto3" json:"first,omitempty"`
+	First string `protobuf:"bytes,6,opt,name=first,proto3" json:"first,omitempty"`
+	// That of the group before, if this one carries on from it: see register.View. Otherwise it is zero, and the id starts a new one.
+	Lineage       uint64 `protobuf:"fixed64,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1067,6 +1069,13 @@ func (x *Configuration) GetFirst() string {
 	return ""
 }
 
+func (x *Configuration) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
 // Envelope holds one Raft message of one group.
 type Envelope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1130,6 +1139,7 @@ type View struct {
 	Ballot        uint64   `protobuf:"varint,4,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	Term          uint64   `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	Members       []string `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	Lineage       uint64   `protobuf:"fixed64,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1204,6 +1214,13 @@ func (x *View) GetMembers() []string {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *View) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
 }
 
 type ChangeRequest struct {
@@ -1349,24 +1366,26 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\x06Ballot\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12 \n" +
-	"\vcoordinator\x18\x03 \x01(\tR\vcoordinator\"\xba\x01\n" +
+	"\vcoordinator\x18\x03 \x01(\tR\vcoordinator\"\xd4\x01\n" +
 	"\rConfiguration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x18\n" +
 	"\amembers\x18\x03 \x03(\tR\amembers\x12\"\n" +
 	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\x12-\n" +
 	"\x05state\x18\x05 \x01(\v2\x17.coppice.register.StateR\x05state\x12\x14\n" +
-	"\x05first\x18\x06 \x01(\tR\x05first\":\n" +
+	"\x05first\x18\x06 \x01(\tR\x05first\x12\x18\n" +
+	"\alineage\x18\a \x01(\x06R\alineage\":\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\fR\amessage\"\xaf\x01\n" +
+	"\amessage\x18\x02 \x01(\fR\amessage\"\xc9\x01\n" +
 	"\x04View\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12-\n" +
 	"\x05state\x18\x02 \x01(\v2\x17.coppice.register.StateR\x05state\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06ballot\x18\x04 \x01(\x04R\x06ballot\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
-	"\amembers\x18\x06 \x03(\tR\amembers\"W\n" +
+	"\amembers\x18\x06 \x03(\tR\amembers\x12\x18\n" +
+	"\alineage\x18\a \x01(\x06R\alineage\"W\n" +
 	"\rChangeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x14\n" +

@@ -175,7 +175,7 @@ func (c *Cluster) Configure(i int, option Option) { option(i, &c.nodes[i].cfg) }
 func On(t testing.TB, store objstore.S3Config) Option {
 	return func(_ int, cfg *server.NodeConfig) {
 		s3 := fakestoretest.Open(t, store)
-		cfg.Store, cfg.Signer, cfg.StoreTime = s3, s3, s3.Time
+		cfg.Store, cfg.Signer, cfg.StoreTime, cfg.LastLeap = s3, s3, s3.Time, s3.LastLeap
 		cfg.Location = server.LocationOf(store)
 	}
 }
@@ -199,6 +199,18 @@ func (c *Cluster) Kill(i int) {
 func (c *Cluster) Wipe(i int) {
 	if err := os.RemoveAll(c.nodes[i].cfg.Dir); err != nil {
 		c.t.Fatal(err)
+	}
+}
+
+// Snapshot copies a server's disk. Restore kills the server, and puts that copy back.
+func (c *Cluster) Snapshot(i int) (restore func()) {
+	copied := c.t.TempDir()
+	if err := os.CopyFS(copied, os.DirFS(c.nodes[i].cfg.Dir)); err != nil {
+		c.t.Fatal(err)
+	}
+	return func() {
+		c.Kill(i)
+		c.nodes[i].cfg.Dir = copied
 	}
 }
 

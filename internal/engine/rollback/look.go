@@ -1,0 +1,177 @@
+package rollback
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/segment"
+)
+
+const (
+	// The records of so many epochs are asked for by name, and as many that are listed. An epoch that stored nothing has none.
+	maxEpochs = 8
+	// maxAhead is how far beyond the root a commit is looked for.
+	maxAhead = 512
+)
+
+// sign is what an object of the log shows of the register under which it was stored.
+type sign struct {
+	epoch     commitlog.Epoch // It had given this out.
+	published uint64          // It had reached this version.
+}
+
+// against returns why a root that was read after s was seen cannot be the newest, or "" if it can.
+// Another era is a recovery's, which stops the old servers by its own means.
+func (s sign) against(root commitlog.Root) string {
+	switch {
+	case s.epoch.Era() != root.Epoch.Era() || s.epoch.StartsEra():
+	case s.published > root.Head.Number:
+		return fmt.Sprintf("they have version %d, and it has version %d or later", root.Head.Number, s.published)
+	case s.epoch.Number >= root.Epoch.Number && s.epoch != root.Epoch:
+		return fmt.Sprintf("they have version %d, and it has epoch %d, of which they know nothing", root.Head.Number, s.epoch.Number)
+	}
+	return ""
+}
+
+// search looks in the bucket beyond one root.
+type search struct {
+	store objstore.Store
+	root  commitlog.Root
+
+	mu    sync.Mutex
+	signs []sign
+}
+
+func (s *search) note(found sign) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.signs = append(s.signs, found)
+}
+
+// look returns the signs of what has followed a root. A listing may lag, and what comes just after an old root may have
+// been collected. So it both lists and asks by name, and fails only if the store does neither.
+func look(ctx context.Context, store objstore.Store, root commitlog.Root, timeout time.Duration) ([]sign, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	s := &search{store: segment.Unpack(store), root: root}
+	listings := []func(context.Context) error{s.listEpochs, s.listCommits}
+	steps := append(slices.Clip(listings), s.probeCommits)
+	for i := range uint32(maxEpochs) {
+		steps = append(steps, func(ctx context.Context) error { return s.readRecord(ctx, root.Epoch.Number+i) })
+	}
+	failures := make([]error, len(steps))
+	var all sync.WaitGroup
+	for i, step := range steps {
+		all.Go(func() { failures[i] = step(ctx) })
+	}
+	all.Wait()
+	unlisted, unnamed := errors.Join(failures[:len(listings)]...), errors.Join(failures[len(listings):]...)
+	if unlisted != nil && unnamed != nil {
+		return nil, failures[slices.IndexFunc(failures, func(err error) bool { return err != nil })]
+	}
+	return s.signs, nil
+}
+
+// listEpochs reads the records of the next few epochs that are listed. A commit alone proves nothing: a backup
+// ends with one of an epoch of its own, which somebody may have copied back with the rest.
+func (s *search) listEpochs(ctx context.Context) error {
+	epoch := s.root.Epoch.Number
+	for range maxEpochs {
+		next, err := s.listedAfter(ctx, epoch)
+		if err != nil || next == 0 {
+			return err
+		}
+		if err := s.readRecord(ctx, next); err != nil {
+			return err
+		}
+		epoch = next
+	}
+	return nil
+}
+
+// listedAfter returns the first epoch that is listed after one, or 0.
+func (s *search) listedAfter(ctx context.Context, epoch uint32) (uint32, error) {
+	tree := s.root.Tree
+	for object, err := range s.store.List(ctx, tree.LogPrefix(), tree.EpochRecord(epoch)) {
+		if err != nil {
+			return 0, err
+		}
+		if held, ok := segment.Parse(tree, object.Key); ok && held.First.Part > epoch {
+			return held.First.Part, nil
+		}
+	}
+	return 0, nil
+}
+
+// listCommits reads the last commit of the root's epoch that is listed beyond it.
+func (s *search) listCommits(ctx context.Context) error {
+	tree, head := s.root.Tree, s.commit(s.root.Head.Number)
+	key, last := tree.Pack(head.Pack()), head.Number
+	for object, err := range s.store.List(ctx, path.Dir(key)+"/", key) {
+		if err != nil {
+			return err
+		}
+		if held, ok := segment.Parse(tree, object.Key); ok {
+			last = max(last, held.Commit(held.Count-1).Number)
+		}
+		if last >= head.Number+maxAhead {
+			break
+		}
+	}
+	if last == head.Number {
+		return nil
+	}
+	_, err := s.readCommit(ctx, last)
+	return err
+}
+
+// probeCommits reads commits ever further beyond the root, until one is missing or shows that it was published.
+// The very next may have been stored and never published, and so would show nothing.
+func (s *search) probeCommits(ctx context.Context) error {
+	for ahead := uint64(2); ahead <= maxAhead; ahead *= 2 {
+		c, err := s.readCommit(ctx, s.root.Head.Number+ahead)
+		if c == nil || c.KnownPublished() > s.root.Head.Number {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *search) commit(number uint64) commitlog.ID {
+	return commitlog.ID{Number: number, Epoch: s.root.Epoch}
+}
+
+// readCommit notes and returns a commit of the root's epoch. It returns nil if the store shows no good copy.
+func (s *search) readCommit(ctx context.Context, number uint64) (c *commitlog.Commit, _ error) {
+	id := s.commit(number)
+	for _, key := range s.root.Tree.Copies(id.Pack()) {
+		pack, err := s.store.Get(ctx, key, objstore.Range{})
+		if err != nil && !errors.Is(err, objstore.ErrMissing) {
+			return nil, err
+		}
+		c, _ = commitlog.OpenCommit(id, pack)
+		if c != nil {
+			s.note(sign{c.Epoch, c.KnownPublished()})
+			break
+		}
+	}
+	return c, nil
+}
+
+func (s *search) readRecord(ctx context.Context, epoch uint32) error {
+	data, err := s.store.Get(ctx, s.root.Tree.EpochRecord(epoch), objstore.Range{})
+	if err != nil && !errors.Is(err, objstore.ErrMissing) {
+		return err
+	}
+	if record, err := commitlog.DecodeEpochRecord(data); err == nil {
+		s.note(sign{record.Epoch, record.First - 1})
+	}
+	return nil
+}
