@@ -221,3 +221,31 @@ func TestNodesThatAreSlowToAnswerStillFormAGroup(t *testing.T) {
 		s.write("a")
 	})
 }
+
+func TestTheLineageChangesOnlyWhenAGroupRestsOnDisks(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		remote := s.Remote("follower")
+		lineage := func() uint64 {
+			s.wantWhole("a", "b", "c")
+			s.wantCurrent(remote)
+			outside, _ := remote.Watch()
+			for _, address := range machines[:3] {
+				if view, _ := s.Node(address).Watch(); view.Lineage != outside.Lineage {
+					s.t.Errorf("%s has another lineage than the follower", address)
+				}
+			}
+			return outside.Lineage
+		}
+		for _, crashed := range [][]string{{"a"}, {"b"}, {"c"}, {"a", "b"}, {"b", "c"}, {"a", "b", "c"}} {
+			before := lineage()
+			s.Crash(crashed...)
+			s.pass(recovery)
+			for _, address := range crashed {
+				s.Boot(address)
+			}
+			if changed := lineage() != before; changed != (len(crashed) > 1) {
+				s.t.Errorf("after a crash of %v, the lineage has changed: %v", crashed, changed)
+			}
+		}
+	})
+}

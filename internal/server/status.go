@@ -106,7 +106,10 @@ func (s *Server) describeStore() *api.StoreStatus {
 // Check returns nil if a client should be sent here: the server could answer a linearizable read just now,
 // and the store accepts it.
 func (s *Server) Check(ctx context.Context) error {
-	if s.draining.Err() != nil && s.stopped() == nil {
+	if err := s.stopped(); err != nil {
+		return err
+	}
+	if s.draining.Err() != nil {
 		return api.Errorf(api.Code_UNAVAILABLE, "", "this server is stopping")
 	}
 	if err := s.fitness.Load().refusal(); err != nil {

@@ -96,3 +96,12 @@ func TestReadsOutlastAnOutageButNotAPause(t *testing.T) {
 		want(t, err, stopmarker.ErrStopped)
 	})
 }
+
+func TestAServerThatWasFrozenWithItsClocksLooksFirst(t *testing.T) {
+	simulate(t, func(t *testing.T, w *stopmarker.Watcher, store *fakestore.InProcess) {
+		want(t, store.Put(t.Context(), key, nil), nil)
+		time.Sleep(time.Millisecond)
+		w.LastLeap = time.Now
+		want(t, w.AllowPublish(t.Context()), stopmarker.ErrStopped)
+	})
+}

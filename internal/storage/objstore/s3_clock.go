@@ -40,7 +40,7 @@ func (c *storeClock) now(host string) time.Time {
 // LastLeap returns when the store's clock was last seen to jump ahead of this machine's, or zero.
 // That is all that a machine notices of having been frozen with its clocks.
 func (s *S3) LastLeap() time.Time {
-	if leapt := s.clock.leapt.Load(); leapt != nil {
+	if leapt := s.endpoints[0].clock.leapt.Load(); leapt != nil {
 		return leapt.at
 	}
 	return time.Time{}

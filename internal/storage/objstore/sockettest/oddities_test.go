@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -130,6 +131,20 @@ func TestAnImportGivesUpVersionsOnlyIfItMayNotReadThem(t *testing.T) {
 		}
 		if len(got) != 1 || got[0] != c.want {
 			t.Errorf("%s: the versions are %q", name, got)
+		}
+	}
+}
+
+func TestALeapOfTheStoresClockIsNoticed(t *testing.T) {
+	var ahead atomic.Int64
+	store := storeServedBy(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Date", time.Unix(ahead.Load(), 0).UTC().Format(http.TimeFormat))
+	})
+	for _, step := range []int64{0, 3600, 0} {
+		before := store.LastLeap()
+		ahead.Add(step)
+		if err := store.Put(t.Context(), "key", nil); err != nil || store.LastLeap().After(before) != (step > 0) {
+			t.Errorf("after a step of %d s the last leap was at %v (%v)", step, store.LastLeap(), err)
 		}
 	}
 }

@@ -1,0 +1,136 @@
+package rollback_test
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/engine/rollback"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// holding is a register that has whichever root the test gives it, each in a lineage of its own.
+type holding struct {
+	register.Register
+	view atomic.Pointer[register.View]
+}
+
+func (h *holding) set(root commitlog.Root) {
+	h.view.Store(&register.View{Value: root.Encode(), Lineage: commitlog.Nonce()})
+}
+
+func (h *holding) Read(context.Context) ([]byte, error) { return h.view.Load().Value, nil }
+
+func (h *holding) Watch() (register.View, <-chan struct{}) {
+	changed := make(chan struct{})
+	time.AfterFunc(time.Second, func() { close(changed) })
+	return *h.view.Load(), changed
+}
+
+func guard(t *testing.T, store objstore.Store, root commitlog.Root) (*rollback.Guard, *holding) {
+	reg := new(holding)
+	reg.set(root)
+	g := rollback.NewGuard(store, reg, func() bool { return true })
+	go g.Run(t.Context())
+	return g, reg
+}
+
+func allows(t *testing.T, reg register.Register) bool {
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+	defer cancel()
+	_, err := reg.Read(ctx)
+	return err == nil
+}
+
+// unlisted is a store whose listings show nothing, or fail.
+type unlisted struct {
+	objstore.Store
+	err error
+}
+
+func (u unlisted) List(context.Context, string, string) iter.Seq2[objstore.Object, error] {
+	return func(yield func(objstore.Object, error) bool) {
+		if u.err != nil {
+			yield(objstore.Object{}, u.err)
+		}
+	}
+}
+
+func TestOnlyProofOfALaterRootStopsAServer(t *testing.T) {
+	for name, story := range map[string]struct {
+		after func(*committest.Cluster, *committest.Node)
+		stops bool
+	}{
+		"nothing": {after: func(*committest.Cluster, *committest.Node) {}},
+		"commits that were never published": {after: func(_ *committest.Cluster, a *committest.Node) {
+			a.StopAt(commit.BeforeSwing)
+			for i := range 90 {
+				a.Send(committest.Write("mkdir /%d", i))
+				committest.Pass(100 * time.Millisecond)
+			}
+		}},
+		"a write and its checkpoint": {stops: true, after: func(_ *committest.Cluster, a *committest.Node) {
+			a.Do("mkdir /later")
+			committest.Checkpoint()
+		}},
+		"a write by the next committer": {stops: true, after: func(c *committest.Cluster, _ *committest.Node) {
+			c.Lead("b", commit.Options{}).Do("mkdir /later")
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store := fakestore.NewInProcess(fakestore.Calm(), 1)
+				c := committest.New(t, store)
+				a := c.Lead("a", commit.Options{})
+				a.Do("mkdir /first")
+				old := c.Register.Root()
+				story.after(c, a)
+				for _, store := range []objstore.Store{store, unlisted{store, nil}, unlisted{store, errors.New("500")}} {
+					g, reg := guard(t, store, c.Register.Root())
+					if !allows(t, g.ForWrites()) {
+						t.Errorf("the newest root is refused: %v", g.Stopped())
+					}
+					reg.set(old)
+					if allows(t, g.ForReads()) == story.stops || allows(t, g.ForWrites()) == story.stops {
+						t.Errorf("on %T, the evidence against the old root is %q", store, g.Evidence())
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestReadsGoOnWhileTheStoreIsDownAndWritesWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := fakestore.NewInProcess(fakestore.Calm().WithOutage(), 1)
+		g, _ := guard(t, store, commitlog.NewRoot())
+		if !allows(t, g.ForReads()) || allows(t, g.ForWrites()) || g.Failure() == nil {
+			t.Errorf("in the outage the failure is %v", g.Failure())
+		}
+		store.SetFaults(fakestore.Calm())
+		if !allows(t, g.ForWrites()) || g.Failure() != nil {
+			t.Errorf("after the outage the failure is %v", g.Failure())
+		}
+	})
+}
+
+func TestAnEpochFarBeyondACollectedRootIsFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, old := fakestore.NewInProcess(fakestore.Calm(), 1), commitlog.NewRoot()
+		later := old
+		later.Epoch.Number = 1000
+		committest.At(t, store, later).Lead("a", commit.Options{}).Do("mkdir /later")
+		if g, _ := guard(t, store, old); allows(t, g.ForReads()) {
+			t.Error("the old root is served")
+		}
+	})
+}
