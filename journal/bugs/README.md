@@ -677,6 +677,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [An import used versions that it might not read](import-uses-versions-that-it-may-not-read.md)
 - [Files that had just been imported looked years old to `find`](imported-files-look-years-old-to-find.md)
 - [An import from SeaweedFS brought back deleted objects](import-brings-back-a-deleted-object.md)
 - [After a failover, a part could reach the trash as a whole file](a-repeated-patch-forgot-that-its-start-was-a-part.md)
@@ -695,6 +696,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [The probe never passed a store that takes one write a second to a key](probe-never-passes-one-write-a-second.md)
+- [A proxy's own page for 404 stopped `init`, `recover` and `prune`](proxys-own-404-page-stops-the-tree.md)
 - [One slow disk kept the register from forming](one-slow-disk-keeps-the-register-from-forming.md)
 - [A committer whose log could not be written stopped all writes](a-committer-whose-log-blocks-stops-all-writes.md)
 - [An endpoint that named its usual port spoiled every signed URL](endpoint-with-its-default-port-breaks-large-files.md)

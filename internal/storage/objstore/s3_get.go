@@ -13,9 +13,26 @@ const maxGet = 1 << 30
 
 // Get implements Store.
 func (s *S3) Get(ctx context.Context, key string, r Range) ([]byte, error) {
-	key = s.prefix + key
-	data, err := s.get(ctx, key, r)
-	return data, translate("get", key, err)
+	data, err := s.get(ctx, s.prefix+key, r)
+	if err == nil {
+		return data, nil
+	}
+	if refusal := Refusal(err); refusal.Foreign && refusal.Status == http.StatusNotFound {
+		refusal.Foreign = !s.listsWithout(ctx, key)
+	}
+	return data, translate("get", s.prefix+key, err)
+}
+
+// listsWithout reports whether the store gives a listing that lacks a key. That tells a proxy which puts
+// its own page into the store's 404 from one which says 404 because the store is away.
+func (s *S3) listsWithout(ctx context.Context, key string) bool {
+	l := s.newListing(s.owner(s.prefix+key), key, "")
+	l.query.Set("max-keys", "1")
+	err := l.fetch(ctx)
+	if len(l.page) > 0 {
+		return l.page[0].Key != key
+	}
+	return err == nil && l.query == nil
 }
 
 func (s *S3) get(ctx context.Context, key string, r Range) ([]byte, error) {

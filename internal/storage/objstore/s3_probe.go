@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -203,8 +204,20 @@ func (p *probe) clean(ctx context.Context) error {
 	return p.Delete(ctx, keys...)
 }
 
-// bear sends a signed request as a client would, and returns the header of the answer.
-func (p *probe) bear(ctx context.Context, method string, signed SignedRequest, body []byte) (http.Header, error) {
+// bear sends a signed request as a client would, and returns the header of the answer. If that is throttled it is
+// repeated by itself: some stores take one write a second to a key, so a step that began again would never get further.
+func (p *probe) bear(ctx context.Context, method string, signed SignedRequest, body []byte) (header http.Header, err error) {
+	gaveUp := retry(ctx, func() error {
+		header, err = p.bearOnce(ctx, method, signed, body)
+		if errors.Is(err, ErrThrottled) {
+			return err
+		}
+		return nil
+	})
+	return header, cmp.Or(gaveUp, err)
+}
+
+func (p *probe) bearOnce(ctx context.Context, method string, signed SignedRequest, body []byte) (http.Header, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	out, err := http.NewRequestWithContext(ctx, method, signed.URL, bytes.NewReader(body))

@@ -81,23 +81,37 @@ func (s *S3) useVersions(ctx context.Context, prefix string) error {
 		return err
 	}
 	s.byVersion = true
-	object, err := s.first(ctx, prefix)
-	if unreadable(err) {
-		s.byVersion = false
-		return nil
-	}
-	if err != nil || object.Key == "" {
-		return err
-	}
-	s.byVersion, err = s.mayReadVersions(ctx, object)
+	s.byVersion, err = s.mayReadVersions(ctx, prefix)
 	return err
 }
 
 func unreadable(err error) bool { return errors.Is(err, ErrRefused) || errors.Is(err, ErrMissing) }
 
-// mayReadVersions is false only if an object can be read without its version, and time after time not with it.
-// An object that is hidden for now, or that we may not read at all, says nothing of the others.
-func (s *S3) mayReadVersions(ctx context.Context, object Object) (bool, error) {
+// mayReadVersions goes by the first object that can be read at all. One that is hidden for now, or that we may not read,
+// says nothing of the others. After the first few it tries ever fewer, so that millions of those take little time.
+func (s *S3) mayReadVersions(ctx context.Context, prefix string) (bool, error) {
+	listed, next := 0, 0
+	for object, err := range Retry(s).List(ctx, prefix, "") {
+		if unreadable(err) {
+			return false, nil
+		}
+		if err != nil {
+			return false, err
+		}
+		listed++
+		if listed <= next || strings.HasSuffix(object.Key, "/") {
+			continue
+		}
+		next = listed + listed/64
+		if may, err := s.mayReadVersionOf(ctx, object); !unreadable(err) {
+			return may, err
+		}
+	}
+	return true, nil
+}
+
+// mayReadVersionOf is false if an object can be read without its version, and time after time not with it.
+func (s *S3) mayReadVersionOf(ctx context.Context, object Object) (bool, error) {
 	const tries = 20
 	head := func(version string) error {
 		_, err := s.HeadForeign(ctx, &api.Reference{
@@ -109,10 +123,7 @@ func (s *S3) mayReadVersions(ctx context.Context, object Object) (bool, error) {
 		if err := head(object.Version); !unreadable(err) {
 			return true, err
 		}
-		switch err := head(""); {
-		case unreadable(err):
-			return true, nil
-		case err != nil:
+		if err := head(""); err != nil {
 			return false, err
 		}
 	}

@@ -94,13 +94,21 @@ func TestCredentialsThatCannotBeRenewedAreWorthWaitingFor(t *testing.T) {
 
 func TestAnImportGivesUpVersionsOnlyIfItMayNotReadThem(t *testing.T) {
 	for name, c := range map[string]struct {
-		byVersion, plain int // These are the answers to a HEAD of the first object.
+		keys             []string // All but "a" are private.
+		byVersion, plain int      // These are the answers to a HEAD of "a".
 		want             string
 	}{
-		"it is hidden":             {http.StatusNotFound, http.StatusNotFound, "v1"},
-		"it is private":            {http.StatusForbidden, http.StatusForbidden, "v1"},
-		"versions may not be read": {http.StatusForbidden, http.StatusOK, ""},
+		"it is hidden":             {[]string{"a"}, http.StatusNotFound, http.StatusNotFound, "v1"},
+		"it is private":            {[]string{"a"}, http.StatusForbidden, http.StatusForbidden, "v1"},
+		"versions may not be read": {[]string{"a"}, http.StatusForbidden, http.StatusOK, ""},
+		"nor may the first two":    {[]string{"0", "1", "a"}, http.StatusForbidden, http.StatusOK, ""},
 	} {
+		rows := func(format string) (all string) {
+			for _, key := range c.keys {
+				all += fmt.Sprintf(format, key)
+			}
+			return all
+		}
 		cfg, _ := dialect(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
 			switch query := r.URL.Query(); {
 			case !strings.HasPrefix(r.URL.Path, "/archive"):
@@ -108,9 +116,11 @@ func TestAnImportGivesUpVersionsOnlyIfItMayNotReadThem(t *testing.T) {
 			case query.Has("versioning"):
 				fmt.Fprint(w, "<Status>Enabled</Status>")
 			case query.Has("versions"):
-				fmt.Fprint(w, "<ListVersionsResult><Version><Key>a</Key><VersionId>v1</VersionId><IsLatest>true</IsLatest></Version></ListVersionsResult>")
+				fmt.Fprint(w, "<ListVersionsResult>", rows("<Version><Key>%s</Key><VersionId>v1</VersionId><IsLatest>true</IsLatest></Version>"), "</ListVersionsResult>")
 			case query.Has("list-type"):
-				fmt.Fprint(w, "<ListBucketResult><Contents><Key>a</Key></Contents></ListBucketResult>")
+				fmt.Fprint(w, "<ListBucketResult>", rows("<Contents><Key>%s</Key></Contents>"), "</ListBucketResult>")
+			case r.URL.Path != "/archive/a":
+				w.WriteHeader(http.StatusForbidden)
 			case query.Has("versionId"):
 				w.WriteHeader(c.byVersion)
 			default:
@@ -129,7 +139,7 @@ func TestAnImportGivesUpVersionsOnlyIfItMayNotReadThem(t *testing.T) {
 			}
 			got = append(got, object.Version)
 		}
-		if len(got) != 1 || got[0] != c.want {
+		if len(got) != len(c.keys) || got[0] != c.want {
 			t.Errorf("%s: the versions are %q", name, got)
 		}
 	}
@@ -146,5 +156,37 @@ func TestALeapOfTheStoresClockIsNoticed(t *testing.T) {
 		if err := store.Put(t.Context(), "key", nil); err != nil || store.LastLeap().After(before) != (step > 0) {
 			t.Errorf("after a step of %d s the last leap was at %v (%v)", step, store.LastLeap(), err)
 		}
+	}
+}
+
+func TestAListingSettlesA404ThatHasAProxysPage(t *testing.T) {
+	cfg, _ := dialect(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if r.Method == http.MethodGet && !r.URL.Query().Has("list-type") {
+			http.NotFound(w, r)
+			return
+		}
+		store.ServeHTTP(w, r)
+	}).start(t, httptest.NewServer)
+	store := fakestoretest.Open(t, cfg)
+	if err := store.Put(t.Context(), "key-spare", nil); err != nil {
+		t.Fatal(err)
+	}
+	for key, missing := range map[string]bool{"key": true, "key-spare": false, "other": true} {
+		if _, err := store.Get(t.Context(), key, objstore.Range{}); errors.Is(err, objstore.ErrMissing) != missing {
+			t.Errorf("a GET of %s gave %v", key, err)
+		}
+	}
+}
+
+// Some stores take one write a second to a key. This one refuses each PUT that follows one that it has taken.
+func TestAProbePassesAStoreThatTakesNoTwoWritesInARow(t *testing.T) {
+	var puts atomic.Int64
+	cfg, _ := refusing(429, "TooManyRequests", func(r *http.Request) bool {
+		return r.Method == http.MethodPut && puts.Add(1)%2 == 0
+	}).start(t, httptest.NewServer)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if traits, err := fakestoretest.Open(t, cfg).Probe(ctx); err != nil || traits != (objstore.Traits{}) {
+		t.Errorf("the probe found %+v, %v", traits, err)
 	}
 }
