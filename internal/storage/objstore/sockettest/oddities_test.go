@@ -1,6 +1,7 @@
 package sockettest
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
