@@ -111,7 +111,7 @@ func (f *backupFlags) open(ctx context.Context, url string) (backupStores, error
 		tree.Close()
 		return backupStores{}, err
 	}
-	return backupStores{objstore.Retry(tree), objstore.Retry(backups), func() {
+	return backupStores{objstore.Retry(objstore.FailWhenFull(tree, f.tree.url)), objstore.Retry(objstore.FailWhenFull(backups, url)), func() {
 		tree.Close()
 		backups.Close()
 	}}, nil

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -84,4 +86,15 @@ func TestAFollowedBackupGivesBackAPathAndACluster(t *testing.T) {
 	c.Await(0, (*api.ServerStatus).GetReady)
 	run(0, "GATTACA", "cat", "--at", "before", "/run/a/large")
 	run(0, "damaged  0", "fsck", "--data")
+}
+
+func TestABackupToAFullPlaceFailsAndLetsCollectionGoOn(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 1, func(_ int, cfg *server.NodeConfig) { cfg.Commit.CheckpointEvery = 50 * time.Millisecond })
+	vault := fakestoretest.Start(t, fakestore.Faults{Capacity: 1}).Config
+	run := runner(t, c.Addresses[0])
+	run(0, "", "mkdir", "/run")
+	run(12, "is full", "backup", "s3://"+vault.Bucket+"/vault", "--settle", "1ms", "--backup-endpoint", vault.Endpoints[0],
+		"--store-access-key", vault.AccessKey, "--store-secret-key", vault.SecretKey)
+	run(0, "horizon", "gc")
 }

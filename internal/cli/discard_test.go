@@ -58,7 +58,14 @@ func TestADamagedBlockIsReportedAndDiscarded(t *testing.T) {
 	run(0, "damaged in the store", "status")
 	run(0, "with names from the first to before ", "discard", "--dry-run", "/d")
 	run(10, "in pack", "ls", "/d")
+	sound, err := c.Client().Stat(t.Context(), "/d/499")
+	if err != nil {
+		t.Fatal(err)
+	}
 	report := run(0, "in 1 blocks; the directory as it was is in the trash", "discard", "/d")
+	if kept, err := c.Client().Stat(t.Context(), "/d/499"); err != nil || string(kept.Id) != string(sound.Id) {
+		t.Errorf("a sound entry had the id %v, and now has %v (%v)", sound.Id, kept.Id, err)
+	}
 	left := len(strings.Fields(run(0, "499", "ls", "/d")))
 	if want := fmt.Sprintf("0 files and %d directories", files-left); left == files || !strings.Contains(report, want) {
 		t.Errorf("want %q in:\n%s", want, report)

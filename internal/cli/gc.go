@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/maintenance/gc"
 )
 
 func gcCommand() *cobra.Command {
@@ -114,7 +116,11 @@ func (in *invocation) collect(admin api.AdminClient, req *api.CollectRequest) er
 		return api.AsError(err)
 	}
 	var last *api.Collection
+	sayWaiting := sync.OnceFunc(func() { in.warn("deletes wait until 'coppice backup --follow' has ended the backup that it is taking") })
 	err = follow(in, stream, func(c *api.Collection) error {
+		if c.GetStep() == gc.AwaitingBackup {
+			sayWaiting()
+		}
 		last = c
 		in.showProgress("%s: traced %s, copied %s, deleted %s",
 			c.GetStep(), humanize.IBytes(c.GetTracedBytes()), humanize.IBytes(c.GetCopiedBytes()), humanize.IBytes(c.GetDeletedBytes()))

@@ -43,17 +43,29 @@ func (in *invocation) awaitIdleServer() (string, error) {
 	}
 }
 
-// idleServer picks a server that is ready and, if it can, one that is not the committer.
+// fitForJob ranks a server. It returns 0 for one that cannot read the newest version, as when it is cut off from the members.
+func fitForJob(s *api.ServerStatus) int {
+	switch {
+	case !s.GetReady() || s.GetCommitter() == "":
+		return 0
+	case s.GetDraining() || s.GetStuck() != "" || s.GetStore().GetTrouble() != "" || s.GetStore().GetFailingMs() >= 1000:
+		return 1
+	case s.GetCommitting():
+		return 2
+	}
+	return 3
+}
+
+// idleServer picks a server that is well and, if it can, one that is not the committer.
 func (in *invocation) idleServer(ctx context.Context) (address string, err error) {
 	config := in.config
 	config.Timeout = statusWait
 	err = api.Errorf(api.Code_UNAVAILABLE, "", "no server is ready")
+	best := 0
 	for _, r := range admin.Servers(config).Survey(ctx) {
-		switch {
-		case r.Status.GetReady() && !r.Status.GetCommitting():
-			return r.Address, nil
-		case r.Status.GetReady():
-			address, err = r.Address, nil
+		switch fit := fitForJob(r.Status); {
+		case fit > best:
+			address, best, err = r.Address, fit, nil
 		case address == "" && r.Err != nil && !api.CodeOf(r.Err).Transient():
 			err = r.Err
 		}

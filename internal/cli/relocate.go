@@ -115,7 +115,7 @@ The objects that imported files refer to were not checked, and are now looked fo
 }
 
 // relocate checks the new place, and then records it. It returns the parts whose check ran out of time.
-func (f *relocateFlags) relocate(ctx context.Context, reg register.Register) (unchecked []string, err error) {
+func (f *relocateFlags) relocate(ctx context.Context, reg *register.Remote) (unchecked []string, err error) {
 	root, err := f.readRoot(ctx, reg)
 	if err != nil {
 		return nil, err
@@ -137,16 +137,30 @@ func (f *relocateFlags) relocate(ctx context.Context, reg register.Register) (un
 }
 
 // readRoot waits out an election.
-func (f *relocateFlags) readRoot(ctx context.Context, reg register.Register) (commitlog.Root, error) {
+func (f *relocateFlags) readRoot(ctx context.Context, reg *register.Remote) (commitlog.Root, error) {
 	ctx, cancel := context.WithTimeout(ctx, f.timeout)
 	defer cancel()
 	for {
-		value, err := reg.Read(ctx)
-		if err == nil {
-			return commitlog.DecodeRoot(value)
-		}
+		root, err := f.readRootOnce(ctx, reg)
 		if !errors.Is(err, register.ErrUnavailable) || !retry.Sleep(ctx, statusPoll) {
-			return commitlog.Root{}, err
+			return root, err
 		}
 	}
+}
+
+// readRootOnce also gives the check the commits that only the members have.
+func (f *relocateFlags) readRootOnce(ctx context.Context, reg *register.Remote) (commitlog.Root, error) {
+	value, err := reg.Read(ctx)
+	if err != nil {
+		return commitlog.Root{}, err
+	}
+	if root, err := commitlog.DecodeRoot(value); err != nil || root.Unstored == 0 {
+		return root, err
+	}
+	carried, err := reg.ReadCarried(ctx)
+	if err != nil {
+		return commitlog.Root{}, err
+	}
+	f.check.Disks = []register.Remains{carried}
+	return commitlog.DecodeRoot(carried.Value)
 }

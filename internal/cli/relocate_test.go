@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
@@ -91,4 +93,40 @@ func TestFsckSaysThatItHasNotCheckedImportedObjects(t *testing.T) {
 		t.Fatal(err)
 	}
 	runner(t, c.Addresses[0])(0, "the objects of imported files were not checked", "fsck", "--data")
+}
+
+func TestRelocateTakesAlongTheCommitsThatOnlyTheMembersHave(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 3, func(_ int, cfg *server.NodeConfig) {
+		cfg.Tick, cfg.Commit.CheckpointEvery = 200*time.Millisecond, time.Hour // A new committer would need the store.
+	})
+	members := strings.Join(c.Addresses, ",")
+	run := runner(t, members)
+	run(0, "", "ack", "replicated")
+	run(0, "", "mkdir", "/stored")
+	run(0, "", "ack", "--wait")
+	moved := fakestoretest.Start(t, fakestore.Calm()).Config
+	from, to := fakestoretest.Open(t, c.Store.Config), fakestoretest.Open(t, moved)
+	for object, err := range from.List(t.Context(), "log/", "") {
+		data, getErr := from.Get(t.Context(), object.Key, objstore.Range{})
+		if err := errors.Join(err, getErr, to.Put(t.Context(), object.Key, data)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := c.Store.SetFaults(t.Context(), fakestore.Calm().WithOutage()); err != nil {
+		t.Fatal(err)
+	}
+	run(0, "", "mkdir", "/carried")
+
+	run(0, "imported files", "relocate", "--settle", "1ms", "--peers", members, "--store", "s3://"+moved.Bucket+"/"+moved.Prefix,
+		"--store-endpoint", moved.Endpoints[0], "--store-access-key", moved.AccessKey, "--store-secret-key", moved.SecretKey)
+	for i := range c.Addresses {
+		_ = c.Exit(i)
+	}
+	// The new place must have it by itself.
+	blank := servertest.StartBlank(t, fakestore.Calm(), 1, servertest.On(t, moved))
+	blank.Store.Config = moved
+	run = runner(t, blank.Addresses[0])
+	run(0, "", recoverArgs(blank, blank.Addresses[0])...)
+	run(0, "carried", "ls", "/")
 }

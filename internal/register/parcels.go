@@ -69,6 +69,20 @@ func (n *Node) Parcels() [][]byte {
 // Parcels implements Register. Only members have any.
 func (*Remote) Parcels() [][]byte { return nil }
 
+// ReadCarried is Read, and returns the parcels that go with the value too.
+func (r *Remote) ReadCarried(ctx context.Context) (Remains, error) {
+	r.findLeader(ctx)
+	view, _ := r.Watch()
+	if view.Leader == "" {
+		return Remains{}, ErrUnavailable
+	}
+	state, err := r.peers.client(view.Leader).ReadCarried(ctx, &pb.Empty{})
+	if err != nil {
+		return Remains{}, fmt.Errorf("%w: %s: %w", ErrUnavailable, view.Leader, err)
+	}
+	return Remains{state.GetValue(), state.GetParcels()}, nil
+}
+
 func parcelsOf(record *pb.Record) [][]byte { return record.GetTip().GetState().GetParcels() }
 
 // stateWith returns a state with other parcels.

@@ -34,6 +34,11 @@ func (s service) Read(ctx context.Context, _ *pb.Empty) (*pb.View, error) {
 	return view, nil
 }
 
+func (s service) ReadCarried(ctx context.Context, _ *pb.Empty) (*pb.State, error) {
+	state, err := s.node.reads.join(ctx)
+	return state, refusal(err)
+}
+
 func (s service) Propose(ctx context.Context, swap *pb.Command) (*pb.Result, error) {
 	command, err := Cargo{Drop: int(swap.GetDrop()), Add: swap.GetAdd()}.command(swap.GetOld(), swap.GetNext())
 	if err != nil {

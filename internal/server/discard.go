@@ -2,9 +2,11 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/namespace"
@@ -53,11 +55,30 @@ func (s *Server) Discard(ctx context.Context, req *api.DiscardRequest) (*api.Dis
 	if err := t.checkNotWritten(ctx, stored, v, path); err != nil {
 		return nil, err
 	}
+	ctx, cancel := s.whileThereIsRoom(ctx)
+	defer cancel()
 	report.Version, err = t.replaceDirectory(ctx, v, path, salvaged)
+	if err != nil && ctx.Err() != nil {
+		return nil, api.Errorf(api.Code_UNKNOWN, path, "%v", context.Cause(ctx))
+	}
 	if err != nil {
 		return nil, err
 	}
 	return report, nil
+}
+
+// whileThereIsRoom returns a context that ends if the bucket is full, and the work has had time to use what room is left.
+func (s *Server) whileThereIsRoom(ctx context.Context) (context.Context, context.CancelFunc) {
+	const enough = 20 * time.Second
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for retry.Sleep(ctx, enough) {
+			if s.full.Load() {
+				cancel(errors.New("the bucket is full, and has no room even for a discard"))
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
 // checkNotWritten fails as BUSY if a file beneath a directory is being written, unless that file is lost.

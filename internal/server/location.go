@@ -276,6 +276,7 @@ func inspectMember(
 // Relocate records that the tree is now in store, whose location is to. Every server that is set up for
 // the old place then exits. It copies nothing, and refuses a store that shows no commit of the tree.
 // Its caller should first look closer, with recovery.CheckCopy.
+// The register goes on carrying the commits that the old place may lack, and the next committer stores them in the new.
 // It waits out an election, or a register that is slow to answer, until ctx ends.
 func Relocate(ctx context.Context, reg register.Register, store objstore.Store, to commitlog.Location) error {
 	var doubt error // Once a swap's outcome is unknown, no later failure means that nothing happened.
@@ -316,9 +317,6 @@ func relocate(ctx context.Context, reg register.Register, store objstore.Store, 
 			}
 			copied = true
 			continue // the root has probably moved meanwhile
-		}
-		if root.Unstored > 0 {
-			return fmt.Errorf("%w: the old place does not have the last commits yet", register.ErrUnavailable)
 		}
 		root.Store = to
 		root.Epoch = root.Epoch.Next()

@@ -70,6 +70,9 @@ func (s *Server) Describe() *api.ServerStatus {
 		status.CollectionOff = off.Value != nil
 		backups, _ := catalog.Backups.Get(resident, catalog.SingleBackups)
 		status.Backups = uint32(len(backups.Value.GetLeases()))
+		if t.collector.HeldByFollower() {
+			status.Backups++
+		}
 		if kept, err := resident.Retention(); err == nil {
 			status.Retention = describeRetention(kept)
 		}

@@ -114,6 +114,7 @@ func (t *core) insist(ctx context.Context, req *commit.Request, ops ...*api.Op) 
 		Client:   codec.AppendFixed(codec.AppendFixed(nil, commitlog.Nonce()), commitlog.Nonce()),
 		Sequence: 1, Awaited: 1, Since: t.replica.Current().Number, Ops: ops,
 	}
+	last := ""
 	for {
 		answer := make(chan *api.Outcome, 1)
 		t.submit(&commit.Request{Write: w, Who: req.GetWho(), Amendment: req.GetAmendment(), Externals: req.GetExternals()}, func(o *api.Outcome) { answer <- o })
@@ -124,11 +125,13 @@ func (t *core) insist(ctx context.Context, req *commit.Request, ops ...*api.Op) 
 				return outcome.GetVersion(), nil
 			case !err.GetCode().Transient() || outcome.GetStale():
 				return outcome.GetVersion(), err
+			default:
+				last = "; the last answer: " + err.GetDetail()
 			}
 		case <-ctx.Done():
 		}
 		if !retry.Sleep(ctx, 50*time.Millisecond) {
-			return 0, api.Errorf(api.Code_UNKNOWN, "", "%v", ctx.Err())
+			return 0, api.Errorf(api.Code_UNKNOWN, "", "%v%s", context.Cause(ctx), last)
 		}
 	}
 }

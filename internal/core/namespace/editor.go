@@ -222,7 +222,7 @@ func (e *Editor) linkFor(c *Change, p place, entry *Entry) {
 	}
 }
 
-// rewrites reports whether c puts a file over a file, which only then starts beyond its first generation.
+// rewrites reports whether c puts a file over a file, or mends a directory. Only then is the entry beyond its first generation.
 func (c *Change) rewrites() bool {
 	if c.Type == Copy {
 		return c.ident != nil && c.ident.generation > 0

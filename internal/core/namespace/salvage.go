@@ -18,3 +18,20 @@ func (r Reader) Salvage(dir *Entry) (*Entry, []btree.Loss, error) {
 	salvaged.Open = totals.Open
 	return &salvaged, losses, nil
 }
+
+// Mend puts a salvage of the directory at path in its place, unless that has changed since the version seen.
+// Unlike a copy it is the same directory, so all that is beneath it keeps its id and its writers.
+func (e *Editor) Mend(path string, seen uint64, salvaged *Entry) (Effect, error) {
+	at, err := e.walkToEntry(path, 0)
+	if err != nil {
+		return Effect{}, err
+	}
+	if err := e.guard(path, seen, true); err != nil {
+		return Effect{}, err
+	}
+	mended := e.updated(salvaged, salvaged)
+	mended.nextGeneration()
+	c := Change{Type: Put, Path: path, Entry: mended, Trash: true, Before: at.entry.Totals(), After: mended.Totals()}
+	e.linkFor(&c, at, mended)
+	return Effect{Change: c, Displaced: at.entry}, nil
+}

@@ -240,7 +240,12 @@ func (tx transaction) linkIn(index int, op *api.Copy, source *catalog.ExternalSu
 	if err := tx.secure(g, op.GetAt()); err != nil {
 		return err
 	}
-	effect, err := tx.tree.External(op, entry)
+	var effect namespace.Effect
+	if tx.GetWho() == Discarder {
+		effect, err = tx.tree.Mend(op.GetTo(), op.GetSeen(), entry)
+	} else {
+		effect, err = tx.tree.External(op, entry)
+	}
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ func (c *Committer) SetFull(full bool) { c.full.Store(full) }
 func (seq *sequencer) refuseGrowth(requests []*pending) []*pending {
 	var allowed []*pending
 	for _, p := range requests {
-		if !p.plan.Traits.Has(plan.Grows) {
+		if !p.plan.Traits.Has(plan.Grows) || p.who == Discarder { // Collection may be waiting for a discard.
 			allowed = append(allowed, p)
 			continue
 		}

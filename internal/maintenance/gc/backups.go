@@ -70,6 +70,15 @@ func hasNonce(nonce uint64) func(*catalog.BackupLease) bool {
 	return func(l *catalog.BackupLease) bool { return l.GetNonce() == nonce }
 }
 
+// AwaitingBackup is the step of a collection that waits for a follower.
+const AwaitingBackup = "waiting for a backup"
+
+// HeldByFollower reports whether a collection has been waiting for a follower for longer than a routine backup takes.
+func (g *Collector) HeldByFollower() bool {
+	since := g.awaitingSince.Load()
+	return since != nil && time.Since(*since) > 30*time.Second
+}
+
 // awaitFollowers returns once no backup can need what has been condemned so far.
 func (c *collection) awaitFollowers(ctx context.Context) error {
 	if c.DryRun {
@@ -79,6 +88,13 @@ func (c *collection) awaitFollowers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if len(awaited) == 0 {
+		return nil
+	}
+	defer c.step(c.report.GetStep())
+	c.step(AwaitingBackup)
+	c.awaitingSince.Store(new(time.Now()))
+	defer c.awaitingSince.Store(nil)
 	for len(awaited) > 0 {
 		if !retry.Sleep(ctx, showPause) {
 			return ctx.Err()

@@ -156,7 +156,8 @@ type Collector struct {
 	saveEvery      time.Duration
 	sweepFor       time.Duration // After so long, a routine collection leaves further dying nodes, or further copies, to the next.
 
-	upkeep upkeep
+	upkeep        upkeep
+	awaitingSince atomic.Pointer[time.Time] // It is nil unless a collection waits for a follower.
 
 	clockMu sync.Mutex
 	clock   commitlog.Clock

@@ -18,7 +18,8 @@ import (
 const maxFindings = 100
 
 // CheckCopy refuses cfg.Store as the new place of a running tree, unless it has the version at root's head, and
-// belongs to no backup and no other register. It changes nothing. It returns the parts whose check ran out of time.
+// belongs to no backup and no other register. It returns the parts whose check ran out of time.
+// The place need not have the commits in cfg.Disks. If it passes, they are stored there. Otherwise nothing is changed.
 //
 // The store may hide what has just been copied, so something is missing only if it still is after cfg.Settle.
 func CheckCopy(ctx context.Context, cfg Config, root commitlog.Root) (unchecked []string, err error) {
@@ -32,6 +33,22 @@ func CheckCopy(ctx context.Context, cfg Config, root commitlog.Root) (unchecked 
 	if root.Head.Number == 1 { // Version 1 has no objects.
 		return nil, nil
 	}
+	carried, err := salvage(root.Tree, cfg.Disks)
+	if err != nil {
+		return nil, err
+	}
+	log := bucketLog{cfg.Store, root.Tree}
+	cfg.Store = overlay{log.store, log.tree, carried}
+	unchecked, err = awaitCopy(ctx, cfg, root)
+	if err != nil {
+		return nil, err
+	}
+	_, err = log.withSalvaged(ctx, cfg, carried)
+	return unchecked, err
+}
+
+// awaitCopy checks the new place until it is complete, or cfg.Settle has passed.
+func awaitCopy(ctx context.Context, cfg Config, root commitlog.Root) (unchecked []string, err error) {
 	for start := time.Now(); ; {
 		settled := time.Since(start) >= cfg.Settle
 		var findings []*api.Damage

@@ -1389,9 +1389,10 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\rChangeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force2\x91\a\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force2\xd2\a\n" +
 	"\bRegister\x127\n" +
-	"\x04Read\x12\x17.coppice.register.Empty\x1a\x16.coppice.register.View\x12>\n" +
+	"\x04Read\x12\x17.coppice.register.Empty\x1a\x16.coppice.register.View\x12?\n" +
+	"\vReadCarried\x12\x17.coppice.register.Empty\x1a\x17.coppice.register.State\x12>\n" +
 	"\aPropose\x12\x19.coppice.register.Command\x1a\x18.coppice.register.Result\x12:\n" +
 	"\x05Watch\x12\x17.coppice.register.Empty\x1a\x16.coppice.register.View0\x01\x12C\n" +
 	"\x06Change\x12\x1f.coppice.register.ChangeRequest\x1a\x18.coppice.register.Result\x12=\n" +
@@ -1452,35 +1453,37 @@ var file_internal_register_registerpb_register_proto_depIdxs = []int32{
 	2,  // 7: coppice.register.Configuration.state:type_name -> coppice.register.State
 	2,  // 8: coppice.register.View.state:type_name -> coppice.register.State
 	1,  // 9: coppice.register.Register.Read:input_type -> coppice.register.Empty
-	3,  // 10: coppice.register.Register.Propose:input_type -> coppice.register.Command
-	1,  // 11: coppice.register.Register.Watch:input_type -> coppice.register.Empty
-	17, // 12: coppice.register.Register.Change:input_type -> coppice.register.ChangeRequest
-	1,  // 13: coppice.register.Register.Describe:input_type -> coppice.register.Empty
-	1,  // 14: coppice.register.Register.Ping:input_type -> coppice.register.Empty
-	6,  // 15: coppice.register.Register.Found:input_type -> coppice.register.Record
-	13, // 16: coppice.register.Register.Promise:input_type -> coppice.register.Ballot
-	14, // 17: coppice.register.Register.Install:input_type -> coppice.register.Configuration
-	7,  // 18: coppice.register.Register.Deposit:input_type -> coppice.register.FinalRecord
-	8,  // 19: coppice.register.Register.Reclaim:input_type -> coppice.register.ReclaimRequest
-	9,  // 20: coppice.register.Register.Void:input_type -> coppice.register.VoidRequest
-	10, // 21: coppice.register.Register.Vouch:input_type -> coppice.register.VouchRequest
-	15, // 22: coppice.register.Register.Deliver:input_type -> coppice.register.Envelope
-	16, // 23: coppice.register.Register.Read:output_type -> coppice.register.View
-	4,  // 24: coppice.register.Register.Propose:output_type -> coppice.register.Result
-	16, // 25: coppice.register.Register.Watch:output_type -> coppice.register.View
-	4,  // 26: coppice.register.Register.Change:output_type -> coppice.register.Result
-	11, // 27: coppice.register.Register.Describe:output_type -> coppice.register.Report
-	12, // 28: coppice.register.Register.Ping:output_type -> coppice.register.Speed
-	1,  // 29: coppice.register.Register.Found:output_type -> coppice.register.Empty
-	11, // 30: coppice.register.Register.Promise:output_type -> coppice.register.Report
-	1,  // 31: coppice.register.Register.Install:output_type -> coppice.register.Empty
-	1,  // 32: coppice.register.Register.Deposit:output_type -> coppice.register.Empty
-	7,  // 33: coppice.register.Register.Reclaim:output_type -> coppice.register.FinalRecord
-	1,  // 34: coppice.register.Register.Void:output_type -> coppice.register.Empty
-	4,  // 35: coppice.register.Register.Vouch:output_type -> coppice.register.Result
-	1,  // 36: coppice.register.Register.Deliver:output_type -> coppice.register.Empty
-	23, // [23:37] is the sub-list for method output_type
-	9,  // [9:23] is the sub-list for method input_type
+	1,  // 10: coppice.register.Register.ReadCarried:input_type -> coppice.register.Empty
+	3,  // 11: coppice.register.Register.Propose:input_type -> coppice.register.Command
+	1,  // 12: coppice.register.Register.Watch:input_type -> coppice.register.Empty
+	17, // 13: coppice.register.Register.Change:input_type -> coppice.register.ChangeRequest
+	1,  // 14: coppice.register.Register.Describe:input_type -> coppice.register.Empty
+	1,  // 15: coppice.register.Register.Ping:input_type -> coppice.register.Empty
+	6,  // 16: coppice.register.Register.Found:input_type -> coppice.register.Record
+	13, // 17: coppice.register.Register.Promise:input_type -> coppice.register.Ballot
+	14, // 18: coppice.register.Register.Install:input_type -> coppice.register.Configuration
+	7,  // 19: coppice.register.Register.Deposit:input_type -> coppice.register.FinalRecord
+	8,  // 20: coppice.register.Register.Reclaim:input_type -> coppice.register.ReclaimRequest
+	9,  // 21: coppice.register.Register.Void:input_type -> coppice.register.VoidRequest
+	10, // 22: coppice.register.Register.Vouch:input_type -> coppice.register.VouchRequest
+	15, // 23: coppice.register.Register.Deliver:input_type -> coppice.register.Envelope
+	16, // 24: coppice.register.Register.Read:output_type -> coppice.register.View
+	2,  // 25: coppice.register.Register.ReadCarried:output_type -> coppice.register.State
+	4,  // 26: coppice.register.Register.Propose:output_type -> coppice.register.Result
+	16, // 27: coppice.register.Register.Watch:output_type -> coppice.register.View
+	4,  // 28: coppice.register.Register.Change:output_type -> coppice.register.Result
+	11, // 29: coppice.register.Register.Describe:output_type -> coppice.register.Report
+	12, // 30: coppice.register.Register.Ping:output_type -> coppice.register.Speed
+	1,  // 31: coppice.register.Register.Found:output_type -> coppice.register.Empty
+	11, // 32: coppice.register.Register.Promise:output_type -> coppice.register.Report
+	1,  // 33: coppice.register.Register.Install:output_type -> coppice.register.Empty
+	1,  // 34: coppice.register.Register.Deposit:output_type -> coppice.register.Empty
+	7,  // 35: coppice.register.Register.Reclaim:output_type -> coppice.register.FinalRecord
+	1,  // 36: coppice.register.Register.Void:output_type -> coppice.register.Empty
+	4,  // 37: coppice.register.Register.Vouch:output_type -> coppice.register.Result
+	1,  // 38: coppice.register.Register.Deliver:output_type -> coppice.register.Empty
+	24, // [24:39] is the sub-list for method output_type
+	9,  // [9:24] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name

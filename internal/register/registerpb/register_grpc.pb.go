@@ -19,20 +19,21 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Register_Read_FullMethodName     = "/coppice.register.Register/Read"
-	Register_Propose_FullMethodName  = "/coppice.register.Register/Propose"
-	Register_Watch_FullMethodName    = "/coppice.register.Register/Watch"
-	Register_Change_FullMethodName   = "/coppice.register.Register/Change"
-	Register_Describe_FullMethodName = "/coppice.register.Register/Describe"
-	Register_Ping_FullMethodName     = "/coppice.register.Register/Ping"
-	Register_Found_FullMethodName    = "/coppice.register.Register/Found"
-	Register_Promise_FullMethodName  = "/coppice.register.Register/Promise"
-	Register_Install_FullMethodName  = "/coppice.register.Register/Install"
-	Register_Deposit_FullMethodName  = "/coppice.register.Register/Deposit"
-	Register_Reclaim_FullMethodName  = "/coppice.register.Register/Reclaim"
-	Register_Void_FullMethodName     = "/coppice.register.Register/Void"
-	Register_Vouch_FullMethodName    = "/coppice.register.Register/Vouch"
-	Register_Deliver_FullMethodName  = "/coppice.register.Register/Deliver"
+	Register_Read_FullMethodName        = "/coppice.register.Register/Read"
+	Register_ReadCarried_FullMethodName = "/coppice.register.Register/ReadCarried"
+	Register_Propose_FullMethodName     = "/coppice.register.Register/Propose"
+	Register_Watch_FullMethodName       = "/coppice.register.Register/Watch"
+	Register_Change_FullMethodName      = "/coppice.register.Register/Change"
+	Register_Describe_FullMethodName    = "/coppice.register.Register/Describe"
+	Register_Ping_FullMethodName        = "/coppice.register.Register/Ping"
+	Register_Found_FullMethodName       = "/coppice.register.Register/Found"
+	Register_Promise_FullMethodName     = "/coppice.register.Register/Promise"
+	Register_Install_FullMethodName     = "/coppice.register.Register/Install"
+	Register_Deposit_FullMethodName     = "/coppice.register.Register/Deposit"
+	Register_Reclaim_FullMethodName     = "/coppice.register.Register/Reclaim"
+	Register_Void_FullMethodName        = "/coppice.register.Register/Void"
+	Register_Vouch_FullMethodName       = "/coppice.register.Register/Vouch"
+	Register_Deliver_FullMethodName     = "/coppice.register.Register/Deliver"
 )
 
 // RegisterClient is the client API for Register service.
@@ -43,6 +44,8 @@ const (
 type RegisterClient interface {
 	// Read makes a linearizable read.
 	Read(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*View, error)
+	// ReadCarried is Read, for the state with its parcels.
+	ReadCarried(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*State, error)
 	// Propose runs a command. Only the leader accepts one.
 	Propose(ctx context.Context, in *Command, opts ...grpc.CallOption) (*Result, error)
 	// Watch sends the node's view when it changes, and now and then as a sign of life.
@@ -83,6 +86,16 @@ func (c *registerClient) Read(ctx context.Context, in *Empty, opts ...grpc.CallO
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(View)
 	err := c.cc.Invoke(ctx, Register_Read_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *registerClient) ReadCarried(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*State, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(State)
+	err := c.cc.Invoke(ctx, Register_ReadCarried_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -239,6 +252,8 @@ type Register_DeliverClient = grpc.ClientStreamingClient[Envelope, Empty]
 type RegisterServer interface {
 	// Read makes a linearizable read.
 	Read(context.Context, *Empty) (*View, error)
+	// ReadCarried is Read, for the state with its parcels.
+	ReadCarried(context.Context, *Empty) (*State, error)
 	// Propose runs a command. Only the leader accepts one.
 	Propose(context.Context, *Command) (*Result, error)
 	// Watch sends the node's view when it changes, and now and then as a sign of life.
@@ -277,6 +292,9 @@ type UnimplementedRegisterServer struct{}
 
 func (UnimplementedRegisterServer) Read(context.Context, *Empty) (*View, error) {
 	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
+}
+func (UnimplementedRegisterServer) ReadCarried(context.Context, *Empty) (*State, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadCarried not implemented")
 }
 func (UnimplementedRegisterServer) Propose(context.Context, *Command) (*Result, error) {
 	return nil, status.Error(codes.Unimplemented, "method Propose not implemented")
@@ -352,6 +370,24 @@ func _Register_Read_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(RegisterServer).Read(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Register_ReadCarried_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RegisterServer).ReadCarried(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Register_ReadCarried_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RegisterServer).ReadCarried(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -582,6 +618,10 @@ var Register_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Read",
 			Handler:    _Register_Read_Handler,
+		},
+		{
+			MethodName: "ReadCarried",
+			Handler:    _Register_ReadCarried_Handler,
 		},
 		{
 			MethodName: "Propose",

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/url"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/s3error"
 )
 
@@ -52,9 +53,10 @@ func Refusal(err error) *s3error.Error {
 }
 
 // isFinal reports whether err is the store's answer, rather than its failure
-// to give one. Repeating the request at once would only get the same again. A request that Limit has given up is not repeated either.
+// to give one. Repeating the request at once would only get the same again. A request that Limit or FailWhenFull has given up is not repeated either.
 func isFinal(err error) bool {
-	return err == nil || errors.Is(err, ErrMissing) || errors.Is(err, ErrRange) || errors.Is(err, ErrRefused) || errors.Is(err, ErrUnanswered)
+	return err == nil || errors.Is(err, ErrMissing) || errors.Is(err, ErrRange) || errors.Is(err, ErrRefused) || errors.Is(err, ErrUnanswered) ||
+		errors.Is(err, api.Code_OVER_QUOTA)
 }
 
 // Within returns the bounds that r selects in an object of the given size.

@@ -73,6 +73,22 @@ func OnStall(ctx context.Context, timeout time.Duration, stalled func()) (_ cont
 // It goes around Retry, for a command that somebody waits for. A transfer that moves is never cut off.
 func Limit(store Store, timeout time.Duration) Store { return limited{store, timeout} }
 
+// FailWhenFull fails a PUT as OVER_QUOTA if the place with this name has no room. It goes inside Retry, which would otherwise wait for some.
+func FailWhenFull(store Store, name string) Store { return failingWhenFull{store, name} }
+
+type failingWhenFull struct {
+	Store
+	name string
+}
+
+func (f failingWhenFull) Put(ctx context.Context, key string, data []byte) error {
+	err := f.Store.Put(ctx, key, data)
+	if errors.Is(err, ErrFull) {
+		return api.Errorf(api.Code_OVER_QUOTA, "", "%s is full (%v)", f.name, Refusal(err))
+	}
+	return err
+}
+
 type limited struct {
 	store   Store
 	timeout time.Duration
