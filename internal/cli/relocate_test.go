@@ -97,9 +97,7 @@ func TestFsckSaysThatItHasNotCheckedImportedObjects(t *testing.T) {
 
 func TestRelocateTakesAlongTheCommitsThatOnlyTheMembersHave(t *testing.T) {
 	t.Parallel()
-	c := servertest.Start(t, 3, func(_ int, cfg *server.NodeConfig) {
-		cfg.Tick, cfg.Commit.CheckpointEvery = 200*time.Millisecond, time.Hour // A new committer would need the store.
-	})
+	c := servertest.Start(t, 3, func(_ int, cfg *server.NodeConfig) { cfg.Commit.CheckpointEvery, cfg.Collect.Every = time.Hour, -1 })
 	members := strings.Join(c.Addresses, ",")
 	run := runner(t, members)
 	run(0, "", "ack", "replicated")

@@ -7,6 +7,7 @@ package register
 // a final record) hands them on, and no tip can be saved without them. Only what forms no group leaves them out.
 
 import (
+	"context"
 	"fmt"
 	"slices"
 

@@ -251,3 +251,13 @@ func TestADamagedBlockThatTheTailChangesDoesNotStopCheckpoints(t *testing.T) {
 		})
 	}
 }
+
+// Collection may be waiting for the discard, and the bucket for collection.
+func TestAFullBucketTakesADiscard(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		a := c.Lead("a", commit.Options{})
+		a.Committer.SetFull(true)
+		wantCode(t, a.Send(Write("mkdir /d")), api.Code_OVERLOADED)
+		wantCode(t, a.SendRequest(&commit.Request{Who: commit.Discarder, Write: Write("mkdir /d")}), api.Code_OK)
+	})
+}
