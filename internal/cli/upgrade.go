@@ -25,7 +25,9 @@ of /, and every server that is running must be of this release. It can be repeat
 		survey := in.config
 		survey.Timeout = statusLongWait
 		for _, s := range health.Survey(in.ctx, survey).Servers {
-			if s.Err == nil && s.Status.GetWritesFormat() != commitlog.Format {
+			if s.Err != nil {
+				in.warn("%s does not answer: give it this release before it comes back", s.Address)
+			} else if s.Status.GetWritesFormat() != commitlog.Format {
 				refusal := api.Errorf(api.Code_CONFLICT, "", "%s does not write format %d", s.Address, commitlog.Format)
 				return hintedError{refusal, "run the same release of coppice on every server, and here"}
 			}

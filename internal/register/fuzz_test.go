@@ -107,7 +107,7 @@ func FuzzRaftMessage(f *testing.F) {
 		n, m := openAlone(t, someRecord()), new(raftpb.Message)
 		must(n.join(someConfiguration()))
 		if proto.Unmarshal(data, m) == nil {
-			n.receive(someConfiguration().GetId(), m)
+			n.receive(someConfiguration().GetId(), 0, m)
 			n.update(func() {})
 		}
 	})

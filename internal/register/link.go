@@ -42,7 +42,7 @@ func (n *Node) send(messages ...*raftpb.Message) {
 	for _, m := range messages {
 		if l := n.links[n.group.address(m.GetTo())]; l != nil {
 			select {
-			case l.queue <- &pb.Envelope{Group: n.group.configuration.GetId(), Message: encode(m)}:
+			case l.queue <- &pb.Envelope{Group: n.group.configuration.GetId(), Message: encode(m), Format: n.formats.Newest}:
 			default:
 			}
 		}
@@ -102,7 +102,7 @@ func (n *Node) listen(receive func() (*pb.Envelope, error)) {
 			break
 		}
 		group, sender = envelope.GetGroup(), m.GetFrom()
-		n.receive(group, m)
+		n.receive(group, envelope.GetFormat(), m)
 	}
 	n.update(func() {
 		if n.inGroup(group) {
@@ -116,7 +116,7 @@ func (n *Node) inGroup(id uint64) bool { return n.group != nil && n.group.config
 
 // receive hands a message to the group. Raft panics at one that makes no sense;
 // that costs this node its place in the group, but does not end the process.
-func (n *Node) receive(group uint64, m *raftpb.Message) {
+func (n *Node) receive(group uint64, format uint32, m *raftpb.Message) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			n.logger.Error("register: leaving the group after an impossible message", "cause", cause)
@@ -124,7 +124,7 @@ func (n *Node) receive(group uint64, m *raftpb.Message) {
 		}
 	}()
 	n.update(func() {
-		if !n.inGroup(group) {
+		if !n.inGroup(group) || !n.mayLead(format) && slices.Contains(leadersMessages, m.GetType()) {
 			return
 		}
 		if m.GetType() == raftpb.MsgHeartbeat && n.group.address(m.GetFrom()) == n.leader {

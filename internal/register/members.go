@@ -163,7 +163,9 @@ func (n *Node) resign(ctx context.Context, wanted string) error {
 		return nil
 	}
 	heirs := n.peers.describe(ctx, followers).serving().where(func(address string, report *pb.Report) bool {
-		return !report.GetResigned() && (wanted == "" || address == wanted)
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return !report.GetResigned() && n.mayLead(report.GetFormat()) && (wanted == "" || address == wanted)
 	})
 	if len(heirs) == 0 {
 		return fmt.Errorf("%w: no other member can lead", ErrUnavailable)

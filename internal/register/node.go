@@ -25,6 +25,7 @@ type Config struct {
 	Dial    Dial          // connects to a node
 	Logger  *slog.Logger  // nil for silence
 	Tick    time.Duration // the unit of every timeout; zero for 20 ms
+	Formats Formats
 }
 
 // Node is one member of a register, or a blank node waiting to become one.
@@ -32,6 +33,7 @@ type Node struct {
 	address     string
 	seeds       []string
 	incarnation uint64
+	formats     Formats
 	clock       clock
 	logger      *slog.Logger
 	disk        Disk
@@ -88,6 +90,7 @@ func Open(cfg Config) (*Node, error) {
 		address:     cfg.Address,
 		seeds:       union(cfg.Peers, []string{cfg.Address}),
 		incarnation: rand.Uint64() | 1, // zero stands for an absent member
+		formats:     cfg.Formats,
 		clock:       newClock(cfg.Tick),
 		logger:      cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 		disk:        cfg.Disk,

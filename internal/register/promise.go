@@ -30,6 +30,7 @@ func (n *Node) describe() *pb.Report {
 		Resigned:    n.resignedFor > 0,
 		Unheard:     n.group.unheard(),
 		Speed:       n.speed.describe(),
+		Format:      n.formats.Newest,
 	}
 	if n.saving.err != nil {
 		report.DiskError = n.saving.err.Error()

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/register/registertest"
 )
@@ -245,6 +246,44 @@ func TestTheLineageChangesOnlyWhenAGroupRestsOnDisks(t *testing.T) {
 			}
 			if changed := lineage() != before; changed != (len(crashed) > 1) {
 				s.t.Errorf("after a crash of %v, the lineage has changed: %v", crashed, changed)
+			}
+		}
+	})
+}
+
+func TestAMemberThatCannotReadTheValueVotesAndNeverLeads(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		newer := register.Formats{Newest: 1, Reads: func(_ uint32, value []byte) bool { return string(value) == "0" }}
+		s.Formats = map[string]register.Formats{"b": newer, "c": newer}
+		restart := func(addresses ...string) {
+			s.Crash(addresses...)
+			s.pass(recovery)
+			for _, address := range addresses {
+				s.Boot(address)
+			}
+			s.pass(10 * time.Second)
+		}
+		restart("b")
+		restart("c")
+		if s.leader("b") != "a" {
+			s.t.Fatal("it has lost the lead while it could read the value")
+		}
+		s.write("b")
+		s.pass(10 * time.Second)
+		for i := range 30 {
+			leader := s.leader("b")
+			if leader == "a" || leader == "" {
+				s.t.Fatalf("after %d changes, %q leads", i, leader)
+			}
+			s.wantWhole("a", "b", "c")
+			switch i % 3 {
+			case 0:
+				check(s.t, s.Node(leader).Resign(s.t.Context()))
+				s.pass(recovery)
+			case 1:
+				restart(leader)
+			case 2:
+				restart("a", "b", "c")
 			}
 		}
 	})

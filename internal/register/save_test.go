@@ -16,7 +16,7 @@ func TestAnswerToADeposedLeaderDisplacesNoAcknowledgement(t *testing.T) {
 	n := openAlone(t, someRecord())
 	must(n.join(someConfiguration()))
 	hear := func(kind raftpb.MessageType, from, term, index uint64) {
-		n.receive(someConfiguration().GetId(), &raftpb.Message{Type: &kind, From: &from, To: new(uint64(1)), Term: &term, Index: &index})
+		n.receive(someConfiguration().GetId(), 0, &raftpb.Message{Type: &kind, From: &from, To: new(uint64(1)), Term: &term, Index: &index})
 	}
 	hear(raftpb.MsgPreVoteResp, 2, 2, 0)
 	hear(raftpb.MsgVoteResp, 2, 2, 0)
@@ -47,7 +47,7 @@ func TestTheLeaderDoesNotCountItselfUntilItsDiskHasTheEntry(t *testing.T) {
 	n := openAlone(t, someRecord())
 	must(n.join(someConfiguration()))
 	hear := func(kind raftpb.MessageType, index uint64) {
-		n.receive(someConfiguration().GetId(), &raftpb.Message{Type: &kind, From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(2)), Index: &index})
+		n.receive(someConfiguration().GetId(), 0, &raftpb.Message{Type: &kind, From: new(uint64(2)), To: new(uint64(1)), Term: new(uint64(2)), Index: &index})
 	}
 	hear(raftpb.MsgPreVoteResp, 0)
 	hear(raftpb.MsgVoteResp, 0)

@@ -23,6 +23,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/lobby"
 	"github.com/coppicefs/coppice/internal/base/sockets"
 	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/register"
 )
 
@@ -95,6 +96,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	} else {
 		member, err := register.Open(register.Config{
 			Dir: cfg.Dir, Disk: cfg.Disk, Address: cfg.Address, Peers: cfg.Peers, Dial: cfg.Dial, Logger: cfg.Logger, Tick: cfg.Tick,
+			Formats: register.Formats{Newest: commitlog.Format, Reads: readsRoot},
 		})
 		if err != nil {
 			return nil, err

@@ -21,6 +21,12 @@ import (
 var errOldMount = api.Errorf(api.Code_NEEDS_UPGRADE, "",
 	"this mount is from a release before format 6: unmount it, and mount again with the servers' release of coppice")
 
+// readsRoot reports whether a server that has told the register of a format may be able to read a root.
+func readsRoot(format uint32, root []byte) bool {
+	const newestUntold = 6 // The releases up to this format tell of none.
+	return len(root) == 0 || uint32(root[0]) <= max(format, newestUntold)
+}
+
 // treeFormat returns the format in the newest root that this server has heard of, or 0 if there is none.
 func (s *Server) treeFormat() byte {
 	if s.upgraded.Load() {

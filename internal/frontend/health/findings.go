@@ -50,7 +50,7 @@ func (c Cluster) examine() []Finding {
 	all := []Finding{c.examineFormat(), c.examineSpace(), c.examineRegister()}
 	for _, s := range c.Servers {
 		all = append(all, c.examineServer(s), cmp.Or(c.examineStore(s), examineWrites(s)), examineClock(s), examineRetention(s), examineCheckpoints(s), examineDamage(s))
-		all = append(all, examineSpeed(s))
+		all = append(all, c.examineRelease(s), examineSpeed(s))
 	}
 	all = append(all, c.examineUpkeep()...)
 	all = append(all, c.examineTokens()...)

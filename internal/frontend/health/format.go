@@ -14,6 +14,22 @@ func (c Cluster) awaitsUpgrade() bool {
 	return format != 0 && c.any(func(s Server) bool { return s.Status.GetWritesFormat() > format })
 }
 
+// outdated reports whether a server answers, and is of a release that cannot read the tree.
+func (c Cluster) outdated(s Server) bool {
+	const newestUntold = 5 // The releases up to this format tell of none.
+	return s.Err == nil && max(s.Status.GetWritesFormat(), newestUntold) < c.Format()
+}
+
+func (c Cluster) examineRelease(s Server) Finding {
+	if !c.outdated(s) {
+		return fine
+	}
+	return Finding{
+		Grave: true, Problem: s.Address + " runs a release that is too old for the tree's format, so the requests that reach it fail",
+		Advice: "Restart it with the release that the others run.",
+	}
+}
+
 func (c Cluster) examineFormat() Finding {
 	if !c.awaitsUpgrade() {
 		return fine

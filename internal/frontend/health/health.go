@@ -157,7 +157,7 @@ func (c Cluster) Whole() bool {
 	led := c.Committer != "" || c.awaitsUpgrade()
 	return c.Quorum && c.Voters == c.Members && c.waiting == "" && led && !slices.ContainsFunc(c.Servers, func(s Server) bool {
 		return !s.Status.GetReady() || s.Status.GetDraining() || s.Status.GetCommitter() == "" || s.Status.GetStuck() != "" ||
-			s.lags() || s.Status.GetStore().GetTrouble() != "" || s.storeFailing() >= failingFor
+			s.lags() || s.Status.GetStore().GetTrouble() != "" || s.storeFailing() >= failingFor || c.outdated(s)
 	})
 }
 

@@ -28,3 +28,17 @@ func TestAllIsNotWellWhenAFollowerIsCutOffFromTheMembers(t *testing.T) {
 		t.Errorf("whole: %v; found %+v", c.Whole(), c.Findings)
 	}
 }
+
+func TestAllIsNotWellWhenAServerIsTooOldForTheTree(t *testing.T) {
+	for _, format := range []uint32{0, 6} {
+		s := sound()
+		for _, r := range s.reports {
+			r.Status.WritesFormat, r.Status.TreeFormat = 7, 7
+		}
+		s.reports[1].Status.WritesFormat, s.reports[1].Status.TreeFormat = format, format
+		c := Judge(s.reports, s.membership)
+		if c.Whole() || len(c.Findings) != 1 || !strings.HasPrefix(c.Findings[0].Problem, "b ") {
+			t.Errorf("whole: %v; found %+v", c.Whole(), c.Findings)
+		}
+	}
+}

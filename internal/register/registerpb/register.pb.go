@@ -721,7 +721,9 @@ type Report struct {
 	Unheard []string `protobuf:"bytes,22,rep,name=unheard,proto3" json:"unheard,omitempty"`
 	Speed   *Speed   `protobuf:"bytes,23,opt,name=speed,proto3" json:"speed,omitempty"`
 	// Its record is not on its disk yet.
-	Saving        bool `protobuf:"varint,24,opt,name=saving,proto3" json:"saving,omitempty"`
+	Saving bool `protobuf:"varint,24,opt,name=saving,proto3" json:"saving,omitempty"`
+	// The newest format of the value that its server reads.
+	Format        uint32 `protobuf:"varint,25,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -852,6 +854,13 @@ func (x *Report) GetSaving() bool {
 		return x.Saving
 	}
 	return false
+}
+
+func (x *Report) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 // Speed is the medians of what a node has timed of late. Zero stands for too few samples.
@@ -1078,9 +1087,11 @@ func (x *Configuration) GetLineage() uint64 {
 
 // Envelope holds one Raft message of one group.
 type Envelope struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
-	Message       []byte                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	Message []byte                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// As in the sender's Report.
+	Format        uint32 `protobuf:"varint,3,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1127,6 +1138,13 @@ func (x *Envelope) GetMessage() []byte {
 		return x.Message
 	}
 	return nil
+}
+
+func (x *Envelope) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 // View is a member's knowledge, for a server that is not one.
@@ -1337,7 +1355,7 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\"(\n" +
 	"\fVouchRequest\x12\x18\n" +
-	"\astopped\x18\x01 \x03(\tR\astopped\"\xae\x03\n" +
+	"\astopped\x18\x01 \x03(\tR\astopped\"\xc6\x03\n" +
 	"\x06Report\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.coppice.register.RecordR\x06record\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1355,7 +1373,8 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\aaddress\x18\x15 \x01(\tR\aaddress\x12\x18\n" +
 	"\aunheard\x18\x16 \x03(\tR\aunheard\x12-\n" +
 	"\x05speed\x18\x17 \x01(\v2\x17.coppice.register.SpeedR\x05speed\x12\x16\n" +
-	"\x06saving\x18\x18 \x01(\bR\x06saving\"\xcd\x01\n" +
+	"\x06saving\x18\x18 \x01(\bR\x06saving\x12\x16\n" +
+	"\x06format\x18\x19 \x01(\rR\x06format\"\xcd\x01\n" +
 	"\x05Speed\x12O\n" +
 	"\x0eround_trips_us\x18\x01 \x03(\v2).coppice.register.Speed.RoundTripsUsEntryR\froundTripsUs\x12\x17\n" +
 	"\async_us\x18\x02 \x01(\x04R\x06syncUs\x12\x19\n" +
@@ -1374,10 +1393,11 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\x12-\n" +
 	"\x05state\x18\x05 \x01(\v2\x17.coppice.register.StateR\x05state\x12\x14\n" +
 	"\x05first\x18\x06 \x01(\tR\x05first\x12\x18\n" +
-	"\alineage\x18\a \x01(\x06R\alineage\":\n" +
+	"\alineage\x18\a \x01(\x06R\alineage\"R\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\fR\amessage\"\xc9\x01\n" +
+	"\amessage\x18\x02 \x01(\fR\amessage\x12\x16\n" +
+	"\x06format\x18\x03 \x01(\rR\x06format\"\xc9\x01\n" +
 	"\x04View\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12-\n" +
 	"\x05state\x18\x02 \x01(\v2\x17.coppice.register.StateR\x05state\x12\x16\n" +

@@ -15,6 +15,8 @@ import (
 type Cluster struct {
 	*Network
 	Logger *slog.Logger // for the nodes started from now on
+	// Formats are for those too, by address.
+	Formats map[string]register.Formats
 
 	t     testing.TB
 	seed  uint64
@@ -84,6 +86,7 @@ func (c *Cluster) Boot(address string) {
 		Address: address,
 		Peers:   c.peers,
 		Dial:    host.Dial,
+		Formats: c.Formats[address],
 		Logger:  c.Logger.With("node", address),
 	})
 	if err != nil {
