@@ -365,6 +365,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A full place of backups stopped collection](full-backup-place-stops-collection.md)
 - [A collection took a sound pack for corrupt](a-collection-took-a-sound-pack-for-corrupt.md)
 - [A damaged pack in memory failed every trace](a-damaged-pack-in-memory-failed-every-trace.md)
 - [A killed collection forgot the uploads that it had spared](a-killed-collection-forgets-the-uploads-that-it-spared.md)
@@ -399,6 +400,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [`discard` cut off the jobs in sound subdirectories](discard-cuts-off-jobs-in-sound-subdirectories.md)
 - [A mount went on showing bytes that a recovery had undone](mount-keeps-undone-bytes-after-recover.md)
 - [A reader got the start of an undone file and the end of its successor](reader-mixes-two-files-after-recover.md)
 - [A resumed `fsck --imports` skipped what had been checked without that flag](resumed-fsck-skips-the-imports.md)
@@ -417,6 +419,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [`discard` hung in a full bucket](discard-hangs-in-a-full-bucket.md)
+- [Under `replicated`, `relocate` was refused for good](relocate-is-refused-for-good-under-replicated.md)
 - [A lost directory with an unfinished file could not be discarded, and stopped `stat /`](a-lost-directory-with-an-unfinished-file-could-not-be-discarded.md)
 - [A damaged record of an epoch stopped `recover`](a-damaged-epoch-record-stopped-recover.md)
 - [A failed release was not made good during a wait](a-failed-release-was-not-made-good-during-a-wait.md)
@@ -672,6 +676,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [One passing 400 turned the check of uploads off](one-passing-400-turns-the-upload-check-off.md)
 - [One unreadable object made an import drop every object's version](import-drops-versions-for-one-unreadable-object.md)
 - [`recover` dropped the writes that were made without a block](recover-dropped-the-writes-made-without-a-block.md)
 
@@ -696,6 +701,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [One member that was cut off stopped `fsck`, `gc` and `import`](one-cut-off-member-stops-fsck-gc-and-import.md)
+- [An old server that `upgrade` had missed stopped all writes](old-server-missed-by-upgrade-stops-writes.md)
+- [A renewed file of credentials was not read again](rotated-credentials-file-is-not-read-again.md)
 - [The probe never passed a store that takes one write a second to a key](probe-never-passes-one-write-a-second.md)
 - [A proxy's own page for 404 stopped `init`, `recover` and `prune`](proxys-own-404-page-stops-the-tree.md)
 - [One slow disk kept the register from forming](one-slow-disk-keeps-the-register-from-forming.md)

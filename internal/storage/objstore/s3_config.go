@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
@@ -69,6 +70,9 @@ func (cfg S3Config) resolve(ctx context.Context) (set settings, err error) {
 		return settings{}, err
 	}
 	set = settings{addresses: cfg.Endpoints, region: cmp.Or(sdk.Region, usualRegion), credentials: sdk.Credentials}
+	if cfg.AccessKey == "" && isStatic(sdk.Credentials) {
+		set.credentials = aws.NewCredentialsCache(&rereading{last: sdk.Credentials})
+	}
 	if client, ok := sdk.HTTPClient.(*awshttp.BuildableClient); ok {
 		set.tls = &tls.Config{RootCAs: client.GetTransport().TLSClientConfig.RootCAs}
 	}
@@ -82,4 +86,21 @@ func (cfg S3Config) resolve(ctx context.Context) (set settings, err error) {
 		set.dualStack = options.EndpointOptions.UseDualStackEndpoint == aws.DualStackEndpointStateEnabled
 	}
 	return set, nil
+}
+
+func isStatic(provider aws.CredentialsProvider) bool {
+	return aws.IsCredentialsProvider(provider, credentials.StaticCredentialsProvider{})
+}
+
+// rereading takes keys from the SDK's files, where an agent may renew them. The SDK itself reads those only once.
+// The cache around it makes one call at a time.
+type rereading struct{ last aws.CredentialsProvider }
+
+func (r *rereading) Retrieve(ctx context.Context) (aws.Credentials, error) {
+	if sdk, err := config.LoadDefaultConfig(ctx); err == nil && isStatic(sdk.Credentials) { // Otherwise a file is half written.
+		r.last = sdk.Credentials
+	}
+	keys, err := r.last.Retrieve(ctx)
+	keys.CanExpire, keys.Expires = true, time.Now().Add(time.Minute)
+	return keys, err
 }

@@ -123,7 +123,10 @@ func (p *probe) chooseForm(ctx context.Context) error {
 	return nil
 }
 
-func turnedDown(err error) bool { return errors.Is(err, ErrRefused) || errors.Is(err, errDoubtful) }
+// turnedDown reports whether the store has refused a request for what it is.
+func turnedDown(err error) bool {
+	return (errors.Is(err, ErrRefused) || errors.Is(err, errDoubtful)) && Refusal(err).Kind() != s3error.Expired
+}
 
 // takesUnsigned reports whether the store accepts an upload to which a harmless header has been added.
 func (p *probe) takesUnsigned(ctx context.Context, name, value string) (bool, error) {
@@ -206,15 +209,22 @@ func (p *probe) clean(ctx context.Context) error {
 
 // bear sends a signed request as a client would, and returns the header of the answer. If that is throttled it is
 // repeated by itself: some stores take one write a second to a key, so a step that began again would never get further.
+// A refusal that has no code may be a gateway's passing mistake, so it counts only once it has lasted.
 func (p *probe) bear(ctx context.Context, method string, signed SignedRequest, body []byte) (header http.Header, err error) {
 	gaveUp := retry(ctx, func() error {
 		header, err = p.bearOnce(ctx, method, signed, body)
-		if errors.Is(err, ErrThrottled) {
+		switch {
+		case errors.Is(err, ErrThrottled):
 			return err
+		case turnedDown(err) && Refusal(err).Code == "":
+			return errDoubtful
 		}
 		return nil
 	})
-	return header, cmp.Or(gaveUp, err)
+	if errors.Is(gaveUp, ErrRefused) {
+		return nil, err
+	}
+	return header, cmp.Or(ctx.Err(), err)
 }
 
 func (p *probe) bearOnce(ctx context.Context, method string, signed SignedRequest, body []byte) (http.Header, error) {

@@ -191,3 +191,47 @@ func TestAProbePassesAStoreThatTakesNoTwoWritesInARow(t *testing.T) {
 		t.Errorf("the probe found %+v, %v", traits, err)
 	}
 }
+
+func TestAPassingRefusalOfAWrongBodyIsNotTakenForACheck(t *testing.T) {
+	for _, code := range []string{"", "ExpiredToken"} {
+		var puts atomic.Int64
+		cfg, _ := dialect(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+			if !signed(r, http.MethodPut) {
+				store.ServeHTTP(w, r)
+			} else if puts.Add(1) == 2 {
+				refuse(w, 400, code)
+			}
+		}).start(t, httptest.NewServer)
+		if traits, err := fakestoretest.Open(t, cfg).Probe(t.Context()); err != nil || !traits.TakesWrongBodies {
+			t.Errorf("after a 400 %q, the probe found %+v, %v", code, traits, err)
+		}
+	}
+}
+
+func TestAFileOfCredentialsIsReadAgain(t *testing.T) {
+	cfg, _ := refusing(400, "ExpiredToken", func(r *http.Request) bool {
+		return r.Header.Get("X-Amz-Security-Token") != "renewed"
+	}).start(t, httptest.NewServer)
+	file := filepath.Join(t.TempDir(), "credentials")
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") {
+			t.Setenv(name, "")
+		}
+	}
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	t.Setenv("AWS_CONFIG_FILE", file+".none")
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", file)
+	var store *objstore.S3
+	for _, token := range []string{"first", "renewed"} {
+		const profile = "[default]\naws_access_key_id=%s\naws_secret_access_key=%s\naws_session_token=%s\n"
+		if err := os.WriteFile(file, fmt.Appendf(nil, profile, cfg.AccessKey, cfg.SecretKey, token), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if store == nil {
+			store = fakestoretest.Open(t, objstore.S3Config{Bucket: cfg.Bucket, Endpoints: cfg.Endpoints})
+		}
+		if err := store.Put(t.Context(), "key", nil); (err == nil) != (token == "renewed") {
+			t.Errorf("with the %s token in the file, a PUT gave %v", token, err)
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# One member that was cut off stopped `fsck`, `gc` and `import`
+
+**Found by** an independent test of the servers under cuts of the network.
+
+**How it showed.** Writes went on, but those commands failed every time with "no quorum". So they did beside a removed member that still ran.
+
+**Cause.** They took the first server that was ready and not committing. A server stays ready without a quorum.
+
+**Fix.** They take only a server that knows of a committer, and prefer one that is not stopping, stuck or without its store.
+
+**Test.** `TestAJobPassesOverAServerThatHasNoQuorum` in `cli`.
+
+**Cost.** Without any quorum they now wait for their `--timeout`, as other commands do.
