@@ -391,6 +391,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A frozen server could publish after `recover`](a-frozen-server-published-after-recover.md)
 - [A repair could spoil a pack, and could not find a block that compaction had moved](a-repair-goes-by-object.md)
 - [A repair overwrote a pack that the store was only hiding](a-repair-overwrites-a-hidden-pack.md)
 - [A repair overwrote the last good copy of a block](a-repair-overwrote-the-last-good-copy-of-a-block.md)
@@ -676,6 +677,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [Two old disks lost writes in silence](two-old-disks-lose-writes.md)
 - [One passing 400 turned the check of uploads off](one-passing-400-turns-the-upload-check-off.md)
 - [One unreadable object made an import drop every object's version](import-drops-versions-for-one-unreadable-object.md)
 - [`recover` dropped the writes that were made without a block](recover-dropped-the-writes-made-without-a-block.md)

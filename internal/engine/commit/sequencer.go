@@ -144,7 +144,7 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 	head := seq.head.Load()
 	c := &commitlog.Commit{
 		ID:     commitlog.ID{Number: head.Number + 1, Epoch: seq.epoch},
-		Parent: head.Head, EpochStart: seq.root.Head.Number + 1,
+		Parent: head.Head, EpochStart: seq.root.Head.Number + 1, Published: seq.published.Load(),
 		TimeMs: seq.clock.Ms(seq.cfg.Now()), Checkpoint: head.Checkpoint,
 	}
 	if checkpoint != nil {

@@ -27,8 +27,9 @@ type Commit struct {
 	Untrashed  []trash.Removal
 	TrashFloor *trash.Position // If it is set, the items before it expire at the end of the commit.
 	Outcomes   []Outcome
-	OldFormat  byte // It was read in this format, unless that is Format.
-	Size       int  // of the canonical form
+	Published  uint64 // The root had reached this version when it was sealed. It is 0 if the commit does not say.
+	OldFormat  byte   // It was read in this format, unless that is Format.
+	Size       int    // of the canonical form
 
 	skimmed *skimmed // If this is set, it stands for Changes, and Outcomes has been left out.
 }
@@ -37,7 +38,9 @@ type Commit struct {
 func (c *Commit) Idle() bool { return len(c.Changes)+len(c.Rows)+len(c.Outcomes) == 0 }
 
 // KnownPublished returns a version that the root had reached when c was sealed. C itself may never have been published.
-func (c *Commit) KnownPublished() uint64 { return max(c.EpochStart-1, c.Checkpoint.Number) }
+func (c *Commit) KnownPublished() uint64 {
+	return max(c.Published, c.EpochStart-1, c.Checkpoint.Number)
+}
 
 // Weight returns about how much memory c takes as part of a tail, with the entries that it makes. The nodes that it copies are counted by a Draft.
 func (c *Commit) Weight() int {
@@ -140,6 +143,9 @@ func (c *Commit) appendRest(b []byte) []byte {
 		b = appendWho(b, &who, c.Outcomes[i].Who)
 		b = c.Outcomes[i].append(b)
 	}
+	if c.Published != 0 {
+		b = codec.AppendUint(b, c.Number-c.Published)
+	}
 	return b
 }
 
@@ -231,6 +237,12 @@ func decodeCommit(data string) (*Commit, error) {
 		who = decodeWho(in, who)
 		c.Outcomes[i].Who = who
 		c.Outcomes[i].decode(in)
+	}
+	if in.More() {
+		c.Published = c.Number - in.Uint()
+		if c.Published == 0 || c.Published >= c.Number {
+			in.Fail()
+		}
 	}
 	return c, in.Close()
 }

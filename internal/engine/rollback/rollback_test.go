@@ -78,6 +78,11 @@ func TestOnlyProofOfALaterRootStopsAServer(t *testing.T) {
 				committest.Pass(100 * time.Millisecond)
 			}
 		}},
+		"two writes": {stops: true, after: func(_ *committest.Cluster, a *committest.Node) {
+			a.Do("mkdir /later")
+			a.Do("put /later/f")
+			a.Kill()
+		}},
 		"a write and its checkpoint": {stops: true, after: func(_ *committest.Cluster, a *committest.Node) {
 			a.Do("mkdir /later")
 			committest.Checkpoint()
