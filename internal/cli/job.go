@@ -43,17 +43,19 @@ func (in *invocation) awaitIdleServer() (string, error) {
 	}
 }
 
-// fitForJob ranks a server. It returns 0 for one that cannot read the newest version, as when it is cut off from the members.
+// fitForJob ranks a server, from 0 for one that is of no use.
 func fitForJob(s *api.ServerStatus) int {
 	switch {
-	case !s.GetReady() || s.GetCommitter() == "":
+	case !s.GetReady():
 		return 0
-	case s.GetDraining() || s.GetStuck() != "" || s.GetStore().GetTrouble() != "" || s.GetStore().GetFailingMs() >= 1000:
+	case s.GetCommitter() == "": // It is cut off from the members, or is one no longer.
 		return 1
-	case s.GetCommitting():
+	case s.GetDraining() || s.GetStuck() != "" || s.GetStore().GetTrouble() != "" || s.GetStore().GetFailingMs() >= 1000:
 		return 2
+	case s.GetCommitting():
+		return 3
 	}
-	return 3
+	return 4
 }
 
 // idleServer picks a server that is well and, if it can, one that is not the committer.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/register/registertest"
 )
 

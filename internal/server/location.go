@@ -143,6 +143,11 @@ func (s *Server) inspectStore(ctx context.Context, req *peer.InspectRequest) (*p
 		return nil, api.Errorf(api.Code_UNAVAILABLE, "", "trying the store: %v", err)
 	}
 	found.Refuses, found.Versioned = result.refusal, result.Versioned
+	if found.Refuses == "" && s.cfg.ProbeSize != nil {
+		if err := s.cfg.ProbeSize(ctx, largestUsualObject); err != nil {
+			found.Refuses = err.Error()
+		}
+	}
 	return found, nil
 }
 

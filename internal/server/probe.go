@@ -22,6 +22,8 @@ const (
 	// probeAmissEvery is for a store that something is wrong with, which an operator may be mending.
 	probeAmissEvery = time.Minute
 	probeTimeout    = 2 * time.Minute
+	// largestUsualObject is a chunk as the SDK makes them, with its index.
+	largestUsualObject = 8<<20 + 4<<10
 )
 
 // probeResult is what a probe has found.

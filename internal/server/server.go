@@ -58,7 +58,8 @@ type Config struct {
 	Location commitlog.Location // of Store, which the root must agree with
 	// StoreTime reads the store's clock, as objstore.S3.Time does. It may be nil.
 	StoreTime func(context.Context) (time.Time, error)
-	// Probe, HeadForeign and LastLeap are those of objstore.S3. They may be nil.
+	// Probe, ProbeSize, HeadForeign and LastLeap are those of objstore.S3. They may be nil.
+	ProbeSize   func(context.Context, int) error
 	LastLeap    func() time.Time
 	Probe       func(context.Context) (objstore.Traits, error)
 	HeadForeign func(context.Context, *api.Reference) (objstore.Object, error)

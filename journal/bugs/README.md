@@ -703,6 +703,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A proxy's limit on bodies went unseen](proxys-limit-on-bodies-goes-unseen.md)
 - [One member that was cut off stopped `fsck`, `gc` and `import`](one-cut-off-member-stops-fsck-gc-and-import.md)
 - [An old server that `upgrade` had missed stopped all writes](old-server-missed-by-upgrade-stops-writes.md)
 - [A renewed file of credentials was not read again](rotated-credentials-file-is-not-read-again.md)

@@ -6,8 +6,8 @@
 
 **Cause.** They took the first server that was ready and not committing. A server stays ready without a quorum.
 
-**Fix.** They take only a server that knows of a committer, and prefer one that is not stopping, stuck or without its store.
+**Fix.** They prefer a server that knows of a committer, and is not stopping, stuck or without its store.
 
 **Test.** `TestAJobPassesOverAServerThatHasNoQuorum` in `cli`.
 
-**Cost.** Without any quorum they now wait for their `--timeout`, as other commands do.
+**Cost.** None.

@@ -121,7 +121,7 @@ func (e *Error) Kind() Kind {
 		return Passing
 	case bare && status == http.StatusNotFound:
 		return Missing
-	case bare && status == http.StatusForbidden:
+	case bare && status == http.StatusForbidden, status == http.StatusRequestEntityTooLarge:
 		return Refused
 	}
 	return Unknown

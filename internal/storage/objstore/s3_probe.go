@@ -63,6 +63,19 @@ func (s *S3) Probe(ctx context.Context) (Traits, error) {
 	return p.traits, errors.Join(refusals...)
 }
 
+// ProbeSize fails if the store, or a proxy before it, refuses a body of this size as too large. It does not outwait a thin link.
+func (s *S3) ProbeSize(ctx context.Context, size int) error {
+	key := probePrefix + rand.Text()
+	brief, cancel := context.WithTimeout(ctx, firstStall)
+	defer cancel()
+	err := Retry(FailWhenFull(s, "")).Put(brief, key, make([]byte, size))
+	if refusal := Refusal(err); refusal.Status == http.StatusRequestEntityTooLarge || refusal.Code == "EntityTooLarge" {
+		return fmt.Errorf("a PUT of %d MiB, which large files need: %w", size>>20, refusal)
+	}
+	_ = s.Delete(ctx, key) // Otherwise a later probe does.
+	return nil
+}
+
 // retryUnlessFull is retry, but does not wait for room.
 func retryUnlessFull(ctx context.Context, attempt func() error) error {
 	var full error

@@ -235,3 +235,12 @@ func TestAFileOfCredentialsIsReadAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestALimitOnBodiesIsFound(t *testing.T) {
+	cfg, _ := refusing(413, "", func(r *http.Request) bool { return r.ContentLength > 1000 }).start(t, httptest.NewServer)
+	for _, size := range []int{1000, 1001} {
+		if err := fakestoretest.Open(t, cfg).ProbeSize(t.Context(), size); (err != nil) != (size > 1000) {
+			t.Errorf("a probe of %d bytes gave %v", size, err)
+		}
+	}
+}
