@@ -622,6 +622,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Access**
 
 - [An edit that was synced back made a 0644 file private](sync-back-makes-a-world-readable-file-private.md)
+- [`sync` made an edited file private, or the caller's](an-edit-that-is-synced-back-keeps-its-owners.md)
 - [The console's restore opened a private directory, and was silent about parts](console-restore-opened-a-private-directory.md)
 - [`get` over a private local file made it readable by all](get-opened-a-private-local-file.md)
 - [`get -r` wrote through a local symlink](get-wrote-through-a-local-symlink.md)
@@ -655,7 +656,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A worker that was terminated long after the command passed for a stopped helper](worker-terminated-after-the-command-is-published.md)
 - [A killed writer's part passed for whole if its parent never waited](killed-process-substitution-is-published-whole.md)
 - [A user's task opened a moved and edited file to its own group](users-task-opens-a-moved-and-edited-file-to-its-own-group.md)
+- [A copy in a user's task was opened to the user's primary group](users-copy-gets-the-primary-group.md)
 - [A task failed for a stopped helper that had a log](task-fails-for-a-stopped-helper-that-has-a-log.md)
+- [A stopped helper left the job's own output unfinished](stopped-helper-leaves-the-jobs-own-output-unfinished.md)
+- [A task failed for a helper that it had killed, and other kills went unseen](task-fails-for-a-child-that-it-killed-long-before.md)
 
 **Waits, refusals and cost**
 
