@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/register/registertest"
 )
 
@@ -219,5 +220,71 @@ func TestNodesThatAreSlowToAnswerStillFormAGroup(t *testing.T) {
 		s.restartOn("c", s.Disk("c").Image())
 		s.pass(20 * time.Second)
 		s.write("a")
+	})
+}
+
+func TestTheLineageChangesOnlyWhenAGroupRestsOnDisks(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		remote := s.Remote("follower")
+		lineage := func() uint64 {
+			s.wantWhole("a", "b", "c")
+			s.wantCurrent(remote)
+			outside, _ := remote.Watch()
+			for _, address := range machines[:3] {
+				if view, _ := s.Node(address).Watch(); view.Lineage != outside.Lineage {
+					s.t.Errorf("%s has another lineage than the follower", address)
+				}
+			}
+			return outside.Lineage
+		}
+		for _, crashed := range [][]string{{"a"}, {"b"}, {"c"}, {"a", "b"}, {"b", "c"}, {"a", "b", "c"}} {
+			before := lineage()
+			s.Crash(crashed...)
+			s.pass(recovery)
+			for _, address := range crashed {
+				s.Boot(address)
+			}
+			if changed := lineage() != before; changed != (len(crashed) > 1) {
+				s.t.Errorf("after a crash of %v, the lineage has changed: %v", crashed, changed)
+			}
+		}
+	})
+}
+
+func TestAMemberThatCannotReadTheValueVotesAndNeverLeads(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		newer := register.Formats{Newest: 1, Reads: func(_ uint32, value []byte) bool { return string(value) == "0" }}
+		s.Formats = map[string]register.Formats{"b": newer, "c": newer}
+		restart := func(addresses ...string) {
+			s.Crash(addresses...)
+			s.pass(recovery)
+			for _, address := range addresses {
+				s.Boot(address)
+			}
+			s.pass(10 * time.Second)
+		}
+		restart("b")
+		restart("c")
+		if s.leader("b") != "a" {
+			s.t.Fatal("it has lost the lead while it could read the value")
+		}
+		s.write("b")
+		s.pass(10 * time.Second)
+		for i := range 30 {
+			leader := s.leader("b")
+			if leader == "a" || leader == "" {
+				s.t.Fatalf("after %d changes, %q leads", i, leader)
+			}
+			s.wantWhole("a", "b", "c")
+			switch i % 3 {
+			case 0:
+				check(s.t, s.Node(leader).Resign(s.t.Context()))
+				s.pass(recovery)
+			case 1:
+				restart(leader)
+			case 2:
+				restart("a", "b", "c")
+			}
+		}
 	})
 }

@@ -373,6 +373,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A full place of backups stopped collection](full-backup-place-stops-collection.md)
 - [A collection took a sound pack for corrupt](a-collection-took-a-sound-pack-for-corrupt.md)
 - [A damaged pack in memory failed every trace](a-damaged-pack-in-memory-failed-every-trace.md)
 - [A killed collection forgot the uploads that it had spared](a-killed-collection-forgets-the-uploads-that-it-spared.md)
@@ -398,6 +399,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A frozen server could publish after `recover`](a-frozen-server-published-after-recover.md)
 - [A repair could spoil a pack, and could not find a block that compaction had moved](a-repair-goes-by-object.md)
 - [A repair overwrote a pack that the store was only hiding](a-repair-overwrites-a-hidden-pack.md)
 - [A repair overwrote the last good copy of a block](a-repair-overwrote-the-last-good-copy-of-a-block.md)
@@ -409,6 +411,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [A repair wrote into another tree's store](repair-writes-into-another-trees-store.md)
 - [A proxy's 404 to a HEAD passed for lost data](proxys-404-to-a-head-passes-for-lost-data.md)
+- [`discard` cut off the jobs in sound subdirectories](discard-cuts-off-jobs-in-sound-subdirectories.md)
 - [A mount went on showing bytes that a recovery had undone](mount-keeps-undone-bytes-after-recover.md)
 - [A reader got the start of an undone file and the end of its successor](reader-mixes-two-files-after-recover.md)
 - [A resumed `fsck --imports` skipped what had been checked without that flag](resumed-fsck-skips-the-imports.md)
@@ -427,6 +430,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [`discard` hung in a full bucket](discard-hangs-in-a-full-bucket.md)
+- [Under `replicated`, `relocate` was refused for good](relocate-is-refused-for-good-under-replicated.md)
 - [A lost directory with an unfinished file could not be discarded, and stopped `stat /`](a-lost-directory-with-an-unfinished-file-could-not-be-discarded.md)
 - [A damaged record of an epoch stopped `recover`](a-damaged-epoch-record-stopped-recover.md)
 - [A failed release was not made good during a wait](a-failed-release-was-not-made-good-during-a-wait.md)
@@ -686,11 +691,14 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [Two old disks lost writes in silence](two-old-disks-lose-writes.md)
+- [One passing 400 turned the check of uploads off](one-passing-400-turns-the-upload-check-off.md)
 - [One unreadable object made an import drop every object's version](import-drops-versions-for-one-unreadable-object.md)
 - [`recover` dropped the writes that were made without a block](recover-dropped-the-writes-made-without-a-block.md)
 
 **Wrong answers**
 
+- [An import used versions that it might not read](import-uses-versions-that-it-may-not-read.md)
 - [Files that had just been imported looked years old to `find`](imported-files-look-years-old-to-find.md)
 - [An import from SeaweedFS brought back deleted objects](import-brings-back-a-deleted-object.md)
 - [After a failover, a part could reach the trash as a whole file](a-repeated-patch-forgot-that-its-start-was-a-part.md)
@@ -709,6 +717,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A proxy's limit on bodies went unseen](proxys-limit-on-bodies-goes-unseen.md)
+- [One member that was cut off stopped `fsck`, `gc` and `import`](one-cut-off-member-stops-fsck-gc-and-import.md)
+- [An old server that `upgrade` had missed stopped all writes](old-server-missed-by-upgrade-stops-writes.md)
+- [A renewed file of credentials was not read again](rotated-credentials-file-is-not-read-again.md)
+- [The probe never passed a store that takes one write a second to a key](probe-never-passes-one-write-a-second.md)
+- [A proxy's own page for 404 stopped `init`, `recover` and `prune`](proxys-own-404-page-stops-the-tree.md)
+- [One slow disk kept the register from forming](one-slow-disk-keeps-the-register-from-forming.md)
 - [A committer whose log could not be written stopped all writes](a-committer-whose-log-blocks-stops-all-writes.md)
 - [An endpoint that named its usual port spoiled every signed URL](endpoint-with-its-default-port-breaks-large-files.md)
 - [Credentials that were renewed late failed a read at once](late-credentials-fail-a-mount-at-once.md)

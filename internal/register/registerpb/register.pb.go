@@ -718,8 +718,12 @@ type Report struct {
 	// The name by which the node knows itself, whatever name it was reached by.
 	Address string `protobuf:"bytes,21,opt,name=address,proto3" json:"address,omitempty"`
 	// If it leads: the members, itself included, whose acknowledgements it cannot count on.
-	Unheard       []string `protobuf:"bytes,22,rep,name=unheard,proto3" json:"unheard,omitempty"`
-	Speed         *Speed   `protobuf:"bytes,23,opt,name=speed,proto3" json:"speed,omitempty"`
+	Unheard []string `protobuf:"bytes,22,rep,name=unheard,proto3" json:"unheard,omitempty"`
+	Speed   *Speed   `protobuf:"bytes,23,opt,name=speed,proto3" json:"speed,omitempty"`
+	// Its record is not on its disk yet.
+	Saving bool `protobuf:"varint,24,opt,name=saving,proto3" json:"saving,omitempty"`
+	// The newest format of the value that its server reads.
+	Format        uint32 `protobuf:"varint,25,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,6 +847,20 @@ func (x *Report) GetSpeed() *Speed {
 		return x.Speed
 	}
 	return nil
+}
+
+func (x *Report) GetSaving() bool {
+	if x != nil {
+		return x.Saving
+	}
+	return false
+}
+
+func (x *Report) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 // Speed is the medians of what a node has timed of late. Zero stands for too few samples.
@@ -981,7 +999,9 @@ type Configuration struct {
 	Incarnations []uint64 `protobuf:"fixed64,4,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
 	State        *State   `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	// The member that stands for election at once.
-	First         string `protobuf:"bytes,6,opt,name=first,proto3" json:"first,omitempty"`
+	First string `protobuf:"bytes,6,opt,name=first,proto3" json:"first,omitempty"`
+	// That of the group before, if this one carries on from it: see register.View. Otherwise it is zero, and the id starts a new one.
+	Lineage       uint64 `protobuf:"fixed64,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1058,11 +1078,20 @@ func (x *Configuration) GetFirst() string {
 	return ""
 }
 
+func (x *Configuration) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
 // Envelope holds one Raft message of one group.
 type Envelope struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
-	Message       []byte                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	Message []byte                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// As in the sender's Report.
+	Format        uint32 `protobuf:"varint,3,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1111,6 +1140,13 @@ func (x *Envelope) GetMessage() []byte {
 	return nil
 }
 
+func (x *Envelope) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
 // View is a member's knowledge, for a server that is not one.
 type View struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1121,6 +1157,7 @@ type View struct {
 	Ballot        uint64   `protobuf:"varint,4,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	Term          uint64   `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	Members       []string `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	Lineage       uint64   `protobuf:"fixed64,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1195,6 +1232,13 @@ func (x *View) GetMembers() []string {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *View) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
 }
 
 type ChangeRequest struct {
@@ -1311,7 +1355,7 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\"(\n" +
 	"\fVouchRequest\x12\x18\n" +
-	"\astopped\x18\x01 \x03(\tR\astopped\"\x96\x03\n" +
+	"\astopped\x18\x01 \x03(\tR\astopped\"\xc6\x03\n" +
 	"\x06Report\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.coppice.register.RecordR\x06record\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1328,7 +1372,9 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"deadlocked\x12\x18\n" +
 	"\aaddress\x18\x15 \x01(\tR\aaddress\x12\x18\n" +
 	"\aunheard\x18\x16 \x03(\tR\aunheard\x12-\n" +
-	"\x05speed\x18\x17 \x01(\v2\x17.coppice.register.SpeedR\x05speed\"\xcd\x01\n" +
+	"\x05speed\x18\x17 \x01(\v2\x17.coppice.register.SpeedR\x05speed\x12\x16\n" +
+	"\x06saving\x18\x18 \x01(\bR\x06saving\x12\x16\n" +
+	"\x06format\x18\x19 \x01(\rR\x06format\"\xcd\x01\n" +
 	"\x05Speed\x12O\n" +
 	"\x0eround_trips_us\x18\x01 \x03(\v2).coppice.register.Speed.RoundTripsUsEntryR\froundTripsUs\x12\x17\n" +
 	"\async_us\x18\x02 \x01(\x04R\x06syncUs\x12\x19\n" +
@@ -1339,30 +1385,34 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\x06Ballot\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12 \n" +
-	"\vcoordinator\x18\x03 \x01(\tR\vcoordinator\"\xba\x01\n" +
+	"\vcoordinator\x18\x03 \x01(\tR\vcoordinator\"\xd4\x01\n" +
 	"\rConfiguration\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12\x18\n" +
 	"\amembers\x18\x03 \x03(\tR\amembers\x12\"\n" +
 	"\fincarnations\x18\x04 \x03(\x06R\fincarnations\x12-\n" +
 	"\x05state\x18\x05 \x01(\v2\x17.coppice.register.StateR\x05state\x12\x14\n" +
-	"\x05first\x18\x06 \x01(\tR\x05first\":\n" +
+	"\x05first\x18\x06 \x01(\tR\x05first\x12\x18\n" +
+	"\alineage\x18\a \x01(\x06R\alineage\"R\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\fR\amessage\"\xaf\x01\n" +
+	"\amessage\x18\x02 \x01(\fR\amessage\x12\x16\n" +
+	"\x06format\x18\x03 \x01(\rR\x06format\"\xc9\x01\n" +
 	"\x04View\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12-\n" +
 	"\x05state\x18\x02 \x01(\v2\x17.coppice.register.StateR\x05state\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06ballot\x18\x04 \x01(\x04R\x06ballot\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
-	"\amembers\x18\x06 \x03(\tR\amembers\"W\n" +
+	"\amembers\x18\x06 \x03(\tR\amembers\x12\x18\n" +
+	"\alineage\x18\a \x01(\x06R\alineage\"W\n" +
 	"\rChangeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force2\x91\a\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force2\xd2\a\n" +
 	"\bRegister\x127\n" +
-	"\x04Read\x12\x17.coppice.register.Empty\x1a\x16.coppice.register.View\x12>\n" +
+	"\x04Read\x12\x17.coppice.register.Empty\x1a\x16.coppice.register.View\x12?\n" +
+	"\vReadCarried\x12\x17.coppice.register.Empty\x1a\x17.coppice.register.State\x12>\n" +
 	"\aPropose\x12\x19.coppice.register.Command\x1a\x18.coppice.register.Result\x12:\n" +
 	"\x05Watch\x12\x17.coppice.register.Empty\x1a\x16.coppice.register.View0\x01\x12C\n" +
 	"\x06Change\x12\x1f.coppice.register.ChangeRequest\x1a\x18.coppice.register.Result\x12=\n" +
@@ -1423,35 +1473,37 @@ var file_internal_register_registerpb_register_proto_depIdxs = []int32{
 	2,  // 7: coppice.register.Configuration.state:type_name -> coppice.register.State
 	2,  // 8: coppice.register.View.state:type_name -> coppice.register.State
 	1,  // 9: coppice.register.Register.Read:input_type -> coppice.register.Empty
-	3,  // 10: coppice.register.Register.Propose:input_type -> coppice.register.Command
-	1,  // 11: coppice.register.Register.Watch:input_type -> coppice.register.Empty
-	17, // 12: coppice.register.Register.Change:input_type -> coppice.register.ChangeRequest
-	1,  // 13: coppice.register.Register.Describe:input_type -> coppice.register.Empty
-	1,  // 14: coppice.register.Register.Ping:input_type -> coppice.register.Empty
-	6,  // 15: coppice.register.Register.Found:input_type -> coppice.register.Record
-	13, // 16: coppice.register.Register.Promise:input_type -> coppice.register.Ballot
-	14, // 17: coppice.register.Register.Install:input_type -> coppice.register.Configuration
-	7,  // 18: coppice.register.Register.Deposit:input_type -> coppice.register.FinalRecord
-	8,  // 19: coppice.register.Register.Reclaim:input_type -> coppice.register.ReclaimRequest
-	9,  // 20: coppice.register.Register.Void:input_type -> coppice.register.VoidRequest
-	10, // 21: coppice.register.Register.Vouch:input_type -> coppice.register.VouchRequest
-	15, // 22: coppice.register.Register.Deliver:input_type -> coppice.register.Envelope
-	16, // 23: coppice.register.Register.Read:output_type -> coppice.register.View
-	4,  // 24: coppice.register.Register.Propose:output_type -> coppice.register.Result
-	16, // 25: coppice.register.Register.Watch:output_type -> coppice.register.View
-	4,  // 26: coppice.register.Register.Change:output_type -> coppice.register.Result
-	11, // 27: coppice.register.Register.Describe:output_type -> coppice.register.Report
-	12, // 28: coppice.register.Register.Ping:output_type -> coppice.register.Speed
-	1,  // 29: coppice.register.Register.Found:output_type -> coppice.register.Empty
-	11, // 30: coppice.register.Register.Promise:output_type -> coppice.register.Report
-	1,  // 31: coppice.register.Register.Install:output_type -> coppice.register.Empty
-	1,  // 32: coppice.register.Register.Deposit:output_type -> coppice.register.Empty
-	7,  // 33: coppice.register.Register.Reclaim:output_type -> coppice.register.FinalRecord
-	1,  // 34: coppice.register.Register.Void:output_type -> coppice.register.Empty
-	4,  // 35: coppice.register.Register.Vouch:output_type -> coppice.register.Result
-	1,  // 36: coppice.register.Register.Deliver:output_type -> coppice.register.Empty
-	23, // [23:37] is the sub-list for method output_type
-	9,  // [9:23] is the sub-list for method input_type
+	1,  // 10: coppice.register.Register.ReadCarried:input_type -> coppice.register.Empty
+	3,  // 11: coppice.register.Register.Propose:input_type -> coppice.register.Command
+	1,  // 12: coppice.register.Register.Watch:input_type -> coppice.register.Empty
+	17, // 13: coppice.register.Register.Change:input_type -> coppice.register.ChangeRequest
+	1,  // 14: coppice.register.Register.Describe:input_type -> coppice.register.Empty
+	1,  // 15: coppice.register.Register.Ping:input_type -> coppice.register.Empty
+	6,  // 16: coppice.register.Register.Found:input_type -> coppice.register.Record
+	13, // 17: coppice.register.Register.Promise:input_type -> coppice.register.Ballot
+	14, // 18: coppice.register.Register.Install:input_type -> coppice.register.Configuration
+	7,  // 19: coppice.register.Register.Deposit:input_type -> coppice.register.FinalRecord
+	8,  // 20: coppice.register.Register.Reclaim:input_type -> coppice.register.ReclaimRequest
+	9,  // 21: coppice.register.Register.Void:input_type -> coppice.register.VoidRequest
+	10, // 22: coppice.register.Register.Vouch:input_type -> coppice.register.VouchRequest
+	15, // 23: coppice.register.Register.Deliver:input_type -> coppice.register.Envelope
+	16, // 24: coppice.register.Register.Read:output_type -> coppice.register.View
+	2,  // 25: coppice.register.Register.ReadCarried:output_type -> coppice.register.State
+	4,  // 26: coppice.register.Register.Propose:output_type -> coppice.register.Result
+	16, // 27: coppice.register.Register.Watch:output_type -> coppice.register.View
+	4,  // 28: coppice.register.Register.Change:output_type -> coppice.register.Result
+	11, // 29: coppice.register.Register.Describe:output_type -> coppice.register.Report
+	12, // 30: coppice.register.Register.Ping:output_type -> coppice.register.Speed
+	1,  // 31: coppice.register.Register.Found:output_type -> coppice.register.Empty
+	11, // 32: coppice.register.Register.Promise:output_type -> coppice.register.Report
+	1,  // 33: coppice.register.Register.Install:output_type -> coppice.register.Empty
+	1,  // 34: coppice.register.Register.Deposit:output_type -> coppice.register.Empty
+	7,  // 35: coppice.register.Register.Reclaim:output_type -> coppice.register.FinalRecord
+	1,  // 36: coppice.register.Register.Void:output_type -> coppice.register.Empty
+	4,  // 37: coppice.register.Register.Vouch:output_type -> coppice.register.Result
+	1,  // 38: coppice.register.Register.Deliver:output_type -> coppice.register.Empty
+	24, // [24:39] is the sub-list for method output_type
+	9,  // [9:24] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
