@@ -1970,7 +1970,10 @@ type Look struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // The delete began to look at this version.
 	// Only a move of one of so many elements at the end of the path counts: with 1, only that of the entry itself.
 	// With 0, all count.
-	Depth         uint32 `protobuf:"varint,2,opt,name=depth" json:"depth,omitempty"`
+	Depth uint32 `protobuf:"varint,2,opt,name=depth" json:"depth,omitempty"`
+	// These are versions for the entry's directory, the one above that, and so on. The removal is also refused if the entry
+	// has come into one of those from outside it, after its version. With 0 there is no such test.
+	Entered       []uint64 `protobuf:"varint,3,rep,packed,name=entered" json:"entered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2017,6 +2020,13 @@ func (x *Look) GetDepth() uint32 {
 		return x.Depth
 	}
 	return 0
+}
+
+func (x *Look) GetEntered() []uint64 {
+	if x != nil {
+		return x.Entered
+	}
+	return nil
 }
 
 type Update struct {
@@ -2725,10 +2735,11 @@ const file_api_write_proto_rawDesc = "" +
 	"\x04only\x18\x06 \x01(\x0e2\r.coppice.KindR\x04only\x12\x1d\n" +
 	"\n" +
 	"skip_trash\x18\a \x01(\bR\tskipTrash\x12!\n" +
-	"\x04look\x18\b \x01(\v2\r.coppice.LookR\x04lookJ\x04\b\x05\x10\x06\"6\n" +
+	"\x04look\x18\b \x01(\v2\r.coppice.LookR\x04lookJ\x04\b\x05\x10\x06\"P\n" +
 	"\x04Look\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05depth\x18\x02 \x01(\rR\x05depth\"\x9a\x01\n" +
+	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x18\n" +
+	"\aentered\x18\x03 \x03(\x04R\aentered\"\x9a\x01\n" +
 	"\x06Update\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\bmetadata\x18\x02 \x01(\v2\x11.coppice.MetadataR\bmetadata\x12$\n" +

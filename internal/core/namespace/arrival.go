@@ -12,7 +12,57 @@ import (
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/codec"
 )
+
+// journey says from how far away moves have brought an entry. It tells a result that was moved into a run
+// from a file that was made there and renamed.
+type journey struct {
+	entered uint64 // This version put it into its directory. It is 0 if no journey is recorded.
+	reach   uint32 // It has been outside so many of the directories above it, counted from its own.
+}
+
+// anywhere is a reach that is longer than any path.
+const anywhere = 1<<14 - 1
+
+func (i *identity) hasJourney() bool { return i != nil && i.journey.entered != 0 }
+
+func (j journey) append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(b, j.entered), uint64(j.reach))
+}
+
+func decodeJourney(in *codec.Reader) journey {
+	j := journey{in.Uint(), in.Uint32()}
+	if j.entered == 0 || j.reach > anywhere {
+		in.Fail()
+	}
+	return j
+}
+
+// journey assumes the longest for a move of a format before 7, which recorded none.
+func (e *Entry) journey() journey {
+	switch {
+	case e.Moved == 0:
+		return journey{entered: max(e.Attached, 1)}
+	case e.ident.hasJourney():
+		return e.ident.journey
+	}
+	return journey{e.Attached, anywhere}
+}
+
+// journeyOf returns the journey of the entry at from, once it has been moved.
+func (e *Editor) journeyOf(from, to place) journey {
+	common := shared(from, to)
+	if common == len(from.dirs) && common == len(to.dirs) {
+		return from.entry.journey()
+	}
+	// It has always been within so many of the directories, from the top. Those that it leaves may have carried it in.
+	always := min(common, len(from.dirs)-int(from.entry.journey().reach))
+	for level := common; level < len(from.dirs); level++ {
+		always = min(always, level-int(from.dirs[level].journey().reach))
+	}
+	return journey{e.version, uint32(min(len(to.dirs)-always, anywhere))}
+}
 
 // checkLook refuses to remove the entry at p if a move has brought it there since a look, which may be nil.
 func (e *Editor) checkLook(p place, look *api.Look) error {
@@ -23,19 +73,27 @@ func (e *Editor) checkLook(p place, look *api.Look) error {
 	if e.top != nil {
 		steps = slices.Concat(e.above, steps[1:])
 	}
-	if depth := uint64(look.GetDepth()); depth != 0 && depth < uint64(len(steps)) {
-		steps = steps[uint64(len(steps))-depth:]
-	}
+	slices.Reverse(steps)
 	path, newest := p.path, uint64(0)
-	for _, step := range slices.Backward(steps) {
+	for height, step := range steps {
 		// A directory has not brought along what was put into it afterwards.
-		if step.Moved != 0 && step.Attached > look.GetVersion() && step.Attached >= newest {
+		if step.Moved != 0 && step.Attached >= newest && step.arrivedSince(look, height) {
 			return api.Errorf(api.Code_BUSY, path, "it was moved there in version %d, after the delete had begun to look", step.Attached)
 		}
 		newest = max(newest, step.Attached)
 		path = path[:max(strings.LastIndexByte(path, '/'), 0)]
 	}
 	return nil
+}
+
+// arrivedSince reports whether a look counts the move of e, which is so many levels above the entry that is to go.
+func (e *Entry) arrivedSince(look *api.Look, height int) bool {
+	if e.Attached > look.GetVersion() && (look.GetDepth() == 0 || uint32(height) < look.GetDepth()) {
+		return true
+	}
+	j, versions := e.journey(), look.GetEntered()
+	crossed := versions[min(height, len(versions)):min(height+int(j.reach), len(versions))]
+	return slices.ContainsFunc(crossed, func(version uint64) bool { return version != 0 && j.entered > version })
 }
 
 // CheckSettled refuses a path if its entry, a directory above it or anything beneath it has arrived at or after a Unix time.

@@ -36,8 +36,9 @@ const (
 	hasIdentity = 1 << (12 + iota)
 	hasCtime
 	hasOpen
-	hasNamed // only with hasExtra
-	hasRules // only with hasExtra
+	hasNamed   // only with hasExtra
+	hasRules   // only with hasExtra
+	hasJourney // only with hasIdentity
 	modeLimit
 
 	modeMask = hasIdentity - 1
@@ -57,6 +58,7 @@ func (e *Entry) Append(b []byte) []byte {
 		ref = e.Children.Ref()
 	}
 	mode := uint64(e.Mode) | flag(e.ident != nil, hasIdentity) | flag(e.ctime != 0, hasCtime) | flag(e.Open != 0, hasOpen)
+	mode |= flag(e.ident.hasJourney(), hasJourney)
 	if x := e.Extra; x != nil {
 		mode |= flag(x.named != "", hasNamed) | flag(x.Rules != "", hasRules)
 	}
@@ -114,12 +116,15 @@ func (e *Entry) appendFlagged(b []byte, mode uint64) []byte {
 	if mode&hasRules != 0 {
 		b = codec.AppendString(b, e.Extra.Rules)
 	}
+	if mode&hasJourney != 0 {
+		b = e.ident.journey.append(b)
+	}
 	return b
 }
 
 func (e *Entry) decodeFlagged(in *codec.Reader, mode uint64) {
 	needsExtra := mode&(hasNamed|hasRules) != 0
-	if mode >= modeLimit || (needsExtra && e.Extra == nil) {
+	if mode >= modeLimit || (needsExtra && e.Extra == nil) || mode&(hasJourney|hasIdentity) == hasJourney {
 		in.Fail()
 		return
 	}
@@ -137,6 +142,9 @@ func (e *Entry) decodeFlagged(in *codec.Reader, mode uint64) {
 	}
 	if mode&hasRules != 0 {
 		e.Extra.Rules = in.Text()
+	}
+	if mode&hasJourney != 0 {
+		e.ident.journey = decodeJourney(in)
 	}
 }
 
@@ -263,6 +271,9 @@ func (c *Change) Append(b []byte) []byte {
 	case Patch, ToTrash:
 		b = appendEdits(c.Entry.Append(b), c.Edits)
 	case Move, Copy:
+		if c.ident.hasJourney() { // The first byte has no room for a flag, so an empty path announces it.
+			b = c.ident.journey.append(codec.AppendString(b, ""))
+		}
 		b = codec.AppendString(b, c.From)
 		if c.writers != "" {
 			b = c.Entry.Append(b)
@@ -295,6 +306,10 @@ func (c *Change) Decode(in *codec.Reader) {
 		c.Edits = decodeEdits(in)
 	case Move, Copy:
 		c.From = in.Text()
+		if c.From == "" && c.ident != nil {
+			c.ident.journey = decodeJourney(in)
+			c.From = in.Text()
+		}
 		if c.writers != "" {
 			c.Entry = new(Entry)
 			c.Entry.Decode(in)

@@ -34,6 +34,7 @@ type identity struct {
 	shift      ID // It is zero if the entry has its natural id.
 	born       uint64
 	generation uint64
+	journey    journey // It is encoded apart from the rest.
 }
 
 func (i *identity) append(b []byte) []byte {
@@ -254,7 +255,7 @@ func (e *Editor) movedIdentity(from, to place) *identity {
 	e.retire(to)
 	id := from.entry.ID(e.parentSeed(from), from.name)
 	shift := naturalID(e.parentSeed(to), to.name, e.version).shiftTo(id)
-	return &identity{shift, from.entry.Born(), from.entry.Generation()}
+	return &identity{shift, from.entry.Born(), from.entry.Generation(), e.journeyOf(from, to)}
 }
 
 // newIdentity returns the identity of an entry that is made or copied at to. Nearly always it needs none.
@@ -268,7 +269,7 @@ func (e *Editor) newIdentity(to place, entry *Entry) *identity {
 	parent := e.parentSeed(to)
 	natural := naturalID(parent, to.name, e.version)
 	if rewrite {
-		return &identity{natural.shiftTo(to.entry.ID(parent, to.name)), e.version, to.entry.Generation() + 1}
+		return &identity{shift: natural.shiftTo(to.entry.ID(parent, to.name)), born: e.version, generation: to.entry.Generation() + 1}
 	}
 	uses := e.usesOf(natural)
 	if uses == 0 {
