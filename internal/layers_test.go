@@ -32,7 +32,7 @@ var ordered = map[string][][]string{
 	"engine":      {{"commitlog"}, {"replica", "access", "stopmarker", "leases"}, {"commit"}},
 	"maintenance": {{"fsck", "packs"}, {"backup", "gc", "mend"}, {"recovery"}},
 	"server":      {{"crowd", "handover", "metrics", "peer"}, {""}},
-	"frontend":    {{"health", "fusedev"}, {"kernelnames"}, {"mount", "s3api", "console", "mirror"}, {"workspace", "bridge"}},
+	"frontend":    {{"health", "fusedev", "sweep"}, {"kernelnames"}, {"mount", "s3api", "console", "mirror"}, {"workspace", "bridge"}},
 }
 
 // scaffolding may import anything, and only scaffolding may import it.

@@ -27,20 +27,18 @@ func (f *fileSystem) visitDir(ctx context.Context, thread uint32, handle uint64,
 	}
 	var parent entryID
 	f.table.locked(func() { parent = dir.name.dir })
-	d := f.walks.descend(p, parent, s)
-	if d.from != nil && d.from.missed(parent, s) {
-		shown := false
-		if d.since != 0 {
-			shown, err = f.showed(ctx, d.from, path.Base(s.path))
-		}
+	line := f.walks.lineageOf(p)
+	above := f.walks.visitAbove(line, parent, s)
+	if above != nil && above.missed(parent, s) {
+		shown, err := f.showed(ctx, above, path.Base(s.path))
 		if err != nil {
 			return sight{}, nil, err
 		}
 		if !shown {
-			d = descent{}
+			above = nil
 		}
 	}
-	return s, f.walks.begin(p, handle, s, d), nil
+	return s, f.walks.begin(line, handle, parent, s, above), nil
 }
 
 // showed reports whether a listing had a name. If not, the program has learnt of that in another way.
@@ -48,27 +46,35 @@ func (f *fileSystem) showed(ctx context.Context, v *visit, name string) (bool, e
 	return f.conn.MayHaveHad(ctx, v.Version, api.Join(v.Path, name))
 }
 
+// directoriesFrom returns a directory and those above it, as the kernel knows them. It runs under the table's mutex.
+func (t *table) directoriesFrom(dir *node) (dirs []*node) {
+	// Moves by others can leave the kernel's names in a circle, so the path bounds them.
+	for n := dir; n != nil && len(dirs) < len(dir.ref.GetPath()); n = t.nodes[n.name.node] {
+		dirs = append(dirs, n)
+	}
+	return dirs
+}
+
 // prepareRemoval finds what a process goes by when it removes a name. The kernel has just looked that up as victim.
-func (f *fileSystem) prepareRemoval(ctx context.Context, thread uint32, dir, victim *node, name string) (removal, error) {
-	var at sight
-	var steps []entryID
+func (f *fileSystem) prepareRemoval(ctx context.Context, thread uint32, dir, victim *node, name string) (*removal, error) {
+	r := &removal{line: []process{processOf(thread)}, name: name}
 	f.table.locked(func() {
 		if victim != nil {
-			at = victim.at
+			r.entry = victim.at
 		}
-		steps = []entryID{at.id()}
-		// Moves by others can leave the kernel's names in a circle, so the path bounds them.
-		for n := dir; n != nil && len(steps) <= len(dir.ref.GetPath()); n = f.table.nodes[n.name.node] {
-			steps = append(steps, n.id)
+		r.dir = dir.ref
+		r.steps = []entryID{r.entry.id()}
+		for _, n := range f.table.directoriesFrom(dir) {
+			r.steps = append(r.steps, n.id)
 		}
 	})
-	r := f.walks.prepare(processOf(thread), f.refOf(dir), name, steps)
-	r.unlisted = r.visit != nil && r.visit.missed(dir.id, at)
-	if r.look == nil || !r.unlisted {
+	f.walks.prepare(r)
+	if r.look == nil || r.visit == nil || !r.visit.missed(dir.id, r.entry) {
 		return r, nil
 	}
-	if r.visit.Dir == dir.id && (at.GetMovedS() == 0 || at.GetAttached() <= r.look.Version) {
-		return r, nil // It would not be refused in any case.
+	if r.visit.Dir == dir.id && (r.entry.GetMovedS() == 0 || r.entry.GetAttached() <= r.look.Version) {
+		r.look.Entered = nil // It is new or known. The look is only for what may replace it before the commit.
+		return r, nil
 	}
 	shown, err := f.showed(ctx, r.visit, name)
 	if !shown {
@@ -77,19 +83,29 @@ func (f *fileSystem) prepareRemoval(ctx context.Context, thread uint32, dir, vic
 	return r, err
 }
 
-// noteOpened lets a process remove an arrival that it has opened.
+// noteOpened lets a process remove an arrival that it has opened, or in which it has opened a file.
 func (f *fileSystem) noteOpened(thread uint32, n *node) {
-	var s sight
+	var moved []sight
 	var dir entryID
-	f.table.locked(func() { s, dir = sight{n.at.Entry, n.ref.GetPath(), n.ref.GetVersion()}, n.name.dir })
-	if f.walks.mayGuard(dir, s) {
-		f.walks.learn(thread, n.id, s.version)
+	var at string
+	f.table.locked(func() {
+		dir, at = n.name.dir, n.ref.GetPath()
+		for _, step := range append(f.table.directoriesFrom(f.table.nodes[n.parent]), n) {
+			if step.at.GetMovedS() != 0 {
+				moved = append(moved, step.at)
+			}
+		}
+	})
+	for _, s := range moved {
+		if f.walks.mayGuard(dir, at, s.GetAttached()) {
+			f.walks.learn(thread, s.id(), s.GetAttached())
+		}
 	}
 }
 
 // noteMoved lets a process remove what it has moved itself.
 func (f *fileSystem) noteMoved(thread uint32, to *node, s sight) {
-	if s.GetKind() == api.Kind_DIRECTORY || f.walks.mayGuard(to.id, s) || f.walks.leadsTo(s.path) {
+	if s.GetKind() == api.Kind_DIRECTORY || f.walks.mayGuard(to.id, s.path, s.version) {
 		f.walks.learn(thread, s.id(), s.version)
 	}
 }

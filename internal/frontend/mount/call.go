@@ -72,6 +72,7 @@ type call struct {
 	fs     *fileSystem
 	cancel context.CancelCauseFunc
 	timer  *time.Timer
+	began  time.Duration // This is by sinceBoot. It is 0 for a wait that is no sign of an outage.
 }
 
 // looking begins a thread's request that changes nothing. Which signals end it is told in signals.go.
@@ -122,12 +123,15 @@ func (f *fileSystem) beginHeeding(
 		}
 		cancel(result)
 	})
-	return call{ctx, f, cancel, timer}
+	return call{ctx, f, cancel, timer, sinceBoot()}
 }
 
 // end returns the answer for the kernel, and logs what an errno cannot explain.
 func (c call) end(err error) fuse.Status {
 	c.timer.Stop()
+	if c.began != 0 {
+		c.fs.walks.clock.Waited(c.began, sinceBoot())
+	}
 	cause, interrupted := context.Cause(c).(syscall.Errno)
 	c.cancel(nil)
 	if interrupted && unanswered(err) {

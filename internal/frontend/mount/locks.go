@@ -54,6 +54,7 @@ func (f *fileSystem) SetLkw(signal <-chan struct{}, in *fuse.LkIn) fuse.Status {
 		return f.SetLk(signal, in)
 	}
 	trying, waiting := f.begin(signal, f.timing.interruptLook, syscall.EINTR), f.begin(signal, 0, syscall.EINTR)
+	trying.began, waiting.began = 0, 0
 	defer trying.end(nil)
 	err := f.setLock(trying, waiting, in)
 	if trying.Err() != nil {

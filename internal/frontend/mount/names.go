@@ -117,7 +117,7 @@ func (f *fileSystem) Rmdir(signal <-chan struct{}, in *fuse.InHeader, name strin
 	return c.end(f.remove(c, in.Caller, f.table.node(in.NodeId), name, api.Kind_DIRECTORY))
 }
 
-// remove gives EBUSY for what has been moved there since the caller began to look: see walks.go.
+// remove gives EBUSY for what has been moved there since the caller began to look: see removals.go.
 func (f *fileSystem) remove(ctx context.Context, caller fuse.Caller, dir *node, name string, kind api.Kind) error {
 	victim := f.childOf(dir, name)
 	r, err := f.prepareRemoval(ctx, caller.Pid, dir, victim, name)
@@ -128,12 +128,14 @@ func (f *fileSystem) remove(ctx context.Context, caller fuse.Caller, dir *node, 
 	op := &api.Op{Base: f.refOf(dir), Op: &api.Op_Remove{Remove: remove}}
 	return f.displace(ctx, victim, true, func() error {
 		s, err := f.commit(ctx, dir, append(f.stickyGuard(caller.Uid, dir, victim, name), op), victim)
-		refused := errors.Is(err, api.Code_BUSY)
-		if refused {
+		switch {
+		case err == nil:
+			f.walks.removed(r, s.version)
+		case errors.Is(err, api.Code_BUSY):
 			f.Logger.Warn("a removal was refused", "error", err)
-		}
-		if refused || err == nil {
-			f.walks.removed(r, s.version, refused)
+			f.walks.refusedArrival(r, s.version)
+		case errors.Is(err, api.Code_NOT_EMPTY):
+			f.walks.refusedDirectory(r)
 		}
 		return stickyRefusal(err)
 	})

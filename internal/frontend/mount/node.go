@@ -64,6 +64,7 @@ type node struct {
 	age        age
 	metRival   time.Time // See rivalsFor.
 	name       kernelName
+	parent     uint64 // This is the number of the directory in which it was given that name.
 	handles    map[*handle]bool
 	body       *storedBody // It serves reads while there is nothing to save.
 	overshoots [][2]uint64

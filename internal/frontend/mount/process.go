@@ -99,12 +99,9 @@ func (p process) precedes(q process) bool {
 
 // isOneDelete reports whether all that p does is one delete, however many directories it has been given.
 // By its calls alone, "rm -r a b" could not be told from a workflow that clears up after one task and then another.
-func (p process) isOneDelete() bool { return p.ID.Command == "rm" || p.ID.Command == "find" }
+func (p process) isOneDelete() bool { return p.isRm() || p.ID.Command == "find" }
 
-// isPartOfOneDelete reports whether the first of a lineage is one of the commands into which xargs has split a delete.
-func isPartOfOneDelete(line []process) bool {
-	return len(line) > 1 && line[0].isOneDelete() && line[1].ID.Command == "xargs"
-}
+func (p process) isRm() bool { return p.ID.Command == "rm" }
 
 func (p process) hasEnded() bool {
 	return p.ID.Number != 0 && errors.Is(unix.Kill(p.ID.Number, 0), unix.ESRCH)

@@ -100,6 +100,7 @@ func (t *table) setName(n, dir *node, name string) {
 	t.unname(n)
 	t.unname(t.child(dir, name))
 	n.name = nameIn(dir, name, n.kind)
+	n.parent = dir.number
 	t.names[n.name] = n
 }
 

@@ -37,6 +37,7 @@ func TestADeleteThatIsUnderWayLeavesWhatIsMovedIn(t *testing.T) {
 	const (
 		rm   = `yes=3; agree | rm -ri run`
 		find = `find run -delete -name first -exec head -n 1 \;`
+		each = `do rm -r run/$dir || exit; read _; done`
 		glob = `set -- run/a/*; rm "$1"; read _; rm "$2"`
 	)
 	r := newLoneRig(t)
@@ -54,12 +55,22 @@ func TestADeleteThatIsUnderWayLeavesWhatIsMovedIn(t *testing.T) {
 		{glob, "run aside rerun run", "run/a/second"},
 		{`for dir in run/*; do rm -r "$dir" || exit; read _; done`, "result run/z/new", "run/z/new"},
 		{`find run -name first -delete -exec sh -c 'read _' \; -o -type f -print | xargs rm`, "result run/z/new", "run/z/new"},
+		{`for dir in $(ls run); ` + each, "result run/z/new", "run/z/new"},
+		{`for dir in $(ls run | sort); ` + each, "result " + deep + "/new", deep + "/new"},
+		{`for dir in $(ls run); ` + each, "result run/z/tmp run/z/tmp run/z/new", "run/z/new"},
+		{`for dir in $(ls run); ` + each, "rerun run/z/in run/z/in/z/old run/z/new", "run/z/new"},
+		{`mv rerun/z run/.z; for dir in $(ls run); ` + each, "run/z aside run/.z run/z", "run/z/old"},
+		{`ls run | while read dir; do rm -r run/$dir || exit; read _ <&3; done`, "result run/z/new", "run/z/new"},
+		{`ls run | xargs -I % sh -c 'rm -r run/% && read _ <&3'`, "result run/z/new", "run/z/new"},
+		{`for dir in run/*; do du $dir; rm -r $dir || exit; read _; done`, "result run/z/new", "run/z/new"},
+		{`for dir in run/*; do rm -f $dir/o*; rm -r $dir || exit; read _; done`, "result run/z/new", "run/z/new"},
+		{`mkdir run/a/z; for name in run/a/[fz]*; do rm -r $name || exit; read _; done`, "result run/a/z/new", "run/a/z/new"},
 	} {
 		for _, mover := range []string{"elsewhere", "here"} {
 			top := fmt.Sprint("/", mover, i)
 			r.plantRun(top)
 			var said bytes.Buffer
-			cmd := exec.Command("sh", "-c", `cd "$0" || exit; agree() { yes | head -n $yes; cat; }; `+c.script, m.at(top))
+			cmd := exec.Command("sh", "-c", `cd "$0" || exit; exec 3<&0; agree() { yes | head -n $yes; cat; }; `+c.script, m.at(top))
 			cmd.Stderr = &said
 			input, err := cmd.StdinPipe()
 			r.ok(errors.Join(err, cmd.Start()))
@@ -92,21 +103,31 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
 	for name, story := range map[string]string{
-		"a queue":                    "list run/z; move result run/z/new; list run/z; remove run/z/new",
-		"a queue in an open parent":  "hold run; list run/z; move result run/z/new; list run/z; remove run/z/new",
-		"a name that was not listed": "list run/z; remove run/z/old; move result run/z/new; remove run/z/new",
-		"a name that is used again":  "list run/z; remove run/z/old; move result run/z/old; remove run/z/old",
-		"a file that was read":       "list run/z; move result run/z/old; read run/z/old; remove run/z/old",
-		"a job that was read":        "hold run; move rerun/a run/z/job; hold run/z; list run/z/job; read run/z/job/second; remove run/z/job/second",
-		"a directory not listed":     "hold run; move rerun run/new; clear run/new",
-		"one task after another":     "clear run/a; move result run/z/new; clear run/z",
-		"a look long before":         "list run; move result run/z/new; clear run/z",
-		"a lock file of its own":     "list run; write run/lock; remove run/lock; move result run/z/new; clear run/z",
-		"its own move":               "hold run; rename result run/z/new; clear run/z",
-		"its own swap":               "list run/z; rename run aside; rename rerun run; remove run/z/old",
-		"a run that was moved":       "list run/a; remove run/a/first; move run aside; remove aside/a/second",
-		"a second attempt":           "list run/z; move result run/z/old; busy run/z/old; busy run/z/old; list run/z; remove run/z/old",
-		"a second walk":              "list run; clear run/a; move result run/z/new; list run/z; busy run/z/new; clear run/z",
+		"a queue":                        "list run/z; move result run/z/new; list run/z; remove run/z/new",
+		"a queue in an open parent":      "hold run; list run/z; move result run/z/new; list run/z; remove run/z/new",
+		"a name that was not listed":     "list run/z; remove run/z/old; move result run/z/new; remove run/z/new",
+		"a name that is used again":      "list run/z; remove run/z/old; move result run/z/old; remove run/z/old",
+		"a file that was read":           "list run/z; move result run/z/old; read run/z/old; remove run/z/old",
+		"a job that was read":            "hold run; move rerun/a run/z/job; hold run/z; list run/z/job; read run/z/job/second; remove run/z/job/second",
+		"a directory not listed":         "hold run; move rerun run/new; clear run/new",
+		"one task after another":         "clear run/a; move result run/z/new; clear run/z",
+		"a look long before":             "list run; move result run/z/new; clear run/z",
+		"a lock file of its own":         "list run; write run/lock; remove run/lock; move result run/z/new; clear run/z",
+		"its own move":                   "hold run; rename result run/z/new; clear run/z",
+		"its own swap":                   "list run/z; rename run aside; rename rerun run; remove run/z/old",
+		"a run that was moved":           "list run/a; remove run/a/first; move run aside; remove aside/a/second",
+		"a save in a second task":        "list run; clear run/a; move run/z/old run/z/saved; clear run/z",
+		"a move within a second task":    "list run; clear run/a; move " + deep + "/old run/z/saved; clear run/z",
+		"a result that was read by name": "list run; clear run/a; move result run/z/new; read run/z/new; clear run/z",
+		"a job of which a part was read": "list run; clear run/a; move rerun run/z/job; read run/z/job/z/old; clear run/z",
+		"two queues of new jobs":         "list run; move result run/a/new; list run/a; remove run/a/new; move rerun run/z/job; clear run/z",
+		"a second round of two queues":   "list run; list run/a; remove run/a/first; list run/z; move result run/z/new; list run/z; remove run/z/new",
+		"a second attempt":               "list run/z; move result run/z/old; busy run/z/old; busy run/z/old; list run/z; busy run/z/old; command run/z/old",
+		"a second walk":                  "list run; clear run/a; move result run/z/new; list run/z; busy run/z/new; list run; list run/z; busy run/z/new; command run/z",
+		"a look at what was refused":     "list run/z; move result run/z/old; busy run/z/old; list run/z; read run/z/old; remove run/z/old",
+		"a directory that was not empty": "list run/a; remove run/a/first; remove run/a/second; move result run/a/new; full run/a; list run/a; busy run/a/new; command run/a",
+		"a parent that was not empty":    "list run; clear run/a; full run; move run/z/old run/z/saved; clear run/z",
+		"a queue beside a refusal":       "list run/z; move result run/z/old; busy run/z/old; move rerun run/a/job; clear run/a",
 	} {
 		top := "/" + name + "/"
 		r.plantRun("/" + name)
@@ -133,8 +154,14 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 				err = syscall.Unlink(path)
 			case "clear":
 				err = os.RemoveAll(path)
+			case "command":
+				err = exec.Command("rm", "-r", path).Run()
+			case "full":
+				r.fails(syscall.Rmdir(path), syscall.ENOTEMPTY)
 			case "busy":
-				r.fails(syscall.Unlink(path), syscall.EBUSY)
+				if got := syscall.Unlink(path); got != syscall.EBUSY {
+					err = fmt.Errorf("it gave %v", got)
+				}
 			}
 			if err != nil {
 				t.Errorf("%s: %s: %v", name, step, err)
@@ -148,11 +175,15 @@ func TestScriptsRemoveWhatArrivedBeforeTheyLooked(t *testing.T) {
 	r := newLoneRig(t)
 	m := r.mount(Config{})
 	for name, script := range map[string]string{
-		"its own move":           `: run/*; rm -r run/a; mv result run/z; rm -r run/z`,
-		"its own save":           `: run/*; rm -r run/a; sed -i s/a/b/ ` + deep + `/old; find run/z -delete`,
-		"a directory made again": `: run/*; rm -r run/a; mkdir run/a; elsewhere result run/a/new; rm -r run/a`,
-		"old logs":               `touch run/1.log run/2.log; rm run/*.log; elsewhere result run/z/new; rm -r run/z`,
-		"a queue":                `: run/*; ls run/a >&2; rm run/a/first; elsewhere rerun run/a/job; ls run/a >&2; rm -r run/a/job`,
+		"its own move":              `: run/*; rm -r run/a; mv result run/z; rm -r run/z`,
+		"its own save":              `: run/*; rm -r run/a; sed -i s/a/b/ ` + deep + `/old; find run/z -delete`,
+		"a directory made again":    `: run/*; rm -r run/a; mkdir run/a; elsewhere result run/a/new; rm -r run/a`,
+		"old logs":                  `touch run/1.log run/2.log; rm run/*.log; elsewhere run/z/old run/z/new; rm -r run/z`,
+		"a tree made again":         `: run/*; rm -r run; mkdir -p run/a; : >run/a/f; elsewhere run/a/f run/a/new; rm -r run/a`,
+		"a result that was read":    `ls run >&2; rm -r run/a; elsewhere result run/z/new; cat run/z/new >&2; rm -r run/z`,
+		"a move in its own session": `: run/*; rm -r run/a; setsid -w mv result run/z; rm -r run/z`,
+		"a second command":          `ls run >&2; rm -r run/a; elsewhere result run/z/new; rm -r run/z && exit 1; rm -r run/z`,
+		"a queue":                   `: run/*; ls run/a >&2; rm run/a/first; elsewhere rerun run/a/job; ls run/a >&2; rm -r run/a/job`,
 	} {
 		top := "/" + name
 		r.plantRun(top)
@@ -178,16 +209,16 @@ func TestScriptsRemoveWhatArrivedBeforeTheyLooked(t *testing.T) {
 func TestAGlobCountsForAsLongAsItsLoopRemoves(t *testing.T) {
 	w, shell := newWalks(), process{ID: processID{Number: 1}}
 	list := func(path string, from *visit) *visit {
-		return w.begin(shell, 0, sight{&api.Entry{Id: []byte(path)}, path, 1}, descent{from: from})
+		return w.begin([]process{shell}, 0, "", sight{&api.Entry{Id: []byte(path)}, path, 1}, from)
 	}
 	run := list("/run", nil)
 	last := list("/run/z", run)
 	rm := []process{{ID: processID{Number: 2, Started: last.Used + 2*api.RecentArrival}, Parent: 1}, shell}
-	if len(last.family(rm)) != 0 {
+	if len(w.family(last, rm)) != 0 {
 		t.Error("a command goes by an old glob of an idle shell")
 	}
-	run.EmptiedUntil = rm[0].ID.Started
-	if len(last.family(rm)) == 0 {
+	run.Last = rm[0].ID.Started
+	if len(w.family(last, rm)) == 0 {
 		t.Error("a command does not go by the glob whose names are still being removed")
 	}
 }
@@ -237,14 +268,14 @@ func TestWalksAreBoundedAtTheCostOfTheLongest(t *testing.T) {
 	w := newWalks()
 	list := func(number, version int) *visit {
 		path := fmt.Sprint("/", version)
-		return w.begin(process{ID: processID{Number: number}}, 0, sight{&api.Entry{Id: []byte(path)}, path, uint64(version)}, descent{})
+		return w.begin([]process{{ID: processID{Number: number}}}, 0, "", sight{&api.Entry{Id: []byte(path)}, path, uint64(version)}, nil)
 	}
 	stopped := list(os.Getpid(), 1)
 	for i := range 2 * maxNotes {
 		v := list(os.Getppid(), 2+i%(2*maxVisits))
-		note(w, &v.by.Known, entryID(fmt.Sprint(i)), uint64(i))
+		w.note(v.by, entryID(fmt.Sprint(i)), fact{Learnt: sinceBoot()})
 	}
-	known := len(w.walkers[processID{Number: os.Getppid()}].Known)
+	known := len(w.walkers[processID{Number: os.Getppid()}].Facts)
 	if !w.visits[stopped] || max(len(w.visits), len(w.byID), len(w.byPath)) > maxVisits || known > maxNotes {
 		t.Errorf("there are %d visits and %d notes; the first visit is among them: %v", len(w.visits), known, w.visits[stopped])
 	}

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 )
@@ -15,8 +16,10 @@ import (
 const (
 	// maxVisits bounds the listings that are remembered, and the processes that have none.
 	maxVisits = 1 << 14
-	// maxNotes bounds the entries of all the maps Known and Told together.
+	// maxNotes bounds the entries of all the maps Facts together.
 	maxNotes = 1 << 16
+	// maxRefusals bounds those that stand for one process.
+	maxRefusals = 64
 )
 
 func newWalks() *walks {
@@ -90,50 +93,41 @@ func (w *walks) shedVisits() {
 	}
 }
 
-// note sets a version in one of the maps Known and Told.
-func note[K comparable](w *walks, notes *map[K]uint64, key K, version uint64) {
+// note records what a process knows of an entry.
+func (w *walks) note(knower *walker, id entryID, f fact) {
 	if w.notes >= maxNotes {
 		w.shedNotes()
 	}
-	if *notes == nil {
-		*notes = map[K]uint64{}
+	if knower.Facts == nil {
+		knower.Facts = map[entryID]fact{}
 	}
-	(*notes)[key] = version
+	knower.Facts[id] = f
 	w.notes++
 }
 
 // shedNotes keeps the newest notes, in half of the room.
 func (w *walks) shedNotes() {
-	var versions []uint64
+	var times []time.Duration
 	for _, each := range w.walkers {
-		versions = slices.AppendSeq(versions, maps.Values(each.Known))
-	}
-	for v := range w.visits {
-		versions = slices.AppendSeq(versions, maps.Values(v.Told))
-	}
-	w.notes = min(len(versions), maxNotes/2)
-	if w.notes == len(versions) {
-		return
-	}
-	slices.Sort(versions)
-	floor := versions[len(versions)-w.notes]
-	for _, each := range w.walkers {
-		each.Known = notesAfter(each.Known, floor)
-	}
-	for v := range w.visits {
-		v.Told = notesAfter(v.Told, floor)
-	}
-}
-
-// notesAfter returns a new map, since one never gives memory back.
-func notesAfter[K comparable](notes map[K]uint64, floor uint64) map[K]uint64 {
-	kept := map[K]uint64{}
-	for key, version := range notes {
-		if version > floor {
-			kept[key] = version
+		for _, f := range each.Facts {
+			times = append(times, f.Learnt)
 		}
 	}
-	return kept
+	w.notes = min(len(times), maxNotes/2)
+	if w.notes == len(times) {
+		return
+	}
+	slices.Sort(times)
+	floor := times[len(times)-w.notes]
+	for _, each := range w.walkers {
+		kept := map[entryID]fact{} // A map never gives memory back.
+		for id, f := range each.Facts {
+			if f.Learnt > floor {
+				kept[id] = f
+			}
+		}
+		each.Facts = kept
+	}
 }
 
 // walksRecord is the part of a snapshot that has the walks.
@@ -141,6 +135,7 @@ type walksRecord struct {
 	Walkers []walker
 	Visits  []visitRecord
 	Notes   int
+	Refused time.Duration
 }
 
 type visitRecord struct {
@@ -152,7 +147,7 @@ type visitRecord struct {
 func (w *walks) record() walksRecord {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	r := walksRecord{Notes: w.notes}
+	r := walksRecord{Notes: w.notes, Refused: w.refused}
 	for _, each := range w.walkers {
 		r.Walkers = append(r.Walkers, *each)
 	}
@@ -172,6 +167,7 @@ func (f *fileSystem) restoreWalks(r walksRecord) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.notes = r.Notes
+	w.refused = r.Refused
 	for _, each := range r.Walkers {
 		w.walkers[each.Process.ID] = &each
 	}

@@ -45,7 +45,11 @@ func serve[In, Out any](ctx context.Context, b *backend, in In, action func(*cal
 	if err != nil {
 		return out, err
 	}
+	began := b.listings.now()
 	out, err = action(c, b.lifetime, in)
+	if !c.http.IsPut() { // An upload is slow without any outage.
+		b.listings.clock.Waited(began, b.listings.now())
+	}
 	return out, translate(err)
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/frontend/sweep"
 )
 
 // maxDeletes is S3's limit on a batch. Its keys are sent together, and so share a commit or two.
@@ -95,12 +96,13 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 	}
 	outright := true // An empty folder is removed, which even a full store takes.
 	attached := uint64(math.MaxUint64)
-	plan := func(s sight, tx *client.Tx) error {
+	var look *api.Look
+	plan := func(s sight, tx *client.Tx) (err error) {
 		o, ok := s.object()
 		if !ok {
 			return nil
 		}
-		attached = o.GetAttached()
+		attached = s.attached()
 		if when != (protocol.ObjectDeletePreconditions{}) {
 			tx.IfUnchanged(p.path, s.seen)
 		}
@@ -108,11 +110,10 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 		case !p.folder && when.IfMatch != nil: // The caller has said which file it means.
 			tx.Remove(p.path, client.RemoveOptions{Only: api.Kind_FILE})
 		case !p.folder:
-			listed, err := c.listedIn(ctx, s)
-			if err != nil {
+			if look, err = c.lookFor(ctx, s); err != nil {
 				return err
 			}
-			tx.Remove(p.path, client.RemoveOptions{Only: api.Kind_FILE, Listed: listed})
+			tx.Add(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: p.path, Only: api.Kind_FILE, Look: look}}})
 		case outright && o.Files+o.Directories == 0 && o.Quota == nil:
 			tx.IfUnchanged(p.path, s.seen).Remove(p.path, client.RemoveOptions{Only: api.Kind_DIRECTORY})
 		default:
@@ -128,33 +129,29 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 	switch {
 	case err == nil:
 		c.listings.deleted(c.lister(), p.fullKey(), attached, version)
-	case errors.Is(err, client.ErrBusy):
-		c.listings.learn(c.lister(), p.fullKey(), version)
+	case errors.Is(err, client.ErrBusy) && look != nil:
+		c.listings.refused(c.lister(), c.http.ConnTime(), p.fullKey(), sweep.Start(look), version)
 	}
 	return p, err
 }
 
-// listedIn returns the version at which the caller began to look for a file that it deletes, or 0 if it goes by the name alone.
-func (c *call) listedIn(ctx context.Context, s sight) (uint64, error) {
-	since, listed := c.listings.lookFor(c.lister(), s.path)
-	if since == 0 || s.moved() <= max(since, listed) {
-		return since, nil
+// lookFor returns what the caller goes by when it deletes a file, or nil if it goes by the name alone.
+func (c *call) lookFor(ctx context.Context, s sight) (*api.Look, error) {
+	look, listed := c.listings.lookFor(c.lister(), c.http.ConnTime(), s.path, s.attached())
+	if look == nil || s.moved() <= max(sweep.Start(look), listed) {
+		return look, nil
 	}
 	shown, err := c.client.Internal().Conn.MayHaveHad(ctx, listed, s.path)
 	if !shown {
-		return 0, err
+		return nil, err
 	}
-	return since, nil
+	return look, nil
 }
 
 // noteRead lets the caller delete an arrival that it has read.
 func (c *call) noteRead(s sight) {
-	if s.version != "" || s.moved() == 0 {
-		return
-	}
-	who := c.lister()
-	if since, _ := c.listings.lookFor(who, s.path); since != 0 && since < s.moved() {
-		c.listings.learn(who, s.path, s.seen)
+	if s.version == "" && s.moved() != 0 {
+		c.listings.read(c.lister(), s.path, s.moved())
 	}
 }
 

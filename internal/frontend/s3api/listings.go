@@ -6,9 +6,9 @@ package s3api
 //
 //   - A delete goes by its token's last listing that took in the key, and by its own program's if there is one.
 //     If that did not show the key, the delete is by name, and has no guard.
-//   - A listing goes on with an earlier one if it is the next page, or if it descends from one that showed its prefix,
-//     and whose keys are being deleted.
-//   - A program knows of an arrival once it has read or copied that, or has been refused it.
+//   - The pages of a listing are one walk, and any rename since it began counts against it.
+//   - Package sweep has the rule for the listing of a prefix that another has shown.
+//   - A program knows of an arrival once it has read or copied that. For a refusal, see refusals.go.
 
 import (
 	"cmp"
@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/frontend/sweep"
 )
 
 const (
@@ -46,16 +47,13 @@ func (c *call) lister() lister {
 type survey struct {
 	lister
 	query
-	last    string // This is the last key that it takes in. It is empty if the listing has reached its end.
-	version uint64 // Its last page is of this version.
-	since   uint64 // The delete began to look at this one.
-	above   *survey
-	begun   time.Time
-	used    time.Time
+	sweep.Listing // Its Version is that of the last page.
 
-	// Deletes beneath its prefix have followed one another from this version until that time.
-	emptiedSince uint64
-	emptiedUntil time.Time
+	last      string // This is the last key that it takes in. It is empty if the listing has reached its end.
+	walkSince uint64 // This is the version of the first page.
+	above     *survey
+	connected time.Time // The connection that asked for it was made then.
+	used      time.Time
 
 	known map[string]uint64 // Each of these is a program, and then a key or a common prefix that it knows as of that version.
 	gone  []uint32          // These are the hashes of the first keys that were deleted. What comes there next goes by name.
@@ -67,19 +65,43 @@ func (l *survey) spans(key string) bool {
 	return key > l.after && (l.last == "" || key <= l.last) && time.Since(l.used) <= listingLife
 }
 
-func (l *survey) isBeingEmptied() bool { return time.Since(l.emptiedUntil) <= api.RecentArrival }
+// chain returns l and the surveys above it, and the listing of each.
+func (l *survey) chain() (surveys []*survey, listings sweep.Chain) {
+	for ; l != nil; l = l.above {
+		surveys = append(surveys, l)
+		listings = append(listings, &l.Listing)
+	}
+	return surveys, listings
+}
+
+// knownTo returns the last version in which a program has known what a key had, or 0.
+func (l *survey) knownTo(who lister, key string) (version uint64) {
+	for ; l != nil; l = l.above {
+		common, _ := l.rollUp(key)
+		version = max(version, l.known[who.program+key], l.known[who.program+common])
+	}
+	return version
+}
 
 // shelf is what the listings of one token and one prefix are found by.
 type shelf struct{ token, prefix string }
 
 // listings is what an endpoint has listed lately.
 type listings struct {
-	mu      sync.Mutex
-	shelves map[shelf][]*survey
-	bytes   int
+	clock   sweep.Clock
+	started time.Time // The clock's times count from this.
+
+	mu       sync.Mutex
+	shelves  map[shelf][]*survey
+	bytes    int
+	refusals []*standingRefusal
 }
 
-func newListings() *listings { return &listings{shelves: map[shelf][]*survey{}} }
+func newListings() *listings {
+	return &listings{started: time.Now(), shelves: map[shelf][]*survey{}}
+}
+
+func (all *listings) now() time.Duration { return time.Since(all.started) }
 
 // find returns the listing that a program goes by for a key, or nil. It has the key itself, or else a common prefix for it.
 func (all *listings) find(who lister, key string, asCommon bool) (best *survey) {
@@ -91,7 +113,7 @@ func (all *listings) find(who lister, key string, asCommon bool) (best *survey) 
 			switch {
 			case best == nil, l.lister == who && best.lister != who:
 				best = l
-			case (l.lister == who) == (best.lister == who) && l.begun.After(best.begun):
+			case (l.lister == who) == (best.lister == who) && l.Begun > best.Begun:
 				best = l
 			}
 		}
@@ -104,15 +126,24 @@ func (all *listings) versionAbove(who lister, prefix string) uint64 {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if above := all.find(who, prefix, true); above != nil && above.lister == who {
-		return above.version
+		return above.Version
 	}
 	return 0
 }
 
-// add notes a page of a version that has been listed in a bucket. Shown says that a listing above has had its prefix.
-func (all *listings) add(who lister, bucket string, q query, found page, version uint64, shown bool) {
+// origin is what a page of a listing was made from.
+type origin struct {
+	version         uint64
+	attached, moved uint64 // These are as for the sight of its directory.
+	shown           bool   // A listing above has had its prefix.
+	connected       time.Time
+}
+
+// add notes a page that has been listed in a bucket.
+func (all *listings) add(who lister, bucket string, q query, found page, o origin) {
 	top, now := "/"+bucket+"/", time.Now()
-	l := &survey{lister: who, version: version, since: version, begun: now, used: now}
+	l := &survey{lister: who, walkSince: o.version, connected: o.connected, used: now}
+	l.Listing = sweep.Listing{Version: o.version, Attached: o.attached, Begun: all.now()}
 	l.query = query{prefix: top + q.prefix, delimiter: strings.Clone(q.delimiter), after: top + q.after}
 	if found.truncated {
 		l.last = top + found.last
@@ -128,17 +159,22 @@ func (all *listings) add(who lister, bucket string, q query, found page, version
 		if other.lister != who || other.delimiter != l.delimiter {
 			continue
 		}
-		if strings.TrimSuffix(other.last, afterAll) == l.after && (other.version == version || other.isBeingEmptied()) {
+		if strings.TrimSuffix(other.last, afterAll) == l.after && (other.Version == o.version || all.clock.IsSwept(&other.Listing, l.Begun)) {
 			all.charge(other, len(l.last)-len(other.last))
-			other.last, other.version, other.used = l.last, version, now
+			other.last, other.Version, other.used = l.last, o.version, now
 			return
 		}
 		former = other
 	}
-	// To list a directory again is to begin again, as the consumer of a queue does.
-	if above := all.find(who, l.prefix, true); shown && above != nil && above.lister == who && (former == nil || former.begun.Before(above.begun)) {
-		l.descendFrom(above)
+	if above := all.find(who, l.prefix, true); o.shown && above != nil && above.lister == who {
+		l.above = above
+		l.Swapped = o.moved > above.Version
 	}
+	if former != nil && former.above == l.above && former.last == "" {
+		l.Repeats(&former.Listing)
+	}
+	_, chain := l.chain()
+	all.clock.Listed(chain)
 	all.forget(at, func(other *survey) bool {
 		within := other.after >= l.after && (l.last == "" || other.last != "" && other.last <= l.last)
 		return other.lister == who && other.delimiter == l.delimiter && within
@@ -147,24 +183,32 @@ func (all *listings) add(who lister, bucket string, q query, found page, version
 	all.charge(l, listingBytes+len(who.token)+len(who.program)+len(l.prefix)+len(l.delimiter)+len(l.after)+len(l.last))
 }
 
-func (l *survey) descendFrom(above *survey) {
-	l.above = above
-	for ; above != nil; above = above.above {
-		if common, _ := above.rollUp(l.prefix); above.isBeingEmptied() {
-			l.since = max(above.emptiedSince, above.known[l.program+common])
-		}
-	}
-}
-
-// lookFor returns the version at which a delete of a key began to look, and that of its listing. Both are 0 if there is none.
-func (all *listings) lookFor(who lister, key string) (since, listed uint64) {
+// lookFor returns what the delete of a key goes by, and the version of its listing. The look is nil if there is none.
+// The request has come over a connection that was made at some time. The key has had its entry since the version attached.
+func (all *listings) lookFor(who lister, connected time.Time, key string, attached uint64) (look *api.Look, listed uint64) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	l := all.find(who, key, false)
 	if l == nil || slices.Contains(l.gone, crc32.ChecksumIEEE([]byte(key))) {
-		return 0, 0
+		return nil, 0
 	}
-	return max(l.since, l.known[who.program+key]), l.version
+	for _, r := range all.standing(who, key) {
+		if r.isRetriedBy(connected, l) {
+			return &api.Look{Version: r.since}, l.Version
+		}
+	}
+	known := l.knownTo(who, key)
+	look = &api.Look{Version: max(l.walkSince, known)}
+	surveys, chain := l.chain()
+	for i := range all.clock.Sweeps(chain, attached) {
+		since := max(chain[i].Since, known)
+		if chain[i-1].Swapped {
+			look.Version = min(look.Version, since)
+		}
+		common, _ := surveys[i].rollUp(key)
+		sweep.Guard(look, strings.Count(key[len(common):], "/"), since)
+	}
+	return look, l.Version
 }
 
 // deleted notes that a key was deleted in a version. Its entry had been there since the version attached.
@@ -175,33 +219,39 @@ func (all *listings) deleted(who lister, key string, attached, version uint64) {
 	if l != nil && l.lister == who && len(l.gone) < maxGone {
 		l.gone = append(l.gone, crc32.ChecksumIEEE([]byte(key)))
 	}
-	if l != nil && attached > l.version {
-		return // What the listing did not show is no part of its delete.
-	}
-	for ; l != nil; l = l.above {
-		if !l.isBeingEmptied() {
-			l.emptiedSince = version
+	for _, r := range all.standing(who, key) {
+		if attached <= r.since {
+			r.last = all.now()
 		}
-		l.used = time.Now()
-		l.emptiedUntil = l.used
+	}
+	surveys, chain := l.chain()
+	all.clock.Removed(chain, attached, version, all.now())
+	for _, each := range surveys {
+		each.used = time.Now()
 	}
 }
 
-// learn notes that a program knows what a key had in a version.
-func (all *listings) learn(who lister, key string, version uint64) {
+// read notes that a program has read a key, to which a move had brought its entry in a version.
+func (all *listings) read(who lister, key string, moved uint64) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	for l := all.find(who, key, false); l != nil; l = l.above {
-		common, _ := l.rollUp(key)
-		known := who.program + cmp.Or(common, key)
-		if l.known == nil {
-			l.known = map[string]uint64{}
+	standing := all.standing(who, key)
+	all.refusals = slices.DeleteFunc(all.refusals, func(r *standingRefusal) bool { return moved > r.since && slices.Contains(standing, r) })
+	for l := cmp.Or(all.find(who, key, false), all.find(who, key, true)); l != nil; l = l.above {
+		if _, rolled := l.rollUp(key); moved > l.walkSince && (!rolled || l.Reached != 0) {
+			all.learn(l, who.program+key, moved)
 		}
-		if l.known[known] == 0 {
-			all.charge(l, listingBytes+len(known))
-		}
-		l.known[known] = version
 	}
+}
+
+func (all *listings) learn(l *survey, known string, version uint64) {
+	if l.known == nil {
+		l.known = map[string]uint64{}
+	}
+	if l.known[known] == 0 {
+		all.charge(l, listingBytes+len(known))
+	}
+	l.known[known] = version
 }
 
 func (all *listings) forget(at shelf, goes func(*survey) bool) {

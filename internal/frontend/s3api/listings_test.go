@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -15,23 +16,29 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 	const swap = "move run aside; move rerun run"
 	r := newRig(t)
 	for name, story := range map[string]string{
-		"a swapped run":          "list run/; " + swap + "; refused run/a/1; delete run/a/1",
-		"a batch":                "list run/; " + swap + "; batch run/a/1",
-		"a replaced file":        "list run/; move result run/z/1; refused run/z/1; list run/; delete run/z/1",
-		"another's listing":      "list run/; " + swap + "; browse run/; refused run/a/1",
-		"a probe of one key":     "list run/; " + swap + "; page run/; refused run/z/1",
-		"a look at the head":     "list run/; " + swap + "; head run/a/1; refused run/a/1",
-		"directory by directory": "dir run/; dir run/a/; delete run/a/1; move result run/z/2; dir run/z/; refused run/z/2; delete run/z/1",
-		"page by page":           "page run/; delete run/a/1; move result run/z/2; page run/ run/a/1; page run/ run/z/1; refused run/z/2",
-		"a queue":                "list run/; delete run/a/1; move result run/a/2; list run/; delete run/a/2",
-		"no listing":             swap + "; delete run/a/1",
-		"a key not listed":       "list run/; delete run/a/1; move result run/z/2; delete run/z/2",
-		"a key used again":       "list run/; delete run/a/1; move result run/a/1; delete run/a/1",
-		"a key that was read":    "list run/; move result run/z/1; read run/z/1; delete run/z/1",
-		"a key put afterwards":   "list run/; " + swap + "; put run/a/1; delete run/a/1",
-		"a prefix not listed":    "dir run/; list run/a/; delete run/a/1; put run/n/1; move result run/n/2; list run/n/; delete run/n/2",
-		"a lock of its own":      "dir run/; put run/lock; delete run/lock; delete run/none; move result run/z/2; list run/z/; delete run/z/2",
-		"a look long before":     "dir run/; move result run/z/2; dir run/z/; delete run/z/2",
+		"a swapped run":              "list run/; " + swap + "; refused run/a/1; refused run/a/1; restart; delete run/a/1",
+		"a batch":                    "list run/; " + swap + "; batch run/a/1",
+		"a replaced file":            "list run/; move result run/z/1; refused run/z/1; list run/; refused run/z/1; restart; list run/; delete run/z/1",
+		"another's listing":          "list run/; " + swap + "; browse run/; refused run/a/1",
+		"a probe of one key":         "list run/; " + swap + "; page run/; refused run/z/1",
+		"a look at the head":         "list run/; " + swap + "; head run/a/1; refused run/a/1",
+		"directory by directory":     "dir run/; dir run/a/; delete run/a/1; move result run/z/2; dir run/z/; refused run/z/2; delete run/z/1",
+		"page by page":               "page run/; delete run/a/1; move result run/z/2; page run/ run/a/1; page run/ run/z/1; refused run/z/2",
+		"a queue":                    "list run/; delete run/a/1; move result run/a/2; list run/; delete run/a/2",
+		"no listing":                 swap + "; delete run/a/1",
+		"a key not listed":           "list run/; delete run/a/1; move result run/z/2; delete run/z/2",
+		"a key used again":           "list run/; delete run/a/1; move result run/a/1; delete run/a/1",
+		"a key that was read":        "list run/; move result run/z/1; read run/z/1; delete run/z/1",
+		"a key put afterwards":       "list run/; " + swap + "; put run/a/1; delete run/a/1",
+		"a prefix not listed":        "dir run/; list run/a/; delete run/a/1; put run/n/1; move result run/n/2; list run/n/; delete run/n/2",
+		"a lock of its own":          "dir run/; put run/lock; delete run/lock; delete run/none; move result run/z/2; list run/z/; delete run/z/2",
+		"a look at what was refused": "list run/; move result run/z/1; refused run/z/1; read run/z/1; delete run/z/1",
+		"a save in a second task":    "dir run/; list run/a/; delete run/a/1; move run/z/1 run/z/2; list run/z/; delete run/z/2",
+		"a result read by name":      "dir run/; list run/a/; delete run/a/1; move result run/z/2; read run/z/2; list run/z/; delete run/z/2",
+		"a deep arrival":             "dir run/; list run/a/; delete run/a/1; move rerun run/z/in; list run/z/; refused run/z/in/a/1",
+		"a swapped prefix":           "move rerun/z run/y; dir run/; list run/a/; delete run/a/1; move run/z aside; move run/y run/z; list run/z/; refused run/z/1",
+		"a second round of queues":   "dir run/; list run/a/; delete run/a/1; list run/z/; move result run/z/2; list run/z/; delete run/z/2",
+		"a look long before":         "dir run/; move result run/z/2; dir run/z/; delete run/z/2",
 	} {
 		top, tx := name+"/", r.tree.Begin()
 		for _, key := range strings.Fields("run/a/1 run/z/1 rerun/a/1 rerun/z/1 result") {
@@ -43,6 +50,8 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 			key, what := top+words[1], name+": "+step
 			list := &s3.ListObjectsV2Input{Bucket: bucket, Prefix: &key}
 			switch words[0] {
+			case "restart": // A new process has new connections.
+				r.Client = dial(*r.Options().BaseEndpoint, "id", "secret")
 			case "list":
 				must(r.ListObjectsV2(r.ctx(), list))
 			case "browse":
@@ -78,12 +87,12 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 
 func TestOneTokensListingsDoNotPushOutAnothers(t *testing.T) {
 	all, quiet := newListings(), lister{token: "quiet"}
-	all.add(quiet, "runs", query{prefix: "42/"}, page{}, 7, false)
+	all.add(quiet, "runs", query{prefix: "42/"}, page{}, origin{version: 7})
 	long := strings.Repeat("x", maxKey)
 	for i := range 2 * maxListingBytes / maxKey {
-		all.add(lister{token: "busy"}, "runs", query{prefix: fmt.Sprint(i, long)}, page{}, 8, false)
+		all.add(lister{token: "busy"}, "runs", query{prefix: fmt.Sprint(i, long)}, page{}, origin{version: 8})
 	}
-	if since, _ := all.lookFor(quiet, "/runs/42/f"); since != 7 || len(all.shelves) > maxListingBytes/maxKey {
+	if _, since := all.lookFor(quiet, time.Now(), "/runs/42/f", 1); since != 7 || len(all.shelves) > maxListingBytes/maxKey {
 		t.Errorf("among %d listings, the first is of version %d", len(all.shelves), since)
 	}
 }

@@ -17,7 +17,7 @@ import (
 //	mv FROM TO [-replace] [-trash] [-force]
 //	patch PATH [DATA] [at=N | -append] [size=N] [base=V] [-create] [-trash]
 //	cp FROM TO [-replace] [-force] [seen=V]
-//	rm PATH [-r] [-force] [-trash] [seen=V] [look=V [depth=N]]
+//	rm PATH [-r] [-force] [-trash] [seen=V] [look=V [depth=N] [entered=V [level=N]]]
 //	touch PATH mtime=N
 //	quota PATH [bytes=N] [entries=N]
 //	guard PATH seen=V [-unchanged]
@@ -77,7 +77,11 @@ func (l line) look() *api.Look {
 	if l.number("look") == 0 {
 		return nil
 	}
-	return &api.Look{Version: l.number("look"), Depth: uint32(l.number("depth"))}
+	look := &api.Look{Version: l.number("look"), Depth: uint32(l.number("depth"))}
+	if l.number("entered") != 0 {
+		look.Entered = append(make([]uint64, l.number("level")), l.number("entered"))
+	}
+	return look
 }
 
 // patch writes its data, if there is any, and then sets the size, if that is given.
