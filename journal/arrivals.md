@@ -18,37 +18,61 @@ Yet programs remove fresh arrivals all day, and mean to: the consumer of a queue
 | Remember listings by directory, for the whole mount. | Anybody's `ls` would take the guard away. |
 | Hide the arrival: list each subdirectory as of the walk's version, so that `rmdir` fails. | No queue would see an error. But a program would be shown an old listing, which is a wrong answer. |
 | Guard every new entry, moved or not. | A lock file or a key that is made again would be refused, which POSIX and S3 programs do not expect. |
-| **Remember at which version each program's walk began, and let the committer refuse what has been moved in since.** | Chosen. Entries already say which version attached them, so nothing new is stored, and no clock decides. |
+| **Remember at which version each program's walk began, and let the committer refuse what has been moved in since.** | Chosen. Entries already say which version attached them. |
 
 The rule is `Look` in `core/namespace/arrival.go`. A mount (`mount/walks.go`) and an endpoint (`s3api/listings.go`) only say what was seen.
 
-## Which listings are one walk
+## Which listings are one delete
 
-| the program | how it is told |
+Some are certainly one: those that a process makes while it has the parent open, all that one `rm` or `find` makes, and the pages of a listing through S3. We call that a *walk*, and any rename since it began counts against it.
+
+The trouble is the rest: `os.walk`, rsync, rclone, `xargs`, a shell's loop. Their listings are closed, and often made by different processes. A workflow that clears one task after another looks just like them.
+
+### Two tries that failed
+
+Both asked *who is calling*. The first went by lineage: a shell's glob began a walk, and an earlier `ls` did not. The second added cases: the first command that removes only files, an `rm` whose parent is `xargs`,
+a directory that has been emptied once, knowledge that stops at a session. Each mended one program and broke another. Independent tests then had four plain clean-ups that were refused, and six deletes that swallowed a file.
+No such rule can work, since the callers do not differ.
+
+### What differs is the file
+
+In three of those four clean-ups a worker had *saved by a rename*, within the directory that was then removed. In every swallowed case the file had come *from outside*.
+A rename within a directory that is about to go changes nothing: the file would have gone under its old name. So between closed listings only a move into the subdirectory counts.
+That is cheap enough in false refusals to treat every loop alike, whoever has listed, and the special cases went. Package `frontend/sweep` has the rule, for mounts and S3.
+
+| how to know where a file came from | verdict |
 |---|---|
-| `rmtree`, Go's `RemoveAll` | It lists a directory while its listing of the parent is still open. |
-| `os.walk`, a shell's loop, rsync | The parent's listing showed the directory, and removals beneath that have had no pause of a minute. The walk counts from the first. Only names that a listing showed count, and each subdirectory is emptied once. |
-| `rm *`, `find \| xargs rm` | A process without a listing of its own goes by a parent's, or an earlier command's of its shell. |
-| `rm -r a b`, `find` | By its name. Its calls are just those of a workflow that clears one task and then the next. |
-| A queue's consumer | It lists the same directory again, which begins a new walk. Or it has opened the job. |
-| A workflow's master | The name was not in its listing. The servers are asked that, so no names are held in memory. |
-| A job whose run was moved | Moves of the walk's top, and above it, do not count. |
+| The directory's time of last arrival | It is in seconds, and does not say which file. A master that had moved an input in itself would be refused the worker's output. |
+| Look for the file in the version at which the delete began | A file that was made since is not there, and its former name is unknown. |
+| The last move's source | `mv result run/z/tmp; mv run/z/tmp run/z/out` would pass. |
+| **A *journey* in the entry: the version that put it into its directory, and how many levels up it has ever been** | Chosen, in format 7. It takes up to 8 bytes for an entry that was moved. An older move counts as coming from anywhere. |
 
-A first draft credited a move to every ancestor of the mover. The test, which started both the delete and the move, then made each same-mount race pass for the deleter's own move.
-Now only the ancestors up to the lister count.
+The fourth clean-up consumed two queues. It removed only jobs that were newer than its listing of the queues. So a sweep of a directory begins only with the removal of something that was there when that was listed.
+And a sweep guards only what arrives *ahead* of it. What comes behind is found only by listing again, which is what a queue's consumer does. `rm` is exempt, since what it lists is itself to go.
+
+### A refusal stands
+
+rclone answers a refusal, or the `ENOTEMPTY` that a late arrival causes, by running the whole delete again, and exits 0. So a refusal stands for the process, until a minute after the last removal of that delete. Another command is a new attempt.
+A fixed minute from the refusal would have run out during a long first pass. One refusal for each process, widened to a common parent, was built first: two refusals in one program then shut all its queues.
+S3 names no process, but a new one has new connections.
+
+## The same calls
+
+Each pair needs opposite answers, and makes the same calls. We answer both as the first, since a refusal keeps the bytes. `coppice rm -r` would refuse the first two as well, for an arrival in the last minute.
+
+| the calls | a delete | a program that means it |
+|---|---|---|
+| list `run`; remove in `a`; *a file is moved into `z` from outside*; list `z`; remove that unread | `for d in $(ls run); do rm -r run/$d; done` | A master that clears a second task without reading its result. A consumer of two queues that drops jobs unread, and had one waiting. |
+| list `run`; remove `0.log`; *the same move*; list `z`; remove it | `for d in run/*; do rm -r $d; done` | `rm run/*.log`, and within a minute `rm -r run/z` |
+| be refused; list again; remove it unread | rclone | A program that has decided that it does not care. |
 
 ## What cannot be guarded
 
-- A move that lands before the delete's first listing. That is `mv`, and then `rm -r`.
-- A program that lists a directory again and again until it is empty, or one that closes each listing and has removed nothing yet when it lists the arrival. Its calls are those of a queue's consumer.
-- A program that answers a refusal by running its whole delete again, as rclone does by default. It logs the refusal.
-- `for d in $(ls run); do rm -r run/$d; done`. Its calls are those of a person who runs `ls` and later removes two directories by name.
+- A move that lands before a walk's first listing, or before a loop's first removal. Nothing has been deleted yet, so that is `mv`, and then `rm -r`.
+- A program that lists one directory again and again until it is empty, and is never refused. Its calls are those of every queue's consumer, and all of those would stop.
+- A loop that itself pauses for over a minute between subdirectories. Without a limit, one `ls` and one `rm` would have a shell refused for the rest of the day.
 - A delete whose listing the mount or endpoint has not seen: it came from another machine or endpoint, or from before a restart. A plain DELETE carries nothing of its listing.
   To share listings would make each a write. `If-Match` is exact in every case.
-
-The price of doubt is one refusal. A program that lists a name, which another client then replaces by a rename, and that removes it unread, gets `EBUSY` until it looks again, or for a minute.
-So does a loop over a listing that, for each directory, waits for another machine to save there by a rename and then removes it, with under a minute between removals.
-Its calls are those of a slow delete. A shorter limit would take the guard from a delete that waits for an election.
 
 ## The last minute
 

@@ -29,6 +29,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`find | xargs -n 1 rm -r` took an arrival](rm-of-each-listed-directory-swallows-an-arrival.md)
 - [`rsync --delete` took an arrival in silence](rsync-delete-swallows-an-arrival-in-silence.md)
 - [A queue's consumer was refused every job after its first](queue-consumer-is-refused-after-a-glob-above.md)
+- [rclone's own retry swallowed an arrival](rclone-delete-swallows-an-arrival.md)
+- [Other loops swallowed an arrival](rm-loop-swallows-an-arrival-by-other-routes.md)
+- [A loop over the output of ls swallowed an arrival](rm-of-each-listed-directory-swallows-an-arrival.md)
+- [The consumer of two queues was refused](consumer-of-two-queues-is-refused.md)
+- [Removals by name were taken for one delete](removals-by-name-are-taken-for-a-walk.md)
+- [The clean-up of a second task was refused](clean-up-of-a-second-directory-is-refused.md)
 - [A script could not remove what it had renamed itself](make-cannot-remove-what-it-renamed.md)
 - [A `stat` undid the last byte of a mapping](mapped-last-byte-is-undone.md)
 - [A second `msync` in an outage dropped its pages](msync-in-an-outage-drops-pages.md)
@@ -245,6 +251,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A request for something else was carried out as a plain put or delete](s3-took-another-request-for-a-plain-put.md)
 - [A delete by prefix took a run that had been swapped in](s3-delete-swallows-a-file-moved-in-meanwhile.md)
 - [An S3 client could not delete a new prefix that it had just listed](s3-cannot-delete-a-new-prefix-that-it-has-just-listed.md)
+- [Through S3, the clean-up of a second prefix was refused](s3-clean-up-of-a-second-prefix-is-refused.md)
 - [An abort in a bucket's clone ended the original's upload](s3-abort-in-a-clone-spoils-the-upload.md)
 
 **Wrong answers**

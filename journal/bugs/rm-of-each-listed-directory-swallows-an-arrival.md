@@ -1,13 +1,13 @@
-# `find | xargs -n 1 rm -r` took an arrival
+# A loop over the output of ls swallowed an arrival
 
 **Found by** an independent test of the guard against [arrivals](../arrivals.md).
 
-**How it showed.** A result was moved into a later directory while the first was being removed. Both exited 0, and the file was only in the trash.
+**How it showed.** `find | xargs -n1 rm -rf` took a result that was moved into a later directory. Both exited 0.
 
-**Cause.** The listing of the parent counted only if an ancestor had made it.
+**Cause.** An earlier command's listing began no delete, lest plain clean-ups be refused.
 
-**Fix.** An `rm` that `xargs` has started also goes on with an earlier command's listing. To let every `rm` do so was rejected: after any `ls`, two removals by name would be one delete. So `for d in $(ls)` is still guarded only within each `rm`.
+**Fix.** It does now, also from within `$(ls | sort)`. The clean-ups are told by where their files came from.
 
-**Test.** The case with `xargs -I` in `mount.TestADeleteThatIsUnderWayLeavesWhatIsMovedIn`.
+**Test.** `mount.TestADeleteThatIsUnderWayLeavesWhatIsMovedIn`, and `slow-deletes` in the outside check.
 
-**Cost.** None is known.
+**Cost.** After `ls` and one removal, `rm -r` is refused once for what others have moved in during the next minute. A mount reads the ancestors of each process that lists, once.

@@ -49,10 +49,19 @@ func withEveryForm(t tester, fanout int) (*history, []namespace.Change) {
 
 // If this fails, buckets written before can no longer be read: the format needs a new number.
 func TestTheFormatIsPinned(t *testing.T) {
-	const want = "e42cd7c26234eef6c90ffbabf6cc162fad4f4f6667c000dd4c8e4c76eb86a926"
-	h, _ := withEveryForm(t, namespace.Format.Fanout)
-	if got := h.checkpoint().Children.Ref().Hash.String(); got != want {
-		t.Errorf("the root's hash is %s, want %s", got, want)
+	for format, want := range map[int]string{
+		6: "e42cd7c26234eef6c90ffbabf6cc162fad4f4f6667c000dd4c8e4c76eb86a926",
+		7: "11827b2478b484b0c7cafdd072ec6eb40d85c605ee25ce894e50e8c5abb9fead",
+	} {
+		h, changes := withEveryForm(t, namespace.Format.Fanout)
+		for _, c := range changes {
+			if format == 6 {
+				c.ForgetJourney()
+			}
+		}
+		if got := h.checkpoint().Children.Ref().Hash.String(); got != want {
+			t.Errorf("in format %d the root's hash is %s, want %s", format, got, want)
+		}
 	}
 }
 

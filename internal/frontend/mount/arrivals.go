@@ -26,7 +26,13 @@ func (f *fileSystem) visitDir(ctx context.Context, thread uint32, handle uint64,
 		return sight{}, nil, err
 	}
 	var parent entryID
-	f.table.locked(func() { parent = dir.name.dir })
+	dirs := []sight{s}
+	f.table.locked(func() {
+		parent = dir.name.dir
+		for _, n := range f.table.directoriesFrom(f.table.nodes[dir.name.node]) {
+			dirs = append(dirs, n.at)
+		}
+	})
 	line := f.walks.lineageOf(p)
 	above := f.walks.visitAbove(line, parent, s)
 	if above != nil && above.missed(parent, s) {
@@ -37,6 +43,9 @@ func (f *fileSystem) visitDir(ctx context.Context, thread uint32, handle uint64,
 		if !shown {
 			above = nil
 		}
+	}
+	if above == nil {
+		above = f.walks.visitFarAbove(line, dirs)
 	}
 	return s, f.walks.begin(line, handle, parent, s, above), nil
 }

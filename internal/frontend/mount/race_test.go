@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server"
@@ -219,6 +220,7 @@ func together(first, second func() error) (err1, err2 error) {
 }
 
 // Files move in one after another for as long as the rm -rf takes, so some come before its listing and some after.
+// Only the former may go to the trash.
 func TestRemoveAllRacingAMoveLosesNothing(t *testing.T) {
 	const files = 4
 	r := newRig(t)
@@ -231,9 +233,12 @@ func TestRemoveAllRacingAMoveLosesNothing(t *testing.T) {
 		if _, err := tx.Commit(t.Context()); err != nil {
 			return err
 		}
-		moved := 0
+		moved, early := 0, 0 // So many of the moves may have come before the first listing.
 		removing, moving := together(func() error { return os.RemoveAll(m.at(dir + "/run")) }, func() error {
 			for ; moved < files; moved++ {
+				if !m.fs.walks.isListed(&api.Ref{Path: dir + "/run"}) {
+					early = moved + 1
+				}
 				if err := syscall.Rename(elsewhere.at(fmt.Sprint(dir, "/", moved)), elsewhere.at(fmt.Sprint(dir, "/run/sub/", moved))); err != nil {
 					return err
 				}
@@ -250,7 +255,7 @@ func TestRemoveAllRacingAMoveLosesNothing(t *testing.T) {
 			if i < moved {
 				path = fmt.Sprint(dir, "/run/sub/", i)
 			}
-			if _, err := r.other.Stat(t.Context(), path); (err == nil) == (len(trash[path]) == 1) {
+			if _, err := r.other.Stat(t.Context(), path); (err == nil) == (len(trash[path]) == 1) || err != nil && i >= early {
 				return fmt.Errorf("%s: in the tree: %v; in the trash: %v", path, err, trash[path])
 			}
 		}

@@ -92,7 +92,11 @@ func (w *walks) prepare(r *removal) {
 		if len(job) == 0 {
 			continue
 		}
-		sweep.Guard(r.look, i-1, max(chain[i].Since, w.known(r, job, i+1)))
+		level := i - 1
+		for _, below := range visits[:i] {
+			level += below.Skipped
+		}
+		sweep.Guard(r.look, level, max(chain[i].Since, w.known(r, job, level+2)))
 		if chain[i-1].Swapped {
 			r.look.Version = min(r.look.Version, max(chain[i].Since, w.known(r, job, len(r.steps))))
 			r.look.Depth = 0
@@ -202,7 +206,9 @@ func (w *walks) refusedDirectory(r *removal) {
 func (w *walks) refuse(own *walker, v *visit, dir string, since uint64) {
 	top := dir
 	for ; v.above != nil && (v.Depth > 1 || w.clock.IsSwept(&v.above.Listing, v.Begun)); v = v.above {
-		top = path.Dir(top)
+		for range v.Skipped + 1 {
+			top = path.Dir(top)
+		}
 	}
 	for _, at := range []string{dir, top} {
 		covers := func(r *refusal) bool { return r.Since <= since }

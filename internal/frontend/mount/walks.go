@@ -59,7 +59,7 @@ type walker struct {
 type visit struct {
 	visitState
 	by    *walker
-	above *visit // This showed the directory. It may be nil.
+	above *visit // This showed the directory, or one above it. It may be nil.
 }
 
 // visitState is the part of a visit that a take-over copies.
@@ -69,6 +69,7 @@ type visitState struct {
 	Path      string
 	WalkSince uint64   // Its walk began at this version.
 	Depth     uint32   // This is as in api.Look, for an entry of the directory.
+	Skipped   int      // So many directories, which the job has not listed, lie between it and the visit above.
 	Handle    uint64   // It is 0 once the listing has been closed.
 	Whole     bool     // The listing has been read to its end.
 	Removed   []uint32 // These are the hashes of the first names that were removed, up to batchRemovals.
@@ -205,6 +206,26 @@ func (w *walks) visitAbove(line []process, parent entryID, dir sight) *visit {
 	return above
 }
 
+// visitFarAbove is visitAbove for a job that has not listed the parent, as in "for d in *; do rm -r $d/tmp; done".
+// It is given the directory and those above it.
+func (w *walks) visitFarAbove(line []process, dirs []sight) *visit {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	newest, at := uint64(0), dirs[0].path
+	for i, dir := range dirs[1:] {
+		newest = max(newest, dirs[i].GetAttached())
+		at = path.Dir(at)
+		switch above := w.find(line, dir.id(), at); {
+		case above == nil:
+		case above.Path == at && above.Dir == dir.id() && newest <= above.Version:
+			return above
+		default:
+			return nil
+		}
+	}
+	return nil
+}
+
 // isWalkOf reports whether a process that lists a subdirectory goes on with v's walk.
 func (v *visit) isWalkOf(p process) bool {
 	return v.by.Process.ID == p.ID && (v.Handle != 0 || p.isOneDelete())
@@ -220,7 +241,11 @@ func (w *walks) begin(line []process, handle uint64, parent entryID, dir sight, 
 		Listing: sweep.Listing{Version: dir.version, Attached: dir.GetAttached(), Begun: sinceBoot()},
 		Dir:     dir.id(), Path: dir.path, WalkSince: dir.version, Depth: 1, Handle: handle,
 	}}
-	v.Swapped = above != nil && above.missed(parent, dir) && (dir.GetMovedS() != 0 || parent != above.Dir)
+	if above != nil && above.Dir != parent {
+		v.Skipped = max(0, depthOf(v.Path)-depthOf(above.Path)-1)
+	}
+	direct := above != nil && v.Skipped == 0
+	v.Swapped = direct && above.missed(parent, dir) && (dir.GetMovedS() != 0 || parent != above.Dir)
 	v.by.First = cmp.Or(v.by.First, dir.version)
 	var last *visit
 	for _, other := range w.of(v.Dir, v.Path) {
@@ -237,7 +262,7 @@ func (w *walks) begin(line []process, handle uint64, parent entryID, dir sight, 
 	case last != nil && last.Whole && last.above == above && !p.isOneDelete(): // To list again begins a new walk.
 	case last != nil && !last.Whole && len(last.Removed) == batchRemovals && w.clock.IsSwept(&last.Listing, v.Begun):
 		v.WalkSince, v.Depth = last.WalkSince, last.Depth
-	case above != nil && above.isWalkOf(p):
+	case direct && above.isWalkOf(p):
 		v.WalkSince, v.Depth = min(above.WalkSince, v.Version), above.depthIn(parent)+1
 	}
 	if p.isOneDelete() {

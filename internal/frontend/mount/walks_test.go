@@ -64,6 +64,7 @@ func TestADeleteThatIsUnderWayLeavesWhatIsMovedIn(t *testing.T) {
 		{`ls run | xargs -I % sh -c 'rm -r run/% && read _ <&3'`, "result run/z/new", "run/z/new"},
 		{`for dir in run/*; do du $dir; rm -r $dir || exit; read _; done`, "result run/z/new", "run/z/new"},
 		{`for dir in run/*; do rm -f $dir/o*; rm -r $dir || exit; read _; done`, "result run/z/new", "run/z/new"},
+		{`: run/*; rm -r run/a; read _; rm -r run/z/3/4`, "result " + deep + "/new", deep + "/new"},
 		{`mkdir run/a/z; for name in run/a/[fz]*; do rm -r $name || exit; read _; done`, "result run/a/z/new", "run/a/z/new"},
 	} {
 		for _, mover := range []string{"elsewhere", "here"} {

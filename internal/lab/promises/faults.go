@@ -58,6 +58,7 @@ var further = []scenario{
 	{"flock-changes", options{history: time.Hour, sdkOnly: true, onlyLoads: "^writers$"}, flockChanges},
 	{"silent-store", options{history: time.Hour, sdkOnly: true, onlyLoads: "^writers$"}, silentStore},
 	{"failed-saves", options{history: time.Hour, sdkOnly: true, onlyLoads: "^writers$"}, failedSaves},
+	{"slow-deletes", options{store: "calm", flags: []string{"--cadence=400ms"}, onlyLoads: "^$"}, slowDeletes},
 	{"downtime", options{store: "calm", history: 2 * time.Second, sdkOnly: true, onlyLoads: "^$"}, downtime},
 	{"imports", options{sdkOnly: true, onlyLoads: "^writers$"}, imports},
 	{"damaged-backup", options{store: "calm", idle: true}, damagedBackup},

@@ -6,13 +6,34 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/coppicefs/coppice/client"
 )
+
+// deletes are the ways to delete a run file by file: through S3, or by a script on a mount.
+var deletes = []string{
+	"S3",
+	`rm -r "$0"`,
+	`rm -r "$0"/*`,
+	`find "$0" -delete`,
+	`python3 -c 'import shutil, sys; shutil.rmtree(sys.argv[1])' "$0"`,
+}
+
+// loops are further ways, which a pause of a minute ends. So they do not run where a mount may be paused.
+var loops = []string{
+	`for d in $(ls "$0" | sort); do rm -r "$0/$d"; done`,
+	`find "$0" -mindepth 1 -maxdepth 1 | xargs -n 1 rm -r`,
+	`python3 -c 'import os, sys; [os.unlink(f"{d}/{f}") for d, _, fs in os.walk(sys.argv[1]) for f in fs]' "$0"`,
+}
 
 // sweeps moves a file into a run that is being deleted file by file.
 type sweeps struct{ *run }
@@ -22,22 +43,25 @@ func (w *sweeps) audit(context.Context, *client.Client) {}
 func (w *sweeps) start() {
 	w.spawn(func(rng *rand.Rand) {
 		for n, c := 0, w.client(rng); w.going(); n++ {
-			w.race(c, rng, fmt.Sprint("/sweeps/", n))
+			w.race(c, rng, fmt.Sprint("/sweeps/", n), oneOf(rng, deletes...), 20)
 			sleep(0.5)
 		}
 	})
 }
 
-func (w *sweeps) race(c *client.Client, rng *rand.Rand, root string) {
+// race makes its move once a delete has taken the first of so many files.
+func (w *sweeps) race(c *client.Client, rng *rand.Rand, root, kind string, files int) {
 	deep := root + "/run/z" + strings.Repeat("/d", oneOf(rng, 0, 12))
 	tx := c.Begin().Put(deep+"/old", nil, client.PutOptions{Parents: true}).Put(root+"/precious", []byte(root), client.PutOptions{})
-	for i := range 20 {
+	for i := range files {
 		tx.Put(fmt.Sprint(root, "/run/a/", i), nil, client.PutOptions{Parents: true})
 	}
 	must(tx.Commit(w.ctx))
 
-	kind := oneOf(rng, "S3", `rm -r "$0"`, `rm -r "$0"/*`, `find "$0" -delete`, `python3 -c 'import shutil, sys; shutil.rmtree(sys.argv[1])' "$0"`)
 	mount, endpoint, call := oneOf(rng, w.mounts...), oneOf(rng, w.endpoints...), w.now()
+	if files == slowFiles {
+		mount = w.mounts[0] // It waits through the outage.
+	}
 	var ended atomic.Bool
 	deleted := make(chan struct{})
 	go func() {
@@ -78,9 +102,93 @@ func (w *sweeps) deleteByPrefix(e *endpoint, dir string) error {
 		return err
 	}
 	for _, each := range listed.Contents {
-		if _, err := e.DeleteObject(w.ctx, &s3.DeleteObjectInput{Bucket: bucket, Key: each.Key}); err != nil {
+		within(3*time.Minute, func() bool {
+			_, err = e.DeleteObject(w.ctx, &s3.DeleteObjectInput{Bucket: bucket, Key: each.Key})
+			return classify(err) != nothing && classify(err) != unknown || !w.going()
+		})
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// slowFiles take some minutes to delete, at the cadence of slowDeletes.
+const slowFiles = 400
+
+// slowDeletes races a move against each way to delete. Those that go file by file last minutes, and meet an outage.
+func slowDeletes(r *run) {
+	w, kinds := &sweeps{r}, slices.Concat(deletes, loops)
+	var races sync.WaitGroup
+	for n, kind := range kinds {
+		rng := split(r.rng)
+		races.Go(func() { w.race(r.client(rng), rng, fmt.Sprint("/sweeps/", n), kind, slowFiles) })
+	}
+	sleep(30)
+	r.fault("every server is dead", func() {
+		each(r.peers, (*server).kill)
+		sleep(70)
+		each(r.peers, (*server).start)
+	})
+	races.Wait()
+	for n, kind := range kinds {
+		if left, err := r.clients[0].Stat(r.ctx, fmt.Sprint("/sweeps/", n, "/run/a")); err == nil && left.Files != 0 {
+			r.say("%s ended before it came to the arrival, so it proves nothing", kind)
+		}
+	}
+	w.raceWholeDeletes()
+}
+
+// raceWholeDeletes moves a file into a run while a delete that is one operation looks at it and commits.
+func (w *sweeps) raceWholeDeletes() {
+	// Each script is given the binary, the run, and a local directory. The move comes once that has a file "begun".
+	scripts := []string{`mkdir "$2/from" && : >"$2/from/kept" && : >"$2/begun" && "$0" sync --delete "$2/from" "$1"`}
+	if command(w.ctx, nil, "python3", "-c", "import fsspec").Run() == nil {
+		for _, target := range []string{`"$1"`, `"$1/*"`} {
+			scripts = append(scripts, `python3 -P -c 'import sys; from coppice.filesystem import CoppiceFileSystem as F
+fs = F(); fs.ls("/"); open(sys.argv[2], "w"); fs.rm(sys.argv[1], recursive=True)' `+target+` "$2/begun"`)
+		}
+	} else {
+		w.say("NOT RUN: the races with fsspec need that package")
+	}
+	if os.Getuid() == 0 {
+		scripts = append(scripts, `"$0" run --spool "$2/spool" "$1" -- sh -c ': >"$0/begun"; rm -r z' "$2"`)
+	} else {
+		w.say("NOT RUN: the races with a task need root")
+	}
+	for n := range 10 * len(scripts) {
+		w.raceWhole(fmt.Sprint("/sweeps/whole", n), scripts[n%len(scripts)])
+	}
+}
+
+func (w *sweeps) raceWhole(root, script string) {
+	c, local := w.clients[0], w.dir+root
+	deep := root + "/run/z" + strings.Repeat("/d", oneOf(w.rng, 0, 12))
+	tx := c.Begin()
+	for _, path := range []string{deep + "/old", root + "/run/kept", root + "/precious"} {
+		tx.Put(path, nil, client.PutOptions{Parents: true})
+	}
+	must(tx.Commit(w.ctx))
+	check(os.MkdirAll(local, 0o755))
+	env, argv := append(w.env(), "PYTHONPATH="+binaries+"/python"), []string{"/bin/sh", "-c", script, binary, root + "/run", local}
+	cmd := command(w.ctx, env, argv...)
+	if os.Getuid() == 0 {
+		cmd = command(w.ctx, env, append([]string{self, "apart", w.dir}, argv...)...)
+		cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWNS
+	}
+	check(cmd.Start())
+	if !within(time.Minute, func() bool { return second(os.Stat(local+"/begun")) == nil }) {
+		panic(script + " did not begin")
+	}
+	sleep(oneOf(w.rng, 0.01, 0.1, 0.6) * w.rng.Float64())
+	_, moved := c.Move(w.ctx, root+"/precious", deep+"/new", client.MoveOptions{})
+	deleted := cmd.Wait()
+	w.note("%s: the move gave %v, and %s gave %v", root, moved, script, deleted)
+	if moved != nil {
+		return
+	}
+	w.count("moves that came before a whole delete's commit")
+	if _, err := c.Stat(w.ctx, deep+"/new"); client.Absent(err) {
+		w.violation("P11 a delete swallowed what had just moved in", "%s took %s", script, deep+"/new")
+	}
 }

@@ -3,6 +3,8 @@
 package twins
 
 import (
+	"cmp"
+	"errors"
 	"path"
 	"strings"
 	"testing"
@@ -10,33 +12,26 @@ import (
 
 // look is a program's last listing of a directory. Times are lengths of the story.
 type look struct {
-	text  string
-	at    int
-	since int // Its walk began no earlier.
+	text string
+	at   int
 }
 
-// noteLook records a listing, which may go on with the walk that listed the parent.
 func (w *world) noteLook(s *site, dir *entry, text string) {
-	l, last := look{text, len(w.story), len(w.story)}, s.looks[lookKey{dir, dir.path}]
-	for key, above := range s.looks {
-		if above.at < last.at {
-			continue // To list again is to begin again.
-		}
-		if dir.path != "/" && (key.path == path.Dir(dir.path) || key.dir.path == path.Dir(dir.path)) {
-			l.since = min(l.since, above.since)
-		}
-	}
-	s.looks[lookKey{dir, dir.path}] = l
+	s.looks[lookKey{dir, dir.path}] = look{text, len(w.story)}
 }
 
 // homeOf returns the directory in which a call's name is.
 func homeOf(c call) string { return path.Dir(c.Path) + "/." }
 
-// lookAnew has a program begin a new walk in a directory. Its first listing may still go on with the parent's.
-func (w *world) lookAnew(s *site, dir *entry, at string) {
-	for range 2 {
-		s.program.begin(call{Op: "list", Path: at})
-		w.noteLook(s, dir, w.resultOf(s.program).Text)
+// removeAnew removes a path through a site's mount, from this process.
+func (s *site) removeAnew(op, at string) (r result) {
+	errors.As(new(program).byName(call{Op: op, Path: s.dir + at}, &r), &r.Errno)
+	return r
+}
+
+func (w *world) noteRemoval(s *site, c call) {
+	if c.Op == "unlink" || c.Op == "rmdir" {
+		s.firstRemoval = cmp.Or(s.firstRemoval, len(w.story))
 	}
 }
 
@@ -52,31 +47,44 @@ func (w *world) resolve(s *site, at string) *entry {
 	return w.entries[w.resultOf(s.twin).Inode]
 }
 
-// removesArrival reports whether a call removes a name that its program has listed, and to which another site has moved
-// something since. A mount may refuse that until it looks again, where a local directory does not.
-func (w *world) removesArrival(s *site, c call) bool {
+// arrivalRemovedBy returns the entry that a call removes, if a mount may refuse that where a local directory does not.
+// Its program has listed the name. Another site has moved the entry there since, or since the program began to remove things.
+func (w *world) arrivalRemovedBy(s *site, c call) *entry {
 	if c.Op != "unlink" && c.Op != "rmdir" {
-		return false
+		return nil
 	}
 	victim, dir := w.resolve(s, c.Path), w.resolve(s, homeOf(c))
 	if victim == nil || dir == nil {
-		return false
+		return nil
 	}
 	for key, l := range s.looks {
 		shown := strings.Contains(strings.NewReplacer("/", " ", "]", " ").Replace(l.text), " "+path.Base(c.Path)+" ")
-		if (key.dir == dir || key.path == dir.path) && shown && s.movedByOthers[victim] >= l.since {
-			return true
+		if !shown || key.dir != dir && key.path != dir.path {
+			continue
+		}
+		moved := s.movedByOthers[victim]
+		swapped := s.renamedByOthers[victim] >= l.at || key.dir != dir && moved >= l.at
+		if swapped || s.firstRemoval != 0 && moved >= s.firstRemoval {
+			return victim
 		}
 	}
-	return false
+	return nil
 }
 
 // noteMoves tells the other sites' records which entries have left the paths that they had.
 func (w *world) noteMoves(mover *site, before map[*entry]string) {
+	left := map[string]bool{}
+	for e, was := range before {
+		left[was] = e.path != was
+	}
 	for e, was := range before {
 		for _, s := range w.sites {
-			if e.path != was && s != mover {
-				s.movedByOthers[e] = len(w.story)
+			if !left[was] || s == mover {
+				continue
+			}
+			s.movedByOthers[e] = len(w.story)
+			if !left[path.Dir(was)] {
+				s.renamedByOthers[e] = len(w.story)
 			}
 		}
 	}

@@ -47,8 +47,10 @@ type site struct {
 	cwd                  *entry
 	astray               bool // The working directory was moved elsewhere, which this kernel does not know.
 
-	looks         map[lookKey]look
-	movedByOthers map[*entry]int // Each was last moved, alone or with a directory, when the story was so long.
+	looks           map[lookKey]look
+	movedByOthers   map[*entry]int // Each was last moved, alone or with a directory, when the story was so long.
+	renamedByOthers map[*entry]int // Likewise, but only alone.
+	firstRemoval    int            // The program first tried to remove something then, unless this is 0.
 }
 
 // kernelNamesSeed is the first seed whose mounts let the kernel keep names. Every third does.
@@ -95,7 +97,8 @@ func (w *world) setUp(dir string) {
 
 func (w *world) boot(s *site) {
 	var err error
-	s.looks, s.movedByOthers = map[lookKey]look{}, map[*entry]int{}
+	s.looks, s.movedByOthers, s.renamedByOthers = map[lookKey]look{}, map[*entry]int{}, map[*entry]int{}
+	s.firstRemoval = 0
 	args := append([]string{s.dir, s.spool, fmt.Sprint(w.kernelNames)}, w.cluster.Addresses...)
 	s.mount, err = start("mount", w.errors, args...)
 	w.check(err)
@@ -166,13 +169,9 @@ func (w *world) do(s *site, c call) (*entry, bool) {
 
 // compare is do, for a call that the program has been sent. The twin is first, so that nothing delays a hand-off.
 func (w *world) compare(s *site, c call) (*entry, bool) {
-	arrival, paths := w.removesArrival(s, c), map[*entry]string{}
+	arrival, paths := w.arrivalRemovedBy(s, c), map[*entry]string{}
 	for _, e := range w.present {
 		paths[e] = e.path
-	}
-	var home *entry
-	if arrival {
-		home = w.resolve(s, homeOf(c))
 	}
 	s.twin.begin(c)
 	want := w.resultOf(s.twin)
@@ -185,12 +184,11 @@ func (w *world) compare(s *site, c call) (*entry, bool) {
 	}
 	w.note("%v%s %v: %d %s", about, s.name, c, want.Errno, want.Text)
 	got := w.resultOf(s.program)
-	if arrival && got.Errno == unix.EBUSY {
-		w.note("%s was refused the arrival, and tries again", s.name)
-		w.lookAnew(s, home, homeOf(c))
-		s.program.begin(c)
-		got = w.resultOf(s.program)
+	if arrival != nil && got.Errno == unix.EBUSY {
+		w.note("%s was refused the arrival, and another process tries again", s.name)
+		got = s.removeAnew(c.Op, paths[arrival])
 	}
+	w.noteRemoval(s, c)
 	if c.Op == "list" && want.Errno == 0 {
 		w.noteLook(s, w.resolve(s, c.Path+"/."), want.Text)
 	}
