@@ -257,7 +257,7 @@ func TestNoCallFailsWhileABusyMountIsTakenOver(t *testing.T) {
 // can do without it, and then count it here.
 func TestATakeOverKnowsEveryField(t *testing.T) {
 	for kind, want := range map[reflect.Type]int{
-		reflect.TypeFor[node](): 14, reflect.TypeFor[nodeState](): 15, reflect.TypeFor[handle](): 13,
+		reflect.TypeFor[node](): 15, reflect.TypeFor[nodeState](): 15, reflect.TypeFor[handle](): 13,
 		reflect.TypeFor[openFile](): 24, reflect.TypeFor[owner](): 7, reflect.TypeFor[write.Handle](): 27,
 		reflect.TypeFor[storedBody](): 5,
 	} {
