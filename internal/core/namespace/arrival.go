@@ -39,6 +39,13 @@ func decodeJourney(in *codec.Reader) journey {
 	return j
 }
 
+// ForgetJourney makes a move, and the entry that it has linked, what they were in format 6. It is for tests of that format.
+func (c *Change) ForgetJourney() {
+	if c.ident != nil {
+		c.ident.journey = journey{}
+	}
+}
+
 // journey assumes the longest for a move of a format before 7, which recorded none.
 func (e *Entry) journey() journey {
 	switch {

@@ -10,10 +10,3 @@ func (e *Editor) EditWriters(path string, edit func(like *Entry)) (Effect, error
 	edit(like)
 	return e.update(at, like), nil
 }
-
-// ForgetJourney makes a move, and the entry that it has linked, what they were in format 6.
-func (c *Change) ForgetJourney() {
-	if c.ident != nil {
-		c.ident.journey = journey{}
-	}
-}
