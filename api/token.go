@@ -42,3 +42,6 @@ func SplitBearer(bearer string) (id, secret string) {
 // ServerName is in the certificate of every server. The authority is the
 // cluster's own, so one name does for all, by whatever address they are reached.
 const ServerName = "server.coppice.internal"
+
+// IdentityHeader is the gRPC metadata in which a call may give the Hello.identity of the tree that it is meant for.
+const IdentityHeader = "coppice-tree"

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/coppicefs/coppice/api"
@@ -49,6 +51,8 @@ type actor struct {
 
 	frozen   bool // it reads, and says nothing
 	draining bool
+	identity string // This is its tree's.
+	denies   string // It turns away a client with this token.
 	sessions int
 }
 
@@ -109,7 +113,14 @@ func (s *stage) inTurn(responses ...*api.Response) {
 }
 
 func (a *actor) Session(stream api.Tree_SessionServer) error {
-	a.locked(func() { a.sessions++ })
+	var denied bool
+	a.locked(func() {
+		a.sessions++
+		denied = slices.Contains(metadata.ValueFromIncomingContext(stream.Context(), "authorization"), "Bearer "+a.denies)
+	})
+	if denied {
+		return api.Errorf(api.Code_DENIED, "", "that token has ended")
+	}
 	for in, first := (&api.Requests{}), true; ; first = false {
 		if out := a.respond(in, first); out != nil {
 			if err := stream.Send(out); err != nil {
@@ -138,6 +149,7 @@ func (a *actor) respond(in *api.Requests, first bool) *api.Responses {
 	a.frames++
 	if out.Version = a.version; first || a.draining {
 		out.Hello = &api.Hello{Servers: a.names, Spared: a.spared, Draining: a.draining, HistoryMs: uint64(a.history.Milliseconds())}
+		out.Hello.Identity = a.identity
 	}
 	if a.frozen || len(in.Requests) > 0 && len(out.Responses) == 0 {
 		return nil

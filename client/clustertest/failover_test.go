@@ -7,13 +7,19 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/framing"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -156,4 +162,32 @@ func TestAServerThatHangsUpDuringTheHandshakeIsOnlyUnavailable(t *testing.T) {
 	}()
 	_, err = client.Dial(ctx, client.Config{Servers: []string{l.Addr().String()}, TLS: &tls.Config{ServerName: api.ServerName}})
 	wantCode(t, err, api.Code_UNAVAILABLE)
+}
+
+// The session still seems well, and the connection of the other calls has come to lead elsewhere.
+func TestACallThatIsMeantForAnotherTreeIsRefused(t *testing.T) {
+	t.Parallel()
+	own, other := servertest.Start(t, 1).Config(""), servertest.Start(t, 1).Config("")
+	session, err := own.Connect(own.Servers[0])
+	ok(t, err)
+	defer session.Close()
+	c, err := conn.Dial(t.Context(), conn.Options{
+		Servers: own.Servers,
+		Connect: func(_ string, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
+			return grpc.NewClient(other.Servers[0], append(extra, grpc.WithTransportCredentials(insecure.NewCredentials()))...)
+		},
+		OpenSession: func(ctx context.Context, _ string, _ *grpc.ClientConn, _ *framing.Knock) (api.Tree_SessionClient, error) {
+			return api.NewTreeClient(session).Session(ctx)
+		},
+	})
+	ok(t, err)
+	defer c.Close()
+	ok(t, c.Call(t.Context(), func(ctx context.Context, to grpc.ClientConnInterface) error {
+		_, err = api.NewAdminClient(to).AwaitStored(ctx, &api.Stored{Version: 1})
+		if err != nil && !strings.Contains(err.Error(), "another tree") {
+			return err
+		}
+		return nil
+	}))
+	wantCode(t, err, client.ErrUnavailable)
 }

@@ -134,6 +134,7 @@ func (n *Node) entrance(cfg Config) (options []grpc.ServerOption) {
 	lifetime, end := context.WithCancel(context.Background())
 	n.endFramed = end
 	admit := func(hello *tls.ClientHelloInfo) error { return n.admit(hello) } // There is no Server yet.
+	options = append(options, n.identityChecks()...)
 	return append(options, grpc.Creds(framing.Server{
 		TransportCredentials: cfg.Keys.ServerCredentials(admit, host), Lifetime: lifetime, Limit: api.MaxFrame,
 		Check: checkElements, Handle: handle, Hold: access.Hold, Buffer: access.Buffer,

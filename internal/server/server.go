@@ -147,6 +147,7 @@ type core struct {
 	touched     touchedPaths
 	history     atomic.Pointer[knownHistory]
 	gaps        atomic.Pointer[knownGaps]
+	identity    atomic.Pointer[string]
 }
 
 // New returns a Server that answers UNAVAILABLE until it is Run.

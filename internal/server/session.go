@@ -60,6 +60,7 @@ type session struct {
 	sending    sync.Mutex // It is held during a step, since nothing may be sent once Session has returned.
 	spare      []*call
 	outgoing   api.Responses
+	identity   string    // This is the tree's.
 	serverList *[]string // These two are as of the last hello.
 	historyMs  uint64
 }
@@ -73,11 +74,15 @@ func (s *Server) Session(stream api.Tree_SessionServer) error {
 	if f := s.fitness.Load(); f.denied() {
 		return f.refusal()
 	}
+	identity, err := t.identify(stream.Context())
+	if err != nil {
+		return err
+	}
 	s.crowd.Sessions.Add(1)
 	defer s.crowd.Sessions.Add(-1)
 	ctx, end := context.WithCancelCause(stream.Context())
 	defer end(nil)
-	se := &session{server: s, tree: t, stream: stream, ctx: ctx, end: end, pass: access.From(ctx)}
+	se := &session{server: s, tree: t, stream: stream, ctx: ctx, end: end, pass: access.From(ctx), identity: identity}
 	se.user, se.memory = s.users.join(se.pass.Name()), se.pass.NewHolding()
 	defer s.users.leave(se.pass.Name())
 	defer se.memory.Close()
@@ -262,6 +267,7 @@ func (se *session) sendFrame(calls []*call) error {
 		se.serverList, se.historyMs = serverList, historyMs
 		frame.Hello = se.server.hello()
 		frame.Hello.Tree = string(se.tree.id)
+		frame.Hello.Identity = se.identity
 		frame.Hello.HistoryMs = historyMs
 	}
 	var slots, charged int64

@@ -23,9 +23,9 @@ func TestTheKeysArePinnedAndApart(t *testing.T) {
 		}
 	}
 
-	const wantSettings = "horizon collection-off history trash restored-from bucket-full collector"
+	const wantSettings = "horizon collection-off history trash restored-from restore-id bucket-full collector"
 	got = strings.Join([]string{
-		HorizonKey, CollectionOffKey, HistoryKey, TrashKey, RestoredFromKey, BucketFullKey, CollectorKey,
+		HorizonKey, CollectionOffKey, HistoryKey, TrashKey, RestoredFromKey, restoreIDKey, BucketFullKey, CollectorKey,
 	}, " ")
 	if got != wantSettings {
 		t.Errorf("the settings are %q, want %q", got, wantSettings)

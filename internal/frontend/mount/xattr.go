@@ -21,7 +21,7 @@ import (
 const PlaceXattr = "system.coppice.place"
 
 // RootXattr is like PlaceXattr, but needs no server. After the NUL is the encoded api.Ref that the mount last had
-// for its root.
+// for its root. Before it is the id that the tree shares with the restores of its backups.
 const RootXattr = "system.coppice.root"
 
 // RefXattr is like RootXattr, but has the Ref of the entry that is asked, which may be the top of a bind mount.
@@ -82,7 +82,7 @@ func (f *fileSystem) GetXAttr(
 		if status := c.end(err); !status.Ok() {
 			return 0, status
 		}
-		return answerText(f.conn.Tree()+"\x00"+s.ref().GetPath(), dest)
+		return answerText(f.conn.TreeIdentity()+"\x00"+s.ref().GetPath(), dest)
 	}
 	if !strings.HasPrefix(name, userNamespace) {
 		return 0, fuse.ENOTSUP

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
@@ -31,7 +32,7 @@ func (c *Copier) resume(ctx context.Context, backedUp commitlog.Root) (commitlog
 			first.Rows = append(first.Rows, row)
 		}
 	}
-	first.Rows = append(first.Rows, access.SuspendAll(number))
+	first.Rows = append(first.Rows, access.SuspendAll(number), catalog.RestoreIDRow(commitlog.Nonce()|1))
 	canonical := first.Seal(0)
 	err = blockstore.PutCopies(ctx, patient(c.to), backedUp.Tree, first.Pack(),
 		commitlog.PackCommit(first.Hash, canonical))

@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -257,4 +258,47 @@ func TestASaveThatGoesOnFromUndoneBytesLeavesItsFileUnfinished(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestEachRestoreIsATreeOfItsOwnAndARecoveryIsNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &gapped{Cluster: New(t, objstore.NewMemory()), t: t}
+		g.Node = g.Lead("a", commit.Options{})
+		g.Do("put /f")
+		id := func() uint64 {
+			id, err := g.Log.Catalog(t.Context(), g.Latest()).RestoreID()
+			must(t, err)
+			return id
+		}
+		vault := objstore.NewMemory()
+		m, err := backup.NewCopier(g.Store, vault).Take(t.Context(), g.Register.Root(), func(*api.Damage) {})
+		must(t, err)
+		seen := map[uint64]string{}
+		for _, tree := range []string{"the original", "a restore", "another", "one of format 6", "another of format 6"} {
+			if tree != "the original" {
+				g.Kill()
+				store := objstore.NewMemory()
+				root, err := backup.NewCopier(vault, store).Restore(t.Context(), m)
+				must(t, err)
+				g.Cluster = At(t, store, root)
+				g.Node = g.Lead("restored", commit.Options{})
+			}
+			if strings.HasSuffix(tree, "format 6") {
+				w, rows := WriteOf(), commit.RowsOf(catalog.Change{Key: catalog.RestoreIDRow(1).Key, Delete: true})
+				w.Since = g.Latest().Number
+				if code := g.SendRequest(&commit.Request{Write: w, Amendment: &commit.Amendment{Change: rows}}).Code(); code != api.Code_OK {
+					t.Fatal(code)
+				}
+			}
+			before := id()
+			if other, taken := seen[before]; taken {
+				t.Errorf("%s has the id of %s", tree, other)
+			}
+			seen[before] = tree
+			g.recover()
+			if after := id(); after != before {
+				t.Errorf("a recovery changed the id of %s from %x to %x", tree, before, after)
+			}
+		}
+	})
 }

@@ -120,6 +120,7 @@ type Plan struct {
 
 	checkpoint *commitlog.Checkpoint
 	era        uint32           // The new register starts this one.
+	restoreID  uint64           // The tree keeps its catalog.RestoreID.
 	highest    uint64           // The bucket shows no commit with a higher number.
 	newest     []commitlog.ID   // These commits may lack a copy.
 	rows       []catalog.Change // These go with a checkpoint that has been rebuilt.
@@ -221,6 +222,10 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	if plan.Damaged > 0 && !cfg.AcceptLoss {
 		return nil, fmt.Errorf("%w: version %d is the newest that can be rebuilt", ErrLoss, state.Number)
 	}
+	plan.restoreID, err = s.loader.Catalog(ctx, state).RestoreID()
+	if err != nil && !errors.Is(err, api.Code_CORRUPT) { // Damage is for the check to report.
+		return nil, err
+	}
 	if s.rebuilt != nil && !cfg.DryRun {
 		cfg.Progress("storing the rebuilt tree")
 		plan.checkpoint, plan.rows, err = s.rebuilt.write(ctx, s.loader)
@@ -316,6 +321,9 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 	c.Rows = append(c.Rows, catalog.Settings.Set(catalog.CollectionOffKey, &catalog.Setting{Value: 1}))
 	if p.LostWrites {
 		c.Rows = append(c.Rows, access.SuspendAll(c.Number))
+	}
+	if p.restoreID != 0 {
+		c.Rows = append(c.Rows, catalog.RestoreIDRow(p.restoreID))
 	}
 	c.Rows = append(c.Rows, p.rows...)
 	for _, id := range p.checkpoint.Unremoved {

@@ -102,9 +102,6 @@ func (c *Conn) Options() Options { return c.link.config }
 // Servers returns the addresses of the servers that were given or have been discovered.
 func (c *Conn) Servers() []string { return c.link.known() }
 
-// Tree returns the identity of the tree that the servers have.
-func (c *Conn) Tree() string { return *c.link.tree.Load() }
-
 // Seen returns the newest version that this identity has been answered at.
 func (c *Conn) Seen() uint64 { return c.seen.Load() }
 

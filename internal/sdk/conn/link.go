@@ -51,9 +51,10 @@ type link struct {
 	current   atomic.Pointer[session]
 	newest    watermark // of any server, for Write.since
 	ids       atomic.Uint64
-	knocks    atomic.Uint64          // It chooses the server for the next knock.
-	historyMs atomic.Uint64          // by the last hello
-	tree      atomic.Pointer[string] // likewise
+	knocks    atomic.Uint64 // It chooses the server for the next knock.
+	historyMs atomic.Uint64 // by the last hello
+	tree      ownTree
+	hurry     chan struct{} // It ends the pause between two rounds of dials.
 	timeout   timeout
 	prober    prober
 	spare     spareCalls
@@ -70,18 +71,18 @@ type link struct {
 	mu          sync.Mutex
 	servers     []string // in the order in which they are tried
 	running     []string // by the last hello or, before one, as configured
+	named       []string // by the last hello, whether they run or not
 	destination string   // the last newcomer chosen
 	left        []string // These servers have been left lately, the last of them at leftAt.
 	leftAt      time.Time
 	failure     *api.Error    // of the last dial, if it failed
-	denied      bool          // Every server has denied the token, so requests fail without waiting for the next dial.
+	denied      bool          // Every server has refused the client, so requests fail without waiting for the next dial.
 	changed     chan struct{} // closed and replaced after each dial
 }
 
 func newLink(config Options) *link {
-	l := &link{config: config, done: make(chan struct{}), changed: make(chan struct{})}
+	l := &link{config: config, done: make(chan struct{}), changed: make(chan struct{}), hurry: make(chan struct{}, 1)}
 	l.ctx, l.stop = context.WithCancel(context.Background())
-	l.tree.Store(new(""))
 	l.knocks.Store(uint64(rand.Uint32()))
 	l.pinner = newConn(l)
 	for _, address := range config.Servers {
@@ -116,7 +117,10 @@ func (l *link) session(ctx context.Context) (*session, *api.Error) {
 			return s, nil
 		}
 		if denied && l.ctx.Err() == nil {
-			return nil, failure
+			if !l.config.TokenFile.hasAnother() {
+				return nil, failure
+			}
+			signal(l.hurry)
 		}
 		select {
 		case <-changed:
@@ -204,8 +208,11 @@ func (l *link) connect(old *session) *session {
 		wait += slack
 	}
 	var pause retry.Backoff
+	var denial *api.Error // It stands until a server says otherwise, since a denied client hears of no new servers.
 	for {
-		denied := true
+		token := l.config.TokenFile.Token()
+		var refusal *api.Error // This is the last of this round: a denial, or another tree.
+		allRefused := true
 		l.turnedAway, l.timedOut = false, false
 		for range l.known() {
 			address = l.after(address)
@@ -214,11 +221,23 @@ func (l *link) connect(old *session) *session {
 				s.end(errClosed())
 				return nil
 			}
-			l.publish(s, failure)
 			if s != nil {
+				l.publish(s, nil)
 				return s
 			}
-			denied = denied && failure.Code == api.Code_DENIED
+			told := api.Errorf(failure.Code, "", "server %s: %s", address, failure.Detail)
+			switch {
+			case l.retired(address):
+				told.Code = api.Code_UNAVAILABLE
+			case failure == errOtherTree:
+				refusal = told
+				told = api.Errorf(api.Code_UNAVAILABLE, "", "%s", told.Detail)
+			case failure.Code == api.Code_DENIED:
+				refusal, denial = told, told
+			default:
+				allRefused = false
+			}
+			l.publish(nil, told)
 			l.passOver(address)
 			if l.turnedAway { // The others have the same crowd.
 				break
@@ -228,22 +247,47 @@ func (l *link) connect(old *session) *session {
 			wait = min(2*wait, lastHelloWait)
 		}
 		most := maxDialBackoff + min(4*slack, api.MaxSlack)
-		if l.turnedAway {
+		switch {
+		case l.turnedAway:
 			pause.Ceiling, most = max(pause.Ceiling, minBusyBackoff/2), maxBusyBackoff
-		}
-		if denied {
+			denial = nil
+		case token != l.config.TokenFile.Token():
+			denial, pause = nil, retry.Backoff{}
+		case allRefused && refusal != nil:
 			most = maxDeniedBackoff
-			l.publishDenial()
+			l.publishDenial(refusal)
+		case denial != nil:
+			l.publish(nil, denial)
 		}
-		if !retry.Sleep(l.ctx, pause.Next(most)) || old.well() {
+		if !l.rest(pause.Next(most)) || old.well() {
 			return nil
 		}
 	}
 }
 
-func (l *link) publishDenial() {
+// retired reports whether only an earlier hello has named an address. Whatever has it now does not speak for the tree.
+func (l *link) retired(address string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return !slices.Contains(l.config.Servers, address) && !slices.Contains(l.named, address)
+}
+
+// rest pauses between two rounds of dials. It reports false if the link closes.
+func (l *link) rest(pause time.Duration) bool {
+	select {
+	case <-time.After(pause):
+		return true
+	case <-l.hurry:
+		return retry.Sleep(l.ctx, retry.Jitter(maxDialBackoff))
+	case <-l.ctx.Done():
+		return false
+	}
+}
+
+func (l *link) publishDenial(denial *api.Error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.failure = denial
 	l.denied = true
 	close(l.changed)
 	l.changed = make(chan struct{})
@@ -293,6 +337,7 @@ func (l *link) learn(s *session, hello *api.Hello) {
 	l.forgetLeft()
 	before := l.running
 	l.running = running
+	l.named = named
 	if s == l.current.Load() { // This hello brings news, so a server that it adds has come back.
 		l.left = slices.DeleteFunc(l.left, func(address string) bool {
 			return slices.Contains(running, address) && !slices.Contains(before, address)

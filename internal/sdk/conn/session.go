@@ -64,9 +64,9 @@ type flight struct {
 
 // dial opens a session, and waits for its hello.
 func (l *link) dial(address string, wait time.Duration) (*session, *api.Error) {
-	conn, err := l.config.Connect(address)
+	conn, err := l.config.Connect(address, grpc.WithPerRPCCredentials(&l.tree))
 	if err != nil {
-		return nil, api.Errorf(api.Code_INVALID, "", "server %s: %v", address, err)
+		return nil, api.Errorf(api.Code_INVALID, "", "%v", err)
 	}
 	s := &session{
 		link: l, address: address, token: l.config.TokenFile.Token(), conn: conn, sent: map[uint64]flight{},
@@ -79,10 +79,12 @@ func (l *link) dial(address string, wait time.Duration) (*session, *api.Error) {
 		l.timedOut = true
 		err = api.Errorf(api.Code_UNAVAILABLE, "", "no hello within %v", wait)
 	}
-	if err != nil {
-		failure := s.excuse(api.AsError(err))
+	if failure := api.AsError(err); failure != nil {
+		if failure != errOtherTree {
+			failure = s.excuse(failure)
+		}
 		s.end(failure)
-		return nil, api.Errorf(failure.Code, "", "server %s: %s", address, failure.Detail)
+		return nil, failure
 	}
 	go s.send()
 	go s.receive()
@@ -105,6 +107,8 @@ func (s *session) sayHello(ctx context.Context) (err error) {
 	switch {
 	case err != nil:
 		return broken(err)
+	case !s.link.tree.admit(frame.GetHello()):
+		return errOtherTree
 	case frame.GetHello().GetDraining():
 		return api.Errorf(api.Code_UNAVAILABLE, "", "it is about to stop")
 	case s.token != s.link.config.TokenFile.Token():
@@ -228,7 +232,6 @@ func (s *session) deliver(frame *api.Responses) {
 	s.link.newest.raise(frame.Version)
 	if frame.Hello != nil {
 		s.link.historyMs.Store(frame.Hello.HistoryMs)
-		s.link.tree.Store(new(frame.Hello.Tree))
 		s.link.learn(s, frame.Hello)
 	}
 	if frame.GetHello().GetDraining() {

@@ -65,6 +65,15 @@ func (f *TokenFile) Token() string {
 	return f.token
 }
 
+// hasAnother reports whether the file no longer has the token in use.
+func (f *TokenFile) hasAnother() bool {
+	if f == nil {
+		return false
+	}
+	next, err := readToken(f.path)
+	return err == nil && next != f.Token()
+}
+
 // replaces reports whether a failure may mean that a token has ended, and there is another to go on with.
 func (f *TokenFile) replaces(token string, failure *api.Error) bool {
 	if f == nil || failure.GetCode() != api.Code_DENIED || failure.GetPath() != "" {
