@@ -27,8 +27,11 @@ func (b Catalog) RestoreID() (uint64, error) {
 		return 0, err
 	}
 	gaps, err := b.Gaps()
-	return gaps.Newest(), err
+	return gaps.Newest() &^ 1, err
 }
+
+// WasDrawn reports whether a RestoreID is one that a restore has drawn. Only those are odd.
+func WasDrawn(restoreID uint64) bool { return restoreID%2 == 1 }
 
 // Identity returns the text that tells a tree from every other.
 func Identity(tree block.Layout, restoreID uint64) string {

@@ -65,7 +65,8 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 		Format: commitlog.Format,
 		ID:     fmt.Sprintf("%s-%08x", time.UnixMilli(state.TimeMs).UTC().Format("20060102T150405.000Z"), uint32(state.Head.Epoch.Nonce)),
 		Root:   commitlog.Root{Tree: root.Tree, Epoch: state.Head.Epoch, Head: state.Head}.Encode(),
-		Tree:   root.Tree, Version: root.Head.Number, TimeMs: state.TimeMs, Followed: c.Followed, RestoredFrom: closing.restoredFrom,
+		Tree:   root.Tree, Version: root.Head.Number, TimeMs: state.TimeMs, Followed: c.Followed,
+		RestoredFrom: closing.restoredFrom, RestoreID: closing.restoreID,
 	}
 	if err := c.wantOwnBackups(ctx, m); err != nil {
 		return nil, err
@@ -134,6 +135,7 @@ func load(ctx context.Context, log commitlog.Log, head commitlog.ID) (*commitlog
 type closingCommit struct {
 	object       []byte
 	restoredFrom uint64 // This is the tree's own catalog.RestoredFromKey, which it replaces.
+	restoreID    uint64
 }
 
 // closedState returns the state after a backup's own commit, which follows head.
@@ -144,6 +146,10 @@ func closedState(ctx context.Context, log commitlog.Log, head commitlog.ID) (*co
 	}
 	log.BlockStore.Guide(state.Number, state.Catalog, state.CatalogSince)
 	from, err := catalog.Settings.Get(log.Catalog(ctx, state), catalog.RestoredFromKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	restoreID, err := log.Catalog(ctx, state).RestoreID()
 	if err != nil {
 		return nil, nil, err
 	}
@@ -167,7 +173,7 @@ func closedState(ctx context.Context, log commitlog.Log, head commitlog.ID) (*co
 	}
 	canonical := c.Seal(0)
 	state, err = log.Advance(ctx, state, []*commitlog.Commit{c})
-	return state, &closingCommit{commitlog.PackCommit(c.Hash, canonical), from.Value.GetValue()}, err
+	return state, &closingCommit{commitlog.PackCommit(c.Hash, canonical), from.Value.GetValue(), restoreID}, err
 }
 
 // withObject is a store in which Get finds one more object, under each of its keys and always whole.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -46,8 +47,10 @@ type Manifest struct {
 	Added uint64 `json:"added,omitempty"`
 	// Followed says that a Follower took it, and may delete it.
 	Followed bool `json:"followed,omitempty"`
-	// RestoredFrom is the tree's catalog.RestoredFromKey. A restored tree keeps its ID, so only this tells it from the original.
+	// RestoredFrom is the tree's catalog.RestoredFromKey. A restored tree keeps its ID, so this tells it from the original.
 	RestoredFrom uint64 `json:"restored_from,omitempty"`
+	// RestoreID is the tree's catalog.RestoreID, which tells two restores of one backup apart. Formats before 7 left it out.
+	RestoreID uint64 `json:"restore_id,omitempty"`
 }
 
 // UnmarshalJSON looks at the format first, since the other fields of a later one may mean anything.
@@ -67,7 +70,13 @@ func (m *Manifest) UnmarshalJSON(data []byte) error {
 
 // sameTree reports whether two backups are of one tree, and not of two that a restore has parted.
 func (m *Manifest) sameTree(other *Manifest) bool {
-	return m.Tree == other.Tree && m.RestoredFrom == other.RestoredFrom
+	if m.Tree != other.Tree || m.RestoredFrom != other.RestoredFrom {
+		return false
+	}
+	if m.RestoreID == 0 || other.RestoreID == 0 { // A backup that has none is not of a tree that has drawn one.
+		return !catalog.WasDrawn(m.RestoreID | other.RestoreID)
+	}
+	return m.RestoreID == other.RestoreID
 }
 
 // treeName names the tree of a backup in an error.
@@ -75,7 +84,7 @@ func (m *Manifest) treeName() string {
 	if m.RestoredFrom == 0 {
 		return string(m.Tree)
 	}
-	return fmt.Sprintf("%s (restored from the backup whose ID ends in %08x)", m.Tree, uint32(m.RestoredFrom))
+	return fmt.Sprintf("%s (restored from the backup whose ID ends in %08x)", catalog.Identity(m.Tree, m.RestoreID), uint32(m.RestoredFrom))
 }
 
 // putJSON stores a value, followed by the hash of its encoding.

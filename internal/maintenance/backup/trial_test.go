@@ -40,6 +40,22 @@ func TestATrialRestoreDoesNotPushOutTheBackupsOfTheRealTree(t *testing.T) {
 	})
 }
 
+func TestTwoRestoresOfOneBackupDoNotShareAPlace(t *testing.T) {
+	withFirstBackup(t, func(w *world, vault objstore.Store, _ []string) {
+		trial, restored, place := w.restore(vault, ""), w.restore(vault, ""), hostile()
+		for range 2 {
+			restored.fill("/results")
+			_, _, err := restored.take(place)
+			w.must(err)
+			Pass(time.Minute)
+		}
+		trial.fill("/trial")
+		if _, _, err := trial.take(place); !errors.Is(err, api.Code_EXISTS) {
+			w.t.Errorf("the trial's backup gave %v", err)
+		}
+	})
+}
+
 // Each of the two begins before the listing shows a backup of the other.
 func TestAPruneRefusesAPlaceThatATreeSharesWithItsRestoredCopy(t *testing.T) {
 	withFirstBackup(t, func(w *world, vault objstore.Store, _ []string) {
