@@ -10,6 +10,9 @@ import (
 	"github.com/coppicefs/coppice/internal/core/extent"
 )
 
+// An mtime that is more than maxSkewNs ahead of the committer's clock has been set, and is not that of a write.
+const maxSkewNs = 60e9
+
 // Patch is Do for a patch. Copied holds the extents of each of its ranges of other files, by the index of the edit.
 func (e *Editor) Patch(op *api.Patch, copied map[int][]extent.Extent) (Effect, error) {
 	at, err := e.walkToFile(op)
@@ -61,6 +64,15 @@ func (e *Editor) patched(
 	}
 	if err := like.setMetadata(metadata); err != nil {
 		return patching{}, err
+	}
+	if op.GetSave().GetMtimeOfWrite() && former != like && like.Mtime < former.Mtime && former.Mtime <= e.timeMs*1e6+maxSkewNs {
+		unseen, err := e.unseen(op, former)
+		if err != nil {
+			return patching{}, err
+		}
+		if unseen {
+			like.Mtime = max(former.Mtime, e.timeMs*1e6)
+		}
 	}
 	file := e.updated(former, like)
 	e.work += patchWeight(former.Size, edits)
@@ -146,10 +158,11 @@ func (e *Editor) PatchToTrash(op *api.Patch, path string, start *Entry, copied m
 		file.setOwnership(start.rewrittenOwnership())
 		file = e.attached(e.updated(start, file))
 	}
-	if op.GetUnfinished() || op.GetDraft() || FromPart(op, start) {
-		file.setNameless(1)
+	if op.GetUnfinished() || FromPart(op, start) {
+		file.markAsPart()
 	}
 	if op.GetDraft() {
+		file.setNameless(1)
 		file.Changed = 0
 	}
 	return e.itemFrom(file, op, path, copied)
