@@ -130,12 +130,18 @@ func (f *fileSystem) newBody(s sight) *storedBody {
 
 func (f *fileSystem) dropBody(n *node) {
 	if n.body != nil {
-		if file := n.body.file.Load(); file != nil && file.Unchecked() {
-			n.unchecked = true
-		}
+		n.unchecked = n.hasUncheckedPages()
 		go n.body.close()
 		n.body = nil
 	}
+}
+
+func (n *node) hasUncheckedPages() bool {
+	if n.unchecked || n.body == nil {
+		return n.unchecked
+	}
+	file := n.body.file.Load()
+	return file != nil && file.Unchecked()
 }
 
 func (b *storedBody) close() {

@@ -48,6 +48,7 @@ type nodeRecord struct {
 	Parent          uint64
 	Name            string
 	NamedIn         uint64
+	Unchecked       bool
 	Named           bool // Lookups find it by that name.
 	Ref             *api.Ref
 	At              write.Target
@@ -275,7 +276,7 @@ func recordNode(n *node) nodeRecord {
 	a, may := n.attrs, n.allowance
 	r := nodeRecord{
 		Number: n.number, Lookups: n.lookups, ID: n.id, Kind: n.kind,
-		Dir: n.name.dir, Parent: n.name.node, Name: n.name.name, NamedIn: n.parent,
+		Dir: n.name.dir, Parent: n.name.node, Name: n.name.name, NamedIn: n.parent, Unchecked: n.hasUncheckedPages(),
 		Ref: n.ref, At: targetOf(n.at), Gone: slices.Index(goneReasons, n.gone), Touched: n.touched,
 		Mode: a.mode, Rdev: a.rdev, Size: a.size, Mtime: a.mtime, Ctime: a.ctime,
 		Owner: a.owner, Target: a.target, Xattrs: a.xattrs,
@@ -419,6 +420,7 @@ func (f *fileSystem) resume(s *snapshot, files []*openFile) {
 
 func (t *table) restoreNode(r nodeRecord) *node {
 	n := &node{number: r.Number, id: r.ID, kind: r.Kind, lookups: r.Lookups, name: kernelName{r.Dir, r.Parent, r.Name}, parent: r.NamedIn}
+	n.unchecked = r.Unchecked
 	n.nodeState = nodeState{
 		ref: r.Ref, at: sightOfTarget(r.At), gone: goneReasons[r.Gone], touched: r.Touched,
 		attrs:         attrs{r.Mode, r.Size, r.Mtime, r.Ctime, r.Owner, r.Rdev, r.Target, r.Xattrs},
