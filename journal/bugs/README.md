@@ -29,6 +29,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`find | xargs -n 1 rm -r` took an arrival](rm-of-each-listed-directory-swallows-an-arrival.md)
 - [`rsync --delete` took an arrival in silence](rsync-delete-swallows-an-arrival-in-silence.md)
 - [A queue's consumer was refused every job after its first](queue-consumer-is-refused-after-a-glob-above.md)
+- [rclone's own retry swallowed an arrival](rclone-delete-swallows-an-arrival.md)
+- [Other loops swallowed an arrival](rm-loop-swallows-an-arrival-by-other-routes.md)
+- [A loop over the output of ls swallowed an arrival](rm-of-each-listed-directory-swallows-an-arrival.md)
+- [The consumer of two queues was refused](consumer-of-two-queues-is-refused.md)
+- [Removals by name were taken for one delete](removals-by-name-are-taken-for-a-walk.md)
+- [The clean-up of a second task was refused](clean-up-of-a-second-directory-is-refused.md)
 - [A script could not remove what it had renamed itself](make-cannot-remove-what-it-renamed.md)
 - [A `stat` undid the last byte of a mapping](mapped-last-byte-is-undone.md)
 - [A second `msync` in an outage dropped its pages](msync-in-an-outage-drops-pages.md)
@@ -39,6 +45,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [The kernel's pages turned off the check of an imported file](peek-turns-off-the-check-of-an-import.md)
 - [A file that was removed under two writers came back without one's bytes](removed-under-two-writers-loses-a-write.md)
 - [A file that was restored while it was open stayed unfinished](restored-while-open-stays-unfinished.md)
 - [A restore missed an open file's last bytes, or brought back an earlier file](restore-picks-the-wrong-saved-item.md)
@@ -254,6 +261,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A request for something else was carried out as a plain put or delete](s3-took-another-request-for-a-plain-put.md)
 - [A delete by prefix took a run that had been swapped in](s3-delete-swallows-a-file-moved-in-meanwhile.md)
 - [An S3 client could not delete a new prefix that it had just listed](s3-cannot-delete-a-new-prefix-that-it-has-just-listed.md)
+- [Through S3, the clean-up of a second prefix was refused](s3-clean-up-of-a-second-prefix-is-refused.md)
 - [An abort in a bucket's clone ended the original's upload](s3-abort-in-a-clone-spoils-the-upload.md)
 
 **Wrong answers**
@@ -306,6 +314,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A rehearsed restore pushed out the backups of the real one](trial-restore-pushes-out-the-real-backups.md)
+- [`backup get` stopped at a lost block of a directory](backup-get-stops-at-a-lost-block.md)
+- [One rotted bit in a manifest voided its backup](one-rotted-manifest-voids-a-backup.md)
+- [One 404 dropped a pack from a backup that was listed as complete](one-404-drops-a-pack-from-a-complete-backup.md)
 - [A backup to SeaweedFS stored a body that was damaged on the way](backup-stores-a-body-damaged-on-the-way.md)
 - [One lost list made a whole backup useless](one-lost-list-voids-a-backup.md)
 - [A backup replaced a lost pack by a damaged one, and gave it a new hash](backup-copies-damage-over-a-lost-pack.md)
@@ -325,6 +337,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [Backups at PLACE/backups spoilt those at PLACE](a-place-within-a-place-spoils-its-listing.md)
+- [A prune was refused for one rotted copy of two](prune-is-refused-for-one-rotted-spare.md)
 - [A file that was closed before a backup was unfinished in it](backup-has-a-closed-file-unfinished.md)
 - [Under `--ack replicated`, `backup get` failed and every backup was a full one](backups-of-a-replicated-tree-could-not-be-read.md)
 - [A gateway's page acknowledged a delete](a-gateways-page-acknowledged-a-delete.md)
@@ -335,10 +349,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Access**
 
+- [`backup get` changed modes](backup-get-changes-modes.md)
 - [A restore revived revoked tokens, and preferred an incomplete backup](a-restore-revived-revoked-tokens.md)
 
 **Waits, refusals and cost**
 
+- [`backup` ignored AWS_REGION](backup-ignores-the-sdks-region.md)
 - [A wrong clock stopped `backup` and `recover`](clock-skew-stops-backup-and-recover.md)
 - [A follower never backed up again after `relocate`, and never exited](follower-never-backs-up-after-relocate.md)
 - [A backup's work follows the size of the tree](a-backup-asks-about-every-chunk.md)
@@ -374,6 +390,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A full place of backups stopped collection](full-backup-place-stops-collection.md)
 - [A collection took a sound pack for corrupt](a-collection-took-a-sound-pack-for-corrupt.md)
 - [A damaged pack in memory failed every trace](a-damaged-pack-in-memory-failed-every-trace.md)
 - [A killed collection forgot the uploads that it had spared](a-killed-collection-forgets-the-uploads-that-it-spared.md)
@@ -399,6 +416,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A frozen server could publish after `recover`](a-frozen-server-published-after-recover.md)
 - [A repair could spoil a pack, and could not find a block that compaction had moved](a-repair-goes-by-object.md)
 - [A repair overwrote a pack that the store was only hiding](a-repair-overwrites-a-hidden-pack.md)
 - [A repair overwrote the last good copy of a block](a-repair-overwrote-the-last-good-copy-of-a-block.md)
@@ -408,6 +426,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A repair wrote into another tree's store](repair-writes-into-another-trees-store.md)
+- [A proxy's 404 to a HEAD passed for lost data](proxys-404-to-a-head-passes-for-lost-data.md)
+- [`discard` cut off the jobs in sound subdirectories](discard-cuts-off-jobs-in-sound-subdirectories.md)
 - [A mount went on showing bytes that a recovery had undone](mount-keeps-undone-bytes-after-recover.md)
 - [A reader got the start of an undone file and the end of its successor](reader-mixes-two-files-after-recover.md)
 - [A resumed `fsck --imports` skipped what had been checked without that flag](resumed-fsck-skips-the-imports.md)
@@ -426,6 +447,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [`discard` hung in a full bucket](discard-hangs-in-a-full-bucket.md)
+- [Under `replicated`, `relocate` was refused for good](relocate-is-refused-for-good-under-replicated.md)
 - [A lost directory with an unfinished file could not be discarded, and stopped `stat /`](a-lost-directory-with-an-unfinished-file-could-not-be-discarded.md)
 - [A damaged record of an epoch stopped `recover`](a-damaged-epoch-record-stopped-recover.md)
 - [A failed release was not made good during a wait](a-failed-release-was-not-made-good-during-a-wait.md)
@@ -477,6 +500,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
+- [A denied client's call hung once the members were replaced](call-hangs-after-members-are-replaced.md)
+- [A client failed over into another tree](client-fails-over-into-another-tree.md)
 - [Damaged bytes of a large imported object were returned as data](damaged-range-of-an-import-is-returned.md)
 - [A refused `WriteAt` was saved in part](failed-writeat-is-saved-in-part.md)
 - [A kept `SaveTo` was resaved into its source](kept-saveto-is-resaved-into-its-source.md)
@@ -685,11 +710,14 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [Two old disks lost writes in silence](two-old-disks-lose-writes.md)
+- [One passing 400 turned the check of uploads off](one-passing-400-turns-the-upload-check-off.md)
 - [One unreadable object made an import drop every object's version](import-drops-versions-for-one-unreadable-object.md)
 - [`recover` dropped the writes that were made without a block](recover-dropped-the-writes-made-without-a-block.md)
 
 **Wrong answers**
 
+- [An import used versions that it might not read](import-uses-versions-that-it-may-not-read.md)
 - [Files that had just been imported looked years old to `find`](imported-files-look-years-old-to-find.md)
 - [An import from SeaweedFS brought back deleted objects](import-brings-back-a-deleted-object.md)
 - [After a failover, a part could reach the trash as a whole file](a-repeated-patch-forgot-that-its-start-was-a-part.md)
@@ -708,6 +736,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A proxy's limit on bodies went unseen](proxys-limit-on-bodies-goes-unseen.md)
+- [One member that was cut off stopped `fsck`, `gc` and `import`](one-cut-off-member-stops-fsck-gc-and-import.md)
+- [An old server that `upgrade` had missed stopped all writes](old-server-missed-by-upgrade-stops-writes.md)
+- [A renewed file of credentials was not read again](rotated-credentials-file-is-not-read-again.md)
+- [The probe never passed a store that takes one write a second to a key](probe-never-passes-one-write-a-second.md)
+- [A proxy's own page for 404 stopped `init`, `recover` and `prune`](proxys-own-404-page-stops-the-tree.md)
+- [One slow disk kept the register from forming](one-slow-disk-keeps-the-register-from-forming.md)
 - [A committer whose log could not be written stopped all writes](a-committer-whose-log-blocks-stops-all-writes.md)
 - [An endpoint that named its usual port spoiled every signed URL](endpoint-with-its-default-port-breaks-large-files.md)
 - [Credentials that were renewed late failed a read at once](late-credentials-fail-a-mount-at-once.md)
