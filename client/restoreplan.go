@@ -201,6 +201,8 @@ func (p *restorePlan) choose(items []*TrashItem, last *TrashItem) error {
 		case holds(item, p.path):
 			p.filled[cmp.Or(item.Path, item.HiddenPath)] = true
 		case !api.Within(item.Path, p.path): // It is a directory above, and took no file of the path with it.
+		case isHome(item) && p.saved[item.Path] != nil && item.Entry.GetBorn() > p.saved[item.Path].Entry.GetBorn():
+			p.saved[item.Path] = item // The newer item is of a file that this one had replaced.
 		case !whole && savedToTrash(item) && p.saved[item.Path] == nil && !p.claimed(item):
 			p.saved[item.Path] = item
 		case !whole && savedToTrash(item) && p.saved[item.Path] == nil && p.chosen[item.Path] == nil:

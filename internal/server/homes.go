@@ -45,12 +45,13 @@ func (c content) id() namespace.ID { return namespace.ID(c.GetId()) }
 // home is the newest state of a content.
 type home struct {
 	content
-	file    *namespace.Entry  // It is nil if the content has only been followed to its next id and birth.
-	path    string            // The tree had it there last.
-	lostAt  string            // It is set if the content was restored to another path than this, and has left the tree again.
-	found   *commit.FoundHome // It is nil if the tree still has it.
-	at      *api.FileAt       // A version has the file there. If this is nil, only the trash has.
-	trashID string            // It is set if the file is an item by itself.
+	file     *namespace.Entry  // It is nil if the content has only been followed to its next id and birth.
+	path     string            // The tree had it there last.
+	lostAt   string            // It is set if the content was restored to another path than this, and has left the tree again.
+	found    *commit.FoundHome // It is nil if the tree still has it.
+	at       *api.FileAt       // A version has the file there. If this is nil, only the trash has.
+	replaced bool              // Another content has its id.
+	trashID  string            // It is set if the file is an item by itself.
 }
 
 // homeSearch looks for the home of one save, in one state.
@@ -120,7 +121,7 @@ func (s homeSearch) step(c content) (home, error) {
 	}
 	h.content = now
 	if isReplaced {
-		h.found.TrashedIn = 0
+		h.found.TrashedIn, h.replaced = 0, true
 		return h, nil
 	}
 	restore, rest, err := rows.RestoreOf(h.found.GetTrashedIn(), h.found.GetTrashedAt(), c.born)

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -100,6 +101,7 @@ func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commi
 		return c.prepareOwnStart(ctx, who, op)
 	}
 	unsent, err := c.shareOf(searching, h, op)
+	parts := errors.Is(err, namespace.ErrCollides)
 	if isTransient(err) {
 		return nil, unprepared(err)
 	}
@@ -115,10 +117,26 @@ func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commi
 	}
 	// The writer may not know of a move or a chmod, and its item in the trash must undo neither.
 	external.LastPath, external.LastMetadata = cmp.Or(h.lostAt, h.path), h.file.Metadata()
+	save := op.GetPatch().GetSave()
+	mayChangeHome := save.GetSent() != nil && c.mayWrite(h.path)
+	if unsent == nil && h.found != nil && !h.replaced && (parts || save.GetOutput().GetRivals()) { // The writer cannot see that its own file has a hole where a rival's bytes are.
+		lacks, err := t.reader(searching).LacksRivals(op.GetPatch(), h.file)
+		if err != nil {
+			return nil, unprepared(err)
+		}
+		save.Partial = save.GetPartial() || lacks
+	}
+	if parts && mayChangeHome && h.file.WaitsFor(save.GetWriter(), h.replaced) {
+		external.Left, failure = c.prepareHome(ctx, who, latest, h)
+		if failure != nil {
+			return nil, failure
+		}
+		external.Left.Home = h.found
+	}
 	if unsent == nil {
 		return external, nil
 	}
-	if unsent.GetSave().GetSent() != nil && c.mayWrite(h.path) {
+	if mayChangeHome {
 		external.Home, external.HomeInTree = h.found, h.found == nil
 	}
 	if h.hasReturned(op) {
@@ -159,6 +177,7 @@ func (h home) hasReturned(op *api.Op) bool {
 }
 
 // shareOf returns what a save has to do to its home, or nil if its writer must keep a file of its own.
+// It fails as namespace.ErrCollides if that is because of its rivals.
 func (c *call) shareOf(ctx context.Context, h home, op *api.Op) (*api.Patch, error) {
 	patch := op.GetPatch()
 	if h.hasReturned(op) && (patch.GetSave().GetSent() == nil || !c.mayWrite(h.path)) {
@@ -172,7 +191,7 @@ func (c *call) shareOf(ctx context.Context, h home, op *api.Op) (*api.Patch, err
 	if unsent == nil || h.found == nil {
 		return unsent, nil
 	}
-	if parts, err := c.session.tree.reader(ctx).PartsFrom(h.file, unsent); parts || err != nil {
+	if err := c.session.tree.reader(ctx).CheckShare(h.file, h.replaced, unsent); err != nil {
 		return nil, err
 	}
 	return unsent, nil

@@ -73,22 +73,55 @@ func (e *Entry) hasForgotten(op *api.Patch) bool {
 	return found && e.mayHaveForgotten(op, floor.Opened)
 }
 
-// PartsFrom reports whether the writer of a save can no longer share a home that is outside the tree with its rivals.
-// It cannot read that, so bytes of theirs under its edits count as different from its own if either are in chunks.
-func (r Reader) PartsFrom(home *Entry, op *api.Patch) (bool, error) {
+// CheckShare fails as ErrCollides if the writer of a save can no longer share a home that is outside the tree with its
+// rivals. It cannot read that, so bytes of theirs under its edits count as different from its own if either are in
+// chunks. Rivals never share a home that has been replaced, since one of them may have done that by starting again.
+func (r Reader) CheckShare(home *Entry, replaced bool, op *api.Patch) error {
 	w, _ := home.recordAtHome(op.GetSave().GetWriter())
 	output := op.GetSave().GetOutput()
 	switch {
-	case wasCut(op, w) || output.GetParts() || (output != nil && home.isPart()):
-		return true, nil
-	case output == nil || (!output.GetRivals() && !w.Rival) || op.Empties():
-		return false, nil
+	case output == nil || (!output.GetRivals() && !w.Rival):
+		return nil
+	case replaced || wasCut(op, w) || output.GetParts() || home.isPart():
+		return ErrCollides
+	case op.Empties():
+		return nil
 	}
 	equal, err := r.equalIn(home, op)
 	if err != nil {
-		return false, err
+		return err
 	}
-	return r.hasBytesIn(op, home, touches(op).Without(output.GetSaved()).Without(equal))
+	meets, err := r.hasBytesIn(op, home, touches(op).Without(output.GetSaved()).Without(equal))
+	if meets {
+		return ErrCollides
+	}
+	return err
+}
+
+// WaitsFor reports whether a home needs to hear that a writer has parted from it. See LeaveHome.
+func (e *Entry) WaitsFor(name uint64, replaced bool) bool {
+	w, found := e.recordAtHome(name)
+	return found && !w.Resting && !e.isPart() && (w.Rival || !replaced)
+}
+
+// LeaveHome is SaveAtHome for a writer who parts from its rivals. If it leaves bytes behind, the home is a mix.
+func (e *Editor) LeaveHome(name uint64, home Displaced) (Effect, error) {
+	opened := home.Start.Opened(home.ID)
+	file := e.nextHome(home.Start.adopting(name, opened), home.ID)
+	w, _ := file.FindWriter(name, opened)
+	if !w.Rival {
+		file.markAsPart()
+	}
+	w.rest(e.version)
+	file.SetWriter(w)
+	return e.savedItem(file, nil, home, nil)
+}
+
+// nextHome returns a copy of a home, for a new item. That keeps the content's id and birth.
+func (e *Editor) nextHome(former *Entry, id ID) *Entry {
+	file := e.attached(former)
+	file.ident = &identity{shift: id, born: former.Born()}
+	return file
 }
 
 // equalIn returns where the inline edits of a patch write the inline bytes that a file has already.
@@ -136,7 +169,7 @@ func (e *Entry) CheckRivalsKnown(op *api.Patch) error {
 // IsBaseOf reports whether a home has just the bytes that the writer of a save has seen.
 func (e *Entry) IsBaseOf(op *api.Patch) bool { return baseContent(op) == e.fingerprint() }
 
-// SaveAtHome returns the change that puts the next state of a home in the trash. The item keeps the content's birth.
+// SaveAtHome returns the change that puts the next state of a home in the trash.
 // The change has no type if the save leaves the home as it is.
 func (e *Editor) SaveAtHome(op *api.Patch, home Displaced, copied map[int][]extent.Extent, live Liveness) (Effect, error) {
 	op = proto.CloneOf(op)
@@ -153,8 +186,7 @@ func (e *Editor) SaveAtHome(op *api.Patch, home Displaced, copied map[int][]exte
 	if err != nil {
 		return Effect{}, err
 	}
-	file := e.attached(e.updated(former, like))
-	file.ident = &identity{shift: home.ID, born: former.Born()}
+	file := e.nextHome(e.updated(former, like), home.ID)
 	if home.Replaced {
 		file.dropIdleRivals(save)
 	}

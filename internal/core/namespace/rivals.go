@@ -213,16 +213,37 @@ func (e *Editor) startsAfresh(op *api.Patch, file *Entry, w Writer, opened uint6
 	return written || err != nil
 }
 
+// closedMark is a resting record that is no writer's. It says that the file is just the output of a rival who has
+// finished, so it would be whole without the others.
+var closedMark = Writer{Name: partMark.Name, Opened: 4, Resting: true}
+
+// noteClosed keeps the closedMark of a file true. Like has the records that a save leaves, and is not yet shared.
+func noteClosed(op *api.Patch, former, like *Entry) {
+	save, output := op.GetSave(), op.GetSave().GetOutput()
+	if _, marked := like.FindWriter(closedMark.Name, closedMark.Opened); marked {
+		if !like.Unfinished() || op.Appends() || len(touches(op).Without(output.GetEqual())) > 0 {
+			like.RemoveWriter(closedMark)
+		}
+	}
+	if !output.GetRivals() || !like.Unfinished() || save.GetStage() != api.Save_FINISHED {
+		return
+	}
+	if w, _ := former.recordAtHome(save.GetWriter()); !w.Rival && len(byteset.Between(0, former.Size).Without(output.GetSaved())) == 0 {
+		like.SetWriter(closedMark)
+	}
+}
+
 // PartRivals comes before a save takes the place of its rivals' file, which is to go to the trash as a whole one if
-// they have finished. So those who have no byte in it come to rest. The save's writer also does if the others' bytes go
+// they have finished. So those who have no byte in it come to rest. The save's writer also does if the file has the
+// closedMark, or if the others' bytes go
 // straight on from a start that it has in common with them. Otherwise the file is a mix, which no rival goes on from.
 func (e *Editor) PartRivals(op *api.Patch) (Effect, error) {
 	at, err := e.walkToEntry(op.GetPath(), 0)
 	if err != nil {
 		return Effect{}, err
 	}
-	common := false
-	if saved := op.GetSave().GetOutput().GetSaved(); len(saved) == 0 {
+	_, common := at.entry.FindWriter(closedMark.Name, closedMark.Opened)
+	if saved := op.GetSave().GetOutput().GetSaved(); len(saved) == 0 || common {
 		common = true
 	} else if len(saved) == 2 && saved[0] == 0 && op.GetSave().GetOutput().GetCommon() {
 		common, err = e.reader().hasBytesIn(op, at.entry, byteset.Between(saved[1], saved[1]+1))
@@ -289,5 +310,10 @@ func Gaps(op *api.Patch) byteset.Set {
 
 // LacksRivals reports whether WithoutRivals leaves a hole where the start of a save has bytes.
 func (e *Editor) LacksRivals(op *api.Patch, start *Entry) (bool, error) {
-	return e.reader().hasBytesIn(op, start, Gaps(op))
+	return e.reader().LacksRivals(op, start)
+}
+
+// LacksRivals is Editor.LacksRivals, for any file that the rivals have shared.
+func (r Reader) LacksRivals(op *api.Patch, file *Entry) (bool, error) {
+	return r.hasBytesIn(op, file, Gaps(op))
 }

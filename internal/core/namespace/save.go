@@ -128,6 +128,7 @@ func (e *Editor) writersAfter(op *api.Patch, former *Entry, last Writer, opened 
 		w.Rival = true
 		like.SetWriter(w)
 	}
+	noteClosed(op, former, like)
 	return like, nil
 }
 

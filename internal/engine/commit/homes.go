@@ -6,6 +6,7 @@ package commit
 import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/trash"
 )
@@ -31,6 +32,54 @@ func (tx transaction) checkHome(index int, save *api.Save, found *FoundHome) err
 		return errNeedsStart
 	}
 	return nil
+}
+
+// saveAtHome is saveToTrash for a start that is a home.
+func (tx transaction) saveAtHome(index int, op *api.Patch, s start, place trashPlace) (*api.Patched, error) {
+	copied, err := tx.copyRanges(index, op)
+	if err != nil {
+		return nil, err
+	}
+	effect, err := tx.tree.SaveAtHome(op, place.Displaced, copied, claims.Liveness(tx.draft.Catalog()))
+	if err != nil || effect.Type == 0 {
+		return &api.Patched{Result: api.Save_DISPLACED}, err
+	}
+	patched := &api.Patched{Result: api.Save_DISPLACED, Size: effect.Displaced.Size, TrashId: tx.nextTrashID()}
+	return patched, tx.recordHome(index, s, place, effect)
+}
+
+// leaveHome tells a home, unless that is nil, that the writer of a save has parted from it.
+func (tx transaction) leaveHome(index int, op *api.Patch, home *ExternalSubtree, place trashPlace) (err error) {
+	if home == nil || home.GetRefusal() != nil {
+		return nil
+	}
+	if err := tx.checkHome(index, op.GetSave(), home.GetHome()); err != nil {
+		return err
+	}
+	if err := tx.secure(home, nil); err != nil {
+		return err
+	}
+	place.Start, err = home.decode()
+	if err != nil {
+		return err
+	}
+	if err := place.Start.CheckRivalsKnown(op); err != nil {
+		return err
+	}
+	effect, err := tx.tree.LeaveHome(op.GetSave().GetWriter(), place.Displaced)
+	if err != nil {
+		return err
+	}
+	return tx.recordHome(index, start{file: place.Start, external: home}, place, effect)
+}
+
+// recordHome records the change that makes the next state of a home.
+func (tx transaction) recordHome(index int, s start, place trashPlace, effect namespace.Effect) error {
+	home := &catalog.Home{Path: place.last, TrashId: tx.nextTrashID(), ItemPath: place.Path}
+	if err := tx.recordFrom(s, effect); err != nil {
+		return err
+	}
+	return tx.setHome(index, home)
 }
 
 // setHome records where a save has left its content.

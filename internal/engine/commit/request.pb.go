@@ -168,12 +168,13 @@ type ExternalSubtree struct {
 	// a file of just that range, which refers to chunks but to no block.
 	Edit uint32 `protobuf:"varint,8,opt,name=edit" json:"edit,omitempty"`
 	// For the start of a save whose file is gone: where that was last, and its mode and attributes then, if they are known.
-	LastPath      string        `protobuf:"bytes,9,opt,name=last_path,json=lastPath" json:"last_path,omitempty"`
-	LastMetadata  *api.Metadata `protobuf:"bytes,10,opt,name=last_metadata,json=lastMetadata" json:"last_metadata,omitempty"`
-	Path          string        `protobuf:"bytes,20,opt,name=path" json:"path,omitempty"`                                  // where it was in its version; empty if it is from the trash
-	TrashId       string        `protobuf:"bytes,21,opt,name=trash_id,json=trashId" json:"trash_id,omitempty"`             // of the start of a save, if that is an item by itself
-	Home          *FoundHome    `protobuf:"bytes,22,opt,name=home" json:"home,omitempty"`                                  // set if the start of a save is its home
-	HomeInTree    bool          `protobuf:"varint,23,opt,name=home_in_tree,json=homeInTree" json:"home_in_tree,omitempty"` // The start is the writer's own only because its home was in the tree.
+	LastPath      string           `protobuf:"bytes,9,opt,name=last_path,json=lastPath" json:"last_path,omitempty"`
+	LastMetadata  *api.Metadata    `protobuf:"bytes,10,opt,name=last_metadata,json=lastMetadata" json:"last_metadata,omitempty"`
+	Path          string           `protobuf:"bytes,20,opt,name=path" json:"path,omitempty"`                                  // where it was in its version; empty if it is from the trash
+	TrashId       string           `protobuf:"bytes,21,opt,name=trash_id,json=trashId" json:"trash_id,omitempty"`             // of the start of a save, if that is an item by itself
+	Home          *FoundHome       `protobuf:"bytes,22,opt,name=home" json:"home,omitempty"`                                  // set if the start of a save is its home
+	Left          *ExternalSubtree `protobuf:"bytes,24,opt,name=left" json:"left,omitempty"`                                  // the home, if the writer of a save parts from it
+	HomeInTree    bool             `protobuf:"varint,23,opt,name=home_in_tree,json=homeInTree" json:"home_in_tree,omitempty"` // The start is the writer's own only because its home was in the tree.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +296,13 @@ func (x *ExternalSubtree) GetTrashId() string {
 func (x *ExternalSubtree) GetHome() *FoundHome {
 	if x != nil {
 		return x.Home
+	}
+	return nil
+}
+
+func (x *ExternalSubtree) GetLeft() *ExternalSubtree {
+	if x != nil {
+		return x.Left
 	}
 	return nil
 }
@@ -611,7 +619,7 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\x06starts\x18\x15 \x03(\v2\x1f.coppice.commit.ExternalSubtreeR\x06starts\x12!\n" +
 	"\x04poll\x18\x1e \x01(\v2\r.coppice.PollR\x04poll\x12<\n" +
 	"\tquestions\x18\x1f \x03(\v2\x1e.coppice.commit.ClientQuestionR\tquestions\x12$\n" +
-	"\x05knock\x18  \x01(\v2\x0e.coppice.LeaseR\x05knock\"\xdd\x03\n" +
+	"\x05knock\x18  \x01(\v2\x0e.coppice.LeaseR\x05knock\"\x92\x04\n" +
 	"\x0fExternalSubtree\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x18\n" +
@@ -627,7 +635,8 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	" \x01(\v2\x11.coppice.MetadataR\flastMetadata\x12\x12\n" +
 	"\x04path\x18\x14 \x01(\tR\x04path\x12\x19\n" +
 	"\btrash_id\x18\x15 \x01(\tR\atrashId\x12-\n" +
-	"\x04home\x18\x16 \x01(\v2\x19.coppice.commit.FoundHomeR\x04home\x12 \n" +
+	"\x04home\x18\x16 \x01(\v2\x19.coppice.commit.FoundHomeR\x04home\x123\n" +
+	"\x04left\x18\x18 \x01(\v2\x1f.coppice.commit.ExternalSubtreeR\x04left\x12 \n" +
 	"\fhome_in_tree\x18\x17 \x01(\bR\n" +
 	"homeInTree\"[\n" +
 	"\tFoundHome\x12\x10\n" +
@@ -697,14 +706,15 @@ var file_internal_engine_commit_request_proto_depIdxs = []int32{
 	9,  // 11: coppice.commit.ExternalSubtree.refusal:type_name -> coppice.Error
 	12, // 12: coppice.commit.ExternalSubtree.last_metadata:type_name -> coppice.Metadata
 	2,  // 13: coppice.commit.ExternalSubtree.home:type_name -> coppice.commit.FoundHome
-	5,  // 14: coppice.commit.Amendment.expect:type_name -> coppice.commit.Row
-	5,  // 15: coppice.commit.Amendment.change:type_name -> coppice.commit.Row
-	13, // 16: coppice.commit.ClientQuestion.question:type_name -> coppice.Question
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	1,  // 14: coppice.commit.ExternalSubtree.left:type_name -> coppice.commit.ExternalSubtree
+	5,  // 15: coppice.commit.Amendment.expect:type_name -> coppice.commit.Row
+	5,  // 16: coppice.commit.Amendment.change:type_name -> coppice.commit.Row
+	13, // 17: coppice.commit.ClientQuestion.question:type_name -> coppice.Question
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_commit_request_proto_init() }

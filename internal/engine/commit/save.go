@@ -273,11 +273,11 @@ func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, erro
 	return patched, nil
 }
 
-// saveToTrash puts the writer's own file in the trash. Other has its id, and the file that has replaced it, if any.
+// saveToTrash makes a save to its home, or else to the writer's own file, and puts that in the trash.
+// Other has the file's id, and the file that has replaced it, if any.
 func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Found) (*api.Patched, error) {
-	patched := &api.Patched{Result: api.Save_DISPLACED}
 	if len(op.GetEdits()) == 0 && op.GetSave().GetStage() == api.Save_WRITING {
-		return patched, nil
+		return &api.Patched{Result: api.Save_DISPLACED}, nil
 	}
 	s, err := tx.takeSaveStart(index, op)
 	if err != nil {
@@ -286,10 +286,47 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	if s.external.GetHomeInTree() && other.Entry == nil {
 		return nil, errNeedsStart
 	}
+	place := trashPlace{last: s.external.GetLastPath()}
+	if rights := tx.GetRights(); place.last == "" || (rights != nil && !access.MayWrite(rights, place.last)) {
+		place.last = op.GetPath()
+	}
+	place.Displaced = namespace.Displaced{ID: other.ID, Start: s.file, Last: s.external.GetLastMetadata()}
+	if other.Entry != nil {
+		place.Last, place.Replaced = other.Metadata(), true
+	}
+	place.Path, err = tx.pathInTrash(place.last)
+	if err != nil {
+		return nil, err
+	}
+	if s.isHome() {
+		return tx.saveAtHome(index, op, s, place)
+	}
+	// As in the tree, a writer who parts has the newer file only if it has edits.
+	if len(op.GetEdits()) > 0 {
+		if err := tx.leaveHome(index, op, s.external.GetLeft(), place); err != nil {
+			return nil, err
+		}
+		return tx.saveOwnFile(index, op, s, place)
+	}
+	patched, err := tx.saveOwnFile(index, op, s, place)
+	if err != nil {
+		return nil, err
+	}
+	return patched, tx.leaveHome(index, op, s.external.GetLeft(), place)
+}
+
+// trashPlace says what item a save is to make.
+type trashPlace struct {
+	namespace.Displaced
+	last string // The tree had the file there last.
+}
+
+// saveOwnFile is saveToTrash for a writer who shares no home.
+func (tx transaction) saveOwnFile(index int, op *api.Patch, s start, place trashPlace) (*api.Patched, error) {
+	patched := &api.Patched{Result: api.Save_DISPLACED, FromPart: s.lost && len(op.GetEdits()) > 0}
 	op = proto.CloneOf(op)
-	patched.FromPart = s.lost && len(op.GetEdits()) > 0
 	op.Save.Partial = op.Save.Partial || s.lost
-	if s.file != nil && !s.isHome() && op.GetSave().GetOutput().GetRivals() {
+	if s.file != nil && op.GetSave().GetOutput().GetRivals() {
 		lacks, err := tx.tree.LacksRivals(op, s.file)
 		if err != nil {
 			return nil, err
@@ -297,34 +334,11 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 		op.Save.Partial = op.Save.Partial || lacks
 		op.Edits = namespace.WithoutRivals(op)
 	}
-	path := s.external.GetLastPath()
-	if rights := tx.GetRights(); path == "" || (rights != nil && !access.MayWrite(rights, path)) {
-		path = op.GetPath()
-	}
-	itemPath, err := tx.pathInTrash(path)
-	if err != nil {
-		return nil, err
-	}
 	copied, err := tx.copyRanges(index, op)
 	if err != nil {
 		return nil, err
 	}
-	own := namespace.Displaced{ID: other.ID, Path: itemPath, Start: s.file, Last: s.external.GetLastMetadata()}
-	if other.Entry != nil {
-		own.Last, own.Replaced = other.Metadata(), true
-	}
-	if s.isHome() {
-		effect, err := tx.tree.SaveAtHome(op, own, copied, claims.Liveness(tx.draft.Catalog()))
-		if err != nil || effect.Type == 0 {
-			return patched, err
-		}
-		patched.Size, patched.TrashId = effect.Displaced.Size, tx.nextTrashID()
-		if err := tx.recordFrom(s, effect); err != nil {
-			return nil, err
-		}
-		return patched, tx.setHome(index, &catalog.Home{Path: path, TrashId: patched.GetTrashId(), ItemPath: itemPath})
-	}
-	effect, err := tx.tree.SaveToTrash(op, own, copied)
+	effect, err := tx.tree.SaveToTrash(op, place.Displaced, copied)
 	if err != nil || effect.Displaced.Size == 0 {
 		return patched, err
 	}

@@ -5,6 +5,7 @@ package twins
 import (
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -24,6 +25,8 @@ type entry struct {
 	unsaved  []*holder      // What was written through these may not have been saved yet.
 	views    map[*site]int  // This counts, for each mount, the changes that others have made to it.
 	lockers  map[*site]bool // These may hold locks on it.
+	past     [][]byte       // Changes have left it with these bytes.
+	mayLack  bool           // A writer may have brought back an output that has a hole where another's bytes were.
 	deadLock bool           // A killed mount may still hold one.
 	deadName bool           // A killed mount may have left it unfinished.
 }
@@ -82,10 +85,8 @@ func (e *entry) knownTo(s *site) bool {
 }
 
 // mayChange reports whether a write through h must have the effect that it has locally.
+// For the others, see writeAfterCut.
 func (h *holder) mayChange() bool {
-	if h.file.path == "" && (h.file.remover != h.site || h.stale) {
-		return false
-	}
 	replaces := h.cut || h.kind == childProcess && h.sawEmpty && h.stale
 	return h.writes() && h.seesAll() && (!replaces || h.flags&unix.O_APPEND != 0)
 }
@@ -157,6 +158,11 @@ func (w *world) partViews(file *entry, but *site) {
 func (w *world) changed(writer *holder, cut bool) {
 	file := writer.file
 	file.unsaved = append(file.unsaved, writer)
+	if file.path != "" {
+		now, err := os.ReadFile(w.local + file.path)
+		w.check(err)
+		file.past = append(file.past, now)
+	}
 	w.partViews(file, writer.site)
 	apart := func(h *holder) bool { return h.site != writer.site || h.view != writer.view }
 	for _, h := range w.holdersOf(file, apart) {

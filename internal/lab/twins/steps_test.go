@@ -18,7 +18,7 @@ var steps = []struct {
 	{5, (*world).mkdir}, {9, (*world).rename}, {3, (*world).remove}, {1, (*world).symlink}, {2, (*world).chmod},
 	{3, (*world).chdir}, {10, (*world).look}, {14, (*world).open}, {13, (*world).letGo}, {12, (*world).write},
 	{2, (*world).truncate}, {14, (*world).read}, {4, (*world).sync}, {6, (*world).share}, {9, (*world).lock},
-	{3, (*world).inspectAny}, {1, (*world).handOverLock},
+	{3, (*world).inspectAny}, {1, (*world).handOverLock}, {2, (*world).writeAfterCut},
 }
 
 func (w *world) step(s *site) {
@@ -217,6 +217,46 @@ func (w *world) write(s *site) {
 	}
 	w.do(s, c)
 	w.changed(h, false)
+}
+
+// writeAfterCut writes a file that another mount has truncated. The write may go to the file as it is, or bring back
+// what its writer had. The twins then differ, so the file is closed, checked for a mix of the two, and removed.
+func (w *world) writeAfterCut(s *site) {
+	h := w.someHolder(s, func(h *holder) bool {
+		return h.kind == descriptor && h.writes() && h.file.path != "" && len(h.file.unsaved) == 0 && !h.mayChange()
+	})
+	if h == nil {
+		return
+	}
+	file, c := h.file, w.someBytes("write", h)
+	w.do(s, c)
+	w.changed(h, false)
+	w.save(h)
+	file.mayLack = true
+	for _, each := range w.holdersOf(file, func(*holder) bool { return true }) {
+		w.do(each.site, call{Op: [...]string{"close", "unmap", "kill"}[each.kind], Slot: each.slot})
+		w.holders = filter(w.holders, func(other *holder) bool { return other != each })
+	}
+	got, _, err := w.sdk.WithUnfinished().ReadFile(w.t.Context(), file.path)
+	w.check(err)
+	if !slices.ContainsFunc(file.past, func(former []byte) bool { return isMadeOf(got, former, c) }) {
+		w.wrong("%s has %s, which is not what %v makes of any one of its states", file.path, digest(got), c)
+	}
+	_, err = w.removeAndFetch(file.path)
+	w.check(err)
+}
+
+// isMadeOf reports whether a file has the bytes of a write, and otherwise only holes and those of a former state.
+func isMadeOf(file, former []byte, write call) bool {
+	for at, b := range file {
+		switch written := at >= write.Offset && at < write.Offset+write.Size; {
+		case written && b != write.Fill:
+			return false
+		case !written && b != 0 && (at >= len(former) || b != former[at]):
+			return false
+		}
+	}
+	return len(file) >= write.Offset+write.Size
 }
 
 func (h *holder) showsBytes() bool { return !h.stalePages && h.file.path != "" && h.file.size > 0 }

@@ -84,10 +84,6 @@ func TestAMappingBesideADescriptorThatWasOpenedAfterAMoveElsewhere(t *testing.T)
 	})
 }
 
-func TestAWriterThatNeverEmptiedAFileIsNoRival(t *testing.T) {
-	play(t, 2017, (*world).wanderUnderFaults)
-}
-
 // stories are cases that random runs have led to.
 var stories = map[string]func(w *world, here, elsewhere *site){
 	"a lock lets a mapping reach what was written by a former name": func(w *world, here, elsewhere *site) {
@@ -98,6 +94,21 @@ var stories = map[string]func(w *world, here, elsewhere *site){
 		w.do(here, call{Op: "flock", Slot: after.slot, Flags: unix.LOCK_EX})
 		w.do(here, call{Op: "map", Slot: after.slot, New: after.slot, Flags: unix.PROT_READ})
 		w.do(here, call{Op: "load", Slot: after.slot, Size: 50_000})
+	},
+	"a writer that never emptied a file is no rival": func(w *world, here, elsewhere *site) {
+		w.openAs(elsewhere, "/file", unix.O_RDWR|unix.O_CREAT|unix.O_TRUNC)
+		job := w.openAs(here, "/file", unix.O_RDWR|unix.O_TRUNC)
+		w.do(here, call{Op: "write", Slot: job.slot, Size: 10, Fill: 1})
+		w.save(job)
+		w.openAs(here, "/file", unix.O_RDWR|unix.O_TRUNC)
+		log := w.openAs(elsewhere, "/file", unix.O_WRONLY|unix.O_APPEND)
+		for range 2 {
+			w.do(here, call{Op: "truncate", Slot: job.slot})
+			w.do(elsewhere, call{Op: "write", Slot: log.slot, Size: 100, Fill: 2})
+			w.save(log)
+		}
+		w.do(here, call{Op: "write", Slot: job.slot, Offset: 50, Size: 10, Fill: 3})
+		w.release(job)
 	},
 	"a name that was long absent is seen as soon as it is made": (*world).makeAbsentName,
 	"a busy directory is gone as soon as it is moved":           (*world).moveBusyDirectory,

@@ -209,7 +209,11 @@ func (w *world) excused(s *site, c call, e *entry, got, want result) bool {
 		return got.Errno == 0 && got.Kind == want.Kind
 	}
 	if i := w.indexOf(c.Slot); i >= 0 && (c.Op == "close" || c.Op == "exit") {
-		h := w.holders[i] // A close fails if another client has removed what was written.
+		h := w.holders[i]
+		if h.file.mayLack {
+			return h.writes() && got.Errno == unix.EIO
+		}
+		// A close fails if another client has removed what was written.
 		return h.writes() && h.file.path == "" && h.file.remover != s && (got.Errno == unix.ESTALE || c.Op == "exit")
 	}
 	return false

@@ -35,6 +35,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/byteset"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/sdk/read"
 	"github.com/coppicefs/coppice/internal/sdk/transfer"
@@ -583,8 +584,15 @@ func (h *Handle) openUnchanged(ctx context.Context, expiry error) (*read.File, e
 	if err != nil {
 		return nil, expiry
 	}
+	stats, err := h.files.Conn.Stat(ctx, &api.Stat{Base: h.ref(), Paths: []string{"/"}, AsIs: true})
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
 	was, is := h.base.Entry, file.Entry()
-	if is.GetBorn() != was.GetBorn() || is.GetGeneration() != was.GetGeneration() || is.GetSize() < was.GetSize() {
+	changed := byteset.Between(was.GetChanged(), was.GetChanged()+1)
+	undone := len(changed.Within(stats.GetUndone())) > 0 // A recovery gives generations out again.
+	if undone || is.GetBorn() != was.GetBorn() || is.GetGeneration() != was.GetGeneration() || is.GetSize() < was.GetSize() {
 		file.Close()
 		return nil, expiry
 	}

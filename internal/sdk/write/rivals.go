@@ -75,8 +75,7 @@ func (h *Handle) compare(ctx context.Context, r *request) (same bool, err error)
 	if len(h.output.Saved) == 0 && size > 0 && file.Entry().GetWriters() <= 1 {
 		h.output.Rival = &now
 	}
-	// Whoever has overwritten bytes of a file that had only the handle's has written those too.
-	r.common = !h.output.Alone || (!h.output.Joined && file.Entry().GetGeneration() > h.output.Generation)
+	r.common = !h.output.Alone
 
 	written := h.unsavedWrites(*r)
 	met, err := h.bytesIn(ctx, now, written.With(byteset.Between(uint64(h.cut), size)))
