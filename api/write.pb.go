@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Changes that are too many for one write are made in a draft of their directory. Neither step can have an at.
+type Copy_Draft int32
+
+const (
+	Copy_NO_DRAFT Copy_Draft = 0
+	Copy_MAKE     Copy_Draft = 1 // The copy is a draft of its source, which is a directory.
+	// The source is a draft of the directory that it replaces. That keeps its id, and so does each entry that has kept its place.
+	// It is refused as CONFLICT if the directory has changed since the draft was made, unless it is the root.
+	// If the next operation removes a draft that lies beside its directory, that skips the trash.
+	Copy_SWAP Copy_Draft = 2
+)
+
+// Enum value maps for Copy_Draft.
+var (
+	Copy_Draft_name = map[int32]string{
+		0: "NO_DRAFT",
+		1: "MAKE",
+		2: "SWAP",
+	}
+	Copy_Draft_value = map[string]int32{
+		"NO_DRAFT": 0,
+		"MAKE":     1,
+		"SWAP":     2,
+	}
+)
+
+func (x Copy_Draft) Enum() *Copy_Draft {
+	p := new(Copy_Draft)
+	*p = x
+	return p
+}
+
+func (x Copy_Draft) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Copy_Draft) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_write_proto_enumTypes[0].Descriptor()
+}
+
+func (Copy_Draft) Type() protoreflect.EnumType {
+	return &file_api_write_proto_enumTypes[0]
+}
+
+func (x Copy_Draft) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Copy_Draft.Descriptor instead.
+func (Copy_Draft) EnumDescriptor() ([]byte, []int) {
+	return file_api_write_proto_rawDescGZIP(), []int{14, 0}
+}
+
 // Write is a transaction: all of its operations take effect in one version, or none does.
 //
 // Whatever it removes or replaces goes to the trash, unless the operation says skip_trash. Without force,
@@ -1771,7 +1824,8 @@ type Copy struct {
 	// they could not read the source. With this it has the source's in any case.
 	SameOwner bool `protobuf:"varint,22,opt,name=same_owner,json=sameOwner" json:"same_owner,omitempty"`
 	// If this is set, the top has the owner, group and mode that a Put or Mkdir with these defaults would give it.
-	AsPut         *Defaults `protobuf:"bytes,23,opt,name=as_put,json=asPut" json:"as_put,omitempty"`
+	AsPut         *Defaults  `protobuf:"bytes,23,opt,name=as_put,json=asPut" json:"as_put,omitempty"`
+	Draft         Copy_Draft `protobuf:"varint,40,opt,name=draft,enum=coppice.Copy_Draft" json:"draft,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1867,6 +1921,13 @@ func (x *Copy) GetAsPut() *Defaults {
 		return x.AsPut
 	}
 	return nil
+}
+
+func (x *Copy) GetDraft() Copy_Draft {
+	if x != nil {
+		return x.Draft
+	}
+	return Copy_NO_DRAFT
 }
 
 type Remove struct {
@@ -2705,7 +2766,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\areplace\x18\x03 \x01(\bR\areplace\x12\x14\n" +
 	"\x05force\x18\x05 \x01(\bR\x05force\x12\x1d\n" +
 	"\n" +
-	"skip_trash\x18\x06 \x01(\bR\tskipTrashJ\x04\b\x04\x10\x05\"\xfd\x01\n" +
+	"skip_trash\x18\x06 \x01(\bR\tskipTrashJ\x04\b\x04\x10\x05\"\xd3\x02\n" +
 	"\x04Copy\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x1b\n" +
@@ -2716,7 +2777,12 @@ const file_api_write_proto_rawDesc = "" +
 	"\x0fspare_directory\x18\x14 \x01(\bR\x0espareDirectory\x12\x1d\n" +
 	"\n" +
 	"same_owner\x18\x16 \x01(\bR\tsameOwner\x12(\n" +
-	"\x06as_put\x18\x17 \x01(\v2\x11.coppice.DefaultsR\x05asPut\"\xcf\x01\n" +
+	"\x06as_put\x18\x17 \x01(\v2\x11.coppice.DefaultsR\x05asPut\x12)\n" +
+	"\x05draft\x18( \x01(\x0e2\x13.coppice.Copy.DraftR\x05draft\")\n" +
+	"\x05Draft\x12\f\n" +
+	"\bNO_DRAFT\x10\x00\x12\b\n" +
+	"\x04MAKE\x10\x01\x12\b\n" +
+	"\x04SWAP\x10\x02\"\xcf\x01\n" +
 	"\x06Remove\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x12\x12\n" +
@@ -2778,121 +2844,124 @@ func file_api_write_proto_rawDescGZIP() []byte {
 	return file_api_write_proto_rawDescData
 }
 
+var file_api_write_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_api_write_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_api_write_proto_goTypes = []any{
-	(*Write)(nil),          // 0: coppice.Write
-	(*Outcome)(nil),        // 1: coppice.Outcome
-	(*Op)(nil),             // 2: coppice.Op
-	(*Metadata)(nil),       // 3: coppice.Metadata
-	(*Defaults)(nil),       // 4: coppice.Defaults
-	(*Mkdir)(nil),          // 5: coppice.Mkdir
-	(*Put)(nil),            // 6: coppice.Put
-	(*Upload)(nil),         // 7: coppice.Upload
-	(*Patch)(nil),          // 8: coppice.Patch
-	(*Edit)(nil),           // 9: coppice.Edit
-	(*ChunkRange)(nil),     // 10: coppice.ChunkRange
-	(*FileRange)(nil),      // 11: coppice.FileRange
-	(*Patched)(nil),        // 12: coppice.Patched
-	(*Move)(nil),           // 13: coppice.Move
-	(*Copy)(nil),           // 14: coppice.Copy
-	(*Remove)(nil),         // 15: coppice.Remove
-	(*Look)(nil),           // 16: coppice.Look
-	(*Update)(nil),         // 17: coppice.Update
-	(*Guard)(nil),          // 18: coppice.Guard
-	(*NameVersion)(nil),    // 19: coppice.NameVersion
-	(*ReleaseVersion)(nil), // 20: coppice.ReleaseVersion
-	(*TakeLease)(nil),      // 21: coppice.TakeLease
-	(*RenewLease)(nil),     // 22: coppice.RenewLease
-	(*DropLease)(nil),      // 23: coppice.DropLease
-	(*RestoreTrash)(nil),   // 24: coppice.RestoreTrash
-	(*EmptyTrash)(nil),     // 25: coppice.EmptyTrash
-	nil,                    // 26: coppice.Metadata.AttrsEntry
-	(*Fence)(nil),          // 27: coppice.Fence
-	(*Origin)(nil),         // 28: coppice.Origin
-	(*ReadLease)(nil),      // 29: coppice.ReadLease
-	(*Error)(nil),          // 30: coppice.Error
-	(*Entry)(nil),          // 31: coppice.Entry
-	(*Notice)(nil),         // 32: coppice.Notice
-	(*TakeClaimLease)(nil), // 33: coppice.TakeClaimLease
-	(*EndClaimLease)(nil),  // 34: coppice.EndClaimLease
-	(*Lock)(nil),           // 35: coppice.Lock
-	(*Finish)(nil),         // 36: coppice.Finish
-	(*Task)(nil),           // 37: coppice.Task
-	(*Ref)(nil),            // 38: coppice.Ref
-	(*Reference)(nil),      // 39: coppice.Reference
-	(*Lease)(nil),          // 40: coppice.Lease
-	(*Chunk)(nil),          // 41: coppice.Chunk
-	(*FileAt)(nil),         // 42: coppice.FileAt
-	(*Save)(nil),           // 43: coppice.Save
-	(*At)(nil),             // 44: coppice.At
-	(Save_Result)(0),       // 45: coppice.Save.Result
-	(Kind)(0),              // 46: coppice.Kind
-	(*Quota)(nil),          // 47: coppice.Quota
-	(*Opened)(nil),         // 48: coppice.Opened
+	(Copy_Draft)(0),        // 0: coppice.Copy.Draft
+	(*Write)(nil),          // 1: coppice.Write
+	(*Outcome)(nil),        // 2: coppice.Outcome
+	(*Op)(nil),             // 3: coppice.Op
+	(*Metadata)(nil),       // 4: coppice.Metadata
+	(*Defaults)(nil),       // 5: coppice.Defaults
+	(*Mkdir)(nil),          // 6: coppice.Mkdir
+	(*Put)(nil),            // 7: coppice.Put
+	(*Upload)(nil),         // 8: coppice.Upload
+	(*Patch)(nil),          // 9: coppice.Patch
+	(*Edit)(nil),           // 10: coppice.Edit
+	(*ChunkRange)(nil),     // 11: coppice.ChunkRange
+	(*FileRange)(nil),      // 12: coppice.FileRange
+	(*Patched)(nil),        // 13: coppice.Patched
+	(*Move)(nil),           // 14: coppice.Move
+	(*Copy)(nil),           // 15: coppice.Copy
+	(*Remove)(nil),         // 16: coppice.Remove
+	(*Look)(nil),           // 17: coppice.Look
+	(*Update)(nil),         // 18: coppice.Update
+	(*Guard)(nil),          // 19: coppice.Guard
+	(*NameVersion)(nil),    // 20: coppice.NameVersion
+	(*ReleaseVersion)(nil), // 21: coppice.ReleaseVersion
+	(*TakeLease)(nil),      // 22: coppice.TakeLease
+	(*RenewLease)(nil),     // 23: coppice.RenewLease
+	(*DropLease)(nil),      // 24: coppice.DropLease
+	(*RestoreTrash)(nil),   // 25: coppice.RestoreTrash
+	(*EmptyTrash)(nil),     // 26: coppice.EmptyTrash
+	nil,                    // 27: coppice.Metadata.AttrsEntry
+	(*Fence)(nil),          // 28: coppice.Fence
+	(*Origin)(nil),         // 29: coppice.Origin
+	(*ReadLease)(nil),      // 30: coppice.ReadLease
+	(*Error)(nil),          // 31: coppice.Error
+	(*Entry)(nil),          // 32: coppice.Entry
+	(*Notice)(nil),         // 33: coppice.Notice
+	(*TakeClaimLease)(nil), // 34: coppice.TakeClaimLease
+	(*EndClaimLease)(nil),  // 35: coppice.EndClaimLease
+	(*Lock)(nil),           // 36: coppice.Lock
+	(*Finish)(nil),         // 37: coppice.Finish
+	(*Task)(nil),           // 38: coppice.Task
+	(*Ref)(nil),            // 39: coppice.Ref
+	(*Reference)(nil),      // 40: coppice.Reference
+	(*Lease)(nil),          // 41: coppice.Lease
+	(*Chunk)(nil),          // 42: coppice.Chunk
+	(*FileAt)(nil),         // 43: coppice.FileAt
+	(*Save)(nil),           // 44: coppice.Save
+	(*At)(nil),             // 45: coppice.At
+	(Save_Result)(0),       // 46: coppice.Save.Result
+	(Kind)(0),              // 47: coppice.Kind
+	(*Quota)(nil),          // 48: coppice.Quota
+	(*Opened)(nil),         // 49: coppice.Opened
 }
 var file_api_write_proto_depIdxs = []int32{
-	2,  // 0: coppice.Write.ops:type_name -> coppice.Op
-	27, // 1: coppice.Write.fence:type_name -> coppice.Fence
-	28, // 2: coppice.Write.origin:type_name -> coppice.Origin
-	29, // 3: coppice.Write.read_lease:type_name -> coppice.ReadLease
-	30, // 4: coppice.Outcome.error:type_name -> coppice.Error
-	12, // 5: coppice.Outcome.patched:type_name -> coppice.Patched
-	31, // 6: coppice.Outcome.entry:type_name -> coppice.Entry
-	32, // 7: coppice.Outcome.notice:type_name -> coppice.Notice
-	5,  // 8: coppice.Op.mkdir:type_name -> coppice.Mkdir
-	6,  // 9: coppice.Op.put:type_name -> coppice.Put
-	13, // 10: coppice.Op.move:type_name -> coppice.Move
-	14, // 11: coppice.Op.copy:type_name -> coppice.Copy
-	15, // 12: coppice.Op.remove:type_name -> coppice.Remove
-	17, // 13: coppice.Op.update:type_name -> coppice.Update
-	18, // 14: coppice.Op.guard:type_name -> coppice.Guard
-	19, // 15: coppice.Op.name_version:type_name -> coppice.NameVersion
-	20, // 16: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
-	21, // 17: coppice.Op.take_lease:type_name -> coppice.TakeLease
-	22, // 18: coppice.Op.renew_lease:type_name -> coppice.RenewLease
-	23, // 19: coppice.Op.drop_lease:type_name -> coppice.DropLease
-	24, // 20: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
-	25, // 21: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
-	33, // 22: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
-	34, // 23: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
-	35, // 24: coppice.Op.lock:type_name -> coppice.Lock
-	8,  // 25: coppice.Op.patch:type_name -> coppice.Patch
-	36, // 26: coppice.Op.finish:type_name -> coppice.Finish
-	37, // 27: coppice.Op.task:type_name -> coppice.Task
-	38, // 28: coppice.Op.base:type_name -> coppice.Ref
-	38, // 29: coppice.Op.to_base:type_name -> coppice.Ref
-	26, // 30: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
-	4,  // 31: coppice.Metadata.defaults:type_name -> coppice.Defaults
-	3,  // 32: coppice.Mkdir.metadata:type_name -> coppice.Metadata
-	3,  // 33: coppice.Put.metadata:type_name -> coppice.Metadata
-	7,  // 34: coppice.Put.upload:type_name -> coppice.Upload
-	39, // 35: coppice.Put.reference:type_name -> coppice.Reference
-	40, // 36: coppice.Upload.write_lease:type_name -> coppice.Lease
-	41, // 37: coppice.Upload.chunks:type_name -> coppice.Chunk
-	9,  // 38: coppice.Patch.edits:type_name -> coppice.Edit
-	3,  // 39: coppice.Patch.metadata:type_name -> coppice.Metadata
-	42, // 40: coppice.Patch.from_file:type_name -> coppice.FileAt
-	43, // 41: coppice.Patch.save:type_name -> coppice.Save
-	10, // 42: coppice.Edit.chunk:type_name -> coppice.ChunkRange
-	11, // 43: coppice.Edit.file:type_name -> coppice.FileRange
-	40, // 44: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
-	41, // 45: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
-	44, // 46: coppice.FileRange.at:type_name -> coppice.At
-	45, // 47: coppice.Patched.result:type_name -> coppice.Save.Result
-	44, // 48: coppice.Copy.at:type_name -> coppice.At
-	4,  // 49: coppice.Copy.as_put:type_name -> coppice.Defaults
-	46, // 50: coppice.Remove.only:type_name -> coppice.Kind
-	16, // 51: coppice.Remove.look:type_name -> coppice.Look
-	3,  // 52: coppice.Update.metadata:type_name -> coppice.Metadata
-	47, // 53: coppice.Update.quota:type_name -> coppice.Quota
-	48, // 54: coppice.Update.opened:type_name -> coppice.Opened
-	40, // 55: coppice.RenewLease.lease:type_name -> coppice.Lease
-	40, // 56: coppice.DropLease.lease:type_name -> coppice.Lease
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	3,  // 0: coppice.Write.ops:type_name -> coppice.Op
+	28, // 1: coppice.Write.fence:type_name -> coppice.Fence
+	29, // 2: coppice.Write.origin:type_name -> coppice.Origin
+	30, // 3: coppice.Write.read_lease:type_name -> coppice.ReadLease
+	31, // 4: coppice.Outcome.error:type_name -> coppice.Error
+	13, // 5: coppice.Outcome.patched:type_name -> coppice.Patched
+	32, // 6: coppice.Outcome.entry:type_name -> coppice.Entry
+	33, // 7: coppice.Outcome.notice:type_name -> coppice.Notice
+	6,  // 8: coppice.Op.mkdir:type_name -> coppice.Mkdir
+	7,  // 9: coppice.Op.put:type_name -> coppice.Put
+	14, // 10: coppice.Op.move:type_name -> coppice.Move
+	15, // 11: coppice.Op.copy:type_name -> coppice.Copy
+	16, // 12: coppice.Op.remove:type_name -> coppice.Remove
+	18, // 13: coppice.Op.update:type_name -> coppice.Update
+	19, // 14: coppice.Op.guard:type_name -> coppice.Guard
+	20, // 15: coppice.Op.name_version:type_name -> coppice.NameVersion
+	21, // 16: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
+	22, // 17: coppice.Op.take_lease:type_name -> coppice.TakeLease
+	23, // 18: coppice.Op.renew_lease:type_name -> coppice.RenewLease
+	24, // 19: coppice.Op.drop_lease:type_name -> coppice.DropLease
+	25, // 20: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
+	26, // 21: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
+	34, // 22: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
+	35, // 23: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
+	36, // 24: coppice.Op.lock:type_name -> coppice.Lock
+	9,  // 25: coppice.Op.patch:type_name -> coppice.Patch
+	37, // 26: coppice.Op.finish:type_name -> coppice.Finish
+	38, // 27: coppice.Op.task:type_name -> coppice.Task
+	39, // 28: coppice.Op.base:type_name -> coppice.Ref
+	39, // 29: coppice.Op.to_base:type_name -> coppice.Ref
+	27, // 30: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
+	5,  // 31: coppice.Metadata.defaults:type_name -> coppice.Defaults
+	4,  // 32: coppice.Mkdir.metadata:type_name -> coppice.Metadata
+	4,  // 33: coppice.Put.metadata:type_name -> coppice.Metadata
+	8,  // 34: coppice.Put.upload:type_name -> coppice.Upload
+	40, // 35: coppice.Put.reference:type_name -> coppice.Reference
+	41, // 36: coppice.Upload.write_lease:type_name -> coppice.Lease
+	42, // 37: coppice.Upload.chunks:type_name -> coppice.Chunk
+	10, // 38: coppice.Patch.edits:type_name -> coppice.Edit
+	4,  // 39: coppice.Patch.metadata:type_name -> coppice.Metadata
+	43, // 40: coppice.Patch.from_file:type_name -> coppice.FileAt
+	44, // 41: coppice.Patch.save:type_name -> coppice.Save
+	11, // 42: coppice.Edit.chunk:type_name -> coppice.ChunkRange
+	12, // 43: coppice.Edit.file:type_name -> coppice.FileRange
+	41, // 44: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
+	42, // 45: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
+	45, // 46: coppice.FileRange.at:type_name -> coppice.At
+	46, // 47: coppice.Patched.result:type_name -> coppice.Save.Result
+	45, // 48: coppice.Copy.at:type_name -> coppice.At
+	5,  // 49: coppice.Copy.as_put:type_name -> coppice.Defaults
+	0,  // 50: coppice.Copy.draft:type_name -> coppice.Copy.Draft
+	47, // 51: coppice.Remove.only:type_name -> coppice.Kind
+	17, // 52: coppice.Remove.look:type_name -> coppice.Look
+	4,  // 53: coppice.Update.metadata:type_name -> coppice.Metadata
+	48, // 54: coppice.Update.quota:type_name -> coppice.Quota
+	49, // 55: coppice.Update.opened:type_name -> coppice.Opened
+	41, // 56: coppice.RenewLease.lease:type_name -> coppice.Lease
+	41, // 57: coppice.DropLease.lease:type_name -> coppice.Lease
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_api_write_proto_init() }
@@ -2950,13 +3019,14 @@ func file_api_write_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_write_proto_rawDesc), len(file_api_write_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_api_write_proto_goTypes,
 		DependencyIndexes: file_api_write_proto_depIdxs,
+		EnumInfos:         file_api_write_proto_enumTypes,
 		MessageInfos:      file_api_write_proto_msgTypes,
 	}.Build()
 	File_api_write_proto = out.File

@@ -22,7 +22,7 @@ func Check(op *api.Op) error {
 		return cmp.Or(checkBelowRoot(op.Move.GetFrom()), checkBelowRoot(op.Move.GetTo()))
 	case *api.Op_Copy:
 		return cmp.Or(api.CheckPath(op.Copy.GetFrom()), api.CheckPath(op.Copy.GetTo()), checkAt(op.Copy.GetAt()),
-			checkMetadata(&api.Metadata{Defaults: op.Copy.GetAsPut()}))
+			checkMetadata(&api.Metadata{Defaults: op.Copy.GetAsPut()}), checkDraft(op.Copy))
 	case *api.Op_Remove:
 		r := op.Remove
 		only := r.GetOnly()

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -82,14 +83,14 @@ func (e *Editor) put(op *api.Put) (Effect, error) {
 	return e.insert(to, file, Change{Type: Put, Path: op.GetPath(), Entry: file, Trash: !op.GetSkipTrash()})
 }
 
-// insert links an entry that is not yet shared at to, if the quotas above allow it.
+// insert links an entry that is not yet shared at to, if the quotas above allow it. The change may have its identity.
 func (e *Editor) insert(to place, entry *Entry, c Change) (Effect, error) {
 	if err := checkQuota(to.dirs, entry.Totals().minus(to.entry.Totals()), c.Path); err != nil {
 		return Effect{}, err
 	}
 	c.Before = to.entry.Totals()
 	c.After = entry.Totals()
-	entry.ident = e.newIdentity(to, entry)
+	entry.ident = cmp.Or(c.ident, e.newIdentity(to, entry))
 	if entry != c.Entry {
 		c.ident = entry.ident
 	}
@@ -230,6 +231,14 @@ func (e *Editor) copyTo(op *api.Copy, entry *Entry, c Change) (Effect, error) {
 		entry.setOwnership(e.newEntryAt(to, entry.Form, op.GetAsPut()).ownership())
 	} else if !op.GetSameOwner() && op.GetFrom() != op.GetTo() {
 		entry.setOwnership(copiedOwnership(to, entry))
+	}
+	if op.GetDraft() == api.Copy_MAKE {
+		err = e.markDraft(entry, op.GetFrom())
+	} else if op.GetDraft() == api.Copy_SWAP {
+		c.ident, err = e.unmarkDraft(entry, to)
+	}
+	if err != nil {
+		return Effect{}, err
 	}
 	e.overtake(to, entry)
 	effect, err := e.insert(to, entry, c)

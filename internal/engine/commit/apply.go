@@ -210,6 +210,10 @@ func (tx transaction) do(index int, op *api.Op) error {
 		if o.Copy.GetAt().GetWhich() != nil {
 			return tx.linkIn(index, o.Copy, &catalog.ExternalSubtree{Path: o.Copy.GetFrom()})
 		}
+	case *api.Op_Remove:
+		if index > 0 && isSpentDraft(tx.GetWrite().GetOps()[index-1].GetCopy(), o.Remove.GetPath()) {
+			return tx.removeForGood(op)
+		}
 	case *api.Op_Guard:
 		if err := tx.checkSettled(o.Guard); err != nil {
 			return err
@@ -227,6 +231,21 @@ func (tx transaction) do(index int, op *api.Op) error {
 	}
 	_, err := tx.change(op)
 	return err
+}
+
+// isSpentDraft reports whether a copy has just put all that is at a path in the place of another directory.
+func isSpentDraft(op *api.Copy, path string) bool {
+	beside := !api.Within(op.GetTo(), path) && !api.Within(path, op.GetTo())
+	return op.GetDraft() == api.Copy_SWAP && op.GetFrom() == path && beside
+}
+
+func (tx transaction) removeForGood(op *api.Op) error {
+	effect, err := tx.tree.Do(op)
+	if err != nil {
+		return err
+	}
+	effect.Trash = false
+	return tx.record(effect)
 }
 
 // linkIn adds an external subtree, whose blocks the live tree may have let go of. It is safe if

@@ -46,15 +46,30 @@ func (r *Replica) followUntilGone(ctx context.Context, at *position, version uin
 			return false, err
 		}
 		for _, c := range commits {
-			path := at.path
+			path, swapped := at.path, false
 			for i := range c.Changes {
-				if c.Changes[i].Ends(path) {
+				ends := c.Changes[i].Ends(path)
+				if ends && !c.Changes[i].Swaps(c.Number) {
 					return true, nil
 				}
+				swapped = swapped || ends
 				path = c.Changes[i].Follow(path)
+			}
+			if swapped { // Only the tree tells what has kept its place in a draft.
+				if there, err := r.holdsAt(ctx, c.Number, path, at.id); !there {
+					return true, err
+				}
 			}
 			at.path, at.version = path, c.Number
 		}
 	}
 	return false, nil
+}
+
+func (r *Replica) holdsAt(ctx context.Context, version uint64, path string, id namespace.ID) (bool, error) {
+	v, err := r.Resolve(ctx, &api.At{Which: &api.At_Number{Number: version}})
+	if err != nil {
+		return false, err
+	}
+	return namespace.NewReader(r.log.BlockStore.Source(ctx)).Holds(v.Root, path, id)
 }
