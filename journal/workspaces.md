@@ -85,14 +85,14 @@ as bare updates of the directory. The first two are mended, and the guide tells 
 
 ## A large task and an idle descriptor
 
-Publishing by way of a clone gives every file a new id. Named writers stop that, but a mount does not name a program that has opened a file for reading and writing
-and has yet to write. Its later bytes go to the trash, and its `close` fails. That is not mended. These ways were worked through, and none was built:
+Publishing by way of a clone gave every file a new id. Named writers stop that, but a mount does not name a program that has opened a file for reading and writing
+and has yet to write. Its later bytes go to the trash, and its `close` fails. These ways were worked through, and [the first was built](bugs/large-task-takes-a-file-that-is-open.md):
 
 - The clone takes the directory's id, from which the ids of untouched entries would follow. But the committer cannot tell that clone from one of an older version,
   so a client could give two entries one id. It would have to store where a clone came from.
 - The last write moves the untouched entries out and back. That fits only some thousands of them, cannot be done in `/`, needs force to replace a directory that the same write has changed,
   and leaves only a part of the former directory in the trash.
-- Mounts are asked for their open files first. A question now goes only to a mount that has a claim there, and its answer says nothing. This seems the best way, and changes the protocol.
+- Mounts are asked for their open files first. A question now goes only to a mount that has a claim there, and its answer says nothing. This seemed the best way, but could only refuse the task, and would miss an open just after the question.
 
 ## Wrong guesses
 

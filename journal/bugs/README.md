@@ -565,6 +565,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A forced task gave a moved file another's bytes](forced-publish-gives-a-moved-file-other-bytes.md)
 - [A refused `--force` took the checks from the next `--publish`](refused-force-disarms-the-next-publish.md)
 - [A task was published twice after its directory was replaced](task-is-published-twice-after-a-large-task.md)
+- [A large task replaced files that it never touched](large-task-takes-a-file-that-is-open.md)
 
 **Wrong answers**
 

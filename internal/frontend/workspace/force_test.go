@@ -158,8 +158,10 @@ func TestWorkThatHasLandedIsNeverToldThatItHasNot(t *testing.T) {
 	r.committed(task.publish(t.Context()))
 	task.close()
 	r.start(bulk+"echo 1 >f", job{MaxOps: ways["swapped"]}).exits(0)
+	r.committed(r.client.Copy(t.Context(), "/run", "/clone", client.CopyOptions{}))
+	r.removeAll("/run")
 
-	r.move("/run", "/moved")
+	r.move("/clone", "/moved")
 	r.refuses(work, Again{}, api.Code_UNKNOWN)
 	r.move("/moved", "/run")
 	if result, err := r.publish(work, Again{}); err != nil || result.Version != 0 {

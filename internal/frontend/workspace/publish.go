@@ -6,17 +6,12 @@ package workspace
 //
 //	direct   One write has all the changes, with the bytes of small files.
 //	staged   The new entries are made in a hidden directory, and one write moves them into place.
-//	swapped  Even the moves are too many. They are made in a clone of the directory, and one write puts that in place.
+//	swapped  Even the moves are too many. They are made in a draft of the directory, and one write puts that in place.
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
-	"maps"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -182,89 +177,4 @@ func (p *publication) commit(ctx context.Context, ops ...*api.Op) (uint64, error
 		return 0, overtaken(err)
 	}
 	return outcome.GetVersion(), nil
-}
-
-// swap publishes by way of a clone. All entries get new ids, so it is refused while others are writing there.
-func (p *publication) swap(ctx context.Context, r *rebase) (uint64, error) {
-	draft := p.stagePath() + "/draft"
-	made, err := p.conn.Describe(ctx, guard(r.now, "/", r.now.GetVersion(), true),
-		guard(r.now, p.stagePath(), p.stagedAt, true), clone(r.now, "/", draft, false))
-	if err != nil {
-		return 0, overtaken(err)
-	}
-	base := &api.Ref{Id: made.GetEntry().GetId(), Path: made.GetPath(), Version: made.GetVersion()}
-	changes, err := r.script(base, true)
-	if err != nil {
-		return 0, err
-	}
-	complete, err := p.applyToDraft(ctx, draft, made.GetVersion(), changes.ops)
-	if err != nil {
-		return 0, overtaken(err)
-	}
-
-	now, err := p.locate(ctx)
-	if err != nil {
-		return 0, err
-	}
-	if err := p.checkUntouched(ctx, r, now); err != nil {
-		return 0, overtaken(err)
-	}
-	dir := now.GetPath()
-	p.SwappedAt = []byte(dir)
-	if err := p.save(); err != nil {
-		return 0, err
-	}
-	replace := clone(nil, api.Beneath(dir, draft), dir, true)
-	replace.GetCopy().Seen = now.GetVersion()
-	version, err := p.commit(ctx, guard(nil, api.Beneath(dir, draft), complete, true), replace,
-		p.step(nil, dir, api.Task_BEGIN), p.step(nil, dir, api.Task_PUBLISH))
-	if errors.Is(err, api.Code_DENIED) {
-		const advice = "so many changes replace the directory: publish with a token that may, or beneath it"
-		return 0, fmt.Errorf("%w\n%s", err, advice)
-	}
-	return version, err
-}
-
-// applyToDraft returns the version of its last write. Each is guarded by the one before, so that
-// an rm -r which passes through the draft cannot take files from the directory that it is to become.
-func (p *publication) applyToDraft(ctx context.Context, draft string, version uint64, ops []*api.Op) (uint64, error) {
-	for len(ops) > 0 {
-		var write batch
-		write.add(guard(p.root(), draft, version, true))
-		for len(ops) > 0 && (len(write.ops) == 1 || write.within(p.maxOps, 2)) {
-			write.add(ops[0])
-			ops = ops[1:]
-		}
-		outcome, err := p.conn.Apply(ctx, write.ops...)
-		if err != nil {
-			return 0, err
-		}
-		version = outcome.GetVersion()
-	}
-	return version, nil
-}
-
-// checkUntouched fails as CONFLICT if anything but the stage has changed since a rebase looked.
-func (p *publication) checkUntouched(ctx context.Context, r *rebase, now *api.Ref) error {
-	const text = "it changed while a task with too many changes for one write was being published"
-	dir := now.GetPath()
-	found, err := p.lookUp(ctx, now, []string{"/"})
-	if err != nil {
-		return err
-	}
-	before, after := r.has["/"], found["/"]
-	if dir != r.now.GetPath() || before.GetMode() != after.GetMode() ||
-		!proto.Equal(before.GetQuota(), after.GetQuota()) ||
-		!maps.EqualFunc(before.GetAttrs(), after.GetAttrs(), bytes.Equal) {
-		return api.Errorf(api.Code_CONFLICT, dir, text)
-	}
-	for d, err := range p.Client.Diff(ctx, p.Client.At(r.now.GetVersion()), p.Client.At(now.GetVersion()), dir) {
-		if err != nil {
-			return err
-		}
-		if d.GetPath() != dir && !api.Within(d.GetPath(), api.Beneath(dir, p.stagePath())) {
-			return api.Errorf(api.Code_CONFLICT, d.GetPath(), text)
-		}
-	}
-	return nil
 }

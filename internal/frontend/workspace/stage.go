@@ -20,6 +20,11 @@ var errDisturbed = api.Errorf(api.Code_CONFLICT, "", "another client has disturb
 
 func (t *task) stagePath() string { return "/" + api.StageName(t.Name) }
 
+func makeStage(base *api.Ref, path string) *api.Op {
+	mkdir := &api.Mkdir{Path: path, Metadata: &api.Metadata{Mode: new(uint32(0o700))}}
+	return &api.Op{Base: base, Op: &api.Op_Mkdir{Mkdir: mkdir}}
+}
+
 // sender commits operations in as many writes as it takes. With one at a time, they are applied in order.
 type sender struct {
 	*task
@@ -68,14 +73,14 @@ func (t *task) sendAll(ctx context.Context, parallel int, ops []*api.Op) error {
 }
 
 // mayStage refuses a token that could make a stage, but neither publish it nor take it away.
-func (t *task) mayStage(ctx context.Context) error {
-	request := &api.Stat{Base: t.root(), Paths: []string{t.stagePath()}, Allowances: true, AsIs: true}
+func (t *task) mayStage(ctx context.Context, dir *api.Ref) error {
+	request := &api.Stat{Base: dir, Paths: []string{t.stagePath()}, Allowances: true, AsIs: true}
 	stats, err := t.conn.Stat(ctx, request)
 	if err != nil {
 		return err
 	}
 	if allowance := stats.GetFound()[0].GetAllowance(); allowance != nil && !allowance.GetDelete() {
-		return api.Errorf(api.Code_DENIED, t.root().GetPath(), "a task this large needs the right to delete there")
+		return api.Errorf(api.Code_DENIED, dir.GetPath(), "a task this large needs the right to delete there")
 	}
 	return nil
 }
@@ -84,12 +89,11 @@ func (t *task) mayStage(ctx context.Context) error {
 // It returns a version in which the stage is complete.
 func (t *task) stage(ctx context.Context, top *node) (uint64, error) {
 	base := t.root()
-	if err := t.mayStage(ctx); err != nil {
+	if err := t.mayStage(ctx, base); err != nil {
 		return 0, err
 	}
 	top.staged = t.stagePath()
-	mkdir := &api.Mkdir{Path: top.staged, Metadata: &api.Metadata{Mode: new(uint32(0o700))}}
-	first := []*api.Op{{Base: base, Op: &api.Op_Mkdir{Mkdir: mkdir}}}
+	first := []*api.Op{makeStage(base, top.staged)}
 	var files []*node
 	var last []*api.Op
 	for dir := range top.all {

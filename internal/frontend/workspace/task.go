@@ -287,14 +287,21 @@ func (t *task) tend(ctx context.Context) {
 	}
 }
 
-// abandon takes the task's name and its stage out of the tree, or fails with errPublished.
+// withdraw takes the task's name and its stage out of one directory.
+func (t *task) withdraw(ctx context.Context, dir *api.Ref) error {
+	abandon := t.step(dir, "/", api.Task_ABANDON)
+	err := t.takeStep(ctx, abandon, removeAll(dir, t.stagePath(), 0))
+	if errors.Is(err, api.Code_NOT_FOUND) || errors.Is(err, api.Code_DENIED) {
+		return t.takeStep(ctx, abandon)
+	}
+	return err
+}
+
+// abandon takes the task's name and its stages out of the tree, or fails with errPublished.
 func (t *task) abandon(ctx context.Context) error {
 	t.leave()
-	abandon := t.step(t.root(), "/", api.Task_ABANDON)
-	err := t.takeStep(ctx, abandon, removeAll(t.root(), t.stagePath(), 0))
-	if errors.Is(err, api.Code_NOT_FOUND) || errors.Is(err, api.Code_DENIED) {
-		err = t.takeStep(ctx, abandon)
-	}
+	defer func() { _ = t.dropDraft(ctx) }() // Otherwise the collector does it.
+	err := t.withdraw(ctx, t.root())
 	if err == nil {
 		t.noteUnsent()
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -86,6 +87,110 @@ func TestATaskInTheRoot(t *testing.T) {
 		r.start("rm -rf bulk; "+bulk+"printf x >>f", job{MaxOps: maxOps, Command: Command{Path: "/"}}).exits(0)
 	}
 	r.has("/", "f=xxx")
+}
+
+// idle runs the first part of a script in a local directory, and returns a function that runs the rest.
+func (r *rig) idle(dir, first, rest string) (resume func()) {
+	program := exec.CommandContext(r.Context(), "sh", "-ec", `cd "$0"; `+first+"; echo; read _; "+rest, dir)
+	in, _ := program.StdinPipe()
+	out, _ := program.StdoutPipe()
+	r.ok(program.Start())
+	out.Read(make([]byte, 1))
+	return func() {
+		in.Write([]byte("\n"))
+		r.ok(program.Wait())
+	}
+}
+
+func TestAnOpenFileThatIsRemovedAfterALargeTaskKeepsOthersBytes(t *testing.T) {
+	r := newRig(t)
+	r.put("/run/f", "1")
+	resume := r.idle(r.mount("/run"), "exec 3<>f", "printf 2 >&3")
+	r.start(bulk+"true", job{MaxOps: ways["swapped"]}).exits(0)
+	r.shell(r.mount("/run"), "printf 3 >>f; ")
+	r.isTidy()
+	r.removeAll("/run/f")
+	resume()
+	r.await("the trash has both writers' bytes", func() bool {
+		r.client.RemoveAll(t.Context(), "/back", client.Guarded{Force: true})
+		var last string
+		for item, err := range r.client.Trash(t.Context()) {
+			if err == nil && item.Path == "/run/f" {
+				last = item.Id
+			}
+		}
+		r.client.RestoreTrash(t.Context(), last, "/back")
+		data, _, _ := r.client.WithUnfinished().ReadFile(t.Context(), "/back")
+		return string(data) == "23"
+	})
+}
+
+func TestALargeTaskLeavesWhatItHasNotTouched(t *testing.T) {
+	t.Parallel()
+	for _, dir := range []string{"/run", "/"} {
+		t.Run(dir, func(t *testing.T) {
+			r := newRig(t)
+			r.put("/run/d/f", "1")
+			r.put("/run/old", "1")
+			r.move("/run/old", "/run/moved")
+			mounted := r.mount("/")
+			resume := r.idle(mounted+"/run", "exec 3<>d/f 4<>moved", "echo 2 >&3; echo 2 >&4; echo 2 >new")
+			for range 2 {
+				r.start("rm -rf bulk; "+bulk+"true", job{MaxOps: ways["swapped"], Command: Command{Path: dir}}).exits(0)
+			}
+			resume()
+			r.isTidy()
+			r.has("/run", "d/f=2 moved=2 new=2")
+			for item, err := range r.client.Trash(t.Context()) {
+				r.ok(err)
+				if strings.HasSuffix(item.Path, "/draft") {
+					t.Error("the trash has", item.Path)
+				}
+			}
+		})
+	}
+}
+
+func TestADraftCannotBringBackAnID(t *testing.T) {
+	r := newRig(t)
+	r.put("/run/f", "1")
+	r.put("/other/f", "1")
+	apply := func(from, to string, step api.Copy_Draft) error {
+		op := clone(nil, from, to, true)
+		op.GetCopy().Draft, op.GetCopy().Force = step, true
+		_, err := r.client.Internal().Conn.Apply(t.Context(), op)
+		return err
+	}
+	r.ok(apply("/run", "/draft", api.Copy_MAKE))
+	r.ok(apply("/other", "/clone", api.Copy_NO_DRAFT))
+	r.move("/run/f", "/f")
+	for _, pair := range [][2]string{{"/draft", "/run"}, {"/draft", "/other"}, {"/clone", "/other"}} {
+		if err := apply(pair[0], pair[1], api.Copy_SWAP); !errors.Is(err, api.Code_CONFLICT) {
+			t.Errorf("swapping %s in for %s gave %v", pair[0], pair[1], err)
+		}
+	}
+}
+
+func TestAKilledTasksDraftIsRemoved(t *testing.T) {
+	t.Parallel()
+	for name, collected := range map[string]bool{"by the collector": true, "by the next attempt": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.start(bulk+"echo 1 >f", job{MaxOps: ways["swapped"], PauseCommit: true}).paused().kill()
+			if collected {
+				r.await("the task counts as dead", func() bool {
+					info, err := r.client.Stat(t.Context(), "/run")
+					return err == nil && info.Writer == nil
+				})
+				r.collect()
+				r.isTidy()
+			}
+			_, err := r.publish(r.kept(Ready), Again{})
+			r.ok(err)
+			r.has("/", "run/f=1")
+			r.isTidy()
+		})
+	}
 }
 
 func TestARunningTaskKeepsItsDirectory(t *testing.T) {

@@ -54,8 +54,10 @@ type record struct {
 	Home, Target *place
 	// Untraced says that a commit was sent to a directory that was not found again, so that it may have landed.
 	Untraced bool
-	// SwappedAt is where a write was sent that replaces the task's directory, and so gives that another id.
+	// SwappedAt is where a write was sent that replaces the task's directory, and so may give that another id.
 	SwappedAt []byte
+	// Drafted is the directory above that one, if the task may have a draft there.
+	Drafted *place
 	// CopiedParts is the view's mount.CopiedParts. If it is nil, any unfinished file may have been copied.
 	CopiedParts map[string]bool
 	// Cut says that a writer may have been stopped halfway, so that only the files in closedFiles are whole.
