@@ -47,6 +47,9 @@ type listing struct {
 
 // OpenDir costs no request: many directories are opened and never read.
 func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if f.Listing != nil {
+		f.Listing(f.table.stateOf(f.table.node(in.NodeId)).at.path, in.Pid)
+	}
 	out.Fh = in.Unique
 	f.listings.Store(out.Fh, &listing{stop: func() {}, cancel: func() {}})
 	return fuse.OK

@@ -62,6 +62,8 @@ type Config struct {
 	OwnAll bool
 	// Hiding, if it is set, is told the true attributes of each entry that OwnAll shows. It must not use the mount.
 	Hiding func(*fuse.Attr)
+	// Listing, if it is set, is told the path of each directory that is being opened, and by whom. It must not use the mount either.
+	Listing func(path string, pid uint32)
 	// TraceParts is the directory of a pinned mount that lies beneath overlayfs, if any: see parts.go.
 	TraceParts string
 	// TakeOver replaces the process that serves the directory, which is Replaceable and has the same Spool.
