@@ -29,6 +29,9 @@ type pair struct {
 // unchangedSince returns the version since which a path has led to this entry, as it is.
 func unchangedSince(info client.Info) uint64 { return max(info.Changed, info.PathAttached) }
 
+// isPart reports whether all that a pair has is what a fetch has not finished.
+func (p pair) isPart() bool { return p.tree.Entry == nil && !p.local.IsDir() && isPart(p.local.Name()) }
+
 func (p pair) onBothSides() bool { return p.local != nil && p.tree.Entry != nil }
 
 // clashes reports whether one side has a directory and the other something else.

@@ -12,6 +12,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,6 +23,8 @@ import (
 )
 
 const (
+	partPrefix   = ".coppice-"
+	partLetters  = 26
 	parallelGets = 128
 	largeGet     = 1 << 20 // bytes, beyond which a file counts against parallelLarge
 )
@@ -130,9 +133,26 @@ func (g Getter) save(f *client.File, like client.Info, root *os.Root, name strin
 	return saved, err
 }
 
+// isPart reports whether a local name is one that replace gives to a file until it is whole. A kill leaves such files.
+func isPart(name string) bool {
+	letters, found := strings.CutPrefix(name, partPrefix)
+	return found && len(letters) == partLetters && strings.Trim(letters, "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567") == ""
+}
+
+// removePart leaves one that another fetch is known to be writing.
+func removePart(local string) {
+	if file, err := os.OpenFile(local, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0); err == nil {
+		defer file.Close()
+		if hasWriter(file) {
+			return
+		}
+	}
+	_ = os.Remove(local) // If it stays, it is still never copied.
+}
+
 // replace has a file made under another name, and then puts it in place.
 func (g Getter) replace(root *os.Root, name string, info client.Info, create func(temporary string) error) error {
-	temporary := filepath.Join(filepath.Dir(name), ".coppice-"+rand.Text())
+	temporary := filepath.Join(filepath.Dir(name), partPrefix+rand.Text()[:partLetters])
 	err := create(temporary)
 	if err == nil {
 		err = root.Rename(temporary, name)

@@ -132,6 +132,9 @@ func (p Putter) Tree(ctx context.Context, local, to string) error {
 			if err := errors.Join(err, relErr, w.stopped.Err()); err != nil {
 				return err
 			}
+			if !entry.IsDir() && isPart(entry.Name()) {
+				return nil
+			}
 			info, err := entry.Info()
 			if err != nil {
 				return err

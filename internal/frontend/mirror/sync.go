@@ -139,7 +139,10 @@ func (s *syncing) destination(name string) string {
 func (s *syncing) eachOfTheSource(ctx context.Context, visit func(pair, *modes) error) error {
 	byDepth := []shields{{}} // This has the shields for each depth, down to the last entry.
 	return s.eachVerified(ctx, func(p pair) error {
-		if !s.inSource(p) {
+		if p.isPart() && !s.up && !s.DryRun {
+			removePart(s.destination(p.name))
+		}
+		if !s.inSource(p) || p.isPart() {
 			return ctx.Err()
 		}
 		if p.name != "" {
@@ -178,7 +181,7 @@ func (s *syncing) deleteExtras(ctx context.Context) error {
 	err := compare(ctx, s.View, s.local, s.tree, s.top, func(p pair) error {
 		related = related || p.onBothSides() && !p.tree.IsDir() && !p.local.IsDir()
 		goesAnyway := len(extras) > 0 && api.Within(p.name, extras[len(extras)-1])
-		if (!s.inSource(p) || p.clashes()) && !goesAnyway {
+		if (!s.inSource(p) || p.clashes()) && !goesAnyway && !p.isPart() {
 			extras = append(extras, p.name)
 		}
 		return ctx.Err()

@@ -118,3 +118,20 @@ func TestDotsAfterALocalSymlinkLeadWhereLinuxTakesThem(t *testing.T) {
 		ok(t, os.Remove(home+"/runs/calls"))
 	}
 }
+
+func TestThePartThatAKilledFetchLeftIsNotCopied(t *testing.T) {
+	tree, ctx, local := servertest.Start(t, 1).Client(), t.Context(), t.TempDir()
+	part := filepath.Join(local, ".coppice-"+strings.Repeat("A", 26))
+	ok(t, os.WriteFile(part, []byte("half"), 0o600))
+	ok(t, os.WriteFile(filepath.Join(local, ".coppice-notes"), nil, 0o600))
+	syncer := mirror.Syncer{Client: tree, View: tree.View, Tell: func(_, _ string) {}, Progress: new(mirror.Progress)}
+	ok(t, syncer.Put(ctx, local, "/a"))
+	ok(t, mirror.Putter{Client: tree, Progress: new(mirror.Progress)}.Tree(ctx, local, "/b"))
+	if root, err := tree.Stat(ctx, "/"); err != nil || root.Files != 2 {
+		t.Errorf("the tree has %d files: %v", root.GetFiles(), err)
+	}
+	ok(t, syncer.Get(ctx, "/a", local))
+	if _, err := os.Stat(part); err == nil {
+		t.Error("the next fetch has left it")
+	}
+}
