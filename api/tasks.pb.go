@@ -85,7 +85,10 @@ type Task struct {
 	Step  Task_Step              `protobuf:"varint,3,opt,name=step,enum=coppice.Task_Step" json:"step,omitempty"`
 	// With BEGIN, the task is live while this claim lease is.
 	// With ABANDON it may be unset. If not, the step is refused as CONFLICT if the task has begun again under another.
-	Lease         *Lease `protobuf:"bytes,4,opt,name=lease" json:"lease,omitempty"`
+	Lease *Lease `protobuf:"bytes,4,opt,name=lease" json:"lease,omitempty"`
+	// With ABANDON, this says that the task may have published after this version. The step is then refused as EXPIRED if
+	// the entry does not have the task, and has since forgotten a published one for want of room.
+	Since         uint64 `protobuf:"varint,5,opt,name=since" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,16 +151,24 @@ func (x *Task) GetLease() *Lease {
 	return nil
 }
 
+func (x *Task) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 var File_api_tasks_proto protoreflect.FileDescriptor
 
 const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/tasks.proto\x12\acoppice\x1a\x0fapi/types.proto\"\xb5\x01\n" +
+	"\x0fapi/tasks.proto\x12\acoppice\x1a\x0fapi/types.proto\"\xcb\x01\n" +
 	"\x04Task\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\x06R\x04name\x12&\n" +
 	"\x04step\x18\x03 \x01(\x0e2\x12.coppice.Task.StepR\x04step\x12$\n" +
-	"\x05lease\x18\x04 \x01(\v2\x0e.coppice.LeaseR\x05lease\"7\n" +
+	"\x05lease\x18\x04 \x01(\v2\x0e.coppice.LeaseR\x05lease\x12\x14\n" +
+	"\x05since\x18\x05 \x01(\x04R\x05since\"7\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\v\n" +
 	"\aPUBLISH\x10\x01\x12\v\n" +

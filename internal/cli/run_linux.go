@@ -79,6 +79,8 @@ func taskError(err error) error {
 func adviceFor(kept *workspace.KeptError) string {
 	publish := "nothing was published; 'coppice run --publish %s' publishes it"
 	switch code := api.CodeOf(kept); {
+	case kept.Forgotten:
+		publish = "if 'coppice log' shows that it has not landed, 'coppice run --publish %s --force' publishes it"
 	case kept.Untraced:
 		publish = "'coppice run --publish %s --force PATH' publishes it in PATH, unless that directory has it already"
 	case errors.Is(kept, workspace.ErrDamaged):

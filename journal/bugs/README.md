@@ -566,6 +566,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A refused `--force` took the checks from the next `--publish`](refused-force-disarms-the-next-publish.md)
 - [A task was published twice after its directory was replaced](task-is-published-twice-after-a-large-task.md)
 - [A large task replaced files that it never touched](large-task-takes-a-file-that-is-open.md)
+- [A task whose mark was pushed out was published twice](forgotten-task-is-published-twice.md)
+- [A user's task lost what it wrote after moving a directory](users-task-loses-output-after-moving-its-directory.md)
+- [`--force` opened a file that another had made private](force-reopens-a-private-file-by-other-routes.md)
 
 **Wrong answers**
 
@@ -619,6 +622,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [An edit that was synced back made a 0644 file private](sync-back-makes-a-world-readable-file-private.md)
 - [`sync` made an edited file private, or the caller's](an-edit-that-is-synced-back-keeps-its-owners.md)
+- [The part that a killed fetch left was synced as a whole file](killed-sync-leaves-a-part-that-is-synced-as-whole.md)
 - [The console's restore opened a private directory, and was silent about parts](console-restore-opened-a-private-directory.md)
 - [`get` over a private local file made it readable by all](get-opened-a-private-local-file.md)
 - [`get -r` wrote through a local symlink](get-wrote-through-a-local-symlink.md)

@@ -22,6 +22,8 @@ func (e *Editor) Task(op *api.Task) (Effect, error) {
 		return Effect{}, api.Errorf(api.Code_EXISTS, at.path, "the task has published already")
 	case step == api.Task_PUBLISH && !known && at.entry.forgottenUpTo(next.Opened) > next.Lease.Number:
 		return Effect{}, errForgotten(at.path)
+	case step == api.Task_ABANDON && !known && op.GetSince() != 0 && at.entry.forgottenUpTo(next.Opened) > op.GetSince():
+		return Effect{}, errForgotten(at.path)
 	case step == api.Task_PUBLISH && !known:
 		return Effect{}, api.Errorf(api.Code_CONFLICT, at.path, "the task has been abandoned")
 	case step == api.Task_ABANDON && known && op.GetLease() != nil && last.Lease != next.Lease:

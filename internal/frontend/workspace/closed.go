@@ -92,8 +92,8 @@ func findClosedFiles(at int64, members []process) (closedFiles, error) {
 // noteClosedFiles runs until the command ends, and works for at most a twentieth of the time. It keeps no note once the family is disturbed.
 // Each note is held back for one turn, since a writer's files are closed before anybody hears of its death.
 // If it fails, more files count as open.
-func (w *work) noteClosedFiles(ctx context.Context, f *family, v *view) {
-	file, err := os.OpenFile(filepath.Join(w.dir, closedName), os.O_WRONLY|os.O_CREATE, 0o600)
+func (t *task) noteClosedFiles(ctx context.Context, f *family, v *view) {
+	file, err := os.OpenFile(filepath.Join(t.dir, closedName), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return
 	}
@@ -113,6 +113,7 @@ func (w *work) noteClosedFiles(ctx context.Context, f *family, v *view) {
 		if closed, err := findClosedFiles(at, members); err == nil {
 			note, _ = json.Marshal(closed)
 		}
+		t.held.tidy(t.work)
 		pause = max(noteEvery, 20*time.Since(began))
 	}
 }

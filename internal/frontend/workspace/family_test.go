@@ -310,6 +310,38 @@ func TestAKillLeavesInputsWholeThatWereOnlyMoved(t *testing.T) {
 	r.has("/run", "e/b=2 log=3 moved=1 out?")
 }
 
+func TestAUsersMoveOfADirectoryLosesNoWrites(t *testing.T) {
+	t.Parallel()
+	for script, want := range map[string]string{
+		"exec >d/log; echo 1; mv d e; echo 2":              "e/log?",
+		"mkdir d/s; exec >d/s/log; echo 1; mv d e; echo 2": "e/s/log?",
+		"exec >d/log; echo 1; mv d e":                      "e/log=1",
+		"exec >d/log; echo 1; mv d e; echo 22 >e/log":      "e/log=22",
+		"exec >d/log; echo 1; rm -r d; echo 2":             "",
+		"exec >d/log; cp -a d e; echo 1; rm -r d; echo 2":  "e/log=",
+		"exec >d/log; cp -a d e; echo 2":                   "d/log=2 e/log=",
+	} {
+		t.Run("", func(t *testing.T) {
+			r := newRig(t)
+			r.start("mkdir d", job{}).exits(0)
+			task := r.start(script, job{Unprivileged: true})
+			if !strings.HasSuffix(want, "?") {
+				task.exits(0)
+				r.has("/run", want)
+				return
+			}
+			task.exits(1, "after its directory was moved")
+			work := r.kept(Failed)
+			if data, err := os.ReadFile(filepath.Join(work, "unmoved", strings.TrimSuffix(want, "?"))); string(data) != "1\n2\n" {
+				t.Errorf("the work has %q: %v", data, err)
+			}
+			_, err := r.publish(work, Again{})
+			r.ok(err)
+			r.has("/run", want)
+		})
+	}
+}
+
 func TestAWriteErrorInTheSpoolFailsTheTask(t *testing.T) {
 	r := newRigAlone(t)
 	pool := t.TempDir()

@@ -72,32 +72,6 @@ func (t *task) restate(ctx context.Context, top *node) error {
 	return nil
 }
 
-// narrowCopies is for a user's task, whose moves are copies. If another has made the source private, so is the copy.
-func (t *task) narrowCopies(ctx context.Context, top *node, now *api.Ref) error {
-	if !t.Unprivileged {
-		return nil
-	}
-	covering := map[string]*node{} // By id, this node has the entry's old name.
-	var slots []string
-	for n := range top.all {
-		if n.former != nil && !n.inPlace() {
-			covering[string(n.former.GetId())] = n
-			slots = append(slots, n.slot)
-		}
-	}
-	has, err := t.lookUp(ctx, now, slots)
-	if err != nil {
-		return err
-	}
-	for n := range top.all {
-		old := covering[string(n.original().GetId())]
-		if old != nil && old != n && sameEntry(old.former, has[old.slot]) && !sameAccess(old.former, has[old.slot]) {
-			n.mode = n.access().noMoreOpenThan(accessOf(has[old.slot]))
-		}
-	}
-	return nil
-}
-
 // restated is a node, with what it gets from the directories above it.
 type restated struct {
 	node    *node
@@ -226,8 +200,11 @@ func (n *node) merge(changes *api.Metadata, saw, e *api.Entry) {
 	n.xattrs = xattrs
 }
 
-// narrow has a node keep out by its own mode those whom its directories no longer do.
+// narrow has a node keep out by its own mode those whom its directories no longer do, and those whom its source now does.
 func (r *restated) narrow() {
+	for _, limit := range r.node.limits {
+		r.node.mode = r.node.access().noMoreOpenThan(limit)
+	}
 	for _, dir := range r.shields {
 		if !r.node.is(unix.S_IFLNK) {
 			r.node.mode = r.node.access().shieldedBy(dir)
@@ -254,7 +231,7 @@ func (t *task) remake(ctx context.Context, dir *node) error {
 		}
 	}
 	dir.origin, dir.source = "", nil
-	return nil
+	return t.narrowClones(ctx, dir)
 }
 
 // untouched returns a node that is cloned as it is, with all that is in it. It has no metadata of its own.

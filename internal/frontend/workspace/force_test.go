@@ -8,6 +8,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -130,6 +131,33 @@ func TestForceKeepsPrivateWhatAUsersTaskHasMoved(t *testing.T) {
 	r.allows("/run/f2=600 /run/d2=700")
 }
 
+func TestForceOpensNothingThatAnotherHasMadePrivate(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ script, rival, want string }{
+		"its directory is moved":   {"mv d e", "chmod 600 d/s/f", "/run/e/s/f=600 /run/e/g=644"},
+		"moved and edited":         {"mv d/g h; echo 1 >>h", "chmod 600 d/g", "/run/h=600"},
+		"edited and moved":         {"echo 1 >>d/g; mv d/g h; echo 1 >new", "chmod 600 d/g", "/run/h=600 /run/new=644"},
+		"another moves it":         {"echo 1 >>d/g", "chmod 600 d/g; mv d/g private", "/run/d/g=600"},
+		"another replaces it":      {"mv d/g h", "sed -i s/1/2/ d/g; chmod 600 d/g", "/run/h=600"},
+		"both move its directory":  {"mv d e", "chmod 600 d/g d/s/f; mv d x", "/run/e/g=600 /run/e/s/f=600 /run/e/s=755"},
+		"another moves a shut one": {"echo 1 >>d/g", "chmod 700 d; mv d x", "/run/d=700"},
+	} {
+		for who, j := range map[string]job{"root": {}, "user": {Unprivileged: true}} {
+			t.Run(name+"/"+who, func(t *testing.T) {
+				r := newRig(t)
+				r.put("/run/d/s/f", "1")
+				r.put("/run/d/g", "1")
+				r.start(c.script+"; exit 42", j).exits(42)
+				work := r.kept(Failed)
+				r.start(c.rival, job{}).exits(0)
+				_, err := r.publish(work, Again{Force: true})
+				r.ok(err)
+				r.allows(c.want)
+			})
+		}
+	}
+}
+
 func TestARefusedForceChangesNothing(t *testing.T) {
 	r := newRig(t)
 	work := r.failed("echo task >f; echo 1 >g")
@@ -146,6 +174,35 @@ func TestARefusedForceChangesNothing(t *testing.T) {
 }
 
 // The process dies between its commit and the answer, and then the directory loses its id.
+func TestWorkWhoseMarkIsForgottenIsNotPublishedTwice(t *testing.T) {
+	r := newRig(t)
+	work := r.failed("echo 1 >f")
+	var task *task
+	r.await("the work is free", func() bool {
+		task, _ = openTask(Config{Client: r.cluster.Client()}, work)
+		return task != nil
+	})
+	r.committed(task.publish(t.Context()))
+	task.close()
+	r.removeAll("/run/f")
+	for _, step := range []api.Task_Step{api.Task_BEGIN, api.Task_ABANDON} {
+		var ops []*api.Op
+		for i := range uint64(api.MaxWriters) {
+			ops = append(ops, &api.Op{Op: &api.Op_Task{Task: &api.Task{Path: "/run", Name: i + 1, Step: step}}})
+		}
+		for some := range slices.Chunk(ops, 64) {
+			_, err := r.client.Internal().Conn.Apply(t.Context(), some...)
+			r.ok(err)
+		}
+	}
+	r.refuses(work, Again{}, api.Code_UNKNOWN)
+	r.refuses(work, Again{}, api.Code_UNKNOWN)
+	r.has("/run", "")
+	_, err := r.publish(work, Again{Force: true})
+	r.ok(err)
+	r.has("/run", "f=1")
+}
+
 func TestWorkThatHasLandedIsNeverToldThatItHasNot(t *testing.T) {
 	r := newRig(t)
 	r.put("/run/current", "old")

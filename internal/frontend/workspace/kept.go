@@ -41,6 +41,9 @@ func Publish(ctx context.Context, config Config, dir string, again Again) (Resul
 		return Result{Path: t.root().GetPath()}, t.conclude()
 	case err != nil && !errors.Is(err, api.Code_STALE):
 		return Result{}, t.keep(err)
+	case !again.Force && t.Forgotten:
+		const text = "it may have been published: over %d tasks have been in its directory since, so that no longer tells"
+		return Result{}, t.keep(api.Errorf(api.Code_UNKNOWN, "", text, api.MaxWriters-1))
 	case !again.Force && t.Damaged:
 		return Result{}, t.keep(ErrDamaged)
 	case !again.Force && t.outlivedItsBoot():
@@ -134,10 +137,10 @@ func (t *task) keep(cause error) error {
 	t.syncLayer()
 	t.saveBaseline()
 	_ = t.savePlace() // On a full disk the former record stays, and serves too.
-	if (t.sent || t.Untraced) && !errors.Is(cause, api.Code_UNKNOWN) {
+	if (t.sent || t.Untraced || t.Forgotten) && !errors.Is(cause, api.Code_UNKNOWN) {
 		cause = api.Errorf(api.Code_UNKNOWN, "", "an earlier attempt may have been published, and this one has failed: %v", cause)
 	}
-	return &KeptError{Work: t.dir, Files: t.upper(), Cut: t.Cut, Untraced: t.Untraced, Cause: cause}
+	return &KeptError{Work: t.dir, Files: t.upper(), Cut: t.Cut, Untraced: t.Untraced, Forgotten: t.Forgotten, Cause: cause}
 }
 
 // unsentName is an empty file that is there while no commit of the work can have landed.

@@ -118,6 +118,9 @@ func (w *work) cloneSeen(n *node, base *api.Ref, path string, replace bool) []*a
 	if n.is(unix.S_IFREG) { // Otherwise it is untouched.
 		ops = append(ops, update(base, path, n.changesTo(n.source)))
 	}
+	for _, m := range n.modes {
+		ops = append(ops, update(base, path+m.path, &api.Metadata{Mode: &m.mode}))
+	}
 	return ops
 }
 

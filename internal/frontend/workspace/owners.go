@@ -88,11 +88,12 @@ func (d *departures) isMove(dir, n *node) bool {
 }
 
 // findDepartures misses what was in directories, if the task's version has expired. Their copies then count as copies.
-func (t *task) findDepartures(ctx context.Context, top *node) (*departures, error) {
+// Unless always is set, it finds none if the task has no copies.
+func (t *task) findDepartures(ctx context.Context, top *node, always bool) (*departures, error) {
 	d := &departures{
 		paths: map[string]string{}, entries: map[string]*api.Entry{}, special: map[likeness]*api.Entry{}, carried: map[string]bool{},
 	}
-	hasCopies := false
+	hasCopies := always
 	for n := range top.all {
 		hasCopies = hasCopies || n.isNew() && (n.original() != nil || n.isSpecial() || n.isReadByGroup())
 	}
@@ -153,7 +154,7 @@ func (n *node) original() *api.Entry {
 
 // restoreOwners gives the nodes of a user's task the owners and groups that they would have had on a mount.
 func (t *task) restoreOwners(ctx context.Context, top *node) error {
-	gone, err := t.findDepartures(ctx, top)
+	gone, err := t.findDepartures(ctx, top, false)
 	if err != nil {
 		return err
 	}

@@ -45,6 +45,8 @@ type node struct {
 	origin string     // It is the entry that had this path, changed or moved. A new entry has none.
 	source *api.Entry // This is that entry.
 	clones string     // It is new, and is a clone of the source, which had this path in the task's version: see force.go.
+	limits []access   // Under force, it must be no more open than these: see shut.go.
+	modes  []modeAt   // The clone gets these.
 
 	cut    bool        // Its writer may have been stopped halfway.
 	edits  []*api.Edit // These make a large file, once it is uploaded.

@@ -106,7 +106,7 @@ func (t *task) dropDraft(ctx context.Context) error {
 	if t.Drafted == nil {
 		return nil
 	}
-	err := t.withdraw(ctx, t.Drafted.ref(nil))
+	err := t.withdraw(ctx, t.Drafted.ref(nil), 0)
 	if err != nil && !errors.Is(err, api.Code_STALE) && !errors.Is(err, api.Code_DENIED) {
 		return err
 	}

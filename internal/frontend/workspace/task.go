@@ -44,6 +44,7 @@ type task struct {
 	*work
 	conn    *conn.Conn
 	uploads *uploader
+	held    heldFiles
 
 	forced   bool                  // The task wins its conflicts.
 	expired  bool                  // It is forced, and its version has left the history.
@@ -139,6 +140,7 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	defer helpers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	t.held.start(v)
 	helpers.Go(func() { t.tend(ctx) })
 	helpers.Go(func() { t.uploads.follow(ctx, t.work) })
 	helpers.Go(func() { t.noteClosedFiles(ctx, processes, v) })
@@ -161,6 +163,7 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	if !hopeless {
 		failure = errors.Join(failure, cmp.Or(err, processes.orphansFailure()))
 	}
+	failure = errors.Join(failure, t.checkMoves())
 	if err == nil { // Otherwise a process of the command may yet open more.
 		t.CopiedParts = v.pinned.CopiedParts()
 	}
@@ -287,9 +290,10 @@ func (t *task) tend(ctx context.Context) {
 	}
 }
 
-// withdraw takes the task's name and its stage out of one directory.
-func (t *task) withdraw(ctx context.Context, dir *api.Ref) error {
+// withdraw takes the task's name and its stage out of one directory. Since is that of api.Task.
+func (t *task) withdraw(ctx context.Context, dir *api.Ref, since uint64) error {
 	abandon := t.step(dir, "/", api.Task_ABANDON)
+	abandon.GetTask().Since = since
 	err := t.takeStep(ctx, abandon, removeAll(dir, t.stagePath(), 0))
 	if errors.Is(err, api.Code_NOT_FOUND) || errors.Is(err, api.Code_DENIED) {
 		return t.takeStep(ctx, abandon)
@@ -301,7 +305,18 @@ func (t *task) withdraw(ctx context.Context, dir *api.Ref) error {
 func (t *task) abandon(ctx context.Context) error {
 	t.leave()
 	defer func() { _ = t.dropDraft(ctx) }() // Otherwise the collector does it.
-	err := t.withdraw(ctx, t.root())
+	var since uint64
+	if t.sent {
+		since = t.Version
+	}
+	err := t.withdraw(ctx, t.root(), since)
+	if errors.Is(err, api.Code_EXPIRED) {
+		t.Forgotten = true
+		if err := t.save(); err != nil {
+			return err
+		}
+		err = t.withdraw(ctx, t.root(), 0)
+	}
 	if err == nil {
 		t.noteUnsent()
 	}

@@ -66,7 +66,7 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	}
 	v.pinned, err = mount.Start(ctx, tree, mount.Config{
 		Client: t.Client, At: t.Version, Logger: t.Logger, AllowOther: !t.Unprivileged, OwnAll: t.Unprivileged,
-		Source: pinnedSource(t.Tree), TraceParts: string(t.Path), Hiding: hiding,
+		Source: pinnedSource(t.Tree), TraceParts: string(t.Path), Hiding: hiding, Listing: t.listing,
 	})
 	if err != nil {
 		return v, blame("a task needs FUSE", err)

@@ -54,6 +54,8 @@ type record struct {
 	Home, Target *place
 	// Untraced says that a commit was sent to a directory that was not found again, so that it may have landed.
 	Untraced bool
+	// Forgotten says that a commit may have landed in a directory that no longer has room to tell.
+	Forgotten bool
 	// SwappedAt is where a write was sent that replaces the task's directory, and so may give that another id.
 	SwappedAt []byte
 	// Drafted is the directory above that one, if the task may have a draft there.
@@ -235,7 +237,9 @@ type KeptError struct {
 	Cut   bool   // Some of them may be published only as unfinished.
 	// Untraced says that it may have been published in a directory that can no longer be found.
 	Untraced bool
-	Cause    error
+	// Forgotten says that it may have been published, and that its directory can no longer tell.
+	Forgotten bool
+	Cause     error
 }
 
 func (e *KeptError) Error() string { return fmt.Sprintf("%v\nthe work is kept in %s", e.Cause, e.Work) }

@@ -1,0 +1,195 @@
+//go:build linux
+
+package workspace
+
+// In a user namespace, mv moves a directory that existed by copying and removing it. A file that is open there stays
+// behind, and what is written to it afterwards would be lost. Mv lists the directory first, which the pinned mount
+// hears of. So the supervisor then takes hold of the files that are open there, and looks at them after the command.
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/durable"
+	"github.com/coppicefs/coppice/internal/frontend/mount"
+)
+
+const (
+	unmovedName = "unmoved"
+	maxHeld     = 256
+)
+
+// heldFile was open for writing when a directory above it was listed.
+type heldFile struct {
+	file  *os.File
+	dir   string
+	owner string // This is that directory's mount.OwnerXattr, which a copy of it has too.
+}
+
+// heldFiles has those of one command.
+type heldFiles struct {
+	mu     sync.Mutex
+	view   *view // It is nil unless the command is running.
+	files  map[string]heldFile
+	census census
+	began  time.Time
+	spent  time.Duration // Listings have waited so long for this. That is at most a second and a twentieth of the time.
+}
+
+func (h *heldFiles) start(v *view) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.view, h.files, h.began = v, map[string]heldFile{}, time.Now()
+}
+
+// listing is told the path in the tree of each directory that is about to be listed.
+func (t *task) listing(at string, pid uint32) {
+	if !t.Unprivileged || at == string(t.Path) || !api.Within(at, string(t.Path)) {
+		return
+	}
+	dir := t.inDirectory(at)
+	owner, err := getXattr(t.upper()+dir, mount.OwnerXattr)
+	if err != nil { // Then nothing in it has been written.
+		return
+	}
+	h := &t.held
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.view == nil || h.spent > time.Second+time.Since(h.began)/20 {
+		return
+	}
+	if lister, _ := readProcess(fmt.Sprint(pid)); lister.name == "rm" { // Then no copy that there may be is a move.
+		for path, held := range h.files {
+			if api.Within(path, dir) && held.stays(t.work) {
+				h.release(path)
+			}
+		}
+		return
+	}
+	defer func(began time.Time) { h.spent += time.Since(began) }(time.Now())
+	open := h.releaseClosed(t.work)
+	for path := range open {
+		if _, held := h.files[path]; held || len(h.files) == maxHeld || !api.Within(path, dir) {
+			continue
+		}
+		if file, err := openRegular(t.upper() + path); err == nil {
+			h.files[path] = heldFile{file, dir, owner}
+		}
+	}
+}
+
+// openRegular does not open a FIFO, whose writer would take that for a reader.
+func openRegular(path string) (*os.File, error) {
+	if info, err := os.Lstat(path); err != nil || !info.Mode().IsRegular() {
+		return nil, errors.Join(err, fs.ErrInvalid)
+	}
+	return os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+}
+
+// tidy lets the disk have the room of held files that have been closed and removed.
+func (h *heldFiles) tidy(w *work) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.view != nil && len(h.files) > 0 {
+		h.releaseClosed(w)
+	}
+}
+
+// releaseClosed lets go of the files that have been closed while their directories stayed. It returns the open paths.
+func (h *heldFiles) releaseClosed(w *work) map[string]bool {
+	open := map[string]bool{}
+	members, self := h.census.descendants()
+	for _, p := range members {
+		for _, path := range openInView(p, self, h.view) {
+			open[strings.TrimSuffix(path, " (deleted)")] = true
+		}
+	}
+	for path, held := range h.files {
+		if !open[path] && held.stays(w) {
+			h.release(path)
+		}
+	}
+	return open
+}
+
+func (h *heldFiles) release(path string) {
+	_ = h.files[path].file.Close()
+	delete(h.files, path)
+}
+
+func (f heldFile) stays(w *work) bool {
+	owner, _ := getXattr(w.upper()+f.dir, mount.OwnerXattr)
+	return owner == f.owner
+}
+
+// checkMoves fails if a file was written after mv had copied it. Its copy is then cut, and the work keeps its bytes.
+func (t *task) checkMoves() (failure error) {
+	h := &t.held
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.view = nil
+	copies := sync.OnceValue(t.directoriesByOwner)
+	for path, held := range h.files {
+		if !held.stays(t.work) {
+			for _, dir := range copies()[held.owner] {
+				failure = errors.Join(failure, t.checkCopy(held.file, dir+path[len(held.dir):]))
+			}
+		}
+		_ = held.file.Close()
+	}
+	return failure
+}
+
+func (w *work) directoriesByOwner() map[string][]string {
+	dirs := map[string][]string{}
+	_ = filepath.WalkDir(w.upper(), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() {
+			owner, _ := getXattr(path, mount.OwnerXattr)
+			dirs[owner] = append(dirs[owner], path[len(w.upper()):])
+		}
+		return nil
+	})
+	return dirs
+}
+
+func (w *work) checkCopy(file *os.File, path string) error {
+	var left, copied unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &left); err != nil || left.Nlink > 0 {
+		return err
+	}
+	// A removal sets only the change time, and a write sets both. A copy has its source's mtime, until it is changed.
+	written := left.Mtim.Nano() >= left.Ctim.Nano()
+	if err := unix.Lstat(w.upper()+path, &copied); err == nil {
+		older := copied.Mtim.Nano() < left.Mtim.Nano() || copied.Mtim == left.Mtim && copied.Size < left.Size
+		written = older || written && copied.Mtim != left.Mtim
+	}
+	if !written {
+		return nil
+	}
+	w.CutLogs = append(w.CutLogs, []byte(path))
+	kept := filepath.Join(w.dir, unmovedName, path)
+	const text = "%s was written after its directory was moved, which a user's task does by a copy; all its bytes are in %s"
+	return errors.Join(fmt.Errorf(text, path[1:], kept), keepBytes(file, kept))
+}
+
+func keepBytes(from *os.File, path string) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	to, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(to, io.NewSectionReader(from, 0, 1<<62))
+	return errors.Join(err, durable.Sync(to), to.Close())
+}
