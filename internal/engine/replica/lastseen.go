@@ -46,15 +46,27 @@ func (r *Replica) followUntilGone(ctx context.Context, at *position, version uin
 			return false, err
 		}
 		for _, c := range commits {
-			path := at.path
+			next, displaced := *at, false
+			next.version = c.Number
 			for i := range c.Changes {
-				if c.Changes[i].Displaces(path) {
-					return true, nil
-				}
-				path = c.Changes[i].Follow(path)
+				displaced = displaced || c.Changes[i].Displaces(next.path)
+				next.path = c.Changes[i].Follow(next.path)
 			}
-			at.path, at.version = path, c.Number
+			if displaced { // Only the tree tells what has kept its place in a task's draft, or in a mended directory.
+				if there, err := r.isAt(ctx, &next); !there {
+					return true, err
+				}
+			}
+			*at = next
 		}
 	}
 	return false, nil
+}
+
+func (r *Replica) isAt(ctx context.Context, at *position) (bool, error) {
+	v, err := r.Resolve(ctx, &api.At{Which: &api.At_Number{Number: at.version}})
+	if err != nil {
+		return false, err
+	}
+	return at.isIn(namespace.NewReader(r.log.BlockStore.Source(ctx)), v.Root)
 }
