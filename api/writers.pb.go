@@ -492,8 +492,10 @@ type Sent struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number" json:"number,omitempty"`      // of the last such save, or 0
 	Edits  []uint32               `protobuf:"varint,2,rep,packed,name=edits" json:"edits,omitempty"` // their indexes, in rising order
-	// The edits may depend on a lock. A restored file has lost its locks, so they may only add to the end of that.
-	UnderLock     bool `protobuf:"varint,3,opt,name=under_lock,json=underLock" json:"under_lock,omitempty"`
+	// A restored file has lost its locks. So if a program has locked the file, only appends follow it there.
+	// If one on the writer's machine holds any other lock, so do writes beyond the end.
+	Locked        bool `protobuf:"varint,3,opt,name=locked" json:"locked,omitempty"`
+	UnderLock     bool `protobuf:"varint,4,opt,name=under_lock,json=underLock" json:"under_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +542,13 @@ func (x *Sent) GetEdits() []uint32 {
 		return x.Edits
 	}
 	return nil
+}
+
+func (x *Sent) GetLocked() bool {
+	if x != nil {
+		return x.Locked
+	}
+	return false
 }
 
 func (x *Sent) GetUnderLock() bool {
@@ -828,12 +837,13 @@ const file_api_writers_proto_rawDesc = "" +
 	"\x05equal\x18\x05 \x03(\x04R\x05equal\x12\x14\n" +
 	"\x05parts\x18\x06 \x01(\bR\x05parts\x12\x16\n" +
 	"\x06common\x18\a \x01(\bR\x06common\x12\x16\n" +
-	"\x06joined\x18\b \x01(\bR\x06joined\"S\n" +
+	"\x06joined\x18\b \x01(\bR\x06joined\"k\n" +
 	"\x04Sent\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05edits\x18\x02 \x03(\rR\x05edits\x12\x1d\n" +
+	"\x05edits\x18\x02 \x03(\rR\x05edits\x12\x16\n" +
+	"\x06locked\x18\x03 \x01(\bR\x06locked\x12\x1d\n" +
 	"\n" +
-	"under_lock\x18\x03 \x01(\bR\tunderLock\"6\n" +
+	"under_lock\x18\x04 \x01(\bR\tunderLock\"6\n" +
 	"\x06FileAt\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"L\n" +

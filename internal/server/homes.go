@@ -119,7 +119,7 @@ func (s homeSearch) step(c content) (home, error) {
 	case h.file == nil:
 		return h, nil
 	}
-	h.content = now
+	h.content, h.found.Id, h.found.Born = now, c.GetId(), c.born
 	if isReplaced {
 		h.found.TrashedIn, h.replaced = 0, true
 		return h, nil

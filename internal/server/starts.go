@@ -185,7 +185,7 @@ func (c *call) shareOf(ctx context.Context, h home, op *api.Op) (*api.Patch, err
 	}
 	unsent := h.file.Unsent(patch)
 	isRestored := !bytes.Equal(h.GetId(), op.GetBase().GetId())
-	if isRestored && patch.GetSave().GetSent().GetUnderLock() && !h.file.OnlyGrowsBy(unsent) {
+	if isRestored && !h.file.TakesWithoutLocks(unsent) {
 		return nil, nil
 	}
 	if unsent == nil || h.found == nil {

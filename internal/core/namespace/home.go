@@ -50,7 +50,7 @@ func (e *Entry) Unsent(op *api.Patch) *api.Patch {
 	op = proto.CloneOf(op)
 	save, sent := op.GetSave(), op.GetSave().GetSent()
 	w, known := e.recordAtHome(save.GetWriter())
-	hadRecord := save.GetEditedIn() != 0 || save.GetOutput() != nil
+	hadRecord := save.GetEditedIn() != 0 || (save.GetOutput() != nil && !op.Empties())
 	if (hadRecord && !known) || w.Saved < sent.GetNumber() || (!known && e.hasForgotten(op)) {
 		return nil
 	}
@@ -151,10 +151,10 @@ func (r Reader) equalIn(file *Entry, op *api.Patch) (byteset.Set, error) {
 	return byteset.Of(equal), nil
 }
 
-// OnlyGrowsBy reports whether a patch leaves all the bytes of a file as they are.
-func (e *Entry) OnlyGrowsBy(op *api.Patch) bool {
-	touched := touches(op)
-	return len(touched) == 0 || touched[0] >= e.Size
+// TakesWithoutLocks reports whether a save may be made to this file, which has been restored without its locks.
+func (e *Entry) TakesWithoutLocks(op *api.Patch) bool {
+	touched, sent := touches(op), op.GetSave().GetSent()
+	return len(touched) == 0 || (!sent.GetLocked() && (!sent.GetUnderLock() || touched[0] >= e.Size))
 }
 
 // CheckRivalsKnown refuses the edits of a writer who has yet to hear that it shares this home with rivals.

@@ -11,20 +11,16 @@ import (
 	"github.com/coppicefs/coppice/internal/core/trash"
 )
 
-// homeKey returns the key of the content that a save is made to.
-func (tx transaction) homeKey(index int) string {
-	step := &tx.plan.Steps[index]
-	return catalog.HomeKey(namespace.ID(step.At.Base.GetId()), step.Op.GetPatch().GetSave().GetBorn())
-}
+func (h *FoundHome) key() string { return catalog.HomeKey(namespace.ID(h.GetId()), h.GetBorn()) }
 
 // checkHome fails as errNeedsStart if another save or a restore has come since a server found the home of a save.
-func (tx transaction) checkHome(index int, save *api.Save, found *FoundHome) error {
+func (tx transaction) checkHome(found *FoundHome) error {
 	rows := tx.draft.Catalog()
-	row, err := catalog.Homes.Get(rows, tx.homeKey(index))
+	row, err := catalog.Homes.Get(rows, found.key())
 	if err != nil {
 		return err
 	}
-	restore, _, err := rows.RestoreOf(found.GetTrashedIn(), found.GetTrashedAt(), save.GetBorn())
+	restore, _, err := rows.RestoreOf(found.GetTrashedIn(), found.GetTrashedAt(), found.GetBorn())
 	if err != nil {
 		return err
 	}
@@ -45,15 +41,15 @@ func (tx transaction) saveAtHome(index int, op *api.Patch, s start, place trashP
 		return &api.Patched{Result: api.Save_DISPLACED}, err
 	}
 	patched := &api.Patched{Result: api.Save_DISPLACED, Size: effect.Displaced.Size, TrashId: tx.nextTrashID()}
-	return patched, tx.recordHome(index, s, place, effect)
+	return patched, tx.recordHome(s, place, effect)
 }
 
 // leaveHome tells a home, unless that is nil, that the writer of a save has parted from it.
-func (tx transaction) leaveHome(index int, op *api.Patch, home *ExternalSubtree, place trashPlace) (err error) {
+func (tx transaction) leaveHome(op *api.Patch, home *ExternalSubtree, place trashPlace) (err error) {
 	if home == nil || home.GetRefusal() != nil {
 		return nil
 	}
-	if err := tx.checkHome(index, op.GetSave(), home.GetHome()); err != nil {
+	if err := tx.checkHome(home.GetHome()); err != nil {
 		return err
 	}
 	if err := tx.secure(home, nil); err != nil {
@@ -70,22 +66,22 @@ func (tx transaction) leaveHome(index int, op *api.Patch, home *ExternalSubtree,
 	if err != nil {
 		return err
 	}
-	return tx.recordHome(index, start{file: place.Start, external: home}, place, effect)
+	return tx.recordHome(start{file: place.Start, external: home}, place, effect)
 }
 
 // recordHome records the change that makes the next state of a home.
-func (tx transaction) recordHome(index int, s start, place trashPlace, effect namespace.Effect) error {
+func (tx transaction) recordHome(s start, place trashPlace, effect namespace.Effect) error {
 	home := &catalog.Home{Path: place.last, TrashId: tx.nextTrashID(), ItemPath: place.Path}
 	if err := tx.recordFrom(s, effect); err != nil {
 		return err
 	}
-	return tx.setHome(index, home)
+	return tx.setHome(s.external.GetHome().key(), home)
 }
 
 // setHome records where a save has left its content.
-func (tx transaction) setHome(index int, home *catalog.Home) error {
+func (tx transaction) setHome(key string, home *catalog.Home) error {
 	home.Version = tx.commit.Number
-	rows, err := tx.draft.Catalog().SetHome(tx.homeKey(index), home, tx.draft.TrashFloor())
+	rows, err := tx.draft.Catalog().SetHome(key, home, tx.draft.TrashFloor())
 	if err != nil {
 		return err
 	}

@@ -319,8 +319,11 @@ type FoundHome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Row   uint64                 `protobuf:"varint,1,opt,name=row" json:"row,omitempty"` // the version of its row in the catalog, or 0 if it had none
 	// It went to the trash in this version and from this path, and has not been restored. 0 means that this does not matter.
-	TrashedIn     uint64 `protobuf:"varint,2,opt,name=trashed_in,json=trashedIn" json:"trashed_in,omitempty"`
-	TrashedAt     string `protobuf:"bytes,3,opt,name=trashed_at,json=trashedAt" json:"trashed_at,omitempty"`
+	TrashedIn uint64 `protobuf:"varint,2,opt,name=trashed_in,json=trashedIn" json:"trashed_in,omitempty"`
+	TrashedAt string `protobuf:"bytes,3,opt,name=trashed_at,json=trashedAt" json:"trashed_at,omitempty"`
+	// The content has this id and birth. They are not those of the save if it has been back in the tree meanwhile.
+	Id            []byte `protobuf:"bytes,4,opt,name=id" json:"id,omitempty"`
+	Born          uint64 `protobuf:"varint,5,opt,name=born" json:"born,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +377,20 @@ func (x *FoundHome) GetTrashedAt() string {
 		return x.TrashedAt
 	}
 	return ""
+}
+
+func (x *FoundHome) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *FoundHome) GetBorn() uint64 {
+	if x != nil {
+		return x.Born
+	}
+	return 0
 }
 
 type ExternalPack struct {
@@ -638,13 +655,15 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\x04home\x18\x16 \x01(\v2\x19.coppice.commit.FoundHomeR\x04home\x123\n" +
 	"\x04left\x18\x18 \x01(\v2\x1f.coppice.commit.ExternalSubtreeR\x04left\x12 \n" +
 	"\fhome_in_tree\x18\x17 \x01(\bR\n" +
-	"homeInTree\"[\n" +
+	"homeInTree\"\x7f\n" +
 	"\tFoundHome\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\x04R\x03row\x12\x1d\n" +
 	"\n" +
 	"trashed_in\x18\x02 \x01(\x04R\ttrashedIn\x12\x1d\n" +
 	"\n" +
-	"trashed_at\x18\x03 \x01(\tR\ttrashedAt\"2\n" +
+	"trashed_at\x18\x03 \x01(\tR\ttrashedAt\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\fR\x02id\x12\x12\n" +
+	"\x04born\x18\x05 \x01(\x04R\x04born\"2\n" +
 	"\fExternalPack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\"\x86\x01\n" +

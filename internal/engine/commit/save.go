@@ -127,7 +127,8 @@ func (tx transaction) partAndWin(index int, op *api.Patch, s start) (*api.Patche
 	if err != nil || !outlivesItsFile(&tx.plan.Steps[index]) {
 		return patched, err
 	}
-	return patched, tx.setHome(index, rest)
+	id := namespace.ID(tx.plan.Steps[index].At.Base.GetId())
+	return patched, tx.setHome(catalog.HomeKey(id, op.GetSave().GetBorn()), rest)
 }
 
 // start is the file that the edits of a save were made to.
@@ -150,7 +151,7 @@ func (tx transaction) takeSaveStart(index int, op *api.Patch) (start, error) {
 		return start{}, errNeedsStart
 	}
 	if found := prepared[0].GetHome(); found != nil {
-		if err := tx.checkHome(index, op.GetSave(), found); err != nil {
+		if err := tx.checkHome(found); err != nil {
 			return start{}, err
 		}
 	}
@@ -268,7 +269,7 @@ func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, erro
 	patched.FromPart = patched.GetFromPart() || lacks
 	patched.Trashed = patched.GetTrashed() || s.file != nil
 	if s.isHome() {
-		return patched, tx.setHome(index, &catalog.Home{Path: op.GetPath()})
+		return patched, tx.setHome(s.external.GetHome().key(), &catalog.Home{Path: op.GetPath()})
 	}
 	return patched, nil
 }
@@ -276,7 +277,8 @@ func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, erro
 // saveToTrash makes a save to its home, or else to the writer's own file, and puts that in the trash.
 // Other has the file's id, and the file that has replaced it, if any.
 func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Found) (*api.Patched, error) {
-	if len(op.GetEdits()) == 0 && op.GetSave().GetStage() == api.Save_WRITING {
+	onlyAnnounces := len(op.GetEdits()) == 0 && op.GetSave().GetStage() == api.Save_WRITING
+	if mayBeRestored := other.Entry == nil && op.GetSave().GetSent() != nil; onlyAnnounces && !mayBeRestored {
 		return &api.Patched{Result: api.Save_DISPLACED}, nil
 	}
 	s, err := tx.takeSaveStart(index, op)
@@ -285,6 +287,9 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	}
 	if s.external.GetHomeInTree() && other.Entry == nil {
 		return nil, errNeedsStart
+	}
+	if onlyAnnounces {
+		return &api.Patched{Result: api.Save_DISPLACED}, nil
 	}
 	place := trashPlace{last: s.external.GetLastPath()}
 	if rights := tx.GetRights(); place.last == "" || (rights != nil && !access.MayWrite(rights, place.last)) {
@@ -303,7 +308,7 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	}
 	// As in the tree, a writer who parts has the newer file only if it has edits.
 	if len(op.GetEdits()) > 0 {
-		if err := tx.leaveHome(index, op, s.external.GetLeft(), place); err != nil {
+		if err := tx.leaveHome(op, s.external.GetLeft(), place); err != nil {
 			return nil, err
 		}
 		return tx.saveOwnFile(index, op, s, place)
@@ -312,7 +317,7 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	if err != nil {
 		return nil, err
 	}
-	return patched, tx.leaveHome(index, op, s.external.GetLeft(), place)
+	return patched, tx.leaveHome(op, s.external.GetLeft(), place)
 }
 
 // trashPlace says what item a save is to make.

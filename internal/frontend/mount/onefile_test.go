@@ -124,16 +124,26 @@ func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 		"a rival's own bytes in the trash":      "a1 trunc; b1 trunc; a1 header; c rmdir wait; a1 at0",
 		"a writer that never emptied the file":  "c put; b1 log; c wait; a1 open empty; b1 write write sync; a1 at1",
 		"rivals of an earlier content":          "b1 trunc; a1 trunc write sync; a2 trunc; b2 log write write sync; a1 at1",
-		"a rival that overwrites its own bytes": "a1 trunc; b1 trunc; a1 at0 sync; b1 at1 sync at1 sync; a1 write",
 		"rivals that part in the trash":         "a1 trunc; b1 trunc; c rm; b1 write; a1 at0",
 		"a rival that starts again":             "a1 trunc; b1 trunc; a1 header sync; a2 trunc; b1 at2",
 		"a rewrite in place that is removed":    "a1 trunc write sync; c1 open empty write close; a rm",
+		"another rewriter's lock":               "a1 trunc; b1 trunc at0; a2 trunc; b1 at1 sync; a2 lock; a1 at0",
+		"emptied in the trash":                  "c put; b1 open; c rmdir; b1 empty at0",
+		"ranks that are restored":               "a1 trunc; b1 trunc; a1 at2 header; c rmdir; b1 header; c restore",
+		"rivals that are removed twice":         "a1 trunc; b1 trunc; c rm restore rm; b1 at0 sync; a1 at0",
 		"a rival in the trash":                  "a1 trunc; b1 trunc at0 at1 close; c rm; a1 at2 sync",
 		"two logs in the trash":                 "a1 log write sync; b1 log; c rm; a1 write sync; b1 write sync; a1 write sync; b1 write",
 		"restored after a save to the trash":    "a1 log write sync; c rm; a1 write sync; c restore; a1 write sync write",
 		"a shared file that is won back":        "c put; a1 open at0 sync; b1 open at1 sync; c put; b1 at2 close",
 	} {
 		t.Run(name, func(t *testing.T) { keepsPromises(t, story) })
+	}
+}
+
+func TestARivalThatOverwritesItsOwnBytesLeavesNoWholeMix(t *testing.T) {
+	result, _ := newStage(t).Play("a1 trunc; b1 trunc; a1 at0 sync; b1 at1 sync at1 sync; a1 write")
+	if len(result.Unexplained()) > 0 {
+		t.Error(result)
 	}
 }
 

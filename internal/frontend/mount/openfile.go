@@ -71,8 +71,8 @@ func (f *fileSystem) writeOptions(file *openFile) write.Options {
 		}
 	}
 	opened := func(change *api.Metadata) *api.Opened { return f.openedForSave(file, change) }
-	underLock := func() bool { return f.mayDependOnLock(file) }
-	return write.Options{Spool: f.Spool, KeepRecent: true, Settle: true, Saved: saved, Opened: opened, UnderLock: underLock}
+	locks := func() (bool, bool) { return f.hasLocker(file), f.locks.inUse() }
+	return write.Options{Spool: f.Spool, KeepRecent: true, Settle: true, Saved: saved, Opened: opened, Locks: locks}
 }
 
 func targetOf(s sight) write.Target {

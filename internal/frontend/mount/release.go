@@ -96,13 +96,16 @@ func (f *fileSystem) takenAway(ctx context.Context, file *openFile) bool {
 	if file.state != trashed || !file.written || f.table.stateOf(file.first).gone != errRemoved {
 		return false
 	}
-	renamed := false
-	f.table.locked(func() { renamed = file.renamed })
-	if !renamed {
+	if _, err := f.stat(ctx, f.pathOf(file.first)); err != nil {
 		return true
 	}
-	_, err := f.stat(ctx, f.pathOf(file.first))
-	return err != nil
+	renamed := false
+	f.table.locked(func() { renamed = file.renamed })
+	if renamed {
+		return false
+	}
+	err := f.save(ctx, file, write.SaveOptions{}) // This finds the file if it has been restored.
+	return err != nil || file.state == trashed
 }
 
 // lockToKeep takes the file's mu. If ctx ends first, it has the timer's save give way.

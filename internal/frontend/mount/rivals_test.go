@@ -137,7 +137,12 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"a sparse rewrite after another's finish": {
 		"a trunc; a 0 AA; a sync; b open; a close; b size 0; b size 2; b close", "..", "",
 	},
-	"a writer's own lock": {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
+	"ranks that are removed":                       {"a trunc; b open; a 0 A; a sync; a rm; b 1 B; b sync; a 0 C; a sync; b 2 B; b sync; a close; c restore; b close", "CBB", ""},
+	"an old write is not made again in the trash":  {"c put old; a open; b open; a 0 A; a rm; a sync; b 0 B; b sync; a 1 A; a close; c restore; b close", "BAd", ""},
+	"a removed log that is cut":                    {"a trunc; a log; a append aa; a sync; a rm; a append bb; a sync; a size 3; a append c; a close; c restore", "aabc", ""},
+	"a job that is restored, and read":             {"a trunc; a 0 A; a sync; b rm; a 1 B; a sync; b restore; a 2 C; a sync; a read; a cat; a 0 D; a close", "DBC", ""},
+	"a lock's holder leaves a restored file alone": {"c put old; a open; a lock; a rm; c restore; b open; b lock; b 0 B; b close; a 3 A; a sync; a 0 A; a close", "Bld", "AldA"},
+	"a writer's own lock":                          {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
 }
 
 func TestWritersShareAFileUntilOneChangesAnothersBytes(t *testing.T) {
@@ -216,6 +221,10 @@ func (s story) do(words []string) (err error) {
 		return reader.Close()
 	case "put":
 		_, err = s.other.Put(s.Context(), "/f", s.bytes(last), client.PutOptions{Replace: true, Force: true})
+	case "rm":
+		return os.Remove(path)
+	case "restore":
+		_, err = s.other.RestorePath(s.Context(), "/f", client.RestoreOptions{})
 	case "dies":
 		s.endLeases()
 	case "finish":

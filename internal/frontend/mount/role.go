@@ -94,11 +94,10 @@ func (f *fileSystem) noteRead(ctx context.Context, in *fuse.ReadIn, length int) 
 }
 
 // noteLock follows a lock through h, which has brought a file its newest bytes.
+// If some are another's, the next change through h is made in place. Other handles have not seen them.
 func (f *fileSystem) noteLock(h *handle, file *openFile) {
-	var r role
-	f.table.locked(func() { r = h.role })
-	if h.file == file && (r.Rewrites || (r.Changed && file.bytes.HasMovedOn())) {
-		file.bytes.EditInPlace()
+	if h.file == file && file.bytes.ShowsOthers() {
+		f.table.locked(func() { h.role.Rewrites, h.role.Changed = false, h.role.Changed && !file.bytes.HasMovedOn() })
 	}
 }
 
@@ -123,14 +122,14 @@ func (f *fileSystem) staysBehind(file *openFile, h *handle, s sight) (stays bool
 	return stays
 }
 
-// mayDependOnLock reports whether a program on this mount has any lock, or has taken one through a handle on a file.
-func (f *fileSystem) mayDependOnLock(file *openFile) (may bool) {
+// hasLocker reports whether a lock has been asked for through any handle on a file.
+func (f *fileSystem) hasLocker(file *openFile) (has bool) {
 	f.table.locked(func() {
 		for n := range file.nodes {
-			may = may || n.has(func(h *handle) bool { return h.locker })
+			has = has || n.has(func(h *handle) bool { return h.locker })
 		}
 	})
-	return may || f.locks.inUse()
+	return has
 }
 
 // isLocked reports whether a program on this mount has a lock on a file, or is asking for one.

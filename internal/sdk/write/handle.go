@@ -89,8 +89,8 @@ type Options struct {
 	Saved  func(Saved) // If it is set, it is told of every save.
 	// Opened, if it is set, returns api.Save.opened for a save with some metadata.
 	Opened func(*api.Metadata) *api.Opened
-	// UnderLock, if it is set, returns api.Sent.under_lock.
-	UnderLock func() bool
+	// Locks, if it is set, returns the fields of api.Sent that have these names.
+	Locks func() (locked, underLock bool)
 }
 
 // Handle changes a file in place. It is not safe for concurrent use.
@@ -326,6 +326,7 @@ func (h *Handle) moveOn(c change) error {
 	if c == appending && h.OnlyAppended() {
 		h.partial = h.partial || h.appended.end() > 0
 		h.appended.truncate(0)
+		h.sent = nil
 	} else if err := h.fixAppends(); err != nil {
 		return err
 	}
@@ -355,6 +356,7 @@ func (h *Handle) fixAppends() error {
 		}
 	}
 	h.least = h.Size()
+	h.sent.noteFixed(start, h.appended.end())
 	h.appended.truncate(0)
 	return nil
 }

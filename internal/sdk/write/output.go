@@ -264,7 +264,10 @@ func (h *Handle) HasMovedOn() bool {
 // EditInPlace says that the caller works on the file as the handle shows it. If that has bytes of others, the handle
 // has no output of its own any more.
 func (h *Handle) EditInPlace() {
-	if h.output != nil && h.output.Joined {
+	if h.ShowsOthers() {
 		h.setOutput(nil)
 	}
 }
+
+// ShowsOthers reports whether the handle has an output, and may show bytes of others beside it.
+func (h *Handle) ShowsOthers() bool { return h.output != nil && h.output.Joined }

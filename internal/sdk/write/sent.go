@@ -34,6 +34,14 @@ func (s *sent) noteWrite(start, end int64) {
 	s.Written = append(s.Written, byteset.Range{Start: uint64(start), End: uint64(end)})
 }
 
+// noteFixed says that so many appended bytes have become writes from an offset on.
+func (s *sent) noteFixed(start, length int64) {
+	if s != nil {
+		s.noteWrite(start+s.Appended, start+length)
+		s.Appended = 0
+	}
+}
+
 func (s *sent) noteCut(size int64) {
 	if s != nil {
 		s.Cut = min(s.Cut, size)
@@ -108,7 +116,10 @@ func (h *Handle) describeSent(l editList) *api.Sent {
 	if h.writer.untracked || !h.options.Settle {
 		return nil
 	}
-	described := &api.Sent{Edits: l.old, UnderLock: h.options.UnderLock != nil && h.options.UnderLock()}
+	described := &api.Sent{Edits: l.old}
+	if h.options.Locks != nil {
+		described.Locked, described.UnderLock = h.options.Locks()
+	}
 	if h.sent != nil {
 		described.Number = h.sent.Number
 	}
