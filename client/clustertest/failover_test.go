@@ -189,5 +189,5 @@ func TestACallThatIsMeantForAnotherTreeIsRefused(t *testing.T) {
 		}
 		return nil
 	}))
-	wantCode(t, err, client.ErrUnavailable)
+	wantCode(t, conn.Err(api.AsError(err)), client.ErrUnavailable)
 }
