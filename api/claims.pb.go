@@ -28,7 +28,9 @@ type Fence struct {
 	Lease *Lease                 `protobuf:"bytes,1,opt,name=lease" json:"lease,omitempty"`
 	// Once a Lock of some generation has committed, writes of lower ones are refused too. A client
 	// raises it after a write whose outcome is unknown, so that the write cannot land after an unlock.
-	Generation    uint64 `protobuf:"varint,2,opt,name=generation" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,2,opt,name=generation" json:"generation,omitempty"`
+	// The latest versions in which the lease's locks changed. The write is refused if a recovery has undone one.
+	LockedIn      []uint64 `protobuf:"varint,3,rep,packed,name=locked_in,json=lockedIn" json:"locked_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +77,13 @@ func (x *Fence) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Fence) GetLockedIn() []uint64 {
+	if x != nil {
+		return x.LockedIn
+	}
+	return nil
 }
 
 // TakeClaimLease grants the lease {Outcome.version, nonce}.
@@ -528,12 +537,13 @@ var File_api_claims_proto protoreflect.FileDescriptor
 
 const file_api_claims_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/claims.proto\x12\acoppice\x1a\x0fapi/types.proto\"M\n" +
+	"\x10api/claims.proto\x12\acoppice\x1a\x0fapi/types.proto\"j\n" +
 	"\x05Fence\x12$\n" +
 	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\"p\n" +
+	"generation\x12\x1b\n" +
+	"\tlocked_in\x18\x03 \x03(\x04R\blockedIn\"p\n" +
 	"\x0eTakeClaimLease\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\x12\x18\n" +

@@ -468,6 +468,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
+- [A dead holder's many locks outlasted it](a-dead-holders-many-locks-outlast-it.md)
+- [`Lock.Close` outlasted its context](lock-close-outlasts-its-context.md)
+- [Two mounts held one lock after a recovery](lock-is-held-twice-after-recover.md)
 - [A denied client's call hung once the members were replaced](call-hangs-after-members-are-replaced.md)
 - [A client failed over into another tree](client-fails-over-into-another-tree.md)
 - [Damaged bytes of a large imported object were returned as data](damaged-range-of-an-import-is-returned.md)

@@ -7,8 +7,8 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 )
 
-// claimsPerEnd bounds the work of one EndLease.
-const claimsPerEnd = 64
+// PerEnd bounds the work of one EndLease.
+const PerEnd = 64
 
 // CheckFence refuses a fence unless its lease is live and belongs to who.
 func CheckFence(b catalog.Catalog, fence *api.Fence, who string) error {
@@ -70,7 +70,7 @@ func (e Editor) EndLease(id *api.Lease, who string) error {
 		return err
 	}
 	var freed []*catalog.Claim // This has one holder for each file and kind, since one wake looks at all their waiters.
-	for range min(lease.Value.GetClaims(), claimsPerEnd) {
+	for range min(lease.Value.GetClaims(), PerEnd) {
 		c, err := catalog.Claims.First(e.Catalog(), claimKey(key, 0))
 		if err != nil {
 			return err
@@ -93,7 +93,7 @@ func (e Editor) EndLease(id *api.Lease, who string) error {
 			return err
 		}
 	}
-	if lease.Value.GetClaims() > claimsPerEnd {
+	if lease.Value.GetClaims() > PerEnd {
 		return nil
 	}
 	return e.Set(catalog.ClaimLeases.Delete(key))

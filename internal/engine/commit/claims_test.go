@@ -225,6 +225,22 @@ func TestASilentHolderLosesItsLocksAndIsFenced(t *testing.T) {
 	})
 }
 
+func TestASilentHolderLosesThousandsOfLocksAsSoonAsOne(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{})
+		holder := newClaimant(t, n, "one", 8)
+		for batch := range 30 {
+			var ops []*api.Op
+			for i := batch * 100; i < (batch+1)*100; i++ {
+				ops = append(ops, optest.Ops("put /%d", i)[0], lock(uint64(i+1), fmt.Sprint("/", i), wholeFile))
+			}
+			holder.want(api.Code_OK, ops...)
+		}
+		Pass(10 * time.Second)
+		wantNoClaims(t, n)
+	})
+}
+
 func TestAWriteCannotLandAfterTheUnlockThatGaveUpOnIt(t *testing.T) {
 	simulate(t, func(t *testing.T, c *Cluster) {
 		n := c.Lead("a", commit.Options{})

@@ -29,6 +29,8 @@ const (
 	takeoverGrace = 4 * time.Second
 	knocksFor     = time.Minute
 	leasesPerEnd  = 64 // in one write
+	// maxRepeatedEnds bounds the ends of one tick beyond the first of each lease.
+	maxRepeatedEnds = 256
 )
 
 // silence is how long each claim lease has left.
@@ -73,10 +75,12 @@ func (s *silence) reset() {
 }
 
 // tick counts one tick against the leases that there are, and returns those that are to be ended.
+// One end frees only some claims, so a lease that has many is returned several times.
 func (s *silence) tick(rows []catalog.Item[*catalog.ClaimLease], epochStart uint64) (due []*api.Lease) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	leases := make(map[string]*countdown, len(rows))
+	var repeated []*api.Lease
 	for _, row := range rows {
 		id, _ := block.ParseWriteLease(row.Key)
 		c := s.leases[row.Key]
@@ -91,11 +95,15 @@ func (s *silence) tick(rows []catalog.Item[*catalog.ClaimLease], epochStart uint
 		c.unproven += silenceTick
 		leases[row.Key] = c
 		if c.left <= 0 || row.Value.GetEnded() {
-			due = append(due, &api.Lease{Version: id.Number, Nonce: id.Nonce})
+			lease := &api.Lease{Version: id.Number, Nonce: id.Nonce}
+			due = append(due, lease)
+			for range min((int(row.Value.GetClaims())-1)/claims.PerEnd, maxRepeatedEnds-len(repeated)) {
+				repeated = append(repeated, lease)
+			}
 		}
 	}
 	s.leases = leases
-	return due
+	return append(due, repeated...)
 }
 
 // expireClaimLeases runs for one epoch.

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,7 +27,19 @@ func checkSeen(draft *commitlog.Draft, w *api.Write) error {
 			return err
 		}
 	}
-	return nil
+	return checkLocksNotUndone(draft, w.GetFence())
+}
+
+// checkLocksNotUndone refuses the fence of a client that may believe in other locks than the catalog has.
+func checkLocksNotUndone(draft *commitlog.Draft, fence *api.Fence) error {
+	if !slices.ContainsFunc(fence.GetLockedIn(), draft.MayHaveSkipped) {
+		return nil
+	}
+	gaps, err := draft.Catalog().Gaps()
+	if slices.ContainsFunc(fence.GetLockedIn(), gaps.Skips) {
+		return api.Errorf(api.Code_FENCED, "", "a recovery has undone a change of the client's locks")
+	}
+	return err
 }
 
 // afterRecovery returns a patch as it must be applied if a recovery has undone what its writer saw. The writer counts

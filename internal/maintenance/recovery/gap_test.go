@@ -302,3 +302,21 @@ func TestEachRestoreIsATreeOfItsOwnAndARecoveryIsNot(t *testing.T) {
 		}
 	})
 }
+
+func TestAFenceIsRefusedOnlyIfItsLockWasUndone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &gapped{Cluster: New(t, objstore.NewMemory()), t: t}
+		g.Node = g.Lead("a", commit.Options{})
+		taken := g.DoOps(&api.Op{Op: &api.Op_TakeClaimLease{TakeClaimLease: &api.TakeClaimLease{Nonce: 1, Seconds: 8}}})
+		g.recoverCopy()
+		for version, want := range map[uint64]api.Code{taken: api.Code_OK, g.undone[0]: api.Code_FENCED} {
+			for _, w := range []*api.Write{WriteOf(), Write("put /f")} {
+				w.Since = g.Latest().Number
+				w.Fence = &api.Fence{Lease: &api.Lease{Version: taken, Nonce: 1}, LockedIn: []uint64{version, w.GetSince()}}
+				if got := g.Send(w).Code(); got != want {
+					t.Errorf("%v gets %v, want %v", w, got, want)
+				}
+			}
+		}
+	})
+}

@@ -22,6 +22,7 @@ import (
 //     until the lock has been given up. If the lease ends meanwhile, all those writes fail.
 //   - A write whose outcome is unknown raises the fence's generation.
 //     So it cannot land after the next change of a lock.
+//   - The fence names the last change of a lock. If a recovery has undone that, the lease counts as ended.
 //   - A lock is released or weakened only once the writes that were on their way have ended, in one way or the other.
 //   - A claim that the servers may hold and its owner does not is released in the background.
 const (
@@ -49,6 +50,7 @@ type claimTable struct {
 type ClaimLease struct {
 	id         *api.Lease
 	generation uint64
+	lockedIn   []uint64  // This is api.Fence.locked_in. It is replaced, and never changed in place.
 	heard      time.Time // The committer has renewed it since then.
 	claims     int       // How many locks and open files use it, including those on their way.
 	locks      int       // How many of those are locks that hold something, or Fences.
@@ -60,7 +62,7 @@ type ClaimLease struct {
 
 // ErrLockLost is why the writes of a client that has lost a lock fail. It matches FENCED.
 var ErrLockLost = api.Errorf(api.Code_FENCED, "",
-	"this client was out of reach for too long, and can change nothing until it has given its locks up")
+	"this client was out of reach for too long, or a recovery undid a lock, and it can change nothing until it has given its locks up")
 
 // Fenced reports whether the client knows that it has lost a lock which it has not given up yet.
 func (c *Conn) Fenced() bool {
@@ -145,6 +147,9 @@ func (c *Conn) sendUnder(ctx context.Context, lease *ClaimLease, r Request) (*ap
 				}
 			})
 		}
+		if err == nil && slices.ContainsFunc(r.Ops, func(op *api.Op) bool { return op.GetLock() != nil }) {
+			c.claims.noteLockChange(lease, outcome.GetVersion(), fence.GetLockedIn())
+		}
 		if !errors.Is(err, api.Code_FENCED) {
 			return outcome, err
 		}
@@ -199,14 +204,12 @@ type Fence struct {
 
 // Fence returns a Fence for what the owner holds now. Close it.
 func (l *Lock) Fence() *Fence {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.held) == 0 {
-		return &Fence{}
-	}
 	t := &l.conn.claims
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if len(l.kept()) == 0 {
+		return &Fence{}
+	}
 	l.lease.claims++
 	t.countLock(l.lease, +1)
 	return &Fence{conn: l.conn, lease: l.lease}
@@ -255,7 +258,19 @@ func (t *claimTable) fence(lease *ClaimLease) *api.Fence {
 	if lease.ended {
 		return nil
 	}
-	return &api.Fence{Lease: lease.id, Generation: lease.generation}
+	return &api.Fence{Lease: lease.id, Generation: lease.generation, LockedIn: lease.lockedIn}
+}
+
+// noteLockChange has later fences name a version in which a lock changed. The versions that were checked by then
+// come before it in the log, so it stands for them.
+func (t *claimTable) noteLockChange(lease *ClaimLease, version uint64, checked []uint64) {
+	if version == 0 {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	covered := func(v uint64) bool { return v == version || v < version && slices.Contains(checked, v) }
+	lease.lockedIn = append(slices.DeleteFunc(slices.Clone(lease.lockedIn), covered), version)
 }
 
 // end notes that a lease has ended, and with it its locks. The mutex must be held.

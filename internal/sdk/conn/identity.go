@@ -2,6 +2,7 @@ package conn
 
 import (
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/lockranges"
 )
 
 // sequenceGap is more writes than a client can make after it has told its Identity.
@@ -14,6 +15,7 @@ type Identity struct {
 	LastClaim  uint64
 	Lease      *api.Lease // It is nil if the client has no claim lease.
 	Generation uint64
+	LockedIn   []uint64
 }
 
 // Identity reports false unless just so many locks and open files use the claim lease, and no lock has been lost.
@@ -29,6 +31,7 @@ func (c *Conn) Identity(claims int) (_ Identity, settled bool) {
 	defer t.mu.Unlock()
 	if t.lease != nil {
 		id.Lease, id.Generation = t.lease.id, t.lease.generation+sequenceGap
+		id.LockedIn = t.lease.lockedIn
 		claims -= t.lease.claims
 	}
 	return id, claims == 0 && t.lost == 0 && t.taking == nil
@@ -49,6 +52,7 @@ func (c *Conn) Assume(id Identity) {
 	t.locked(func() {
 		c.startClaimLease(id.Lease)
 		t.lease.generation = id.Generation
+		t.lease.lockedIn = id.LockedIn
 	})
 }
 
@@ -67,7 +71,7 @@ func (c *Conn) Rejoin() (lease *ClaimLease) {
 func (l *Lock) Settled() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return !l.unsure && l.spare == nil
+	return !l.unsure && l.spare == nil && lockranges.Equal(l.Held(), l.held)
 }
 
 // AssumeLock returns a lingering lock that has come with an Identity.

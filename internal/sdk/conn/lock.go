@@ -20,7 +20,7 @@ type Lock struct {
 	waiter chan struct{} // It holds a token while a call waits. The servers keep one wait for each owner.
 
 	mu      LongMutex        // It is held during a write, but not during a wait.
-	lease   *ClaimLease      // It is nil unless the servers may know of the lock.
+	lease   *ClaimLease      // It is nil unless the servers may know of the lock. It is changed as held is.
 	held    []*api.LockRange // Changing it takes the mutex of the client's claims as well.
 	changes uint64           // How many changes have been sent. Each ends the wait that the one before began.
 	awaited uint64           // A call is waiting for this change to be granted, unless it is 0.
@@ -33,6 +33,7 @@ type Lock struct {
 	// These are under that mutex alone.
 	lingers   bool
 	contended time.Time
+	givenUp   []*api.LockRange // See givenup.go.
 }
 
 // NewLock returns an owner that holds nothing. It costs no request.
@@ -53,7 +54,7 @@ type LockRequest struct {
 func (l *Lock) Held() []*api.LockRange {
 	l.conn.claims.mu.Lock()
 	defer l.conn.claims.mu.Unlock()
-	return l.held
+	return l.kept()
 }
 
 // Acquire adds a range to what is held, or changes its mode. The file matters only if nothing is held yet.
@@ -88,13 +89,18 @@ func (l *Lock) queue(ctx context.Context, o LockRequest) error {
 }
 
 func (l *Lock) acquire(ctx context.Context, o LockRequest) error {
-	if !l.mu.lockWithin(ctx) {
+	if ctx.Err() != nil || !l.mu.lockWithin(ctx) {
 		return GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, o.Path, "nothing was sent"))
 	}
 	defer l.mu.Unlock()
 	defer l.afterCall()
+	l.forgetGivenUp()
 	for {
 		granted, err := l.request(ctx, o)
+		released := l.forgetGivenUp()
+		if released && err == nil && !lockranges.Equal(l.held, lockranges.With(l.held, o.Range)) {
+			continue // A release that returned meanwhile must not undo this call.
+		}
 		if errors.Is(err, api.Code_FENCED) && len(l.held) == 0 && !l.conn.Fenced() {
 			l.unsure = false
 			l.afterCall()
@@ -109,10 +115,11 @@ func (l *Lock) acquire(ctx context.Context, o LockRequest) error {
 // request asks for a range once. It is neither granted nor refused if another call has ended its wait.
 func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err error) {
 	if l.lease == nil {
-		l.lease, err = l.conn.JoinLease(ctx)
+		lease, err := l.conn.JoinLease(ctx)
 		if err != nil {
 			return false, err
 		}
+		l.conn.claims.locked(func() { l.lease = lease })
 		l.conn.claims.enrol(l)
 	}
 	if len(l.held) > 0 {
@@ -219,6 +226,7 @@ func (l *Lock) await(ctx context.Context, lease *ClaimLease) error {
 		// A wait outlasts an outage: Config.Timeout bounds only one answer.
 		outage := api.CodeOf(err).Transient() && ctx.Err() == nil && l.conn.link.ctx.Err() == nil
 		if !outage && !state.GetWaiting() {
+			l.conn.claims.noteLockChange(lease, state.GetVersion(), nil)
 			return err
 		}
 		if outage {
@@ -284,7 +292,7 @@ func (l *Lock) afterCall() {
 	case len(l.held) == 0 && l.spare == nil:
 		l.conn.claims.locked(func() { delete(l.conn.claims.lingering, l.number) })
 		l.conn.LeaveLease(l.lease)
-		l.lease = nil
+		l.conn.claims.locked(func() { l.lease = nil })
 		l.changes++ // A wait under that lease has ended too.
 	}
 }
@@ -299,6 +307,7 @@ func (l *Lock) repair(ctx context.Context) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	defer l.afterCall()
+	l.forgetGivenUp()
 	if !l.needsRepair() {
 		return
 	}
@@ -310,12 +319,15 @@ func (l *Lock) repair(ctx context.Context) {
 
 // Release gives up a range, once the writes that are on their way have ended.
 func (l *Lock) Release(ctx context.Context, r *api.LockRange) error {
-	l.mu.Lock()
+	if err := l.enter(ctx); err != nil {
+		l.giveUp(r)
+		return err
+	}
 	defer l.mu.Unlock()
+	defer l.afterCall()
 	if len(l.held) == 0 {
 		return nil
 	}
-	defer l.afterCall()
 	return l.release(ctx, lockranges.Without(l.held, r))
 }
 
@@ -333,12 +345,15 @@ func (l *Lock) release(ctx context.Context, rest []*api.LockRange) error {
 
 // Close gives up all that is held, whatever it returns.
 func (l *Lock) Close(ctx context.Context) error {
-	l.mu.Lock()
+	if err := l.enter(ctx); err != nil {
+		l.giveUp(&api.LockRange{Last: api.LastByte})
+		return err
+	}
 	defer l.mu.Unlock()
+	defer l.afterCall()
 	if len(l.held) == 0 {
 		return nil
 	}
-	defer l.afterCall()
 	err := l.release(ctx, nil)
 	if errors.Is(err, api.Code_FENCED) {
 		l.unsure = false
@@ -352,11 +367,11 @@ func (l *Lock) Close(ctx context.Context) error {
 func (l *Lock) Test(ctx context.Context, o LockRequest) (*api.Holder, *api.LockRange, error) {
 	lock := &api.Lock{Claim: l.number, Path: o.Path, Flock: l.flock, Ranges: []*api.LockRange{o.Range}}
 	test := &api.TestLock{Base: o.Base, Lock: lock}
-	l.mu.Lock()
-	if l.lease != nil {
-		test.Lease = l.lease.id
-	}
-	l.mu.Unlock()
+	l.conn.claims.locked(func() {
+		if l.lease != nil {
+			test.Lease = l.lease.id
+		}
+	})
 	state, err := l.conn.askLock(ctx, &api.Request{Request: &api.Request_TestLock{TestLock: test}})
 	return state.GetBlocker(), state.GetBlockedBy(), err
 }

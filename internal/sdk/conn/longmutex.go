@@ -23,6 +23,11 @@ func (m *LongMutex) lockWithin(ctx context.Context) bool {
 	select {
 	case m.held <- struct{}{}:
 		return true
+	default:
+	}
+	select {
+	case m.held <- struct{}{}:
+		return true
 	case <-ctx.Done():
 		return false
 	}

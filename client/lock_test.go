@@ -1,0 +1,73 @@
+package client_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
+)
+
+func TestALockThatARecoveryUndidIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a")
+		var undone uint64
+		s.answer = func(_ *actor, r *api.Request) *api.Response {
+			if slices.Contains(r.GetWrite().GetFence().GetLockedIn(), undone) {
+				return outcome(s.version, api.Code_FENCED)
+			}
+			s.version++
+			return applied(s.version)
+		}
+		c := s.dial()
+		for range 100 {
+			ok(t, c.NewLock(client.Flock).Acquire(t.Context(), "/f", client.LockOptions{Shared: true}))
+		}
+		s.locked(func() { undone = s.version })
+		_, err := mkdir(t.Context(), c)
+		wantCode(t, err, client.ErrFenced)
+		if sent := s.received(); len(sent[len(sent)-1].GetFence().GetLockedIn()) != 1 {
+			t.Error("the fence grows with each lock")
+		}
+	})
+}
+
+func TestNoCallOfALockWaitsBeyondItsContextForAnother(t *testing.T) {
+	for name, release := range map[string]func(*client.Lock, context.Context) error{
+		"Close":   (*client.Lock).Close,
+		"Release": func(l *client.Lock, ctx context.Context) error { return l.Release(ctx, 0, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newStage(t, "a")
+				s.inTurn(applied(11))
+				l := s.dial().NewLock(client.Fcntl)
+				ok(t, l.Acquire(t.Context(), "/f", client.LockOptions{Length: 1}))
+				s.locked(func() { s.inTurn(failed(api.Code_UNAVAILABLE)) })
+				later, granted := client.LockOptions{Offset: 5, Length: 1}, make(chan error)
+				go func() { granted <- l.Acquire(t.Context(), "/f", later) }()
+				time.AfterFunc(time.Minute, func() { s.locked(func() { s.inTurn(applied(12)) }) })
+				synctest.Wait()
+
+				began := time.Now()
+				l.Fence().Close()
+				wantCode(t, release(l, within(t, time.Second)), client.ErrUnavailable)
+				if took := time.Since(began); took > time.Second || len(l.Held()) > 0 {
+					t.Fatalf("after %v it holds %v", took, l.Held())
+				}
+
+				ok(t, <-granted)
+				time.Sleep(time.Minute)
+				locks := slices.DeleteFunc(slices.Clone(s.received()), func(w *api.Write) bool { return len(w.GetOps()) == 0 })
+				for _, ranges := range [][]*api.LockRange{l.Held(), locks[len(locks)-1].GetOps()[0].GetLock().GetRanges()} {
+					if len(ranges) != 1 || ranges[0].GetFirst() != later.Offset {
+						t.Errorf("the owner or the servers have %v, want only the range that was granted last", ranges)
+					}
+				}
+			})
+		})
+	}
+}
