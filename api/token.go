@@ -45,3 +45,6 @@ const ServerName = "server.coppice.internal"
 
 // IdentityHeader is the gRPC metadata in which a call may give the Hello.identity of the tree that it is meant for.
 const IdentityHeader = "coppice-tree"
+
+// VersionTrailer is the gRPC trailer of a streaming call that has a version no older than its answer or its refusal.
+const VersionTrailer = "coppice-version"

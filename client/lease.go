@@ -13,8 +13,7 @@ import (
 type Pin struct {
 	View
 	version uint64
-	lease   conn.Lease
-	stop    func()
+	stop    func() conn.Lease
 }
 
 // Pin holds a version (0 for the tree as it is now), and renews the hold in the background.
@@ -26,7 +25,7 @@ func (c *Client) Pin(ctx context.Context, version uint64) (*Pin, error) {
 	if version == 0 {
 		version = l.ID.Version
 	}
-	return &Pin{View: c.At(version), version: version, lease: l, stop: l.Keep()}, nil
+	return &Pin{View: c.At(version), version: version, stop: l.KeepPin(version)}, nil
 }
 
 // PinFor holds a version for the given duration, up to api.MaxLease, whatever becomes of this process.
@@ -42,8 +41,7 @@ func (p *Pin) Number() uint64 { return p.version }
 
 // Release lets the version go. If that fails, the pin expires by itself.
 func (p *Pin) Release(ctx context.Context) error {
-	p.stop()
-	return p.lease.Drop(ctx)
+	return p.stop().Drop(ctx)
 }
 
 // Hold is a pin for reads that are mostly brief: it returns the view's version,

@@ -21,5 +21,6 @@ func (c *Client) AwaitStored(ctx context.Context, version uint64) (uint64, error
 		version = newest
 	}
 	stored, err := conn.Unary(ctx, c.conn, api.NewAdminClient, api.AdminClient.AwaitStored, &api.Stored{Version: version})
+	c.conn.Saw(stored.GetVersion())
 	return stored.GetVersion(), err
 }

@@ -62,3 +62,35 @@ func TestWhatIsSavedToTheTrashOutlivesTheCollectionOfItsBase(t *testing.T) {
 		t.Errorf("the restored file has %d bytes, which are not the %d written", len(got), len(want))
 	}
 }
+
+func TestAnOpenFileKeepsAnOldVersionWhoseNameIsReleasedAtOnce(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1, servertest.RealTick, func(_ int, cfg *server.NodeConfig) {
+		cfg.History, cfg.Commit.CheckpointEvery = 200*time.Millisecond, 50*time.Millisecond
+	})
+	c, ctx := cluster.Client(), within(t, 2*time.Minute)
+	must(t)(c.Put(ctx, "/big", random(1<<20), client.PutOptions{}))
+	must(t)(c.NameVersion(ctx, "nightly", 0))
+	awaitExpiry := func(version uint64) {
+		for !errors.Is(second(c.At(version).Stat(ctx, "/")), client.ErrExpired) {
+			must(t)(c.Put(ctx, "/tick", nil, client.PutOptions{Replace: true}))
+		}
+	}
+	awaitExpiry(put(t, c, "/later"))
+
+	reader := cluster.Client()
+	var files [3]*client.File
+	for i := range files {
+		f, err := reader.AtName("nightly").Open(ctx, "/big")
+		ok(t, err)
+		files[i] = f
+	}
+	version, err := c.AtName("nightly").Version(ctx)
+	ok(t, err)
+	must(t)(c.ReleaseVersion(ctx, "nightly"))
+	for _, f := range files {
+		ok(t, second(c.At(version).Stat(ctx, "/big")))
+		ok(t, f.Close())
+	}
+	awaitExpiry(version)
+}

@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"strconv"
 	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/readahead"
@@ -47,6 +50,15 @@ func (t *core) resolve(ctx context.Context, at *api.At, dir string) (*commitlog.
 		return nil, api.AsError(err)
 	}
 	return v, nil
+}
+
+// tellVersion ends each stream with api.VersionTrailer. A refusal tells of the tree too, and has no other place for it.
+func (n *Node) tellVersion(service any, s grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	err := handle(service, s)
+	if t, notReady := n.ready(); notReady == nil {
+		s.SetTrailer(metadata.Pairs(api.VersionTrailer, strconv.FormatUint(t.replica.Current().Number, 10)))
+	}
+	return err
 }
 
 // List implements api.TreeServer.

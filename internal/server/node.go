@@ -135,6 +135,7 @@ func (n *Node) entrance(cfg Config) (options []grpc.ServerOption) {
 	n.endFramed = end
 	admit := func(hello *tls.ClientHelloInfo) error { return n.admit(hello) } // There is no Server yet.
 	options = append(options, n.identityChecks()...)
+	options = append(options, grpc.ChainStreamInterceptor(n.tellVersion))
 	return append(options, grpc.Creds(framing.Server{
 		TransportCredentials: cfg.Keys.ServerCredentials(admit, host), Lifetime: lifetime, Limit: api.MaxFrame,
 		Check: checkElements, Handle: handle, Hold: access.Hold, Buffer: access.Buffer,

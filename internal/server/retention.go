@@ -29,26 +29,30 @@ func (c Config) foundingRetention() catalog.Retention {
 	return catalog.Retention{HistoryMs: cmp.Or(c.History, DefaultHistory).Milliseconds(), TrashMs: cmp.Or(c.Trash, DefaultTrash).Milliseconds()}
 }
 
-// knownHistory is the length of the history, as a server knew it at a version.
-type knownHistory struct{ version, ms uint64 }
+// knownHistory is the length of the history and its horizon, as a server knew them at a version.
+type knownHistory struct{ version, ms, horizon uint64 }
 
-// historyMs returns the length of the history, by which clients know how soon to pin a version.
+// history returns what tells clients how soon to pin a version.
 // It never waits for the store: what was last known, or else the server's flag, stands in for a row that is not in memory.
-func (s *Server) historyMs(t *core) uint64 {
+func (s *Server) history(t *core) *knownHistory {
 	state, last := t.replica.Current(), t.history.Load()
 	if last == nil {
 		last = &knownHistory{ms: uint64(s.cfg.foundingRetention().HistoryMs)}
 	}
 	if last.version == state.Number {
-		return last.ms
+		return last
 	}
-	known := &knownHistory{version: state.Number, ms: last.ms}
-	kept, err := catalog.Open(t.log.BlockStore.Resident(), state.Catalog).Retention()
+	known := &knownHistory{version: state.Number, ms: last.ms, horizon: last.horizon}
+	b := catalog.Open(t.log.BlockStore.Resident(), state.Catalog)
+	if horizon, err := b.Horizon(); err == nil {
+		known.horizon = horizon
+	}
+	kept, err := b.Retention()
 	if err == nil && kept.HistoryMs > 0 {
 		known.ms = uint64(kept.HistoryMs)
 	}
 	t.history.Store(known)
-	return known.ms
+	return known
 }
 
 // lengthenRetention sees to it, once, that the tree keeps at least what this server's flags ask for.

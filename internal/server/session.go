@@ -61,8 +61,9 @@ type session struct {
 	spare      []*call
 	outgoing   api.Responses
 	identity   string    // This is the tree's.
-	serverList *[]string // These two are as of the last hello.
+	serverList *[]string // These three are as of the last hello.
 	historyMs  uint64
+	horizon    uint64
 }
 
 // Session implements api.TreeServer.
@@ -262,13 +263,14 @@ func (se *session) sendFrame(calls []*call) error {
 	if se.user.meter.Slowed() { // Its pings wait with its requests.
 		frame.SlackMs = uint32(api.MaxSlack.Milliseconds())
 	}
-	serverList, historyMs := se.server.serverList.Servers(), se.server.historyMs(se.tree)
-	if se.sayHello.Swap(false) || serverList != se.serverList || historyMs != se.historyMs {
-		se.serverList, se.historyMs = serverList, historyMs
+	serverList, history := se.server.serverList.Servers(), se.server.history(se.tree)
+	if se.sayHello.Swap(false) || serverList != se.serverList || history.ms != se.historyMs || history.horizon != se.horizon {
+		se.serverList, se.historyMs, se.horizon = serverList, history.ms, history.horizon
 		frame.Hello = se.server.hello()
 		frame.Hello.Tree = string(se.tree.id)
 		frame.Hello.Identity = se.identity
-		frame.Hello.HistoryMs = historyMs
+		frame.Hello.HistoryMs = history.ms
+		frame.Hello.Horizon = history.horizon
 	}
 	var slots, charged int64
 	for _, c := range calls {

@@ -468,6 +468,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
+- [One token filled the tree through its children](one-token-fills-the-tree-through-its-children.md)
+- [A server that was cut off denied a renewed token](cut-off-server-denies-a-renewed-token.md)
+- [A lagging read went back after a refused listing](lagging-read-goes-back-after-a-listing.md)
+- [An open file lost a version whose name was released](open-file-loses-a-version-whose-name-is-released.md)
+- [A pin that had expired was not taken again](lost-pin-is-not-taken-again.md)
 - [A dead holder's many locks outlasted it](a-dead-holders-many-locks-outlast-it.md)
 - [`Lock.Close` outlasted its context](lock-close-outlasts-its-context.md)
 - [Two mounts held one lock after a recovery](lock-is-held-twice-after-recover.md)

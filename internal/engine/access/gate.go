@@ -47,6 +47,7 @@ type Gate struct {
 	Limits Limits
 
 	strangers *account
+	currency  currency
 
 	mu     sync.Mutex
 	passes map[string]*Pass // by id
@@ -74,7 +75,7 @@ func (g *Gate) tap(ctx context.Context, info *tap.Info) (context.Context, error)
 		return ctx, status.Error(codes.PermissionDenied, denial.GetDetail())
 	}
 	call := new(callCount)
-	if p == nil {
+	if p == nil || denial == errMayBeRenewed {
 		go g.admitLater(ctx, info.FullMethodName, call, lobby.Expect(localAddress(ctx)))
 	} else if refusal := call.begin(ctx, p, info.FullMethodName); refusal != nil {
 		return ctx, refusal
@@ -190,10 +191,13 @@ func (g *Gate) authorize(ctx context.Context, method string, req any) (*Pass, *a
 		defer cancel()
 	}
 	p, err := g.livePass(ctx, method)
+	if err == errMayBeRenewed {
+		err = p.awaitLive(ctx)
+	}
 	switch {
 	case err == nil && p != keyHolderPass:
 		err = p.call(method, req)
-	case err != nil && err.GetCode() != api.Code_DENIED && diagnostic(method):
+	case err != nil && err.GetCode() != api.Code_DENIED && err != errMayBeRenewed && diagnostic(method):
 		return uncheckedPass, nil
 	}
 	g.note(p, err)

@@ -65,16 +65,6 @@ func (p *Pass) live(ctx context.Context) *api.Error {
 	return nil
 }
 
-func (p *Pass) checkExpiry(ctx context.Context) *api.Error {
-	if checkExpiry(p.newest(), p.gate.now) == nil {
-		return nil
-	}
-	if err := p.findRenewal(ctx); err != nil {
-		return unreadable(err)
-	}
-	return checkExpiry(p.newest(), p.gate.now)
-}
-
 // Describe is Token, with the end that any renewal has given it.
 func (p *Pass) Describe(ctx context.Context) *api.Token {
 	if p == nil || p.gate == nil || p.findRenewal(ctx) != nil {

@@ -122,7 +122,8 @@ func (p *Pass) hangUpIfEnded(ctx context.Context, logger *slog.Logger) {
 	if connections == 0 {
 		return
 	}
-	ended := p.live(ctx).GetCode() == api.Code_DENIED
+	denial := p.live(ctx)
+	ended := denial.GetCode() == api.Code_DENIED || denial == errMayBeRenewed
 	p.gate.mu.Lock()
 	a.history.endedRounds++
 	if !ended { // It may have been renewed or confirmed.

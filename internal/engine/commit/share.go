@@ -19,6 +19,7 @@ const maxShare = 1 << 58
 func overShare(t namespace.Totals) bool { return t.Bytes > maxShare || t.Files+t.Dirs > maxShare }
 
 // ownPaths returns a token's own paths, or none if those cannot pass maxShare while the tree grows by so much.
+// A family has the paths of its founder, so that making children gains nothing, unless that may write everywhere.
 func ownPaths(draft *commitlog.Draft, who string, growth namespace.Totals) ([]string, error) {
 	if who == "" || !overShare(draft.Tree.Totals().Plus(growth)) {
 		return nil, nil
@@ -26,6 +27,12 @@ func ownPaths(draft *commitlog.Draft, who string, growth namespace.Totals) ([]st
 	rows := draft.Catalog()
 	rows.Meter = nil // Whether this is read depends on the totals of "/", so it must not decide whether a write is too costly.
 	token, err := catalog.Tokens.Get(rows, who)
+	if ancestors := token.Value.GetAncestors(); len(ancestors) > 0 {
+		founder, err := catalog.Tokens.Get(rows, ancestors[0])
+		if paths := access.OwnPaths(founder.Value); err != nil || len(paths) > 0 {
+			return paths, err
+		}
+	}
 	return access.OwnPaths(token.Value), err
 }
 

@@ -1,6 +1,7 @@
 package commit_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
@@ -13,7 +14,11 @@ import (
 const share = 1 << 58 / api.MaxFile
 
 func addToken(t *testing.T, n *Node, name string, grants ...*api.Grant) {
-	rows := commit.RowsOf(catalog.Tokens.Set(name, &api.Token{Name: name, Grants: grants}))
+	setToken(t, n, &api.Token{Name: name, Grants: grants})
+}
+
+func setToken(t *testing.T, n *Node, token *api.Token) {
+	rows := commit.RowsOf(catalog.Tokens.Set(token.GetName(), token))
 	if code := n.SendRequest(&commit.Request{Write: WriteOf(), Amendment: &commit.Amendment{Change: rows}}).Code(); code != api.Code_OK {
 		t.Fatal(code)
 	}
@@ -40,6 +45,27 @@ func TestTokensOfOnePathDoNotPassItsShareTogether(t *testing.T) {
 		}
 		if made != share {
 			t.Errorf("they have made %d of the largest files, want %d", made, share)
+		}
+	})
+}
+
+func TestAFamilyHasOneShare(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{})
+		addToken(t, n, "ann", &api.Grant{Path: "/liver", Write: true})
+		children, ancestors := []string{"child", "grandchild"}, []string{"ann", "child"}
+		for i, name := range children {
+			n.Do("mkdir -p /liver/%s", name)
+			setToken(t, n, &api.Token{Name: name, Ancestors: ancestors[:i+1], Grants: []*api.Grant{{Path: "/liver/" + name, Write: true}}})
+		}
+		var calls []*Call
+		for i := range share + share/2 {
+			w := Write("patch /liver/%s/%d size=%d -create", children[i%2], i, api.MaxFile)
+			calls = append(calls, n.SendRequest(&commit.Request{Write: w, Who: children[i%2]}))
+		}
+		made := slices.DeleteFunc(calls, func(call *Call) bool { return call.Code() != api.Code_OK })
+		if len(made) != share {
+			t.Errorf("they have made %d of the largest files, want %d", len(made), share)
 		}
 	})
 }

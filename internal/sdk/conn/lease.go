@@ -82,15 +82,59 @@ func (l Lease) Abandon() {
 // Whoever uses a lost lease learns of it from EXPIRED.
 func (l Lease) Keep() (stop func()) {
 	ctx, cancel := context.WithCancel(l.Conn.Context())
+	go l.renewUntilLost(ctx)
+	return cancel
+}
+
+// KeepPin is Keep for a pin, which it takes again if it has expired while the client was paused or cut off.
+// One that ends sooner was dropped on purpose. Stop returns the lease that holds the version by then.
+func (l Lease) KeepPin(version uint64) (stop func() Lease) {
+	ctx, cancel := context.WithCancel(l.Conn.Context())
+	var mu sync.Mutex
+	replace := func(next Lease) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if ctx.Err() != nil {
+			return false
+		}
+		l = next
+		return true
+	}
 	go func() {
-		for retry.Sleep(ctx, max(l.Duration, time.Second)/4) {
-			// Any other failure may pass, such as that of a file of certificates which is being replaced.
-			if err := l.Renew(ctx); errors.Is(err, api.Code_EXPIRED) {
+		for l.renewUntilLost(ctx) > l.Duration/2 {
+			next, err := l.Conn.pinWhile(ctx, version)
+			if err != nil {
+				return
+			}
+			if !replace(next) {
+				next.Abandon()
 				return
 			}
 		}
 	}()
-	return cancel
+	return func() Lease {
+		mu.Lock()
+		defer mu.Unlock()
+		cancel()
+		return l
+	}
+}
+
+// renewUntilLost returns for how long the lease had not been renewed when it was lost, or 0 if the context ends first.
+func (l Lease) renewUntilLost(ctx context.Context) time.Duration {
+	renewed := time.Now()
+	for retry.Sleep(ctx, max(l.Duration, time.Second)/4) {
+		sent := time.Now()
+		err := l.Renew(ctx)
+		// Any other failure may pass, such as that of a file of certificates which is being replaced.
+		if errors.Is(err, api.Code_EXPIRED) {
+			return max(time.Since(renewed), time.Since(renewed.Round(0))) // The monotonic clock stops during a suspend.
+		}
+		if err == nil {
+			renewed = sent
+		}
+	}
+	return 0
 }
 
 // History returns for how long the servers keep every version, or 0 if they have not said.
@@ -109,8 +153,12 @@ func (l *link) pinDelay(most time.Duration) time.Duration {
 }
 
 // PinLater pins a version, unless release is called within a few seconds. Should that fail, the version may expire.
+// If the history no longer keeps the version, it is pinned before PinLater returns: see oldpins.go.
 func (c *Conn) PinLater(version uint64) (release func()) {
-	return c.pinAfter(c.link.pinDelay(pinAfter), version)
+	if version < c.link.horizon.Load() {
+		return c.pinOld(version)
+	}
+	return c.pinAfter(c.link.pinDelay(pinAfter), version).release
 }
 
 // PinFresh is PinLater for a version that was the newest just now. The history keeps that, so the pin can wait longer.
@@ -118,7 +166,7 @@ func (c *Conn) PinLater(version uint64) (release func()) {
 func (c *Conn) PinFresh(version uint64) (release func()) {
 	released := make(chan struct{})
 	timer := time.AfterFunc(c.link.pinDelay(pinFreshAfter), func() {
-		defer c.pinAfter(0, version)()
+		defer c.pinAfter(0, version).release()
 		select {
 		case <-released:
 		case <-c.link.ctx.Done():
@@ -130,7 +178,13 @@ func (c *Conn) PinFresh(version uint64) (release func()) {
 	}
 }
 
-func (c *Conn) pinAfter(delay time.Duration, version uint64) (release func()) {
+// readPin is a pin that is taken and kept in the background.
+type readPin struct {
+	pinned, done <-chan struct{} // These are closed once it is held, and once it has been refused or dropped.
+	release      func()
+}
+
+func (c *Conn) pinAfter(delay time.Duration, version uint64) *readPin {
 	wanted, cancel := context.WithCancel(context.Background())
 	pinned, done := make(chan struct{}), make(chan struct{})
 	timer := time.AfterFunc(delay, func() {
@@ -140,17 +194,17 @@ func (c *Conn) pinAfter(delay time.Duration, version uint64) (release func()) {
 			return
 		}
 		close(pinned)
-		stop := pin.Keep()
+		stop := pin.KeepPin(version)
 		select {
 		case <-wanted.Done():
 		case <-c.link.ctx.Done():
 		}
-		stop()
+		pin = stop()
 		ctx, cancel := context.WithTimeout(c.link.ctx, LeaseDuration)
 		defer cancel()
 		_ = pin.Drop(ctx) // Otherwise it expires.
 	})
-	return sync.OnceFunc(func() {
+	release := sync.OnceFunc(func() {
 		cancel()
 		timer.Stop()
 		select {
@@ -163,6 +217,7 @@ func (c *Conn) pinAfter(delay time.Duration, version uint64) (release func()) {
 		case <-time.After(dropWait): // The drop goes on by itself.
 		}
 	})
+	return &readPin{pinned, done, release}
 }
 
 // pinWhile tries for as long as a pin is wanted and might be had.

@@ -55,6 +55,8 @@ type link struct {
 	historyMs atomic.Uint64 // by the last hello
 	tree      ownTree
 	hurry     chan struct{} // It ends the pause between two rounds of dials.
+	horizon   watermark     // The history keeps no version before this.
+	oldPins   oldPins
 	timeout   timeout
 	prober    prober
 	spare     spareCalls
@@ -85,6 +87,7 @@ func newLink(config Options) *link {
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.knocks.Store(uint64(rand.Uint32()))
 	l.pinner = newConn(l)
+	l.oldPins.pins = map[uint64]*oldPin{}
 	for _, address := range config.Servers {
 		if !slices.Contains(l.servers, address) {
 			l.servers = append(l.servers, address)
@@ -99,6 +102,7 @@ func newLink(config Options) *link {
 }
 
 func (l *link) close() {
+	l.oldPins.releaseIdle(0)
 	l.stop()
 	<-l.done
 }

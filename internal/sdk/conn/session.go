@@ -232,6 +232,7 @@ func (s *session) deliver(frame *api.Responses) {
 	s.link.newest.raise(frame.Version)
 	if frame.Hello != nil {
 		s.link.historyMs.Store(frame.Hello.HistoryMs)
+		s.link.horizon.raise(frame.Hello.Horizon)
 		s.link.learn(s, frame.Hello)
 	}
 	if frame.GetHello().GetDraining() {

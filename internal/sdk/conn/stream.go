@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"strconv"
+	"strings"
 
 	"google.golang.org/grpc"
 
@@ -28,7 +30,11 @@ func ResumeUnless[T any](ctx context.Context, c *Conn, open Opener[T], stuck fun
 		for {
 			var r reception[T]
 			err := c.link.retry(ctx, func(attempt context.Context, s *session) *api.Error {
-				return r.start(ctx, attempt, s, open)
+				failure := r.start(ctx, attempt, s, open)
+				if !failure.GetCode().Transient() {
+					c.Saw(r.endedAt())
+				}
+				return failure
 			})
 			if err != nil {
 				yield(nil, err)
@@ -72,6 +78,15 @@ func (r *reception[T]) start(ctx, attempt context.Context, s *session, open Open
 		r.stop()
 	}
 	return failure
+}
+
+// endedAt returns the version of a stream that has ended with no message, and so was refused or empty. Otherwise it is 0.
+func (r *reception[T]) endedAt() uint64 {
+	if r.stream == nil || r.err == nil {
+		return 0
+	}
+	version, _ := strconv.ParseUint(strings.Join(r.stream.Trailer().Get(api.VersionTrailer), " "), 10, 64)
+	return version
 }
 
 func (r *reception[T]) drain(yield func(*T, error) bool) *api.Error {

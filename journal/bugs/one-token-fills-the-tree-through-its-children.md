@@ -1,0 +1,13 @@
+# One token filled the tree through its children
+
+**Found by** an independent test of the connectors and their guards.
+
+**How it showed.** A token with rights on one directory made fifteen children, and each cloned 2^58 bytes. Every other token's copies and restores were then refused.
+
+**Cause.** Each child had a share of its own.
+
+**Fix.** A family is measured by the paths of its founder, unless that may write on `/`.
+
+**Test.** `TestAFamilyHasOneShare`.
+
+**Cost.** A child that clones up to the bound can work out the totals of its founder's paths.
