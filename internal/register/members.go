@@ -86,7 +86,7 @@ func (n *Node) change(ctx context.Context, request *pb.ChangeRequest) error {
 	// A newcomer is in no group, so it is a promise that tries its disk.
 	for _, address := range without(successors, members...) {
 		ballot := &pb.Ballot{Identity: record.GetIdentity(), Number: r.nextBallot(), Coordinator: n.address}
-		r[address] = n.collect(ctx, ballot, []string{address}, nil)[address]
+		r[address] = n.collect(ctx, ballot, []string{address}, nil, func(roll) bool { return false })[address]
 		if r[address] == nil {
 			return fmt.Errorf("%w: %s has not confirmed that it can write its disk", ErrUnavailable, address)
 		}
@@ -163,7 +163,9 @@ func (n *Node) resign(ctx context.Context, wanted string) error {
 		return nil
 	}
 	heirs := n.peers.describe(ctx, followers).serving().where(func(address string, report *pb.Report) bool {
-		return !report.GetResigned() && (wanted == "" || address == wanted)
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return !report.GetResigned() && n.mayLead(report.GetFormat()) && (wanted == "" || address == wanted)
 	})
 	if len(heirs) == 0 {
 		return fmt.Errorf("%w: no other member can lead", ErrUnavailable)

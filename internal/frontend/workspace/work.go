@@ -60,7 +60,7 @@ type record struct {
 	CopiedParts map[string]bool
 	// Cut says that a writer may have been stopped halfway, so that only the files in closedFiles are whole.
 	Cut bool
-	// CutLogs are the paths of the files that helpers were writing when they were stopped. Those are not whole either.
+	// CutLogs are the paths of the files that single processes had open when they were killed. Those are not whole either.
 	CutLogs [][]byte
 	// Damaged says that the disk has failed a write while some of the layer was not yet on it.
 	Damaged bool
@@ -87,6 +87,7 @@ type work struct {
 	sent bool // The last commit may have landed.
 	// overlayTop is the top of the overlay, in the process that has mounted that.
 	overlayTop *os.File
+	shown      *shownGroups // It is nil until it is needed.
 }
 
 func (w *work) upper() string { return filepath.Join(w.dir, "files") }
@@ -170,6 +171,7 @@ func openWork(dir string) (*work, error) {
 // close leaves the lock to any process of the command that is still running.
 func (w *work) close() {
 	_ = w.overlayTop.Close() // It may be nil.
+	w.shown.close()
 	_ = w.lock.Close()
 }
 
