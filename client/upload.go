@@ -23,6 +23,8 @@ func (c *Client) Put(ctx context.Context, path string, data []byte, o PutOptions
 // PutFrom makes a file of all that r holds, in bounded memory. The file
 // appears whole or not at all.
 func (c *Client) PutFrom(ctx context.Context, path string, r io.Reader, o PutOptions) (uint64, error) {
+	ctx, end := c.conn.BeginWrite(ctx)
+	defer end()
 	head, err := io.ReadAll(io.LimitReader(r, api.MaxInline+1))
 	if err != nil {
 		return 0, err

@@ -125,9 +125,13 @@ func (s tokens) create(ctx context.Context, token *api.Token) error {
 	return s.add(ctx, expect, changes)
 }
 
-// existing is find for a token that must be there.
+// existing is find for a token that must be there, and whose secret is not needed.
 func (s tokens) existing(ctx context.Context, name string) (*api.Token, error) {
-	token, err := s.find(ctx, name)
+	b, err := s.latestCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	token, err := s.server.cfg.Keys.Describe(b, name)
 	if err == nil && token == nil {
 		return nil, api.Errorf(api.Code_NOT_FOUND, "", "no token is named %.64q", name)
 	}

@@ -27,6 +27,7 @@ func (c *call) write(w *api.Write, size int) {
 	}
 	c.sent = sent
 	req := &commit.Request{Write: w, Who: pass.Name(), Rights: pass.ForCommitter(&p), LeaseRefusal: pass.LeaseRefusal(w)}
+	req.Founder = pass.Founder()
 	quick := se.server.mayWrite() && !p.Traits.Has(plan.External)
 	// A mount's other writes wait for its finishes, so those must not wait here for a block.
 	few := len(p.Steps) == 1 || (req.GetWrite().GetTentative() && len(p.Steps) <= commit.MaxFinishes)

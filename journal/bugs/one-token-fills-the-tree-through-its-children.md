@@ -8,6 +8,9 @@
 
 **Fix.** A family is measured by the paths of its founder, unless that may write on `/`.
 
-**Test.** `TestAFamilyHasOneShare`.
+Each child also had a share of its own of every commit's work and bytes, so a family could hold the committer seventeen times as long as a token. Those are now its founder's too.
+A writer can still fill the bucket with old versions, with or without children. Stopping that needs a count of stored bytes for each token, which nothing keeps.
+
+**Tests.** `TestAFamilyHasOneShare` and `TestAFamilyHasOneTokensPartOfACommit`.
 
 **Cost.** A child that clones up to the bound can work out the totals of its founder's paths.

@@ -1,7 +1,7 @@
 package access
 
 // A token that has expired here may have been renewed in a version that this server lacks. A denial is final, so it
-// is given only on the word of a quorum. A new call waits for that. A session's requests and the tap must not wait:
+// is given only on the word of a quorum. A new call waits for that. A session's requests share workers, and must not wait:
 // they go by a recent answer, and are told to try again while one is being fetched.
 
 import (
@@ -71,9 +71,9 @@ func (p *Pass) checkExpiry(ctx context.Context) *api.Error {
 	return errMayBeRenewed
 }
 
-// awaitLive is live for a token that may have been renewed. It waits for a quorum.
-func (p *Pass) awaitLive(ctx context.Context) *api.Error {
-	if p.gate.catchUp(ctx) != nil {
+// awaitLive is live for a token that may have been renewed. The first context bounds its wait for a quorum.
+func (p *Pass) awaitLive(waiting, ctx context.Context) *api.Error {
+	if p.gate.catchUp(waiting) != nil {
 		return errMayBeRenewed
 	}
 	if denial := p.expiredHere(ctx); denial != nil {

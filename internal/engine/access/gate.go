@@ -70,12 +70,18 @@ func (g *Gate) tap(ctx context.Context, info *tap.Info) (context.Context, error)
 	hurried, cancel := context.WithCancel(ctx)
 	cancel() // the whole connection waits for a tap, so what is not in memory is left to authorize
 	p, denial := g.livePass(hurried, info.FullMethodName)
+	if denial == errMayBeRenewed { // This wait is short, and holds up only the connection of a token that seems to have ended.
+		denial = p.awaitLive(ctx, hurried)
+	}
+	if denial == errMayBeRenewed {
+		return ctx, denial
+	}
 	if denial.GetCode() == api.Code_DENIED {
 		g.note(p, denial)
 		return ctx, status.Error(codes.PermissionDenied, denial.GetDetail())
 	}
 	call := new(callCount)
-	if p == nil || denial == errMayBeRenewed {
+	if p == nil {
 		go g.admitLater(ctx, info.FullMethodName, call, lobby.Expect(localAddress(ctx)))
 	} else if refusal := call.begin(ctx, p, info.FullMethodName); refusal != nil {
 		return ctx, refusal
@@ -192,7 +198,7 @@ func (g *Gate) authorize(ctx context.Context, method string, req any) (*Pass, *a
 	}
 	p, err := g.livePass(ctx, method)
 	if err == errMayBeRenewed {
-		err = p.awaitLive(ctx)
+		err = p.awaitLive(ctx, ctx)
 	}
 	switch {
 	case err == nil && p != keyHolderPass:

@@ -42,6 +42,14 @@ func (p *Pass) Token() *api.Token {
 // Name is what the caller's changes are recorded under.
 func (p *Pass) Name() string { return p.Token().GetName() }
 
+// Founder returns the first token of the line that the caller's descends from, or "" if it descends from none.
+func (p *Pass) Founder() string {
+	if ancestors := p.Token().GetAncestors(); len(ancestors) > 0 {
+		return ancestors[0]
+	}
+	return ""
+}
+
 // live returns nil unless the token has expired, or is revoked or suspended in the newest
 // version here. It reads the catalog once for each version, not for each request.
 func (p *Pass) live(ctx context.Context) *api.Error {

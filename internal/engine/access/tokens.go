@@ -19,20 +19,26 @@ func almighty(id, name string) *api.Token {
 	return &api.Token{Id: id, Name: name, Grants: []*api.Grant{{Path: "/", Admin: true}}, References: []string{referenceScheme}}
 }
 
-// Find returns the token of a name, or nil. The first token is older than the
+// Describe returns the token of a name, or nil. The first token is older than the
 // tree, so the catalog has no row for it until it is revoked.
-func (k *Keys) Find(b catalog.Catalog, name string) (*api.Token, error) {
+func (k *Keys) Describe(b catalog.Catalog, name string) (*api.Token, error) {
 	row, err := catalog.Tokens.Get(b, name)
 	if err == nil && row.Value == nil && name == FirstName {
 		return k.First().GetToken(), nil
 	}
+	return row.Value, err
+}
+
+// Find is Describe for one who needs the token's secret. It fails if these keys cannot give that.
+func (k *Keys) Find(b catalog.Catalog, name string) (*api.Token, error) {
+	token, err := k.Describe(b, name)
 	if err != nil {
 		return nil, err
 	}
-	if unknown := k.knows(row.Value); unknown != nil {
+	if unknown := k.knows(token); unknown != nil {
 		return nil, unknown
 	}
-	return row.Value, nil
+	return token, nil
 }
 
 // NewToken returns the token that a request describes, if it is well formed.

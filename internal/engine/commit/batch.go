@@ -225,7 +225,7 @@ type result struct {
 // attempt runs beside others, so it only reads the reply cache and the catalog. It leaves all but the plain case to add.
 func (b *batch) attempt(e *namespace.Editor, p *pending, r *result) {
 	known, certain := b.sequencer.replyCache.Recall(p.who, p.GetWrite())
-	if known != nil || !certain || b.spending.exhausted(p.who) || len(b.leasedPaths(e, p)) > 0 {
+	if known != nil || !certain || b.spending.exhausted(p.payer()) || len(b.leasedPaths(e, p)) > 0 {
 		return
 	}
 	r.obstacle = b.obstacle(e, p)
@@ -273,7 +273,7 @@ func (b *batch) try(p *pending) {
 		b.answerKnown(p, known)
 		return
 	}
-	if b.spending.exhausted(p.who) {
+	if b.spending.exhausted(p.payer()) {
 		p.passed++
 		b.postponed = append(b.postponed, p)
 		return

@@ -25,6 +25,7 @@ func (p *pending) split() []pending {
 			Fence: w.GetFence(), ReadLease: w.GetReadLease(), Origin: w.GetOrigin(), Ops: w.GetOps()[i : i+1],
 		}}
 		part.who, part.count, part.whole = p.who, 1, p
+		part.founder = p.founder
 	}
 	return parts
 }

@@ -38,6 +38,7 @@ type pending struct {
 	id      writeID
 	awaited uint64
 	who     string
+	founder string
 	count   int // of operations, and at least 1
 
 	size       int
@@ -76,6 +77,7 @@ func newPending(req *Request, done func(*api.Outcome)) *pending {
 	p := &pending{
 		write: newWrite(req), done: done, count: max(1, len(w.GetOps())),
 		id: writeID{commitlog.ClientID(w.GetClient()), w.GetSequence()}, awaited: w.GetAwaited(), who: req.GetWho(),
+		founder: req.GetFounder(),
 	}
 	p.after = w.GetAfter()
 	p.size, p.closes = p.plan.Bytes(), p.plan.ClosesCommit()

@@ -34,6 +34,7 @@ type Request struct {
 	Rights       *api.Token         `protobuf:"bytes,6,opt,name=rights" json:"rights,omitempty"`
 	LeaseRefusal *api.Error         `protobuf:"bytes,20,opt,name=lease_refusal,json=leaseRefusal" json:"lease_refusal,omitempty"` // If who has too many leases, this is the answer to taking another.
 	Starts       []*ExternalSubtree `protobuf:"bytes,21,rep,name=starts" json:"starts,omitempty"`                                 // of its saves, once the committer has asked for them
+	Founder      string             `protobuf:"bytes,22,opt,name=founder" json:"founder,omitempty"`                               // If who descends from another token, this is the first of that line.
 	// A request with one of these has no write.
 	Poll          *api.Poll         `protobuf:"bytes,30,opt,name=poll" json:"poll,omitempty"`
 	Questions     []*ClientQuestion `protobuf:"bytes,31,rep,name=questions" json:"questions,omitempty"` // The outcome comes when all these have been answered, or have timed out.
@@ -126,6 +127,13 @@ func (x *Request) GetStarts() []*ExternalSubtree {
 		return x.Starts
 	}
 	return nil
+}
+
+func (x *Request) GetFounder() string {
+	if x != nil {
+		return x.Founder
+	}
+	return ""
 }
 
 func (x *Request) GetPoll() *api.Poll {
@@ -599,7 +607,7 @@ var File_internal_engine_commit_request_proto protoreflect.FileDescriptor
 
 const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\n" +
-	"$internal/engine/commit/request.proto\x12\x0ecoppice.commit\x1a\x10api/access.proto\x1a\x14api/readleases.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"\xe6\x03\n" +
+	"$internal/engine/commit/request.proto\x12\x0ecoppice.commit\x1a\x10api/access.proto\x1a\x14api/readleases.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\"\x80\x04\n" +
 	"\aRequest\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.coppice.WriteR\x05write\x12\x10\n" +
 	"\x03who\x18\x02 \x01(\tR\x03who\x12=\n" +
@@ -608,7 +616,8 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\x02id\x18\x05 \x01(\x04R\x02id\x12&\n" +
 	"\x06rights\x18\x06 \x01(\v2\x0e.coppice.TokenR\x06rights\x123\n" +
 	"\rlease_refusal\x18\x14 \x01(\v2\x0e.coppice.ErrorR\fleaseRefusal\x127\n" +
-	"\x06starts\x18\x15 \x03(\v2\x1f.coppice.commit.ExternalSubtreeR\x06starts\x12!\n" +
+	"\x06starts\x18\x15 \x03(\v2\x1f.coppice.commit.ExternalSubtreeR\x06starts\x12\x18\n" +
+	"\afounder\x18\x16 \x01(\tR\afounder\x12!\n" +
 	"\x04poll\x18\x1e \x01(\v2\r.coppice.PollR\x04poll\x12<\n" +
 	"\tquestions\x18\x1f \x03(\v2\x1e.coppice.commit.ClientQuestionR\tquestions\x12$\n" +
 	"\x05knock\x18  \x01(\v2\x0e.coppice.LeaseR\x05knock\"\xdd\x03\n" +

@@ -1,11 +1,13 @@
 package commit_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/namespace/optest"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 )
@@ -97,4 +99,29 @@ func TestAMoveDoesNotPassATokensShare(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFamilyHasOneTokensPartOfACommit(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{})
+		n.Do("mkdir /d")
+		var calls []*Call
+		for child := range 4 {
+			w := WriteOf()
+			for i := range 140 { // These are more than a token may add to a commit.
+				op := optest.Ops("put /d/%d-%d", child, i)[0]
+				op.GetPut().Content = &api.Put_Body{Body: fmt.Appendf(make([]byte, api.MaxInline-16), "%d-%d", child, i)}
+				w.Ops = append(w.Ops, op)
+			}
+			calls = append(calls, n.SendRequest(&commit.Request{Write: w, Who: fmt.Sprint("child", child), Founder: "ann"}))
+		}
+		versions := map[uint64]bool{}
+		for _, call := range calls {
+			wantCode(t, call, api.Code_OK)
+			versions[call.Outcome().GetVersion()] = true
+		}
+		if len(versions) != len(calls) {
+			t.Errorf("%d such writes took %d commits", len(calls), len(versions))
+		}
+	})
 }

@@ -148,17 +148,20 @@ type tab struct {
 
 // charge is for a write that was applied by itself.
 func (s *spending) charge(p *pending, spent cost) {
-	s.add(p.who, cost{p.excessOf(spent.work), spent.bytes})
+	s.add(p.payer(), cost{p.excessOf(spent.work), spent.bytes})
 }
+
+// payer returns the token whose share a write uses. A family has one, or each child could hold the committer in turn.
+func (p *pending) payer() string { return cmp.Or(p.founder, p.who) }
 
 func (p *pending) excessOf(work int) int { return max(work-freeWork-freeWorkPerOp*p.count, 0) }
 
 // chargeTab is charge, for a worker. Call settleTabs once they are all done.
 func (s *spending) chargeTab(worker int, p *pending, spent cost) {
 	t := &s.tabs[worker]
-	if t.who != p.who {
+	if t.who != p.payer() {
 		s.settle(t, 0)
-		t.who = p.who
+		t.who = p.payer()
 	}
 	t.bytes += spent.bytes
 	if excess := p.excessOf(spent.work); excess > 0 || t.bytes > maxTab {

@@ -81,9 +81,12 @@ func needsFence(op *api.Op) bool {
 
 type begunUnder struct{}
 
-// BeginWrite is for a write that has to upload chunks before it can be sent. If a lock is held, the write is on its way
+// BeginWrite is for a write that has to read or to upload before it can be sent. If a lock is held, the write is on its way
 // from now on: a release waits for it, and it fails if the lock is lost. Make it with the context, and then call end.
 func (c *Conn) BeginWrite(ctx context.Context) (_ context.Context, end func()) {
+	if ctx.Value(begunUnder{}) != nil {
+		return ctx, func() {}
+	}
 	var lease *ClaimLease
 	c.claims.locked(func() {
 		if held := c.claims.lease; held != nil && held.locks > 0 {
