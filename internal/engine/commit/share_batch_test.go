@@ -110,7 +110,7 @@ func TestAFamilyHasOneTokensPartOfACommit(t *testing.T) {
 			w := WriteOf()
 			for i := range 140 { // These are more than a token may add to a commit.
 				op := optest.Ops("put /d/%d-%d", child, i)[0]
-				op.GetPut().Content = &api.Put_Body{Body: fmt.Appendf(make([]byte, api.MaxInline-16), "%d-%d", child, i)}
+				op.GetPut().Content = &api.Put_Data{Data: fmt.Appendf(make([]byte, api.MaxInline-16), "%d-%d", child, i)}
 				w.Ops = append(w.Ops, op)
 			}
 			calls = append(calls, n.SendRequest(&commit.Request{Write: w, Who: fmt.Sprint("child", child), Founder: "ann"}))
