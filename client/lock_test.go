@@ -71,3 +71,31 @@ func TestNoCallOfALockWaitsBeyondItsContextForAnother(t *testing.T) {
 		})
 	}
 }
+
+func TestAReleaseWaitsForAChangeThatIsStillLooking(t *testing.T) {
+	look := client.Guarded{LookFirst: true}
+	for name, change := range map[string]func(context.Context, *client.Client) (uint64, error){
+		"RemoveAll": func(ctx context.Context, c *client.Client) (uint64, error) { return c.RemoveAll(ctx, "/d", look) },
+		"Restore": func(ctx context.Context, c *client.Client) (uint64, error) {
+			return c.Restore(ctx, c.At(2), "/d", look)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newStage(t, "a")
+				s.answer = func(_ *actor, r *api.Request) *api.Response {
+					if r.GetWrite() == nil {
+						return &api.Response{Response: &api.Response_Error{Error: &api.Error{Code: client.ErrUnavailable}}}
+					}
+					return applied(11)
+				}
+				c := s.dial()
+				l := c.NewLock(client.Flock)
+				ok(t, l.Acquire(t.Context(), "/f", client.LockOptions{}))
+				go func() { _, _ = change(t.Context(), c) }()
+				synctest.Wait()
+				wantCode(t, l.Release(within(t, time.Second), 0, 0), client.ErrUnavailable)
+			})
+		})
+	}
+}

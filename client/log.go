@@ -27,7 +27,7 @@ func (c *Client) Log(ctx context.Context, path string, limit int) ([]*Event, err
 		return nil, absence
 	}
 	t := trail{client: c, limit: limit}
-	own, err := t.eventsAt(ctx, path, 0, now.Version)
+	own, err := t.eventsAt(ctx, path, leg{through: now.Version})
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +100,7 @@ func (t trail) before(ctx context.Context, path string, events []*Event) (earlie
 		}
 		move := events[i]
 		path = move.From + path[len(move.Path):]
-		if events, err = t.eventsAt(ctx, path, 0, move.Version); err != nil {
+		if events, err = t.eventsAt(ctx, path, leg{through: move.Version, leaves: move}); err != nil {
 			return earlier, unlessDenied(err)
 		}
 		events = events[:max(0, lastIndex(events, func(e *Event) bool { return proto.Equal(e, move) }))]
@@ -121,7 +121,7 @@ func (t trail) after(ctx context.Context, path string, events []*Event, now uint
 			break
 		}
 		path = move.Path + path[len(move.From):]
-		if events, err = t.eventsAt(ctx, path, move.Version, now); err != nil {
+		if events, err = t.eventsAt(ctx, path, leg{arrives: move, through: now}); err != nil {
 			return later, unlessDenied(err)
 		}
 		later = append(later, events...)
@@ -146,27 +146,48 @@ func (t trail) passesBy(ctx context.Context, e *Event, path string) bool {
 	return !api.Within(e.Path, path) && !api.Within(e.From, path) && absentAt(e.Version-1) && absentAt(e.Version)
 }
 
-// eventsAt returns the last events of a path up to a version. If after is 0, they are from the whole history.
-// Otherwise they are those of what was there in that version, until it left.
-func (t trail) eventsAt(ctx context.Context, path string, after, through uint64) (events []*Event, err error) {
-	request := &api.WatchRequest{Path: path, After: after, FromStart: after == 0}
+// leg is a part of a path's history, up to a version.
+type leg struct {
+	arrives, leaves *Event // These are the moves that are being followed. Either may be nil.
+	through         uint64
+}
+
+// inTransit reports whether an event moves or removes something in the version of one of those moves.
+// No version need show an entry at a place that it reaches and leaves in one transaction.
+func (s leg) inTransit(e *Event) bool {
+	displaces := e.Type == api.Event_MOVE || e.Type == api.Event_REMOVE
+	return displaces && (e.Version == s.arrives.GetVersion() || e.Version == s.leaves.GetVersion())
+}
+
+// eventsAt returns the last events of a path. With no arrival they are from the whole history.
+// Otherwise they are those of what arrived, until it left.
+func (t trail) eventsAt(ctx context.Context, path string, s leg) (events []*Event, err error) {
+	arrived := s.arrives == nil
+	request := &api.WatchRequest{Path: path, FromStart: arrived}
+	if !arrived {
+		request.After = s.arrives.Version - 1
+	}
 	for page, err := range t.client.watch(ctx, request) {
 		if err != nil {
 			return nil, err
 		}
 		for _, e := range page.Events {
-			if e.Version > through {
+			if e.Version > s.through {
 				return events, nil
 			}
-			if t.passesBy(ctx, e, path) {
+			if !arrived && e.Version == s.arrives.Version {
+				arrived = proto.Equal(e, s.arrives)
+				continue
+			}
+			if !s.inTransit(e) && t.passesBy(ctx, e, path) {
 				continue
 			}
 			events = append(events[max(0, len(events)-t.limit):], e)
-			if after != 0 && vacates(e, path) {
+			if s.arrives != nil && vacates(e, path) {
 				return events, nil
 			}
 		}
-		if page.Through >= through {
+		if page.Through >= s.through {
 			break
 		}
 	}

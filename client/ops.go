@@ -41,6 +41,8 @@ func (c *Client) Copy(ctx context.Context, from, to string, o CopyOptions) (uint
 	if o.Seen == nil || *o.Seen == 0 || api.CheckPath(to) != nil {
 		return c.Begin().Copy(from, to, o).Commit(ctx)
 	}
+	ctx, end := c.conn.BeginWrite(ctx)
+	defer end()
 	// A free path has no stamps by which the committer could tell since when it has been free. The history can.
 	anchor := to
 	taken, err := c.conn.MayHaveHad(ctx, *o.Seen, to)

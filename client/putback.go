@@ -11,6 +11,8 @@ import (
 // PutBack restores a path that has gone as it was in a version. In the same transaction it makes the missing
 // directories that lead to it, with the owners and modes that they had.
 func (c *Client) PutBack(ctx context.Context, path string, version uint64) (uint64, error) {
+	ctx, end := c.conn.BeginWrite(ctx)
+	defer end()
 	from := CopyOptions{From: c.At(version)}
 	made, err := c.Copy(ctx, path, path, from)
 	if !errors.Is(err, ErrNotFound) {

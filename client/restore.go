@@ -56,6 +56,8 @@ type Restored struct {
 //
 // If what was at the path went to the trash with a directory above it, the error is ErrNotFound, and names that item.
 func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions) (Restored, error) {
+	ctx, end := c.conn.BeginWrite(ctx)
+	defer end()
 	plan, err := c.planRestore(ctx, from, o)
 	if err != nil {
 		return Restored{}, err
@@ -105,6 +107,8 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 // place. Those that the item was in get the owners and modes that they had. The place may end in a slash if the item is
 // a directory.
 func (c *Client) RestoreWithParents(ctx context.Context, id, to string) (uint64, error) {
+	ctx, end := c.conn.BeginWrite(ctx)
+	defer end()
 	item, err := c.trashItem(ctx, id)
 	if errors.Is(err, ErrNotFound) { // The servers say whether it is missing or forbidden.
 		return c.RestoreTrash(ctx, id, strings.TrimSuffix(to, "/"))

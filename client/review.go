@@ -41,6 +41,8 @@ func (e *ArrivalError) Unwrap() error { return api.Errorf(ErrConflict, e.Path, "
 // RemoveAll sends a directory with all that is in it to the trash. With
 // LookFirst it looks, as [Client.Review] does, and removes only what it saw.
 func (c *Client) RemoveAll(ctx context.Context, path string, g Guarded) (uint64, error) {
+	ctx, end := c.conn.BeginWrite(ctx)
+	defer end()
 	if err := g.check(path); err != nil {
 		return 0, err
 	}
@@ -57,6 +59,8 @@ func (c *Client) RemoveAll(ctx context.Context, path string, g Guarded) (uint64,
 // Restore puts a path back as it was in a version. What is there now goes to
 // the trash, guarded as in [Client.RemoveAll].
 func (c *Client) Restore(ctx context.Context, from View, path string, g Guarded) (uint64, error) {
+	ctx, end := c.conn.BeginWrite(ctx)
+	defer end()
 	if err := g.check(path); err != nil {
 		return 0, err
 	}

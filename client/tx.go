@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // Tx builds a transaction: its operations take effect in order and in one
@@ -16,6 +18,8 @@ type Tx struct {
 	client *Client
 	ops    []*api.Op
 	mark   *markChange
+	ticket conn.Ticket // It names a commit that is in doubt.
+	sent   int         // That commit had so many operations.
 }
 
 // Apply commits operations of the wire contract as one transaction, and
@@ -29,6 +33,9 @@ func (c *Client) Apply(ctx context.Context, ops ...*api.Op) (uint64, error) {
 func (c *Client) Begin() *Tx { return &Tx{client: c} }
 
 // Commit returns the version that applied or refused the transaction, or 0 if none is known to have.
+//
+// After [ErrUnknown] it may be called again: the transaction is applied at most once, and the repeat tells the outcome.
+// If the client has made another write in between, the servers may have forgotten that, and every repeat is ErrUnknown.
 func (t *Tx) Commit(ctx context.Context) (uint64, error) {
 	version, _, err := t.CommitPatch(ctx)
 	return version, err
@@ -193,7 +200,7 @@ func (wl *WriteLease) Range(chunk *Chunk) *api.ChunkRange {
 // To set or finish a mark counts as a Patch without edits.
 func (t *Tx) CommitPatch(ctx context.Context) (uint64, *api.Patched, error) {
 	if t.mark == nil {
-		outcome, err := t.client.conn.Apply(ctx, t.ops...)
+		outcome, err := t.send(ctx)
 		return outcome.GetVersion(), outcome.GetPatched(), err
 	}
 	var outcome *api.Outcome
@@ -208,4 +215,17 @@ func (t *Tx) CommitPatch(ctx context.Context) (uint64, *api.Patched, error) {
 		err = t.mark.stillUnknown(err) // It may have failed before it could ask about the earlier attempt.
 	}
 	return outcome.GetVersion(), outcome.GetPatched(), err
+}
+
+// send commits a transaction that has no mark.
+func (t *Tx) send(ctx context.Context) (*api.Outcome, error) {
+	if t.ticket.InDoubt() && t.sent != len(t.ops) {
+		return nil, api.Errorf(ErrUnknown, "", "the transaction has grown since a commit that may have been applied")
+	}
+	t.sent = len(t.ops)
+	outcome, err := t.client.conn.Do(ctx, conn.Request{Ops: t.ops, Ticket: &t.ticket, InSequence: true})
+	if t.ticket.InDoubt() && !errors.Is(err, ErrUnknown) { // The repeat was not sent.
+		return nil, api.Errorf(ErrUnknown, "", "an earlier commit of the transaction may have been applied; now: %v", err)
+	}
+	return outcome, err
 }

@@ -1,11 +1,15 @@
 package clustertest
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
+	"github.com/coppicefs/coppice/internal/core/namespace/optest"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -67,4 +71,76 @@ func TestAWriteWithoutTheRightIsDeniedAlsoWhenItIsRepeated(t *testing.T) {
 	s.arm(false)
 	wantCode(t, second(c.Remove(ctx, "/run/f", client.RemoveOptions{})), client.ErrDenied)
 	put(t, c, "/run/next")
+}
+
+// Each transaction loses its write or its answer. Another client then leaves its directory alone, moves it, or replaces
+// its file. Or its own client writes something else. The transaction is then committed again.
+func TestARepeatedCommitAppliesEveryKindOfOperationOnce(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1), t.Context()
+	other, s := cluster.Client(), new(saboteur)
+	c := dialWith(t, cluster, s.use)
+	replace := client.PutOptions{Replace: true}
+	trashed := func(dir string) string {
+		item, err := other.FindTrash(ctx, dir+"/old")
+		ok(t, err)
+		return item.GetId()
+	}
+	kinds := map[string]func(tx *client.Tx, dir string){
+		"Mkdir":   func(tx *client.Tx, dir string) { tx.Mkdir(dir+"/new", client.MkdirOptions{}) },
+		"Put":     func(tx *client.Tx, dir string) { tx.Put(dir+"/f", []byte("own"), replace) },
+		"Symlink": func(tx *client.Tx, dir string) { tx.Symlink("target", dir+"/f", replace) },
+		"Move":    func(tx *client.Tx, dir string) { tx.Move(dir+"/f", dir+"/bak", client.MoveOptions{Replace: true}) },
+		"Copy":    func(tx *client.Tx, dir string) { tx.Copy(dir+"/f", dir+"/bak", client.CopyOptions{Replace: true}) },
+		"Remove":  func(tx *client.Tx, dir string) { tx.Remove(dir+"/f", client.RemoveOptions{}) },
+		"Update":  func(tx *client.Tx, dir string) { tx.Update(dir+"/f", client.Metadata{}) },
+		"Patch":   func(tx *client.Tx, dir string) { tx.Add(optest.Ops("patch %s/f size=9", dir)[0]) },
+		"PutChunks": func(tx *client.Tx, dir string) {
+			lease, err := c.NewWriteLease(ctx, time.Hour)
+			ok(t, err)
+			chunk, err := lease.UploadChunk(ctx, random(100_000))
+			ok(t, err)
+			tx.PutChunks(dir+"/f", lease, []*client.Chunk{chunk}, replace)
+		},
+		"RemoveAll":      func(tx *client.Tx, dir string) { tx.RemoveAll(dir, client.Guarded{Force: true}) },
+		"SetQuota":       func(tx *client.Tx, dir string) { tx.SetQuota(dir, client.Quota{Entries: 9}) },
+		"NameDirectory":  func(tx *client.Tx, dir string) { tx.NameDirectory("new"+dir[1:], dir, 0) },
+		"ReleaseVersion": func(tx *client.Tx, dir string) { tx.ReleaseVersion(dir[1:]) },
+		"RestoreTrash":   func(tx *client.Tx, dir string) { tx.RestoreTrash(trashed(dir), "") },
+		"EmptyTrash":     func(tx *client.Tx, dir string) { tx.EmptyTrash(trashed(dir)) },
+	}
+	meanwhile := map[string]func(dir string){
+		"nothing": func(string) {},
+		"moved":   func(dir string) { _, _ = other.Move(ctx, dir, dir+"-away", client.MoveOptions{}) }, // It may be gone.
+		"replaced": func(dir string) {
+			must(t)(other.Put(ctx, dir+"/f", nil, client.PutOptions{Replace: true, Parents: true}))
+		},
+		"wrote": func(dir string) { must(t)(c.Mkdir(ctx, dir+"-next", client.MkdirOptions{})) },
+	}
+	for kind, build := range kinds {
+		for event, happen := range meanwhile {
+			for _, landed := range []bool{false, true} {
+				dir := fmt.Sprintf("/%s-%s-%v", kind, event, landed)
+				must(t)(other.Apply(ctx, optest.Ops("mkdir %s; put %[1]s/f; put %[1]s/old; name %s", dir, dir[1:])...))
+				must(t)(other.Remove(ctx, dir+"/old", client.RemoveOptions{}))
+				tx := c.Begin()
+				build(tx, dir)
+				s.arm(!landed)
+				wantCode(t, second(tx.Commit(ctx)), client.ErrUnknown)
+				s.rest()
+				happen(dir)
+				before, err := other.Version(ctx)
+				ok(t, err)
+
+				version, err := tx.Commit(ctx)
+				switch {
+				case event == "wrote" && errors.Is(err, client.ErrUnknown):
+				case landed && (err != nil || version > before):
+					t.Errorf("%s: it was applied by version %d, and the repeat returns %d, %v", dir, before, version, err)
+				case !landed && (err == nil && version <= before || err != nil && (event != "moved" || !client.Absent(err))):
+					t.Errorf("%s: it was not applied by version %d, and the repeat returns %d, %v", dir, before, version, err)
+				}
+			}
+		}
+	}
 }

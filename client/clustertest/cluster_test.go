@@ -13,6 +13,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/core/namespace/optest"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -234,4 +235,20 @@ func TestAnUnsetGuardIsAnError(t *testing.T) {
 		t.Errorf("Restore: %v", err)
 	}
 	must(t)(c.Begin().IfUnchanged("/d", before).Commit(ctx))
+}
+
+func TestALogFollowsAFileThatOneTransactionMovesSeveralTimes(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 1).Client()
+	must(t)(c.Apply(t.Context(), optest.Ops("mkdir /stage; put /calls")...))
+	must(t)(c.Apply(t.Context(), optest.Ops("mv /calls /stage/calls; mv /stage /ready; mv /ready /final")...))
+	for _, path := range []string{"/calls", "/final/calls"} {
+		events, err := c.Log(t.Context(), path, 10)
+		ok(t, err)
+		var got []string
+		for _, e := range events {
+			got = append(got, e.GetPath())
+		}
+		wantNames(t, got, "/calls", "/stage/calls", "/ready", "/final")
+	}
 }

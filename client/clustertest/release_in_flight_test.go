@@ -3,6 +3,7 @@ package clustertest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -125,6 +126,13 @@ func TestAnotherRangeDoesNotReleaseOneWhoseWriteIsOnItsWay(t *testing.T) {
 // The put's source holds it up between its first bytes and its commit.
 func TestAPutThatIsStillUploadingCommitsUnderItsLockOrNever(t *testing.T) {
 	t.Parallel()
+	for _, read := range []int{1, 2 * api.MaxInline} {
+		t.Run(fmt.Sprint(read), func(t *testing.T) { releaseDuringPut(t, read) })
+	}
+}
+
+// releaseDuringPut releases a lock once a put under it has read so many bytes.
+func releaseDuringPut(t *testing.T, read int) {
 	cluster, ctx := servertest.Start(t, 1), t.Context()
 	holder, rival := cluster.Client(), cluster.Client()
 	must(t)(holder.Put(ctx, "/lock", nil, client.PutOptions{}))
@@ -133,7 +141,7 @@ func TestAPutThatIsStillUploadingCommitsUnderItsLockOrNever(t *testing.T) {
 	source, feed := io.Pipe()
 	put := make(chan error, 1)
 	go func() { put <- second(holder.PutFrom(ctx, "/result", source, client.PutOptions{})) }()
-	ok(t, second(feed.Write(make([]byte, 2*api.MaxInline))))
+	ok(t, second(feed.Write(make([]byte, read))))
 
 	wantCode(t, lock.Release(within(t, 100*time.Millisecond), 0, 0), client.ErrUnavailable)
 	wantCode(t, rival.NewLock(client.Flock).Acquire(ctx, "/lock", client.LockOptions{}), client.ErrBusy)

@@ -500,6 +500,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
+- [A repeated `Commit` was a new transaction](a-repeated-commit-was-a-new-transaction.md)
+- [`log` lost a file that one transaction moved twice](log-loses-a-file-that-one-transaction-moves-twice.md)
+- [A slow stream was committed after its lock was released](a-slow-stream-commits-after-its-lock-is-released.md)
+- [A token could not be revoked after a restore with other keys](token-cannot-be-revoked-after-a-restore-with-other-keys.md)
 - [One token filled the tree through its children](one-token-fills-the-tree-through-its-children.md)
 - [A server that was cut off denied a renewed token](cut-off-server-denies-a-renewed-token.md)
 - [A lagging read went back after a refused listing](lagging-read-goes-back-after-a-listing.md)

@@ -1,9 +1,11 @@
 package access_test
 
 import (
+	"context"
 	"crypto/tls"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -60,5 +62,27 @@ func TestKeysChangeByRollingRestarts(t *testing.T) {
 	trusting.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return new(old.ClientCertificate()), nil }
 	if l.call(l.connect("", grpc.WithTransportCredentials(credentials.NewTLS(trusting))), describe) == nil {
 		l.Error("the old keys still make a server")
+	}
+}
+
+// That is how a tree is left that has been restored with the keys from before a change.
+func TestATokenOfLaterKeysCanBeRevoked(t *testing.T) {
+	old := access.NewKeys()
+	added, _ := old.Add()
+	later, err := added.Switch()
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster := servertest.Start(t, 1, servertest.With(later))
+	if _, err := admin.Of(cluster.Client()).CreateToken(t.Context(), "worker", grants("r:/")); err != nil {
+		t.Fatal(err)
+	}
+	cluster.Configure(0, servertest.With(old))
+	cluster.Restart(0)
+	cluster.Keys = old
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := admin.Of(cluster.Client()).RevokeToken(ctx, "worker"); err != nil {
+		t.Error(err)
 	}
 }

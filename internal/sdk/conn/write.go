@@ -1,6 +1,7 @@
 package conn
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -14,6 +15,9 @@ type Request struct {
 	Ops      []*api.Op
 	Describe bool    // The outcome is to have the entry that the last operation left.
 	Ticket   *Ticket // If it is set, it is the write's identity.
+	// InSequence has a new Ticket take the Conn's next sequence, as a write without one does. That costs the servers
+	// nothing, but they forget the outcome once the Conn has gone on to a later write.
+	InSequence bool
 	// Queued, if it is set, makes the later writes of the Conn wait for this one. It is called as soon as they do.
 	Queued func()
 	// Unfenced says that the write changes nothing that a lock may protect, so it is made even if one has been lost.
@@ -32,6 +36,9 @@ type Ticket struct {
 
 // Forgotten reports whether the servers can no longer tell what became of the write. It will never be applied now.
 func (t *Ticket) Forgotten() bool { return t != nil && t.forgotten }
+
+// InDoubt reports whether an attempt may have been applied.
+func (t *Ticket) InDoubt() bool { return t != nil && t.inDoubt != nil }
 
 // Apply commits operations as one transaction. It returns the outcome, or nil if none is known.
 func (c *Conn) Apply(ctx context.Context, ops ...*api.Op) (*api.Outcome, error) {
@@ -71,10 +78,12 @@ func (c *Conn) send(ctx context.Context, fence *api.Fence, r Request) (*api.Outc
 	m := &api.Write{Client: c.id[:], Ops: r.Ops, Fence: fence, Describe: r.Describe, ReadLease: ReadLeaseOf(ctx)}
 	m.Origin = originOf(ctx)
 	w := write{link: c.link, message: m, sequences: &c.sequences}
-	switch {
-	case r.Ticket != nil:
-		w.use(r.Ticket)
+	if r.Ticket != nil {
 		defer w.update(r.Ticket)
+	}
+	switch {
+	case r.Ticket.InDoubt() || r.Ticket != nil && !r.InSequence:
+		w.use(r.Ticket)
 	case r.Queued != nil:
 		w.leader = c.sequences.lead(r.Queued)
 		defer c.sequences.resign(w.leader)
@@ -109,7 +118,9 @@ func (c *Conn) send(ctx context.Context, fence *api.Fence, r Request) (*api.Outc
 
 func (w *write) use(t *Ticket) {
 	m := w.message
-	w.sequences = new(sequences)
+	if !bytes.Equal(t.inDoubt.GetClient(), m.Client) {
+		w.sequences = new(sequences)
+	}
 	if first := t.inDoubt; first != nil {
 		w.inDoubt, w.token = true, t.token
 		m.Client, m.Since, m.Sequence, m.Awaited = first.Client, first.Since, first.Sequence, first.Awaited
