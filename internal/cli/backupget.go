@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -83,6 +84,7 @@ type extraction struct {
 	files      *backup.Files
 	unfinished bool
 	root       *os.Root
+	shut       uint32 // The top of the copy must lack these rights.
 	copies     *errgroup.Group
 
 	mu                     sync.Mutex
@@ -98,6 +100,10 @@ type lateMode struct {
 
 func (x *extraction) run(ctx context.Context, path, local string) error {
 	top, err := x.files.Lookup(path)
+	if err != nil {
+		return err
+	}
+	x.shut, err = x.shutAbove(path, top)
 	if err != nil {
 		return err
 	}
@@ -118,14 +124,46 @@ func (x *extraction) run(ctx context.Context, path, local string) error {
 	return nil
 }
 
+// noGroup is the group of an entry that records none. Chown leaves the group alone for it.
+const noGroup = -1
+
+func groupOf(e *namespace.Entry) int {
+	if gid := e.Describe("").NumberAttr(api.GIDAttr, math.MaxUint32); gid != math.MaxUint32 {
+		return int(gid)
+	}
+	return noGroup
+}
+
+// shutAbove returns the rights of those whom the directories above a path keep from its entry.
+func (x *extraction) shutAbove(at string, top *namespace.Entry) (shut uint32, _ error) {
+	for dir, err := range x.files.Above(at) {
+		switch {
+		case err != nil:
+			return 0, err
+		case dir.Mode&0o011 == 0o011:
+		case dir.Mode&0o011 == 0o010 && groupOf(dir) == groupOf(top):
+			shut |= 0o007
+		default:
+			shut |= 0o077
+		}
+	}
+	return shut, nil
+}
+
 // share gives a copy, which is private so far, the group and mode of its entry. A group that it cannot be given gets
 // no rights of its own. A file belongs to the caller, so it loses setuid and setgid.
 func (x *extraction) share(local string, e *namespace.Entry) {
-	bits, gid := uint32(e.Mode), e.Describe("").NumberAttr(api.GIDAttr, uint32(os.Getegid()))
-	if err := x.root.Chown(local, -1, int(gid)); err != nil {
+	bits, gid := uint32(e.Mode), groupOf(e)
+	if filepath.Dir(local) == "." {
+		bits &^= x.shut
+	}
+	if err := x.root.Chown(local, -1, gid); err != nil {
 		bits = localmode.InOtherGroup(bits)
 	}
 	mode := fs.FileMode(bits).Perm()
+	if made, err := x.root.Lstat(local); err == nil && gid == noGroup {
+		mode |= made.Mode() & fs.ModeSetgid // It goes on handing down the group of the local directory.
+	}
 	if e.IsDir() && e.Mode&syscall.S_ISGID != 0 {
 		mode |= fs.ModeSetgid
 	}

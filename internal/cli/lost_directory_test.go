@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -129,5 +130,36 @@ func TestBackupGetGoesOnPastALostBlockAndKeepsModes(t *testing.T) {
 	info, err := os.Stat(filepath.Join(local, "z399"))
 	if want := os.ModeDir | os.ModeSetgid | os.ModeSticky | 0o575; err != nil || info.Mode() != want {
 		t.Errorf("the last entry is %v, %v, want the mode %v", info, err, want)
+	}
+}
+
+func TestBackupGetKeepsOutThoseWhomADirectoryAboveDid(t *testing.T) {
+	t.Parallel()
+	c := startTailCluster(t)
+	mkdir := func(path string, mode uint32) *api.Op {
+		return &api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: path, Metadata: &api.Metadata{Mode: &mode}}}}
+	}
+	if _, err := c.Client().Apply(t.Context(), mkdir("/home", 0o700), mkdir("/home/run", 0o755), mkdir("/home/run/d", 0o775)); err != nil {
+		t.Fatal(err)
+	}
+	c.run(0, "", "version", "create", "run", "/home/run")
+	url, lab := "s3://"+c.Store.Config.Bucket+"/vault", t.TempDir()
+	c.run(0, "copied", c.withStore("backup", "--settle", "1ms", url)...)
+	if err := errors.Join(os.Chmod(lab, os.ModeSetgid|0o775), os.Mkdir(lab+"/plain", 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	modeOf := func(name string) os.FileMode {
+		info, err := os.Stat(filepath.Join(lab, name))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return info.Mode()
+	}
+	c.run(0, "", c.withStore("backup", "get", "--settle", "1ms", url, "/home/run", lab+"/newest")...)
+	c.run(0, "", c.withStore("backup", "get", "--settle", "1ms", url, "/home/run", lab+"/named", "--at", "run")...)
+	for _, name := range []string{"newest", "named"} {
+		if top, inner := modeOf(name), modeOf(name+"/d"); top != modeOf("plain") || inner != modeOf("plain")|0o775 {
+			t.Errorf("%s has the modes %v and %v", name, top, inner)
+		}
 	}
 }

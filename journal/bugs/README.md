@@ -349,6 +349,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Access**
 
+- [`backup get` opened files that a directory above had kept private](backup-get-opens-private-files.md)
 - [`backup get` changed modes](backup-get-changes-modes.md)
 - [A restore revived revoked tokens, and preferred an incomplete backup](a-restore-revived-revoked-tokens.md)
 

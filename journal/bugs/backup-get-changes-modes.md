@@ -9,4 +9,4 @@
 **Fix.** A copy is made private, and then gets its group and mode. If it cannot have its group, the one that it has gets no rights of its own.
 A read-only directory gets its mode last. Files lose setuid and setgid, since they are the caller's.
 
-**Test.** `TestBackupGetGoesOnPastALostBlockAndKeepsModes`.
+**Test.** `TestBackupGetGoesOnPastALostBlockAndKeepsModes`. This fix [opened private files](backup-get-opens-private-files.md) at first.

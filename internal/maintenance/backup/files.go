@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"path"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -65,6 +66,19 @@ func (f *Files) Lookup(path string) (*namespace.Entry, error) {
 	}
 	found, err := f.reader.Lookup(f.root, path)
 	return found.Entry, err
+}
+
+// Above yields the directories above a valid path.
+func (f *Files) Above(at string) iter.Seq2[*namespace.Entry, error] {
+	return func(yield func(*namespace.Entry, error) bool) {
+		for dir := at; dir != "/"; {
+			dir = path.Dir(dir)
+			found, err := f.reader.Lookup(f.root, dir)
+			if !yield(found.Entry, err) {
+				return
+			}
+		}
+	}
 }
 
 // List yields the entries of a directory. If it meets damage it yields that error, and goes on with all that is sound.
