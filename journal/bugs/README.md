@@ -349,6 +349,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Access**
 
+- [`backup get` opened files that a directory above had kept private](backup-get-opens-private-files.md)
 - [`backup get` changed modes](backup-get-changes-modes.md)
 - [A restore revived revoked tokens, and preferred an incomplete backup](a-restore-revived-revoked-tokens.md)
 
@@ -500,6 +501,18 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
+- [A repeated `Commit` was a new transaction](a-repeated-commit-was-a-new-transaction.md)
+- [`log` lost a file that one transaction moved twice](log-loses-a-file-that-one-transaction-moves-twice.md)
+- [A slow stream was committed after its lock was released](a-slow-stream-commits-after-its-lock-is-released.md)
+- [A token could not be revoked after a restore with other keys](token-cannot-be-revoked-after-a-restore-with-other-keys.md)
+- [One token filled the tree through its children](one-token-fills-the-tree-through-its-children.md)
+- [A server that was cut off denied a renewed token](cut-off-server-denies-a-renewed-token.md)
+- [A lagging read went back after a refused listing](lagging-read-goes-back-after-a-listing.md)
+- [An open file lost a version whose name was released](open-file-loses-a-version-whose-name-is-released.md)
+- [A pin that had expired was not taken again](lost-pin-is-not-taken-again.md)
+- [A dead holder's many locks outlasted it](a-dead-holders-many-locks-outlast-it.md)
+- [`Lock.Close` outlasted its context](lock-close-outlasts-its-context.md)
+- [Two mounts held one lock after a recovery](lock-is-held-twice-after-recover.md)
 - [A denied client's call hung once the members were replaced](call-hangs-after-members-are-replaced.md)
 - [A client failed over into another tree](client-fails-over-into-another-tree.md)
 - [Damaged bytes of a large imported object were returned as data](damaged-range-of-an-import-is-returned.md)
