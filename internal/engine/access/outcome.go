@@ -50,6 +50,7 @@ func (p *Pass) Outcome(sent Sent, outcome *api.Outcome) *api.Outcome {
 	if refusal := outcome.GetError(); refusal.GetCode() == api.Code_EXISTS {
 		outcome = &api.Outcome{
 			Version: outcome.GetVersion(), Unstored: outcome.GetUnstored(), Error: Explain(p.Name(), sent.spared, refusal),
+			Returned: outcome.GetReturned(),
 		}
 	}
 	if sent.named == nil {

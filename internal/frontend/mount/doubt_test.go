@@ -669,6 +669,12 @@ func TestATruncationThatIsRefusedNeverHappens(t *testing.T) {
 			}
 			refusing.Store(false)
 			r.reads(file, "results")
+			n := m.node("f")
+			m.fs.table.locked(func() {
+				if n.has(func(h *handle) bool { return h.role.Rewrites && h.flags&syscall.O_TRUNC == 0 }) {
+					t.Error("the descriptor counts as having emptied the file")
+				}
+			})
 			r.more(file, "R")
 			r.ok(file.Sync())
 			r.holdsUnfinished("/f", "Results")
@@ -698,4 +704,23 @@ func TestAClosedFileWhoseKeptSaveIsRefusedHasNoLiveWriter(t *testing.T) {
 	r.kept(m, "failed")
 	r.declareWhole("/f")
 	r.holds("/f", "later")
+}
+
+func TestAClosedFileWhoseKeptSaveWasAppliedHasNoLiveWriter(t *testing.T) {
+	r := newRig(t)
+	m, out := r.mountWithOutage(false)
+	r.openSynced(m, "other", "This keeps the lease alive.")
+	locked := r.open(m.at("lock"), os.O_CREATE, "")
+	r.ok(flock(locked, syscall.LOCK_EX)) // So the mount leaves the save to a person.
+	file := r.open(m.at("f"), os.O_CREATE, "applied")
+	out.Store(true)
+	r.fails(file.Close(), syscall.ETIMEDOUT)
+	r.awaitReleases(m)
+	out.Store(false)
+	r.await("the writer is dead", func() bool {
+		info, err := r.other.Stat(t.Context(), "/f")
+		return err == nil && info.GetWriter() == nil
+	})
+	r.declareWhole("/f")
+	r.holds("/f", "applied")
 }

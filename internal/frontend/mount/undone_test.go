@@ -12,6 +12,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
+	"github.com/coppicefs/coppice/internal/sdk/write"
 	"github.com/coppicefs/coppice/internal/server"
 )
 
@@ -92,4 +93,22 @@ func TestNothingOnAMountGoesOnFromBytesThatARecoveryHasUndone(t *testing.T) {
 	r.holdsUnfinished("/closed", "A")
 	r.ok(flock(counter, syscall.LOCK_EX))
 	r.reads(counter, "500")
+}
+
+func TestAWriterReadsNoOtherBytesInPlaceOfThoseThatARecoveryHasUndone(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{NoLeases: true})
+	r.replace("/f", "A")
+	var target write.Target
+	r.undo(func() {
+		r.ok(appendTo(m.at("f"), []byte("B")))
+		info, err := r.other.Stat(t.Context(), "/f")
+		r.ok(err)
+		target = write.Target{Path: "/f", Version: info.Version, Entry: info.Entry}
+	})
+	r.ok(appendTo(m.at("f"), []byte("C")))
+	h := r.other.Internal().Files.Open(target, write.Options{Settle: true})
+	defer h.Close()
+	_, err := h.ReadAt(t.Context(), make([]byte, 2), 0)
+	r.fails(err, api.Code_EXPIRED)
 }
