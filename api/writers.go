@@ -1,6 +1,9 @@
 package api
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 const (
 	// MaxWriters is how many named writers one file can have, alive or dead.
@@ -41,3 +44,31 @@ func (p *Patch) Empties() bool { return p.GetSave().GetRewrite() || p.CutsAll() 
 
 // At returns the version that f is of.
 func (f *FileAt) At() *At { return &At{Which: &At_Number{Number: f.GetVersion()}} }
+
+// Fields returns what m sets, by the names that Sent.metadata uses.
+func (m *Metadata) Fields() map[string]string {
+	fields := map[string]string{}
+	for name, value := range m.GetAttrs() {
+		fields[name] = string(value)
+	}
+	if m != nil && m.Mode != nil {
+		fields["mode"] = fmt.Sprint(m.GetMode())
+	}
+	if m != nil && m.MtimeNs != nil {
+		fields["mtime"] = fmt.Sprint(m.GetMtimeNs())
+	}
+	return fields
+}
+
+// Drop takes one of its Fields out of m.
+func (m *Metadata) Drop(name string) {
+	switch {
+	case m == nil:
+	case name == "mode":
+		m.Mode = nil
+	case name == "mtime":
+		m.MtimeNs = nil
+	default:
+		delete(m.Attrs, name)
+	}
+}

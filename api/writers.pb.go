@@ -494,8 +494,10 @@ type Sent struct {
 	Edits  []uint32               `protobuf:"varint,2,rep,packed,name=edits" json:"edits,omitempty"` // their indexes, in rising order
 	// A restored file has lost its locks. So if a program has locked the file, only appends follow it there.
 	// If one on the writer's machine holds any other lock, so do writes beyond the end.
-	Locked        bool `protobuf:"varint,3,opt,name=locked" json:"locked,omitempty"`
-	UnderLock     bool `protobuf:"varint,4,opt,name=under_lock,json=underLock" json:"under_lock,omitempty"`
+	Locked    bool `protobuf:"varint,3,opt,name=locked" json:"locked,omitempty"`
+	UnderLock bool `protobuf:"varint,4,opt,name=under_lock,json=underLock" json:"under_lock,omitempty"`
+	// These are the parts of Patch.metadata that are old: "mode", "mtime", and the names of attributes.
+	Metadata      []string `protobuf:"bytes,5,rep,name=metadata" json:"metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,6 +558,13 @@ func (x *Sent) GetUnderLock() bool {
 		return x.UnderLock
 	}
 	return false
+}
+
+func (x *Sent) GetMetadata() []string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
 }
 
 // FileAt is a file as it was at a version.
@@ -837,13 +846,14 @@ const file_api_writers_proto_rawDesc = "" +
 	"\x05equal\x18\x05 \x03(\x04R\x05equal\x12\x14\n" +
 	"\x05parts\x18\x06 \x01(\bR\x05parts\x12\x16\n" +
 	"\x06common\x18\a \x01(\bR\x06common\x12\x16\n" +
-	"\x06joined\x18\b \x01(\bR\x06joined\"k\n" +
+	"\x06joined\x18\b \x01(\bR\x06joined\"\x87\x01\n" +
 	"\x04Sent\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05edits\x18\x02 \x03(\rR\x05edits\x12\x16\n" +
 	"\x06locked\x18\x03 \x01(\bR\x06locked\x12\x1d\n" +
 	"\n" +
-	"under_lock\x18\x04 \x01(\bR\tunderLock\"6\n" +
+	"under_lock\x18\x04 \x01(\bR\tunderLock\x12\x1a\n" +
+	"\bmetadata\x18\x05 \x03(\tR\bmetadata\"6\n" +
 	"\x06FileAt\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"L\n" +

@@ -45,9 +45,10 @@ func (c content) id() namespace.ID { return namespace.ID(c.GetId()) }
 // home is the newest state of a content.
 type home struct {
 	content
-	file     *namespace.Entry  // It is nil if the content has only been followed to its next id and birth.
-	path     string            // The tree had it there last.
-	lostAt   string            // It is set if the content was restored to another path than this, and has left the tree again.
+	file *namespace.Entry // It is nil if the content has only been followed to its next id and birth.
+	path string           // The tree had it there last.
+	// takenOut is the version of the restore that has been followed, if that went to another path.
+	takenOut uint64
 	found    *commit.FoundHome // It is nil if the tree still has it.
 	at       *api.FileAt       // A version has the file there. If this is nil, only the trash has.
 	replaced bool              // Another content has its id.
@@ -63,12 +64,12 @@ type homeSearch struct {
 }
 
 func (s homeSearch) find(c content) (home, error) {
-	lostAt := ""
+	var takenOut uint64
 	for range maxReturns {
 		h, err := s.step(c)
-		lostAt = cmp.Or(lostAt, h.lostAt)
-		if h.found != nil {
-			h.lostAt = lostAt
+		takenOut = cmp.Or(h.takenOut, takenOut)
+		if err == nil && h.found != nil && h.found.GetRow() == 0 && h.file.Changed <= takenOut {
+			return home{}, errNoHome // Somebody has only had a look at it, and its writer's output keeps its own path.
 		}
 		if err != nil || h.file != nil {
 			return h, err
@@ -129,15 +130,15 @@ func (s homeSearch) step(c content) (home, error) {
 		return h, err
 	}
 	restored, _, err := s.restored(restore, rest, c.born)
-	return followed(restored, h.path), err
+	return followed(restored, h.path, restore.GetVersion()), err
 }
 
 // followed returns the step to where a restore has put what was at a path.
-func followed(restored content, from string) home {
+func followed(restored content, from string, version uint64) home {
 	if restored.GetPath() == from {
 		return home{content: restored}
 	}
-	return home{content: restored, lostAt: from}
+	return home{content: restored, takenOut: version}
 }
 
 // itemOf returns the home that a save has put in the trash. It may have been restored since.
@@ -157,7 +158,7 @@ func (s homeSearch) itemOf(row *catalog.Home) (home, error) {
 	if restore.Value == nil {
 		return home{}, errNoHome
 	}
-	return followed(restoredFile(restore.Value), row.GetPath()), nil
+	return followed(restoredFile(restore.Value), row.GetPath(), restore.Value.GetVersion()), nil
 }
 
 func restoredFile(r *catalog.Restore) content {
@@ -338,7 +339,7 @@ func (s homeSearch) amongRestored(c content, since uint64) (home, error) {
 			}
 			restored, file, err := s.restored(restore, rest, c.born)
 			if isTransient(err) || (file != nil && file.HasWriter(s.save.GetWriter())) {
-				return followed(restored, path), err
+				return followed(restored, path, restore.GetVersion()), err
 			}
 		}
 		since = catalog.Number(next.Key) + 1

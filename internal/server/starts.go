@@ -5,7 +5,6 @@ package server
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -116,7 +115,7 @@ func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commi
 		return nil, failure
 	}
 	// The writer may not know of a move or a chmod, and its item in the trash must undo neither.
-	external.LastPath, external.LastMetadata = cmp.Or(h.lostAt, h.path), h.file.Metadata()
+	external.LastPath, external.LastMetadata = h.path, h.file.Metadata()
 	save := op.GetPatch().GetSave()
 	mayChangeHome := save.GetSent() != nil && c.mayWrite(h.path)
 	if unsent == nil && h.found != nil && !h.replaced && (parts || save.GetOutput().GetRivals()) { // The writer cannot see that its own file has a hole where a rival's bytes are.

@@ -61,6 +61,9 @@ func (e *Entry) Unsent(op *api.Patch) *api.Patch {
 			op.Edits = append(op.Edits, edit)
 		}
 	}
+	for _, name := range sent.GetMetadata() {
+		op.GetMetadata().Drop(name)
+	}
 	if sent != nil {
 		sent.Edits = nil
 	}

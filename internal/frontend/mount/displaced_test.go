@@ -552,3 +552,36 @@ func TestWhatAnEarlierOpenWroteGoesToTheTrashThoughTheFileStayedOpen(t *testing.
 		t.Errorf("the trash has files of %v bytes", sizes)
 	}
 }
+
+func TestAWriterThatFollowsARestoreLeavesALaterModeAlone(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	file := r.open(m.at("f"), os.O_CREATE, "one ")
+	r.ok(file.Chmod(0o664))
+	r.committed(r.other.Remove(t.Context(), "/f", client.RemoveOptions{Force: true}))
+	r.ok(file.Sync())
+	_, err := r.other.RestorePath(t.Context(), "/f", client.RestoreOptions{})
+	r.ok(err)
+	r.ok(os.Chmod(r.mount(Config{}).at("f"), 0o600))
+	r.more(file, "two")
+	r.ok(file.Close())
+	r.holds("/f", "one two")
+	if mode := r.stat(m.at("f")).Mode(); mode != 0o600 {
+		t.Errorf("the mode is %v", mode)
+	}
+}
+
+func TestAnIdleWriterBringsNoLaterBytesToItsFormerPath(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	file := r.openSynced(m, "public", "one ")
+	r.committed(r.other.Remove(t.Context(), "/public", client.RemoveOptions{Force: true}))
+	_, err := r.other.RestorePath(t.Context(), "/public", client.RestoreOptions{To: "/private"})
+	r.ok(err)
+	r.ok(appendTo(r.mount(Config{}).at("private"), []byte("secret")))
+	r.committed(r.other.Remove(t.Context(), "/private", client.RemoveOptions{Force: true}))
+	r.fails(file.Close(), syscall.ESTALE)
+	if whole := r.wholeInTrash(); len(whole) != 1 || whole[0] != "/private" {
+		t.Errorf("the whole items are %q", whole)
+	}
+}

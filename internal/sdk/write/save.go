@@ -374,7 +374,7 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	if err != nil {
 		return patch, nil, err
 	}
-	patch.Edits, save.Sent = edits.edits, h.describeSent(edits)
+	patch.Edits, save.Sent = edits.edits, h.describeSent(edits, r.Metadata)
 	if r.copying != nil {
 		patch.Edits = append(patch.Edits, r.copying)
 	}
@@ -630,7 +630,7 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		}
 		h.detached = h.detached || len(patch.Edits) > 0
 		if len(patch.Edits) > len(patch.Save.GetSent().GetEdits()) {
-			h.noteSent(patch.Save.Number)
+			h.noteSent(patch)
 		}
 	}
 	w := &h.writer

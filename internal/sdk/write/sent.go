@@ -12,9 +12,10 @@ import (
 // sent says which of a handle's changes a displaced save has had. It is part of a kept record, and of a State.
 // If it is nil, none has had any.
 type sent struct {
-	Number   uint64      `json:"number"`           // This was the last such save.
-	Appended int64       `json:"appended"`         // It had so many of the appended bytes.
-	Output   byteset.Set `json:"output,omitempty"` // It made this of output.Saved.
+	Number   uint64            `json:"number"`             // This was the last such save.
+	Appended int64             `json:"appended"`           // It had so many of the appended bytes.
+	Output   byteset.Set       `json:"output,omitempty"`   // It made this of output.Saved.
+	Metadata map[string]string `json:"metadata,omitempty"` // It set these.
 	// The rest is what has changed since. Cut is as in a Handle.
 	Cut     int64           `json:"cut"`
 	Written []byteset.Range `json:"written,omitempty"`
@@ -112,7 +113,7 @@ func (h *Handle) listEdits() (l editList, err error) {
 }
 
 // describeSent returns api.Save.sent for some edits.
-func (h *Handle) describeSent(l editList) *api.Sent {
+func (h *Handle) describeSent(l editList, m *api.Metadata) *api.Sent {
 	if h.writer.untracked || !h.options.Settle {
 		return nil
 	}
@@ -122,15 +123,23 @@ func (h *Handle) describeSent(l editList) *api.Sent {
 	}
 	if h.sent != nil {
 		described.Number = h.sent.Number
+		for name, value := range m.Fields() {
+			if h.sent.Metadata[name] == value {
+				described.Metadata = append(described.Metadata, name)
+			}
+		}
 	}
 	return described
 }
 
 // noteSent follows a displaced save that has had new edits.
-func (h *Handle) noteSent(number uint64) {
+func (h *Handle) noteSent(patch *api.Patch) {
 	own := h.unsavedWrites(request{})
 	if h.output != nil {
 		own = own.With(h.output.Saved.Within(byteset.Between(0, uint64(h.cut))))
 	}
-	h.sent = &sent{Number: number, Appended: h.appended.end(), Output: own.Coarsened(api.MaxOutputRanges), Cut: uncut}
+	h.sent = &sent{
+		Number: patch.Save.Number, Appended: h.appended.end(), Output: own.Coarsened(api.MaxOutputRanges),
+		Metadata: patch.Metadata.Fields(), Cut: uncut,
+	}
 }
