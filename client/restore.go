@@ -177,7 +177,13 @@ func (r *restorer) restoreAll(ctx context.Context, plan *restorePlan) error {
 			return err
 		}
 	}
-	return nil
+	late, err := r.client.finishedSince(ctx, plan)
+	for _, item := range late {
+		if err := r.restoreSaved(ctx, plan, item); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // note records what became of an item. It returns an error that must stop the others too.
@@ -230,6 +236,10 @@ func (r *restorer) restoreSaved(ctx context.Context, plan *restorePlan, item *Tr
 		return nil
 	case replacesIt:
 		version, err = r.client.Begin().Remove(to, RemoveOptions{Seen: &info.Version}).RestoreTrash(item.Id, to).Commit(ctx)
+		if isHome(item) && (errors.Is(err, ErrConflict) || errors.Is(err, ErrBusy)) {
+			r.result.Left = append(r.result.Left, item) // Its writer has gone on in the restored file.
+			return nil
+		}
 	case isBlocked:
 		version, err = r.restore(ctx, item)
 	}

@@ -13,6 +13,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"maps"
 	"path"
 	"slices"
 	"time"
@@ -29,9 +30,9 @@ const (
 
 // restorePlan says which items come back.
 type restorePlan struct {
-	path   string
-	after  uint64 // The removals after this version are undone.
-	oldest string // This is the id of the oldest item that was considered.
+	path           string
+	after          uint64 // The removals after this version are undone.
+	oldest, newest string // These are the ids of the first and last items that were considered.
 
 	ofOneVersion bool         // The items were all in the tree at once, so none claims another's place.
 	unplaced     []*TrashItem // These may have been there in that version, or hold what was, but cannot be put back.
@@ -75,6 +76,7 @@ func (c *Client) planRestore(ctx context.Context, from string, o RestoreOptions)
 	if err := p.choose(items, last); err != nil {
 		return nil, err
 	}
+	p.newest = items[0].Id
 	oldest := items[len(items)-1]
 	p.after, p.oldest = cmp.Or(o.From, max(oldest.Version, 1)-1), oldest.Id
 	return p, nil
@@ -158,6 +160,18 @@ func (c *Client) isOutdated(ctx context.Context, home *TrashItem) (bool, error) 
 	return false, nil
 }
 
+// finishedSince returns the whole items that the writers of a plan's open files have made after it.
+// A writer that has not finished takes the restored file's place by itself.
+func (c *Client) finishedSince(ctx context.Context, p *restorePlan) ([]*TrashItem, error) {
+	items := slices.AppendSeq(slices.Collect(maps.Values(p.chosen)), maps.Values(p.saved))
+	isOpen := func(item *TrashItem) bool { return item.Entry.GetUnfinished() || item.Entry.GetOpen() > 0 }
+	if !slices.ContainsFunc(items, isOpen) {
+		return nil, nil
+	}
+	later, err := c.itemsAfter(ctx, TrashOptions{Path: p.path, After: p.newest})
+	return slices.DeleteFunc(later, func(item *TrashItem) bool { return !isHome(item) || isOpen(item) }), err
+}
+
 // savedOver says what becomes of a saved item if the plan, or anything else, has put a file in its way.
 type savedOver int
 
@@ -170,6 +184,8 @@ const (
 func (p *restorePlan) savedOver(item *TrashItem, file Info) savedOver {
 	born := cmp.Or(p.chosen[item.Path].GetEntry(), file.Entry).GetBorn()
 	switch untouched := file.Changed < item.Version; {
+	case isHome(item) && file.GetBorn() > item.Version && file.GetGeneration() > 0 && p.brings(item.Path):
+		return givesWay // Its writer has been quicker, and has put a later state there.
 	case file.Writer != nil:
 		return isBlocked
 	case isHome(item) && born != item.Entry.GetBorn() && born < item.Version:
@@ -180,6 +196,16 @@ func (p *restorePlan) savedOver(item *TrashItem, file Info) savedOver {
 		return replacesIt
 	}
 	return isBlocked
+}
+
+// brings reports whether a chosen item is at or above a path.
+func (p *restorePlan) brings(path string) bool {
+	for dir := range ancestors(path) {
+		if p.chosen[dir] != nil {
+			return true
+		}
+	}
+	return p.chosen[path] != nil
 }
 
 // isAsRemoved reports whether a file is what a restore has made of an item, which may be nil, and has not changed since.

@@ -103,7 +103,7 @@ func (s homeSearch) step(c content) (home, error) {
 	case row.Value.GetTrashId() != "":
 		h, err = s.itemOf(row.Value)
 	default:
-		h.content = content{&api.Ref{Id: c.GetId(), Path: won.GetPath(), Version: won.GetVersion()}, won.GetVersion()}
+		h.content = content{&api.Ref{Id: won.GetId(), Path: won.GetPath(), Version: won.GetVersion()}, won.GetVersion()}
 	}
 	isReplaced := successor.Entry != nil
 	if err == nil && !isReplaced && h.file != nil { // It may have been moved there before the history starts.
@@ -126,11 +126,37 @@ func (s homeSearch) step(c content) (home, error) {
 		return h, nil
 	}
 	restore, rest, err := rows.RestoreOf(h.found.GetTrashedIn(), h.found.GetTrashedAt(), c.born)
-	if err != nil || restore == nil {
-		return h, err
+	if err != nil {
+		return home{}, err
+	}
+	if restore == nil {
+		return s.overEarlier(h, row.Value)
 	}
 	restored, _, err := s.restored(restore, rest, c.born)
 	return followed(restored, h.path, restore.GetVersion()), err
+}
+
+// overEarlier addresses a home to an earlier state of its content, if that is back at its path and has not been written
+// since. A restore cannot help choosing such a one while the writer keeps saving.
+func (s homeSearch) overEarlier(h home, row *catalog.Home) (_ home, err error) {
+	restore, rest := row.GetEarlier(), ""
+	if restore == nil && row != nil {
+		restore, rest, err = s.log.Catalog(s.ctx, s.state).RestoreOf(row.GetLeftIn(), row.GetLeftAt(), h.born)
+	}
+	if err != nil || restore == nil {
+		return h, err
+	}
+	earlier, was, errThen := s.restored(restore, rest, h.born)
+	is, errNow := s.entryAt(s.ctx, &api.FileAt{Path: h.path, Version: s.state.Number})
+	if err := cmp.Or(errThen, errNow); isTransient(err) {
+		return home{}, err
+	}
+	if was == nil || errNow != nil || is.ID != earlier.id() || is.Born() != earlier.born || !is.IsUntouched(is.ID, was) {
+		return h, nil
+	}
+	h.Ref = &api.Ref{Id: is.ID[:], Path: h.path, Version: s.state.Number}
+	h.found.Supersedes = is.Changed
+	return h, nil
 }
 
 // followed returns the step to where a restore has put what was at a path.

@@ -408,8 +408,13 @@ type Home struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // of that save
 	Path    string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`        // where the tree had it last
 	// The item that has it. If there is none, the save has won, and the content has that version as its birth.
-	TrashId       string `protobuf:"bytes,3,opt,name=trash_id,json=trashId" json:"trash_id,omitempty"`
-	ItemPath      string `protobuf:"bytes,4,opt,name=item_path,json=itemPath" json:"item_path,omitempty"`
+	TrashId  string `protobuf:"bytes,3,opt,name=trash_id,json=trashId" json:"trash_id,omitempty"`
+	ItemPath string `protobuf:"bytes,4,opt,name=item_path,json=itemPath" json:"item_path,omitempty"`
+	Id       []byte `protobuf:"bytes,5,opt,name=id" json:"id,omitempty"` // of the file that it has won
+	// The content left the tree in this version, and from this path. They are unset if it was replaced.
+	LeftIn        uint64   `protobuf:"varint,6,opt,name=left_in,json=leftIn" json:"left_in,omitempty"`
+	LeftAt        string   `protobuf:"bytes,7,opt,name=left_at,json=leftAt" json:"left_at,omitempty"`
+	Earlier       *Restore `protobuf:"bytes,8,opt,name=earlier" json:"earlier,omitempty"` // An earlier item that a save had made has been restored to its own path.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -470,6 +475,34 @@ func (x *Home) GetItemPath() string {
 		return x.ItemPath
 	}
 	return ""
+}
+
+func (x *Home) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Home) GetLeftIn() uint64 {
+	if x != nil {
+		return x.LeftIn
+	}
+	return 0
+}
+
+func (x *Home) GetLeftAt() string {
+	if x != nil {
+		return x.LeftAt
+	}
+	return ""
+}
+
+func (x *Home) GetEarlier() *Restore {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 // Restore says where an item of the trash has gone.
@@ -1460,12 +1493,16 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x19\n" +
 	"\btrash_id\x18\x03 \x01(\tR\atrashId\x12\x18\n" +
-	"\arebuilt\x18\x04 \x01(\x04R\arebuilt\"l\n" +
+	"\arebuilt\x18\x04 \x01(\x04R\arebuilt\"\xe2\x01\n" +
 	"\x04Home\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x19\n" +
 	"\btrash_id\x18\x03 \x01(\tR\atrashId\x12\x1b\n" +
-	"\titem_path\x18\x04 \x01(\tR\bitemPath\"w\n" +
+	"\titem_path\x18\x04 \x01(\tR\bitemPath\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\fR\x02id\x12\x17\n" +
+	"\aleft_in\x18\x06 \x01(\x04R\x06leftIn\x12\x17\n" +
+	"\aleft_at\x18\a \x01(\tR\x06leftAt\x122\n" +
+	"\aearlier\x18\b \x01(\v2\x18.coppice.catalog.RestoreR\aearlier\"w\n" +
 	"\aRestore\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x0e\n" +
@@ -1585,14 +1622,15 @@ var file_internal_core_catalog_catalog_proto_goTypes = []any{
 	(*Family)(nil),          // 20: coppice.catalog.Family
 }
 var file_internal_core_catalog_catalog_proto_depIdxs = []int32{
-	14, // 0: coppice.catalog.BackupLeases.leases:type_name -> coppice.catalog.BackupLease
-	16, // 1: coppice.catalog.Counts.before:type_name -> coppice.catalog.Counts
-	19, // 2: coppice.catalog.ExpiryRule.notes:type_name -> coppice.catalog.ExpiryNote
-	3,  // [3:3] is the sub-list for method output_type
-	3,  // [3:3] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	7,  // 0: coppice.catalog.Home.earlier:type_name -> coppice.catalog.Restore
+	14, // 1: coppice.catalog.BackupLeases.leases:type_name -> coppice.catalog.BackupLease
+	16, // 2: coppice.catalog.Counts.before:type_name -> coppice.catalog.Counts
+	19, // 3: coppice.catalog.ExpiryRule.notes:type_name -> coppice.catalog.ExpiryNote
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_catalog_catalog_proto_init() }

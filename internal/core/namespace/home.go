@@ -127,6 +127,19 @@ func (e *Editor) nextHome(former *Entry, id ID) *Entry {
 	return file
 }
 
+// SavedID returns the id that nextHome has kept in e, if that is how e became an item in some version.
+func (e *Entry) SavedID(version uint64) (ID, bool) {
+	if !e.shifted() || e.Attached != version {
+		return ID{}, false
+	}
+	return e.ident.shift, true
+}
+
+// IsUntouched reports whether a file with that id has the bytes that it had earlier, and no writer of its own.
+func (e *Entry) IsUntouched(id ID, earlier *Entry) bool {
+	return e.fingerprint() == earlier.fingerprint() && !e.hasOther(nil, e.Opened(id), func(Writer) bool { return true })
+}
+
 // equalIn returns where the inline edits of a patch write the inline bytes that a file has already.
 func (r Reader) equalIn(file *Entry, op *api.Patch) (byteset.Set, error) {
 	content, err := r.Content(file)

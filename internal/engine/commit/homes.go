@@ -44,6 +44,25 @@ func (tx transaction) saveAtHome(index int, op *api.Patch, s start, place trashP
 	return patched, tx.recordHome(s, place, effect)
 }
 
+// supersede puts the home of a save in the place of an earlier state, which has been restored.
+func (tx transaction) supersede(index int, op *api.Patch, changed uint64) (*api.Patched, error) {
+	restored, err := tx.tree.Identify(op.GetPath())
+	if err != nil && !namespace.Absent(err) {
+		return nil, err
+	}
+	if err != nil || restored.ID != namespace.ID(tx.plan.Steps[index].At.Base.GetId()) || restored.Changed != changed {
+		return nil, errNeedsStart
+	}
+	s, err := tx.takeSaveStart(index, op)
+	if err != nil {
+		return nil, err
+	}
+	if s.lost {
+		return tx.saveBeside(index, op)
+	}
+	return tx.win(index, op, s)
+}
+
 // leaveHome tells a home, unless that is nil, that the writer of a save has parted from it.
 func (tx transaction) leaveHome(op *api.Patch, home *ExternalSubtree, place trashPlace) (err error) {
 	if home == nil || home.GetRefusal() != nil {
@@ -72,10 +91,19 @@ func (tx transaction) leaveHome(op *api.Patch, home *ExternalSubtree, place tras
 // recordHome records the change that makes the next state of a home.
 func (tx transaction) recordHome(s start, place trashPlace, effect namespace.Effect) error {
 	home := &catalog.Home{Path: place.last, TrashId: tx.nextTrashID(), ItemPath: place.Path}
+	found := s.external.GetHome()
+	former, err := catalog.Homes.Get(tx.draft.Catalog(), found.key())
+	if err != nil {
+		return err
+	}
+	home.LeftIn, home.LeftAt = found.GetTrashedIn(), found.GetTrashedAt()
+	if row := former.Value; row != nil {
+		home.LeftIn, home.LeftAt, home.Earlier = row.GetLeftIn(), row.GetLeftAt(), row.GetEarlier()
+	}
 	if err := tx.recordFrom(s, effect); err != nil {
 		return err
 	}
-	return tx.setHome(s.external.GetHome().key(), home)
+	return tx.setHome(found.key(), home)
 }
 
 // setHome records where a save has left its content.
@@ -101,6 +129,16 @@ func (tx transaction) noteRestore(item trash.Item, to string) error {
 	rows, err := tx.draft.Catalog().SetRestore(catalog.RestoreKey(item.ID.Version, item.Path), restore, tx.draft.TrashFloor())
 	if err != nil {
 		return err
+	}
+	if was, saved := item.Entry.SavedID(item.ID.Version); saved && to == item.Path {
+		home, err := catalog.Homes.Get(tx.draft.Catalog(), catalog.HomeKey(was, item.Entry.Born()))
+		if err != nil {
+			return err
+		}
+		if home.Value != nil {
+			home.Value.Earlier = restore
+			rows = append(rows, catalog.Homes.Set(home.Key, home.Value))
+		}
 	}
 	return tx.draft.Set(rows...)
 }

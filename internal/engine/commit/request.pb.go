@@ -330,8 +330,11 @@ type FoundHome struct {
 	TrashedIn uint64 `protobuf:"varint,2,opt,name=trashed_in,json=trashedIn" json:"trashed_in,omitempty"`
 	TrashedAt string `protobuf:"bytes,3,opt,name=trashed_at,json=trashedAt" json:"trashed_at,omitempty"`
 	// The content has this id and birth. They are not those of the save if it has been back in the tree meanwhile.
-	Id            []byte `protobuf:"bytes,4,opt,name=id" json:"id,omitempty"`
-	Born          uint64 `protobuf:"varint,5,opt,name=born" json:"born,omitempty"`
+	Id   []byte `protobuf:"bytes,4,opt,name=id" json:"id,omitempty"`
+	Born uint64 `protobuf:"varint,5,opt,name=born" json:"born,omitempty"`
+	// Unless this is 0, the save's file is an earlier state of the content, which was restored and last changed in this
+	// version. The home is to take its place.
+	Supersedes    uint64 `protobuf:"varint,6,opt,name=supersedes" json:"supersedes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -397,6 +400,13 @@ func (x *FoundHome) GetId() []byte {
 func (x *FoundHome) GetBorn() uint64 {
 	if x != nil {
 		return x.Born
+	}
+	return 0
+}
+
+func (x *FoundHome) GetSupersedes() uint64 {
+	if x != nil {
+		return x.Supersedes
 	}
 	return 0
 }
@@ -664,7 +674,7 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\x04home\x18\x16 \x01(\v2\x19.coppice.commit.FoundHomeR\x04home\x123\n" +
 	"\x04left\x18\x18 \x01(\v2\x1f.coppice.commit.ExternalSubtreeR\x04left\x12 \n" +
 	"\fhome_in_tree\x18\x17 \x01(\bR\n" +
-	"homeInTree\"\x7f\n" +
+	"homeInTree\"\x9f\x01\n" +
 	"\tFoundHome\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\x04R\x03row\x12\x1d\n" +
 	"\n" +
@@ -672,7 +682,10 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\n" +
 	"trashed_at\x18\x03 \x01(\tR\ttrashedAt\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\fR\x02id\x12\x12\n" +
-	"\x04born\x18\x05 \x01(\x04R\x04born\"2\n" +
+	"\x04born\x18\x05 \x01(\x04R\x04born\x12\x1e\n" +
+	"\n" +
+	"supersedes\x18\x06 \x01(\x04R\n" +
+	"supersedes\"2\n" +
 	"\fExternalPack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\"\x86\x01\n" +

@@ -65,6 +65,9 @@ func (tx transaction) patchIn(
 
 // save applies a patch that has a Save.
 func (tx transaction) save(index int, op *api.Patch) (*api.Patched, error) {
+	if prepared := externalsOf(tx.GetStarts(), index); len(prepared) > 0 && prepared[0].GetHome().GetSupersedes() != 0 {
+		return tx.supersede(index, op, prepared[0].GetHome().GetSupersedes())
+	}
 	if step := &tx.plan.Steps[index]; outlivesItsFile(step) {
 		id := namespace.ID(step.At.Base.GetId())
 		there, err := tx.tree.Holds(op.GetPath(), id)
@@ -269,7 +272,8 @@ func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, erro
 	patched.FromPart = patched.GetFromPart() || lacks
 	patched.Trashed = patched.GetTrashed() || s.file != nil
 	if s.isHome() {
-		return patched, tx.setHome(s.external.GetHome().key(), &catalog.Home{Path: op.GetPath()})
+		won := &catalog.Home{Path: op.GetPath(), Id: tx.plan.Steps[index].At.Base.GetId()}
+		return patched, tx.setHome(s.external.GetHome().key(), won)
 	}
 	return patched, nil
 }

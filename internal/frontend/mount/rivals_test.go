@@ -142,6 +142,8 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"a removed log that is cut":                    {"a trunc; a log; a append aa; a sync; a rm; a append bb; a sync; a size 3; a append c; a close; c restore", "aabc", ""},
 	"a job that is restored, and read":             {"a trunc; a 0 A; a sync; b rm; a 1 B; a sync; b restore; a 2 C; a sync; a read; a cat; a 0 D; a close", "DBC", ""},
 	"a lock's holder leaves a restored file alone": {"c put old; a open; a lock; a rm; c restore; b open; b lock; b 0 B; b close; a 3 A; a sync; a 0 A; a close", "Bld", "AldA"},
+	"a restore of the first item":                  {"a trunc; b open; a 0 A; a sync; a rm; a 1 A; a sync; b 3 B; b sync; c item 0; a 2 A; a close; b close", "AAAB", ""},
+	"a restore of a superseded item":               {"a trunc; a log; a rm; a append a; a sync; a append b; a sync; c item 1; a close", "ab", ""},
 	"a writer's own lock":                          {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
 }
 
@@ -225,6 +227,13 @@ func (s story) do(words []string) (err error) {
 		return os.Remove(path)
 	case "restore":
 		_, err = s.other.RestorePath(s.Context(), "/f", client.RestoreOptions{})
+	case "item":
+		var ids []string
+		for item, err := range s.other.Trash(s.Context()) {
+			s.ok(err)
+			ids = append(ids, item.Id)
+		}
+		_, err = s.other.RestoreTrash(s.Context(), ids[last[0]-'0'], "")
 	case "dies":
 		s.endLeases()
 	case "finish":

@@ -50,6 +50,7 @@ type description struct {
 	stalePages bool // Its mappings need not.
 	cut        bool // That change was a truncation, after which a write here may bring the former bytes back.
 	parted     bool // It has been cut at some time, so descriptors that were opened since may have another buffer.
+	edited     bool // Something has been written through it at an offset.
 	sawEmpty   bool // If it is stale too, a write of the first byte may replace the file as a whole.
 }
 
@@ -158,6 +159,7 @@ func (w *world) partViews(file *entry, but *site) {
 func (w *world) changed(writer *holder, cut bool) {
 	file := writer.file
 	file.unsaved = append(file.unsaved, writer)
+	writer.edited = writer.edited || (!cut && writer.flags&unix.O_APPEND == 0)
 	if file.path != "" {
 		now, err := os.ReadFile(w.local + file.path)
 		w.check(err)

@@ -330,10 +330,11 @@ func (w *world) lock(s *site) {
 	w.lockBy(h, call{Op: "fcntl", Flags: how, Offset: w.IntN(4), Size: w.IntN(4)}, how != unix.F_UNLCK)
 }
 
-// mayLock leaves out a lock beside another reader of older bytes, which is refused.
+// mayLock leaves out a lock beside another reader of older bytes, or a writer of replaced ones, which is refused.
 func (w *world) mayLock(h *holder) bool {
 	bystander := func(other *holder) bool {
-		return other.site == h.site && other.description != h.description && other.stale && !other.writes()
+		hasOlderBytes := (other.stale && !other.writes()) || (other.cut && other.edited)
+		return other.site == h.site && other.description != h.description && hasOlderBytes
 	}
 	return h.kind == descriptor && h.file.path != "" && !h.file.deadLock && len(w.holdersOf(h.file, bystander)) == 0
 }
