@@ -101,7 +101,7 @@ func TestADeleteThatIsUnderWayLeavesWhatIsMovedIn(t *testing.T) {
 }
 
 func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
-	r := newRig(t)
+	r := newLoneRig(t)
 	m := r.mount(Config{})
 	for name, story := range map[string]string{
 		"a queue":                        "list run/z; move result run/z/new; list run/z; remove run/z/new",
