@@ -45,6 +45,20 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A removed log dropped appends after a truncation](removed-log-drops-appends-after-a-truncate.md)
+- [A lock's holder followed a restore without its lock](restored-file-has-two-lock-holders.md)
+- [An idle writer brought a private file's bytes to its old path](idle-writer-copies-a-private-file-to-its-old-path.md)
+- [A writer that followed a restore undid a later chmod](restored-writer-undoes-a-later-chmod.md)
+- [A busy writer did not follow a restore](busy-writer-does-not-follow-a-restore.md)
+- [A resave to a restored log appended twice](resave-to-a-restored-log-appends-twice.md)
+- [A restored log lost its writer when it was emptied](restored-log-that-is-emptied-loses-its-writer.md)
+- [Writers that emptied a removed file had no home](removed-file-rewritten-in-place-has-no-home.md)
+- [A writer that never emptied a file counted as a rival](a-writer-that-never-emptied-a-file-was-a-rival.md)
+- [A mix of two rivals was whole in the trash](a-mix-of-rivals-was-whole-in-the-trash.md)
+- [Another rewriter's lock mixed two rewrites](a-neighbours-lock-mixed-two-rewrites.md)
+- [A save that was applied unheard left a live writer](an-applied-save-left-a-live-writer.md)
+- [A writer read other bytes in place of undone ones](a-writer-read-other-bytes-after-a-recovery.md)
+- [A refused truncation left its descriptor a rewriter](a-refused-truncation-made-a-rewriter.md)
 - [The kernel's pages turned off the check of an imported file](peek-turns-off-the-check-of-an-import.md)
 - [A file that was removed under two writers came back without one's bytes](removed-under-two-writers-loses-a-write.md)
 - [A file that was restored while it was open stayed unfinished](restored-while-open-stays-unfinished.md)

@@ -170,7 +170,10 @@ func (r Reader) equalIn(file *Entry, op *api.Patch) (byteset.Set, error) {
 // TakesWithoutLocks reports whether a save may be made to this file, which has been restored without its locks.
 func (e *Entry) TakesWithoutLocks(op *api.Patch) bool {
 	touched, sent := touches(op), op.GetSave().GetSent()
-	return len(touched) == 0 || (!sent.GetLocked() && (!sent.GetUnderLock() || touched[0] >= e.Size))
+	if sent.GetLocked() {
+		return op.OnlyAppends() || (len(op.GetEdits()) == 0 && op.GetSave().GetStage() != api.Save_WRITING)
+	}
+	return !sent.GetUnderLock() || len(touched) == 0 || touched[0] >= e.Size
 }
 
 // CheckRivalsKnown refuses the edits of a writer who has yet to hear that it shares this home with rivals.

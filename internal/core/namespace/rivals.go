@@ -48,11 +48,11 @@ func (e *Entry) EmptiedUnder(writer uint64, id ID) bool {
 }
 
 // makeRivals is for a file that a writer empties, and that is not yet shared. It reports whether that has any others.
-func (e *Editor) makeRivals(former, file *Entry, writer, opened uint64) bool {
+func (e *Editor) makeRivals(former, file *Entry, writer uint64) bool {
 	var records []byte
 	for w := range file.Named() {
 		w = former.interpret(w)
-		if w.Opened != opened || w.Name == writer || w.Name == floorName || w.Overtaken || w.Lasting || w.InPlace {
+		if w.Name == writer || w.Name == floorName || w.Overtaken || w.Lasting || w.InPlace {
 			continue
 		}
 		w.Rival, w.Rested = true, e.version

@@ -71,7 +71,13 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 
 	former := at.entry
 	opened := e.openedAt(at)
-	if save.GetReturned() && save.GetBorn() == former.Born() {
+	returned := save.GetReturned() && save.GetBorn() == former.Born()
+	if !save.GetSettle() && save.GetSent() != nil && former.HasWriter(save.GetWriter()) && !op.CopiesRanges() {
+		if unsent := former.Unsent(op); unsent != nil { // A person has sent a kept save to its restored file.
+			op, returned = unsent, true
+		}
+	}
+	if returned {
 		former = former.adopting(save.GetWriter(), opened)
 	}
 	last, known := former.recordOf(save.GetWriter(), opened)
@@ -115,7 +121,7 @@ func (e *Editor) writersAfter(op *api.Patch, former *Entry, last Writer, opened 
 		if err := like.finishDead(opened, e.version, live); err != nil {
 			return nil, err
 		}
-		others := e.makeRivals(former, like, save.GetWriter(), opened)
+		others := e.makeRivals(former, like, save.GetWriter())
 		if output := save.GetOutput(); others && op.WritesBytes() && output != nil && !output.GetRivals() {
 			return nil, errRivals(op.GetPath()) // Its record cannot tell it later, since it has bytes in the file.
 		}
@@ -299,17 +305,15 @@ func (e *Entry) setNameless(count uint64) {
 func (e *Entry) finishDead(opened, version uint64, live Liveness) error {
 	var records []byte
 	for w := range e.Named() {
-		if w.Opened != opened {
+		alive, err := live(w.Lease)
+		if err != nil {
+			return err
+		}
+		if w.Opened != opened && !alive { // One whose client lives may yet follow the file, if that has been restored.
 			continue
 		}
-		if !w.Resting {
-			alive, err := live(w.Lease)
-			if err != nil {
-				return err
-			}
-			if !alive {
-				w.rest(version)
-			}
+		if w.Opened != opened || !alive {
+			w.rest(version)
 		}
 		records = append(records, w.record(w.state())...)
 	}

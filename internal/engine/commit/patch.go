@@ -150,17 +150,26 @@ const beyondChanges = 1 << 30
 // The live tree may have let go of their chunks, so a row tells the collector of them from now on.
 func (tx transaction) copyRanges(index int, op *api.Patch) (map[int][]extent.Extent, error) {
 	sources := externalsOf(tx.GetExternals(), index)
-	if len(sources) == 0 {
+	if len(sources) == 0 || !op.CopiesRanges() {
 		return nil, nil
+	}
+	var edits []int // To settle a conflict adds and drops other edits, so only the order of these is as it was.
+	for i, edit := range op.GetEdits() {
+		if edit.GetFile() != nil {
+			edits = append(edits, i)
+		}
+	}
+	if len(edits) < len(sources) {
+		return nil, api.Errorf(api.Code_INVALID, op.GetPath(), "a save cannot have sent only some of its ranges before")
 	}
 	copied := map[int][]extent.Extent{}
 	var chunks []extent.Extent
-	for _, g := range sources {
+	for i, g := range sources {
 		file, err := g.decode()
 		if err != nil {
 			return nil, err
 		}
-		edit := int(g.GetEdit())
+		edit := edits[i]
 		if err := tx.secureRange(g, op.GetEdits()[edit].GetFile().GetAt()); err != nil {
 			return nil, err
 		}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -723,4 +724,31 @@ func TestAClosedFileWhoseKeptSaveWasAppliedHasNoLiveWriter(t *testing.T) {
 	})
 	r.declareWhole("/f")
 	r.holds("/f", "applied")
+}
+
+func TestAKeptSaveThatIsSentToItsRestoredLogAppendsNothingTwice(t *testing.T) {
+	r := newRig(t)
+	var refusing atomic.Bool
+	m := r.tappedMount(new(atomic.Bool), func(write *api.Write) {
+		if refusing.Load() {
+			write.Ops = api.RefusedOps()
+		}
+	})
+	file := r.open(m.at("log"), os.O_CREATE|os.O_APPEND, "one ")
+	r.ok(os.Remove(m.at("log")))
+	r.ok(file.Sync())
+	r.more(file, "two")
+	refusing.Store(true)
+	if file.Close() == nil {
+		t.Fatal("the close was not refused")
+	}
+	r.awaitReleases(m)
+	_, err := r.other.RestorePath(t.Context(), "/log", client.RestoreOptions{})
+	r.ok(err)
+	records, _ := filepath.Glob(filepath.Join(m.spool, "kept", "*"+client.RecordSuffix))
+	r.await("it is resaved", func() bool {
+		_, err := r.other.Resave(t.Context(), records[0], "/log")
+		return err == nil
+	})
+	r.holds("/log", "one two")
 }

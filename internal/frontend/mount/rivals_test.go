@@ -144,6 +144,8 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"a lock's holder leaves a restored file alone": {"c put old; a open; a lock; a rm; c restore; b open; b lock; b 0 B; b close; a 3 A; a sync; a 0 A; a close", "Bld", "AldA"},
 	"a restore of the first item":                  {"a trunc; b open; a 0 A; a sync; a rm; a 1 A; a sync; b 3 B; b sync; c item 0; a 2 A; a close; b close", "AAAB", ""},
 	"a restore of a superseded item":               {"a trunc; a log; a rm; a append a; a sync; a append b; a sync; c item 1; a close", "ab", ""},
+	"copytruncate of a restored log":               {"c put old; a open; a log; a append a; a sync; b rm; b restore; b empty; a append b; a close", "b", ""},
+	"a rewrite of a restored output":               {"a trunc; a 0 AA; a sync; b rm; b restore; b open; b size 0; b 0 B; b close; a 2 A; a close", "AAA", "B"},
 	"a writer's own lock":                          {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
 }
 

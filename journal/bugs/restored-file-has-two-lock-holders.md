@@ -1,0 +1,13 @@
+# A lock's holder followed a restore without its lock
+
+**Found by** an independent attempt to break the homes.
+
+**How it showed.** A database was removed and restored during a transaction, which then overwrote another mount's. A lock that was taken after the restore showed the old bytes, so a counter went back (lock-after-a-restore-shows-stale-bytes).
+
+**Cause.** Saves followed the restored file, but a removal ends its locks.
+
+**Fix.** Of a file that has been locked, only appends and the finish follow. While the mount holds any other lock, so do writes beyond the end.
+
+**Cost.** Other edits stay in the trash, and leave the restored file unfinished.
+
+**Test.** `mount.TestWritersShareAFileUntilOneChangesAnothersBytes`.

@@ -1,0 +1,13 @@
+# A writer that followed a restore undid a later chmod
+
+**Found by** an independent attempt to break the homes.
+
+**How it showed.** A job's `fchmod` was saved to the trash. The file was restored and made private. The job's next save opened it again.
+
+**Cause.** A save marked its old edits, but not its old metadata.
+
+**Fix.** It marks both.
+
+**Cost.** None.
+
+**Test.** `mount.TestAWriterThatFollowsARestoreLeavesALaterModeAlone`.
