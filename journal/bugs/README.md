@@ -45,6 +45,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [`dd` and `rsync` made a whole file of a part](dd-makes-a-whole-file-of-a-part.md)
 - [A removed log dropped appends after a truncation](removed-log-drops-appends-after-a-truncate.md)
 - [A lock's holder followed a restore without its lock](restored-file-has-two-lock-holders.md)
 - [An idle writer brought a private file's bytes to its old path](idle-writer-copies-a-private-file-to-its-old-path.md)

@@ -611,3 +611,22 @@ func TestACopyOfAFileThatWasOpenedWholeIsNotWholeOnceItShowsHalfAnAppend(t *test
 	r.ok(errors.Join(err, target.Close()))
 	r.holdsUnfinished("/copy", "a line\nhalf a li")
 }
+
+func TestACopyByReadsAndWritesOfADeadWritersFileIsUnfinished(t *testing.T) {
+	r := newRig(t)
+	r.replace("/part", "half ")
+	r.appendAndDie("/part", "of it")
+	m := r.mount(Config{})
+	r.openSynced(r.mount(Config{}), "log", "live")
+	for _, name := range []string{"part", "log"} {
+		data, err := os.ReadFile(m.at(name))
+		r.ok(err)
+		r.ok(os.WriteFile(m.at(name+".copy"), data, 0o644))
+	}
+	r.ok(os.WriteFile(m.at("other"), []byte("all of it!"), 0o644))
+	r.ok(os.WriteFile(m.at("part"), []byte("half of it"), 0o644))
+	r.holds("/other", "all of it!")
+	r.holdsUnfinished("/part.copy", "half of it")
+	r.holds("/log.copy", "live")
+	r.holds("/part", "half of it")
+}
