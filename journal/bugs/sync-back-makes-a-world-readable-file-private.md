@@ -8,6 +8,8 @@
 
 **Fix.** Her own group also stands for a group of hers whose file all may read.
 
-**Test.** `TestAnEditUnderANarrowUmaskStaysOpenToTheUsersLab`.
+**Test.** The scenario `an-edit-that-is-synced-back-keeps-its-owners`.
 
 **Cost.** Bytes that only her primary group could read become readable to that group, if she syncs them over such a file. With 0600 they stay private.
+
+That [was a leak](sync-shows-the-lab-an-edit-that-was-shut-to-it.md), so the record of the fetch now decides instead.

@@ -56,6 +56,8 @@ func openFetches(cache, tree, at, local string, fetching bool) (f fetches) {
 	return f
 }
 
+func (f fetches) none() bool { return f.own == nil && len(f.above) == 0 }
+
 func (f fetches) has(s stamp) bool {
 	return f.own.has(s) || slices.ContainsFunc(f.above, func(m *matches) bool { return m.has(s) })
 }
@@ -103,7 +105,7 @@ func (f fetches) expect(local, at string, tree client.Info) (done func()) {
 // isAsFetched reports whether both sides of a pair are as open as a fetch has left them. It keeps what it finds.
 func (s *syncing) isAsFetched(p pair) bool {
 	f, local := s.fetches, filepath.Join(s.local, p.name)
-	if !p.onBothSides() || f.own == nil && len(f.above) == 0 {
+	if !p.onBothSides() || f.none() {
 		return false
 	}
 	info, err := withoutACL(local, p.local)

@@ -140,7 +140,8 @@ func (s *syncing) isShared(p pair) bool {
 
 // groupStandsFor reports whether the group of the tree's side of a pair may have the rights of a local one.
 // Whoever copies into a setgid directory asks for its group in place of their own. So does one who edits a file that
-// she has shared with a group, or a file of a group of hers that the group may write, or that all may read.
+// she has shared with a group, or a file of a group of hers that the group may write.
+// If all may read it on both sides, only the record of a fetch can show that she has shut its directory on purpose.
 func (s *syncing) groupStandsFor(p pair, local uint32) bool {
 	gid, dir := s.user.groupOf(p.tree), p.parent.tree
 	switch {
@@ -153,7 +154,7 @@ func (s *syncing) groupStandsFor(p pair, local uint32) bool {
 	case ownerOf(p.tree) == s.user.uid && groupMatters(p.tree.Mode):
 		return true
 	}
-	shared := p.tree.Mode&0o022 == 0o020 || p.tree.Mode&0o044 == 0o044
+	shared := p.tree.Mode&0o022 == 0o020 || p.tree.Mode&permOf(p.local)&0o044 == 0o044 && s.fetches.none()
 	return shared && slices.Contains(s.user.groups, int(gid))
 }
 

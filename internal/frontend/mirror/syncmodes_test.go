@@ -120,11 +120,11 @@ func TestAnEditThatIsSyncedBackLocksNobodyOut(t *testing.T) {
 	}
 }
 
-// The umask 027 makes the copy of a 0644 file 0640, in the user's own group.
-func TestAnEditUnderANarrowUmaskStaysOpenToTheUsersLab(t *testing.T) {
+// The source is 0640, in the user's own group, and no record says that a fetch has made it so.
+func TestAnEditThatIsShutToTheUsersLabStaysSo(t *testing.T) {
 	defer func(was uint32) { umask = was }(umask)
 	umask = 0o027
-	for group, want := range map[string]uint32{"100": 0o640, "200": 0o600} {
+	for group, want := range map[string]uint32{"100": 0o600, "200": 0o600} {
 		ids := map[string][]byte{api.UIDAttr: []byte("7"), api.GIDAttr: []byte(group)}
 		local, _ := fstest.MapFS{"f": {Mode: 0o640, Sys: &syscall.Stat_t{Uid: 7, Gid: 70}}}.Stat("f")
 		p := pair{name: "f", local: local, tree: client.Info{Entry: &api.Entry{Kind: api.Kind_FILE, Mode: 0o644, Attrs: ids}}}
