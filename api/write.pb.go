@@ -1821,7 +1821,7 @@ type Copy struct {
 	SpareDirectory bool   `protobuf:"varint,20,opt,name=spare_directory,json=spareDirectory" json:"spare_directory,omitempty"` // replace only a file or symlink, as a Put does
 	// The top of a copy to another path has its source's owner, group and mode. But it takes the group of a setgid
 	// directory, and a file that is copied over a file keeps the old one's, less the rights of group or others if
-	// they could not read the source. With this it has the source's in any case.
+	// they could not read the source; if its group could not, it has the source's owner. With this it has the source's in any case.
 	SameOwner bool `protobuf:"varint,22,opt,name=same_owner,json=sameOwner" json:"same_owner,omitempty"`
 	// If this is set, the top has the owner, group and mode that a Put or Mkdir with these defaults would give it.
 	AsPut         *Defaults  `protobuf:"bytes,23,opt,name=as_put,json=asPut" json:"as_put,omitempty"`

@@ -622,6 +622,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [An edit that was synced back made a 0644 file private](sync-back-makes-a-world-readable-file-private.md)
 - [`sync` made an edited file private, or the caller's](an-edit-that-is-synced-back-keeps-its-owners.md)
+- [A copy over a file showed its bytes to that file's group and owner](a-copy-over-a-file-opens-it-to-that-files-group.md)
+- [`sync` showed a lab an edit that was shut to it](sync-shows-the-lab-an-edit-that-was-shut-to-it.md)
 - [The part that a killed fetch left was synced as a whole file](killed-sync-leaves-a-part-that-is-synced-as-whole.md)
 - [The console's restore opened a private directory, and was silent about parts](console-restore-opened-a-private-directory.md)
 - [`get` over a private local file made it readable by all](get-opened-a-private-local-file.md)

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/localmode"
 	"github.com/coppicefs/coppice/internal/core/codec"
 )
 
@@ -147,8 +148,15 @@ func copiedOwnership(p place, top *Entry) ownership {
 		return p.dir().passOn(top.ownership(), top.Form)
 	}
 	o := p.entry.rewrittenOwnership()
+	source := top.ownership()
+	if source.gid != o.gid {
+		source.mode = uint16(localmode.InOtherGroup(uint32(source.mode)))
+	}
+	if source.mode&0o040 == 0 { // The old owner counts as a member of the old file's group, and of no other.
+		o.uid = source.uid
+	}
 	for _, class := range [...]uint16{0o070, 0o007} { // Those who could not read the source get no rights.
-		if top.Mode&class&0o044 == 0 {
+		if source.mode&class&0o044 == 0 {
 			o.mode &^= class
 		}
 	}

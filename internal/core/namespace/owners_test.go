@@ -95,7 +95,7 @@ func TestOwnersGroupsAndModes(t *testing.T) {
 		{`copy{from:"/home" to:"/shared/copy" same_owner:true}`, "/shared/copy", "1:10 700"},
 		{`cp /plain /home/secret -replace`, "/home/secret", "1:11 600"},
 		{`cp /plain /shared/f -replace`, "/shared/f", "3:20 664"},
-		{`cp /home/secret /shared/f -replace`, "/shared/f", "3:20 600"},
+		{`cp /home/secret /shared/f -replace`, "/shared/f", "1:20 600"},
 		{`mv /home/secret /shared/f -replace`, "/shared/f", "1:11 4600"},
 	} {
 		e := replayed(t, c.path, append(tree[:len(tree):len(tree)], c.op)...)

@@ -48,7 +48,7 @@ func TestACopyInPartsIsAsPrivateAsItsSource(t *testing.T) {
 		{sources: "private", to: "summed", want: "600 1:2", checksum: types.ChecksumAlgorithmCrc32},
 		{sources: "scattered scattered", to: "drafted", want: "600 1:2"},
 		{sources: "private", to: "group/new", want: "600 1:8"},
-		{sources: "private", to: "public", want: "600 5:6"},
+		{sources: "private", to: "public", want: "600 1:6"},
 		{sources: "ours theirs", to: "joined", want: "600 0:2"},
 	} {
 		begin := &s3.CreateMultipartUploadInput{Bucket: bucket, Key: &c.to, ChecksumAlgorithm: c.checksum}

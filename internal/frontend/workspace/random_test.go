@@ -4,8 +4,10 @@ package workspace
 
 import (
 	"crypto/sha256"
+	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -17,11 +19,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/localmode"
 )
 
 var (
@@ -337,5 +341,60 @@ func TestASignalAtAnyStagePublishesAllOrNothing(t *testing.T) {
 			})
 		}
 		r.isTidy()
+	})
+}
+
+// Nothing orders the signal, so it meets the upload, the stage, the draft, the commit or the clean-up.
+func TestASignalWhileATaskPublishesLetsItLandOnce(t *testing.T) {
+	eachSeed(t, func(r *rig, dice *rand.Rand, j job) {
+		mounted := r.mount("/") + "/run"
+		r.start(seedTree, job{}).exits(0)
+		for _, s := range []syscall.Signal{unix.SIGKILL, unix.SIGTERM, unix.SIGKILL} {
+			local := r.copyOf(mounted)
+			script := r.invent(dice, local, 10, changes) + r.invent(dice, local, 1, sureChange)
+			task := r.start(script+pause, j).paused()
+			r.awaitLook()
+			io.WriteString(task.in, "\n")
+			time.Sleep(time.Duration(dice.IntN(200)) * time.Millisecond)
+			task.signalJob(s)
+			code, output := task.wait()
+			if left, _ := List(r.spool); len(left) > 0 {
+				_, err := r.publish(left[0].Work, Again{})
+				if !errors.Is(err, fs.ErrNotExist) { // Its process may have removed it as it died.
+					r.ok(err)
+				}
+			}
+			if wrong := differences(r.snapshot(mounted, !j.Unprivileged), r.snapshot(local, !j.Unprivileged)); wrong != "" {
+				r.Fatalf("the task\n%s\nexited with %d: %s\n%s", script, code, output, wrong)
+			}
+		}
+		r.isTidy()
+	})
+}
+
+// The inputs are a colleague's, and open only to a lab. The local copy is changed by root, whose group stands for the user's.
+func TestAUsersTaskOpensNothingToAnotherGroup(t *testing.T) {
+	eachSeed(t, func(r *rig, dice *rand.Rand, j job) {
+		j.Unprivileged = true
+		mounted := r.mount("/") + "/run"
+		r.start("umask 027; "+seedTree+"chown -R 7:8 *", job{}).exits(0)
+		copies := []string{"cp -pT FILE NEW.N", "cp -rpT DIR x.N", "cp -aT ANY x.N"}
+		for range 4 {
+			local := r.copyOf(mounted)
+			script := r.invent(dice, local, 6, slices.Concat(changes, copies, copies))
+			r.start(script+"true", j).exits(0)
+			for path := range r.snapshot(local, true) {
+				var got, want unix.Stat_t
+				r.ok(errors.Join(unix.Lstat(mounted+"/"+path, &got), unix.Lstat(local+"/"+path, &want)))
+				allowed := want.Mode
+				if got.Gid%1000 != want.Gid%1000 {
+					allowed = localmode.InOtherGroup(allowed)
+				}
+				if got.Mode&^allowed&0o066 != 0 || got.Uid == 7 && want.Uid != 7 {
+					r.Fatalf("after\n%s%s is %o %d:%d, and locally %o %d:%d",
+						script, path, got.Mode, got.Uid, got.Gid, want.Mode, want.Uid, want.Gid)
+				}
+			}
+		}
 	})
 }
