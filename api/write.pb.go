@@ -223,6 +223,7 @@ type Outcome struct {
 	Stale      bool     `protobuf:"varint,3,opt,name=stale" json:"stale,omitempty"`
 	Patched    *Patched `protobuf:"bytes,8,opt,name=patched" json:"patched,omitempty"`                           // if the write succeeded and held a Patch: what the last one did
 	NeedsStart bool     `protobuf:"varint,25,opt,name=needs_start,json=needsStart" json:"needs_start,omitempty"` // Only servers see this. The write must come again, with the starts of its saves.
+	Returned   *Ref     `protobuf:"bytes,26,opt,name=returned" json:"returned,omitempty"`                        // With the refusal of a save whose file has come back into the tree: what that is now.
 	// If the write succeeded and asked for them: the full path of its last operation that has one (the destination,
 	// if it has two), and what was there just after the write, if anything. Later writes of that version are not in it.
 	// The path and the entry's name are empty if a Ref has led to a name that the sender may not read.
@@ -298,6 +299,13 @@ func (x *Outcome) GetNeedsStart() bool {
 		return x.NeedsStart
 	}
 	return false
+}
+
+func (x *Outcome) GetReturned() *Ref {
+	if x != nil {
+		return x.Returned
+	}
+	return nil
 }
 
 func (x *Outcome) GetEntry() *Entry {
@@ -2031,7 +2039,10 @@ type Look struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // The delete began to look at this version.
 	// Only a move of one of so many elements at the end of the path counts: with 1, only that of the entry itself.
 	// With 0, all count.
-	Depth         uint32 `protobuf:"varint,2,opt,name=depth" json:"depth,omitempty"`
+	Depth uint32 `protobuf:"varint,2,opt,name=depth" json:"depth,omitempty"`
+	// These are versions for the entry's directory, the one above that, and so on. The removal is also refused if the entry
+	// has come into one of those from outside it, after its version. With 0 there is no such test.
+	Entered       []uint64 `protobuf:"varint,3,rep,packed,name=entered" json:"entered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2078,6 +2089,13 @@ func (x *Look) GetDepth() uint32 {
 		return x.Depth
 	}
 	return 0
+}
+
+func (x *Look) GetEntered() []uint64 {
+	if x != nil {
+		return x.Entered
+	}
+	return nil
 }
 
 type Update struct {
@@ -2633,14 +2651,15 @@ const file_api_write_proto_rawDesc = "" +
 	"\x05after\x18\b \x03(\x04R\x05after\x121\n" +
 	"\n" +
 	"read_lease\x18\t \x01(\v2\x12.coppice.ReadLeaseR\treadLease\x12\x1c\n" +
-	"\ttentative\x18\x0f \x01(\bR\ttentativeJ\x04\b\a\x10\b\"\xab\x02\n" +
+	"\ttentative\x18\x0f \x01(\bR\ttentativeJ\x04\b\a\x10\b\"\xd5\x02\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12\x14\n" +
 	"\x05stale\x18\x03 \x01(\bR\x05stale\x12*\n" +
 	"\apatched\x18\b \x01(\v2\x10.coppice.PatchedR\apatched\x12\x1f\n" +
 	"\vneeds_start\x18\x19 \x01(\bR\n" +
-	"needsStart\x12$\n" +
+	"needsStart\x12(\n" +
+	"\breturned\x18\x1a \x01(\v2\f.coppice.RefR\breturned\x12$\n" +
 	"\x05entry\x18\n" +
 	" \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x12\n" +
 	"\x04path\x18\v \x01(\tR\x04path\x12'\n" +
@@ -2791,10 +2810,11 @@ const file_api_write_proto_rawDesc = "" +
 	"\x04only\x18\x06 \x01(\x0e2\r.coppice.KindR\x04only\x12\x1d\n" +
 	"\n" +
 	"skip_trash\x18\a \x01(\bR\tskipTrash\x12!\n" +
-	"\x04look\x18\b \x01(\v2\r.coppice.LookR\x04lookJ\x04\b\x05\x10\x06\"6\n" +
+	"\x04look\x18\b \x01(\v2\r.coppice.LookR\x04lookJ\x04\b\x05\x10\x06\"P\n" +
 	"\x04Look\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05depth\x18\x02 \x01(\rR\x05depth\"\x9a\x01\n" +
+	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x18\n" +
+	"\aentered\x18\x03 \x03(\x04R\aentered\"\x9a\x01\n" +
 	"\x06Update\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\bmetadata\x18\x02 \x01(\v2\x11.coppice.MetadataR\bmetadata\x12$\n" +
@@ -2879,14 +2899,14 @@ var file_api_write_proto_goTypes = []any{
 	(*Origin)(nil),         // 29: coppice.Origin
 	(*ReadLease)(nil),      // 30: coppice.ReadLease
 	(*Error)(nil),          // 31: coppice.Error
-	(*Entry)(nil),          // 32: coppice.Entry
-	(*Notice)(nil),         // 33: coppice.Notice
-	(*TakeClaimLease)(nil), // 34: coppice.TakeClaimLease
-	(*EndClaimLease)(nil),  // 35: coppice.EndClaimLease
-	(*Lock)(nil),           // 36: coppice.Lock
-	(*Finish)(nil),         // 37: coppice.Finish
-	(*Task)(nil),           // 38: coppice.Task
-	(*Ref)(nil),            // 39: coppice.Ref
+	(*Ref)(nil),            // 32: coppice.Ref
+	(*Entry)(nil),          // 33: coppice.Entry
+	(*Notice)(nil),         // 34: coppice.Notice
+	(*TakeClaimLease)(nil), // 35: coppice.TakeClaimLease
+	(*EndClaimLease)(nil),  // 36: coppice.EndClaimLease
+	(*Lock)(nil),           // 37: coppice.Lock
+	(*Finish)(nil),         // 38: coppice.Finish
+	(*Task)(nil),           // 39: coppice.Task
 	(*Reference)(nil),      // 40: coppice.Reference
 	(*Lease)(nil),          // 41: coppice.Lease
 	(*Chunk)(nil),          // 42: coppice.Chunk
@@ -2905,63 +2925,64 @@ var file_api_write_proto_depIdxs = []int32{
 	30, // 3: coppice.Write.read_lease:type_name -> coppice.ReadLease
 	31, // 4: coppice.Outcome.error:type_name -> coppice.Error
 	13, // 5: coppice.Outcome.patched:type_name -> coppice.Patched
-	32, // 6: coppice.Outcome.entry:type_name -> coppice.Entry
-	33, // 7: coppice.Outcome.notice:type_name -> coppice.Notice
-	6,  // 8: coppice.Op.mkdir:type_name -> coppice.Mkdir
-	7,  // 9: coppice.Op.put:type_name -> coppice.Put
-	14, // 10: coppice.Op.move:type_name -> coppice.Move
-	15, // 11: coppice.Op.copy:type_name -> coppice.Copy
-	16, // 12: coppice.Op.remove:type_name -> coppice.Remove
-	18, // 13: coppice.Op.update:type_name -> coppice.Update
-	19, // 14: coppice.Op.guard:type_name -> coppice.Guard
-	20, // 15: coppice.Op.name_version:type_name -> coppice.NameVersion
-	21, // 16: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
-	22, // 17: coppice.Op.take_lease:type_name -> coppice.TakeLease
-	23, // 18: coppice.Op.renew_lease:type_name -> coppice.RenewLease
-	24, // 19: coppice.Op.drop_lease:type_name -> coppice.DropLease
-	25, // 20: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
-	26, // 21: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
-	34, // 22: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
-	35, // 23: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
-	36, // 24: coppice.Op.lock:type_name -> coppice.Lock
-	9,  // 25: coppice.Op.patch:type_name -> coppice.Patch
-	37, // 26: coppice.Op.finish:type_name -> coppice.Finish
-	38, // 27: coppice.Op.task:type_name -> coppice.Task
-	39, // 28: coppice.Op.base:type_name -> coppice.Ref
-	39, // 29: coppice.Op.to_base:type_name -> coppice.Ref
-	27, // 30: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
-	5,  // 31: coppice.Metadata.defaults:type_name -> coppice.Defaults
-	4,  // 32: coppice.Mkdir.metadata:type_name -> coppice.Metadata
-	4,  // 33: coppice.Put.metadata:type_name -> coppice.Metadata
-	8,  // 34: coppice.Put.upload:type_name -> coppice.Upload
-	40, // 35: coppice.Put.reference:type_name -> coppice.Reference
-	41, // 36: coppice.Upload.write_lease:type_name -> coppice.Lease
-	42, // 37: coppice.Upload.chunks:type_name -> coppice.Chunk
-	10, // 38: coppice.Patch.edits:type_name -> coppice.Edit
-	4,  // 39: coppice.Patch.metadata:type_name -> coppice.Metadata
-	43, // 40: coppice.Patch.from_file:type_name -> coppice.FileAt
-	44, // 41: coppice.Patch.save:type_name -> coppice.Save
-	11, // 42: coppice.Edit.chunk:type_name -> coppice.ChunkRange
-	12, // 43: coppice.Edit.file:type_name -> coppice.FileRange
-	41, // 44: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
-	42, // 45: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
-	45, // 46: coppice.FileRange.at:type_name -> coppice.At
-	46, // 47: coppice.Patched.result:type_name -> coppice.Save.Result
-	45, // 48: coppice.Copy.at:type_name -> coppice.At
-	5,  // 49: coppice.Copy.as_put:type_name -> coppice.Defaults
-	0,  // 50: coppice.Copy.draft:type_name -> coppice.Copy.Draft
-	47, // 51: coppice.Remove.only:type_name -> coppice.Kind
-	17, // 52: coppice.Remove.look:type_name -> coppice.Look
-	4,  // 53: coppice.Update.metadata:type_name -> coppice.Metadata
-	48, // 54: coppice.Update.quota:type_name -> coppice.Quota
-	49, // 55: coppice.Update.opened:type_name -> coppice.Opened
-	41, // 56: coppice.RenewLease.lease:type_name -> coppice.Lease
-	41, // 57: coppice.DropLease.lease:type_name -> coppice.Lease
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	32, // 6: coppice.Outcome.returned:type_name -> coppice.Ref
+	33, // 7: coppice.Outcome.entry:type_name -> coppice.Entry
+	34, // 8: coppice.Outcome.notice:type_name -> coppice.Notice
+	6,  // 9: coppice.Op.mkdir:type_name -> coppice.Mkdir
+	7,  // 10: coppice.Op.put:type_name -> coppice.Put
+	14, // 11: coppice.Op.move:type_name -> coppice.Move
+	15, // 12: coppice.Op.copy:type_name -> coppice.Copy
+	16, // 13: coppice.Op.remove:type_name -> coppice.Remove
+	18, // 14: coppice.Op.update:type_name -> coppice.Update
+	19, // 15: coppice.Op.guard:type_name -> coppice.Guard
+	20, // 16: coppice.Op.name_version:type_name -> coppice.NameVersion
+	21, // 17: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
+	22, // 18: coppice.Op.take_lease:type_name -> coppice.TakeLease
+	23, // 19: coppice.Op.renew_lease:type_name -> coppice.RenewLease
+	24, // 20: coppice.Op.drop_lease:type_name -> coppice.DropLease
+	25, // 21: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
+	26, // 22: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
+	35, // 23: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
+	36, // 24: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
+	37, // 25: coppice.Op.lock:type_name -> coppice.Lock
+	9,  // 26: coppice.Op.patch:type_name -> coppice.Patch
+	38, // 27: coppice.Op.finish:type_name -> coppice.Finish
+	39, // 28: coppice.Op.task:type_name -> coppice.Task
+	32, // 29: coppice.Op.base:type_name -> coppice.Ref
+	32, // 30: coppice.Op.to_base:type_name -> coppice.Ref
+	27, // 31: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
+	5,  // 32: coppice.Metadata.defaults:type_name -> coppice.Defaults
+	4,  // 33: coppice.Mkdir.metadata:type_name -> coppice.Metadata
+	4,  // 34: coppice.Put.metadata:type_name -> coppice.Metadata
+	8,  // 35: coppice.Put.upload:type_name -> coppice.Upload
+	40, // 36: coppice.Put.reference:type_name -> coppice.Reference
+	41, // 37: coppice.Upload.write_lease:type_name -> coppice.Lease
+	42, // 38: coppice.Upload.chunks:type_name -> coppice.Chunk
+	10, // 39: coppice.Patch.edits:type_name -> coppice.Edit
+	4,  // 40: coppice.Patch.metadata:type_name -> coppice.Metadata
+	43, // 41: coppice.Patch.from_file:type_name -> coppice.FileAt
+	44, // 42: coppice.Patch.save:type_name -> coppice.Save
+	11, // 43: coppice.Edit.chunk:type_name -> coppice.ChunkRange
+	12, // 44: coppice.Edit.file:type_name -> coppice.FileRange
+	41, // 45: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
+	42, // 46: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
+	45, // 47: coppice.FileRange.at:type_name -> coppice.At
+	46, // 48: coppice.Patched.result:type_name -> coppice.Save.Result
+	45, // 49: coppice.Copy.at:type_name -> coppice.At
+	5,  // 50: coppice.Copy.as_put:type_name -> coppice.Defaults
+	0,  // 51: coppice.Copy.draft:type_name -> coppice.Copy.Draft
+	47, // 52: coppice.Remove.only:type_name -> coppice.Kind
+	17, // 53: coppice.Remove.look:type_name -> coppice.Look
+	4,  // 54: coppice.Update.metadata:type_name -> coppice.Metadata
+	48, // 55: coppice.Update.quota:type_name -> coppice.Quota
+	49, // 56: coppice.Update.opened:type_name -> coppice.Opened
+	41, // 57: coppice.RenewLease.lease:type_name -> coppice.Lease
+	41, // 58: coppice.DropLease.lease:type_name -> coppice.Lease
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_api_write_proto_init() }

@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,12 +23,14 @@ func (n *Node) describe() *pb.Report {
 		Trusted:     n.trusted || (planted.On(planted.VoteFromOldDisk) && n.record.GetTip() != nil),
 		Serving:     n.group != nil,
 		Saved:       n.saving.durable >= n.joinedAt,
+		Saving:      n.saving.durable < n.saving.revision,
 		Leader:      n.group.leader(),
 		Forming:     n.forming,
 		Deadlocked:  n.group != nil && n.group.leaderless > deadlockTicks,
 		Resigned:    n.resignedFor > 0,
 		Unheard:     n.group.unheard(),
 		Speed:       n.speed.describe(),
+		Format:      n.formats.Newest,
 	}
 	if n.saving.err != nil {
 		report.DiskError = n.saving.err.Error()
@@ -112,6 +115,10 @@ func (n *Node) join(configuration *pb.Configuration) error {
 		}
 		n.logger.Info("register: joined a group", "ballot", configuration.GetBallot(), "members", configuration.GetMembers())
 		n.group, n.trusted = newGroup(configuration, n.address), true
+		if lineage := cmp.Or(configuration.GetLineage(), configuration.GetId()); lineage != n.lineage {
+			n.lineage = lineage
+			n.changed.fire()
+		}
 		n.joinedAt = n.save(n.record.GetIdentity(), configuration.GetBallot(), n.group.tip())
 		n.expected, n.expectedFor = configuration.GetFirst(), electionTicks
 		n.relink(configuration.GetMembers())

@@ -100,6 +100,7 @@ func (t *table) setName(n, dir *node, name string) {
 	t.unname(n)
 	t.unname(t.child(dir, name))
 	n.name = nameIn(dir, name, n.kind)
+	n.parent = dir.number
 	t.names[n.name] = n
 }
 
@@ -132,6 +133,19 @@ func (t *table) forget(n *node, lookups uint64) {
 	t.unname(n)
 	if n.file != nil && n != n.file.first {
 		delete(n.file.nodes, n)
+	}
+}
+
+func (t *table) addFile(id entryID, file *openFile) {
+	if !slices.Contains(file.ids, id) {
+		file.ids = append(file.ids, id)
+		t.files[id] = append(t.files[id], file)
+	}
+}
+
+func (t *table) dropFile(file *openFile) {
+	for _, id := range file.ids {
+		without(t.files, id, file)
 	}
 }
 
