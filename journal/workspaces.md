@@ -94,6 +94,9 @@ and has yet to write. Its later bytes go to the trash, and its `close` fails. Th
   and leaves only a part of the former directory in the trash.
 - Mounts are asked for their open files first. A question now goes only to a mount that has a claim there, and its answer says nothing. This seemed the best way, but could only refuse the task, and would miss an open just after the question.
 
+What such a task removes is still in the trash under the draft's path, so `trash restore` of its own path is refused. Nothing was built for that.
+To put the removals off until the last write would fit only some thousands, and would leave no room under a quota meanwhile. An item would need a path of its own, apart from that of its change.
+
 ## Wrong guesses
 
 - A killed task left its command running, in one of the first three tries. The signal for a parent's death belongs to a thread, and a Go program may exec from any.

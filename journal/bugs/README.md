@@ -600,6 +600,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A refused `--force` took the checks from the next `--publish`](refused-force-disarms-the-next-publish.md)
 - [A task was published twice after its directory was replaced](task-is-published-twice-after-a-large-task.md)
 - [A large task replaced files that it never touched](large-task-takes-a-file-that-is-open.md)
+- [The stage of an abandoned task was never collected](stage-of-an-abandoned-task-is-never-collected.md)
 - [A task whose mark was pushed out was published twice](forgotten-task-is-published-twice.md)
 - [A user's task lost what it wrote after moving a directory](users-task-loses-output-after-moving-its-directory.md)
 - [`--force` opened a file that another had made private](force-reopens-a-private-file-by-other-routes.md)

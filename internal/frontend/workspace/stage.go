@@ -20,9 +20,13 @@ var errDisturbed = api.Errorf(api.Code_CONFLICT, "", "another client has disturb
 
 func (t *task) stagePath() string { return "/" + api.StageName(t.Name) }
 
-func makeStage(base *api.Ref, path string) *api.Op {
-	mkdir := &api.Mkdir{Path: path, Metadata: &api.Metadata{Mode: new(uint32(0o700))}}
-	return &api.Op{Base: base, Op: &api.Op_Mkdir{Mkdir: mkdir}}
+// makeStage returns the write that makes a stage in a directory. That names the task there too, even if the collector
+// has just taken it for dead, since a stage is found only by that name.
+func (t *task) makeStage(base *api.Ref, dir string) []*api.Op {
+	begin := t.step(base, dir, api.Task_BEGIN)
+	begin.GetTask().Lease = t.lease.ID()
+	mkdir := &api.Mkdir{Path: api.Beneath(dir, t.stagePath()), Metadata: &api.Metadata{Mode: new(uint32(0o700))}}
+	return []*api.Op{begin, {Base: base, Op: &api.Op_Mkdir{Mkdir: mkdir}}}
 }
 
 // sender commits operations in as many writes as it takes. With one at a time, they are applied in order.
@@ -93,7 +97,10 @@ func (t *task) stage(ctx context.Context, top *node) (uint64, error) {
 		return 0, err
 	}
 	top.staged = t.stagePath()
-	first := []*api.Op{makeStage(base, top.staged)}
+	if _, err := t.conn.Apply(ctx, t.makeStage(base, "/")...); err != nil {
+		return 0, err
+	}
+	var first []*api.Op
 	var files []*node
 	var last []*api.Op
 	for dir := range top.all {
@@ -140,7 +147,7 @@ func (t *task) stage(ctx context.Context, top *node) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	entries := uint64(len(files) + len(first) - 1)
+	entries := uint64(len(files) + len(first))
 	for _, n := range files {
 		entries += n.source.GetFiles() + n.source.GetDirectories() // A clone may be of a directory.
 	}

@@ -89,9 +89,7 @@ func (p *publication) makeDraft(ctx context.Context, r *rebase, where string) (*
 		}
 		p.Drafted = &place{above.GetId(), []byte(where), above.GetVersion()}
 		_ = p.save() // Otherwise a draft that is left is the collector's.
-		begin := p.step(nil, where, api.Task_BEGIN)
-		begin.GetTask().Lease = p.lease.ID()
-		ops = append(ops, begin, makeStage(nil, api.Beneath(where, p.stagePath())))
+		ops = append(ops, p.makeStage(nil, where)...)
 	}
 	draft := clone(nil, dir, api.Beneath(where, p.draftPath()), false)
 	if where == path.Dir(dir) {

@@ -171,6 +171,27 @@ func TestADraftCannotBringBackAnID(t *testing.T) {
 	}
 }
 
+func TestAStageThatIsMadeAfterItsTaskWasAbandonedIsCollected(t *testing.T) {
+	r := newRig(t)
+	work, c := r.failed(bulk+"true"), r.cluster.Client()
+	var task *task
+	r.await("the work is free", func() bool {
+		task, _ = openTask(Config{Client: c}, work)
+		return task != nil
+	})
+	top, err := task.scan(t.Context())
+	r.ok(errors.Join(err, task.begin(t.Context()), task.withdraw(t.Context(), task.root(), 0)))
+	r.committed(task.stage(t.Context(), top))
+	task.close()
+	c.Close()
+	r.await("the task counts as dead", func() bool {
+		info, err := r.client.Stat(t.Context(), "/run")
+		return err == nil && info.Writer == nil
+	})
+	r.collect()
+	r.isTidy()
+}
+
 func TestAKilledTasksDraftIsRemoved(t *testing.T) {
 	t.Parallel()
 	for name, collected := range map[string]bool{"by the collector": true, "by the next attempt": false} {
