@@ -58,11 +58,6 @@ func (e *Editor) unmarkDraft(draft *Entry, to place) (*identity, error) {
 	return &identity{shift: naturalID(parent, to.name, e.version).shiftTo(id), born: to.entry.Born()}, nil
 }
 
-// Swaps reports whether c, a change of that version, puts a draft in the place of its directory.
-func (c *Change) Swaps(version uint64) bool {
-	return c.Type == Copy && c.ident != nil && c.ident.born < version
-}
-
 func checkDraft(op *api.Copy) error {
 	step := op.GetDraft()
 	known := (step == api.Copy_MAKE || step == api.Copy_SWAP) && op.GetAt().GetWhich() == nil

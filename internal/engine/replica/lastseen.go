@@ -46,30 +46,27 @@ func (r *Replica) followUntilGone(ctx context.Context, at *position, version uin
 			return false, err
 		}
 		for _, c := range commits {
-			path, swapped := at.path, false
+			next, displaced := *at, false
+			next.version = c.Number
 			for i := range c.Changes {
-				ends := c.Changes[i].Displaces(path)
-				if ends && !c.Changes[i].Swaps(c.Number) {
-					return true, nil
-				}
-				swapped = swapped || ends
-				path = c.Changes[i].Follow(path)
+				displaced = displaced || c.Changes[i].Displaces(next.path)
+				next.path = c.Changes[i].Follow(next.path)
 			}
-			if swapped { // Only the tree tells what has kept its place in a draft.
-				if there, err := r.holdsAt(ctx, c.Number, path, at.id); !there {
+			if displaced { // Only the tree tells what has kept its place in a task's draft, or in a mended directory.
+				if there, err := r.isAt(ctx, &next); !there {
 					return true, err
 				}
 			}
-			at.path, at.version = path, c.Number
+			*at = next
 		}
 	}
 	return false, nil
 }
 
-func (r *Replica) holdsAt(ctx context.Context, version uint64, path string, id namespace.ID) (bool, error) {
-	v, err := r.Resolve(ctx, &api.At{Which: &api.At_Number{Number: version}})
+func (r *Replica) isAt(ctx context.Context, at *position) (bool, error) {
+	v, err := r.Resolve(ctx, &api.At{Which: &api.At_Number{Number: at.version}})
 	if err != nil {
 		return false, err
 	}
-	return namespace.NewReader(r.log.BlockStore.Source(ctx)).Holds(v.Root, path, id)
+	return at.isIn(namespace.NewReader(r.log.BlockStore.Source(ctx)), v.Root)
 }
