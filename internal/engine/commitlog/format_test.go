@@ -62,6 +62,10 @@ func sampleCommit(t testing.TB) *Commit {
 // If this fails, buckets written before can no longer be read: the format needs a new number.
 func TestTheFormatIsPinned(t *testing.T) {
 	c := sampleCommit(t)
+	c.Published = 1
+	c.Seal(0)
+	newest := c.Hash
+	c.Published = 0
 	move := block.Sum(c.Changes[4].Append(nil))
 	c.Changes[4].ForgetJourney()
 	c.OldFormat = 6 // Format 7 changes none of the other fields.
@@ -76,6 +80,7 @@ func TestTheFormatIsPinned(t *testing.T) {
 	for _, pin := range []struct{ what, got, want string }{
 		{"commit", c.Hash.String(), "858e0d4bb8aefecb823b01d28492649bf2c3760cceffe3d067e283ee63e55378"},
 		{"commit with totals", withTotals.String(), "d9800ce09a3e6a0e7e303cd1a03a92af09c7d8b5da009cad88ce72dd48f574d3"},
+		{"commit of format 7", newest.String(), "f511cc1fa79e49bdc5bc4d04ff5b8aee4b286fb0ad06e8d494fb26a57f61200d"},
 		{"move of format 7", move.String(), "6ba2f374d015c2432b363c773b9e3616f572ee135a8821dea227168a09b92caa"},
 		{"root", block.Sum(root).String(), "6878ad143fc9d94f10cef0656d8a9234684bf0bd83755dd192ee99129f12214c"},
 		{"key", block.Layout("tree").Pack(c.Pack()), "log/tree/00000003-0000000000000004/0000000000000002"},

@@ -168,7 +168,7 @@ def main():
             with open(work + "/mnt/late", "w") as late:
                 late.write("by an old mount")
             assert run(new, "cat", "/late", want=0).stdout == b"by an old mount"
-            listing = run(new, "ls", "-R", "-l", "/", want=0).stdout
+            run(new, "rm", "--force", "/late", want=0)
         else:
             assert not os.path.exists(work + "/mnt/moved")
             wait_for("it gives advice", lambda: "mount again" in open(work + "/mount.log").read())
