@@ -2321,6 +2321,7 @@ type ReleaseVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
 	Version       uint64                 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"` // If this is not 0, the release is refused as CONFLICT unless the name is of this version.
+	Path          string                 `protobuf:"bytes,3,opt,name=path" json:"path,omitempty"`        // If this is set, likewise unless the name keeps this directory.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2367,6 +2368,13 @@ func (x *ReleaseVersion) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *ReleaseVersion) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
 }
 
 // TakeLease grants the lease {Outcome.version, nonce}: a write lease to upload under, or a pin on a version.
@@ -2830,10 +2838,11 @@ const file_api_write_proto_rawDesc = "" +
 	"\vNameVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\tR\x04path\">\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\"R\n" +
 	"\x0eReleaseVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"g\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\"g\n" +
 	"\tTakeLease\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\x12\x10\n" +

@@ -45,6 +45,8 @@ type PutOptions struct {
 	SkipTrash   bool // what is replaced is left only in the history, unless another client is writing it
 	Trash       bool // it goes to the trash even with SkipTrash
 	Parents     bool // make missing parents in the same transaction
+	// Base, if it is set, is the directory that the path starts from, wherever that is now.
+	Base *api.Ref
 	Metadata
 }
 

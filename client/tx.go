@@ -83,6 +83,7 @@ func (t *Tx) Symlink(target, path string, o PutOptions) *Tx {
 }
 
 func (t *Tx) put(put *api.Put, o PutOptions) *Tx {
+	first := len(t.ops)
 	if slash := strings.LastIndexByte(put.Path, '/'); o.Parents && slash > 0 {
 		t.Mkdir(put.Path[:slash], MkdirOptions{Parents: true})
 	}
@@ -93,7 +94,11 @@ func (t *Tx) put(put *api.Put, o PutOptions) *Tx {
 	put.Force = o.Force
 	put.SkipTrash = o.SkipTrash && !o.Trash
 	put.Metadata = o.message()
-	return t.Add(&api.Op{Op: &api.Op_Put{Put: put}})
+	t.Add(&api.Op{Op: &api.Op_Put{Put: put}})
+	for _, op := range t.ops[first:] {
+		op.Base = proto.CloneOf(o.Base)
+	}
+	return t
 }
 
 // Move gives an entry a new full path.

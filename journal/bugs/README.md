@@ -500,6 +500,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
+- [Seven faults of the console](seven-faults-of-the-console.md)
+- [A Python file made its moved private directory again](python-write-remakes-a-moved-private-directory.md)
+- [UTF-16 text lacked its byte order mark](python-utf-16-file-lacks-its-bom.md)
+- [`put` stored a linked directory as empty](fsspec-put-empties-a-linked-directory.md)
+- [A `put` of a `pathlib` directory dropped files](fsspec-put-of-a-pathlib-directory-drops-files.md)
+- [A block that raised saved a part, through fsspec's wrappers](fsspec-opened-text-block-saves-a-part.md)
 - [A repeated `Commit` was a new transaction](a-repeated-commit-was-a-new-transaction.md)
 - [`log` lost a file that one transaction moved twice](log-loses-a-file-that-one-transaction-moves-twice.md)
 - [A slow stream was committed after its lock was released](a-slow-stream-commits-after-its-lock-is-released.md)

@@ -354,3 +354,74 @@ def test_rm_of_a_pattern_leaves_what_is_moved_there_meanwhile(
     assert contents(fs, f"{top}/run") == {"calls.vcf": b"new"}
     fs.rm(f"{top}/run/*")
     assert contents(fs, f"{top}/run") == {}
+
+
+@pytest.mark.parametrize("cache", ["", "simplecache::", "filecache::"])
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_a_block_that_raises_saves_nothing_through_fsspecs_wrappers(fs: Any, top: str, mode: str, cache: str) -> None:
+    url, data = f"{cache}coppice://{top}/f", b"new" if "b" in mode else "new"
+    wrapped, path = fsspec.core.url_to_fs(url)
+    blocks: list[Callable[[], Any]] = [
+        lambda: fsspec.open(url, mode),
+        lambda: fsspec.open(url, mode).open(),
+        lambda: fsspec.open(url, mode, compression="gzip"),
+        lambda: wrapped.open(path, mode),
+    ]
+    if "b" in mode:
+        blocks.append(lambda: fsspec.open_files([url], mode))
+    for block in blocks:
+        fs.pipe_file(path, b"whole")
+        for raises in True, False:
+            with suppress(ZeroDivisionError), block() as file:
+                (file[0] if isinstance(file, list) else file).write(data)
+                if raises:
+                    raise ZeroDivisionError
+            assert (fs.cat_file(path) == b"whole") == raises
+
+
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-32", "utf-16-le", "utf-8-sig"])
+def test_text_has_one_byte_order_mark(fs: Any, top: str, encoding: str) -> None:
+    for number, opener in enumerate([fs.open, lambda *args, **text: fsspec.core.OpenFile(fs, *args, **text)]):
+        for mode in "wa":
+            with opener(f"{top}/{number}", mode, encoding=encoding) as file:
+                file.write(mode)
+        assert fs.cat_file(f"{top}/{number}") == "wa".encode(encoding)
+
+
+def test_a_directory_keeps_its_shape_and_its_links(fs: Any, top: str, tmp_path: Path) -> None:
+    for sample in "ab":
+        (tmp_path / "run" / sample).mkdir(parents=True)
+        (tmp_path / "run" / sample / "f").write_text(sample)
+    (tmp_path / "run/link").symlink_to("a")
+    with pytest.raises(ValueError, match="same place"):
+        fs.put([tmp_path / "run"], f"{top}/flat", recursive=True)
+    fs.put(tmp_path / "run", f"{top}/run", recursive=True)
+    fs.copy(Path(f"{top}/run"), f"{top}/copy", recursive=True)
+    assert fs.find(f"{top}/copy") == [f"{top}/copy/{path}" for path in ("a/f", "b/f", "link")]
+    for _ in range(2):
+        fs.get(f"{top}/copy/", tmp_path / "back", recursive=True)
+        assert (tmp_path / "back/link/f").read_text() == "a"
+
+
+@pytest.mark.parametrize("size", [1, 1 << 20])
+@pytest.mark.parametrize("below", ["f", "new/f"])
+def test_an_open_file_never_makes_its_directory_again(fs: Any, top: str, below: str, size: int) -> None:
+    run = f"{top}/run"
+    fs.mkdir(run)
+    with fs.open(f"{run}/{below}", "wb") as file:
+        file.write(bytes(size))
+        fs.mv(run, f"{top}/done")
+    assert fs.du(top, total=False) == {f"{top}/done/{below}": size}
+
+    fs.mkdir(run)
+    with fs.open(f"{run}/{below}", "wb") as file:
+        file.write(bytes(size))
+        fs.rmdir(run)
+        fs.mkdir(run)
+    assert fs.size(f"{run}/{below}") == size
+
+    with pytest.raises(FileExistsError, match=f"{run}/taken"), fs.open(f"{run}/taken", "xb"):
+        fs.touch(f"{run}/taken")
+    with pytest.raises(FileNotFoundError), fs.open(f"{run}/{below}", "wb"):
+        fs.rm(run, recursive=True, force=True)
+    assert not fs.exists(run)

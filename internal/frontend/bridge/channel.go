@@ -47,6 +47,7 @@ type request struct {
 	Replace, Force, Parents, Recursive, Unfinished bool
 
 	Length  int
+	Follows bool // The file goes to the directory that its path leads to now, wherever that is by the end.
 	More    bool // The call goes on in the next frame.
 	body    []byte
 	mistake error // It is set if an argument cannot be used.

@@ -128,6 +128,9 @@ func (c *call) putOptions() client.PutOptions {
 
 // put makes a file of the bodies of its frames, or of a local file.
 func (c *call) put() (any, error) {
+	if c.Follows {
+		return c.putFollowing(&bodies{c.channel, c.body})
+	}
 	if c.Local == "" {
 		return c.putFrom(&bodies{c.channel, c.body}, c.putOptions())
 	}

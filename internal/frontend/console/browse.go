@@ -7,6 +7,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"net/url"
 	"path"
 	"strconv"
 	"strings"
@@ -135,7 +136,7 @@ func download(v *visit) error {
 	defer file.Close()
 	h := v.w.Header()
 	h.Set("Content-Type", "application/octet-stream")
-	h.Set("Content-Disposition", mime.FormatMediaType("attachment", map[string]string{"filename": path.Base(v.path())}))
+	h.Set("Content-Disposition", attachment(path.Base(v.path())))
 	h.Set("Content-Security-Policy", "default-src 'none'; sandbox")
 	h.Set("Content-Length", strconv.FormatInt(file.Size(), 10))
 	// WriteTo would keep a whole buffer of the file, outside the budget, for as long as the browser stalls.
@@ -143,6 +144,14 @@ func download(v *visit) error {
 		panic(http.ErrAbortHandler)
 	}
 	return nil
+}
+
+// attachment returns the Content-Disposition of a download. Browsers would undo what looks like an escape in a plain name.
+func attachment(name string) string {
+	if strings.ContainsAny(name, "%=") {
+		return "attachment; filename*=utf-8''" + strings.ReplaceAll(url.QueryEscape(name), "+", "%20")
+	}
+	return mime.FormatMediaType("attachment", map[string]string{"filename": name})
 }
 
 // delivery writes a download. It waits for a slow browser, but not for one that takes nothing, and it ends with its token.

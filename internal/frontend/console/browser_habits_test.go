@@ -1,6 +1,7 @@
 package console
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -9,7 +10,10 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	sdkwrite "github.com/coppicefs/coppice/internal/sdk/write"
+	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // submissionsOfADoubleClick clicks a button twice, and returns how often its form would have been sent. It sends none.
@@ -120,5 +124,73 @@ func TestBrowserWhoseServerDies(t *testing.T) {
 	b.do(chromedp.WaitVisible(chromedp.CSS("#stale")))
 	if text := b.text(); strings.Contains(text, "All is well") || !strings.Contains(text, "console of another server") {
 		t.Errorf("the overview reads\n%s", text)
+	}
+}
+
+func TestBrowserShowsWhatIsSo(t *testing.T) {
+	force := client.Guarded{Force: true}
+	for name, test := range map[string]func(b *browser){
+		"a file that went with its directory is found": func(b *browser) {
+			b.put("/runs/77/f1.txt", "")
+			b.must(b.tree.RemoveAll(b.Context(), "/runs/77", force))
+			b.open(link("/trash", "filter", "/runs/77/f1.txt"))
+			b.sees("Restore")
+			b.open(link("/trash", "filter", "/runs/77/f2.txt"))
+			b.sees("Nothing like that")
+		},
+		"newer bytes stay in the trash": func(b *browser) {
+			b.put("/run/log", "first")
+			h := b.tree.Internal().Files.Open(servertest.OpenFile(b, b.tree, "/run/log").Base(), sdkwrite.Options{Settle: true})
+			defer h.Close()
+			b.must(b.tree.RemoveAll(b.Context(), "/run", force))
+			_, appendErr := h.Append(b.Context(), []byte("last"))
+			_, err := h.Save(b.Context(), sdkwrite.SaveOptions{Stage: api.Save_FINISHED})
+			b.must(0, errors.Join(appendErr, err))
+			b.open("/trash")
+			b.do(chromedp.Click(chromedp.CSS("tr:last-child .restore summary")))
+			b.click("details[open] button", 200)
+			b.sees("Newer items")
+		},
+		"a name has gone to another directory": func(b *browser) {
+			b.put("/a/f", "")
+			version := b.put("/b/f", "")
+			b.must(b.tree.NameDirectory(b.Context(), "nightly", "/a", version))
+			b.open("/versions")
+			b.must(b.tree.ReleaseVersion(b.Context(), "nightly"))
+			b.must(b.tree.NameDirectory(b.Context(), "nightly", "/b", version))
+			b.do(chromedp.Click(chromedp.CSS("summary")))
+			b.click("details[open] button", http.StatusConflict)
+		},
+		"a download keeps its name": func(b *browser) {
+			b.put("/a%20b.txt", "")
+			script := fmt.Sprintf(`{ const r = new XMLHttpRequest(); r.open("GET", %q, false); r.send(); r.getResponseHeader("Content-Disposition") }`,
+				b.home+link("/download", "path", "/a%20b.txt"))
+			if got := evaluate[string](b, script); !strings.HasSuffix(got, "*=utf-8''a%2520b.txt") {
+				b.Errorf("it is sent as %s", got)
+			}
+		},
+		"a preview keeps its first newline": func(b *browser) {
+			b.put("/f", "\ntext")
+			b.open("/browse?path=/f")
+			if got := evaluate[string](b, `document.querySelector("pre").textContent`); got != "\ntext" {
+				b.Errorf("it is %q", got)
+			}
+		},
+		"a notice keeps two spaces": func(b *browser) {
+			b.put("/two  spaces", "")
+			b.open(link("/delete", "path", "/two  spaces"))
+			b.click("main form button.danger", 200)
+			b.sees("two  spaces")
+		},
+		"a swap for a clone is a change": func(b *browser) {
+			b.put("/run/f", "")
+			b.open("/delete?path=/run")
+			b.must(b.tree.Begin().Move("/run", "/old", client.MoveOptions{}).Copy("/old", "/run", client.CopyOptions{}).Commit(b.Context()))
+			b.click("main form button.danger", http.StatusConflict)
+			b.click("#changes", 200)
+			b.sees("moved or copied here")
+		},
+	} {
+		t.Run(name, func(t *testing.T) { test(newBrowser(t)) })
 	}
 }

@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"errors"
 	"iter"
 	"slices"
 	"strconv"
@@ -17,6 +18,7 @@ const maxScan = 200_000
 type diffPage struct {
 	From, To uint64
 	Rows     []*client.Difference
+	Swapped  bool // Nothing differs, but the path has another entry.
 	Later    bool // This is not the first page.
 	Next     int  // how many rows the next page skips; 0 on the last
 }
@@ -56,6 +58,11 @@ func compare(v *visit, from, to client.View, skip int) (page diffPage, _ error) 
 				page.Rows = append(page.Rows, d)
 			}
 		}
+	}
+	if passed == 0 {
+		before, beforeErr := v.client.At(page.From).Stat(v.ctx, v.path())
+		after, afterErr := v.client.At(page.To).Stat(v.ctx, v.path())
+		page.Swapped = beforeErr == nil && afterErr == nil && before.PathAttached != after.PathAttached
 	}
 	return page, nil
 }
@@ -114,14 +121,14 @@ func nameVersion(v *visit) (err error) {
 	return v.done("versions", "%s is kept until it is released.", show(name))
 }
 
-// releaseVersion is refused if the name has been given to another version since the page showed it.
+// releaseVersion is refused if the name has been given to another version or directory since the page showed it.
 func releaseVersion(v *visit) error {
 	name := v.query.Get("name")
 	shown, err := v.version("version")
 	if err != nil {
 		return err
 	}
-	release := &api.Op_ReleaseVersion{ReleaseVersion: &api.ReleaseVersion{Name: name, Version: shown}}
+	release := &api.Op_ReleaseVersion{ReleaseVersion: &api.ReleaseVersion{Name: name, Version: shown, Path: v.query.Get("path")}}
 	if _, err := v.client.Begin().Add(&api.Op{Op: release}).Commit(v.ctx); err != nil {
 		return err
 	}
@@ -129,7 +136,38 @@ func releaseVersion(v *visit) error {
 }
 
 func trash(v *visit) error {
-	return newest(v, "trash", v.client.ListTrash(v.ctx, client.TrashOptions{NewestFirst: true}), (*client.TrashItem).GetPath)
+	filter := v.query.Get("filter")
+	holders, err := holdersOf(v, withoutLastSlash(filter))
+	if err != nil {
+		return err
+	}
+	return newest(v, "trash", v.client.ListTrash(v.ctx, client.TrashOptions{NewestFirst: true}), func(item *client.TrashItem) string {
+		if holders[item.GetId()] {
+			return filter
+		}
+		return item.GetPath()
+	})
+}
+
+// holdersOf returns the ids of the directories that have taken a path to the trash with them.
+func holdersOf(v *visit, path string) (map[string]bool, error) {
+	holders, scanned := map[string]bool{}, 0
+	if path == "/" || api.CheckPath(path) != nil {
+		return holders, nil
+	}
+	for item, err := range v.client.ListTrash(v.ctx, client.TrashOptions{Path: path, Holders: true, NewestFirst: true}) {
+		scanned++
+		if errors.Is(err, client.ErrDenied) || scanned > maxScan { // The filter may be only the start of a name.
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		if item.GetEntry() != nil && !api.Within(item.GetPath(), path) {
+			holders[item.GetId()] = true
+		}
+	}
+	return holders, nil
 }
 
 func restoreTrash(v *visit) error {
@@ -144,7 +182,20 @@ func restoreTrash(v *visit) error {
 		notice += " Other items from beneath it are still there: rm -rf on a mount, or a delete through S3, leaves one for each file." +
 			" 'coppice trash restore PATH' brings back all of one removal."
 	}
+	if hasNewerItems(v) {
+		notice += " Newer items from there stay in the trash. If a file was being written when it was deleted, they have its last bytes."
+	}
 	return v.done(link("browse", "path", to), notice, show(to))
+}
+
+// hasNewerItems reports whether the trash has something from the visited path that came after the visited item.
+func hasNewerItems(v *visit) bool {
+	for item := range v.client.ListTrash(v.ctx, client.TrashOptions{Path: v.path(), After: v.query.Get("id")}) {
+		if item.GetEntry() != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // leftBeneath reports whether the trash has something that was beneath the visited path.

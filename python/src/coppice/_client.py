@@ -9,7 +9,7 @@ from contextlib import closing, contextmanager, suppress
 from ._bridge import MAX_BODY, Bridge
 from ._changes import Changes, Transaction
 from ._errors import UnavailableError
-from ._files import Editor, RawFile
+from ._files import Editor, RawFile, Stream
 from ._records import (
     Difference,
     Event,
@@ -86,7 +86,7 @@ class Client(View, Changes[int]):
             if kind == "directory" or (kind and mode == "x"):
                 code = errno.EEXIST if mode == "x" else errno.EISDIR
                 raise OSError(code, os.strerror(code), path)
-        return self._stream(path, replace=mode == "w")
+        return Stream(self._bridge, path, tx="", replace=mode == "w", follows=True)
 
     def transaction(self) -> Transaction:
         return Transaction(self._bridge)

@@ -57,7 +57,7 @@ class Outline:
 
     def record(self, op: str, path: str, to: str, at: str) -> None:
         match op:
-            case "put":
+            case "put" | "symlink":
                 self._place(path, _Node(made="file"))
             case "mkdir":
                 self._directory(path)

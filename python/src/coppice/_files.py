@@ -1,5 +1,6 @@
 """File objects. Each holds a channel, at whose other end the SDK has the file open."""
 
+import codecs
 import errno
 import io
 import os
@@ -59,6 +60,8 @@ class Stream(RawFile):
         self.saving: Callable[[], AbstractContextManager[None]] = nullcontext  # The save is made within this.
         self._commits = not arguments["tx"]
         self._channel.send("put", path=path, more=True, **arguments)
+        if arguments.get("follows"):
+            self._channel.receive()  # The bridge has found the directory.
 
     def writable(self) -> bool:
         return True
@@ -322,12 +325,20 @@ def buffered(raw: RawFile, mode: str, **text: Any) -> IO[Any]:
     return cast(IO[Any], binary) if "b" in mode else as_text(binary, **text)
 
 
+def mark_byte_order(text: Any) -> None:
+    """Starts a new file of ours in UTF-16 or UTF-32. CPython leaves the mark out if a file does not seek."""
+    streams = isinstance(text, io.TextIOWrapper) and isinstance(text.buffer, _Saving) and not text.seekable()
+    if streams and codecs.lookup(text.encoding).name in ("utf-16", "utf-32"):
+        text.buffer.write("".encode(text.encoding))
+
+
 def as_text(binary: Any, **text: Any) -> IO[Any]:
     lines = _Text.__new__(_Text)
     lines.file, lines.binary = binary.file, binary  # They are needed even if the encoding is refused.
     try:
         # A wrapper that held text back would drop it if a later write were interrupted.
         io.TextIOWrapper.__init__(lines, binary, write_through=True, **text)
+        mark_byte_order(lines)
     except BaseException:
         binary.discard()
         raise

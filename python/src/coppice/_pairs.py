@@ -62,6 +62,7 @@ def expand(fs: Any, paths: Any, recursive: bool = False, maxdepth: int | None = 
 
 def pair_up(fs: Any, source: Any, to_fs: Any, to: Any, recursive: bool, maxdepth: int | None) -> list[tuple[str, Any]]:
     """Returns the source and the destination of each file and directory of a copy, in order."""
+    source = stringify_path(source) if isinstance(source, str | os.PathLike) else list(source)
     if isinstance(source, list) and isinstance(to, list):
         return list(zip(map(fs._strip_protocol, source), to, strict=True))
     single = isinstance(source, str)
@@ -79,12 +80,21 @@ def pair_up(fs: Any, source: Any, to_fs: Any, to: Any, recursive: bool, maxdepth
     else:
         into = not source.endswith("/") and (stringify_path(to).endswith("/") or to_fs.isdir(to))
     places = other_paths(sources, to_fs._strip_protocol(to), exists=into, flatten=not single)
+    if len(set(places)) < len(places):
+        raise ValueError("two of the paths would be copied to the same place, since a list loses its directories")
     return list(zip(sources, places, strict=True))
+
+
+def unentered_links(paths: list[str]) -> set[str]:
+    """Returns the local links to directories that a listing has met beneath its top, and has not gone into."""
+    every, parents = set(paths), {posixpath.dirname(path) for path in paths}
+    linked = (path for path in every - parents if os.path.islink(path) and os.path.isdir(path))
+    return {path for path in linked if posixpath.dirname(path) in every}
 
 
 def takes_all(source: Any, recursive: bool, maxdepth: int | None) -> bool:
     """Tells whether each directory of a copy arrives with all that is beneath it."""
-    return isinstance(source, str) and recursive and maxdepth is None
+    return isinstance(source, str | os.PathLike) and recursive and maxdepth is None
 
 
 def by_directory(pairs: list[tuple[str, str]], exists: Callable[[str], bool]) -> list[tuple[str, str]]:

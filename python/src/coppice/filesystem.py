@@ -14,6 +14,7 @@ from contextlib import contextmanager, nullcontext, suppress
 from datetime import datetime
 from glob import has_magic
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import IO, Any, Self
 
 import fsspec
@@ -22,12 +23,12 @@ from fsspec.compression import compr
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import stringify_path
 
-from . import Client, Entry, Transaction, View
+from . import Client, Entry, Transaction, View, _hooks
 from ._bridge import MAX_BODY
 from ._draft import Draft, Origin, Outline, Preview
 from ._errors import not_found
-from ._files import Codec, access, as_text, discard_layers
-from ._pairs import by_directory, expand, is_pattern, listed, outermost, pair_up, takes_all
+from ._files import Codec, access, as_text
+from ._pairs import by_directory, expand, is_pattern, listed, outermost, pair_up, takes_all, unentered_links
 from ._records import local_text
 
 _VERSIONED = re.compile(r"([^/]+)@(?:/(.*))?", re.DOTALL)
@@ -76,17 +77,7 @@ def _adapt_codecs() -> None:
             compr[name] = Codec(codec)
 
 
-_plain_exit = fsspec.core.OpenFile.__exit__
-
-
-def _exit(opened: Any, *raised: object) -> Any:
-    """Ends a `with fsspec.open(...)` block. fsspec closes the file without saying that the block has raised."""
-    if raised and raised[0]:
-        discard_layers(opened.fobjects)
-    return _plain_exit(opened, *raised)
-
-
-fsspec.core.OpenFile.__exit__ = _exit
+_hooks.install()
 
 
 class _Transaction(fsspec.transaction.Transaction):  # type: ignore[misc]
@@ -503,11 +494,19 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         callback.relative_update(count)
 
     def get_file(self, rpath: str, lpath: Any = None, **kwargs: Any) -> None:
-        if isinstance(lpath, str | os.PathLike) and kwargs.get("outfile") is None and self.isfile(rpath):
-            Path(lpath).parent.mkdir(parents=True, exist_ok=True)
-            View.download(*self._locate(rpath), lpath)
-        else:
+        view, plain = self._locate(rpath)
+        entry = view.stat(plain)
+        if not isinstance(lpath, str | os.PathLike) or kwargs.get("outfile") is not None or entry.kind == "directory":
             super().get_file(rpath, lpath, **kwargs)
+            return
+        local = Path(lpath)
+        local.parent.mkdir(parents=True, exist_ok=True)
+        if entry.kind == "symlink":
+            with TemporaryDirectory(dir=local.parent) as scratch:
+                os.symlink(entry.target, f"{scratch}/link")
+                os.replace(f"{scratch}/link", local)
+        else:
+            view.download(plain, lpath)
 
     def put(
         self,
@@ -523,8 +522,16 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         replace = _replaces(mode)
         if "" in listed(lpath):
             raise ValueError("the local path is empty")
+
+        def step(changes: Transaction, local: str, to: str) -> None:
+            if local in links:
+                changes.symlink(os.readlink(local), to, replace=replace)
+            else:
+                _put_step(changes, local, to, replace)
+
         with self._preview(one_version=False) as preview:
             found = pair_up(LocalFileSystem(), lpath, self._showing(preview), rpath, recursive, maxdepth)
+            links = unentered_links([local for local, _to in found])
             ordered, files = [], []
             for local, to in found:
                 os.stat(local)  # A source that is missing fails the call before it has changed anything.
@@ -534,7 +541,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
                     files.append((to, local_text(local)))
             last = self._last_of_each(files, mode)
             callback.set_size(len(found))
-            self._in_order(preview, lambda changes, local, to: _put_step(changes, local, to, replace), ordered)
+            self._in_order(preview, step, ordered)
         small = {
             to: local for to, local in last.items() if os.path.isfile(local) and os.path.getsize(local) <= MAX_BODY
         }
