@@ -12,8 +12,12 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
-// currentFor is how long an answer of a quorum stands for the present.
-const currentFor = time.Second
+const (
+	// currentFor is how long an answer of a quorum stands for the present.
+	currentFor = time.Second
+	// catchUpWithin bounds the wait for one.
+	catchUpWithin = 2 * time.Second
+)
 
 var errMayBeRenewed = api.Errorf(api.Code_UNAVAILABLE, "", "the token has expired, unless it has been renewed, which this server cannot tell yet")
 
@@ -25,6 +29,8 @@ type currency struct {
 
 // catchUp brings in every renewal that has been acknowledged.
 func (g *Gate) catchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, catchUpWithin)
+	defer cancel()
 	began := g.now().UnixMilli()
 	if _, err := g.tree.Latest(ctx); err != nil {
 		return err
@@ -39,9 +45,7 @@ func (g *Gate) catchUpLater() {
 	}
 	go func() {
 		defer g.currency.asking.Store(false)
-		ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
-		defer cancel()
-		_ = g.catchUp(ctx) // The next request asks again.
+		_ = g.catchUp(context.Background()) // The next request asks again.
 	}()
 }
 

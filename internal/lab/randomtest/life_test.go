@@ -201,6 +201,8 @@ func (l *life) restore(prefix string) {
 	l.run("gc", "--resume")
 	l.vault = "vault-of-" + prefix
 	for _, w := range l.workers {
+		w.client.Close() // To a client, the restored tree is another.
+		w.client = l.cluster.Client()
 		w.forgetAfter(l.backup.Version)
 	}
 }
