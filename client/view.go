@@ -77,7 +77,10 @@ func (v View) Shallow() View {
 
 func (v View) selector() *api.At {
 	if v.lagging {
-		return &api.At{Which: &api.At_AtLeast{AtLeast: v.client.Seen()}}
+		return v.client.conn.WithReceipt(&api.At{Which: &api.At_AtLeast{AtLeast: v.client.Seen()}})
+	}
+	if v.at.GetNumber() != 0 {
+		return v.client.conn.WithReceipt(v.at)
 	}
 	return v.at
 }

@@ -182,6 +182,9 @@ var (
 	errNoStore = errors.New("the store does not serve this committer")
 )
 
+// Confirmed returns a confirmed head that is no older than any answer so far.
+func (c *Committer) Confirmed() commitlog.ID { return c.cfg.Replica.Confirmed() }
+
 // Run commits, one epoch after another, until ctx ends.
 func (c *Committer) Run(ctx context.Context) {
 	defer c.owed.begin(ctx)()
