@@ -56,3 +56,11 @@ and refuses before it asks the mount. These remedies were argued from how Linux'
 
 So it is a limit of Linux, with a marked test. The call fails and changes nothing. The random test leaves out just those renames that mix an absolute path with one
 from such a working directory.
+
+## Writes after another mount's removal or truncation
+
+The test used to leave these out. It now makes them. A write after a truncation may bring the writer's own file back, which a local disk never does.
+So that file is then closed, checked to be the write on top of just one of its earlier states, and removed.
+
+The first 140 or so seeds met three differences. One was a lock beside an unlocked writer of replaced bytes, which is refused with `ESTALE` by design.
+Two were [rivals that parted](rivals.md), one of them over a third writer's bytes, which is a marked bug. A rival's stale write now gets the same check as one after a truncation.

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // Each story is steps on one file, by programs that each have a mount of their own. A step that ends in "!" must fail
@@ -172,6 +173,15 @@ func TestWritersShareAFileUntilOneChangesAnothersBytes(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// A writer that has a rival takes all unseen bytes for that one's: see journal/rivals.md.
+func TestARivalDoesNotPartOverTheBytesOfAThirdWriter(t *testing.T) {
+	known.Bug(t)
+	s := story{rig: newRig(t), scale: 1, machines: map[string]mounted{}, files: map[string]*os.File{}}
+	for step := range strings.SplitSeq("a trunc; b trunc; c open; c 0 CC; c close; a 1 A; a close", "; ") {
+		s.ok(s.do(strings.Fields(step)))
 	}
 }
 

@@ -15,20 +15,23 @@ import (
 
 // entry is a file, symlink or directory of the local tree.
 type entry struct {
-	path     string // It is empty once the entry is gone.
-	number   int    // This is for the story of a run.
-	kind     uint32
-	size     int
-	inode    uint64 // This is its number on the mounts, once one has shown it.
-	remover  *site
-	parent   *entry
-	unsaved  []*holder      // What was written through these may not have been saved yet.
-	views    map[*site]int  // This counts, for each mount, the changes that others have made to it.
-	lockers  map[*site]bool // These may hold locks on it.
-	past     [][]byte       // Changes have left it with these bytes.
-	mayLack  bool           // A writer may have brought back an output that has a hole where another's bytes were.
-	deadLock bool           // A killed mount may still hold one.
-	deadName bool           // A killed mount may have left it unfinished.
+	path    string // It is empty once the entry is gone.
+	number  int    // This is for the story of a run.
+	kind    uint32
+	size    int
+	inode   uint64 // This is its number on the mounts, once one has shown it.
+	remover *site
+	parent  *entry
+	unsaved []*holder      // What was written through these may not have been saved yet.
+	views   map[*site]int  // This counts, for each mount, the changes that others have made to it.
+	lockers map[*site]bool // These may hold locks on it.
+	past    [][]byte       // Changes have left it with these bytes.
+	mayLack bool           // A writer may have brought back an output that has a hole where another's bytes were.
+	// outputs has the mounts that have made or emptied it, and are still writing it. It is true for those that have
+	// been so together with another, and are therefore rivals.
+	outputs  map[*site]bool
+	deadLock bool // A killed mount may still hold one.
+	deadName bool // A killed mount may have left it unfinished.
 }
 
 func (e *entry) String() string {
@@ -88,7 +91,8 @@ func (e *entry) knownTo(s *site) bool {
 // mayChange reports whether a write through h must have the effect that it has locally.
 // For the others, see writeAfterCut.
 func (h *holder) mayChange() bool {
-	replaces := h.cut || h.kind == childProcess && h.sawEmpty && h.stale
+	mayPart := h.stale && h.file.outputs[h.site]
+	replaces := h.cut || mayPart || h.kind == childProcess && h.sawEmpty && h.stale
 	return h.writes() && h.seesAll() && (!replaces || h.flags&unix.O_APPEND != 0)
 }
 
@@ -111,7 +115,7 @@ func (w *world) survey(actor *site) {
 		e := w.entries[st.Ino]
 		if e == nil {
 			e = &entry{number: len(w.entries), kind: st.Mode & unix.S_IFMT}
-			e.lockers, e.views = map[*site]bool{}, map[*site]int{}
+			e.lockers, e.outputs, e.views = map[*site]bool{}, map[*site]bool{}, map[*site]int{}
 			w.entries[st.Ino] = e
 		}
 		path = filepath.Join("/", strings.TrimPrefix(path, w.local))
@@ -175,6 +179,16 @@ func (w *world) changed(writer *holder, cut bool) {
 			h.parted = h.parted || cut
 			h.named = h.named && !cut
 		}
+	}
+}
+
+// noteOutput notes that a mount has made or emptied a file.
+func (e *entry) noteOutput(s *site) {
+	if _, known := e.outputs[s]; !known {
+		e.outputs[s] = false
+	}
+	for each := range e.outputs {
+		e.outputs[each] = e.outputs[each] || len(e.outputs) > 1
 	}
 }
 

@@ -169,6 +169,9 @@ func (w *world) openAs(s *site, target string, flags int) *holder {
 		file.views[s]++
 	}
 	h := &holder{d, descriptor, w.slots}
+	if d.named {
+		file.noteOutput(s)
+	}
 	if emptied {
 		w.changed(h, true)
 	}
@@ -219,7 +222,8 @@ func (w *world) write(s *site) {
 	w.changed(h, false)
 }
 
-// writeAfterCut writes a file that another mount has truncated. The write may go to the file as it is, or bring back
+// writeAfterCut writes a file that another mount has truncated, or that a rival has written.
+// The write may go to the file as it is, or bring back
 // what its writer had. The twins then differ, so the file is closed, checked for a mix of the two, and removed.
 func (w *world) writeAfterCut(s *site) {
 	h := w.someHolder(s, func(h *holder) bool {
@@ -264,7 +268,11 @@ func (h *holder) showsBytes() bool { return !h.stalePages && h.file.path != "" &
 func (w *world) truncate(s *site) {
 	fits := func(h *holder) bool { return h.kind == descriptor && h.mayChange() && !h.stale }
 	if h := w.someHolder(s, fits); h != nil {
-		w.do(s, call{Op: "truncate", Slot: h.slot, Size: pick(w, 0, w.IntN(h.file.size+5000))})
+		size := pick(w, 0, w.IntN(h.file.size+5000))
+		w.do(s, call{Op: "truncate", Slot: h.slot, Size: size})
+		if size == 0 {
+			h.file.noteOutput(s)
+		}
 		w.changed(h, true)
 	}
 }
@@ -308,6 +316,9 @@ func (w *world) release(h *holder) {
 	}
 	w.do(h.site, c)
 	w.holders = filter(w.holders, func(other *holder) bool { return other != h })
+	if len(w.holdersOf(h.file, func(other *holder) bool { return other.site == h.site && other.writes() })) == 0 {
+		delete(h.file.outputs, h.site)
+	}
 	if h.kind != mapping {
 		w.saved(h, false)
 	}
