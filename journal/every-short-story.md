@@ -35,7 +35,7 @@ It predicts no result. It knows nothing of births, records or saves, and checks 
 | The same story without its readers and lost answers ends with the same bytes. | P3, P48 |
 
 A *scope* is a beginning, some steps and a depth. The search plays every order of those steps, the shortest first, and does not go on from a violation.
-Two scopes have nearly all verbs, and ten have a few steps of several calls each.
+Two scopes have nearly all verbs, and eleven have a few steps of several calls each.
 
 ## How deep it goes
 
