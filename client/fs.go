@@ -144,10 +144,17 @@ type fsDir struct {
 	path  string
 	stat  fileInfo
 	after string
+	unpin func() // It is set from the first ReadDir that leaves entries for later.
 }
 
 func (d *fsDir) Stat() (fs.FileInfo, error) { return d.stat, nil }
-func (d *fsDir) Close() error               { return nil }
+
+func (d *fsDir) Close() error {
+	if d.unpin != nil {
+		d.unpin()
+	}
+	return nil
+}
 
 func (d *fsDir) Read([]byte) (int, error) {
 	return 0, pathError("read", strings.TrimPrefix(d.path, "/"), ErrIsDirectory)
@@ -160,6 +167,9 @@ func (d *fsDir) ReadDir(n int) ([]fs.DirEntry, error) {
 			return entries, pathError("readdir", strings.TrimPrefix(d.path, "/"), err)
 		}
 		entries, d.after = append(entries, fs.FileInfoToDirEntry(info.FileInfo())), info.Name
+	}
+	if n > 0 && len(entries) == n && d.unpin == nil {
+		d.unpin = d.fs.view.client.conn.PinLater(d.stat.info.Version)
 	}
 	if n > 0 && len(entries) == 0 {
 		return nil, io.EOF

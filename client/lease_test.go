@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"io/fs"
 	"maps"
 	"slices"
 	"testing"
@@ -77,4 +78,26 @@ func TestAPinThatExpiredWhileItsClientWasAwayIsTakenAgain(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestADirectoryThatIsReadSlowlyPinsItsVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a")
+		directory := found(7)
+		directory.GetStats().GetFound()[0].Entry.Kind = api.Kind_DIRECTORY
+		s.inTurn(directory, applied(11))
+		s.list = func(_ *actor, _ *api.ListRequest, stream api.Tree_ListServer) error {
+			return stream.Send(&api.Page{Version: 7, Entries: []*api.Entry{{Name: "f", Kind: api.Kind_FILE}}})
+		}
+		dir, err := s.dial().FS(t.Context()).Open("d")
+		ok(t, err)
+		_, err = dir.(fs.ReadDirFile).ReadDir(1)
+		ok(t, err)
+		time.Sleep(10 * time.Second)
+		ok(t, dir.Close())
+		writes := s.received()
+		if len(writes) != 2 || writes[0].GetOps()[0].GetTakeLease().GetVersion() != 7 {
+			t.Errorf("want a pin of version 7 and its drop; got %v", writes)
+		}
+	})
 }

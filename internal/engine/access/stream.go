@@ -101,11 +101,11 @@ func (r rights) censorEvent(e *api.Event) {
 	}
 }
 
-// withhold replaces the answers to a session's reads. The outcomes of its writes
+// withhold replaces the answers to a session's reads and polls. The outcomes of its writes
 // go through: the committer has judged those, and their sender needs to know.
 func withhold(frame *api.Responses, why *api.Error) {
 	for _, r := range frame.GetResponses() {
-		if r.GetOutcome() == nil {
+		if r.GetOutcome() == nil || r.GetOutcome().GetNotice() != nil {
 			r.Response = &api.Response_Error{Error: why}
 		}
 	}
