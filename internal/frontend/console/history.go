@@ -190,8 +190,8 @@ func restoreTrash(v *visit) error {
 
 // hasNewerItems reports whether the trash has something from the visited path that came after the visited item.
 func hasNewerItems(v *visit) bool {
-	for item := range v.client.ListTrash(v.ctx, client.TrashOptions{Path: v.path(), After: v.query.Get("id")}) {
-		if item.GetEntry() != nil {
+	for item, err := range v.client.ListTrash(v.ctx, client.TrashOptions{Path: v.path(), After: v.query.Get("id")}) {
+		if err == nil && item.GetEntry() != nil {
 			return true
 		}
 	}
