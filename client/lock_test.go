@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -98,4 +100,22 @@ func TestAReleaseWaitsForAChangeThatIsStillLooking(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Servers forget the outcome of a commit in doubt once its client has gone on to a later write.
+func TestUpkeepInTheBackgroundTakesNoSequenceOfItsClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a")
+		s.inTurn(applied(11))
+		c := s.dial()
+		l := c.NewLock(client.Flock)
+		_, err := c.Pin(t.Context(), 0)
+		ok(t, errors.Join(err, l.Acquire(t.Context(), "/f", client.LockOptions{}), l.Close(t.Context())))
+		own := s.received()
+		time.Sleep(time.Minute)
+		upkeep := s.received()[len(own):]
+		if len(upkeep) == 0 || slices.ContainsFunc(upkeep, func(w *api.Write) bool { return bytes.Equal(w.GetClient(), own[0].GetClient()) }) {
+			t.Errorf("client %x has sent %v", own[0].GetClient(), upkeep)
+		}
+	})
 }

@@ -405,13 +405,13 @@ func (c *Conn) keepClaimLease(lease *ClaimLease) {
 		case idle > idleRenewals:
 			// If this fails, the lease expires.
 			op := &api.Op{Op: &api.Op_EndClaimLease{EndClaimLease: &api.EndClaimLease{Lease: lease.id}}}
-			_, _ = c.send(c.link.ctx, nil, Request{Ops: []*api.Op{op}})
+			_, _ = c.send(c.link.ctx, nil, Request{Ops: []*api.Op{op}, upkeep: true})
 			return
 		}
 		// A renewal counts when it arrives, so the next must not wait for the answer to this one.
 		if time.Since(heard) > renewEvery/4 { // Any write is one.
 			c.briefly(func(ctx context.Context) {
-				_, err := c.sendUnder(ctx, lease, Request{})
+				_, err := c.sendUnder(ctx, lease, Request{upkeep: true})
 				k.denied.Store(errors.Is(err, api.Code_DENIED))
 			})
 		}

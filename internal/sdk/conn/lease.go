@@ -122,6 +122,7 @@ func (l Lease) KeepPin(version uint64) (stop func() Lease) {
 
 // renewUntilLost returns for how long the lease had not been renewed when it was lost, or 0 if the context ends first.
 func (l Lease) renewUntilLost(ctx context.Context) time.Duration {
+	l.Conn = l.Conn.link.upkeeper
 	renewed := time.Now()
 	for retry.Sleep(ctx, max(l.Duration, time.Second)/4) {
 		sent := time.Now()
@@ -225,7 +226,7 @@ func (c *Conn) pinAfter(delay time.Duration, version uint64) *readPin {
 func (c *Conn) pinWhile(wanted context.Context, version uint64) (Lease, error) {
 	for {
 		try, cancel := context.WithTimeout(c.link.ctx, LeaseDuration)
-		pin, err := c.link.pinner.TakeLease(try, &api.TakeLease{Pin: true, Version: version}, LeaseDuration)
+		pin, err := c.link.upkeeper.TakeLease(try, &api.TakeLease{Pin: true, Version: version}, LeaseDuration)
 		cancel()
 		if !api.CodeOf(err).Transient() || c.link.ctx.Err() != nil || !retry.Sleep(wanted, time.Second) {
 			return pin, err

@@ -61,9 +61,9 @@ type link struct {
 	timeout   timeout
 	prober    prober
 	spare     spareCalls
-	// pinner sends the pins of reads. As a caller's own writes they would keep awaited one that it has given up, which
-	// could then follow its next.
-	pinner *Conn
+	// upkeeper sends renewals, and the pins of reads. As a caller's own writes they would keep awaited one that it has
+	// given up, which could then follow its next. They would also have the servers forget one that it means to repeat.
+	upkeeper *Conn
 	// These say that a server has been too busy, or too slow, in this round of dials. They belong to run.
 	turnedAway, timedOut bool
 
@@ -87,7 +87,7 @@ func newLink(config Options) *link {
 	l := &link{config: config, done: make(chan struct{}), changed: make(chan struct{}), hurry: make(chan struct{}, 1)}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.knocks.Store(uint64(rand.Uint32()))
-	l.pinner = newConn(l)
+	l.upkeeper = newConn(l)
 	l.oldPins.pins = map[uint64]*oldPin{}
 	for _, address := range config.Servers {
 		if !slices.Contains(l.servers, address) {

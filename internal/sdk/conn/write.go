@@ -23,6 +23,7 @@ type Request struct {
 	// Unfenced says that the write changes nothing that a lock may protect, so it is made even if one has been lost.
 	Unfenced bool
 
+	upkeep  bool   // The write is none of the caller's, and goes under the link's own identity.
 	instead func() // If it is set, the write is tentative, and this is done if it fails.
 }
 
@@ -75,6 +76,9 @@ type write struct {
 
 // send makes one write, under a fence unless that is nil.
 func (c *Conn) send(ctx context.Context, fence *api.Fence, r Request) (*api.Outcome, error) {
+	if r.upkeep {
+		c = c.link.upkeeper
+	}
 	m := &api.Write{Client: c.id[:], Ops: r.Ops, Fence: fence, Describe: r.Describe, ReadLease: ReadLeaseOf(ctx)}
 	m.Origin = originOf(ctx)
 	w := write{link: c.link, message: m, sequences: &c.sequences}
