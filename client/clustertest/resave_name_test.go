@@ -1,10 +1,16 @@
 package clustertest
 
 import (
+	"context"
 	"errors"
 	"testing"
 
+	"google.golang.org/grpc"
+
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/sdk/write"
+	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // A name is any bytes but a slash and NUL. This one is in Latin-1.
@@ -25,5 +31,40 @@ func TestKeptChangesGoToANameThatIsNotUTF8(t *testing.T) {
 	wantFile(t, c, path, []byte("one\ntwo\n"))
 	if info, err := c.Stat(ctx, path); err != nil || info.GetAttrs()["user.\xe9"] == nil {
 		t.Errorf("the attributes are %q: %v", info.GetAttrs(), err)
+	}
+}
+
+// restoredStream is a session whose hellos are those of a restore of its tree.
+type restoredStream struct{ grpc.ClientStream }
+
+func (s restoredStream) RecvMsg(m any) error {
+	err := s.ClientStream.RecvMsg(m)
+	if frame, isFrame := m.(*api.Responses); isFrame && frame.GetHello() != nil {
+		frame.Hello.Identity += "1"
+	}
+	return err
+}
+
+func TestAKeptSaveIsNotSentToARestoreOfItsTreeUnasked(t *testing.T) {
+	t.Parallel()
+	cluster, ctx, spool := servertest.Start(t, 1), t.Context(), t.TempDir()
+	live := cluster.Client()
+	trial := dialWith(t, cluster, func(c *client.Config) {
+		c.DialOptions = append(c.DialOptions, grpc.WithStreamInterceptor(func(
+			ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption,
+		) (grpc.ClientStream, error) {
+			stream, err := open(ctx, desc, conn, method, o...)
+			return restoredStream{stream}, err
+		}))
+	})
+	must(t)(live.Put(ctx, "/log", nil, client.PutOptions{}))
+	h := servertest.OpenFile(t, live, "/log")
+	ok(t, second(h.Append(ctx, []byte("new"))))
+	ok(t, second(h.Keep(spool, write.SaveOptions{Stage: api.Save_FINISHED})))
+	h.Close()
+	for want, c := range []*client.Client{trial, live} {
+		if saved, err := c.Internal().Files.ResaveAll(ctx, spool); saved != want || err != nil {
+			t.Fatalf("client %d has made %d saves: %v", want, saved, err)
+		}
 	}
 }

@@ -65,3 +65,6 @@ func (c *Conn) TreeIdentity() string {
 	id, identity := c.link.tree.names()
 	return cmp.Or(identity, id)
 }
+
+// IsTree reports whether a name is the TreeIdentity, or the Tree, which is all that an older release has recorded.
+func (c *Conn) IsTree(name string) bool { return name == c.TreeIdentity() || name == c.Tree() }

@@ -38,6 +38,8 @@ const (
 type record struct {
 	Format int    `json:"format"`
 	Tree   string `json:"tree"` // Mounts of several trees may share a directory.
+	// Identity tells the tree from the restores of its backups, which get the save only if a person asks for that.
+	Identity string `json:"identity,omitempty"`
 	// The file was at Path in the version Seen. That is 0 if there was no file yet.
 	Path rawName `json:"path"`
 	Seen uint64  `json:"seen,omitempty"`
@@ -170,7 +172,7 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 	h.renew()
 	b, w, ref := &h.base, &h.writer, h.ref()
 	kept := &keptFile{name: file.Name(), file: file, record: record{
-		Format: recordFormat, Tree: h.files.Conn.Tree(),
+		Format: recordFormat, Tree: h.files.Conn.Tree(), Identity: h.files.Conn.TreeIdentity(),
 		Path: rawName(ref.Path), Seen: ref.Version, ID: ref.Id, Born: b.Entry.GetBorn(),
 		Size: b.size, Base: h.seen, BaseContent: h.seenContent,
 		Writer: w.name, Last: w.last, Edited: w.edited, Since: w.since,

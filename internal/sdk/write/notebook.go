@@ -116,7 +116,7 @@ func (h *Handle) note() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	encoded, _ := json.Marshal(note{h.files.Conn.Tree(), finish}) // It cannot fail.
+	encoded, _ := json.Marshal(note{h.files.Conn.TreeIdentity(), finish}) // It cannot fail.
 	if len(encoded) >= slotSize {
 		return nil, api.Errorf(api.Code_INVALID, "", "the path is too long for a note")
 	}
@@ -223,7 +223,7 @@ func (f *Files) finishNotedIn(ctx context.Context, name string) (finished int, e
 			if notes.Decode(&n) != nil {
 				break // The rest was erased, or cut short by a crash.
 			}
-			if n.Tree != f.Conn.Tree() {
+			if !f.Conn.IsTree(n.Tree) {
 				return 0, nil
 			}
 			if err := proto.Unmarshal(n.Finish, &finish); err != nil {
