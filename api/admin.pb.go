@@ -317,6 +317,7 @@ type ServerStatus struct {
 	Damage            []*DamagedBlock   `protobuf:"bytes,23,rep,name=damage" json:"damage,omitempty"`                                                   // Reads on this server have met these in the last hour. There are 16 at most.
 	StoppedByRecovery bool              `protobuf:"varint,37,opt,name=stopped_by_recovery,json=stoppedByRecovery" json:"stopped_by_recovery,omitempty"` // It has seen the marker that `coppice recover` leaves, and serves no more.
 	RolledBack        string            `protobuf:"bytes,38,opt,name=rolled_back,json=rolledBack" json:"rolled_back,omitempty"`                         // This shows that the register has gone back in time, so that the server serves no more.
+	SkippedWrites     string            `protobuf:"bytes,39,opt,name=skipped_writes,json=skippedWrites" json:"skipped_writes,omitempty"`                // A version with this name keeps writes that needed a damaged block.
 	FailedSaves       []*FailedSaves    `protobuf:"bytes,45,rep,name=failed_saves,json=failedSaves" json:"failed_saves,omitempty"`                      // Only an administrator of "/" is told these.
 	Tokens            []*TokenUsage     `protobuf:"bytes,50,rep,name=tokens" json:"tokens,omitempty"`                                                   // The admin of "/" is told of 256 at most, and any other token of itself.
 	ExpiringTokens    uint32            `protobuf:"varint,90,opt,name=expiring_tokens,json=expiringTokens" json:"expiring_tokens,omitempty"`            // So many that are in use on this server are near their end.
@@ -532,6 +533,13 @@ func (x *ServerStatus) GetStoppedByRecovery() bool {
 func (x *ServerStatus) GetRolledBack() string {
 	if x != nil {
 		return x.RolledBack
+	}
+	return ""
+}
+
+func (x *ServerStatus) GetSkippedWrites() string {
+	if x != nil {
+		return x.SkippedWrites
 	}
 	return ""
 }
@@ -2132,8 +2140,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bUpgraded\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\"\x0f\n" +
-	"\rStatusRequest\"\xf6\n" +
-	"\n" +
+	"\rStatusRequest\"\x9d\v\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\tR\tcommitter\x12\x1e\n" +
@@ -2163,7 +2170,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06damage\x18\x17 \x03(\v2\x15.coppice.DamagedBlockR\x06damage\x12.\n" +
 	"\x13stopped_by_recovery\x18% \x01(\bR\x11stoppedByRecovery\x12\x1f\n" +
 	"\vrolled_back\x18& \x01(\tR\n" +
-	"rolledBack\x127\n" +
+	"rolledBack\x12%\n" +
+	"\x0eskipped_writes\x18' \x01(\tR\rskippedWrites\x127\n" +
 	"\ffailed_saves\x18- \x03(\v2\x14.coppice.FailedSavesR\vfailedSaves\x12+\n" +
 	"\x06tokens\x182 \x03(\v2\x13.coppice.TokenUsageR\x06tokens\x12'\n" +
 	"\x0fexpiring_tokens\x18Z \x01(\rR\x0eexpiringTokens\x12\x14\n" +

@@ -62,7 +62,11 @@ func (p *printer) printDiscarded(d *api.Discarded) {
 		p.print(fieldsOf(loss.ProtoReflect()), "damaged  %s, with names from %s to %s", loss.GetBlock(), from, before)
 	}
 	end := "nothing was changed"
-	if d.GetVersion() != 0 {
+	switch {
+	case d.GetVersion() == 0:
+	case d.GetFiles()+d.GetDirectories() == 0:
+		end = "the directory is whole again"
+	default:
 		end = "the directory as it was is in the trash"
 	}
 	if d.GetRescued() > 0 {

@@ -8,6 +8,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit"
@@ -33,7 +34,9 @@ func (s *Server) Discard(ctx context.Context, req *api.DiscardRequest) (*api.Dis
 		return nil, err
 	}
 	stored := fsck.Source(ctx, s.checkConfig(ctx, t), req.GetTimeoutMs())
-	salvaged, report, err := t.salvage(ctx, stored, v, path)
+	r := t.recaller(ctx, t.rescuer(ctx, stored))
+	r.confirm = func(missing []block.Ref) error { return wantLost(stored, missing) }
+	salvaged, report, err := t.salvage(ctx, stored, r, v, path)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +47,7 @@ func (s *Server) Discard(ctx context.Context, req *api.DiscardRequest) (*api.Dis
 			return nil, err
 		}
 		v = &mended.Version
-		salvaged, report, err = t.salvage(ctx, stored, v, path)
+		salvaged, report, err = t.salvage(ctx, stored, r, v, path)
 		if err != nil {
 			return nil, err
 		}
@@ -57,7 +60,7 @@ func (s *Server) Discard(ctx context.Context, req *api.DiscardRequest) (*api.Dis
 	}
 	ctx, cancel := s.whileThereIsRoom(ctx)
 	defer cancel()
-	report.Version, err = t.replaceDirectory(ctx, v, path, salvaged)
+	report.Version, err = t.replaceDirectory(ctx, v, path, salvaged, r.names)
 	if err != nil && ctx.Err() != nil {
 		return nil, api.Errorf(api.Code_UNKNOWN, path, "%v", context.Cause(ctx))
 	}
@@ -97,7 +100,9 @@ func (t *core) checkNotWritten(ctx context.Context, stored block.Source, v *comm
 }
 
 // salvage returns the directory at path in v without what is lost, and says what that is.
-func (t *core) salvage(ctx context.Context, stored block.Source, v *commitlog.Version, path string) (*namespace.Entry, *api.Discarded, error) {
+func (t *core) salvage(
+	ctx context.Context, stored block.Source, r *recaller, v *commitlog.Version, path string,
+) (*namespace.Entry, *api.Discarded, error) {
 	dir, err := t.streamingReader(ctx).Lookup(v.Root, path)
 	if err != nil {
 		return nil, nil, err
@@ -109,22 +114,25 @@ func (t *core) salvage(ctx context.Context, stored block.Source, v *commitlog.Ve
 		return nil, nil, err
 	}
 	source := t.rescuer(ctx, stored)
-	salvaged, losses, err := namespace.NewReader(source).Salvage(dir.Entry)
+	salvaged, err := namespace.NewReader(source).Salvage(dir.Entry, r.recall)
 	if err != nil {
 		return nil, nil, t.replica.Explain(ctx, v.Number, err)
 	}
+	losses := salvaged.Losses
 	report := &api.Discarded{
 		Blocks: uint64(len(losses)), Bytes: dir.Size - salvaged.Size, Files: dir.Files - salvaged.Files, Directories: dir.Dirs - salvaged.Dirs,
-		Rescued: source.count,
+		Rescued: source.count + uint64(salvaged.Recalled),
 	}
 	for _, loss := range losses[:min(len(losses), maxListedLosses)] {
 		lost := "what was written to a damaged or missing block, or taken from one, since the last checkpoint"
-		if loss.Ref != nil {
+		if loss.Placeholder != nil {
+			lost = "the writes that are kept by the version " + commitlog.SkippedName(loss.Placeholder.Version)
+		} else if loss.Ref != nil {
 			lost = loss.Ref.String()
 		}
 		report.Losses = append(report.Losses, &api.Loss{Block: lost, From: loss.From, Before: loss.Before})
 	}
-	return salvaged, report, nil
+	return salvaged.Entry, report, nil
 }
 
 // wantLost gives the store its chance to show the blocks that a replay has not waited for.
@@ -173,8 +181,9 @@ func (r *rescuer) Load(ref *block.Ref, decode block.Decoder) (any, error) {
 // Rescued implements btree.Rescuer.
 func (r *rescuer) Rescued(ref *block.Ref) bool { return ref == r.last }
 
-// replaceDirectory puts dir, which was made from the one at path in version v, in its place. It is refused if that has changed since.
-func (t *core) replaceDirectory(ctx context.Context, v *commitlog.Version, path string, dir *namespace.Entry) (uint64, error) {
+// replaceDirectory puts dir, which was made from the one at path in version v, in its place.
+// It is refused if that has changed since, or if one of some rows is not as expected.
+func (t *core) replaceDirectory(ctx context.Context, v *commitlog.Version, path string, dir *namespace.Entry, expect []catalog.Change) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, externalLease*time.Second)
 	defer cancel()
 	external := &commit.ExternalSubtree{Version: v.Number, Base: v.Base}
@@ -184,5 +193,8 @@ func (t *core) replaceDirectory(ctx context.Context, v *commitlog.Version, path 
 	replace := &api.Copy{From: path, To: path, At: &api.At{Which: &api.At_Number{Number: v.Number}}, Replace: true, Seen: v.Number}
 	replace.Force = true // No writer was there in version v, and a new one would have changed it.
 	req := &commit.Request{Who: commit.Discarder, Externals: []*commit.ExternalSubtree{external}}
+	if len(expect) > 0 {
+		req.Amendment = &commit.Amendment{Expect: commit.RowsOf(expect...)}
+	}
 	return t.insist(ctx, req, &api.Op{Op: &api.Op_Copy{Copy: replace}})
 }

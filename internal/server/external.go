@@ -99,8 +99,13 @@ func (t *core) externalSource(ctx context.Context, req *commit.Request, op *api.
 			return nil, nil, denial
 		}
 	}
-	if item.Entry != nil && item.Entry.Unknown() != nil {
-		return nil, nil, item.Entry.Unknown()
+	r := t.recaller(ctx, t.log.BlockStore.Source(ctx))
+	item, err = r.knownItem(item)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, kept := range r.replayed {
+		s = kept // It is this version that the collector must have spared.
 	}
 	if item.Entry == nil || !restores && (!item.Entry.IsDraft() || item.Who != req.GetWho()) {
 		return nil, nil, api.Errorf(api.Code_NOT_FOUND, name, "it is not in the trash")

@@ -149,6 +149,7 @@ type core struct {
 
 	lockWaiters rowWaiters
 	touched     touchedPaths
+	keptTails   keptTails
 	history     atomic.Pointer[knownHistory]
 	gaps        atomic.Pointer[knownGaps]
 }
@@ -264,6 +265,7 @@ func (s *Server) writeUntilStopped(ctx context.Context, t *core, once objstore.S
 		wg.Go(func() { s.commitWhileFit(ctx, t.committer) })
 		wg.Go(func() { t.collector.Run(ctx) })
 		wg.Go(func() { t.mender.Run(ctx) })
+		wg.Go(func() { s.keepRefilling(ctx, t) })
 		wg.Go(func() { s.lengthenRetention(ctx, t) })
 		wg.Go(func() { s.keepSpace(ctx, t, once) })
 	})

@@ -55,15 +55,18 @@ func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashS
 			want.From = start.ID
 		}
 	}
-	seen := 0
+	seen, recaller := 0, t.recaller(ctx, t.log.BlockStore.Source(ctx))
 	for item, err := range reader.Scan(state.Trash, want) {
 		if err != nil {
 			return err
 		}
-		if api.Within(item.Path, dir) && item.TimeMs >= req.GetSinceMs() {
-			if err := item.Entry.Unknown(); err != nil {
+		if (api.Within(item.Path, dir) || req.GetHolders() && api.Within(dir, item.Path)) && item.TimeMs >= req.GetSinceMs() {
+			item, err = recaller.knownItem(item)
+			if err != nil {
 				return api.Errorf(api.CodeOf(err), "", "item %s of the trash: %s", item.ID, api.AsError(err).GetDetail())
 			}
+		}
+		if api.Within(item.Path, dir) && item.TimeMs >= req.GetSinceMs() {
 			if err := send(describeTrashed(item)); err != nil {
 				return err
 			}
@@ -86,9 +89,6 @@ func (s *Server) ListTrash(req *api.ListTrashRequest, stream api.Tree_ListTrashS
 // sendIfHolder sends an item from above a path if it took that path with it. A token that may not read the path must
 // not learn whether it existed, so there every item counts, and the gate leaves what the token may know of it.
 func (t *core) sendIfHolder(ctx context.Context, item trash.Item, path string, send func(*api.TrashItem) error) error {
-	if err := item.Entry.Unknown(); err != nil {
-		return err
-	}
 	holder := describeTrashed(item)
 	if !access.From(ctx).MayRead(path) {
 		return send(holder)

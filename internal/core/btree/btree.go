@@ -95,7 +95,7 @@ func (r Reader[V]) load(t Tree[V]) (*node[V], error) {
 	if !ok {
 		return nil, t.ref.Corrupt("not a node of this tree")
 	}
-	return n, nil
+	return n, n.unknown
 }
 
 // Get returns the value of key.

@@ -16,6 +16,8 @@ type Checkpointer[V any] struct {
 	Append func(b []byte, value V) ([]byte, error)
 	// Cold, unless nil, is where compaction reads. It needs many leaves that no edit has, so it is worth some waiting.
 	Cold block.Source
+	// Placeholders has what to write for an Unknown node. Any other fails the checkpoint.
+	Placeholders map[Tree[V]]*Placeholder
 
 	spare   [][]byte
 	written int // This counts the bytes of the nodes so far.
@@ -39,6 +41,10 @@ func (f *Checkpointer[V]) checkpoint(t Tree[V]) (Tree[V], error) {
 	n := t.node
 	if n == nil {
 		return t, nil
+	}
+	if p := f.Placeholders[t]; p != nil {
+		// Its count is not known, so no search may pass it by.
+		return Tree[V]{ref: f.Writer.Add(p.append(nil)), count: 1}, nil
 	}
 	if n.unknown != nil {
 		return t, n.unknown

@@ -105,7 +105,7 @@ func (n *node[V]) finalize() *node[V] {
 		if i < len(n.keys) {
 			leafParent.keys = append(leafParent.keys, n.keys[i])
 		}
-		if leafParent.children = append(leafParent.children, leaf); leaf.node != nil {
+		if leafParent.children = append(leafParent.children, leaf); leaf.node != nil && leaf.node.unknown == nil {
 			leafParent.insertBuffer.fingerprints = append(leafParent.insertBuffer.fingerprints, Fingerprints(leaf.node.keys))
 		} else {
 			leafParent.insertBuffer.fingerprints = append(leafParent.insertBuffer.fingerprints, old.fingerprints[i])

@@ -34,6 +34,9 @@ func NewFormat[V any](fanout int, decodeValues func(*codec.Reader, []V) int) *Fo
 	return &Format[V]{Fanout: fanout, decode: func(data string) (any, int, error) {
 		in := codec.NewReader(data)
 		n := &node[V]{height: in.Byte()}
+		if n.height == placeholderTag {
+			return &node[V]{unknown: decodePlaceholder(in)}, int(unsafe.Sizeof(*n)), in.Close()
+		}
 		n.keys = decodeKeys(in)
 		weight := int(unsafe.Sizeof(*n)) + len(n.keys)*int(unsafe.Sizeof(Key{})+unsafe.Sizeof(Tree[V]{}))
 		switch {

@@ -6,10 +6,11 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 )
 
-// Loss is a damaged node or, if it has no Ref, an Unknown one. Its keys were at least From, and less than Before unless that is empty.
+// Loss is a damaged node, a Placeholder or, if it has no Ref, an Unknown one. Its keys were at least From, and less than Before unless that is empty.
 type Loss struct {
 	Ref          *block.Ref
 	From, Before string
+	Placeholder  *Placeholder
 }
 
 // A Rescuer is a Source that may yield blocks which the store has lost. Prune has those nodes written anew.
@@ -37,12 +38,16 @@ func (p *pruner[V]) prune(t Tree[V], from, before string) (Tree[V], error) {
 		return t, nil
 	}
 	n, err := p.load(t)
+	if stored := AsPlaceholder(err); stored != nil && !t.Dirty() {
+		p.losses = append(p.losses, Loss{t.ref, stored.From, stored.Before, stored})
+		return Tree[V]{}, nil
+	}
 	if err != nil && t.Dirty() && len(n.keys) == 1 {
 		from = n.keys[0].Text
 		before = from + "\x00"
 	}
 	if err != nil && (t.Dirty() || t.ref.Blamed(err)) {
-		p.losses = append(p.losses, Loss{t.ref, from, before})
+		p.losses = append(p.losses, Loss{Ref: t.ref, From: from, Before: before})
 		return Tree[V]{}, nil
 	}
 	if err != nil {
@@ -61,13 +66,7 @@ func (p *pruner[V]) prune(t Tree[V], from, before string) (Tree[V], error) {
 	p.Prefetch(n.children)
 	children := make([]Tree[V], len(n.children))
 	for i, child := range n.children {
-		childFrom, childBefore := from, before // These are all that is known of a loose leaf.
-		if i > 0 && i < len(n.keys) {
-			childFrom = n.keys[i].Text
-		}
-		if i+1 < len(n.keys) {
-			childBefore = n.keys[i+1].Text
-		}
+		childFrom, childBefore := n.boundsOf(i, from, before)
 		children[i], err = p.prune(child, childFrom, childBefore)
 		if err != nil {
 			return t, err

@@ -3,7 +3,7 @@ package btree
 import "slices"
 
 // Unknown returns a tree whose keys are not known. Every read, edit or checkpoint that comes to it fails with why.
-// It exists in memory only. No two are the Same, since they may stand for different keys.
+// It can be stored only as a Placeholder. No two are the Same, since they may stand for different keys.
 func Unknown[V any](why error) Tree[V] { return unknown[V](0, why) }
 
 func unknown[V any](height uint8, why error) Tree[V] {

@@ -30,6 +30,8 @@ var (
 	NamedTrees = Table[*NamedTree]{"v"} // Ascending, of a version that was named
 	NewNames   = Table[*NewName]{"o"}   // Ascending, of a named version that has yet to get a row in NamedTrees
 
+	Waiting = Table[*api.Ref]{"P"} // ChangeKey of a version and a serial number; the directory has placeholders
+
 	ExpiryRules     = Table[*ExpiryRule]{"x"}   // the directory's path
 	Imports         = Table[*Import]{"i"}       // the path imported to, a NUL, and the end of the span
 	Backups         = Table[*BackupLeases]{"b"} // SingleBackups or FollowedBackups

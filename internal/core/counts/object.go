@@ -130,6 +130,9 @@ func ParseNode(ref block.Ref, data string) (Node, error) {
 		return n, err
 	}
 	decoded, err := namespace.NewReader(loaded(data)).Root(btree.At[*namespace.Entry](&ref))
+	if btree.AsPlaceholder(err) != nil {
+		return n, nil // A named version keeps what it stands for.
+	}
 	if err != nil {
 		return n, err
 	}

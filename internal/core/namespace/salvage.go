@@ -1,22 +1,45 @@
 package namespace
 
-import "github.com/coppicefs/coppice/internal/core/btree"
+import (
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/btree"
+)
 
-// Salvage returns a directory without the entries that its damaged blocks held, and with totals to match.
-// It reads all of that directory, and nothing of its subdirectories.
-func (r Reader) Salvage(dir *Entry) (*Entry, []btree.Loss, error) {
+// Salvaged is a directory without the entries that are lost, and with totals to match.
+type Salvaged struct {
+	*Entry
+	Losses   []btree.Loss
+	Recalled int // So many placeholders have given way to their entries.
+}
+
+// Salvage returns what can be saved of a directory. It reads all of that, and nothing of its subdirectories.
+func (r Reader) Salvage(dir *Entry, recall Recall) (Salvaged, error) {
 	var totals Totals
 	children, losses, err := r.Prune(dir.Children, func(e *Entry) { totals = totals.Plus(e.Totals()) })
 	if err != nil {
-		return nil, nil, err
+		return Salvaged{}, err
 	}
-	salvaged := *dir
-	salvaged.Children = children
-	salvaged.Size = totals.Bytes
-	salvaged.Files = totals.Files
-	salvaged.Dirs = totals.Dirs
-	salvaged.Open = totals.Open
-	return &salvaged, losses, nil
+	s := Salvaged{Entry: new(*dir)}
+	r.Source = remembering{r.Source, map[block.Hash]any{}}
+	for _, loss := range losses {
+		if loss.Placeholder == nil {
+			s.Losses = append(s.Losses, loss)
+			continue
+		}
+		refilled, added, err := r.refill(dir, children, loss.Placeholder, recall)
+		switch {
+		case block.Unreadable(err):
+			s.Losses = append(s.Losses, loss)
+		case err != nil:
+			return Salvaged{}, err
+		default:
+			children, totals = refilled, totals.Plus(added)
+			s.Recalled++
+		}
+	}
+	s.Children = children
+	s.Size, s.Files, s.Dirs, s.Open = totals.Bytes, totals.Files, totals.Dirs, totals.Open
+	return s, nil
 }
 
 // Mend puts a salvage of the directory at path in its place, unless that has changed since the version seen.
@@ -31,7 +54,8 @@ func (e *Editor) Mend(path string, seen uint64, salvaged *Entry) (Effect, error)
 	}
 	mended := e.updated(salvaged, salvaged)
 	mended.nextGeneration()
-	c := Change{Type: Put, Path: path, Entry: mended, Trash: true, Before: at.entry.Totals(), After: mended.Totals()}
+	c := Change{Type: Put, Path: path, Entry: mended, Before: at.entry.Totals(), After: mended.Totals()}
+	c.Trash = c.Before != c.After
 	e.linkFor(&c, at, mended)
 	return Effect{Change: c, Displaced: at.entry}, nil
 }

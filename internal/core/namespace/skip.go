@@ -10,7 +10,7 @@ package namespace
 // Invariants:
 //   - Whatever can be read in such a tree is what a server that has the block reads in the same version.
 //     That is why a change records totals: nothing else above the damaged block depends on what it held.
-//   - What is unknown is never written out. The log still has the change, so a replay with a good copy of the block loses nothing.
+//   - What is unknown is written out only as a placeholder, which fails likewise. The log still has the change, so a replay with a good copy of the block loses nothing.
 
 import (
 	"strings"
@@ -94,8 +94,11 @@ func unknownEntry(t Totals, why error) *Entry {
 
 // Unknown returns why nothing is known of an item of the trash but its totals, or nil for any other entry.
 func (e *Entry) Unknown() error {
-	if e.Attached != 0 || !e.Children.Dirty() {
+	if e.Attached != 0 || e.Children.Empty() {
 		return nil
+	}
+	if !e.Children.Dirty() {
+		return api.Errorf(api.Code_CORRUPT, "", "it came out of a damaged or missing block")
 	}
 	_, err := NewReader(nil).Root(e.Children)
 	return err

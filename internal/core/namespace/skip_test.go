@@ -10,6 +10,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/btree"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
 )
@@ -110,6 +111,111 @@ func TestSkippingGivesNoWrongAnswer(t *testing.T) {
 	}
 	if skipped < *skipSeeds || answered < 1000**skipSeeds {
 		t.Errorf("only %d changes were skipped, and %d lookups answered after one", skipped, answered)
+	}
+}
+
+// A server that lacks blocks makes a checkpoint with placeholders, and goes on committing. Then the blocks come back.
+func TestPlaceholdersGiveWayToExactlyWhatWasSkipped(t *testing.T) {
+	recalled := 0
+	for seed := range uint64(*skipSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			rng := rand.New(rand.NewPCG(seed, 2))
+			h := drawSkipHistory(t, rng)
+			last := h.checkpoints
+			p := newSkipper(t, h, rottenUntil{rotten{h.blocks, uint8(4 + rng.IntN(20))}, last})
+			for range 60 {
+				p.step(drawSkipOp(rng), false)
+			}
+			kept, damaged := h.Freeze(), p.Freeze()
+			var meanwhile []namespace.Effect // These are committed while the checkpoint is written.
+			for range 20 {
+				meanwhile = append(meanwhile, p.commitOnBoth(drawSkipOp(rng)))
+			}
+			p.Reset(p.withPlaceholders(damaged))
+			for i, effect := range meanwhile {
+				if version := h.version - uint64(len(meanwhile)-1-i); effect.Type != 0 {
+					p.Begin(version, int64(version)*1000)
+					_, err := p.Replay(&effect.Change)
+					must(t, err)
+				}
+			}
+			for range 200 {
+				p.commitOnBoth(drawSkipOp(rng))
+				if rng.IntN(20) == 0 {
+					p.Reset(p.withPlaceholders(p.Freeze()))
+				}
+			}
+			p.step(drawSkipOp(rng), true)
+
+			recall := func(p *btree.Placeholder) (*namespace.Entry, error) {
+				recalled++
+				found, err := h.Lookup(kept, p.Path)
+				return found.Entry, err
+			}
+			wantRefilled(t, h, p.Freeze(), h.Freeze(), recall)
+		})
+	}
+	if recalled < *skipSeeds {
+		t.Errorf("only %d placeholders were recalled", recalled)
+	}
+}
+
+// rottenUntil spares the packs after a number.
+type rottenUntil struct {
+	rotten
+	last uint64
+}
+
+func (r rottenUntil) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	if ref.Pack.Number > r.last {
+		return r.Source.Load(ref, decode)
+	}
+	return r.rotten.Load(ref, decode)
+}
+
+// commitOnBoth makes one version, with op if the skipper can do that.
+func (p *skipper) commitOnBoth(op *api.Op) namespace.Effect {
+	p.h.next()
+	p.Freeze()
+	p.Begin(p.h.version, int64(p.h.version)*1000)
+	if namespace.Check(op) != nil {
+		return namespace.Effect{}
+	}
+	effect, err := p.Do(op)
+	if err == nil {
+		_, err = p.h.Do(op)
+		must(p.t, err)
+	}
+	return effect
+}
+
+func (p *skipper) withPlaceholders(root *namespace.Entry) *namespace.Entry {
+	placeholders := namespace.NewPlaceholders()
+	placeholders.Add(root, 1, "/")
+	p.h.checkpoints++
+	w := block.NewWriter(block.PackID{Number: p.h.checkpoints}, p.h.blocks.Store)
+	f := namespace.NewCheckpointer(p.Reader, w, w)
+	f.Use(placeholders)
+	stored, err := f.Checkpoint(root)
+	must(p.t, err)
+	w.Flush()
+	return &stored
+}
+
+func wantRefilled(t *testing.T, h *history, got, want *namespace.Entry, recall namespace.Recall) {
+	salvaged, err := h.Salvage(got, recall)
+	must(t, err)
+	have, all := h.list(salvaged.Entry, namespace.Listing{}), h.list(want, namespace.Listing{})
+	if len(salvaged.Losses) > 0 || picture(salvaged.Entry) != picture(want) || len(have) != len(all) {
+		t.Fatalf("a directory is %s without %v, want %s", picture(salvaged.Entry), salvaged.Losses, picture(want))
+	}
+	for i, e := range have {
+		if e.Name != all[i].Name || picture(e.Entry) != picture(all[i].Entry) {
+			t.Fatalf("%s is %s, want %s as %s", e.Name, picture(e.Entry), all[i].Name, picture(all[i].Entry))
+		}
+		if e.IsDir() {
+			wantRefilled(t, h, e.Entry, all[i].Entry, recall)
+		}
 	}
 }
 
@@ -268,8 +374,9 @@ func (p *skipper) checkWritingOut() {
 		if _, why := dir.FindUnknown(path); corrupt(err) != corrupt(why) {
 			p.t.Fatalf("a checkpoint of %s gives %v, and what is unknown there is %v", path, err, why)
 		}
-		salvaged, _, err := p.Salvage(dir.Entry)
+		saved, err := p.Salvage(dir.Entry, nil)
 		must(p.t, err)
+		salvaged := saved.Entry
 		if _, why := salvaged.FindUnknown(path); why == nil {
 			files := len(p.h.list(salvaged, namespace.Listing{}))
 			salvaged = p.h.checkpointed(salvaged)

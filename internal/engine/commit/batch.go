@@ -67,6 +67,7 @@ func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *co
 		for _, id := range c.Checkpoint.Unremoved {
 			b.draft.Untrash(trash.Removal{ID: id})
 		}
+		err = cmp.Or(err, b.draft.Set(c.Checkpoint.Rows...))
 	}
 	b.source.Source = b.baseBlocks // from here on, a request that would wait is set aside
 	return b, err

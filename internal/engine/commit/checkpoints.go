@@ -10,6 +10,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -24,6 +25,8 @@ type checkpoints struct {
 	writing  time.Time // This is when the first commit of the checkpoint being written was made, or zero.
 	damage   string    // This is the Damage that was logged last.
 	ration   ration
+	// placeholdersAt is the number of the empty commit whose checkpoint is to have placeholders, until that has begun.
+	placeholdersAt uint64
 
 	// These describe the commits that no checkpoint has begun on. One that changes nothing does not count.
 	first   time.Time   // This is when the first was made, or zero if there is none.
@@ -61,7 +64,7 @@ func (seq *sequencer) tendCheckpoints(ctx context.Context) <-chan time.Time {
 	filling := seq.cfg.tailFill(head) >= checkpointAt // Commits that change nothing fill the tail too.
 	switch {
 	case cp.busy:
-	case head.NeedsReload():
+	case head.NeedsReload() && head.Number != cp.placeholdersAt:
 		if head.Damage != nil {
 			seq.reportDamage(head.Damage)
 			seq.giveWayOnce(ctx)
@@ -131,10 +134,17 @@ func (seq *sequencer) checkpoint(ctx context.Context, s *commitlog.State, replie
 	began := time.Now()
 	packer := seq.cfg.Log.NewPacker(ctx, block.WriteLease{Number: s.Number, Nonce: seq.epoch.Nonce})
 	packer.PutFailed = seq.checkpointFailed
+	var rows []catalog.Change
+	if kept := s.Number - 1; s.Damage != nil {
+		seq.cfg.Logger.Warn("checkpoints go on without the writes that need a damaged block", "kept_by", commitlog.SkippedName(kept))
+		packer.Placeholders = s.Placeholders(kept)
+		rows = append(commitlog.KeepSkipped(kept, s.TimeMs), commitlog.WaitingRows(packer.Placeholders)...)
+	}
 	checkpoint, err := packer.CheckpointState(ctx, s, replies)
 	if putErr := packer.Wait(); err != nil || putErr != nil {
 		return errors.Join(err, putErr)
 	}
+	checkpoint.Rows = rows
 	if _, err := seq.cfg.Replica.AtLeast(ctx, s.Number); err != nil {
 		return err
 	}
@@ -167,12 +177,18 @@ func (seq *sequencer) reload(ctx context.Context, from *commitlog.State) {
 
 // adopt makes a reloaded state the head, once it has had the last few commits.
 // The loop must not wait for a block, so if those need one the reload goes on beside it.
-func (seq *sequencer) adopt(ctx context.Context, reloaded *commitlog.State) {
+// It reports whether a damaged block has been waited for long enough, so that the next commit must be an empty one.
+func (seq *sequencer) adopt(ctx context.Context, reloaded *commitlog.State) bool {
 	s, err := seq.cfg.Log.CatchUpAtOnce(reloaded, seq.head.Load())
 	if err != nil {
 		seq.reload(ctx, reloaded)
-		return
+		return false
 	}
 	seq.checkpoints.busy = false
 	seq.setHead(s)
+	if s.Damage == nil || s.Base != s.Checkpoint.Number || seq.cfg.tailFill(s) < placeholdersAt {
+		return false
+	}
+	seq.checkpoints.placeholdersAt = s.Number + 1
+	return true
 }

@@ -304,6 +304,12 @@ func (c *Committer) takeOver(ctx context.Context) (*sequencer, error) {
 	if head.Head != root.Head {
 		return nil, errOutrun
 	}
+	if head.PrecedesPlaceholders() {
+		head, err = c.cfg.Log.Mend(ctx, head)
+		if err != nil {
+			return nil, errors.Join(context.Cause(ctx), err)
+		}
+	}
 	replyCache, err := c.cfg.Log.ReplyCache(ctx, head, commitlog.ReplyLimits{Age: c.cfg.Memory, Bytes: c.cfg.MaxReplyBytes})
 	if err != nil {
 		return nil, errors.Join(context.Cause(ctx), err)

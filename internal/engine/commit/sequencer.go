@@ -114,7 +114,9 @@ func (seq *sequencer) loop(ctx context.Context) error {
 			seq.health.reset()
 			err = seq.commit(ctx, pace, checkpoint)
 		case s := <-seq.checkpoints.reloaded:
-			seq.adopt(ctx, s)
+			if emptyCommitDue := seq.adopt(ctx, s); emptyCommitDue {
+				err = seq.commit(ctx, pace, nil)
+			}
 		case loaded := <-seq.loadedReplies:
 			seq.mergeReplies(loaded)
 		case <-due:
@@ -155,7 +157,9 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 		return err
 	}
 	seq.leases.BeginBatch()
-	if b.fillWithWaiting(seq.admit(head, seq.queue.takeWaiting())) {
+	if c.Number == seq.checkpoints.placeholdersAt {
+		b.housekeeping = true
+	} else if b.fillWithWaiting(seq.admit(head, seq.queue.takeWaiting())) {
 		b.fillInOrder(seq.admit(head, seq.queue.take(seq.cfg.MaxBatch)))
 	}
 	b.close()

@@ -121,10 +121,11 @@ func TestASkippedMoveSparesTheLaterWritesBesideIt(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			salvaged, losses, err := b.Reader().Salvage(dir.Entry)
+			salvaged, err := b.Reader().Salvage(dir.Entry, nil)
 			if err != nil {
 				t.Fatal(err)
 			}
+			losses := salvaged.Losses
 			if lost := dir.Files - salvaged.Files; lost != 1 || len(losses) != 1 || losses[0].From != "moved" {
 				t.Errorf("beside %d files, a discard would give up %d, in %+v", files, lost, losses)
 			}

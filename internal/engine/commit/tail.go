@@ -9,8 +9,8 @@ package commit
 //
 // The commit that announces a checkpoint is never held back, since it is what empties the tail.
 //
-// While a damaged block keeps checkpoints from being made, the room beyond slowAt is kept for the writes that give up what was lost.
-// A backup may take some of it for its lease.
+// If the tail changes a damaged block, checkpoints wait for a good copy until placeholdersAt, and then do without.
+// Should that fail too, the room beyond slowAt is kept for the writes that give up what was lost, and for a backup's lease.
 
 import (
 	"slices"
@@ -23,9 +23,10 @@ import (
 )
 
 const (
-	checkpointAt = 0.3
-	slowAt       = 0.75
-	backupsUntil = 0.9
+	checkpointAt   = 0.3
+	placeholdersAt = 0.5
+	slowAt         = 0.75
+	backupsUntil   = 0.9
 	// maxPause is the time between commits when the tail is all but full.
 	maxPause = 2 * time.Second
 )

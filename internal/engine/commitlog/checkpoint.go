@@ -39,6 +39,8 @@ type Checkpoint struct {
 	// Unremoved are the items that have been restored or discarded, but that Trash may still hold, because a node could not
 	// be read. They are not stored here: the commit that announces the checkpoint removes them again, and is in its tail.
 	Unremoved []trash.ID
+	// Rows are not stored here either. That commit sets them, if the checkpoint has placeholders.
+	Rows []catalog.Change
 }
 
 // Pack is a pack and its size.
@@ -129,6 +131,8 @@ type Packer struct {
 	Packs []Pack // so far
 	// PutFailed, if it is set, hears of each PUT that fails, and the PUT is then repeated until it succeeds or the context ends.
 	PutFailed func(error)
+	// Placeholders, if it is set, lets CheckpointState write out a state that has Damage.
+	Placeholders *namespace.Placeholders
 
 	writeLease block.WriteLease
 	blockStore *blockstore.Store
@@ -226,6 +230,7 @@ func (p *Packer) checkpointTree(ctx context.Context, s *State) (namespace.Entry,
 	ctx, cancel := context.WithTimeout(ctx, compactTimeout)
 	defer cancel()
 	for _, lane := range lanes {
+		lane.Use(p.Placeholders)
 		lane.CompactFrom(p.blockStore.Scan(ctx, compactTimeout))
 	}
 	if len(lanes) > 1 {

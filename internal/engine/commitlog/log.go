@@ -211,7 +211,9 @@ func (l Log) Reload(ctx context.Context, s *State, latest func() *State) (_ *Sta
 	case s != nil:
 		s, err = l.CatchUp(ctx, s, latest())
 	case latest().Damage != nil:
-		retry.Sleep(ctx, mendPause)
+		if now := latest(); now.Base == now.Checkpoint.Number {
+			retry.Sleep(ctx, mendPause)
+		}
 		s, err = l.Mend(ctx, latest())
 	default:
 		s, err = l.Start(ctx, latest().Checkpoint)

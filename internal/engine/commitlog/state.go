@@ -22,7 +22,7 @@ type Version struct {
 	// Scope is all that may be read of it. The directories that lead there are right but for their entries and totals.
 	Scope catalog.Scope
 	// Damage is set if a replay has skipped a change, because a block is damaged or missing. What that touched cannot
-	// be read, and all else is right: see namespace.Editor.Skip. No checkpoint can be made of such a version.
+	// be read, and all else is right: see namespace.Editor.Skip. A checkpoint of such a version needs placeholders.
 	Damage error
 	// Missing has a block of each pack that the replay has not waited for. The store may only be hiding them.
 	Missing []block.Ref

@@ -41,6 +41,18 @@ func examineCheckpoints(s Server) Finding {
 	return f
 }
 
+func (c Cluster) examineSkippedWrites() Finding {
+	for _, s := range c.Servers {
+		if name := s.Status.GetSkippedWrites(); name != "" {
+			return Finding{
+				Problem: "some writes needed a damaged or missing block, and are kept by the version " + name,
+				Advice:  `They come back if the block does. Run 'coppice fsck', and see "A damaged block" in docs/operate/troubleshooting.md before you release that name.`,
+			}
+		}
+	}
+	return fine
+}
+
 // examineDamage names one damaged block, and if it can, one that makes requests fail.
 func examineDamage(s Server) Finding {
 	var worst *api.DamagedBlock

@@ -56,7 +56,7 @@ func (c Cluster) examine() []Finding {
 	all = append(all, c.examineTokens()...)
 	all = append(all, c.examineExpiry()...)
 	all = append(all, c.examineProbes()...)
-	all = append(all, c.examineShortRetention())
+	all = append(all, c.examineShortRetention(), c.examineSkippedWrites())
 	all = append(all, c.examineFailedSaves()...)
 	var grave, other []Finding
 	for _, f := range append(all, c.examineCollection()) {

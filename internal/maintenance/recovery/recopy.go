@@ -5,8 +5,10 @@ package recovery
 // The recovery's commit puts the result in that row, where every later replay looks: see commitlog.Log.WithRebuiltCopies.
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -71,7 +73,7 @@ func (r *recopier) advance(ctx context.Context, s *commitlog.State, commits []*c
 	return s, nil
 }
 
-// copyAgain returns a commit's copies with their replayed sources. One whose source is not all known stays as it was logged, and the check finds what that lacks.
+// copyAgain returns a commit's copies with their replayed sources. One whose source cannot be found stays as it was logged, and the check finds what that lacks.
 func (r *recopier) copyAgain(ctx context.Context, version uint64) (copies []commitlog.Copy, err error) {
 	for _, logged := range r.copies[version] {
 		source, err := r.source(ctx, logged.Value)
@@ -79,9 +81,6 @@ func (r *recopier) copyAgain(ctx context.Context, version uint64) (copies []comm
 			return nil, err
 		}
 		if source == nil || source.Form != logged.Entry.Form || source.Totals() != logged.Entry.Totals() || source.Changed != logged.Entry.Changed {
-			continue
-		}
-		if _, why := source.FindUnknown("/"); why != nil {
 			continue
 		}
 		logged.Entry = source
@@ -108,6 +107,11 @@ func (r *recopier) source(ctx context.Context, row *catalog.ExternalSubtree) (*n
 	return found.Entry, nil
 }
 
+func holdsSkipped(made commitlog.Copy) bool {
+	_, why := made.Entry.FindUnknown("/")
+	return why != nil
+}
+
 // rebuiltRow returns the change that has later replays take a copy from an entry in packs of this number.
 func rebuiltRow(made commitlog.Copy, entry *namespace.Entry, packs uint64) catalog.Change {
 	row := proto.CloneOf(made.Value)
@@ -116,9 +120,19 @@ func rebuiltRow(made commitlog.Copy, entry *namespace.Entry, packs uint64) catal
 }
 
 // writeCopies stores copies that have been made again, and returns the rows for the commit that follows head.
-func writeCopies(ctx context.Context, log commitlog.Log, head uint64, copies []commitlog.Copy) (rows []catalog.Change, err error) {
+// Where a source holds a skipped change its copy gets a placeholder, and the source's version is kept.
+func writeCopies(ctx context.Context, log commitlog.Log, s *commitlog.State, copies []commitlog.Copy) (rows []catalog.Change, err error) {
+	head, placeholders := s.Number, namespace.NewPlaceholders()
 	packer := log.NewPacker(ctx, block.WriteLease{Number: head, Nonce: commitlog.Nonce()})
+	packer.Use(placeholders)
+	if slices.ContainsFunc(copies, holdsSkipped) {
+		rows = commitlog.WaitingRows(s.Placeholders(head))
+	}
 	for _, made := range copies {
+		if source := made.Value; holdsSkipped(made) {
+			placeholders.Add(made.Entry, source.GetVersion(), cmp.Or(source.GetTrashId(), source.GetPath()))
+			rows = append(rows, commitlog.KeepSkipped(source.GetVersion(), s.TimeMs)...)
+		}
 		entry, err := packer.Checkpoint(made.Entry)
 		if err != nil {
 			return nil, errors.Join(err, packer.Wait())

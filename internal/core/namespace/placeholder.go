@@ -1,0 +1,174 @@
+package namespace
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/btree"
+)
+
+const (
+	// maxWaiting and maxWaitingBytes bound Placeholders.Dirs, which goes into one commit.
+	maxWaiting, maxWaitingBytes = 10_000, 2 << 20
+	// maxRevisits bounds the search for more paths to the same nodes. With clones there may be no end to those.
+	maxRevisits = 100_000
+)
+
+// Placeholders is what a Checkpointer needs to write out trees in which Skip has left something unknown.
+type Placeholders struct {
+	Dirs []*api.Ref // These directories have some.
+
+	nodes     map[btree.Tree[*Entry]]*btree.Placeholder
+	seen      map[btree.Tree[*Entry]]bool
+	revisits  int
+	pathBytes int
+}
+
+// NewPlaceholders returns Placeholders that has none.
+func NewPlaceholders() *Placeholders {
+	return &Placeholders{nodes: map[btree.Tree[*Entry]]*btree.Placeholder{}, seen: map[btree.Tree[*Entry]]bool{}}
+}
+
+// Add makes one for each unknown node beneath an entry, which a version has at a path. That starts with
+// the id of an item, if the entry is in the trash. Only the directories beneath a root are added to Dirs.
+func (p *Placeholders) Add(top *Entry, version uint64, path string) {
+	type step struct {
+		*Entry
+		path string
+		seed ID
+	}
+	for pending := []step{{top, path, top.ID(ID{}, "")}}; len(pending) > 0; {
+		dir := pending[len(pending)-1]
+		pending = pending[:len(pending)-1]
+		again, waits := p.seen[dir.Children], false
+		if again && p.revisits >= maxRevisits {
+			continue
+		}
+		p.seen[dir.Children] = true
+		for leaf := range dir.Children.DirtyLeaves() {
+			if again {
+				p.revisits++
+			}
+			waits = waits || leaf.Unknown
+			if leaf.Unknown && p.nodes[leaf.Tree] == nil {
+				p.nodes[leaf.Tree] = &btree.Placeholder{Version: version, Path: dir.path, From: leaf.From, Before: leaf.Before}
+			}
+			for i, e := range leaf.Values {
+				if name := leaf.Keys[i].Text; e.Children.Dirty() {
+					pending = append(pending, step{e, pathBeneath(dir.path, name), e.ID(dir.seed, name)})
+				}
+			}
+		}
+		if waits && path == "/" {
+			p.addDir(&api.Ref{Id: dir.seed[:], Path: dir.path, Version: version})
+		}
+	}
+}
+
+// pathBeneath returns "" where moves have made a tree deeper than any path.
+func pathBeneath(dir, name string) string {
+	if dir == "" || len(dir)+len(name) >= api.MaxPath {
+		return ""
+	}
+	return strings.TrimSuffix(dir, "/") + "/" + name
+}
+
+func (p *Placeholders) addDir(ref *api.Ref) {
+	if ref.GetPath() == "/" {
+		ref.Id = RootID[:]
+	}
+	p.pathBytes += len(ref.GetPath())
+	if ref.GetPath() != "" && len(p.Dirs) < maxWaiting && p.pathBytes <= maxWaitingBytes {
+		p.Dirs = append(p.Dirs, ref)
+	}
+}
+
+// Use has f write these in place of the unknown nodes, and not fail. P may be nil.
+func (f *Checkpointer) Use(p *Placeholders) {
+	if p != nil {
+		f.nodes.Placeholders = p.nodes
+	}
+}
+
+// Recall returns the directory that a placeholder names, as a replay has it now. It fails as block.Unreadable if it cannot.
+type Recall func(*btree.Placeholder) (*Entry, error)
+
+// refill returns what has been pruned of a directory, together with the entries that one of its placeholders
+// stands for, and the totals of those. Nobody can have changed them, since every use of their names has failed.
+func (r Reader) refill(dir *Entry, pruned btree.Tree[*Entry], p *btree.Placeholder, recall Recall) (btree.Tree[*Entry], Totals, error) {
+	former, err := recall(p)
+	if err != nil {
+		return pruned, Totals{}, err
+	}
+	refilled, added, err := r.refillFrom(dir, pruned, p, former.Children)
+	if !block.Unreadable(err) {
+		return refilled, added, err
+	}
+	// A cursor reads beyond the bounds, where another block may be lost.
+	readable, losses, pruneErr := r.Prune(former.Children, func(*Entry) {})
+	if pruneErr != nil || slices.ContainsFunc(losses, p.Overlaps) {
+		return pruned, Totals{}, cmp.Or(pruneErr, err)
+	}
+	return r.refillFrom(dir, pruned, p, readable)
+}
+
+func (r Reader) refillFrom(dir *Entry, pruned btree.Tree[*Entry], p *btree.Placeholder, former btree.Tree[*Entry]) (btree.Tree[*Entry], Totals, error) {
+	var added Totals
+	editor, cursor := btree.NewEditor(r.Reader), r.Seek(former, p.From)
+	for {
+		name, entry, ok := cursor.Next()
+		if !ok || p.Before != "" && name >= p.Before {
+			return pruned, added, cursor.Err()
+		}
+		lacks, err := r.lacks(dir, pruned, name)
+		if err != nil {
+			return pruned, added, err
+		}
+		if !lacks {
+			continue
+		}
+		if err := editor.Put(&pruned, name, entry); err != nil {
+			return pruned, added, err
+		}
+		added = added.Plus(entry.Totals())
+	}
+}
+
+// lacks reports whether a name is not in what has been pruned of a directory, and a placeholder is to blame.
+func (r Reader) lacks(dir *Entry, pruned btree.Tree[*Entry], name string) (bool, error) {
+	_, _, err := r.Get(dir.Children, name)
+	switch {
+	case btree.AsPlaceholder(err) != nil:
+		_, found, err := r.Get(pruned, name)
+		return !found, err
+	case errors.Is(err, api.Code_CORRUPT):
+		return false, nil // That block is a loss of its own.
+	}
+	return false, err
+}
+
+// remembering is a Source that spares another the same few nodes over and over.
+type remembering struct {
+	block.Source
+	nodes map[block.Hash]any
+}
+
+func (s remembering) Load(ref *block.Ref, decode block.Decoder) (any, error) {
+	const most = 1024
+	if node, ok := s.nodes[ref.Hash]; ok {
+		return node, nil
+	}
+	node, err := s.Source.Load(ref, decode)
+	if err != nil {
+		return nil, err
+	}
+	if len(s.nodes) == most {
+		clear(s.nodes)
+	}
+	s.nodes[ref.Hash] = node
+	return node, nil
+}
