@@ -25,6 +25,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [format-6-against-5.md](format-6-against-5.md): what ids, two copies and the new mount did to the main job's figures
 - [figures-of-this-release.md](figures-of-this-release.md): every run behind the figures in the README, the bad ones too
 - [format-gate.md](format-gate.md): how a format is raised, and stored trees in the tests
+- [format-7.md](format-7.md): what had taken "older" to mean "before 6"
 - [prior-art.md](prior-art.md): what was taken from ZFS, WAFL, Dolt, lakeFS, Icechunk and Hyder
 - [baseline.md](baseline.md): the first version that did the whole job, and its figures
 - [when-to-fold.md](when-to-fold.md): a checkpoint in every commit, or every few seconds
@@ -40,6 +41,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [lingering-locks.md](lingering-locks.md): why a released lock stays with its mount, and how that stays exact
 - [cheap-closes.md](cheap-closes.md): the requests of a small file; finishes in groups; creates outside the directory's lock; whom a stat asks
 - [named-writers.md](named-writers.md): writers with names and saves with numbers, in place of marks
+- [homes.md](homes.md): how the writers of a removed or replaced file go on sharing it
 - [rivals.md](rivals.md): how two jobs that write one file are told from two ranks
 - [review-of-the-write-path.md](review-of-the-write-path.md): an independent review of the new mount, the write handle and marks
 - [last-reading-of-the-front-ends.md](last-reading-of-the-front-ends.md): a second reading of the mount, tasks, `sync` and Python, with its false alarms

@@ -143,6 +143,7 @@ type core struct {
 	mender    *mend.Mender
 	peers     *peer.Peers
 	marker    *stopmarker.Watcher
+	location  commitlog.Location
 	rollback  *rollback.Guard
 
 	checkUpgraded func(context.Context) error
@@ -152,6 +153,7 @@ type core struct {
 	keptTails   keptTails
 	history     atomic.Pointer[knownHistory]
 	gaps        atomic.Pointer[knownGaps]
+	identity    atomic.Pointer[string]
 }
 
 // New returns a Server that answers UNAVAILABLE until it is Run.
@@ -302,7 +304,7 @@ func (s *Server) stopped() error {
 }
 
 func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk objstore.Store) *core {
-	cfg, id, t := s.cfg, root.Tree, &core{id: root.Tree}
+	cfg, id, t := s.cfg, root.Tree, &core{id: root.Tree, location: root.Store}
 	t.marker = stopmarker.NewWatcher(cfg.Store, id.StopMarker(root.Epoch.Era()))
 	if cfg.LastLeap != nil {
 		t.marker.LastLeap = cfg.LastLeap

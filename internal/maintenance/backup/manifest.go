@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -45,8 +47,10 @@ type Manifest struct {
 	Added uint64 `json:"added,omitempty"`
 	// Followed says that a Follower took it, and may delete it.
 	Followed bool `json:"followed,omitempty"`
-	// RestoredFrom is the tree's catalog.RestoredFromKey. A restored tree keeps its ID, so only this tells it from the original.
+	// RestoredFrom is the tree's catalog.RestoredFromKey. A restored tree keeps its ID, so this tells it from the original.
 	RestoredFrom uint64 `json:"restored_from,omitempty"`
+	// RestoreID is the tree's catalog.RestoreID, which tells two restores of one backup apart. Formats before 7 left it out.
+	RestoreID uint64 `json:"restore_id,omitempty"`
 }
 
 // UnmarshalJSON looks at the format first, since the other fields of a later one may mean anything.
@@ -66,7 +70,13 @@ func (m *Manifest) UnmarshalJSON(data []byte) error {
 
 // sameTree reports whether two backups are of one tree, and not of two that a restore has parted.
 func (m *Manifest) sameTree(other *Manifest) bool {
-	return m.Tree == other.Tree && m.RestoredFrom == other.RestoredFrom
+	if m.Tree != other.Tree || m.RestoredFrom != other.RestoredFrom {
+		return false
+	}
+	if m.RestoreID == 0 || other.RestoreID == 0 { // A backup that has none is not of a tree that has drawn one.
+		return !catalog.WasDrawn(m.RestoreID | other.RestoreID)
+	}
+	return m.RestoreID == other.RestoreID
 }
 
 // treeName names the tree of a backup in an error.
@@ -74,7 +84,7 @@ func (m *Manifest) treeName() string {
 	if m.RestoredFrom == 0 {
 		return string(m.Tree)
 	}
-	return fmt.Sprintf("%s (restored from the backup whose ID ends in %08x)", m.Tree, uint32(m.RestoredFrom))
+	return fmt.Sprintf("%s (restored from the backup whose ID ends in %08x)", catalog.Identity(m.Tree, m.RestoreID), uint32(m.RestoredFrom))
 }
 
 // putJSON stores a value, followed by the hash of its encoding.
@@ -100,8 +110,30 @@ func getJSON(ctx context.Context, store objstore.Store, key string, value any) e
 	return json.Unmarshal(data[:len(data)-hashSize], value)
 }
 
+// spareManifestKey is among a backup's lists, so that a prune deletes it with those.
+func spareManifestKey(id string) string { return listPrefix + id + "/manifest" }
+
 func (m *Manifest) write(ctx context.Context, store objstore.Store) error {
+	if err := putJSON(ctx, store, spareManifestKey(m.ID), m); err != nil {
+		return err
+	}
 	return putJSON(ctx, store, manifestPrefix+m.ID, m)
+}
+
+// readManifest takes the spare for a manifest that has rotted. It does not for a missing one, since that
+// backup was never finished, or is being pruned.
+func readManifest(ctx context.Context, store objstore.Store, id string) (*Manifest, error) {
+	m := new(Manifest)
+	damage := getJSON(ctx, store, manifestPrefix+id, m)
+	if !errors.Is(damage, api.Code_CORRUPT) {
+		return m, damage
+	}
+	for _, key := range []string{manifestPrefix + id, spareManifestKey(id)} {
+		if _, shown, err := head(ctx, store, key); !shown {
+			return m, cmp.Or(err, damage)
+		}
+	}
+	return m, getJSON(ctx, store, spareManifestKey(id), m)
 }
 
 func (m *Manifest) listKey(index int) string {
@@ -164,8 +196,7 @@ func List(ctx context.Context, store objstore.Store) ([]*Manifest, error) {
 	var all []*Manifest
 	var damage error
 	for _, id := range ids {
-		m := new(Manifest)
-		err := getJSON(ctx, store, manifestPrefix+id, m)
+		m, err := readManifest(ctx, store, id)
 		switch {
 		case errors.Is(err, api.Code_CORRUPT):
 			// The read has waited for the store to settle. If the manifest is no longer listed, a prune has deleted it.
@@ -205,6 +236,5 @@ func Open(ctx context.Context, store objstore.Store, id string) (*Manifest, erro
 	if givenUp {
 		return nil, api.Errorf(api.Code_NOT_FOUND, "", "backup %s was not finished in time, and a prune has given it up", id)
 	}
-	m := new(Manifest)
-	return m, getJSON(ctx, store, manifestPrefix+id, m)
+	return readManifest(ctx, store, id)
 }
