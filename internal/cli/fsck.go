@@ -30,7 +30,7 @@ func fsckCommand() *cobra.Command {
 		repair  string
 		lost    bool
 	)
-	cmd := jobCommand(&cobra.Command{
+	cmd := repeatableJobCommand(&cobra.Command{
 		Use:   "fsck",
 		Short: "Check the tree, and all that is held, against the store",
 		Long: `Check every hash, total and reference of the live tree, the named and pinned

@@ -19,7 +19,7 @@ func gcCommand() *cobra.Command {
 	var req api.CollectRequest
 	var pause, resume bool
 	var history, trash time.Duration
-	cmd := jobCommand(&cobra.Command{
+	cmd := repeatableJobCommand(&cobra.Command{
 		Use:   "gc",
 		Short: "Collect garbage now",
 		Long: `Collect garbage now. Servers collect by themselves, so this is seldom needed. It keeps

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -16,18 +17,53 @@ import (
 // jobCommand is for work that one server does while the command follows it:
 // a collection, a check or an import. run gets a connection to that server.
 func jobCommand(cmd *cobra.Command, run func(*invocation, *grpc.ClientConn) error, kinds ...argument) *cobra.Command {
+	return timedCommand(cmd, func(in *invocation) error { return in.atIdleServer(run) }, kinds...)
+}
+
+// repeatableJobCommand is jobCommand, for work that can simply start again at another server if the first stops.
+func repeatableJobCommand(cmd *cobra.Command, run func(*invocation, *grpc.ClientConn) error) *cobra.Command {
+	const maxStarts = 10 // A rolling restart may catch it on each server.
 	return timedCommand(cmd, func(in *invocation) error {
-		address, err := in.awaitIdleServer()
-		if err != nil {
-			return err
+		var cutShort error
+		for range maxStarts {
+			began, left := false, false
+			err := in.atIdleServer(func(in *invocation, conn *grpc.ClientConn) error {
+				err := run(in, conn)
+				began, left = true, api.CodeOf(err).Transient() && in.hasLeft(conn)
+				return err
+			})
+			if !began {
+				return cmp.Or(cutShort, err)
+			}
+			if !left {
+				return err
+			}
+			cutShort = err
+			in.warn("the server has stopped, so this starts again")
 		}
-		conn, err := in.config.Connect(address)
-		if err != nil {
-			return err
-		}
-		defer conn.Close()
-		return run(in, conn)
-	}, kinds...)
+		return cutShort
+	})
+}
+
+// hasLeft reports whether a server has stopped, or is stopping or starting.
+func (in *invocation) hasLeft(conn *grpc.ClientConn) bool {
+	ctx, cancel := context.WithTimeout(in.ctx, statusLongWait)
+	defer cancel()
+	status, _ := api.NewAdminClient(conn).Status(ctx, new(api.StatusRequest))
+	return in.ctx.Err() == nil && (!status.GetReady() || status.GetDraining())
+}
+
+func (in *invocation) atIdleServer(run func(*invocation, *grpc.ClientConn) error) error {
+	address, err := in.awaitIdleServer()
+	if err != nil {
+		return err
+	}
+	conn, err := in.config.Connect(address)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	return run(in, conn)
 }
 
 // awaitIdleServer outwaits a restart, for as long as any other command would.

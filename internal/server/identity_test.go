@@ -250,3 +250,10 @@ func testAWrongClock(t *testing.T, members int, restart bool, by time.Duration) 
 		t.Errorf("the trash has %d items", count)
 	}
 }
+
+func TestInitRefusesAPlaceOfBackupsEvenBeside(t *testing.T) {
+	t.Parallel()
+	c := servertest.StartBlank(t, fakestore.Calm(), 1)
+	noError(t)(nil, fakestoretest.Open(t, c.Store.Config).Put(t.Context(), "backups/1", nil))
+	mentions(t, server.InitWith(t.Context(), server.Dialer(), c.Addresses, server.InitOptions{Beside: true}), "holds backups")
+}

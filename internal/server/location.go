@@ -13,6 +13,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/server/peer"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -135,6 +136,14 @@ func (s *Server) inspectStore(ctx context.Context, req *peer.InspectRequest) (*p
 		return nil, api.Errorf(api.Code_UNAVAILABLE, "", "looking at the store: %v", err)
 	}
 	found.Occupant = key
+	if found.Denial == "" {
+		switch err := backup.WantNoBackups(ctx, objstore.Retry(s.meter)); {
+		case errors.Is(err, api.Code_EXISTS):
+			found.Backups = api.AsError(err).GetDetail()
+		case err != nil:
+			return nil, api.Errorf(api.Code_UNAVAILABLE, "", "looking at the store: %v", err)
+		}
+	}
 	if !req.GetProbe() || s.cfg.Probe == nil || found.Denial != "" {
 		return found, nil
 	}
@@ -194,6 +203,9 @@ func InitWith(ctx context.Context, dial register.Dial, members []string, o InitO
 		return err
 	}
 	for i, found := range all {
+		if found.GetBackups() != "" {
+			return api.Errorf(api.Code_EXISTS, "", "%s: %s", members[i], found.GetBackups())
+		}
 		if found.GetOccupant() != "" && !o.Beside {
 			return api.Errorf(api.Code_EXISTS, "", "the store already holds a tree (%s sees %q): start its members, or if their disks "+
 				"are gone run 'coppice recover'; --beside makes another tree all the same", members[i], found.GetOccupant())

@@ -44,7 +44,7 @@ The tests are `TestABlockThatTheTailChangesDoesNotStopABackup` in `maintenance/b
 
 **What is left.**
 
-- Checkpoints wait until the block is back or discarded, so under a steady load writes are refused after some minutes. Reads go on. `TestADamagedBlockThatTheTailChangesDoesNotStopCheckpoints` shows it, and is expected to fail.
+- Checkpoints waited until the block was back or discarded, so in the end all writes were refused. That has [since been mended](one-lost-directory-stops-all-writes.md).
 - A listing of the trash stops at an item that came out of the block, so those are emptied one at a time.
 
 **Tried, and undone.** A prototype wrote each unknown node out as a link with a false hash, and let checkpoints go on. The test that is expected to fail then passed, and five others failed.

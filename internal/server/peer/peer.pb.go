@@ -162,6 +162,7 @@ type Inspection struct {
 	HasRoot   bool   `protobuf:"varint,4,opt,name=has_root,json=hasRoot" json:"has_root,omitempty"` // the server belongs to a tree, and has not looked at the store
 	Denial    string `protobuf:"bytes,5,opt,name=denial" json:"denial,omitempty"`                   // the store's refusal, if it refused
 	Occupant  string `protobuf:"bytes,6,opt,name=occupant" json:"occupant,omitempty"`               // the key of an object that belongs to some tree, if one shows
+	Backups   string `protobuf:"bytes,7,opt,name=backups" json:"backups,omitempty"`                 // If the place holds backups, this says why it is none for a tree.
 	// These come from a probe, and are as in api.StoreStatus.
 	Refuses       string `protobuf:"bytes,20,opt,name=refuses" json:"refuses,omitempty"`
 	Versioned     bool   `protobuf:"varint,21,opt,name=versioned" json:"versioned,omitempty"`
@@ -237,6 +238,13 @@ func (x *Inspection) GetDenial() string {
 func (x *Inspection) GetOccupant() string {
 	if x != nil {
 		return x.Occupant
+	}
+	return ""
+}
+
+func (x *Inspection) GetBackups() string {
+	if x != nil {
+		return x.Backups
 	}
 	return ""
 }
@@ -658,7 +666,7 @@ const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"&\n" +
 	"\x0eInspectRequest\x12\x14\n" +
-	"\x05probe\x18\x01 \x01(\bR\x05probe\"\xe1\x01\n" +
+	"\x05probe\x18\x01 \x01(\bR\x05probe\"\xfb\x01\n" +
 	"\n" +
 	"Inspection\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x01(\tR\tendpoints\x12\x16\n" +
@@ -667,6 +675,7 @@ const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"\bhas_root\x18\x04 \x01(\bR\ahasRoot\x12\x16\n" +
 	"\x06denial\x18\x05 \x01(\tR\x06denial\x12\x1a\n" +
 	"\boccupant\x18\x06 \x01(\tR\boccupant\x12\x18\n" +
+	"\abackups\x18\a \x01(\tR\abackups\x12\x18\n" +
 	"\arefuses\x18\x14 \x01(\tR\arefuses\x12\x1c\n" +
 	"\tversioned\x18\x15 \x01(\bR\tversioned\"@\n" +
 	"\n" +
