@@ -44,11 +44,4 @@ func SplitBearer(bearer string) (id, secret string) {
 const ServerName = "server.coppice.internal"
 
 // IdentityHeader is the gRPC metadata in which a call may give the Hello.identity of the tree that it is meant for.
-<<<<<<< HEAD
 const IdentityHeader = "coppice-tree"
-=======
-const IdentityHeader = "coppice-identity"
-
-// VersionTrailer is the gRPC trailer of a streaming call that has a version no older than its answer or its refusal.
-const VersionTrailer = "coppice-version"
->>>>>>> 6ae26e4b (api: give the tree's identity a header of its own)
