@@ -44,4 +44,4 @@ func SplitBearer(bearer string) (id, secret string) {
 const ServerName = "server.coppice.internal"
 
 // IdentityHeader is the gRPC metadata in which a call may give the Hello.identity of the tree that it is meant for.
-const IdentityHeader = "coppice-tree"
+const IdentityHeader = "coppice-identity"

@@ -13,6 +13,7 @@ type Salvaged struct {
 }
 
 // Salvage returns what can be saved of a directory. It reads all of that, and nothing of its subdirectories.
+// If recall is nil, each placeholder is a loss.
 func (r Reader) Salvage(dir *Entry, recall Recall) (Salvaged, error) {
 	var totals Totals
 	children, losses, err := r.Prune(dir.Children, func(e *Entry) { totals = totals.Plus(e.Totals()) })
@@ -22,7 +23,7 @@ func (r Reader) Salvage(dir *Entry, recall Recall) (Salvaged, error) {
 	s := Salvaged{Entry: new(*dir)}
 	r.Source = remembering{r.Source, map[block.Hash]any{}}
 	for _, loss := range losses {
-		if loss.Placeholder == nil {
+		if loss.Placeholder == nil || recall == nil {
 			s.Losses = append(s.Losses, loss)
 			continue
 		}

@@ -82,12 +82,12 @@ func (f *Files) List(dir *namespace.Entry) iter.Seq2[namespace.Named, error] {
 		if !damaged {
 			return
 		}
-		salvaged, _, err := namespace.NewReader(lostIfMissing{f.reader.Source}).Salvage(dir)
+		salvaged, err := namespace.NewReader(lostIfMissing{f.reader.Source}).Salvage(dir, nil)
 		if err != nil {
 			yield(namespace.Named{}, err)
 			return
 		}
-		f.reader.List(salvaged, rest)(yield)
+		f.reader.List(salvaged.Entry, rest)(yield)
 	}
 }
 
