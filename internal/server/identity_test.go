@@ -254,6 +254,6 @@ func testAWrongClock(t *testing.T, members int, restart bool, by time.Duration) 
 func TestInitRefusesAPlaceOfBackupsEvenBeside(t *testing.T) {
 	t.Parallel()
 	c := servertest.StartBlank(t, fakestore.Calm(), 1)
-	noError(t)(nil, fakestoretest.Open(t, c.Store.Config).Put(t.Context(), "backups/1", nil))
+	noError(t)(nil, fakestoretest.Open(t, c.Store.Config).Put(t.Context(), "backup-lists/1/0", nil))
 	mentions(t, server.InitWith(t.Context(), server.Dialer(), c.Addresses, server.InitOptions{Beside: true}), "holds backups")
 }
