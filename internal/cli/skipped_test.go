@@ -161,8 +161,11 @@ func TestACopyThatARecoveryLeftDamagedComesBackWithItsSource(t *testing.T) {
 	l.Kill(0)
 	l.Wipe(0)
 	l.must(l.store.Delete(t.Context(), append(newest, older...)...))
+	// The server then leads for a whole round of refills before it has loaded the tree.
+	l.Configure(0, func(_ int, cfg *server.NodeConfig) { cfg.MissingAfter = 11 * time.Second })
 	l.Restart(0)
 	l.run(0, "", append(recoverArgs(l.Cluster, l.Addresses[0]), "--accept-loss", "--check-for", "1s")...)
+	l.Await(0, (*api.ServerStatus).GetReady)
 
 	l.putBack(older, "/dir/new", "/whole/dir/new")
 	l.run(0, "acknowledged", "cat", "/whole/dir/new")

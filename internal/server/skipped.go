@@ -146,19 +146,23 @@ func (r *recaller) knownItem(item trash.Item) (trash.Item, error) {
 }
 
 // skippedName returns a name that keeps a version for placeholders, or "".
-func skippedName(b catalog.Catalog) string {
-	name, _ := catalog.Names.First(b, commitlog.SkippedPrefix)
-	if name.Key != commitlog.SkippedName(name.Value.GetVersion()) {
-		return ""
+func skippedName(b catalog.Catalog) (string, error) {
+	for name, err := range catalog.Names.Scan(b, commitlog.SkippedPrefix) {
+		if err != nil || !strings.HasPrefix(name.Key, commitlog.SkippedPrefix) {
+			return "", err
+		}
+		if name.Key == commitlog.SkippedName(name.Value.GetVersion()) {
+			return name.Key, nil
+		}
 	}
-	return name.Key
+	return "", nil
 }
 
 // keepRefilling fills in the directories that wait, until ctx ends. It rests for as long as it has worked.
 func (s *Server) keepRefilling(ctx context.Context, t *core) {
 	for pause := refillEvery; retry.Sleep(ctx, pause); {
 		began := time.Now()
-		if t.committer.Accepting() {
+		if t.committer.Accepting() && t.replica.Current() != nil {
 			s.refillAll(ctx, t)
 		}
 		pause = max(refillEvery, time.Since(began))
@@ -169,7 +173,8 @@ func (s *Server) refillAll(ctx context.Context, t *core) {
 	ctx, cancel := context.WithTimeout(ctx, externalLease*time.Second)
 	defer cancel()
 	rows := t.log.Catalog(ctx, t.replica.Current())
-	released := skippedName(rows) == ""
+	name, err := skippedName(rows)
+	released := name == "" && err == nil
 	r := t.recaller(ctx, t.log.BlockStore.Impatient(ctx, t.log.BlockStore.Scan(ctx, readTimeout)))
 	for row, err := range catalog.Waiting.Scan(rows, "") {
 		if err != nil {
