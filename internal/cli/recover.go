@@ -109,7 +109,7 @@ func (f *recoverFlags) run(ctx context.Context, p *printer) error {
 	}
 	hedged := objstore.Hedge(s3, objstore.HedgeConfig{})
 	defer hedged.Close()
-	f.Store = objstore.Retry(hedged)
+	f.Store = objstore.Retry(objstore.FailWhenFull(hedged, "the bucket"))
 	f.Damage = p.printDamage
 	survey := f.Config
 	survey.DryRun = f.DryRun || begun != nil // The earlier run has left its marker, and another would stop the register that it began.

@@ -90,7 +90,7 @@ func (f *relocateFlags) run(ctx context.Context, p *printer) error {
 	remote := register.NewRemote(register.RemoteConfig{Peers: f.members, Dial: server.Dialer(keys.DialOptions()...)})
 	defer remote.Close()
 
-	f.check.Store = objstore.Retry(s3)
+	f.check.Store = objstore.Retry(objstore.FailWhenFull(s3, "the bucket"))
 	f.check.Damage = p.printDamage
 	unchecked, err := f.relocate(ctx, remote)
 	coverage := describeCoverage(unchecked)

@@ -23,10 +23,14 @@ This also covers the old disk of a lone member, and a wrong `member vouch`.
 | Go on from the commits that are found. | An answer would then rest on a listing. `recover` does that, after it has waited for the log to stand still. |
 | Look at each take-over. | Every failover would wait for the store, and reads would not be guarded. |
 | Look only when a server starts. | The third member may have been running all along, cut off, and may become the committer. |
+| Seek commits only in the root's own epoch. | That was the first version. An independent test then showed that `relocate`, which raises the epoch, hid the old disks. |
 | Take any commit of a later epoch as proof. | A backup ends with one, and an operator may copy a backup's objects back. |
 
 **Left.** If the disks lack only the very last batch, and no commit followed it, the bucket is exactly as after a crash before the swing. No look can tell the two apart.
 A checkpoint follows each write within 20 s.
+
+Nor is it noticed while the store hides all the later commits. That was seen on the hostile store, with disks that were put back a second after the last write, and lacked only two.
+To wait out the store's delay would slow every cold start, and still rest on time. A later look would come after the fork, when `recover` could no longer tell which side to take.
 
 **Tests.** `TestMembersWithOldDisksDoNotServeAnOlderTree` in `server`, those of `engine/rollback`, and `TestTheLineageChangesOnlyWhenAGroupRestsOnDisks` in `register`.
 

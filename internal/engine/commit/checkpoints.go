@@ -65,7 +65,7 @@ func (seq *sequencer) tendCheckpoints(ctx context.Context) <-chan time.Time {
 	switch {
 	case cp.busy:
 	case head.NeedsReload() && head.Number != cp.placeholdersAt:
-		if head.Damage != nil {
+		if head.Damage != nil && head.Base == head.Checkpoint.Number {
 			seq.reportDamage(head.Damage)
 			seq.giveWayOnce(ctx)
 		}

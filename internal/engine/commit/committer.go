@@ -19,6 +19,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -180,6 +181,7 @@ var (
 	errOutrun  = errors.New("another committer swung the root")
 	errNewRule = errors.New("the tree has another rule for when a write is answered")
 	errNoStore = errors.New("the store does not serve this committer")
+	errNoStart = errors.New("this committer cannot take over")
 )
 
 // Run commits, one epoch after another, until ctx ends.
@@ -245,6 +247,9 @@ func (c *Committer) lead(ctx context.Context) error {
 		end(errDeposed)
 	}()
 	t, err := c.takeOver(ctx)
+	if refusal, ok := errors.AsType[*api.Error](err); ok && !refusal.GetCode().Transient() {
+		err = fmt.Errorf("%w: %w", errNoStart, err)
+	}
 	if err != nil {
 		end(err)
 		return context.Cause(ctx)

@@ -76,10 +76,10 @@ func (h *writeHealth) setOldest(sealed time.Time) {
 	h.oldest = sealed
 }
 
-// writesFailed notes why an epoch has ended, if the store is to blame.
+// writesFailed notes why an epoch has ended, if the store or what it holds is to blame.
 func (c *Committer) writesFailed(err error) {
 	s := c.cfg.Replica.Current()
-	if s == nil || !errors.Is(err, errNoStore) {
+	if s == nil || !errors.Is(err, errNoStore) && !errors.Is(err, errNoStart) {
 		return
 	}
 	c.writes.mu.Lock()

@@ -261,3 +261,45 @@ func TestAFullBucketTakesADiscard(t *testing.T) {
 		wantCode(t, a.SendRequest(&commit.Request{Who: commit.Discarder, Write: Write("mkdir /d")}), api.Code_OK)
 	})
 }
+
+// It has the whole tree in memory, but nobody could replay its write on the newest checkpoint.
+func TestANewCommitterTakesNoWriteThatAPlaceholderStandsFor(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		ref, _ := damageTail(t, c)
+		b := c.Lead("b", commit.Options{MaxTailCommits: 40})
+		Pass(time.Minute)
+		for i := range 22 {
+			b.Do("put /sound/%d", i)
+		}
+		before := b.Latest()
+		Pass(mendsWithin)
+		after := b.Latest()
+		if after.Damage != nil || after.PrecedesPlaceholders() || before.PrecedesPlaceholders() {
+			t.Fatalf("checkpoints have not gone on: %v", after.Damage)
+		}
+		commits, err := b.Log.Between(t.Context(), after, before.Number, after.Number)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.Flip(ref)
+		whole, err := b.Log.Mend(t.Context(), before)
+		if err == nil {
+			whole, err = b.Log.Advance(t.Context(), whole, commits)
+		}
+		if err != nil || !whole.PrecedesPlaceholders() {
+			t.Errorf("a committer would go on from the whole tree (%v)", err)
+		}
+	})
+}
+
+func TestStatusTellsOfACommitterThatCannotTakeOver(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		root := commitlog.NewRoot()
+		root.Store = commitlog.NewLocation(nil, "elsewhere", "")
+		a := At(t, c.Store, root).Lead("a", commit.Options{})
+		Pass(time.Second)
+		if status := a.Committer.DescribeWrites(a.Latest()); status.GetFailure() == "" {
+			t.Errorf("the status of writes is {%v}", status)
+		}
+	})
+}

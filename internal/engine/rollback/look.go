@@ -61,11 +61,17 @@ func look(ctx context.Context, store objstore.Store, root commitlog.Root, timeou
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	s := &search{store: segment.Unpack(store), root: root}
-	listings := []func(context.Context) error{s.listEpochs, s.listCommits}
-	steps := append(slices.Clip(listings), s.probeCommits)
-	for i := range uint32(maxEpochs) {
-		steps = append(steps, func(ctx context.Context) error { return s.readRecord(ctx, root.Epoch.Number+i) })
+	listings, byName := []func(context.Context) error{s.listEpochs}, []func(context.Context) error{}
+	for _, epoch := range slices.Compact([]commitlog.Epoch{root.Head.Epoch, root.Epoch}) {
+		listings = append(listings, func(ctx context.Context) error { return s.listCommits(ctx, epoch) })
+		byName = append(byName, func(ctx context.Context) error { return s.probeCommits(ctx, epoch) })
 	}
+	// An old root's epoch may have been raised since, as by a relocation.
+	behind := min(root.Epoch.Number-root.Head.Epoch.Number, maxEpochs)
+	for number := root.Epoch.Number - behind; number < root.Epoch.Number+maxEpochs; number++ {
+		byName = append(byName, func(ctx context.Context) error { return s.readRecord(ctx, number) })
+	}
+	steps := slices.Concat(listings, byName)
 	failures := make([]error, len(steps))
 	var all sync.WaitGroup
 	for i, step := range steps {
@@ -110,9 +116,9 @@ func (s *search) listedAfter(ctx context.Context, epoch uint32) (uint32, error) 
 	return 0, nil
 }
 
-// listCommits reads the last commit of the root's epoch that is listed beyond it.
-func (s *search) listCommits(ctx context.Context) error {
-	tree, head := s.root.Tree, s.commit(s.root.Head.Number)
+// listCommits reads the last commit of an epoch that is listed beyond the root.
+func (s *search) listCommits(ctx context.Context, epoch commitlog.Epoch) error {
+	tree, head := s.root.Tree, commitlog.ID{Number: s.root.Head.Number, Epoch: epoch}
 	key, last := tree.Pack(head.Pack()), head.Number
 	for object, err := range s.store.List(ctx, path.Dir(key)+"/", key) {
 		if err != nil {
@@ -128,15 +134,15 @@ func (s *search) listCommits(ctx context.Context) error {
 	if last == head.Number {
 		return nil
 	}
-	_, err := s.readCommit(ctx, last)
+	_, err := s.readCommit(ctx, commitlog.ID{Number: last, Epoch: epoch})
 	return err
 }
 
 // probeCommits reads commits ever further beyond the root, until one is missing or shows that it was published.
 // The very next may have been stored and never published, and so would show nothing.
-func (s *search) probeCommits(ctx context.Context) error {
+func (s *search) probeCommits(ctx context.Context, epoch commitlog.Epoch) error {
 	for ahead := uint64(2); ahead <= maxAhead; ahead *= 2 {
-		c, err := s.readCommit(ctx, s.root.Head.Number+ahead)
+		c, err := s.readCommit(ctx, commitlog.ID{Number: s.root.Head.Number + ahead, Epoch: epoch})
 		if c == nil || c.KnownPublished() > s.root.Head.Number {
 			return err
 		}
@@ -144,13 +150,8 @@ func (s *search) probeCommits(ctx context.Context) error {
 	return nil
 }
 
-func (s *search) commit(number uint64) commitlog.ID {
-	return commitlog.ID{Number: number, Epoch: s.root.Epoch}
-}
-
-// readCommit notes and returns a commit of the root's epoch. It returns nil if the store shows no good copy.
-func (s *search) readCommit(ctx context.Context, number uint64) (c *commitlog.Commit, _ error) {
-	id := s.commit(number)
+// readCommit notes and returns a commit. It returns nil if the store shows no good copy.
+func (s *search) readCommit(ctx context.Context, id commitlog.ID) (c *commitlog.Commit, _ error) {
 	for _, key := range s.root.Tree.Copies(id.Pack()) {
 		pack, err := s.store.Get(ctx, key, objstore.Range{})
 		if err != nil && !errors.Is(err, objstore.ErrMissing) {
@@ -170,8 +171,13 @@ func (s *search) readRecord(ctx context.Context, epoch uint32) error {
 	if err != nil && !errors.Is(err, objstore.ErrMissing) {
 		return err
 	}
-	if record, err := commitlog.DecodeEpochRecord(data); err == nil {
-		s.note(sign{record.Epoch, record.First - 1})
+	record, _ := commitlog.DecodeEpochRecord(data)
+	if record.First == 0 {
+		return nil
+	}
+	s.note(sign{record.Epoch, record.First - 1})
+	if epoch > s.root.Head.Epoch.Number && epoch < s.root.Epoch.Number {
+		return s.probeCommits(ctx, record.Epoch)
 	}
 	return nil
 }

@@ -114,6 +114,30 @@ func TestOnlyProofOfALaterRootStopsAServer(t *testing.T) {
 	}
 }
 
+// Relocate raises the epoch without a look, and so may a takeover that the old disks hold uncommitted.
+func TestAnOldRootIsFoundThoughItsEpochHasBeenRaised(t *testing.T) {
+	for _, hasCommits := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			store := fakestore.NewInProcess(fakestore.Calm(), 1)
+			c := committest.New(t, store)
+			a := c.Lead("a", commit.Options{})
+			committest.Pass(time.Second)
+			if hasCommits {
+				a.Do("mkdir /first")
+			}
+			old := c.Register.Root()
+			a.Do("mkdir /later")
+			a.Do("put /later/f")
+			for root, sound := range map[commitlog.Root]bool{old: false, c.Register.Root(): true} {
+				root.Epoch = root.Epoch.Next().Next()
+				if g, _ := guard(t, store, root); allows(t, g.ForReads()) != sound {
+					t.Errorf("the evidence against version %d is %q", root.Head.Number, g.Evidence())
+				}
+			}
+		})
+	}
+}
+
 func TestReadsGoOnWhileTheStoreIsDownAndWritesWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := fakestore.NewInProcess(fakestore.Calm().WithOutage(), 1)
