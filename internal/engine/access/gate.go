@@ -47,6 +47,7 @@ type Gate struct {
 	Limits Limits
 
 	strangers *account
+	currency  currency
 
 	mu     sync.Mutex
 	passes map[string]*Pass // by id
@@ -69,6 +70,12 @@ func (g *Gate) tap(ctx context.Context, info *tap.Info) (context.Context, error)
 	hurried, cancel := context.WithCancel(ctx)
 	cancel() // the whole connection waits for a tap, so what is not in memory is left to authorize
 	p, denial := g.livePass(hurried, info.FullMethodName)
+	if denial == errMayBeRenewed { // This wait is short, and holds up only the connection of a token that seems to have ended.
+		denial = p.awaitLive(ctx, hurried)
+	}
+	if denial == errMayBeRenewed {
+		return ctx, denial
+	}
 	if denial.GetCode() == api.Code_DENIED {
 		g.note(p, denial)
 		return ctx, status.Error(codes.PermissionDenied, denial.GetDetail())
@@ -190,10 +197,13 @@ func (g *Gate) authorize(ctx context.Context, method string, req any) (*Pass, *a
 		defer cancel()
 	}
 	p, err := g.livePass(ctx, method)
+	if err == errMayBeRenewed {
+		err = p.awaitLive(ctx, ctx)
+	}
 	switch {
 	case err == nil && p != keyHolderPass:
 		err = p.call(method, req)
-	case err != nil && err.GetCode() != api.Code_DENIED && diagnostic(method):
+	case err != nil && err.GetCode() != api.Code_DENIED && err != errMayBeRenewed && diagnostic(method):
 		return uncheckedPass, nil
 	}
 	g.note(p, err)
