@@ -8,7 +8,7 @@
 
 **Fix.** It writes that with [placeholders](one-lost-directory-stops-all-writes.md), and names the source's version. The servers fill the copy in when the block is back.
 
-**Left.** A write that was made beneath such a placeholder before the recovery cannot be replayed, and must be discarded.
+**Left.** If that very directory of the copy was written to or moved before the recovery, the copy stays as it was logged, and needs the root's pack back too. Such a write could not be replayed on a placeholder.
 
 **Test.** `TestACopyThatARecoveryLeftDamagedComesBackWithItsSource` in `cli`.
 

@@ -24,6 +24,7 @@ This also covers the old disk of a lone member, and a wrong `member vouch`.
 | Look at each take-over. | Every failover would wait for the store, and reads would not be guarded. |
 | Look only when a server starts. | The third member may have been running all along, cut off, and may become the committer. |
 | Seek commits only in the root's own epoch. | That was the first version. An independent test then showed that `relocate`, which raises the epoch, hid the old disks. |
+| Stop even if the newest commit is dated after the proof. | The first version did. An independent test showed that it stopped a tree which had gone on from an old disk under the last release. `recover` then took the abandoned branch. |
 | Take any commit of a later epoch as proof. | A backup ends with one, and an operator may copy a backup's objects back. |
 
 **Left.** If the disks lack only the very last batch, and no commit followed it, the bucket is exactly as after a crash before the swing. No look can tell the two apart.

@@ -25,6 +25,7 @@ const (
 type sign struct {
 	epoch     commitlog.Epoch // It had given this out.
 	published uint64          // It had reached this version.
+	commit    uint64          // This commit of the epoch was made by then.
 }
 
 // against returns why a root that was read after s was seen cannot be the newest, or "" if it can.
@@ -38,6 +39,18 @@ func (s sign) against(root commitlog.Root) string {
 		return fmt.Sprintf("they have version %d, and it has epoch %d, of which they know nothing", root.Head.Number, s.epoch.Number)
 	}
 	return ""
+}
+
+// abandoned reports whether s is of a branch that the tree had left before its newest commit, as it could under earlier
+// releases. No commit is dated before its parent, so this is never so of one that follows the root.
+func (s sign) abandoned(ctx context.Context, store objstore.Store, root commitlog.Root) (bool, error) {
+	reader := &search{store: segment.Unpack(store), root: root}
+	head, err := reader.readCommit(ctx, root.Head)
+	if head == nil {
+		return false, err
+	}
+	c, err := reader.readCommit(ctx, commitlog.ID{Number: s.commit, Epoch: s.epoch})
+	return c != nil && c.TimeMs < head.TimeMs, err
 }
 
 // search looks in the bucket beyond one root.
@@ -159,7 +172,7 @@ func (s *search) readCommit(ctx context.Context, id commitlog.ID) (c *commitlog.
 		}
 		c, _ = commitlog.OpenCommit(id, pack)
 		if c != nil {
-			s.note(sign{c.Epoch, c.KnownPublished()})
+			s.note(sign{c.Epoch, c.KnownPublished(), c.Number})
 			break
 		}
 	}
@@ -175,7 +188,7 @@ func (s *search) readRecord(ctx context.Context, epoch uint32) error {
 	if record.First == 0 {
 		return nil
 	}
-	s.note(sign{record.Epoch, record.First - 1})
+	s.note(sign{record.Epoch, record.First - 1, record.First})
 	if epoch > s.root.Head.Epoch.Number && epoch < s.root.Epoch.Number {
 		return s.probeCommits(ctx, record.Epoch)
 	}

@@ -129,8 +129,18 @@ func (g *Guard) check(ctx context.Context, v verdict, timeout time.Duration) (ve
 	if err != nil {
 		return v, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, maxTimeout)
+	defer cancel()
 	for _, s := range signs {
-		if evidence := s.against(root); evidence != "" {
+		evidence := s.against(root)
+		if evidence == "" {
+			continue
+		}
+		abandoned, err := s.abandoned(ctx, g.store, root)
+		if err != nil {
+			return v, err
+		}
+		if !abandoned {
 			return verdict{stage: stopped, evidence: evidence}, nil
 		}
 	}

@@ -138,6 +138,29 @@ func TestAnOldRootIsFoundThoughItsEpochHasBeenRaised(t *testing.T) {
 	}
 }
 
+// An earlier release went on from old disks. To stop now would bring nothing back.
+func TestATreeThatHasBeenWrittenSinceItWentBackGoesOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := fakestore.NewInProcess(fakestore.Calm(), 1)
+		c := committest.New(t, store)
+		a := c.Lead("a", commit.Options{})
+		a.Do("mkdir /first")
+		old := c.Register.Root()
+		for _, name := range []string{"b", "c", "d"} {
+			a.Burst("/"+name, 1, 5)
+			a.Kill()
+			a = c.Lead(name, commit.Options{})
+		}
+		a.Kill()
+		committest.Pass(time.Second)
+		c = committest.At(t, store, old)
+		c.Lead("a", commit.Options{}).Do("mkdir /live")
+		if g, _ := guard(t, store, c.Register.Root()); !allows(t, g.ForWrites()) {
+			t.Error(g.Stopped())
+		}
+	})
+}
+
 func TestReadsGoOnWhileTheStoreIsDownAndWritesWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := fakestore.NewInProcess(fakestore.Calm().WithOutage(), 1)

@@ -8,10 +8,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"path"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
@@ -25,10 +27,11 @@ type recopier struct {
 	copies  map[uint64][]commitlog.Copy // These are keyed by the version that makes them.
 	sources map[uint64]*commitlog.State // It has a key for each version that one is taken from, and the state once that has been replayed.
 	made    []commitlog.Copy
+	commits []*commitlog.Commit
 }
 
 func newRecopier(log commitlog.Log, base uint64, commits []*commitlog.Commit) (*recopier, error) {
-	r := &recopier{log: log, copies: map[uint64][]commitlog.Copy{}, sources: map[uint64]*commitlog.State{}}
+	r := &recopier{log: log, commits: commits, copies: map[uint64][]commitlog.Copy{}, sources: map[uint64]*commitlog.State{}}
 	for _, c := range commits {
 		copies, err := c.Copies()
 		if err != nil {
@@ -84,10 +87,35 @@ func (r *recopier) copyAgain(ctx context.Context, version uint64) (copies []comm
 			continue
 		}
 		logged.Entry = source
+		if holdsSkipped(logged) && r.usedLater(version, logged) {
+			continue
+		}
 		copies = append(copies, logged)
 	}
 	r.made = append(r.made, copies...)
 	return copies, nil
+}
+
+// usedLater reports whether a later change may need what is unknown in a copy. It could never be replayed on a
+// placeholder, though it can be on the copy as it was logged, if that copy's own pack comes back.
+func (r *recopier) usedLater(version uint64, made commitlog.Copy) bool {
+	unknown := namespace.NewPlaceholders()
+	unknown.Add(made.Entry, version, "/")
+	first := slices.IndexFunc(r.commits, func(c *commitlog.Commit) bool { return c.Number == version })
+	top := r.commits[first].Changes[made.Index].Path
+	for _, dir := range unknown.Dirs {
+		dir, skip := path.Join(top, dir.GetPath()), made.Index+1
+		uses := func(c namespace.Change) bool {
+			return api.Within(c.Path, dir) || c.From != "" && (api.Within(c.From, dir) || api.Within(dir, c.From))
+		}
+		for _, c := range r.commits[first:] {
+			if slices.ContainsFunc(c.Changes[skip:], uses) {
+				return true
+			}
+			skip = 0
+		}
+	}
+	return false
 }
 
 // source returns the entry that a row names, as the replay has it, or nil.
