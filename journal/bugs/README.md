@@ -504,6 +504,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
+- [A lagging read hung without a quorum](lagging-read-hangs-without-quorum.md)
+- [Seven faults of the console](seven-faults-of-the-console.md)
+- [A Python file made its moved private directory again](python-write-remakes-a-moved-private-directory.md)
+- [UTF-16 text lacked its byte order mark](python-utf-16-file-lacks-its-bom.md)
+- [`put` stored a linked directory as empty](fsspec-put-empties-a-linked-directory.md)
+- [A `put` of a `pathlib` directory dropped files](fsspec-put-of-a-pathlib-directory-drops-files.md)
+- [A block that raised saved a part, through fsspec's wrappers](fsspec-opened-text-block-saves-a-part.md)
 - [A repeated `Commit` was a new transaction](a-repeated-commit-was-a-new-transaction.md)
 - [`log` lost a file that one transaction moved twice](log-loses-a-file-that-one-transaction-moves-twice.md)
 - [A slow stream was committed after its lock was released](a-slow-stream-commits-after-its-lock-is-released.md)
@@ -616,6 +623,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A refused `--force` took the checks from the next `--publish`](refused-force-disarms-the-next-publish.md)
 - [A task was published twice after its directory was replaced](task-is-published-twice-after-a-large-task.md)
 - [A large task replaced files that it never touched](large-task-takes-a-file-that-is-open.md)
+- [The stage of an abandoned task was never collected](stage-of-an-abandoned-task-is-never-collected.md)
 - [A task whose mark was pushed out was published twice](forgotten-task-is-published-twice.md)
 - [A user's task lost what it wrote after moving a directory](users-task-loses-output-after-moving-its-directory.md)
 - [`--force` opened a file that another had made private](force-reopens-a-private-file-by-other-routes.md)
@@ -672,6 +680,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [An edit that was synced back made a 0644 file private](sync-back-makes-a-world-readable-file-private.md)
 - [`sync` made an edited file private, or the caller's](an-edit-that-is-synced-back-keeps-its-owners.md)
+- [A copy over a file showed its bytes to that file's group and owner](a-copy-over-a-file-opens-it-to-that-files-group.md)
+- [`sync` showed a lab an edit that was shut to it](sync-shows-the-lab-an-edit-that-was-shut-to-it.md)
 - [The part that a killed fetch left was synced as a whole file](killed-sync-leaves-a-part-that-is-synced-as-whole.md)
 - [The console's restore opened a private directory, and was silent about parts](console-restore-opened-a-private-directory.md)
 - [`get` over a private local file made it readable by all](get-opened-a-private-local-file.md)
