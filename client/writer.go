@@ -107,7 +107,7 @@ func (w *Writer) ReadAt(data []byte, offset int64) (int, error) {
 }
 
 // CopyRange writes length bytes of one version of another file at offset, and saves. The two
-// files then share chunks, so no bytes move. A long range may take several saves: if one but
+// files then share chunks, so only a few bytes at its ends move. A long range may take several saves: if one but
 // the first fails, so does CopyRange, with ErrUnknown. What the source only refers to, as an imported file does,
 // is read and stored.
 func (w *Writer) CopyRange(offset int64, from View, path string, fromOffset, length int64) error {

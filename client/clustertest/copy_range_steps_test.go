@@ -2,9 +2,11 @@ package clustertest
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -44,4 +46,30 @@ func TestARangeOfAnUnfinishedFileIsCopiedOnlyOnRequest(t *testing.T) {
 	wantCode(t, w.CopyRange(0, c.View, "/source", 1, 3), client.ErrUnfinished)
 	ok(t, w.CopyRange(0, c.WithUnfinished(), "/source", 1, 3))
 	wantFile(t, c, "/f", []byte("sou"))
+}
+
+func TestACopiedRangeLeadsToNoOtherBytesOfItsSource(t *testing.T) {
+	const piece, size = api.PieceSize, 8 * api.PieceSize
+	c := start(t)
+	data := bytes.Repeat([]byte("0123456"), size)[:size]
+	must(t)(c.Put(t.Context(), "/source", data, client.PutOptions{}))
+	edit := &api.Edit{Offset: piece + 100, Content: &api.Edit_Data{Data: data[piece+100:][:100]}} // It splits a piece.
+	must(t)(c.Begin().Patch(&api.Patch{Path: "/source", Edits: []*api.Edit{edit}}).Commit(t.Context()))
+	for _, r := range [][2]int64{{2*piece + 7, size - 7}, {piece + 150, 4 * piece}, {0, piece + 150}, {10, 20}, {3*piece - 1, 5*piece + 1}} {
+		path := fmt.Sprint("/", r[0])
+		w := openWriter(t, c, path)
+		ok(t, w.CopyRange(0, c.View, "/source", r[0], r[1]-r[0]))
+		ok(t, w.Close())
+		got, _, err := c.ReadFile(t.Context(), path)
+		if err != nil || !bytes.Equal(got, data[r[0]:r[1]]) {
+			t.Errorf("the copy of %v has other bytes: %v", r, err)
+		}
+		content, err := c.Internal().Reader.Start(t.Context(), &api.Read{Path: path})
+		ok(t, err)
+		for _, part := range content.Parts {
+			if part.Before != 0 || part.After != 0 {
+				t.Errorf("a reader of %v is sent %d bytes before a part, and %d after", r, part.Before, part.After)
+			}
+		}
+	}
 }

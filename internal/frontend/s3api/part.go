@@ -157,9 +157,13 @@ func (c *call) sharePart(ctx context.Context, u upload, number int32, from excer
 	source := &api.FileRange{
 		Path: from.path, At: &api.At{Which: &api.At_Number{Number: from.seen}}, Offset: uint64(from.offset), Length: uint64(from.length),
 	}
+	edits, err := c.client.Internal().Reader.Share(ctx, source, 0)
+	if err != nil {
+		return nil, err
+	}
 	l := partLabel(from.object)
 	l[fieldETag] = fmt.Sprintf("%x", md5.Sum(fmt.Append(nil, from.path, " ", from.seen, from.offset, from.length)))
-	return l, c.recordPart(ctx, u, number, l, nil, source)
+	return l, c.recordPart(ctx, u, number, l, nil, edits)
 }
 
 func (c *call) copyBytes(ctx context.Context, u upload, number int32, from excerpt) (label, error) {
@@ -199,7 +203,7 @@ func (c *call) storePart(ctx context.Context, u upload, number int32, l label, b
 }
 
 // recordPart is the reverse of partOf. It patches, because to replace an earlier part would take the right to delete.
-func (c *call) recordPart(ctx context.Context, u upload, number int32, l label, chunks []*client.Chunk, shared *api.FileRange) error {
+func (c *call) recordPart(ctx context.Context, u upload, number int32, l label, chunks []*client.Chunk, shared []*api.Edit) error {
 	if owner := u.label.field(fieldOwner); owner != nil && *owner != c.accessKey {
 		return api.Errorf(client.ErrDenied, u.target.path, "another token began this upload")
 	}
@@ -207,9 +211,7 @@ func (c *call) recordPart(ctx context.Context, u upload, number int32, l label, 
 	patch.Create = true
 	patch.Metadata = rootOnly()
 	patch.Metadata.Attrs[labelAttr], patch.Metadata.Attrs[chunksAttr] = l.encode(), encodeChunks(chunks)
-	if shared != nil {
-		patch.Edits = append(patch.Edits, &api.Edit{Content: &api.Edit_File{File: shared}})
-	}
+	patch.Edits = append(patch.Edits, shared...)
 	_, err := c.client.Begin().Patch(patch).Commit(ctx)
 	if client.Absent(err) {
 		return errNoSuchUpload

@@ -131,6 +131,8 @@ func TestACopiedPartSharesItsSourcesChunks(t *testing.T) {
 	r.expect("the ETag", *must(r.head(*largeKey)).ETag, etag)
 	r.expect("the tree", r.paths(), "a a/large source")
 	r.expect("what was stored", fmt.Sprint(stored()-before), fmt.Sprint(len("last")))
+	content := must(r.tree.Internal().Reader.Start(r.ctx(), &api.Read{Path: "/runs/" + *largeKey}))
+	r.expect("what a reader is sent from before the range", fmt.Sprint(content.Parts[0].Before), "0")
 }
 
 func TestPartsWithTooManyExtentsForOneWriteAreJoined(t *testing.T) {

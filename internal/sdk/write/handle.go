@@ -428,8 +428,12 @@ func (h *Handle) CopyRange(ctx context.Context, offset int64, from *api.FileRang
 // copyPart shares a range in one save. A detached file has no base that could take it, and so gets the bytes.
 func (h *Handle) copyPart(ctx context.Context, offset int64, from *api.FileRange) error {
 	if !h.detached {
+		edits, err := h.files.Reader.Share(ctx, from, uint64(offset))
+		if err != nil {
+			return err
+		}
 		save := h.ownSave()
-		save.copying = &api.Edit{Offset: uint64(offset), Content: &api.Edit_File{File: from}}
+		save.copying = &copying{edits, uint64(offset), from.GetLength()}
 		if _, err := h.send(ctx, save); err != nil || !h.detached {
 			return err
 		}

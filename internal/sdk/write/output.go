@@ -95,9 +95,18 @@ func (h *Handle) unsavedWrites(r request) byteset.Set {
 	return byteset.Of(ranges).With(r.copied())
 }
 
+// copying is the edits by which CopyRange writes a range.
+type copying struct {
+	edits          []*api.Edit
+	offset, length uint64
+}
+
 // copied returns the offsets that CopyRange writes.
-func (r *request) copied() byteset.Set {
-	return byteset.Between(r.copying.GetOffset(), r.copying.GetOffset()+r.copying.GetFile().GetLength())
+func (r *request) copied() (offsets byteset.Set) {
+	if c := r.copying; c != nil {
+		offsets = byteset.Between(c.offset, c.offset+c.length)
+	}
+	return offsets
 }
 
 // outputAfter returns the output once a save has reached the tree. The handle must still have that save's changes.

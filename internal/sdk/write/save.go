@@ -128,7 +128,7 @@ type request struct {
 	SaveOptions
 	to      *Destination // It is nil for the handle's own file.
 	dir     *api.Ref     // The path of to starts from this.
-	copying *api.Edit    // CopyRange adds this.
+	copying *copying     // CopyRange adds this.
 	ticket  *conn.Ticket // A save that may make its file has one, since a repeat by path may not find that again.
 	earlier *request     // This one stays in doubt unless the save succeeds.
 	name    uint64       // The writer has this name in the file that the save is made to.
@@ -371,7 +371,7 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	}
 	patch.Edits = edits
 	if r.copying != nil {
-		patch.Edits = append(edits, r.copying)
+		patch.Edits = append(edits, r.copying.edits...)
 	}
 	// The entry must remember the number for as long as a save with edits may come again.
 	mayComeAgain := len(patch.Edits) > 0 || w.doubted
