@@ -3,6 +3,7 @@ package gc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -192,6 +193,37 @@ func TestALostDirectoryWithAnUnfinishedFileHoldsUpNoCollection(t *testing.T) {
 		}
 		if open := w.latest().Root.Open; open != 1 {
 			t.Errorf("%d entries have writers, so the dead task is still there", open)
+		}
+	})
+}
+
+func TestExpiryGoesOnPastADamagedDirectory(t *testing.T) {
+	for _, touched := range []bool{false, true} {
+		t.Run(fmt.Sprint(touched), func(t *testing.T) { checkExpiryPastDamage(t, touched) })
+	}
+}
+
+func checkExpiryPastDamage(t *testing.T, touched bool) {
+	inWorld(t, func(w *world) {
+		w.do(mkdir("/s/a/sub/deep"), mkdir("/s/b"))
+		w.age()
+		found, err := namespace.NewReader(w.log.BlockStore.Source(w.ctx)).Lookup(w.latest().Root, "/s/a/sub")
+		w.must(err)
+		ref := found.Children.Ref()
+		committest.FlipBit(t, committest.EveryCopy(w.store), w.log.BlockStore.Layout.Pack(ref.Pack), int(ref.Offset+ref.Length-1))
+		w.setRule("/s", time.Minute)
+		if touched { // It cannot go whole, so it has to be read.
+			w.do(&api.Op{Op: &api.Op_Update{Update: &api.Update{Path: "/s/a/sub", Metadata: &api.Metadata{MtimeNs: new(int64(1))}}}})
+		}
+		time.Sleep(2 * time.Minute)
+		if err := w.stopExpiring().wake(); errors.Is(err, api.Code_CORRUPT) != touched {
+			t.Errorf("the pass gave %v", err)
+		}
+		for path, stays := range map[string]bool{"/s/a": touched, "/s/b": false} {
+			_, err := namespace.NewReader(w.log.BlockStore.Source(w.ctx)).Lookup(w.latest().Root, path)
+			if namespace.Absent(err) == stays {
+				t.Errorf("%s should be there: %t", path, stays)
+			}
 		}
 	})
 }

@@ -23,7 +23,7 @@ func (s search) isLiveUpload(path string) (bool, error) {
 	return catalog.Leases.Has(s.catalog, namespace.WriteLeaseOf(api.UploadLease(name)).String())
 }
 
-// hasLiveUpload searches beneath an entry, from the top down.
+// hasLiveUpload searches beneath an entry, from the top down. No upload can be completed in a damaged directory.
 func (s search) hasLiveUpload(top *namespace.Entry) (bool, error) {
 	left := maxSearched
 	for queue := []*namespace.Entry{top}; len(queue) > 0; queue = queue[1:] {
@@ -31,14 +31,14 @@ func (s search) hasLiveUpload(top *namespace.Entry) (bool, error) {
 		if !dir.HasEntries() || dir.Dirs == 0 {
 			continue
 		}
-		if found, err := s.isHomeOfLiveUpload(dir); err != nil || found {
+		if found, err := s.isHomeOfLiveUpload(dir); unlessDamage(err) != nil || found {
 			return found, err
 		}
 		for child, err := range s.tree.List(dir, namespace.Listing{}) {
-			if err != nil {
+			if unlessDamage(err) != nil {
 				return false, err
 			}
-			if left == 0 {
+			if err != nil || left == 0 {
 				break
 			}
 			left--

@@ -36,6 +36,7 @@ const BeforeRules Point = "before-rules"
 const (
 	passesPerLifetime = 32
 	maxRules          = 4096
+	maxCleared        = 1 << 16
 	maxRuleLifetime   = 100 * 365 * 24 * time.Hour
 	rulesGrace        = 3 * grace // A pass may have millions of files to remove.
 	parallelRemovals  = 256
@@ -134,10 +135,7 @@ func (g *Collector) SetRule(ctx context.Context, wanted *api.ExpiryRule) error {
 func (b *rulebook) rowFor(wanted *api.ExpiryRule) (catalog.Change, error) {
 	path := wanted.GetPath()
 	if wanted.GetAfterMs() == 0 {
-		if b.from(path).Key != path || b.above(path).Key == "" {
-			return catalog.ExpiryRules.Delete(path), nil
-		}
-		return catalog.ExpiryRules.Set(path, &catalog.ExpiryRule{AfterMs: clearedMs, Notes: []*catalog.ExpiryNote{b.note()}}), nil
+		return b.rowToClear(path)
 	}
 	row := &catalog.ExpiryRule{AfterMs: wanted.GetAfterMs(), Who: wanted.GetWho()}
 	dir, err := b.tree.Lookup(b.state.Root, path)
@@ -148,12 +146,33 @@ func (b *rulebook) rowFor(wanted *api.ExpiryRule) (catalog.Change, error) {
 		return catalog.Change{}, api.Errorf(api.Code_NOT_DIRECTORY, path, "")
 	case old.Key == path && old.Value.GetAfterMs() == row.AfterMs:
 		row.Notes = old.Value.GetNotes()
-	case old.Key != path && len(b.rules) >= maxRules:
+	case old.Key != path && len(b.rules)-b.cleared() >= maxRules:
 		return catalog.Change{}, api.Errorf(api.Code_OVER_QUOTA, path, "a tree can have up to %d rules", maxRules)
 	default:
 		row.Notes = []*catalog.ExpiryNote{b.note()}
 	}
 	return catalog.ExpiryRules.Set(path, row), nil
+}
+
+// rowToClear leaves a row only if there is something to keep from a rule above.
+func (b *rulebook) rowToClear(path string) (catalog.Change, error) {
+	_, err := b.tree.Lookup(b.state.Root, path)
+	if b.from(path).Key != path || b.above(path).Key == "" || namespace.Absent(err) {
+		return catalog.ExpiryRules.Delete(path), nil
+	}
+	if b.cleared() >= maxCleared {
+		return catalog.Change{}, api.Errorf(api.Code_OVER_QUOTA, path, "up to %d rules can be cleared within the time of the rules above them", maxCleared)
+	}
+	return catalog.ExpiryRules.Set(path, &catalog.ExpiryRule{AfterMs: clearedMs, Notes: []*catalog.ExpiryNote{b.note()}}), nil
+}
+
+func (b *rulebook) cleared() (count int) {
+	for _, r := range b.rules {
+		if isCleared(r.Value) {
+			count++
+		}
+	}
+	return count
 }
 
 // above returns the nearest rule above a path, or one without a Key.
@@ -290,7 +309,7 @@ func (b *rulebook) pass(ctx context.Context, r rule) error {
 		return failed.Err()
 	}
 	err := s.start(r.Key)
-	if err := cmp.Or(removals.Wait(), err); err != nil {
+	if err := cmp.Or(removals.Wait(), unlessDamage(err)); err != nil {
 		return err
 	}
 	next := proto.CloneOf(r.Value)
@@ -298,7 +317,14 @@ func (b *rulebook) pass(ctx context.Context, r rule) error {
 	next.Notes = append(slices.DeleteFunc(next.Notes, spent), now)
 	noted := changing(catalog.ExpiryRules.Set(r.Key, next))
 	noted.expect = []catalog.Change{catalog.ExpiryRules.AsIs(r.Key, r)}
-	return unlessOvertaken(b.commit(ctx, noted))
+	return cmp.Or(unlessOvertaken(b.commit(ctx, noted)), err)
+}
+
+func unlessDamage(err error) error {
+	if errors.Is(err, api.Code_CORRUPT) {
+		return nil
+	}
+	return err
 }
 
 // unlessOvertaken drops a refusal which says only that a writer, or a change of the rules, came first.
@@ -364,13 +390,16 @@ func (s search) visit(path string, e *namespace.Entry) error {
 	if !e.HasEntries() {
 		return nil
 	}
+	var damage error // It is reported once all the rest has been searched.
 	for child, err := range s.tree.List(e, namespace.Listing{}) {
 		if err != nil {
 			return err
 		}
-		if err := s.visit(api.Join(path, child.Name), child.Entry); err != nil {
+		err := s.visit(api.Join(path, child.Name), child.Entry)
+		if unlessDamage(err) != nil {
 			return err
 		}
+		damage = cmp.Or(damage, err)
 	}
-	return nil
+	return damage
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 )
@@ -275,4 +276,18 @@ func TestExpirySparesWhatIsInUse(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestClearedRulesLeaveRoomForOthers(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.do(mkdir("/s"))
+		b, err := w.gc.rulesAsOfNow(w.ctx)
+		w.must(err)
+		for afterMs, want := range map[int64]api.Code{clearedMs: api.Code_OK, 1000: api.Code_OVER_QUOTA} {
+			b.rules = slices.Repeat([]rule{{Key: "/other", Value: &catalog.ExpiryRule{AfterMs: afterMs}}}, maxRules)
+			if _, err := b.rowFor(&api.ExpiryRule{Path: "/s", AfterMs: 1000}); api.CodeOf(err) != want {
+				t.Errorf("beside rules of %d ms: %v", afterMs, err)
+			}
+		}
+	})
 }
