@@ -29,6 +29,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`find | xargs -n 1 rm -r` took an arrival](rm-of-each-listed-directory-swallows-an-arrival.md)
 - [`rsync --delete` took an arrival in silence](rsync-delete-swallows-an-arrival-in-silence.md)
 - [A queue's consumer was refused every job after its first](queue-consumer-is-refused-after-a-glob-above.md)
+- [Two programs held the flock of a directory that had been moved](directory-lock-held-twice-after-move.md)
 - [rclone's own retry swallowed an arrival](rclone-delete-swallows-an-arrival.md)
 - [Other loops swallowed an arrival](rm-loop-swallows-an-arrival-by-other-routes.md)
 - [A loop over the output of ls swallowed an arrival](rm-of-each-listed-directory-swallows-an-arrival.md)
@@ -251,6 +252,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A request for something else was carried out as a plain put or delete](s3-took-another-request-for-a-plain-put.md)
 - [A delete by prefix took a run that had been swapped in](s3-delete-swallows-a-file-moved-in-meanwhile.md)
 - [An S3 client could not delete a new prefix that it had just listed](s3-cannot-delete-a-new-prefix-that-it-has-just-listed.md)
+- [The reader of a copied range was sent bytes from beside it](reader-fetches-another-files-bytes.md)
 - [Through S3, the clean-up of a second prefix was refused](s3-clean-up-of-a-second-prefix-is-refused.md)
 - [An abort in a bucket's clone ended the original's upload](s3-abort-in-a-clone-spoils-the-upload.md)
 
@@ -362,6 +364,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An append in the commit of a rewrite was overwritten without a trace](append-behind-a-rewrite-was-overwritten.md)
 - [Compaction copied damage that repeated, and deleted the sound pack](compaction-copied-damage-that-repeated.md)
 - [Expiry took the parts of a running upload](expiry-takes-parts-of-a-running-s3-upload.md)
+- [Cleared rules counted against the limit on rules](cleared-rules-count-against-the-limit.md)
+- [Expiry stopped at a damaged directory](expiry-stops-at-a-damaged-old-directory.md)
 - [Expiry took a project's paused upload](expiry-takes-a-projects-paused-upload.md)
 - [A changed or cleared rule expired files at once](changed-rule-expires-at-once.md)
 

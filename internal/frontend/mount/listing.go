@@ -31,6 +31,8 @@ type listed struct {
 // listing is an open directory: a stream from one version, of which it holds
 // only what the kernel may ask for again.
 type listing struct {
+	node *node // It is nil if the listing was taken over from a release that did not record it.
+
 	mu     sync.Mutex
 	dir    sight
 	visit  *visit // It is nil on a read-only mount.
@@ -47,8 +49,13 @@ type listing struct {
 
 // OpenDir costs no request: many directories are opened and never read.
 func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	dir, opened := f.table.node(in.NodeId), false
+	f.table.locked(func() { opened = f.table.openDir(dir) })
+	if !opened {
+		return fuse.Status(syscall.ESTALE)
+	}
 	out.Fh = in.Unique
-	f.listings.Store(out.Fh, &listing{stop: func() {}, cancel: func() {}})
+	f.listings.Store(out.Fh, &listing{node: dir, stop: func() {}, cancel: func() {}})
 	return fuse.OK
 }
 
@@ -132,6 +139,9 @@ func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
 	l := found.(*listing)
 	l.close()
 	f.endVisit(l)
+	if l.node != nil {
+		f.table.locked(func() { f.table.closeDir(l.node) })
+	}
 	if l.unpin != nil {
 		l.unpin()
 	}

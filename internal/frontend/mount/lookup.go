@@ -288,7 +288,7 @@ func (f *fileSystem) adopt(dir *node, name string, s sight, a attrs) *node {
 	if n != nil && n.standsFor(s, a) {
 		n.learn(s, a)
 	} else {
-		n = f.table.add(s, a)
+		n = f.table.nodeFor(dir, s, a)
 		f.table.setName(n, dir, name)
 	}
 	f.table.countLookup(n)

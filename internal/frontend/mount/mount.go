@@ -176,6 +176,7 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 	}
 	close(f.mounted)
 	m := &Mount{dir: dir, number: deviceOf(dir), fs: f, done: make(chan struct{})}
+	f.table.locked(func() { f.table.device = m.number })
 	if f.Replaceable {
 		if err := m.offer(); err != nil {
 			f.Logger.Warn("no other process will be able to take this mount over", "error", err)

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 func TestEveryWayToAMovedFileLeadsToItsUnsavedWrites(t *testing.T) {
@@ -161,6 +162,47 @@ func TestTheLocksOfAMovedFileExcludeEachOtherOnceItIsRemoved(t *testing.T) {
 	after := r.openToRead(m.at("g"))
 	r.ok(os.Remove(m.at("g")))
 	r.ok(flock(before, unix.LOCK_EX|unix.LOCK_NB))
+	r.fails(flock(after, unix.LOCK_EX|unix.LOCK_NB), syscall.EAGAIN)
+}
+
+func TestALockedDirectoryStaysLockedWhenItIsMovedElsewhere(t *testing.T) {
+	r := newRig(t)
+	m := r.relay(Config{})
+	r.ok(os.MkdirAll(m.at("run/db"), 0o755))
+	holder := r.openToRead(m.at("run/db"))
+	r.ok(flock(holder, unix.LOCK_EX))
+	for _, move := range [][3]string{{"/run", "/moved", "moved/db"}, {"/moved/db", "/db", "db"}, {"/db", "/other", "other"}} {
+		r.moves(move[0], move[1])
+		r.fails(flock(r.openToRead(m.at(move[2])), unix.LOCK_EX|unix.LOCK_NB), syscall.EAGAIN)
+		r.ok(m.start(m.config))
+	}
+	r.ok(flock(holder, unix.LOCK_UN))
+	r.ok(flock(r.openToRead(m.at("other")), unix.LOCK_EX|unix.LOCK_NB))
+}
+
+func TestALockedDirectoryIsNotOpenedThroughItsFormerNode(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.Mkdir(m.at("db"), 0o755))
+	former, err := unix.Open(m.at("db"), unix.O_PATH|unix.O_CLOEXEC, 0) // This is as a working directory.
+	r.ok(err)
+	defer unix.Close(former)
+	r.moves("/db", "/moved")
+	r.ok(flock(r.openToRead(m.at("moved")), unix.LOCK_EX))
+	opened, err := unix.Openat(former, ".", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	defer unix.Close(opened)
+	r.fails(err, syscall.ESTALE)
+}
+
+func TestADirectoryThatIsOpenedOnBothSidesOfAMoveHasOneLock(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.Mkdir(m.at("db"), 0o755))
+	before := r.openToRead(m.at("db"))
+	r.moves("/db", "/moved")
+	after := r.openToRead(m.at("moved"))
+	r.ok(flock(before, unix.LOCK_EX))
 	r.fails(flock(after, unix.LOCK_EX|unix.LOCK_NB), syscall.EAGAIN)
 }
 

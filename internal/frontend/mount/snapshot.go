@@ -146,6 +146,7 @@ type ownerRecord struct {
 }
 
 type listingRecord struct {
+	Node   uint64
 	Handle uint64
 	Dir    write.Target
 	Dots   []fuse.DirEntry
@@ -375,7 +376,12 @@ func (f *fileSystem) restore(s *snapshot, bytes *os.File) (start func(), err err
 		})
 	}
 	for _, r := range s.Listings {
-		f.listings.Store(r.Handle, f.restoreListing(r))
+		l := f.restoreListing(r)
+		l.node = nodes[r.Node]
+		if l.node != nil {
+			t.openDirs[l.node.id] = append(t.openDirs[l.node.id], l.node)
+		}
+		f.listings.Store(r.Handle, l)
 	}
 	f.restoreWalks(s.Walks)
 	return func() {
@@ -454,6 +460,9 @@ func restoreFile(r fileRecord, first *node) *openFile {
 
 func recordListing(handle uint64, l *listing) listingRecord {
 	r := listingRecord{Handle: handle, Dir: targetOf(l.dir), Dots: l.dots}
+	if l.node != nil {
+		r.Node = l.node.number
+	}
 	if !l.ended || l.err != nil {
 		return r
 	}

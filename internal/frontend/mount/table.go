@@ -22,6 +22,9 @@ type table struct {
 	open    map[entryID][]*node     // These have handles.
 	files   map[entryID][]*openFile // An id has several if the file was replaced while it was being written.
 
+	device   uint64              // This is the mount's number.
+	openDirs map[entryID][]*node // A directory's node is here once for each open.
+
 	aliases  map[string]*node       // See shorten.go.
 	finds    map[uint32]lastFind    // These are by thread.
 	promises map[entryID][]*promise // By directory, these are being committed.
@@ -54,6 +57,7 @@ func newTable(root sight, a attrs) *table {
 		nodes: map[uint64]*node{}, names: map[kernelName]*node{}, handles: map[uint64]*handle{},
 		open: map[entryID][]*node{}, files: map[entryID][]*openFile{}, closing: map[*closing]bool{},
 		promises: map[entryID][]*promise{}, finds: map[uint32]lastFind{}, aliases: map[string]*node{},
+		openDirs: map[entryID][]*node{},
 	}
 	t.add(root, a).lookups = 1
 	return t
