@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -24,6 +25,7 @@ type Config struct {
 	Dial    Dial          // connects to a node
 	Logger  *slog.Logger  // nil for silence
 	Tick    time.Duration // the unit of every timeout; zero for 20 ms
+	Formats Formats
 }
 
 // Node is one member of a register, or a blank node waiting to become one.
@@ -31,6 +33,7 @@ type Node struct {
 	address     string
 	seeds       []string
 	incarnation uint64
+	formats     Formats
 	clock       clock
 	logger      *slog.Logger
 	disk        Disk
@@ -43,12 +46,14 @@ type Node struct {
 	closing func() error
 	dirty   chan struct{} // wakes the goroutine that saves the record
 	turn    chan struct{} // held while forming a group or resigning
+	queued  atomic.Int32  // So many wait for the turn.
 
 	mu       sync.Mutex
 	record   *pb.Record // ahead of the disk while saving.durable lags
 	saving   saving
 	group    *group // nil while this incarnation serves in none
 	joinedAt uint64 // the revision of the record at which it joined that group
+	lineage  uint64 // This is that of the last group that it joined.
 	trusted  bool
 	retired  bool // It has left its final record, and takes no further part.
 	forming  bool
@@ -85,6 +90,7 @@ func Open(cfg Config) (*Node, error) {
 		address:     cfg.Address,
 		seeds:       union(cfg.Peers, []string{cfg.Address}),
 		incarnation: rand.Uint64() | 1, // zero stands for an absent member
+		formats:     cfg.Formats,
 		clock:       newClock(cfg.Tick),
 		logger:      cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 		disk:        cfg.Disk,
@@ -155,7 +161,7 @@ func (n *Node) Watch() (View, <-chan struct{}) {
 	defer n.mu.Unlock()
 	return View{
 		Value: valueOf(n.known), Leader: n.leader, Leading: n.leader == n.address,
-		Members: len(n.record.GetTip().GetMembers()),
+		Members: len(n.record.GetTip().GetMembers()), Lineage: n.lineage,
 	}, n.changed.next()
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/lobby"
 	"github.com/coppicefs/coppice/internal/base/sockets"
 	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/register"
 )
 
@@ -95,6 +96,7 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 	} else {
 		member, err := register.Open(register.Config{
 			Dir: cfg.Dir, Disk: cfg.Disk, Address: cfg.Address, Peers: cfg.Peers, Dial: cfg.Dial, Logger: cfg.Logger, Tick: cfg.Tick,
+			Formats: register.Formats{Newest: commitlog.Format, Reads: readsRoot},
 		})
 		if err != nil {
 			return nil, err
@@ -134,6 +136,7 @@ func (n *Node) entrance(cfg Config) (options []grpc.ServerOption) {
 	lifetime, end := context.WithCancel(context.Background())
 	n.endFramed = end
 	admit := func(hello *tls.ClientHelloInfo) error { return n.admit(hello) } // There is no Server yet.
+	options = append(options, n.identityChecks()...)
 	return append(options, grpc.Creds(framing.Server{
 		TransportCredentials: cfg.Keys.ServerCredentials(admit, host), Lifetime: lifetime, Limit: api.MaxFrame,
 		Check: checkElements, Handle: handle, Hold: access.Hold, Buffer: access.Buffer,

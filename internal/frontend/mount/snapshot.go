@@ -48,6 +48,7 @@ type nodeRecord struct {
 	Parent          uint64
 	Name            string
 	NamedIn         uint64
+	Unchecked       bool
 	Named           bool // Lookups find it by that name.
 	Ref             *api.Ref
 	At              write.Target
@@ -108,6 +109,7 @@ type editsRecord struct {
 	Mode, UID, GID            []uint32
 	Unprivileged, FromScratch bool
 	Ctime                     int64
+	Wrote                     int64
 }
 
 func listOf[T any](value *T) []T {
@@ -237,7 +239,7 @@ func recordFile(file *openFile, bytes write.State) fileRecord {
 	if e := file.unsaved; e != nil {
 		r.Unsaved = &editsRecord{
 			listOf(e.size), listOf(e.mtime), listOf(e.mode), listOf(e.uid), listOf(e.gid),
-			e.unprivileged, e.fromScratch, e.ctime,
+			e.unprivileged, e.fromScratch, e.ctime, e.wrote,
 		}
 	}
 	return r
@@ -275,7 +277,7 @@ func recordNode(n *node) nodeRecord {
 	a, may := n.attrs, n.allowance
 	r := nodeRecord{
 		Number: n.number, Lookups: n.lookups, ID: n.id, Kind: n.kind,
-		Dir: n.name.dir, Parent: n.name.node, Name: n.name.name, NamedIn: n.parent,
+		Dir: n.name.dir, Parent: n.name.node, Name: n.name.name, NamedIn: n.parent, Unchecked: n.hasUncheckedPages(),
 		Ref: n.ref, At: targetOf(n.at), Gone: slices.Index(goneReasons, n.gone), Touched: n.touched,
 		Mode: a.mode, Rdev: a.rdev, Size: a.size, Mtime: a.mtime, Ctime: a.ctime,
 		Owner: a.owner, Target: a.target, Xattrs: a.xattrs,
@@ -424,6 +426,7 @@ func (f *fileSystem) resume(s *snapshot, files []*openFile) {
 
 func (t *table) restoreNode(r nodeRecord) *node {
 	n := &node{number: r.Number, id: r.ID, kind: r.Kind, lookups: r.Lookups, name: kernelName{r.Dir, r.Parent, r.Name}, parent: r.NamedIn}
+	n.unchecked = r.Unchecked
 	n.nodeState = nodeState{
 		ref: r.Ref, at: sightOfTarget(r.At), gone: goneReasons[r.Gone], touched: r.Touched,
 		attrs:         attrs{r.Mode, r.Size, r.Mtime, r.Ctime, r.Owner, r.Rdev, r.Target, r.Xattrs},
@@ -451,7 +454,7 @@ func restoreFile(r fileRecord, first *node) *openFile {
 	file.lostStart = r.LostStart
 	if e := r.Unsaved; e != nil {
 		file.unsaved = &edits{
-			firstOf(e.Size), firstOf(e.Mtime), firstOf(e.Mode), firstOf(e.UID), firstOf(e.GID),
+			e.Wrote, firstOf(e.Size), firstOf(e.Mtime), firstOf(e.Mode), firstOf(e.UID), firstOf(e.GID),
 			e.Unprivileged, e.FromScratch, e.Ctime,
 		}
 	}

@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -60,6 +61,19 @@ func (s *S3) Probe(ctx context.Context) (Traits, error) {
 		}
 	}
 	return p.traits, errors.Join(refusals...)
+}
+
+// ProbeSize fails if the store, or a proxy before it, refuses a body of this size as too large. It does not outwait a thin link.
+func (s *S3) ProbeSize(ctx context.Context, size int) error {
+	key := probePrefix + rand.Text()
+	brief, cancel := context.WithTimeout(ctx, firstStall)
+	defer cancel()
+	err := Retry(FailWhenFull(s, "")).Put(brief, key, make([]byte, size))
+	if refusal := Refusal(err); refusal.Status == http.StatusRequestEntityTooLarge || refusal.Code == "EntityTooLarge" {
+		return fmt.Errorf("a PUT of %d MiB, which large files need: %w", size>>20, refusal)
+	}
+	_ = s.Delete(ctx, key) // Otherwise a later probe does.
+	return nil
 }
 
 // retryUnlessFull is retry, but does not wait for room.
@@ -122,7 +136,10 @@ func (p *probe) chooseForm(ctx context.Context) error {
 	return nil
 }
 
-func turnedDown(err error) bool { return errors.Is(err, ErrRefused) || errors.Is(err, errDoubtful) }
+// turnedDown reports whether the store has refused a request for what it is.
+func turnedDown(err error) bool {
+	return (errors.Is(err, ErrRefused) || errors.Is(err, errDoubtful)) && Refusal(err).Kind() != s3error.Expired
+}
 
 // takesUnsigned reports whether the store accepts an upload to which a harmless header has been added.
 func (p *probe) takesUnsigned(ctx context.Context, name, value string) (bool, error) {
@@ -203,8 +220,27 @@ func (p *probe) clean(ctx context.Context) error {
 	return p.Delete(ctx, keys...)
 }
 
-// bear sends a signed request as a client would, and returns the header of the answer.
-func (p *probe) bear(ctx context.Context, method string, signed SignedRequest, body []byte) (http.Header, error) {
+// bear sends a signed request as a client would, and returns the header of the answer. If that is throttled it is
+// repeated by itself: some stores take one write a second to a key, so a step that began again would never get further.
+// A refusal that has no code may be a gateway's passing mistake, so it counts only once it has lasted.
+func (p *probe) bear(ctx context.Context, method string, signed SignedRequest, body []byte) (header http.Header, err error) {
+	gaveUp := retry(ctx, func() error {
+		header, err = p.bearOnce(ctx, method, signed, body)
+		switch {
+		case errors.Is(err, ErrThrottled):
+			return err
+		case turnedDown(err) && Refusal(err).Code == "":
+			return errDoubtful
+		}
+		return nil
+	})
+	if errors.Is(gaveUp, ErrRefused) {
+		return nil, err
+	}
+	return header, cmp.Or(ctx.Err(), err)
+}
+
+func (p *probe) bearOnce(ctx context.Context, method string, signed SignedRequest, body []byte) (http.Header, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	out, err := http.NewRequestWithContext(ctx, method, signed.URL, bytes.NewReader(body))

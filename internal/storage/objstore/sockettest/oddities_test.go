@@ -1,6 +1,7 @@
 package sockettest
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,13 +95,21 @@ func TestCredentialsThatCannotBeRenewedAreWorthWaitingFor(t *testing.T) {
 
 func TestAnImportGivesUpVersionsOnlyIfItMayNotReadThem(t *testing.T) {
 	for name, c := range map[string]struct {
-		byVersion, plain int // These are the answers to a HEAD of the first object.
+		keys             []string // All but "a" are private.
+		byVersion, plain int      // These are the answers to a HEAD of "a".
 		want             string
 	}{
-		"it is hidden":             {http.StatusNotFound, http.StatusNotFound, "v1"},
-		"it is private":            {http.StatusForbidden, http.StatusForbidden, "v1"},
-		"versions may not be read": {http.StatusForbidden, http.StatusOK, ""},
+		"it is hidden":             {[]string{"a"}, http.StatusNotFound, http.StatusNotFound, "v1"},
+		"it is private":            {[]string{"a"}, http.StatusForbidden, http.StatusForbidden, "v1"},
+		"versions may not be read": {[]string{"a"}, http.StatusForbidden, http.StatusOK, ""},
+		"nor may the first two":    {[]string{"0", "1", "a"}, http.StatusForbidden, http.StatusOK, ""},
 	} {
+		rows := func(format string) (all string) {
+			for _, key := range c.keys {
+				all += fmt.Sprintf(format, key)
+			}
+			return all
+		}
 		cfg, _ := dialect(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
 			switch query := r.URL.Query(); {
 			case !strings.HasPrefix(r.URL.Path, "/archive"):
@@ -107,9 +117,11 @@ func TestAnImportGivesUpVersionsOnlyIfItMayNotReadThem(t *testing.T) {
 			case query.Has("versioning"):
 				fmt.Fprint(w, "<Status>Enabled</Status>")
 			case query.Has("versions"):
-				fmt.Fprint(w, "<ListVersionsResult><Version><Key>a</Key><VersionId>v1</VersionId><IsLatest>true</IsLatest></Version></ListVersionsResult>")
+				fmt.Fprint(w, "<ListVersionsResult>", rows("<Version><Key>%s</Key><VersionId>v1</VersionId><IsLatest>true</IsLatest></Version>"), "</ListVersionsResult>")
 			case query.Has("list-type"):
-				fmt.Fprint(w, "<ListBucketResult><Contents><Key>a</Key></Contents></ListBucketResult>")
+				fmt.Fprint(w, "<ListBucketResult>", rows("<Contents><Key>%s</Key></Contents>"), "</ListBucketResult>")
+			case r.URL.Path != "/archive/a":
+				w.WriteHeader(http.StatusForbidden)
 			case query.Has("versionId"):
 				w.WriteHeader(c.byVersion)
 			default:
@@ -128,8 +140,120 @@ func TestAnImportGivesUpVersionsOnlyIfItMayNotReadThem(t *testing.T) {
 			}
 			got = append(got, object.Version)
 		}
-		if len(got) != 1 || got[0] != c.want {
+		if len(got) != len(c.keys) || got[0] != c.want {
 			t.Errorf("%s: the versions are %q", name, got)
+		}
+	}
+}
+
+func TestALeapOfTheStoresClockIsNoticed(t *testing.T) {
+	var ahead atomic.Int64
+	store := storeServedBy(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Date", time.Unix(ahead.Load(), 0).UTC().Format(http.TimeFormat))
+	})
+	for _, step := range []int64{0, 3600, 0} {
+		before := store.LastLeap()
+		ahead.Add(step)
+		if err := store.Put(t.Context(), "key", nil); err != nil || store.LastLeap().After(before) != (step > 0) {
+			t.Errorf("after a step of %d s the last leap was at %v (%v)", step, store.LastLeap(), err)
+		}
+	}
+}
+
+func TestAListingSettlesA404ThatHasAProxysPage(t *testing.T) {
+	cfg, _ := dialect(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if r.Method == http.MethodGet && !r.URL.Query().Has("list-type") {
+			http.NotFound(w, r)
+			return
+		}
+		store.ServeHTTP(w, r)
+	}).start(t, httptest.NewServer)
+	store := fakestoretest.Open(t, cfg)
+	if err := store.Put(t.Context(), "key-spare", nil); err != nil {
+		t.Fatal(err)
+	}
+	for key, missing := range map[string]bool{"key": true, "key-spare": false, "other": true} {
+		if _, err := store.Get(t.Context(), key, objstore.Range{}); errors.Is(err, objstore.ErrMissing) != missing {
+			t.Errorf("a GET of %s gave %v", key, err)
+		}
+	}
+}
+
+// Some stores take one write a second to a key. This one refuses each PUT that follows one that it has taken.
+func TestAProbePassesAStoreThatTakesNoTwoWritesInARow(t *testing.T) {
+	var puts atomic.Int64
+	cfg, _ := refusing(429, "TooManyRequests", func(r *http.Request) bool {
+		return r.Method == http.MethodPut && puts.Add(1)%2 == 0
+	}).start(t, httptest.NewServer)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if traits, err := fakestoretest.Open(t, cfg).Probe(ctx); err != nil || traits != (objstore.Traits{}) {
+		t.Errorf("the probe found %+v, %v", traits, err)
+	}
+}
+
+func TestAPassingRefusalOfAWrongBodyIsNotTakenForACheck(t *testing.T) {
+	for _, code := range []string{"", "ExpiredToken"} {
+		var puts atomic.Int64
+		cfg, _ := dialect(func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+			if !signed(r, http.MethodPut) {
+				store.ServeHTTP(w, r)
+			} else if puts.Add(1) == 2 {
+				refuse(w, 400, code)
+			}
+		}).start(t, httptest.NewServer)
+		if traits, err := fakestoretest.Open(t, cfg).Probe(t.Context()); err != nil || !traits.TakesWrongBodies {
+			t.Errorf("after a 400 %q, the probe found %+v, %v", code, traits, err)
+		}
+	}
+}
+
+func TestAFileOfCredentialsIsReadAgain(t *testing.T) {
+	cfg, _ := refusing(400, "ExpiredToken", func(r *http.Request) bool {
+		return r.Header.Get("X-Amz-Security-Token") != "renewed"
+	}).start(t, httptest.NewServer)
+	file := filepath.Join(t.TempDir(), "credentials")
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") {
+			t.Setenv(name, "")
+		}
+	}
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
+	t.Setenv("AWS_CONFIG_FILE", file+".none")
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", file)
+	var store *objstore.S3
+	for _, token := range []string{"first", "renewed"} {
+		const profile = "[default]\naws_access_key_id=%s\naws_secret_access_key=%s\naws_session_token=%s\n"
+		if err := os.WriteFile(file, fmt.Appendf(nil, profile, cfg.AccessKey, cfg.SecretKey, token), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if store == nil {
+			store = fakestoretest.Open(t, objstore.S3Config{Bucket: cfg.Bucket, Endpoints: cfg.Endpoints})
+		}
+		if err := store.Put(t.Context(), "key", nil); (err == nil) != (token == "renewed") {
+			t.Errorf("with the %s token in the file, a PUT gave %v", token, err)
+		}
+	}
+}
+
+func TestALimitOnBodiesIsFound(t *testing.T) {
+	cfg, _ := refusing(413, "", func(r *http.Request) bool { return r.ContentLength > 1000 }).start(t, httptest.NewServer)
+	for _, size := range []int{1000, 1001} {
+		if err := fakestoretest.Open(t, cfg).ProbeSize(t.Context(), size); (err != nil) != (size > 1000) {
+			t.Errorf("a probe of %d bytes gave %v", size, err)
+		}
+	}
+}
+
+func TestAPlain404ToAHeadIsBelievedOnlyIfTheStoreIsThere(t *testing.T) {
+	for _, there := range []bool{false, true} {
+		store := storeServedBy(t, func(w http.ResponseWriter, r *http.Request) {
+			if !there || r.Method == http.MethodHead {
+				http.NotFound(w, r)
+			}
+		})
+		if _, err := store.Head(t.Context(), "key"); err == nil || errors.Is(err, objstore.ErrMissing) != there {
+			t.Errorf("the store is there: %v; the HEAD gave %v", there, err)
 		}
 	}
 }
