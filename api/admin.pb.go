@@ -2069,6 +2069,7 @@ type Retention struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	HistoryMs     uint64                 `protobuf:"varint,1,opt,name=history_ms,json=historyMs" json:"history_ms,omitempty"`
 	TrashMs       uint64                 `protobuf:"varint,2,opt,name=trash_ms,json=trashMs" json:"trash_ms,omitempty"`
+	Shorten       bool                   `protobuf:"varint,3,opt,name=shorten" json:"shorten,omitempty"` // Without this, SetRetention refuses as CONFLICT a time that is shorter than the tree's.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2115,6 +2116,13 @@ func (x *Retention) GetTrashMs() uint64 {
 		return x.TrashMs
 	}
 	return 0
+}
+
+func (x *Retention) GetShorten() bool {
+	if x != nil {
+		return x.Shorten
+	}
+	return false
 }
 
 var File_api_admin_proto protoreflect.FileDescriptor
@@ -2311,11 +2319,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x16HoldCollectionResponse\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x1f\n" +
 	"\vlifetime_ms\x18\x02 \x01(\x04R\n" +
-	"lifetimeMs\"E\n" +
+	"lifetimeMs\"_\n" +
 	"\tRetention\x12\x1d\n" +
 	"\n" +
 	"history_ms\x18\x01 \x01(\x04R\thistoryMs\x12\x19\n" +
-	"\btrash_ms\x18\x02 \x01(\x04R\atrashMs2\xfc\x04\n" +
+	"\btrash_ms\x18\x02 \x01(\x04R\atrashMs\x12\x18\n" +
+	"\ashorten\x18\x03 \x01(\bR\ashorten2\xfc\x04\n" +
 	"\x05Admin\x127\n" +
 	"\x06Status\x12\x16.coppice.StatusRequest\x1a\x15.coppice.ServerStatus\x129\n" +
 	"\aCollect\x12\x17.coppice.CollectRequest\x1a\x13.coppice.Collection0\x01\x12W\n" +

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"math"
 	"path"
 	"strings"
 	"time"
@@ -70,6 +71,9 @@ type search struct {
 	top   string
 	old   uint64 // Nothing that last changed in this version, or before, is Newer.
 	parts chan chan Info
+
+	// Every version after these is known to be later than Older, or than Newer.
+	pastOlder, pastNewer uint64
 }
 
 func (s *search) begin(ctx context.Context, v View) (Info, error) {
@@ -81,13 +85,63 @@ func (s *search) begin(ctx context.Context, v View) (Info, error) {
 		s.view = v.client.At(info.Version)
 		err = v.mayRead(ctx, s.top) // Otherwise the totals that rule things out would be hidden.
 	}
-	if err == nil && !s.Newer.IsZero() {
-		s.old, err = v.client.AtTime(s.Newer.Add(-time.Millisecond)).Version(ctx)
-		if errors.Is(err, ErrExpired) {
-			return info, nil
-		}
+	if err != nil {
+		return info, err
+	}
+	var exact bool
+	if s.pastNewer, exact, err = v.client.versionBefore(ctx, s.Newer); err != nil {
+		return info, err
+	}
+	if exact {
+		s.old = s.pastNewer
+	}
+	s.pastOlder, _, err = v.client.versionBefore(ctx, s.Older)
+	if errors.Is(err, ErrInvalid) { // That time has not come yet.
+		return info, nil
 	}
 	return info, err
+}
+
+// versionBefore returns the last version before a time. If the history starts later, it returns one of its first second,
+// which is not exact. For the zero time, or with an error, it returns the highest number.
+func (c *Client) versionBefore(ctx context.Context, t time.Time) (version uint64, exact bool, _ error) {
+	version = math.MaxUint64
+	if t.IsZero() {
+		return version, false, nil
+	}
+	wanted := t.Add(-time.Millisecond)
+	expired, kept := wanted, time.Now()
+	for at := wanted; at.Equal(wanted) || kept.Sub(expired) > time.Second; at = expired.Add(max(kept.Sub(expired)/2, 1)) {
+		switch found, err := c.AtTime(at).Version(ctx); {
+		case errors.Is(err, ErrExpired):
+			expired = at
+		case err != nil:
+			return math.MaxUint64, false, err
+		case at.Equal(wanted):
+			return found, true, nil
+		default:
+			version, kept = found, at
+		}
+	}
+	return version, false, nil
+}
+
+// changeTime corrects that of an entry from before format 6, which has only its mtime, as far as the history tells.
+func (s *search) changeTime(e *Entry) time.Time {
+	changed, version := time.Unix(0, e.CtimeNs), e.Changed
+	if e.CtimeNs != e.MtimeNs {
+		return changed
+	}
+	if e.Kind == api.Kind_DIRECTORY { // Its Changed counts what is beneath it too.
+		version = e.Attached
+	}
+	if version > s.pastOlder && changed.Before(s.Older) {
+		changed = s.Older
+	}
+	if version > s.pastNewer && changed.Before(s.Newer) {
+		changed = s.Newer
+	}
+	return changed
 }
 
 func (s *search) depthOf(p string) int {
@@ -95,7 +149,7 @@ func (s *search) depthOf(p string) int {
 }
 
 func (s *search) matches(p string, e *Entry) bool {
-	changed := time.Unix(0, e.CtimeNs)
+	changed := s.changeTime(e)
 	switch sized := s.MinSize > 0 || s.MaxSize != nil; {
 	case s.Kind != 0 && e.Kind != s.Kind,
 		sized && (e.Kind != api.Kind_FILE || e.Size < s.MinSize || s.MaxSize != nil && e.Size > *s.MaxSize),

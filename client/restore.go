@@ -173,7 +173,7 @@ func (r *restorer) restoreAll(ctx context.Context, plan *restorePlan) error {
 			return err
 		}
 	}
-	return nil
+	return r.sendHome(ctx, plan.strays)
 }
 
 // note records what became of an item. It returns an error that must stop the others too.

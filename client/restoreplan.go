@@ -35,6 +35,7 @@ type restorePlan struct {
 
 	ofOneVersion bool         // The items were all in the tree at once, so none claims another's place.
 	unplaced     []*TrashItem // These may have been there in that version, or hold what was, but cannot be put back.
+	strays       []stray
 
 	chosen map[string]*TrashItem // These come back. They are keyed by path.
 	saved  map[string]*TrashItem // So do these, afterwards. Their writers saved them to the trash.
@@ -59,7 +60,7 @@ func (c *Client) planRestore(ctx context.Context, from string, o RestoreOptions)
 	case o.From != 0 && !o.Since.IsZero():
 		err = api.Errorf(ErrInvalid, from, "a restore cannot have both From and Since")
 	case o.From != 0:
-		items, p.unplaced, err = c.itemsOfVersion(ctx, from, o.From)
+		items, err = c.itemsOfVersion(ctx, p, o.From)
 	case !o.Since.IsZero():
 		items, err = c.itemsAfter(ctx, TrashOptions{Path: from, Since: o.Since})
 	default:

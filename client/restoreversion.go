@@ -19,19 +19,21 @@ import (
 type whereabouts struct {
 	path     string // It is empty if the item was not at or beneath the path that is being restored, or is unplaced.
 	unplaced bool   // It may have been there, or hold what was.
+	strays   []stray
 }
 
 // itemsOfVersion returns the items that were at or beneath a path in a version, the newest first, each with the path
-// that it had then. It also returns those that it cannot place.
-func (c *Client) itemsOfVersion(ctx context.Context, from string, version uint64) (placed, unplaced []*TrashItem, _ error) {
+// that it had then. It notes in the plan those that it cannot place, and the strays.
+func (c *Client) itemsOfVersion(ctx context.Context, p *restorePlan, version uint64) (placed []*TrashItem, _ error) {
+	from := p.path
 	moves, err := c.movesSince(ctx, from, version)
 	if err != nil && !errors.Is(err, ErrExpired) && !errors.Is(err, ErrDenied) {
-		return nil, nil, err
+		return nil, err
 	}
 	after := api.TrashID(version, ^uint32(0))
 	items, err := c.itemsAfter(ctx, TrashOptions{Path: from, After: after})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	locate := moves.locate
 	if moves == nil {
@@ -40,7 +42,7 @@ func (c *Client) itemsOfVersion(ctx context.Context, from string, version uint64
 		items, err = c.addMovedAway(ctx, items, moves, after)
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	taken := map[string]bool{}
 	unfinished := map[string]string{} // For the path from which such a file went, it has the place that this had.
@@ -50,19 +52,20 @@ func (c *Client) itemsOfVersion(ctx context.Context, from string, version uint64
 			item.Path = unfinished[item.Path]
 			placed = append(placed, item)
 		case was.unplaced:
-			unplaced = append(unplaced, item)
+			p.unplaced = append(p.unplaced, item)
 		case (was.path != "" || item.HiddenPath != "") && !taken[was.path]: // The first to go is the one that was there.
 			taken[was.path] = true
 			if item.Entry.GetUnfinished() {
 				unfinished[item.Path] = was.path
 			}
+			p.strays = append(p.strays, was.strays...)
 			item.Path = was.path
 			item.Replaced = false // However it went, it is wanted back.
 			placed = append(placed, item)
 		}
 	}
 	slices.Reverse(placed)
-	return placed, unplaced, nil
+	return placed, nil
 }
 
 // locateByStamps places the items that have not come to their places after a version, nor have their directories.
@@ -130,9 +133,10 @@ type moveLog struct {
 	scope   string // The history was read for this path.
 	needs   string // All the moves have stayed beneath this one.
 
-	events []*Event
-	at     map[string][]int // These are the indexes of the events that have put something at each path.
-	into   map[string][]int // These are those of the moves into each directory, from outside it.
+	events  []*Event
+	at      map[string][]int // These are the indexes of the events that have put something at each path.
+	into    map[string][]int // These are those of the moves into each directory, from outside it.
+	beneath map[string][]int // These include the moves within it.
 	// places has each path that those moves have led to. It is false for the directories above them.
 	places map[string]bool
 }
@@ -157,7 +161,7 @@ func (c *Client) movesSince(ctx context.Context, top string, version uint64) (*m
 func (c *Client) readMoves(ctx context.Context, top, scope string, after, through uint64) (*moveLog, error) {
 	log := &moveLog{
 		top: top, version: after, scope: scope, needs: scope,
-		at: map[string][]int{}, into: map[string][]int{}, places: map[string]bool{},
+		at: map[string][]int{}, into: map[string][]int{}, beneath: map[string][]int{}, places: map[string]bool{},
 	}
 	log.reach(top)
 	if after >= through {
@@ -212,6 +216,9 @@ func (log *moveLog) add(e *Event) {
 	}
 	log.at[e.Path] = append(log.at[e.Path], len(log.events))
 	for dir := range ancestors(e.Path) {
+		if moves {
+			log.beneath[dir] = append(log.beneath[dir], len(log.events))
+		}
 		if moves && !api.Within(e.From, dir) {
 			log.into[dir] = append(log.into[dir], len(log.events))
 		}
@@ -258,7 +265,9 @@ func (log *moveLog) locate(item *TrashItem) whereabouts {
 	origin, stays := log.trace(item.Path, end)
 	switch {
 	case origin == "" || max(item.Entry.Born, item.Held.GetAttached()) > log.version:
-	case api.Within(origin, log.top), origin == item.Path && api.Within(log.top, origin):
+	case api.Within(origin, log.top):
+		return whereabouts{path: origin, strays: log.straysIn(item, origin, stays)}
+	case origin == item.Path && api.Within(log.top, origin):
 		return whereabouts{path: origin}
 	case api.Within(log.top, origin):
 		return whereabouts{unplaced: hasFiles(item)}

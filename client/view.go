@@ -48,7 +48,7 @@ func (c *Client) ParseView(text string) View {
 	if number, err := strconv.ParseUint(text, 10, 64); err == nil {
 		return c.At(number)
 	}
-	if t, err := api.ParseTime(text[1:], time.Local); err == nil && text[0] == '@' {
+	if t, err := api.ParseTime(text[1:], api.LocalZone()); err == nil && text[0] == '@' {
 		return c.AtTime(t)
 	}
 	return c.AtName(text)

@@ -100,7 +100,8 @@ func TestASessionIsToldHowLongTheHistoryIs(t *testing.T) {
 	}
 
 	const shorter = 3_600_000
-	ok(t, second(api.NewAdminClient(conn).SetRetention(ctx, &api.Retention{HistoryMs: shorter})))
+	wantCode(t, api.AsError(second(api.NewAdminClient(conn).SetRetention(ctx, &api.Retention{HistoryMs: shorter}))), client.ErrConflict)
+	ok(t, second(api.NewAdminClient(conn).SetRetention(ctx, &api.Retention{HistoryMs: shorter, Shorten: true})))
 	for frame.GetHello().GetHistoryMs() != shorter {
 		must(t)(c.Put(ctx, "/f", nil, client.PutOptions{Replace: true}))
 		ok(t, session.Send(&api.Requests{}))

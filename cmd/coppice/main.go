@@ -3,7 +3,9 @@ package main
 
 import (
 	"os"
+	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/cli"
 	"github.com/coppicefs/coppice/internal/lab/bench"
 	"github.com/coppicefs/coppice/internal/lab/demo"
@@ -13,5 +15,6 @@ import (
 )
 
 func main() {
+	time.Local = api.LocalZone() // Times are printed in the zone in which they are read.
 	os.Exit(cli.Main(demo.Command(), dev.Command(), bench.Command(), torture.Command(), fakestore.Command()))
 }

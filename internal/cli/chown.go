@@ -61,15 +61,16 @@ func parseOwnership(text string) (client.Metadata, error) {
 // updateBeneath changes all that one version has beneath a path, unless the path comes to lead elsewhere.
 func (in *invocation) updateBeneath(top string, seen uint64, change client.Metadata) (version uint64, err error) {
 	defer in.showProgress("")
-	tx, count := in.client.Begin(), 0
+	tx, count, failure := in.client.Begin(), 0, midway
 	for info, err := range in.client.At(seen).Find(in.ctx, top, client.FindOptions{}) {
 		if err != nil {
-			return 0, midway(err)
+			return 0, failure(err)
 		}
 		if tx.Len() == 2*chownBatch {
 			if _, err := tx.Commit(in.ctx); err != nil {
-				return 0, midway(err)
+				return 0, failure(err)
 			}
+			failure = afterWrites
 			tx = in.client.Begin()
 			in.showProgress("%d entries", count)
 		}
@@ -77,5 +78,5 @@ func (in *invocation) updateBeneath(top string, seen uint64, change client.Metad
 		count++
 	}
 	version, err = tx.Commit(in.ctx)
-	return version, midway(err)
+	return version, failure(err)
 }

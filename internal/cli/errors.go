@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -71,4 +72,21 @@ func report(cmd *cobra.Command, err error, asJSON bool) {
 	if advice != "" {
 		fmt.Fprintln(w, "hint:", advice)
 	}
+}
+
+// afterWrites is midway for a command that has certainly changed something. A refusal's exit code would deny that.
+func afterWrites(err error) error {
+	if err == nil || errors.Is(midway(err), api.Code_UNKNOWN) {
+		return midway(err)
+	}
+	advice := cmp.Or(hints[api.CodeOf(err)], "run it again once that is mended")
+	return hintedError{api.Errorf(api.Code_UNKNOWN, "", "stopped with part of it done: %v", err), advice}
+}
+
+// afterCopies is for put -r, sync and trash restore. They document the exit codes of what they leave out.
+func afterCopies(err error, changed bool) error {
+	if changed && (errors.Is(err, api.Code_OVER_QUOTA) || errors.Is(err, api.Code_DENIED)) {
+		return afterWrites(err)
+	}
+	return midway(err)
 }

@@ -83,7 +83,7 @@ func (m *momentValue) String() string {
 }
 
 func (m *momentValue) Set(text string) error {
-	t, err := api.ParseTime(strings.TrimPrefix(text, "@"), time.Local)
+	t, err := api.ParseTime(strings.TrimPrefix(text, "@"), api.LocalZone())
 	if age, _ := parseDuration(strings.TrimSuffix(text, " ago")); age > 0 {
 		t, err = time.Now().Add(-age), nil
 	}

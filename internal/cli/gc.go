@@ -92,7 +92,8 @@ func (in *invocation) setRetention(admin api.AdminClient, history, trash time.Du
 	if err := in.unless("shorten", "goes ahead", loss); err != nil {
 		return err
 	}
-	kept, err := admin.SetRetention(ctx, &api.Retention{HistoryMs: uint64(history.Milliseconds()), TrashMs: uint64(trash.Milliseconds())})
+	wanted := &api.Retention{HistoryMs: uint64(history.Milliseconds()), TrashMs: uint64(trash.Milliseconds()), Shorten: loss != nil}
+	kept, err := admin.SetRetention(ctx, wanted)
 	if err != nil {
 		return midway(api.AsError(err))
 	}

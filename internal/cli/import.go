@@ -80,8 +80,8 @@ func (in *invocation) runImport(importer api.ImporterClient, req *api.ImportRequ
 		return nil
 	})
 	switch {
-	case err != nil && last != nil:
-		return fmt.Errorf("after %d files, which a second run will not repeat: %w", last.GetFiles(), midway(err))
+	case err != nil && last.GetFiles() > 0:
+		return fmt.Errorf("after %d files, which a second run will not repeat: %w", last.GetFiles(), afterWrites(err))
 	case err != nil:
 		return midway(err)
 	case last.GetFiles()+last.GetSkipped() == 0:

@@ -63,7 +63,8 @@ not tell whether its producer failed. So give the producer as COMMAND: its outpu
 			case local == "-":
 				return putter.Stream(in.ctx, cmd.InOrStdin(), path)
 			case *recursive:
-				return midway(putter.Tree(in.ctx, local, path))
+				err := putter.Tree(in.ctx, local, path)
+				return afterCopies(err, progress.Files.Load() > 0)
 			}
 			return putter.File(in.ctx, local, path)
 		})
@@ -155,13 +156,15 @@ func (in *invocation) finish(path string) error {
 }
 
 func (in *invocation) finishAll(dir string) error {
+	failure := midway
 	for file, err := range in.client.Find(in.ctx, dir, client.FindOptions{Unfinished: true}) {
 		if err != nil {
-			return err
+			return failure(err)
 		}
 		if err := in.finish(file.Name); err != nil {
-			return midway(err)
+			return failure(err)
 		}
+		failure = afterWrites
 	}
 	return nil
 }

@@ -135,7 +135,7 @@ func (in *invocation) restorePath(path string, o client.RestoreOptions) error {
 		in.warn("item %s, from %s, stays in the trash", item.Id, item.Path)
 	}
 	if err != nil && done.Items > 0 && !errors.Is(err, client.ErrExists) {
-		return fmt.Errorf("after %d items came back (--since finds the rest): %w", done.Items, midway(err))
+		return fmt.Errorf("after %d items came back (--since finds the rest): %w", done.Items, afterCopies(err, true))
 	}
 	if done.Older.Items > 0 {
 		in.warn("%v: --from %d or --since brings them back", done.Older, done.Older.Version)
@@ -174,7 +174,7 @@ func (in *invocation) emptyAll() error {
 	}
 	n, err := in.client.EmptyAllTrash(in.ctx)
 	if err != nil && n > 0 {
-		return fmt.Errorf("after %d items were discarded for good: %w", n, midway(err))
+		return fmt.Errorf("after %d items were discarded for good: %w", n, afterWrites(err))
 	}
 	return in.wrote(object{"discarded": n}, in.client.Seen(), err)
 }

@@ -86,7 +86,8 @@ func (s *Server) SetRetention(ctx context.Context, req *api.Retention) (*api.Ret
 	if max(req.GetHistoryMs(), req.GetTrashMs()) > uint64(math.MaxInt64/time.Millisecond) {
 		return nil, api.Errorf(api.Code_INVALID, "", "a retention is at most %v", time.Duration(math.MaxInt64))
 	}
-	kept, err := t.collector.Retain(ctx, catalog.Retention{HistoryMs: int64(req.GetHistoryMs()), TrashMs: int64(req.GetTrashMs())})
+	want := catalog.Retention{HistoryMs: int64(req.GetHistoryMs()), TrashMs: int64(req.GetTrashMs())}
+	kept, err := t.collector.Retain(ctx, want, usualRetention(), req.GetShorten())
 	if err != nil {
 		return nil, err
 	}

@@ -731,6 +731,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A write that was answered as forgotten was applied by the next committer](forgotten-write-was-applied-by-the-next-committer.md)
 - [`status` says that all is well when only a follower answers](status-misses-that-no-member-answers.md)
 - [A restore took a directory's quota away](restore-drops-the-quota.md)
+- [find went by the mtime after an upgrade](find-goes-by-mtime-after-upgrade.md)
+- [A command that was refused halfway said that nothing had happened](import-over-quota-says-nothing-happened.md)
+- [A POSIX time zone was taken for UTC](posix-time-zone-is-taken-for-utc.md)
+- [A restore to a version left a file in the directory that it went with](restore-from-misplaces-what-went-with-an-old-directory.md)
+- [An older client shortened the trash without consent](older-client-shortens-the-trash-unasked.md)
+- [A rename over an empty directory dropped its quota](rename-over-an-empty-directory-drops-its-quota.md)
+- [A restore brought back a quota that had been cleared](restore-brings-back-a-cleared-quota.md)
 
 **Access**
 

@@ -314,6 +314,9 @@ func (e *Editor) move(from, to place, as *identity) {
 	moved := e.attached(from.entry)
 	moved.ident = as
 	moved.Moved = uint32(e.timeMs / 1000)
+	if to.entry != nil && as.hasJourney() { // A move of a format before 7 dropped the quota, and replays so.
+		moved.addQuota(to.entry)
+	}
 	e.arrive(from, to)
 	// Link first: unlinking may drop a leaf, and send to.name to one that is not in memory.
 	e.link(to, moved)

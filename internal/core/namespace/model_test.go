@@ -216,6 +216,13 @@ func (m *model) move(op *api.Move) api.Code {
 		code = first(code, when(!op.GetReplace(), api.Code_EXISTS), when(old.dir && !moved[""].dir, api.Code_IS_DIRECTORY),
 			when(!old.dir && moved[""].dir, api.Code_NOT_DIRECTORY), when(len(m.beneath(to)) > 0, api.Code_NOT_EMPTY))
 	}
+	if top, quota := moved[""], m.items[to].quota; quota != 0 {
+		code = first(code, when(len(moved)-1 > int(quota), api.Code_OVER_QUOTA))
+		if top.quota == 0 || quota < top.quota {
+			top.quota = quota
+		}
+		moved[""] = top
+	}
 	m.set(from, nil)
 	m.set(to, moved)
 	return code
@@ -232,9 +239,9 @@ func (m *model) copy(op *api.Copy, source *model) api.Code {
 			code = first(code, when(!op.GetForce() && len(m.beneath(to)) > 0, api.Code_NOT_EMPTY))
 		}
 	}
-	if top, quota := copied[""], m.items[to].quota; top.dir && quota != 0 {
+	if top, quota := copied[""], m.items[to].quota; top.dir && m.items[to].dir {
 		n := len(copied) - 1
-		code = first(code, when(n > int(quota) && n > len(m.beneath(to)), api.Code_OVER_QUOTA))
+		code = first(code, when(quota != 0 && n > int(quota) && n > len(m.beneath(to)), api.Code_OVER_QUOTA))
 		top.quota = quota
 		copied[""] = top
 	}

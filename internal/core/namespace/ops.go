@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -155,7 +156,7 @@ func (e *Editor) rename(op *api.Move) (Effect, error) {
 	}
 	to, err := e.walkToParent(op.GetTo(), 0)
 	if err == nil && to.entry != nil {
-		err = replaceable(op, from.entry, to.entry)
+		err = cmp.Or(replaceable(op, from.entry, to.entry), from.entry.checkFits(to.entry, op.GetTo()))
 	}
 	if err == nil {
 		err = checkQuota(to.dirs[shared(from, to):], from.entry.Totals().minus(to.entry.Totals()), op.GetTo())
@@ -240,22 +241,32 @@ func (e *Editor) copyTo(op *api.Copy, entry *Entry, c Change) (Effect, error) {
 	return effect, err
 }
 
-// keepQuota gives a directory that is not yet shared the quota of one that it replaces, if it fits that.
+// keepQuota gives a directory that is not yet shared the quota of one that it replaces, or the lack of one, if it fits that.
 func (e *Entry) keepQuota(former *Entry, path string) error {
-	if former == nil || !e.IsDir() {
+	if former == nil || !former.IsDir() || !e.IsDir() {
 		return nil
 	}
-	limits := former.extra()
-	if limits.QuotaBytes == 0 && limits.QuotaEntries == 0 {
-		return nil
-	}
+	x, limits := e.extra(), former.extra()
+	x.QuotaBytes, x.QuotaEntries = limits.QuotaBytes, limits.QuotaEntries
+	e.setExtra(x)
+	return e.checkFits(former, path)
+}
+
+// checkFits checks e against the quota of an entry that it replaces.
+func (e *Entry) checkFits(former *Entry, path string) error {
 	if checkQuota([]*Entry{former}, e.Totals().minus(former.Totals()), path) != nil {
 		return api.Errorf(api.Code_OVER_QUOTA, path, "it would hold more than its quota allows")
 	}
-	x := e.extra()
-	x.QuotaBytes, x.QuotaEntries = limits.QuotaBytes, limits.QuotaEntries
-	e.setExtra(x)
 	return nil
+}
+
+// addQuota is for a directory that is not yet shared, and is moved over another. Both quotas then hold.
+func (e *Entry) addQuota(former *Entry) {
+	tighter := func(a, b uint64) uint64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+	x, limits := e.extra(), former.extra()
+	x.QuotaBytes = tighter(x.QuotaBytes, limits.QuotaBytes)
+	x.QuotaEntries = tighter(x.QuotaEntries, limits.QuotaEntries)
+	e.setExtra(x)
 }
 
 func (e *Editor) remove(op *api.Remove) (Effect, error) {

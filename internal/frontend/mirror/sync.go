@@ -217,6 +217,7 @@ func (s *syncing) deleteInTree(ctx context.Context, names []string) error {
 		if err != nil {
 			return err
 		}
+		s.Progress.Deleted.Add(int64(len(batch)))
 		s.Progress.done(0, version)
 	}
 	return nil

@@ -392,7 +392,7 @@ func (r *rig) collect() {
 func (r *rig) expireHistory() {
 	retain := func(history time.Duration) {
 		r.ok(r.client.Call(r.Context(), func(ctx context.Context, conn grpc.ClientConnInterface) error {
-			_, err := api.NewAdminClient(conn).SetRetention(ctx, &api.Retention{HistoryMs: uint64(history.Milliseconds())})
+			_, err := api.NewAdminClient(conn).SetRetention(ctx, &api.Retention{HistoryMs: uint64(history.Milliseconds()), Shorten: true})
 			return err
 		}))
 	}

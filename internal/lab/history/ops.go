@@ -118,6 +118,13 @@ func (e *edit) move(op *api.Move) api.Code {
 	if code != ok {
 		return code
 	}
+	if old != nil && old.quota != 0 {
+		if n.Files+n.Dirs > old.quota {
+			return api.Code_OVER_QUOTA
+		}
+		n = new(*n)
+		n.quota = min(old.quota, cmp.Or(n.quota, old.quota))
+	}
 	return e.place(Event{Type: api.Event_MOVE, Path: to, From: from}, n, !op.GetSkipTrash())
 }
 
@@ -175,8 +182,8 @@ func (e *edit) copyTo(op *api.Copy, event Event, n *node) api.Code {
 	if code != ok {
 		return code
 	}
-	if old != nil && old.quota != 0 && n.isDir() {
-		if n.Files+n.Dirs > max(old.quota, old.Files+old.Dirs) {
+	if old != nil && old.isDir() && n.isDir() {
+		if old.quota != 0 && n.Files+n.Dirs > max(old.quota, old.Files+old.Dirs) {
 			return api.Code_OVER_QUOTA
 		}
 		n = new(*n)

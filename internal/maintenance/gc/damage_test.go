@@ -207,6 +207,7 @@ func checkExpiryPastDamage(t *testing.T, touched bool) {
 	inWorld(t, func(w *world) {
 		w.do(mkdir("/s/a/sub/deep"), mkdir("/s/b"))
 		w.age()
+		w.litter()
 		found, err := namespace.NewReader(w.log.BlockStore.Source(w.ctx)).Lookup(w.latest().Root, "/s/a/sub")
 		w.must(err)
 		ref := found.Children.Ref()
@@ -216,7 +217,9 @@ func checkExpiryPastDamage(t *testing.T, touched bool) {
 			w.do(&api.Op{Op: &api.Op_Update{Update: &api.Update{Path: "/s/a/sub", Metadata: &api.Metadata{MtimeNs: new(int64(1))}}}})
 		}
 		time.Sleep(2 * time.Minute)
-		if err := w.stopExpiring().wake(); errors.Is(err, api.Code_CORRUPT) != touched {
+		alone := w.newCollector(nil)
+		alone.cfg.Log = w.newLog(nil) // No peer has the block in its cache.
+		if err := alone.applyRules(w.ctx); errors.Is(err, api.Code_CORRUPT) != touched {
 			t.Errorf("the pass gave %v", err)
 		}
 		for path, stays := range map[string]bool{"/s/a": touched, "/s/b": false} {

@@ -25,19 +25,25 @@ func (c *collection) trashLifetime() time.Duration {
 }
 
 // Retain sets the times that want states, and returns the tree's retention.
-func (g *Collector) Retain(ctx context.Context, want catalog.Retention) (catalog.Retention, error) {
-	return g.changeRetention(ctx, func(old catalog.Retention) catalog.Retention {
-		return catalog.Retention{HistoryMs: cmp.Or(want.HistoryMs, old.HistoryMs), TrashMs: cmp.Or(want.TrashMs, old.TrashMs)}
+// It shortens a time only with consent. A tree that states none is taken to have the usual one.
+func (g *Collector) Retain(ctx context.Context, want, usual catalog.Retention, shorten bool) (catalog.Retention, error) {
+	return g.changeRetention(ctx, func(old catalog.Retention) (catalog.Retention, error) {
+		cutsHistory := want.HistoryMs != 0 && want.HistoryMs < cmp.Or(old.HistoryMs, usual.HistoryMs)
+		cutsTrash := want.TrashMs != 0 && want.TrashMs < cmp.Or(old.TrashMs, usual.TrashMs)
+		if (cutsHistory || cutsTrash) && !shorten {
+			return old, api.Errorf(api.Code_CONFLICT, "", "to shorten the history or the trash takes --shorten, and a client as new as the servers")
+		}
+		return catalog.Retention{HistoryMs: cmp.Or(want.HistoryMs, old.HistoryMs), TrashMs: cmp.Or(want.TrashMs, old.TrashMs)}, nil
 	})
 }
 
 // RetainAtLeast is Retain, but shortens nothing. A tree from an older binary states no times, and is taken to have the usual ones.
 func (g *Collector) RetainAtLeast(ctx context.Context, want, usual catalog.Retention) (catalog.Retention, error) {
-	return g.changeRetention(ctx, func(old catalog.Retention) catalog.Retention {
+	return g.changeRetention(ctx, func(old catalog.Retention) (catalog.Retention, error) {
 		return catalog.Retention{
 			HistoryMs: lengthened(old.HistoryMs, want.HistoryMs, usual.HistoryMs),
 			TrashMs:   lengthened(old.TrashMs, want.TrashMs, usual.TrashMs),
-		}
+		}, nil
 	})
 }
 
@@ -49,7 +55,7 @@ func lengthened(old, want, usual int64) int64 {
 	return max(want, cmp.Or(old, usual))
 }
 
-func (g *Collector) changeRetention(ctx context.Context, change func(catalog.Retention) catalog.Retention) (catalog.Retention, error) {
+func (g *Collector) changeRetention(ctx context.Context, change func(catalog.Retention) (catalog.Retention, error)) (catalog.Retention, error) {
 	for {
 		c := &collection{Collector: g}
 		if err := c.look(ctx); err != nil {
@@ -61,11 +67,11 @@ func (g *Collector) changeRetention(ctx context.Context, change func(catalog.Ret
 			}
 			continue
 		}
-		next := change(c.stated)
-		if next == c.stated {
-			return next, nil
+		next, err := change(c.stated)
+		if err != nil || next == c.stated {
+			return next, err
 		}
-		_, err := g.cfg.Commit(ctx, &commit.Amendment{Expect: commit.RowsOf(c.stated.Rows()...), Change: commit.RowsOf(next.Rows()...)})
+		_, err = g.cfg.Commit(ctx, &commit.Amendment{Expect: commit.RowsOf(c.stated.Rows()...), Change: commit.RowsOf(next.Rows()...)})
 		if !errors.Is(err, api.Code_CONFLICT) {
 			return next, err
 		}

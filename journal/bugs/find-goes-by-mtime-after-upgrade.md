@@ -1,0 +1,15 @@
+# find went by the mtime after an upgrade
+
+**Found by** an independent test of upgrades.
+
+**How it showed.** `find --older 30d` listed a file that had been put, with an old mtime, a moment before the upgrade.
+
+**Cause.** An entry of format 5 has no change time.
+
+**Fix.** `find` also goes by the version that last changed the entry, if the history has that version's time.
+
+Beyond the history nothing records when such an entry changed, so the mtime remains. To use the time of the upgrade would hide all old files from `--older`, and trees of format 6 have not stored it.
+
+**Test.** The scenario of this name.
+
+**Cost.** One more request, or about 25 if the time lies before the history.
