@@ -138,7 +138,7 @@ func (s *search) changeTime(e *Entry) time.Time {
 	if version > s.pastOlder && changed.Before(s.Older) {
 		changed = s.Older
 	}
-	if version > s.pastNewer && changed.Before(s.Newer) {
+	if e.Attached > s.pastNewer && changed.Before(s.Newer) {
 		changed = s.Newer
 	}
 	return changed

@@ -29,6 +29,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`find | xargs -n 1 rm -r` took an arrival](rm-of-each-listed-directory-swallows-an-arrival.md)
 - [`rsync --delete` took an arrival in silence](rsync-delete-swallows-an-arrival-in-silence.md)
 - [A queue's consumer was refused every job after its first](queue-consumer-is-refused-after-a-glob-above.md)
+- [A job was refused a result that it had read](a-job-is-refused-the-result-that-it-has-read.md)
+- [A consumer that pruned its queue, or took one job at a time, was refused](a-queues-consumer-is-still-refused.md)
+- [A rename within a directory that had arrived dropped the guard](a-rename-within-an-arrival-drops-its-guard.md)
+- [A loop that had a child list for it swallowed an arrival](a-loop-that-lists-by-a-child-swallows-an-arrival.md)
+- [A second listing of the top ended a loop's guard](a-second-look-at-the-top-ends-a-deletes-guard.md)
 - [Two programs held the flock of a directory that had been moved](directory-lock-held-twice-after-move.md)
 - [rclone's own retry swallowed an arrival](rclone-delete-swallows-an-arrival.md)
 - [Other loops swallowed an arrival](rm-loop-swallows-an-arrival-by-other-routes.md)

@@ -10,6 +10,6 @@
 
 Beyond the history nothing records when such an entry changed, so the mtime remains. To use the time of the upgrade would hide all old files from `--older`, and trees of format 6 have not stored it.
 
-**Test.** The scenario of this name.
+**Test.** `client.TestFindDatesAnEntryOfFormat5ByItsVersion`.
 
 **Cost.** One more request, or about 25 if the time lies before the history.

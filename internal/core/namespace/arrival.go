@@ -81,13 +81,16 @@ func (e *Editor) checkLook(p place, look *api.Look) error {
 		steps = slices.Concat(e.above, steps[1:])
 	}
 	slices.Reverse(steps)
-	path, newest := p.path, uint64(0)
+	path, made, attached := p.path, uint64(0), uint64(0)
 	for height, step := range steps {
-		// A directory has not brought along what was put into it afterwards.
-		if step.Moved != 0 && step.Attached >= newest && step.arrivedSince(look, height) {
+		// A directory has not brought along what was made or cloned in it afterwards.
+		if step.Moved != 0 && step.Attached >= made && step.arrivedSince(look, height) {
 			return api.Errorf(api.Code_BUSY, path, "it was moved there in version %d, after the delete had begun to look", step.Attached)
 		}
-		newest = max(newest, step.Attached)
+		if step.Born() > attached {
+			made = step.Born()
+		}
+		attached = max(attached, step.Attached)
 		path = path[:max(strings.LastIndexByte(path, '/'), 0)]
 	}
 	return nil

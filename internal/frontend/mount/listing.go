@@ -124,7 +124,9 @@ func (f *fileSystem) readDir(ctx context.Context, in *fuse.ReadIn, add func(list
 	if i > 0 {
 		return nil
 	}
-	f.walks.update(l.visit, func() { l.visit.Whole = l.err == nil })
+	if l.err == nil {
+		f.walks.update(l.visit, func() { l.visit.end(int(l.offset) - len(l.dots)) })
+	}
 	return l.err
 }
 

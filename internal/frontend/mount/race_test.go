@@ -236,7 +236,8 @@ func TestRemoveAllRacingAMoveLosesNothing(t *testing.T) {
 		moved, early := 0, 0 // So many of the moves may have come before the first listing.
 		removing, moving := together(func() error { return os.RemoveAll(m.at(dir + "/run")) }, func() error {
 			for ; moved < files; moved++ {
-				if !m.fs.walks.isListed(&api.Ref{Path: dir + "/run"}) {
+				_, old := r.other.Stat(t.Context(), dir+"/run/sub/old")
+				if old == nil && !m.fs.walks.isListed(&api.Ref{Path: dir + "/run"}) {
 					early = moved + 1
 				}
 				if err := syscall.Rename(elsewhere.at(fmt.Sprint(dir, "/", moved)), elsewhere.at(fmt.Sprint(dir, "/run/sub/", moved))); err != nil {

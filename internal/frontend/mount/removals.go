@@ -87,8 +87,8 @@ func (w *walks) prepare(r *removal) {
 	r.look = &api.Look{Version: max(r.visit.WalkSince, w.known(r, w.family(r.visit, r.line), int(depth))), Depth: depth}
 
 	visits, chain := r.visit.chain()
-	for i := range w.clock.Sweeps(chain, r.entry.GetAttached()) {
-		job := w.family(visits[i], r.line)
+	for i, began := range w.clock.Sweeps(chain, r.entry.GetAttached()) {
+		job := w.jobOf(visits[i], r.line)
 		if len(job) == 0 {
 			continue
 		}
@@ -96,9 +96,9 @@ func (w *walks) prepare(r *removal) {
 		for _, below := range visits[:i] {
 			level += below.Skipped
 		}
-		sweep.Guard(r.look, level, max(chain[i].Since, w.known(r, job, level+2)))
+		sweep.Guard(r.look, level, max(began, w.known(r, job, level+2)))
 		if chain[i-1].Swapped {
-			r.look.Version = min(r.look.Version, max(chain[i].Since, w.known(r, job, len(r.steps))))
+			r.look.Version = min(r.look.Version, max(began, w.known(r, job, len(r.steps))))
 			r.look.Depth = 0
 		}
 	}
@@ -118,12 +118,16 @@ func depthOf(dir string) int { return strings.Count(strings.TrimSuffix(dir, "/")
 // known returns the last version in which a job, which begins with the remover, has known of one of the first steps.
 func (w *walks) known(r *removal, job []process, steps int) (version uint64) {
 	own := cmp.Or(w.walkers[job[0].ID], &walker{})
+	begun := own.Begun
+	for v := r.visit; v != nil && v.by == own && !job[0].isOneDelete(); v = v.above {
+		begun = v.Begun // A worker of a pool makes one delete after another.
+	}
 	for _, p := range job {
 		knower := cmp.Or(w.walkers[p.ID], own)
 		for _, step := range r.steps[:min(len(r.steps), steps)] {
 			switch f := knower.Facts[step]; {
 			case knower == own && f.Refused && len(w.standing(own, r.dir.GetPath())) > 0:
-			case knower != own && f.Learnt > own.Begun: // What other commands do once this one has begun is a race.
+			case knower != own && f.Learnt > begun: // What other commands do once this delete has begun is a race.
 			default:
 				version = max(version, f.Version)
 			}
@@ -150,6 +154,9 @@ func (w *walks) removed(r *removal, version uint64) {
 	own.First = cmp.Or(own.First, version)
 	if r.visit == nil {
 		return
+	}
+	if r.entry.GetAttached() <= r.visit.Version {
+		r.visit.Left--
 	}
 	if len(r.visit.Removed) < batchRemovals {
 		r.visit.Removed = append(r.visit.Removed, crc32.ChecksumIEEE([]byte(r.name)))
@@ -196,7 +203,7 @@ func (w *walks) refusedDirectory(r *removal) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, v := range w.byID[r.steps[0]] {
-		if v.by.Process.ID == r.line[0].ID && v.Reached != 0 && !w.clock.Paused(v.Used, sinceBoot()) {
+		if v.by.Process.ID == r.line[0].ID && v.Reached != 0 && v.isEmptied() && !w.clock.Paused(v.Used, sinceBoot()) {
 			w.refuse(v.by, v, api.Join(r.dir.GetPath(), r.name), v.Reached)
 		}
 	}

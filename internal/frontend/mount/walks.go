@@ -67,12 +67,15 @@ type visitState struct {
 	sweep.Listing
 	Dir       entryID
 	Path      string
-	WalkSince uint64   // Its walk began at this version.
-	Depth     uint32   // This is as in api.Look, for an entry of the directory.
-	Skipped   int      // So many directories, which the job has not listed, lie between it and the visit above.
-	Handle    uint64   // It is 0 once the listing has been closed.
-	Whole     bool     // The listing has been read to its end.
-	Removed   []uint32 // These are the hashes of the first names that were removed, up to batchRemovals.
+	WalkSince uint64    // Its walk began at this version.
+	Depth     uint32    // This is as in api.Look, for an entry of the directory.
+	Skipped   int       // So many directories, which the job has not listed, lie between it and the visit above.
+	Handle    uint64    // It is 0 once the listing has been closed.
+	Whole     bool      // The listing has been read to its end.
+	Removed   []uint32  // These are the hashes of the first names that were removed, up to batchRemovals.
+	Leader    processID // This is the topmost process of the job whose sweep it has resumed.
+	Left      int       // So many of the names that it showed have not been removed.
+	Emptied   bool      // The process had removed all that an earlier listing showed.
 	Used      time.Duration
 }
 
@@ -148,6 +151,9 @@ func (w *walks) family(v *visit, line []process) []process {
 	if lister.isRm() {
 		return nil // It passes no names on.
 	}
+	if v.by.wasChildOf(line[0]) && !w.clock.Paused(v.lastUse(), sinceBoot()) {
+		return line[:1]
+	}
 	for i, p := range line {
 		related := p.Parent == lister.ID.Number && p.Parent != 0 || v.by.precedes(p)
 		if related && !w.clock.Paused(v.lastUse(), p.ID.Started) {
@@ -155,6 +161,21 @@ func (w *walks) family(v *visit, line []process) []process {
 		}
 	}
 	return nil
+}
+
+// jobOf is family, but reaches up to the leader of a sweep that v has resumed.
+func (w *walks) jobOf(v *visit, line []process) []process {
+	job := w.family(v, line)
+	if len(job) == 0 || v.Earlier.Since == 0 {
+		return job
+	}
+	leader := slices.IndexFunc(line, func(p process) bool { return p.ID == v.Leader })
+	return line[:max(len(job), leader+1)]
+}
+
+// wasChildOf reports whether a walker has ended, and may have given its names to p, as in "$(ls)".
+func (k *walker) wasChildOf(p process) bool {
+	return slices.ContainsFunc(k.Ancestors, func(a process) bool { return a.ID == p.ID }) && k.Process.hasEnded()
 }
 
 // precedes reports whether a walker is an earlier command of the shell that has started p, or was part of one, as in "$(ls | sort)".
@@ -199,7 +220,7 @@ func (w *walks) visitAbove(line []process, parent entryID, dir sight) *visit {
 	if above == nil || !above.missed(parent, dir) {
 		return above
 	}
-	inUse := above.Reached != 0 || above.isWalkOf(line[0])
+	inUse := above.Reached != 0 || above.Earlier.Since != 0 || above.isWalkOf(line[0])
 	if !inUse || above.hasRemoved(path.Base(dir.path)) {
 		return nil
 	}
@@ -247,15 +268,21 @@ func (w *walks) begin(line []process, handle uint64, parent entryID, dir sight, 
 	direct := above != nil && v.Skipped == 0
 	v.Swapped = direct && above.missed(parent, dir) && (dir.GetMovedS() != 0 || parent != above.Dir)
 	v.by.First = cmp.Or(v.by.First, dir.version)
+	if former := w.find(line, v.Dir, v.Path); former != nil && former.Dir == v.Dir {
+		w.clock.Resume(&v.Listing, &former.Listing)
+		job := w.jobOf(former, line)
+		v.Leader = job[len(job)-1].ID
+	}
 	var last *visit
 	for _, other := range w.of(v.Dir, v.Path) {
 		// What rm lists is itself to go, so that is no queue.
-		if other.Whole && other.Dir == v.Dir && other.above == above && (above != nil || other.by == v.by) && !p.isRm() {
+		if v.repeats(other) && !p.isRm() {
 			v.Repeats(&other.Listing)
 		}
 		if other.by == v.by {
 			w.drop(other)
 			last = other
+			v.Emptied = other.isEmptied()
 		}
 	}
 	switch {
@@ -274,6 +301,27 @@ func (w *walks) begin(line []process, handle uint64, parent entryID, dir sight, 
 	w.add(v)
 	return v
 }
+
+// repeats reports whether v lists a directory again, for the same sweep as another visit.
+func (v *visit) repeats(other *visit) bool {
+	switch {
+	case other.Dir != v.Dir:
+		return false
+	case v.above == nil || other.above == nil:
+		return other.by == v.by && other.above == v.above
+	}
+	return other.above == v.above || other.above.Dir == v.above.Dir && v.above.Covers(&other.Listing)
+}
+
+// end notes that a listing has been read to its end, and had so many names.
+func (v *visit) end(names int) {
+	if !v.Whole {
+		v.Left += names
+	}
+	v.Whole = true
+}
+
+func (v *visit) isEmptied() bool { return v.Whole && v.Left <= 0 || v.Emptied && len(v.Removed) == 0 }
 
 func (v *visit) touch() {
 	for now := sinceBoot(); v != nil; v = v.above {

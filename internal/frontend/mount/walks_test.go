@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -65,6 +66,10 @@ func TestADeleteThatIsUnderWayLeavesWhatIsMovedIn(t *testing.T) {
 		{`for dir in run/*; do du $dir; rm -r $dir || exit; read _; done`, "result run/z/new", "run/z/new"},
 		{`for dir in run/*; do rm -f $dir/o*; rm -r $dir || exit; read _; done`, "result run/z/new", "run/z/new"},
 		{`: run/*; rm -r run/a; read _; rm -r run/z/3/4`, "result " + deep + "/new", deep + "/new"},
+		{`for dir in run/*; do rm -r $dir || exit; read _; ls run; done`, "result run/z/new", "run/z/new"},
+		{`for dir in $(ls run); do rm -r run/$dir/* || exit; read _; done`, "result run/z/new", "run/z/new"},
+		{`for dir in $(ls run); ` + each, "rerun run/z/in run/z/in/z/old run/z/in/a/new", "run/z/in/a/new"},
+		{`mkdir run/a/z; rm run/a/[fs]*; read _; rm -r run/a/z`, "result run/a/z/new", "run/a/z/new"},
 		{`mkdir run/a/z; for name in run/a/[fz]*; do rm -r $name || exit; read _; done`, "result run/a/z/new", "run/a/z/new"},
 	} {
 		for _, mover := range []string{"elsewhere", "here"} {
@@ -128,6 +133,9 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 		"a look at what was refused":     "list run/z; move result run/z/old; busy run/z/old; list run/z; read run/z/old; remove run/z/old",
 		"a directory that was not empty": "list run/a; remove run/a/first; remove run/a/second; move result run/a/new; full run/a; list run/a; busy run/a/new; command run/a",
 		"a parent that was not empty":    "list run; clear run/a; full run; move run/z/old run/z/saved; clear run/z",
+		"a queue that is pruned":         "list run/z; remove run/z/old; full run/z; move result run/z/new; list run/z; remove run/z/new",
+		"queues that are listed anew":    "list run; list run/a; remove run/a/first; list run/z; move result run/z/new; list run; list run/z; remove run/z/new",
+		"a refusal that has lapsed":      "list run/z; move result run/z/old; busy run/z/old; wait run/z; remove run/z/old",
 		"a queue beside a refusal":       "list run/z; move result run/z/old; busy run/z/old; move rerun run/a/job; clear run/a",
 	} {
 		top := "/" + name + "/"
@@ -155,6 +163,8 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 				err = syscall.Unlink(path)
 			case "clear":
 				err = os.RemoveAll(path)
+			case "wait":
+				m.fs.walks.ageRefusals(top + words[1])
 			case "command":
 				err = exec.Command("rm", "-r", path).Run()
 			case "full":
@@ -221,6 +231,29 @@ func TestAGlobCountsForAsLongAsItsLoopRemoves(t *testing.T) {
 	run.Last = rm[0].ID.Started
 	if len(w.family(last, rm)) == 0 {
 		t.Error("a command does not go by the glob whose names are still being removed")
+	}
+}
+
+func TestAWorkerKnowsWhatItsJobHadLearntBeforeEachDelete(t *testing.T) {
+	w, job := newWalks(), []process{{ID: processID{Number: 2}, Parent: 1}, {ID: processID{Number: 1}}}
+	worker := w.walkerOf(job[0])
+	worker.Begun = 1
+	w.note(w.walkerOf(job[1]), "result", fact{Version: 7, Learnt: 3})
+	for begun, want := range map[time.Duration]uint64{2: 0, 4: 7} {
+		r := &removal{steps: []entryID{"result"}, visit: &visit{by: worker}}
+		r.visit.Begun = begun
+		if got := w.known(r, job, 1); got != want {
+			t.Errorf("a delete that began at %d knows of version %d, want %d", begun, got, want)
+		}
+	}
+}
+
+// ageRefusals makes over a minute pass for this process's refusals in a directory.
+func (w *walks) ageRefusals(dir string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, r := range w.standing(w.walkerOf(readProcess(os.Getpid())), dir) {
+		r.Last -= 100 * api.RecentArrival
 	}
 }
 

@@ -150,8 +150,13 @@ func (c *call) lookFor(ctx context.Context, s sight) (*api.Look, error) {
 
 // noteRead lets the caller delete an arrival that it has read.
 func (c *call) noteRead(s sight) {
-	if s.version == "" && s.moved() != 0 {
-		c.listings.read(c.lister(), s.path, s.moved())
+	if s.version != "" || s.moved() == 0 {
+		return
+	}
+	for i, at := range s.steps() {
+		if step := s.trail[i]; step.GetMovedS() != 0 {
+			c.listings.read(c.lister(), s.path, at, step.Attached)
+		}
 	}
 }
 

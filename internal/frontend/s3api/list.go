@@ -14,6 +14,7 @@ import (
 	protocol "github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3response"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -59,9 +60,10 @@ func (c *call) list(ctx context.Context, bucket string, prefix, delimiter *strin
 func (c *call) noteListed(ctx context.Context, dir sight, bucket string, q query, found page) (err error) {
 	who := c.lister()
 	above := c.listings.versionAbove(who, "/"+bucket+"/"+q.prefix)
-	shown := above != 0
-	if shown && dir.last().GetAttached() > above {
-		if shown, err = c.client.Internal().Conn.MayHaveHad(ctx, above, dir.path); err != nil {
+	named := strings.TrimSuffix("/"+bucket+"/"+q.prefix, "/") // Without its slash, a prefix is listed in the directory above.
+	shown := above != 0 && api.CheckPath(named) == nil
+	if shown && (named != dir.path || dir.last().GetAttached() > above) {
+		if shown, err = c.client.Internal().Conn.MayHaveHad(ctx, above, named); err != nil {
 			return err
 		}
 	}

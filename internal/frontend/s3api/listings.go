@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"hash/crc32"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -78,7 +79,10 @@ func (l *survey) chain() (surveys []*survey, listings sweep.Chain) {
 func (l *survey) knownTo(who lister, key string) (version uint64) {
 	for ; l != nil; l = l.above {
 		common, _ := l.rollUp(key)
-		version = max(version, l.known[who.program+key], l.known[who.program+common])
+		version = max(version, l.known[who.program+common])
+		for at := key; len(at) > 1 && l.known != nil; at = path.Dir(at) {
+			version = max(version, l.known[who.program+at])
+		}
 	}
 	return version
 }
@@ -125,11 +129,13 @@ func (all *listings) find(who lister, key string, asCommon bool) (best *survey) 
 func (all *listings) versionAbove(who lister, prefix string) uint64 {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if above := all.find(who, prefix, true); above != nil && above.lister == who {
+	if above := all.find(who, asFolder(prefix), true); above != nil && above.lister == who {
 		return above.Version
 	}
 	return 0
 }
+
+func asFolder(prefix string) string { return strings.TrimSuffix(prefix, "/") + "/" }
 
 // origin is what a page of a listing was made from.
 type origin struct {
@@ -166,12 +172,15 @@ func (all *listings) add(who lister, bucket string, q query, found page, o origi
 		}
 		former = other
 	}
-	if above := all.find(who, l.prefix, true); o.shown && above != nil && above.lister == who {
+	if above := all.find(who, asFolder(l.prefix), true); o.shown && above != nil && above.lister == who && above.prefix != l.prefix {
 		l.above = above
 		l.Swapped = o.moved > above.Version
 	}
-	if former != nil && former.above == l.above && former.last == "" {
-		l.Repeats(&former.Listing)
+	if former != nil && (former.last == "" || former.after == l.after) {
+		all.clock.Resume(&l.Listing, &former.Listing)
+		if former.above == l.above || l.above != nil && l.above.Covers(&former.Listing) {
+			l.Repeats(&former.Listing)
+		}
 	}
 	_, chain := l.chain()
 	all.clock.Listed(chain)
@@ -200,8 +209,8 @@ func (all *listings) lookFor(who lister, connected time.Time, key string, attach
 	known := l.knownTo(who, key)
 	look = &api.Look{Version: max(l.walkSince, known)}
 	surveys, chain := l.chain()
-	for i := range all.clock.Sweeps(chain, attached) {
-		since := max(chain[i].Since, known)
+	for i, began := range all.clock.Sweeps(chain, attached) {
+		since := max(began, known)
 		if chain[i-1].Swapped {
 			look.Version = min(look.Version, since)
 		}
@@ -231,15 +240,15 @@ func (all *listings) deleted(who lister, key string, attached, version uint64) {
 	}
 }
 
-// read notes that a program has read a key, to which a move had brought its entry in a version.
-func (all *listings) read(who lister, key string, moved uint64) {
+// read notes that a program has read a key, which a move had brought to a path at or above it in a version.
+func (all *listings) read(who lister, key, arrival string, moved uint64) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	standing := all.standing(who, key)
 	all.refusals = slices.DeleteFunc(all.refusals, func(r *standingRefusal) bool { return moved > r.since && slices.Contains(standing, r) })
 	for l := cmp.Or(all.find(who, key, false), all.find(who, key, true)); l != nil; l = l.above {
 		if _, rolled := l.rollUp(key); moved > l.walkSince && (!rolled || l.Reached != 0) {
-			all.learn(l, who.program+key, moved)
+			all.learn(l, who.program+arrival, moved)
 		}
 	}
 }

@@ -30,6 +30,19 @@ type Listing struct {
 	// The sweep of this directory began in the version Since, unless that is 0. It made its last removal at Last.
 	Since uint64
 	Last  time.Duration
+
+	Earlier Earlier
+}
+
+// Earlier is a sweep that was under way when its job listed the directory again. It goes on for what was there in Version.
+type Earlier struct {
+	Version, Since uint64
+	Last           time.Duration
+}
+
+// Covers reports whether a listing of a subdirectory was made within the sweep that l has resumed.
+func (l *Listing) Covers(below *Listing) bool {
+	return l.Earlier.Since != 0 && below.Version >= l.Earlier.Version
 }
 
 // Repeats notes that the same job has listed l's directory before.
@@ -75,7 +88,21 @@ func (c *Clock) Paused(from, until time.Duration) bool {
 
 // IsSwept reports whether the sweep of a listing went on at some time, or has done so since.
 func (c *Clock) IsSwept(l *Listing, at time.Duration) bool {
-	return l.Since != 0 && !c.Paused(l.Last, at)
+	return c.lasts(l.Since, l.Last, at) || c.lasts(l.Earlier.Since, l.Earlier.Last, at)
+}
+
+func (c *Clock) lasts(since uint64, last, at time.Duration) bool {
+	return since != 0 && !c.Paused(last, at)
+}
+
+// Resume lets a listing go on with the sweep of a former one that its job has made of the same directory.
+func (c *Clock) Resume(l, former *Listing) {
+	switch {
+	case c.lasts(former.Earlier.Since, former.Earlier.Last, l.Begun):
+		l.Earlier = former.Earlier
+	case c.lasts(former.Since, former.Last, l.Begun):
+		l.Earlier = Earlier{former.Version, former.Since, former.Last}
+	}
 }
 
 // Listed notes that the first listing of a chain has just been made. It comes after any call of Repeats.
@@ -88,21 +115,32 @@ func (c *Clock) Listed(chain Chain) {
 	}
 }
 
-// Sweeps yields the places in a chain of the listings whose sweeps the removal of an entry is a part of.
+// Sweeps yields the places in a chain of the listings whose sweeps the removal of an entry is a part of, and when each began.
 // The entry is in the first listing, which is left out, and has been there since the version attached.
-func (c *Clock) Sweeps(chain Chain, attached uint64) iter.Seq[int] {
-	return func(yield func(int) bool) {
+func (c *Clock) Sweeps(chain Chain, attached uint64) iter.Seq2[int, uint64] {
+	return func(yield func(int, uint64) bool) {
 		newest := attached
 		for i, below := range chain[:len(chain)-1] {
 			if again := below.Reached != 0 && below.Reached < below.Version; again && newest > below.Reached {
 				return // It has arrived behind them.
 			}
-			if c.IsSwept(chain[i+1], chain[0].Begun) && !yield(i+1) {
+			if since := c.since(chain[i+1], below, chain[0].Begun); since != 0 && !yield(i+1, since) {
 				return
 			}
 			newest = max(newest, below.Attached)
 		}
 	}
+}
+
+// since returns when the sweep of l began that took in a subdirectory at some time, or 0.
+func (c *Clock) since(l, below *Listing, at time.Duration) uint64 {
+	switch {
+	case below.Attached <= l.Earlier.Version && c.lasts(l.Earlier.Since, l.Earlier.Last, at):
+		return l.Earlier.Since
+	case c.lasts(l.Since, l.Last, at):
+		return l.Since
+	}
+	return 0
 }
 
 // Removed notes that an entry of the first listing, which had been there since the version attached, went in another.
@@ -112,7 +150,10 @@ func (c *Clock) Removed(chain Chain, attached, version uint64, now time.Duration
 		if attached > l.Version {
 			return
 		}
-		if !c.IsSwept(l, at) {
+		if attached <= l.Earlier.Version && c.lasts(l.Earlier.Since, l.Earlier.Last, at) {
+			l.Earlier.Last = now
+		}
+		if !c.lasts(l.Since, l.Last, at) {
 			l.Since = version
 		}
 		l.Since = min(l.Since, version) // Removals that run side by side may end in any order.

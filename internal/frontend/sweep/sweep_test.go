@@ -1,7 +1,7 @@
 package sweep
 
 import (
-	"slices"
+	"maps"
 	"testing"
 	"time"
 )
@@ -29,7 +29,7 @@ func TestOnlyAPauseOfTheProgramEndsASweep(t *testing.T) {
 			clock.Waited(outage[0], outage[1])
 		}
 		clock.Listed(last)
-		if sweeps := slices.Collect(clock.Sweeps(last, 8)); (len(sweeps) == 1) != c.goesOn || top.Since != 2 {
+		if sweeps := maps.Collect(clock.Sweeps(last, 8)); (len(sweeps) == 1) != c.goesOn || top.Since != 2 {
 			t.Errorf("%s: the sweeps are %v, since version %d", name, sweeps, top.Since)
 		}
 	}

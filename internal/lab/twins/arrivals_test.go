@@ -12,12 +12,14 @@ import (
 
 // look is a program's last listing of a directory. Times are lengths of the story.
 type look struct {
-	text string
-	at   int
+	text     string
+	at       int
+	previous int // The listing before it was made then.
 }
 
 func (w *world) noteLook(s *site, dir *entry, text string) {
-	s.looks[lookKey{dir, dir.path}] = look{text, len(w.story)}
+	key := lookKey{dir, dir.path}
+	s.looks[key] = look{text, len(w.story), s.looks[key].at}
 }
 
 // homeOf returns the directory in which a call's name is.
@@ -29,10 +31,48 @@ func (s *site) removeAnew(op, at string) (r result) {
 	return r
 }
 
-func (w *world) noteRemoval(s *site, c call) {
-	if c.Op == "unlink" || c.Op == "rmdir" {
-		s.firstRemoval = cmp.Or(s.firstRemoval, len(w.story))
+func (w *world) victimOf(s *site, c call) *entry {
+	if c.Op != "unlink" && c.Op != "rmdir" {
+		return nil
 	}
+	return w.resolve(s, c.Path)
+}
+
+// noteRemoval records the mount's answer to the removal of an entry, which may be nil. The paths are from before it.
+func (w *world) noteRemoval(s *site, victim *entry, paths map[*entry]string, answer unix.Errno) {
+	for key := range s.looks {
+		beneath := victim != nil && isAbove(paths[key.dir], paths[victim])
+		switch {
+		case answer == 0 && beneath:
+			s.swept[key.dir] = cmp.Or(s.swept[key.dir], len(w.story))
+		case answer == unix.EBUSY && paths[key.dir] == path.Dir(paths[victim]),
+			(answer == unix.EBUSY || answer == unix.ENOTEMPTY && s.swept[victim] != 0) && (beneath || key.dir == victim) && s.swept[key.dir] != 0:
+			s.refused[key.dir] = true
+		}
+	}
+}
+
+func isAbove(dir, at string) bool {
+	return dir != "" && dir != at && strings.HasPrefix(at, strings.TrimSuffix(dir, "/")+"/")
+}
+
+// isAheadOfASweep reports whether a move into a directory came after a sweep above had begun, and before that first listed it.
+func (s *site) isAheadOfASweep(dir *entry, l look, moved int) bool {
+	for top, since := range s.swept {
+		if behind := since < l.previous && l.previous < moved; isAbove(top.path, dir.path) && moved >= since && !behind {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *site) wasRefusedIn(dir *entry) bool {
+	for top := range s.refused {
+		if top == dir || isAbove(top.path, dir.path) {
+			return true
+		}
+	}
+	return false
 }
 
 // lookKey is a directory, and the path at which it was listed.
@@ -48,13 +88,13 @@ func (w *world) resolve(s *site, at string) *entry {
 }
 
 // arrivalRemovedBy returns the entry that a call removes, if a mount may refuse that where a local directory does not.
-// Its program has listed the name. Another site has moved the entry there since, or since the program began to remove things.
-func (w *world) arrivalRemovedBy(s *site, c call) *entry {
-	if c.Op != "unlink" && c.Op != "rmdir" {
+// Its program has listed the name. Another site has moved the entry there since, or ahead of its delete of a directory above.
+func (w *world) arrivalRemovedBy(s *site, c call, victim *entry) *entry {
+	if victim == nil {
 		return nil
 	}
-	victim, dir := w.resolve(s, c.Path), w.resolve(s, homeOf(c))
-	if victim == nil || dir == nil {
+	dir := w.resolve(s, homeOf(c))
+	if dir == nil {
 		return nil
 	}
 	for key, l := range s.looks {
@@ -64,7 +104,7 @@ func (w *world) arrivalRemovedBy(s *site, c call) *entry {
 		}
 		moved := s.movedByOthers[victim]
 		swapped := s.renamedByOthers[victim] >= l.at || key.dir != dir && moved >= l.at
-		if swapped || s.firstRemoval != 0 && moved >= s.firstRemoval {
+		if swapped || s.isAheadOfASweep(dir, l, moved) || moved != 0 && s.wasRefusedIn(dir) {
 			return victim
 		}
 	}

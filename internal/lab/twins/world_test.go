@@ -48,9 +48,10 @@ type site struct {
 	astray               bool // The working directory was moved elsewhere, which this kernel does not know.
 
 	looks           map[lookKey]look
-	movedByOthers   map[*entry]int // Each was last moved, alone or with a directory, when the story was so long.
-	renamedByOthers map[*entry]int // Likewise, but only alone.
-	firstRemoval    int            // The program first tried to remove something then, unless this is 0.
+	movedByOthers   map[*entry]int  // Each was last moved, alone or with a directory, when the story was so long.
+	renamedByOthers map[*entry]int  // Likewise, but only alone.
+	swept           map[*entry]int  // The program first removed something then, beneath a directory that it had listed.
+	refused         map[*entry]bool // It has been refused a removal in each of these.
 }
 
 // kernelNamesSeed is the first seed whose mounts let the kernel keep names. Every third does.
@@ -98,7 +99,7 @@ func (w *world) setUp(dir string) {
 func (w *world) boot(s *site) {
 	var err error
 	s.looks, s.movedByOthers, s.renamedByOthers = map[lookKey]look{}, map[*entry]int{}, map[*entry]int{}
-	s.firstRemoval = 0
+	s.swept, s.refused = map[*entry]int{}, map[*entry]bool{}
 	args := append([]string{s.dir, s.spool, fmt.Sprint(w.kernelNames)}, w.cluster.Addresses...)
 	s.mount, err = start("mount", w.errors, args...)
 	w.check(err)
@@ -169,7 +170,8 @@ func (w *world) do(s *site, c call) (*entry, bool) {
 
 // compare is do, for a call that the program has been sent. The twin is first, so that nothing delays a hand-off.
 func (w *world) compare(s *site, c call) (*entry, bool) {
-	arrival, paths := w.arrivalRemovedBy(s, c), map[*entry]string{}
+	victim := w.victimOf(s, c)
+	arrival, paths := w.arrivalRemovedBy(s, c, victim), map[*entry]string{}
 	for _, e := range w.present {
 		paths[e] = e.path
 	}
@@ -184,11 +186,11 @@ func (w *world) compare(s *site, c call) (*entry, bool) {
 	}
 	w.note("%v%s %v: %d %s", about, s.name, c, want.Errno, want.Text)
 	got := w.resultOf(s.program)
+	w.noteRemoval(s, victim, paths, got.Errno)
 	if arrival != nil && got.Errno == unix.EBUSY {
 		w.note("%s was refused the arrival, and another process tries again", s.name)
 		got = s.removeAnew(c.Op, paths[arrival])
 	}
-	w.noteRemoval(s, c)
 	if c.Op == "list" && want.Errno == 0 {
 		w.noteLook(s, w.resolve(s, c.Path+"/."), want.Text)
 	}
