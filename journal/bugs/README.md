@@ -356,6 +356,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Access**
 
+- [`backup get` opened files that a directory above had kept private](backup-get-opens-private-files.md)
 - [`backup get` changed modes](backup-get-changes-modes.md)
 - [A restore revived revoked tokens, and preferred an incomplete backup](a-restore-revived-revoked-tokens.md)
 
@@ -509,6 +510,18 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
+- [A repeated `Commit` was a new transaction](a-repeated-commit-was-a-new-transaction.md)
+- [`log` lost a file that one transaction moved twice](log-loses-a-file-that-one-transaction-moves-twice.md)
+- [A slow stream was committed after its lock was released](a-slow-stream-commits-after-its-lock-is-released.md)
+- [A token could not be revoked after a restore with other keys](token-cannot-be-revoked-after-a-restore-with-other-keys.md)
+- [One token filled the tree through its children](one-token-fills-the-tree-through-its-children.md)
+- [A server that was cut off denied a renewed token](cut-off-server-denies-a-renewed-token.md)
+- [A lagging read went back after a refused listing](lagging-read-goes-back-after-a-listing.md)
+- [An open file lost a version whose name was released](open-file-loses-a-version-whose-name-is-released.md)
+- [A pin that had expired was not taken again](lost-pin-is-not-taken-again.md)
+- [A dead holder's many locks outlasted it](a-dead-holders-many-locks-outlast-it.md)
+- [`Lock.Close` outlasted its context](lock-close-outlasts-its-context.md)
+- [Two mounts held one lock after a recovery](lock-is-held-twice-after-recover.md)
 - [A denied client's call hung once the members were replaced](call-hangs-after-members-are-replaced.md)
 - [A client failed over into another tree](client-fails-over-into-another-tree.md)
 - [Damaged bytes of a large imported object were returned as data](damaged-range-of-an-import-is-returned.md)
@@ -608,6 +621,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A forced task gave a moved file another's bytes](forced-publish-gives-a-moved-file-other-bytes.md)
 - [A refused `--force` took the checks from the next `--publish`](refused-force-disarms-the-next-publish.md)
 - [A task was published twice after its directory was replaced](task-is-published-twice-after-a-large-task.md)
+- [A large task replaced files that it never touched](large-task-takes-a-file-that-is-open.md)
+- [The stage of an abandoned task was never collected](stage-of-an-abandoned-task-is-never-collected.md)
+- [A task whose mark was pushed out was published twice](forgotten-task-is-published-twice.md)
+- [A user's task lost what it wrote after moving a directory](users-task-loses-output-after-moving-its-directory.md)
+- [`--force` opened a file that another had made private](force-reopens-a-private-file-by-other-routes.md)
 
 **Wrong answers**
 
@@ -661,6 +679,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [An edit that was synced back made a 0644 file private](sync-back-makes-a-world-readable-file-private.md)
 - [`sync` made an edited file private, or the caller's](an-edit-that-is-synced-back-keeps-its-owners.md)
+- [A copy over a file showed its bytes to that file's group and owner](a-copy-over-a-file-opens-it-to-that-files-group.md)
+- [`sync` showed a lab an edit that was shut to it](sync-shows-the-lab-an-edit-that-was-shut-to-it.md)
+- [The part that a killed fetch left was synced as a whole file](killed-sync-leaves-a-part-that-is-synced-as-whole.md)
 - [The console's restore opened a private directory, and was silent about parts](console-restore-opened-a-private-directory.md)
 - [`get` over a private local file made it readable by all](get-opened-a-private-local-file.md)
 - [`get -r` wrote through a local symlink](get-wrote-through-a-local-symlink.md)

@@ -54,6 +54,9 @@ func (f *fileSystem) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenO
 	if !opened {
 		return fuse.Status(syscall.ESTALE)
 	}
+	if f.Listing != nil {
+		f.Listing(f.table.stateOf(f.table.node(in.NodeId)).at.path, in.Pid)
+	}
 	out.Fh = in.Unique
 	f.listings.Store(out.Fh, &listing{node: dir, stop: func() {}, cancel: func() {}})
 	return fuse.OK
