@@ -178,12 +178,15 @@ func (r *restorer) restoreAll(ctx context.Context, plan *restorePlan) error {
 		}
 	}
 	late, err := r.client.finishedSince(ctx, plan)
+	if err != nil {
+		return err
+	}
 	for _, item := range late {
 		if err := r.restoreSaved(ctx, plan, item); err != nil {
 			return err
 		}
 	}
-	return err
+	return r.sendHome(ctx, plan.strays)
 }
 
 // note records what became of an item. It returns an error that must stop the others too.

@@ -29,6 +29,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`find | xargs -n 1 rm -r` took an arrival](rm-of-each-listed-directory-swallows-an-arrival.md)
 - [`rsync --delete` took an arrival in silence](rsync-delete-swallows-an-arrival-in-silence.md)
 - [A queue's consumer was refused every job after its first](queue-consumer-is-refused-after-a-glob-above.md)
+- [A job was refused a result that it had read](a-job-is-refused-the-result-that-it-has-read.md)
+- [A consumer that pruned its queue, or took one job at a time, was refused](a-queues-consumer-is-still-refused.md)
+- [A rename within a directory that had arrived dropped the guard](a-rename-within-an-arrival-drops-its-guard.md)
+- [A loop that had a child list for it swallowed an arrival](a-loop-that-lists-by-a-child-swallows-an-arrival.md)
+- [A second listing of the top ended a loop's guard](a-second-look-at-the-top-ends-a-deletes-guard.md)
+- [Two programs held the flock of a directory that had been moved](directory-lock-held-twice-after-move.md)
 - [rclone's own retry swallowed an arrival](rclone-delete-swallows-an-arrival.md)
 - [Other loops swallowed an arrival](rm-loop-swallows-an-arrival-by-other-routes.md)
 - [A loop over the output of ls swallowed an arrival](rm-of-each-listed-directory-swallows-an-arrival.md)
@@ -276,6 +282,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A request for something else was carried out as a plain put or delete](s3-took-another-request-for-a-plain-put.md)
 - [A delete by prefix took a run that had been swapped in](s3-delete-swallows-a-file-moved-in-meanwhile.md)
 - [An S3 client could not delete a new prefix that it had just listed](s3-cannot-delete-a-new-prefix-that-it-has-just-listed.md)
+- [The reader of a copied range was sent bytes from beside it](reader-fetches-another-files-bytes.md)
 - [Through S3, the clean-up of a second prefix was refused](s3-clean-up-of-a-second-prefix-is-refused.md)
 - [An abort in a bucket's clone ended the original's upload](s3-abort-in-a-clone-spoils-the-upload.md)
 
@@ -397,6 +404,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An append in the commit of a rewrite was overwritten without a trace](append-behind-a-rewrite-was-overwritten.md)
 - [Compaction copied damage that repeated, and deleted the sound pack](compaction-copied-damage-that-repeated.md)
 - [Expiry took the parts of a running upload](expiry-takes-parts-of-a-running-s3-upload.md)
+- [Cleared rules counted against the limit on rules](cleared-rules-count-against-the-limit.md)
+- [Expiry stopped at a damaged directory](expiry-stops-at-a-damaged-old-directory.md)
 - [Expiry took a project's paused upload](expiry-takes-a-projects-paused-upload.md)
 - [A changed or cleared rule expired files at once](changed-rule-expires-at-once.md)
 
@@ -775,6 +784,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A write that was answered as forgotten was applied by the next committer](forgotten-write-was-applied-by-the-next-committer.md)
 - [`status` says that all is well when only a follower answers](status-misses-that-no-member-answers.md)
 - [A restore took a directory's quota away](restore-drops-the-quota.md)
+- [find went by the mtime after an upgrade](find-goes-by-mtime-after-upgrade.md)
+- [A command that was refused halfway said that nothing had happened](import-over-quota-says-nothing-happened.md)
+- [A POSIX time zone was taken for UTC](posix-time-zone-is-taken-for-utc.md)
+- [A restore to a version left a file in the directory that it went with](restore-from-misplaces-what-went-with-an-old-directory.md)
+- [An older client shortened the trash without consent](older-client-shortens-the-trash-unasked.md)
+- [A rename over an empty directory dropped its quota](rename-over-an-empty-directory-drops-its-quota.md)
+- [A restore brought back a quota that had been cleared](restore-brings-back-a-cleared-quota.md)
 
 **Access**
 
