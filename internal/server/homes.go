@@ -45,12 +45,14 @@ func (c content) id() namespace.ID { return namespace.ID(c.GetId()) }
 // home is the newest state of a content.
 type home struct {
 	content
-	file    *namespace.Entry  // It is nil if the content has only been followed to its next id and birth.
-	path    string            // The tree had it there last.
-	lostAt  string            // It is set if the content was restored to another path than this, and has left the tree again.
-	found   *commit.FoundHome // It is nil if the tree still has it.
-	at      *api.FileAt       // A version has the file there. If this is nil, only the trash has.
-	trashID string            // It is set if the file is an item by itself.
+	file *namespace.Entry // It is nil if the content has only been followed to its next id and birth.
+	path string           // The tree had it there last.
+	// takenOut is the version of the restore that has been followed, if that went to another path.
+	takenOut uint64
+	found    *commit.FoundHome // It is nil if the tree still has it.
+	at       *api.FileAt       // A version has the file there. If this is nil, only the trash has.
+	replaced bool              // Another content has its id.
+	trashID  string            // It is set if the file is an item by itself.
 }
 
 // homeSearch looks for the home of one save, in one state.
@@ -62,12 +64,12 @@ type homeSearch struct {
 }
 
 func (s homeSearch) find(c content) (home, error) {
-	lostAt := ""
+	var takenOut uint64
 	for range maxReturns {
 		h, err := s.step(c)
-		lostAt = cmp.Or(lostAt, h.lostAt)
-		if h.found != nil {
-			h.lostAt = lostAt
+		takenOut = cmp.Or(h.takenOut, takenOut)
+		if err == nil && h.found != nil && h.found.GetRow() == 0 && h.file.Changed <= takenOut {
+			return home{}, errNoHome // Somebody has only had a look at it, and its writer's output keeps its own path.
 		}
 		if err != nil || h.file != nil {
 			return h, err
@@ -101,7 +103,7 @@ func (s homeSearch) step(c content) (home, error) {
 	case row.Value.GetTrashId() != "":
 		h, err = s.itemOf(row.Value)
 	default:
-		h.content = content{&api.Ref{Id: c.GetId(), Path: won.GetPath(), Version: won.GetVersion()}, won.GetVersion()}
+		h.content = content{&api.Ref{Id: won.GetId(), Path: won.GetPath(), Version: won.GetVersion()}, won.GetVersion()}
 	}
 	isReplaced := successor.Entry != nil
 	if err == nil && !isReplaced && h.file != nil { // It may have been moved there before the history starts.
@@ -118,25 +120,51 @@ func (s homeSearch) step(c content) (home, error) {
 	case h.file == nil:
 		return h, nil
 	}
-	h.content = now
+	h.content, h.found.Id, h.found.Born = now, c.GetId(), c.born
 	if isReplaced {
-		h.found.TrashedIn = 0
+		h.found.TrashedIn, h.replaced = 0, true
 		return h, nil
 	}
 	restore, rest, err := rows.RestoreOf(h.found.GetTrashedIn(), h.found.GetTrashedAt(), c.born)
+	if err != nil {
+		return home{}, err
+	}
+	if restore == nil {
+		return s.overEarlier(h, row.Value)
+	}
+	restored, _, err := s.restored(restore, rest, c.born)
+	return followed(restored, h.path, restore.GetVersion()), err
+}
+
+// overEarlier addresses a home to an earlier state of its content, if that is back at its path and has not been written
+// since. A restore cannot help choosing such a one while the writer keeps saving.
+func (s homeSearch) overEarlier(h home, row *catalog.Home) (_ home, err error) {
+	restore, rest := row.GetEarlier(), ""
+	if restore == nil && row != nil {
+		restore, rest, err = s.log.Catalog(s.ctx, s.state).RestoreOf(row.GetLeftIn(), row.GetLeftAt(), h.born)
+	}
 	if err != nil || restore == nil {
 		return h, err
 	}
-	restored, _, err := s.restored(restore, rest, c.born)
-	return followed(restored, h.path), err
+	earlier, was, errThen := s.restored(restore, rest, h.born)
+	is, errNow := s.entryAt(s.ctx, &api.FileAt{Path: h.path, Version: s.state.Number})
+	if err := cmp.Or(errThen, errNow); isTransient(err) {
+		return home{}, err
+	}
+	if was == nil || errNow != nil || is.ID != earlier.id() || is.Born() != earlier.born || !is.IsUntouched(is.ID, was) {
+		return h, nil
+	}
+	h.Ref = &api.Ref{Id: is.ID[:], Path: h.path, Version: s.state.Number}
+	h.found.Supersedes = is.Changed
+	return h, nil
 }
 
 // followed returns the step to where a restore has put what was at a path.
-func followed(restored content, from string) home {
+func followed(restored content, from string, version uint64) home {
 	if restored.GetPath() == from {
 		return home{content: restored}
 	}
-	return home{content: restored, lostAt: from}
+	return home{content: restored, takenOut: version}
 }
 
 // itemOf returns the home that a save has put in the trash. It may have been restored since.
@@ -156,7 +184,7 @@ func (s homeSearch) itemOf(row *catalog.Home) (home, error) {
 	if restore.Value == nil {
 		return home{}, errNoHome
 	}
-	return followed(restoredFile(restore.Value), row.GetPath()), nil
+	return followed(restoredFile(restore.Value), row.GetPath(), restore.Value.GetVersion()), nil
 }
 
 func restoredFile(r *catalog.Restore) content {
@@ -337,7 +365,7 @@ func (s homeSearch) amongRestored(c content, since uint64) (home, error) {
 			}
 			restored, file, err := s.restored(restore, rest, c.born)
 			if isTransient(err) || (file != nil && file.HasWriter(s.save.GetWriter())) {
-				return followed(restored, path), err
+				return followed(restored, path, restore.GetVersion()), err
 			}
 		}
 		since = catalog.Number(next.Key) + 1

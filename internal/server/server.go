@@ -150,6 +150,7 @@ type core struct {
 
 	lockWaiters rowWaiters
 	touched     touchedPaths
+	keptTails   keptTails
 	history     atomic.Pointer[knownHistory]
 	gaps        atomic.Pointer[knownGaps]
 	identity    atomic.Pointer[string]
@@ -268,6 +269,7 @@ func (s *Server) writeUntilStopped(ctx context.Context, t *core, once objstore.S
 		wg.Go(func() { s.commitWhileFit(ctx, t.committer) })
 		wg.Go(func() { t.collector.Run(ctx) })
 		wg.Go(func() { t.mender.Run(ctx) })
+		wg.Go(func() { s.keepRefilling(ctx, t) })
 		wg.Go(func() { s.lengthenRetention(ctx, t) })
 		wg.Go(func() { s.keepSpace(ctx, t, once) })
 	})

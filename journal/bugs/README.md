@@ -29,6 +29,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`find | xargs -n 1 rm -r` took an arrival](rm-of-each-listed-directory-swallows-an-arrival.md)
 - [`rsync --delete` took an arrival in silence](rsync-delete-swallows-an-arrival-in-silence.md)
 - [A queue's consumer was refused every job after its first](queue-consumer-is-refused-after-a-glob-above.md)
+- [A job was refused a result that it had read](a-job-is-refused-the-result-that-it-has-read.md)
+- [A consumer that pruned its queue, or took one job at a time, was refused](a-queues-consumer-is-still-refused.md)
+- [A rename within a directory that had arrived dropped the guard](a-rename-within-an-arrival-drops-its-guard.md)
+- [A loop that had a child list for it swallowed an arrival](a-loop-that-lists-by-a-child-swallows-an-arrival.md)
+- [A second listing of the top ended a loop's guard](a-second-look-at-the-top-ends-a-deletes-guard.md)
+- [Two programs held the flock of a directory that had been moved](directory-lock-held-twice-after-move.md)
 - [rclone's own retry swallowed an arrival](rclone-delete-swallows-an-arrival.md)
 - [Other loops swallowed an arrival](rm-loop-swallows-an-arrival-by-other-routes.md)
 - [A loop over the output of ls swallowed an arrival](rm-of-each-listed-directory-swallows-an-arrival.md)
@@ -45,6 +51,21 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [`dd` and `rsync` made a whole file of a part](dd-makes-a-whole-file-of-a-part.md)
+- [A removed log dropped appends after a truncation](removed-log-drops-appends-after-a-truncate.md)
+- [A lock's holder followed a restore without its lock](restored-file-has-two-lock-holders.md)
+- [An idle writer brought a private file's bytes to its old path](idle-writer-copies-a-private-file-to-its-old-path.md)
+- [A writer that followed a restore undid a later chmod](restored-writer-undoes-a-later-chmod.md)
+- [A busy writer did not follow a restore](busy-writer-does-not-follow-a-restore.md)
+- [A resave to a restored log appended twice](resave-to-a-restored-log-appends-twice.md)
+- [A restored log lost its writer when it was emptied](restored-log-that-is-emptied-loses-its-writer.md)
+- [Writers that emptied a removed file had no home](removed-file-rewritten-in-place-has-no-home.md)
+- [A writer that never emptied a file counted as a rival](a-writer-that-never-emptied-a-file-was-a-rival.md)
+- [A mix of two rivals was whole in the trash](a-mix-of-rivals-was-whole-in-the-trash.md)
+- [Another rewriter's lock mixed two rewrites](a-neighbours-lock-mixed-two-rewrites.md)
+- [A save that was applied unheard left a live writer](an-applied-save-left-a-live-writer.md)
+- [A writer read other bytes in place of undone ones](a-writer-read-other-bytes-after-a-recovery.md)
+- [A refused truncation left its descriptor a rewriter](a-refused-truncation-made-a-rewriter.md)
 - [The kernel's pages turned off the check of an imported file](peek-turns-off-the-check-of-an-import.md)
 - [A file that was removed under two writers came back without one's bytes](removed-under-two-writers-loses-a-write.md)
 - [A file that was restored while it was open stayed unfinished](restored-while-open-stays-unfinished.md)
@@ -261,6 +282,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A request for something else was carried out as a plain put or delete](s3-took-another-request-for-a-plain-put.md)
 - [A delete by prefix took a run that had been swapped in](s3-delete-swallows-a-file-moved-in-meanwhile.md)
 - [An S3 client could not delete a new prefix that it had just listed](s3-cannot-delete-a-new-prefix-that-it-has-just-listed.md)
+- [The reader of a copied range was sent bytes from beside it](reader-fetches-another-files-bytes.md)
 - [Through S3, the clean-up of a second prefix was refused](s3-clean-up-of-a-second-prefix-is-refused.md)
 - [An abort in a bucket's clone ended the original's upload](s3-abort-in-a-clone-spoils-the-upload.md)
 
@@ -355,6 +377,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [`init --beside` locked up a place of backups](init-beside-locks-up-a-place-of-backups.md)
 - [`backup` ignored AWS_REGION](backup-ignores-the-sdks-region.md)
 - [A wrong clock stopped `backup` and `recover`](clock-skew-stops-backup-and-recover.md)
 - [A follower never backed up again after `relocate`, and never exited](follower-never-backs-up-after-relocate.md)
@@ -381,6 +404,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An append in the commit of a rewrite was overwritten without a trace](append-behind-a-rewrite-was-overwritten.md)
 - [Compaction copied damage that repeated, and deleted the sound pack](compaction-copied-damage-that-repeated.md)
 - [Expiry took the parts of a running upload](expiry-takes-parts-of-a-running-s3-upload.md)
+- [Cleared rules counted against the limit on rules](cleared-rules-count-against-the-limit.md)
+- [Expiry stopped at a damaged directory](expiry-stops-at-a-damaged-old-directory.md)
 - [Expiry took a project's paused upload](expiry-takes-a-projects-paused-upload.md)
 - [A changed or cleared rule expired files at once](changed-rule-expires-at-once.md)
 
@@ -417,6 +442,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A copy stayed damaged after `recover`](copy-stays-damaged-after-recover.md)
 - [A frozen server could publish after `recover`](a-frozen-server-published-after-recover.md)
 - [A repair could spoil a pack, and could not find a block that compaction had moved](a-repair-goes-by-object.md)
 - [A repair overwrote a pack that the store was only hiding](a-repair-overwrites-a-hidden-pack.md)
@@ -448,6 +474,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [One lost directory stopped all writes](one-lost-directory-stops-all-writes.md)
 - [`discard` hung in a full bucket](discard-hangs-in-a-full-bucket.md)
 - [Under `replicated`, `relocate` was refused for good](relocate-is-refused-for-good-under-replicated.md)
 - [A lost directory with an unfinished file could not be discarded, and stopped `stat /`](a-lost-directory-with-an-unfinished-file-could-not-be-discarded.md)
@@ -724,6 +751,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A rolling restart failed `fsck` and `gc`](a-rolling-restart-fails-fsck-and-gc.md)
 - [A hung mount kept every task on the machine from ending](a-hung-mount-held-every-task.md)
 - [A cancelled import could begin one more commit](a-cancelled-import-begins-a-commit.md)
 - [`watch` ended in an outage of over 30 s](a-watch-ended-in-an-outage.md)
@@ -749,6 +777,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A past time shows a later write](a-past-time-shows-a-later-write.md)
 - [An import used versions that it might not read](import-uses-versions-that-it-may-not-read.md)
 - [Files that had just been imported looked years old to `find`](imported-files-look-years-old-to-find.md)
 - [An import from SeaweedFS brought back deleted objects](import-brings-back-a-deleted-object.md)
@@ -759,6 +788,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A write that was answered as forgotten was applied by the next committer](forgotten-write-was-applied-by-the-next-committer.md)
 - [`status` says that all is well when only a follower answers](status-misses-that-no-member-answers.md)
 - [A restore took a directory's quota away](restore-drops-the-quota.md)
+- [find went by the mtime after an upgrade](find-goes-by-mtime-after-upgrade.md)
+- [A command that was refused halfway said that nothing had happened](import-over-quota-says-nothing-happened.md)
+- [A POSIX time zone was taken for UTC](posix-time-zone-is-taken-for-utc.md)
+- [A restore to a version left a file in the directory that it went with](restore-from-misplaces-what-went-with-an-old-directory.md)
+- [An older client shortened the trash without consent](older-client-shortens-the-trash-unasked.md)
+- [A rename over an empty directory dropped its quota](rename-over-an-empty-directory-drops-its-quota.md)
+- [A restore brought back a quota that had been cleared](restore-brings-back-a-cleared-quota.md)
 
 **Access**
 

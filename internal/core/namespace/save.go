@@ -71,7 +71,13 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 
 	former := at.entry
 	opened := e.openedAt(at)
-	if save.GetReturned() && save.GetBorn() == former.Born() {
+	returned := save.GetReturned() && save.GetBorn() == former.Born()
+	if !save.GetSettle() && save.GetSent() != nil && former.HasWriter(save.GetWriter()) && !op.CopiesRanges() {
+		if unsent := former.Unsent(op); unsent != nil { // A person has sent a kept save to its restored file.
+			op, returned = unsent, true
+		}
+	}
+	if returned {
 		former = former.adopting(save.GetWriter(), opened)
 	}
 	last, known := former.recordOf(save.GetWriter(), opened)
@@ -115,7 +121,7 @@ func (e *Editor) writersAfter(op *api.Patch, former *Entry, last Writer, opened 
 		if err := like.finishDead(opened, e.version, live); err != nil {
 			return nil, err
 		}
-		others := e.makeRivals(former, like, save.GetWriter(), opened)
+		others := e.makeRivals(former, like, save.GetWriter())
 		if output := save.GetOutput(); others && op.WritesBytes() && output != nil && !output.GetRivals() {
 			return nil, errRivals(op.GetPath()) // Its record cannot tell it later, since it has bytes in the file.
 		}
@@ -128,6 +134,7 @@ func (e *Editor) writersAfter(op *api.Patch, former *Entry, last Writer, opened 
 		w.Rival = true
 		like.SetWriter(w)
 	}
+	noteClosed(op, former, like)
 	return like, nil
 }
 
@@ -158,6 +165,10 @@ func (e *Editor) checkConflict(op *api.Patch, file *Entry) error {
 
 // repeatSave answers a save that has been applied before. It stamps the file, so that the version is exact for it.
 func (e *Editor) repeatSave(at place, like *Entry, op *api.Patch, last Writer) Effect {
+	if abandons(op, last) {
+		last.Lease = block.WriteLease{}
+		like.SetWriter(last)
+	}
 	effect := e.updateWriters(at, like)
 	effect.Patched = &api.Patched{
 		Result: api.Save_REPEATED, Size: at.entry.Size, Unseen: true,
@@ -170,6 +181,13 @@ func (e *Editor) repeatSave(at place, like *Entry, op *api.Patch, last Writer) E
 		effect.Patched.Result = api.Save_OVERTAKEN
 	}
 	return effect
+}
+
+// abandons reports whether a writer gives up its lease, without knowing that its last save has been applied.
+func abandons(op *api.Patch, last Writer) bool {
+	save := op.GetSave()
+	bare := len(op.GetEdits()) == 0 && !save.GetSettle() && save.GetLease() == nil
+	return bare && save.GetStage() == api.Save_WRITING && save.GetNumber() == last.Saved-1 && !last.Resting
 }
 
 // rewrite puts what a save makes of an empty file in the place of the one at p, with that one's attributes.
@@ -246,7 +264,7 @@ func (e *Entry) recordSave(save *api.Save, opened, version uint64) error {
 	}
 	w := Writer{
 		Name: save.GetWriter(), Opened: opened, Lease: WriteLeaseOf(save.GetLease()),
-		Saved: save.GetNumber(), Lasting: save.GetLasting(),
+		Saved: save.GetNumber(), Lasting: save.GetLasting(), InPlace: save.GetInPlace() && save.GetSettle(),
 	}
 	if save.GetStage() == api.Save_RESTING {
 		w.rest(version)
@@ -287,17 +305,15 @@ func (e *Entry) setNameless(count uint64) {
 func (e *Entry) finishDead(opened, version uint64, live Liveness) error {
 	var records []byte
 	for w := range e.Named() {
-		if w.Opened != opened {
+		alive, err := live(w.Lease)
+		if err != nil {
+			return err
+		}
+		if w.Opened != opened && !alive { // One whose client lives may yet follow the file, if that has been restored.
 			continue
 		}
-		if !w.Resting {
-			alive, err := live(w.Lease)
-			if err != nil {
-				return err
-			}
-			if !alive {
-				w.rest(version)
-			}
+		if w.Opened != opened || !alive {
+			w.rest(version)
 		}
 		records = append(records, w.record(w.state())...)
 	}
@@ -380,7 +396,7 @@ func (e *Editor) SaveToTrash(op *api.Patch, own Displaced, copied map[int][]exte
 		file.takeAttributes(own.Start)
 	case own.Start != nil:
 		file = e.attached(withoutWriter(own.Start, own.ID, save))
-		if own.Replaced {
+		if own.Replaced || save.GetOutput().GetRivals() {
 			file.dropRivals(save, own.Start.Opened(own.ID))
 		}
 	}

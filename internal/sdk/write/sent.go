@@ -12,8 +12,10 @@ import (
 // sent says which of a handle's changes a displaced save has had. It is part of a kept record, and of a State.
 // If it is nil, none has had any.
 type sent struct {
-	Number   uint64 `json:"number"`   // This was the last such save.
-	Appended int64  `json:"appended"` // It had so many of the appended bytes.
+	Number   uint64            `json:"number"`             // This was the last such save.
+	Appended int64             `json:"appended"`           // It had so many of the appended bytes.
+	Output   byteset.Set       `json:"output,omitempty"`   // It made this of output.Saved.
+	Metadata map[string]string `json:"metadata,omitempty"` // It set these.
 	// The rest is what has changed since. Cut is as in a Handle.
 	Cut     int64           `json:"cut"`
 	Written []byteset.Range `json:"written,omitempty"`
@@ -31,6 +33,14 @@ func (s *sent) noteWrite(start, end int64) {
 		}
 	}
 	s.Written = append(s.Written, byteset.Range{Start: uint64(start), End: uint64(end)})
+}
+
+// noteFixed says that so many appended bytes have become writes from an offset on.
+func (s *sent) noteFixed(start, length int64) {
+	if s != nil {
+		s.noteWrite(start+s.Appended, start+length)
+		s.Appended = 0
+	}
 }
 
 func (s *sent) noteCut(size int64) {
@@ -103,12 +113,33 @@ func (h *Handle) listEdits() (l editList, err error) {
 }
 
 // describeSent returns api.Save.sent for some edits.
-func (h *Handle) describeSent(l editList) *api.Sent {
-	switch {
-	case h.writer.untracked:
+func (h *Handle) describeSent(l editList, m *api.Metadata) *api.Sent {
+	if h.writer.untracked || !h.options.Settle {
 		return nil
-	case h.sent == nil:
-		return &api.Sent{}
 	}
-	return &api.Sent{Number: h.sent.Number, Edits: l.old}
+	described := &api.Sent{Edits: l.old}
+	if h.options.Locks != nil {
+		described.Locked, described.UnderLock = h.options.Locks()
+	}
+	if h.sent != nil {
+		described.Number = h.sent.Number
+		for name, value := range m.Fields() {
+			if h.sent.Metadata[name] == value {
+				described.Metadata = append(described.Metadata, name)
+			}
+		}
+	}
+	return described
+}
+
+// noteSent follows a displaced save that has had new edits.
+func (h *Handle) noteSent(patch *api.Patch) {
+	own := h.unsavedWrites(request{})
+	if h.output != nil {
+		own = own.With(h.output.Saved.Within(byteset.Between(0, uint64(h.cut))))
+	}
+	h.sent = &sent{
+		Number: patch.Save.Number, Appended: h.appended.end(), Output: own.Coarsened(api.MaxOutputRanges),
+		Metadata: patch.Metadata.Fields(), Cut: uncut,
+	}
 }
