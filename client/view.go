@@ -77,10 +77,7 @@ func (v View) Shallow() View {
 
 func (v View) selector() *api.At {
 	if v.lagging {
-		return v.client.conn.WithReceipt(&api.At{Which: &api.At_AtLeast{AtLeast: v.client.Seen()}})
-	}
-	if v.at.GetNumber() != 0 {
-		return v.client.conn.WithReceipt(v.at)
+		return &api.At{Which: &api.At_AtLeast{AtLeast: v.client.Seen()}}
 	}
 	return v.at
 }

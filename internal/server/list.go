@@ -45,7 +45,6 @@ func (t *core) streamingReader(ctx context.Context) namespace.Reader {
 func (t *core) resolve(ctx context.Context, at *api.At, dir string) (*commitlog.Version, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	t.heed(at)
 	v, err := t.replica.ResolveFor(ctx, at, dir)
 	if err != nil {
 		return nil, api.AsError(err)

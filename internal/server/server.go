@@ -154,8 +154,6 @@ type core struct {
 	history     atomic.Pointer[knownHistory]
 	gaps        atomic.Pointer[knownGaps]
 	identity    atomic.Pointer[string]
-	keys        *access.Keys
-	lastReceipt atomic.Pointer[api.Receipt]
 }
 
 // New returns a Server that answers UNAVAILABLE until it is Run.
@@ -312,12 +310,10 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 		t.marker.LastLeap = cfg.LastLeap
 	}
 	t.rollback = rollback.NewGuard(cfg.Store, cfg.Register, func() bool { return t.replica.Current() != nil })
-	t.keys = cfg.Keys
 	t.checkUpgraded = s.checkUpgraded
 	cfg.Commit.Now = s.clock.Now
 	t.peers = peer.New(peer.Config{
 		Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial, ServerList: s.serverList,
-		Hear:    func(head commitlog.ID) { t.replica.Hear(head) },
 		Serving: func() bool { return !s.turnsClientsAway() && t.replica.Current() != nil },
 	})
 	t.log.BlockStore = blockstore.New(ctx, blockstore.Config{

@@ -60,7 +60,6 @@ type session struct {
 	sending    sync.Mutex // It is held during a step, since nothing may be sent once Session has returned.
 	spare      []*call
 	outgoing   api.Responses
-	receipted  uint64    // This is the version of the last receipt.
 	identity   string    // This is the tree's.
 	serverList *[]string // These three are as of the last hello.
 	historyMs  uint64
@@ -272,11 +271,6 @@ func (se *session) sendFrame(calls []*call) error {
 		frame.Hello.Identity = se.identity
 		frame.Hello.HistoryMs = history.ms
 		frame.Hello.Horizon = history.horizon
-	}
-	frame.Receipt = nil
-	if receipt := se.tree.receipt(); len(calls) > 0 && receipt.GetVersion() > se.receipted {
-		frame.Receipt = receipt
-		se.receipted = receipt.GetVersion()
 	}
 	var slots, charged int64
 	for _, c := range calls {

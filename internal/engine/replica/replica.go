@@ -47,9 +47,8 @@ type Replica struct {
 	readIndex    readIndex
 	versionCache versionCache
 	locator      *locator
-	decoders     chan struct{}                // It has a slot for each commit that is being decoded for a Feed.
-	missed       commitlog.ID                 // the last target that Run failed to reach
-	confirmed    atomic.Pointer[commitlog.ID] // It is at least the target. Changing it takes the mutex.
+	decoders     chan struct{} // It has a slot for each commit that is being decoded for a Feed.
+	missed       commitlog.ID  // the last target that Run failed to reach
 	stuck        atomic.Pointer[error]
 
 	mu      sync.Mutex
@@ -90,37 +89,12 @@ func (r *Replica) Stuck() error {
 
 // Learn tells the replica of a head that the register has confirmed.
 func (r *Replica) Learn(head commitlog.ID) {
-	r.Hear(head)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if head.Number > r.target.Number {
 		r.target = head
 		signal(r.wake)
 	}
-}
-
-// Hear is Learn for a head that the replica need not hurry to, since the register is about to tell of it.
-func (r *Replica) Hear(head commitlog.ID) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if head.Number > r.Confirmed().Number {
-		r.confirmed.Store(new(head))
-	}
-}
-
-// Confirmed returns the newest head that has been learnt or heard of.
-func (r *Replica) Confirmed() commitlog.ID {
-	if head := r.confirmed.Load(); head != nil {
-		return *head
-	}
-	return commitlog.ID{}
-}
-
-// follows reports whether the replica is on its way to a version, or has it.
-func (r *Replica) follows(version uint64) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.target.Number >= version
 }
 
 // Offer hands over a state that this server's committer has built, to save

@@ -172,18 +172,13 @@ func (r *Replica) numberAt(ctx context.Context, s *commitlog.State, at time.Time
 	return r.log.NumberAt(ctx, s, at.UnixMilli())
 }
 
-// stateFor returns a state new enough to resolve at. A version that is here, or known to be confirmed, needs no quorum.
+// stateFor returns a state new enough to resolve at. A version that is here already needs no quorum.
 func (r *Replica) stateFor(ctx context.Context, at *api.At) (*commitlog.State, error) {
 	need := max(at.GetNumber(), at.GetAtLeast())
 	switch at.GetWhich().(type) {
 	case *api.At_Number, *api.At_AtLeast:
 		if s := r.Current(); s != nil && s.Number >= need {
 			return s, nil
-		}
-		if r.follows(need) {
-			ctx, cancel := context.WithTimeout(ctx, indexRequestTimeout)
-			defer cancel()
-			return r.AtLeast(ctx, need)
 		}
 	}
 	s, err := r.Latest(ctx)

@@ -54,9 +54,8 @@ type link struct {
 	knocks    atomic.Uint64 // It chooses the server for the next knock.
 	historyMs atomic.Uint64 // by the last hello
 	tree      ownTree
-	hurry     chan struct{}               // It ends the pause between two rounds of dials.
-	horizon   watermark                   // The history keeps no version before this.
-	receipt   atomic.Pointer[api.Receipt] // This is the newest.
+	hurry     chan struct{} // It ends the pause between two rounds of dials.
+	horizon   watermark     // The history keeps no version before this.
 	oldPins   oldPins
 	timeout   timeout
 	prober    prober

@@ -17,11 +17,6 @@ const pagesAhead = 2
 // At selects a version by its number.
 func At(version uint64) *api.At { return &api.At{Which: &api.At_Number{Number: version}} }
 
-// WithReceipt returns a selector by which a server that is behind can answer without a quorum.
-func (c *Conn) WithReceipt(at *api.At) *api.At {
-	return &api.At{Which: at.GetWhich(), Receipt: c.link.receipt.Load()}
-}
-
 // Stat looks paths up. The answer has a Found for each.
 func (c *Conn) Stat(ctx context.Context, stat *api.Stat) (*api.Stats, error) {
 	response, err := c.Ask(ctx, &api.Request{Request: &api.Request_Stat{Stat: stat}})

@@ -230,9 +230,6 @@ func (s *session) receive() {
 
 func (s *session) deliver(frame *api.Responses) {
 	s.link.newest.raise(frame.Version)
-	if frame.Receipt.GetVersion() > s.link.receipt.Load().GetVersion() {
-		s.link.receipt.Store(frame.Receipt)
-	}
 	if frame.Hello != nil {
 		s.link.historyMs.Store(frame.Hello.HistoryMs)
 		s.link.horizon.raise(frame.Hello.Horizon)
