@@ -317,6 +317,7 @@ type ServerStatus struct {
 	Damage            []*DamagedBlock   `protobuf:"bytes,23,rep,name=damage" json:"damage,omitempty"`                                                   // Reads on this server have met these in the last hour. There are 16 at most.
 	StoppedByRecovery bool              `protobuf:"varint,37,opt,name=stopped_by_recovery,json=stoppedByRecovery" json:"stopped_by_recovery,omitempty"` // It has seen the marker that `coppice recover` leaves, and serves no more.
 	RolledBack        string            `protobuf:"bytes,38,opt,name=rolled_back,json=rolledBack" json:"rolled_back,omitempty"`                         // This shows that the register has gone back in time, so that the server serves no more.
+	SkippedWrites     string            `protobuf:"bytes,39,opt,name=skipped_writes,json=skippedWrites" json:"skipped_writes,omitempty"`                // A version with this name keeps writes that needed a damaged block.
 	FailedSaves       []*FailedSaves    `protobuf:"bytes,45,rep,name=failed_saves,json=failedSaves" json:"failed_saves,omitempty"`                      // Only an administrator of "/" is told these.
 	Tokens            []*TokenUsage     `protobuf:"bytes,50,rep,name=tokens" json:"tokens,omitempty"`                                                   // The admin of "/" is told of 256 at most, and any other token of itself.
 	ExpiringTokens    uint32            `protobuf:"varint,90,opt,name=expiring_tokens,json=expiringTokens" json:"expiring_tokens,omitempty"`            // So many that are in use on this server are near their end.
@@ -532,6 +533,13 @@ func (x *ServerStatus) GetStoppedByRecovery() bool {
 func (x *ServerStatus) GetRolledBack() string {
 	if x != nil {
 		return x.RolledBack
+	}
+	return ""
+}
+
+func (x *ServerStatus) GetSkippedWrites() string {
+	if x != nil {
+		return x.SkippedWrites
 	}
 	return ""
 }
@@ -2069,6 +2077,7 @@ type Retention struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	HistoryMs     uint64                 `protobuf:"varint,1,opt,name=history_ms,json=historyMs" json:"history_ms,omitempty"`
 	TrashMs       uint64                 `protobuf:"varint,2,opt,name=trash_ms,json=trashMs" json:"trash_ms,omitempty"`
+	Shorten       bool                   `protobuf:"varint,3,opt,name=shorten" json:"shorten,omitempty"` // Without this, SetRetention refuses as CONFLICT a time that is shorter than the tree's.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2117,6 +2126,13 @@ func (x *Retention) GetTrashMs() uint64 {
 	return 0
 }
 
+func (x *Retention) GetShorten() bool {
+	if x != nil {
+		return x.Shorten
+	}
+	return false
+}
+
 var File_api_admin_proto protoreflect.FileDescriptor
 
 const file_api_admin_proto_rawDesc = "" +
@@ -2132,8 +2148,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bUpgraded\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\"\x0f\n" +
-	"\rStatusRequest\"\xf6\n" +
-	"\n" +
+	"\rStatusRequest\"\x9d\v\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\tR\tcommitter\x12\x1e\n" +
@@ -2163,7 +2178,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06damage\x18\x17 \x03(\v2\x15.coppice.DamagedBlockR\x06damage\x12.\n" +
 	"\x13stopped_by_recovery\x18% \x01(\bR\x11stoppedByRecovery\x12\x1f\n" +
 	"\vrolled_back\x18& \x01(\tR\n" +
-	"rolledBack\x127\n" +
+	"rolledBack\x12%\n" +
+	"\x0eskipped_writes\x18' \x01(\tR\rskippedWrites\x127\n" +
 	"\ffailed_saves\x18- \x03(\v2\x14.coppice.FailedSavesR\vfailedSaves\x12+\n" +
 	"\x06tokens\x182 \x03(\v2\x13.coppice.TokenUsageR\x06tokens\x12'\n" +
 	"\x0fexpiring_tokens\x18Z \x01(\rR\x0eexpiringTokens\x12\x14\n" +
@@ -2311,11 +2327,12 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x16HoldCollectionResponse\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\fR\x04root\x12\x1f\n" +
 	"\vlifetime_ms\x18\x02 \x01(\x04R\n" +
-	"lifetimeMs\"E\n" +
+	"lifetimeMs\"_\n" +
 	"\tRetention\x12\x1d\n" +
 	"\n" +
 	"history_ms\x18\x01 \x01(\x04R\thistoryMs\x12\x19\n" +
-	"\btrash_ms\x18\x02 \x01(\x04R\atrashMs2\xfc\x04\n" +
+	"\btrash_ms\x18\x02 \x01(\x04R\atrashMs\x12\x18\n" +
+	"\ashorten\x18\x03 \x01(\bR\ashorten2\xfc\x04\n" +
 	"\x05Admin\x127\n" +
 	"\x06Status\x12\x16.coppice.StatusRequest\x1a\x15.coppice.ServerStatus\x129\n" +
 	"\aCollect\x12\x17.coppice.CollectRequest\x1a\x13.coppice.Collection0\x01\x12W\n" +

@@ -48,7 +48,7 @@ func (c *Client) ParseView(text string) View {
 	if number, err := strconv.ParseUint(text, 10, 64); err == nil {
 		return c.At(number)
 	}
-	if t, err := api.ParseTime(text[1:], time.Local); err == nil && text[0] == '@' {
+	if t, err := api.ParseTime(text[1:], api.LocalZone()); err == nil && text[0] == '@' {
 		return c.AtTime(t)
 	}
 	return c.AtName(text)
@@ -77,10 +77,7 @@ func (v View) Shallow() View {
 
 func (v View) selector() *api.At {
 	if v.lagging {
-		return v.client.conn.WithReceipt(&api.At{Which: &api.At_AtLeast{AtLeast: v.client.Seen()}})
-	}
-	if v.at.GetNumber() != 0 {
-		return v.client.conn.WithReceipt(v.at)
+		return &api.At{Which: &api.At_AtLeast{AtLeast: v.client.Seen()}}
 	}
 	return v.at
 }

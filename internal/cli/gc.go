@@ -19,7 +19,7 @@ func gcCommand() *cobra.Command {
 	var req api.CollectRequest
 	var pause, resume bool
 	var history, trash time.Duration
-	cmd := jobCommand(&cobra.Command{
+	cmd := repeatableJobCommand(&cobra.Command{
 		Use:   "gc",
 		Short: "Collect garbage now",
 		Long: `Collect garbage now. Servers collect by themselves, so this is seldom needed. It keeps
@@ -92,7 +92,8 @@ func (in *invocation) setRetention(admin api.AdminClient, history, trash time.Du
 	if err := in.unless("shorten", "goes ahead", loss); err != nil {
 		return err
 	}
-	kept, err := admin.SetRetention(ctx, &api.Retention{HistoryMs: uint64(history.Milliseconds()), TrashMs: uint64(trash.Milliseconds())})
+	wanted := &api.Retention{HistoryMs: uint64(history.Milliseconds()), TrashMs: uint64(trash.Milliseconds()), Shorten: loss != nil}
+	kept, err := admin.SetRetention(ctx, wanted)
 	if err != nil {
 		return midway(api.AsError(err))
 	}

@@ -54,16 +54,15 @@ type link struct {
 	knocks    atomic.Uint64 // It chooses the server for the next knock.
 	historyMs atomic.Uint64 // by the last hello
 	tree      ownTree
-	hurry     chan struct{}               // It ends the pause between two rounds of dials.
-	horizon   watermark                   // The history keeps no version before this.
-	receipt   atomic.Pointer[api.Receipt] // This is the newest.
+	hurry     chan struct{} // It ends the pause between two rounds of dials.
+	horizon   watermark     // The history keeps no version before this.
 	oldPins   oldPins
 	timeout   timeout
 	prober    prober
 	spare     spareCalls
-	// pinner sends the pins of reads. As a caller's own writes they would keep awaited one that it has given up, which
-	// could then follow its next.
-	pinner *Conn
+	// upkeeper sends renewals, and the pins of reads. As a caller's own writes they would keep awaited one that it has
+	// given up, which could then follow its next. They would also have the servers forget one that it means to repeat.
+	upkeeper *Conn
 	// These say that a server has been too busy, or too slow, in this round of dials. They belong to run.
 	turnedAway, timedOut bool
 
@@ -87,7 +86,7 @@ func newLink(config Options) *link {
 	l := &link{config: config, done: make(chan struct{}), changed: make(chan struct{}), hurry: make(chan struct{}, 1)}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	l.knocks.Store(uint64(rand.Uint32()))
-	l.pinner = newConn(l)
+	l.upkeeper = newConn(l)
 	l.oldPins.pins = map[uint64]*oldPin{}
 	for _, address := range config.Servers {
 		if !slices.Contains(l.servers, address) {

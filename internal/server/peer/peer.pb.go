@@ -162,6 +162,7 @@ type Inspection struct {
 	HasRoot   bool   `protobuf:"varint,4,opt,name=has_root,json=hasRoot" json:"has_root,omitempty"` // the server belongs to a tree, and has not looked at the store
 	Denial    string `protobuf:"bytes,5,opt,name=denial" json:"denial,omitempty"`                   // the store's refusal, if it refused
 	Occupant  string `protobuf:"bytes,6,opt,name=occupant" json:"occupant,omitempty"`               // the key of an object that belongs to some tree, if one shows
+	Backups   string `protobuf:"bytes,7,opt,name=backups" json:"backups,omitempty"`                 // If the place holds backups, this says why it is none for a tree.
 	// These come from a probe, and are as in api.StoreStatus.
 	Refuses       string `protobuf:"bytes,20,opt,name=refuses" json:"refuses,omitempty"`
 	Versioned     bool   `protobuf:"varint,21,opt,name=versioned" json:"versioned,omitempty"`
@@ -237,6 +238,13 @@ func (x *Inspection) GetDenial() string {
 func (x *Inspection) GetOccupant() string {
 	if x != nil {
 		return x.Occupant
+	}
+	return ""
+}
+
+func (x *Inspection) GetBackups() string {
+	if x != nil {
+		return x.Backups
 	}
 	return ""
 }
@@ -398,7 +406,6 @@ func (x *Forwarded) GetRequests() [][]byte {
 type Answers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Answers       []*Answer              `protobuf:"bytes,1,rep,name=answers" json:"answers,omitempty"`
-	Head          []byte                 `protobuf:"bytes,10,opt,name=head" json:"head,omitempty"` // This encoded commitlog.ID is confirmed, and no older than any of the answers.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,13 +443,6 @@ func (*Answers) Descriptor() ([]byte, []int) {
 func (x *Answers) GetAnswers() []*Answer {
 	if x != nil {
 		return x.Answers
-	}
-	return nil
-}
-
-func (x *Answers) GetHead() []byte {
-	if x != nil {
-		return x.Head
 	}
 	return nil
 }
@@ -666,7 +666,7 @@ const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"&\n" +
 	"\x0eInspectRequest\x12\x14\n" +
-	"\x05probe\x18\x01 \x01(\bR\x05probe\"\xe1\x01\n" +
+	"\x05probe\x18\x01 \x01(\bR\x05probe\"\xfb\x01\n" +
 	"\n" +
 	"Inspection\x12\x1c\n" +
 	"\tendpoints\x18\x01 \x01(\tR\tendpoints\x12\x16\n" +
@@ -675,6 +675,7 @@ const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"\bhas_root\x18\x04 \x01(\bR\ahasRoot\x12\x16\n" +
 	"\x06denial\x18\x05 \x01(\tR\x06denial\x12\x1a\n" +
 	"\boccupant\x18\x06 \x01(\tR\boccupant\x12\x18\n" +
+	"\abackups\x18\a \x01(\tR\abackups\x12\x18\n" +
 	"\arefuses\x18\x14 \x01(\tR\arefuses\x12\x1c\n" +
 	"\tversioned\x18\x15 \x01(\bR\tversioned\"@\n" +
 	"\n" +
@@ -684,11 +685,9 @@ const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"\aServers\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"'\n" +
 	"\tForwarded\x12\x1a\n" +
-	"\brequests\x18\x01 \x03(\fR\brequests\"M\n" +
+	"\brequests\x18\x01 \x03(\fR\brequests\"9\n" +
 	"\aAnswers\x12.\n" +
-	"\aanswers\x18\x01 \x03(\v2\x14.coppice.peer.AnswerR\aanswers\x12\x12\n" +
-	"\x04head\x18\n" +
-	" \x01(\fR\x04head\"2\n" +
+	"\aanswers\x18\x01 \x03(\v2\x14.coppice.peer.AnswerR\aanswers\"2\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aoutcome\x18\x03 \x01(\fR\aoutcome\"'\n" +
