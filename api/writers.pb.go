@@ -492,8 +492,8 @@ type Sent struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number" json:"number,omitempty"`      // of the last such save, or 0
 	Edits  []uint32               `protobuf:"varint,2,rep,packed,name=edits" json:"edits,omitempty"` // their indexes, in rising order
-	// A restored file has lost its locks. So if a program has locked the file, only appends follow it there.
-	// If one on the writer's machine holds any other lock, so do writes beyond the end.
+	// A restored file has lost its locks. So if a program has locked the file, only a finish follows it there.
+	// If one on the writer's machine holds any other lock, so do appends and writes beyond the end.
 	Locked    bool `protobuf:"varint,3,opt,name=locked" json:"locked,omitempty"`
 	UnderLock bool `protobuf:"varint,4,opt,name=under_lock,json=underLock" json:"under_lock,omitempty"`
 	// These are the parts of Patch.metadata that are old: "mode", "mtime", and the names of attributes.

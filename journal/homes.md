@@ -35,3 +35,11 @@ A save whose file is back in the tree is given the new address by its server, an
 These are counts. A save without a conflict has about 5 bytes more. Each restored item with a file in it writes a row of about 100 bytes, which lasts as long as the trash.
 A save to the trash writes one too. Writers of one removed file take turns, with a few commits for each. Each restore or such save drops up to four expired rows.
 Reading a clone of a file that is still open asks that file's mount.
+
+## What is left
+
+In each case the bytes are in the trash, as they were before there were homes. None has had an attempt.
+
+- Any lock on a mount keeps overwrites out of a restored file, since the mount does not know which locks went with it (`an-unrelated-lock-keeps-a-job-from-its-restored-file`).
+- A writer does not find an earlier state that was restored twice (`a-second-restore-cuts-a-writer-off-for-good`).
+- The `close` of a file that has been locked does not look for a restore (`close-of-a-locked-log-fails-though-it-is-restored`).

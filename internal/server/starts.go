@@ -100,7 +100,7 @@ func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commi
 		return c.prepareOwnStart(ctx, who, op)
 	}
 	unsent, err := c.shareOf(searching, h, op)
-	parts := errors.Is(err, namespace.ErrCollides)
+	parts, unsure := errors.Is(err, namespace.ErrCollides), errors.Is(err, namespace.ErrMayCollide)
 	if isTransient(err) {
 		return nil, unprepared(err)
 	}
@@ -123,14 +123,14 @@ func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commi
 		if err != nil {
 			return nil, unprepared(err)
 		}
-		save.Partial = save.GetPartial() || lacks
+		save.Partial = save.GetPartial() || lacks || unsure || h.file.MayHaveLostRanks()
 	}
 	if parts && mayChangeHome && h.file.WaitsFor(save.GetWriter(), h.replaced) {
 		external.Left, failure = c.prepareHome(ctx, who, latest, h)
 		if failure != nil {
 			return nil, failure
 		}
-		external.Left.Home = h.found
+		external.Left.Home, h.found.Unsure = h.found, unsure
 	}
 	if unsent == nil {
 		return external, nil

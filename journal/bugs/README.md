@@ -51,6 +51,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A removed file of ranks came back as one rank's part](a-removed-file-of-ranks-is-restored-as-one-ranks-part.md)
 - [`dd` and `rsync` made a whole file of a part](dd-makes-a-whole-file-of-a-part.md)
 - [A removed log dropped appends after a truncation](removed-log-drops-appends-after-a-truncate.md)
 - [A lock's holder followed a restore without its lock](restored-file-has-two-lock-holders.md)

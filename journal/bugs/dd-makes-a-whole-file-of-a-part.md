@@ -6,12 +6,10 @@
 
 **Cause.** Only `copy_file_range` tells a mount of a copy.
 
-**Fix.** The mount remembers dead writers' files that were read to their end. A file that the same session closes with the same bytes gets a dead writer.
-To taint all that a reader writes was given up: a job that resumes from a part would never make a whole file.
-Copies of a live writer's file stay whole, since the manual has always said so, and a snapshot of a log is meant to be read.
+**It is still open.** In 423542a7 the mount remembered dead writers' files that were read to their end. A file that the same session closed with the same bytes got a dead writer.
+That caught `dd` and `rsync`, and was taken out again. An independent test showed within minutes that equal bytes are no proof of a copy:
+a rerun after a `tail` of the part passes through just those bytes, any new table has the header that a dead job left, and `rsync -I` of the good original writes them too.
+Each then stayed unfinished for good. To decide at the release would mend only the first.
+To taint all that a reader writes was not built: a job that resumes from a part would never make a whole file.
 
-**Cost.** The close of a file that has the size of such a part reads both, up to their first difference.
-
-**Left.** A copy that changes the bytes, or that goes through another mount or a local disk, cannot be told.
-
-**Test.** `mount.TestACopyByReadsAndWritesOfADeadWritersFileIsUnfinished`.
+**Test.** `mount.TestACopyByReadsAndWritesOfADeadWritersFileIsUnfinished`, which is marked.

@@ -6,7 +6,8 @@
 
 **Cause.** Saves followed the restored file, but a removal ends its locks.
 
-**Fix.** Of a file that has been locked, only appends and the finish follow. While the mount holds any other lock, so do writes beyond the end.
+**Fix.** Of a file that has been locked, only the finish follows. While the mount holds any other lock, so does what adds to the end.
+At first a locker's appends followed too. A second test then gave out one serial number twice (an-appenders-lock-after-a-restore-excludes-nobody), and took other writes along (a-lock-holder-follows-a-restore-by-one-append).
 
 **Cost.** Other edits stay in the trash, and leave the restored file unfinished.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A save marked its old edits, but not its old metadata.
 
-**Fix.** It marks both.
+**Fix.** It marks both. At first it went by the value alone, and only in saves with new bytes. So a repeated `fchmod` was dropped (a-restored-writers-new-chmod-is-dropped), and one by itself came late (a-synced-chmod-without-bytes-undoes-a-later-one).
 
 **Cost.** None.
 

@@ -7,6 +7,7 @@ package namespace
 // its name alone, until its next save makes the record the file's own again.
 
 import (
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -90,15 +91,32 @@ func (r Reader) CheckShare(home *Entry, replaced bool, op *api.Patch) error {
 	case op.Empties():
 		return nil
 	}
-	equal, err := r.equalIn(home, op)
+	equal, differs, err := r.compareInline(home, op)
 	if err != nil {
 		return err
 	}
 	meets, err := r.hasBytesIn(op, home, touches(op).Without(output.GetSaved()).Without(equal))
-	if meets {
+	_, cut := writes(op)
+	switch {
+	case !meets:
+		return err
+	case differs || cut < home.Size:
 		return ErrCollides
 	}
-	return err
+	return ErrMayCollide
+}
+
+// ErrMayCollide is ErrCollides for bytes that could not be compared. The writers may be the ranks of one job, so none
+// of their files may pass for whole.
+var ErrMayCollide = fmt.Errorf("%w, as far as is known", ErrCollides)
+
+// doubtMark is the dead writer by which a home remembers ErrMayCollide.
+var doubtMark = Writer{Name: partMark.Name, Opened: 6}
+
+// MayHaveLostRanks reports whether a writer has left a home because of ErrMayCollide.
+func (e *Entry) MayHaveLostRanks() bool {
+	_, marked := e.FindWriter(doubtMark.Name, doubtMark.Opened)
+	return marked
 }
 
 // WaitsFor reports whether a home needs to hear that a writer has parted from it. See LeaveHome.
@@ -108,12 +126,15 @@ func (e *Entry) WaitsFor(name uint64, replaced bool) bool {
 }
 
 // LeaveHome is SaveAtHome for a writer who parts from its rivals. If it leaves bytes behind, the home is a mix.
-func (e *Editor) LeaveHome(name uint64, home Displaced) (Effect, error) {
+func (e *Editor) LeaveHome(name uint64, home Displaced, unsure bool) (Effect, error) {
 	opened := home.Start.Opened(home.ID)
 	file := e.nextHome(home.Start.adopting(name, opened), home.ID)
 	w, _ := file.FindWriter(name, opened)
 	if !w.Rival {
 		file.markAsPart()
+	}
+	if unsure {
+		file.SetWriter(doubtMark)
 	}
 	w.rest(e.version)
 	file.SetWriter(w)
@@ -140,11 +161,12 @@ func (e *Entry) IsUntouched(id ID, earlier *Entry) bool {
 	return e.fingerprint() == earlier.fingerprint() && !e.hasOther(nil, e.Opened(id), func(Writer) bool { return true })
 }
 
-// equalIn returns where the inline edits of a patch write the inline bytes that a file has already.
-func (r Reader) equalIn(file *Entry, op *api.Patch) (byteset.Set, error) {
+// compareInline returns where the inline edits of a patch write the inline bytes that a file has already.
+// It also reports whether they change any such byte of another writer.
+func (r Reader) compareInline(file *Entry, op *api.Patch) (_ byteset.Set, differs bool, _ error) {
 	content, err := r.Content(file)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	var equal []byteset.Range
 	for _, edit := range op.GetEdits() {
@@ -154,24 +176,28 @@ func (r Reader) equalIn(file *Entry, op *api.Patch) (byteset.Set, error) {
 		}
 		for x, err := range r.ExtentReader().Range(content, at, at+uint64(len(data))) {
 			if err != nil {
-				return nil, err
+				return nil, false, err
 			}
 			same := 0
 			for x.Kind == extent.Inline && same < len(x.Data) && x.Data[same] == data[same] {
 				same++
 			}
+			if x.Kind == extent.Inline && same < len(x.Data) && x.Data[same] != 0 {
+				changed := byteset.Between(at+uint64(same), at+uint64(same)+1)
+				differs = differs || len(changed.Without(op.GetSave().GetOutput().GetSaved())) > 0
+			}
 			equal = append(equal, byteset.Range{Start: at, End: at + uint64(same)})
 			at, data = at+x.Size, data[x.Size:]
 		}
 	}
-	return byteset.Of(equal), nil
+	return byteset.Of(equal), differs, nil
 }
 
 // TakesWithoutLocks reports whether a save may be made to this file, which has been restored without its locks.
 func (e *Entry) TakesWithoutLocks(op *api.Patch) bool {
 	touched, sent := touches(op), op.GetSave().GetSent()
 	if sent.GetLocked() {
-		return op.OnlyAppends() || (len(op.GetEdits()) == 0 && op.GetSave().GetStage() != api.Save_WRITING)
+		return len(op.GetEdits()) == 0 && op.GetSave().GetStage() != api.Save_WRITING
 	}
 	return !sent.GetUnderLock() || len(touched) == 0 || touched[0] >= e.Size
 }
@@ -195,7 +221,7 @@ func (e *Editor) SaveAtHome(op *api.Patch, home Displaced, copied map[int][]exte
 	save, opened := op.GetSave(), home.Start.Opened(home.ID)
 	former := home.Start.adopting(save.GetWriter(), opened)
 	last, known := former.recordOf(save.GetWriter(), opened)
-	if (!known || last.Resting) && len(op.GetEdits()) == 0 && op.GetMetadata() == nil && !save.GetPartial() {
+	if (!known || last.Resting) && len(op.GetEdits()) == 0 && len(op.GetMetadata().Fields()) == 0 && !save.GetPartial() {
 		return Effect{}, nil
 	}
 	if save.GetStage() == api.Save_FINISHED {

@@ -81,7 +81,7 @@ func (tx transaction) leaveHome(op *api.Patch, home *ExternalSubtree, place tras
 	if err := place.Start.CheckRivalsKnown(op); err != nil {
 		return err
 	}
-	effect, err := tx.tree.LeaveHome(op.GetSave().GetWriter(), place.Displaced)
+	effect, err := tx.tree.LeaveHome(op.GetSave().GetWriter(), place.Displaced, home.GetHome().GetUnsure())
 	if err != nil {
 		return err
 	}

@@ -335,6 +335,7 @@ type FoundHome struct {
 	// Unless this is 0, the save's file is an earlier state of the content, which was restored and last changed in this
 	// version. The home is to take its place.
 	Supersedes    uint64 `protobuf:"varint,6,opt,name=supersedes" json:"supersedes,omitempty"`
+	Unsure        bool   `protobuf:"varint,7,opt,name=unsure" json:"unsure,omitempty"` // The writer parts from it over bytes that could not be compared.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +410,13 @@ func (x *FoundHome) GetSupersedes() uint64 {
 		return x.Supersedes
 	}
 	return 0
+}
+
+func (x *FoundHome) GetUnsure() bool {
+	if x != nil {
+		return x.Unsure
+	}
+	return false
 }
 
 type ExternalPack struct {
@@ -674,7 +682,7 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\x04home\x18\x16 \x01(\v2\x19.coppice.commit.FoundHomeR\x04home\x123\n" +
 	"\x04left\x18\x18 \x01(\v2\x1f.coppice.commit.ExternalSubtreeR\x04left\x12 \n" +
 	"\fhome_in_tree\x18\x17 \x01(\bR\n" +
-	"homeInTree\"\x9f\x01\n" +
+	"homeInTree\"\xb7\x01\n" +
 	"\tFoundHome\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\x04R\x03row\x12\x1d\n" +
 	"\n" +
@@ -685,7 +693,8 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\x04born\x18\x05 \x01(\x04R\x04born\x12\x1e\n" +
 	"\n" +
 	"supersedes\x18\x06 \x01(\x04R\n" +
-	"supersedes\"2\n" +
+	"supersedes\x12\x16\n" +
+	"\x06unsure\x18\a \x01(\bR\x06unsure\"2\n" +
 	"\fExternalPack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\"\x86\x01\n" +

@@ -281,7 +281,8 @@ func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, erro
 // saveToTrash makes a save to its home, or else to the writer's own file, and puts that in the trash.
 // Other has the file's id, and the file that has replaced it, if any.
 func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Found) (*api.Patched, error) {
-	onlyAnnounces := len(op.GetEdits()) == 0 && op.GetSave().GetStage() == api.Save_WRITING
+	changes := len(op.GetEdits()) > 0 || (op.GetSave().GetSent().GetNumber() != 0 && len(op.GetMetadata().Fields()) > 0)
+	onlyAnnounces := !changes && op.GetSave().GetStage() == api.Save_WRITING
 	if mayBeRestored := other.Entry == nil && op.GetSave().GetSent() != nil; onlyAnnounces && !mayBeRestored {
 		return &api.Patched{Result: api.Save_DISPLACED}, nil
 	}

@@ -554,20 +554,30 @@ func TestWhatAnEarlierOpenWroteGoesToTheTrashThoughTheFileStayedOpen(t *testing.
 }
 
 func TestAWriterThatFollowsARestoreLeavesALaterModeAlone(t *testing.T) {
-	r := newRig(t)
-	m := r.mount(Config{})
-	file := r.open(m.at("f"), os.O_CREATE, "one ")
-	r.ok(file.Chmod(0o664))
-	r.committed(r.other.Remove(t.Context(), "/f", client.RemoveOptions{Force: true}))
-	r.ok(file.Sync())
-	_, err := r.other.RestorePath(t.Context(), "/f", client.RestoreOptions{})
-	r.ok(err)
-	r.ok(os.Chmod(r.mount(Config{}).at("f"), 0o600))
-	r.more(file, "two")
-	r.ok(file.Close())
-	r.holds("/f", "one two")
-	if mode := r.stat(m.at("f")).Mode(); mode != 0o600 {
-		t.Errorf("the mode is %v", mode)
+	for when, want := range map[string]os.FileMode{"with bytes": 0o600, "by itself": 0o600, "and again": 0o664} {
+		t.Run(when, func(t *testing.T) {
+			r := newRig(t)
+			m := r.mount(Config{})
+			file := r.open(m.at("f"), os.O_CREATE, "one ")
+			r.committed(r.other.Remove(t.Context(), "/f", client.RemoveOptions{Force: true}))
+			if when == "by itself" {
+				r.ok(file.Sync())
+			}
+			r.ok(file.Chmod(0o664))
+			r.ok(file.Sync())
+			_, err := r.other.RestorePath(t.Context(), "/f", client.RestoreOptions{})
+			r.ok(err)
+			r.ok(os.Chmod(r.mount(Config{}).at("f"), 0o600))
+			r.more(file, "two")
+			if when == "and again" {
+				r.ok(file.Chmod(0o664))
+			}
+			r.ok(file.Close())
+			r.holds("/f", "one two")
+			if mode := r.stat(m.at("f")).Mode(); mode != want {
+				t.Errorf("the mode is %v", mode)
+			}
+		})
 	}
 }
 

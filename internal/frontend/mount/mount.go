@@ -146,7 +146,6 @@ type fileSystem struct {
 	listings sync.Map     // These are by handle.
 	// unflushed has, by handle, the PartXattr of each file that has been opened and that no program has closed.
 	unflushed sync.Map
-	readParts readParts
 }
 
 // Start mounts the tree on dir, and returns once it can be used. The context bounds only that.

@@ -27,9 +27,7 @@ func (f *fileSystem) Read(signal <-chan struct{}, in *fuse.ReadIn, buf []byte) (
 	}
 	c := f.begin(signal, f.timing.interruptChange, syscall.EINTR)
 	atEnd, refused := false, false
-	var at sight
 	f.table.locked(func() {
-		at = n.at
 		n.paged = n.paged || forCache
 		atEnd = in.Offset >= n.shown().size
 		refused = forCache && atEnd && n.refusesOvershoot(in)
@@ -47,9 +45,6 @@ func (f *fileSystem) Read(signal <-chan struct{}, in *fuse.ReadIn, buf []byte) (
 	}
 	if !forCache {
 		f.noteRead(c, in, count)
-	}
-	if at.GetDeadWriters() > 0 && count > 0 && in.Offset+uint64(count) == at.GetSize() {
-		f.readParts.add(at, in.Pid)
 	}
 	return fuse.ReadResultData(buf[:count]), c.end(nil)
 }

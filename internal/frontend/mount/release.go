@@ -24,7 +24,7 @@ func (f *fileSystem) Flush(signal <-chan struct{}, in *fuse.FlushIn) fuse.Status
 	f.table.locked(func() { h.closedByOpener = h.closedByOpener || in.Pid == h.opener.Pid })
 	var err error
 	if h.file != nil {
-		err = f.saveForProgram(c, h.file, onClose, in.Pid)
+		err = f.saveForProgram(c, h.file, onClose)
 	}
 	return c.end(cmp.Or(err, f.unlockAtClose(c, h.node, in.LockOwner)))
 }
@@ -36,11 +36,11 @@ func (f *fileSystem) Fsync(signal <-chan struct{}, in *fuse.FsyncIn) fuse.Status
 		return fuse.OK
 	}
 	c := f.changing(signal, in.Uid)
-	return c.end(f.saveForProgram(c, file, onSync, in.Pid))
+	return c.end(f.saveForProgram(c, file, onSync))
 }
 
 // saveForProgram is happen for a close or a sync, which must leave the bytes saved or kept even if it gives up.
-func (f *fileSystem) saveForProgram(ctx context.Context, file *openFile, e event, thread uint32) error {
+func (f *fileSystem) saveForProgram(ctx context.Context, file *openFile, e event) error {
 	if f.awaitFinishes(ctx) != nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
@@ -58,9 +58,6 @@ func (f *fileSystem) saveForProgram(ctx context.Context, file *openFile, e event
 	}
 	if e != onClose {
 		return nil
-	}
-	if err := f.markCopy(ctx, file, thread); err != nil {
-		return mayYetHappen(err)
 	}
 	if err := f.keepLive(ctx, file); err != nil {
 		return mayYetHappen(err)

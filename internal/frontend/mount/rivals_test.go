@@ -138,16 +138,17 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"a sparse rewrite after another's finish": {
 		"a trunc; a 0 AA; a sync; b open; a close; b size 0; b size 2; b close", "..", "",
 	},
-	"ranks that are removed":                       {"a trunc; b open; a 0 A; a sync; a rm; b 1 B; b sync; a 0 C; a sync; b 2 B; b sync; a close; c restore; b close", "CBB", ""},
-	"an old write is not made again in the trash":  {"c put old; a open; b open; a 0 A; a rm; a sync; b 0 B; b sync; a 1 A; a close; c restore; b close", "BAd", ""},
-	"a removed log that is cut":                    {"a trunc; a log; a append aa; a sync; a rm; a append bb; a sync; a size 3; a append c; a close; c restore", "aabc", ""},
-	"a job that is restored, and read":             {"a trunc; a 0 A; a sync; b rm; a 1 B; a sync; b restore; a 2 C; a sync; a read; a cat; a 0 D; a close", "DBC", ""},
-	"a lock's holder leaves a restored file alone": {"c put old; a open; a lock; a rm; c restore; b open; b lock; b 0 B; b close; a 3 A; a sync; a 0 A; a close", "Bld", "AldA"},
-	"a restore of the first item":                  {"a trunc; b open; a 0 A; a sync; a rm; a 1 A; a sync; b 3 B; b sync; c item 0; a 2 A; a close; b close", "AAAB", ""},
-	"a restore of a superseded item":               {"a trunc; a log; a rm; a append a; a sync; a append b; a sync; c item 1; a close", "ab", ""},
-	"copytruncate of a restored log":               {"c put old; a open; a log; a append a; a sync; b rm; b restore; b empty; a append b; a close", "b", ""},
-	"a rewrite of a restored output":               {"a trunc; a 0 AA; a sync; b rm; b restore; b open; b size 0; b 0 B; b close; a 2 A; a close", "AAA", "B"},
-	"a writer's own lock":                          {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
+	"ranks that are removed":                         {"a trunc; b open; a 0 A; a sync; a rm; b 1 B; b sync; a 0 C; a sync; b 2 B; b sync; a close; c restore; b close", "CBB", ""},
+	"an old write is not made again in the trash":    {"c put old; a open; b open; a 0 A; a rm; a sync; b 0 B; b sync; a 1 A; a close; c restore; b close", "BAd", ""},
+	"a removed log that is cut":                      {"a trunc; a log; a append aa; a sync; a rm; a append bb; a sync; a size 3; a append c; a close; c restore", "aabc", ""},
+	"a job that is restored, and read":               {"a trunc; a 0 A; a sync; b rm; a 1 B; a sync; b restore; a 2 C; a sync; a read; a cat; a 0 D; a close", "DBC", ""},
+	"a lock's holder leaves a restored file alone":   {"c put old; a open; a lock; a rm; c restore; b open; b lock; b 0 B; b close; a 3 A; a sync; a 0 A; a close", "Bld", "AldA"},
+	"a restore of the first item":                    {"a trunc; b open; a 0 A; a sync; a rm; a 1 A; a sync; b 3 B; b sync; c item 0; a 2 A; a close; b close", "AAAB", ""},
+	"a restore of a superseded item":                 {"a trunc; a log; a rm; a append a; a sync; a append b; a sync; c item 1; a close", "ab", ""},
+	"copytruncate of a restored log":                 {"c put old; a open; a log; a append a; a sync; b rm; b restore; b empty; a append b; a close", "b", ""},
+	"a rewrite of a restored output":                 {"a trunc; a 0 AA; a sync; b rm; b restore; b open; b size 0; b 0 B; b close; a 2 A; a close", "AAA", "B"},
+	"a locker's append leaves a restored file alone": {"c put old; a open; a lock; a log; a rm; c restore; a append a; a close", "old", "olda"},
+	"a writer's own lock":                            {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
 }
 
 func TestWritersShareAFileUntilOneChangesAnothersBytes(t *testing.T) {
@@ -173,6 +174,25 @@ func TestWritersShareAFileUntilOneChangesAnothersBytes(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestNoPartOfRanksThatAreRemovedPassesForWhole(t *testing.T) {
+	for _, order := range []string{"a sync; b sync", "b sync; a sync"} {
+		t.Run(order, func(t *testing.T) {
+			s := story{rig: newRig(t), scale: 70_000, machines: map[string]mounted{}, files: map[string]*os.File{}}
+			for step := range strings.SplitSeq("a trunc; b trunc; c rm; a 0 HA; b 0 H; b 2 B; "+order, "; ") {
+				s.ok(s.do(strings.Fields(step)))
+			}
+			s.fails(s.files["b"].Close(), syscall.ESTALE)
+			s.fails(s.files["a"].Close(), syscall.ESTALE)
+			s.settle()
+			for _, item := range s.trashResults() {
+				if !strings.HasSuffix(item, "?") && item != "HAB" {
+					t.Errorf("%q passes for whole", item)
+				}
+			}
+		})
 	}
 }
 

@@ -159,6 +159,12 @@ func (f *fileSystem) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAtt
 	}
 	f.edit(file, func(e *edits) { e.note(in) })
 	state := f.table.stateOf(n)
+	var set edits
+	set.note(in)
+	file.bytes.Sets(set.metadata(state.attrs))
+	if file.state == trashed {
+		file.state = removed
+	}
 	switch {
 	case resized && size == 0 && file.state == dirty && state.at.GetDeadWriters() > 0:
 		err = f.save(ctx, file, write.SaveOptions{Rewrite: state.allowance.delete}) // None of their part is left.

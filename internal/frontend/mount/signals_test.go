@@ -256,7 +256,7 @@ func TestAChangeThatASignalEndsMayHaveHappenedAndItsBytesAreSavedLater(t *testin
 	r.answers(giveUp(func(ctx context.Context) error {
 		return m.fs.remove(ctx, fuse.Caller{}, m.fs.table.node(root.NodeId), "other", api.Kind_FILE)
 	}), timedOut)
-	r.answers(giveUp(func(ctx context.Context) error { return m.fs.saveForProgram(ctx, file, onClose, 0) }), timedOut)
+	r.answers(giveUp(func(ctx context.Context) error { return m.fs.saveForProgram(ctx, file, onClose) }), timedOut)
 	m.fs.released(made.NodeId, made.Fh)
 	r.kept(m, "result")
 

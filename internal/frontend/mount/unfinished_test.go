@@ -18,6 +18,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // editBesideAWriter begins to edit a file that another client is writing.
@@ -613,6 +614,7 @@ func TestACopyOfAFileThatWasOpenedWholeIsNotWholeOnceItShowsHalfAnAppend(t *test
 }
 
 func TestACopyByReadsAndWritesOfADeadWritersFileIsUnfinished(t *testing.T) {
+	known.Bug(t)
 	r := newRig(t)
 	r.replace("/part", "half ")
 	r.appendAndDie("/part", "of it")

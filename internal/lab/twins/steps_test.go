@@ -312,9 +312,11 @@ func (w *world) release(h *holder) {
 	c := call{Op: [...]string{"close", "unmap", pick(w, "exit", "kill")}[h.kind], Slot: h.slot}
 	if c.Op == "exit" && h.mayChange() {
 		c = w.someBytes("exit", h)
-		w.changed(h, false)
 	}
 	w.do(h.site, c)
+	if c.Size > 0 {
+		w.changed(h, false)
+	}
 	w.holders = filter(w.holders, func(other *holder) bool { return other != h })
 	if len(w.holdersOf(h.file, func(other *holder) bool { return other.site == h.site && other.writes() })) == 0 {
 		delete(h.file.outputs, h.site)

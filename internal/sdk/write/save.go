@@ -629,7 +629,7 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 			s.Path, s.Entry = h.ref().Path, nil
 		}
 		h.detached = h.detached || len(patch.Edits) > 0
-		if len(patch.Edits) > len(patch.Save.GetSent().GetEdits()) {
+		if hasNews(patch) {
 			h.noteSent(patch)
 		}
 	}

@@ -132,7 +132,24 @@ func (h *Handle) describeSent(l editList, m *api.Metadata) *api.Sent {
 	return described
 }
 
-// noteSent follows a displaced save that has had new edits.
+// Sets says that a program has set some metadata, which is therefore new whatever a save has had before.
+func (h *Handle) Sets(m *api.Metadata) {
+	if h.sent == nil {
+		return
+	}
+	for name := range m.Fields() {
+		delete(h.sent.Metadata, name)
+	}
+}
+
+// hasNews reports whether a save has edits, and some of those or of its metadata are not old.
+func hasNews(patch *api.Patch) bool {
+	old := patch.Save.GetSent()
+	newMetadata := len(patch.Metadata.Fields()) > len(old.GetMetadata())
+	return len(patch.Edits) > len(old.GetEdits()) || (len(patch.Edits) > 0 && newMetadata)
+}
+
+// noteSent follows a displaced save that has news.
 func (h *Handle) noteSent(patch *api.Patch) {
 	own := h.unsavedWrites(request{})
 	if h.output != nil {
