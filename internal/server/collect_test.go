@@ -45,9 +45,11 @@ func TestServersCollectByThemselves(t *testing.T) {
 	}
 	cold := (cluster.Committer() + 1) % 3
 	cluster.Restart(cold)
-	if data, _, err := cluster.Client(cold).AtName("kept").ReadFile(ctx, "/kept"); err != nil || !bytes.Equal(data, large) {
+	reader := cluster.Client(cold)
+	if data, _, err := reader.AtName("kept").ReadFile(ctx, "/kept"); err != nil || !bytes.Equal(data, large) {
 		t.Errorf("the named version gives %d bytes: %v", len(data), err)
 	}
+	reader.Close()     // Its pin would otherwise have to expire.
 	cluster.Kill(cold) // it may be the one on duty
 	wrote(c.ReleaseVersion(ctx, "kept"))
 	awaitUploads(0)

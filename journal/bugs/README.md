@@ -528,6 +528,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
+- [`get` wrote through a link that it had made](fsspec-get-writes-through-a-link-that-it-made.md)
+- [fsspec's cache followed a link onto the local disk](fsspec-cache-follows-a-link-onto-the-local-disk.md)
 - [A lagging read hangs without a quorum](lagging-read-hangs-without-quorum.md) (open)
 - [A kept save went into a trial restore](a-kept-save-goes-into-a-trial-restore.md)
 - [A lock's holder could not repeat a commit](a-lock-holder-cannot-repeat-a-commit.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The listing did not follow the link, and the step did. `get_file` opened a link as a file.
 
-**Fix.** Both copy it as a link. A local link to a file is still stored as that file's bytes.
+**Fix.** Recursive calls copy it as a link. A local link to a file is still stored as that file's bytes.
 
 **Test.** `test_a_directory_keeps_its_shape_and_its_links` in `python/tests/test_fsspec_calls.py`.
 

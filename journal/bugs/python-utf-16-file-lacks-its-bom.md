@@ -11,3 +11,5 @@
 **Test.** `test_text_has_one_byte_order_mark` in `python/tests/test_fsspec_calls.py`.
 
 **Cost.** A file to which nothing is written has the mark too.
+
+**Still open.** pandas opens the file as bytes and adds a wrapper of its own, so its UTF-16 has no mark (`pandas-utf-16-file-still-lacks-its-bom`). Calling the file seekable would mislead writers such as `zipfile`. Write through `simplecache::`.

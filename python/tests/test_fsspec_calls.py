@@ -402,6 +402,14 @@ def test_a_directory_keeps_its_shape_and_its_links(fs: Any, top: str, tmp_path: 
         fs.get(f"{top}/copy/", tmp_path / "back", recursive=True)
         assert (tmp_path / "back/link/f").read_text() == "a"
 
+    with pytest.raises(ValueError, match="link"):
+        fsspec.open(f"simplecache::coppice://{top}/copy/link").open()
+    fs.rm_file(f"{top}/copy/link")
+    fs.pipe_file(f"{top}/copy/link/f", b"other")
+    with pytest.raises(NotADirectoryError):
+        fs.get(f"{top}/copy/", tmp_path / "back", recursive=True)
+    assert (tmp_path / "back/a/f").read_text() == "a"
+
 
 @pytest.mark.parametrize("size", [1, 1 << 20])
 @pytest.mark.parametrize("below", ["f", "new/f"])

@@ -7,7 +7,6 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
-	"github.com/coppicefs/coppice/internal/core/namespace/optest"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 )
@@ -102,26 +101,34 @@ func TestAMoveDoesNotPassATokensShare(t *testing.T) {
 }
 
 func TestAFamilyHasOneTokensPartOfACommit(t *testing.T) {
-	simulate(t, func(t *testing.T, c *Cluster) {
-		n := c.Lead("a", commit.Options{})
-		n.Do("mkdir /d")
-		var calls []*Call
-		for child := range 4 {
-			w := WriteOf()
-			for i := range 140 { // These are more than a token may add to a commit.
-				op := optest.Ops("put /d/%d-%d", child, i)[0]
-				op.GetPut().Content = &api.Put_Data{Data: fmt.Appendf(make([]byte, api.MaxInline-16), "%d-%d", child, i)}
-				w.Ops = append(w.Ops, op)
-			}
-			calls = append(calls, n.SendRequest(&commit.Request{Write: w, Who: fmt.Sprint("child", child), Founder: "ann"}))
-		}
+	commitsFor := func(founder string) int {
 		versions := map[uint64]bool{}
-		for _, call := range calls {
-			wantCode(t, call, api.Code_OK)
-			versions[call.Outcome().GetVersion()] = true
-		}
-		if len(versions) != len(calls) {
-			t.Errorf("%d such writes took %d commits", len(calls), len(versions))
-		}
-	})
+		simulate(t, func(t *testing.T, c *Cluster) {
+			n := c.Lead("a", commit.Options{})
+			n.Do("put /f")
+			send := func(child int, fence *api.Fence, op *api.Op) *Call {
+				w := WriteOf(op)
+				w.Fence, w.Since = fence, n.Replica.Current().Number
+				return n.SendRequest(&commit.Request{Write: w, Who: fmt.Sprint("child", child), Founder: founder})
+			}
+			var fences [16]*api.Fence
+			for i := range fences {
+				taken := send(i, nil, &api.Op{Op: &api.Op_TakeClaimLease{TakeClaimLease: &api.TakeClaimLease{Nonce: 1, Seconds: 60}}})
+				fences[i] = &api.Fence{Lease: &api.Lease{Version: taken.Outcome().GetVersion(), Nonce: 1}}
+			}
+			var calls []*Call
+			for claim := range uint64(600) { // Each lock is compared with all before it.
+				child := int(claim) % len(fences)
+				calls = append(calls, send(child, fences[child], lock(claim, "/f", &api.LockRange{First: claim, Last: claim, Exclusive: true})))
+			}
+			for _, call := range calls {
+				wantCode(t, call, api.Code_OK)
+				versions[call.Outcome().GetVersion()] = true
+			}
+		})
+		return len(versions)
+	}
+	if family, strangers := commitsFor("ann"), commitsFor(""); family <= strangers {
+		t.Errorf("a family's costly writes took %d commits, and those of as many strangers %d", family, strangers)
+	}
 }

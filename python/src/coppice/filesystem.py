@@ -28,7 +28,7 @@ from ._bridge import MAX_BODY
 from ._draft import Draft, Origin, Outline, Preview
 from ._errors import not_found
 from ._files import Codec, access, as_text
-from ._pairs import by_directory, expand, is_pattern, listed, outermost, pair_up, takes_all, unentered_links
+from ._pairs import by_directory, expand, is_beneath, is_pattern, listed, outermost, pair_up, takes_all, unentered_links
 from ._records import local_text
 
 _VERSIONED = re.compile(r"([^/]+)@(?:/(.*))?", re.DOTALL)
@@ -64,6 +64,20 @@ def _put_step(changes: Client | Transaction, local: str, to: str, replace: bool)
         changes._change("put", path=to, local=local, replace=replace)
     elif to != "/":
         changes._change("mkdir", path=to, local=local, replace=True)
+
+
+def _make_link(target: str, local: Path) -> None:
+    local.parent.mkdir(parents=True, exist_ok=True)
+    with TemporaryDirectory(dir=local.parent) as scratch:
+        os.symlink(target, f"{scratch}/link")
+        os.replace(f"{scratch}/link", local)
+
+
+def _refuse_links(top: str, places: Iterable[str]) -> None:
+    """Fails if a link beneath a local directory leads to a place. Whoever may write in the tree may have aimed it."""
+    for directory in {str(above) for place in places for above in Path(place).parents}:
+        if is_beneath(directory, [top]) and os.path.islink(directory):
+            raise NotADirectoryError(errno.ENOTDIR, "the tree has a directory where this is a link", directory)
 
 
 def _adapt_codecs() -> None:
@@ -479,12 +493,17 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             reader = self if len(pairs) == 1 else fs  # Only a read of the newest version waits for an open file.
             if whole and not os.path.lexists(local) and reader.isdir(source):
                 View.download(*reader._locate(source), local)
+            elif posixpath.dirname(source) in sources and (entry := reader.info(source))["islink"]:
+                _make_link(entry["destination"], Path(local))
             else:
                 reader.get_file(source, local)
 
         several = recursive or not isinstance(rpath, str) or has_magic(rpath)
         with self._one_version() if several else nullcontext(self) as fs:
             pairs = pair_up(fs, rpath, disk, lpath, recursive, maxdepth)
+            sources = {source for source, _to in pairs} if recursive else set()
+            if isinstance(lpath, str | os.PathLike):
+                _refuse_links(disk._strip_protocol(lpath), (to for _source, to in pairs))
             count = len(pairs)
             callback.set_size(count)
             if whole:
@@ -494,19 +513,11 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         callback.relative_update(count)
 
     def get_file(self, rpath: str, lpath: Any = None, **kwargs: Any) -> None:
-        view, plain = self._locate(rpath)
-        entry = view.stat(plain)
-        if not isinstance(lpath, str | os.PathLike) or kwargs.get("outfile") is not None or entry.kind == "directory":
-            super().get_file(rpath, lpath, **kwargs)
-            return
-        local = Path(lpath)
-        local.parent.mkdir(parents=True, exist_ok=True)
-        if entry.kind == "symlink":
-            with TemporaryDirectory(dir=local.parent) as scratch:
-                os.symlink(entry.target, f"{scratch}/link")
-                os.replace(f"{scratch}/link", local)
+        if isinstance(lpath, str | os.PathLike) and kwargs.get("outfile") is None and self.isfile(rpath):
+            Path(lpath).parent.mkdir(parents=True, exist_ok=True)
+            View.download(*self._locate(rpath), lpath)
         else:
-            view.download(plain, lpath)
+            super().get_file(rpath, lpath, **kwargs)
 
     def put(
         self,
