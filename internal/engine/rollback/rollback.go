@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/register"
@@ -140,7 +141,7 @@ func (g *Guard) check(ctx context.Context, v verdict, timeout time.Duration) (ve
 		if err != nil {
 			return v, err
 		}
-		if !abandoned {
+		if !abandoned && !planted.On(planted.VoteFromOldDisk) {
 			return verdict{stage: stopped, evidence: evidence}, nil
 		}
 	}
