@@ -196,6 +196,16 @@ func TestNoPartOfRanksThatAreRemovedPassesForWhole(t *testing.T) {
 	}
 }
 
+func TestALockBesideAWriterOfReplacedBytesIsRefused(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.openSynced(m, "f", "old")
+	locker := r.open(m.at("f"), 0, "")
+	r.ok(os.WriteFile(r.mount(Config{}).at("f"), []byte("new"), 0o644))
+	r.fails(flock(locker, syscall.LOCK_EX), syscall.ESTALE)
+	r.ok(flock(r.open(m.at("f"), 0, ""), syscall.LOCK_EX))
+}
+
 // A writer that has a rival takes all unseen bytes for that one's: see journal/rivals.md.
 func TestARivalDoesNotPartOverTheBytesOfAThirdWriter(t *testing.T) {
 	known.Bug(t)

@@ -54,6 +54,8 @@ type description struct {
 	cut        bool // That change was a truncation, after which a write here may bring the former bytes back.
 	parted     bool // It has been cut at some time, so descriptors that were opened since may have another buffer.
 	edited     bool // Something has been written through it at an offset.
+	replaced   bool // Another mount has opened its file with O_TRUNC.
+	locker     bool // An flock has been asked for through it.
 	sawEmpty   bool // If it is stale too, a write of the first byte may replace the file as a whole.
 }
 

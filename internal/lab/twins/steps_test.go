@@ -174,6 +174,9 @@ func (w *world) openAs(s *site, target string, flags int) *holder {
 	}
 	if emptied {
 		w.changed(h, true)
+		for _, other := range w.holdersOf(file, func(other *holder) bool { return other.site != s || other.cut }) {
+			other.replaced = true
+		}
 	}
 	w.holders = append(w.holders, h)
 	return h
@@ -229,7 +232,7 @@ func (w *world) writeAfterCut(s *site) {
 	h := w.someHolder(s, func(h *holder) bool {
 		return h.kind == descriptor && h.writes() && h.file.path != "" && len(h.file.unsaved) == 0 && !h.mayChange()
 	})
-	if h == nil {
+	if h == nil || w.stopped != nil {
 		return
 	}
 	file, c := h.file, w.someBytes("write", h)
@@ -343,10 +346,11 @@ func (w *world) lock(s *site) {
 	w.lockBy(h, call{Op: "fcntl", Flags: how, Offset: w.IntN(4), Size: w.IntN(4)}, how != unix.F_UNLCK)
 }
 
-// mayLock leaves out a lock beside another reader of older bytes, or a writer of replaced ones, which is refused.
+// mayLock leaves out a lock beside another reader of older bytes, or beside a writer without locks of replaced ones that
+// the locker has too. Both are refused: see TestALockBesideAWriterOfReplacedBytesIsRefused in package mount.
 func (w *world) mayLock(h *holder) bool {
 	bystander := func(other *holder) bool {
-		hasOlderBytes := (other.stale && !other.writes()) || (other.cut && other.edited)
+		hasOlderBytes := (other.stale && !other.writes()) || (other.replaced && h.replaced && other.edited && !other.locker)
 		return other.site == h.site && other.description != h.description && hasOlderBytes
 	}
 	return h.kind == descriptor && h.file.path != "" && !h.file.deadLock && len(w.holdersOf(h.file, bystander)) == 0
@@ -355,6 +359,7 @@ func (w *world) mayLock(h *holder) bool {
 // lockBy checks that a lock which is taken shows the newest bytes.
 func (w *world) lockBy(h *holder, c call, takes bool) {
 	c.Slot = h.slot
+	h.locker = h.locker || (takes && c.Op == "flock")
 	if _, ok := w.do(h.site, c); !ok || !takes {
 		return
 	}
