@@ -28,7 +28,6 @@ A save whose file is back in the tree is given the new address by its server, an
 - The client counted a save without new edits as one that the home must remember, though that makes no item. Its next save was taken for one that had lost its home.
 - A test reads items by restoring them elsewhere and deleting them. The writer followed, and its output went to the trash under that path. The first mend kept the writer's own path, and so [leaked later bytes](bugs/idle-writer-copies-a-private-file-to-its-old-path.md).
 - Rivals at first shared a replaced home too. But one of them may have replaced it, by starting again, and its record then left the other's win unfinished.
-- In the simulation, a client with a timeout of 250 ms never got a save to its restored file, since each try searched anew and prepared a start that it did not need. Servers now remember the way, and prepare none.
 - To follow a restore is not always right: [locks do not](bugs/restored-file-has-two-lock-holders.md).
 
 ## What it costs

@@ -16,7 +16,6 @@ import (
 	"iter"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
@@ -67,7 +66,7 @@ type homeSearch struct {
 func (s homeSearch) find(c content) (home, error) {
 	var takenOut uint64
 	for range maxReturns {
-		h, err := s.rememberedStep(c)
+		h, err := s.step(c)
 		takenOut = cmp.Or(h.takenOut, takenOut)
 		if err == nil && h.found != nil && h.found.GetRow() == 0 && h.file.Changed <= takenOut {
 			return home{}, errNoHome // Somebody has only had a look at it, and its writer's output keeps its own path.
@@ -78,40 +77,6 @@ func (s homeSearch) find(c content) (home, error) {
 		c = h.content
 	}
 	return home{}, errNoHome
-}
-
-// returns remembers where restores and wins have put content, which never changes. So a search that takes longer than
-// its client waits is not begun again. A client may lie about its file, so nothing is shared between writers.
-type returns struct {
-	mu    sync.Mutex
-	steps map[returnKey]home
-}
-
-type returnKey struct {
-	id           namespace.ID
-	born, writer uint64
-}
-
-func (s homeSearch) rememberedStep(c content) (home, error) {
-	const maxRemembered = 1024
-	r, key := &s.returns, returnKey{c.id(), c.born, s.save.GetWriter()}
-	r.mu.Lock()
-	h, known := r.steps[key]
-	r.mu.Unlock()
-	if known {
-		return h, nil
-	}
-	h, err := s.step(c)
-	if err != nil || h.file != nil {
-		return h, err
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.steps == nil || len(r.steps) == maxRemembered {
-		r.steps = map[returnKey]home{}
-	}
-	r.steps[key] = h
-	return h, nil
 }
 
 func (s homeSearch) step(c content) (home, error) {

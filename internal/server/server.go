@@ -154,7 +154,6 @@ type core struct {
 	history     atomic.Pointer[knownHistory]
 	gaps        atomic.Pointer[knownGaps]
 	identity    atomic.Pointer[string]
-	returns     returns
 }
 
 // New returns a Server that answers UNAVAILABLE until it is Run.

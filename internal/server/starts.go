@@ -106,13 +106,9 @@ func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commi
 	}
 	var external *commit.ExternalSubtree
 	var failure *api.Error
-	switch {
-	case unsent != nil && h.found == nil && h.hasReturned(op) && h.file.TakesInPlace(unsent):
-		h.address(op, unsent)
-		return nil, nil
-	case unsent == nil || h.found == nil:
+	if unsent == nil || h.found == nil { // In the tree, the writer may yet part from its rivals.
 		external, failure = c.prepareOwnStart(ctx, who, op)
-	default:
+	} else {
 		external, failure = c.prepareHome(ctx, who, latest, h)
 	}
 	if failure != nil {
@@ -142,16 +138,11 @@ func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commi
 	if mayChangeHome {
 		external.Home, external.HomeInTree = h.found, h.found == nil
 	}
-	h.address(op, unsent)
-	return external, nil
-}
-
-// address makes op a save of the home, with what is new of its patch.
-func (h home) address(op *api.Op, unsent *api.Patch) {
 	if h.hasReturned(op) {
 		unsent.Save.Born, unsent.Save.Returned = h.born, true
 	}
 	op.Base, op.Op = h.Ref, &api.Op_Patch{Patch: unsent}
+	return external, nil
 }
 
 func unprepared(err error) *api.Error {

@@ -202,13 +202,6 @@ func (e *Entry) TakesWithoutLocks(op *api.Patch) bool {
 	return !sent.GetUnderLock() || len(touched) == 0 || touched[0] >= e.Size
 }
 
-// TakesInPlace reports whether a save needs no start, as long as this home stays in the tree as it is.
-func (e *Entry) TakesInPlace(op *api.Patch) bool {
-	save := op.GetSave()
-	w, _ := e.recordAtHome(save.GetWriter())
-	return !wasCut(op, w) && !save.GetOutput().GetParts() && !op.GetNoFingerprint() && !e.shutsOut(save.GetOpened())
-}
-
 // CheckRivalsKnown refuses the edits of a writer who has yet to hear that it shares this home with rivals.
 func (e *Entry) CheckRivalsKnown(op *api.Patch) error {
 	w, _ := e.recordAtHome(op.GetSave().GetWriter())
