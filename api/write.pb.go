@@ -2320,8 +2320,8 @@ func (x *NameVersion) GetPath() string {
 type ReleaseVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"` // If this is not 0, the release is refused as CONFLICT unless the name is of this version.
-	Path          string                 `protobuf:"bytes,3,opt,name=path" json:"path,omitempty"`        // If this is set, likewise unless the name keeps this directory.
+	Version       uint64                 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"`    // If this is not 0, the release is refused as CONFLICT unless the name is of this version.
+	Directory     string                 `protobuf:"bytes,3,opt,name=directory" json:"directory,omitempty"` // If this is set, likewise unless the name keeps this directory.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2370,9 +2370,9 @@ func (x *ReleaseVersion) GetVersion() uint64 {
 	return 0
 }
 
-func (x *ReleaseVersion) GetPath() string {
+func (x *ReleaseVersion) GetDirectory() string {
 	if x != nil {
-		return x.Path
+		return x.Directory
 	}
 	return ""
 }
@@ -2838,11 +2838,11 @@ const file_api_write_proto_rawDesc = "" +
 	"\vNameVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\tR\x04path\"R\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\"\\\n" +
 	"\x0eReleaseVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\tR\x04path\"g\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1c\n" +
+	"\tdirectory\x18\x03 \x01(\tR\tdirectory\"g\n" +
 	"\tTakeLease\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\x12\x10\n" +

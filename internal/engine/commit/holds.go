@@ -73,7 +73,7 @@ func (tx transaction) release(op *api.ReleaseVersion) error {
 	if named := old.Value.GetVersion(); op.GetVersion() != 0 && op.GetVersion() != named {
 		return api.Errorf(api.Code_CONFLICT, name, "it is now the name of version %d, not of %d", named, op.GetVersion())
 	}
-	if op.GetPath() != "" && op.GetPath() != cmp.Or(old.Value.GetPath(), "/") {
+	if op.GetDirectory() != "" && op.GetDirectory() != cmp.Or(old.Value.GetPath(), "/") {
 		return api.Errorf(api.Code_CONFLICT, name, "it is now the name of another directory")
 	}
 	return tx.draft.Set(catalog.Names.Delete(name), catalog.Holds.Delete(catalog.HoldKey(old.Value.GetVersion(), catalog.Names.Key(name))))

@@ -128,7 +128,7 @@ func releaseVersion(v *visit) error {
 	if err != nil {
 		return err
 	}
-	release := &api.Op_ReleaseVersion{ReleaseVersion: &api.ReleaseVersion{Name: name, Version: shown, Path: v.query.Get("path")}}
+	release := &api.Op_ReleaseVersion{ReleaseVersion: &api.ReleaseVersion{Name: name, Version: shown, Directory: v.query.Get("path")}}
 	if _, err := v.client.Begin().Add(&api.Op{Op: release}).Commit(v.ctx); err != nil {
 		return err
 	}
