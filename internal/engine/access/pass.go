@@ -42,6 +42,14 @@ func (p *Pass) Token() *api.Token {
 // Name is what the caller's changes are recorded under.
 func (p *Pass) Name() string { return p.Token().GetName() }
 
+// Founder returns the first token of the line that the caller's descends from, or "" if it descends from none.
+func (p *Pass) Founder() string {
+	if ancestors := p.Token().GetAncestors(); len(ancestors) > 0 {
+		return ancestors[0]
+	}
+	return ""
+}
+
 // live returns nil unless the token has expired, or is revoked or suspended in the newest
 // version here. It reads the catalog once for each version, not for each request.
 func (p *Pass) live(ctx context.Context) *api.Error {
@@ -63,16 +71,6 @@ func (p *Pass) live(ctx context.Context) *api.Error {
 	}
 	p.checked.Store(state.Number)
 	return nil
-}
-
-func (p *Pass) checkExpiry(ctx context.Context) *api.Error {
-	if checkExpiry(p.newest(), p.gate.now) == nil {
-		return nil
-	}
-	if err := p.findRenewal(ctx); err != nil {
-		return unreadable(err)
-	}
-	return checkExpiry(p.newest(), p.gate.now)
 }
 
 // Describe is Token, with the end that any renewal has given it.

@@ -1,10 +1,13 @@
 package commit_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/namespace/optest"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 )
@@ -13,7 +16,11 @@ import (
 const share = 1 << 58 / api.MaxFile
 
 func addToken(t *testing.T, n *Node, name string, grants ...*api.Grant) {
-	rows := commit.RowsOf(catalog.Tokens.Set(name, &api.Token{Name: name, Grants: grants}))
+	setToken(t, n, &api.Token{Name: name, Grants: grants})
+}
+
+func setToken(t *testing.T, n *Node, token *api.Token) {
+	rows := commit.RowsOf(catalog.Tokens.Set(token.GetName(), token))
 	if code := n.SendRequest(&commit.Request{Write: WriteOf(), Amendment: &commit.Amendment{Change: rows}}).Code(); code != api.Code_OK {
 		t.Fatal(code)
 	}
@@ -40,6 +47,27 @@ func TestTokensOfOnePathDoNotPassItsShareTogether(t *testing.T) {
 		}
 		if made != share {
 			t.Errorf("they have made %d of the largest files, want %d", made, share)
+		}
+	})
+}
+
+func TestAFamilyHasOneShare(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{})
+		addToken(t, n, "ann", &api.Grant{Path: "/liver", Write: true})
+		children, ancestors := []string{"child", "grandchild"}, []string{"ann", "child"}
+		for i, name := range children {
+			n.Do("mkdir -p /liver/%s", name)
+			setToken(t, n, &api.Token{Name: name, Ancestors: ancestors[:i+1], Grants: []*api.Grant{{Path: "/liver/" + name, Write: true}}})
+		}
+		var calls []*Call
+		for i := range share + share/2 {
+			w := Write("patch /liver/%s/%d size=%d -create", children[i%2], i, api.MaxFile)
+			calls = append(calls, n.SendRequest(&commit.Request{Write: w, Who: children[i%2]}))
+		}
+		made := slices.DeleteFunc(calls, func(call *Call) bool { return call.Code() != api.Code_OK })
+		if len(made) != share {
+			t.Errorf("they have made %d of the largest files, want %d", len(made), share)
 		}
 	})
 }
@@ -71,4 +99,29 @@ func TestAMoveDoesNotPassATokensShare(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFamilyHasOneTokensPartOfACommit(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{})
+		n.Do("mkdir /d")
+		var calls []*Call
+		for child := range 4 {
+			w := WriteOf()
+			for i := range 140 { // These are more than a token may add to a commit.
+				op := optest.Ops("put /d/%d-%d", child, i)[0]
+				op.GetPut().Content = &api.Put_Data{Data: fmt.Appendf(make([]byte, api.MaxInline-16), "%d-%d", child, i)}
+				w.Ops = append(w.Ops, op)
+			}
+			calls = append(calls, n.SendRequest(&commit.Request{Write: w, Who: fmt.Sprint("child", child), Founder: "ann"}))
+		}
+		versions := map[uint64]bool{}
+		for _, call := range calls {
+			wantCode(t, call, api.Code_OK)
+			versions[call.Outcome().GetVersion()] = true
+		}
+		if len(versions) != len(calls) {
+			t.Errorf("%d such writes took %d commits", len(calls), len(versions))
+		}
+	})
 }
