@@ -27,6 +27,9 @@ const RootXattr = "system.coppice.root"
 // RefXattr is like RootXattr, but has the Ref of the entry that is asked, which may be the top of a bind mount.
 const RefXattr = "system.coppice.ref"
 
+// TreeXattr tells a live mount's tree from the restores of its backups, which those two do not.
+const TreeXattr = "system.coppice.tree"
+
 const (
 	xattrPrefix = api.XattrPrefix
 	xattrLead   = api.XattrLead
@@ -75,6 +78,9 @@ func (f *fileSystem) GetXAttr(
 			return 0, f.status(err)
 		}
 		return answerText(f.conn.Tree()+"\x00"+string(ref), dest)
+	}
+	if name == TreeXattr && f.at == nil {
+		return answerText(f.conn.TreeIdentity(), dest)
 	}
 	if name == PlaceXattr && f.at == nil {
 		c := f.looking(signal, in.Pid)
