@@ -2,6 +2,8 @@ package commit
 
 import (
 	"errors"
+	"maps"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -119,7 +121,7 @@ func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 		op = intoTrash(op)
 	}
 	// The tree's own refusals come first, but for a failed guard: a writer's saves cause that, and its name says more.
-	err := tx.do(index, op)
+	err := tx.doKeepingLocked(index, op, d.path)
 	if busy != nil && !d.forced && (err == nil || errors.Is(err, api.Code_CONFLICT)) {
 		return busy
 	}
@@ -130,6 +132,35 @@ func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 		return tx.claims().Move(d.from, d.path)
 	}
 	return tx.claims().KeepLocksOfFiles(d.path, tx.tree)
+}
+
+// doKeepingLocked is do, but refuses the swap of a draft in which a locked file has not kept its place. Its lock could not follow.
+func (tx transaction) doKeepingLocked(index int, op *api.Op, dir string) error {
+	if op.GetCopy().GetDraft() != api.Copy_SWAP {
+		return tx.do(index, op)
+	}
+	locked := map[string]namespace.ID{}
+	for _, path := range claims.LockedBeneath(tx.draft.Catalog(), dir, new(math.MaxInt)) {
+		path = api.Beneath(dir, path)
+		id, err := tx.tree.IDAt(path)
+		if err != nil {
+			return err
+		}
+		locked[path] = id
+	}
+	if err := tx.do(index, op); err != nil {
+		return err
+	}
+	for _, path := range slices.Sorted(maps.Keys(locked)) {
+		there, err := tx.tree.Holds(path, locked[path])
+		if err != nil {
+			return err
+		}
+		if !there {
+			return api.Errorf(api.Code_BUSY, path, "it is locked, and has been moved, rewritten or removed in the draft")
+		}
+	}
+	return nil
 }
 
 func skipsTrash(op *api.Op) bool {
