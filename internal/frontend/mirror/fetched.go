@@ -15,6 +15,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/localmode"
 )
 
 // fetches is what is remembered of the fetches into a local directory. The zero value knows of none.
@@ -73,6 +74,11 @@ func accessStamps(local fs.FileInfo, at string, tree client.Info) (alone, both s
 	return alone, hash(alone, tree.GetMode()&rights, tree.GetAttrs()[api.UIDAttr], tree.GetAttrs()[api.GIDAttr])
 }
 
+// inodeStamp stands for the very file that a fetch has made.
+func inodeStamp(local string, info fs.FileInfo, at string) stamp {
+	return hash(at, statOf(info).Ino, birthNs(local, info))
+}
+
 // lookWithoutACL returns nil if there is nothing to be seen at a local path.
 func lookWithoutACL(local string) fs.FileInfo {
 	info, err := os.Lstat(local)
@@ -97,7 +103,8 @@ func (f fetches) expect(local, at string, tree client.Info) (done func()) {
 	source := client.Info{Entry: &api.Entry{Mode: tree.Mode, Attrs: tree.Attrs}} // A shield may yet change the tree's side.
 	return func() {
 		if made := lookWithoutACL(local); made != nil {
-			f.own.add(accessStamps(made, at, source))
+			alone, both := accessStamps(made, at, source)
+			f.own.add(alone, both, inodeStamp(local, made, at))
 		}
 	}
 }
@@ -117,12 +124,28 @@ func (s *syncing) isAsFetched(p pair) bool {
 		return false
 	}
 	f.own.add(alone)
+	inode := inodeStamp(local, info, path.Join(s.tree, p.name))
+	if f.has(inode) {
+		f.own.add(inode)
+	}
 	if !f.has(both) && (s.up || !p.same) { // A fetch that finds an equal copy counts as one that makes it.
 		return false
 	}
 	f.own.add(both)
+	if !p.same && !f.has(inode) && !s.showsAsMany(info, p.tree) {
+		return false // An editor's new file cannot be told from a private one that was moved there.
+	}
 	// Bytes that are older than their file, or than the copy, are no edit. They have come by mv or cp -p, with their own mode.
 	return p.same || p.local.ModTime().UnixNano() >= max(birthNs(local, p.local), birthNs(s.local, s.top.local))
+}
+
+// showsAsMany reports whether a local file's own mode lets all read it who may read one of the tree.
+func (s *syncing) showsAsMany(local fs.FileInfo, tree client.Info) bool {
+	mode := permOf(local)
+	if statOf(local).Gid != s.user.groupOf(tree) {
+		mode = localmode.InOtherGroup(mode)
+	}
+	return tree.Mode&^mode&0o044 == 0 && (mode&0o040 != 0 || statOf(local).Uid == ownerOf(tree))
 }
 
 // modeOfEdit returns the mode for an entry of the tree whose copy is as it was fetched, but perhaps for the owner's

@@ -77,7 +77,7 @@ func (s *syncing) run(ctx context.Context) error {
 		}
 	}
 	s.user = currentUser()
-	s.matches = openMatches(s.Cache, s.Client.Internal().Conn.Tree(), s.tree, s.local)
+	s.matches = openMatches(s.Cache, s.Client.Internal().Conn.TreeIdentity(), s.tree, s.local)
 	defer s.matches.close()
 	fetching := !s.up && !s.DryRun
 	if fetching {
@@ -85,7 +85,7 @@ func (s *syncing) run(ctx context.Context) error {
 			return err
 		}
 	}
-	s.fetches = openFetches(s.Cache, s.Client.Internal().Conn.Tree(), s.tree, s.local, fetching)
+	s.fetches = openFetches(s.Cache, s.Client.Internal().Conn.TreeIdentity(), s.tree, s.local, fetching)
 	defer s.fetches.own.close()
 	switch {
 	case s.DryRun:
