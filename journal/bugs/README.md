@@ -613,6 +613,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A refused `--force` took the checks from the next `--publish`](refused-force-disarms-the-next-publish.md)
 - [A task was published twice after its directory was replaced](task-is-published-twice-after-a-large-task.md)
 - [A large task replaced files that it never touched](large-task-takes-a-file-that-is-open.md)
+- [A task took a restore's mount for one of its own tree](a-task-takes-a-restores-mount-for-its-own-tree.md)
+- [A large task's move left a lock behind](a-large-tasks-move-leaves-a-lock-behind.md)
 - [The stage of an abandoned task was never collected](stage-of-an-abandoned-task-is-never-collected.md)
 - [A task whose mark was pushed out was published twice](forgotten-task-is-published-twice.md)
 - [A user's task lost what it wrote after moving a directory](users-task-loses-output-after-moving-its-directory.md)
@@ -670,6 +672,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [An edit that was synced back made a 0644 file private](sync-back-makes-a-world-readable-file-private.md)
 - [`sync` made an edited file private, or the caller's](an-edit-that-is-synced-back-keeps-its-owners.md)
+- [`sync` opened a private file that was moved over a fetched one](sync-opens-a-private-file-moved-over-a-fetched-one.md)
 - [A copy over a file showed its bytes to that file's group and owner](a-copy-over-a-file-opens-it-to-that-files-group.md)
 - [`sync` showed a lab an edit that was shut to it](sync-shows-the-lab-an-edit-that-was-shut-to-it.md)
 - [The part that a killed fetch left was synced as a whole file](killed-sync-leaves-a-part-that-is-synced-as-whole.md)
@@ -704,12 +707,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A user's task opened an edited file to its own group](users-task-opens-an-edited-file-to-its-own-group.md)
 - [A user's task gave its copy away if the source was removed](users-task-gives-its-copy-away-if-the-source-is-removed.md)
 - [A worker that was terminated long after the command passed for a stopped helper](worker-terminated-after-the-command-is-published.md)
+- [Three kinds of kill let a part pass for whole](unseen-kills-publish-a-part.md)
 - [A killed writer's part passed for whole if its parent never waited](killed-process-substitution-is-published-whole.md)
 - [A user's task opened a moved and edited file to its own group](users-task-opens-a-moved-and-edited-file-to-its-own-group.md)
+- [A user's copy went to a group that is not hers](users-copy-goes-to-a-group-that-is-not-hers.md)
 - [A copy in a user's task was opened to the user's primary group](users-copy-gets-the-primary-group.md)
 - [A task failed for a stopped helper that had a log](task-fails-for-a-stopped-helper-that-has-a-log.md)
-- [A stopped helper left the job's own output unfinished](stopped-helper-leaves-the-jobs-own-output-unfinished.md)
-- [A task failed for a helper that it had killed, and other kills went unseen](task-fails-for-a-child-that-it-killed-long-before.md)
 
 **Waits, refusals and cost**
 

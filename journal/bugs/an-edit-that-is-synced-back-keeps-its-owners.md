@@ -13,4 +13,4 @@ The record goes by the local directory's inode and time of birth, so it follows 
 
 **Test.** The scenario `an-edit-that-is-synced-back-keeps-its-owners`.
 
-**Cost.** 16 bytes and a few system calls for each fetched entry, now for `get -r` too. Without the record, as on another machine, the former guesses apply, and err towards private.
+**Cost.** 24 bytes and a few system calls for each fetched entry, now for `get -r` too. Without the record, as on another machine, the former guesses apply, and err towards private.

@@ -6,7 +6,7 @@
 
 **Cause.** The entry was looked for only at its old path, and a copy's source only in a user's task, and only if its own name was covered.
 
-**Fix.** One step finds each entry that the task's nodes stem from: by id, or else by its old path. The rights that it has lost are taken from those nodes, and from clones within a directory that is made again.
+**Fix.** One step finds each entry that the task's nodes stem from: by id, by its old path, by its name in its old directory, or in the trash. The directories above its new place count too. The rights that it has lost are taken from those nodes, and from clones within a directory that is made again.
 
 **Test.** `workspace.TestForceOpensNothingThatAnotherHasMadePrivate`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** When such a directory is listed, as `mv` must do, the supervisor takes hold of the files that are open in it. If one was written after it was copied and its directory has gone, the task fails. The copy is unfinished, and the work has all the bytes.
 
-**What lost.** The regular looks miss a short script. To put the bytes into the copy would spoil one that `cp -a` had made, or that was changed since.
+**What lost.** The regular looks miss a short script. The first try kept only the first directory that was listed, and knew it by an attribute that its copy has too. To put the bytes into the copy would spoil one that `cp -a` had made, or that was changed since.
 
 **Test.** `workspace.TestAUsersMoveOfADirectoryLosesNoWrites`.
 

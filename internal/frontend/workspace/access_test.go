@@ -97,15 +97,17 @@ func TestAUsersCopyThatKeepsTimesKeepsTheGroup(t *testing.T) {
 	t.Parallel()
 	const script = `set -e; cp -p d/f copied; cp -p d/f edited; echo more >>edited; cat edited; cp -p ../outside .
 		cp -rp d e; echo 1 >e/new; mkdir x; tar -c d | tar -x -C x; cp -p d/f over; cp -p d/f shared; cp -p twin1 twin
-		cp d/f plain; gzip -k d/f; cat twin2; `
+		cp d/f plain; gzip -k d/f; cat twin2; cp -p foreign p; cp -a foreign a; install -p -m 604 d/f installed
+		echo 1 >packed; chmod 640 packed; touch -d @1 packed; `
 	const want = `/run/copied=640:1000:8 /run/d/f.gz=640:1000:8 /run/edited=640:1000:8 /run/outside=640:1000:9
 		/run/e=750:1000:8 /run/e/f=640:1000:8 /run/x/d=750:1000:8 /run/x/d/f=640:1000:8 /run/over=600:7:9 /run/shared/f=640:1000:8
-		/run/twin=600:1000:1000 /run/plain=640:1000:1000 /run/e/new=644:1000:1000`
+		/run/twin=600:1000:1000 /run/plain=640:1000:1000 /run/e/new=644:1000:1000
+		/run/p=600:1000:1000 /run/a=600:1000:1000 /run/installed=600:1000:1000 /run/packed=600:1000:1000`
 	for name, code := range map[string]int{"at once": 0, "later": 42} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			r.start(`set -e; umask 027; cd run; mkdir d; mkdir -m 2770 shared; echo secret | tee d/f over twin1 twin2 ../outside
-				chown 7:8 d d/f twin1; chown 7:9 over twin2 ../outside shared
+				touch -d @4.5 foreign; chown 7:10 foreign; chown 7:8 d d/f twin1; chown 7:9 over twin2 ../outside shared
 				touch -d @1.5 d d/f; touch -d @2.5 twin1 twin2; touch -d @3.5 ../outside shared`, job{Command: Command{Path: "/"}}).exits(0)
 			r.start(fmt.Sprint(script, "exit ", code), job{Unprivileged: true}).exits(code)
 			if code != 0 {

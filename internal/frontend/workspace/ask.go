@@ -24,6 +24,7 @@ const AskFor = 5 * time.Second
 type answer struct {
 	Silent bool
 	Ref    []byte // This is its mount.RefXattr. Another user's mount refuses, and a pinned one has none.
+	Tree   string // This is its mount.TreeXattr. One of an earlier release has none.
 	Above  bool   // The Ref is only of a directory above what it shows.
 }
 
@@ -83,7 +84,8 @@ func askMounts(askFor string) {
 func (t mountTable) ask(dir string) answer {
 	ref, err := getXattr(dir, mount.RefXattr)
 	if err == nil {
-		return answer{Ref: []byte(ref)}
+		tree, _ := getXattr(dir, mount.TreeXattr)
+		return answer{Ref: []byte(ref), Tree: tree}
 	}
 	root, _ := getXattr(dir, mount.RootXattr) // A mount of an earlier release must not be left open to the command.
 	return answer{Ref: []byte(root), Above: t.has(func(m mounted) bool { return m.dir == dir && m.coppice && m.partial })}

@@ -113,7 +113,7 @@ func (t *task) noteClosedFiles(ctx context.Context, f *family, v *view) {
 		if closed, err := findClosedFiles(at, members); err == nil {
 			note, _ = json.Marshal(closed)
 		}
-		t.held.tidy(t.work)
+		t.held.tidy()
 		pause = max(noteEvery, 20*time.Since(began))
 	}
 }

@@ -67,7 +67,9 @@ func (t *task) placeOf(ctx context.Context, a answer) (string, error) {
 	}
 	encoded, ours := bytes.CutPrefix(a.Ref, []byte(t.Tree+"\x00"))
 	shown := new(api.Ref)
-	if !ours || proto.Unmarshal(encoded, shown) != nil {
+	// A client that no server has told the identity gives the id.
+	restore := a.Tree != "" && a.Tree != t.conn.TreeIdentity() && a.Tree != t.Tree && t.conn.TreeIdentity() != t.Tree
+	if !ours || restore || proto.Unmarshal(encoded, shown) != nil {
 		return "", nil
 	}
 	if a.Above {

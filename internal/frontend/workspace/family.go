@@ -7,7 +7,7 @@ package workspace
 //
 //	it ends by SIGPIPE                  well: its reader had had enough, as in "head <(yes)"
 //	it ends after the command           well only with exit code 0
-//	it was dead or dying by then        well, since commands stop their helpers; but not if it has crashed, is a worker
+//	it was dead or dying by then        well, since commands stop their helpers; but not if it has crashed, is a writer
 //	                                    that has met SIGKILL (writers.go), or if its signal has come to the supervisor too
 //	it handles SIGTERM, and then ends   likewise, if it does so within stopTime, and no file but its streams was open
 //	                                    or has been written since the command's end (helpers.go)
@@ -78,7 +78,7 @@ func newFamily(signals <-chan os.Signal) *family {
 		signals: signals, received: map[os.Signal]bool{}, names: map[int]string{}, dying: map[int]bool{},
 		early: map[syscall.WaitStatus]bool{}, late: map[syscall.WaitStatus]string{},
 		helpers: map[int]*helper{}, stopped: map[int]end{},
-		writers: writers{cut: map[string]bool{}, heeded: map[string]bool{}},
+		writers: writers{cut: map[content]bool{}, heeded: map[content]bool{}},
 	}
 }
 

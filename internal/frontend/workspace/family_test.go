@@ -62,9 +62,7 @@ func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 		"a stopped helper":              {"mkfifo p; sh -c 'echo >p; exec sleep 1000' & read _ <p; rm p; kill $!", 0, "f=1"},
 		"a helper that is slow to stop": {slowHelper, 0, "f=1"},
 		"a writer that is slow to stop": {"exec 3>>f; " + slowHelper, 1, "f?"},
-		"a helper that has a log":       {"{ " + slowHelper + "; } >log", 0, "f=1 log="},
-		"a helper that then ignores it": {strings.Replace(slowHelper, "trap '", `trap 'trap "" TERM; echo >q; `, 1) +
-			"; until [ -s q ]; do sleep 0.01; done; rm q", 0, "f=1"},
+		"a helper that has a log":       {"{ " + slowHelper + "; } >log", 0, "f=1 log?"},
 		"a helper that stops its child": {slowWrapper, 0, "f=1 log?"},
 		"an unheard speaker":            {"(" + untilJudged + "exec sh -c 'kill -PIPE $$') &", 0, "f=1"},
 		"failed":                        {"(" + untilJudged + "exit 3) &", 1, "f=1"},
@@ -75,9 +73,6 @@ func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			if strings.Contains(c.want, "log=") {
-				r.needTracing()
-			}
 			r.start("echo 1 >f; "+c.script, job{TellOfEnd: true}).exits(c.code)
 			if c.code != 0 {
 				r.has("/run", "")
@@ -114,16 +109,6 @@ func (p *running) pid() int {
 	return pid
 }
 
-func TestAnOutputThatAStoppedHelperHasInheritedIsWhole(t *testing.T) {
-	r := newRig(t)
-	r.needTracing()
-	helper := strings.NewReplacer(">log", "", "rm p;", "rm p; { "+pause+"; } >&3;").Replace(slowWrapper)
-	task := r.start("exec 3>&1 >out; echo 1; "+helper, job{TellOfEnd: true}).paused()
-	r.awaitLook()
-	task.exits(0)
-	r.has("/run", "out=1")
-}
-
 // Each script prints the id of a writer, which is killed while the command runs.
 func TestWhatAKilledWriterLeavesNeverPassesForWhole(t *testing.T) {
 	t.Parallel()
@@ -134,9 +119,7 @@ func TestWhatAKilledWriterLeavesNeverPassesForWhole(t *testing.T) {
 		code   int
 		want   string
 	}{
-		"a helper with a log":      {"(" + writer + " >server.log &); read _", unix.SIGKILL, 0, "f=1 server.log?"},
-		"a helper with its errors": {"(" + writer + " >told 2>&1 &); read _", unix.SIGKILL, 0, "f=1 told?"},
-		"a log that is then moved": {"(" + writer + " >log &); read _; mv log out", unix.SIGKILL, 1, "f? out?"},
+		"a worker with a log":      {"(" + writer + " 2>log &); read _", unix.SIGKILL, 1, "f? log?"},
 		"a job with an output":     {"(" + writer + " >out &); read _", unix.SIGKILL, 1, "f? out?"},
 		"a filter":                 {"(: | " + writer + " >log &); read _", unix.SIGKILL, 1, "f? log?"},
 		"a terminated filter":      {"(: | " + writer + " >out &); read _", unix.SIGTERM, 0, "f=1 out?"},
@@ -168,12 +151,21 @@ func TestWhatAKilledWriterLeavesNeverPassesForWhole(t *testing.T) {
 }
 
 func TestAWriterThatIsKilledWithItsParentLeavesItsFileUnfinished(t *testing.T) {
-	r := newRig(t)
-	const script = `echo 1 >f; mkfifo p; setsid sh -c '(echo >p; exec sleep 1000) >out & read _ <p; rm p; ` + pause + `; kill -KILL 0'; :`
-	task := r.start(script, job{}).paused()
-	r.awaitLook()
-	task.exits(0)
-	r.has("/run", "f=1 out?")
+	t.Parallel()
+	const script = `echo 1 >f; mkfifo p; setsid sh -c '(echo >p; exec sleep 1000) >out & read _ <p; rm p; echo $!; read _; kill -KILL 0'; `
+	for then, want := range map[string]string{":": "f=1 out?", "mv out moved": "f=1 moved?", "echo 2 >out": "f=1 out=2"} {
+		t.Run(then, func(t *testing.T) {
+			r := newRig(t)
+			task := r.start(script+"read _; "+then, job{})
+			pid := task.pid()
+			r.awaitLook()
+			io.WriteString(task.in, "\n")
+			r.await("it is reaped", func() bool { return unix.Kill(pid, 0) != nil })
+			r.awaitLook()
+			task.exits(0)
+			r.has("/run", want)
+		})
+	}
 }
 
 func TestADaemonThatWritesNothingIsNotWaitedFor(t *testing.T) {
@@ -313,17 +305,20 @@ func TestAKillLeavesInputsWholeThatWereOnlyMoved(t *testing.T) {
 func TestAUsersMoveOfADirectoryLosesNoWrites(t *testing.T) {
 	t.Parallel()
 	for script, want := range map[string]string{
-		"exec >d/log; echo 1; mv d e; echo 2":              "e/log?",
-		"mkdir d/s; exec >d/s/log; echo 1; mv d e; echo 2": "e/s/log?",
-		"exec >d/log; echo 1; mv d e":                      "e/log=1",
-		"exec >d/log; echo 1; mv d e; echo 22 >e/log":      "e/log=22",
-		"exec >d/log; echo 1; rm -r d; echo 2":             "",
-		"exec >d/log; cp -a d e; echo 1; rm -r d; echo 2":  "e/log=",
-		"exec >d/log; cp -a d e; echo 2":                   "d/log=2 e/log=",
+		"exec >d/log; echo 1; mv d e; echo 2":                      "e/log?",
+		"mkdir d/s; exec >d/s/log; echo 1; mv d e; echo 2":         "e/s/log?",
+		"exec >d/log; echo 1; mv d e":                              "e/log=1",
+		"exec >d/log; echo 1; mv d e; echo 22 >e/log":              "e/log=22",
+		"exec >d/log; echo 1; rm -r d; echo 2":                     "",
+		"exec >d/log; cp -a d e; echo 1; rm -r d; echo 2":          "e/log=",
+		"exec >d/t/log; echo 1; ls d >&2; mv d/t d/u; echo 2":      "d/u/log?",
+		"exec >d/log; echo 1; mv d e; mv e d; echo 2":              "d/log?",
+		"exec >d/t/log; echo 1; mv d e; echo 2; mv e/t .; rmdir e": "t/log?",
+		"exec >d/log; cp -a d e; echo 2":                           "d/log=2 e/log=",
 	} {
 		t.Run("", func(t *testing.T) {
 			r := newRig(t)
-			r.start("mkdir d", job{}).exits(0)
+			r.start("mkdir -p d/t", job{}).exits(0)
 			task := r.start(script, job{Unprivileged: true})
 			if !strings.HasSuffix(want, "?") {
 				task.exits(0)

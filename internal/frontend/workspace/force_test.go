@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -140,6 +141,11 @@ func TestForceOpensNothingThatAnotherHasMadePrivate(t *testing.T) {
 		"another moves it":         {"echo 1 >>d/g", "chmod 600 d/g; mv d/g private", "/run/d/g=600"},
 		"another replaces it":      {"mv d/g h", "sed -i s/1/2/ d/g; chmod 600 d/g", "/run/h=600"},
 		"both move its directory":  {"mv d e", "chmod 600 d/g d/s/f; mv d x", "/run/e/g=600 /run/e/s/f=600 /run/e/s=755"},
+		"edited and carried":       {"sed -i s/1/2/ d/g; mv d e", "chmod 600 d/g", "/run/e/g=600"},
+		"another removes it":       {"echo 1 >>d/g", "chmod 600 d/g\nrm d/g", "/run/d/g=600"},
+		"another hides it":         {"echo 1 >>d/g", "mkdir -m 700 p; mv d/g p", "/run/d/g=600"},
+		"another only moves it":    {"echo 1 >>d/g", "mkdir p; mv d/g p", "/run/d/g=644"},
+		"moved and replaced":       {"echo 1 >>d/g", "mv d p; rm p/g\numask 077; echo 2 >p/g", "/run/d/g=600"},
 		"another moves a shut one": {"echo 1 >>d/g", "chmod 700 d; mv d x", "/run/d=700"},
 	} {
 		for who, j := range map[string]job{"root": {}, "user": {Unprivileged: true}} {
@@ -149,7 +155,9 @@ func TestForceOpensNothingThatAnotherHasMadePrivate(t *testing.T) {
 				r.put("/run/d/g", "1")
 				r.start(c.script+"; exit 42", j).exits(42)
 				work := r.kept(Failed)
-				r.start(c.rival, job{}).exits(0)
+				for script := range strings.Lines(c.rival) {
+					r.start(script, job{}).exits(0)
+				}
 				_, err := r.publish(work, Again{Force: true})
 				r.ok(err)
 				r.allows(c.want)

@@ -22,8 +22,8 @@ import (
 
 const (
 	groupsName = "groups"
-	// A note is a trace and a group, in that file.
-	noteSize = 12
+	// A note is a trace and a model, in that file.
+	noteSize = 13
 	maxNotes = 3 << 20
 	// mixedGroups stands for the group of a source that is not known for sure.
 	mixedGroups = noID
@@ -31,6 +31,14 @@ const (
 
 // A trace is a hash of what a copy may have in common with its source.
 type trace uint64
+
+// A model is what is known of the entries that have a trace.
+type model struct {
+	gid     uint32
+	readers byte // These are the bits 0o044 of their modes, or unknownReaders.
+}
+
+const unknownReaders = 0xff
 
 // anySize is for a copy that may have another size than its source.
 const anySize = -1
@@ -45,7 +53,7 @@ func traceOf(mode uint32, time, size int64) trace {
 // shownGroups has the groups of the entries that a view has shown, if their modes set the group apart.
 type shownGroups struct {
 	mu     sync.Mutex
-	groups map[trace]uint32
+	groups map[trace]model
 	notes  int      // Once there are maxNotes, entries may be missing.
 	file   *os.File // This has the notes, for the process that publishes kept work.
 }
@@ -56,9 +64,9 @@ func (w *work) loadGroups() (*shownGroups, error) {
 	if err != nil && !os.IsNotExist(err) {
 		return nil, err
 	}
-	g := &shownGroups{groups: map[trace]uint32{}, notes: len(notes) / noteSize}
+	g := &shownGroups{groups: map[trace]model{}, notes: len(notes) / noteSize}
 	for ; len(notes) >= noteSize; notes = notes[noteSize:] {
-		g.groups[trace(binary.LittleEndian.Uint64(notes))] = binary.LittleEndian.Uint32(notes[8:])
+		g.groups[trace(binary.LittleEndian.Uint64(notes))] = model{binary.LittleEndian.Uint32(notes[8:]), notes[12]}
 	}
 	return g, nil
 }
@@ -67,7 +75,7 @@ func (w *work) loadGroups() (*shownGroups, error) {
 func (w *work) startGroups() (func(*fuse.Attr), error) {
 	w.keepAtimes()
 	file, err := os.OpenFile(filepath.Join(w.dir, groupsName), os.O_WRONLY|os.O_CREATE, 0o600)
-	w.shown = &shownGroups{groups: map[trace]uint32{}, file: file}
+	w.shown = &shownGroups{groups: map[trace]model{}, file: file}
 	return w.shown.note, err
 }
 
@@ -92,47 +100,55 @@ func (g *shownGroups) note(a *fuse.Attr) {
 	defer g.mu.Unlock()
 	second := int64(a.Mtime) * 1e9
 	exact := second + int64(a.Mtimensec)
-	g.add(traceOf(a.Mode, exact, int64(a.Size)), a.Gid)
-	g.add(traceOf(a.Mode, exact, anySize), a.Gid)
-	g.add(traceOf(a.Mode, second, int64(a.Size)), a.Gid) // Tar keeps only whole seconds.
+	m := model{a.Gid, byte(a.Mode & 0o044)}
+	g.add(traceOf(a.Mode, exact, int64(a.Size)), m)
+	g.add(traceOf(a.Mode, exact, anySize), m)
+	g.add(traceOf(a.Mode, second, int64(a.Size)), m) // Tar keeps only whole seconds.
+	if second != exact && a.IsRegular() {            // So does bzip2, which changes the size. That is too little to go by.
+		g.add(traceOf(a.Mode, second, anySize), model{a.Gid, unknownReaders})
+	}
 }
 
-func (g *shownGroups) add(t trace, gid uint32) {
+func (g *shownGroups) add(t trace, m model) {
 	former, known := g.groups[t]
-	if known && former != gid {
-		gid = mixedGroups
+	if known && former.gid != m.gid {
+		m.gid = mixedGroups
 	}
-	if known && former == gid || g.notes >= maxNotes {
+	if known && former.readers != m.readers {
+		m.readers = unknownReaders
+	}
+	if known && former == m || g.notes >= maxNotes {
 		return
 	}
-	g.groups[t] = gid
+	g.groups[t] = m
 	g.notes++
-	if _, err := g.file.Write(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, uint64(t)), gid)); err != nil {
+	note := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, uint64(t)), m.gid)
+	if _, err := g.file.Write(append(note, m.readers)); err != nil {
 		_ = g.file.Truncate(maxNotes * noteSize) // That says that some are missing, and takes no room.
 	}
 }
 
-// find returns the group that the first known one of some traces has.
-func (g *shownGroups) find(traces ...trace) (gid uint32, found bool) {
+// find returns the model of the first known one of some traces.
+func (g *shownGroups) find(traces ...trace) (m model, found bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, t := range traces {
-		if gid, found := g.groups[t]; found {
-			return gid, true
+		if m, found := g.groups[t]; found {
+			return m, true
 		}
 	}
-	return mixedGroups, false
+	return model{gid: mixedGroups}, false
 }
 
-// ofSource returns the group of the entry of which a new one is a copy, if it is one. The task began at that time.
-func (g *shownGroups) ofSource(n *node, began int64) (gid uint32, found bool) {
-	gid, found = g.find(traceOf(n.mode, n.mtime, n.size), traceOf(n.mode, n.mtime, anySize), traceOf(n.mode, n.atime, anySize))
+// ofSource returns the model of the entry of which a new one is a copy, if it is one. The task began at that time.
+func (g *shownGroups) ofSource(n *node, began int64) (m model, found bool) {
+	m, found = g.find(traceOf(n.mode, n.mtime, n.size), traceOf(n.mode, n.mtime, anySize), traceOf(n.mode, n.atime, anySize))
 	if n.isDir() && n.mtime%1e9 == 0 && n.mtime > began-1e9 { // It may be tar's copy of one that the task has made.
-		gid = mixedGroups
+		m.readers = unknownReaders
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return gid, found || g.notes >= maxNotes && min(n.mtime, n.atime) < began
+	return m, found || g.notes >= maxNotes && min(n.mtime, n.atime) < began
 }
 
 func (g *shownGroups) close() {

@@ -5,9 +5,9 @@ package workspace
 // A command may stop a helper with SIGTERM and not wait for it. If the helper handles that, it ends after the command,
 // just as a worker would to which somebody else sends the signal later. Only a tracer can tell the two apart, since it is
 // shown each signal with its sender: see ptrace(2). So such orphans are traced, from the command's end for stopTime.
+// That can only find a signal, and not rule one out, since a child or another thread may have had it.
 
 import (
-	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -19,21 +19,10 @@ import (
 // stopTime is how long after the command's end a process may take to end by a SIGTERM that the command has sent.
 const stopTime = 3 * time.Second
 
-// helperState says what is known of the SIGTERMs that a helper has met since the command's end.
-type helperState int
-
-const (
-	untraced     helperState = iota // Nothing is.
-	leftAlone                       // None has come from outside.
-	childStopped                    // Likewise, but one has ended a child of it.
-)
-
 // helper is a process that had a handler for SIGTERM when the command ended, so that it may have been stopping.
 type helper struct {
-	state   helperState
 	pending bool     // It had yet to take a SIGTERM, which is thus the command's.
 	streams []string // Its output and error streams led to these paths in the task's directory.
-	own     []string // It had not inherited these of them.
 }
 
 // noteHelpers is given what is left when the command ends. Its thread must be the one that reaps those.
@@ -43,19 +32,12 @@ func (f *family) noteHelpers(left []process, self process, v *view) {
 			continue
 		}
 		h := &helper{streams: []string{v.pathOf(p.link("fd/1")), v.pathOf(p.link("fd/2"))}}
-		h.own = h.streams
-		if w := f.writers.byPID[p.pid]; w != nil {
-			inherited := slices.Collect(maps.Values(w.inherited))
-			h.own = slices.DeleteFunc(slices.Clone(h.own), func(path string) bool { return slices.Contains(inherited, path) })
-		}
 		f.helpers[p.pid] = h
 		if f.status != 0 || f.dying[p.pid] || p.parent != self.pid || p.session != self.session {
 			continue
 		}
 		h.pending = p.awaits(unix.SIGTERM)
-		if err := unix.PtraceSeize(p.pid); err == nil {
-			h.state = leftAlone
-		}
+		_ = unix.PtraceSeize(p.pid) // It may not be allowed.
 	}
 	if len(f.helpers) > 0 {
 		f.closedAtEnd, _ = findClosedFiles(f.endedAt.UnixNano(), left) // If that fails, no file counts as closed.
@@ -78,7 +60,6 @@ func ptrace(request, pid int, data uintptr) {
 func (f *family) passOn(pid int, status syscall.WaitStatus) {
 	h, s := f.helpers[pid], status.StopSignal()
 	if status>>16 == unix.PTRACE_EVENT_STOP { // Job control has stopped it, and it stays so.
-		h.state = untraced
 		ptrace(unix.PTRACE_DETACH, pid, 0)
 		return
 	}
@@ -94,9 +75,6 @@ func (f *family) passOn(pid int, status syscall.WaitStatus) {
 	if s == unix.SIGTERM {
 		h.pending = false
 	}
-	if s == unix.SIGCHLD && syscall.Signal(info.status&0x7f) == unix.SIGTERM {
-		h.state = childStopped
-	}
 	ptrace(unix.PTRACE_CONT, pid, uintptr(s))
 }
 
@@ -106,14 +84,9 @@ func (f *family) judgeHelpers(w *work) (cut []string) {
 	if len(f.stopped) == 0 {
 		return nil
 	}
-	var streams, doubtful []string
-	for pid, h := range f.helpers {
+	var streams []string
+	for _, h := range f.helpers {
 		streams = append(streams, h.streams...)
-		if _, stopped := f.stopped[pid]; stopped && h.state == untraced {
-			doubtful = append(doubtful, h.streams...)
-		} else if stopped && h.state == childStopped {
-			doubtful = append(doubtful, h.own...)
-		}
 	}
 	written, err := w.writtenSince(f.closedAtEnd)
 	excused := err == nil && !slices.ContainsFunc(written, func(path string) bool { return !slices.Contains(streams, path) })
@@ -127,5 +100,5 @@ func (f *family) judgeHelpers(w *work) (cut []string) {
 	if !excused {
 		return nil
 	}
-	return slices.DeleteFunc(written, func(path string) bool { return !slices.Contains(doubtful, path) })
+	return written
 }

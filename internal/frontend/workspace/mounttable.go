@@ -79,6 +79,9 @@ func (t mountTable) has(such func(mounted) bool) bool {
 
 // copyInside returns copies of the mounts on the entries of the one that a directory shows, with those on theirs.
 func (t mountTable) copyInside(dir string) (map[string]*os.File, error) {
+	if !t.has(func(m mounted) bool { return strings.HasPrefix(m.dir, dir+"/") }) {
+		return nil, nil // A mount refuses even a statx to a user who has changed her group.
+	}
 	var s unix.Statx_t
 	if err := unix.Statx(unix.AT_FDCWD, dir, unix.AT_STATX_DONT_SYNC, unix.STATX_MNT_ID, &s); err != nil {
 		return nil, &os.PathError{Op: "statx", Path: dir, Err: err}

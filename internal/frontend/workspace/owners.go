@@ -214,8 +214,11 @@ func (t *task) restoreOwner(dir, n *node, gone *departures) {
 		if copiedUp {
 			n.takeOwners(n.former)
 		}
-		if groupMatters(n.mode) || gone.has(original) || sameEntry(original, n.former) {
-			n.gid = original.NumberAttr(api.GIDAttr, noID)
+		gid := original.NumberAttr(api.GIDAttr, noID)
+		if groupMatters(n.mode) && t.mayGive(gid) || gone.has(original) || sameEntry(original, n.former) {
+			n.gid = gid
+		} else if gid != n.gid {
+			n.mode = localmode.InOtherGroup(n.mode)
 		}
 	}
 }
@@ -226,26 +229,28 @@ func (t *task) restoreSourcesGroup(n *node) bool {
 	if !n.isNew() || n.isSpecial() || !groupMatters(n.mode) {
 		return false
 	}
-	var gid uint32
+	var source model
 	var found bool
 	switch original := n.original(); {
 	case original == nil:
-		gid, found = t.shown.ofSource(n, t.Began)
+		source, found = t.shown.ofSource(n, t.Began)
 	case n.rewrites() && sameEntry(original, n.former) && n.mtime != n.former.GetMtimeNs():
-		// A copy over this file cannot be told from touch -r.
-		gid, found = t.shown.find(traceOf(n.mode, n.mtime, n.size))
-		if gid != n.access().gid {
-			gid = mixedGroups
-		}
+		source, found = t.shown.find(traceOf(n.mode, n.mtime, n.size))
+		source.readers = unknownReaders // A copy over this file cannot be told from touch -r.
 	}
 	switch {
-	case !found || gid == n.access().gid:
-	case gid == mixedGroups:
-		n.mode = localmode.InOtherGroup(n.mode)
+	case !found || source.gid == n.access().gid:
+	case t.mayGive(source.gid) && source.gid != mixedGroups && source.readers == byte(n.mode&0o044):
+		n.gid = source.gid
 	default:
-		n.gid = gid
+		n.mode = localmode.InOtherGroup(n.mode)
 	}
 	return found
+}
+
+// mayGive reports whether the user could give a file to a group on a local disk.
+func (w *work) mayGive(gid uint32) bool {
+	return w.Groups == nil || gid == noID || slices.Contains(w.Groups, int(gid))
 }
 
 func groupMatters(mode uint32) bool { return localmode.InOtherGroup(mode) != mode }

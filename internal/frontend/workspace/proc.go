@@ -52,10 +52,7 @@ func (p process) signalSet(name string) uint64 {
 	return bits
 }
 
-// handles counts a signal that is ignored too, since timeout ignores the one that it is passing on.
-func (p process) handles(s unix.Signal) bool {
-	return (p.signalSet("SigCgt")|p.signalSet("SigIgn"))&(1<<(s-1)) != 0
-}
+func (p process) handles(s unix.Signal) bool { return p.signalSet("SigCgt")&(1<<(s-1)) != 0 }
 
 // awaits reports whether p has been sent a signal that it has yet to take.
 func (p process) awaits(s unix.Signal) bool { return p.signalSet("ShdPnd")&(1<<(s-1)) != 0 }

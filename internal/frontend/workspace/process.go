@@ -32,6 +32,7 @@ const (
 	// These variables tell a process its role. The command sees none of them.
 	envIsolated = "COPPICE_RUN_ISOLATED" // Its value is a descriptor of the machine's table of mounts.
 	envAnswers  = "COPPICE_RUN_ANSWERS"  // Its value is a descriptor of the asker's output.
+	envGroups   = "COPPICE_RUN_GROUPS"   // It lists the user's groups, which a user namespace does not show.
 	envAskFor   = "COPPICE_RUN_ASK_FOR"
 	envLaunchIn = "COPPICE_RUN_LAUNCH_IN"
 )
@@ -74,6 +75,10 @@ func Isolate(askFor time.Duration) error {
 	}
 	attributes := &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
 	if !mayMount() {
+		groups, _ := os.Getgroups() // Without them, no copy gets its source's group.
+		if err := os.Setenv(envGroups, strings.Trim(fmt.Sprint(groups), "[]")); err != nil {
+			return err
+		}
 		uid, gid := os.Geteuid(), os.Getegid()
 		attributes.Cloneflags |= syscall.CLONE_NEWUSER
 		attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: uid, HostID: uid, Size: 1}}
@@ -87,6 +92,16 @@ func Isolate(askFor time.Duration) error {
 		return fmt.Errorf("a task needs root, or user namespaces, and this machine allows neither: %w", err)
 	}
 	return err
+}
+
+func usersGroups() []int {
+	groups := []int{os.Getegid()}
+	for text := range strings.FieldsSeq(os.Getenv(envGroups)) {
+		if gid, err := strconv.Atoi(text); err == nil {
+			groups = append(groups, gid)
+		}
+	}
+	return groups
 }
 
 func mayMount() bool {
@@ -178,7 +193,7 @@ func become(dir string, args []string) error {
 		unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0),
 		unix.Prctl(unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0),
 		os.Chdir(dir), os.Setenv("PWD", dir),
-		os.Unsetenv(envLaunchIn), os.Unsetenv(envIsolated), os.Unsetenv(envAnswers),
+		os.Unsetenv(envLaunchIn), os.Unsetenv(envIsolated), os.Unsetenv(envAnswers), os.Unsetenv(envGroups),
 	)
 	if err != nil {
 		return err

@@ -123,6 +123,7 @@ func (j job) do() error {
 			waitForTest()
 		}
 	}}
+	config.groups = []int{8, 9}
 	config.stopTime = cmp.Or(j.StopTime, time.Hour)
 	if j.TellOfEnd {
 		os.Setenv("SPOOL", j.Spool)

@@ -9,6 +9,8 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
+	"path"
 	"slices"
 	"sync"
 
@@ -19,8 +21,15 @@ import (
 	"github.com/coppicefs/coppice/client"
 )
 
-// findShut is given entries of the task's version, by their paths in its directory. It returns who may now use those
-// that have been shut to somebody, by id. An entry that has gone is stood for by what has its path.
+// search finds out what has become of entries of the task's version. Its paths are those in the task's directory.
+type search struct {
+	*task
+	has     map[string]*api.Entry                 // This is what the newest version has at those paths.
+	trashed func() (map[string]*api.Entry, error) // These have been removed since, by their paths in the tree.
+}
+
+// findShut is given entries of the task's version, by path. It returns who may now use those that have been shut to
+// somebody, by id.
 func (t *task) findShut(ctx context.Context, now *api.Ref, seen map[string]*api.Entry) (map[string]access, error) {
 	has, err := t.lookUp(ctx, now, slices.Collect(maps.Keys(seen)))
 	if err != nil {
@@ -30,28 +39,93 @@ func (t *task) findShut(ctx context.Context, now *api.Ref, seen map[string]*api.
 	var mu sync.Mutex
 	searches, ctx := errgroup.WithContext(ctx)
 	searches.SetLimit(64)
+	s := search{t, has, sync.OnceValues(func() (map[string]*api.Entry, error) { return t.removedSince(ctx) })}
 	for path, saw := range seen {
 		searches.Go(func() error {
-			e := has[path]
-			if !sameEntry(saw, e) {
-				ref := &api.Ref{Id: saw.GetId(), Path: api.Beneath(string(t.Path), path), Version: t.Version}
-				_, moved, err := findEntry(ctx, t.conn, ref, "/")
-				if err == nil {
-					e = moved
-				} else if !errors.Is(err, api.Code_STALE) && !errors.Is(err, api.Code_DENIED) && !client.Absent(err) {
-					return err
-				}
-			}
-			was, is := accessOf(saw), accessOf(e)
-			if e.GetKind() == saw.GetKind() && was != is && was.noMoreOpenThan(is) != was.mode {
+			is, err := s.accessNow(ctx, path, saw)
+			if was := accessOf(saw); err == nil && was != is && was.noMoreOpenThan(is) != was.mode {
 				mu.Lock()
 				defer mu.Unlock()
 				shut[string(saw.GetId())] = is
 			}
-			return nil
+			return err
 		})
 	}
 	return shut, searches.Wait()
+}
+
+func (t *task) removedSince(ctx context.Context) (map[string]*api.Entry, error) {
+	removed := map[string]*api.Entry{}
+	for item, err := range t.Client.ListTrash(ctx, client.TrashOptions{Path: string(t.Path), After: api.TrashID(t.Version, math.MaxUint32)}) {
+		if errors.Is(err, api.Code_DENIED) {
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		removed[item.GetPath()] = item.GetEntry()
+	}
+	return removed, nil
+}
+
+// accessNow returns who may use an entry now. One that has gone is stood for by what has its name, or else by the trash.
+func (s search) accessNow(ctx context.Context, at string, saw *api.Entry) (access, error) {
+	if sameEntry(saw, s.has[at]) {
+		return accessOf(s.has[at]), nil
+	}
+	ref, e, err := s.follow(ctx, at, saw, "/")
+	if err != nil {
+		return access{}, err
+	}
+	if e != nil {
+		return s.shieldedAt(ctx, ref, accessOf(e))
+	}
+	if s.has[at].GetKind() == saw.GetKind() {
+		return accessOf(s.has[at]), nil
+	}
+	dir := path.Dir(at)
+	parents, err := s.saw(ctx, []string{dir})
+	if err != nil {
+		return access{}, err
+	}
+	ref, e, err = s.follow(ctx, dir, parents[dir], "/"+path.Base(at))
+	if err != nil {
+		return access{}, err
+	}
+	if e.GetKind() == saw.GetKind() {
+		return s.shieldedAt(ctx, ref, accessOf(e))
+	}
+	trashed, err := s.trashed()
+	if last := trashed[api.Beneath(string(s.Path), at)]; last.GetKind() == saw.GetKind() {
+		saw = last
+	}
+	return accessOf(saw), err
+}
+
+// follow looks a path up from where an entry of the task's version is now. It returns nil if there is nothing to be seen.
+func (s search) follow(ctx context.Context, at string, saw *api.Entry, beneath string) (*api.Ref, *api.Entry, error) {
+	if len(saw.GetId()) != api.IDSize {
+		return nil, nil, nil
+	}
+	ref, e, err := findEntry(ctx, s.conn, &api.Ref{Id: saw.GetId(), Path: api.Beneath(string(s.Path), at), Version: s.Version}, beneath)
+	switch api.CodeOf(err) {
+	case api.Code_STALE, api.Code_DENIED, api.Code_NOT_FOUND, api.Code_NOT_DIRECTORY:
+		return nil, nil, nil
+	}
+	return ref, e, err
+}
+
+// shieldedAt returns a without the rights of those who cannot reach a place, though they can reach the task's directory.
+func (s search) shieldedAt(ctx context.Context, ref *api.Ref, a access) (access, error) {
+	var dirs []string
+	for dir := path.Dir(ref.GetPath()); !api.Within(s.root().GetPath(), dir); dir = path.Dir(dir) {
+		dirs = append(dirs, dir)
+	}
+	found, err := s.lookUp(ctx, &api.Ref{Path: "/", Version: ref.GetVersion()}, dirs)
+	for _, dir := range found {
+		a.mode = a.shieldedBy(accessOf(dir))
+	}
+	return a, err
 }
 
 // narrowCopies takes from each node the rights that another client has taken from the entry which it stems from.
@@ -85,6 +159,11 @@ func (t *task) narrowCopies(ctx context.Context, top *node, now *api.Ref) error 
 	for n := range top.all {
 		if theirs, found := shut[string(n.stem().GetId())]; found {
 			n.limits = append(n.limits, theirs)
+		}
+		for _, child := range n.children { // An editor's new file has only the name of the old one.
+			if theirs, found := shut[string(gone.namesake(n, child).GetId())]; found {
+				child.limits = append(child.limits, theirs)
+			}
 		}
 		// In root's task, nothing says which file it is that was both edited and moved.
 		if _, copiedUp := n.xattrs[t.overlayXattr("origin")]; copiedUp && n.is(unix.S_IFREG) && n.stem() == nil {

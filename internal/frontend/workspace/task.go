@@ -33,6 +33,7 @@ type Config struct {
 
 	// Only tests set these.
 	maxOps       int
+	groups       []int
 	stopTime     time.Duration
 	afterCommand func()
 	beforeCommit func()
@@ -97,6 +98,7 @@ func Run(starting context.Context, config Config, command Command) (Result, erro
 	w, err := newWork(config.Spool, record{
 		Tree: c.Tree(), Name: rand.Uint64() | 1, ID: root.GetId(), Path: []byte(command.Path), Version: root.Version,
 		Command: command.Args, State: Running, Unprivileged: inUserNamespace(), UnsyncedIn: bootID(), Began: fileClock(),
+		Groups: append(usersGroups(), config.groups...),
 	})
 	if err != nil {
 		return Result{}, err
@@ -141,6 +143,7 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	t.held.start(v)
+	processes.writers.layer = t.upper()
 	helpers.Go(func() { t.tend(ctx) })
 	helpers.Go(func() { t.uploads.follow(ctx, t.work) })
 	helpers.Go(func() { t.noteClosedFiles(ctx, processes, v) })
@@ -156,7 +159,7 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 		defer time.AfterFunc(lastWords, cancel).Stop()
 	}
 	err := processes.await(ctx, v, t.Logger)
-	for _, path := range append(processes.judgeHelpers(t.work), processes.writers.cutPaths(t.work, failure != nil)...) {
+	for _, path := range append(processes.judgeHelpers(t.work), processes.writers.cutPaths(failure != nil)...) {
 		t.Logger.Warn("a killed process had this file open, so it is unfinished until 'coppice finish' accepts it", "path", path)
 		t.CutLogs = append(t.CutLogs, []byte(path))
 	}

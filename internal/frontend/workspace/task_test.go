@@ -151,6 +151,16 @@ func TestALargeTaskLeavesWhatItHasNotTouched(t *testing.T) {
 	}
 }
 
+func TestALargeTaskDoesNotPartAFileFromItsLock(t *testing.T) {
+	r := newRig(t)
+	r.put("/run/d/f", "1")
+	r.ok(r.cluster.Client().NewLock(client.Fcntl).Acquire(t.Context(), "/run/d/f", client.LockOptions{Length: 1}))
+	r.start(bulk+"true", job{MaxOps: ways["swapped"]}).exits(0)
+	r.start("mv d e; rm -r bulk; "+bulk+"true", job{MaxOps: ways["swapped"]}).exits(5, "locked")
+	r.has("/run", "d/f=1")
+	r.isTidy()
+}
+
 func TestADraftCannotBringBackAnID(t *testing.T) {
 	r := newRig(t)
 	r.put("/run/f", "1")

@@ -31,9 +31,8 @@ const (
 
 // heldFile was open for writing when a directory above it was listed.
 type heldFile struct {
-	file  *os.File
-	dir   string
-	owner string // This is that directory's mount.OwnerXattr, which a copy of it has too.
+	file, parent *os.File
+	owners       map[string]string // This has the mount.OwnerXattr of each such directory, which a copy of it has too.
 }
 
 // heldFiles has those of one command.
@@ -70,43 +69,51 @@ func (t *task) listing(at string, pid uint32) {
 	}
 	if lister, _ := readProcess(fmt.Sprint(pid)); lister.name == "rm" { // Then no copy that there may be is a move.
 		for path, held := range h.files {
-			if api.Within(path, dir) && held.stays(t.work) {
+			if api.Within(path, dir) && held.stays() {
 				h.release(path)
 			}
 		}
 		return
 	}
 	defer func(began time.Time) { h.spent += time.Since(began) }(time.Now())
-	open := h.releaseClosed(t.work)
+	open := h.releaseClosed()
 	for path := range open {
-		if _, held := h.files[path]; held || len(h.files) == maxHeld || !api.Within(path, dir) {
+		if !api.Within(path, dir) {
 			continue
 		}
-		if file, err := openRegular(t.upper() + path); err == nil {
-			h.files[path] = heldFile{file, dir, owner}
+		if _, held := h.files[path]; !held && len(h.files) < maxHeld {
+			h.hold(t.upper(), path)
+		}
+		if held, found := h.files[path]; found {
+			held.owners[dir] = owner
 		}
 	}
 }
 
-// openRegular does not open a FIFO, whose writer would take that for a reader.
-func openRegular(path string) (*os.File, error) {
-	if info, err := os.Lstat(path); err != nil || !info.Mode().IsRegular() {
-		return nil, errors.Join(err, fs.ErrInvalid)
+// hold does not open a FIFO, whose writer would take that for a reader.
+func (h *heldFiles) hold(layer, path string) {
+	if info, err := os.Lstat(layer + path); err != nil || !info.Mode().IsRegular() {
+		return
 	}
-	return os.OpenFile(path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	file, err := os.OpenFile(layer+path, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	parent, parentErr := os.OpenFile(filepath.Dir(layer+path), unix.O_PATH, 0)
+	h.files[path] = heldFile{file, parent, map[string]string{}}
+	if err != nil || parentErr != nil {
+		h.release(path)
+	}
 }
 
 // tidy lets the disk have the room of held files that have been closed and removed.
-func (h *heldFiles) tidy(w *work) {
+func (h *heldFiles) tidy() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.view != nil && len(h.files) > 0 {
-		h.releaseClosed(w)
+		h.releaseClosed()
 	}
 }
 
 // releaseClosed lets go of the files that have been closed while their directories stayed. It returns the open paths.
-func (h *heldFiles) releaseClosed(w *work) map[string]bool {
+func (h *heldFiles) releaseClosed() map[string]bool {
 	open := map[string]bool{}
 	members, self := h.census.descendants()
 	for _, p := range members {
@@ -115,7 +122,7 @@ func (h *heldFiles) releaseClosed(w *work) map[string]bool {
 		}
 	}
 	for path, held := range h.files {
-		if !open[path] && held.stays(w) {
+		if !open[path] && held.stays() {
 			h.release(path)
 		}
 	}
@@ -124,12 +131,14 @@ func (h *heldFiles) releaseClosed(w *work) map[string]bool {
 
 func (h *heldFiles) release(path string) {
 	_ = h.files[path].file.Close()
+	_ = h.files[path].parent.Close()
 	delete(h.files, path)
 }
 
-func (f heldFile) stays(w *work) bool {
-	owner, _ := getXattr(w.upper()+f.dir, mount.OwnerXattr)
-	return owner == f.owner
+// stays reports whether the file's directory has not been removed.
+func (f heldFile) stays() bool {
+	var s unix.Stat_t
+	return unix.Fstat(int(f.parent.Fd()), &s) == nil && s.Nlink > 0
 }
 
 // checkMoves fails if a file was written after mv had copied it. Its copy is then cut, and the work keeps its bytes.
@@ -140,12 +149,19 @@ func (t *task) checkMoves() (failure error) {
 	h.view = nil
 	copies := sync.OnceValue(t.directoriesByOwner)
 	for path, held := range h.files {
-		if !held.stays(t.work) {
-			for _, dir := range copies()[held.owner] {
-				failure = errors.Join(failure, t.checkCopy(held.file, dir+path[len(held.dir):]))
+		checked := map[string]bool{}
+		for dir, owner := range held.owners {
+			if held.stays() {
+				break
+			}
+			for _, copied := range copies()[owner] {
+				checked[copied+path[len(dir):]] = true
 			}
 		}
-		_ = held.file.Close()
+		for copied := range checked {
+			failure = errors.Join(failure, t.checkCopy(held.file, copied))
+		}
+		h.release(path)
 	}
 	return failure
 }

@@ -6,9 +6,10 @@ package workspace
 // runs, the supervisor keeps noting what each process has open, and judges a death by that.
 
 import (
+	"io/fs"
 	"maps"
 	"os"
-	"regexp"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,9 +25,6 @@ const (
 	maxCut     = 1 << 16
 	noHandle   = -1
 )
-
-// logPath matches the paths that are taken for those of logs.
-var logPath = regexp.MustCompile(`(?i)[^a-z]log(s|file)?([^a-z]|$)`)
 
 // writerState says who may heed the end of a writer.
 type writerState int
@@ -46,7 +44,6 @@ type writer struct {
 	// inherited has the descriptors of those that its parent has been seen to have too.
 	inherited map[int]string
 	filter    bool   // It reads from a pipe of the command's.
-	worker    bool   // It, or a descendant, has been seen writing more than a log.
 	oomKills  string // This was the machine's count of those at that look.
 	handle    int    // This is a pidfd, or noHandle.
 }
@@ -69,9 +66,22 @@ type writers struct {
 	handles int
 	ended   bool // The command has.
 
-	lost   bool            // A worker has met SIGKILL, and no parent has heeded that.
-	cut    map[string]bool // Others whose kills no parent has heeded had these paths open. With true, it is a helper's log.
-	heeded map[string]bool // Writers had these open, whose kills were the command's to report.
+	lost   bool // A writer has met SIGKILL by itself, and no parent has heeded that.
+	layer  string
+	cut    map[content]bool // Others whose kills no parent has heeded have left these.
+	heeded map[content]bool // Writers have left these, whose kills were the command's to report.
+}
+
+// content stands for a file of the layer under any name, until it is written again.
+type content struct {
+	inode       uint64
+	size, mtime int64
+}
+
+func contentAt(path string) (content, error) {
+	var s unix.Stat_t
+	err := unix.Lstat(path, &s)
+	return content{s.Ino, s.Size, s.Mtim.Nano()}, err
 }
 
 func oomKills() string {
@@ -107,8 +117,7 @@ func (ws *writers) look(members []process, self process, v *view) bool {
 		ws.hold(w, p.pid)
 		w.update(p, self, open, kills)
 		if p.parent != self.pid {
-			parent := writerOf(p.parent)
-			parent.worker = parent.worker || w.worker
+			writerOf(p.parent)
 		}
 	}
 	for _, p := range members {
@@ -153,10 +162,6 @@ func (w *writer) update(p, self process, open map[int]string, oomKills string) {
 	}
 	w.open, w.oomKills = open, oomKills
 	w.filter = strings.HasPrefix(input, "pipe:") && input != self.link("fd/0")
-	for fd, path := range open {
-		isLog := fd <= unix.Stderr && path == open[unix.Stderr] || logPath.MatchString(path)
-		w.worker = w.worker || w.filter || !isLog
-	}
 }
 
 // hold makes it possible to ask how a writer has ended, though its parent has waited for it.
@@ -184,18 +189,20 @@ func (ws *writers) release(w *writer) {
 		s = unix.SIGKILL
 	}
 	violent := s == unix.SIGKILL || slices.Contains(crashSignals, s)
-	if violent || slices.Contains(stopSignals, s) && w.worker {
-		ws.note(ws.heeded, w.paths(violent), false)
+	if violent || slices.Contains(stopSignals, s) {
+		ws.note(ws.heeded, w.paths(violent))
 	}
 }
 
-func (ws *writers) note(in map[string]bool, paths []string, isLog bool) {
+func (ws *writers) note(in map[content]bool, paths []string) {
 	if len(in)+len(paths) > maxCut {
 		ws.lost = true
 		return
 	}
 	for _, path := range paths {
-		in[path] = in[path] || isLog
+		if left, err := contentAt(ws.layer + path); err == nil {
+			in[left] = true
+		}
 	}
 }
 
@@ -214,12 +221,12 @@ func (ws *writers) reaped(pid int, status syscall.WaitStatus, atEnd bool) {
 	alone := w.state == unreaped || w.state == orphaned && !atEnd
 	switch s := signalOf(status); {
 	case s == unix.SIGTERM && w.filter && alone:
-		ws.note(ws.cut, w.paths(false), false)
+		ws.note(ws.cut, w.paths(false))
 	case s != unix.SIGKILL:
-	case alone && w.worker, w.oomKills != oomKills():
+	case alone, w.oomKills != oomKills():
 		ws.lost = true
 	default:
-		ws.note(ws.cut, w.paths(alone), alone)
+		ws.note(ws.cut, w.paths(false))
 	}
 }
 
@@ -233,20 +240,19 @@ func (ws *writers) end() {
 	}
 }
 
-// cutPaths returns those of the files that killed writers had open, once all are reaped.
-// A helper's log that has gone may have become an output, so that the helper was a worker after all.
-func (ws *writers) cutPaths(w *work, failed bool) (paths []string) {
-	cut := map[string]bool{}
+// cutPaths returns those of the files that are as killed writers have left them, once all are reaped.
+func (ws *writers) cutPaths(failed bool) (paths []string) {
 	if failed { // A command such as make tells of a kill by a plain failure.
-		maps.Copy(cut, ws.heeded)
+		maps.Copy(ws.cut, ws.heeded)
 	}
-	maps.Copy(cut, ws.cut)
-	for path, isLog := range cut {
-		if _, err := os.Lstat(w.upper() + path); err == nil {
-			paths = append(paths, path)
-		} else if isLog {
-			ws.lost = true
+	if len(ws.cut) == 0 {
+		return nil
+	}
+	_ = filepath.WalkDir(ws.layer, func(path string, entry fs.DirEntry, _ error) error {
+		if left, err := contentAt(path); err == nil && ws.cut[left] && entry.Type().IsRegular() {
+			paths = append(paths, path[len(ws.layer):])
 		}
-	}
+		return nil
+	})
 	return paths
 }
