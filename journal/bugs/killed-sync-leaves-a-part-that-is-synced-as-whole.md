@@ -6,8 +6,10 @@
 
 **Cause.** Such names were taken for the user's.
 
-**Fix.** `sync` and `put -r` pass over them. `sync --get` removes those that nobody is known to be writing.
+**Fix.** `sync` and `put -r` pass over them. Only `sync --get --delete` removes them.
+
+**What lost.** At first every `sync --get` removed those that nobody had open. That failed other fetches into the same directory, between their close and their rename.
 
 **Test.** `TestThePartThatAKilledFetchLeftIsNotCopied`, in `internal/frontend/mirror/clustertest`.
 
-**Cost.** On a network file system, which does not tell of writers, a `sync --get` can fail another that runs into the same directory.
+**Cost.** Without `--delete`, such files keep their room on the local disk.

@@ -12,7 +12,6 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -137,17 +136,6 @@ func (g Getter) save(f *client.File, like client.Info, root *os.Root, name strin
 func isPart(name string) bool {
 	letters, found := strings.CutPrefix(name, partPrefix)
 	return found && len(letters) == partLetters && strings.Trim(letters, "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567") == ""
-}
-
-// removePart leaves one that another fetch is known to be writing.
-func removePart(local string) {
-	if file, err := os.OpenFile(local, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0); err == nil {
-		defer file.Close()
-		if hasWriter(file) {
-			return
-		}
-	}
-	_ = os.Remove(local) // If it stays, it is still never copied.
 }
 
 // replace has a file made under another name, and then puts it in place.

@@ -139,9 +139,6 @@ func (s *syncing) destination(name string) string {
 func (s *syncing) eachOfTheSource(ctx context.Context, visit func(pair, *modes) error) error {
 	byDepth := []shields{{}} // This has the shields for each depth, down to the last entry.
 	return s.eachVerified(ctx, func(p pair) error {
-		if p.isPart() && !s.up && !s.DryRun {
-			removePart(s.destination(p.name))
-		}
 		if !s.inSource(p) || p.isPart() {
 			return ctx.Err()
 		}
@@ -177,11 +174,12 @@ func (s *syncing) eachOfTheSource(ctx context.Context, visit func(pair, *modes) 
 // deleteExtras first finds all that is to go, so a refusal changes nothing. A directory goes as one item.
 func (s *syncing) deleteExtras(ctx context.Context) error {
 	var extras []string
-	related := false
+	related, onlyParts := false, true
 	err := compare(ctx, s.View, s.local, s.tree, s.top, func(p pair) error {
 		related = related || p.onBothSides() && !p.tree.IsDir() && !p.local.IsDir()
 		goesAnyway := len(extras) > 0 && api.Within(p.name, extras[len(extras)-1])
-		if (!s.inSource(p) || p.clashes()) && !goesAnyway && !p.isPart() {
+		if (!s.inSource(p) || p.clashes()) && !goesAnyway {
+			onlyParts = onlyParts && p.isPart()
 			extras = append(extras, p.name)
 		}
 		return ctx.Err()
@@ -189,7 +187,7 @@ func (s *syncing) deleteExtras(ctx context.Context) error {
 	if err != nil || len(extras) == 0 {
 		return err
 	}
-	if !related && !s.Force {
+	if !related && !onlyParts && !s.Force {
 		return ErrUnrelated
 	}
 	if s.up && !s.Force {

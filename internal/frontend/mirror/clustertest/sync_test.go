@@ -131,7 +131,11 @@ func TestThePartThatAKilledFetchLeftIsNotCopied(t *testing.T) {
 		t.Errorf("the tree has %d files: %v", root.GetFiles(), err)
 	}
 	ok(t, syncer.Get(ctx, "/a", local))
+	_, err := os.Stat(part) // Another fetch may be about to rename it.
+	ok(t, err)
+	syncer.Delete = true
+	ok(t, syncer.Get(ctx, "/a", local))
 	if _, err := os.Stat(part); err == nil {
-		t.Error("the next fetch has left it")
+		t.Error("a fetch that deletes has left it")
 	}
 }
