@@ -19,6 +19,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -180,6 +181,7 @@ var (
 	errOutrun  = errors.New("another committer swung the root")
 	errNewRule = errors.New("the tree has another rule for when a write is answered")
 	errNoStore = errors.New("the store does not serve this committer")
+	errNoStart = errors.New("this committer cannot take over")
 )
 
 // Confirmed returns a confirmed head that is no older than any answer so far.
@@ -248,6 +250,9 @@ func (c *Committer) lead(ctx context.Context) error {
 		end(errDeposed)
 	}()
 	t, err := c.takeOver(ctx)
+	if refusal, ok := errors.AsType[*api.Error](err); ok && !refusal.GetCode().Transient() {
+		err = fmt.Errorf("%w: %w", errNoStart, err)
+	}
 	if err != nil {
 		end(err)
 		return context.Cause(ctx)
@@ -306,6 +311,12 @@ func (c *Committer) takeOver(ctx context.Context) (*sequencer, error) {
 	}
 	if head.Head != root.Head {
 		return nil, errOutrun
+	}
+	if head.PrecedesPlaceholders() {
+		head, err = c.cfg.Log.Mend(ctx, head)
+		if err != nil {
+			return nil, errors.Join(context.Cause(ctx), err)
+		}
 	}
 	replyCache, err := c.cfg.Log.ReplyCache(ctx, head, commitlog.ReplyLimits{Age: c.cfg.Memory, Bytes: c.cfg.MaxReplyBytes})
 	if err != nil {

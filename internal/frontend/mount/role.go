@@ -39,14 +39,17 @@ func (f *fileSystem) noteEmptying(h *handle) {
 
 // noteResize follows a truncation through h, or by name if that is nil.
 // Like the rest of the notes, it runs under the file's mu.
-func (f *fileSystem) noteResize(h *handle, file *openFile, size uint64) {
+func (f *fileSystem) noteResize(h *handle, file *openFile, size uint64) (undo func()) {
 	if h == nil || h.file != file {
 		h = &handle{file: file}
 	}
+	var before role
+	f.table.locked(func() { before = h.role })
 	if size == 0 {
 		f.noteEmptying(h)
 	}
 	f.noteChange(h)
+	return func() { f.table.locked(func() { h.role = before }) }
 }
 
 // noteWrite comes before a write at an offset.
@@ -91,11 +94,10 @@ func (f *fileSystem) noteRead(ctx context.Context, in *fuse.ReadIn, length int) 
 }
 
 // noteLock follows a lock through h, which has brought a file its newest bytes.
+// If some are another's, the next change through h is made in place. Other handles have not seen them.
 func (f *fileSystem) noteLock(h *handle, file *openFile) {
-	var r role
-	f.table.locked(func() { r = h.role })
-	if h.file == file && (r.Rewrites || (r.Changed && file.bytes.HasMovedOn())) {
-		file.bytes.EditInPlace()
+	if h.file == file && file.bytes.ShowsOthers() {
+		f.table.locked(func() { h.role.Rewrites, h.role.Changed = false, h.role.Changed && !file.bytes.HasMovedOn() })
 	}
 }
 
@@ -118,6 +120,16 @@ func (f *fileSystem) staysBehind(file *openFile, h *handle, s sight) (stays bool
 		}
 	})
 	return stays
+}
+
+// hasLocker reports whether a lock has been asked for through any handle on a file.
+func (f *fileSystem) hasLocker(file *openFile) (has bool) {
+	f.table.locked(func() {
+		for n := range file.nodes {
+			has = has || n.has(func(h *handle) bool { return h.locker })
+		}
+	})
+	return has
 }
 
 // isLocked reports whether a program on this mount has a lock on a file, or is asking for one.

@@ -35,6 +35,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/byteset"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/sdk/read"
 	"github.com/coppicefs/coppice/internal/sdk/transfer"
@@ -88,6 +89,8 @@ type Options struct {
 	Saved  func(Saved) // If it is set, it is told of every save.
 	// Opened, if it is set, returns api.Save.opened for a save with some metadata.
 	Opened func(*api.Metadata) *api.Opened
+	// Locks, if it is set, returns the fields of api.Sent that have these names.
+	Locks func() (locked, underLock bool)
 }
 
 // Handle changes a file in place. It is not safe for concurrent use.
@@ -323,6 +326,7 @@ func (h *Handle) moveOn(c change) error {
 	if c == appending && h.OnlyAppended() {
 		h.partial = h.partial || h.appended.end() > 0
 		h.appended.truncate(0)
+		h.sent = nil
 	} else if err := h.fixAppends(); err != nil {
 		return err
 	}
@@ -352,6 +356,7 @@ func (h *Handle) fixAppends() error {
 		}
 	}
 	h.least = h.Size()
+	h.sent.noteFixed(start, h.appended.end())
 	h.appended.truncate(0)
 	return nil
 }
@@ -433,8 +438,12 @@ func (h *Handle) CopyRange(ctx context.Context, offset int64, from *api.FileRang
 // copyPart shares a range in one save. A detached file has no base that could take it, and so gets the bytes.
 func (h *Handle) copyPart(ctx context.Context, offset int64, from *api.FileRange) error {
 	if !h.detached {
+		edits, err := h.files.Reader.Share(ctx, from, uint64(offset))
+		if err != nil {
+			return err
+		}
 		save := h.ownSave()
-		save.copying = &api.Edit{Offset: uint64(offset), Content: &api.Edit_File{File: from}}
+		save.copying = &copying{edits, uint64(offset), from.GetLength()}
 		if _, err := h.send(ctx, save); err != nil || !h.detached {
 			return err
 		}
@@ -581,8 +590,15 @@ func (h *Handle) openUnchanged(ctx context.Context, expiry error) (*read.File, e
 	if err != nil {
 		return nil, expiry
 	}
+	stats, err := h.files.Conn.Stat(ctx, &api.Stat{Base: h.ref(), Paths: []string{"/"}, AsIs: true})
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
 	was, is := h.base.Entry, file.Entry()
-	if is.GetBorn() != was.GetBorn() || is.GetGeneration() != was.GetGeneration() || is.GetSize() < was.GetSize() {
+	changed := byteset.Between(was.GetChanged(), was.GetChanged()+1)
+	undone := len(changed.Within(stats.GetUndone())) > 0 // A recovery gives generations out again.
+	if undone || is.GetBorn() != was.GetBorn() || is.GetGeneration() != was.GetGeneration() || is.GetSize() < was.GetSize() {
 		file.Close()
 		return nil, expiry
 	}

@@ -130,7 +130,7 @@ type request struct {
 	SaveOptions
 	to      *Destination // It is nil for the handle's own file.
 	dir     *api.Ref     // The path of to starts from this.
-	copying *api.Edit    // CopyRange adds this.
+	copying *copying     // CopyRange adds this.
 	ticket  *conn.Ticket // A save that may make its file has one, since a repeat by path may not find that again.
 	earlier *request     // This one stays in doubt unless the save succeeds.
 	name    uint64       // The writer has this name in the file that the save is made to.
@@ -374,9 +374,9 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	if err != nil {
 		return patch, nil, err
 	}
-	patch.Edits, save.Sent = edits.edits, h.describeSent(edits)
+	patch.Edits, save.Sent = edits.edits, h.describeSent(edits, r.Metadata)
 	if r.copying != nil {
-		patch.Edits = append(patch.Edits, r.copying)
+		patch.Edits = append(patch.Edits, r.copying.edits...)
 	}
 	// The entry must remember the number for as long as a save with edits may come again.
 	mayComeAgain := len(patch.Edits) > 0 || w.doubted
@@ -606,6 +606,9 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		if len(patch.Edits) > 0 {
 			h.writer.editedIn = s.Version
 		}
+		if patch.Empties() && !patch.WritesBytes() {
+			h.rivals = false // Its record now says whether it has any.
+		}
 		if !h.OnlyAppended() {
 			h.editedBorn = s.Entry.GetBorn()
 		}
@@ -627,7 +630,7 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		}
 		h.detached = h.detached || len(patch.Edits) > 0
 		if len(patch.Edits) > len(patch.Save.GetSent().GetEdits()) {
-			h.sent = &sent{Number: patch.Save.Number, Appended: h.appended.end(), Cut: uncut}
+			h.noteSent(patch)
 		}
 	}
 	w := &h.writer
