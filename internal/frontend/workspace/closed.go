@@ -99,6 +99,11 @@ func (t *task) noteClosedFiles(ctx context.Context, f *family, v *view) {
 	}
 	defer file.Close()
 	var c census
+	// Most writers start with the command, so the first looks at them come sooner.
+	for pause := noteEvery / 32; pause < noteEvery && retry.Sleep(ctx, pause); pause *= 2 {
+		members, self := c.descendants()
+		f.writers.look(members, self, v)
+	}
 	var note []byte
 	for pause := noteEvery; retry.Sleep(ctx, pause); {
 		if !f.disturbed.Load() {

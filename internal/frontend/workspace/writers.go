@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,8 +38,8 @@ const (
 
 // writer is a process that has been seen with a file of the task open for writing, or with a descendant that had.
 type writer struct {
-	state   writerState
-	exiting bool
+	state  writerState
+	diedBy time.Time // A look has found it exiting then.
 	// open has the paths of those files in the task's directory by descriptor, as of the last look that found it alive.
 	open map[int]string
 	// inherited has the descriptors of those that its parent has been seen to have too.
@@ -150,10 +151,11 @@ func openInView(p, self process, v *view) map[int]string {
 
 func (w *writer) update(p, self process, open map[int]string, oomKills string) {
 	input := p.link("fd/0")
-	if w.exiting {
+	if p.exiting && w.diedBy.IsZero() {
+		w.diedBy = time.Now()
+	} else if p.exiting && time.Since(w.diedBy) >= noteEvery {
 		w.state = unreaped
 	}
-	w.exiting = p.exiting
 	if again, found := readProcess(strconv.Itoa(p.pid)); !found || again.isDying() { // Its files may be closed already.
 		return
 	}
