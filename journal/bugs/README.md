@@ -198,6 +198,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A save that took longer than its client's timeout was never made](a-slow-save-is-never-made.md)
 - [A mount grew by 3 KiB for each file that it created](created-files-were-never-pruned.md)
 - [A mount that had waited long for a lock kept it from the next waiter](a-long-waiter-kept-its-lock-from-the-next.md)
 - [With --cache, a removed file that was being saved failed an open at its path](a-busy-removed-file-failed-an-open-at-its-path.md)

@@ -5,9 +5,12 @@ package mount
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -751,4 +754,27 @@ func TestAKeptSaveThatIsSentToItsRestoredLogAppendsNothingTwice(t *testing.T) {
 		return err == nil
 	})
 	r.holds("/log", "one two")
+}
+
+// A server takes a new write for the end of the one before, and drops its work on that.
+func TestTheRepeatsOfASaveInDoubtAreOneWrite(t *testing.T) {
+	r := newRig(t)
+	var deaf atomic.Bool
+	var identities sync.Map
+	m := r.tappedMount(&deaf, func(w *api.Write) {
+		if len(w.GetOps()) > 0 && len(w.GetOps()[0].GetPatch().GetEdits()) > 0 {
+			identities.Store(fmt.Sprint(w.GetClient(), w.GetSequence()), true)
+		}
+	})
+	file := r.open(m.at("f"), os.O_CREATE, "result")
+	deaf.Store(true)
+	for range 3 {
+		r.fails(file.Sync(), syscall.ETIMEDOUT)
+	}
+	deaf.Store(false)
+	r.ok(file.Close())
+	r.holds("/f", "result")
+	if all := maps.Collect(identities.Range); len(all) != 2 {
+		t.Errorf("the save and its repeats were the writes %v", all)
+	}
 }

@@ -132,6 +132,7 @@ type request struct {
 	dir     *api.Ref     // The path of to starts from this.
 	copying *copying     // CopyRange adds this.
 	ticket  *conn.Ticket // A save that may make its file has one, since a repeat by path may not find that again.
+	repeats *conn.Ticket // The repeats of any other save in doubt share this: see identity.
 	earlier *request     // This one stays in doubt unless the save succeeds.
 	name    uint64       // The writer has this name in the file that the save is made to.
 	first   bool         // It is to make the handle's own file.
@@ -241,8 +242,21 @@ func (h *Handle) SaveTo(ctx context.Context, to *Destination, o SaveOptions) (Sa
 	return h.send(ctx, r)
 }
 
+// identity returns the ticket of a save's write, or nil. A repeat that was a new write would end the one before, on which
+// a server may still be working. So a save that takes longer than the client's timeout would never be made.
+// A repeat that may differ from the last cannot take its outcome.
+func (h *Handle) identity(r request) *conn.Ticket {
+	if r.ticket != nil || r.careful || h.rivals {
+		return r.ticket
+	}
+	return r.repeats
+}
+
 // sendDoubt sends the save in doubt again.
 func (h *Handle) sendDoubt(ctx context.Context, careful bool) (Saved, error) {
+	if h.options.Settle && (h.doubt.repeats == nil || h.doubt.repeats.Forgotten()) {
+		h.doubt.repeats = new(conn.Ticket)
+	}
 	r := *h.doubt
 	r.careful = careful && !h.OnlyAppended()
 	saved, err := h.sendAgain(ctx, r)
@@ -399,7 +413,7 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	}
 	onlyFinishes := save.Settle && r.Stage == api.Save_FINISHED && !h.dirty && len(patch.Edits) == len(edits.old) &&
 		(r.Metadata == nil || h.sent != nil)
-	write := conn.Request{Ops: ops, Describe: true, Ticket: r.ticket, Queued: r.Queued, Unfenced: onlyFinishes}
+	write := conn.Request{Ops: ops, Describe: true, Ticket: h.identity(r), Queued: r.Queued, Unfenced: onlyFinishes}
 	outcome, err := h.files.Conn.Do(ctx, write)
 	if outcome.GetPatched().GetResult() != api.Save_OVERTAKEN || r.Stage != api.Save_FINISHED {
 		return patch, outcome, err
