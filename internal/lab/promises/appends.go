@@ -135,6 +135,11 @@ func (w *appends) verify(ctx context.Context, c *client.Client, path string) {
 	if w.outcome(err, call, "reading "+path) != done {
 		return
 	}
+	w.judge(path, data, missing)
+}
+
+// judge holds a file's data to the records that were acknowledged before it was read. It empties missing as it goes.
+func (w *appends) judge(path string, data []byte, missing map[string]string) {
 	seen := map[string]bool{}
 	for offset := 0; offset < len(data); {
 		id := leadingBlob(data[offset:])

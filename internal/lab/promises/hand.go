@@ -233,6 +233,12 @@ func perform(q syscallRequest, a *syscallReply) error {
 		return err
 	case "chmod":
 		return unix.Chmod(q.Path, uint32(q.Flags))
+	case "fchmod":
+		return unix.Fchmod(q.FD, uint32(q.Flags))
+	case "reopen":
+		return count(unix.Open(fmt.Sprint("/proc/self/fd/", q.FD), q.Flags, 0))
+	case "become":
+		return firstOf(syscall.Setgroups(nil), syscall.Setgid(q.Flags), syscall.Setuid(q.Flags))
 	case "rmdir":
 		return unix.Rmdir(q.Path)
 	}

@@ -134,6 +134,7 @@ type job struct {
 	started, closing, ended time.Duration
 	code                    int
 	said                    string
+	life                    int64 // This is the life of the mount in which the job began.
 	mountDied               bool
 	missed                  time.Duration // By then the open of tee had failed with ENOENT; 0 if it did not.
 	rivalCall, rivalReturn  time.Duration
@@ -250,7 +251,8 @@ func (j *job) play(rng *rand.Rand) {
 	j.whole = blob(j.id)
 	script := fmt.Sprintf(`set -eo pipefail; emit() { "$SELF" emit -blob %s -pieces $N -pause %v -linger ${LINGER:-%v} -sync=${SYNC:-false} -backwards=${BACKWARDS:-false} "$@"; }; %s`, j.id, j.pause, j.linger, j.way.script)
 	cmd := command(j.ctx, []string{"SELF=" + self, "OUT=" + j.m.dir + j.out, fmt.Sprint("N=", j.pieces)}, "bash", "-c", script)
-	lines, life, what := bufio.NewScanner(must(cmd.StderrPipe())), j.m.life.Load(), "the job "+j.root
+	j.life = j.m.life.Load()
+	lines, what := bufio.NewScanner(must(cmd.StderrPipe())), "the job "+j.root
 	j.pending.Store(&what, nil)
 	defer j.pending.Delete(&what)
 	j.started = j.now()
@@ -286,7 +288,7 @@ func (j *job) play(rng *rand.Rand) {
 		}
 	}
 	_ = cmd.Wait()
-	j.ended, j.code, j.mountDied = j.now(), cmd.ProcessState.ExitCode(), j.m.diedSince(life)
+	j.ended, j.code, j.mountDied = j.now(), cmd.ProcessState.ExitCode(), j.m.diedSince(j.life)
 	stopReading()
 	others.Wait()
 	j.operations.Add(int64(j.pieces) + 2)
@@ -452,6 +454,10 @@ func (j *job) judge(rng *rand.Rand) {
 		restored = j.restore(c)
 	}
 	files, err := j.gather(c)
+	if err == nil && spooled && len(j.m.kept(j.root)) == 0 { // A record that has gone excuses nothing.
+		spooled = false
+		files, err = j.gather(c)
+	}
 	if j.now()-j.started >= j.options.trash-2*time.Second || classify(err) == nothing && j.troubled(j.started) {
 		j.count("jobs that outlasted the trash")
 		return
@@ -517,6 +523,9 @@ func (j *job) judge(rng *rand.Rand) {
 		j.count("jobs whose unchecked close failed")
 	case files[name].unfinished && away:
 		j.count("jobs whose mount could not be asked")
+		if !strings.HasPrefix(name, "trashed-") {
+			j.fork(rng, func(*rand.Rand) { j.awaitFinish(c, j.root+"/"+name) })
+		}
 	case files[name].unfinished && !strings.HasPrefix(name, "trashed-"):
 		broken("P38 a whole output stays unfinished", "Left are%s", left)
 	case restored && name != "run/out" && !timedOut:
@@ -535,6 +544,26 @@ func (j *job) judge(rng *rand.Rand) {
 	if right { // its chunks become garbage
 		_, _ = c.RemoveAll(j.ctx, j.root, client.Guarded{Force: true})
 	}
+}
+
+// awaitFinish is for an output that was unfinished while its mount was out of reach.
+// Unless that mount dies, the file must be whole once the faults are over.
+func (j *job) awaitFinish(c *client.Client, path string) {
+	within(2*time.Minute, func() bool {
+		sleep(1)
+		call := j.now()
+		info, err := c.Stat(j.ctx, path)
+		switch {
+		case err == nil && !info.Unfinished:
+			j.count("jobs that were finished when their mount was back")
+		case j.m.diedSince(j.life):
+		case err != nil || j.troubled(call):
+			return false
+		default:
+			j.violation("P38 a whole output stays unfinished", "Its mount is back. The job %v", j)
+		}
+		return true
+	})
 }
 
 // gaveUp reports whether the job itself closed a short output, after a write had failed.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -30,6 +31,7 @@ var mistakes = []scenario{
 	{"formats", options{idle: true, store: "calm"}, formats},
 	{"references", options{idle: true, store: "calm", history: 2 * time.Second, trash: 2 * time.Second}, references},
 	{"mount-rights", options{idle: true, store: "calm"}, mountRights},
+	{"private-successors", options{idle: true, store: "calm"}, privateSuccessors},
 	{"split-appends", options{idle: true, store: "calm"}, splitAppends},
 	{"replaced-appenders", options{idle: true, store: "calm", history: time.Hour, trash: time.Hour}, replacedAppenders},
 	{"moved-writers", options{idle: true, store: "calm", history: time.Hour, trash: time.Hour}, movedWriters},
@@ -120,6 +122,18 @@ func thinLink(r *run) {
 		r.say("status: %s", r.advice())
 		from = r.now()
 		r.say("once they have given up, it serves: %v, after %.0fs", r.serves(2*time.Minute), (r.now() - from).Seconds())
+	}
+	// The bound allows for two copies, so it would be twice too loose for a committer that sent one.
+	sleep(12) // The store may hide an object for 10 s.
+	ofEpoch := func(key string) bool { return strings.HasSuffix(key, "-record") }
+	single := slices.DeleteFunc(r.store.keys("tree/log/"), ofEpoch)
+	if !within(time.Minute, func() bool {
+		twins := r.store.twins("tree/log/")
+		paired := func(key string) bool { return slices.Contains(twins, strings.TrimSuffix(key, "-spare")) }
+		single = slices.DeleteFunc(single, paired)
+		return len(single) == 0
+	}) {
+		r.violation("P73 a thin link leaves commits with one copy", "%s", brief(fmt.Sprint(single)))
 	}
 }
 

@@ -181,8 +181,11 @@ func (w *quiet) round(c *client.Client, rng *rand.Rand, hands []*hand, changer *
 	}
 	for _, l := range all {
 		old, fresh := l.saw == before[l.probe], l.saw == after[l.probe]
-		right := old || fresh || early(l) || l.saw == removedWhileOpen && (kind == aClone || kind == aRemovalAbove)
+		right := old || fresh || early(l)
 		switch {
+		case l.saw == removedWhileOpen:
+			removed := kind == aRemovalAbove || kind == aClone && l.path == "/env/lib"
+			right = removed && call <= l.ret && l.call <= seen
 		case l.ret < call:
 			right = old
 		case err != nil:

@@ -3,9 +3,12 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"unsafe"
@@ -19,7 +22,7 @@ import (
 const skew = 100
 
 // splitAppends holds up the longest appends at their last page, while another mount appends to the same file.
-// Each must arrive whole.
+// Each must arrive whole. One of 1 MiB, which Linux sends in two requests, may be cut there and nowhere else.
 func splitAppends(r *run) {
 	r.found()
 	c := r.dial()
@@ -29,10 +32,10 @@ func splitAppends(r *run) {
 	h, w := r.newHand(long), &appends{run: r, acked: map[string]map[string]string{}}
 
 	// round has a fault append one record to a new file, and checks the file.
-	round := func(name string, fault func(f *descriptor, id string) error) {
+	round := func(name string, size int, fault func(f *descriptor, id string) error) {
 		r.note("FAULT %s", name)
 		r.count("faults")
-		path, id := "/splits/"+name, newBlob(r.rng, wholeAppend)
+		path, id := "/splits/"+name, newBlob(r.rng, size)
 		must(c.Put(r.ctx, path, nil, client.PutOptions{Parents: true}))
 		f := must(h.open(path, syscall.O_WRONLY|syscall.O_APPEND))
 		var rivals sync.WaitGroup
@@ -44,7 +47,12 @@ func splitAppends(r *run) {
 		if !r.unexpected(err, "appending to "+path) {
 			w.ack(path, long.name(), id)
 		}
-		w.verify(r.ctx, c, path)
+		data, _, err := c.WithUnfinished().ReadFile(r.ctx, path)
+		check(err)
+		if size > wholeAppend {
+			data = rejoin(data, blob(id))
+		}
+		w.judge(path, data, maps.Clone(w.acked[path]))
 	}
 	// held appends from a buffer whose last page comes from the source, which is paused until meanwhile resumes it.
 	held := func(meanwhile func()) func(*descriptor, string) error {
@@ -60,10 +68,11 @@ func splitAppends(r *run) {
 		}
 	}
 	check(h.call("chdir", "/", ""))
-	round("slow-page-3s", held(func() { sleep(3); source.resume() }))
-	round("slow-page-8s", held(func() { sleep(8); source.resume() }))
+	round("too-long", 1<<20, held(func() { sleep(3); source.resume() }))
+	round("slow-page-3s", wholeAppend, held(func() { sleep(3); source.resume() }))
+	round("slow-page-8s", wholeAppend, held(func() { sleep(8); source.resume() }))
 	for i := range 6 {
-		round(fmt.Sprint("paused-between-", i), held(func() {
+		round(fmt.Sprint("paused-between-", i), wholeAppend, held(func() {
 			sleep(0.3)
 			long.pause()
 			source.resume()
@@ -71,6 +80,16 @@ func splitAppends(r *run) {
 			long.resume()
 		}))
 	}
+}
+
+// rejoin moves the last skew bytes of a record back behind its others, if they are later in a file's data.
+func rejoin(data, record []byte) []byte {
+	before, rest, hasHead := bytes.Cut(data, record[:len(record)-skew])
+	between, after, hasTail := bytes.Cut(rest, record[len(record)-skew:])
+	if !hasHead || !hasTail {
+		return data
+	}
+	return slices.Concat(before, record, between, after)
 }
 
 func keepAppending(w *appends, h *hand, rng *rand.Rand, path string, over chan struct{}) {

@@ -33,6 +33,7 @@ type task struct {
 	c             *client.Client
 	root, local   string // The task's directory is root/a, until it is moved to root/b.
 	before, after tree
+	moved         uint64 // This is the version of that move, or 0.
 	published     bool
 }
 
@@ -114,13 +115,16 @@ func (t *task) play(rng *rand.Rand) {
 	}
 	work, _ := filepath.Glob(t.local + "/spool/task-*")
 	if (killed || code == 7 || code == 8) && t.reached("ended") && len(work) == 1 {
-		began, call := call, t.now()
+		call := t.now()
 		again := []string{"run", "--spool", t.local + "/spool", "--publish", work[0]}
 		_, err := t.coppice(rng, nil, again...)
+		if conflicts(err) && must(t.judge(t.ctx, t.c.View, false)) {
+			t.violation("P94 a task's exit code is wrong", "%s is published, but --publish gave %v", t.root, err)
+		}
 		// A move is followed only while it is in the history. After that the new place must be named.
 		// A task whose commit may have landed then says so, in place of a conflict.
 		lost := conflicts(err) || doubt && classify(err) == unknown && strings.Contains(err.Error(), "an earlier attempt may")
-		if lost && strings.HasPrefix(fate, "is moved") && t.now()-began > t.history {
+		if lost && strings.Contains(err.Error(), "before the history starts") && t.moveHasExpired() {
 			t.count("tasks whose move had left the history")
 			_, err = t.coppice(rng, nil, append(again, "--force", t.root+"/b")...)
 		}
@@ -141,6 +145,11 @@ func (t *task) play(rng *rand.Rand) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.ended = append(t.ended, t)
+}
+
+// moveHasExpired reports whether the directory was moved, and the last version before that has left the history.
+func (t *task) moveHasExpired() bool {
+	return t.moved > 0 && errors.Is(second(t.c.At(t.moved-1).Stat(t.ctx, t.root)), client.ErrExpired)
 }
 
 func conflicts(err error) bool {
@@ -168,7 +177,7 @@ func (t *task) perform(rng *rand.Rand, output int, fate string) (code int, compl
 	within(time.Hour, func() bool { return running.Err() != nil || t.reached(step) })
 	sleep(0.15 * rng.Float64())
 	if strings.HasPrefix(fate, "is moved") {
-		must(t.c.Move(t.ctx, t.root+"/a", t.root+"/b", client.MoveOptions{}))
+		t.moved = must(t.c.Move(t.ctx, t.root+"/a", t.root+"/b", client.MoveOptions{}))
 	}
 	if strings.HasSuffix(fate, "killed") {
 		_ = cmd.Process.Kill()

@@ -17,6 +17,15 @@ const (
 	changeWaits = 30 * time.Second // A change that has been sent heeds no signal for so long.
 )
 
+// nudge is the signal that a call gets while it waits.
+type nudge string
+
+const (
+	noSignal nudge = "alone"
+	harmless nudge = "harmless" // A lookup must not heed it.
+	ending   nudge = "ending"   // It must end the call. For a lookup, that takes a request to stop.
+)
+
 // waits makes calls during outages, on a mount that has no --timeout. Each must wait and succeed,
 // unless it gets a signal. Then it must end in time, and say truly what it did.
 func waits(r *run) {
@@ -38,11 +47,13 @@ func waits(r *run) {
 	for round, outage := range outages {
 		var calls []*waitingCall
 		for _, op := range []string{"stat", "open", "rename", "link", "unlink", "fsync", "close"} {
-			for _, signalled := range []bool{false, true} {
-				w := &waitingCall{hand: r.newHand(m), signalled: signalled}
-				w.prepare(op, fmt.Sprint("/waits/", round, "-", op, "-", signalled))
+			for _, signal := range []nudge{noSignal, harmless, ending} {
+				w := &waitingCall{hand: r.newHand(m), signal: signal}
+				w.prepare(op, fmt.Sprintf("/waits/%d-%s-%s", round, op, signal))
 				w.inLookup = op == "stat" || (round > 0 && !w.saves()) // Servers need no store for a lookup.
-				calls = append(calls, w)
+				if signal != harmless || w.inLookup {
+					calls = append(calls, w)
+				}
 			}
 		}
 		var running sync.WaitGroup
@@ -60,13 +71,14 @@ func waits(r *run) {
 // waitingCall is one system call, in a directory of its own. That has the file old, and the call may make the file new.
 type waitingCall struct {
 	*hand
-	dir       string
-	request   syscallRequest
-	signalled bool
-	inLookup  bool   // It is the lookup of its path that waits.
-	want      []byte // These are the bytes of new, once the call has taken effect.
-	err       error
-	took      time.Duration
+	dir      string
+	request  syscallRequest
+	signal   nudge
+	inLookup bool   // It is the lookup of its path that waits.
+	want     []byte // These are the bytes of new, once the call has taken effect.
+	reply    syscallReply
+	err      error
+	took     time.Duration
 }
 
 func (w *waitingCall) prepare(op, dir string) {
@@ -90,14 +102,11 @@ func (w *waitingCall) make() {
 	if w.saves() {
 		w.unexpected(second(w.do(syscallRequest{Op: "write", Path: q.Path, FD: q.FD, Data: w.want})), "writing "+q.Path)
 	}
-	if w.signalled {
-		q.SignalAfter = signalComes
-	}
-	if w.inLookup { // Only a request to stop may end a lookup, so the others get a harmless signal.
-		q.SignalAfter, q.Stop = signalComes, w.signalled
+	if w.signal != noSignal {
+		q.SignalAfter, q.Stop = signalComes, w.inLookup && w.signal == ending
 	}
 	call := w.now()
-	_, w.err = w.do(q)
+	w.reply, w.err = w.do(q)
 	w.took = w.now() - call
 }
 
@@ -108,15 +117,19 @@ func (w *waitingCall) judge() {
 	if reads {
 		bound = signalComes + signalBound
 	}
-	if w.signalled && w.took > bound {
+	if w.signal == ending && w.took > bound {
 		w.violation("P52 a signal does not end a call", "%s", what)
 	}
 	switch {
+	case w.err == nil && reads:
+		if w.reply.N != int64(len(w.want)) {
+			w.violation("P44 a lookup that has waited is wrong", "%s, with a size of %d", what, w.reply.N)
+		}
 	case w.err == nil:
-		if _, whole := w.effect(); !reads && !whole {
+		if _, whole := w.effect(); !whole {
 			w.violation("P43 a call that succeeded has not happened", "%s", what)
 		}
-	case !w.signalled:
+	case w.signal != ending:
 		w.violation("P50 a mount does not wait through an outage", "%s", what)
 	case w.err == syscall.EINTR && !w.saves():
 		if some, _ := w.effect(); some {
