@@ -455,6 +455,7 @@ func (j *job) judge(rng *rand.Rand) {
 	}
 	files, err := j.gather(c)
 	if err == nil && spooled && len(j.m.kept(j.root)) == 0 { // A record that has gone excuses nothing.
+		j.count("jobs whose kept save went while they were judged")
 		spooled = false
 		files, err = j.gather(c)
 	}

@@ -20,7 +20,7 @@ import (
 // reports a hole if acknowledged data is lost without a warning, or service does not return.
 var mistakes = []scenario{
 	{"wrong-bucket", options{idle: true, store: "calm"}, wrongBucket},
-	{"thin-link", options{idle: true}, thinLink},
+	{"thin-link", options{idle: true, history: time.Hour}, thinLink},
 	{"full-bucket", options{idle: true, store: "calm", history: 2 * time.Second, trash: 2 * time.Second, flags: []string{"--bucket-reserve=8MiB"}}, fullBucket},
 	{"recover-alive", options{idle: true, store: "calm", history: 2 * time.Second}, recoverAlive},
 	{"recover-lag", options{idle: true, store: "calm"}, recoverLag},
