@@ -131,6 +131,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [against-juicefs.md](against-juicefs.md): two mounts side by side, rate by rate; the older comparison of libraries
 - [take-over.md](take-over.md): replacing a mount's process under running jobs, and keeping jobs out of the bare directory
 - [workspaces.md](workspaces.md): `coppice run`, which works on the local disk and publishes in one commit
+- [stopped-helpers.md](stopped-helpers.md): why a task cannot tell the helpers that it stops from workers that are killed
 - [forcing-a-task.md](forcing-a-task.md): how kept work wins its conflicts, and undoes nothing else
 - [write-handle.md](write-handle.md): a save in doubt is sent again; kept saves; how the SDK was cut into layers
 - [store-deadline.md](store-deadline.md): transfers outlast an outage, and only those who wait have a deadline
@@ -146,6 +147,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [torture.md](torture.md), [simulation.md](simulation.md), [separate-machines.md](separate-machines.md): faults, and how the answers are checked
 - [independent-check.md](independent-check.md): the promises, checked by someone who wrote none of the code
 - [last-reading-of-the-engine.md](last-reading-of-the-engine.md): a fresh reading of collection, backups, commits and servers, with its false alarms
+- [leads-about-servers.md](leads-about-servers.md): what each of the testers' leads about servers and stores gave
 - [reading-the-last-fixes.md](reading-the-last-fixes.md): a reading of the fixes that followed, and S3 and the command line beside open files
 - [mutations.md](mutations.md): checks and syncs taken out one at a time, and the test that notices each
 - [breaking-the-fixes.md](breaking-the-fixes.md): an attempt on the defaults, the copies and the counts, and a review of their tests

@@ -29,6 +29,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`find | xargs -n 1 rm -r` took an arrival](rm-of-each-listed-directory-swallows-an-arrival.md)
 - [`rsync --delete` took an arrival in silence](rsync-delete-swallows-an-arrival-in-silence.md)
 - [A queue's consumer was refused every job after its first](queue-consumer-is-refused-after-a-glob-above.md)
+- [A job was refused a result that it had read](a-job-is-refused-the-result-that-it-has-read.md)
+- [A consumer that pruned its queue, or took one job at a time, was refused](a-queues-consumer-is-still-refused.md)
+- [A rename within a directory that had arrived dropped the guard](a-rename-within-an-arrival-drops-its-guard.md)
+- [A loop that had a child list for it swallowed an arrival](a-loop-that-lists-by-a-child-swallows-an-arrival.md)
+- [A second listing of the top ended a loop's guard](a-second-look-at-the-top-ends-a-deletes-guard.md)
+- [Two programs held the flock of a directory that had been moved](directory-lock-held-twice-after-move.md)
 - [rclone's own retry swallowed an arrival](rclone-delete-swallows-an-arrival.md)
 - [Other loops swallowed an arrival](rm-loop-swallows-an-arrival-by-other-routes.md)
 - [A loop over the output of ls swallowed an arrival](rm-of-each-listed-directory-swallows-an-arrival.md)
@@ -45,6 +51,21 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [`dd` and `rsync` made a whole file of a part](dd-makes-a-whole-file-of-a-part.md)
+- [A removed log dropped appends after a truncation](removed-log-drops-appends-after-a-truncate.md)
+- [A lock's holder followed a restore without its lock](restored-file-has-two-lock-holders.md)
+- [An idle writer brought a private file's bytes to its old path](idle-writer-copies-a-private-file-to-its-old-path.md)
+- [A writer that followed a restore undid a later chmod](restored-writer-undoes-a-later-chmod.md)
+- [A busy writer did not follow a restore](busy-writer-does-not-follow-a-restore.md)
+- [A resave to a restored log appended twice](resave-to-a-restored-log-appends-twice.md)
+- [A restored log lost its writer when it was emptied](restored-log-that-is-emptied-loses-its-writer.md)
+- [Writers that emptied a removed file had no home](removed-file-rewritten-in-place-has-no-home.md)
+- [A writer that never emptied a file counted as a rival](a-writer-that-never-emptied-a-file-was-a-rival.md)
+- [A mix of two rivals was whole in the trash](a-mix-of-rivals-was-whole-in-the-trash.md)
+- [Another rewriter's lock mixed two rewrites](a-neighbours-lock-mixed-two-rewrites.md)
+- [A save that was applied unheard left a live writer](an-applied-save-left-a-live-writer.md)
+- [A writer read other bytes in place of undone ones](a-writer-read-other-bytes-after-a-recovery.md)
+- [A refused truncation left its descriptor a rewriter](a-refused-truncation-made-a-rewriter.md)
 - [The kernel's pages turned off the check of an imported file](peek-turns-off-the-check-of-an-import.md)
 - [A file that was removed under two writers came back without one's bytes](removed-under-two-writers-loses-a-write.md)
 - [A file that was restored while it was open stayed unfinished](restored-while-open-stays-unfinished.md)
@@ -261,6 +282,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A request for something else was carried out as a plain put or delete](s3-took-another-request-for-a-plain-put.md)
 - [A delete by prefix took a run that had been swapped in](s3-delete-swallows-a-file-moved-in-meanwhile.md)
 - [An S3 client could not delete a new prefix that it had just listed](s3-cannot-delete-a-new-prefix-that-it-has-just-listed.md)
+- [The reader of a copied range was sent bytes from beside it](reader-fetches-another-files-bytes.md)
 - [Through S3, the clean-up of a second prefix was refused](s3-clean-up-of-a-second-prefix-is-refused.md)
 - [An abort in a bucket's clone ended the original's upload](s3-abort-in-a-clone-spoils-the-upload.md)
 
@@ -355,6 +377,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [`init --beside` locked up a place of backups](init-beside-locks-up-a-place-of-backups.md)
 - [`backup` ignored AWS_REGION](backup-ignores-the-sdks-region.md)
 - [A wrong clock stopped `backup` and `recover`](clock-skew-stops-backup-and-recover.md)
 - [A follower never backed up again after `relocate`, and never exited](follower-never-backs-up-after-relocate.md)
@@ -381,6 +404,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An append in the commit of a rewrite was overwritten without a trace](append-behind-a-rewrite-was-overwritten.md)
 - [Compaction copied damage that repeated, and deleted the sound pack](compaction-copied-damage-that-repeated.md)
 - [Expiry took the parts of a running upload](expiry-takes-parts-of-a-running-s3-upload.md)
+- [Cleared rules counted against the limit on rules](cleared-rules-count-against-the-limit.md)
+- [Expiry stopped at a damaged directory](expiry-stops-at-a-damaged-old-directory.md)
 - [Expiry took a project's paused upload](expiry-takes-a-projects-paused-upload.md)
 - [A changed or cleared rule expired files at once](changed-rule-expires-at-once.md)
 
@@ -417,6 +442,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A copy stayed damaged after `recover`](copy-stays-damaged-after-recover.md)
 - [A frozen server could publish after `recover`](a-frozen-server-published-after-recover.md)
 - [A repair could spoil a pack, and could not find a block that compaction had moved](a-repair-goes-by-object.md)
 - [A repair overwrote a pack that the store was only hiding](a-repair-overwrites-a-hidden-pack.md)
@@ -448,6 +474,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [One lost directory stopped all writes](one-lost-directory-stops-all-writes.md)
 - [`discard` hung in a full bucket](discard-hangs-in-a-full-bucket.md)
 - [Under `replicated`, `relocate` was refused for good](relocate-is-refused-for-good-under-replicated.md)
 - [A lost directory with an unfinished file could not be discarded, and stopped `stat /`](a-lost-directory-with-an-unfinished-file-could-not-be-discarded.md)
@@ -501,6 +528,20 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
+- [`get` wrote through a link that it had made](fsspec-get-writes-through-a-link-that-it-made.md)
+- [fsspec's cache followed a link onto the local disk](fsspec-cache-follows-a-link-onto-the-local-disk.md)
+- [A lagging read hangs without a quorum](lagging-read-hangs-without-quorum.md) (open)
+- [A kept save went into a trial restore](a-kept-save-goes-into-a-trial-restore.md)
+- [A lock's holder could not repeat a commit](a-lock-holder-cannot-repeat-a-commit.md)
+- [A revoked token got the notice of a waiting poll](a-revoked-token-got-a-polls-notice.md)
+- [An open directory of `View.FS` took no pin](an-open-directory-took-no-pin.md)
+- [A lagging read hung without a quorum](lagging-read-hangs-without-quorum.md)
+- [Seven faults of the console](seven-faults-of-the-console.md)
+- [A Python file made its moved private directory again](python-write-remakes-a-moved-private-directory.md)
+- [UTF-16 text lacked its byte order mark](python-utf-16-file-lacks-its-bom.md)
+- [`put` stored a linked directory as empty](fsspec-put-empties-a-linked-directory.md)
+- [A `put` of a `pathlib` directory dropped files](fsspec-put-of-a-pathlib-directory-drops-files.md)
+- [A block that raised saved a part, through fsspec's wrappers](fsspec-opened-text-block-saves-a-part.md)
 - [A repeated `Commit` was a new transaction](a-repeated-commit-was-a-new-transaction.md)
 - [`log` lost a file that one transaction moved twice](log-loses-a-file-that-one-transaction-moves-twice.md)
 - [A slow stream was committed after its lock was released](a-slow-stream-commits-after-its-lock-is-released.md)
@@ -613,6 +654,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A refused `--force` took the checks from the next `--publish`](refused-force-disarms-the-next-publish.md)
 - [A task was published twice after its directory was replaced](task-is-published-twice-after-a-large-task.md)
 - [A large task replaced files that it never touched](large-task-takes-a-file-that-is-open.md)
+- [A task took a restore's mount for one of its own tree](a-task-takes-a-restores-mount-for-its-own-tree.md)
+- [A large task's move left a lock behind](a-large-tasks-move-leaves-a-lock-behind.md)
 - [The stage of an abandoned task was never collected](stage-of-an-abandoned-task-is-never-collected.md)
 - [A task whose mark was pushed out was published twice](forgotten-task-is-published-twice.md)
 - [A user's task lost what it wrote after moving a directory](users-task-loses-output-after-moving-its-directory.md)
@@ -670,6 +713,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [An edit that was synced back made a 0644 file private](sync-back-makes-a-world-readable-file-private.md)
 - [`sync` made an edited file private, or the caller's](an-edit-that-is-synced-back-keeps-its-owners.md)
+- [`sync` opened a private file that was moved over a fetched one](sync-opens-a-private-file-moved-over-a-fetched-one.md)
 - [A copy over a file showed its bytes to that file's group and owner](a-copy-over-a-file-opens-it-to-that-files-group.md)
 - [`sync` showed a lab an edit that was shut to it](sync-shows-the-lab-an-edit-that-was-shut-to-it.md)
 - [The part that a killed fetch left was synced as a whole file](killed-sync-leaves-a-part-that-is-synced-as-whole.md)
@@ -704,15 +748,16 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A user's task opened an edited file to its own group](users-task-opens-an-edited-file-to-its-own-group.md)
 - [A user's task gave its copy away if the source was removed](users-task-gives-its-copy-away-if-the-source-is-removed.md)
 - [A worker that was terminated long after the command passed for a stopped helper](worker-terminated-after-the-command-is-published.md)
+- [Three kinds of kill let a part pass for whole](unseen-kills-publish-a-part.md)
 - [A killed writer's part passed for whole if its parent never waited](killed-process-substitution-is-published-whole.md)
 - [A user's task opened a moved and edited file to its own group](users-task-opens-a-moved-and-edited-file-to-its-own-group.md)
+- [A user's copy went to a group that is not hers](users-copy-goes-to-a-group-that-is-not-hers.md)
 - [A copy in a user's task was opened to the user's primary group](users-copy-gets-the-primary-group.md)
 - [A task failed for a stopped helper that had a log](task-fails-for-a-stopped-helper-that-has-a-log.md)
-- [A stopped helper left the job's own output unfinished](stopped-helper-leaves-the-jobs-own-output-unfinished.md)
-- [A task failed for a helper that it had killed, and other kills went unseen](task-fails-for-a-child-that-it-killed-long-before.md)
 
 **Waits, refusals and cost**
 
+- [A rolling restart failed `fsck` and `gc`](a-rolling-restart-fails-fsck-and-gc.md)
 - [A hung mount kept every task on the machine from ending](a-hung-mount-held-every-task.md)
 - [A cancelled import could begin one more commit](a-cancelled-import-begins-a-commit.md)
 - [`watch` ended in an outage of over 30 s](a-watch-ended-in-an-outage.md)
@@ -738,6 +783,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A past time shows a later write](a-past-time-shows-a-later-write.md)
 - [An import used versions that it might not read](import-uses-versions-that-it-may-not-read.md)
 - [Files that had just been imported looked years old to `find`](imported-files-look-years-old-to-find.md)
 - [An import from SeaweedFS brought back deleted objects](import-brings-back-a-deleted-object.md)
@@ -748,6 +794,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A write that was answered as forgotten was applied by the next committer](forgotten-write-was-applied-by-the-next-committer.md)
 - [`status` says that all is well when only a follower answers](status-misses-that-no-member-answers.md)
 - [A restore took a directory's quota away](restore-drops-the-quota.md)
+- [find went by the mtime after an upgrade](find-goes-by-mtime-after-upgrade.md)
+- [A command that was refused halfway said that nothing had happened](import-over-quota-says-nothing-happened.md)
+- [A POSIX time zone was taken for UTC](posix-time-zone-is-taken-for-utc.md)
+- [A restore to a version left a file in the directory that it went with](restore-from-misplaces-what-went-with-an-old-directory.md)
+- [An older client shortened the trash without consent](older-client-shortens-the-trash-unasked.md)
+- [A rename over an empty directory dropped its quota](rename-over-an-empty-directory-drops-its-quota.md)
+- [A restore brought back a quota that had been cleared](restore-brings-back-a-cleared-quota.md)
 
 **Access**
 

@@ -30,6 +30,7 @@ var (
 	NamedTrees = Table[*NamedTree]{"v"} // Ascending, of a version that was named
 	NewNames   = Table[*NewName]{"o"}   // Ascending, of a named version that has yet to get a row in NamedTrees
 
+	Waiting  = Table[*api.Ref]{"P"} // ChangeKey of a version and a serial number; the directory has placeholders
 	Homes    = Table[*Home]{"m"}    // HomeKey
 	Restores = Table[*Restore]{"z"} // RestoreKey
 

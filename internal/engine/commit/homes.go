@@ -6,24 +6,21 @@ package commit
 import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/trash"
 )
 
-// homeKey returns the key of the content that a save is made to.
-func (tx transaction) homeKey(index int) string {
-	step := &tx.plan.Steps[index]
-	return catalog.HomeKey(namespace.ID(step.At.Base.GetId()), step.Op.GetPatch().GetSave().GetBorn())
-}
+func (h *FoundHome) key() string { return catalog.HomeKey(namespace.ID(h.GetId()), h.GetBorn()) }
 
 // checkHome fails as errNeedsStart if another save or a restore has come since a server found the home of a save.
-func (tx transaction) checkHome(index int, save *api.Save, found *FoundHome) error {
+func (tx transaction) checkHome(found *FoundHome) error {
 	rows := tx.draft.Catalog()
-	row, err := catalog.Homes.Get(rows, tx.homeKey(index))
+	row, err := catalog.Homes.Get(rows, found.key())
 	if err != nil {
 		return err
 	}
-	restore, _, err := rows.RestoreOf(found.GetTrashedIn(), found.GetTrashedAt(), save.GetBorn())
+	restore, _, err := rows.RestoreOf(found.GetTrashedIn(), found.GetTrashedAt(), found.GetBorn())
 	if err != nil {
 		return err
 	}
@@ -33,10 +30,86 @@ func (tx transaction) checkHome(index int, save *api.Save, found *FoundHome) err
 	return nil
 }
 
+// saveAtHome is saveToTrash for a start that is a home.
+func (tx transaction) saveAtHome(index int, op *api.Patch, s start, place trashPlace) (*api.Patched, error) {
+	copied, err := tx.copyRanges(index, op)
+	if err != nil {
+		return nil, err
+	}
+	effect, err := tx.tree.SaveAtHome(op, place.Displaced, copied, claims.Liveness(tx.draft.Catalog()))
+	if err != nil || effect.Type == 0 {
+		return &api.Patched{Result: api.Save_DISPLACED}, err
+	}
+	patched := &api.Patched{Result: api.Save_DISPLACED, Size: effect.Displaced.Size, TrashId: tx.nextTrashID()}
+	return patched, tx.recordHome(s, place, effect)
+}
+
+// supersede puts the home of a save in the place of an earlier state, which has been restored.
+func (tx transaction) supersede(index int, op *api.Patch, changed uint64) (*api.Patched, error) {
+	restored, err := tx.tree.Identify(op.GetPath())
+	if err != nil && !namespace.Absent(err) {
+		return nil, err
+	}
+	if err != nil || restored.ID != namespace.ID(tx.plan.Steps[index].At.Base.GetId()) || restored.Changed != changed {
+		return nil, errNeedsStart
+	}
+	s, err := tx.takeSaveStart(index, op)
+	if err != nil {
+		return nil, err
+	}
+	if s.lost {
+		return tx.saveBeside(index, op)
+	}
+	return tx.win(index, op, s)
+}
+
+// leaveHome tells a home, unless that is nil, that the writer of a save has parted from it.
+func (tx transaction) leaveHome(op *api.Patch, home *ExternalSubtree, place trashPlace) (err error) {
+	if home == nil || home.GetRefusal() != nil {
+		return nil
+	}
+	if err := tx.checkHome(home.GetHome()); err != nil {
+		return err
+	}
+	if err := tx.secure(home, nil); err != nil {
+		return err
+	}
+	place.Start, err = home.decode()
+	if err != nil {
+		return err
+	}
+	if err := place.Start.CheckRivalsKnown(op); err != nil {
+		return err
+	}
+	effect, err := tx.tree.LeaveHome(op.GetSave().GetWriter(), place.Displaced)
+	if err != nil {
+		return err
+	}
+	return tx.recordHome(start{file: place.Start, external: home}, place, effect)
+}
+
+// recordHome records the change that makes the next state of a home.
+func (tx transaction) recordHome(s start, place trashPlace, effect namespace.Effect) error {
+	home := &catalog.Home{Path: place.last, TrashId: tx.nextTrashID(), ItemPath: place.Path}
+	found := s.external.GetHome()
+	former, err := catalog.Homes.Get(tx.draft.Catalog(), found.key())
+	if err != nil {
+		return err
+	}
+	home.LeftIn, home.LeftAt = found.GetTrashedIn(), found.GetTrashedAt()
+	if row := former.Value; row != nil {
+		home.LeftIn, home.LeftAt, home.Earlier = row.GetLeftIn(), row.GetLeftAt(), row.GetEarlier()
+	}
+	if err := tx.recordFrom(s, effect); err != nil {
+		return err
+	}
+	return tx.setHome(found.key(), home)
+}
+
 // setHome records where a save has left its content.
-func (tx transaction) setHome(index int, home *catalog.Home) error {
+func (tx transaction) setHome(key string, home *catalog.Home) error {
 	home.Version = tx.commit.Number
-	rows, err := tx.draft.Catalog().SetHome(tx.homeKey(index), home, tx.draft.TrashFloor())
+	rows, err := tx.draft.Catalog().SetHome(key, home, tx.draft.TrashFloor())
 	if err != nil {
 		return err
 	}
@@ -56,6 +129,16 @@ func (tx transaction) noteRestore(item trash.Item, to string) error {
 	rows, err := tx.draft.Catalog().SetRestore(catalog.RestoreKey(item.ID.Version, item.Path), restore, tx.draft.TrashFloor())
 	if err != nil {
 		return err
+	}
+	if was, saved := item.Entry.SavedID(item.ID.Version); saved && to == item.Path {
+		home, err := catalog.Homes.Get(tx.draft.Catalog(), catalog.HomeKey(was, item.Entry.Born()))
+		if err != nil {
+			return err
+		}
+		if home.Value != nil {
+			home.Value.Earlier = restore
+			rows = append(rows, catalog.Homes.Set(home.Key, home.Value))
+		}
 	}
 	return tx.draft.Set(rows...)
 }

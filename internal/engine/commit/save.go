@@ -65,6 +65,9 @@ func (tx transaction) patchIn(
 
 // save applies a patch that has a Save.
 func (tx transaction) save(index int, op *api.Patch) (*api.Patched, error) {
+	if prepared := externalsOf(tx.GetStarts(), index); len(prepared) > 0 && prepared[0].GetHome().GetSupersedes() != 0 {
+		return tx.supersede(index, op, prepared[0].GetHome().GetSupersedes())
+	}
 	if step := &tx.plan.Steps[index]; outlivesItsFile(step) {
 		id := namespace.ID(step.At.Base.GetId())
 		there, err := tx.tree.Holds(op.GetPath(), id)
@@ -127,7 +130,8 @@ func (tx transaction) partAndWin(index int, op *api.Patch, s start) (*api.Patche
 	if err != nil || !outlivesItsFile(&tx.plan.Steps[index]) {
 		return patched, err
 	}
-	return patched, tx.setHome(index, rest)
+	id := namespace.ID(tx.plan.Steps[index].At.Base.GetId())
+	return patched, tx.setHome(catalog.HomeKey(id, op.GetSave().GetBorn()), rest)
 }
 
 // start is the file that the edits of a save were made to.
@@ -150,7 +154,7 @@ func (tx transaction) takeSaveStart(index int, op *api.Patch) (start, error) {
 		return start{}, errNeedsStart
 	}
 	if found := prepared[0].GetHome(); found != nil {
-		if err := tx.checkHome(index, op.GetSave(), found); err != nil {
+		if err := tx.checkHome(found); err != nil {
 			return start{}, err
 		}
 	}
@@ -268,16 +272,18 @@ func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, erro
 	patched.FromPart = patched.GetFromPart() || lacks
 	patched.Trashed = patched.GetTrashed() || s.file != nil
 	if s.isHome() {
-		return patched, tx.setHome(index, &catalog.Home{Path: op.GetPath()})
+		won := &catalog.Home{Path: op.GetPath(), Id: tx.plan.Steps[index].At.Base.GetId()}
+		return patched, tx.setHome(s.external.GetHome().key(), won)
 	}
 	return patched, nil
 }
 
-// saveToTrash puts the writer's own file in the trash. Other has its id, and the file that has replaced it, if any.
+// saveToTrash makes a save to its home, or else to the writer's own file, and puts that in the trash.
+// Other has the file's id, and the file that has replaced it, if any.
 func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Found) (*api.Patched, error) {
-	patched := &api.Patched{Result: api.Save_DISPLACED}
-	if len(op.GetEdits()) == 0 && op.GetSave().GetStage() == api.Save_WRITING {
-		return patched, nil
+	onlyAnnounces := len(op.GetEdits()) == 0 && op.GetSave().GetStage() == api.Save_WRITING
+	if mayBeRestored := other.Entry == nil && op.GetSave().GetSent() != nil; onlyAnnounces && !mayBeRestored {
+		return &api.Patched{Result: api.Save_DISPLACED}, nil
 	}
 	s, err := tx.takeSaveStart(index, op)
 	if err != nil {
@@ -286,10 +292,50 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	if s.external.GetHomeInTree() && other.Entry == nil {
 		return nil, errNeedsStart
 	}
+	if onlyAnnounces {
+		return &api.Patched{Result: api.Save_DISPLACED}, nil
+	}
+	place := trashPlace{last: s.external.GetLastPath()}
+	if rights := tx.GetRights(); place.last == "" || (rights != nil && !access.MayWrite(rights, place.last)) {
+		place.last = op.GetPath()
+	}
+	place.Displaced = namespace.Displaced{ID: other.ID, Start: s.file, Last: s.external.GetLastMetadata()}
+	if other.Entry != nil {
+		place.Last, place.Replaced = other.Metadata(), true
+	}
+	place.Path, err = tx.pathInTrash(place.last)
+	if err != nil {
+		return nil, err
+	}
+	if s.isHome() {
+		return tx.saveAtHome(index, op, s, place)
+	}
+	// As in the tree, a writer who parts has the newer file only if it has edits.
+	if len(op.GetEdits()) > 0 {
+		if err := tx.leaveHome(op, s.external.GetLeft(), place); err != nil {
+			return nil, err
+		}
+		return tx.saveOwnFile(index, op, s, place)
+	}
+	patched, err := tx.saveOwnFile(index, op, s, place)
+	if err != nil {
+		return nil, err
+	}
+	return patched, tx.leaveHome(op, s.external.GetLeft(), place)
+}
+
+// trashPlace says what item a save is to make.
+type trashPlace struct {
+	namespace.Displaced
+	last string // The tree had the file there last.
+}
+
+// saveOwnFile is saveToTrash for a writer who shares no home.
+func (tx transaction) saveOwnFile(index int, op *api.Patch, s start, place trashPlace) (*api.Patched, error) {
+	patched := &api.Patched{Result: api.Save_DISPLACED, FromPart: s.lost && len(op.GetEdits()) > 0}
 	op = proto.CloneOf(op)
-	patched.FromPart = s.lost && len(op.GetEdits()) > 0
 	op.Save.Partial = op.Save.Partial || s.lost
-	if other.Entry != nil && s.file != nil && !s.isHome() && op.GetSave().GetOutput().GetRivals() {
+	if s.file != nil && op.GetSave().GetOutput().GetRivals() {
 		lacks, err := tx.tree.LacksRivals(op, s.file)
 		if err != nil {
 			return nil, err
@@ -297,34 +343,11 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 		op.Save.Partial = op.Save.Partial || lacks
 		op.Edits = namespace.WithoutRivals(op)
 	}
-	path := s.external.GetLastPath()
-	if rights := tx.GetRights(); path == "" || (rights != nil && !access.MayWrite(rights, path)) {
-		path = op.GetPath()
-	}
-	itemPath, err := tx.pathInTrash(path)
-	if err != nil {
-		return nil, err
-	}
 	copied, err := tx.copyRanges(index, op)
 	if err != nil {
 		return nil, err
 	}
-	own := namespace.Displaced{ID: other.ID, Path: itemPath, Start: s.file, Last: s.external.GetLastMetadata()}
-	if other.Entry != nil {
-		own.Last, own.Replaced = other.Metadata(), true
-	}
-	if s.isHome() {
-		effect, err := tx.tree.SaveAtHome(op, own, copied, claims.Liveness(tx.draft.Catalog()))
-		if err != nil || effect.Type == 0 {
-			return patched, err
-		}
-		patched.Size, patched.TrashId = effect.Displaced.Size, tx.nextTrashID()
-		if err := tx.recordFrom(s, effect); err != nil {
-			return nil, err
-		}
-		return patched, tx.setHome(index, &catalog.Home{Path: path, TrashId: patched.GetTrashId(), ItemPath: itemPath})
-	}
-	effect, err := tx.tree.SaveToTrash(op, own, copied)
+	effect, err := tx.tree.SaveToTrash(op, place.Displaced, copied)
 	if err != nil || effect.Displaced.Size == 0 {
 		return patched, err
 	}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/register"
@@ -129,8 +130,18 @@ func (g *Guard) check(ctx context.Context, v verdict, timeout time.Duration) (ve
 	if err != nil {
 		return v, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, maxTimeout)
+	defer cancel()
 	for _, s := range signs {
-		if evidence := s.against(root); evidence != "" {
+		evidence := s.against(root)
+		if evidence == "" {
+			continue
+		}
+		abandoned, err := s.abandoned(ctx, g.store, root)
+		if err != nil {
+			return v, err
+		}
+		if !abandoned && !planted.On(planted.VoteFromOldDisk) {
 			return verdict{stage: stopped, evidence: evidence}, nil
 		}
 	}

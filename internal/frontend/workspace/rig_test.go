@@ -123,6 +123,7 @@ func (j job) do() error {
 			waitForTest()
 		}
 	}}
+	config.groups = []int{8, 9}
 	config.stopTime = cmp.Or(j.StopTime, time.Hour)
 	if j.TellOfEnd {
 		os.Setenv("SPOOL", j.Spool)
@@ -392,7 +393,7 @@ func (r *rig) collect() {
 func (r *rig) expireHistory() {
 	retain := func(history time.Duration) {
 		r.ok(r.client.Call(r.Context(), func(ctx context.Context, conn grpc.ClientConnInterface) error {
-			_, err := api.NewAdminClient(conn).SetRetention(ctx, &api.Retention{HistoryMs: uint64(history.Milliseconds())})
+			_, err := api.NewAdminClient(conn).SetRetention(ctx, &api.Retention{HistoryMs: uint64(history.Milliseconds()), Shorten: true})
 			return err
 		}))
 	}

@@ -68,6 +68,8 @@ func (h *Handle) describeOutput(r request) *api.Output {
 	switch {
 	case !h.staysInFile(r) || (h.isLog() && !h.options.Settle):
 		return nil
+	case h.empties() && h.sent != nil:
+		return &api.Output{Rivals: h.rivals, Saved: h.sent.Output, Size: h.sent.Output.End()}
 	case h.empties():
 		return &api.Output{Rivals: h.rivals}
 	case h.output == nil:
@@ -80,6 +82,9 @@ func (h *Handle) describeOutput(r request) *api.Output {
 	described.Common, described.Joined = r.common, o.Joined
 	if !h.rivals && len(o.Saved) > 0 {
 		described.Saved = byteset.Between(o.Saved[0], o.Saved.End())
+	}
+	if h.sent != nil {
+		described.Saved, described.Size = h.sent.Output, max(o.Size, h.sent.Output.End())
 	}
 	if o.At.Version != h.base.Version && o.At.Version != 0 {
 		described.At = o.At.fileAt()
@@ -96,9 +101,18 @@ func (h *Handle) unsavedWrites(r request) byteset.Set {
 	return byteset.Of(ranges).With(r.copied())
 }
 
+// copying is the edits by which CopyRange writes a range.
+type copying struct {
+	edits          []*api.Edit
+	offset, length uint64
+}
+
 // copied returns the offsets that CopyRange writes.
-func (r *request) copied() byteset.Set {
-	return byteset.Between(r.copying.GetOffset(), r.copying.GetOffset()+r.copying.GetFile().GetLength())
+func (r *request) copied() (offsets byteset.Set) {
+	if c := r.copying; c != nil {
+		offsets = byteset.Between(c.offset, c.offset+c.length)
+	}
+	return offsets
 }
 
 // outputAfter returns the output once a save has reached the tree. The handle must still have that save's changes.
@@ -259,7 +273,10 @@ func (h *Handle) HasMovedOn() bool {
 // EditInPlace says that the caller works on the file as the handle shows it. If that has bytes of others, the handle
 // has no output of its own any more.
 func (h *Handle) EditInPlace() {
-	if h.output != nil && h.output.Joined {
+	if h.ShowsOthers() {
 		h.setOutput(nil)
 	}
 }
+
+// ShowsOthers reports whether the handle has an output, and may show bytes of others beside it.
+func (h *Handle) ShowsOthers() bool { return h.output != nil && h.output.Joined }

@@ -14,6 +14,7 @@ from contextlib import contextmanager, nullcontext, suppress
 from datetime import datetime
 from glob import has_magic
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import IO, Any, Self
 
 import fsspec
@@ -22,12 +23,12 @@ from fsspec.compression import compr
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import stringify_path
 
-from . import Client, Entry, Transaction, View
+from . import Client, Entry, Transaction, View, _hooks
 from ._bridge import MAX_BODY
 from ._draft import Draft, Origin, Outline, Preview
 from ._errors import not_found
-from ._files import Codec, access, as_text, discard_layers
-from ._pairs import by_directory, expand, is_pattern, listed, outermost, pair_up, takes_all
+from ._files import Codec, access, as_text
+from ._pairs import by_directory, expand, is_beneath, is_pattern, listed, outermost, pair_up, takes_all, unentered_links
 from ._records import local_text
 
 _VERSIONED = re.compile(r"([^/]+)@(?:/(.*))?", re.DOTALL)
@@ -65,6 +66,20 @@ def _put_step(changes: Client | Transaction, local: str, to: str, replace: bool)
         changes._change("mkdir", path=to, local=local, replace=True)
 
 
+def _make_link(target: str, local: Path) -> None:
+    local.parent.mkdir(parents=True, exist_ok=True)
+    with TemporaryDirectory(dir=local.parent) as scratch:
+        os.symlink(target, f"{scratch}/link")
+        os.replace(f"{scratch}/link", local)
+
+
+def _refuse_links(top: str, places: Iterable[str]) -> None:
+    """Fails if a link beneath a local directory leads to a place. Whoever may write in the tree may have aimed it."""
+    for directory in {str(above) for place in places for above in Path(place).parents}:
+        if is_beneath(directory, [top]) and os.path.islink(directory):
+            raise NotADirectoryError(errno.ENOTDIR, "the tree has a directory where this is a link", directory)
+
+
 def _adapt_codecs() -> None:
     """Has each of fsspec's compressors close a file of ours when it is closed itself.
 
@@ -76,17 +91,7 @@ def _adapt_codecs() -> None:
             compr[name] = Codec(codec)
 
 
-_plain_exit = fsspec.core.OpenFile.__exit__
-
-
-def _exit(opened: Any, *raised: object) -> Any:
-    """Ends a `with fsspec.open(...)` block. fsspec closes the file without saying that the block has raised."""
-    if raised and raised[0]:
-        discard_layers(opened.fobjects)
-    return _plain_exit(opened, *raised)
-
-
-fsspec.core.OpenFile.__exit__ = _exit
+_hooks.install()
 
 
 class _Transaction(fsspec.transaction.Transaction):  # type: ignore[misc]
@@ -488,12 +493,17 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             reader = self if len(pairs) == 1 else fs  # Only a read of the newest version waits for an open file.
             if whole and not os.path.lexists(local) and reader.isdir(source):
                 View.download(*reader._locate(source), local)
+            elif posixpath.dirname(source) in sources and (entry := reader.info(source))["islink"]:
+                _make_link(entry["destination"], Path(local))
             else:
                 reader.get_file(source, local)
 
         several = recursive or not isinstance(rpath, str) or has_magic(rpath)
         with self._one_version() if several else nullcontext(self) as fs:
             pairs = pair_up(fs, rpath, disk, lpath, recursive, maxdepth)
+            sources = {source for source, _to in pairs} if recursive else set()
+            if isinstance(lpath, str | os.PathLike):
+                _refuse_links(disk._strip_protocol(lpath), (to for _source, to in pairs))
             count = len(pairs)
             callback.set_size(count)
             if whole:
@@ -523,8 +533,16 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         replace = _replaces(mode)
         if "" in listed(lpath):
             raise ValueError("the local path is empty")
+
+        def step(changes: Transaction, local: str, to: str) -> None:
+            if local in links:
+                changes.symlink(os.readlink(local), to, replace=replace)
+            else:
+                _put_step(changes, local, to, replace)
+
         with self._preview(one_version=False) as preview:
             found = pair_up(LocalFileSystem(), lpath, self._showing(preview), rpath, recursive, maxdepth)
+            links = unentered_links([local for local, _to in found])
             ordered, files = [], []
             for local, to in found:
                 os.stat(local)  # A source that is missing fails the call before it has changed anything.
@@ -534,7 +552,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
                     files.append((to, local_text(local)))
             last = self._last_of_each(files, mode)
             callback.set_size(len(found))
-            self._in_order(preview, lambda changes, local, to: _put_step(changes, local, to, replace), ordered)
+            self._in_order(preview, step, ordered)
         small = {
             to: local for to, local in last.items() if os.path.isfile(local) and os.path.getsize(local) <= MAX_BODY
         }
