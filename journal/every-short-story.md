@@ -6,7 +6,7 @@ No test could show the family. [The three mounts](three-mounts.md) left out writ
     go test ./internal/frontend/mount -run EveryShortStory -v                     the search
     go test ./internal/frontend/mount -run EveryShortStory -timeout 2h -deeper 1  one step more, as in .ci/nightly
     go test ./internal/frontend/mount -run EveryShortStory -v -story 'a1 trunc; c rm'    one story, with the tree after each call
-    go test ./internal/frontend/mount -run LongStories -wanders 1000              ten random steps, shortened if they fail
+    COPPICE_KNOWN_BUGS=1 go test ./internal/frontend/mount -run LongStories -wanders 1000    ten random steps, shortened if they fail
 
 ## How it works
 
@@ -91,6 +91,8 @@ Any other violation fails the search. These were not known before; the marked te
 | `a1 trunc write sync; c put rm` | A restore brings the replaced output, and not the file that was removed. | 2b84dc28 |
 | `a1 log write; b1 trunc write sync write` | The trash has half of an output as a whole file. | the first mend of rivals |
 | `a1 trunc at1 sync; b1 trunc close; a1 at1 sync; c age` | A sparse output's `close` gives `EIO`, with no fault. | the first mend of rivals |
+
+Since [homes](homes.md), two conditions are left, and neither covers a lost byte or a mix. But 9 of 300 long stories still break a promise, nearly all by a file that stays unfinished.
 
 ## What it leaves out
 

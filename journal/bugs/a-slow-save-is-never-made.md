@@ -14,3 +14,5 @@ A repeat that may differ from the last, as under a lock or among rivals, is stil
 **Cost.** A save that is repeated takes one more entry in the reply cache.
 
 **Test.** `TestTheRepeatsOfASaveInDoubtAreOneWrite`.
+
+A reading of the fix found that a remembered outcome could take a handle back behind what a lock had shown. A later base now ends the shared identity (`mount.TestTheOldAnswerToASaveInDoubtDoesNotUndoWhatALockHasShown`).

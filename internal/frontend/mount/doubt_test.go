@@ -778,3 +778,22 @@ func TestTheRepeatsOfASaveInDoubtAreOneWrite(t *testing.T) {
 		t.Errorf("the save and its repeats were the writes %v", all)
 	}
 }
+
+func TestTheOldAnswerToASaveInDoubtDoesNotUndoWhatALockHasShown(t *testing.T) {
+	r := newRig(t)
+	m, out := r.mountWithOutage(false)
+	r.replace("/f", "old")
+	r.openSynced(m, "other", "This takes the lease.")
+	file, err := os.OpenFile(m.at("f"), os.O_WRONLY, 0)
+	r.ok(err)
+	defer file.Close()
+	locker := r.open(m.at("f"), 0, "")
+	out.Store(true)
+	m.attend()
+	m.attend()
+	out.Store(false)
+	r.ok(appendTo(r.mount(Config{}).at("f"), []byte(" new")))
+	r.ok(flock(locker, syscall.LOCK_EX))
+	r.more(locker, "O")
+	r.reads(locker, "Old new")
+}

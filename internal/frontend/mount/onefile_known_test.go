@@ -19,3 +19,28 @@ func TestStoryOfOldMoveOfASuccessor(t *testing.T) {
 	known.Bug(t)
 	keepsPromises(t, "a1 trunc write sync; a away; c put mv age restart")
 }
+
+// Only long stories reach the rest, so they need no condition.
+
+// A descriptor that has only emptied its file goes along with a neighbour's lock: see staysBehind.
+func TestStoryOfAnEmptierBesideALock(t *testing.T) {
+	known.Bug(t)
+	keepsPromises(t, "c put; a1 open; b1 open; a2 trunc; b1 at2 close; a1 lock; a2 at2")
+}
+
+// A rival's own file in the trash is no home, so it follows no restore, and has no birth to be told by.
+func TestStoryOfAPartedRivalThatIsRestored(t *testing.T) {
+	known.Bug(t)
+	keepsPromises(t, "a1 trunc; b1 trunc; c rm; b1 write sync; a1 write sync; c restore")
+}
+
+func TestStoryOfAPartedRivalBeforeALaterFile(t *testing.T) {
+	known.Bug(t)
+	keepsPromises(t, "a1 trunc write sync; b truncate; c rm; b1 open write close; c rm")
+}
+
+// A scratch file is never saved, so nothing finishes its empty item.
+func TestStoryOfARestoredScratchFile(t *testing.T) {
+	known.Bug(t)
+	keepsPromises(t, "a1 open; a rm")
+}

@@ -9,13 +9,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/lab/onefile"
 )
 
 var (
 	deeper    = flag.Int("deeper", 0, "TestEveryShortStory takes so many more steps; each costs about 8 times as much")
 	onlyStory = flag.String("story", "", "TestEveryShortStory plays only this story, and logs each call")
-	wanders   = flag.Uint64("wanders", 0, "TestLongStoriesAtRandom plays so many")
+	wanders   = flag.Uint64("wanders", 60, "TestLongStoriesAtRandom plays so many")
 	firstSeed = flag.Uint64("wander-seed", 1, "TestLongStoriesAtRandom begins with this seed")
 )
 
@@ -174,9 +175,7 @@ func searchStories(t *testing.T, scope onefile.Scope) {
 
 // TestLongStoriesAtRandom is for finding leads. Long stories combine the open bugs in ways that have no condition yet.
 func TestLongStoriesAtRandom(t *testing.T) {
-	if *wanders == 0 {
-		t.Skip("it runs only with -wanders")
-	}
+	known.Bug(t)
 	stage := newStage(t)
 	unexplained := func(r onefile.Result) bool { return len(r.Unexplained()) > 0 }
 	for seed := *firstSeed; seed < *firstSeed+*wanders; seed++ {

@@ -625,6 +625,9 @@ func (h *Handle) setBase(t Target, size int64) {
 // by a save in doubt: see Resolve.
 func (h *Handle) Rebase(t Target) {
 	if !h.inDoubtAt(t.Version) && t.Version >= h.base.Version {
+		if h.doubt != nil {
+			h.doubt.repeats = nil // The outcome of an earlier repeat would take the base back.
+		}
 		h.joinOutput(t)
 		if t.Entry.GetBorn() != h.base.Entry.GetBorn() {
 			h.writer.editedIn = 0
