@@ -122,6 +122,15 @@ func TestAUsersCopyThatKeepsTimesKeepsTheGroup(t *testing.T) {
 	}
 }
 
+func TestTheSupervisorsLookDoesNotHideTheSourceOfACopy(t *testing.T) {
+	r := newRig(t)
+	r.start("mkdir -m 750 d; chown 7:8 d", job{}).exits(0)
+	task := r.start("echo 1 >d/new; "+pause+"; cp -rp d e", job{Unprivileged: true}).paused()
+	r.awaitLook()
+	task.exits(0)
+	r.allows("/run/e=750:1000:8")
+}
+
 func TestDirectoriesAreJoinedOnlyIfTheyAdmitTheSameUsers(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {

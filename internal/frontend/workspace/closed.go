@@ -135,7 +135,7 @@ func (w *work) closedFiles() closedFiles {
 
 // writtenSince returns the paths of the layer's files that are not among those that were closed at some moment.
 func (w *work) writtenSince(closed closedFiles) (written []string, err error) {
-	err = filepath.WalkDir(w.upper(), func(path string, entry fs.DirEntry, err error) error {
+	err = walkLayer(w.upper(), func(path string, entry fs.DirEntry, err error) error {
 		var s unix.Stat_t
 		if err == nil && entry.Type().IsRegular() && (unix.Lstat(path, &s) != nil || !closed.has(path, s.Ctim.Nano())) {
 			written = append(written, strings.TrimPrefix(path, w.upper()))

@@ -11,6 +11,7 @@ package workspace
 import (
 	"encoding/binary"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
@@ -73,23 +74,40 @@ func (w *work) loadGroups() (*shownGroups, error) {
 
 // startGroups returns what the view is to tell of each entry that it shows.
 func (w *work) startGroups() (func(*fuse.Attr), error) {
-	w.keepAtimes()
 	file, err := os.OpenFile(filepath.Join(w.dir, groupsName), os.O_WRONLY|os.O_CREATE, 0o600)
 	w.shown = &shownGroups{groups: map[trace]model{}, file: file}
 	return w.shown.note, err
 }
 
-// keepAtimes is chattr +A of the empty layer, which all that is made there inherits. So no look at it changes an atime.
-func (w *work) keepAtimes() {
+// keepAtimes is chattr +A of an empty directory, which all that is made there inherits. So no look at that changes an atime.
+func keepAtimes(dir string) {
 	const noAtime = 0x80 // This is Linux's FS_NOATIME_FL.
-	top, err := os.Open(w.upper())
+	top, err := os.Open(dir)
 	if err != nil {
 		return
 	}
 	defer top.Close()
 	if flags, err := unix.IoctlGetUint32(int(top.Fd()), unix.FS_IOC_GETFLAGS); err == nil {
-		_ = unix.IoctlSetPointerInt(int(top.Fd()), unix.FS_IOC_SETFLAGS, int(flags|noAtime)) // Otherwise only mtimes tell.
+		_ = unix.IoctlSetPointerInt(int(top.Fd()), unix.FS_IOC_SETFLAGS, int(flags|noAtime)) // Not every disk has it.
 	}
+}
+
+// walkLayer is filepath.WalkDir, but changes no atime, even on a disk where keepAtimes has no effect.
+func walkLayer(top string, visit fs.WalkDirFunc) error {
+	return fs.WalkDir(quietDirs(top), ".", func(name string, entry fs.DirEntry, err error) error {
+		return visit(filepath.Join(top, name), entry, err)
+	})
+}
+
+// quietDirs opens the directories beneath a path with O_NOATIME.
+type quietDirs string
+
+func (top quietDirs) Open(name string) (fs.File, error) {
+	path := filepath.Join(string(top), name)
+	if dir, err := os.OpenFile(path, unix.O_DIRECTORY|unix.O_NOATIME, 0); err == nil {
+		return dir, nil
+	}
+	return os.OpenFile(path, unix.O_DIRECTORY, 0) // Only its owner may ask for that.
 }
 
 func (g *shownGroups) note(a *fuse.Attr) {

@@ -13,6 +13,7 @@ package workspace
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"slices"
 	"strings"
@@ -229,7 +230,7 @@ func (t *task) scan(ctx context.Context) (*node, error) {
 }
 
 func (t *task) readChildren(dir *node) error {
-	entries, err := os.ReadDir(t.upper() + dir.path)
+	entries, err := fs.ReadDir(quietDirs(t.upper()+dir.path), ".")
 	if err != nil {
 		return err
 	}

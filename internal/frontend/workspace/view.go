@@ -126,6 +126,8 @@ func (t *task) mountOverlay(lower, scratch string) error {
 	options := "volatile,index=off,redirect_dir=on,metacopy=on"
 	if t.Unprivileged {
 		options = "volatile,index=off,userxattr"
+		keepAtimes(t.upper())
+		keepAtimes(scratch) // What overlayfs copies up is made there.
 	}
 	for name, path := range map[string]string{"lowerdir": lower, "upperdir": t.upper(), "workdir": scratch} {
 		fd, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0) // A path could have commas and colons.

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -250,7 +249,7 @@ func (ws *writers) cutPaths(failed bool) (paths []string) {
 	if len(ws.cut) == 0 {
 		return nil
 	}
-	_ = filepath.WalkDir(ws.layer, func(path string, entry fs.DirEntry, _ error) error {
+	_ = walkLayer(ws.layer, func(path string, entry fs.DirEntry, _ error) error {
 		if left, err := contentAt(path); err == nil && ws.cut[left] && entry.Type().IsRegular() {
 			paths = append(paths, path[len(ws.layer):])
 		}
