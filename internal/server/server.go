@@ -150,9 +150,12 @@ type core struct {
 
 	lockWaiters rowWaiters
 	touched     touchedPaths
+	keptTails   keptTails
 	history     atomic.Pointer[knownHistory]
 	gaps        atomic.Pointer[knownGaps]
 	identity    atomic.Pointer[string]
+	keys        *access.Keys
+	lastReceipt atomic.Pointer[api.Receipt]
 }
 
 // New returns a Server that answers UNAVAILABLE until it is Run.
@@ -266,6 +269,7 @@ func (s *Server) writeUntilStopped(ctx context.Context, t *core, once objstore.S
 		wg.Go(func() { s.commitWhileFit(ctx, t.committer) })
 		wg.Go(func() { t.collector.Run(ctx) })
 		wg.Go(func() { t.mender.Run(ctx) })
+		wg.Go(func() { s.keepRefilling(ctx, t) })
 		wg.Go(func() { s.lengthenRetention(ctx, t) })
 		wg.Go(func() { s.keepSpace(ctx, t, once) })
 	})
@@ -308,10 +312,12 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 		t.marker.LastLeap = cfg.LastLeap
 	}
 	t.rollback = rollback.NewGuard(cfg.Store, cfg.Register, func() bool { return t.replica.Current() != nil })
+	t.keys = cfg.Keys
 	t.checkUpgraded = s.checkUpgraded
 	cfg.Commit.Now = s.clock.Now
 	t.peers = peer.New(peer.Config{
 		Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial, ServerList: s.serverList,
+		Hear:    func(head commitlog.ID) { t.replica.Hear(head) },
 		Serving: func() bool { return !s.turnsClientsAway() && t.replica.Current() != nil },
 	})
 	t.log.BlockStore = blockstore.New(ctx, blockstore.Config{

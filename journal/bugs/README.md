@@ -51,6 +51,21 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [`dd` and `rsync` made a whole file of a part](dd-makes-a-whole-file-of-a-part.md)
+- [A removed log dropped appends after a truncation](removed-log-drops-appends-after-a-truncate.md)
+- [A lock's holder followed a restore without its lock](restored-file-has-two-lock-holders.md)
+- [An idle writer brought a private file's bytes to its old path](idle-writer-copies-a-private-file-to-its-old-path.md)
+- [A writer that followed a restore undid a later chmod](restored-writer-undoes-a-later-chmod.md)
+- [A busy writer did not follow a restore](busy-writer-does-not-follow-a-restore.md)
+- [A resave to a restored log appended twice](resave-to-a-restored-log-appends-twice.md)
+- [A restored log lost its writer when it was emptied](restored-log-that-is-emptied-loses-its-writer.md)
+- [Writers that emptied a removed file had no home](removed-file-rewritten-in-place-has-no-home.md)
+- [A writer that never emptied a file counted as a rival](a-writer-that-never-emptied-a-file-was-a-rival.md)
+- [A mix of two rivals was whole in the trash](a-mix-of-rivals-was-whole-in-the-trash.md)
+- [Another rewriter's lock mixed two rewrites](a-neighbours-lock-mixed-two-rewrites.md)
+- [A save that was applied unheard left a live writer](an-applied-save-left-a-live-writer.md)
+- [A writer read other bytes in place of undone ones](a-writer-read-other-bytes-after-a-recovery.md)
+- [A refused truncation left its descriptor a rewriter](a-refused-truncation-made-a-rewriter.md)
 - [The kernel's pages turned off the check of an imported file](peek-turns-off-the-check-of-an-import.md)
 - [A file that was removed under two writers came back without one's bytes](removed-under-two-writers-loses-a-write.md)
 - [A file that was restored while it was open stayed unfinished](restored-while-open-stays-unfinished.md)
@@ -362,6 +377,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [`init --beside` locked up a place of backups](init-beside-locks-up-a-place-of-backups.md)
 - [`backup` ignored AWS_REGION](backup-ignores-the-sdks-region.md)
 - [A wrong clock stopped `backup` and `recover`](clock-skew-stops-backup-and-recover.md)
 - [A follower never backed up again after `relocate`, and never exited](follower-never-backs-up-after-relocate.md)
@@ -426,6 +442,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A copy stayed damaged after `recover`](copy-stays-damaged-after-recover.md)
 - [A frozen server could publish after `recover`](a-frozen-server-published-after-recover.md)
 - [A repair could spoil a pack, and could not find a block that compaction had moved](a-repair-goes-by-object.md)
 - [A repair overwrote a pack that the store was only hiding](a-repair-overwrites-a-hidden-pack.md)
@@ -457,6 +474,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [One lost directory stopped all writes](one-lost-directory-stops-all-writes.md)
 - [`discard` hung in a full bucket](discard-hangs-in-a-full-bucket.md)
 - [Under `replicated`, `relocate` was refused for good](relocate-is-refused-for-good-under-replicated.md)
 - [A lost directory with an unfinished file could not be discarded, and stopped `stat /`](a-lost-directory-with-an-unfinished-file-could-not-be-discarded.md)
@@ -510,6 +528,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
+- [A lagging read hung without a quorum](lagging-read-hangs-without-quorum.md)
+- [Seven faults of the console](seven-faults-of-the-console.md)
+- [A Python file made its moved private directory again](python-write-remakes-a-moved-private-directory.md)
+- [UTF-16 text lacked its byte order mark](python-utf-16-file-lacks-its-bom.md)
+- [`put` stored a linked directory as empty](fsspec-put-empties-a-linked-directory.md)
+- [A `put` of a `pathlib` directory dropped files](fsspec-put-of-a-pathlib-directory-drops-files.md)
+- [A block that raised saved a part, through fsspec's wrappers](fsspec-opened-text-block-saves-a-part.md)
 - [A repeated `Commit` was a new transaction](a-repeated-commit-was-a-new-transaction.md)
 - [`log` lost a file that one transaction moved twice](log-loses-a-file-that-one-transaction-moves-twice.md)
 - [A slow stream was committed after its lock was released](a-slow-stream-commits-after-its-lock-is-released.md)
@@ -722,6 +747,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A rolling restart failed `fsck` and `gc`](a-rolling-restart-fails-fsck-and-gc.md)
 - [A hung mount kept every task on the machine from ending](a-hung-mount-held-every-task.md)
 - [A cancelled import could begin one more commit](a-cancelled-import-begins-a-commit.md)
 - [`watch` ended in an outage of over 30 s](a-watch-ended-in-an-outage.md)
@@ -747,6 +773,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A past time shows a later write](a-past-time-shows-a-later-write.md)
 - [An import used versions that it might not read](import-uses-versions-that-it-may-not-read.md)
 - [Files that had just been imported looked years old to `find`](imported-files-look-years-old-to-find.md)
 - [An import from SeaweedFS brought back deleted objects](import-brings-back-a-deleted-object.md)

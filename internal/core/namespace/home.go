@@ -50,23 +50,19 @@ func (e *Entry) Unsent(op *api.Patch) *api.Patch {
 	op = proto.CloneOf(op)
 	save, sent := op.GetSave(), op.GetSave().GetSent()
 	w, known := e.recordAtHome(save.GetWriter())
-	hadRecord := save.GetEditedIn() != 0 || save.GetOutput() != nil
+	hadRecord := save.GetEditedIn() != 0 || (save.GetOutput() != nil && !op.Empties())
 	if (hadRecord && !known) || w.Saved < sent.GetNumber() || (!known && e.hasForgotten(op)) {
 		return nil
 	}
-	all, earlier := op.GetEdits(), new(api.Patch)
+	all := op.GetEdits()
 	op.Edits = nil
 	for i, edit := range all {
-		if _, marked := slices.BinarySearch(sent.GetEdits(), uint32(i)); marked || w.Saved >= save.GetNumber() {
-			earlier.Edits = append(earlier.Edits, edit)
-		} else {
+		if _, old := slices.BinarySearch(sent.GetEdits(), uint32(i)); !old && w.Saved < save.GetNumber() {
 			op.Edits = append(op.Edits, edit)
 		}
 	}
-	if output := save.GetOutput(); output != nil {
-		written, cut := writes(earlier)
-		saved := byteset.Between(0, cut).Within(output.GetSaved()).With(written).Coarsened(api.MaxOutputRanges)
-		output.Saved, output.Size = saved, max(min(output.GetSize(), cut), saved.End())
+	for _, name := range sent.GetMetadata() {
+		op.GetMetadata().Drop(name)
 	}
 	if sent != nil {
 		sent.Edits = nil
@@ -80,18 +76,104 @@ func (e *Entry) hasForgotten(op *api.Patch) bool {
 	return found && e.mayHaveForgotten(op, floor.Opened)
 }
 
-// PartsFrom reports whether the writer of a save can no longer share a home that is outside the tree with its rivals.
-// It cannot read that, so any bytes of theirs under its edits count as different from its own.
-func (r Reader) PartsFrom(home *Entry, op *api.Patch) (bool, error) {
+// CheckShare fails as ErrCollides if the writer of a save can no longer share a home that is outside the tree with its
+// rivals. It cannot read that, so bytes of theirs under its edits count as different from its own if either are in
+// chunks. Rivals never share a home that has been replaced, since one of them may have done that by starting again.
+func (r Reader) CheckShare(home *Entry, replaced bool, op *api.Patch) error {
 	w, _ := home.recordAtHome(op.GetSave().GetWriter())
 	output := op.GetSave().GetOutput()
 	switch {
-	case wasCut(op, w) || output.GetParts() || (output != nil && home.isPart()):
-		return true, nil
-	case output == nil || (!output.GetRivals() && !w.Rival) || op.Empties():
-		return false, nil
+	case output == nil || (!output.GetRivals() && !w.Rival):
+		return nil
+	case replaced || wasCut(op, w) || output.GetParts() || home.isPart():
+		return ErrCollides
+	case op.Empties():
+		return nil
 	}
-	return r.hasBytesIn(op, home, touches(op).Without(output.GetSaved()))
+	equal, err := r.equalIn(home, op)
+	if err != nil {
+		return err
+	}
+	meets, err := r.hasBytesIn(op, home, touches(op).Without(output.GetSaved()).Without(equal))
+	if meets {
+		return ErrCollides
+	}
+	return err
+}
+
+// WaitsFor reports whether a home needs to hear that a writer has parted from it. See LeaveHome.
+func (e *Entry) WaitsFor(name uint64, replaced bool) bool {
+	w, found := e.recordAtHome(name)
+	return found && !w.Resting && !e.isPart() && (w.Rival || !replaced)
+}
+
+// LeaveHome is SaveAtHome for a writer who parts from its rivals. If it leaves bytes behind, the home is a mix.
+func (e *Editor) LeaveHome(name uint64, home Displaced) (Effect, error) {
+	opened := home.Start.Opened(home.ID)
+	file := e.nextHome(home.Start.adopting(name, opened), home.ID)
+	w, _ := file.FindWriter(name, opened)
+	if !w.Rival {
+		file.markAsPart()
+	}
+	w.rest(e.version)
+	file.SetWriter(w)
+	return e.savedItem(file, nil, home, nil)
+}
+
+// nextHome returns a copy of a home, for a new item. That keeps the content's id and birth.
+func (e *Editor) nextHome(former *Entry, id ID) *Entry {
+	file := e.attached(former)
+	file.ident = &identity{shift: id, born: former.Born()}
+	return file
+}
+
+// SavedID returns the id that nextHome has kept in e, if that is how e became an item in some version.
+func (e *Entry) SavedID(version uint64) (ID, bool) {
+	if !e.shifted() || e.Attached != version {
+		return ID{}, false
+	}
+	return e.ident.shift, true
+}
+
+// IsUntouched reports whether a file with that id has the bytes that it had earlier, and no writer of its own.
+func (e *Entry) IsUntouched(id ID, earlier *Entry) bool {
+	return e.fingerprint() == earlier.fingerprint() && !e.hasOther(nil, e.Opened(id), func(Writer) bool { return true })
+}
+
+// equalIn returns where the inline edits of a patch write the inline bytes that a file has already.
+func (r Reader) equalIn(file *Entry, op *api.Patch) (byteset.Set, error) {
+	content, err := r.Content(file)
+	if err != nil {
+		return nil, err
+	}
+	var equal []byteset.Range
+	for _, edit := range op.GetEdits() {
+		at, data := edit.GetOffset(), edit.GetData()
+		if edit.GetAppend() || len(data) == 0 || at >= file.Size {
+			continue
+		}
+		for x, err := range r.ExtentReader().Range(content, at, at+uint64(len(data))) {
+			if err != nil {
+				return nil, err
+			}
+			same := 0
+			for x.Kind == extent.Inline && same < len(x.Data) && x.Data[same] == data[same] {
+				same++
+			}
+			equal = append(equal, byteset.Range{Start: at, End: at + uint64(same)})
+			at, data = at+x.Size, data[x.Size:]
+		}
+	}
+	return byteset.Of(equal), nil
+}
+
+// TakesWithoutLocks reports whether a save may be made to this file, which has been restored without its locks.
+func (e *Entry) TakesWithoutLocks(op *api.Patch) bool {
+	touched, sent := touches(op), op.GetSave().GetSent()
+	if sent.GetLocked() {
+		return op.OnlyAppends() || (len(op.GetEdits()) == 0 && op.GetSave().GetStage() != api.Save_WRITING)
+	}
+	return !sent.GetUnderLock() || len(touched) == 0 || touched[0] >= e.Size
 }
 
 // CheckRivalsKnown refuses the edits of a writer who has yet to hear that it shares this home with rivals.
@@ -106,7 +188,7 @@ func (e *Entry) CheckRivalsKnown(op *api.Patch) error {
 // IsBaseOf reports whether a home has just the bytes that the writer of a save has seen.
 func (e *Entry) IsBaseOf(op *api.Patch) bool { return baseContent(op) == e.fingerprint() }
 
-// SaveAtHome returns the change that puts the next state of a home in the trash. The item keeps the content's birth.
+// SaveAtHome returns the change that puts the next state of a home in the trash.
 // The change has no type if the save leaves the home as it is.
 func (e *Editor) SaveAtHome(op *api.Patch, home Displaced, copied map[int][]extent.Extent, live Liveness) (Effect, error) {
 	op = proto.CloneOf(op)
@@ -123,8 +205,7 @@ func (e *Editor) SaveAtHome(op *api.Patch, home Displaced, copied map[int][]exte
 	if err != nil {
 		return Effect{}, err
 	}
-	file := e.attached(e.updated(former, like))
-	file.ident = &identity{shift: home.ID, born: former.Born()}
+	file := e.nextHome(e.updated(former, like), home.ID)
 	if home.Replaced {
 		file.dropIdleRivals(save)
 	}
