@@ -11,3 +11,5 @@
 **Test.** `restore_to_a_version` in `cli.TestScripts`.
 
 **Cost.** A commit for each. It needs the history, and renames within the directory are not undone.
+
+**Still open.** `restore-from-leaves-another-files-bytes-at-a-path` shows those renames. To treat them as strays is not enough: their moves form chains and rings, and so need an order and temporary names.

@@ -42,14 +42,14 @@ func (w *world) victimOf(s *site, c call) *entry {
 
 // noteRemoval records the mount's answer to the removal of an entry, which may be nil. The paths are from before it.
 func (w *world) noteRemoval(s *site, victim *entry, paths map[*entry]string, answer unix.Errno) {
-	for key := range s.looks {
+	for key, l := range s.looks {
 		beneath := victim != nil && isAbove(paths[key.dir], paths[victim])
 		switch {
 		case answer == 0 && beneath:
 			s.swept[key.dir] = cmp.Or(s.swept[key.dir], len(w.story))
 		case answer == unix.EBUSY && paths[key.dir] == path.Dir(paths[victim]),
 			(answer == unix.EBUSY || answer == unix.ENOTEMPTY && s.swept[victim] != 0) && (beneath || key.dir == victim) && s.swept[key.dir] != 0:
-			s.refused[key.dir] = true
+			s.refused[key.dir] = cmp.Or(s.refused[key.dir], min(l.at, cmp.Or(s.swept[key.dir], l.at)))
 		}
 	}
 }
@@ -68,9 +68,10 @@ func (s *site) isAheadOfASweep(dir *entry, l look, moved int) bool {
 	return false
 }
 
-func (s *site) wasRefusedIn(dir *entry) bool {
-	for top := range s.refused {
-		if top == dir || isAbove(top.path, dir.path) {
+// wasRefusedIn does not heed later listings, since a refusal stands through those.
+func (s *site) wasRefusedIn(dir *entry, moved int) bool {
+	for top, since := range s.refused {
+		if moved >= since && (top == dir || isAbove(top.path, dir.path)) {
 			return true
 		}
 	}
@@ -106,7 +107,7 @@ func (w *world) arrivalRemovedBy(s *site, c call, victim *entry) *entry {
 		}
 		moved := s.movedByOthers[victim]
 		swapped := s.renamedByOthers[victim] >= l.at || key.dir != dir && moved >= l.at
-		if swapped || s.isAheadOfASweep(dir, l, moved) || moved != 0 && s.wasRefusedIn(dir) {
+		if swapped || s.isAheadOfASweep(dir, l, moved) || s.wasRefusedIn(dir, moved) {
 			return victim
 		}
 	}

@@ -48,10 +48,10 @@ type site struct {
 	astray               bool // The working directory was moved elsewhere, which this kernel does not know.
 
 	looks           map[lookKey]look
-	movedByOthers   map[*entry]int  // Each was last moved, alone or with a directory, when the story was so long.
-	renamedByOthers map[*entry]int  // Likewise, but only alone.
-	swept           map[*entry]int  // The program first removed something then, beneath a directory that it had listed.
-	refused         map[*entry]bool // It has been refused a removal in each of these.
+	movedByOthers   map[*entry]int // Each was last moved, alone or with a directory, when the story was so long.
+	renamedByOthers map[*entry]int // Likewise, but only alone.
+	swept           map[*entry]int // The program first removed something then, beneath a directory that it had listed.
+	refused         map[*entry]int // It has been refused a removal in each of these, by a delete that began then.
 }
 
 // kernelNamesSeed is the first seed whose mounts let the kernel keep names. Every third does.
@@ -99,7 +99,7 @@ func (w *world) setUp(dir string) {
 func (w *world) boot(s *site) {
 	var err error
 	s.looks, s.movedByOthers, s.renamedByOthers = map[lookKey]look{}, map[*entry]int{}, map[*entry]int{}
-	s.swept, s.refused = map[*entry]int{}, map[*entry]bool{}
+	s.swept, s.refused = map[*entry]int{}, map[*entry]int{}
 	args := append([]string{s.dir, s.spool, fmt.Sprint(w.kernelNames)}, w.cluster.Addresses...)
 	s.mount, err = start("mount", w.errors, args...)
 	w.check(err)
