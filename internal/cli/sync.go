@@ -61,7 +61,7 @@ into PATH during the last minute, or if the destination ends in a slash, as /run
 				return s.Get(in.ctx, in.args[0], in.args[1])
 			}
 			err := s.Put(in.ctx, in.args[0], in.args[1])
-			return afterCopies(err, progress.Files.Load()+progress.Deleted.Load() > 0)
+			return afterCopies(err, progress.Files.Load()+progress.Batches.Load() > 0)
 		})
 		err = hint(err, client.ErrConflict, "--dry-run --force shows what would be deleted, and --force goes ahead")
 		err = hint(err, client.ErrExists, "--delete removes what is in the way")

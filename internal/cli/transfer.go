@@ -64,7 +64,7 @@ not tell whether its producer failed. So give the producer as COMMAND: its outpu
 				return putter.Stream(in.ctx, cmd.InOrStdin(), path)
 			case *recursive:
 				err := putter.Tree(in.ctx, local, path)
-				return afterCopies(err, progress.Files.Load() > 0)
+				return afterCopies(err, progress.Files.Load()+progress.Batches.Load() > 0)
 			}
 			return putter.File(in.ctx, local, path)
 		})

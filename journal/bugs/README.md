@@ -797,6 +797,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A restore took a directory's quota away](restore-drops-the-quota.md)
 - [find went by the mtime after an upgrade](find-goes-by-mtime-after-upgrade.md)
 - [A command that was refused halfway said that nothing had happened](import-over-quota-says-nothing-happened.md)
+- [sync left directories behind, and exited 12](sync-over-quota-leaves-directories-with-exit-12.md)
 - [A POSIX time zone was taken for UTC](posix-time-zone-is-taken-for-utc.md)
 - [A restore to a version left a file in the directory that it went with](restore-from-misplaces-what-went-with-an-old-directory.md)
 - [An older client shortened the trash without consent](older-client-shortens-the-trash-unasked.md)

@@ -12,7 +12,7 @@ type Progress struct {
 	Total   atomic.Int64  // bytes found so far
 	Bytes   atomic.Int64  // bytes copied, or on their way
 	Files   atomic.Int64  // files and symlinks copied
-	Deleted atomic.Int64  // entries removed from the tree
+	Batches atomic.Int64  // transactions committed, also those with no file
 	Version atomic.Uint64 // the version read, or the newest written
 }
 

@@ -366,6 +366,7 @@ func (w *putWalk) flush() {
 		if err != nil {
 			return err
 		}
+		w.Progress.Batches.Add(1)
 		w.Progress.done(files, version)
 		var stamps []stamp
 		for _, c := range copies {

@@ -218,7 +218,7 @@ func (s *syncing) deleteInTree(ctx context.Context, names []string) error {
 		if err != nil {
 			return err
 		}
-		s.Progress.Deleted.Add(int64(len(batch)))
+		s.Progress.Batches.Add(1)
 		s.Progress.done(0, version)
 	}
 	return nil
@@ -255,6 +255,7 @@ func (s *syncing) put(ctx context.Context) error {
 				if err != nil {
 					return err
 				}
+				s.Progress.Batches.Add(1)
 				s.Progress.done(0, version)
 			}
 			w.enter(to, p.local, seen)
