@@ -341,7 +341,10 @@ def test_no_mode_reads_an_unfinished_file(tree: Client, top: str, tmp_path: Path
         try:
             while not (tmp_path / "lab").is_mount():
                 with suppress(subprocess.TimeoutExpired):
-                    pytest.skip(f"a mount ends with {mount.wait(0.05)} here")
+                    ended = f"a mount ends with {mount.wait(0.05)} here"
+                    if os.geteuid() == 0 and os.access("/dev/fuse", os.R_OK | os.W_OK):
+                        pytest.fail(ended)
+                    pytest.skip(ended)
             with open(f"{tmp_path}/lab{top}/calls", "wb", buffering=0) as writer:
                 writer.write(b"half")
                 os.fsync(writer)
