@@ -49,6 +49,8 @@ type terms struct {
 	Tree, Token, Root            string
 	At                           uint64
 	ReadOnly, AllowOther, OwnAll bool
+	// Identity tells the tree from the restores of its backups. A process may know only the Tree, or not send this.
+	Identity string
 }
 
 // reply is what the old process says: first a snapshot, and then nothing, unless it refuses.
@@ -62,7 +64,9 @@ func (f *fileSystem) terms(ctx context.Context) (terms, error) {
 	if err != nil && !errors.Is(err, api.Code_INVALID) { // Servers that ask for no token say that.
 		return terms{}, err
 	}
-	return terms{snapshotFormat, f.conn.Tree(), token.GetName(), f.Root, f.At, f.ReadOnly, f.AllowOther, f.OwnAll}, nil
+	return terms{
+		snapshotFormat, f.conn.Tree(), token.GetName(), f.Root, f.At, f.ReadOnly, f.AllowOther, f.OwnAll, f.conn.TreeIdentity(),
+	}, nil
 }
 
 // atSocket gives use the address of a mount's socket. That goes through /proc, since an address has to be short.
@@ -179,6 +183,9 @@ func (f *fileSystem) checkTerms(ctx context.Context, in *gob.Decoder) error {
 		theirs.Root = f.Root // It may have been moved since it was mounted.
 	}
 	ours, err := f.terms(ctx)
+	if theirs.Identity == "" || theirs.Identity == theirs.Tree || ours.Identity == ours.Tree {
+		theirs.Identity = ours.Identity
+	}
 	if err == nil && theirs != ours {
 		return fmt.Errorf("it has %+v, and not %+v", ours, theirs)
 	}
