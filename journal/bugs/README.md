@@ -529,6 +529,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
+- [The guard of links missed a double slash](fsspec-gets-guard-of-links-misses-a-double-slash.md)
+- [`get` wrote a file through its former link](fsspec-get-writes-a-file-through-its-former-link.md)
 - [`get` wrote through a link that it had made](fsspec-get-writes-through-a-link-that-it-made.md)
 - [fsspec's cache followed a link onto the local disk](fsspec-cache-follows-a-link-onto-the-local-disk.md)
 - [A lagging read hangs without a quorum](lagging-read-hangs-without-quorum.md) (open)

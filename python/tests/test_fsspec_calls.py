@@ -433,3 +433,23 @@ def test_an_open_file_never_makes_its_directory_again(fs: Any, top: str, below: 
     with pytest.raises(FileNotFoundError), fs.open(f"{run}/{below}", "wb"):
         fs.rm(run, recursive=True, force=True)
     assert not fs.exists(run)
+
+
+@pytest.mark.parametrize("spelling", ["/got", "//got", "/got/.", "/out/../got/"])
+@pytest.mark.parametrize("source", ["/", "/*"])
+def test_get_follows_no_link_in_its_destination(fs: Any, top: str, tmp_path: Path, source: str, spelling: str) -> None:
+    outside = tmp_path / "out/f"
+    outside.parent.mkdir()
+    outside.write_text("mine")
+    fs.client.symlink(str(outside), f"{top}/file")
+    fs.client.symlink(str(outside.parent), f"{top}/directory")
+    fs.get(f"{top}/", tmp_path / "got", recursive=True)
+    fs.rm_file(f"{top}/directory")
+
+    fs.pipe({f"{top}/file": b"theirs", f"{top}/other": b""})
+    fs.get(top + source, f"{tmp_path}{spelling}", recursive=True)
+    assert (tmp_path / "got/file").read_text() == "theirs"
+    fs.pipe_file(f"{top}/directory/f", b"theirs")
+    with pytest.raises(NotADirectoryError):
+        fs.get(top + source, f"{tmp_path}{spelling}", recursive=True)
+    assert outside.read_text() == "mine"

@@ -28,7 +28,7 @@ from ._bridge import MAX_BODY
 from ._draft import Draft, Origin, Outline, Preview
 from ._errors import not_found
 from ._files import Codec, access, as_text
-from ._pairs import by_directory, expand, is_beneath, is_pattern, listed, outermost, pair_up, takes_all, unentered_links
+from ._pairs import by_directory, expand, is_pattern, listed, outermost, pair_up, takes_all, unentered_links
 from ._records import local_text
 
 _VERSIONED = re.compile(r"([^/]+)@(?:/(.*))?", re.DOTALL)
@@ -66,18 +66,25 @@ def _put_step(changes: Client | Transaction, local: str, to: str, replace: bool)
         changes._change("mkdir", path=to, local=local, replace=True)
 
 
-def _make_link(target: str, local: Path) -> None:
+@contextmanager
+def _replacing(local: Path) -> Iterator[str]:
+    """Yields a free path, whose entry then takes the place of a local one. A link there is not followed."""
     local.parent.mkdir(parents=True, exist_ok=True)
     with TemporaryDirectory(dir=local.parent) as scratch:
-        os.symlink(target, f"{scratch}/link")
-        os.replace(f"{scratch}/link", local)
+        yield f"{scratch}/new"
+        os.replace(f"{scratch}/new", local)
 
 
-def _refuse_links(top: str, places: Iterable[str]) -> None:
-    """Fails if a link beneath a local directory leads to a place. Whoever may write in the tree may have aimed it."""
-    for directory in {str(above) for place in places for above in Path(place).parents}:
-        if is_beneath(directory, [top]) and os.path.islink(directory):
-            raise NotADirectoryError(errno.ENOTDIR, "the tree has a directory where this is a link", directory)
+def _links_at(top: Path, places: list[Path]) -> set[Path]:
+    """Returns the places beneath a local directory that are links, and fails if one there leads to a place.
+
+    An earlier get may have made such a link, so whoever may write in the tree may have aimed it.
+    """
+    parents = {above for place in places for above in place.parents}
+    links = {path for path in parents.union(places) if top in path.parents and path.is_symlink()}
+    if crossed := links & parents:
+        raise NotADirectoryError(errno.ENOTDIR, "the tree has a directory where this is a link", str(min(crossed)))
+    return links
 
 
 def _adapt_codecs() -> None:
@@ -494,7 +501,11 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             if whole and not os.path.lexists(local) and reader.isdir(source):
                 View.download(*reader._locate(source), local)
             elif posixpath.dirname(source) in sources and (entry := reader.info(source))["islink"]:
-                _make_link(entry["destination"], Path(local))
+                with _replacing(Path(local)) as new:
+                    os.symlink(entry["destination"], new)
+            elif links and Path(local) in links:
+                with _replacing(Path(local)) as new:
+                    reader.get_file(source, new)
             else:
                 reader.get_file(source, local)
 
@@ -502,8 +513,9 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         with self._one_version() if several else nullcontext(self) as fs:
             pairs = pair_up(fs, rpath, disk, lpath, recursive, maxdepth)
             sources = {source for source, _to in pairs} if recursive else set()
+            links: set[Path] = set()
             if isinstance(lpath, str | os.PathLike):
-                _refuse_links(disk._strip_protocol(lpath), (to for _source, to in pairs))
+                links = _links_at(Path(disk._strip_protocol(lpath)), [Path(to) for _source, to in pairs])
             count = len(pairs)
             callback.set_size(count)
             if whole:
