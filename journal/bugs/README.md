@@ -7,6 +7,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A take-over moved a running job to a trial restore](a-take-over-moves-a-job-to-a-trial-restore.md)
 - [A descriptor read and changed another user's file that had been put over its own](a-descriptor-read-another-users-successor.md)
 - [A full spool lost the bytes of a failed save](a-full-spool-lost-a-failed-save.md)
 - [Taking a lock reverted the last byte of a changed mapping](a-lock-reverted-a-mapped-byte.md)
@@ -529,6 +530,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
+- [The guard of links missed a double slash](fsspec-gets-guard-of-links-misses-a-double-slash.md)
+- [`get` wrote a file through its former link](fsspec-get-writes-a-file-through-its-former-link.md)
 - [`get` wrote through a link that it had made](fsspec-get-writes-through-a-link-that-it-made.md)
 - [fsspec's cache followed a link onto the local disk](fsspec-cache-follows-a-link-onto-the-local-disk.md)
 - [A lagging read hangs without a quorum](lagging-read-hangs-without-quorum.md) (open)
@@ -754,6 +757,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A user's task opened a moved and edited file to its own group](users-task-opens-a-moved-and-edited-file-to-its-own-group.md)
 - [A user's copy went to a group that is not hers](users-copy-goes-to-a-group-that-is-not-hers.md)
 - [A copy in a user's task was opened to the user's primary group](users-copy-gets-the-primary-group.md)
+- [A user's copy of a directory that the task had changed got the primary group](copy-of-a-changed-directory-gets-the-primary-group.md)
 - [A task failed for a stopped helper that had a log](task-fails-for-a-stopped-helper-that-has-a-log.md)
 
 **Waits, refusals and cost**
