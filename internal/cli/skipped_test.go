@@ -128,6 +128,8 @@ func TestALostDirectoryStopsNoOtherWriteAndComesBackWhole(t *testing.T) {
 	l.run(10, "/small", "fsck")
 	l.do("mv /small /moved")
 	l.do("cp /moved /clone")
+	l.run(0, "", "rm", "-r", "--force", "/sound")
+	l.run(0, "", "trash", "restore", "/sound")
 
 	l.putBack(lost, "/moved/g", "/sound/out")
 	l.run(0, "is whole again", "discard", "/clone")
@@ -150,7 +152,7 @@ func TestSkippedWritesCanBeGivenUp(t *testing.T) {
 	l.run(0, "", "mkdir", "/small/g", "/sound/out")
 }
 
-func TestACopyThatARecoveryLeftDamagedComesBackWithItsSource(t *testing.T) {
+func TestACopyThatARecoveryLeftDamagedComesBackWithItsPacks(t *testing.T) {
 	t.Parallel()
 	l := startLossy(t)
 	older := l.checkpoint("mkdir /dir; put /dir/f")
@@ -167,6 +169,6 @@ func TestACopyThatARecoveryLeftDamagedComesBackWithItsSource(t *testing.T) {
 	l.run(0, "", append(recoverArgs(l.Cluster, l.Addresses[0]), "--accept-loss", "--check-for", "1s")...)
 	l.Await(0, (*api.ServerStatus).GetReady)
 
-	l.putBack(older, "/dir/new", "/whole/dir/new")
+	l.putBack(append(newest, older...), "/dir/new", "/whole/dir/new")
 	l.run(0, "acknowledged", "cat", "/whole/dir/new")
 }

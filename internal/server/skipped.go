@@ -160,16 +160,20 @@ func skippedName(b catalog.Catalog) (string, error) {
 
 // keepRefilling fills in the directories that wait, until ctx ends. It rests for as long as it has worked.
 func (s *Server) keepRefilling(ctx context.Context, t *core) {
+	whole := map[namespace.ID]bool{}
 	for pause := refillEvery; retry.Sleep(ctx, pause); {
 		began := time.Now()
 		if t.committer.Accepting() && t.replica.Current() != nil {
-			s.refillAll(ctx, t)
+			whole = s.refillAll(ctx, t, whole)
 		}
 		pause = max(refillEvery, time.Since(began))
 	}
 }
 
-func (s *Server) refillAll(ctx context.Context, t *core) {
+// refillAll makes one round, which passes over the directories that the last one found whole. It returns those that are now.
+// A row stays until the versions are released, since a restore may bring its placeholders back.
+func (s *Server) refillAll(ctx context.Context, t *core, wereWhole map[namespace.ID]bool) map[namespace.ID]bool {
+	whole := map[namespace.ID]bool{}
 	ctx, cancel := context.WithTimeout(ctx, externalLease*time.Second)
 	defer cancel()
 	rows := t.log.Catalog(ctx, t.replica.Current())
@@ -178,54 +182,56 @@ func (s *Server) refillAll(ctx context.Context, t *core) {
 	r := t.recaller(ctx, t.log.BlockStore.Impatient(ctx, t.log.BlockStore.Scan(ctx, readTimeout)))
 	for row, err := range catalog.Waiting.Scan(rows, "") {
 		if err != nil {
-			return
+			break
 		}
-		done, err := t.refill(ctx, r, row.Value)
-		if err != nil && !block.Unreadable(err) {
+		if released {
+			_, err = t.commit(ctx, commit.Discarder, &commit.Amendment{Change: commit.RowsOf(catalog.Waiting.Delete(row.Key))})
+		} else {
+			err = t.refill(ctx, r, row.Value, wereWhole, whole)
+		}
+		if err != nil && !block.Unreadable(err) && !namespace.Absent(err) {
 			s.cfg.Logger.Warn("skipped writes cannot be brought back yet", "directory", row.Value.GetPath(), "error", err)
-			continue
-		}
-		if !done && !released {
-			continue
-		}
-		if _, err := t.commit(ctx, commit.Discarder, &commit.Amendment{Change: commit.RowsOf(catalog.Waiting.Delete(row.Key))}); err != nil {
-			return
 		}
 	}
+	return whole
 }
 
-// refill replaces the placeholders of a directory, if that gives up nothing. It reports whether the directory waits no more.
-func (t *core) refill(ctx context.Context, r *recaller, ref *api.Ref) (done bool, err error) {
+// refill replaces the placeholders of a directory, if that gives up nothing, and then adds it to whole.
+func (t *core) refill(ctx context.Context, r *recaller, ref *api.Ref, wereWhole, whole map[namespace.ID]bool) (err error) {
 	const tries = 10 // A change anywhere beneath the directory refuses one.
 	for range tries {
-		done, err = t.refillOnce(ctx, r, ref)
+		err = t.refillOnce(ctx, r, ref, wereWhole, whole)
 		if !errors.Is(err, api.Code_CONFLICT) {
 			break
 		}
 	}
-	return done, err
+	return err
 }
 
-func (t *core) refillOnce(ctx context.Context, r *recaller, ref *api.Ref) (done bool, _ error) {
+func (t *core) refillOnce(ctx context.Context, r *recaller, ref *api.Ref, wereWhole, whole map[namespace.ID]bool) error {
 	v := &t.replica.Current().Version
 	path, err := t.replica.Locate(ctx, v, ref)
 	if errors.Is(err, api.Code_STALE) {
-		return true, nil
-	}
-	if err != nil {
-		return false, err
+		path = ref.GetPath() // It may have been restored there, with another id.
+	} else if err != nil {
+		return err
 	}
 	reader := namespace.NewReader(r.source)
-	dir, err := reader.Lookup(v.Root, path)
-	if err != nil {
-		return false, err
+	dir, err := reader.Identify(v.Root, path)
+	if err != nil || !dir.IsDir() {
+		return err
+	}
+	if wereWhole[dir.Seed] {
+		whole[dir.Seed] = true
+		return nil
 	}
 	salvaged, err := reader.Salvage(dir.Entry, r.recall)
 	if err != nil || len(salvaged.Losses) > 0 || salvaged.Totals() != dir.Totals() {
-		return false, err
+		return err
 	}
 	if salvaged.Recalled > 0 {
 		_, err = t.replaceDirectory(ctx, v, path, salvaged.Entry, r.names)
 	}
-	return err == nil, err
+	whole[dir.Seed] = err == nil
+	return err
 }

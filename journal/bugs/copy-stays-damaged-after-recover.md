@@ -6,10 +6,10 @@
 
 **Cause.** The copy was logged with blocks of the root's pack. `recover` makes such a copy again from its replayed source, but could not write out a source that held a skipped change.
 
-**Fix.** It writes that with [placeholders](one-lost-directory-stops-all-writes.md), and names the source's version. The servers fill the copy in when the block is back.
+**Tried, and undone.** `recover` wrote the copy with [placeholders](one-lost-directory-stops-all-writes.md), which the servers filled in when the block was back (5ee1c36e). The scenario then passed.
+But only the live tree is filled in. So a named version that had the copy stayed damaged even with every pack back, where before it became whole.
+`TestARebuiltCheckpointCanBeWithdrawn` had shown that, and was wrongly changed to avoid the case. An independent test found both. The change is undone, and that test is as it was.
 
-**Left.** If that very directory of the copy was written to or moved before the recovery, the copy stays as it was logged, and needs the root's pack back too. Such a write could not be replayed on a placeholder.
+**Left to try.** A replay that takes the logged copy whenever its blocks can be read. Servers would then have to agree on that.
 
-**Test.** `TestACopyThatARecoveryLeftDamagedComesBackWithItsSource` in `cli`.
-
-**Cost.** A named version, which the operator releases.
+**Test.** The bug is still open. The scenario `copy-stays-damaged-after-recover` is marked as expected to fail.

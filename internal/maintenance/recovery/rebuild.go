@@ -223,9 +223,7 @@ func (r *rebuilt) forChecking(ctx context.Context, log commitlog.Log) (*commitlo
 		rows = append(rows, catalog.Checkpoints.Delete(catalog.Descending(r.state.Number)))
 	}
 	for _, made := range r.copies {
-		if !holdsSkipped(made) { // Otherwise the check is to name it.
-			rows = append(rows, rebuiltRow(made, made.Entry, r.head.Number))
-		}
+		rows = append(rows, rebuiltRow(made, made.Entry, r.head.Number))
 	}
 	d := commitlog.NewDraft(log.BlockStore.Urgent(ctx), r.head)
 	scratch := &commitlog.Commit{ID: r.head.Head, TimeMs: r.head.TimeMs, Checkpoint: r.head.Checkpoint}
@@ -247,7 +245,7 @@ func (r *rebuilt) write(ctx context.Context, log commitlog.Log) (*commitlog.Chec
 	if err != nil {
 		return nil, nil, err
 	}
-	copies, err := writeCopies(ctx, log, r.head, r.copies)
+	copies, err := writeCopies(ctx, log, r.head.Number, r.copies)
 	if err != nil {
 		return nil, nil, err
 	}

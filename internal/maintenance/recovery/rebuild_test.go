@@ -268,8 +268,7 @@ func TestARebuiltCheckpointCanBeWithdrawn(t *testing.T) {
 		n.Kill()
 		c.Lose(packs[2])
 		c, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
-		copyFrom(t, n, n.Latest(), "/", "/whole")
-		last := n.Do("put /whole/dir/later") // Without this the copy would be made again, with a placeholder.
+		last := copyFrom(t, n, n.Latest(), "/", "/whole")
 		rebuilt := rootPack(n)
 		n.Kill()
 		putBackRoot := takeAway(t, c, rebuilt)
@@ -286,7 +285,7 @@ func TestARebuiltCheckpointCanBeWithdrawn(t *testing.T) {
 		Pass(2 * time.Minute)
 		wantSoundUnderCollection(t, c, n, func(n *Node) {
 			must(t, lookUp(t, n, "/whole/dir/new"))
-			wantPaths(t, n, "/dir", "/dir/new", "/dir/old", "/early", "/whole", "/whole/dir", "/whole/dir/later", "/whole/dir/new", "/whole/dir/old", "/whole/early")
+			wantPaths(t, n, "/dir", "/dir/new", "/dir/old", "/early", "/whole", "/whole/dir", "/whole/dir/new", "/whole/dir/old", "/whole/early")
 		})
 	})
 }

@@ -5,15 +5,11 @@ package recovery
 // The recovery's commit puts the result in that row, where every later replay looks: see commitlog.Log.WithRebuiltCopies.
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"path"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
@@ -27,11 +23,10 @@ type recopier struct {
 	copies  map[uint64][]commitlog.Copy // These are keyed by the version that makes them.
 	sources map[uint64]*commitlog.State // It has a key for each version that one is taken from, and the state once that has been replayed.
 	made    []commitlog.Copy
-	commits []*commitlog.Commit
 }
 
 func newRecopier(log commitlog.Log, base uint64, commits []*commitlog.Commit) (*recopier, error) {
-	r := &recopier{log: log, commits: commits, copies: map[uint64][]commitlog.Copy{}, sources: map[uint64]*commitlog.State{}}
+	r := &recopier{log: log, copies: map[uint64][]commitlog.Copy{}, sources: map[uint64]*commitlog.State{}}
 	for _, c := range commits {
 		copies, err := c.Copies()
 		if err != nil {
@@ -76,7 +71,7 @@ func (r *recopier) advance(ctx context.Context, s *commitlog.State, commits []*c
 	return s, nil
 }
 
-// copyAgain returns a commit's copies with their replayed sources. One whose source cannot be found stays as it was logged, and the check finds what that lacks.
+// copyAgain returns a commit's copies with their replayed sources. One whose source is not all known stays as it was logged, and the check finds what that lacks.
 func (r *recopier) copyAgain(ctx context.Context, version uint64) (copies []commitlog.Copy, err error) {
 	for _, logged := range r.copies[version] {
 		source, err := r.source(ctx, logged.Value)
@@ -86,36 +81,14 @@ func (r *recopier) copyAgain(ctx context.Context, version uint64) (copies []comm
 		if source == nil || source.Form != logged.Entry.Form || source.Totals() != logged.Entry.Totals() || source.Changed != logged.Entry.Changed {
 			continue
 		}
-		logged.Entry = source
-		if holdsSkipped(logged) && r.usedLater(version, logged) {
+		if _, why := source.FindUnknown("/"); why != nil {
 			continue
 		}
+		logged.Entry = source
 		copies = append(copies, logged)
 	}
 	r.made = append(r.made, copies...)
 	return copies, nil
-}
-
-// usedLater reports whether a later change may need what is unknown in a copy. It could never be replayed on a
-// placeholder, though it can be on the copy as it was logged, if that copy's own pack comes back.
-func (r *recopier) usedLater(version uint64, made commitlog.Copy) bool {
-	unknown := namespace.NewPlaceholders()
-	unknown.Add(made.Entry, version, "/")
-	first := slices.IndexFunc(r.commits, func(c *commitlog.Commit) bool { return c.Number == version })
-	top := r.commits[first].Changes[made.Index].Path
-	for _, dir := range unknown.Dirs {
-		dir, skip := path.Join(top, dir.GetPath()), made.Index+1
-		uses := func(c namespace.Change) bool {
-			return api.Within(c.Path, dir) || c.From != "" && (api.Within(c.From, dir) || api.Within(dir, c.From))
-		}
-		for _, c := range r.commits[first:] {
-			if slices.ContainsFunc(c.Changes[skip:], uses) {
-				return true
-			}
-			skip = 0
-		}
-	}
-	return false
 }
 
 // source returns the entry that a row names, as the replay has it, or nil.
@@ -135,11 +108,6 @@ func (r *recopier) source(ctx context.Context, row *catalog.ExternalSubtree) (*n
 	return found.Entry, nil
 }
 
-func holdsSkipped(made commitlog.Copy) bool {
-	_, why := made.Entry.FindUnknown("/")
-	return why != nil
-}
-
 // rebuiltRow returns the change that has later replays take a copy from an entry in packs of this number.
 func rebuiltRow(made commitlog.Copy, entry *namespace.Entry, packs uint64) catalog.Change {
 	row := proto.CloneOf(made.Value)
@@ -148,19 +116,9 @@ func rebuiltRow(made commitlog.Copy, entry *namespace.Entry, packs uint64) catal
 }
 
 // writeCopies stores copies that have been made again, and returns the rows for the commit that follows head.
-// Where a source holds a skipped change its copy gets a placeholder, and the source's version is kept.
-func writeCopies(ctx context.Context, log commitlog.Log, s *commitlog.State, copies []commitlog.Copy) (rows []catalog.Change, err error) {
-	head, placeholders := s.Number, namespace.NewPlaceholders()
+func writeCopies(ctx context.Context, log commitlog.Log, head uint64, copies []commitlog.Copy) (rows []catalog.Change, err error) {
 	packer := log.NewPacker(ctx, block.WriteLease{Number: head, Nonce: commitlog.Nonce()})
-	packer.Use(placeholders)
-	if slices.ContainsFunc(copies, holdsSkipped) {
-		rows = commitlog.WaitingRows(s.Placeholders(head))
-	}
 	for _, made := range copies {
-		if source := made.Value; holdsSkipped(made) {
-			placeholders.Add(made.Entry, source.GetVersion(), cmp.Or(source.GetTrashId(), source.GetPath()))
-			rows = append(rows, commitlog.KeepSkipped(source.GetVersion(), s.TimeMs)...)
-		}
 		entry, err := packer.Checkpoint(made.Entry)
 		if err != nil {
 			return nil, errors.Join(err, packer.Wait())
