@@ -18,3 +18,10 @@ It therefore fails a task that has sent SIGKILL to a helper with a log, and publ
 ## The choice
 
 A false alarm keeps the work, and `wait` avoids it. A wrong guess publishes a part as whole. So the false alarms stay.
+
+## What still goes unseen
+
+A part is published as whole in two cases, each of which has a marked scenario.
+
+- `a-writer-that-is-killed-at-once-passes-for-whole`: no look has seen the writer, and nothing says what a dead process had open.
+- `an-orphans-sigterm-from-outside-goes-unseen`: while the command runs, a SIGTERM is taken for its own, since that is how scripts stop their helpers.
