@@ -11,7 +11,7 @@ It therefore fails a task that has sent SIGKILL to a helper with a log, and publ
 |---|---|
 | Excuse the SIGKILL of a process that has only a log open. | Built, and removed. A worker with `2>err` that appends its results by open, write and close looks the same, and its part passed for whole. |
 | Trace a helper after the command's end, and leave its streams whole if no SIGTERM comes. | Built, and removed. The signal may go to a child or to a second thread. The tracing stays, but only to fail a task. |
-| Count a process that ignores SIGTERM as a helper, since `timeout` does so while it passes the signal on. | Built, and removed, since it excused more kills from outside. |
+| Count a process that ignores SIGTERM as a helper, since `timeout` does so while it passes the signal on. | Built, and removed, since it excused more kills from outside. It now counts only if its child is a helper or dying. |
 | Learn the sender from a seccomp filter on `kill`. | Rejected by argument: the call could then fail with `EINTR`, and would fail for good in a daemon that outlives the task. |
 | Trace all processes from the start. | Rejected by argument: no debugger would work in a task. |
 

@@ -756,6 +756,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A copy in a user's task was opened to the user's primary group](users-copy-gets-the-primary-group.md)
 - [A user's copy of a directory that the task had changed got the primary group](copy-of-a-changed-directory-gets-the-primary-group.md)
 - [A task did not start beside its user's mount after `newgrp`](task-fails-beside-a-mount-after-newgrp.md)
+- [A killed writer's part was whole once it was moved](a-killed-writers-part-is-whole-once-it-is-moved.md)
+- [A killed worker's shared output passed for whole](a-killed-workers-shared-output-passes-for-whole.md)
+- [A task failed for a stopped helper under `timeout`](task-fails-for-a-stopped-helper-under-timeout.md)
 - [A task failed for a stopped helper that had a log](task-fails-for-a-stopped-helper-that-has-a-log.md)
 
 **Waits, refusals and cost**

@@ -120,6 +120,20 @@ func TestAnEditThatIsSyncedBackLocksNobodyOut(t *testing.T) {
 	}
 }
 
+// All may read the source, and the record of the fetch does not vouch for it.
+func TestAUsersGroupStandsForHerLabOnlyWithoutARecord(t *testing.T) {
+	ids := map[string][]byte{api.UIDAttr: []byte("7"), api.GIDAttr: []byte("100")}
+	local, _ := fstest.MapFS{"f": {Mode: 0o644, Sys: &syscall.Stat_t{Uid: 7, Gid: 70}}}.Stat("f")
+	p := pair{name: "f", local: local, tree: client.Info{Entry: &api.Entry{Kind: api.Kind_FILE, Mode: 0o644, Attrs: ids}}}
+	p.parent = &pair{tree: client.Info{Entry: &api.Entry{Kind: api.Kind_DIRECTORY, Mode: 0o750, Attrs: ids}}}
+	for want, record := range map[bool]fetches{true: {}, false: {own: &matches{}}} {
+		s := &syncing{up: true, user: user{uid: 7, gid: 70, groups: []int{100}}, fetches: record}
+		if got := s.groupStandsFor(p, 70); got != want {
+			t.Errorf("with the record %+v, the answer is %v", record, got)
+		}
+	}
+}
+
 // The source is 0640, in the user's own group, and no record says that a fetch has made it so.
 func TestAnEditThatIsShutToTheUsersLabStaysSo(t *testing.T) {
 	defer func(was uint32) { umask = was }(umask)

@@ -32,6 +32,10 @@ const slowHelper = "mkfifo p; (trap '" + untilJudged + "exit 143' TERM; echo >p;
 const slowWrapper = "mkfifo p; (trap '" + untilJudged + "kill $!; wait; exit 143' TERM; " +
 	"sh -c 'echo >p; exec sleep 1000' & wait) >log & read _ <p; rm p; kill $!"
 
+// deafWrapper ignores the signal that it has passed on to its child, as timeout does.
+const deafWrapper = "mkfifo p q; ( (trap '" + untilJudged + "exit 143' TERM; echo >q; while :; do sleep 0.01; done) & " +
+	"read _ <q; trap '' TERM; kill $!; echo >p; wait $!) & read _ <p; rm p q"
+
 // needTracing skips the test unless a process may trace its child.
 func (r *rig) needTracing() {
 	runtime.LockOSThread()
@@ -64,6 +68,7 @@ func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 		"a writer that is slow to stop": {"exec 3>>f; " + slowHelper, 1, "f?"},
 		"a helper that has a log":       {"{ " + slowHelper + "; } >log", 0, "f=1 log?"},
 		"a helper that stops its child": {slowWrapper, 0, "f=1 log?"},
+		"a helper under timeout":        {deafWrapper, 0, "f=1"},
 		"an unheard speaker":            {"(" + untilJudged + "exec sh -c 'kill -PIPE $$') &", 0, "f=1"},
 		"failed":                        {"(" + untilJudged + "exit 3) &", 1, "f=1"},
 		"killed":                        {"(" + untilJudged + "exec sh -c 'kill -KILL $$' >>f) &", 1, "f?"},
@@ -124,6 +129,9 @@ func TestWhatAKilledWriterLeavesNeverPassesForWhole(t *testing.T) {
 		"a filter":                 {"(: | " + writer + " >log &); read _", unix.SIGKILL, 1, "f? log?"},
 		"a terminated filter":      {"(: | " + writer + " >out &); read _", unix.SIGTERM, 0, "f=1 out?"},
 		"a recipe of make":         {writer + " >out; read _; exit 2", unix.SIGKILL, 2, "f=1 out?"},
+		"a part that is moved":     {writer + " >out; mv out moved; read _; exit 2", unix.SIGKILL, 2, "f=1 moved?"},
+		"a part that is removed":   {writer + " >out; rm out; echo 2 >g; read _; exit 2", unix.SIGKILL, 2, "f=1 g=2"},
+		"a shared output":          {"exec 3>>out; " + writer + "; read _; echo 2 >&3; exit 2", unix.SIGKILL, 2, "f=1 out?"},
 		"a helper that is awaited": {writer + " >log; read _", unix.SIGKILL, 0, "f=1 log="},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -143,6 +151,9 @@ func TestWhatAKilledWriterLeavesNeverPassesForWhole(t *testing.T) {
 			r.await("it is reaped", func() bool { return unix.Kill(pid, 0) != nil })
 			if c.code == 2 && unix.IoctlPidfdInfo(handle, &unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}) != nil {
 				t.Skip("this kernel does not tell how another's child has ended")
+			}
+			if name == "a shared output" {
+				r.awaitLook() // The kill is noted before the next write.
 			}
 			task.exits(c.code)
 			r.has("/run", c.want)

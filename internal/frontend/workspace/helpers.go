@@ -20,6 +20,7 @@ import (
 const stopTime = 3 * time.Second
 
 // helper is a process that had a handler for SIGTERM when the command ended, so that it may have been stopping.
+// So is the parent of one, if it ignores the signal, as timeout does once it has passed that on.
 type helper struct {
 	pending bool     // It had yet to take a SIGTERM, which is thus the command's.
 	streams []string // Its output and error streams led to these paths in the task's directory.
@@ -27,8 +28,13 @@ type helper struct {
 
 // noteHelpers is given what is left when the command ends. Its thread must be the one that reaps those.
 func (f *family) noteHelpers(left []process, self process, v *view) {
-	for _, p := range left {
-		if !p.handles(unix.SIGTERM) {
+	wrappers := map[int]bool{} // These have a child that may be stopping.
+	for _, p := range slices.Backward(left) {
+		stopping := p.handles(unix.SIGTERM) || wrappers[p.pid] && p.ignores(unix.SIGTERM)
+		if stopping || f.dying[p.pid] {
+			wrappers[p.parent] = true
+		}
+		if !stopping {
 			continue
 		}
 		h := &helper{streams: []string{v.pathOf(p.link("fd/1")), v.pathOf(p.link("fd/2"))}}

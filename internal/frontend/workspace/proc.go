@@ -54,6 +54,8 @@ func (p process) signalSet(name string) uint64 {
 
 func (p process) handles(s unix.Signal) bool { return p.signalSet("SigCgt")&(1<<(s-1)) != 0 }
 
+func (p process) ignores(s unix.Signal) bool { return p.signalSet("SigIgn")&(1<<(s-1)) != 0 }
+
 // awaits reports whether p has been sent a signal that it has yet to take.
 func (p process) awaits(s unix.Signal) bool { return p.signalSet("ShdPnd")&(1<<(s-1)) != 0 }
 

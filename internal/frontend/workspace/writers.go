@@ -41,6 +41,8 @@ type writer struct {
 	diedBy time.Time // A look has found it exiting then.
 	// open has the paths of those files in the task's directory by descriptor, as of the last look that found it alive.
 	open map[int]string
+	// files has the files that had those paths then.
+	files map[string]identity
 	// inherited has the descriptors of those that its parent has been seen to have too.
 	inherited map[int]string
 	filter    bool   // It reads from a pipe of the command's.
@@ -72,16 +74,35 @@ type writers struct {
 	heeded map[content]bool // Writers have left these, whose kills were the command's to report.
 }
 
-// content stands for a file of the layer under any name, until it is written again.
-type content struct {
-	inode       uint64
-	size, mtime int64
+// identity stands for a file of the layer under any name. A later one may have its inode.
+type identity struct {
+	inode uint64
+	born  unix.StatxTimestamp
 }
 
+// content stands for a file until it is written again, or with anySize for good.
+type content struct {
+	file  identity
+	size  int64
+	mtime unix.StatxTimestamp
+}
+
+func anyContent(file identity) content { return content{file: file, size: anySize} }
+
 func contentAt(path string) (content, error) {
-	var s unix.Stat_t
-	err := unix.Lstat(path, &s)
-	return content{s.Ino, s.Size, s.Mtim.Nano()}, err
+	var s unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &s)
+	return content{identity{s.Ino, s.Btime}, int64(s.Size), s.Mtime}, err
+}
+
+func (ws *writers) identify(open map[int]string) map[string]identity {
+	files := map[string]identity{}
+	for _, path := range open {
+		if now, err := contentAt(ws.layer + path); err == nil {
+			files[path] = now.file
+		}
+	}
+	return files
 }
 
 func oomKills() string {
@@ -115,7 +136,7 @@ func (ws *writers) look(members []process, self process, v *view) bool {
 		}
 		w := writerOf(p.pid)
 		ws.hold(w, p.pid)
-		w.update(p, self, open, kills)
+		w.update(p, self, open, ws.identify(open), kills)
 		if p.parent != self.pid {
 			writerOf(p.parent)
 		}
@@ -148,7 +169,7 @@ func openInView(p, self process, v *view) map[int]string {
 	return open
 }
 
-func (w *writer) update(p, self process, open map[int]string, oomKills string) {
+func (w *writer) update(p, self process, open map[int]string, files map[string]identity, oomKills string) {
 	input := p.link("fd/0")
 	if p.exiting && w.diedBy.IsZero() {
 		w.diedBy = time.Now()
@@ -161,7 +182,7 @@ func (w *writer) update(p, self process, open map[int]string, oomKills string) {
 	if p.parent == self.pid {
 		w.state = orphaned
 	}
-	w.open, w.oomKills = open, oomKills
+	w.open, w.files, w.oomKills = open, files, oomKills
 	w.filter = strings.HasPrefix(input, "pipe:") && input != self.link("fd/0")
 }
 
@@ -191,20 +212,39 @@ func (ws *writers) release(w *writer) {
 	}
 	violent := s == unix.SIGKILL || slices.Contains(crashSignals, s)
 	if violent || slices.Contains(stopSignals, s) {
-		ws.note(ws.heeded, w.paths(violent))
+		ws.note(ws.heeded, w, w.paths(violent))
 	}
 }
 
-func (ws *writers) note(in map[content]bool, paths []string) {
-	if len(in)+len(paths) > maxCut {
+// note records what a killed writer has left at some paths. A later write is taken for a retry's,
+// unless the file has been moved already, or another writer has it open still.
+func (ws *writers) note(in map[content]bool, w *writer, paths []string) {
+	if len(in)+2*len(paths) > maxCut {
 		ws.lost = true
 		return
 	}
 	for _, path := range paths {
-		if left, err := contentAt(ws.layer + path); err == nil {
+		left, err := contentAt(ws.layer + path)
+		if err == nil {
 			in[left] = true
 		}
+		if file, seen := w.files[path]; seen && (left.file != file || ws.isStillOpen(file)) {
+			in[anyContent(file)] = true
+		}
 	}
+}
+
+// isStillOpen reports whether a process lives on that had a file open at the last look.
+func (ws *writers) isStillOpen(file identity) bool {
+	for pid, w := range ws.byPID {
+		if !slices.Contains(slices.Collect(maps.Values(w.files)), file) {
+			continue
+		}
+		if p, found := readProcess(strconv.Itoa(pid)); found && !p.isDying() {
+			return true
+		}
+	}
+	return false
 }
 
 // reaped judges an orphan that was dead or dying when the command ended. With atEnd, it was reaped only after that.
@@ -222,12 +262,12 @@ func (ws *writers) reaped(pid int, status syscall.WaitStatus, atEnd bool) {
 	alone := w.state == unreaped || w.state == orphaned && !atEnd
 	switch s := signalOf(status); {
 	case s == unix.SIGTERM && w.filter && alone:
-		ws.note(ws.cut, w.paths(false))
+		ws.note(ws.cut, w, w.paths(false))
 	case s != unix.SIGKILL:
 	case alone, w.oomKills != oomKills():
 		ws.lost = true
 	default:
-		ws.note(ws.cut, w.paths(false))
+		ws.note(ws.cut, w, w.paths(false))
 	}
 }
 
@@ -250,7 +290,8 @@ func (ws *writers) cutPaths(failed bool) (paths []string) {
 		return nil
 	}
 	_ = walkLayer(ws.layer, func(path string, entry fs.DirEntry, _ error) error {
-		if left, err := contentAt(path); err == nil && ws.cut[left] && entry.Type().IsRegular() {
+		left, err := contentAt(path)
+		if err == nil && (ws.cut[left] || ws.cut[anyContent(left.file)]) && entry.Type().IsRegular() {
 			paths = append(paths, path[len(ws.layer):])
 		}
 		return nil
