@@ -7,6 +7,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A take-over moved a running job to a trial restore](a-take-over-moves-a-job-to-a-trial-restore.md)
 - [A descriptor read and changed another user's file that had been put over its own](a-descriptor-read-another-users-successor.md)
 - [A full spool lost the bytes of a failed save](a-full-spool-lost-a-failed-save.md)
 - [Taking a lock reverted the last byte of a changed mapping](a-lock-reverted-a-mapped-byte.md)
@@ -443,6 +444,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A restored directory was never filled in](a-restored-directory-is-never-refilled.md)
 - [A copy stayed damaged after `recover`](copy-stays-damaged-after-recover.md)
 - [A frozen server could publish after `recover`](a-frozen-server-published-after-recover.md)
 - [A repair could spoil a pack, and could not find a block that compaction had moved](a-repair-goes-by-object.md)
@@ -529,6 +531,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
+- [The guard of links missed a double slash](fsspec-gets-guard-of-links-misses-a-double-slash.md)
+- [`get` wrote a file through its former link](fsspec-get-writes-a-file-through-its-former-link.md)
 - [`get` wrote through a link that it had made](fsspec-get-writes-through-a-link-that-it-made.md)
 - [fsspec's cache followed a link onto the local disk](fsspec-cache-follows-a-link-onto-the-local-disk.md)
 - [A lagging read hangs without a quorum](lagging-read-hangs-without-quorum.md) (open)
@@ -802,6 +806,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A restore took a directory's quota away](restore-drops-the-quota.md)
 - [find went by the mtime after an upgrade](find-goes-by-mtime-after-upgrade.md)
 - [A command that was refused halfway said that nothing had happened](import-over-quota-says-nothing-happened.md)
+- [sync left directories behind, and exited 12](sync-over-quota-leaves-directories-with-exit-12.md)
 - [A POSIX time zone was taken for UTC](posix-time-zone-is-taken-for-utc.md)
 - [A restore to a version left a file in the directory that it went with](restore-from-misplaces-what-went-with-an-old-directory.md)
 - [An older client shortened the trash without consent](older-client-shortens-the-trash-unasked.md)
