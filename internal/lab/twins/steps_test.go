@@ -169,8 +169,14 @@ func (w *world) openAs(s *site, target string, flags int) *holder {
 		file.views[s]++
 	}
 	h := &holder{d, descriptor, w.slots}
+	if d.named {
+		file.noteOutput(s)
+	}
 	if emptied {
 		w.changed(h, true)
+		for _, other := range w.holdersOf(file, func(other *holder) bool { return other.site != s || other.cut }) {
+			other.replaced = true
+		}
 	}
 	w.holders = append(w.holders, h)
 	return h
@@ -219,13 +225,14 @@ func (w *world) write(s *site) {
 	w.changed(h, false)
 }
 
-// writeAfterCut writes a file that another mount has truncated. The write may go to the file as it is, or bring back
+// writeAfterCut writes a file that another mount has truncated, or that a rival has written.
+// The write may go to the file as it is, or bring back
 // what its writer had. The twins then differ, so the file is closed, checked for a mix of the two, and removed.
 func (w *world) writeAfterCut(s *site) {
 	h := w.someHolder(s, func(h *holder) bool {
 		return h.kind == descriptor && h.writes() && h.file.path != "" && len(h.file.unsaved) == 0 && !h.mayChange()
 	})
-	if h == nil {
+	if h == nil || w.stopped != nil {
 		return
 	}
 	file, c := h.file, w.someBytes("write", h)
@@ -264,7 +271,11 @@ func (h *holder) showsBytes() bool { return !h.stalePages && h.file.path != "" &
 func (w *world) truncate(s *site) {
 	fits := func(h *holder) bool { return h.kind == descriptor && h.mayChange() && !h.stale }
 	if h := w.someHolder(s, fits); h != nil {
-		w.do(s, call{Op: "truncate", Slot: h.slot, Size: pick(w, 0, w.IntN(h.file.size+5000))})
+		size := pick(w, 0, w.IntN(h.file.size+5000))
+		w.do(s, call{Op: "truncate", Slot: h.slot, Size: size})
+		if size == 0 {
+			h.file.noteOutput(s)
+		}
 		w.changed(h, true)
 	}
 }
@@ -304,10 +315,15 @@ func (w *world) release(h *holder) {
 	c := call{Op: [...]string{"close", "unmap", pick(w, "exit", "kill")}[h.kind], Slot: h.slot}
 	if c.Op == "exit" && h.mayChange() {
 		c = w.someBytes("exit", h)
-		w.changed(h, false)
 	}
 	w.do(h.site, c)
+	if c.Size > 0 {
+		w.changed(h, false)
+	}
 	w.holders = filter(w.holders, func(other *holder) bool { return other != h })
+	if len(w.holdersOf(h.file, func(other *holder) bool { return other.site == h.site && other.writes() })) == 0 {
+		delete(h.file.outputs, h.site)
+	}
 	if h.kind != mapping {
 		w.saved(h, false)
 	}
@@ -330,10 +346,11 @@ func (w *world) lock(s *site) {
 	w.lockBy(h, call{Op: "fcntl", Flags: how, Offset: w.IntN(4), Size: w.IntN(4)}, how != unix.F_UNLCK)
 }
 
-// mayLock leaves out a lock beside another reader of older bytes, or a writer of replaced ones, which is refused.
+// mayLock leaves out a lock beside another reader of older bytes, or beside a writer without locks of replaced ones that
+// the locker has too. Both are refused: see TestALockBesideAWriterOfReplacedBytesIsRefused in package mount.
 func (w *world) mayLock(h *holder) bool {
 	bystander := func(other *holder) bool {
-		hasOlderBytes := (other.stale && !other.writes()) || (other.cut && other.edited)
+		hasOlderBytes := (other.stale && !other.writes()) || (other.replaced && h.replaced && other.edited && !other.locker)
 		return other.site == h.site && other.description != h.description && hasOlderBytes
 	}
 	return h.kind == descriptor && h.file.path != "" && !h.file.deadLock && len(w.holdersOf(h.file, bystander)) == 0
@@ -342,6 +359,7 @@ func (w *world) mayLock(h *holder) bool {
 // lockBy checks that a lock which is taken shows the newest bytes.
 func (w *world) lockBy(h *holder, c call, takes bool) {
 	c.Slot = h.slot
+	h.locker = h.locker || (takes && c.Op == "flock")
 	if _, ok := w.do(h.site, c); !ok || !takes {
 		return
 	}
