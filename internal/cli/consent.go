@@ -108,6 +108,7 @@ func (in *invocation) findUnfinished(view client.View, path string) error {
 // warnOfUnfinished names the unfinished files that a write which has succeeded has kept.
 func (in *invocation) warnOfUnfinished(version uint64, path string) {
 	if err := in.findUnfinished(in.client.At(version), path); errors.Is(err, client.ErrUnfinished) {
+		_ = in.flush() // The result comes first. A failure is kept for the last flush.
 		in.warn("in version %d, %v", version, err)
 	}
 }

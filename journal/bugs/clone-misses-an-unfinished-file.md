@@ -11,3 +11,5 @@
 **Cost.** 41 bytes in such an entry.
 
 **Test.** The scenario of this name.
+
+**A second cause.** The scenario went on failing now and then. `version create` held its result in a buffer until after the warning, so a reader that stopped at the warning killed it by `SIGPIPE`. The result is now written first.

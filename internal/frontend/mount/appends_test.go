@@ -216,9 +216,8 @@ func TestACloseThatOnlyAppendsLeavesALogWholeUnlessItsWriterHasBeenNamed(t *test
 	r.holds("/log", "one two three ")
 }
 
-// The appender's record leaves the entry a commit after its close. Nobody asks about it, since the file is whole.
+// Nobody asks about an appender's record, since the file is whole. So it must have left the entry when the close returns.
 func TestAGuardedDeleteJustAfterAnAppendIsNotRefused(t *testing.T) {
-	known.Bug(t)
 	r := newRig(t)
 	m := r.mount(Config{})
 	r.replace("/run/log", "one ")
