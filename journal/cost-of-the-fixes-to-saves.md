@@ -10,6 +10,21 @@ The command was `coppice bench lab --via mount --rate 16000 --warmup 15s --durat
 | the mounts' CPU for a call, in µs | 661 · 615 · 651 | 1,201 · 687 · 639 |
 | time spent waiting for the host's CPUs, in s | 263 · 374 · 218 | 575 · 9 · 237 |
 
-The host was busy, and the rates follow its waits more than the commit. So this shows no cost, and could not have shown one of under about a tenth. The fixes after e24952cb have not been timed.
+The host was busy, and the rates follow its waits more than the commit. So this shows no cost, and could not have shown one of under about a tenth.
 
 `sync` now does more for each file. For 100,000 files, the first one went from 0.9–1.0 s to 1.4–1.8 s, and one with no changes from 0.2–0.3 s to 0.5–0.6 s. With its cache lost, that takes 2.2–2.7 s.
+
+## Again, with format 7
+
+The same command ran on a quieter host, with 7c8579f4. That has the homes of removed files, the journeys of moved entries and the look for old disks. Every run answered 16,000 calls a second, and none wrongly.
+
+| | 2b84dc28 | 7c8579f4 |
+|---|---|---|
+| the mounts' CPU for a call, in µs | 691 · 688 · 684 | 762 · 759 · 722 |
+| the servers' CPU for a call, in µs | 333 · 357 · 364 | 336 · 348 · 320 |
+| write p99, in ms | 365 · 193 · 162 | 212 · 188 · 322 |
+| restart and cold audit, in s | 16.3 · 14.1 · 16.4 | 21.4 · 23.3 · 20.8 |
+| time spent waiting for the host's CPUs, in s | 140 · 26 · 5 | 16 · 2 · 82 |
+
+So all the fixes together cost a mount about 9% more CPU, and the servers nothing that shows. The latencies follow the host's waits.
+The audit takes about 6 s longer in every run. We have not found out why.
