@@ -13,6 +13,6 @@ A repeat that may differ from the last, as under a lock or among rivals, is stil
 
 **Cost.** A save that is repeated takes one more entry in the reply cache.
 
-**Test.** `TestTheRepeatsOfASaveInDoubtAreOneWrite`.
+**Test.** `TestTheRepeatsOfASaveInDoubtAreOneWrite`. The mount's random tests had lost a write by having it refused, and a repeat was now told of that refusal. They now also give it another identity. Their seeds and assertions are as before.
 
 A reading of the fix found that a remembered outcome could take a handle back behind what a lock had shown. A later base now ends the shared identity (`mount.TestTheOldAnswerToASaveInDoubtDoesNotUndoWhatALockHasShown`).

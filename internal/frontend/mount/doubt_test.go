@@ -94,6 +94,15 @@ func (s tappedStream) SendMsg(m any) error {
 	return s.ClientStream.SendMsg(frame)
 }
 
+// lose has a write change nothing. One with a ticket also gets another identity, since its repeat would otherwise
+// be told of that refusal, which a write that was lost on the way does not leave.
+func lose(write *api.Write) {
+	write.Ops = api.RefusedOps()
+	if write.Sequence == 1 {
+		write.Client[0]++
+	}
+}
+
 // tappedMount is a garbledMount whose writes pass through tap.
 func (r *rig) tappedMount(deaf *atomic.Bool, tap func(*api.Write)) mounted {
 	config := r.cluster.Config("")
@@ -628,7 +637,7 @@ func (r *rig) mountWithOutage(lost bool) (m mounted, out *atomic.Bool) {
 	out = new(atomic.Bool)
 	return r.tappedMount(out, func(write *api.Write) {
 		if lost && out.Load() {
-			write.Ops = api.RefusedOps()
+			lose(write)
 		}
 	}), out
 }

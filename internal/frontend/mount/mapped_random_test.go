@@ -31,7 +31,7 @@ func TestRandomWritesThroughAMappingOutlastOutagesAndLostLocks(t *testing.T) {
 			var out, lost atomic.Bool
 			m := r.tappedMount(&out, func(write *api.Write) {
 				if out.Load() && lost.Load() && len(write.Ops) > 0 {
-					write.Ops = api.RefusedOps()
+					lose(write)
 				}
 			})
 			other, want := r.mount(Config{}), []byte("0000000")

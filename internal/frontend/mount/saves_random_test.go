@@ -29,7 +29,7 @@ func TestAJobsOutputIsWholeWhateverBecomesOfItsFile(t *testing.T) {
 	var deaf, mute atomic.Bool
 	m := r.tappedMount(&deaf, func(write *api.Write) {
 		if mute.Load() {
-			write.Ops = api.RefusedOps()
+			lose(write)
 		}
 	})
 	for seed := *firstJobStory; seed < *firstJobStory+*jobStories; seed++ {
