@@ -1,6 +1,7 @@
 """Stands in front of an S3 server on loopback. Usage: gateway.py HOST:PORT UPSTREAM FILE.
 
 While FILE holds "one-a-second PATTERN", each key takes one matching request a second, and more get 429.
+While it holds "small-bodies", a body over 1 MiB gets 413.
 """
 import http.client
 import http.server
@@ -32,6 +33,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
     def serve(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         rule, _, pattern = rules.read_text().strip().partition(" ")
+        if rule == "small-bodies" and len(body) > 1 << 20:
+            return self.answer(413, b"<html>413 Request Entity Too Large</html>")
         key = f"{self.command} {self.path}".split("?")[0]
         limited = rule == "one-a-second" and re.search(pattern, key)
         if limited and time.time() < written.get(key, 0) + 1:
