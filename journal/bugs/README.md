@@ -380,6 +380,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A follower's prune stopped every long single backup](followers-prune-stops-every-long-backup.md)
 - [`init --beside` locked up a place of backups](init-beside-locks-up-a-place-of-backups.md)
 - [`backup` ignored AWS_REGION](backup-ignores-the-sdks-region.md)
 - [A wrong clock stopped `backup` and `recover`](clock-skew-stops-backup-and-recover.md)

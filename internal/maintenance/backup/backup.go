@@ -74,6 +74,7 @@ func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.
 	if err := c.begin(ctx, m); err != nil {
 		return nil, err
 	}
+	go c.showAlive(ctx, m.ID)
 	last, err := Open(ctx, c.to, "")
 	if errors.Is(err, api.Code_NOT_FOUND) || errors.Is(err, api.Code_CORRUPT) || err == nil && !m.sameTree(last) {
 		last, err = nil, nil

@@ -64,7 +64,7 @@ func (f Follower) Run(ctx context.Context) error {
 		choose := func(all []*Manifest) []*Manifest { return f.choose(all, base) }
 		thinned = time.Now()
 		pruning.Go(func() {
-			pruned, err := Prune(ctx, pruneView{f.Store, s}, PruneOptions{Settle: f.Settle, choose: choose})
+			pruned, err := Prune(ctx, pruneView{f.Store, s}, PruneOptions{Settle: f.Settle, choose: choose, yields: true})
 			s.endPrune(err)
 			if ctx.Err() == nil {
 				f.Pruned(pruned, err)

@@ -12,6 +12,7 @@ package backup
 // A backup could refuse a place that has a prune's marker. But then one killed prune would stop every later backup.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -135,6 +136,11 @@ func (p *pruner) begin(ctx context.Context, settle time.Duration) (stopped bool,
 	if err != nil {
 		return false, err
 	}
+	if p.yields {
+		if err := p.wantNoneAlive(ctx); err != nil {
+			return false, cmp.Or(p.end(ctx, 0), err)
+		}
+	}
 	if err := p.awaitOthers(ctx, settle); err != nil {
 		return false, err
 	}
@@ -219,7 +225,7 @@ func (p *pruner) end(ctx context.Context, settle time.Duration) error {
 
 // isUnfinished reports whether a marker is of a backup that the prune has not judged.
 func (p *pruner) isUnfinished(marker string) bool {
-	return p.isUnjudged(strings.TrimPrefix(marker, begunPrefix))
+	return p.isUnjudged(strings.TrimSuffix(strings.TrimPrefix(marker, begunPrefix), aliveSuffix))
 }
 
 func (p *pruner) isUnjudged(id string) bool {

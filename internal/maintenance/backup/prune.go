@@ -31,6 +31,7 @@ type PruneOptions struct {
 	DryRun bool
 	// choose, if set, returns the backups to keep in place of Keep. The newest must be among them.
 	choose func(all []*Manifest) []*Manifest
+	yields bool // The prune fails, rather than stop a backup that is alive.
 }
 
 // Pruned is what Prune deleted, or would have.
@@ -67,7 +68,7 @@ func pruneSettled(ctx context.Context, store objstore.Store, o PruneOptions) (*P
 			all[0].treeName(), all[i].treeName())
 	}
 	p := &pruner{
-		store: store, dryRun: o.DryRun, all: all, kept: all[firstKept(all, max(1, o.Keep)):],
+		store: store, dryRun: o.DryRun, yields: o.yields, all: all, kept: all[firstKept(all, max(1, o.Keep)):],
 		source: newIndexSource(ctx, store), memory: semaphore.NewWeighted(bytesInFlight),
 		marker: fmt.Sprintf("%s%016x", pruningPrefix, commitlog.Nonce()),
 	}
@@ -164,6 +165,7 @@ type pruner struct {
 	Pruned
 	store   objstore.Store
 	dryRun  bool
+	yields  bool
 	marker  string
 	all     []*Manifest
 	kept    []*Manifest

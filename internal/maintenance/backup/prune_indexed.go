@@ -22,7 +22,7 @@ import (
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
-// searchKey holds a search. It is the one object here that is overwritten, and any value of it is safe.
+// searchKey holds a search. It is overwritten, and any value of it is safe.
 const searchKey = "prune-search"
 
 // searchPage is how many listed objects are judged at a time. Each prune takes at least one page of each kind.
