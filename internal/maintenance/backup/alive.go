@@ -3,9 +3,12 @@ package backup
 // A prune makes every backup under way fail, and a follower prunes every 15 minutes. So a longer single backup would never end
 // beside one. Such a backup therefore shows that it is alive, and a follower puts off its prune for it.
 // Safety does not rest on this: a prune that misses the sign stops the backup, as overlap.go describes.
+//
+// A follower's newest backup, which a restore takes by default, is also the next to be pruned. So its reader leaves a sign too.
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -15,8 +18,10 @@ import (
 const (
 	// aliveSuffix follows the key of a backup's marker. The marker itself is never written again, since that would undo its removal.
 	aliveSuffix = "/alive"
-	aliveEvery  = 4 * time.Minute
-	// aliveFor is how long after its last sign a backup counts as under way.
+	// readPrefix, followed by an ID, is the sign of a backup's reader.
+	readPrefix = "backups-read/"
+	aliveEvery = 4 * time.Minute
+	// aliveFor is how long a sign counts.
 	aliveFor = 10 * time.Minute
 )
 
@@ -31,15 +36,43 @@ func (c *Copier) showAlive(ctx context.Context, id string) {
 	}
 }
 
-// wantNoneAlive returns errPutOff if an unfinished backup has lately shown that it is alive, by the store's clock.
-func (p *pruner) wantNoneAlive(ctx context.Context) error {
-	for object, err := range patient(p.store).List(ctx, begunPrefix, "") {
+// showRead writes a reader's sign until ctx ends. A reader that may not write there goes on without.
+func (c *Copier) showRead(ctx context.Context, id string) {
+	for reading := true; reading; reading = retry.Sleep(ctx, aliveEvery) {
+		_ = put(ctx, c.from, readPrefix+id, []byte(markerContent))
+	}
+}
+
+// signs returns the keys under a prefix that still count, by the store's clock.
+func (p *pruner) signs(ctx context.Context, prefix string) (keys []string, err error) {
+	for object, err := range patient(p.store).List(ctx, prefix, "") {
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if p.isUnfinished(object.Key) && p.cutoff.Sub(object.Modified) < aliveFor {
-			return errPutOff
+		if p.cutoff.Sub(object.Modified) < aliveFor {
+			keys = append(keys, object.Key)
 		}
 	}
+	return keys, nil
+}
+
+// wantNoneAlive returns errPutOff if an unfinished backup has lately shown that it is alive.
+func (p *pruner) wantNoneAlive(ctx context.Context) error {
+	signs, err := p.signs(ctx, begunPrefix)
+	if slices.ContainsFunc(signs, p.isUnfinished) {
+		return errPutOff
+	}
+	return err
+}
+
+// keepThoseRead adds the backups that are being read to those that stay.
+func (p *pruner) keepThoseRead(ctx context.Context) error {
+	signs, err := p.signs(ctx, readPrefix)
+	if err != nil {
+		return err
+	}
+	p.kept = slices.DeleteFunc(slices.Clone(p.all), func(m *Manifest) bool {
+		return !p.keeps(m) && !slices.Contains(signs, readPrefix+m.ID)
+	})
 	return nil
 }

@@ -192,6 +192,7 @@ func (s withObject) Get(ctx context.Context, key string, r objstore.Range) ([]by
 }
 
 // Choose opens the backup to restore, as Open does, once the listing must show one that has only just finished.
+// Until ctx ends, it asks a follower to keep that backup.
 func (c *Copier) Choose(ctx context.Context, id string) (*Manifest, error) {
 	if err := c.settle(ctx); err != nil {
 		return nil, err
@@ -202,6 +203,9 @@ func (c *Copier) Choose(ctx context.Context, id string) (*Manifest, error) {
 		if failure == nil && !shown {
 			return nil, api.Errorf(api.Code_NOT_FOUND, "", "no backup there has the ID %q", id)
 		}
+	}
+	if err == nil && m.Followed {
+		go c.showRead(ctx, m.ID)
 	}
 	return m, err
 }

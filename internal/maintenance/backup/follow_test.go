@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -228,62 +226,4 @@ func TestBackupsCanBeReadUnderTheRuleReplicated(t *testing.T) {
 		w.repairAll(vault)
 		w.wantSound(w.Paths())
 	})
-}
-
-// A single backup takes an hour, in which the follower would prune four times. Or it is killed half-way.
-func TestAFollowerPutsOffItsPruneForASingleBackup(t *testing.T) {
-	for _, killed := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			w, vault := start(t, hostile(), commitlog.NewRoot()), objstore.Retry(fakestore.NewInProcess(fakestore.Calm(), 1))
-			w.fill("/a")
-			take := func(ctx context.Context, to objstore.Store, followed bool) error {
-				copier := backup.NewCopier(w.Store, to)
-				copier.Settle, copier.Followed = 5*time.Second, followed
-				_, err := copier.Take(ctx, w.Register.Root(), func(d *api.Damage) { t.Error(d) })
-				return err
-			}
-			ctx, stop := context.WithTimeout(t.Context(), 2*time.Hour)
-			defer stop()
-			life, kill := context.WithCancel(ctx)
-			defer kill()
-			if killed {
-				time.AfterFunc(30*time.Minute, kill)
-			}
-			single, taken := make(chan error, 1), 0
-			follower := backup.Follower{Store: vault, Settle: 5 * time.Second, Pause: 3 * time.Minute, KeepDays: 1}
-			follower.Take = func(ctx context.Context, to objstore.Store) error {
-				taken++
-				if taken == 2 {
-					go func() { single <- take(life, slowList{vault}, false) }()
-					Pass(time.Second)
-				}
-				w.Do("mkdir /%d", taken)
-				return take(ctx, to, true)
-			}
-			follower.Pruned = func(_ *backup.Pruned, err error) {
-				if err == nil && len(single) > 0 {
-					stop()
-				}
-			}
-			if err := follower.Run(ctx); !errors.Is(err, context.Canceled) {
-				t.Errorf("killed %v: no prune followed the single backup: %v", killed, err)
-			}
-			if err := <-single; (err != nil) != killed {
-				t.Errorf("killed %v: the single backup gave %v", killed, err)
-			}
-		})
-	}
-}
-
-// slowList holds a backup up for an hour, in steps that pass for progress, before it stores its list.
-type slowList struct{ objstore.Store }
-
-func (s slowList) Put(ctx context.Context, key string, data []byte) error {
-	for i := int64(0); i < 60 && strings.HasSuffix(key, "/00000000"); i++ {
-		if !retry.Sleep(ctx, time.Minute) {
-			return ctx.Err()
-		}
-		objstore.Moved(ctx, i, i+1)
-	}
-	return s.Store.Put(ctx, key, data)
 }

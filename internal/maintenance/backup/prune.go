@@ -31,7 +31,7 @@ type PruneOptions struct {
 	DryRun bool
 	// choose, if set, returns the backups to keep in place of Keep. The newest must be among them.
 	choose func(all []*Manifest) []*Manifest
-	yields bool // The prune fails, rather than stop a backup that is alive.
+	yields bool // The prune heeds the signs of live backups and of readers: see alive.go.
 }
 
 // Pruned is what Prune deleted, or would have.
@@ -108,6 +108,11 @@ func (p *pruner) run(ctx context.Context, o PruneOptions) (*Pruned, error) {
 		return nil, err
 	}
 	p.cutoff = newest.Modified
+	if p.yields {
+		if err := p.keepThoseRead(ctx); err != nil {
+			return nil, err
+		}
+	}
 	method, err := p.plan(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was deleted: %w", asDamage(err))
@@ -254,14 +259,16 @@ func (p *pruner) wantSoundCopy(ctx context.Context, m *Manifest, it item) error 
 	return nil
 }
 
-// sweepIndexes dooms the lists and the packs of indexes that no kept backup has.
+// sweepIndexes dooms the lists, the readers' signs and the packs of indexes that no kept backup has.
 func (p *pruner) sweepIndexes(ctx context.Context) error {
-	err := p.sweepUnder(ctx, listPrefix, func(object objstore.Object) bool {
-		id, _, _ := strings.Cut(strings.TrimPrefix(object.Key, listPrefix), "/")
-		return slices.ContainsFunc(p.kept, func(m *Manifest) bool { return m.ID == id })
-	})
-	if err != nil {
-		return err
+	for _, prefix := range []string{listPrefix, readPrefix} {
+		err := p.sweepUnder(ctx, prefix, func(object objstore.Object) bool {
+			id, _, _ := strings.Cut(strings.TrimPrefix(object.Key, prefix), "/")
+			return slices.ContainsFunc(p.kept, func(m *Manifest) bool { return m.ID == id })
+		})
+		if err != nil {
+			return err
+		}
 	}
 	return p.sweepUnder(ctx, indexPrefix, func(object objstore.Object) bool {
 		return slices.ContainsFunc(p.indexes, func(x *index) bool { return x.usesPack(object.Key) })

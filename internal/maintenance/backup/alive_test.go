@@ -1,0 +1,107 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
+	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/maintenance/backup"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// A single backup takes an hour, in which the follower would prune four times. Or it is killed half-way.
+func TestAFollowerPutsOffItsPruneForASingleBackup(t *testing.T) {
+	for _, killed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w, vault := start(t, hostile(), commitlog.NewRoot()), objstore.Retry(fakestore.NewInProcess(fakestore.Calm(), 1))
+			w.fill("/a")
+			ctx, stop := context.WithTimeout(t.Context(), 2*time.Hour)
+			defer stop()
+			life, kill := context.WithCancel(ctx)
+			defer kill()
+			if killed {
+				time.AfterFunc(30*time.Minute, kill)
+			}
+			single := make(chan error, 1)
+			time.AfterFunc(5*time.Minute, func() {
+				_, err := backup.NewCopier(w.Store, slowList{vault}).Take(life, w.Register.Root(), func(d *api.Damage) { t.Error(d) })
+				single <- err
+			})
+			follower := w.follower(vault)
+			follower.Pruned = func(_ *backup.Pruned, err error) {
+				if err == nil && len(single) > 0 {
+					stop()
+				}
+			}
+			if err := follower.Run(ctx); !errors.Is(err, context.Canceled) {
+				t.Errorf("killed %v: no prune followed the single backup: %v", killed, err)
+			}
+			if err := <-single; (err != nil) != killed {
+				t.Errorf("killed %v: the single backup gave %v", killed, err)
+			}
+		})
+	}
+}
+
+// slowList holds a backup up for an hour, in steps that pass for progress, before it stores its list.
+type slowList struct{ objstore.Store }
+
+func (s slowList) Put(ctx context.Context, key string, data []byte) error {
+	for i := int64(0); i < 60 && strings.HasSuffix(key, "/00000000"); i++ {
+		if !retry.Sleep(ctx, time.Minute) {
+			return ctx.Err()
+		}
+		objstore.Moved(ctx, i, i+1)
+	}
+	return s.Store.Put(ctx, key, data)
+}
+
+// A restore or a copy has chosen the newest backup, and takes an hour.
+func TestAFollowerKeepsABackupWhileItIsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, vault := start(t, hostile(), commitlog.NewRoot()), objstore.Retry(fakestore.NewInProcess(fakestore.Calm(), 1))
+		w.fill("/a")
+		ctx, stop := context.WithCancel(t.Context())
+		var following sync.WaitGroup
+		defer following.Wait()
+		defer stop()
+		following.Go(func() { _ = w.follower(vault).Run(ctx) })
+		Pass(10 * time.Minute)
+		reading, done := context.WithCancel(ctx)
+		defer done()
+		m, err := backup.NewCopier(vault, nil).Choose(reading, "")
+		w.must(err)
+		Pass(time.Hour)
+		restored := w.restore(vault, m.ID)
+		restored.wantSound(restored.Paths())
+		done()
+		Pass(time.Hour)
+		for _, key := range []string{"backups/" + m.ID, "backups-read/" + m.ID} {
+			if has(t, vault, key) {
+				t.Errorf("%s has outlasted its reader", key)
+			}
+		}
+	})
+}
+
+// follower returns a follower that changes the tree before each backup.
+func (w *world) follower(vault objstore.Store) backup.Follower {
+	f := backup.Follower{Store: vault, Settle: 5 * time.Second, Pause: 3 * time.Minute, KeepDays: 1, Pruned: func(*backup.Pruned, error) {}}
+	f.Take = func(ctx context.Context, to objstore.Store) error {
+		w.Do("mkdir /%d", time.Now().Unix())
+		copier := backup.NewCopier(w.Store, to)
+		copier.Settle, copier.Followed = f.Settle, true
+		_, err := copier.Take(ctx, w.Register.Root(), func(d *api.Damage) { w.t.Error(d) })
+		return err
+	}
+	return f
+}
