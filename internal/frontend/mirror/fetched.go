@@ -163,15 +163,18 @@ func modeOfEdit(tree client.Info, local uint32) uint32 {
 }
 
 // DefaultCache returns the user's own directory for what copies remember, or "" if there is none.
+func DefaultCache() string { return UserCache("sync") }
+
+// UserCache returns the user's own directory for some purpose, or "" if there is none.
 // In a container or a batch job there may be no home to write to.
-func DefaultCache() string {
+func UserCache(purpose string) string {
 	if cache, err := os.UserCacheDir(); err == nil {
-		cache = filepath.Join(cache, "coppice", "sync")
+		cache = filepath.Join(cache, "coppice", purpose)
 		if isOwnDirectory(cache) {
 			return cache
 		}
 	}
-	if cache := filepath.Join(os.TempDir(), fmt.Sprint("coppice-sync-", os.Geteuid())); isOwnDirectory(cache) {
+	if cache := filepath.Join(os.TempDir(), fmt.Sprint("coppice-", purpose, "-", os.Geteuid())); isOwnDirectory(cache) {
 		return cache
 	}
 	return ""
