@@ -71,7 +71,7 @@ Each pair needs opposite answers, and makes the same calls. We answer both as th
 - A move that lands before a walk's first listing, or before a loop's first removal. Nothing has been deleted yet, so that is `mv`, and then `rm -r`.
 - A program that lists one directory again and again until it is empty, and is never refused. Its calls are those of every queue's consumer, and all of those would stop.
 - A loop that itself pauses for over a minute between subdirectories. Without a limit, one `ls` and one `rm` would have a shell refused for the rest of the day.
-- A delete whose listing the mount or endpoint has not seen: it came from another machine or endpoint, or from before a restart. A plain DELETE carries nothing of its listing.
+- A delete whose listing the mount or endpoint has not seen: it came from another machine or endpoint. (A [restart](bugs/an-endpoints-restart-ends-a-deletes-guard.md) keeps them.) A plain DELETE carries nothing of its listing.
   To share listings would make each a write. `If-Match` is exact in every case.
 
 ## The last minute

@@ -275,6 +275,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Lost data**
 
 - [A gateway's page acknowledged a server's PUT](a-gateways-page-acknowledged-a-commit.md)
+- [A restart of the endpoint ended a delete's guard](an-endpoints-restart-ends-a-deletes-guard.md)
 - [A batch delete took an empty ETag for no condition](s3-batch-delete-passed-over-an-empty-etag.md)
 - [A completion that raced with an abort made an object of emptied parts](s3-complete-after-an-abort-makes-an-object-of-emptied-parts.md)
 - [An empty folder that was deleted through S3 skipped the trash](s3-folder-skipped-the-trash.md)

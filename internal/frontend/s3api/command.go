@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"os/signal"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/frontend/mirror"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
@@ -67,7 +69,8 @@ It reads COPPICE_SERVER (addresses, comma-separated) and COPPICE_TOKEN or COPPIC
 A caller's access key and secret are those of its own token, whose rights it has.
 With an admin's token the endpoint serves every caller; with any other, only
 that token. Run as many as you like behind one name, but keep each client on one:
-only the endpoint that has listed a key guards its delete against a move.`,
+only the endpoint that has listed a key guards its delete against a move. It keeps
+its listings under $XDG_CACHE_HOME or ~/.cache, for the next one at its address.`,
 		Example: `  . /tmp/tree/env
   coppice-s3 --listen 127.0.0.1:9000 &
   aws --endpoint-url http://127.0.0.1:9000 s3 cp reads.bam s3://runs/42/reads.bam`,
@@ -115,6 +118,10 @@ func (o *options) run(cmd *cobra.Command, _ []string) error {
 		return err
 	}
 	o.Ready = o.announce
+	o.ListingsDir, o.TreeID = mirror.UserCache("s3"), c.Internal().Conn.TreeIdentity()
+	if o.ListingsDir == "" {
+		slog.Warn("neither XDG_CACHE_HOME nor TMPDIR can be written to, so a delete that outlasts this process will not be guarded")
+	}
 	debug.SetMemoryLimit(memory*3/2 + otherMemory) // or garbage would double what the bodies hold
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)

@@ -3,7 +3,7 @@
 // parses requests and checks signatures, and it reaches the tree only through
 // the client package, with the rights of whoever signed the request.
 //
-// An endpoint keeps nothing between requests, so any of them may serve the next
+// Between requests an endpoint keeps only what guards deletes (listings). So any of them may serve the next
 // page of a listing or the next part of an upload:
 //
 //   - What S3 knows of an object beyond its bytes is an attribute of the entry (label).
@@ -55,6 +55,8 @@ type Config struct {
 	TokenRequests int
 	// CertFile and KeyFile turn on TLS.
 	CertFile, KeyFile string
+	// ListingsDir, if set, is a local directory in which the next endpoint with this address and TreeID finds this one's listings.
+	ListingsDir, TreeID string
 	// Ready, if set, is called with the address once it takes connections.
 	Ready func(address string)
 }
@@ -73,6 +75,10 @@ func Serve(ctx context.Context, config Config) error {
 		return err
 	}
 	defer listener.Close()
+	if config.ListingsDir != "" {
+		b.listings.resume(config.ListingsDir, config.TreeID, listener.Addr().String())
+		defer b.listings.close()
+	}
 	if config.Ready != nil {
 		config.Ready(listener.Addr().String())
 	}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -52,17 +53,27 @@ func start(t testing.TB, keys Keyring) (url string) {
 }
 
 func startWith(t testing.TB, config Config) (url string) {
-	ready, done := make(chan string, 1), make(chan error, 1)
 	config.Listen = "127.0.0.1:0"
+	url, _ = serveUntilStopped(t, config)
+	return url
+}
+
+func serveUntilStopped(t testing.TB, config Config) (url string, stop func()) {
+	ready, done := make(chan string, 1), make(chan error, 1)
+	ctx, cancel := context.WithCancel(t.Context())
 	config.Ready = func(a string) { ready <- a }
-	go func() { done <- Serve(t.Context(), config) }()
+	go func() { done <- Serve(ctx, config) }()
 	select {
 	case err := <-done:
 		t.Fatal(err)
 	case url = <-ready:
 	}
-	t.Cleanup(func() { must(0, <-done) })
-	return "http://" + url
+	stop = sync.OnceFunc(func() {
+		cancel()
+		must(0, <-done)
+	})
+	t.Cleanup(stop)
+	return "http://" + url, stop
 }
 
 func TestAConnectionThatIsNeverUsedDoesNotFailTheShutdown(t *testing.T) {

@@ -9,6 +9,7 @@ package s3api
 //   - The pages of a listing are one walk, and any rename since it began counts against it.
 //   - Package sweep has the rule for the listing of a prefix that another has shown.
 //   - A program knows of an arrival once it has read or copied that. For a refusal, see refusals.go.
+//   - Listings and refusals outlast the process: see listinglog.go.
 
 import (
 	"cmp"
@@ -50,6 +51,7 @@ type survey struct {
 	query
 	sweep.Listing // Its Version is that of the last page.
 
+	id        uint64 // It names the survey in the log.
 	last      string // This is the last key that it takes in. It is empty if the listing has reached its end.
 	walkSince uint64 // This is the version of the first page.
 	above     *survey
@@ -99,6 +101,8 @@ type listings struct {
 	shelves  map[shelf][]*survey
 	bytes    int
 	refusals []*standingRefusal
+	lastID   uint64
+	log      listingLog
 }
 
 func newListings() *listings {
@@ -159,15 +163,15 @@ func (all *listings) add(who lister, bucket string, q query, found page, o origi
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	at := shelf{who.token, l.prefix}
 	var former *survey
-	for _, other := range all.shelves[at] {
+	for _, other := range all.shelves[shelf{who.token, l.prefix}] {
 		if other.lister != who || other.delimiter != l.delimiter {
 			continue
 		}
 		if strings.TrimSuffix(other.last, afterAll) == l.after && (other.Version == o.version || all.clock.IsSwept(&other.Listing, l.Begun)) {
-			all.charge(other, len(l.last)-len(other.last))
-			other.last, other.Version, other.used = l.last, o.version, now
+			other.Version, other.used = o.version, now
+			all.extend(other, l.last)
+			all.record(other.line(l.Begun))
 			return
 		}
 		former = other
@@ -184,6 +188,22 @@ func (all *listings) add(who lister, bucket string, q query, found page, o origi
 	}
 	_, chain := l.chain()
 	all.clock.Listed(chain)
+	all.lastID++
+	l.id = all.lastID
+	all.shelve(l)
+	all.record(l.line(l.Begun))
+}
+
+// extend has a survey take in the keys up to last.
+func (all *listings) extend(l *survey, last string) {
+	grown := len(last) - len(l.last)
+	l.last = last
+	all.charge(l, grown)
+}
+
+// shelve adds a survey, in place of its program's earlier ones that it takes in.
+func (all *listings) shelve(l *survey) {
+	who, at := l.lister, shelf{l.token, l.prefix}
 	all.forget(at, func(other *survey) bool {
 		within := other.after >= l.after && (l.last == "" || other.last != "" && other.last <= l.last)
 		return other.lister == who && other.delimiter == l.delimiter && within
@@ -231,12 +251,14 @@ func (all *listings) deleted(who lister, key string, attached, version uint64) {
 	for _, r := range all.standing(who, key) {
 		if attached <= r.since {
 			r.last = all.now()
+			all.record(r.line(r.last))
 		}
 	}
 	surveys, chain := l.chain()
 	all.clock.Removed(chain, attached, version, all.now())
 	for _, each := range surveys {
 		each.used = time.Now()
+		all.record(each.line(all.now()))
 	}
 }
 

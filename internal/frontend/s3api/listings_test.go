@@ -10,11 +10,17 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/ports"
 )
 
 func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 	const swap = "move run aside; move rerun run"
 	r := newRig(t)
+	var reserved ports.Set
+	t.Cleanup(reserved.Release)
+	config := Config{Listen: must(reserved.Any()), Keys: OneKey{"id", "secret", r.tree}, ListingsDir: t.TempDir()}
+	url, stop := serveUntilStopped(t, config)
+	r.Client = dial(url, "id", "secret")
 	for name, story := range map[string]string{
 		"a swapped run":               "list run/; " + swap + "; refused run/a/1; refused run/a/1; restart; delete run/a/1",
 		"a batch":                     "list run/; " + swap + "; batch run/a/1",
@@ -42,6 +48,13 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 		"prefixes without a slash":    "dir run/; list run/a; delete run/a/1; move result run/z/2; list run/z; refused run/z/2",
 		"one job at a time":           "dir run/; put run/z/3; page run/z/; delete run/z/1; move result run/z/2; page run/z/; delete run/z/2",
 		"a job that was read in part": "dir run/; list run/a/; delete run/a/1; move rerun run/z/in; read run/z/in/a/1; list run/z/; delete run/z/in/z/1",
+		"a new endpoint":              "list run/; delete run/a/1; move result run/z/1; reboot; reboot; refused run/z/1",
+		"a swap under a new endpoint": "list run/; reboot; list rerun/; reboot; " + swap + "; refused run/a/1",
+		"a sweep across endpoints":    "dir run/; dir run/a/; delete run/a/1; move result run/z/2; reboot; dir run/z/; reboot; refused run/z/2",
+		"pages across endpoints":      "page run/; delete run/a/1; move result run/z/2; page run/ run/a/1; reboot; page run/ run/z/1; refused run/z/2",
+		"a retry across endpoints":    "list run/; move result run/z/1; refused run/z/1; reboot; list run/; refused run/z/1",
+		"a queue across endpoints":    "list run/; delete run/a/1; move result run/z/1; list run/; reboot; delete run/z/1",
+		"a name across endpoints":     "list run/; delete run/a/1; move result run/a/1; reboot; delete run/a/1",
 		"a look long before":          "dir run/; move result run/z/2; dir run/z/; delete run/z/2",
 	} {
 		top, tx := name+"/", r.tree.Begin()
@@ -56,6 +69,10 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 			switch words[0] {
 			case "restart": // A new process has new connections.
 				r.Client = dial(*r.Options().BaseEndpoint, "id", "secret")
+			case "reboot":
+				stop()
+				_, stop = serveUntilStopped(t, config)
+				r.Client = dial(url, "id", "secret")
 			case "list":
 				must(r.ListObjectsV2(r.ctx(), list))
 			case "browse":

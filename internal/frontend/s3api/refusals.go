@@ -62,6 +62,12 @@ func (all *listings) refused(who lister, connected time.Time, key string, since,
 		return // To try again does not prolong it.
 	}
 	now := all.now()
-	all.refusals = append(all.refusals, &standingRefusal{who: who, prefix: prefix, since: since, at: time.Now(), begun: now, last: now})
+	r := &standingRefusal{who: who, prefix: prefix, since: since, at: time.Now(), begun: now, last: now}
+	all.addRefusal(r)
+	all.record(r.line(now))
+}
+
+func (all *listings) addRefusal(r *standingRefusal) {
+	all.refusals = append(all.refusals, r)
 	all.refusals = all.refusals[max(0, len(all.refusals)-maxRefusals):]
 }
