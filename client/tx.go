@@ -20,6 +20,8 @@ type Tx struct {
 	mark   *markChange
 	ticket conn.Ticket // It names a commit that is in doubt.
 	sent   int         // That commit had so many operations.
+
+	keptPrivate map[string]bool // KeepPrivate has looked at these directories.
 }
 
 // Apply commits operations of the wire contract as one transaction, and

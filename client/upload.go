@@ -41,9 +41,15 @@ func (c *Client) upload(ctx context.Context, path string, r io.Reader, o PutOpti
 	}
 	ctx, end := c.conn.BeginWrite(ctx)
 	defer end()
+	tx := c.Begin()
+	if o.Parents && o.Base == nil {
+		if err := tx.KeepPrivate(ctx, path); err != nil {
+			return 0, err
+		}
+	}
 	var version uint64
 	err := c.Stage(ctx, r, nil, func(writeLease *WriteLease, chunks []*Chunk) (err error) {
-		version, err = c.PutChunks(ctx, path, writeLease, chunks, o)
+		version, err = tx.PutChunks(path, writeLease, chunks, o).Commit(ctx)
 		return err
 	})
 	return version, err

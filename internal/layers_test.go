@@ -24,7 +24,7 @@ var effects = []string{"net", "os", "time"}
 // Each may import only those before it, and a package that is not listed imports none of its neighbours.
 var ordered = map[string][][]string{
 	"base":        {{"retry", "sockets", "textfile"}, {"uplink", "framing", "cabundle"}},
-	"sdk":         {{"conn"}, {"transfer", "lease"}, {"read"}, {"write"}},
+	"sdk":         {{"conn", "privacy"}, {"transfer", "lease"}, {"read"}, {"write"}},
 	"client":      {{""}, {"admin"}},
 	"core":        {{"codec"}, {"block"}, {"btree", "extent"}, {"namespace"}, {"catalog", "trash", "plan"}, {"counts", "claims"}},
 	"register":    {{"registerpb"}, {""}},

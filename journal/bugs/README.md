@@ -311,6 +311,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Access**
 
 - [Another token replaces a part of an upload](s3-another-token-replaced-a-part.md)
+- [A move through S3 opened a run's private directory](s3-move-of-a-run-opens-its-private-directory.md)
+- [An upload made a moved private directory again, open to all](an-upload-remakes-a-moved-private-directory.md)
 - [An encoded slash got round the bound on XML](s3-encoded-slash-lifts-the-bound-on-xml.md)
 - [A copy in parts showed a private file to every user of a mount](s3-parts-showed-private-bytes.md)
 - [A streamed chunk with a false signature was saved](s3-streamed-chunk-with-a-false-signature.md)

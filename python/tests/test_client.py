@@ -300,6 +300,29 @@ def test_a_client_that_was_unpickled_in_an_outage_works_after_it(top: str) -> No
             assert eventually(lambda: worker.exists(top))
 
 
+@pytest.mark.parametrize("step", ["write", "copy", "mkdir"])
+def test_a_transaction_does_not_make_a_moved_private_directory_again(
+    tree: Client, top: str, tmp_path: Path, step: str
+) -> None:
+    tmp_path.chmod(0o700)
+    tree.upload(tmp_path, f"{top}/run")
+    tree.write_text(f"{top}/source", "secret")
+    tx = tree.transaction()
+    if step == "write":
+        tx.write_text(f"{top}/run/out/calls", "secret")
+    elif step == "copy":
+        tx.copy(f"{top}/source", f"{top}/run/calls")
+    else:
+        tx.mkdir(f"{top}/run/out", exist_ok=True)
+    tree.move(f"{top}/run", f"{top}/done")
+    with pytest.raises(FileNotFoundError):
+        tx.commit()
+    with tree.transaction() as own:
+        own.move(f"{top}/done", f"{top}/kept")
+        own.write_text(f"{top}/done/notes", "")
+    assert tree.listdir(top) == ["done", "kept", "source"]
+
+
 def test_a_transaction_is_not_committed_without_a_file_that_was_never_closed(tree: Client, top: str) -> None:
     tx = tree.transaction()
     with pytest.warns(RuntimeWarning):

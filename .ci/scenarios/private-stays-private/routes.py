@@ -90,6 +90,7 @@ ROUTES: list[tuple[list[Step], str]] = [
     ([EACH % "$W/program restore $V $T/$e"], SAME),
     # These are of S3.
     ([each(lambda t, e: s3_copy(t, e, e + "2"), "f g"), each(s3_delete, "f g")], "f2 g2 d/f"),
+    ([each(lambda t, e: s3_copy(t, e, "x/" + e), SAME), each(s3_delete, SAME)], "x/f x/g x/d/f"),
     ([lambda t: s3_copy(t, "f", "open")], f"{SAME} open"),
     (["coppice chown 24003 $T/open", lambda t: s3_copy(t, "f", "open")], f"{SAME} open"),
     ([lambda t: s3_copy(t, "g", "open")], f"{SAME} open"),

@@ -149,12 +149,26 @@ func (c *call) begin() (any, error) {
 	return version, err
 }
 
+// transaction returns the call's, ready for it to make missing parents.
 func (c *call) transaction() (*transaction, error) {
 	found, _ := c.transactions.Load(c.Tx)
-	if t, ok := found.(*transaction); ok {
-		return t, nil
+	t, ok := found.(*transaction)
+	if !ok {
+		return nil, errEnded
 	}
-	return nil, errEnded
+	switch c.Op {
+	case "move", "copy":
+		return t, t.keepPrivate(c.ctx, string(c.To))
+	case "put", "symlink", "mkdir":
+		return t, t.keepPrivate(c.ctx, c.path())
+	}
+	return t, nil
+}
+
+func (t *transaction) keepPrivate(ctx context.Context, path string) error {
+	var failure error
+	ended := t.add(func(tx *client.Tx) { failure = tx.KeepPrivate(ctx, path) })
+	return cmp.Or(ended, failure)
 }
 
 func (t *transaction) add(build func(*client.Tx)) error {

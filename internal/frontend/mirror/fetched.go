@@ -16,6 +16,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/localmode"
+	"github.com/coppicefs/coppice/internal/base/usercache"
 )
 
 // fetches is what is remembered of the fetches into a local directory. The zero value knows of none.
@@ -163,26 +164,4 @@ func modeOfEdit(tree client.Info, local uint32) uint32 {
 }
 
 // DefaultCache returns the user's own directory for what copies remember, or "" if there is none.
-func DefaultCache() string { return UserCache("sync") }
-
-// UserCache returns the user's own directory for some purpose, or "" if there is none.
-// In a container or a batch job there may be no home to write to.
-func UserCache(purpose string) string {
-	if cache, err := os.UserCacheDir(); err == nil {
-		cache = filepath.Join(cache, "coppice", purpose)
-		if isOwnDirectory(cache) {
-			return cache
-		}
-	}
-	if cache := filepath.Join(os.TempDir(), fmt.Sprint("coppice-", purpose, "-", os.Geteuid())); isOwnDirectory(cache) {
-		return cache
-	}
-	return ""
-}
-
-// isOwnDirectory makes a directory if it can, and reports whether only the user may write to it.
-func isOwnDirectory(dir string) bool {
-	_ = os.MkdirAll(dir, 0o700)
-	info, err := os.Lstat(dir)
-	return err == nil && info.IsDir() && permOf(info)&0o022 == 0 && int(statOf(info).Uid) == os.Geteuid()
-}
+func DefaultCache() string { return usercache.Dir("sync") }

@@ -18,7 +18,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/frontend/mirror"
+	"github.com/coppicefs/coppice/internal/base/usercache"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
@@ -118,7 +118,7 @@ func (o *options) run(cmd *cobra.Command, _ []string) error {
 		return err
 	}
 	o.Ready = o.announce
-	o.ListingsDir, o.TreeID = mirror.UserCache("s3"), c.Internal().Conn.TreeIdentity()
+	o.ListingsDir, o.TreeID = usercache.Dir("s3"), c.Internal().Conn.TreeIdentity()
 	if o.ListingsDir == "" {
 		slog.Warn("neither XDG_CACHE_HOME nor TMPDIR can be written to, so a delete that outlasts this process will not be guarded")
 	}

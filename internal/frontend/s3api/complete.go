@@ -97,12 +97,15 @@ func (c *call) join(ctx context.Context, u upload, in *s3.CompleteMultipartUploa
 			return err
 		}
 		whole, size := content{writeLease: u.writeLease}, int64(0)
+		notes := []label{u.label}
 		for _, p := range parts {
+			notes = append(notes, p.label)
 			whole.chunks, size = append(whole.chunks, p.chunks...), size+p.size
 		}
 		if in.MpuObjectSize != nil && *in.MpuObjectSize != size {
 			return s3err.GetIncorrectMpObjectSizeErr(*in.MpuObjectSize, size)
 		}
+		s = s.knowing(notes...)
 		when := conditions{in.IfMatch, in.IfNoneMatch}
 		m := l.seal(size)
 		switch {
@@ -161,6 +164,7 @@ func (u upload) describe(parts []part, etag string, claim checksum) (label, erro
 	delete(l, fieldBucket)
 	delete(l, fieldOwner)
 	delete(l, fieldJoin)
+	l.setGroup(keeperPrefix, nil)
 	l.setChecksum(sum)
 	l[fieldETag], l[fieldUpload], l[fieldParts] = etag, u.id, strconv.Itoa(len(parts))
 	if !slices.ContainsFunc(parts[:len(parts)-1], func(p part) bool { return p.size != parts[0].size }) {

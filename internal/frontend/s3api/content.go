@@ -57,7 +57,7 @@ func (c content) put(s sight, tx *client.Tx, when conditions, m client.Metadata)
 	case s.folder && s.last().IsDir():
 		tx.IfSame(s.path, s.seen).Update(s.path, m)
 	case s.folder:
-		tx.Mkdir(s.path, client.MkdirOptions{Metadata: m})
+		tx.Mkdir(s.path, client.MkdirOptions{Metadata: s.afterModel(0, m)})
 	default:
 		c.putFile(tx, s.path, client.PutOptions{Replace: replace, Metadata: m})
 	}

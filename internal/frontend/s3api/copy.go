@@ -50,7 +50,7 @@ func (c *call) copyObject(ctx context.Context, in *s3response.CopyObjectInput) (
 			}
 		}
 		m = l.seal(from.length)
-		return c.clone(from, s, tx, when, m, stored.edits)
+		return c.clone(from, s.knowing(from.noteModels()), tx, when, m, stored.edits)
 	})
 	out.CopyObjectResult = &s3response.CopyObjectResult{ETag: new(l.etag(to.path, version)), LastModified: new(m.ModTime.UTC().Truncate(time.Second))}
 	return out, err

@@ -16,6 +16,7 @@ type sight struct {
 	place
 	seen  uint64
 	trail []client.Info // one for each of steps()
+	notes label         // These say what a write knows of the directories: see parents.go.
 }
 
 // look fails if there is no bucket, or the caller may not read the place.
@@ -97,24 +98,6 @@ func (s sight) moved() (version uint64) {
 func (s sight) object() (object, bool) {
 	o, ok := objectOf(s.last(), s.path, s.attached())
 	return o, ok && o.IsDir() == s.folder
-}
-
-// makeRoom adds the directories that are missing above the place.
-func (s sight) makeRoom(tx *client.Tx) error {
-	steps := s.steps()
-	for i, step := range s.trail[:len(s.trail)-1] {
-		if step.Entry != nil && !step.IsDir() {
-			return errParentIsFile
-		}
-		if !client.Absent(step.Err) {
-			continue
-		}
-		if s.trail[i-1].Entry != nil {
-			tx.IfSame(steps[0], s.seen) // or a bucket that was just deleted would come back
-		}
-		tx.Mkdir(steps[i], client.MkdirOptions{Parents: true, Metadata: client.Metadata{Attrs: impliedAttrs}})
-	}
-	return nil
 }
 
 // change looks at a place, lets plan fill a transaction, and commits it. The

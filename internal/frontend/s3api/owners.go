@@ -11,6 +11,8 @@ import (
 	"github.com/coppicefs/coppice/internal/base/localmode"
 )
 
+const setgid = 0o2000
+
 // These fields of a copied part's label say what its source had.
 const (
 	fieldSourceMode = "source-mode"
@@ -19,12 +21,12 @@ const (
 )
 
 // partLabel begins the label of a part that is copied from an object.
-func partLabel(source object) label {
-	return label{
-		fieldSourceMode: strconv.Itoa(int(source.Mode & 0o777)),
-		fieldSourceUID:  string(source.Attrs[api.UIDAttr]),
-		fieldSourceGID:  string(source.Attrs[api.GIDAttr]),
-	}
+func partLabel(source excerpt) label {
+	l := source.noteModels()
+	l[fieldSourceMode] = strconv.Itoa(int(source.object.Mode & 0o777))
+	l[fieldSourceUID] = string(source.object.Attrs[api.UIDAttr])
+	l[fieldSourceGID] = groupOf(source.object.Entry)
+	return l
 }
 
 // sourceOf returns the owner, group and mode of what some parts were copied from. They are unset if none was copied.
@@ -66,7 +68,6 @@ func parseID(text string) *uint32 {
 
 // isOnlyImplied reports whether the next key that the caller puts would make a directory again just as it is.
 func (c *call) isOnlyImplied(ctx context.Context, dir, parent client.Info) bool {
-	const setgid = 0o2000
 	mode := uint32(0o755)
 	if parent.GetMode()&setgid != 0 {
 		mode = setgid | 0o700 | parent.Mode&0o075

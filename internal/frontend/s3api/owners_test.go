@@ -83,3 +83,68 @@ func TestADirectoryThatWasGivenOwnersOutlastsItsLastKey(t *testing.T) {
 		r.expect("one that only inherited "+want, r.ownership(want+"/implied"), "gone")
 	}
 }
+
+// uploadInParts begins an upload, and returns what completes it. Its one part is a copy of source.
+func (r *rig) uploadInParts(source, key string) (complete func() string) {
+	id := must(r.CreateMultipartUpload(r.ctx(), &s3.CreateMultipartUploadInput{Bucket: bucket, Key: &key})).UploadId
+	part := &s3.UploadPartCopyInput{Bucket: bucket, Key: &key, UploadId: id, PartNumber: new(int32(1)), CopySource: new("runs/" + source)}
+	list := &types.CompletedMultipartUpload{
+		Parts: []types.CompletedPart{{PartNumber: part.PartNumber, ETag: must(r.UploadPartCopy(r.ctx(), part)).CopyPartResult.ETag}},
+	}
+	return func() string {
+		return code(r.CompleteMultipartUpload(r.ctx(), &s3.CompleteMultipartUploadInput{Bucket: bucket, Key: &key, UploadId: id, MultipartUpload: list}))
+	}
+}
+
+func (r *rig) mkdirOwned(key string, m client.Metadata) {
+	must(r.tree.Mkdir(r.ctx(), "/runs/"+key, client.MkdirOptions{Parents: true, Metadata: m}))
+}
+
+func TestADirectoryThatACopyImpliesIsAsPrivateAsItsSource(t *testing.T) {
+	r := newRig(t)
+	r.mkdirOwned("own", owned(0o700, "1", "2"))
+	r.mkdirOwned("lab", owned(0o2770, "1", "8"))
+	r.mkdirOwned("lab/patients", owned(0o2750, "1", "9"))
+	r.mkdirOwned("other", owned(0o2770, "3", "4"))
+	for _, c := range []struct{ from, to, below, want string }{
+		{"own", "moved", "/f", "700 1:2"},
+		{"own", "deep", "/sub/f", "700 1:2"},
+		{"own/sub", "published", "/f", "755 :"},
+		{"lab/patients", "lab/done", "/f", "2750 1:9"},
+		{"lab/run", "other/run", "/f", "2770 1:4"},
+		{"own", "folder", "/", "700 1:2"},
+	} {
+		must(r.put(c.from+c.below, ""))
+		must(r.CopyObject(r.ctx(), &s3.CopyObjectInput{Bucket: bucket, Key: new(c.to + c.below), CopySource: new("runs/" + c.from + c.below)}))
+		r.expect(c.to, r.ownership(c.to), c.want)
+		if c.below != "/" {
+			r.expect("the completion", r.uploadInParts(c.from+c.below, c.to+"2"+c.below)(), "")
+			r.expect(c.to+" in parts", r.ownership(c.to+"2"), c.want)
+		}
+	}
+}
+
+func TestAnUploadDoesNotOpenAPrivateDirectoryThatHasMoved(t *testing.T) {
+	r := newRig(t)
+	must(r.put("source", "secret"))
+	private, open := owned(0o700, "1", "2"), owned(0o755, "1", "2")
+	move := func(dir string) { must(r.tree.Move(r.ctx(), "/runs/"+dir, "/runs/"+dir+".done", client.MoveOptions{})) }
+	for dir, c := range map[string]struct {
+		was       client.Metadata
+		meanwhile func(dir string)
+		want      string
+	}{
+		"moved":          {private, move, "OperationAborted"},
+		"made-open":      {private, func(dir string) { move(dir); r.mkdirOwned(dir, open) }, "OperationAborted"},
+		"made-as-it-was": {private, func(dir string) { move(dir); r.mkdirOwned(dir, private) }, ""},
+		"opened":         {private, func(dir string) { must(r.tree.Update(r.ctx(), "/runs/"+dir, open)) }, ""},
+		"never-private":  {open, move, ""},
+		"pruned-within":  {owned(0o2770, "1", "2"), func(dir string) { must(r.delete(dir + "/sub/old")) }, ""},
+	} {
+		r.mkdirOwned(dir, c.was)
+		must(r.put(dir+"/sub/old", ""))
+		complete := r.uploadInParts("source", dir+"/sub/calls")
+		c.meanwhile(dir)
+		r.expect(dir, complete(), c.want)
+	}
+}

@@ -161,7 +161,7 @@ func (c *call) sharePart(ctx context.Context, u upload, number int32, from excer
 	if err != nil {
 		return nil, err
 	}
-	l := partLabel(from.object)
+	l := partLabel(from)
 	l[fieldETag] = fmt.Sprintf("%x", md5.Sum(fmt.Append(nil, from.path, " ", from.seen, from.offset, from.length)))
 	return l, c.recordPart(ctx, u, number, l, nil, edits)
 }
@@ -172,7 +172,7 @@ func (c *call) copyBytes(ctx context.Context, u upload, number int32, from excer
 		return nil, err
 	}
 	defer source.Close()
-	return c.storePart(ctx, u, number, partLabel(from.object), newBody(source, from.length))
+	return c.storePart(ctx, u, number, partLabel(from), newBody(source, from.length))
 }
 
 func chunkSizeOf(partSize int64) int {

@@ -44,9 +44,12 @@ func (c *call) write(ctx context.Context, p place, when conditions, b *body, l l
 	if err != nil {
 		return err
 	}
+	var keeper label
 	commit := func(content content) error {
 		b.describe(l)
-		_, err := c.change(ctx, p, func(s sight, tx *client.Tx) error { return content.put(s, tx, when, l.seal(b.size)) })
+		_, err := c.change(ctx, p, func(s sight, tx *client.Tx) error {
+			return content.put(s.knowing(keeper), tx, when, l.seal(b.size))
+		})
 		if errors.Is(err, client.ErrDenied) && when.needNoLook() && !p.folder {
 			err = c.putUnseen(ctx, p, content, client.PutOptions{Replace: when.noneMatch == nil, Metadata: l.seal(b.size)})
 		}
@@ -55,7 +58,8 @@ func (c *call) write(ctx context.Context, p place, when conditions, b *body, l l
 	if small {
 		return commit(content{data: data})
 	}
-	if err := c.rehearse(ctx, p, when); err != nil && !errors.Is(err, client.ErrDenied) {
+	keeper, err = c.rehearse(ctx, p, when)
+	if err != nil && !errors.Is(err, client.ErrDenied) {
 		return err
 	}
 	return c.client.Stage(ctx, b.whole(), b.md5, func(writeLease *client.WriteLease, chunks []*client.Chunk) error {
@@ -79,10 +83,12 @@ func (c *call) putUnseen(ctx context.Context, p place, content content, o client
 }
 
 // rehearse refuses a write that would fail if it were committed now, before its body is stored.
-func (c *call) rehearse(ctx context.Context, p place, when conditions) error {
+// It returns a note of the place's keeper.
+func (c *call) rehearse(ctx context.Context, p place, when conditions) (label, error) {
 	s, err := c.look(ctx, p)
-	if err == nil {
-		_, err = when.check(s, c.client.Begin())
+	if err != nil {
+		return nil, err
 	}
-	return err
+	_, err = when.check(s, c.client.Begin())
+	return s.noteKeeper(), err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -92,9 +93,11 @@ func (c *call) createUpload(ctx context.Context, in *s3response.CreateMultipartU
 	l[fieldKey], l[fieldJoin] = *in.Key, string(in.ChecksumType)
 	l[fieldOwner], l[fieldBucket] = c.accessKey, *in.Bucket
 	l.setChecksum(checksum{algorithm: in.ChecksumAlgorithm})
-	if err := cmp.Or(l.check(), c.rehearse(ctx, target, conditions{})); err != nil {
+	keeper, err := c.rehearse(ctx, target, conditions{})
+	if err := cmp.Or(l.check(), err); err != nil {
 		return out, err
 	}
+	maps.Copy(l, keeper)
 	id, err := c.startUpload(ctx, target, l)
 	return s3response.InitiateMultipartUploadResult{Bucket: *in.Bucket, Key: *in.Key, UploadId: id}, err
 }
