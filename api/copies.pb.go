@@ -25,7 +25,7 @@ const (
 type CopyGrant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Server        string                 `protobuf:"bytes,1,opt,name=server" json:"server,omitempty"` // the address of the server that holds it
-	Key           string                 `protobuf:"bytes,2,opt,name=key" json:"key,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key" json:"key,omitempty"`       // the object's; with SignedRequest.cut, it also tells the server how to check the piece
 	Offset        uint64                 `protobuf:"varint,3,opt,name=offset" json:"offset,omitempty"`
 	Size          uint64                 `protobuf:"varint,4,opt,name=size" json:"size,omitempty"`
 	Write         bool                   `protobuf:"varint,5,opt,name=write" json:"write,omitempty"`

@@ -1168,7 +1168,7 @@ type Part struct {
 	ObjectOffset uint64         `protobuf:"varint,6,opt,name=object_offset,json=objectOffset" json:"object_offset,omitempty"` // where that range starts in the object
 	Before       uint64         `protobuf:"varint,7,opt,name=before" json:"before,omitempty"`                                 // how many bytes of the range come before the part's own
 	After        uint64         `protobuf:"varint,8,opt,name=after" json:"after,omitempty"`                                   // and how many after them
-	// One of these says how to check the range, unless it is of a Reference with no ETag.
+	// One of these says how to check the range, unless it is of a Reference with no ETag, or comes from a server.
 	Sha256        []byte `protobuf:"bytes,3,opt,name=sha256" json:"sha256,omitempty"` // of all of it
 	Index         *Index `protobuf:"bytes,9,opt,name=index" json:"index,omitempty"`   // it is whole pieces of a chunk
 	Etag          string `protobuf:"bytes,10,opt,name=etag" json:"etag,omitempty"`
@@ -1346,10 +1346,13 @@ func (x *Index) GetSha256() []byte {
 }
 
 type SignedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Url           string                 `protobuf:"bytes,1,opt,name=url" json:"url,omitempty"`
-	Header        map[string]string      `protobuf:"bytes,2,rep,name=header" json:"header,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Copy          *CopyGrant             `protobuf:"bytes,3,opt,name=copy" json:"copy,omitempty"` // set if the object is fresh, and the store has been seen to hide fresh objects
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Url    string                 `protobuf:"bytes,1,opt,name=url" json:"url,omitempty"`
+	Header map[string]string      `protobuf:"bytes,2,rep,name=header" json:"header,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Copy   *CopyGrant             `protobuf:"bytes,3,opt,name=copy" json:"copy,omitempty"` // set if the object is fresh, and the store has been seen to hide fresh objects
+	// If this is set, the range is a part of one piece of this chunk, whose other bytes are not for the reader. The URL then
+	// merely names the object. Any server answers the grant in copy, from its copy or from the store, and has checked the piece.
+	Cut           *Chunk `protobuf:"bytes,4,opt,name=cut" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1401,6 +1404,13 @@ func (x *SignedRequest) GetHeader() map[string]string {
 func (x *SignedRequest) GetCopy() *CopyGrant {
 	if x != nil {
 		return x.Copy
+	}
+	return nil
+}
+
+func (x *SignedRequest) GetCut() *Chunk {
+	if x != nil {
+		return x.Cut
 	}
 	return nil
 }
@@ -2530,11 +2540,12 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x05Index\x12(\n" +
 	"\x03get\x18\x01 \x01(\v2\x16.coppice.SignedRequestR\x03get\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x16\n" +
-	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xc0\x01\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xe2\x01\n" +
 	"\rSignedRequest\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12:\n" +
 	"\x06header\x18\x02 \x03(\v2\".coppice.SignedRequest.HeaderEntryR\x06header\x12&\n" +
-	"\x04copy\x18\x03 \x01(\v2\x12.coppice.CopyGrantR\x04copy\x1a9\n" +
+	"\x04copy\x18\x03 \x01(\v2\x12.coppice.CopyGrantR\x04copy\x12 \n" +
+	"\x03cut\x18\x04 \x01(\v2\x0e.coppice.ChunkR\x03cut\x1a9\n" +
 	"\vHeaderEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbf\x01\n" +
@@ -2699,10 +2710,10 @@ var file_api_tree_proto_goTypes = []any{
 	(*ReadLease)(nil),           // 40: coppice.ReadLease
 	(*Entry)(nil),               // 41: coppice.Entry
 	(*CopyGrant)(nil),           // 42: coppice.CopyGrant
-	(Kind)(0),                   // 43: coppice.Kind
-	(*Origin)(nil),              // 44: coppice.Origin
-	(*Lease)(nil),               // 45: coppice.Lease
-	(*Chunk)(nil),               // 46: coppice.Chunk
+	(*Chunk)(nil),               // 43: coppice.Chunk
+	(Kind)(0),                   // 44: coppice.Kind
+	(*Origin)(nil),              // 45: coppice.Origin
+	(*Lease)(nil),               // 46: coppice.Lease
 	(*FindSaveRequest)(nil),     // 47: coppice.FindSaveRequest
 	(*FoundSave)(nil),           // 48: coppice.FoundSave
 }
@@ -2739,46 +2750,47 @@ var file_api_tree_proto_depIdxs = []int32{
 	15, // 29: coppice.Index.get:type_name -> coppice.SignedRequest
 	30, // 30: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
 	42, // 31: coppice.SignedRequest.copy:type_name -> coppice.CopyGrant
-	38, // 32: coppice.ListRequest.at:type_name -> coppice.At
-	39, // 33: coppice.ListRequest.base:type_name -> coppice.Ref
-	41, // 34: coppice.Page.entries:type_name -> coppice.Entry
-	38, // 35: coppice.DiffRequest.from:type_name -> coppice.At
-	38, // 36: coppice.DiffRequest.to:type_name -> coppice.At
-	20, // 37: coppice.Differences.differences:type_name -> coppice.Difference
-	41, // 38: coppice.Difference.before:type_name -> coppice.Entry
-	41, // 39: coppice.Difference.after:type_name -> coppice.Entry
-	23, // 40: coppice.Events.events:type_name -> coppice.Event
-	0,  // 41: coppice.Event.type:type_name -> coppice.Event.Type
-	43, // 42: coppice.Event.kind:type_name -> coppice.Kind
-	44, // 43: coppice.Event.origin:type_name -> coppice.Origin
-	41, // 44: coppice.TrashItem.entry:type_name -> coppice.Entry
-	41, // 45: coppice.TrashItem.held:type_name -> coppice.Entry
-	44, // 46: coppice.TrashItem.origin:type_name -> coppice.Origin
-	45, // 47: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
-	46, // 48: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
-	15, // 49: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
-	15, // 50: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
-	1,  // 51: coppice.Tree.Session:input_type -> coppice.Requests
-	16, // 52: coppice.Tree.List:input_type -> coppice.ListRequest
-	18, // 53: coppice.Tree.Diff:input_type -> coppice.DiffRequest
-	21, // 54: coppice.Tree.Watch:input_type -> coppice.WatchRequest
-	24, // 55: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
-	26, // 56: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
-	28, // 57: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
-	47, // 58: coppice.Tree.FindSave:input_type -> coppice.FindSaveRequest
-	4,  // 59: coppice.Tree.Session:output_type -> coppice.Responses
-	17, // 60: coppice.Tree.List:output_type -> coppice.Page
-	19, // 61: coppice.Tree.Diff:output_type -> coppice.Differences
-	22, // 62: coppice.Tree.Watch:output_type -> coppice.Events
-	25, // 63: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
-	27, // 64: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
-	29, // 65: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
-	48, // 66: coppice.Tree.FindSave:output_type -> coppice.FoundSave
-	59, // [59:67] is the sub-list for method output_type
-	51, // [51:59] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	43, // 32: coppice.SignedRequest.cut:type_name -> coppice.Chunk
+	38, // 33: coppice.ListRequest.at:type_name -> coppice.At
+	39, // 34: coppice.ListRequest.base:type_name -> coppice.Ref
+	41, // 35: coppice.Page.entries:type_name -> coppice.Entry
+	38, // 36: coppice.DiffRequest.from:type_name -> coppice.At
+	38, // 37: coppice.DiffRequest.to:type_name -> coppice.At
+	20, // 38: coppice.Differences.differences:type_name -> coppice.Difference
+	41, // 39: coppice.Difference.before:type_name -> coppice.Entry
+	41, // 40: coppice.Difference.after:type_name -> coppice.Entry
+	23, // 41: coppice.Events.events:type_name -> coppice.Event
+	0,  // 42: coppice.Event.type:type_name -> coppice.Event.Type
+	44, // 43: coppice.Event.kind:type_name -> coppice.Kind
+	45, // 44: coppice.Event.origin:type_name -> coppice.Origin
+	41, // 45: coppice.TrashItem.entry:type_name -> coppice.Entry
+	41, // 46: coppice.TrashItem.held:type_name -> coppice.Entry
+	45, // 47: coppice.TrashItem.origin:type_name -> coppice.Origin
+	46, // 48: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
+	43, // 49: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
+	15, // 50: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
+	15, // 51: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
+	1,  // 52: coppice.Tree.Session:input_type -> coppice.Requests
+	16, // 53: coppice.Tree.List:input_type -> coppice.ListRequest
+	18, // 54: coppice.Tree.Diff:input_type -> coppice.DiffRequest
+	21, // 55: coppice.Tree.Watch:input_type -> coppice.WatchRequest
+	24, // 56: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
+	26, // 57: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
+	28, // 58: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
+	47, // 59: coppice.Tree.FindSave:input_type -> coppice.FindSaveRequest
+	4,  // 60: coppice.Tree.Session:output_type -> coppice.Responses
+	17, // 61: coppice.Tree.List:output_type -> coppice.Page
+	19, // 62: coppice.Tree.Diff:output_type -> coppice.Differences
+	22, // 63: coppice.Tree.Watch:output_type -> coppice.Events
+	25, // 64: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
+	27, // 65: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
+	29, // 66: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
+	48, // 67: coppice.Tree.FindSave:output_type -> coppice.FoundSave
+	60, // [60:68] is the sub-list for method output_type
+	52, // [52:60] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_api_tree_proto_init() }

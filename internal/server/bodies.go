@@ -44,6 +44,9 @@ func (s *Server) parts(ctx context.Context, r namespace.Reader, file *namespace.
 		return nil, err
 	}
 	list := partList{signer: s.cfg.Signer, layout: s.tree.Load().log.BlockStore.Layout, start: start, end: end, references: partsAhead}
+	list.address = s.cfg.Address
+	list.confined = !access.From(ctx).MayRead("/")
+	list.grants = handover.Grants{Keys: s.cfg.Keys, Token: access.From(ctx).Name()}
 	if file.Changed >= s.visibility.freshFrom.Load() {
 		list.grants = s.grants(ctx)
 	}
@@ -72,7 +75,9 @@ func (s *Server) parts(ctx context.Context, r namespace.Reader, file *namespace.
 // partList is the answer to one read, being filled.
 type partList struct {
 	signer     objstore.Signer
-	grants     handover.Grants // It is empty unless the store may be hiding some of the file.
+	grants     handover.Grants // It has no servers unless the store may be hiding some of the file.
+	address    string          // This is the server's own.
+	confined   bool            // The reader may not read the whole tree, and so gets nothing from beside an extent.
 	layout     block.Layout
 	start, end uint64 // This is the range of the file that was asked for.
 
@@ -92,6 +97,9 @@ func (l *partList) add(ctx context.Context, x extent.Extent, offset uint64) erro
 	to := x.Offset + min(l.end-offset, x.Size)
 	switch x.Kind {
 	case extent.Stored:
+		if l.confined {
+			return l.addConfined(ctx, x, offset, from, to)
+		}
 		return l.addChunk(ctx, x, offset, from, to)
 	case extent.Foreign:
 		return l.addReference(ctx, x, offset, from, to)
@@ -104,6 +112,35 @@ func (l *partList) add(ctx context.Context, x extent.Extent, offset uint64) erro
 // roundUp returns the first boundary between pieces at or after an offset.
 func roundUp(offset uint64) uint64 {
 	return (offset + api.PieceSize - 1) / api.PieceSize * api.PieceSize
+}
+
+// addConfined is addChunk, but what the extent has of the pieces that its ends cut is to be fetched through a server.
+func (l *partList) addConfined(ctx context.Context, x extent.Extent, offset, from, to uint64) error {
+	end := x.Offset + x.Size
+	wholeFrom := min(roundUp(x.Offset), end)
+	wholeTo := end
+	if end < x.Chunk.Size {
+		wholeTo = max(wholeFrom, end-end%api.PieceSize)
+	}
+	if from < wholeFrom {
+		l.addCut(x, offset, x.Offset, wholeFrom)
+	}
+	if first, last := max(from, wholeFrom), min(to, wholeTo); first < last && !l.full() {
+		if err := l.addChunk(ctx, x, offset, first, last); err != nil {
+			return err
+		}
+	}
+	if to > wholeTo && !l.full() {
+		l.addCut(x, offset, wholeTo, end)
+	}
+	return nil
+}
+
+func (l *partList) addCut(x extent.Extent, offset, from, to uint64) {
+	key := l.layout.Chunk(x.Chunk.Lease, x.Chunk.Hash)
+	chunk := &api.Chunk{Sha256: x.Chunk.Hash[:], IndexSha256: x.Chunk.Index[:], Size: x.Chunk.Size}
+	get := &api.SignedRequest{Url: "coppice:" + key, Cut: chunk, Copy: l.grants.Cut(l.address, key, chunk, from, to-from)}
+	l.parts = append(l.parts, &api.Part{Offset: offset + from - x.Offset, Size: to - from, ObjectOffset: from, Get: get})
 }
 
 func (l *partList) addChunk(ctx context.Context, x extent.Extent, offset, from, to uint64) error {

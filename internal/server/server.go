@@ -168,7 +168,7 @@ func New(cfg Config) *Server {
 	s.poller.Blocking, s.poller.Gap = s.pool.Blocking, s.pacer.pollGap
 	s.members.Store(&cfg.Peers)
 	s.signable = make(chan struct{})
-	s.handover = handover.New(cmp.Or(cfg.HandoverBytes, DefaultHandover), cfg.Keys)
+	s.handover = handover.New(cmp.Or(cfg.HandoverBytes, DefaultHandover), cfg.Keys, s.meter)
 	s.link.LastAnswer = s.lastAnswer
 	s.clock.own = cfg.now
 	s.fitness.Store(newFitness(errUnchecked))

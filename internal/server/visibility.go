@@ -83,14 +83,13 @@ func (s *Server) trackFreshVersions(ctx context.Context, t *core) {
 
 // grants returns the signer of the caller's grants, which signs none if copies are not in use.
 func (s *Server) grants(ctx context.Context) handover.Grants {
+	grants := handover.Grants{Keys: s.cfg.Keys, Token: access.From(ctx).Name()}
 	if s.cfg.HandoverBytes < 0 || !s.visibility.hides.Load() {
-		return handover.Grants{}
+		return grants
 	}
 	hello := s.hello()
 	view, _ := s.cfg.Register.Watch()
-	return handover.Grants{
-		Keys: s.cfg.Keys, Token: access.From(ctx).Name(),
-		Servers: hello.GetServers(),
-		Avoid:   slices.Concat(hello.GetAbsent(), handover.Spared(*s.serverList.Servers(), s.memberList(), view.Leader)),
-	}
+	grants.Servers = hello.GetServers()
+	grants.Avoid = slices.Concat(hello.GetAbsent(), handover.Spared(*s.serverList.Servers(), s.memberList(), view.Leader))
+	return grants
 }

@@ -158,7 +158,7 @@ func (f *File) Refers(ctx context.Context, offset, length int64) (bool, error) {
 			return false, err
 		}
 		for _, part := range parts {
-			if part.Get != nil && part.Index == nil && len(part.Sha256) == 0 {
+			if part.Get != nil && !hashed(part) && !transfer.IsCut(part.Get) {
 				return true, nil
 			}
 			offset = max(offset, int64(part.Offset+part.Size))

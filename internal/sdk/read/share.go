@@ -1,7 +1,7 @@
 package read
 
-// Chunks are read in whole pieces. If a copy of a range shared the pieces at its ends, its readers would be sent
-// the bytes that lie beside the range in the source, which they may have no right to read.
+// Chunks are checked in whole pieces. If a copy of a range shared the pieces at its ends, they would also hold the bytes
+// that lie beside the range in the source, and most readers of the copy would have to fetch them through a server.
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"io"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/transfer"
 )
 
 // Share returns the edits that copy a range of a file to an offset of another, in order.
@@ -64,6 +65,9 @@ func (f *File) uncut(ctx context.Context, start, end int64) (first, last int64, 
 					continue
 				}
 				grid := from - int64(part.Before) // The part's pieces begin at multiples of their size from here.
+				if transfer.IsCut(part.Get) {
+					grid -= int64(part.ObjectOffset)
+				}
 				if cut := (start - grid) % api.PieceSize; start > 0 && cut > 0 {
 					first = max(first, min(to, start-cut+api.PieceSize))
 				}

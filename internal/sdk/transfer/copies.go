@@ -19,7 +19,7 @@ import (
 
 // Where the store hides fresh objects, a signed request comes with a grant that names a server.
 // A writer sends that server a copy of its chunk, and a reader asks it before the store.
-// A copy only saves time: no failure in this file is ever reported, and the store has the last word.
+// A copy only saves time: no failure of one is ever reported, and the store has the last word.
 
 const (
 	// copyGrace is how long a stored chunk waits for its copy, since its writer may exit right after the commit.
@@ -183,6 +183,22 @@ func (c *copies) await(ctx context.Context, t Request, missed func()) ([]byte, e
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// IsCut reports whether a request is for a part of a piece, which only a server can fetch and check.
+func IsCut(signed *api.SignedRequest) bool { return signed.GetCut() != nil }
+
+// getCut stands in for a GET from the store. It asks whichever server the client is connected to.
+func (c *copies) getCut(ctx context.Context, t Request) (data []byte, _ *api.Error) {
+	err := c.conn.Call(ctx, func(ctx context.Context, server grpc.ClientConnInterface) (err error) {
+		data, err = receiveCopy(ctx, api.NewCopiesClient(server), t)
+		return err
+	})
+	if err != nil {
+		return nil, api.AsError(err)
+	}
+	t.moved(t.Size)
+	return data, nil
 }
 
 func receiveCopy(ctx context.Context, holder api.CopiesClient, t Request) ([]byte, error) {

@@ -60,6 +60,9 @@ func ObjectOf(signed *api.SignedRequest) string {
 
 // attempt makes one request. If neither a hash nor TLS vouches for the bytes of a GET, it fetches them twice.
 func (s *Store) attempt(ctx context.Context, t Request) ([]byte, *api.Error) {
+	if IsCut(t.Signed) {
+		return s.copies.getCut(ctx, t)
+	}
 	response, failure := s.send(ctx, t)
 	if failure != nil {
 		return nil, failure

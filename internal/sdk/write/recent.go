@@ -95,6 +95,9 @@ func (r *Recent) ReadPart(part *api.Part) ([]byte, bool) {
 	if part.GetIndex() != nil {
 		sha256 = part.GetIndex().GetSha256()
 	}
+	if chunk := part.GetGet().GetCut(); chunk != nil {
+		sha256 = chunk.GetSha256()
+	}
 	if len(sha256) == 0 {
 		return nil, false
 	}

@@ -13,7 +13,7 @@ import (
 // maxAlternates is how many other servers a reader is told of. One of them has the copy if up to that many have come or gone.
 const maxAlternates = 2
 
-// Grants signs grants for one token. If there are no Servers, each is nil.
+// Grants signs grants for one token. If there are no Servers, those for copies are nil.
 type Grants struct {
 	Keys    *access.Keys
 	Token   string   // This is the token's name.

@@ -9,6 +9,8 @@
 //   - A copy is written or read only with a grant. That is signed together with the same request to the store,
 //     after the same checks, and it is good for one token, one key and one range.
 //
+// The same call serves the pieces of which a reader may see only a part (cut.go).
+//
 // The rejected option, in which the writer's machine serves its chunks, is in journal/handover.md.
 package handover
 
@@ -18,9 +20,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/maypok86/otter/v2"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // KeepFor is how long a copy is held, unless its room is needed sooner.
@@ -38,11 +43,14 @@ type Service struct {
 	api.UnimplementedCopiesServer
 	keys  *access.Keys
 	cache *cache
+
+	store   objstore.Store
+	checked *otter.Cache[span, []byte]
 }
 
 // New returns a Service that holds at most limit bytes. If keys is nil, grants are not checked.
-func New(limit int64, keys *access.Keys) *Service {
-	return &Service{keys: keys, cache: newCache(limit)}
+func New(limit int64, keys *access.Keys, store objstore.Store) *Service {
+	return &Service{keys: keys, cache: newCache(limit), store: store, checked: newChecked()}
 }
 
 // Run drops the copies that are older than keepFor, until ctx ends.
@@ -94,6 +102,13 @@ func (s *Service) GetCopy(grant *api.CopyGrant, stream api.Copies_GetCopyServer)
 	token := access.From(stream.Context()).Name()
 	if grant.GetWrite() || !hmac.Equal(grant.GetSignature(), sign(s.keys, token, grant)) {
 		return errBadGrant
+	}
+	if key, chunk := parseCut(grant.GetKey()); chunk != nil {
+		data, err := s.readCut(stream.Context(), key, chunk, grant.GetOffset(), grant.GetSize())
+		if err != nil {
+			return err
+		}
+		return stream.Send(&api.CopyFrame{Data: data})
 	}
 	offset := grant.GetOffset()
 	for left := grant.GetSize(); left > 0; {
