@@ -131,7 +131,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [against-juicefs.md](against-juicefs.md): two mounts side by side, rate by rate; the older comparison of libraries
 - [take-over.md](take-over.md): replacing a mount's process under running jobs, and keeping jobs out of the bare directory
 - [workspaces.md](workspaces.md): `coppice run`, which works on the local disk and publishes in one commit
-- [stopped-helpers.md](stopped-helpers.md): why a task cannot tell the helpers that it stops from workers that are killed
+- [stopped-helpers.md](stopped-helpers.md): how a task tells the helpers that it stops from workers that are killed, and why a user's cannot
 - [forcing-a-task.md](forcing-a-task.md): how kept work wins its conflicts, and undoes nothing else
 - [write-handle.md](write-handle.md): a save in doubt is sent again; kept saves; how the SDK was cut into layers
 - [store-deadline.md](store-deadline.md): transfers outlast an outage, and only those who wait have a deadline

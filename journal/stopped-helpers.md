@@ -2,8 +2,8 @@
 
 ## The problem
 
-A command may stop a helper and not wait for it. Linux does not tell a parent who has sent a signal, so the supervisor sees the same as when an operator kills a worker.
-It therefore fails a task that has sent SIGKILL to a helper with a log, and publishes the streams of one that handles SIGTERM as unfinished. Both are false alarms in plain use.
+A command may stop a helper and not wait for it. Linux does not tell a parent who has sent a signal, so the supervisor saw the same as when an operator kills a worker.
+Each guess therefore either failed a sound task, or published a part as whole.
 
 ## What was tried
 
@@ -12,16 +12,27 @@ It therefore fails a task that has sent SIGKILL to a helper with a log, and publ
 | Excuse the SIGKILL of a process that has only a log open. | Built, and removed. A worker with `2>err` that appends its results by open, write and close looks the same, and its part passed for whole. |
 | Trace a helper after the command's end, and leave its streams whole if no SIGTERM comes. | Built, and removed. The signal may go to a child or to a second thread. The tracing stays, but only to fail a task. |
 | Count a process that ignores SIGTERM as a helper, since `timeout` does so while it passes the signal on. | Built, and removed, since it excused more kills from outside. It now counts only if its child is a helper or dying. |
-| Learn the sender from a seccomp filter on `kill`. | Rejected by argument: the call could then fail with `EINTR`, and would fail for good in a daemon that outlives the task. |
-| Trace all processes from the start. | Rejected by argument: no debugger would work in a task. |
+| Learn the sender from a seccomp filter on `kill`, with `SECCOMP_RET_USER_NOTIF`. It needs no root. | Built as a prototype. Of 1,000 calls by dash's `kill $a $b ...`, 116 failed with `EINTR`, and none without the filter: the SIGCHLD of one helper interrupts the call for the next. `seccomp_do_user_notification` sleeps interruptibly until the listener has the call, under `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` too. A helper that is never stopped hangs the task. |
+| Trace all processes from the start. | Rejected by argument: a process has one tracer, so no debugger would work in a task. |
+| Ask the victim, its tracer, its pidfd or the process connector. | Impossible for SIGKILL: `__send_signal_locked` in kernel/signal.c allocates no `siginfo` for it, so its sender is stored nowhere. |
+| Listen to the tracepoint `signal_generate`, through perf events that the command inherits. | **Chosen.** It fires in the sender, before the victim can end. It stops no process, and gdb and strace work beside it. |
 
 ## The choice
 
-A false alarm keeps the work, and `wait` avoids it. A wrong guess publishes a part as whole. So the false alarms stay.
+**A background process that a signal ends fails the task, unless the task has sent that signal.** With the tracepoint that takes no guess, but for one:
+a process that goes just as its parent does is excused, since `PR_SET_PDEATHSIG` is sent when the parent's events are gone. Its files are unfinished.
 
-## What still goes unseen
+It costs about 0.1 s for each task, since Linux waits for a grace period when the events are closed. It also costs 0.5 ms for each process on a machine of 32 CPUs, since an inherited event can be mapped only for one CPU.
+On a busy machine an empty task took 192 ms instead of 96, and 2,000 runs of `/bin/true` took 2.9 to 3.0 s instead of 1.9.
 
-A part is published as whole in two cases, each of which has a marked scenario.
+## Tasks of users
 
-- `a-writer-that-is-killed-at-once-passes-for-whole`: no look has seen the writer, and nothing says what a dead process had open.
-- `an-orphans-sigterm-from-outside-goes-unseen`: while the command runs, a SIGTERM is taken for its own, since that is how scripts stop their helpers.
+`perf_trace_event_perm` in kernel/trace/trace_event_perf.c gives that tracepoint's fields only to root, and they have the machine's process ids, which a container cannot translate.
+Nor can a user learn who has written a file: fanotify gives an unprivileged listener 0 for every other process's id.
+So for those tasks a stopped helper and a killed worker still cannot be told apart, and doubt goes against the task wherever a file is known:
+
+- SIGKILL fails the task if the victim has written to any disk, which `wait4` tells exactly.
+- After any other signal, what the victim had opened is unfinished. To fail the task would refuse every script that stops a server by its pid file.
+
+Two marked scenarios show what is left. In `users-task-doubts-a-helper-that-it-stopped` the alarm is false; it keeps the work, and `wait` avoids it.
+In `users-task-misses-a-sigterm-from-outside` the victim has no file of its own open when it dies, so nothing says which one is a part.

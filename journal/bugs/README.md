@@ -755,6 +755,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A user's task gave its copy away if the source was removed](users-task-gives-its-copy-away-if-the-source-is-removed.md)
 - [A worker that was terminated long after the command passed for a stopped helper](worker-terminated-after-the-command-is-published.md)
 - [Three kinds of kill let a part pass for whole](unseen-kills-publish-a-part.md)
+- [A task guessed who had sent a signal](an-orphans-sigterm-from-outside-goes-unseen.md)
+- [The part of a writer that was killed at once passed for whole](a-writer-that-is-killed-at-once-passes-for-whole.md)
 - [A killed writer's part passed for whole if its parent never waited](killed-process-substitution-is-published-whole.md)
 - [A user's task opened a moved and edited file to its own group](users-task-opens-a-moved-and-edited-file-to-its-own-group.md)
 - [A user's copy went to a group that is not hers](users-copy-goes-to-a-group-that-is-not-hers.md)

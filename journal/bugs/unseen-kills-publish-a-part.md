@@ -13,4 +13,4 @@ It holds a pidfd of each writer, which since Linux 6.15 tells how that has ended
 
 **Test.** `workspace.TestWhatAKilledWriterLeavesNeverPassesForWhole`, `TestAWriterThatIsKilledWithItsParentLeavesItsFileUnfinished` and `TestAWorkerThatIsTerminatedSoonAfterTheCommandFailsTheTask`.
 
-**Cost.** The log of a helper that meets SIGKILL as the command ends needs `coppice finish`. A writer that lives for less than a look, usually 0.1 seconds and less at the start, is still missed, and so is a SIGTERM to a helper's child or second thread.
+**Cost.** The log of a helper that meets SIGKILL as the command ends needs `coppice finish`. A writer that lives for less than a look, usually 0.1 seconds and less at the start, was [still missed](a-writer-that-is-killed-at-once-passes-for-whole.md), and so was [a SIGTERM to a helper's child or second thread](an-orphans-sigterm-from-outside-goes-unseen.md).

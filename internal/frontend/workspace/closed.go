@@ -102,7 +102,7 @@ func (t *task) noteClosedFiles(ctx context.Context, f *family, v *view) {
 	// Most writers start with the command, so the first looks at them come sooner.
 	for pause := noteEvery / 32; pause < noteEvery && retry.Sleep(ctx, pause); pause *= 2 {
 		members, self := c.descendants()
-		f.writers.look(members, self, v)
+		f.look(members, self, v)
 	}
 	var note []byte
 	for pause := noteEvery; retry.Sleep(ctx, pause); {
@@ -112,7 +112,7 @@ func (t *task) noteClosedFiles(ctx context.Context, f *family, v *view) {
 		began := time.Now()
 		at := fileClock()
 		members, self := c.descendants()
-		if running := f.writers.look(members, self, v); !running {
+		if running := f.look(members, self, v); !running {
 			return
 		}
 		if closed, err := findClosedFiles(at, members); err == nil {

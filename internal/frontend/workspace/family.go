@@ -6,11 +6,14 @@ package workspace
 // inherits those orphans, waits for them, and judges their ends, since nobody else can:
 //
 //	it ends by SIGPIPE                  well: its reader had had enough, as in "head <(yes)"
+//	it crashes, or ends by a signal     badly
+//	that has come to the supervisor too
+//	it ends by the task's own signal    well, since commands stop their helpers (senders.go)
 //	it ends after the command           well only with exit code 0
-//	it was dead or dying by then        well, since commands stop their helpers; but not if it has crashed, is a writer
-//	                                    that has met SIGKILL (writers.go), or if its signal has come to the supervisor too
-//	it handles SIGTERM, and then ends   likewise, if it does so within stopTime, and no file but its streams was open
-//	                                    or has been written since the command's end (helpers.go)
+//	another signal has ended it before  badly, unless it went with its parent (writers.go)
+//
+// Where Linux does not tell who has sent a signal, a writer's SIGKILL is taken for another's, and any other signal for
+// the task's own. That holds after the command's end only for the SIGTERM of a helper that was stopping (helpers.go).
 
 import (
 	"context"
@@ -57,9 +60,10 @@ type family struct {
 	names map[int]string                // These are the names of the processes that were last seen, by pid.
 	dying map[int]bool                  // These were left when the child ended. With true, they were dead or dying.
 	early map[syscall.WaitStatus]bool   // Orphans have ended so, that were dead or dying by then.
-	late  map[syscall.WaitStatus]string // Other orphans have ended so. Each status has the name of one.
+	late  map[syscall.WaitStatus]string // Other orphans have ended so, or killed ones. Each status may have the name of one.
 
 	writers writers
+	senders senders
 
 	helpers     map[int]*helper
 	stopped     map[int]end // Such helpers have ended by SIGTERM, and are yet to be judged.
@@ -113,17 +117,30 @@ func (f *family) run(args []string, role string, attributes *syscall.SysProcAttr
 func (f *family) reapUntil(pid int) error {
 	for {
 		var status syscall.WaitStatus
-		reaped, err := syscall.Wait4(-1, &status, 0, nil)
+		var usage syscall.Rusage
+		reaped, err := syscall.Wait4(-1, &status, 0, &usage)
 		switch {
 		case reaped == pid:
 			f.status = status
 			return exitOf(status)
 		case err == nil:
-			f.early[status] = true
-			f.writers.reaped(reaped, status, false)
+			f.endedEarly(status, death{pid: reaped, wrote: usage.Oublock > 0})
 		case !errors.Is(err, unix.EINTR):
 			return os.NewSyscallError("wait", err)
 		}
+	}
+}
+
+// endedEarly notes the end of an orphan that was dead, dying or told to stop when the command ended.
+func (f *family) endedEarly(status syscall.WaitStatus, d death) {
+	f.early[status] = true
+	d.signal = signalOf(status)
+	if !slices.Contains(killSignals, d.signal) {
+		return
+	}
+	d.origin = f.senders.of(d.pid, d.signal)
+	if fails := f.writers.judge(d); fails {
+		f.late[status] = f.names[d.pid]
 	}
 }
 
@@ -134,13 +151,22 @@ func (f *family) runCommand(v *view, args []string) error {
 	}
 	args = append([]string{os.Args[0]}, args...)
 	err := f.run(args, envLaunchIn+"="+v.start, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL})
+	f.senders.end()
 	f.writers.end()
 	left, self := f.members()
 	for _, p := range left {
 		f.dying[p.pid] = p.isDying()
 	}
-	f.noteHelpers(left, self, v)
+	if !f.senders.areKnown() {
+		f.noteHelpers(left, self, v)
+	}
 	return err
+}
+
+// look notes what the family's members are doing. It reports whether the command is still running.
+func (f *family) look(members []process, self process, v *view) bool {
+	f.senders.look(members)
+	return f.writers.look(members, self, v)
 }
 
 // hasChildren counts zombies too. With P_PGID it counts only those in this process's group.
@@ -165,16 +191,16 @@ func (f *family) members() (members []process, self process) {
 func (f *family) reap() {
 	for {
 		var status syscall.WaitStatus
-		pid, _ := syscall.Wait4(-1, &status, syscall.WNOHANG, nil)
+		var usage syscall.Rusage
+		pid, _ := syscall.Wait4(-1, &status, syscall.WNOHANG, &usage)
 		switch {
 		case pid <= 0:
 			return
 		case status.Stopped():
 			f.passOn(pid, status)
-		case f.dying[pid]:
-			f.early[status] = true
+		case f.dying[pid], f.senders.of(pid, signalOf(status)) == fromTask:
 			delete(f.dying, pid)
-			f.writers.reaped(pid, status, true)
+			f.endedEarly(status, death{pid: pid, wrote: usage.Oublock > 0, atEnd: true})
 		case f.helpers[pid] != nil && signalOf(status) == unix.SIGTERM && time.Since(f.endedAt) < f.stopTime:
 			f.stopped[pid] = end{status, f.names[pid]}
 		default:
@@ -250,15 +276,10 @@ func (f *family) await(ctx context.Context, v *view, log *slog.Logger) error {
 // signalOf returns the signal that has ended a process, or the child whose end a shell passes on.
 func signalOf(status syscall.WaitStatus) os.Signal { return syscall.Signal(max(codeOf(status)-128, 0)) }
 
-// isUnbidden reports whether a signal that has ended an early orphan is taken for none of the command's.
-func (f *family) isUnbidden(s os.Signal) bool {
-	return slices.Contains(crashSignals, s) || f.writers.lost && s == unix.SIGKILL
-}
-
 // badEnds returns the statuses of the orphans that have not ended well.
 func (f *family) badEnds() (bad []syscall.WaitStatus) {
 	for status := range f.early {
-		if s := signalOf(status); f.received[s] || f.isUnbidden(s) {
+		if s := signalOf(status); f.received[s] || slices.Contains(crashSignals, s) {
 			bad = append(bad, status)
 		}
 	}
@@ -294,7 +315,7 @@ func (f *family) kills() (seen, reported bool) {
 		// The first two are the codes of timeout and xargs. A shell adds 128 to the signal, and Python takes it from 256.
 		code := status.ExitStatus()
 		tells := code == 124 || code == 125 || code > 128 && code < 255 && signalOf(status) != unix.SIGPIPE
-		reported = reported || tells || status != 0 && f.early[status] && f.isUnbidden(signalOf(status))
+		reported = reported || tells || f.early[status] && slices.Contains(crashSignals, signalOf(status))
 	}
 	return seen, reported
 }

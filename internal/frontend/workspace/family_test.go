@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -34,7 +35,7 @@ const slowWrapper = "mkfifo p; (trap '" + untilJudged + "kill $!; wait; exit 143
 
 // deafWrapper ignores the signal that it has passed on to its child, as timeout does.
 const deafWrapper = "mkfifo p q; ( (trap '" + untilJudged + "exit 143' TERM; echo >q; while :; do sleep 0.01; done) & " +
-	"read _ <q; trap '' TERM; kill $!; echo >p; wait $!) & read _ <p; rm p q"
+	"read _ <q; trap '' TERM; kill $!; echo >p; wait $!) & read _ <p; rm p q; kill $!"
 
 // needTracing skips the test unless a process may trace its child.
 func (r *rig) needTracing() {
@@ -48,6 +49,29 @@ func (r *rig) needTracing() {
 	if err != nil {
 		r.Skip("no ptrace here:", err)
 	}
+}
+
+// withAndWithoutSenders runs a test as where Linux tells who has sent a signal, and as where it does not.
+func withAndWithoutSenders(t *testing.T, name string, test func(r *rig, hidden bool)) {
+	t.Run(name+" without senders", func(t *testing.T) { test(newRig(t), true) })
+	t.Run(name+" with senders", func(t *testing.T) {
+		if err := trySenders(); err != nil {
+			t.Skip("no tracepoint here:", err)
+		}
+		test(newRig(t), false)
+	})
+}
+
+var trySenders = sync.OnceValue(func() error {
+	var ss senders
+	defer ss.end()
+	return ss.listen()
+})
+
+// outcome is a task's exit code, and what the tree has once its work is published.
+type outcome struct {
+	code int
+	want string
 }
 
 func TestOrphansAreWaitedForAndJudged(t *testing.T) {
@@ -76,9 +100,16 @@ func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 			`exec 3>>f; setsid sh -c 'until [ -e "$SPOOL/$0" ]; do sleep 0.01; done; kill -KILL $$' $PPID &`, 1, "f?",
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
-			r.start("echo 1 >f; "+c.script, job{TellOfEnd: true}).exits(c.code)
+		// If the signal is known to be the command's, nothing is in doubt.
+		stopped := map[string]string{
+			"a writer that is slow to stop": "f=1", "a helper that has a log": "f=1 log=", "a helper that stops its child": "f=1 log=",
+		}
+		withAndWithoutSenders(t, name, func(r *rig, hidden bool) {
+			c := c
+			if !hidden && stopped[name] != "" {
+				c.code, c.want = 0, stopped[name]
+			}
+			r.start("echo 1 >f; "+c.script, job{TellOfEnd: true, HideSenders: hidden}).exits(c.code)
 			if c.code != 0 {
 				r.has("/run", "")
 				_, err := r.publish(r.kept(Failed), Again{})
@@ -91,16 +122,20 @@ func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 
 func TestAWorkerThatIsTerminatedLongAfterTheCommandFailsTheTask(t *testing.T) {
 	r := newRig(t)
-	r.start("echo 1 >f; "+slowHelper, job{TellOfEnd: true, StopTime: time.Nanosecond}).exits(1, "143")
+	r.start("echo 1 >f; "+slowHelper, job{TellOfEnd: true, HideSenders: true, StopTime: time.Nanosecond}).exits(1, "143")
 	r.has("/run", "")
 }
 
 func TestAWorkerThatIsTerminatedSoonAfterTheCommandFailsTheTask(t *testing.T) {
-	r := newRig(t)
+	t.Parallel()
+	withAndWithoutSenders(t, "a worker", terminateAfterTheCommand)
+}
+
+func terminateAfterTheCommand(r *rig, hidden bool) {
 	r.needTracing()
 	const script = `mkfifo p; sh -c 'trap "exit 143" TERM; echo 1 >>out; echo >p
 		until [ -e "$SPOOL/$0" ]; do sleep 0.01; done; echo $$; while :; do sleep 0.01; done' $PPID & read _ <p; rm p; ` + pause
-	task := r.start(script, job{TellOfEnd: true}).paused()
+	task := r.start(script, job{TellOfEnd: true, HideSenders: hidden}).paused()
 	r.awaitLook() // So the file has an earlier time than the command's end.
 	io.WriteString(task.in, "\n")
 	r.ok(unix.Kill(task.pid(), unix.SIGTERM))
@@ -128,15 +163,20 @@ func TestWhatAKilledWriterLeavesNeverPassesForWhole(t *testing.T) {
 		"a job with an output":     {"(" + writer + " >out &); read _", unix.SIGKILL, 1, "f? out?"},
 		"a filter":                 {"(: | " + writer + " >log &); read _", unix.SIGKILL, 1, "f? log?"},
 		"a terminated filter":      {"(: | " + writer + " >out &); read _", unix.SIGTERM, 0, "f=1 out?"},
+		"a terminated job":         {"(" + writer + " >out &); read _", unix.SIGTERM, 0, "f=1 out?"},
+		"a job that is hung up":    {"(" + writer + " >out &); read _", unix.SIGHUP, 0, "f=1 out?"},
 		"a recipe of make":         {writer + " >out; read _; exit 2", unix.SIGKILL, 2, "f=1 out?"},
 		"a part that is moved":     {writer + " >out; mv out moved; read _; exit 2", unix.SIGKILL, 2, "f=1 moved?"},
 		"a part that is removed":   {writer + " >out; rm out; echo 2 >g; read _; exit 2", unix.SIGKILL, 2, "f=1 g=2"},
 		"a shared output":          {"exec 3>>out; " + writer + "; read _; echo 2 >&3; exit 2", unix.SIGKILL, 2, "f=1 out?"},
 		"a helper that is awaited": {writer + " >log; read _", unix.SIGKILL, 0, "f=1 log="},
 	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
-			task := r.start("exec 9>&1; echo 1 >f; "+c.script, job{Command: Command{PublishFailed: true}})
+		withAndWithoutSenders(t, name, func(r *rig, hidden bool) {
+			c := c
+			if !hidden && c.signal != unix.SIGKILL { // It is known to be another's.
+				c.code, c.want = 1, "f? out?"
+			}
+			task := r.start("exec 9>&1; echo 1 >f; "+c.script, job{HideSenders: hidden, Command: Command{PublishFailed: true}})
 			pid := task.pid()
 			handle, err := unix.PidfdOpen(pid, 0)
 			r.ok(err)
@@ -150,13 +190,52 @@ func TestWhatAKilledWriterLeavesNeverPassesForWhole(t *testing.T) {
 			r.ok(unix.Kill(pid, c.signal))
 			r.await("it is reaped", func() bool { return unix.Kill(pid, 0) != nil })
 			if c.code == 2 && unix.IoctlPidfdInfo(handle, &unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}) != nil {
-				t.Skip("this kernel does not tell how another's child has ended")
+				r.Skip("this kernel does not tell how another's child has ended")
 			}
 			if name == "a shared output" {
 				r.awaitLook() // The kill is noted before the next write.
 			}
 			task.exits(c.code)
 			r.has("/run", c.want)
+		})
+	}
+}
+
+// Each script starts an orphan, which notes its id in a file. The command sends the signal, if the orphan does not.
+func TestSignalsThatATaskSendsItself(t *testing.T) {
+	t.Parallel()
+	const (
+		helper  = `(sh -c 'echo $$ >pid; exec sleep 1000' >log &); read pid <pid; ` + pause + "; "
+		wrapped = `(sh -c 'sleep 1000 & echo $$ $! >pid; wait $!' &); read pid child <pid; ` + pause + "; "
+		// A look may happen to see one of these, but hardly all.
+		suicide = pause + `; for _ in 1 2 3; do (sh -c 'echo part >out; echo $$ >pid; read _ <go; kill -KILL $$' &)
+			read pid <pid; echo >go; while kill -0 $pid; do sleep 0.01; done; done`
+	)
+	for name, c := range map[string]struct {
+		script        string
+		with, without outcome
+	}{
+		"a killed helper":            {helper + "kill -KILL $pid", outcome{0, "f=1 log?"}, outcome{1, "f? log?"}},
+		"a terminated helper":        {helper + "kill $pid", outcome{0, "f=1 log="}, outcome{0, "f=1 log?"}},
+		"a stop script":              {helper + `sh -c "kill $pid"`, outcome{0, "f=1 log="}, outcome{0, "f=1 log?"}},
+		"a wrapper's child":          {wrapped + "kill $child", outcome{0, "f=1"}, outcome{0, "f=1"}},
+		"a writer that dies at once": {suicide, outcome{1, "f? out?"}, outcome{1, "f? out?"}},
+	} {
+		withAndWithoutSenders(t, name, func(r *rig, hidden bool) {
+			var spool unix.Statfs_t
+			r.ok(unix.Statfs(r.spool, &spool))
+			if c.script == suicide && spool.Type == unix.TMPFS_MAGIC {
+				r.Skip("Linux counts no writes to tmpfs")
+			}
+			want := c.with
+			if hidden {
+				want = c.without
+			}
+			script := "echo 1 >f; mkfifo pid go; " + c.script + "; while kill -0 $pid; do sleep 0.01; done; rm pid go"
+			task := r.start(script, job{HideSenders: hidden, Command: Command{PublishFailed: true}}).paused()
+			r.awaitLook()
+			task.exits(want.code)
+			r.has("/run", want.want)
 		})
 	}
 }

@@ -46,6 +46,7 @@ type job struct {
 	MaxOps       int
 	AskFor       time.Duration
 	StopTime     time.Duration // By default a helper has an hour to stop in.
+	HideSenders  bool          // Linux seems not to tell who has sent a signal.
 	PauseCommit  bool          // It pauses before its first try at the last write.
 	TellOfEnd    bool          // Once its command has ended, it makes a file in $SPOOL that has the supervisor's id as its name.
 	Unprivileged bool          // It runs as a user who needs a user namespace.
@@ -125,6 +126,7 @@ func (j job) do() error {
 	}}
 	config.groups = []int{8, 9}
 	config.stopTime = cmp.Or(j.StopTime, time.Hour)
+	config.hideSenders = j.HideSenders
 	if j.TellOfEnd {
 		os.Setenv("SPOOL", j.Spool)
 		config.afterCommand = func() { os.WriteFile(fmt.Sprint(j.Spool, "/", os.Getpid()), nil, 0o600) }

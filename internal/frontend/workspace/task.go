@@ -35,6 +35,7 @@ type Config struct {
 	maxOps       int
 	groups       []int
 	stopTime     time.Duration
+	hideSenders  bool
 	afterCommand func()
 	beforeCommit func()
 }
@@ -148,8 +149,13 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	helpers.Go(func() { t.uploads.follow(ctx, t.work) })
 	helpers.Go(func() { t.noteClosedFiles(ctx, processes, v) })
 
-	runtime.LockOSThread() // A tracer is a thread.
+	runtime.LockOSThread() // A tracer is a thread, and so is what the command inherits a tracepoint from.
 	defer runtime.UnlockOSThread()
+	if !t.hideSenders {
+		if err := processes.senders.listen(); err != nil {
+			t.Logger.Debug("the senders of signals will be unknown", "error", err)
+		}
+	}
 	failure = processes.runCommand(v, command.Args)
 	if t.afterCommand != nil {
 		t.afterCommand()

@@ -2,10 +2,11 @@
 
 package workspace
 
-// Once a process is dead, nothing says what it was writing, and nothing ever says who has killed it. So while the command
-// runs, the supervisor keeps noting what each process has open, and judges a death by that.
+// Once a process is dead, nothing says what it was writing. So while the command runs,
+// the supervisor keeps noting what each process has open, and judges a death by that.
 
 import (
+	"cmp"
 	"io/fs"
 	"maps"
 	"os"
@@ -30,14 +31,17 @@ const (
 type writerState int
 
 const (
-	parented writerState = iota // Its parent may.
+	young    writerState = iota // It has not been seen to live for a whole turn, so little is known of it.
+	parented                    // Its parent may.
 	orphaned                    // Its parent has ended.
 	unreaped                    // It has been dead for a whole turn, and its parent has not waited for it.
 )
 
-// writer is a process that has been seen with a file of the task open for writing, or with a descendant that had.
+// writer is a process of the task, any of which may write.
 type writer struct {
 	state  writerState
+	writes bool      // It has been seen with a file of the task open for writing, or with a descendant that had.
+	bornBy time.Time // A look has first found it then.
 	diedBy time.Time // A look has found it exiting then.
 	// open has the paths of those files in the task's directory by descriptor, as of the last look that found it alive.
 	open map[int]string
@@ -68,7 +72,7 @@ type writers struct {
 	handles int
 	ended   bool // The command has.
 
-	lost   bool // A writer has met SIGKILL by itself, and no parent has heeded that.
+	lost   bool // A kill may have cut off any file.
 	layer  string
 	cut    map[content]bool // Others whose kills no parent has heeded have left these.
 	heeded map[content]bool // Writers have left these, whose kills were the command's to report.
@@ -125,20 +129,20 @@ func (ws *writers) look(members []process, self process, v *view) bool {
 			now[pid] = ws.byPID[pid]
 		}
 		if now[pid] == nil {
-			now[pid] = &writer{inherited: map[int]string{}, oomKills: kills, handle: noHandle}
+			now[pid] = &writer{bornBy: time.Now(), inherited: map[int]string{}, oomKills: kills, handle: noHandle}
 		}
 		return now[pid]
 	}
 	for _, p := range slices.Backward(members) {
 		open := openInView(p, self, v)
-		if len(open) == 0 && now[p.pid] == nil && ws.byPID[p.pid] == nil {
-			continue
-		}
 		w := writerOf(p.pid)
-		ws.hold(w, p.pid)
+		w.writes = w.writes || len(open) > 0
+		if w.writes {
+			ws.hold(w, p.pid)
+		}
 		w.update(p, self, open, ws.identify(open), kills)
-		if p.parent != self.pid {
-			writerOf(p.parent)
+		if w.writes && p.parent != self.pid {
+			writerOf(p.parent).writes = true
 		}
 	}
 	for _, p := range members {
@@ -173,7 +177,7 @@ func (w *writer) update(p, self process, open map[int]string, files map[string]i
 	input := p.link("fd/0")
 	if p.exiting && w.diedBy.IsZero() {
 		w.diedBy = time.Now()
-	} else if p.exiting && time.Since(w.diedBy) >= noteEvery {
+	} else if p.exiting && p.parent != self.pid && time.Since(w.diedBy) >= noteEvery {
 		w.state = unreaped
 	}
 	if again, found := readProcess(strconv.Itoa(p.pid)); !found || again.isDying() { // Its files may be closed already.
@@ -181,6 +185,8 @@ func (w *writer) update(p, self process, open map[int]string, files map[string]i
 	}
 	if p.parent == self.pid {
 		w.state = orphaned
+	} else if w.state == young && time.Since(w.bornBy) >= noteEvery {
+		w.state = parented
 	}
 	w.open, w.files, w.oomKills = open, files, oomKills
 	w.filter = strings.HasPrefix(input, "pipe:") && input != self.link("fd/0")
@@ -199,6 +205,9 @@ func (ws *writers) hold(w *writer, pid int) {
 
 // release notes whether a writer has been killed and waited for. Before Linux 6.15, only the OOM killer's count tells.
 func (ws *writers) release(w *writer) {
+	if !w.writes {
+		return
+	}
 	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
 	err := unix.IoctlPidfdInfo(w.handle, &info)
 	if w.handle != noHandle {
@@ -247,28 +256,44 @@ func (ws *writers) isStillOpen(file identity) bool {
 	return false
 }
 
-// reaped judges an orphan that was dead or dying when the command ended. With atEnd, it was reaped only after that.
-func (ws *writers) reaped(pid int, status syscall.WaitStatus, atEnd bool) {
+// death is how a signal has ended an orphan.
+type death struct {
+	pid    int
+	signal os.Signal
+	origin origin
+	wrote  bool // Linux has counted a write to some disk, by it or by a child that it has waited for.
+	atEnd  bool // It was reaped only after the command's end.
+}
+
+// judge reports whether a death fails the task. If not, it notes the files that may have been cut off.
+func (ws *writers) judge(d death) (fails bool) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	w := ws.byPID[pid]
-	if w == nil {
-		w = ws.former[pid]
+	w := cmp.Or(ws.byPID[d.pid], ws.former[d.pid], &writer{oomKills: oomKills()})
+	// One that dies as its parent or the command ends, as by PR_SET_PDEATHSIG, has most likely been stopped by that.
+	alone := w.state == unreaped || w.state == orphaned && (!d.atEnd || d.origin == fromOutside)
+	unseen := w.state == young && !w.writes && d.wrote
+	cut := d.signal == unix.SIGKILL
+	switch {
+	case d.origin == fromTask:
+		cut = cut || alone && w.filter
+	case d.origin == fromOutside:
+		fails = alone || unseen
+		cut = true
+	case d.signal == unix.SIGKILL:
+		fails = alone && (w.writes || d.wrote) || unseen
+	default: // That is how scripts stop their helpers, but another may have sent it.
+		cut = alone
 	}
-	if w == nil {
-		return
+	if d.signal == unix.SIGKILL && d.origin != fromTask && w.oomKills != oomKills() {
+		fails = true
 	}
-	// One that dies as its parent or the command ends, as under "timeout -s KILL", has most likely been stopped by that.
-	alone := w.state == unreaped || w.state == orphaned && !atEnd
-	switch s := signalOf(status); {
-	case s == unix.SIGTERM && w.filter && alone:
-		ws.note(ws.cut, w, w.paths(false))
-	case s != unix.SIGKILL:
-	case alone, w.oomKills != oomKills():
+	if fails {
 		ws.lost = true
-	default:
+	} else if cut {
 		ws.note(ws.cut, w, w.paths(false))
 	}
+	return fails
 }
 
 // end is called when the command has ended.
