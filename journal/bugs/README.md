@@ -362,6 +362,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A follower pruned the backup that was being restored](follower-prunes-the-backup-that-is-being-restored.md)
 - [Backups at PLACE/backups spoilt those at PLACE](a-place-within-a-place-spoils-its-listing.md)
 - [A prune was refused for one rotted copy of two](prune-is-refused-for-one-rotted-spare.md)
 - [A file that was closed before a backup was unfinished in it](backup-has-a-closed-file-unfinished.md)
@@ -380,6 +381,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A follower's prune stopped every long single backup](followers-prune-stops-every-long-backup.md)
 - [`init --beside` locked up a place of backups](init-beside-locks-up-a-place-of-backups.md)
 - [`backup` ignored AWS_REGION](backup-ignores-the-sdks-region.md)
 - [A wrong clock stopped `backup` and `recover`](clock-skew-stops-backup-and-recover.md)
