@@ -64,6 +64,10 @@ func parseCut(text string) (key string, _ *api.Chunk) {
 
 // readCut returns a range that Cut has granted.
 func (s *Service) readCut(ctx context.Context, key string, chunk *api.Chunk, offset, size uint64) ([]byte, error) {
+	// A server without keys has not checked the grant.
+	if chunk.GetSize() > api.MaxFile || offset >= chunk.GetSize() || size > min(chunk.GetSize()-offset, api.PieceSize-offset%api.PieceSize) {
+		return nil, api.Errorf(api.Code_INVALID, "", "the range is not within one piece of the chunk")
+	}
 	number := offset / api.PieceSize
 	piece := span{key: key, offset: number * api.PieceSize, sha256: string(chunk.GetSha256())}
 	piece.size = min(api.PieceSize, chunk.GetSize()-piece.offset)
