@@ -216,6 +216,9 @@ func hasEntries(local string) bool {
 	return len(names) > 0
 }
 
+// MakeDirectory makes a local directory that is no more open than one of the tree, unless it exists.
+func MakeDirectory(local string, like client.Info) error { return makeTop(local, like) }
+
 // makeTop makes the directory that a copy goes into, unless it exists.
 func makeTop(local string, top client.Info) error {
 	_, err := os.Stat(local)
