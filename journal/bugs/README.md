@@ -547,6 +547,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A lagging read hung without a quorum](lagging-read-hangs-without-quorum.md)
 - [Seven faults of the console](seven-faults-of-the-console.md)
 - [A Python file made its moved private directory again](python-write-remakes-a-moved-private-directory.md)
+- [fsspec's `put` split a run that was moved meanwhile](fsspec-put-splits-a-run-that-is-moved-meanwhile.md)
+- [A copy by a pattern opened private directories](fsspec-copy-by-pattern-or-depth-opens-private-directories.md)
+- [A new log was appended to the next run's](python-append-to-a-new-file-lands-in-another-run.md)
+- [`sys.exit(0)` in a file's block dropped the file](python-exit-0-in-a-with-block-saves-nothing.md)
+- [A table that pandas wrote in UTF-16 lacked its byte order mark](pandas-utf-16-file-still-lacks-its-bom.md)
 - [UTF-16 text lacked its byte order mark](python-utf-16-file-lacks-its-bom.md)
 - [`put` stored a linked directory as empty](fsspec-put-empties-a-linked-directory.md)
 - [A `put` of a `pathlib` directory dropped files](fsspec-put-of-a-pathlib-directory-drops-files.md)

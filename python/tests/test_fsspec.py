@@ -143,3 +143,18 @@ def test_a_walk_takes_no_failure_for_an_empty_directory(top: str, monkeypatch: p
     monkeypatch.setattr(coppice.View, "scandir", scandir)
     with pytest.raises(coppice.UnavailableError):
         list(fs.walk(top))
+
+
+@pytest.mark.parametrize("table", ["table.csv", "table.csv.gz"])
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-32", "utf-8-sig"])
+def test_pandas_saves_a_whole_table_or_nothing(top: str, encoding: str, table: str) -> None:
+    class Unprintable:
+        def __str__(self) -> str:
+            raise ZeroDivisionError
+
+    url = f"coppice://{top}/{table}"
+    pandas.DataFrame({"a": [1]}).to_csv(url, encoding=encoding, index=False)
+    with pytest.raises(ZeroDivisionError):
+        pandas.DataFrame({"a": [2, Unprintable()]}).to_csv(url, encoding=encoding)
+    with fsspec.open(url, compression="infer") as file:
+        assert file.read() == "a\n1\n".encode(encoding)

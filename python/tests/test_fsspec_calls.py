@@ -4,6 +4,8 @@ import gc
 import os
 import random
 import shutil
+import signal
+import sys
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import nullcontext, suppress
@@ -220,6 +222,84 @@ def test_private_stays_private(fs: Any, top: str, tmp_path: Path, within: bool) 
         fs.copy(f"{top}/run/", f"{top}/merged", recursive=True)
     for run in (f"{top}/run", f"{top}/merged"):
         assert [fs.info(f"{run}/{name}")["mode"] for name in ("clinical", "clinical/calls")] == [0o700, 0o600]
+
+
+@pytest.mark.parametrize("within", [False, True])
+@pytest.mark.parametrize(("end", "options"), [("/**/*.vcf", {}), ("/", {"recursive": True, "maxdepth": 5})])
+def test_a_copy_of_some_files_keeps_their_directories_private(
+    fs: Any, top: str, tmp_path: Path, end: str, options: dict[str, Any], within: bool
+) -> None:
+    (tmp_path / "run/clinical/deep").mkdir(parents=True)
+    (tmp_path / "run/clinical").chmod(0o700)
+    for name in "open.vcf", "clinical/deep/secret.vcf":
+        (tmp_path / "run" / name).touch()
+    with fs.transaction if within else nullcontext():
+        fs.put(f"{tmp_path}/run{end}", f"{top}/run/", **options)
+        fs.copy(f"{top}/run{end}", f"{top}/copy/", **options)
+    fs.get(f"{top}/copy{end}", f"{tmp_path}/back/", **options)
+    assert [fs.info(f"{top}/{run}/clinical")["mode"] for run in ("run", "copy")] == [0o700, 0o700]
+    assert (tmp_path / "back/clinical").stat().st_mode & 0o777 == 0o700
+
+    version, secret = fs.client.version(), f"{top}/run/clinical/deep/secret.vcf"
+    fs.rm(f"{top}/run", recursive=True, force=True)
+    fs.copy(f"{version}@{secret}", secret)
+    assert [fs.info(f"{top}/run{below}")["mode"] for below in ("", "/clinical")] == [0o755, 0o700]
+
+
+@pytest.mark.parametrize("size", [1, 9 << 20])
+@pytest.mark.parametrize("call", ["put", "write_many", "copy", "mv"])
+def test_a_long_write_never_makes_its_directory_again(
+    fs: Any, tree: coppice.Client, top: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, call: str, size: int
+) -> None:
+    run, data = f"{top}/run", bytes(size)
+    for name in "ab":
+        (tmp_path / name).write_bytes(data)
+        fs.touch(f"{top}/source/{name}")
+    fs.mkdir(run)
+
+    def commit_and_move(changes: coppice.Transaction, commit: Any = coppice.Transaction.commit) -> Any:
+        version = commit(changes)
+        if not tree.exists(f"{top}/done"):
+            tree.move(run, f"{top}/done")
+        return version
+
+    def files() -> Iterator[tuple[str, bytes]]:
+        yield f"{run}/a", data
+        tree.move(run, f"{top}/done")
+        yield f"{run}/new/b", data
+
+    monkeypatch.setattr(coppice.Transaction, "commit", commit_and_move)
+    monkeypatch.setattr("coppice.filesystem._BATCH_STEPS", 1)
+    calls: dict[str, Callable[[], object]] = {
+        "put": lambda: fs.put(f"{tmp_path}/", run, recursive=True),
+        "write_many": lambda: fs.client.write_many(files()),
+        "copy": lambda: fs.copy(f"{top}/source/*", run),
+        "mv": lambda: fs.mv(f"{top}/source/*", run),
+    }
+    with pytest.raises((FileNotFoundError, coppice.ConflictError)):
+        calls[call]()
+    assert not fs.exists(run)
+
+
+def test_a_new_log_follows_its_directory(fs: Any, top: str) -> None:
+    with fs.open(f"{top}/current/log", "a") as log:
+        log.write("first")
+        fs.mv(f"{top}/current", f"{top}/done")
+        fs.pipe(f"{top}/current/log", b"second")
+    assert fs.cat(f"{top}/*/log") == {f"{top}/done/log": b"first", f"{top}/current/log": b"second"}
+
+
+@pytest.mark.parametrize("cache", ["", "simplecache::"])
+def test_a_block_that_exits_saves_only_after_a_success(fs: Any, top: str, cache: str) -> None:
+    for code in 0, None, 1, "failed":
+        with suppress(SystemExit), fsspec.open(f"{cache}coppice://{top}/{code}", "w"):
+            sys.exit(code)
+    for handler in (lambda *_: sys.exit(0), lambda _number, _frame: sys.exit()):
+        former = signal.signal(signal.SIGUSR1, handler)
+        with suppress(SystemExit), fsspec.open(f"{cache}coppice://{top}/signalled", "w"):
+            signal.raise_signal(signal.SIGUSR1)
+        signal.signal(signal.SIGUSR1, former)
+    assert list(contents(fs, top)) == ["0", "None"]
 
 
 class Disk(LocalFileSystem):  # type: ignore[misc]

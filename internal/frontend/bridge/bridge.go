@@ -126,7 +126,7 @@ var handlers = map[string]func(*call) (any, error){
 	"put": (*call).put, "put_many": (*call).putMany, "upload": (*call).upload, "begin": (*call).begin,
 	"remove_tree": (*call).removeTree, "restore": (*call).restore, "undelete": (*call).undelete,
 	"name": (*call).nameVersion, "log": (*call).log, "hold": (*call).hold, "usage": (*call).usage,
-	"mkdir": (*call).mkdir,
+	"mkdir": (*call).mkdir, "copy": (*call).copy, "download_directory": (*call).downloadDirectory,
 }
 
 func (c *call) run() (_ any, err error) {
@@ -148,6 +148,9 @@ func (c *call) run() (_ any, err error) {
 
 func (c *call) view() client.View {
 	view := c.client.ParseView(string(c.At))
+	if c.Shallow {
+		view = view.Shallow()
+	}
 	if c.Unfinished {
 		return view.WithUnfinished()
 	}

@@ -24,15 +24,13 @@ var steps = map[string]func(*call, *client.Tx){
 	"move": func(c *call, tx *client.Tx) {
 		withParent(tx, c.To).Move(c.path(), string(c.To), client.MoveOptions{Replace: c.Replace})
 	},
-	"copy": func(c *call, tx *client.Tx) {
-		withParent(tx, c.To).Copy(c.path(), string(c.To), client.CopyOptions{From: c.view(), Replace: c.Replace})
-	},
 	"symlink": func(c *call, tx *client.Tx) { tx.Symlink(string(c.To), c.path(), c.putOptions()) },
 	"remove": func(c *call, tx *client.Tx) {
 		tx.Remove(c.path(), client.RemoveOptions{Only: api.Kind_FILE, Seen: c.Seen, Force: c.Force, Listed: c.Version})
 	},
 	"rmdir":   func(c *call, tx *client.Tx) { tx.Remove(c.path(), client.RemoveOptions{Only: api.Kind_DIRECTORY}) },
 	"guard":   func(c *call, tx *client.Tx) { tx.IfUnchanged(c.path(), c.Version) },
+	"anchor":  func(c *call, tx *client.Tx) { tx.IfSame(string(c.Anchor), c.Anchored) },
 	"release": func(c *call, tx *client.Tx) { tx.ReleaseVersion(string(c.Name)) },
 }
 
@@ -56,22 +54,6 @@ func (c *call) change(build func(*client.Tx)) (any, error) {
 		return nil, err
 	}
 	return 0, t.add(build)
-}
-
-func (c *call) mkdir() (_ any, err error) {
-	metadata := mirror.Own(api.Kind_DIRECTORY)
-	if c.Local != "" {
-		metadata, err = mirror.OwnDirectory(string(c.Local))
-		if err != nil {
-			return nil, err
-		}
-	}
-	return c.change(func(tx *client.Tx) {
-		if c.Parents && !c.Replace {
-			withParent(tx, c.Path)
-		}
-		tx.Mkdir(c.path(), client.MkdirOptions{Parents: c.Replace, Metadata: metadata})
-	})
 }
 
 func (c *call) guard() client.Guarded {

@@ -44,7 +44,11 @@ type request struct {
 	Offset             int64
 	End                *int64
 
-	Replace, Force, Parents, Recursive, Unfinished bool
+	Replace, Force, Parents, Recursive, Shallow, Unfinished bool
+
+	// A write with an Anchor needs the directory that was at that path in the version Anchored.
+	Anchor   name
+	Anchored uint64
 
 	Length  int
 	Follows bool // The file goes to the directory that its path leads to now, wherever that is by the end.

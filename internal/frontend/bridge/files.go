@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -69,6 +70,13 @@ func (c *call) edit() (any, error) {
 		return nil, err
 	}
 	defer w.Close()
+	var dir *api.Ref
+	if w.IsNew() {
+		dir, err = c.nearestDirectory()
+		if err != nil {
+			return nil, err
+		}
+	}
 	var reads io.ReaderAt = w
 	if w.Unfinished() {
 		reads = refusedReads{client.UnfinishedError(c.path())}
@@ -83,7 +91,7 @@ func (c *call) edit() (any, error) {
 			err = w.Truncate(r.Offset)
 		case "save":
 			if w.IsNew() {
-				_, err = w.SaveTo(c.client.Begin(), c.path(), client.SaveOptions{Create: true, Metadata: mirror.Own(api.Kind_FILE)})
+				err = c.saveNew(w, dir)
 			} else {
 				_, err = w.Sync()
 			}
@@ -155,7 +163,7 @@ func (c *call) openLocal(local name) (*mirror.Source, client.PutOptions, error) 
 
 func (c *call) putFrom(content io.Reader, options client.PutOptions) (uint64, error) {
 	if c.Tx == "" {
-		return c.client.PutFrom(c.ctx, c.path(), content, options)
+		return c.putAnchored(c.request, content, options)
 	}
 	t, err := c.transaction()
 	if err != nil {
@@ -215,14 +223,27 @@ func (c *call) putMany() (any, error) {
 		}
 		writes.Go(func() {
 			defer room.Release(weight)
-			record(c.client.Put(c.ctx, string(r.Path), data, options))
+			record(c.putAnchored(r, bytes.NewReader(data), options))
 		})
 	}
 	writes.Wait()
 	return newest, failure
 }
 
+// uploadAnchored is upload for one regular file.
+func (c *call) uploadAnchored() (any, error) {
+	source, err := mirror.OpenSource(string(c.Local))
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	return c.putAnchored(c.request, source, client.PutOptions{Replace: c.Replace, Metadata: source.Metadata()})
+}
+
 func (c *call) upload() (any, error) {
+	if c.Anchor != "" {
+		return c.uploadAnchored()
+	}
 	putter := mirror.Putter{Client: c.client, Replace: c.Replace, Progress: new(mirror.Progress)}
 	if _, err := os.Stat(string(c.Local)); err != nil {
 		return nil, err

@@ -11,10 +11,11 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/frontend/mirror"
 )
 
 // putFollowing answers once it has found the file's directory, and then puts the file into that.
-func (c *call) putFollowing(content io.Reader) (version uint64, err error) {
+func (c *call) putFollowing(content io.Reader) (uint64, error) {
 	base, err := c.nearestDirectory()
 	if err != nil {
 		return 0, err
@@ -25,21 +26,58 @@ func (c *call) putFollowing(content io.Reader) (version uint64, err error) {
 	if base == nil {
 		return c.putFrom(content, c.putOptions())
 	}
+	return c.stage(content, func(put putter) (uint64, error) { return c.commitBeneath(base, put) })
+}
+
+// putAnchored puts a file, unless the directory that the request is anchored to has gone.
+func (c *call) putAnchored(r *request, content io.Reader, o client.PutOptions) (uint64, error) {
+	if r.Anchor == "" {
+		return c.client.PutFrom(c.ctx, string(r.Path), content, o)
+	}
+	return c.stage(content, func(put putter) (uint64, error) {
+		tx := c.client.Begin().IfSame(string(r.Anchor), r.Anchored)
+		return put(tx, string(r.Path), o).Commit(c.ctx)
+	})
+}
+
+// A putter adds the making of a file to a transaction.
+type putter func(tx *client.Tx, to string, o client.PutOptions) *client.Tx
+
+// stage uploads some content if it is large, and then has it committed.
+func (c *call) stage(content io.Reader, commit func(putter) (uint64, error)) (version uint64, err error) {
 	head, err := io.ReadAll(io.LimitReader(content, api.MaxInline+1))
 	if err != nil {
 		return 0, err
 	}
 	if len(head) <= api.MaxInline {
-		return c.commitBeneath(base, func(tx *client.Tx, to string, o client.PutOptions) *client.Tx { return tx.Put(to, head, o) })
+		return commit(func(tx *client.Tx, to string, o client.PutOptions) *client.Tx { return tx.Put(to, head, o) })
 	}
 	content = io.MultiReader(bytes.NewReader(head), content)
 	err = c.client.Stage(c.ctx, content, nil, func(lease *client.WriteLease, chunks []*client.Chunk) (err error) {
-		version, err = c.commitBeneath(base, func(tx *client.Tx, to string, o client.PutOptions) *client.Tx {
+		version, err = commit(func(tx *client.Tx, to string, o client.PutOptions) *client.Tx {
 			return tx.PutChunks(to, lease, chunks, o)
 		})
 		return err
 	})
 	return version, err
+}
+
+// saveNew makes the file of a Writer in a directory, wherever that is now, or else in any that has taken its place.
+func (c *call) saveNew(w *client.Writer, dir *api.Ref) error {
+	tx, to := c.client.Begin(), c.path()
+	if dir != nil {
+		stats, err := c.client.Internal().Conn.Stat(c.ctx, &api.Stat{Base: dir, Paths: []string{"/"}, AsIs: true})
+		if err != nil && !errors.Is(err, api.Code_STALE) {
+			return err
+		}
+		if err == nil {
+			now := stats.Found[0].GetPath()
+			tx.IfSame(now, stats.GetVersion())
+			to = now + to[len(dir.GetPath()):]
+		}
+	}
+	_, err := w.SaveTo(tx, to, client.SaveOptions{Create: true, Metadata: mirror.Own(api.Kind_FILE)})
+	return err
 }
 
 // nearestDirectory returns the deepest directory on the way to the call's path. It returns nil if that is the root,
@@ -65,7 +103,7 @@ func (c *call) nearestDirectory() (base *api.Ref, _ error) {
 }
 
 // commitBeneath puts the call's file beneath a directory or, if that has gone, beneath any that has taken its place.
-func (c *call) commitBeneath(base *api.Ref, put func(*client.Tx, string, client.PutOptions) *client.Tx) (uint64, error) {
+func (c *call) commitBeneath(base *api.Ref, put putter) (uint64, error) {
 	following := c.putOptions()
 	following.Base = base
 	version, err := put(c.client.Begin(), c.path()[len(base.GetPath()):], following).Commit(c.ctx)

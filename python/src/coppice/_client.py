@@ -6,6 +6,7 @@ import os
 from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager, suppress
 
+from ._anchors import Anchors
 from ._bridge import MAX_BODY, Bridge
 from ._changes import Changes, Transaction
 from ._errors import UnavailableError
@@ -96,23 +97,27 @@ class Client(View, Changes[int]):
 
         After a failure some may be there. To publish them all at once, write them elsewhere and `move` that.
         """
-        newest = 0
+        newest, anchors = 0, Anchors()
         with self._bridge.lend() as channel:
             channel.send("put_many", replace=replace, more=True)
             for path, data in files.items() if isinstance(files, Mapping) else files:
                 view = memoryview(data).cast("B")
-                if len(view) > MAX_BODY:
-                    newest = self.write_bytes(path, view, replace=replace)
-                else:
-                    channel.send("", view, path=path_text(path), more=True)
+                anchor = anchors.look_up(self._bridge, path_text(path))._asdict()
+                if len(view) <= MAX_BODY:
+                    channel.send("", view, path=path_text(path), more=True, **anchor)
+                    continue
+                with Stream(self._bridge, path_text(path), tx="", replace=replace, **anchor) as stream:
+                    stream.write(view)
+                    stream.save()
+                newest = stream.version
             return max(newest, int(channel.ask("", commits=True)))
 
-    def _upload_many(self, files: Mapping[str, str], replace: bool) -> None:
+    def _upload_many(self, files: Mapping[str, str], replace: bool, anchors: Anchors) -> None:
         """Is `write_many` for small local files, which it takes by their absolute paths."""
         with self._bridge.lend() as channel:
             channel.send("put_many", replace=replace, more=True)
             for path, local in files.items():
-                channel.send("", path=path, local=local, more=True)
+                channel.send("", path=path, local=local, more=True, **anchors.of(path)._asdict())
             channel.ask("", commits=True)
 
     def upload(self, local: str | os.PathLike[str], path: TreePath, *, replace: bool = False) -> int:

@@ -11,13 +11,17 @@ from collections.abc import Iterator
 from contextlib import suppress
 from copy import deepcopy
 from dataclasses import dataclass, field, replace
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 
+from ._anchors import Anchor, Anchors
 from ._bridge import Bridge
 from ._changes import Transaction
 from ._errors import not_found
 from ._records import Entry, TreePath, directory_text
 from ._view import View
+
+# For each step that makes an entry, this is the argument that has its path.
+_MADE_AT = {"put": "path", "symlink": "path", "mkdir": "path", "move": "to", "copy": "to"}
 
 
 class Origin(NamedTuple):
@@ -34,6 +38,7 @@ class _Node:
     made: Literal["file", "directory"] | None = None
     origin: Origin | None = None
     children: dict[str, "_Node"] = field(default_factory=dict)  # These hide the origin's entries of the same names.
+    model: dict[str, str] = field(default_factory=dict)  # These arguments of its mkdir say what it stands for.
 
     def child(self, name: str) -> "_Node":
         if name in self.children:
@@ -55,12 +60,13 @@ class Outline:
             node = node.child(name)
         return node
 
-    def record(self, op: str, path: str, to: str, at: str) -> None:
+    def record(self, op: str, path: str, to: str, at: str, local: str) -> None:
         match op:
             case "put" | "symlink":
                 self._place(path, _Node(made="file"))
             case "mkdir":
-                self._directory(path)
+                node = self._directory(path)
+                node.model = node.model or {"to": to, "at": at, "local": local}
             case "copy":
                 self._place(to, _Node(origin=Origin(at, path)) if at else deepcopy(self.find(path)))
             case "move":
@@ -90,8 +96,37 @@ class Draft(Transaction):
         super().__init__(bridge)
         self.outline = outline
 
-    def _added(self, op: str, path: str = "", to: str = "", at: str = "", **_: object) -> None:
-        self.outline.record(op, path, to, at)
+    def _added(self, op: str, path: str = "", to: str = "", at: str = "", local: str = "", **_: object) -> None:
+        self.outline.record(op, path, to, at, local)
+
+
+class Batch(Draft):
+    """One of the commits of a call. It needs the very directories that the earlier ones have written into."""
+
+    def __init__(self, bridge: Bridge, outline: Outline, anchors: Anchors) -> None:
+        super().__init__(bridge, outline)
+        self._anchors = anchors
+        self._required = {Anchor()}
+        self._used: list[tuple[str, str]] = []  # For each step, this has any path that it vacates, and its directory.
+
+    def _change(self, op: str, **arguments: Any) -> None:
+        if op in _MADE_AT:
+            made = arguments[_MADE_AT[op]]
+            anchor = self._anchors.of(made)
+            if anchor not in self._required:
+                self._required.add(anchor)
+                super()._change("anchor", **anchor._asdict())
+            vacated = arguments["path"] if op == "move" else ""
+            self._anchors.forget(vacated)
+            self._used.append((vacated, made if op == "mkdir" else posixpath.dirname(made)))
+        super()._change(op, **arguments)
+
+    def commit(self) -> int:
+        version = super().commit()
+        for vacated, directory in self._used:
+            self._anchors.forget(vacated)
+            self._anchors.note(directory, version)
+        return version
 
 
 class Preview(View):
@@ -108,6 +143,13 @@ class Preview(View):
         if node.made or node.origin is None:
             return None
         return Origin(node.origin.at or self._at, node.origin.path)
+
+    def model_of(self, directory: str) -> dict[str, str]:
+        """Returns the arguments with which a mkdir makes a directory that is as private as this one."""
+        node = self.outline.find(directory)
+        if node.origin and (not node.made or self._committed(node.origin).exists(node.origin.path)):
+            return {"to": node.origin.path, "at": node.origin.at or self._at}
+        return node.model
 
     def stat(self, path: TreePath) -> Entry:
         path = directory_text(path)

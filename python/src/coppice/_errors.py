@@ -1,6 +1,8 @@
 """Maps the SDK's failures to exceptions: Python's own where it has one that means the same."""
 
 import errno
+import inspect
+import traceback
 
 
 class OutcomeUnknownError(Exception):
@@ -70,3 +72,19 @@ def not_found(path: object) -> OSError:
 def is_refusal(failure: BaseException) -> bool:
     """Tells an answer from an interrupt. The TimeoutError of a signal's handler has no errno."""
     return isinstance(failure, ValueError | TypeError) or (isinstance(failure, OSError) and failure.errno is not None)
+
+
+def failed(raised: tuple[object, ...]) -> bool:
+    """Tells from the arguments of `__exit__` whether a block was cut short.
+
+    `sys.exit(0)` is a success, unless a signal's handler has called it. That is given the frame which it interrupts.
+    """
+    error = raised[1] if len(raised) > 1 else None
+    if not isinstance(error, SystemExit) or error.code not in (0, None):
+        return bool(raised and raised[0])
+    for frame, _line in traceback.walk_tb(error.__traceback__):
+        call = inspect.getargvalues(frame)
+        given = [*map(call.locals.get, call.args), *call.locals.get(call.varargs or "", ())]
+        if frame.f_back and any(argument is frame.f_back for argument in given):
+            return True
+    return False

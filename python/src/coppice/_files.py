@@ -10,7 +10,7 @@ from contextlib import AbstractContextManager, nullcontext
 from typing import IO, TYPE_CHECKING, Any, cast
 
 from ._bridge import MAX_BODY, PIECE, Bridge
-from ._errors import is_refusal
+from ._errors import failed, is_refusal
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -167,6 +167,7 @@ class _Saving(io.IOBase):
     """Saves a file when it is closed on purpose. One that is dropped, or left by an exception, may be only a part."""
 
     file: RawFile
+    marked = False  # It has been given a byte order mark.
 
     @property
     def size(self) -> int:
@@ -187,8 +188,8 @@ class _Saving(io.IOBase):
         """Closes the file without saving it."""
         self.file.close()
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        if kind:
+    def __exit__(self, *raised: object) -> None:
+        if failed(raised):
             self.discard()
         self.close()
 
@@ -303,11 +304,12 @@ class Codec:
         return self._plain(file, *args, **kwargs)
 
 
-def discard_layers(layers: list[Any]) -> None:
-    """Discards a file of ours, of which fsspec has a list of layers, from the innermost out."""
-    for layer in reversed(layers):
-        if isinstance(layer, _Saving):
-            layer.discard()
+def discard_layers(layers: list[Any]) -> bool:
+    """Discards a file, of which fsspec has a list of layers from the innermost out, if it is ours. Tells if it was."""
+    ours = [layer for layer in reversed(layers) if isinstance(layer, _Saving)]
+    for layer in ours:
+        layer.discard()
+    return bool(ours)
 
 
 def access(mode: str) -> str:
@@ -328,7 +330,8 @@ def buffered(raw: RawFile, mode: str, **text: Any) -> IO[Any]:
 def mark_byte_order(text: Any) -> None:
     """Starts a new file of ours in UTF-16 or UTF-32. CPython leaves the mark out if a file does not seek."""
     streams = isinstance(text, io.TextIOWrapper) and isinstance(text.buffer, _Saving) and not text.seekable()
-    if streams and codecs.lookup(text.encoding).name in ("utf-16", "utf-32"):
+    if streams and not text.buffer.marked and codecs.lookup(text.encoding).name in ("utf-16", "utf-32"):
+        text.buffer.marked = True
         text.buffer.write("".encode(text.encoding))
 
 

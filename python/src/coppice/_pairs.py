@@ -85,6 +85,20 @@ def pair_up(fs: Any, source: Any, to_fs: Any, to: Any, recursive: bool, maxdepth
     return list(zip(sources, places, strict=True))
 
 
+def ways_to(pairs: list[tuple[str, Any]], fs: Any, source: Any, to_fs: Any, to: Any) -> list[tuple[str, str]]:
+    """Pairs up the directories that a copy makes on the way to its pairs, so each can be as private as its source."""
+    if not isinstance(source, str | os.PathLike) or not isinstance(to, str | os.PathLike):
+        return []
+    source, to = fs._strip_protocol(source), to_fs._strip_protocol(to)
+    ways = set()
+    for one, place in pairs:
+        while one != source and is_beneath(place, {to}):
+            one, place = posixpath.dirname(one), posixpath.dirname(place)
+            if place != to or one == source or is_beneath(one, {source}):
+                ways.add((one, place))
+    return sorted(ways.difference(pairs))
+
+
 def unentered_links(paths: list[str]) -> set[str]:
     """Returns the local links to directories that a listing has met beneath its top, and has not gone into."""
     every, parents = set(paths), {posixpath.dirname(path) for path in paths}

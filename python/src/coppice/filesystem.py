@@ -24,11 +24,12 @@ from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import stringify_path
 
 from . import Client, Entry, Transaction, View, _hooks
+from ._anchors import Anchors
 from ._bridge import MAX_BODY
-from ._draft import Draft, Origin, Outline, Preview
+from ._draft import Batch, Draft, Origin, Outline, Preview
 from ._errors import not_found
 from ._files import Codec, access, as_text
-from ._pairs import by_directory, expand, is_pattern, listed, outermost, pair_up, takes_all, unentered_links
+from ._pairs import by_directory, expand, is_pattern, listed, outermost, pair_up, takes_all, unentered_links, ways_to
 from ._records import local_text
 
 _VERSIONED = re.compile(r"([^/]+)@(?:/(.*))?", re.DOTALL)
@@ -196,14 +197,15 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         with self._one_version() if one_version else nullcontext(self) as fs:
             yield Preview(fs._view, outline)
 
-    def _in_order(self, preview: Preview, step: Callable[..., object], steps: Sequence[tuple[str, ...]]) -> None:
+    def _in_order(self, preview: Preview, step: Callable[..., object], steps: Sequence[tuple[str, ...]]) -> Anchors:
         """Calls `step` with a transaction and each of `steps`. Unless they are very many, all take effect or none."""
+        anchors = Anchors()
         if not self._intrans:
             for batch in _batches(steps):
-                with Draft(self.client._bridge, preview.outline) as changes:
+                with Batch(self.client._bridge, preview.outline, anchors) as changes:
                     for paths in batch:
                         step(changes, *paths)
-            return
+            return anchors
         try:
             for paths in steps:
                 step(self.transaction.changes, *paths)
@@ -211,6 +213,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             if len(steps) > 1:
                 self.transaction.changes._spoil()
             raise
+        return anchors
 
     def _describe(self, asked: str, entries: Iterable[Entry]) -> list[dict[str, Any]]:
         versioned = _VERSIONED.fullmatch(self._strip_protocol(asked))
@@ -319,6 +322,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         if not autocommit and not self._intrans:
             raise NotImplementedError("to commit a file later than its close, open it within `with fs.transaction:`")
         _adapt_codecs()
+        _hooks.adapt_pandas()
         changes, plain = self._target(path)
         return changes.open(plain, mode)
 
@@ -448,14 +452,15 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
 
         def step(changes: Transaction, source: str, to: str) -> None:
             if on_error != "ignore" or plan.exists(source):
-                plan._copy_step(changes, source, to, whole=whole, alone=len(pairs) == 1)
+                plan._copy_step(changes, source, to, whole=whole and to not in ways, alone=len(pairs) == 1)
 
         with self._preview(one_version=recursive or not isinstance(path1, str) or has_magic(path1)) as preview:
             plan = self._showing(preview)
             pairs = [(one, self._writable(to)) for one, to in pair_up(plan, path1, plan, path2, recursive, maxdepth)]
+            ways = {to: one for one, to in ways_to(pairs, plan, path1, plan, path2)}
             if whole:
                 pairs = by_directory(pairs, plan.exists)
-            self._in_order(preview, step, pairs)
+            self._in_order(preview, step, [*((one, to) for to, one in ways.items()), *pairs])
 
     def cp_file(self, path1: str, path2: str, **_: Any) -> None:
         changes, to = self._target(path2)
@@ -470,12 +475,14 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             there = self._view.kind(to)
         if kind is None:
             raise not_found(source)
-        if kind == "directory" and (there or not whole):
-            if there != "directory":
-                changes.mkdir(to, exist_ok=True)
-            return
         if there == "directory":
-            raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), to)
+            if kind != "directory":
+                raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), to)
+            return
+        if kind == "directory" and (there or not whole):
+            model = view.model_of(plain) if isinstance(view, Preview) else {"at": view._at, "to": plain}
+            changes._change("mkdir", path=to, replace=True, **model)
+            return
         if not isinstance(view, Preview):
             origin = Origin(view._at, plain)
         else:
@@ -518,6 +525,8 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
                 links = _links_at(Path(disk._strip_protocol(lpath)), [Path(to) for _source, to in pairs])
             count = len(pairs)
             callback.set_size(count)
+            for directory, local in ways_to(pairs, fs, rpath, disk, lpath):
+                fs.get_file(directory, local)
             if whole:
                 pairs = by_directory(pairs, os.path.lexists)
             last = {local_text(to) if isinstance(to, str | os.PathLike) else to: one for one, to in pairs}
@@ -525,11 +534,18 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         callback.relative_update(count)
 
     def get_file(self, rpath: str, lpath: Any = None, **kwargs: Any) -> None:
-        if isinstance(lpath, str | os.PathLike) and kwargs.get("outfile") is None and self.isfile(rpath):
-            Path(lpath).parent.mkdir(parents=True, exist_ok=True)
-            View.download(*self._locate(rpath), lpath)
-        else:
+        view, plain = self._locate(rpath)
+        by_name = isinstance(lpath, str | os.PathLike) and kwargs.get("outfile") is None
+        kind = view.kind(plain) if by_name else None
+        if kind not in ("file", "directory"):
             super().get_file(rpath, lpath, **kwargs)
+            return
+        Path(lpath).parent.mkdir(parents=True, exist_ok=True)
+        if kind == "file":
+            view.download(plain, lpath)
+            return
+        view._bridge.ask("download_directory", path=plain, at=view._at, local=local_text(lpath))
+        os.makedirs(lpath, exist_ok=True)  # This fails if a file has the name.
 
     def put(
         self,
@@ -547,15 +563,22 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             raise ValueError("the local path is empty")
 
         def step(changes: Transaction, local: str, to: str) -> None:
-            if local in links:
+            if not local:
+                changes.mkdir(to, exist_ok=True)
+            elif local in links:
                 changes.symlink(os.readlink(local), to, replace=replace)
             else:
                 _put_step(changes, local, to, replace)
 
+        def upload(to: str, local: str) -> None:
+            anchor = anchors.of(to)._asdict() if os.path.isfile(local) else {}
+            self.client._change("upload", path=to, local=local, replace=replace, **anchor)
+
         with self._preview(one_version=False) as preview:
             found = pair_up(LocalFileSystem(), lpath, self._showing(preview), rpath, recursive, maxdepth)
             links = unentered_links([local for local, _to in found])
-            ordered, files = [], []
+            ways = ways_to(found, LocalFileSystem(), lpath, self, rpath)
+            ordered, files = [(local_text(local), self._writable(to)) for local, to in ways], []
             for local, to in found:
                 os.stat(local)  # A source that is missing fails the call before it has changed anything.
                 if self._intrans or os.path.isdir(local):
@@ -564,12 +587,15 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
                     files.append((to, local_text(local)))
             last = self._last_of_each(files, mode)
             callback.set_size(len(found))
-            self._in_order(preview, step, ordered)
+            if len(found) > 1:
+                parents = set(map(posixpath.dirname, last)) - {"/", *(to for _local, to in ordered)}
+                ordered += (("", parent) for parent in sorted(parents))
+            anchors = self._in_order(preview, step, ordered)
         small = {
             to: local for to, local in last.items() if os.path.isfile(local) and os.path.getsize(local) <= MAX_BODY
         }
-        _side_by_side(self.put_file, ((local, to, mode) for to, local in last.items() if to not in small))
-        self.client._upload_many(small, replace)
+        _side_by_side(upload, ((to, local) for to, local in last.items() if to not in small))
+        self.client._upload_many(small, replace, anchors)
         callback.relative_update(len(found))
 
     def put_file(self, lpath: str, rpath: str, mode: str = "overwrite", **_: Any) -> None:
