@@ -50,6 +50,11 @@ const (
 // Take backs up the version at root's head. It tells found of any damage, and backs up the rest.
 // If something was lost to damage, it returns both the manifest and an error that is CORRUPT.
 func (c *Copier) Take(ctx context.Context, root commitlog.Root, found func(*api.Damage)) (*Manifest, error) {
+	if root.OldFormat != 0 {
+		const why = "the tree is in format %d, and its release could not use a place with a backup of format %d: " +
+			"take the backup with that release, or run 'coppice upgrade' first"
+		return nil, api.Errorf(api.Code_NEEDS_UPGRADE, "", why, root.OldFormat, commitlog.Format)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if err := c.claimForBackups(ctx, root.Tree); err != nil {
