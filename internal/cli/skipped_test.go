@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,9 @@ import (
 	"github.com/coppicefs/coppice/internal/server/servertest"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
+
+// conflict is the exit code of that refusal.
+const conflict = 5
 
 // lossy is a lone server whose packs of directories can be spoilt, and put back.
 type lossy struct {
@@ -131,11 +135,22 @@ func TestALostDirectoryStopsNoOtherWriteAndComesBackWhole(t *testing.T) {
 	l.run(0, "", "rm", "-r", "--force", "/sound")
 	l.run(0, "", "trash", "restore", "/sound")
 
-	l.putBack(lost, "/moved/g", "/sound/out")
-	l.run(0, "is whole again", "discard", "/clone")
+	l.do("mkdir /above; cp /moved /above/inner; cp /above /above2; cp /above /gone")
+	l.run(0, "", "rm", "-r", "--force", "/gone")
+	l.run(0, "", "version", "create", "meanwhile")
+	l.run(conflict, "still needs it: put its block back", "version", "release", name)
+
+	l.putBack(lost, "/moved/g", "/sound/out", "/clone/g", "/above/inner/g", "/above2/inner/g")
+	l.run(conflict, "the trash's /small/f still needs it", "version", "release", name)
 	l.run(0, "/small/f", "trash", "list")
 	l.run(0, "", "mkdir", "/small")
 	l.run(0, "", "trash", "restore", "/small/f")
+	l.run(conflict, "the trash's /gone/inner still needs it", "version", "release", name)
+	l.run(0, "", "trash", "restore", "/gone", "/elsewhere")
+	l.run(0, "", "cp", "--at", "meanwhile", "/above", "/former")
+	l.putBack(nil, "/elsewhere/inner/g", "/former/inner/g")
+	l.run(conflict, "in the version meanwhile still needs it", "version", "release", name)
+	l.run(0, "", "version", "release", "meanwhile")
 	l.run(0, "", "version", "release", name)
 	l.checkpoint("mkdir /last")
 	l.collect()
@@ -146,10 +161,21 @@ func TestALostDirectoryStopsNoOtherWriteAndComesBackWhole(t *testing.T) {
 
 func TestSkippedWritesCanBeGivenUp(t *testing.T) {
 	t.Parallel()
-	l, _, _ := skipWrites(t)
+	l, _, name := skipWrites(t)
+	l.run(0, "", "version", "create", "meanwhile")
 	l.run(0, "lost     2 files", "discard", "/small")
 	l.run(0, "lost     1 files", "discard", "/sound")
 	l.run(0, "", "mkdir", "/small/g", "/sound/out")
+	c := l.Client()
+	for range 3 { // These are the former /small/f, and the two directories as they were.
+		_, err := c.ReleaseVersion(t.Context(), name)
+		item := regexp.MustCompile(`restore item (\S+),`).FindStringSubmatch(fmt.Sprint(err))
+		if item == nil {
+			t.Fatalf("the release names no item: %v", err)
+		}
+		l.run(0, "", "trash", "empty", item[1])
+	}
+	l.run(0, "", "version", "release", name)
 }
 
 func TestACopyThatARecoveryLeftDamagedComesBackWithItsPacks(t *testing.T) {

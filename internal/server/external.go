@@ -30,6 +30,12 @@ func (t *core) prepareExternals(
 		if !steps[i].Traits.Has(plan.External) {
 			continue
 		}
+		if release := op.GetReleaseVersion(); release != nil {
+			if err := t.prepareRelease(ctx, req, i, release.GetName()); err != nil {
+				return err
+			}
+			continue
+		}
 		if op.GetPatch().CopiesRanges() {
 			more, err := ranges.prepare(ctx, req, i)
 			if !more {

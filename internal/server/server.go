@@ -148,12 +148,13 @@ type core struct {
 
 	checkUpgraded func(context.Context) error
 
-	lockWaiters rowWaiters
-	touched     touchedPaths
-	keptTails   keptTails
-	history     atomic.Pointer[knownHistory]
-	gaps        atomic.Pointer[knownGaps]
-	identity    atomic.Pointer[string]
+	lockWaiters   rowWaiters
+	touched       touchedPaths
+	keptTails     keptTails
+	releaseChecks releaseChecks
+	history       atomic.Pointer[knownHistory]
+	gaps          atomic.Pointer[knownGaps]
+	identity      atomic.Pointer[string]
 }
 
 // New returns a Server that answers UNAVAILABLE until it is Run.

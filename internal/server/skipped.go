@@ -1,30 +1,26 @@
 package server
 
-// A checkpoint may have placeholders for writes that a replay has skipped: see engine/commitlog/skipped.go. Once the
-// block that those needed is back, a discard of their directory brings them back, and so gives up nothing.
-// The committer's server makes such discards by itself.
+// A checkpoint may have placeholders for writes that a replay has skipped: see engine/commitlog/skipped.go.
+// This file looks up what they stand for.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/btree"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/trash"
-	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
 const (
-	// refillEvery is the least time between two rounds of the directories that wait.
-	refillEvery = 10 * time.Second
 	// replayStall is how long the replay of a kept version first waits for a block.
 	replayStall = 5 * time.Second
 	// keptTailFor is how long the commits of a kept version stay in memory.
@@ -99,7 +95,7 @@ func (r *recaller) replay(p *btree.Placeholder) (*commitlog.State, error) {
 	if err != nil {
 		return nil, err
 	}
-	if name.Value.GetVersion() != p.Version || name.Value.GetPath() != "" {
+	if !keepsSkipped(name) {
 		return nil, p
 	}
 	tail, err := r.keptTails.get(r.ctx, r.log, now, p.Version)
@@ -145,93 +141,25 @@ func (r *recaller) knownItem(item trash.Item) (trash.Item, error) {
 	return item, err
 }
 
-// skippedName returns a name that keeps a version for placeholders, or "".
-func skippedName(b catalog.Catalog) (string, error) {
-	for name, err := range catalog.Names.Scan(b, commitlog.SkippedPrefix) {
-		if err != nil || !strings.HasPrefix(name.Key, commitlog.SkippedPrefix) {
-			return "", err
-		}
-		if name.Key == commitlog.SkippedName(name.Value.GetVersion()) {
-			return name.Key, nil
-		}
-	}
-	return "", nil
+// impatient returns a source that does not wait again for a pack which has long been missing.
+func (t *core) impatient(ctx context.Context) block.Source {
+	return t.log.BlockStore.Impatient(ctx, t.log.BlockStore.Scan(ctx, readTimeout))
 }
 
-// keepRefilling fills in the directories that wait, until ctx ends. It rests for as long as it has worked.
-func (s *Server) keepRefilling(ctx context.Context, t *core) {
-	whole := map[namespace.ID]bool{}
-	for pause := refillEvery; retry.Sleep(ctx, pause); {
-		began := time.Now()
-		if t.committer.Accepting() && t.replica.Current() != nil {
-			whole = s.refillAll(ctx, t, whole)
-		}
-		pause = max(refillEvery, time.Since(began))
-	}
+// keepsSkipped reports whether a name keeps a version for placeholders.
+func keepsSkipped(name catalog.Item[*catalog.Name]) bool {
+	return name.Value != nil && name.Key == commitlog.SkippedName(name.Value.GetVersion()) && name.Value.GetPath() == ""
 }
 
-// refillAll makes one round, which passes over the directories that the last one found whole. It returns those that are now.
-// A row stays until the versions are released, since a restore may bring its placeholders back.
-func (s *Server) refillAll(ctx context.Context, t *core, wereWhole map[namespace.ID]bool) map[namespace.ID]bool {
-	whole := map[namespace.ID]bool{}
-	ctx, cancel := context.WithTimeout(ctx, externalLease*time.Second)
-	defer cancel()
-	rows := t.log.Catalog(ctx, t.replica.Current())
-	name, err := skippedName(rows)
-	released := name == "" && err == nil
-	r := t.recaller(ctx, t.log.BlockStore.Impatient(ctx, t.log.BlockStore.Scan(ctx, readTimeout)))
-	for row, err := range catalog.Waiting.Scan(rows, "") {
-		if err != nil {
-			break
+// oldestSkipped returns the first version that is kept for placeholders, or 0.
+func oldestSkipped(b catalog.Catalog) (oldest uint64, _ error) {
+	for name, err := range catalog.Names.Scan(b, catalog.SkippedPrefix) {
+		if err != nil || !strings.HasPrefix(name.Key, catalog.SkippedPrefix) {
+			return oldest, err
 		}
-		if released {
-			_, err = t.commit(ctx, commit.Discarder, &commit.Amendment{Change: commit.RowsOf(catalog.Waiting.Delete(row.Key))})
-		} else {
-			err = t.refill(ctx, r, row.Value, wereWhole, whole)
-		}
-		if err != nil && !block.Unreadable(err) && !namespace.Absent(err) {
-			s.cfg.Logger.Warn("skipped writes cannot be brought back yet", "directory", row.Value.GetPath(), "error", err)
+		if version := name.Value.GetVersion(); keepsSkipped(name) {
+			oldest = min(cmp.Or(oldest, version), version)
 		}
 	}
-	return whole
-}
-
-// refill replaces the placeholders of a directory, if that gives up nothing, and then adds it to whole.
-func (t *core) refill(ctx context.Context, r *recaller, ref *api.Ref, wereWhole, whole map[namespace.ID]bool) (err error) {
-	const tries = 10 // A change anywhere beneath the directory refuses one.
-	for range tries {
-		err = t.refillOnce(ctx, r, ref, wereWhole, whole)
-		if !errors.Is(err, api.Code_CONFLICT) {
-			break
-		}
-	}
-	return err
-}
-
-func (t *core) refillOnce(ctx context.Context, r *recaller, ref *api.Ref, wereWhole, whole map[namespace.ID]bool) error {
-	v := &t.replica.Current().Version
-	path, err := t.replica.Locate(ctx, v, ref)
-	if errors.Is(err, api.Code_STALE) {
-		path = ref.GetPath() // It may have been restored there, with another id.
-	} else if err != nil {
-		return err
-	}
-	reader := namespace.NewReader(r.source)
-	dir, err := reader.Identify(v.Root, path)
-	if err != nil || !dir.IsDir() {
-		return err
-	}
-	if wereWhole[dir.Seed] {
-		whole[dir.Seed] = true
-		return nil
-	}
-	salvaged, err := reader.Salvage(dir.Entry, r.recall)
-	if err != nil || len(salvaged.Losses) > 0 || salvaged.Totals() != dir.Totals() {
-		return err
-	}
-	if salvaged.Recalled > 0 {
-		_, err = t.replaceDirectory(ctx, v, path, salvaged.Entry, r.names)
-	}
-	whole[dir.Seed] = err == nil
-	return err
+	return oldest, nil
 }

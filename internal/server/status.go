@@ -66,7 +66,9 @@ func (s *Server) Describe() *api.ServerStatus {
 		}
 		resident := catalog.Open(t.log.BlockStore.Resident(), state.Catalog) // the rest is not worth waiting for
 		status.Horizon, _ = resident.Horizon()
-		status.SkippedWrites, _ = skippedName(resident)
+		if version, _ := oldestSkipped(resident); version != 0 {
+			status.SkippedWrites = commitlog.SkippedName(version)
+		}
 		off, _ := catalog.Settings.Get(resident, catalog.CollectionOffKey)
 		status.CollectionOff = off.Value != nil
 		backups, _ := catalog.Backups.Get(resident, catalog.SingleBackups)

@@ -446,6 +446,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Lost data**
 
 - [A restored directory was never filled in](a-restored-directory-is-never-refilled.md)
+- [A copy of a damaged directory was never filled in](a-copy-of-a-damaged-directory-is-never-refilled.md)
 - [A copy stayed damaged after `recover`](copy-stays-damaged-after-recover.md)
 - [A frozen server could publish after `recover`](a-frozen-server-published-after-recover.md)
 - [A repair could spoil a pack, and could not find a block that compaction had moved](a-repair-goes-by-object.md)

@@ -8,7 +8,7 @@
 
 **Fix.** A row stays until the versions are released. If its id has gone, the server fills in whatever directory is at its path. The manual now has the restores come before the last `fsck`.
 
-**Left.** One that is restored to another path needs `coppice discard`, as a copy does. `fsck` names it. The release does not check for such directories.
+**Afterwards** [a search](a-copy-of-a-damaged-directory-is-never-refilled.md) took the place of the rows.
 
 **Test.** `TestALostDirectoryStopsNoOtherWriteAndComesBackWhole` in `cli`.
 

@@ -25,7 +25,7 @@ A new committer that still has the whole tree in memory first reloads from that 
 | Store placeholders at once. | The versions from then until the refill lack those entries for good. A store that only hides a pack should cost nothing. |
 | Have a read follow a placeholder into the kept version. | Edits, the counts and backups would all have to do so too. |
 
-**Left.** A copy of such a directory, or one that is restored to another path, needs `coppice discard`, which then gives up nothing. A refill is refused while anything beneath the directory keeps changing, and is tried again.
+**Left.** A refill is refused while anything beneath the directory keeps changing, and is tried again.
 If the lost block had not been counted, collection deletes nothing until the name is released, as with any such damage.
 
 **Tests.** `TestALostDirectoryStopsNoOtherWriteAndComesBackWhole` and `TestSkippedWritesCanBeGivenUp` in `cli`.

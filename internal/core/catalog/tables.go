@@ -30,7 +30,6 @@ var (
 	NamedTrees = Table[*NamedTree]{"v"} // Ascending, of a version that was named
 	NewNames   = Table[*NewName]{"o"}   // Ascending, of a named version that has yet to get a row in NamedTrees
 
-	Waiting  = Table[*api.Ref]{"P"} // ChangeKey of a version and a serial number; the directory has placeholders
 	Homes    = Table[*Home]{"m"}    // HomeKey
 	Restores = Table[*Restore]{"z"} // RestoreKey
 
@@ -43,6 +42,9 @@ var (
 
 // TraceRows returns the changes that remove the rows in which collectors before format 6 saved their progress.
 func TraceRows() []Change { return []Change{{Key: "q", Delete: true}, {Key: "u", Delete: true}} }
+
+// SkippedPrefix starts the name of each version that is kept for placeholders.
+const SkippedPrefix = "skipped-writes-"
 
 // HorizonKey is the setting for the oldest version that is kept without being held. It is always a checkpoint's.
 const HorizonKey = "horizon"

@@ -11,21 +11,10 @@ import (
 	"github.com/coppicefs/coppice/internal/core/btree"
 )
 
-const (
-	// maxWaiting and maxWaitingBytes bound Placeholders.Dirs, which goes into one commit.
-	maxWaiting, maxWaitingBytes = 10_000, 2 << 20
-	// maxRevisits bounds the search for more paths to the same nodes. With clones there may be no end to those.
-	maxRevisits = 100_000
-)
-
 // Placeholders is what a Checkpointer needs to write out trees in which Skip has left something unknown.
 type Placeholders struct {
-	Dirs []*api.Ref // These directories have some.
-
-	nodes     map[btree.Tree[*Entry]]*btree.Placeholder
-	seen      map[btree.Tree[*Entry]]bool
-	revisits  int
-	pathBytes int
+	nodes map[btree.Tree[*Entry]]*btree.Placeholder
+	seen  map[btree.Tree[*Entry]]bool // Clones share their nodes.
 }
 
 // NewPlaceholders returns Placeholders that has none.
@@ -34,37 +23,28 @@ func NewPlaceholders() *Placeholders {
 }
 
 // Add makes one for each unknown node beneath an entry, which a version has at a path. That starts with
-// the id of an item, if the entry is in the trash. Only the directories beneath a root are added to Dirs.
+// the id of an item, if the entry is in the trash.
 func (p *Placeholders) Add(top *Entry, version uint64, path string) {
 	type step struct {
 		*Entry
 		path string
-		seed ID
 	}
-	for pending := []step{{top, path, top.ID(ID{}, "")}}; len(pending) > 0; {
+	for pending := []step{{top, path}}; len(pending) > 0; {
 		dir := pending[len(pending)-1]
 		pending = pending[:len(pending)-1]
-		again, waits := p.seen[dir.Children], false
-		if again && p.revisits >= maxRevisits {
+		if p.seen[dir.Children] {
 			continue
 		}
 		p.seen[dir.Children] = true
 		for leaf := range dir.Children.DirtyLeaves() {
-			if again {
-				p.revisits++
-			}
-			waits = waits || leaf.Unknown
 			if leaf.Unknown && p.nodes[leaf.Tree] == nil {
 				p.nodes[leaf.Tree] = &btree.Placeholder{Version: version, Path: dir.path, From: leaf.From, Before: leaf.Before}
 			}
 			for i, e := range leaf.Values {
-				if name := leaf.Keys[i].Text; e.Children.Dirty() {
-					pending = append(pending, step{e, pathBeneath(dir.path, name), e.ID(dir.seed, name)})
+				if e.Children.Dirty() {
+					pending = append(pending, step{e, pathBeneath(dir.path, leaf.Keys[i].Text)})
 				}
 			}
-		}
-		if waits && path == "/" {
-			p.addDir(&api.Ref{Id: dir.seed[:], Path: dir.path, Version: version})
 		}
 	}
 }
@@ -75,16 +55,6 @@ func pathBeneath(dir, name string) string {
 		return ""
 	}
 	return strings.TrimSuffix(dir, "/") + "/" + name
-}
-
-func (p *Placeholders) addDir(ref *api.Ref) {
-	if ref.GetPath() == "/" {
-		ref.Id = RootID[:]
-	}
-	p.pathBytes += len(ref.GetPath())
-	if ref.GetPath() != "" && len(p.Dirs) < maxWaiting && p.pathBytes <= maxWaitingBytes {
-		p.Dirs = append(p.Dirs, ref)
-	}
 }
 
 // Use has f write these in place of the unknown nodes, and not fail. P may be nil.

@@ -2,8 +2,10 @@ package plan
 
 import (
 	"iter"
+	"strings"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 )
 
 // Step is what one operation touches.
@@ -61,7 +63,7 @@ type Traits uint8
 const (
 	Simple          Traits = 1 << iota // It concerns only the tree, and fails before it changes anything.
 	Grows                              // It is of no use in emptying the bucket, in reading, or in letting go.
-	External                           // A server must first prepare its source, which is outside the live tree.
+	External                           // A server must first read for it what is outside the live tree.
 	LateRights                         // It needs rights at a path that only the committer knows.
 	Based                              // It has a Ref as the base of a path.
 	KeepsOwnVersion                    // It names or pins the version that its write makes.
@@ -155,7 +157,8 @@ func catalogRow(op *api.Op) Step {
 		dir := place(&kind.NameVersion.Path, Reads, Write, 0)
 		return Step{Name: "name version", At: dir, OnRoot: when(dir.Path == "", Write, 0), Traits: traits}
 	case *api.Op_ReleaseVersion: // The committer knows which directory the name keeps.
-		return Step{Name: "release version", Anywhere: Delete, Traits: LateRights}
+		keepsSkipped := strings.HasPrefix(kind.ReleaseVersion.GetName(), catalog.SkippedPrefix)
+		return Step{Name: "release version", Anywhere: Delete, Traits: LateRights | when(keepsSkipped, External, 0)}
 	case *api.Op_TakeLease:
 		o := kind.TakeLease
 		traits := when(o.GetPin() && o.GetVersion() == 0, KeepsOwnVersion, 0)

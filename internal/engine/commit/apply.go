@@ -194,7 +194,7 @@ func (tx transaction) do(index int, op *api.Op) error {
 	case *api.Op_NameVersion:
 		return tx.name(o.NameVersion)
 	case *api.Op_ReleaseVersion:
-		return tx.release(o.ReleaseVersion)
+		return tx.release(index, o.ReleaseVersion)
 	case *api.Op_TakeLease:
 		return tx.takeLease(o.TakeLease)
 	case *api.Op_RenewLease:

@@ -138,7 +138,7 @@ func (seq *sequencer) checkpoint(ctx context.Context, s *commitlog.State, replie
 	if kept := s.Number - 1; s.Damage != nil {
 		seq.cfg.Logger.Warn("checkpoints go on without the writes that need a damaged block", "kept_by", commitlog.SkippedName(kept))
 		packer.Placeholders = s.Placeholders(kept)
-		rows = append(commitlog.KeepSkipped(kept, s.TimeMs), commitlog.WaitingRows(packer.Placeholders)...)
+		rows = commitlog.KeepSkipped(kept, s.TimeMs)
 	}
 	checkpoint, err := packer.CheckpointState(ctx, s, replies)
 	if putErr := packer.Wait(); err != nil || putErr != nil {

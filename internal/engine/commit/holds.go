@@ -58,7 +58,7 @@ func (tx transaction) name(op *api.NameVersion) error {
 	)
 }
 
-func (tx transaction) release(op *api.ReleaseVersion) error {
+func (tx transaction) release(index int, op *api.ReleaseVersion) error {
 	name := op.GetName()
 	old, err := catalog.Names.Get(tx.draft.Catalog(), name)
 	if err != nil {
@@ -75,6 +75,9 @@ func (tx transaction) release(op *api.ReleaseVersion) error {
 	}
 	if op.GetDirectory() != "" && op.GetDirectory() != cmp.Or(old.Value.GetPath(), "/") {
 		return api.Errorf(api.Code_CONFLICT, name, "it is now the name of another directory")
+	}
+	if refusal := tx.startOf(index).GetRefusal(); refusal != nil {
+		return refusal
 	}
 	return tx.draft.Set(catalog.Names.Delete(name), catalog.Holds.Delete(catalog.HoldKey(old.Value.GetVersion(), catalog.Names.Key(name))))
 }

@@ -22,11 +22,8 @@ import (
 	"github.com/coppicefs/coppice/internal/core/trash"
 )
 
-// SkippedPrefix starts the name of each version that is kept for placeholders.
-const SkippedPrefix = "skipped-writes-"
-
 // SkippedName is the name that keeps a version for placeholders.
-func SkippedName(version uint64) string { return fmt.Sprint(SkippedPrefix, version) }
+func SkippedName(version uint64) string { return fmt.Sprint(catalog.SkippedPrefix, version) }
 
 // Placeholders returns those for all that is unknown in s. They name a version that has the same tree and trash.
 func (s *State) Placeholders(version uint64) *namespace.Placeholders {
@@ -45,14 +42,6 @@ func KeepSkipped(version uint64, timeMs int64) []catalog.Change {
 		catalog.Names.Set(name, &catalog.Name{Version: version, TimeMs: timeMs}),
 		catalog.Holds.Set(catalog.HoldKey(version, catalog.Names.Key(name)), new(catalog.Hold)),
 	}
-}
-
-// WaitingRows returns the rows that have servers fill in the directories of p, as soon as they can.
-func WaitingRows(p *namespace.Placeholders) (rows []catalog.Change) {
-	for i, dir := range p.Dirs {
-		rows = append(rows, catalog.Waiting.Set(catalog.ChangeKey(dir.GetVersion(), i), dir))
-	}
-	return rows
 }
 
 // PrecedesPlaceholders reports whether s is not yet built on its newest checkpoint, and that has placeholders.
