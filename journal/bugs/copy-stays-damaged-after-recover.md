@@ -10,6 +10,12 @@
 But only the live tree is filled in. So a named version that had the copy stayed damaged even with every pack back, where before it became whole.
 `TestARebuiltCheckpointCanBeWithdrawn` had shown that, and was wrongly changed to avoid the case. An independent test found both. The change is undone, and that test is as it was.
 
-**Left to try.** A replay that takes the logged copy whenever its blocks can be read. Servers would then have to agree on that.
+**Fix.** `recover` writes nothing for such a copy, and marks its row. Each replay then takes it from the version that it has just built (`engine/commitlog/retake.go`).
+If that source is still not all known, and the logged copy's top block can be read, it keeps the logged one. So the copy is whole once either pack is back, in named versions too, since those are replays.
+Until then all of it can be read that does not need the older pack.
 
-**Test.** The bug is still open. The scenario `copy-stays-damaged-after-recover` is marked as expected to fail.
+Servers need not agree on the choice, since both have the same entries. The source is always in the same replay, because no checkpoint could hold what it lacks.
+
+**Test.** `TestACopyComesBackWithItsSource` in `maintenance/recovery`. `TestARebuiltCheckpointCanBeWithdrawn` is unchanged.
+
+**Cost.** A field of format 7. A version with such a copy in its tail is always replayed whole. If the root's pack stays lost, `fsck` names the logged copy, and collection may wait for it, until `--history` has passed.

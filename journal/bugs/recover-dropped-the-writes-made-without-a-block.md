@@ -67,8 +67,9 @@ and a start or an old version looks up the row of each copy that it replays, if 
 At first every tree did that, one row at a time. On a cold server a version with 50,000 such copies took 98 s of simulated time to open, and not 0.08 s, and a read has 20 s.
 Now a tree that was never recovered reads no row, and another scans them, which takes 0.9 s. The test is `TestAVersionWithManyCopiesIsOpenedWithFewReadsOfTheCatalog`.
 
-**Left open.** A copy whose source holds a skipped change [stays damaged](copy-stays-damaged-after-recover.md).
-Since [directories have two copies](../two-copies.md), this and the cases below take the loss of the register and of both copies of two packs.
+A copy whose source holds a skipped change [is retaken by each replay](copy-stays-damaged-after-recover.md).
+
+**Left open.** Since [directories have two copies](../two-copies.md), the cases below take the loss of the register and of both copies of two packs.
 With one copy of each lost, `TestALostRootAndALostDirectoryDoNotCostACopyOfThatDirectory` passes.
 
 `recover` still goes back, or leaves the tree without its root, in these cases. It names what it gives up, and needs `--accept-loss`.

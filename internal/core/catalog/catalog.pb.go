@@ -339,7 +339,9 @@ type ExternalSubtree struct {
 	TrashId string                 `protobuf:"bytes,3,opt,name=trash_id,json=trashId" json:"trash_id,omitempty"` // if it was in that version's trash, and not at a path
 	// If it is not 0, a recovery has written the row's entry again, in packs of this number.
 	// A replay then takes the change's content from the row, since the commit may name lost blocks.
-	Rebuilt       uint64 `protobuf:"varint,4,opt,name=rebuilt" json:"rebuilt,omitempty"`
+	Rebuilt uint64 `protobuf:"varint,4,opt,name=rebuilt" json:"rebuilt,omitempty"`
+	// A recovery could not write the entry again, since its source needed a lost block. A replay then takes it from that source.
+	Retake        bool `protobuf:"varint,5,opt,name=retake" json:"retake,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +402,13 @@ func (x *ExternalSubtree) GetRebuilt() uint64 {
 		return x.Rebuilt
 	}
 	return 0
+}
+
+func (x *ExternalSubtree) GetRetake() bool {
+	if x != nil {
+		return x.Retake
+	}
+	return false
 }
 
 // Home says where a save has last put some content that had left the tree.
@@ -1488,12 +1497,13 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\vdowntime_ms\x18\t \x01(\x04R\n" +
 	"downtimeMs\"\x1c\n" +
 	"\x04Hold\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\tR\x05paths\"t\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\"\x8c\x01\n" +
 	"\x0fExternalSubtree\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x19\n" +
 	"\btrash_id\x18\x03 \x01(\tR\atrashId\x12\x18\n" +
-	"\arebuilt\x18\x04 \x01(\x04R\arebuilt\"\xe2\x01\n" +
+	"\arebuilt\x18\x04 \x01(\x04R\arebuilt\x12\x16\n" +
+	"\x06retake\x18\x05 \x01(\bR\x06retake\"\xe2\x01\n" +
 	"\x04Home\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x19\n" +

@@ -100,8 +100,12 @@ func (l Log) replay(ctx context.Context, d *Draft, src block.Source, commits []*
 		})
 		Touch(src, d.Tree.Freeze(), cold)
 	}
-	for ; len(commits) > 0; commits = commits[1:] {
-		if err := d.Replay(commits[0]); err != nil {
+	for sources := retakeSourcesOf(commits); len(commits) > 0; commits = commits[1:] {
+		c, err := sources.next(d, src, commits[0])
+		if err != nil {
+			return nil, err
+		}
+		if err := d.Replay(c); err != nil {
 			return nil, err
 		}
 		retry.Progressed(ctx)

@@ -32,6 +32,7 @@ type Commit struct {
 	Size       int    // of the canonical form
 
 	skimmed *skimmed // If this is set, it stands for Changes, and Outcomes has been left out.
+	retakes []Copy   // A replay takes these from their sources: see retake.go.
 }
 
 // Idle reports whether c does nothing but announce a checkpoint.

@@ -34,7 +34,7 @@ func (c *Commit) Copies() (copies []Copy, err error) {
 	return copies, nil
 }
 
-// RebuiltCopies returns the copies of c that a recovery has written again, as a later catalog has them.
+// RebuiltCopies returns the copies of c that a recovery has written again, or left to be retaken, as a later catalog has them.
 func (c *Commit) RebuiltCopies(b catalog.Catalog) (rebuilt []Copy, err error) {
 	copies, err := c.Copies()
 	if err != nil || len(copies) == 0 {
@@ -45,7 +45,10 @@ func (c *Commit) RebuiltCopies(b catalog.Catalog) (rebuilt []Copy, err error) {
 			return nil, err
 		}
 		i, found := slices.BinarySearchFunc(copies, row.Key, func(logged Copy, key string) int { return cmp.Compare(logged.Key, key) })
-		if found && row.Value.GetRebuilt() != 0 {
+		if found && (row.Value.GetRebuilt() != 0 || row.Value.GetRetake()) {
+			if row.Value.GetRetake() {
+				row.Entry = copies[i].Entry // A checkpoint may have moved what the row holds.
+			}
 			rebuilt = append(rebuilt, Copy{row, copies[i].Index})
 		}
 		if row.Key >= copies[len(copies)-1].Key {
@@ -83,6 +86,9 @@ func (l Log) WithRebuiltCopies(ctx context.Context, s *State, commits []*Commit)
 			return nil, err
 		}
 		mended[i] = c.With(rebuilt)
+		if len(rebuilt) > 0 {
+			mended[i].retakes = slices.DeleteFunc(rebuilt, func(taken Copy) bool { return !taken.Value.GetRetake() })
+		}
 	}
 	return mended, nil
 }

@@ -121,6 +121,9 @@ func (l Log) Open(ctx context.Context, s *State, number uint64, near *Version, d
 	if err != nil {
 		return nil, err
 	}
+	if len(retakeSourcesOf(commits)) > 0 && (near != nil || dir != "/") {
+		return l.Open(ctx, s, number, nil, "/") // The replay must build their sources too.
+	}
 	commits, partial := narrow(commits, dir)
 	opened, err := l.advance(ctx, l.BlockStore.Scan(ctx, scanTimeout), start, commits, replayOptions{pastDamage: true})
 	if err != nil {

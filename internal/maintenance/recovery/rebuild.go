@@ -39,6 +39,7 @@ type rebuilt struct {
 	copies []commitlog.Copy // These have been made again.
 	packs  []catalog.Change // The head's catalog may lack these rows.
 	ranges []catalog.Change // These rows are set again.
+	retake []catalog.Change // These are the rows of the copies that could not be made again.
 }
 
 // readRoot fails if a tree's top block cannot be read.
@@ -99,6 +100,10 @@ func rebuild(ctx context.Context, log commitlog.Log, rootless *commitlog.State) 
 		return nil, err
 	}
 	r.copies = recopier.made
+	r.retake, err = retakeRows(log.Catalog(ctx, rootless), recopier.unmade)
+	if err != nil {
+		return nil, err
+	}
 	r.ranges, err = copiedRanges(all)
 	if err != nil {
 		return nil, err
@@ -249,7 +254,7 @@ func (r *rebuilt) write(ctx context.Context, log commitlog.Log) (*commitlog.Chec
 	if err != nil {
 		return nil, nil, err
 	}
-	rows = slices.Concat(rows, r.packs, r.ranges, copies)
+	rows = slices.Concat(rows, r.packs, r.ranges, copies, r.retake)
 	if r.state == nil {
 		return r.base, rows, nil
 	}

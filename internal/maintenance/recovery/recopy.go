@@ -23,6 +23,7 @@ type recopier struct {
 	copies  map[uint64][]commitlog.Copy // These are keyed by the version that makes them.
 	sources map[uint64]*commitlog.State // It has a key for each version that one is taken from, and the state once that has been replayed.
 	made    []commitlog.Copy
+	unmade  []commitlog.Copy // Their sources need a lost block.
 }
 
 func newRecopier(log commitlog.Log, base uint64, commits []*commitlog.Commit) (*recopier, error) {
@@ -50,7 +51,7 @@ func newRecopier(log commitlog.Log, base uint64, commits []*commitlog.Commit) (*
 func (r *recopier) advance(ctx context.Context, s *commitlog.State, commits []*commitlog.Commit) (*commitlog.State, error) {
 	var run []*commitlog.Commit
 	for i, c := range commits {
-		copies, err := r.copyAgain(ctx, c.Number)
+		copies, err := r.copyAgain(ctx, c)
 		if err != nil {
 			return nil, err
 		}
@@ -71,41 +72,57 @@ func (r *recopier) advance(ctx context.Context, s *commitlog.State, commits []*c
 	return s, nil
 }
 
-// copyAgain returns a commit's copies with their replayed sources. One whose source is not all known stays as it was logged, and the check finds what that lacks.
-func (r *recopier) copyAgain(ctx context.Context, version uint64) (copies []commitlog.Copy, err error) {
-	for _, logged := range r.copies[version] {
-		source, err := r.source(ctx, logged.Value)
-		if err != nil && !block.Unreadable(err) && !namespace.Absent(err) {
+// copyAgain returns a commit's copies with their replayed sources. One whose source is not all known cannot be written.
+// It is left for each replay to retake, and the check finds what it lacks as it was logged.
+func (r *recopier) copyAgain(ctx context.Context, c *commitlog.Commit) (copies []commitlog.Copy, _ error) {
+	src := r.log.BlockStore.Urgent(ctx)
+	for _, taken := range r.copies[c.Number] {
+		s := r.sources[taken.Value.GetVersion()]
+		if s == nil {
+			continue
+		}
+		source, err := taken.Source(src, s)
+		if err != nil {
 			return nil, err
 		}
-		if source == nil || source.Form != logged.Entry.Form || source.Totals() != logged.Entry.Totals() || source.Changed != logged.Entry.Changed {
+		switch {
+		case source != nil && isKnown(source):
+			taken.Entry = source
+			r.made = append(r.made, taken)
+		case s.Damage != nil:
+			r.unmade = append(r.unmade, taken)
+			taken.Entry = taken.Entry.WithContentOf(c.Changes[taken.Index].Entry) // An earlier recovery may have written it.
+			taken, err = taken.Retaken(src, s)
+			if err != nil {
+				return nil, err
+			}
+		default:
 			continue
 		}
-		if _, why := source.FindUnknown("/"); why != nil {
-			continue
-		}
-		logged.Entry = source
-		copies = append(copies, logged)
+		copies = append(copies, taken)
 	}
-	r.made = append(r.made, copies...)
 	return copies, nil
 }
 
-// source returns the entry that a row names, as the replay has it, or nil.
-func (r *recopier) source(ctx context.Context, row *catalog.ExternalSubtree) (*namespace.Entry, error) {
-	s := r.sources[row.GetVersion()]
-	if s == nil {
-		return nil, nil
+func isKnown(e *namespace.Entry) bool {
+	_, why := e.FindUnknown("/")
+	return why == nil
+}
+
+// retakeRows returns the changes that have later replays retake some copies, but for those that an earlier recovery has written.
+func retakeRows(b catalog.Catalog, copies []commitlog.Copy) (rows []catalog.Change, _ error) {
+	for _, logged := range copies {
+		now, err := catalog.Externals.Get(b, logged.Key)
+		if err != nil {
+			return nil, err
+		}
+		if now.Value.GetRebuilt() == 0 {
+			row := proto.CloneOf(logged.Value)
+			row.Retake = true
+			rows = append(rows, catalog.Externals.SetWithEntry(logged.Key, row, logged.Entry))
+		}
 	}
-	if id := row.GetTrashId(); id != "" {
-		item, err := r.log.TrashReader(ctx).Get(s.Trash, trash.IDOf(id))
-		return item.Entry, err
-	}
-	found, err := namespace.NewReader(r.log.BlockStore.Urgent(ctx)).Lookup(s.Root, row.GetPath())
-	if err != nil {
-		return nil, err
-	}
-	return found.Entry, nil
+	return rows, nil
 }
 
 // rebuiltRow returns the change that has later replays take a copy from an entry in packs of this number.

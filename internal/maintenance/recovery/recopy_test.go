@@ -20,6 +20,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
+	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -213,6 +214,36 @@ func TestACopyIsMadeAgainThoughAnEarlierChangeIsSkipped(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The root's pack stays lost. The copy is as whole as its source, in the live tree and in the versions that have it.
+func TestACopyComesBackWithItsSource(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		c, n, _, putBack := recoverCopiesAfterASkip(t, c, false, c.Lose)
+		must(t, lookUp(t, n, "/whole/d/f"))
+		if lookUp(t, n, "/whole/dir/new") == nil {
+			t.Error("the copy has what is lost")
+		}
+		n.Do("put /whole/d/more; rm /base/f")
+		n.Do("name precious")
+		must(t, lookUp(t, restoreBackup(t, c), "/whole/d/more"))
+		putBack()
+		paths := strings.Fields(`/base /copy /copy/f /d /d/f /dir /dir/f /dir/new
+			/whole /whole/base /whole/base/f /whole/d /whole/d/f /whole/d/more /whole/dir /whole/dir/f /whole/dir/new`)
+		check := func(n *Node) {
+			wantPaths(t, n, paths...)
+			wantNamed(t, n, "precious", paths...)
+		}
+		check(n)
+		collector := gc.New(collectorConfig(n, time.Second))
+		must(t, collector.Switch(t.Context(), true))
+		writeNames(t, n)
+		for range 2 { // History has the copy as it was logged.
+			Checkpoint()
+			_, _ = collector.Collect(t.Context(), gc.Request{})
+		}
+		wantSoundUnderCollection(t, c, n, check)
+	})
 }
 
 func TestALostRootAndALostDirectoryDoNotCostACopyOfThatDirectory(t *testing.T) {
