@@ -27,10 +27,9 @@ This also covers the old disk of a lone member, and a wrong `member vouch`.
 | Stop even if the newest commit is dated after the proof. | The first version did. An independent test showed that it stopped a tree which had gone on from an old disk under the last release. `recover` then took the abandoned branch. |
 | Take any commit of a later epoch as proof. | A backup ends with one, and an operator may copy a backup's objects back. |
 
-**Left.** If the disks lack only the very last batch, and no commit followed it, the bucket is exactly as after a crash before the swing. No look can tell the two apart.
-A checkpoint follows each write within 20 s.
+Disks that lack only the very last batch [get that back](old-disks-that-lack-one-batch-serve-an-older-tree.md).
 
-Nor is it noticed while the store hides all the later commits. That was seen on the hostile store, with disks that were put back a second after the last write, and lacked only two.
+**Left.** Nothing is noticed while the store hides all the later commits. That was seen on the hostile store, with disks that were put back a second after the last write, and lacked only two.
 To wait out the store's delay would slow every cold start, and still rest on time. A later look would come after the fork, when `recover` could no longer tell which side to take.
 
 **Tests.** `TestMembersWithOldDisksDoNotServeAnOlderTree` in `server`, those of `engine/rollback`, and `TestTheLineageChangesOnlyWhenAGroupRestsOnDisks` in `register`.

@@ -57,6 +57,8 @@ func (s sign) abandoned(ctx context.Context, store objstore.Store, root commitlo
 type search struct {
 	store objstore.Store
 	root  commitlog.Root
+	// sequel is the commits that the root's epoch has stored after it, in order.
+	sequel []*storedCommit
 
 	mu    sync.Mutex
 	signs []sign
@@ -68,13 +70,13 @@ func (s *search) note(found sign) {
 	s.signs = append(s.signs, found)
 }
 
-// look returns the signs of what has followed a root. A listing may lag, and what comes just after an old root may have
+// look finds what has followed a root. A listing may lag, and what comes just after an old root may have
 // been collected. So it both lists and asks by name, and fails only if the store does neither.
-func look(ctx context.Context, store objstore.Store, root commitlog.Root, timeout time.Duration) ([]sign, error) {
+func look(ctx context.Context, store objstore.Store, root commitlog.Root, timeout time.Duration) (*search, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	s := &search{store: segment.Unpack(store), root: root}
-	listings, byName := []func(context.Context) error{s.listEpochs}, []func(context.Context) error{}
+	listings, byName := []func(context.Context) error{s.listEpochs}, []func(context.Context) error{s.readSequel}
 	for _, epoch := range slices.Compact([]commitlog.Epoch{root.Head.Epoch, root.Epoch}) {
 		listings = append(listings, func(ctx context.Context) error { return s.listCommits(ctx, epoch) })
 		byName = append(byName, func(ctx context.Context) error { return s.probeCommits(ctx, epoch) })
@@ -95,7 +97,7 @@ func look(ctx context.Context, store objstore.Store, root commitlog.Root, timeou
 	if unlisted != nil && unnamed != nil {
 		return nil, failures[slices.IndexFunc(failures, func(err error) bool { return err != nil })]
 	}
-	return s.signs, nil
+	return s, nil
 }
 
 // listEpochs reads the records of the next few epochs that are listed. A commit alone proves nothing: a backup
@@ -164,19 +166,19 @@ func (s *search) probeCommits(ctx context.Context, epoch commitlog.Epoch) error 
 }
 
 // readCommit notes and returns a commit. It returns nil if the store shows no good copy.
-func (s *search) readCommit(ctx context.Context, id commitlog.ID) (c *commitlog.Commit, _ error) {
+func (s *search) readCommit(ctx context.Context, id commitlog.ID) (found *storedCommit, _ error) {
 	for _, key := range s.root.Tree.Copies(id.Pack()) {
 		pack, err := s.store.Get(ctx, key, objstore.Range{})
 		if err != nil && !errors.Is(err, objstore.ErrMissing) {
 			return nil, err
 		}
-		c, _ = commitlog.OpenCommit(id, pack)
-		if c != nil {
+		if c, _ := commitlog.OpenCommit(id, pack); c != nil {
+			found = &storedCommit{c, pack}
 			s.note(sign{c.Epoch, c.KnownPublished(), c.Number})
 			break
 		}
 	}
-	return c, nil
+	return found, nil
 }
 
 func (s *search) readRecord(ctx context.Context, epoch uint32) error {

@@ -5,7 +5,7 @@
 // lineage, each server looks there before it uses the root.
 //
 // Invariants:
-//   - A look can only refuse. No answer rests on what it finds, or fails to find.
+//   - A look can only refuse, or send a swing that was due: see sequel.go. No answer rests on what it finds, or fails to find.
 //   - A server stops only on proof: the bucket has shown something that a root which was read afterwards rules out.
 //   - Writes wait for a look that the store has answered. Reads wait for one attempt, so that they go on while the store is down.
 //   - A stopped server neither swings the root nor deletes, so a restart finds the same proof.
@@ -52,6 +52,10 @@ type verdict struct {
 
 // Guard checks a register on behalf of one server.
 type Guard struct {
+	// AllowPublish must agree before a swing. It may be replaced before Run.
+	AllowPublish func(context.Context) error
+
+	once     objstore.Store // It does not repeat requests.
 	store    objstore.Store
 	register register.Register
 	loaded   func() bool
@@ -60,7 +64,8 @@ type Guard struct {
 
 // NewGuard returns a Guard that allows nothing until it is Run. Loaded reports whether the server has a tree to read from.
 func NewGuard(store objstore.Store, reg register.Register, loaded func() bool) *Guard {
-	g := &Guard{store: objstore.Retry(store), register: reg, loaded: loaded}
+	g := &Guard{once: store, store: objstore.Retry(store), register: reg, loaded: loaded}
+	g.AllowPublish = func(context.Context) error { return nil }
 	g.verdict.Store(&verdict{replaced: make(chan struct{})})
 	return g
 }
@@ -118,7 +123,7 @@ func (g *Guard) check(ctx context.Context, v verdict, timeout time.Duration) (ve
 	if now, _ := g.current(); now.lineage != v.lineage {
 		return now, nil
 	}
-	signs, err := look(ctx, g.store, root, timeout)
+	found, err := look(ctx, g.store, root, timeout)
 	if err != nil {
 		v.failure = fmt.Errorf("the bucket cannot be searched for commits that the members' disks lack: %w", err)
 		if g.loaded() {
@@ -130,6 +135,25 @@ func (g *Guard) check(ctx context.Context, v verdict, timeout time.Duration) (ve
 	if err != nil {
 		return v, err
 	}
+	evidence, err := g.proof(ctx, root, found.signs)
+	if err != nil {
+		return v, err
+	}
+	if evidence != "" && !planted.On(planted.VoteFromOldDisk) {
+		return verdict{stage: stopped, evidence: evidence}, nil
+	}
+	if evidence == "" && len(found.sequel) > 0 {
+		if err := g.publish(ctx, found.root, found.sequel, timeout); err != nil {
+			v.failure = fmt.Errorf("the last commits in the bucket cannot be published: %w", err)
+			v.stage = unanswered
+			return v, ctx.Err()
+		}
+	}
+	return verdict{lineage: v.lineage, stage: passed}, nil
+}
+
+// proof returns what the first of some signs that rules a root out says against it, or "".
+func (g *Guard) proof(ctx context.Context, root commitlog.Root, signs []sign) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, maxTimeout)
 	defer cancel()
 	for _, s := range signs {
@@ -138,14 +162,11 @@ func (g *Guard) check(ctx context.Context, v verdict, timeout time.Duration) (ve
 			continue
 		}
 		abandoned, err := s.abandoned(ctx, g.store, root)
-		if err != nil {
-			return v, err
-		}
-		if !abandoned && !planted.On(planted.VoteFromOldDisk) {
-			return verdict{stage: stopped, evidence: evidence}, nil
+		if err != nil || !abandoned {
+			return evidence, err
 		}
 	}
-	return verdict{lineage: v.lineage, stage: passed}, nil
+	return "", nil
 }
 
 func (g *Guard) readRoot(ctx context.Context) (commitlog.Root, error) {
@@ -207,14 +228,20 @@ type guarded struct {
 }
 
 func (r guarded) Read(ctx context.Context) ([]byte, error) {
-	value, err := r.Register.Read(ctx)
-	if err != nil {
-		return nil, err
+	for {
+		before, _ := r.guard.current()
+		value, err := r.Register.Read(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if err := r.guard.await(ctx, r.least); err != nil {
+			return nil, err
+		}
+		// A check that has ended meanwhile may have moved the root.
+		if after, _ := r.guard.current(); before.stage >= r.least && after.lineage == before.lineage {
+			return value, nil
+		}
 	}
-	if err := r.guard.await(ctx, r.least); err != nil {
-		return nil, err
-	}
-	return value, nil
 }
 
 func (r guarded) Swap(ctx context.Context, old, next []byte) error {

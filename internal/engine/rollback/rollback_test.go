@@ -1,6 +1,7 @@
 package rollback_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"iter"
@@ -29,6 +30,14 @@ func (h *holding) set(root commitlog.Root) {
 }
 
 func (h *holding) Read(context.Context) ([]byte, error) { return h.view.Load().Value, nil }
+
+func (h *holding) Swap(_ context.Context, old, next []byte) error {
+	view := h.view.Load()
+	if !bytes.Equal(view.Value, old) || !h.view.CompareAndSwap(view, &register.View{Value: next, Lineage: view.Lineage}) {
+		return register.ErrConflict
+	}
+	return nil
+}
 
 func (h *holding) Watch() (register.View, <-chan struct{}) {
 	changed := make(chan struct{})
@@ -110,6 +119,33 @@ func TestOnlyProofOfALaterRootStopsAServer(t *testing.T) {
 					}
 				}
 			})
+		})
+	}
+}
+
+func TestTheLastBatchIsPublishedAgain(t *testing.T) {
+	for _, firstOfItsEpoch := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			store := fakestore.NewInProcess(fakestore.Calm(), 1)
+			c := committest.New(t, store)
+			a := c.Lead("a", commit.Options{})
+			committest.Pass(time.Second)
+			if !firstOfItsEpoch {
+				a.Do("mkdir /first")
+			}
+			old := c.Register.Root()
+			a.Do("mkdir /last")
+			a.Kill()
+			g, _ := guard(t, unlisted{store, nil}, old)
+			if value, err := g.ForReads().Read(t.Context()); !bytes.Equal(value, c.Register.Root().Encode()) {
+				t.Errorf("the first read has another root than the acknowledged one: %v", err)
+			}
+
+			old.Epoch = old.Epoch.Next()
+			g, _ = guard(t, store, old)
+			if value, err := g.ForWrites().Read(t.Context()); !bytes.Equal(value, old.Encode()) {
+				t.Errorf("a commit of an epoch that had ended was published: %v", err)
+			}
 		})
 	}
 }
