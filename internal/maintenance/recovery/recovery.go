@@ -174,7 +174,8 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 
 	cfg.Progress("reading the newest commits")
 	s := newSearch(ctx, cfg, log)
-	state, err := s.newest(ctx, epochs)
+	abandoned := s.abandonedEpochs(ctx, epochs)
+	state, err := s.newest(ctx, epochs[abandoned:])
 	if err != nil {
 		return nil, err
 	}
@@ -201,6 +202,12 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	}
 	if s.rebuilt != nil {
 		report(&api.Damage{Holder: fmt.Sprintf("the checkpoint of version %d", state.Checkpoint.Number), Detail: "it lacks the root's top block, and can be rebuilt"})
+	}
+	if abandoned > 0 {
+		report(&api.Damage{
+			Holder: fmt.Sprintf("the branch with epoch %d", epochs[abandoned-1].Number),
+			Detail: "the tree left it by starting on old disks, and has been written since",
+		})
 	}
 	if s.confirmed > state.Number {
 		report(&api.Damage{

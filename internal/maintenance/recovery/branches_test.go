@@ -1,0 +1,67 @@
+package recovery_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/maintenance/recovery"
+)
+
+// runEpochs has one committer after another make so many writes, and returns the paths.
+func runEpochs(c *Cluster, name string, writes []int) (paths []string) {
+	for _, count := range writes {
+		n := c.Lead(name, commit.Options{})
+		Pass(10 * time.Millisecond)
+		for range count {
+			paths = append(paths, fmt.Sprint("/", name, len(paths)))
+			n.Do("put %s", paths[len(paths)-1])
+		}
+		n.Kill()
+	}
+	return paths
+}
+
+func TestTheBranchThatWasWrittenLastIsRecovered(t *testing.T) {
+	for name, writes := range map[string]struct{ abandoned, live []int }{
+		"an epoch's number was given twice":   {[]int{1, 1, 1}, []int{1}},
+		"both have just that epoch":           {[]int{3}, []int{1}},
+		"the live one has passed a later one": {[]int{0, 0, 1}, []int{3, 1}},
+		"an earlier one has passed it":        {[]int{3, 0, 1}, []int{0, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+				paths := runEpochs(c, "first", []int{1})
+				old := c.Register.Root()
+				runEpochs(c, "abandoned", writes.abandoned)
+				paths = append(paths, runEpochs(At(t, c.Store, old), "live", writes.live)...)
+				if _, err := recovery.Survey(t.Context(), recovery.Config{Store: c.Store, DryRun: true}); !errors.Is(err, recovery.ErrLoss) {
+					t.Errorf("without consent to lose a branch: %v", err)
+				}
+				_, n, _ := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+				wantPaths(t, n, paths...)
+			})
+		})
+	}
+}
+
+func TestALateCommitOfADeposedCommitterIsNoBranch(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		paths := runEpochs(c, "first", []int{1})
+		deposed := At(t, c.Store, c.Register.Root()).Lead("deposed", commit.Options{})
+		deposed.StopAt(commit.BeforeSwing)
+		paths = append(paths, runEpochs(c, "live", []int{0, 2})...)
+		for i := range 5 {
+			Pass(100 * time.Millisecond)
+			deposed.Send(Write("put /late%d", i))
+		}
+		Pass(time.Second)
+		deposed.Kill()
+		_, n, _ := rebuild(t, recovery.Config{Store: c.Store})
+		wantPaths(t, n, paths...)
+	})
+}
