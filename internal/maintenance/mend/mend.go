@@ -1,6 +1,6 @@
 // Package mend keeps two good copies of each commit, and of each pack of directories or of the catalog.
 //
-// It hears of a bad copy in three ways. A read or a check falls back on the other copy.
+// It hears of a bad copy in four ways. A read or a check falls back on the other copy. One of the newest commits does not show.
 // A patrol of the bucket, at a fixed pace, finds a key without its twin.
 // Or the tree is older than second copies, and one patrol goes through all of it.
 //
@@ -67,6 +67,7 @@ func (m *Mender) Run(ctx context.Context) {
 	var patrols sync.WaitGroup
 	defer patrols.Wait()
 	patrols.Go(func() { m.patrol(ctx) })
+	patrols.Go(func() { m.watchNewest(ctx) })
 	for ctx.Err() == nil {
 		suspects := m.cfg.Log.BlockStore.NextSuspects(ctx)
 		for try := 0; try < maxTries && len(suspects) > 0; try++ {

@@ -130,3 +130,25 @@ func TestAnOldTreeGetsSecondCopies(t *testing.T) {
 		})
 	}
 }
+
+// Nothing reads such a commit from the store until the next start.
+func TestTheLossOfBothCopiesOfTheNewestCommitIsRepaired(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1)
+		w.start()
+		w.Do("mkdir /first")
+		for _, idle := range []time.Duration{time.Second, time.Hour} {
+			w.Do("put /first/%d", idle)
+			Pass(idle)
+			keys := w.Log.BlockStore.Layout.Copies(w.Latest().Head.Pack())
+			w.must(w.Committer.AwaitCopies(t.Context(), w.Latest().Number))
+			for _, key := range keys {
+				w.harm(key, nil)
+			}
+			Pass(2 * time.Minute)
+			for _, key := range keys {
+				w.wantMended(key)
+			}
+		}
+	})
+}

@@ -47,6 +47,13 @@ func (m *Mender) repair(ctx context.Context, suspect blockstore.Suspect) error {
 	} else if remembered := m.cfg.Log.BlockStore.Remembered(ctx, o.id); o.intact(remembered) {
 		source = remembered
 	}
+	if source == nil && o.id.Kind == block.Commit {
+		kept, err := m.describe(ctx, suspect)
+		if kept != nil {
+			m.cfg.Log.BlockStore.NoteDamage(&block.Ref{Pack: o.id}, false)
+		}
+		return err
+	}
 	for i, key := range o.keys {
 		mended := source
 		if mended == nil {
