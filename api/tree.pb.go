@@ -2288,10 +2288,11 @@ func (x *TrashItem) GetOrigin() *Origin {
 type SignUploadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WriteLease    *Lease                 `protobuf:"bytes,1,opt,name=write_lease,json=writeLease" json:"write_lease,omitempty"`
-	Chunks        []*Chunk               `protobuf:"bytes,2,rep,name=chunks" json:"chunks,omitempty"`                         // up to MaxParts
-	ReadBack      bool                   `protobuf:"varint,5,opt,name=read_back,json=readBack" json:"read_back,omitempty"`    // sign a GET of each whole object instead, for a writer who no longer has its bytes
-	FoundFull     bool                   `protobuf:"varint,6,opt,name=found_full,json=foundFull" json:"found_full,omitempty"` // The store had no room for a chunk. Only the server's status changes for that.
-	Md5           [][]byte               `protobuf:"bytes,7,rep,name=md5" json:"md5,omitempty"`                               // If there are any, there is one of each chunk's whole object.
+	Chunks        []*Chunk               `protobuf:"bytes,2,rep,name=chunks" json:"chunks,omitempty"`                                  // up to MaxParts
+	ReadBack      bool                   `protobuf:"varint,5,opt,name=read_back,json=readBack" json:"read_back,omitempty"`             // sign a GET of each whole object instead, for a writer who no longer has its bytes
+	FoundFull     bool                   `protobuf:"varint,6,opt,name=found_full,json=foundFull" json:"found_full,omitempty"`          // The store had no room for a chunk. Only the server's status changes for that.
+	Md5           [][]byte               `protobuf:"bytes,7,rep,name=md5" json:"md5,omitempty"`                                        // If there are any, there is one of each chunk's whole object.
+	FoundRefused  bool                   `protobuf:"varint,8,opt,name=found_refused,json=foundRefused" json:"found_refused,omitempty"` // The store refused a chunk. The server then probes it, with an object of a chunk's size too.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2359,6 +2360,13 @@ func (x *SignUploadRequest) GetMd5() [][]byte {
 		return x.Md5
 	}
 	return nil
+}
+
+func (x *SignUploadRequest) GetFoundRefused() bool {
+	if x != nil {
+		return x.FoundRefused
+	}
+	return false
 }
 
 type SignUploadResponse struct {
@@ -2617,7 +2625,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\vhidden_path\x18\b \x01(\tR\n" +
 	"hiddenPath\x12\"\n" +
 	"\x04held\x18\x14 \x01(\v2\x0e.coppice.EntryR\x04held\x12'\n" +
-	"\x06origin\x18\r \x01(\v2\x0f.coppice.OriginR\x06origin\"\xba\x01\n" +
+	"\x06origin\x18\r \x01(\v2\x0f.coppice.OriginR\x06origin\"\xdf\x01\n" +
 	"\x11SignUploadRequest\x12/\n" +
 	"\vwrite_lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\n" +
 	"writeLease\x12&\n" +
@@ -2625,7 +2633,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\tread_back\x18\x05 \x01(\bR\breadBack\x12\x1d\n" +
 	"\n" +
 	"found_full\x18\x06 \x01(\bR\tfoundFull\x12\x10\n" +
-	"\x03md5\x18\a \x03(\fR\x03md5\"\x89\x01\n" +
+	"\x03md5\x18\a \x03(\fR\x03md5\x12#\n" +
+	"\rfound_refused\x18\b \x01(\bR\ffoundRefused\"\x89\x01\n" +
 	"\x12SignUploadResponse\x12*\n" +
 	"\x04puts\x18\x01 \x03(\v2\x16.coppice.SignedRequestR\x04puts\x12*\n" +
 	"\x04gets\x18\x05 \x03(\v2\x16.coppice.SignedRequestR\x04gets\x12\x1b\n" +

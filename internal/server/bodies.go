@@ -193,6 +193,9 @@ func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*a
 	if _, err := commit.Lease(t.log.Catalog(ctx, state), req.GetWriteLease(), access.From(ctx).Name()); err != nil {
 		return nil, err
 	}
+	if req.GetFoundRefused() {
+		s.doubtStore()
+	}
 	if req.GetFoundFull() {
 		s.uploadFoundFull.Store(new(time.Now()))
 	}

@@ -147,16 +147,11 @@ func (s *Server) inspectStore(ctx context.Context, req *peer.InspectRequest) (*p
 	if !req.GetProbe() || s.cfg.Probe == nil || found.Denial != "" {
 		return found, nil
 	}
-	result, err := s.probe(ctx)
+	result, err := s.probe(ctx, largestUsualObject)
 	if err != nil {
 		return nil, api.Errorf(api.Code_UNAVAILABLE, "", "trying the store: %v", err)
 	}
 	found.Refuses, found.Versioned = result.refusal, result.Versioned
-	if found.Refuses == "" && s.cfg.ProbeSize != nil {
-		if err := s.cfg.ProbeSize(ctx, largestUsualObject); err != nil {
-			found.Refuses = err.Error()
-		}
-	}
 	return found, nil
 }
 

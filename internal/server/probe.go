@@ -16,6 +16,7 @@ import (
 
 // A store may know a server, and still refuse one kind of request, or keep all that is deleted. Nobody would notice
 // until a large file failed or the bucket was full. So each server tries every kind when it starts, and now and then.
+// A large object would burden a thin link, so it tries one only once a client's upload has been refused.
 
 const (
 	probeEvery = 10 * time.Minute
@@ -44,6 +45,7 @@ func (r *probeResult) describe(store *api.StoreStatus) {
 func (s *Server) probeStore(ctx context.Context) {
 	signable := sync.OnceFunc(func() { close(s.signable) })
 	defer signable()
+	size := 0
 	for s.cfg.Probe != nil && ctx.Err() == nil && s.awaitUpgrade(ctx) {
 		if f := s.fitness.Load(); f.err != nil { // A store that denies this server has been reported already.
 			select {
@@ -53,7 +55,7 @@ func (s *Server) probeStore(ctx context.Context) {
 			continue
 		}
 		limit := time.AfterFunc(firstCheckTimeout, signable)
-		result, err := s.probe(ctx)
+		result, err := s.probe(ctx, size)
 		limit.Stop()
 		signable()
 		pause := probeEvery
@@ -63,12 +65,32 @@ func (s *Server) probeStore(ctx context.Context) {
 		case result.refusal != "", result.TakesUnsignedHeaders && !result.OverwritesForbidden:
 			pause = probeAmissEvery
 		}
-		retry.Sleep(ctx, pause)
+		if size > 0 { // No client can have this repeated sooner.
+			retry.Sleep(ctx, min(pause, probeAmissEvery))
+			if err == nil && result.refusal == "" {
+				size = 0
+			}
+			continue
+		}
+		select {
+		case <-s.uploadRefused:
+			size = largestUsualObject
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
 	}
 }
 
-// probe fails only if the store has not said enough.
-func (s *Server) probe(ctx context.Context) (*probeResult, error) {
+// doubtStore brings the next probe forward.
+func (s *Server) doubtStore() {
+	select {
+	case s.uploadRefused <- struct{}{}:
+	default:
+	}
+}
+
+// probe also tries an object of a size, unless that is 0. It fails only if the store has not said enough.
+func (s *Server) probe(ctx context.Context, size int) (*probeResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	traits, err := s.cfg.Probe(ctx)
@@ -78,6 +100,10 @@ func (s *Server) probe(ctx context.Context) (*probeResult, error) {
 		result.refusal = strings.ReplaceAll(strings.ToValidUTF8(err.Error(), "?"), "\n", "; ")
 	case err != nil:
 		return nil, err
+	case size > 0 && s.cfg.ProbeSize != nil:
+		if err := s.cfg.ProbeSize(ctx, size); err != nil {
+			result.refusal = err.Error()
+		}
 	}
 	old := s.probed.Swap(result)
 	if *result != (probeResult{}) && (old == nil || old.Traits != traits || result.refusal != "") {

@@ -131,6 +131,7 @@ type Server struct {
 
 	failedSaves     failedSaves
 	uploadFoundFull atomic.Pointer[time.Time] // This is when a client last said that the store had no room for a chunk.
+	uploadRefused   chan struct{}             // A client has said so since the last probe began.
 }
 
 // core is the parts of a server that must know which tree it serves.
@@ -169,6 +170,7 @@ func New(cfg Config) *Server {
 	s.poller.Blocking, s.poller.Gap = s.pool.Blocking, s.pacer.pollGap
 	s.members.Store(&cfg.Peers)
 	s.signable = make(chan struct{})
+	s.uploadRefused = make(chan struct{}, 1)
 	s.handover = handover.New(cmp.Or(cfg.HandoverBytes, DefaultHandover), cfg.Keys)
 	s.link.LastAnswer = s.lastAnswer
 	s.clock.own = cfg.now
@@ -311,6 +313,7 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 		t.marker.LastLeap = cfg.LastLeap
 	}
 	t.rollback = rollback.NewGuard(cfg.Store, cfg.Register, func() bool { return t.replica.Current() != nil })
+	t.rollback.AllowPublish = t.marker.AllowPublish
 	t.checkUpgraded = s.checkUpgraded
 	cfg.Commit.Now = s.clock.Now
 	t.peers = peer.New(peer.Config{

@@ -8,7 +8,7 @@
 
 **Fix.** For `init`, each member also puts an object of a chunk's size. The status 413 is now a lasting refusal.
 
-**Left.** A limit that is set later shows only in the errors of those who meet it. To send so much in each routine probe would burden a thin link.
+A limit that is set later [is found once an upload meets it](status-misses-a-proxys-limit-on-bodies.md). To send so much in each routine probe would burden a thin link.
 
 **Test.** `TestALimitOnBodiesIsFound` in `storage/objstore/sockettest`.
 

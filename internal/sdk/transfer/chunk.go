@@ -56,11 +56,13 @@ func (f *Flow) Put(ctx context.Context, u Upload) (*api.Chunk, error) {
 		return signed, err
 	}
 	_, err = f.run(ctx, Request{Sign: sign, Size: u.Data.Size() + int64(len(index)), body: object})
-	if errors.Is(err, api.Code_OVER_QUOTA) && request.WriteLease != nil {
+	full, refused := errors.Is(err, api.Code_OVER_QUOTA), errors.Is(err, api.Code_INTERNAL)
+	if (full || refused) && request.WriteLease != nil {
 		// The servers' own objects are smaller, so they may not know.
 		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 		defer cancel()
-		request.FoundFull = true
+		request.FoundFull = full
+		request.FoundRefused = refused
 		_, _ = s.sign(ctx, request) // The writer is told either way.
 	}
 	if err != nil {
