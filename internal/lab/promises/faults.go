@@ -29,6 +29,7 @@ var standard = []scenario{
 	{"mixed", options{}, func(r *run) { mixed(r, 12, 1) }},
 	{"recover", options{trash: 150 * time.Second}, recovery},
 	{"backup", options{}, backup},
+	{"gaps", options{idle: true, store: "calm", history: time.Hour, trash: time.Hour}, gaps},
 	{"calm", options{}, func(*run) { sleep(45) }},
 	{"handovers", options{idle: true}, handovers},
 }
