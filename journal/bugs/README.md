@@ -789,6 +789,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Lost data**
 
 - [Two old disks lost writes in silence](two-old-disks-lose-writes.md)
+- [Old disks that lacked one batch served an older tree](old-disks-that-lack-one-batch-serve-an-older-tree.md)
+- [`recover` took an abandoned branch](recover-takes-an-abandoned-branch.md)
 - [One passing 400 turned the check of uploads off](one-passing-400-turns-the-upload-check-off.md)
 - [One unreadable object made an import drop every object's version](import-drops-versions-for-one-unreadable-object.md)
 - [`recover` dropped the writes that were made without a block](recover-dropped-the-writes-made-without-a-block.md)
@@ -824,6 +826,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Waits, refusals and cost**
 
 - [A proxy's limit on bodies went unseen](proxys-limit-on-bodies-goes-unseen.md)
+- [`status` missed a proxy's limit on bodies](status-misses-a-proxys-limit-on-bodies.md)
+- [`status` missed the loss of the newest commit](status-misses-the-loss-of-the-newest-commit.md)
 - [One member that was cut off stopped `fsck`, `gc` and `import`](one-cut-off-member-stops-fsck-gc-and-import.md)
 - [An old server that `upgrade` had missed stopped all writes](old-server-missed-by-upgrade-stops-writes.md)
 - [A renewed file of credentials was not read again](rotated-credentials-file-is-not-read-again.md)
