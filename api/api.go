@@ -97,6 +97,9 @@ func CheckPath(path string) error {
 	return nil
 }
 
+// SkippedPrefix starts the name of each version that keeps writes which needed a damaged block.
+const SkippedPrefix = "skipped-writes-"
+
 // CheckName accepts what may be one element of a path.
 func CheckName(name string) error {
 	why := badName(name)

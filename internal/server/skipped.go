@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/btree"
@@ -153,8 +154,8 @@ func keepsSkipped(name catalog.Item[*catalog.Name]) bool {
 
 // oldestSkipped returns the first version that is kept for placeholders, or 0.
 func oldestSkipped(b catalog.Catalog) (oldest uint64, _ error) {
-	for name, err := range catalog.Names.Scan(b, catalog.SkippedPrefix) {
-		if err != nil || !strings.HasPrefix(name.Key, catalog.SkippedPrefix) {
+	for name, err := range catalog.Names.Scan(b, api.SkippedPrefix) {
+		if err != nil || !strings.HasPrefix(name.Key, api.SkippedPrefix) {
 			return oldest, err
 		}
 		if version := name.Value.GetVersion(); keepsSkipped(name) {

@@ -43,9 +43,6 @@ var (
 // TraceRows returns the changes that remove the rows in which collectors before format 6 saved their progress.
 func TraceRows() []Change { return []Change{{Key: "q", Delete: true}, {Key: "u", Delete: true}} }
 
-// SkippedPrefix starts the name of each version that is kept for placeholders.
-const SkippedPrefix = "skipped-writes-"
-
 // HorizonKey is the setting for the oldest version that is kept without being held. It is always a checkpoint's.
 const HorizonKey = "horizon"
 

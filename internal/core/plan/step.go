@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/core/catalog"
 )
 
 // Step is what one operation touches.
@@ -157,7 +156,7 @@ func catalogRow(op *api.Op) Step {
 		dir := place(&kind.NameVersion.Path, Reads, Write, 0)
 		return Step{Name: "name version", At: dir, OnRoot: when(dir.Path == "", Write, 0), Traits: traits}
 	case *api.Op_ReleaseVersion: // The committer knows which directory the name keeps.
-		keepsSkipped := strings.HasPrefix(kind.ReleaseVersion.GetName(), catalog.SkippedPrefix)
+		keepsSkipped := strings.HasPrefix(kind.ReleaseVersion.GetName(), api.SkippedPrefix)
 		return Step{Name: "release version", Anywhere: Delete, Traits: LateRights | when(keepsSkipped, External, 0)}
 	case *api.Op_TakeLease:
 		o := kind.TakeLease

@@ -17,13 +17,14 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/trash"
 )
 
 // SkippedName is the name that keeps a version for placeholders.
-func SkippedName(version uint64) string { return fmt.Sprint(catalog.SkippedPrefix, version) }
+func SkippedName(version uint64) string { return fmt.Sprint(api.SkippedPrefix, version) }
 
 // Placeholders returns those for all that is unknown in s. They name a version that has the same tree and trash.
 func (s *State) Placeholders(version uint64) *namespace.Placeholders {

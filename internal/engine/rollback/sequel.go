@@ -15,7 +15,6 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
-	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
@@ -36,7 +35,7 @@ func (s *search) readSequel(ctx context.Context) error {
 	if root.Unstored != 0 || root.OldFormat != 0 {
 		return nil
 	}
-	for last := root.Head; len(s.sequel) < commit.MaxUnpublished; {
+	for last := root.Head; len(s.sequel) < maxAhead; {
 		next := make([]*storedCommit, 1+3*len(s.sequel))
 		var reads errgroup.Group
 		for i := range next {
