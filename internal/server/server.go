@@ -171,7 +171,7 @@ func New(cfg Config) *Server {
 	s.members.Store(&cfg.Peers)
 	s.signable = make(chan struct{})
 	s.uploadRefused = make(chan struct{}, 1)
-	s.handover = handover.New(cmp.Or(cfg.HandoverBytes, DefaultHandover), cfg.Keys)
+	s.handover = handover.New(cmp.Or(cfg.HandoverBytes, DefaultHandover), cfg.Keys, s.meter)
 	s.link.LastAnswer = s.lastAnswer
 	s.clock.own = cfg.now
 	s.fitness.Store(newFitness(errUnchecked))
