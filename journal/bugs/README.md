@@ -796,6 +796,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Two old disks lost writes in silence](two-old-disks-lose-writes.md)
 - [Old disks that lacked one batch served an older tree](old-disks-that-lack-one-batch-serve-an-older-tree.md)
 - [`recover` took an abandoned branch](recover-takes-an-abandoned-branch.md)
+- [`recover` took a backup's own commit for the newest](recover-takes-a-backups-own-commit.md)
+- [A second recovery took the first one's disks](second-recovery-takes-the-first-ones-disks.md)
+- [A time after the backup read the backup](a-time-after-the-backup-reads-the-backup.md)
 - [One passing 400 turned the check of uploads off](one-passing-400-turns-the-upload-check-off.md)
 - [One unreadable object made an import drop every object's version](import-drops-versions-for-one-unreadable-object.md)
 - [`recover` dropped the writes that were made without a block](recover-dropped-the-writes-made-without-a-block.md)

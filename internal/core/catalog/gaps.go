@@ -76,3 +76,21 @@ func (b Catalog) CheckNotSkipped(number uint64) error {
 	}
 	return err
 }
+
+// undoneUntil is keyed as gaps is. It has a time, in Unix milliseconds, for each gap that may stand for writes.
+var undoneUntil = Table[*Setting]{Settings.Key("undone-")}
+
+// UndoneUntilRow returns the change which records that the gap before a version may have undone writes, up to a time.
+func UndoneUntilRow(resumes uint64, timeMs int64) Change {
+	return undoneUntil.Set(Ascending(resumes), &Setting{Value: uint64(max(timeMs, 0))})
+}
+
+// CheckNotUndoneAt refuses a time after a version's own, at which some write that a gap has undone may have been the newest.
+func (b Catalog) CheckNotUndoneAt(version uint64, timeMs int64) error {
+	until, err := undoneUntil.Get(b, Ascending(version))
+	if until.Value != nil && timeMs < int64(until.Value.GetValue()) {
+		return api.Errorf(api.Code_EXPIRED, "",
+			"what the tree held at that time is gone: a recovery or a restore went back to an earlier state, which is version %d", version)
+	}
+	return err
+}

@@ -135,8 +135,14 @@ func (l Log) Open(ctx context.Context, s *State, number uint64, near *Version, d
 
 // NumberAt returns the newest version of the history of s that was made at or before a time.
 func (l Log) NumberAt(ctx context.Context, s *State, timeMs int64) (uint64, error) {
+	unlessUndone := func(version uint64, madeMs int64) (uint64, error) {
+		if madeMs == timeMs || s.Head.Epoch.Era() == 0 {
+			return version, nil
+		}
+		return version, l.Catalog(ctx, s).CheckNotUndoneAt(version, timeMs)
+	}
 	if timeMs >= s.TimeMs {
-		return s.Number, nil
+		return unlessUndone(s.Number, s.TimeMs)
 	}
 	horizon, err := l.Catalog(ctx, s).Horizon()
 	if err != nil {
@@ -158,9 +164,22 @@ func (l Log) NumberAt(ctx context.Context, s *State, timeMs int64) (uint64, erro
 		}
 		return commits[0].TimeMs
 	}
-	later := sort.Search(int(s.Number-horizon), func(i int) bool { return err != nil || timeOf(horizon+uint64(i)) > timeMs })
+	var madeMs int64
+	later := sort.Search(int(s.Number-horizon), func(i int) bool {
+		if err != nil {
+			return true
+		}
+		at := timeOf(horizon + uint64(i))
+		if at <= timeMs {
+			madeMs = at
+		}
+		return at > timeMs
+	})
 	if err == nil && later == 0 {
 		err = api.Errorf(api.Code_EXPIRED, "", "history starts later, at version %d", horizon)
 	}
-	return gaps.AtOrBefore(horizon + uint64(later) - 1), err
+	if err != nil {
+		return 0, err
+	}
+	return unlessUndone(gaps.AtOrBefore(horizon+uint64(later)-1), madeMs)
 }

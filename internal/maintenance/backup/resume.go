@@ -33,6 +33,7 @@ func (c *Copier) resume(ctx context.Context, backedUp commitlog.Root) (commitlog
 		}
 	}
 	first.Rows = append(first.Rows, access.SuspendAll(number), catalog.RestoreIDRow(commitlog.Nonce()|1))
+	first.Rows = append(first.Rows, catalog.UndoneUntilRow(number, time.Now().UnixMilli()))
 	canonical := first.Seal(0)
 	err = blockstore.PutCopies(ctx, patient(c.to), backedUp.Tree, first.Pack(),
 		commitlog.PackCommit(first.Hash, canonical))

@@ -6,10 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
+	"github.com/coppicefs/coppice/internal/register"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
 // runEpochs has one committer after another make so many writes, and returns the paths.
@@ -63,5 +67,35 @@ func TestALateCommitOfADeposedCommitterIsNoBranch(t *testing.T) {
 		deposed.Kill()
 		_, n, _ := rebuild(t, recovery.Config{Store: c.Store})
 		wantPaths(t, n, paths...)
+	})
+}
+
+func TestABackupsOwnCommitIsNoPartOfTheLog(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		n, vault := c.Lead("a", commit.Options{}), objstore.NewMemory()
+		n.Do("put /old")
+		_, err := backup.NewCopier(c.Store, vault).Take(t.Context(), c.Register.Root(), func(*api.Damage) {})
+		must(t, err)
+		n.Do("put /new")
+		Checkpoint()
+		n.Kill()
+		copyObjects(t, vault, c.Store, "log/")
+		_, n, _ = rebuild(t, recovery.Config{Store: c.Store})
+		wantPaths(t, n, "/new", "/old")
+	})
+}
+
+func TestADiskFromBeforeAnEarlierRecoveryIsRefused(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		runEpochs(c, "first", []int{1})
+		cfg := recovery.Config{Store: c.Store, Disks: []register.Remains{{Value: c.Register.Root().Encode()}}}
+		_, n, _ := rebuild(t, cfg)
+		n.Kill()
+		_, n, _ = rebuild(t, cfg) // The first try had come to nothing.
+		n.Do("put /later")
+		n.Kill()
+		if _, err := recovery.Survey(t.Context(), cfg); !errors.Is(err, api.Code_INVALID) {
+			t.Errorf("with the disk of the register before the last: %v", err)
+		}
 	})
 }

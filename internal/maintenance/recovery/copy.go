@@ -33,7 +33,7 @@ func CheckCopy(ctx context.Context, cfg Config, root commitlog.Root) (unchecked 
 	if root.Head.Number == 1 { // Version 1 has no objects.
 		return nil, nil
 	}
-	carried, err := salvage(root.Tree, cfg.Disks)
+	carried, err := salvage(root.Tree, 0, cfg.Disks)
 	if err != nil {
 		return nil, err
 	}

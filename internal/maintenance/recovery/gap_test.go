@@ -13,6 +13,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
@@ -318,5 +319,34 @@ func TestAFenceIsRefusedOnlyIfItsLockWasUndone(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestATimeThatARestoreHasUndoneIsRefused(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		g := &gapped{Cluster: c, Node: c.Lead("a", commit.Options{}), t: t, versions: map[uint64][]string{}}
+		want := map[int64]api.Code{}
+		passTime := func(code api.Code) {
+			Pass(time.Second)
+			want[time.Now().UnixMilli()] = code
+			Pass(time.Second)
+		}
+		check := func() {
+			for ms, code := range want {
+				if _, err := g.Log.NumberAt(t.Context(), g.Latest(), ms); api.CodeOf(err) != code {
+					t.Errorf("at %d ms, want %v: %v", ms, code, err)
+				}
+			}
+		}
+		g.write()
+		want[g.Latest().TimeMs] = api.Code_OK
+		passTime(api.Code_EXPIRED)
+		g.restore()
+		passTime(api.Code_OK)
+		check()
+		g.write()
+		passTime(api.Code_OK)
+		g.recover()
+		check()
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -88,9 +89,6 @@ func (l bucketLog) listEpochs(ctx context.Context) (epochs map[commitlog.Epoch]*
 				continue
 			}
 			id := commitlog.IDOf(held.Commit(held.Count - 1))
-			if !id.Epoch.StartsEra() {
-				highest = id.Epoch.Number
-			}
 			e := cmp.Or(epochs[id.Epoch], &epoch{Epoch: id.Epoch, first: held.First.Number})
 			e.last = id.Number
 			epochs[id.Epoch] = e
@@ -101,7 +99,36 @@ func (l bucketLog) listEpochs(ctx context.Context) (epochs map[commitlog.Epoch]*
 			}
 		}
 	}
+	l.dropBackups(ctx, epochs)
+	for e := range epochs {
+		if !e.StartsEra() {
+			highest = max(highest, e.Number)
+		}
+	}
 	return epochs, highest, nil
+}
+
+// dropBackups removes the epochs with which backups end. An operator may have copied those back with other objects.
+func (l bucketLog) dropBackups(ctx context.Context, epochs map[commitlog.Epoch]*epoch) {
+	ctx, cancel := context.WithTimeout(ctx, DefaultSettle)
+	defer cancel()
+	var mu sync.Mutex
+	var reads errgroup.Group
+	reads.SetLimit(readAhead)
+	for _, e := range slices.Collect(maps.Values(epochs)) {
+		if e.first != e.last || e.StartsEra() {
+			continue
+		}
+		reads.Go(func() error {
+			if c := l.peek(ctx, commitlog.ID{Number: e.last, Epoch: e.Epoch}); c != nil && closesBackup(c) {
+				mu.Lock()
+				defer mu.Unlock()
+				delete(epochs, e.Epoch)
+			}
+			return nil
+		})
+	}
+	_ = reads.Wait()
 }
 
 // epochs returns the epochs of the eras up to lastEra, whether listed or not, the highest first.

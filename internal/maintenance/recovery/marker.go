@@ -18,12 +18,8 @@ import (
 const maxEra = math.MaxUint32/commitlog.EraEpochs - 2
 
 // currentEra returns the last era that a register can be in. Each recovery marks all
-// eras before its own, so that is the first without a marker, unless the listing has a later one.
-func (l bucketLog) currentEra(ctx context.Context) (uint32, error) {
-	_, highest, err := l.listEpochs(ctx)
-	if err != nil {
-		return 0, err
-	}
+// eras before its own, so that is the first without a marker, unless the highest epoch is of a later one.
+func (l bucketLog) currentEra(ctx context.Context, highest uint32) (uint32, error) {
 	// A register runs on into the next era if it uses up its own.
 	for era := uint32((uint64(highest) + epochsAhead) / commitlog.EraEpochs); era <= maxEra; era++ {
 		marked, err := stopmarker.Exists(ctx, l.store, l.tree.StopMarker(era))

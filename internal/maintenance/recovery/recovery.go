@@ -140,11 +140,15 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	salvaged, err := salvage(log.tree, cfg.Disks)
+	_, highest, err := log.listEpochs(ctx)
 	if err != nil {
 		return nil, err
 	}
-	era, err := log.currentEra(ctx)
+	salvaged, err := salvage(log.tree, highest/commitlog.EraEpochs, cfg.Disks)
+	if err != nil {
+		return nil, err
+	}
+	era, err := log.currentEra(ctx, highest)
 	if err != nil {
 		return nil, err
 	}
@@ -329,6 +333,9 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 	if p.LostWrites {
 		c.Rows = append(c.Rows, access.SuspendAll(c.Number))
 	}
+	if p.LostWrites || p.Replicated {
+		c.Rows = append(c.Rows, catalog.UndoneUntilRow(c.Number, time.Now().UnixMilli()))
+	}
 	if p.restoreID != 0 {
 		c.Rows = append(c.Rows, catalog.RestoreIDRow(p.restoreID))
 	}
@@ -353,7 +360,11 @@ func (p *Plan) completeCopies(ctx context.Context, store objstore.Store) error {
 }
 
 // madeByRecovery recognises what Root stores. The commit of a restore starts an era too, but says where it came from.
-func madeByRecovery(c *commitlog.Commit) bool {
-	restores := func(row catalog.Change) bool { return row.Key == catalog.Settings.Key(catalog.RestoredFromKey) }
-	return c.Epoch.StartsEra() && !slices.ContainsFunc(c.Rows, restores)
+func madeByRecovery(c *commitlog.Commit) bool { return c.Epoch.StartsEra() && !namesBackup(c) }
+
+// closesBackup recognises the commit with which a backup ends.
+func closesBackup(c *commitlog.Commit) bool { return !c.Epoch.StartsEra() && namesBackup(c) }
+
+func namesBackup(c *commitlog.Commit) bool {
+	return slices.ContainsFunc(c.Rows, func(row catalog.Change) bool { return row.Key == catalog.Settings.Key(catalog.RestoredFromKey) })
 }

@@ -19,8 +19,8 @@ import (
 	"github.com/coppicefs/coppice/internal/storage/stored"
 )
 
-// salvage returns the objects of the commits on some disks.
-func salvage(tree block.Layout, disks []register.Remains) (map[block.PackID][]byte, error) {
+// salvage returns the objects of the commits on some disks. It refuses a disk from before an era.
+func salvage(tree block.Layout, era uint32, disks []register.Remains) (map[block.PackID][]byte, error) {
 	packs := map[block.PackID][]byte{}
 	for i, disk := range disks {
 		root, err := commitlog.DecodeRoot(disk.Value)
@@ -29,6 +29,9 @@ func salvage(tree block.Layout, disks []register.Remains) (map[block.PackID][]by
 		}
 		if root.Tree != tree {
 			return nil, api.Errorf(api.Code_INVALID, "", "disk %d is of tree %s, and not of %s", i+1, root.Tree, tree)
+		}
+		if root.Epoch.Era() < era {
+			return nil, api.Errorf(api.Code_INVALID, "", "disk %d is from before an earlier recovery or restore: give the one that its member had last", i+1)
 		}
 		for _, parcel := range disk.Parcels {
 			id, pack, err := commitlog.OpenParcel(parcel)

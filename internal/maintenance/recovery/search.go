@@ -37,7 +37,7 @@ type header struct {
 	parent     commitlog.ID
 	epochStart uint64
 	checkpoint uint64
-	recovery   bool
+	offline    bool // A recovery or a backup has made it, and no committer.
 	condemns   bool // Collection has ended the life of a pack here.
 
 	// If one of these is set, nothing else is.
@@ -166,8 +166,8 @@ func (s *search) try(ctx context.Context, id commitlog.ID, first uint64) (*commi
 	switch {
 	case err != nil || h.missing:
 		return nil, err
-	case h.recovery && h.Number != s.confirmed:
-		// It may be from an attempt that failed, while the tree went on in a lower
+	case h.offline && h.Number != s.confirmed:
+		// It may be from a backup, or an attempt that failed, while the tree went on in a lower
 		// epoch. If it did become the root, it has no write and any successor is found first.
 		return nil, nil
 	case h.damaged:
@@ -341,7 +341,7 @@ func (s *search) readCopy(ctx context.Context, id commitlog.ID, key, before stri
 	}
 	return &header{
 		ID: c.ID, parent: c.Parent, epochStart: c.EpochStart, checkpoint: c.Checkpoint.Number,
-		recovery: madeByRecovery(c), condemns: condemns(c),
+		offline: madeByRecovery(c) || closesBackup(c), condemns: condemns(c),
 	}, nil
 }
 
