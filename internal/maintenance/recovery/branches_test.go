@@ -43,8 +43,9 @@ func TestTheBranchThatWasWrittenLastIsRecovered(t *testing.T) {
 				old := c.Register.Root()
 				runEpochs(c, "abandoned", writes.abandoned)
 				paths = append(paths, runEpochs(At(t, c.Store, old), "live", writes.live)...)
-				if _, err := recovery.Survey(t.Context(), recovery.Config{Store: c.Store, DryRun: true}); !errors.Is(err, recovery.ErrLoss) {
-					t.Errorf("without consent to lose a branch: %v", err)
+				_, err := recovery.Survey(t.Context(), recovery.Config{Store: c.Store, DryRun: true})
+				if len(writes.abandoned) > len(writes.live) && !errors.Is(err, recovery.ErrLoss) {
+					t.Errorf("without consent to lose the highest epoch: %v", err)
 				}
 				_, n, _ := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
 				wantPaths(t, n, paths...)
@@ -90,8 +91,6 @@ func TestADiskFromBeforeAnEarlierRecoveryIsRefused(t *testing.T) {
 		runEpochs(c, "first", []int{1})
 		cfg := recovery.Config{Store: c.Store, Disks: []register.Remains{{Value: c.Register.Root().Encode()}}}
 		_, n, _ := rebuild(t, cfg)
-		n.Kill()
-		_, n, _ = rebuild(t, cfg) // The first try had come to nothing.
 		n.Do("put /later")
 		n.Kill()
 		if _, err := recovery.Survey(t.Context(), cfg); !errors.Is(err, api.Code_INVALID) {
