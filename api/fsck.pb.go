@@ -281,6 +281,7 @@ type Landmark struct {
 	Offset  uint32                 `protobuf:"varint,2,opt,name=offset" json:"offset,omitempty"`
 	Data    bool                   `protobuf:"varint,3,opt,name=data" json:"data,omitempty"`        // as in the request
 	Imports bool                   `protobuf:"varint,10,opt,name=imports" json:"imports,omitempty"` // as in the request
+	Copy    []byte                 `protobuf:"bytes,11,opt,name=copy" json:"copy,omitempty"`        // This stands for the store's location and the tree's era. Another copy of the objects has the same places.
 	// What its parent is checked against.
 	Bytes         uint64 `protobuf:"varint,4,opt,name=bytes" json:"bytes,omitempty"`
 	Files         uint64 `protobuf:"varint,5,opt,name=files" json:"files,omitempty"`
@@ -348,6 +349,13 @@ func (x *Landmark) GetImports() bool {
 		return x.Imports
 	}
 	return false
+}
+
+func (x *Landmark) GetCopy() []byte {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
 }
 
 func (x *Landmark) GetBytes() uint64 {
@@ -718,13 +726,14 @@ const file_api_fsck_proto_rawDesc = "" +
 	"\x06damage\x18\x02 \x01(\v2\x0f.coppice.DamageH\x00R\x06damage\x12#\n" +
 	"\x04leak\x18\x03 \x01(\v2\r.coppice.LeakH\x00R\x04leak\x12/\n" +
 	"\blandmark\x18\x04 \x01(\v2\x11.coppice.LandmarkH\x00R\blandmarkB\b\n" +
-	"\x06report\"\xf8\x01\n" +
+	"\x06report\"\x8c\x02\n" +
 	"\bLandmark\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\tR\x04pack\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\bR\x04data\x12\x18\n" +
 	"\aimports\x18\n" +
-	" \x01(\bR\aimports\x12\x14\n" +
+	" \x01(\bR\aimports\x12\x12\n" +
+	"\x04copy\x18\v \x01(\fR\x04copy\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12\x14\n" +
 	"\x05files\x18\x05 \x01(\x04R\x05files\x12 \n" +
 	"\vdirectories\x18\x06 \x01(\x04R\vdirectories\x12\x18\n" +

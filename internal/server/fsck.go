@@ -3,6 +3,8 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -58,7 +60,10 @@ func (f fsckService) Check(req *api.CheckRequest, stream api.Fsck_CheckServer) e
 		_ = stream.Send(r) // A broken stream ends its context, and so the check.
 	}
 	began := time.Now()
-	if err := fsck.Check(ctx, f.server.checkConfig(ctx, t), req, report); err != nil {
+	cfg := f.server.checkConfig(ctx, t)
+	sum := sha256.Sum256(fmt.Append(nil, t.location, t.replica.Current().Head.Epoch.Era()))
+	cfg.Copy = sum[:8]
+	if err := fsck.Check(ctx, cfg, req, report); err != nil {
 		return api.AsError(err)
 	}
 	if len(req.GetPassed()) == 0 { // The check has found again whatever is still damaged.

@@ -465,6 +465,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A resumed `fsck` passed a relocated copy unread](resumed-fsck-passes-a-relocated-copy-unread.md)
 - [A repair wrote into another tree's store](repair-writes-into-another-trees-store.md)
 - [A proxy's 404 to a HEAD passed for lost data](proxys-404-to-a-head-passes-for-lost-data.md)
 - [`discard` cut off the jobs in sound subdirectories](discard-cuts-off-jobs-in-sound-subdirectories.md)
@@ -682,6 +683,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [`find --newer` missed the files of a long import](find-newer-misses-files-of-a-long-import.md)
 - [A task made a dead writer's part pass for a whole file](a-task-finished-a-part.md)
 - [A task that began just after a close had a false conflict](a-task-began-before-a-finish.md)
 - [`find --unfinished` and `finish -r` missed files](find-missed-unfinished-files.md)

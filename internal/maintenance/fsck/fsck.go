@@ -57,6 +57,8 @@ type Config struct {
 	Rate    int // bytes a second that it may read
 	// Catalog yields the blocks of the newest catalog and trash, which say what to check. It may be a cache.
 	Catalog block.Source
+	// Copy tells this copy of the tree's objects from a relocated or restored one. A check resumes only within one.
+	Copy []byte
 	// ReadOnly says that the tree awaits an upgrade, so no checkpoint is going to come.
 	ReadOnly bool
 	// HeadForeign is that of objstore.S3. It may be nil.
@@ -108,7 +110,7 @@ func newCheck(cfg Config, req *api.CheckRequest, report func(*api.CheckReport)) 
 	lister := objstore.Limit(cfg.Store, objstore.Patience)
 	cfg.Store = objstore.Limit(cfg.Store, max(timeout, DefaultTimeout))
 	return &check{
-		Config: cfg, data: req.GetData(), report: report, slots: make(chan struct{}, parallel), memory: newMemory(req),
+		Config: cfg, data: req.GetData(), report: report, slots: make(chan struct{}, parallel), memory: newMemory(req, cfg.Copy),
 		pace:     rate.NewLimiter(rate.Limit(cfg.Rate), block.PackSize),
 		pages:    pages{held: map[page]*reading{}},
 		missed:   otter.Must(&otter.Options[block.PackID, time.Time]{MaximumSize: 1 << 16}),

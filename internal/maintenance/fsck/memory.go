@@ -1,6 +1,8 @@
 package fsck
 
 import (
+	"bytes"
+
 	"github.com/maypok86/otter/v2"
 
 	"github.com/coppicefs/coppice/api"
@@ -48,14 +50,14 @@ func (s *summary) add(part summary) {
 	s.changed, s.unknown = max(s.changed, part.changed), s.unknown || part.unknown
 }
 
-func newMemory(req *api.CheckRequest) *memory {
+func newMemory(req *api.CheckRequest, ofCopy []byte) *memory {
 	bounded := func(size int) *otter.Cache[identity, summary] {
 		return otter.Must(&otter.Options[identity, summary]{MaximumSize: size})
 	}
 	m := &memory{bounded(maxRemembered), bounded(maxRemembered), bounded(MaxLandmarks)}
 	for _, l := range req.GetPassed() {
 		asDeeply := (l.GetData() || !req.GetData()) && (l.GetImports() || !req.GetImports())
-		if pack, ok := block.ParsePackID(l.GetPack()); ok && asDeeply {
+		if pack, ok := block.ParsePackID(l.GetPack()); ok && asDeeply && bytes.Equal(l.GetCopy(), ofCopy) {
 			m.landmarks.Set(identity{pack: pack, offset: l.GetOffset()}, summary{
 				Totals:  namespace.Totals{Bytes: l.GetBytes(), Files: l.GetFiles(), Dirs: l.GetDirectories(), Open: l.GetOpen()},
 				changed: l.GetChanged(), height: uint8(l.GetHeight()),
@@ -75,7 +77,7 @@ func (c *check) pass(id identity, s summary) {
 	c.memory.landmarks.Set(id, s)
 	if c.damaged.Load() == 0 && !c.backlog.owing() {
 		c.send(&api.CheckReport{Report: &api.CheckReport_Landmark{Landmark: &api.Landmark{
-			Pack: id.pack.String(), Offset: id.offset, Data: c.data, Imports: c.HeadForeign != nil,
+			Pack: id.pack.String(), Offset: id.offset, Data: c.data, Imports: c.HeadForeign != nil, Copy: c.Copy,
 			Bytes: s.Bytes, Files: s.Files, Directories: s.Dirs, Open: s.Open, Changed: s.changed, Height: uint32(s.height),
 		}}})
 	}

@@ -18,10 +18,11 @@ func TestAResumedCheckSkipsOnlyWhatWasCheckedAsDeeply(t *testing.T) {
 		{&api.Landmark{Data: true, Imports: true}, &api.CheckRequest{Imports: true}, true},
 		{&api.Landmark{Imports: true}, &api.CheckRequest{Data: true}, false},
 		{&api.Landmark{Data: true}, &api.CheckRequest{Imports: true}, false},
+		{&api.Landmark{Copy: []byte("another")}, &api.CheckRequest{}, false},
 	} {
 		c.before.Pack = pack.String()
 		c.now.Passed = []*api.Landmark{c.before}
-		if _, skipped := newMemory(c.now).landmarks.GetIfPresent(identity{pack: pack}); skipped != c.skipped {
+		if _, skipped := newMemory(c.now, nil).landmarks.GetIfPresent(identity{pack: pack}); skipped != c.skipped {
 			t.Errorf("%v: skipped is %v", c.now, skipped)
 		}
 	}

@@ -35,7 +35,7 @@ func storeArchive(tb testing.TB, archive fakestore.Archive, fanout int) *stored 
 	s.reader.Format, s.reader.Source = namespace.NewFormat(fanout), &s.Memory
 	nodes, w := btree.NewEditor(s.reader.Reader), block.NewWriter(block.PackID{Number: j.seen, Nonce: 1 << 63, Kind: block.Nodes}, s.Store)
 	var err error
-	if s.root, err = namespace.NewCheckpointer(s.reader, w, w).Checkpoint(j.build(&nodes, namespace.NewRoot(), 0, "", objects)); err != nil {
+	if s.root, err = namespace.NewCheckpointer(s.reader, w, w).Checkpoint(j.build(&nodes, namespace.NewRoot(), moment{version: j.seen}, "", objects)); err != nil {
 		tb.Fatal(err)
 	}
 	w.Flush()

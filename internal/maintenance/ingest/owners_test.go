@@ -38,6 +38,7 @@ func TestImportedEntriesHaveTheTokensOwnerAndASetgidDirectorysGroup(t *testing.T
 		t.Fatal(err)
 	}
 	got := map[string]string{}
+	var begun uint64
 	before := credential.GetToken().GetCreatedMs()*1e6 - time.Minute.Nanoseconds()
 	for e, err := range c.Walk(t.Context(), "/project") {
 		if err != nil {
@@ -45,6 +46,11 @@ func TestImportedEntriesHaveTheTokensOwnerAndASetgidDirectorysGroup(t *testing.T
 		}
 		if e.GetCtimeNs() < before {
 			t.Errorf("%s has the change time %v, from before its import", e.GetName(), time.Unix(0, e.GetCtimeNs()))
+		}
+		if e.GetName() == "in" {
+			begun = e.GetAttached()
+		} else if e.GetChanged() <= begun {
+			t.Errorf("%s has the version in which its import began, and not that of its change time", e.GetName())
 		}
 		got[e.GetName()] = fmt.Sprintf("%s:%s %o", e.GetAttrs()[api.UIDAttr], e.GetAttrs()[api.GIDAttr], e.GetMode())
 	}

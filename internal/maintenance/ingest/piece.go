@@ -148,23 +148,29 @@ func (j *job) reference(o objstore.Object) *api.Reference {
 	}
 }
 
+// moment is a version and its time. An entry's two stamps must agree, since a search by time goes by both.
+type moment struct {
+	version uint64
+	timeMs  int64
+}
+
 // build returns the directory of the objects under prefix. It is as new as the newest of them.
-// Its entries have the owner, group and mode of new ones in top, and have changed at timeMs.
+// Its entries have the owner, group and mode of new ones in top.
 func (j *job) build(
-	nodes *btree.Editor[*namespace.Entry], top *namespace.Entry, timeMs int64, prefix string, objects []objstore.Object,
+	nodes *btree.Editor[*namespace.Entry], top *namespace.Entry, now moment, prefix string, objects []objstore.Object,
 ) *namespace.Entry {
-	dir := &namespace.Entry{Attached: j.seen, Changed: j.seen, Mtime: objects[0].Modified.UnixNano()}
+	dir := &namespace.Entry{Attached: now.version, Changed: now.version, Mtime: objects[0].Modified.UnixNano()}
 	dir.InheritFrom(top)
-	dir.SetCtime(timeMs)
+	dir.SetCtime(now.timeMs)
 	children(prefix, objects, func(key string, objects []objstore.Object) {
 		var e *namespace.Entry
 		name, isDir := strings.CutSuffix(key[len(prefix):], "/")
 		if isDir {
-			e = j.build(nodes, top, timeMs, key, objects)
+			e = j.build(nodes, top, now, key, objects)
 		} else {
-			e = &namespace.Entry{Form: namespace.Foreign, Attached: j.seen, Changed: j.seen, Mtime: objects[0].Modified.UnixNano()}
+			e = &namespace.Entry{Form: namespace.Foreign, Attached: now.version, Changed: now.version, Mtime: objects[0].Modified.UnixNano()}
 			e.InheritFrom(top)
-			e.SetCtime(timeMs)
+			e.SetCtime(now.timeMs)
 			e.SetReference(j.reference(objects[0]))
 		}
 		_ = nodes.Put(&dir.Children, name, e) // it fails only to load a block, and there are none
@@ -194,7 +200,7 @@ func (p *piece) store(ctx context.Context) (externals []*commit.ExternalSubtree,
 	}
 	packer, nodes := p.Log.NewPacker(ctx, namespace.WriteLeaseOf(writeLease)), btree.NewEditor(namespace.NewReader(nil).Reader)
 	for _, s := range p.whole {
-		entry, checkpointErr := packer.Append(nil, p.build(&nodes, top.Entry, latest.TimeMs, s.prefix, s.objects))
+		entry, checkpointErr := packer.Append(nil, p.build(&nodes, top.Entry, moment{latest.Number, latest.TimeMs}, s.prefix, s.objects))
 		externals, err = append(externals, &commit.ExternalSubtree{Op: uint32(s.op), Entry: entry}), errors.Join(err, checkpointErr)
 	}
 	packer.Flush()
