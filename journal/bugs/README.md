@@ -52,6 +52,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A job that had only emptied its file went along with a neighbour's lock](an-emptier-went-along-with-a-neighbours-lock.md)
 - [A removed file of ranks came back as one rank's part](a-removed-file-of-ranks-is-restored-as-one-ranks-part.md)
 - [`dd` and `rsync` made a whole file of a part](dd-makes-a-whole-file-of-a-part.md)
 - [A removed log dropped appends after a truncation](removed-log-drops-appends-after-a-truncate.md)

@@ -22,12 +22,6 @@ func TestStoryOfOldMoveOfASuccessor(t *testing.T) {
 
 // Only long stories reach the rest, so they need no condition.
 
-// A descriptor that has only emptied its file goes along with a neighbour's lock: see staysBehind.
-func TestStoryOfAnEmptierBesideALock(t *testing.T) {
-	known.Bug(t)
-	keepsPromises(t, "c put; a1 open; b1 open; a2 trunc; b1 at2 close; a1 lock; a2 at2")
-}
-
 // A rival's own file in the trash is no home, so it follows no restore, and has no birth to be told by.
 func TestStoryOfAPartedRivalThatIsRestored(t *testing.T) {
 	known.Bug(t)

@@ -136,6 +136,10 @@ func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 		"two logs in the trash":                "a1 log write sync; b1 log; c rm; a1 write sync; b1 write sync; a1 write sync; b1 write",
 		"restored after a save to the trash":   "a1 log write sync; c rm; a1 write sync; c restore; a1 write sync write",
 		"a shared file that is won back":       "c put; a1 open at0 sync; b1 open at1 sync; c put; b1 at2 close",
+		"an emptier beside a lock":             "c put; a1 open; b1 open; a2 trunc; b1 at2 close; a1 lock; a2 at2",
+		"an emptier beside a locker's edit":    "a1 open; a2 trunc; c put; a1 lock at2; a2 write",
+		"an emptier beside an appender":        "a1 trunc; a2 log; c put; a2 write sync; a1 write",
+		"a removed output with a hole":         "a1 trunc at2; c put; a1 lock; c rmdir",
 	} {
 		t.Run(name, func(t *testing.T) { keepsPromises(t, story) })
 	}

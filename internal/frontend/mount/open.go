@@ -293,16 +293,25 @@ func (f *fileSystem) rewrite(ctx context.Context, h *handle, dropSetID bool) err
 		return err
 	}
 	defer file.mu.unlock()
-	f.noteEmptying(h)
-	before := file.beforeResize()
-	if err := f.resize(ctx, h.node, file, 0, dropSetID); err != nil || file.nameless() {
+	return f.empty(ctx, h, dropSetID)
+}
+
+// empty is rewrite under the file's mu.
+func (f *fileSystem) empty(ctx context.Context, h *handle, dropSetID bool) error {
+	file := h.file
+	before := f.beforeResize(file)
+	if err := f.resize(ctx, h.node, file, 0, dropSetID); err != nil {
 		return err
+	}
+	f.noteEmptying(h)
+	if file.nameless() {
+		return nil
 	}
 	err := f.save(ctx, file, write.SaveOptions{Rewrite: f.table.stateOf(h.node).allowance.delete})
 	alone := false
 	f.table.locked(func() { alone = file.writers == 1 })
 	if err != nil && before.state == clean && alone {
-		f.withdraw(file) // The open has failed, so its truncation is never to be sent again.
+		f.withdraw(file) // The call has failed, so its truncation is never to be sent again.
 		return err
 	}
 	f.noteFailure(file, err)

@@ -343,6 +343,9 @@ func (f *fileSystem) recordSave(file *openFile, saved write.Saved) {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
 	file.noteName()
+	if saved.MovedOn {
+		file.noteSuccessor()
+	}
 	switch {
 	case saved.ShutOut: // The id is still in the tree, and others may have the successor open.
 		file.state = removed
@@ -383,6 +386,9 @@ func (f *fileSystem) rebase(file *openFile, s sight) {
 		return // A save is in doubt, so s may have some of the unsaved writes already.
 	}
 	f.table.locked(func() {
+		if s.GetBorn() != file.first.at.GetBorn() {
+			file.noteSuccessor()
+		}
 		for n := range file.nodes {
 			f.moveOn(n, s, true)
 		}

@@ -62,13 +62,14 @@ func (f *fileSystem) saveForProgram(ctx context.Context, file *openFile, e event
 	if err := f.keepLive(ctx, file); err != nil {
 		return mayYetHappen(err)
 	}
-	if f.takenAway(ctx, file) {
-		return errRemoved // The program should know that its output is not where it put it.
-	}
+	removed := f.takenAway(ctx, file)
 	lacks, err := file.bytes.Lacks(ctx)
 	if lacks {
 		f.Logger.Error("a file is closed, and is not whole", "path", f.pathOf(file.first), "error", errLacks)
 		return errLacks
+	}
+	if removed {
+		return errRemoved // The program should know that its output is not where it put it.
 	}
 	return mayYetHappen(err)
 }

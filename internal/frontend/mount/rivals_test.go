@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -129,6 +130,10 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"a lock beside another opener": {
 		"a trunc; a waits; b trunc; b 0 B; b close; b trunc; b 0 B; b close; a lock; a 0 A; a close", "A", "",
 	},
+	"an emptier beside a lock": {"a open; a waits; b trunc; b 0 B; b close; c put CCC; a lock; a append A; a close", "A", "CCC"},
+	"an emptier with a size beside an appender": {
+		"a trunc; a size 2; a log; c put CCC; a append a; a sync; a 0 A; a close!", "A.?", "CCCa?",
+	},
 	"a close between the ftruncate and the rewrite": {
 		"a trunc; a 0 AA; a sync; b open; b size 0; a close; b 0 B; b close", "B", "AA",
 	},
@@ -252,9 +257,9 @@ func (s story) do(words []string) (err error) {
 		return file.Sync()
 	case "close":
 		if second := s.files[who+" too"]; second != nil {
-			s.ok(second.Close())
+			err = second.Close()
 		}
-		return file.Close()
+		return errors.Join(err, file.Close())
 	case "lock":
 		return flock(file, syscall.LOCK_EX)
 	case "cat":

@@ -21,6 +21,9 @@ type role struct {
 	Rewrites bool // It has made or emptied the file.
 	Changed  bool // It has changed the file other than by appends.
 	Guard    guard
+	// Outrun says that it had only emptied the file, and given it a Size, when that moved on to another's content.
+	Outrun bool
+	Size   uint64
 }
 
 // guard says whether a handle's writes at offsets depend on a lock.
@@ -32,24 +35,70 @@ const (
 	unguarded
 )
 
-// noteEmptying is for a handle through which the file is truncated to 0.
-func (f *fileSystem) noteEmptying(h *handle) {
-	f.table.locked(func() { h.role.Rewrites = true })
+// roles returns what each handle that may write a file has done to it. It runs under the table's mutex.
+func (file *openFile) roles() map[*handle]role {
+	roles := map[*handle]role{}
+	for n := range file.nodes {
+		for h := range n.handles {
+			if h.file == file {
+				roles[h] = h.role
+			}
+		}
+	}
+	return roles
 }
 
-// noteResize follows a truncation through h, or by name if that is nil.
-// Like the rest of the notes, it runs under the file's mu.
-func (f *fileSystem) noteResize(h *handle, file *openFile, size uint64) (undo func()) {
-	if h == nil || h.file != file {
-		h = &handle{file: file}
-	}
-	var before role
-	f.table.locked(func() { before = h.role })
+// noteEmptying follows a truncation to 0 through h. Like the rest of the notes, it runs under the file's mu.
+func (f *fileSystem) noteEmptying(h *handle) {
+	f.table.locked(func() {
+		h.role.Rewrites = true
+		for each := range h.file.roles() {
+			each.role.Outrun, each.role.Size = false, 0
+		}
+	})
+}
+
+// noteResize follows any truncation through h.
+func (f *fileSystem) noteResize(h *handle, size uint64) {
 	if size == 0 {
 		f.noteEmptying(h)
 	}
+	f.table.locked(func() { h.role.Size = size })
 	f.noteChange(h)
-	return func() { f.table.locked(func() { h.role = before }) }
+}
+
+// noteSuccessor follows a lock or an append that has taken a file on to the content that has replaced its own.
+// It runs under the table's mutex too.
+func (file *openFile) noteSuccessor() {
+	for h, r := range file.roles() {
+		h.role.Outrun = r.Rewrites && r.Guard == unwritten && !h.locker
+	}
+}
+
+// startOver comes before a change through h that is no append. If h has been outrun, its output is to take the
+// place of the other's content, as its save would have. That output has no bytes yet, so the file is emptied again.
+func (f *fileSystem) startOver(ctx context.Context, h *handle) error {
+	var r role
+	f.table.locked(func() { r = h.role })
+	if !r.Outrun {
+		return nil
+	}
+	file := h.file
+	if err := f.step(ctx, file, onSync); err != nil { // What others have written here goes to the trash with the rest.
+		return err
+	}
+	if err := f.empty(ctx, h, false); err != nil {
+		return err
+	}
+	file.bytes.NoteWin(ctx)
+	f.table.locked(func() {
+		h.node.shrunk = true
+		f.shift(h.node)
+	})
+	if r.Size == 0 {
+		return nil
+	}
+	return f.resize(ctx, h.node, file, r.Size, false)
 }
 
 // noteWrite comes before a write at an offset.
@@ -60,6 +109,7 @@ func (f *fileSystem) noteWrite(h *handle) {
 			now = guarded
 		}
 		h.role.Guard = max(h.role.Guard, now)
+		h.role.Outrun = false
 	})
 	f.noteChange(h)
 }
@@ -85,7 +135,10 @@ func (f *fileSystem) noteRead(ctx context.Context, in *fuse.ReadIn, length int) 
 	if h == nil || h.file == nil {
 		return
 	}
-	f.table.locked(func() { rewrites = h.role.Rewrites })
+	f.table.locked(func() {
+		rewrites = h.role.Rewrites
+		h.role.Outrun = false
+	})
 	if !rewrites || h.file.mu.lock(ctx) != nil {
 		return
 	}

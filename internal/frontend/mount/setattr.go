@@ -142,20 +142,22 @@ func (f *fileSystem) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAtt
 	if !concerned() {
 		return false, nil
 	}
-	before := file.beforeResize()
+	number, _ := in.GetFh() // No handle has the number 0.
+	h := f.table.handle(number)
+	if h == nil || h.file != file {
+		h = &handle{file: file} // The file is truncated by its name.
+	}
+	if resized && size > 0 {
+		if err := f.startOver(ctx, h); err != nil {
+			return true, err
+		}
+	}
+	before := f.beforeResize(file)
 	if resized {
 		if err := f.resize(ctx, n, file, size, false); err != nil {
 			return true, err
 		}
-	}
-	if resized {
-		number, _ := in.GetFh() // No handle has the number 0.
-		undo := f.noteResize(f.table.handle(number), file, size)
-		defer func() {
-			if err != nil && !file.bytes.Dirty() { // The truncation has been taken back.
-				undo()
-			}
-		}()
+		f.noteResize(h, size)
 	}
 	f.edit(file, func(e *edits) { e.note(in) })
 	state := f.table.stateOf(n)

@@ -71,10 +71,13 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 	if err := f.permitSize(ctx, h.node, file, uint64(offset)+uint64(len(data))); err != nil {
 		return offset, err
 	}
-	file.written = true
 	if !appending {
+		if err := f.startOver(ctx, h); err != nil {
+			return offset, err
+		}
 		f.noteWrite(h)
 	}
+	file.written = true
 	if appending {
 		offset, err = file.bytes.Append(ctx, data)
 	} else {
@@ -175,10 +178,12 @@ func (f *fileSystem) resize(ctx context.Context, n *node, file *openFile, size u
 type unresized struct {
 	state             fileState
 	ofPart, lostStart bool
+	roles             map[*handle]role
 }
 
-func (file *openFile) beforeResize() unresized {
-	return unresized{file.state, file.ofPart, file.lostStart}
+func (f *fileSystem) beforeResize(file *openFile) (before unresized) {
+	f.table.locked(func() { before = unresized{file.state, file.ofPart, file.lostStart, file.roles()} })
+	return before
 }
 
 // afterResize returns what a program is told of the save of its truncation. One that is refused must never happen, so
@@ -193,6 +198,9 @@ func (f *fileSystem) afterResize(file *openFile, before unresized, err error) er
 	file.state, file.ofPart, file.lostStart = before.state, before.ofPart, before.lostStart
 	f.table.locked(func() {
 		file.unsaved = nil
+		for h, r := range before.roles {
+			h.role = r
+		}
 		for n := range file.nodes {
 			f.shift(n)
 		}
@@ -234,6 +242,9 @@ func (f *fileSystem) copyRange(ctx context.Context, from, to *handle, in *fuse.C
 		return 0, err
 	}
 	defer file.mu.unlock()
+	if err := f.startOver(ctx, to); err != nil {
+		return 0, err
+	}
 	if part && !file.ofPart && file.state != scratch {
 		if err := f.save(ctx, file, write.SaveOptions{Partial: true}); err != nil {
 			return 0, err

@@ -137,8 +137,7 @@ func (h *Handle) outputAfterAppends(r request, patched *api.Patched, s Saved) *o
 		return nil
 	}
 	born := h.base.Entry.GetBorn()
-	movedOn := s.Entry.GetBorn() != born && bytes.Equal(s.Entry.GetId(), h.base.Entry.GetId())
-	if h.output == nil && h.editedBorn == born && movedOn { // The file that it has edited is what it must come back to.
+	if h.output == nil && h.editedBorn == born && s.MovedOn { // The file that it has edited is what it must come back to.
 		size := uint64(h.base.size)
 		return &output{Saved: byteset.Between(0, size), Size: size, At: h.base.place(), Born: born, Joined: true}
 	}
@@ -147,13 +146,18 @@ func (h *Handle) outputAfterAppends(r request, patched *api.Patched, s Saved) *o
 	}
 	o := *h.output
 	switch {
-	case foundEmpty(patched, s) && !movedOn && o.Born == 0:
+	case foundEmpty(patched, s) && !s.MovedOn && o.Born == 0:
 		return nil
 	case o.Born != 0 || o.Joined || s.Merged || s.Entry.GetBorn() != born:
 		o.Born, o.Joined = cmp.Or(o.Born, born), true
 		return &o
 	}
 	return h.extended(o, r, s)
+}
+
+// isSuccessor reports whether a file is the base's, with other content.
+func (h *Handle) isSuccessor(file *api.Entry) bool {
+	return file.GetBorn() != h.base.Entry.GetBorn() && bytes.Equal(file.GetId(), h.base.Entry.GetId())
 }
 
 // extended returns o with the changes that a save has just made.

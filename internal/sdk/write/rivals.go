@@ -220,6 +220,14 @@ func (h *Handle) trashRival(ctx context.Context) {
 	_, _ = h.files.Conn.Apply(ctx, &api.Op{Op: &api.Op_Patch{Patch: item}}) // The trash has its bytes either way.
 }
 
+// NoteWin says that the last save has emptied the file of bytes that the writer had not seen: see Lacks.
+func (h *Handle) NoteWin(ctx context.Context) {
+	if h.output != nil && !h.Dirty() {
+		h.output.drop(place{rawName(h.base.Path), h.base.Version - 1})
+		_ = h.readDropped(ctx) // If it fails, Lacks tries again.
+	}
+}
+
 // holes returns the offsets that the output leaves out, if bytes of others have made way for it.
 func (h *Handle) holes() byteset.Set {
 	o := h.output

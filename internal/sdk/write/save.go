@@ -115,6 +115,7 @@ type Saved struct {
 	Size    int64
 	Trashed bool // The former file went to the trash.
 	Merged  bool // The file may also have changes by others, which the handle did not show before.
+	MovedOn bool // It had only appends, which have gone to content that has replaced the handle's.
 	// Displaced means that the file had been removed or replaced, so what the handle shows went to the trash.
 	Displaced bool
 	Gone      bool   // It had been removed.
@@ -613,6 +614,7 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 	switch result {
 	case api.Save_APPLIED, api.Save_REPEATED, api.Save_WON:
 		s.Merged = patched.GetUnseen() && (r.to == nil || !r.to.Whole)
+		s.MovedOn = h.isLog() && h.OnlyAppended() && h.isSuccessor(s.Entry)
 		h.trashOpened = h.trashOpened && !s.Trashed && !h.rewrite
 		h.seen, h.seenContent = patched.GetBase(), patched.GetBaseContent()
 		h.detached, h.uploader.idle = false, false
