@@ -397,6 +397,7 @@ type Output struct {
 	Common bool     `protobuf:"varint,7,opt,name=common" json:"common,omitempty"`      // With parts: the rivals have written all of saved too, so their file is whole without this writer.
 	// Patch.base may have bytes of others. If so, or if the file has changed since, edits within saved are refused too.
 	Joined        bool `protobuf:"varint,8,opt,name=joined" json:"joined,omitempty"`
+	TrashesRival  bool `protobuf:"varint,9,opt,name=trashes_rival,json=trashesRival" json:"trashes_rival,omitempty"` // With parts: the writer will itself put the rivals' output in the trash, as they finished it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -487,17 +488,32 @@ func (x *Output) GetJoined() bool {
 	return false
 }
 
+func (x *Output) GetTrashesRival() bool {
+	if x != nil {
+		return x.TrashesRival
+	}
+	return false
+}
+
 // Sent says which edits of a save an earlier one has had too, which was DISPLACED.
 type Sent struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint64                 `protobuf:"varint,1,opt,name=number" json:"number,omitempty"`      // of the last such save, or 0
 	Edits  []uint32               `protobuf:"varint,2,rep,packed,name=edits" json:"edits,omitempty"` // their indexes, in rising order
 	// A restored file has lost its locks. So if a program has locked the file, only a finish follows it there.
-	// If one on the writer's machine holds any other lock, so do appends and writes beyond the end.
+	// If one on the writer's machine holds a lock that may have gone too, so do appends and writes beyond the end.
 	Locked    bool `protobuf:"varint,3,opt,name=locked" json:"locked,omitempty"`
 	UnderLock bool `protobuf:"varint,4,opt,name=under_lock,json=underLock" json:"under_lock,omitempty"`
 	// These are the parts of Patch.metadata that are old: "mode", "mtime", and the names of attributes.
-	Metadata      []string `protobuf:"bytes,5,rep,name=metadata" json:"metadata,omitempty"`
+	Metadata []string `protobuf:"bytes,5,rep,name=metadata" json:"metadata,omitempty"`
+	Parted   bool     `protobuf:"varint,6,opt,name=parted" json:"parted,omitempty"` // The writer has a home to itself, as Patched.parted has said.
+	// A save that locks keep from its restored file is refused as BUSY, and Outcome.returned says where that is.
+	Asks bool `protobuf:"varint,7,opt,name=asks" json:"asks,omitempty"`
+	// The writer's machine has moved its locks to the file with this id. A save that is locked follows there,
+	// if nobody else has changed the content.
+	LocksAt []byte `protobuf:"bytes,8,opt,name=locks_at,json=locksAt" json:"locks_at,omitempty"`
+	// Patched.base_content of the last such save. It is 0 if the home then had changes that the writer had not seen.
+	Content       uint64 `protobuf:"fixed64,9,opt,name=content" json:"content,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +581,34 @@ func (x *Sent) GetMetadata() []string {
 		return x.Metadata
 	}
 	return nil
+}
+
+func (x *Sent) GetParted() bool {
+	if x != nil {
+		return x.Parted
+	}
+	return false
+}
+
+func (x *Sent) GetAsks() bool {
+	if x != nil {
+		return x.Asks
+	}
+	return false
+}
+
+func (x *Sent) GetLocksAt() []byte {
+	if x != nil {
+		return x.LocksAt
+	}
+	return nil
+}
+
+func (x *Sent) GetContent() uint64 {
+	if x != nil {
+		return x.Content
+	}
+	return 0
 }
 
 // FileAt is a file as it was at a version.
@@ -837,7 +881,7 @@ const file_api_writers_proto_rawDesc = "" +
 	"\bREPEATED\x10\x01\x12\r\n" +
 	"\tOVERTAKEN\x10\x02\x12\a\n" +
 	"\x03WON\x10\x03\x12\r\n" +
-	"\tDISPLACED\x10\x04\"\xc7\x01\n" +
+	"\tDISPLACED\x10\x04\"\xec\x01\n" +
 	"\x06Output\x12\x14\n" +
 	"\x05saved\x18\x01 \x03(\x04R\x05saved\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1f\n" +
@@ -846,14 +890,19 @@ const file_api_writers_proto_rawDesc = "" +
 	"\x05equal\x18\x05 \x03(\x04R\x05equal\x12\x14\n" +
 	"\x05parts\x18\x06 \x01(\bR\x05parts\x12\x16\n" +
 	"\x06common\x18\a \x01(\bR\x06common\x12\x16\n" +
-	"\x06joined\x18\b \x01(\bR\x06joined\"\x87\x01\n" +
+	"\x06joined\x18\b \x01(\bR\x06joined\x12#\n" +
+	"\rtrashes_rival\x18\t \x01(\bR\ftrashesRival\"\xe8\x01\n" +
 	"\x04Sent\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05edits\x18\x02 \x03(\rR\x05edits\x12\x16\n" +
 	"\x06locked\x18\x03 \x01(\bR\x06locked\x12\x1d\n" +
 	"\n" +
 	"under_lock\x18\x04 \x01(\bR\tunderLock\x12\x1a\n" +
-	"\bmetadata\x18\x05 \x03(\tR\bmetadata\"6\n" +
+	"\bmetadata\x18\x05 \x03(\tR\bmetadata\x12\x16\n" +
+	"\x06parted\x18\x06 \x01(\bR\x06parted\x12\x12\n" +
+	"\x04asks\x18\a \x01(\bR\x04asks\x12\x19\n" +
+	"\blocks_at\x18\b \x01(\fR\alocksAt\x12\x18\n" +
+	"\acontent\x18\t \x01(\x06R\acontent\"6\n" +
 	"\x06FileAt\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"L\n" +

@@ -28,7 +28,8 @@ A save whose file is back in the tree is given the new address by its server, an
 - The client counted a save without new edits as one that the home must remember, though that makes no item. Its next save was taken for one that had lost its home.
 - A test reads items by restoring them elsewhere and deleting them. The writer followed, and its output went to the trash under that path. The first mend kept the writer's own path, and so [leaked later bytes](bugs/idle-writer-copies-a-private-file-to-its-old-path.md).
 - Rivals at first shared a replaced home too. But one of them may have replaced it, by starting again, and its record then left the other's win unfinished.
-- To follow a restore is not always right: [locks do not](bugs/restored-file-has-two-lock-holders.md).
+- To follow a restore is right only [if the locks do too](bugs/restored-file-has-two-lock-holders.md).
+- Parted rivals at first [went on rebuilding copies](bugs/a-parted-rival-had-no-home.md).
 
 ## What it costs
 
@@ -38,8 +39,8 @@ Reading a clone of a file that is still open asks that file's mount.
 
 ## What is left
 
-In each case the bytes are in the trash, as they were before there were homes. None has had an attempt.
+In each case the bytes are in the trash.
 
-- Any lock on a mount keeps overwrites out of a restored file, since the mount does not know which locks went with it (`an-unrelated-lock-keeps-a-job-from-its-restored-file`).
-- A writer does not find an earlier state that was restored twice (`a-second-restore-cuts-a-writer-off-for-good`).
-- The `close` of a file that has been locked does not look for a restore (`close-of-a-locked-log-fails-though-it-is-restored`).
+- A writer with unsaved bytes cannot win back [a successor that was moved before the history starts](bugs/an-old-move-of-a-successor-failed-a-close.md).
+- A mount edits a file beside another, and then rewrites it. If the other wins the former content back, that stays unfinished, with the record of an edit that nobody will finish.
+  To drop such records at a win would also drop that of a job whose appends have moved on, and half of its output would pass for whole.

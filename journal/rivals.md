@@ -37,7 +37,7 @@ A writer that displaces a file reads at once where that had bytes. At first it p
   The other compares with the versions of its first and its last save, so it misses a change of its other bytes that came before its last save.
 - A displaced file stays unfinished in the trash if it may have bytes of the winner that its own writers did not write too. At first any common start counted as shared, and the exhaustive test found half of a job in a whole item.
 - A rank that truncates the file after it could see another's part, and then leaves a hole there, gets what a local disk would give it. The other's part is in the trash.
-- The entry does not say who wrote which bytes. So a writer that has a rival also parts over the unseen bytes of a third, who never emptied the file.
+- The entry does not say who wrote which bytes. So once its rival has written any, a writer also parts over the unseen bytes of a third, who never emptied the file.
 - A mount's descriptors share one output. One that did not empty the file parts from a rival as the others would, unless the mount has seen that one's bytes.
 - Beyond 4,096 separate ranges, a writer counts its narrowest gaps as its own.
 - If another mount appends to a log between a copytruncate and the next save of a logger without `O_APPEND`, that looks like a rewrite, and the logger brings its file back.

@@ -38,9 +38,14 @@ var errNoHome = api.Errorf(api.Code_NOT_FOUND, "", "nothing tells what became of
 type content struct {
 	*api.Ref
 	born uint64
+	// parter is the name of the writer who has it to itself in the trash, or 0.
+	parter uint64
 }
 
 func (c content) id() namespace.ID { return namespace.ID(c.GetId()) }
+
+// homeID is the id by which the catalog knows its home.
+func (c content) homeID() namespace.ID { return namespace.PartedID(c.id(), c.parter) }
 
 // home is the newest state of a content.
 type home struct {
@@ -52,6 +57,7 @@ type home struct {
 	found    *commit.FoundHome // It is nil if the tree still has it.
 	at       *api.FileAt       // A version has the file there. If this is nil, only the trash has.
 	replaced bool              // Another content has its id.
+	known    bool              // It has no change that the writer has not seen.
 	trashID  string            // It is set if the file is an item by itself.
 }
 
@@ -61,6 +67,8 @@ type homeSearch struct {
 	ctx   context.Context
 	state *commitlog.State
 	save  *api.Save
+	// ofEarlier says that it follows an earlier state of the content, for overEarlier.
+	ofEarlier bool
 }
 
 func (s homeSearch) find(c content) (home, error) {
@@ -94,16 +102,18 @@ func (s homeSearch) step(c content) (home, error) {
 		}
 	}
 	rows := s.log.Catalog(s.ctx, s.state)
-	row, err := catalog.Homes.Get(rows, catalog.HomeKey(c.id(), c.born))
+	row, err := catalog.Homes.Get(rows, catalog.HomeKey(c.homeID(), c.born))
 	var h home
 	switch won := row.Value; {
 	case err != nil:
+	case row.Value == nil && c.parter != 0:
+		err = errNoHome
 	case row.Value == nil:
 		h, err = s.asItLeft(c, successor.Entry)
 	case row.Value.GetTrashId() != "":
 		h, err = s.itemOf(row.Value)
 	default:
-		h.content = content{&api.Ref{Id: won.GetId(), Path: won.GetPath(), Version: won.GetVersion()}, won.GetVersion()}
+		h.content = content{Ref: &api.Ref{Id: won.GetId(), Path: won.GetPath(), Version: won.GetVersion()}, born: won.GetVersion()}
 	}
 	isReplaced := successor.Entry != nil
 	if err == nil && !isReplaced && h.file != nil { // It may have been moved there before the history starts.
@@ -120,7 +130,8 @@ func (s homeSearch) step(c content) (home, error) {
 	case h.file == nil:
 		return h, nil
 	}
-	h.content, h.found.Id, h.found.Born = now, c.GetId(), c.born
+	id := c.homeID()
+	h.content, h.found.Id, h.found.Born = now, id[:], c.born
 	if isReplaced {
 		h.found.TrashedIn, h.replaced = 0, true
 		return h, nil
@@ -143,19 +154,26 @@ func (s homeSearch) overEarlier(h home, row *catalog.Home) (_ home, err error) {
 	if restore == nil && row != nil {
 		restore, rest, err = s.log.Catalog(s.ctx, s.state).RestoreOf(row.GetLeftIn(), row.GetLeftAt(), h.born)
 	}
-	if err != nil || restore == nil {
+	if err != nil || restore == nil || s.ofEarlier {
 		return h, err
 	}
-	earlier, was, errThen := s.restored(restore, rest, h.born)
-	is, errNow := s.entryAt(s.ctx, &api.FileAt{Path: h.path, Version: s.state.Number})
-	if err := cmp.Or(errThen, errNow); isTransient(err) {
+	earlier, was, err := s.restored(restore, rest, h.born)
+	if isTransient(err) {
 		return home{}, err
 	}
-	if was == nil || errNow != nil || is.ID != earlier.id() || is.Born() != earlier.born || !is.IsUntouched(is.ID, was) {
+	if was == nil {
 		return h, nil
 	}
-	h.Ref = &api.Ref{Id: is.ID[:], Path: h.path, Version: s.state.Number}
-	h.found.Supersedes = is.Changed
+	s.ofEarlier = true
+	is, err := s.find(earlier) // It may have been removed and restored again.
+	if isTransient(err) {
+		return home{}, err
+	}
+	if err != nil || is.found != nil || is.path != h.path || !is.file.IsUntouched(is.id(), was) {
+		return h, nil
+	}
+	h.Ref = is.Ref
+	h.found.Supersedes = is.file.Changed
 	return h, nil
 }
 
@@ -188,7 +206,7 @@ func (s homeSearch) itemOf(row *catalog.Home) (home, error) {
 }
 
 func restoredFile(r *catalog.Restore) content {
-	return content{&api.Ref{Id: r.GetId(), Path: r.GetPath(), Version: r.GetVersion()}, r.GetVersion()}
+	return content{Ref: &api.Ref{Id: r.GetId(), Path: r.GetPath(), Version: r.GetVersion()}, born: r.GetVersion()}
 }
 
 // restored returns what a restore has made of a file in its item, and a state of that file if one is at hand.
@@ -204,7 +222,7 @@ func (s homeSearch) restored(r *catalog.Restore, rest string, born uint64) (cont
 			return content{}, nil, err
 		}
 		if errTop == nil && errFile == nil && top.ID == namespace.ID(r.GetId()) && file.Born() == born {
-			return content{&api.Ref{Id: file.ID[:], Path: path, Version: version}, born}, file.Entry, nil
+			return content{Ref: &api.Ref{Id: file.ID[:], Path: path, Version: version}, born: born}, file.Entry, nil
 		}
 	}
 	if rest == "" {
@@ -279,7 +297,8 @@ func (s homeSearch) inTrash(c content, since uint64) (home, error) {
 				return home{}, err
 			}
 			if file != nil && file.HasSavesOf(s.save, c.id(), c.born) {
-				h = home{file: file, path: path, found: &commit.FoundHome{TrashedIn: item.ID.Version, TrashedAt: path}}
+				found := &commit.FoundHome{TrashedIn: item.ID.Version, TrashedAt: path, Replaced: item.Replaced && item.Path == path}
+				h = home{file: file, path: path, found: found}
 			}
 			if file != nil && h.file != nil && (!item.Replaced || file.Born() != c.born) {
 				return h, nil
@@ -347,7 +366,7 @@ func (s homeSearch) fileIn(item trash.Item, path string) (*namespace.Entry, erro
 // amongRestored is inTrash for the items that have been restored.
 func (s homeSearch) amongRestored(c content, since uint64) (home, error) {
 	rows := s.log.Catalog(s.ctx, s.state)
-	for range maxItemsSearched {
+	for left := maxItemsSearched; left > 0; left-- {
 		next, err := catalog.Restores.First(rows, catalog.Ascending(since))
 		if err != nil {
 			return home{}, err
@@ -368,7 +387,35 @@ func (s homeSearch) amongRestored(c content, since uint64) (home, error) {
 				return followed(restored, path, restore.GetVersion()), err
 			}
 		}
+		if h, err := s.anywhereInRestored(c, next.Value, &left); !errors.Is(err, errNoHome) {
+			return h, err
+		}
 		since = catalog.Number(next.Key) + 1
+	}
+	return home{}, errNoHome
+}
+
+// anywhereInRestored is anywhereInTrash for one item that has been restored, and is still where that put it.
+// It counts the files that it looks at against left.
+func (s homeSearch) anywhereInRestored(c content, r *catalog.Restore, left *int) (home, error) {
+	top, err := s.entryAt(s.ctx, &api.FileAt{Path: r.GetPath(), Version: s.state.Number})
+	if isTransient(err) {
+		return home{}, err
+	}
+	if err != nil || r.GetReplaced() || top.ID != namespace.ID(r.GetId()) {
+		return home{}, errNoHome
+	}
+	for file, err := range s.reader(s.ctx).OpenBeneath(top, r.GetPath()) {
+		*left--
+		switch {
+		case isTransient(err):
+			return home{}, err
+		case *left <= 0:
+			return home{}, errNoHome
+		case err == nil && file.HadWriter(s.save.GetWriter(), c.id(), c.born):
+			restored, _, err := s.restored(r, strings.TrimPrefix(file.Name, r.GetPath()), c.born)
+			return home{content: restored}, err
+		}
 	}
 	return home{}, errNoHome
 }

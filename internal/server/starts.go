@@ -5,6 +5,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -26,6 +27,9 @@ const (
 	// preparationPause leaves time for such a change to be published.
 	preparationPause = 20 * time.Millisecond
 )
+
+// errUnlocked is the refusal that api.Sent.asks describes.
+var errUnlocked = api.Errorf(api.Code_BUSY, "", "it has been restored without its locks")
 
 // submit hands a client's write to the committer. If that needs the starts of its saves, it is sent again with them.
 func (c *call) submit(req *commit.Request) {
@@ -52,6 +56,9 @@ func (c *call) submitWithStarts(sent *commit.Request, earlierTries int) {
 		if op.GetPatch().GetSave().GetReturned() {
 			returned = proto.CloneOf(op.GetBase())
 		}
+	}
+	for _, start := range req.GetStarts() {
+		returned = cmp.Or(start.GetRestored(), returned)
 	}
 	c.session.tree.submit(req, func(outcome *api.Outcome) {
 		if outcome.GetNeedsStart() && earlierTries+1 < maxPreparations {
@@ -104,6 +111,9 @@ func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commi
 	if isTransient(err) {
 		return nil, unprepared(err)
 	}
+	if errors.Is(err, api.Code_BUSY) {
+		return &commit.ExternalSubtree{Refusal: proto.CloneOf(errUnlocked), Restored: h.Ref}, nil
+	}
 	var external *commit.ExternalSubtree
 	var failure *api.Error
 	if unsent == nil || h.found == nil { // In the tree, the writer may yet part from its rivals.
@@ -118,11 +128,14 @@ func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commi
 	external.LastPath, external.LastMetadata = h.path, h.file.Metadata()
 	save := op.GetPatch().GetSave()
 	mayChangeHome := save.GetSent() != nil && c.mayWrite(h.path)
-	if unsent == nil && h.found != nil && !h.replaced && (parts || save.GetOutput().GetRivals()) { // The writer cannot see that its own file has a hole where a rival's bytes are.
-		lacks, err := t.reader(searching).LacksRivals(op.GetPatch(), h.file)
+	if unsent == nil && h.found != nil && !h.replaced && (parts || save.GetOutput().GetRivals()) {
+		// The writer cannot see where its own file has holes in place of a rival's bytes.
+		left, err := t.reader(searching).BytesOf(h.file)
 		if err != nil {
 			return nil, unprepared(err)
 		}
+		external.LeftBytes = left
+		lacks := save.GetStage() != api.Save_WRITING && len(namespace.Gaps(op.GetPatch()).Within(left)) > 0
 		save.Partial = save.GetPartial() || lacks || unsure || h.file.MayHaveLostRanks()
 	}
 	if parts && mayChangeHome && h.file.WaitsFor(save.GetWriter(), h.replaced) {
@@ -135,7 +148,9 @@ func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commi
 	if unsent == nil {
 		return external, nil
 	}
-	if mayChangeHome {
+	if h.found == nil && h.file.Rejects(unsent) {
+		unsent = proto.CloneOf(op.GetPatch()) // Its own file needs the edits that went to the trash too.
+	} else if mayChangeHome {
 		external.Home, external.HomeInTree = h.found, h.found == nil
 	}
 	if h.hasReturned(op) {
@@ -155,14 +170,34 @@ func (c *call) findHome(ctx context.Context, latest *commitlog.State, op *api.Op
 	if op.GetBase() == nil || op.GetPatch().GetPath() != "/" || save.GetBorn() == 0 || save.GetRewrite() {
 		return home{}, errNoHome
 	}
-	h, err := homeSearch{c.session.tree, ctx, latest, save}.find(content{op.GetBase(), save.GetBorn()})
+	own := content{Ref: op.GetBase(), born: save.GetBorn()}
+	if save.GetSent().GetParted() {
+		own.parter = save.GetWriter()
+	}
+	h, err := homeSearch{core: c.session.tree, ctx: ctx, state: latest, save: save}.find(own)
 	if err != nil {
 		return home{}, err
 	}
 	if denial := access.CheckRead(c.session.pass.Token(), h.path); denial != nil {
 		return home{}, denial
 	}
-	return h, nil
+	h.known, err = c.knows(ctx, save, h.file)
+	if h.found != nil {
+		h.found.Known = h.known
+	}
+	return h, err
+}
+
+// knows reports whether a home has just the bytes that the writer of a save has seen or sent.
+func (c *call) knows(ctx context.Context, save *api.Save, home *namespace.Entry) (bool, error) {
+	if sent := save.GetSent(); sent.GetNumber() != 0 {
+		return sent.GetContent() == home.Fingerprint(), nil
+	}
+	start, err := c.session.tree.entryAt(ctx, save.GetStart())
+	if isTransient(err) {
+		return false, err
+	}
+	return err == nil && start.Kind() == api.Kind_FILE && start.Fingerprint() == home.Fingerprint(), nil
 }
 
 func (c *call) mayWrite(path string) bool {
@@ -176,7 +211,7 @@ func (h home) hasReturned(op *api.Op) bool {
 }
 
 // shareOf returns what a save has to do to its home, or nil if its writer must keep a file of its own.
-// It fails as namespace.ErrCollides if that is because of its rivals.
+// It fails as namespace.ErrCollides if that is because of its rivals, and as errUnlocked if the writer can mend that.
 func (c *call) shareOf(ctx context.Context, h home, op *api.Op) (*api.Patch, error) {
 	patch := op.GetPatch()
 	if h.hasReturned(op) && (patch.GetSave().GetSent() == nil || !c.mayWrite(h.path)) {
@@ -184,10 +219,15 @@ func (c *call) shareOf(ctx context.Context, h home, op *api.Op) (*api.Patch, err
 	}
 	unsent := h.file.Unsent(patch)
 	isRestored := !bytes.Equal(h.GetId(), op.GetBase().GetId())
-	if isRestored && !h.file.TakesWithoutLocks(unsent) {
+	sent := patch.GetSave().GetSent()
+	removedAgain := h.found != nil && h.found.GetSupersedes() == 0 // Then nobody has any lock on it.
+	if isRestored && !h.file.TakesWithoutLocks(unsent, h.known && (removedAgain || bytes.Equal(sent.GetLocksAt(), h.GetId()))) {
+		if sent.GetAsks() {
+			return nil, errUnlocked
+		}
 		return nil, nil
 	}
-	if unsent == nil || h.found == nil {
+	if unsent == nil || h.found == nil || h.parter != 0 {
 		return unsent, nil
 	}
 	if err := c.session.tree.reader(ctx).CheckShare(h.file, h.replaced, unsent); err != nil {

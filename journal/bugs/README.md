@@ -52,6 +52,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [An unwritten scratch file stayed unfinished](an-unwritten-scratch-file-stayed-unfinished.md)
+- [A rival that had parted in the trash had no home](a-parted-rival-had-no-home.md)
+- [A second restore cut a writer off for good](a-second-restore-cuts-a-writer-off-for-good.md)
+- [A lock kept a job from its restored file](a-lock-kept-a-job-from-its-restored-file.md)
 - [A job that had only emptied its file went along with a neighbour's lock](an-emptier-went-along-with-a-neighbours-lock.md)
 - [A removed file of ranks came back as one rank's part](a-removed-file-of-ranks-is-restored-as-one-ranks-part.md)
 - [`dd` and `rsync` made a whole file of a part](dd-makes-a-whole-file-of-a-part.md)
@@ -201,6 +205,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [An old move of a successor failed a close](an-old-move-of-a-successor-failed-a-close.md)
+- [A rival parted over a third writer's bytes](a-rival-parted-over-a-third-writers-bytes.md)
 - [A save that took longer than its client's timeout was never made](a-slow-save-is-never-made.md)
 - [A mount grew by 3 KiB for each file that it created](created-files-were-never-pruned.md)
 - [A mount that had waited long for a lock kept it from the next waiter](a-long-waiter-kept-its-lock-from-the-next.md)

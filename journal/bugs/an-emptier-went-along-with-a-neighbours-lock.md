@@ -10,7 +10,7 @@ The job's bytes went into the other's content, and the mix passed for whole.
 **Fix.** Its descriptor is marked then. Before its first write it empties the file again, so its output takes the other's place, as its save would have. A read or a lock of its own ends the mark.
 To fail the lock would break `exec 9>file; flock 9`, where every waiter has emptied the file. To fail the write would break `flock out job >out`.
 
-**Also.** A refused truncation now takes back what it noted of the descriptors on every route. A removed output with a hole in place of a rival's bytes gives `EIO`, and not just `ESTALE`.
+**Also.** A refused truncation now takes back what it noted of the descriptors on every route.
 
 **Cost.** One commit at that write.
 

@@ -9,6 +9,6 @@
 **Fix.** Of a file that has been locked, only the finish follows. While the mount holds any other lock, so does what adds to the end.
 At first a locker's appends followed too. A second test then gave out one serial number twice (an-appenders-lock-after-a-restore-excludes-nobody), and took other writes along (a-lock-holder-follows-a-restore-by-one-append).
 
-**Cost.** Other edits stay in the trash, and leave the restored file unfinished.
+**Cost.** Other edits stayed in the trash, until [locks were made to follow](a-lock-kept-a-job-from-its-restored-file.md).
 
 **Test.** `mount.TestWritersShareAFileUntilOneChangesAnothersBytes`.

@@ -7,6 +7,7 @@ package namespace
 // its name alone, until its next save makes the record the file's own again.
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -148,6 +149,26 @@ func (e *Editor) nextHome(former *Entry, id ID) *Entry {
 	return file
 }
 
+// CanPart reports whether the writer of a save can be given a home of its own.
+func CanPart(save *api.Save) bool { return save.GetSent() != nil && save.GetBorn() != 0 }
+
+// PartedID returns the id under which a writer of a file has a home of its own.
+func PartedID(file ID, writer uint64) ID {
+	binary.BigEndian.PutUint64(file[:], binary.BigEndian.Uint64(file[:])^writer)
+	return file
+}
+
+// beginHome makes a file that is not yet shared the home of just one writer. It keeps the birth of what that has left.
+func (e *Editor) beginHome(file *Entry, left ID, save *api.Save) {
+	id := PartedID(left, save.GetWriter())
+	file.ident = &identity{shift: id, born: save.GetBorn()}
+	w := Writer{Name: save.GetWriter(), Opened: file.Opened(id), Lease: WriteLeaseOf(save.GetLease()), Saved: save.GetNumber()}
+	if save.GetStage() != api.Save_WRITING {
+		w.rest(e.version)
+	}
+	file.SetWriter(w)
+}
+
 // SavedID returns the id that nextHome has kept in e, if that is how e became an item in some version.
 func (e *Entry) SavedID(version uint64) (ID, bool) {
 	if !e.shifted() || e.Attached != version {
@@ -194,12 +215,23 @@ func (r Reader) compareInline(file *Entry, op *api.Patch) (_ byteset.Set, differ
 }
 
 // TakesWithoutLocks reports whether a save may be made to this file, which has been restored without its locks.
-func (e *Entry) TakesWithoutLocks(op *api.Patch) bool {
+// Relocked says that the writer's own are there again, and that nobody else has changed the file.
+func (e *Entry) TakesWithoutLocks(op *api.Patch, relocked bool) bool {
 	touched, sent := touches(op), op.GetSave().GetSent()
-	if sent.GetLocked() {
+	if sent.GetLocked() && !relocked {
 		return len(op.GetEdits()) == 0 && op.GetSave().GetStage() != api.Save_WRITING
 	}
 	return !sent.GetUnderLock() || len(touched) == 0 || touched[0] >= e.Size
+}
+
+// Fingerprint is as api.Patched.base_content.
+func (e *Entry) Fingerprint() uint64 { return e.fingerprint() }
+
+// Rejects reports whether the writer of a save must part from this home, which is in the tree.
+func (e *Entry) Rejects(op *api.Patch) bool {
+	w, _ := e.recordAtHome(op.GetSave().GetWriter())
+	return len(op.GetEdits()) > 0 && !op.Empties() && !goesOnAnyway(op) &&
+		(op.GetSave().GetOutput().GetParts() || (wasCut(op, w) && e.Size > 0))
 }
 
 // CheckRivalsKnown refuses the edits of a writer who has yet to hear that it shares this home with rivals.
@@ -244,5 +276,11 @@ func (e *Entry) HasSavesOf(save *api.Save, id ID, born uint64) bool {
 		return false
 	}
 	_, named := e.recordOf(save.GetWriter(), e.Opened(id))
+	return named
+}
+
+// HadWriter reports whether e, which has been restored, has the record that a writer had in some content.
+func (e *Entry) HadWriter(name uint64, id ID, born uint64) bool {
+	_, named := e.FindWriter(name, openedOf(id, born))
 	return named
 }

@@ -4,8 +4,9 @@ package namespace
 // parts, or two jobs that each mean to write all of it, and both make the same calls. So they share the file until one
 // changes bytes of another that it has not seen. Its own output then takes the file's place.
 //
-// The entry keeps one fact: a save that empties the file in place leaves Writer.Rival on the records that it finds,
-// until each one's next edits. The writers keep the rest, and send it as an api.Output. For a writer who has one:
+// The entry keeps little, and marks.go has part of that. A save that empties the file in place leaves Writer.Rival on
+// the records that it finds, until each one's next edits. The writers keep the rest, and send it as an api.Output.
+// For a writer who has one:
 //
 //	its record is  its bytes were  the file         the save
 //	a rival's      cut off         has new bytes    is one of a file that has been replaced.
@@ -101,7 +102,7 @@ func (e *Editor) checkRivals(op *api.Patch, file *Entry, w Writer) error {
 		return errRivals(op.GetPath())
 	case rewritten || output.GetParts():
 		return ErrCollides
-	case !output.GetRivals():
+	case !output.GetRivals() || !file.mayHaveRivalsBytes(save.GetWriter()):
 		return nil
 	}
 	offsets := touches(op).Without(output.GetEqual())
@@ -213,36 +214,17 @@ func (e *Editor) startsAfresh(op *api.Patch, file *Entry, w Writer, opened uint6
 	return written || err != nil
 }
 
-// closedMark is a resting record that is no writer's. It says that the file is just the output of a rival who has
-// finished, so it would be whole without the others.
-var closedMark = Writer{Name: partMark.Name, Opened: 4, Resting: true}
-
-// noteClosed keeps the closedMark of a file true. Like has the records that a save leaves, and is not yet shared.
-func noteClosed(op *api.Patch, former, like *Entry) {
-	save, output := op.GetSave(), op.GetSave().GetOutput()
-	if _, marked := like.FindWriter(closedMark.Name, closedMark.Opened); marked {
-		if !like.Unfinished() || op.Appends() || len(touches(op).Without(output.GetEqual())) > 0 {
-			like.RemoveWriter(closedMark)
-		}
-	}
-	if !output.GetRivals() || !like.Unfinished() || save.GetStage() != api.Save_FINISHED {
-		return
-	}
-	if w, _ := former.recordAtHome(save.GetWriter()); !w.Rival && len(byteset.Between(0, former.Size).Without(output.GetSaved())) == 0 {
-		like.SetWriter(closedMark)
-	}
-}
-
 // PartRivals comes before a save takes the place of its rivals' file, which is to go to the trash as a whole one if
-// they have finished. So those who have no byte in it come to rest. The save's writer also does if the file has the
-// closedMark, or if the others' bytes go
-// straight on from a start that it has in common with them. Otherwise the file is a mix, which no rival goes on from.
+// they have finished. So those who have no byte in it come to rest. The save's writer also does if the file is just a
+// closed output, or if the others' bytes go straight on from a start that it has in common with them.
+// Otherwise the file is a mix, which no rival goes on from.
 func (e *Editor) PartRivals(op *api.Patch) (Effect, error) {
 	at, err := e.walkToEntry(op.GetPath(), 0)
 	if err != nil {
 		return Effect{}, err
 	}
-	_, common := at.entry.FindWriter(closedMark.Name, closedMark.Opened)
+	closed, marked := at.entry.mark(closedMark)
+	common := marked && closed == at.entry.Size
 	if saved := op.GetSave().GetOutput().GetSaved(); len(saved) == 0 || common {
 		common = true
 	} else if len(saved) == 2 && saved[0] == 0 && op.GetSave().GetOutput().GetCommon() {
@@ -252,9 +234,12 @@ func (e *Editor) PartRivals(op *api.Patch) (Effect, error) {
 		}
 	}
 	like, opened := at.entry.metadata(), e.openedAt(at)
+	if op.GetSave().GetReturned() {
+		like = like.adopting(op.GetSave().GetWriter(), opened)
+	}
 	var records []byte
 	for w := range like.Named() {
-		if w.Opened == opened && (w.Rival || (common && w.Name == op.GetSave().GetWriter())) {
+		if w.Rival || (common && w.Opened == opened && w.Name == op.GetSave().GetWriter()) {
 			w.rest(e.version)
 			records = append(records, w.record(w.state())...)
 		}
@@ -316,4 +301,32 @@ func (e *Editor) LacksRivals(op *api.Patch, start *Entry) (bool, error) {
 // LacksRivals is Editor.LacksRivals, for any file that the rivals have shared.
 func (r Reader) LacksRivals(op *api.Patch, file *Entry) (bool, error) {
 	return r.hasBytesIn(op, file, Gaps(op))
+}
+
+// BytesOf returns where a file has anything but holes, in a few ranges. It looks at only so many extents.
+func (r Reader) BytesOf(file *Entry) (byteset.Set, error) {
+	const maxExtents, maxRanges = 4096, 64
+	content, err := r.Content(file)
+	if err != nil {
+		return nil, err
+	}
+	var ranges []byteset.Range
+	var at uint64
+	for x, err := range r.ExtentReader().Range(content, 0, file.Size) {
+		if err != nil {
+			return nil, err
+		}
+		if len(ranges) >= maxExtents {
+			break
+		}
+		switch x.Kind {
+		case extent.Hole:
+		case extent.Inline:
+			ranges = byteset.AppendWritten(ranges, at, []byte(x.Data), api.MaxInline)
+		default:
+			ranges = append(ranges, byteset.Range{Start: at, End: at + x.Size})
+		}
+		at += x.Size
+	}
+	return byteset.Of(ranges).With(byteset.Between(at, file.Size)).Coarsened(maxRanges), nil
 }

@@ -28,6 +28,8 @@ import (
 // Liveness reports whether a claim lease is live.
 type Liveness func(block.WriteLease) (bool, error)
 
+func nobodyLives(block.WriteLease) (bool, error) { return false, nil }
+
 // ErrReplaced is returned, with nothing changed, for a save that asks for a conflict to be settled.
 var ErrReplaced = errors.New("namespace: the file has been replaced")
 
@@ -46,7 +48,9 @@ func (e *Entry) shutsOut(o *api.Opened) bool {
 const openedHere = 0
 
 // Opened returns the Writer.Opened of those who write this very file, which has that id.
-func (e *Entry) Opened(id ID) uint64 { return (binary.BigEndian.Uint64(id[:])^e.Born())<<1 | 1 }
+func (e *Entry) Opened(id ID) uint64 { return openedOf(id, e.Born()) }
+
+func openedOf(id ID, born uint64) uint64 { return (binary.BigEndian.Uint64(id[:])^born)<<1 | 1 }
 
 // Unfinished reports whether e has a writer, alive or dead, that has neither finished nor come to rest.
 func (e *Entry) Unfinished() bool { return e.Writers() != 0 || e.ownOpen() != 0 }
@@ -134,7 +138,8 @@ func (e *Editor) writersAfter(op *api.Patch, former *Entry, last Writer, opened 
 		w.Rival = true
 		like.SetWriter(w)
 	}
-	noteClosed(op, former, like)
+	noteClosed(op, like, last)
+	noteSole(op, former, like, last, opened)
 	return like, nil
 }
 
@@ -387,7 +392,8 @@ type Displaced struct {
 	Replaced bool
 }
 
-// SaveToTrash is PatchToTrash for a save that has no home. The item is unfinished if the start had other writers.
+// SaveToTrash is PatchToTrash for a save that shares no home. The item is unfinished if the start had other writers.
+// It is the first state of a home that the writer has to itself, unless that knows nothing of homes.
 func (e *Editor) SaveToTrash(op *api.Patch, own Displaced, copied map[int][]extent.Extent) (Effect, error) {
 	save := op.GetSave()
 	file := e.newEntryAt(place{}, Small, op.GetMetadata().GetDefaults())
@@ -400,9 +406,14 @@ func (e *Editor) SaveToTrash(op *api.Patch, own Displaced, copied map[int][]exte
 			file.dropRivals(save, own.Start.Opened(own.ID))
 		}
 	}
-	isPart := file.Unfinished() || save.GetPartial() || save.GetStage() == api.Save_WRITING
+	isPart := file.Unfinished() || save.GetPartial()
 	file.setWriterSet("")
 	file.setNameless(0)
+	if CanPart(save) {
+		e.beginHome(file, own.ID, save)
+	} else if save.GetStage() == api.Save_WRITING {
+		isPart = true
+	}
 	if isPart {
 		file.markAsPart()
 	}

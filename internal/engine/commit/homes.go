@@ -36,11 +36,16 @@ func (tx transaction) saveAtHome(index int, op *api.Patch, s start, place trashP
 	if err != nil {
 		return nil, err
 	}
+	found := s.external.GetHome()
+	place.ID = namespace.ID(found.GetId())
 	effect, err := tx.tree.SaveAtHome(op, place.Displaced, copied, claims.Liveness(tx.draft.Catalog()))
 	if err != nil || effect.Type == 0 {
 		return &api.Patched{Result: api.Save_DISPLACED}, err
 	}
 	patched := &api.Patched{Result: api.Save_DISPLACED, Size: effect.Displaced.Size, TrashId: tx.nextTrashID()}
+	if found.GetKnown() && !op.GetNoFingerprint() {
+		patched.BaseContent = effect.Displaced.Fingerprint()
+	}
 	return patched, tx.recordHome(s, place, effect)
 }
 
@@ -125,7 +130,7 @@ func (tx transaction) noteRestore(item trash.Item, to string) error {
 	if err != nil {
 		return err
 	}
-	restore := &catalog.Restore{Version: tx.commit.Number, Path: to, Id: id[:], Born: item.Entry.Born()}
+	restore := &catalog.Restore{Version: tx.commit.Number, Path: to, Id: id[:], Born: item.Entry.Born(), Replaced: item.Replaced}
 	rows, err := tx.draft.Catalog().SetRestore(catalog.RestoreKey(item.ID.Version, item.Path), restore, tx.draft.TrashFloor())
 	if err != nil {
 		return err

@@ -124,8 +124,15 @@ func (tx transaction) partAndWin(index int, op *api.Patch, s start) (*api.Patche
 	if err := tx.record(effect); err != nil {
 		return nil, err
 	}
-	// The rivals' home is the item that the win makes, since no version has their file with these records.
+	// The rivals' home is the next item, since no version has their file with these records.
 	rest := &catalog.Home{Path: op.GetPath(), TrashId: tx.nextTrashID(), ItemPath: op.GetPath()}
+	effect, err = tx.tree.CutToClosed(op)
+	if err != nil {
+		return nil, err
+	}
+	if err := tx.record(effect); err != nil {
+		return nil, err
+	}
 	patched, err := tx.win(index, op, s)
 	if err != nil || !outlivesItsFile(&tx.plan.Steps[index]) {
 		return patched, err
@@ -241,6 +248,9 @@ func (tx transaction) saveBeside(index int, op *api.Patch) (*api.Patched, error)
 
 // win puts the writer's own file in the place of the one that has replaced it.
 func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, error) {
+	if s.external.GetHomeInTree() && op.GetSave().GetSent().GetNumber() != 0 {
+		return nil, errNeedsStart // The save has been left without the edits that its home had.
+	}
 	op = proto.CloneOf(op)
 	unseen := s.isHome() && !s.file.IsBaseOf(op)
 	if s.isHome() {
@@ -294,7 +304,7 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 		return nil, errNeedsStart
 	}
 	if onlyAnnounces {
-		return &api.Patched{Result: api.Save_DISPLACED}, nil
+		return &api.Patched{Result: api.Save_DISPLACED, Replaced: s.external.GetHome().GetReplaced()}, nil
 	}
 	place := trashPlace{last: s.external.GetLastPath()}
 	if rights := tx.GetRights(); place.last == "" || (rights != nil && !access.MayWrite(rights, place.last)) {
@@ -341,7 +351,8 @@ func (tx transaction) saveOwnFile(index int, op *api.Patch, s start, place trash
 		if err != nil {
 			return nil, err
 		}
-		op.Save.Partial = op.Save.Partial || lacks
+		// A writer who goes on may yet fill its gaps.
+		op.Save.Partial = op.Save.Partial || (lacks && op.Save.GetStage() != api.Save_WRITING)
 		op.Edits = namespace.WithoutRivals(op)
 	}
 	copied, err := tx.copyRanges(index, op)
@@ -360,7 +371,15 @@ func (tx transaction) saveOwnFile(index int, op *api.Patch, s start, place trash
 	}
 	patched.Size = effect.Displaced.Size
 	patched.TrashId = tx.nextTrashID()
-	return patched, tx.recordFrom(s, effect)
+	if err := tx.recordFrom(s, effect); err != nil || !namespace.CanPart(op.GetSave()) {
+		return patched, err
+	}
+	patched.Parted, patched.Left = true, s.external.GetLeftBytes()
+	if !op.GetNoFingerprint() {
+		patched.BaseContent = effect.Displaced.Fingerprint()
+	}
+	key := catalog.HomeKey(namespace.PartedID(place.ID, op.Save.GetWriter()), op.Save.GetBorn())
+	return patched, tx.setHome(key, &catalog.Home{Path: place.last, TrashId: patched.TrashId, ItemPath: place.Path})
 }
 
 // wroteNothing reports whether the writer of a save says that it has never had an edit.

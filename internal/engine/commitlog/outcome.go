@@ -41,6 +41,8 @@ const (
 	resultUnseen   = 1 << 1
 	resultSettled  = 1 << 2 // A save's result and an id in the trash follow.
 	resultFromPart = 1 << 3
+	resultParted   = 1 << 4 // The bounds of Patched.left come last.
+	resultReplaced = 1 << 5
 )
 
 // appendResult encodes what a write came to. At most one of refusal and patched is set.
@@ -62,6 +64,12 @@ func appendResult(b []byte, refusal *api.Error, patched *api.Patched) []byte {
 	if patched.GetFromPart() {
 		head |= resultFromPart
 	}
+	if patched.GetParted() {
+		head |= resultParted
+	}
+	if patched.GetReplaced() {
+		head |= resultReplaced
+	}
 	if patched.GetResult() != api.Save_APPLIED || patched.GetTrashId() != "" {
 		head |= resultSettled
 	}
@@ -69,6 +77,12 @@ func appendResult(b []byte, refusal *api.Error, patched *api.Patched) []byte {
 	b = codec.AppendFixed(codec.AppendUint(b, patched.GetBase()), patched.GetBaseContent())
 	if head&resultSettled != 0 {
 		b = codec.AppendString(append(b, byte(patched.GetResult())), patched.GetTrashId())
+	}
+	if patched.GetParted() {
+		b = codec.AppendUint(b, uint64(len(patched.GetLeft())))
+		for _, bound := range patched.GetLeft() {
+			b = codec.AppendUint(b, bound)
+		}
 	}
 	return b
 }
@@ -79,11 +93,17 @@ func decodeResult(in *codec.Reader) (*api.Error, *api.Patched) {
 	case head&resultPatched != 0:
 		patched := &api.Patched{
 			Trashed: head&resultTrashed != 0, Unseen: head&resultUnseen != 0, FromPart: head&resultFromPart != 0,
+			Parted: head&resultParted != 0, Replaced: head&resultReplaced != 0,
 			Size: in.Uint(), Base: in.Uint(), BaseContent: in.Fixed(),
 		}
 		if head&resultSettled != 0 {
 			patched.Result = api.Save_Result(in.Byte())
 			patched.TrashId = strings.Clone(in.Text())
+		}
+		if patched.GetParted() {
+			for range in.Count(1) {
+				patched.Left = append(patched.Left, in.Uint())
+			}
 		}
 		return nil, patched
 	case api.Code(head) == api.Code_OK:

@@ -18,7 +18,12 @@ func filled[M proto.Message](m M) M {
 	}
 	fields := m.ProtoReflect().Descriptor().Fields()
 	for i := range fields.Len() {
-		m.ProtoReflect().Set(fields.Get(i), protoreflect.ValueOf(values[fields.Get(i).Kind()]))
+		field := fields.Get(i)
+		if value := protoreflect.ValueOf(values[field.Kind()]); field.IsList() {
+			m.ProtoReflect().Mutable(field).List().Append(value)
+		} else {
+			m.ProtoReflect().Set(field, value)
+		}
 	}
 	return m
 }

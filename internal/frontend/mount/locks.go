@@ -237,7 +237,7 @@ func (f *fileSystem) atLocksOf(ctx context.Context, h *handle, request func(*api
 // unlock releases a range, whatever it returns. If it fails, what was written under the lock may not have been saved.
 func (f *fileSystem) unlock(ctx context.Context, n *node, o *owner, bytes client.LockOptions) error {
 	var unsaved error
-	if len(o.lock.Held()) > 0 {
+	if f.locks.holdsAny(o) {
 		unsaved = f.saveOrSetAside(ctx, n)
 		f.settleFailures(ctx)
 	}
@@ -272,7 +272,7 @@ func (f *fileSystem) release(ctx context.Context, o *owner, r *api.LockRange) er
 func (f *fileSystem) saveOrSetAside(ctx context.Context, n *node) (unsaved error) {
 	for _, file := range f.filesOf(n.id) {
 		f.collectPages(file)
-		if err := f.happen(ctx, file, onPublish); err != nil {
+		if err := f.happen(ctx, file, onUnlock); err != nil {
 			f.setAside(file, err)
 			unsaved = err
 		}

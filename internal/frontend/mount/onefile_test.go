@@ -109,85 +109,89 @@ func TestEveryShortStory(t *testing.T) {
 
 func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 	for name, story := range map[string]onefile.Story{
-		"appender beside a rewrite":            "c put; a1 open at2 sync; a2 log; b1 trunc; a2 write sync; a1 at0",
-		"shared file removed":                  "c put; a1 open; b1 open at1 sync; a1 at0 sync; c rm",
-		"shared file replaced":                 "a1 open; b1 open; c put; b1 write",
-		"restored while open":                  "a1 trunc write sync; c rm restore",
-		"removed without bytes":                "a1 trunc; c rm",
-		"directory removed before a save":      "c put; a1 open; c rmdir; a1 write",
-		"replaced and removed":                 "a1 trunc write sync; c put rm",
-		"old move":                             "a1 trunc write sync; a away; c mv age restart",
-		"closed after a lost lock":             "a hold; a1 trunc; a away",
-		"removal after a short append":         "c put; a1 log write exit; c tidy",
-		"rewrites in turn":                     "a1 trunc; b1 open; c1 open empty sync; a1 at0 sync; b1 at0 sync; a1 at0 sync",
-		"a rival that wins a shared file back": "a1 trunc; b1 trunc at0 at1 close; c put; a1 at2 sync at0",
-		"one header in the trash":              "a1 trunc; b1 trunc; a1 header at1; c rm; b1 header at2",
-		"a rival's own bytes in the trash":     "a1 trunc; b1 trunc; a1 header; c rmdir wait; a1 at0",
-		"a writer that never emptied the file": "c put; b1 log; c wait; a1 open empty; b1 write write sync; a1 at1",
-		"rivals of an earlier content":         "b1 trunc; a1 trunc write sync; a2 trunc; b2 log write write sync; a1 at1",
-		"rivals that part in the trash":        "a1 trunc; b1 trunc; c rm; b1 write; a1 at0",
-		"a rival that starts again":            "a1 trunc; b1 trunc; a1 header sync; a2 trunc; b1 at2",
-		"a rewrite in place that is removed":   "a1 trunc write sync; c1 open empty write close; a rm",
-		"another rewriter's lock":              "a1 trunc; b1 trunc at0; a2 trunc; b1 at1 sync; a2 lock; a1 at0",
-		"emptied in the trash":                 "c put; b1 open; c rmdir; b1 empty at0",
-		"ranks that are restored":              "a1 trunc; b1 trunc; a1 at2 header; c rmdir; b1 header; c restore",
-		"rivals that are removed twice":        "a1 trunc; b1 trunc; c rm restore rm; b1 at0 sync; a1 at0",
-		"a rival in the trash":                 "a1 trunc; b1 trunc at0 at1 close; c rm; a1 at2 sync",
-		"two logs in the trash":                "a1 log write sync; b1 log; c rm; a1 write sync; b1 write sync; a1 write sync; b1 write",
-		"restored after a save to the trash":   "a1 log write sync; c rm; a1 write sync; c restore; a1 write sync write",
-		"a shared file that is won back":       "c put; a1 open at0 sync; b1 open at1 sync; c put; b1 at2 close",
-		"an emptier beside a lock":             "c put; a1 open; b1 open; a2 trunc; b1 at2 close; a1 lock; a2 at2",
-		"an emptier beside a locker's edit":    "a1 open; a2 trunc; c put; a1 lock at2; a2 write",
-		"an emptier beside an appender":        "a1 trunc; a2 log; c put; a2 write sync; a1 write",
-		"a removed output with a hole":         "a1 trunc at2; c put; a1 lock; c rmdir",
+		"appender beside a rewrite":                  "c put; a1 open at2 sync; a2 log; b1 trunc; a2 write sync; a1 at0",
+		"shared file removed":                        "c put; a1 open; b1 open at1 sync; a1 at0 sync; c rm",
+		"shared file replaced":                       "a1 open; b1 open; c put; b1 write",
+		"restored while open":                        "a1 trunc write sync; c rm restore",
+		"removed without bytes":                      "a1 trunc; c rm",
+		"directory removed before a save":            "c put; a1 open; c rmdir; a1 write",
+		"replaced and removed":                       "a1 trunc write sync; c put rm",
+		"old move":                                   "a1 trunc write sync; a away; c mv age restart",
+		"closed after a lost lock":                   "a hold; a1 trunc; a away",
+		"removal after a short append":               "c put; a1 log write exit; c tidy",
+		"rewrites in turn":                           "a1 trunc; b1 open; c1 open empty sync; a1 at0 sync; b1 at0 sync; a1 at0 sync",
+		"a rival that wins a shared file back":       "a1 trunc; b1 trunc at0 at1 close; c put; a1 at2 sync at0",
+		"one header in the trash":                    "a1 trunc; b1 trunc; a1 header at1; c rm; b1 header at2",
+		"a rival's own bytes in the trash":           "a1 trunc; b1 trunc; a1 header; c rmdir wait; a1 at0",
+		"a writer that never emptied the file":       "c put; b1 log; c wait; a1 open empty; b1 write write sync; a1 at1",
+		"rivals of an earlier content":               "b1 trunc; a1 trunc write sync; a2 trunc; b2 log write write sync; a1 at1",
+		"rivals that part in the trash":              "a1 trunc; b1 trunc; c rm; b1 write; a1 at0",
+		"a rival that starts again":                  "a1 trunc; b1 trunc; a1 header sync; a2 trunc; b1 at2",
+		"a rewrite in place that is removed":         "a1 trunc write sync; c1 open empty write close; a rm",
+		"another rewriter's lock":                    "a1 trunc; b1 trunc at0; a2 trunc; b1 at1 sync; a2 lock; a1 at0",
+		"emptied in the trash":                       "c put; b1 open; c rmdir; b1 empty at0",
+		"ranks that are restored":                    "a1 trunc; b1 trunc; a1 at2 header; c rmdir; b1 header; c restore",
+		"rivals that are removed twice":              "a1 trunc; b1 trunc; c rm restore rm; b1 at0 sync; a1 at0",
+		"a rival in the trash":                       "a1 trunc; b1 trunc at0 at1 close; c rm; a1 at2 sync",
+		"two logs in the trash":                      "a1 log write sync; b1 log; c rm; a1 write sync; b1 write sync; a1 write sync; b1 write",
+		"restored after a save to the trash":         "a1 log write sync; c rm; a1 write sync; c restore; a1 write sync write",
+		"a shared file that is won back":             "c put; a1 open at0 sync; b1 open at1 sync; c put; b1 at2 close",
+		"an emptier beside a lock":                   "c put; a1 open; b1 open; a2 trunc; b1 at2 close; a1 lock; a2 at2",
+		"an emptier beside a locker's edit":          "a1 open; a2 trunc; c put; a1 lock at2; a2 write",
+		"an emptier beside an appender":              "a1 trunc; a2 log; c put; a2 write sync; a1 write",
+		"a removed output with a hole":               "a1 trunc at2; c put; a1 lock; c rmdir",
+		"rivals that part":                           "a1 trunc; b1 trunc at0 sync; a1 at1 sync; b1 write",
+		"a rival that overwrites its own bytes":      "a1 trunc; b1 trunc; a1 at0 sync; b1 at1 sync at1 sync; a1 write",
+		"old move of a successor":                    "a1 trunc write sync; a away; c put mv age restart",
+		"a parted rival that is restored":            "a1 trunc; b1 trunc; c rm; b1 write sync; a1 write sync; c restore",
+		"a parted rival before a later file":         "a1 trunc write sync; b truncate; c rm; b1 open write close; c rm",
+		"a restored scratch file":                    "a1 open; a rm",
+		"emptied in the trash, and restored":         "a1 trunc; b1 trunc; c rmdir; a1 empty write sync at0; c restore",
+		"rivals that part after a restore":           "a1 trunc; b1 trunc; c rm; a1 write sync; b1 at1 sync; c restore; a1 write",
+		"a locker that is restored":                  "a1 open lock; c rmdir; a1 at2; c restore",
+		"a lock after a restore":                     "a1 trunc; c rm restore; a1 lock write",
+		"restored beside an unrelated lock":          "a hold; a1 trunc write sync; c rm; a1 at0; c restore",
+		"a locker that is removed twice":             "a1 trunc; c rm restore; a1 lock write; c rmdir",
+		"a rival that parts as it follows a restore": "a1 trunc; b1 trunc write; c rm restore; a1 write",
+		"old move of a restored file":                "a1 trunc; a away; c mv age rm restore",
 	} {
 		t.Run(name, func(t *testing.T) { keepsPromises(t, story) })
-	}
-}
-
-func TestARivalThatOverwritesItsOwnBytesLeavesNoWholeMix(t *testing.T) {
-	result, _ := newStage(t).Play("a1 trunc; b1 trunc; a1 at0 sync; b1 at1 sync at1 sync; a1 write")
-	if len(result.Unexplained()) > 0 {
-		t.Error(result)
 	}
 }
 
 func searchStories(t *testing.T, scope onefile.Scope) {
 	const maxReports = 3 // There are so many for each kind of breach.
 	played, digest := 0, fnv.New32()
-	reports, knownBugs := map[onefile.Breach]int{}, map[string]int{}
+	reports := map[onefile.Breach]int{}
 	for result := range newStage(t).Search(scope) {
 		played++
 		digest.Write([]byte(result.String()))
-		for _, v := range result.Violations {
-			if name := result.KnownAs(v); name != "" {
-				knownBugs[name]++
-				continue
-			}
-			reports[v.Breach]++
-			if reports[v.Breach] <= maxReports {
-				t.Error(result)
-			}
-			break
+		if len(result.Violations) == 0 {
+			continue
+		}
+		breach := result.Violations[0].Breach
+		reports[breach]++
+		if reports[breach] <= maxReports {
+			t.Error(result)
 		}
 	}
 	if played == 0 {
 		t.Error("the scope has no story")
 	}
-	t.Logf("%d stories, whose results have the digest %08x; violations by known bugs: %v", played, digest.Sum32(), knownBugs)
+	t.Logf("%d stories, whose results have the digest %08x", played, digest.Sum32())
 }
 
 // TestLongStoriesAtRandom is for finding leads. Long stories combine the open bugs in ways that have no condition yet.
 func TestLongStoriesAtRandom(t *testing.T) {
 	known.Bug(t)
 	stage := newStage(t)
-	unexplained := func(r onefile.Result) bool { return len(r.Unexplained()) > 0 }
+	broken := func(r onefile.Result) bool { return len(r.Violations) > 0 }
 	for seed := *firstSeed; seed < *firstSeed+*wanders; seed++ {
 		s := storyScopes[seed%uint64(len(storyScopes))]
 		steps := slices.Concat(slices.Concat(anySteps, slices.Repeat(s.steps, 3))...)
 		result := stage.Wander(onefile.Scope{Beginning: s.beginning, Steps: steps, Depth: 10}, seed)
-		if unexplained(result) {
-			t.Errorf("seed %d: %v", seed, stage.Shorten(result, unexplained))
+		if broken(result) {
+			t.Errorf("seed %d: %v", seed, stage.Shorten(result, broken))
 		}
 	}
 }

@@ -43,16 +43,19 @@ type openFile struct {
 	state     fileState
 	bytes     *write.Handle
 	timer     *time.Timer
-	attended  *edits             // This was unsaved when the timer last fired.
-	readToo   bool               // Its first descriptor may read. Many programs open a file so, and change nothing.
-	announced bool               // A save has made it unfinished, or may have.
-	written   bool               // Bytes have been written to it.
-	ofPart    bool               // Its entry has been told that bytes of an unfinished file were copied into it.
-	lostStart bool               // Bytes that it had saved are lost, so every sync and close fails until it is emptied.
-	failure   error              // This is why it is in the state failed, or could not become live. A save clears it.
-	unkept    *write.SaveOptions // It is set while the spool refuses to keep that save.
-	aside     *edits             // It has been set aside, and this was unsaved when it was last kept.
-	manual    bool               // Its failed save is left for coppice resave.
+	attended  *edits // This was unsaved when the timer last fired.
+	readToo   bool   // Its first descriptor may read. Many programs open a file so, and change nothing.
+	announced bool   // A save has made it unfinished, or may have.
+	written   bool   // Bytes have been written to it.
+	ofPart    bool   // Its entry has been told that bytes of an unfinished file were copied into it.
+	lostStart bool   // Bytes that it had saved are lost, so every sync and close fails until it is emptied.
+	replaced  bool   // Its last save had no bytes, and found that it had been replaced before it was gone.
+	// outlivedLock means that a lock was released while the file had no name, and unsaved writes.
+	outlivedLock bool
+	failure      error              // This is why it is in the state failed, or could not become live. A save clears it.
+	unkept       *write.SaveOptions // It is set while the spool refuses to keep that save.
+	aside        *edits             // It has been set aside, and this was unsaved when it was last kept.
+	manual       bool               // Its failed save is left for coppice resave.
 }
 
 func (file *openFile) nameless() bool {
@@ -71,8 +74,13 @@ func (f *fileSystem) writeOptions(file *openFile) write.Options {
 		}
 	}
 	opened := func(change *api.Metadata) *api.Opened { return f.openedForSave(file, change) }
-	locks := func() (bool, bool) { return f.hasLocker(file), f.locks.inUse() }
-	return write.Options{Spool: f.Spool, KeepRecent: true, Settle: true, Saved: saved, Opened: opened, Locks: locks}
+	locks := func() write.Locks { return f.locksOf(file) }
+	relock := func(ctx context.Context, restored *api.Ref) (write.Locks, bool, error) {
+		return f.relock(ctx, file, restored)
+	}
+	return write.Options{
+		Spool: f.Spool, KeepRecent: true, Settle: true, Saved: saved, Opened: opened, Locks: locks, Relock: relock,
+	}
 }
 
 func targetOf(s sight) write.Target {
@@ -310,6 +318,7 @@ func (f *fileSystem) save(ctx context.Context, file *openFile, o write.SaveOptio
 	}
 	file.unkept = nil
 	file.manual = false
+	file.outlivedLock = false
 	file.failure = nil
 	f.table.locked(func() { file.failedUnderLock = false })
 	if saved.Gone || (hadBytes && saved.TrashID != "") {
@@ -355,6 +364,7 @@ func (f *fileSystem) recordSave(file *openFile, saved write.Saved) {
 		}
 	case saved.Gone:
 		file.state = removed
+		file.replaced = saved.Replaced
 		f.table.end(file.first)
 	case !saved.Displaced && entryID(saved.Entry.GetId()) != file.first.at.id():
 		f.followRestore(file, sight{saved.Entry, saved.Path, saved.Version})
@@ -369,6 +379,7 @@ func (f *fileSystem) recordSave(file *openFile, saved write.Saved) {
 // It runs under the table's mutex too.
 func (f *fileSystem) followRestore(file *openFile, s sight) {
 	f.table.addFile(s.id(), file)
+	f.directLocks(file, s.ref())
 	for n := range file.nodes {
 		f.table.unname(n)
 		n.ref, n.gone, n.displacedHere = s.ref(), nil, false

@@ -62,14 +62,13 @@ func (f *fileSystem) saveForProgram(ctx context.Context, file *openFile, e event
 	if err := f.keepLive(ctx, file); err != nil {
 		return mayYetHappen(err)
 	}
-	removed := f.takenAway(ctx, file)
+	if f.takenAway(ctx, file) {
+		return errRemoved // The program should know that its output is not where it put it.
+	}
 	lacks, err := file.bytes.Lacks(ctx)
 	if lacks {
 		f.Logger.Error("a file is closed, and is not whole", "path", f.pathOf(file.first), "error", errLacks)
 		return errLacks
-	}
-	if removed {
-		return errRemoved // The program should know that its output is not where it put it.
 	}
 	return mayYetHappen(err)
 }
@@ -97,16 +96,15 @@ func (f *fileSystem) takenAway(ctx context.Context, file *openFile) bool {
 	if file.state != trashed || !file.written || f.table.stateOf(file.first).gone != errRemoved {
 		return false
 	}
-	if _, err := f.stat(ctx, f.pathOf(file.first)); err != nil {
-		return true
-	}
 	renamed := false
 	f.table.locked(func() { renamed = file.renamed })
 	if renamed {
-		return false
+		if _, err := f.stat(ctx, f.pathOf(file.first)); err == nil {
+			return false
+		}
 	}
 	err := f.save(ctx, file, write.SaveOptions{}) // This finds the file if it has been restored.
-	return err != nil || file.state == trashed
+	return err != nil || (file.state == trashed && !file.replaced)
 }
 
 // lockToKeep takes the file's mu. If ctx ends first, it has the timer's save give way.

@@ -13,7 +13,6 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // Each story is steps on one file, by programs that each have a mount of their own. A step that ends in "!" must fail
@@ -143,17 +142,27 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"a sparse rewrite after another's finish": {
 		"a trunc; a 0 AA; a sync; b open; a close; b size 0; b size 2; b close", "..", "",
 	},
-	"ranks that are removed":                         {"a trunc; b open; a 0 A; a sync; a rm; b 1 B; b sync; a 0 C; a sync; b 2 B; b sync; a close; c restore; b close", "CBB", ""},
-	"an old write is not made again in the trash":    {"c put old; a open; b open; a 0 A; a rm; a sync; b 0 B; b sync; a 1 A; a close; c restore; b close", "BAd", ""},
-	"a removed log that is cut":                      {"a trunc; a log; a append aa; a sync; a rm; a append bb; a sync; a size 3; a append c; a close; c restore", "aabc", ""},
-	"a job that is restored, and read":               {"a trunc; a 0 A; a sync; b rm; a 1 B; a sync; b restore; a 2 C; a sync; a read; a cat; a 0 D; a close", "DBC", ""},
-	"a lock's holder leaves a restored file alone":   {"c put old; a open; a lock; a rm; c restore; b open; b lock; b 0 B; b close; a 3 A; a sync; a 0 A; a close", "Bld", "AldA"},
-	"a restore of the first item":                    {"a trunc; b open; a 0 A; a sync; a rm; a 1 A; a sync; b 3 B; b sync; c item 0; a 2 A; a close; b close", "AAAB", ""},
-	"a restore of a superseded item":                 {"a trunc; a log; a rm; a append a; a sync; a append b; a sync; c item 1; a close", "ab", ""},
-	"copytruncate of a restored log":                 {"c put old; a open; a log; a append a; a sync; b rm; b restore; b empty; a append b; a close", "b", ""},
-	"a rewrite of a restored output":                 {"a trunc; a 0 AA; a sync; b rm; b restore; b open; b size 0; b 0 B; b close; a 2 A; a close", "AAA", "B"},
-	"a locker's append leaves a restored file alone": {"c put old; a open; a lock; a log; a rm; c restore; a append a; a close", "old", "olda"},
-	"a writer's own lock":                            {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
+	"ranks that are removed":                                {"a trunc; b open; a 0 A; a sync; a rm; b 1 B; b sync; a 0 C; a sync; b 2 B; b sync; a close; c restore; b close", "CBB", ""},
+	"an old write is not made again in the trash":           {"c put old; a open; b open; a 0 A; a rm; a sync; b 0 B; b sync; a 1 A; a close; c restore; b close", "BAd", ""},
+	"a removed log that is cut":                             {"a trunc; a log; a append aa; a sync; a rm; a append bb; a sync; a size 3; a append c; a close; c restore", "aabc", ""},
+	"a job that is restored, and read":                      {"a trunc; a 0 A; a sync; b rm; a 1 B; a sync; b restore; a 2 C; a sync; a read; a cat; a 0 D; a close", "DBC", ""},
+	"a lock's holder leaves a restored file alone":          {"c put old; a open; a lock; a rm; c restore; b open; b lock; b 0 B; b close; a 3 A; a sync; a 0 A; a close", "Bld", "AldA"},
+	"a restore of the first item":                           {"a trunc; b open; a 0 A; a sync; a rm; a 1 A; a sync; b 3 B; b sync; c item 0; a 2 A; a close; b close", "AAAB", ""},
+	"a restore of a superseded item":                        {"a trunc; a log; a rm; a append a; a sync; a append b; a sync; c item 1; a close", "ab", ""},
+	"copytruncate of a restored log":                        {"c put old; a open; a log; a append a; a sync; b rm; b restore; b empty; a append b; a close", "b", ""},
+	"a rewrite of a restored output":                        {"a trunc; a 0 AA; a sync; b rm; b restore; b open; b size 0; b 0 B; b close; a 2 A; a close", "AAA", "B"},
+	"a locker's append leaves a restored file alone":        {"c put old; a open; a lock; a log; a rm; c restore; b open; b lock; a append a; a close; b close", "old", "olda"},
+	"a lock follows its restored file":                      {"c put old; a open; a lock; a log; b rm; c restore; a append a; a sync; b open; b busy; a close; b lock; b close", "olda", ""},
+	"a lock from after the removal follows":                 {"c put old; a open; b rm; a lock; a 0 A; a sync; c restore; a 1 A; a sync; b open; b busy; a unlock; b lock; a busy; b close; a close", "AAd", ""},
+	"a released lock is not taken again on the old file":    {"c put old; a open; a lock; a 0 A; a unlock; b rm; c restore; a 1 A; a sync; b open; b lock; a busy; b close; a close", "AAd", ""},
+	"a lock that has missed a change stays in the trash":    {"c put old; a open; b open; b 0 B; b close; b rm; c restore; a lock; a 0 A; a sync; a unlock; b open; b lock; b close", "Bld", "Ald?"},
+	"a write that has outlived its lock stays in the trash": {"c put old; a open; a rm; a lock; a 0 A; a unlock; c restore; a close", "old", "Ald"},
+	"a log that was locked is restored": {"c put old; a open; a log; a lock; a append a; a unlock; b rm; a append b; a sync; c restore; a close", "oldab", ""},
+	"a second restore of the first item":                    {"a trunc; a 0 A; a sync; a rm; a 1 A; a sync; c item 0; b rm; c item 1; a 2 A; a close", "AAA", ""},
+	"the bytes of a third writer":                           {"a trunc; b trunc; c open; c 0 CC; c close; a 1 A; a close; b close", "CA", ""},
+	"the bytes of a third writer, and then of a rival":      {"a trunc; b trunc; c open; c 1 C; c close; a 0 A; a close; b 0 BB; b close", "BB", "AC"},
+	"a closed output before a rival's bytes":                {"a trunc; b trunc; b 1 B; b sync; a 0 A; a close; b 2 B; b sync; b 0 B; b close", "BBB", "A"},
+	"a writer's own lock":                                   {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
 }
 
 func TestWritersShareAFileUntilOneChangesAnothersBytes(t *testing.T) {
@@ -211,15 +220,6 @@ func TestALockBesideAWriterOfReplacedBytesIsRefused(t *testing.T) {
 	r.ok(flock(r.open(m.at("f"), 0, ""), syscall.LOCK_EX))
 }
 
-// A writer that has a rival takes all unseen bytes for that one's: see journal/rivals.md.
-func TestARivalDoesNotPartOverTheBytesOfAThirdWriter(t *testing.T) {
-	known.Bug(t)
-	s := story{rig: newRig(t), scale: 1, machines: map[string]mounted{}, files: map[string]*os.File{}}
-	for step := range strings.SplitSeq("a trunc; b trunc; c open; c 0 CC; c close; a 1 A; a close", "; ") {
-		s.ok(s.do(strings.Fields(step)))
-	}
-}
-
 // story is a rig in which each byte of a step stands for scale bytes.
 type story struct {
 	*rig
@@ -262,6 +262,10 @@ func (s story) do(words []string) (err error) {
 		return errors.Join(err, file.Close())
 	case "lock":
 		return flock(file, syscall.LOCK_EX)
+	case "unlock":
+		return flock(file, syscall.LOCK_UN)
+	case "busy":
+		s.fails(flock(file, syscall.LOCK_EX|syscall.LOCK_NB), syscall.EAGAIN)
 	case "cat":
 		_, err = os.ReadFile(path)
 	case "lockedcat":

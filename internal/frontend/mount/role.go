@@ -175,16 +175,6 @@ func (f *fileSystem) staysBehind(file *openFile, h *handle, s sight) (stays bool
 	return stays
 }
 
-// hasLocker reports whether a lock has been asked for through any handle on a file.
-func (f *fileSystem) hasLocker(file *openFile) (has bool) {
-	f.table.locked(func() {
-		for n := range file.nodes {
-			has = has || n.has(func(h *handle) bool { return h.locker })
-		}
-	})
-	return has
-}
-
 // isLocked reports whether a program on this mount has a lock on a file, or is asking for one.
 func (t *lockTable) isLocked(id entryID) bool {
 	t.mu.Lock()

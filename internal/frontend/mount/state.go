@@ -35,7 +35,8 @@ type event int
 
 const (
 	onTimer   event = iota
-	onPublish       // It is about to be renamed, linked, locked or unlocked, or has been truncated.
+	onPublish       // It is about to be renamed, linked or locked, or has been truncated.
+	onUnlock        // It is about to be unlocked.
 	onSync          // This is fsync, msync, or a write with O_SYNC.
 	onClose         // This is any close of a writing descriptor.
 	onRelease       // The last writing descriptor has gone. Nobody hears of a failure.
@@ -54,6 +55,8 @@ const (
 	check           // If anything was written, ask whether the file still has its name.
 	finish          // Save, and take the name off. If that fails, keep both for later.
 	leave           // Record that the kept bytes are the last, so that their save finishes the file.
+	outlive         // Save if another client has removed the file. Otherwise the writes have outlived their lock.
+	abandon         // Finish, unless there are bytes to drop. Then the item in the trash stays unfinished.
 	refuse          // Keep what a mapping has written since the file was set aside, and fail with EIO.
 )
 
@@ -63,15 +66,15 @@ var rules = [...]struct {
 	written fileState // A write leads here.
 	on      [events]action
 }{
-	//                                  timer, publish, sync, close, release
-	clean:    {dirty, [events]action{announce, none, none, check, finish}},
-	dirty:    {dirty, [events]action{try, try, save, save, finish}},
-	failed:   {dirty, [events]action{resend, try, save, save, leave}},
-	removed:  {removed, [events]action{none, none, save, save, finish}},
-	trashed:  {removed, [events]action{none, none, none, none, finish}},
-	scratch:  {scratch, [events]action{none, none, save, none, none}},
-	setAside: {setAside, [events]action{none, refuse, refuse, refuse, refuse}},
-	ended:    {ended, [events]action{none, none, none, none, none}},
+	//                                  timer, publish, unlock, sync, close, release
+	clean:    {dirty, [events]action{announce, none, none, none, check, finish}},
+	dirty:    {dirty, [events]action{try, try, try, save, save, finish}},
+	failed:   {dirty, [events]action{resend, try, try, save, save, leave}},
+	removed:  {removed, [events]action{none, none, outlive, save, save, finish}},
+	trashed:  {removed, [events]action{none, none, none, none, none, finish}},
+	scratch:  {scratch, [events]action{none, none, none, save, none, abandon}},
+	setAside: {setAside, [events]action{none, refuse, refuse, refuse, refuse, refuse}},
+	ended:    {ended, [events]action{none, none, none, none, none, none}},
 }
 
 // step does what the rules say about an event. It runs under the file's mu.
@@ -106,6 +109,16 @@ func (f *fileSystem) act(ctx context.Context, file *openFile, e event) error {
 		f.withdrawName(ctx, file, file.bytes.Base().Entry.GetBorn())
 	case check:
 		f.checkName(ctx, file)
+	case outlive:
+		file.outlivedLock = true // A save that succeeds takes this back.
+		if f.table.stateOf(file.first).gone == errRemoved {
+			return f.save(ctx, file, write.SaveOptions{})
+		}
+	case abandon:
+		if file.unsaved == nil && file.bytes.Saves() {
+			f.table.markQueued(file.closing) // No later write needs to wait for it.
+			return f.finish(ctx, file, nil)
+		}
 	case finish:
 		c := file.closing // Only letGo ends it, which comes later.
 		return f.finish(ctx, file, func() { f.table.markQueued(c) })

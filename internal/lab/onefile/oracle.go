@@ -166,7 +166,7 @@ func (r *record) neverWhole() string {
 		shared := len(met) > 1 || slices.ContainsFunc(met, func(other *output) bool {
 			return other.began != other.opened || o.began != o.opened || !r.rivals(o, other, never-1)
 		})
-		if !o.rewrite || len(o.bytes) == 0 || shared || o.failed != never || r.lastMishap() != 0 {
+		if !o.rewrite || len(o.bytes) == 0 || shared || r.hasGapForRival(o) || o.failed != never || r.lastMishap() != 0 {
 			continue
 		}
 		all := r.lasting(o)
@@ -188,6 +188,7 @@ func (r *record) missing() string {
 		case former && b.kind != appended && b.confirmed > start && b.by.mayActAfter(start):
 			return ""
 		case former && (b.made < start || r.removedDuring(b.by.opening)):
+		case r.leftBehind(b):
 		case b.tag != 0 && r.mayHaveRival(b):
 			return ""
 		case b.tag == 0 || b.confirmed == never:
@@ -202,6 +203,7 @@ func (r *record) missing() string {
 }
 
 // unfinished excuses a mishap, unless the file was rewritten afterwards while nobody else had it open.
+// It also excuses a file that must not pass for whole.
 func (r *record) unfinished() string {
 	mishap := r.lastMishap()
 	rewritten := slices.ContainsFunc(r.outputs, func(o *output) bool {
@@ -211,7 +213,7 @@ func (r *record) unfinished() string {
 		return o.rewrite && o.opened > mishap && o.failed == never && len(o.bytes) > 0 && alone
 	})
 	for _, f := range []file{r.final, r.atOnce} {
-		if f.exists && !f.whole && (mishap == 0 || rewritten) {
+		if f.exists && !f.whole && (mishap == 0 || rewritten) && !r.hasToldHole(f) && r.cutShort(f) == nil {
 			return f.String()
 		}
 	}

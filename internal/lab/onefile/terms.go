@@ -208,3 +208,57 @@ func (r *record) lastMishap() (at moment) {
 	}
 	return at
 }
+
+// hasGapForRival reports whether an output leaves out an offset at which a rival has written. By itself it then has a
+// hole in place of a rival's byte, and with that byte it is a mix, so no file that has it may be whole (P46, P47).
+func (r *record) hasGapForRival(o *output) bool {
+	return slices.ContainsFunc(r.changes, func(b *change) bool {
+		within := slices.ContainsFunc(o.bytes, func(own *change) bool { return own.offset > b.offset })
+		covered := slices.ContainsFunc(o.bytes, func(own *change) bool { return own.offset == b.offset })
+		return b.kind == wrote && within && !covered && r.rivals(o, b.by, never-1)
+	})
+}
+
+// cutShort returns a mount's output of which a file has only a part, since its writer has parted from the file and has
+// all of it elsewhere. It returns nil if there is none.
+func (r *record) cutShort(f file) *output {
+	for _, o := range r.outputs {
+		all := r.lasting(o)
+		elsewhere := slices.ContainsFunc(r.others, func(other file) bool { return other.hasAll(all) })
+		if o.rewrite && o.onMount() && slices.ContainsFunc(o.bytes, f.has) && !f.hasAll(o.bytes) && elsewhere && r.hasRival(o) {
+			return o
+		}
+	}
+	return nil
+}
+
+// hasRival reports whether a descriptor on another mount made or emptied the file while an output was being written.
+func (r *record) hasRival(o *output) bool {
+	return slices.ContainsFunc(r.outputs, func(other *output) bool {
+		overlaps := other.began < o.closed && o.began < other.closed
+		return other.rewrite && other.onMount() && other.machine() != o.machine() && overlaps
+	})
+}
+
+// hasToldHole reports whether a file has a hole in a removed output, where another machine had written. The close that
+// tells of the removal is then also the call that must fail.
+func (r *record) hasToldHole(f file) bool {
+	return slices.ContainsFunc(r.outputs, func(o *output) bool {
+		told := r.happened(func(c outcome) bool { return c.through == o.opening && wentToTrash(c.Call, c.err) })
+		return told && slices.ContainsFunc(o.bytes, f.has) && slices.ContainsFunc(r.changes, func(b *change) bool {
+			theirs := b.kind == wrote && b.by.machine() != o.machine() && b.confirmed > o.opened
+			return theirs && b.offset < len(f.bytes) && f.bytes[b.offset] == hole
+		})
+	})
+}
+
+// leftBehind reports whether a change was made to a removed file whose path another file has had since it was opened.
+// It is that other file which a restore is to bring back.
+func (r *record) leftBehind(b *change) bool {
+	removed := r.happened(func(c outcome) bool { return c.isRemoval() && b.by.opened < c.at && c.at < b.made })
+	return removed && slices.ContainsFunc(r.openings, func(o *opening) bool {
+		before := r.treeAt(o.opened - 1)
+		replaces := o.Is("put", "revert") || (o.Verb == "trunc" && before.bytes != "" && o.machine() != b.by.machine())
+		return o.opened > b.by.opened && (replaces || !before.exists)
+	})
+}

@@ -185,10 +185,11 @@ func (l *Lock) obtain(ctx context.Context, op *api.Lock, base *api.Ref) (granted
 }
 
 // send sends a change of the lock, and notes whether the servers are now known to agree with this client.
-func (l *Lock) send(ctx context.Context, op *api.Lock, base *api.Ref) error {
+// Any other operations come first, in the same write.
+func (l *Lock) send(ctx context.Context, op *api.Lock, base *api.Ref, first ...*api.Op) error {
 	op.Claim = l.number
 	op.Flock = l.flock
-	ops := []*api.Op{{Base: base, Op: &api.Op_Lock{Lock: op}}}
+	ops := append(first, &api.Op{Base: base, Op: &api.Op_Lock{Lock: op}})
 	generation := l.conn.claims.fence(l.lease).GetGeneration()
 	_, err := l.conn.sendUnder(ctx, l.lease, Request{Ops: ops})
 	if err == nil || errors.Is(err, api.Code_UNKNOWN) {
@@ -205,6 +206,21 @@ func (l *Lock) send(ctx context.Context, op *api.Lock, base *api.Ref) error {
 		}
 	}
 	return err
+}
+
+// MoveTo has the owner hold its ranges of another file instead. If it is refused, they stay where they are.
+// The lock must have stopped lingering.
+func (l *Lock) MoveTo(ctx context.Context, file *api.Ref) error {
+	if err := l.enter(ctx); err != nil {
+		return err
+	}
+	defer l.mu.Unlock()
+	defer l.afterCall()
+	if len(l.held) == 0 {
+		return nil
+	}
+	release := &api.Op{Op: &api.Op_Lock{Lock: &api.Lock{Claim: l.number, Flock: l.flock}}}
+	return l.send(ctx, &api.Lock{Path: "/", Ranges: l.held}, file, release)
 }
 
 // ask returns the owner's state once it no longer waits, or after a few seconds.

@@ -89,8 +89,10 @@ type Options struct {
 	Saved  func(Saved) // If it is set, it is told of every save.
 	// Opened, if it is set, returns api.Save.opened for a save with some metadata.
 	Opened func(*api.Metadata) *api.Opened
-	// Locks, if it is set, returns the fields of api.Sent that have these names.
-	Locks func() (locked, underLock bool)
+	// Locks, if it is set, says which locks the next save may depend on. Relock must then be set too.
+	Locks func() Locks
+	// Relock moves the locks of the file to what a restore has made of it, if it can, and then does as Locks does.
+	Relock func(ctx context.Context, restored *api.Ref) (_ Locks, moved bool, _ error)
 }
 
 // Handle changes a file in place. It is not safe for concurrent use.

@@ -108,7 +108,7 @@ func (h *Handle) note() ([]byte, error) {
 		save.Stage = api.Save_RESTING
 	}
 	save.Partial = len(h.holes()) > 0
-	save.Sent = h.describeSent(editList{}, nil)
+	save.Sent = h.describeSent(editList{}, request{})
 	ops, err := h.address(context.Background(), request{}, &api.Patch{Save: save}) // That needs no request.
 	if err != nil {
 		return nil, err

@@ -52,6 +52,17 @@ func (p place) fileAt() *api.FileAt {
 // empties reports whether the unsaved changes leave nothing of the stored file.
 func (h *Handle) empties() bool { return h.cut == 0 || h.rewrite }
 
+// freshCut is cut, without what a displaced save has had.
+func (h *Handle) freshCut() int64 {
+	if h.sent != nil {
+		return h.sent.Cut
+	}
+	return h.cut
+}
+
+// emptiesAfresh is empties, without what a displaced save has had.
+func (h *Handle) emptiesAfresh() bool { return h.freshCut() == 0 || h.rewrite }
+
 // isLog reports whether the unsaved changes show the file to be a log, whose appends go on in whatever it has become.
 func (h *Handle) isLog() bool {
 	emptied := h.empties() || (h.output != nil && h.output.Emptied)
@@ -68,9 +79,9 @@ func (h *Handle) describeOutput(r request) *api.Output {
 	switch {
 	case !h.staysInFile(r) || (h.isLog() && !h.options.Settle):
 		return nil
-	case h.empties() && h.sent != nil:
+	case h.emptiesAfresh() && h.sent != nil:
 		return &api.Output{Rivals: h.rivals, Saved: h.sent.Output, Size: h.sent.Output.End()}
-	case h.empties():
+	case h.emptiesAfresh():
 		return &api.Output{Rivals: h.rivals}
 	case h.output == nil:
 		return nil
@@ -79,7 +90,7 @@ func (h *Handle) describeOutput(r request) *api.Output {
 	}
 	o := h.output
 	described := &api.Output{Size: o.Size, Saved: o.Saved, Rivals: h.rivals, Equal: r.equal, Parts: r.parts}
-	described.Common, described.Joined = r.common, o.Joined
+	described.Common, described.Joined, described.TrashesRival = r.common, o.Joined, o.Rival != nil
 	if !h.rivals && len(o.Saved) > 0 {
 		described.Saved = byteset.Between(o.Saved[0], o.Saved.End())
 	}

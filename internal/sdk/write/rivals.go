@@ -32,7 +32,7 @@ func metRivals(patch *api.Patch, err error) bool {
 // commitAmongRivals is commit, as often as it takes to settle whether the save shares its file or parts from it.
 func (h *Handle) commitAmongRivals(ctx context.Context, r request) (*api.Patch, *api.Outcome, error) {
 	for comparisons := 0; ; comparisons++ {
-		patch, outcome, err := h.commit(ctx, r)
+		patch, outcome, err := h.commitWithLocks(ctx, &r)
 		if !metRivals(patch, err) || r.parts {
 			if r.parts && err == nil {
 				h.trashRival(ctx)
@@ -41,11 +41,14 @@ func (h *Handle) commitAmongRivals(ctx context.Context, r request) (*api.Patch, 
 		}
 		same := true
 		r.returned = outcome.GetReturned()
-		if !h.empties() {
+		if !h.emptiesAfresh() {
 			same, err = h.compare(ctx, &r)
 			if err != nil {
 				return patch, nil, err
 			}
+		}
+		if !same && !h.rivals { // The first refusal tells only that there are rivals, and the bytes may be a third writer's.
+			same, r.equal = true, nil
 		}
 		h.rivals = true
 		r.parts = !same || comparisons == maxComparisons
@@ -78,11 +81,14 @@ func (h *Handle) compare(ctx context.Context, r *request) (same bool, err error)
 	r.common = !h.output.Alone
 
 	written := h.unsavedWrites(*r)
-	met, err := h.bytesIn(ctx, now, written.With(byteset.Between(uint64(h.cut), size)))
+	met, err := h.bytesIn(ctx, now, written.With(byteset.Between(uint64(h.freshCut()), size)))
 	if err != nil {
 		return false, err
 	}
 	r.equal = met.Coarsened(api.MaxEdits)
+	if h.sent != nil { // No version has what went to the trash, so that counts as intact, as it does there.
+		met = met.Without(h.sent.Output)
+	}
 	changed, err := h.unknownIn(ctx, file, met, written.Without(r.copied()))
 	return len(changed) == 0, err
 }
@@ -195,15 +201,7 @@ func appendBytesOf(ranges []byteset.Range, part *api.Part) []byteset.Range {
 	if part.Get != nil {
 		return append(ranges, byteset.Range{Start: at, End: at + part.Size})
 	}
-	small := part.Data[:min(uint64(len(part.Data)), api.MaxInline-min(at, api.MaxInline))]
-	ranges = append(ranges, byteset.Range{Start: at + uint64(len(small)), End: at + uint64(len(part.Data))})
-	for run := range bytes.SplitSeq(small, []byte{0}) {
-		if len(run) > 0 {
-			ranges = append(ranges, byteset.Range{Start: at, End: at + uint64(len(run))})
-		}
-		at += uint64(len(run)) + 1
-	}
-	return ranges
+	return byteset.AppendWritten(ranges, at, part.Data, api.MaxInline)
 }
 
 // trashRival follows a save that has parted from its rivals. The file that it displaced also has the handle's earlier

@@ -119,6 +119,7 @@ type Saved struct {
 	// Displaced means that the file had been removed or replaced, so what the handle shows went to the trash.
 	Displaced bool
 	Gone      bool   // It had been removed.
+	Replaced  bool   // It is Gone, but had been replaced before.
 	ShutOut   bool   // It counts as Gone, since what has replaced it would not let its openers in.
 	TrashID   string // This is the item that a displaced save made, if it made any.
 	// Incomplete means that bytes which the save goes on from are lost, so what it has made stays unfinished.
@@ -144,6 +145,8 @@ type request struct {
 	parts   bool
 	// returned is where a refusal has said that the file is, now that it is back in the tree.
 	returned *api.Ref
+	// relocked is set once Options.Relock has been called for the save.
+	relocked *relocked
 	// restOf is set if the save only adds metadata to one that was applied, and whose caller has yet to hear so.
 	restOf *Destination
 	// A save in doubt had not been applied by this version.
@@ -389,7 +392,7 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	if err != nil {
 		return patch, nil, err
 	}
-	patch.Edits, save.Sent = edits.edits, h.describeSent(edits, r.Metadata)
+	patch.Edits, save.Sent = edits.edits, h.describeSent(edits, r)
 	if r.copying != nil {
 		patch.Edits = append(patch.Edits, r.copying.edits...)
 	}
@@ -645,8 +648,9 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 			s.Path, s.Entry = h.ref().Path, nil
 		}
 		h.detached = h.detached || len(patch.Edits) > 0
-		if hasNews(patch) {
-			h.noteSent(patch)
+		s.Replaced = patched.GetReplaced()
+		if hasNews(patch) || patched.GetParted() {
+			h.noteSent(patch, patched)
 		}
 	}
 	w := &h.writer

@@ -16,6 +16,8 @@ type sent struct {
 	Appended int64             `json:"appended"`           // It had so many of the appended bytes.
 	Output   byteset.Set       `json:"output,omitempty"`   // It made this of output.Saved.
 	Metadata map[string]string `json:"metadata,omitempty"` // It set these.
+	Content  uint64            `json:"content,omitempty"`  // This and Parted are as in api.Sent.
+	Parted   bool              `json:"parted,omitempty"`
 	// The rest is what has changed since. Cut is as in a Handle.
 	Cut     int64           `json:"cut"`
 	Written []byteset.Range `json:"written,omitempty"`
@@ -113,17 +115,15 @@ func (h *Handle) listEdits() (l editList, err error) {
 }
 
 // describeSent returns api.Save.sent for some edits.
-func (h *Handle) describeSent(l editList, m *api.Metadata) *api.Sent {
+func (h *Handle) describeSent(l editList, r request) *api.Sent {
 	if h.writer.untracked || !h.options.Settle {
 		return nil
 	}
 	described := &api.Sent{Edits: l.old}
-	if h.options.Locks != nil {
-		described.Locked, described.UnderLock = h.options.Locks()
-	}
+	h.describeLocks(r, described)
 	if h.sent != nil {
-		described.Number = h.sent.Number
-		for name, value := range m.Fields() {
+		described.Number, described.Content, described.Parted = h.sent.Number, h.sent.Content, h.sent.Parted
+		for name, value := range r.Metadata.Fields() {
 			if h.sent.Metadata[name] == value {
 				described.Metadata = append(described.Metadata, name)
 			}
@@ -150,7 +150,10 @@ func hasNews(patch *api.Patch) bool {
 }
 
 // noteSent follows a displaced save that has news.
-func (h *Handle) noteSent(patch *api.Patch) {
+func (h *Handle) noteSent(patch *api.Patch, patched *api.Patched) {
+	if h.emptiesAfresh() {
+		h.setOutput(&output{Emptied: true, At: h.base.place()})
+	}
 	own := h.unsavedWrites(request{})
 	if h.output != nil {
 		own = own.With(h.output.Saved.Within(byteset.Between(0, uint64(h.cut))))
@@ -158,5 +161,22 @@ func (h *Handle) noteSent(patch *api.Patch) {
 	h.sent = &sent{
 		Number: patch.Save.Number, Appended: h.appended.end(), Output: own.Coarsened(api.MaxOutputRanges),
 		Metadata: patch.Metadata.Fields(), Cut: uncut,
+		Content: patched.GetBaseContent(), Parted: patched.GetParted() || patch.Save.GetSent().GetParted(),
+	}
+	if patched.GetParted() {
+		h.noteParting(patched.GetLeft())
+	}
+}
+
+// noteParting follows a save that has taken the output out of a home, which had bytes where left says.
+func (h *Handle) noteParting(left byteset.Set) {
+	o := h.output
+	if o == nil {
+		return
+	}
+	o.Dropped = o.Dropped.With(left).Coarsened(api.MaxOutputRanges)
+	if o.Joined && h.rivals {
+		o.drop(h.base.place())
+		o.Joined = false
 	}
 }

@@ -1,0 +1,90 @@
+package namespace
+
+// A file that rivals share remembers two facts about its bytes, for as long as it is unfinished. Each is a resting
+// record that is no writer's, and has its value in Saved. To lose one is safe: writers then part sooner, or leave less
+// in the trash as whole.
+
+import (
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/byteset"
+)
+
+// fileMark is the Writer.Opened of such a record.
+type fileMark uint64
+
+const (
+	// closedMark says that the file begins with the output of a rival who has finished, and how long that is.
+	closedMark fileMark = 4
+	// soleMark names the only rival who has written the file since it was empty, or is 0 if none has.
+	soleMark fileMark = 8
+)
+
+func (m fileMark) record(value uint64) Writer {
+	return Writer{Name: partMark.Name, Opened: uint64(m), Saved: value, Resting: true}
+}
+
+func (e *Entry) mark(m fileMark) (value uint64, marked bool) {
+	w, marked := e.FindWriter(partMark.Name, uint64(m))
+	return w.Saved, marked
+}
+
+// noteClosed keeps the closedMark of a file true. Like has the records that a save leaves, and is not yet shared.
+// Last is the former record of its writer.
+func noteClosed(op *api.Patch, like *Entry, last Writer) {
+	save, output := op.GetSave(), op.GetSave().GetOutput()
+	saved := byteset.Set(output.GetSaved())
+	finishes := output.GetRivals() && !last.Rival && len(saved) > 0 && save.GetStage() == api.Save_FINISHED
+	if length, marked := like.mark(closedMark); marked {
+		changed := touches(op).Without(output.GetEqual()).Within(byteset.Between(0, length))
+		if !like.Unfinished() || len(changed) > 0 || (finishes && saved.End() > length) {
+			like.RemoveWriter(closedMark.record(0))
+		}
+	}
+	if length, _ := like.mark(closedMark); finishes && like.Unfinished() && !like.isPart() && len(saved) == 2 && saved[0] == 0 {
+		like.SetWriter(closedMark.record(max(length, saved.End())))
+	}
+}
+
+// noteSole is noteClosed for the soleMark.
+func noteSole(op *api.Patch, former, like *Entry, last Writer, opened uint64) {
+	save := op.GetSave()
+	sole, marked := like.mark(soleMark)
+	if op.WritesBytes() && former.Size == 0 {
+		sole, marked = 0, like.hasOther(save, opened, func(other Writer) bool { return other.Rival })
+	}
+	if op.WritesBytes() && (last.Rival || !save.GetInPlace()) {
+		marked = marked && (sole == 0 || sole == save.GetWriter())
+		sole = save.GetWriter()
+	}
+	if marked && like.Unfinished() {
+		like.SetWriter(soleMark.record(sole))
+	} else if _, had := like.mark(soleMark); had {
+		like.RemoveWriter(soleMark.record(0))
+	}
+}
+
+// mayHaveRivalsBytes reports false if all the bytes of a file are a writer's own, or of those who never emptied it.
+func (e *Entry) mayHaveRivalsBytes(writer uint64) bool {
+	sole, marked := e.mark(soleMark)
+	return !marked || (sole != 0 && sole != writer)
+}
+
+// CutToClosed follows PartRivals. If the save changes a closed output with which the mix begins, the mix goes to the
+// trash, and leaves just that output, as a whole file. Otherwise the change has no type.
+func (e *Editor) CutToClosed(op *api.Patch) (Effect, error) {
+	at, err := e.walkToEntry(op.GetPath(), 0)
+	if err != nil {
+		return Effect{}, err
+	}
+	length, _ := at.entry.mark(closedMark)
+	changed := touches(op).Within(byteset.Between(0, length))
+	if len(changed) == 0 || length >= at.entry.Size || !at.entry.isPart() || op.GetSave().GetOutput().GetTrashesRival() {
+		return Effect{}, nil
+	}
+	like := at.entry.metadata()
+	if err := like.finishDead(e.openedAt(at), e.version, nobodyLives); err != nil {
+		return Effect{}, err
+	}
+	cut := &api.Patch{Path: op.GetPath(), Trash: true, Edits: []*api.Edit{{Content: &api.Edit_Size{Size: length}}}}
+	return e.patchInPlace(at, like, cut, nil)
+}
