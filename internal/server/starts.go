@@ -221,9 +221,12 @@ func (c *call) shareOf(ctx context.Context, h home, op *api.Op) (*api.Patch, err
 	isRestored := !bytes.Equal(h.GetId(), op.GetBase().GetId())
 	sent := patch.GetSave().GetSent()
 	removedAgain := h.found != nil && h.found.GetSupersedes() == 0 // Then nobody has any lock on it.
-	if isRestored && !h.file.TakesWithoutLocks(unsent, h.known && (removedAgain || bytes.Equal(sent.GetLocksAt(), h.GetId()))) {
+	if isRestored && unsent != nil && !h.file.TakesWithoutLocks(unsent, h.known && (removedAgain || bytes.Equal(sent.GetLocksAt(), h.GetId()))) {
 		if sent.GetAsks() {
 			return nil, errUnlocked
+		}
+		if len(unsent.GetEdits())+len(unsent.GetMetadata().Fields()) == 0 { // With nothing new, it has no cause to part.
+			patch.Edits, patch.Metadata = nil, nil
 		}
 		return nil, nil
 	}

@@ -52,6 +52,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A removed file was not finished by the next mount](a-removed-file-was-not-finished-by-the-next-mount.md)
+- [A job that had won its file back was mixed with a later rewrite](a-winner-was-mixed-with-a-later-rewrite.md)
 - [An unwritten scratch file stayed unfinished](an-unwritten-scratch-file-stayed-unfinished.md)
 - [A rival that had parted in the trash had no home](a-parted-rival-had-no-home.md)
 - [A second restore cut a writer off for good](a-second-restore-cuts-a-writer-off-for-good.md)

@@ -85,7 +85,7 @@ func (r Reader) CheckShare(home *Entry, replaced bool, op *api.Patch) error {
 	w, _ := home.recordAtHome(op.GetSave().GetWriter())
 	output := op.GetSave().GetOutput()
 	switch {
-	case output == nil || (!output.GetRivals() && !w.Rival):
+	case output == nil || (!output.GetRivals() && !w.Rival) || (goesOnAnyway(op) && !replaced):
 		return nil
 	case replaced || wasCut(op, w) || output.GetParts() || home.isPart():
 		return ErrCollides
@@ -127,11 +127,11 @@ func (e *Entry) WaitsFor(name uint64, replaced bool) bool {
 }
 
 // LeaveHome is SaveAtHome for a writer who parts from its rivals. If it leaves bytes behind, the home is a mix.
-func (e *Editor) LeaveHome(name uint64, home Displaced, unsure bool) (Effect, error) {
-	opened := home.Start.Opened(home.ID)
+func (e *Editor) LeaveHome(save *api.Save, home Displaced, unsure bool) (Effect, error) {
+	name, opened := save.GetWriter(), home.Start.Opened(home.ID)
 	file := e.nextHome(home.Start.adopting(name, opened), home.ID)
 	w, _ := file.FindWriter(name, opened)
-	if !w.Rival {
+	if !w.Rival && !file.isWholeWithout(save) {
 		file.markAsPart()
 	}
 	if unsure {

@@ -33,7 +33,8 @@ func (e *Entry) mark(m fileMark) (value uint64, marked bool) {
 func noteClosed(op *api.Patch, like *Entry, last Writer) {
 	save, output := op.GetSave(), op.GetSave().GetOutput()
 	saved := byteset.Set(output.GetSaved())
-	finishes := output.GetRivals() && !last.Rival && len(saved) > 0 && save.GetStage() == api.Save_FINISHED
+	ends := len(op.GetEdits()) == 0 && (save.GetStage() == api.Save_FINISHED || (save.GetStage() == api.Save_RESTING && save.GetSettle()))
+	finishes := ends && output.GetRivals() && !last.Rival && len(saved) > 0
 	if length, marked := like.mark(closedMark); marked {
 		changed := touches(op).Without(output.GetEqual()).Within(byteset.Between(0, length))
 		if !like.Unfinished() || len(changed) > 0 || (finishes && saved.End() > length) {
@@ -43,6 +44,12 @@ func noteClosed(op *api.Patch, like *Entry, last Writer) {
 	if length, _ := like.mark(closedMark); finishes && like.Unfinished() && !like.isPart() && len(saved) == 2 && saved[0] == 0 {
 		like.SetWriter(closedMark.record(max(length, saved.End())))
 	}
+}
+
+// isWholeWithout reports whether the writer of a save, who parts from a file, leaves no byte of its own there.
+func (e *Entry) isWholeWithout(save *api.Save) bool {
+	closed, marked := e.mark(closedMark)
+	return len(save.GetOutput().GetSaved()) == 0 || (marked && closed == e.Size)
 }
 
 // noteSole is noteClosed for the soleMark.

@@ -92,7 +92,7 @@ func (e *Editor) checkRivals(op *api.Patch, file *Entry, w Writer) error {
 	switch {
 	case rewritten && !save.GetSettle():
 		return api.Errorf(api.Code_CONFLICT, op.GetPath(), "another writer has emptied and rewritten it")
-	case rewritten && len(op.GetEdits()) == 0:
+	case rewritten && len(op.GetEdits()) == 0 && save.GetStage() != api.Save_WRITING:
 		return ErrReplaced
 	case len(op.GetEdits()) == 0 || op.Empties() || goesOnAnyway(op):
 		return nil
@@ -223,11 +223,8 @@ func (e *Editor) PartRivals(op *api.Patch) (Effect, error) {
 	if err != nil {
 		return Effect{}, err
 	}
-	closed, marked := at.entry.mark(closedMark)
-	common := marked && closed == at.entry.Size
-	if saved := op.GetSave().GetOutput().GetSaved(); len(saved) == 0 || common {
-		common = true
-	} else if len(saved) == 2 && saved[0] == 0 && op.GetSave().GetOutput().GetCommon() {
+	common := at.entry.isWholeWithout(op.GetSave())
+	if saved := op.GetSave().GetOutput().GetSaved(); !common && len(saved) == 2 && saved[0] == 0 && op.GetSave().GetOutput().GetCommon() {
 		common, err = e.reader().hasBytesIn(op, at.entry, byteset.Between(saved[1], saved[1]+1))
 		if err != nil {
 			return Effect{}, err
@@ -259,8 +256,8 @@ func (e *Entry) MayWin(save *api.Save, id ID) bool {
 
 // dropRivals is for the start of a save whose file has been replaced, once it is no longer shared. Its rivals have
 // no byte in what the save makes of it, so they do not make that unfinished.
-func (e *Entry) dropRivals(save *api.Save, opened uint64) {
-	e.RemoveWriters(func(w Writer) bool { return w.Opened == opened && (w.Rival || save.GetOutput().GetRivals()) })
+func (e *Entry) dropRivals(save *api.Save) {
+	e.RemoveWriters(func(w Writer) bool { return w.Name != partMark.Name && (w.Rival || save.GetOutput().GetRivals()) })
 }
 
 // dropIdleRivals is dropRivals for a home. Only those go who have saved nothing since it was emptied.

@@ -371,7 +371,7 @@ func (e *Editor) Reinstate(op *api.Patch, start *Entry) (Effect, error) {
 	}
 	id := at.entry.ID(e.parentSeed(at), at.name)
 	file := e.attached(withoutWriter(start, id, op.GetSave()))
-	file.dropRivals(op.GetSave(), start.Opened(id))
+	file.dropRivals(op.GetSave())
 	file.RemoveWriters(func(w Writer) bool { return w.Resting })
 	file.takeAttributes(at.entry)
 	return e.copyTo(&api.Copy{To: at.path, Replace: true, SameOwner: true}, file, Change{Type: Put, Entry: file})
@@ -403,7 +403,7 @@ func (e *Editor) SaveToTrash(op *api.Patch, own Displaced, copied map[int][]exte
 	case own.Start != nil:
 		file = e.attached(withoutWriter(own.Start, own.ID, save))
 		if own.Replaced || save.GetOutput().GetRivals() {
-			file.dropRivals(save, own.Start.Opened(own.ID))
+			file.dropRivals(save)
 		}
 	}
 	isPart := file.Unfinished() || save.GetPartial()

@@ -86,7 +86,7 @@ func (tx transaction) leaveHome(op *api.Patch, home *ExternalSubtree, place tras
 	if err := place.Start.CheckRivalsKnown(op); err != nil {
 		return err
 	}
-	effect, err := tx.tree.LeaveHome(op.GetSave().GetWriter(), place.Displaced, home.GetHome().GetUnsure())
+	effect, err := tx.tree.LeaveHome(op.GetSave(), place.Displaced, home.GetHome().GetUnsure())
 	if err != nil {
 		return err
 	}

@@ -272,7 +272,7 @@ func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, erro
 			return nil, err
 		}
 	}
-	op.Save.Output, op.Save.InPlace = nil, true
+	op.Save.Output = nil
 	patched, err := tx.patchFile(index, op)
 	if err != nil {
 		return nil, err
@@ -321,8 +321,8 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	if s.isHome() {
 		return tx.saveAtHome(index, op, s, place)
 	}
-	// As in the tree, a writer who parts has the newer file only if it has edits.
-	if len(op.GetEdits()) > 0 {
+	// As in the tree, a writer who parts has the newer file only if it has new edits.
+	if len(op.GetEdits()) > len(op.GetSave().GetSent().GetEdits()) {
 		if err := tx.leaveHome(op, s.external.GetLeft(), place); err != nil {
 			return nil, err
 		}
@@ -345,7 +345,9 @@ type trashPlace struct {
 func (tx transaction) saveOwnFile(index int, op *api.Patch, s start, place trashPlace) (*api.Patched, error) {
 	patched := &api.Patched{Result: api.Save_DISPLACED, FromPart: s.lost && len(op.GetEdits()) > 0}
 	op = proto.CloneOf(op)
-	op.Save.Partial = op.Save.Partial || s.lost
+	// The finish that a dead mount has noted lacks the edits that went to the trash.
+	lacksOld := op.Save.GetSent().GetNumber() != 0 && len(op.GetEdits()) == 0
+	op.Save.Partial = op.Save.Partial || s.lost || lacksOld
 	if s.file != nil && op.GetSave().GetOutput().GetRivals() {
 		lacks, err := tx.tree.LacksRivals(op, s.file)
 		if err != nil {

@@ -154,6 +154,13 @@ func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 		"a locker that is removed twice":             "a1 trunc; c rm restore; a1 lock write; c rmdir",
 		"a rival that parts as it follows a restore": "a1 trunc; b1 trunc write; c rm restore; a1 write",
 		"old move of a restored file":                "a1 trunc; a away; c mv age rm restore",
+		"a winner that is rewritten in place":        "a1 trunc write; b1 trunc write close; a1 cut; c1 open empty write close; a1 write",
+		"a rival that wins after a restore":          "a1 trunc; b1 trunc; c rmdir; a1 write; c restore; b1 header sync",
+		"a rival without bytes leaves the trash":     "a1 trunc; b1 trunc at0; a1 cut header; a rm; b1 close",
+		"an idle locker that has missed a change":    "a1 open; b1 open; a1 at0; a2 open; b1 at1 sync; c rm; a2 lock; c restore",
+		"rewritten in place during an outage":        "a1 trunc write sync; c1 open empty write close; a away",
+		"a job's append in a removed rewrite":        "a1 trunc write sync; c1 open empty write close; a2 log write; c rm",
+		"killed after the close of a removed file":   "a1 trunc; c rmdir; a1 at0 exit; a away kill",
 	} {
 		t.Run(name, func(t *testing.T) { keepsPromises(t, story) })
 	}

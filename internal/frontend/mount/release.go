@@ -246,7 +246,7 @@ func (f *fileSystem) finish(ctx context.Context, file *openFile, queued func()) 
 	if file.unsaved == nil && !file.announced && !file.bytes.Saves() {
 		return nil
 	}
-	if file.state == clean && file.announced && !file.bytes.Unsaved() {
+	if (file.state == clean || file.state == trashed) && file.announced && !file.bytes.Unsaved() {
 		file.bytes.FoundAt(f.refOf(file.first))
 		notes := f.keeper.notebook.NewNotes()
 		defer notes.Erase()

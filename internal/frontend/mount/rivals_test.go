@@ -157,7 +157,7 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"a released lock is not taken again on the old file":    {"c put old; a open; a lock; a 0 A; a unlock; b rm; c restore; a 1 A; a sync; b open; b lock; a busy; b close; a close", "AAd", ""},
 	"a lock that has missed a change stays in the trash":    {"c put old; a open; b open; b 0 B; b close; b rm; c restore; a lock; a 0 A; a sync; a unlock; b open; b lock; b close", "Bld", "Ald?"},
 	"a write that has outlived its lock stays in the trash": {"c put old; a open; a rm; a lock; a 0 A; a unlock; c restore; a close", "old", "Ald"},
-	"a log that was locked is restored": {"c put old; a open; a log; a lock; a append a; a unlock; b rm; a append b; a sync; c restore; a close", "oldab", ""},
+	"a log that was locked is restored":                     {"c put old; a open; a log; a lock; a append a; a unlock; b rm; a append b; a sync; c restore; a close", "oldab", ""},
 	"a second restore of the first item":                    {"a trunc; a 0 A; a sync; a rm; a 1 A; a sync; c item 0; b rm; c item 1; a 2 A; a close", "AAA", ""},
 	"the bytes of a third writer":                           {"a trunc; b trunc; c open; c 0 CC; c close; a 1 A; a close; b close", "CA", ""},
 	"the bytes of a third writer, and then of a rival":      {"a trunc; b trunc; c open; c 1 C; c close; a 0 A; a close; b 0 BB; b close", "BB", "AC"},

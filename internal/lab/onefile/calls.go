@@ -28,6 +28,7 @@ type descriptor struct {
 	kernel   *kernel
 	file     openFile
 	writer   *client.Writer
+	scratch  bool // Its own mount has unlinked it while it had no bytes.
 }
 
 // process returns the id of a process that begins with this call. It is above any that Linux gives out.
@@ -81,6 +82,8 @@ func (p *player) descriptorCall(c Call) (_ *opening, err error) {
 		d = &descriptor{output: p.newOutput(p.newOpening(c), makes || c.Verb == "trunc")}
 		err = p.open(d)
 	case d == nil: // Its open has failed, or its mount has died.
+		return nil, errPointless
+	case d.scratch && c.Is(changeVerbs...): // The manual says that no close saves those.
 		return nil, errPointless
 	case c.Is("empty", "cut"):
 		err = p.truncate(d, c.Verb)
@@ -239,6 +242,7 @@ func (p *player) mountCall(c Call) error {
 	}
 	switch c.Verb {
 	case "rm":
+		p.noteScratch(c.Actor)
 		return m.unlink(p.process(), p.name)
 	case "mv":
 		if err := m.rename(p.process(), p.name, p.name+"f"); err != nil {
@@ -263,6 +267,21 @@ func (p *player) mountCall(c Call) error {
 		return p.kill(c.Actor)
 	}
 	return nil
+}
+
+// noteScratch comes before a mount unlinks the file.
+func (p *player) noteScratch(machine string) {
+	for _, d := range p.descriptors {
+		if d.machine() == machine && (len(d.bytes) > 0 || p.treeAt(p.now()-1).bytes != "") {
+			return
+		}
+	}
+	if first := p.descriptors[machine+"1"]; first == nil || first.Verb != "open" {
+		return
+	}
+	for _, d := range p.descriptors {
+		d.scratch = d.scratch || d.machine() == machine
+	}
 }
 
 func (p *player) hold(m *machine) error {

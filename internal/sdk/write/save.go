@@ -649,7 +649,7 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		}
 		h.detached = h.detached || len(patch.Edits) > 0
 		s.Replaced = patched.GetReplaced()
-		if hasNews(patch) || patched.GetParted() {
+		if hasNews(patch) || (patched.GetParted() && len(patch.Edits) > 0) {
 			h.noteSent(patch, patched)
 		}
 	}
