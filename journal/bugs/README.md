@@ -294,6 +294,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A request for something else was carried out as a plain put or delete](s3-took-another-request-for-a-plain-put.md)
 - [A delete by prefix took a run that had been swapped in](s3-delete-swallows-a-file-moved-in-meanwhile.md)
 - [An S3 client could not delete a new prefix that it had just listed](s3-cannot-delete-a-new-prefix-that-it-has-just-listed.md)
+- [The reader of a truncated file's copy was sent the bytes that were cut off](a-copy-of-a-truncated-file-leads-to-the-cut-bytes.md)
 - [The reader of a copied range was sent bytes from beside it](reader-fetches-another-files-bytes.md)
 - [Through S3, the clean-up of a second prefix was refused](s3-clean-up-of-a-second-prefix-is-refused.md)
 - [An abort in a bucket's clone ended the original's upload](s3-abort-in-a-clone-spoils-the-upload.md)
@@ -371,6 +372,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A follower pruned the backup that was being restored](follower-prunes-the-backup-that-is-being-restored.md)
 - [Backups at PLACE/backups spoilt those at PLACE](a-place-within-a-place-spoils-its-listing.md)
 - [A prune was refused for one rotted copy of two](prune-is-refused-for-one-rotted-spare.md)
 - [A file that was closed before a backup was unfinished in it](backup-has-a-closed-file-unfinished.md)
@@ -389,6 +391,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A follower's prune stopped every long single backup](followers-prune-stops-every-long-backup.md)
 - [`init --beside` locked up a place of backups](init-beside-locks-up-a-place-of-backups.md)
 - [`backup` ignored AWS_REGION](backup-ignores-the-sdks-region.md)
 - [A wrong clock stopped `backup` and `recover`](clock-skew-stops-backup-and-recover.md)
@@ -764,6 +767,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A user's task gave its copy away if the source was removed](users-task-gives-its-copy-away-if-the-source-is-removed.md)
 - [A worker that was terminated long after the command passed for a stopped helper](worker-terminated-after-the-command-is-published.md)
 - [Three kinds of kill let a part pass for whole](unseen-kills-publish-a-part.md)
+- [A task guessed who had sent a signal](an-orphans-sigterm-from-outside-goes-unseen.md)
+- [The part of a writer that was killed at once passed for whole](a-writer-that-is-killed-at-once-passes-for-whole.md)
 - [A killed writer's part passed for whole if its parent never waited](killed-process-substitution-is-published-whole.md)
 - [A user's task opened a moved and edited file to its own group](users-task-opens-a-moved-and-edited-file-to-its-own-group.md)
 - [A user's copy went to a group that is not hers](users-copy-goes-to-a-group-that-is-not-hers.md)
