@@ -383,7 +383,7 @@ func (s homeSearch) amongRestored(c content, since uint64) (home, error) {
 				continue // What was replaced may be only an earlier state, which a save has overwritten.
 			}
 			restored, file, err := s.restored(restore, rest, c.born)
-			if isTransient(err) || (file != nil && file.HasWriter(s.save.GetWriter())) {
+			if isTransient(err) || (err == nil && (file == nil || file.HasWriter(s.save.GetWriter()))) {
 				return followed(restored, path, restore.GetVersion()), err
 			}
 		}

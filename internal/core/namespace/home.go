@@ -85,7 +85,9 @@ func (r Reader) CheckShare(home *Entry, replaced bool, op *api.Patch) error {
 	w, _ := home.recordAtHome(op.GetSave().GetWriter())
 	output := op.GetSave().GetOutput()
 	switch {
-	case output == nil || (!output.GetRivals() && !w.Rival) || (goesOnAnyway(op) && !replaced):
+	case output == nil || (!output.GetRivals() && !w.Rival):
+		return nil
+	case !replaced && (goesOnAnyway(op) || onlyAnnounces(op)):
 		return nil
 	case replaced || wasCut(op, w) || output.GetParts() || home.isPart():
 		return ErrCollides
@@ -105,6 +107,10 @@ func (r Reader) CheckShare(home *Entry, replaced bool, op *api.Patch) error {
 		return ErrCollides
 	}
 	return ErrMayCollide
+}
+
+func onlyAnnounces(op *api.Patch) bool {
+	return len(op.GetEdits()) == 0 && op.GetSave().GetStage() == api.Save_WRITING
 }
 
 // ErrMayCollide is ErrCollides for bytes that could not be compared. The writers may be the ranks of one job, so none
@@ -199,19 +205,30 @@ func (r Reader) compareInline(file *Entry, op *api.Patch) (_ byteset.Set, differ
 			if err != nil {
 				return nil, false, err
 			}
-			same := 0
-			for x.Kind == extent.Inline && same < len(x.Data) && x.Data[same] == data[same] {
-				same++
-			}
-			if x.Kind == extent.Inline && same < len(x.Data) && x.Data[same] != 0 {
-				changed := byteset.Between(at+uint64(same), at+uint64(same)+1)
+			if x.Kind == extent.Inline {
+				same, changed := compareBytes(at, x.Data, data)
+				equal = append(equal, same)
 				differs = differs || len(changed.Without(op.GetSave().GetOutput().GetSaved())) > 0
 			}
-			equal = append(equal, byteset.Range{Start: at, End: at + uint64(same)})
 			at, data = at+x.Size, data[x.Size:]
 		}
 	}
 	return byteset.Of(equal), differs, nil
+}
+
+// compareBytes returns the start that a write has in common with the bytes at its offset, and where it changes any but zeros.
+func compareBytes(at uint64, former string, data []byte) (same byteset.Range, changed byteset.Set) {
+	same = byteset.Range{Start: at, End: at}
+	var ranges []byteset.Range
+	for i := range len(former) {
+		switch offset := at + uint64(i); {
+		case former[i] == data[i] && same.End == offset:
+			same.End++
+		case former[i] != data[i] && former[i] != 0:
+			ranges = append(ranges, byteset.Range{Start: offset, End: offset + 1})
+		}
+	}
+	return same, byteset.Of(ranges)
 }
 
 // TakesWithoutLocks reports whether a save may be made to this file, which has been restored without its locks.
@@ -253,7 +270,7 @@ func (e *Editor) SaveAtHome(op *api.Patch, home Displaced, copied map[int][]exte
 	save, opened := op.GetSave(), home.Start.Opened(home.ID)
 	former := home.Start.adopting(save.GetWriter(), opened)
 	last, known := former.recordOf(save.GetWriter(), opened)
-	if (!known || last.Resting) && len(op.GetEdits()) == 0 && len(op.GetMetadata().Fields()) == 0 && !save.GetPartial() {
+	if (!known || last.Resting || onlyAnnounces(op)) && len(op.GetEdits()) == 0 && len(op.GetMetadata().Fields()) == 0 && !save.GetPartial() {
 		return Effect{}, nil
 	}
 	if save.GetStage() == api.Save_FINISHED {

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/lab/onefile"
 )
 
@@ -161,6 +160,8 @@ func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 		"rewritten in place during an outage":        "a1 trunc write sync; c1 open empty write close; a away",
 		"a job's append in a removed rewrite":        "a1 trunc write sync; c1 open empty write close; a2 log write; c rm",
 		"killed after the close of a removed file":   "a1 trunc; c rmdir; a1 at0 exit; a away kill",
+		"rivals that differ after a hole":            "a1 trunc; b1 trunc; a rm; a1 at1; b1 write write",
+		"an old restore that was undone":             "a1 trunc; c rm restore rm age",
 	} {
 		t.Run(name, func(t *testing.T) { keepsPromises(t, story) })
 	}
@@ -188,11 +189,13 @@ func searchStories(t *testing.T, scope onefile.Scope) {
 	t.Logf("%d stories, whose results have the digest %08x", played, digest.Sum32())
 }
 
-// TestLongStoriesAtRandom is for finding leads. Long stories combine the open bugs in ways that have no condition yet.
+// TestLongStoriesAtRandom goes deeper than the search. With more seeds it also meets the open bugs of onefile_known_test.go.
 func TestLongStoriesAtRandom(t *testing.T) {
-	known.Bug(t)
+	if detectsRaces() {
+		t.Skip("the short stories run the same code, and these would take minutes")
+	}
 	stage := newStage(t)
-	broken := func(r onefile.Result) bool { return len(r.Violations) > 0 }
+	broken := func(r onefile.Result) bool { return len(r.Violations) > 0 && !r.IsOldMoveOfSuccessor() }
 	for seed := *firstSeed; seed < *firstSeed+*wanders; seed++ {
 		s := storyScopes[seed%uint64(len(storyScopes))]
 		steps := slices.Concat(slices.Concat(anySteps, slices.Repeat(s.steps, 3))...)
