@@ -36,6 +36,7 @@ type WriterOptions struct {
 // and it is still applied only once.
 type Writer struct {
 	ctx    context.Context
+	conn   *conn.Conn
 	handle *write.Handle
 	// meantFor is the destination of the last save that the caller asked for, if that was a SaveTo that has failed.
 	meantFor *write.Destination
@@ -64,7 +65,7 @@ func (c *Client) NewWriter(ctx context.Context, path string, version uint64, siz
 }
 
 func (c *Client) newWriter(ctx context.Context, file write.Target, o WriterOptions) *Writer {
-	w := &Writer{ctx: ctx}
+	w := &Writer{ctx: ctx, conn: c.conn}
 	w.handle = c.files.Open(file, write.Options{Spool: o.Spool, Saved: func(write.Saved) { w.meantFor = nil }})
 	return w
 }
@@ -111,7 +112,9 @@ func (w *Writer) ReadAt(data []byte, offset int64) (int, error) {
 // the first fails, so does CopyRange, with ErrUnknown. What the source only refers to, as an imported file does,
 // is read and stored.
 func (w *Writer) CopyRange(offset int64, from View, path string, fromOffset, length int64) error {
-	source, err := from.Stat(w.ctx, path)
+	ctx, end := w.conn.BeginWrite(w.ctx)
+	defer end()
+	source, err := from.Stat(ctx, path)
 	switch {
 	case err != nil:
 		return err
@@ -124,7 +127,7 @@ func (w *Writer) CopyRange(offset int64, from View, path string, fromOffset, len
 	shared := &api.FileRange{
 		Path: path, At: conn.At(source.Version), Offset: uint64(fromOffset), Length: uint64(length),
 	}
-	return w.handle.CopyStored(w.ctx, offset, shared)
+	return w.handle.CopyStored(ctx, offset, shared)
 }
 
 // Saved is what a save did.

@@ -65,3 +65,8 @@ So that file is then closed, checked to be the write on top of just one of its e
 The first 140 or so seeds met three differences. One was a lock beside an unlocked writer of replaced bytes, which is refused with `ESTALE` by design.
 Two were [rivals that parted](rivals.md), one of them over a third writer's bytes, which is a marked bug. A rival's stale write now gets the same check as one after a truncation.
 Six of the next 300 failed by two mistakes of the new step itself, which closed files on a stopped mount, and missed the state that a child's last write had left.
+
+## Writes that have no twin
+
+After another mount's truncation, or over a rival's bytes, a write need not do what it does locally. The file must then be exactly what that write makes of a state that its mount had, and what it displaced must be in the trash.
+It must be whole, unless a close on that mount has failed for a hole. The first such check passed any file with that write and otherwise holes, as an independent review showed.

@@ -25,6 +25,15 @@ type slowPut struct {
 	stream slowStream // The Put was caught on this one, where the client waits for its answer.
 	caught atomic.Bool
 	held   chan *api.Request
+	reads  bool // It catches a Read instead.
+}
+
+func (s *slowPut) catches(r *api.Request) bool {
+	if s.reads {
+		return r.GetRead() != nil
+	}
+	ops := r.GetWrite().GetOps()
+	return len(ops) > 0 && ops[0].GetPut() != nil
 }
 
 func (s *slowPut) use(c *client.Config) {
@@ -47,7 +56,7 @@ func (s slowStream) SendMsg(m any) error {
 	var in, out api.Requests
 	_ = proto.Unmarshal(encoded, &in)
 	for _, r := range in.GetRequests() {
-		if ops := r.GetWrite().GetOps(); len(ops) > 0 && ops[0].GetPut() != nil && !s.caught.Swap(true) {
+		if s.catches(r) && !s.caught.Swap(true) {
 			s.stream = s
 			s.held <- r
 		} else {
@@ -155,4 +164,25 @@ func releaseDuringPut(t *testing.T, read int) {
 	}
 	ok(t, feed.Close())
 	wantCode(t, <-put, client.ErrFenced)
+}
+
+func TestAReleaseWaitsForACopyRangeThatIsStillReading(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	slow := &slowPut{held: make(chan *api.Request, 1), reads: true}
+	holder, other := dialWith(t, cluster, slow.use), cluster.Client()
+	must(t)(holder.Put(ctx, "/source", []byte("bytes"), client.PutOptions{}))
+	lock, w := holder.NewLock(client.Flock), holder.NewWriter(ctx, "/f", 0, 0, client.WriterOptions{})
+	defer w.Close()
+	ok(t, lock.Acquire(ctx, "/source", client.LockOptions{}))
+	copied := make(chan error)
+	go func() { copied <- w.CopyRange(0, other.View, "/source", 0, 5) }()
+	<-slow.held
+	if lock.Release(within(t, 100*time.Millisecond), 0, 0) == nil { // The client may have asked again by then.
+		wantFile(t, other, "/f", []byte("bytes"))
+	}
+	cancel()
+	<-copied
 }

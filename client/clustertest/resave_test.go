@@ -141,6 +141,9 @@ func TestARecordWithNoFormatIsSavedOnceOrLeftAsItIs(t *testing.T) {
 		whole   = `"cut":0,"least":3,"spans":[{"start":0,"end":3}],"metadata":null`
 		doubt   = `,"doubts":[{"path":"PATH","token":"","client":"AAECAwQFBgcICQoLDA0ODw==","sequence":1,"since":2}]`
 	)
+	earliest := func(record string) string { // That is as with trees of format 3.
+		return strings.Replace(record, "null", `{"Mode":420,"ModTime":"2020-01-02T03:04:05Z","Attrs":null}`, 1)
+	}
 	for i, test := range []struct {
 		record, to, want string
 		code             api.Code
@@ -156,6 +159,11 @@ func TestARecordWithNoFormatIsSavedOnceOrLeftAsItIs(t *testing.T) {
 		{over + appends + doubt, "", "f=base", client.ErrUnknown},
 		{over + appends + doubt, "/f", "f=base", client.ErrUnknown},
 		{over + appends + doubt, "/g", "f=base g=basenew", client.ErrConflict},
+		{earliest(appends) + `,"partial":false`, "", "f=basenew", api.Code_OK},
+		{earliest(appends) + `,"partial":false,"doubt":{"sequence":1}`, "", "f=base", client.ErrUnknown},
+		{earliest(edits) + `,"partial":true,"base":VERSION`, "", "f=newe", api.Code_OK},
+		{earliest(edits) + `,"partial":true`, "/f", "f=newe", api.Code_OK},
+		{earliest(whole) + `,"partial":false`, "/f", "f=new", api.Code_OK},
 		{`"format":99,"spans":"of another kind"`, "", "f=base", api.Code_TOO_NEW},
 	} {
 		dir, kept, s := fmt.Sprint("/", i), filepath.Join(t.TempDir(), "f.1"), new(saboteur)
@@ -194,4 +202,27 @@ func TestAKeptSaveGoesToNoOtherTree(t *testing.T) {
 	wantCode(t, second(other.Resave(ctx, kept, "")), client.ErrInvalid)
 	ok(t, second(c.Internal().Files.ResaveAll(ctx, spool)))
 	wantFile(t, c, "/f", []byte("/f+"))
+}
+
+func TestASaveToThatReplacesLeavesAPrivateFilePrivate(t *testing.T) {
+	c, ctx, private := start(t), t.Context(), client.Metadata{Mode: new(uint32(0o600))}
+	put(t, c, "/replaced")
+	replaced := openWriter(t, c, "/replaced")
+	ok(t, second(replaced.Write([]byte("public"))))
+	ok(t, second(replaced.Sync()))
+	must(t)(c.Put(ctx, "/replaced", []byte("secret"), client.PutOptions{Replace: true, Metadata: private}))
+
+	version := must(t)(c.Put(ctx, "/removed", []byte("secret"), client.PutOptions{Metadata: private}))
+	removed := c.NewWriter(ctx, "/removed", version, 6, client.WriterOptions{})
+	defer removed.Close()
+	ok(t, removed.Truncate(0))
+	must(t)(c.Remove(ctx, "/removed", client.RemoveOptions{}))
+
+	for path, w := range map[string]*client.Writer{"/replaced": replaced, "/removed": removed} {
+		ok(t, second(w.Write([]byte("more"))))
+		ok(t, second(w.SaveTo(c.Begin(), path, client.SaveOptions{Replace: true})))
+		if info, err := c.Stat(ctx, path); err != nil || info.GetMode() != 0o600 {
+			t.Errorf("%s has the mode %o: %v", path, info.GetMode(), err)
+		}
+	}
 }

@@ -7,6 +7,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A kept save of format 3 could not be sent](format-3-kept-save-cannot-be-resaved.md)
 - [A take-over moved a running job to a trial restore](a-take-over-moves-a-job-to-a-trial-restore.md)
 - [A descriptor read and changed another user's file that had been put over its own](a-descriptor-read-another-users-successor.md)
 - [A full spool lost the bytes of a failed save](a-full-spool-lost-a-failed-save.md)
@@ -52,6 +53,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [`RWF_APPEND` and `RWF_NOAPPEND` were ignored](pwritev2s-flags-of-appends-were-ignored.md)
+- [`Writer.CopyRange` committed after its lock was released](a-copy-range-committed-after-its-lock.md)
+- [A rival's zeros passed for filler](a-rivals-zeros-passed-for-filler.md)
 - [A removed file was not finished by the next mount](a-removed-file-was-not-finished-by-the-next-mount.md)
 - [A job that had won its file back was mixed with a later rewrite](a-winner-was-mixed-with-a-later-rewrite.md)
 - [An unwritten scratch file stayed unfinished](an-unwritten-scratch-file-stayed-unfinished.md)
@@ -194,6 +198,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Access**
 
+- [`SaveTo` with `Replace` opened a private file again](saveto-replace-reopens-a-private-file.md)
 - [A descriptor came to read and write another user's private file](a-descriptor-reached-a-private-successor.md)
 - [A put over a private file made it readable by all](a-put-opened-a-private-file.md)
 - [`token revoke` returns before it has dropped the token's locks](a-revocation-leaves-locks.md)

@@ -12,4 +12,5 @@
 
 **Cost.** A short process for the first lock after another client has shortened a file that is open for appends.
 
-**Left.** After `umount -l` no path leads the helper to the mount, so that lock fails with `ESTALE`. A descriptor of the root would lead there, but would keep the mount from ending.
+**A regression.** After `umount -l` no path led the helper to the mount, so that lock failed with `ESTALE`. A descriptor of the root would lead there, but would keep the mount from ending.
+The helper now asks about the locker's own descriptor, through /proc: `TestAnAppenderCanLockAShortenedFileOnADetachedMount`.

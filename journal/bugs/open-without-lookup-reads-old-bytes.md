@@ -14,4 +14,5 @@
 
 **A regression.** An independent test of the fix found that `/proc/PID/exe` gave `ESTALE` after a rewrite. A running program's inode now keeps its bytes for readers, as it would on a local disk: `TestARunningProgramCanReadItselfAfterARewrite`.
 
-**Left.** `/dev/stdin` gives `ESTALE` if its file has been rewritten since the shell opened it. The old descriptor must keep its bytes and the new one must not, and one inode has one size and one cache.
+**Another.** `/dev/stdin` gave `ESTALE` if its file had been rewritten since the shell opened it. One inode has one size and one cache, so the new open can have only the old bytes.
+It now gets them if /proc shows that the caller has inherited a descriptor of the file, and has it bound nowhere: `TestAProgramCanOpenItsInputAgainAfterARewrite`. For a bound file they would be a wrong answer.

@@ -293,7 +293,7 @@ func (e *Entry) HasSavesOf(save *api.Save, id ID, born uint64) bool {
 		return false
 	}
 	_, named := e.recordOf(save.GetWriter(), e.Opened(id))
-	return named
+	return named || (born != save.GetBorn() && e.HasWriter(save.GetWriter())) // A restore has given it that birth.
 }
 
 // HadWriter reports whether e, which has been restored, has the record that a writer had in some content.

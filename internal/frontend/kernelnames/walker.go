@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +17,9 @@ import (
 
 // walkerName is the first argument of a walker, which is this program again, whichever that is.
 const walkerName = "coppice-walker"
+
+// refreshMark comes before a path whose attributes the kernel is to ask for, through any link.
+const refreshMark = "!"
 
 // During init the program runs on its first thread, whose id is that of the process.
 func init() {
@@ -35,6 +39,12 @@ func walk(in io.Reader, out io.Writer) {
 		}
 		if len(path) == 1 {
 			_, _ = out.Write([]byte{0}) // If the mount has gone, the input ends too.
+			continue
+		}
+		if link, marked := strings.CutPrefix(path[:len(path)-1], refreshMark); marked {
+			if unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_FORCE_SYNC, unix.STATX_SIZE, new(unix.Statx_t)) != nil {
+				return
+			}
 			continue
 		}
 		const justLookUp = unix.AT_SYMLINK_NOFOLLOW | unix.AT_NO_AUTOMOUNT | unix.AT_STATX_DONT_SYNC
@@ -78,6 +88,9 @@ func (w walker) walk(paths []string) error {
 	_, err := io.ReadFull(w.reports, make([]byte, 1))
 	return err
 }
+
+// Refresh is LookUp, but has the kernel ask for the size of the file that an absolute path leads to.
+func Refresh(ctx context.Context, path string) error { return LookUp(ctx, refreshMark+path) }
 
 // LookUp has a walker of its own look one path up.
 func LookUp(ctx context.Context, path string) error {

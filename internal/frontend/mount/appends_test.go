@@ -35,14 +35,12 @@ func (r *rig) appendsAfterAnotherMount(m mounted) {
 }
 
 func TestAWriteThatAsksToAppendFollowsAnotherMountsAppend(t *testing.T) {
-	known.Bug(t)
 	r := newRig(t)
 	m := r.mount(Config{})
 	r.appendsAfterAnotherMount(m)
 }
 
 func TestAWriteThatAsksNotToAppendLandsAtItsOffset(t *testing.T) {
-	known.Bug(t)
 	r := newRig(t)
 	m := r.mount(Config{})
 	file := r.open(m.at("log"), os.O_CREATE|os.O_APPEND, "abcdef")

@@ -127,6 +127,9 @@ func (f *fileSystem) openFresh(ctx context.Context, n *node, h *handle, dropSetI
 	if errors.Is(err, errOldInode) && (h.onlyAppends() || h.flags&syscall.O_TRUNC != 0) {
 		err = nil // The old bytes do not matter to it.
 	}
+	if errors.Is(err, errOldInode) && !mayWrite(h.flags) && f.reopensInherited(n, thread) {
+		s, err = sight{}, nil // It asks for what that descriptor reads.
+	}
 	for looks := f.timing.bystander / bystanderPause; errors.Is(err, errOldInode) && looks > 0; looks-- {
 		if !retry.Sleep(ctx, bystanderPause) {
 			return ctx.Err()

@@ -164,7 +164,7 @@ func (f *fileSystem) setLock(ctx, waiting context.Context, in *fuse.LkIn) error 
 	if err != nil {
 		return err
 	}
-	err = f.refresh(ctx, h)
+	err = f.refresh(ctx, h, in.Pid)
 	if err != nil {
 		// A signal may have ended ctx.
 		f.locks.beginRelease(o, func() error { return f.giveBack(f.ctx, o, want.Range(), held) })

@@ -573,7 +573,7 @@ func TestASaveInDoubtHidesNothingFromALockOrAnOpen(t *testing.T) {
 					r.shows(m.at("ledger"), story.want)
 					return
 				}
-				r.ok(m.fs.refresh(t.Context(), waiter)) // The doubt has arisen during its wait.
+				r.ok(m.fs.refresh(t.Context(), waiter, 0)) // The doubt has arisen during its wait.
 				r.reads(file, story.want)
 			})
 		}
@@ -648,4 +648,26 @@ func TestAThreadGetsAFreeRangeWhileAnotherOfItsProcessWaits(t *testing.T) {
 	r.await("the second has its range", func() bool { return len(second) > 0 })
 	r.ok(errors.Join(<-second, holder.Release(t.Context(), 0, 0), <-first))
 	r.fails(holder.Acquire(t.Context(), "/f", client.LockOptions{Offset: 1}), client.ErrBusy)
+}
+
+func TestAnAppenderCanLockAShortenedFileOnADetachedMount(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{})
+	r.replace("/pack", "old records")
+	pack := r.open(m.at("pack"), os.O_APPEND, "")
+	r.needDescriptors()
+	r.ok(detach(m.dir))
+	r.replace("/pack", "")
+	r.ok(flock(pack, unix.LOCK_EX))
+	r.more(pack, "record")
+	if told, err := pack.Seek(0, io.SeekCurrent); told != 6 {
+		t.Errorf("the writer is told that its record ends at %d: %v", told, err)
+	}
+	r.ok(pack.Close())
+}
+
+func (r *rig) needDescriptors() {
+	if fieldsIn("/proc/self/fdinfo/1")["ino"] == "" {
+		r.Skip("before Linux 5.14, /proc does not have the inode numbers of descriptors")
+	}
 }

@@ -632,3 +632,14 @@ func TestARunningProgramCanReadItselfAfterARewrite(t *testing.T) {
 	r.shows(fmt.Sprintf("/proc/%d/exe", shell.Process.Pid), string(program))
 	r.shows(m.at("sh"), "the next release")
 }
+
+func TestAProgramCanOpenItsInputAgainAfterARewrite(t *testing.T) {
+	r := newLoneRig(t)
+	r.needDescriptors()
+	r.replace("/f", "first")
+	cat := exec.Command("cat", "/dev/stdin")
+	cat.Stdin = r.openToRead(r.mount(Config{}).at("f"))
+	r.replace("/f", "second")
+	got, err := cat.Output()
+	r.same("/dev/stdin", got, err, "first")
+}

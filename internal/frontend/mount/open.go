@@ -34,9 +34,10 @@ type handle struct {
 	heirless       bool
 	role           role
 
-	// These are under the file's mu. See noteAppend.
-	mayContinue bool
-	unheard     map[uint64]error // These are by process.
+	// These are under the file's mu. See appends and noteAppend.
+	writesPlainly bool
+	mayContinue   bool
+	unheard       map[uint64]error // These are by process.
 }
 
 // belongsTo reports whether a thread opened h, and has closed no descriptor of it. Thread 0 is any outside the

@@ -42,16 +42,24 @@ var procIsOwn = sync.OnceValue(func() bool {
 
 // statusOf returns the fields of a thread's status by name, or nil if /proc does not show it.
 func statusOf(thread uint32) map[string]string {
-	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
-	if err != nil || !procIsOwn() {
+	if !procIsOwn() {
 		return nil
 	}
-	status := map[string]string{}
+	return fieldsIn(fmt.Sprintf("/proc/%d/status", thread))
+}
+
+// fieldsIn returns the lines of a file of /proc by their names, or nil if it cannot be read.
+func fieldsIn(file string) map[string]string {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return nil
+	}
+	fields := map[string]string{}
 	for line := range strings.Lines(string(text)) {
 		name, value, _ := strings.Cut(line, ":")
-		status[name] = strings.TrimSpace(value)
+		fields[name] = strings.TrimSpace(value)
 	}
-	return status
+	return fields
 }
 
 // processOf returns the process of a thread. If /proc does not show that, the thread counts as a process with no parent.

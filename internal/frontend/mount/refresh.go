@@ -119,7 +119,7 @@ func (f *fileSystem) publish(n *node) {
 }
 
 // refresh follows the grant of a lock. The handle, and all that write the file here, then show its newest bytes.
-func (f *fileSystem) refresh(ctx context.Context, h *handle) error {
+func (f *fileSystem) refresh(ctx context.Context, h *handle, thread uint32) error {
 	n := h.node
 	s, err := f.look(ctx, n)
 	if isGone(err) {
@@ -166,7 +166,7 @@ func (f *fileSystem) refresh(ctx context.Context, h *handle) error {
 	}
 	for _, each := range nodes {
 		f.publish(each)
-		if err := f.shorten(ctx, each); err != nil {
+		if err := f.shorten(ctx, each, thread); err != nil {
 			return err
 		}
 	}

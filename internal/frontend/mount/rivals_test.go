@@ -220,6 +220,18 @@ func TestALockBesideAWriterOfReplacedBytesIsRefused(t *testing.T) {
 	r.ok(flock(r.open(m.at("f"), 0, ""), syscall.LOCK_EX))
 }
 
+func TestZerosWithinARivalsBytesAreNoFiller(t *testing.T) {
+	r := newRig(t)
+	a, b := r.open(r.mount(Config{}).at("f"), os.O_CREATE|os.O_TRUNC, ""), r.open(r.mount(Config{}).at("f"), os.O_TRUNC, "")
+	half := strings.Repeat("B", 70_000)
+	r.more(b, half+"\x00\x00\x00\x00"+half)
+	r.ok(b.Close())
+	r.settle()
+	_, err := a.WriteAt([]byte("AAAA"), int64(len(half)))
+	r.ok(err)
+	r.fails(a.Close(), syscall.EIO)
+}
+
 // story is a rig in which each byte of a step stands for scale bytes.
 type story struct {
 	*rig

@@ -5,6 +5,7 @@ package mount
 // Linux takes an appender's position from its own size of the file, for which it does not ask first. No notification
 // lowers that size. The answer to a lookup does, so the mount has a helper process look the node up, by a name that
 // exists only for that moment. A thread would not do: if the mount were killed, it would wait for itself for good.
+// No path leads to a mount that has been detached, so there the helper asks about the locker's own descriptors.
 
 import (
 	"context"
@@ -17,7 +18,7 @@ import (
 )
 
 // shorten tells the kernel the size of a node that is open for appends, if that has fallen.
-func (f *fileSystem) shorten(ctx context.Context, n *node) error {
+func (f *fileSystem) shorten(ctx context.Context, n *node, thread uint32) error {
 	t, name := f.table, ".coppice-size-"+rand.Text()
 	due := false
 	t.locked(func() {
@@ -30,12 +31,25 @@ func (f *fileSystem) shorten(ctx context.Context, n *node) error {
 		return nil
 	}
 	err := kernelnames.LookUp(ctx, filepath.Join(f.dir, name))
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.aliases[name] == nil {
+	told := false
+	t.locked(func() {
+		told = t.aliases[name] == nil
+		delete(t.aliases, name)
+	})
+	if told {
 		return nil
 	}
-	delete(t.aliases, name)
+	for _, d := range descriptorsOn(n, thread) {
+		err = kernelnames.Refresh(ctx, d.link)
+		told = err == nil
+		if !told {
+			break
+		}
+	}
+	if told {
+		t.locked(func() { n.shrunk = false })
+		return nil
+	}
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -49,7 +50,6 @@ func (f *fileSystem) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte
 func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, data []byte) (offset int64, err error) {
 	file := h.file
 	offset = int64(in.Offset)
-	appending := in.Flags&syscall.O_APPEND != 0
 	// Linux sends an fsync only after a write through its cache. O_SYNC includes O_DSYNC.
 	synchronous := in.Flags&syscall.O_DSYNC != 0
 	if synchronous {
@@ -61,6 +61,7 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 		return offset, err
 	}
 	defer file.mu.unlock()
+	appending := h.appends(in, file.bytes.Size())
 	if appending {
 		offset = file.bytes.Size()
 	}
@@ -95,6 +96,20 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 		h.noteAppend(in, err)
 	}
 	return offset, err
+}
+
+// appends reports whether a write to a file of some size is an append. The request has the descriptor's O_APPEND, but
+// not RWF_APPEND or RWF_NOAPPEND. To look those up costs more than a small write does. So it is done for an append that
+// is not at the end, and for writes at the end until one of the handle's turns out to be no pwritev2.
+func (h *handle) appends(in *fuse.WriteIn, size int64) bool {
+	byDefault := in.Flags&syscall.O_APPEND != 0
+	atEnd := int64(in.Offset) == size
+	if byDefault == atEnd || (atEnd && h.writesPlainly) {
+		return byDefault
+	}
+	flags, known := writeFlagsOf(in.Pid)
+	h.writesPlainly = !known
+	return flags&unix.RWF_APPEND != 0 || (byDefault && flags&unix.RWF_NOAPPEND == 0)
 }
 
 // noteAppend follows a synchronous append. If the save of a write's second request fails, Linux reports a short write.

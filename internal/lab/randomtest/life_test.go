@@ -201,7 +201,10 @@ func (l *life) restore(prefix string) {
 	l.run("gc", "--resume")
 	l.vault = "vault-of-" + prefix
 	for _, w := range l.workers {
-		w.client.Close() // To a client, the restored tree is another.
+		if _, err := w.client.Stat(l.Context(), "/"); api.CodeOf(err) != client.ErrDenied {
+			l.Fatal("to a client the restored tree is another, yet it was answered:", err)
+		}
+		w.client.Close()
 		w.client = l.cluster.Client()
 		w.forgetAfter(l.backup.Version)
 	}

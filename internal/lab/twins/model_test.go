@@ -15,23 +15,31 @@ import (
 
 // entry is a file, symlink or directory of the local tree.
 type entry struct {
-	path    string // It is empty once the entry is gone.
-	number  int    // This is for the story of a run.
-	kind    uint32
-	size    int
-	inode   uint64 // This is its number on the mounts, once one has shown it.
-	remover *site
-	parent  *entry
-	unsaved []*holder      // What was written through these may not have been saved yet.
-	views   map[*site]int  // This counts, for each mount, the changes that others have made to it.
-	lockers map[*site]bool // These may hold locks on it.
-	past    [][]byte       // Changes have left it with these bytes.
-	mayLack bool           // A writer may have brought back an output that has a hole where another's bytes were.
+	path         string // It is empty once the entry is gone.
+	number       int    // This is for the story of a run.
+	kind         uint32
+	size         int
+	inode        uint64 // This is its number on the mounts, once one has shown it.
+	remover      *site
+	parent       *entry
+	unsaved      []*holder      // What was written through these may not have been saved yet.
+	views        map[*site]int  // This counts, for each mount, the changes that others have made to it.
+	lockers      map[*site]bool // These may hold locks on it.
+	past         []state        // Each change has added one.
+	firstUnsaved int            // So many of those are known to have been saved.
+	mayLack      *site          // This mount may have brought back an output that has a hole where another's bytes were.
 	// outputs has the mounts that have made or emptied it, and are still writing it. It is true for those that have
 	// been so together with another, and are therefore rivals.
 	outputs  map[*site]bool
 	deadLock bool // A killed mount may still hold one.
 	deadName bool // A killed mount may have left it unfinished.
+}
+
+// state is what a change has left of a file.
+type state struct {
+	by     *holder
+	change call
+	bytes  []byte
 }
 
 func (e *entry) String() string {
@@ -43,11 +51,13 @@ func (e *entry) String() string {
 
 // description is what one open makes. It lasts as long as a holder has it.
 type description struct {
-	site  *site
-	file  *entry
-	flags int
-	view  int  // Those of one mount that have the same share one inode in its kernel.
-	named bool // Its open made or emptied the file, which is so unfinished while it lasts.
+	site     *site
+	file     *entry
+	flags    int
+	view     int  // Those of one mount that have the same share one inode in its kernel.
+	since    int  // It has seen so many of its file's changes, or more.
+	position int  // Only children write at this offset.
+	named    bool // Its open made or emptied the file, which is so unfinished while it lasts.
 
 	stale      bool // It need not show a change that was made since it was opened or locked.
 	stalePages bool // Its mappings need not.
@@ -55,7 +65,7 @@ type description struct {
 	parted     bool // It has been cut at some time, so descriptors that were opened since may have another buffer.
 	edited     bool // Something has been written through it at an offset.
 	replaced   bool // Another mount has opened its file with O_TRUNC.
-	locker     bool // An flock has been asked for through it.
+	locker     bool // A lock has been asked for through it.
 	sawEmpty   bool // If it is stale too, a write of the first byte may replace the file as a whole.
 }
 
@@ -162,14 +172,21 @@ func (w *world) partViews(file *entry, but *site) {
 }
 
 // changed notes a write or a truncation through a holder.
-func (w *world) changed(writer *holder, cut bool) {
-	file := writer.file
+func (w *world) changed(writer *holder, c call) {
+	file, cut := writer.file, c.Op == "truncate"
+	if c.Op == "exit" {
+		c.Offset = writer.position
+		writer.position += c.Size
+	}
+	if !cut && writer.flags&unix.O_APPEND != 0 {
+		c.Offset = file.size - c.Size
+	}
 	file.unsaved = append(file.unsaved, writer)
 	writer.edited = writer.edited || (!cut && writer.flags&unix.O_APPEND == 0)
 	if file.path != "" {
 		now, err := os.ReadFile(w.local + file.path)
 		w.check(err)
-		file.past = append(file.past, now)
+		file.past = append(file.past, state{writer, c, now})
 	}
 	w.partViews(file, writer.site)
 	apart := func(h *holder) bool { return h.site != writer.site || h.view != writer.view }
@@ -202,6 +219,9 @@ func (w *world) saved(h *holder, mappings bool) {
 	h.file.unsaved = filter(h.file.unsaved, func(writer *holder) bool {
 		return !h.sees(writer) || writer.kind == mapping && !mappings
 	})
+	if len(h.file.unsaved) == 0 {
+		h.file.firstUnsaved = len(h.file.past)
+	}
 	if h.view == h.file.views[h.site] {
 		w.partViews(h.file, h.site)
 	} else {

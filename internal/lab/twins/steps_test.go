@@ -163,7 +163,7 @@ func (w *world) openAs(s *site, target string, flags int) *holder {
 	}
 	emptied := flags&unix.O_TRUNC != 0
 	d := &description{site: s, file: file, flags: flags, named: emptied || len(w.entries) > known}
-	d.view, d.sawEmpty = file.views[s], file.size == 0
+	d.view, d.sawEmpty, d.since = file.views[s], file.size == 0, file.firstUnsaved
 	if !file.knownTo(s) {
 		d.stale, d.stalePages, d.cut = true, true, true
 		file.views[s]++
@@ -173,7 +173,7 @@ func (w *world) openAs(s *site, target string, flags int) *holder {
 		file.noteOutput(s)
 	}
 	if emptied {
-		w.changed(h, true)
+		w.changed(h, call{Op: "truncate"})
 		for _, other := range w.holdersOf(file, func(other *holder) bool { return other.site != s || other.cut }) {
 			other.replaced = true
 		}
@@ -222,48 +222,7 @@ func (w *world) write(s *site) {
 		c.Size = min(c.Size, h.file.size-c.Offset)
 	}
 	w.do(s, c)
-	w.changed(h, false)
-}
-
-// writeAfterCut writes a file that another mount has truncated, or that a rival has written.
-// The write may go to the file as it is, or bring back
-// what its writer had. The twins then differ, so the file is closed, checked for a mix of the two, and removed.
-func (w *world) writeAfterCut(s *site) {
-	h := w.someHolder(s, func(h *holder) bool {
-		return h.kind == descriptor && h.writes() && h.file.path != "" && len(h.file.unsaved) == 0 && !h.mayChange()
-	})
-	if h == nil || w.stopped != nil {
-		return
-	}
-	file, c := h.file, w.someBytes("write", h)
-	w.do(s, c)
-	w.changed(h, false)
-	w.save(h)
-	file.mayLack = true
-	for _, each := range w.holdersOf(file, func(*holder) bool { return true }) {
-		w.do(each.site, call{Op: [...]string{"close", "unmap", "kill"}[each.kind], Slot: each.slot})
-		w.holders = filter(w.holders, func(other *holder) bool { return other != each })
-	}
-	got, _, err := w.sdk.WithUnfinished().ReadFile(w.t.Context(), file.path)
-	w.check(err)
-	if !slices.ContainsFunc(file.past, func(former []byte) bool { return isMadeOf(got, former, c) }) {
-		w.wrong("%s has %s, which is not what %v makes of any one of its states", file.path, digest(got), c)
-	}
-	_, err = w.removeAndFetch(file.path)
-	w.check(err)
-}
-
-// isMadeOf reports whether a file has the bytes of a write, and otherwise only holes and those of a former state.
-func isMadeOf(file, former []byte, write call) bool {
-	for at, b := range file {
-		switch written := at >= write.Offset && at < write.Offset+write.Size; {
-		case written && b != write.Fill:
-			return false
-		case !written && b != 0 && (at >= len(former) || b != former[at]):
-			return false
-		}
-	}
-	return len(file) >= write.Offset+write.Size
+	w.changed(h, c)
 }
 
 func (h *holder) showsBytes() bool { return !h.stalePages && h.file.path != "" && h.file.size > 0 }
@@ -272,11 +231,12 @@ func (w *world) truncate(s *site) {
 	fits := func(h *holder) bool { return h.kind == descriptor && h.mayChange() && !h.stale }
 	if h := w.someHolder(s, fits); h != nil {
 		size := pick(w, 0, w.IntN(h.file.size+5000))
-		w.do(s, call{Op: "truncate", Slot: h.slot, Size: size})
+		c := call{Op: "truncate", Slot: h.slot, Size: size}
+		w.do(s, c)
 		if size == 0 {
 			h.file.noteOutput(s)
 		}
-		w.changed(h, true)
+		w.changed(h, c)
 	}
 }
 
@@ -318,7 +278,7 @@ func (w *world) release(h *holder) {
 	}
 	w.do(h.site, c)
 	if c.Size > 0 {
-		w.changed(h, false)
+		w.changed(h, c)
 	}
 	w.holders = filter(w.holders, func(other *holder) bool { return other != h })
 	if len(w.holdersOf(h.file, func(other *holder) bool { return other.site == h.site && other.writes() })) == 0 {
@@ -346,21 +306,32 @@ func (w *world) lock(s *site) {
 	w.lockBy(h, call{Op: "fcntl", Flags: how, Offset: w.IntN(4), Size: w.IntN(4)}, how != unix.F_UNLCK)
 }
 
-// mayLock leaves out a lock beside another reader of older bytes, or beside a writer without locks of replaced ones that
-// the locker has too. Both are refused: see TestALockBesideAWriterOfReplacedBytesIsRefused in package mount.
+// mayLock leaves out a lock beside another reader of older bytes, which waits for seconds before it is refused.
 func (w *world) mayLock(h *holder) bool {
-	bystander := func(other *holder) bool {
-		hasOlderBytes := (other.stale && !other.writes()) || (other.replaced && h.replaced && other.edited && !other.locker)
-		return other.site == h.site && other.description != h.description && hasOlderBytes
-	}
+	bystander := func(other *holder) bool { return h.isBeside(other) && other.stale && !other.writes() }
 	return h.kind == descriptor && h.file.path != "" && !h.file.deadLock && len(w.holdersOf(h.file, bystander)) == 0
+}
+
+func (h *holder) isBeside(other *holder) bool {
+	return other.site == h.site && other.description != h.description
+}
+
+// hasOldWriter reports whether a lock may be refused, since a writer without locks shares the locker's replaced bytes.
+func (w *world) hasOldWriter(h *holder) bool {
+	old := func(other *holder) bool { return h.isBeside(other) && other.replaced && other.edited && !other.locker }
+	return h.replaced && len(w.holdersOf(h.file, old)) > 0
 }
 
 // lockBy checks that a lock which is taken shows the newest bytes.
 func (w *world) lockBy(h *holder, c call, takes bool) {
 	c.Slot = h.slot
-	h.locker = h.locker || (takes && c.Op == "flock")
+	h.locker = h.locker || takes
 	if _, ok := w.do(h.site, c); !ok || !takes {
+		return
+	}
+	if w.last.Errno == unix.ESTALE { // Only the twin has the lock, so both give up all of that kind.
+		unlock := map[string]int{"flock": unix.LOCK_UN, "fcntl": unix.F_UNLCK}
+		w.do(h.site, call{Op: c.Op, Slot: c.Slot, Flags: unlock[c.Op]})
 		return
 	}
 	h.file.lockers[h.site] = true

@@ -38,6 +38,7 @@ type world struct {
 	slots     int
 	began     time.Time
 	story     []string
+	last      result // A mount has last given this.
 }
 
 // site is a mount, the program that uses it, and that program's twin.
@@ -202,6 +203,7 @@ func (w *world) compare(s *site, c call) (*entry, bool) {
 	if got != want && !w.excused(s, c, e, got, want) {
 		w.wrong("%v on %s gave %+v, and locally %+v", c, s.name, got, want)
 	}
+	w.last = got
 	return e, want.Errno == 0
 }
 
@@ -210,10 +212,13 @@ func (w *world) excused(s *site, c call, e *entry, got, want result) bool {
 	if c.Op == "stat" && e != nil && !e.knownTo(s) {
 		return got.Errno == 0 && got.Kind == want.Kind
 	}
+	if i := w.indexOf(c.Slot); i >= 0 && (c.Op == "flock" || c.Op == "fcntl") {
+		return want.Errno == 0 && got.Errno == unix.ESTALE && w.hasOldWriter(w.holders[i])
+	}
 	if i := w.indexOf(c.Slot); i >= 0 && (c.Op == "close" || c.Op == "exit") {
 		h := w.holders[i]
-		if h.file.mayLack {
-			return h.writes() && got.Errno == unix.EIO
+		if h.file.mayLack == s {
+			return h.writes() && (got.Errno == unix.EIO || c.Op == "exit")
 		}
 		// A close fails if another client has removed what was written.
 		return h.writes() && h.file.path == "" && h.file.remover != s && (got.Errno == unix.ESTALE || c.Op == "exit")

@@ -80,6 +80,8 @@ type record struct {
 	Spans        []keptSpan  `json:"spans"`
 	Metadata     []byte      `json:"metadata"` // This is an encoded api.Metadata.
 	MtimeOfWrite bool        `json:"mtime_of_write,omitempty"`
+	// byName says that the changes are appends to whatever file is at Path. Only the earliest records mean that.
+	byName bool
 	// Staged names the file, in the same directory, that has the bytes for as long as it exists.
 	Staged rawName `json:"staged,omitempty"`
 }
@@ -128,7 +130,10 @@ func readRecord(name string) (record, error) {
 	}
 	err = json.NewDecoder(bytes.NewReader(encoded)).Decode(&found)
 	r := found.record
-	r.Cut = found.Cut
+	r.Cut, r.Unsure = found.Cut, r.Unsure || len(found.Doubts) > 0
+	if earliest, is := readEarliest(encoded); is {
+		r, err = earliest, nil
+	}
 	switch {
 	case r.Format > recordFormat:
 		return r, api.Errorf(api.Code_TOO_NEW, "", "%s has format %d: use a newer coppice", name, r.Format)
@@ -138,7 +143,6 @@ func readRecord(name string) (record, error) {
 		r.Writer = xxhash.Sum64(append(encoded, filepath.Base(name)...)) | 1 // So each try has the same name.
 		r.Size = api.MaxFile
 		r.Manual = true
-		r.Unsure = len(found.Doubts) > 0
 	}
 	return r, nil
 }

@@ -117,6 +117,8 @@ func (h *Handle) destination(r *record, path string) (*Destination, error) {
 		return &Destination{Path: path, Whole: r.Over == nil && !h.OnlyAppended()}, nil
 	case r.ID != nil:
 		return nil, nil
+	case r.byName:
+		return &Destination{Path: own, Create: true}, nil
 	case r.Seen != 0:
 		return &Destination{Path: own, Before: []*api.Op{ifSame(own, r.Seen)}}, nil
 	case r.Over == nil:

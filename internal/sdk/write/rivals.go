@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/byteset"
@@ -89,13 +90,19 @@ func (h *Handle) compare(ctx context.Context, r *request) (same bool, err error)
 	if h.sent != nil { // No version has what went to the trash, so that counts as intact, as it does there.
 		met = met.Without(h.sent.Output)
 	}
-	changed, err := h.unknownIn(ctx, file, met, written.Without(r.copied()))
-	return len(changed) == 0, err
+	unknown, err := h.unknownIn(ctx, file, met)
+	if err != nil {
+		return false, err
+	}
+	fillers, err := h.fillersAmong(ctx, now, unknown)
+	if err != nil {
+		return false, err
+	}
+	return h.writesAlike(ctx, file, unknown, fillers, written.Without(r.copied()))
 }
 
-// unknownIn returns those of some offsets at which a file has bytes that the handle has not seen, did not leave there,
-// and is not about to write too. It may stop at the first.
-func (h *Handle) unknownIn(ctx context.Context, file *read.File, offsets, written byteset.Set) (byteset.Set, error) {
+// unknownIn returns those of some offsets at which a file has bytes that the handle has neither seen nor left there.
+func (h *Handle) unknownIn(ctx context.Context, file *read.File, offsets byteset.Set) (byteset.Set, error) {
 	o := h.output
 	unknown := offsets.Without(o.Seen)
 	first := unknown.Within(o.FirstSaved)
@@ -112,32 +119,59 @@ func (h *Handle) unknownIn(ctx context.Context, file *read.File, offsets, writte
 		}
 		unknown = unknown.Without(intact)
 	}
-	// To reserve room, programs write a zero at the end, or one in each block. Of those bytesIn lists only the first.
+	return unknown, nil
+}
+
+// fillersAmong returns those ranges of another's bytes that, if they are zeros, only reserve room. Programs do that by
+// a zero at the end, or one in each block. So a filler is short, and lies beside a hole or the handle's own bytes.
+func (h *Handle) fillersAmong(ctx context.Context, file place, theirs byteset.Set) (byteset.Set, error) {
 	const maxFiller, manyFillers = 16, 1024
+	var short, around []byteset.Range
+	for start, end := range theirs.All() {
+		if end-start <= maxFiller {
+			short = append(short, byteset.Range{Start: start, End: end})
+			around = append(around, byteset.Range{Start: max(start, 1) - 1, End: end + 1})
+		}
+	}
+	filled, err := h.bytesIn(ctx, file, byteset.Of(around))
+	if err != nil {
+		return nil, err
+	}
+	gaps := byteset.Of(around).Without(filled.Without(h.output.Saved))
+	var fillers []byteset.Range
+	for i, r := range around {
+		if len(gaps.Within(byteset.Between(r.Start, r.End))) > 0 {
+			fillers = append(fillers, short[i])
+		}
+		if len(fillers) > manyFillers {
+			return theirs, nil // bytesIn has listed only the first, and taken the rest for one range.
+		}
+	}
+	return byteset.Of(fillers), nil
+}
+
+// writesAlike reports whether the handle is about to write just the bytes that a file has at some offsets.
+func (h *Handle) writesAlike(ctx context.Context, file *read.File, offsets, fillers, written byteset.Set) (bool, error) {
 	theirs, mine := make([]byte, copyBytes), make([]byte, copyBytes)
-	for start, end := range unknown.All() {
-		mayBeFiller := end-start <= maxFiller || len(unknown) > 2*manyFillers
+	for start, end := range offsets.All() {
+		_, mayBeFiller := slices.BinarySearch(fillers, start)
 		for at := start; at < end; at += copyBytes {
 			n := min(copyBytes, end-at)
-			block := byteset.Between(at, at+n)
 			if _, err := file.ReadAt(ctx, theirs[:n], int64(at)); err != nil && err != io.EOF {
-				return nil, err
+				return false, err
 			}
 			if mayBeFiller && len(bytes.TrimLeft(theirs[:n], "\x00")) == 0 {
 				continue
 			}
-			if len(block.Without(written)) > 0 {
-				return block, nil
+			if len(byteset.Between(at, at+n).Without(written)) > 0 {
+				return false, nil
 			}
-			if err := h.read(ctx, &h.written, mine[:n], int64(at)); err != nil {
-				return nil, err
-			}
-			if !bytes.Equal(mine[:n], theirs[:n]) {
-				return block, nil
+			if err := h.read(ctx, &h.written, mine[:n], int64(at)); err != nil || !bytes.Equal(mine[:n], theirs[:n]) {
+				return false, err
 			}
 		}
 	}
-	return nil, nil
+	return true, nil
 }
 
 // intactIn returns those of some offsets at which a file still has what it had earlier.

@@ -493,51 +493,6 @@ func (h *Handle) start() *api.FileAt {
 	return &api.FileAt{Path: cmp.Or(h.base.Path, "/"), Version: h.base.Version}
 }
 
-// placeBase returns the operations that put the base at a destination.
-func (h *Handle) placeBase(ctx context.Context, to *Destination) ([]*api.Op, error) {
-	put := &api.Put{Path: to.Path, Content: &api.Put_Data{}, Replace: !to.Exclusive, Force: to.Force}
-	if h.baseEnd() == 0 {
-		return []*api.Op{{Op: &api.Op_Put{Put: put}}}, nil
-	}
-	if err := h.openBase(ctx); err != nil {
-		return nil, err
-	}
-	ops := []*api.Op{{Op: &api.Op_Copy{Copy: &api.Copy{
-		From: h.base.Path, At: conn.At(h.base.Version), To: to.Path,
-		Replace: !to.Exclusive, Force: to.Force, SpareDirectory: true,
-	}}}}
-	if h.base.file.Entry().GetUnfinished() { // The copy has this writer as a dead one.
-		ops = append(ops, &api.Op{Op: &api.Op_Finish{Finish: &api.Finish{Path: to.Path, Writer: h.writer.name}}})
-		resumed, err := h.baseWasResumed(ctx, to.Resumed)
-		switch {
-		case err != nil:
-			return nil, err
-		case resumed:
-			ops = append(ops, &api.Op{Op: &api.Op_Finish{Finish: &api.Finish{Path: to.Path}}})
-		case to.Finish != nil:
-			ops = append(ops, &api.Op{Op: &api.Op_Finish{Finish: to.Finish}})
-		}
-	}
-	return ops, nil
-}
-
-// baseWasResumed reports whether a later file has the bytes of the open base, and no writer but the one who resumed it.
-func (h *Handle) baseWasResumed(ctx context.Context, later *api.Ref) (bool, error) {
-	if later.GetVersion() <= h.base.Version {
-		return false, nil
-	}
-	stats, err := h.files.Conn.Stat(ctx, &api.Stat{Paths: []string{later.Path}, At: conn.At(later.Version)})
-	if errors.Is(err, api.Code_EXPIRED) {
-		return false, nil
-	}
-	if err != nil {
-		return false, err
-	}
-	was, is := h.base.file.Entry(), stats.Found[0].GetEntry()
-	same := bytes.Equal(was.GetId(), is.GetId()) && was.GetGeneration() == is.GetGeneration()
-	return same && was.GetSize() == is.GetSize() && is.GetWriters() == 1, nil
-}
-
 // buildItem puts the file in the trash, as the handle shows it. If its edits take several writes, each but the last
 // makes a draft there, which the next goes on with. The outcome is like that of a displaced save.
 func (h *Handle) buildItem(ctx context.Context, whole *api.Patch) (*api.Outcome, error) {

@@ -1,0 +1,87 @@
+//go:build linux
+
+package mount
+
+// FUSE leaves out of its requests some facts that /proc has, for as long as the caller waits for the answer.
+// /proc may deny them to a mount that is not root's, and each use then has a way to do without.
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// descriptor is one that a caller has open.
+type descriptor struct {
+	link      string // This is its path in /proc.
+	inherited bool   // It stays open through an exec.
+}
+
+// mountLine is a line of mountinfo.
+type mountLine struct{ root, point string }
+
+// mountsSeenBy returns the places at which a thread has this file system.
+func (f *fileSystem) mountsSeenBy(thread uint32) (mounts []mountLine) {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", thread)) // If it fails, there are none.
+	device := fmt.Sprintf("%d:%d", unix.Major(deviceOf(f.dir)), unix.Minor(deviceOf(f.dir)))
+	unescape := strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`, "//deleted", "")
+	for line := range strings.Lines(string(text)) {
+		if fields := strings.Fields(line); len(fields) > 4 && fields[2] == device {
+			mounts = append(mounts, mountLine{unescape.Replace(fields[3]), unescape.Replace(fields[4])})
+		}
+	}
+	return mounts
+}
+
+// descriptorsOn returns those of a thread that have the inode number of a node.
+func descriptorsOn(n *node, thread uint32) (found []descriptor) {
+	if !procIsOwn() {
+		return nil
+	}
+	dir := fmt.Sprint("/proc/", thread)
+	entries, _ := os.ReadDir(dir + "/fdinfo") // If it fails, there are none.
+	for _, entry := range entries {
+		info := fieldsIn(dir + "/fdinfo/" + entry.Name())
+		flags, err := strconv.ParseUint(info["flags"], 8, 64)
+		if err == nil && info["ino"] == strconv.FormatUint(n.id.inode(), 10) {
+			found = append(found, descriptor{dir + "/fd/" + entry.Name(), flags&unix.O_CLOEXEC == 0})
+		}
+	}
+	return found
+}
+
+// reopensInherited is for an open that no lookup has led to. It reports whether that can only be by /dev/stdin or the
+// like: the thread has inherited a descriptor of the file, and has that bound nowhere.
+func (f *fileSystem) reopensInherited(n *node, thread uint32) bool {
+	mounts := f.mountsSeenBy(thread)
+	return len(mounts) > 0 && slices.ContainsFunc(descriptorsOn(n, thread), func(d descriptor) bool {
+		name, err := os.Readlink(d.link)
+		name = strings.TrimSuffix(name, " (deleted)")
+		binds := func(m mountLine) bool { return m.point == name || path.Base(m.root) == path.Base(name) }
+		return d.inherited && err == nil && !slices.ContainsFunc(mounts, binds)
+	})
+}
+
+// writeFlagsOf returns the flags of the pwritev2 that a thread is waiting in. It reports false for any other call.
+func writeFlagsOf(thread uint32) (flags uint64, known bool) {
+	const maxLooks, flagsField = 1000, 6
+	for looks := 0; looks < maxLooks && procIsOwn(); looks++ {
+		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread)) // If it fails, nothing is known.
+		if string(text) == "running\n" {                                // It has yet to fall asleep.
+			_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+			continue
+		}
+		fields := strings.Fields(string(text))
+		if len(fields) <= flagsField || fields[0] != strconv.Itoa(unix.SYS_PWRITEV2) {
+			break
+		}
+		flags, err := strconv.ParseUint(fields[flagsField], 0, 64)
+		return flags, err == nil
+	}
+	return 0, false
+}
