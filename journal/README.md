@@ -42,6 +42,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [cheap-closes.md](cheap-closes.md): the requests of a small file; finishes in groups; creates outside the directory's lock; whom a stat asks
 - [named-writers.md](named-writers.md): writers with names and saves with numbers, in place of marks
 - [homes.md](homes.md): how the writers of a removed or replaced file go on sharing it
+- [limits-of-files.md](limits-of-files.md): what Linux keeps a mount from doing for a file, and the mends that were weighed
 - [rivals.md](rivals.md): how two jobs that write one file are told from two ranks
 - [review-of-the-write-path.md](review-of-the-write-path.md): an independent review of the new mount, the write handle and marks
 - [last-reading-of-the-front-ends.md](last-reading-of-the-front-ends.md): a second reading of the mount, tasks, `sync` and Python, with its false alarms

@@ -12,4 +12,9 @@ a rerun after a `tail` of the part passes through just those bytes, any new tabl
 Each then stayed unfinished for good. To decide at the release would mend only the first.
 To taint all that a reader writes was not built: a job that resumes from a part would never make a whole file.
 
+**No rule can mend it.** Take two programs. One is `dd`. The other reads the part, finds its trailer in order, and writes a result that happens to be those bytes, as a validator or a rerun does.
+They make the same calls with the same bytes, so any rule treats them alike. The second has closed a file that no writer died in, which P38 says is whole. So the first one's is.
+That leaves the read. To refuse it breaks "mounts can read it", and with that `tail` of a crashed job's log and every job that resumes. The manual of 2b84dc28 promises both, and says that such a copy is whole.
+An attribute on the part would reach only `rsync -X` and `cp -a`, and never `dd`.
+
 **Test.** `mount.TestACopyByReadsAndWritesOfADeadWritersFileIsUnfinished`, which is marked.
