@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/byteset"
@@ -32,7 +33,7 @@ func metRivals(patch *api.Patch, err error) bool {
 // commitAmongRivals is commit, as often as it takes to settle whether the save shares its file or parts from it.
 func (h *Handle) commitAmongRivals(ctx context.Context, r request) (*api.Patch, *api.Outcome, error) {
 	for comparisons := 0; ; comparisons++ {
-		patch, outcome, err := h.commit(ctx, r)
+		patch, outcome, err := h.commitWithLocks(ctx, &r)
 		if !metRivals(patch, err) || r.parts {
 			if r.parts && err == nil {
 				h.trashRival(ctx)
@@ -41,11 +42,14 @@ func (h *Handle) commitAmongRivals(ctx context.Context, r request) (*api.Patch, 
 		}
 		same := true
 		r.returned = outcome.GetReturned()
-		if !h.empties() {
+		if !h.emptiesAfresh() {
 			same, err = h.compare(ctx, &r)
 			if err != nil {
 				return patch, nil, err
 			}
+		}
+		if !same && !h.rivals { // The first refusal tells only that there are rivals, and the bytes may be a third writer's.
+			same, r.equal = true, nil
 		}
 		h.rivals = true
 		r.parts = !same || comparisons == maxComparisons
@@ -78,18 +82,27 @@ func (h *Handle) compare(ctx context.Context, r *request) (same bool, err error)
 	r.common = !h.output.Alone
 
 	written := h.unsavedWrites(*r)
-	met, err := h.bytesIn(ctx, now, written.With(byteset.Between(uint64(h.cut), size)))
+	met, err := h.bytesIn(ctx, now, written.With(byteset.Between(uint64(h.freshCut()), size)))
 	if err != nil {
 		return false, err
 	}
 	r.equal = met.Coarsened(api.MaxEdits)
-	changed, err := h.unknownIn(ctx, file, met, written.Without(r.copied()))
-	return len(changed) == 0, err
+	if h.sent != nil { // No version has what went to the trash, so that counts as intact, as it does there.
+		met = met.Without(h.sent.Output)
+	}
+	unknown, err := h.unknownIn(ctx, file, met)
+	if err != nil {
+		return false, err
+	}
+	fillers, err := h.fillersAmong(ctx, now, unknown)
+	if err != nil {
+		return false, err
+	}
+	return h.writesAlike(ctx, file, unknown, fillers, written.Without(r.copied()))
 }
 
-// unknownIn returns those of some offsets at which a file has bytes that the handle has not seen, did not leave there,
-// and is not about to write too. It may stop at the first.
-func (h *Handle) unknownIn(ctx context.Context, file *read.File, offsets, written byteset.Set) (byteset.Set, error) {
+// unknownIn returns those of some offsets at which a file has bytes that the handle has neither seen nor left there.
+func (h *Handle) unknownIn(ctx context.Context, file *read.File, offsets byteset.Set) (byteset.Set, error) {
 	o := h.output
 	unknown := offsets.Without(o.Seen)
 	first := unknown.Within(o.FirstSaved)
@@ -106,32 +119,59 @@ func (h *Handle) unknownIn(ctx context.Context, file *read.File, offsets, writte
 		}
 		unknown = unknown.Without(intact)
 	}
-	// To reserve room, programs write a zero at the end, or one in each block. Of those bytesIn lists only the first.
+	return unknown, nil
+}
+
+// fillersAmong returns those ranges of another's bytes that, if they are zeros, only reserve room. Programs do that by
+// a zero at the end, or one in each block. So a filler is short, and lies beside a hole or the handle's own bytes.
+func (h *Handle) fillersAmong(ctx context.Context, file place, theirs byteset.Set) (byteset.Set, error) {
 	const maxFiller, manyFillers = 16, 1024
+	var short, around []byteset.Range
+	for start, end := range theirs.All() {
+		if end-start <= maxFiller {
+			short = append(short, byteset.Range{Start: start, End: end})
+			around = append(around, byteset.Range{Start: max(start, 1) - 1, End: end + 1})
+		}
+	}
+	filled, err := h.bytesIn(ctx, file, byteset.Of(around))
+	if err != nil {
+		return nil, err
+	}
+	gaps := byteset.Of(around).Without(filled.Without(h.output.Saved))
+	var fillers []byteset.Range
+	for i, r := range around {
+		if len(gaps.Within(byteset.Between(r.Start, r.End))) > 0 {
+			fillers = append(fillers, short[i])
+		}
+		if len(fillers) > manyFillers {
+			return theirs, nil // bytesIn has listed only the first, and taken the rest for one range.
+		}
+	}
+	return byteset.Of(fillers), nil
+}
+
+// writesAlike reports whether the handle is about to write just the bytes that a file has at some offsets.
+func (h *Handle) writesAlike(ctx context.Context, file *read.File, offsets, fillers, written byteset.Set) (bool, error) {
 	theirs, mine := make([]byte, copyBytes), make([]byte, copyBytes)
-	for start, end := range unknown.All() {
-		mayBeFiller := end-start <= maxFiller || len(unknown) > 2*manyFillers
+	for start, end := range offsets.All() {
+		_, mayBeFiller := slices.BinarySearch(fillers, start)
 		for at := start; at < end; at += copyBytes {
 			n := min(copyBytes, end-at)
-			block := byteset.Between(at, at+n)
 			if _, err := file.ReadAt(ctx, theirs[:n], int64(at)); err != nil && err != io.EOF {
-				return nil, err
+				return false, err
 			}
 			if mayBeFiller && len(bytes.TrimLeft(theirs[:n], "\x00")) == 0 {
 				continue
 			}
-			if len(block.Without(written)) > 0 {
-				return block, nil
+			if len(byteset.Between(at, at+n).Without(written)) > 0 {
+				return false, nil
 			}
-			if err := h.read(ctx, &h.written, mine[:n], int64(at)); err != nil {
-				return nil, err
-			}
-			if !bytes.Equal(mine[:n], theirs[:n]) {
-				return block, nil
+			if err := h.read(ctx, &h.written, mine[:n], int64(at)); err != nil || !bytes.Equal(mine[:n], theirs[:n]) {
+				return false, err
 			}
 		}
 	}
-	return nil, nil
+	return true, nil
 }
 
 // intactIn returns those of some offsets at which a file still has what it had earlier.
@@ -195,15 +235,7 @@ func appendBytesOf(ranges []byteset.Range, part *api.Part) []byteset.Range {
 	if part.Get != nil {
 		return append(ranges, byteset.Range{Start: at, End: at + part.Size})
 	}
-	small := part.Data[:min(uint64(len(part.Data)), api.MaxInline-min(at, api.MaxInline))]
-	ranges = append(ranges, byteset.Range{Start: at + uint64(len(small)), End: at + uint64(len(part.Data))})
-	for run := range bytes.SplitSeq(small, []byte{0}) {
-		if len(run) > 0 {
-			ranges = append(ranges, byteset.Range{Start: at, End: at + uint64(len(run))})
-		}
-		at += uint64(len(run)) + 1
-	}
-	return ranges
+	return byteset.AppendWritten(ranges, at, part.Data, api.MaxInline)
 }
 
 // trashRival follows a save that has parted from its rivals. The file that it displaced also has the handle's earlier
@@ -218,6 +250,14 @@ func (h *Handle) trashRival(ctx context.Context) {
 		Start: &api.Patch_FromFile{FromFile: o.Rival.fileAt()},
 	}
 	_, _ = h.files.Conn.Apply(ctx, &api.Op{Op: &api.Op_Patch{Patch: item}}) // The trash has its bytes either way.
+}
+
+// NoteWin says that the last save has emptied the file of bytes that the writer had not seen: see Lacks.
+func (h *Handle) NoteWin(ctx context.Context) {
+	if h.output != nil && !h.Dirty() {
+		h.output.drop(place{rawName(h.base.Path), h.base.Version - 1})
+		_ = h.readDropped(ctx) // If it fails, Lacks tries again.
+	}
 }
 
 // holes returns the offsets that the output leaves out, if bytes of others have made way for it.

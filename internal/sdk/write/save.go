@@ -115,9 +115,11 @@ type Saved struct {
 	Size    int64
 	Trashed bool // The former file went to the trash.
 	Merged  bool // The file may also have changes by others, which the handle did not show before.
+	MovedOn bool // It had only appends, which have gone to content that has replaced the handle's.
 	// Displaced means that the file had been removed or replaced, so what the handle shows went to the trash.
 	Displaced bool
 	Gone      bool   // It had been removed.
+	Replaced  bool   // It is Gone, but had been replaced before.
 	ShutOut   bool   // It counts as Gone, since what has replaced it would not let its openers in.
 	TrashID   string // This is the item that a displaced save made, if it made any.
 	// Incomplete means that bytes which the save goes on from are lost, so what it has made stays unfinished.
@@ -143,6 +145,8 @@ type request struct {
 	parts   bool
 	// returned is where a refusal has said that the file is, now that it is back in the tree.
 	returned *api.Ref
+	// relocked is set once Options.Relock has been called for the save.
+	relocked *relocked
 	// restOf is set if the save only adds metadata to one that was applied, and whose caller has yet to hear so.
 	restOf *Destination
 	// A save in doubt had not been applied by this version.
@@ -388,7 +392,7 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	if err != nil {
 		return patch, nil, err
 	}
-	patch.Edits, save.Sent = edits.edits, h.describeSent(edits, r.Metadata)
+	patch.Edits, save.Sent = edits.edits, h.describeSent(edits, r)
 	if r.copying != nil {
 		patch.Edits = append(patch.Edits, r.copying.edits...)
 	}
@@ -489,51 +493,6 @@ func (h *Handle) start() *api.FileAt {
 	return &api.FileAt{Path: cmp.Or(h.base.Path, "/"), Version: h.base.Version}
 }
 
-// placeBase returns the operations that put the base at a destination.
-func (h *Handle) placeBase(ctx context.Context, to *Destination) ([]*api.Op, error) {
-	put := &api.Put{Path: to.Path, Content: &api.Put_Data{}, Replace: !to.Exclusive, Force: to.Force}
-	if h.baseEnd() == 0 {
-		return []*api.Op{{Op: &api.Op_Put{Put: put}}}, nil
-	}
-	if err := h.openBase(ctx); err != nil {
-		return nil, err
-	}
-	ops := []*api.Op{{Op: &api.Op_Copy{Copy: &api.Copy{
-		From: h.base.Path, At: conn.At(h.base.Version), To: to.Path,
-		Replace: !to.Exclusive, Force: to.Force, SpareDirectory: true,
-	}}}}
-	if h.base.file.Entry().GetUnfinished() { // The copy has this writer as a dead one.
-		ops = append(ops, &api.Op{Op: &api.Op_Finish{Finish: &api.Finish{Path: to.Path, Writer: h.writer.name}}})
-		resumed, err := h.baseWasResumed(ctx, to.Resumed)
-		switch {
-		case err != nil:
-			return nil, err
-		case resumed:
-			ops = append(ops, &api.Op{Op: &api.Op_Finish{Finish: &api.Finish{Path: to.Path}}})
-		case to.Finish != nil:
-			ops = append(ops, &api.Op{Op: &api.Op_Finish{Finish: to.Finish}})
-		}
-	}
-	return ops, nil
-}
-
-// baseWasResumed reports whether a later file has the bytes of the open base, and no writer but the one who resumed it.
-func (h *Handle) baseWasResumed(ctx context.Context, later *api.Ref) (bool, error) {
-	if later.GetVersion() <= h.base.Version {
-		return false, nil
-	}
-	stats, err := h.files.Conn.Stat(ctx, &api.Stat{Paths: []string{later.Path}, At: conn.At(later.Version)})
-	if errors.Is(err, api.Code_EXPIRED) {
-		return false, nil
-	}
-	if err != nil {
-		return false, err
-	}
-	was, is := h.base.file.Entry(), stats.Found[0].GetEntry()
-	same := bytes.Equal(was.GetId(), is.GetId()) && was.GetGeneration() == is.GetGeneration()
-	return same && was.GetSize() == is.GetSize() && is.GetWriters() == 1, nil
-}
-
 // buildItem puts the file in the trash, as the handle shows it. If its edits take several writes, each but the last
 // makes a draft there, which the next goes on with. The outcome is like that of a displaced save.
 func (h *Handle) buildItem(ctx context.Context, whole *api.Patch) (*api.Outcome, error) {
@@ -613,6 +572,7 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 	switch result {
 	case api.Save_APPLIED, api.Save_REPEATED, api.Save_WON:
 		s.Merged = patched.GetUnseen() && (r.to == nil || !r.to.Whole)
+		s.MovedOn = h.isLog() && h.OnlyAppended() && h.isSuccessor(s.Entry)
 		h.trashOpened = h.trashOpened && !s.Trashed && !h.rewrite
 		h.seen, h.seenContent = patched.GetBase(), patched.GetBaseContent()
 		h.detached, h.uploader.idle = false, false
@@ -643,8 +603,9 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 			s.Path, s.Entry = h.ref().Path, nil
 		}
 		h.detached = h.detached || len(patch.Edits) > 0
-		if hasNews(patch) {
-			h.noteSent(patch)
+		s.Replaced = patched.GetReplaced()
+		if hasNews(patch) || (patched.GetParted() && len(patch.Edits) > 0) {
+			h.noteSent(patch, patched)
 		}
 	}
 	w := &h.writer
