@@ -53,6 +53,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [An old spool finished a part after a restore](old-spool-finishes-a-part-after-a-restore.md)
 - [`RWF_APPEND` and `RWF_NOAPPEND` were ignored](pwritev2s-flags-of-appends-were-ignored.md)
 - [`Writer.CopyRange` committed after its lock was released](a-copy-range-committed-after-its-lock.md)
 - [A rival's zeros passed for filler](a-rivals-zeros-passed-for-filler.md)
@@ -212,6 +213,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A restore of its directory ended a project's mount](restore-of-its-root-ends-a-projects-mount.md)
 - [An old move of a successor failed a close](an-old-move-of-a-successor-failed-a-close.md)
 - [A rival parted over a third writer's bytes](a-rival-parted-over-a-third-writers-bytes.md)
 - [A save that took longer than its client's timeout was never made](a-slow-save-is-never-made.md)

@@ -191,6 +191,39 @@ type finder func(ctx context.Context, dir *api.Ref, name string) (lease.Answer, 
 
 // find asks about a name in a directory, or about n itself if the name is empty.
 func (f *fileSystem) find(ctx context.Context, n *node, name string, ask finder) (lease.Answer, error) {
+	answer, err := f.findByRef(ctx, n, name, ask)
+	if !isGone(err) || n.number != fuse.FUSE_ROOT_ID {
+		return answer, err
+	}
+	if err := f.followRestoredRoot(ctx, n, err); err != nil {
+		return answer, err
+	}
+	return f.findByRef(ctx, n, name, ask)
+}
+
+// followRestoredRoot is for the mount's own directory, which is gone. If a restore of it, or of a directory above it,
+// has only given it another id, the mount goes on there, since the kernel cannot look its root up again.
+func (f *fileSystem) followRestoredRoot(ctx context.Context, root *node, gone error) error {
+	was := f.refOf(root)
+	from := &api.Ref{Id: was.Id, Path: was.Path, Version: was.Version, AsLocks: true}
+	answer, err := f.askServer(ctx, &api.Stat{Base: from, Paths: []string{"/"}, AsIs: true})
+	if unanswered(err) {
+		return err
+	}
+	heir := sightOf(answer)
+	if err != nil || heir.GetKind() != api.Kind_DIRECTORY {
+		return gone
+	}
+	f.table.locked(func() {
+		root.gone = nil
+		if heir.version > root.ref.Version {
+			root.ref, root.at, root.attrs = heir.ref(), heir, attrsOf(heir.Entry, f.owner)
+		}
+	})
+	return nil
+}
+
+func (f *fileSystem) findByRef(ctx context.Context, n *node, name string, ask finder) (lease.Answer, error) {
 	state := f.table.stateOf(n)
 	if state.gone != nil {
 		return lease.Answer{}, state.gone

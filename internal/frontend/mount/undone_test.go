@@ -3,17 +3,22 @@
 package mount
 
 import (
+	"encoding/json"
 	"io"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/lab/fakestore/fakestoretest"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 	"github.com/coppicefs/coppice/internal/server"
+	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
 // undo has a recovery undo what change does. The mounts go on running.
@@ -111,4 +116,27 @@ func TestAWriterReadsNoOtherBytesInPlaceOfThoseThatARecoveryHasUndone(t *testing
 	defer h.Close()
 	_, err := h.ReadAt(t.Context(), make([]byte, 2), 0)
 	r.fails(err, api.Code_EXPIRED)
+}
+
+func TestAFinishThatAnOlderMountNotedLeavesAnUndoneFileUnfinished(t *testing.T) {
+	r, spool := newRig(t), t.TempDir()
+	r.replace("/f", "A")
+	h := servertest.LiveWriter(t, r.cluster.Client(), "/f")
+	r.undo(func() {
+		_, err := h.Append(t.Context(), []byte("B"))
+		r.ok(err)
+		_, err = h.Save(t.Context(), write.SaveOptions{})
+		r.ok(err)
+	})
+	finish := h.PlainFinish()
+	save := finish.GetPatch().Save
+	save.EditedIn, save.InPlace = 0, false
+	encoded, err := proto.Marshal(finish)
+	r.ok(err)
+	note, err := json.Marshal(map[string]any{"tree": r.other.Internal().Conn.Tree(), "finish": encoded})
+	r.ok(err)
+	r.ok(os.WriteFile(filepath.Join(spool, "1.finishes"), note, 0o600))
+	_, err = r.other.Internal().Files.FinishNoted(t.Context(), spool)
+	r.ok(err)
+	r.holdsUnfinished("/f", "A")
 }

@@ -2,6 +2,7 @@ package write
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -230,6 +231,7 @@ func (f *Files) finishNotedIn(ctx context.Context, name string) (finished int, e
 			if err := proto.Unmarshal(n.Finish, &finish); err != nil {
 				return finished, err
 			}
+			dateOldFinish(&finish)
 			switch _, err := f.Conn.Apply(ctx, &finish); {
 			case err == nil:
 				finished++
@@ -249,4 +251,12 @@ func (f *Files) finishNotedIn(ctx context.Context, name string) (finished int, e
 		return finished, refusals
 	}
 	return finished, os.RemoveAll(name)
+}
+
+// dateOldFinish makes up for what the note of an older release does not say: when its writer's last edits were saved.
+// It takes the latest version that this can have been, so that a recovery which may have undone them is noticed.
+func dateOldFinish(finish *api.Op) {
+	if save := finish.GetPatch().GetSave(); save != nil && save.Output == nil && !save.InPlace {
+		save.EditedIn = cmp.Or(save.EditedIn, save.Start.GetVersion(), finish.Base.GetVersion())
+	}
 }
