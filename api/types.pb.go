@@ -563,7 +563,9 @@ type Ref struct {
 	Version uint64                 `protobuf:"varint,3,opt,name=version" json:"version,omitempty"` // one in which the path led to the entry; the newer it is, the less there is to follow
 	// For a read: follow the file as its locks do. If a directory above it has been restored, they have passed to the
 	// file that this put at its path, which has another id.
-	AsLocks       bool `protobuf:"varint,4,opt,name=as_locks,json=asLocks" json:"as_locks,omitempty"`
+	AsLocks bool `protobuf:"varint,4,opt,name=as_locks,json=asLocks" json:"as_locks,omitempty"`
+	// For a read: follow a directory to the one that a restore of it, or of one above it, has put at its path.
+	AsRoot        bool `protobuf:"varint,5,opt,name=as_root,json=asRoot" json:"as_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,6 +624,13 @@ func (x *Ref) GetVersion() uint64 {
 func (x *Ref) GetAsLocks() bool {
 	if x != nil {
 		return x.AsLocks
+	}
+	return false
+}
+
+func (x *Ref) GetAsRoot() bool {
+	if x != nil {
+		return x.AsRoot
 	}
 	return false
 }
@@ -1101,12 +1110,13 @@ const file_api_types_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x18\x10\x19\"4\n" +
 	"\x06Holder\x12\x10\n" +
 	"\x03who\x18\x01 \x01(\tR\x03who\x12\x18\n" +
-	"\amachine\x18\x02 \x01(\tR\amachine\"^\n" +
+	"\amachine\x18\x02 \x01(\tR\amachine\"w\n" +
 	"\x03Ref\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x19\n" +
-	"\bas_locks\x18\x04 \x01(\bR\aasLocks\"6\n" +
+	"\bas_locks\x18\x04 \x01(\bR\aasLocks\x12\x17\n" +
+	"\aas_root\x18\x05 \x01(\bR\x06asRoot\"6\n" +
 	"\x06Origin\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\"7\n" +

@@ -18,7 +18,7 @@ func (seq *sequencer) refuseGrowth(requests []*pending) []*pending {
 			continue
 		}
 		seq.Shed.Add(1)
-		p.fail(api.Errorf(api.Code_OVERLOADED, "", "the bucket is full, so only deletes are taken: see 'coppice status'"))
+		p.fail(api.BucketFull())
 	}
 	return allowed
 }

@@ -44,8 +44,8 @@ type position struct {
 	id      namespace.ID
 	path    string
 	version uint64
-	asLocks bool   // See api.Ref. The id changes at each restore.
-	born    uint64 // Unless it is 0, a file that has another birth counts as gone.
+	heir    api.Kind // An entry of this kind that a restore puts at the path takes its place: see api.Ref.
+	born    uint64   // Unless it is 0, a file that has another birth counts as gone.
 }
 
 // isIn reports whether a tree has the entry at its path.
@@ -118,7 +118,13 @@ func (r *Replica) locate(
 	src block.Source, v *commitlog.Version, ref *api.Ref, search func(position) (string, error),
 ) (string, error) {
 	reader := namespace.NewReader(src)
-	from := position{id: namespace.ID(ref.GetId()), path: ref.GetPath(), version: ref.GetVersion(), asLocks: ref.GetAsLocks()}
+	from := position{id: namespace.ID(ref.GetId()), path: ref.GetPath(), version: ref.GetVersion()}
+	switch {
+	case ref.GetAsLocks():
+		from.heir = api.Kind_FILE
+	case ref.GetAsRoot():
+		from.heir = api.Kind_DIRECTORY
+	}
 	if there, err := reader.Holds(v.Root, from.path, from.id); there || err != nil {
 		return from.path, err
 	}
@@ -131,7 +137,7 @@ func (r *Replica) locate(
 			return path, err
 		}
 	}
-	if !known || from.asLocks {
+	if !known || from.heir != api.Kind_KIND_UNSPECIFIED {
 		if path, err := search(from); path != "" || err != nil {
 			return path, err
 		}
@@ -182,7 +188,7 @@ func (at *position) arrive(reader namespace.Reader, root *namespace.Entry) error
 	switch {
 	case err != nil && !namespace.Absent(err):
 		return err
-	case err == nil && at.asLocks && found.Kind() == api.Kind_FILE:
+	case err == nil && at.heir != api.Kind_KIND_UNSPECIFIED && found.Kind() == at.heir:
 		at.id = found.ID
 	case err != nil || found.ID != at.id:
 		at.path = ""
@@ -193,10 +199,10 @@ func (at *position) arrive(reader namespace.Reader, root *namespace.Entry) error
 // pass takes a position through one change.
 func (at *position) pass(c *namespace.Change) {
 	// A copy from another version is logged as a Put.
-	restoresAbove := (c.Type == namespace.Copy || c.Type == namespace.Put) && c.Path != at.path
+	restores := (c.Type == namespace.Copy || c.Type == namespace.Put) && (c.Path != at.path || at.heir == api.Kind_DIRECTORY)
 	switch {
 	case at.path == "":
-	case at.asLocks && c.Ends(at.path) && !restoresAbove:
+	case at.heir != api.Kind_KIND_UNSPECIFIED && c.Ends(at.path) && !restores:
 		at.path = ""
 	default:
 		at.path = c.Follow(at.path)

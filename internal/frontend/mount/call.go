@@ -57,6 +57,18 @@ func errnoOf(err error) syscall.Errno {
 	return syscall.EIO
 }
 
+// roomWait is how long a change of a name waits for room in a full bucket. The kernel keeps its directory locked
+// meanwhile, against the very removals that would make room.
+const roomWait = 5 * time.Second
+
+// noRoom gives the end of that wait its errno.
+func noRoom(err error) error {
+	if api.IsBucketFull(err) {
+		return fmt.Errorf("%w: %v", syscall.ENOSPC, err)
+	}
+	return err
+}
+
 // unanswered reports whether a failure is for want of an answer, so that another attempt may succeed.
 func unanswered(err error) bool {
 	return errors.Is(err, context.Canceled) || (err != nil && api.CodeOf(err).Transient())

@@ -205,7 +205,7 @@ func (f *fileSystem) find(ctx context.Context, n *node, name string, ask finder)
 // has only given it another id, the mount goes on there, since the kernel cannot look its root up again.
 func (f *fileSystem) followRestoredRoot(ctx context.Context, root *node, gone error) error {
 	was := f.refOf(root)
-	from := &api.Ref{Id: was.Id, Path: was.Path, Version: was.Version, AsLocks: true}
+	from := &api.Ref{Id: was.Id, Path: was.Path, Version: was.Version, AsRoot: true}
 	answer, err := f.askServer(ctx, &api.Stat{Base: from, Paths: []string{"/"}, AsIs: true})
 	if unanswered(err) {
 		return err

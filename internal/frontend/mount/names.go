@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 func (f *fileSystem) refOf(n *node) *api.Ref { return f.table.stateOf(n).ref }
@@ -33,7 +34,7 @@ func (f *fileSystem) change(ctx context.Context, n *node, send func(context.Cont
 		}
 	}
 	defer f.touched(n)
-	return f.leases.Change(ctx, send, directories...)
+	return noRoom(f.leases.Change(conn.WaitingForRoom(ctx, roomWait), send, directories...))
 }
 
 // touched notes that this mount may have changed a directory's times.

@@ -47,7 +47,7 @@ func (w *world) writeAfterCut(s *site) {
 		w.wrong("%s has %s, which is not what %v makes of any file that its writer had", file.path, digest(got), c)
 	case told && !file.hasHoleIn(got):
 		w.wrong("a close of %s has failed, though no byte has given way to a hole", file.path)
-	case told != after.Unfinished && (told || !file.deadName):
+	case told != after.Unfinished && (told || (!file.deadName && (inPlace || !file.abandoned))):
 		w.wrong("%s: a close has failed: %v; it is unfinished: %v", file.path, told, after.Unfinished)
 	case !inPlace && len(displaced) > 0 && !w.trashedSince(before.Version, displaced):
 		w.wrong("%s had %s, which the trash lacks", file.path, digest(displaced))

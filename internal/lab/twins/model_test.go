@@ -30,9 +30,11 @@ type entry struct {
 	mayLack      *site          // This mount may have brought back an output that has a hole where another's bytes were.
 	// outputs has the mounts that have made or emptied it, and are still writing it. It is true for those that have
 	// been so together with another, and are therefore rivals.
-	outputs  map[*site]bool
-	deadLock bool // A killed mount may still hold one.
-	deadName bool // A killed mount may have left it unfinished.
+	outputs map[*site]bool
+	// abandoned says that a mount has left a content that it was writing, for another. See TestStoryOfAnAbandonedEditThatIsWonBack.
+	abandoned bool
+	deadLock  bool // A killed mount may still hold one.
+	deadName  bool // A killed mount may have left it unfinished.
 }
 
 // state is what a change has left of a file.
@@ -180,6 +182,7 @@ func (w *world) changed(writer *holder, c call) {
 	}
 	if !cut && writer.flags&unix.O_APPEND != 0 {
 		c.Offset = file.size - c.Size
+		file.abandoned = file.abandoned || writer.replaced
 	}
 	file.unsaved = append(file.unsaved, writer)
 	writer.edited = writer.edited || (!cut && writer.flags&unix.O_APPEND == 0)

@@ -173,6 +173,7 @@ func (w *world) openAs(s *site, target string, flags int) *holder {
 		file.noteOutput(s)
 	}
 	if emptied {
+		file.abandoned = file.abandoned || len(w.holdersOf(file, func(other *holder) bool { return other.site == s && other.writes() })) > 0
 		w.changed(h, call{Op: "truncate"})
 		for _, other := range w.holdersOf(file, func(other *holder) bool { return other.site != s || other.cut }) {
 			other.replaced = true
@@ -335,6 +336,8 @@ func (w *world) lockBy(h *holder, c call, takes bool) {
 		return
 	}
 	h.file.lockers[h.site] = true
+	movesOn := func(other *holder) bool { return other.site == h.site && other.writes() && other.replaced }
+	h.file.abandoned = h.file.abandoned || len(w.holdersOf(h.file, movesOn)) > 0
 	if h.seesAll() {
 		h.stale, h.cut = false, false
 		h.stalePages = h.stalePages && len(h.file.unsaved) > 0

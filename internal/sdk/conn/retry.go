@@ -50,10 +50,26 @@ func (l *link) retry(ctx context.Context, attempt func(context.Context, *session
 		if !failure.Code.Transient() || failure.Code == api.Code_OVERLOADED && l.config.NoRetryOverloaded {
 			return failure
 		}
+		if api.IsBucketFull(failure) && failures.outlast(ctx) {
+			return failure
+		}
 		if !failures.wait(ctx, s, failure.Code) {
 			return GaveUp(ctx, failure)
 		}
 	}
+}
+
+type roomWaitKey struct{}
+
+// WaitingForRoom returns a context whose requests give up on a full bucket after some time.
+func WaitingForRoom(ctx context.Context, d time.Duration) context.Context {
+	return context.WithValue(ctx, roomWaitKey{}, d)
+}
+
+// outlast reports whether the request has been failing for as long as WaitingForRoom allows.
+func (f *failures) outlast(ctx context.Context) bool {
+	d, bounded := ctx.Value(roomWaitKey{}).(time.Duration)
+	return bounded && !f.first.IsZero() && time.Since(f.first) >= d
 }
 
 // failures is the history of one request's attempts.
