@@ -120,7 +120,7 @@ func (f *backupFlags) open(ctx context.Context, url string) (backupStores, error
 func backupCommand() *cobra.Command {
 	var f backupFlags
 	take := takeFlags{backupFlags: &f}
-	cmd := clientCommand(&cobra.Command{
+	cmd := timedCommand(&cobra.Command{
 		Use:   "backup s3://BUCKET/PREFIX",
 		Short: "Copy the newest version, the named ones and the trash to another bucket",
 		Long: `Copy the newest version, the named versions and the trash to another bucket,

@@ -1,6 +1,8 @@
 package cli_test
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -97,4 +99,34 @@ func TestABackupToAFullPlaceFailsAndLetsCollectionGoOn(t *testing.T) {
 	run(12, "is full", "backup", "s3://"+vault.Bucket+"/vault", "--settle", "1ms", "--backup-endpoint", vault.Endpoints[0],
 		"--store-access-key", vault.AccessKey, "--store-secret-key", vault.SecretKey)
 	run(0, "horizon", "gc")
+}
+
+// The follower's first server has no quorum. At first, neither has any other.
+func TestAFollowerThatStartsInAnOutageOutlastsIt(t *testing.T) {
+	t.Parallel()
+	c := servertest.Start(t, 3, servertest.RealTick)
+	c.Await(0, (*api.ServerStatus).GetReady)
+	runner(t, strings.Join(c.Addresses, ","))(0, "", "member", "remove", "--force", c.Addresses[0])
+	c.Kill(1)
+	store := c.Store.Config
+	follower := exec.CommandContext(t.Context(), "coppice", "backup", "--follow", "--pause", "100ms", "--settle", "1ms", "s3://"+store.Bucket+"/vault",
+		"--store-endpoint", store.Endpoints[0], "--store-access-key", store.AccessKey, "--store-secret-key", store.SecretKey)
+	follower.Env = append(follower.Environ(), "COPPICE_SERVER="+strings.Join(c.Addresses, ","))
+	out, err := follower.StdoutPipe()
+	follower.Stderr = follower.Stdout
+	if err := cmp.Or(err, follower.Start()); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = follower.Wait() })
+	defer time.AfterFunc(5*time.Minute, func() { _ = follower.Process.Kill() }).Stop()
+	lines := bufio.NewScanner(out)
+	if !lines.Scan() || !strings.Contains(lines.Text(), "another will follow") {
+		t.Fatalf("in the outage it said %q", lines.Text())
+	}
+	c.Restart(1)
+	for !strings.HasPrefix(lines.Text(), "copied") {
+		if !lines.Scan() {
+			t.Fatal("it has ended without a backup")
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/codec"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
@@ -61,6 +62,20 @@ func (in *invocation) backup(f *takeFlags) error {
 		return err
 	}
 	r := &backupRun{invocation: in, flags: f}
+	for {
+		err := in.connected(func(*invocation) error { return r.run() })
+		if err == nil || !f.follow || !api.CodeOf(err).Transient() {
+			return err
+		}
+		if err := r.unlessPassing(err); err != nil || !retry.Sleep(in.ctx, f.pause) {
+			return err
+		}
+	}
+}
+
+// run returns a follower's passing error only if no server has yet said where the tree is.
+func (r *backupRun) run() error {
+	f := r.flags
 	err := r.take(nil)
 	if r.stores == nil {
 		return err
@@ -76,7 +91,7 @@ func (in *invocation) backup(f *takeFlags) error {
 		Store: r.stores.backups, Settle: f.settle, Pause: f.pause, KeepDays: f.keepDays, Pruned: r.pruned,
 		Take: func(_ context.Context, to objstore.Store) error { return r.unlessPassing(r.take(to)) },
 	}
-	if err := follower.Run(in.ctx); in.ctx.Err() == nil {
+	if err := follower.Run(r.ctx); r.ctx.Err() == nil {
 		return err
 	}
 	return nil

@@ -21,6 +21,11 @@ func TestAJobPassesOverAServerThatHasNoQuorum(t *testing.T) {
 	run(0, "", "member", "remove", "--force", c.Addresses[0])
 	c.Await(0, func(s *api.ServerStatus) bool { return s.GetCommitter() == "" })
 	run(0, "damaged  0", "fsck")
+	store := c.Store.Config
+	for range 5 { // A client begins with any of its servers.
+		run(0, "copied", "backup", "--settle", "1ms", "s3://"+store.Bucket+"/vault",
+			"--store-endpoint", store.Endpoints[0], "--store-access-key", store.AccessKey, "--store-secret-key", store.SecretKey)
+	}
 	run(0, "", "gc", "--pause")
 }
 

@@ -99,7 +99,7 @@ func (s *Server) HoldCollection(ctx context.Context, req *api.HoldCollectionRequ
 	if err != nil {
 		return nil, err
 	}
-	if err := t.collector.HoldForBackup(ctx, req); err != nil {
+	if err := t.holdForBackup(ctx, req); err != nil {
 		return nil, err
 	}
 	if req.GetStep() == api.HoldCollectionRequest_TAKE { // A file that has been closed must be whole in the backup.
@@ -116,6 +116,18 @@ func (s *Server) HoldCollection(ctx context.Context, req *api.HoldCollectionRequ
 		return nil, err
 	}
 	return &api.HoldCollectionResponse{Root: root, LifetimeMs: uint64(t.collector.BackupLifetime().Milliseconds())}, nil
+}
+
+// holdWithin leaves a backup the time to try another server, if this one loses its quorum meanwhile.
+const holdWithin = 15 * time.Second
+
+func (t *core) holdForBackup(ctx context.Context, req *api.HoldCollectionRequest) error {
+	if _, err := t.replica.Latest(ctx); err != nil { // The collector would wait for a quorum.
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, holdWithin)
+	defer cancel()
+	return t.collector.HoldForBackup(ctx, req)
 }
 
 // latestRoot returns an encoded root that has every commit acknowledged so far, once the bucket has them.
