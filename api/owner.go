@@ -18,3 +18,6 @@ const (
 	XattrPrefix = "posix.xattr."
 	XattrLead   = "="
 )
+
+// UnfinishedXattr is an extended attribute that a mount gives an unfinished file, and never lists.
+const UnfinishedXattr = "system.coppice.unfinished"

@@ -16,21 +16,28 @@ import (
 
 var unescapeMountInfo = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
 
-// mountPointOf returns the Coppice mount that a local path is in, or "". It touches no file system, which might hang.
-func mountPointOf(local string) (point string) {
+// mountPoints returns the machine's, with true for those of Coppice. It touches no file system, which might hang.
+func mountPoints() map[string]bool {
 	mounts, _ := os.ReadFile("/proc/self/mountinfo") // Without it there are no mounts.
-	isOurs := false
+	points := map[string]bool{}
 	for line := range strings.Lines(string(mounts)) {
 		fields := strings.Fields(line)
-		separator := slices.Index(fields, "-")
-		if separator < 5 {
-			continue
-		}
-		if dir := unescapeMountInfo.Replace(fields[4]); api.Within(local, dir) && len(dir) >= len(point) {
-			point, isOurs = dir, fields[separator+1] == "fuse.coppice"
+		if separator := slices.Index(fields, "-"); separator >= 5 {
+			points[unescapeMountInfo.Replace(fields[4])] = fields[separator+1] == "fuse.coppice"
 		}
 	}
-	if !isOurs { // Another file system may hide a part of the mount.
+	return points
+}
+
+// mountPointOf returns the Coppice mount that a local path is in, or "".
+func mountPointOf(local string) (point string) {
+	points := mountPoints()
+	for dir := range points {
+		if api.Within(local, dir) && len(dir) > len(point) {
+			point = dir
+		}
+	}
+	if !points[point] { // Another file system may hide a part of the mount.
 		return ""
 	}
 	return point
@@ -83,16 +90,28 @@ func (in *invocation) resolveMounted(kinds []argument) (err error) {
 	return nil
 }
 
+// treeHas reports whether the tree is known to have an entry at a path.
+func (in *invocation) treeHas(path string) (bool, error) {
+	_, err := in.client.Shallow().Stat(in.ctx, path)
+	if client.Absent(err) || errors.Is(err, client.ErrDenied) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // inTree returns the tree's path for one in a mount, and any other as it is. If the tree has an entry at the
 // mount point's own path, an absolute one could mean either, and means that of the tree.
 func (in *invocation) inTree(arg string) (string, error) {
+	arg, err := in.throughLink(arg)
+	if err != nil {
+		return "", err
+	}
 	point, rest := inMount(arg)
 	if point == "" {
 		return arg, nil
 	}
 	if filepath.IsAbs(arg) {
-		_, err := in.client.Shallow().Stat(in.ctx, point)
-		if !client.Absent(err) && !errors.Is(err, client.ErrDenied) {
+		if has, err := in.treeHas(point); has || err != nil {
 			return arg, err
 		}
 	} else if !isPlain(arg) {

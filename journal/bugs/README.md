@@ -764,6 +764,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A user's task opened a moved and edited file to its own group](users-task-opens-a-moved-and-edited-file-to-its-own-group.md)
 - [A user's copy went to a group that is not hers](users-copy-goes-to-a-group-that-is-not-hers.md)
 - [A copy in a user's task was opened to the user's primary group](users-copy-gets-the-primary-group.md)
+- [A changed copy by `tar` was opened to the user's primary group](users-changed-copy-by-tar-gets-the-primary-group.md)
+- [What a large task had removed could not be restored by its path](large-tasks-removal-cannot-be-restored-by-path.md)
+- [A task that was killed as it started could never end](a-task-killed-as-it-starts-can-never-end.md)
+- [Kept work was published in a trial restore of its tree](kept-work-goes-into-a-trial-restore.md)
+- [A copy from a mount made an unfinished file whole](sync-from-a-mount-makes-an-unfinished-file-whole.md)
+- [A path through a link to a mount was taken for one of the tree](sync-takes-a-linked-mount-path-literally.md)
+- [`sync` shuts a file that an editor has replaced (open)](sync-shuts-a-file-that-an-editor-has-replaced.md)
 - [A user's copy of a directory that the task had changed got the primary group](copy-of-a-changed-directory-gets-the-primary-group.md)
 - [A task did not start beside its user's mount after `newgrp`](task-fails-beside-a-mount-after-newgrp.md)
 - [A killed writer's part was whole once it was moved](a-killed-writers-part-is-whole-once-it-is-moved.md)

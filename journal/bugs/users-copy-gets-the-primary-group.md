@@ -18,4 +18,4 @@ The first try lost the atimes to the supervisor's own walks of the layer, which 
 
 **Cost.** Up to three small local writes for each such entry. `touch -r` gives a new file its model's group too.
 Nothing is left to go by if the task changes what `tar` or `rsync` has copied, since they keep no atime, or if an editor replaces a copy.
-The marked scenario `users-changed-copy-by-tar-gets-the-primary-group` shows that.
+That was [mended later](users-changed-copy-by-tar-gets-the-primary-group.md), for copies that keep their names.

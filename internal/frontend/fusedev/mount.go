@@ -30,6 +30,18 @@ const (
 func Mount(
 	dir string, fs fuse.RawFileSystem, opts *fuse.MountOptions, released func(node, handle uint64),
 ) (*Device, error) {
+	d, err := MountForOthers(dir, fs, opts, released)
+	if err != nil {
+		return nil, err
+	}
+	refusePolls(d.dir)
+	return d, nil
+}
+
+// MountForOthers is Mount for a process that opens no file there. It makes no call on the mount.
+func MountForOthers(
+	dir string, fs fuse.RawFileSystem, opts *fuse.MountOptions, released func(node, handle uint64),
+) (*Device, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
@@ -48,7 +60,6 @@ func Mount(
 	}
 	d := newDevice(dir, fd, fs, &o, released)
 	go d.serve()
-	refusePolls(dir)
 	return d, nil
 }
 

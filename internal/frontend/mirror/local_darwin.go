@@ -12,4 +12,6 @@ func birthNs(_ string, info fs.FileInfo) int64 { return statOf(info).Birthtimesp
 
 func isInMemory(string) bool { return false }
 
+func isUnfinished(*os.File) bool { return false }
+
 func hasWriter(*os.File) bool { return false }

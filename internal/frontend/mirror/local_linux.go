@@ -7,6 +7,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/api"
 )
 
 func ctimeNs(stat *syscall.Stat_t) int64 { return stat.Ctim.Nano() }
@@ -24,6 +26,12 @@ func birthNs(local string, _ fs.FileInfo) int64 {
 func isInMemory(local string) bool {
 	var stat unix.Statfs_t
 	return unix.Statfs(local, &stat) == nil && stat.Type == unix.TMPFS_MAGIC
+}
+
+// isUnfinished reports whether a file is in a Coppice mount, and may be only a part there.
+func isUnfinished(file *os.File) bool {
+	_, err := unix.Fgetxattr(int(file.Fd()), api.UnfinishedXattr, nil)
+	return err == nil
 }
 
 // hasWriter reports whether a program is known to have a file open for writing. Linux then refuses a read lease, which

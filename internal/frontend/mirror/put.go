@@ -225,7 +225,8 @@ func (w *putWalk) visit(local, to string, info fs.FileInfo, rule modeRule) (err 
 
 // excuse lets the walk go on without a file that has changed or gone, or is of a kind that has no bytes, if it may.
 func (w *putWalk) excuse(err error) error {
-	excusable := errors.Is(err, errChanged) || errors.Is(err, errOpen) || errors.Is(err, errSpecial) || os.IsNotExist(err)
+	excusable := errors.Is(err, errChanged) || errors.Is(err, errOpen) || errors.Is(err, client.ErrUnfinished) ||
+		errors.Is(err, errSpecial) || os.IsNotExist(err)
 	if w.left == nil || !excusable {
 		return err
 	}

@@ -27,11 +27,15 @@ type Source struct {
 	settled bool         // The file's times would tell of any change.
 }
 
-// OpenSource opens a local file that is to be copied into the tree.
+// OpenSource opens a local file that is to be copied into the tree. It refuses an unfinished file of a mount.
 func OpenSource(local string) (*Source, error) {
 	file, err := os.Open(local)
 	if err != nil {
 		return nil, err
+	}
+	if isUnfinished(file) {
+		_ = file.Close()
+		return nil, client.UnfinishedError(local)
 	}
 	opened, err := file.Stat() // On NFS, a look from before the open may be stale.
 	if err != nil {
@@ -78,7 +82,7 @@ func (s *Source) hasChanged() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if now.Size() != s.opened.Size() || !now.ModTime().Equal(s.opened.ModTime()) {
+	if now.Size() != s.opened.Size() || !now.ModTime().Equal(s.opened.ModTime()) || isUnfinished(s.file) {
 		return true, nil
 	}
 	// A writer can put the mtime back. A chmod moves the ctime too, so the bytes decide.

@@ -359,7 +359,7 @@ func (f *fileSystem) fill(n *node, out *fuse.Attr) time.Duration {
 	out.Ino = n.id.inode()
 	if f.OwnAll {
 		if f.Hiding != nil {
-			f.Hiding(out)
+			f.Hiding(n.ref.GetPath(), out)
 		}
 		out.Owner = f.owner
 	}

@@ -58,10 +58,12 @@ type Config struct {
 	KernelNames bool
 	// AllowOther lets all users in, and has the kernel check their permissions.
 	AllowOther bool
+	// ForOthers says that this process opens no file of the mount. Start then makes no call there, during which a kill would hang.
+	ForOthers bool
 	// OwnAll shows every entry as the mounter's. It is for a user namespace, which has no other user.
 	OwnAll bool
-	// Hiding, if it is set, is told the true attributes of each entry that OwnAll shows. It must not use the mount.
-	Hiding func(*fuse.Attr)
+	// Hiding, if it is set, is told the path and true attributes of each entry that OwnAll shows. It must not use the mount.
+	Hiding func(string, *fuse.Attr)
 	// Listing, if it is set, is told the path of each directory that is being opened, and by whom. It must not use the mount either.
 	Listing func(path string, pid uint32)
 	// TraceParts is the directory of a pinned mount that lies beneath overlayfs, if any: see parts.go.
@@ -205,7 +207,11 @@ func (f *fileSystem) mount(_ context.Context, dir string) (err error) {
 	}
 	f.startLeases()
 	finishGuard := guardBare(dir)
-	f.device, err = fusedev.Mount(dir, f, f.options(), f.released)
+	mount := fusedev.Mount
+	if f.ForOthers {
+		mount = fusedev.MountForOthers
+	}
+	f.device, err = mount(dir, f, f.options(), f.released)
 	finishGuard(err == nil)
 	return err
 }

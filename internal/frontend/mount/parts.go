@@ -3,9 +3,14 @@
 package mount
 
 import (
+	"context"
 	"encoding/hex"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
 
 // Under "coppice run", overlayfs copies a file from the pinned mount to the local disk before a program may change it.
@@ -38,4 +43,25 @@ func (m *Mount) CopiedParts() map[string]bool {
 		names[name.(string)] = true
 	}
 	return names
+}
+
+// isUnfinished reports whether a file is unfinished, or its node still has bytes from when it was.
+// If the servers do not tell, it goes by what the node was last told.
+func (f *fileSystem) isUnfinished(signal <-chan struct{}, in *fuse.InHeader) bool {
+	n := f.table.node(in.NodeId)
+	held := f.table.stateOf(n).at
+	if f.at != nil || n.kind != syscall.S_IFREG {
+		return held.GetUnfinished()
+	}
+	// Unlike a lookup, this has the writer's mount asked, so a file that has just been closed is whole.
+	settled := func(ctx context.Context, ref *api.Ref, _ string) (lease.Answer, error) {
+		return f.askServer(ctx, &api.Stat{Base: ref, Paths: []string{"/"}})
+	}
+	c := f.looking(signal, in.Pid)
+	answer, err := f.find(c, n, "", settled)
+	if status := c.end(err); !status.Ok() {
+		return held.GetUnfinished()
+	}
+	now := sightOf(answer)
+	return now.GetUnfinished() || held.GetUnfinished() && now.compareBytes(held) != 0
 }

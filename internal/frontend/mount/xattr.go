@@ -90,6 +90,9 @@ func (f *fileSystem) GetXAttr(
 		}
 		return answerText(f.conn.TreeIdentity()+"\x00"+s.ref().GetPath(), dest)
 	}
+	if name == api.UnfinishedXattr && f.isUnfinished(signal, in) {
+		return answerText("1", dest)
+	}
 	if !strings.HasPrefix(name, userNamespace) {
 		return 0, fuse.ENOTSUP
 	}

@@ -122,6 +122,16 @@ func TestAUsersCopyThatKeepsTimesKeepsTheGroup(t *testing.T) {
 	}
 }
 
+func TestAUsersCopyThatHasLostItsTimesIsOpenedToNoGroup(t *testing.T) {
+	r := newRig(t)
+	r.start("umask 027; mkdir d; mkdir -m 2770 shared; echo secret >d/f; chown -R 7:8 d shared", job{}).exits(0)
+	r.start(`set -e; mkdir x y; for to in x y shared; do tar -c d | tar -x -C $to; done
+		echo more | tee -a x/d/f shared/d/f; sed -i s/s/S/ y/d/f; umask 027; echo 1 >new; umask 077; echo 1 >f`,
+		job{Unprivileged: true}).exits(0)
+	r.allows(`/run/x/d/f=600:1000:1000 /run/y/d=700:1000:1000 /run/y/d/f=600:1000:1000 /run/shared/d/f=640:1000:8
+		/run/new=640:1000:1000 /run/f=600:1000:1000`)
+}
+
 func TestTheSupervisorsLookDoesNotHideTheSourceOfACopy(t *testing.T) {
 	r := newRig(t)
 	r.start("mkdir -m 750 d; chown 7:8 d", job{}).exits(0)

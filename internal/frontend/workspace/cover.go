@@ -58,7 +58,22 @@ func (t *task) ordinaryMounts(ctx context.Context) ([]ordinaryMount, error) {
 	return found, nil
 }
 
+func closeCopies(mounts []ordinaryMount) {
+	for _, m := range mounts {
+		for _, inner := range m.inside {
+			_ = inner.Close()
+		}
+	}
+}
+
 var errUnknownPlace = errors.New("workspace: what a mount shows is not known")
+
+// isKin is given the identity of a tree that has the task's id. It reports whether that is known to be another than
+// the servers', so that one of them is the restore of a backup. A client that was told no identity gives the id.
+func (t *task) isKin(identity string) bool {
+	served := t.conn.TreeIdentity()
+	return identity != "" && identity != t.Tree && served != t.Tree && identity != served
+}
 
 // placeOf returns the path in the task's version that a mount shows, or "" if it is no live mount of this tree.
 func (t *task) placeOf(ctx context.Context, a answer) (string, error) {
@@ -67,9 +82,7 @@ func (t *task) placeOf(ctx context.Context, a answer) (string, error) {
 	}
 	encoded, ours := bytes.CutPrefix(a.Ref, []byte(t.Tree+"\x00"))
 	shown := new(api.Ref)
-	// A client that no server has told the identity gives the id.
-	restore := a.Tree != "" && a.Tree != t.conn.TreeIdentity() && a.Tree != t.Tree && t.conn.TreeIdentity() != t.Tree
-	if !ours || restore || proto.Unmarshal(encoded, shown) != nil {
+	if !ours || t.isKin(a.Tree) || proto.Unmarshal(encoded, shown) != nil {
 		return "", nil
 	}
 	if a.Above {
@@ -126,7 +139,6 @@ func (v *view) cover(mounts []ordinaryMount, path, here string) error {
 		}
 		for dir, inner := range m.inside {
 			err := unix.MoveMount(int(inner.Fd()), "", unix.AT_FDCWD, dir, unix.MOVE_MOUNT_F_EMPTY_PATH)
-			_ = inner.Close()
 			if err != nil {
 				return blame("showing the task what is mounted on "+dir, err)
 			}

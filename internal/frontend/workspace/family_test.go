@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -256,6 +257,19 @@ func TestAWriterThatIsKilledWithItsParentLeavesItsFileUnfinished(t *testing.T) {
 			r.has("/run", want)
 		})
 	}
+}
+
+func TestATaskThatIsKilledWhileItMountsItsViewEnds(t *testing.T) {
+	r := newRig(t)
+	task := r.start("true", job{Unprivileged: true, PauseView: true}).paused()
+	task.signalJob(unix.SIGKILL)
+	var ended atomic.Bool
+	go func() {
+		io.Copy(io.Discard, task.out)
+		ended.Store(true)
+	}()
+	task.cmd.WaitDelay = time.Second // Otherwise a failure would hang.
+	r.await("no process has its output open", ended.Load)
 }
 
 func TestADaemonThatWritesNothingIsNotWaitedFor(t *testing.T) {

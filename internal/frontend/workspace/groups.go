@@ -25,7 +25,7 @@ const (
 	groupsName = "groups"
 	// A note is a trace and a model, in that file.
 	noteSize = 13
-	maxNotes = 3 << 20
+	maxNotes = 4 << 20
 	// mixedGroups stands for the group of a source that is not known for sure.
 	mixedGroups = noID
 )
@@ -51,6 +51,11 @@ func traceOf(mode uint32, time, size int64) trace {
 	return trace(xxhash.Sum64(fmt.Append(nil, mode&unix.S_IFMT, time, size)))
 }
 
+// traceOfName is all that is left of a copy by tar or rsync that has been changed, since those keep no atime.
+func traceOfName(mode uint32, path string) trace {
+	return trace(xxhash.Sum64(fmt.Append(nil, mode&(unix.S_IFMT|0o044), "/", filepath.Base(path))))
+}
+
 // shownGroups has the groups of the entries that a view has shown, if their modes set the group apart.
 type shownGroups struct {
 	mu     sync.Mutex
@@ -73,7 +78,7 @@ func (w *work) loadGroups() (*shownGroups, error) {
 }
 
 // startGroups returns what the view is to tell of each entry that it shows.
-func (w *work) startGroups() (func(*fuse.Attr), error) {
+func (w *work) startGroups() (func(string, *fuse.Attr), error) {
 	file, err := os.OpenFile(filepath.Join(w.dir, groupsName), os.O_WRONLY|os.O_CREATE, 0o600)
 	w.shown = &shownGroups{groups: map[trace]model{}, file: file}
 	return w.shown.note, err
@@ -110,7 +115,7 @@ func (top quietDirs) Open(name string) (fs.File, error) {
 	return os.OpenFile(path, unix.O_DIRECTORY, 0) // Only its owner may ask for that.
 }
 
-func (g *shownGroups) note(a *fuse.Attr) {
+func (g *shownGroups) note(path string, a *fuse.Attr) {
 	if !groupMatters(a.Mode) {
 		return
 	}
@@ -121,6 +126,7 @@ func (g *shownGroups) note(a *fuse.Attr) {
 	m := model{a.Gid, byte(a.Mode & 0o044)}
 	g.add(traceOf(a.Mode, exact, int64(a.Size)), m)
 	g.add(traceOf(a.Mode, exact, anySize), m)
+	g.add(traceOfName(a.Mode, path), m)
 	g.add(traceOf(a.Mode, second, int64(a.Size)), m) // Tar keeps only whole seconds.
 	if second != exact && a.IsRegular() {            // So does bzip2, which changes the size. That is too little to go by.
 		g.add(traceOf(a.Mode, second, anySize), model{a.Gid, unknownReaders})

@@ -35,6 +35,10 @@ func Publish(ctx context.Context, config Config, dir string, again Again) (Resul
 		return Result{Path: t.root().GetPath()}, t.conclude()
 	}
 	t.settle()
+	if t.isKin(t.Identity) && !again.Force {
+		const text = "the task ran in another tree than these servers have, of which one is restored from a backup"
+		return Result{}, t.keep(api.Errorf(api.Code_CONFLICT, "", text))
+	}
 	err = t.abandon(ctx) // No earlier attempt can land after this.
 	switch {
 	case errors.Is(err, errPublished):

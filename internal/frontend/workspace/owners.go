@@ -118,9 +118,9 @@ func (t *task) findDepartures(ctx context.Context, top *node, always bool) (*dep
 }
 
 // isReadByGroup reports whether n is a file whose group decides who may read it.
-func (n *node) isReadByGroup() bool {
-	return n.is(unix.S_IFREG) && (localmode.InOtherGroup(n.mode)^n.mode)&0o044 != 0
-}
+func (n *node) isReadByGroup() bool { return n.is(unix.S_IFREG) && groupReads(n.mode) }
+
+func groupReads(mode uint32) bool { return groupMatters(mode & 0o044) }
 
 // shieldStrays is for a file that was edited and then moved, of whose source nothing tells. A new file that has the mode
 // of a vanished one, but the user's group in place of that one's, is opened to neither group.
@@ -180,13 +180,26 @@ func (t *task) restoreBeneath(dir *node, inSetgid bool, gone *departures) (stray
 		}
 		t.restoreOwner(dir, n, gone)
 		traced := t.restoreSourcesGroup(n)
-		if !setgid && !traced && n.isNew() && n.isReadByGroup() && n.original() == nil && gone.namesake(dir, n) == nil {
+		unknown := !setgid && !traced && n.isNew() && n.original() == nil && gone.namesake(dir, n) == nil
+		if unknown {
+			t.shieldByName(n)
+		}
+		if unknown && n.isReadByGroup() {
 			strays = append(strays, n)
 		}
 		beneath := t.restoreBeneath(n, setgid, gone)
 		strays = append(strays, beneath...)
 	}
 	return strays
+}
+
+// shieldByName is for a new entry of whose source nothing else tells. If it has the name and the readers of
+// another group's entry, it may be a changed copy of that, and is opened to neither group.
+func (t *task) shieldByName(n *node) {
+	source, found := t.shown.find(traceOfName(n.mode, n.path))
+	if found && groupReads(n.mode) && source.gid != n.access().gid {
+		n.mode = localmode.InOtherGroup(n.mode)
+	}
 }
 
 func (t *task) restoreOwner(dir, n *node, gone *departures) {

@@ -37,6 +37,7 @@ type rebase struct {
 	conflicts []string
 	guards    map[string]bool // These old paths must stay the same entries. With true, they must not change.
 	removed   map[string]bool
+	postponed map[string]bool    // Of those, these stay in a draft until it is in place: see swap.go.
 	taken     map[string][]*node // By old path, these nodes have the entry elsewhere.
 	stays     map[string]bool    // These files are still in their old places, and may be linked elsewhere too.
 	joined    map[*node]bool     // Another client has made these new directories too.
@@ -226,6 +227,7 @@ func (s *script) takeOut() error {
 	}
 	for _, old := range slices.Backward(leaving) {
 		switch e := s.has[old]; {
+		case s.postponed[old]:
 		case s.isPlainRename(old):
 			s.add(move(s.base, old, s.taken[old][0].slot))
 		case !s.removed[old]:

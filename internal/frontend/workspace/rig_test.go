@@ -47,6 +47,7 @@ type job struct {
 	AskFor       time.Duration
 	StopTime     time.Duration // By default a helper has an hour to stop in.
 	HideSenders  bool          // Linux seems not to tell who has sent a signal.
+	PauseView    bool          // In a user namespace, it pauses while its view answers a request.
 	PauseCommit  bool          // It pauses before its first try at the last write.
 	TellOfEnd    bool          // Once its command has ended, it makes a file in $SPOOL that has the supervisor's id as its name.
 	Unprivileged bool          // It runs as a user who needs a user namespace.
@@ -127,6 +128,9 @@ func (j job) do() error {
 	config.groups = []int{8, 9}
 	config.stopTime = cmp.Or(j.StopTime, time.Hour)
 	config.hideSenders = j.HideSenders
+	if j.PauseView {
+		config.whileShowing = waitForTest
+	}
 	if j.TellOfEnd {
 		os.Setenv("SPOOL", j.Spool)
 		config.afterCommand = func() { os.WriteFile(fmt.Sprint(j.Spool, "/", os.Getpid()), nil, 0o600) }

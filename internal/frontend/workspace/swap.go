@@ -40,6 +40,7 @@ func (p *publication) swapFrom(ctx context.Context, r *rebase, where string) (ui
 	if err != nil {
 		return 0, overtaken(err)
 	}
+	removals := r.postponeRemovals()
 	changes, err := r.script(base, true)
 	if err != nil {
 		return 0, err
@@ -70,7 +71,36 @@ func (p *publication) swapFrom(ctx context.Context, r *rebase, where string) (ui
 	if where != dir {
 		ops = append(ops, removeAll(nil, draft, 0), erase(nil, path.Dir(draft)), p.step(nil, where, api.Task_ABANDON))
 	}
+	ops = append(ops, removals...)
 	return p.commit(ctx, append(ops, p.step(nil, dir, api.Task_BEGIN), p.step(nil, dir, api.Task_PUBLISH))...)
+}
+
+// postponeRemovals returns the operations that remove names after the swap, so that the trash has those by their own
+// paths and not by the draft's. It returns all or none, since a restore must not bring back a part of a removal.
+func (r *rebase) postponeRemovals() []*api.Op {
+	const swapOps = 7 // The write has so many others.
+	var removals batch
+	postponed := map[string]bool{}
+	for dir := range r.top.all {
+		before := len(postponed)
+		for _, n := range dir.children {
+			if n.isWhiteout() && r.removed[n.slot] {
+				postponed[n.slot] = true
+				removals.add(removeAll(nil, api.Beneath(r.now.GetPath(), n.path), 0))
+			}
+		}
+		if len(postponed) == before {
+			continue
+		}
+		if shared := r.has[dir.origin].GetMtimeNs() != dir.source.GetMtimeNs(); !shared || dir == r.top { // See fill.
+			removals.add(update(nil, api.Beneath(r.now.GetPath(), dir.path), &api.Metadata{MtimeNs: &dir.mtime}))
+		}
+	}
+	if !removals.within(r.maxOps-swapOps, 1) {
+		return nil
+	}
+	r.postponed = postponed
+	return removals.ops
 }
 
 func (p *publication) makeDraft(ctx context.Context, r *rebase, where string) (*api.Ref, error) {

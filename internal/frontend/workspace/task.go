@@ -36,6 +36,7 @@ type Config struct {
 	groups       []int
 	stopTime     time.Duration
 	hideSenders  bool
+	whileShowing func()
 	afterCommand func()
 	beforeCommit func()
 }
@@ -99,7 +100,7 @@ func Run(starting context.Context, config Config, command Command) (Result, erro
 	w, err := newWork(config.Spool, record{
 		Tree: c.Tree(), Name: rand.Uint64() | 1, ID: root.GetId(), Path: []byte(command.Path), Version: root.Version,
 		Command: command.Args, State: Running, Unprivileged: inUserNamespace(), UnsyncedIn: bootID(), Began: fileClock(),
-		Groups: append(usersGroups(), config.groups...),
+		Groups: append(usersGroups(), config.groups...), Identity: c.TreeIdentity(),
 	})
 	if err != nil {
 		return Result{}, err
@@ -326,7 +327,7 @@ func (t *task) abandon(ctx context.Context) error {
 		}
 		err = t.withdraw(ctx, t.root(), 0)
 	}
-	if err == nil {
+	if err == nil && !t.isKin(t.Identity) { // A restore cannot tell what has landed in its original.
 		t.noteUnsent()
 	}
 	if !errors.Is(err, api.Code_STALE) || !t.sent {

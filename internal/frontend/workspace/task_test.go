@@ -151,6 +151,23 @@ func TestALargeTaskLeavesWhatItHasNotTouched(t *testing.T) {
 	}
 }
 
+func TestWhatALargeTaskRemovesIsRestoredByItsPath(t *testing.T) {
+	r := newRig(t)
+	for _, path := range []string{"/run/f", "/run/d/f", "/run/d/kept", "/run/m/f"} {
+		r.put(path, "1")
+	}
+	r.start("mv d/kept .; mv m n; rm -r f d n/f; touch -d @5 n; seq 40 | xargs mkdir", job{MaxOps: 30}).exits(0)
+	if dir, err := r.client.Stat(t.Context(), "/run/n"); err != nil || dir.GetMtimeNs() != 5e9 {
+		t.Error("the directory has lost its time:", dir, err)
+	}
+	r.has("/run", "kept=1")
+	for _, path := range []string{"/run/f", "/run/d", "/run/n/f"} {
+		_, err := r.client.RestorePath(t.Context(), path, client.RestoreOptions{})
+		r.ok(err)
+	}
+	r.has("/run", "d/f=1 f=1 kept=1 n/f=1")
+}
+
 func TestALargeTaskDoesNotPartAFileFromItsLock(t *testing.T) {
 	r := newRig(t)
 	r.put("/run/d/f", "1")

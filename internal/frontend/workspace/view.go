@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
@@ -49,6 +50,7 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	if err != nil {
 		return v, err
 	}
+	defer closeCopies(ordinary)
 	if err := t.imitate(root); err != nil {
 		return v, fmt.Errorf("%s cannot hold a task's files, so give --spool: %w", t.Spool, err)
 	}
@@ -64,9 +66,12 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	if err != nil {
 		return v, err
 	}
+	if t.whileShowing != nil {
+		hiding = func(string, *fuse.Attr) { t.whileShowing() }
+	}
 	v.pinned, err = mount.Start(ctx, tree, mount.Config{
 		Client: t.Client, At: t.Version, Logger: t.Logger, AllowOther: !t.Unprivileged, OwnAll: t.Unprivileged,
-		Source: pinnedSource(t.Tree), TraceParts: string(t.Path), Hiding: hiding, Listing: t.listing,
+		Source: pinnedSource(t.Tree), TraceParts: string(t.Path), Hiding: hiding, Listing: t.listing, ForOthers: true,
 	})
 	if err != nil {
 		return v, blame("a task needs FUSE", err)
@@ -74,14 +79,14 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	v.tree = tree
 	v.overlay = filepath.Join(tree, string(t.Path))
 	v.start, v.places = v.overlay, map[string]string{v.overlay: "/"}
-	if err := t.mountOverlay(v.overlay, scratch); err != nil {
+	if err := aside(func() error { return t.mountOverlay(v.overlay, scratch) }); err != nil {
 		return v, blame("a task needs overlayfs, and a --spool on a local disk: "+t.Spool, err)
 	}
 	t.overlayTop, err = os.Open(v.overlay)
 	if err != nil {
 		return v, err
 	}
-	return v, v.cover(ordinary, string(t.Path), here)
+	return v, aside(func() error { return v.cover(ordinary, string(t.Path), here) })
 }
 
 var errNotStarted = api.Errorf(api.Code_UNAVAILABLE, "", "no server has answered in time, so the task was not started")
@@ -135,7 +140,7 @@ func (t *task) mountOverlay(lower, scratch string) error {
 			return err
 		}
 		defer unix.Close(fd)
-		options += fmt.Sprintf(",%s=/proc/self/fd/%d", name, fd)
+		options += fmt.Sprintf(",%s=%s%d", name, threadsFiles, fd)
 	}
 	return unix.Mount(viewSource, lower, "overlay", mountFlags|unix.MS_NOATIME, options) // See groups.go.
 }
@@ -159,7 +164,9 @@ func (v *view) pathOf(local string) string {
 
 // freeze makes the overlay read-only. The kernel refuses that as EBUSY while any file is open for writing.
 func (v *view) freeze() error {
-	return os.NewSyscallError("remount", unix.Mount("", v.overlay, "", mountFlags|unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+	return aside(func() error {
+		return os.NewSyscallError("remount", unix.Mount("", v.overlay, "", mountFlags|unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+	})
 }
 
 // close takes the view out of the work's directory. Its other mounts end with the namespace.

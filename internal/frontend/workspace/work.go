@@ -37,14 +37,15 @@ const (
 
 // record is what a later process needs in order to publish a task's work. Paths are bytes, as they need not be UTF-8.
 type record struct {
-	Tree    string
-	Name    uint64
-	ID      []byte // These three are the Ref of the directory that the task saw. They never change.
-	Path    []byte
-	Version uint64
-	Command []string
-	State   State
-	Began   int64 // No file that the task has written has an earlier time, unless it has set that.
+	Tree     string
+	Identity string // It tells the tree from the restores of its backups. Work of an earlier release has none.
+	Name     uint64
+	ID       []byte // These three are the Ref of the directory that the task saw. They never change.
+	Path     []byte
+	Version  uint64
+	Command  []string
+	State    State
+	Began    int64 // No file that the task has written has an earlier time, unless it has set that.
 	// Unprivileged says that the layer was made in a user namespace, where all files seem to be the user's.
 	Unprivileged bool
 	Groups       []int // The user is a member of these. Work of an earlier release has none.
