@@ -275,6 +275,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Lost data**
 
 - [A gateway's page acknowledged a server's PUT](a-gateways-page-acknowledged-a-commit.md)
+- [A restart of the endpoint ended a delete's guard](an-endpoints-restart-ends-a-deletes-guard.md)
 - [A batch delete took an empty ETag for no condition](s3-batch-delete-passed-over-an-empty-etag.md)
 - [A completion that raced with an abort made an object of emptied parts](s3-complete-after-an-abort-makes-an-object-of-emptied-parts.md)
 - [An empty folder that was deleted through S3 skipped the trash](s3-folder-skipped-the-trash.md)
@@ -311,6 +312,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Access**
 
 - [Another token replaces a part of an upload](s3-another-token-replaced-a-part.md)
+- [A move through S3 opened a run's private directory](s3-move-of-a-run-opens-its-private-directory.md)
+- [An upload made a moved private directory again, open to all](an-upload-remakes-a-moved-private-directory.md)
 - [An encoded slash got round the bound on XML](s3-encoded-slash-lifts-the-bound-on-xml.md)
 - [A copy in parts showed a private file to every user of a mount](s3-parts-showed-private-bytes.md)
 - [A streamed chunk with a false signature was saved](s3-streamed-chunk-with-a-false-signature.md)
@@ -547,6 +550,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A lagging read hung without a quorum](lagging-read-hangs-without-quorum.md)
 - [Seven faults of the console](seven-faults-of-the-console.md)
 - [A Python file made its moved private directory again](python-write-remakes-a-moved-private-directory.md)
+- [fsspec's `put` split a run that was moved meanwhile](fsspec-put-splits-a-run-that-is-moved-meanwhile.md)
+- [A copy by a pattern opened private directories](fsspec-copy-by-pattern-or-depth-opens-private-directories.md)
+- [A new log was appended to the next run's](python-append-to-a-new-file-lands-in-another-run.md)
+- [`sys.exit(0)` in a file's block dropped the file](python-exit-0-in-a-with-block-saves-nothing.md)
+- [A table that pandas wrote in UTF-16 lacked its byte order mark](pandas-utf-16-file-still-lacks-its-bom.md)
 - [UTF-16 text lacked its byte order mark](python-utf-16-file-lacks-its-bom.md)
 - [`put` stored a linked directory as empty](fsspec-put-empties-a-linked-directory.md)
 - [A `put` of a `pathlib` directory dropped files](fsspec-put-of-a-pathlib-directory-drops-files.md)
