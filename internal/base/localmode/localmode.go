@@ -1,4 +1,6 @@
-// Package localmode narrows the mode of a file whose ACL or group cannot be carried over, so that nobody gains a right.
+// Package localmode has the rule that the committer and every front end share: where something that kept people out of
+// an entry cannot be carried over, its mode is narrowed, so that nobody gains a right. That may be its ACL (WithoutACL),
+// its group (InOtherGroup), or the directories above it (Shield).
 //
 // The tree stores no ACLs. The group's bits of a local file that has one are the ACL's mask, which is the most that
 // any named user or group may do. Stored as they are, they would give all of that to the file's group.
@@ -52,3 +54,6 @@ func InOtherGroup(mode uint32) uint32 {
 	both := mode >> 3 & mode & 7
 	return mode&^0o077 | both<<3 | both
 }
+
+// GroupMatters reports whether a mode treats the group and others differently.
+func GroupMatters(mode uint32) bool { return mode != InOtherGroup(mode) }

@@ -92,7 +92,7 @@ func (u user) createNew(
 ) (*os.File, error) {
 	wanted := source.FileMode().Perm()
 	out, err := create(wanted)
-	if err != nil || !groupMatters(uint32(wanted)) {
+	if err != nil || !localmode.GroupMatters(uint32(wanted)) {
 		return out, err
 	}
 	made, err := out.Stat() // This tells what the umask and the directory give it.

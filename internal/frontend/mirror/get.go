@@ -226,7 +226,7 @@ func makeTop(local string, top client.Info) error {
 		return err
 	}
 	mode := uint32(top.FileMode().Perm())
-	if !groupMatters(mode) {
+	if !localmode.GroupMatters(mode) {
 		return os.MkdirAll(local, fs.FileMode(mode|0o700))
 	}
 	dir, name := split(strings.TrimRight(local, "/"))

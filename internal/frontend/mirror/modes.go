@@ -39,9 +39,6 @@ func withoutACL(local string, info fs.FileInfo) (fs.FileInfo, error) {
 	return narrowed{info, localmode.WithoutACL(permOf(info), acl)}, nil
 }
 
-// groupMatters reports whether a mode treats the group and others differently.
-func groupMatters(mode uint32) bool { return mode != localmode.InOtherGroup(mode) }
-
 // ownerOf returns the owner of an entry of the tree. Root's entries name none.
 func ownerOf(info client.Info) uint32 {
 	uid, _ := strconv.ParseUint(string(info.GetAttrs()[api.UIDAttr]), 10, 32)

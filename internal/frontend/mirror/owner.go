@@ -75,7 +75,7 @@ func OwnDirectory(local string) (client.Metadata, error) {
 // the copy has that group too, or else lacks those rights.
 func (u user) fresh(info fs.FileInfo) client.Metadata {
 	m, mode := u.own(), permOf(info)
-	if local := statOf(info); local != nil && local.Gid != u.gid && groupMatters(mode) {
+	if local := statOf(info); local != nil && local.Gid != u.gid && localmode.GroupMatters(mode) {
 		if u.mayGive(local.Gid) {
 			m.Defaults.Gid = &local.Gid
 		} else {

@@ -95,7 +95,7 @@ func (s *syncing) ruleFor(p pair) modeRule {
 			return
 		}
 		stat, source := statOf(local), permOf(local)
-		if p.fetched && p.shields.changed.shuts == 0 && stat.Mode == statOf(p.local).Mode {
+		if p.fetched && p.shields.changed.Shuts == 0 && stat.Mode == statOf(p.local).Mode {
 			m.Attrs = nil
 			setMode(m, modeOfEdit(p.tree, source), p.tree.Mode)
 			return
@@ -151,7 +151,7 @@ func (s *syncing) groupStandsFor(p pair, local uint32) bool {
 		return false
 	case dir.Mode&syscall.S_ISGID != 0 && gid == s.user.groupOf(dir):
 		return true
-	case ownerOf(p.tree) == s.user.uid && groupMatters(p.tree.Mode):
+	case ownerOf(p.tree) == s.user.uid && localmode.GroupMatters(p.tree.Mode):
 		return true
 	}
 	shared := p.tree.Mode&0o022 == 0o020 || p.tree.Mode&permOf(p.local)&0o044 == 0o044 && s.fetches.none()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/base/localmode"
 )
 
 // User 7, whose own group is 70, syncs with entries of group 100 in a setgid directory.
@@ -41,7 +42,7 @@ func TestASyncShutsOnlyWhatIsItsCallers(t *testing.T) {
 			p.name = ""
 		}
 		m, err := s.modesOf(p)
-		got := fmt.Sprintf("%o, shielding %o", m.next, shield{}.within(m).shuts)
+		got := fmt.Sprintf("%o, shielding %o", m.next, shieldWithin(localmode.Shield{}, m).Shuts)
 		if c.what == "rewrite" {
 			p.tree, p.parent = entry(api.Kind_FILE, c.tree), &pair{tree: entry(api.Kind_DIRECTORY, 0o2770)}
 			metadata := s.user.preserved(local)
@@ -111,7 +112,7 @@ func TestAnEditThatIsSyncedBackLocksNobodyOut(t *testing.T) {
 		local, _ := disk.Stat("d/f")
 		p := pair{name: "f", local: local, tree: entry(api.Kind_FILE, c.mode, c.owner)}
 		p.parent = &pair{local: dir, tree: entry(api.Kind_DIRECTORY, 0o770, c.dirsOwner)}
-		p.shields.all = shieldOf(0o770, c.by.gid)
+		p.shields.all = localmode.ShieldOf(0o770, c.by.gid)
 		m := c.by.preserved(local)
 		(&syncing{up: true, user: c.by}).ruleFor(p)(local, &m)
 		if stays := m.Mode == nil && len(m.Attrs) == 0; stays != c.stays {

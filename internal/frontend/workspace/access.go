@@ -50,13 +50,7 @@ func (a access) admitsMoreThan(former access) bool {
 
 // shieldedBy returns a's mode, less the rights of those who could not enter a directory.
 func (a access) shieldedBy(dir access) uint32 {
-	switch {
-	case dir.mode&0o011 == 0o011:
-		return a.mode
-	case dir.mode&0o010 != 0 && dir.gid == a.gid:
-		return a.mode &^ 0o007
-	}
-	return a.mode &^ 0o077
+	return a.mode &^ localmode.ShieldOf(dir.mode, dir.gid).ShutIn(a.gid)
 }
 
 // noMoreOpenThan returns a's mode, less the rights of those who could not read or write the file that it replaces.

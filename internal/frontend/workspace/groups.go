@@ -19,6 +19,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/internal/base/localmode"
 )
 
 const (
@@ -116,7 +118,7 @@ func (top quietDirs) Open(name string) (fs.File, error) {
 }
 
 func (g *shownGroups) note(path string, a *fuse.Attr) {
-	if !groupMatters(a.Mode) {
+	if !localmode.GroupMatters(a.Mode) {
 		return
 	}
 	g.mu.Lock()

@@ -120,7 +120,7 @@ func (t *task) findDepartures(ctx context.Context, top *node, always bool) (*dep
 // isReadByGroup reports whether n is a file whose group decides who may read it.
 func (n *node) isReadByGroup() bool { return n.is(unix.S_IFREG) && groupReads(n.mode) }
 
-func groupReads(mode uint32) bool { return groupMatters(mode & 0o044) }
+func groupReads(mode uint32) bool { return localmode.GroupMatters(mode & 0o044) }
 
 // shieldStrays is for a file that was edited and then moved, of whose source nothing tells. A new file that has the mode
 // of a vanished one, but the user's group in place of that one's, is opened to neither group.
@@ -217,7 +217,7 @@ func (t *task) restoreOwner(dir, n *node, gone *departures) {
 	case original == nil:
 		// An editor gives its new file the old one's mode and group, of which only the mode shows.
 		old := gone.namesake(dir, n)
-		alike := n.mode&0o077 == old.GetMode()&0o077 || groupMatters(n.mode) && groupMatters(old.GetMode())
+		alike := n.mode&0o077 == old.GetMode()&0o077 || localmode.GroupMatters(n.mode) && localmode.GroupMatters(old.GetMode())
 		if old != nil && alike {
 			n.gid = old.NumberAttr(api.GIDAttr, noID)
 		}
@@ -228,7 +228,7 @@ func (t *task) restoreOwner(dir, n *node, gone *departures) {
 			n.takeOwners(n.former)
 		}
 		gid := original.NumberAttr(api.GIDAttr, noID)
-		if groupMatters(n.mode) && t.mayGive(gid) || gone.has(original) || sameEntry(original, n.former) {
+		if localmode.GroupMatters(n.mode) && t.mayGive(gid) || gone.has(original) || sameEntry(original, n.former) {
 			n.gid = gid
 		} else if gid != n.gid {
 			n.mode = localmode.InOtherGroup(n.mode)
@@ -239,7 +239,7 @@ func (t *task) restoreOwner(dir, n *node, gone *departures) {
 // restoreSourcesGroup is for a copy that has taken its source's times along, and no attribute: see groups.go.
 // It reports whether n is one. If it is in doubt which group that is to have, no group gets rights of its own.
 func (t *task) restoreSourcesGroup(n *node) bool {
-	if !n.isNew() || n.isSpecial() || !groupMatters(n.mode) {
+	if !n.isNew() || n.isSpecial() || !localmode.GroupMatters(n.mode) {
 		return false
 	}
 	var source model
@@ -265,8 +265,6 @@ func (t *task) restoreSourcesGroup(n *node) bool {
 func (w *work) mayGive(gid uint32) bool {
 	return w.Groups == nil || gid == noID || slices.Contains(w.Groups, int(gid))
 }
-
-func groupMatters(mode uint32) bool { return localmode.InOtherGroup(mode) != mode }
 
 func (n *node) takeOwners(e *api.Entry) {
 	n.uid, n.gid = e.NumberAttr(api.UIDAttr, noID), e.NumberAttr(api.GIDAttr, noID)
