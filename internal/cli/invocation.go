@@ -39,6 +39,9 @@ func clientCommand(cmd *cobra.Command, run func(*invocation) error, kinds ...arg
 		if err := in.resolveMounted(kinds); err != nil {
 			return err
 		}
+		if err := in.checkSlashes(kinds); err != nil {
+			return err
+		}
 		return run(in)
 	}
 	return timedCommand(cmd, func(in *invocation) error { return in.connected(resolved) }, kinds...)

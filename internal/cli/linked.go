@@ -1,6 +1,7 @@
 package cli
 
 // A path may reach a mount through local symlinks, as ~/lab/runs does if ~/lab leads to /mnt/lab.
+// The symlinks of the tree itself are never followed.
 
 import (
 	"maps"
@@ -9,6 +10,9 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client"
 )
 
 const (
@@ -87,4 +91,21 @@ func (in *invocation) throughLink(arg string) (string, error) {
 		return arg, err
 	}
 	return "", usagef("%s is a link into a mount: give %s, or a path beneath the link", arg, link.to)
+}
+
+// checkSlashes refuses a symlink of the tree that was given with a last slash, by which a shell means its target.
+func (in *invocation) checkSlashes(kinds []argument) error {
+	for i, given := range in.cmd.Flags().Args() {
+		if kindOf(kinds, i) != treePath || given == "/" || !strings.HasSuffix(given, "/") {
+			continue
+		}
+		info, err := in.view.Shallow().Stat(in.ctx, in.args[i])
+		if err != nil && api.CodeOf(err).Transient() { // The command itself reports any other.
+			return err
+		}
+		if info.GetKind() == api.Kind_SYMLINK {
+			return api.Errorf(client.ErrNotDirectory, given, "it is a symlink: name its target, or leave the slash out")
+		}
+	}
+	return nil
 }

@@ -778,6 +778,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Kept work was published in a trial restore of its tree](kept-work-goes-into-a-trial-restore.md)
 - [A copy from a mount made an unfinished file whole](sync-from-a-mount-makes-an-unfinished-file-whole.md)
 - [A path through a link to a mount was taken for one of the tree](sync-takes-a-linked-mount-path-literally.md)
+- [A full spool let a task publish a part](a-full-spool-lets-a-task-publish-a-part.md)
+- [A symlink with a last slash was taken for the link itself](cp-of-a-link-with-a-slash-copies-only-the-link.md)
 - [`sync` shuts a file that an editor has replaced (open)](sync-shuts-a-file-that-an-editor-has-replaced.md)
 - [A user's copy of a directory that the task had changed got the primary group](copy-of-a-changed-directory-gets-the-primary-group.md)
 - [A task did not start beside its user's mount after `newgrp`](task-fails-beside-a-mount-after-newgrp.md)

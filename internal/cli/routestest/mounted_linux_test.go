@@ -33,6 +33,9 @@ func TestCommandsTakePathsInAMount(t *testing.T) {
 		{s.waysIn, `mkdir -p "$LINKS/here/a/b" && ls -F a && coppice rm -r a`, "b/\n"},
 		{s.waysIn, `rm -r "$LINKS/here"`, "is a link into a mount"},
 		{s.waysIn, `mkdir -p "$LINKS/late" && ln -s here "$LINKS/late" && coppice du "$LINKS/late/"`, links + "/late\n"},
+		{s.waysIn, "ls && ln -s d ../latest && coppice du ../latest/", "it is a symlink"},
+		{s.waysIn, "cp /scene/latest/ /scene/backup", "it is a symlink"},
+		{s.waysIn, "du /scene/latest /scene/d/", "\t/scene/d\n"},
 		{other, "rm f", "not a live mount of the tree"},
 		{s.waysIn, `rm f && coppice trash restore "$0/f" "$0/g" && coppice mv g f && cat f`, formerBytes},
 		{s.waysIn, `cp f g && rm g && coppice trash empty --json "$0/g"`, `"discarded":1`},
@@ -73,7 +76,8 @@ func TestAnUnfinishedFileOfAMountIsNotCopiedAsWhole(t *testing.T) {
 	}
 	s.must(errorOf(mark.Finish(s.ctx, nil)))
 	for i, line := range lines {
-		if out, err := run(line); err != nil || !s.hasFormerBytes(copies[i]) {
+		out, err := run(line)
+		if data, _, _ := s.tree.ReadFile(s.ctx, copies[i]); err != nil || string(data) != formerBytes {
 			t.Errorf("%s, of the finished file: got %q, %v", line, out, err)
 		}
 	}

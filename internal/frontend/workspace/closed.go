@@ -119,6 +119,7 @@ func (t *task) noteClosedFiles(ctx context.Context, f *family, v *view) {
 			note, _ = json.Marshal(closed)
 		}
 		t.held.tidy()
+		t.watchRoom()
 		pause = max(noteEvery, 20*time.Since(began))
 	}
 }

@@ -21,6 +21,31 @@ import (
 // ErrDamaged says that the files of a task may not have the bytes that its command wrote.
 var ErrDamaged = errors.New("the disk of the spool has failed a write, so the task's files may be damaged")
 
+// leastRoom is what a disk must have free in order not to count as full. File systems refuse a write before their last block.
+const leastRoom = 1 << 20
+
+var errFull = errors.New("the disk of the spool has been full, so the task's files may be cut off")
+
+// noteIfFull asks for some room, as a writer would. Only that one hears of a full disk or quota, and a script may miss it.
+func (w *work) noteIfFull() {
+	fd, err := unix.Open(w.dir, unix.O_TMPFILE|unix.O_WRONLY|unix.O_CLOEXEC, 0o600)
+	if err == nil {
+		err = unix.Fallocate(fd, 0, 0, leastRoom)
+		_ = unix.Close(fd)
+	}
+	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+		w.wasFull.Store(true)
+	}
+}
+
+// watchRoom is noteIfFull for each look. It writes nothing while the disk seems to have room.
+func (w *work) watchRoom() {
+	var disk unix.Statfs_t
+	if unix.Statfs(w.dir, &disk) == nil && disk.Bavail*uint64(disk.Bsize) < leastRoom {
+		w.noteIfFull()
+	}
+}
+
 func (w *work) noteDamage() {
 	w.Damaged = true
 	w.cutAll()

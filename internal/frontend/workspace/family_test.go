@@ -466,3 +466,21 @@ func TestAWriteErrorInTheSpoolFailsTheTask(t *testing.T) {
 	}
 	r.has("/run", "")
 }
+
+func TestAFullSpoolFailsATaskWhoseCommandHasMissedThat(t *testing.T) {
+	r := newRigAlone(t)
+	const small = `truncate -s 8M "$0/disk"; mkfs.ext4 -q -O ^has_journal "$0/disk"; mount -n -o loop "$0/disk" "$1"`
+	if output, err := exec.Command("sh", "-ec", small, t.TempDir(), r.spool).CombinedOutput(); err != nil {
+		t.Skipf("no file system on a loop device: %v: %s", err, output)
+	}
+	defer unix.Unmount(r.spool, unix.MNT_DETACH)
+
+	r.start("echo 1 >out & wait", job{}).exits(0)
+	r.start("head -c 16M /dev/urandom >out & wait", job{}).exits(1, "has been full")
+	r.has("/run", "out=1")
+	left, err := List(r.spool)
+	r.ok(err)
+	_, err = r.publish(left[0].Work, Again{})
+	r.ok(err)
+	r.has("/run", "out?")
+}

@@ -182,6 +182,11 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	if reported || processes.writers.lost {
 		t.cutAll()
 	}
+	t.noteIfFull()
+	if failure == nil && t.wasFull.Load() {
+		failure = errFull
+		t.cutAll()
+	}
 	t.State = Ready
 	if failure != nil {
 		t.State = Failed

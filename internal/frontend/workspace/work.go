@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -91,6 +92,8 @@ type work struct {
 	dir  string
 	lock *os.File
 	sent bool // The last commit may have landed.
+	// wasFull says that the disk was found full while the command ran, or at its end.
+	wasFull atomic.Bool
 	// overlayTop is the top of the overlay, in the process that has mounted that.
 	overlayTop *os.File
 	shown      *shownGroups // It is nil until it is needed.
