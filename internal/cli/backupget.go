@@ -137,15 +137,10 @@ func groupOf(e *namespace.Entry) int {
 // shutAbove returns the rights of those whom the directories above a path keep from its entry.
 func (x *extraction) shutAbove(at string, top *namespace.Entry) (shut uint32, _ error) {
 	for dir, err := range x.files.Above(at) {
-		switch {
-		case err != nil:
+		if err != nil {
 			return 0, err
-		case dir.Mode&0o011 == 0o011:
-		case dir.Mode&0o011 == 0o010 && groupOf(dir) == groupOf(top):
-			shut |= 0o007
-		default:
-			shut |= 0o077
 		}
+		shut |= localmode.ShieldOf(uint32(dir.Mode), uint32(groupOf(dir))).ShutIn(uint32(groupOf(top)))
 	}
 	return shut, nil
 }
