@@ -7,6 +7,7 @@ package namespace
 // its name alone, until its next save makes the record the file's own again.
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -86,6 +87,8 @@ func (r Reader) CheckShare(home *Entry, replaced bool, op *api.Patch) error {
 	switch {
 	case output == nil || (!output.GetRivals() && !w.Rival):
 		return nil
+	case !replaced && (goesOnAnyway(op) || onlyAnnounces(op)):
+		return nil
 	case replaced || wasCut(op, w) || output.GetParts() || home.isPart():
 		return ErrCollides
 	case op.Empties():
@@ -104,6 +107,10 @@ func (r Reader) CheckShare(home *Entry, replaced bool, op *api.Patch) error {
 		return ErrCollides
 	}
 	return ErrMayCollide
+}
+
+func onlyAnnounces(op *api.Patch) bool {
+	return len(op.GetEdits()) == 0 && op.GetSave().GetStage() == api.Save_WRITING
 }
 
 // ErrMayCollide is ErrCollides for bytes that could not be compared. The writers may be the ranks of one job, so none
@@ -126,11 +133,11 @@ func (e *Entry) WaitsFor(name uint64, replaced bool) bool {
 }
 
 // LeaveHome is SaveAtHome for a writer who parts from its rivals. If it leaves bytes behind, the home is a mix.
-func (e *Editor) LeaveHome(name uint64, home Displaced, unsure bool) (Effect, error) {
-	opened := home.Start.Opened(home.ID)
+func (e *Editor) LeaveHome(save *api.Save, home Displaced, unsure bool) (Effect, error) {
+	name, opened := save.GetWriter(), home.Start.Opened(home.ID)
 	file := e.nextHome(home.Start.adopting(name, opened), home.ID)
 	w, _ := file.FindWriter(name, opened)
-	if !w.Rival {
+	if !w.Rival && !file.isWholeWithout(save) {
 		file.markAsPart()
 	}
 	if unsure {
@@ -146,6 +153,26 @@ func (e *Editor) nextHome(former *Entry, id ID) *Entry {
 	file := e.attached(former)
 	file.ident = &identity{shift: id, born: former.Born()}
 	return file
+}
+
+// CanPart reports whether the writer of a save can be given a home of its own.
+func CanPart(save *api.Save) bool { return save.GetSent() != nil && save.GetBorn() != 0 }
+
+// PartedID returns the id under which a writer of a file has a home of its own.
+func PartedID(file ID, writer uint64) ID {
+	binary.BigEndian.PutUint64(file[:], binary.BigEndian.Uint64(file[:])^writer)
+	return file
+}
+
+// beginHome makes a file that is not yet shared the home of just one writer. It keeps the birth of what that has left.
+func (e *Editor) beginHome(file *Entry, left ID, save *api.Save) {
+	id := PartedID(left, save.GetWriter())
+	file.ident = &identity{shift: id, born: save.GetBorn()}
+	w := Writer{Name: save.GetWriter(), Opened: file.Opened(id), Lease: WriteLeaseOf(save.GetLease()), Saved: save.GetNumber()}
+	if save.GetStage() != api.Save_WRITING {
+		w.rest(e.version)
+	}
+	file.SetWriter(w)
 }
 
 // SavedID returns the id that nextHome has kept in e, if that is how e became an item in some version.
@@ -178,28 +205,50 @@ func (r Reader) compareInline(file *Entry, op *api.Patch) (_ byteset.Set, differ
 			if err != nil {
 				return nil, false, err
 			}
-			same := 0
-			for x.Kind == extent.Inline && same < len(x.Data) && x.Data[same] == data[same] {
-				same++
-			}
-			if x.Kind == extent.Inline && same < len(x.Data) && x.Data[same] != 0 {
-				changed := byteset.Between(at+uint64(same), at+uint64(same)+1)
+			if x.Kind == extent.Inline {
+				same, changed := compareBytes(at, x.Data, data)
+				equal = append(equal, same)
 				differs = differs || len(changed.Without(op.GetSave().GetOutput().GetSaved())) > 0
 			}
-			equal = append(equal, byteset.Range{Start: at, End: at + uint64(same)})
 			at, data = at+x.Size, data[x.Size:]
 		}
 	}
 	return byteset.Of(equal), differs, nil
 }
 
+// compareBytes returns the start that a write has in common with the bytes at its offset, and where it changes any but zeros.
+func compareBytes(at uint64, former string, data []byte) (same byteset.Range, changed byteset.Set) {
+	same = byteset.Range{Start: at, End: at}
+	var ranges []byteset.Range
+	for i := range len(former) {
+		switch offset := at + uint64(i); {
+		case former[i] == data[i] && same.End == offset:
+			same.End++
+		case former[i] != data[i] && former[i] != 0:
+			ranges = append(ranges, byteset.Range{Start: offset, End: offset + 1})
+		}
+	}
+	return same, byteset.Of(ranges)
+}
+
 // TakesWithoutLocks reports whether a save may be made to this file, which has been restored without its locks.
-func (e *Entry) TakesWithoutLocks(op *api.Patch) bool {
+// Relocked says that the writer's own are there again, and that nobody else has changed the file.
+func (e *Entry) TakesWithoutLocks(op *api.Patch, relocked bool) bool {
 	touched, sent := touches(op), op.GetSave().GetSent()
-	if sent.GetLocked() {
+	if sent.GetLocked() && !relocked {
 		return len(op.GetEdits()) == 0 && op.GetSave().GetStage() != api.Save_WRITING
 	}
 	return !sent.GetUnderLock() || len(touched) == 0 || touched[0] >= e.Size
+}
+
+// Fingerprint is as api.Patched.base_content.
+func (e *Entry) Fingerprint() uint64 { return e.fingerprint() }
+
+// Rejects reports whether the writer of a save must part from this home, which is in the tree.
+func (e *Entry) Rejects(op *api.Patch) bool {
+	w, _ := e.recordAtHome(op.GetSave().GetWriter())
+	return len(op.GetEdits()) > 0 && !op.Empties() && !goesOnAnyway(op) &&
+		(op.GetSave().GetOutput().GetParts() || (wasCut(op, w) && e.Size > 0))
 }
 
 // CheckRivalsKnown refuses the edits of a writer who has yet to hear that it shares this home with rivals.
@@ -221,7 +270,7 @@ func (e *Editor) SaveAtHome(op *api.Patch, home Displaced, copied map[int][]exte
 	save, opened := op.GetSave(), home.Start.Opened(home.ID)
 	former := home.Start.adopting(save.GetWriter(), opened)
 	last, known := former.recordOf(save.GetWriter(), opened)
-	if (!known || last.Resting) && len(op.GetEdits()) == 0 && len(op.GetMetadata().Fields()) == 0 && !save.GetPartial() {
+	if (!known || last.Resting || onlyAnnounces(op)) && len(op.GetEdits()) == 0 && len(op.GetMetadata().Fields()) == 0 && !save.GetPartial() {
 		return Effect{}, nil
 	}
 	if save.GetStage() == api.Save_FINISHED {
@@ -244,5 +293,11 @@ func (e *Entry) HasSavesOf(save *api.Save, id ID, born uint64) bool {
 		return false
 	}
 	_, named := e.recordOf(save.GetWriter(), e.Opened(id))
+	return named || (born != save.GetBorn() && e.HasWriter(save.GetWriter())) // A restore has given it that birth.
+}
+
+// HadWriter reports whether e, which has been restored, has the record that a writer had in some content.
+func (e *Entry) HadWriter(name uint64, id ID, born uint64) bool {
+	_, named := e.FindWriter(name, openedOf(id, born))
 	return named
 }
