@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -258,6 +259,19 @@ func TestAWriterThatIsKilledWithItsParentLeavesItsFileUnfinished(t *testing.T) {
 	}
 }
 
+func TestATaskThatIsKilledWhileItMountsItsViewEnds(t *testing.T) {
+	r := newRig(t)
+	task := r.start("true", job{Unprivileged: true, PauseView: true}).paused()
+	task.signalJob(unix.SIGKILL)
+	var ended atomic.Bool
+	go func() {
+		io.Copy(io.Discard, task.out)
+		ended.Store(true)
+	}()
+	task.cmd.WaitDelay = time.Second // Otherwise a failure would hang.
+	r.await("no process has its output open", ended.Load)
+}
+
 func TestADaemonThatWritesNothingIsNotWaitedFor(t *testing.T) {
 	r := newRig(t)
 	task := r.start("echo 1 >f; setsid sleep 1000 >/dev/null 2>&1 & echo $!", job{})
@@ -451,4 +465,22 @@ func TestAWriteErrorInTheSpoolFailsTheTask(t *testing.T) {
 		t.Fatal("publishing it gave", err)
 	}
 	r.has("/run", "")
+}
+
+func TestAFullSpoolFailsATaskWhoseCommandHasMissedThat(t *testing.T) {
+	r := newRigAlone(t)
+	const small = `truncate -s 8M "$0/disk"; mkfs.ext4 -q -O ^has_journal "$0/disk"; mount -n -o loop "$0/disk" "$1"`
+	if output, err := exec.Command("sh", "-ec", small, t.TempDir(), r.spool).CombinedOutput(); err != nil {
+		t.Skipf("no file system on a loop device: %v: %s", err, output)
+	}
+	defer unix.Unmount(r.spool, unix.MNT_DETACH)
+
+	r.start("echo 1 >out & wait", job{}).exits(0)
+	r.start("head -c 16M /dev/urandom >out & wait", job{}).exits(1, "has been full")
+	r.has("/run", "out=1")
+	left, err := List(r.spool)
+	r.ok(err)
+	_, err = r.publish(left[0].Work, Again{})
+	r.ok(err)
+	r.has("/run", "out?")
 }
