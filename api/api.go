@@ -50,6 +50,9 @@ func IndexSize(size uint64) uint64 {
 	return (size + PieceSize - 1) / PieceSize * sha256.Size
 }
 
+// LeastGap is the least by which a recovery or a restore raises the number of the version that it goes on from.
+const LeastGap = 1 << 12
+
 // Slots returns how much of MaxInFlight a request of this encoded size takes,
 // so that a session holds 8 MiB of requests at most.
 func Slots(size int) int { return min(1+size/(2<<10), MaxInFlight) }

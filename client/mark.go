@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -27,6 +28,7 @@ type Mark struct {
 	lease        *conn.ClaimLease // It is nil unless the mark may be set.
 	path         string           // It was last sent for this path.
 	file         *api.Ref         // It is nil unless the mark is known to have been set.
+	since        uint64           // The work that the mark stands for began in this version. It is 0 until the mark is set.
 	resumed      *api.Ref         // This is the file just after the mark took the place of its dead writers.
 	doubt        *markDoubt       // It is nil unless the outcome of the mark's last transaction is unknown.
 }
@@ -111,6 +113,7 @@ func (m *Mark) Lost() bool { return m.lease != nil && m.client.conn.Ended(m.leas
 // Finish ends the mark, and says that this writer's work is whole. If before is not nil, it is
 // committed in the same transaction. If the mark is Lost, Finish fails with [ErrFenced]: use [Tx.Finish],
 // which names the file. After any other failure the mark may remain, so call Finish again, or Abandon.
+// If a recovery has undone a write that the client made under the mark, that cannot be finished.
 func (m *Mark) Finish(ctx context.Context, before *Tx) (uint64, error) {
 	tx := m.client.after(before)
 	if m.lease == nil {
@@ -205,7 +208,11 @@ func (c *markChange) commit(ctx context.Context, ops []*api.Op, send sender) err
 		last = append(last, &api.Op{Op: &api.Op_Finish{Finish: &api.Finish{Path: path}}})
 	}
 	if c.finish {
-		return c.end(ops, last, send)
+		guards, err := c.unlessUndone(ctx)
+		if err != nil {
+			return err
+		}
+		return c.end(append(guards, ops...), last, send)
 	}
 
 	lease, err := c.client.conn.JoinLease(ctx)
@@ -233,11 +240,23 @@ func (c *markChange) commit(ctx context.Context, ops []*api.Op, send sender) err
 	}
 	if file != nil {
 		c.setFile(file)
+		c.since = cmp.Or(c.since, file.GetVersion())
 	}
 	if file != nil && c.resume {
 		c.resumed = file
 	}
 	return err
+}
+
+// unlessUndone returns the guards that refuse a finish if a recovery has undone one of the client's writes since the
+// mark was set. The file may lack those bytes. Only the last of them can yet be undone while the finish is on its way.
+func (m *Mark) unlessUndone(ctx context.Context) ([]*api.Op, error) {
+	versions := m.client.conn.Unstored(m.since, math.MaxUint64)
+	if m.since == 0 || len(versions) == 0 {
+		return nil, nil
+	}
+	last := len(versions) - 1
+	return m.client.Begin().IfSame("/", versions[last]).ops, m.client.conn.CheckNotUndone(ctx, versions[:last])
 }
 
 func (c *markChange) guarded(ops []*api.Op) bool {

@@ -35,9 +35,11 @@ func (d *markDoubt) isRepeatedBy(c *markChange, asked []*api.Op) bool {
 func (c *markChange) sendOnce(ctx context.Context, asked, ops []*api.Op) (*api.Outcome, error) {
 	if c.doubt.isRepeatedBy(c, asked) {
 		outcome, err := c.settle(ctx)
+		if changes(asked) && errors.Is(err, ErrFenced) {
+			return outcome, err
+		}
 		// The servers may forget the outcome. What changes only the mark does no harm if it is made twice.
-		changes := slices.ContainsFunc(asked, func(op *api.Op) bool { return op.GetGuard() == nil })
-		if err == nil || c.doubt != nil && (changes || !c.doubt.ticket.Forgotten()) {
+		if err == nil || c.doubt != nil && (changes(asked) || !c.doubt.ticket.Forgotten()) {
 			c.resent = true
 			return outcome, err
 		}
@@ -46,9 +48,15 @@ func (c *markChange) sendOnce(ctx context.Context, asked, ops []*api.Op) (*api.O
 	return c.settle(ctx)
 }
 
+// changes reports whether a caller's operations are more than guards.
+func changes(asked []*api.Op) bool {
+	return slices.ContainsFunc(asked, func(op *api.Op) bool { return op.GetGuard() == nil })
+}
+
 // settle sends the transaction in doubt. The doubt ends if that is applied, or never will be.
 func (m *Mark) settle(ctx context.Context) (*api.Outcome, error) {
-	outcome, err := m.client.conn.Do(ctx, conn.Request{Ops: m.doubt.sent, Describe: true, Ticket: &m.doubt.ticket})
+	write := conn.Request{Ops: m.doubt.sent, Describe: true, Ticket: &m.doubt.ticket, UnderSameLocks: changes(m.doubt.asked)}
+	outcome, err := m.client.conn.Do(ctx, write)
 	if m.doubt.ticket.Stub() != nil {
 		return outcome, m.stillUnknown(err)
 	}

@@ -8,7 +8,8 @@ import (
 )
 
 // AwaitStored returns once the bucket has a version, and all before it. Version 0 stands for the newest, and it returns
-// the number. It fails with ErrExpired if a recovery has undone that version.
+// the number. It fails with ErrExpired if a recovery has undone that version, or an earlier write of this client.
+// That stays so: to go on regardless, use a [Client.Fork].
 //
 // Only a tree whose owner chose the rule "replicated" answers a write before that. Call it with [Client.Seen] at the
 // end of a job, before telling anything outside the tree that the job is done.
@@ -21,6 +22,12 @@ func (c *Client) AwaitStored(ctx context.Context, version uint64) (uint64, error
 		version = newest
 	}
 	stored, err := conn.Unary(ctx, c.conn, api.NewAdminClient, api.AdminClient.AwaitStored, &api.Stored{Version: version})
+	if err != nil {
+		return 0, err
+	}
 	c.conn.Saw(stored.GetVersion())
-	return stored.GetVersion(), err
+	if err := c.conn.CheckNotUndone(ctx, c.conn.Unstored(0, version)); err != nil {
+		return 0, err
+	}
+	return stored.GetVersion(), nil
 }

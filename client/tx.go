@@ -228,7 +228,7 @@ func (t *Tx) send(ctx context.Context) (*api.Outcome, error) {
 		return nil, api.Errorf(ErrUnknown, "", "the transaction has grown since a commit that may have been applied")
 	}
 	t.sent = len(t.ops)
-	outcome, err := t.client.conn.Do(ctx, conn.Request{Ops: t.ops, Ticket: &t.ticket, InSequence: true})
+	outcome, err := t.client.conn.Do(ctx, conn.Request{Ops: t.ops, Ticket: &t.ticket, InSequence: true, UnderSameLocks: true})
 	if t.ticket.InDoubt() && !errors.Is(err, ErrUnknown) { // The repeat was not sent.
 		return nil, api.Errorf(ErrUnknown, "", "an earlier commit of the transaction may have been applied; now: %v", err)
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/status"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -52,22 +51,11 @@ func unaryAt[S, Req, Resp any](
 	return resp, conn.Err(api.AsError(err))
 }
 
-// change calls a method that changes something, until it is answered. Once an attempt may have arrived, a refusal of
-// a later one does not say that nothing happened.
+// change calls a method that changes something, until it is answered. The change is made at most once.
 func change[S, Req, Resp any](
 	ctx context.Context, c *conn.Conn, bind conn.Binder[S], call conn.Method[S, Req, Resp], req *Req,
-) (resp *Resp, err error) {
-	inDoubt := false
-	err = c.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
-		resp, err = call(bind(conn), ctx, req)
-		unanswered := api.CodeOf(err).Transient() && len(status.Convert(err).Details()) == 0
-		inDoubt = inDoubt || unanswered || api.CodeOf(err) == api.Code_UNKNOWN
-		return err
-	})
-	if err != nil && inDoubt {
-		return nil, api.Errorf(client.ErrUnknown, "", "%v", err)
-	}
-	return doubtful(resp, err)
+) (*Resp, error) {
+	return doubtful(conn.Change(ctx, c, bind, call, req))
 }
 
 // doubtful is for a change whose call cannot tell whether an attempt that got no answer arrived.

@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/core/namespace/optest"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -142,5 +144,56 @@ func TestARepeatedCommitAppliesEveryKindOfOperationOnce(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// The repeat of a transaction tells its outcome, and must not land on the work of the lock's next holder.
+func TestARepeatedCommitIsNotAppliedOnceItsLockIsLost(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	other := cluster.Client()
+	for bits := range 1 << 2 {
+		landed, closed := bits&1 > 0, bits&2 > 0
+		path, s := fmt.Sprint("/", bits), new(saboteur)
+		put(t, other, path)
+		c := dialWith(t, cluster, s.use)
+		lock := c.NewLock(client.Flock)
+		ok(t, lock.Acquire(ctx, path, client.LockOptions{}))
+		tx := c.Begin().Put(path, []byte("late"), client.PutOptions{Replace: true})
+		s.arm(!landed)
+		wantCode(t, second(tx.Commit(ctx)), client.ErrUnknown)
+		s.rest()
+		ok(t, second(admin.Of(other).DropLeases(ctx, &admin.LeaseFilter{Token: "admin"})))
+		must(t)(other.Put(ctx, path, []byte("next"), client.PutOptions{Replace: true}))
+		for !c.Fenced() {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if closed {
+			wantCode(t, lock.Close(ctx), client.ErrFenced)
+		}
+		wantCode(t, second(tx.Commit(ctx)), map[bool]api.Code{true: api.Code_OK, false: client.ErrFenced}[landed])
+		wantFile(t, other, path, []byte("next"))
+	}
+}
+
+// The first attempt was refused because its lease had ended, and that answer was lost.
+func TestARepeatThatIsToldOfAnOldLeaseKeepsTheNewOne(t *testing.T) {
+	t.Parallel()
+	cluster, ctx, s := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context(), new(saboteur)
+	c := dialWith(t, cluster, s.use)
+	link := c.Internal().Conn
+	old, err := link.JoinLease(ctx)
+	ok(t, err)
+	write := conn.Request{Ops: optest.Ops("mkdir /d"), Ticket: new(conn.Ticket)}
+	s.arm(true)
+	wantCode(t, second(link.Do(ctx, write)), client.ErrUnknown)
+	s.rest()
+	ok(t, second(admin.Of(c).DropLeases(ctx, &admin.LeaseFilter{Token: "admin"})))
+	s.deliver(t, cluster)
+	ok(t, link.AskAbout(ctx, old))
+	lease, err := link.JoinLease(ctx)
+	ok(t, err)
+	if _, err := link.Do(ctx, write); err != nil || link.Ended(lease) {
+		t.Errorf("the repeat gives %v, and the new lease has ended: %v", err, link.Ended(lease))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 func ackCommand() *cobra.Command {
@@ -72,12 +73,18 @@ func (in *invocation) setAck(rule api.Ack) error {
 	ctx, cancel := in.forOneAnswer()
 	defer cancel()
 	var doubt error
+	var attempts conn.Attempts
 	for {
 		status, err := admin.Of(in.client).Status(ctx)
 		if err != nil {
 			return cmp.Or(doubt, err)
 		}
-		doubt = admin.Servers(in.config).SetAck(ctx, cmp.Or(status.GetCommitter(), status.GetAddress()), rule)
+		try := attempts.Next(ctx, status.GetVersion())
+		answer := admin.Servers(in.config).SetAck(try, cmp.Or(status.GetCommitter(), status.GetAddress()), rule)
+		if answer != nil && doubt != nil && !errors.Is(answer, api.Code_UNKNOWN) {
+			return doubt // The refusal of a repeat says nothing of the earlier tries.
+		}
+		doubt = answer
 		if !errors.Is(doubt, api.Code_UNKNOWN) || !retry.Sleep(ctx, statusPoll) {
 			return doubt
 		}

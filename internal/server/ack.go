@@ -96,6 +96,9 @@ func (s *Server) SetAck(ctx context.Context, rule *api.AckRule) (*api.AckRule, e
 	if err := s.checkUpgraded(ctx); err != nil {
 		return nil, err
 	}
+	if err := s.supersede(ctx); err != nil {
+		return nil, err
+	}
 	for failure := api.Code_UNAVAILABLE; ; failure = api.Code_UNKNOWN {
 		value, err := s.cfg.Register.Read(ctx)
 		if err != nil {

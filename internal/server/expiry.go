@@ -20,7 +20,7 @@ func (s expiryService) SetRule(ctx context.Context, rule *api.ExpiryRule) (*api.
 		return nil, err
 	}
 	rule.Who = access.From(ctx).Name()
-	return rule, t.collector.SetRule(ctx, rule)
+	return rule, t.once(ctx, func(ctx context.Context) error { return t.collector.SetRule(ctx, rule) })
 }
 
 func (s expiryService) ListRules(ctx context.Context, req *api.ListRulesRequest) (*api.ExpiryRules, error) {

@@ -81,15 +81,34 @@ func (s leaseService) DropLeases(ctx context.Context, f *api.LeaseFilter) (*api.
 	if f.GetId() == "" && f.GetToken() == "" {
 		return nil, api.Errorf(api.Code_INVALID, "", "say which lease to drop, or whose")
 	}
-	count, err := s.server.dropLeases(ctx, f)
+	t, err := s.server.ready()
+	if err != nil {
+		return nil, err
+	}
+	version, err := t.versionOfCall(ctx)
+	if err != nil {
+		return nil, err
+	}
+	count, err := s.server.dropLeases(ctx, doomed{f, version})
 	if err != nil {
 		return nil, afterCommit(err)
 	}
 	return &api.DroppedLeases{Count: count}, nil
 }
 
+// doomed selects the leases that match a filter, and had been taken by a version.
+type doomed struct {
+	*api.LeaseFilter
+	takenBy uint64
+}
+
+func (d doomed) has(id, who string) bool {
+	lease, _ := block.ParseWriteLease(id)
+	return lease.Number <= d.takenBy && matches(d.LeaseFilter, id, who)
+}
+
 // dropLeases ends the leases that match, as if they had expired. Their holders learn of it when they next use them.
-func (s *Server) dropLeases(ctx context.Context, f *api.LeaseFilter) (uint64, error) {
+func (s *Server) dropLeases(ctx context.Context, f doomed) (uint64, error) {
 	b, err := s.latestCatalog(ctx)
 	if err != nil {
 		return 0, err
@@ -111,7 +130,7 @@ func (s *Server) dropLeases(ctx context.Context, f *api.LeaseFilter) (uint64, er
 }
 
 // dropWriteLeases drops pins too. It needs no condition, because the key of a lease is never used again.
-func (t *core) dropWriteLeases(ctx context.Context, b catalog.Catalog, f *api.LeaseFilter) (count uint64, err error) {
+func (t *core) dropWriteLeases(ctx context.Context, b catalog.Catalog, f doomed) (count uint64, err error) {
 	var changes []catalog.Change
 	flush := func() error {
 		if len(changes) == 0 {
@@ -125,7 +144,7 @@ func (t *core) dropWriteLeases(ctx context.Context, b catalog.Catalog, f *api.Le
 		if err != nil {
 			return 0, err
 		}
-		if !matches(f, row.Key, row.Value.GetWho()) {
+		if !f.has(row.Key, row.Value.GetWho()) {
 			continue
 		}
 		changes = append(changes, catalog.EndLease(row)...)
@@ -142,13 +161,13 @@ func (t *core) dropWriteLeases(ctx context.Context, b catalog.Catalog, f *api.Le
 
 // dropClaimLeases fences the holders, and removes their claims. It returns how many had not ended already.
 // One end of a lease removes only some claims, so it goes on until the leases' rows are gone.
-func (t *core) dropClaimLeases(ctx context.Context, b catalog.Catalog, f *api.LeaseFilter) (count uint64, err error) {
+func (t *core) dropClaimLeases(ctx context.Context, b catalog.Catalog, f doomed) (count uint64, err error) {
 	var keys []string
 	for row, err := range catalog.ClaimLeases.Scan(b, "") {
 		if err != nil {
 			return 0, err
 		}
-		if !matches(f, row.Key, row.Value.GetWho()) {
+		if !f.has(row.Key, row.Value.GetWho()) {
 			continue
 		}
 		keys = append(keys, row.Key)

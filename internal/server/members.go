@@ -92,6 +92,9 @@ func (s members) change(ctx context.Context, what string, do func(changeable, co
 	if !ok {
 		return nil, api.Errorf(api.Code_INVALID, "", "this server's register has no members to change")
 	}
+	if err := s.server.supersede(ctx); err != nil {
+		return nil, err
+	}
 	switch err := do(r, ctx, address); {
 	case errors.Is(err, register.ErrInvalid):
 		return nil, api.Errorf(api.Code_INVALID, "", "%s", strings.TrimPrefix(err.Error(), register.ErrInvalid.Error()+": "))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -139,23 +140,36 @@ func (s tokens) existing(ctx context.Context, name string) (*api.Token, error) {
 }
 
 func (s tokens) RenewToken(ctx context.Context, req *api.RenewTokenRequest) (*api.Token, error) {
-	name, by := req.GetName(), access.From(ctx).Name()
-	old, err := s.existing(ctx, name)
+	t, err := s.server.ready()
 	if err != nil {
 		return nil, err
 	}
+	err = t.once(ctx, func(ctx context.Context) error { return s.renew(ctx, req) })
+	if err != nil {
+		return nil, err
+	}
+	token, err := s.existing(ctx, req.GetName())
+	return token, afterCommit(err)
+}
+
+func (s tokens) renew(ctx context.Context, req *api.RenewTokenRequest) error {
+	name, by := req.GetName(), access.From(ctx).Name()
+	old, err := s.existing(ctx, name)
+	if err != nil {
+		return err
+	}
 	token, err := access.Renewed(old, req.GetLifetimeMs(), s.server.clock.forTokens())
 	if err != nil || token.GetExpiresMs() == old.GetExpiresMs() {
-		return token, err
+		return err
 	}
 	amendment := &commit.Amendment{
 		Expect: commit.RowsOf(catalog.Tokens.Set(name, old)), Change: commit.RowsOf(catalog.Tokens.Set(name, token)),
 	}
 	if _, err := s.server.tree.Load().commit(ctx, by, amendment); err != nil {
-		return nil, err
+		return err
 	}
 	s.server.cfg.Logger.Info("renewed a token", "name", name, "by", by)
-	return token, nil
+	return nil
 }
 
 func (s tokens) ConfirmToken(ctx context.Context, req *api.ConfirmTokenRequest) (*api.Token, error) {
@@ -229,7 +243,7 @@ func (s tokens) dropLeasesOfLine(ctx context.Context, token *api.Token) error {
 		return err
 	}
 	for _, ended := range append(descendants, token) {
-		if _, err := s.server.dropLeases(ctx, &api.LeaseFilter{Token: ended.GetName()}); err != nil {
+		if _, err := s.server.dropLeases(ctx, doomed{&api.LeaseFilter{Token: ended.GetName()}, math.MaxUint64}); err != nil {
 			return err
 		}
 	}

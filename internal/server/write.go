@@ -103,36 +103,48 @@ func (t *core) submit(req *commit.Request, done func(*api.Outcome)) {
 // commit makes a write of the server's own, and returns its version. Like any
 // client it repeats the write until it has an answer, or ctx ends.
 func (t *core) commit(ctx context.Context, who string, amendment *commit.Amendment, ops ...*api.Op) (uint64, error) {
+	if a, _ := ctx.Value(attemptKey{}).(*attempt); a != nil && len(amendment.GetChange()) > 0 {
+		return t.commitAttempt(ctx, a, amendment)
+	}
 	return t.insist(ctx, &commit.Request{Who: who, Amendment: amendment}, ops...)
 }
 
 // insist is commit, with all that req adds to the write.
 func (t *core) insist(ctx context.Context, req *commit.Request, ops ...*api.Op) (uint64, error) {
-	if err := t.checkUpgraded(ctx); err != nil {
-		return 0, err
-	}
-	w := &api.Write{
+	req.Write = &api.Write{
 		Client:   codec.AppendFixed(codec.AppendFixed(nil, commitlog.Nonce()), commitlog.Nonce()),
 		Sequence: 1, Awaited: 1, Since: t.replica.Current().Number, Ops: ops,
+	}
+	outcome := t.insistOn(ctx, req)
+	if err := outcome.GetError(); err != nil {
+		return outcome.GetVersion(), err
+	}
+	return outcome.GetVersion(), nil
+}
+
+// insistOn repeats a write that has its identity already.
+func (t *core) insistOn(ctx context.Context, req *commit.Request) *api.Outcome {
+	if err := t.checkUpgraded(ctx); err != nil {
+		return &api.Outcome{Error: api.AsError(err)}
 	}
 	last := ""
 	for {
 		answer := make(chan *api.Outcome, 1)
-		t.submit(&commit.Request{Write: w, Who: req.GetWho(), Amendment: req.GetAmendment(), Externals: req.GetExternals()}, func(o *api.Outcome) { answer <- o })
+		try := &commit.Request{Write: req.GetWrite(), Who: req.GetWho(), Amendment: req.GetAmendment(), Externals: req.GetExternals()}
+		t.submit(try, func(o *api.Outcome) { answer <- o })
 		select {
 		case outcome := <-answer:
-			switch err := outcome.GetError(); {
-			case err == nil:
-				return outcome.GetVersion(), nil
-			case !err.GetCode().Transient() || outcome.GetStale():
-				return outcome.GetVersion(), err
-			default:
-				last = "; the last answer: " + err.GetDetail()
+			if outcome.GetStale() && last == "" { // It was sent only once, and so has not been applied.
+				return &api.Outcome{Stale: true, Error: api.Errorf(api.Code_UNAVAILABLE, "", "%s", outcome.GetError().GetDetail())}
 			}
+			if !outcome.GetError().GetCode().Transient() || outcome.GetStale() {
+				return outcome
+			}
+			last = "; the last answer: " + outcome.GetError().GetDetail()
 		case <-ctx.Done():
 		}
 		if !retry.Sleep(ctx, 50*time.Millisecond) {
-			return 0, api.Errorf(api.Code_UNKNOWN, "", "%v%s", context.Cause(ctx), last)
+			return &api.Outcome{Error: api.Errorf(api.Code_UNKNOWN, "", "%v%s", context.Cause(ctx), last)}
 		}
 	}
 }

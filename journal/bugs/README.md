@@ -534,12 +534,16 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
+- [A late try at a change of administration undid a later change](a-late-try-of-an-admin-change-undoes-a-later-one.md)
+- [A repeated commit landed after its lock was lost](a-repeated-commit-lands-after-its-lock-was-lost.md)
+- [`AwaitStored` passed over a write that a recovery had undone](await-stored-of-seen-passes-over-a-lost-write.md)
+- [A mark finished a file whose saves had been undone](mark-finishes-a-file-whose-saves-were-undone.md)
+- [Pins ran out while a full tail refused their renewals](leases-ran-while-the-tail-was-full.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
 - [The guard of links missed a double slash](fsspec-gets-guard-of-links-misses-a-double-slash.md)
 - [`get` wrote a file through its former link](fsspec-get-writes-a-file-through-its-former-link.md)
 - [`get` wrote through a link that it had made](fsspec-get-writes-through-a-link-that-it-made.md)
 - [fsspec's cache followed a link onto the local disk](fsspec-cache-follows-a-link-onto-the-local-disk.md)
-- [A lagging read hangs without a quorum](lagging-read-hangs-without-quorum.md) (open)
 - [A kept save went into a trial restore](a-kept-save-goes-into-a-trial-restore.md)
 - [A lock's holder could not repeat a commit](a-lock-holder-cannot-repeat-a-commit.md)
 - [A revoked token got the notice of a waiting poll](a-revoked-token-got-a-polls-notice.md)

@@ -13,7 +13,7 @@ import (
 // A write lease or a pin is renewed by a commit, so it must not run while nobody can commit. The log cannot tell
 // such a time from one in which nobody wanted to. The committer can, and adds it up in catalog.Downtime.
 //
-// Downtime is when writes wait and none is published, when this process stands still, and all the time between
+// Downtime is when writes wait and none is published, when a full tail refuses them, when this process stands still, and all the time between
 // two epochs. The last of these may include idle time, which delays the end of a lease by no more than its term.
 //
 // Each commit adds what is known before any of its writes is applied. So a collector that judged by less
@@ -80,7 +80,7 @@ func (seq *sequencer) measureDowntime(ctx context.Context) {
 	for ok := true; ok; ok = retry.Sleep(ctx, downtimeTick) {
 		published := max(seq.published.Load(), seq.root.Head.Number)
 		idle := published == seq.head.Load().Number && seq.queue.idle()
-		seq.downtime.observe(idle || published != before)
+		seq.downtime.observe(seq.cfg.tailHasRoom(seq.head.Load()) && (idle || published != before))
 		before = published
 	}
 }

@@ -54,3 +54,22 @@ func TestAnOutageDoesNotUseUpTheMinuteOfAnArrival(t *testing.T) {
 		})
 	}
 }
+
+// Renewals are refused while the tail is full, so leases must not run meanwhile.
+func TestAFullTailCountsAsDowntime(t *testing.T) {
+	const outage = 10 * time.Minute
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{MaxTailCommits: 64})
+		stop := n.StopAt(commit.BeforeAnnounce)
+		for n.Send(Write("mkdir -p /d")).Code() == api.Code_OK {
+			Pass(time.Millisecond)
+		}
+		Pass(outage)
+		stop.Release()
+		Checkpoint()
+		downtime, err := n.Log.Catalog(t.Context(), n.Latest()).Downtime()
+		if counted := time.Duration(downtime) * time.Millisecond; err != nil || counted < outage-10*time.Second {
+			t.Errorf("%v of %v were counted: %v", counted, outage, err)
+		}
+	})
+}

@@ -36,6 +36,12 @@ func (o Options) tailFill(s *commitlog.State) float64 {
 	return max(float64(s.TailCommits)/float64(o.MaxTailCommits), float64(s.TailWeight)/float64(o.MaxTailBytes))
 }
 
+// tailHasRoom reports whether ordinary writes may follow s.
+func (o Options) tailHasRoom(s *commitlog.State) bool {
+	fill := o.tailFill(s)
+	return fill < slowAt || fill < 1 && s.Damage == nil
+}
+
 // LeavesRoomToDiscard reports whether a committer with the default bounds could still give up what is unknown in s.
 func LeavesRoomToDiscard(s *commitlog.State) bool {
 	return Options{}.withDefaults().tailFill(s) < backupsUntil
@@ -55,10 +61,10 @@ func (seq *sequencer) admit(head *commitlog.State, requests []*pending) []*pendi
 	if seq.full.Load() {
 		requests = seq.refuseGrowth(requests)
 	}
-	fill := seq.cfg.tailFill(head)
-	if fill < slowAt || fill < 1 && head.Damage == nil {
+	if seq.cfg.tailHasRoom(head) {
 		return requests
 	}
+	fill := seq.cfg.tailFill(head)
 	var admitted []*pending
 	for _, p := range requests {
 		if fill < 1 && (discards(p) || endsReadLeases(p)) || fill < backupsUntil && holdsForBackup(p) {

@@ -13,6 +13,7 @@ package commitlog
 import (
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/planted"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 )
@@ -22,7 +23,7 @@ const (
 	versionsPerMs = 10
 	// leastGap is more than the commits that can be in flight, or on the members' disks alone.
 	// A clock that gives less is taken to be wrong.
-	leastGap = 1 << 12
+	leastGap = api.LeastGap
 	// blindGap is then used instead. It is two years of commits.
 	blindGap = 1 << 32
 )

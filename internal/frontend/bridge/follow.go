@@ -86,7 +86,7 @@ func (c *call) nearestDirectory() (base *api.Ref, _ error) {
 	if err := api.CheckPath(c.path()); err != nil {
 		return nil, err
 	}
-	view := c.client.Lagging().Shallow() // The caller has just looked at the path itself.
+	view := c.client.Shallow()
 	for dir := path.Dir(c.path()); dir != "/" && base == nil; dir = path.Dir(dir) {
 		info, err := view.Stat(c.ctx, dir)
 		if errors.Is(err, client.ErrDenied) {

@@ -54,6 +54,7 @@ type ClaimLease struct {
 	heard      time.Time // The committer has renewed it since then.
 	claims     int       // How many locks and open files use it, including those on their way.
 	locks      int       // How many of those are locks that hold something, or Fences.
+	releases   uint64    // This counts the times that a lock has been released or weakened.
 	joined     bool      // A claim has joined it since the last renewal was due, and may have left again.
 	ended      bool
 	repairs    map[uint64]func(context.Context) // By claim, what makes the servers agree with this client again.
@@ -139,6 +140,7 @@ func (c *Conn) sendUnder(ctx context.Context, lease *ClaimLease, r Request) (*ap
 			return nil, ErrLockLost
 		}
 		sent := time.Now()
+		repeats := r.Ticket.InDoubt() && r.Ticket.inDoubt.GetFence() != nil
 		outcome, err := c.send(ctx, fence, r)
 		if errors.Is(err, api.Code_UNKNOWN) && len(r.Ops) > 0 {
 			c.claims.locked(func() { lease.generation++ })
@@ -156,7 +158,8 @@ func (c *Conn) sendUnder(ctx context.Context, lease *ClaimLease, r Request) (*ap
 		if !errors.Is(err, api.Code_FENCED) {
 			return outcome, err
 		}
-		if c.claims.fence(lease).GetGeneration() <= fence.GetGeneration() {
+		// A repeat may have been given the outcome of its first attempt, which tells nothing of the present fence.
+		if !repeats && c.claims.fence(lease).GetGeneration() <= fence.GetGeneration() {
 			c.claims.locked(func() { c.claims.end(lease) })
 			return outcome, ErrLockLost
 		}
@@ -185,7 +188,10 @@ func (t *claimTable) takeOff(lease *ClaimLease) (landed func()) {
 // Raising it at once would be quicker, but would fail the writes of all who share the client.
 func (t *claimTable) awaitFlights(ctx context.Context, lease *ClaimLease) error {
 	var flights []chan struct{}
-	t.locked(func() { flights = slices.Collect(maps.Keys(lease.flights)) })
+	t.locked(func() {
+		flights = slices.Collect(maps.Keys(lease.flights))
+		lease.releases++
+	})
 	for _, flight := range flights {
 		select {
 		case <-flight:

@@ -67,6 +67,7 @@ type Conn struct {
 	claims    claimTable
 	polls     atomic.Bool // See WillPoll.
 	undoings  undoings
+	unstored  unstored
 }
 
 // Dial connects to one of the servers, and keeps trying until the context ends.

@@ -19,7 +19,7 @@ func At(version uint64) *api.At { return &api.At{Which: &api.At_Number{Number: v
 
 // Stat looks paths up. The answer has a Found for each.
 func (c *Conn) Stat(ctx context.Context, stat *api.Stat) (*api.Stats, error) {
-	response, err := c.Ask(ctx, &api.Request{Request: &api.Request_Stat{Stat: stat}})
+	response, err := c.Ask(reading(ctx, stat.GetAt()), &api.Request{Request: &api.Request_Stat{Stat: stat}})
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +34,7 @@ func (c *Conn) Stat(ctx context.Context, stat *api.Stat) (*api.Stats, error) {
 
 // Read asks for a range of a file. A refusal comes with its Content, which tells the version.
 func (c *Conn) Read(ctx context.Context, read *api.Read) (*api.Content, error) {
-	response, err := c.Ask(ctx, &api.Request{Request: &api.Request_Read{Read: read}})
+	response, err := c.Ask(reading(ctx, read.GetAt()), &api.Request{Request: &api.Request_Read{Read: read}})
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +70,7 @@ func (c *Conn) pages(ctx context.Context, next *api.ListRequest) iter.Seq2[*api.
 		open := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[api.Page], error) {
 			return tree.List(ctx, next)
 		}
-		for page, err := range Resume(ctx, c, open) {
+		for page, err := range Resume(reading(ctx, next.GetAt()), c, open) {
 			if err != nil {
 				yield(nil, err)
 				return

@@ -50,6 +50,9 @@ func (l *link) retry(ctx context.Context, attempt func(context.Context, *session
 		if !failure.Code.Transient() || failure.Code == api.Code_OVERLOADED && l.config.NoRetryOverloaded {
 			return failure
 		}
+		if behind := failures.staysBehind(ctx, s); behind != nil {
+			return behind
+		}
 		if !failures.wait(ctx, s, failure.Code) {
 			return GaveUp(ctx, failure)
 		}
@@ -63,6 +66,8 @@ type failures struct {
 	session *session  // of the latest
 	since   time.Time // when that session first failed
 	prober  *prober   // set if this request is its link's
+
+	behindSince time.Time // Every server that has failed a lagging read since then has lacked its version.
 }
 
 // wait records a failure, pauses, and reports whether to try again.

@@ -38,6 +38,7 @@ type session struct {
 	cancel  context.CancelFunc
 
 	over    atomic.Bool
+	version watermark // This is the newest that the server has said that it has.
 	slackMs atomic.Uint32
 	streaks streaks
 	wake    chan struct{} // to the sender: there may be something to send
@@ -229,6 +230,7 @@ func (s *session) receive() {
 }
 
 func (s *session) deliver(frame *api.Responses) {
+	s.version.raise(frame.Version)
 	s.link.newest.raise(frame.Version)
 	if frame.Hello != nil {
 		s.link.historyMs.Store(frame.Hello.HistoryMs)

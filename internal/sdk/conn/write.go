@@ -22,6 +22,9 @@ type Request struct {
 	Queued func()
 	// Unfenced says that the write changes nothing that a lock may protect, so it is made even if one has been lost.
 	Unfenced bool
+	// UnderSameLocks says that a repeat by the Ticket is applied only if the locks that were held at first still are.
+	// If not, it gets the first outcome, or fails as FENCED.
+	UnderSameLocks bool
 
 	upkeep  bool   // The write is none of the caller's, and goes under the link's own identity.
 	instead func() // If it is set, the write is tentative, and this is done if it fails.
@@ -33,6 +36,7 @@ type Ticket struct {
 	inDoubt   *api.Write
 	token     string
 	forgotten bool
+	locks     heldLocks
 }
 
 // Forgotten reports whether the servers can no longer tell what became of the write. It will never be applied now.
@@ -55,6 +59,9 @@ func (c *Conn) Describe(ctx context.Context, ops ...*api.Op) (*api.Outcome, erro
 func (c *Conn) Do(ctx context.Context, r Request) (*api.Outcome, error) {
 	if !c.claims.used.Load() || !slices.ContainsFunc(r.Ops, needsFence) {
 		return c.send(ctx, nil, r)
+	}
+	if r.UnderSameLocks {
+		return c.applyUnderSameLocks(ctx, r)
 	}
 	return c.applyFenced(ctx, r)
 }
@@ -109,6 +116,7 @@ func (c *Conn) send(ctx context.Context, fence *api.Fence, r Request) (*api.Outc
 	}
 	switch {
 	case w.final != nil:
+		c.unstored.add(w.final)
 		c.seen.raise(w.final.Version)
 		c.link.newest.raise(w.final.Version) // A server may answer a write before it shows that version.
 		return w.final, Err(w.final.Error)

@@ -1,0 +1,44 @@
+package conn
+
+// A transaction is built from what was read under a lock. If it ends in doubt, its caller repeats it to learn the
+// outcome. That must not apply it once the lock has been lost or released, over the work of the next holder.
+
+import (
+	"context"
+
+	"github.com/coppicefs/coppice/api"
+)
+
+var errLockGone = api.Errorf(api.Code_FENCED, "", "the write was not applied, and a lock that it was sent under has ended")
+
+// heldLocks stands for the locks that a Conn held at some time. It has no lease if there were none.
+type heldLocks struct {
+	lease    *ClaimLease
+	releases uint64
+}
+
+func (t *claimTable) held() heldLocks {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.lease == nil || t.lease.locks == 0 {
+		return heldLocks{}
+	}
+	return heldLocks{t.lease, t.lease.releases}
+}
+
+func (c *Conn) applyUnderSameLocks(ctx context.Context, r Request) (*api.Outcome, error) {
+	locks, repeats := r.Ticket.locks, r.Ticket.InDoubt()
+	if !repeats {
+		locks = c.claims.held()
+	}
+	defer func() { r.Ticket.locks = locks }()
+	if !repeats || locks.lease == nil || locks == c.claims.held() {
+		return c.applyFenced(ctx, r)
+	}
+	r.Ops = api.RefusedOps() // See write.settle.
+	outcome, err := c.send(ctx, nil, r)
+	if outcome.GetError() != nil {
+		return &api.Outcome{Version: outcome.GetVersion(), Error: errLockGone}, errLockGone
+	}
+	return outcome, err
+}

@@ -1,0 +1,65 @@
+package conn
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/byteset"
+)
+
+// maxUnstored bounds the writes that are remembered. It is reached only by so many pauses, of a minute at least.
+const maxUnstored = 1 << 14
+
+// unstored has the writes of a Conn that were answered before the bucket had them. A recovery may have undone those.
+// Of the writes between which there can have been no recovery, the last stands for all.
+type unstored struct {
+	mu       sync.Mutex
+	versions []uint64
+	stored   uint64 // The bucket had this version when the last of them was answered.
+}
+
+func (u *unstored) add(outcome *api.Outcome) {
+	if outcome.GetUnstored() == 0 || outcome.GetError() != nil {
+		return
+	}
+	version, stored := outcome.GetVersion(), outcome.GetVersion()-outcome.GetUnstored()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	last := len(u.versions) - 1
+	switch {
+	case last < 0 || max(version, u.versions[last]) >= min(stored, u.stored)+api.LeastGap:
+		u.versions = append(u.versions[max(0, last+2-maxUnstored):], version)
+		u.stored = stored
+	case version > u.versions[last]:
+		u.versions[last] = version
+		u.stored = stored
+	}
+}
+
+// Unstored returns versions, in order, that stand for the Conn's writes which a recovery may have undone.
+// They are from start on, and before end.
+func (c *Conn) Unstored(start, end uint64) []uint64 {
+	c.unstored.mu.Lock()
+	defer c.unstored.mu.Unlock()
+	outside := func(version uint64) bool { return version < start || version >= end }
+	return slices.DeleteFunc(slices.Sorted(slices.Values(c.unstored.versions)), outside)
+}
+
+// CheckNotUndone fails as EXPIRED if a recovery has undone one of the versions of this Conn's writes.
+func (c *Conn) CheckNotUndone(ctx context.Context, versions []uint64) error {
+	if len(versions) == 0 {
+		return nil
+	}
+	stats, err := c.Stat(ctx, new(api.Stat))
+	if err != nil {
+		return err
+	}
+	for _, version := range versions {
+		if len(byteset.Between(version, version+1).Within(stats.GetUndone())) > 0 {
+			return api.Errorf(api.Code_EXPIRED, "", "a recovery has undone this client's write of version %d", version)
+		}
+	}
+	return nil
+}
