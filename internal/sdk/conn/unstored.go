@@ -20,8 +20,13 @@ type unstored struct {
 	stored   uint64 // The bucket had this version when the last of them was answered.
 }
 
-func (u *unstored) add(outcome *api.Outcome) {
-	if outcome.GetUnstored() == 0 || outcome.GetError() != nil {
+// isWork reports whether op does more than look after a lease or a lock.
+func isWork(op *api.Op) bool {
+	return needsFence(op) && op.GetLock() == nil && op.GetTakeClaimLease() == nil && op.GetEndClaimLease() == nil
+}
+
+func (u *unstored) add(ops []*api.Op, outcome *api.Outcome) {
+	if outcome.GetUnstored() == 0 || outcome.GetError() != nil || !slices.ContainsFunc(ops, isWork) {
 		return
 	}
 	version, stored := outcome.GetVersion(), outcome.GetVersion()-outcome.GetUnstored()

@@ -116,7 +116,7 @@ func (c *Conn) send(ctx context.Context, fence *api.Fence, r Request) (*api.Outc
 	}
 	switch {
 	case w.final != nil:
-		c.unstored.add(w.final)
+		c.unstored.add(r.Ops, w.final)
 		c.seen.raise(w.final.Version)
 		c.link.newest.raise(w.final.Version) // A server may answer a write before it shows that version.
 		return w.final, Err(w.final.Error)
