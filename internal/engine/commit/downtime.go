@@ -93,6 +93,10 @@ func (b *batch) recordDowntime() error {
 	if pending == 0 {
 		return nil
 	}
+	head := b.sequencer.head.Load()
+	if !b.sequencer.cfg.tailHasRoom(head) && b.commit.Checkpoint.Number == head.Checkpoint.Number {
+		return nil // A commit for this alone would take the tail beyond its bound.
+	}
 	total, err := b.draft.Catalog().Downtime()
 	if err != nil {
 		return nil //nolint:nilerr // The collector cannot read the row either, and so ends no lease.
