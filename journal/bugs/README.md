@@ -7,6 +7,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A kept save of format 3 could not be sent](format-3-kept-save-cannot-be-resaved.md)
 - [A take-over moved a running job to a trial restore](a-take-over-moves-a-job-to-a-trial-restore.md)
 - [A descriptor read and changed another user's file that had been put over its own](a-descriptor-read-another-users-successor.md)
 - [A full spool lost the bytes of a failed save](a-full-spool-lost-a-failed-save.md)
@@ -52,6 +53,16 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [`RWF_APPEND` and `RWF_NOAPPEND` were ignored](pwritev2s-flags-of-appends-were-ignored.md)
+- [`Writer.CopyRange` committed after its lock was released](a-copy-range-committed-after-its-lock.md)
+- [A rival's zeros passed for filler](a-rivals-zeros-passed-for-filler.md)
+- [A removed file was not finished by the next mount](a-removed-file-was-not-finished-by-the-next-mount.md)
+- [A job that had won its file back was mixed with a later rewrite](a-winner-was-mixed-with-a-later-rewrite.md)
+- [An unwritten scratch file stayed unfinished](an-unwritten-scratch-file-stayed-unfinished.md)
+- [A rival that had parted in the trash had no home](a-parted-rival-had-no-home.md)
+- [A second restore cut a writer off for good](a-second-restore-cuts-a-writer-off-for-good.md)
+- [A lock kept a job from its restored file](a-lock-kept-a-job-from-its-restored-file.md)
+- [A job that had only emptied its file went along with a neighbour's lock](an-emptier-went-along-with-a-neighbours-lock.md)
 - [A removed file of ranks came back as one rank's part](a-removed-file-of-ranks-is-restored-as-one-ranks-part.md)
 - [`dd` and `rsync` made a whole file of a part](dd-makes-a-whole-file-of-a-part.md)
 - [A removed log dropped appends after a truncation](removed-log-drops-appends-after-a-truncate.md)
@@ -187,6 +198,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Access**
 
+- [`SaveTo` with `Replace` opened a private file again](saveto-replace-reopens-a-private-file.md)
 - [A descriptor came to read and write another user's private file](a-descriptor-reached-a-private-successor.md)
 - [A put over a private file made it readable by all](a-put-opened-a-private-file.md)
 - [`token revoke` returns before it has dropped the token's locks](a-revocation-leaves-locks.md)
@@ -200,6 +212,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [An old move of a successor failed a close](an-old-move-of-a-successor-failed-a-close.md)
+- [A rival parted over a third writer's bytes](a-rival-parted-over-a-third-writers-bytes.md)
 - [A save that took longer than its client's timeout was never made](a-slow-save-is-never-made.md)
 - [A mount grew by 3 KiB for each file that it created](created-files-were-never-pruned.md)
 - [A mount that had waited long for a lock kept it from the next waiter](a-long-waiter-kept-its-lock-from-the-next.md)
@@ -385,6 +399,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A new binary's backup of an old tree shut the old release out of its backups](new-backup-of-an-old-tree-shuts-out-the-old-release.md)
 - [A follower's prune stopped every long single backup](followers-prune-stops-every-long-backup.md)
 - [`init --beside` locked up a place of backups](init-beside-locks-up-a-place-of-backups.md)
 - [`backup` ignored AWS_REGION](backup-ignores-the-sdks-region.md)
@@ -452,6 +467,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Lost data**
 
 - [A restored directory was never filled in](a-restored-directory-is-never-refilled.md)
+- [A copy of a damaged directory was never filled in](a-copy-of-a-damaged-directory-is-never-refilled.md)
 - [A copy stayed damaged after `recover`](copy-stays-damaged-after-recover.md)
 - [A frozen server could publish after `recover`](a-frozen-server-published-after-recover.md)
 - [A repair could spoil a pack, and could not find a block that compaction had moved](a-repair-goes-by-object.md)
@@ -463,6 +479,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A resumed `fsck` passed a relocated copy unread](resumed-fsck-passes-a-relocated-copy-unread.md)
 - [A repair wrote into another tree's store](repair-writes-into-another-trees-store.md)
 - [A proxy's 404 to a HEAD passed for lost data](proxys-404-to-a-head-passes-for-lost-data.md)
 - [`discard` cut off the jobs in sound subdirectories](discard-cuts-off-jobs-in-sound-subdirectories.md)
@@ -684,6 +701,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [`find --newer` missed the files of a long import](find-newer-misses-files-of-a-long-import.md)
 - [A task made a dead writer's part pass for a whole file](a-task-finished-a-part.md)
 - [A task that began just after a close had a false conflict](a-task-began-before-a-finish.md)
 - [`find --unfinished` and `finish -r` missed files](find-missed-unfinished-files.md)
@@ -805,6 +823,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Lost data**
 
 - [Two old disks lost writes in silence](two-old-disks-lose-writes.md)
+- [Old disks that lacked one batch served an older tree](old-disks-that-lack-one-batch-serve-an-older-tree.md)
+- [`recover` took an abandoned branch](recover-takes-an-abandoned-branch.md)
+- [`recover` took a backup's own commit for the newest](recover-takes-a-backups-own-commit.md)
+- [A second recovery took the first one's disks](second-recovery-takes-the-first-ones-disks.md)
+- [A time after the backup read the backup](a-time-after-the-backup-reads-the-backup.md)
 - [One passing 400 turned the check of uploads off](one-passing-400-turns-the-upload-check-off.md)
 - [One unreadable object made an import drop every object's version](import-drops-versions-for-one-unreadable-object.md)
 - [`recover` dropped the writes that were made without a block](recover-dropped-the-writes-made-without-a-block.md)
@@ -840,6 +863,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Waits, refusals and cost**
 
 - [A proxy's limit on bodies went unseen](proxys-limit-on-bodies-goes-unseen.md)
+- [`status` missed a proxy's limit on bodies](status-misses-a-proxys-limit-on-bodies.md)
+- [`status` missed the loss of the newest commit](status-misses-the-loss-of-the-newest-commit.md)
 - [One member that was cut off stopped `fsck`, `gc` and `import`](one-cut-off-member-stops-fsck-gc-and-import.md)
 - [An old server that `upgrade` had missed stopped all writes](old-server-missed-by-upgrade-stops-writes.md)
 - [A renewed file of credentials was not read again](rotated-credentials-file-is-not-read-again.md)
