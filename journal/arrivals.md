@@ -64,11 +64,13 @@ Each pair needs opposite answers, and makes the same calls. We answer both as th
 |---|---|---|
 | list `run`; remove in `a`; *a file is moved into `z` from outside*; list `z`; remove that unread | `for d in $(ls run); do rm -r run/$d; done` | A master that clears a second task without reading its result. A consumer of two queues that drops jobs unread, and had one waiting. |
 | list `run`; remove `0.log`; *the same move*; list `z`; remove it | `for d in run/*; do rm -r $d; done` | `rm run/*.log`, and within a minute `rm -r run/z` |
+| list all of `run`, and open each file once; *the same move*; list again; remove it unread | `shutil.move` to another file system | A master that has read a whole run, and does not want a later result. |
 | be refused; list again; remove it unread | rclone | A program that has decided that it does not care. |
 
 ## What cannot be guarded
 
 - A move that lands before a walk's first listing, or before a loop's first removal. Nothing has been deleted yet, so that is `mv`, and then `rm -r`.
+- An arrival that its mover then rewrites is a new file, like any that is created during a delete. The rewrite has sent the bytes that arrived to the trash.
 - A program that lists one directory again and again until it is empty, and is never refused. Its calls are those of every queue's consumer, and all of those would stop.
 - A loop that itself pauses for over a minute between subdirectories. Without a limit, one `ls` and one `rm` would have a shell refused for the rest of the day.
 - A delete whose listing the mount or endpoint has not seen: it came from another machine or endpoint. (A [restart](bugs/an-endpoints-restart-ends-a-deletes-guard.md) keeps them.) A plain DELETE carries nothing of its listing.

@@ -8,6 +8,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Lost data**
 
 - [A take-over moved a running job to a trial restore](a-take-over-moves-a-job-to-a-trial-restore.md)
+- [`mv` to another file system swallowed an arrival](mv-to-another-mount-swallows-an-arrival.md)
 - [A descriptor read and changed another user's file that had been put over its own](a-descriptor-read-another-users-successor.md)
 - [A full spool lost the bytes of a failed save](a-full-spool-lost-a-failed-save.md)
 - [Taking a lock reverted the last byte of a changed mapping](a-lock-reverted-a-mapped-byte.md)

@@ -47,7 +47,9 @@ func (f *fileSystem) visitDir(ctx context.Context, thread uint32, handle uint64,
 	if above == nil {
 		above = f.walks.visitFarAbove(line, dirs)
 	}
-	return s, f.walks.begin(line, handle, parent, s, above), nil
+	v := f.walks.begin(line, handle, parent, s, above)
+	f.walks.update(v, func() { v.Reading.Thread = thread })
+	return s, v, nil
 }
 
 // showed reports whether a listing had a name. If not, the program has learnt of that in another way.
@@ -105,6 +107,7 @@ func (f *fileSystem) noteOpened(thread uint32, n *node) {
 			}
 		}
 	})
+	f.walks.opened(thread, dir, path.Base(at))
 	for _, s := range moved {
 		if f.walks.mayGuard(dir, at, s.GetAttached()) {
 			f.walks.learn(thread, s.id(), s.GetAttached())

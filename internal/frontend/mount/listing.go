@@ -33,18 +33,19 @@ type listed struct {
 type listing struct {
 	node *node // It is nil if the listing was taken over from a release that did not record it.
 
-	mu     sync.Mutex
-	dir    sight
-	visit  *visit // It is nil on a read-only mount.
-	dots   []fuse.DirEntry
-	next   func() (listed, error, bool)
-	stop   func()
-	cancel context.CancelFunc // It ends the stream, also while a request waits for it.
-	unpin  func()             // If it is set, the listing came with a take-over, and has no stream to pin its version.
-	offset uint64             // of window[0]
-	window []listed
-	ended  bool // The window reaches the end of the stream, which no longer pins its version.
-	err    error
+	mu      sync.Mutex
+	dir     sight
+	visit   *visit // It is nil on a read-only mount.
+	dots    []fuse.DirEntry
+	next    func() (listed, error, bool)
+	stop    func()
+	cancel  context.CancelFunc // It ends the stream, also while a request waits for it.
+	unpin   func()             // If it is set, the listing came with a take-over, and has no stream to pin its version.
+	offset  uint64             // of window[0]
+	window  []listed
+	tallies uint64 // This is the sum for all that the stream has given: see copies.go.
+	ended   bool   // The window reaches the end of the stream, which no longer pins its version.
+	err     error
 }
 
 // OpenDir costs no request: many directories are opened and never read.
@@ -128,7 +129,7 @@ func (f *fileSystem) readDir(ctx context.Context, in *fuse.ReadIn, add func(list
 		return nil
 	}
 	if l.err == nil {
-		f.walks.update(l.visit, func() { l.visit.end(int(l.offset) - len(l.dots)) })
+		f.walks.update(l.visit, func() { l.visit.end(int(l.offset)-len(l.dots), l.tallies) })
 	}
 	return l.err
 }
@@ -161,6 +162,7 @@ func (f *fileSystem) rewind(l *listing) {
 	ctx, cancel := context.WithCancel(f.ctx)
 	l.cancel = cancel
 	l.offset, l.window, l.ended, l.err = 0, nil, false, nil
+	l.tallies = 0
 	l.next, l.stop = iter.Pull2(func(yield func(listed, error) bool) {
 		for _, e := range l.dots {
 			if !yield(listed{DirEntry: e}, nil) {
@@ -173,6 +175,7 @@ func (f *fileSystem) rewind(l *listing) {
 			}
 			s := sight{info.Entry, api.Join(l.dir.path, info.GetName()), l.dir.version}
 			e := fuse.DirEntry{Name: info.GetName(), Mode: attrsOf(s.Entry, f.owner).kind(), Ino: s.id().inode()}
+			l.tallies += tally(e.Name, e.Mode)
 			if !yield(listed{e, s}, err) {
 				return
 			}

@@ -101,7 +101,8 @@ func (p process) precedes(q process) bool {
 // By its calls alone, "rm -r a b" could not be told from a workflow that clears up after one task and then another.
 func (p process) isOneDelete() bool { return p.isRm() || p.ID.Command == "find" }
 
-func (p process) isRm() bool { return p.ID.Command == "rm" }
+// isRm reports whether p removes all that it lists. So does mv, which lists only to move to another file system.
+func (p process) isRm() bool { return p.ID.Command == "rm" || p.ID.Command == "mv" }
 
 func (p process) hasEnded() bool {
 	return p.ID.Number != 0 && errors.Is(unix.Kill(p.ID.Number, 0), unix.ESRCH)

@@ -87,6 +87,7 @@ func (w *walks) prepare(r *removal) {
 	r.look = &api.Look{Version: max(r.visit.WalkSince, w.known(r, w.family(r.visit, r.line), int(depth))), Depth: depth}
 
 	visits, chain := r.visit.chain()
+	w.guardCopies(r, visits)
 	for i, began := range w.clock.Sweeps(chain, r.entry.GetAttached()) {
 		job := w.jobOf(visits[i], r.line)
 		if len(job) == 0 {

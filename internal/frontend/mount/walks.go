@@ -8,7 +8,7 @@ package mount
 //
 //   - A process goes by its own last listing of a directory. Without one it goes by that of a parent, as in "rm *",
 //     or of an earlier command, as in "find | xargs rm".
-//   - A walk is certainly one delete: it is what one process lists while it has the parent open, or all that one rm or
+//   - A walk is certainly one delete: it is what one process lists while it has the parent open, or all that one rm, mv or
 //     find lists. Any rename since it began counts against it.
 //   - Any other listings may be a loop that deletes, or clean-ups that have nothing to do with one another.
 //     Package sweep has the rule for those.
@@ -19,6 +19,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/coppicefs/coppice/internal/frontend/sweep"
@@ -76,6 +77,7 @@ type visitState struct {
 	Leader    processID // This is the topmost process of the job whose sweep it has resumed.
 	Left      int       // So many of the names that it showed have not been removed.
 	Emptied   bool      // The process had removed all that an earlier listing showed.
+	Reading   reading   // This is for copies.go.
 	Used      time.Duration
 }
 
@@ -283,6 +285,7 @@ func (w *walks) begin(line []process, handle uint64, parent entryID, dir sight, 
 			w.drop(other)
 			last = other
 			v.Emptied = other.isEmptied()
+			v.Reading.Copied = other.copiedSince()
 		}
 	}
 	switch {
@@ -313,12 +316,17 @@ func (v *visit) repeats(other *visit) bool {
 	return other.above == v.above || other.above.Dir == v.above.Dir && v.above.Covers(&other.Listing)
 }
 
-// end notes that a listing has been read to its end, and had so many names.
-func (v *visit) end(names int) {
-	if !v.Whole {
-		v.Left += names
+// end notes that a listing has been read to its end, and had so many names, whose tallies have a sum.
+func (v *visit) end(names int, tallies uint64) {
+	if v.Whole {
+		return
 	}
 	v.Whole = true
+	v.Left += names
+	v.countUnread(tallies, false)
+	if v.above != nil && v.above.Reading.Thread == v.Reading.Thread {
+		v.above.countUnread(-tally(path.Base(v.Path), syscall.S_IFDIR), false)
+	}
 }
 
 func (v *visit) isEmptied() bool { return v.Whole && v.Left <= 0 || v.Emptied && len(v.Removed) == 0 }

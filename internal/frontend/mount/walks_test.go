@@ -10,7 +10,9 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -105,6 +107,22 @@ func TestADeleteThatIsUnderWayLeavesWhatIsMovedIn(t *testing.T) {
 	}
 }
 
+// The move is made while mv opens its first directory to copy it, after it has listed the run.
+func TestMvToAnotherFileSystemLeavesWhatIsMovedInBehindItsCopy(t *testing.T) {
+	r := newLoneRig(t)
+	r.plantRun("")
+	arrive := sync.OnceFunc(func() { r.moves("/result", "/run/new") })
+	m := r.mount(Config{Listing: func(path string, _ uint32) {
+		if path != "/run" {
+			arrive()
+		}
+	}})
+	if exec.Command("mv", m.at("run"), t.TempDir()).Run() == nil {
+		t.Error("mv has succeeded")
+	}
+	r.lists(m.at("run"), "new")
+}
+
 func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 	r := newLoneRig(t)
 	m := r.mount(Config{})
@@ -136,6 +154,13 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 		"a queue that is pruned":         "list run/z; remove run/z/old; full run/z; move result run/z/new; list run/z; remove run/z/new",
 		"queues that are listed anew":    "list run; list run/a; remove run/a/first; list run/z; move result run/z/new; list run; list run/z; remove run/z/new",
 		"a refusal that has lapsed":      "list run/z; move result run/z/old; busy run/z/old; wait run/z; remove run/z/old",
+		"a move by a copy":               "copy run; move result run/z/new; hold run; list run/z; remove run/z/old; busy run/z/new; command run",
+		"an arrival at a copy's top":     "copy run; move rerun run/new; hold run; hold run/new; list run/new/a; busy run/new/a/second",
+		"an arrival before a copy":       "move result run/z/new; copy run; clear run",
+		"a result read after a copy":     "copy run; move result run/z/new; read run/z/new; clear run",
+		"a save after a copy":            "copy run; move run/z/old run/z/saved; clear run",
+		"a look at a part":               "list run/a; read run/a/first; read run/a/first; move result run/a/new; clear run/a",
+		"a queue that was read":          "copy run/a; remove run/a/first; move result run/a/new; clear run/a",
 		"a queue beside a refusal":       "list run/z; move result run/z/old; busy run/z/old; move rerun run/a/job; clear run/a",
 	} {
 		top := "/" + name + "/"
@@ -157,6 +182,10 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 				err = os.Rename(path, m.at(top+words[2]))
 			case "read":
 				_, err = os.ReadFile(path)
+			case "copy":
+				runtime.LockOSThread()
+				err = os.CopyFS(t.TempDir(), os.DirFS(path))
+				runtime.UnlockOSThread()
 			case "write":
 				err = os.WriteFile(path, nil, 0o600)
 			case "remove":
