@@ -86,7 +86,7 @@ func (t *Tx) Symlink(target, path string, o PutOptions) *Tx {
 
 func (t *Tx) put(put *api.Put, o PutOptions) *Tx {
 	first := len(t.ops)
-	if slash := strings.LastIndexByte(put.Path, '/'); o.Parents && slash > 0 {
+	if slash := strings.LastIndexByte(put.Path, '/'); o.Parents && slash > 0 && !t.hasJustPutIn(put.Path[:slash], o.Base) {
 		t.Mkdir(put.Path[:slash], MkdirOptions{Parents: true})
 	}
 	if o.IfUnchanged != nil {
@@ -101,6 +101,16 @@ func (t *Tx) put(put *api.Put, o PutOptions) *Tx {
 		op.Base = proto.CloneOf(o.Base)
 	}
 	return t
+}
+
+// hasJustPutIn reports whether the last operation puts a file in a directory, which then need not be made again.
+func (t *Tx) hasJustPutIn(dir string, base *api.Ref) bool {
+	if len(t.ops) == 0 {
+		return false
+	}
+	last := t.ops[len(t.ops)-1]
+	name, within := strings.CutPrefix(last.GetPut().GetPath(), dir+"/")
+	return within && !strings.Contains(name, "/") && proto.Equal(last.Base, base)
 }
 
 // Move gives an entry a new full path.
