@@ -30,7 +30,7 @@ func (c *Client) AtName(name string) View {
 	return View{client: c, at: &api.At{Which: &api.At_Name{Name: name}}}
 }
 
-// AtTime views the version that was the newest at a time.
+// AtTime views the version that was the newest at a time. It may have writes that landed up to a second later.
 func (c *Client) AtTime(t time.Time) View {
 	return View{client: c, at: &api.At{Which: &api.At_TimeMs{TimeMs: t.UnixMilli()}}}
 }

@@ -61,7 +61,7 @@ func (seq *sequencer) newBatch(ctx context.Context, head *commitlog.State, c *co
 		err = b.found()
 	}
 	if err == nil {
-		err = b.recordDowntime()
+		err = cmp.Or(b.recordDowntime(), b.recordDelays())
 	}
 	if c.Checkpoint != head.Checkpoint {
 		for _, id := range c.Checkpoint.Unremoved {

@@ -31,6 +31,8 @@ const MaxUnpublished = 2*maxFlights + 1
 type flight struct {
 	id      commitlog.ID
 	answers []*pending
+	timeMs  int64     // This is the commit's own time,
+	dated   time.Time // and this is the same instant by the monotonic clock.
 	sealed  time.Time
 	ready   chan struct{} // It is closed once the commit is stored, or else has its pack for the backlog.
 	pack    []byte
@@ -176,8 +178,12 @@ func (p *publisher) swingThrough(ctx context.Context, passage passage) error {
 		next.Head = flights[len(flights)-1].id
 	}
 	next.Unstored = passage.head - passage.stored
+	next.Delay = p.delayOf(flights)
 	if err := p.swing(ctx, p.swungTo.Encode(), next.Encode(), passage.cargo); err != nil {
 		return err
+	}
+	if next.Delay != p.swungTo.Delay {
+		p.delays.add(next.Delay)
 	}
 	p.swungTo = next
 	p.Swings.Add(1)

@@ -26,6 +26,7 @@ type sequencer struct {
 	moves       *namespace.Moves // It is brought up to date only when a base has moved.
 	lastCommit  time.Time
 	downtime    downtime
+	delays      unrecordedDelays
 	loneWriter  commitlog.ClientID // It sent the only write of the last commit; zero if that had none or several.
 	closedEarly bool               // The last commit was given to one write that closed it.
 
@@ -54,6 +55,10 @@ func newSequencer(c *Committer, root commitlog.Root, head *commitlog.State, repl
 		backlog: newBacklog(root), swung: make(chan struct{}, 1), followers: followers{of: map[writeID]*following{}},
 		loadedReplies: make(chan *commitlog.LoadedSegment), repliesMerged: make(chan struct{}),
 		checkpoints: checkpoints{stored: make(chan *commitlog.Checkpoint, 1), reloaded: make(chan *commitlog.State, 1)},
+	}
+	seq.delays.urgent = make(chan struct{}, 1)
+	if root.Delay.First != 0 {
+		seq.delays.add(root.Delay)
 	}
 	seq.head.Store(head)
 	seq.clock.See(head.TimeMs)
@@ -117,6 +122,8 @@ func (seq *sequencer) loop(ctx context.Context) error {
 			if emptyCommitDue := seq.adopt(ctx, s); emptyCommitDue {
 				err = seq.commit(ctx, pace, nil)
 			}
+		case <-seq.delays.urgent:
+			err = seq.commit(ctx, pace, nil)
 		case loaded := <-seq.loadedReplies:
 			seq.mergeReplies(loaded)
 		case <-due:
@@ -170,7 +177,7 @@ func (seq *sequencer) commit(ctx context.Context, pace *time.Timer, checkpoint *
 	}
 	seq.leases.EndBatch(c.Number)
 	canonical := b.seal(seq.lastSize + seq.lastSize/4)
-	f := &flight{id: c.ID, answers: b.answers, ready: make(chan struct{}), sealed: time.Now()}
+	f := &flight{id: c.ID, answers: b.answers, ready: make(chan struct{}), timeMs: c.TimeMs, dated: began, sealed: time.Now()}
 	seq.tasks.Go(func() { seq.store(ctx, f, canonical, b.baseBlocks.Blocks()) })
 	seq.lastSize = c.Size
 	seq.loneWriter = commitlog.ClientID{}

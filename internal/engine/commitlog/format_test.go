@@ -148,7 +148,8 @@ func FuzzCheckpoint(f *testing.F) {
 func FuzzRoot(f *testing.F) {
 	long := strings.Repeat("x", 1000)
 	longest := NewLocation([]string{long, long}, long, long)
-	largest := Root{NewRoot().Tree, Epoch{^uint32(0), 1}, ID{^uint64(0), Epoch{^uint32(0), 1}, block.Sum(nil)}, longest, 0, true, 1 << 20}.Encode()
+	delay := catalog.Delay{First: ^uint64(0), UntilMs: 1 << 48}
+	largest := Root{NewRoot().Tree, Epoch{^uint32(0), 1}, ID{^uint64(0), Epoch{^uint32(0), 1}, block.Sum(nil)}, longest, 0, true, 1 << 20, delay}.Encode()
 	if len(largest) > register.MaxValue {
 		f.Errorf("a root can take %d bytes", len(largest))
 	}

@@ -130,6 +130,26 @@ func (l Log) Open(ctx context.Context, s *State, number uint64, near *Version, d
 	return new(opened.Version), nil
 }
 
+// PublishedAt is NumberAt, but passes over the versions that were delayed at that time. It is given the root's delay.
+func (l Log) PublishedAt(ctx context.Context, s *State, last catalog.Delay, timeMs int64) (uint64, error) {
+	number, err := l.NumberAt(ctx, s, timeMs)
+	if err != nil {
+		return 0, err
+	}
+	b := l.Catalog(ctx, s)
+	delay, err := b.DelayAt(timeMs)
+	if err != nil {
+		return 0, err
+	}
+	if delay.First == 0 {
+		delay = last
+	}
+	if delay.First == 0 || delay.UntilMs <= timeMs || number < delay.First {
+		return number, nil
+	}
+	return delay.First - 1, nil
+}
+
 // NumberAt returns the newest version of the history of s that was made at or before a time.
 func (l Log) NumberAt(ctx context.Context, s *State, timeMs int64) (uint64, error) {
 	if timeMs >= s.TimeMs {

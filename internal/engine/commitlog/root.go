@@ -15,6 +15,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/codec"
 )
 
@@ -100,6 +101,8 @@ type Root struct {
 	Replicated bool
 	// Unstored is how many of the last commits the bucket may lack. The register carries those, each as a Parcel.
 	Unstored uint64
+	// Delay is the last one, unless it is zero. The catalog has the earlier ones.
+	Delay catalog.Delay
 }
 
 // Stored returns the version up to which the bucket has every commit.
@@ -120,10 +123,13 @@ func (r Root) Encode() []byte {
 	if r.Replicated {
 		acknowledgement |= 1
 	}
-	if acknowledgement == 0 {
-		return b
+	if acknowledgement != 0 || r.Delay.First != 0 {
+		b = codec.AppendUint(b, acknowledgement)
 	}
-	return codec.AppendUint(b, acknowledgement)
+	if r.Delay.First != 0 {
+		b = codec.AppendUint(codec.AppendUint(b, r.Delay.First), uint64(r.Delay.UntilMs))
+	}
+	return b
 }
 
 // DecodeRoot is the inverse of Encode.
@@ -146,7 +152,10 @@ func DecodeRoot(value []byte) (Root, error) {
 	if format >= 6 && in.More() {
 		acknowledgement := in.Uint()
 		r.Replicated, r.Unstored = acknowledgement&1 != 0, acknowledgement>>1
-		if acknowledgement == 0 || r.Unstored >= r.Head.Number {
+		if format >= 7 && in.More() {
+			r.Delay = decodeDelay(in)
+		}
+		if acknowledgement == 0 && r.Delay.First == 0 || r.Unstored >= r.Head.Number {
 			in.Fail()
 		}
 	}
@@ -154,4 +163,12 @@ func DecodeRoot(value []byte) (Root, error) {
 		return Root{}, api.Errorf(api.Code_CORRUPT, "", "the root: %v", err)
 	}
 	return r, nil
+}
+
+func decodeDelay(in *codec.Reader) catalog.Delay {
+	d := catalog.Delay{First: in.Uint(), UntilMs: int64(in.Uint())}
+	if d.First == 0 {
+		in.Fail()
+	}
+	return d
 }

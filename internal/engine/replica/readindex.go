@@ -95,13 +95,13 @@ func (r *Replica) runReadIndex(ctx context.Context) {
 
 func (r *Replica) requestReadIndex(ctx context.Context, readers []Reader) {
 	ctx, cancel := context.WithTimeout(ctx, indexRequestTimeout)
-	head, err := r.readHead(ctx)
+	root, err := r.readRoot(ctx)
 	go func() {
 		defer cancel()
 		var s *commitlog.State
 		if err == nil {
-			r.Learn(head)
-			s, err = r.AtLeast(ctx, head.Number)
+			r.Learn(root.Head)
+			s, err = r.AtLeast(ctx, root.Head.Number)
 		}
 		for _, read := range readers {
 			read(s, err)
@@ -109,11 +109,10 @@ func (r *Replica) requestReadIndex(ctx context.Context, readers []Reader) {
 	}()
 }
 
-func (r *Replica) readHead(ctx context.Context) (commitlog.ID, error) {
+func (r *Replica) readRoot(ctx context.Context) (commitlog.Root, error) {
 	value, err := r.register.Read(ctx)
 	if err != nil {
-		return commitlog.ID{}, api.Errorf(api.Code_UNAVAILABLE, "", "%v", err)
+		return commitlog.Root{}, api.Errorf(api.Code_UNAVAILABLE, "", "%v", err)
 	}
-	root, err := commitlog.DecodeRoot(value)
-	return root.Head, err
+	return commitlog.DecodeRoot(value)
 }

@@ -169,7 +169,11 @@ func (r *Replica) numberAt(ctx context.Context, s *commitlog.State, at time.Time
 		return 0, api.Errorf(api.Code_INVALID, "", "%s has not come yet: it is now %s",
 			at.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
-	return r.log.NumberAt(ctx, s, at.UnixMilli())
+	root, err := r.readRoot(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return r.log.PublishedAt(ctx, s, root.Delay, at.UnixMilli())
 }
 
 // stateFor returns a state new enough to resolve at. A version that is here already needs no quorum.
