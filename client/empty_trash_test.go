@@ -58,7 +58,13 @@ func TestARestoreCountsWhatAnEarlierRemovalLeavesInTheTrash(t *testing.T) {
 			}
 			return nil
 		}
-		s.inTurn(applied(20), applied(21))
+		s.answer = func(_ *actor, r *api.Request) *api.Response {
+			if r.GetStat() == nil {
+				return applied(20)
+			}
+			dir := &api.Found{Entry: &api.Entry{Kind: api.Kind_DIRECTORY}}
+			return &api.Response{Response: &api.Response_Stats{Stats: &api.Stats{Found: slices.Repeat([]*api.Found{dir}, len(r.GetStat().Paths))}}}
+		}
 		done, err := s.dial().RestorePath(t.Context(), "/run", client.RestoreOptions{})
 		if err != nil || done.Items != 2 || done.From != 11 || done.Older != (client.OlderItems{Items: 2, Version: 9}) {
 			t.Errorf("got %+v, %v", done, err)

@@ -17,20 +17,14 @@ func (t *Tx) KeepPrivate(ctx context.Context, at string) error {
 	if api.CheckPath(at) != nil || t.keptPrivate[path.Dir(at)] {
 		return nil // A bad path is left to its own operation.
 	}
-	dirs := slices.Collect(ancestors(at))
-	slices.Reverse(dirs)
-	found, err := t.client.Shallow().StatAll(ctx, dirs)
-	if err != nil && !errors.Is(err, ErrDenied) { // A token may be allowed to write, and not to look.
+	now, err := t.client.wayTo(ctx, at)
+	if err != nil {
 		return err
 	}
-	var entries []*Entry
-	for _, info := range found {
-		entries = append(entries, info.Entry)
-	}
-	if i := privacy.Keeper(entries); i > 0 && !t.keptPrivate[dirs[i]] {
-		guard := &api.Guard{Path: dirs[i], Seen: found[i].Version}
+	if i := privacy.Keeper(now.entries); i > 0 && !t.keptPrivate[now.paths[i]] {
+		guard := &api.Guard{Path: now.paths[i], Seen: now.version}
 		t.ops = slices.Insert(t.ops, 0, &api.Op{Op: &api.Op_Guard{Guard: guard}})
-		t.notePrivate(dirs[i])
+		t.notePrivate(now.paths[i])
 	}
 	t.notePrivate(path.Dir(at))
 	return nil
@@ -41,4 +35,25 @@ func (t *Tx) notePrivate(dir string) {
 		t.keptPrivate = map[string]bool{}
 	}
 	t.keptPrivate[dir] = true
+}
+
+// way is the directories above a path, from the top, as of one version.
+type way struct {
+	version uint64
+	paths   []string
+	entries []*Entry // One that is missing is nil. There are none if the token may not look.
+}
+
+func (c *Client) wayTo(ctx context.Context, at string) (way, error) {
+	t := way{paths: slices.Collect(ancestors(at))}
+	slices.Reverse(t.paths)
+	found, err := c.Shallow().StatAll(ctx, t.paths)
+	if err != nil && !errors.Is(err, ErrDenied) {
+		return way{}, err
+	}
+	for _, info := range found {
+		t.version = info.Version
+		t.entries = append(t.entries, info.Entry)
+	}
+	return t, nil
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -51,6 +50,7 @@ type Restored struct {
 // still restored and the error is ErrExists. After another error, RestoreOptions.Since finds what is left.
 // Of several items from one path only one can come back. With Since, which asks for all, that is ErrExists too. So it
 // is if a directory went whole and was then made again: it stays in the trash, with all that had gone from it before.
+// Nor does an item of a private directory come back into a more open one that has taken its place.
 //
 // If a file was being written, what its writer has since saved to the trash comes back in place of the unfinished file.
 //
@@ -70,12 +70,6 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 	r := c.newRestorer(from, o.To)
 	r.version = o.From
 	r.result.From, r.result.Left = plan.after, plan.unplaced
-	if o.From == 0 && o.Since.IsZero() {
-		r.result.Older, err = c.olderItems(ctx, plan)
-		if err != nil {
-			return Restored{}, err
-		}
-	}
 	for _, item := range plan.superseded {
 		if o.Since.IsZero() && !plan.madeAgain[item.Id] {
 			r.result.Left = append(r.result.Left, item)
@@ -85,6 +79,9 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 	}
 	err = r.restoreAll(ctx, plan)
 	result := r.result
+	if err == nil && o.From == 0 && o.Since.IsZero() {
+		result.Older, err = c.olderItems(ctx, plan)
+	}
 	slices.SortFunc(result.Left, func(a, b *TrashItem) int { return cmp.Compare(a.Id, b.Id) })
 	slices.Sort(result.Occupied)
 	if err == nil && len(plan.unplaced) > 0 {
@@ -128,6 +125,9 @@ type restorer struct {
 	from, to string
 	version  uint64   // Unless it is 0, the items have the paths that they had in this version.
 	former   sync.Map // It has a function for each missing directory, which returns the entry that this had.
+	ways     sync.Map // It has one for each directory that items go to, which returns what is on the way there.
+
+	misplaced error // It tells of a stray whose place is taken.
 
 	mu     sync.Mutex
 	result Restored
@@ -141,35 +141,25 @@ func (c *Client) newRestorer(from, to string) *restorer {
 }
 
 // target returns where an item goes.
-func (r *restorer) target(item *TrashItem) string {
-	if item.Path == r.from {
+func (r *restorer) target(item *TrashItem) string { return r.targetOf(item.Path) }
+
+func (r *restorer) targetOf(at string) string {
+	if at == r.from {
 		return r.to
 	}
-	return path.Join(r.to, strings.TrimPrefix(item.Path, r.from))
+	return path.Join(r.to, strings.TrimPrefix(at, r.from))
 }
 
-// restoreAll goes down level by level, so that each directory is there before what was in it.
+// restoreAll carries out a plan.
 func (r *restorer) restoreAll(ctx context.Context, plan *restorePlan) error {
-	byDepth := map[int][]*TrashItem{}
 	for _, item := range plan.chosen {
 		r.result.ID = max(r.result.ID, item.Id)
-		depth := strings.Count(item.Path, "/")
-		byDepth[depth] = append(byDepth[depth], item)
+		if isDirectory(item) {
+			r.former.Store(item.Path, func() (*Entry, error) { return item.Entry, nil })
+		}
 	}
-	for _, depth := range slices.Sorted(maps.Keys(byDepth)) {
-		writes := newManyWrites(parallelRestores)
-		for _, item := range byDepth[depth] {
-			writes.start(func() error {
-				version, err := r.restore(ctx, item)
-				if err != nil && len(plan.chosen) == 1 {
-					return err
-				}
-				return r.note(item, version, err)
-			})
-		}
-		if err := writes.wait(); err != nil {
-			return err
-		}
+	if err := r.restoreInOrder(ctx, plan); err != nil {
+		return err
 	}
 	for _, item := range plan.saved {
 		r.result.ID = cmp.Or(r.result.ID, item.Id)
@@ -186,7 +176,7 @@ func (r *restorer) restoreAll(ctx context.Context, plan *restorePlan) error {
 			return err
 		}
 	}
-	return r.sendHome(ctx, plan.strays)
+	return r.misplaced
 }
 
 // note records what became of an item. It returns an error that must stop the others too.
@@ -213,6 +203,9 @@ func (r *restorer) leave(item *TrashItem) {
 
 // restore brings one item back, with any parents that are missing.
 func (r *restorer) restore(ctx context.Context, item *TrashItem) (uint64, error) {
+	if err := r.checkAsPrivate(ctx, item); err != nil {
+		return 0, err
+	}
 	version, err := r.client.RestoreTrash(ctx, item.Id, r.target(item))
 	if !errors.Is(err, ErrNotFound) || api.AsError(err).GetPath() == item.Id {
 		return version, err

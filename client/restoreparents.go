@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/privacy"
 )
 
 const (
@@ -57,6 +58,32 @@ func (r *restorer) makeParents(ctx context.Context, tx *Tx, item *TrashItem) err
 			o.Metadata = Metadata{Mode: new(was.Mode & limit), Attrs: was.Attrs}
 		}
 		tx.Mkdir(dir, o)
+	}
+	return nil
+}
+
+// checkAsPrivate fails with ErrExists if an item was in a private directory, and a more open one has taken the place of that.
+// A caller who gives a new place has chosen who may see it.
+func (r *restorer) checkAsPrivate(ctx context.Context, item *TrashItem) error {
+	if r.to != r.from {
+		return nil
+	}
+	look, _ := r.ways.LoadOrStore(path.Dir(item.Path), sync.OnceValues(func() (way, error) { return r.client.wayTo(ctx, item.Path) }))
+	now, err := look.(func() (way, error))()
+	if err != nil {
+		return err
+	}
+	for i, dir := range now.entries {
+		if dir.GetAttached() <= item.Version {
+			continue
+		}
+		was, err := r.formerEntry(ctx, now.paths[i], item)
+		if err != nil && !errors.Is(err, ErrDenied) {
+			return err
+		}
+		if was.GetBorn() != dir.Born && privacy.Keeper(append(slices.Clone(now.entries[:i+1]), was)) == i+1 {
+			return api.Errorf(ErrExists, now.paths[i], "it is open to more users than the directory that the item was in")
+		}
 	}
 	return nil
 }

@@ -34,9 +34,9 @@ type restorePlan struct {
 	after          uint64 // The removals after this version are undone.
 	oldest, newest string // These are the ids of the first and last items that were considered.
 
-	ofOneVersion bool         // The items were all in the tree at once, so none claims another's place.
-	unplaced     []*TrashItem // These may have been there in that version, or hold what was, but cannot be put back.
-	strays       []stray
+	ofOneVersion bool                    // The items were all in the tree at once, so none claims another's place.
+	unplaced     []*TrashItem            // These may have been there in that version, or hold what was, but cannot be put back.
+	strays       map[*TrashItem][]*stray // These are keyed by the item that holds them.
 
 	chosen map[string]*TrashItem // These come back. They are keyed by path.
 	saved  map[string]*TrashItem // So do these, afterwards. Their writers saved them to the trash.
@@ -52,7 +52,7 @@ type restorePlan struct {
 func (c *Client) planRestore(ctx context.Context, from string, o RestoreOptions) (*restorePlan, error) {
 	p := &restorePlan{
 		path: from, ofOneVersion: o.From != 0, chosen: map[string]*TrashItem{}, saved: map[string]*TrashItem{},
-		madeAgain: map[string]bool{}, parents: map[string]bool{}, filled: map[string]bool{},
+		madeAgain: map[string]bool{}, parents: map[string]bool{}, filled: map[string]bool{}, strays: map[*TrashItem][]*stray{},
 	}
 	var items []*TrashItem
 	var last *TrashItem // If it is set, only the removal that ended with this item is undone.
@@ -304,19 +304,18 @@ func (o OlderItems) String() string {
 }
 
 // olderItems counts what a plan leaves out. An interrupted delete that is run again later looks like two removals,
-// and half of a directory must not pass for the whole.
+// and half of a directory must not pass for the whole. Nor must a stub that a job has made at its path since, so this
+// counts what went from earlier directories there too.
 func (c *Client) olderItems(ctx context.Context, p *restorePlan) (older OlderItems, _ error) {
 	top := p.chosen[p.path].GetEntry()
 	if top == nil {
-		live, _ := c.Shallow().Stat(ctx, p.path) // Without it, the search only goes further back.
+		live, _ := c.Shallow().Stat(ctx, p.path) // Without it, the path counts as a directory's.
 		top = live.Entry
 	}
 	if p.saved[p.path] != nil || top != nil && top.Kind != api.Kind_DIRECTORY {
 		return older, nil
 	}
-	// What went before the directory came to its place was in another.
-	since := TrashOptions{Path: p.path, After: api.TrashID(max(top.GetAttached(), 1)-1, ^uint32(0))}
-	for item, err := range c.scanTrash(ctx, since.request()) {
+	for item, err := range c.scanTrash(ctx, TrashOptions{Path: p.path}.request()) {
 		if err != nil || item.Id >= p.oldest || older.Items == maxOlder {
 			return older, err
 		}

@@ -1,10 +1,9 @@
 package client
 
-// What was moved into a directory that then went to the trash whole comes back inside that.
+// What was moved into or within a directory that then went to the trash whole comes back inside that, under its last name.
 // A restore to a version moves it on to the place that it had.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -18,13 +17,14 @@ import (
 type stray struct {
 	holder   *TrashItem
 	at, home string
+
+	// These are known once its holder has come back.
+	id          []byte
+	isDirectory bool
 }
 
 // straysIn returns the strays of an item that had a path in the log's version, and then those stays, the last first.
-func (log *moveLog) straysIn(item *TrashItem, origin string, stays []stay) (strays []stray) {
-	if !slices.ContainsFunc(stays, log.received) {
-		return nil
-	}
+func (log *moveLog) straysIn(item *TrashItem, origin string, stays []stay) (strays []*stray) {
 	arrivals := map[string]bool{} // Their paths start from the item.
 	for _, s := range slices.Backward(stays) {
 		for _, i := range log.beneath[s.path] {
@@ -47,55 +47,58 @@ func (log *moveLog) straysIn(item *TrashItem, origin string, stays []stay) (stra
 	}
 	for name := range arrivals {
 		home, _ := log.trace(item.Path+name, stays[0].end)
-		if home != "" && api.Within(home, log.top) && !api.Within(home, origin) {
-			strays = append(strays, stray{item, origin + name, home})
+		if home != "" && api.Within(home, log.top) {
+			strays = append(strays, &stray{holder: item, at: origin + name, home: home})
 		}
 	}
 	return strays
 }
 
-// sendHome moves strays to their places, the deepest first, so that no move takes another along.
-func (r *restorer) sendHome(ctx context.Context, strays []stray) (blocked error) {
-	slices.SortFunc(strays, func(a, b stray) int { return cmp.Compare(b.at, a.at) })
+// found returns those of a restored item's strays that were there in the restore's version.
+// The others have left the directory again, or were made later.
+func (r *restorer) found(ctx context.Context, strays []*stray) (old []*stray, _ error) {
+	var paths []string
 	for _, s := range strays {
-		if slices.Contains(r.result.Left, s.holder) {
-			continue
-		}
-		from := r.target(&TrashItem{Path: s.at})
-		home := &TrashItem{Path: s.home, Id: s.holder.Id, Version: s.holder.Version}
-		err := r.moveHome(ctx, from, home)
-		switch api.CodeOf(err) {
-		case api.Code_OK:
-		case ErrExists, ErrNotDirectory:
-			blocked = api.Errorf(ErrExists, r.target(home), "what was there in version %d has come back at %s", r.version, from)
-		default:
-			return err
+		paths = append(paths, r.targetOf(s.at))
+	}
+	infos, err := r.client.Shallow().StatAll(ctx, paths)
+	for i, info := range infos {
+		switch {
+		case Absent(info.Err):
+		case info.Err != nil:
+			return nil, info.Err
+		case info.Born <= r.version:
+			strays[i].id, strays[i].isDirectory = info.Id, info.IsDir()
+			old = append(old, strays[i])
 		}
 	}
-	return blocked
+	return old, err
 }
 
-func (r *restorer) moveHome(ctx context.Context, from string, home *TrashItem) error {
-	info, err := r.client.Shallow().Stat(ctx, from)
-	switch {
-	case Absent(err): // It has left the directory again.
-		return nil
-	case err != nil:
-		return err
-	case info.Born > r.version:
-		return nil
+// sendHome moves a stray to its place, and reports whether it could.
+func (r *restorer) sendHome(ctx context.Context, s *stray) (moved bool, _ error) {
+	if s.at == s.home {
+		return true, nil
 	}
+	from, to := r.targetOf(s.at), r.targetOf(s.home)
 	move := func(tx *Tx) (uint64, error) {
-		return tx.IfSame(from, info.Version).Move(from, r.target(home), MoveOptions{}).Commit(ctx)
+		return tx.Add(&api.Op{Op: &api.Op_Guard{Guard: &api.Guard{Path: from, Id: s.id}}}).Move(from, to, MoveOptions{}).Commit(ctx)
 	}
 	version, err := move(r.client.Begin())
 	if errors.Is(err, ErrNotFound) {
 		tx := r.client.Begin()
-		if err := r.makeParents(ctx, tx, home); err != nil {
-			return err
+		if err := r.makeParents(ctx, tx, &TrashItem{Path: s.home, Id: s.holder.Id, Version: s.holder.Version}); err != nil {
+			return false, err
 		}
 		version, err = move(tx)
 	}
-	r.result.Version = max(r.result.Version, version)
-	return err
+	switch api.CodeOf(err) {
+	case api.Code_OK:
+		r.result.Version = max(r.result.Version, version)
+		return true, nil
+	case ErrExists, ErrNotDirectory, ErrCycle:
+		r.misplaced = api.Errorf(ErrExists, to, "what was there in version %d has come back at %s", r.version, from)
+		return false, nil
+	}
+	return false, err
 }

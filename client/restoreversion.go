@@ -19,7 +19,7 @@ import (
 type whereabouts struct {
 	path     string // It is empty if the item was not at or beneath the path that is being restored, or is unplaced.
 	unplaced bool   // It may have been there, or hold what was.
-	strays   []stray
+	strays   []*stray
 }
 
 // itemsOfVersion returns the items that were at or beneath a path in a version, the newest first, each with the path
@@ -58,7 +58,9 @@ func (c *Client) itemsOfVersion(ctx context.Context, p *restorePlan, version uin
 			if item.Entry.GetUnfinished() {
 				unfinished[item.Path] = was.path
 			}
-			p.strays = append(p.strays, was.strays...)
+			if len(was.strays) > 0 {
+				p.strays[item] = was.strays
+			}
 			item.Path = was.path
 			item.Replaced = false // However it went, it is wanted back.
 			placed = append(placed, item)

@@ -50,3 +50,33 @@ func TestARestoreMakesAPrivateDirectoryAsItWas(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreFillsNoDirectoryThatIsMoreOpenThanItWas(t *testing.T) {
+	t.Parallel()
+	c, ctx := servertest.Start(t, 1).Client(), t.Context()
+	for top, modes := range map[string]struct {
+		above, was, is uint32
+		want           api.Code
+	}{
+		"/opened":     {0o755, 0o700, 0o755, client.ErrExists},
+		"/as-it-was":  {0o755, 0o700, 0o700, api.Code_OK},
+		"/shut-above": {0o2770, 0o2770, 0o2755, api.Code_OK},
+	} {
+		run := top + "/run"
+		must(t)(c.Mkdir(ctx, top, client.MkdirOptions{Metadata: client.Metadata{Mode: &modes.above}}))
+		must(t)(c.Mkdir(ctx, run, client.MkdirOptions{Metadata: client.Metadata{Mode: &modes.was}}))
+		put(t, c, run+"/secret", run+"/deep/secret")
+		for _, name := range []string{"/secret", "/deep/secret", "/deep", ""} {
+			must(t)(c.Remove(ctx, run+name, client.RemoveOptions{}))
+		}
+		must(t)(c.Mkdir(ctx, run, client.MkdirOptions{Metadata: client.Metadata{Mode: &modes.is}}))
+		for _, from := range []string{run + "/secret", run} {
+			if _, err := c.RestorePath(ctx, from, client.RestoreOptions{}); api.CodeOf(err) != modes.want {
+				t.Errorf("the restore of %s gave %v", from, err)
+			}
+		}
+		if dir, err := c.Stat(ctx, run); err != nil || modes.want != api.Code_OK && dir.Files > 0 {
+			t.Errorf("%s has %d files: %v", run, dir.GetFiles(), err)
+		}
+	}
+}

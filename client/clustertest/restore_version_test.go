@@ -3,6 +3,11 @@ package clustertest
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,5 +41,90 @@ func TestARestoreToAnExpiredVersionNamesWhatWasRenamed(t *testing.T) {
 	wantCode(t, err, client.ErrConflict)
 	if restored.Items != 1 || len(restored.Left) != 1 || restored.Left[0].Path != "/run/report.txt" {
 		t.Errorf("%d items came back, and these were left: %v", restored.Items, restored.Left)
+	}
+}
+
+// plantNamedFiles makes files that hold their own paths, and returns those with the version.
+func plantNamedFiles(t *testing.T, c *client.Client, top string) (paths []string, version uint64) {
+	tx := c.Begin()
+	for _, name := range strings.Fields("out/calls out/next out/in/x d/x d/e/x tmp/x") {
+		paths = append(paths, top+"/"+name)
+		tx.Put(top+"/"+name, []byte(top+"/"+name), client.PutOptions{Parents: true})
+	}
+	return paths, must(t)(tx.Commit(t.Context()))
+}
+
+func wantNamedFiles(t *testing.T, c *client.Client, paths []string, story any) {
+	for _, path := range paths {
+		if data, _, err := c.ReadFile(t.Context(), path); string(data) != path {
+			t.Errorf("after %v, %s has %q: %v", story, path, data, err)
+		}
+	}
+}
+
+func TestARestoreToAVersionUndoesRenamesWithinWhatWentWhole(t *testing.T) {
+	t.Parallel()
+	c, ctx := servertest.Start(t, 1).Client(), t.Context()
+	for i, story := range []string{
+		"out/calls out/old; out/next out/calls; out",
+		"out/next out/calls; out",
+		"d/x tmp/y; d tmp/d; tmp",
+		"d/x tmp/x; tmp",
+		"out/in/x; out/in out/done; out",
+		"out/in/x out/in/y; out/in out/done; out moved; moved/calls moved/done/x; moved",
+		"d/e tmp/e; d tmp/e/d; tmp",
+		"out/in out/old; out/old out/in; out",
+	} {
+		top := fmt.Sprint("/", i)
+		paths, version := plantNamedFiles(t, c, top)
+		for step := range strings.SplitSeq(story, "; ") {
+			if from, to, moves := strings.Cut(step, " "); moves {
+				must(t)(c.Move(ctx, top+"/"+from, top+"/"+to, client.MoveOptions{Replace: true}))
+			} else {
+				must(t)(c.RemoveAll(ctx, top+"/"+from, client.Guarded{Force: true}))
+			}
+		}
+		if _, err := c.RestorePath(ctx, top, client.RestoreOptions{From: version}); err != nil {
+			t.Errorf("after %s: %v", story, err)
+		}
+		wantNamedFiles(t, c, paths, story)
+	}
+}
+
+func TestARestoreToAVersionAfterRandomMovesIsWholeOrFails(t *testing.T) {
+	t.Parallel()
+	c, ctx := servertest.Start(t, 1).Client(), t.Context()
+	for seed := range uint64(25) {
+		top, rng := fmt.Sprint("/", seed), rand.New(rand.NewPCG(seed, 0))
+		paths, version := plantNamedFiles(t, c, top)
+		var story []string
+		for range 6 {
+			entries := map[string]bool{top + "/none": true}
+			for info, err := range c.Walk(ctx, top) {
+				ok(t, err)
+				entries[top+"/"+info.Name] = true
+			}
+			pick := func() string { return slices.Sorted(maps.Keys(entries))[rng.IntN(len(entries))] }
+			from, to := pick(), path.Dir(pick())+"/"+[]string{"x", "calls", "d", "in", "new"}[rng.IntN(5)]
+			tx, step := c.Begin().Move(from, to, client.MoveOptions{Replace: true}), "mv "+from+" "+to
+			switch rng.IntN(10) {
+			case 0:
+				tx, step = c.Begin().RemoveAll(from, client.Guarded{Force: true}), "rm "+from
+			case 1:
+				tx, step = c.Begin().Put(to, nil, client.PutOptions{Replace: true}), "put "+to
+			case 2:
+				tx, step = c.Begin().Mkdir(to, client.MkdirOptions{}), "mkdir "+to
+			}
+			if _, err := tx.Commit(ctx); err == nil {
+				story = append(story, step+";")
+			}
+		}
+		must(t)(c.RemoveAll(ctx, top, client.Guarded{Force: true}))
+		switch _, err := c.RestorePath(ctx, top, client.RestoreOptions{From: version}); {
+		case err == nil:
+			wantNamedFiles(t, c, paths, story)
+		case !errors.Is(err, client.ErrExists) && !errors.Is(err, client.ErrConflict):
+			t.Errorf("after %v: %v", story, err)
+		}
 	}
 }

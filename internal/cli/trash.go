@@ -84,7 +84,8 @@ func trashRestoreCommand() *cobra.Command {
 		Use:   "restore ID|PATH [NEW-PATH]",
 		Short: "Bring back an item, or what was last removed at or beneath a path",
 		Long: `Bring back an item, or what was last removed at or beneath a path. Nothing is replaced.
-Missing parents are made again, with the owners and modes that they had.
+Missing parents are made again, with the owners and modes that they had. What was in a private directory
+does not come back into a more open one of the same name.
 
 An 'rm -rf' on a mount, or a delete by prefix through S3, leaves an item for each file. With --from, those
 come back that were at or beneath PATH in that version, to the places that they had then. A number will do
@@ -94,6 +95,7 @@ with no pause of a minute or more. If older items stay, the command says how man
 
 Of several items from one path, the newest comes back, and a directory that was removed whole comes back
 as it was then. Each item that so stays in the trash is named. With --since, the exit code is then 4.
+--from also undoes the renames within such a directory, or exits with 4 if a former name is taken.
 If PATH went to the trash with a directory above it, nothing comes back, and that directory's item is named.`,
 		Example: `  coppice trash restore /runs/42
   coppice trash restore /runs/42 /scratch/42

@@ -537,6 +537,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Wrong answers**
 
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
+- [A repeated `trash restore` left a part in silence](a-repeated-trash-restore-leaves-a-part-in-silence.md)
+- [`trash restore --from` left another file's bytes at a path](restore-from-leaves-another-files-bytes-at-a-path.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
 - [The guard of links missed a double slash](fsspec-gets-guard-of-links-misses-a-double-slash.md)
@@ -622,6 +624,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Access**
 
 - [A token that might only write read small files by their fingerprints](a-write-only-token-read-files-by-fingerprints.md)
+- [A restore opened a private run that a job had made again](trash-restore-opens-a-private-run-that-a-job-has-remade.md)
 - [A token that might only write learnt a file's new name](a-write-only-token-learnt-a-new-name.md)
 - [Two jobs with write-only tokens mixed their bytes](writers-who-could-not-read-mixed-their-bytes.md)
 - [fsspec's `put` and `copy` opened private files](fsspec-put-opens-private-files.md)
