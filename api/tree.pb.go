@@ -657,6 +657,7 @@ type Stat struct {
 	ReadLease     *ReadLease `protobuf:"bytes,14,opt,name=read_lease,json=readLease" json:"read_lease,omitempty"`
 	AsIs          bool       `protobuf:"varint,15,opt,name=as_is,json=asIs" json:"as_is,omitempty"` // Do not first ask the mounts that are writing a file whether they have closed it.
 	Shallow       bool       `protobuf:"varint,25,opt,name=shallow" json:"shallow,omitempty"`       // Ask them only about the files that are named, and not about those beneath a directory.
+	Dating        bool       `protobuf:"varint,60,opt,name=dating" json:"dating,omitempty"`         // Tell Stats.dated_ms too.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,6 +755,13 @@ func (x *Stat) GetShallow() bool {
 	return false
 }
 
+func (x *Stat) GetDating() bool {
+	if x != nil {
+		return x.Dating
+	}
+	return false
+}
+
 type Stats struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
@@ -762,6 +770,7 @@ type Stats struct {
 	// For each of the latest recoveries and restores, the first version that it undid, and the one at which it went on.
 	// Ids, generations and sizes from the versions between say nothing of the tree now. Only a linearizable read has this.
 	Undone        []uint64 `protobuf:"varint,20,rep,packed,name=undone" json:"undone,omitempty"`
+	DatedMs       int64    `protobuf:"varint,60,opt,name=dated_ms,json=datedMs" json:"dated_ms,omitempty"` // Every undated entry last changed before this Unix time. It is 0 if that is not known.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +831,13 @@ func (x *Stats) GetUndone() []uint64 {
 		return x.Undone
 	}
 	return nil
+}
+
+func (x *Stats) GetDatedMs() int64 {
+	if x != nil {
+		return x.DatedMs
+	}
+	return 0
 }
 
 type Found struct {
@@ -2476,7 +2492,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\n" +
 	"lock_state\x18\b \x01(\v2\x12.coppice.LockStateH\x00R\tlockStateB\n" +
 	"\n" +
-	"\bresponse\"\x97\x02\n" +
+	"\bresponse\"\xaf\x02\n" +
 	"\x04Stat\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x1e\n" +
@@ -2489,12 +2505,14 @@ const file_api_tree_proto_rawDesc = "" +
 	"\n" +
 	"read_lease\x18\x0e \x01(\v2\x12.coppice.ReadLeaseR\treadLease\x12\x13\n" +
 	"\x05as_is\x18\x0f \x01(\bR\x04asIs\x12\x18\n" +
-	"\ashallow\x18\x19 \x01(\bR\ashallow\"t\n" +
+	"\ashallow\x18\x19 \x01(\bR\ashallow\x12\x16\n" +
+	"\x06dating\x18< \x01(\bR\x06dating\"\x8f\x01\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05found\x18\x02 \x03(\v2\x0e.coppice.FoundR\x05found\x12\x13\n" +
 	"\x05now_s\x18\x03 \x01(\x03R\x04nowS\x12\x16\n" +
-	"\x06undone\x18\x14 \x03(\x04R\x06undone\"\x86\x02\n" +
+	"\x06undone\x18\x14 \x03(\x04R\x06undone\x12\x19\n" +
+	"\bdated_ms\x18< \x01(\x03R\adatedMs\"\x86\x02\n" +
 	"\x05Found\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.coppice.EntryR\x05entry\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12 \n" +

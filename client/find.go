@@ -3,11 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"iter"
-	"math"
 	"path"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -36,6 +35,7 @@ type FindOptions struct {
 
 // Find yields the entries at or beneath a path that meet some conditions, depth first and all from one version.
 // Their names are full paths. It skips the directories whose totals and versions rule them out.
+// If it has had to leave out entries from before format 6 whose age nothing tells, it ends with ErrExpired.
 func (v View) Find(ctx context.Context, top string, o FindOptions) iter.Seq2[Info, error] {
 	return func(yield func(Info, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -58,7 +58,7 @@ func (v View) Find(ctx context.Context, top string, o FindOptions) iter.Seq2[Inf
 				}
 			}
 		}
-		if err := cmp.Or(err, ctx.Err()); err != nil {
+		if err := cmp.Or(err, ctx.Err(), s.untoldError()); err != nil {
 			yield(Info{}, api.AsError(err))
 		}
 	}
@@ -74,6 +74,9 @@ type search struct {
 
 	// Every version after these is known to be later than Older, or than Newer.
 	pastOlder, pastNewer uint64
+	// An undated entry of one of those versions, or an earlier one, may still have changed after that time.
+	doubtsOlder, doubtsNewer bool
+	untold                   atomic.Int64 // So many entries were left out for that.
 }
 
 func (s *search) begin(ctx context.Context, v View) (Info, error) {
@@ -88,60 +91,7 @@ func (s *search) begin(ctx context.Context, v View) (Info, error) {
 	if err != nil {
 		return info, err
 	}
-	var exact bool
-	if s.pastNewer, exact, err = v.client.versionBefore(ctx, s.Newer); err != nil {
-		return info, err
-	}
-	if exact {
-		s.old = s.pastNewer
-	}
-	s.pastOlder, _, err = v.client.versionBefore(ctx, s.Older)
-	if errors.Is(err, ErrInvalid) { // That time has not come yet.
-		return info, nil
-	}
-	return info, err
-}
-
-// versionBefore returns the last version before a time. If the history starts later, it returns one of its first second,
-// which is not exact. For the zero time, or with an error, it returns the highest number.
-func (c *Client) versionBefore(ctx context.Context, t time.Time) (version uint64, exact bool, _ error) {
-	version = math.MaxUint64
-	if t.IsZero() {
-		return version, false, nil
-	}
-	wanted := t.Add(-time.Millisecond)
-	expired, kept := wanted, time.Now()
-	for at := wanted; at.Equal(wanted) || kept.Sub(expired) > time.Second; at = expired.Add(max(kept.Sub(expired)/2, 1)) {
-		switch found, err := c.AtTime(at).Version(ctx); {
-		case errors.Is(err, ErrExpired):
-			expired = at
-		case err != nil:
-			return math.MaxUint64, false, err
-		case at.Equal(wanted):
-			return found, true, nil
-		default:
-			version, kept = found, at
-		}
-	}
-	return version, false, nil
-}
-
-// changeTime corrects that of an entry from before format 6, which has only its mtime, as far as the history tells.
-func (s *search) changeTime(e *Entry) time.Time {
-	changed, version := time.Unix(0, e.CtimeNs), e.Changed
-	if e.CtimeNs != e.MtimeNs {
-		return changed
-	}
-	if e.Kind == api.Kind_DIRECTORY { // Its Changed counts what is beneath it too.
-		version = e.Attached
-	}
-	if version > s.pastOlder && changed.Before(s.Older) {
-		changed = s.Older
-	}
-	if e.Attached > s.pastNewer && changed.Before(s.Newer) {
-		changed = s.Newer
-	}
-	return changed
+	return info, s.readTimes(ctx)
 }
 
 func (s *search) depthOf(p string) int {
@@ -149,18 +99,16 @@ func (s *search) depthOf(p string) int {
 }
 
 func (s *search) matches(p string, e *Entry) bool {
-	changed := s.changeTime(e)
 	switch sized := s.MinSize > 0 || s.MaxSize != nil; {
 	case s.Kind != 0 && e.Kind != s.Kind,
 		sized && (e.Kind != api.Kind_FILE || e.Size < s.MinSize || s.MaxSize != nil && e.Size > *s.MaxSize),
-		e.Changed <= s.old || changed.Before(s.Newer),
-		!s.Older.IsZero() && !changed.Before(s.Older),
+		e.Changed <= s.old,
 		s.Unfinished && !e.Unfinished,
 		s.Depth > 0 && s.depthOf(p) > s.Depth:
 		return false
 	}
 	matched, _ := path.Match(s.Name, path.Base(p)) // The pattern has been checked.
-	return matched || s.Name == ""
+	return (matched || s.Name == "") && s.meetsTimes(e)
 }
 
 // rulesOut does not go by Open, which leaves out the files whose dead writers have no names.

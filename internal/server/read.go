@@ -159,6 +159,12 @@ func (c *call) stat(req *api.Stat) {
 		if err != nil && api.CodeOf(err) != api.Code_CORRUPT { // A damaged catalog must not keep the tree from being read.
 			return err
 		}
+		if req.GetDating() {
+			stats.DatedMs, err = v.datedMs()
+			if err != nil {
+				return err
+			}
+		}
 		ahead := warmer{log: c.session.tree.log, cold: v.Version, paths: paths}
 		if v.mayWait && len(paths) > 1 {
 			ahead.memory = c.session.pass.NewHolding()

@@ -537,6 +537,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Wrong answers**
 
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
+- [find went by the mtime beyond the history](find-goes-by-mtime-beyond-the-history.md)
 - [A repeated `trash restore` left a part in silence](a-repeated-trash-restore-leaves-a-part-in-silence.md)
 - [`trash restore --from` left another file's bytes at a path](restore-from-leaves-another-files-bytes-at-a-path.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)

@@ -8,7 +8,7 @@
 
 **Fix.** `find` also goes by the version that last changed the entry, if the history has that version's time.
 
-Beyond the history nothing records when such an entry changed, so the mtime remains. To use the time of the upgrade would hide all old files from `--older`, and trees of format 6 have not stored it.
+Beyond the history nothing records when such an entry changed, which was [mended later](find-goes-by-mtime-beyond-the-history.md).
 
 **Test.** `client.TestFindDatesAnEntryOfFormat5ByItsVersion`.
 

@@ -76,6 +76,9 @@ const RestoredFromKey = "restored-from"
 // revocation. While it is there, a token is accepted only if its row in Confirmed has the same value.
 const TokensSuspendedKey = "tokens-suspended"
 
+// DatedKey is the setting for a time, in milliseconds, since which every entry that has changed has a change time.
+const DatedKey = "dated"
+
 // BucketFullKey is the setting that, while it is there, has servers refuse whatever adds to the bucket.
 const BucketFullKey = "bucket-full"
 

@@ -78,9 +78,13 @@ func (b *batch) openEpoch() error {
 	if err := b.draft.Set(commitlog.EpochRow(b.commit)); err != nil {
 		return err
 	}
-	// Only checks and repairs need this setting, so if its block cannot be read it is left to the next epoch.
-	if has, err := catalog.Settings.Has(b.draft.Catalog(), catalog.CopiesFromKey); err == nil && !has {
-		return b.draft.Set(catalog.Settings.Set(catalog.CopiesFromKey, &catalog.Setting{Value: b.commit.Number}))
+	return cmp.Or(b.setOnce(catalog.CopiesFromKey, b.commit.Number), b.setOnce(catalog.DatedKey, uint64(b.commit.TimeMs)))
+}
+
+// setOnce makes a setting that is missing. No write needs it, so if its block cannot be read it is left to the next epoch.
+func (b *batch) setOnce(key string, value uint64) error {
+	if has, err := catalog.Settings.Has(b.draft.Catalog(), key); err == nil && !has {
+		return b.draft.Set(catalog.Settings.Set(key, &catalog.Setting{Value: value}))
 	}
 	return nil
 }
