@@ -9,6 +9,6 @@
 **Fix.** The first commit of format 7 records its time, and servers say which entries have no change time. Against any later time those are old. Against an earlier one that the history lacks,
 nothing in the tree tells a fresh file with an old mtime from an old file. So `find` lists neither, counts them, and fails after it has listed the rest.
 
-**Test.** `client.TestFindLeavesOutAndCountsWhatNothingDates` and `formats.TestFindDoesNotGuessTheAgeOfAnEntryOfFormat5`.
+**Test.** `client.TestFindLeavesOutAndCountsWhatNothingDates` and `clustertest.TestServersSaySinceWhenEntriesAreDated`.
 
 **Cost.** For 30 days after the upgrade, `--older 30d` fails where such entries are. `find -mtime` on a mount still goes by the mtime.

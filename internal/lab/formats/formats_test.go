@@ -128,20 +128,6 @@ func resave(t *testing.T, format int) {
 	}
 }
 
-func TestFindDoesNotGuessTheAgeOfAnEntryOfFormat5(t *testing.T) {
-	t.Parallel()
-	sinceFormat5(t, func(t *testing.T, format int) {
-		tr, want := unpack(t, format, "tree"), 0
-		if format == 5 {
-			want = api.ExitCode(api.Code_EXPIRED)
-		}
-		tr.serve()
-		tr.exits(0, "upgrade")
-		tr.exits(0, "mkdir", "/later")
-		tr.exits(want, "find", "/", "--older", "2026-01-01")
-	})
-}
-
 // tree is a stored tree that has been unpacked, and a server for it.
 type tree struct {
 	*testing.T

@@ -43,15 +43,23 @@ func (w *sweeps) audit(context.Context, *client.Client) {}
 func (w *sweeps) start() {
 	w.spawn(func(rng *rand.Rand) {
 		for n, c := 0, w.client(rng); w.going(); n++ {
-			w.race(c, rng, fmt.Sprint("/sweeps/", n), oneOf(rng, deletes...), 20)
+			w.race(c, rng, fmt.Sprint("/sweeps/", n), oneOf(rng, deletes...), 20, anywhere)
 			sleep(0.5)
 		}
 	})
 }
 
+// aim says where a move may go: so many levels down, and to one of some names. Only "/old" is taken.
+type aim struct {
+	depths []int
+	names  []string
+}
+
+var anywhere = aim{[]int{0, 12}, []string{"/old", "/new"}}
+
 // race makes its move once a delete has taken the first of so many files.
-func (w *sweeps) race(c *client.Client, rng *rand.Rand, root, kind string, files int) {
-	deep := root + "/run/z" + strings.Repeat("/d", oneOf(rng, 0, 12))
+func (w *sweeps) race(c *client.Client, rng *rand.Rand, root, kind string, files int, at aim) {
+	deep := root + "/run/z" + strings.Repeat("/d", oneOf(rng, at.depths...))
 	tx := c.Begin().Put(deep+"/old", nil, client.PutOptions{Parents: true}).Put(root+"/precious", []byte(root), client.PutOptions{})
 	for i := range files {
 		tx.Put(fmt.Sprint(root, "/run/a/", i), nil, client.PutOptions{Parents: true})
@@ -83,7 +91,7 @@ func (w *sweeps) race(c *client.Client, rng *rand.Rand, root, kind string, files
 	if !begun {
 		return
 	}
-	to := deep + oneOf(rng, "/old", "/new")
+	to := deep + oneOf(rng, at.names...)
 	_, moved := c.Move(w.ctx, root+"/precious", to, client.MoveOptions{Replace: true})
 	<-deleted
 	if w.outcome(moved, call, "a move in "+root, absent) != done {
@@ -116,13 +124,19 @@ func (w *sweeps) deleteByPrefix(e *endpoint, dir string) error {
 // slowFiles take some minutes to delete, at the cadence of slowDeletes.
 const slowFiles = 400
 
-// slowDeletes races a move against each way to delete. Those that go file by file last minutes, and meet an outage.
+// slowDeletes races a move against each way to delete. Those that go file by file last minutes,
+// and meet an outage and a restart of the endpoints.
 func slowDeletes(r *run) {
-	w, kinds := &sweeps{r}, slices.Concat(deletes, loops)
+	w, kinds := &sweeps{r}, map[string]string{}
 	var races sync.WaitGroup
-	for n, kind := range kinds {
-		rng := split(r.rng)
-		races.Go(func() { w.race(r.client(rng), rng, fmt.Sprint("/sweeps/", n), kind, slowFiles) })
+	for _, kind := range slices.Concat(deletes, loops) {
+		for _, depth := range anywhere.depths {
+			for _, name := range anywhere.names {
+				rng, root := split(r.rng), fmt.Sprint("/sweeps/", len(kinds))
+				kinds[root] = kind
+				races.Go(func() { w.race(r.client(rng), rng, root, kind, slowFiles, aim{[]int{depth}, []string{name}}) })
+			}
+		}
 	}
 	sleep(30)
 	r.fault("every server is dead", func() {
@@ -130,9 +144,14 @@ func slowDeletes(r *run) {
 		sleep(70)
 		each(r.peers, (*server).start)
 	})
+	sleep(20)
+	r.fault("every endpoint is killed", func() {
+		each(r.endpoints, (*endpoint).kill)
+		each(r.endpoints, (*endpoint).start)
+	})
 	races.Wait()
-	for n, kind := range kinds {
-		if left, err := r.clients[0].Stat(r.ctx, fmt.Sprint("/sweeps/", n, "/run/a")); err == nil && left.Files != 0 {
+	for root, kind := range kinds {
+		if left, err := r.clients[0].Stat(r.ctx, root+"/run/a"); err == nil && left.Files != 0 {
 			r.say("%s ended before it came to the arrival, so it proves nothing", kind)
 		}
 	}
