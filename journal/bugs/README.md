@@ -386,6 +386,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A new binary's backup of an old tree shut the old release out of its backups](new-backup-of-an-old-tree-shuts-out-the-old-release.md)
 - [A follower's prune stopped every long single backup](followers-prune-stops-every-long-backup.md)
 - [`init --beside` locked up a place of backups](init-beside-locks-up-a-place-of-backups.md)
 - [`backup` ignored AWS_REGION](backup-ignores-the-sdks-region.md)
@@ -453,6 +454,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Lost data**
 
 - [A restored directory was never filled in](a-restored-directory-is-never-refilled.md)
+- [A copy of a damaged directory was never filled in](a-copy-of-a-damaged-directory-is-never-refilled.md)
 - [A copy stayed damaged after `recover`](copy-stays-damaged-after-recover.md)
 - [A frozen server could publish after `recover`](a-frozen-server-published-after-recover.md)
 - [A repair could spoil a pack, and could not find a block that compaction had moved](a-repair-goes-by-object.md)
@@ -464,6 +466,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A resumed `fsck` passed a relocated copy unread](resumed-fsck-passes-a-relocated-copy-unread.md)
 - [A repair wrote into another tree's store](repair-writes-into-another-trees-store.md)
 - [A proxy's 404 to a HEAD passed for lost data](proxys-404-to-a-head-passes-for-lost-data.md)
 - [`discard` cut off the jobs in sound subdirectories](discard-cuts-off-jobs-in-sound-subdirectories.md)
@@ -685,6 +688,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [`find --newer` missed the files of a long import](find-newer-misses-files-of-a-long-import.md)
 - [A task made a dead writer's part pass for a whole file](a-task-finished-a-part.md)
 - [A task that began just after a close had a false conflict](a-task-began-before-a-finish.md)
 - [`find --unfinished` and `finish -r` missed files](find-missed-unfinished-files.md)
@@ -806,6 +810,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Lost data**
 
 - [Two old disks lost writes in silence](two-old-disks-lose-writes.md)
+- [Old disks that lacked one batch served an older tree](old-disks-that-lack-one-batch-serve-an-older-tree.md)
+- [`recover` took an abandoned branch](recover-takes-an-abandoned-branch.md)
+- [`recover` took a backup's own commit for the newest](recover-takes-a-backups-own-commit.md)
+- [A second recovery took the first one's disks](second-recovery-takes-the-first-ones-disks.md)
+- [A time after the backup read the backup](a-time-after-the-backup-reads-the-backup.md)
 - [One passing 400 turned the check of uploads off](one-passing-400-turns-the-upload-check-off.md)
 - [One unreadable object made an import drop every object's version](import-drops-versions-for-one-unreadable-object.md)
 - [`recover` dropped the writes that were made without a block](recover-dropped-the-writes-made-without-a-block.md)
@@ -841,6 +850,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Waits, refusals and cost**
 
 - [A proxy's limit on bodies went unseen](proxys-limit-on-bodies-goes-unseen.md)
+- [`status` missed a proxy's limit on bodies](status-misses-a-proxys-limit-on-bodies.md)
+- [`status` missed the loss of the newest commit](status-misses-the-loss-of-the-newest-commit.md)
 - [One member that was cut off stopped `fsck`, `gc` and `import`](one-cut-off-member-stops-fsck-gc-and-import.md)
 - [An old server that `upgrade` had missed stopped all writes](old-server-missed-by-upgrade-stops-writes.md)
 - [A renewed file of credentials was not read again](rotated-credentials-file-is-not-read-again.md)

@@ -121,6 +121,9 @@ func (l Log) Open(ctx context.Context, s *State, number uint64, near *Version, d
 	if err != nil {
 		return nil, err
 	}
+	if len(retakeSourcesOf(commits)) > 0 && (near != nil || dir != "/") {
+		return l.Open(ctx, s, number, nil, "/") // The replay must build their sources too.
+	}
 	commits, partial := narrow(commits, dir)
 	opened, err := l.advance(ctx, l.BlockStore.Scan(ctx, scanTimeout), start, commits, replayOptions{pastDamage: true})
 	if err != nil {
@@ -152,8 +155,14 @@ func (l Log) PublishedAt(ctx context.Context, s *State, last catalog.Delay, time
 
 // NumberAt returns the newest version of the history of s that was made at or before a time.
 func (l Log) NumberAt(ctx context.Context, s *State, timeMs int64) (uint64, error) {
+	unlessUndone := func(version uint64, madeMs int64) (uint64, error) {
+		if madeMs == timeMs || s.Head.Epoch.Era() == 0 {
+			return version, nil
+		}
+		return version, l.Catalog(ctx, s).CheckNotUndoneAt(version, timeMs)
+	}
 	if timeMs >= s.TimeMs {
-		return s.Number, nil
+		return unlessUndone(s.Number, s.TimeMs)
 	}
 	horizon, err := l.Catalog(ctx, s).Horizon()
 	if err != nil {
@@ -175,9 +184,22 @@ func (l Log) NumberAt(ctx context.Context, s *State, timeMs int64) (uint64, erro
 		}
 		return commits[0].TimeMs
 	}
-	later := sort.Search(int(s.Number-horizon), func(i int) bool { return err != nil || timeOf(horizon+uint64(i)) > timeMs })
+	var madeMs int64
+	later := sort.Search(int(s.Number-horizon), func(i int) bool {
+		if err != nil {
+			return true
+		}
+		at := timeOf(horizon + uint64(i))
+		if at <= timeMs {
+			madeMs = at
+		}
+		return at > timeMs
+	})
 	if err == nil && later == 0 {
 		err = api.Errorf(api.Code_EXPIRED, "", "history starts later, at version %d", horizon)
 	}
-	return gaps.AtOrBefore(horizon + uint64(later) - 1), err
+	if err != nil {
+		return 0, err
+	}
+	return unlessUndone(gaps.AtOrBefore(horizon+uint64(later)-1), madeMs)
 }
