@@ -657,7 +657,7 @@ type Stat struct {
 	ReadLease     *ReadLease `protobuf:"bytes,14,opt,name=read_lease,json=readLease" json:"read_lease,omitempty"`
 	AsIs          bool       `protobuf:"varint,15,opt,name=as_is,json=asIs" json:"as_is,omitempty"` // Do not first ask the mounts that are writing a file whether they have closed it.
 	Shallow       bool       `protobuf:"varint,25,opt,name=shallow" json:"shallow,omitempty"`       // Ask them only about the files that are named, and not about those beneath a directory.
-	Dating        bool       `protobuf:"varint,60,opt,name=dating" json:"dating,omitempty"`         // Tell Stats.dated_ms too.
+	Dating        bool       `protobuf:"varint,60,opt,name=dating" json:"dating,omitempty"`         // Tell Stats.dated_from and dated_ms too.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -769,8 +769,10 @@ type Stats struct {
 	NowS    int64                  `protobuf:"varint,3,opt,name=now_s,json=nowS" json:"now_s,omitempty"` // the server's clock, to compare with moved_s and arrived_s
 	// For each of the latest recoveries and restores, the first version that it undid, and the one at which it went on.
 	// Ids, generations and sizes from the versions between say nothing of the tree now. Only a linearizable read has this.
-	Undone        []uint64 `protobuf:"varint,20,rep,packed,name=undone" json:"undone,omitempty"`
-	DatedMs       int64    `protobuf:"varint,60,opt,name=dated_ms,json=datedMs" json:"dated_ms,omitempty"` // Every undated entry last changed before this Unix time. It is 0 if that is not known.
+	Undone []uint64 `protobuf:"varint,20,rep,packed,name=undone" json:"undone,omitempty"`
+	// Versions before dated_from set no change times, and were made before the Unix time dated_ms. Each is 0 if it is not known.
+	DatedFrom     uint64 `protobuf:"varint,60,opt,name=dated_from,json=datedFrom" json:"dated_from,omitempty"`
+	DatedMs       int64  `protobuf:"varint,61,opt,name=dated_ms,json=datedMs" json:"dated_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +833,13 @@ func (x *Stats) GetUndone() []uint64 {
 		return x.Undone
 	}
 	return nil
+}
+
+func (x *Stats) GetDatedFrom() uint64 {
+	if x != nil {
+		return x.DatedFrom
+	}
+	return 0
 }
 
 func (x *Stats) GetDatedMs() int64 {
@@ -2514,13 +2523,15 @@ const file_api_tree_proto_rawDesc = "" +
 	"read_lease\x18\x0e \x01(\v2\x12.coppice.ReadLeaseR\treadLease\x12\x13\n" +
 	"\x05as_is\x18\x0f \x01(\bR\x04asIs\x12\x18\n" +
 	"\ashallow\x18\x19 \x01(\bR\ashallow\x12\x16\n" +
-	"\x06dating\x18< \x01(\bR\x06dating\"\x8f\x01\n" +
+	"\x06dating\x18< \x01(\bR\x06dating\"\xae\x01\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05found\x18\x02 \x03(\v2\x0e.coppice.FoundR\x05found\x12\x13\n" +
 	"\x05now_s\x18\x03 \x01(\x03R\x04nowS\x12\x16\n" +
-	"\x06undone\x18\x14 \x03(\x04R\x06undone\x12\x19\n" +
-	"\bdated_ms\x18< \x01(\x03R\adatedMs\"\x86\x02\n" +
+	"\x06undone\x18\x14 \x03(\x04R\x06undone\x12\x1d\n" +
+	"\n" +
+	"dated_from\x18< \x01(\x04R\tdatedFrom\x12\x19\n" +
+	"\bdated_ms\x18= \x01(\x03R\adatedMs\"\x86\x02\n" +
 	"\x05Found\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.coppice.EntryR\x05entry\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12 \n" +

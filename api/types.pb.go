@@ -297,7 +297,6 @@ type Entry struct {
 	// This goes up whenever bytes that the file already had are changed, cut off or replaced, and not by an append.
 	// So the id, the generation and the size name a file's bytes.
 	Generation    uint64 `protobuf:"varint,34,opt,name=generation" json:"generation,omitempty"`
-	Undated       bool   `protobuf:"varint,60,opt,name=undated" json:"undated,omitempty"` // It has not changed since before format 6, so ctime_ns is only its mtime.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -498,13 +497,6 @@ func (x *Entry) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
-}
-
-func (x *Entry) GetUndated() bool {
-	if x != nil {
-		return x.Undated
-	}
-	return false
 }
 
 // Holder is the client that has a lock, or is writing a file.
@@ -1072,7 +1064,7 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\r.coppice.CodeR\x04code\x12\x0e\n" +
 	"\x02op\x18\x02 \x01(\tR\x02op\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x99\x06\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xff\x05\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\r.coppice.KindR\x04kind\x12\x12\n" +
@@ -1102,8 +1094,7 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04open\x18! \x01(\x04R\x04open\x12\x1e\n" +
 	"\n" +
 	"generation\x18\" \x01(\x04R\n" +
-	"generation\x12\x18\n" +
-	"\aundated\x18< \x01(\bR\aundated\x1a8\n" +
+	"generation\x1a8\n" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

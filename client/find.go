@@ -76,6 +76,7 @@ type search struct {
 	pastOlder, pastNewer uint64
 	// An undated entry of one of those versions, or an earlier one, may still have changed after that time.
 	doubtsOlder, doubtsNewer bool
+	datedFrom                uint64       // This is the first version that set change times.
 	untold                   atomic.Int64 // So many entries were left out for that.
 }
 

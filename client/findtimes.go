@@ -4,6 +4,7 @@ package client
 // as far as that reaches back, and it cannot have changed after the tree's upgrade. For a time before both, nothing tells.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -33,6 +34,7 @@ func (s *search) readTimes(ctx context.Context) (err error) {
 		return nil
 	}
 	stats, err := c.conn.Stat(ctx, &api.Stat{Paths: []string{s.top}, AsIs: true, Dating: true})
+	s.datedFrom = cmp.Or(stats.GetDatedFrom(), math.MaxUint64)
 	if err != nil || stats.DatedMs == 0 {
 		return err
 	}
@@ -68,7 +70,7 @@ func (c *Client) versionBefore(ctx context.Context, t time.Time) (version uint64
 // changeTime corrects that of an entry from before format 6, which has only its mtime, as far as the history tells.
 func (s *search) changeTime(e *Entry) time.Time {
 	changed, version := time.Unix(0, e.CtimeNs), e.Changed
-	if !e.Undated {
+	if e.CtimeNs != e.MtimeNs {
 		return changed
 	}
 	if e.Kind == api.Kind_DIRECTORY { // Its Changed counts what is beneath it too.
@@ -90,11 +92,16 @@ func (s *search) meetsTimes(e *Entry) bool {
 	switch {
 	case !s.Older.IsZero() && !changed.Before(s.Older):
 		return false
-	case e.Undated && e.Attached > 1 && (tooOld && s.doubtsNewer || !tooOld && s.doubtsOlder): // A new tree's root is undated too.
+	case s.mayBeUndated(e) && (tooOld && s.doubtsNewer || !tooOld && s.doubtsOlder):
 		s.untold.Add(1)
 		return false
 	}
 	return !tooOld
+}
+
+func (s *search) mayBeUndated(e *Entry) bool {
+	const firstCommit = 2
+	return e.CtimeNs == e.MtimeNs && max(e.Attached, firstCommit) < s.datedFrom
 }
 
 func (s *search) untoldError() error {

@@ -13,7 +13,7 @@ func TestServersSaySinceWhenEntriesAreDated(t *testing.T) {
 	put(t, c, "/f")
 	stats, err := c.Internal().Conn.Stat(t.Context(), &api.Stat{Paths: []string{"/f"}, Dating: true})
 	ok(t, err)
-	if e := stats.Found[0].Entry; e.Undated || stats.DatedMs == 0 || stats.DatedMs > e.CtimeNs/1e6 {
-		t.Errorf("entries are dated since %d, and a new one is {%v}", stats.DatedMs, e)
+	if e := stats.Found[0].Entry; stats.DatedFrom != 2 || stats.DatedMs == 0 || stats.DatedMs > e.CtimeNs/1e6 {
+		t.Errorf("entries are dated from version %d and time %d, and a new one is {%v}", stats.DatedFrom, stats.DatedMs, e)
 	}
 }

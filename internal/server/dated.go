@@ -1,12 +1,21 @@
 package server
 
-import "github.com/coppicefs/coppice/internal/core/catalog"
+import (
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
+)
 
-// datedMs returns api.Stats.dated_ms. Only a linearizable read knows it.
-func (v view) datedMs() (int64, error) {
+// tellDating says since when entries get change times. Only a linearizable read knows that.
+func (v view) tellDating(stats *api.Stats) error {
 	if v.latest == nil {
-		return 0, nil
+		return nil
 	}
-	row, err := catalog.Settings.Get(catalog.Open(v.Source, v.latest.Catalog), catalog.DatedKey)
-	return int64(row.Value.GetValue()), err
+	b := catalog.Open(v.Source, v.latest.Catalog)
+	from, err := catalog.Settings.Get(b, catalog.CopiesFromKey) // The first commit of format 6 has made it.
+	if err != nil {
+		return err
+	}
+	dated, err := catalog.Settings.Get(b, catalog.DatedKey)
+	stats.DatedFrom, stats.DatedMs = from.Value.GetValue(), int64(dated.Value.GetValue())
+	return err
 }

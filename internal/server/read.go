@@ -160,8 +160,7 @@ func (c *call) stat(req *api.Stat) {
 			return err
 		}
 		if req.GetDating() {
-			stats.DatedMs, err = v.datedMs()
-			if err != nil {
+			if err := v.tellDating(stats); err != nil {
 				return err
 			}
 		}

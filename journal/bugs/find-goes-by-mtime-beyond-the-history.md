@@ -6,7 +6,7 @@
 
 **Cause.** Such an entry has no change time, and only the history had the time of its version.
 
-**Fix.** The first commit of format 7 records its time, and servers say which entries have no change time. Against any later time those are old. Against an earlier one that the history lacks,
+**Fix.** The first commit of format 7 records its time, and servers tell that and the first version of format 6. Against any later time, older entries are old. Against an earlier one that the history lacks,
 nothing in the tree tells a fresh file with an old mtime from an old file. So `find` lists neither, counts them, and fails after it has listed the rest.
 
 **Test.** `client.TestFindLeavesOutAndCountsWhatNothingDates` and `clustertest.TestServersSaySinceWhenEntriesAreDated`.
