@@ -116,6 +116,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [quiet-subtrees.md](quiet-subtrees.md): leases on whole directories that nobody is changing, and what a new committer does about them
 - [kernel-names.md](kernel-names.md): why names in the kernel cannot be exact, and the guards of `--kernel-names`
 - [three-mounts.md](three-mounts.md): three mounts against a local directory, and two limits of Linux that it found
+- [directories-in-the-kernel.md](directories-in-the-kernel.md): three limits of Linux on directories, and the mends that were tried
 - [every-short-story.md](every-short-story.md): an exhaustive test of one open file, with no kernel; what it finds and what it cannot reach
 - [release-finishes.md](release-finishes.md): every close saves and only the release finishes; unmounts; which failed saves are sent again
 - [mount.md](mount.md): the first mount, which the next three entries and last-close.md also describe

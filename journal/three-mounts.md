@@ -54,7 +54,7 @@ and refuses before it asks the mount. These remedies were argued from how Linux'
 | Have the mount look the new path up, so that the kernel moves the entry. | It can only follow the commit, and so races with the rename. It fails while any rename on that mount holds the lock. |
 | Give `parent` a new inode once something beneath it may have moved. | That breaks `getcwd` and detaches mounts for all else beneath it, and does not help a path that starts from a descriptor. |
 
-So it is a limit of Linux, with a marked test. The call fails and changes nothing. The random test leaves out just those renames that mix an absolute path with one
+The last was [tried later](directories-in-the-kernel.md). So it is a limit of Linux, with a marked test. The call fails and changes nothing. The random test leaves out just those renames that mix an absolute path with one
 from such a working directory.
 
 ## Writes after another mount's removal or truncation
