@@ -7,6 +7,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A kept save of format 3 could not be sent](format-3-kept-save-cannot-be-resaved.md)
 - [A take-over moved a running job to a trial restore](a-take-over-moves-a-job-to-a-trial-restore.md)
 - [`mv` to another file system swallowed an arrival](mv-to-another-mount-swallows-an-arrival.md)
 - [A descriptor read and changed another user's file that had been put over its own](a-descriptor-read-another-users-successor.md)
@@ -53,6 +54,17 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [An old spool finished a part after a restore](old-spool-finishes-a-part-after-a-restore.md)
+- [`RWF_APPEND` and `RWF_NOAPPEND` were ignored](pwritev2s-flags-of-appends-were-ignored.md)
+- [`Writer.CopyRange` committed after its lock was released](a-copy-range-committed-after-its-lock.md)
+- [A rival's zeros passed for filler](a-rivals-zeros-passed-for-filler.md)
+- [A removed file was not finished by the next mount](a-removed-file-was-not-finished-by-the-next-mount.md)
+- [A job that had won its file back was mixed with a later rewrite](a-winner-was-mixed-with-a-later-rewrite.md)
+- [An unwritten scratch file stayed unfinished](an-unwritten-scratch-file-stayed-unfinished.md)
+- [A rival that had parted in the trash had no home](a-parted-rival-had-no-home.md)
+- [A second restore cut a writer off for good](a-second-restore-cuts-a-writer-off-for-good.md)
+- [A lock kept a job from its restored file](a-lock-kept-a-job-from-its-restored-file.md)
+- [A job that had only emptied its file went along with a neighbour's lock](an-emptier-went-along-with-a-neighbours-lock.md)
 - [A removed file of ranks came back as one rank's part](a-removed-file-of-ranks-is-restored-as-one-ranks-part.md)
 - [`dd` and `rsync` made a whole file of a part](dd-makes-a-whole-file-of-a-part.md)
 - [A removed log dropped appends after a truncation](removed-log-drops-appends-after-a-truncate.md)
@@ -188,6 +200,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Access**
 
+- [`SaveTo` with `Replace` opened a private file again](saveto-replace-reopens-a-private-file.md)
 - [A descriptor came to read and write another user's private file](a-descriptor-reached-a-private-successor.md)
 - [A put over a private file made it readable by all](a-put-opened-a-private-file.md)
 - [`token revoke` returns before it has dropped the token's locks](a-revocation-leaves-locks.md)
@@ -201,6 +214,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A waiting create blocked deletes in a full bucket](a-waiting-create-blocks-deletes-in-a-full-bucket.md)
+- [A restore of its directory ended a project's mount](restore-of-its-root-ends-a-projects-mount.md)
+- [An old move of a successor failed a close](an-old-move-of-a-successor-failed-a-close.md)
+- [A rival parted over a third writer's bytes](a-rival-parted-over-a-third-writers-bytes.md)
 - [A save that took longer than its client's timeout was never made](a-slow-save-is-never-made.md)
 - [A mount grew by 3 KiB for each file that it created](created-files-were-never-pruned.md)
 - [A mount that had waited long for a lock kept it from the next waiter](a-long-waiter-kept-its-lock-from-the-next.md)

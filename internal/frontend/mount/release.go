@@ -96,16 +96,15 @@ func (f *fileSystem) takenAway(ctx context.Context, file *openFile) bool {
 	if file.state != trashed || !file.written || f.table.stateOf(file.first).gone != errRemoved {
 		return false
 	}
-	if _, err := f.stat(ctx, f.pathOf(file.first)); err != nil {
-		return true
-	}
 	renamed := false
 	f.table.locked(func() { renamed = file.renamed })
 	if renamed {
-		return false
+		if _, err := f.stat(ctx, f.pathOf(file.first)); err == nil {
+			return false
+		}
 	}
 	err := f.save(ctx, file, write.SaveOptions{}) // This finds the file if it has been restored.
-	return err != nil || file.state == trashed
+	return err != nil || (file.state == trashed && !file.replaced)
 }
 
 // lockToKeep takes the file's mu. If ctx ends first, it has the timer's save give way.
@@ -247,7 +246,7 @@ func (f *fileSystem) finish(ctx context.Context, file *openFile, queued func()) 
 	if file.unsaved == nil && !file.announced && !file.bytes.Saves() {
 		return nil
 	}
-	if file.state == clean && file.announced && !file.bytes.Unsaved() {
+	if (file.state == clean || file.state == trashed) && file.announced && !file.bytes.Unsaved() {
 		file.bytes.FoundAt(f.refOf(file.first))
 		notes := f.keeper.notebook.NewNotes()
 		defer notes.Erase()

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -49,7 +50,6 @@ func (f *fileSystem) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte
 func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, data []byte) (offset int64, err error) {
 	file := h.file
 	offset = int64(in.Offset)
-	appending := in.Flags&syscall.O_APPEND != 0
 	// Linux sends an fsync only after a write through its cache. O_SYNC includes O_DSYNC.
 	synchronous := in.Flags&syscall.O_DSYNC != 0
 	if synchronous {
@@ -61,6 +61,7 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 		return offset, err
 	}
 	defer file.mu.unlock()
+	appending := h.appends(in, file.bytes.Size())
 	if appending {
 		offset = file.bytes.Size()
 	}
@@ -71,10 +72,13 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 	if err := f.permitSize(ctx, h.node, file, uint64(offset)+uint64(len(data))); err != nil {
 		return offset, err
 	}
-	file.written = true
 	if !appending {
+		if err := f.startOver(ctx, h); err != nil {
+			return offset, err
+		}
 		f.noteWrite(h)
 	}
+	file.written = true
 	if appending {
 		offset, err = file.bytes.Append(ctx, data)
 	} else {
@@ -92,6 +96,20 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 		h.noteAppend(in, err)
 	}
 	return offset, err
+}
+
+// appends reports whether a write to a file of some size is an append. The request has the descriptor's O_APPEND, but
+// not RWF_APPEND or RWF_NOAPPEND. To look those up costs more than a small write does. So it is done for an append that
+// is not at the end, and for writes at the end until one of the handle's turns out to be no pwritev2.
+func (h *handle) appends(in *fuse.WriteIn, size int64) bool {
+	byDefault := in.Flags&syscall.O_APPEND != 0
+	atEnd := int64(in.Offset) == size
+	if byDefault == atEnd || (atEnd && h.writesPlainly) {
+		return byDefault
+	}
+	flags, known := writeFlagsOf(in.Pid)
+	h.writesPlainly = !known
+	return flags&unix.RWF_APPEND != 0 || (byDefault && flags&unix.RWF_NOAPPEND == 0)
 }
 
 // noteAppend follows a synchronous append. If the save of a write's second request fails, Linux reports a short write.
@@ -175,10 +193,12 @@ func (f *fileSystem) resize(ctx context.Context, n *node, file *openFile, size u
 type unresized struct {
 	state             fileState
 	ofPart, lostStart bool
+	roles             map[*handle]role
 }
 
-func (file *openFile) beforeResize() unresized {
-	return unresized{file.state, file.ofPart, file.lostStart}
+func (f *fileSystem) beforeResize(file *openFile) (before unresized) {
+	f.table.locked(func() { before = unresized{file.state, file.ofPart, file.lostStart, file.roles()} })
+	return before
 }
 
 // afterResize returns what a program is told of the save of its truncation. One that is refused must never happen, so
@@ -193,6 +213,9 @@ func (f *fileSystem) afterResize(file *openFile, before unresized, err error) er
 	file.state, file.ofPart, file.lostStart = before.state, before.ofPart, before.lostStart
 	f.table.locked(func() {
 		file.unsaved = nil
+		for h, r := range before.roles {
+			h.role = r
+		}
 		for n := range file.nodes {
 			f.shift(n)
 		}
@@ -234,6 +257,9 @@ func (f *fileSystem) copyRange(ctx context.Context, from, to *handle, in *fuse.C
 		return 0, err
 	}
 	defer file.mu.unlock()
+	if err := f.startOver(ctx, to); err != nil {
+		return 0, err
+	}
 	if part && !file.ofPart && file.state != scratch {
 		if err := f.save(ctx, file, write.SaveOptions{Partial: true}); err != nil {
 			return 0, err
