@@ -18,3 +18,20 @@ func TestFindDatesAnEntryOfFormat5ByItsVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestFindLeavesOutAndCountsWhatNothingDates(t *testing.T) {
+	then := time.Unix(1000, 0) // The history starts later, at version 5.
+	for _, s := range []*search{
+		{FindOptions: FindOptions{Older: then}, pastOlder: 5, doubtsOlder: true, datedFrom: 4},
+		{FindOptions: FindOptions{Newer: then}, pastNewer: 5, doubtsNewer: true, datedFrom: 4},
+	} {
+		e := &Entry{Kind: api.Kind_FILE, MtimeNs: 1, CtimeNs: 1, Attached: 4, Changed: 4}
+		if s.matches("/dated", e) != s.doubtsOlder || s.untoldError() != nil {
+			t.Errorf("%+v misjudges an entry that has a change time", s.FindOptions)
+		}
+		e.Attached, e.Changed = 3, 3
+		if s.matches("/undated", e) || s.untoldError() == nil {
+			t.Errorf("%+v goes by the mtime", s.FindOptions)
+		}
+	}
+}
