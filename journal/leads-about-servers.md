@@ -18,6 +18,16 @@ Independent tests of the operator's tools, of real stores and of the collector l
 | Under `replicated`, a sweep that rests on an unstored release of a pin | By reading. | Sound: every delete first waits until all that its server has seen is stored. |
 | `status` says "All is well" while a committer cannot take over | `TestStatusTellsOfACommitterThatCannotTakeOver` | It did, unless the store was to blame. It now gives the reason. |
 | `status` says so just after `gc` has failed to delete | By reading. | Writes and starts still work then. It tells once routine collections fail too. |
-| `status` says so though somebody has deleted both copies of the newest commit | Real processes, once. | It does: only `fsck` reads those. In that run the servers still started 70 s later, probably because a later checkpoint had passed that commit. |
+| `status` says so though somebody has deleted both copies of the newest commit | Real processes. | [Mended](bugs/status-misses-the-loss-of-the-newest-commit.md). |
+| Undone writes under the SDK's uploads, S3's and `coppice run` | The outside check's `gaps`. | Sound: each job fails, or its file is whole. SQLite was not run, but its locks and `fsync`s are those of any open file. |
+| A time in the stretch that a restore has undone | Real processes. | [Mended](bugs/a-time-after-the-backup-reads-the-backup.md). |
+| A change of keys around a restore | Real processes. | [Mended](bugs/token-cannot-be-revoked-after-a-restore-with-other-keys.md). |
+| A full local disk | The outside check has `full-disks` and `full-spool`. | Nothing further was tried. |
+| A new client, or `backup --follow`, against servers of format 5 | Real processes. | Each exits 7 with "no hello", and changes nothing. It does not name the release as the cause. |
+| A collector's table that spills to disk, or is stored halfway | The tests of `maintenance/gc` lower that bound to a few nodes. Their coverage shows that they spill. | Sound. |
+| `chown -R` and `trash restore` with 1,500 paths of 60 KB | Real processes. | The first is [mended](bugs/chown-fails-on-many-long-paths.md). The second took under a second, for one item that held them all. |
+| `.go-fuse-epoll-hack` at a mount's root | Real processes. | The FUSE library answers for that name. `stat` and `write` fail, and nothing reaches the tree. |
+| ETags that only look like an MD5 | By reading. | One is compared only where S3 defines it so. A store that departs from that would have sound imports refused, and never wrong bytes returned. |
+| Frames near 64 MiB between servers | By reading. | A commit's bound leaves room for one more write within a frame. |
 
-Not tried: a full local disk beyond the register's own tests, a change of keys around a restore, frames near 64 MiB between servers, and a collector's table that spills to disk.
+Not tried: a mount that is exported by NFS or Samba, a store that unzips objects, and the collector's finds on the hostile store.

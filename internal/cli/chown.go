@@ -62,19 +62,22 @@ func parseOwnership(text string) (client.Metadata, error) {
 func (in *invocation) updateBeneath(top string, seen uint64, change client.Metadata) (version uint64, err error) {
 	defer in.showProgress("")
 	tx, count, failure := in.client.Begin(), 0, midway
+	pathBytes := 0
 	for info, err := range in.client.At(seen).Find(in.ctx, top, client.FindOptions{}) {
 		if err != nil {
 			return 0, failure(err)
 		}
-		if tx.Len() == 2*chownBatch {
+		if tx.Len() == 2*chownBatch || pathBytes > api.MaxWrite/2 {
 			if _, err := tx.Commit(in.ctx); err != nil {
 				return 0, failure(err)
 			}
 			failure = afterWrites
 			tx = in.client.Begin()
+			pathBytes = 0
 			in.showProgress("%d entries", count)
 		}
 		tx.IfSame(info.Name, seen).Update(info.Name, change)
+		pathBytes += 2 * len(info.Name)
 		count++
 	}
 	version, err = tx.Commit(in.ctx)

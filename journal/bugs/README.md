@@ -845,6 +845,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A proxy's limit on bodies went unseen](proxys-limit-on-bodies-goes-unseen.md)
 - [`status` missed a proxy's limit on bodies](status-misses-a-proxys-limit-on-bodies.md)
 - [`status` missed the loss of the newest commit](status-misses-the-loss-of-the-newest-commit.md)
+- [`chown -R` failed on many long paths](chown-fails-on-many-long-paths.md)
 - [One member that was cut off stopped `fsck`, `gc` and `import`](one-cut-off-member-stops-fsck-gc-and-import.md)
 - [An old server that `upgrade` had missed stopped all writes](old-server-missed-by-upgrade-stops-writes.md)
 - [A renewed file of credentials was not read again](rotated-credentials-file-is-not-read-again.md)

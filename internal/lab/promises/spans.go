@@ -24,14 +24,15 @@ import (
 // span is the jobs and locks that are under way across one disaster.
 type span struct {
 	*run
-	root   string
-	ctx    context.Context
-	cancel func()
-	c      *client.Client
-	e      *endpoint
-	mounts []*mount // The first has the open files, and each other one lock.
-	jobs   []*spanJob
-	locks  []*descriptor
+	root    string
+	ctx     context.Context
+	cancel  func()
+	c       *client.Client
+	e       *endpoint
+	mounts  []*mount // The first has the open files, and each other one's locks.
+	lockers map[string]*hand
+	jobs    []*spanJob
+	locks   []*descriptor
 }
 
 // spanJob writes a file in three parts, and stops at its first error.
@@ -54,13 +55,18 @@ const spanTimeout = 40 * time.Second
 func (r *run) newSpan(root string) *span {
 	s := &span{run: r, root: root, c: r.dial(), e: r.newEndpoint("s3-"+root[1:], spanTimeout)}
 	s.ctx, s.cancel = context.WithCancel(r.ctx)
+	s.lockers = map[string]*hand{}
+	s.newMount()
+	must(s.c.Put(s.ctx, root+"/anchor", nil, client.PutOptions{Parents: true}))
 	for _, when := range []string{"early", "late"} { // No job is to fail merely because its directory is undone.
-		must(s.c.Put(s.ctx, root+"/lock-"+when, nil, client.PutOptions{Parents: true}))
+		must(s.c.Put(s.ctx, root+"/lock-"+when, nil, client.PutOptions{}))
+		s.lockers[when] = s.newHand(s.newMount())
+		anchor := must(s.lockers[when].open(root+"/anchor", syscall.O_RDONLY))
+		check(anchor.call("flock", syscall.LOCK_SH)) // So the mount's lease outlives a lock that is undone.
 		for _, route := range s.routes() {
 			must(s.c.Mkdir(s.ctx, root+"/"+when+"-"+route.name, client.MkdirOptions{}))
 		}
 	}
-	s.newMount()
 	return s
 }
 
@@ -101,7 +107,7 @@ func (s *span) begin(when string) {
 		}
 		s.jobs = append(s.jobs, j)
 	}
-	locked := must(s.newHand(s.newMount()).open(s.root+"/lock-"+when, syscall.O_RDWR))
+	locked := must(s.lockers[when].open(s.root+"/lock-"+when, syscall.O_RDWR))
 	check(locked.call("flock", syscall.LOCK_EX))
 	s.locks = append(s.locks, locked)
 }
