@@ -148,6 +148,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [independent-check.md](independent-check.md): the promises, checked by someone who wrote none of the code
 - [last-reading-of-the-engine.md](last-reading-of-the-engine.md): a fresh reading of collection, backups, commits and servers, with its false alarms
 - [leads-about-servers.md](leads-about-servers.md): what each of the testers' leads about servers and stores gave
+- [seen-without-a-cause.md](seen-without-a-cause.md): tries at stalls and other faults that were seen once
 - [reading-the-last-fixes.md](reading-the-last-fixes.md): a reading of the fixes that followed, and S3 and the command line beside open files
 - [mutations.md](mutations.md): checks and syncs taken out one at a time, and the test that notices each
 - [breaking-the-fixes.md](breaking-the-fixes.md): an attempt on the defaults, the copies and the counts, and a review of their tests
