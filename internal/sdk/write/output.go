@@ -52,6 +52,17 @@ func (p place) fileAt() *api.FileAt {
 // empties reports whether the unsaved changes leave nothing of the stored file.
 func (h *Handle) empties() bool { return h.cut == 0 || h.rewrite }
 
+// freshCut is cut, without what a displaced save has had.
+func (h *Handle) freshCut() int64 {
+	if h.sent != nil {
+		return h.sent.Cut
+	}
+	return h.cut
+}
+
+// emptiesAfresh is empties, without what a displaced save has had.
+func (h *Handle) emptiesAfresh() bool { return h.freshCut() == 0 || h.rewrite }
+
 // isLog reports whether the unsaved changes show the file to be a log, whose appends go on in whatever it has become.
 func (h *Handle) isLog() bool {
 	emptied := h.empties() || (h.output != nil && h.output.Emptied)
@@ -68,9 +79,9 @@ func (h *Handle) describeOutput(r request) *api.Output {
 	switch {
 	case !h.staysInFile(r) || (h.isLog() && !h.options.Settle):
 		return nil
-	case h.empties() && h.sent != nil:
+	case h.emptiesAfresh() && h.sent != nil:
 		return &api.Output{Rivals: h.rivals, Saved: h.sent.Output, Size: h.sent.Output.End()}
-	case h.empties():
+	case h.emptiesAfresh():
 		return &api.Output{Rivals: h.rivals}
 	case h.output == nil:
 		return nil
@@ -79,7 +90,7 @@ func (h *Handle) describeOutput(r request) *api.Output {
 	}
 	o := h.output
 	described := &api.Output{Size: o.Size, Saved: o.Saved, Rivals: h.rivals, Equal: r.equal, Parts: r.parts}
-	described.Common, described.Joined = r.common, o.Joined
+	described.Common, described.Joined, described.TrashesRival = r.common, o.Joined, o.Rival != nil
 	if !h.rivals && len(o.Saved) > 0 {
 		described.Saved = byteset.Between(o.Saved[0], o.Saved.End())
 	}
@@ -137,8 +148,7 @@ func (h *Handle) outputAfterAppends(r request, patched *api.Patched, s Saved) *o
 		return nil
 	}
 	born := h.base.Entry.GetBorn()
-	movedOn := s.Entry.GetBorn() != born && bytes.Equal(s.Entry.GetId(), h.base.Entry.GetId())
-	if h.output == nil && h.editedBorn == born && movedOn { // The file that it has edited is what it must come back to.
+	if h.output == nil && h.editedBorn == born && s.MovedOn { // The file that it has edited is what it must come back to.
 		size := uint64(h.base.size)
 		return &output{Saved: byteset.Between(0, size), Size: size, At: h.base.place(), Born: born, Joined: true}
 	}
@@ -147,13 +157,18 @@ func (h *Handle) outputAfterAppends(r request, patched *api.Patched, s Saved) *o
 	}
 	o := *h.output
 	switch {
-	case foundEmpty(patched, s) && !movedOn && o.Born == 0:
+	case foundEmpty(patched, s) && !s.MovedOn && o.Born == 0:
 		return nil
 	case o.Born != 0 || o.Joined || s.Merged || s.Entry.GetBorn() != born:
 		o.Born, o.Joined = cmp.Or(o.Born, born), true
 		return &o
 	}
 	return h.extended(o, r, s)
+}
+
+// isSuccessor reports whether a file is the base's, with other content.
+func (h *Handle) isSuccessor(file *api.Entry) bool {
+	return file.GetBorn() != h.base.Entry.GetBorn() && bytes.Equal(file.GetId(), h.base.Entry.GetId())
 }
 
 // extended returns o with the changes that a save has just made.
