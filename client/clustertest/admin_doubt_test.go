@@ -15,6 +15,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -164,6 +165,26 @@ func TestAChangeOfAdministrationIsMadeOnce(t *testing.T) {
 			if c.again(name) {
 				t.Errorf("%s was made again", name)
 			}
+		}
+	}
+}
+
+func TestARepeatedCreationOfATokenWaitsForTheBucket(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 3, servertest.WithKeys(t)), t.Context()
+	servers := admin.Servers(cluster.Config(cluster.Admin))
+	for servers.SetAck(ctx, cluster.Addresses[cluster.Committer()], api.AckReplicated) != nil {
+		time.Sleep(10 * time.Millisecond) // The committer may have changed.
+	}
+	root := cluster.Client()
+	put(t, root, "/first") // An epoch's first commit is stored before it is published.
+	ok(t, second(root.AwaitStored(ctx, 0)))
+	ok(t, cluster.Store.SetFaults(ctx, fakestore.Calm().WithOutage()))
+	tokens := api.NewAccessClient(connect(t, cluster, cluster.Admin, cluster.Addresses[0]))
+	request := &api.CreateTokenRequest{Id: api.NewTokenID("new"), Grants: []*api.Grant{{Path: "/", Read: true}}}
+	for range 2 {
+		if _, err := tokens.CreateToken(within(t, time.Second), request); !api.CodeOf(err).Transient() {
+			t.Errorf("without a store, the creation gives %v", err)
 		}
 	}
 }

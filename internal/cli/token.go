@@ -143,8 +143,11 @@ Until an admin's is confirmed, this takes the servers' --keys.`,
 		Example: "  coppice token confirm --keys keys admin\n  coppice token confirm liver kidney",
 		Args:    cobra.MinimumNArgs(1),
 	}, func(in *invocation) error {
-		for _, name := range in.args {
+		for i, name := range in.args {
 			token, err := admin.Of(in.client).ConfirmToken(in.ctx, name)
+			if err != nil && i > 0 {
+				return api.Errorf(api.Code_UNKNOWN, "", "only the tokens before %s are sure to be confirmed: %v", name, err)
+			}
 			if err != nil {
 				return err
 			}

@@ -121,3 +121,8 @@ func (s *Server) supersede(call context.Context) error {
 	}
 	return err
 }
+
+// awaitEarlierTries is for a try that finds its change made. Under the rule "replicated", the bucket may not have it yet.
+func (s *Server) awaitEarlierTries(ctx context.Context) error {
+	return afterCommit(s.awaitAllStored(ctx, s.tree.Load()))
+}

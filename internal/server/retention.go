@@ -95,7 +95,10 @@ func (s *Server) SetRetention(ctx context.Context, req *api.Retention) (*api.Ret
 	if err != nil {
 		return nil, err
 	}
-	return describeRetention(kept), nil
+	if want == (catalog.Retention{}) { // The caller only asks.
+		return describeRetention(kept), nil
+	}
+	return describeRetention(kept), s.awaitEarlierTries(ctx)
 }
 
 func describeRetention(r catalog.Retention) *api.Retention {

@@ -97,6 +97,9 @@ func (s tokens) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (*
 	case token.GetId() != wanted.GetId() || !caller.Administers() && !slices.Equal(token.Ancestors, wanted.Ancestors):
 		return nil, api.Errorf(api.Code_EXISTS, name, "a token has had this name, and names are not used twice")
 	}
+	if err := s.server.awaitEarlierTries(ctx); err != nil {
+		return nil, err
+	}
 	s.server.cfg.Logger.Info("created a token", "name", name, "by", wanted.GetCreator())
 	return s.server.cfg.Keys.Credential(token), nil
 }
@@ -183,8 +186,11 @@ func (s tokens) ConfirmToken(ctx context.Context, req *api.ConfirmTokenRequest) 
 	}
 	b := s.Catalog(ctx, s.Current())
 	confirmation, err := access.Confirmation(b, name)
-	if err != nil || len(confirmation) == 0 {
-		return token, err
+	if err != nil {
+		return nil, err
+	}
+	if len(confirmation) == 0 {
+		return token, s.server.awaitEarlierTries(ctx)
 	}
 	for _, ancestor := range token.GetAncestors() { // The restore may have undone the revocation of any.
 		if pending, err := access.Confirmation(b, ancestor); err != nil {

@@ -579,6 +579,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A new log was appended to the next run's](python-append-to-a-new-file-lands-in-another-run.md)
 - [`sys.exit(0)` in a file's block dropped the file](python-exit-0-in-a-with-block-saves-nothing.md)
 - [A table that pandas wrote in UTF-16 lacked its byte order mark](pandas-utf-16-file-still-lacks-its-bom.md)
+- [Python ignored a umask that was set later](python-ignores-a-umask-that-is-set-later.md)
+- [`put` published the private target of a link](fsspec-put-uploads-what-a-link-points-at.md)
+- [A copy of listed directories left them empty](fsspec-copy-of-listed-directories-leaves-them-empty.md)
+- [A dataset lacked the rows of its linked files](parquet-dataset-drops-its-linked-files.md)
+- [A compressed file was not saved through fsspec's caches](a-cached-compressed-file-is-not-saved.md)
 - [UTF-16 text lacked its byte order mark](python-utf-16-file-lacks-its-bom.md)
 - [`put` stored a linked directory as empty](fsspec-put-empties-a-linked-directory.md)
 - [A `put` of a `pathlib` directory dropped files](fsspec-put-of-a-pathlib-directory-drops-files.md)

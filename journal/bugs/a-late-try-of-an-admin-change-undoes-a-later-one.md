@@ -16,6 +16,9 @@ A repeat also makes the change again if another operator undid it while the call
 
 The test also showed that a server without a quorum held `expire set` for ever. It now refuses, and the client goes to another.
 
-**Test.** `clustertest.TestAChangeOfAdministrationIsMadeOnce`.
+Under the rule `replicated`, a repeat that found its token or its retention there was answered before the bucket had it. It now waits.
+And `token confirm` exits 8 if it fails after it has confirmed another name.
+
+**Test.** `clustertest.TestAChangeOfAdministrationIsMadeOnce`, `TestARepeatedCreationOfATokenWaitsForTheBucket`, and the script `tokens` of `internal/cli`.
 
 **Cost.** One more commit for `lease drop`, `member` and `ack`.

@@ -158,3 +158,10 @@ def test_pandas_saves_a_whole_table_or_nothing(top: str, encoding: str, table: s
         pandas.DataFrame({"a": [2, Unprintable()]}).to_csv(url, encoding=encoding)
     with fsspec.open(url, compression="infer") as file:
         assert file.read() == "a\n1\n".encode(encoding)
+
+
+def test_a_dataset_does_not_pass_over_a_linked_file(tree: coppice.Client, top: str) -> None:
+    pandas.DataFrame({"a": [1]}).to_parquet(f"coppice://{top}/a.parquet")
+    tree.symlink("a.parquet", f"{top}/b.parquet")
+    with pytest.raises(ValueError, match="symlink"):
+        pandas.read_parquet(f"coppice://{top}")

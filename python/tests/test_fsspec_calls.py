@@ -1,6 +1,7 @@
 """What the file system promises beyond fsspec's own suite. These tests need no library but fsspec."""
 
 import gc
+import gzip
 import os
 import random
 import shutil
@@ -300,6 +301,62 @@ def test_a_block_that_exits_saves_only_after_a_success(fs: Any, top: str, cache:
             signal.raise_signal(signal.SIGUSR1)
         signal.signal(signal.SIGUSR1, former)
     assert list(contents(fs, top)) == ["0", "None"]
+
+
+def test_a_file_has_the_umask_of_its_open(fs: Any, top: str, tmp_path: Path) -> None:
+    fs.pipe(f"{top}/public", b"")
+    former = os.umask(0o077)
+    try:
+        file = fs.open(f"{top}/private", "wb")
+        fs.get(f"{top}/public", tmp_path / "copy")
+    finally:
+        os.umask(former)
+    fs.pipe(f"{top}/later", b"")
+    file.close()
+    assert [fs.info(f"{top}/{name}")["mode"] for name in ("private", "later")] == [0o600, 0o644]
+    assert (tmp_path / "copy").stat().st_mode & 0o777 == 0o600
+
+
+@pytest.mark.parametrize("size", [1, 9 << 20])
+def test_what_a_link_takes_out_of_a_private_directory_is_private(fs: Any, top: str, tmp_path: Path, size: int) -> None:
+    (tmp_path / "run").mkdir()
+    for name, mode in ("private", 0o700), ("public", 0o755):
+        (tmp_path / name).mkdir(mode)
+        (tmp_path / name / "reads").write_bytes(bytes(size))
+        (tmp_path / "run" / name).symlink_to(f"../{name}/reads")
+    fs.put(tmp_path / "run", f"{top}/run", recursive=True)
+    assert [(info["mode"], info["size"]) for info in fs.ls(f"{top}/run")] == [(0o600, size), (0o644, size)]
+
+
+def test_a_listed_directory_is_copied_with_its_contents(fs: Any, top: str, tmp_path: Path) -> None:
+    (tmp_path / "run/clinical").mkdir(0o700, parents=True)
+    (tmp_path / "run/clinical/calls").write_text("calls")
+    fs.put([tmp_path / "run"], [f"{top}/run"], recursive=True)
+    fs.copy([f"{top}/run"], [f"{top}/copy"], recursive=True)
+    fs.get([f"{top}/copy"], [tmp_path / "back"], recursive=True)
+    assert (tmp_path / "back/clinical/calls").read_text() == "calls"
+    assert (tmp_path / "back/clinical").stat().st_mode & 0o777 == 0o700
+
+    shutil.rmtree(tmp_path / "back/clinical")
+    (tmp_path / "back/clinical").symlink_to("../run")
+    with pytest.raises(NotADirectoryError):
+        fs.get([f"{top}/copy"], [tmp_path / "back"], recursive=True)
+
+
+@pytest.mark.parametrize("cache", ["simplecache::", "filecache::"])
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_the_close_of_a_compressed_file_saves_it_through_a_cache(fs: Any, top: str, mode: str, cache: str) -> None:
+    url = f"{cache}coppice://{top}/f"
+    wrapped, path = fsspec.core.url_to_fs(url)
+    openers: list[Callable[[], Any]] = [
+        lambda: wrapped.open(path, mode, compression="gzip"),
+        lambda: fsspec.open(url, mode, compression="gzip").open(),
+    ]
+    for number, opener in enumerate(openers):
+        file = opener()
+        file.write(b"%d" % number if "b" in mode else str(number))
+        file.close()
+        assert gzip.decompress(fs.cat_file(path)) == b"%d" % number
 
 
 class Disk(LocalFileSystem):  # type: ignore[misc]

@@ -20,6 +20,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/frontend/mirror"
 )
 
 type bridge struct {
@@ -117,6 +118,8 @@ type call struct {
 	*request
 	ctx    context.Context
 	client *client.Client
+	// newFile is the metadata of a file that the call makes. The umask may change before that is closed.
+	newFile client.Metadata
 }
 
 var handlers = map[string]func(*call) (any, error){
@@ -133,6 +136,11 @@ func (c *call) run() (_ any, err error) {
 	if c.mistake != nil {
 		return nil, c.mistake
 	}
+	if c.Op == "umask" { // The parent has changed its own.
+		mirror.SetUmask(c.Umask)
+		return 0, nil
+	}
+	c.newFile = mirror.Own(api.Kind_FILE)
 	c.client, err = c.connect(c.ctx)
 	if err != nil {
 		return nil, err

@@ -40,6 +40,7 @@ type request struct {
 	Tx                 string // A change joins this transaction; with none it is committed at once.
 	Version            uint64
 	Seen               *uint64
+	Umask              uint32
 	Limit              int
 	Offset             int64
 	End                *int64

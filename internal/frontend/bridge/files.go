@@ -131,7 +131,7 @@ func (c *call) serveFile(file io.ReaderAt, opened any, other func(*request) (any
 }
 
 func (c *call) putOptions() client.PutOptions {
-	return client.PutOptions{Replace: c.Replace, IfUnchanged: c.Seen, Parents: true, Metadata: mirror.Own(api.Kind_FILE)}
+	return client.PutOptions{Replace: c.Replace, IfUnchanged: c.Seen, Parents: true, Metadata: c.newFile}
 }
 
 // put makes a file of the bodies of its frames, or of a local file.
@@ -157,7 +157,7 @@ func (c *call) openLocal(local name) (*mirror.Source, client.PutOptions, error) 
 	if err != nil {
 		return nil, options, err
 	}
-	options.Defaults = source.Metadata().Defaults
+	options.Defaults = metadataOf(source, string(local)).Defaults
 	return source, options, nil
 }
 
@@ -237,7 +237,7 @@ func (c *call) uploadAnchored() (any, error) {
 		return nil, err
 	}
 	defer source.Close()
-	return c.putAnchored(c.request, source, client.PutOptions{Replace: c.Replace, Metadata: source.Metadata()})
+	return c.putAnchored(c.request, source, client.PutOptions{Replace: c.Replace, Metadata: metadataOf(source, string(c.Local))})
 }
 
 func (c *call) upload() (any, error) {

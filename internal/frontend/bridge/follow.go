@@ -11,7 +11,6 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/frontend/mirror"
 )
 
 // putFollowing answers once it has found the file's directory, and then puts the file into that.
@@ -76,7 +75,7 @@ func (c *call) saveNew(w *client.Writer, dir *api.Ref) error {
 			to = now + to[len(dir.GetPath()):]
 		}
 	}
-	_, err := w.SaveTo(tx, to, client.SaveOptions{Create: true, Metadata: mirror.Own(api.Kind_FILE)})
+	_, err := w.SaveTo(tx, to, client.SaveOptions{Create: true, Metadata: c.newFile})
 	return err
 }
 

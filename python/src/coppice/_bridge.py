@@ -127,11 +127,20 @@ class Channel:
             filled += count
 
 
+def _umask() -> int:
+    with suppress(OSError, IndexError), open("/proc/self/status", "rb", buffering=0) as status:
+        return int(status.read(256).split(b"\nUmask:")[1].split()[0], 8)
+    mask = os.umask(0o077)  # Elsewhere, to read it is to change it for a moment.
+    os.umask(mask)
+    return mask
+
+
 class _Child:
     """One run of the bridge. It ends when its control socket closes, and so at the latest with this process."""
 
     def __init__(self, environment: dict[str, str], timeout: float) -> None:
         self.idle: list[Channel] = []
+        self._umask = _umask()
         self.control, theirs = socket.socketpair()
         self.control.settimeout(None)
         with theirs:
@@ -147,6 +156,15 @@ class _Child:
         self.stop = weakref.finalize(self, _stop, self.control, self.process, os.getpid())
 
     def channel(self) -> Channel:
+        """Returns a channel, once the child has this process's present umask."""
+        channel, umask = self._any_channel(), _umask()
+        if umask != self._umask:
+            self._umask = -1  # If this is cut short, nobody knows which it has.
+            channel.ask("umask", umask=umask)
+            self._umask = umask
+        return channel
+
+    def _any_channel(self) -> Channel:
         if self.idle:
             return self.idle.pop()
         ours, theirs = socket.socketpair()

@@ -295,12 +295,14 @@ class _Compressed(_Saving, io.BufferedIOBase):
 class Codec:
     """Stands in for one of fsspec's codecs. It differs only for a file of ours that is written."""
 
-    def __init__(self, plain: Callable[..., Any]) -> None:
+    def __init__(self, plain: Callable[..., Any], adopt: Callable[[Any], Any]) -> None:
         self._plain = plain
+        self._adopt = adopt  # It returns a file of ours for another that is bound for a tree.
 
     def __call__(self, file: Any, *args: Any, **kwargs: Any) -> Any:
-        if isinstance(file, _Saving) and "r" not in kwargs.get("mode", "r"):
-            return _Compressed(file, self._plain(_Outlet(file), *args, **kwargs))
+        ours = None if "r" in kwargs.get("mode", "r") else self._adopt(file)
+        if isinstance(ours, _Saving):
+            return _Compressed(ours, self._plain(_Outlet(ours), *args, **kwargs))
         return self._plain(file, *args, **kwargs)
 
 

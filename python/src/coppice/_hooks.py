@@ -5,22 +5,63 @@ fsspec wraps a file after our code has returned it, and its wrappers close what 
 """
 
 import functools
+import os
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any
 
+from fsspec.compression import compr
 from fsspec.core import OpenFile, OpenFiles, PickleableTextIOWrapper
 from fsspec.implementations.cached import CachingFileSystem, LocalTempFile
 
 from ._errors import failed
-from ._files import discard_layers, mark_byte_order
+from ._files import Codec, RawFile, buffered, discard_layers, mark_byte_order
 
 
 def _is_ours(fs: Any) -> bool:
     while isinstance(fs, CachingFileSystem) or "fs" in getattr(fs, "__dict__", ()):
         fs = fs.fs
     return getattr(fs, "protocol", None) == "coppice"
+
+
+class _Cached(RawFile):
+    """Makes a file of ours of the local one that a cache uploads when that is closed."""
+
+    def __init__(self, local: Any) -> None:
+        self.name, self.mode, self.size, self.lost = local.path, local.mode, 0, False
+        self._local = local
+        self._pid = os.getpid()
+
+    def writable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        return int(self._local.tell())
+
+    def write(self, data: Any) -> int:
+        return int(self._local.write(data))
+
+    def save(self) -> None:
+        if self.lost:
+            raise ValueError(f"a write to {self.name} was cut short")
+        self._local.close()
+
+    def holds_changes(self) -> bool:
+        return not self._local.closed and self._pid == os.getpid()
+
+    def spoil(self) -> None:
+        self.lost = True
+
+    def close(self) -> None:
+        if self.holds_changes():
+            self._local.closed = True
+            self._local.discard()
+        super().close()
+
+
+def _adopt(file: Any) -> Any:
+    return buffered(_Cached(file), "wb") if isinstance(file, LocalTempFile) and _is_ours(file.fs) else file
 
 
 @contextmanager
@@ -68,10 +109,24 @@ def _exit_many(opened: Any, *raised: object) -> Any:
 
 def _cached_open(fs: Any, path: Any, mode: str = "rb", *args: Any, **kwargs: Any) -> Any:
     """The end of a plain TextIOWrapper's block cannot be changed, so text gets fsspec's subclass of that."""
-    if "b" in mode or "r" in mode or not _is_ours(fs):
+    ours = "r" not in mode and _is_ours(fs)
+    if ours:
+        adapt_codecs()
+    if "b" in mode or not ours:
         return _plain_cached_open(fs, path, mode, *args, **kwargs)
     text = {key: kwargs.pop(key, None) for key in ("encoding", "errors", "newline")}
     return PickleableTextIOWrapper(_plain_cached_open(fs, path, mode.replace("t", "") + "b", *args, **kwargs), **text)
+
+
+def adapt_codecs() -> None:
+    """Has each of fsspec's compressors close a file of ours when it is closed itself.
+
+    fsspec counts on a file being saved when it is collected, which ours never is. `fsspec.open` and the caching file
+    systems add the compressor after our own code has returned, so its table is the one place that they all pass.
+    """
+    for name, codec in list(compr.items()):
+        if name is not None and not isinstance(codec, Codec):
+            compr[name] = Codec(codec, _adopt)
 
 
 @functools.cache

@@ -64,7 +64,8 @@ def pair_up(fs: Any, source: Any, to_fs: Any, to: Any, recursive: bool, maxdepth
     """Returns the source and the destination of each file and directory of a copy, in order."""
     source = stringify_path(source) if isinstance(source, str | os.PathLike) else list(source)
     if isinstance(source, list) and isinstance(to, list):
-        return list(zip(map(fs._strip_protocol, source), to, strict=True))
+        given = list(zip(map(fs._strip_protocol, source), to, strict=True))
+        return _with_contents(fs, given, maxdepth) if recursive else given
     single = isinstance(source, str)
     sources = expand(fs, source, recursive, maxdepth)
     if single and not takes_all(source, recursive, maxdepth):
@@ -83,6 +84,17 @@ def pair_up(fs: Any, source: Any, to_fs: Any, to: Any, recursive: bool, maxdepth
     if len(set(places)) < len(places):
         raise ValueError("two of the paths would be copied to the same place, since a list loses its directories")
     return list(zip(sources, places, strict=True))
+
+
+def _with_contents(fs: Any, given: list[tuple[str, Any]], maxdepth: int | None) -> list[tuple[str, Any]]:
+    """Adds what is beneath each directory, unless the caller has said where that goes."""
+    named, pairs = {source for source, _to in given}, []
+    for source, to in given:
+        pairs.append((source, to))
+        beneath = fs.find(source, maxdepth=maxdepth, withdirs=True) if fs.isdir(source) else []
+        for path in sorted(set(beneath) - named):
+            pairs.append((path, posixpath.join(stringify_path(to), path.removeprefix(source).lstrip("/"))))
+    return pairs
 
 
 def ways_to(pairs: list[tuple[str, Any]], fs: Any, source: Any, to_fs: Any, to: Any) -> list[tuple[str, str]]:

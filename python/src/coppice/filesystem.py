@@ -19,7 +19,6 @@ from typing import IO, Any, Self
 
 import fsspec
 from fsspec.callbacks import DEFAULT_CALLBACK
-from fsspec.compression import compr
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import stringify_path
 
@@ -28,7 +27,7 @@ from ._anchors import Anchors
 from ._bridge import MAX_BODY
 from ._draft import Batch, Draft, Origin, Outline, Preview
 from ._errors import not_found
-from ._files import Codec, access, as_text
+from ._files import access, as_text
 from ._pairs import by_directory, expand, is_pattern, listed, outermost, pair_up, takes_all, unentered_links, ways_to
 from ._records import local_text
 
@@ -76,27 +75,16 @@ def _replacing(local: Path) -> Iterator[str]:
         os.replace(f"{scratch}/new", local)
 
 
-def _links_at(top: Path, places: list[Path]) -> set[Path]:
-    """Returns the places beneath a local directory that are links, and fails if one there leads to a place.
+def _links_at(tops: set[Path], places: list[Path]) -> set[Path]:
+    """Returns the places beneath local directories that are links, and fails if one there leads to a place.
 
     An earlier get may have made such a link, so whoever may write in the tree may have aimed it.
     """
     parents = {above for place in places for above in place.parents}
-    links = {path for path in parents.union(places) if top in path.parents and path.is_symlink()}
+    links = {path for path in parents.union(places) if tops.intersection(path.parents) and path.is_symlink()}
     if crossed := links & parents:
         raise NotADirectoryError(errno.ENOTDIR, "the tree has a directory where this is a link", str(min(crossed)))
     return links
-
-
-def _adapt_codecs() -> None:
-    """Has each of fsspec's compressors close a file of ours when it is closed itself.
-
-    fsspec counts on a file being saved when it is collected, which ours never is. `fsspec.open` and the caching file
-    systems add the compressor after our own code has returned, so its table is the one place that they all pass.
-    """
-    for name, codec in list(compr.items()):
-        if name is not None and not isinstance(codec, Codec):
-            compr[name] = Codec(codec)
 
 
 _hooks.install()
@@ -220,7 +208,8 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         return [
             {
                 "name": f"{versioned[1]}@{entry.path}".rstrip("/") if versioned else entry.path,
-                "type": "link" if entry.kind == "symlink" else entry.kind,
+                # pyarrow would pass over a "link" in silence. The read of a "file" that is one fails.
+                "type": "directory" if entry.kind == "directory" else "file",
                 "size": 0 if entry.kind == "directory" else entry.size,
                 "mtime": entry.mtime_ns / 1e9,
                 "mode": entry.mode,
@@ -244,7 +233,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         return View.kind(*self._locate(path)) == "directory"
 
     def isfile(self, path: str) -> bool:
-        return View.kind(*self._locate(path)) == "file"
+        return View.kind(*self._locate(path)) in ("file", "symlink")
 
     def modified(self, path: str) -> datetime:
         return View.stat(*self._locate(path)).mtime
@@ -321,7 +310,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             return View.open(*self._locate(path), mode)
         if not autocommit and not self._intrans:
             raise NotImplementedError("to commit a file later than its close, open it within `with fs.transaction:`")
-        _adapt_codecs()
+        _hooks.adapt_codecs()
         _hooks.adapt_pandas()
         changes, plain = self._target(path)
         return changes.open(plain, mode)
@@ -521,11 +510,14 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             pairs = pair_up(fs, rpath, disk, lpath, recursive, maxdepth)
             sources = {source for source, _to in pairs} if recursive else set()
             links: set[Path] = set()
-            if isinstance(lpath, str | os.PathLike):
-                links = _links_at(Path(disk._strip_protocol(lpath)), [Path(to) for _source, to in pairs])
+            if isinstance(lpath, str | os.PathLike) or (recursive and len(pairs) > len(lpath)):
+                tops = {Path(disk._strip_protocol(top)) for top in listed(lpath)}
+                pairs = [(source, disk._strip_protocol(to)) for source, to in pairs]
+                links = _links_at(tops, [Path(to) for _source, to in pairs])
             count = len(pairs)
             callback.set_size(count)
-            for directory, local in ways_to(pairs, fs, rpath, disk, lpath):
+            parents = set() if whole else set(map(posixpath.dirname, sources))
+            for directory, local in ways_to(pairs, fs, rpath, disk, lpath) + [p for p in pairs if p[0] in parents]:
                 fs.get_file(directory, local)
             if whole:
                 pairs = by_directory(pairs, os.path.lexists)
