@@ -70,7 +70,7 @@ func (s *syncing) takesSourcesGroup(p pair, m modes) bool {
 }
 
 // shutByUmask returns all the rights of those who can read nothing that the user fetches. To lack them is no sign of a chmod.
-func shutByUmask() uint32 { return umask & 0o044 >> 2 * 7 }
+func shutByUmask() uint32 { return currentUmask() & 0o044 >> 2 * 7 }
 
 // mayChmod reports whether the destination's mode is the caller's to change. Root acts for one who owns both sides.
 // The root, and a top such as /tmp or a group's shared directory, are there for others too.
