@@ -806,6 +806,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A changed copy by `tar` was opened to the user's primary group](users-changed-copy-by-tar-gets-the-primary-group.md)
 - [What a large task had removed could not be restored by its path](large-tasks-removal-cannot-be-restored-by-path.md)
 - [A task that was killed as it started could never end](a-task-killed-as-it-starts-can-never-end.md)
+- [A task was published though a read of its inputs had failed](a-task-publishes-after-its-timeout-failed-a-read.md)
 - [Kept work was published in a trial restore of its tree](kept-work-goes-into-a-trial-restore.md)
 - [A copy from a mount made an unfinished file whole](sync-from-a-mount-makes-an-unfinished-file-whole.md)
 - [A path through a link to a mount was taken for one of the tree](sync-takes-a-linked-mount-path-literally.md)

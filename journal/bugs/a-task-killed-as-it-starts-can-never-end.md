@@ -6,8 +6,9 @@
 
 **Cause.** One process both serves the view and mounts an overlay on it. A thread that waits for an answer keeps the process's descriptors open, `/dev/fuse` among them, so Linux never ends the wait.
 
-**Fix.** Such calls are made by a thread with a table of descriptors of its own, which lacks that device. The supervisor also skips the probe that a new mount makes of itself.
+**Fix.** Such calls are made by a thread with a table of descriptors of its own, which lacks that device.
+`coppice mount` had the same fault in two calls that it makes of itself as it starts, and has the same fix.
 
-**Test.** `workspace.TestATaskThatIsKilledWhileItMountsItsViewEnds`.
+**Test.** `workspace.TestATaskThatIsKilledWhileItMountsItsViewEnds`, and the scenario `a-mount-killed-as-it-starts-ends`.
 
 **Cost.** A few short-lived threads.

@@ -30,7 +30,7 @@ const (
 func Mount(
 	dir string, fs fuse.RawFileSystem, opts *fuse.MountOptions, released func(node, handle uint64),
 ) (*Device, error) {
-	d, err := MountForOthers(dir, fs, opts, released)
+	d, err := start(dir, fs, opts, released)
 	if err != nil {
 		return nil, err
 	}
@@ -38,8 +38,21 @@ func Mount(
 	return d, nil
 }
 
-// MountForOthers is Mount for a process that opens no file there. It makes no call on the mount.
+// MountForOthers is Mount for a process that opens no file there. Such a one can be killed at any time: see Aside.
 func MountForOthers(
+	dir string, fs fuse.RawFileSystem, opts *fuse.MountOptions, released func(node, handle uint64),
+) (*Device, error) {
+	d, err := start(dir, fs, opts, released)
+	if err != nil {
+		return nil, err
+	}
+	return d, Aside(func() error {
+		refusePolls(d.dir)
+		return nil
+	})
+}
+
+func start(
 	dir string, fs fuse.RawFileSystem, opts *fuse.MountOptions, released func(node, handle uint64),
 ) (*Device, error) {
 	dir, err := filepath.Abs(dir)

@@ -20,6 +20,12 @@ type failures [256]atomic.Uint64
 
 func (f *failures) add(errno syscall.Errno) { f[uint8(errno)].Add(1) }
 
+// HasFailedCalls reports whether any system call has failed for want of an answer, or of sound data.
+func (m *Mount) HasFailedCalls() bool {
+	f := &m.fs.failures
+	return f[syscall.EIO].Load()+f[syscall.EHOSTDOWN].Load()+f[syscall.ETIMEDOUT].Load() > 0
+}
+
 // Metrics returns a handler for Prometheus. It waits for no server, and tells no file's name.
 func (m *Mount) Metrics() http.Handler {
 	registry := prometheus.NewRegistry()

@@ -58,7 +58,7 @@ type Config struct {
 	KernelNames bool
 	// AllowOther lets all users in, and has the kernel check their permissions.
 	AllowOther bool
-	// ForOthers says that this process opens no file of the mount. Start then makes no call there, during which a kill would hang.
+	// ForOthers says that this process opens no file of the mount. A kill during Start then cannot hang it: see fusedev.Aside.
 	ForOthers bool
 	// OwnAll shows every entry as the mounter's. It is for a user namespace, which has no other user.
 	OwnAll bool
@@ -189,7 +189,7 @@ func Start(ctx context.Context, dir string, config Config) (*Mount, error) {
 	go f.prune(m.number)
 	var watch unmountWatch
 	if !f.ReadOnly {
-		watch = watchUnmount(dir)
+		watch = watchUnmount(dir, f.ForOthers)
 	}
 	go func() {
 		defer close(m.done)

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/internal/frontend/fusedev"
 )
 
 // clearDead takes away what a killed mount has left on dir. It leaves alone
@@ -81,12 +83,20 @@ func deviceOf(path string) uint64 {
 type unmountWatch struct{ events *os.File }
 
 // watchUnmount returns a watch that sees nothing if the user has no inotify instance left.
-func watchUnmount(dir string) unmountWatch {
+func watchUnmount(dir string, forOthers bool) unmountWatch {
 	fd, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
 	if err != nil {
 		return unmountWatch{}
 	}
-	_, _ = unix.InotifyAddWatch(fd, dir, unix.IN_UNMOUNT)
+	add := func() error {
+		_, err := unix.InotifyAddWatch(fd, dir, unix.IN_UNMOUNT)
+		return err
+	}
+	if forOthers {
+		_ = fusedev.Aside(add)
+	} else {
+		_ = add()
+	}
 	return unmountWatch{os.NewFile(uintptr(fd), "inotify")}
 }
 

@@ -45,6 +45,7 @@ type job struct {
 	Command
 	MaxOps       int
 	AskFor       time.Duration
+	Timeout      time.Duration
 	StopTime     time.Duration // By default a helper has an hour to stop in.
 	HideSenders  bool          // Linux seems not to tell who has sent a signal.
 	PauseView    bool          // In a user namespace, it pauses while its view answers a request.
@@ -107,7 +108,7 @@ func (j job) do() error {
 		return Isolate(cmp.Or(j.AskFor, 2*time.Minute))
 	}
 	ctx := context.Background()
-	c, err := client.Dial(ctx, client.Config{Servers: j.Servers, Token: j.Token, Timeout: 2 * time.Minute})
+	c, err := client.Dial(ctx, client.Config{Servers: j.Servers, Token: j.Token, Timeout: cmp.Or(j.Timeout, 2*time.Minute)})
 	if err != nil {
 		return err
 	}

@@ -187,6 +187,9 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 		failure = errFull
 		t.cutAll()
 	}
+	if failure == nil && v.pinned.HasFailedCalls() { // A glob takes such a failure for an empty directory.
+		err, failure = errUnread, errUnread
+	}
 	t.State = Ready
 	if failure != nil {
 		t.State = Failed

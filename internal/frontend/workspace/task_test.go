@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -274,6 +275,20 @@ func TestAFailedCommand(t *testing.T) {
 	if left, _ := os.ReadDir(r.spool); len(left) > 0 {
 		t.Fatal("the spool still has", left)
 	}
+}
+
+func TestATaskWhoseViewHasFailedACallIsNotPublished(t *testing.T) {
+	r := newRig(t)
+	r.put("/run/in/a", "1")
+	const script = `exec 3>merged; ` + pause + `; set -- in/*; ` + pause + `; echo "$@" >&3`
+	task := r.start(script, job{Timeout: 15 * time.Second}).paused()
+	r.cluster.Kill(0)
+	task.in.Write([]byte("\n"))
+	task.paused()
+	r.cluster.Restart(0)
+	task.exits(7, "may have missed")
+	r.kept(Failed)
+	r.has("/run", "in/a=1")
 }
 
 func TestSignalsReachTheCommand(t *testing.T) {

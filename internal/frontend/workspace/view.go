@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/frontend/fusedev"
 	"github.com/coppicefs/coppice/internal/frontend/mount"
 )
 
@@ -79,17 +80,19 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	v.tree = tree
 	v.overlay = filepath.Join(tree, string(t.Path))
 	v.start, v.places = v.overlay, map[string]string{v.overlay: "/"}
-	if err := aside(func() error { return t.mountOverlay(v.overlay, scratch) }); err != nil {
+	if err := fusedev.Aside(func() error { return t.mountOverlay(v.overlay, scratch) }); err != nil {
 		return v, blame("a task needs overlayfs, and a --spool on a local disk: "+t.Spool, err)
 	}
 	t.overlayTop, err = os.Open(v.overlay)
 	if err != nil {
 		return v, err
 	}
-	return v, aside(func() error { return v.cover(ordinary, string(t.Path), here) })
+	return v, fusedev.Aside(func() error { return v.cover(ordinary, string(t.Path), here) })
 }
 
 var errNotStarted = api.Errorf(api.Code_UNAVAILABLE, "", "no server has answered in time, so the task was not started")
+
+var errUnread = api.Errorf(api.Code_UNAVAILABLE, "", "a read of the tree has failed, so the command may have missed some inputs")
 
 // blame adds the likely cause to a failure to mount, unless the servers were the cause.
 func blame(suspect string, err error) error {
@@ -140,7 +143,7 @@ func (t *task) mountOverlay(lower, scratch string) error {
 			return err
 		}
 		defer unix.Close(fd)
-		options += fmt.Sprintf(",%s=%s%d", name, threadsFiles, fd)
+		options += fmt.Sprintf(",%s=/proc/thread-self/fd/%d", name, fd)
 	}
 	return unix.Mount(viewSource, lower, "overlay", mountFlags|unix.MS_NOATIME, options) // See groups.go.
 }
@@ -164,7 +167,7 @@ func (v *view) pathOf(local string) string {
 
 // freeze makes the overlay read-only. The kernel refuses that as EBUSY while any file is open for writing.
 func (v *view) freeze() error {
-	return aside(func() error {
+	return fusedev.Aside(func() error {
 		return os.NewSyscallError("remount", unix.Mount("", v.overlay, "", mountFlags|unix.MS_REMOUNT|unix.MS_RDONLY, ""))
 	})
 }

@@ -1,8 +1,8 @@
 //go:build linux
 
-package workspace
+package fusedev
 
-// The supervisor serves its view, and also makes system calls on it. Once it has read the request of such a call, not
+// A process may make system calls on a mount that it serves. Once it has read the request of such a call, not
 // even SIGKILL ends the calling thread's wait. Only the close of /dev/fuse does, which that thread's table of descriptors
 // would keep open for good. So those calls are made by a thread that has a table of its own, without that device.
 
@@ -17,35 +17,33 @@ import (
 // threadsFiles has the descriptors of the calling thread.
 const threadsFiles = "/proc/thread-self/fd/"
 
-// aside calls a function on such a thread. What it opens or closes is opened or closed only for itself.
-func aside(call func() error) error {
+// Aside calls a function on such a thread. What it opens or closes is opened or closed only for itself.
+// The process must have no file of its mount open, since the end of that thread would flush it.
+func Aside(call func() error) error {
 	result := make(chan error)
 	go func() {
 		runtime.LockOSThread() // The thread then ends with this goroutine.
 		if unix.Gettid() == unix.Getpid() {
 			defer runtime.UnlockOSThread() // Go never ends the first thread, so it takes another.
-			result <- aside(call)
+			result <- Aside(call)
 			return
 		}
-		if err := leaveDevice(); err != nil {
-			result <- err
-			return
-		}
+		leaveDevice()
 		result <- call()
 	}()
 	return <-result
 }
 
-func leaveDevice() error {
+// leaveDevice does nothing where a container forbids unshare.
+func leaveDevice() {
 	if err := unix.Unshare(unix.CLONE_FILES); err != nil {
-		return os.NewSyscallError("unshare", err)
+		return
 	}
-	open, err := os.ReadDir(threadsFiles)
+	open, _ := os.ReadDir(threadsFiles) // Without /proc, the call is only as exposed as any other.
 	for _, entry := range open {
 		if target, _ := os.Readlink(threadsFiles + entry.Name()); target == "/dev/fuse" {
 			fd, _ := strconv.Atoi(entry.Name())
 			_ = unix.Close(fd) // It is closed in any case.
 		}
 	}
-	return err
 }
