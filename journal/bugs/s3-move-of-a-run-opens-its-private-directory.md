@@ -7,6 +7,7 @@
 **Cause.** A copy kept the file's own mode. The directories that its key implied got the usual one.
 
 **Fix.** Each stands for the source's directory at the same distance from the file, and gets that one's owner, group and mode if it is private. Copied parts carry that in their labels.
+The first fix asked only who may enter, and an independent test saw 0711 become 0755.
 
 **Rejected.** To take from the file what its directories denied. A copy of one result into an open directory is how a user publishes it, as with `cp`.
 

@@ -103,11 +103,13 @@ func (r *rig) mkdirOwned(key string, m client.Metadata) {
 func TestADirectoryThatACopyImpliesIsAsPrivateAsItsSource(t *testing.T) {
 	r := newRig(t)
 	r.mkdirOwned("own", owned(0o700, "1", "2"))
+	r.mkdirOwned("unlisted", owned(0o711, "1", "2"))
 	r.mkdirOwned("lab", owned(0o2770, "1", "8"))
 	r.mkdirOwned("lab/patients", owned(0o2750, "1", "9"))
 	r.mkdirOwned("other", owned(0o2770, "3", "4"))
 	for _, c := range []struct{ from, to, below, want string }{
 		{"own", "moved", "/f", "700 1:2"},
+		{"unlisted", "unlisted-copy", "/f", "711 1:2"},
 		{"own", "deep", "/sub/f", "700 1:2"},
 		{"own/sub", "published", "/f", "755 :"},
 		{"lab/patients", "lab/done", "/f", "2750 1:9"},

@@ -11,12 +11,12 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
-// These bits let a directory's group, and all others, enter it.
-const allEnter = 0o011
+// These bits let a directory's group, and all others, enter it, or enter and list it.
+const allEnter, allSee = 0o011, 0o055
 
-// IsPrivate reports whether an entry is a directory that somebody may not enter.
+// IsPrivate reports whether an entry is a directory that somebody may not enter or list.
 func IsPrivate(e *api.Entry) bool {
-	return e.GetKind() == api.Kind_DIRECTORY && e.GetMode()&allEnter != allEnter
+	return e.GetKind() == api.Kind_DIRECTORY && e.GetMode()&allSee != allSee
 }
 
 // Keeper returns the index of the deepest directory that shuts out somebody whom those above it let in, or -1.
@@ -37,5 +37,5 @@ func admitsAllOf(dir, above *api.Entry) bool {
 	if above.Mode&allEnter == 0 {
 		return same(api.UIDAttr)
 	}
-	return dir.Mode&allEnter == above.Mode&allEnter && same(api.GIDAttr)
+	return above.Mode&allSee&^dir.Mode == 0 && same(api.GIDAttr)
 }
