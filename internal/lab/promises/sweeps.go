@@ -61,8 +61,14 @@ var anywhere = aim{[]int{0, 12}, []string{"/old", "/new"}}
 func (w *sweeps) race(c *client.Client, rng *rand.Rand, root, kind string, files int, at aim) {
 	deep := root + "/run/z" + strings.Repeat("/d", oneOf(rng, at.depths...))
 	tx := c.Begin().Put(deep+"/old", nil, client.PutOptions{Parents: true}).Put(root+"/precious", []byte(root), client.PutOptions{})
-	for i := range files {
-		tx.Put(fmt.Sprint(root, "/run/a/", i), nil, client.PutOptions{Parents: true})
+	firsts := []string{root + "/run/a"}
+	if files == slowFiles && strings.Contains(kind, "rmtree") { // Some releases of Python begin with the last subdirectory.
+		firsts = append(firsts, root+"/run/zz")
+	}
+	for _, dir := range firsts {
+		for i := range files {
+			tx.Put(fmt.Sprint(dir, "/", i), nil, client.PutOptions{Parents: true})
+		}
 	}
 	must(tx.Commit(w.ctx))
 
@@ -84,8 +90,7 @@ func (w *sweeps) race(c *client.Client, rng *rand.Rand, root, kind string, files
 	}()
 	begun := false
 	for !begun && !ended.Load() {
-		_, err := c.Stat(w.ctx, root+"/run/a/0")
-		begun = client.Absent(err)
+		begun = slices.ContainsFunc(firsts, func(dir string) bool { return client.Absent(second(c.Stat(w.ctx, dir+"/0"))) })
 		sleep(0.01)
 	}
 	if !begun {
@@ -95,7 +100,17 @@ func (w *sweeps) race(c *client.Client, rng *rand.Rand, root, kind string, files
 	_, moved := c.Move(w.ctx, root+"/precious", to, client.MoveOptions{Replace: true})
 	<-deleted
 	if w.outcome(moved, call, "a move in "+root, absent) != done {
+		if files == slowFiles {
+			w.say("%s met no move, so it proves nothing", kind)
+		}
 		return
+	}
+	isEmptied := func(dir string) bool {
+		left, _ := c.Stat(w.ctx, dir) // It may have gone.
+		return left.GetFiles() == 0
+	}
+	if files == slowFiles && !slices.ContainsFunc(firsts, isEmptied) {
+		w.say("%s ended before it came to the arrival, so it proves nothing", kind)
 	}
 	w.count("moves into a delete that was under way")
 	if _, err := c.Stat(w.ctx, to); client.Absent(err) {
@@ -127,13 +142,13 @@ const slowFiles = 400
 // slowDeletes races a move against each way to delete. Those that go file by file last minutes,
 // and meet an outage and a restart of the endpoints.
 func slowDeletes(r *run) {
-	w, kinds := &sweeps{r}, map[string]string{}
+	w, n := &sweeps{r}, 0
 	var races sync.WaitGroup
 	for _, kind := range slices.Concat(deletes, loops) {
 		for _, depth := range anywhere.depths {
 			for _, name := range anywhere.names {
-				rng, root := split(r.rng), fmt.Sprint("/sweeps/", len(kinds))
-				kinds[root] = kind
+				rng, root := split(r.rng), fmt.Sprint("/sweeps/", n)
+				n++
 				races.Go(func() { w.race(r.client(rng), rng, root, kind, slowFiles, aim{[]int{depth}, []string{name}}) })
 			}
 		}
@@ -150,11 +165,6 @@ func slowDeletes(r *run) {
 		each(r.endpoints, (*endpoint).start)
 	})
 	races.Wait()
-	for root, kind := range kinds {
-		if left, err := r.clients[0].Stat(r.ctx, root+"/run/a"); err == nil && left.Files != 0 {
-			r.say("%s ended before it came to the arrival, so it proves nothing", kind)
-		}
-	}
 	w.raceWholeDeletes()
 }
 
