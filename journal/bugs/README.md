@@ -8,6 +8,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Lost data**
 
 - [A kept save of format 3 could not be sent](format-3-kept-save-cannot-be-resaved.md)
+- [A long loop of `rm` lost its guard](a-long-loop-lost-its-guard-to-a-reused-process-number.md)
 - [A take-over moved a running job to a trial restore](a-take-over-moves-a-job-to-a-trial-restore.md)
 - [`mv` to another file system swallowed an arrival](mv-to-another-mount-swallows-an-arrival.md)
 - [A descriptor read and changed another user's file that had been put over its own](a-descriptor-read-another-users-successor.md)

@@ -19,4 +19,4 @@ and a refusal then stands for every connection of its program, since all are new
 **Test.** The stories of `s3api.TestADeleteTakesNoArrivalThatItDoesNotKnowOf` that have `reboot`.
 
 **Cost.** One `write` for each page that is listed, and one for each listing that a delete goes by. Nothing is synced, so a power cut can lose the last seconds, and a new machine has no file.
-What a program has read is not recorded, so it may be refused an arrival that it read before the restart.
+The first fix left out what a program had read, and an independent test was then refused an arrival that it had read before the restart.

@@ -21,7 +21,9 @@ func (f *fileSystem) visitDir(ctx context.Context, thread uint32, handle uint64,
 	if p.isOneDelete() && f.walks.isNew(p) {
 		ask = f.leases.Ask // A lease may give a version from before a move into another of its directories.
 	}
+	began := sinceBoot()
 	s, err := f.lookBy(ctx, dir, ask)
+	f.walks.clock.Waited(began, sinceBoot())
 	if err != nil {
 		return sight{}, nil, err
 	}
@@ -68,7 +70,7 @@ func (t *table) directoriesFrom(dir *node) (dirs []*node) {
 
 // prepareRemoval finds what a process goes by when it removes a name. The kernel has just looked that up as victim.
 func (f *fileSystem) prepareRemoval(ctx context.Context, thread uint32, dir, victim *node, name string) (*removal, error) {
-	r := &removal{line: []process{processOf(thread)}, name: name}
+	r := &removal{line: []process{processOf(thread)}, name: name, began: sinceBoot()}
 	f.table.locked(func() {
 		if victim != nil {
 			r.entry = victim.at

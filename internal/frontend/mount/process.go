@@ -112,7 +112,11 @@ func (p process) isOneDelete() bool { return p.isRm() || p.ID.Command == "find" 
 // isRm reports whether p removes all that it lists. So does mv, which lists only to move to another file system.
 func (p process) isRm() bool { return p.ID.Command == "rm" || p.ID.Command == "mv" }
 
+// hasEnded does not go by the number alone, which a busy machine gives out again within a minute.
 func (p process) hasEnded() bool {
+	if p.ID.Started != 0 {
+		return readProcess(p.ID.Number).ID.Started != p.ID.Started
+	}
 	return p.ID.Number != 0 && errors.Is(unix.Kill(p.ID.Number, 0), unix.ESRCH)
 }
 

@@ -40,6 +40,7 @@ type removal struct {
 	line  []process // This is the process, and its ancestors if they matter.
 	dir   *api.Ref
 	name  string
+	began time.Duration
 	entry sight
 	steps []entryID // These are of the entry and the directories above it, from the entry up.
 
@@ -142,6 +143,7 @@ func (w *walks) removed(r *removal, version uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	p, now := r.line[0], sinceBoot()
+	w.clock.Waited(r.began, now)
 	// The job does not take a directory that it makes there again for one that has been swapped in.
 	for _, v := range slices.Clone(w.byID[r.steps[0]]) {
 		if len(w.family(v, r.line)) > 0 {

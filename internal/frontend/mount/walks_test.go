@@ -263,6 +263,27 @@ func TestAGlobCountsForAsLongAsItsLoopRemoves(t *testing.T) {
 	}
 }
 
+// This process has the number of an "ls" that has ended.
+func TestALoopKeepsItsListingWhenItsListersNumberIsUsedAgain(t *testing.T) {
+	w, shell, ls := newWalks(), readProcess(os.Getppid()), readProcess(os.Getpid())
+	ls.ID.Started -= clockTick
+	v := w.begin([]process{ls, shell}, 0, "", sight{&api.Entry{Id: []byte("run")}, "/run", 1}, nil)
+	v.by.Ancestors = []process{shell}
+	if len(w.family(v, []process{shell})) == 0 {
+		t.Error("the shell does not go by the listing of its child")
+	}
+}
+
+func TestARemovalThatWaitsThroughAnOutageEndsNoSweep(t *testing.T) {
+	w, line := newWalks(), []process{{ID: processID{Number: 1}}}
+	v := w.begin(line, 0, "", sight{&api.Entry{Id: []byte("run")}, "/run", 1}, nil)
+	v.Since, v.Last = 2, sinceBoot()-2*api.RecentArrival
+	w.removed(&removal{line: line, dir: &api.Ref{Id: []byte("run")}, steps: []entryID{"a"}, visit: v, began: v.Last}, 9)
+	if v.Since != 2 {
+		t.Errorf("the sweep has begun anew, in version %d", v.Since)
+	}
+}
+
 func TestAWorkerKnowsWhatItsJobHadLearntBeforeEachDelete(t *testing.T) {
 	w, job := newWalks(), []process{{ID: processID{Number: 2}, Parent: 1}, {ID: processID{Number: 1}}}
 	worker := w.walkerOf(job[0])

@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"context"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/valyala/fasthttp"
@@ -28,6 +29,7 @@ type call struct {
 	accessKey string
 	http      *fasthttp.RequestCtx
 	listings  *listings
+	began     time.Duration // This is by the clock of the listings.
 
 	hoistedMetadata map[string]string // This came as parameters.
 	form            *form             // This is nil unless the request is one.
@@ -45,10 +47,10 @@ func serve[In, Out any](ctx context.Context, b *backend, in In, action func(*cal
 	if err != nil {
 		return out, err
 	}
-	began := b.listings.now()
+	c.began = b.listings.now()
 	out, err = action(c, b.lifetime, in)
 	if !c.http.IsPut() { // An upload is slow without any outage.
-		b.listings.clock.Waited(began, b.listings.now())
+		c.noteWait()
 	}
 	return out, translate(err)
 }

@@ -126,6 +126,7 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 		outright = false
 		version, err = c.change(ctx, p, plan)
 	}
+	c.noteWait()
 	switch {
 	case err == nil:
 		c.listings.deleted(c.lister(), p.fullKey(), attached, version)

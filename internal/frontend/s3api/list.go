@@ -67,6 +67,7 @@ func (c *call) noteListed(ctx context.Context, dir sight, bucket string, q query
 			return err
 		}
 	}
+	c.noteWait()
 	c.listings.add(who, bucket, q, found, origin{dir.seen, dir.attached(), dir.moved(), shown, c.http.ConnTime()})
 	return nil
 }

@@ -34,7 +34,7 @@ type listingLog struct {
 	appended int
 }
 
-// logLine has a survey or a refusal. It takes the place of any earlier line for the same one.
+// logLine has a survey, something that one knows, or a refusal. It takes the place of any earlier line for the same one.
 type logLine struct {
 	Time    time.Time     // It was last used then.
 	Clock   time.Duration // The line was written then, by the clock of the listings.
@@ -42,6 +42,7 @@ type logLine struct {
 	Program string
 	Prefix  string
 	Survey  *loggedSurvey  `json:",omitempty"`
+	Known   *loggedKnown   `json:",omitempty"`
 	Refusal *loggedRefusal `json:",omitempty"`
 }
 
@@ -52,6 +53,12 @@ type loggedSurvey struct {
 	After, Last []byte // A key that is listed need not be UTF-8.
 	WalkSince   uint64
 	Gone        []uint32
+}
+
+type loggedKnown struct {
+	Survey  uint64
+	Key     string
+	Version uint64
 }
 
 type loggedRefusal struct {
@@ -67,6 +74,10 @@ func (l *survey) line(now time.Duration) logLine {
 		logged.Above = l.above.id
 	}
 	return logLine{Time: l.used, Clock: now, Token: l.token, Program: l.program, Prefix: l.prefix, Survey: logged}
+}
+
+func (l *survey) knownLine(key string, now time.Duration) logLine {
+	return logLine{Time: l.used, Clock: now, Known: &loggedKnown{Survey: l.id, Key: key, Version: l.known[key]}}
 }
 
 func (r *standingRefusal) line(now time.Duration) logLine {
@@ -108,6 +119,8 @@ func (all *listings) load(lines *json.Decoder) {
 		switch {
 		case line.Survey != nil:
 			all.loadSurvey(line, surveys)
+		case line.Known != nil && surveys[line.Known.Survey] != nil:
+			all.setKnown(surveys[line.Known.Survey], line.Known.Key, line.Known.Version)
 		case line.Refusal != nil && time.Since(line.Time) <= listingLife:
 			all.loadRefusal(line)
 		}
@@ -168,6 +181,9 @@ func (all *listings) lines() (lines []logLine) {
 	now := all.now()
 	for _, l := range slices.SortedFunc(maps.Keys(surveys), func(a, b *survey) int { return cmp.Compare(a.id, b.id) }) {
 		lines = append(lines, l.line(now))
+		for key := range l.known {
+			lines = append(lines, l.knownLine(key, now))
+		}
 	}
 	for _, r := range all.refusals {
 		lines = append(lines, r.line(now))

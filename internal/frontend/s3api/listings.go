@@ -45,6 +45,9 @@ func (c *call) lister() lister {
 	return lister{strings.Clone(c.accessKey), c.http.RemoteIP().String() + " " + agent[:min(len(agent), maxAgent)]}
 }
 
+// noteWait keeps the time that the request has taken so far from counting as its program's pause.
+func (c *call) noteWait() { c.listings.clock.Waited(c.began, c.listings.now()) }
+
 // survey is one or more pages of a listing that a program has been sent. Its prefix and keys start with the path of their bucket.
 type survey struct {
 	lister
@@ -266,8 +269,12 @@ func (all *listings) deleted(who lister, key string, attached, version uint64) {
 func (all *listings) read(who lister, key, arrival string, moved uint64) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	standing := all.standing(who, key)
-	all.refusals = slices.DeleteFunc(all.refusals, func(r *standingRefusal) bool { return moved > r.since && slices.Contains(standing, r) })
+	for _, r := range all.standing(who, key) {
+		if moved > r.since {
+			r.last = -listingLife // So it has lapsed.
+			all.record(r.line(all.now()))
+		}
+	}
 	for l := cmp.Or(all.find(who, key, false), all.find(who, key, true)); l != nil; l = l.above {
 		if _, rolled := l.rollUp(key); moved > l.walkSince && (!rolled || l.Reached != 0) {
 			all.learn(l, who.program+arrival, moved)
@@ -276,6 +283,13 @@ func (all *listings) read(who lister, key, arrival string, moved uint64) {
 }
 
 func (all *listings) learn(l *survey, known string, version uint64) {
+	if l.known[known] != version {
+		all.setKnown(l, known, version)
+		all.record(l.knownLine(known, all.now()))
+	}
+}
+
+func (all *listings) setKnown(l *survey, known string, version uint64) {
 	if l.known == nil {
 		l.known = map[string]uint64{}
 	}

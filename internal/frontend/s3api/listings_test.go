@@ -54,6 +54,7 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 		"pages across endpoints":      "page run/; delete run/a/1; move result run/z/2; page run/ run/a/1; reboot; page run/ run/z/1; refused run/z/2",
 		"a retry across endpoints":    "list run/; move result run/z/1; refused run/z/1; reboot; list run/; refused run/z/1",
 		"a queue across endpoints":    "list run/; delete run/a/1; move result run/z/1; list run/; reboot; delete run/z/1",
+		"a read across endpoints":     "list run/; move result run/z/1; refused run/z/1; read run/z/1; reboot; list rerun/; reboot; delete run/z/1",
 		"a name across endpoints":     "list run/; delete run/a/1; move result run/a/1; reboot; delete run/a/1",
 		"a look long before":          "dir run/; move result run/z/2; dir run/z/; delete run/z/2",
 	} {

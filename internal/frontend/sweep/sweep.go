@@ -64,7 +64,7 @@ type Clock struct {
 	from, until time.Duration // This was the last outage. Those less than a minute apart count as one.
 }
 
-// Waited notes the time that a request took.
+// Waited notes the time that a request took. It must come before that request's listing or removal is noted.
 func (c *Clock) Waited(from, until time.Duration) {
 	if until-from < minOutage {
 		return
