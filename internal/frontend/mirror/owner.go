@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 
 	"github.com/coppicefs/coppice/api"
@@ -31,16 +32,33 @@ var umask = func() uint32 {
 	return uint32(mask)
 }()
 
+// umaskMu guards umask against SetUmask.
+var umaskMu sync.RWMutex
+
+// SetUmask changes the process's umask.
+func SetUmask(mask uint32) {
+	umaskMu.Lock()
+	defer umaskMu.Unlock()
+	syscall.Umask(int(mask))
+	umask = mask
+}
+
+func currentUmask() uint32 {
+	umaskMu.RLock()
+	defer umaskMu.RUnlock()
+	return umask
+}
+
 // Own returns the metadata that makes a new entry of a kind this process's user's.
 // Its directory decides the mode, unless the umask keeps somebody from reading.
 func Own(kind api.Kind) client.Metadata {
-	m := currentUser().own()
+	m, mask := currentUser().own(), currentUmask()
 	switch {
-	case umask&0o044 == 0:
+	case mask&0o044 == 0:
 	case kind == api.Kind_DIRECTORY:
-		m.Defaults.Mode = new(0o777 &^ umask)
+		m.Defaults.Mode = new(0o777 &^ mask)
 	default:
-		m.Defaults.Mode = new(0o666 &^ umask)
+		m.Defaults.Mode = new(0o666 &^ mask)
 	}
 	return m
 }
