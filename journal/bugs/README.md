@@ -9,6 +9,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [A kept save of format 3 could not be sent](format-3-kept-save-cannot-be-resaved.md)
 - [A take-over moved a running job to a trial restore](a-take-over-moves-a-job-to-a-trial-restore.md)
+- [`mv` to another file system swallowed an arrival](mv-to-another-mount-swallows-an-arrival.md)
 - [A descriptor read and changed another user's file that had been put over its own](a-descriptor-read-another-users-successor.md)
 - [A full spool lost the bytes of a failed save](a-full-spool-lost-a-failed-save.md)
 - [Taking a lock reverted the last byte of a changed mapping](a-lock-reverted-a-mapped-byte.md)
@@ -402,6 +403,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A follower that started beside a sick server exited](a-follower-that-starts-beside-a-sick-server-exits.md)
 - [A new binary's backup of an old tree shut the old release out of its backups](new-backup-of-an-old-tree-shuts-out-the-old-release.md)
 - [A follower's prune stopped every long single backup](followers-prune-stops-every-long-backup.md)
 - [`init --beside` locked up a place of backups](init-beside-locks-up-a-place-of-backups.md)
@@ -556,6 +558,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Wrong answers**
 
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
+- [find went by the mtime beyond the history](find-goes-by-mtime-beyond-the-history.md)
+- [A repeated `trash restore` left a part in silence](a-repeated-trash-restore-leaves-a-part-in-silence.md)
+- [`trash restore --from` left another file's bytes at a path](restore-from-leaves-another-files-bytes-at-a-path.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A late try at a change of administration undid a later change](a-late-try-of-an-admin-change-undoes-a-later-one.md)
 - [A repeated commit landed after its lock was lost](a-repeated-commit-lands-after-its-lock-was-lost.md)
@@ -655,6 +660,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Access**
 
 - [A token that might only write read small files by their fingerprints](a-write-only-token-read-files-by-fingerprints.md)
+- [A restore opened a private run that a job had made again](trash-restore-opens-a-private-run-that-a-job-has-remade.md)
 - [A token that might only write learnt a file's new name](a-write-only-token-learnt-a-new-name.md)
 - [Two jobs with write-only tokens mixed their bytes](writers-who-could-not-read-mixed-their-bytes.md)
 - [fsspec's `put` and `copy` opened private files](fsspec-put-opens-private-files.md)
@@ -802,6 +808,15 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A user's task opened a moved and edited file to its own group](users-task-opens-a-moved-and-edited-file-to-its-own-group.md)
 - [A user's copy went to a group that is not hers](users-copy-goes-to-a-group-that-is-not-hers.md)
 - [A copy in a user's task was opened to the user's primary group](users-copy-gets-the-primary-group.md)
+- [A changed copy by `tar` was opened to the user's primary group](users-changed-copy-by-tar-gets-the-primary-group.md)
+- [What a large task had removed could not be restored by its path](large-tasks-removal-cannot-be-restored-by-path.md)
+- [A task that was killed as it started could never end](a-task-killed-as-it-starts-can-never-end.md)
+- [Kept work was published in a trial restore of its tree](kept-work-goes-into-a-trial-restore.md)
+- [A copy from a mount made an unfinished file whole](sync-from-a-mount-makes-an-unfinished-file-whole.md)
+- [A path through a link to a mount was taken for one of the tree](sync-takes-a-linked-mount-path-literally.md)
+- [A full spool let a task publish a part](a-full-spool-lets-a-task-publish-a-part.md)
+- [A symlink with a last slash was taken for the link itself](cp-of-a-link-with-a-slash-copies-only-the-link.md)
+- [`sync` shuts a file that an editor has replaced (open)](sync-shuts-a-file-that-an-editor-has-replaced.md)
 - [A user's copy of a directory that the task had changed got the primary group](copy-of-a-changed-directory-gets-the-primary-group.md)
 - [A task did not start beside its user's mount after `newgrp`](task-fails-beside-a-mount-after-newgrp.md)
 - [A killed writer's part was whole once it was moved](a-killed-writers-part-is-whole-once-it-is-moved.md)
@@ -842,7 +857,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
-- [A past time shows a later write](a-past-time-shows-a-later-write.md)
+- [A past time showed a later write](a-past-time-shows-a-later-write.md)
 - [An import used versions that it might not read](import-uses-versions-that-it-may-not-read.md)
 - [Files that had just been imported looked years old to `find`](imported-files-look-years-old-to-find.md)
 - [An import from SeaweedFS brought back deleted objects](import-brings-back-a-deleted-object.md)
