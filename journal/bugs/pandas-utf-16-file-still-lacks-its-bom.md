@@ -8,7 +8,8 @@
 
 **Fix.** `_hooks.adapt_pandas` sees that wrapper when pandas makes its `IOHandles`. The same hook drops the file if `to_csv` raises, where a part used to replace the whole.
 To claim that the file seeks would have given the mark too, but would mislead writers that go back to a header.
+An independent test found that the hook at first missed files under `simplecache::`, and marked a file that had bytes already.
 
-**Test.** `test_pandas_saves_a_whole_table_or_nothing`.
+**Test.** `test_pandas_saves_a_whole_table_or_nothing` and `test_pandas_adds_no_second_byte_order_mark`.
 
 **Cost.** It rests on a class that pandas does not document. Without that class the hook does nothing. A program's own wrapper gets no mark, as on a pipe.

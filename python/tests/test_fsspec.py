@@ -147,7 +147,8 @@ def test_a_walk_takes_no_failure_for_an_empty_directory(top: str, monkeypatch: p
 
 @pytest.mark.parametrize("table", ["table.csv", "table.csv.gz"])
 @pytest.mark.parametrize("encoding", ["utf-16", "utf-32", "utf-8-sig"])
-def test_pandas_saves_a_whole_table_or_nothing(top: str, encoding: str, table: str) -> None:
+@pytest.mark.parametrize("cache", ["", "simplecache::"])
+def test_pandas_saves_a_whole_table_or_nothing(top: str, encoding: str, table: str, cache: str) -> None:
     class Unprintable:
         def __str__(self) -> str:
             raise ZeroDivisionError
@@ -155,7 +156,7 @@ def test_pandas_saves_a_whole_table_or_nothing(top: str, encoding: str, table: s
     url = f"coppice://{top}/{table}"
     pandas.DataFrame({"a": [1]}).to_csv(url, encoding=encoding, index=False)
     with pytest.raises(ZeroDivisionError):
-        pandas.DataFrame({"a": [2, Unprintable()]}).to_csv(url, encoding=encoding)
+        pandas.DataFrame({"a": [2, Unprintable()]}).to_csv(cache + url, encoding=encoding)
     with fsspec.open(url, compression="infer") as file:
         assert file.read() == "a\n1\n".encode(encoding)
 
@@ -165,3 +166,10 @@ def test_a_dataset_does_not_pass_over_a_linked_file(tree: coppice.Client, top: s
     tree.symlink("a.parquet", f"{top}/b.parquet")
     with pytest.raises(ValueError, match="symlink"):
         pandas.read_parquet(f"coppice://{top}")
+
+
+def test_pandas_adds_no_second_byte_order_mark(tree: coppice.Client, top: str) -> None:
+    with fsspec.open(f"coppice://{top}/f", "wb") as file:
+        file.write("title\n".encode("utf-16"))
+        pandas.DataFrame({"a": [1]}).to_csv(file, encoding="utf-16", index=False)
+    assert tree.read_bytes(f"{top}/f") == "title\na\n1\n".encode("utf-16")

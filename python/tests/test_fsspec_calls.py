@@ -6,8 +6,10 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
+import warnings
 from collections.abc import Callable, Iterator
 from contextlib import nullcontext, suppress
 from pathlib import Path
@@ -295,11 +297,10 @@ def test_a_block_that_exits_saves_only_after_a_success(fs: Any, top: str, cache:
     for code in 0, None, 1, "failed":
         with suppress(SystemExit), fsspec.open(f"{cache}coppice://{top}/{code}", "w"):
             sys.exit(code)
-    for handler in (lambda *_: sys.exit(0), lambda _number, _frame: sys.exit()):
-        former = signal.signal(signal.SIGUSR1, handler)
-        with suppress(SystemExit), fsspec.open(f"{cache}coppice://{top}/signalled", "w"):
-            signal.raise_signal(signal.SIGUSR1)
-        signal.signal(signal.SIGUSR1, former)
+    former = signal.signal(signal.SIGUSR1, lambda *_: None)
+    with warnings.catch_warnings(action="ignore"), suppress(SystemExit), fsspec.open(f"{cache}coppice://{top}/f", "w"):
+        sys.exit(0)
+    signal.signal(signal.SIGUSR1, former)
     assert list(contents(fs, top)) == ["0", "None"]
 
 
@@ -357,6 +358,40 @@ def test_the_close_of_a_compressed_file_saves_it_through_a_cache(fs: Any, top: s
         file.write(b"%d" % number if "b" in mode else str(number))
         file.close()
         assert gzip.decompress(fs.cat_file(path)) == b"%d" % number
+
+
+def test_a_copy_by_lists_keeps_directories_private(fs: Any, top: str, tmp_path: Path) -> None:
+    (tmp_path / "clinical").mkdir(0o700)
+    (tmp_path / "clinical/f").touch()
+    fs.put([tmp_path / "clinical/f"], [f"{top}/put/clinical/f"])
+    fs.copy([f"{top}/put/clinical/f"], [f"{top}/copy/clinical/f"])
+    fs.get([f"{top}/copy/clinical/f"], [tmp_path / "get/clinical/f"])
+    assert (tmp_path / "get/clinical").stat().st_mode & 0o777 == 0o700
+
+
+def test_a_forked_child_may_exit_within_its_parents_block(fs: Any, top: str) -> None:
+    program = f"""
+import coppice, os, sys
+with coppice.Client(timeout=120).open("{top}/log", "w") as log:
+    log.write("whole")
+    if os.fork() == 0:
+        sys.exit(0)
+    assert os.wait()[1] == 0
+"""
+    subprocess.run([sys.executable, "-c", program], check=True)
+    assert fs.cat(f"{top}/log") == b"whole"
+
+
+def test_write_many_does_not_split_a_directory_that_it_has_made(fs: Any, top: str) -> None:
+    def files() -> Iterator[tuple[str, bytes]]:
+        for number in range(12):  # These are more than can be under way, so one has been answered by the end.
+            yield f"{top}/run/{number}", bytes(8 << 20)
+        fs.mv(f"{top}/run", f"{top}/done")
+        yield f"{top}/run/last", b""
+
+    with pytest.raises((FileNotFoundError, coppice.ConflictError)):
+        fs.client.write_many(files())
+    assert not fs.exists(f"{top}/run/last")
 
 
 class Disk(LocalFileSystem):  # type: ignore[misc]

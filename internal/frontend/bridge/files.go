@@ -195,6 +195,7 @@ func (c *call) putMany() (any, error) {
 	var (
 		room    = semaphore.NewWeighted(manyBytes)
 		writes  sync.WaitGroup
+		used    usedDirectories
 		mu      sync.Mutex
 		newest  uint64
 		failure error
@@ -221,9 +222,13 @@ func (c *call) putMany() (any, error) {
 		if !record(0, room.Acquire(c.ctx, weight)) {
 			break
 		}
+		used.anchor(r)
 		writes.Go(func() {
 			defer room.Release(weight)
-			record(c.putAnchored(r, bytes.NewReader(data), options))
+			version, err := c.putAnchored(r, bytes.NewReader(data), options)
+			if record(version, err) {
+				used.note(string(r.Path), version)
+			}
 		})
 	}
 	writes.Wait()

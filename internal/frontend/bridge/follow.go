@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"path"
+	"sync"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -114,4 +115,35 @@ func (c *call) commitBeneath(base *api.Ref, put putter) (uint64, error) {
 		return 0, err
 	}
 	return put(c.client.Begin().IfSame(base.GetPath(), successor.Version), c.path(), c.putOptions()).Commit(c.ctx)
+}
+
+// maxUsedDirectories bounds a usedDirectories. Beyond it, a write is anchored further up.
+const maxUsedDirectories = 100_000
+
+// usedDirectories has the version in which a call first put a file beneath each directory, which it may have made itself.
+type usedDirectories struct {
+	mu       sync.Mutex
+	versions map[string]uint64
+}
+
+func (u *usedDirectories) note(file string, version uint64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.versions == nil {
+		u.versions = map[string]uint64{}
+	}
+	for dir := path.Dir(file); len(dir) > 1 && u.versions[dir] == 0 && len(u.versions) < maxUsedDirectories; dir = path.Dir(dir) {
+		u.versions[dir] = version
+	}
+}
+
+// anchor gives a request a deeper anchor than it has, if there is one.
+func (u *usedDirectories) anchor(r *request) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for dir := path.Dir(string(r.Path)); len(dir) > max(1, len(r.Anchor)); dir = path.Dir(dir) {
+		if version := u.versions[dir]; version != 0 {
+			r.Anchor, r.Anchored = name(dir), version
+		}
+	}
 }

@@ -1,7 +1,7 @@
 """Maps the SDK's failures to exceptions: Python's own where it has one that means the same."""
 
 import errno
-import inspect
+import signal
 import traceback
 
 
@@ -74,17 +74,23 @@ def is_refusal(failure: BaseException) -> bool:
     return isinstance(failure, ValueError | TypeError) or (isinstance(failure, OSError) and failure.errno is not None)
 
 
-def failed(raised: tuple[object, ...]) -> bool:
-    """Tells from the arguments of `__exit__` whether a block was cut short.
+def exits_well(raised: tuple[object, ...]) -> bool:
+    """Tells from the arguments of `__exit__` whether a block has called `sys.exit(0)`."""
+    return len(raised) > 1 and isinstance(raised[1], SystemExit) and raised[1].code in (0, None)
 
-    `sys.exit(0)` is a success, unless a signal's handler has called it. That is given the frame which it interrupts.
+
+def failed(raised: tuple[object, ...]) -> bool:
+    """Tells from the arguments of `__exit__` whether a block may have been cut short.
+
+    `sys.exit(0)` is a success, unless the program handles a signal. Nothing then tells whether that has led to it.
     """
-    error = raised[1] if len(raised) > 1 else None
-    if not isinstance(error, SystemExit) or error.code not in (0, None):
+    if not exits_well(raised):
         return bool(raised and raised[0])
-    for frame, _line in traceback.walk_tb(error.__traceback__):
-        call = inspect.getargvalues(frame)
-        given = [*map(call.locals.get, call.args), *call.locals.get(call.varargs or "", ())]
-        if frame.f_back and any(argument is frame.f_back for argument in given):
-            return True
-    return False
+    # An event loop has removed its handlers by now.
+    frames = traceback.walk_tb(getattr(raised[1], "__traceback__", None))
+    return handles_signals() or any(frame.f_globals.get("__name__") == "asyncio.events" for frame, _line in frames)
+
+
+def handles_signals() -> bool:
+    handlers = map(signal.getsignal, signal.valid_signals())
+    return any(callable(handler) and handler is not signal.default_int_handler for handler in handlers)

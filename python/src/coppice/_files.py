@@ -10,7 +10,7 @@ from contextlib import AbstractContextManager, nullcontext
 from typing import IO, TYPE_CHECKING, Any, cast
 
 from ._bridge import MAX_BODY, PIECE, Bridge
-from ._errors import failed, is_refusal
+from ._errors import exits_well, failed, handles_signals, is_refusal
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -21,6 +21,8 @@ _MAX_FILE = 1 << 50
 
 class RawFile(io.RawIOBase):
     """A file whose changes are saved only by `save`. Closing it drops any others."""
+
+    handled_signals = False  # The program did so when it opened this. A handler may remove itself.
 
     def __init__(self, bridge: Bridge, path: str, mode: str) -> None:
         self.name, self.mode = path, mode + "b"
@@ -167,7 +169,6 @@ class _Saving(io.IOBase):
     """Saves a file when it is closed on purpose. One that is dropped, or left by an exception, may be only a part."""
 
     file: RawFile
-    marked = False  # It has been given a byte order mark.
 
     @property
     def size(self) -> int:
@@ -189,8 +190,7 @@ class _Saving(io.IOBase):
         self.file.close()
 
     def __exit__(self, *raised: object) -> None:
-        if failed(raised):
-            self.discard()
+        discard_if_failed([self], raised)
         self.close()
 
     def __del__(self) -> None:
@@ -256,6 +256,7 @@ class _Compressed(_Saving, io.BufferedIOBase):
     def __init__(self, binary: _Saving, compressor: IO[bytes]) -> None:
         self.file, self.name, self.mode = binary.file, binary.file.name, binary.file.mode
         self._binary, self._compressor = binary, compressor
+        self._offset = 0
 
     @property
     def closed(self) -> bool:
@@ -265,11 +266,12 @@ class _Compressed(_Saving, io.BufferedIOBase):
         return True
 
     def tell(self) -> int:
-        return self._compressor.tell()
+        return self._offset
 
     def write(self, data: "ReadableBuffer") -> int:
         view = memoryview(data)
         self._compress(self._compressor.write, view)
+        self._offset += view.nbytes
         return view.nbytes
 
     def flush(self) -> None:
@@ -306,12 +308,21 @@ class Codec:
         return self._plain(file, *args, **kwargs)
 
 
-def discard_layers(layers: list[Any]) -> bool:
-    """Discards a file, of which fsspec has a list of layers from the innermost out, if it is ours. Tells if it was."""
+def discard_if_failed(layers: list[Any], raised: tuple[object, ...]) -> bool:
+    """Is for the end of a file's block, and takes its layers from the innermost out. Tells if it has discarded any."""
     ours = [layer for layer in reversed(layers) if isinstance(layer, _Saving)]
+    if not ours or not (raised and raised[0]):
+        return False
+    file = ours[0].file
+    if exits_well(raised) and file.holds_changes():
+        if not failed(raised) and not file.handled_signals:
+            return False
+        file.spoil()
+        why = f"{file.name} was not saved, since a signal may have led to sys.exit: close it first"
+        warnings.warn(why, RuntimeWarning, stacklevel=3)
     for layer in ours:
         layer.discard()
-    return bool(ours)
+    return True
 
 
 def access(mode: str) -> str:
@@ -326,14 +337,14 @@ def buffered(raw: RawFile, mode: str, **text: Any) -> IO[Any]:
     kind = _BufferedReader if not raw.writable() else _BufferedRandom if raw.seekable() else _BufferedWriter
     binary = kind(raw, _BUFFER if raw.seekable() else PIECE)
     binary.file = raw
+    raw.handled_signals = raw.writable() and handles_signals()
     return cast(IO[Any], binary) if "b" in mode else as_text(binary, **text)
 
 
 def mark_byte_order(text: Any) -> None:
     """Starts a new file of ours in UTF-16 or UTF-32. CPython leaves the mark out if a file does not seek."""
     streams = isinstance(text, io.TextIOWrapper) and isinstance(text.buffer, _Saving) and not text.seekable()
-    if streams and not text.buffer.marked and codecs.lookup(text.encoding).name in ("utf-16", "utf-32"):
-        text.buffer.marked = True
+    if streams and codecs.lookup(text.encoding).name in ("utf-16", "utf-32") and text.buffer.tell() == 0:
         text.buffer.write("".encode(text.encoding))
 
 

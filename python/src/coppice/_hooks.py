@@ -16,7 +16,7 @@ from fsspec.core import OpenFile, OpenFiles, PickleableTextIOWrapper
 from fsspec.implementations.cached import CachingFileSystem, LocalTempFile
 
 from ._errors import failed
-from ._files import Codec, RawFile, buffered, discard_layers, mark_byte_order
+from ._files import Codec, RawFile, buffered, discard_if_failed, mark_byte_order
 
 
 def _is_ours(fs: Any) -> bool:
@@ -67,8 +67,10 @@ def _adopt(file: Any) -> Any:
 @contextmanager
 def _discarding(layers: Iterable[Any], raised: tuple[object, ...]) -> Iterator[None]:
     """Surrounds the closing of a file's layers. If their block has raised, that saves nothing."""
-    layers = list(layers) if failed(raised) else []
-    discard_layers(layers)
+    layers = list(layers)
+    discard_if_failed(layers, raised)
+    if not failed(raised):
+        layers = []
     cached = [one for one in layers if isinstance(one, LocalTempFile) and not one.closed and _is_ours(one.fs)]
     for one in cached:
         one.autocommit = False
@@ -112,6 +114,7 @@ def _cached_open(fs: Any, path: Any, mode: str = "rb", *args: Any, **kwargs: Any
     ours = "r" not in mode and _is_ours(fs)
     if ours:
         adapt_codecs()
+        adapt_pandas()
     if "b" in mode or not ours:
         return _plain_cached_open(fs, path, mode, *args, **kwargs)
     text = {key: kwargs.pop(key, None) for key in ("encoding", "errors", "newline")}
@@ -138,8 +141,9 @@ def _hook_handles(kind: Any) -> None:
         mark_byte_order(self.handle)
 
     def leave(self: Any, *raised: object) -> Any:
-        if not (failed(raised) and discard_layers(self.created_handles)):
-            return plain_exit(self, *raised)
+        if not discard_if_failed(self.created_handles, raised):
+            with _discarding(self.created_handles, raised):
+                return plain_exit(self, *raised)
         with suppress(ValueError):  # A compressor writes its last bytes to the file that is closed.
             plain_exit(self, *raised)
         return None

@@ -7,6 +7,7 @@ has just that name. Each function takes the file system of the sources, which ma
 import os
 import posixpath
 from collections.abc import Callable, Container
+from contextlib import suppress
 from glob import has_magic
 from typing import Any
 
@@ -99,7 +100,9 @@ def _with_contents(fs: Any, given: list[tuple[str, Any]], maxdepth: int | None) 
 
 def ways_to(pairs: list[tuple[str, Any]], fs: Any, source: Any, to_fs: Any, to: Any) -> list[tuple[str, str]]:
     """Pairs up the directories that a copy makes on the way to its pairs, so each can be as private as its source."""
-    if not isinstance(source, str | os.PathLike) or not isinstance(to, str | os.PathLike):
+    if not isinstance(to, str | os.PathLike):
+        return _namesakes_above(pairs, fs, to_fs)
+    if not isinstance(source, str | os.PathLike):
         return []
     source, to = fs._strip_protocol(source), to_fs._strip_protocol(to)
     ways = set()
@@ -109,6 +112,23 @@ def ways_to(pairs: list[tuple[str, Any]], fs: Any, source: Any, to_fs: Any, to: 
             if place != to or one == source or is_beneath(one, {source}):
                 ways.add((one, place))
     return sorted(ways.difference(pairs))
+
+
+def _namesakes_above(pairs: list[tuple[str, Any]], fs: Any, to_fs: Any) -> list[tuple[str, str]]:
+    """Is `ways_to` for a list of destinations. A missing directory stands for the source's if it has the same name."""
+    seen, ways = set(), []
+    for one, to in pairs:
+        place = to_fs._strip_protocol(to) if isinstance(to, str | os.PathLike) else "/"
+        with suppress(PermissionError):  # A token may allow the write and not the look.
+            while True:
+                one, place = posixpath.dirname(one), posixpath.dirname(place)
+                if place in seen or posixpath.basename(one) != posixpath.basename(place):
+                    break
+                seen.add(place)
+                if to_fs.exists(place) or not fs.isdir(one):
+                    break
+                ways.append((one, place))
+    return sorted(ways, key=lambda way: way[1])
 
 
 def unentered_links(paths: list[str]) -> set[str]:
