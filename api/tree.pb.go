@@ -337,6 +337,7 @@ type Responses struct {
 	// A server that has a crowd of clients asks each to wait about this long before it repeats
 	// a request, and to allow this much more time before it takes the server for dead.
 	SlackMs       uint32 `protobuf:"varint,5,opt,name=slack_ms,json=slackMs" json:"slack_ms,omitempty"`
+	Head          *Head  `protobuf:"bytes,7,opt,name=head" json:"head,omitempty"` // no older than any answer so far; it is left out if the last frame has had the same
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -404,6 +405,13 @@ func (x *Responses) GetSlackMs() uint32 {
 		return x.SlackMs
 	}
 	return 0
+}
+
+func (x *Responses) GetHead() *Head {
+	if x != nil {
+		return x.Head
+	}
+	return nil
 }
 
 type Hello struct {
@@ -2483,13 +2491,14 @@ const file_api_tree_proto_rawDesc = "" +
 	"\ttest_lock\x18\t \x01(\v2\x11.coppice.TestLockH\x00R\btestLock\x12#\n" +
 	"\x04poll\x18\n" +
 	" \x01(\v2\r.coppice.PollH\x00R\x04pollB\t\n" +
-	"\arequest\"\xb0\x01\n" +
+	"\arequest\"\xd3\x01\n" +
 	"\tResponses\x12/\n" +
 	"\tresponses\x18\x01 \x03(\v2\x11.coppice.ResponseR\tresponses\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
 	"\x05hello\x18\x03 \x01(\v2\x0e.coppice.HelloR\x05hello\x12\x17\n" +
 	"\apace_ms\x18\x04 \x01(\rR\x06paceMs\x12\x19\n" +
-	"\bslack_ms\x18\x05 \x01(\rR\aslackMs\"\xd6\x01\n" +
+	"\bslack_ms\x18\x05 \x01(\rR\aslackMs\x12!\n" +
+	"\x04head\x18\a \x01(\v2\r.coppice.HeadR\x04head\"\xd6\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\tR\aservers\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x16\n" +
@@ -2740,20 +2749,21 @@ var file_api_tree_proto_goTypes = []any{
 	(*AwaitLock)(nil),           // 32: coppice.AwaitLock
 	(*TestLock)(nil),            // 33: coppice.TestLock
 	(*Poll)(nil),                // 34: coppice.Poll
-	(*Error)(nil),               // 35: coppice.Error
-	(*Outcome)(nil),             // 36: coppice.Outcome
-	(*LockState)(nil),           // 37: coppice.LockState
-	(*At)(nil),                  // 38: coppice.At
-	(*Ref)(nil),                 // 39: coppice.Ref
-	(*ReadLease)(nil),           // 40: coppice.ReadLease
-	(*Entry)(nil),               // 41: coppice.Entry
-	(*CopyGrant)(nil),           // 42: coppice.CopyGrant
-	(*Chunk)(nil),               // 43: coppice.Chunk
-	(Kind)(0),                   // 44: coppice.Kind
-	(*Origin)(nil),              // 45: coppice.Origin
-	(*Lease)(nil),               // 46: coppice.Lease
-	(*FindSaveRequest)(nil),     // 47: coppice.FindSaveRequest
-	(*FoundSave)(nil),           // 48: coppice.FoundSave
+	(*Head)(nil),                // 35: coppice.Head
+	(*Error)(nil),               // 36: coppice.Error
+	(*Outcome)(nil),             // 37: coppice.Outcome
+	(*LockState)(nil),           // 38: coppice.LockState
+	(*At)(nil),                  // 39: coppice.At
+	(*Ref)(nil),                 // 40: coppice.Ref
+	(*ReadLease)(nil),           // 41: coppice.ReadLease
+	(*Entry)(nil),               // 42: coppice.Entry
+	(*CopyGrant)(nil),           // 43: coppice.CopyGrant
+	(*Chunk)(nil),               // 44: coppice.Chunk
+	(Kind)(0),                   // 45: coppice.Kind
+	(*Origin)(nil),              // 46: coppice.Origin
+	(*Lease)(nil),               // 47: coppice.Lease
+	(*FindSaveRequest)(nil),     // 48: coppice.FindSaveRequest
+	(*FoundSave)(nil),           // 49: coppice.FoundSave
 }
 var file_api_tree_proto_depIdxs = []int32{
 	3,  // 0: coppice.Requests.requests:type_name -> coppice.Request
@@ -2765,70 +2775,71 @@ var file_api_tree_proto_depIdxs = []int32{
 	34, // 6: coppice.Request.poll:type_name -> coppice.Poll
 	6,  // 7: coppice.Responses.responses:type_name -> coppice.Response
 	5,  // 8: coppice.Responses.hello:type_name -> coppice.Hello
-	35, // 9: coppice.Response.error:type_name -> coppice.Error
-	36, // 10: coppice.Response.outcome:type_name -> coppice.Outcome
-	8,  // 11: coppice.Response.stats:type_name -> coppice.Stats
-	12, // 12: coppice.Response.content:type_name -> coppice.Content
-	37, // 13: coppice.Response.lock_state:type_name -> coppice.LockState
-	38, // 14: coppice.Stat.at:type_name -> coppice.At
-	39, // 15: coppice.Stat.base:type_name -> coppice.Ref
-	40, // 16: coppice.Stat.read_lease:type_name -> coppice.ReadLease
-	9,  // 17: coppice.Stats.found:type_name -> coppice.Found
-	41, // 18: coppice.Found.entry:type_name -> coppice.Entry
-	35, // 19: coppice.Found.error:type_name -> coppice.Error
-	10, // 20: coppice.Found.allowance:type_name -> coppice.Allowance
-	12, // 21: coppice.Found.body:type_name -> coppice.Content
-	38, // 22: coppice.Read.at:type_name -> coppice.At
-	39, // 23: coppice.Read.base:type_name -> coppice.Ref
-	41, // 24: coppice.Content.entry:type_name -> coppice.Entry
-	13, // 25: coppice.Content.parts:type_name -> coppice.Part
-	35, // 26: coppice.Content.error:type_name -> coppice.Error
-	15, // 27: coppice.Part.get:type_name -> coppice.SignedRequest
-	14, // 28: coppice.Part.index:type_name -> coppice.Index
-	15, // 29: coppice.Index.get:type_name -> coppice.SignedRequest
-	30, // 30: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
-	42, // 31: coppice.SignedRequest.copy:type_name -> coppice.CopyGrant
-	43, // 32: coppice.SignedRequest.cut:type_name -> coppice.Chunk
-	38, // 33: coppice.ListRequest.at:type_name -> coppice.At
-	39, // 34: coppice.ListRequest.base:type_name -> coppice.Ref
-	41, // 35: coppice.Page.entries:type_name -> coppice.Entry
-	38, // 36: coppice.DiffRequest.from:type_name -> coppice.At
-	38, // 37: coppice.DiffRequest.to:type_name -> coppice.At
-	20, // 38: coppice.Differences.differences:type_name -> coppice.Difference
-	41, // 39: coppice.Difference.before:type_name -> coppice.Entry
-	41, // 40: coppice.Difference.after:type_name -> coppice.Entry
-	23, // 41: coppice.Events.events:type_name -> coppice.Event
-	0,  // 42: coppice.Event.type:type_name -> coppice.Event.Type
-	44, // 43: coppice.Event.kind:type_name -> coppice.Kind
-	45, // 44: coppice.Event.origin:type_name -> coppice.Origin
-	41, // 45: coppice.TrashItem.entry:type_name -> coppice.Entry
-	41, // 46: coppice.TrashItem.held:type_name -> coppice.Entry
-	45, // 47: coppice.TrashItem.origin:type_name -> coppice.Origin
-	46, // 48: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
-	43, // 49: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
-	15, // 50: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
-	15, // 51: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
-	1,  // 52: coppice.Tree.Session:input_type -> coppice.Requests
-	16, // 53: coppice.Tree.List:input_type -> coppice.ListRequest
-	18, // 54: coppice.Tree.Diff:input_type -> coppice.DiffRequest
-	21, // 55: coppice.Tree.Watch:input_type -> coppice.WatchRequest
-	24, // 56: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
-	26, // 57: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
-	28, // 58: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
-	47, // 59: coppice.Tree.FindSave:input_type -> coppice.FindSaveRequest
-	4,  // 60: coppice.Tree.Session:output_type -> coppice.Responses
-	17, // 61: coppice.Tree.List:output_type -> coppice.Page
-	19, // 62: coppice.Tree.Diff:output_type -> coppice.Differences
-	22, // 63: coppice.Tree.Watch:output_type -> coppice.Events
-	25, // 64: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
-	27, // 65: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
-	29, // 66: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
-	48, // 67: coppice.Tree.FindSave:output_type -> coppice.FoundSave
-	60, // [60:68] is the sub-list for method output_type
-	52, // [52:60] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	35, // 9: coppice.Responses.head:type_name -> coppice.Head
+	36, // 10: coppice.Response.error:type_name -> coppice.Error
+	37, // 11: coppice.Response.outcome:type_name -> coppice.Outcome
+	8,  // 12: coppice.Response.stats:type_name -> coppice.Stats
+	12, // 13: coppice.Response.content:type_name -> coppice.Content
+	38, // 14: coppice.Response.lock_state:type_name -> coppice.LockState
+	39, // 15: coppice.Stat.at:type_name -> coppice.At
+	40, // 16: coppice.Stat.base:type_name -> coppice.Ref
+	41, // 17: coppice.Stat.read_lease:type_name -> coppice.ReadLease
+	9,  // 18: coppice.Stats.found:type_name -> coppice.Found
+	42, // 19: coppice.Found.entry:type_name -> coppice.Entry
+	36, // 20: coppice.Found.error:type_name -> coppice.Error
+	10, // 21: coppice.Found.allowance:type_name -> coppice.Allowance
+	12, // 22: coppice.Found.body:type_name -> coppice.Content
+	39, // 23: coppice.Read.at:type_name -> coppice.At
+	40, // 24: coppice.Read.base:type_name -> coppice.Ref
+	42, // 25: coppice.Content.entry:type_name -> coppice.Entry
+	13, // 26: coppice.Content.parts:type_name -> coppice.Part
+	36, // 27: coppice.Content.error:type_name -> coppice.Error
+	15, // 28: coppice.Part.get:type_name -> coppice.SignedRequest
+	14, // 29: coppice.Part.index:type_name -> coppice.Index
+	15, // 30: coppice.Index.get:type_name -> coppice.SignedRequest
+	30, // 31: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
+	43, // 32: coppice.SignedRequest.copy:type_name -> coppice.CopyGrant
+	44, // 33: coppice.SignedRequest.cut:type_name -> coppice.Chunk
+	39, // 34: coppice.ListRequest.at:type_name -> coppice.At
+	40, // 35: coppice.ListRequest.base:type_name -> coppice.Ref
+	42, // 36: coppice.Page.entries:type_name -> coppice.Entry
+	39, // 37: coppice.DiffRequest.from:type_name -> coppice.At
+	39, // 38: coppice.DiffRequest.to:type_name -> coppice.At
+	20, // 39: coppice.Differences.differences:type_name -> coppice.Difference
+	42, // 40: coppice.Difference.before:type_name -> coppice.Entry
+	42, // 41: coppice.Difference.after:type_name -> coppice.Entry
+	23, // 42: coppice.Events.events:type_name -> coppice.Event
+	0,  // 43: coppice.Event.type:type_name -> coppice.Event.Type
+	45, // 44: coppice.Event.kind:type_name -> coppice.Kind
+	46, // 45: coppice.Event.origin:type_name -> coppice.Origin
+	42, // 46: coppice.TrashItem.entry:type_name -> coppice.Entry
+	42, // 47: coppice.TrashItem.held:type_name -> coppice.Entry
+	46, // 48: coppice.TrashItem.origin:type_name -> coppice.Origin
+	47, // 49: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
+	44, // 50: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
+	15, // 51: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
+	15, // 52: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
+	1,  // 53: coppice.Tree.Session:input_type -> coppice.Requests
+	16, // 54: coppice.Tree.List:input_type -> coppice.ListRequest
+	18, // 55: coppice.Tree.Diff:input_type -> coppice.DiffRequest
+	21, // 56: coppice.Tree.Watch:input_type -> coppice.WatchRequest
+	24, // 57: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
+	26, // 58: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
+	28, // 59: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
+	48, // 60: coppice.Tree.FindSave:input_type -> coppice.FindSaveRequest
+	4,  // 61: coppice.Tree.Session:output_type -> coppice.Responses
+	17, // 62: coppice.Tree.List:output_type -> coppice.Page
+	19, // 63: coppice.Tree.Diff:output_type -> coppice.Differences
+	22, // 64: coppice.Tree.Watch:output_type -> coppice.Events
+	25, // 65: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
+	27, // 66: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
+	29, // 67: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
+	49, // 68: coppice.Tree.FindSave:output_type -> coppice.FoundSave
+	61, // [61:69] is the sub-list for method output_type
+	53, // [53:61] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_api_tree_proto_init() }

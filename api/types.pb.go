@@ -958,7 +958,9 @@ type At struct {
 	//	*At_Name
 	//	*At_TimeMs
 	//	*At_AtLeast
-	Which         isAt_Which `protobuf_oneof:"which"`
+	Which isAt_Which `protobuf_oneof:"which"`
+	// With a number or at_least, this lets a server that is behind answer a read without a quorum.
+	Told          *Head `protobuf:"bytes,6,opt,name=told" json:"told,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1036,6 +1038,13 @@ func (x *At) GetAtLeast() uint64 {
 	return 0
 }
 
+func (x *At) GetTold() *Head {
+	if x != nil {
+		return x.Told
+	}
+	return nil
+}
+
 type isAt_Which interface {
 	isAt_Which()
 }
@@ -1063,6 +1072,59 @@ func (*At_Name) isAt_Which() {}
 func (*At_TimeMs) isAt_Which() {}
 
 func (*At_AtLeast) isAt_Which() {}
+
+// Head names a commit that has been confirmed.
+type Head struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
+	Commit        []byte                 `protobuf:"bytes,2,opt,name=commit" json:"commit,omitempty"` // only for servers to read
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Head) Reset() {
+	*x = Head{}
+	mi := &file_api_types_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Head) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Head) ProtoMessage() {}
+
+func (x *Head) ProtoReflect() protoreflect.Message {
+	mi := &file_api_types_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Head.ProtoReflect.Descriptor instead.
+func (*Head) Descriptor() ([]byte, []int) {
+	return file_api_types_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Head) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Head) GetCommit() []byte {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
 
 var File_api_types_proto protoreflect.FileDescriptor
 
@@ -1138,13 +1200,17 @@ const file_api_types_proto_rawDesc = "" +
 	"\x05Chunk\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12!\n" +
-	"\findex_sha256\x18\x03 \x01(\fR\vindexSha256\"u\n" +
+	"\findex_sha256\x18\x03 \x01(\fR\vindexSha256\"\x98\x01\n" +
 	"\x02At\x12\x18\n" +
 	"\x06number\x18\x01 \x01(\x04H\x00R\x06number\x12\x14\n" +
 	"\x04name\x18\x02 \x01(\tH\x00R\x04name\x12\x19\n" +
 	"\atime_ms\x18\x03 \x01(\x03H\x00R\x06timeMs\x12\x1b\n" +
-	"\bat_least\x18\x04 \x01(\x04H\x00R\aatLeastB\a\n" +
-	"\x05which*\xd2\x02\n" +
+	"\bat_least\x18\x04 \x01(\x04H\x00R\aatLeast\x12!\n" +
+	"\x04told\x18\x06 \x01(\v2\r.coppice.HeadR\x04toldB\a\n" +
+	"\x05which\"8\n" +
+	"\x04Head\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06commit\x18\x02 \x01(\fR\x06commit*\xd2\x02\n" +
 	"\x04Code\x12\x06\n" +
 	"\x02OK\x10\x00\x12\f\n" +
 	"\bINTERNAL\x10\x01\x12\v\n" +
@@ -1197,7 +1263,7 @@ func file_api_types_proto_rawDescGZIP() []byte {
 }
 
 var file_api_types_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_types_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_types_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_types_proto_goTypes = []any{
 	(Code)(0),         // 0: coppice.Code
 	(Kind)(0),         // 1: coppice.Kind
@@ -1211,20 +1277,22 @@ var file_api_types_proto_goTypes = []any{
 	(*Lease)(nil),     // 9: coppice.Lease
 	(*Chunk)(nil),     // 10: coppice.Chunk
 	(*At)(nil),        // 11: coppice.At
-	nil,               // 12: coppice.Entry.AttrsEntry
+	(*Head)(nil),      // 12: coppice.Head
+	nil,               // 13: coppice.Entry.AttrsEntry
 }
 var file_api_types_proto_depIdxs = []int32{
 	0,  // 0: coppice.Error.code:type_name -> coppice.Code
 	1,  // 1: coppice.Entry.kind:type_name -> coppice.Kind
-	12, // 2: coppice.Entry.attrs:type_name -> coppice.Entry.AttrsEntry
+	13, // 2: coppice.Entry.attrs:type_name -> coppice.Entry.AttrsEntry
 	7,  // 3: coppice.Entry.quota:type_name -> coppice.Quota
 	8,  // 4: coppice.Entry.reference:type_name -> coppice.Reference
 	4,  // 5: coppice.Entry.writer:type_name -> coppice.Holder
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 6: coppice.At.told:type_name -> coppice.Head
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_types_proto_init() }
@@ -1244,7 +1312,7 @@ func file_api_types_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_types_proto_rawDesc), len(file_api_types_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

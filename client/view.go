@@ -37,7 +37,7 @@ func (c *Client) AtTime(t time.Time) View {
 
 // Lagging views the newest version that the server has, without asking a
 // quorum. That is never older than what this client has written or read.
-// If no server in reach has got that far after 20 s, as may be without a quorum, the read fails with [ErrUnavailable].
+// If no server in reach can show that much within 20 s, the read fails with [ErrUnavailable].
 func (c *Client) Lagging() View { return View{client: c, lagging: true} }
 
 // ParseView reads a version as a person gives it: a number, "@" and a time as api.ParseTime

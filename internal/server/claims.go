@@ -98,7 +98,13 @@ func (se *session) testLockIn(ctx context.Context, s *commitlog.State, req *api.
 func (t *core) resolveWithState(ctx context.Context, at *api.At, dir string) (*commitlog.Version, *commitlog.State, error) {
 	if at.GetWhich() != nil {
 		v, err := t.resolve(ctx, at, dir)
-		return v, nil, err
+		if api.CodeOf(err) != api.Code_UNAVAILABLE {
+			return v, nil, err
+		}
+		if aside := t.resolveAside(ctx, at); aside != nil {
+			return aside, nil, nil
+		}
+		return nil, nil, err
 	}
 	s, err := t.replica.Latest(ctx)
 	if err != nil {

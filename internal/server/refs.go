@@ -12,6 +12,9 @@ import (
 )
 
 func (t *core) locate(v view, ref *api.Ref) (string, error) {
+	if v.Number > t.replica.Current().Number { // It was built on the side, and the replica knows none of its moves.
+		return "", api.Errorf(api.Code_UNAVAILABLE, "", "this server has not caught up with version %d", v.Number)
+	}
 	if v.mayWait {
 		return t.replica.Locate(v.ctx, v.Version, ref)
 	}

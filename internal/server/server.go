@@ -138,6 +138,7 @@ type Server struct {
 type core struct {
 	id        block.Layout
 	log       commitlog.Log
+	store     objstore.Store // It makes one attempt.
 	replica   *replica.Replica
 	committer *commit.Committer
 	collector *gc.Collector
@@ -152,6 +153,7 @@ type core struct {
 	lockWaiters   rowWaiters
 	touched       touchedPaths
 	keptTails     keptTails
+	asides        asides
 	releaseChecks releaseChecks
 	history       atomic.Pointer[knownHistory]
 	gaps          atomic.Pointer[knownGaps]
@@ -314,10 +316,12 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 	}
 	t.rollback = rollback.NewGuard(cfg.Store, cfg.Register, func() bool { return t.replica.Current() != nil })
 	t.rollback.AllowPublish = t.marker.AllowPublish
+	t.store = s.meter
 	t.checkUpgraded = s.checkUpgraded
 	cfg.Commit.Now = s.clock.Now
 	t.peers = peer.New(peer.Config{
 		Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial, ServerList: s.serverList,
+		Hear:    func(head commitlog.ID) { t.replica.Hear(head) },
 		Serving: func() bool { return !s.turnsClientsAway() && t.replica.Current() != nil },
 	})
 	t.log.BlockStore = blockstore.New(ctx, blockstore.Config{

@@ -60,6 +60,7 @@ type session struct {
 	sending    sync.Mutex // It is held during a step, since nothing may be sent once Session has returned.
 	spare      []*call
 	outgoing   api.Responses
+	told       uint64    // This is the version of the last head that was sent.
 	identity   string    // This is the tree's.
 	serverList *[]string // These three are as of the last hello.
 	historyMs  uint64
@@ -271,6 +272,11 @@ func (se *session) sendFrame(calls []*call) error {
 		frame.Hello.Identity = se.identity
 		frame.Hello.HistoryMs = history.ms
 		frame.Hello.Horizon = history.horizon
+	}
+	frame.Head = nil
+	if head := se.tree.replica.Confirmed(); head.Number > se.told && len(calls) > 0 {
+		frame.Head = &api.Head{Version: head.Number, Commit: head.Encode()}
+		se.told = head.Number
 	}
 	var slots, charged int64
 	for _, c := range calls {

@@ -10,15 +10,16 @@
 That answered the read. But an independent test showed that a client's word could then move a replica. After members had come back on old disks, one lagging read took a server onto the abandoned branch,
 where its linearizable reads lacked an acknowledged write. A receipt of a commit that had been lost stopped reads on every server. Both are worse than the wait.
 
-**Fix.** The read ends. Each frame tells the version that its server has, and a lagging read fails as unavailable once every server that it has tried for 20 s has lacked the client's (`conn/lagging.go`).
+**Why the client must be asked.** Take a survivor that has version N-1 of epoch E, and finds a commit N of that epoch in the bucket.
+Either that was confirmed, or it was not and epoch E+1 confirmed another N, which the store still hides. The survivor sees the same in both cases.
 
-**Why it is not answered.** No server can answer from what it knows itself. Take a survivor that has version N-1 of epoch E, and finds a commit N of that epoch in the bucket.
-Either that was confirmed, or it was not and epoch E+1 confirmed another N, which the store still hides. The survivor sees the same in both cases, and only the dead members could tell it.
-Under `replicated` the commit may be on their disks alone. So an answer would have to rest on the client's word.
+**Fix.** Frames carry the head again, and a lagging or numbered read names it. A server that cannot reach a quorum replays the commits up to the version asked for,
+if they link by hash to its own head, and answers from that (`server/aside.go`). The version never reaches the replica, its caches or the check of rights.
+So a false head misleads only its sender, and needs no signature, which also ends the trouble with changes of keys.
 
-**What might answer it** under the rule `stored`: with a receipt, answer from a state on the side, which never becomes the replica's. Loading a state also tells the block store which catalog to go by, and the caches of versions go by number,
-so that state needs a block store and caches of its own. Receipts must also be accepted across a change of keys.
+Where no server can do that, a lagging read fails as unavailable once all that it has tried for 20 s have been behind (`conn/lagging.go`).
+That is so if the survivor lacks over 1,024 commits or 64 MiB of them, or under the rule `replicated`, where the commit may be on the dead members' disks alone, and is otherwise in a segment.
 
-**Test.** `client.TestALaggingReadEndsOnlyIfEveryServerStaysBehind`.
+**Test.** `clustertest.TestASurvivorAnswersTheReadsOfAWriteThatItNeverHeardOf` and `client.TestALaggingReadEndsOnlyIfEveryServerStaysBehind`.
 
-**Cost.** Such a read no longer waits for the quorum to come back.
+**Cost.** About 60 bytes in a frame and in such a read. A diff, and a read whose base has moved, still need a server that has the version.

@@ -184,6 +184,9 @@ var (
 	errNoStart = errors.New("this committer cannot take over")
 )
 
+// Confirmed returns a confirmed head that is no older than any answer so far.
+func (c *Committer) Confirmed() commitlog.ID { return c.cfg.Replica.Confirmed() }
+
 // Run commits, one epoch after another, until ctx ends.
 func (c *Committer) Run(ctx context.Context) {
 	defer c.owed.begin(ctx)()

@@ -87,6 +87,16 @@ func decodeID(in *codec.Reader) ID {
 	return id
 }
 
+// Encode returns the ID as servers tell it to each other.
+func (id ID) Encode() []byte { return id.append(nil) }
+
+// DecodeID is the inverse of Encode.
+func DecodeID(data []byte) (ID, error) {
+	in := codec.NewReader(string(data))
+	id := decodeID(in)
+	return id, in.Close()
+}
+
 // Root is the one mutable value, kept in the register.
 type Root struct {
 	Tree  block.Layout

@@ -47,8 +47,9 @@ type Replica struct {
 	readIndex    readIndex
 	versionCache versionCache
 	locator      *locator
-	decoders     chan struct{} // It has a slot for each commit that is being decoded for a Feed.
-	missed       commitlog.ID  // the last target that Run failed to reach
+	decoders     chan struct{}                // It has a slot for each commit that is being decoded for a Feed.
+	missed       commitlog.ID                 // the last target that Run failed to reach
+	confirmed    atomic.Pointer[commitlog.ID] // It is at least the target. Changing it takes the mutex.
 	stuck        atomic.Pointer[error]
 
 	mu      sync.Mutex
@@ -89,12 +90,30 @@ func (r *Replica) Stuck() error {
 
 // Learn tells the replica of a head that the register has confirmed.
 func (r *Replica) Learn(head commitlog.ID) {
+	r.Hear(head)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if head.Number > r.target.Number {
 		r.target = head
 		signal(r.wake)
 	}
+}
+
+// Hear notes a head that the committer has confirmed, for Confirmed alone. The replica follows only the register.
+func (r *Replica) Hear(head commitlog.ID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if head.Number > r.Confirmed().Number {
+		r.confirmed.Store(new(head))
+	}
+}
+
+// Confirmed returns the newest head that has been learnt or heard of.
+func (r *Replica) Confirmed() commitlog.ID {
+	if head := r.confirmed.Load(); head != nil {
+		return *head
+	}
+	return commitlog.ID{}
 }
 
 // Offer hands over a state that this server's committer has built, to save

@@ -1,7 +1,8 @@
 package conn
 
 // A lagging read must not be older than what its client has seen. Without a quorum, a server that lacks that version
-// cannot learn which commit made it. The caller has chosen not to wait for a quorum, so the read then ends.
+// cannot learn which commit made it, so the client names one. If no server can answer even then, the read ends,
+// since the caller has chosen not to wait for a quorum.
 
 import (
 	"context"
@@ -12,6 +13,20 @@ import (
 
 // behindFor is longer than an election, and than a try at each server.
 const behindFor = 20 * time.Second
+
+// told returns a selector by which a server that is behind can answer without a quorum.
+func (c *Conn) told(at *api.At) *api.At {
+	if max(at.GetNumber(), at.GetAtLeast()) == 0 {
+		return at
+	}
+	return &api.At{Which: at.GetWhich(), Told: c.link.head.Load()}
+}
+
+func (l *link) hear(head *api.Head) {
+	for old := l.head.Load(); old.GetVersion() < head.GetVersion() && !l.head.CompareAndSwap(old, head); {
+		old = l.head.Load()
+	}
+}
 
 type atLeastKey struct{}
 

@@ -54,8 +54,9 @@ type link struct {
 	knocks    atomic.Uint64 // It chooses the server for the next knock.
 	historyMs atomic.Uint64 // by the last hello
 	tree      ownTree
-	hurry     chan struct{} // It ends the pause between two rounds of dials.
-	horizon   watermark     // The history keeps no version before this.
+	hurry     chan struct{}            // It ends the pause between two rounds of dials.
+	horizon   watermark                // The history keeps no version before this.
+	head      atomic.Pointer[api.Head] // This is the newest that a server has told of.
 	oldPins   oldPins
 	timeout   timeout
 	prober    prober

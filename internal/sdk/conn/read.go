@@ -19,6 +19,10 @@ func At(version uint64) *api.At { return &api.At{Which: &api.At_Number{Number: v
 
 // Stat looks paths up. The answer has a Found for each.
 func (c *Conn) Stat(ctx context.Context, stat *api.Stat) (*api.Stats, error) {
+	if stat.GetAt() != nil {
+		stat = proto.CloneOf(stat)
+		stat.At = c.told(stat.At)
+	}
 	response, err := c.Ask(reading(ctx, stat.GetAt()), &api.Request{Request: &api.Request_Stat{Stat: stat}})
 	if err != nil {
 		return nil, err
@@ -34,6 +38,10 @@ func (c *Conn) Stat(ctx context.Context, stat *api.Stat) (*api.Stats, error) {
 
 // Read asks for a range of a file. A refusal comes with its Content, which tells the version.
 func (c *Conn) Read(ctx context.Context, read *api.Read) (*api.Content, error) {
+	if read.GetAt() != nil {
+		read = proto.CloneOf(read)
+		read.At = c.told(read.At)
+	}
 	response, err := c.Ask(reading(ctx, read.GetAt()), &api.Request{Request: &api.Request_Read{Read: read}})
 	if err != nil {
 		return nil, err
@@ -68,6 +76,7 @@ func (c *Conn) Pages(ctx context.Context, request *api.ListRequest) iter.Seq2[*a
 func (c *Conn) pages(ctx context.Context, next *api.ListRequest) iter.Seq2[*api.Page, error] {
 	return func(yield func(*api.Page, error) bool) {
 		open := func(ctx context.Context, tree api.TreeClient) (grpc.ServerStreamingClient[api.Page], error) {
+			next.At = c.told(next.At)
 			return tree.List(ctx, next)
 		}
 		for page, err := range Resume(reading(ctx, next.GetAt()), c, open) {

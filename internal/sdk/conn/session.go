@@ -231,6 +231,7 @@ func (s *session) receive() {
 
 func (s *session) deliver(frame *api.Responses) {
 	s.version.raise(frame.Version)
+	s.link.hear(frame.Head)
 	s.link.newest.raise(frame.Version)
 	if frame.Hello != nil {
 		s.link.historyMs.Store(frame.Hello.HistoryMs)

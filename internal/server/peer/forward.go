@@ -11,6 +11,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/sendqueue"
 	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/register"
 )
 
@@ -103,6 +104,9 @@ func (p *Peers) runForwarder(ctx context.Context, committer PeerClient) error {
 		frame, err := stream.Recv()
 		if err != nil {
 			return err
+		}
+		if head, err := commitlog.DecodeID(frame.GetHead()); err == nil {
+			p.cfg.Hear(head)
 		}
 		f.answer(frame.GetAnswers())
 	}

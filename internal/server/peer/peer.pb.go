@@ -406,6 +406,7 @@ func (x *Forwarded) GetRequests() [][]byte {
 type Answers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Answers       []*Answer              `protobuf:"bytes,1,rep,name=answers" json:"answers,omitempty"`
+	Head          []byte                 `protobuf:"bytes,10,opt,name=head" json:"head,omitempty"` // This encoded commitlog.ID is confirmed, and no older than any of the answers.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +444,13 @@ func (*Answers) Descriptor() ([]byte, []int) {
 func (x *Answers) GetAnswers() []*Answer {
 	if x != nil {
 		return x.Answers
+	}
+	return nil
+}
+
+func (x *Answers) GetHead() []byte {
+	if x != nil {
+		return x.Head
 	}
 	return nil
 }
@@ -685,9 +693,11 @@ const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"\aServers\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\"'\n" +
 	"\tForwarded\x12\x1a\n" +
-	"\brequests\x18\x01 \x03(\fR\brequests\"9\n" +
+	"\brequests\x18\x01 \x03(\fR\brequests\"M\n" +
 	"\aAnswers\x12.\n" +
-	"\aanswers\x18\x01 \x03(\v2\x14.coppice.peer.AnswerR\aanswers\"2\n" +
+	"\aanswers\x18\x01 \x03(\v2\x14.coppice.peer.AnswerR\aanswers\x12\x12\n" +
+	"\x04head\x18\n" +
+	" \x01(\fR\x04head\"2\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aoutcome\x18\x03 \x01(\fR\aoutcome\"'\n" +

@@ -17,6 +17,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 )
@@ -36,7 +37,8 @@ type Config struct {
 	Members    func() []string // whom to ask for a pack
 	Dial       register.Dial
 	ServerList *ServerList
-	Serving    func() bool // whether clients should come here
+	Serving    func() bool        // whether clients should come here
+	Hear       func(commitlog.ID) // It is told of a confirmed head before any outcome of that version.
 }
 
 // Peers is one server's connections to the others.

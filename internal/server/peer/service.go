@@ -70,7 +70,11 @@ func (s Service) Forward(stream Peer_ForwardServer) error {
 			})
 		}
 	}()
-	return out.Drain(ctx, func(frame []answer) error { return stream.Send(encodeAnswers(frame)) })
+	return out.Drain(ctx, func(frame []answer) error {
+		answers := encodeAnswers(frame)
+		answers.Head = committer.Confirmed().Encode()
+		return stream.Send(answers)
+	})
 }
 
 // A frame is decoded on a core for each requestsPerCore of its requests, up to maxDecoders.
