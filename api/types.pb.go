@@ -193,6 +193,7 @@ type Error struct {
 	Op            string                 `protobuf:"bytes,2,opt,name=op" json:"op,omitempty"`
 	Path          string                 `protobuf:"bytes,3,opt,name=path" json:"path,omitempty"`
 	Detail        string                 `protobuf:"bytes,4,opt,name=detail" json:"detail,omitempty"`
+	BucketFull    bool                   `protobuf:"varint,5,opt,name=bucket_full,json=bucketFull" json:"bucket_full,omitempty"` // With OVERLOADED: the write would add to a full bucket. No commit records such a refusal.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +254,13 @@ func (x *Error) GetDetail() string {
 		return x.Detail
 	}
 	return ""
+}
+
+func (x *Error) GetBucketFull() bool {
+	if x != nil {
+		return x.BucketFull
+	}
+	return false
 }
 
 // Entry describes a file, directory or symlink at one version.
@@ -1068,12 +1076,14 @@ var File_api_types_proto protoreflect.FileDescriptor
 
 const file_api_types_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/types.proto\x12\acoppice\"f\n" +
+	"\x0fapi/types.proto\x12\acoppice\"\x87\x01\n" +
 	"\x05Error\x12!\n" +
 	"\x04code\x18\x01 \x01(\x0e2\r.coppice.CodeR\x04code\x12\x0e\n" +
 	"\x02op\x18\x02 \x01(\tR\x02op\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"\xff\x05\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x1f\n" +
+	"\vbucket_full\x18\x05 \x01(\bR\n" +
+	"bucketFull\"\xff\x05\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\r.coppice.KindR\x04kind\x12\x12\n" +

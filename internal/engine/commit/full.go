@@ -18,7 +18,8 @@ func (seq *sequencer) refuseGrowth(requests []*pending) []*pending {
 			continue
 		}
 		seq.Shed.Add(1)
-		p.fail(api.BucketFull())
+		const text = "the bucket is full, so only deletes are taken: see 'coppice status'"
+		p.fail(&api.Error{Code: api.Code_OVERLOADED, Detail: text, BucketFull: true})
 	}
 	return allowed
 }

@@ -30,7 +30,9 @@ func filled[M proto.Message](m M) M {
 
 // The next committer answers a repeat from the log.
 func TestTheLogKeepsEveryFieldOfAResult(t *testing.T) {
-	for _, want := range []*api.Outcome{{}, {Error: filled(new(api.Error))}, {Patched: filled(new(api.Patched))}} {
+	refusal := filled(new(api.Error))
+	refusal.BucketFull = false // That refusal is made without a commit.
+	for _, want := range []*api.Outcome{{}, {Error: refusal}, {Patched: filled(new(api.Patched))}} {
 		in, got := codec.NewReader(string(appendResult(nil, want.GetError(), want.GetPatched()))), new(api.Outcome)
 		got.Error, got.Patched = decodeResult(in)
 		if err := in.Close(); err != nil || !proto.Equal(got, want) {

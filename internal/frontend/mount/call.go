@@ -63,7 +63,7 @@ const roomWait = 5 * time.Second
 
 // noRoom gives the end of that wait its errno.
 func noRoom(err error) error {
-	if api.IsBucketFull(err) {
+	if api.AsError(err).GetBucketFull() {
 		return fmt.Errorf("%w: %v", syscall.ENOSPC, err)
 	}
 	return err

@@ -90,7 +90,7 @@ func (u *updates) takeTurns(newest, letter, next string) {
 		u.endLeases()
 	}
 	var err error
-	if u.lock != "f" || u.IntN(2) == 0 {
+	if (u.lock != "f" && !lost) || u.IntN(2) == 0 {
 		err = u.perhapsInOutage(p.sync)
 	}
 	err = errors.Join(err, u.perhapsInOutage(func() error { return flock(lock, unix.LOCK_UN) }))

@@ -46,10 +46,9 @@ type openFile struct {
 	attended  *edits // This was unsaved when the timer last fired.
 	readToo   bool   // Its first descriptor may read. Many programs open a file so, and change nothing.
 	announced bool   // A save has made it unfinished, or may have.
-	written   bool   // Bytes have been written to it.
+	written   bool   // Bytes have been written to it, so a close must tell if it is removed.
 	ofPart    bool   // Its entry has been told that bytes of an unfinished file were copied into it.
 	lostStart bool   // Bytes that it had saved are lost, so every sync and close fails until it is emptied.
-	replaced  bool   // Its last save had no bytes, and found that it had been replaced before it was gone.
 	// outlivedLock means that a lock was released while the file had no name, and unsaved writes.
 	outlivedLock bool
 	failure      error              // This is why it is in the state failed, or could not become live. A save clears it.
@@ -364,7 +363,7 @@ func (f *fileSystem) recordSave(file *openFile, saved write.Saved) {
 		}
 	case saved.Gone:
 		file.state = removed
-		file.replaced = saved.Replaced
+		file.written = file.written && !saved.Replaced
 		f.table.end(file.first)
 	case !saved.Displaced && entryID(saved.Entry.GetId()) != file.first.at.id():
 		f.followRestore(file, sight{saved.Entry, saved.Path, saved.Version})

@@ -104,7 +104,7 @@ func (f *fileSystem) takenAway(ctx context.Context, file *openFile) bool {
 		}
 	}
 	err := f.save(ctx, file, write.SaveOptions{}) // This finds the file if it has been restored.
-	return err != nil || (file.state == trashed && !file.replaced)
+	return err != nil || (file.state == trashed && file.written)
 }
 
 // lockToKeep takes the file's mu. If ctx ends first, it has the timer's save give way.

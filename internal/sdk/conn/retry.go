@@ -50,7 +50,7 @@ func (l *link) retry(ctx context.Context, attempt func(context.Context, *session
 		if !failure.Code.Transient() || failure.Code == api.Code_OVERLOADED && l.config.NoRetryOverloaded {
 			return failure
 		}
-		if api.IsBucketFull(failure) && failures.outlast(ctx) {
+		if failure.GetBucketFull() && failures.outlast(ctx) {
 			return failure
 		}
 		if !failures.wait(ctx, s, failure.Code) {

@@ -5,161 +5,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/byteset"
-	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // maxSaveEdits fit in one write, even if each names a chunk. Only a detached handle comes to have more.
 const maxSaveEdits = 24_000
-
-// writer is a handle as its file's entry knows it.
-type writer struct {
-	name uint64
-	// last is the number of the last save that is known to have been applied. Saves have even numbers, which
-	// leaves room for Abandon below one that is kept.
-	last   uint64
-	edited uint64           // This is the last that had edits.
-	since  uint64           // The next save was not sent before this version: see api.Save.
-	stage  api.Save_Stage   // It is FINISHED while the entry does not have the name.
-	lease  *conn.ClaimLease // It makes the writer live. It is nil unless a save has been sent under it.
-	// A save that was ever in doubt may still be on its way. So the entry must then never forget the number.
-	doubted bool
-	// editedIn is the version of the last save that had edits and reached the tree.
-	editedIn uint64
-	// untracked says that an older release opened the file, which kept no account of an output.
-	untracked bool
-}
-
-func newWriter() writer { return writer{name: rand.Uint64() | 1, stage: api.Save_FINISHED} }
-
-func (w *writer) next() uint64 { return w.last + 2 }
-
-// Writer returns the name under which the handle last saved.
-func (h *Handle) Writer() uint64 { return h.writer.name }
-
-// LastEdit returns the number of the last save that had edits, as api.Finish takes it.
-func (h *Handle) LastEdit() uint64 { return h.writer.edited }
-
-// Named reports whether the entry has the handle as a live writer, as far as is known.
-func (h *Handle) Named() bool {
-	w := &h.writer
-	return w.stage == api.Save_WRITING && w.lease != nil && !h.files.Conn.Ended(w.lease)
-}
-
-// StaysNamed is Named for the next few seconds. It may have to ask a server.
-func (h *Handle) StaysNamed(ctx context.Context) (bool, error) {
-	if !h.Named() {
-		return false, nil
-	}
-	return h.files.Conn.Lasts(ctx, h.writer.lease)
-}
-
-// Saves reports whether the entry has the writer's name in any stage, or may come to. It then needs a finish.
-func (h *Handle) Saves() bool { return h.writer.stage != api.Save_FINISHED || h.doubt != nil }
-
-// SaveOptions adjust a save.
-type SaveOptions struct {
-	Metadata *api.Metadata
-	// MtimeOfWrite says that no program has set the mtime in Metadata: see api.Save.
-	MtimeOfWrite bool
-	Stage        api.Save_Stage // This is what the writer is afterwards. The handle can go on after any.
-	Rewrite      bool           // The changes, which follow a truncation to 0, take the place of the file: see api.Save.
-	Partial      bool           // Bytes of an unfinished file are being copied in: see api.Save.
-	Careful      bool           // It is refused as a CONFLICT if it has more than appends, and others have changed the file.
-	Manual       bool           // Keep makes a record that ResaveAll leaves alone.
-	// MeantFor is where the caller of Keep last tried to save the changes, if that has failed.
-	MeantFor *Destination
-	// Queued, if it is set, is called once all later writes of the client are sure to follow the save, or it has
-	// failed.
-	Queued func()
-}
-
-// Destination is where SaveTo puts a handle's changes. From then on the handle is of that file.
-type Destination struct {
-	Before []*api.Op // These come first, in the same transaction.
-	Path   string
-	Create bool // An empty file is made if there is none.
-	// Whole puts the file there as the handle shows it. Otherwise the changes are made to the file that is there.
-	Whole     bool
-	Exclusive bool // There must be no file yet.
-	Force     bool // Whole replaces even a file that another client is writing.
-	// Whole starts from a copy of the base, in which all writers are dead. This, if it is set, finishes some more.
-	Finish *api.Finish
-	// Resumed is a file whose dead writers were finished. If it has the bytes of the base, so are those of the copy.
-	Resumed *api.Ref
-	// Asked is what the caller wants of Before, which may itself differ from one try to the next.
-	Asked []*api.Op
-}
-
-// repeats reports whether d asks for the transaction of an earlier Destination. Either may be nil.
-func (d *Destination) repeats(earlier *Destination) bool {
-	if d == nil || earlier == nil || d.Path != earlier.Path || (d.Whole && !earlier.Whole) {
-		return false
-	}
-	same := func(a, b *api.Op) bool { return proto.Equal(a, b) }
-	return len(d.Asked) > 0 && slices.EqualFunc(d.Asked, earlier.Asked, same)
-}
-
-// Saved is what a save did.
-type Saved struct {
-	Target  // It has no entry if the file is Gone.
-	Size    int64
-	Trashed bool // The former file went to the trash.
-	Merged  bool // The file may also have changes by others, which the handle did not show before.
-	MovedOn bool // It had only appends, which have gone to content that has replaced the handle's.
-	// Displaced means that the file had been removed or replaced, so what the handle shows went to the trash.
-	Displaced bool
-	Gone      bool   // It had been removed.
-	Replaced  bool   // It is Gone, but had been replaced before.
-	ShutOut   bool   // It counts as Gone, since what has replaced it would not let its openers in.
-	TrashID   string // This is the item that a displaced save made, if it made any.
-	// Incomplete means that bytes which the save goes on from are lost, so what it has made stays unfinished.
-	Incomplete bool
-	more       bool // What was kept needs another save.
-}
-
-// request is all that a save has beside the handle's changes.
-type request struct {
-	SaveOptions
-	to      *Destination // It is nil for the handle's own file.
-	dir     *api.Ref     // The path of to starts from this.
-	copying *copying     // CopyRange adds this.
-	ticket  *conn.Ticket // A save that may make its file has one, since a repeat by path may not find that again.
-	repeats *conn.Ticket // The repeats of any other save in doubt share this: see identity.
-	earlier *request     // This one stays in doubt unless the save succeeds.
-	name    uint64       // The writer has this name in the file that the save is made to.
-	first   bool         // It is to make the handle's own file.
-	dead    bool         // The writer gets no lease.
-	careful bool         // The save is refused if others have changed the file.
-	equal   byteset.Set  // This, parts and common are as in api.Output.
-	common  bool
-	parts   bool
-	// returned is where a refusal has said that the file is, now that it is back in the tree.
-	returned *api.Ref
-	// relocked is set once Options.Relock has been called for the save.
-	relocked *relocked
-	// restOf is set if the save only adds metadata to one that was applied, and whose caller has yet to hear so.
-	restOf *Destination
-	// A save in doubt had not been applied by this version.
-	absentAt uint64
-}
-
-// ownSave returns the request of a save that the handle makes by itself.
-func (h *Handle) ownSave() request {
-	if h.options.Settle {
-		return request{}
-	}
-	return request{SaveOptions: SaveOptions{Stage: api.Save_RESTING}}
-}
 
 // CreateOptions adjust Create.
 type CreateOptions struct {
@@ -188,17 +42,6 @@ func (f *Files) Create(
 	}
 	h.Close()
 	return nil, Saved{}, err
-}
-
-// Insist sends an operation that can be repeated, and that nobody waits for, until it is answered or the client closes.
-func (f *Files) Insist(op *api.Op) {
-	ctx := f.Conn.Context()
-	for {
-		_, err := f.Conn.Apply(ctx, op)
-		if !api.CodeOf(err).Transient() || !retry.Sleep(ctx, time.Second) {
-			return
-		}
-	}
 }
 
 // Save commits the changes, if there are any, and the writer's stage. After a failure the handle still has them.
@@ -268,14 +111,6 @@ func (h *Handle) sendDoubt(ctx context.Context, careful bool) (Saved, error) {
 		h.doubt.absentAt = saved.Version
 	}
 	return saved, err
-}
-
-// sameAs reports whether a save leaves nothing for another to do.
-func (r *request) sameAs(other request) bool {
-	to := other.to
-	sameFile := to == nil || to.repeats(cmp.Or(r.to, r.restOf)) ||
-		(r.to != nil && r.to.Path == to.Path && len(to.Before) == 0 && (r.to.Whole || !to.Whole))
-	return sameFile && r.Stage == other.Stage && r.Partial == other.Partial && proto.Equal(r.Metadata, other.Metadata)
 }
 
 // send makes the next save.
@@ -349,30 +184,6 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 		}
 	}
 	return Saved{Target: Target{Version: outcome.GetVersion()}}, err
-}
-
-// renew gives a handle that has finished a new name, which no late copy of its finish can take off the file.
-func (h *Handle) renew() {
-	if !h.Saves() && h.writer.last > 0 && h.kept == nil {
-		h.leaveLease()
-		h.writer = newWriter()
-	}
-}
-
-func (h *Handle) joinLease(ctx context.Context) (err error) {
-	if h.writer.lease != nil && !h.files.Conn.Ended(h.writer.lease) {
-		return nil
-	}
-	h.leaveLease()
-	h.writer.lease, err = h.files.Conn.JoinLease(ctx)
-	return err
-}
-
-func (h *Handle) leaveLease() {
-	if h.writer.lease != nil {
-		h.files.Conn.LeaveLease(h.writer.lease)
-		h.writer.lease = nil
-	}
 }
 
 // commit uploads what does not travel in the commit, and makes one attempt at a save.
@@ -493,45 +304,6 @@ func (h *Handle) start() *api.FileAt {
 	return &api.FileAt{Path: cmp.Or(h.base.Path, "/"), Version: h.base.Version}
 }
 
-// buildItem puts the file in the trash, as the handle shows it. If its edits take several writes, each but the last
-// makes a draft there, which the next goes on with. The outcome is like that of a displaced save.
-func (h *Handle) buildItem(ctx context.Context, whole *api.Patch) (*api.Outcome, error) {
-	isPart := h.partial || whole.Save.Partial || h.base.Entry.GetDeadWriters() > 0
-	unfinished := isPart || whole.Save.Stage == api.Save_WRITING
-	step := &api.Patch{Path: h.ref().Path, Metadata: whole.Metadata, ToTrash: true, Unfinished: unfinished}
-	if h.baseEnd() > 0 {
-		step.Start = &api.Patch_FromFile{FromFile: h.start()}
-		step.OwnWriter = h.writer.name
-	}
-	for edits := whole.Edits; ; edits = edits[maxSaveEdits:] {
-		step.Edits = edits[:min(len(edits), maxSaveEdits)]
-		step.Draft = len(edits) > maxSaveEdits
-		outcome, err := h.files.Conn.Apply(ctx, &api.Op{Op: &api.Op_Patch{Patch: step}})
-		switch {
-		case err != nil:
-			return outcome, err
-		case outcome.Patched == nil:
-			return nil, conn.Malformed()
-		case !step.Draft:
-			outcome.Patched.Result = api.Save_DISPLACED
-			outcome.Patched.FromPart = false // Of a save, that would say that bytes are lost.
-			return outcome, nil
-		}
-		step.Start = &api.Patch_FromDraft{FromDraft: outcome.Patched.TrashId}
-		step.Unfinished = step.Unfinished || outcome.Patched.FromPart
-	}
-}
-
-// restoreItem moves what buildItem has made to a path where there is no file. The outcome is like that of a save.
-func (h *Handle) restoreItem(ctx context.Context, item *api.Patched, path string) (*api.Outcome, error) {
-	restore := &api.RestoreTrash{Id: item.TrashId, To: path}
-	outcome, err := h.files.Conn.Describe(ctx, &api.Op{Op: &api.Op_RestoreTrash{RestoreTrash: restore}})
-	if err == nil {
-		outcome.Patched = &api.Patched{Size: item.Size, Base: outcome.Version}
-	}
-	return outcome, err
-}
-
 // edits returns the unsaved changes, once the store has every chunk that they name.
 func (h *Handle) edits(ctx context.Context) (editList, error) {
 	if h.dirtyBytes() > api.MaxInline {
@@ -631,55 +403,4 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		h.options.Saved(s)
 	}
 	return s
-}
-
-// forgetting returns the operation that takes a resting writer's name off its file, or nil if there is none to send.
-func (h *Handle) forgetting() *api.Op {
-	w := &h.writer
-	if w.stage != api.Save_RESTING || w.doubted || h.kept != nil || h.base.Entry.GetId() == nil {
-		return nil
-	}
-	w.stage = api.Save_FINISHED
-	return h.bare(&api.Save{Writer: w.name, Number: w.next(), Stage: api.Save_FINISHED})
-}
-
-// bare returns a save of the handle's own file that has no edits.
-func (h *Handle) bare(save *api.Save) *api.Op {
-	return &api.Op{Base: h.ref(), Op: &api.Op_Patch{Patch: &api.Patch{Path: "/", Save: save}}}
-}
-
-// Forget takes a resting writer's name off its file, which is whole either way. Call it just before Close.
-func (h *Handle) Forget(ctx context.Context) error {
-	forget := h.forgetting()
-	if forget == nil {
-		return nil
-	}
-	_, err := h.files.Conn.Apply(ctx, forget)
-	return err
-}
-
-// Withdraw takes the writer's name off a file that does not count it as writing: it has come to rest there, or that
-// birth has replaced its own. No server asks about such a writer, so to do that later would trip the guard of somebody
-// who has looked meanwhile. If it fails, the finish makes up for it.
-func (h *Handle) Withdraw(ctx context.Context, born uint64) {
-	w := &h.writer
-	rests := w.stage == api.Save_RESTING && born == h.base.Entry.GetBorn()
-	isReplaced := w.stage == api.Save_WRITING && born != h.base.Entry.GetBorn()
-	if (!rests && !isReplaced) || w.doubted || h.Unsaved() || h.kept != nil {
-		return
-	}
-	// Its number is below that of any later save, which a late copy of it must not make the file forget.
-	finish := &api.Save{Writer: w.name, Number: w.last + 1, Stage: api.Save_FINISHED, Born: born}
-	if _, err := h.files.Conn.Apply(ctx, h.bare(finish)); err == nil && rests {
-		w.stage = api.Save_FINISHED
-	}
-}
-
-// Abandon makes the writer a dead one, and sends none of its changes. A later save of it still mends the file.
-func (h *Handle) Abandon(ctx context.Context) error {
-	_, err := h.files.Conn.Apply(ctx, h.bare(&api.Save{Writer: h.writer.name, Number: h.writer.last + 1}))
-	if err == nil {
-		h.leaveLease()
-	}
-	return err
 }
