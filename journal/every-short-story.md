@@ -6,7 +6,7 @@ No test could show the family. [The three mounts](three-mounts.md) left out writ
     go test ./internal/frontend/mount -run EveryShortStory -v                     the search
     go test ./internal/frontend/mount -run EveryShortStory -timeout 2h -deeper 1  one step more, as in .ci/nightly
     go test ./internal/frontend/mount -run EveryShortStory -v -story 'a1 trunc; c rm'    one story, with the tree after each call
-    COPPICE_KNOWN_BUGS=1 go test ./internal/frontend/mount -run LongStories -wanders 1000    ten random steps, shortened if they fail
+    go test ./internal/frontend/mount -run LongStories -wanders 1000    ten random steps, shortened if they fail
 
 ## How it works
 
@@ -77,8 +77,7 @@ The third is a mount that is killed a millisecond after a close. Here a mount di
 
 ## What it has found since
 
-Each bug that is still open has a condition in [known.go](../internal/lab/onefile/known.go), and its shortest story as [a marked test](../internal/frontend/mount/onefile_known_test.go).
-Any other violation fails the search. These were not known before; the marked tests say which remain.
+Any violation fails the search. These were not known before, and are mended.
 
 | story | result | since |
 |---|---|---|
@@ -92,7 +91,8 @@ Any other violation fails the search. These were not known before; the marked te
 | `a1 log write; b1 trunc write sync write` | The trash has half of an output as a whole file. | the first mend of rivals |
 | `a1 trunc at1 sync; b1 trunc close; a1 at1 sync; c age` | A sparse output's `close` gives `EIO`, with no fault. | the first mend of rivals |
 
-Since [homes](homes.md), two conditions are left, and neither covers a lost byte or a mix. But 9 of 300 long stories still break a promise, nearly all by a file that stays unfinished.
+After [homes](homes.md), 25 of 1,250 long stories still broke a promise. Those led to the mends of [parted rivals](bugs/a-parted-rival-had-no-home.md), of [locks](bugs/a-lock-kept-a-job-from-its-restored-file.md) and of [one more mix](bugs/a-winner-was-mixed-with-a-later-rewrite.md).
+The first 60 now run in every test.
 
 ## What it leaves out
 
@@ -100,7 +100,8 @@ Since [homes](homes.md), two conditions are left, and neither covers a lost byte
 - Files are a few bytes, and so never in chunks. There are no mappings, page cache, rights or quotas, and there is one server.
 - It takes no lock on a mount that has the file open for appending, since that can need a real kernel.
 - Where the record cannot tell what came first, the oracle demands the less. So it passes some wrong results.
-- An open bug hides any other of the same kind in the stories that meet its condition, and all that would follow it.
+- It does not write a scratch file, whose bytes no close saves.
+- In the long stories, the condition in [known.go](../internal/lab/onefile/known.go) hides any other bug of the same kind.
 
 ## What was tried
 

@@ -70,3 +70,17 @@ Six of the next 300 failed by two mistakes of the new step itself, which closed 
 
 After another mount's truncation, or over a rival's bytes, a write need not do what it does locally. The file must then be exactly what that write makes of a state that its mount had, and what it displaced must be in the trash.
 It must be whole, unless a close on that mount has failed for a hole. The first such check passed any file with that write and otherwise holes, as an independent review showed.
+
+## Mappings and locks through outages
+
+Those are left to two random tests in the package `mount`, `TestRandomWritesThroughAMappingOutlastOutagesAndLostLocks` and `TestRandomUpdatesUnderALockOutlastOutagesAndLostLocks`.
+In the second, calls either wait through an outage or fail as they do with `--timeout`. Each fix was taken out in turn:
+
+| without | seeds that fail, of 12 |
+|---|---|
+| holding a write-back beside a save in doubt | 4 of the first |
+| taking a write-back after a lost lock | 3 of the first |
+| collecting mapped pages at an unlock | 5 of the second |
+| setting aside what an unlock could not save | 6 of the second |
+| settling other failed saves at an unlock | 3 of the second |
+| setting all files aside after a lost lock | 4 of the second |

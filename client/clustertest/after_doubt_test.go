@@ -197,3 +197,36 @@ func TestARepeatThatIsToldOfAnOldLeaseKeepsTheNewOne(t *testing.T) {
 		t.Errorf("the repeat gives %v, and the new lease has ended: %v", err, link.Ended(lease))
 	}
 }
+
+func TestARepeatedSaveIsNotAppliedOnceItsLockIsGone(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := servertest.Start(t, 1, servertest.WithKeys(t)), t.Context()
+	other := cluster.Client()
+	for bits := range 1 << 3 {
+		landed, lost, byPath := bits&1 > 0, bits&2 > 0, bits&4 > 0
+		path, s := fmt.Sprint("/", bits), new(saboteur)
+		must(t)(other.Put(ctx, path, []byte("old."), client.PutOptions{}))
+		c := dialWith(t, cluster, s.use)
+		lock, w := c.NewLock(client.Flock), openWriter(t, c, path)
+		save := func() error {
+			if byPath {
+				return second(w.SaveTo(c.Begin(), path, client.SaveOptions{}))
+			}
+			return second(w.Sync())
+		}
+		ok(t, lock.Acquire(ctx, path, client.LockOptions{}))
+		ok(t, second(w.WriteAt([]byte("late"), 0)))
+		s.arm(!landed)
+		wantCode(t, save(), client.ErrUnknown)
+		s.rest()
+		if lost {
+			ok(t, second(admin.Of(other).DropLeases(ctx, &admin.LeaseFilter{Token: "admin"})))
+		}
+		wantCode(t, lock.Close(ctx), map[bool]api.Code{true: client.ErrFenced, false: api.Code_OK}[lost])
+		next := openWriter(t, other, path)
+		ok(t, second(next.WriteAt([]byte("next"), 0)))
+		ok(t, second(next.Sync()))
+		wantCode(t, save(), map[bool]api.Code{true: api.Code_OK, false: client.ErrFenced}[landed])
+		wantFile(t, other, path, []byte("next"))
+	}
+}

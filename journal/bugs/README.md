@@ -53,6 +53,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A repeated save of a `Writer` landed after its lock had ended](a-repeated-save-landed-after-its-lock.md)
 - [An old spool finished a part after a restore](old-spool-finishes-a-part-after-a-restore.md)
 - [`RWF_APPEND` and `RWF_NOAPPEND` were ignored](pwritev2s-flags-of-appends-were-ignored.md)
 - [`Writer.CopyRange` committed after its lock was released](a-copy-range-committed-after-its-lock.md)

@@ -9,21 +9,30 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
-var errLockGone = api.Errorf(api.Code_FENCED, "", "the write was not applied, and a lock that it was sent under has ended")
+// ErrLockGone is the refusal of such a repeat.
+var ErrLockGone = api.Errorf(api.Code_FENCED, "", "the write was not applied, and a lock that it was sent under has ended")
 
-// heldLocks stands for the locks that a Conn held at some time. It has no lease if there were none.
-type heldLocks struct {
+// HeldLocks stands for the locks that a Conn held at some time. It has no lease if there were none.
+type HeldLocks struct {
 	lease    *ClaimLease
 	releases uint64
 }
 
-func (t *claimTable) held() heldLocks {
+func (t *claimTable) held() HeldLocks {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.lease == nil || t.lease.locks == 0 {
-		return heldLocks{}
+		return HeldLocks{}
 	}
-	return heldLocks{t.lease, t.lease.releases}
+	return HeldLocks{t.lease, t.lease.releases}
+}
+
+// HeldLocks returns those that the client holds now.
+func (c *Conn) HeldLocks() HeldLocks { return c.claims.held() }
+
+// StillHolds reports false if any of some locks may have been lost or released.
+func (c *Conn) StillHolds(locks HeldLocks) bool {
+	return locks.lease == nil || locks == c.claims.held()
 }
 
 func (c *Conn) applyUnderSameLocks(ctx context.Context, r Request) (*api.Outcome, error) {
@@ -32,13 +41,13 @@ func (c *Conn) applyUnderSameLocks(ctx context.Context, r Request) (*api.Outcome
 		locks = c.claims.held()
 	}
 	defer func() { r.Ticket.locks = locks }()
-	if !repeats || locks.lease == nil || locks == c.claims.held() {
+	if !repeats || c.StillHolds(locks) {
 		return c.applyFenced(ctx, r)
 	}
 	r.Ops = api.RefusedOps() // See write.settle.
 	outcome, err := c.send(ctx, nil, r)
 	if outcome.GetError() != nil {
-		return &api.Outcome{Version: outcome.GetVersion(), Error: errLockGone}, errLockGone
+		return &api.Outcome{Version: outcome.GetVersion(), Error: ErrLockGone}, ErrLockGone
 	}
 	return outcome, err
 }

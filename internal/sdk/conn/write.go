@@ -36,7 +36,7 @@ type Ticket struct {
 	inDoubt   *api.Write
 	token     string
 	forgotten bool
-	locks     heldLocks
+	locks     HeldLocks
 }
 
 // Forgotten reports whether the servers can no longer tell what became of the write. It will never be applied now.

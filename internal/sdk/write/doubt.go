@@ -19,6 +19,12 @@ func (h *Handle) unlessInDoubt(err error) error {
 	return api.Errorf(api.Code_UNKNOWN, h.base.Path, "an earlier try may have been applied; this one: %v", err)
 }
 
+// onlyAsks reports whether the repeat of a numbered save must not be applied, since a lock of its first try has ended.
+// The writer rests, so api.Save.if_named then refuses it unless an earlier try was applied.
+func (h *Handle) onlyAsks(r request) bool {
+	return h.doubt != nil && r.ticket == nil && r.restOf == nil && !h.files.Conn.StillHolds(r.locks)
+}
+
 // errNeverApplied says that no try of a save in doubt has been applied, and that none will be.
 var errNeverApplied = errors.New("the file does not have the save")
 

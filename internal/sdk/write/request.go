@@ -92,6 +92,7 @@ type request struct {
 	parts   bool
 	// returned is where a refusal has said that the file is, now that it is back in the tree.
 	returned *api.Ref
+	locks    conn.HeldLocks // The first try was sent under these. A mount keeps its own account.
 	// relocked is set once Options.Relock has been called for the save.
 	relocked *relocked
 	// restOf is set if the save only adds metadata to one that was applied, and whose caller has yet to hear so.

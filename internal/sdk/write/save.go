@@ -119,6 +119,9 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 		var end func()
 		ctx, end = h.files.Conn.BeginWrite(ctx)
 		defer end()
+		if h.doubt == nil {
+			r.locks = h.files.Conn.HeldLocks()
+		}
 	}
 	if r.to == nil && h.base.Version == 0 {
 		r.to = &Destination{Path: h.base.Path, Create: true}
@@ -182,6 +185,8 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 		if saved, applied := h.settleMoved(ctx, r, patch); applied {
 			return saved, nil
 		}
+	case patch.Save.GetIfNamed() && errors.Is(err, api.Code_CONFLICT):
+		h.doubt, err = nil, conn.ErrLockGone
 	}
 	return Saved{Target: Target{Version: outcome.GetVersion()}}, err
 }
@@ -193,7 +198,7 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	patch := &api.Patch{
 		Metadata: r.Metadata, Base: h.seen, BaseContent: h.seenContent, Trash: h.trashOpened, Save: save,
 	}
-	save.MtimeOfWrite = r.MtimeOfWrite
+	save.MtimeOfWrite, save.IfNamed = r.MtimeOfWrite, h.onlyAsks(r)
 	lacks, err := h.Lacks(ctx)
 	if err != nil {
 		return patch, nil, err
@@ -229,6 +234,7 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	onlyFinishes := save.Settle && r.Stage == api.Save_FINISHED && !h.dirty && len(patch.Edits) == len(edits.old) &&
 		(r.Metadata == nil || h.sent != nil)
 	write := conn.Request{Ops: ops, Describe: true, Ticket: h.identity(r), Queued: r.Queued, Unfenced: onlyFinishes}
+	write.UnderSameLocks = r.ticket != nil && !h.options.Settle
 	outcome, err := h.files.Conn.Do(ctx, write)
 	if outcome.GetPatched().GetResult() != api.Save_OVERTAKEN || r.Stage != api.Save_FINISHED {
 		return patch, outcome, err
