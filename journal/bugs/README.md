@@ -9,6 +9,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [A kept save of format 3 could not be sent](format-3-kept-save-cannot-be-resaved.md)
 - [A take-over moved a running job to a trial restore](a-take-over-moves-a-job-to-a-trial-restore.md)
+- [`mv` to another file system swallowed an arrival](mv-to-another-mount-swallows-an-arrival.md)
 - [A descriptor read and changed another user's file that had been put over its own](a-descriptor-read-another-users-successor.md)
 - [A full spool lost the bytes of a failed save](a-full-spool-lost-a-failed-save.md)
 - [Taking a lock reverted the last byte of a changed mapping](a-lock-reverted-a-mapped-byte.md)
@@ -558,6 +559,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Wrong answers**
 
 - [The second read of a rotted import succeeded](second-read-of-a-rotted-import-succeeds.md)
+- [find went by the mtime beyond the history](find-goes-by-mtime-beyond-the-history.md)
+- [A repeated `trash restore` left a part in silence](a-repeated-trash-restore-leaves-a-part-in-silence.md)
+- [`trash restore --from` left another file's bytes at a path](restore-from-leaves-another-files-bytes-at-a-path.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A late try at a change of administration undid a later change](a-late-try-of-an-admin-change-undoes-a-later-one.md)
 - [A repeated commit landed after its lock was lost](a-repeated-commit-lands-after-its-lock-was-lost.md)
@@ -652,6 +656,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Access**
 
 - [A token that might only write read small files by their fingerprints](a-write-only-token-read-files-by-fingerprints.md)
+- [A restore opened a private run that a job had made again](trash-restore-opens-a-private-run-that-a-job-has-remade.md)
 - [A token that might only write learnt a file's new name](a-write-only-token-learnt-a-new-name.md)
 - [Two jobs with write-only tokens mixed their bytes](writers-who-could-not-read-mixed-their-bytes.md)
 - [fsspec's `put` and `copy` opened private files](fsspec-put-opens-private-files.md)
@@ -848,7 +853,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
-- [A past time shows a later write](a-past-time-shows-a-later-write.md)
+- [A past time showed a later write](a-past-time-shows-a-later-write.md)
 - [An import used versions that it might not read](import-uses-versions-that-it-may-not-read.md)
 - [Files that had just been imported looked years old to `find`](imported-files-look-years-old-to-find.md)
 - [An import from SeaweedFS brought back deleted objects](import-brings-back-a-deleted-object.md)
