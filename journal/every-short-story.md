@@ -77,7 +77,8 @@ The third is a mount that is killed a millisecond after a close. Here a mount di
 
 ## What it has found since
 
-Any violation fails the search. These were not known before, and are mended.
+Each bug that is still open has its shortest story as [a marked test](../internal/frontend/mount/onefile_known_test.go), and those that the search reaches have a condition in [known.go](../internal/lab/onefile/known.go).
+Any other violation fails the search. These were not known before, and are mended.
 
 | story | result | since |
 |---|---|---|
@@ -92,7 +93,7 @@ Any violation fails the search. These were not known before, and are mended.
 | `a1 trunc at1 sync; b1 trunc close; a1 at1 sync; c age` | A sparse output's `close` gives `EIO`, with no fault. | the first mend of rivals |
 
 After [homes](homes.md), 25 of 1,250 long stories still broke a promise. Those led to the mends of [parted rivals](bugs/a-parted-rival-had-no-home.md), of [locks](bugs/a-lock-kept-a-job-from-its-restored-file.md) and of [one more mix](bugs/a-winner-was-mixed-with-a-later-rewrite.md).
-The first 60 now run in every test.
+The first 60 now run in every test. About 1 in 200 further ones still breaks a promise with no condition for it, nearly always by a file that stays unfinished.
 
 ## What it leaves out
 
@@ -101,7 +102,7 @@ The first 60 now run in every test.
 - It takes no lock on a mount that has the file open for appending, since that can need a real kernel.
 - Where the record cannot tell what came first, the oracle demands the less. So it passes some wrong results.
 - It does not write a scratch file, whose bytes no close saves.
-- In the long stories, the condition in [known.go](../internal/lab/onefile/known.go) hides any other bug of the same kind.
+- An open bug hides any other of the same kind in the stories that meet its condition, and all that would follow it.
 
 ## What was tried
 

@@ -215,6 +215,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A late finish tripped a guard](a-late-finish-tripped-a-guard.md)
 - [A waiting create blocked deletes in a full bucket](a-waiting-create-blocks-deletes-in-a-full-bucket.md)
 - [A restore of its directory ended a project's mount](restore-of-its-root-ends-a-projects-mount.md)
 - [An old move of a successor failed a close](an-old-move-of-a-successor-failed-a-close.md)

@@ -8,4 +8,6 @@
 
 **Fix.** The win leaves that fact as the writer has stated it. It costs nothing.
 
-**Test.** "a winner that is rewritten in place" in `mount.TestStoriesThatHaveBrokenAPromise`.
+**Also.** A job whose append met a file that had been emptied gave up its output too. It now begins a new one.
+
+**Test.** "a winner that is rewritten in place" and "a rotated job that appends, and is rewritten" in `mount.TestStoriesThatHaveBrokenAPromise`.

@@ -7,6 +7,7 @@
 **Cause.** Linux puts the descriptor's flags in a write request, and of the call's own only those of syncs.
 
 **Fix.** The caller waits for the answer, so the mount reads its call in `/proc/TID/syscall`. It does so for an append that is not at the end, and for a descriptor's writes at the end until one is no `pwritev2`.
+After one `pwritev2` it does so for all, since the kernel's end is stale after a truncation elsewhere (rwf-append-leaves-a-hole-after-copytruncate).
 To honour any offset that is not the end was not built: the kernel's size can be stale, so a plain append could overwrite bytes.
 
 **Left.** /proc tells that only to one who may trace the caller, and `io_uring` has no such call.

@@ -235,7 +235,8 @@ func (tx transaction) saveBeside(index int, op *api.Patch) (*api.Patched, error)
 	patched, err := tx.saveToTrash(index, op, other)
 	save := op.GetSave()
 	_, remembered := other.FindWriter(save.GetWriter(), other.Opened(other.ID))
-	if err != nil || save.GetStage() != api.Save_FINISHED || !remembered {
+	// Nobody is asked about a whole file, so to take the record off one could trip the guard of whoever has just looked.
+	if err != nil || save.GetStage() != api.Save_FINISHED || !remembered || !other.Unfinished() {
 		return patched, err
 	}
 	forget := &api.Save{Writer: save.GetWriter(), Number: save.GetNumber(), Stage: api.Save_FINISHED}

@@ -40,6 +40,19 @@ func TestAWriteThatAsksToAppendFollowsAnotherMountsAppend(t *testing.T) {
 	r.appendsAfterAnotherMount(m)
 }
 
+func TestAWriteThatAsksToAppendFollowsATruncationElsewhere(t *testing.T) {
+	r := newRig(t)
+	r.replace("/log", "old")
+	file := r.open(r.mount(Config{}).at("log"), 0, "")
+	r.ok(os.Truncate(r.mount(Config{}).at("log"), 0))
+	for _, text := range []string{"a", "b", "c"} {
+		r.writeWith(unix.RWF_APPEND, file, text, 0)
+		r.ok(file.Sync())
+	}
+	r.ok(file.Close())
+	r.holds("/log", "abc")
+}
+
 func TestAWriteThatAsksNotToAppendLandsAtItsOffset(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})

@@ -19,3 +19,21 @@ func TestStoryOfAnAbandonedEditThatIsWonBack(t *testing.T) {
 	known.Bug(t)
 	keepsPromises(t, "a1 open; b1 open; a1 cut; a2 trunc; b1 at2")
 }
+
+// Bytes that two rivals have written alike may be changed in place, as a rank changes a header: see journal/rivals.md.
+func TestStoryOfAHeaderThatARivalChanges(t *testing.T) {
+	known.Bug(t)
+	keepsPromises(t, "a1 trunc; b1 trunc; a1 header at1 sync; b1 header close; a1 at0 sync")
+}
+
+// The loser's output has a gap where the winner wrote, so it rightly stays unfinished. But no call fails to say so.
+func TestStoryOfRivalsThatPart(t *testing.T) {
+	known.Bug(t)
+	keepsPromises(t, "a1 trunc; b1 trunc at0 sync; a1 at1 sync; b1 write")
+}
+
+// A rival whose lock has ended its output wins back the mix that the other has left, and no call fails.
+func TestStoryOfALockerThatWinsAMixBack(t *testing.T) {
+	known.Bug(t)
+	keepsPromises(t, "a1 trunc; b1 trunc; a1 header sync; b1 at2 lock; a1 at2; b1 header")
+}

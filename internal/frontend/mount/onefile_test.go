@@ -108,62 +108,69 @@ func TestEveryShortStory(t *testing.T) {
 
 func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 	for name, story := range map[string]onefile.Story{
-		"appender beside a rewrite":                  "c put; a1 open at2 sync; a2 log; b1 trunc; a2 write sync; a1 at0",
-		"shared file removed":                        "c put; a1 open; b1 open at1 sync; a1 at0 sync; c rm",
-		"shared file replaced":                       "a1 open; b1 open; c put; b1 write",
-		"restored while open":                        "a1 trunc write sync; c rm restore",
-		"removed without bytes":                      "a1 trunc; c rm",
-		"directory removed before a save":            "c put; a1 open; c rmdir; a1 write",
-		"replaced and removed":                       "a1 trunc write sync; c put rm",
-		"old move":                                   "a1 trunc write sync; a away; c mv age restart",
-		"closed after a lost lock":                   "a hold; a1 trunc; a away",
-		"removal after a short append":               "c put; a1 log write exit; c tidy",
-		"rewrites in turn":                           "a1 trunc; b1 open; c1 open empty sync; a1 at0 sync; b1 at0 sync; a1 at0 sync",
-		"a rival that wins a shared file back":       "a1 trunc; b1 trunc at0 at1 close; c put; a1 at2 sync at0",
-		"one header in the trash":                    "a1 trunc; b1 trunc; a1 header at1; c rm; b1 header at2",
-		"a rival's own bytes in the trash":           "a1 trunc; b1 trunc; a1 header; c rmdir wait; a1 at0",
-		"a writer that never emptied the file":       "c put; b1 log; c wait; a1 open empty; b1 write write sync; a1 at1",
-		"rivals of an earlier content":               "b1 trunc; a1 trunc write sync; a2 trunc; b2 log write write sync; a1 at1",
-		"rivals that part in the trash":              "a1 trunc; b1 trunc; c rm; b1 write; a1 at0",
-		"a rival that starts again":                  "a1 trunc; b1 trunc; a1 header sync; a2 trunc; b1 at2",
-		"a rewrite in place that is removed":         "a1 trunc write sync; c1 open empty write close; a rm",
-		"another rewriter's lock":                    "a1 trunc; b1 trunc at0; a2 trunc; b1 at1 sync; a2 lock; a1 at0",
-		"emptied in the trash":                       "c put; b1 open; c rmdir; b1 empty at0",
-		"ranks that are restored":                    "a1 trunc; b1 trunc; a1 at2 header; c rmdir; b1 header; c restore",
-		"rivals that are removed twice":              "a1 trunc; b1 trunc; c rm restore rm; b1 at0 sync; a1 at0",
-		"a rival in the trash":                       "a1 trunc; b1 trunc at0 at1 close; c rm; a1 at2 sync",
-		"two logs in the trash":                      "a1 log write sync; b1 log; c rm; a1 write sync; b1 write sync; a1 write sync; b1 write",
-		"restored after a save to the trash":         "a1 log write sync; c rm; a1 write sync; c restore; a1 write sync write",
-		"a shared file that is won back":             "c put; a1 open at0 sync; b1 open at1 sync; c put; b1 at2 close",
-		"an emptier beside a lock":                   "c put; a1 open; b1 open; a2 trunc; b1 at2 close; a1 lock; a2 at2",
-		"an emptier beside a locker's edit":          "a1 open; a2 trunc; c put; a1 lock at2; a2 write",
-		"an emptier beside an appender":              "a1 trunc; a2 log; c put; a2 write sync; a1 write",
-		"a removed output with a hole":               "a1 trunc at2; c put; a1 lock; c rmdir",
-		"rivals that part":                           "a1 trunc; b1 trunc at0 sync; a1 at1 sync; b1 write",
-		"a rival that overwrites its own bytes":      "a1 trunc; b1 trunc; a1 at0 sync; b1 at1 sync at1 sync; a1 write",
-		"old move of a successor":                    "a1 trunc write sync; a away; c put mv age restart",
-		"a parted rival that is restored":            "a1 trunc; b1 trunc; c rm; b1 write sync; a1 write sync; c restore",
-		"a parted rival before a later file":         "a1 trunc write sync; b truncate; c rm; b1 open write close; c rm",
-		"a restored scratch file":                    "a1 open; a rm",
-		"emptied in the trash, and restored":         "a1 trunc; b1 trunc; c rmdir; a1 empty write sync at0; c restore",
-		"rivals that part after a restore":           "a1 trunc; b1 trunc; c rm; a1 write sync; b1 at1 sync; c restore; a1 write",
-		"a locker that is restored":                  "a1 open lock; c rmdir; a1 at2; c restore",
-		"a lock after a restore":                     "a1 trunc; c rm restore; a1 lock write",
-		"restored beside an unrelated lock":          "a hold; a1 trunc write sync; c rm; a1 at0; c restore",
-		"a locker that is removed twice":             "a1 trunc; c rm restore; a1 lock write; c rmdir",
-		"a rival that parts as it follows a restore": "a1 trunc; b1 trunc write; c rm restore; a1 write",
-		"old move of a restored file":                "a1 trunc; a away; c mv age rm restore",
-		"a winner that is rewritten in place":        "a1 trunc write; b1 trunc write close; a1 cut; c1 open empty write close; a1 write",
-		"a rival that wins after a restore":          "a1 trunc; b1 trunc; c rmdir; a1 write; c restore; b1 header sync",
-		"a rival without bytes leaves the trash":     "a1 trunc; b1 trunc at0; a1 cut header; a rm; b1 close",
-		"an idle locker that has missed a change":    "a1 open; b1 open; a1 at0; a2 open; b1 at1 sync; c rm; a2 lock; c restore",
-		"rewritten in place during an outage":        "a1 trunc write sync; c1 open empty write close; a away",
-		"a job's append in a removed rewrite":        "a1 trunc write sync; c1 open empty write close; a2 log write; c rm",
-		"killed after the close of a removed file":   "a1 trunc; c rmdir; a1 at0 exit; a away kill",
-		"rivals that differ after a hole":            "a1 trunc; b1 trunc; a rm; a1 at1; b1 write write",
-		"an old restore that was undone":             "a1 trunc; c rm restore rm age",
+		"appender beside a rewrite":                    "c put; a1 open at2 sync; a2 log; b1 trunc; a2 write sync; a1 at0",
+		"shared file removed":                          "c put; a1 open; b1 open at1 sync; a1 at0 sync; c rm",
+		"shared file replaced":                         "a1 open; b1 open; c put; b1 write",
+		"restored while open":                          "a1 trunc write sync; c rm restore",
+		"removed without bytes":                        "a1 trunc; c rm",
+		"directory removed before a save":              "c put; a1 open; c rmdir; a1 write",
+		"replaced and removed":                         "a1 trunc write sync; c put rm",
+		"old move":                                     "a1 trunc write sync; a away; c mv age restart",
+		"closed after a lost lock":                     "a hold; a1 trunc; a away",
+		"removal after a short append":                 "c put; a1 log write exit; c tidy",
+		"rewrites in turn":                             "a1 trunc; b1 open; c1 open empty sync; a1 at0 sync; b1 at0 sync; a1 at0 sync",
+		"a rival that wins a shared file back":         "a1 trunc; b1 trunc at0 at1 close; c put; a1 at2 sync at0",
+		"one header in the trash":                      "a1 trunc; b1 trunc; a1 header at1; c rm; b1 header at2",
+		"a rival's own bytes in the trash":             "a1 trunc; b1 trunc; a1 header; c rmdir wait; a1 at0",
+		"a writer that never emptied the file":         "c put; b1 log; c wait; a1 open empty; b1 write write sync; a1 at1",
+		"rivals of an earlier content":                 "b1 trunc; a1 trunc write sync; a2 trunc; b2 log write write sync; a1 at1",
+		"rivals that part in the trash":                "a1 trunc; b1 trunc; c rm; b1 write; a1 at0",
+		"a rival that starts again":                    "a1 trunc; b1 trunc; a1 header sync; a2 trunc; b1 at2",
+		"a rewrite in place that is removed":           "a1 trunc write sync; c1 open empty write close; a rm",
+		"another rewriter's lock":                      "a1 trunc; b1 trunc at0; a2 trunc; b1 at1 sync; a2 lock; a1 at0",
+		"emptied in the trash":                         "c put; b1 open; c rmdir; b1 empty at0",
+		"ranks that are restored":                      "a1 trunc; b1 trunc; a1 at2 header; c rmdir; b1 header; c restore",
+		"rivals that are removed twice":                "a1 trunc; b1 trunc; c rm restore rm; b1 at0 sync; a1 at0",
+		"a rival in the trash":                         "a1 trunc; b1 trunc at0 at1 close; c rm; a1 at2 sync",
+		"two logs in the trash":                        "a1 log write sync; b1 log; c rm; a1 write sync; b1 write sync; a1 write sync; b1 write",
+		"restored after a save to the trash":           "a1 log write sync; c rm; a1 write sync; c restore; a1 write sync write",
+		"a shared file that is won back":               "c put; a1 open at0 sync; b1 open at1 sync; c put; b1 at2 close",
+		"an emptier beside a lock":                     "c put; a1 open; b1 open; a2 trunc; b1 at2 close; a1 lock; a2 at2",
+		"an emptier beside a locker's edit":            "a1 open; a2 trunc; c put; a1 lock at2; a2 write",
+		"an emptier beside an appender":                "a1 trunc; a2 log; c put; a2 write sync; a1 write",
+		"a removed output with a hole":                 "a1 trunc at2; c put; a1 lock; c rmdir",
+		"old move of a successor":                      "a1 trunc write sync; a away; c put mv age restart",
+		"a parted rival that is restored":              "a1 trunc; b1 trunc; c rm; b1 write sync; a1 write sync; c restore",
+		"a parted rival before a later file":           "a1 trunc write sync; b truncate; c rm; b1 open write close; c rm",
+		"a restored scratch file":                      "a1 open; a rm",
+		"emptied in the trash, and restored":           "a1 trunc; b1 trunc; c rmdir; a1 empty write sync at0; c restore",
+		"rivals that part after a restore":             "a1 trunc; b1 trunc; c rm; a1 write sync; b1 at1 sync; c restore; a1 write",
+		"a locker that is restored":                    "a1 open lock; c rmdir; a1 at2; c restore",
+		"a lock after a restore":                       "a1 trunc; c rm restore; a1 lock write",
+		"restored beside an unrelated lock":            "a hold; a1 trunc write sync; c rm; a1 at0; c restore",
+		"a locker that is removed twice":               "a1 trunc; c rm restore; a1 lock write; c rmdir",
+		"a rival that parts as it follows a restore":   "a1 trunc; b1 trunc write; c rm restore; a1 write",
+		"old move of a restored file":                  "a1 trunc; a away; c mv age rm restore",
+		"a winner that is rewritten in place":          "a1 trunc write; b1 trunc write close; a1 cut; c1 open empty write close; a1 write",
+		"a rival that wins after a restore":            "a1 trunc; b1 trunc; c rmdir; a1 write; c restore; b1 header sync",
+		"a rival without bytes leaves the trash":       "a1 trunc; b1 trunc at0; a1 cut header; a rm; b1 close",
+		"an idle locker that has missed a change":      "a1 open; b1 open; a1 at0; a2 open; b1 at1 sync; c rm; a2 lock; c restore",
+		"rewritten in place during an outage":          "a1 trunc write sync; c1 open empty write close; a away",
+		"a job's append in a removed rewrite":          "a1 trunc write sync; c1 open empty write close; a2 log write; c rm",
+		"killed after the close of a removed file":     "a1 trunc; c rmdir; a1 at0 exit; a away kill",
+		"rivals that differ after a hole":              "a1 trunc; b1 trunc; a rm; a1 at1; b1 write write",
+		"an old restore that was undone":               "a1 trunc; c rm restore rm age",
+		"a rotated job that appends, and is rewritten": "a1 trunc write sync; a2 log write; b truncate; a2 exit; c1 open empty write close; a1 write",
+		"a late finish before a guard":                 "a1 trunc write sync exit; c put tidy",
 	} {
 		t.Run(name, func(t *testing.T) { keepsPromises(t, story) })
+	}
+}
+
+func TestARivalThatOverwritesItsOwnBytesLeavesNoWholeMix(t *testing.T) {
+	result, _ := newStage(t).Play("a1 trunc; b1 trunc; a1 at0 sync; b1 at1 sync at1 sync; a1 write")
+	if len(result.Unexplained()) > 0 {
+		t.Error(result)
 	}
 }
 
@@ -174,10 +181,11 @@ func searchStories(t *testing.T, scope onefile.Scope) {
 	for result := range newStage(t).Search(scope) {
 		played++
 		digest.Write([]byte(result.String()))
-		if len(result.Violations) == 0 {
+		violations := result.Unexplained()
+		if len(violations) == 0 {
 			continue
 		}
-		breach := result.Violations[0].Breach
+		breach := violations[0].Breach
 		reports[breach]++
 		if reports[breach] <= maxReports {
 			t.Error(result)
@@ -189,13 +197,13 @@ func searchStories(t *testing.T, scope onefile.Scope) {
 	t.Logf("%d stories, whose results have the digest %08x", played, digest.Sum32())
 }
 
-// TestLongStoriesAtRandom goes deeper than the search. With more seeds it also meets the open bugs of onefile_known_test.go.
+// TestLongStoriesAtRandom goes deeper than the search. More seeds are for finding leads: see journal/every-short-story.md.
 func TestLongStoriesAtRandom(t *testing.T) {
 	if detectsRaces() {
 		t.Skip("the short stories run the same code, and these would take minutes")
 	}
 	stage := newStage(t)
-	broken := func(r onefile.Result) bool { return len(r.Violations) > 0 && !r.IsOldMoveOfSuccessor() }
+	broken := func(r onefile.Result) bool { return len(r.Unexplained()) > 0 }
 	for seed := *firstSeed; seed < *firstSeed+*wanders; seed++ {
 		s := storyScopes[seed%uint64(len(storyScopes))]
 		steps := slices.Concat(slices.Concat(anySteps, slices.Repeat(s.steps, 3))...)

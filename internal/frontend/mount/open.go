@@ -35,9 +35,9 @@ type handle struct {
 	role           role
 
 	// These are under the file's mu. See appends and noteAppend.
-	writesPlainly bool
-	mayContinue   bool
-	unheard       map[uint64]error // These are by process.
+	calls       writeCalls
+	mayContinue bool
+	unheard     map[uint64]error // These are by process.
 }
 
 // belongsTo reports whether a thread opened h, and has closed no descriptor of it. Thread 0 is any outside the
@@ -101,7 +101,7 @@ func (f *fileSystem) create(
 		return nil, err
 	}
 	h.file = file
-	h.role.Rewrites = true
+	h.role = role{Rewrites: true, Emptied: in.Flags&syscall.O_TRUNC != 0}
 	f.table.locked(func() {
 		n := f.adoptCreated(dir, name, sight{saved.Entry, saved.Path, saved.Version}, p)
 		if p != nil {

@@ -158,6 +158,9 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"a lock that has missed a change stays in the trash":    {"c put old; a open; b open; b 0 B; b close; b rm; c restore; a lock; a 0 A; a sync; a unlock; b open; b lock; b close", "Bld", "Ald?"},
 	"a write that has outlived its lock stays in the trash": {"c put old; a open; a rm; a lock; a 0 A; a unlock; c restore; a close", "old", "Ald"},
 	"a log that was locked is restored":                     {"c put old; a open; a log; a lock; a append a; a unlock; b rm; a append b; a sync; c restore; a close", "oldab", ""},
+	"a maker that locks through a second descriptor":        {"a open; a twin; c put CCC; a lock; a append A; a close", "ACC", ""},
+	"an emptier that reads through a second descriptor":     {"a trunc; a twin; c put CCC; a lock; a read; a append A; a close", "ACC", ""},
+	"a rotated log that its maker cuts":                     {"a newlog; c put C; a writes aa; a sync; a size 2; a close", "Ca", ""},
 	"a second restore of the first item":                    {"a trunc; a 0 A; a sync; a rm; a 1 A; a sync; c item 0; b rm; c item 1; a 2 A; a close", "AAA", ""},
 	"the bytes of a third writer":                           {"a trunc; b trunc; c open; c 0 CC; c close; a 1 A; a close; b close", "CA", ""},
 	"the bytes of a third writer, and then of a rival":      {"a trunc; b trunc; c open; c 1 C; c close; a 0 A; a close; b 0 BB; b close", "BB", "AC"},
@@ -255,6 +258,12 @@ func (s story) do(words []string) (err error) {
 		s.files[who+" too"] = s.open(path, os.O_APPEND, "")
 	case "append":
 		_, err = s.files[who+" too"].Write(s.bytes(last))
+	case "twin": // The first descriptor becomes that of "append".
+		s.files[who+" too"], s.files[who] = file, s.open(path, 0, "")
+	case "newlog":
+		s.files[who] = s.open(path, os.O_CREATE|os.O_APPEND, "")
+	case "writes":
+		_, err = file.Write(s.bytes(last))
 	case "waits":
 		s.files[who+" too"] = s.open(path, os.O_TRUNC, "")
 	case "read":

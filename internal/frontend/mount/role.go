@@ -9,6 +9,7 @@ package mount
 import (
 	"context"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -19,7 +20,9 @@ var errOldWriter = fmt.Errorf("it has been replaced, and a writer with no lock h
 // role is what a handle has done to its file. It is under the table's mutex.
 type role struct {
 	Rewrites bool // It has made or emptied the file.
+	Emptied  bool // It has not only made it.
 	Changed  bool // It has changed the file other than by appends.
+	Appends  bool // It has appended, and so goes on in whatever the file becomes.
 	Guard    guard
 	// Outrun says that it had only emptied the file, and given it a Size, when that moved on to another's content.
 	Outrun bool
@@ -51,7 +54,7 @@ func (file *openFile) roles() map[*handle]role {
 // noteEmptying follows a truncation to 0 through h. Like the rest of the notes, it runs under the file's mu.
 func (f *fileSystem) noteEmptying(h *handle) {
 	f.table.locked(func() {
-		h.role.Rewrites = true
+		h.role.Rewrites, h.role.Emptied = true, true
 		for each := range h.file.roles() {
 			each.role.Outrun, each.role.Size = false, 0
 		}
@@ -71,7 +74,7 @@ func (f *fileSystem) noteResize(h *handle, size uint64) {
 // It runs under the table's mutex too.
 func (file *openFile) noteSuccessor() {
 	for h, r := range file.roles() {
-		h.role.Outrun = r.Rewrites && r.Guard == unwritten && !h.locker
+		h.role.Outrun = r.Rewrites && r.Guard == unwritten && !h.locker && !r.Appends && h.flags&syscall.O_APPEND == 0
 	}
 }
 
@@ -80,7 +83,7 @@ func (file *openFile) noteSuccessor() {
 func (f *fileSystem) startOver(ctx context.Context, h *handle) error {
 	var r role
 	f.table.locked(func() { r = h.role })
-	if !r.Outrun {
+	if !r.Outrun || (!r.Emptied && f.hasSibling(h)) {
 		return nil
 	}
 	file := h.file
@@ -99,6 +102,47 @@ func (f *fileSystem) startOver(ctx context.Context, h *handle) error {
 		return nil
 	}
 	return f.resize(ctx, h.node, file, r.Size, false)
+}
+
+// hasSibling reports whether the process that opened h has opened its file once more.
+func (f *fileSystem) hasSibling(h *handle) bool {
+	var threads []uint32
+	f.table.locked(func() {
+		for _, n := range f.table.open[h.node.id] {
+			for other := range n.handles {
+				if other != h {
+					threads = append(threads, other.opener.Pid)
+				}
+			}
+		}
+	})
+	return slices.ContainsFunc(threads, h.isOfProcess)
+}
+
+// isOfProcess reports whether the process of a thread has opened h.
+func (h *handle) isOfProcess(thread uint32) bool {
+	return processOf(thread).ID.Number == processOf(h.opener.Pid).ID.Number
+}
+
+// noteSeen follows a read of n. The reader's process has then seen the new content, through whichever descriptor.
+func (f *fileSystem) noteSeen(n *node, thread uint32) {
+	var outrun []*handle
+	f.table.locked(func() {
+		for _, file := range f.table.files[n.id] {
+			for each := range file.nodes {
+				for h := range each.handles {
+					if h.role.Outrun {
+						outrun = append(outrun, h)
+					}
+				}
+			}
+		}
+	})
+	for _, h := range outrun {
+		if h.isOfProcess(thread) {
+			f.table.locked(func() { h.role.Outrun = false })
+		}
+	}
 }
 
 // noteWrite comes before a write at an offset.

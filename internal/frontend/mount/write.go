@@ -72,7 +72,9 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 	if err := f.permitSize(ctx, h.node, file, uint64(offset)+uint64(len(data))); err != nil {
 		return offset, err
 	}
-	if !appending {
+	if appending {
+		f.table.locked(func() { h.role.Appends, h.role.Outrun = true, false })
+	} else {
 		if err := f.startOver(ctx, h); err != nil {
 			return offset, err
 		}
@@ -98,17 +100,29 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 	return offset, err
 }
 
+// writeCalls is what is known of the system calls by which a handle is written.
+type writeCalls int
+
+const (
+	unknownCalls writeCalls = iota
+	plainCalls              // None that was looked up was a pwritev2.
+	flaggedCalls            // One was, so all are looked up.
+)
+
 // appends reports whether a write to a file of some size is an append. The request has the descriptor's O_APPEND, but
 // not RWF_APPEND or RWF_NOAPPEND. To look those up costs more than a small write does. So it is done for an append that
 // is not at the end, and for writes at the end until one of the handle's turns out to be no pwritev2.
 func (h *handle) appends(in *fuse.WriteIn, size int64) bool {
 	byDefault := in.Flags&syscall.O_APPEND != 0
 	atEnd := int64(in.Offset) == size
-	if byDefault == atEnd || (atEnd && h.writesPlainly) {
+	if h.calls != flaggedCalls && (byDefault == atEnd || (atEnd && h.calls == plainCalls)) {
 		return byDefault
 	}
 	flags, known := writeFlagsOf(in.Pid)
-	h.writesPlainly = !known
+	if known {
+		h.calls = flaggedCalls
+	}
+	h.calls = max(h.calls, plainCalls)
 	return flags&unix.RWF_APPEND != 0 || (byDefault && flags&unix.RWF_NOAPPEND == 0)
 }
 

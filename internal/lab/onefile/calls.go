@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -83,7 +84,7 @@ func (p *player) descriptorCall(c Call) (_ *opening, err error) {
 		err = p.open(d)
 	case d == nil: // Its open has failed, or its mount has died.
 		return nil, errPointless
-	case d.scratch && c.Is(changeVerbs...): // The manual says that no close saves those.
+	case d.scratch && c.Is("flush", "close", "exit") && p.hasUnconfirmed(d): // The manual says that no close saves those.
 		return nil, errPointless
 	case c.Is("empty", "cut"):
 		err = p.truncate(d, c.Verb)
@@ -269,6 +270,10 @@ func (p *player) mountCall(c Call) error {
 	return nil
 }
 
+func (p *player) hasUnconfirmed(d *descriptor) bool {
+	return slices.ContainsFunc(p.changes, func(c *change) bool { return c.by.opening == d.opening && c.confirmed == never })
+}
+
 // noteScratch comes before a mount unlinks the file.
 func (p *player) noteScratch(machine string) {
 	for _, d := range p.descriptors {
@@ -276,7 +281,8 @@ func (p *player) noteScratch(machine string) {
 			return
 		}
 	}
-	if first := p.descriptors[machine+"1"]; first == nil || first.Verb != "open" {
+	first := slices.IndexFunc(p.openings, func(o *opening) bool { return o.machine() == machine && o.mayActAfter(p.now()) })
+	if first < 0 || p.openings[first].Verb != "open" {
 		return
 	}
 	for _, d := range p.descriptors {

@@ -166,7 +166,7 @@ func (r *record) neverWhole() string {
 		shared := len(met) > 1 || slices.ContainsFunc(met, func(other *output) bool {
 			return other.began != other.opened || o.began != o.opened || !r.rivals(o, other, never-1)
 		})
-		if !o.rewrite || len(o.bytes) == 0 || shared || r.hasGapForRival(o) || o.failed != never || r.lastMishap() != 0 {
+		if !o.rewrite || len(o.bytes) == 0 || shared || (r.hasGapForRival(o) && r.failsFrom(o.began)) || o.failed != never || r.lastMishap() != 0 {
 			continue
 		}
 		all := r.lasting(o)

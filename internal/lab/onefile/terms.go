@@ -215,7 +215,7 @@ func (r *record) hasGapForRival(o *output) bool {
 	return slices.ContainsFunc(r.changes, func(b *change) bool {
 		within := slices.ContainsFunc(o.bytes, func(own *change) bool { return own.offset > b.offset })
 		covered := slices.ContainsFunc(o.bytes, func(own *change) bool { return own.offset == b.offset })
-		return b.kind == wrote && within && !covered && r.rivals(o, b.by, never-1)
+		return b.kind == wrote && b.confirmed != never && o.began < b.confirmed && within && !covered && r.rivals(o, b.by, never-1)
 	})
 }
 
@@ -225,18 +225,21 @@ func (r *record) cutShort(f file) *output {
 	for _, o := range r.outputs {
 		all := r.lasting(o)
 		elsewhere := slices.ContainsFunc(r.others, func(other file) bool { return other.hasAll(all) })
-		if o.rewrite && o.onMount() && slices.ContainsFunc(o.bytes, f.has) && !f.hasAll(o.bytes) && elsewhere && r.hasRival(o) {
+		if o.rewrite && o.onMount() && f.hasSomeOf(o) && !f.hasAll(o.bytes) && elsewhere && r.hasRival(o) {
 			return o
 		}
 	}
 	return nil
 }
 
-// hasRival reports whether a descriptor on another mount made or emptied the file while an output was being written.
+// hasRival reports whether a descriptor on another mount made or emptied the file while an output was being written,
+// and one of the two has changed a byte of the other.
 func (r *record) hasRival(o *output) bool {
 	return slices.ContainsFunc(r.outputs, func(other *output) bool {
 		overlaps := other.began < o.closed && o.began < other.closed
-		return other.rewrite && other.onMount() && other.machine() != o.machine() && overlaps
+		return other.rewrite && other.onMount() && other.machine() != o.machine() && overlaps && slices.ContainsFunc(r.changes, func(c *change) bool {
+			return c.by.opening == other.opening && c.kind != replaced && slices.ContainsFunc(o.bytes, func(b *change) bool { return c.mayDestroy(b) || b.mayDestroy(c) })
+		})
 	})
 }
 
@@ -246,7 +249,7 @@ func (r *record) hasToldHole(f file) bool {
 	return slices.ContainsFunc(r.outputs, func(o *output) bool {
 		told := r.happened(func(c outcome) bool { return c.through == o.opening && wentToTrash(c.Call, c.err) })
 		return told && slices.ContainsFunc(o.bytes, f.has) && slices.ContainsFunc(r.changes, func(b *change) bool {
-			theirs := b.kind == wrote && b.by.machine() != o.machine() && b.confirmed > o.opened
+			theirs := b.kind == wrote && b.by.machine() != o.machine() && b.confirmed > o.opened && b.confirmed != never
 			return theirs && b.offset < len(f.bytes) && f.bytes[b.offset] == hole
 		})
 	})
@@ -259,6 +262,11 @@ func (r *record) leftBehind(b *change) bool {
 	return removed && slices.ContainsFunc(r.openings, func(o *opening) bool {
 		before := r.treeAt(o.opened - 1)
 		replaces := o.Is("put", "revert") || (o.Verb == "trunc" && before.bytes != "" && o.machine() != b.by.machine())
-		return o.opened > b.by.opened && (replaces || !before.exists)
+		return o.opened > b.by.opened && (replaces || (!before.exists && o.mayWrite() && r.treeAt(o.opened).exists))
 	})
+}
+
+// failsFrom reports whether a close has failed at or after a moment.
+func (r *record) failsFrom(at moment) bool {
+	return r.happened(func(c outcome) bool { return c.at >= at && c.err != nil && c.Is("flush", "close", "exit") })
 }

@@ -157,8 +157,8 @@ func (h *Handle) outputAfterAppends(r request, patched *api.Patched, s Saved) *o
 	}
 	o := *h.output
 	switch {
-	case foundEmpty(patched, s) && !s.MovedOn && o.Born == 0:
-		return nil
+	case foundEmpty(patched, s) && !s.MovedOn && o.Born == 0: // Its bytes have been cut off, and it goes on without them.
+		return h.extended(output{Emptied: o.Emptied}, r, s)
 	case o.Born != 0 || o.Joined || s.Merged || s.Entry.GetBorn() != born:
 		o.Born, o.Joined = cmp.Or(o.Born, born), true
 		return &o
