@@ -1649,6 +1649,7 @@ type Patched struct {
 	// on from are lost, so what it has made is unfinished.
 	FromPart bool `protobuf:"varint,8,opt,name=from_part,json=fromPart" json:"from_part,omitempty"`
 	// The item of a displaced save is the first of a home that its writer has to itself: see Sent.parted.
+	// With WON: what the save has displaced has the closed part of another rank, which is whole nowhere.
 	Parted        bool     `protobuf:"varint,9,opt,name=parted" json:"parted,omitempty"`
 	Left          []uint64 `protobuf:"varint,10,rep,packed,name=left" json:"left,omitempty"`  // With parted: where the home that it has left has bytes, as in Output.saved.
 	Replaced      bool     `protobuf:"varint,11,opt,name=replaced" json:"replaced,omitempty"` // The file of a save without edits is gone, but its content had been replaced before that.

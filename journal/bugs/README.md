@@ -54,6 +54,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A lock after a restore showed old bytes](a-lock-after-a-restore-shows-old-bytes.md)
+- [A rank was dropped, and no call failed](a-rank-is-dropped-and-no-call-fails.md)
 - [A repeated save of a `Writer` landed after its lock had ended](a-repeated-save-landed-after-its-lock.md)
 - [An old spool finished a part after a restore](old-spool-finishes-a-part-after-a-restore.md)
 - [`RWF_APPEND` and `RWF_NOAPPEND` were ignored](pwritev2s-flags-of-appends-were-ignored.md)

@@ -11,7 +11,7 @@ Its item had no birth, so a restore took it for newer than a later file of that 
 The answer says where the rivals had bytes, so the writer judges its holes at its close, as in the tree. The writer says that it has parted, so a repeat after a lost answer parts again, and other saves look for no second row.
 
 **Also.** A closed output that lay before a rival's bytes was whole nowhere once that rival overwrote it. The entry now remembers its length, and the parting puts it in the trash.
-An output with a gap where its rival wrote stays unfinished: alone it has a hole, and with those bytes it is a mix. No call fails to say so, which `TestStoryOfRivalsThatPart` still marks: the loser may have closed long before, and the winner's own file is whole.
+An output with a gap where its rival wrote stays unfinished: alone it has a hole, and with those bytes it is a mix. [A close says so](a-rank-is-dropped-and-no-call-fails.md).
 
 **Cost.** A row in the catalog, and up to 64 ranges in that save's outcome.
 

@@ -95,3 +95,11 @@ func (e *Editor) CutToClosed(op *api.Patch) (Effect, error) {
 	cut := &api.Patch{Path: op.GetPath(), Trash: true, Edits: []*api.Edit{{Content: &api.Edit_Size{Size: length}}}}
 	return e.patchInPlace(at, like, cut, nil)
 }
+
+// HasClosedRank is for a file that PartRivals and CutToClosed have left. It reports whether that is a mix of a writer's
+// bytes with those of others who have all finished, and have left room for them.
+func (f Found) HasClosedRank(save *api.Save) bool {
+	_, closed := f.mark(closedMark)
+	writing := f.hasOther(save, f.Opened(f.ID), func(Writer) bool { return true })
+	return f.isPart() && !closed && !writing && !save.GetOutput().GetTrashesRival()
+}

@@ -133,9 +133,17 @@ func (tx transaction) partAndWin(index int, op *api.Patch, s start) (*api.Patche
 	if err := tx.record(effect); err != nil {
 		return nil, err
 	}
+	displaced, err := tx.tree.Identify(op.GetPath())
+	if err != nil {
+		return nil, err
+	}
+	dropsRank, size := displaced.HasClosedRank(op.GetSave()), displaced.Size
 	patched, err := tx.win(index, op, s)
 	if err != nil || !outlivesItsFile(&tx.plan.Steps[index]) {
 		return patched, err
+	}
+	if dropsRank {
+		patched.Parted, patched.Left = true, []uint64{0, size}
 	}
 	id := namespace.ID(tx.plan.Steps[index].At.Base.GetId())
 	return patched, tx.setHome(catalog.HomeKey(id, op.GetSave().GetBorn()), rest)

@@ -193,9 +193,14 @@ func (f *fileSystem) acquire(ctx context.Context, h *handle, o *owner, want clie
 	if len(o.lock.Held()) > 0 {
 		return o.lock.Acquire(ctx, requestFor(nil, want))
 	}
-	err := f.atLocksOf(ctx, h, func(file *api.Ref) error {
-		return o.lock.Acquire(ctx, requestFor(file, want))
-	})
+	take := func(file *api.Ref) error { return o.lock.Acquire(ctx, requestFor(file, want)) }
+	err := f.atLocksOf(ctx, h, take)
+	if errors.Is(err, api.Code_STALE) {
+		if err := f.seekRestored(ctx, h.node); err != nil {
+			return err
+		}
+		err = f.atLocksOf(ctx, h, take)
+	}
 	if errors.Is(err, api.Code_STALE) {
 		return f.locks.lockHere(ctx, o, want)
 	}

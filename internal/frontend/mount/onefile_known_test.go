@@ -26,7 +26,8 @@ func TestStoryOfAHeaderThatARivalChanges(t *testing.T) {
 	keepsPromises(t, "a1 trunc; b1 trunc; a1 header at1 sync; b1 header close; a1 at0 sync")
 }
 
-// The loser's output has a gap where the winner wrote, so it rightly stays unfinished. But no call fails to say so.
+// The loser's output has a gap where the winner wrote, so it rightly stays unfinished. But no call fails to say so,
+// since the loser has closed, and the winner has written all of the file.
 func TestStoryOfRivalsThatPart(t *testing.T) {
 	known.Bug(t)
 	keepsPromises(t, "a1 trunc; b1 trunc at0 sync; a1 at1 sync; b1 write")

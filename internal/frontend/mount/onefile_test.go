@@ -162,6 +162,7 @@ func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 		"an old restore that was undone":               "a1 trunc; c rm restore rm age",
 		"a rotated job that appends, and is rewritten": "a1 trunc write sync; a2 log write; b truncate; a2 exit; c1 open empty write close; a1 write",
 		"a late finish before a guard":                 "a1 trunc write sync exit; c put tidy",
+		"a job that appends first, and is rewritten":   "a1 trunc; a2 log write sync; c1 open empty write write close; a1 write",
 	} {
 		t.Run(name, func(t *testing.T) { keepsPromises(t, story) })
 	}

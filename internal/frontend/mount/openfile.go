@@ -79,6 +79,7 @@ func (f *fileSystem) writeOptions(file *openFile) write.Options {
 	}
 	return write.Options{
 		Spool: f.Spool, KeepRecent: true, Settle: true, Saved: saved, Opened: opened, Locks: locks, Relock: relock,
+		HasJob: func() bool { return f.hasJob(file) },
 	}
 }
 

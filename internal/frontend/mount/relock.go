@@ -65,6 +65,24 @@ func (f *fileSystem) relock(ctx context.Context, file *openFile, restored *api.R
 	return locks, true, nil
 }
 
+// seekRestored comes before a lock of a file that another client has removed. If that is back, and open for writing
+// here, it goes on there, so that the lock shows the newest bytes.
+func (f *fileSystem) seekRestored(ctx context.Context, n *node) error {
+	file, err := f.lockFile(ctx, n)
+	if file == nil {
+		return err
+	}
+	defer file.mu.unlock()
+	if (file.state != clean && file.state != trashed) || f.table.stateOf(n).gone == errUnlinked {
+		return nil
+	}
+	o := write.SaveOptions{Seeks: true}
+	if !file.announced {
+		o.Stage = api.Save_RESTING
+	}
+	return unmoved(f.save(ctx, file, o))
+}
+
 // unmoved returns the failure of a save whose locks could not be moved. After a refusal it goes on, to the trash.
 func unmoved(err error) error {
 	if !unanswered(err) {

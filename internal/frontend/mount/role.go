@@ -74,7 +74,7 @@ func (f *fileSystem) noteResize(h *handle, size uint64) {
 // It runs under the table's mutex too.
 func (file *openFile) noteSuccessor() {
 	for h, r := range file.roles() {
-		h.role.Outrun = r.Rewrites && r.Guard == unwritten && !h.locker && !r.Appends && h.flags&syscall.O_APPEND == 0
+		h.role.Outrun = r.Rewrites && r.Guard == unwritten && !h.locker && !h.isAppender()
 	}
 }
 
@@ -103,6 +103,19 @@ func (f *fileSystem) startOver(ctx context.Context, h *handle) error {
 	}
 	return f.resize(ctx, h.node, file, r.Size, false)
 }
+
+// hasJob is write.Options.HasJob.
+func (f *fileSystem) hasJob(file *openFile) (has bool) {
+	f.table.locked(func() {
+		for h, r := range file.roles() {
+			has = has || (r.Emptied && !h.isAppender())
+		}
+	})
+	return has
+}
+
+// isAppender runs under the table's mutex.
+func (h *handle) isAppender() bool { return h.role.Appends || h.flags&syscall.O_APPEND != 0 }
 
 // hasSibling reports whether the process that opened h has opened its file once more.
 func (f *fileSystem) hasSibling(h *handle) bool {

@@ -218,6 +218,9 @@ func (f *fileSystem) checkName(ctx context.Context, file *openFile) {
 	if err == nil {
 		f.withdrawName(ctx, file, s.GetBorn())
 	}
+	if err == nil && s.GetBorn() != file.bytes.Base().Entry.GetBorn() {
+		file.bytes.NoteLoss()
+	}
 	if !isGone(err) || !file.written {
 		return
 	}

@@ -15,6 +15,7 @@ var knownBugs = []struct {
 	{"OldMoveOfASuccessor", []Breach{Refused, Missing}, (*record).oldMoveOfSuccessor},
 	{"AnAbandonedEditThatIsWonBack", []Breach{Unfinished}, (*record).abandonedBesideWriter},
 	{"RivalsThatPart", []Breach{NeverWhole}, (*record).leftGapForRival},
+	{"ALockerThatWinsAMixBack", []Breach{Unfinished}, (*record).rivalLockedOthersBytes},
 	{"AHeaderThatARivalChanges", []Breach{NeverWhole}, (*record).closedOnlyAHeader},
 }
 
@@ -66,3 +67,13 @@ func (r *record) closedOnlyAHeader() bool {
 
 // An output has a gap where its rival has written.
 func (r *record) leftGapForRival() bool { return slices.ContainsFunc(r.outputs, r.hasGapForRival) }
+
+// A descriptor that had emptied the file took a lock that showed it the bytes of another mount's rewrite.
+func (r *record) rivalLockedOthersBytes() bool {
+	return r.happened(func(c outcome) bool {
+		return c.Is("lock") && c.through.Is("trunc") && slices.ContainsFunc(r.outputs, func(other *output) bool {
+			rival := other.rewrite && other.onMount() && other.machine() != c.machine()
+			return rival && other.openAt(c.at) && slices.ContainsFunc(other.bytes, c.tree.has)
+		})
+	})
+}

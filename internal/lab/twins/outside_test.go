@@ -107,10 +107,12 @@ func (w *world) settle() {
 	_, err := w.sdk.Stat(w.t.Context(), "/")
 	w.check(err)
 	for _, file := range filter(w.present, func(e *entry) bool { return len(e.lockers) > 0 }) {
-		lock := &api.Lock{Path: file.path, Flock: true, Ranges: []*api.LockRange{{Last: api.LastByte, Exclusive: true}}}
-		request := &api.Request{Request: &api.Request_TestLock{TestLock: &api.TestLock{Lock: lock}}}
-		_, err := w.sdk.Internal().Conn.Ask(w.t.Context(), request)
-		w.check(err)
+		for _, flock := range []bool{true, false} {
+			lock := &api.Lock{Path: file.path, Flock: flock, Ranges: []*api.LockRange{{Last: api.LastByte, Exclusive: true}}}
+			request := &api.Request{Request: &api.Request_TestLock{TestLock: &api.TestLock{Lock: lock}}}
+			_, err := w.sdk.Internal().Conn.Ask(w.t.Context(), request)
+			w.check(err)
+		}
 	}
 }
 

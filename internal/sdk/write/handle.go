@@ -86,6 +86,8 @@ type Options struct {
 	Saved  func(Saved) // If it is set, it is told of every save.
 	// Opened, if it is set, returns api.Save.opened for a save with some metadata.
 	Opened func(*api.Metadata) *api.Opened
+	// HasJob, if it is set, reports whether one who has made or emptied the file may yet write it at offsets.
+	HasJob func() bool
 	// Locks, if it is set, says which locks the next save may depend on. Relock must then be set too.
 	Locks func() Locks
 	// Relock moves the locks of the file to what a restore has made of it, if it can, and then does as Locks does.

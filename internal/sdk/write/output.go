@@ -33,6 +33,8 @@ type output struct {
 	Joined bool `json:"joined,omitempty"`
 	// Rival is the output of the rivals, if they had all finished before the handle saved its first byte.
 	Rival *place `json:"rival,omitempty"`
+	// Due is the size of a file that the output has displaced, if that had the closed part of another rank.
+	Due uint64 `json:"due,omitempty"`
 	// Dropped is where others had bytes that have left the tree because of this output. Unread is more files of that
 	// kind, which have yet to be looked at.
 	Dropped byteset.Set `json:"dropped,omitempty"`
@@ -152,7 +154,7 @@ func (h *Handle) outputAfterAppends(r request, patched *api.Patched, s Saved) *o
 		size := uint64(h.base.size)
 		return &output{Saved: byteset.Between(0, size), Size: size, At: h.base.place(), Born: born, Joined: true}
 	}
-	if h.output == nil || len(h.output.Saved) == 0 {
+	if h.output == nil || (len(h.output.Saved) == 0 && !h.beginsJobsOutput(s)) {
 		return nil
 	}
 	o := *h.output
@@ -164,6 +166,11 @@ func (h *Handle) outputAfterAppends(r request, patched *api.Patched, s Saved) *o
 		return &o
 	}
 	return h.extended(o, r, s)
+}
+
+// beginsJobsOutput reports whether the appends of a save are the first bytes of an output, and not just those of a log.
+func (h *Handle) beginsJobsOutput(s Saved) bool {
+	return h.output.Emptied && !s.MovedOn && !s.Merged && h.options.HasJob != nil && h.options.HasJob()
 }
 
 // isSuccessor reports whether a file is the base's, with other content.
@@ -221,6 +228,7 @@ func (h *Handle) outputBefore(r request, patch *api.Patch, patched *api.Patched,
 		o.drop(former)
 		o.Joined = (o.Joined && !h.rivals) || (s.Merged && patched.GetResult() == api.Save_WON)
 		o.Rival, o.Seen = nil, nil
+		o.Due = max(o.Due, byteset.Set(patched.GetLeft()).End())
 	case h.rivals && !o.Emptied && s.Merged && len(o.Saved) == 0 && len(r.equal) == 0 && patch.WritesBytes():
 		return o, false // It only made the file, and has begun beside the others' bytes, as a rank does.
 	default:

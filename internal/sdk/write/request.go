@@ -22,6 +22,7 @@ type SaveOptions struct {
 	Rewrite      bool           // The changes, which follow a truncation to 0, take the place of the file: see api.Save.
 	Partial      bool           // Bytes of an unfinished file are being copied in: see api.Save.
 	Careful      bool           // It is refused as a CONFLICT if it has more than appends, and others have changed the file.
+	Seeks        bool           // It follows a restore even if the handle has never saved.
 	Manual       bool           // Keep makes a record that ResaveAll leaves alone.
 	// MeantFor is where the caller of Keep last tried to save the changes, if that has failed.
 	MeantFor *Destination

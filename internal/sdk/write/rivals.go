@@ -260,13 +260,21 @@ func (h *Handle) NoteWin(ctx context.Context) {
 	}
 }
 
+// NoteLoss says that the output has lost its place, and with that the bytes of its rivals: see Lacks.
+func (h *Handle) NoteLoss() {
+	if o := h.output; o != nil && o.Joined && h.rivals {
+		o.drop(h.base.place())
+		o.Joined = false
+	}
+}
+
 // holes returns the offsets that the output leaves out, if bytes of others have made way for it.
 func (h *Handle) holes() byteset.Set {
 	o := h.output
 	if o == nil || h.empties() || (len(o.Dropped) == 0 && len(o.Unread) == 0) {
 		return nil
 	}
-	size := max(min(o.Size, uint64(h.cut)), uint64(h.least))
+	size := max(min(o.Size, uint64(h.cut)), uint64(h.least), o.Due)
 	return byteset.Between(0, size).Without(o.Saved).Without(h.unsavedWrites(request{}))
 }
 

@@ -260,7 +260,7 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 		save.Opened = h.opened(r.Metadata)
 		save.Careful = r.careful
 		leftUnfinished := h.writer.edited > 0 || h.writer.stage == api.Save_WRITING
-		if len(patch.Edits) > 0 || (leftUnfinished && !h.partial) {
+		if len(patch.Edits) > 0 || ((leftUnfinished || r.Seeks) && !h.partial) {
 			save.Start = h.start()
 		}
 		if o := h.output; o != nil && o.Born != 0 && !h.OnlyAppended() && !h.empties() {

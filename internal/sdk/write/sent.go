@@ -175,8 +175,5 @@ func (h *Handle) noteParting(left byteset.Set) {
 		return
 	}
 	o.Dropped = o.Dropped.With(left).Coarsened(api.MaxOutputRanges)
-	if o.Joined && h.rivals {
-		o.drop(h.base.place())
-		o.Joined = false
-	}
+	h.NoteLoss()
 }
