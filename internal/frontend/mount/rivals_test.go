@@ -164,6 +164,7 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"a rotated log that its maker cuts":                     {"a newlog; c put C; a writes aa; a sync; a size 2; a close", "Ca", ""},
 	"a rank that is overwritten is told":                    {"a trunc; b trunc; a 0 A; a sync; b 1 BB; b sync; a 1 A; a close; b close!", "AA", ".BB?"},
 	"a rank that drops a closed one is told":                {"a trunc; b trunc; a 0 A; a sync; b 1 BB; b close; a 1 A; a close!", "AA?", "ABB?"},
+	"a maker that locks through a later descriptor":         {"a open; c put CCC; a twin; a lock; a append A; a close", "ACC", ""},
 	"a second restore of the first item":                    {"a trunc; a 0 A; a sync; a rm; a 1 A; a sync; c item 0; b rm; c item 1; a 2 A; a close", "AAA", ""},
 	"the bytes of a third writer":                           {"a trunc; b trunc; c open; c 0 CC; c close; a 1 A; a close; b close", "CA", ""},
 	"the bytes of a third writer, and then of a rival":      {"a trunc; b trunc; c open; c 1 C; c close; a 0 A; a close; b 0 BB; b close", "BB", "AC"},

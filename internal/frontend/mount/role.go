@@ -214,22 +214,25 @@ func (f *fileSystem) noteLock(h *handle, file *openFile) {
 // staysBehind reports whether s has replaced a file that a lock through h must leave as it is, because another handle
 // is writing that with no regard for locks.
 func (f *fileSystem) staysBehind(file *openFile, h *handle, s sight) (stays bool) {
-	heedless := func(other *handle) bool {
-		r := other.role
-		// One that has only emptied the file may be about to lock it too, so it must not fail the lock of another.
-		waits := r.Guard == unwritten && r.Rewrites && other.flags&syscall.O_APPEND == 0 && h.node.file != file
-		writes := r.Guard == unguarded || waits
-		return other != h && other.file == file && !other.locker && writes
-	}
+	var makers []*handle
 	f.table.locked(func() {
 		if s.GetBorn() == file.first.at.GetBorn() {
 			return
 		}
-		for n := range file.nodes {
-			stays = stays || n.has(heedless)
+		for other, r := range file.roles() {
+			// One that has only emptied the file may be about to lock it too, so it must not fail the lock of another.
+			waits := r.Guard == unwritten && r.Rewrites && !other.isAppender() && h.node.file != file
+			switch {
+			case other == h || other.locker:
+			case r.Guard == unguarded || (waits && r.Emptied):
+				stays = true
+			case waits:
+				makers = append(makers, other)
+			}
 		}
 	})
-	return stays
+	// A process that has only made the file goes along with its own lock.
+	return stays || slices.ContainsFunc(makers, func(maker *handle) bool { return !maker.isOfProcess(h.opener.Pid) })
 }
 
 // isLocked reports whether a program on this mount has a lock on a file, or is asking for one.

@@ -45,7 +45,7 @@ func (w *world) writeAfterCut(s *site) {
 	switch {
 	case !inPlace && !slices.ContainsFunc(h.ownFiles(), func(own []byte) bool { return bytes.Equal(got, own) }):
 		w.wrong("%s has %s, which is not what %v makes of any file that its writer had", file.path, digest(got), c)
-	case told && !file.hasHoleIn(got):
+	case told && !h.hasHoleIn(got):
 		w.wrong("a close of %s has failed, though no byte has given way to a hole", file.path)
 	case told != after.Unfinished && (told || (!file.deadName && (inPlace || !file.abandoned))):
 		w.wrong("%s: a close has failed: %v; it is unfinished: %v", file.path, told, after.Unfinished)
@@ -86,16 +86,13 @@ func (c call) applyTo(file []byte) []byte {
 	return file
 }
 
-// hasHoleIn reports whether some bytes have a zero where the file once had none.
-func (e *entry) hasHoleIn(now []byte) bool {
-	for _, former := range e.past {
-		for at, b := range former.bytes[:min(len(former.bytes), len(now))] {
-			if b != 0 && now[at] == 0 {
-				return true
-			}
-		}
-	}
-	return false
+// hasHoleIn reports whether some bytes have a zero where a write has been made that h need not have seen.
+func (h *holder) hasHoleIn(now []byte) bool {
+	return slices.ContainsFunc(h.file.past, func(former state) bool {
+		c := former.change
+		theirs := former.by.site != h.site || (h.parted && former.by.description != h.description)
+		return theirs && c.Op != "truncate" && bytes.IndexByte(now[min(c.Offset, len(now)):min(c.Offset+c.Size, len(now))], 0) >= 0
+	})
 }
 
 // trashedSince reports whether a file with some bytes has gone to the trash after a version.
