@@ -50,11 +50,11 @@ func (l *link) retry(ctx context.Context, attempt func(context.Context, *session
 		if !failure.Code.Transient() || failure.Code == api.Code_OVERLOADED && l.config.NoRetryOverloaded {
 			return failure
 		}
-		if failure.GetBucketFull() && failures.outlast(ctx) {
-			return failure
-		}
 		if behind := failures.staysBehind(ctx, s); behind != nil {
 			return behind
+		}
+		if failure.GetBucketFull() && failures.outlast(ctx) {
+			return failure
 		}
 		if !failures.wait(ctx, s, failure.Code) {
 			return GaveUp(ctx, failure)
