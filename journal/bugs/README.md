@@ -55,6 +55,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A lock after a restore showed old bytes](a-lock-after-a-restore-shows-old-bytes.md)
+- [A rank was dropped, and no call failed](a-rank-is-dropped-and-no-call-fails.md)
+- [A repeated save of a `Writer` landed after its lock had ended](a-repeated-save-landed-after-its-lock.md)
 - [An old spool finished a part after a restore](old-spool-finishes-a-part-after-a-restore.md)
 - [`RWF_APPEND` and `RWF_NOAPPEND` were ignored](pwritev2s-flags-of-appends-were-ignored.md)
 - [`Writer.CopyRange` committed after its lock was released](a-copy-range-committed-after-its-lock.md)
@@ -215,6 +218,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A late finish tripped a guard](a-late-finish-tripped-a-guard.md)
 - [A waiting create blocked deletes in a full bucket](a-waiting-create-blocks-deletes-in-a-full-bucket.md)
 - [A restore of its directory ended a project's mount](restore-of-its-root-ends-a-projects-mount.md)
 - [An old move of a successor failed a close](an-old-move-of-a-successor-failed-a-close.md)

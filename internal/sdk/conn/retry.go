@@ -53,7 +53,7 @@ func (l *link) retry(ctx context.Context, attempt func(context.Context, *session
 		if behind := failures.staysBehind(ctx, s); behind != nil {
 			return behind
 		}
-		if api.IsBucketFull(failure) && failures.outlast(ctx) {
+		if failure.GetBucketFull() && failures.outlast(ctx) {
 			return failure
 		}
 		if !failures.wait(ctx, s, failure.Code) {

@@ -27,15 +27,12 @@ package write
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"math"
 	"syscall"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/byteset"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/sdk/read"
 	"github.com/coppicefs/coppice/internal/sdk/transfer"
@@ -89,6 +86,8 @@ type Options struct {
 	Saved  func(Saved) // If it is set, it is told of every save.
 	// Opened, if it is set, returns api.Save.opened for a save with some metadata.
 	Opened func(*api.Metadata) *api.Opened
+	// HasJob, if it is set, reports whether one who has made or emptied the file may yet write it at offsets.
+	HasJob func() bool
 	// Locks, if it is set, says which locks the next save may depend on. Relock must then be set too.
 	Locks func() Locks
 	// Relock moves the locks of the file to what a restore has made of it, if it can, and then does as Locks does.
@@ -411,201 +410,6 @@ func (h *Handle) uploadDirty(ctx context.Context, retain bool) {
 }
 
 func (h *Handle) overlays() [2]*overlay { return [2]*overlay{&h.written, &h.appended} }
-
-// CopyRange writes a range of one version of another file at offset, and saves. The two files then share chunks, so
-// no bytes move. A long range may take several saves: if one but the first fails, so does CopyRange, as UNKNOWN.
-func (h *Handle) CopyRange(ctx context.Context, offset int64, from *api.FileRange) error {
-	length := int64(from.GetLength())
-	if err := h.prepare(ctx, offset, length, reshaping); err != nil {
-		return err
-	}
-	defer h.files.Conn.PinLater(from.GetAt().GetNumber())()
-	for done, step := int64(0), length; done < length; {
-		step = min(step, length-done)
-		part := &api.FileRange{Path: from.Path, At: from.At, Offset: from.Offset + uint64(done), Length: uint64(step)}
-		switch err := h.copyPart(ctx, offset+done, part); {
-		case err == nil:
-			done += step
-		case errors.Is(err, api.Code_INVALID) && step > maxSpans:
-			step /= 2 // The range may have more extents than fit in one write.
-		case done > 0:
-			return api.Errorf(api.Code_UNKNOWN, h.base.Path, "the first %d bytes were copied, and then: %v", done, err)
-		default:
-			return err
-		}
-	}
-	return nil
-}
-
-// copyPart shares a range in one save. A detached file has no base that could take it, and so gets the bytes.
-func (h *Handle) copyPart(ctx context.Context, offset int64, from *api.FileRange) error {
-	if !h.detached {
-		edits, err := h.files.Reader.Share(ctx, from, uint64(offset))
-		if err != nil {
-			return err
-		}
-		save := h.ownSave()
-		save.copying = &copying{edits, uint64(offset), from.GetLength()}
-		if _, err := h.send(ctx, save); err != nil || !h.detached {
-			return err
-		}
-	}
-	source, err := h.files.Reader.Open(ctx, &api.Read{Path: from.Path, At: from.At})
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	return h.writeFrom(ctx, offset, source, from)
-}
-
-// CopyStored is CopyRange, but copies the bytes of a range that its file only refers to.
-func (h *Handle) CopyStored(ctx context.Context, offset int64, from *api.FileRange) error {
-	source, err := h.files.Reader.Open(ctx, &api.Read{Path: from.Path, At: from.At})
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	refers, err := source.Refers(ctx, int64(from.Offset), int64(from.Length))
-	if err != nil {
-		return err
-	}
-	if !refers {
-		return h.CopyRange(ctx, offset, from)
-	}
-	if err := h.prepare(ctx, offset, int64(from.Length), reshaping); err != nil {
-		return err
-	}
-	err = h.writeFrom(ctx, offset, source, from)
-	if err == nil {
-		_, err = h.send(ctx, h.ownSave())
-	}
-	if err != nil {
-		return api.Errorf(api.Code_UNKNOWN, h.base.Path, "the next save has what was copied before this: %v", err)
-	}
-	return nil
-}
-
-func (h *Handle) writeFrom(ctx context.Context, offset int64, source *read.File, from *api.FileRange) error {
-	buffer := make([]byte, copyBytes)
-	for done := int64(0); done < int64(from.Length); done += copyBytes {
-		data := buffer[:min(copyBytes, int64(from.Length)-done)]
-		if _, err := source.ReadAt(ctx, data, int64(from.Offset)+done); err != nil {
-			return err
-		}
-		if err := h.WriteAt(ctx, data, offset+done); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// readBeneath is ReadAt without what is held.
-func (h *Handle) readBeneath(ctx context.Context, data []byte, offset int64) (int, error) {
-	if offset < 0 {
-		return 0, api.Errorf(api.Code_INVALID, h.base.Path, "the offset is negative")
-	}
-	size := h.appendsEnd()
-	n := min(int64(len(data)), max(size-offset, 0))
-	fixed := min(n, max(h.appendsStart()-offset, 0))
-	if err := h.read(ctx, &h.written, data[:fixed], offset); err != nil {
-		return 0, err
-	}
-	if h.appendsEnd() < size { // The base has turned out to be shorter.
-		return h.readBeneath(ctx, data, offset)
-	}
-	if err := h.read(ctx, &h.appended, data[fixed:n], offset+fixed-h.appendsStart()); err != nil {
-		return 0, err
-	}
-	if n < int64(len(data)) {
-		return int(n), io.EOF
-	}
-	return int(n), nil
-}
-
-// read fills data from an overlay, and from the base where that has a gap. Appended bytes have none.
-func (h *Handle) read(ctx context.Context, o *overlay, data []byte, offset int64) error {
-	if len(data) == 0 {
-		return nil
-	}
-	end := offset + int64(len(data))
-	from, to := o.overlapping(offset, end)
-	at := offset
-	for _, s := range o.spans[from:to] {
-		s = s.clip(offset, end)
-		if err := h.readBase(ctx, data[at-offset:s.start-offset], at); err != nil {
-			return err
-		}
-		if err := h.readSpan(ctx, o, s, data[s.start-offset:s.end-offset]); err != nil {
-			return err
-		}
-		at = s.end
-	}
-	return h.readBase(ctx, data[at-offset:], at)
-}
-
-func (h *Handle) readSpan(ctx context.Context, o *overlay, s span, data []byte) error {
-	if s.upload != nil {
-		return h.uploader.read(ctx, s.upload, data, s.at)
-	}
-	return o.bytesOf(s).read(data, 0)
-}
-
-func (h *Handle) readBase(ctx context.Context, data []byte, offset int64) error {
-	clear(data)
-	if len(data) == 0 || offset >= h.baseEnd() {
-		return nil
-	}
-	if err := h.openBase(ctx); err != nil {
-		return err
-	}
-	_, err := h.base.file.ReadAt(ctx, data[:min(int64(len(data)), max(h.baseEnd()-offset, 0))], offset)
-	return err
-}
-
-// openBase also measures the base. Somebody else may have cut the file in the very version that saved it.
-func (h *Handle) openBase(ctx context.Context) (err error) {
-	b := &h.base
-	if b.file != nil {
-		return nil
-	}
-	request := &api.Read{Path: b.Path, At: conn.At(b.Version)}
-	if b.Entry.GetId() != nil {
-		request.Base, request.Path = b.ref(), "/"
-	}
-	b.file, err = h.files.Reader.Open(ctx, request)
-	if errors.Is(err, api.Code_EXPIRED) && b.Entry.GetChanged() != 0 { // A kept save knows too little of its base.
-		b.file, err = h.openUnchanged(ctx, err)
-	}
-	if err != nil {
-		return err
-	}
-	b.size = min(b.size, b.file.Size())
-	return nil
-}
-
-// openUnchanged opens the file in the newest version, if that still has the bytes of a base which has expired.
-func (h *Handle) openUnchanged(ctx context.Context, expiry error) (*read.File, error) {
-	file, err := h.files.Reader.Open(ctx, &api.Read{Base: h.ref(), Path: "/", AsIs: true})
-	if api.CodeOf(err).Transient() {
-		return nil, err
-	}
-	if err != nil {
-		return nil, expiry
-	}
-	stats, err := h.files.Conn.Stat(ctx, &api.Stat{Base: h.ref(), Paths: []string{"/"}, AsIs: true})
-	if err != nil {
-		file.Close()
-		return nil, err
-	}
-	was, is := h.base.Entry, file.Entry()
-	changed := byteset.Between(was.GetChanged(), was.GetChanged()+1)
-	undone := len(changed.Within(stats.GetUndone())) > 0 // A recovery gives generations out again.
-	if undone || is.GetBorn() != was.GetBorn() || is.GetGeneration() != was.GetGeneration() || is.GetSize() < was.GetSize() {
-		file.Close()
-		return nil, expiry
-	}
-	return file, nil
-}
 
 func (h *Handle) setBase(t Target, size int64) {
 	if h.base.file != nil {
