@@ -304,7 +304,10 @@ type Entry struct {
 	Open    uint64 `protobuf:"varint,33,opt,name=open" json:"open,omitempty"`                       // how many entries beneath a directory, at any depth, have named writers
 	// This goes up whenever bytes that the file already had are changed, cut off or replaced, and not by an append.
 	// So the id, the generation and the size name a file's bytes.
-	Generation    uint64 `protobuf:"varint,34,opt,name=generation" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,34,opt,name=generation" json:"generation,omitempty"`
+	// Only a Read tells these, and only of a file that rivals share: see Output.
+	KeepsHoles    bool   `protobuf:"varint,35,opt,name=keeps_holes,json=keepsHoles" json:"keeps_holes,omitempty"` // All its zeros that are not holes have been written.
+	ClosedSize    uint64 `protobuf:"varint,36,opt,name=closed_size,json=closedSize" json:"closed_size,omitempty"` // So many of its first bytes are the output of a rival who has finished.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +506,20 @@ func (x *Entry) GetOpen() uint64 {
 func (x *Entry) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
+	}
+	return 0
+}
+
+func (x *Entry) GetKeepsHoles() bool {
+	if x != nil {
+		return x.KeepsHoles
+	}
+	return false
+}
+
+func (x *Entry) GetClosedSize() uint64 {
+	if x != nil {
+		return x.ClosedSize
 	}
 	return 0
 }
@@ -1145,7 +1162,7 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x1f\n" +
 	"\vbucket_full\x18\x05 \x01(\bR\n" +
-	"bucketFull\"\xff\x05\n" +
+	"bucketFull\"\xc1\x06\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\r.coppice.KindR\x04kind\x12\x12\n" +
@@ -1175,7 +1192,11 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04open\x18! \x01(\x04R\x04open\x12\x1e\n" +
 	"\n" +
 	"generation\x18\" \x01(\x04R\n" +
-	"generation\x1a8\n" +
+	"generation\x12\x1f\n" +
+	"\vkeeps_holes\x18# \x01(\bR\n" +
+	"keepsHoles\x12\x1f\n" +
+	"\vclosed_size\x18$ \x01(\x04R\n" +
+	"closedSize\x1a8\n" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

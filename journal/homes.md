@@ -42,5 +42,5 @@ Reading a clone of a file that is still open asks that file's mount.
 In each case the bytes are in the trash.
 
 - A writer with unsaved bytes cannot win back [a successor that was moved before the history starts](bugs/an-old-move-of-a-successor-failed-a-close.md).
-- A mount edits a file beside another, and then rewrites it. If the other wins the former content back, that stays unfinished, with the record of an edit that nobody will finish.
+- A mount edits a file beside another, and then rewrites it. If the other wins [some of the former bytes](bugs/an-abandoned-edit-left-a-winner-unfinished.md) back, the file stays unfinished, with the record of an edit that nobody will finish.
   To drop such records at a win would also drop that of a job whose appends have moved on, and half of its output would pass for whole.

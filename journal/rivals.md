@@ -32,8 +32,7 @@ A writer that displaces a file reads at once where that had bytes. At first it p
 
 ## What is left
 
-- In a file of up to 64 KiB, zeros cannot be told from holes. A rival's zeros there are overwritten as if they were not there.
-- Bytes that two rivals have both written, alike, may be changed in place by the first who does so, as a rank changes a header. They part when the other writes those again. If it never does, the file keeps the change.
+- Until [one has closed](bugs/a-closed-outputs-header-was-changed-in-place.md), bytes that two rivals have both written, alike, may be changed in place by the first who does so, as a rank changes a header. They part when the other writes those again. If it never does, the file keeps the change.
   The other compares with the versions of its first and its last save, so it misses a change of its other bytes that came before its last save.
 - A displaced file stays unfinished in the trash if it may have bytes of the winner that its own writers did not write too. At first any common start counted as shared, and the exhaustive test found half of a job in a whole item.
 - A rank that truncates the file after it could see another's part, and then leaves a hole there, gets what a local disk would give it. The other's part is in the trash.

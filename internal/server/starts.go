@@ -221,12 +221,18 @@ func (c *call) shareOf(ctx context.Context, h home, op *api.Op) (*api.Patch, err
 	isRestored := !bytes.Equal(h.GetId(), op.GetBase().GetId())
 	sent := patch.GetSave().GetSent()
 	removedAgain := h.found != nil && h.found.GetSupersedes() == 0 // Then nobody has any lock on it.
-	if isRestored && unsent != nil && !h.file.TakesWithoutLocks(unsent, h.known && (removedAgain || bytes.Equal(sent.GetLocksAt(), h.GetId()))) {
+	relocked := h.known && (removedAgain || bytes.Equal(sent.GetLocksAt(), h.GetId()))
+	mayNeedLock := isRestored && (sent.GetLocked() || !removedAgain)
+	if mayNeedLock && unsent != nil && !h.file.TakesWithoutLocks(unsent, relocked) {
 		if sent.GetAsks() {
 			return nil, errUnlocked
 		}
 		if len(unsent.GetEdits())+len(unsent.GetMetadata().Fields()) == 0 { // With nothing new, it has no cause to part.
 			patch.Edits, patch.Metadata = nil, nil
+		}
+		// The lock of another file may have nothing to do with this one. The writer may then be a rank, and lack the others' parts.
+		if !sent.GetLocked() && (!h.known || h.file.HasOtherWriter(patch.Save.GetWriter())) {
+			patch.Save.Partial = true
 		}
 		return nil, nil
 	}

@@ -7,6 +7,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A lock's holder took a replaced file for linked](locker-takes-a-replaced-file-for-linked.md)
 - [A kept save of format 3 could not be sent](format-3-kept-save-cannot-be-resaved.md)
 - [A long loop of `rm` lost its guard](a-long-loop-lost-its-guard-to-a-reused-process-number.md)
 - [A take-over moved a running job to a trial restore](a-take-over-moves-a-job-to-a-trial-restore.md)
@@ -55,6 +56,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [Another program's lock made a rank's part whole](another-programs-lock-makes-a-ranks-part-whole.md)
+- [A log's maker spoiled a job's output](a-logs-maker-spoils-the-jobs-output.md)
+- [An abandoned edit left a winner's file unfinished](an-abandoned-edit-left-a-winner-unfinished.md)
+- [The header of a closed output was changed in place](a-closed-outputs-header-was-changed-in-place.md)
+- [Two small rewrites were mixed over zeros](small-rewrites-mix-over-zeros.md)
+- [An unlock's save never followed a restore](an-unlocks-save-never-followed-a-restore.md)
 - [A lock after a restore showed old bytes](a-lock-after-a-restore-shows-old-bytes.md)
 - [A rank was dropped, and no call failed](a-rank-is-dropped-and-no-call-fails.md)
 - [A repeated save of a `Writer` landed after its lock had ended](a-repeated-save-landed-after-its-lock.md)
@@ -218,6 +225,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A waiting truncation blocked deletes in a full bucket](a-waiting-truncation-blocks-deletes-in-a-full-bucket.md)
 - [A late finish tripped a guard](a-late-finish-tripped-a-guard.md)
 - [A waiting create blocked deletes in a full bucket](a-waiting-create-blocks-deletes-in-a-full-bucket.md)
 - [A restore of its directory ended a project's mount](restore-of-its-root-ends-a-projects-mount.md)

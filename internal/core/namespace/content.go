@@ -95,7 +95,7 @@ func (r Reader) edit(file *Entry, edits []extent.Edit) (lost bool, err error) {
 		// What an earlier edit of the same patch appended was never the former file's.
 		lost = lost || lostNow && edit.Offset < former
 	}
-	data, small, err := r.flatten(t)
+	data, small, err := r.flatten(t, file.KeepsHoles())
 	if err != nil {
 		return false, err
 	}
@@ -112,7 +112,7 @@ func (r Reader) edit(file *Entry, edits []extent.Edit) (lost bool, err error) {
 
 // flatten returns the bytes of t, if they fit a Small file and are in no object.
 // Large holes stay holes, or a few bytes of a request could make many of a commit.
-func (r Reader) flatten(t extent.Tree) (data string, ok bool, err error) {
+func (r Reader) flatten(t extent.Tree, keepHoles bool) (data string, ok bool, err error) {
 	if t.Size > api.MaxInline {
 		return "", false, nil
 	}
@@ -124,7 +124,7 @@ func (r Reader) flatten(t extent.Tree) (data string, ok bool, err error) {
 			return "", false, err
 		}
 		filled += x.Size - uint64(len(x.Data))
-		if filled > maxFilled {
+		if filled > maxFilled || (filled > 0 && keepHoles) {
 			return "", false, nil
 		}
 		copy(b[at:], x.Data)

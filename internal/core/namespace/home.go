@@ -34,6 +34,16 @@ func (e *Entry) HasWriter(name uint64) bool {
 	return found
 }
 
+// HasOtherWriter reports whether any writer but one has yet to finish a home.
+func (e *Entry) HasOtherWriter(name uint64) bool {
+	for w := range e.Named() {
+		if !w.Resting && w.Name != name {
+			return true
+		}
+	}
+	return e.Writers() != 0
+}
+
 // adopting returns a copy of a home in which a writer has one record, which is the file's own.
 func (e *Entry) adopting(name, opened uint64) *Entry {
 	file := *e
@@ -98,7 +108,7 @@ func (r Reader) CheckShare(home *Entry, replaced bool, op *api.Patch) error {
 	if err != nil {
 		return err
 	}
-	meets, err := r.hasBytesIn(op, home, touches(op).Without(output.GetSaved()).Without(equal))
+	meets, err := r.isWrittenIn(op, home, touches(op).Without(home.ownedBy(output)).Without(equal))
 	_, cut := writes(op)
 	switch {
 	case !meets:
@@ -195,6 +205,7 @@ func (r Reader) compareInline(file *Entry, op *api.Patch) (_ byteset.Set, differ
 	if err != nil {
 		return nil, false, err
 	}
+	own := file.ownedBy(op.GetSave().GetOutput())
 	var equal []byteset.Range
 	for _, edit := range op.GetEdits() {
 		at, data := edit.GetOffset(), edit.GetData()
@@ -208,7 +219,7 @@ func (r Reader) compareInline(file *Entry, op *api.Patch) (_ byteset.Set, differ
 			if x.Kind == extent.Inline {
 				same, changed := compareBytes(at, x.Data, data)
 				equal = append(equal, same)
-				differs = differs || len(changed.Without(op.GetSave().GetOutput().GetSaved())) > 0
+				differs = differs || len(changed.Without(own)) > 0
 			}
 			at, data = at+x.Size, data[x.Size:]
 		}

@@ -1,8 +1,7 @@
 package namespace
 
-// A file that rivals share remembers two facts about its bytes, for as long as it is unfinished. Each is a resting
-// record that is no writer's, and has its value in Saved. To lose one is safe: writers then part sooner, or leave less
-// in the trash as whole.
+// A file that rivals share remembers a few facts about its bytes, for as long as it is being written. Each is a resting
+// record that is no writer's, and has its value in Saved.
 
 import (
 	"github.com/coppicefs/coppice/api"
@@ -17,6 +16,11 @@ const (
 	closedMark fileMark = 4
 	// soleMark names the only rival who has written the file since it was empty, or is 0 if none has.
 	soleMark fileMark = 8
+	// holesMark says that no hole has been filled with zeros since the file was empty, as those of a small file
+	// otherwise are. So the zeros that a rival has written can be told from the room that it has left.
+	holesMark fileMark = 10
+	// rankMark names the only rival who has left gaps in its output, as a rank does, or is 0 if several have.
+	rankMark fileMark = 12
 )
 
 func (m fileMark) record(value uint64) Writer {
@@ -26,6 +30,35 @@ func (m fileMark) record(value uint64) Writer {
 func (e *Entry) mark(m fileMark) (value uint64, marked bool) {
 	w, marked := e.FindWriter(partMark.Name, uint64(m))
 	return w.Saved, marked
+}
+
+// KeepsHoles is api.Entry.keeps_holes.
+func (e *Entry) KeepsHoles() bool {
+	_, marked := e.mark(holesMark)
+	return marked
+}
+
+// keepHoles gives a file that is not yet shared the holesMark, or takes that off if no writer is left who may need it.
+func (e *Entry) keepHoles() {
+	for w := range e.Named() {
+		if w.Name != partMark.Name && w.Name != floorName {
+			e.SetWriter(holesMark.record(0))
+			return
+		}
+	}
+	e.RemoveWriter(holesMark.record(0))
+}
+
+// ClosedSize is api.Entry.closed_size.
+func (e *Entry) ClosedSize() uint64 {
+	size, _ := e.mark(closedMark)
+	return size
+}
+
+// ownedBy returns the offsets of an output that its writer may change without a comparison.
+// Those of a closed output are the rival's too, who can no longer notice a change.
+func (e *Entry) ownedBy(output *api.Output) byteset.Set {
+	return byteset.Set(output.GetSaved()).Without(byteset.Between(0, e.ClosedSize()))
 }
 
 // noteClosed keeps the closedMark of a file true. Like has the records that a save leaves, and is not yet shared.
@@ -70,6 +103,20 @@ func noteSole(op *api.Patch, former, like *Entry, last Writer, opened uint64) {
 	}
 }
 
+// noteRank is noteClosed for the rankMark.
+func noteRank(op *api.Patch, like *Entry) {
+	rank, marked := like.mark(rankMark)
+	switch save := op.GetSave(); {
+	case marked && !like.Unfinished():
+		like.RemoveWriter(rankMark.record(0))
+	case !save.GetOutput().GetRivals() || !like.Unfinished() || len(Gaps(op)) == 0:
+	case marked && rank != save.GetWriter():
+		like.SetWriter(rankMark.record(0))
+	default:
+		like.SetWriter(rankMark.record(save.GetWriter()))
+	}
+}
+
 // mayHaveRivalsBytes reports false if all the bytes of a file are a writer's own, or of those who never emptied it.
 func (e *Entry) mayHaveRivalsBytes(writer uint64) bool {
 	sole, marked := e.mark(soleMark)
@@ -99,6 +146,9 @@ func (e *Editor) CutToClosed(op *api.Patch) (Effect, error) {
 // HasClosedRank is for a file that PartRivals and CutToClosed have left. It reports whether that is a mix of a writer's
 // bytes with those of others who have all finished, and have left room for them.
 func (f Found) HasClosedRank(save *api.Save) bool {
+	if rank, marked := f.mark(rankMark); !marked || rank == save.GetWriter() {
+		return false
+	}
 	_, closed := f.mark(closedMark)
 	writing := f.hasOther(save, f.Opened(f.ID), func(Writer) bool { return true })
 	return f.isPart() && !closed && !writing && !save.GetOutput().GetTrashesRival()

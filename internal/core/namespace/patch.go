@@ -173,12 +173,7 @@ func FromPart(op *api.Patch, start *Entry) bool {
 	if op.GetFromFile() == nil || op.GetOwnWriter() == 0 || start == nil {
 		return false
 	}
-	for w := range start.Named() {
-		if !w.Resting && w.Name != op.GetOwnWriter() {
-			return true
-		}
-	}
-	return start.Writers() != 0
+	return start.HasOtherWriter(op.GetOwnWriter())
 }
 
 // itemFrom returns the change that puts what a patch makes of a file, which is not yet shared, in the trash.

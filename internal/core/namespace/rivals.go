@@ -112,15 +112,15 @@ func (e *Editor) checkRivals(op *api.Patch, file *Entry, w Writer) error {
 	}
 	// A rival who wrote the same bytes as this writer may have changed them since.
 	if shared := unseen || output.GetJoined(); !shared || op.GetNoFingerprint() {
-		offsets = offsets.Without(output.GetSaved())
+		offsets = offsets.Without(file.ownedBy(output))
 	}
-	if op.GetNoFingerprint() { // No refusal may tell a sender who cannot read the file where that has zeros.
-		if w.Rival && save.GetSettle() && len(output.GetSaved()) == 0 {
-			return e.collidesAt(file, offsets)
-		}
+	if op.GetNoFingerprint() && w.Rival && save.GetSettle() && len(output.GetSaved()) == 0 {
+		return e.collidesAt(file, offsets)
+	}
+	if op.GetNoFingerprint() && !file.KeepsHoles() { // No refusal may tell a sender who cannot read a file where that has zeros.
 		offsets = offsets.Without(byteset.Between(0, api.MaxInline))
 	}
-	meets, err := e.reader().hasBytesIn(op, file, offsets)
+	meets, err := e.reader().isWrittenIn(op, file, offsets)
 	if meets {
 		return errRivals(op.GetPath())
 	}
@@ -142,7 +142,7 @@ func (e *Editor) checkSilentRival(op *api.Patch, file *Entry, w Writer) error {
 
 // collidesAt is for the first edits of a rival who compares nothing.
 func (e *Editor) collidesAt(file *Entry, offsets byteset.Set) error {
-	meets, err := e.reader().hasBytesIn(nil, file, offsets)
+	meets, err := e.reader().isWrittenIn(nil, file, offsets)
 	if meets {
 		return ErrCollides
 	}
@@ -173,6 +173,15 @@ func writes(op *api.Patch) (_ byteset.Set, cut uint64) {
 // hasBytesIn reports whether a file has anything but holes at some offsets. A file that is or was small has zeros in
 // place of holes, which the sender of op, unless that is nil, can find out only if it may read the file.
 func (r Reader) hasBytesIn(op *api.Patch, file *Entry, offsets byteset.Set) (bool, error) {
+	return r.hasDataIn(file, offsets, op.GetNoFingerprint())
+}
+
+// isWrittenIn is hasBytesIn for what is about to be overwritten. A hole may stand in for zeros, but other bytes may not.
+func (r Reader) isWrittenIn(op *api.Patch, file *Entry, offsets byteset.Set) (bool, error) {
+	return r.hasDataIn(file, offsets, op.GetNoFingerprint() || file.KeepsHoles())
+}
+
+func (r Reader) hasDataIn(file *Entry, offsets byteset.Set, zerosCount bool) (bool, error) {
 	if len(offsets) == 0 || offsets[0] >= file.Size {
 		return false, nil
 	}
@@ -186,7 +195,7 @@ func (r Reader) hasBytesIn(op *api.Patch, file *Entry, offsets byteset.Set) (boo
 				return false, err
 			}
 			at += x.Size
-			mayBeHole := x.Kind == extent.Inline && at <= api.MaxInline && !op.GetNoFingerprint()
+			mayBeHole := x.Kind == extent.Inline && at <= api.MaxInline && !zerosCount
 			if x.Kind != extent.Hole && (!mayBeHole || strings.Trim(x.Data, "\x00") != "") {
 				return true, nil
 			}

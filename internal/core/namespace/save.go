@@ -21,6 +21,7 @@ import (
 	"math"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/byteset"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/extent"
 )
@@ -120,12 +121,14 @@ func (e *Editor) writersAfter(op *api.Patch, former *Entry, last Writer, opened 
 	save, like := op.GetSave(), former.metadata()
 	staysCut := wasCut(op, last) && goesOnAnyway(op) && former.Size > 0 // Its next other edit is to bring its output back.
 	isRival := staysCut || (last.Rival && len(op.GetEdits()) == 0)
+	hasRivals := former.KeepsHoles()
 	if op.Empties() {
 		e.modify(like)
 		if err := like.finishDead(opened, e.version, live); err != nil {
 			return nil, err
 		}
 		others := e.makeRivals(former, like, save.GetWriter())
+		hasRivals = hasRivals || others
 		if output := save.GetOutput(); others && op.WritesBytes() && output != nil && !output.GetRivals() {
 			return nil, errRivals(op.GetPath()) // Its record cannot tell it later, since it has bytes in the file.
 		}
@@ -138,7 +141,11 @@ func (e *Editor) writersAfter(op *api.Patch, former *Entry, last Writer, opened 
 		w.Rival = true
 		like.SetWriter(w)
 	}
+	if hasRivals {
+		like.keepHoles()
+	}
 	noteClosed(op, like, last)
+	noteRank(op, like)
 	noteSole(op, former, like, last, opened)
 	return like, nil
 }
@@ -308,6 +315,7 @@ func (e *Entry) setNameless(count uint64) {
 // finishDead takes the dead writers off a file that is not yet shared. Those who opened it may yet send a save
 // again, so they come to rest and keep their numbers.
 func (e *Entry) finishDead(opened, version uint64, live Liveness) error {
+	keptHoles := e.KeepsHoles()
 	var records []byte
 	for w := range e.Named() {
 		alive, err := live(w.Lease)
@@ -324,6 +332,9 @@ func (e *Entry) finishDead(opened, version uint64, live Liveness) error {
 	}
 	e.setWriterSet(writerSet(records))
 	e.setNameless(0)
+	if keptHoles {
+		e.keepHoles()
+	}
 	return nil
 }
 
@@ -364,7 +375,7 @@ func withoutWriter(start *Entry, id ID, save *api.Save) *Entry {
 
 // Reinstate puts the checkpointed start of a save in the place of the file that has replaced it, which goes to the
 // trash but leaves its attributes. The start's other writers stay in it, and are dead until they save again.
-func (e *Editor) Reinstate(op *api.Patch, start *Entry) (Effect, error) {
+func (e *Editor) Reinstate(op *api.Patch, start *Entry, isHome bool) (Effect, error) {
 	at, err := e.walkToEntry(op.GetPath(), 0)
 	if err != nil {
 		return Effect{}, err
@@ -373,8 +384,34 @@ func (e *Editor) Reinstate(op *api.Patch, start *Entry) (Effect, error) {
 	file := e.attached(withoutWriter(start, id, op.GetSave()))
 	file.dropRivals(op.GetSave())
 	file.RemoveWriters(func(w Writer) bool { return w.Resting })
+	if start.KeepsHoles() {
+		file.SetWriter(holesMark.record(0))
+	}
+	if isHome && e.overwritesAll(op, start) {
+		e.restLeavers(file, start.Opened(id), Found{Entry: at.entry, ID: id})
+	}
 	file.takeAttributes(at.entry)
 	return e.copyTo(&api.Copy{To: at.path, Replace: true, SameOwner: true}, file, Change{Type: Put, Entry: file})
+}
+
+// overwritesAll reports whether a patch leaves no byte of a file. One whose extents are not at hand may have them anywhere.
+func (e *Editor) overwritesAll(op *api.Patch, file *Entry) bool {
+	left, err := e.reader().isWrittenIn(op, file, byteset.Between(0, file.Size).Without(touches(op)))
+	return err == nil && !left
+}
+
+// restLeavers is for a home that comes back without any of its bytes, and is not yet shared. Its writers who have moved
+// on to its successor will never finish it, and have no part in it, so they come to rest.
+func (e *Editor) restLeavers(file *Entry, opened uint64, successor Found) {
+	var records []byte
+	for w := range file.Named() {
+		later, _ := successor.recordOf(w.Name, successor.Opened(successor.ID))
+		if w.Opened == opened && !later.Overtaken {
+			w.rest(e.version)
+			records = append(records, w.record(w.state())...)
+		}
+	}
+	file.setWriterSet(file.writerSet().with(writerSet(records)))
 }
 
 // Metadata returns the mode and the attributes of e.

@@ -273,7 +273,7 @@ func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, erro
 	op.Save.Rewrite = s.file == nil
 	op.Base, op.BaseContent, op.Trash = tx.commit.Number, 0, false // The edits meet only what the writer has seen.
 	if s.file != nil {
-		effect, err := tx.tree.Reinstate(op, s.file)
+		effect, err := tx.tree.Reinstate(op, s.file, s.isHome())
 		if err != nil {
 			return nil, err
 		}

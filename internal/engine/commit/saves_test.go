@@ -215,8 +215,13 @@ func (o *office) checkContent(what string, file *namespace.Entry, want *content)
 	if file == nil {
 		o.Fatalf("%s is missing", what)
 	}
-	data, err := o.node.Reader().Data(file)
+	extents, err := o.node.Reader().Content(file)
 	o.must(err)
+	var data string
+	for x, err := range o.node.Reader().ExtentReader().Range(extents, 0, file.Size) {
+		o.must(err)
+		data += x.Data + string(make([]byte, int(x.Size)-len(x.Data))) // A hole has no data.
+	}
 	if data != want.data || file.Unfinished() != want.unfinished() {
 		o.Fatalf("%s has %q (unfinished: %v), not %+v", what, data, file.Unfinished(), want)
 	}

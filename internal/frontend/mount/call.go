@@ -57,8 +57,8 @@ func errnoOf(err error) syscall.Errno {
 	return syscall.EIO
 }
 
-// roomWait is how long a change of a name waits for room in a full bucket. The kernel keeps its directory locked
-// meanwhile, against the very removals that would make room.
+// roomWait is how long a change of a name, a size or attributes waits for room in a full bucket. The kernel keeps its
+// directory or file locked meanwhile, against the very removals that would make room.
 const roomWait = 5 * time.Second
 
 // noRoom gives the end of that wait its errno.

@@ -671,3 +671,20 @@ func (r *rig) needDescriptors() {
 		r.Skip("before Linux 5.14, /proc does not have the inode numbers of descriptors")
 	}
 }
+
+// That is how a program tells that the last holder has replaced the file.
+func TestALockShowsThatItsFileHasLostItsName(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{timing: timing{tail: time.Hour}})
+	r.replace("/f", "old")
+	r.replace("/new", "new")
+	locker := r.openToRead(m.at("f"))
+	var info unix.Stat_t
+	r.ok(unix.Fstat(int(locker.Fd()), &info))
+	r.moves("/new", "/f")
+	r.ok(flock(locker, unix.LOCK_EX))
+	r.ok(unix.Fstat(int(locker.Fd()), &info))
+	if info.Nlink != 0 {
+		t.Errorf("it has %d links", info.Nlink)
+	}
+}

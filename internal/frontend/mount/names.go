@@ -240,6 +240,9 @@ func (f *fileSystem) displace(ctx context.Context, victim *node, unlinking bool,
 	if err == nil {
 		blame(false)
 	}
+	// The kernel keeps the directory locked, so this does not wait for a save that may itself wait for room.
+	ctx, cancel := context.WithTimeout(ctx, roomWait)
+	defer cancel()
 	for _, file := range f.filesOf(victim.id) {
 		if isGone(err) && f.lock(ctx, file) == nil {
 			f.loseName(file, unlinking)

@@ -15,15 +15,16 @@ func TestStoryOfOldMoveOfASuccessor(t *testing.T) {
 }
 
 // A mount that rewrites its file never finishes the former content, which another writer may win back.
+// What is left of its bytes may be half of an output, so the file stays unfinished, and no call says so.
 func TestStoryOfAnAbandonedEditThatIsWonBack(t *testing.T) {
 	known.Bug(t)
-	keepsPromises(t, "a1 open; b1 open; a1 cut; a2 trunc; b1 at2")
+	keepsPromises(t, "a1 open; b1 open; a1 at0 sync; a2 trunc; b1 at2")
 }
 
-// Bytes that two rivals have written alike may be changed in place, as a rank changes a header: see journal/rivals.md.
+// Bytes that two open rivals have written alike may be changed in place, as a rank changes a header: see journal/rivals.md.
 func TestStoryOfAHeaderThatARivalChanges(t *testing.T) {
 	known.Bug(t)
-	keepsPromises(t, "a1 trunc; b1 trunc; a1 header at1 sync; b1 header close; a1 at0 sync")
+	keepsPromises(t, "a1 trunc; b1 trunc; a1 header at1 sync; b1 header sync; a1 at0 sync")
 }
 
 // The loser's output has a gap where the winner wrote, so it rightly stays unfinished. But no call fails to say so,

@@ -161,6 +161,9 @@ func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 		"rivals that differ after a hole":              "a1 trunc; b1 trunc; a rm; a1 at1; b1 write write",
 		"an old restore that was undone":               "a1 trunc; c rm restore rm age",
 		"a rotated job that appends, and is rewritten": "a1 trunc write sync; a2 log write; b truncate; a2 exit; c1 open empty write close; a1 write",
+		"an abandoned edit without bytes":              "a1 open; b1 open; a1 cut; a2 trunc; b1 at2",
+		"an abandoned edit that is overwritten":        "a1 open; b1 open; a1 at1 sync; a2 trunc; b1 at1 sync",
+		"the header of a closed output":                "a1 trunc; b1 trunc; a1 header at1 sync; b1 header close; a1 at0 sync",
 		"a late finish before a guard":                 "a1 trunc write sync exit; c put tidy",
 		"a job that appends first, and is rewritten":   "a1 trunc; a2 log write sync; c1 open empty write write close; a1 write",
 	} {

@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
@@ -294,7 +295,7 @@ func (f *fileSystem) rewrite(ctx context.Context, h *handle, dropSetID bool) err
 		return err
 	}
 	defer file.mu.unlock()
-	return f.empty(ctx, h, dropSetID)
+	return noRoom(f.empty(conn.WaitingForRoom(ctx, roomWait), h, dropSetID))
 }
 
 // empty is rewrite under the file's mu.

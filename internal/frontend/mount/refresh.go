@@ -122,6 +122,7 @@ func (f *fileSystem) publish(n *node) {
 func (f *fileSystem) refresh(ctx context.Context, h *handle, thread uint32) error {
 	n := h.node
 	s, err := f.look(ctx, n)
+	f.dropAttrs(n.id)
 	if isGone(err) {
 		return nil // The lock is on the old file, as it would be on a local disk.
 	}
@@ -171,6 +172,21 @@ func (f *fileSystem) refresh(ctx context.Context, h *handle, thread uint32) erro
 		}
 	}
 	return nil
+}
+
+// dropAttrs has the kernel ask again for the attributes of an open file. It keeps none of a node that has shifted.
+func (f *fileSystem) dropAttrs(id entryID) {
+	var numbers []uint64
+	f.table.locked(func() {
+		for _, n := range f.table.open[id] {
+			if !n.shifted {
+				numbers = append(numbers, n.number)
+			}
+		}
+	})
+	for _, number := range numbers {
+		f.kernel().InodeNotify(number, -1, 0)
+	}
 }
 
 // catchUp is settleWriters, even for a writer whose save is in doubt.

@@ -16,7 +16,7 @@ import (
 )
 
 // Each story is steps on one file, by programs that each have a mount of their own. A step that ends in "!" must fail
-// with EIO. In a result "." is a zero, and "?" follows what is unfinished.
+// with EIO. A "." is a zero, and "?" follows a result that is unfinished.
 var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"ranks with one header": {
 		"a trunc; b trunc; c trunc; a 0 HH; a 2 00; a sync; b 0 HH; b 4 11; b sync; c 0 HH; c 6 22; c close; b close; a close",
@@ -169,6 +169,19 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"the bytes of a third writer":                           {"a trunc; b trunc; c open; c 0 CC; c close; a 1 A; a close; b close", "CA", ""},
 	"the bytes of a third writer, and then of a rival":      {"a trunc; b trunc; c open; c 1 C; c close; a 0 A; a close; b 0 BB; b close", "BB", "AC"},
 	"a closed output before a rival's bytes":                {"a trunc; b trunc; b 1 B; b sync; a 0 A; a close; b 2 B; b sync; b 0 B; b close", "BBB", "A"},
+	"an unlock's save follows a restore":                    {"c put old; a open; a lock; b rm; a 0 A; a sync; c restore; a 1 A; a unlock; b open; b lock; b 2 B; b close; a close", "AAB", ""},
+	"an unlock's save leaves another holder alone":          {"c put old; a open; a lock; b rm; a 0 A; a sync; c restore; b open; b lock; a 1 A; a unlock; b 2 B; b close", "AlB?", "AAd?"},
+	"a rival's zeros":                                       {"a trunc; b trunc; a 0 ..AA; a close; b 0 B; b close", "B", "..AA"},
+	"a rival's zeros after one header":                      {"a trunc; b trunc; a 0 H.A; a close; b 0 H; b sync; b 1 B; b close", "HB", "H.A"},
+	"a rival's zeros, and a finish by hand":                 {"a trunc; b trunc; a 0 ..AA; a close; b dies; c finish; b 0 B; b close", "B", "..AA"},
+	"a hole in place of a rival's zeros":                    {"a trunc; b trunc; a 0 A.A; a close; b 0 B; b sync; b 2 B; b sync; b 1 B; b close", "BBB", "A.A"},
+	"a rank that reaches its filler in a later save":        {"a trunc; b trunc; a reserve 2; a 2 A; a sync; b 0 B; b sync; b 1 B; a close; b close", "BBA", ""},
+	"the header of a closed output":                         {"a trunc; b trunc; a 0 H; a sync; b 0 HBB; b close; a 0 G; a close", "G", "HBB"},
+	"the header of a closed output, and then its body":      {"a trunc; b trunc; a 0 H; a sync; b 0 HB; b close; a 0 G; a sync; a 1 A; a close", "GA", "HB"},
+	"the header of a closed rank is written again":          {"a trunc; b trunc; a 0 H; a sync; b 0 HB; b close; a 0 H; a 2 A; a close", "HBA", ""},
+	"a log's maker is no rank":                              {"a newlog; b trunc; b 0 B; b sync; a writes aa; a close; b 1 B; b close", "BB", "Baa?"},
+	"a log's maker beside a sparse job":                     {"a newlog; b trunc; b 1 B; b sync; a writes aa; a close; b 0 BBB; b close", "BBB", ".Baa?"},
+	"ranks beside a lock file are removed twice":            {"c put ..; a holds; a open; b open; c rm; c restore; c rm; b 1 B; b sync; a 0 A; a sync; c restore; a close; b close", "AB", ""},
 	"a writer's own lock":                                   {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
 }
 
@@ -214,6 +227,18 @@ func TestNoPartOfRanksThatAreRemovedPassesForWhole(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestARankThatALockKeepsFromItsRestoredFileLeavesNoWholePart(t *testing.T) {
+	s := story{rig: newRig(t), scale: 1, machines: map[string]mounted{}, files: map[string]*os.File{}}
+	for step := range strings.SplitSeq("c put ..; a holds; a open; b open; c rm; c restore; b 1 B; b close; a 0 A", "; ") {
+		s.ok(s.do(strings.Fields(step)))
+	}
+	s.fails(s.files["a"].Close(), syscall.ESTALE)
+	s.settle()
+	if got := s.trashResults(); slices.Contains(got, "A.") || !slices.Contains(got, "A.?") {
+		t.Errorf("the trash has %q", got)
 	}
 }
 
@@ -289,6 +314,9 @@ func (s story) do(words []string) (err error) {
 		return flock(file, syscall.LOCK_EX)
 	case "unlock":
 		return flock(file, syscall.LOCK_UN)
+	case "holds": // Another program has the lock of a file that has been removed.
+		s.ok(flock(s.open(path+".lock", os.O_CREATE, ""), syscall.LOCK_EX))
+		return os.Remove(path + ".lock")
 	case "busy":
 		s.fails(flock(file, syscall.LOCK_EX|syscall.LOCK_NB), syscall.EAGAIN)
 	case "cat":
@@ -327,7 +355,7 @@ func (s story) offset(word string) int64 {
 }
 
 func (s story) bytes(text string) (data []byte) {
-	for _, c := range []byte(text) {
+	for _, c := range []byte(strings.ReplaceAll(text, ".", "\x00")) {
 		data = append(data, slices.Repeat([]byte{c}, s.scale)...)
 	}
 	return data

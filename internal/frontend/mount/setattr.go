@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
@@ -94,7 +95,7 @@ func (e edits) metadata(a attrs) *api.Metadata {
 func (f *fileSystem) SetAttr(signal <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	c := f.changing(signal, in.Uid)
 	n := f.table.node(in.NodeId)
-	err := f.setAttr(c, n, in)
+	err := noRoom(f.setAttr(conn.WaitingForRoom(c, roomWait), n, in))
 	out.SetTimeout(f.describe(n, &out.Attr))
 	return c.end(err)
 }

@@ -110,10 +110,7 @@ func (f *fileSystem) act(ctx context.Context, file *openFile, e event) error {
 	case check:
 		f.checkName(ctx, file)
 	case outlive:
-		file.outlivedLock = true // A save that succeeds takes this back.
-		if f.table.stateOf(file.first).gone == errRemoved {
-			return f.save(ctx, file, write.SaveOptions{})
-		}
+		return f.outlive(ctx, file)
 	case abandon:
 		if file.unsaved == nil && file.bytes.Saves() {
 			f.table.markQueued(file.closing) // No later write needs to wait for it.
@@ -130,6 +127,19 @@ func (f *fileSystem) act(ctx context.Context, file *openFile, e event) error {
 	case none:
 	}
 	return nil
+}
+
+// outlive comes before the release of a lock on a file that has no name. Its own save is still under that lock.
+func (f *fileSystem) outlive(ctx context.Context, file *openFile) error {
+	if f.table.stateOf(file.first).gone != errRemoved {
+		file.outlivedLock = true
+		return nil
+	}
+	err := f.save(ctx, file, write.SaveOptions{})
+	if err != nil {
+		file.outlivedLock = true
+	}
+	return err
 }
 
 // resend makes a kept save of a file that is still open, unless others have changed that since.

@@ -218,6 +218,7 @@ func (f *fileSystem) beforeResize(file *openFile) (before unresized) {
 // afterResize returns what a program is told of the save of its truncation. One that is refused must never happen, so
 // it is taken back. If it has cut into other unsaved changes it cannot be, and the program is told that it may yet.
 func (f *fileSystem) afterResize(file *openFile, before unresized, err error) error {
+	err = noRoom(err)                                                      // That is a refusal too.
 	if err == nil || unanswered(err) || errors.Is(err, client.ErrFenced) { // A lost lock sets the file aside.
 		return mayYetHappen(err)
 	}

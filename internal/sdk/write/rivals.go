@@ -82,19 +82,16 @@ func (h *Handle) compare(ctx context.Context, r *request) (same bool, err error)
 	r.common = !h.output.Alone
 
 	written := h.unsavedWrites(*r)
-	met, err := h.bytesIn(ctx, now, written.With(byteset.Between(uint64(h.freshCut()), size)))
+	met, err := h.writtenIn(ctx, file, written.With(byteset.Between(uint64(h.freshCut()), size)))
 	if err != nil {
 		return false, err
 	}
 	r.equal = met.Coarsened(api.MaxEdits)
-	if h.sent != nil { // No version has what went to the trash, so that counts as intact, as it does there.
-		met = met.Without(h.sent.Output)
-	}
 	unknown, err := h.unknownIn(ctx, file, met)
 	if err != nil {
 		return false, err
 	}
-	fillers, err := h.fillersAmong(ctx, now, unknown)
+	fillers, err := h.fillersAmong(ctx, file, unknown)
 	if err != nil {
 		return false, err
 	}
@@ -102,9 +99,14 @@ func (h *Handle) compare(ctx context.Context, r *request) (same bool, err error)
 }
 
 // unknownIn returns those of some offsets at which a file has bytes that the handle has neither seen nor left there.
+// Those of a rival's closed output count even if the handle has written them too.
 func (h *Handle) unknownIn(ctx context.Context, file *read.File, offsets byteset.Set) (byteset.Set, error) {
 	o := h.output
 	unknown := offsets.Without(o.Seen)
+	closed := unknown.Within(byteset.Between(0, file.Entry().GetClosedSize()))
+	if h.sent != nil { // No version has what went to the trash, so that counts as intact, as it does there.
+		unknown = unknown.Without(h.sent.Output)
+	}
 	first := unknown.Within(o.FirstSaved)
 	for _, own := range []struct {
 		offsets byteset.Set
@@ -119,12 +121,12 @@ func (h *Handle) unknownIn(ctx context.Context, file *read.File, offsets byteset
 		}
 		unknown = unknown.Without(intact)
 	}
-	return unknown, nil
+	return unknown.With(closed), nil
 }
 
 // fillersAmong returns those ranges of another's bytes that, if they are zeros, only reserve room. Programs do that by
-// a zero at the end, or one in each block. So a filler is short, and lies beside a hole or the handle's own bytes.
-func (h *Handle) fillersAmong(ctx context.Context, file place, theirs byteset.Set) (byteset.Set, error) {
+// a zero at the end, or one in each block. So a filler is short, and lies beside a hole, or one that the handle has filled.
+func (h *Handle) fillersAmong(ctx context.Context, file *read.File, theirs byteset.Set) (byteset.Set, error) {
 	const maxFiller, manyFillers = 16, 1024
 	var short, around []byteset.Range
 	for start, end := range theirs.All() {
@@ -133,18 +135,21 @@ func (h *Handle) fillersAmong(ctx context.Context, file place, theirs byteset.Se
 			around = append(around, byteset.Range{Start: max(start, 1) - 1, End: end + 1})
 		}
 	}
-	filled, err := h.bytesIn(ctx, file, byteset.Of(around))
+	filled, err := h.writtenIn(ctx, file, byteset.Of(around))
 	if err != nil {
 		return nil, err
 	}
-	gaps := byteset.Of(around).Without(filled.Without(h.output.Saved))
+	if h.output.Alone {
+		filled = filled.Without(h.output.Saved)
+	}
+	gaps := byteset.Of(around).Without(filled)
 	var fillers []byteset.Range
 	for i, r := range around {
 		if len(gaps.Within(byteset.Between(r.Start, r.End))) > 0 {
 			fillers = append(fillers, short[i])
 		}
 		if len(fillers) > manyFillers {
-			return theirs, nil // bytesIn has listed only the first, and taken the rest for one range.
+			return theirs, nil // writtenIn has listed only the first, and taken the rest for one range.
 		}
 	}
 	return byteset.Of(fillers), nil
@@ -207,6 +212,20 @@ func (h *Handle) intactIn(ctx context.Context, file *read.File, offsets byteset.
 
 // bytesIn returns those of some offsets at which a file has no hole. A file that is or was small has zeros for holes.
 func (h *Handle) bytesIn(ctx context.Context, file place, offsets byteset.Set) (byteset.Set, error) {
+	return h.dataIn(ctx, file, offsets, api.MaxInline)
+}
+
+// writtenIn is bytesIn for what is about to be overwritten. A hole may stand in for zeros, but other bytes may not.
+func (h *Handle) writtenIn(ctx context.Context, file *read.File, offsets byteset.Set) (byteset.Set, error) {
+	holesEnd := uint64(api.MaxInline)
+	if file.Entry().GetKeepsHoles() {
+		holesEnd = 0
+	}
+	return h.dataIn(ctx, place{rawName(file.Path()), file.Version()}, offsets, holesEnd)
+}
+
+// dataIn takes inline zeros before holesEnd for holes.
+func (h *Handle) dataIn(ctx context.Context, file place, offsets byteset.Set, holesEnd uint64) (byteset.Set, error) {
 	var found []byteset.Range
 	unread := offsets
 	for reads := 0; len(unread) > 0 && reads < maxLayoutReads; reads++ {
@@ -222,7 +241,7 @@ func (h *Handle) bytesIn(ctx context.Context, file place, offsets byteset.Set) (
 			parts = []*api.Part{{Offset: start, Size: uint64(len(content.Data)), Data: content.Data}}
 		}
 		for _, part := range parts {
-			found = appendBytesOf(found, part)
+			found = appendBytesOf(found, part, holesEnd)
 		}
 		last := parts[len(parts)-1]
 		unread = unread.Within(byteset.Between(last.Offset+last.Size, content.Entry.GetSize()))
@@ -230,12 +249,12 @@ func (h *Handle) bytesIn(ctx context.Context, file place, offsets byteset.Set) (
 	return byteset.Of(found).Within(offsets).With(unread), nil
 }
 
-func appendBytesOf(ranges []byteset.Range, part *api.Part) []byteset.Range {
+func appendBytesOf(ranges []byteset.Range, part *api.Part, holesEnd uint64) []byteset.Range {
 	at := part.Offset
 	if part.Get != nil {
 		return append(ranges, byteset.Range{Start: at, End: at + part.Size})
 	}
-	return byteset.AppendWritten(ranges, at, part.Data, api.MaxInline)
+	return byteset.AppendWritten(ranges, at, part.Data, holesEnd)
 }
 
 // trashRival follows a save that has parted from its rivals. The file that it displaced also has the handle's earlier
