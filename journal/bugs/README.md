@@ -854,10 +854,14 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [Two old disks lost writes in silence](two-old-disks-lose-writes.md)
 - [Old disks that lacked one batch served an older tree](old-disks-that-lack-one-batch-serve-an-older-tree.md)
+- [A slow read or a full bucket dropped the last batch](a-fault-of-the-store-drops-the-last-batch.md)
+- [A crash in a burst of writes shut a cluster on a thin link](a-crash-in-a-burst-shuts-a-thin-link.md)
 - [`recover` took an abandoned branch](recover-takes-an-abandoned-branch.md)
+- [`recover` took a branch that nobody had written](recover-takes-a-branch-that-nobody-wrote.md)
 - [`recover` took a backup's own commit for the newest](recover-takes-a-backups-own-commit.md)
 - [A second recovery took the first one's disks](second-recovery-takes-the-first-ones-disks.md)
 - [A time after the backup read the backup](a-time-after-the-backup-reads-the-backup.md)
+- [A recovery that lost nothing refused past times](a-lossless-recovery-refuses-past-times.md)
 - [One passing 400 turned the check of uploads off](one-passing-400-turns-the-upload-check-off.md)
 - [One unreadable object made an import drop every object's version](import-drops-versions-for-one-unreadable-object.md)
 - [`recover` dropped the writes that were made without a block](recover-dropped-the-writes-made-without-a-block.md)

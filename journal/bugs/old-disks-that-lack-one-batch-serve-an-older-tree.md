@@ -14,7 +14,6 @@ A server that starts beside a live committer sees such commits too. So it gives 
 
 **What no mend can reach.** If the store hides every commit that the disks lack, then all that a server can read is byte for byte what it would read had those writes never been made.
 It must serve in that case, so it serves in this one. To wait would help only if the store's delay had a bound. This takes most disks going back in time within that delay of the last write.
-In a full bucket, or if a root under the rule `replicated` still carries commits, the last batch is not published either.
 
 **Test.** `TestTheLastBatchIsPublishedAgain` in `engine/rollback`.
 

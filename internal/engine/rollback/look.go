@@ -44,7 +44,7 @@ func (s sign) against(root commitlog.Root) string {
 // abandoned reports whether s is of a branch that the tree had left before its newest commit, as it could under earlier
 // releases. No commit is dated before its parent, so this is never so of one that follows the root.
 func (s sign) abandoned(ctx context.Context, store objstore.Store, root commitlog.Root) (bool, error) {
-	reader := &search{store: segment.Unpack(store), root: root}
+	reader := &search{store: impatient(store, maxTimeout), root: root}
 	head, err := reader.readCommit(ctx, root.Head)
 	if head == nil {
 		return false, err
@@ -53,12 +53,18 @@ func (s sign) abandoned(ctx context.Context, store objstore.Store, root commitlo
 	return c != nil && c.TimeMs < head.TimeMs, err
 }
 
+// impatient returns a store that finds commits in segments too, and gives up a request that does not move for so long.
+func impatient(store objstore.Store, timeout time.Duration) objstore.Store {
+	return segment.Unpack(objstore.Limit(objstore.Retry(store), timeout))
+}
+
 // search looks in the bucket beyond one root.
 type search struct {
 	store objstore.Store
 	root  commitlog.Root
 	// sequel is the commits that the root's epoch has stored after it, in order.
-	sequel []*storedCommit
+	sequel    []*storedCommit
+	sequelErr error // If this is set, there may be more of them.
 
 	mu    sync.Mutex
 	signs []sign
@@ -73,9 +79,7 @@ func (s *search) note(found sign) {
 // look finds what has followed a root. A listing may lag, and what comes just after an old root may have
 // been collected. So it both lists and asks by name, and fails only if the store does neither.
 func look(ctx context.Context, store objstore.Store, root commitlog.Root, timeout time.Duration) (*search, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	s := &search{store: segment.Unpack(store), root: root}
+	s := &search{store: impatient(store, timeout), root: root}
 	listings, byName := []func(context.Context) error{s.listEpochs}, []func(context.Context) error{s.readSequel}
 	for _, epoch := range slices.Compact([]commitlog.Epoch{root.Head.Epoch, root.Epoch}) {
 		listings = append(listings, func(ctx context.Context) error { return s.listCommits(ctx, epoch) })
@@ -93,6 +97,7 @@ func look(ctx context.Context, store objstore.Store, root commitlog.Root, timeou
 		all.Go(func() { failures[i] = step(ctx) })
 	}
 	all.Wait()
+	s.sequelErr = failures[len(listings)]
 	unlisted, unnamed := errors.Join(failures[:len(listings)]...), errors.Join(failures[len(listings):]...)
 	if unlisted != nil && unnamed != nil {
 		return nil, failures[slices.IndexFunc(failures, func(err error) bool { return err != nil })]
@@ -166,19 +171,18 @@ func (s *search) probeCommits(ctx context.Context, epoch commitlog.Epoch) error 
 }
 
 // readCommit notes and returns a commit. It returns nil if the store shows no good copy.
-func (s *search) readCommit(ctx context.Context, id commitlog.ID) (found *storedCommit, _ error) {
+func (s *search) readCommit(ctx context.Context, id commitlog.ID) (_ *storedCommit, failure error) {
 	for _, key := range s.root.Tree.Copies(id.Pack()) {
 		pack, err := s.store.Get(ctx, key, objstore.Range{})
 		if err != nil && !errors.Is(err, objstore.ErrMissing) {
-			return nil, err
+			failure = err
 		}
 		if c, _ := commitlog.OpenCommit(id, pack); c != nil {
-			found = &storedCommit{c, pack}
 			s.note(sign{c.Epoch, c.KnownPublished(), c.Number})
-			break
+			return &storedCommit{c, key, pack}, nil
 		}
 	}
-	return found, nil
+	return nil, failure
 }
 
 func (s *search) readRecord(ctx context.Context, epoch uint32) error {

@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	// A look may take firstTimeout, and twice as long after each that failed.
+	// A request of a look may stand still for firstTimeout, and twice as long after each look that failed.
 	firstTimeout, maxTimeout = 3 * time.Second, time.Minute
 	retryPause               = 50 * time.Millisecond
 )
@@ -55,8 +55,7 @@ type Guard struct {
 	// AllowPublish must agree before a swing. It may be replaced before Run.
 	AllowPublish func(context.Context) error
 
-	once     objstore.Store // It does not repeat requests.
-	store    objstore.Store
+	store    objstore.Store // It does not repeat requests.
 	register register.Register
 	loaded   func() bool
 	verdict  atomic.Pointer[verdict]
@@ -64,7 +63,7 @@ type Guard struct {
 
 // NewGuard returns a Guard that allows nothing until it is Run. Loaded reports whether the server has a tree to read from.
 func NewGuard(store objstore.Store, reg register.Register, loaded func() bool) *Guard {
-	g := &Guard{once: store, store: objstore.Retry(store), register: reg, loaded: loaded}
+	g := &Guard{store: store, register: reg, loaded: loaded}
 	g.AllowPublish = func(context.Context) error { return nil }
 	g.verdict.Store(&verdict{replaced: make(chan struct{})})
 	return g
@@ -125,11 +124,7 @@ func (g *Guard) check(ctx context.Context, v verdict, timeout time.Duration) (ve
 	}
 	found, err := look(ctx, g.store, root, timeout)
 	if err != nil {
-		v.failure = fmt.Errorf("the bucket cannot be searched for commits that the members' disks lack: %w", err)
-		if g.loaded() {
-			v.stage = unanswered
-		}
-		return v, ctx.Err()
+		return g.failed(v, fmt.Errorf("the bucket cannot be searched for commits that the members' disks lack: %w", err)), ctx.Err()
 	}
 	root, err = g.readRoot(ctx)
 	if err != nil {
@@ -142,20 +137,29 @@ func (g *Guard) check(ctx context.Context, v verdict, timeout time.Duration) (ve
 	if evidence != "" && !planted.On(planted.VoteFromOldDisk) {
 		return verdict{stage: stopped, evidence: evidence}, nil
 	}
-	if evidence == "" && len(found.sequel) > 0 {
-		if err := g.publish(ctx, found.root, found.sequel, timeout); err != nil {
-			v.failure = fmt.Errorf("the last commits in the bucket cannot be published: %w", err)
-			v.stage = unanswered
-			return v, ctx.Err()
+	if evidence == "" && root == found.root {
+		err = found.sequelErr
+		if err == nil && len(found.sequel) > 0 {
+			err = g.publish(ctx, root, found.sequel, timeout)
 		}
+	}
+	if err != nil {
+		return g.failed(v, fmt.Errorf("the last commits in the bucket cannot be published: %w", err)), ctx.Err()
 	}
 	return verdict{lineage: v.lineage, stage: passed}, nil
 }
 
+// failed returns the verdict that follows v if the store has failed.
+func (g *Guard) failed(v verdict, err error) verdict {
+	v.failure = err
+	if g.loaded() {
+		v.stage = unanswered
+	}
+	return v
+}
+
 // proof returns what the first of some signs that rules a root out says against it, or "".
 func (g *Guard) proof(ctx context.Context, root commitlog.Root, signs []sign) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, maxTimeout)
-	defer cancel()
 	for _, s := range signs {
 		evidence := s.against(root)
 		if evidence == "" {

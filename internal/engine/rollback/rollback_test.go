@@ -22,8 +22,11 @@ import (
 // holding is a register that has whichever root the test gives it, each in a lineage of its own.
 type holding struct {
 	register.Register
-	view atomic.Pointer[register.View]
+	view    atomic.Pointer[register.View]
+	parcels [][]byte
 }
+
+func (h *holding) Parcels() [][]byte { return h.parcels }
 
 func (h *holding) set(root commitlog.Root) {
 	h.view.Store(&register.View{Value: root.Encode(), Lineage: commitlog.Nonce()})
@@ -31,11 +34,12 @@ func (h *holding) set(root commitlog.Root) {
 
 func (h *holding) Read(context.Context) ([]byte, error) { return h.view.Load().Value, nil }
 
-func (h *holding) Swap(_ context.Context, old, next []byte) error {
+func (h *holding) SwapCarrying(_ context.Context, old, next []byte, cargo register.Cargo) error {
 	view := h.view.Load()
 	if !bytes.Equal(view.Value, old) || !h.view.CompareAndSwap(view, &register.View{Value: next, Lineage: view.Lineage}) {
 		return register.ErrConflict
 	}
+	h.parcels = h.parcels[cargo.Drop:]
 	return nil
 }
 
@@ -45,8 +49,8 @@ func (h *holding) Watch() (register.View, <-chan struct{}) {
 	return *h.view.Load(), changed
 }
 
-func guard(t *testing.T, store objstore.Store, root commitlog.Root) (*rollback.Guard, *holding) {
-	reg := new(holding)
+func guard(t *testing.T, store objstore.Store, root commitlog.Root, parcels ...[]byte) (*rollback.Guard, *holding) {
+	reg := &holding{parcels: parcels}
 	reg.set(root)
 	g := rollback.NewGuard(store, reg, func() bool { return true })
 	go g.Run(t.Context())

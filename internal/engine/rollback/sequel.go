@@ -9,6 +9,7 @@ package rollback
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,19 +21,24 @@ import (
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
-// leaderFirst is how long a server leaves a sequel to the leader, whose committer may be about to publish it.
-const leaderFirst = 2 * time.Second
+const (
+	// leaderFirst is how long a server leaves a sequel to the leader, whose committer may be about to publish it.
+	leaderFirst = 2 * time.Second
+	// maxPuts is how many objects are stored again at a time. On a thin link, more would starve each other.
+	maxPuts = 8
+)
 
 // storedCommit is a commit, and its object.
 type storedCommit struct {
 	*commitlog.Commit
+	key  string
 	pack []byte
 }
 
-// readSequel sets s.sequel. Under the rule "replicated", a root that carries commits is left as it is.
+// readSequel sets s.sequel.
 func (s *search) readSequel(ctx context.Context) error {
 	root := s.root
-	if root.Unstored != 0 || root.OldFormat != 0 {
+	if root.OldFormat != 0 {
 		return nil
 	}
 	for last := root.Head; len(s.sequel) < maxAhead; {
@@ -58,25 +64,25 @@ func (s *search) readSequel(ctx context.Context) error {
 
 // publish swings a root to the end of its sequel, unless somebody else moves it first.
 func (g *Guard) publish(ctx context.Context, root commitlog.Root, sequel []*storedCommit, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, leaderFirst+timeout)
-	defer cancel()
 	moved, err := g.awaitLeader(ctx, root)
 	if moved || err != nil {
 		return err
 	}
-	err = g.storeAgain(ctx, root, sequel)
-	if errors.Is(err, api.Code_OVER_QUOTA) {
-		return nil // It takes commits to make room.
+	err = g.storeAgain(ctx, root, sequel, timeout)
+	if errors.Is(err, objstore.ErrMissing) {
+		return nil // The bucket filled before their committer could swing, and it takes other commits to make room.
 	}
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	if err := g.AllowPublish(ctx); err != nil {
 		return err
 	}
 	next := root
-	next.Head = sequel[len(sequel)-1].ID
-	err = g.register.Swap(ctx, root.Encode(), next.Encode())
+	next.Head, next.Unstored = sequel[len(sequel)-1].ID, 0
+	err = g.register.SwapCarrying(ctx, root.Encode(), next.Encode(), register.Cargo{Drop: int(root.Unstored)})
 	if errors.Is(err, register.ErrConflict) {
 		return nil
 	}
@@ -96,18 +102,37 @@ func (g *Guard) awaitLeader(ctx context.Context, root commitlog.Root) (moved boo
 	}
 }
 
-// storeAgain puts all that a committer stores before its swing. Only a PUT that has been acknowledged is sure to last.
-func (g *Guard) storeAgain(ctx context.Context, root commitlog.Root, sequel []*storedCommit) error {
-	store := objstore.Retry(objstore.FailWhenFull(g.once, ""))
-	puts, ctx := errgroup.WithContext(ctx)
+// storeAgain puts all that a committer stores before a swing that leaves nothing carried: the epoch's record, and one
+// copy of each commit. The next committer makes the other copies. Only a PUT that has been acknowledged is sure to last.
+func (g *Guard) storeAgain(ctx context.Context, root commitlog.Root, sequel []*storedCommit, timeout time.Duration) error {
+	objects := map[string][]byte{}
 	if root.Head.Epoch != root.Epoch {
 		record := commitlog.EpochRecord{Epoch: root.Epoch, First: sequel[0].Number}
-		puts.Go(func() error { return store.Put(ctx, root.Tree.EpochRecord(root.Epoch.Number), record.Encode()) })
+		objects[root.Tree.EpochRecord(root.Epoch.Number)] = record.Encode()
+	}
+	for number := root.Stored() + 1; number <= root.Head.Number; number++ {
+		id := commitlog.ID{Number: number, Epoch: root.Head.Epoch}.Pack()
+		pack := commitlog.FindParcel(g.register.Parcels(), id)
+		if pack == nil {
+			return fmt.Errorf("this server does not have commit %d, which the register carries", number)
+		}
+		objects[root.Tree.Pack(id)] = pack
 	}
 	for _, c := range sequel {
-		for _, key := range root.Tree.Copies(c.Pack()) {
-			puts.Go(func() error { return store.Put(ctx, key, c.pack) })
-		}
+		objects[c.key] = c.pack
+	}
+
+	store := impatient(objstore.FailWhenFull(g.store, ""), timeout)
+	puts, ctx := errgroup.WithContext(ctx)
+	puts.SetLimit(maxPuts)
+	for key, data := range objects {
+		puts.Go(func() error {
+			err := store.Put(ctx, key, data)
+			if errors.Is(err, api.Code_OVER_QUOTA) {
+				_, err = store.Head(ctx, key) // A full bucket gives no better proof than that it shows the object.
+			}
+			return err
+		})
 	}
 	return puts.Wait()
 }

@@ -9,7 +9,9 @@ package recovery
 // Only what one register could never have stored counts as proof of that. The dates then say which branch is which.
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -37,9 +39,50 @@ func (s *sample) forksFrom(other *sample) bool {
 	return s.published >= other.start || s.checkpointed // No commit is dated before its parent.
 }
 
-// abandonedEpochs returns how many of the highest epochs are of a branch that the tree had left.
-func (s *search) abandonedEpochs(ctx context.Context, epochs []*epoch) int {
+// rivals reports whether s began after other had ended, and on another branch.
+func (s *sample) rivals(other *sample) bool {
+	return s.Era() == other.Era() && s.earlyMs > other.lastMs && s.forksFrom(other)
+}
+
+// withoutFalseStart returns the epochs and their samples, less the last branch if that has changed no file.
+// Whoever stops the members as soon as they are seen to have old disks wants the tree from before that start.
+func (s *search) withoutFalseStart(ctx context.Context, epochs []*epoch, progress func(string)) ([]*epoch, []*sample) {
 	samples := s.sampleAll(ctx, epochs)
+	byDate := slices.SortedFunc(slices.Values(samples), func(a, b *sample) int { return cmp.Compare(a.earlyMs, b.earlyMs) })
+	hasRival := func(e *sample) bool { return slices.ContainsFunc(byDate, e.rivals) }
+	if !slices.ContainsFunc(byDate, hasRival) {
+		return epochs, samples
+	}
+	written := len(byDate) - 1
+	for written > 0 && s.log.changesNoFile(ctx, byDate[written]) {
+		written--
+	}
+	last, idle := byDate[written], byDate[written+1:]
+	start := slices.IndexFunc(idle, func(e *sample) bool { return e.rivals(last) || e.Number < last.Number && hasRival(e) })
+	if start < 0 {
+		return epochs, samples
+	}
+	for _, dropped := range idle[start:] {
+		progress(fmt.Sprintf("leaving out epoch %d, which began on old disks and changed no file: "+
+			"repeat any change of tokens, names or settings that was made then", dropped.Number))
+		epochs = slices.DeleteFunc(epochs, func(e *epoch) bool { return e == dropped.epoch })
+		samples = slices.DeleteFunc(samples, func(e *sample) bool { return e == dropped })
+	}
+	return epochs, samples
+}
+
+// changesNoFile reports whether every commit of an epoch can be read, and leaves the tree as it is.
+func (l bucketLog) changesNoFile(ctx context.Context, e *sample) bool {
+	for number := e.last; number >= e.start; number-- {
+		if c := l.peek(ctx, commitlog.ID{Number: number, Epoch: e.Epoch}); c == nil || len(c.Changes) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// abandonedEpochs returns how many of the highest epochs are of a branch that the tree had left.
+func abandonedEpochs(epochs []*epoch, samples []*sample) int {
 	var earlier, later []*sample
 	for _, e := range samples {
 		switch top := samples[0]; {

@@ -54,6 +54,34 @@ func TestTheBranchThatWasWrittenLastIsRecovered(t *testing.T) {
 	}
 }
 
+// The members were started on old disks, and stopped before anybody had changed a file.
+func TestABranchThatChangedNoFileDisplacesNone(t *testing.T) {
+	for name, story := range map[string]struct {
+		writes []int
+		starts int
+	}{
+		"it has a lower epoch":  {[]int{1, 1, 1}, 1},
+		"it has the same epoch": {[]int{3}, 1},
+		"it has a higher epoch": {[]int{3}, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+				paths := runEpochs(c, "first", []int{1})
+				old := At(t, c.Store, c.Register.Root())
+				paths = append(paths, runEpochs(c, "live", story.writes)...)
+				for i := range story.starts {
+					Pass(time.Minute)
+					n := old.Lead("old", commit.Options{})
+					n.DoOps(&api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: fmt.Sprint("start", i)}}})
+					n.Kill()
+				}
+				_, n, _ := rebuild(t, recovery.Config{Store: c.Store})
+				wantPaths(t, n, paths...)
+			})
+		})
+	}
+}
+
 func TestALateCommitOfADeposedCommitterIsNoBranch(t *testing.T) {
 	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
 		paths := runEpochs(c, "first", []int{1})

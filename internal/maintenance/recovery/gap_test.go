@@ -18,6 +18,7 @@ import (
 	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
+	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -349,4 +350,22 @@ func TestATimeThatARestoreHasUndoneIsRefused(t *testing.T) {
 		g.recover()
 		check()
 	})
+}
+
+func TestARecoveryWithMostDisksRefusesNoTime(t *testing.T) {
+	for disks, want := range []api.Code{api.Code_EXPIRED, api.Code_EXPIRED, api.Code_OK} {
+		simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+			root := c.Register.Root()
+			root.Replicated = true
+			c = At(t, c.Store, root)
+			runEpochs(c, "a", []int{2})
+			Pass(time.Second)
+			downMs := time.Now().UnixMilli()
+			disk := register.Remains{Value: c.Register.Root().Encode(), Parcels: c.Register.Parcels(), Members: 3}
+			_, n, _ := rebuild(t, recovery.Config{Store: c.Store, Disks: slices.Repeat([]register.Remains{disk}, disks)})
+			if _, err := n.Log.NumberAt(t.Context(), n.Latest(), downMs); api.CodeOf(err) != want {
+				t.Errorf("with %d disks of 3, want %v: %v", disks, want, err)
+			}
+		})
+	}
 }

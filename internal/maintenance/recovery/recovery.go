@@ -124,6 +124,7 @@ type Plan struct {
 	highest    uint64           // The bucket shows no commit with a higher number.
 	newest     []commitlog.ID   // These commits may lack a copy.
 	rows       []catalog.Change // These go with a checkpoint that has been rebuilt.
+	mostDisks  bool             // Config.Disks are those of most members, so one has each acknowledged commit.
 	rebuilds   bool             // The newest checkpoint lacks its root, and the log can make up for that.
 }
 
@@ -178,7 +179,8 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 
 	cfg.Progress("reading the newest commits")
 	s := newSearch(ctx, cfg, log)
-	abandoned := s.abandonedEpochs(ctx, epochs)
+	epochs, samples := s.withoutFalseStart(ctx, epochs, cfg.Progress)
+	abandoned := abandonedEpochs(epochs, samples)
 	state, err := s.newest(ctx, epochs[abandoned:])
 	if err != nil {
 		return nil, err
@@ -186,7 +188,7 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	plan := &Plan{
 		Tree: log.tree, Head: state.Head, TimeMs: state.TimeMs, Stranded: s.stranded, checkpoint: state.Checkpoint,
 		newest: commitlog.IDsOf(state.Since(state.Checkpoint.Number)), era: era + 1,
-		Replicated: segment.Marked(state.Head.Epoch.Nonce),
+		Replicated: segment.Marked(state.Head.Epoch.Nonce), mostDisks: areMost(cfg.Disks),
 	}
 	for _, e := range epochs {
 		plan.highest = max(plan.highest, e.last)
@@ -333,7 +335,7 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 	if p.LostWrites {
 		c.Rows = append(c.Rows, access.SuspendAll(c.Number))
 	}
-	if p.LostWrites || p.Replicated {
+	if p.LostWrites || p.Replicated && !p.mostDisks {
 		c.Rows = append(c.Rows, catalog.UndoneUntilRow(c.Number, time.Now().UnixMilli()))
 	}
 	if p.restoreID != 0 {
