@@ -22,6 +22,15 @@ Each guess therefore either failed a sound task, or published a part as whole.
 **A background process that a signal ends fails the task, unless the task has sent that signal.** With the tracepoint that takes no guess, but for one:
 a process that goes just as its parent does is excused, since `PR_SET_PDEATHSIG` is sent when the parent's events are gone. Its files are unfinished.
 
+That the task has sent a signal does not show that nobody else has. So a second listener hears the same tracepoint for the whole machine, and keeps what reaches the task from outside.
+A death is traced back through all who have signalled the victim, or one who did. It is the task's own if that leads to a signal from before the command's end, and to none from outside.
+
+| option | result |
+|---|---|
+| Count only a signal that had an effect, by the event's field `result`. | Not enough: a writer with a handler takes both signals. |
+| Hear `signal_deliver` in the victims, and compare the counts. | Rejected by argument: it doubles the cost for each process, and a program that raises its signal again takes it twice. |
+| Excuse the task's signals whenever they are sent. | Rejected by argument: a watchdog that outlives the command would have its worker's part published. |
+
 It costs about 0.1 s for each task, since Linux waits for a grace period when the events are closed. It also costs 0.5 ms for each process on a machine of 32 CPUs, since an inherited event can be mapped only for one CPU.
 On a busy machine an empty task took 192 ms instead of 96, and 2,000 runs of `/bin/true` took 2.9 to 3.0 s instead of 1.9.
 
@@ -32,7 +41,8 @@ Nor can a user learn who has written a file: fanotify gives an unprivileged list
 So for those tasks a stopped helper and a killed worker still cannot be told apart, and doubt goes against the task wherever a file is known:
 
 - SIGKILL fails the task if the victim has written to any disk, which `wait4` tells exactly.
-- After any other signal, what the victim had opened is unfinished. To fail the task would refuse every script that stops a server by its pid file.
+- So does any other signal, if the victim had outlived its parent and the command runs on for 0.3 s. That refuses a script that stops such a server by its pid file, and then does more. Its work is kept.
+- Otherwise what the victim had opened is unfinished. To fail the task would refuse every `trap 'kill $(cat pid)' EXIT`, and every `terminate()` in Python that no `wait()` follows.
 
 Two marked scenarios show what is left. In `users-task-doubts-a-helper-that-it-stopped` the alarm is false; it keeps the work, and `wait` avoids it.
-In `users-task-misses-a-sigterm-from-outside` the victim has no file of its own open when it dies, so nothing says which one is a part.
+In `users-task-misses-a-sigterm-just-before-its-end` the victim has no file of its own open when it dies, so nothing says which one is a part.

@@ -809,6 +809,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A worker that was terminated long after the command passed for a stopped helper](worker-terminated-after-the-command-is-published.md)
 - [Three kinds of kill let a part pass for whole](unseen-kills-publish-a-part.md)
 - [A task guessed who had sent a signal](an-orphans-sigterm-from-outside-goes-unseen.md)
+- [An exit trap hid an operator's SIGTERM](an-exit-trap-hides-an-operators-sigterm.md)
+- [The part of an orphan that SIGALRM had ended passed for whole](an-orphan-ended-by-sigalrm-passes-for-whole.md)
+- [A task failed when its stopped helper stopped a child](task-fails-when-its-stopped-helper-stops-a-child.md)
+- [A look dropped the files of a dying writer](a-look-drops-the-files-of-a-dying-writer.md)
+- [A user's task missed a SIGTERM from outside](users-task-misses-a-sigterm-from-outside.md)
 - [The part of a writer that was killed at once passed for whole](a-writer-that-is-killed-at-once-passes-for-whole.md)
 - [A killed writer's part passed for whole if its parent never waited](killed-process-substitution-is-published-whole.md)
 - [A user's task opened a moved and edited file to its own group](users-task-opens-a-moved-and-edited-file-to-its-own-group.md)

@@ -89,7 +89,7 @@ func findClosedFiles(at int64, members []process) (closedFiles, error) {
 	return closed, nil
 }
 
-// noteClosedFiles runs until the command ends, and works for at most a twentieth of the time. It keeps no note once the family is disturbed.
+// noteClosedFiles runs until the family has ended, and works for at most a twentieth of the time. It keeps no note once the family is disturbed.
 // Each note is held back for one turn, since a writer's files are closed before anybody hears of its death.
 // If it fails, more files count as open.
 func (t *task) noteClosedFiles(ctx context.Context, f *family, v *view) {
@@ -113,7 +113,8 @@ func (t *task) noteClosedFiles(ctx context.Context, f *family, v *view) {
 		at := fileClock()
 		members, self := c.descendants()
 		if running := f.look(members, self, v); !running {
-			return
+			pause = max(noteEvery, 20*time.Since(began))
+			continue
 		}
 		if closed, err := findClosedFiles(at, members); err == nil {
 			note, _ = json.Marshal(closed)

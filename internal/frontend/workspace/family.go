@@ -12,8 +12,9 @@ package workspace
 //	it ends after the command           well only with exit code 0
 //	another signal has ended it before  badly, unless it went with its parent (writers.go)
 //
-// Where Linux does not tell who has sent a signal, a writer's SIGKILL is taken for another's, and any other signal for
-// the task's own. That holds after the command's end only for the SIGTERM of a helper that was stopping (helpers.go).
+// Where Linux does not tell who has sent a signal, a writer's SIGKILL is taken for another's. So is any signal to a writer
+// without a parent, unless the command then ends at once. Others are taken for the task's own.
+// That holds after the command's end only for the SIGTERM of a helper that was stopping (helpers.go).
 
 import (
 	"context"
@@ -38,10 +39,6 @@ const echoTime = time.Second
 var (
 	// stopSignals end the wait for orphans. The other signals that are caught may be mere notices.
 	stopSignals = []os.Signal{unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGXCPU}
-	// crashSignals are those with which no program stops another.
-	crashSignals = []os.Signal{
-		unix.SIGILL, unix.SIGABRT, unix.SIGBUS, unix.SIGFPE, unix.SIGSEGV, unix.SIGXCPU, unix.SIGXFSZ, unix.SIGSYS,
-	}
 
 	errInterrupted = errors.New("interrupted while processes of the command were still running")
 )
@@ -62,11 +59,15 @@ type family struct {
 	early map[syscall.WaitStatus]bool   // Orphans have ended so, that were dead or dying by then.
 	late  map[syscall.WaitStatus]string // Other orphans have ended so, or killed ones. Each status may have the name of one.
 
+	doubted   end // This is the first end that fails the task if the command runs on.
+	doubtedAt time.Time
+
 	writers writers
 	senders senders
 
 	helpers     map[int]*helper
 	stopped     map[int]end // Such helpers have ended by SIGTERM, and are yet to be judged.
+	intruded    bool        // A helper has been seen to get SIGTERM from outside.
 	closedAtEnd closedFiles
 	stopTime    time.Duration
 }
@@ -135,12 +136,18 @@ func (f *family) reapUntil(pid int) error {
 func (f *family) endedEarly(status syscall.WaitStatus, d death) {
 	f.early[status] = true
 	d.signal = signalOf(status)
-	if !slices.Contains(killSignals, d.signal) {
+	if status == 0 {
 		return
 	}
 	d.origin = f.senders.of(d.pid, d.signal)
-	if fails := f.writers.judge(d); fails {
+	if !isKill(d.signal) && d.origin != fromOutside {
+		return
+	}
+	switch verdict := f.writers.judge(d); {
+	case verdict == fatal:
 		f.late[status] = f.names[d.pid]
+	case verdict == doubtful && f.doubtedAt.IsZero():
+		f.doubted, f.doubtedAt = end{status, f.names[d.pid]}, time.Now()
 	}
 }
 
@@ -153,6 +160,10 @@ func (f *family) runCommand(v *view, args []string) error {
 	err := f.run(args, envLaunchIn+"="+v.start, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL})
 	f.senders.end()
 	f.writers.end()
+	if !f.doubtedAt.IsZero() && f.endedAt.Sub(f.doubtedAt) > f.stopTime/10 {
+		f.late[f.doubted.status] = f.doubted.name
+		f.writers.lost = true
+	}
 	left, self := f.members()
 	for _, p := range left {
 		f.dying[p.pid] = p.isDying()
@@ -262,7 +273,7 @@ func (f *family) await(ctx context.Context, v *view, log *slog.Logger) error {
 		case s := <-f.signals:
 			echo := (f.received[s] || f.status != 0) && time.Since(f.endedAt) < echoTime
 			f.received[s] = true
-			if !echo && slices.Contains(stopSignals, s) {
+			if !echo && isStop(s) {
 				return errInterrupted
 			}
 		case <-ctx.Done():
@@ -274,12 +285,23 @@ func (f *family) await(ctx context.Context, v *view, log *slog.Logger) error {
 }
 
 // signalOf returns the signal that has ended a process, or the child whose end a shell passes on.
-func signalOf(status syscall.WaitStatus) os.Signal { return syscall.Signal(max(codeOf(status)-128, 0)) }
+func signalOf(status syscall.WaitStatus) syscall.Signal {
+	return syscall.Signal(max(codeOf(status)-128, 0))
+}
+
+// isCrash reports whether s is a signal with which no program stops another.
+func isCrash(s syscall.Signal) bool {
+	const last = 64 // This is Linux's SIGRTMAX.
+	return s > 0 && s <= last && s != unix.SIGPIPE && !isKill(s)
+}
+
+func isKill(s os.Signal) bool { return slices.Contains(killSignals, s) }
+func isStop(s os.Signal) bool { return slices.Contains(stopSignals, s) }
 
 // badEnds returns the statuses of the orphans that have not ended well.
 func (f *family) badEnds() (bad []syscall.WaitStatus) {
 	for status := range f.early {
-		if s := signalOf(status); f.received[s] || slices.Contains(crashSignals, s) {
+		if s := signalOf(status); f.received[s] || isCrash(s) {
 			bad = append(bad, status)
 		}
 	}
@@ -315,7 +337,7 @@ func (f *family) kills() (seen, reported bool) {
 		// The first two are the codes of timeout and xargs. A shell adds 128 to the signal, and Python takes it from 256.
 		code := status.ExitStatus()
 		tells := code == 124 || code == 125 || code > 128 && code < 255 && signalOf(status) != unix.SIGPIPE
-		reported = reported || tells || f.early[status] && slices.Contains(crashSignals, signalOf(status))
+		reported = reported || tells || f.early[status] && isCrash(signalOf(status))
 	}
 	return seen, reported
 }

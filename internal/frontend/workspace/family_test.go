@@ -34,6 +34,10 @@ const slowHelper = "mkfifo p; (trap '" + untilJudged + "exit 143' TERM; echo >p;
 const slowWrapper = "mkfifo p; (trap '" + untilJudged + "kill $!; wait; exit 143' TERM; " +
 	"sh -c 'echo >p; exec sleep 1000' & wait) >log & read _ <p; rm p; kill $!"
 
+// hastyWrapper passes the signal on, and leaves its child to the supervisor.
+const hastyWrapper = "mkfifo p; (trap '" + untilJudged + "exec kill $!' TERM; " +
+	"sh -c 'echo >p; exec sleep 1000' & wait) & read _ <p; rm p; kill $!"
+
 // deafWrapper ignores the signal that it has passed on to its child, as timeout does.
 const deafWrapper = "mkfifo p q; ( (trap '" + untilJudged + "exit 143' TERM; echo >q; while :; do sleep 0.01; done) & " +
 	"read _ <q; trap '' TERM; kill $!; echo >p; wait $!) & read _ <p; rm p q; kill $!"
@@ -65,7 +69,7 @@ func withAndWithoutSenders(t *testing.T, name string, test func(r *rig, hidden b
 
 var trySenders = sync.OnceValue(func() error {
 	var ss senders
-	defer ss.end()
+	defer ss.close()
 	return ss.listen()
 })
 
@@ -85,18 +89,20 @@ func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 		code   int
 		want   string // If the task fails, this is what publishing its work gives.
 	}{
-		"in the group":                  {late, 0, "f=1 late=2"},
-		"in another group":              {"timeout 1h " + inner, 0, "f=1 late=2"},
-		"in an ended session":           {"setsid -w " + inner, 0, "f=1 late=2"},
-		"a stopped helper":              {"mkfifo p; sh -c 'echo >p; exec sleep 1000' & read _ <p; rm p; kill $!", 0, "f=1"},
-		"a helper that is slow to stop": {slowHelper, 0, "f=1"},
-		"a writer that is slow to stop": {"exec 3>>f; " + slowHelper, 1, "f?"},
-		"a helper that has a log":       {"{ " + slowHelper + "; } >log", 0, "f=1 log?"},
-		"a helper that stops its child": {slowWrapper, 0, "f=1 log?"},
-		"a helper under timeout":        {deafWrapper, 0, "f=1"},
-		"an unheard speaker":            {"(" + untilJudged + "exec sh -c 'kill -PIPE $$') &", 0, "f=1"},
-		"failed":                        {"(" + untilJudged + "exit 3) &", 1, "f=1"},
-		"killed":                        {"(" + untilJudged + "exec sh -c 'kill -KILL $$' >>f) &", 1, "f?"},
+		"in the group":                   {late, 0, "f=1 late=2"},
+		"in another group":               {"timeout 1h " + inner, 0, "f=1 late=2"},
+		"in an ended session":            {"setsid -w " + inner, 0, "f=1 late=2"},
+		"a stopped helper":               {"mkfifo p; sh -c 'echo >p; exec sleep 1000' & read _ <p; rm p; kill $!", 0, "f=1"},
+		"a helper that is slow to stop":  {slowHelper, 0, "f=1"},
+		"a writer that is slow to stop":  {"exec 3>>f; " + slowHelper, 1, "f?"},
+		"a helper that has a log":        {"{ " + slowHelper + "; } >log", 0, "f=1 log?"},
+		"a helper that stops its child":  {slowWrapper, 0, "f=1 log?"},
+		"a helper that leaves its child": {hastyWrapper, 0, "f=1"},
+		"a worker that is stopped late":  {"(sleep 1000 & " + untilJudged + "exec kill $!) &", 1, "f?"},
+		"a helper under timeout":         {deafWrapper, 0, "f=1"},
+		"an unheard speaker":             {"(" + untilJudged + "exec sh -c 'kill -PIPE $$') &", 0, "f=1"},
+		"failed":                         {"(" + untilJudged + "exit 3) &", 1, "f=1"},
+		"killed":                         {"(" + untilJudged + "exec sh -c 'kill -KILL $$' >>f) &", 1, "f?"},
 		"a killed daemon": {
 			`exec 3>>f; setsid sh -c 'until [ -e "$SPOOL/$0" ]; do sleep 0.01; done; kill -KILL $$' $PPID &`, 1, "f?",
 		},
@@ -160,17 +166,19 @@ func TestWhatAKilledWriterLeavesNeverPassesForWhole(t *testing.T) {
 		code   int
 		want   string
 	}{
-		"a worker with a log":      {"(" + writer + " 2>log &); read _", unix.SIGKILL, 1, "f? log?"},
-		"a job with an output":     {"(" + writer + " >out &); read _", unix.SIGKILL, 1, "f? out?"},
-		"a filter":                 {"(: | " + writer + " >log &); read _", unix.SIGKILL, 1, "f? log?"},
-		"a terminated filter":      {"(: | " + writer + " >out &); read _", unix.SIGTERM, 0, "f=1 out?"},
-		"a terminated job":         {"(" + writer + " >out &); read _", unix.SIGTERM, 0, "f=1 out?"},
-		"a job that is hung up":    {"(" + writer + " >out &); read _", unix.SIGHUP, 0, "f=1 out?"},
-		"a recipe of make":         {writer + " >out; read _; exit 2", unix.SIGKILL, 2, "f=1 out?"},
-		"a part that is moved":     {writer + " >out; mv out moved; read _; exit 2", unix.SIGKILL, 2, "f=1 moved?"},
-		"a part that is removed":   {writer + " >out; rm out; echo 2 >g; read _; exit 2", unix.SIGKILL, 2, "f=1 g=2"},
-		"a shared output":          {"exec 3>>out; " + writer + "; read _; echo 2 >&3; exit 2", unix.SIGKILL, 2, "f=1 out?"},
-		"a helper that is awaited": {writer + " >log; read _", unix.SIGKILL, 0, "f=1 log="},
+		"a worker with a log":       {"(" + writer + " 2>log &); read _", unix.SIGKILL, 1, "f? log?"},
+		"a job with an output":      {"(" + writer + " >out &); read _", unix.SIGKILL, 1, "f? out?"},
+		"a filter":                  {"(: | " + writer + " >log &); read _", unix.SIGKILL, 1, "f? log?"},
+		"a terminated filter":       {"(: | " + writer + " >out &); read _", unix.SIGTERM, 0, "f=1 out?"},
+		"a terminated job":          {"(" + writer + " >out &); read _", unix.SIGTERM, 0, "f=1 out?"},
+		"a job that is hung up":     {"(" + writer + " >out &); read _", unix.SIGHUP, 0, "f=1 out?"},
+		"a job that meets an alarm": {"(" + writer + " >out &); read _", unix.SIGALRM, 1, "f? out?"},
+		"a real-time signal":        {"(" + writer + " >out &); read _", 40, 1, "f? out?"},
+		"a recipe of make":          {writer + " >out; read _; exit 2", unix.SIGKILL, 2, "f=1 out?"},
+		"a part that is moved":      {writer + " >out; mv out moved; read _; exit 2", unix.SIGKILL, 2, "f=1 moved?"},
+		"a part that is removed":    {writer + " >out; rm out; echo 2 >g; read _; exit 2", unix.SIGKILL, 2, "f=1 g=2"},
+		"a shared output":           {"exec 3>>out; " + writer + "; read _; echo 2 >&3; exit 2", unix.SIGKILL, 2, "f=1 out?"},
+		"a helper that is awaited":  {writer + " >log; read _", unix.SIGKILL, 0, "f=1 log="},
 	} {
 		withAndWithoutSenders(t, name, func(r *rig, hidden bool) {
 			c := c
@@ -202,6 +210,69 @@ func TestWhatAKilledWriterLeavesNeverPassesForWhole(t *testing.T) {
 	}
 }
 
+// Each script starts an orphan that prints an id, which is sent SIGTERM, and says when it has had that.
+// The task then signals the orphan too.
+func TestATasksOwnSignalHidesNoneFromOutside(t *testing.T) {
+	t.Parallel()
+	if err := trySenders(); err != nil {
+		t.Skip("no tracepoint here:", err)
+	}
+	const slow = `trap "trap - TERM; echo paused" TERM; echo $$; while :; do sleep 0.01; done`
+	for name, script := range map[string]string{
+		"it is slow to stop": `(sh -c 'echo $$ >pid; ` + slow + `' &); read pid <pid; trap 'kill $pid' EXIT; read _`,
+		"so is its child":    `(sh -c 'sh -c "$0" & echo $$ $! >pid; wait' '` + slow + `' &); read pid <pid; read _; kill $pid`,
+		"it passes that on": `(sh -c 'sleep 1000 & echo $! >pid; trap "echo paused; exec kill $!" TERM; echo $$; wait' &)
+			read pid <pid; while kill -0 $pid; do sleep 0.01; done`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			task := r.start("mkfifo pid; echo part >out; "+script, job{})
+			pid := task.pid()
+			r.awaitLook()
+			r.ok(unix.Kill(pid, unix.SIGTERM))
+			task.paused().exits(1, "SIGTERM")
+			r.has("/run", "")
+		})
+	}
+}
+
+// The orphan has no file open when it is terminated. That may be the command's doing only if the command then ends.
+func TestAWriterThatAnUnknownSenderTerminates(t *testing.T) {
+	t.Parallel()
+	for stopTime, want := range map[time.Duration]outcome{time.Nanosecond: {1, ""}, time.Hour: {0, "out=1"}} {
+		t.Run(stopTime.String(), func(t *testing.T) {
+			r := newRig(t)
+			r.needCountedWrites()
+			task := r.start(`(sh -c 'echo 1 >>out; echo $$; exec sleep 1000' &); read _; `+pause, job{HideSenders: true, StopTime: stopTime})
+			pid := task.pid()
+			io.WriteString(task.in, "\n")
+			task.paused()
+			r.awaitLook()
+			r.ok(unix.Kill(pid, unix.SIGTERM))
+			r.await("it is reaped", func() bool { return unix.Kill(pid, 0) != nil })
+			task.exits(want.code)
+			r.has("/run", want.want)
+		})
+	}
+}
+
+func (r *rig) needCountedWrites() {
+	var spool unix.Statfs_t
+	r.ok(unix.Statfs(r.spool, &spool))
+	if spool.Type == unix.TMPFS_MAGIC {
+		r.Skip("Linux counts no writes to tmpfs")
+	}
+}
+
+func TestALookKeepsTheFilesOfAWriterThatDiesMeanwhile(t *testing.T) {
+	w := newWriter("")
+	w.update(process{pid: os.Getpid()}, process{}, map[int]string{2: "/log"}, map[string]identity{}, "")
+	w.update(process{pid: -1}, process{}, map[int]string{1: "/out"}, map[string]identity{}, "")
+	if paths := w.paths(false); len(paths) != 2 {
+		t.Error("it is known to have had only these open:", paths)
+	}
+}
+
 // Each script starts an orphan, which notes its id in a file. The command sends the signal, if the orphan does not.
 func TestSignalsThatATaskSendsItself(t *testing.T) {
 	t.Parallel()
@@ -223,10 +294,8 @@ func TestSignalsThatATaskSendsItself(t *testing.T) {
 		"a writer that dies at once": {suicide, outcome{1, "f? out?"}, outcome{1, "f? out?"}},
 	} {
 		withAndWithoutSenders(t, name, func(r *rig, hidden bool) {
-			var spool unix.Statfs_t
-			r.ok(unix.Statfs(r.spool, &spool))
-			if c.script == suicide && spool.Type == unix.TMPFS_MAGIC {
-				r.Skip("Linux counts no writes to tmpfs")
+			if c.script == suicide {
+				r.needCountedWrites()
 			}
 			want := c.with
 			if hidden {
@@ -345,6 +414,18 @@ func TestWhatAKilledTaskHadClosedIsWhole(t *testing.T) {
 			r.has("/run", "closed=2 edited? open?")
 		})
 	}
+}
+
+func TestWhatATerminatedJobHadClosedIsWhole(t *testing.T) {
+	r := newRig(t)
+	task := r.start("echo 1 >closed; sleep 1000 >open & "+pause, job{}).paused()
+	r.await("its child has started", func() bool { return unix.Access(r.kept(Running)+"/files/open", 0) == nil })
+	r.awaitLook()
+	task.signalJob(unix.SIGTERM)
+	task.exits(143)
+	_, err := r.publish(r.kept(Failed), Again{})
+	r.ok(err)
+	r.has("/run", "closed=1 open?")
 }
 
 func TestAWriterThatIsKilledWhileTheCommandRunsFailsTheTask(t *testing.T) {

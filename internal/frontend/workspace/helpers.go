@@ -21,9 +21,14 @@ const stopTime = 3 * time.Second
 
 // helper is a process that had a handler for SIGTERM when the command ended, so that it may have been stopping.
 // So is the parent of one, if it ignores the signal, as timeout does once it has passed that on.
+// So are the descendants of one, to which it may pass the signal on.
 type helper struct {
 	pending bool     // It had yet to take a SIGTERM, which is thus the command's.
 	streams []string // Its output and error streams led to these paths in the task's directory.
+}
+
+func newHelper(p process, v *view) *helper {
+	return &helper{streams: []string{v.pathOf(p.link("fd/1")), v.pathOf(p.link("fd/2"))}}
 }
 
 // noteHelpers is given what is left when the command ends. Its thread must be the one that reaps those.
@@ -37,13 +42,18 @@ func (f *family) noteHelpers(left []process, self process, v *view) {
 		if !stopping {
 			continue
 		}
-		h := &helper{streams: []string{v.pathOf(p.link("fd/1")), v.pathOf(p.link("fd/2"))}}
+		h := newHelper(p, v)
 		f.helpers[p.pid] = h
 		if f.status != 0 || f.dying[p.pid] || p.parent != self.pid || p.session != self.session {
 			continue
 		}
 		h.pending = p.awaits(unix.SIGTERM)
 		_ = unix.PtraceSeize(p.pid) // It may not be allowed.
+	}
+	for _, p := range left {
+		if f.helpers[p.parent] != nil && f.helpers[p.pid] == nil {
+			f.helpers[p.pid] = newHelper(p, v)
+		}
 	}
 	if len(f.helpers) > 0 {
 		f.closedAtEnd, _ = findClosedFiles(f.endedAt.UnixNano(), left) // If that fails, no file counts as closed.
@@ -73,7 +83,10 @@ func (f *family) passOn(pid int, status syscall.WaitStatus) {
 	_, _, _ = unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GETSIGINFO, uintptr(pid), 0, uintptr(unsafe.Pointer(&raw)), 0, 0)
 	info := (*signalInfo)(unsafe.Pointer(&raw))
 	_, fromFamily := f.dying[int(info.pid)]
-	if s == unix.SIGTERM && !fromFamily && !h.pending || time.Since(f.endedAt) >= f.stopTime {
+	if s == unix.SIGTERM && !fromFamily && !h.pending {
+		f.intruded = true
+	}
+	if f.intruded || time.Since(f.endedAt) >= f.stopTime {
 		delete(f.helpers, pid)
 		ptrace(unix.PTRACE_DETACH, pid, uintptr(s))
 		return
@@ -95,15 +108,15 @@ func (f *family) judgeHelpers(w *work) (cut []string) {
 		streams = append(streams, h.streams...)
 	}
 	written, err := w.writtenSince(f.closedAtEnd)
-	excused := err == nil && !slices.ContainsFunc(written, func(path string) bool { return !slices.Contains(streams, path) })
+	harmless := err == nil && !f.intruded && !slices.ContainsFunc(written, func(path string) bool { return !slices.Contains(streams, path) })
 	for _, end := range f.stopped {
-		if excused {
+		if harmless {
 			f.early[end.status] = true
 		} else {
 			f.late[end.status] = end.name
 		}
 	}
-	if !excused {
+	if !harmless {
 		return nil
 	}
 	return written

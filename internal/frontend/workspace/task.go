@@ -166,6 +166,7 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 		defer time.AfterFunc(lastWords, cancel).Stop()
 	}
 	err := processes.await(ctx, v, t.Logger)
+	processes.senders.close()
 	for _, path := range append(processes.judgeHelpers(t.work), processes.writers.cutPaths(failure != nil)...) {
 		t.Logger.Warn("a killed process had this file open, so it is unfinished until 'coppice finish' accepts it", "path", path)
 		t.CutLogs = append(t.CutLogs, []byte(path))
@@ -179,7 +180,7 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	}
 	seen, reported := processes.kills()
 	t.Cut = err != nil || seen
-	if reported || processes.writers.lost {
+	if reported || processes.writers.lost || processes.writers.struck && processes.status == 0 {
 		t.cutAll()
 	}
 	t.noteIfFull()

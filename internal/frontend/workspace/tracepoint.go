@@ -74,8 +74,15 @@ func (e event) intAt(offset int) int { return int(binary.NativeEndian.Uint32(e.f
 // tracepoint has a mapped ring of events for each CPU.
 type tracepoint struct{ rings [][]byte }
 
-// openTracepoint records the events of the programs that this thread starts from now on, and of their descendants.
-func openTracepoint(format eventFormat, filter string) (*tracepoint, error) {
+// scope says whose events are recorded. It is the argument pid of perf_event_open.
+type scope int
+
+const (
+	ofDescendants scope = 0 // Those are the programs that this thread starts from now on, and their descendants.
+	ofAll         scope = -1
+)
+
+func openTracepoint(format eventFormat, filter string, of scope) (*tracepoint, error) {
 	const prefix = "/sys/devices/system/cpu/cpu"
 	cpus, _ := filepath.Glob(prefix + "[0-9]*")
 	if len(cpus) == 0 {
@@ -84,12 +91,18 @@ func openTracepoint(format eventFormat, filter string) (*tracepoint, error) {
 	attributes := unix.PerfEventAttr{
 		Type: unix.PERF_TYPE_TRACEPOINT, Config: uint64(format.numberAfter("ID: ")),
 		Sample: 1, Sample_type: unix.PERF_SAMPLE_TID | unix.PERF_SAMPLE_RAW,
-		Bits: unix.PerfBitDisabled | unix.PerfBitInherit | unix.PerfBitEnableOnExec,
+		Bits: unix.PerfBitDisabled,
+	}
+	if of == ofDescendants {
+		attributes.Bits |= unix.PerfBitInherit | unix.PerfBitEnableOnExec
 	}
 	t := new(tracepoint)
 	for _, path := range cpus {
 		cpu, _ := strconv.Atoi(strings.TrimPrefix(path, prefix))
-		ring, err := openRing(&attributes, cpu, filter)
+		ring, err := openRing(&attributes, of, cpu, filter)
+		if errors.Is(err, unix.ENODEV) { // The CPU is offline.
+			continue
+		}
 		if err != nil {
 			t.close()
 			return nil, err
@@ -99,14 +112,19 @@ func openTracepoint(format eventFormat, filter string) (*tracepoint, error) {
 	return t, nil
 }
 
-func openRing(attributes *unix.PerfEventAttr, cpu int, filter string) ([]byte, error) {
-	fd, err := unix.PerfEventOpen(attributes, 0, cpu, -1, unix.PERF_FLAG_FD_CLOEXEC)
+func openRing(attributes *unix.PerfEventAttr, of scope, cpu int, filter string) ([]byte, error) {
+	fd, err := unix.PerfEventOpen(attributes, int(of), cpu, -1, unix.PERF_FLAG_FD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("perf_event_open", err)
 	}
 	defer unix.Close(fd) // The mapping keeps it open.
 	if err := unix.IoctlSetString(fd, unix.PERF_EVENT_IOC_SET_FILTER, filter); err != nil {
 		return nil, os.NewSyscallError("ioctl", err)
+	}
+	if of == ofAll {
+		if err := unix.IoctlSetInt(fd, unix.PERF_EVENT_IOC_ENABLE, 0); err != nil {
+			return nil, os.NewSyscallError("ioctl", err)
+		}
 	}
 	return unix.Mmap(fd, 0, (1+ringPages)*os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }

@@ -54,6 +54,13 @@ type writer struct {
 	handle    int    // This is a pidfd, or noHandle.
 }
 
+func newWriter(oomKills string) *writer {
+	return &writer{
+		bornBy: time.Now(), oomKills: oomKills, handle: noHandle,
+		open: map[int]string{}, files: map[string]identity{}, inherited: map[int]string{},
+	}
+}
+
 // paths returns those of the files that w had open, with or without the inherited ones.
 func (w *writer) paths(inherited bool) (paths []string) {
 	for fd, path := range w.open {
@@ -73,6 +80,7 @@ type writers struct {
 	ended   bool // The command has.
 
 	lost   bool // A kill may have cut off any file.
+	struck bool // So may one from outside, unless that has ended the command too.
 	layer  string
 	cut    map[content]bool // Others whose kills no parent has heeded have left these.
 	heeded map[content]bool // Writers have left these, whose kills were the command's to report.
@@ -129,7 +137,7 @@ func (ws *writers) look(members []process, self process, v *view) bool {
 			now[pid] = ws.byPID[pid]
 		}
 		if now[pid] == nil {
-			now[pid] = &writer{bornBy: time.Now(), inherited: map[int]string{}, oomKills: kills, handle: noHandle}
+			now[pid] = newWriter(kills)
 		}
 		return now[pid]
 	}
@@ -180,7 +188,9 @@ func (w *writer) update(p, self process, open map[int]string, files map[string]i
 	} else if p.exiting && p.parent != self.pid && time.Since(w.diedBy) >= noteEvery {
 		w.state = unreaped
 	}
-	if again, found := readProcess(strconv.Itoa(p.pid)); !found || again.isDying() { // Its files may be closed already.
+	if again, found := readProcess(strconv.Itoa(p.pid)); !found || again.isDying() { // Some of its files may be closed already.
+		maps.Copy(w.open, open)
+		maps.Copy(w.files, files)
 		return
 	}
 	if p.parent == self.pid {
@@ -219,8 +229,8 @@ func (ws *writers) release(w *writer) {
 	if err != nil && w.oomKills != oomKills() {
 		s = unix.SIGKILL
 	}
-	violent := s == unix.SIGKILL || slices.Contains(crashSignals, s)
-	if violent || slices.Contains(stopSignals, s) {
+	violent := s == unix.SIGKILL || isCrash(s)
+	if violent || isStop(s) {
 		ws.note(ws.heeded, w, w.paths(violent))
 	}
 }
@@ -265,35 +275,55 @@ type death struct {
 	atEnd  bool // It was reaped only after the command's end.
 }
 
-// judge reports whether a death fails the task. If not, it notes the files that may have been cut off.
-func (ws *writers) judge(d death) (fails bool) {
+// verdict says whether a death fails the task.
+type verdict int
+
+const (
+	excused  verdict = iota
+	doubtful         // It does unless the command was about to end, and so has most likely been tidying up.
+	fatal
+)
+
+// judge also notes the files that a death may have cut off.
+func (ws *writers) judge(d death) verdict {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	w := cmp.Or(ws.byPID[d.pid], ws.former[d.pid], &writer{oomKills: oomKills()})
 	// One that dies as its parent or the command ends, as by PR_SET_PDEATHSIG, has most likely been stopped by that.
-	alone := w.state == unreaped || w.state == orphaned && (!d.atEnd || d.origin == fromOutside)
+	alone := w.state == unreaped || w.state == orphaned && (!d.atEnd || d.origin == fromOutside || d.origin == fromElsewhere)
 	unseen := w.state == young && !w.writes && d.wrote
 	cut := d.signal == unix.SIGKILL
+	var fails, doubted bool
 	switch {
 	case d.origin == fromTask:
 		cut = cut || alone && w.filter
-	case d.origin == fromOutside:
+	case d.origin != unknownOrigin:
 		fails = alone || unseen
 		cut = true
 	case d.signal == unix.SIGKILL:
 		fails = alone && (w.writes || d.wrote) || unseen
 	default: // That is how scripts stop their helpers, but another may have sent it.
 		cut = alone
+		doubted = alone && w.state == orphaned && d.wrote
 	}
 	if d.signal == unix.SIGKILL && d.origin != fromTask && w.oomKills != oomKills() {
 		fails = true
 	}
 	if fails {
 		ws.lost = true
-	} else if cut {
+		return fatal
+	}
+	if cut {
 		ws.note(ws.cut, w, w.paths(false))
 	}
-	return fails
+	if d.origin == fromOutside {
+		ws.struck = true
+		return fatal
+	}
+	if doubted {
+		return doubtful
+	}
+	return excused
 }
 
 // end is called when the command has ended.
