@@ -820,6 +820,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A user's copy went to a group that is not hers](users-copy-goes-to-a-group-that-is-not-hers.md)
 - [A copy in a user's task was opened to the user's primary group](users-copy-gets-the-primary-group.md)
 - [A changed copy by `tar` was opened to the user's primary group](users-changed-copy-by-tar-gets-the-primary-group.md)
+- [A renamed and edited copy was opened to the user's primary group](users-renamed-and-edited-copy-gets-the-primary-group.md)
 - [What a large task had removed could not be restored by its path](large-tasks-removal-cannot-be-restored-by-path.md)
 - [A task that was killed as it started could never end](a-task-killed-as-it-starts-can-never-end.md)
 - [A task was published though a read of its inputs had failed](a-task-publishes-after-its-timeout-failed-a-read.md)
