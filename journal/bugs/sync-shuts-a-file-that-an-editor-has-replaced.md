@@ -13,6 +13,7 @@
 | Take a new file for an edit if it was written after the fetch. | Built, and removed: it published the secret. |
 | Take it for an edit if it got its name as soon as it was written. | `install -m 600 secret copy/config`, and `gpg -d >tmp && mv tmp copy/config`, do that too. |
 | Mark the copy with an extended attribute, for the editor to take along. | `sed -i` takes none along. |
+| Mark it with an ACL that gives no rights. | `sed -i` takes that along, and `perl -i` does not. Every fetched file would show an ACL, and `chmod g+w` would set only its mask. |
 
 Each way leaves a new inode of mode 0600 with new times, and nothing else that a later `sync` can read.
 
