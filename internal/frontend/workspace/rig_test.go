@@ -305,6 +305,9 @@ type running struct {
 // start runs a script as a task, by default in /run.
 func (r *rig) start(script string, j job) *running {
 	r.Helper()
+	if _, err := exec.LookPath("kill"); err != nil && strings.Contains(script, "exec kill") {
+		r.Skip("the shell's own kill will not do, since a shell may reap the victim:", err)
+	}
 	j.Servers, j.Spool, j.Args = r.cluster.Addresses, r.spool, []string{"sh", "-c", script}
 	j.Token = cmp.Or(j.Token, r.cluster.Admin)
 	if j.Path == "" {
