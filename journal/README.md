@@ -156,6 +156,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [breaking-the-fixes.md](breaking-the-fixes.md): an attempt on the defaults, the copies and the counts, and a review of their tests
 - [fault-test-review.md](fault-test-review.md): two reviews of changes that eased the tests, and what was put back
 - [eased-checks.md](eased-checks.md): a review of six changes that eased the outside check
+- [contradictions.md](contradictions.md): 18 places where one document took back what another promised
 - [ci.md](ci.md): what CI runs side by side, and what alone
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what mending the known bugs cost in speed and formats
 - [marked-tests.md](marked-tests.md): how a test is marked as expected to fail
