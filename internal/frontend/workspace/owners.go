@@ -7,9 +7,11 @@ package workspace
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -163,10 +165,29 @@ func (t *task) restoreOwners(ctx context.Context, top *node) error {
 			return err
 		}
 	}
+	var grouped []*node // These set their groups apart.
+	for n := range top.all {
+		if localmode.GroupMatters(n.mode) {
+			grouped = append(grouped, n)
+		}
+	}
 	top.takeOwners(top.former)
 	strays := t.restoreBeneath(top, false, gone)
 	gone.shieldStrays(top, strays)
+	t.warnOfNarrowed(slices.DeleteFunc(grouped, func(n *node) bool { return localmode.GroupMatters(n.mode) }))
 	return nil
+}
+
+func (t *task) warnOfNarrowed(narrowed []*node) {
+	const maxNamed = 10
+	var first []string
+	for _, n := range narrowed[:min(len(narrowed), maxNamed)] {
+		first = append(first, fmt.Sprintf("%s (%04o)", n.path, n.mode&0o7777))
+	}
+	if len(first) > 0 {
+		t.Logger.Warn("these entries may be copies of another group's, so their modes are narrowed",
+			"count", len(narrowed), "first", strings.Join(first, ", "))
+	}
 }
 
 // restoreBeneath also does the work of a setgid directory, whose group the kernel was not shown. It goes by the
