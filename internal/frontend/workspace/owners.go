@@ -7,9 +7,11 @@ package workspace
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -163,10 +165,29 @@ func (t *task) restoreOwners(ctx context.Context, top *node) error {
 			return err
 		}
 	}
+	var grouped []*node // These set their groups apart.
+	for n := range top.all {
+		if localmode.GroupMatters(n.mode) {
+			grouped = append(grouped, n)
+		}
+	}
 	top.takeOwners(top.former)
 	strays := t.restoreBeneath(top, false, gone)
 	gone.shieldStrays(top, strays)
+	t.warnOfNarrowed(slices.DeleteFunc(grouped, func(n *node) bool { return localmode.GroupMatters(n.mode) }))
 	return nil
+}
+
+func (t *task) warnOfNarrowed(narrowed []*node) {
+	const maxNamed = 10
+	var first []string
+	for _, n := range narrowed[:min(len(narrowed), maxNamed)] {
+		first = append(first, fmt.Sprintf("%s (%04o)", n.path, n.mode&0o7777))
+	}
+	if len(first) > 0 {
+		t.Logger.Warn("these entries may be copies of another group's, so their modes are narrowed",
+			"count", len(narrowed), "first", strings.Join(first, ", "))
+	}
 }
 
 // restoreBeneath also does the work of a setgid directory, whose group the kernel was not shown. It goes by the
@@ -182,7 +203,7 @@ func (t *task) restoreBeneath(dir *node, inSetgid bool, gone *departures) (stray
 		traced := t.restoreSourcesGroup(n)
 		unknown := !setgid && !traced && n.isNew() && n.original() == nil && gone.namesake(dir, n) == nil
 		if unknown {
-			t.shieldByName(n)
+			t.shieldUnknown(n)
 		}
 		if unknown && n.isReadByGroup() {
 			strays = append(strays, n)
@@ -193,10 +214,14 @@ func (t *task) restoreBeneath(dir *node, inSetgid bool, gone *departures) (stray
 	return strays
 }
 
-// shieldByName is for a new entry of whose source nothing else tells. If it has the name and the readers of
-// another group's entry, it may be a changed copy of that, and is opened to neither group.
-func (t *task) shieldByName(n *node) {
-	source, found := t.shown.find(traceOfName(n.mode, n.path))
+// shieldUnknown is for a new entry of whose source nothing else tells. If it has the readers of another group's entry,
+// it may be a changed copy of that, and is opened to neither group. If every output has those, it takes the name too.
+func (t *task) shieldUnknown(n *node) {
+	sought := traceOfMode(n.mode)
+	if n.mode&0o044 == 0o044&^t.Umask {
+		sought = traceOfName(n.mode, n.path)
+	}
+	source, found := t.shown.find(sought)
 	if found && groupReads(n.mode) && source.gid != n.access().gid {
 		n.mode = localmode.InOtherGroup(n.mode)
 	}
