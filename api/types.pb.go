@@ -306,7 +306,7 @@ type Entry struct {
 	// So the id, the generation and the size name a file's bytes.
 	Generation uint64 `protobuf:"varint,34,opt,name=generation" json:"generation,omitempty"`
 	// Only a Read tells these, and only of a file that rivals share: see Output.
-	KeepsHoles    bool   `protobuf:"varint,35,opt,name=keeps_holes,json=keepsHoles" json:"keeps_holes,omitempty"` // All its zeros that are not holes have been written.
+	EmptiedIn     uint64 `protobuf:"varint,35,opt,name=emptied_in,json=emptiedIn" json:"emptied_in,omitempty"`    // This version last emptied it under another writer. No hole has been stored as zeros since.
 	ClosedSize    uint64 `protobuf:"varint,36,opt,name=closed_size,json=closedSize" json:"closed_size,omitempty"` // So many of its first bytes are the output of a rival who has finished.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -510,11 +510,11 @@ func (x *Entry) GetGeneration() uint64 {
 	return 0
 }
 
-func (x *Entry) GetKeepsHoles() bool {
+func (x *Entry) GetEmptiedIn() uint64 {
 	if x != nil {
-		return x.KeepsHoles
+		return x.EmptiedIn
 	}
-	return false
+	return 0
 }
 
 func (x *Entry) GetClosedSize() uint64 {
@@ -1162,7 +1162,7 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x1f\n" +
 	"\vbucket_full\x18\x05 \x01(\bR\n" +
-	"bucketFull\"\xc1\x06\n" +
+	"bucketFull\"\xbf\x06\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\r.coppice.KindR\x04kind\x12\x12\n" +
@@ -1192,9 +1192,9 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04open\x18! \x01(\x04R\x04open\x12\x1e\n" +
 	"\n" +
 	"generation\x18\" \x01(\x04R\n" +
-	"generation\x12\x1f\n" +
-	"\vkeeps_holes\x18# \x01(\bR\n" +
-	"keepsHoles\x12\x1f\n" +
+	"generation\x12\x1d\n" +
+	"\n" +
+	"emptied_in\x18# \x01(\x04R\temptiedIn\x12\x1f\n" +
 	"\vclosed_size\x18$ \x01(\x04R\n" +
 	"closedSize\x1a8\n" +
 	"\n" +

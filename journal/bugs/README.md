@@ -56,6 +56,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A loser judged its gaps by its last look](a-loser-judged-its-gaps-by-its-last-look.md)
 - [Another program's lock made a rank's part whole](another-programs-lock-makes-a-ranks-part-whole.md)
 - [A log's maker spoiled a job's output](a-logs-maker-spoils-the-jobs-output.md)
 - [An abandoned edit left a winner's file unfinished](an-abandoned-edit-left-a-winner-unfinished.md)

@@ -95,7 +95,7 @@ func (r Reader) edit(file *Entry, edits []extent.Edit) (lost bool, err error) {
 		// What an earlier edit of the same patch appended was never the former file's.
 		lost = lost || lostNow && edit.Offset < former
 	}
-	data, small, err := r.flatten(t, file.KeepsHoles())
+	data, small, err := r.flatten(t, file.keepsHoles())
 	if err != nil {
 		return false, err
 	}

@@ -16,9 +16,9 @@ const (
 	closedMark fileMark = 4
 	// soleMark names the only rival who has written the file since it was empty, or is 0 if none has.
 	soleMark fileMark = 8
-	// holesMark says that no hole has been filled with zeros since the file was empty, as those of a small file
-	// otherwise are. So the zeros that a rival has written can be told from the room that it has left.
-	holesMark fileMark = 10
+	// emptiedMark has the version that last emptied the file under another writer. From then on its holes are not filled
+	// with zeros, as a small file's otherwise are. So a rival's zeros can be told from the room that it has left.
+	emptiedMark fileMark = 10
 	// rankMark names the only rival who has left gaps in its output, as a rank does, or is 0 if several have.
 	rankMark fileMark = 12
 )
@@ -32,21 +32,26 @@ func (e *Entry) mark(m fileMark) (value uint64, marked bool) {
 	return w.Saved, marked
 }
 
-// KeepsHoles is api.Entry.keeps_holes.
-func (e *Entry) KeepsHoles() bool {
-	_, marked := e.mark(holesMark)
-	return marked
+// EmptiedIn is api.Entry.emptied_in.
+func (e *Entry) EmptiedIn() uint64 {
+	version, _ := e.mark(emptiedMark)
+	return version
 }
 
-// keepHoles gives a file that is not yet shared the holesMark, or takes that off if no writer is left who may need it.
-func (e *Entry) keepHoles() {
+func (e *Entry) keepsHoles() bool { return e.EmptiedIn() != 0 }
+
+// noteEmptied gives a file that is not yet shared an emptiedMark, or takes that off if no writer is left who may need it.
+func (e *Entry) noteEmptied(version uint64) {
+	if version == 0 {
+		return
+	}
 	for w := range e.Named() {
 		if w.Name != partMark.Name && w.Name != floorName {
-			e.SetWriter(holesMark.record(0))
+			e.SetWriter(emptiedMark.record(version))
 			return
 		}
 	}
-	e.RemoveWriter(holesMark.record(0))
+	e.RemoveWriter(emptiedMark.record(0))
 }
 
 // ClosedSize is api.Entry.closed_size.

@@ -117,7 +117,7 @@ func (e *Editor) checkRivals(op *api.Patch, file *Entry, w Writer) error {
 	if op.GetNoFingerprint() && w.Rival && save.GetSettle() && len(output.GetSaved()) == 0 {
 		return e.collidesAt(file, offsets)
 	}
-	if op.GetNoFingerprint() && !file.KeepsHoles() { // No refusal may tell a sender who cannot read a file where that has zeros.
+	if op.GetNoFingerprint() && !file.keepsHoles() { // No refusal may tell a sender who cannot read a file where that has zeros.
 		offsets = offsets.Without(byteset.Between(0, api.MaxInline))
 	}
 	meets, err := e.reader().isWrittenIn(op, file, offsets)
@@ -178,7 +178,7 @@ func (r Reader) hasBytesIn(op *api.Patch, file *Entry, offsets byteset.Set) (boo
 
 // isWrittenIn is hasBytesIn for what is about to be overwritten. A hole may stand in for zeros, but other bytes may not.
 func (r Reader) isWrittenIn(op *api.Patch, file *Entry, offsets byteset.Set) (bool, error) {
-	return r.hasDataIn(file, offsets, op.GetNoFingerprint() || file.KeepsHoles())
+	return r.hasDataIn(file, offsets, op.GetNoFingerprint() || file.keepsHoles())
 }
 
 func (r Reader) hasDataIn(file *Entry, offsets byteset.Set, zerosCount bool) (bool, error) {

@@ -121,14 +121,16 @@ func (e *Editor) writersAfter(op *api.Patch, former *Entry, last Writer, opened 
 	save, like := op.GetSave(), former.metadata()
 	staysCut := wasCut(op, last) && goesOnAnyway(op) && former.Size > 0 // Its next other edit is to bring its output back.
 	isRival := staysCut || (last.Rival && len(op.GetEdits()) == 0)
-	hasRivals := former.KeepsHoles()
+	emptiedIn := former.EmptiedIn()
 	if op.Empties() {
 		e.modify(like)
 		if err := like.finishDead(opened, e.version, live); err != nil {
 			return nil, err
 		}
 		others := e.makeRivals(former, like, save.GetWriter())
-		hasRivals = hasRivals || others
+		if others {
+			emptiedIn = e.version
+		}
 		if output := save.GetOutput(); others && op.WritesBytes() && output != nil && !output.GetRivals() {
 			return nil, errRivals(op.GetPath()) // Its record cannot tell it later, since it has bytes in the file.
 		}
@@ -141,9 +143,7 @@ func (e *Editor) writersAfter(op *api.Patch, former *Entry, last Writer, opened 
 		w.Rival = true
 		like.SetWriter(w)
 	}
-	if hasRivals {
-		like.keepHoles()
-	}
+	like.noteEmptied(emptiedIn)
 	noteClosed(op, like, last)
 	noteRank(op, like)
 	noteSole(op, former, like, last, opened)
@@ -315,7 +315,7 @@ func (e *Entry) setNameless(count uint64) {
 // finishDead takes the dead writers off a file that is not yet shared. Those who opened it may yet send a save
 // again, so they come to rest and keep their numbers.
 func (e *Entry) finishDead(opened, version uint64, live Liveness) error {
-	keptHoles := e.KeepsHoles()
+	emptiedIn := e.EmptiedIn()
 	var records []byte
 	for w := range e.Named() {
 		alive, err := live(w.Lease)
@@ -332,9 +332,7 @@ func (e *Entry) finishDead(opened, version uint64, live Liveness) error {
 	}
 	e.setWriterSet(writerSet(records))
 	e.setNameless(0)
-	if keptHoles {
-		e.keepHoles()
-	}
+	e.noteEmptied(emptiedIn)
 	return nil
 }
 
@@ -384,8 +382,8 @@ func (e *Editor) Reinstate(op *api.Patch, start *Entry, isHome bool) (Effect, er
 	file := e.attached(withoutWriter(start, id, op.GetSave()))
 	file.dropRivals(op.GetSave())
 	file.RemoveWriters(func(w Writer) bool { return w.Resting })
-	if start.KeepsHoles() {
-		file.SetWriter(holesMark.record(0))
+	if start.keepsHoles() {
+		file.SetWriter(emptiedMark.record(start.EmptiedIn()))
 	}
 	if isHome && e.overwritesAll(op, start) {
 		e.restLeavers(file, start.Opened(id), Found{Entry: at.entry, ID: id})

@@ -137,7 +137,7 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 		"a trunc; a 0 AA; a sync; b open; b size 0; a close; b 0 B; b close", "B", "AA",
 	},
 	"a maker with O_TRUNC that begins beside the other's bytes": {
-		"a trunc; b trunc; b 1 BB; b sync; a 0 A; a sync; a 1 A; a close; b close", "AA", "",
+		"a trunc; b trunc; b 1 BB; b sync; a 0 A; a sync; a 1 A; a close; b close!", "AA", ".BB?",
 	},
 	"a sparse rewrite after another's finish": {
 		"a trunc; a 0 AA; a sync; b open; a close; b size 0; b size 2; b close", "..", "",
@@ -182,6 +182,7 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"a log's maker is no rank":                              {"a newlog; b trunc; b 0 B; b sync; a writes aa; a close; b 1 B; b close", "BB", "Baa?"},
 	"a log's maker beside a sparse job":                     {"a newlog; b trunc; b 1 B; b sync; a writes aa; a close; b 0 BBB; b close", "BBB", ".Baa?"},
 	"ranks beside a lock file are removed twice":            {"c put ..; a holds; a open; b open; c rm; c restore; c rm; b 1 B; b sync; a 0 A; a sync; c restore; a close; b close", "AB", ""},
+	"a sparse output that has looked at its rewrite":        {"b trunc; a trunc; b close; a 1 A; a sync; b open; b size 0; b 0 BB; b close; a cat; c put C; a close", "C", ".A"},
 	"a writer's own lock":                                   {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
 }
 

@@ -229,7 +229,7 @@ func (f *fileSystem) checkName(ctx context.Context, file *openFile) {
 		f.withdrawName(ctx, file, s.GetBorn())
 	}
 	if err == nil && s.GetBorn() != file.bytes.Base().Entry.GetBorn() {
-		file.bytes.NoteLoss()
+		file.bytes.NoteLoss(ctx, targetOf(s))
 	}
 	if !isGone(err) || !file.written {
 		return

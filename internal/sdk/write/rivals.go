@@ -218,7 +218,7 @@ func (h *Handle) bytesIn(ctx context.Context, file place, offsets byteset.Set) (
 // writtenIn is bytesIn for what is about to be overwritten. A hole may stand in for zeros, but other bytes may not.
 func (h *Handle) writtenIn(ctx context.Context, file *read.File, offsets byteset.Set) (byteset.Set, error) {
 	holesEnd := uint64(api.MaxInline)
-	if file.Entry().GetKeepsHoles() {
+	if file.Entry().GetEmptiedIn() != 0 {
 		holesEnd = 0
 	}
 	return h.dataIn(ctx, place{rawName(file.Path()), file.Version()}, offsets, holesEnd)
@@ -279,12 +279,31 @@ func (h *Handle) NoteWin(ctx context.Context) {
 	}
 }
 
-// NoteLoss says that the output has lost its place, and with that the bytes of its rivals: see Lacks.
-func (h *Handle) NoteLoss() {
-	if o := h.output; o != nil && o.Joined && h.rivals {
-		o.drop(h.base.place())
-		o.Joined = false
+// NoteLoss says that the output has lost its place to a successor, and with that the bytes of its rivals: see Lacks.
+func (h *Handle) NoteLoss(ctx context.Context, successor Target) {
+	o := h.output
+	if o == nil || !h.rivals || len(byteset.Between(0, o.Size).Without(o.Saved)) == 0 {
+		return
 	}
+	last := place{rawName(successor.Path), successor.Entry.GetBorn() - 1}
+	switch {
+	case h.hasOutput(ctx, last):
+		o.drop(last)
+	case !o.Joined:
+	case h.hasOutput(ctx, h.base.place()):
+		o.drop(h.base.place())
+	default:
+		o.drop(o.At)
+	}
+	o.Joined = false
+}
+
+// hasOutput reports whether a file is known to be the content that has the output, and not to have been emptied of it.
+func (h *Handle) hasOutput(ctx context.Context, file place) bool {
+	content, err := h.files.Conn.Read(ctx, &api.Read{Path: file.fileAt().Path, At: conn.At(file.Version), AsIs: true, Length: 1})
+	is, base := content.GetEntry(), h.base.Entry
+	same := err == nil && bytes.Equal(is.GetId(), base.GetId()) && is.GetBorn() == base.GetBorn()
+	return same && is.GetEmptiedIn() <= h.output.At.Version
 }
 
 // holes returns the offsets that the output leaves out, if bytes of others have made way for it.

@@ -175,5 +175,8 @@ func (h *Handle) noteParting(left byteset.Set) {
 		return
 	}
 	o.Dropped = o.Dropped.With(left).Coarsened(api.MaxOutputRanges)
-	h.NoteLoss()
+	if o.Joined && h.rivals {
+		o.drop(h.base.place())
+		o.Joined = false
+	}
 }
