@@ -589,6 +589,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A copy by a pattern opened private directories](fsspec-copy-by-pattern-or-depth-opens-private-directories.md)
 - [A new log was appended to the next run's](python-append-to-a-new-file-lands-in-another-run.md)
 - [`sys.exit(0)` in a file's block dropped the file](python-exit-0-in-a-with-block-saves-nothing.md)
+- [`sys.exit(0)` in a file's block saved a part](python-exit-0-saves-a-part.md)
+- [A forked child uploaded a part through fsspec's cache](a-forked-child-uploads-a-part-through-a-cache.md)
 - [A table that pandas wrote in UTF-16 lacked its byte order mark](pandas-utf-16-file-still-lacks-its-bom.md)
 - [Python ignored a umask that was set later](python-ignores-a-umask-that-is-set-later.md)
 - [`put` published the private target of a link](fsspec-put-uploads-what-a-link-points-at.md)

@@ -5,11 +5,9 @@ import gzip
 import os
 import random
 import shutil
-import signal
 import subprocess
 import sys
 import tempfile
-import warnings
 from collections.abc import Callable, Iterator
 from contextlib import nullcontext, suppress
 from pathlib import Path
@@ -292,16 +290,58 @@ def test_a_new_log_follows_its_directory(fs: Any, top: str) -> None:
     assert fs.cat(f"{top}/*/log") == {f"{top}/done/log": b"first", f"{top}/current/log": b"second"}
 
 
-@pytest.mark.parametrize("cache", ["", "simplecache::"])
-def test_a_block_that_exits_saves_only_after_a_success(fs: Any, top: str, cache: str) -> None:
-    for code in 0, None, 1, "failed":
-        with suppress(SystemExit), fsspec.open(f"{cache}coppice://{top}/{code}", "w"):
-            sys.exit(code)
-    former = signal.signal(signal.SIGUSR1, lambda *_: None)
-    with warnings.catch_warnings(action="ignore"), suppress(SystemExit), fsspec.open(f"{cache}coppice://{top}/f", "w"):
-        sys.exit(0)
-    signal.signal(signal.SIGUSR1, former)
-    assert list(contents(fs, top)) == ["0", "None"]
+BLOCKS = [
+    "fsspec.open(url, 'w') as file",
+    "fsspec.open(url, 'w', compression='gzip') as file",
+    "fsspec.open('simplecache::' + url, 'w') as file",
+    "fsspec.open('simplecache::' + url, 'w', compression='gzip') as file",
+    "fsspec.open_files(['simplecache::' + url], 'w') as (file,)",
+    "cache.open(path, 'w') as file",
+    "fs.transaction, fs.open(path, 'w') as file",
+]
+
+
+def run_block(path: str, block: str, body: str) -> "subprocess.CompletedProcess[str]":
+    program = f"""
+import fsspec, os, signal, sys
+path, url = "{path}", "coppice://{path}"
+fsspec.config.conf["simplecache"] = dict(cache_storage=sys.argv[1])  # A child's exit would remove the default one.
+fs, cache = fsspec.filesystem("coppice"), fsspec.filesystem("simplecache", target_protocol="coppice")
+with {block}:{body}
+"""
+    with tempfile.TemporaryDirectory() as cache:
+        return subprocess.run([sys.executable, "-c", program, cache], capture_output=True, text=True, check=False)
+
+
+@pytest.mark.parametrize("block", BLOCKS)
+def test_an_exit_within_a_block_saves_nothing_and_fails(fs: Any, top: str, block: str) -> None:
+    body = """
+    file.write("part")
+    former = signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+    try:
+        signal.raise_signal(signal.SIGTERM)
+    finally:
+        signal.signal(signal.SIGTERM, former)"""
+    ended = run_block(f"{top}/f", block, body)
+    assert (fs.exists(f"{top}/f"), ended.returncode) == (False, 1)
+    assert "was not saved" in ended.stderr
+
+
+@pytest.mark.parametrize(
+    ("block", "body", "saved"),
+    [
+        ("fs.transaction", "fs.touch(path)", False),
+        ("fs.client.transaction() as tx", "tx.mkdir(path)", False),
+        ("fs.client.transaction() as tx", "tx.mkdir(path); tx.commit()", True),
+        ("fs.transaction", "fs.client.mkdir(path)", True),
+        ("fsspec.open(url, 'w') as file", "file.close()", True),
+        ("cache.open(path, 'w') as file", "file.close()", True),
+        ("open(os.devnull)", "cache.open(path, 'w').write('dropped'); sys.exit(1)", False),
+    ],
+)
+def test_an_exit_succeeds_only_if_all_is_saved(fs: Any, top: str, block: str, body: str, saved: bool) -> None:
+    ended = run_block(f"{top}/f", block, f"{body}; sys.exit()")
+    assert (fs.exists(f"{top}/f"), ended.returncode == 0) == (saved, saved), ended.stderr
 
 
 def test_a_file_has_the_umask_of_its_open(fs: Any, top: str, tmp_path: Path) -> None:
@@ -369,17 +409,19 @@ def test_a_copy_by_lists_keeps_directories_private(fs: Any, top: str, tmp_path: 
     assert (tmp_path / "get/clinical").stat().st_mode & 0o777 == 0o700
 
 
-def test_a_forked_child_may_exit_within_its_parents_block(fs: Any, top: str) -> None:
-    program = f"""
-import coppice, os, sys
-with coppice.Client(timeout=120).open("{top}/log", "w") as log:
-    log.write("whole")
-    if os.fork() == 0:
-        sys.exit(0)
-    assert os.wait()[1] == 0
-"""
-    subprocess.run([sys.executable, "-c", program], check=True)
-    assert fs.cat(f"{top}/log") == b"whole"
+@pytest.mark.parametrize("code", [0, 3])
+@pytest.mark.parametrize("block", BLOCKS)
+def test_a_forked_child_may_exit_within_its_parents_block(fs: Any, top: str, block: str, code: int) -> None:
+    body = f"""
+    file.write("who")
+    if (child := os.fork()) == 0:
+        sys.exit({code})
+    assert os.waitpid(child, 0)[1] == {code << 8} and not fs.exists(path)
+    file.write("le")"""
+    ended = run_block(f"{top}/f", block, body)
+    assert ended.returncode == 0, ended.stderr
+    data = fs.cat(f"{top}/f")
+    assert (gzip.decompress(data) if "gzip" in block else data) == b"whole"
 
 
 def test_write_many_does_not_split_a_directory_that_it_has_made(fs: Any, top: str) -> None:

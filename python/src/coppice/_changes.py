@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from typing import IO, Any, Generic, TypeVar
 
 from ._bridge import MAX_BODY, Bridge
-from ._errors import is_refusal
+from ._errors import fail_exit, failed, is_refusal
 from ._files import Stream, access, buffered
 from ._records import TreePath, Version, directory_text, number, path_text, version_of, version_text
 
@@ -104,16 +104,22 @@ class Transaction(Changes[None]):
         self._unsettled: set[object] = set()  # This has an item for each call that is under way, or was cut short.
         self._channel = bridge.take()
         self._tx = self._channel.ask("begin")
+        self._has_steps = False
         self._ended = False
 
     def __enter__(self) -> "Transaction":
         return self
 
-    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
-        if kind or self._ended:
+    def __exit__(self, *raised: object) -> None:
+        self._fail_exit(raised)
+        if failed(raised) or self._ended:
             self.discard()
         else:
             self.commit()
+
+    def _fail_exit(self, raised: tuple[object, ...]) -> None:
+        if self._has_steps and not self._channel.closed:
+            fail_exit(raised, "a transaction")
 
     def _result(self, version: int) -> None:
         if self._ended:
@@ -137,6 +143,7 @@ class Transaction(Changes[None]):
             if is_refusal(failure):
                 self._unsettled.remove(call)
             raise
+        self._has_steps = True
         self._added(op, **arguments)
         self._unsettled.remove(call)
 

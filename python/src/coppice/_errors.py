@@ -1,8 +1,6 @@
 """Maps the SDK's failures to exceptions: Python's own where it has one that means the same."""
 
 import errno
-import signal
-import traceback
 
 
 class OutcomeUnknownError(Exception):
@@ -74,23 +72,15 @@ def is_refusal(failure: BaseException) -> bool:
     return isinstance(failure, ValueError | TypeError) or (isinstance(failure, OSError) and failure.errno is not None)
 
 
-def exits_well(raised: tuple[object, ...]) -> bool:
-    """Tells from the arguments of `__exit__` whether a block has called `sys.exit(0)`."""
-    return len(raised) > 1 and isinstance(raised[1], SystemExit) and raised[1].code in (0, None)
-
-
 def failed(raised: tuple[object, ...]) -> bool:
-    """Tells from the arguments of `__exit__` whether a block may have been cut short.
+    """Tells from the arguments of `__exit__` whether a block has raised."""
+    return bool(raised and raised[0])
 
-    `sys.exit(0)` is a success, unless the program handles a signal. Nothing then tells whether that has led to it.
+
+def fail_exit(raised: tuple[object, ...], unsaved: str) -> None:
+    """Keeps a program from ending in success, if its `sys.exit` has left a block with something unsaved.
+
+    The block cannot save instead, since nothing tells whether a signal has led to that exit with the work half done.
     """
-    if not exits_well(raised):
-        return bool(raised and raised[0])
-    # An event loop has removed its handlers by now.
-    frames = traceback.walk_tb(getattr(raised[1], "__traceback__", None))
-    return handles_signals() or any(frame.f_globals.get("__name__") == "asyncio.events" for frame, _line in frames)
-
-
-def handles_signals() -> bool:
-    handlers = map(signal.getsignal, signal.valid_signals())
-    return any(callable(handler) and handler is not signal.default_int_handler for handler in handlers)
+    if len(raised) > 1 and isinstance(raised[1], SystemExit) and raised[1].code in (0, None):
+        raised[1].code = f"{unsaved} was not saved, since sys.exit left its `with` block: exit after the block"

@@ -10,7 +10,7 @@ from contextlib import AbstractContextManager, nullcontext
 from typing import IO, TYPE_CHECKING, Any, cast
 
 from ._bridge import MAX_BODY, PIECE, Bridge
-from ._errors import exits_well, failed, handles_signals, is_refusal
+from ._errors import fail_exit, failed, is_refusal
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer, WriteableBuffer
@@ -21,8 +21,6 @@ _MAX_FILE = 1 << 50
 
 class RawFile(io.RawIOBase):
     """A file whose changes are saved only by `save`. Closing it drops any others."""
-
-    handled_signals = False  # The program did so when it opened this. A handler may remove itself.
 
     def __init__(self, bridge: Bridge, path: str, mode: str) -> None:
         self.name, self.mode = path, mode + "b"
@@ -311,15 +309,10 @@ class Codec:
 def discard_if_failed(layers: list[Any], raised: tuple[object, ...]) -> bool:
     """Is for the end of a file's block, and takes its layers from the innermost out. Tells if it has discarded any."""
     ours = [layer for layer in reversed(layers) if isinstance(layer, _Saving)]
-    if not ours or not (raised and raised[0]):
+    if not ours or not failed(raised):
         return False
-    file = ours[0].file
-    if exits_well(raised) and file.holds_changes():
-        if not failed(raised) and not file.handled_signals:
-            return False
-        file.spoil()
-        why = f"{file.name} was not saved, since a signal may have led to sys.exit: close it first"
-        warnings.warn(why, RuntimeWarning, stacklevel=3)
+    if ours[0].file.holds_changes() or ours[0].file.lost:
+        fail_exit(raised, ours[0].file.name)
     for layer in ours:
         layer.discard()
     return True
@@ -337,7 +330,6 @@ def buffered(raw: RawFile, mode: str, **text: Any) -> IO[Any]:
     kind = _BufferedReader if not raw.writable() else _BufferedRandom if raw.seekable() else _BufferedWriter
     binary = kind(raw, _BUFFER if raw.seekable() else PIECE)
     binary.file = raw
-    raw.handled_signals = raw.writable() and handles_signals()
     return cast(IO[Any], binary) if "b" in mode else as_text(binary, **text)
 
 

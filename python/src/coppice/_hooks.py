@@ -7,15 +7,16 @@ fsspec wraps a file after our code has returned it, and its wrappers close what 
 import functools
 import os
 import sys
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+import warnings
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from typing import Any
 
 from fsspec.compression import compr
 from fsspec.core import OpenFile, OpenFiles, PickleableTextIOWrapper
 from fsspec.implementations.cached import CachingFileSystem, LocalTempFile
 
-from ._errors import failed
+from ._errors import fail_exit, failed
 from ._files import Codec, RawFile, buffered, discard_if_failed, mark_byte_order
 
 
@@ -25,13 +26,32 @@ def _is_ours(fs: Any) -> bool:
     return getattr(fs, "protocol", None) == "coppice"
 
 
+def _is_cached(file: Any) -> bool:
+    """Tells whether a cache is to upload this local file to a tree."""
+    return isinstance(file, LocalTempFile) and _is_ours(file.fs)
+
+
+def _holds_changes(local: Any) -> bool:
+    return not local.closed and local.coppice_saver == os.getpid()
+
+
+def _abandon(local: Any) -> None:
+    """Keeps a cache's local file from being uploaded. It stays open, since its wrappers will yet flush it."""
+    if _holds_changes(local):
+        with suppress(FileNotFoundError):
+            os.remove(local.fn)
+    local.autocommit, local.coppice_saver = False, None
+    if not local.fh.closed:
+        with open(os.devnull, "r+b") as nowhere:  # After a fork, that flush would go into the parent's file.
+            os.dup2(nowhere.fileno(), local.fileno(), inheritable=False)
+
+
 class _Cached(RawFile):
     """Makes a file of ours of the local one that a cache uploads when that is closed."""
 
     def __init__(self, local: Any) -> None:
         self.name, self.mode, self.size, self.lost = local.path, local.mode, 0, False
         self._local = local
-        self._pid = os.getpid()
 
     def writable(self) -> bool:
         return True
@@ -48,51 +68,66 @@ class _Cached(RawFile):
         self._local.close()
 
     def holds_changes(self) -> bool:
-        return not self._local.closed and self._pid == os.getpid()
+        return _holds_changes(self._local)
 
     def spoil(self) -> None:
         self.lost = True
 
     def close(self) -> None:
-        if self.holds_changes():
-            self._local.closed = True
-            self._local.discard()
+        if not self._local.closed:
+            _abandon(self._local)
+            self._local.close()
         super().close()
 
 
 def _adopt(file: Any) -> Any:
-    return buffered(_Cached(file), "wb") if isinstance(file, LocalTempFile) and _is_ours(file.fs) else file
+    return buffered(_Cached(file), "wb") if _is_cached(file) else file
 
 
-@contextmanager
-def _discarding(layers: Iterable[Any], raised: tuple[object, ...]) -> Iterator[None]:
-    """Surrounds the closing of a file's layers. If their block has raised, that saves nothing."""
+def _discard(layers: Iterable[Any], raised: tuple[object, ...]) -> bool:
+    """Is `discard_if_failed` for layers among which a cache's file may be."""
     layers = list(layers)
-    discard_if_failed(layers, raised)
-    if not failed(raised):
-        layers = []
-    cached = [one for one in layers if isinstance(one, LocalTempFile) and not one.closed and _is_ours(one.fs)]
-    for one in cached:
-        one.autocommit = False
-    try:
-        yield
-    finally:
-        for one in cached:
-            with suppress(FileNotFoundError):
-                one.discard()
+    for local in layers:
+        if failed(raised) and _is_cached(local) and not local.closed:
+            if _holds_changes(local):
+                fail_exit(raised, local.path)
+            _abandon(local)
+    return discard_if_failed(layers, raised)
 
 
 def _discard_at_exit(kind: type[Any], layers_of: Callable[[Any], Iterable[Any]]) -> None:
     plain = kind.__exit__
 
     def leave(self: Any, *raised: object) -> Any:
-        with _discarding(layers_of(self), raised):
-            return plain(self, *raised)
+        _discard(layers_of(self), raised)
+        return plain(self, *raised)
 
     kind.__exit__ = leave
 
 
 _plain_enter, _plain_exit_many, _plain_cached_open = OpenFile.__enter__, OpenFiles.__exit__, CachingFileSystem.open
+_plain_begin_cached, _plain_upload = LocalTempFile.__init__, LocalTempFile.commit
+
+
+def _begin_cached(local: Any, *args: Any, **kwargs: Any) -> None:
+    _plain_begin_cached(local, *args, **kwargs)
+    local.coppice_saver = os.getpid()  # Only this process may upload it to a tree.
+
+
+def _upload(local: Any) -> None:
+    if _is_cached(local) and local.coppice_saver != os.getpid():
+        raise ValueError(f"{local.path} was discarded, or was opened by another process")
+    _plain_upload(local)
+
+
+def _wrapper_dropped(local: Any, wrapper: object) -> None:
+    """CPython calls this before a text wrapper that was dropped closes its file."""
+    if not _is_cached(local) or local.closed or not isinstance(wrapper, PickleableTextIOWrapper):
+        return
+    lost = _holds_changes(local)
+    _abandon(local)
+    if lost:
+        warnings.warn(f"{local.path} was never closed, so it was not saved", RuntimeWarning, stacklevel=2)
 
 
 def _enter(opened: Any) -> Any:
@@ -105,8 +140,10 @@ def _exit_many(opened: Any, *raised: object) -> Any:
     """A cache uploads all the files of `fsspec.open_files` together, whatever has become of each."""
     if not (failed(raised) and opened.files and "r" not in opened.mode and _is_ours(opened.fs)):
         return _plain_exit_many(opened, *raised)
-    with _discarding(opened.files, raised):
-        return None
+    _discard(opened.files, raised)
+    for file in opened.files:
+        file.close()
+    return None
 
 
 def _cached_open(fs: Any, path: Any, mode: str = "rb", *args: Any, **kwargs: Any) -> Any:
@@ -141,9 +178,8 @@ def _hook_handles(kind: Any) -> None:
         mark_byte_order(self.handle)
 
     def leave(self: Any, *raised: object) -> Any:
-        if not discard_if_failed(self.created_handles, raised):
-            with _discarding(self.created_handles, raised):
-                return plain_exit(self, *raised)
+        if not _discard(self.created_handles, raised):
+            return plain_exit(self, *raised)
         with suppress(ValueError):  # A compressor writes its last bytes to the file that is closed.
             plain_exit(self, *raised)
         return None
@@ -161,6 +197,7 @@ def install() -> None:
     _discard_at_exit(OpenFile, lambda opened: opened.fobjects)
     _discard_at_exit(PickleableTextIOWrapper, lambda text: text.args[:1])
     _discard_at_exit(LocalTempFile, lambda file: [file])
+    LocalTempFile.__init__, LocalTempFile.commit, LocalTempFile._dealloc_warn = _begin_cached, _upload, _wrapper_dropped
     OpenFile.__enter__ = _enter
     OpenFiles.__exit__ = _exit_many
     CachingFileSystem.open = _cached_open

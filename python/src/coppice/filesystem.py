@@ -104,6 +104,10 @@ class _Transaction(fsspec.transaction.Transaction):  # type: ignore[misc]
         self._entered = True
         super().start()
 
+    def __exit__(self, *raised: object) -> None:
+        self.changes._fail_exit(raised)
+        super().__exit__(*raised)
+
     def complete(self, commit: bool = True) -> None:
         self.fs._intrans, self.fs._transaction = False, None
         if commit:
