@@ -6,7 +6,6 @@ package client
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"strings"
 
@@ -25,33 +24,45 @@ type stray struct {
 
 // straysIn returns the strays of an item that had a path in the log's version, and then those stays, the last first.
 func (log *moveLog) straysIn(item *TrashItem, origin string, stays []stay) (strays []*stray) {
-	arrivals := map[string]bool{} // Their paths start from the item.
-	for _, s := range slices.Backward(stays) {
-		for _, i := range log.beneath[s.path] {
-			e := log.events[i]
-			if i < s.first || i >= s.end {
-				continue
-			}
-			to := e.Path[len(s.path):]
-			arrivals[to] = true
-			if e.Kind == api.Kind_FILE || !api.Within(e.From, s.path) {
-				continue
-			}
-			for _, earlier := range slices.Collect(maps.Keys(arrivals)) {
-				if rest, carried := strings.CutPrefix(earlier, e.From[len(s.path):]+"/"); carried {
-					delete(arrivals, earlier)
-					arrivals[to+"/"+rest] = true
-				}
-			}
-		}
-	}
-	for name := range arrivals {
+	for name := range log.arrivalsIn(stays) {
 		home, _ := log.trace(item.Path+name, stays[0].end)
 		if home != "" && api.Within(home, log.top) {
 			strays = append(strays, &stray{holder: item, at: origin + name, home: home})
 		}
 	}
 	return strays
+}
+
+// arrivalsIn returns the paths to which moves have led in a directory, by the end of its stays. They start from that
+// directory, and some may have been left again.
+func (log *moveLog) arrivalsIn(stays []stay) map[string]bool {
+	arrivals := map[string]bool{}
+	for _, s := range slices.Backward(stays) {
+		for _, i := range log.beneath[s.path] {
+			if i < s.first || i >= s.end {
+				continue
+			}
+			to := log.events[i].Path[len(s.path):]
+			from, within := strings.CutPrefix(log.events[i].From, s.path+"/")
+			arrivals[to] = true
+			for name := range log.carriedBy(i) {
+				if within {
+					delete(arrivals, "/"+from+name)
+				}
+				arrivals[to+name] = true
+			}
+		}
+	}
+	return arrivals
+}
+
+// carriedBy returns the arrivals in what the event with some index has moved.
+func (log *moveLog) carriedBy(index int) map[string]bool {
+	if e := log.events[index]; e.Kind != api.Kind_FILE && log.carried[index] == nil {
+		_, stays := log.trace(e.From, index)
+		log.carried[index] = log.arrivalsIn(stays)
+	}
+	return log.carried[index]
 }
 
 // found returns those of a restored item's strays that were there in the restore's version.

@@ -136,9 +136,9 @@ type moveLog struct {
 	needs   string // All the moves have stayed beneath this one.
 
 	events  []*Event
-	at      map[string][]int // These are the indexes of the events that have put something at each path.
-	into    map[string][]int // These are those of the moves into each directory, from outside it.
-	beneath map[string][]int // These include the moves within it.
+	at      map[string][]int        // These are the indexes of the events that have put something at each path.
+	beneath map[string][]int        // These are those of the moves into or within each directory.
+	carried map[int]map[string]bool // It remembers the answers of carriedBy.
 	// places has each path that those moves have led to. It is false for the directories above them.
 	places map[string]bool
 }
@@ -163,7 +163,7 @@ func (c *Client) movesSince(ctx context.Context, top string, version uint64) (*m
 func (c *Client) readMoves(ctx context.Context, top, scope string, after, through uint64) (*moveLog, error) {
 	log := &moveLog{
 		top: top, version: after, scope: scope, needs: scope,
-		at: map[string][]int{}, into: map[string][]int{}, beneath: map[string][]int{}, places: map[string]bool{},
+		at: map[string][]int{}, beneath: map[string][]int{}, carried: map[int]map[string]bool{}, places: map[string]bool{},
 	}
 	log.reach(top)
 	if after >= through {
@@ -221,9 +221,6 @@ func (log *moveLog) add(e *Event) {
 		if moves {
 			log.beneath[dir] = append(log.beneath[dir], len(log.events))
 		}
-		if moves && !api.Within(e.From, dir) {
-			log.into[dir] = append(log.into[dir], len(log.events))
-		}
 	}
 	log.events = append(log.events, e)
 }
@@ -274,16 +271,16 @@ func (log *moveLog) locate(item *TrashItem) whereabouts {
 	case api.Within(log.top, origin):
 		return whereabouts{unplaced: hasFiles(item)}
 	}
-	return whereabouts{unplaced: hasFiles(item) && slices.ContainsFunc(stays, log.received)}
+	return whereabouts{unplaced: hasFiles(item) && log.received(stays)}
 }
 
-// received reports whether something from the log's top was moved into a directory during a stay.
-func (log *moveLog) received(s stay) bool {
-	return slices.ContainsFunc(log.into[s.path], func(i int) bool {
-		if i < s.first || i >= s.end {
-			return false
+// received reports whether something from the log's top has come into a directory during its stays.
+func (log *moveLog) received(stays []stay) bool {
+	for name := range log.arrivalsIn(stays) {
+		origin, _ := log.trace(stays[0].path+name, stays[0].end)
+		if origin != "" && (api.Within(origin, log.top) || api.Within(log.top, origin)) {
+			return true
 		}
-		origin, _ := log.trace(log.events[i].From, i)
-		return origin != "" && (api.Within(origin, log.top) || api.Within(log.top, origin))
-	})
+	}
+	return false
 }

@@ -74,6 +74,8 @@ func TestARestoreToAVersionUndoesRenamesWithinWhatWentWhole(t *testing.T) {
 		"out/in/x out/in/y; out/in out/done; out moved; moved/calls moved/done/x; moved",
 		"d/e tmp/e; d tmp/e/d; tmp",
 		"out/in out/old; out/old out/in; out",
+		"out/calls out/old; out/next out/calls; out tmp/out; tmp",
+		"d/x out/in/y; out/in d/in; d tmp/d; tmp",
 	} {
 		top := fmt.Sprint("/", i)
 		paths, version := plantNamedFiles(t, c, top)
@@ -89,6 +91,20 @@ func TestARestoreToAVersionUndoesRenamesWithinWhatWentWhole(t *testing.T) {
 		}
 		wantNamedFiles(t, c, paths, story)
 	}
+}
+
+func TestARestoreToAVersionNamesWhatNewDirectoriesHavePassedOn(t *testing.T) {
+	t.Parallel()
+	c, ctx := servertest.Start(t, 1).Client(), t.Context()
+	_, version := plantNamedFiles(t, c, "/run")
+	put(t, c, "/run/batch/note", "/run/archive/note")
+	must(t)(c.Move(ctx, "/run/d/x", "/run/batch/x", client.MoveOptions{}))
+	must(t)(c.Move(ctx, "/run/batch", "/run/archive/batch", client.MoveOptions{}))
+	for _, name := range []string{"archive", "tmp"} {
+		must(t)(c.RemoveAll(ctx, "/run/"+name, client.Guarded{Force: true}))
+	}
+	_, err := c.RestorePath(ctx, "/run", client.RestoreOptions{From: version})
+	wantCode(t, err, client.ErrConflict)
 }
 
 func TestARestoreToAVersionAfterRandomMovesIsWholeOrFails(t *testing.T) {
@@ -117,6 +133,12 @@ func TestARestoreToAVersionAfterRandomMovesIsWholeOrFails(t *testing.T) {
 			}
 			if _, err := tx.Commit(ctx); err == nil {
 				story = append(story, step+";")
+			}
+		}
+		if seed%2 == 1 { // Then each item has had arrivals from outside it.
+			for info, err := range c.List(ctx, top, client.ListOptions{}) {
+				ok(t, err)
+				must(t)(c.RemoveAll(ctx, top+"/"+info.Name, client.Guarded{Force: true}))
 			}
 		}
 		must(t)(c.RemoveAll(ctx, top, client.Guarded{Force: true}))

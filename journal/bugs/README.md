@@ -566,6 +566,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [find went by the mtime beyond the history](find-goes-by-mtime-beyond-the-history.md)
 - [A repeated `trash restore` left a part in silence](a-repeated-trash-restore-leaves-a-part-in-silence.md)
 - [`trash restore --from` left another file's bytes at a path](restore-from-leaves-another-files-bytes-at-a-path.md)
+- [`trash restore --from` missed the renames in an archived directory](restore-from-misses-renames-in-an-archived-directory.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A late try at a change of administration undid a later change](a-late-try-of-an-admin-change-undoes-a-later-one.md)
 - [A repeated commit landed after its lock was lost](a-repeated-commit-lands-after-its-lock-was-lost.md)
