@@ -596,6 +596,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Python ignored a umask that was set later](python-ignores-a-umask-that-is-set-later.md)
 - [`put` published the private target of a link](fsspec-put-uploads-what-a-link-points-at.md)
 - [A copy of listed directories left them empty](fsspec-copy-of-listed-directories-leaves-them-empty.md)
+- [A copy by two lists opened a private run](fsspec-list-copy-opens-a-private-run.md)
 - [A dataset lacked the rows of its linked files](parquet-dataset-drops-its-linked-files.md)
 - [A compressed file was not saved through fsspec's caches](a-cached-compressed-file-is-not-saved.md)
 - [UTF-16 text lacked its byte order mark](python-utf-16-file-lacks-its-bom.md)

@@ -372,11 +372,12 @@ def test_what_a_link_takes_out_of_a_private_directory_is_private(fs: Any, top: s
 def test_a_listed_directory_is_copied_with_its_contents(fs: Any, top: str, tmp_path: Path) -> None:
     (tmp_path / "run/clinical").mkdir(0o700, parents=True)
     (tmp_path / "run/clinical/calls").write_text("calls")
+    (tmp_path / "run").chmod(0o711)
     fs.put([tmp_path / "run"], [f"{top}/run"], recursive=True)
     fs.copy([f"{top}/run"], [f"{top}/copy"], recursive=True)
     fs.get([f"{top}/copy"], [tmp_path / "back"], recursive=True)
     assert (tmp_path / "back/clinical/calls").read_text() == "calls"
-    assert (tmp_path / "back/clinical").stat().st_mode & 0o777 == 0o700
+    assert [(tmp_path / name).stat().st_mode & 0o777 for name in ("back", "back/clinical")] == [0o711, 0o700]
 
     shutil.rmtree(tmp_path / "back/clinical")
     (tmp_path / "back/clinical").symlink_to("../run")

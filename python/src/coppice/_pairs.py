@@ -9,6 +9,7 @@ import posixpath
 from collections.abc import Callable, Container
 from contextlib import suppress
 from glob import has_magic
+from pathlib import PurePosixPath
 from typing import Any
 
 from fsspec.utils import other_paths, stringify_path
@@ -116,9 +117,9 @@ def ways_to(pairs: list[tuple[str, Any]], fs: Any, source: Any, to_fs: Any, to: 
 
 def _namesakes_above(pairs: list[tuple[str, Any]], fs: Any, to_fs: Any) -> list[tuple[str, str]]:
     """Is `ways_to` for a list of destinations. A missing directory stands for the source's if it has the same name."""
-    seen, ways = set(), []
-    for one, to in pairs:
-        place = to_fs._strip_protocol(to) if isinstance(to, str | os.PathLike) else "/"
+    sources = {to_fs._strip_protocol(to): one for one, to in pairs if isinstance(to, str | os.PathLike)}
+    seen, ways = set(), {}
+    for place, one in sources.items():
         with suppress(PermissionError):  # A token may allow the write and not the look.
             while True:
                 one, place = posixpath.dirname(one), posixpath.dirname(place)
@@ -127,8 +128,10 @@ def _namesakes_above(pairs: list[tuple[str, Any]], fs: Any, to_fs: Any) -> list[
                 seen.add(place)
                 if to_fs.exists(place) or not fs.isdir(one):
                     break
-                ways.append((one, place))
-    return sorted(ways, key=lambda way: way[1])
+                ways[place] = one
+    above = {str(parent) for place in sources for parent in PurePosixPath(place).parents}
+    ways.update((place, sources[place]) for place in above.intersection(sources) if fs.isdir(sources[place]))
+    return [(ways[place], place) for place in sorted(ways)]
 
 
 def unentered_links(paths: list[str]) -> set[str]:
