@@ -126,6 +126,30 @@ func TestADirectoryThatACopyImpliesIsAsPrivateAsItsSource(t *testing.T) {
 	}
 }
 
+func TestACopyKeepsAGroupThatWasChosenForItsSource(t *testing.T) {
+	r := newRig(t)
+	r.mkdirOwned("lab", owned(0o2770, "1", "8"))
+	r.mkdirOwned("other", owned(0o2770, "3", "4"))
+	for _, c := range []struct {
+		from, to string
+		source   client.Metadata
+		want     string
+	}{
+		{"lab/patients", "lab/done/patients", owned(0o640, "1", "9"), "640 1:9"},
+		{"lab/patients", "other/patients", owned(0o640, "1", "9"), "640 1:9"},
+		{"lab/result", "other/result", owned(0o660, "1", "8"), "660 1:4"},
+		{"lab/public", "other/public", owned(0o664, "1", "9"), "664 1:4"},
+		{"home/result", "lab/shared", owned(0o640, "1", "2"), "640 1:8"},
+	} {
+		must(r.put(c.from, "secret"))
+		must(r.tree.Update(r.ctx(), "/runs/"+c.from, c.source))
+		must(r.CopyObject(r.ctx(), &s3.CopyObjectInput{Bucket: bucket, Key: &c.to, CopySource: new("runs/" + c.from)}))
+		r.expect(c.to, r.ownership(c.to), c.want)
+		r.expect("the completion", r.uploadInParts(c.from, c.to+"2")(), "")
+		r.expect(c.to+" in parts", r.ownership(c.to+"2"), c.want)
+	}
+}
+
 func TestAnUploadDoesNotOpenAPrivateDirectoryThatHasMoved(t *testing.T) {
 	r := newRig(t)
 	must(r.put("source", "secret"))
