@@ -27,6 +27,9 @@ func (f *fileSystem) visitDir(ctx context.Context, thread uint32, handle uint64,
 	if err != nil {
 		return sight{}, nil, err
 	}
+	if err := f.noteAwaited(ctx, thread, s); err != nil {
+		return sight{}, nil, err
+	}
 	var parent entryID
 	dirs := []sight{s}
 	f.table.locked(func() {

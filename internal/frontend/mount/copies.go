@@ -8,9 +8,11 @@ package mount
 // A copy is told by its calls: one thread lists a directory and all beneath it, and opens each file just once.
 
 import (
+	"context"
 	"hash/fnv"
 	"syscall"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/frontend/sweep"
 )
 
@@ -58,6 +60,37 @@ func (w *walks) opened(thread uint32, dir entryID, name string) {
 			v.touch()
 		}
 	}
+}
+
+// copyBegan returns the version in which a thread began to copy a directory, or 0 if it has not copied all.
+func (w *walks) copyBegan(thread uint32, dir entryID) (version uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, v := range w.byID[dir] {
+		if v.Reading.Thread == thread {
+			version = max(version, v.copiedSince())
+		}
+	}
+	return version
+}
+
+// noteAwaited is for a thread that is about to list a directory. If it has read all of that, and has since asked for
+// an arrival by a name that it was never shown, it has waited for that one, and may remove it. No copy does so.
+func (f *fileSystem) noteAwaited(ctx context.Context, thread uint32, dir sight) error {
+	began := f.walks.copyBegan(thread, dir.id())
+	if began == 0 {
+		return nil
+	}
+	var last lastFind
+	f.table.locked(func() { last = f.table.finds[thread] })
+	if last.GetMovedS() == 0 || last.GetAttached() <= began || !api.Within(last.path, dir.path) {
+		return nil
+	}
+	shown, err := f.conn.MayHaveHad(ctx, began, last.path)
+	if err == nil && !shown {
+		f.walks.learn(thread, last.id(), last.GetAttached())
+	}
+	return err
 }
 
 // guardCopies has a removal refuse what has come into a directory since its process began to copy that.

@@ -126,6 +126,8 @@ func TestMvToAnotherFileSystemLeavesWhatIsMovedInBehindItsCopy(t *testing.T) {
 func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 	r := newLoneRig(t)
 	m := r.mount(Config{})
+	runtime.LockOSThread() // A copy is told by its thread.
+	defer runtime.UnlockOSThread()
 	for name, story := range map[string]string{
 		"a queue":                        "list run/z; move result run/z/new; list run/z; remove run/z/new",
 		"a queue in an open parent":      "hold run; list run/z; move result run/z/new; list run/z; remove run/z/new",
@@ -158,6 +160,8 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 		"an arrival at a copy's top":     "copy run; move rerun run/new; hold run; hold run/new; list run/new/a; busy run/new/a/second",
 		"an arrival before a copy":       "move result run/z/new; copy run; clear run",
 		"a result read after a copy":     "copy run; move result run/z/new; read run/z/new; clear run",
+		"a marker that was awaited":      "copy run; move result run/z/done; stat run/z/done; clear run",
+		"a copy's last stat":             "copy run; move result run/z/old; stat run/z/old; hold run; list run/z; busy run/z/old",
 		"a save after a copy":            "copy run; move run/z/old run/z/saved; clear run",
 		"a look at a part":               "list run/a; read run/a/first; read run/a/first; move result run/a/new; clear run/a",
 		"a queue that was read":          "copy run/a; remove run/a/first; move result run/a/new; clear run/a",
@@ -183,9 +187,9 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 			case "read":
 				_, err = os.ReadFile(path)
 			case "copy":
-				runtime.LockOSThread()
 				err = os.CopyFS(t.TempDir(), os.DirFS(path))
-				runtime.UnlockOSThread()
+			case "stat":
+				_, err = os.Stat(path)
 			case "write":
 				err = os.WriteFile(path, nil, 0o600)
 			case "remove":
