@@ -163,6 +163,15 @@ func (x *Patch) NamesChunks() bool {
 // TrashID returns the id of the item that one change of a version has added to the trash.
 func TrashID(version uint64, index uint32) string { return fmt.Sprintf("%016x-%08x", version, index) }
 
+// SplitTrashID takes apart the id of a RestoreTrash. A path may follow the item's id, as in ID/lane/reads. Only a clone
+// of that part of the item is then restored, to a place that must be given, and the item stays.
+func SplitTrashID(name string) (id, part string) {
+	if slash := strings.IndexByte(name, '/'); slash >= 0 {
+		return name[:slash], name[slash:]
+	}
+	return name, ""
+}
+
 // MaxOutputRanges is how many ranges an Output names as saved.
 const MaxOutputRanges = 4096
 

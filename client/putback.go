@@ -3,9 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"math"
-
-	"github.com/coppicefs/coppice/api"
 )
 
 // PutBack restores a path that has gone as it was in a version. In the same transaction it makes the missing
@@ -19,7 +16,7 @@ func (c *Client) PutBack(ctx context.Context, path string, version uint64) (uint
 		return made, err
 	}
 	// Only now, since a token may have no right on the parent. It is as if the path had gone just after that version.
-	item := &TrashItem{Path: path, Id: api.TrashID(version, math.MaxUint32), Version: version + 1}
+	item := justBefore(&TrashItem{Path: path}, version+1)
 	tx := c.Begin()
 	if err := c.newRestorer(path, "").makeParents(ctx, tx, item); err != nil {
 		return 0, err

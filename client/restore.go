@@ -55,6 +55,7 @@ type Restored struct {
 // If a file was being written, what its writer has since saved to the trash comes back in place of the unfinished file.
 //
 // If what was at the path went to the trash with a directory above it, the error is ErrNotFound, and names that item.
+// But if that directory was replaced, as by a large task, and the options give no version or time, it comes out of the item.
 func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions) (Restored, error) {
 	ctx, end := c.conn.BeginWrite(ctx)
 	defer end()
@@ -203,16 +204,20 @@ func (r *restorer) leave(item *TrashItem) {
 
 // restore brings one item back, with any parents that are missing.
 func (r *restorer) restore(ctx context.Context, item *TrashItem) (uint64, error) {
-	if err := r.checkAsPrivate(ctx, item); err != nil {
+	left, err := r.client.departureOf(ctx, item)
+	if err != nil {
+		return 0, err
+	}
+	if err := r.checkAsPrivate(ctx, left); err != nil {
 		return 0, err
 	}
 	version, err := r.client.RestoreTrash(ctx, item.Id, r.target(item))
-	if !errors.Is(err, ErrNotFound) || api.AsError(err).GetPath() == item.Id {
+	if !errors.Is(err, ErrNotFound) || !strings.HasPrefix(api.AsError(err).GetPath(), "/") { // A missing item is named by its id.
 		return version, err
 	}
 	// Only now: a token may be allowed to restore a directory and not to touch its parent.
 	tx := r.client.Begin()
-	if err := r.makeParents(ctx, tx, item); err != nil {
+	if err := r.makeParents(ctx, tx, left); err != nil {
 		return 0, err
 	}
 	return tx.RestoreTrash(item.Id, r.target(item)).Commit(ctx)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -18,6 +19,32 @@ const (
 	allBits   = 0o7777
 	enterable = 0o055 // These bits let the group and all others list and enter a directory.
 )
+
+// departureOf returns the removal by which an item's path left the tree. The item was in the directories of that moment.
+// It differs for a part of an item, and for what a writer has saved to the trash afterwards.
+func (c *Client) departureOf(ctx context.Context, item *TrashItem) (*TrashItem, error) {
+	if _, part := api.SplitTrashID(item.Id); part != "" {
+		return justBefore(item, item.Version-1), nil // The item's own version has brought another directory.
+	}
+	if !savedToTrash(item) {
+		return item, nil
+	}
+	for earlier, err := range c.ListTrash(ctx, TrashOptions{Path: item.Path, Holders: true, After: item.Id, NewestFirst: true}) {
+		if err != nil || earlier.Version < item.Entry.GetBorn() && isHome(item) {
+			return item, err
+		}
+		ofAnother := isHome(item) && cmp.Or(earlier.Held, earlier.Entry).GetBorn() > item.Entry.GetBorn()
+		if earlier.Entry != nil && !savedToTrash(earlier) && !ofAnother {
+			return justBefore(item, earlier.Version), nil
+		}
+	}
+	return item, nil
+}
+
+// justBefore returns an item as if a version had removed it, ahead of all its other changes.
+func justBefore(item *TrashItem, version uint64) *TrashItem {
+	return &TrashItem{Path: item.Path, Entry: item.Entry, Id: api.TrashID(version-1, math.MaxUint32), Version: version}
+}
 
 // makeParents adds to tx the missing directories above an item's target. A file may have been private only because its
 // directory was, so each directory that the item was in is made with the owner, group and mode that it had.

@@ -16,6 +16,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -77,7 +78,7 @@ func (c *Client) planRestore(ctx context.Context, from string, o RestoreOptions)
 	if err := p.choose(items, last); err != nil {
 		return nil, err
 	}
-	p.newest = items[0].Id
+	p.newest, _ = api.SplitTrashID(items[0].Id)
 	oldest := items[len(items)-1]
 	p.after, p.oldest = cmp.Or(o.From, max(oldest.Version, 1)-1), oldest.Id
 	return p, nil
@@ -117,6 +118,13 @@ func (c *Client) lastRemoval(ctx context.Context, from string) (items []*TrashIt
 			if outdated {
 				continue
 			}
+		}
+		if item.Replaced && holds(item, from) { // The directory cannot come back first, since another has its place.
+			part := &TrashItem{
+				Id:   item.Id + strings.TrimPrefix(from, strings.TrimSuffix(item.Path, "/")),
+				Path: from, Version: item.Version, Who: item.Who, Entry: item.Held,
+			}
+			return append(items, part), part, nil
 		}
 		items = append(items, item)
 		if !item.Replaced || holds(item, from) || item.Path == from && standsAlone(item) {

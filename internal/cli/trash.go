@@ -96,7 +96,8 @@ with no pause of a minute or more. If older items stay, the command says how man
 Of several items from one path, the newest comes back, and a directory that was removed whole comes back
 as it was then. Each item that so stays in the trash is named. With --since, the exit code is then 4.
 --from also undoes the renames within such a directory, or exits with 4 if a former name is taken.
-If PATH went to the trash with a directory above it, nothing comes back, and that directory's item is named.`,
+If PATH went to the trash with a directory above it, nothing comes back, and that directory's item is named.
+But if that directory was replaced, as by a large task, a restore without flags takes PATH out of its item.`,
 		Example: `  coppice trash restore /runs/42
   coppice trash restore /runs/42 /scratch/42
   coppice trash restore --from @2027-01-04T09:00:00Z /runs`,

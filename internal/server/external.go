@@ -79,7 +79,7 @@ func trashSource(op *api.Op) string {
 }
 
 func (t *core) externalSource(ctx context.Context, req *commit.Request, op *api.Op) (*namespace.Entry, *commitlog.Version, error) {
-	name := trashSource(op)
+	name, part := api.SplitTrashID(trashSource(op))
 	if name == "" {
 		at := cmp.Or(op.GetCopy().GetAt(), op.GetPatch().StartVersion())
 		path := versionSource(op)
@@ -115,6 +115,10 @@ func (t *core) externalSource(ctx context.Context, req *commit.Request, op *api.
 	}
 	if item.Entry == nil || !restores && (!item.Entry.IsDraft() || item.Who != req.GetWho()) {
 		return nil, nil, api.Errorf(api.Code_NOT_FOUND, name, "it is not in the trash")
+	}
+	if part != "" {
+		found, err := t.reader(ctx).Lookup(item.Entry, part)
+		return found.Entry, &s.Version, t.replica.Explain(ctx, s.Number, err)
 	}
 	return item.Entry, &s.Version, nil
 }

@@ -34,6 +34,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`rsync --delete` took an arrival in silence](rsync-delete-swallows-an-arrival-in-silence.md)
 - [A queue's consumer was refused every job after its first](queue-consumer-is-refused-after-a-glob-above.md)
 - [A job was refused a result that it had read](a-job-is-refused-the-result-that-it-has-read.md)
+- [A driver that had read its inputs could not clear up](a-driver-that-read-its-inputs-cannot-clear-up.md)
 - [A consumer that pruned its queue, or took one job at a time, was refused](a-queues-consumer-is-still-refused.md)
 - [A rename within a directory that had arrived dropped the guard](a-rename-within-an-arrival-drops-its-guard.md)
 - [A loop that had a child list for it swallowed an arrival](a-loop-that-lists-by-a-child-swallows-an-arrival.md)
@@ -336,6 +337,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [Another token replaces a part of an upload](s3-another-token-replaced-a-part.md)
 - [A move through S3 opened a run's private directory](s3-move-of-a-run-opens-its-private-directory.md)
+- [A move through S3 gave a file to the group that it was kept from](s3-move-gives-a-file-to-the-labs-group.md)
 - [An upload made a moved private directory again, open to all](an-upload-remakes-a-moved-private-directory.md)
 - [An encoded slash got round the bound on XML](s3-encoded-slash-lifts-the-bound-on-xml.md)
 - [A copy in parts showed a private file to every user of a mount](s3-parts-showed-private-bytes.md)
@@ -671,6 +673,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [A token that might only write read small files by their fingerprints](a-write-only-token-read-files-by-fingerprints.md)
 - [A restore opened a private run that a job had made again](trash-restore-opens-a-private-run-that-a-job-has-remade.md)
+- [A restore put a private job's output into an open directory](restore-puts-a-private-jobs-output-in-the-open.md)
 - [A token that might only write learnt a file's new name](a-write-only-token-learnt-a-new-name.md)
 - [Two jobs with write-only tokens mixed their bytes](writers-who-could-not-read-mixed-their-bytes.md)
 - [fsspec's `put` and `copy` opened private files](fsspec-put-opens-private-files.md)
@@ -820,6 +823,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A copy in a user's task was opened to the user's primary group](users-copy-gets-the-primary-group.md)
 - [A changed copy by `tar` was opened to the user's primary group](users-changed-copy-by-tar-gets-the-primary-group.md)
 - [What a large task had removed could not be restored by its path](large-tasks-removal-cannot-be-restored-by-path.md)
+- [A task's removals of over 10,000 names could not be restored by path](many-removals-of-a-task-cannot-be-restored-by-path.md)
 - [A task that was killed as it started could never end](a-task-killed-as-it-starts-can-never-end.md)
 - [A task was published though a read of its inputs had failed](a-task-publishes-after-its-timeout-failed-a-read.md)
 - [Kept work was published in a trial restore of its tree](kept-work-goes-into-a-trial-restore.md)

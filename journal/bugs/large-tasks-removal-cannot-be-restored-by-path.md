@@ -12,5 +12,4 @@
 
 **Test.** `workspace.TestWhatALargeTaskRemovesIsRestoredByItsPath`.
 
-**Cost.** None. More than about 10,000 removals do not fit in that write, and are still made in the draft: `trash restore` then names the item of the former directory, which has them all.
-The marked scenario `many-removals-of-a-task-cannot-be-restored-by-path` shows that.
+**Cost.** None. More than about 10,000 removals do not fit in that write, and [come back in another way](many-removals-of-a-task-cannot-be-restored-by-path.md).

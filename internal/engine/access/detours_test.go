@@ -99,6 +99,11 @@ func TestTrashShowsOnlyOwn(t *testing.T) {
 	if l.denied("restore", present); fmt.Sprint(present) != fmt.Sprint(absent) {
 		l.Errorf("a guess tells an item from none: %v; %v", present, absent)
 	}
+	for _, part := range []string{"/file", "/none"} {
+		if err := failure(h.RestoreTrash(l.Context(), l.trashID("/p/secret")+part, "/p/mine/loot")); fmt.Sprint(err) != fmt.Sprint(absent) {
+			l.Errorf("the restore of the part %s gave %v", part, err)
+		}
+	}
 	l.denied("discard its own", failure(h.EmptyTrash(l.Context(), l.trashID("/p/mine/file"))))
 }
 

@@ -132,6 +132,9 @@ func (r rights) replacing(op *api.Op) (replace *bool, path string) {
 // can be guessed, so another's item and none at all get the same refusal.
 func CheckTrash(token *api.Token, op *api.Op, from string) *api.Error {
 	r, restore := rights{token}, op.GetRestoreTrash()
+	if _, part := api.SplitTrashID(restore.GetId()); part != "" && from != "" {
+		from = api.Beneath(from, part)
+	}
 	switch {
 	case !r.has(read, from):
 		return api.Errorf(api.Code_DENIED, "", "the trash has no such item that token %s may read", token.GetName())

@@ -57,13 +57,21 @@ func checkOp(op *api.Op) error {
 	case *api.Op_DropLease:
 		return nil
 	case *api.Op_RestoreTrash:
-		return cmp.Or(api.CheckName(o.RestoreTrash.GetId()), api.CheckPath(cmp.Or(o.RestoreTrash.GetTo(), "/")))
+		return checkRestore(o.RestoreTrash)
 	case *api.Op_EmptyTrash:
 		return api.CheckName(o.EmptyTrash.GetId())
 	case *api.Op_TakeClaimLease, *api.Op_EndClaimLease, *api.Op_Lock:
 		return claims.Check(op)
 	}
 	return namespace.Check(op)
+}
+
+func checkRestore(op *api.RestoreTrash) error {
+	id, part := api.SplitTrashID(op.GetId())
+	if part == "" {
+		return cmp.Or(api.CheckName(id), api.CheckPath(cmp.Or(op.GetTo(), "/")))
+	}
+	return cmp.Or(api.CheckName(id), api.CheckPath(part), api.CheckPath(op.GetTo()))
 }
 
 func checkVersionName(name string) error {

@@ -10,10 +10,9 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/access"
 )
 
-// takeTrash takes out the item that op restores or discards, and returns it.
-func (tx transaction) takeTrash(op *api.Op, name string) (trash.Item, error) {
-	id := trash.IDOf(name)
-	item, err := tx.draft.Trashed(id)
+// findTrash returns the item that op restores or discards.
+func (tx transaction) findTrash(op *api.Op, name string) (trash.Item, error) {
+	item, err := tx.draft.Trashed(trash.IDOf(name))
 	if err != nil {
 		return trash.Item{}, err
 	}
@@ -25,7 +24,16 @@ func (tx transaction) takeTrash(op *api.Op, name string) (trash.Item, error) {
 	if item.Entry == nil {
 		return trash.Item{}, api.Errorf(api.Code_NOT_FOUND, name, "it is not in the trash")
 	}
-	removal := trash.Removal{ID: id}
+	return item, nil
+}
+
+// takeTrash is findTrash, and takes the item out.
+func (tx transaction) takeTrash(op *api.Op, name string) (trash.Item, error) {
+	item, err := tx.findTrash(op, name)
+	if err != nil {
+		return trash.Item{}, err
+	}
+	removal := trash.Removal{ID: trash.IDOf(name)}
 	if op.GetEmptyTrash() != nil {
 		removal.Discarded = trash.TallyOf(item.Entry)
 	}
@@ -35,12 +43,19 @@ func (tx transaction) takeTrash(op *api.Op, name string) (trash.Item, error) {
 
 func (tx transaction) restoreTrash(index int, op *api.Op) error {
 	restore := op.GetRestoreTrash()
+	source := &catalog.ExternalSubtree{TrashId: restore.GetId()}
+	if id, part := api.SplitTrashID(restore.GetId()); part != "" {
+		if _, err := tx.findTrash(op, id); err != nil {
+			return err
+		}
+		return tx.linkIn(index, &api.Copy{To: restore.GetTo(), SameOwner: true}, source)
+	}
 	item, err := tx.takeTrash(op, restore.GetId())
 	if err != nil {
 		return err
 	}
 	to := &api.Copy{To: cmp.Or(restore.GetTo(), item.Path), SameOwner: true}
-	if err := tx.linkIn(index, to, &catalog.ExternalSubtree{TrashId: restore.GetId()}); err != nil {
+	if err := tx.linkIn(index, to, source); err != nil {
 		return err
 	}
 	return tx.noteRestore(item, to.GetTo())

@@ -9,6 +9,7 @@ package commitlog
 import (
 	"slices"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/core/trash"
@@ -27,11 +28,15 @@ func (c Copy) Source(src block.Source, s *State) (*namespace.Entry, error) {
 }
 
 func (c Copy) lookUp(src block.Source, s *State) (*namespace.Entry, error) {
-	if id := c.Value.GetTrashId(); id != "" {
+	top, path := s.Root, c.Value.GetPath()
+	if id, part := api.SplitTrashID(c.Value.GetTrashId()); id != "" {
 		item, err := trash.NewReader(src).Get(s.Trash, trash.IDOf(id))
-		return item.Entry, err
+		if err != nil || item.Entry == nil || part == "" {
+			return item.Entry, err
+		}
+		top, path = item.Entry, part
 	}
-	found, err := namespace.NewReader(src).Lookup(s.Root, c.Value.GetPath())
+	found, err := namespace.NewReader(src).Lookup(top, path)
 	return found.Entry, err
 }
 

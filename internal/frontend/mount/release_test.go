@@ -614,3 +614,25 @@ func TestEveryKindOfCallerIsServedAlike(t *testing.T) {
 		r.committed(r.other.RemoveAll(t.Context(), name, client.Guarded{Seen: r.version()}))
 	}
 }
+
+func TestTheOutputOfAPrivateRunIsNotRestoredIntoAnOpenOne(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.Mkdir(m.at("run"), 0o700))
+	file, err := os.OpenFile(m.at("run/out"), os.O_WRONLY|os.O_CREATE, 0o644)
+	r.ok(err)
+	defer file.Close()
+	r.ok(os.RemoveAll(m.at("run")))
+	r.ok(os.Mkdir(m.at("run"), 0o755))
+	r.more(file, "secret")
+	r.ok(file.Close())
+	r.awaitReleases(m)
+	for _, from := range []string{"/run", "/run/out"} {
+		_, err := r.other.RestorePath(t.Context(), from, client.RestoreOptions{})
+		r.fails(err, client.ErrExists)
+		r.lacks("/run/out")
+	}
+	r.ok(os.Chmod(m.at("run"), 0o700))
+	_, err = r.other.RestorePath(t.Context(), "/run/out", client.RestoreOptions{})
+	r.ok(err)
+}

@@ -169,6 +169,29 @@ func TestWhatALargeTaskRemovesIsRestoredByItsPath(t *testing.T) {
 	r.has("/run", "d/f=1 f=1 kept=1 n/f=1")
 }
 
+func TestMoreRemovalsThanOneWriteTakesAreRestoredByTheirPaths(t *testing.T) {
+	r := newRig(t)
+	for _, path := range []string{"/run/f", "/run/d/f", "/run/e/f", "/run/kept"} {
+		r.put(path, "1")
+	}
+	r.start("seq 40 | xargs mkdir; chmod 700 e", job{}).exits(0)
+	r.start("rm -r f d e; seq 40 | xargs rmdir", job{MaxOps: 30}).exits(0)
+	for _, path := range []string{"/run/f", "/run/d", "/run/e/f"} {
+		_, err := r.client.RestorePath(t.Context(), path, client.RestoreOptions{})
+		r.ok(err)
+	}
+	r.has("/run", "d/f=1 e/f=1 f=1 kept=1")
+	if dir, err := r.client.Stat(t.Context(), "/run/e"); dir.GetMode() != 0o700 {
+		t.Errorf("the private directory has come back as %o: %v", dir.GetMode(), err)
+	}
+	if _, err := r.client.RestorePath(t.Context(), "/run/kept", client.RestoreOptions{}); !errors.Is(err, client.ErrExists) {
+		t.Error("the restore of a file that is there gave", err)
+	}
+	_, err := r.client.RestorePath(t.Context(), "/run", client.RestoreOptions{To: "/former"})
+	r.ok(err)
+	r.has("/former", "d/f=1 e/f=1 f=1 kept=1")
+}
+
 func TestALargeTaskDoesNotPartAFileFromItsLock(t *testing.T) {
 	r := newRig(t)
 	r.put("/run/d/f", "1")

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
@@ -35,7 +36,7 @@ func newRecopier(log commitlog.Log, base uint64, commits []*commitlog.Commit) (*
 		}
 		for _, logged := range copies {
 			since := logged.Value.GetVersion()
-			if id := logged.Value.GetTrashId(); id != "" {
+			if id, _ := api.SplitTrashID(logged.Value.GetTrashId()); id != "" {
 				since = trash.IDOf(id).Version
 			}
 			if since > base {

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -44,11 +45,15 @@ func copyFrom(t *testing.T, n *Node, s *commitlog.State, from, to string) uint64
 	return sendWithSource(t, n, s, found.Entry, &api.Op{Op: &api.Op_Copy{Copy: op}})
 }
 
-func restoreFrom(t *testing.T, n *Node, s *commitlog.State, id string) uint64 {
+// restoreFrom puts an item back in its place, or a part of one at the top of the tree.
+func restoreFrom(t *testing.T, n *Node, s *commitlog.State, name string) uint64 {
 	t.Helper()
+	id, part := api.SplitTrashID(name)
 	item, err := n.Log.TrashReader(t.Context()).Get(s.Trash, trash.IDOf(id))
 	must(t, err)
-	return sendWithSource(t, n, s, item.Entry, &api.Op{Op: &api.Op_RestoreTrash{RestoreTrash: &api.RestoreTrash{Id: id}}})
+	found, err := n.Reader().Lookup(item.Entry, cmp.Or(part, "/"))
+	must(t, err)
+	return sendWithSource(t, n, s, found.Entry, &api.Op{Op: &api.Op_RestoreTrash{RestoreTrash: &api.RestoreTrash{Id: name, To: part}}})
 }
 
 // putScattered makes a file whose extents need a node of their own.
@@ -69,7 +74,7 @@ func TestCopiesFromALostCheckpointAreMadeAgain(t *testing.T) {
 				n := c.Lead("a", commit.Options{Memory: 24 * time.Hour})
 				n.Do("mkdir /d; mkdir /d/old; put /d/old/f")
 				Checkpoint()
-				n.Do("put /d/new; mkdir /e; put /e/f")
+				n.Do("put /d/new; mkdir /e; put /e/f; mkdir /e/sub; put /e/sub/f")
 				putScattered(n, "/large")
 				removed := n.Do("rm /e -r -force -trash")
 				Checkpoint()
@@ -87,6 +92,7 @@ func TestCopiesFromALostCheckpointAreMadeAgain(t *testing.T) {
 				named := n.Paths()
 				copyFrom(t, n, n.Latest(), "/copy", "/copy2")
 				n.Do("put /copy/more; rm /copy/old/f")
+				restoreFrom(t, n, s, catalog.ChangeKey(removed, 0)+"/sub")
 				restoreFrom(t, n, s, catalog.ChangeKey(removed, 0))
 				last := Write("put /e/last")
 				last.Since = n.Latest().Number
