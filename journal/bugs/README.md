@@ -816,12 +816,18 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A worker that was terminated long after the command passed for a stopped helper](worker-terminated-after-the-command-is-published.md)
 - [Three kinds of kill let a part pass for whole](unseen-kills-publish-a-part.md)
 - [A task guessed who had sent a signal](an-orphans-sigterm-from-outside-goes-unseen.md)
+- [An exit trap hid an operator's SIGTERM](an-exit-trap-hides-an-operators-sigterm.md)
+- [The part of an orphan that SIGALRM had ended passed for whole](an-orphan-ended-by-sigalrm-passes-for-whole.md)
+- [A task failed when its stopped helper stopped a child](task-fails-when-its-stopped-helper-stops-a-child.md)
+- [A look dropped the files of a dying writer](a-look-drops-the-files-of-a-dying-writer.md)
+- [A user's task missed a SIGTERM from outside](users-task-misses-a-sigterm-from-outside.md)
 - [The part of a writer that was killed at once passed for whole](a-writer-that-is-killed-at-once-passes-for-whole.md)
 - [A killed writer's part passed for whole if its parent never waited](killed-process-substitution-is-published-whole.md)
 - [A user's task opened a moved and edited file to its own group](users-task-opens-a-moved-and-edited-file-to-its-own-group.md)
 - [A user's copy went to a group that is not hers](users-copy-goes-to-a-group-that-is-not-hers.md)
 - [A copy in a user's task was opened to the user's primary group](users-copy-gets-the-primary-group.md)
 - [A changed copy by `tar` was opened to the user's primary group](users-changed-copy-by-tar-gets-the-primary-group.md)
+- [A renamed and edited copy was opened to the user's primary group](users-renamed-and-edited-copy-gets-the-primary-group.md)
 - [What a large task had removed could not be restored by its path](large-tasks-removal-cannot-be-restored-by-path.md)
 - [A task's removals of over 10,000 names could not be restored by path](many-removals-of-a-task-cannot-be-restored-by-path.md)
 - [A task that was killed as it started could never end](a-task-killed-as-it-starts-can-never-end.md)
@@ -862,10 +868,14 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [Two old disks lost writes in silence](two-old-disks-lose-writes.md)
 - [Old disks that lacked one batch served an older tree](old-disks-that-lack-one-batch-serve-an-older-tree.md)
+- [A slow read or a full bucket dropped the last batch](a-fault-of-the-store-drops-the-last-batch.md)
+- [A crash in a burst of writes shut a cluster on a thin link](a-crash-in-a-burst-shuts-a-thin-link.md)
 - [`recover` took an abandoned branch](recover-takes-an-abandoned-branch.md)
+- [`recover` took a branch that nobody had written](recover-takes-a-branch-that-nobody-wrote.md)
 - [`recover` took a backup's own commit for the newest](recover-takes-a-backups-own-commit.md)
 - [A second recovery took the first one's disks](second-recovery-takes-the-first-ones-disks.md)
 - [A time after the backup read the backup](a-time-after-the-backup-reads-the-backup.md)
+- [A recovery that lost nothing refused past times](a-lossless-recovery-refuses-past-times.md)
 - [One passing 400 turned the check of uploads off](one-passing-400-turns-the-upload-check-off.md)
 - [One unreadable object made an import drop every object's version](import-drops-versions-for-one-unreadable-object.md)
 - [`recover` dropped the writes that were made without a block](recover-dropped-the-writes-made-without-a-block.md)
