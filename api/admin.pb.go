@@ -1137,18 +1137,19 @@ type StoreStatus struct {
 	GetUs     uint64                 `protobuf:"varint,3,opt,name=get_us,json=getUs" json:"get_us,omitempty"`
 	FailingMs uint64                 `protobuf:"varint,4,opt,name=failing_ms,json=failingMs" json:"failing_ms,omitempty"` // for how long every request has failed, if any was made of late
 	// Why the server neither commits nor signs uploads: the store denies it, or has not answered since it started.
-	Trouble              string `protobuf:"bytes,5,opt,name=trouble" json:"trouble,omitempty"`
-	Denied               bool   `protobuf:"varint,6,opt,name=denied" json:"denied,omitempty"`
-	TakesUnsignedHeaders bool   `protobuf:"varint,20,opt,name=takes_unsigned_headers,json=takesUnsignedHeaders" json:"takes_unsigned_headers,omitempty"` // It accepted a signed upload with an x-amz- header that was not signed.
-	PutError             string `protobuf:"bytes,11,opt,name=put_error,json=putError" json:"put_error,omitempty"`                                        // This is the last, if no PUT has succeeded since.
-	Congested            bool   `protobuf:"varint,12,opt,name=congested" json:"congested,omitempty"`                                                     // Commits seem to be queueing for the link to the store.
-	BytesInFlight        uint64 `protobuf:"varint,13,opt,name=bytes_in_flight,json=bytesInFlight" json:"bytes_in_flight,omitempty"`                      // These are of PUTs.
-	BytesPerSecond       uint64 `protobuf:"varint,14,opt,name=bytes_per_second,json=bytesPerSecond" json:"bytes_per_second,omitempty"`                   // The store has taken about so many of late.
-	Full                 bool   `protobuf:"varint,15,opt,name=full" json:"full,omitempty"`                                                               // The bucket is full, so writes that add to it are refused.
-	UploadFoundFull      bool   `protobuf:"varint,21,opt,name=upload_found_full,json=uploadFoundFull" json:"upload_found_full,omitempty"`                // A client has said, in the last few minutes, that the store had no room for a chunk.
-	Refuses              string `protobuf:"bytes,22,opt,name=refuses" json:"refuses,omitempty"`                                                          // The store refuses these kinds of request, with its reasons, though it knows the server.
-	Versioned            bool   `protobuf:"varint,23,opt,name=versioned" json:"versioned,omitempty"`                                                     // The bucket keeps what is deleted.
-	TakesWrongBodies     bool   `protobuf:"varint,24,opt,name=takes_wrong_bodies,json=takesWrongBodies" json:"takes_wrong_bodies,omitempty"`             // It accepted a signed upload with other content than was signed.
+	Trouble              string   `protobuf:"bytes,5,opt,name=trouble" json:"trouble,omitempty"`
+	Denied               bool     `protobuf:"varint,6,opt,name=denied" json:"denied,omitempty"`
+	TakesUnsignedHeaders bool     `protobuf:"varint,20,opt,name=takes_unsigned_headers,json=takesUnsignedHeaders" json:"takes_unsigned_headers,omitempty"` // It accepted a signed upload with an x-amz- header that was not signed.
+	PutError             string   `protobuf:"bytes,11,opt,name=put_error,json=putError" json:"put_error,omitempty"`                                        // This is the last, if no PUT has succeeded since.
+	Congested            bool     `protobuf:"varint,12,opt,name=congested" json:"congested,omitempty"`                                                     // Commits seem to be queueing for the link to the store.
+	BytesInFlight        uint64   `protobuf:"varint,13,opt,name=bytes_in_flight,json=bytesInFlight" json:"bytes_in_flight,omitempty"`                      // These are of PUTs.
+	BytesPerSecond       uint64   `protobuf:"varint,14,opt,name=bytes_per_second,json=bytesPerSecond" json:"bytes_per_second,omitempty"`                   // The store has taken about so many of late.
+	Full                 bool     `protobuf:"varint,15,opt,name=full" json:"full,omitempty"`                                                               // The bucket is full, so writes that add to it are refused.
+	UploadFoundFull      bool     `protobuf:"varint,21,opt,name=upload_found_full,json=uploadFoundFull" json:"upload_found_full,omitempty"`                // A client has said, in the last few minutes, that the store had no room for a chunk.
+	Refuses              string   `protobuf:"bytes,22,opt,name=refuses" json:"refuses,omitempty"`                                                          // The store refuses these kinds of request, with its reasons, though it knows the server.
+	Versioned            bool     `protobuf:"varint,23,opt,name=versioned" json:"versioned,omitempty"`                                                     // The bucket keeps what is deleted.
+	TakesWrongBodies     bool     `protobuf:"varint,24,opt,name=takes_wrong_bodies,json=takesWrongBodies" json:"takes_wrong_bodies,omitempty"`             // It accepted a signed upload with other content than was signed.
+	RefusedTokens        []string `protobuf:"bytes,25,rep,name=refused_tokens,json=refusedTokens" json:"refused_tokens,omitempty"`                         // The bucket is nearly full, and these have of late stored more than their quotas.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1293,6 +1294,13 @@ func (x *StoreStatus) GetTakesWrongBodies() bool {
 		return x.TakesWrongBodies
 	}
 	return false
+}
+
+func (x *StoreStatus) GetRefusedTokens() []string {
+	if x != nil {
+		return x.RefusedTokens
+	}
+	return nil
 }
 
 type Traffic struct {
@@ -2235,7 +2243,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06spared\x18\x02 \x01(\bR\x06spared\"8\n" +
 	"\aLatency\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x15\n" +
-	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"\xfd\x04\n" +
+	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"\xa4\x05\n" +
 	"\vStoreStatus\x129\n" +
 	"\aby_verb\x18\x01 \x03(\v2 .coppice.StoreStatus.ByVerbEntryR\x06byVerb\x12\x15\n" +
 	"\x06put_us\x18\x02 \x01(\x04R\x05putUs\x12\x15\n" +
@@ -2253,7 +2261,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x11upload_found_full\x18\x15 \x01(\bR\x0fuploadFoundFull\x12\x18\n" +
 	"\arefuses\x18\x16 \x01(\tR\arefuses\x12\x1c\n" +
 	"\tversioned\x18\x17 \x01(\bR\tversioned\x12,\n" +
-	"\x12takes_wrong_bodies\x18\x18 \x01(\bR\x10takesWrongBodies\x1aK\n" +
+	"\x12takes_wrong_bodies\x18\x18 \x01(\bR\x10takesWrongBodies\x12%\n" +
+	"\x0erefused_tokens\x18\x19 \x03(\tR\rrefusedTokens\x1aK\n" +
 	"\vByVerbEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
 	"\x05value\x18\x02 \x01(\v2\x10.coppice.TrafficR\x05value:\x028\x01\"m\n" +

@@ -337,7 +337,7 @@ type Responses struct {
 	// A server that has a crowd of clients asks each to wait about this long before it repeats
 	// a request, and to allow this much more time before it takes the server for dead.
 	SlackMs       uint32 `protobuf:"varint,5,opt,name=slack_ms,json=slackMs" json:"slack_ms,omitempty"`
-	Head          *Head  `protobuf:"bytes,7,opt,name=head" json:"head,omitempty"` // no older than any answer so far; it is left out if the last frame has had the same
+	Head          *Head  `protobuf:"bytes,7,opt,name=head" json:"head,omitempty"` // with answers: no older than any of them; left out if it has been sent already
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2333,7 +2333,7 @@ type SignUploadRequest struct {
 	WriteLease    *Lease                 `protobuf:"bytes,1,opt,name=write_lease,json=writeLease" json:"write_lease,omitempty"`
 	Chunks        []*Chunk               `protobuf:"bytes,2,rep,name=chunks" json:"chunks,omitempty"`                                  // up to MaxParts
 	ReadBack      bool                   `protobuf:"varint,5,opt,name=read_back,json=readBack" json:"read_back,omitempty"`             // sign a GET of each whole object instead, for a writer who no longer has its bytes
-	FoundFull     bool                   `protobuf:"varint,6,opt,name=found_full,json=foundFull" json:"found_full,omitempty"`          // The store had no room for a chunk. Only the server's status changes for that.
+	FoundFull     bool                   `protobuf:"varint,6,opt,name=found_full,json=foundFull" json:"found_full,omitempty"`          // The store had no room for a chunk. The server makes some if it can, so try once more.
 	Md5           [][]byte               `protobuf:"bytes,7,rep,name=md5" json:"md5,omitempty"`                                        // If there are any, there is one of each chunk's whole object.
 	FoundRefused  bool                   `protobuf:"varint,8,opt,name=found_refused,json=foundRefused" json:"found_refused,omitempty"` // The store refused a chunk. The server then probes it, with an object of a chunk's size too.
 	unknownFields protoimpl.UnknownFields

@@ -103,6 +103,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [thin-link.md](thin-link.md): sharing a thin link to the store
 - [costly-writes.md](costly-writes.md): charging a write for its work
 - [full-bucket.md](full-bucket.md): a reserve that lets a full bucket be emptied
+- [cushion.md](cushion.md): room in the bucket that one token cannot take
 
 **Ways in**
 

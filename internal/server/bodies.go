@@ -235,9 +235,13 @@ func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*a
 	}
 	if req.GetFoundFull() {
 		s.uploadFoundFull.Store(new(time.Now()))
+		if chunks := req.GetChunks(); len(chunks) > 0 {
+			t.cushion.checkRoom(ctx, chunks[0].GetSize())
+		}
 	}
 	response := new(api.SignUploadResponse)
 	grants := s.grants(ctx)
+	var total uint64
 	for i, chunk := range req.GetChunks() {
 		hash := block.Hash(chunk.GetSha256())
 		key := t.log.BlockStore.Layout.Chunk(namespace.WriteLeaseOf(req.GetWriteLease()), hash)
@@ -266,6 +270,10 @@ func (s *Server) SignUpload(ctx context.Context, req *api.SignUploadRequest) (*a
 		request := signed(put)
 		request.Copy = grants.Write(key, uint64(size))
 		response.Puts = append(response.Puts, request)
+		total += uint64(size)
+	}
+	if err := t.counter.admitUpload(ctx, state, total); err != nil {
+		return nil, err
 	}
 	return response, nil
 }

@@ -147,6 +147,8 @@ type core struct {
 	marker    *stopmarker.Watcher
 	location  commitlog.Location
 	rollback  *rollback.Guard
+	cushion   *cushion
+	counter   *storedCounter
 
 	checkUpgraded func(context.Context) error
 
@@ -230,6 +232,8 @@ func (s *Server) Run(ctx context.Context) error {
 	defer urgent.Close()
 	defer bulk.Close()
 	t := s.assemble(ctx, root, upgradedOnly{objstore.Retry(urgent), s}, upgradedOnly{objstore.Retry(bulk), s})
+	t.cushion = &cushion{server: s, tree: t, once: bulk}
+	t.counter = &storedCounter{cushion: t.cushion, due: make(chan *family)}
 	s.tree.Store(t)
 	s.cfg.Logger.Info("serving", "tree", root.Tree, "address", s.cfg.Address)
 	if root.OldFormat != 0 {
@@ -275,6 +279,8 @@ func (s *Server) writeUntilStopped(ctx context.Context, t *core, once objstore.S
 		wg.Go(func() { s.keepRefilling(ctx, t) })
 		wg.Go(func() { s.lengthenRetention(ctx, t) })
 		wg.Go(func() { s.keepSpace(ctx, t, once) })
+		wg.Go(func() { t.cushion.keep(ctx) })
+		wg.Go(func() { t.counter.run(ctx) })
 	})
 	wg.Go(func() {
 		t.rollback.Run(ctx)

@@ -38,6 +38,7 @@ type session struct {
 	pass   *access.Pass
 	memory *access.Holding
 	user   *user
+	family *family
 
 	receiver, sender *tasks.Task
 
@@ -86,6 +87,7 @@ func (s *Server) Session(stream api.Tree_SessionServer) error {
 	defer end(nil)
 	se := &session{server: s, tree: t, stream: stream, ctx: ctx, end: end, pass: access.From(ctx), identity: identity}
 	se.user, se.memory = s.users.join(se.pass.Name()), se.pass.NewHolding()
+	se.family = t.counter.familyOf(se.pass)
 	defer s.users.leave(se.pass.Name())
 	defer se.memory.Close()
 	defer s.pacer.watch(&se.open)()

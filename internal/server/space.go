@@ -66,15 +66,8 @@ func (s *Server) keepSpace(ctx context.Context, t *core, once objstore.Store) {
 }
 
 func (k *spaceKeeper) step(ctx context.Context) error {
-	if k.meter.Stats().LastFull.After(k.released) {
-		if !k.full.Load() {
-			k.cfg.Logger.Error("the bucket is full: releasing its reserve, and taking only deletes")
-		}
-		k.setFull(true)
-		k.unannounced = true
-		if err := k.release(ctx); err != nil {
-			return err
-		}
+	if err := k.makeRoom(ctx); err != nil {
+		return err
 	}
 	announced, err := k.announced(ctx)
 	if err != nil {
@@ -93,6 +86,24 @@ func (k *spaceKeeper) step(ctx context.Context) error {
 	}
 	k.refillPause = 0
 	return k.topUp(ctx)
+}
+
+// makeRoom gives up the cushion, or else the reserve, if a PUT has found the bucket full.
+func (k *spaceKeeper) makeRoom(ctx context.Context) error {
+	found := k.meter.Stats().LastFull
+	if !found.After(k.released) {
+		return nil
+	}
+	if k.cushion.giveUp(ctx, found) {
+		k.released = time.Now()
+		return nil
+	}
+	if !k.full.Load() {
+		k.cfg.Logger.Error("the bucket is full: releasing its reserve, and taking only deletes")
+	}
+	k.setFull(true)
+	k.unannounced = true
+	return k.release(ctx)
 }
 
 func (k *spaceKeeper) setFull(full bool) {
@@ -132,13 +143,18 @@ func (k *spaceKeeper) release(ctx context.Context) error {
 }
 
 func (k *spaceKeeper) deleteFrom(ctx context.Context, first int) error {
+	return k.deleteNoise(ctx, reserveKey, first, k.withMargin())
+}
+
+// deleteNoise deletes the objects that have the numbers from first up to end.
+func (t *core) deleteNoise(ctx context.Context, key func(int) string, first, end int) error {
 	var keys []string
-	for i := first; i < k.withMargin(); i++ {
-		keys = append(keys, reserveKey(i))
+	for i := first; i < end; i++ {
+		keys = append(keys, key(i))
 	}
 	ctx, cancel := context.WithTimeout(ctx, spaceTimeout)
 	defer cancel()
-	return k.log.BlockStore.Bulk.Delete(ctx, keys...)
+	return t.log.BlockStore.Bulk.Delete(ctx, keys...)
 }
 
 // topUp looks at one piece, and stores it if it is missing.
@@ -148,13 +164,18 @@ func (k *spaceKeeper) topUp(ctx context.Context) error {
 	}
 	piece := k.next
 	k.next = (k.next + 1) % k.pieces
+	return keepNoise(ctx, k.once, reserveKey(piece))
+}
+
+// keepNoise stores a piece if it is missing.
+func keepNoise(ctx context.Context, store objstore.Store, key string) error {
 	look, cancel := context.WithTimeout(ctx, spaceEvery)
 	defer cancel()
-	_, err := k.once.Head(look, reserveKey(piece))
+	_, err := store.Head(look, key)
 	if !errors.Is(err, objstore.ErrMissing) {
 		return err
 	}
-	return k.put(ctx, piece)
+	return putNoise(ctx, store, key, reservePiece)
 }
 
 // refill finds out, if it is time to, whether a full bucket has room again. The only way to know is to fill that room.
@@ -167,7 +188,7 @@ func (k *spaceKeeper) refill(ctx context.Context) error {
 		k.refillAt = time.Now().Add(k.refillPause)
 	}()
 	for piece := range k.withMargin() {
-		if err := k.put(ctx, piece); err != nil {
+		if err := putNoise(ctx, k.once, reserveKey(piece), reservePiece); err != nil {
 			return errors.Join(err, k.release(ctx))
 		}
 	}
@@ -178,15 +199,15 @@ func (k *spaceKeeper) refill(ctx context.Context) error {
 	return k.announce(ctx, catalog.Settings.Delete(catalog.BucketFullKey))
 }
 
-// put stores a piece. Its bytes follow from its number, and cannot be compressed.
-func (k *spaceKeeper) put(ctx context.Context, piece int) error {
+// putNoise stores an object whose bytes follow from its key, and cannot be compressed.
+func putNoise(ctx context.Context, store objstore.Store, key string, size int) error {
 	var seed [32]byte
-	copy(seed[:], reserveKey(piece))
-	noise := make([]byte, reservePiece)
+	copy(seed[:], key)
+	noise := make([]byte, size)
 	_, _ = rand.NewChaCha8(seed).Read(noise) // It never fails.
 	ctx, cancel := context.WithTimeout(ctx, spaceTimeout)
 	defer cancel()
-	return k.once.Put(ctx, reserveKey(piece), noise)
+	return store.Put(ctx, key, noise)
 }
 
 const reservePrefix = "reserve/"

@@ -23,6 +23,9 @@ func (s *Server) Status(ctx context.Context, _ *api.StatusRequest) (*api.ServerS
 	if access.From(ctx).Administers() {
 		status.FailedSaves = s.failedSaves.list(time.Now())
 	}
+	if t := s.tree.Load(); t != nil {
+		status.Store.RefusedTokens = t.counter.refusedTokens(access.From(ctx))
+	}
 	return status, nil
 }
 

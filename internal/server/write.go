@@ -21,6 +21,9 @@ func (c *call) write(w *api.Write, size int) {
 	pass := se.pass
 	p := plan.Of(w.GetOps())
 	sent, denial := pass.Write(w, p.Steps)
+	if denial == nil && p.Traits.Has(plan.Grows) {
+		denial = se.family.admitWrite(size)
+	}
 	if denial != nil {
 		c.answer(&api.Outcome{Error: denial})
 		return

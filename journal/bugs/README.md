@@ -572,7 +572,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`AwaitStored` passed over a write that a recovery had undone](await-stored-of-seen-passes-over-a-lost-write.md)
 - [A mark finished a file whose saves had been undone](mark-finishes-a-file-whose-saves-were-undone.md)
 - [Pins ran out while a full tail refused their renewals](leases-ran-while-the-tail-was-full.md)
-- [One token fills the bucket](one-token-fills-the-bucket.md) (open)
+- [One token filled the bucket](one-token-fills-the-bucket.md)
+- [Without a quorum, a read of a version in a segment hung](a-read-of-a-segment-hangs-without-quorum.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
 - [The guard of links missed a double slash](fsspec-gets-guard-of-links-misses-a-double-slash.md)
 - [`get` wrote a file through its former link](fsspec-get-writes-a-file-through-its-former-link.md)

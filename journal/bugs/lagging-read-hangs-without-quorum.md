@@ -18,8 +18,8 @@ if they link by hash to its own head, and answers from that (`server/aside.go`).
 So a false head misleads only its sender, and needs no signature, which also ends the trouble with changes of keys.
 
 Where no server can do that, a lagging read fails as unavailable once all that it has tried for 20 s have been behind (`conn/lagging.go`).
-That is so if the survivor lacks over 1,024 commits or 64 MiB of them, or under the rule `replicated`, where the commit may be on the dead members' disks alone, and is otherwise in a segment.
-A read by number then waits. Where the bucket has its version, that is still a bug: `.ci/scenarios/a-read-of-a-segment-hangs-without-quorum`.
+That is so if the survivor lacks over 1,024 commits or 64 MiB of them, or under the rule `replicated`, where the commit may be on the dead members' disks alone.
+A read by number then waits.
 
 **Test.** `clustertest.TestASurvivorAnswersTheReadsOfAWriteThatItNeverHeardOf` and `client.TestALaggingReadEndsOnlyIfEveryServerStaysBehind`.
 

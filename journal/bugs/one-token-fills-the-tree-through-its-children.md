@@ -9,7 +9,7 @@
 **Fix.** A family is measured by the paths of its founder, unless that may write on `/`.
 
 Each child also had a share of its own of every commit's work and bytes, so a family could hold the committer seventeen times as long as a token. Those are now its founder's too.
-A writer can still fill the bucket with old versions, with or without children. Stopping that needs a count of stored bytes for each token, which nothing keeps. No fix has been tried; `.ci/scenarios/one-token-fills-the-bucket` shows it.
+A writer could also [fill the bucket](one-token-fills-the-bucket.md) with old versions, with or without children.
 
 **Tests.** `TestAFamilyHasOneShare` and `TestAFamilyHasOneTokensPartOfACommit`.
 

@@ -1470,6 +1470,129 @@ func (x *Family) GetSpent() uint64 {
 	return 0
 }
 
+// Stored is how many bytes a family of tokens has sent to the bucket of late. That fades by a factor of e
+// in the time for which the history or the trash is kept, whichever is longer.
+type Stored struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         uint64                 `protobuf:"varint,1,opt,name=bytes" json:"bytes,omitempty"`
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"` // at which it was so
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stored) Reset() {
+	*x = Stored{}
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stored) ProtoMessage() {}
+
+func (x *Stored) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stored.ProtoReflect.Descriptor instead.
+func (*Stored) Descriptor() ([]byte, []int) {
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Stored) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Stored) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+// Cushion is room in the bucket that is kept from the families that have stored more than their quotas.
+type Cushion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pieces        uint32                 `protobuf:"varint,1,opt,name=pieces" json:"pieces,omitempty"`                          // of 1 MiB
+	UntilMs       int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs" json:"until_ms,omitempty"`         // By then no family's count is above its quota.
+	Tight         bool                   `protobuf:"varint,3,opt,name=tight" json:"tight,omitempty"`                            // The bucket has been found full, so those families are refused.
+	GivenUpMs     int64                  `protobuf:"varint,4,opt,name=given_up_ms,json=givenUpMs" json:"given_up_ms,omitempty"` // The pieces were deleted then. It is 0 while they are kept, or are being stored again.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cushion) Reset() {
+	*x = Cushion{}
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cushion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cushion) ProtoMessage() {}
+
+func (x *Cushion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cushion.ProtoReflect.Descriptor instead.
+func (*Cushion) Descriptor() ([]byte, []int) {
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Cushion) GetPieces() uint32 {
+	if x != nil {
+		return x.Pieces
+	}
+	return 0
+}
+
+func (x *Cushion) GetUntilMs() int64 {
+	if x != nil {
+		return x.UntilMs
+	}
+	return 0
+}
+
+func (x *Cushion) GetTight() bool {
+	if x != nil {
+		return x.Tight
+	}
+	return false
+}
+
+func (x *Cushion) GetGivenUpMs() int64 {
+	if x != nil {
+		return x.GivenUpMs
+	}
+	return 0
+}
+
 var File_internal_core_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_core_catalog_catalog_proto_rawDesc = "" +
@@ -1593,7 +1716,15 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"8\n" +
 	"\x06Family\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\x12\x14\n" +
-	"\x05spent\x18\x02 \x01(\x04R\x05spentB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x05spent\x18\x02 \x01(\x04R\x05spent\"7\n" +
+	"\x06Stored\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"r\n" +
+	"\aCushion\x12\x16\n" +
+	"\x06pieces\x18\x01 \x01(\rR\x06pieces\x12\x19\n" +
+	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\x14\n" +
+	"\x05tight\x18\x03 \x01(\bR\x05tight\x12\x1e\n" +
+	"\vgiven_up_ms\x18\x04 \x01(\x03R\tgivenUpMsB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_internal_core_catalog_catalog_proto_rawDescOnce sync.Once
@@ -1607,7 +1738,7 @@ func file_internal_core_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_core_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_core_catalog_catalog_proto_goTypes = []any{
 	(*Name)(nil),            // 0: coppice.catalog.Name
 	(*NamedTree)(nil),       // 1: coppice.catalog.NamedTree
@@ -1630,6 +1761,8 @@ var file_internal_core_catalog_catalog_proto_goTypes = []any{
 	(*ExpiryRule)(nil),      // 18: coppice.catalog.ExpiryRule
 	(*ExpiryNote)(nil),      // 19: coppice.catalog.ExpiryNote
 	(*Family)(nil),          // 20: coppice.catalog.Family
+	(*Stored)(nil),          // 21: coppice.catalog.Stored
+	(*Cushion)(nil),         // 22: coppice.catalog.Cushion
 }
 var file_internal_core_catalog_catalog_proto_depIdxs = []int32{
 	7,  // 0: coppice.catalog.Home.earlier:type_name -> coppice.catalog.Restore
@@ -1654,7 +1787,7 @@ func file_internal_core_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_catalog_catalog_proto_rawDesc), len(file_internal_core_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

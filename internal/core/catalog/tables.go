@@ -33,6 +33,9 @@ var (
 	Homes    = Table[*Home]{"m"}    // HomeKey
 	Restores = Table[*Restore]{"z"} // RestoreKey
 
+	StoredBytes = Table[*Stored]{"S"}  // the name of a token that descends from none
+	Cushions    = Table[*Cushion]{"R"} // the empty string
+
 	ExpiryRules     = Table[*ExpiryRule]{"x"}   // the directory's path
 	Imports         = Table[*Import]{"i"}       // the path imported to, a NUL, and the end of the span
 	Backups         = Table[*BackupLeases]{"b"} // SingleBackups or FollowedBackups

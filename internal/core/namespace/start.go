@@ -59,3 +59,39 @@ func (r Reader) Room(s Start, path string) (bytes, entries uint64, err error) {
 	}
 	return maxTotal - t.bytes, maxTotal - t.entries, nil
 }
+
+// ByteQuota returns how many bytes the quotas on and above some paths let them hold together, or 0 if one has no bound.
+// The paths need not exist.
+func (r Reader) ByteQuota(root *Entry, paths []string) (uint64, error) {
+	var sum uint64
+	counted := map[string]bool{}
+	for _, path := range paths {
+		quota, holder, err := r.tightestQuota(root, path)
+		if err != nil || quota == 0 {
+			return 0, err
+		}
+		if !counted[holder] {
+			counted[holder] = true
+			sum = min(sum+min(quota, maxTotal), maxTotal)
+		}
+	}
+	return sum, nil
+}
+
+// tightestQuota returns the lowest quota of bytes on or above a path, and the directory that has it.
+func (r Reader) tightestQuota(dir *Entry, path string) (quota uint64, holder string, err error) {
+	for rest := path[1:]; dir != nil && dir.IsDir(); {
+		if x := dir.Extra; x != nil && x.QuotaBytes != 0 && (quota == 0 || x.QuotaBytes < quota) {
+			quota, holder = x.QuotaBytes, strings.TrimSuffix(path[:len(path)-len(rest)], "/")
+		}
+		if rest == "" {
+			break
+		}
+		var name string
+		name, rest, _ = strings.Cut(rest, "/")
+		if dir, _, err = r.Get(dir.Children, name); err != nil {
+			return 0, "", err
+		}
+	}
+	return quota, holder, nil
+}

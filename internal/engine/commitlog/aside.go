@@ -7,6 +7,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/segment"
 )
 
 // These bound what Aside fetches in all, and at once.
@@ -21,11 +22,11 @@ var errTooFarAside = api.Errorf(api.Code_UNAVAILABLE, "", "this server is too fa
 // Aside builds a version after s, on the way to a head that nobody has confirmed to this server.
 // It takes the commits straight from the store, so that the block store never misses one that was only made up.
 func (l Log) Aside(ctx context.Context, store objstore.Store, s *State, head ID, number uint64) (*Version, error) {
-	if number <= s.Number || number > head.Number || head.Number-s.Number > maxAsideCommits {
+	if number <= s.Number || number > head.Number || number-s.Number > maxAsideCommits {
 		return nil, errTooFarAside
 	}
-	fetch := l.straightFrom(store)
-	last, err := fetch(ctx, head)
+	fetch := l.straightFrom(segment.Unpack(store))
+	last, err := confirmedFrom(ctx, fetch, head.Epoch, number, min(head.Number, s.Number+maxAsideCommits))
 	if err != nil {
 		return nil, err
 	}
@@ -43,6 +44,19 @@ func (l Log) Aside(ctx context.Context, store objstore.Store, s *State, head ID,
 		return nil, err
 	}
 	return new(built.Version), nil
+}
+
+// confirmedFrom returns a commit of an epoch, from version first to last. The epoch must have confirmed a commit at last or
+// later, and so all of its own before that. The bucket may lack the newest of those, but it has the epoch's first.
+func confirmedFrom(ctx context.Context, fetch commitSource, epoch Epoch, first, last uint64) (*Commit, error) {
+	c, err := fetch(ctx, ID{Number: first, Epoch: epoch})
+	if err != nil && last > first {
+		c, err = fetch(ctx, ID{Number: last, Epoch: epoch})
+	}
+	for number := first + 1; err != nil && number < last && ctx.Err() == nil; number++ {
+		c, err = fetch(ctx, ID{Number: number, Epoch: epoch})
+	}
+	return c, err
 }
 
 // straightFrom returns a source of commits for one call of Aside.

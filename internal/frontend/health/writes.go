@@ -3,6 +3,8 @@ package health
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -51,9 +53,17 @@ func examineWrites(s Server) Finding {
 func (c Cluster) examineSpace() Finding {
 	const advice = "Raise the bucket's quota, or delete files, empty the trash and run 'coppice gc'. Writes resume by themselves. " +
 		`See "A full bucket" in docs/operate/troubleshooting.md.`
+	var refused []string
+	for _, s := range c.Servers {
+		refused = append(refused, s.Status.GetStore().GetRefusedTokens()...)
+	}
+	slices.Sort(refused)
 	switch {
 	case c.any(func(s Server) bool { return s.Status.GetStore().GetFull() }):
 		return Finding{Grave: true, Problem: "the bucket is full, so only deletes are taken", Advice: advice}
+	case len(refused) > 0:
+		const problem = "the bucket is nearly full, so these tokens, which have of late stored more than their quotas, can only delete: "
+		return Finding{Problem: problem + strings.Join(slices.Compact(refused), ", "), Advice: advice}
 	case c.any(func(s Server) bool { return s.Status.GetStore().GetUploadFoundFull() }):
 		return Finding{Problem: "a client says that the bucket had no room for an upload in the last few minutes", Advice: advice}
 	}

@@ -8,6 +8,8 @@ import (
 	"io"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
@@ -55,15 +57,19 @@ func (f *Flow) Put(ctx context.Context, u Upload) (*api.Chunk, error) {
 		}
 		return signed, err
 	}
-	_, err = f.run(ctx, Request{Sign: sign, Size: u.Data.Size() + int64(len(index)), body: object})
+	put := Request{Sign: sign, Size: u.Data.Size() + int64(len(index)), body: object}
+	_, err = f.run(ctx, put)
 	full, refused := errors.Is(err, api.Code_OVER_QUOTA), errors.Is(err, api.Code_INTERNAL)
 	if (full || refused) && request.WriteLease != nil {
 		// The servers' own objects are smaller, so they may not know.
 		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 		defer cancel()
-		request.FoundFull = full
-		request.FoundRefused = refused
-		_, _ = s.sign(ctx, request) // The writer is told either way.
+		report := proto.CloneOf(request)
+		report.FoundFull, report.FoundRefused = full, refused
+		_, _ = s.sign(ctx, report) // The writer is told either way.
+	}
+	if full && request.WriteLease != nil { // The server may have made room.
+		_, err = f.run(ctx, put)
 	}
 	if err != nil {
 		return nil, err
