@@ -424,6 +424,7 @@ type Hello struct {
 	Tree          string                 `protobuf:"bytes,6,opt,name=tree" json:"tree,omitempty"`                             // the random id that the tree shares with the restores of its backups
 	Identity      string                 `protobuf:"bytes,7,opt,name=identity" json:"identity,omitempty"`                     // tells the tree from every other, those restores too; empty if the server cannot say
 	Horizon       uint64                 `protobuf:"varint,8,opt,name=horizon" json:"horizon,omitempty"`                      // a version before this is kept only by a name or a pin
+	Restored      bool                   `protobuf:"varint,9,opt,name=restored" json:"restored,omitempty"`                    // A release of format 7 or later has restored the tree from a backup.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +513,13 @@ func (x *Hello) GetHorizon() uint64 {
 		return x.Horizon
 	}
 	return 0
+}
+
+func (x *Hello) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 type Response struct {
@@ -2498,7 +2506,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x05hello\x18\x03 \x01(\v2\x0e.coppice.HelloR\x05hello\x12\x17\n" +
 	"\apace_ms\x18\x04 \x01(\rR\x06paceMs\x12\x19\n" +
 	"\bslack_ms\x18\x05 \x01(\rR\aslackMs\x12!\n" +
-	"\x04head\x18\a \x01(\v2\r.coppice.HeadR\x04head\"\xd6\x01\n" +
+	"\x04head\x18\a \x01(\v2\r.coppice.HeadR\x04head\"\xf2\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aservers\x18\x01 \x03(\tR\aservers\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x16\n" +
@@ -2508,7 +2516,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"history_ms\x18\x05 \x01(\x04R\thistoryMs\x12\x12\n" +
 	"\x04tree\x18\x06 \x01(\tR\x04tree\x12\x1a\n" +
 	"\bidentity\x18\a \x01(\tR\bidentity\x12\x18\n" +
-	"\ahorizon\x18\b \x01(\x04R\ahorizon\"\x87\x02\n" +
+	"\ahorizon\x18\b \x01(\x04R\ahorizon\x12\x1a\n" +
+	"\brestored\x18\t \x01(\bR\brestored\"\x87\x02\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorH\x00R\x05error\x12,\n" +

@@ -102,6 +102,7 @@ func TestACallEndsOnceNoKnownServerCanServeIt(t *testing.T) {
 		want             api.Code
 	}{
 		"the tree was restored in its place":   {identity: "t-1", want: api.Code_DENIED},
+		"a release before format 6 took over":  {identity: ofFormat5, want: api.Code_NEEDS_UPGRADE},
 		"denied, and the servers then went":    {denies: "first", gone: true, want: api.Code_DENIED},
 		"likewise, with a new token":           {denies: "first", gone: true, newToken: true, want: api.Code_DENIED},
 		"a new token is tried without a pause": {denies: "first", newToken: true},

@@ -149,7 +149,9 @@ func (a *actor) respond(in *api.Requests, first bool) *api.Responses {
 	a.frames++
 	if out.Version = a.version; first || a.draining {
 		out.Hello = &api.Hello{Servers: a.names, Spared: a.spared, Draining: a.draining, HistoryMs: uint64(a.history.Milliseconds())}
-		out.Hello.Identity = a.identity
+		if a.identity != ofFormat5 {
+			out.Hello.Tree, out.Hello.Identity = "t", a.identity
+		}
 	}
 	if a.frozen || len(in.Requests) > 0 && len(out.Responses) == 0 {
 		return nil
@@ -218,3 +220,6 @@ func ok(t testing.TB, err error) {
 	t.Helper()
 	wantCode(t, err, api.Code_OK)
 }
+
+// ofFormat5 is the identity of an actor that does not name its tree.
+const ofFormat5 = "none"

@@ -23,7 +23,7 @@ Independent tests of the operator's tools, of real stores and of the collector l
 | A time in the stretch that a restore has undone | Real processes. | [Mended](bugs/a-time-after-the-backup-reads-the-backup.md). |
 | A change of keys around a restore | Real processes. | [Mended](bugs/token-cannot-be-revoked-after-a-restore-with-other-keys.md). |
 | A full local disk | The outside check has `full-disks` and `full-spool`. | Nothing further was tried. |
-| A new client, or `backup --follow`, against servers of format 5 | Real processes. | Each exits 7 with "no hello", and changes nothing. It does not name the release as the cause. |
+| A new client, or `backup --follow`, against servers of format 5 | Real processes. | Without TLS each exited 7 with "no hello". With TLS, `find` gave wrong answers, which is [mended](bugs/a-server-of-format-5-passes-over-a-clients-conditions.md). |
 | A collector's table that spills to disk, or is stored halfway | The tests of `maintenance/gc` lower that bound to a few nodes. Their coverage shows that they spill. | Sound. |
 | `chown -R` and `trash restore` with 1,500 paths of 60 KB | Real processes. | The first is [mended](bugs/chown-fails-on-many-long-paths.md). The second took under a second, for one item that held them all. |
 | `.go-fuse-epoll-hack` at a mount's root | Real processes. | The FUSE library answers for that name. `stat` and `write` fail, and nothing reaches the tree. |

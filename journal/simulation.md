@@ -128,3 +128,7 @@ Seed 82 did not recover in one run of about 900. Its servers held 1 KiB of new p
 lasted, so its followers caught up only by luck. Such harsh schedules now have the real figure. It also showed [a bug of the SDK](bugs/an-impatient-waiter-stays-with-a-server-that-is-behind.md).
 
 At 492d0f0, 10,000 harsh schedules from seed 7,600,001 all passed, at the first try.
+
+Harsh seed 99 failed about once in some hundred runs. It has two rival committers, and a worker whose last release of its lock had failed went away.
+Each epoch counts a holder's silence from nothing, and the rivals began one every second, so that lease never ended, and the other workers waited for good.
+Carrying the count over would take the locks of holders that renew at the other rival. Since `--rival` is only for fault tests, a worker now repeats its last release if there is one.

@@ -1,8 +1,10 @@
 package clustertest
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"os"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -41,6 +43,7 @@ func (s restoredStream) RecvMsg(m any) error {
 	err := s.ClientStream.RecvMsg(m)
 	if frame, isFrame := m.(*api.Responses); isFrame && frame.GetHello() != nil {
 		frame.Hello.Identity += "1"
+		frame.Hello.Restored = true
 	}
 	return err
 }
@@ -58,13 +61,19 @@ func TestAKeptSaveIsNotSentToARestoreOfItsTreeUnasked(t *testing.T) {
 		}))
 	})
 	must(t)(live.Put(ctx, "/log", nil, client.PutOptions{}))
-	h := servertest.OpenFile(t, live, "/log")
-	ok(t, second(h.Append(ctx, []byte("new"))))
-	ok(t, second(h.Keep(spool, write.SaveOptions{Stage: api.Save_FINISHED})))
-	h.Close()
-	for want, c := range []*client.Client{trial, live} {
-		if saved, err := c.Internal().Files.ResaveAll(ctx, spool); saved != want || err != nil {
-			t.Fatalf("client %d has made %d saves: %v", want, saved, err)
+	for _, field := range []string{"identity", "unknown to format 6"} {
+		h := servertest.OpenFile(t, live, "/log")
+		ok(t, second(h.Append(ctx, []byte("new"))))
+		name, err := h.Keep(spool, write.SaveOptions{Stage: api.Save_FINISHED})
+		ok(t, err)
+		h.Close()
+		record, err := os.ReadFile(name + write.RecordSuffix)
+		ok(t, err)
+		ok(t, os.WriteFile(name+write.RecordSuffix, bytes.Replace(record, []byte("identity"), []byte(field), 1), 0o600))
+		for want, c := range []*client.Client{trial, live} {
+			if saved, err := c.Internal().Files.ResaveAll(ctx, spool); saved != want || err != nil {
+				t.Fatalf("with the field %q, client %d has made %d saves: %v", field, want, saved, err)
+			}
 		}
 	}
 }

@@ -349,7 +349,10 @@ func (f *restoreFlags) run(ctx context.Context, p *printer, url string) error {
 			return nil
 		}
 	}
-	root, err := copier.Restore(ctx, m)
+	m, root, err := copier.RestoreKept(ctx, m, f.id == "" && begun == nil)
+	if errors.Is(err, api.Code_EXPIRED) {
+		return hintedError{err, "another backup needs another place; without --id, a restore goes on with the newest complete one"}
+	}
 	if err != nil {
 		return hint(midway(err), api.Code_CORRUPT, "--accept-loss restores the rest of this backup; another --id needs another place")
 	}

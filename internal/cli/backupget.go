@@ -49,16 +49,20 @@ were unfinished, imported or damaged, copies the rest, and then exits with 1.`,
 		if _, err := os.Lstat(local); err == nil {
 			return api.Errorf(api.Code_EXISTS, local, "it exists")
 		}
-		m, err := f.newCopier(store, nil).Choose(ctx, id)
+		copier := f.newCopier(store, nil)
+		m, err := copier.Choose(ctx, id)
 		if err != nil {
 			return err
 		}
 		files, err := m.Files(ctx, store, name)
-		if err != nil {
-			return err
-		}
 		x := &extraction{printer: p, files: files, unfinished: *unfinished}
-		if err := x.run(ctx, path, local); err != nil {
+		if err == nil {
+			err = x.run(ctx, path, local)
+		}
+		if x.missed || block.Unreadable(err) {
+			err = cmp.Or(copier.WantKept(ctx, m), err)
+		}
+		if err != nil {
 			return err
 		}
 		fields := object{"id": m.ID, "version": files.Version, "files": x.copied, "bytes": x.bytes}
@@ -89,6 +93,7 @@ type extraction struct {
 
 	mu                     sync.Mutex
 	copied, bytes, leftOut uint64
+	missed                 bool       // Something was left out as damaged.
 	readOnly               []lateMode // Each directory comes before those within it.
 }
 
@@ -248,6 +253,7 @@ func (x *extraction) note(path string, e *namespace.Entry, reason error) {
 	defer x.mu.Unlock()
 	if reason != nil {
 		x.leftOut++
+		x.missed = x.missed || block.Unreadable(reason)
 		x.print(object{"path": path, "reason": reason.Error()}, "left out %q: %v", path, reason)
 		return
 	}

@@ -153,7 +153,7 @@ func startRefuser(ts *testscript.TestScript, _ bool, _ []string) {
 }
 
 func (refuser) Session(stream api.Tree_SessionServer) error {
-	for out := (&api.Responses{Hello: &api.Hello{}}); ; {
+	for out := (&api.Responses{Hello: &api.Hello{Tree: "tree"}}); ; {
 		if err := stream.Send(out); err != nil {
 			return err
 		}

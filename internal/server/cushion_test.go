@@ -93,7 +93,9 @@ func TestATokenThatFillsTheBucketWithinItsQuotaLeavesRoomForOthers(t *testing.T)
 
 func TestSmallRewritesGetACushionThatGoesWithTheirHistory(t *testing.T) {
 	t.Parallel()
-	r := startRewriter(t, 1, func(_ int, cfg *server.NodeConfig) { cfg.History, cfg.Trash, cfg.Collect.Every = time.Second, time.Second, -1 })
+	r := startRewriter(t, 1, func(_ int, cfg *server.NodeConfig) {
+		cfg.History, cfg.Trash, cfg.Collect.Every = time.Second, time.Second, -1
+	})
 	_, err := r.Client().SetQuota(t.Context(), "/mine", client.Quota{Bytes: 100_000})
 	must(t, err)
 	r.await("there is a cushion", func() bool {

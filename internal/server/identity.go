@@ -24,6 +24,7 @@ func (t *core) identify(ctx context.Context) (string, error) {
 		return "", api.Errorf(api.Code_UNAVAILABLE, "", "reading the tree's identity: %v", err)
 	}
 	identity := catalog.Identity(t.id, id)
+	t.restored.Store(catalog.WasDrawn(id))
 	t.identity.Store(&identity)
 	return identity, nil
 }

@@ -160,6 +160,7 @@ type core struct {
 	history       atomic.Pointer[knownHistory]
 	gaps          atomic.Pointer[knownGaps]
 	identity      atomic.Pointer[string]
+	restored      atomic.Bool // This is api.Hello.restored, once there is an identity.
 }
 
 // New returns a Server that answers UNAVAILABLE until it is Run.

@@ -270,6 +270,7 @@ func (se *session) sendFrame(calls []*call) error {
 	if se.sayHello.Swap(false) || serverList != se.serverList || history.ms != se.historyMs || history.horizon != se.horizon {
 		se.serverList, se.historyMs, se.horizon = serverList, history.ms, history.horizon
 		frame.Hello = se.server.hello()
+		frame.Hello.Restored = se.tree.restored.Load()
 		frame.Hello.Tree = string(se.tree.id)
 		frame.Hello.Identity = se.identity
 		frame.Hello.HistoryMs = history.ms

@@ -116,6 +116,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A guarded finish went to another file than the one that it guarded](a-guarded-finish-went-to-another-file.md)
 - [A file that joined another took its owner and mode](a-joining-file-took-anothers-owner.md)
 - [A lagging read is older than an item of the trash, or a name, that was just listed](a-lagging-read-is-older-than-a-listing.md)
+- [A server of format 5 passed over a newer client's conditions](a-server-of-format-5-passes-over-a-clients-conditions.md)
 - [A later close forgot that the file had been sent to another process](a-later-close-forgot-a-sent-descriptor.md)
 - [One reader's lock gave another reader a mix of two files](a-lock-mixed-another-readers-file.md)
 - [A lock took up whatever had its file's old path](a-lock-took-up-another-file.md)
@@ -390,6 +391,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Wrong answers**
 
 - [A follower pruned the backup that was being restored](follower-prunes-the-backup-that-is-being-restored.md)
+- [A restore that might not write among the backups took a prune for damage](a-reader-that-may-not-write-takes-a-prune-for-damage.md)
 - [Backups at PLACE/backups spoilt those at PLACE](a-place-within-a-place-spoils-its-listing.md)
 - [A prune was refused for one rotted copy of two](prune-is-refused-for-one-rotted-spare.md)
 - [A file that was closed before a backup was unfinished in it](backup-has-a-closed-file-unfinished.md)
@@ -580,6 +582,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`get` wrote through a link that it had made](fsspec-get-writes-through-a-link-that-it-made.md)
 - [fsspec's cache followed a link onto the local disk](fsspec-cache-follows-a-link-onto-the-local-disk.md)
 - [A kept save went into a trial restore](a-kept-save-goes-into-a-trial-restore.md)
+- [An older release's kept save went into a trial restore](an-older-releases-kept-save-goes-into-a-trial-restore.md)
 - [A lock's holder could not repeat a commit](a-lock-holder-cannot-repeat-a-commit.md)
 - [A revoked token got the notice of a waiting poll](a-revoked-token-got-a-polls-notice.md)
 - [An open directory of `View.FS` took no pin](an-open-directory-took-no-pin.md)

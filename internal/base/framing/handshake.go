@@ -23,6 +23,9 @@ import (
 // ErrPlainOnly means that the other side speaks only ordinary gRPC, as a proxy would.
 var ErrPlainOnly = errors.New("the server does not take framed streams")
 
+// ErrNoPreface means that a server without TLS has not answered in time, so that it was sent no credential.
+var ErrNoPreface = status.Error(codes.Unavailable, "it is silent, as one from before format 6 always is without TLS")
+
 // busy is what a server sends in place of its part of a TLS handshake. It is as long as the header of a TLS record.
 const busy = "busy\n"
 
@@ -69,6 +72,9 @@ func Open(ctx context.Context, address string, creds credentials.TransportCreden
 	s := newStream(ctx, conn, limit)
 	if !s.expect(preface) {
 		_ = raw.Close()
+		if heldBack != nil && ctx.Err() != nil {
+			return nil, ErrNoPreface
+		}
 		return nil, cmp.Or(broken(ctx.Err()), ErrPlainOnly)
 	}
 	if heldBack == nil {

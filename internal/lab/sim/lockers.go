@@ -55,14 +55,17 @@ func (l *lockers) work(ctx context.Context, k *worker) error {
 		err := lock.Acquire(ctx, turnsFile, client.LockOptions{Wait: true})
 		k.note("acquires for the last time", "result", err)
 		if err == nil {
-			break
+			err = lock.Close(ctx)
+			k.note("closes for the last time", "result", err)
+			// The lease ends in any case, unless two rivals keep every epoch shorter than its term.
+			if err == nil || k.world.rival < 0 {
+				return nil
+			}
 		}
 		if !usualForLocks(err) || !retry.Sleep(ctx, 100*ms) {
 			return err
 		}
 	}
-	_ = lock.Close(ctx) // The lease ends in any case.
-	return nil
 }
 
 func usualForLocks(err error) bool {

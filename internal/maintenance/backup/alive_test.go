@@ -93,6 +93,61 @@ func TestAFollowerKeepsABackupWhileItIsRead(t *testing.T) {
 	})
 }
 
+// heldReader may not write, and calls hold before it gives a chunk.
+type heldReader struct {
+	objstore.Store
+	hold func()
+}
+
+func (heldReader) Put(context.Context, string, []byte) error { return errors.New("denied") }
+
+func (s heldReader) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
+	if strings.HasPrefix(key, "data/") {
+		s.hold()
+	}
+	return s.Store.Get(ctx, key, r)
+}
+
+func TestARestoreWhoseBackupIsPrunedBlamesNoDamage(t *testing.T) {
+	for _, moveOn := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w, vault, store := start(t, hostile(), commitlog.NewRoot()), hostile(), hostile()
+			w.fill("/a")
+			first, _, err := w.take(vault)
+			w.must(err)
+			w.fill("/b")
+			second, _, err := w.take(vault)
+			w.must(err)
+			held, pruned := make(chan struct{}), make(chan struct{})
+			tell := sync.OnceFunc(func() { close(held) })
+			go func() {
+				defer close(pruned)
+				<-held
+				if _, err := backup.Prune(t.Context(), vault, backup.PruneOptions{Keep: 1, Settle: backup.DefaultSettle}); err != nil {
+					t.Error(err)
+				}
+			}()
+			copier := backup.NewCopier(heldReader{vault, func() { tell(); <-pruned }}, store)
+			copier.Lost = func(err error) error { t.Error(err); return nil }
+			m, root, err := copier.RestoreKept(t.Context(), first, moveOn)
+			if !moveOn {
+				if !errors.Is(err, api.Code_EXPIRED) {
+					t.Errorf("the restore gives %v", err)
+				}
+				return
+			}
+			w.must(err)
+			old, err := commitlog.DecodeRoot(first.Root)
+			w.must(err)
+			Pass(time.Minute)
+			if m.ID != second.ID || has(t, store, backup.RestoredMarker(m.Tree, old.Head.Epoch.Nonce)) {
+				t.Errorf("it has restored %s, or has left the marker of %s", m.ID, first.ID)
+			}
+			start(t, store, root).wantSound(w.Paths())
+		})
+	}
+}
+
 // follower returns a follower that changes the tree before each backup.
 func (w *world) follower(vault objstore.Store) backup.Follower {
 	f := backup.Follower{Store: vault, Settle: 5 * time.Second, Pause: 3 * time.Minute, KeepDays: 1, Pruned: func(*backup.Pruned, error) {}}

@@ -243,6 +243,9 @@ func (c *Copier) Restore(ctx context.Context, m *Manifest) (commitlog.Root, erro
 			return commitlog.Root{}, err
 		}
 	}
+	if err := c.dropEarlierClaims(ctx); err != nil {
+		return commitlog.Root{}, err
+	}
 	return c.resume(ctx, root)
 }
 

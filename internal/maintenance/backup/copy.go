@@ -65,8 +65,9 @@ type Copier struct {
 	made     time.Time
 	from, to objstore.Store
 	memory   *semaphore.Weighted
-	backups  []*opened // A repair has looked into these, the newest first.
-	doubts   doubts    // They are those of the last check of RepairAll.
+	backups  []*opened       // A repair has looked into these, the newest first.
+	doubts   doubts          // They are those of the last check of RepairAll.
+	claimed  map[string]bool // Restores may have stored these markers and commits. It is true for those of the last.
 	// onPack, if set, is given the hash of each pack before that is stored under its own key. An error keeps it from being stored.
 	onPack func(ctx context.Context, key string, sum block.Hash) error
 }
@@ -76,6 +77,7 @@ func NewCopier(from, to objstore.Store) *Copier {
 	return &Copier{
 		Settle: DefaultSettle, Confirm: func() error { return nil }, Lost: func(err error) error { return err },
 		made: time.Now(), from: segment.Unpack(from), to: segment.Unpack(to), memory: semaphore.NewWeighted(bytesInFlight),
+		claimed: map[string]bool{},
 	}
 }
 

@@ -84,7 +84,12 @@ func (c *Copier) claimForRestore(ctx context.Context, m *Manifest, root commitlo
 		return err
 	}
 	marker := RestoredMarker(m.Tree, root.Head.Epoch.Nonce)
-	ours := map[string]bool{marker: true, m.Tree.EpochRecord(root.Epoch.Number): true}
+	ours := c.claimed
+	for key := range ours {
+		ours[key] = false
+	}
+	ours[marker] = true
+	ours[m.Tree.EpochRecord(root.Epoch.Number)] = true
 	for _, key := range stopMarkers(root) {
 		ours[key] = true
 	}
@@ -99,7 +104,8 @@ func (c *Copier) claimForRestore(ctx context.Context, m *Manifest, root commitlo
 		key, err := c.stranger(ctx, prefix, func(key string) bool {
 			id, isPack := m.Tree.ParsePack(key)
 			epoch := commitlog.IDOf(id).Epoch
-			return ours[key] || (isPack && epoch.StartsEra() && epoch.Era() == root.Epoch.Era()+1)
+			_, claimed := ours[key]
+			return claimed || (isPack && epoch.StartsEra() && epoch.Era() == root.Epoch.Era()+1)
 		})
 		if err != nil {
 			return err
@@ -109,6 +115,21 @@ func (c *Copier) claimForRestore(ctx context.Context, m *Manifest, root commitlo
 		}
 	}
 	return put(ctx, c.to, marker, []byte("A backup of a Coppice tree was restored here.\n"))
+}
+
+// dropEarlierClaims deletes the markers and commits that only the restore of an earlier backup has needed.
+// Its packs and chunks are left to the collector.
+func (c *Copier) dropEarlierClaims(ctx context.Context) error {
+	var keys []string
+	for key, needed := range c.claimed {
+		if !needed {
+			keys = append(keys, key)
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	return patient(c.to).Delete(ctx, keys...)
 }
 
 // stranger returns a key of the destination that has a prefix and is not ours, or "". One that only lingers does not count.

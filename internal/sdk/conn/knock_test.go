@@ -23,7 +23,9 @@ type slowedStream struct {
 
 func (slowedStream) Send(*api.Requests) error { return nil }
 
-func (slowedStream) Recv() (*api.Responses, error) { return &api.Responses{Hello: new(api.Hello)}, nil }
+func (slowedStream) Recv() (*api.Responses, error) {
+	return &api.Responses{Hello: &api.Hello{Tree: "tree"}}, nil
+}
 
 func (s slowedStream) RecvMsg(m any) error {
 	select {

@@ -234,7 +234,7 @@ func (l *link) connect(old *session) *session {
 			switch {
 			case l.retired(address):
 				told.Code = api.Code_UNAVAILABLE
-			case failure == errOtherTree:
+			case failure == errOtherTree || failure == errOldServer:
 				refusal = told
 				told = api.Errorf(api.Code_UNAVAILABLE, "", "%s", told.Detail)
 			case failure.Code == api.Code_DENIED:

@@ -78,7 +78,11 @@ func (l *link) dial(address string, wait time.Duration) (*session, *api.Error) {
 	err = s.sayHello(framing.WhenAnswered(s.ctx, deadline.extend))
 	if !deadline.stop() {
 		l.timedOut = true
-		err = api.Errorf(api.Code_UNAVAILABLE, "", "no hello within %v", wait)
+		why := ""
+		if errors.Is(err, framing.ErrNoPreface) {
+			why = ": " + api.AsError(err).GetDetail()
+		}
+		err = api.Errorf(api.Code_UNAVAILABLE, "", "no hello within %v%s", wait, why)
 	}
 	if failure := api.AsError(err); failure != nil {
 		if failure != errOtherTree {
@@ -101,6 +105,9 @@ func (s *session) sayHello(ctx context.Context) (err error) {
 	if busy && holder != nil {
 		holder.knocked.Store(new(time.Now()))
 	}
+	if errors.Is(err, framing.ErrNoPreface) {
+		return err
+	}
 	if err != nil {
 		return broken(err)
 	}
@@ -108,6 +115,8 @@ func (s *session) sayHello(ctx context.Context) (err error) {
 	switch {
 	case err != nil:
 		return broken(err)
+	case frame.GetHello().GetTree() == "":
+		return errOldServer
 	case !s.link.tree.admit(frame.GetHello()):
 		return errOtherTree
 	case frame.GetHello().GetDraining():

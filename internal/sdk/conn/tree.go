@@ -17,11 +17,17 @@ import (
 type ownTree struct {
 	mu           sync.Mutex
 	id, identity string
+	restored     bool
 }
 
 // errOtherTree is the failure of a dial that has reached another tree.
 var errOtherTree = api.Errorf(api.Code_DENIED, "",
 	"it has another tree than this client first reached, or a restore of that: restart the client to use it")
+
+// errOldServer is the failure of a dial that has reached a server from before format 6, which does not name its tree.
+// It would pass over the fields of a request that it does not know, such as the conditions of a search.
+var errOldServer = api.Errorf(api.Code_NEEDS_UPGRADE, "",
+	"it runs a release from before format 6: upgrade the servers first, or use the client of that release")
 
 // admit reports whether a hello is of the client's tree.
 func (t *ownTree) admit(hello *api.Hello) bool {
@@ -33,6 +39,7 @@ func (t *ownTree) admit(hello *api.Hello) bool {
 	}
 	t.id = cmp.Or(t.id, hello.GetTree())
 	t.identity = cmp.Or(t.identity, hello.GetIdentity())
+	t.restored = t.restored || hello.GetRestored()
 	return true
 }
 
@@ -68,3 +75,11 @@ func (c *Conn) TreeIdentity() string {
 
 // IsTree reports whether a name is the TreeIdentity, or the Tree, which is all that an older release has recorded.
 func (c *Conn) IsTree(name string) bool { return name == c.TreeIdentity() || name == c.Tree() }
+
+// IsSurelyTree is IsTree, but in a restore it does not take the Tree, which may as well stand for the original.
+func (c *Conn) IsSurelyTree(name string) bool {
+	t := &c.link.tree
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return name == cmp.Or(t.identity, t.id) || name == t.id && !t.restored
+}

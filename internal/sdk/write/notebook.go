@@ -225,7 +225,7 @@ func (f *Files) finishNotedIn(ctx context.Context, name string) (finished int, e
 			if notes.Decode(&n) != nil {
 				break // The rest was erased, or cut short by a crash.
 			}
-			if !f.Conn.IsTree(n.Tree) {
+			if !f.Conn.IsSurelyTree(n.Tree) {
 				return 0, nil
 			}
 			if err := proto.Unmarshal(n.Finish, &finish); err != nil {

@@ -267,7 +267,7 @@ func (f *Files) resaveUnasked(ctx context.Context, name string) (made bool, err 
 		return false, nil
 	case err != nil:
 		return false, err
-	case kept.record.Manual || !f.Conn.IsTree(cmp.Or(kept.record.Identity, kept.record.Tree)):
+	case kept.record.Manual || !f.Conn.IsSurelyTree(cmp.Or(kept.record.Identity, kept.record.Tree)):
 		return false, kept.close()
 	}
 	_, err = f.resave(ctx, kept, "", true)

@@ -23,7 +23,7 @@ type halfRefuser struct {
 }
 
 func (s halfRefuser) Session(stream api.Tree_SessionServer) error {
-	if err := stream.Send(&api.Responses{Hello: &api.Hello{}}); err != nil {
+	if err := stream.Send(&api.Responses{Hello: &api.Hello{Tree: "tree"}}); err != nil {
 		return err
 	}
 	var held []*api.Request
