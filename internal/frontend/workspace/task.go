@@ -100,7 +100,7 @@ func Run(starting context.Context, config Config, command Command) (Result, erro
 	w, err := newWork(config.Spool, record{
 		Tree: c.Tree(), Name: rand.Uint64() | 1, ID: root.GetId(), Path: []byte(command.Path), Version: root.Version,
 		Command: command.Args, State: Running, Unprivileged: inUserNamespace(), UnsyncedIn: bootID(), Began: fileClock(),
-		Groups: append(usersGroups(), config.groups...), Identity: c.TreeIdentity(),
+		Groups: append(usersGroups(), config.groups...), Umask: ownUmask(), Identity: c.TreeIdentity(),
 	})
 	if err != nil {
 		return Result{}, err
@@ -166,6 +166,7 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 		defer time.AfterFunc(lastWords, cancel).Stop()
 	}
 	err := processes.await(ctx, v, t.Logger)
+	processes.senders.close()
 	for _, path := range append(processes.judgeHelpers(t.work), processes.writers.cutPaths(failure != nil)...) {
 		t.Logger.Warn("a killed process had this file open, so it is unfinished until 'coppice finish' accepts it", "path", path)
 		t.CutLogs = append(t.CutLogs, []byte(path))
@@ -179,7 +180,7 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	}
 	seen, reported := processes.kills()
 	t.Cut = err != nil || seen
-	if reported || processes.writers.lost {
+	if reported || processes.writers.lost || processes.writers.struck && processes.status == 0 {
 		t.cutAll()
 	}
 	t.noteIfFull()
