@@ -147,6 +147,8 @@ type core struct {
 	marker    *stopmarker.Watcher
 	location  commitlog.Location
 	rollback  *rollback.Guard
+	cushion   *cushion
+	counter   *storedCounter
 
 	checkUpgraded func(context.Context) error
 
@@ -158,6 +160,7 @@ type core struct {
 	history       atomic.Pointer[knownHistory]
 	gaps          atomic.Pointer[knownGaps]
 	identity      atomic.Pointer[string]
+	restored      atomic.Bool // This is api.Hello.restored, once there is an identity.
 }
 
 // New returns a Server that answers UNAVAILABLE until it is Run.
@@ -230,6 +233,8 @@ func (s *Server) Run(ctx context.Context) error {
 	defer urgent.Close()
 	defer bulk.Close()
 	t := s.assemble(ctx, root, upgradedOnly{objstore.Retry(urgent), s}, upgradedOnly{objstore.Retry(bulk), s})
+	t.cushion = &cushion{server: s, tree: t, once: bulk}
+	t.counter = &storedCounter{cushion: t.cushion, due: make(chan *family)}
 	s.tree.Store(t)
 	s.cfg.Logger.Info("serving", "tree", root.Tree, "address", s.cfg.Address)
 	if root.OldFormat != 0 {
@@ -275,6 +280,8 @@ func (s *Server) writeUntilStopped(ctx context.Context, t *core, once objstore.S
 		wg.Go(func() { s.keepRefilling(ctx, t) })
 		wg.Go(func() { s.lengthenRetention(ctx, t) })
 		wg.Go(func() { s.keepSpace(ctx, t, once) })
+		wg.Go(func() { t.cushion.keep(ctx) })
+		wg.Go(func() { t.counter.run(ctx) })
 	})
 	wg.Go(func() {
 		t.rollback.Run(ctx)
