@@ -4,6 +4,7 @@ package api
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -170,6 +171,12 @@ func SplitTrashID(name string) (id, part string) {
 		return name[:slash], name[slash:]
 	}
 	return name, ""
+}
+
+// RuleKey stands for the path of a rule of expiry in a Question, which also reaches clients that may not read there.
+func RuleKey(path string) uint64 {
+	sum := sha256.Sum256([]byte(path))
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 // MaxOutputRanges is how many ranges an Output names as saved.

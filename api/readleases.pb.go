@@ -270,11 +270,14 @@ func (x *Notice) GetPublished() uint64 {
 
 // Question is answered once each of its files whose last close has returned has been finished and unlocked.
 type Question struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
-	Files         [][]byte               `protobuf:"bytes,2,rep,name=files" json:"files,omitempty"`           // their ids
-	All           bool                   `protobuf:"varint,3,opt,name=all" json:"all,omitempty"`              // It is about all the client's files.
-	Claims        []uint64               `protobuf:"varint,4,rep,packed,name=claims" json:"claims,omitempty"` // These are in somebody's way. The client gives up what it only keeps of them.
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"varint,1,opt,name=id" json:"id,omitempty"`
+	Files  [][]byte               `protobuf:"bytes,2,rep,name=files" json:"files,omitempty"`           // their ids
+	All    bool                   `protobuf:"varint,3,opt,name=all" json:"all,omitempty"`              // It is about all the client's files.
+	Claims []uint64               `protobuf:"varint,4,rep,packed,name=claims" json:"claims,omitempty"` // These are in somebody's way. The client gives up what it only keeps of them.
+	// Some rules of expiry are about to take what has not changed after these versions. The keys are their paths' RuleKey.
+	// The client first stamps each such file that it has open for writing, which so stays.
+	Expiring      map[uint64]uint64 `protobuf:"bytes,5,rep,name=expiring" json:"expiring,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +336,13 @@ func (x *Question) GetAll() bool {
 func (x *Question) GetClaims() []uint64 {
 	if x != nil {
 		return x.Claims
+	}
+	return nil
+}
+
+func (x *Question) GetExpiring() map[uint64]uint64 {
+	if x != nil {
+		return x.Expiring
 	}
 	return nil
 }
@@ -429,12 +439,16 @@ const file_api_readleases_proto_rawDesc = "" +
 	"\bsubtrees\x18\t \x03(\tR\bsubtrees\x12\x14\n" +
 	"\x05quiet\x18\n" +
 	" \x01(\x04R\x05quiet\x12\x1c\n" +
-	"\tpublished\x18\v \x01(\x04R\tpublished\"Z\n" +
+	"\tpublished\x18\v \x01(\x04R\tpublished\"\xd4\x01\n" +
 	"\bQuestion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\fR\x05files\x12\x10\n" +
 	"\x03all\x18\x03 \x01(\bR\x03all\x12\x16\n" +
-	"\x06claims\x18\x04 \x03(\x04R\x06claims\"Q\n" +
+	"\x06claims\x18\x04 \x03(\x04R\x06claims\x12;\n" +
+	"\bexpiring\x18\x05 \x03(\v2\x1f.coppice.Question.ExpiringEntryR\bexpiring\x1a;\n" +
+	"\rExpiringEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"Q\n" +
 	"\tReadLease\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12\x1a\n" +
 	"\breturned\x18\x02 \x03(\tR\breturned\x12\x12\n" +
@@ -452,20 +466,22 @@ func file_api_readleases_proto_rawDescGZIP() []byte {
 	return file_api_readleases_proto_rawDescData
 }
 
-var file_api_readleases_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_api_readleases_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_api_readleases_proto_goTypes = []any{
 	(*Poll)(nil),      // 0: coppice.Poll
 	(*Notice)(nil),    // 1: coppice.Notice
 	(*Question)(nil),  // 2: coppice.Question
 	(*ReadLease)(nil), // 3: coppice.ReadLease
+	nil,               // 4: coppice.Question.ExpiringEntry
 }
 var file_api_readleases_proto_depIdxs = []int32{
 	2, // 0: coppice.Notice.questions:type_name -> coppice.Question
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 1: coppice.Question.expiring:type_name -> coppice.Question.ExpiringEntry
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_api_readleases_proto_init() }
@@ -479,7 +495,7 @@ func file_api_readleases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_readleases_proto_rawDesc), len(file_api_readleases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,6 +26,9 @@ func (s *Server) newCollector(t *core) *gc.Collector {
 		Options: options, History: cmp.Or(s.cfg.History, DefaultHistory), Trash: cmp.Or(s.cfg.Trash, DefaultTrash),
 		Usual: usualRetention(), Log: t.log, Logger: s.cfg.Logger,
 		Latest: t.replica.Latest, OnDuty: s.collects, Full: s.full.Load,
+		AskMounts: func(ctx context.Context, q *api.Question) error {
+			return t.ask(ctx, leases.Questions{leases.Everybody: q})
+		},
 		Commit: func(ctx context.Context, a *commit.Amendment, ops ...*api.Op) (uint64, error) {
 			return t.commit(ctx, "the collector", a, ops...)
 		},

@@ -26,6 +26,9 @@ const (
 // Questions has, for each client, what it is to be asked.
 type Questions map[string]*api.Question
 
+// Everybody is the key in Questions for each client that has a lease.
+const Everybody = ""
+
 // add does nothing if there is no client.
 func (qs Questions) add(client []byte, q *api.Question) {
 	if len(client) == 0 || planted.On(planted.SkipAsking) {
@@ -44,6 +47,12 @@ func widen(q, other *api.Question) {
 		if !slices.Contains(q.Claims, claim) {
 			q.Claims = append(q.Claims, claim)
 		}
+	}
+	for rule, cutoff := range other.GetExpiring() {
+		if q.Expiring == nil {
+			q.Expiring = map[uint64]uint64{}
+		}
+		q.Expiring[rule] = max(q.Expiring[rule], cutoff)
 	}
 	if q.GetAll() || other.GetAll() || len(q.GetFiles()) > maxFiles {
 		q.All = true
@@ -77,7 +86,12 @@ func (t *Table) Ask(ctx context.Context, questions Questions) *api.Error {
 		return errClosed()
 	}
 	for client, q := range questions {
-		if !t.unmounted[client] {
+		switch {
+		case client == Everybody:
+			for each := range t.byClient {
+				asked = append(asked, t.ask(each, q))
+			}
+		case !t.unmounted[client]:
 			asked = append(asked, t.ask(client, q))
 		}
 	}

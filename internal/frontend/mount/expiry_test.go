@@ -10,13 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-// No server knows of a file that is open but neither locked nor written, so a rule of expiry takes it.
-func TestAnOpenFileThatExpiresLosesNoReadAndNoWrite(t *testing.T) {
+// No server knows of a file that is open but neither locked nor written. Expiry must ask, and a removal by force lose nothing.
+func TestAFileThatIsOpenForWritingDoesNotExpire(t *testing.T) {
 	for name, old := range map[string]string{"small": "old", "large": strings.Repeat("old", 1<<20)} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, servertest.RealTick, func(_ int, cfg *server.NodeConfig) {
@@ -29,11 +30,28 @@ func TestAnOpenFileThatExpiresLosesNoReadAndNoWrite(t *testing.T) {
 			read := r.openToRead(m.at("scratch/run/read"))
 			edited, log := r.open(m.at("scratch/run/edited"), 0, ""), r.open(m.at("scratch/log"), os.O_APPEND, "")
 
+			r.replace("/elsewhere/table", old)
+			moved := r.open(m.at("elsewhere/table"), 0, "")
+			r.moves("/elsewhere", "/scratch/moved")
+			before, err := r.other.Stat(ctx, "/scratch/moved/table")
+			r.ok(err)
+
 			r.ok(admin.Of(r.other).SetExpiry(ctx, "/scratch", time.Second))
-			r.await("all has expired", func() bool {
-				usage, err := r.other.Usage(ctx, "/scratch")
-				return err == nil && usage.Files == 0
-			})
+			for _, path := range []string{"/scratch/run/read", "/scratch/later"} {
+				r.await(path+" has expired", func() bool {
+					_, err := r.other.Stat(ctx, path)
+					return client.Absent(err)
+				})
+				r.replace("/scratch/later", "")
+			}
+			if now, err := r.other.Stat(ctx, "/scratch/moved/table"); err != nil || now.Unfinished || now.CtimeNs != before.CtimeNs {
+				t.Fatalf("the open file is %v: %v", now.Entry, err)
+			}
+			r.more(moved, "new")
+			r.ok(moved.Close())
+			for _, path := range []string{"/scratch/run", "/scratch/log"} {
+				r.committed(r.other.RemoveAll(ctx, path, client.Guarded{Force: true}))
+			}
 			r.unseenBy(m, func() {})
 
 			r.reads(read, old)

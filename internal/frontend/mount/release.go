@@ -347,6 +347,7 @@ func (f *fileSystem) awaitSign(ctx context.Context, c *closing, sign <-chan stru
 // asked answers a server that is about to refuse somebody because of this mount's open files or locks.
 // It returns once those whose last close has returned are finished and unlocked.
 func (f *fileSystem) asked(ctx context.Context, q *api.Question) {
+	defer f.keepFromExpiry(ctx, q.GetExpiring())
 	ids := f.locks.filesOf(q.GetClaims())
 	// From here on a release of those claims is committed. The servers ask again if this fails.
 	_ = f.conn.Yield(ctx, q.GetClaims()...)

@@ -103,6 +103,8 @@ type Config struct {
 	Latest func(context.Context) (*commitlog.State, error)
 	// Commit makes one write, and returns its version.
 	Commit func(context.Context, *commit.Amendment, ...*api.Op) (uint64, error)
+	// AskMounts returns once each mount in reach has answered a question. It may be nil.
+	AskMounts func(context.Context, *api.Question) error
 	// OnDuty says whether routine collections fall to this server now. If two think so, only time is lost.
 	OnDuty func(context.Context) bool
 	// Full says whether the bucket is full, and only the room of its reserve is left. It may be nil.

@@ -6,6 +6,7 @@ package gc
 // were on all but its top. From time to time a rule notes the newest version. The last note that is old enough is its
 // cutoff, and an entry is old if neither it nor its path has changed since then. That is just what Remove.seen asks,
 // so the committer checks it again, and it refuses whatever is in use too. A pass decides nothing by itself.
+// Only its mount knows of a file that is open for writing and idle, so all mounts are first asked to stamp those.
 //
 // A directory that is all old goes as one item, after a short search for uploads. One that is all new is skipped unread.
 // Any other entry is read about passesPerLifetime times after each change to it, and then expires.
@@ -17,6 +18,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -302,7 +304,11 @@ func (b *rulebook) pass(ctx context.Context, r rule) error {
 	removals, failed := errgroup.WithContext(ctx)
 	removals.SetLimit(parallelRemovals)
 	s := search{rulebook: b, rule: r.Key, cutoff: cutoff(r.Value, now.GetTimeMs())}
+	warn := sync.OnceValue(func() error { return s.warnMounts(ctx) })
 	s.found = func(path string, _ *namespace.Entry) error {
+		if err := warn(); err != nil {
+			return err
+		}
 		remove := &api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: path, Recursive: true, Seen: s.cutoff}}}
 		on := edit{expect: []catalog.Change{catalog.Settings.Delete(catalog.CollectionOffKey)}}
 		removals.Go(func() error { return unlessOvertaken(b.commit(ctx, on, remove)) })
@@ -341,6 +347,13 @@ type search struct {
 	rule   string
 	cutoff uint64
 	found  func(path string, e *namespace.Entry) error
+}
+
+func (s search) warnMounts(ctx context.Context) error {
+	if s.cfg.AskMounts == nil {
+		return nil
+	}
+	return s.cfg.AskMounts(ctx, &api.Question{Expiring: map[uint64]uint64{api.RuleKey(s.rule): s.cutoff}})
 }
 
 // isHeld reports whether a lock or an upload keeps an old entry from going whole.
