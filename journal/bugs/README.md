@@ -445,6 +445,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Expiry took a project's paused upload](expiry-takes-a-projects-paused-upload.md)
 - [A changed or cleared rule expired files at once](changed-rule-expires-at-once.md)
 - [Expiry took an idle file that was open for writing](expiry-takes-an-idle-file-that-is-open-for-writing.md)
+- [A path that was too long stopped a rule of expiry](a-long-path-stops-a-rule.md)
 
 **Wrong answers**
 

@@ -385,6 +385,9 @@ func (s search) visit(path string, e *namespace.Entry) error {
 	if deeper := s.from(path); e.Attached > s.cutoff || path != s.rule && deeper.Key == path && overrides(deeper.Value, s.cutoff) {
 		return nil
 	}
+	if len(path) > api.MaxPath { // Moves can lead there, and no removal can. It goes with a directory above.
+		return nil
+	}
 	if underWay, err := s.isLiveUpload(path); err != nil || underWay {
 		return err
 	}

@@ -209,6 +209,21 @@ func TestAgesCountFromWhenAPathCameUnderItsRule(t *testing.T) {
 	}
 }
 
+func TestAPathThatIsTooLongStopsNoRule(t *testing.T) {
+	inWorld(t, func(w *world) {
+		step := "/" + strings.Repeat("n", api.MaxName)
+		deep := strings.Repeat(step, api.MaxPath/len(step)-2)
+		w.do(mkdir("/s/a" + deep + step))
+		w.do(&api.Op{Op: &api.Op_Move{Move: &api.Move{From: "/s/a", To: "/s" + step}}})
+		w.setRule("/s", 3*time.Minute)
+		w.expires("/s", 2*time.Minute)
+		w.do(mkdir("/s" + step + deep + "/young"))
+		if !w.expires("/s"+step, 5*time.Minute) {
+			w.t.Error("it has outlasted its time")
+		}
+	})
+}
+
 func TestExpirySparesAnUploadWhileItsLeaseLasts(t *testing.T) {
 	for _, home := range []string{"/s", "/s/project", "/s/lab/project"} {
 		t.Run(home, func(t *testing.T) { checkUploadIsSpared(t, home) })
