@@ -566,6 +566,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [find went by the mtime beyond the history](find-goes-by-mtime-beyond-the-history.md)
 - [A repeated `trash restore` left a part in silence](a-repeated-trash-restore-leaves-a-part-in-silence.md)
 - [`trash restore --from` left another file's bytes at a path](restore-from-leaves-another-files-bytes-at-a-path.md)
+- [`trash restore --from` missed the renames in an archived directory](restore-from-misses-renames-in-an-archived-directory.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A late try at a change of administration undid a later change](a-late-try-of-an-admin-change-undoes-a-later-one.md)
 - [A repeated commit landed after its lock was lost](a-repeated-commit-lands-after-its-lock-was-lost.md)
@@ -589,10 +590,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A copy by a pattern opened private directories](fsspec-copy-by-pattern-or-depth-opens-private-directories.md)
 - [A new log was appended to the next run's](python-append-to-a-new-file-lands-in-another-run.md)
 - [`sys.exit(0)` in a file's block dropped the file](python-exit-0-in-a-with-block-saves-nothing.md)
+- [`sys.exit(0)` in a file's block saved a part](python-exit-0-saves-a-part.md)
+- [A forked child uploaded a part through fsspec's cache](a-forked-child-uploads-a-part-through-a-cache.md)
 - [A table that pandas wrote in UTF-16 lacked its byte order mark](pandas-utf-16-file-still-lacks-its-bom.md)
 - [Python ignored a umask that was set later](python-ignores-a-umask-that-is-set-later.md)
 - [`put` published the private target of a link](fsspec-put-uploads-what-a-link-points-at.md)
 - [A copy of listed directories left them empty](fsspec-copy-of-listed-directories-leaves-them-empty.md)
+- [A copy by two lists opened a private run](fsspec-list-copy-opens-a-private-run.md)
 - [A dataset lacked the rows of its linked files](parquet-dataset-drops-its-linked-files.md)
 - [A compressed file was not saved through fsspec's caches](a-cached-compressed-file-is-not-saved.md)
 - [UTF-16 text lacked its byte order mark](python-utf-16-file-lacks-its-bom.md)
