@@ -597,6 +597,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`put` published the private target of a link](fsspec-put-uploads-what-a-link-points-at.md)
 - [A copy of listed directories left them empty](fsspec-copy-of-listed-directories-leaves-them-empty.md)
 - [A copy by two lists opened a private run](fsspec-list-copy-opens-a-private-run.md)
+- [A zip archive that fsspec had closed was not saved](fsspec-closed-zip-is-not-saved.md)
+- [`rm` and `mv` of `*/` took files](fsspec-rm-of-a-pattern-of-directories-takes-files.md)
+- [A copy by two lists left out a file that was also listed](fsspec-list-copy-leaves-out-a-listed-file.md)
+- [A second `start_transaction` dropped the first one's changes](fsspec-second-start-drops-a-transaction.md)
+- [An append through fsspec's cache dropped a file's bytes](fsspec-cache-puts-a-stale-copy-over-a-file.md)
 - [A dataset lacked the rows of its linked files](parquet-dataset-drops-its-linked-files.md)
 - [A compressed file was not saved through fsspec's caches](a-cached-compressed-file-is-not-saved.md)
 - [UTF-16 text lacked its byte order mark](python-utf-16-file-lacks-its-bom.md)
@@ -657,6 +662,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A nested fsspec transaction committed a part of the outer one](fsspec-nested-transaction-commits-a-part.md)
 - [A transaction's second mark dropped its first](second-mark-in-a-transaction-drops-the-first.md)
 - [A Python path lost its version](python-path-loses-its-version.md)
+- [`Path.rglob` left out files](python-rglob-leaves-out-files.md)
+- [A `put` of "." went into a subdirectory](fsspec-put-of-a-dot-goes-into-a-subdirectory.md)
+- [The transaction of an fsspec wrapper committed a part](fsspec-wrappers-transaction-commits-a-part.md)
 - [Python's download to `/dev/stdout` gave nothing](python-download-to-stdout-gives-nothing.md)
 - [Python's `r+` read an unfinished file](python-rplus-reads-an-unfinished-file.md)
 - [`View.FS` refused a closed file behind a symlink](fs-refuses-a-closed-file-through-a-symlink.md)

@@ -443,3 +443,13 @@ def test_an_interrupted_write_is_never_saved_twice(tree: Client, top: str, mode:
         if not cut:
             break
     assert line > 10
+
+
+def test_rglob_finds_what_pathlib_does(tree: coppice.Client, top: str, tmp_path: Path) -> None:
+    (tmp_path / "lanes/1/lanes").mkdir(parents=True)
+    for name in "a.bam", "lanes/.b.bam", "lanes/1/c.bam", "lanes/1/c.bai", "lanes/1/lanes/d.bam":
+        (tmp_path / name).touch()
+    tree.upload(tmp_path, f"{top}/run")
+    for pattern in "*", "*/", "*.bam", "**/*.bam", "lanes/*.bam", "lanes/**/*.bam", "./[0-9]/**/**/?.ba?":
+        found = [str(path.pure.relative_to(f"{top}/run")) for path in (tree / top / "run").rglob(pattern)]
+        assert sorted(found) == sorted(str(path.relative_to(tmp_path)) for path in tmp_path.rglob(pattern)), pattern

@@ -8,8 +8,9 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import zipfile
 from collections.abc import Callable, Iterator
-from contextlib import nullcontext, suppress
+from contextlib import chdir, nullcontext, suppress
 from pathlib import Path
 from typing import Any
 
@@ -80,6 +81,14 @@ def test_what_would_commit_too_early_is_refused(fs: Any, top: str) -> None:
         nested()
     assert fs.ls(top) == []
 
+    fs.start_transaction()
+    fs.touch(f"{top}/outer")
+    for inner in fs.start_transaction, nested:
+        with pytest.raises(ValueError, match="already"):
+            inner()
+    fs.end_transaction()
+    assert contents(fs, top) == {"outer": b""}
+
 
 @pytest.mark.parametrize("within", [False, True])
 @pytest.mark.parametrize("call", ["mv", "copy"])
@@ -124,6 +133,8 @@ def test_the_commit_decides_a_create(fs: Any, tree: coppice.Client, top: str, cr
     create(fs, f"{top}/claim")
     tree.write_text(f"{top}/claim", "first")
     with pytest.raises(FileExistsError):
+        fs.end_transaction()
+    with pytest.raises(ValueError, match="no transaction"):
         fs.end_transaction()
     assert tree.read_text(f"{top}/claim") == "first"
 
@@ -668,3 +679,93 @@ def test_get_follows_no_link_in_its_destination(fs: Any, top: str, tmp_path: Pat
     with pytest.raises(NotADirectoryError):
         fs.get(top + source, f"{tmp_path}{spelling}", recursive=True)
     assert outside.read_text() == "mine"
+
+
+def test_a_listed_file_is_copied_with_its_directory_too(fs: Any, top: str, tmp_path: Path) -> None:
+    (tmp_path / "run").mkdir()
+    (tmp_path / "run/f").write_text("f")
+    sources = [tmp_path / "run", tmp_path / "run/f"]
+    fs.put(sources, [f"{top}/once", f"{top}/once/f"], recursive=True, mode="create")
+    fs.put(sources, [f"{top}/run", f"{top}/latest"], recursive=True)
+    fs.copy([f"{top}/run", f"{top}/run/f"], [f"{top}/copy", f"{top}/latest"], recursive=True)
+    fs.get([f"{top}/copy", f"{top}/copy/f"], [tmp_path / "back", tmp_path / "latest"], recursive=True)
+    assert [(tmp_path / name).read_text() for name in ("back/f", "latest")] == ["f", "f"]
+
+
+@pytest.mark.parametrize("source", [".", "./"])
+def test_a_dot_means_the_contents(fs: Any, top: str, tmp_path: Path, source: str) -> None:
+    (tmp_path / "f").write_text("new")
+    with chdir(tmp_path):
+        fs.put(source, top, recursive=True)
+    assert contents(fs, top) == {"f": b"new"}
+
+
+@pytest.mark.parametrize("call", ["rm", "shallow rm", "mv"])
+def test_a_pattern_with_a_last_slash_takes_only_directories(fs: Any, top: str, call: str) -> None:
+    fs.pipe({f"{top}/run/result": b"", f"{top}/run/tmp/scratch": b""})
+    if call == "mv":
+        fs.mv(f"{top}/run/*/", f"{top}/aside")
+    else:
+        fs.rm(f"{top}/run/*/", recursive=True, maxdepth=None if call == "rm" else 2)
+    assert fs.find(f"{top}/run") == [f"{top}/run/result"]
+
+
+@pytest.mark.parametrize("cache", ["", "simplecache::"])
+def test_the_close_of_an_archive_saves_it(fs: Any, top: str, cache: str) -> None:
+    for mode, names in ("w", ["w"]), ("a", ["w", "a"]):
+        archive = fsspec.filesystem("zip", fo=f"{cache}coppice://{top}/f.zip", mode=mode)
+        archive.pipe(mode, b"")
+        archive.close()
+        with fs.open(f"{top}/f.zip") as saved:
+            assert zipfile.ZipFile(saved).namelist() == names
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache"])
+@pytest.mark.parametrize(("mode", "after"), [("ab", b"one two!"), ("r+b", b"!ne two"), ("xb", b"one two")])
+def test_a_cache_replaces_a_file_only_with_w(fs: Any, top: str, kind: str, mode: str, after: bytes) -> None:
+    cache = fsspec.filesystem(kind, fs=fs, skip_instance_cache=True)
+    fs.pipe(f"{top}/stale", b"one")
+    cache.cat(f"{top}/stale")
+    for path in f"{top}/stale", f"{top}/unread":
+        fs.pipe(path, b"one two")
+        with suppress(FileExistsError), cache.open(path, mode) as file:
+            file.write(b"!")
+        assert fs.cat(path) == cache.cat(path) == after
+        with pytest.raises(ValueError, match="cache"), fsspec.open_files([f"{kind}::coppice://{path}"], mode):
+            pass
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache", "blockcache", "dir"])
+def test_a_wrappers_transaction_is_the_trees(fs: Any, top: str, kind: str) -> None:
+    options, under = ({"path": top}, "") if kind == "dir" else ({}, f"{top}/")
+    wrapper = fsspec.filesystem(kind, fs=fs, skip_instance_cache=True, **options)
+    fs.pipe(f"{top}/old", b"")
+
+    def change() -> None:
+        with wrapper.open(f"{under}new", "wb") as file:
+            file.write(b"new")
+        wrapper.rm_file(f"{under}old")
+        assert contents(fs, top) == {"old": b""}
+
+    with suppress(ZeroDivisionError), wrapper.transaction:
+        change()
+        raise ZeroDivisionError
+    with pytest.raises(FileNotFoundError):
+        wrapper.open(f"{under}new")
+    wrapper.start_transaction()
+    change()
+    wrapper.end_transaction()
+    assert contents(fs, top) == {"new": b"new"}
+
+
+def test_a_transaction_waits_for_a_caches_file(fs: Any, top: str) -> None:
+    cache = fsspec.filesystem("simplecache", fs=fs, skip_instance_cache=True)
+    with pytest.raises(ValueError, match="still open"), fs.transaction:
+        late = cache.open(f"{top}/late", "wb")
+    with pytest.raises(ValueError, match="has ended"):
+        late.close()
+    with fs.transaction:
+        cache.pipe(f"{top}/large", bytes(9 << 20))
+        with suppress(ZeroDivisionError), cache.open(f"{top}/raised", "wb"):
+            raise ZeroDivisionError
+    assert fs.du(top, total=False) == {f"{top}/large": 9 << 20}

@@ -3,6 +3,7 @@
 from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import dataclass
 from typing import IO, Any, Generic, TypeVar
 
 from ._bridge import MAX_BODY, Bridge
@@ -92,6 +93,16 @@ class Changes(ABC, Generic[Result]):
         return self._change("release", name=name)
 
 
+@dataclass
+class AwaitedFile:
+    """Stands in a transaction for a file that is written elsewhere, and joins when it is closed."""
+
+    name: str
+    transaction: "Transaction"
+    closed: bool = False
+    lost: bool = False
+
+
 class Transaction(Changes[None]):
     """Changes that take effect in order and in one version, or not at all. A `with` block commits at its end."""
 
@@ -100,7 +111,7 @@ class Transaction(Changes[None]):
 
     def __init__(self, bridge: Bridge) -> None:
         self._bridge = bridge
-        self._streams: list[Stream] = []
+        self._streams: list[Stream | AwaitedFile] = []
         self._unsettled: set[object] = set()  # This has an item for each call that is under way, or was cut short.
         self._channel = bridge.take()
         self._tx = self._channel.ask("begin")
@@ -156,6 +167,11 @@ class Transaction(Changes[None]):
         stream.saving = lambda: self._adding("put", path=path)
         self._streams.append(stream)
         return stream
+
+    def _await_file(self, path: str) -> AwaitedFile:
+        file = AwaitedFile(path, self)
+        self._streams.append(file)
+        return file
 
     def open(self, path: TreePath, mode: str = "w", encoding: str | None = None, **text: str | None) -> IO[Any]:
         """Opens a new file, with the mode w or x. It joins the transaction when it is closed."""

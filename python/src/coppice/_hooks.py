@@ -14,16 +14,22 @@ from typing import Any
 
 from fsspec.compression import compr
 from fsspec.core import OpenFile, OpenFiles, PickleableTextIOWrapper
-from fsspec.implementations.cached import CachingFileSystem, LocalTempFile
+from fsspec.implementations.cached import CachingFileSystem, LocalTempFile, WholeFileCacheFileSystem
+from fsspec.implementations.dirfs import DirFileSystem
+from fsspec.implementations.zip import ZipFileSystem
 
 from ._errors import fail_exit, failed
 from ._files import Codec, RawFile, buffered, discard_if_failed, mark_byte_order
 
 
-def _is_ours(fs: Any) -> bool:
+def _innermost(fs: Any) -> Any:
     while isinstance(fs, CachingFileSystem) or "fs" in getattr(fs, "__dict__", ()):
         fs = fs.fs
-    return getattr(fs, "protocol", None) == "coppice"
+    return fs
+
+
+def _is_ours(fs: Any) -> bool:
+    return getattr(_innermost(fs), "protocol", None) == "coppice"
 
 
 def _is_cached(file: Any) -> bool:
@@ -35,11 +41,17 @@ def _holds_changes(local: Any) -> bool:
     return not local.closed and local.coppice_saver == os.getpid()
 
 
+def _evict(copy: str) -> None:
+    with suppress(FileNotFoundError):
+        os.remove(copy)
+
+
 def _abandon(local: Any) -> None:
     """Keeps a cache's local file from being uploaded. It stays open, since its wrappers will yet flush it."""
     if _holds_changes(local):
-        with suppress(FileNotFoundError):
-            os.remove(local.fn)
+        _evict(local.fn)
+    if local.coppice_awaited:
+        local.coppice_awaited.closed = True
     local.autocommit, local.coppice_saver = False, None
     if not local.fh.closed:
         with open(os.devnull, "r+b") as nowhere:  # After a fork, that flush would go into the parent's file.
@@ -107,17 +119,34 @@ def _discard_at_exit(kind: type[Any], layers_of: Callable[[Any], Iterable[Any]])
 
 _plain_enter, _plain_exit_many, _plain_cached_open = OpenFile.__enter__, OpenFiles.__exit__, CachingFileSystem.open
 _plain_begin_cached, _plain_upload = LocalTempFile.__init__, LocalTempFile.commit
+_plain_open_many, _plain_close_archive = WholeFileCacheFileSystem.open_many, ZipFileSystem.close
 
 
 def _begin_cached(local: Any, *args: Any, **kwargs: Any) -> None:
     _plain_begin_cached(local, *args, **kwargs)
     local.coppice_saver = os.getpid()  # Only this process may upload it to a tree.
+    local.coppice_awaited = None
+    if _is_ours(local.fs) and (fs := _innermost(local.fs))._intrans:
+        local.coppice_awaited = fs.transaction.changes._await_file(local.path)
 
 
 def _upload(local: Any) -> None:
-    if _is_cached(local) and local.coppice_saver != os.getpid():
+    if not _is_cached(local):
+        _plain_upload(local)
+        return
+    if local.coppice_saver != os.getpid():
         raise ValueError(f"{local.path} was discarded, or was opened by another process")
-    _plain_upload(local)
+    awaited, committed = local.coppice_awaited, False
+    try:
+        if awaited and awaited.transaction._ended:
+            raise ValueError(f"{local.path} was not saved, since its transaction has ended")
+        _plain_upload(local)
+        committed = not _innermost(local.fs)._intrans
+        if awaited:
+            awaited.closed = True
+    finally:
+        if not committed:  # The cache must not answer reads with what the tree may never have.
+            _evict(local.fn)
 
 
 def _wrapper_dropped(local: Any, wrapper: object) -> None:
@@ -127,6 +156,8 @@ def _wrapper_dropped(local: Any, wrapper: object) -> None:
     lost = _holds_changes(local)
     _abandon(local)
     if lost:
+        if local.coppice_awaited:
+            local.coppice_awaited.lost = True
         warnings.warn(f"{local.path} was never closed, so it was not saved", RuntimeWarning, stacklevel=2)
 
 
@@ -146,16 +177,47 @@ def _exit_many(opened: Any, *raised: object) -> Any:
     return None
 
 
+def _passes_by(cache: Any, mode: str) -> bool:
+    """A cache saves by putting its copy over the tree's file, which is right only for the mode w."""
+    return "w" not in mode and mode.strip("bt") != "r" and _is_ours(cache)
+
+
+def _open_many(cache: Any, opened: Any, **kwargs: Any) -> Any:
+    if _passes_by(cache, opened.mode):
+        raise ValueError(f"a cache opens several files only with the mode r or w, and not {opened.mode!r}")
+    return _plain_open_many(cache, opened, **kwargs)
+
+
 def _cached_open(fs: Any, path: Any, mode: str = "rb", *args: Any, **kwargs: Any) -> Any:
-    """The end of a plain TextIOWrapper's block cannot be changed, so text gets fsspec's subclass of that."""
-    ours = "r" not in mode and _is_ours(fs)
+    if _passes_by(fs, mode):
+        _evict(os.path.join(fs.storage[-1], fs._mapper(fs._strip_protocol(path))))
+        return fs.fs.open(fs._strip_protocol(path), mode, *args, **kwargs)
+    ours = "w" in mode and _is_ours(fs)
     if ours:
         adapt_codecs()
         adapt_pandas()
     if "b" in mode or not ours:
         return _plain_cached_open(fs, path, mode, *args, **kwargs)
+    # The end of a plain TextIOWrapper's block cannot be changed, so text gets fsspec's subclass of that.
     text = {key: kwargs.pop(key, None) for key in ("encoding", "errors", "newline")}
     return PickleableTextIOWrapper(_plain_cached_open(fs, path, mode.replace("t", "") + "b", *args, **kwargs), **text)
+
+
+def _close_archive(archive: Any) -> None:
+    """fsspec would close the file beneath only when the archive is collected, which may be too late to save it."""
+    _plain_close_archive(archive)
+    if archive.mode != "r" and isinstance(archive.of, OpenFile) and _is_ours(archive.of.fs):
+        archive.of.close()
+
+
+def _share_transactions(kind: Any) -> None:
+    """Gives a wrapper the transaction of the tree beneath it. Its own would let changes through one by one."""
+
+    def shared(plain: Callable[[Any], Any]) -> Callable[[Any], Any]:
+        return lambda fs: plain(_innermost(fs) if _is_ours(fs) else fs)
+
+    kind.transaction = property(shared(kind.transaction.fget))
+    kind.start_transaction, kind.end_transaction = shared(kind.start_transaction), shared(kind.end_transaction)
 
 
 def adapt_codecs() -> None:
@@ -201,3 +263,7 @@ def install() -> None:
     OpenFile.__enter__ = _enter
     OpenFiles.__exit__ = _exit_many
     CachingFileSystem.open = _cached_open
+    WholeFileCacheFileSystem.open_many = _open_many
+    ZipFileSystem.close = _close_archive
+    _share_transactions(CachingFileSystem)
+    _share_transactions(DirFileSystem)

@@ -42,13 +42,19 @@ def outermost(paths: list[str]) -> list[str]:
     return [path for path in paths if not is_beneath(path, every)]
 
 
-def expand(fs: Any, paths: Any, recursive: bool = False, maxdepth: int | None = None) -> list[str]:
+def expand(
+    fs: Any, paths: Any, recursive: bool = False, maxdepth: int | None = None, *, heed_slash: bool = False
+) -> list[str]:
+    """With `heed_slash`, a pattern that ends in a slash matches only directories, as it does in `glob`."""
     if maxdepth is not None and maxdepth < 1:
         raise ValueError("maxdepth must be at least 1")
     found: set[str] = set()
-    for path in map(fs._strip_protocol, listed(paths)):
+    for given in listed(paths):
+        path = fs._strip_protocol(given)
         if is_pattern(fs, path):
-            matches = fs.glob(path, maxdepth=maxdepth)
+            any_kind = not (heed_slash and given.endswith("/"))
+            infos = fs.glob(path, maxdepth=maxdepth, detail=True)
+            matches = [name for name, info in infos.items() if any_kind or info["type"] == "directory"]
             depth = None if maxdepth is None else maxdepth - 1
         else:
             matches = [path] if not recursive or fs.exists(path) else []
@@ -67,7 +73,7 @@ def pair_up(fs: Any, source: Any, to_fs: Any, to: Any, recursive: bool, maxdepth
     source = stringify_path(source) if isinstance(source, str | os.PathLike) else list(source)
     if isinstance(source, list) and isinstance(to, list):
         given = list(zip(map(fs._strip_protocol, source), to, strict=True))
-        return _with_contents(fs, given, maxdepth) if recursive else given
+        return _with_contents(fs, given, to_fs, maxdepth) if recursive else given
     single = isinstance(source, str)
     sources = expand(fs, source, recursive, maxdepth)
     if single and not takes_all(source, recursive, maxdepth):
@@ -80,22 +86,32 @@ def pair_up(fs: Any, source: Any, to_fs: Any, to: Any, recursive: bool, maxdepth
         into = True
     elif is_pattern(fs, source):
         into = len(sources) == 1
+    elif source == "." or source.endswith("/"):
+        into = False
     else:
-        into = not source.endswith("/") and (stringify_path(to).endswith("/") or to_fs.isdir(to))
+        into = stringify_path(to).endswith("/") or to_fs.isdir(to)
     places = other_paths(sources, to_fs._strip_protocol(to), exists=into, flatten=not single)
     if len(set(places)) < len(places):
         raise ValueError("two of the paths would be copied to the same place, since a list loses its directories")
     return list(zip(sources, places, strict=True))
 
 
-def _with_contents(fs: Any, given: list[tuple[str, Any]], maxdepth: int | None) -> list[tuple[str, Any]]:
-    """Adds what is beneath each directory, unless the caller has said where that goes."""
-    named, pairs = {source for source, _to in given}, []
+def _with_contents(fs: Any, given: list[tuple[str, Any]], to_fs: Any, maxdepth: int | None) -> list[tuple[str, Any]]:
+    """Adds what is beneath each directory. What the caller has listed too, for the same place, is copied once."""
+    pairs = []
+    last_source: dict[Any, str] = {}
+
+    def add(source: str, to: Any) -> None:
+        place = to_fs._strip_protocol(to) if isinstance(to, str | os.PathLike) else to
+        if last_source.get(place) != source:
+            last_source[place] = source
+            pairs.append((source, to))
+
     for source, to in given:
-        pairs.append((source, to))
+        add(source, to)
         beneath = fs.find(source, maxdepth=maxdepth, withdirs=True) if fs.isdir(source) else []
-        for path in sorted(set(beneath) - named):
-            pairs.append((path, posixpath.join(stringify_path(to), path.removeprefix(source).lstrip("/"))))
+        for path in sorted(set(beneath) - {source}):
+            add(path, posixpath.join(stringify_path(to), path.removeprefix(source).lstrip("/")))
     return pairs
 
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, field
+from fnmatch import fnmatchcase
 from pathlib import PurePosixPath
 from typing import IO, TYPE_CHECKING, Any
 
@@ -11,6 +12,15 @@ if TYPE_CHECKING:
     from ._view import View
 
 _ROOT = PurePosixPath("/")
+
+
+def _matches(names: tuple[str, ...], parts: tuple[str, ...]) -> bool:
+    """Matches a path with a pattern, in which "**" is any number of names. `PurePath.match` takes that for one."""
+    if not parts:
+        return not names
+    if parts[0] == "**":
+        return any(_matches(names[skipped:], parts[1:]) for skipped in range(len(names) + 1))
+    return bool(names) and fnmatchcase(names[0], parts[0]) and _matches(names[1:], parts[1:])
 
 
 @dataclass(frozen=True)
@@ -61,8 +71,11 @@ class Path:
         return (self / entry.name for entry in self.view.scandir(self))
 
     def rglob(self, pattern: str) -> Iterator["Path"]:
-        beneath = (self / entry.path for entry in self.view.walk(self))
-        return (path for path in beneath if path.pure.relative_to(self.pure).match(pattern))
+        parts, any_kind = ("**", *PurePosixPath(pattern).parts), not pattern.endswith("/")
+        if len(parts) == 1 or pattern.startswith("/") or ".." in parts:
+            raise ValueError(f"{pattern!r} is no pattern of paths beneath a directory")
+        beneath = (self / entry.path for entry in self.view.walk(self) if any_kind or entry.kind == "directory")
+        return (path for path in beneath if _matches(path.pure.relative_to(self.pure).parts, parts))
 
     def open(self, mode: str = "r", **text: str | None) -> IO[Any]:
         return self.view.open(self, mode, **text)

@@ -4,6 +4,7 @@ A URL is coppice:///PATH, or coppice://VERSION@/PATH for a version's number or n
 when the scheme is stripped, so no file system can take it for the live tree.
 """
 
+import copy
 import errno
 import os
 import posixpath
@@ -139,6 +140,17 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         super().__init__()
         self.client = Client(server, token, ca, timeout)
         self._view: View = self.client if at is None else self.client.at(at)
+
+    def start_transaction(self) -> Any:
+        """The base class would drop a transaction that is under way."""
+        block = copy.copy(self.transaction)  # The caller may enter this, but not `self.transaction` again.
+        self.transaction.start()
+        return block
+
+    def end_transaction(self) -> None:
+        if not self._intrans:  # A second try after a failed commit would seem to succeed.
+            raise ValueError("the file system is in no transaction")
+        super().end_transaction()
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -400,23 +412,25 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             else:  # What has been moved there since the paths were expanded must stay.
                 changes._change(op, path=one, version=int(preview._at))
 
-        given = [self._writable(one) for one in listed(path)]
-        if recursive and not force and any(one.endswith("/") and not has_magic(one) for one in listed(path)):
+        asked = listed(path)
+        given = [self._writable(one) for one in asked]
+        if recursive and not force and any(one.endswith("/") and not has_magic(one) for one in asked):
             raise ValueError(f"{path} ends in a slash, as if its last name were missing; leave the slash out")
         shallow = recursive and maxdepth is not None
         with self._preview(one_version=shallow or any(map(has_magic, given))) as preview:
             plan = self._showing(preview)
             if shallow:
-                paths = [one for one in expand(plan, given, True, maxdepth) if not plan.isdir(one)]
+                paths = [one for one in expand(plan, asked, True, maxdepth, heed_slash=True) if not plan.isdir(one)]
             else:
-                paths = outermost(expand(plan, given))
+                paths = outermost(expand(plan, asked, heed_slash=True))
             self._in_order(preview, remove, list(zip(paths)))
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """Moves as mv(1) does. Each file or directory goes in one step, whatever its size."""
         if maxdepth is not None:
             raise ValueError("a directory is moved whole, so there can be no maxdepth")
-        given = [self._writable(one) for one in listed(path1)]
+        sources = listed(path1)
+        given = [self._writable(one) for one in sources]
         with self._preview(one_version=any(map(has_magic, given))) as preview:
             plan = self._showing(preview)
             if isinstance(path2, list):
@@ -424,7 +438,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             elif self._strip_protocol(path1) == self._strip_protocol(path2):
                 return
             else:
-                sources, to = outermost(expand(plan, given)), self._writable(path2)
+                sources, to = outermost(expand(plan, sources, heed_slash=True)), self._writable(path2)
                 into = sources != [self._strip_protocol(path1)] or str(path2).endswith("/") or plan.isdir(to)
                 pairs = [(one, posixpath.join(to, posixpath.basename(one)) if into else to) for one in sources]
             if len({to for _source, to in pairs}) < len(pairs):
