@@ -38,6 +38,7 @@ type session struct {
 	pass   *access.Pass
 	memory *access.Holding
 	user   *user
+	family *family
 
 	receiver, sender *tasks.Task
 
@@ -86,6 +87,7 @@ func (s *Server) Session(stream api.Tree_SessionServer) error {
 	defer end(nil)
 	se := &session{server: s, tree: t, stream: stream, ctx: ctx, end: end, pass: access.From(ctx), identity: identity}
 	se.user, se.memory = s.users.join(se.pass.Name()), se.pass.NewHolding()
+	se.family = t.counter.familyOf(se.pass)
 	defer s.users.leave(se.pass.Name())
 	defer se.memory.Close()
 	defer s.pacer.watch(&se.open)()
@@ -268,6 +270,7 @@ func (se *session) sendFrame(calls []*call) error {
 	if se.sayHello.Swap(false) || serverList != se.serverList || history.ms != se.historyMs || history.horizon != se.horizon {
 		se.serverList, se.historyMs, se.horizon = serverList, history.ms, history.horizon
 		frame.Hello = se.server.hello()
+		frame.Hello.Restored = se.tree.restored.Load()
 		frame.Hello.Tree = string(se.tree.id)
 		frame.Hello.Identity = se.identity
 		frame.Hello.HistoryMs = history.ms

@@ -34,6 +34,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`rsync --delete` took an arrival in silence](rsync-delete-swallows-an-arrival-in-silence.md)
 - [A queue's consumer was refused every job after its first](queue-consumer-is-refused-after-a-glob-above.md)
 - [A job was refused a result that it had read](a-job-is-refused-the-result-that-it-has-read.md)
+- [A driver that had read its inputs could not clear up](a-driver-that-read-its-inputs-cannot-clear-up.md)
 - [A consumer that pruned its queue, or took one job at a time, was refused](a-queues-consumer-is-still-refused.md)
 - [A rename within a directory that had arrived dropped the guard](a-rename-within-an-arrival-drops-its-guard.md)
 - [A loop that had a child list for it swallowed an arrival](a-loop-that-lists-by-a-child-swallows-an-arrival.md)
@@ -116,6 +117,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A guarded finish went to another file than the one that it guarded](a-guarded-finish-went-to-another-file.md)
 - [A file that joined another took its owner and mode](a-joining-file-took-anothers-owner.md)
 - [A lagging read is older than an item of the trash, or a name, that was just listed](a-lagging-read-is-older-than-a-listing.md)
+- [A server of format 5 passed over a newer client's conditions](a-server-of-format-5-passes-over-a-clients-conditions.md)
 - [A later close forgot that the file had been sent to another process](a-later-close-forgot-a-sent-descriptor.md)
 - [One reader's lock gave another reader a mix of two files](a-lock-mixed-another-readers-file.md)
 - [A lock took up whatever had its file's old path](a-lock-took-up-another-file.md)
@@ -336,6 +338,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [Another token replaces a part of an upload](s3-another-token-replaced-a-part.md)
 - [A move through S3 opened a run's private directory](s3-move-of-a-run-opens-its-private-directory.md)
+- [A move through S3 gave a file to the group that it was kept from](s3-move-gives-a-file-to-the-labs-group.md)
 - [An upload made a moved private directory again, open to all](an-upload-remakes-a-moved-private-directory.md)
 - [An encoded slash got round the bound on XML](s3-encoded-slash-lifts-the-bound-on-xml.md)
 - [A copy in parts showed a private file to every user of a mount](s3-parts-showed-private-bytes.md)
@@ -390,6 +393,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Wrong answers**
 
 - [A follower pruned the backup that was being restored](follower-prunes-the-backup-that-is-being-restored.md)
+- [A restore that might not write among the backups took a prune for damage](a-reader-that-may-not-write-takes-a-prune-for-damage.md)
 - [Backups at PLACE/backups spoilt those at PLACE](a-place-within-a-place-spoils-its-listing.md)
 - [A prune was refused for one rotted copy of two](prune-is-refused-for-one-rotted-spare.md)
 - [A file that was closed before a backup was unfinished in it](backup-has-a-closed-file-unfinished.md)
@@ -573,13 +577,15 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`AwaitStored` passed over a write that a recovery had undone](await-stored-of-seen-passes-over-a-lost-write.md)
 - [A mark finished a file whose saves had been undone](mark-finishes-a-file-whose-saves-were-undone.md)
 - [Pins ran out while a full tail refused their renewals](leases-ran-while-the-tail-was-full.md)
-- [One token fills the bucket](one-token-fills-the-bucket.md) (open)
+- [One token filled the bucket](one-token-fills-the-bucket.md)
+- [Without a quorum, a read of a version in a segment hung](a-read-of-a-segment-hangs-without-quorum.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
 - [The guard of links missed a double slash](fsspec-gets-guard-of-links-misses-a-double-slash.md)
 - [`get` wrote a file through its former link](fsspec-get-writes-a-file-through-its-former-link.md)
 - [`get` wrote through a link that it had made](fsspec-get-writes-through-a-link-that-it-made.md)
 - [fsspec's cache followed a link onto the local disk](fsspec-cache-follows-a-link-onto-the-local-disk.md)
 - [A kept save went into a trial restore](a-kept-save-goes-into-a-trial-restore.md)
+- [An older release's kept save went into a trial restore](an-older-releases-kept-save-goes-into-a-trial-restore.md)
 - [A lock's holder could not repeat a commit](a-lock-holder-cannot-repeat-a-commit.md)
 - [A revoked token got the notice of a waiting poll](a-revoked-token-got-a-polls-notice.md)
 - [An open directory of `View.FS` took no pin](an-open-directory-took-no-pin.md)
@@ -679,6 +685,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [A token that might only write read small files by their fingerprints](a-write-only-token-read-files-by-fingerprints.md)
 - [A restore opened a private run that a job had made again](trash-restore-opens-a-private-run-that-a-job-has-remade.md)
+- [A restore put a private job's output into an open directory](restore-puts-a-private-jobs-output-in-the-open.md)
 - [A token that might only write learnt a file's new name](a-write-only-token-learnt-a-new-name.md)
 - [Two jobs with write-only tokens mixed their bytes](writers-who-could-not-read-mixed-their-bytes.md)
 - [fsspec's `put` and `copy` opened private files](fsspec-put-opens-private-files.md)
@@ -834,6 +841,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A changed copy by `tar` was opened to the user's primary group](users-changed-copy-by-tar-gets-the-primary-group.md)
 - [A renamed and edited copy was opened to the user's primary group](users-renamed-and-edited-copy-gets-the-primary-group.md)
 - [What a large task had removed could not be restored by its path](large-tasks-removal-cannot-be-restored-by-path.md)
+- [A task's removals of over 10,000 names could not be restored by path](many-removals-of-a-task-cannot-be-restored-by-path.md)
 - [A task that was killed as it started could never end](a-task-killed-as-it-starts-can-never-end.md)
 - [A task was published though a read of its inputs had failed](a-task-publishes-after-its-timeout-failed-a-read.md)
 - [Kept work was published in a trial restore of its tree](kept-work-goes-into-a-trial-restore.md)
