@@ -844,6 +844,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A task failed when its stopped helper stopped a child](task-fails-when-its-stopped-helper-stops-a-child.md)
 - [A look dropped the files of a dying writer](a-look-drops-the-files-of-a-dying-writer.md)
 - [A user's task missed a SIGTERM from outside](users-task-misses-a-sigterm-from-outside.md)
+- [A user's jobs conflicted over a directory that each had made](users-jobs-with-a-umask-conflict-over-their-directory.md)
+- [A user's task failed after its own `timeout`](users-task-fails-after-its-own-timeout.md)
+- [A trap with `pkill` hid an operator's SIGTERM](a-trap-with-pkill-hides-an-operators-sigterm.md)
+- [A reload from outside failed root's task](a-reload-from-outside-fails-roots-task.md)
+- [A helper's `read -t` failed the task](a-helpers-read-timeout-fails-the-task.md)
+- [A spool that filled after the command let a part be published](a-spool-that-fills-after-the-command-publishes-a-part.md)
+- [A failed task on a full spool published a part](a-failed-task-on-a-full-spool-publishes-a-part.md)
 - [The part of a writer that was killed at once passed for whole](a-writer-that-is-killed-at-once-passes-for-whole.md)
 - [A killed writer's part passed for whole if its parent never waited](killed-process-substitution-is-published-whole.md)
 - [A user's task opened a moved and edited file to its own group](users-task-opens-a-moved-and-edited-file-to-its-own-group.md)

@@ -7,7 +7,7 @@
 **Cause.** That leaves a new inode with new times, a new name and no attribute. So does `umask 027; sed s/a/b/ data >mine`, which rightly has the user's group.
 Both programs' `fchown` names the one group that the namespace has, so no call tells them apart either.
 
-**Fix.** The mode is left. A new entry of unknown source that has the readers of another group's entry is opened to neither group, unless the task's umask gives those readers to every output.
+**Fix.** The mode is left. A new file of unknown source that has the readers of another group's file is opened to neither group, unless the task's umask gives those readers to every output.
 
 **Test.** `workspace.TestAUsersCopyThatHasLostItsNameTooIsOpenedToNoGroup`.
 

@@ -112,10 +112,7 @@ func (t *task) noteClosedFiles(ctx context.Context, f *family, v *view) {
 		began := time.Now()
 		at := fileClock()
 		members, self := c.descendants()
-		if running := f.look(members, self, v); !running {
-			pause = max(noteEvery, 20*time.Since(began))
-			continue
-		}
+		f.look(members, self, v)
 		if closed, err := findClosedFiles(at, members); err == nil {
 			note, _ = json.Marshal(closed)
 		}

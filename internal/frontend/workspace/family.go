@@ -134,6 +134,9 @@ func (f *family) reapUntil(pid int) error {
 
 // endedEarly notes the end of an orphan that was dead, dying or told to stop when the command ended.
 func (f *family) endedEarly(status syscall.WaitStatus, d death) {
+	if status.ExitStatus() == 128+int(unix.SIGALRM) && !f.writers.hasWritten(d) { // So ends bash's "read -t".
+		return
+	}
 	f.early[status] = true
 	d.signal = signalOf(status)
 	if status == 0 {
@@ -174,10 +177,10 @@ func (f *family) runCommand(v *view, args []string) error {
 	return err
 }
 
-// look notes what the family's members are doing. It reports whether the command is still running.
-func (f *family) look(members []process, self process, v *view) bool {
+// look notes what the family's members are doing.
+func (f *family) look(members []process, self process, v *view) {
 	f.senders.look(members)
-	return f.writers.look(members, self, v)
+	f.writers.look(members, self, v)
 }
 
 // hasChildren counts zombies too. With P_PGID it counts only those in this process's group.

@@ -5,6 +5,7 @@ package workspace
 // These tests are about what a command leaves running, and about writers and disks that fail.
 
 import (
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -218,9 +219,11 @@ func TestATasksOwnSignalHidesNoneFromOutside(t *testing.T) {
 		t.Skip("no tracepoint here:", err)
 	}
 	const slow = `trap "trap - TERM; echo paused" TERM; echo $$; while :; do sleep 0.01; done`
+	const outliving = `trap "while kill -0 $0; do sleep 0.01; done; exit 143" TERM; echo >pid; while :; do sleep 0.01; done`
 	for name, script := range map[string]string{
-		"it is slow to stop": `(sh -c 'echo $$ >pid; ` + slow + `' &); read pid <pid; trap 'kill $pid' EXIT; read _`,
-		"so is its child":    `(sh -c 'sh -c "$0" & echo $$ $! >pid; wait' '` + slow + `' &); read pid <pid; read _; kill $pid`,
+		"it is slow to stop":       `(sh -c 'echo $$ >pid; ` + slow + `' &); read pid <pid; trap 'kill $pid' EXIT; read _`,
+		"so is its child":          `(sh -c 'sh -c "$0" & echo $$ $! >pid; wait' '` + slow + `' &); read pid <pid; read _; kill $pid`,
+		"a new child passes it on": `(sh -c 'sh -c "$0" $$ & trap "echo paused; (kill $!); exit 0" TERM; read _ <pid; echo $$; wait' '` + outliving + `' &) | cat`,
 		"it passes that on": `(sh -c 'sleep 1000 & echo $! >pid; trap "echo paused; exec kill $!" TERM; echo $$; wait' &)
 			read pid <pid; while kill -0 $pid; do sleep 0.01; done`,
 	} {
@@ -230,7 +233,7 @@ func TestATasksOwnSignalHidesNoneFromOutside(t *testing.T) {
 			pid := task.pid()
 			r.awaitLook()
 			r.ok(unix.Kill(pid, unix.SIGTERM))
-			task.paused().exits(1, "SIGTERM")
+			task.paused().exits(1, "in the background")
 			r.has("/run", "")
 		})
 	}
@@ -256,6 +259,54 @@ func TestAWriterThatAnUnknownSenderTerminates(t *testing.T) {
 	}
 }
 
+// So it is under timeout, which leaves the script nothing to wait for.
+func TestAWriterThatStopsSoonAfterItsParentIsNotDoubted(t *testing.T) {
+	w, self := newWriter(""), process{pid: 1}
+	w.state = parented
+	w.update(process{pid: os.Getpid(), parent: self.pid}, self, nil, nil, "")
+	w.leftAt = w.leftAt.Add(time.Hour) // The test may be slow.
+	ws := writers{byPID: map[int]*writer{2: w}}
+	if got := ws.judge(death{pid: 2, signal: unix.SIGTERM, wrote: true}); got != excused {
+		t.Error("the verdict is", got)
+	}
+}
+
+func TestAReadThatTimesOutIsNoCrash(t *testing.T) {
+	f := newFamily(nil)
+	f.endedEarly(142<<8, death{pid: 2})
+	if err := f.orphansFailure(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAReloadThatAHelperHasOutlivedIsForgotten(t *testing.T) {
+	for signal, want := range map[syscall.Signal]origin{unix.SIGHUP: fromTask, unix.SIGTERM: fromOutside} {
+		ss := senders{own: new(tracepoint), all: new(tracepoint), sent: map[sending]reach{}}
+		ss.sent[sending{9, 3, signal}] = reach{origin: fromOutside, pids: []int{3}} // That was long ago.
+		ss.look([]process{{pid: 2, parent: 1}, {pid: 3, parent: 1}})
+		ss.note(sending{2, 3, unix.SIGTERM}, fromTask)
+		if got := ss.of(3, unix.SIGTERM); got != want {
+			t.Errorf("after %v the origin is %d", signal, got)
+		}
+	}
+}
+
+// findsFullAfterTheCommand checks that the looks at a spool go on while orphans are waited for.
+func (r *rig) findsFullAfterTheCommand(dir string) {
+	lock, err := os.Open(dir)
+	r.ok(err)
+	defer lock.Close()
+	task, f := &task{work: &work{dir: dir, lock: lock}}, newFamily(nil)
+	f.disturbed.Store(true)
+	f.writers.end()
+	var looking sync.WaitGroup
+	defer looking.Wait()
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	looking.Go(func() { task.noteClosedFiles(ctx, f, new(view)) })
+	r.await("the spool is found full", task.wasFull.Load)
+}
+
 func (r *rig) needCountedWrites() {
 	var spool unix.Statfs_t
 	r.ok(unix.Statfs(r.spool, &spool))
@@ -279,6 +330,7 @@ func TestSignalsThatATaskSendsItself(t *testing.T) {
 	const (
 		helper  = `(sh -c 'echo $$ >pid; exec sleep 1000' >log &); read pid <pid; ` + pause + "; "
 		wrapped = `(sh -c 'sleep 1000 & echo $$ $! >pid; wait $!' &); read pid child <pid; ` + pause + "; "
+		alarm   = `pid=$(sh -c 'read _ <go; exit 142' >out & echo $!); ` + pause + "; echo >go"
 		// A look may happen to see one of these, but hardly all.
 		suicide = pause + `; for _ in 1 2 3; do (sh -c 'echo part >out; echo $$ >pid; read _ <go; kill -KILL $$' &)
 			read pid <pid; echo >go; while kill -0 $pid; do sleep 0.01; done; done`
@@ -291,6 +343,7 @@ func TestSignalsThatATaskSendsItself(t *testing.T) {
 		"a terminated helper":        {helper + "kill $pid", outcome{0, "f=1 log="}, outcome{0, "f=1 log?"}},
 		"a stop script":              {helper + `sh -c "kill $pid"`, outcome{0, "f=1 log="}, outcome{0, "f=1 log?"}},
 		"a wrapper's child":          {wrapped + "kill $child", outcome{0, "f=1"}, outcome{0, "f=1"}},
+		"a writer's alarm":           {alarm, outcome{1, "f? out?"}, outcome{1, "f? out?"}},
 		"a writer that dies at once": {suicide, outcome{1, "f? out?"}, outcome{1, "f? out?"}},
 	} {
 		withAndWithoutSenders(t, name, func(r *rig, hidden bool) {
@@ -557,11 +610,16 @@ func TestAFullSpoolFailsATaskWhoseCommandHasMissedThat(t *testing.T) {
 	defer unix.Unmount(r.spool, unix.MNT_DETACH)
 
 	r.start("echo 1 >out & wait", job{}).exits(0)
-	r.start("head -c 16M /dev/urandom >out & wait", job{}).exits(1, "has been full")
-	r.has("/run", "out=1")
-	left, err := List(r.spool)
-	r.ok(err)
-	_, err = r.publish(left[0].Work, Again{})
-	r.ok(err)
-	r.has("/run", "out?")
+	const fill = "head -c 16M /dev/urandom >"
+	for script, code := range map[string]int{fill + "out & wait": 1, fill + "out; exit 3": 3} {
+		r.start(script, job{}).exits(code, "has been full")
+		r.has("/run", "out=1")
+		left, err := List(r.spool)
+		r.ok(err)
+		r.findsFullAfterTheCommand(left[0].Work)
+		_, err = r.publish(left[0].Work, Again{})
+		r.ok(err)
+		r.has("/run", "out?")
+		r.start("rm out; echo 1 >out", job{}).exits(0)
+	}
 }

@@ -216,9 +216,10 @@ func (t *task) restoreBeneath(dir *node, inSetgid bool, gone *departures) (stray
 
 // shieldUnknown is for a new entry of whose source nothing else tells. If it has the readers of another group's entry,
 // it may be a changed copy of that, and is opened to neither group. If every output has those, it takes the name too.
+// So it does for a directory, which other tasks can share only if it keeps its mode.
 func (t *task) shieldUnknown(n *node) {
 	sought := traceOfMode(n.mode)
-	if n.mode&0o044 == 0o044&^t.Umask {
+	if n.isDir() || n.mode&0o044 == 0o044&^t.Umask {
 		sought = traceOfName(n.mode, n.path)
 	}
 	source, found := t.shown.find(sought)

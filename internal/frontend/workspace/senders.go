@@ -51,6 +51,7 @@ func (s sending) mayCause(signal os.Signal) bool {
 type reach struct {
 	origin origin    // What the task sends after the command's end is fromElsewhere.
 	pids   []int     // These are its target, and the wrappers of that, which may pass its end on.
+	behind []int     // These may have had it sent: the ancestors of both sides, since no look sees the likes of pkill.
 	until  time.Time // It is forgotten then, which is stopTime after the last that it may end was seen.
 }
 
@@ -102,8 +103,8 @@ func (ss *senders) listen() error {
 
 func (ss *senders) areKnown() bool { return ss.sent != nil }
 
-// parentOf returns 0 unless a process has lately been seen in the task.
-func (ss *senders) parentOf(pid int) int { return cmp.Or(ss.parents[pid], ss.former[pid]) }
+// parentOf returns 0 unless a process has lately been seen in the task. A parent that has just ended still counts.
+func (ss *senders) parentOf(pid int) int { return cmp.Or(ss.former[pid], ss.parents[pid]) }
 
 // lineage returns a process and its ancestors.
 func (ss *senders) lineage(pid int) (pids []int) {
@@ -123,7 +124,7 @@ func (ss *senders) read(source *tracepoint) (all []sending) {
 func (ss *senders) note(s sending, from origin) {
 	above := ss.lineage(s.from)
 	wrappers := slices.DeleteFunc(ss.lineage(ss.parentOf(s.to)), func(pid int) bool { return slices.Contains(above, pid) })
-	ss.sent[s] = reach{from, append(wrappers, s.to), time.Now().Add(stopTime)}
+	ss.sent[s] = reach{from, append(wrappers, s.to), slices.Concat(above, wrappers), time.Now().Add(stopTime)}
 }
 
 // catchUp reads the task's own signals last, since they are among the machine's too.
@@ -144,7 +145,7 @@ func (ss *senders) catchUp() {
 	}
 }
 
-// traceBack returns some sendings, those that their senders have had, and so on.
+// traceBack returns some sendings, those that the processes behind them have had, and so on.
 func (ss *senders) traceBack(isLast func(sending) bool) (found []sending) {
 	others := map[int][]sending{} // These are by target.
 	for s := range ss.sent {
@@ -155,8 +156,10 @@ func (ss *senders) traceBack(isLast func(sending) bool) (found []sending) {
 		}
 	}
 	for i := 0; i < len(found); i++ {
-		found = append(found, others[found[i].from]...)
-		delete(others, found[i].from)
+		for _, pid := range ss.sent[found[i]].behind {
+			found = append(found, others[pid]...)
+			delete(others, pid)
+		}
 	}
 	return found
 }
@@ -173,7 +176,9 @@ func (ss *senders) look(members []process) {
 		ss.parents[p.pid] = p.parent
 	}
 	ss.catchUp()
-	isPending := func(s sending) bool { return ss.parentOf(s.to) != 0 }
+	isPending := func(s sending) bool { // A process that outlives another signal from outside has taken it for a notice.
+		return ss.parentOf(s.to) != 0 && (ss.sent[s].origin != fromOutside || s.signal == unix.SIGTERM || s.signal == unix.SIGINT)
+	}
 	for _, s := range ss.traceBack(isPending) {
 		r := ss.sent[s]
 		r.until = time.Now().Add(stopTime)

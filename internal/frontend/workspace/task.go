@@ -184,8 +184,8 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 		t.cutAll()
 	}
 	t.noteIfFull()
-	if failure == nil && t.wasFull.Load() {
-		failure = errFull
+	if t.wasFull.Load() {
+		failure = errors.Join(failure, errFull)
 		t.cutAll()
 	}
 	if failure == nil && v.pinned.HasFailedCalls() { // A glob takes such a failure for an empty directory.

@@ -43,6 +43,7 @@ type writer struct {
 	writes bool      // It has been seen with a file of the task open for writing, or with a descendant that had.
 	bornBy time.Time // A look has first found it then.
 	diedBy time.Time // A look has found it exiting then.
+	leftAt time.Time // A look has found then that the parent has ended with which it had lived.
 	// open has the paths of those files in the task's directory by descriptor, as of the last look that found it alive.
 	open map[int]string
 	// files has the files that had those paths then.
@@ -124,12 +125,12 @@ func oomKills() string {
 	return count
 }
 
-// look is given the family, with each process before its children. It reports whether the command is still running.
-func (ws *writers) look(members []process, self process, v *view) bool {
+// look is given the family, with each process before its children.
+func (ws *writers) look(members []process, self process, v *view) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	if ws.ended {
-		return false
+		return
 	}
 	now, kills := map[int]*writer{}, oomKills()
 	writerOf := func(pid int) *writer {
@@ -164,7 +165,6 @@ func (ws *writers) look(members []process, self process, v *view) bool {
 		}
 	}
 	ws.former, ws.byPID = ws.byPID, now
-	return true
 }
 
 // openInView leaves out the supervisor's own streams, which may have the paths of files that the view has covered.
@@ -192,6 +192,9 @@ func (w *writer) update(p, self process, open map[int]string, files map[string]i
 		maps.Copy(w.open, open)
 		maps.Copy(w.files, files)
 		return
+	}
+	if p.parent == self.pid && w.state == parented {
+		w.leftAt = time.Now()
 	}
 	if p.parent == self.pid {
 		w.state = orphaned
@@ -275,6 +278,12 @@ type death struct {
 	atEnd  bool // It was reaped only after the command's end.
 }
 
+func (ws *writers) hasWritten(d death) bool {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	return d.wrote || cmp.Or(ws.byPID[d.pid], ws.former[d.pid], &writer{}).writes
+}
+
 // verdict says whether a death fails the task.
 type verdict int
 
@@ -304,7 +313,7 @@ func (ws *writers) judge(d death) verdict {
 		fails = alone && (w.writes || d.wrote) || unseen
 	default: // That is how scripts stop their helpers, but another may have sent it.
 		cut = alone
-		doubted = alone && w.state == orphaned && d.wrote
+		doubted = alone && w.state == orphaned && d.wrote && time.Since(w.leftAt) > stopTime
 	}
 	if d.signal == unix.SIGKILL && d.origin != fromTask && w.oomKills != oomKills() {
 		fails = true
