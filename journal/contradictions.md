@@ -12,8 +12,8 @@ The rule was to keep the stronger promise and mend the system. To weaken the pro
 | An open file's output survives, and a restore is complete (P40, P25) | Four known issues | [A removed file has a home](homes.md). |
 | Inode numbers stay, and open files follow moves (P76, P49) | Large tasks, and moves older than the history | Both hold, but for a task that may not write in the directory above, and a file that was also replaced. |
 | A child token ends with its maker (P93) | A revocation in doubt could leave one | Both end in one commit. |
-| One token cannot take a server from the others (P64) | It could hold the committer, or fill the bucket | Each token's family has a share of both. |
-| A file that is open for writing does not expire | One that was open but unchanged did | See the help of `coppice expire set`. |
+| One token cannot take a server from the others (P64) | It could hold the committer, or fill the bucket | A family of tokens has a share of the committer's time, and cannot take [the cushion](cushion.md). |
+| A file that is open for writing does not expire | One that was open but unchanged did | A pass first has the mounts stamp such files. |
 
 ## Settled by wording
 

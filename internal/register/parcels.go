@@ -81,7 +81,7 @@ func (r *Remote) ReadCarried(ctx context.Context) (Remains, error) {
 	if err != nil {
 		return Remains{}, fmt.Errorf("%w: %s: %w", ErrUnavailable, view.Leader, err)
 	}
-	return Remains{Value: state.GetValue(), Parcels: state.GetParcels()}, nil
+	return Remains{state.GetValue(), state.GetParcels()}, nil
 }
 
 func parcelsOf(record *pb.Record) [][]byte { return record.GetTip().GetState().GetParcels() }
@@ -110,7 +110,6 @@ func recordWith(record *pb.Record, parcels [][]byte) *pb.Record {
 type Remains struct {
 	Value   []byte
 	Parcels [][]byte
-	Members int // The register had so many. Only Salvage sets it.
 }
 
 // Salvage reads the disk of a member of a register that is lost.
@@ -123,6 +122,5 @@ func Salvage(disk Disk) (Remains, error) {
 	if err != nil || record.GetTip() == nil {
 		return Remains{}, fmt.Errorf("%w: the disk holds no intact record of a register", ErrInvalid)
 	}
-	tip := record.GetTip()
-	return Remains{Value: tip.GetState().GetValue(), Parcels: parcels, Members: len(tip.GetMembers())}, nil
+	return Remains{record.GetTip().GetState().GetValue(), parcels}, nil
 }

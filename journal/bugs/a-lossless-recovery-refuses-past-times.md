@@ -6,6 +6,9 @@
 
 **Cause.** Every recovery under that rule counted as one that may have lost writes.
 
-**Fix.** It does not if it has the disks of most members, since one of those has each acknowledged commit.
+**Tried, and undone.** 11322039 let the disks of most members prove that nothing was lost. An independent test gave `recover` old snapshots, and `--at` then answered with old bytes for a time after a lost write.
+To compare the disks with the bucket would not do, since the store may have stalled before the snapshots were taken.
 
-**Test.** `TestARecoveryWithMostDisksRefusesNoTime` in `maintenance/recovery`.
+**Decision.** The refusal stays. It names the version to read, and a wrong answer is worse.
+
+**Test.** `TestNoNumberOfDisksProvesThatNothingWasLost` in `maintenance/recovery`.

@@ -6,10 +6,10 @@
 
 **Cause.** A committer makes commits of its own, so the false start was the branch with the latest date.
 
-**Fix.** If the epochs prove a fork, `recover` reads the last ones back to a commit that changes a file. It leaves out a later branch that has none, and says so.
+**Fix.** If the epochs prove a fork, `recover` reads the last ones back to a commit that changes a file. It names a later branch that has none as a loss, and with `--accept-loss` leaves it out.
 
 **Rejected.** To count any answered request as a write. Mounts renew their leases as soon as a server is back.
 
-**Left.** A change of tokens, names or settings on such a branch is undone, and the message asks for it to be repeated.
+**A first try** only printed a line. An independent test showed that a token which had been revoked on that branch then worked again. To leave out any branch now suspends all tokens, as other lost writes do.
 
 **Test.** `TestABranchThatChangedNoFileDisplacesNone` in `maintenance/recovery`.

@@ -11,7 +11,6 @@ package recovery
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -46,7 +45,7 @@ func (s *sample) rivals(other *sample) bool {
 
 // withoutFalseStart returns the epochs and their samples, less the last branch if that has changed no file.
 // Whoever stops the members as soon as they are seen to have old disks wants the tree from before that start.
-func (s *search) withoutFalseStart(ctx context.Context, epochs []*epoch, progress func(string)) ([]*epoch, []*sample) {
+func (s *search) withoutFalseStart(ctx context.Context, epochs []*epoch) ([]*epoch, []*sample) {
 	samples := s.sampleAll(ctx, epochs)
 	byDate := slices.SortedFunc(slices.Values(samples), func(a, b *sample) int { return cmp.Compare(a.earlyMs, b.earlyMs) })
 	hasRival := func(e *sample) bool { return slices.ContainsFunc(byDate, e.rivals) }
@@ -63,8 +62,6 @@ func (s *search) withoutFalseStart(ctx context.Context, epochs []*epoch, progres
 		return epochs, samples
 	}
 	for _, dropped := range idle[start:] {
-		progress(fmt.Sprintf("leaving out epoch %d, which began on old disks and changed no file: "+
-			"repeat any change of tokens, names or settings that was made then", dropped.Number))
 		epochs = slices.DeleteFunc(epochs, func(e *epoch) bool { return e == dropped.epoch })
 		samples = slices.DeleteFunc(samples, func(e *sample) bool { return e == dropped })
 	}

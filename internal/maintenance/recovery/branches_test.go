@@ -75,8 +75,14 @@ func TestABranchThatChangedNoFileDisplacesNone(t *testing.T) {
 					n.DoOps(&api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: fmt.Sprint("start", i)}}})
 					n.Kill()
 				}
-				_, n, _ := rebuild(t, recovery.Config{Store: c.Store})
+				if _, err := recovery.Survey(t.Context(), recovery.Config{Store: c.Store, DryRun: true}); !errors.Is(err, recovery.ErrLoss) {
+					t.Errorf("without consent to lose that start's names: %v", err)
+				}
+				_, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
 				wantPaths(t, n, paths...)
+				if !plan.LostWrites {
+					t.Error("a token that was revoked in that start would work again")
+				}
 			})
 		})
 	}

@@ -352,20 +352,19 @@ func TestATimeThatARestoreHasUndoneIsRefused(t *testing.T) {
 	})
 }
 
-func TestARecoveryWithMostDisksRefusesNoTime(t *testing.T) {
-	for disks, want := range []api.Code{api.Code_EXPIRED, api.Code_EXPIRED, api.Code_OK} {
-		simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
-			root := c.Register.Root()
-			root.Replicated = true
-			c = At(t, c.Store, root)
-			runEpochs(c, "a", []int{2})
-			Pass(time.Second)
-			downMs := time.Now().UnixMilli()
-			disk := register.Remains{Value: c.Register.Root().Encode(), Parcels: c.Register.Parcels(), Members: 3}
-			_, n, _ := rebuild(t, recovery.Config{Store: c.Store, Disks: slices.Repeat([]register.Remains{disk}, disks)})
-			if _, err := n.Log.NumberAt(t.Context(), n.Latest(), downMs); api.CodeOf(err) != want {
-				t.Errorf("with %d disks of 3, want %v: %v", disks, want, err)
-			}
-		})
-	}
+// Disks may be snapshots, and nothing need show that.
+func TestNoNumberOfDisksProvesThatNothingWasLost(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		root := c.Register.Root()
+		root.Replicated = true
+		c = At(t, c.Store, root)
+		runEpochs(c, "a", []int{2})
+		Pass(time.Second)
+		downMs := time.Now().UnixMilli()
+		disk := register.Remains{Value: c.Register.Root().Encode(), Parcels: c.Register.Parcels()}
+		_, n, _ := rebuild(t, recovery.Config{Store: c.Store, Disks: []register.Remains{disk, disk, disk}})
+		if _, err := n.Log.NumberAt(t.Context(), n.Latest(), downMs); api.CodeOf(err) != api.Code_EXPIRED {
+			t.Errorf("a time after the last known commit: %v", err)
+		}
+	})
 }

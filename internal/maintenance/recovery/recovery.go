@@ -110,7 +110,7 @@ type Plan struct {
 	Stranded int
 	// Damaged counts the calls of Config.Damage, but for what has a good spare copy.
 	Damaged int
-	// LostWrites is set if acknowledged versions follow Head. One may have revoked a token, so all are suspended.
+	// LostWrites is set if acknowledged versions are left out. One may have revoked a token, so all are suspended.
 	LostWrites bool
 	// Replicated is set if writes were answered before the bucket had them.
 	// Some may follow Head, unless a disk was current.
@@ -124,7 +124,6 @@ type Plan struct {
 	highest    uint64           // The bucket shows no commit with a higher number.
 	newest     []commitlog.ID   // These commits may lack a copy.
 	rows       []catalog.Change // These go with a checkpoint that has been rebuilt.
-	mostDisks  bool             // Config.Disks are those of most members, so one has each acknowledged commit.
 	rebuilds   bool             // The newest checkpoint lacks its root, and the log can make up for that.
 }
 
@@ -179,7 +178,8 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 
 	cfg.Progress("reading the newest commits")
 	s := newSearch(ctx, cfg, log)
-	epochs, samples := s.withoutFalseStart(ctx, epochs, cfg.Progress)
+	allEpochs := len(epochs)
+	epochs, samples := s.withoutFalseStart(ctx, epochs)
 	abandoned := abandonedEpochs(epochs, samples)
 	state, err := s.newest(ctx, epochs[abandoned:])
 	if err != nil {
@@ -188,7 +188,7 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	plan := &Plan{
 		Tree: log.tree, Head: state.Head, TimeMs: state.TimeMs, Stranded: s.stranded, checkpoint: state.Checkpoint,
 		newest: commitlog.IDsOf(state.Since(state.Checkpoint.Number)), era: era + 1,
-		Replicated: segment.Marked(state.Head.Epoch.Nonce), mostDisks: areMost(cfg.Disks),
+		Replicated: segment.Marked(state.Head.Epoch.Nonce),
 	}
 	for _, e := range epochs {
 		plan.highest = max(plan.highest, e.last)
@@ -209,7 +209,15 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	if s.rebuilt != nil {
 		report(&api.Damage{Holder: fmt.Sprintf("the checkpoint of version %d", state.Checkpoint.Number), Detail: "it lacks the root's top block, and can be rebuilt"})
 	}
+	if len(epochs) < allEpochs {
+		report(&api.Damage{
+			Holder: "the last start on old disks",
+			Detail: "it changed no file, so it is left out, with any change of tokens, names or settings that was made then",
+		})
+		plan.LostWrites = true
+	}
 	if abandoned > 0 {
+		plan.LostWrites = true
 		report(&api.Damage{
 			Holder: fmt.Sprintf("the branch with epoch %d", epochs[abandoned-1].Number),
 			Detail: "the tree left it by starting on old disks, and has been written since",
@@ -335,7 +343,7 @@ func (p *Plan) Root(ctx context.Context, store objstore.Store) (commitlog.Root, 
 	if p.LostWrites {
 		c.Rows = append(c.Rows, access.SuspendAll(c.Number))
 	}
-	if p.LostWrites || p.Replicated && !p.mostDisks {
+	if p.LostWrites || p.Replicated {
 		c.Rows = append(c.Rows, catalog.UndoneUntilRow(c.Number, time.Now().UnixMilli()))
 	}
 	if p.restoreID != 0 {

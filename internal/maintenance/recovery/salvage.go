@@ -7,7 +7,6 @@ package recovery
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -43,11 +42,6 @@ func salvage(tree block.Layout, era uint32, disks []register.Remains) (map[block
 		}
 	}
 	return packs, nil
-}
-
-// areMost reports whether some disks are those of most members.
-func areMost(disks []register.Remains) bool {
-	return len(disks) > 0 && !slices.ContainsFunc(disks, func(disk register.Remains) bool { return 2*len(disks) <= disk.Members })
 }
 
 // withSalvaged returns a store that shows some more commits. Unless this is a dry run, that is the bucket itself.
