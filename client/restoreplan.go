@@ -191,17 +191,22 @@ const (
 )
 
 func (p *restorePlan) savedOver(item *TrashItem, file Info) savedOver {
-	born := cmp.Or(p.chosen[item.Path].GetEntry(), file.Entry).GetBorn()
-	switch untouched := file.Changed < item.Version; {
+	born, untouched := file.GetBorn(), file.Changed < item.Version
+	if removed := p.chosen[item.Path]; isAsRemoved(file, removed) {
+		born, untouched = removed.Entry.GetBorn(), true
+	}
+	// A file that was born since is another's, unless it came unfinished, as from an earlier restore.
+	mayBeEarlier := born == item.Entry.GetBorn() || born <= p.after || file.Changed == file.GetBorn()
+	switch {
 	case isHome(item) && file.GetBorn() > item.Version && file.GetGeneration() > 0 && p.brings(item.Path):
 		return givesWay // Its writer has been quicker, and has put a later state there.
 	case file.Writer != nil:
 		return isBlocked
 	case isHome(item) && born != item.Entry.GetBorn() && born < item.Version:
 		return givesWay
-	case file.Unfinished:
+	case file.Unfinished && mayBeEarlier:
 		return replacesIt
-	case isHome(item) && born == item.Entry.GetBorn() && (untouched || isAsRemoved(file, p.chosen[item.Path])):
+	case isHome(item) && born == item.Entry.GetBorn() && untouched:
 		return replacesIt
 	}
 	return isBlocked

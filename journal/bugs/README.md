@@ -90,6 +90,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A file that was removed under two writers came back without one's bytes](removed-under-two-writers-loses-a-write.md)
 - [A file that was restored while it was open stayed unfinished](restored-while-open-stays-unfinished.md)
 - [A restore missed an open file's last bytes, or brought back an earlier file](restore-picks-the-wrong-saved-item.md)
+- [A restore replaced the file of a rerun](a-restore-replaces-a-reruns-file.md)
 - [An old move counted as a removal](old-move-counts-as-a-removal.md)
 - [An appender made an editor on its mount write into another's rewrite](appender-beside-a-rewrite.md)
 - [A closed file stayed unfinished until a lost lock was given up](restore-is-unfinished-after-a-lost-lock.md)

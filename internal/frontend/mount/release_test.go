@@ -22,6 +22,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -635,4 +636,35 @@ func TestTheOutputOfAPrivateRunIsNotRestoredIntoAnOpenOne(t *testing.T) {
 	r.ok(os.Chmod(m.at("run"), 0o700))
 	_, err = r.other.RestorePath(t.Context(), "/run/out", client.RestoreOptions{})
 	r.ok(err)
+}
+
+func TestARestoreOfAWritersOutputLeavesTheFileOfARerun(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{})
+	for run, story := range map[string]string{
+		"/whole": "put close", "/died-before": "put die close", "/died-after": "close put die",
+	} {
+		r.replace(run+"/notes", "notes")
+		file, err := os.OpenFile(m.at(run+"/out"), os.O_WRONLY|os.O_CREATE, 0o644)
+		r.ok(err)
+		defer file.Close()
+		r.ok(errors.Join(os.Remove(m.at(run+"/notes")), os.Remove(m.at(run+"/out"))))
+		r.more(file, "first")
+		for step := range strings.FieldsSeq(story) {
+			switch step {
+			case "put":
+				r.replace(run+"/out", "the rerun")
+			case "die":
+				r.committed(r.other.Begin().Patch(&api.Patch{Path: run + "/out", Save: &api.Save{Writer: 1, Number: 1}}).Commit(t.Context()))
+			case "close":
+				r.ok(file.Close())
+				r.awaitReleases(m)
+			}
+		}
+		_, err = r.other.RestorePath(t.Context(), run, client.RestoreOptions{})
+		r.fails(err, client.ErrExists)
+		if now, err := r.other.Stat(t.Context(), run+"/out"); now.GetSize() != uint64(len("the rerun")) {
+			t.Errorf("%s/out has %d bytes: %v", run, now.GetSize(), err)
+		}
+	}
 }
