@@ -7,6 +7,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -30,11 +31,16 @@ func (c *Client) departureOf(ctx context.Context, item *TrashItem) (*TrashItem, 
 		return item, nil
 	}
 	for earlier, err := range c.ListTrash(ctx, TrashOptions{Path: item.Path, Holders: true, After: item.Id, NewestFirst: true}) {
-		if err != nil || earlier.Version < item.Entry.GetBorn() && isHome(item) {
+		if err != nil || earlier.Id < api.TrashID(item.Entry.GetBorn(), 0) && isHome(item) {
 			return item, err
 		}
+		if earlier.HiddenPath != "" { // It has nothing but its id, which begins with its version.
+			digits, _, _ := strings.Cut(earlier.Id, "-")
+			version, err := strconv.ParseUint(digits, 16, 64)
+			return justBefore(item, version), err
+		}
 		ofAnother := isHome(item) && cmp.Or(earlier.Held, earlier.Entry).GetBorn() > item.Entry.GetBorn()
-		if earlier.Entry != nil && !savedToTrash(earlier) && !ofAnother {
+		if !savedToTrash(earlier) && !ofAnother {
 			return justBefore(item, earlier.Version), nil
 		}
 	}
@@ -100,15 +106,20 @@ func (r *restorer) checkAsPrivate(ctx context.Context, item *TrashItem) error {
 	if err != nil {
 		return err
 	}
+	arrived := uint64(0)
 	for i, dir := range now.entries {
-		if dir.GetAttached() <= item.Version {
+		arrived = max(arrived, dir.GetAttached())
+		if dir == nil || arrived <= item.Version {
 			continue
 		}
 		was, err := r.formerEntry(ctx, now.paths[i], item)
 		if err != nil && !errors.Is(err, ErrDenied) {
 			return err
 		}
-		if was.GetBorn() != dir.Born && privacy.Keeper(append(slices.Clone(now.entries[:i+1]), was)) == i+1 {
+		if was.GetKind() != api.Kind_DIRECTORY && dir.Attached <= item.Version {
+			continue // Nothing is known of the former one, and this one may have come back with a directory above.
+		}
+		if privacy.Keeper(append(slices.Clone(now.entries[:i+1]), was)) == i+1 {
 			return api.Errorf(ErrExists, now.paths[i], "it is open to more users than the directory that the item was in")
 		}
 	}

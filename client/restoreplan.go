@@ -119,7 +119,8 @@ func (c *Client) lastRemoval(ctx context.Context, from string) (items []*TrashIt
 				continue
 			}
 		}
-		if item.Replaced && holds(item, from) { // The directory cannot come back first, since another has its place.
+		// A directory that was replaced cannot come back first. But no writer follows its file into a part.
+		if item.Replaced && holds(item, from) && !item.Held.GetUnfinished() && item.Held.GetOpen() == 0 {
 			part := &TrashItem{
 				Id:   item.Id + strings.TrimPrefix(from, strings.TrimSuffix(item.Path, "/")),
 				Path: from, Version: item.Version, Who: item.Who, Entry: item.Held,

@@ -80,3 +80,20 @@ func TestARestoreFillsNoDirectoryThatIsMoreOpenThanItWas(t *testing.T) {
 		}
 	}
 }
+
+func TestNothingPrivateOrUnfinishedComesOutOfADirectoryThatWasRolledBack(t *testing.T) {
+	t.Parallel()
+	c, ctx := servertest.Start(t, 1).Client(), t.Context()
+	before := put(t, c, "/run/sub/old")
+	must(t)(c.Update(ctx, "/run/sub", client.Metadata{Mode: new(uint32(0o700))}))
+	put(t, c, "/run/sub/secret", "/run/logs/open", "/run/plain")
+	must(t)(c.Begin().Patch(&api.Patch{Path: "/run/logs/open", Save: &api.Save{Writer: 1, Number: 1}}).Commit(ctx))
+	must(t)(c.Restore(ctx, c.At(before), "/run", client.Guarded{Force: true}))
+	for path, want := range map[string]api.Code{
+		"/run/sub/secret": client.ErrExists, "/run/logs/open": client.ErrNotFound, "/run/logs": client.ErrNotFound, "/run/plain": api.Code_OK,
+	} {
+		if _, err := c.RestorePath(ctx, path, client.RestoreOptions{}); api.CodeOf(err) != want {
+			t.Errorf("the restore of %s gave %v", path, err)
+		}
+	}
+}

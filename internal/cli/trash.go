@@ -97,7 +97,8 @@ Of several items from one path, the newest comes back, and a directory that was 
 as it was then. Each item that so stays in the trash is named. With --since, the exit code is then 4.
 --from also undoes the renames within such a directory, or exits with 4 if a former name is taken.
 If PATH went to the trash with a directory above it, nothing comes back, and that directory's item is named.
-But if that directory was replaced, as by a large task, a restore without flags takes PATH out of its item.`,
+But if that directory was replaced, as by a large task, a restore without flags takes PATH out of its item,
+unless that has unfinished files.`,
 		Example: `  coppice trash restore /runs/42
   coppice trash restore /runs/42 /scratch/42
   coppice trash restore --from @2027-01-04T09:00:00Z /runs`,

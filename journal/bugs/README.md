@@ -11,6 +11,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A long loop of `rm` lost its guard](a-long-loop-lost-its-guard-to-a-reused-process-number.md)
 - [A take-over moved a running job to a trial restore](a-take-over-moves-a-job-to-a-trial-restore.md)
 - [`mv` to another file system swallowed an arrival](mv-to-another-mount-swallows-an-arrival.md)
+- [A move by copying swallowed a file that was published twice](move-by-copy-swallows-a-republished-file.md)
 - [A descriptor read and changed another user's file that had been put over its own](a-descriptor-read-another-users-successor.md)
 - [A full spool lost the bytes of a failed save](a-full-spool-lost-a-failed-save.md)
 - [Taking a lock reverted the last byte of a changed mapping](a-lock-reverted-a-mapped-byte.md)
@@ -677,6 +678,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A token that might only write read small files by their fingerprints](a-write-only-token-read-files-by-fingerprints.md)
 - [A restore opened a private run that a job had made again](trash-restore-opens-a-private-run-that-a-job-has-remade.md)
 - [A restore put a private job's output into an open directory](restore-puts-a-private-jobs-output-in-the-open.md)
+- [A restore opened a private subdirectory of a run that was made again](restore-opens-a-private-subdirectory-of-a-remade-run.md)
 - [A token that might only write learnt a file's new name](a-write-only-token-learnt-a-new-name.md)
 - [Two jobs with write-only tokens mixed their bytes](writers-who-could-not-read-mixed-their-bytes.md)
 - [fsspec's `put` and `copy` opened private files](fsspec-put-opens-private-files.md)
@@ -833,6 +835,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A renamed and edited copy was opened to the user's primary group](users-renamed-and-edited-copy-gets-the-primary-group.md)
 - [What a large task had removed could not be restored by its path](large-tasks-removal-cannot-be-restored-by-path.md)
 - [A task's removals of over 10,000 names could not be restored by path](many-removals-of-a-task-cannot-be-restored-by-path.md)
+- [The restore of a part of an item stranded a live writer](part-restore-strands-a-live-writer.md)
 - [A task that was killed as it started could never end](a-task-killed-as-it-starts-can-never-end.md)
 - [A task was published though a read of its inputs had failed](a-task-publishes-after-its-timeout-failed-a-read.md)
 - [Kept work was published in a trial restore of its tree](kept-work-goes-into-a-trial-restore.md)

@@ -10,6 +10,6 @@
 
 **Rejected.** To date the item by the file's birth. A run that was renamed since would pass for another directory, and its restore be refused.
 
-**Test.** `mount.TestTheOutputOfAPrivateRunIsNotRestoredIntoAnOpenOne`.
+**Test.** `mount.TestTheOutputOfAPrivateRunIsNotRestoredIntoAnOpenOne`. The first fix missed a removal of which the token sees only the id: `access.TestASavedItemStaysPrivateThoughItsRemovalIsHidden`.
 
 **Cost.** A listing of the trash, from the save back to the removal, for each such item that does not replace its own earlier state.

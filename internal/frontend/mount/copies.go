@@ -10,6 +10,7 @@ package mount
 import (
 	"context"
 	"hash/fnv"
+	"path"
 	"syscall"
 
 	"github.com/coppicefs/coppice/api"
@@ -74,6 +75,18 @@ func (w *walks) copyBegan(thread uint32, dir entryID) (version uint64) {
 	return version
 }
 
+// listedIn returns the version of a thread's last listing at a path, or 0.
+func (w *walks) listedIn(thread uint32, at string) (version uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, v := range w.byPath[at] {
+		if v.Reading.Thread == thread {
+			version = max(version, v.Version)
+		}
+	}
+	return version
+}
+
 // noteAwaited is for a thread that is about to list a directory. If it has read all of that, and has since asked for
 // an arrival by a name that it was never shown, it has waited for that one, and may remove it. No copy does so.
 func (f *fileSystem) noteAwaited(ctx context.Context, thread uint32, dir sight) error {
@@ -86,7 +99,7 @@ func (f *fileSystem) noteAwaited(ctx context.Context, thread uint32, dir sight) 
 	if last.GetMovedS() == 0 || last.GetAttached() <= began || !api.Within(last.path, dir.path) {
 		return nil
 	}
-	shown, err := f.conn.MayHaveHad(ctx, began, last.path)
+	shown, err := f.conn.MayHaveHad(ctx, max(began, f.walks.listedIn(thread, path.Dir(last.path))), last.path)
 	if err == nil && !shown {
 		f.walks.learn(thread, last.id(), last.GetAttached())
 	}

@@ -162,10 +162,12 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 		"a result read after a copy":     "copy run; move result run/z/new; read run/z/new; clear run",
 		"a marker that was awaited":      "copy run; move result run/z/done; stat run/z/done; clear run",
 		"a copy's last stat":             "copy run; move result run/z/old; stat run/z/old; hold run; list run/z; busy run/z/old",
-		"a save after a copy":            "copy run; move run/z/old run/z/saved; clear run",
-		"a look at a part":               "list run/a; read run/a/first; read run/a/first; move result run/a/new; clear run/a",
-		"a queue that was read":          "copy run/a; remove run/a/first; move result run/a/new; clear run/a",
-		"a queue beside a refusal":       "list run/z; move result run/z/old; busy run/z/old; move rerun run/a/job; clear run/a",
+		"the stat of a late name": "list run/z/3/4/5/6/7/8/9/10/11; move result " + deep + "/new; copy " + deep + "; move rerun/z/old " + deep +
+			"/new; stat " + deep + "/new; hold run/z/3/4/5/6/7/8/9/10/11; list " + deep + "; busy " + deep + "/new",
+		"a save after a copy":      "copy run; move run/z/old run/z/saved; clear run",
+		"a look at a part":         "list run/a; read run/a/first; read run/a/first; move result run/a/new; clear run/a",
+		"a queue that was read":    "copy run/a; remove run/a/first; move result run/a/new; clear run/a",
+		"a queue beside a refusal": "list run/z; move result run/z/old; busy run/z/old; move rerun run/a/job; clear run/a",
 	} {
 		top := "/" + name + "/"
 		r.plantRun("/" + name)
