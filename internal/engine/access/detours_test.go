@@ -110,7 +110,8 @@ func TestTrashShowsOnlyOwn(t *testing.T) {
 func TestASavedItemStaysPrivateThoughItsRemovalIsHidden(t *testing.T) {
 	l, h := neighbours(t)
 	l.ok(failure(h.Update(l.Context(), "/p/mine/dir", client.Metadata{Mode: new(uint32(0o700))})))
-	l.prepare("put /p/mine/dir/out x; rm /p -r -force; mkdir /p; mkdir /p/mine; mkdir /p/mine/dir")
+	l.prepare("put /p/mine/dir/out x; rm /p -r -force")
+	l.prepare("mkdir /p; mkdir /p/mine; mkdir /p/mine/dir")
 	save := &api.Patch{Path: "/p/mine/dir/out", ToTrash: true, Edits: []*api.Edit{{Content: &api.Edit_Data{Data: []byte("secret")}}}}
 	l.ok(failure(h.Begin().Patch(save).Commit(l.Context())))
 	if _, err := h.RestorePath(l.Context(), save.Path, client.RestoreOptions{}); api.CodeOf(err) != client.ErrExists {
