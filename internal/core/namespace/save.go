@@ -165,7 +165,9 @@ func (e *Editor) checkConflict(op *api.Patch, file *Entry) error {
 	if replaced && !save.GetRewrite() && !op.OnlyAppends() {
 		return ErrReplaced
 	}
-	if !save.GetCareful() {
+	// A save that names its content by id and birth cannot meet another, so a move above it is no change to it.
+	sameContent := save.GetSettle() && save.GetBorn() != 0 && !save.GetReturned()
+	if !save.GetCareful() || (sameContent && baseContent(op) == 0 && file.Changed <= op.GetBase()) {
 		return nil
 	}
 	unseen, err := e.unseen(op, file)

@@ -98,6 +98,24 @@ func TestACarefulSaveOverwritesNothingNewer(t *testing.T) {
 	}
 }
 
+func TestACarefulSaveWithNoFingerprintFollowsAMove(t *testing.T) {
+	for meanwhile, want := range map[string]api.Code{
+		"mkdir /other": api.Code_OK, "patch /d/f newer": api.Code_CONFLICT,
+	} {
+		t.Run(meanwhile, func(t *testing.T) {
+			simulate(t, func(t *testing.T, c *Cluster) {
+				n := c.Lead("a", commit.Options{})
+				op := openAs(t, n, 1, "mine")
+				n.DoOps(optest.Parse("mkdir /d"), optest.Parse("mv /f /d/f"))
+				patch := op.GetPatch()
+				patch.Save.Careful, patch.Base, patch.BaseContent = true, n.Latest().Number, 0
+				n.DoOps(optest.Parse(meanwhile), optest.Parse("mv /d /e"))
+				wantCode(t, n.Send(described(op)), want)
+			})
+		})
+	}
+}
+
 func TestNobodyWritesUnderAnothersLease(t *testing.T) {
 	simulate(t, func(t *testing.T, c *Cluster) {
 		n := c.Lead("a", commit.Options{})

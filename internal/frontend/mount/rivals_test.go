@@ -183,6 +183,7 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"a log's maker beside a sparse job":                     {"a newlog; b trunc; b 1 B; b sync; a writes aa; a close; b 0 BBB; b close", "BBB", ".Baa?"},
 	"ranks beside a lock file are removed twice":            {"c put ..; a holds; a open; b open; c rm; c restore; c rm; b 1 B; b sync; a 0 A; a sync; c restore; a close; b close", "AB", ""},
 	"a sparse output that has looked at its rewrite":        {"b trunc; a trunc; b close; a 1 A; a sync; b open; b size 0; b 0 BB; b close; a cat; c put C; a close", "C", ".A"},
+	"a maker's second descriptor locks a rival's bytes":     {"a open; a twin; b trunc; b 0 BBB; b close; a lock; a append A; a close", "ABB", ""},
 	"a writer's own lock":                                   {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
 }
 

@@ -204,10 +204,19 @@ func (f *fileSystem) noteRead(ctx context.Context, in *fuse.ReadIn, length int) 
 }
 
 // noteLock follows a lock through h, which has brought a file its newest bytes.
-// If some are another's, the next change through h is made in place. Other handles have not seen them.
+// If some are another's, the next change through h is made in place. Other handles have not seen them, but a process
+// that has only made the file goes along with its own lock.
 func (f *fileSystem) noteLock(h *handle, file *openFile) {
-	if h.file == file && file.bytes.ShowsOthers() {
-		f.table.locked(func() { h.role.Rewrites, h.role.Changed = false, h.role.Changed && !file.bytes.HasMovedOn() })
+	if !file.bytes.ShowsOthers() {
+		return
+	}
+	var roles map[*handle]role
+	f.table.locked(func() { roles = file.roles() })
+	for each, r := range roles {
+		onlyMade := r.Rewrites && !r.Emptied && r.Guard == unwritten && !r.Appends
+		if each == h || (onlyMade && each.isOfProcess(h.opener.Pid)) {
+			f.table.locked(func() { each.role.Rewrites, each.role.Changed = false, r.Changed && !file.bytes.HasMovedOn() })
+		}
 	}
 }
 

@@ -189,6 +189,9 @@ func unpack(t *testing.T, format int, prefix string) tree {
 func (tr tree) serve() {
 	root, err := commitlog.DecodeRoot(tr.read("root"))
 	tr.ok(err)
+	if root.Unstored != 0 {
+		tr.Fatal("the root carries commits, which the archive lacks: make the tree again")
+	}
 	root.Store = server.LocationOf(tr.store)
 	tr.ok(server.InitAt(tr.Context(), server.Dialer(tr.cluster.Keys.DialOptions()...), tr.cluster.Addresses, root))
 	tr.cluster.Await(0, (*api.ServerStatus).GetReady)

@@ -1,0 +1,15 @@
+# A kept edit was refused after a move
+
+**Found by** an independent test of clients.
+
+**How it showed.** The `close` of an edit timed out, and the file's directory was moved. The mount did not send the edit again, since "it has changed", and left it for `coppice resave`.
+
+**Cause.** A writer's first save has no fingerprint. It is then judged by versions, and a move above the file counted, as it must for a patch by path.
+
+**Fix.** For a save that names its content by id and birth, only a change of the file itself counts.
+
+**Left.** A rename of the file itself, or a change of its attributes, stamps it as a write does. The edit then still waits for `coppice resave`.
+
+**Cost.** None.
+
+**Test.** `commit.TestACarefulSaveWithNoFingerprintFollowsAMove`.
