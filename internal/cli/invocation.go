@@ -30,6 +30,7 @@ type invocation struct {
 	config client.Config
 	client *client.Client
 	view   client.View // as --at says
+	broken bool        // The connection to the server of a job has broken.
 }
 
 // clientCommand makes cmd check its arguments, connect, and then run. The last

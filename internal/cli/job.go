@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client/admin"
@@ -20,26 +23,33 @@ func jobCommand(cmd *cobra.Command, run func(*invocation, *grpc.ClientConn) erro
 	return timedCommand(cmd, func(in *invocation) error { return in.atIdleServer(run) }, kinds...)
 }
 
-// repeatableJobCommand is jobCommand, for work that can simply start again at another server if the first stops.
+// repeatableJobCommand is jobCommand, for work that can simply start again if its server stops, or the connection breaks.
 func repeatableJobCommand(cmd *cobra.Command, run func(*invocation, *grpc.ClientConn) error) *cobra.Command {
 	const maxStarts = 10 // A rolling restart may catch it on each server.
+	// For so long after that, the servers may be choosing a leader, or ending the earlier start.
+	const settling = 15 * time.Second
 	return timedCommand(cmd, func(in *invocation) error {
 		var cutShort error
+		var cutAt time.Time
 		for range maxStarts {
 			began, left := false, false
+			in.broken = false
 			err := in.atIdleServer(func(in *invocation, conn *grpc.ClientConn) error {
 				err := run(in, conn)
-				began, left = true, api.CodeOf(err).Transient() && in.hasLeft(conn)
+				began, left = true, api.CodeOf(err).Transient() && (in.broken || in.hasLeft(conn))
 				return err
 			})
 			if !began {
 				return cmp.Or(cutShort, err)
 			}
 			if !left {
-				return err
+				if !api.CodeOf(err).Transient() || time.Since(cutAt) > settling || !retry.Sleep(in.ctx, statusWait) {
+					return err
+				}
+				continue
 			}
-			cutShort = err
-			in.warn("the server has stopped, so this starts again")
+			cutShort, cutAt = err, time.Now()
+			in.warn("the server has stopped or was out of reach, so this starts again")
 		}
 		return cutShort
 	})
@@ -49,8 +59,8 @@ func repeatableJobCommand(cmd *cobra.Command, run func(*invocation, *grpc.Client
 func (in *invocation) hasLeft(conn *grpc.ClientConn) bool {
 	ctx, cancel := context.WithTimeout(in.ctx, statusLongWait)
 	defer cancel()
-	status, _ := api.NewAdminClient(conn).Status(ctx, new(api.StatusRequest))
-	return in.ctx.Err() == nil && (!status.GetReady() || status.GetDraining())
+	answer, _ := api.NewAdminClient(conn).Status(ctx, new(api.StatusRequest))
+	return in.ctx.Err() == nil && (!answer.GetReady() || answer.GetDraining())
 }
 
 func (in *invocation) atIdleServer(run func(*invocation, *grpc.ClientConn) error) error {
@@ -120,6 +130,8 @@ func follow[T any](in *invocation, stream grpc.ServerStreamingClient[T], show fu
 			return nil
 		}
 		if err != nil {
+			failure := status.Convert(err) // A server's own errors have details.
+			in.broken = failure.Code() == codes.Unavailable && len(failure.Details()) == 0
 			return api.AsError(err)
 		}
 		if err := errors.Join(show(report), in.flush()); err != nil {

@@ -2,10 +2,15 @@ package cli_test
 
 import (
 	"context"
+	"net"
 	"os/exec"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
@@ -53,4 +58,55 @@ func TestAJobStartsAgainElsewhereIfItsServerStops(t *testing.T) {
 	if err := cmd.Wait(); err != nil {
 		t.Errorf("gc: %v: %s", err, said)
 	}
+}
+
+// The server is well again by the time that it is asked, as after a stall in which a keepalive has run out.
+func TestAJobStartsAgainIfItsConnectionBreaks(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, g := &droppingServer{Listener: listener}, grpc.NewServer()
+	api.RegisterAdminServer(g, s)
+	api.RegisterFsckServer(g, s)
+	go g.Serve(s)
+	defer g.Stop()
+	runner(t, listener.Addr().String())(0, "", "fsck")
+	if s.starts.Load() != 3 {
+		t.Errorf("it was started %d times", s.starts.Load())
+	}
+}
+
+// droppingServer breaks the connection of the first check, and is still busy with that at the second.
+type droppingServer struct {
+	api.UnimplementedAdminServer
+	api.UnimplementedFsckServer
+	net.Listener
+	conns  sync.Map
+	starts atomic.Int32
+}
+
+func (s *droppingServer) Accept() (net.Conn, error) {
+	conn, err := s.Listener.Accept()
+	if err == nil {
+		s.conns.Store(conn.RemoteAddr().String(), conn)
+	}
+	return conn, err
+}
+
+func (s *droppingServer) Status(context.Context, *api.StatusRequest) (*api.ServerStatus, error) {
+	return &api.ServerStatus{Address: s.Addr().String(), Ready: true}, nil
+}
+
+func (s *droppingServer) Check(_ *api.CheckRequest, stream api.Fsck_CheckServer) error {
+	switch s.starts.Add(1) {
+	case 1:
+		caller, _ := peer.FromContext(stream.Context())
+		conn, _ := s.conns.Load(caller.Addr.String())
+		return conn.(net.Conn).Close()
+	case 2:
+		return api.Errorf(api.Code_OVERLOADED, "", "this server is making a check already")
+	}
+	return nil
 }

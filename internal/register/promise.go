@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/coppicefs/coppice/internal/base/planted"
 	pb "github.com/coppicefs/coppice/internal/register/registerpb"
@@ -24,6 +25,7 @@ func (n *Node) describe() *pb.Report {
 		Serving:     n.group != nil,
 		Saved:       n.saving.durable >= n.joinedAt,
 		Saving:      n.saving.durable < n.saving.revision,
+		Stalled:     !n.saving.began.IsZero() && time.Since(n.saving.began) > stalledAfter,
 		Leader:      n.group.leader(),
 		Forming:     n.forming,
 		Deadlocked:  n.group != nil && n.group.leaderless > deadlockTicks,

@@ -16,11 +16,16 @@ import (
 // maxHeld bounds the acknowledgements that wait for a stalled disk.
 const maxHeld = 64
 
+// A disk that hangs returns no error, and in a quiet register nothing would wait for it. So a member that has had nothing
+// to write for idleWriteAfter writes its record again, and reports a write that has taken stalledAfter.
+const idleWriteAfter, stalledAfter = 3 * time.Second, 4 * time.Second
+
 // saving tracks how far the disk is behind the record in memory.
 type saving struct {
-	revision uint64 // of the record in memory
-	durable  uint64 // of the record on disk
-	err      error  // from the last write
+	revision uint64    // of the record in memory
+	durable  uint64    // of the record on disk
+	err      error     // from the last write
+	began    time.Time // of the write under way, if there is one
 	held     []heldAck
 }
 
@@ -112,9 +117,11 @@ func (n *Node) awaitSaved(ctx context.Context, revision uint64) error {
 // keepSaving writes the newest record whenever there is one, so all the changes
 // made during one write share the next.
 func (n *Node) keepSaving(ctx context.Context) {
-	for {
+	for idle := time.NewTimer(idleWriteAfter); ; idle.Reset(idleWriteAfter) {
 		select {
 		case <-n.dirty:
+		case <-idle.C:
+			n.tryDisk()
 		case <-ctx.Done():
 			return
 		}
@@ -123,22 +130,34 @@ func (n *Node) keepSaving(ctx context.Context) {
 	}
 }
 
+// tryDisk has the record written again, if other members count on this one.
+func (n *Node) tryDisk() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if r := n.record; n.group != nil && len(r.GetTip().GetMembers()) > 1 {
+		n.save(r.GetIdentity(), r.GetPromised(), r.GetTip())
+	}
+}
+
 // writeRecord makes one write. If that fails the node steps aside, and the
 // leader takes it in again when its disk works.
 func (n *Node) writeRecord() error {
 	n.mu.Lock()
 	record, s := n.record, n.saving
-	n.mu.Unlock()
 	if s.durable == s.revision {
+		n.mu.Unlock()
 		return nil
 	}
 	began := time.Now()
+	n.saving.began = began
+	n.mu.Unlock()
 	err := n.disk.Save(encode(recordWith(record, nil)), parcelsOf(record)...)
 	took := time.Since(began)
 	if err != nil && s.err == nil {
 		n.logger.Error("register: stepping aside until the disk can be written", "error", err)
 	}
 	n.update(func() {
+		n.saving.began = time.Time{}
 		if n.saving.err = err; err != nil {
 			n.leave()
 		} else {

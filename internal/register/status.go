@@ -78,6 +78,8 @@ func (r roll) status() Status {
 			troubles = append(troubles, fmt.Sprintf("%s does not hear the leader, %s", address, s.Leader))
 		case slices.Contains(r[s.Leader].GetUnheard(), address):
 			troubles = append(troubles, fmt.Sprintf("%s does not confirm writes: its disk may hang, or its link to %s", address, s.Leader))
+		case r[address].GetStalled():
+			troubles = append(troubles, address+" is waiting for its disk, which may hang")
 		default:
 			m.Votes = true
 		}

@@ -61,3 +61,17 @@ func TestAMemberWhoseDiskIsMerelySlowVotes(t *testing.T) {
 		}
 	})
 }
+
+func TestStatusTellsOfADiskThatHangsWhileNothingIsWritten(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		s.pass(time.Minute)
+		s.Disk("c").SetLatency(time.Minute)
+		s.pass(10 * time.Second)
+		if status := s.Node("a").Status(s.t.Context()); status.Members[2].Votes || !status.Members[1].Votes {
+			s.t.Errorf("status %+v", status)
+		}
+		s.Disk("c").SetLatency(time.Millisecond)
+		s.pass(time.Minute)
+		s.wantWhole("a", "b", "c")
+	})
+}

@@ -844,6 +844,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Waits, refusals and cost**
 
 - [A rolling restart failed `fsck` and `gc`](a-rolling-restart-fails-fsck-and-gc.md)
+- [A stall of the servers failed `fsck` and `gc`](a-stall-fails-fsck-and-gc.md)
 - [A hung mount kept every task on the machine from ending](a-hung-mount-held-every-task.md)
 - [A cancelled import could begin one more commit](a-cancelled-import-begins-a-commit.md)
 - [`watch` ended in an outage of over 30 s](a-watch-ended-in-an-outage.md)
@@ -949,6 +950,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [One lost object stopped every start](one-lost-object-stopped-every-start.md)
 - [Packs were repeated on a link full of commits](packs-were-repeated-on-a-link-full-of-commits.md)
 - [A change of members counts on a disk that hangs](removal-counted-a-hung-disk.md)
+- [`status --wait` passed a disk that hung in a quiet cluster](status-wait-passes-an-idle-hung-disk.md)
 - [Repeats of one write fill the tail for good](repeats-of-one-write-fill-the-tail.md)
 - [Requests that wait hold seven times their charge](requests-that-wait-outgrow-their-token.md)
 - [Small writes beneath clones exhaust every server's memory](small-writes-beneath-clones-exhaust-memory.md)

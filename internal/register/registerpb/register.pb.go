@@ -723,7 +723,9 @@ type Report struct {
 	// Its record is not on its disk yet.
 	Saving bool `protobuf:"varint,24,opt,name=saving,proto3" json:"saving,omitempty"`
 	// The newest format of the value that its server reads.
-	Format        uint32 `protobuf:"varint,25,opt,name=format,proto3" json:"format,omitempty"`
+	Format uint32 `protobuf:"varint,25,opt,name=format,proto3" json:"format,omitempty"`
+	// A write to its disk has been under way for seconds.
+	Stalled       bool `protobuf:"varint,26,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -861,6 +863,13 @@ func (x *Report) GetFormat() uint32 {
 		return x.Format
 	}
 	return 0
+}
+
+func (x *Report) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 // Speed is the medians of what a node has timed of late. Zero stands for too few samples.
@@ -1355,7 +1364,7 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\"(\n" +
 	"\fVouchRequest\x12\x18\n" +
-	"\astopped\x18\x01 \x03(\tR\astopped\"\xc6\x03\n" +
+	"\astopped\x18\x01 \x03(\tR\astopped\"\xe0\x03\n" +
 	"\x06Report\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.coppice.register.RecordR\x06record\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1374,7 +1383,8 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\aunheard\x18\x16 \x03(\tR\aunheard\x12-\n" +
 	"\x05speed\x18\x17 \x01(\v2\x17.coppice.register.SpeedR\x05speed\x12\x16\n" +
 	"\x06saving\x18\x18 \x01(\bR\x06saving\x12\x16\n" +
-	"\x06format\x18\x19 \x01(\rR\x06format\"\xcd\x01\n" +
+	"\x06format\x18\x19 \x01(\rR\x06format\x12\x18\n" +
+	"\astalled\x18\x1a \x01(\bR\astalled\"\xcd\x01\n" +
 	"\x05Speed\x12O\n" +
 	"\x0eround_trips_us\x18\x01 \x03(\v2).coppice.register.Speed.RoundTripsUsEntryR\froundTripsUs\x12\x17\n" +
 	"\async_us\x18\x02 \x01(\x04R\x06syncUs\x12\x19\n" +
