@@ -131,4 +131,6 @@ At 492d0f0, 10,000 harsh schedules from seed 7,600,001 all passed, at the first 
 
 Harsh seed 99 failed about once in some hundred runs. It has two rival committers, and a worker whose last release of its lock had failed went away.
 Each epoch counts a holder's silence from nothing, and the rivals began one every second, so that lease never ended, and the other workers waited for good.
-Carrying the count over would take the locks of holders that renew at the other rival. Since `--rival` is only for fault tests, a worker now repeats its last release if there is one.
+Real failovers do the same for as long as they come under 12 s apart: a tester's lock waited 84 s so. That costs only time, and ends with the failovers.
+To carry the count over, a committer would have to commit each silence and each end of one, and a live holder that is slow to find two committers in a row would lose its locks. So it stays.
+The rivals never stop, so with them a worker now repeats its last release. An independent reading found that this drops no check of safety.

@@ -30,7 +30,7 @@ func TestAKeptFileOutlivesTheTokenThatWroteIt(t *testing.T) {
 		t.Cleanup(func() { c.Close() })
 		return c
 	}
-	const lifetime = time.Hour
+	const lifetime = 4 * time.Minute // The server does not believe a clock that leaps further.
 	successor, worker := dial("liver-2", 0), dial("liver", lifetime)
 
 	w, err := worker.OpenWriter(ctx, "/sorted.bam", client.WriterOptions{Create: true, Spool: t.TempDir()})

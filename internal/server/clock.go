@@ -5,12 +5,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/server/peer"
 )
 
 // closeEnoughMs is how far a server's own clock may be from the agreed time and still stand for it.
 // That keeps the time smooth, though the store tells it only to the second.
 const closeEnoughMs = 2000
+
+// plainlyWrongMs is how far it may be from that time and still end tokens.
+const plainlyWrongMs = 5 * 60 * 1000
 
 // clock tells the time of day that dates commits, and so decides what has expired.
 //
@@ -50,11 +54,19 @@ func (c *clock) Now() time.Time {
 // forTokens returns the time by which tokens are made and end. That is this machine's, which needs
 // no vote and follows a correction at once, unless the last vote found it plainly wrong.
 func (c *clock) forTokens() time.Time {
-	const plainlyWrongMs = 5 * 60 * 1000
 	if a := c.agreed.Load(); a != nil && max(a.ownLeadMs, -a.ownLeadMs) > plainlyWrongMs {
 		return c.Now()
 	}
 	return c.own()
+}
+
+// checkForTokens fails if no vote vouches for that time, as when this machine's clock has leapt since the last.
+func (c *clock) checkForTokens() error {
+	lead := c.forTokens().UnixMilli() - c.Now().UnixMilli()
+	if c.agreed.Load() == nil || max(lead, -lead) > plainlyWrongMs {
+		return api.Errorf(api.Code_UNAVAILABLE, "", "this server has yet to compare its clock with the others")
+	}
+	return nil
 }
 
 func (c *clock) aheadMs() int64 { return c.own().UnixMilli() - c.Now().UnixMilli() }

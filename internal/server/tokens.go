@@ -73,6 +73,9 @@ func (s tokens) add(ctx context.Context, expect, changes []catalog.Change) error
 }
 
 func (s tokens) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (*api.Credential, error) {
+	if err := s.server.clock.checkForTokens(); err != nil {
+		return nil, err
+	}
 	caller := access.From(ctx)
 	wanted, err := access.NewToken(req, caller.Name(), s.server.clock.forTokens())
 	if err != nil {
@@ -145,6 +148,9 @@ func (s tokens) existing(ctx context.Context, name string) (*api.Token, error) {
 func (s tokens) RenewToken(ctx context.Context, req *api.RenewTokenRequest) (*api.Token, error) {
 	t, err := s.server.ready()
 	if err != nil {
+		return nil, err
+	}
+	if err := s.server.clock.checkForTokens(); err != nil {
 		return nil, err
 	}
 	err = t.once(ctx, func(ctx context.Context) error { return s.renew(ctx, req) })

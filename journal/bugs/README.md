@@ -609,6 +609,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A token could not be revoked after a restore with other keys](token-cannot-be-revoked-after-a-restore-with-other-keys.md)
 - [One token filled the tree through its children](one-token-fills-the-tree-through-its-children.md)
 - [A server that was cut off denied a renewed token](cut-off-server-denies-a-renewed-token.md)
+- [A clock that leapt ended tokens until the next vote](a-clock-that-leaps-ends-tokens.md)
 - [A lagging read went back after a refused listing](lagging-read-goes-back-after-a-listing.md)
 - [An open file lost a version whose name was released](open-file-loses-a-version-whose-name-is-released.md)
 - [A pin that had expired was not taken again](lost-pin-is-not-taken-again.md)

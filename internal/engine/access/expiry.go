@@ -32,6 +32,11 @@ func (g *Gate) catchUp(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpWithin)
 	defer cancel()
 	began := g.now().UnixMilli()
+	if g.CheckClock != nil {
+		if err := g.CheckClock(); err != nil {
+			return err
+		}
+	}
 	if _, err := g.tree.Latest(ctx); err != nil {
 		return err
 	}

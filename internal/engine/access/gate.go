@@ -40,6 +40,9 @@ type Tree interface {
 
 // Gate authorizes the calls of one gRPC server.
 type Gate struct {
+	// CheckClock, if it is set, fails while the time is in doubt. No token is then denied as expired.
+	CheckClock func() error
+
 	keys *Keys
 	tree Tree
 	now  func() time.Time
