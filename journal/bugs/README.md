@@ -34,6 +34,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`rsync --delete` took an arrival in silence](rsync-delete-swallows-an-arrival-in-silence.md)
 - [A queue's consumer was refused every job after its first](queue-consumer-is-refused-after-a-glob-above.md)
 - [A job was refused a result that it had read](a-job-is-refused-the-result-that-it-has-read.md)
+- [A driver that had read its inputs could not clear up](a-driver-that-read-its-inputs-cannot-clear-up.md)
 - [A consumer that pruned its queue, or took one job at a time, was refused](a-queues-consumer-is-still-refused.md)
 - [A rename within a directory that had arrived dropped the guard](a-rename-within-an-arrival-drops-its-guard.md)
 - [A loop that had a child list for it swallowed an arrival](a-loop-that-lists-by-a-child-swallows-an-arrival.md)
@@ -337,6 +338,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [Another token replaces a part of an upload](s3-another-token-replaced-a-part.md)
 - [A move through S3 opened a run's private directory](s3-move-of-a-run-opens-its-private-directory.md)
+- [A move through S3 gave a file to the group that it was kept from](s3-move-gives-a-file-to-the-labs-group.md)
 - [An upload made a moved private directory again, open to all](an-upload-remakes-a-moved-private-directory.md)
 - [An encoded slash got round the bound on XML](s3-encoded-slash-lifts-the-bound-on-xml.md)
 - [A copy in parts showed a private file to every user of a mount](s3-parts-showed-private-bytes.md)
@@ -444,6 +446,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Expiry stopped at a damaged directory](expiry-stops-at-a-damaged-old-directory.md)
 - [Expiry took a project's paused upload](expiry-takes-a-projects-paused-upload.md)
 - [A changed or cleared rule expired files at once](changed-rule-expires-at-once.md)
+- [Expiry took an idle file that was open for writing](expiry-takes-an-idle-file-that-is-open-for-writing.md)
+- [A path that was too long stopped a rule of expiry](a-long-path-stops-a-rule.md)
 
 **Wrong answers**
 
@@ -568,6 +572,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [find went by the mtime beyond the history](find-goes-by-mtime-beyond-the-history.md)
 - [A repeated `trash restore` left a part in silence](a-repeated-trash-restore-leaves-a-part-in-silence.md)
 - [`trash restore --from` left another file's bytes at a path](restore-from-leaves-another-files-bytes-at-a-path.md)
+- [`trash restore --from` missed the renames in an archived directory](restore-from-misses-renames-in-an-archived-directory.md)
 - [A repeated mark said that it had not happened](repeated-mark-says-that-it-did-not-happen.md)
 - [A late try at a change of administration undid a later change](a-late-try-of-an-admin-change-undoes-a-later-one.md)
 - [A repeated commit landed after its lock was lost](a-repeated-commit-lands-after-its-lock-was-lost.md)
@@ -593,10 +598,18 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A copy by a pattern opened private directories](fsspec-copy-by-pattern-or-depth-opens-private-directories.md)
 - [A new log was appended to the next run's](python-append-to-a-new-file-lands-in-another-run.md)
 - [`sys.exit(0)` in a file's block dropped the file](python-exit-0-in-a-with-block-saves-nothing.md)
+- [`sys.exit(0)` in a file's block saved a part](python-exit-0-saves-a-part.md)
+- [A forked child uploaded a part through fsspec's cache](a-forked-child-uploads-a-part-through-a-cache.md)
 - [A table that pandas wrote in UTF-16 lacked its byte order mark](pandas-utf-16-file-still-lacks-its-bom.md)
 - [Python ignored a umask that was set later](python-ignores-a-umask-that-is-set-later.md)
 - [`put` published the private target of a link](fsspec-put-uploads-what-a-link-points-at.md)
 - [A copy of listed directories left them empty](fsspec-copy-of-listed-directories-leaves-them-empty.md)
+- [A copy by two lists opened a private run](fsspec-list-copy-opens-a-private-run.md)
+- [A zip archive that fsspec had closed was not saved](fsspec-closed-zip-is-not-saved.md)
+- [`rm` and `mv` of `*/` took files](fsspec-rm-of-a-pattern-of-directories-takes-files.md)
+- [A copy by two lists left out a file that was also listed](fsspec-list-copy-leaves-out-a-listed-file.md)
+- [A second `start_transaction` dropped the first one's changes](fsspec-second-start-drops-a-transaction.md)
+- [An append through fsspec's cache dropped a file's bytes](fsspec-cache-puts-a-stale-copy-over-a-file.md)
 - [A dataset lacked the rows of its linked files](parquet-dataset-drops-its-linked-files.md)
 - [A compressed file was not saved through fsspec's caches](a-cached-compressed-file-is-not-saved.md)
 - [UTF-16 text lacked its byte order mark](python-utf-16-file-lacks-its-bom.md)
@@ -658,6 +671,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A nested fsspec transaction committed a part of the outer one](fsspec-nested-transaction-commits-a-part.md)
 - [A transaction's second mark dropped its first](second-mark-in-a-transaction-drops-the-first.md)
 - [A Python path lost its version](python-path-loses-its-version.md)
+- [`Path.rglob` left out files](python-rglob-leaves-out-files.md)
+- [A `put` of "." went into a subdirectory](fsspec-put-of-a-dot-goes-into-a-subdirectory.md)
+- [The transaction of an fsspec wrapper committed a part](fsspec-wrappers-transaction-commits-a-part.md)
 - [Python's download to `/dev/stdout` gave nothing](python-download-to-stdout-gives-nothing.md)
 - [Python's `r+` read an unfinished file](python-rplus-reads-an-unfinished-file.md)
 - [`View.FS` refused a closed file behind a symlink](fs-refuses-a-closed-file-through-a-symlink.md)
@@ -672,6 +688,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [A token that might only write read small files by their fingerprints](a-write-only-token-read-files-by-fingerprints.md)
 - [A restore opened a private run that a job had made again](trash-restore-opens-a-private-run-that-a-job-has-remade.md)
+- [A restore put a private job's output into an open directory](restore-puts-a-private-jobs-output-in-the-open.md)
 - [A token that might only write learnt a file's new name](a-write-only-token-learnt-a-new-name.md)
 - [Two jobs with write-only tokens mixed their bytes](writers-who-could-not-read-mixed-their-bytes.md)
 - [fsspec's `put` and `copy` opened private files](fsspec-put-opens-private-files.md)
@@ -827,6 +844,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A changed copy by `tar` was opened to the user's primary group](users-changed-copy-by-tar-gets-the-primary-group.md)
 - [A renamed and edited copy was opened to the user's primary group](users-renamed-and-edited-copy-gets-the-primary-group.md)
 - [What a large task had removed could not be restored by its path](large-tasks-removal-cannot-be-restored-by-path.md)
+- [A task's removals of over 10,000 names could not be restored by path](many-removals-of-a-task-cannot-be-restored-by-path.md)
 - [A task that was killed as it started could never end](a-task-killed-as-it-starts-can-never-end.md)
 - [A task was published though a read of its inputs had failed](a-task-publishes-after-its-timeout-failed-a-read.md)
 - [Kept work was published in a trial restore of its tree](kept-work-goes-into-a-trial-restore.md)

@@ -5,13 +5,12 @@ import gzip
 import os
 import random
 import shutil
-import signal
 import subprocess
 import sys
 import tempfile
-import warnings
+import zipfile
 from collections.abc import Callable, Iterator
-from contextlib import nullcontext, suppress
+from contextlib import chdir, nullcontext, suppress
 from pathlib import Path
 from typing import Any
 
@@ -82,6 +81,14 @@ def test_what_would_commit_too_early_is_refused(fs: Any, top: str) -> None:
         nested()
     assert fs.ls(top) == []
 
+    fs.start_transaction()
+    fs.touch(f"{top}/outer")
+    for inner in fs.start_transaction, nested:
+        with pytest.raises(ValueError, match="already"):
+            inner()
+    fs.end_transaction()
+    assert contents(fs, top) == {"outer": b""}
+
 
 @pytest.mark.parametrize("within", [False, True])
 @pytest.mark.parametrize("call", ["mv", "copy"])
@@ -126,6 +133,8 @@ def test_the_commit_decides_a_create(fs: Any, tree: coppice.Client, top: str, cr
     create(fs, f"{top}/claim")
     tree.write_text(f"{top}/claim", "first")
     with pytest.raises(FileExistsError):
+        fs.end_transaction()
+    with pytest.raises(ValueError, match="no transaction"):
         fs.end_transaction()
     assert tree.read_text(f"{top}/claim") == "first"
 
@@ -292,16 +301,58 @@ def test_a_new_log_follows_its_directory(fs: Any, top: str) -> None:
     assert fs.cat(f"{top}/*/log") == {f"{top}/done/log": b"first", f"{top}/current/log": b"second"}
 
 
-@pytest.mark.parametrize("cache", ["", "simplecache::"])
-def test_a_block_that_exits_saves_only_after_a_success(fs: Any, top: str, cache: str) -> None:
-    for code in 0, None, 1, "failed":
-        with suppress(SystemExit), fsspec.open(f"{cache}coppice://{top}/{code}", "w"):
-            sys.exit(code)
-    former = signal.signal(signal.SIGUSR1, lambda *_: None)
-    with warnings.catch_warnings(action="ignore"), suppress(SystemExit), fsspec.open(f"{cache}coppice://{top}/f", "w"):
-        sys.exit(0)
-    signal.signal(signal.SIGUSR1, former)
-    assert list(contents(fs, top)) == ["0", "None"]
+BLOCKS = [
+    "fsspec.open(url, 'w') as file",
+    "fsspec.open(url, 'w', compression='gzip') as file",
+    "fsspec.open('simplecache::' + url, 'w') as file",
+    "fsspec.open('simplecache::' + url, 'w', compression='gzip') as file",
+    "fsspec.open_files(['simplecache::' + url], 'w') as (file,)",
+    "cache.open(path, 'w') as file",
+    "fs.transaction, fs.open(path, 'w') as file",
+]
+
+
+def run_block(path: str, block: str, body: str) -> "subprocess.CompletedProcess[str]":
+    program = f"""
+import fsspec, os, signal, sys
+path, url = "{path}", "coppice://{path}"
+fsspec.config.conf["simplecache"] = dict(cache_storage=sys.argv[1])  # A child's exit would remove the default one.
+fs, cache = fsspec.filesystem("coppice"), fsspec.filesystem("simplecache", target_protocol="coppice")
+with {block}:{body}
+"""
+    with tempfile.TemporaryDirectory() as cache:
+        return subprocess.run([sys.executable, "-c", program, cache], capture_output=True, text=True, check=False)
+
+
+@pytest.mark.parametrize("block", BLOCKS)
+def test_an_exit_within_a_block_saves_nothing_and_fails(fs: Any, top: str, block: str) -> None:
+    body = """
+    file.write("part")
+    former = signal.signal(signal.SIGTERM, lambda *_: sys.exit(0))
+    try:
+        signal.raise_signal(signal.SIGTERM)
+    finally:
+        signal.signal(signal.SIGTERM, former)"""
+    ended = run_block(f"{top}/f", block, body)
+    assert (fs.exists(f"{top}/f"), ended.returncode) == (False, 1)
+    assert "was not saved" in ended.stderr
+
+
+@pytest.mark.parametrize(
+    ("block", "body", "saved"),
+    [
+        ("fs.transaction", "fs.touch(path)", False),
+        ("fs.client.transaction() as tx", "tx.mkdir(path)", False),
+        ("fs.client.transaction() as tx", "tx.mkdir(path); tx.commit()", True),
+        ("fs.transaction", "fs.client.mkdir(path)", True),
+        ("fsspec.open(url, 'w') as file", "file.close()", True),
+        ("cache.open(path, 'w') as file", "file.close()", True),
+        ("open(os.devnull)", "cache.open(path, 'w').write('dropped'); sys.exit(1)", False),
+    ],
+)
+def test_an_exit_succeeds_only_if_all_is_saved(fs: Any, top: str, block: str, body: str, saved: bool) -> None:
+    ended = run_block(f"{top}/f", block, f"{body}; sys.exit()")
+    assert (fs.exists(f"{top}/f"), ended.returncode == 0) == (saved, saved), ended.stderr
 
 
 def test_a_file_has_the_umask_of_its_open(fs: Any, top: str, tmp_path: Path) -> None:
@@ -332,11 +383,12 @@ def test_what_a_link_takes_out_of_a_private_directory_is_private(fs: Any, top: s
 def test_a_listed_directory_is_copied_with_its_contents(fs: Any, top: str, tmp_path: Path) -> None:
     (tmp_path / "run/clinical").mkdir(0o700, parents=True)
     (tmp_path / "run/clinical/calls").write_text("calls")
+    (tmp_path / "run").chmod(0o711)
     fs.put([tmp_path / "run"], [f"{top}/run"], recursive=True)
     fs.copy([f"{top}/run"], [f"{top}/copy"], recursive=True)
     fs.get([f"{top}/copy"], [tmp_path / "back"], recursive=True)
     assert (tmp_path / "back/clinical/calls").read_text() == "calls"
-    assert (tmp_path / "back/clinical").stat().st_mode & 0o777 == 0o700
+    assert [(tmp_path / name).stat().st_mode & 0o777 for name in ("back", "back/clinical")] == [0o711, 0o700]
 
     shutil.rmtree(tmp_path / "back/clinical")
     (tmp_path / "back/clinical").symlink_to("../run")
@@ -369,17 +421,19 @@ def test_a_copy_by_lists_keeps_directories_private(fs: Any, top: str, tmp_path: 
     assert (tmp_path / "get/clinical").stat().st_mode & 0o777 == 0o700
 
 
-def test_a_forked_child_may_exit_within_its_parents_block(fs: Any, top: str) -> None:
-    program = f"""
-import coppice, os, sys
-with coppice.Client(timeout=120).open("{top}/log", "w") as log:
-    log.write("whole")
-    if os.fork() == 0:
-        sys.exit(0)
-    assert os.wait()[1] == 0
-"""
-    subprocess.run([sys.executable, "-c", program], check=True)
-    assert fs.cat(f"{top}/log") == b"whole"
+@pytest.mark.parametrize("code", [0, 3])
+@pytest.mark.parametrize("block", BLOCKS)
+def test_a_forked_child_may_exit_within_its_parents_block(fs: Any, top: str, block: str, code: int) -> None:
+    body = f"""
+    file.write("who")
+    if (child := os.fork()) == 0:
+        sys.exit({code})
+    assert os.waitpid(child, 0)[1] == {code << 8} and not fs.exists(path)
+    file.write("le")"""
+    ended = run_block(f"{top}/f", block, body)
+    assert ended.returncode == 0, ended.stderr
+    data = fs.cat(f"{top}/f")
+    assert (gzip.decompress(data) if "gzip" in block else data) == b"whole"
 
 
 def test_write_many_does_not_split_a_directory_that_it_has_made(fs: Any, top: str) -> None:
@@ -625,3 +679,93 @@ def test_get_follows_no_link_in_its_destination(fs: Any, top: str, tmp_path: Pat
     with pytest.raises(NotADirectoryError):
         fs.get(top + source, f"{tmp_path}{spelling}", recursive=True)
     assert outside.read_text() == "mine"
+
+
+def test_a_listed_file_is_copied_with_its_directory_too(fs: Any, top: str, tmp_path: Path) -> None:
+    (tmp_path / "run").mkdir()
+    (tmp_path / "run/f").write_text("f")
+    sources = [tmp_path / "run", tmp_path / "run/f"]
+    fs.put(sources, [f"{top}/once", f"{top}/once/f"], recursive=True, mode="create")
+    fs.put(sources, [f"{top}/run", f"{top}/latest"], recursive=True)
+    fs.copy([f"{top}/run", f"{top}/run/f"], [f"{top}/copy", f"{top}/latest"], recursive=True)
+    fs.get([f"{top}/copy", f"{top}/copy/f"], [tmp_path / "back", tmp_path / "latest"], recursive=True)
+    assert [(tmp_path / name).read_text() for name in ("back/f", "latest")] == ["f", "f"]
+
+
+@pytest.mark.parametrize("source", [".", "./"])
+def test_a_dot_means_the_contents(fs: Any, top: str, tmp_path: Path, source: str) -> None:
+    (tmp_path / "f").write_text("new")
+    with chdir(tmp_path):
+        fs.put(source, top, recursive=True)
+    assert contents(fs, top) == {"f": b"new"}
+
+
+@pytest.mark.parametrize("call", ["rm", "shallow rm", "mv"])
+def test_a_pattern_with_a_last_slash_takes_only_directories(fs: Any, top: str, call: str) -> None:
+    fs.pipe({f"{top}/run/result": b"", f"{top}/run/tmp/scratch": b""})
+    if call == "mv":
+        fs.mv(f"{top}/run/*/", f"{top}/aside")
+    else:
+        fs.rm(f"{top}/run/*/", recursive=True, maxdepth=None if call == "rm" else 2)
+    assert fs.find(f"{top}/run") == [f"{top}/run/result"]
+
+
+@pytest.mark.parametrize("cache", ["", "simplecache::"])
+def test_the_close_of_an_archive_saves_it(fs: Any, top: str, cache: str) -> None:
+    for mode, names in ("w", ["w"]), ("a", ["w", "a"]):
+        archive = fsspec.filesystem("zip", fo=f"{cache}coppice://{top}/f.zip", mode=mode)
+        archive.pipe(mode, b"")
+        archive.close()
+        with fs.open(f"{top}/f.zip") as saved:
+            assert zipfile.ZipFile(saved).namelist() == names
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache"])
+@pytest.mark.parametrize(("mode", "after"), [("ab", b"one two!"), ("r+b", b"!ne two"), ("xb", b"one two")])
+def test_a_cache_replaces_a_file_only_with_w(fs: Any, top: str, kind: str, mode: str, after: bytes) -> None:
+    cache = fsspec.filesystem(kind, fs=fs, skip_instance_cache=True)
+    fs.pipe(f"{top}/stale", b"one")
+    cache.cat(f"{top}/stale")
+    for path in f"{top}/stale", f"{top}/unread":
+        fs.pipe(path, b"one two")
+        with suppress(FileExistsError), cache.open(path, mode) as file:
+            file.write(b"!")
+        assert fs.cat(path) == cache.cat(path) == after
+        with pytest.raises(ValueError, match="cache"), fsspec.open_files([f"{kind}::coppice://{path}"], mode):
+            pass
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache", "blockcache", "dir"])
+def test_a_wrappers_transaction_is_the_trees(fs: Any, top: str, kind: str) -> None:
+    options, under = ({"path": top}, "") if kind == "dir" else ({}, f"{top}/")
+    wrapper = fsspec.filesystem(kind, fs=fs, skip_instance_cache=True, **options)
+    fs.pipe(f"{top}/old", b"")
+
+    def change() -> None:
+        with wrapper.open(f"{under}new", "wb") as file:
+            file.write(b"new")
+        wrapper.rm_file(f"{under}old")
+        assert contents(fs, top) == {"old": b""}
+
+    with suppress(ZeroDivisionError), wrapper.transaction:
+        change()
+        raise ZeroDivisionError
+    with pytest.raises(FileNotFoundError):
+        wrapper.open(f"{under}new")
+    wrapper.start_transaction()
+    change()
+    wrapper.end_transaction()
+    assert contents(fs, top) == {"new": b"new"}
+
+
+def test_a_transaction_waits_for_a_caches_file(fs: Any, top: str) -> None:
+    cache = fsspec.filesystem("simplecache", fs=fs, skip_instance_cache=True)
+    with pytest.raises(ValueError, match="still open"), fs.transaction:
+        late = cache.open(f"{top}/late", "wb")
+    with pytest.raises(ValueError, match="has ended"):
+        late.close()
+    with fs.transaction:
+        cache.pipe(f"{top}/large", bytes(9 << 20))
+        with suppress(ZeroDivisionError), cache.open(f"{top}/raised", "wb"):
+            raise ZeroDivisionError
+    assert fs.du(top, total=False) == {f"{top}/large": 9 << 20}

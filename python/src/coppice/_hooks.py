@@ -7,22 +7,55 @@ fsspec wraps a file after our code has returned it, and its wrappers close what 
 import functools
 import os
 import sys
-from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager, suppress
+import warnings
+from collections.abc import Callable, Iterable
+from contextlib import suppress
 from typing import Any
 
 from fsspec.compression import compr
 from fsspec.core import OpenFile, OpenFiles, PickleableTextIOWrapper
-from fsspec.implementations.cached import CachingFileSystem, LocalTempFile
+from fsspec.implementations.cached import CachingFileSystem, LocalTempFile, WholeFileCacheFileSystem
+from fsspec.implementations.dirfs import DirFileSystem
+from fsspec.implementations.zip import ZipFileSystem
 
-from ._errors import failed
+from ._errors import fail_exit, failed
 from ._files import Codec, RawFile, buffered, discard_if_failed, mark_byte_order
 
 
-def _is_ours(fs: Any) -> bool:
+def _innermost(fs: Any) -> Any:
     while isinstance(fs, CachingFileSystem) or "fs" in getattr(fs, "__dict__", ()):
         fs = fs.fs
-    return getattr(fs, "protocol", None) == "coppice"
+    return fs
+
+
+def _is_ours(fs: Any) -> bool:
+    return getattr(_innermost(fs), "protocol", None) == "coppice"
+
+
+def _is_cached(file: Any) -> bool:
+    """Tells whether a cache is to upload this local file to a tree."""
+    return isinstance(file, LocalTempFile) and _is_ours(file.fs)
+
+
+def _holds_changes(local: Any) -> bool:
+    return not local.closed and local.coppice_saver == os.getpid()
+
+
+def _evict(copy: str) -> None:
+    with suppress(FileNotFoundError):
+        os.remove(copy)
+
+
+def _abandon(local: Any) -> None:
+    """Keeps a cache's local file from being uploaded. It stays open, since its wrappers will yet flush it."""
+    if _holds_changes(local):
+        _evict(local.fn)
+    if local.coppice_awaited:
+        local.coppice_awaited.closed = True
+    local.autocommit, local.coppice_saver = False, None
+    if not local.fh.closed:
+        with open(os.devnull, "r+b") as nowhere:  # After a fork, that flush would go into the parent's file.
+            os.dup2(nowhere.fileno(), local.fileno(), inheritable=False)
 
 
 class _Cached(RawFile):
@@ -31,7 +64,6 @@ class _Cached(RawFile):
     def __init__(self, local: Any) -> None:
         self.name, self.mode, self.size, self.lost = local.path, local.mode, 0, False
         self._local = local
-        self._pid = os.getpid()
 
     def writable(self) -> bool:
         return True
@@ -48,51 +80,85 @@ class _Cached(RawFile):
         self._local.close()
 
     def holds_changes(self) -> bool:
-        return not self._local.closed and self._pid == os.getpid()
+        return _holds_changes(self._local)
 
     def spoil(self) -> None:
         self.lost = True
 
     def close(self) -> None:
-        if self.holds_changes():
-            self._local.closed = True
-            self._local.discard()
+        if not self._local.closed:
+            _abandon(self._local)
+            self._local.close()
         super().close()
 
 
 def _adopt(file: Any) -> Any:
-    return buffered(_Cached(file), "wb") if isinstance(file, LocalTempFile) and _is_ours(file.fs) else file
+    return buffered(_Cached(file), "wb") if _is_cached(file) else file
 
 
-@contextmanager
-def _discarding(layers: Iterable[Any], raised: tuple[object, ...]) -> Iterator[None]:
-    """Surrounds the closing of a file's layers. If their block has raised, that saves nothing."""
+def _discard(layers: Iterable[Any], raised: tuple[object, ...]) -> bool:
+    """Is `discard_if_failed` for layers among which a cache's file may be."""
     layers = list(layers)
-    discard_if_failed(layers, raised)
-    if not failed(raised):
-        layers = []
-    cached = [one for one in layers if isinstance(one, LocalTempFile) and not one.closed and _is_ours(one.fs)]
-    for one in cached:
-        one.autocommit = False
-    try:
-        yield
-    finally:
-        for one in cached:
-            with suppress(FileNotFoundError):
-                one.discard()
+    for local in layers:
+        if failed(raised) and _is_cached(local) and not local.closed:
+            if _holds_changes(local):
+                fail_exit(raised, local.path)
+            _abandon(local)
+    return discard_if_failed(layers, raised)
 
 
 def _discard_at_exit(kind: type[Any], layers_of: Callable[[Any], Iterable[Any]]) -> None:
     plain = kind.__exit__
 
     def leave(self: Any, *raised: object) -> Any:
-        with _discarding(layers_of(self), raised):
-            return plain(self, *raised)
+        _discard(layers_of(self), raised)
+        return plain(self, *raised)
 
     kind.__exit__ = leave
 
 
 _plain_enter, _plain_exit_many, _plain_cached_open = OpenFile.__enter__, OpenFiles.__exit__, CachingFileSystem.open
+_plain_begin_cached, _plain_upload = LocalTempFile.__init__, LocalTempFile.commit
+_plain_open_many, _plain_close_archive = WholeFileCacheFileSystem.open_many, ZipFileSystem.close
+
+
+def _begin_cached(local: Any, *args: Any, **kwargs: Any) -> None:
+    _plain_begin_cached(local, *args, **kwargs)
+    local.coppice_saver = os.getpid()  # Only this process may upload it to a tree.
+    local.coppice_awaited = None
+    if _is_ours(local.fs) and (fs := _innermost(local.fs))._intrans:
+        local.coppice_awaited = fs.transaction.changes._await_file(local.path)
+
+
+def _upload(local: Any) -> None:
+    if not _is_cached(local):
+        _plain_upload(local)
+        return
+    if local.coppice_saver != os.getpid():
+        raise ValueError(f"{local.path} was discarded, or was opened by another process")
+    awaited, committed = local.coppice_awaited, False
+    try:
+        if awaited and awaited.transaction._ended:
+            raise ValueError(f"{local.path} was not saved, since its transaction has ended")
+        _plain_upload(local)
+        committed = not _innermost(local.fs)._intrans
+        if awaited:
+            awaited.closed = True
+    finally:
+        if not committed:  # The cache must not answer reads with what the tree may never have.
+            _evict(local.fn)
+
+
+def _wrapper_dropped(local: Any, wrapper: object) -> None:
+    """CPython calls this before a text wrapper that was dropped closes its file."""
+    if not _is_cached(local) or local.closed or not isinstance(wrapper, PickleableTextIOWrapper):
+        return
+    lost = _holds_changes(local)
+    _abandon(local)
+    if lost:
+        if local.coppice_awaited:
+            local.coppice_awaited.lost = True
+        warnings.warn(f"{local.path} was never closed, so it was not saved", RuntimeWarning, stacklevel=2)
 
 
 def _enter(opened: Any) -> Any:
@@ -105,20 +171,53 @@ def _exit_many(opened: Any, *raised: object) -> Any:
     """A cache uploads all the files of `fsspec.open_files` together, whatever has become of each."""
     if not (failed(raised) and opened.files and "r" not in opened.mode and _is_ours(opened.fs)):
         return _plain_exit_many(opened, *raised)
-    with _discarding(opened.files, raised):
-        return None
+    _discard(opened.files, raised)
+    for file in opened.files:
+        file.close()
+    return None
+
+
+def _passes_by(cache: Any, mode: str) -> bool:
+    """A cache saves by putting its copy over the tree's file, which is right only for the mode w."""
+    return "w" not in mode and mode.strip("bt") != "r" and _is_ours(cache)
+
+
+def _open_many(cache: Any, opened: Any, **kwargs: Any) -> Any:
+    if _passes_by(cache, opened.mode):
+        raise ValueError(f"a cache opens several files only with the mode r or w, and not {opened.mode!r}")
+    return _plain_open_many(cache, opened, **kwargs)
 
 
 def _cached_open(fs: Any, path: Any, mode: str = "rb", *args: Any, **kwargs: Any) -> Any:
-    """The end of a plain TextIOWrapper's block cannot be changed, so text gets fsspec's subclass of that."""
-    ours = "r" not in mode and _is_ours(fs)
+    if _passes_by(fs, mode):
+        _evict(os.path.join(fs.storage[-1], fs._mapper(fs._strip_protocol(path))))
+        return fs.fs.open(fs._strip_protocol(path), mode, *args, **kwargs)
+    ours = "w" in mode and _is_ours(fs)
     if ours:
         adapt_codecs()
         adapt_pandas()
     if "b" in mode or not ours:
         return _plain_cached_open(fs, path, mode, *args, **kwargs)
+    # The end of a plain TextIOWrapper's block cannot be changed, so text gets fsspec's subclass of that.
     text = {key: kwargs.pop(key, None) for key in ("encoding", "errors", "newline")}
     return PickleableTextIOWrapper(_plain_cached_open(fs, path, mode.replace("t", "") + "b", *args, **kwargs), **text)
+
+
+def _close_archive(archive: Any) -> None:
+    """fsspec would close the file beneath only when the archive is collected, which may be too late to save it."""
+    _plain_close_archive(archive)
+    if archive.mode != "r" and isinstance(archive.of, OpenFile) and _is_ours(archive.of.fs):
+        archive.of.close()
+
+
+def _share_transactions(kind: Any) -> None:
+    """Gives a wrapper the transaction of the tree beneath it. Its own would let changes through one by one."""
+
+    def shared(plain: Callable[[Any], Any]) -> Callable[[Any], Any]:
+        return lambda fs: plain(_innermost(fs) if _is_ours(fs) else fs)
+
+    kind.transaction = property(shared(kind.transaction.fget))
+    kind.start_transaction, kind.end_transaction = shared(kind.start_transaction), shared(kind.end_transaction)
 
 
 def adapt_codecs() -> None:
@@ -141,9 +240,8 @@ def _hook_handles(kind: Any) -> None:
         mark_byte_order(self.handle)
 
     def leave(self: Any, *raised: object) -> Any:
-        if not discard_if_failed(self.created_handles, raised):
-            with _discarding(self.created_handles, raised):
-                return plain_exit(self, *raised)
+        if not _discard(self.created_handles, raised):
+            return plain_exit(self, *raised)
         with suppress(ValueError):  # A compressor writes its last bytes to the file that is closed.
             plain_exit(self, *raised)
         return None
@@ -161,6 +259,11 @@ def install() -> None:
     _discard_at_exit(OpenFile, lambda opened: opened.fobjects)
     _discard_at_exit(PickleableTextIOWrapper, lambda text: text.args[:1])
     _discard_at_exit(LocalTempFile, lambda file: [file])
+    LocalTempFile.__init__, LocalTempFile.commit, LocalTempFile._dealloc_warn = _begin_cached, _upload, _wrapper_dropped
     OpenFile.__enter__ = _enter
     OpenFiles.__exit__ = _exit_many
     CachingFileSystem.open = _cached_open
+    WholeFileCacheFileSystem.open_many = _open_many
+    ZipFileSystem.close = _close_archive
+    _share_transactions(CachingFileSystem)
+    _share_transactions(DirFileSystem)
