@@ -98,7 +98,8 @@ func (in *invocation) setRetention(admin api.AdminClient, history, trash time.Du
 		return midway(api.AsError(err))
 	}
 	in.print(fieldsOf(kept.ProtoReflect()), "history  %v\ntrash    %v",
-		time.Duration(kept.GetHistoryMs())*time.Millisecond, time.Duration(kept.GetTrashMs())*time.Millisecond)
+		cmp.Or(time.Duration(kept.GetHistoryMs())*time.Millisecond, api.DefaultHistory),
+		cmp.Or(time.Duration(kept.GetTrashMs())*time.Millisecond, api.DefaultTrash))
 	return nil
 }
 

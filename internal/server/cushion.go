@@ -110,16 +110,19 @@ func (c *cushion) amend(ctx context.Context, edit func(*catalog.Cushion)) error 
 	}
 }
 
-// cover makes the cushion large enough for a family that is so many bytes beyond its quota, until it no longer will be.
-func (c *cushion) cover(ctx context.Context, excess uint64, untilMs int64) error {
+// piecesFor returns the size of the cushion for a family that is so many bytes beyond its quota.
+func (c *cushion) piecesFor(excess uint64) uint32 {
 	bound := cushionBound * uint64(max(c.server.cfg.BucketReserve, DefaultBucketReserve))
-	want := uint32(min(excess/cushionShare+reservePiece, bound) / reservePiece)
+	return uint32(min(excess/cushionShare+reservePiece-1, bound) / reservePiece)
+}
+
+// grow sees to it that the cushion has at least so many pieces.
+func (c *cushion) grow(ctx context.Context, want uint32) error {
 	var had uint32
 	var tight bool
 	err := c.amend(ctx, func(row *catalog.Cushion) {
 		had, tight = row.GetPieces(), row.GetTight()
 		row.Pieces = max(had, want)
-		row.UntilMs = max(row.GetUntilMs(), untilMs)
 	})
 	if err != nil || tight {
 		return err
@@ -205,19 +208,32 @@ func (c *cushion) step(ctx context.Context) error {
 	if !row.GetTight() {
 		c.refillPause = 0
 	}
-	switch {
-	case row == nil:
+	if row == nil {
 		return nil
-	case c.server.clock.Now().UnixMilli() > row.GetUntilMs():
-		if err := c.delete(ctx, 0, withCushionMargin(row)); err != nil {
-			return err
-		}
-		return c.tree.replaceRow(ctx, catalog.Cushions.AsIs("", item), catalog.Cushions.Delete(""))
+	}
+	excess, err := c.greatestExcess(ctx)
+	if err != nil {
+		return err
+	}
+	switch want := c.piecesFor(excess); {
+	case want < row.GetPieces()-row.GetPieces()/4:
+		return c.shrink(ctx, row, want)
+	case want > row.GetPieces():
+		return c.grow(ctx, want)
 	case row.GetTight():
 		return c.refill(ctx, row)
 	}
 	c.next = (c.next + 1) % max(1, int(row.GetPieces()))
 	return keepNoise(ctx, c.once, cushionKey(c.next))
+}
+
+// shrink follows the counts down. If a family has grown meanwhile, the next step makes up for that.
+func (c *cushion) shrink(ctx context.Context, row *catalog.Cushion, want uint32) error {
+	if err := c.delete(ctx, int(want), withCushionMargin(row)); err != nil {
+		return err
+	}
+	c.refillAt = time.Time{}
+	return c.amend(ctx, func(row *catalog.Cushion) { row.Pieces = want })
 }
 
 // refill finds out, if it is time to, whether a tight bucket has room again.

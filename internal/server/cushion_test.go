@@ -104,3 +104,13 @@ func TestSmallRewritesGetACushionThatGoesWithTheirHistory(t *testing.T) {
 	})
 	r.await("the cushion is gone", func() bool { return r.bytes("reserve/") == 0 })
 }
+
+func TestTheCushionGoesWhenTheTrashIsEmptied(t *testing.T) {
+	t.Parallel()
+	r := startRewriter(t, 1, func(_ int, cfg *server.NodeConfig) { cfg.History, cfg.Collect.Every = time.Second, -1 })
+	must(t, r.rewrite(10, 2<<20))
+	r.await("there is a cushion", func() bool { return r.bytes("reserve/") > 0 })
+	_, err := r.Client().EmptyAllTrash(t.Context())
+	must(t, err)
+	r.await("the cushion is gone", func() bool { return r.bytes("reserve/") == 0 })
+}

@@ -79,6 +79,16 @@ func (s *Server) checkConfig(ctx context.Context, t *core) fsck.Config {
 		AwaitStored: func(ctx context.Context, state *commitlog.State) error {
 			return s.awaitStored(ctx, state, state.Number)
 		},
+		Carried: func(ctx context.Context, id commitlog.ID) (c *commitlog.Commit, err error) {
+			view, _ := s.cfg.Register.Watch()
+			root, err := commitlog.DecodeRoot(view.Value)
+			if err == nil && id.Number > root.Stored() {
+				ctx, cancel := context.WithTimeout(ctx, fsck.DefaultTimeout)
+				defer cancel()
+				c, err = t.log.Commit(ctx, id)
+			}
+			return c, err
+		},
 		Rate:   cmp.Or(s.cfg.Collect.Rate, gc.DefaultRate),
 		Commit: func(ctx context.Context, ops ...*api.Op) (uint64, error) { return t.commit(ctx, "(fsck)", nil, ops...) },
 	}

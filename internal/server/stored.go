@@ -2,6 +2,7 @@ package server
 
 // Servers count the bytes that each family of tokens sends to the bucket, if a quota binds it: see cushion.go.
 // The count fades at the pace at which the history and the trash let go, so at a steady rate it is what those keep.
+// Whatever is discarded from the trash is taken off every count, since the trash does not total its items by token.
 // It is an estimate. It includes what was refused or sent twice, and a server that stops forgets its last step.
 
 import (
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/access"
@@ -40,12 +42,18 @@ type family struct {
 
 // standing is how much a family has stored of late, and how much it may have in the tree.
 type standing struct {
-	row           catalog.Item[*catalog.Stored]
-	stored, quota uint64 // The quota is 0 if none binds it.
-	keptMs        float64
+	row   catalog.Item[*catalog.Stored]
+	now   *catalog.Stored // This is the row, brought up to the present. It is nil if no quota binds the family.
+	quota uint64
+	trash uint64 // The whole trash holds at most so many bytes.
 }
 
-func (s standing) beyond() bool { return s.quota != 0 && s.stored > s.quota }
+// excess returns about how many bytes the bucket keeps of the family's beyond its quota.
+func (s standing) excess() uint64 {
+	recent := s.now.GetForHistory()
+	kept := max(recent, min(s.now.GetForTrash(), recent+s.trash))
+	return kept - min(kept, s.quota)
+}
 
 // storedCounter keeps the counts of the families that write through one server.
 type storedCounter struct {
@@ -121,15 +129,15 @@ func (c *storedCounter) refuses(ctx context.Context, state *commitlog.State, f *
 	if !row.Value.GetTight() {
 		return false
 	}
-	s, err := c.standingOf(ctx, state, f)
-	return err == nil && s.beyond()
+	s, err := c.standingOf(ctx, state, f.founder)
+	return err == nil && s.excess() > 0
 }
 
-func (c *storedCounter) standingOf(ctx context.Context, state *commitlog.State, f *family) (s standing, err error) {
+func (c *cushion) standingOf(ctx context.Context, state *commitlog.State, founder string) (s standing, err error) {
 	ctx, cancel := context.WithTimeout(ctx, countTimeout)
 	defer cancel()
 	rows := c.tree.log.Catalog(ctx, state)
-	token, err := catalog.Tokens.Get(rows, f.founder)
+	token, err := catalog.Tokens.Get(rows, founder)
 	if err != nil {
 		return s, err
 	}
@@ -145,11 +153,36 @@ func (c *storedCounter) standingOf(ctx context.Context, state *commitlog.State, 
 	if err != nil {
 		return s, err
 	}
-	s.keptMs = float64(cmp.Or(max(kept.HistoryMs, kept.TrashMs), DefaultTrash.Milliseconds()))
-	s.row, err = catalog.StoredBytes.Get(rows, f.founder)
-	ageMs := max(0, c.server.clock.Now().UnixMilli()-s.row.Value.GetTimeMs())
-	s.stored = uint64(float64(s.row.Value.GetBytes()) * math.Exp(-float64(ageMs)/s.keptMs))
+	s.row, err = catalog.StoredBytes.Get(rows, founder)
+	old := s.row.Value
+	s.now = &catalog.Stored{TimeMs: c.server.clock.Now().UnixMilli(), Discarded: state.Trash.Discarded.Bytes}
+	faded := func(bytes uint64, keptMs int64) uint64 {
+		ageMs := max(0, s.now.GetTimeMs()-old.GetTimeMs())
+		return uint64(float64(bytes) * math.Exp(-float64(ageMs)/float64(keptMs)))
+	}
+	s.now.ForHistory = faded(old.GetForHistory(), cmp.Or(kept.HistoryMs, usualRetention().HistoryMs))
+	s.now.ForTrash = faded(old.GetForTrash(), cmp.Or(kept.TrashMs, usualRetention().TrashMs))
+	s.now.ForTrash -= min(s.now.ForTrash, s.now.GetDiscarded()-old.GetDiscarded())
+	s.trash = min(state.Trash.End.Earlier.Minus(state.Trash.Floor.Earlier).Bytes, math.MaxInt64)
 	return s, err
+}
+
+// greatestExcess returns that of the family which is furthest beyond its quota.
+func (c *cushion) greatestExcess(ctx context.Context) (most uint64, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, spaceTimeout)
+	defer cancel()
+	state := c.tree.replica.Current()
+	for row, err := range catalog.StoredBytes.Scan(c.tree.log.Catalog(ctx, state), "") {
+		if err != nil {
+			return 0, err
+		}
+		s, err := c.standingOf(ctx, state, row.Key)
+		if err != nil && !block.Unreadable(err) { // A family whose directory is lost is not refused either.
+			return 0, err
+		}
+		most = max(most, s.excess())
+	}
+	return most, nil
 }
 
 // run adds to the rows, and notes which families are refused, until ctx ends.
@@ -181,27 +214,27 @@ func (c *storedCounter) update(ctx context.Context, f *family) {
 
 // add moves a family's uncounted bytes to its row, and has the cushion cover them. If the row was not changed, they stay.
 func (c *storedCounter) add(ctx context.Context, f *family) error {
-	s, err := c.standingOf(ctx, c.tree.replica.Current(), f)
+	s, err := c.standingOf(ctx, c.tree.replica.Current(), f.founder)
 	if err != nil {
 		return err
 	}
 	more := f.uncounted.Swap(0)
-	s.stored += more
-	f.beyond.Store(s.beyond())
 	f.step.Store(min(max(s.quota/stepsPerQuota, minStep), maxStep))
 	if s.quota == 0 {
+		f.beyond.Store(false)
 		return nil
 	}
-	row := &catalog.Stored{Bytes: s.stored, TimeMs: c.server.clock.Now().UnixMilli()}
-	err = c.tree.replaceRow(ctx, catalog.StoredBytes.AsIs(f.founder, s.row), catalog.StoredBytes.Set(f.founder, row))
+	s.now.ForHistory += more
+	s.now.ForTrash += more
+	f.beyond.Store(s.excess() > 0)
+	err = c.tree.replaceRow(ctx, catalog.StoredBytes.AsIs(f.founder, s.row), catalog.StoredBytes.Set(f.founder, s.now))
 	if errors.Is(err, api.Code_CONFLICT) {
 		f.uncounted.Add(more)
 	}
-	if err != nil || !s.beyond() {
+	if err != nil || s.excess() == 0 {
 		return err
 	}
-	fadesInMs := s.keptMs * math.Log(float64(s.stored)/float64(s.quota))
-	return c.cover(ctx, s.stored-s.quota, row.GetTimeMs()+int64(fadesInMs))
+	return c.grow(ctx, c.piecesFor(s.excess()))
 }
 
 // refusedTokens returns some of the founders whose families this server refuses. Only an admin is told of others.

@@ -415,6 +415,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A follower that started beside a sick server exited](a-follower-that-starts-beside-a-sick-server-exits.md)
 - [A new binary's backup of an old tree shut the old release out of its backups](new-backup-of-an-old-tree-shuts-out-the-old-release.md)
 - [A follower's prune stopped every long single backup](followers-prune-stops-every-long-backup.md)
+- [On MinIO, a follower's prune still stopped a long backup](followers-prune-stops-a-long-backup-on-minio.md)
 - [`init --beside` locked up a place of backups](init-beside-locks-up-a-place-of-backups.md)
 - [`backup` ignored AWS_REGION](backup-ignores-the-sdks-region.md)
 - [A wrong clock stopped `backup` and `recover`](clock-skew-stops-backup-and-recover.md)
@@ -580,6 +581,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A mark finished a file whose saves had been undone](mark-finishes-a-file-whose-saves-were-undone.md)
 - [Pins ran out while a full tail refused their renewals](leases-ran-while-the-tail-was-full.md)
 - [One token filled the bucket](one-token-fills-the-bucket.md)
+- [The cushion outgrew a bucket that was kept empty](cushion-outgrows-an-emptied-bucket.md)
 - [Without a quorum, a read of a version in a segment hung](a-read-of-a-segment-hangs-without-quorum.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
 - [The guard of links missed a double slash](fsspec-gets-guard-of-links-misses-a-double-slash.md)

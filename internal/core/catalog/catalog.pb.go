@@ -1470,12 +1470,13 @@ func (x *Family) GetSpent() uint64 {
 	return 0
 }
 
-// Stored is how many bytes a family of tokens has sent to the bucket of late. That fades by a factor of e
-// in the time for which the history or the trash is kept, whichever is longer.
+// Stored is how many bytes a family of tokens has sent to the bucket of late.
 type Stored struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bytes         uint64                 `protobuf:"varint,1,opt,name=bytes" json:"bytes,omitempty"`
-	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"` // at which it was so
+	ForTrash      uint64                 `protobuf:"varint,1,opt,name=for_trash,json=forTrash" json:"for_trash,omitempty"`       // This count fades by a factor of e in the time for which the trash is kept,
+	ForHistory    uint64                 `protobuf:"varint,3,opt,name=for_history,json=forHistory" json:"for_history,omitempty"` // and this one in that for which the history is.
+	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`             // They were so then,
+	Discarded     uint64                 `protobuf:"varint,4,opt,name=discarded" json:"discarded,omitempty"`                     // when so many bytes had ever been discarded from the trash.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1510,9 +1511,16 @@ func (*Stored) Descriptor() ([]byte, []int) {
 	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{21}
 }
 
-func (x *Stored) GetBytes() uint64 {
+func (x *Stored) GetForTrash() uint64 {
 	if x != nil {
-		return x.Bytes
+		return x.ForTrash
+	}
+	return 0
+}
+
+func (x *Stored) GetForHistory() uint64 {
+	if x != nil {
+		return x.ForHistory
 	}
 	return 0
 }
@@ -1524,11 +1532,17 @@ func (x *Stored) GetTimeMs() int64 {
 	return 0
 }
 
+func (x *Stored) GetDiscarded() uint64 {
+	if x != nil {
+		return x.Discarded
+	}
+	return 0
+}
+
 // Cushion is room in the bucket that is kept from the families that have stored more than their quotas.
 type Cushion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pieces        uint32                 `protobuf:"varint,1,opt,name=pieces" json:"pieces,omitempty"`                          // of 1 MiB
-	UntilMs       int64                  `protobuf:"varint,2,opt,name=until_ms,json=untilMs" json:"until_ms,omitempty"`         // By then no family's count is above its quota.
 	Tight         bool                   `protobuf:"varint,3,opt,name=tight" json:"tight,omitempty"`                            // The bucket has been found full, so those families are refused.
 	GivenUpMs     int64                  `protobuf:"varint,4,opt,name=given_up_ms,json=givenUpMs" json:"given_up_ms,omitempty"` // The pieces were deleted then. It is 0 while they are kept, or are being stored again.
 	unknownFields protoimpl.UnknownFields
@@ -1568,13 +1582,6 @@ func (*Cushion) Descriptor() ([]byte, []int) {
 func (x *Cushion) GetPieces() uint32 {
 	if x != nil {
 		return x.Pieces
-	}
-	return 0
-}
-
-func (x *Cushion) GetUntilMs() int64 {
-	if x != nil {
-		return x.UntilMs
 	}
 	return 0
 }
@@ -1716,15 +1723,17 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"8\n" +
 	"\x06Family\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\x12\x14\n" +
-	"\x05spent\x18\x02 \x01(\x04R\x05spent\"7\n" +
-	"\x06Stored\x12\x14\n" +
-	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"r\n" +
+	"\x05spent\x18\x02 \x01(\x04R\x05spent\"}\n" +
+	"\x06Stored\x12\x1b\n" +
+	"\tfor_trash\x18\x01 \x01(\x04R\bforTrash\x12\x1f\n" +
+	"\vfor_history\x18\x03 \x01(\x04R\n" +
+	"forHistory\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1c\n" +
+	"\tdiscarded\x18\x04 \x01(\x04R\tdiscarded\"]\n" +
 	"\aCushion\x12\x16\n" +
-	"\x06pieces\x18\x01 \x01(\rR\x06pieces\x12\x19\n" +
-	"\buntil_ms\x18\x02 \x01(\x03R\auntilMs\x12\x14\n" +
+	"\x06pieces\x18\x01 \x01(\rR\x06pieces\x12\x14\n" +
 	"\x05tight\x18\x03 \x01(\bR\x05tight\x12\x1e\n" +
-	"\vgiven_up_ms\x18\x04 \x01(\x03R\tgivenUpMsB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\vgiven_up_ms\x18\x04 \x01(\x03R\tgivenUpMsJ\x04\b\x02\x10\x03B;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_internal_core_catalog_catalog_proto_rawDescOnce sync.Once

@@ -17,7 +17,8 @@ import (
 
 const (
 	// aliveSuffix follows the key of a backup's marker. The marker itself is never written again, since that would undo its removal.
-	aliveSuffix = "/alive"
+	// It has no slash: MinIO does not list a key that lies beneath another, and SeaweedFS cannot delete that other.
+	aliveSuffix = "-alive"
 	// readPrefix, followed by an ID, is the sign of a backup's reader.
 	readPrefix = "backups-read/"
 	aliveEvery = 4 * time.Minute

@@ -3,6 +3,8 @@ package backup_test
 import (
 	"context"
 	"errors"
+	"iter"
+	"path"
 	"strings"
 	"sync"
 	"testing"
@@ -36,7 +38,7 @@ func TestAFollowerPutsOffItsPruneForASingleBackup(t *testing.T) {
 				_, err := backup.NewCopier(w.Store, slowList{vault}).Take(life, w.Register.Root(), func(d *api.Damage) { t.Error(d) })
 				single <- err
 			})
-			follower := w.follower(vault)
+			follower := w.follower(likeMinIO{vault})
 			follower.Pruned = func(_ *backup.Pruned, err error) {
 				if err == nil && len(single) > 0 {
 					stop()
@@ -49,6 +51,21 @@ func TestAFollowerPutsOffItsPruneForASingleBackup(t *testing.T) {
 				t.Errorf("killed %v: the single backup gave %v", killed, err)
 			}
 		})
+	}
+}
+
+// likeMinIO does not list a key that lies beneath another.
+type likeMinIO struct{ objstore.Store }
+
+func (s likeMinIO) List(ctx context.Context, prefix, after string) iter.Seq2[objstore.Object, error] {
+	return func(yield func(objstore.Object, error) bool) {
+		seen := map[string]bool{}
+		for object, err := range s.Store.List(ctx, prefix, after) {
+			seen[object.Key] = true
+			if !seen[path.Dir(object.Key)] && !yield(object, err) {
+				return
+			}
+		}
 	}
 }
 

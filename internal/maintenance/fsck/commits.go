@@ -83,7 +83,10 @@ func (w *walk) commit(version uint64) (link, error) {
 	if version > w.state.Checkpoint.Number {
 		storedBy = storedBy.Add(commitlog.SecondCopyDue)
 	}
-	if err == nil {
+	if err == nil && w.ReadOnly && w.Carried != nil {
+		c, err = w.Carried(w.ctx, id)
+	}
+	if err == nil && c == nil {
 		err = w.eachCopy(id.Pack(), func(key string) error {
 			return w.insist(w.ctx, key, storedBy, func(ctx context.Context) error {
 				pack, err := w.get(ctx, key, objstore.Range{})

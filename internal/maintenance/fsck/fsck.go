@@ -67,6 +67,8 @@ type Config struct {
 	Commit func(context.Context, ...*api.Op) (uint64, error)
 	// AwaitStored returns once the bucket has the commits of a state. It may be nil.
 	AwaitStored func(context.Context, *commitlog.State) error
+	// Carried returns a commit that only the register has, or else nil. It is asked if ReadOnly is set, since nobody stores those then.
+	Carried func(context.Context, commitlog.ID) (*commitlog.Commit, error)
 	// Counts audits the collector's reference counts, and reports whether it could. Wrong counts are CORRUPT. It may be nil.
 	Counts func(context.Context) (checked bool, err error)
 }
@@ -138,9 +140,11 @@ func Check(ctx context.Context, cfg Config, req *api.CheckRequest, report func(*
 	if err == nil { // a tree too damaged to take a write is checked without
 		defer release()
 	}
-	if c.AwaitStored != nil {
+	if c.AwaitStored != nil && !c.ReadOnly {
 		asked := time.Now()
-		if err := c.AwaitStored(ctx, c.state); err != nil {
+		limited, cancel := context.WithTimeout(ctx, objstore.Patience)
+		defer cancel()
+		if err := c.AwaitStored(limited, c.state); err != nil {
 			return err
 		}
 		c.start = c.start.Add(time.Since(asked))
