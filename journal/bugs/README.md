@@ -866,6 +866,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [A rolling restart failed `fsck` and `gc`](a-rolling-restart-fails-fsck-and-gc.md)
 - [A stall of the servers failed `fsck` and `gc`](a-stall-fails-fsck-and-gc.md)
+- [`fsck` hung before an upgrade under `replicated`](fsck-hangs-before-upgrade-under-replicated.md)
 - [A hung mount kept every task on the machine from ending](a-hung-mount-held-every-task.md)
 - [A cancelled import could begin one more commit](a-cancelled-import-begins-a-commit.md)
 - [`watch` ended in an outage of over 30 s](a-watch-ended-in-an-outage.md)

@@ -18,6 +18,8 @@ import (
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
+	"github.com/coppicefs/coppice/internal/maintenance/fsck"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -157,6 +159,25 @@ func TestTheCommitsOfANameBehindTheHorizon(t *testing.T) {
 }
 
 // Such damage has the right hashes: it takes a bug to make it.
+func TestACheckBeforeTheUpgradeTakesACommitThatOnlyTheRegisterHas(t *testing.T) {
+	simulate(t, func(_ *testing.T, w *world) {
+		w.Do("put /f")
+		head := w.Register.Root().Head
+		carried, err := w.Log.Commit(w.t.Context(), head)
+		w.must(err)
+		awaitStore()
+		w.Lose(head.Pack())
+		awaitStore()
+		w.wantDamage(w.check(nil, func(cfg *fsck.Config) {
+			cfg.ReadOnly = true
+			cfg.AwaitStored = func(context.Context, *commitlog.State) error { return errors.New("nobody is going to store it") }
+			cfg.Carried = func(_ context.Context, id commitlog.ID) (*commitlog.Commit, error) {
+				return map[uint64]*commitlog.Commit{head.Number: carried}[id.Number], nil
+			}
+		}))
+	})
+}
+
 func TestATreeThatContradictsItself(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		w.fill("/dir", 2)

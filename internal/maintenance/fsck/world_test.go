@@ -115,11 +115,14 @@ type result struct {
 	landmarks     []*api.Landmark
 }
 
-func (w *world) check(req *api.CheckRequest) (r result) {
+func (w *world) check(req *api.CheckRequest, options ...func(*fsck.Config)) (r result) {
 	w.t.Helper()
 	cfg := fsck.Config{
 		Layout: w.layout, Store: w.Store, Replica: w.Replica, Rate: gc.DefaultRate, Catalog: w.Log.BlockStore.Source(w.t.Context()),
 		Commit: func(ctx context.Context, ops ...*api.Op) (uint64, error) { return w.commit(ctx, nil, ops...) },
+	}
+	for _, option := range options {
+		option(&cfg)
 	}
 	w.must(fsck.Check(w.t.Context(), cfg, req, func(report *api.CheckReport) {
 		time.Sleep(w.reading)
