@@ -428,6 +428,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A follower that started beside a sick server exited](a-follower-that-starts-beside-a-sick-server-exits.md)
 - [A new binary's backup of an old tree shut the old release out of its backups](new-backup-of-an-old-tree-shuts-out-the-old-release.md)
 - [A follower's prune stopped every long single backup](followers-prune-stops-every-long-backup.md)
+- [On MinIO, a follower's prune still stopped a long backup](followers-prune-stops-a-long-backup-on-minio.md)
 - [`init --beside` locked up a place of backups](init-beside-locks-up-a-place-of-backups.md)
 - [`backup` ignored AWS_REGION](backup-ignores-the-sdks-region.md)
 - [A wrong clock stopped `backup` and `recover`](clock-skew-stops-backup-and-recover.md)
@@ -593,6 +594,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A mark finished a file whose saves had been undone](mark-finishes-a-file-whose-saves-were-undone.md)
 - [Pins ran out while a full tail refused their renewals](leases-ran-while-the-tail-was-full.md)
 - [One token filled the bucket](one-token-fills-the-bucket.md)
+- [The cushion outgrew a bucket that was kept empty](cushion-outgrows-an-emptied-bucket.md)
 - [Without a quorum, a read of a version in a segment hung](a-read-of-a-segment-hangs-without-quorum.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
 - [The guard of links missed a double slash](fsspec-gets-guard-of-links-misses-a-double-slash.md)
@@ -635,6 +637,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A token could not be revoked after a restore with other keys](token-cannot-be-revoked-after-a-restore-with-other-keys.md)
 - [One token filled the tree through its children](one-token-fills-the-tree-through-its-children.md)
 - [A server that was cut off denied a renewed token](cut-off-server-denies-a-renewed-token.md)
+- [A clock that leapt ended tokens until the next vote](a-clock-that-leaps-ends-tokens.md)
 - [A lagging read went back after a refused listing](lagging-read-goes-back-after-a-listing.md)
 - [An open file lost a version whose name was released](open-file-loses-a-version-whose-name-is-released.md)
 - [A pin that had expired was not taken again](lost-pin-is-not-taken-again.md)
@@ -877,6 +880,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Waits, refusals and cost**
 
 - [A rolling restart failed `fsck` and `gc`](a-rolling-restart-fails-fsck-and-gc.md)
+- [A stall of the servers failed `fsck` and `gc`](a-stall-fails-fsck-and-gc.md)
+- [`fsck` hung before an upgrade under `replicated`](fsck-hangs-before-upgrade-under-replicated.md)
 - [A hung mount kept every task on the machine from ending](a-hung-mount-held-every-task.md)
 - [A cancelled import could begin one more commit](a-cancelled-import-begins-a-commit.md)
 - [`watch` ended in an outage of over 30 s](a-watch-ended-in-an-outage.md)
@@ -982,6 +987,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [One lost object stopped every start](one-lost-object-stopped-every-start.md)
 - [Packs were repeated on a link full of commits](packs-were-repeated-on-a-link-full-of-commits.md)
 - [A change of members counts on a disk that hangs](removal-counted-a-hung-disk.md)
+- [`status --wait` passed a disk that hung in a quiet cluster](status-wait-passes-an-idle-hung-disk.md)
 - [Repeats of one write fill the tail for good](repeats-of-one-write-fill-the-tail.md)
 - [Requests that wait hold seven times their charge](requests-that-wait-outgrow-their-token.md)
 - [Small writes beneath clones exhaust every server's memory](small-writes-beneath-clones-exhaust-memory.md)
