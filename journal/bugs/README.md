@@ -12,6 +12,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A long loop of `rm` lost its guard](a-long-loop-lost-its-guard-to-a-reused-process-number.md)
 - [A take-over moved a running job to a trial restore](a-take-over-moves-a-job-to-a-trial-restore.md)
 - [`mv` to another file system swallowed an arrival](mv-to-another-mount-swallows-an-arrival.md)
+- [A move by copying swallowed a file that was published twice](move-by-copy-swallows-a-republished-file.md)
 - [A descriptor read and changed another user's file that had been put over its own](a-descriptor-read-another-users-successor.md)
 - [A full spool lost the bytes of a failed save](a-full-spool-lost-a-failed-save.md)
 - [Taking a lock reverted the last byte of a changed mapping](a-lock-reverted-a-mapped-byte.md)
@@ -57,6 +58,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [A file's maker parted from a rival under its own lock](a-maker-parted-under-its-own-lock.md)
 - [A loser judged its gaps by its last look](a-loser-judged-its-gaps-by-its-last-look.md)
 - [Another program's lock made a rank's part whole](another-programs-lock-makes-a-ranks-part-whole.md)
 - [A log's maker spoiled a job's output](a-logs-maker-spoils-the-jobs-output.md)
@@ -98,6 +100,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A file that was removed under two writers came back without one's bytes](removed-under-two-writers-loses-a-write.md)
 - [A file that was restored while it was open stayed unfinished](restored-while-open-stays-unfinished.md)
 - [A restore missed an open file's last bytes, or brought back an earlier file](restore-picks-the-wrong-saved-item.md)
+- [A restore replaced the file of a rerun](a-restore-replaces-a-reruns-file.md)
 - [An old move counted as a removal](old-move-counts-as-a-removal.md)
 - [An appender made an editor on its mount write into another's rewrite](appender-beside-a-rewrite.md)
 - [A closed file stayed unfinished until a lost lock was given up](restore-is-unfinished-after-a-lost-lock.md)
@@ -228,6 +231,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Waits, refusals and cost**
 
+- [A kept edit was refused after a move](kept-edit-is-refused-after-a-move.md)
 - [A waiting truncation blocked deletes in a full bucket](a-waiting-truncation-blocks-deletes-in-a-full-bucket.md)
 - [A late finish tripped a guard](a-late-finish-tripped-a-guard.md)
 - [A waiting create blocked deletes in a full bucket](a-waiting-create-blocks-deletes-in-a-full-bucket.md)
@@ -424,6 +428,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A follower that started beside a sick server exited](a-follower-that-starts-beside-a-sick-server-exits.md)
 - [A new binary's backup of an old tree shut the old release out of its backups](new-backup-of-an-old-tree-shuts-out-the-old-release.md)
 - [A follower's prune stopped every long single backup](followers-prune-stops-every-long-backup.md)
+- [On MinIO, a follower's prune still stopped a long backup](followers-prune-stops-a-long-backup-on-minio.md)
 - [`init --beside` locked up a place of backups](init-beside-locks-up-a-place-of-backups.md)
 - [`backup` ignored AWS_REGION](backup-ignores-the-sdks-region.md)
 - [A wrong clock stopped `backup` and `recover`](clock-skew-stops-backup-and-recover.md)
@@ -589,6 +594,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A mark finished a file whose saves had been undone](mark-finishes-a-file-whose-saves-were-undone.md)
 - [Pins ran out while a full tail refused their renewals](leases-ran-while-the-tail-was-full.md)
 - [One token filled the bucket](one-token-fills-the-bucket.md)
+- [The cushion outgrew a bucket that was kept empty](cushion-outgrows-an-emptied-bucket.md)
 - [Without a quorum, a read of a version in a segment hung](a-read-of-a-segment-hangs-without-quorum.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
 - [The guard of links missed a double slash](fsspec-gets-guard-of-links-misses-a-double-slash.md)
@@ -631,6 +637,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A token could not be revoked after a restore with other keys](token-cannot-be-revoked-after-a-restore-with-other-keys.md)
 - [One token filled the tree through its children](one-token-fills-the-tree-through-its-children.md)
 - [A server that was cut off denied a renewed token](cut-off-server-denies-a-renewed-token.md)
+- [A clock that leapt ended tokens until the next vote](a-clock-that-leaps-ends-tokens.md)
 - [A lagging read went back after a refused listing](lagging-read-goes-back-after-a-listing.md)
 - [An open file lost a version whose name was released](open-file-loses-a-version-whose-name-is-released.md)
 - [A pin that had expired was not taken again](lost-pin-is-not-taken-again.md)
@@ -697,6 +704,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A token that might only write read small files by their fingerprints](a-write-only-token-read-files-by-fingerprints.md)
 - [A restore opened a private run that a job had made again](trash-restore-opens-a-private-run-that-a-job-has-remade.md)
 - [A restore put a private job's output into an open directory](restore-puts-a-private-jobs-output-in-the-open.md)
+- [A restore opened a private subdirectory of a run that was made again](restore-opens-a-private-subdirectory-of-a-remade-run.md)
 - [A token that might only write learnt a file's new name](a-write-only-token-learnt-a-new-name.md)
 - [Two jobs with write-only tokens mixed their bytes](writers-who-could-not-read-mixed-their-bytes.md)
 - [fsspec's `put` and `copy` opened private files](fsspec-put-opens-private-files.md)
@@ -860,6 +868,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A renamed and edited copy was opened to the user's primary group](users-renamed-and-edited-copy-gets-the-primary-group.md)
 - [What a large task had removed could not be restored by its path](large-tasks-removal-cannot-be-restored-by-path.md)
 - [A task's removals of over 10,000 names could not be restored by path](many-removals-of-a-task-cannot-be-restored-by-path.md)
+- [The restore of a part of an item stranded a live writer](part-restore-strands-a-live-writer.md)
 - [A task that was killed as it started could never end](a-task-killed-as-it-starts-can-never-end.md)
 - [A task was published though a read of its inputs had failed](a-task-publishes-after-its-timeout-failed-a-read.md)
 - [Kept work was published in a trial restore of its tree](kept-work-goes-into-a-trial-restore.md)
@@ -878,6 +887,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Waits, refusals and cost**
 
 - [A rolling restart failed `fsck` and `gc`](a-rolling-restart-fails-fsck-and-gc.md)
+- [A stall of the servers failed `fsck` and `gc`](a-stall-fails-fsck-and-gc.md)
+- [`fsck` hung before an upgrade under `replicated`](fsck-hangs-before-upgrade-under-replicated.md)
 - [A hung mount kept every task on the machine from ending](a-hung-mount-held-every-task.md)
 - [A cancelled import could begin one more commit](a-cancelled-import-begins-a-commit.md)
 - [`watch` ended in an outage of over 30 s](a-watch-ended-in-an-outage.md)
@@ -983,6 +994,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [One lost object stopped every start](one-lost-object-stopped-every-start.md)
 - [Packs were repeated on a link full of commits](packs-were-repeated-on-a-link-full-of-commits.md)
 - [A change of members counts on a disk that hangs](removal-counted-a-hung-disk.md)
+- [`status --wait` passed a disk that hung in a quiet cluster](status-wait-passes-an-idle-hung-disk.md)
 - [Repeats of one write fill the tail for good](repeats-of-one-write-fill-the-tail.md)
 - [Requests that wait hold seven times their charge](requests-that-wait-outgrow-their-token.md)
 - [Small writes beneath clones exhaust every server's memory](small-writes-beneath-clones-exhaust-memory.md)
