@@ -41,7 +41,7 @@ Nor can a user learn who has written a file: fanotify gives an unprivileged list
 So for those tasks a stopped helper and a killed worker still cannot be told apart, and doubt goes against the task wherever a file is known:
 
 - SIGKILL fails the task if the victim has written to any disk, which `wait4` tells exactly.
-- So does any other signal, if the victim had outlived its parent and the command runs on for 0.3 s. That refuses a script that stops such a server by its pid file, and then does more. Its work is kept.
+- So does any other signal, if the victim was detached from the start and the command runs on for 0.3 s. That refuses a script that stops such a server by its pid file, and then does more. Its work is kept.
 - Otherwise what the victim had opened is unfinished. To fail the task would refuse every `trap 'kill $(cat pid)' EXIT`, and every `terminate()` in Python that no `wait()` follows.
 
 Two marked scenarios show what is left. In `users-task-doubts-a-helper-that-it-stopped` the alarm is false; it keeps the work, and `wait` avoids it.

@@ -865,7 +865,6 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A user's copy went to a group that is not hers](users-copy-goes-to-a-group-that-is-not-hers.md)
 - [A copy in a user's task was opened to the user's primary group](users-copy-gets-the-primary-group.md)
 - [A changed copy by `tar` was opened to the user's primary group](users-changed-copy-by-tar-gets-the-primary-group.md)
-- [A renamed and edited copy was opened to the user's primary group](users-renamed-and-edited-copy-gets-the-primary-group.md)
 - [What a large task had removed could not be restored by its path](large-tasks-removal-cannot-be-restored-by-path.md)
 - [A task's removals of over 10,000 names could not be restored by path](many-removals-of-a-task-cannot-be-restored-by-path.md)
 - [The restore of a part of an item stranded a live writer](part-restore-strands-a-live-writer.md)

@@ -12,4 +12,6 @@
 
 **Cost.** Under the umask 027, an output that is named like such an input is private, except in a setgid directory.
 
-A copy under another name was [a further bug](users-renamed-and-edited-copy-gets-the-primary-group.md).
+**What stays open.** `cp -p data mine; sed -i s/a/b/ mine` leaves a new inode with new times, a new name and no attribute. So does `umask 027; sed s/a/b/ data >mine`, which rightly has the user's group.
+Both programs' `fchown` names the one group that the namespace has, so no call tells them apart either. To shut both would make every output of a job with that umask private, once it has seen another group's file.
+The marked scenario `users-renamed-and-edited-copy-gets-the-primary-group` shows it.

@@ -4,10 +4,10 @@
 
 **How it showed.** Two jobs ran `umask 027; mkdir -p results`. One had read another group's input, and the second to end exited 5.
 
-**Cause.** [An earlier fix](users-renamed-and-edited-copy-gets-the-primary-group.md) narrowed that one's directory by its mode alone.
+**Cause.** Commit 04a88e4a tried to shut [a renamed and edited copy](users-changed-copy-by-tar-gets-the-primary-group.md). It narrowed every new entry that had the readers of another group's, unless the task's first umask gave those.
 
-**Fix.** A directory is narrowed only if it has the other's name too.
+**Fix.** That is undone. To spare only directories was built too: it ended the conflict, but the jobs' plain outputs were still private.
 
-**Test.** `workspace.TestAUsersCopyThatHasLostItsNameTooIsOpenedToNoGroup`.
+**Test.** `workspace.TestAUsersCopyThatHasLostItsTimesIsOpenedToNoGroup`, which that commit had eased, again checks that an output keeps the mode of a script's own umask.
 
-**Cost.** A directory that `tar` has copied, and that is then both renamed and changed, has the user's own group.
+**Cost.** That copy has the user's own group again.

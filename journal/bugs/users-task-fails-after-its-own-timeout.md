@@ -6,8 +6,8 @@
 
 **Cause.** [An earlier fix](users-task-misses-a-sigterm-from-outside.md) doubted every writer that one look had seen without its parent.
 
-**Fix.** One that ends within 3 s of a parent with which it had lived is not doubted. Its open files are still unfinished.
+**Fix.** Only one that was detached from the start is doubted. The open files of others are still unfinished.
 
-**Test.** `workspace.TestAWriterThatStopsSoonAfterItsParentIsNotDoubted`.
+**Test.** `workspace.TestAWriterThatAnUnknownSenderTerminates`.
 
-**Cost.** In a user's task, another's SIGTERM in those seconds is taken for the task's own.
+**Cost.** In a user's task, another's SIGTERM to such a writer is taken for the task's own.

@@ -6,8 +6,8 @@
 
 **Cause.** Linux tells a user neither who has sent a signal nor who has written a file. Only the victim's open files became unfinished, and it had none.
 
-**Fix.** The task fails if such an orphan has written to any disk, and the command runs on for 0.3 s. [The decision](../stopped-helpers.md) says what stays open, and why.
+**Fix.** The task fails if such an orphan was detached from the start and has written to any disk, and the command runs on for 0.3 s. [The decision](../stopped-helpers.md) says what stays open, and why.
 
-**Test.** `workspace.TestAWriterThatAnUnknownSenderTerminates`, and the scenario of this name.
+**Test.** `workspace.TestAWriterThatAnUnknownSenderTerminates`.
 
 **Cost.** A user's task fails, and keeps its work, if it stops a daemon that has written a file and dies of the signal, and then goes on.

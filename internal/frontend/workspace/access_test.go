@@ -81,13 +81,13 @@ func TestAUsersTaskTellsCopiesAndEditsFromMoves(t *testing.T) {
 		"moved and edited":          {"mv d e; sed -i s/s/S/ e/f", "/run/e/f=640:1000:8"},
 		"edited and moved":          {"sed -i s/s/S/ d/f; mv d/f g", "/run/g=600:1000:1000"},
 		"edited and carried":        {"sed -i s/s/S/ d/f; mv d e", "/run/e/f=640:1000:8"},
-		"new beside an edit":        {"sed -i s/s/S/ d/f; echo 1 >g", "/run/g=640:1000:1000"},
+		"new beside an edit":        {"sed -i s/s/S/ d/f; umask 027; echo 1 >g", "/run/g=640:1000:1000"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			r.put("/run/d/f", "secret")
 			r.give("/run/d/f", 0o640, 7, 8)
-			r.start("set -e; "+c.script, job{Unprivileged: true, Umask: 0o027}).exits(0)
+			r.start("set -e; "+c.script, job{Unprivileged: true}).exits(0)
 			r.allows(c.want)
 		})
 	}
@@ -101,7 +101,7 @@ func TestAUsersCopyThatKeepsTimesKeepsTheGroup(t *testing.T) {
 		echo 1 >packed; chmod 640 packed; touch -d @1 packed; `
 	const want = `/run/copied=640:1000:8 /run/d/f.gz=640:1000:8 /run/edited=640:1000:8 /run/outside=640:1000:9
 		/run/e=750:1000:8 /run/e/f=640:1000:8 /run/x/d=750:1000:8 /run/x/d/f=640:1000:8 /run/over=600:7:9 /run/shared/f=640:1000:8
-		/run/twin=600:1000:1000 /run/plain=600:1000:1000 /run/e/new=644:1000:1000
+		/run/twin=600:1000:1000 /run/plain=640:1000:1000 /run/e/new=644:1000:1000
 		/run/p=600:1000:1000 /run/a=600:1000:1000 /run/installed=600:1000:1000 /run/packed=600:1000:1000`
 	for name, code := range map[string]int{"at once": 0, "later": 42} {
 		t.Run(name, func(t *testing.T) {
@@ -126,19 +126,10 @@ func TestAUsersCopyThatHasLostItsTimesIsOpenedToNoGroup(t *testing.T) {
 	r := newRig(t)
 	r.start("umask 027; mkdir d; mkdir -m 2770 shared; echo secret >d/f; chown -R 7:8 d shared", job{}).exits(0)
 	r.start(`set -e; mkdir x y; for to in x y shared; do tar -c d | tar -x -C $to; done
-		echo more | tee -a x/d/f shared/d/f; sed -i s/s/S/ y/d/f; echo 1 >new; umask 077; echo 1 >f`,
-		job{Unprivileged: true, Umask: 0o027}).exits(0)
+		echo more | tee -a x/d/f shared/d/f; sed -i s/s/S/ y/d/f; umask 027; echo 1 >new; umask 077; echo 1 >f`,
+		job{Unprivileged: true}).exits(0, "/x/d/f (0600)")
 	r.allows(`/run/x/d/f=600:1000:1000 /run/y/d=700:1000:1000 /run/y/d/f=600:1000:1000 /run/shared/d/f=640:1000:8
 		/run/new=640:1000:1000 /run/f=600:1000:1000`)
-}
-
-func TestAUsersCopyThatHasLostItsNameTooIsOpenedToNoGroup(t *testing.T) {
-	r := newRig(t)
-	r.start("umask 027; mkdir d; echo secret >d/f; chown -R 7:8 d", job{}).exits(0)
-	r.start("echo 1 >own; chmod 640 own", job{Unprivileged: true}).exits(0)
-	r.start(`set -e; cp -p d/f mine; sed -i s/s/S/ mine; mkdir -m 750 e; echo 1 >e/new`,
-		job{Unprivileged: true}).exits(0, "count=1", "/mine (0600)")
-	r.allows("/run/own=640:1000:1000 /run/mine=600:1000:1000 /run/e=750:1000:1000 /run/e/new=644:1000:1000")
 }
 
 func TestTheSupervisorsLookDoesNotHideTheSourceOfACopy(t *testing.T) {

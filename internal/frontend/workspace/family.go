@@ -163,10 +163,7 @@ func (f *family) runCommand(v *view, args []string) error {
 	err := f.run(args, envLaunchIn+"="+v.start, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL})
 	f.senders.end()
 	f.writers.end()
-	if !f.doubtedAt.IsZero() && f.endedAt.Sub(f.doubtedAt) > f.stopTime/10 {
-		f.late[f.doubted.status] = f.doubted.name
-		f.writers.lost = true
-	}
+	f.settleDoubt()
 	left, self := f.members()
 	for _, p := range left {
 		f.dying[p.pid] = p.isDying()
@@ -175,6 +172,14 @@ func (f *family) runCommand(v *view, args []string) error {
 		f.noteHelpers(left, self, v)
 	}
 	return err
+}
+
+// settleDoubt is called when the command has ended.
+func (f *family) settleDoubt() {
+	if !f.doubtedAt.IsZero() && f.endedAt.Sub(f.doubtedAt) > f.stopTime/10 {
+		f.late[f.doubted.status] = f.doubted.name
+		f.writers.lost = true
+	}
 }
 
 // look notes what the family's members are doing.

@@ -239,35 +239,26 @@ func TestATasksOwnSignalHidesNoneFromOutside(t *testing.T) {
 	}
 }
 
-// The orphan has no file open when it is terminated. That may be the command's doing only if the command then ends.
 func TestAWriterThatAnUnknownSenderTerminates(t *testing.T) {
-	t.Parallel()
-	for stopTime, want := range map[time.Duration]outcome{time.Nanosecond: {1, ""}, time.Hour: {0, "out=1"}} {
-		t.Run(stopTime.String(), func(t *testing.T) {
-			r := newRig(t)
-			r.needCountedWrites()
-			task := r.start(`(sh -c 'echo 1 >>out; echo $$; exec sleep 1000' &); read _; `+pause, job{HideSenders: true, StopTime: stopTime})
-			pid := task.pid()
-			io.WriteString(task.in, "\n")
-			task.paused()
-			r.awaitLook()
-			r.ok(unix.Kill(pid, unix.SIGTERM))
-			r.await("it is reaped", func() bool { return unix.Kill(pid, 0) != nil })
-			task.exits(want.code)
-			r.has("/run", want.want)
-		})
-	}
-}
-
-// So it is under timeout, which leaves the script nothing to wait for.
-func TestAWriterThatStopsSoonAfterItsParentIsNotDoubted(t *testing.T) {
-	w, self := newWriter(""), process{pid: 1}
-	w.state = parented
-	w.update(process{pid: os.Getpid(), parent: self.pid}, self, nil, nil, "")
-	w.leftAt = w.leftAt.Add(time.Hour) // The test may be slow.
-	ws := writers{byPID: map[int]*writer{2: w}}
-	if got := ws.judge(death{pid: 2, signal: unix.SIGTERM, wrote: true}); got != excused {
-		t.Error("the verdict is", got)
+	for story, c := range map[string]struct {
+		was    writerState
+		runsOn time.Duration
+		fails  bool
+	}{
+		"the command runs on":          {young, time.Second, true},
+		"the command ends":             {young, 0, false},
+		"timeout has ended its parent": {parented, time.Second, false},
+	} {
+		f, w, self := newFamily(nil), newWriter(""), process{pid: 1}
+		w.state = c.was
+		w.update(process{pid: os.Getpid(), parent: self.pid}, self, nil, nil, "")
+		f.stopTime, f.writers.byPID = stopTime, map[int]*writer{2: w}
+		f.endedEarly(syscall.WaitStatus(unix.SIGTERM), death{pid: 2, wrote: true})
+		f.endedAt = f.doubtedAt.Add(c.runsOn)
+		f.settleDoubt()
+		if err := f.orphansFailure(); (err != nil) != c.fails {
+			t.Errorf("%s: the task's failure is %v", story, err)
+		}
 	}
 }
 

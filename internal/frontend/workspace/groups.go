@@ -58,9 +58,6 @@ func traceOfName(mode uint32, path string) trace {
 	return trace(xxhash.Sum64(fmt.Append(nil, mode&(unix.S_IFMT|0o044), "/", filepath.Base(path))))
 }
 
-// traceOfMode is all that is left of such a copy under another name.
-func traceOfMode(mode uint32) trace { return trace(mode & (unix.S_IFMT | 0o044)) }
-
 // shownGroups has the groups of the entries that a view has shown, if their modes set the group apart.
 type shownGroups struct {
 	mu     sync.Mutex
@@ -132,7 +129,6 @@ func (g *shownGroups) note(path string, a *fuse.Attr) {
 	g.add(traceOf(a.Mode, exact, int64(a.Size)), m)
 	g.add(traceOf(a.Mode, exact, anySize), m)
 	g.add(traceOfName(a.Mode, path), m)
-	g.add(traceOfMode(a.Mode), m)
 	g.add(traceOf(a.Mode, second, int64(a.Size)), m) // Tar keeps only whole seconds.
 	if second != exact && a.IsRegular() {            // So does bzip2, which changes the size. That is too little to go by.
 		g.add(traceOf(a.Mode, second, anySize), model{a.Gid, unknownReaders})

@@ -203,7 +203,7 @@ func (t *task) restoreBeneath(dir *node, inSetgid bool, gone *departures) (stray
 		traced := t.restoreSourcesGroup(n)
 		unknown := !setgid && !traced && n.isNew() && n.original() == nil && gone.namesake(dir, n) == nil
 		if unknown {
-			t.shieldUnknown(n)
+			t.shieldByName(n)
 		}
 		if unknown && n.isReadByGroup() {
 			strays = append(strays, n)
@@ -214,15 +214,10 @@ func (t *task) restoreBeneath(dir *node, inSetgid bool, gone *departures) (stray
 	return strays
 }
 
-// shieldUnknown is for a new entry of whose source nothing else tells. If it has the readers of another group's entry,
-// it may be a changed copy of that, and is opened to neither group. If every output has those, it takes the name too.
-// So it does for a directory, which other tasks can share only if it keeps its mode.
-func (t *task) shieldUnknown(n *node) {
-	sought := traceOfMode(n.mode)
-	if n.isDir() || n.mode&0o044 == 0o044&^t.Umask {
-		sought = traceOfName(n.mode, n.path)
-	}
-	source, found := t.shown.find(sought)
+// shieldByName is for a new entry of whose source nothing else tells. If it has the name and the readers of
+// another group's entry, it may be a changed copy of that, and is opened to neither group.
+func (t *task) shieldByName(n *node) {
+	source, found := t.shown.find(traceOfName(n.mode, n.path))
 	if found && groupReads(n.mode) && source.gid != n.access().gid {
 		n.mode = localmode.InOtherGroup(n.mode)
 	}

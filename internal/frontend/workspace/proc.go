@@ -43,16 +43,12 @@ func readProcess(pid string) (process, bool) {
 	}, true
 }
 
-func ownUmask() uint32 { return uint32(process{pid: os.Getpid()}.statusNumber("Umask", 8)) }
-
 // signalSet returns one of the sets of signals in p's status, in which the lowest bit is signal 1.
-func (p process) signalSet(name string) uint64 { return p.statusNumber(name, 16) }
-
-func (p process) statusNumber(name string, base int) uint64 {
+func (p process) signalSet(name string) uint64 {
 	status, _ := os.ReadFile(p.file("status"))
 	_, rest, _ := strings.Cut(string(status), "\n"+name+":\t")
 	digits, _, _ := strings.Cut(rest, "\n")
-	bits, _ := strconv.ParseUint(digits, base, 64)
+	bits, _ := strconv.ParseUint(digits, 16, 64)
 	return bits
 }
 

@@ -52,7 +52,6 @@ type job struct {
 	PauseCommit  bool          // It pauses before its first try at the last write.
 	TellOfEnd    bool          // Once its command has ended, it makes a file in $SPOOL that has the supervisor's id as its name.
 	Unprivileged bool          // It runs as a user who needs a user namespace.
-	Umask        int           // By default it is 022.
 	Mount        string        // It only serves an ordinary mount of Path here.
 }
 
@@ -127,7 +126,6 @@ func (j job) do() error {
 			waitForTest()
 		}
 	}}
-	syscall.Umask(cmp.Or(j.Umask, 0o022))
 	config.groups = []int{8, 9}
 	config.stopTime = cmp.Or(j.StopTime, time.Hour)
 	config.hideSenders = j.HideSenders

@@ -100,7 +100,7 @@ func Run(starting context.Context, config Config, command Command) (Result, erro
 	w, err := newWork(config.Spool, record{
 		Tree: c.Tree(), Name: rand.Uint64() | 1, ID: root.GetId(), Path: []byte(command.Path), Version: root.Version,
 		Command: command.Args, State: Running, Unprivileged: inUserNamespace(), UnsyncedIn: bootID(), Began: fileClock(),
-		Groups: append(usersGroups(), config.groups...), Umask: ownUmask(), Identity: c.TreeIdentity(),
+		Groups: append(usersGroups(), config.groups...), Identity: c.TreeIdentity(),
 	})
 	if err != nil {
 		return Result{}, err

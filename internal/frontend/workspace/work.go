@@ -49,8 +49,7 @@ type record struct {
 	Began    int64 // No file that the task has written has an earlier time, unless it has set that.
 	// Unprivileged says that the layer was made in a user namespace, where all files seem to be the user's.
 	Unprivileged bool
-	Groups       []int  // The user is a member of these. Work of an earlier release has none.
-	Umask        uint32 // The command started with this.
+	Groups       []int // The user is a member of these. Work of an earlier release has none.
 	// UnsyncedIn names the boot whose page cache may hold some of the layer. It is empty once all is on the disk.
 	UnsyncedIn string
 	// Home is where the task's own directory was last found, and Target where that of the last attempt to publish was.

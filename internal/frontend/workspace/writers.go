@@ -43,7 +43,7 @@ type writer struct {
 	writes bool      // It has been seen with a file of the task open for writing, or with a descendant that had.
 	bornBy time.Time // A look has first found it then.
 	diedBy time.Time // A look has found it exiting then.
-	leftAt time.Time // A look has found then that the parent has ended with which it had lived.
+	left   bool      // It has lived with a parent, which has then ended. One signal may have come to both.
 	// open has the paths of those files in the task's directory by descriptor, as of the last look that found it alive.
 	open map[int]string
 	// files has the files that had those paths then.
@@ -194,7 +194,7 @@ func (w *writer) update(p, self process, open map[int]string, files map[string]i
 		return
 	}
 	if p.parent == self.pid && w.state == parented {
-		w.leftAt = time.Now()
+		w.left = true
 	}
 	if p.parent == self.pid {
 		w.state = orphaned
@@ -313,7 +313,7 @@ func (ws *writers) judge(d death) verdict {
 		fails = alone && (w.writes || d.wrote) || unseen
 	default: // That is how scripts stop their helpers, but another may have sent it.
 		cut = alone
-		doubted = alone && w.state == orphaned && d.wrote && time.Since(w.leftAt) > stopTime
+		doubted = alone && w.state == orphaned && d.wrote && !w.left
 	}
 	if d.signal == unix.SIGKILL && d.origin != fromTask && w.oomKills != oomKills() {
 		fails = true
