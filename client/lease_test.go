@@ -101,3 +101,21 @@ func TestADirectoryThatIsReadSlowlyPinsItsVersion(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriterOfAGivenVersionPinsItSoon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t, "a")
+		s.history = 24 * time.Hour
+		s.answer = func(*actor, *api.Request) *api.Response { return applied(11) }
+		c := s.dial()
+		_, err := c.Mkdir(t.Context(), "/d", client.MkdirOptions{})
+		ok(t, err)
+		w := c.NewWriter(t.Context(), "/f", 7, 1, client.WriterOptions{})
+		time.Sleep(10 * time.Second)
+		ok(t, w.Close())
+		writes := s.received()[1:]
+		if len(writes) != 2 || writes[0].GetOps()[0].GetTakeLease().GetVersion() != 7 {
+			t.Errorf("want a pin of version 7 and its drop; got %v", writes)
+		}
+	})
+}

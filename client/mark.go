@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -46,6 +47,7 @@ type markChange struct {
 	*Mark
 	at             *api.Patch // This has the path, and no save yet.
 	resume, finish bool
+	saves          bool  // A Writer's save to the path follows the operations.
 	refusal        error // If it is set, the transaction fails with this.
 	resent         bool  // The last commit only sent an earlier attempt again, which has the lease that the mark had then.
 }
@@ -87,8 +89,8 @@ func (t *Tx) Mark(m *Mark, path string, resume bool) *Tx {
 }
 
 // Finish is the reverse of [Tx.Mark], and works also if the mark has been lost or was never set.
-// It can be set again. A live mark is finished wherever its file is now. But if the transaction guards path,
-// a file that has moved away from there stays unfinished.
+// It can be set again. A live mark is finished wherever its file is now. But if the transaction guards path, or
+// writes to the path where the mark was set, a file that has moved away from there stays unfinished.
 func (t *Tx) Finish(m *Mark, path string, resume bool) *Tx {
 	return t.changeMark(&markChange{Mark: m, at: &api.Patch{Path: path}, resume: resume, finish: true})
 }
@@ -263,6 +265,24 @@ func (c *markChange) guarded(ops []*api.Op) bool {
 	return slices.ContainsFunc(ops, func(op *api.Op) bool { return op.GetGuard().GetPath() == c.at.GetPath() })
 }
 
+// writesWhereItWasSet reports whether a transaction has bytes for the marked file, which miss it if it has been moved.
+func (c *markChange) writesWhereItWasSet(ops []*api.Op) bool {
+	if c.at.GetPath() != c.path {
+		return false
+	}
+	leadsThere := func(path string) bool { return path != "" && strings.HasPrefix(c.path+"/", path+"/") }
+	for _, op := range ops {
+		switch {
+		case op.GetBase() != nil:
+		case leadsThere(op.GetMove().GetFrom()), leadsThere(op.GetMove().GetTo()), leadsThere(op.GetRemove().GetPath()):
+			return false // What follows is meant for whichever file is there then.
+		case op.GetPatch().GetPath() == c.path, op.GetPut().GetPath() == c.path && op.GetPut().GetTarget() == "":
+			return true
+		}
+	}
+	return c.saves
+}
+
 func (c *markChange) byPath(save *api.Save) []*api.Op {
 	patch := &api.Patch{Path: c.at.GetPath(), Create: c.at.GetCreate(), Metadata: c.at.GetMetadata(), Save: save}
 	return []*api.Op{{Op: &api.Op_Patch{Patch: patch}}}
@@ -279,7 +299,7 @@ func (c *markChange) end(ops, last []*api.Op, send sender) (err error) {
 			at = len(ops)
 		}
 		arrives := func(op *api.Op) bool { return op.GetMove().GetTo() == c.at.GetPath() }
-		onlyThere := c.guarded(ops) && !slices.ContainsFunc(ops, arrives)
+		onlyThere := c.guarded(ops) && !slices.ContainsFunc(ops, arrives) || c.writesWhereItWasSet(ops)
 		finish := []*api.Op{c.byRef(api.Save_FINISHED)}
 		if onlyThere {
 			finish = c.byPath(c.save(api.Save_FINISHED))

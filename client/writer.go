@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -40,6 +41,7 @@ type Writer struct {
 	handle *write.Handle
 	// meantFor is the destination of the last save that the caller asked for, if that was a SaveTo that has failed.
 	meantFor *write.Destination
+	unpin    func() // It releases the version that NewWriter was given. It can be called again.
 }
 
 // OpenWriter opens a file to change it. The context bounds all that the Writer does. Close it.
@@ -59,14 +61,21 @@ func (c *Client) OpenWriter(ctx context.Context, path string, o WriterOptions) (
 }
 
 // NewWriter is OpenWriter with no request, for a caller who knows the size of
-// the file at some version. Version 0 means that there is no file yet.
+// the file at some version. Version 0 means that there is no file yet. One that has left the history is pinned at once.
 func (c *Client) NewWriter(ctx context.Context, path string, version uint64, size int64, o WriterOptions) *Writer {
-	return c.newWriter(ctx, write.Target{Path: path, Version: version, Entry: &Entry{Size: uint64(size)}}, o)
+	w := c.newWriter(ctx, write.Target{Path: path, Version: version, Entry: &Entry{Size: uint64(size)}}, o)
+	if version != 0 { // The handle's own pin comes late, since it counts on a version that was the newest just now.
+		w.unpin = sync.OnceFunc(c.conn.PinLater(version))
+	}
+	return w
 }
 
 func (c *Client) newWriter(ctx context.Context, file write.Target, o WriterOptions) *Writer {
-	w := &Writer{ctx: ctx, conn: c.conn}
-	w.handle = c.files.Open(file, write.Options{Spool: o.Spool, Saved: func(write.Saved) { w.meantFor = nil }})
+	w := &Writer{ctx: ctx, conn: c.conn, unpin: func() {}}
+	w.handle = c.files.Open(file, write.Options{Spool: o.Spool, Saved: func(write.Saved) {
+		w.meantFor = nil
+		w.unpin()
+	}})
 	return w
 }
 
@@ -204,6 +213,7 @@ func (w *Writer) SaveTo(tx *Tx, path string, o SaveOptions) (Saved, error) {
 		change.at = &api.Patch{Path: path, Create: true, Metadata: o.message()}
 	}
 	if same {
+		change.saves = true
 		to.Finish = &api.Finish{Path: path, Writer: change.name}
 		if change.resume {
 			to.Finish.Writer = 0
@@ -249,6 +259,7 @@ func (w *Writer) Close() error {
 	defer cancel()
 	_ = w.handle.Forget(ctx) // The file is whole either way.
 	w.handle.Close()
+	w.unpin()
 	return nil
 }
 

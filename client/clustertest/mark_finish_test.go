@@ -304,3 +304,37 @@ func TestAFinishFollowsAGuardedFileThatItsTransactionTakesAway(t *testing.T) {
 		wantUnfinished(t, c, moved, false)
 	}
 }
+
+func TestAFinishWithTheLastBytesDoesNotMakeAMovedPartWhole(t *testing.T) {
+	c, ctx := start(t), t.Context()
+	for path, finish := range map[string]func(*client.Mark, *client.Writer, string) error{
+		"/put": func(m *client.Mark, _ *client.Writer, path string) error {
+			return second(m.Finish(ctx, c.Begin().Put(path, []byte("whole"), client.PutOptions{Replace: true})))
+		},
+		"/patch": func(m *client.Mark, _ *client.Writer, path string) error {
+			return second(m.Finish(ctx, c.Begin().Patch(appendTo(path))))
+		},
+		"/save": func(m *client.Mark, w *client.Writer, path string) error {
+			return second(w.SaveTo(c.Begin().Finish(m, path, false), path, client.SaveOptions{Replace: true}))
+		},
+	} {
+		for _, moved := range []bool{false, true} {
+			path := fmt.Sprint(path, moved)
+			put(t, c, path)
+			m, _, err := c.Mark(ctx, path, client.MarkOptions{})
+			ok(t, err)
+			w := openWriter(t, c, path)
+			ok(t, second(w.Append([]byte("the rest"))))
+			if moved {
+				must(t)(c.Move(ctx, path, path+".1", client.MoveOptions{}))
+			}
+			err = finish(m, w, path)
+			if !moved {
+				ok(t, err)
+				wantUnfinished(t, c, path, false)
+			} else if info, _ := c.Stat(ctx, path+".1"); !info.GetUnfinished() {
+				t.Errorf("%s.1 passes for whole, after %v", path, err)
+			}
+		}
+	}
+}

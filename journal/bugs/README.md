@@ -589,6 +589,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A lock's holder could not repeat a commit](a-lock-holder-cannot-repeat-a-commit.md)
 - [A revoked token got the notice of a waiting poll](a-revoked-token-got-a-polls-notice.md)
 - [An open directory of `View.FS` took no pin](an-open-directory-took-no-pin.md)
+- [A `Writer` of an old version pinned it late](a-writer-of-an-old-version-pinned-it-late.md)
 - [A lagging read hung without a quorum](lagging-read-hangs-without-quorum.md)
 - [Seven faults of the console](seven-faults-of-the-console.md)
 - [A Python file made its moved private directory again](python-write-remakes-a-moved-private-directory.md)
@@ -667,7 +668,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [fsspec's `du` gave 0 for hidden totals](fsspec-du-gives-zero-above-what-it-may-read.md)
 - [A nested fsspec transaction committed a part of the outer one](fsspec-nested-transaction-commits-a-part.md)
 - [A transaction's second mark dropped its first](second-mark-in-a-transaction-drops-the-first.md)
+- [A finish with the last bytes made a moved part whole](a-finish-with-the-last-bytes-made-a-moved-part-whole.md)
 - [A Python path lost its version](python-path-loses-its-version.md)
+- [`Path.read_text` kept carriage returns, and `at` refused a time of pandas](python-differs-from-pathlib-and-pandas.md)
+- [Python's `undelete` was silent about what stayed in the trash](python-undelete-is-silent-about-what-stays.md)
 - [`Path.rglob` left out files](python-rglob-leaves-out-files.md)
 - [A `put` of "." went into a subdirectory](fsspec-put-of-a-dot-goes-into-a-subdirectory.md)
 - [The transaction of an fsspec wrapper committed a part](fsspec-wrappers-transaction-commits-a-part.md)

@@ -453,3 +453,17 @@ def test_rglob_finds_what_pathlib_does(tree: coppice.Client, top: str, tmp_path:
     for pattern in "*", "*/", "*.bam", "**/*.bam", "lanes/*.bam", "lanes/**/*.bam", "./[0-9]/**/**/?.ba?":
         found = [str(path.pure.relative_to(f"{top}/run")) for path in (tree / top / "run").rglob(pattern)]
         assert sorted(found) == sorted(str(path.relative_to(tmp_path)) for path in tmp_path.rglob(pattern)), pattern
+
+
+def test_a_path_reads_text_as_pathlib_does(tree: coppice.Client, top: str) -> None:
+    tree.write_bytes(f"{top}/sheet", b"a\r\nb\rc\n")
+    assert (tree / top / "sheet").read_text() == "a\nb\nc\n"
+
+
+def test_undelete_tells_of_what_stays_in_the_trash(tree: coppice.Client, top: str) -> None:
+    for name in "results", "stub":
+        tree.write_text(f"{top}/run/{name}", name)
+        tree.remove_tree(f"{top}/run", force=True)
+    with pytest.warns(RuntimeWarning, match="1 other"):
+        tree.undelete(f"{top}/run")
+    assert tree.listdir(f"{top}/run") == ["stub"]

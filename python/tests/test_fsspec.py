@@ -1,6 +1,7 @@
 """fsspec's own suite, and the libraries that stand on fsspec."""
 
 import errno
+from datetime import UTC, datetime, tzinfo
 from pathlib import Path
 from typing import Any
 
@@ -173,3 +174,9 @@ def test_pandas_adds_no_second_byte_order_mark(tree: coppice.Client, top: str) -
         file.write("title\n".encode("utf-16"))
         pandas.DataFrame({"a": [1]}).to_csv(file, encoding="utf-16", index=False)
     assert tree.read_bytes(f"{top}/f") == "title\na\n1\n".encode("utf-16")
+
+
+@pytest.mark.parametrize("zone", [None, UTC])
+def test_a_timestamp_of_pandas_is_a_time(tree: coppice.Client, zone: tzinfo | None) -> None:
+    now = datetime.now(zone)
+    assert tree.at(pandas.Timestamp(now))._at == tree.at(now)._at

@@ -92,7 +92,7 @@ func (c *call) undelete() (any, error) {
 		return c.client.RestoreWithParents(c.ctx, string(c.Name), string(c.To))
 	}
 	restored, err := c.client.RestorePath(c.ctx, c.path(), client.RestoreOptions{To: string(c.To)})
-	return restored.Version, err
+	return []any{restored.Version, len(restored.Left) + restored.Older.Items}, err
 }
 
 // transaction gathers changes from any number of channels.

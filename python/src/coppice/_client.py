@@ -3,6 +3,7 @@
 import errno
 import math
 import os
+import warnings
 from collections.abc import Generator, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing, contextmanager, suppress
 
@@ -180,8 +181,15 @@ class Client(View, Changes[int]):
         return records(TrashItem, self._bridge.answers("trash", path=directory_text(path, any_version=True)))
 
     def undelete(self, what: "TreePath | TrashItem", to: "TreePath | None" = None) -> int:
-        """Brings back an item of the trash, or undoes the last removal at a path. It replaces nothing."""
+        """Brings back an item of the trash, or undoes the last removal at a path. It replaces nothing.
+
+        If other items from that path stay in the trash, a `RuntimeWarning` says so.
+        """
         place = "" if to is None else path_text(to)
         if isinstance(what, TrashItem):
             return self._change("undelete", name=what.id, to=place)
-        return self._change("undelete", path=directory_text(what, any_version=True), to=place)
+        path = directory_text(what, any_version=True)
+        version, left = self._bridge.ask("undelete", commits=True, path=path, to=place)
+        if left:
+            warnings.warn(f"{left} other items from {path} stay in the trash", RuntimeWarning, stacklevel=2)
+        return int(version)

@@ -84,7 +84,7 @@ class Path:
         return self.view.read_bytes(self)
 
     def read_text(self, encoding: str = "utf-8") -> str:
-        return self.view.read_text(self, encoding)
+        return self.view.read_text(self, encoding).replace("\r\n", "\n").replace("\r", "\n")
 
     def write_bytes(self, data: bytes) -> int:
         return self.view._writer(self).write_bytes(self, data)

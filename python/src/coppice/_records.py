@@ -64,7 +64,8 @@ def number(version: int | None) -> int | None:
 
 def version_text(version: Version) -> str:
     if isinstance(version, datetime):
-        return "@" + version.astimezone().isoformat()
+        plain = datetime.combine(version.date(), version.timetz())  # A Timestamp of pandas converts in another way.
+        return "@" + plain.astimezone().isoformat()
     if version is None or version == "":
         raise ValueError("a version must be a number, a name or a time")
     return version if isinstance(version, str) else str(number(version))
