@@ -6,6 +6,6 @@
 
 **Cause.** The base class reads "." as "./", and our own pairing did not.
 
-**Fix.** It does.
+**Fix.** It does. The first try also gave a lone file that `maxdepth` had left the name of the destination directory, as the base class does; that now goes into it.
 
 **Test.** `test_a_dot_means_the_contents`.

@@ -697,7 +697,8 @@ def test_a_dot_means_the_contents(fs: Any, top: str, tmp_path: Path, source: str
     (tmp_path / "f").write_text("new")
     with chdir(tmp_path):
         fs.put(source, top, recursive=True)
-    assert contents(fs, top) == {"f": b"new"}
+        fs.put(source, f"{top}/shallow/", recursive=True, maxdepth=1)
+    assert contents(fs, top) == {"f": b"new", "shallow": None, "shallow/f": b"new"}
 
 
 @pytest.mark.parametrize("call", ["rm", "shallow rm", "mv"])
@@ -769,3 +770,25 @@ def test_a_transaction_waits_for_a_caches_file(fs: Any, top: str) -> None:
         with suppress(ZeroDivisionError), cache.open(f"{top}/raised", "wb"):
             raise ZeroDivisionError
     assert fs.du(top, total=False) == {f"{top}/large": 9 << 20}
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache"])
+@pytest.mark.parametrize("mode", ["wb", "r+b", "ab"])
+def test_a_cache_shows_what_it_has_saved(fs: Any, top: str, kind: str, mode: str) -> None:
+    cache, path = fsspec.filesystem(kind, fs=fs, skip_instance_cache=True), f"{top}/f"
+    fs.pipe(path, b"old")
+    with cache.transaction if mode == "wb" else cache.open(path, mode) as block:
+        if mode == "wb":
+            cache.pipe(path, b"new")
+        else:
+            block.write(b"new")
+        cache.cat(path)
+    assert cache.cat(path) == fs.cat(path) != b"old"
+
+
+def test_the_simple_cache_shows_a_transaction_its_files(fs: Any, top: str) -> None:
+    cache, index = fsspec.filesystem("simplecache", fs=fs, skip_instance_cache=True), f"{top}/index"
+    with cache.transaction:
+        for sample in b"a", b"b", b"c":
+            cache.pipe(index, (cache.cat_file(index) if cache.exists(index) else b"") + sample)
+    assert fs.cat(index) == b"abc"

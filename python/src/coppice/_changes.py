@@ -112,6 +112,7 @@ class Transaction(Changes[None]):
     def __init__(self, bridge: Bridge) -> None:
         self._bridge = bridge
         self._streams: list[Stream | AwaitedFile] = []
+        self._at_end: dict[str, Callable[[], None]] = {}  # These tidy local files, by their names.
         self._unsettled: set[object] = set()  # This has an item for each call that is under way, or was cut short.
         self._channel = bridge.take()
         self._tx = self._channel.ask("begin")
@@ -204,3 +205,6 @@ class Transaction(Changes[None]):
         self._ended = True
         self._streams.clear()
         self._channel.close()
+        while self._at_end:
+            _name, tidy = self._at_end.popitem()
+            tidy()

@@ -22,6 +22,8 @@ _MAX_FILE = 1 << 50
 class RawFile(io.RawIOBase):
     """A file whose changes are saved only by `save`. Closing it drops any others."""
 
+    after_close: Callable[[], None] | None = None
+
     def __init__(self, bridge: Bridge, path: str, mode: str) -> None:
         self.name, self.mode = path, mode + "b"
         self.size = 0
@@ -48,6 +50,8 @@ class RawFile(io.RawIOBase):
     def close(self) -> None:
         if hasattr(self, "_channel"):
             self._channel.close()
+        if self.after_close and not self.closed:
+            self.after_close()
         super().close()
 
 

@@ -14,7 +14,12 @@ from typing import Any
 
 from fsspec.compression import compr
 from fsspec.core import OpenFile, OpenFiles, PickleableTextIOWrapper
-from fsspec.implementations.cached import CachingFileSystem, LocalTempFile, WholeFileCacheFileSystem
+from fsspec.implementations.cached import (
+    CachingFileSystem,
+    LocalTempFile,
+    SimpleCacheFileSystem,
+    WholeFileCacheFileSystem,
+)
 from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.implementations.zip import ZipFileSystem
 
@@ -41,9 +46,19 @@ def _holds_changes(local: Any) -> bool:
     return not local.closed and local.coppice_saver == os.getpid()
 
 
+def _copy_of(cache: Any, path: Any) -> str:
+    return str(os.path.join(cache.storage[-1], cache._mapper(cache._strip_protocol(path))))
+
+
 def _evict(copy: str) -> None:
     with suppress(FileNotFoundError):
         os.remove(copy)
+
+
+def _later_eviction(copy: str) -> Callable[[], None]:
+    """It does nothing in a forked child, whose parent may still need the copy."""
+    owner = os.getpid()
+    return lambda: _evict(copy) if os.getpid() == owner else None
 
 
 def _abandon(local: Any) -> None:
@@ -120,6 +135,7 @@ def _discard_at_exit(kind: type[Any], layers_of: Callable[[Any], Iterable[Any]])
 _plain_enter, _plain_exit_many, _plain_cached_open = OpenFile.__enter__, OpenFiles.__exit__, CachingFileSystem.open
 _plain_begin_cached, _plain_upload = LocalTempFile.__init__, LocalTempFile.commit
 _plain_open_many, _plain_close_archive = WholeFileCacheFileSystem.open_many, ZipFileSystem.close
+_plain_cached_info = SimpleCacheFileSystem.info
 
 
 def _begin_cached(local: Any, *args: Any, **kwargs: Any) -> None:
@@ -136,17 +152,27 @@ def _upload(local: Any) -> None:
         return
     if local.coppice_saver != os.getpid():
         raise ValueError(f"{local.path} was discarded, or was opened by another process")
-    awaited, committed = local.coppice_awaited, False
+    awaited = local.coppice_awaited
     try:
         if awaited and awaited.transaction._ended:
             raise ValueError(f"{local.path} was not saved, since its transaction has ended")
         _plain_upload(local)
-        committed = not _innermost(local.fs)._intrans
-        if awaited:
-            awaited.closed = True
-    finally:
-        if not committed:  # The cache must not answer reads with what the tree may never have.
-            _evict(local.fn)
+    except BaseException:
+        _evict(local.fn)  # The cache must not answer reads with what the tree lacks.
+        raise
+    if (fs := _innermost(local.fs))._intrans:
+        fs.transaction.changes._at_end[local.fn] = _later_eviction(local.fn)
+    if awaited:
+        awaited.closed = True
+
+
+def _cached_info(cache: Any, path: Any, **kwargs: Any) -> Any:
+    """The simple cache shows a transaction its own files, but looks only in a transaction of its own."""
+    if _is_ours(cache) and _innermost(cache)._intrans:
+        copy = _copy_of(cache, path)
+        if copy in cache.transaction.changes._at_end:
+            return {"name": cache._strip_protocol(path), "size": os.path.getsize(copy), "type": "file"}
+    return _plain_cached_info(cache, path, **kwargs)
 
 
 def _wrapper_dropped(local: Any, wrapper: object) -> None:
@@ -190,8 +216,10 @@ def _open_many(cache: Any, opened: Any, **kwargs: Any) -> Any:
 
 def _cached_open(fs: Any, path: Any, mode: str = "rb", *args: Any, **kwargs: Any) -> Any:
     if _passes_by(fs, mode):
-        _evict(os.path.join(fs.storage[-1], fs._mapper(fs._strip_protocol(path))))
-        return fs.fs.open(fs._strip_protocol(path), mode, *args, **kwargs)
+        _evict(_copy_of(fs, path))
+        direct = fs.fs.open(fs._strip_protocol(path), mode, *args, **kwargs)
+        direct.file.after_close = _later_eviction(_copy_of(fs, path))
+        return direct
     ours = "w" in mode and _is_ours(fs)
     if ours:
         adapt_codecs()
@@ -264,6 +292,7 @@ def install() -> None:
     OpenFiles.__exit__ = _exit_many
     CachingFileSystem.open = _cached_open
     WholeFileCacheFileSystem.open_many = _open_many
+    SimpleCacheFileSystem.info = _cached_info
     ZipFileSystem.close = _close_archive
     _share_transactions(CachingFileSystem)
     _share_transactions(DirFileSystem)

@@ -86,7 +86,7 @@ def pair_up(fs: Any, source: Any, to_fs: Any, to: Any, recursive: bool, maxdepth
         into = True
     elif is_pattern(fs, source):
         into = len(sources) == 1
-    elif source == "." or source.endswith("/"):
+    elif (source == "." or source.endswith("/")) and (len(sources) > 1 or fs.isdir(sources[0])):
         into = False
     else:
         into = stringify_path(to).endswith("/") or to_fs.isdir(to)
