@@ -458,6 +458,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Expiry took a project's paused upload](expiry-takes-a-projects-paused-upload.md)
 - [A changed or cleared rule expired files at once](changed-rule-expires-at-once.md)
 - [Expiry took an idle file that was open for writing](expiry-takes-an-idle-file-that-is-open-for-writing.md)
+- [The stamp that keeps an open file from expiry failed a task](expirys-stamp-fails-a-task.md)
+- [Expiry took an open file that had been restored](expiry-takes-an-open-file-that-was-restored.md)
 - [A path that was too long stopped a rule of expiry](a-long-path-stops-a-rule.md)
 
 **Wrong answers**

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/client/admin"
 )
 
 const parallelStamps = 256
@@ -26,12 +27,12 @@ func (f *fileSystem) keepFromExpiry(ctx context.Context, cutoffs map[uint64]uint
 	for _, cutoff := range cutoffs {
 		newest = max(newest, cutoff)
 	}
-	var old []*api.Ref
+	var old []*node
 	f.table.locked(func() {
 		for _, files := range f.table.files {
 			for _, file := range files {
 				if file.writers > 0 && file.first != nil && file.first.at.GetChanged() <= newest {
-					old = append(old, file.first.ref)
+					old = append(old, file.first)
 				}
 			}
 		}
@@ -47,18 +48,32 @@ func (f *fileSystem) keepFromExpiry(ctx context.Context, cutoffs map[uint64]uint
 }
 
 // stampIfExpiring makes the finish of a writer that the file has never had. That changes nothing but its version.
-func (f *fileSystem) stampIfExpiring(ctx context.Context, file *api.Ref, cutoffs map[uint64]uint64) error {
-	answer, err := f.askServer(ctx, &api.Stat{Base: file, Paths: []string{"/"}, AsIs: true})
-	if err != nil {
-		return err
-	}
-	now := sightOf(answer)
-	for dir := path.Dir(now.path); len(dir) > 1; dir = path.Dir(dir) {
-		if now.GetChanged() <= cutoffs[api.RuleKey(dir)] {
-			finish := &api.Save{Writer: rand.Uint64() | 1, Number: 1, Stage: api.Save_FINISHED}
-			_, err := f.conn.Apply(ctx, &api.Op{Base: answer.Ref(), Op: &api.Op_Patch{Patch: &api.Patch{Path: "/", Save: finish}}})
-			return err
+func (f *fileSystem) stampIfExpiring(ctx context.Context, n *node, cutoffs map[uint64]uint64) error {
+	was := f.table.stateOf(n)
+	answer, err := f.askServer(ctx, &api.Stat{Base: was.ref, Paths: []string{"/"}, AsIs: true})
+	if isGone(err) { // If it has been restored, its next save goes there.
+		answer, err = f.askServer(ctx, &api.Stat{Paths: []string{was.ref.GetPath()}, AsIs: true})
+		if answer.Found.GetEntry().GetMtimeNs() != was.at.GetMtimeNs() {
+			return nil
 		}
 	}
-	return nil
+	if err != nil || !f.wouldExpire(ctx, sightOf(answer), cutoffs) {
+		return err
+	}
+	finish := &api.Save{Writer: rand.Uint64() | 1, Number: 1, Stage: api.Save_FINISHED}
+	_, err = f.conn.Apply(ctx, &api.Op{Base: answer.Ref(), Op: &api.Op_Patch{Patch: &api.Patch{Path: "/", Save: finish}}})
+	return err
+}
+
+// wouldExpire asks a server about a file that is old enough. A deeper rule or a task may keep it, and a stamp would fail
+// that task. Without an answer, it counts as expiring.
+func (f *fileSystem) wouldExpire(ctx context.Context, file sight, cutoffs map[uint64]uint64) bool {
+	for dir := path.Dir(file.path); len(dir) > 1; dir = path.Dir(dir) {
+		if file.GetChanged() <= cutoffs[api.RuleKey(dir)] {
+			listed := false
+			err := admin.Of(f.Client).PreviewExpiry(ctx, file.path, 0, func(*api.Expiring) { listed = true })
+			return listed || err != nil
+		}
+	}
+	return false
 }

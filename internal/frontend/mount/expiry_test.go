@@ -36,6 +36,17 @@ func TestAFileThatIsOpenForWritingDoesNotExpire(t *testing.T) {
 			before, err := r.other.Stat(ctx, "/scratch/moved/table")
 			r.ok(err)
 
+			r.replace("/scratch/back/table", old)
+			defer r.open(m.at("scratch/back/table"), 0, "").Close()
+			r.committed(r.other.RemoveAll(ctx, "/scratch/back", client.Guarded{Force: true}))
+			_, err = r.other.RestorePath(ctx, "/scratch/back", client.RestoreOptions{})
+			r.ok(err)
+			r.replace("/scratch/keep/table", old)
+			defer r.open(m.at("scratch/keep/table"), 0, "").Close()
+			r.ok(admin.Of(r.other).SetExpiry(ctx, "/scratch/keep", time.Hour))
+			kept, err := r.other.Stat(ctx, "/scratch/keep")
+			r.ok(err)
+
 			r.ok(admin.Of(r.other).SetExpiry(ctx, "/scratch", time.Second))
 			for _, path := range []string{"/scratch/run/read", "/scratch/later"} {
 				r.await(path+" has expired", func() bool {
@@ -46,6 +57,12 @@ func TestAFileThatIsOpenForWritingDoesNotExpire(t *testing.T) {
 			}
 			if now, err := r.other.Stat(ctx, "/scratch/moved/table"); err != nil || now.Unfinished || now.CtimeNs != before.CtimeNs {
 				t.Fatalf("the open file is %v: %v", now.Entry, err)
+			}
+			if _, err := r.other.Stat(ctx, "/scratch/back/table"); err != nil {
+				t.Error("the file that was restored while open:", err)
+			}
+			if now, err := r.other.Stat(ctx, "/scratch/keep"); now.GetChanged() != kept.Changed {
+				t.Error("a file has been stamped, though no rule would take it:", err)
 			}
 			r.more(moved, "new")
 			r.ok(moved.Close())
