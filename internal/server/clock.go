@@ -60,13 +60,22 @@ func (c *clock) forTokens() time.Time {
 	return c.own()
 }
 
-// checkForTokens fails if no vote vouches for that time, as when this machine's clock has leapt since the last.
-func (c *clock) checkForTokens() error {
-	lead := c.forTokens().UnixMilli() - c.Now().UnixMilli()
-	if c.agreed.Load() == nil || max(lead, -lead) > plainlyWrongMs {
-		return api.Errorf(api.Code_UNAVAILABLE, "", "this server has yet to compare its clock with the others")
+var errClockInDoubt = api.Errorf(api.Code_UNAVAILABLE, "", "this server has yet to compare its clock with the others")
+
+// checkNoLeap fails if that time has leapt since the last vote.
+func (c *clock) checkNoLeap() error {
+	if lead := c.forTokens().UnixMilli() - c.Now().UnixMilli(); max(lead, -lead) > plainlyWrongMs {
+		return errClockInDoubt
 	}
 	return nil
+}
+
+// checkVouched is checkNoLeap, and also fails before the first vote.
+func (c *clock) checkVouched() error {
+	if c.agreed.Load() == nil {
+		return errClockInDoubt
+	}
+	return c.checkNoLeap()
 }
 
 func (c *clock) aheadMs() int64 { return c.own().UnixMilli() - c.Now().UnixMilli() }

@@ -127,7 +127,7 @@ func (n *Node) entrance(cfg Config) (options []grpc.ServerOption) {
 	handle := func(s grpc.ServerStream) error { return session(n.Server, s) }
 	if cfg.Keys != nil {
 		n.gate = access.NewGate(cfg.Keys, &n.tokens, func() time.Time { return n.clock.forTokens() })
-		n.gate.CheckClock = func() error { return n.clock.checkForTokens() }
+		n.gate.CheckClock = func() error { return n.clock.checkVouched() }
 		n.gate.Limits = cfg.TokenLimits
 		options, handle = n.gate.ServerOptions(), func(s grpc.ServerStream) error {
 			return n.gate.Stream(n.Server, s, &grpc.StreamServerInfo{FullMethod: api.Tree_Session_FullMethodName}, session)

@@ -73,7 +73,7 @@ func (s tokens) add(ctx context.Context, expect, changes []catalog.Change) error
 }
 
 func (s tokens) CreateToken(ctx context.Context, req *api.CreateTokenRequest) (*api.Credential, error) {
-	if err := s.server.clock.checkForTokens(); err != nil {
+	if err := s.server.clock.checkNoLeap(); err != nil {
 		return nil, err
 	}
 	caller := access.From(ctx)
@@ -150,7 +150,7 @@ func (s tokens) RenewToken(ctx context.Context, req *api.RenewTokenRequest) (*ap
 	if err != nil {
 		return nil, err
 	}
-	if err := s.server.clock.checkForTokens(); err != nil {
+	if err := s.server.clock.checkNoLeap(); err != nil {
 		return nil, err
 	}
 	err = t.once(ctx, func(ctx context.Context) error { return s.renew(ctx, req) })

@@ -1474,8 +1474,8 @@ func (x *Family) GetSpent() uint64 {
 type Stored struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ForTrash      uint64                 `protobuf:"varint,1,opt,name=for_trash,json=forTrash" json:"for_trash,omitempty"`       // This count fades by a factor of e in the time for which the trash is kept,
-	ForHistory    uint64                 `protobuf:"varint,3,opt,name=for_history,json=forHistory" json:"for_history,omitempty"` // and this one in that for which the history is.
-	TimeMs        int64                  `protobuf:"varint,2,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`             // They were so then,
+	ForHistory    uint64                 `protobuf:"varint,2,opt,name=for_history,json=forHistory" json:"for_history,omitempty"` // and this one in that for which the history is.
+	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`             // They were so then,
 	Discarded     uint64                 `protobuf:"varint,4,opt,name=discarded" json:"discarded,omitempty"`                     // when so many bytes had ever been discarded from the trash.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1543,8 +1543,8 @@ func (x *Stored) GetDiscarded() uint64 {
 type Cushion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pieces        uint32                 `protobuf:"varint,1,opt,name=pieces" json:"pieces,omitempty"`                          // of 1 MiB
-	Tight         bool                   `protobuf:"varint,3,opt,name=tight" json:"tight,omitempty"`                            // The bucket has been found full, so those families are refused.
-	GivenUpMs     int64                  `protobuf:"varint,4,opt,name=given_up_ms,json=givenUpMs" json:"given_up_ms,omitempty"` // The pieces were deleted then. It is 0 while they are kept, or are being stored again.
+	Tight         bool                   `protobuf:"varint,2,opt,name=tight" json:"tight,omitempty"`                            // The bucket has been found full, so those families are refused.
+	GivenUpMs     int64                  `protobuf:"varint,3,opt,name=given_up_ms,json=givenUpMs" json:"given_up_ms,omitempty"` // The pieces were deleted then. It is 0 while they are kept, or are being stored again.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1726,14 +1726,14 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\x05spent\x18\x02 \x01(\x04R\x05spent\"}\n" +
 	"\x06Stored\x12\x1b\n" +
 	"\tfor_trash\x18\x01 \x01(\x04R\bforTrash\x12\x1f\n" +
-	"\vfor_history\x18\x03 \x01(\x04R\n" +
+	"\vfor_history\x18\x02 \x01(\x04R\n" +
 	"forHistory\x12\x17\n" +
-	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x1c\n" +
-	"\tdiscarded\x18\x04 \x01(\x04R\tdiscarded\"]\n" +
+	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x1c\n" +
+	"\tdiscarded\x18\x04 \x01(\x04R\tdiscarded\"W\n" +
 	"\aCushion\x12\x16\n" +
 	"\x06pieces\x18\x01 \x01(\rR\x06pieces\x12\x14\n" +
-	"\x05tight\x18\x03 \x01(\bR\x05tight\x12\x1e\n" +
-	"\vgiven_up_ms\x18\x04 \x01(\x03R\tgivenUpMsJ\x04\b\x02\x10\x03B;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\x05tight\x18\x02 \x01(\bR\x05tight\x12\x1e\n" +
+	"\vgiven_up_ms\x18\x03 \x01(\x03R\tgivenUpMsB;Z2github.com/coppicefs/coppice/internal/core/catalog\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_internal_core_catalog_catalog_proto_rawDescOnce sync.Once
