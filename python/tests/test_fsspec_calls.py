@@ -792,3 +792,14 @@ def test_the_simple_cache_shows_a_transaction_its_files(fs: Any, top: str) -> No
         for sample in b"a", b"b", b"c":
             cache.pipe(index, (cache.cat_file(index) if cache.exists(index) else b"") + sample)
     assert fs.cat(index) == b"abc"
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="known.Bug: fsspec closes an archive when it is collected")
+def test_a_block_that_raises_saves_no_archive(fs: Any, top: str) -> None:
+    url = f"zip://member::coppice://{top}/f.zip"
+    with suppress(ZeroDivisionError), fsspec.open(url, "wb", zip={"mode": "w"}) as file:
+        file.write(b"part")
+        raise ZeroDivisionError
+    del file
+    gc.collect()
+    assert fs.ls(top) == []
