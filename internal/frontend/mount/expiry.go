@@ -42,7 +42,7 @@ func (f *fileSystem) keepFromExpiry(ctx context.Context, cutoffs map[uint64]uint
 	for _, file := range old {
 		stamps.Go(func() error { return f.stampIfExpiring(ctx, file, cutoffs) })
 	}
-	if err := stamps.Wait(); err != nil && !isGone(err) {
+	if err := stamps.Wait(); err != nil {
 		f.Logger.Warn("a file that is open for writing may expire", "error", err)
 	}
 }
@@ -51,17 +51,25 @@ func (f *fileSystem) keepFromExpiry(ctx context.Context, cutoffs map[uint64]uint
 func (f *fileSystem) stampIfExpiring(ctx context.Context, n *node, cutoffs map[uint64]uint64) error {
 	was := f.table.stateOf(n)
 	answer, err := f.askServer(ctx, &api.Stat{Base: was.ref, Paths: []string{"/"}, AsIs: true})
-	if isGone(err) { // If it has been restored, its next save goes there.
-		answer, err = f.askServer(ctx, &api.Stat{Paths: []string{was.ref.GetPath()}, AsIs: true})
-		if answer.Found.GetEntry().GetMtimeNs() != was.at.GetMtimeNs() {
+	if unanswered(err) {
+		return err
+	}
+	now := sightOf(answer)
+	if now.Entry == nil { // If it has been restored, its next save goes there.
+		now, err = f.stat(ctx, was.ref.GetPath())
+		if unanswered(err) {
+			return err
+		}
+		if now.Entry == nil || now.MtimeNs != was.at.GetMtimeNs() {
 			return nil
 		}
 	}
-	if err != nil || !f.wouldExpire(ctx, sightOf(answer), cutoffs) {
-		return err
+	if !f.wouldExpire(ctx, now, cutoffs) {
+		return nil
 	}
+	file := &api.Ref{Id: now.Id, Path: now.path, Version: now.version}
 	finish := &api.Save{Writer: rand.Uint64() | 1, Number: 1, Stage: api.Save_FINISHED}
-	_, err = f.conn.Apply(ctx, &api.Op{Base: answer.Ref(), Op: &api.Op_Patch{Patch: &api.Patch{Path: "/", Save: finish}}})
+	_, err = f.conn.Apply(ctx, &api.Op{Base: file, Op: &api.Op_Patch{Patch: &api.Patch{Path: "/", Save: finish}}})
 	return err
 }
 
