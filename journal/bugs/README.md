@@ -608,6 +608,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A lock's holder could not repeat a commit](a-lock-holder-cannot-repeat-a-commit.md)
 - [A revoked token got the notice of a waiting poll](a-revoked-token-got-a-polls-notice.md)
 - [An open directory of `View.FS` took no pin](an-open-directory-took-no-pin.md)
+- [A `Writer` of an old version pinned it late](a-writer-of-an-old-version-pinned-it-late.md)
 - [A lagging read hung without a quorum](lagging-read-hangs-without-quorum.md)
 - [Seven faults of the console](seven-faults-of-the-console.md)
 - [A Python file made its moved private directory again](python-write-remakes-a-moved-private-directory.md)
@@ -687,7 +688,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [fsspec's `du` gave 0 for hidden totals](fsspec-du-gives-zero-above-what-it-may-read.md)
 - [A nested fsspec transaction committed a part of the outer one](fsspec-nested-transaction-commits-a-part.md)
 - [A transaction's second mark dropped its first](second-mark-in-a-transaction-drops-the-first.md)
+- [A finish with the last bytes made a moved part whole](a-finish-with-the-last-bytes-made-a-moved-part-whole.md)
 - [A Python path lost its version](python-path-loses-its-version.md)
+- [`Path.read_text` kept carriage returns, and `at` refused a time of pandas](python-differs-from-pathlib-and-pandas.md)
+- [Python's `undelete` was silent about what stayed in the trash](python-undelete-is-silent-about-what-stays.md)
 - [`Path.rglob` left out files](python-rglob-leaves-out-files.md)
 - [A `put` of "." went into a subdirectory](fsspec-put-of-a-dot-goes-into-a-subdirectory.md)
 - [The transaction of an fsspec wrapper committed a part](fsspec-wrappers-transaction-commits-a-part.md)
@@ -854,6 +858,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A task failed when its stopped helper stopped a child](task-fails-when-its-stopped-helper-stops-a-child.md)
 - [A look dropped the files of a dying writer](a-look-drops-the-files-of-a-dying-writer.md)
 - [A user's task missed a SIGTERM from outside](users-task-misses-a-sigterm-from-outside.md)
+- [A user's jobs conflicted over a directory that each had made](users-jobs-with-a-umask-conflict-over-their-directory.md)
+- [A user's task failed after its own `timeout`](users-task-fails-after-its-own-timeout.md)
+- [A trap with `pkill` hid an operator's SIGTERM](a-trap-with-pkill-hides-an-operators-sigterm.md)
+- [A reload from outside failed root's task](a-reload-from-outside-fails-roots-task.md)
+- [A helper's `read -t` failed the task](a-helpers-read-timeout-fails-the-task.md)
+- [A spool that filled after the command let a part be published](a-spool-that-fills-after-the-command-publishes-a-part.md)
+- [A failed task on a full spool published a part](a-failed-task-on-a-full-spool-publishes-a-part.md)
 - [The part of a writer that was killed at once passed for whole](a-writer-that-is-killed-at-once-passes-for-whole.md)
 - [A killed writer's part passed for whole if its parent never waited](killed-process-substitution-is-published-whole.md)
 - [A user's task opened a moved and edited file to its own group](users-task-opens-a-moved-and-edited-file-to-its-own-group.md)
