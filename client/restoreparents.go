@@ -119,6 +119,9 @@ func (r *restorer) checkAsPrivate(ctx context.Context, item *TrashItem) error {
 		if was.GetKind() != api.Kind_DIRECTORY && dir.Attached <= item.Version {
 			continue // Nothing is known of the former one, and this one may have come back with a directory above.
 		}
+		if was.GetBorn() == dir.Born && was.GetCtimeNs() <= dir.CtimeNs {
+			continue // It is the same one, and has not been rolled back.
+		}
 		if privacy.Keeper(append(slices.Clone(now.entries[:i+1]), was)) == i+1 {
 			return api.Errorf(ErrExists, now.paths[i], "it is open to more users than the directory that the item was in")
 		}

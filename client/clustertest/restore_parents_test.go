@@ -97,3 +97,15 @@ func TestNothingPrivateOrUnfinishedComesOutOfADirectoryThatWasRolledBack(t *test
 		}
 	}
 }
+
+func TestARestoreFillsADirectoryThatItsOwnerHasOpened(t *testing.T) {
+	t.Parallel()
+	c, ctx := servertest.Start(t, 1).Client(), t.Context()
+	put(t, c, "/run/sub/first", "/run/sub/second")
+	private := must(t)(c.Update(ctx, "/run/sub", client.Metadata{Mode: new(uint32(0o700))}))
+	must(t)(c.Update(ctx, "/run/sub", client.Metadata{Mode: new(uint32(0o755))}))
+	must(t)(c.Remove(ctx, "/run/sub/first", client.RemoveOptions{}))
+	must(t)(c.RemoveAll(ctx, "/run", client.Guarded{Force: true}))
+	_, err := c.RestorePath(ctx, "/run", client.RestoreOptions{From: private})
+	ok(t, err)
+}

@@ -6,7 +6,11 @@
 
 **Cause.** Only a directory that was attached after the removal was compared with its forerunner. But a clone, a move or a restore stamps only its top.
 
-**Fix.** All beneath such a one are compared too, also if they have the same birth, since a rollback brings an old mode. One whose forerunner is in neither trash nor history is not:
+**Fix.** All beneath such a one are compared too, also one of the same birth that a rollback has given an earlier change time. One whose forerunner is in neither trash nor history is not:
 it has most likely come back with the run itself.
 
 **Test.** `clustertest.TestNothingPrivateOrUnfinishedComesOutOfADirectoryThatWasRolledBack`.
+
+**A try that failed.** The first fix compared all of the same birth. An independent test then had a restore refused in a run that had been handed over by `chown`: `TestARestoreFillsADirectoryThatItsOwnerHasOpened`.
+
+**Left.** Once the history has passed, the restore of just that subdirectory does not find its former mode in the item of a directory above.
