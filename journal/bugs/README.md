@@ -57,6 +57,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [Writes after a link and an unlink go to the trash](writes-after-a-link-and-an-unlink-go-to-the-trash.md)
+- [A header over reserved zeros dropped a rank](a-header-over-reserved-zeros-drops-a-rank.md)
 - [A file's maker parted from a rival under its own lock](a-maker-parted-under-its-own-lock.md)
 - [A loser judged its gaps by its last look](a-loser-judged-its-gaps-by-its-last-look.md)
 - [Another program's lock made a rank's part whole](another-programs-lock-makes-a-ranks-part-whole.md)

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 // Each story is steps on one file, by programs that each have a mount of their own. A step that ends in "!" must fail
@@ -242,6 +243,26 @@ func TestARankThatALockKeepsFromItsRestoredFileLeavesNoWholePart(t *testing.T) {
 	if got := s.trashResults(); slices.Contains(got, "A.") || !slices.Contains(got, "A.?") {
 		t.Errorf("the trash has %q", got)
 	}
+}
+
+func TestARanksHeaderOverReservedZerosPartsNobody(t *testing.T) {
+	s := story{rig: newRig(t), scale: 512, machines: map[string]mounted{}, files: map[string]*os.File{}}
+	for step := range strings.SplitSeq("a trunc; b trunc; a 0 .; a sync; b 2 B; b 0 H; b close; a 1 A; a close", "; ") {
+		s.ok(s.do(strings.Fields(step)))
+		s.settle()
+	}
+	s.holds("/f", string(s.bytes("HAB")))
+}
+
+// The other rank parts and closes before this one has any byte in its gap. This one then wins as any replaced writer does.
+func TestARankThatWinsBackFromAClosedOneIsTold(t *testing.T) {
+	known.Bug(t)
+	s := story{rig: newRig(t), scale: 1, machines: map[string]mounted{}, files: map[string]*os.File{}}
+	for step := range strings.SplitSeq("a trunc; b trunc; a 0 -; a sync; b 2 B; b 0 H; b close; a 1 A", "; ") {
+		s.ok(s.do(strings.Fields(step)))
+		s.settle()
+	}
+	s.fails(s.files["a"].Close(), syscall.EIO)
 }
 
 func TestALockBesideAWriterOfReplacedBytesIsRefused(t *testing.T) {

@@ -613,6 +613,19 @@ func TestACopyOfAFileThatWasOpenedWholeIsNotWholeOnceItShowsHalfAnAppend(t *test
 	r.holdsUnfinished("/copy", "a line\nhalf a li")
 }
 
+// A link is a clone, so the descriptor stays with the name that is removed.
+func TestWritesAfterALinkAndAnUnlinkReachTheLinkOrFail(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	m := r.mount(Config{})
+	file := r.open(m.at("temporary"), os.O_CREATE, "one ")
+	r.ok(errors.Join(os.Link(m.at("temporary"), m.at("final")), os.Remove(m.at("temporary"))))
+	r.more(file, "two")
+	if file.Close() == nil {
+		r.holds("/final", "one two")
+	}
+}
+
 func TestACopyByReadsAndWritesOfADeadWritersFileIsUnfinished(t *testing.T) {
 	known.Bug(t)
 	r := newRig(t)

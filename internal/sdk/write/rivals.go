@@ -87,6 +87,13 @@ func (h *Handle) compare(ctx context.Context, r *request) (same bool, err error)
 		return false, err
 	}
 	r.equal = met.Coarsened(api.MaxEdits)
+	// An output with gaps is a rank's, for which the zeros in a small file only keep a place.
+	if own := h.output.Saved.With(written); len(byteset.Between(0, own.End()).Without(own)) > 0 {
+		met, err = h.bytesIn(ctx, now, met)
+		if err != nil {
+			return false, err
+		}
+	}
 	unknown, err := h.unknownIn(ctx, file, met)
 	if err != nil {
 		return false, err
