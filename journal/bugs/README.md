@@ -12,6 +12,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A long loop of `rm` lost its guard](a-long-loop-lost-its-guard-to-a-reused-process-number.md)
 - [A take-over moved a running job to a trial restore](a-take-over-moves-a-job-to-a-trial-restore.md)
 - [`mv` to another file system swallowed an arrival](mv-to-another-mount-swallows-an-arrival.md)
+- [A move by copying swallowed a file that was published twice](move-by-copy-swallows-a-republished-file.md)
 - [A descriptor read and changed another user's file that had been put over its own](a-descriptor-read-another-users-successor.md)
 - [A full spool lost the bytes of a failed save](a-full-spool-lost-a-failed-save.md)
 - [Taking a lock reverted the last byte of a changed mapping](a-lock-reverted-a-mapped-byte.md)
@@ -101,6 +102,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A file that was removed under two writers came back without one's bytes](removed-under-two-writers-loses-a-write.md)
 - [A file that was restored while it was open stayed unfinished](restored-while-open-stays-unfinished.md)
 - [A restore missed an open file's last bytes, or brought back an earlier file](restore-picks-the-wrong-saved-item.md)
+- [A restore replaced the file of a rerun](a-restore-replaces-a-reruns-file.md)
 - [An old move counted as a removal](old-move-counts-as-a-removal.md)
 - [An appender made an editor on its mount write into another's rewrite](appender-beside-a-rewrite.md)
 - [A closed file stayed unfinished until a lost lock was given up](restore-is-unfinished-after-a-lost-lock.md)
@@ -428,6 +430,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A follower that started beside a sick server exited](a-follower-that-starts-beside-a-sick-server-exits.md)
 - [A new binary's backup of an old tree shut the old release out of its backups](new-backup-of-an-old-tree-shuts-out-the-old-release.md)
 - [A follower's prune stopped every long single backup](followers-prune-stops-every-long-backup.md)
+- [On MinIO, a follower's prune still stopped a long backup](followers-prune-stops-a-long-backup-on-minio.md)
 - [`init --beside` locked up a place of backups](init-beside-locks-up-a-place-of-backups.md)
 - [`backup` ignored AWS_REGION](backup-ignores-the-sdks-region.md)
 - [A wrong clock stopped `backup` and `recover`](clock-skew-stops-backup-and-recover.md)
@@ -460,6 +463,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Expiry took a project's paused upload](expiry-takes-a-projects-paused-upload.md)
 - [A changed or cleared rule expired files at once](changed-rule-expires-at-once.md)
 - [Expiry took an idle file that was open for writing](expiry-takes-an-idle-file-that-is-open-for-writing.md)
+- [The stamp that keeps an open file from expiry failed a task](expirys-stamp-fails-a-task.md)
+- [Expiry took an open file that had been restored](expiry-takes-an-open-file-that-was-restored.md)
 - [A path that was too long stopped a rule of expiry](a-long-path-stops-a-rule.md)
 
 **Wrong answers**
@@ -593,6 +598,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A mark finished a file whose saves had been undone](mark-finishes-a-file-whose-saves-were-undone.md)
 - [Pins ran out while a full tail refused their renewals](leases-ran-while-the-tail-was-full.md)
 - [One token filled the bucket](one-token-fills-the-bucket.md)
+- [The cushion outgrew a bucket that was kept empty](cushion-outgrows-an-emptied-bucket.md)
 - [Without a quorum, a read of a version in a segment hung](a-read-of-a-segment-hangs-without-quorum.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
 - [The guard of links missed a double slash](fsspec-gets-guard-of-links-misses-a-double-slash.md)
@@ -604,6 +610,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A lock's holder could not repeat a commit](a-lock-holder-cannot-repeat-a-commit.md)
 - [A revoked token got the notice of a waiting poll](a-revoked-token-got-a-polls-notice.md)
 - [An open directory of `View.FS` took no pin](an-open-directory-took-no-pin.md)
+- [A `Writer` of an old version pinned it late](a-writer-of-an-old-version-pinned-it-late.md)
 - [A lagging read hung without a quorum](lagging-read-hangs-without-quorum.md)
 - [Seven faults of the console](seven-faults-of-the-console.md)
 - [A Python file made its moved private directory again](python-write-remakes-a-moved-private-directory.md)
@@ -635,6 +642,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A token could not be revoked after a restore with other keys](token-cannot-be-revoked-after-a-restore-with-other-keys.md)
 - [One token filled the tree through its children](one-token-fills-the-tree-through-its-children.md)
 - [A server that was cut off denied a renewed token](cut-off-server-denies-a-renewed-token.md)
+- [A clock that leapt ended tokens until the next vote](a-clock-that-leaps-ends-tokens.md)
 - [A lagging read went back after a refused listing](lagging-read-goes-back-after-a-listing.md)
 - [An open file lost a version whose name was released](open-file-loses-a-version-whose-name-is-released.md)
 - [A pin that had expired was not taken again](lost-pin-is-not-taken-again.md)
@@ -682,7 +690,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [fsspec's `du` gave 0 for hidden totals](fsspec-du-gives-zero-above-what-it-may-read.md)
 - [A nested fsspec transaction committed a part of the outer one](fsspec-nested-transaction-commits-a-part.md)
 - [A transaction's second mark dropped its first](second-mark-in-a-transaction-drops-the-first.md)
+- [A finish with the last bytes made a moved part whole](a-finish-with-the-last-bytes-made-a-moved-part-whole.md)
 - [A Python path lost its version](python-path-loses-its-version.md)
+- [`Path.read_text` kept carriage returns, and `at` refused a time of pandas](python-differs-from-pathlib-and-pandas.md)
+- [Python's `undelete` was silent about what stayed in the trash](python-undelete-is-silent-about-what-stays.md)
 - [`Path.rglob` left out files](python-rglob-leaves-out-files.md)
 - [A `put` of "." went into a subdirectory](fsspec-put-of-a-dot-goes-into-a-subdirectory.md)
 - [The transaction of an fsspec wrapper committed a part](fsspec-wrappers-transaction-commits-a-part.md)
@@ -701,6 +712,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A token that might only write read small files by their fingerprints](a-write-only-token-read-files-by-fingerprints.md)
 - [A restore opened a private run that a job had made again](trash-restore-opens-a-private-run-that-a-job-has-remade.md)
 - [A restore put a private job's output into an open directory](restore-puts-a-private-jobs-output-in-the-open.md)
+- [A restore opened a private subdirectory of a run that was made again](restore-opens-a-private-subdirectory-of-a-remade-run.md)
 - [A token that might only write learnt a file's new name](a-write-only-token-learnt-a-new-name.md)
 - [Two jobs with write-only tokens mixed their bytes](writers-who-could-not-read-mixed-their-bytes.md)
 - [fsspec's `put` and `copy` opened private files](fsspec-put-opens-private-files.md)
@@ -848,6 +860,13 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A task failed when its stopped helper stopped a child](task-fails-when-its-stopped-helper-stops-a-child.md)
 - [A look dropped the files of a dying writer](a-look-drops-the-files-of-a-dying-writer.md)
 - [A user's task missed a SIGTERM from outside](users-task-misses-a-sigterm-from-outside.md)
+- [A user's jobs conflicted over a directory that each had made](users-jobs-with-a-umask-conflict-over-their-directory.md)
+- [A user's task failed after its own `timeout`](users-task-fails-after-its-own-timeout.md)
+- [A trap with `pkill` hid an operator's SIGTERM](a-trap-with-pkill-hides-an-operators-sigterm.md)
+- [A reload from outside failed root's task](a-reload-from-outside-fails-roots-task.md)
+- [A helper's `read -t` failed the task](a-helpers-read-timeout-fails-the-task.md)
+- [A spool that filled after the command let a part be published](a-spool-that-fills-after-the-command-publishes-a-part.md)
+- [A failed task on a full spool published a part](a-failed-task-on-a-full-spool-publishes-a-part.md)
 - [The part of a writer that was killed at once passed for whole](a-writer-that-is-killed-at-once-passes-for-whole.md)
 - [A killed writer's part passed for whole if its parent never waited](killed-process-substitution-is-published-whole.md)
 - [A user's task opened a moved and edited file to its own group](users-task-opens-a-moved-and-edited-file-to-its-own-group.md)
@@ -857,6 +876,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A renamed and edited copy was opened to the user's primary group](users-renamed-and-edited-copy-gets-the-primary-group.md)
 - [What a large task had removed could not be restored by its path](large-tasks-removal-cannot-be-restored-by-path.md)
 - [A task's removals of over 10,000 names could not be restored by path](many-removals-of-a-task-cannot-be-restored-by-path.md)
+- [The restore of a part of an item stranded a live writer](part-restore-strands-a-live-writer.md)
 - [A task that was killed as it started could never end](a-task-killed-as-it-starts-can-never-end.md)
 - [A task was published though a read of its inputs had failed](a-task-publishes-after-its-timeout-failed-a-read.md)
 - [Kept work was published in a trial restore of its tree](kept-work-goes-into-a-trial-restore.md)
@@ -875,6 +895,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 **Waits, refusals and cost**
 
 - [A rolling restart failed `fsck` and `gc`](a-rolling-restart-fails-fsck-and-gc.md)
+- [A stall of the servers failed `fsck` and `gc`](a-stall-fails-fsck-and-gc.md)
+- [`fsck` hung before an upgrade under `replicated`](fsck-hangs-before-upgrade-under-replicated.md)
 - [A hung mount kept every task on the machine from ending](a-hung-mount-held-every-task.md)
 - [A cancelled import could begin one more commit](a-cancelled-import-begins-a-commit.md)
 - [`watch` ended in an outage of over 30 s](a-watch-ended-in-an-outage.md)
@@ -980,6 +1002,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [One lost object stopped every start](one-lost-object-stopped-every-start.md)
 - [Packs were repeated on a link full of commits](packs-were-repeated-on-a-link-full-of-commits.md)
 - [A change of members counts on a disk that hangs](removal-counted-a-hung-disk.md)
+- [`status --wait` passed a disk that hung in a quiet cluster](status-wait-passes-an-idle-hung-disk.md)
 - [Repeats of one write fill the tail for good](repeats-of-one-write-fill-the-tail.md)
 - [Requests that wait hold seven times their charge](requests-that-wait-outgrow-their-token.md)
 - [Small writes beneath clones exhaust every server's memory](small-writes-beneath-clones-exhaust-memory.md)
