@@ -29,5 +29,16 @@ Independent tests of the operator's tools, of real stores and of the collector l
 | `.go-fuse-epoll-hack` at a mount's root | Real processes. | The FUSE library answers for that name. `stat` and `write` fail, and nothing reaches the tree. |
 | ETags that only look like an MD5 | By reading. | One is compared only where S3 defines it so. A store that departs from that would have sound imports refused, and never wrong bytes returned. |
 | Frames near 64 MiB between servers | By reading. | A commit's bound leaves room for one more write within a frame. |
+| One token that holds the committer | Real processes on four busy cores. Four callers sent writes that are refused as too costly, one after another. | Another token's `mkdir` went from 37 ms to 370 ms, and took 0.9 s at most. None of 40 failed. Thousands of holders of one lock were not tried. |
+| One token that fills the bucket | Real processes. | The others now get [a cushion](cushion.md). |
+| TLS around a restore, and a lost list on the hostile store | Real processes, both in one run. | Sound. |
+| A restore beside a prune that it cannot hold off | Real processes. | [Mended](bugs/a-reader-that-may-not-write-takes-a-prune-for-damage.md). |
+| A lost manifest | By reading. | Not mended. It looks like a backup that was never finished, or is being pruned. A restore takes the one before, and names it. |
+| A member whose `fsync` hangs | Real processes. | `status` missed it in a quiet cluster, which is [mended](bugs/status-wait-passes-an-idle-hung-disk.md). |
+| An outage longer than the reply cache's 10 minutes | By reading. | A repeat is told "unknown", and is not applied. |
+| A connection that dies in silence under a listing or a watch | By reading. | It costs the 25 s of the keepalive, and then the call resumes. |
+| A store that unzips imported objects | By reading. | A read fails if the store changes the ETag, states the length, or ignores a range after the first. One that does none of that could have the start of the unzipped bytes taken for the file, unless the ETag is an MD5. |
+| `fsck --repair-from` exits 10 just before skipped writes come back | By reading. | They come back within about 10 s, and it waits for `--visibility-timeout` before its last check. So that should take a shortened timeout. |
+| An import from MinIO omits `run/x` beside an object `run` | Seen by a tester. | Not mended. MinIO does not list that key, and to look for such keys would take a request for each object. |
 
-Not tried: a mount that is exported by NFS or Samba, a store that unzips objects, and the collector's finds on the hostile store.
+Not tried: a mount that is exported by NFS or Samba, and the collector's other finds on the hostile store.
