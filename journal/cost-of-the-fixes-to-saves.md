@@ -28,3 +28,19 @@ The same command ran on a quieter host, with 7c8579f4. That has the homes of rem
 
 So all the fixes together cost a mount about 9% more CPU, and the servers nothing that shows. The latencies follow the host's waits.
 The audit takes about 6 s longer in every run. We have not found out why.
+
+## Through mounts and through the SDK
+
+2b84dc28 and 4a818135 ran alternately, three times each, on 32 cores. Every run answered at the rate offered, and none wrongly.
+
+| `coppice bench lab` | | 2b84dc28 | 4a818135 |
+|---|---|---|---|
+| `--via mount --rate 16000 --warmup 10s --duration 15s` | the mounts' CPU for a call, in µs | 712 · 670 · 704 | 768 · 763 · 768 |
+| | the servers', in µs | 369 · 311 · 372 | 353 · 345 · 357 |
+| | write p99, in ms | 175 · 367 · 171 | 201 · 307 · 219 |
+| | restart and cold audit, in s | 13.7 · 16.3 · 17.1 | 22.1 · 21.7 · 23.1 |
+| `--rate 150000 --workers 35000 --duration 15s` | the servers' CPU for a call, in µs | 103 · 85 · 85 | 83 · 84 · 82 |
+| | write p99, in ms | 1,516 · 137 · 117 | 119 · 121 · 113 |
+| | restart and cold audit, in s | 21.6 · 18.6 · 12.6 | 15.0 · 21.0 · 14.2 |
+
+A mount still takes about 9% more CPU. Through the SDK no cost shows, and nor does the slower audit.

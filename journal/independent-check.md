@@ -525,3 +525,7 @@ In the traced `pile` the server was stopped during `fsck`, at 6.8 GiB. Its last 
 
 **Against the promises of 0fba283.** P34, P38 and P68 had been weakened, and have their old strength again. Two departures are left, both limits of Linux and both in the known issues:
 every close of a removed file gives `ESTALE` (P40), and a directory's times can be a second old under `--allow-other` (P44). Of the check's bounds only that of `thin-link` is looser, by the second copy of each commit.
+
+## The first whole pass
+
+At 6c7c9f14, `run -seed 90109 -only . -jobs 3` passed all 69 scenarios under the rule `stored`. That took 65 minutes on a busy machine.
