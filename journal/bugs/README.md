@@ -60,6 +60,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [Writes after a link and an unlink go to the trash](writes-after-a-link-and-an-unlink-go-to-the-trash.md)
 - [A header over reserved zeros dropped a rank](a-header-over-reserved-zeros-drops-a-rank.md)
+- [A rank won the file back from a closed one, and nobody was told](a-rank-wins-back-from-a-closed-one.md)
+- [A job that writes out of order is mixed with another over its zeros](a-job-with-gaps-mixes-over-zeros.md)
 - [A file's maker parted from a rival under its own lock](a-maker-parted-under-its-own-lock.md)
 - [A loser judged its gaps by its last look](a-loser-judged-its-gaps-by-its-last-look.md)
 - [Another program's lock made a rank's part whole](another-programs-lock-makes-a-ranks-part-whole.md)
@@ -235,6 +237,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [A kept edit was refused after a move](kept-edit-is-refused-after-a-move.md)
 - [A waiting truncation blocked deletes in a full bucket](a-waiting-truncation-blocks-deletes-in-a-full-bucket.md)
+- [The rename of a busy log blocked deletes in a full bucket](a-busy-logs-rename-blocks-deletes-in-a-full-bucket.md)
+- [A copy of a link cannot be written](a-copy-of-a-link-cannot-be-written.md)
 - [A late finish tripped a guard](a-late-finish-tripped-a-guard.md)
 - [A waiting create blocked deletes in a full bucket](a-waiting-create-blocks-deletes-in-a-full-bucket.md)
 - [A restore of its directory ended a project's mount](restore-of-its-root-ends-a-projects-mount.md)

@@ -8,8 +8,8 @@
 
 **Fix.** Zeros in the first 64 KiB that travelled in a commit count so only against an output without gaps, as a job's is.
 
-**Left.** Ranks still part over any other placeholder, as they must. If the other closes before the first has a byte in its gap, the first wins as any replaced writer, and nobody is told
-(`mount.TestARankThatWinsBackFromAClosedOneIsTold`, which is marked). No mend for that has been tried. A job that writes out of order, and only over another's zeros, still shares its small file.
+**Left.** Ranks still part over any other placeholder, as they must. [One of them is told](a-rank-wins-back-from-a-closed-one.md).
+A job that writes out of order, and only over another's zeros, [still shares its small file](a-job-with-gaps-mixes-over-zeros.md).
 
 **Cost.** One more read when a rank's save meets another's bytes.
 

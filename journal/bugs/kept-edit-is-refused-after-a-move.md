@@ -8,8 +8,10 @@
 
 **Fix.** For a save that names its content by id and birth, only a change of the file itself counts.
 
-**Left.** A rename of the file itself, or a change of its attributes, stamps it as a write does. The edit then still waits for `coppice resave`.
+A rename of the file itself, or a change of its attributes, stamps it as a write does. So the sender first compares the id, the generation and the size of its base with the file's, and if they agree names the newest version.
 
-**Cost.** None.
+**Left.** After a rename, the edit still waits for `coppice resave` if its base has left the history.
 
-**Test.** `commit.TestACarefulSaveWithNoFingerprintFollowsAMove`.
+**Cost.** Two more reads when such a save is sent again.
+
+**Tests.** `commit.TestACarefulSaveWithNoFingerprintFollowsAMove` and `mount.TestAKeptEditFollowsARenameOfItsFile`.

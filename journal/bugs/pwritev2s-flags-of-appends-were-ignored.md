@@ -15,3 +15,4 @@ To honour any offset that is not the end was not built: the kernel's size can be
 **Cost.** One read of /proc for each descriptor that grows a file without `O_APPEND`.
 
 **Tests.** `mount.TestAWriteThatAsksToAppendFollowsAnotherMountsAppend` and `TestAWriteThatAsksNotToAppendLandsAtItsOffset`.
+`TestAWriteThatAsksToAppendAfterAPlainOneFollowsAnotherMountsAppend` is marked.

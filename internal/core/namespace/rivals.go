@@ -23,6 +23,9 @@ import (
 	"github.com/coppicefs/coppice/internal/core/extent"
 )
 
+// maxExtentsLooked bounds a search for the holes of a file.
+const maxExtentsLooked = 4096
+
 // errRivals is the refusal that api.Output describes.
 func errRivals(path string) error {
 	return api.Errorf(api.Code_EXISTS, path, "another writer has emptied it too")
@@ -263,6 +266,34 @@ func (e *Entry) MayWin(save *api.Save, id ID) bool {
 	return replaced || save.GetOutput().GetParts() || e.EmptiedUnder(save.GetWriter(), id)
 }
 
+// ClosedRank is for a save that is about to win its file back. If that is the closed output of a rival who has parted
+// from the save's writer, and has gaps as a rank's does, it returns its size. Otherwise it returns 0.
+func (e *Editor) ClosedRank(op *api.Patch) (uint64, error) {
+	at, err := e.walkToEntry(op.GetPath(), 0)
+	if err != nil {
+		return 0, err
+	}
+	file := at.entry
+	if !op.GetSave().GetOutput().GetRivals() || op.Empties() || !file.keepsHoles() || file.Unfinished() {
+		return 0, nil
+	}
+	content, err := e.reader().Content(file)
+	if err != nil {
+		return 0, err
+	}
+	looked := 0
+	for x, err := range e.reader().ExtentReader().Range(content, 0, file.Size) {
+		if err != nil || looked == maxExtentsLooked {
+			return 0, err
+		}
+		if x.Kind == extent.Hole {
+			return file.Size, nil
+		}
+		looked++
+	}
+	return 0, nil
+}
+
 // dropRivals is for the start of a save whose file has been replaced, once it is no longer shared. Its rivals have
 // no byte in what the save makes of it, so they do not make that unfinished.
 func (e *Entry) dropRivals(save *api.Save) {
@@ -311,7 +342,7 @@ func (r Reader) LacksRivals(op *api.Patch, file *Entry) (bool, error) {
 
 // BytesOf returns where a file has anything but holes, in a few ranges. It looks at only so many extents.
 func (r Reader) BytesOf(file *Entry) (byteset.Set, error) {
-	const maxExtents, maxRanges = 4096, 64
+	const maxRanges = 64
 	content, err := r.Content(file)
 	if err != nil {
 		return nil, err
@@ -322,7 +353,7 @@ func (r Reader) BytesOf(file *Entry) (byteset.Set, error) {
 		if err != nil {
 			return nil, err
 		}
-		if len(ranges) >= maxExtents {
+		if len(ranges) >= maxExtentsLooked {
 			break
 		}
 		switch x.Kind {

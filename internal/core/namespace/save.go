@@ -212,6 +212,9 @@ func (e *Editor) rewrite(p place, op *api.Patch, copied map[int][]extent.Extent)
 	if err := file.recordSave(op.GetSave(), openedHere, e.version); err != nil {
 		return Effect{}, err
 	}
+	if op.GetSave().GetSettle() && op.WritesBytes() {
+		file.noteEmptied(p.entry.EmptiedIn()) // A rival who wins the file back must tell its gaps from its zeros.
+	}
 	effect, err := e.putPatched(p, file, op, copied)
 	if err == nil && p.entry.Size == 0 { // The writer learns that its file was emptied, as it would of a save in place.
 		effect.Patched.Unseen, effect.Patched.Trashed = true, false

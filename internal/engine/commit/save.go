@@ -222,16 +222,25 @@ func (tx transaction) recordFrom(s start, effect namespace.Effect) error {
 
 // saveReplaced settles a save whose file has been replaced.
 func (tx transaction) saveReplaced(index int, op *api.Patch) (*api.Patched, error) {
-	if len(op.GetEdits()) > 0 {
-		s, err := tx.takeSaveStart(index, op)
-		if err != nil {
-			return nil, err
-		}
-		if !s.lost {
-			return tx.win(index, op, s)
-		}
+	if len(op.GetEdits()) == 0 {
+		return tx.saveBeside(index, op)
 	}
-	return tx.saveBeside(index, op)
+	s, err := tx.takeSaveStart(index, op)
+	if err != nil {
+		return nil, err
+	}
+	if s.lost {
+		return tx.saveBeside(index, op)
+	}
+	dropped, err := tx.tree.ClosedRank(op)
+	if err != nil {
+		return nil, err
+	}
+	patched, err := tx.win(index, op, s)
+	if err == nil && dropped > 0 {
+		patched.Parted, patched.Left = true, []uint64{0, dropped}
+	}
+	return patched, err
 }
 
 // saveBeside puts the writer's own file in the trash, and leaves the bytes of the one that has replaced it.

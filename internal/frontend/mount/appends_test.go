@@ -40,6 +40,17 @@ func TestAWriteThatAsksToAppendFollowsAnotherMountsAppend(t *testing.T) {
 	r.appendsAfterAnotherMount(m)
 }
 
+// The mount stops looking up a descriptor's calls once one has grown the file without pwritev2.
+func TestAWriteThatAsksToAppendAfterAPlainOneFollowsAnotherMountsAppend(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	file := r.openSynced(r.mount(Config{}), "log", "one ")
+	r.writeWith(unix.RWF_APPEND, file, "three", 0)
+	r.ok(r.open(r.mount(Config{}).at("log"), os.O_APPEND, "two ").Close())
+	r.ok(file.Close())
+	r.holds("/log", "one two three")
+}
+
 func TestAWriteThatAsksToAppendFollowsATruncationElsewhere(t *testing.T) {
 	r := newRig(t)
 	r.replace("/log", "old")

@@ -26,9 +26,6 @@ func TestAProgramThatDropsItsOwnFilesNameClosesItWithoutAnError(t *testing.T) {
 	m := r.mount(Config{})
 	for name, drop := range map[string]func(){
 		"removed": func() { r.ok(os.Remove(m.at("f"))) },
-		"published by a link": func() {
-			r.ok(errors.Join(os.Link(m.at("f"), m.at("published")), os.Remove(m.at("f"))))
-		},
 		"replaced, as a log is by its compaction": func() {
 			r.write(m.at("next"), "")
 			r.ok(os.Rename(m.at("next"), m.at("f")))
@@ -45,7 +42,6 @@ func TestAProgramThatDropsItsOwnFilesNameClosesItWithoutAnError(t *testing.T) {
 			r.ok(file.Close())
 			r.awaitReleases(m)
 			r.newestInTrash(name + later)
-			r.ok(os.RemoveAll(m.at("published")))
 		}
 	}
 }

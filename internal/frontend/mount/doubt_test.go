@@ -661,6 +661,41 @@ func TestASaveThatIsSentAgainLeavesALaterChangeAlone(t *testing.T) {
 	}
 }
 
+func TestAKeptEditFollowsARenameOfItsFile(t *testing.T) {
+	for _, c := range []struct {
+		killed bool
+		flags  int // Another mount writes the file with these, unless they are 0.
+		want   string
+	}{
+		{false, 0, "new text"}, {true, 0, "new text"},
+		{true, os.O_RDWR, "!ld text"}, {false, os.O_APPEND, "old text!"},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			r := newRig(t)
+			m, out := r.mountWithOutage(true)
+			r.replace("/f", "old text")
+			file := r.open(m.at("f"), 0, "")
+			out.Store(true)
+			r.more(file, "new")
+			r.fails(file.Sync(), syscall.ETIMEDOUT)
+			spool := t.TempDir() // This copy is what a kill would leave.
+			r.ok(os.CopyFS(spool, os.DirFS(m.spool)))
+			if c.flags != 0 {
+				r.ok(r.open(r.mount(Config{}).at("f"), c.flags, "!").Close())
+			}
+			r.committed(r.other.Move(t.Context(), "/f", "/g", client.MoveOptions{}))
+			out.Store(false)
+			if c.killed {
+				_, _ = m.fs.files.ResaveAll(t.Context(), spool+"/kept") // Some are to be refused.
+			} else {
+				m.attend()
+			}
+			data, _, err := r.other.WithUnfinished().ReadFile(t.Context(), "/g")
+			r.same("/g", data, err, c.want)
+		})
+	}
+}
+
 func TestATruncationThatIsRefusedNeverHappens(t *testing.T) {
 	for name, truncate := range map[string]func(*os.File) error{
 		"ftruncate": func(file *os.File) error { return file.Truncate(0) },

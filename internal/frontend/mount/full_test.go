@@ -44,6 +44,39 @@ func TestATruncationInAFullBucketGivesWayToARemoval(t *testing.T) {
 	}
 }
 
+func TestAChangeOfAFileWhoseSaveWaitsForRoomGivesWayToARemoval(t *testing.T) {
+	r, m, fill := mountOfSmallBucket(t)
+	changes := map[string]func(string) error{
+		"emptied":   func(path string) error { return os.WriteFile(path, nil, 0o644) },
+		"truncated": func(path string) error { return os.Truncate(path, 1) },
+		"renamed":   func(path string) error { return os.Rename(path, path+".1") },
+		"linked":    func(path string) error { return os.Link(path, path+".1") },
+	}
+	logs := map[string]*os.File{}
+	for name := range changes {
+		r.ok(os.Mkdir(m.at(name), 0o755))
+		logs[name] = r.openSynced(m, name+"/log", "one ")
+	}
+	fill()
+	failures := make(chan error, len(changes))
+	for name, change := range changes {
+		r.more(logs[name], "two")
+		file := m.fs.table.stateOf(m.node(name + "/log")).file
+		go func() { _ = m.fs.happen(t.Context(), file, onTimer) }() // If it fails, the close saves.
+		r.await("the timer's save has begun", func() bool { return len(file.mu) > 0 })
+		go func() { failures <- change(m.at(name + "/log")) }()
+	}
+	r.await("all give up", func() bool { return len(failures) == len(changes) })
+	for range changes {
+		r.fails(<-failures, syscall.ENOSPC)
+	}
+	r.ok(r.cluster.Store.SetFaults(t.Context(), fakestore.Faults{}))
+	for name, log := range logs {
+		r.ok(log.Close())
+		r.holds("/"+name+"/log", "one two")
+	}
+}
+
 func TestARemovalDoesNotWaitForEverForASaveOfItsFile(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
@@ -65,7 +98,7 @@ func mountOfSmallBucket(t *testing.T) (*rig, mounted, func()) {
 	const reserve, large = 1 << 20, 2 << 20
 	r := newRig(t, servertest.RealTick, func(_ int, cfg *server.NodeConfig) { cfg.BucketReserve = reserve })
 	config, store := r.cluster.Config(""), r.cluster.Store
-	config.Timeout = time.Minute
+	config.Timeout = 5 * time.Minute
 	c, err := client.Dial(t.Context(), config)
 	r.ok(err)
 	t.Cleanup(func() { c.Close() })

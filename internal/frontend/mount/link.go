@@ -12,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 const (
@@ -26,7 +27,10 @@ const (
 // has another inode number than its source, but git copies or renames if a link is refused.
 var gitObjects = regexp.MustCompile(`/objects/([0-9a-f]{2}|pack|info)(/|$)`)
 
-var errUnfinished = fmt.Errorf("the clone of an unfinished file would never be finished: %w", syscall.EPERM)
+var (
+	errUnfinished = fmt.Errorf("the clone of an unfinished file would never be finished: %w", syscall.EPERM)
+	errLinkLacks  = fmt.Errorf("it has lost its name, and its link lacks the later writes: %w", syscall.ESTALE)
+)
 
 // Link makes a clone, since an entry has only one name.
 func (f *fileSystem) Link(signal <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
@@ -54,8 +58,8 @@ func (f *fileSystem) link(ctx context.Context, source, dir *node, name string) (
 	if hold != nil {
 		defer f.released(source.number, hold.number)
 	}
-	if err := f.saveForOthers(ctx, source.id); err != nil {
-		return nil, err
+	if err := f.saveForOthers(conn.WaitingForRoom(ctx, roomWait), source.id); err != nil {
+		return nil, noRoom(err)
 	}
 	state := f.table.stateOf(source)
 	if state.at.GetUnfinished() && (file == nil || state.at.GetDeadWriters() > 0) {
@@ -71,8 +75,8 @@ func (f *fileSystem) link(ctx context.Context, source, dir *node, name string) (
 	if err != nil {
 		return nil, err
 	}
-	if file != nil && s.GetUnfinished() {
-		f.table.locked(func() { file.clones = append(file.clones, s.ref()) })
+	if file != nil {
+		f.table.locked(func() { file.clones, file.outranClones = append(file.clones, s.ref()), false })
 	}
 	return f.adoptNew(dir, name, s), nil
 }
@@ -117,17 +121,47 @@ func (f *fileSystem) permitClone(ctx context.Context, n *node) error {
 	if _, err := fmt.Sscanf(string(mark), linkFormat, &source.Id, &source.Version, &source.Path); err != nil {
 		return syscall.EPERM
 	}
-	answer, err := f.leases.Lookup(ctx, source, "")
-	if unanswered(err) {
+	exists, err := f.mayExist(ctx, source)
+	if err != nil {
 		return err
+	}
+	if exists {
+		return syscall.EPERM
+	}
+	return f.update(ctx, n, &api.Metadata{Attrs: map[string][]byte{linkAttr: nil}}, func(*attrs) {})
+}
+
+// checkClones fails if a file has lost its name, and its program may take a link for all that it has written.
+// It runs under the file's mu.
+func (f *fileSystem) checkClones(ctx context.Context, file *openFile) error {
+	var behind []*api.Ref
+	f.table.locked(func() {
+		if file.outranClones && file.nameless() {
+			behind = file.clones
+		}
+	})
+	for _, clone := range behind {
+		exists, err := f.mayExist(ctx, clone)
+		if err != nil {
+			return mayYetHappen(err)
+		}
+		if exists {
+			f.Logger.Error("a file is closed, and is whole only in the trash", "link", clone.Path, "error", errLinkLacks)
+			return errLinkLacks
+		}
+	}
+	return nil
+}
+
+// mayExist reports false if an entry has left the tree, or left its path before the history begins.
+func (f *fileSystem) mayExist(ctx context.Context, entry *api.Ref) (bool, error) {
+	answer, err := f.leases.Lookup(ctx, entry, "")
+	if unanswered(err) {
+		return false, err
 	}
 	code := answer.Found.GetError().GetCode()
 	if err != nil {
 		code = api.CodeOf(err)
 	}
-	// With EXPIRED, it left its path before the history begins.
-	if code != api.Code_STALE && code != api.Code_EXPIRED {
-		return syscall.EPERM
-	}
-	return f.update(ctx, n, &api.Metadata{Attrs: map[string][]byte{linkAttr: nil}}, func(*attrs) {})
+	return code != api.Code_STALE && code != api.Code_EXPIRED, nil
 }

@@ -159,8 +159,8 @@ func (f *fileSystem) Rename(signal <-chan struct{}, in *fuse.RenameIn, oldName, 
 	c := f.changing(signal, in.Uid)
 	n, victim := f.childOf(from, oldName), f.childOf(to, newName)
 	if n != nil { // A file that is published by a rename must never be seen without its bytes.
-		if err := f.saveForOthers(c, n.id); err != nil {
-			return c.end(err)
+		if err := f.saveForOthers(conn.WaitingForRoom(c, roomWait), n.id); err != nil {
+			return c.end(noRoom(err))
 		}
 	}
 	move := &api.Move{From: "/" + oldName, To: "/" + newName, Replace: in.Flags == 0, Force: true}

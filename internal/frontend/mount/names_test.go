@@ -17,6 +17,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 func TestLookupsAreNotStale(t *testing.T) {
@@ -163,6 +164,19 @@ func TestALinkIsACloneThatCannotBeWrittenInPlace(t *testing.T) {
 	r.shows(elsewhere.at("t"), "replaced")
 	r.ok(os.MkdirAll(m.at(".git/objects/4f"), 0o755))
 	r.fails(os.Link(m.at("h"), m.at(".git/objects/4f/00")), syscall.EPERM)
+}
+
+// A copy has all the attributes of the link, and its mark does not say which entry it was given to.
+func TestACopyOfALinkCanBeWritten(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.Mkdir(m.at("run"), 0o755))
+	r.write(m.at("run/f"), "old")
+	r.ok(os.Link(m.at("run/f"), m.at("run/g")))
+	r.committed(r.other.Copy(t.Context(), "/run", "/copy", client.CopyOptions{}))
+	r.write(m.at("copy/g"), "new")
+	r.holds("/copy/g", "new")
 }
 
 func (r *rig) hasXattrs(path string, namesAndValues ...string) {

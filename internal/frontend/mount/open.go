@@ -291,11 +291,12 @@ func (f *fileSystem) rewrite(ctx context.Context, h *handle, dropSetID bool) err
 	if err := f.awaitFinishes(ctx); err != nil {
 		return err
 	}
-	if err := file.mu.lock(ctx); err != nil {
-		return err
+	ctx = conn.WaitingForRoom(ctx, roomWait)
+	if err := f.lock(ctx, file); err != nil {
+		return noRoom(err)
 	}
 	defer file.mu.unlock()
-	return noRoom(f.empty(conn.WaitingForRoom(ctx, roomWait), h, dropSetID))
+	return noRoom(f.empty(ctx, h, dropSetID))
 }
 
 // empty is rewrite under the file's mu.

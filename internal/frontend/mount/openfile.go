@@ -32,6 +32,8 @@ type openFile struct {
 	renamed bool       // A program on this mount has moved it while it was open.
 	unsaved *edits     // It is nil if the entry has all. It is never changed in place, and setting it takes mu too.
 	clones  []*api.Ref // These links to it are finished with it.
+	// outranClones means that its bytes have changed since the last of those was made.
+	outranClones bool
 	// namedIn is the birth of the content whose entry had the writer's name after its last save, or 0.
 	namedIn uint64
 	// failedUnderLock means that a program was told of a failed save while a lock was held, and none has succeeded since.
@@ -182,14 +184,16 @@ func (f *fileSystem) shift(n *node) {
 	n.grown = true
 }
 
-// lock takes the mu of a file that the caller has no writing handle on, and that may therefore be closing.
+// lock takes the mu of a file that may be closing, or whose save may be waiting for room.
 func (f *fileSystem) lock(ctx context.Context, file *openFile) error {
 	if file.mu.tryLock() {
 		return nil
 	}
-	return f.outwait(ctx, file.mu.lock, func() (c *closing) {
-		f.table.locked(func() { c = file.closing })
-		return c
+	return f.conn.AwaitOthers(ctx, func(ctx context.Context) error {
+		return f.outwait(ctx, file.mu.lock, func() (c *closing) {
+			f.table.locked(func() { c = file.closing })
+			return c
+		})
 	})
 }
 
@@ -423,6 +427,7 @@ func (f *fileSystem) edit(file *openFile, change func(*edits)) {
 // modified follows a write or a truncation, also one that has failed halfway.
 func (f *fileSystem) modified(file *openFile, dropSetID bool) {
 	file.state = rules[file.state].written
+	f.table.locked(func() { file.outranClones = len(file.clones) > 0 })
 	f.edit(file, func(e *edits) {
 		e.ctime = time.Now().UnixNano()
 		e.mtime, e.wrote = new(e.ctime), e.ctime

@@ -65,6 +65,9 @@ func (f *fileSystem) saveForProgram(ctx context.Context, file *openFile, e event
 	if f.takenAway(ctx, file) {
 		return errRemoved // The program should know that its output is not where it put it.
 	}
+	if err := f.checkClones(ctx, file); err != nil {
+		return err
+	}
 	lacks, err := file.bytes.Lacks(ctx)
 	if lacks {
 		f.Logger.Error("a file is closed, and is not whole", "path", f.pathOf(file.first), "error", errLacks)

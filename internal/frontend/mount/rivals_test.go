@@ -165,6 +165,12 @@ var rivalStories = map[string]struct{ steps, tree, inTrash string }{
 	"a rotated log that its maker cuts":                     {"a newlog; c put C; a writes aa; a sync; a size 2; a close", "Ca", ""},
 	"a rank that is overwritten is told":                    {"a trunc; b trunc; a 0 A; a sync; b 1 BB; b sync; a 1 A; a close; b close!", "AA", ".BB?"},
 	"a rank that drops a closed one is told":                {"a trunc; b trunc; a 0 A; a sync; b 1 BB; b close; a 1 A; a close!", "AA?", "ABB?"},
+	"a rank that wins back from a closed one is told":       {"a trunc; b trunc; a 0 -; a sync; b 2 B; b 0 H; b close; a 1 A; a close!", "-A?", "H.B"},
+	"a rank that wins back by its header is told":           {"a trunc; b trunc; a 0 -; a sync; b 0 H; b sync; b 2 B; b close; a 0 G; a sync; a 1 A; a close!", "GA?", "H.B"},
+	"a job that wins back from one with zeros":              {"a trunc; b trunc; a 0 A; a sync; b 0 B.B; b close; a 1 A; a close", "AA", "B.B"},
+	"a job that wins back from a sparse one":                {"a trunc; b trunc; a 0 A; a sync; b 0 B; b 2 B; b close; a 1 A; a sync; a 2 A; a close", "AAA", "B.B"},
+	"a job that wins back from one that filled its gap":     {"a trunc; b trunc; a 0 A; a sync; b 0 B; b 2 B; b sync; b 1 B; b close; a 1 A; a close", "AA", "BBB"},
+	"a job that wins back from a sparse rerun":              {"a trunc; a 0 A; a sync; b trunc; b 2 B; b close; a 1 A; a close", "AA", "..B"},
 	"a maker that locks through a later descriptor":         {"a open; c put CCC; a twin; a lock; a append A; a close", "ACC", ""},
 	"a second restore of the first item":                    {"a trunc; a 0 A; a sync; a rm; a 1 A; a sync; c item 0; b rm; c item 1; a 2 A; a close", "AAA", ""},
 	"the bytes of a third writer":                           {"a trunc; b trunc; c open; c 0 CC; c close; a 1 A; a close; b close", "CA", ""},
@@ -254,15 +260,15 @@ func TestARanksHeaderOverReservedZerosPartsNobody(t *testing.T) {
 	s.holds("/f", string(s.bytes("HAB")))
 }
 
-// The other rank parts and closes before this one has any byte in its gap. This one then wins as any replaced writer does.
-func TestARankThatWinsBackFromAClosedOneIsTold(t *testing.T) {
+// A job that leaves gaps makes the same calls as a rank, for which the other's zeros only keep a place.
+func TestAJobThatWritesOnlyOverARivalsZerosIsNotMixedWithIt(t *testing.T) {
 	known.Bug(t)
 	s := story{rig: newRig(t), scale: 1, machines: map[string]mounted{}, files: map[string]*os.File{}}
-	for step := range strings.SplitSeq("a trunc; b trunc; a 0 -; a sync; b 2 B; b 0 H; b close; a 1 A", "; ") {
+	for step := range strings.SplitSeq("a trunc; b trunc; a 0 H.A; a close; b 1 B; b sync; b 0 H; b close", "; ") {
 		s.ok(s.do(strings.Fields(step)))
 		s.settle()
 	}
-	s.fails(s.files["a"].Close(), syscall.EIO)
+	s.holds("/f", "HB")
 }
 
 func TestALockBesideAWriterOfReplacedBytesIsRefused(t *testing.T) {

@@ -99,7 +99,7 @@ type fileRecord struct {
 	Unsaved *editsRecord
 	Clones  []*api.Ref
 
-	Renamed, ReadToo, Announced, Written, OfPart, LostStart, OutlivedLock bool
+	Renamed, ReadToo, Announced, Written, OfPart, LostStart, OutlivedLock, OutranClones bool
 }
 
 // editsRecord has lists of one in place of pointers, since gob drops a pointer to zero.
@@ -234,7 +234,7 @@ func recordFile(file *openFile, bytes write.State) fileRecord {
 	r := fileRecord{
 		First: file.first.number, State: file.state, Bytes: bytes, Clones: file.clones, Renamed: file.renamed,
 		ReadToo: file.readToo, Announced: file.announced, Written: file.written, OfPart: file.ofPart,
-		LostStart: file.lostStart, OutlivedLock: file.outlivedLock,
+		LostStart: file.lostStart, OutlivedLock: file.outlivedLock, OutranClones: file.outranClones,
 	}
 	if e := file.unsaved; e != nil {
 		r.Unsaved = &editsRecord{
@@ -451,7 +451,7 @@ func restoreFile(r fileRecord, first *node) *openFile {
 	file := newOpenFile(0)
 	file.first, file.state, file.clones, file.renamed = first, r.State, r.Clones, r.Renamed
 	file.readToo, file.announced, file.written, file.ofPart = r.ReadToo, r.Announced, r.Written, r.OfPart
-	file.lostStart, file.outlivedLock = r.LostStart, r.OutlivedLock
+	file.lostStart, file.outlivedLock, file.outranClones = r.LostStart, r.OutlivedLock, r.OutranClones
 	if e := r.Unsaved; e != nil {
 		file.unsaved = &edits{
 			e.Wrote, firstOf(e.Size), firstOf(e.Mtime), firstOf(e.Mode), firstOf(e.UID), firstOf(e.GID),

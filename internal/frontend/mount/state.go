@@ -206,9 +206,11 @@ func (f *fileSystem) keepAside(file *openFile) {
 
 // loseName follows an unlink of the file on this mount, or a rename over it.
 func (f *fileSystem) loseName(file *openFile, unlinked bool) {
+	linked := false
+	f.table.locked(func() { linked = len(file.clones) > 0 })
 	switch {
 	case file.state == setAside || file.state == ended:
-	case unlinked && file.readToo && !file.written && file.bytes.Size() == 0:
+	case unlinked && !linked && file.readToo && !file.written && file.bytes.Size() == 0:
 		file.state = scratch
 		file.bytes.Detach()
 	case file.state == clean:

@@ -615,14 +615,50 @@ func TestACopyOfAFileThatWasOpenedWholeIsNotWholeOnceItShowsHalfAnAppend(t *test
 
 // A link is a clone, so the descriptor stays with the name that is removed.
 func TestWritesAfterALinkAndAnUnlinkReachTheLinkOrFail(t *testing.T) {
-	known.Bug(t)
-	r := newRig(t)
-	m := r.mount(Config{})
-	file := r.open(m.at("temporary"), os.O_CREATE, "one ")
-	r.ok(errors.Join(os.Link(m.at("temporary"), m.at("final")), os.Remove(m.at("temporary"))))
-	r.more(file, "two")
-	if file.Close() == nil {
-		r.holds("/final", "one two")
+	for steps, want := range map[string]error{
+		"create one link unlink two":                syscall.ESTALE,
+		"create one link two sync unlink":           syscall.ESTALE,
+		"create link unlink one two":                syscall.ESTALE,
+		"open link unlink two":                      syscall.ESTALE,
+		"create one link unlink move two":           syscall.ESTALE,
+		"create one link unlink two drop":           nil,
+		"create one two link unlink chmod":          nil,
+		"create one link two drop link unlink":      nil,
+		"create one link two sync move link unlink": nil,
+	} {
+		t.Run(steps, func(t *testing.T) {
+			r := newRig(t)
+			m := r.mount(Config{})
+			var file *os.File
+			for step := range strings.FieldsSeq(steps) {
+				switch step {
+				case "create":
+					file = r.open(m.at("temporary"), os.O_CREATE, "")
+				case "open":
+					r.replace("/temporary", "one")
+					file = r.open(m.at("temporary"), os.O_APPEND, "")
+				case "link":
+					r.ok(os.Link(m.at("temporary"), m.at("final")))
+				case "unlink":
+					r.ok(os.Remove(m.at("temporary")))
+				case "move":
+					r.ok(os.Rename(m.at("final"), m.at("moved")))
+				case "drop":
+					r.ok(os.Remove(m.at("final")))
+				case "sync":
+					r.ok(file.Sync())
+				case "chmod":
+					r.ok(file.Chmod(0o600))
+				default:
+					r.more(file, step)
+				}
+			}
+			if err := file.Close(); !errors.Is(err, want) {
+				t.Errorf("the close gives %v", err)
+			}
+			r.awaitReleases(m)
+			r.newestInTrash("onetwo")
+		})
 	}
 }
 

@@ -54,9 +54,10 @@ type link struct {
 	knocks    atomic.Uint64 // It chooses the server for the next knock.
 	historyMs atomic.Uint64 // by the last hello
 	tree      ownTree
-	hurry     chan struct{}            // It ends the pause between two rounds of dials.
-	horizon   watermark                // The history keeps no version before this.
-	head      atomic.Pointer[api.Head] // This is the newest that a server has told of.
+	hurry     chan struct{}             // It ends the pause between two rounds of dials.
+	horizon   watermark                 // The history keeps no version before this.
+	head      atomic.Pointer[api.Head]  // This is the newest that a server has told of.
+	full      atomic.Pointer[api.Error] // This is the last refusal for want of room in the bucket.
 	oldPins   oldPins
 	timeout   timeout
 	prober    prober

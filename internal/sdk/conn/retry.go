@@ -53,8 +53,11 @@ func (l *link) retry(ctx context.Context, attempt func(context.Context, *session
 		if behind := failures.staysBehind(ctx, s); behind != nil {
 			return behind
 		}
-		if failure.GetBucketFull() && failures.outlast(ctx) {
-			return failure
+		if failure.GetBucketFull() {
+			l.full.Store(failure)
+			if failures.outlast(ctx) {
+				return failure
+			}
 		}
 		if !failures.wait(ctx, s, failure.Code) {
 			return GaveUp(ctx, failure)
@@ -67,6 +70,29 @@ type roomWaitKey struct{}
 // WaitingForRoom returns a context whose requests give up on a full bucket after some time.
 func WaitingForRoom(ctx context.Context, d time.Duration) context.Context {
 	return context.WithValue(ctx, roomWaitKey{}, d)
+}
+
+// AwaitOthers runs a wait for other requests of the client. Under WaitingForRoom it too gives up on a full bucket.
+func (c *Conn) AwaitOthers(ctx context.Context, wait func(context.Context) error) error {
+	d, bounded := ctx.Value(roomWaitKey{}).(time.Duration)
+	if !bounded {
+		return wait(ctx)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	before := c.link.full.Load()
+	go func() {
+		for retry.Sleep(ctx, d) {
+			if refusal := c.link.full.Load(); refusal != before {
+				cancel(refusal)
+			}
+		}
+	}()
+	err := wait(ctx)
+	if cause := context.Cause(ctx); err != nil && cause != nil && api.AsError(cause).GetBucketFull() {
+		return cause
+	}
+	return err
 }
 
 // outlast reports whether the request has been failing for as long as WaitingForRoom allows.

@@ -1,6 +1,7 @@
 package write
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -23,6 +24,34 @@ func (h *Handle) unlessInDoubt(err error) error {
 // The writer rests, so api.Save.if_named then refuses it unless an earlier try was applied.
 func (h *Handle) onlyAsks(r request) bool {
 	return h.doubt != nil && r.ticket == nil && r.restOf == nil && !h.files.Conn.StillHolds(r.locks)
+}
+
+// seenUntil returns api.Patch.base for a careful save. One without a fingerprint is judged by versions, and a rename or
+// a change of attributes stamps a file as a write does. So this is the newest version, if that has the base's bytes.
+func (h *Handle) seenUntil(ctx context.Context) (uint64, error) {
+	if !h.options.Settle || h.seenContent != 0 || h.seen < h.base.Version {
+		return h.seen, nil
+	}
+	var files [2]*api.Entry
+	var version uint64
+	for i, stat := range []*api.Stat{
+		{Paths: []string{h.start().Path}, At: conn.At(h.base.Version), AsIs: true},
+		{Base: h.ref(), Paths: []string{"/"}, AsIs: true},
+	} {
+		stats, err := h.files.Conn.Stat(ctx, stat)
+		if err != nil && api.CodeOf(err).Transient() {
+			return 0, err
+		}
+		if err != nil || stats.Found[0].GetEntry().GetId() == nil {
+			return h.seen, nil
+		}
+		files[i], version = stats.Found[0].Entry, stats.Version
+	}
+	was, is := files[0], files[1]
+	if !bytes.Equal(was.Id, is.Id) || was.Generation != is.Generation || was.Size != is.Size {
+		return h.seen, nil
+	}
+	return version, nil
 }
 
 // errNeverApplied says that no try of a save in doubt has been applied, and that none will be.

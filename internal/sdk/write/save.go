@@ -203,6 +203,12 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	if err != nil {
 		return patch, nil, err
 	}
+	if r.careful {
+		patch.Base, err = h.seenUntil(ctx)
+		if err != nil {
+			return patch, nil, err
+		}
+	}
 	save.Partial = r.Partial || (h.partial && !h.OnlyAppended()) || (lacks && r.Stage == api.Save_FINISHED)
 	edits, err := h.edits(ctx)
 	if err != nil {
