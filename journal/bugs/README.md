@@ -582,6 +582,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [fsspec took a name with brackets for a pattern](fsspec-rm-of-a-bracketed-name-takes-another.md)
 - [`Tx.Put` kept its caller's buffer](tx-put-keeps-the-callers-buffer.md)
 - [A repeated transaction with a lost mark was committed twice](repeated-mark-commits-twice-after-its-lease-is-lost.md)
+- [A repeated save was told of a lock that it never held](a-repeated-save-was-told-of-a-lock-that-it-never-held.md)
 - [fsspec's `rm` of a pattern took what was moved there meanwhile](fsspec-rm-of-a-pattern-takes-an-arrival.md)
 
 **Wrong answers**

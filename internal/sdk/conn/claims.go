@@ -113,13 +113,17 @@ func (c *Conn) applyFenced(ctx context.Context, r Request) (*api.Outcome, error)
 		lease, lost := c.claims.lease, c.claims.lost > 0
 		locking := lease != nil && lease.locks > 0
 		c.claims.mu.Unlock()
+		leads := r.Queued != nil && !locking // If it were fenced and sent again, those that follow it would go first.
 		switch {
 		case lost && !r.Unfenced:
 			return nil, ErrLockLost
-		case lost || lease == nil:
-			return c.send(ctx, nil, r)
-		case r.Queued != nil && !locking: // If it were fenced and sent again, those that follow it would go first.
-			return c.send(ctx, nil, r)
+		case lost || lease == nil || leads:
+			repeats := r.Ticket.InDoubt()
+			outcome, err := c.send(ctx, nil, r)
+			if repeats && errors.Is(err, api.Code_FENCED) { // That is the outcome of an attempt which had a fence.
+				continue
+			}
+			return outcome, err
 		}
 		outcome, err := c.sendUnder(ctx, lease, r)
 		if (locking && !r.Unfenced) || !errors.Is(err, api.Code_FENCED) {
@@ -140,7 +144,7 @@ func (c *Conn) sendUnder(ctx context.Context, lease *ClaimLease, r Request) (*ap
 			return nil, ErrLockLost
 		}
 		sent := time.Now()
-		repeats := r.Ticket.InDoubt() && r.Ticket.inDoubt.GetFence() != nil
+		repeats := r.Ticket.InDoubt()
 		outcome, err := c.send(ctx, fence, r)
 		if errors.Is(err, api.Code_UNKNOWN) && len(r.Ops) > 0 {
 			c.claims.locked(func() { lease.generation++ })
