@@ -925,6 +925,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A crash in a burst of writes shut a cluster on a thin link](a-crash-in-a-burst-shuts-a-thin-link.md)
 - [`recover` took an abandoned branch](recover-takes-an-abandoned-branch.md)
 - [`recover` took a branch that nobody had written](recover-takes-a-branch-that-nobody-wrote.md)
+- [`recover` took a false start in silence](recover-takes-a-false-start-in-silence.md)
+- [A second recovery dropped all that was done since the first](second-recovery-drops-all-since-the-first.md)
 - [`recover` took a backup's own commit for the newest](recover-takes-a-backups-own-commit.md)
 - [A second recovery took the first one's disks](second-recovery-takes-the-first-ones-disks.md)
 - [A time after the backup read the backup](a-time-after-the-backup-reads-the-backup.md)

@@ -40,7 +40,7 @@ func (s *sample) forksFrom(other *sample) bool {
 
 // rivals reports whether s began after other had ended, and on another branch.
 func (s *sample) rivals(other *sample) bool {
-	return s.Era() == other.Era() && s.earlyMs > other.lastMs && s.forksFrom(other)
+	return s.earlyMs > other.lastMs && s.forksFrom(other)
 }
 
 // withoutFalseStart returns the epochs and their samples, less the last branch if that has changed no file.
@@ -57,15 +57,27 @@ func (s *search) withoutFalseStart(ctx context.Context, epochs []*epoch) ([]*epo
 		written--
 	}
 	last, idle := byDate[written], byDate[written+1:]
-	start := slices.IndexFunc(idle, func(e *sample) bool { return e.rivals(last) || e.Number < last.Number && hasRival(e) })
+	isFalse := func(e *sample) bool { return e.rivals(last) || e.Number < last.Number && hasRival(e) }
+	start := slices.IndexFunc(idle, isFalse)
 	if start < 0 {
 		return epochs, samples
 	}
-	for _, dropped := range idle[start:] {
-		epochs = slices.DeleteFunc(epochs, func(e *epoch) bool { return e == dropped.epoch })
-		samples = slices.DeleteFunc(samples, func(e *sample) bool { return e == dropped })
+	kept := slices.Clone(byDate[written : written+1+start])
+	for _, each := range idle[start:] {
+		if !isFalse(each) && s.log.followsOneOf(ctx, each, kept) { // The right disks were put back.
+			kept = append(kept, each)
+			continue
+		}
+		epochs = slices.DeleteFunc(epochs, func(e *epoch) bool { return e == each.epoch })
+		samples = slices.DeleteFunc(samples, func(e *sample) bool { return e == each })
 	}
 	return epochs, samples
+}
+
+// followsOneOf reports whether the parent of an epoch's first commit is of one of some others.
+func (l bucketLog) followsOneOf(ctx context.Context, e *sample, others []*sample) bool {
+	first := l.peek(ctx, commitlog.ID{Number: e.start, Epoch: e.Epoch})
+	return first != nil && slices.ContainsFunc(others, func(other *sample) bool { return other.Epoch == first.Parent.Epoch })
 }
 
 // changesNoFile reports whether every commit of an epoch can be read, and leaves the tree as it is.
@@ -82,11 +94,9 @@ func (l bucketLog) changesNoFile(ctx context.Context, e *sample) bool {
 func abandonedEpochs(epochs []*epoch, samples []*sample) int {
 	var earlier, later []*sample
 	for _, e := range samples {
-		switch top := samples[0]; {
-		case e.Era() != top.Era():
-		case e.earlyMs > top.lastMs:
+		if e.earlyMs > samples[0].lastMs {
 			later = append(later, e)
-		default:
+		} else {
 			earlier = append(earlier, e)
 		}
 	}
@@ -98,7 +108,21 @@ func abandonedEpochs(epochs []*epoch, samples []*sample) int {
 	return 0
 }
 
+// leftBehind returns an epoch of a branch that the tree has left, or nil. That may have lower numbers than the tree's.
+func leftBehind(epochs []*epoch, abandoned int, samples []*sample) *epoch {
+	if abandoned > 0 {
+		return epochs[abandoned-1]
+	}
+	for _, e := range samples {
+		if slices.ContainsFunc(samples, func(later *sample) bool { return later.rivals(e) }) {
+			return e.epoch
+		}
+	}
+	return nil
+}
+
 // sampleAll leaves out the epochs that it cannot read, and those of recoveries.
+// It also leaves out all but the last era that has run, since a recovery has chosen among the branches before it.
 func (s *search) sampleAll(ctx context.Context, epochs []*epoch) []*sample {
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
@@ -114,7 +138,11 @@ func (s *search) sampleAll(ctx context.Context, epochs []*epoch) []*sample {
 		}
 	}
 	_ = reads.Wait()
-	return slices.DeleteFunc(samples, func(e *sample) bool { return e == nil })
+	samples = slices.DeleteFunc(samples, func(e *sample) bool { return e == nil })
+	if end := slices.IndexFunc(samples, func(e *sample) bool { return e.Era() != samples[0].Era() }); end >= 0 {
+		return samples[:end]
+	}
+	return samples
 }
 
 func (l bucketLog) sample(ctx context.Context, e *epoch) *sample {

@@ -36,6 +36,7 @@ func TestTheBranchThatWasWrittenLastIsRecovered(t *testing.T) {
 		"both have just that epoch":           {[]int{3}, []int{1}},
 		"the live one has passed a later one": {[]int{0, 0, 1}, []int{3, 1}},
 		"an earlier one has passed it":        {[]int{3, 0, 1}, []int{0, 1}},
+		"the live one has the highest epoch":  {[]int{3}, []int{0, 0, 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
@@ -44,11 +45,15 @@ func TestTheBranchThatWasWrittenLastIsRecovered(t *testing.T) {
 				runEpochs(c, "abandoned", writes.abandoned)
 				paths = append(paths, runEpochs(At(t, c.Store, old), "live", writes.live)...)
 				_, err := recovery.Survey(t.Context(), recovery.Config{Store: c.Store, DryRun: true})
-				if len(writes.abandoned) > len(writes.live) && !errors.Is(err, recovery.ErrLoss) {
-					t.Errorf("without consent to lose the highest epoch: %v", err)
+				if !errors.Is(err, recovery.ErrLoss) {
+					t.Errorf("without consent to lose the other branch: %v", err)
 				}
-				_, n, _ := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+				_, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
 				wantPaths(t, n, paths...)
+				if !plan.LostWrites {
+					t.Error("a token that was revoked on the other branch would work again")
+				}
+				wantSecondRecoveryToKeepAll(t, c, n, paths)
 			})
 		})
 	}
@@ -83,8 +88,42 @@ func TestABranchThatChangedNoFileDisplacesNone(t *testing.T) {
 				if !plan.LostWrites {
 					t.Error("a token that was revoked in that start would work again")
 				}
+				wantSecondRecoveryToKeepAll(t, c, n, paths)
 			})
 		})
+	}
+}
+
+func TestWhatFollowedAFalseStartOnTheRightDisksIsKept(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		paths := runEpochs(c, "first", []int{1})
+		old := At(t, c.Store, c.Register.Root())
+		paths = append(paths, runEpochs(c, "live", []int{3})...)
+		var named uint64
+		for i, disks := range []*Cluster{old, old, c, c} {
+			Pass(time.Minute)
+			n := disks.Lead("idle", commit.Options{})
+			named = n.DoOps(&api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: fmt.Sprint("start", i)}}})
+			n.Kill()
+		}
+		_, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+		wantPaths(t, n, paths...)
+		if plan.Head.Number < named {
+			t.Errorf("the tree goes on from version %d, and %d was named", plan.Head.Number, named)
+		}
+	})
+}
+
+// wantSecondRecoveryToKeepAll has a recovered tree's committer change no file, and recovers that tree again.
+func wantSecondRecoveryToKeepAll(t *testing.T, c *Cluster, n *Node, paths []string) {
+	t.Helper()
+	Pass(time.Minute)
+	named := n.DoOps(&api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: "paper"}}})
+	n.Kill()
+	_, n, plan := rebuild(t, recovery.Config{Store: c.Store})
+	wantPaths(t, n, paths...)
+	if plan.LostWrites || plan.Head.Number < named {
+		t.Errorf("the second recovery goes on from version %d, and %d was named: %+v", plan.Head.Number, named, plan)
 	}
 }
 

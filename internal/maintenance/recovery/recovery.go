@@ -216,10 +216,10 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 		})
 		plan.LostWrites = true
 	}
-	if abandoned > 0 {
+	if left := leftBehind(epochs, abandoned, samples); left != nil {
 		plan.LostWrites = true
 		report(&api.Damage{
-			Holder: fmt.Sprintf("the branch with epoch %d", epochs[abandoned-1].Number),
+			Holder: fmt.Sprintf("the branch with epoch %d", left.Number),
 			Detail: "the tree left it by starting on old disks, and has been written since",
 		})
 	}
