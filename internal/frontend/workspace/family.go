@@ -28,6 +28,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -70,6 +71,8 @@ type family struct {
 	intruded    bool        // A helper has been seen to get SIGTERM from outside.
 	closedAtEnd closedFiles
 	stopTime    time.Duration
+
+	beforeJudging func() // Only tests set this.
 }
 
 // end is how a process of some name has ended.
@@ -115,21 +118,45 @@ func (f *family) run(args []string, role string, attributes *syscall.SysProcAttr
 	}
 }
 
+// reapUntil reaps an orphan only once its end is judged. Until then each look finds it, and so keeps what is known of it.
 func (f *family) reapUntil(pid int) error {
 	for {
-		var status syscall.WaitStatus
-		var usage syscall.Rusage
-		reaped, err := syscall.Wait4(-1, &status, 0, &usage)
-		switch {
-		case reaped == pid:
-			f.status = status
-			return exitOf(status)
-		case err == nil:
-			f.endedEarly(status, death{pid: reaped, wrote: usage.Oublock > 0})
-		case !errors.Is(err, unix.EINTR):
+		var info unix.Siginfo
+		var usage unix.Rusage
+		err := unix.Waitid(unix.P_ALL, 0, &info, unix.WEXITED|unix.WNOWAIT, &usage)
+		if errors.Is(err, unix.EINTR) {
+			continue
+		}
+		if err != nil {
 			return os.NewSyscallError("wait", err)
 		}
+		ended, status := endOf(&info)
+		if ended != pid {
+			if f.beforeJudging != nil {
+				f.beforeJudging()
+			}
+			f.endedEarly(status, death{pid: ended, wrote: usage.Oublock > 0})
+		}
+		_, _ = syscall.Wait4(ended, nil, syscall.WNOHANG, nil) // It has just been found to be ready for that.
+		if ended == pid {
+			f.status = status
+			return exitOf(status)
+		}
 	}
+}
+
+// endOf translates what waitid tells of a child into what wait would.
+func endOf(raw *unix.Siginfo) (pid int, status syscall.WaitStatus) {
+	const exited, killed, dumped = 1, 2, 3 // These are CLD_EXITED, CLD_KILLED and CLD_DUMPED.
+	info := (*signalInfo)(unsafe.Pointer(raw))
+	pid, status = int(info.pid), syscall.WaitStatus(info.status)
+	switch raw.Code {
+	case exited:
+		return pid, status << 8
+	case killed, dumped:
+		return pid, status
+	}
+	return pid, status<<8 | 0x7f // It has asked to be traced, and has stopped.
 }
 
 // endedEarly notes the end of an orphan that was dead, dying or told to stop when the command ended.

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -313,6 +314,79 @@ func TestALookKeepsTheFilesOfAWriterThatDiesMeanwhile(t *testing.T) {
 	if paths := w.paths(false); len(paths) != 2 {
 		t.Error("it is known to have had only these open:", paths)
 	}
+}
+
+// A look asks this after it has listed a writer's files, of which a dead one has none.
+func TestAProcessThatHasBeenReapedDoesNotPassForAlive(t *testing.T) {
+	if gone := (process{pid: -1}); !gone.isDying() {
+		t.Error("it is not even dying")
+	}
+}
+
+// Otherwise the children that were read just before it would be strangers for good.
+func TestAProcessThatIsBeingReapedIsNoChildOfTheKernel(t *testing.T) {
+	const stat = "6386 (sh) X 0 -1 -1 0 -1 4227084 51 0 0 0 0 0 0 0 20 0 0 0 1558835 0 0 0 0 0 0 0 0 0 0 0 0 1 0 0 17 7 0 0 0 0 0 0 0 0 0 0 0 0 0\n"
+	if p, found := parseProcess(stat); found {
+		t.Errorf("it is taken for %+v", p)
+	}
+}
+
+func TestAChildThatHasAStrangersIdIsFound(t *testing.T) {
+	child := exec.Command("sleep", "1000")
+	if err := child.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer child.Wait()
+	defer child.Process.Kill()
+	c := census{strangers: map[int]uint64{child.Process.Pid: listProcesses()[os.Getpid()]}}
+	found, _ := c.descendants()
+	if !slices.ContainsFunc(found, func(p process) bool { return p.pid == child.Process.Pid }) {
+		t.Error("only these are found:", found)
+	}
+}
+
+func TestAKilledWriterIsRememberedUntilItIsJudged(t *testing.T) {
+	r := newRig(t)
+	const script = `mkfifo p; (sh -c 'echo $$ >p; exec sleep 1000' >out &); read pid <p; rm p; echo $pid
+		while kill -0 $pid; do sleep 0.01; done`
+	task := r.start(script+"; "+pause, job{HideSenders: true, PauseJudging: true})
+	pid := task.pid()
+	r.awaitLook()
+	r.ok(unix.Kill(pid, unix.SIGHUP))
+	task.paused()
+	r.awaitLook()
+	r.awaitLook()
+	task.exits(0)
+	r.has("/run", "out?")
+}
+
+func TestADescriptorThatIsMovedDownDuringALookIsFound(t *testing.T) {
+	log, err := os.Create(t.TempDir() + "/log")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	shell := exec.Command("sh", "-c", "{ echo; read _; } >&2; (echo >&2); read _")
+	shell.Stdout = log
+	in, _ := shell.StdinPipe()
+	said, _ := shell.StderrPipe()
+	if err := shell.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer shell.Wait()
+	defer in.Close()
+	said.Read(make([]byte, 1))
+	descriptors, _ := process{pid: shell.Process.Pid}.openForWriting()
+	for i, descriptor := range descriptors {
+		if target, _ := os.Readlink(descriptor); target == log.Name() {
+			return
+		}
+		if i == 0 {
+			io.WriteString(in, "\n")
+			said.Read(make([]byte, 1))
+		}
+	}
+	t.Error("the log is none of", descriptors)
 }
 
 // Each script starts an orphan, which notes its id in a file. The command sends the signal, if the orphan does not.

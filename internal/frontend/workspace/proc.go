@@ -5,9 +5,12 @@ package workspace
 // This file reads /proc, as proc(5) describes it.
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -25,12 +28,17 @@ type process struct {
 func (p process) file(name string) string { return "/proc/" + strconv.Itoa(p.pid) + "/" + name }
 
 func readProcess(pid string) (process, bool) {
-	const exitingFlags = 0x404 // These are Linux's PF_EXITING and PF_SIGNALED.
 	stat, _ := os.ReadFile("/proc/" + pid + "/stat")
-	pid, rest, _ := strings.Cut(string(stat), " (")
+	return parseProcess(string(stat))
+}
+
+// parseProcess does not find a process that is being reaped, to which Linux gives the parent 0 and the session -1.
+func parseProcess(stat string) (process, bool) {
+	const exitingFlags = 0x404 // These are Linux's PF_EXITING and PF_SIGNALED.
+	pid, rest, _ := strings.Cut(stat, " (")
 	end := strings.LastIndexByte(rest, ')')
 	fields := append([]string{"", pid, ""}, strings.Fields(rest[end+1:])...) // They are numbered as in the manual.
-	if end < 0 || len(fields) <= 52 {
+	if end < 0 || len(fields) <= 52 || fields[6] == "-1" {
 		return process{}, false
 	}
 	number := func(field int) int {
@@ -59,11 +67,11 @@ func (p process) ignores(s unix.Signal) bool { return p.signalSet("SigIgn")&(1<<
 // awaits reports whether p has been sent a signal that it has yet to take.
 func (p process) awaits(s unix.Signal) bool { return p.signalSet("ShdPnd")&(1<<(s-1)) != 0 }
 
-// isDying reports whether p is exiting, or has been sent a signal that it has neither blocked nor handled.
+// isDying reports whether p is gone or exiting, or has been sent a signal that it has neither blocked nor handled.
 func (p process) isDying() bool {
 	pending := p.signalSet("ShdPnd") &^ p.signalSet("SigBlk") &^ p.signalSet("SigCgt") &^ (1 << (unix.SIGCHLD - 1))
-	now, _ := readProcess(strconv.Itoa(p.pid)) // It may have taken its signal just now.
-	return pending != 0 || now.exiting
+	now, found := readProcess(strconv.Itoa(p.pid)) // It may have taken its signal just now.
+	return pending != 0 || now.exiting || !found
 }
 
 // link returns where one of p's symlinks leads, or "".
@@ -93,10 +101,16 @@ func (p process) mappedForWriting() (paths []string, err error) {
 	return paths, unlessEnded(err)
 }
 
-// openForWriting returns paths that lead to the files that p has open for writing.
+// openForWriting returns paths that lead to the files that p has open for writing. The highest descriptor comes first:
+// programs move theirs down, as a shell does after "echo >&2", and a reader that went upwards could miss both.
 func (p process) openForWriting() (paths []string, err error) {
-	descriptors, err := os.ReadDir(p.file("fd"))
-	for _, fd := range descriptors {
+	dir, err := os.Open(p.file("fd"))
+	if err != nil {
+		return nil, unlessEnded(err)
+	}
+	defer dir.Close()
+	descriptors, err := dir.ReadDir(-1) // Linux lists them by number.
+	for _, fd := range slices.Backward(descriptors) {
 		if link, err := fd.Info(); err == nil && link.Mode()&unix.S_IWUSR != 0 {
 			paths = append(paths, p.file("fd/"+fd.Name()))
 		}
@@ -104,24 +118,51 @@ func (p process) openForWriting() (paths []string, err error) {
 	return paths, unlessEnded(err)
 }
 
+// listProcesses returns the inode of each process's directory, by pid. A later process with that pid has another inode.
+func listProcesses() map[int]uint64 {
+	const sizeAt, nameAt = 16, 19 // These are offsets in the records of getdents64(2), which start with the inode.
+	dir, err := os.Open("/proc")
+	if err != nil { // Without /proc no task starts.
+		return nil
+	}
+	defer dir.Close()
+	inodes, room := map[int]uint64{}, make([]byte, 32<<10)
+	for {
+		n, _ := unix.Getdents(int(dir.Fd()), room)
+		if n <= 0 {
+			return inodes
+		}
+		for rest := room[:n]; len(rest) > 0; rest = rest[binary.NativeEndian.Uint16(rest[sizeAt:]):] {
+			if pid, err := strconv.Atoi(unix.ByteSliceToString(rest[nameAt:])); err == nil {
+				inodes[pid] = binary.NativeEndian.Uint64(rest)
+			}
+		}
+	}
+}
+
 // census finds the descendants of this process.
 type census struct {
-	strangers map[int]bool // These were none at the last count, so they need not be read again.
+	// strangers has the inodes of those that were none at the last count, by pid. They need not be read again.
+	strangers map[int]uint64
 }
 
 func (c *census) descendants() (found []process, self process) {
 	self, _ = readProcess("self")
-	entries, _ := os.ReadDir("/proc") // Without /proc no task starts.
-	strangers := map[int]bool{0: true}
-	children := map[int][]process{}
-	for _, entry := range entries {
-		pid, err := strconv.Atoi(entry.Name())
-		if err != nil || pid == self.pid {
-			continue
+	inodes, strangers, read := listProcesses(), map[int]uint64{0: 0}, map[int]process{}
+	for pid, inode := range inodes {
+		if known, was := c.strangers[pid]; was && known == inode {
+			strangers[pid] = inode
+		} else if p, ok := readProcess(strconv.Itoa(pid)); ok {
+			read[pid] = p
 		}
-		if c.strangers[pid] {
-			strangers[pid] = true
-		} else if p, ok := readProcess(entry.Name()); ok {
+	}
+	children := map[int][]process{}
+	for pid, p := range read {
+		if _, isKnown := read[p.parent]; !isKnown && strangers[p.parent] == 0 { // Its parent may have ended just now.
+			again, _ := readProcess(strconv.Itoa(pid))
+			p = cmp.Or(again, p)
+		}
+		if pid != self.pid {
 			children[p.parent] = append(children[p.parent], p)
 		}
 	}
@@ -135,9 +176,9 @@ func (c *census) descendants() (found []process, self process) {
 	}
 	found = takeBeneath(self.pid)
 	for parent := range children {
-		if strangers[parent] {
+		if _, isStranger := strangers[parent]; isStranger {
 			for _, p := range takeBeneath(parent) {
-				strangers[p.pid] = true
+				strangers[p.pid] = inodes[p.pid]
 			}
 		}
 	}

@@ -49,6 +49,7 @@ type job struct {
 	StopTime     time.Duration // By default a helper has an hour to stop in.
 	HideSenders  bool          // Linux seems not to tell who has sent a signal.
 	PauseView    bool          // In a user namespace, it pauses while its view answers a request.
+	PauseJudging bool          // It pauses before it judges an orphan that has ended while the command runs.
 	PauseCommit  bool          // It pauses before its first try at the last write.
 	TellOfEnd    bool          // Once its command has ended, it makes a file in $SPOOL that has the supervisor's id as its name.
 	Unprivileged bool          // It runs as a user who needs a user namespace.
@@ -131,6 +132,9 @@ func (j job) do() error {
 	config.hideSenders = j.HideSenders
 	if j.PauseView {
 		config.whileShowing = waitForTest
+	}
+	if j.PauseJudging {
+		config.beforeJudging = waitForTest
 	}
 	if j.TellOfEnd {
 		os.Setenv("SPOOL", j.Spool)

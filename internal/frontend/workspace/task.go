@@ -32,13 +32,14 @@ type Config struct {
 	Logger *slog.Logger
 
 	// Only tests set these.
-	maxOps       int
-	groups       []int
-	stopTime     time.Duration
-	hideSenders  bool
-	whileShowing func()
-	afterCommand func()
-	beforeCommit func()
+	maxOps        int
+	groups        []int
+	stopTime      time.Duration
+	hideSenders   bool
+	whileShowing  func()
+	beforeJudging func()
+	afterCommand  func()
+	beforeCommit  func()
 }
 
 // task is some work, and this process's dealings with the servers about it.
@@ -83,6 +84,7 @@ type Result struct {
 func Run(starting context.Context, config Config, command Command) (Result, error) {
 	processes := newFamily(catchSignals())
 	processes.stopTime = cmp.Or(config.stopTime, stopTime)
+	processes.beforeJudging = config.beforeJudging
 	c := config.Client.Internal().Conn
 	if ownMounts().has(func(m mounted) bool { return m.source == pinnedSource(c.Tree()) }) {
 		// It would not see the changes of the outer task, and could write into that one's work by its paths.

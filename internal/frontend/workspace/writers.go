@@ -188,7 +188,7 @@ func (w *writer) update(p, self process, open map[int]string, files map[string]i
 	} else if p.exiting && p.parent != self.pid && time.Since(w.diedBy) >= noteEvery {
 		w.state = unreaped
 	}
-	if again, found := readProcess(strconv.Itoa(p.pid)); !found || again.isDying() { // Some of its files may be closed already.
+	if p.isDying() { // Some of its files may be closed already.
 		maps.Copy(w.open, open)
 		maps.Copy(w.files, files)
 		return
@@ -262,7 +262,7 @@ func (ws *writers) isStillOpen(file identity) bool {
 		if !slices.Contains(slices.Collect(maps.Values(w.files)), file) {
 			continue
 		}
-		if p, found := readProcess(strconv.Itoa(pid)); found && !p.isDying() {
+		if !(process{pid: pid}).isDying() {
 			return true
 		}
 	}
