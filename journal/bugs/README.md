@@ -859,6 +859,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The part of an orphan that SIGALRM had ended passed for whole](an-orphan-ended-by-sigalrm-passes-for-whole.md)
 - [A task failed when its stopped helper stopped a child](task-fails-when-its-stopped-helper-stops-a-child.md)
 - [A look dropped the files of a dying writer](a-look-drops-the-files-of-a-dying-writer.md)
+- [A writer that had just been reaped passed for alive](a-reaped-writer-passed-for-alive.md)
+- [An orphan was forgotten before its end was judged](an-orphan-was-forgotten-before-it-was-judged.md)
+- [A task's process passed for a stranger](a-tasks-process-passed-for-a-stranger.md)
+- [A look missed a descriptor that was being moved](a-look-missed-a-descriptor-that-moved.md)
 - [A user's task missed a SIGTERM from outside](users-task-misses-a-sigterm-from-outside.md)
 - [A user's jobs conflicted over a directory that each had made](users-jobs-with-a-umask-conflict-over-their-directory.md)
 - [A user's task failed after its own `timeout`](users-task-fails-after-its-own-timeout.md)

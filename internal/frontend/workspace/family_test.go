@@ -263,6 +263,23 @@ func TestAWriterThatAnUnknownSenderTerminates(t *testing.T) {
 	}
 }
 
+// The writer is the supervisor's child from its birth, so that no look can find it with another parent.
+func TestADetachedWriterThatIsTerminatedBetweenAppendsFailsTheTask(t *testing.T) {
+	r := newRig(t)
+	r.needCountedWrites()
+	const script = envSibling + `='echo part >>out; echo $$; exec sleep 1000' exec /proc/$PPID/exe`
+	task := r.start(script, job{HideSenders: true, StopTime: time.Nanosecond})
+	pid := task.pid()
+	r.awaitLook()
+	r.ok(unix.Kill(pid, unix.SIGTERM))
+	r.await("it is reaped", func() bool { return unix.Kill(pid, 0) != nil })
+	task.exits(1, "SIGTERM")
+	r.has("/run", "")
+	_, err := r.publish(r.kept(Failed), Again{})
+	r.ok(err)
+	r.has("/run", "out?")
+}
+
 func TestAReadThatTimesOutIsNoCrash(t *testing.T) {
 	f := newFamily(nil)
 	f.endedEarly(142<<8, death{pid: 2})

@@ -33,6 +33,8 @@ import (
 const (
 	envJob   = "WORKSPACE_TEST_JOB"
 	envApart = "WORKSPACE_TEST_APART"
+	// envSibling has this program start a script as its own sibling, and then wait for a line.
+	envSibling = "WORKSPACE_TEST_SIBLING"
 	// pause is a command that waits for running.wait.
 	pause = "echo paused; read _"
 )
@@ -58,6 +60,9 @@ type job struct {
 
 func TestMain(m *testing.M) {
 	Launch()
+	if script := os.Getenv(envSibling); script != "" {
+		exit(startSibling(script))
+	}
 	if text := os.Getenv(envJob); text != "" {
 		var j job
 		json.Unmarshal([]byte(text), &j)
@@ -67,6 +72,16 @@ func TestMain(m *testing.M) {
 	leaveOthersMounts()
 	syscall.Umask(0o022)
 	os.Exit(m.Run())
+}
+
+func startSibling(script string) error {
+	sibling := exec.Command("sh", "-c", script)
+	sibling.Stdout, sibling.SysProcAttr = os.Stdout, &syscall.SysProcAttr{Cloneflags: syscall.CLONE_PARENT}
+	if err := sibling.Start(); err != nil {
+		return err
+	}
+	_, err := os.Stdin.Read(make([]byte, 1))
+	return err
 }
 
 func exit(err error) {
