@@ -8,6 +8,7 @@ import (
 )
 
 // Each of these is a transaction of one operation, and returns what Tx.Commit does.
+// A second call is a new write, even after ErrUnknown. Only a Tx can be repeated.
 
 // Mkdir makes a directory.
 func (c *Client) Mkdir(ctx context.Context, path string, o MkdirOptions) (uint64, error) {

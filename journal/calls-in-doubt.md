@@ -14,7 +14,7 @@ The expected results are not written down. A twin directory gets the same calls 
 | calls | a repeat |
 |---|---|
 | `Tx.Commit`, `Mark.Finish`, `Writer.Sync`, `SaveTo`, `Resave` | is the same write. It applies once, even if the first try arrives late. |
-| `Client.Move` and the like, `Client.Mark`, `Writer.CopyRange` | is a second write. Nothing tells it from a caller who means it twice, and to compare arguments would be a guess. |
+| `Client.Move` and the like, `Client.Mark`, `Writer.CopyRange` | is a second write. Nothing tells it from a caller who means it twice, and to compare arguments would be a guess, which [confirms writes that are not made](bugs/a-repeated-single-call-is-a-second-write.md). |
 | `Lock.Acquire` | is a first try, since the SDK takes back one that is in doubt. |
 
 The table found no new loss. A repeated `Resave` or `CopyRange` may put one more copy of the file in the trash, so the test demands only that none is missing there.

@@ -16,6 +16,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -293,6 +294,24 @@ func TestEveryCallInDoubtCanBeRepeated(t *testing.T) {
 	stories.Wait()
 }
 
+// A call with no Tx gives the same request whether its caller repeats it or means it twice. See journal/calls-in-doubt.md.
+func TestARepeatedMoveLeavesANewerFile(t *testing.T) {
+	known.Bug(t)
+	t.Parallel()
+	cluster := servertest.Start(t, 1)
+	var fault saboteur
+	s := newScene(t, dialWith(t, cluster, fault.use), cluster.Client(), "scene")
+	move := func() error { return second(s.c.Move(s.ctx, s.file, s.free, client.MoveOptions{Replace: true})) }
+	fault.arm(false)
+	wantCode(t, move(), client.ErrUnknown)
+	fault.rest()
+	s.interfere("replaced")
+	repeat := move()
+	if _, err := s.other.Stat(s.ctx, s.file); err != nil {
+		t.Errorf("the repeat gave %v, and has moved another client's file: %v", repeat, err)
+	}
+}
+
 func (s *scene) interfere(how string) {
 	switch how {
 	case "moved":
@@ -345,7 +364,7 @@ func (call doubtfulCall) check(t *testing.T, cluster *servertest.Cluster, meanwh
 }
 
 func TestTheTableOfCallsInDoubtIsComplete(t *testing.T) {
-	known := slices.Collect(maps.Keys(everyCall()))
+	listed := slices.Collect(maps.Keys(everyCall()))
 	for kind, methods := range map[string]string{
 		// These only read, or change only what the client holds.
 		"Client.": `At AtName AtTime AwaitStored Begin Close Diff DiffPages Fenced FindTrash Fork Internal Lagging ListTrash
@@ -359,14 +378,14 @@ func TestTheTableOfCallsInDoubtIsComplete(t *testing.T) {
 		"Mark.":   "Lost Redirect Abandon Forget", // The SDK itself repeats the last two.
 	} {
 		for method := range strings.FieldsSeq(methods) {
-			known = append(known, kind+method)
+			listed = append(listed, kind+method)
 		}
 	}
 	for _, value := range []any{new(client.Client), new(client.Tx), new(client.Writer), new(client.Lock), new(client.Mark)} {
 		kind := reflect.TypeOf(value)
 		for method := range kind.Methods() {
 			_, reads := reflect.TypeFor[client.View]().MethodByName(method.Name)
-			if name := kind.Elem().Name() + "." + method.Name; !reads && !slices.Contains(known, name) {
+			if name := kind.Elem().Name() + "." + method.Name; !reads && !slices.Contains(listed, name) {
 				t.Errorf("%s has no row in everyCall, and is not known to need none", name)
 			}
 		}

@@ -626,6 +626,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A copy of listed directories left them empty](fsspec-copy-of-listed-directories-leaves-them-empty.md)
 - [A copy by two lists opened a private run](fsspec-list-copy-opens-a-private-run.md)
 - [A zip archive that fsspec had closed was not saved](fsspec-closed-zip-is-not-saved.md)
+- [A read through `blockcache::` raised `AttributeError`](fsspec-block-cache-cannot-read.md)
+- [`copy`, `get` and `put` of `*/` took files](fsspec-copy-of-directories-takes-files.md)
+- [A block of `fsspec.open("zip://...")` ended well, and saved nothing](fsspec-open-of-a-zip-member-saves-nothing.md)
+- [A block that raised saved a zip archive with a part of its member](fsspec-zip-saves-a-part-of-a-member.md)
 - [`rm` and `mv` of `*/` took files](fsspec-rm-of-a-pattern-of-directories-takes-files.md)
 - [A copy by two lists left out a file that was also listed](fsspec-list-copy-leaves-out-a-listed-file.md)
 - [A second `start_transaction` dropped the first one's changes](fsspec-second-start-drops-a-transaction.md)
@@ -637,6 +641,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A `put` of a `pathlib` directory dropped files](fsspec-put-of-a-pathlib-directory-drops-files.md)
 - [A block that raised saved a part, through fsspec's wrappers](fsspec-opened-text-block-saves-a-part.md)
 - [A repeated `Commit` was a new transaction](a-repeated-commit-was-a-new-transaction.md)
+- [A repeated `Client.Move` can move another client's newer file](a-repeated-single-call-is-a-second-write.md)
 - [`log` lost a file that one transaction moved twice](log-loses-a-file-that-one-transaction-moves-twice.md)
 - [A slow stream was committed after its lock was released](a-slow-stream-commits-after-its-lock-is-released.md)
 - [A token could not be revoked after a restore with other keys](token-cannot-be-revoked-after-a-restore-with-other-keys.md)

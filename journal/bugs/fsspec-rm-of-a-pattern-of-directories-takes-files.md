@@ -6,6 +6,6 @@
 
 **Cause.** The slash was stripped before the match.
 
-**Fix.** `rm` and `mv` heed it. Copies go on as fsspec's do, since a program may count on the files that they take.
+**Fix.** `rm` and `mv` heed it. Copies [followed later](fsspec-copy-of-directories-takes-files.md).
 
 **Test.** `test_a_pattern_with_a_last_slash_takes_only_directories`.

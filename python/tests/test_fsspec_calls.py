@@ -2,6 +2,7 @@
 
 import gc
 import gzip
+import io
 import os
 import random
 import shutil
@@ -307,6 +308,8 @@ BLOCKS = [
     "fsspec.open('simplecache::' + url, 'w') as file",
     "fsspec.open('simplecache::' + url, 'w', compression='gzip') as file",
     "fsspec.open_files(['simplecache::' + url], 'w') as (file,)",
+    "fsspec.open('zip://member::' + url, 'w', zip={'mode': 'w'}) as file",
+    "fsspec.open('zip://member::simplecache::' + url, 'w', zip={'mode': 'w'}) as file",
     "cache.open(path, 'w') as file",
     "fs.transaction, fs.open(path, 'w') as file",
 ]
@@ -433,6 +436,8 @@ def test_a_forked_child_may_exit_within_its_parents_block(fs: Any, top: str, blo
     ended = run_block(f"{top}/f", block, body)
     assert ended.returncode == 0, ended.stderr
     data = fs.cat(f"{top}/f")
+    if "zip://" in block:
+        data = zipfile.ZipFile(io.BytesIO(data)).read("member")
     assert (gzip.decompress(data) if "gzip" in block else data) == b"whole"
 
 
@@ -582,7 +587,7 @@ def test_rm_of_a_pattern_leaves_what_is_moved_there_meanwhile(
     assert contents(fs, f"{top}/run") == {}
 
 
-@pytest.mark.parametrize("cache", ["", "simplecache::", "filecache::"])
+@pytest.mark.parametrize("cache", ["", "simplecache::", "filecache::", "blockcache::"])
 @pytest.mark.parametrize("mode", ["w", "wb"])
 def test_a_block_that_raises_saves_nothing_through_fsspecs_wrappers(fs: Any, top: str, mode: str, cache: str) -> None:
     url, data = f"{cache}coppice://{top}/f", b"new" if "b" in mode else "new"
@@ -593,7 +598,7 @@ def test_a_block_that_raises_saves_nothing_through_fsspecs_wrappers(fs: Any, top
         lambda: fsspec.open(url, mode, compression="gzip"),
         lambda: wrapped.open(path, mode),
     ]
-    if "b" in mode:
+    if "b" in mode and cache != "blockcache::":  # In fsspec 2024.12, that cache cannot open several files.
         blocks.append(lambda: fsspec.open_files([url], mode))
     for block in blocks:
         fs.pipe_file(path, b"whole")
@@ -711,6 +716,22 @@ def test_a_pattern_with_a_last_slash_takes_only_directories(fs: Any, top: str, c
     assert fs.find(f"{top}/run") == [f"{top}/run/result"]
 
 
+@pytest.mark.parametrize("call", ["copy", "get", "put"])
+def test_a_copy_of_a_pattern_with_a_last_slash_takes_only_directories(
+    fs: Any, top: str, tmp_path: Path, call: str
+) -> None:
+    here, there = (Disk(auto_mkdir=True), str(tmp_path)), (fs, top)
+    (source, under), (target, to) = (here if call == "put" else there), (here if call == "get" else there)
+    source.pipe({f"{under}/run/result": b"", f"{under}/run/tmp/scratch": b""})
+    with pytest.raises(ValueError, match="recursive"):
+        getattr(fs, call)(f"{under}/run/*/", f"{to}/copy/")
+    getattr(fs, call)(f"{under}/run/*/", f"{to}/copy/", recursive=True)
+    assert target.find(f"{to}/copy") == [f"{to}/copy/tmp/scratch"]
+    if source is fs:
+        assert fs.expand_path(f"{top}/run/*/") == fs.glob(f"{top}/run/*/") == [f"{top}/run/tmp"]
+        assert list(fs.cat(f"{top}/run/*/", recursive=True)) == [f"{top}/run/tmp/scratch"]
+
+
 @pytest.mark.parametrize("cache", ["", "simplecache::"])
 def test_the_close_of_an_archive_saves_it(fs: Any, top: str, cache: str) -> None:
     for mode, names in ("w", ["w"]), ("a", ["w", "a"]):
@@ -794,12 +815,91 @@ def test_the_simple_cache_shows_a_transaction_its_files(fs: Any, top: str) -> No
     assert fs.cat(index) == b"abc"
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="known.Bug: fsspec closes an archive when it is collected")
-def test_a_block_that_raises_saves_no_archive(fs: Any, top: str) -> None:
+@pytest.mark.parametrize("cache", ["", "simplecache::"])
+@pytest.mark.parametrize("compression", [None, "gzip"])
+@pytest.mark.parametrize("mode", ["w", "wb"])
+def test_a_block_that_raises_saves_no_archive(
+    fs: Any, top: str, mode: str, compression: str | None, cache: str
+) -> None:
+    url, data = f"{cache}coppice://{top}/f.zip", b"new" if "b" in mode else "new"
+    blocks: list[Callable[[], Any]] = [
+        lambda: fsspec.open(f"zip://member::{url}", mode, compression, zip={"mode": "w"}),
+        lambda: fsspec.open(f"zip://member::{url}", mode, compression, zip={"mode": "w"}).open(),
+        lambda: fsspec.filesystem("zip", fo=url, mode="w").open("member", mode, compression=compression),
+    ]
+    for block in blocks:
+        fs.pipe_file(f"{top}/f.zip", b"whole")
+        with suppress(ZeroDivisionError), block() as file:
+            file.write(data)
+            raise ZeroDivisionError
+        del file
+        gc.collect()
+        assert fs.cat_file(f"{top}/f.zip") == b"whole"
+        with block() as file:
+            file.write(data)
+        with fs.open(f"{top}/f.zip") as saved:
+            member = zipfile.ZipFile(saved).read("member")
+        assert (gzip.decompress(member) if compression else member) == b"new"
+
+
+@pytest.mark.parametrize("cache", ["", "simplecache::"])
+@pytest.mark.parametrize(("mode", "within"), [("w", False), ("w", True), ("a", False)])
+@pytest.mark.parametrize("dropped", [False, True])
+def test_an_archive_that_has_lost_a_member_fails(
+    fs: Any, top: str, dropped: bool, mode: str, within: bool, cache: str
+) -> None:
+    with fs.open(f"{top}/f.zip", "wb") as file:
+        zipfile.ZipFile(file, "w").close()
+    before = contents(fs, top)
+    wrapped, path = (fsspec.filesystem("simplecache", fs=fs, skip_instance_cache=True) if cache else fs), f"{top}/f.zip"
+    if within:
+        fs.start_transaction()
+    archive = fsspec.filesystem(
+        "zip", fo=fsspec.core.OpenFile(wrapped, path, "wb" if mode == "w" else "r+b"), mode=mode
+    )
+    archive.pipe("first", b"whole")
+    if dropped:
+        with pytest.warns(RuntimeWarning, match="never closed"):
+            archive.open("second", "w").write("part")
+    else:
+        with suppress(ZeroDivisionError), archive.open("second", "wb"):
+            raise ZeroDivisionError
+    with pytest.raises(ValueError, match="closed"):
+        archive.pipe("third", b"")
+    with pytest.raises(ValueError, match="second"):
+        archive.close()
+    if within:
+        with pytest.raises(ValueError, match="nothing was committed"):
+            fs.end_transaction()
+    assert contents(fs, top) == before
+
+
+def test_a_members_block_saves_the_archive_that_was_opened_for_it(fs: Any, top: str) -> None:
     url = f"zip://member::coppice://{top}/f.zip"
-    with suppress(ZeroDivisionError), fsspec.open(url, "wb", zip={"mode": "w"}) as file:
-        file.write(b"part")
-        raise ZeroDivisionError
-    del file
-    gc.collect()
-    assert fs.ls(top) == []
+    opened = fsspec.open(url, "wb", zip={"mode": "w"})
+    with opened:
+        pass
+    assert fs.isfile(f"{top}/f.zip")
+    fs.rm(f"{top}/f.zip")
+    with pytest.raises(IsADirectoryError), fsspec.open(url, "wb", zip={"mode": "w"}):
+        fs.mkdir(f"{top}/f.zip")
+
+    several = fsspec.open_files(f"zip://*::coppice://{top}/g.zip", "wb", num=2, zip={"mode": "w"})
+    for one in *several[:1], *several[1:]:
+        with one:
+            pass
+    several.fs.close()
+    with fs.open(f"{top}/g.zip") as saved:
+        assert zipfile.ZipFile(saved).namelist() == ["0", "1"]
+
+
+def test_the_block_cache_reads_the_tree(fs: Any, top: str) -> None:
+    cache, path = fsspec.filesystem("blockcache", fs=fs, skip_instance_cache=True), f"{top}/f"
+    for data in b"old", b"newer":
+        fs.pipe(path, data)
+        with cache.open(path, "r") as file:
+            assert file.read(2) == data[:2].decode()
+        assert (cache.cat(path), cache.cat_file(path, 1), cache.tail(path, 2)) == (data, data[1:], data[-2:])
+    fs.pipe(path, gzip.compress(b"packed"))
+    with fsspec.open(f"blockcache::coppice://{path}", blockcache={"compression": "gzip"}) as file:
+        assert file.read() == b"packed"

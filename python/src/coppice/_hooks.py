@@ -13,7 +13,7 @@ from contextlib import suppress
 from typing import Any
 
 from fsspec.compression import compr
-from fsspec.core import OpenFile, OpenFiles, PickleableTextIOWrapper
+from fsspec.core import OpenFile, OpenFiles, PickleableTextIOWrapper, get_compression
 from fsspec.implementations.cached import (
     CachingFileSystem,
     LocalTempFile,
@@ -24,7 +24,7 @@ from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.implementations.zip import ZipFileSystem
 
 from ._errors import fail_exit, failed
-from ._files import Codec, RawFile, buffered, discard_if_failed, mark_byte_order
+from ._files import Codec, RawFile, as_text, buffered, discard_if_failed, mark_byte_order
 
 
 def _innermost(fs: Any) -> Any:
@@ -107,6 +107,65 @@ class _Cached(RawFile):
         super().close()
 
 
+class _Member(RawFile):
+    """Makes a file of ours of a zip archive's member. No member can be taken back, so its discard is the archive's."""
+
+    def __init__(self, archive: Any, member: Any, path: str) -> None:
+        self.name, self.mode, self.size, self.lost = path, "wb", 0, False
+        self.saves_archive = False
+        self._archive, self._member, self._offset = archive, member, 0
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> int:
+        try:
+            count = int(self._member.write(data))
+            self.size = self._offset = self._offset + count
+            return count
+        except BaseException:
+            self.spoil()
+            raise
+
+    def save(self) -> None:
+        if self.lost:
+            raise ValueError(f"a write to {self.name} was cut short")
+        self._member.close()
+        if self.saves_archive:
+            self._archive.close()
+        self._archive = None  # fsspec saves an archive when nothing refers to it any more.
+
+    def holds_changes(self) -> bool:
+        if self._archive is None:
+            return False
+        beneath = self._archive.fo
+        return _holds_changes(beneath) if _is_cached(beneath) else bool(beneath.file.holds_changes())
+
+    def spoil(self) -> None:
+        self.lost = True
+
+    def close(self) -> None:
+        archive, self._archive = self._archive, None
+        if archive is not None:
+            archive.coppice_lost = self.name
+            _lose(archive.fo)
+            for writer in self._member, archive.zip:
+                with suppress(ValueError):  # Each writes its last bytes to the file that is closed.
+                    writer.close()
+        super().close()
+
+
+def _lose(file: Any) -> None:
+    """Closes a file of ours or of a cache without saving it, and fails its transaction."""
+    if _is_cached(file):
+        _Cached(file).close()
+        if file.coppice_awaited:
+            file.coppice_awaited.lost = True
+    else:
+        file.discard()
+        file.file.lost = True
+
+
 def _adopt(file: Any) -> Any:
     return buffered(_Cached(file), "wb") if _is_cached(file) else file
 
@@ -135,7 +194,12 @@ def _discard_at_exit(kind: type[Any], layers_of: Callable[[Any], Iterable[Any]])
 _plain_enter, _plain_exit_many, _plain_cached_open = OpenFile.__enter__, OpenFiles.__exit__, CachingFileSystem.open
 _plain_begin_cached, _plain_upload = LocalTempFile.__init__, LocalTempFile.commit
 _plain_open_many, _plain_close_archive = WholeFileCacheFileSystem.open_many, ZipFileSystem.close
-_plain_cached_info = SimpleCacheFileSystem.info
+_plain_cached_info, _plain_open_blocks = SimpleCacheFileSystem.info, CachingFileSystem._open
+_plain_begin_many, _plain_open_member, _plain_drop_archive = (
+    OpenFiles.__init__,
+    ZipFileSystem.open,
+    ZipFileSystem.__del__,
+)
 
 
 def _begin_cached(local: Any, *args: Any, **kwargs: Any) -> None:
@@ -190,7 +254,18 @@ def _wrapper_dropped(local: Any, wrapper: object) -> None:
 def _enter(opened: Any) -> Any:
     file = _plain_enter(opened)
     mark_byte_order(file)
+    if getattr(opened, "coppice_saves_archive", False):
+        opened.fobjects[0].file.saves_archive = True
     return file
+
+
+def _begin_many(opened: Any, *args: Any, **kwargs: Any) -> None:
+    """`fsspec.open` comes here with the archive that it has opened for one member, and that nobody else will close."""
+    _plain_begin_many(opened, *args, **kwargs)
+    if _writes_archive(opened.fs, opened.mode) and not hasattr(opened.fs, "coppice_listed"):
+        opened.fs.coppice_listed = True  # A slice of the list comes here too.
+        if len(opened) == 1:
+            opened[0].coppice_saves_archive = True
 
 
 def _exit_many(opened: Any, *raised: object) -> Any:
@@ -231,8 +306,43 @@ def _cached_open(fs: Any, path: Any, mode: str = "rb", *args: Any, **kwargs: Any
     return PickleableTextIOWrapper(_plain_cached_open(fs, path, mode.replace("t", "") + "b", *args, **kwargs), **text)
 
 
+def _open_blocks(cache: Any, path: Any, mode: str = "rb", **kwargs: Any) -> Any:
+    """Reads pass by the block cache. It needs fsspec's own kind of file, and would mix the blocks of two versions."""
+    if "r" in mode and _is_ours(cache):
+        return cache.fs.open(cache._strip_protocol(path), mode, compression=cache.compression)
+    return _plain_open_blocks(cache, path, mode, **kwargs)
+
+
+def _writes_archive(fs: Any, mode: str) -> bool:
+    """Tells whether this mode writes a member of an archive that is bound for a tree."""
+    if not isinstance(fs, ZipFileSystem) or fs.mode == "r" or "w" not in mode:
+        return False
+    return _is_cached(fs.fo) or isinstance(getattr(fs.fo, "file", None), RawFile)
+
+
+def _open_member(archive: Any, path: Any, mode: str = "rb", *args: Any, **kwargs: Any) -> Any:
+    if not _writes_archive(archive, mode):
+        return _plain_open_member(archive, path, mode, *args, **kwargs)
+    adapt_codecs()
+    adapt_pandas()
+    codec = get_compression(path, kwargs.pop("compression", None))
+    text = {key: kwargs.pop(key, None) for key in ("encoding", "errors", "newline")}
+    member = _plain_open_member(archive, path, mode.replace("t", "").replace("b", "") + "b", *args, **kwargs)
+    binary = buffered(_Member(archive, member, path), "wb")
+    if codec:
+        binary = compr[codec](binary, mode="w")
+    return binary if "b" in mode else as_text(binary, **text)
+
+
+def _drop_archive(archive: Any) -> None:
+    if not hasattr(archive, "coppice_lost"):
+        _plain_drop_archive(archive)
+
+
 def _close_archive(archive: Any) -> None:
     """fsspec would close the file beneath only when the archive is collected, which may be too late to save it."""
+    if hasattr(archive, "coppice_lost"):
+        raise ValueError(f"the archive was not saved, since its member {archive.coppice_lost} was left unfinished")
     _plain_close_archive(archive)
     if archive.mode != "r" and isinstance(archive.of, OpenFile) and _is_ours(archive.of.fs):
         archive.of.close()
@@ -289,10 +399,10 @@ def install() -> None:
     _discard_at_exit(LocalTempFile, lambda file: [file])
     LocalTempFile.__init__, LocalTempFile.commit, LocalTempFile._dealloc_warn = _begin_cached, _upload, _wrapper_dropped
     OpenFile.__enter__ = _enter
-    OpenFiles.__exit__ = _exit_many
-    CachingFileSystem.open = _cached_open
+    OpenFiles.__init__, OpenFiles.__exit__ = _begin_many, _exit_many
+    CachingFileSystem.open, CachingFileSystem._open = _cached_open, _open_blocks
     WholeFileCacheFileSystem.open_many = _open_many
     SimpleCacheFileSystem.info = _cached_info
-    ZipFileSystem.close = _close_archive
+    ZipFileSystem.open, ZipFileSystem.close, ZipFileSystem.__del__ = _open_member, _close_archive, _drop_archive
     _share_transactions(CachingFileSystem)
     _share_transactions(DirFileSystem)
