@@ -626,6 +626,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A copy of listed directories left them empty](fsspec-copy-of-listed-directories-leaves-them-empty.md)
 - [A copy by two lists opened a private run](fsspec-list-copy-opens-a-private-run.md)
 - [A zip archive that fsspec had closed was not saved](fsspec-closed-zip-is-not-saved.md)
+- [A create-only `pipe` through a cache replaced a file](fsspec-cache-create-only-overwrites.md)
+- [A write through a cache of fsspec emptied the copy that others were using](fsspec-cache-writes-into-its-shared-copy.md)
 - [A read through `blockcache::` raised `AttributeError`](fsspec-block-cache-cannot-read.md)
 - [`copy`, `get` and `put` of `*/` took files](fsspec-copy-of-directories-takes-files.md)
 - [A block of `fsspec.open("zip://...")` ended well, and saved nothing](fsspec-open-of-a-zip-member-saves-nothing.md)

@@ -812,6 +812,8 @@ def test_the_simple_cache_shows_a_transaction_its_files(fs: Any, top: str) -> No
     with cache.transaction:
         for sample in b"a", b"b", b"c":
             cache.pipe(index, (cache.cat_file(index) if cache.exists(index) else b"") + sample)
+            with suppress(ZeroDivisionError), cache.open(index, "wb"):
+                raise ZeroDivisionError
     assert fs.cat(index) == b"abc"
 
 
@@ -903,3 +905,40 @@ def test_the_block_cache_reads_the_tree(fs: Any, top: str) -> None:
     fs.pipe(path, gzip.compress(b"packed"))
     with fsspec.open(f"blockcache::coppice://{path}", blockcache={"compression": "gzip"}) as file:
         assert file.read() == b"packed"
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache"])
+def test_each_writer_of_a_cache_has_a_file_of_its_own(fs: Any, top: str, tmp_path: Path, kind: str) -> None:
+    cache, path = fsspec.filesystem(kind, fs=fs, cache_storage=str(tmp_path)), f"{top}/f"
+    fs.pipe(path, b"old")
+    with cache.open(path, "rb") as old, cache.open(path, "wb") as new:
+        with cache.open(path, "wb") as rival:
+            rival.write(b"a rival's")
+        new.write(old.read().upper())
+        new.flush()
+        assert cache.cat(path) == fs.cat(path) == b"a rival's"
+    with suppress(ZeroDivisionError), cache.open(path, "wb"):
+        raise ZeroDivisionError
+    assert cache.cat(path) == fs.cat(path) == b"OLD"
+    assert len({file.name for file in tmp_path.iterdir()} - {"cache"}) == 1
+
+
+@pytest.mark.parametrize("kind", ["simplecache", "filecache", "blockcache"])
+def test_a_create_through_a_cache_replaces_nothing(fs: Any, top: str, kind: str) -> None:
+    cache, path = fsspec.filesystem(kind, fs=fs, skip_instance_cache=True), f"{top}/f"
+    cache.start_transaction()
+    cache.pipe_file(path, b"late", mode="create")
+    fs.client.write_bytes(path, b"first")
+    with pytest.raises(FileExistsError):
+        cache.end_transaction()
+    with pytest.raises(FileExistsError):
+        cache.pipe(path, b"second", mode="create")
+    cache.pipe({f"{top}/free": b"new"}, mode="create")
+    assert cache.cat([path, f"{top}/free"]) == {path: b"first", f"{top}/free": b"new"}
+
+
+def test_a_cache_saves_each_of_several_files_once(fs: Any, top: str) -> None:
+    with fsspec.open_files([f"simplecache::coppice://{top}/f"], "wb") as (file,):
+        file.write(b"whole")
+    assert fs.cat(f"{top}/f") == b"whole"
+    assert len(fs.client.log(f"{top}/f")) == 1

@@ -6,7 +6,9 @@ fsspec wraps a file after our code has returned it, and its wrappers close what 
 
 import functools
 import os
+import shutil
 import sys
+import uuid
 import warnings
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -202,8 +204,14 @@ _plain_begin_many, _plain_open_member, _plain_drop_archive = (
 )
 
 
-def _begin_cached(local: Any, *args: Any, **kwargs: Any) -> None:
-    _plain_begin_cached(local, *args, **kwargs)
+def _begin_cached(local: Any, fs: Any, path: Any, fn: str, mode: str = "wb", *args: Any, **kwargs: Any) -> None:
+    """fsspec would write into the cache's one copy of the path, which readers and other writers may have open."""
+    own = os.path.join(os.path.dirname(fn), uuid.uuid4().hex) if "w" in mode and _is_ours(fs) else fn
+    _plain_begin_cached(local, fs, path, own, mode, *args, **kwargs)
+    if own != fn:
+        with suppress(FileNotFoundError):
+            shutil.copymode(fn, own)
+    local.coppice_copy = fn  # The file takes this one's place once it is uploaded.
     local.coppice_saver = os.getpid()  # Only this process may upload it to a tree.
     local.coppice_awaited = None
     if _is_ours(local.fs) and (fs := _innermost(local.fs))._intrans:
@@ -222,8 +230,12 @@ def _upload(local: Any) -> None:
             raise ValueError(f"{local.path} was not saved, since its transaction has ended")
         _plain_upload(local)
     except BaseException:
-        _evict(local.fn)  # The cache must not answer reads with what the tree lacks.
+        _evict(local.fn)
+        if not awaited:  # The tree may have been changed all the same.
+            _evict(local.coppice_copy)
         raise
+    os.replace(local.fn, local.coppice_copy)
+    local.fn = local.coppice_copy
     if (fs := _innermost(local.fs))._intrans:
         fs.transaction.changes._at_end[local.fn] = _later_eviction(local.fn)
     if awaited:
@@ -269,12 +281,14 @@ def _begin_many(opened: Any, *args: Any, **kwargs: Any) -> None:
 
 
 def _exit_many(opened: Any, *raised: object) -> Any:
-    """A cache uploads all the files of `fsspec.open_files` together, whatever has become of each."""
-    if not (failed(raised) and opened.files and "r" not in opened.mode and _is_ours(opened.fs)):
+    """A cache would upload all the files of `fsspec.open_files` before it has flushed them, and after an error too."""
+    if not (opened.files and "r" not in opened.mode and _is_ours(opened.fs)):
         return _plain_exit_many(opened, *raised)
     _discard(opened.files, raised)
     for file in opened.files:
         file.close()
+        if not (failed(raised) or file.coppice_awaited):  # A transaction may yet read the copy.
+            _evict(file.coppice_copy)
     return None
 
 
@@ -304,6 +318,25 @@ def _cached_open(fs: Any, path: Any, mode: str = "rb", *args: Any, **kwargs: Any
     # The end of a plain TextIOWrapper's block cannot be changed, so text gets fsspec's subclass of that.
     text = {key: kwargs.pop(key, None) for key in ("encoding", "errors", "newline")}
     return PickleableTextIOWrapper(_plain_cached_open(fs, path, mode.replace("t", "") + "b", *args, **kwargs), **text)
+
+
+def _heed_create(kind: Any) -> None:
+    """A cache's `pipe_file` drops the mode "create", or only looks before it writes. The commit has to decide."""
+    plain = kind.pipe_file
+
+    def pipe_file(cache: Any, path: Any, value: Any = None, mode: str = "overwrite", **kwargs: Any) -> None:
+        if mode == "overwrite":
+            plain(cache, path, value, **kwargs)
+        elif not _is_ours(cache):
+            plain(cache, path, value, mode=mode, **kwargs)
+        elif not isinstance(cache, WholeFileCacheFileSystem):
+            cache.fs.pipe_file(cache._strip_protocol(path), value, mode=mode)
+        else:
+            with (local := cache.open(path, "wb")) as file:
+                local.kwargs["mode"] = mode  # These are the arguments of its upload.
+                file.write(value)
+
+    kind.pipe_file = pipe_file
 
 
 def _open_blocks(cache: Any, path: Any, mode: str = "rb", **kwargs: Any) -> Any:
@@ -404,5 +437,7 @@ def install() -> None:
     WholeFileCacheFileSystem.open_many = _open_many
     SimpleCacheFileSystem.info = _cached_info
     ZipFileSystem.open, ZipFileSystem.close, ZipFileSystem.__del__ = _open_member, _close_archive, _drop_archive
+    _heed_create(CachingFileSystem)
+    _heed_create(SimpleCacheFileSystem)
     _share_transactions(CachingFileSystem)
     _share_transactions(DirFileSystem)
