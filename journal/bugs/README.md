@@ -379,6 +379,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [One token's stalled XML took all of the S3 endpoint's requests](s3-stalled-documents-take-every-request.md)
 - [The refusal of a wrong `x-amz-mp-object-size` swapped its numbers](s3-swapped-the-sizes-in-a-refusal.md)
 - [An upload is kept where its token cannot read it](s3-upload-kept-where-it-cannot-be-read.md)
+- [A directory with only the remains of an upload was a common prefix](s3-lists-the-remains-of-an-upload-as-a-prefix.md)
+- [A part copy with the range `bytes=N-` was refused as incomplete](s3-part-copy-refuses-an-open-range.md)
 
 ## Backups
 

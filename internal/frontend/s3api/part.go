@@ -133,9 +133,11 @@ func (c *call) copyPart(ctx context.Context, in *s3.UploadPartCopyInput) (out s3
 	if err != nil {
 		return out, err
 	}
-	if from.offset, from.length, err = protocol.ParseCopySourceRange(from.length, aws.ToString(in.CopySourceRange)); err != nil {
+	size := from.length
+	if from.offset, from.length, err = protocol.ParseCopySourceRange(size, aws.ToString(in.CopySourceRange)); err != nil {
 		return out, err
 	}
+	from.length = min(from.length, size-from.offset) // The gateway counts a byte too many in a range with no end.
 	l, err := c.sharePart(ctx, u, *in.PartNumber, from)
 	if errors.Is(err, client.ErrInvalid) {
 		l, err = c.copyBytes(ctx, u, *in.PartNumber, from)

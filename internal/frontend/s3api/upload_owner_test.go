@@ -28,6 +28,22 @@ func TestAnotherTokenCannotReplaceAPart(t *testing.T) {
 	g.expect("the object", g.get(*largeKey), "results")
 }
 
+// A token that may not delete leaves its upload's directory behind.
+func TestTheRemainsOfAnUploadAreNoCommonPrefix(t *testing.T) {
+	g := newGuarded(t)
+	must(g.tree.Mkdir(g.ctx(), "/runs/a", client.MkdirOptions{}))
+	worker := g.as("worker", &admin.Grant{Path: "/runs/a", Read: true, Write: true})
+	id := worker.begin()
+	must(worker.complete(id, must(worker.part(id, 1, "results"))))
+	must(g.tree.Remove(g.ctx(), "/runs/"+*largeKey, client.RemoveOptions{}))
+	must(g.put("b/deep/empty", ""))
+	var prefixes []string
+	for _, common := range must(g.ListObjectsV2(g.ctx(), &s3.ListObjectsV2Input{Bucket: bucket, Delimiter: new("/")})).CommonPrefixes {
+		prefixes = append(prefixes, *common.Prefix)
+	}
+	g.expect("the prefixes", fmt.Sprint(prefixes), "[b/]")
+}
+
 // An upload's directory is in the bucket, where every user of a mount can look.
 func TestAnUploadIntoAPrivateDirectoryShowsItsBytesToNobodyElse(t *testing.T) {
 	g := newGuarded(t)

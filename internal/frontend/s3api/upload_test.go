@@ -71,6 +71,20 @@ func TestAnyEndpointServesAnyStepOfAnUpload(t *testing.T) {
 	a.expect("the trash", a.trash(), "")
 }
 
+func TestACopiedRangeMayLeaveItsEndOut(t *testing.T) {
+	r := newRig(t)
+	for _, text := range []string{"a small file", noise(2 * api.MaxInline)} {
+		must(r.put("source", text))
+		id := r.begin()
+		copied := must(r.UploadPartCopy(r.ctx(), &s3.UploadPartCopyInput{
+			Bucket: bucket, Key: largeKey, UploadId: id, PartNumber: new(int32(1)),
+			CopySource: new("runs/source"), CopySourceRange: new("bytes=7-"),
+		}))
+		must(r.complete(id, types.CompletedPart{PartNumber: new(int32(1)), ETag: copied.CopyPartResult.ETag}))
+		r.expect("bytes", r.get(*largeKey), text[7:])
+	}
+}
+
 func TestAnAbortedUploadLeavesNothing(t *testing.T) {
 	r := newRig(t)
 	id := r.begin()

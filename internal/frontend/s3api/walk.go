@@ -122,7 +122,7 @@ func (w *walker) visit(ctx context.Context, parent spot, info client.Info, key s
 		return nil
 	case info.Files+info.Directories == 0:
 		return w.offer(at, info)
-	case rolled && info.Files > 0:
+	case rolled && info.Files > 0 && (info.Size > 0 || info.Directories == 0): // An ended upload may leave a directory of empty files.
 		return w.add(common, nil) // its totals say that it holds a key
 	}
 	return w.enter(ctx, info, at)
