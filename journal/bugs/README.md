@@ -383,6 +383,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [One token's stalled XML took all of the S3 endpoint's requests](s3-stalled-documents-take-every-request.md)
 - [The refusal of a wrong `x-amz-mp-object-size` swapped its numbers](s3-swapped-the-sizes-in-a-refusal.md)
 - [An upload is kept where its token cannot read it](s3-upload-kept-where-it-cannot-be-read.md)
+- [A directory with only the remains of an upload was a common prefix](s3-lists-the-remains-of-an-upload-as-a-prefix.md)
+- [A part copy with the range `bytes=N-` was refused as incomplete](s3-part-copy-refuses-an-open-range.md)
 
 ## Backups
 
@@ -631,6 +633,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A copy of listed directories left them empty](fsspec-copy-of-listed-directories-leaves-them-empty.md)
 - [A copy by two lists opened a private run](fsspec-list-copy-opens-a-private-run.md)
 - [A zip archive that fsspec had closed was not saved](fsspec-closed-zip-is-not-saved.md)
+- [A create-only `pipe` through a cache replaced a file](fsspec-cache-create-only-overwrites.md)
+- [A write through a cache of fsspec emptied the copy that others were using](fsspec-cache-writes-into-its-shared-copy.md)
+- [A read through `blockcache::` raised `AttributeError`](fsspec-block-cache-cannot-read.md)
+- [`copy`, `get` and `put` of `*/` took files](fsspec-copy-of-directories-takes-files.md)
+- [A block of `fsspec.open("zip://...")` ended well, and saved nothing](fsspec-open-of-a-zip-member-saves-nothing.md)
+- [A block that raised saved a zip archive with a part of its member](fsspec-zip-saves-a-part-of-a-member.md)
 - [`rm` and `mv` of `*/` took files](fsspec-rm-of-a-pattern-of-directories-takes-files.md)
 - [A copy by two lists left out a file that was also listed](fsspec-list-copy-leaves-out-a-listed-file.md)
 - [A second `start_transaction` dropped the first one's changes](fsspec-second-start-drops-a-transaction.md)
@@ -642,6 +650,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A `put` of a `pathlib` directory dropped files](fsspec-put-of-a-pathlib-directory-drops-files.md)
 - [A block that raised saved a part, through fsspec's wrappers](fsspec-opened-text-block-saves-a-part.md)
 - [A repeated `Commit` was a new transaction](a-repeated-commit-was-a-new-transaction.md)
+- [A repeated `Client.Move` can move another client's newer file](a-repeated-single-call-is-a-second-write.md)
 - [`log` lost a file that one transaction moved twice](log-loses-a-file-that-one-transaction-moves-twice.md)
 - [A slow stream was committed after its lock was released](a-slow-stream-commits-after-its-lock-is-released.md)
 - [A token could not be revoked after a restore with other keys](token-cannot-be-revoked-after-a-restore-with-other-keys.md)

@@ -6,14 +6,16 @@ fsspec wraps a file after our code has returned it, and its wrappers close what 
 
 import functools
 import os
+import shutil
 import sys
+import uuid
 import warnings
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Any
 
 from fsspec.compression import compr
-from fsspec.core import OpenFile, OpenFiles, PickleableTextIOWrapper
+from fsspec.core import OpenFile, OpenFiles, PickleableTextIOWrapper, get_compression
 from fsspec.implementations.cached import (
     CachingFileSystem,
     LocalTempFile,
@@ -24,7 +26,7 @@ from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.implementations.zip import ZipFileSystem
 
 from ._errors import fail_exit, failed
-from ._files import Codec, RawFile, buffered, discard_if_failed, mark_byte_order
+from ._files import Codec, RawFile, as_text, buffered, discard_if_failed, mark_byte_order
 
 
 def _innermost(fs: Any) -> Any:
@@ -107,6 +109,65 @@ class _Cached(RawFile):
         super().close()
 
 
+class _Member(RawFile):
+    """Makes a file of ours of a zip archive's member. No member can be taken back, so its discard is the archive's."""
+
+    def __init__(self, archive: Any, member: Any, path: str) -> None:
+        self.name, self.mode, self.size, self.lost = path, "wb", 0, False
+        self.saves_archive = False
+        self._archive, self._member, self._offset = archive, member, 0
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> int:
+        try:
+            count = int(self._member.write(data))
+            self.size = self._offset = self._offset + count
+            return count
+        except BaseException:
+            self.spoil()
+            raise
+
+    def save(self) -> None:
+        if self.lost:
+            raise ValueError(f"a write to {self.name} was cut short")
+        self._member.close()
+        if self.saves_archive:
+            self._archive.close()
+        self._archive = None  # fsspec saves an archive when nothing refers to it any more.
+
+    def holds_changes(self) -> bool:
+        if self._archive is None:
+            return False
+        beneath = self._archive.fo
+        return _holds_changes(beneath) if _is_cached(beneath) else bool(beneath.file.holds_changes())
+
+    def spoil(self) -> None:
+        self.lost = True
+
+    def close(self) -> None:
+        archive, self._archive = self._archive, None
+        if archive is not None:
+            archive.coppice_lost = self.name
+            _lose(archive.fo)
+            for writer in self._member, archive.zip:
+                with suppress(ValueError):  # Each writes its last bytes to the file that is closed.
+                    writer.close()
+        super().close()
+
+
+def _lose(file: Any) -> None:
+    """Closes a file of ours or of a cache without saving it, and fails its transaction."""
+    if _is_cached(file):
+        _Cached(file).close()
+        if file.coppice_awaited:
+            file.coppice_awaited.lost = True
+    else:
+        file.discard()
+        file.file.lost = True
+
+
 def _adopt(file: Any) -> Any:
     return buffered(_Cached(file), "wb") if _is_cached(file) else file
 
@@ -135,11 +196,22 @@ def _discard_at_exit(kind: type[Any], layers_of: Callable[[Any], Iterable[Any]])
 _plain_enter, _plain_exit_many, _plain_cached_open = OpenFile.__enter__, OpenFiles.__exit__, CachingFileSystem.open
 _plain_begin_cached, _plain_upload = LocalTempFile.__init__, LocalTempFile.commit
 _plain_open_many, _plain_close_archive = WholeFileCacheFileSystem.open_many, ZipFileSystem.close
-_plain_cached_info = SimpleCacheFileSystem.info
+_plain_cached_info, _plain_open_blocks = SimpleCacheFileSystem.info, CachingFileSystem._open
+_plain_begin_many, _plain_open_member, _plain_drop_archive = (
+    OpenFiles.__init__,
+    ZipFileSystem.open,
+    ZipFileSystem.__del__,
+)
 
 
-def _begin_cached(local: Any, *args: Any, **kwargs: Any) -> None:
-    _plain_begin_cached(local, *args, **kwargs)
+def _begin_cached(local: Any, fs: Any, path: Any, fn: str, mode: str = "wb", *args: Any, **kwargs: Any) -> None:
+    """fsspec would write into the cache's one copy of the path, which readers and other writers may have open."""
+    own = os.path.join(os.path.dirname(fn), uuid.uuid4().hex) if "w" in mode and _is_ours(fs) else fn
+    _plain_begin_cached(local, fs, path, own, mode, *args, **kwargs)
+    if own != fn:
+        with suppress(FileNotFoundError):
+            shutil.copymode(fn, own)
+    local.coppice_copy = fn  # The file takes this one's place once it is uploaded.
     local.coppice_saver = os.getpid()  # Only this process may upload it to a tree.
     local.coppice_awaited = None
     if _is_ours(local.fs) and (fs := _innermost(local.fs))._intrans:
@@ -158,8 +230,12 @@ def _upload(local: Any) -> None:
             raise ValueError(f"{local.path} was not saved, since its transaction has ended")
         _plain_upload(local)
     except BaseException:
-        _evict(local.fn)  # The cache must not answer reads with what the tree lacks.
+        _evict(local.fn)
+        if not awaited:  # The tree may have been changed all the same.
+            _evict(local.coppice_copy)
         raise
+    os.replace(local.fn, local.coppice_copy)
+    local.fn = local.coppice_copy
     if (fs := _innermost(local.fs))._intrans:
         fs.transaction.changes._at_end[local.fn] = _later_eviction(local.fn)
     if awaited:
@@ -190,16 +266,29 @@ def _wrapper_dropped(local: Any, wrapper: object) -> None:
 def _enter(opened: Any) -> Any:
     file = _plain_enter(opened)
     mark_byte_order(file)
+    if getattr(opened, "coppice_saves_archive", False):
+        opened.fobjects[0].file.saves_archive = True
     return file
 
 
+def _begin_many(opened: Any, *args: Any, **kwargs: Any) -> None:
+    """`fsspec.open` comes here with the archive that it has opened for one member, and that nobody else will close."""
+    _plain_begin_many(opened, *args, **kwargs)
+    if _writes_archive(opened.fs, opened.mode) and not hasattr(opened.fs, "coppice_listed"):
+        opened.fs.coppice_listed = True  # A slice of the list comes here too.
+        if len(opened) == 1:
+            opened[0].coppice_saves_archive = True
+
+
 def _exit_many(opened: Any, *raised: object) -> Any:
-    """A cache uploads all the files of `fsspec.open_files` together, whatever has become of each."""
-    if not (failed(raised) and opened.files and "r" not in opened.mode and _is_ours(opened.fs)):
+    """A cache would upload all the files of `fsspec.open_files` before it has flushed them, and after an error too."""
+    if not (opened.files and "r" not in opened.mode and _is_ours(opened.fs)):
         return _plain_exit_many(opened, *raised)
     _discard(opened.files, raised)
     for file in opened.files:
         file.close()
+        if not (failed(raised) or file.coppice_awaited):  # A transaction may yet read the copy.
+            _evict(file.coppice_copy)
     return None
 
 
@@ -231,8 +320,62 @@ def _cached_open(fs: Any, path: Any, mode: str = "rb", *args: Any, **kwargs: Any
     return PickleableTextIOWrapper(_plain_cached_open(fs, path, mode.replace("t", "") + "b", *args, **kwargs), **text)
 
 
+def _heed_create(kind: Any) -> None:
+    """A cache's `pipe_file` drops the mode "create", or only looks before it writes. The commit has to decide."""
+    plain = kind.pipe_file
+
+    def pipe_file(cache: Any, path: Any, value: Any = None, mode: str = "overwrite", **kwargs: Any) -> None:
+        if mode == "overwrite":
+            plain(cache, path, value, **kwargs)
+        elif not _is_ours(cache):
+            plain(cache, path, value, mode=mode, **kwargs)
+        elif not isinstance(cache, WholeFileCacheFileSystem):
+            cache.fs.pipe_file(cache._strip_protocol(path), value, mode=mode)
+        else:
+            with (local := cache.open(path, "wb")) as file:
+                local.kwargs["mode"] = mode  # These are the arguments of its upload.
+                file.write(value)
+
+    kind.pipe_file = pipe_file
+
+
+def _open_blocks(cache: Any, path: Any, mode: str = "rb", **kwargs: Any) -> Any:
+    """Reads pass by the block cache. It needs fsspec's own kind of file, and would mix the blocks of two versions."""
+    if "r" in mode and _is_ours(cache):
+        return cache.fs.open(cache._strip_protocol(path), mode, compression=cache.compression)
+    return _plain_open_blocks(cache, path, mode, **kwargs)
+
+
+def _writes_archive(fs: Any, mode: str) -> bool:
+    """Tells whether this mode writes a member of an archive that is bound for a tree."""
+    if not isinstance(fs, ZipFileSystem) or fs.mode == "r" or "w" not in mode:
+        return False
+    return _is_cached(fs.fo) or isinstance(getattr(fs.fo, "file", None), RawFile)
+
+
+def _open_member(archive: Any, path: Any, mode: str = "rb", *args: Any, **kwargs: Any) -> Any:
+    if not _writes_archive(archive, mode):
+        return _plain_open_member(archive, path, mode, *args, **kwargs)
+    adapt_codecs()
+    adapt_pandas()
+    codec = get_compression(path, kwargs.pop("compression", None))
+    text = {key: kwargs.pop(key, None) for key in ("encoding", "errors", "newline")}
+    member = _plain_open_member(archive, path, mode.replace("t", "").replace("b", "") + "b", *args, **kwargs)
+    binary = buffered(_Member(archive, member, path), "wb")
+    if codec:
+        binary = compr[codec](binary, mode="w")
+    return binary if "b" in mode else as_text(binary, **text)
+
+
+def _drop_archive(archive: Any) -> None:
+    if not hasattr(archive, "coppice_lost"):
+        _plain_drop_archive(archive)
+
+
 def _close_archive(archive: Any) -> None:
     """fsspec would close the file beneath only when the archive is collected, which may be too late to save it."""
+    if hasattr(archive, "coppice_lost"):
+        raise ValueError(f"the archive was not saved, since its member {archive.coppice_lost} was left unfinished")
     _plain_close_archive(archive)
     if archive.mode != "r" and isinstance(archive.of, OpenFile) and _is_ours(archive.of.fs):
         archive.of.close()
@@ -289,10 +432,12 @@ def install() -> None:
     _discard_at_exit(LocalTempFile, lambda file: [file])
     LocalTempFile.__init__, LocalTempFile.commit, LocalTempFile._dealloc_warn = _begin_cached, _upload, _wrapper_dropped
     OpenFile.__enter__ = _enter
-    OpenFiles.__exit__ = _exit_many
-    CachingFileSystem.open = _cached_open
+    OpenFiles.__init__, OpenFiles.__exit__ = _begin_many, _exit_many
+    CachingFileSystem.open, CachingFileSystem._open = _cached_open, _open_blocks
     WholeFileCacheFileSystem.open_many = _open_many
     SimpleCacheFileSystem.info = _cached_info
-    ZipFileSystem.close = _close_archive
+    ZipFileSystem.open, ZipFileSystem.close, ZipFileSystem.__del__ = _open_member, _close_archive, _drop_archive
+    _heed_create(CachingFileSystem)
+    _heed_create(SimpleCacheFileSystem)
     _share_transactions(CachingFileSystem)
     _share_transactions(DirFileSystem)
