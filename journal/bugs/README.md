@@ -940,6 +940,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`recover` took a branch that nobody had written](recover-takes-a-branch-that-nobody-wrote.md)
 - [`recover` took a false start in silence](recover-takes-a-false-start-in-silence.md)
 - [A second recovery dropped all that was done since the first](second-recovery-drops-all-since-the-first.md)
+- [`recover` cut a long epoch short after a fork, or missed the fork](recover-cuts-a-long-epoch-after-a-fork.md)
+- [`recover` missed a fork whose commit the store refused](recover-misses-a-fork-whose-commit-is-refused.md)
+- [`recover` took expiry for a write](recover-takes-expiry-for-a-write.md)
+- [`recover` took the middle one of three branches](recover-takes-the-middle-of-three-branches.md)
+- [`relocate` refuses a tree that had a false start](relocate-refuses-a-tree-that-had-a-false-start.md)
 - [`recover` took a backup's own commit for the newest](recover-takes-a-backups-own-commit.md)
 - [A second recovery took the first one's disks](second-recovery-takes-the-first-ones-disks.md)
 - [A time after the backup read the backup](a-time-after-the-backup-reads-the-backup.md)

@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/register"
@@ -22,12 +24,23 @@ func runEpochs(c *Cluster, name string, writes []int) (paths []string) {
 		n := c.Lead(name, commit.Options{})
 		Pass(10 * time.Millisecond)
 		for range count {
-			paths = append(paths, fmt.Sprint("/", name, len(paths)))
+			paths = append(paths, fmt.Sprintf("/%s%03d", name, len(paths)))
 			n.Do("put %s", paths[len(paths)-1])
 		}
 		n.Kill()
 	}
 	return paths
+}
+
+// startIdly has so many committers name a version each, and returns the last one's.
+func startIdly(c *Cluster, starts int) (named uint64) {
+	for i := range starts {
+		Pass(time.Minute)
+		n := c.Lead("idle", commit.Options{})
+		named = n.DoOps(&api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: fmt.Sprint("start", i)}}})
+		n.Kill()
+	}
+	return named
 }
 
 func TestTheBranchThatWasWrittenLastIsRecovered(t *testing.T) {
@@ -37,6 +50,7 @@ func TestTheBranchThatWasWrittenLastIsRecovered(t *testing.T) {
 		"the live one has passed a later one": {[]int{0, 0, 1}, []int{3, 1}},
 		"an earlier one has passed it":        {[]int{3, 0, 1}, []int{0, 1}},
 		"the live one has the highest epoch":  {[]int{3}, []int{0, 0, 1}},
+		"a long one lies behind many":         {slices.Repeat([]int{1}, 10), []int{600}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
@@ -68,18 +82,14 @@ func TestABranchThatChangedNoFileDisplacesNone(t *testing.T) {
 		"it has a lower epoch":  {[]int{1, 1, 1}, 1},
 		"it has the same epoch": {[]int{3}, 1},
 		"it has a higher epoch": {[]int{3}, 3},
+		"it has many epochs":    {[]int{600}, 10},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
 				paths := runEpochs(c, "first", []int{1})
 				old := At(t, c.Store, c.Register.Root())
 				paths = append(paths, runEpochs(c, "live", story.writes)...)
-				for i := range story.starts {
-					Pass(time.Minute)
-					n := old.Lead("old", commit.Options{})
-					n.DoOps(&api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: fmt.Sprint("start", i)}}})
-					n.Kill()
-				}
+				startIdly(old, story.starts)
 				if _, err := recovery.Survey(t.Context(), recovery.Config{Store: c.Store, DryRun: true}); !errors.Is(err, recovery.ErrLoss) {
 					t.Errorf("without consent to lose that start's names: %v", err)
 				}
@@ -94,18 +104,96 @@ func TestABranchThatChangedNoFileDisplacesNone(t *testing.T) {
 	}
 }
 
+// The listing is read only so far in each epoch, and the old disks were copied after that.
+func TestAForkLateInALongEpochIsFoundBehindManyOthers(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		n := c.Lead("live", commit.Options{})
+		for i := range 600 {
+			n.Do("put /%d", i)
+		}
+		old := At(t, c.Store, c.Register.Root())
+		for i := range 5 {
+			n.Do("put /late%d", i)
+		}
+		paths := n.Paths()
+		n.Kill()
+		startIdly(old, 10)
+		if _, err := recovery.Survey(t.Context(), recovery.Config{Store: c.Store, DryRun: true}); !errors.Is(err, recovery.ErrLoss) {
+			t.Errorf("without consent to lose a branch: %v", err)
+		}
+		_, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+		wantPaths(t, n, paths...)
+	})
+}
+
+func TestTheLastOfThreeBranchesIsRecovered(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		paths := runEpochs(c, "first", []int{1})
+		old := c.Register.Root()
+		runEpochs(c, "abandoned", []int{1, 1, 1, 1, 1})
+		runEpochs(At(t, c.Store, old), "second", []int{1, 1, 1})
+		paths = append(paths, runEpochs(At(t, c.Store, old), "live", []int{1})...)
+		_, n, _ := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+		wantPaths(t, n, paths...)
+	})
+}
+
+func TestExpiryInAFalseStartIsNobodysWrite(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		paths := runEpochs(c, "first", []int{1})
+		old, expired := At(t, c.Store, c.Register.Root()), paths[0]
+		paths = append(paths, runEpochs(c, "live", []int{3})...)
+		Pass(time.Minute)
+		n := old.Lead("old", commit.Options{})
+		removal := Write("rm %s", expired)
+		removal.Since = n.Latest().Number
+		n.SendRequest(&commit.Request{Write: removal, Who: commit.Collector})
+		Pass(time.Second)
+		wantPaths(t, n)
+		n.Kill()
+		_, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+		wantPaths(t, n, paths...)
+	})
+}
+
+func TestABranchIsNotGivenUpForACommitThatTheStoreRefuses(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		paths := runEpochs(c, "first", []int{1})
+		old := At(t, c.Store, c.Register.Root())
+		paths = append(paths, runEpochs(c, "live", []int{3})...)
+		startIdly(old, 3)
+		root := c.Register.Root()
+		cfg := recovery.Config{Store: failFor(time.Hour, c.Store, false, root.Tree.Copies(root.Head.Pack())...), AcceptLoss: true}
+		if _, err := recovery.Survey(t.Context(), cfg); !errors.Is(err, api.Code_UNAVAILABLE) {
+			t.Errorf("while the store refuses: %v", err)
+		}
+		Pass(time.Hour)
+		_, n, _ := rebuild(t, cfg)
+		wantPaths(t, n, paths...)
+	})
+}
+
+// The bucket has two epochs of one number until collection deletes those of the false start.
+func TestATreeThatWasRecoveredFromAFalseStartCanBeRelocated(t *testing.T) {
+	known.Bug(t)
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		runEpochs(c, "first", []int{1})
+		old := At(t, c.Store, c.Register.Root())
+		runEpochs(c, "live", []int{3})
+		startIdly(old, 1)
+		c, _, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+		_, err := recovery.CheckCopy(t.Context(), recovery.Config{Store: c.Store}, c.Register.Root())
+		must(t, err)
+	})
+}
+
 func TestWhatFollowedAFalseStartOnTheRightDisksIsKept(t *testing.T) {
 	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
 		paths := runEpochs(c, "first", []int{1})
 		old := At(t, c.Store, c.Register.Root())
 		paths = append(paths, runEpochs(c, "live", []int{3})...)
-		var named uint64
-		for i, disks := range []*Cluster{old, old, c, c} {
-			Pass(time.Minute)
-			n := disks.Lead("idle", commit.Options{})
-			named = n.DoOps(&api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: fmt.Sprint("start", i)}}})
-			n.Kill()
-		}
+		startIdly(old, 2)
+		named := startIdly(c, 2)
 		_, n, plan := rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
 		wantPaths(t, n, paths...)
 		if plan.Head.Number < named {

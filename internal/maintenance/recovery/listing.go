@@ -39,6 +39,8 @@ type epoch struct {
 	first     uint64 // No commit before this one is known.
 	last      uint64 // The last commit that is known to be stored, or first-1.
 	published uint64 // A version that was published before the epoch began.
+	skipped   bool   // The listing has more of its commits than were read.
+	searched  bool   // findEnd has set last.
 }
 
 // bucketLog finds a tree's commits. There may be millions, so it takes only samples of the
@@ -94,7 +96,7 @@ func (l bucketLog) listEpochs(ctx context.Context) (epochs map[commitlog.Epoch]*
 			epochs[id.Epoch] = e
 			if e.last-e.first >= keysPerEpoch {
 				after = path.Dir(object.Key) + "/~"
-				more = true
+				e.skipped, more = true, true
 				break
 			}
 		}
@@ -120,7 +122,7 @@ func (l bucketLog) dropBackups(ctx context.Context, epochs map[commitlog.Epoch]*
 			continue
 		}
 		reads.Go(func() error {
-			if c := l.peek(ctx, commitlog.ID{Number: e.last, Epoch: e.Epoch}); c != nil && closesBackup(c) {
+			if c, _ := l.peek(ctx, commitlog.ID{Number: e.last, Epoch: e.Epoch}); c != nil && closesBackup(c) {
 				mu.Lock()
 				defer mu.Unlock()
 				delete(epochs, e.Epoch)
@@ -186,8 +188,24 @@ func (l bucketLog) readRecords(ctx context.Context, from, to uint32) ([]commitlo
 	return slices.DeleteFunc(records, func(r commitlog.EpochRecord) bool { return r.First == 0 }), err
 }
 
-// findEnd moves e.last to the epoch's last stored commit.
+// findSkippedEnds is findEnd for each epoch that is known to go on beyond its last.
+func (l bucketLog) findSkippedEnds(ctx context.Context, epochs []*epoch) error {
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(watchedEpochs)
+	for _, e := range epochs {
+		if e.skipped {
+			g.Go(func() error { return l.findEnd(ctx, e) })
+		}
+	}
+	return g.Wait()
+}
+
+// findEnd moves e.last to the epoch's last stored commit, unless it has done so before.
 func (l bucketLog) findEnd(ctx context.Context, e *epoch) (err error) {
+	if e.searched {
+		return nil
+	}
+	e.searched = true
 	e.last, err = gallop(e.last, func(number uint64) (bool, error) {
 		key, err := l.listedAfter(ctx, slices.Max(l.copies(e.Epoch, number-1)))
 		return key != "", err

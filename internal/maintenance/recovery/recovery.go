@@ -178,10 +178,11 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 
 	cfg.Progress("reading the newest commits")
 	s := newSearch(ctx, cfg, log)
-	allEpochs := len(epochs)
-	epochs, samples := s.withoutFalseStart(ctx, epochs)
-	abandoned := abandonedEpochs(epochs, samples)
-	state, err := s.newest(ctx, epochs[abandoned:])
+	chosen, err := chooseBranch(ctx, bucketLog{objstore.Limit(log.store, s.timeout), log.tree}, epochs)
+	if err != nil {
+		return nil, err
+	}
+	state, err := s.newest(ctx, chosen.epochs)
 	if err != nil {
 		return nil, err
 	}
@@ -209,17 +210,17 @@ func Survey(ctx context.Context, cfg Config) (*Plan, error) {
 	if s.rebuilt != nil {
 		report(&api.Damage{Holder: fmt.Sprintf("the checkpoint of version %d", state.Checkpoint.Number), Detail: "it lacks the root's top block, and can be rebuilt"})
 	}
-	if len(epochs) < allEpochs {
+	if chosen.falseStart {
 		report(&api.Damage{
 			Holder: "the last start on old disks",
 			Detail: "it changed no file, so it is left out, with any change of tokens, names or settings that was made then",
 		})
 		plan.LostWrites = true
 	}
-	if left := leftBehind(epochs, abandoned, samples); left != nil {
+	if chosen.left != nil {
 		plan.LostWrites = true
 		report(&api.Damage{
-			Holder: fmt.Sprintf("the branch with epoch %d", left.Number),
+			Holder: fmt.Sprintf("the branch with epoch %d", chosen.left.Number),
 			Detail: "the tree left it by starting on old disks, and has been written since",
 		})
 	}

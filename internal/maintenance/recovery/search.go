@@ -130,12 +130,9 @@ func (s *watchedStore) wantAnswers() error {
 // Without the root's top block nothing can be read or written. Unless the log can rebuild that, it passes over such a version, but only for one that has its root.
 // It does not go back past a collection for that: an earlier catalog would look for old files where they no longer are.
 func (s *search) newest(ctx context.Context, epochs []*epoch) (*commitlog.State, error) {
-	for i, e := range epochs {
-		if i >= watchedEpochs {
-			err := s.log.findEnd(ctx, e)
-			if err != nil {
-				return nil, err
-			}
+	for _, e := range epochs {
+		if err := s.log.findEnd(ctx, e); err != nil {
+			return nil, err
 		}
 		s.confirmed = max(s.confirmed, e.published)
 		for number := e.last; number >= max(e.first, 1); number-- {
