@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -209,13 +210,21 @@ func onBackups(cmd *cobra.Command, f *backupFlags, run func(context.Context, *pr
 }
 
 func backupListCommand(f *backupFlags) *cobra.Command {
-	return onBackups(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:     "list s3://BUCKET/PREFIX",
 		Short:   "List the finished backups, the oldest first",
 		Example: "  coppice backup list s3://vault/tree",
-	}, f, func(ctx context.Context, p *printer, store objstore.Store) error {
+	}
+	return onBackups(cmd, f, func(ctx context.Context, p *printer, store objstore.Store) error {
 		all, err := backup.List(ctx, store)
 		p.printBackups(all)
+		if err != nil {
+			return err
+		}
+		orphans, err := backup.Orphans(ctx, store)
+		for _, id := range orphans {
+			fmt.Fprintf(cmd.ErrOrStderr(), "backup %s has no manifest: a restore reads the spare, until a prune gives it up\n", id)
+		}
 		return err
 	})
 }
@@ -241,7 +250,7 @@ makes it stop.`,
 		pruned, err := backup.Prune(ctx, store, o)
 		if err != nil {
 			return hint(midway(err), api.Code_CORRUPT, "'coppice backup --full' copies again what is missing or damaged, if the tree still has it; "+
-				"to give a backup up, delete its object under backups/")
+				"to give a backup up, delete its object under backups/, and prune again")
 		}
 		p.printBackups(pruned.Backups)
 		p.printPruned(pruned, o.DryRun)
@@ -258,8 +267,13 @@ func (p *printer) printPruned(pruned *backup.Pruned, dryRun bool) {
 	if dryRun {
 		verb = "would delete"
 	}
-	p.print(object{"backups": len(pruned.Backups), "objects": pruned.Objects, "bytes": pruned.Bytes, "dry_run": dryRun},
-		"%s %d backups: %d objects, %s", verb, len(pruned.Backups), pruned.Objects, humanize.IBytes(pruned.Bytes))
+	fields := object{"backups": len(pruned.Backups), "objects": pruned.Objects, "bytes": pruned.Bytes, "dry_run": dryRun}
+	var others string
+	if len(pruned.Orphans) > 0 {
+		fields["without_manifest"] = pruned.Orphans
+		others = "; given up for lack of a manifest: " + strings.Join(pruned.Orphans, " ")
+	}
+	p.print(fields, "%s %d backups: %d objects, %s%s", verb, len(pruned.Backups), pruned.Objects, humanize.IBytes(pruned.Bytes), others)
 }
 
 // restoreFlags are the flags of the backup restore command.

@@ -7,7 +7,7 @@
 **Cause.** Only the manifest has a backup's root, and it had one copy.
 
 **Fix.** A spare is written first, among the backup's lists. It stands in for a manifest that shows and is damaged.
-It never stands in for a missing one: a backup exists only while its manifest does, and a prune deletes that first.
+A missing one was [mended later](a-lost-manifest-voids-a-backup.md).
 
 **Left.** Backups of earlier formats have no spare.
 

@@ -5,6 +5,7 @@
 //
 // Invariants:
 //   - A backup exists once its manifest does, which is written after all that it lists, unless a prune has given it up.
+//     A restore does without the manifest if its spare is there: see orphans.go.
 //   - A deleted object may linger, so one is skipped only if it shows once the store has settled.
 //   - Nothing is copied under its own key unchecked, since no later run would replace it.
 //     A pack that may have a damaged block is set aside, under a key that belongs to one backup.
@@ -196,13 +197,13 @@ func (s withObject) Get(ctx context.Context, key string, r objstore.Range) ([]by
 	return s.Store.Get(ctx, key, r)
 }
 
-// Choose opens the backup to restore, as Open does, once the listing must show one that has only just finished.
+// Choose opens the backup to restore, as openAny does, once the listing must show one that has only just finished.
 // Until ctx ends, it asks a follower to keep that backup.
 func (c *Copier) Choose(ctx context.Context, id string) (*Manifest, error) {
 	if err := c.settle(ctx); err != nil {
 		return nil, err
 	}
-	m, err := Open(ctx, c.from, id)
+	m, err := openAny(ctx, c.from, id)
 	if id != "" && errors.Is(err, api.Code_CORRUPT) {
 		_, shown, failure := head(ctx, c.from, manifestPrefix+id)
 		if failure == nil && !shown {

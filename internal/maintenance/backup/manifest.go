@@ -51,6 +51,8 @@ type Manifest struct {
 	RestoredFrom uint64 `json:"restored_from,omitempty"`
 	// RestoreID is the tree's catalog.RestoreID, which tells two restores of one backup apart. Formats before 7 left it out.
 	RestoreID uint64 `json:"restore_id,omitempty"`
+
+	orphan bool // It was read from the spare, since the place lacks the manifest itself.
 }
 
 // UnmarshalJSON looks at the format first, since the other fields of a later one may mean anything.
@@ -120,8 +122,7 @@ func (m *Manifest) write(ctx context.Context, store objstore.Store) error {
 	return putJSON(ctx, store, manifestPrefix+m.ID, m)
 }
 
-// readManifest takes the spare for a manifest that has rotted. It does not for a missing one, since that
-// backup was never finished, or is being pruned.
+// readManifest takes the spare for a manifest that has rotted. For a missing one, see Orphans.
 func readManifest(ctx context.Context, store objstore.Store, id string) (*Manifest, error) {
 	m := new(Manifest)
 	damage := getJSON(ctx, store, manifestPrefix+id, m)

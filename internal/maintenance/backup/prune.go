@@ -37,6 +37,7 @@ type PruneOptions struct {
 // Pruned is what Prune deleted, or would have.
 type Pruned struct {
 	Backups        []*Manifest
+	Orphans        []string // It has given up these too, which lacked only their manifest.
 	Objects, Bytes uint64
 }
 
@@ -116,6 +117,10 @@ func (p *pruner) run(ctx context.Context, o PruneOptions) (*Pruned, error) {
 	method, err := p.plan(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was deleted: %w", asDamage(err))
+	}
+	p.Orphans, err = sparesExcept(ctx, p.store, func(id string) bool { return !p.isUnjudged(id) })
+	if err != nil {
+		return nil, err
 	}
 	stopped, err := p.begin(ctx, o.Settle)
 	if err != nil {

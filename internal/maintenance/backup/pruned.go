@@ -27,6 +27,13 @@ func (c *Copier) WantKept(ctx context.Context, m *Manifest) error {
 }
 
 func (c *Copier) wantManifest(ctx context.Context, m *Manifest) error {
+	if m.orphan {
+		_, givenUp, err := head(ctx, c.from, givenUpPrefix+m.ID)
+		if givenUp {
+			return errGone
+		}
+		return err
+	}
 	_, err := read(ctx, c.from, manifestPrefix+m.ID, func([]byte) bool { return true })
 	if errors.Is(err, api.Code_CORRUPT) {
 		return errGone
