@@ -97,9 +97,11 @@ func (in *invocation) setRetention(admin api.AdminClient, history, trash time.Du
 	if err != nil {
 		return midway(api.AsError(err))
 	}
+	// A tree from an early release may state no times.
+	kept.HistoryMs = cmp.Or(kept.GetHistoryMs(), uint64(api.DefaultHistory.Milliseconds()))
+	kept.TrashMs = cmp.Or(kept.GetTrashMs(), uint64(api.DefaultTrash.Milliseconds()))
 	in.print(fieldsOf(kept.ProtoReflect()), "history  %v\ntrash    %v",
-		cmp.Or(time.Duration(kept.GetHistoryMs())*time.Millisecond, api.DefaultHistory),
-		cmp.Or(time.Duration(kept.GetTrashMs())*time.Millisecond, api.DefaultTrash))
+		time.Duration(kept.GetHistoryMs())*time.Millisecond, time.Duration(kept.GetTrashMs())*time.Millisecond)
 	return nil
 }
 

@@ -74,6 +74,19 @@ func TestEveryFormatOpensWhole(t *testing.T) {
 	}
 }
 
+func TestATreeThatStatesNoHistoryIsSaidToHaveTheUsualOne(t *testing.T) {
+	t.Parallel()
+	tr := unpack(t, 3, "tree")
+	tr.serve()
+	tr.exits(0, "upgrade")
+	if got, want := tr.exits(0, "gc", "--trash", "900000h"), "history  24h0m0s\ntrash    900000h0m0s\n"; got != want {
+		t.Errorf("it prints %q, and not %q", got, want)
+	}
+	if got := tr.exits(0, "gc", "--trash", "900000h", "--json"); !strings.Contains(got, `"history_ms":86400000`) {
+		t.Errorf("it prints %q", got)
+	}
+}
+
 // sinceFormat5 runs a test for each format whose archive has a backup and a kept save.
 func sinceFormat5(t *testing.T, test func(t *testing.T, format int)) {
 	for format := 5; format <= commitlog.Format; format++ {
