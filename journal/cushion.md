@@ -12,7 +12,7 @@ A store does not say how much room it has. Until a PUT is refused, that token ca
 | Empty that token's trash and history once the bucket is full. | That loses what is promised to be kept. |
 | Give the reserve to the others. | Without it a full bucket can never be emptied. |
 
-None of those was built. What is left is to take the room before the token does. For what a family of tokens stores beyond its quota, servers store an eighth as much noise, the *cushion*.
+None of those was built. What is left is to take the room before the token does. For what a family of tokens stores beyond its quota, servers store an eighth as much noise, the *cushion*, and [room for two chunks](bugs/a-signed-upload-took-the-cushion.md).
 When the bucket fills they delete that, and refuse only the families that are beyond their quotas. In a bucket that never fills nobody is refused, and a tree whose tokens stay within their quotas has no cushion.
 
 - **Servers count,** as they sign uploads and pass on writes. The collector could count exactly, but late, and it does not know whose a chunk is. The committer does not see uploads that no file takes.

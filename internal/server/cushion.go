@@ -111,9 +111,11 @@ func (c *cushion) amend(ctx context.Context, edit func(*catalog.Cushion)) error 
 }
 
 // piecesFor returns the size of the cushion for a family that is so many bytes beyond its quota.
+// An upload that was signed before the refusal lands in the cushion's room, so there is some more for that.
 func (c *cushion) piecesFor(excess uint64) uint32 {
 	bound := cushionBound * uint64(max(c.server.cfg.BucketReserve, DefaultBucketReserve))
-	return uint32(min(excess/cushionShare+reservePiece-1, bound) / reservePiece)
+	underWay := min(excess, chunkPieces*reservePiece)
+	return uint32(min(excess/cushionShare+underWay+reservePiece-1, bound) / reservePiece)
 }
 
 // grow sees to it that the cushion has at least so many pieces.

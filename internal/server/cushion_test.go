@@ -3,8 +3,10 @@ package server_test
 import (
 	"crypto/rand"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -19,6 +21,7 @@ import (
 type rewriter struct {
 	*servertest.Cluster
 	t       *testing.T
+	bearer  string           // This is the last token that was made.
 	clients []*client.Client // There is one at each server. All but the first have a child of that token.
 }
 
@@ -32,7 +35,8 @@ func startRewriter(t *testing.T, servers int, options ...servertest.Option) *rew
 	for i, name := range []string{"mine", "child", "grandchild"}[:servers] {
 		credential, err := admin.Of(maker).CreateToken(t.Context(), name, rights)
 		must(t, err)
-		config := r.Config(credential.Bearer())
+		r.bearer = credential.Bearer()
+		config := r.Config(r.bearer)
 		config.Servers, config.NoDiscovery, config.NoRetryOverloaded = r.Addresses[i:i+1], true, true
 		c, err := client.Dial(t.Context(), config)
 		must(t, err)
@@ -89,6 +93,41 @@ func TestATokenThatFillsTheBucketWithinItsQuotaLeavesRoomForOthers(t *testing.T)
 
 	must(t, r.Store.Control.SetFaults(t.Context(), fakestore.Calm()))
 	r.await("it writes again in a larger bucket", func() bool { return r.rewrite(3, 2<<20) == nil })
+}
+
+// heldUpload holds the first PUT that it carries until it is released.
+type heldUpload struct {
+	once           sync.Once
+	held, released chan struct{}
+}
+
+func (h *heldUpload) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.Method == http.MethodPut {
+		h.once.Do(func() { close(h.held) })
+		<-h.released
+	}
+	return http.DefaultTransport.RoundTrip(req)
+}
+
+func TestAnUploadThatWasSignedBeforeTheRefusalDoesNotTakeTheWholeCushion(t *testing.T) {
+	t.Parallel()
+	r := startRewriter(t, 1)
+	must(t, r.Store.Control.SetFaults(t.Context(), fakestore.Faults{Capacity: 48 << 20}))
+	late := &heldUpload{held: make(chan struct{}), released: make(chan struct{})}
+	config := r.Config(r.bearer)
+	config.HTTPClient = &http.Client{Transport: late}
+	config.NoRetryOverloaded = true
+	slow, err := client.Dial(t.Context(), config)
+	must(t, err)
+	defer slow.Close()
+	landed := make(chan error)
+	go func() { landed <- r.put(slow, "/mine/run/late", 7<<20) }()
+	<-late.held
+	r.await("its uploads are refused", func() bool { return strings.Contains(fmt.Sprint(r.rewrite(1, 2<<20)), "token mine has of late") })
+	close(late.released)
+	t.Log("the late upload gives", <-landed)
+	other := r.Client()
+	r.await("another token writes", func() bool { return r.put(other, "/theirs", 5<<20) == nil })
 }
 
 func TestSmallRewritesGetACushionThatGoesWithTheirHistory(t *testing.T) {
