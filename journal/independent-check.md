@@ -529,3 +529,18 @@ every close of a removed file gives `ESTALE` (P40), and a directory's times can 
 ## The first whole pass
 
 At 6c7c9f14, `run -seed 90109 -only . -jobs 3` passed all 69 scenarios under the rule `stored`. That took 65 minutes on a busy machine.
+
+## Five checks that had never failed
+
+Each of these bugs was put into a copy of b04e1c39, one at a time, and is not in the repository. Each was caught in its only run, with seed 7001, and no run broke another promise.
+
+| bug | scenario; loads | broken |
+|---|---|---|
+| `rewrittenOwnership` gives the mode 0644. | `calm`; `identities` | P80, 92 times |
+| `newIdentity` gives a rewritten file a new id. | `calm`; `identities` | P76, 151 times |
+| `rights.step` lets any token make a directory. | `calm`; `hostile` | P61, 22 times |
+| `Downtime.EndMs` adds no downtime to a lease. | `downtime` | P79, in both outages |
+| A mount notes a file's finish at every save, so that its successor finishes what it had not. | `mount-kills`; `jobs` | P37, 22 times |
+| A restore skips one chunk in 16. | `backups`; `writers`, `bulk` | P68, by the `fsck` of the restored tree |
+
+Not seen to fail: the checks of `identities` for two files with one number, of `hostile` for P6, and of `backups` that collection resumes.

@@ -33,12 +33,12 @@ Independent tests of the operator's tools, of real stores and of the collector l
 | One token that fills the bucket | Real processes. | The others now get [a cushion](cushion.md). |
 | TLS around a restore, and a lost list on the hostile store | Real processes, both in one run. | Sound. |
 | A restore beside a prune that it cannot hold off | Real processes. | [Mended](bugs/a-reader-that-may-not-write-takes-a-prune-for-damage.md). |
-| A lost manifest | By reading. | Not mended. It looks like a backup that was never finished, or is being pruned. A restore takes the one before, and names it. |
+| A lost manifest | By a test. | [Mended](bugs/a-lost-manifest-voids-a-backup.md). |
 | A member whose `fsync` hangs | Real processes. | `status` missed it in a quiet cluster, which is [mended](bugs/status-wait-passes-an-idle-hung-disk.md). |
 | An outage longer than the reply cache's 10 minutes | By reading. | A repeat is told "unknown", and is not applied. |
 | A connection that dies in silence under a listing or a watch | By reading. | It costs the 25 s of the keepalive, and then the call resumes. |
 | A store that unzips imported objects | By reading. | A read fails if the store changes the ETag, states the length, or ignores a range after the first. One that does none of that could have the start of the unzipped bytes taken for the file, unless the ETag is an MD5. |
 | `fsck --repair-from` exits 10 just before skipped writes come back | By reading. | They come back within about 10 s, and it waits for `--visibility-timeout` before its last check. So that should take a shortened timeout. |
-| An import from MinIO omits `run/x` beside an object `run` | Seen by a tester. | Not mended. MinIO does not list that key, and to look for such keys would take a request for each object. |
+| An import from MinIO omits `run/x` beside an object `run` | Real processes, on MinIO. | Not mended: [no listing shows that key](bugs/an-import-from-minio-omits-a-key-beneath-another.md). |
 
 Not tried: a mount that is exported by NFS or Samba, and the collector's other finds on the hostile store.

@@ -387,6 +387,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A rehearsed restore pushed out the backups of the real one](trial-restore-pushes-out-the-real-backups.md)
 - [`backup get` stopped at a lost block of a directory](backup-get-stops-at-a-lost-block.md)
 - [One rotted bit in a manifest voided its backup](one-rotted-manifest-voids-a-backup.md)
+- [A lost manifest voided its backup](a-lost-manifest-voids-a-backup.md)
 - [One 404 dropped a pack from a backup that was listed as complete](one-404-drops-a-pack-from-a-complete-backup.md)
 - [A backup to SeaweedFS stored a body that was damaged on the way](backup-stores-a-body-damaged-on-the-way.md)
 - [One lost list made a whole backup useless](one-lost-list-voids-a-backup.md)
@@ -469,6 +470,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [`gc --history` printed a retention of zero](gc-prints-a-retention-of-zero.md)
 - [Expiry took a locked file, and the files of a running task](expiry-took-a-locked-file.md)
 - [`gc --pause` and `gc --resume` said that they had not happened, and then did](a-switch-that-timed-out-happened.md)
 
@@ -599,6 +601,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Pins ran out while a full tail refused their renewals](leases-ran-while-the-tail-was-full.md)
 - [One token filled the bucket](one-token-fills-the-bucket.md)
 - [The cushion outgrew a bucket that was kept empty](cushion-outgrows-an-emptied-bucket.md)
+- [An upload that was already signed took the cushion](a-signed-upload-took-the-cushion.md)
+- [Another's discard takes the cushion away](anothers-discard-takes-the-cushion-away.md)
 - [Without a quorum, a read of a version in a segment hung](a-read-of-a-segment-hangs-without-quorum.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
 - [The guard of links missed a double slash](fsspec-gets-guard-of-links-misses-a-double-slash.md)
@@ -934,6 +938,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An import used versions that it might not read](import-uses-versions-that-it-may-not-read.md)
 - [Files that had just been imported looked years old to `find`](imported-files-look-years-old-to-find.md)
 - [An import from SeaweedFS brought back deleted objects](import-brings-back-a-deleted-object.md)
+- [An import from MinIO omits a key that lies beneath another](an-import-from-minio-omits-a-key-beneath-another.md)
 - [After a failover, a part could reach the trash as a whole file](a-repeated-patch-forgot-that-its-start-was-a-part.md)
 - [A final record outlives an operator's word, and forks the root](a-final-record-outlives-a-vouch.md)
 - [An interrupted `init` said "it did not happen"](an-interrupted-init-said-that-nothing-happened.md)
@@ -1017,6 +1022,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The unread answers of calls that have ended are charged to nobody](unread-answers-outlast-their-calls.md)
 - [Watchers exhaust a server's memory](watchers-exhaust-a-servers-memory.md)
 - [Writes that wait for the store exhaust the committer's memory](writes-that-wait-for-the-store-exhaust-memory.md)
+- [Repeated failovers keep a dead holder's lock](failovers-keep-a-dead-holders-lock.md)
 
 **Faults of tests**
 

@@ -18,6 +18,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -222,6 +223,29 @@ func TestASilentHolderLosesItsLocksAndIsFenced(t *testing.T) {
 			wantCode(t, call, api.Code_FENCED)
 		}
 		wantPaths(t, n, "/f")
+	})
+}
+
+// Each epoch counts a holder's silence from nothing, and these are shorter than its lease and the grace together.
+func TestADeadHolderLosesItsLockThroughRepeatedFailovers(t *testing.T) {
+	known.Bug(t)
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("first", commit.Options{})
+		n.Do("put /f")
+		holder, next := newClaimant(t, n, "one", 8), newClaimant(t, n, "two", 8)
+		holder.want(api.Code_OK, lock(1, "/f", wholeFile))
+		next.want(api.Code_OK, waitFor(1, "/f", wholeFile))
+		for i := range 10 {
+			next.node.Kill()
+			next.node = c.Lead(fmt.Sprint("successor", i), commit.Options{})
+			for range 2 {
+				next.want(api.Code_OK)
+				Pass(5 * time.Second)
+			}
+		}
+		if next.waiting(1) {
+			t.Error("a holder that has been dead for 100 s still has its lock")
+		}
 	})
 }
 
