@@ -21,6 +21,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -659,6 +660,68 @@ func TestASaveThatIsSentAgainLeavesALaterChangeAlone(t *testing.T) {
 			r.kept(m, "failed")
 		})
 	}
+}
+
+func TestAnOpenWhoseTruncationIsLostLeavesItsFileWhole(t *testing.T) {
+	r := newRig(t)
+	var out atomic.Bool
+	abandoned := make(chan struct{})
+	sent := sync.OnceFunc(func() { close(abandoned) })
+	m := r.tappedMount(&out, func(write *api.Write) {
+		for _, op := range write.Ops {
+			if patch := op.GetPatch(); len(patch.GetEdits()) > 0 {
+				lose(write)
+			} else if patch != nil {
+				sent()
+			}
+		}
+	})
+	r.replace("/f", "precious")
+	r.stat(m.at("f"))
+	out.Store(true)
+	r.fails(os.WriteFile(m.at("f"), nil, 0o644), syscall.ETIMEDOUT)
+	out.Store(false)
+	<-abandoned
+	r.ok(os.Mkdir(m.at("later"), 0o755))
+	r.holds("/f", "precious")
+}
+
+func TestARewriteAfterAFailedCloseOnItsMountIsWhole(t *testing.T) {
+	r := newRig(t)
+	var out atomic.Bool
+	m := r.tappedMount(&out, func(write *api.Write) {
+		for _, op := range write.Ops {
+			if edits := op.GetPatch().GetEdits(); len(edits) == 1 && string(edits[0].GetData()) == "first" {
+				lose(write)
+			}
+		}
+	})
+	file := r.open(m.at("f"), os.O_CREATE|os.O_TRUNC, "first")
+	out.Store(true)
+	r.fails(file.Close(), syscall.ETIMEDOUT)
+	r.awaitReleases(m)
+	out.Store(false)
+	r.write(m.at("f"), "second")
+	r.holds("/f", "second")
+	r.kept(m, "first")
+}
+
+// The other mount cannot tell the first writer from a rank, which then dies.
+func TestARewriteAfterAFailedCloseOnAnotherMountIsWhole(t *testing.T) {
+	known.Bug(t)
+	r := newRig(t)
+	m, out := r.mountWithOutage(true)
+	file := r.open(m.at("f"), os.O_CREATE|os.O_TRUNC, "first")
+	out.Store(true)
+	r.fails(file.Close(), syscall.ETIMEDOUT)
+	r.write(r.mount(Config{}).at("f"), "second")
+	out.Store(false)
+	r.await("no writer is live", func() bool {
+		m.fs.resave(t.Context())
+		info, err := r.other.Stat(t.Context(), "/f")
+		return err == nil && info.GetWriter() == nil
+	})
+	r.holds("/f", "second")
 }
 
 func TestAKeptEditFollowsARenameOfItsFile(t *testing.T) {

@@ -31,7 +31,7 @@ type keeper struct {
 	notebook write.Notebook
 	wake     chan struct{}
 	unkept   sync.Map // These files, as keys, have the only copy of their bytes: the spool has refused them.
-	orphans  sync.Map // The keys are the live writers of closed files whose kept saves are to be sent again.
+	orphans  sync.Map // The keys are the live writers of closed files whose last saves have failed.
 }
 
 func (k *keeper) unkeptCount() (count int) {
@@ -80,10 +80,10 @@ func (f *fileSystem) retire(file *openFile) {
 	if file.unkept != nil {
 		return
 	}
+	if orphan := file.bytes.Orphan(); orphan != nil && file.announced {
+		f.keeper.orphans.Store(orphan, nil)
+	}
 	if !file.manual || !file.announced {
-		if orphan := file.bytes.Orphan(); orphan != nil && file.announced {
-			f.keeper.orphans.Store(orphan, nil)
-		}
 		file.bytes.Close()
 		return
 	}
@@ -93,6 +93,16 @@ func (f *fileSystem) retire(file *openFile) {
 		for unanswered(file.bytes.Abandon(f.ctx)) && retry.Sleep(f.ctx, time.Second) {
 		}
 	}()
+}
+
+// endOrphans comes before a truncation to 0. What this mount has closed before is no part of the new output.
+func (f *fileSystem) endOrphans(ctx context.Context, id entryID) error {
+	for orphan := range f.keeper.orphans.Range {
+		if err := f.files.MakeWay(ctx, orphan.(*write.Orphan), []byte(id)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // keepWaiting offers each file that waits for room to the spool again.

@@ -186,6 +186,11 @@ func (f *fileSystem) resize(ctx context.Context, n *node, file *openFile, size u
 	if err := f.permit(ctx, n, intent{discard: discard}); err != nil {
 		return err
 	}
+	if size == 0 {
+		if err := f.endOrphans(ctx, f.table.stateOf(n).at.id()); err != nil {
+			return err
+		}
+	}
 	if err := file.bytes.Truncate(ctx, int64(size)); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package write
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -10,17 +11,33 @@ import (
 
 // Orphan is the writer of a closed handle, which is live until its kept save is made.
 type Orphan struct {
-	record  string
+	record  string // It is empty if nothing is kept.
 	abandon *api.Op
 }
 
-// Orphan returns nil unless the handle has a kept save. Call it just before Close.
+// Orphan returns nil unless the handle has a save that is kept or in doubt. Call it just before Close.
 func (h *Handle) Orphan() *Orphan {
-	if h.kept == nil {
+	if h.kept == nil && h.doubt == nil {
 		return nil
 	}
-	save := &api.Save{Writer: h.writer.name, Number: h.writer.last + 1, IfNamed: true}
-	return &Orphan{h.kept.name + RecordSuffix, h.bare(save)}
+	o := &Orphan{abandon: h.bare(&api.Save{Writer: h.writer.name, Number: h.writer.last + 1, IfNamed: true})}
+	if h.kept != nil {
+		o.record = h.kept.name + RecordSuffix
+	}
+	return o
+}
+
+// MakeWay comes before the client empties the file with that id. If the orphan is a writer of that, it becomes a dead
+// one, which the truncation then finishes. A live one would count as a rank, and leave the new output unfinished.
+func (f *Files) MakeWay(ctx context.Context, o *Orphan, id []byte) error {
+	if !bytes.Equal(o.abandon.Base.GetId(), id) {
+		return nil
+	}
+	_, err := f.Conn.Apply(ctx, o.abandon)
+	if err == nil || !api.CodeOf(err).Transient() {
+		return nil
+	}
+	return err
 }
 
 // Settle makes an orphan a dead writer, once ResaveAll is not going to send its save: that has been refused, dropped or

@@ -124,8 +124,10 @@ func (h *Handle) Withdraw(ctx context.Context, born uint64) {
 }
 
 // Abandon makes the writer a dead one, and sends none of its changes. A later save of it still mends the file.
+// It is refused if the handle has sent a save, and the file does not have it as a writer.
 func (h *Handle) Abandon(ctx context.Context) error {
-	_, err := h.files.Conn.Apply(ctx, h.bare(&api.Save{Writer: h.writer.name, Number: h.writer.last + 1}))
+	save := &api.Save{Writer: h.writer.name, Number: h.writer.last + 1, IfNamed: h.Saves()}
+	_, err := h.files.Conn.Apply(ctx, h.bare(save))
 	if err == nil {
 		h.leaveLease()
 	}
