@@ -686,6 +686,32 @@ func TestAnOpenWhoseTruncationIsLostLeavesItsFileWhole(t *testing.T) {
 	r.holds("/f", "precious")
 }
 
+func TestAWriterWhoseCloseIsRefusedLeavesItsRerunsFileWhole(t *testing.T) {
+	r := newRig(t)
+	var refusing atomic.Bool
+	abandoned := make(chan struct{})
+	sent := sync.OnceFunc(func() { close(abandoned) })
+	m := r.tappedMount(new(atomic.Bool), func(write *api.Write) {
+		for _, op := range write.Ops {
+			switch patch := op.GetPatch(); {
+			case patch == nil || !refusing.Load():
+			case len(patch.Edits) > 0:
+				write.Ops = api.RefusedOps()
+			default:
+				sent()
+			}
+		}
+	})
+	file := r.openSynced(m, "f", "first")
+	r.write(r.mount(Config{}).at("f"), "rerun")
+	r.more(file, " job")
+	refusing.Store(true)
+	r.fails(file.Close(), syscall.EINVAL)
+	<-abandoned
+	r.ok(os.Mkdir(m.at("later"), 0o755))
+	r.holds("/f", "rerun")
+}
+
 func TestARewriteAfterAFailedCloseOnItsMountIsWhole(t *testing.T) {
 	r := newRig(t)
 	var out atomic.Bool
