@@ -385,6 +385,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [One token's stalled XML took all of the S3 endpoint's requests](s3-stalled-documents-take-every-request.md)
 - [The refusal of a wrong `x-amz-mp-object-size` swapped its numbers](s3-swapped-the-sizes-in-a-refusal.md)
 - [An upload is kept where its token cannot read it](s3-upload-kept-where-it-cannot-be-read.md)
+- [A directory with only the remains of an upload was a common prefix](s3-lists-the-remains-of-an-upload-as-a-prefix.md)
+- [A part copy with the range `bytes=N-` was refused as incomplete](s3-part-copy-refuses-an-open-range.md)
 
 ## Backups
 
@@ -393,6 +395,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A rehearsed restore pushed out the backups of the real one](trial-restore-pushes-out-the-real-backups.md)
 - [`backup get` stopped at a lost block of a directory](backup-get-stops-at-a-lost-block.md)
 - [One rotted bit in a manifest voided its backup](one-rotted-manifest-voids-a-backup.md)
+- [A lost manifest voided its backup](a-lost-manifest-voids-a-backup.md)
 - [One 404 dropped a pack from a backup that was listed as complete](one-404-drops-a-pack-from-a-complete-backup.md)
 - [A backup to SeaweedFS stored a body that was damaged on the way](backup-stores-a-body-damaged-on-the-way.md)
 - [One lost list made a whole backup useless](one-lost-list-voids-a-backup.md)
@@ -475,6 +478,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [`gc --history` printed a retention of zero](gc-prints-a-retention-of-zero.md)
 - [Expiry took a locked file, and the files of a running task](expiry-took-a-locked-file.md)
 - [`gc --pause` and `gc --resume` said that they had not happened, and then did](a-switch-that-timed-out-happened.md)
 
@@ -606,6 +610,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Pins ran out while a full tail refused their renewals](leases-ran-while-the-tail-was-full.md)
 - [One token filled the bucket](one-token-fills-the-bucket.md)
 - [The cushion outgrew a bucket that was kept empty](cushion-outgrows-an-emptied-bucket.md)
+- [An upload that was already signed took the cushion](a-signed-upload-took-the-cushion.md)
+- [Another's discard takes the cushion away](anothers-discard-takes-the-cushion-away.md)
 - [Without a quorum, a read of a version in a segment hung](a-read-of-a-segment-hangs-without-quorum.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
 - [The guard of links missed a double slash](fsspec-gets-guard-of-links-misses-a-double-slash.md)
@@ -633,6 +639,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A copy of listed directories left them empty](fsspec-copy-of-listed-directories-leaves-them-empty.md)
 - [A copy by two lists opened a private run](fsspec-list-copy-opens-a-private-run.md)
 - [A zip archive that fsspec had closed was not saved](fsspec-closed-zip-is-not-saved.md)
+- [A create-only `pipe` through a cache replaced a file](fsspec-cache-create-only-overwrites.md)
+- [A write through a cache of fsspec emptied the copy that others were using](fsspec-cache-writes-into-its-shared-copy.md)
+- [A read through `blockcache::` raised `AttributeError`](fsspec-block-cache-cannot-read.md)
+- [`copy`, `get` and `put` of `*/` took files](fsspec-copy-of-directories-takes-files.md)
+- [A block of `fsspec.open("zip://...")` ended well, and saved nothing](fsspec-open-of-a-zip-member-saves-nothing.md)
+- [A block that raised saved a zip archive with a part of its member](fsspec-zip-saves-a-part-of-a-member.md)
 - [`rm` and `mv` of `*/` took files](fsspec-rm-of-a-pattern-of-directories-takes-files.md)
 - [A copy by two lists left out a file that was also listed](fsspec-list-copy-leaves-out-a-listed-file.md)
 - [A second `start_transaction` dropped the first one's changes](fsspec-second-start-drops-a-transaction.md)
@@ -644,6 +656,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A `put` of a `pathlib` directory dropped files](fsspec-put-of-a-pathlib-directory-drops-files.md)
 - [A block that raised saved a part, through fsspec's wrappers](fsspec-opened-text-block-saves-a-part.md)
 - [A repeated `Commit` was a new transaction](a-repeated-commit-was-a-new-transaction.md)
+- [A repeated `Client.Move` can move another client's newer file](a-repeated-single-call-is-a-second-write.md)
 - [`log` lost a file that one transaction moved twice](log-loses-a-file-that-one-transaction-moves-twice.md)
 - [A slow stream was committed after its lock was released](a-slow-stream-commits-after-its-lock-is-released.md)
 - [A token could not be revoked after a restore with other keys](token-cannot-be-revoked-after-a-restore-with-other-keys.md)
@@ -866,6 +879,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The part of an orphan that SIGALRM had ended passed for whole](an-orphan-ended-by-sigalrm-passes-for-whole.md)
 - [A task failed when its stopped helper stopped a child](task-fails-when-its-stopped-helper-stops-a-child.md)
 - [A look dropped the files of a dying writer](a-look-drops-the-files-of-a-dying-writer.md)
+- [A writer that had just been reaped passed for alive](a-reaped-writer-passed-for-alive.md)
+- [An orphan was forgotten before its end was judged](an-orphan-was-forgotten-before-it-was-judged.md)
+- [A task's process passed for a stranger](a-tasks-process-passed-for-a-stranger.md)
+- [A look missed a descriptor that was being moved](a-look-missed-a-descriptor-that-moved.md)
 - [A user's task missed a SIGTERM from outside](users-task-misses-a-sigterm-from-outside.md)
 - [A user's jobs conflicted over a directory that each had made](users-jobs-with-a-umask-conflict-over-their-directory.md)
 - [A user's task failed after its own `timeout`](users-task-fails-after-its-own-timeout.md)
@@ -927,6 +944,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A crash in a burst of writes shut a cluster on a thin link](a-crash-in-a-burst-shuts-a-thin-link.md)
 - [`recover` took an abandoned branch](recover-takes-an-abandoned-branch.md)
 - [`recover` took a branch that nobody had written](recover-takes-a-branch-that-nobody-wrote.md)
+- [`recover` took a false start in silence](recover-takes-a-false-start-in-silence.md)
+- [A second recovery dropped all that was done since the first](second-recovery-drops-all-since-the-first.md)
 - [`recover` took a backup's own commit for the newest](recover-takes-a-backups-own-commit.md)
 - [A second recovery took the first one's disks](second-recovery-takes-the-first-ones-disks.md)
 - [A time after the backup read the backup](a-time-after-the-backup-reads-the-backup.md)
@@ -941,6 +960,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An import used versions that it might not read](import-uses-versions-that-it-may-not-read.md)
 - [Files that had just been imported looked years old to `find`](imported-files-look-years-old-to-find.md)
 - [An import from SeaweedFS brought back deleted objects](import-brings-back-a-deleted-object.md)
+- [An import from MinIO omits a key that lies beneath another](an-import-from-minio-omits-a-key-beneath-another.md)
 - [After a failover, a part could reach the trash as a whole file](a-repeated-patch-forgot-that-its-start-was-a-part.md)
 - [A final record outlives an operator's word, and forks the root](a-final-record-outlives-a-vouch.md)
 - [An interrupted `init` said "it did not happen"](an-interrupted-init-said-that-nothing-happened.md)
@@ -1024,6 +1044,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The unread answers of calls that have ended are charged to nobody](unread-answers-outlast-their-calls.md)
 - [Watchers exhaust a server's memory](watchers-exhaust-a-servers-memory.md)
 - [Writes that wait for the store exhaust the committer's memory](writes-that-wait-for-the-store-exhaust-memory.md)
+- [Repeated failovers keep a dead holder's lock](failovers-keep-a-dead-holders-lock.md)
 
 **Faults of tests**
 

@@ -33,6 +33,8 @@ import (
 const (
 	envJob   = "WORKSPACE_TEST_JOB"
 	envApart = "WORKSPACE_TEST_APART"
+	// envSibling has this program start a script as its own sibling, and then wait for a line.
+	envSibling = "WORKSPACE_TEST_SIBLING"
 	// pause is a command that waits for running.wait.
 	pause = "echo paused; read _"
 )
@@ -49,6 +51,7 @@ type job struct {
 	StopTime     time.Duration // By default a helper has an hour to stop in.
 	HideSenders  bool          // Linux seems not to tell who has sent a signal.
 	PauseView    bool          // In a user namespace, it pauses while its view answers a request.
+	PauseJudging bool          // It pauses before it judges an orphan that has ended while the command runs.
 	PauseCommit  bool          // It pauses before its first try at the last write.
 	TellOfEnd    bool          // Once its command has ended, it makes a file in $SPOOL that has the supervisor's id as its name.
 	Unprivileged bool          // It runs as a user who needs a user namespace.
@@ -57,6 +60,9 @@ type job struct {
 
 func TestMain(m *testing.M) {
 	Launch()
+	if script := os.Getenv(envSibling); script != "" {
+		exit(startSibling(script))
+	}
 	if text := os.Getenv(envJob); text != "" {
 		var j job
 		json.Unmarshal([]byte(text), &j)
@@ -66,6 +72,16 @@ func TestMain(m *testing.M) {
 	leaveOthersMounts()
 	syscall.Umask(0o022)
 	os.Exit(m.Run())
+}
+
+func startSibling(script string) error {
+	sibling := exec.Command("sh", "-c", script)
+	sibling.Stdout, sibling.SysProcAttr = os.Stdout, &syscall.SysProcAttr{Cloneflags: syscall.CLONE_PARENT}
+	if err := sibling.Start(); err != nil {
+		return err
+	}
+	_, err := os.Stdin.Read(make([]byte, 1))
+	return err
 }
 
 func exit(err error) {
@@ -131,6 +147,9 @@ func (j job) do() error {
 	config.hideSenders = j.HideSenders
 	if j.PauseView {
 		config.whileShowing = waitForTest
+	}
+	if j.PauseJudging {
+		config.beforeJudging = waitForTest
 	}
 	if j.TellOfEnd {
 		os.Setenv("SPOOL", j.Spool)
