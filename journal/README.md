@@ -138,6 +138,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [forcing-a-task.md](forcing-a-task.md): how kept work wins its conflicts, and undoes nothing else
 - [write-handle.md](write-handle.md): a save in doubt is sent again; kept saves; how the SDK was cut into layers
 - [calls-in-doubt.md](calls-in-doubt.md): what the repeat of each call of the SDK means, and the table that tests them all
+- [last-slash-in-fsspec.md](last-slash-in-fsspec.md): why `rm` of `*/` takes only directories, and a copy takes files too
 - [store-deadline.md](store-deadline.md): transfers outlast an outage, and only those who wait have a deadline
 - [handover.md](handover.md): reading a fresh file that the store still hides
 - [s3.md](s3.md): the tree as buckets and keys

@@ -642,7 +642,6 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A create-only `pipe` through a cache replaced a file](fsspec-cache-create-only-overwrites.md)
 - [A write through a cache of fsspec emptied the copy that others were using](fsspec-cache-writes-into-its-shared-copy.md)
 - [A read through `blockcache::` raised `AttributeError`](fsspec-block-cache-cannot-read.md)
-- [`copy`, `get` and `put` of `*/` took files](fsspec-copy-of-directories-takes-files.md)
 - [A block of `fsspec.open("zip://...")` ended well, and saved nothing](fsspec-open-of-a-zip-member-saves-nothing.md)
 - [A block that raised saved a zip archive with a part of its member](fsspec-zip-saves-a-part-of-a-member.md)
 - [`rm` and `mv` of `*/` took files](fsspec-rm-of-a-pattern-of-directories-takes-files.md)

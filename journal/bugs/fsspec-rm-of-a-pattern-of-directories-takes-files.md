@@ -6,6 +6,6 @@
 
 **Cause.** The slash was stripped before the match.
 
-**Fix.** `rm` and `mv` heed it. Copies [followed later](fsspec-copy-of-directories-takes-files.md).
+**Fix.** `rm` and `mv` heed it. Copies [go on as fsspec's do](../last-slash-in-fsspec.md).
 
 **Test.** `test_a_pattern_with_a_last_slash_takes_only_directories`.

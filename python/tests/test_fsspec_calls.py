@@ -717,19 +717,15 @@ def test_a_pattern_with_a_last_slash_takes_only_directories(fs: Any, top: str, c
 
 
 @pytest.mark.parametrize("call", ["copy", "get", "put"])
-def test_a_copy_of_a_pattern_with_a_last_slash_takes_only_directories(
-    fs: Any, top: str, tmp_path: Path, call: str
-) -> None:
-    here, there = (Disk(auto_mkdir=True), str(tmp_path)), (fs, top)
-    (source, under), (target, to) = (here if call == "put" else there), (here if call == "get" else there)
-    source.pipe({f"{under}/run/result": b"", f"{under}/run/tmp/scratch": b""})
-    with pytest.raises(ValueError, match="recursive"):
-        getattr(fs, call)(f"{under}/run/*/", f"{to}/copy/")
+def test_a_copy_of_a_pattern_with_a_last_slash_takes_files_too(fs: Any, top: str, tmp_path: Path, call: str) -> None:
+    disk = LocalFileSystem(auto_mkdir=True)
+    here, there = (disk, str(tmp_path)), (fs, top)
+    (_, under), (target, to) = (here if call == "put" else there), (here if call == "get" else there)
+    for on, at in here, there:
+        on.pipe({f"{at}/run/result": b"", f"{at}/run/tmp/scratch": b""})
     getattr(fs, call)(f"{under}/run/*/", f"{to}/copy/", recursive=True)
-    assert target.find(f"{to}/copy") == [f"{to}/copy/tmp/scratch"]
-    if source is fs:
-        assert fs.expand_path(f"{top}/run/*/") == fs.glob(f"{top}/run/*/") == [f"{top}/run/tmp"]
-        assert list(fs.cat(f"{top}/run/*/", recursive=True)) == [f"{top}/run/tmp/scratch"]
+    disk.copy(f"{tmp_path}/run/*/", f"{tmp_path}/plain/", recursive=True)
+    assert contents(target, f"{to}/copy") == contents(disk, f"{tmp_path}/plain") == contents(fs, f"{top}/run")
 
 
 @pytest.mark.parametrize("cache", ["", "simplecache::"])

@@ -1,8 +1,7 @@
 """Which paths an fsspec call means, and where each goes.
 
-These are the rules of fsspec's base class, with two differences: a name such as "plate[1]" is a pattern only if nothing
-has just that name, and a pattern that ends in a slash takes only directories. Each function takes the file system of
-the sources, which may be the local one.
+These are the rules of fsspec's base class, with one difference: a name such as "plate[1]" is a pattern only if nothing
+has just that name. Each function takes the file system of the sources, which may be the local one.
 """
 
 import os
@@ -43,15 +42,17 @@ def outermost(paths: list[str]) -> list[str]:
     return [path for path in paths if not is_beneath(path, every)]
 
 
-def expand(fs: Any, paths: Any, recursive: bool = False, maxdepth: int | None = None) -> list[str]:
-    """A pattern that ends in a slash matches only directories, as it does in `glob`."""
+def expand(
+    fs: Any, paths: Any, recursive: bool = False, maxdepth: int | None = None, *, heed_slash: bool = False
+) -> list[str]:
+    """With `heed_slash`, a pattern that ends in a slash matches only directories, as it does in `glob`."""
     if maxdepth is not None and maxdepth < 1:
         raise ValueError("maxdepth must be at least 1")
     found: set[str] = set()
     for given in listed(paths):
         path = fs._strip_protocol(given)
         if is_pattern(fs, path):
-            any_kind = not given.endswith("/")
+            any_kind = not (heed_slash and given.endswith("/"))
             infos = fs.glob(path, maxdepth=maxdepth, detail=True)
             matches = [name for name, info in infos.items() if any_kind or info["type"] == "directory"]
             depth = None if maxdepth is None else maxdepth - 1
@@ -73,8 +74,6 @@ def pair_up(fs: Any, source: Any, to_fs: Any, to: Any, recursive: bool, maxdepth
     if isinstance(source, list) and isinstance(to, list):
         given = list(zip(map(fs._strip_protocol, source), to, strict=True))
         return _with_contents(fs, given, to_fs, maxdepth) if recursive else given
-    if isinstance(source, str) and source.endswith("/") and is_pattern(fs, source.rstrip("/")):
-        return _directories_only(fs, source, to_fs, to, recursive, maxdepth)
     single = isinstance(source, str)
     sources = expand(fs, source, recursive, maxdepth)
     if single and not takes_all(source, recursive, maxdepth):
@@ -95,19 +94,6 @@ def pair_up(fs: Any, source: Any, to_fs: Any, to: Any, recursive: bool, maxdepth
     if len(set(places)) < len(places):
         raise ValueError("two of the paths would be copied to the same place, since a list loses its directories")
     return list(zip(sources, places, strict=True))
-
-
-def _directories_only(
-    fs: Any, pattern: str, to_fs: Any, to: Any, recursive: bool, maxdepth: int | None
-) -> list[tuple[str, Any]]:
-    """Is `pair_up` for a pattern that ends in a slash. Each path goes where it would without the slash."""
-    if not recursive or maxdepth == 1:
-        raise ValueError(f"{pattern} matches only directories, so it needs recursive=True, and no maxdepth of 1")
-    sources = expand(fs, pattern, recursive, maxdepth)
-    if isinstance(to, list):
-        return list(zip(sources, to, strict=True))
-    places = dict(pair_up(fs, pattern.rstrip("/"), to_fs, to, recursive, maxdepth))
-    return [(source, places[source]) for source in sources if source in places]
 
 
 def _with_contents(fs: Any, given: list[tuple[str, Any]], to_fs: Any, maxdepth: int | None) -> list[tuple[str, Any]]:

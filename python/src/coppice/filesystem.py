@@ -420,9 +420,9 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         with self._preview(one_version=shallow or any(map(has_magic, given))) as preview:
             plan = self._showing(preview)
             if shallow:
-                paths = [one for one in expand(plan, asked, True, maxdepth) if not plan.isdir(one)]
+                paths = [one for one in expand(plan, asked, True, maxdepth, heed_slash=True) if not plan.isdir(one)]
             else:
-                paths = outermost(expand(plan, asked))
+                paths = outermost(expand(plan, asked, heed_slash=True))
             self._in_order(preview, remove, list(zip(paths)))
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
@@ -438,7 +438,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
             elif self._strip_protocol(path1) == self._strip_protocol(path2):
                 return
             else:
-                sources, to = outermost(expand(plan, sources)), self._writable(path2)
+                sources, to = outermost(expand(plan, sources, heed_slash=True)), self._writable(path2)
                 into = sources != [self._strip_protocol(path1)] or str(path2).endswith("/") or plan.isdir(to)
                 pairs = [(one, posixpath.join(to, posixpath.basename(one)) if into else to) for one in sources]
             if len({to for _source, to in pairs}) < len(pairs):
