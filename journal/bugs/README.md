@@ -639,6 +639,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A copy of listed directories left them empty](fsspec-copy-of-listed-directories-leaves-them-empty.md)
 - [A copy by two lists opened a private run](fsspec-list-copy-opens-a-private-run.md)
 - [A zip archive that fsspec had closed was not saved](fsspec-closed-zip-is-not-saved.md)
+- [A cache's writer lost the extension of its local name](fsspec-cache-drops-the-name-of-a-written-file.md)
 - [A create-only `pipe` through a cache replaced a file](fsspec-cache-create-only-overwrites.md)
 - [A write through a cache of fsspec emptied the copy that others were using](fsspec-cache-writes-into-its-shared-copy.md)
 - [A read through `blockcache::` raised `AttributeError`](fsspec-block-cache-cannot-read.md)

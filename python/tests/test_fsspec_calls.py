@@ -4,6 +4,7 @@ import gc
 import gzip
 import io
 import os
+import pickle
 import random
 import shutil
 import subprocess
@@ -938,3 +939,23 @@ def test_a_cache_saves_each_of_several_files_once(fs: Any, top: str) -> None:
         file.write(b"whole")
     assert fs.cat(f"{top}/f") == b"whole"
     assert len(fs.client.log(f"{top}/f")) == 1
+
+
+def test_a_caches_writer_keeps_the_name_of_its_copy(fs: Any, top: str, tmp_path: Path) -> None:
+    cache = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path), same_names=True)
+    name = "f" * 251 + ".npy"
+    with cache.open(f"{top}/{name}", "wb") as file:
+        Path(file.name).with_name(name).write_bytes(b"by name")
+    assert fs.cat(f"{top}/{name}") == (tmp_path / name).read_bytes() == b"by name"
+    assert os.listdir(tmp_path) == [name]
+
+
+def test_a_caches_writer_may_be_pickled(fs: Any, top: str, tmp_path: Path) -> None:
+    cache, path = fsspec.filesystem("simplecache", fs=fs, cache_storage=str(tmp_path)), f"{top}/f"
+    cache.pipe(path, b"old")
+    first = cache.open(path, "wb")
+    with pickle.loads(pickle.dumps(first)) as second:
+        second.write(b"new")
+    assert cache.cat(path) == b"new"
+    first.close()
+    assert fs.cat(path) == b"new"

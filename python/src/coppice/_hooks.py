@@ -28,6 +28,8 @@ from fsspec.implementations.zip import ZipFileSystem
 from ._errors import fail_exit, failed
 from ._files import Codec, RawFile, as_text, buffered, discard_if_failed, mark_byte_order
 
+_WRITING = ".coppice-writing"  # This ends the name of the directory that each writer has in a cache.
+
 
 def _innermost(fs: Any) -> Any:
     while isinstance(fs, CachingFileSystem) or "fs" in getattr(fs, "__dict__", ()):
@@ -57,6 +59,19 @@ def _evict(copy: str) -> None:
         os.remove(copy)
 
 
+def _copy_for(own: str) -> str:
+    """Returns the copy whose place a writer's file takes once it is uploaded."""
+    home, name = os.path.split(own)
+    return os.path.join(os.path.dirname(home), name) if home.endswith(_WRITING) else own
+
+
+def _remove_own(local: Any) -> None:
+    _evict(local.fn)
+    if local.fn != local.coppice_copy:
+        with suppress(OSError):  # A library may have left other files there.
+            os.rmdir(os.path.dirname(local.fn))
+
+
 def _later_eviction(copy: str) -> Callable[[], None]:
     """It does nothing in a forked child, whose parent may still need the copy."""
     owner = os.getpid()
@@ -66,7 +81,7 @@ def _later_eviction(copy: str) -> Callable[[], None]:
 def _abandon(local: Any) -> None:
     """Keeps a cache's local file from being uploaded. It stays open, since its wrappers will yet flush it."""
     if _holds_changes(local):
-        _evict(local.fn)
+        _remove_own(local)
     if local.coppice_awaited:
         local.coppice_awaited.closed = True
     local.autocommit, local.coppice_saver = False, None
@@ -206,12 +221,16 @@ _plain_begin_many, _plain_open_member, _plain_drop_archive = (
 
 def _begin_cached(local: Any, fs: Any, path: Any, fn: str, mode: str = "wb", *args: Any, **kwargs: Any) -> None:
     """fsspec would write into the cache's one copy of the path, which readers and other writers may have open."""
-    own = os.path.join(os.path.dirname(fn), uuid.uuid4().hex) if "w" in mode and _is_ours(fs) else fn
+    own = fn
+    if "w" in mode and _is_ours(fs):
+        home = os.path.join(os.path.dirname(fn), uuid.uuid4().hex + _WRITING)
+        os.mkdir(home)
+        own = os.path.join(home, os.path.basename(fn))  # A library that is given the name may go by its extension.
     _plain_begin_cached(local, fs, path, own, mode, *args, **kwargs)
     if own != fn:
         with suppress(FileNotFoundError):
             shutil.copymode(fn, own)
-    local.coppice_copy = fn  # The file takes this one's place once it is uploaded.
+    local.coppice_copy = _copy_for(own)
     local.coppice_saver = os.getpid()  # Only this process may upload it to a tree.
     local.coppice_awaited = None
     if _is_ours(local.fs) and (fs := _innermost(local.fs))._intrans:
@@ -230,14 +249,18 @@ def _upload(local: Any) -> None:
             raise ValueError(f"{local.path} was not saved, since its transaction has ended")
         _plain_upload(local)
     except BaseException:
-        _evict(local.fn)
+        _remove_own(local)
         if not awaited:  # The tree may have been changed all the same.
             _evict(local.coppice_copy)
         raise
-    os.replace(local.fn, local.coppice_copy)
-    local.fn = local.coppice_copy
-    if (fs := _innermost(local.fs))._intrans:
-        fs.transaction.changes._at_end[local.fn] = _later_eviction(local.fn)
+    if "w" in local.mode:
+        os.replace(local.fn, local.coppice_copy)
+        _remove_own(local)
+        local.fn = local.coppice_copy
+        if (fs := _innermost(local.fs))._intrans:
+            fs.transaction.changes._at_end[local.fn] = _later_eviction(local.fn)
+    else:  # It was unpickled, and the first writer may yet upload the same local file.
+        _evict(local.coppice_copy)
     if awaited:
         awaited.closed = True
 
