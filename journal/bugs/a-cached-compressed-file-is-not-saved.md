@@ -6,7 +6,7 @@
 
 **Cause.** The cache uploads its local file when that is closed, and a compressor does not close the file that it is given. The wrapped codecs knew only our own files.
 
-**Fix.** They now wrap a cache's local file as one of ours (`_hooks._Cached`).
+**Fix.** They now wrap a cache's local file as one of ours (`_caches.Cached`).
 
 **Test.** `test_the_close_of_a_compressed_file_saves_it_through_a_cache`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A member's `close` finishes it however its block has ended, and fsspec closes the archive when that is collected.
 
-**Fix.** A member is a file of ours (`_Member` in `_hooks.py`), so text, compression, `sys.exit` and pandas follow the usual rules. One that is discarded or dropped discards the archive. Later writes, the archive's `close` and its transaction then fail.
+**Fix.** A member is a file of ours (`_archives.Member`), so text, compression, `sys.exit` and pandas follow the usual rules. One that is discarded or dropped discards the archive. Later writes, the archive's `close` and its transaction then fail.
 To leave just that member out of the archive's directory was rejected: its bytes have been sent, and a reader that streams the archive would find them.
 
 **Test.** `test_a_block_that_raises_saves_no_archive`, `test_an_archive_that_has_lost_a_member_fails`.
