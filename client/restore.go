@@ -51,6 +51,7 @@ type Restored struct {
 // Of several items from one path only one can come back. With Since, which asks for all, that is ErrExists too. So it
 // is if a directory went whole and was then made again: it stays in the trash, with all that had gone from it before.
 // Nor does an item of a private directory come back into a more open one that has taken its place.
+// A directory that neither the history nor the trash has any more counts as private.
 //
 // If a file was being written, what its writer has since saved to the trash comes back in place of the unfinished file.
 //
@@ -124,14 +125,27 @@ func (c *Client) RestoreWithParents(ctx context.Context, id, to string) (uint64,
 type restorer struct {
 	client   *Client
 	from, to string
-	version  uint64   // Unless it is 0, the items have the paths that they had in this version.
-	former   sync.Map // It has a function for each missing directory, which returns the entry that this had.
-	ways     sync.Map // It has one for each directory that items go to, which returns what is on the way there.
+	version  uint64 // Unless it is 0, the items have the paths that they had in this version.
+
+	// These are keyed by the paths of directories.
+	former   memo[*Entry] // This is what was there.
+	trashed  memo[*Entry] // This is what has gone to the trash from there since.
+	ways     memo[way]    // This is what is on the way there now.
+	restored memo[bool]   // An earlier restore has put it there.
+	made     sync.Map     // This restore has put them there.
 
 	misplaced error // It tells of a stray whose place is taken.
 
 	mu     sync.Mutex
 	result Restored
+}
+
+// memo finds the value for each key once, however many ask at a time.
+type memo[T any] struct{ finders sync.Map }
+
+func (m *memo[T]) get(key string, find func() (T, error)) (T, error) {
+	once, _ := m.finders.LoadOrStore(key, sync.OnceValues(find))
+	return once.(func() (T, error))()
 }
 
 func (c *Client) newRestorer(from, to string) *restorer {
@@ -156,7 +170,7 @@ func (r *restorer) restoreAll(ctx context.Context, plan *restorePlan) error {
 	for _, item := range plan.chosen {
 		r.result.ID = max(r.result.ID, item.Id)
 		if isDirectory(item) {
-			r.former.Store(item.Path, func() (*Entry, error) { return item.Entry, nil })
+			r.former.finders.Store(item.Path, func() (*Entry, error) { return item.Entry, nil })
 		}
 	}
 	if err := r.restoreInOrder(ctx, plan); err != nil {
@@ -188,6 +202,9 @@ func (r *restorer) note(item *TrashItem, version uint64, err error) error {
 	case err == nil:
 		r.result.Items++
 		r.result.Version = max(r.result.Version, version)
+		if isDirectory(item) {
+			r.made.Store(r.target(item), true)
+		}
 	case !errors.Is(err, ErrExists) && !errors.Is(err, ErrNotDirectory):
 		return err
 	case !emptyDirectory(item): // What was in a directory can go into the one that has taken its place.

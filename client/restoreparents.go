@@ -9,10 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/sdk/privacy"
 )
 
 const (
@@ -78,6 +76,7 @@ func (r *restorer) makeParents(ctx context.Context, tx *Tx, item *TrashItem) err
 		if err != nil {
 			return err
 		}
+		r.made.Store(dir, true)
 		if !found[i].Allowance.GetWrite() && i < len(dirs)-1 {
 			// The token can only have this one made on the way, with the usual mode. So those beneath
 			// must keep others out.
@@ -95,40 +94,6 @@ func (r *restorer) makeParents(ctx context.Context, tx *Tx, item *TrashItem) err
 	return nil
 }
 
-// checkAsPrivate fails with ErrExists if an item was in a private directory, and a more open one has taken the place of that.
-// A caller who gives a new place has chosen who may see it.
-func (r *restorer) checkAsPrivate(ctx context.Context, item *TrashItem) error {
-	if r.to != r.from {
-		return nil
-	}
-	look, _ := r.ways.LoadOrStore(path.Dir(item.Path), sync.OnceValues(func() (way, error) { return r.client.wayTo(ctx, item.Path) }))
-	now, err := look.(func() (way, error))()
-	if err != nil {
-		return err
-	}
-	arrived := uint64(0)
-	for i, dir := range now.entries {
-		arrived = max(arrived, dir.GetAttached())
-		if dir == nil || arrived <= item.Version {
-			continue
-		}
-		was, err := r.formerEntry(ctx, now.paths[i], item)
-		if err != nil && !errors.Is(err, ErrDenied) {
-			return err
-		}
-		if was.GetKind() != api.Kind_DIRECTORY && dir.Attached <= item.Version {
-			continue // Nothing is known of the former one, and this one may have come back with a directory above.
-		}
-		if was.GetBorn() == dir.Born && was.GetCtimeNs() <= dir.CtimeNs {
-			continue // It is the same one, and has not been rolled back.
-		}
-		if privacy.Keeper(append(slices.Clone(now.entries[:i+1]), was)) == i+1 {
-			return api.Errorf(ErrExists, now.paths[i], "it is open to more users than the directory that the item was in")
-		}
-	}
-	return nil
-}
-
 // formerEntry returns what a missing directory above an item's target stands for. It is nil if the item was in no such
 // directory. Many items share their parents, so each is looked for once.
 func (r *restorer) formerEntry(ctx context.Context, dir string, item *TrashItem) (*Entry, error) {
@@ -138,26 +103,14 @@ func (r *restorer) formerEntry(ctx context.Context, dir string, item *TrashItem)
 	case !api.Within(item.Path, dir):
 		return nil, nil
 	}
-	find, _ := r.former.LoadOrStore(
-		dir,
-		sync.OnceValues(func() (*Entry, error) { return r.findFormer(ctx, dir, item) }),
-	)
-	return find.(func() (*Entry, error))()
+	return r.former.get(dir, func() (*Entry, error) { return r.findFormer(ctx, dir, item) })
 }
 
-// findFormer looks in the trash, and then in the history. If neither has the directory, it is taken to have been
-// private to the item's owner.
+// findFormer looks in the trash, and then in the history. If neither has the directory, it is presumed private.
 func (r *restorer) findFormer(ctx context.Context, dir string, item *TrashItem) (*Entry, error) {
-	if !api.Within(dir, r.from) { // If one within had an item, that would have come back by now.
-		for later, err := range r.client.ListTrash(ctx, TrashOptions{Path: dir, Holders: true, After: item.Id}) {
-			switch {
-			case err != nil:
-				return nil, err
-			case later.Held.GetKind() == api.Kind_DIRECTORY:
-				return later.Held, nil
-			case later.Path == dir && later.Entry.GetKind() == api.Kind_DIRECTORY:
-				return later.Entry, nil
-			}
+	if !api.Within(dir, r.from) { // Those within are many, and each search reads the rest of the trash.
+		if was, err := r.client.trashedAfter(ctx, dir, item); was != nil || err != nil {
+			return was, err
 		}
 	}
 	for _, version := range slices.Compact([]uint64{cmp.Or(r.version, item.Version-1), item.Version - 1}) {
@@ -169,11 +122,31 @@ func (r *restorer) findFormer(ctx context.Context, dir string, item *TrashItem) 
 			return nil, err
 		}
 	}
+	return presumedPrivate(item), nil
+}
+
+// trashedAfter returns the first directory that went to the trash from a path after an item, or nil.
+func (c *Client) trashedAfter(ctx context.Context, dir string, item *TrashItem) (*Entry, error) {
+	for later, err := range c.ListTrash(ctx, TrashOptions{Path: dir, Holders: true, After: item.Id}) {
+		switch {
+		case err != nil:
+			return nil, err
+		case later.Held.GetKind() == api.Kind_DIRECTORY:
+			return later.Held, nil
+		case later.Path == dir && later.Entry.GetKind() == api.Kind_DIRECTORY:
+			return later.Entry, nil
+		}
+	}
+	return nil, nil
+}
+
+// presumedPrivate stands for a directory of which nothing is known. Only the item's owner may enter it, and it has no kind.
+func presumedPrivate(item *TrashItem) *Entry {
 	private := &Entry{Mode: ownerOnly, Attrs: map[string][]byte{}}
 	for _, name := range []string{api.UIDAttr, api.GIDAttr} {
 		if id := item.Entry.GetAttrs()[name]; id != nil {
 			private.Attrs[name] = id
 		}
 	}
-	return private, nil
+	return private
 }

@@ -95,10 +95,15 @@ func (r *restorer) sendHome(ctx context.Context, s *stray) (moved bool, _ error)
 	move := func(tx *Tx) (uint64, error) {
 		return tx.Add(&api.Op{Op: &api.Op_Guard{Guard: &api.Guard{Path: from, Id: s.id}}}).Move(from, to, MoveOptions{}).Commit(ctx)
 	}
-	version, err := move(r.client.Begin())
+	item := &TrashItem{Path: s.home, Id: s.holder.Id, Version: s.holder.Version}
+	var version uint64
+	err := r.checkAsPrivate(ctx, item)
+	if err == nil {
+		version, err = move(r.client.Begin())
+	}
 	if errors.Is(err, ErrNotFound) {
 		tx := r.client.Begin()
-		if err := r.makeParents(ctx, tx, &TrashItem{Path: s.home, Id: s.holder.Id, Version: s.holder.Version}); err != nil {
+		if err := r.makeParents(ctx, tx, item); err != nil {
 			return false, err
 		}
 		version, err = move(tx)

@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"testing"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -108,4 +109,80 @@ func TestARestoreFillsADirectoryThatItsOwnerHasOpened(t *testing.T) {
 	must(t)(c.RemoveAll(ctx, "/run", client.Guarded{Force: true}))
 	_, err := c.RestorePath(ctx, "/run", client.RestoreOptions{From: private})
 	ok(t, err)
+}
+
+// In each story a file is removed from /STORY/run/sub, whose directory then goes its own way.
+func TestARestoreOpensNothingOnceTheHistoryHasPassed(t *testing.T) {
+	t.Parallel()
+	cluster := withShortHistory(t)
+	c, ctx := cluster.Client(), within(t, 5*time.Minute)
+	remove := func(top string) { must(t)(c.RemoveAll(ctx, top+"/run", client.Guarded{Force: true})) }
+	archive := func(top string) { must(t)(c.Move(ctx, top+"/run", top+"/old", client.MoveOptions{})) }
+	clone := func(top string) { must(t)(c.Copy(ctx, "/template", top+"/run", client.CopyOptions{})) }
+	cloneOld := func(top string) {
+		must(t)(c.Copy(ctx, "/template", top+"/run", client.CopyOptions{From: c.At(put(t, c, "/tick"+top))}))
+	}
+	remake := func(top string) { put(t, c, top+"/run/sub/new") }
+	shut := func(top string) { must(t)(c.Update(ctx, top+"/run", client.Metadata{Mode: new(uint32(0o700))})) }
+	restore := func(top string) { ok(t, second(c.RestorePath(ctx, top+"/run", client.RestoreOptions{}))) }
+	type steps = []func(top string)
+	stories := map[string]struct {
+		mode          uint32
+		before, after steps // The history passes between these.
+		want          api.Code
+	}{
+		"/removed-and-cloned":      {0o700, steps{remove, clone}, nil, client.ErrExists},
+		"/removed-and-cloned-late": {0o700, steps{remove}, steps{cloneOld}, client.ErrExists},
+		"/moved-and-cloned":        {0o700, steps{archive, clone}, nil, client.ErrExists},
+		"/moved-and-cloned-late":   {0o700, steps{archive}, steps{clone}, client.ErrExists},
+		"/moved-and-remade-late":   {0o700, steps{archive}, steps{remake}, client.ErrExists},
+		"/moved-and-shut":          {0o700, steps{archive, remake}, steps{shut}, api.Code_OK},
+		"/open-and-cloned":         {0o755, steps{remove, clone}, nil, api.Code_OK},
+		"/open-and-restored":       {0o755, steps{remove}, steps{restore}, api.Code_OK},
+		"/left-alone":              {0o755, nil, nil, api.Code_OK},
+	}
+	put(t, c, "/template/sub/plan")
+	for top, story := range stories {
+		put(t, c, top+"/run/sub/secret", top+"/run/kept")
+		must(t)(c.Update(ctx, top+"/run/sub", client.Metadata{Mode: &story.mode}))
+		must(t)(c.Remove(ctx, top+"/run/sub/secret", client.RemoveOptions{}))
+		for _, step := range story.before {
+			step(top)
+		}
+	}
+	whole := put(t, c, "/at-once/sub/first", "/at-once/second")
+	must(t)(c.Remove(ctx, "/at-once/sub/first", client.RemoveOptions{}))
+	outlastHistory(t, c, must(t)(c.RemoveAll(ctx, "/at-once", client.Guarded{Force: true})))
+	ok(t, second(c.RestorePath(ctx, "/at-once", client.RestoreOptions{From: whole})))
+
+	conn, err := cluster.Config(cluster.Admin).Connect(cluster.Addresses[0])
+	ok(t, err)
+	defer conn.Close()
+	ok(t, second(api.NewAdminClient(conn).SetRetention(ctx, &api.Retention{HistoryMs: uint64(time.Hour.Milliseconds())})))
+	for top, story := range stories {
+		for _, step := range story.after {
+			step(top)
+		}
+		if _, err := c.RestorePath(ctx, top+"/run/sub", client.RestoreOptions{}); api.CodeOf(err) != story.want {
+			t.Errorf("the restore in %s gave %v", top, err)
+		}
+	}
+}
+
+func TestARestoreToAVersionMovesNothingIntoAMoreOpenDirectory(t *testing.T) {
+	t.Parallel()
+	c, ctx := servertest.Start(t, 1).Client(), t.Context()
+	for top, removed := range map[string]string{"/alone": "/alone/tmp/secret", "/within": "/within/tmp"} {
+		put(t, c, top+"/sub/secret", top+"/tmp/other")
+		must(t)(c.Update(ctx, top+"/tmp", client.Metadata{Mode: new(uint32(0o700))}))
+		private := must(t)(c.Update(ctx, top+"/sub", client.Metadata{Mode: new(uint32(0o700))}))
+		must(t)(c.Move(ctx, top+"/sub/secret", top+"/tmp/secret", client.MoveOptions{}))
+		must(t)(c.Remove(ctx, top+"/sub", client.RemoveOptions{}))
+		put(t, c, top+"/sub/new")
+		must(t)(c.RemoveAll(ctx, removed, client.Guarded{Force: true}))
+		_, err := c.RestorePath(ctx, top, client.RestoreOptions{From: private})
+		if _, missing := c.Stat(ctx, top+"/sub/secret"); api.CodeOf(err) != client.ErrExists || missing == nil {
+			t.Errorf("the restore of %s gave %v", top, err)
+		}
+	}
 }

@@ -16,27 +16,37 @@ import (
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
-func TestARestoreToAnExpiredVersionNamesWhatWasRenamed(t *testing.T) {
-	t.Parallel()
-	cluster := servertest.Start(t, 1, servertest.RealTick, func(_ int, cfg *server.NodeConfig) {
+func withShortHistory(t *testing.T) *servertest.Cluster {
+	return servertest.Start(t, 1, servertest.RealTick, func(_ int, cfg *server.NodeConfig) {
 		cfg.History, cfg.Commit.CheckpointEvery = 200*time.Millisecond, 50*time.Millisecond
 	})
-	c, ctx := cluster.Client(), within(t, 5*time.Minute)
+}
+
+// outlastHistory writes until a version has expired.
+func outlastHistory(t *testing.T, c *client.Client, version uint64) {
+	ctx := within(t, 5*time.Minute)
+	expired := func() bool {
+		for _, err := range c.Watch(ctx, "/", version) {
+			return errors.Is(err, client.ErrExpired)
+		}
+		return false
+	}
+	for i := 0; i == 0 || !expired(); i++ {
+		ok(t, ctx.Err())
+		put(t, c, fmt.Sprint("/", i))
+	}
+}
+
+func TestARestoreToAnExpiredVersionNamesWhatWasRenamed(t *testing.T) {
+	t.Parallel()
+	c, ctx := withShortHistory(t).Client(), within(t, 5*time.Minute)
 	whole := put(t, c, "/run/notes", "/run/report")
 	must(t)(c.Move(ctx, "/run/report", "/run/report.txt", client.MoveOptions{}))
 	put(t, c, "/run/later")
 	for _, name := range []string{"notes", "report.txt", "later"} {
 		must(t)(c.Remove(ctx, "/run/"+name, client.RemoveOptions{}))
 	}
-	expired := func() bool {
-		for _, err := range c.Watch(ctx, "/run", whole) {
-			return errors.Is(err, client.ErrExpired)
-		}
-		return false
-	}
-	for i := 0; !expired(); i++ {
-		put(t, c, fmt.Sprint("/", i))
-	}
+	outlastHistory(t, c, whole)
 	restored, err := c.RestorePath(ctx, "/run", client.RestoreOptions{From: whole})
 	wantCode(t, err, client.ErrConflict)
 	if restored.Items != 1 || len(restored.Left) != 1 || restored.Left[0].Path != "/run/report.txt" {

@@ -85,7 +85,8 @@ func trashRestoreCommand() *cobra.Command {
 		Short: "Bring back an item, or what was last removed at or beneath a path",
 		Long: `Bring back an item, or what was last removed at or beneath a path. Nothing is replaced.
 Missing parents are made again, with the owners and modes that they had. What was in a private directory
-does not come back into a more open one of the same name.
+does not come back into a more open one of the same name. A former directory that is in neither the
+history nor the trash counts as private: shut the new one with chmod 700, or give a NEW-PATH.
 
 An 'rm -rf' on a mount, or a delete by prefix through S3, leaves an item for each file. With --from, those
 come back that were at or beneath PATH in that version, to the places that they had then. A number will do

@@ -13,4 +13,4 @@ it has most likely come back with the run itself.
 
 **A try that failed.** The first fix compared all of the same birth. An independent test then had a restore refused in a run that had been handed over by `chown`: `TestARestoreFillsADirectoryThatItsOwnerHasOpened`.
 
-**Left.** Once the history has passed, the restore of just that subdirectory does not find its former mode in the item of a directory above.
+To pass an unknown forerunner [was a leak too](restore-opens-a-private-subdirectory-after-a-day.md).
