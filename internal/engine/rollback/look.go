@@ -19,6 +19,8 @@ const (
 	maxEpochs = 8
 	// maxAhead is how far beyond the root a commit is looked for.
 	maxAhead = 512
+	// maxBehind is how far before the root a commit that changes a file is looked for.
+	maxBehind = 128
 )
 
 // sign is what an object of the log shows of the register under which it was stored.
@@ -41,16 +43,28 @@ func (s sign) against(root commitlog.Root) string {
 	return ""
 }
 
-// abandoned reports whether s is of a branch that the tree had left before its newest commit, as it could under earlier
+// abandoned reports whether s is of a branch that the tree had left before it was last written, as it could under earlier
 // releases. No commit is dated before its parent, so this is never so of one that follows the root.
-func (s sign) abandoned(ctx context.Context, store objstore.Store, root commitlog.Root) (bool, error) {
-	reader := &search{store: impatient(store, maxTimeout), root: root}
-	head, err := reader.readCommit(ctx, root.Head)
-	if head == nil {
-		return false, err
-	}
+func (s sign) abandoned(ctx context.Context, reader *search, writtenMs int64) (bool, error) {
 	c, err := reader.readCommit(ctx, commitlog.ID{Number: s.commit, Epoch: s.epoch})
-	return c != nil && c.TimeMs < head.TimeMs, err
+	return c != nil && c.TimeMs < writtenMs, err
+}
+
+// lastWritten returns a date after which the root's commits have changed no file, or 0 if its head cannot be read.
+// A committer makes commits of its own, so a start on old disks has a recent head though nobody has written.
+func (s *search) lastWritten(ctx context.Context) (timeMs int64, _ error) {
+	id := s.root.Head
+	for range maxBehind {
+		c, err := s.readCommit(ctx, id)
+		if c == nil {
+			return timeMs, err
+		}
+		timeMs, id = c.TimeMs, c.Parent
+		if len(c.Changes) > 0 {
+			break
+		}
+	}
+	return timeMs, nil
 }
 
 // impatient returns a store that finds commits in segments too, and gives up a request that does not move for so long.

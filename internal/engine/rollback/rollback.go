@@ -14,6 +14,7 @@ package rollback
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -160,12 +161,18 @@ func (g *Guard) failed(v verdict, err error) verdict {
 
 // proof returns what the first of some signs that rules a root out says against it, or "".
 func (g *Guard) proof(ctx context.Context, root commitlog.Root, signs []sign) (string, error) {
+	reader := &search{store: impatient(g.store, maxTimeout), root: root}
+	lastWritten := sync.OnceValues(func() (int64, error) { return reader.lastWritten(ctx) })
 	for _, s := range signs {
 		evidence := s.against(root)
 		if evidence == "" {
 			continue
 		}
-		abandoned, err := s.abandoned(ctx, g.store, root)
+		writtenMs, err := lastWritten()
+		if err != nil {
+			return evidence, err
+		}
+		abandoned, err := s.abandoned(ctx, reader, writtenMs)
 		if err != nil || !abandoned {
 			return evidence, err
 		}

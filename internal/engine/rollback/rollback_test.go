@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/core/namespace/optest"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -178,27 +179,33 @@ func TestAnOldRootIsFoundThoughItsEpochHasBeenRaised(t *testing.T) {
 	}
 }
 
-// An earlier release went on from old disks. To stop now would bring nothing back.
-func TestATreeThatHasBeenWrittenSinceItWentBackGoesOn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store := fakestore.NewInProcess(fakestore.Calm(), 1)
-		c := committest.New(t, store)
-		a := c.Lead("a", commit.Options{})
-		a.Do("mkdir /first")
-		old := c.Register.Root()
-		for _, name := range []string{"b", "c", "d"} {
-			a.Burst("/"+name, 1, 5)
+// An earlier release went on from old disks. To stop now would bring nothing back, unless nobody has written since.
+func TestATreeThatWentBackGoesOnOnlyIfItHasBeenWrittenSince(t *testing.T) {
+	for _, written := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			store := fakestore.NewInProcess(fakestore.Calm(), 1)
+			c := committest.New(t, store)
+			a := c.Lead("a", commit.Options{})
+			a.Do("mkdir /first")
+			old := c.Register.Root()
+			for _, name := range []string{"b", "c", "d"} {
+				a.Burst("/"+name, 1, 5)
+				a.Kill()
+				a = c.Lead(name, commit.Options{})
+			}
 			a.Kill()
-			a = c.Lead(name, commit.Options{})
-		}
-		a.Kill()
-		committest.Pass(time.Second)
-		c = committest.At(t, store, old)
-		c.Lead("a", commit.Options{}).Do("mkdir /live")
-		if g, _ := guard(t, store, c.Register.Root()); !allows(t, g.ForWrites()) {
-			t.Error(g.Stopped())
-		}
-	})
+			committest.Pass(time.Second)
+			c = committest.At(t, store, old)
+			a = c.Lead("a", commit.Options{})
+			if written {
+				a.Do("mkdir /live")
+			}
+			a.Send(committest.WriteOf(optest.Ops("mkdir /first")...)).Outcome() // That makes a commit, and changes no file.
+			if g, _ := guard(t, store, c.Register.Root()); allows(t, g.ForWrites()) != written {
+				t.Errorf("written: %v, and the evidence is %q", written, g.Evidence())
+			}
+		})
+	}
 }
 
 func TestReadsGoOnWhileTheStoreIsDownAndWritesWait(t *testing.T) {
