@@ -921,6 +921,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A crash in a burst of writes shut a cluster on a thin link](a-crash-in-a-burst-shuts-a-thin-link.md)
 - [`recover` took an abandoned branch](recover-takes-an-abandoned-branch.md)
 - [`recover` took a branch that nobody had written](recover-takes-a-branch-that-nobody-wrote.md)
+- [The guard against old disks passed a start that nobody had written to](the-guard-passes-a-branch-that-nobody-wrote.md)
 - [`recover` took a backup's own commit for the newest](recover-takes-a-backups-own-commit.md)
 - [A second recovery took the first one's disks](second-recovery-takes-the-first-ones-disks.md)
 - [A time after the backup read the backup](a-time-after-the-backup-reads-the-backup.md)
@@ -950,6 +951,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An older client shortened the trash without consent](older-client-shortens-the-trash-unasked.md)
 - [A rename over an empty directory dropped its quota](rename-over-an-empty-directory-drops-its-quota.md)
 - [A restore brought back a quota that had been cleared](restore-brings-back-a-cleared-quota.md)
+- [A parent's restore brings back old quotas](a-parents-restore-brings-back-old-quotas.md)
 
 **Access**
 
