@@ -36,6 +36,8 @@ type Restored struct {
 	// Left has the items from after From that stay in the trash, oldest first. Besides those of Occupied, these are
 	// what was removed from a path that was then used again, or from a directory before that was removed whole.
 	Left []*TrashItem
+	// Shut has the items that came back open only to their owners, since their directories may have been private.
+	Shut []*TrashItem
 	// Older counts what was removed from the directory up to From. It is zero if the caller said how far to go back.
 	Older OlderItems
 }
@@ -51,7 +53,7 @@ type Restored struct {
 // Of several items from one path only one can come back. With Since, which asks for all, that is ErrExists too. So it
 // is if a directory went whole and was then made again: it stays in the trash, with all that had gone from it before.
 // Nor does an item of a private directory come back into a more open one that has taken its place.
-// A directory that neither the history nor the trash has any more counts as private.
+// If neither the history nor the trash has the former one any more, the item loses the rights of its group and of others.
 //
 // If a file was being written, what its writer has since saved to the trash comes back in place of the unfinished file.
 //
@@ -225,10 +227,11 @@ func (r *restorer) restore(ctx context.Context, item *TrashItem) (uint64, error)
 	if err != nil {
 		return 0, err
 	}
-	if err := r.checkAsPrivate(ctx, left); err != nil {
+	inDoubt, err := r.checkAsPrivate(ctx, left)
+	if err != nil {
 		return 0, err
 	}
-	version, err := r.client.RestoreTrash(ctx, item.Id, r.target(item))
+	version, err := r.commit(ctx, r.client.Begin(), item, inDoubt)
 	if !errors.Is(err, ErrNotFound) || !strings.HasPrefix(api.AsError(err).GetPath(), "/") { // A missing item is named by its id.
 		return version, err
 	}
@@ -237,7 +240,7 @@ func (r *restorer) restore(ctx context.Context, item *TrashItem) (uint64, error)
 	if err := r.makeParents(ctx, tx, left); err != nil {
 		return 0, err
 	}
-	return tx.RestoreTrash(item.Id, r.target(item)).Commit(ctx)
+	return r.commit(ctx, tx, item, inDoubt)
 }
 
 // restoreSaved brings back what a writer has saved to the trash. An earlier state of that file goes there in exchange.
@@ -253,7 +256,8 @@ func (r *restorer) restoreSaved(ctx context.Context, plan *restorePlan, item *Tr
 		r.result.Left = append(r.result.Left, item)
 		return nil
 	case replacesIt:
-		version, err = r.client.Begin().Remove(to, RemoveOptions{Seen: &info.Version}).RestoreTrash(item.Id, to).Commit(ctx)
+		wasShut := slices.ContainsFunc(r.result.Shut, func(earlier *TrashItem) bool { return earlier.Path == item.Path })
+		version, err = r.commit(ctx, r.client.Begin().Remove(to, RemoveOptions{Seen: &info.Version}), item, wasShut)
 		if isHome(item) && (errors.Is(err, ErrConflict) || errors.Is(err, ErrBusy)) {
 			r.result.Left = append(r.result.Left, item) // Its writer has gone on in the restored file.
 			return nil

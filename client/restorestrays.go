@@ -97,7 +97,10 @@ func (r *restorer) sendHome(ctx context.Context, s *stray) (moved bool, _ error)
 	}
 	item := &TrashItem{Path: s.home, Id: s.holder.Id, Version: s.holder.Version}
 	var version uint64
-	err := r.checkAsPrivate(ctx, item)
+	inDoubt, err := r.checkAsPrivate(ctx, item)
+	if inDoubt {
+		err = ErrExists
+	}
 	if err == nil {
 		version, err = move(r.client.Begin())
 	}

@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -128,18 +129,18 @@ func TestARestoreOpensNothingOnceTheHistoryHasPassed(t *testing.T) {
 	type steps = []func(top string)
 	stories := map[string]struct {
 		mode          uint32
-		before, after steps // The history passes between these.
-		want          api.Code
+		before, after steps  // The history passes between these.
+		want          uint32 // This is the file's mode afterwards, or 0 if it stays in the trash.
 	}{
-		"/removed-and-cloned":      {0o700, steps{remove, clone}, nil, client.ErrExists},
-		"/removed-and-cloned-late": {0o700, steps{remove}, steps{cloneOld}, client.ErrExists},
-		"/moved-and-cloned":        {0o700, steps{archive, clone}, nil, client.ErrExists},
-		"/moved-and-cloned-late":   {0o700, steps{archive}, steps{clone}, client.ErrExists},
-		"/moved-and-remade-late":   {0o700, steps{archive}, steps{remake}, client.ErrExists},
-		"/moved-and-shut":          {0o700, steps{archive, remake}, steps{shut}, api.Code_OK},
-		"/open-and-cloned":         {0o755, steps{remove, clone}, nil, api.Code_OK},
-		"/open-and-restored":       {0o755, steps{remove}, steps{restore}, api.Code_OK},
-		"/left-alone":              {0o755, nil, nil, api.Code_OK},
+		"/removed-and-cloned":      {0o700, steps{remove, clone}, nil, 0},
+		"/removed-and-cloned-late": {0o700, steps{remove}, steps{cloneOld}, 0},
+		"/moved-and-cloned":        {0o700, steps{archive, clone}, nil, 0o600},
+		"/moved-and-cloned-late":   {0o700, steps{archive}, steps{clone}, 0o600},
+		"/moved-and-remade-late":   {0o700, steps{archive}, steps{remake}, 0o600},
+		"/moved-and-shut":          {0o700, steps{archive, remake}, steps{shut}, 0o644},
+		"/open-and-cloned":         {0o755, steps{remove, clone}, nil, 0o644},
+		"/open-and-restored":       {0o755, steps{remove}, steps{restore}, 0o644},
+		"/left-alone":              {0o755, nil, nil, 0o644},
 	}
 	put(t, c, "/template/sub/plan")
 	for top, story := range stories {
@@ -153,7 +154,9 @@ func TestARestoreOpensNothingOnceTheHistoryHasPassed(t *testing.T) {
 	whole := put(t, c, "/at-once/sub/first", "/at-once/second")
 	must(t)(c.Remove(ctx, "/at-once/sub/first", client.RemoveOptions{}))
 	outlastHistory(t, c, must(t)(c.RemoveAll(ctx, "/at-once", client.Guarded{Force: true})))
-	ok(t, second(c.RestorePath(ctx, "/at-once", client.RestoreOptions{From: whole})))
+	if restored, err := c.RestorePath(ctx, "/at-once", client.RestoreOptions{From: whole}); err != nil || restored.Shut != nil {
+		t.Errorf("a directory's restore with its older items shut %v: %v", restored.Shut, err)
+	}
 
 	conn, err := cluster.Config(cluster.Admin).Connect(cluster.Addresses[0])
 	ok(t, err)
@@ -163,8 +166,10 @@ func TestARestoreOpensNothingOnceTheHistoryHasPassed(t *testing.T) {
 		for _, step := range story.after {
 			step(top)
 		}
-		if _, err := c.RestorePath(ctx, top+"/run/sub", client.RestoreOptions{}); api.CodeOf(err) != story.want {
-			t.Errorf("the restore in %s gave %v", top, err)
+		restored, err := c.RestorePath(ctx, top+"/run/sub", client.RestoreOptions{})
+		file, _ := c.Stat(ctx, top+"/run/sub/secret")
+		if file.GetMode() != story.want || errors.Is(err, client.ErrExists) != (story.want == 0) || (restored.Shut != nil) != (story.want == 0o600) {
+			t.Errorf("the restore in %s gave mode %o, and %v", top, file.GetMode(), err)
 		}
 	}
 }

@@ -85,8 +85,8 @@ func trashRestoreCommand() *cobra.Command {
 		Short: "Bring back an item, or what was last removed at or beneath a path",
 		Long: `Bring back an item, or what was last removed at or beneath a path. Nothing is replaced.
 Missing parents are made again, with the owners and modes that they had. What was in a private directory
-does not come back into a more open one of the same name. A former directory that is in neither the
-history nor the trash counts as private: shut the new one with chmod 700, or give a NEW-PATH.
+does not come back into a more open one of the same name. If neither the history nor the trash has
+the former one any more, an item comes back open only to its owner, unless NEW-PATH is given.
 
 An 'rm -rf' on a mount, or a delete by prefix through S3, leaves an item for each file. With --from, those
 come back that were at or beneath PATH in that version, to the places that they had then. A number will do
@@ -138,6 +138,9 @@ func (in *invocation) restorePath(path string, o client.RestoreOptions) error {
 	done, err := in.client.RestorePath(in.ctx, path, o)
 	for _, item := range done.Left {
 		in.warn("item %s, from %s, stays in the trash", item.Id, item.Path)
+	}
+	for _, item := range done.Shut {
+		in.warn("%s had mode %o, and is now open only to its owner: its former directory may have been private", item.Path, item.Entry.GetMode())
 	}
 	if err != nil && done.Items > 0 && !errors.Is(err, client.ErrExists) {
 		return fmt.Errorf("after %d items came back (--since finds the rest): %w", done.Items, afterCopies(err, true))

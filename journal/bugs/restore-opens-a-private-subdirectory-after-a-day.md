@@ -7,7 +7,7 @@ A reading showed the same if the run had been moved away. And `--from` put a fil
 
 **Cause.** This was the fourth leak of its kind, and the rule was the wrong way round: an item came back unless its former directory was known to have been private. The trash was not searched for directories within the restored path, and one that was moved away is not there at all.
 
-**Fix.** A former directory of which nothing is known counts as private to the item's owner, as it already did when it had to be made again. Before that, the trash is searched for it.
+**Fix.** A former directory of which nothing is known counts as private to the item's owner, as it already did when it had to be made again. So the item comes back without the rights of its group and of others, and a restore by path names its former mode. Before that, the trash is searched for the directory.
 With `--from`, all that has arrived since that version is compared, also for entries that are moved on from within an item.
 
 Two kinds of directory pass, since they have only come back: one that this restore has made, and one that the history shows to have been put there with an older time, by no clone or move, while the trash has no other from that place.
@@ -17,13 +17,13 @@ Two kinds of directory pass, since they have only come back: one that this resto
 | option | why not |
 |---|---|
 | Only search the trash. | That mends the case that was found, and not a run that was moved away. |
-| Refuse in every doubt. | The command's own advice is to restore a directory first, or to run it again. That would fail after a day. |
-| Bring the item back, shut to others. | Its mode would be lost in silence. |
+| Refuse in doubt. | That was built first. `TestALostDirectoryStopsNoOtherWriteAndComesBackWhole` then failed: to move a directory away, make it again and restore a file is plain use, and worked in the last release. |
+| Shut items in every doubt. | The command's own advice is to restore a directory first, or to run it again. That would change modes after a day. |
 | Ask the catalog, which records restores. | It has no row for an empty directory, and no call reads those rows. |
 
 **Tests.** `TestARestoreOpensNothingOnceTheHistoryHasPassed` and `TestARestoreToAVersionMovesNothingIntoAMoreOpenDirectory`, in `client/clustertest`.
 
-**Cost.** Once the history has passed, items of an open directory are refused too if that was moved away, or was implied by S3 keys, and has been made again. So are those of one that was restored over a day ago. A `chmod 700`, or a new path, gets them back.
+**Cost.** Once the history has passed, items of an open directory are shut too if that was moved away, or was implied by S3 keys, and has been made again. So are those of one that was restored over a day ago. A restore to a new path keeps their modes.
 Each directory in doubt takes a search of the trash.
 
 **Left.** A directory that was copied from an old version, or restored from another path, within the history, passes for a restored one if its forerunner was moved away before the history begins.
