@@ -38,6 +38,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A job was refused a result that it had read](a-job-is-refused-the-result-that-it-has-read.md)
 - [A driver that had read its inputs could not clear up](a-driver-that-read-its-inputs-cannot-clear-up.md)
 - [A consumer that pruned its queue, or took one job at a time, was refused](a-queues-consumer-is-still-refused.md)
+- [A consumer was refused a file that it had read](a-consumer-is-refused-a-file-that-it-has-read.md)
 - [A rename within a directory that had arrived dropped the guard](a-rename-within-an-arrival-drops-its-guard.md)
 - [A loop that had a child list for it swallowed an arrival](a-loop-that-lists-by-a-child-swallows-an-arrival.md)
 - [A second listing of the top ended a loop's guard](a-second-look-at-the-top-ends-a-deletes-guard.md)

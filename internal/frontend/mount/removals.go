@@ -237,7 +237,7 @@ func (w *walks) mayGuard(dir entryID, at string, moved uint64) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := sinceBoot()
-	guards := func(v *visit) bool { return v.WalkSince < moved && !v.hasLapsed(now) }
+	guards := func(v *visit) bool { return (v.WalkSince < moved || v.ResumesBefore(moved)) && !v.hasLapsed(now) }
 	if slices.ContainsFunc(w.byID[dir], guards) || w.refused != 0 && !w.clock.Paused(w.refused, now) {
 		return true
 	}

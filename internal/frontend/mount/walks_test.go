@@ -155,6 +155,7 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 		"a parent that was not empty":    "list run; clear run/a; full run; move run/z/old run/z/saved; clear run/z",
 		"a queue that is pruned":         "list run/z; remove run/z/old; full run/z; move result run/z/new; list run/z; remove run/z/new",
 		"queues that are listed anew":    "list run; list run/a; remove run/a/first; list run/z; move result run/z/new; list run; list run/z; remove run/z/new",
+		"a read in an idle queue":        "list run; list run/z; remove run/z/old; move result run/a/new; list run; list run/a; read run/a/new; remove run/a/new",
 		"a refusal that has lapsed":      "list run/z; move result run/z/old; busy run/z/old; wait run/z; remove run/z/old",
 		"a move by a copy":               "copy run; move result run/z/new; hold run; list run/z; remove run/z/old; busy run/z/new; command run",
 		"an arrival at a copy's top":     "copy run; move rerun run/new; hold run; hold run/new; list run/new/a; busy run/new/a/second",

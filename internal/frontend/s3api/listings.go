@@ -276,7 +276,7 @@ func (all *listings) read(who lister, key, arrival string, moved uint64) {
 		}
 	}
 	for l := cmp.Or(all.find(who, key, false), all.find(who, key, true)); l != nil; l = l.above {
-		if _, rolled := l.rollUp(key); moved > l.walkSince && (!rolled || l.Reached != 0) {
+		if _, rolled := l.rollUp(key); moved > l.walkSince && (!rolled || l.Reached != 0) || l.ResumesBefore(moved) {
 			all.learn(l, who.program+arrival, moved)
 		}
 	}

@@ -45,6 +45,11 @@ func (l *Listing) Covers(below *Listing) bool {
 	return l.Earlier.Since != 0 && below.Version >= l.Earlier.Version
 }
 
+// ResumesBefore reports whether l goes on with a sweep that began before a version. A move then counts, though l may be newer.
+func (l *Listing) ResumesBefore(version uint64) bool {
+	return l.Earlier.Since != 0 && l.Earlier.Since < version
+}
+
 // Repeats notes that the same job has listed l's directory before.
 func (l *Listing) Repeats(earlier *Listing) {
 	if earlier.Reached != 0 {
