@@ -61,6 +61,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [Writes after a link and an unlink go to the trash](writes-after-a-link-and-an-unlink-go-to-the-trash.md)
 - [A header over reserved zeros dropped a rank](a-header-over-reserved-zeros-drops-a-rank.md)
+- [A rank won the file back from a closed one, and nobody was told](a-rank-wins-back-from-a-closed-one.md)
+- [A job that writes out of order is mixed with another over its zeros](a-job-with-gaps-mixes-over-zeros.md)
 - [A file's maker parted from a rival under its own lock](a-maker-parted-under-its-own-lock.md)
 - [A loser judged its gaps by its last look](a-loser-judged-its-gaps-by-its-last-look.md)
 - [Another program's lock made a rank's part whole](another-programs-lock-makes-a-ranks-part-whole.md)
@@ -236,6 +238,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [A kept edit was refused after a move](kept-edit-is-refused-after-a-move.md)
 - [A waiting truncation blocked deletes in a full bucket](a-waiting-truncation-blocks-deletes-in-a-full-bucket.md)
+- [The rename of a busy log blocked deletes in a full bucket](a-busy-logs-rename-blocks-deletes-in-a-full-bucket.md)
+- [A copy of a link cannot be written](a-copy-of-a-link-cannot-be-written.md)
 - [A late finish tripped a guard](a-late-finish-tripped-a-guard.md)
 - [A waiting create blocked deletes in a full bucket](a-waiting-create-blocks-deletes-in-a-full-bucket.md)
 - [A restore of its directory ended a project's mount](restore-of-its-root-ends-a-projects-mount.md)
@@ -380,6 +384,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [One token's stalled XML took all of the S3 endpoint's requests](s3-stalled-documents-take-every-request.md)
 - [The refusal of a wrong `x-amz-mp-object-size` swapped its numbers](s3-swapped-the-sizes-in-a-refusal.md)
 - [An upload is kept where its token cannot read it](s3-upload-kept-where-it-cannot-be-read.md)
+- [A directory with only the remains of an upload was a common prefix](s3-lists-the-remains-of-an-upload-as-a-prefix.md)
+- [A part copy with the range `bytes=N-` was refused as incomplete](s3-part-copy-refuses-an-open-range.md)
 
 ## Backups
 
@@ -628,6 +634,12 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A copy of listed directories left them empty](fsspec-copy-of-listed-directories-leaves-them-empty.md)
 - [A copy by two lists opened a private run](fsspec-list-copy-opens-a-private-run.md)
 - [A zip archive that fsspec had closed was not saved](fsspec-closed-zip-is-not-saved.md)
+- [A create-only `pipe` through a cache replaced a file](fsspec-cache-create-only-overwrites.md)
+- [A write through a cache of fsspec emptied the copy that others were using](fsspec-cache-writes-into-its-shared-copy.md)
+- [A read through `blockcache::` raised `AttributeError`](fsspec-block-cache-cannot-read.md)
+- [`copy`, `get` and `put` of `*/` took files](fsspec-copy-of-directories-takes-files.md)
+- [A block of `fsspec.open("zip://...")` ended well, and saved nothing](fsspec-open-of-a-zip-member-saves-nothing.md)
+- [A block that raised saved a zip archive with a part of its member](fsspec-zip-saves-a-part-of-a-member.md)
 - [`rm` and `mv` of `*/` took files](fsspec-rm-of-a-pattern-of-directories-takes-files.md)
 - [A copy by two lists left out a file that was also listed](fsspec-list-copy-leaves-out-a-listed-file.md)
 - [A second `start_transaction` dropped the first one's changes](fsspec-second-start-drops-a-transaction.md)
@@ -639,6 +651,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A `put` of a `pathlib` directory dropped files](fsspec-put-of-a-pathlib-directory-drops-files.md)
 - [A block that raised saved a part, through fsspec's wrappers](fsspec-opened-text-block-saves-a-part.md)
 - [A repeated `Commit` was a new transaction](a-repeated-commit-was-a-new-transaction.md)
+- [A repeated `Client.Move` can move another client's newer file](a-repeated-single-call-is-a-second-write.md)
 - [`log` lost a file that one transaction moved twice](log-loses-a-file-that-one-transaction-moves-twice.md)
 - [A slow stream was committed after its lock was released](a-slow-stream-commits-after-its-lock-is-released.md)
 - [A token could not be revoked after a restore with other keys](token-cannot-be-revoked-after-a-restore-with-other-keys.md)
@@ -862,6 +875,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The part of an orphan that SIGALRM had ended passed for whole](an-orphan-ended-by-sigalrm-passes-for-whole.md)
 - [A task failed when its stopped helper stopped a child](task-fails-when-its-stopped-helper-stops-a-child.md)
 - [A look dropped the files of a dying writer](a-look-drops-the-files-of-a-dying-writer.md)
+- [A writer that had just been reaped passed for alive](a-reaped-writer-passed-for-alive.md)
+- [An orphan was forgotten before its end was judged](an-orphan-was-forgotten-before-it-was-judged.md)
+- [A task's process passed for a stranger](a-tasks-process-passed-for-a-stranger.md)
+- [A look missed a descriptor that was being moved](a-look-missed-a-descriptor-that-moved.md)
 - [A user's task missed a SIGTERM from outside](users-task-misses-a-sigterm-from-outside.md)
 - [A user's jobs conflicted over a directory that each had made](users-jobs-with-a-umask-conflict-over-their-directory.md)
 - [A user's task failed after its own `timeout`](users-task-fails-after-its-own-timeout.md)
@@ -924,6 +941,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`recover` took an abandoned branch](recover-takes-an-abandoned-branch.md)
 - [`recover` took a branch that nobody had written](recover-takes-a-branch-that-nobody-wrote.md)
 - [The guard against old disks passed a start that nobody had written to](the-guard-passes-a-branch-that-nobody-wrote.md)
+- [`recover` took a false start in silence](recover-takes-a-false-start-in-silence.md)
+- [A second recovery dropped all that was done since the first](second-recovery-drops-all-since-the-first.md)
 - [`recover` took a backup's own commit for the newest](recover-takes-a-backups-own-commit.md)
 - [A second recovery took the first one's disks](second-recovery-takes-the-first-ones-disks.md)
 - [A time after the backup read the backup](a-time-after-the-backup-reads-the-backup.md)
