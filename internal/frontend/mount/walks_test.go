@@ -155,7 +155,6 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 		"a parent that was not empty":    "list run; clear run/a; full run; move run/z/old run/z/saved; clear run/z",
 		"a queue that is pruned":         "list run/z; remove run/z/old; full run/z; move result run/z/new; list run/z; remove run/z/new",
 		"queues that are listed anew":    "list run; list run/a; remove run/a/first; list run/z; move result run/z/new; list run; list run/z; remove run/z/new",
-		"a read in an idle queue":        "list run; list run/z; remove run/z/old; move result run/a/new; list run; list run/a; read run/a/new; remove run/a/new",
 		"a refusal that has lapsed":      "list run/z; move result run/z/old; busy run/z/old; wait run/z; remove run/z/old",
 		"a move by a copy":               "copy run; move result run/z/new; hold run; list run/z; remove run/z/old; busy run/z/new; command run",
 		"an arrival at a copy's top":     "copy run; move rerun run/new; hold run; hold run/new; list run/new/a; busy run/new/a/second",
@@ -370,4 +369,25 @@ func TestWalksAreBoundedAtTheCostOfTheLongest(t *testing.T) {
 	if !w.visits[stopped] || max(len(w.visits), len(w.byID), len(w.byPath)) > maxVisits || known > maxNotes {
 		t.Errorf("there are %d visits and %d notes; the first visit is among them: %v", len(w.visits), known, w.visits[stopped])
 	}
+}
+
+// It needs a mount of its own: one that has lately refused anybody remembers every read.
+func TestAConsumerRemovesWhatItHasReadInAQueueThatWasIdle(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{})
+	r.plantRun("/inbox")
+	list := func(queue string) {
+		for _, dir := range []string{"/inbox/run", "/inbox/run/" + queue} {
+			_, err := os.ReadDir(m.at(dir))
+			r.ok(err)
+			r.awaitClosed(m, dir)
+		}
+	}
+	list("z")
+	r.ok(syscall.Unlink(m.at("/inbox/run/z/old")))
+	r.moves("/inbox/result", "/inbox/run/a/new")
+	list("a")
+	_, err := os.ReadFile(m.at("/inbox/run/a/new"))
+	r.ok(err)
+	r.ok(syscall.Unlink(m.at("/inbox/run/a/new")))
 }

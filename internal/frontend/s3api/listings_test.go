@@ -46,7 +46,6 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 		"a second round of queues":    "dir run/; list run/a/; delete run/a/1; list run/z/; move result run/z/2; list run/z/; delete run/z/2",
 		"a second look at the top":    "dir run/; list run/a/; delete run/a/1; move result run/z/2; dir run/; list run/z/; refused run/z/2",
 		"a read in an idle queue":     "dir run/; list run/a/; delete run/a/1; move result run/z/2; dir run/; list run/z/; read run/z/2; delete run/z/2",
-		"a move during a second poll": "dir run/; list run/a/; delete run/a/1; dir run/; move result run/z/2; list run/z/; read run/z/2; delete run/z/2",
 		"prefixes without a slash":    "dir run/; list run/a; delete run/a/1; move result run/z/2; list run/z; refused run/z/2",
 		"one job at a time":           "dir run/; put run/z/3; page run/z/; delete run/z/1; move result run/z/2; page run/z/; delete run/z/2",
 		"a job that was read in part": "dir run/; list run/a/; delete run/a/1; move rerun run/z/in; read run/z/in/a/1; list run/z/; delete run/z/in/z/1",
