@@ -63,6 +63,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A header over reserved zeros dropped a rank](a-header-over-reserved-zeros-drops-a-rank.md)
 - [A rank won the file back from a closed one, and nobody was told](a-rank-wins-back-from-a-closed-one.md)
 - [A job that writes out of order is mixed with another over its zeros](a-job-with-gaps-mixes-over-zeros.md)
+- [A failed open left an untouched file unfinished](failed-open-spoils-an-untouched-file.md)
+- [A rewrite after a failed close stayed unfinished](retry-after-a-failed-close-stays-unfinished.md)
 - [A file's maker parted from a rival under its own lock](a-maker-parted-under-its-own-lock.md)
 - [A loser judged its gaps by its last look](a-loser-judged-its-gaps-by-its-last-look.md)
 - [Another program's lock made a rank's part whole](another-programs-lock-makes-a-ranks-part-whole.md)
@@ -394,6 +396,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A rehearsed restore pushed out the backups of the real one](trial-restore-pushes-out-the-real-backups.md)
 - [`backup get` stopped at a lost block of a directory](backup-get-stops-at-a-lost-block.md)
 - [One rotted bit in a manifest voided its backup](one-rotted-manifest-voids-a-backup.md)
+- [A lost manifest voided its backup](a-lost-manifest-voids-a-backup.md)
 - [One 404 dropped a pack from a backup that was listed as complete](one-404-drops-a-pack-from-a-complete-backup.md)
 - [A backup to SeaweedFS stored a body that was damaged on the way](backup-stores-a-body-damaged-on-the-way.md)
 - [One lost list made a whole backup useless](one-lost-list-voids-a-backup.md)
@@ -476,6 +479,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Wrong answers**
 
+- [`gc --history` printed a retention of zero](gc-prints-a-retention-of-zero.md)
 - [Expiry took a locked file, and the files of a running task](expiry-took-a-locked-file.md)
 - [`gc --pause` and `gc --resume` said that they had not happened, and then did](a-switch-that-timed-out-happened.md)
 
@@ -607,6 +611,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Pins ran out while a full tail refused their renewals](leases-ran-while-the-tail-was-full.md)
 - [One token filled the bucket](one-token-fills-the-bucket.md)
 - [The cushion outgrew a bucket that was kept empty](cushion-outgrows-an-emptied-bucket.md)
+- [An upload that was already signed took the cushion](a-signed-upload-took-the-cushion.md)
+- [Another's discard takes the cushion away](anothers-discard-takes-the-cushion-away.md)
 - [Without a quorum, a read of a version in a segment hung](a-read-of-a-segment-hangs-without-quorum.md)
 - [A change of administration was called denied, though it had happened](admin-change-is-denied-but-happened.md)
 - [The guard of links missed a double slash](fsspec-gets-guard-of-links-misses-a-double-slash.md)
@@ -943,6 +949,11 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The guard against old disks passed a start that nobody had written to](the-guard-passes-a-branch-that-nobody-wrote.md)
 - [`recover` took a false start in silence](recover-takes-a-false-start-in-silence.md)
 - [A second recovery dropped all that was done since the first](second-recovery-drops-all-since-the-first.md)
+- [`recover` cut a long epoch short after a fork, or missed the fork](recover-cuts-a-long-epoch-after-a-fork.md)
+- [`recover` missed a fork whose commit the store refused](recover-misses-a-fork-whose-commit-is-refused.md)
+- [`recover` took expiry for a write](recover-takes-expiry-for-a-write.md)
+- [`recover` took the middle one of three branches](recover-takes-the-middle-of-three-branches.md)
+- [`relocate` refuses a tree that had a false start](relocate-refuses-a-tree-that-had-a-false-start.md)
 - [`recover` took a backup's own commit for the newest](recover-takes-a-backups-own-commit.md)
 - [A second recovery took the first one's disks](second-recovery-takes-the-first-ones-disks.md)
 - [A time after the backup read the backup](a-time-after-the-backup-reads-the-backup.md)
@@ -957,6 +968,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An import used versions that it might not read](import-uses-versions-that-it-may-not-read.md)
 - [Files that had just been imported looked years old to `find`](imported-files-look-years-old-to-find.md)
 - [An import from SeaweedFS brought back deleted objects](import-brings-back-a-deleted-object.md)
+- [An import from MinIO omits a key that lies beneath another](an-import-from-minio-omits-a-key-beneath-another.md)
 - [After a failover, a part could reach the trash as a whole file](a-repeated-patch-forgot-that-its-start-was-a-part.md)
 - [A final record outlives an operator's word, and forks the root](a-final-record-outlives-a-vouch.md)
 - [An interrupted `init` said "it did not happen"](an-interrupted-init-said-that-nothing-happened.md)
@@ -1041,6 +1053,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The unread answers of calls that have ended are charged to nobody](unread-answers-outlast-their-calls.md)
 - [Watchers exhaust a server's memory](watchers-exhaust-a-servers-memory.md)
 - [Writes that wait for the store exhaust the committer's memory](writes-that-wait-for-the-store-exhaust-memory.md)
+- [Repeated failovers keep a dead holder's lock](failovers-keep-a-dead-holders-lock.md)
 
 **Faults of tests**
 
