@@ -81,6 +81,8 @@ type outcome struct {
 	want string
 }
 
+// A file that is to be unfinished is written while its victim has it open, or after the command.
+// Otherwise a look may rightly have found it closed, if the command is slow.
 func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 	t.Parallel()
 	const late = "(" + untilJudged + "echo 2 >late) &"
@@ -100,13 +102,13 @@ func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 		"a helper that has a log":        {"{ " + slowHelper + "; } >log", 0, "f=1 log?"},
 		"a helper that stops its child":  {slowWrapper, 0, "f=1 log?"},
 		"a helper that leaves its child": {hastyWrapper, 0, "f=1"},
-		"a worker that is stopped late":  {"(sleep 1000 & " + untilJudged + "exec kill $!) &", 1, "f?"},
+		"a worker that is stopped late":  {"(sleep 1000 & " + untilJudged + "echo 2 >>f; exec kill $!) &", 1, "f?"},
 		"a helper under timeout":         {deafWrapper, 0, "f=1"},
 		"an unheard speaker":             {"(" + untilJudged + "exec sh -c 'kill -PIPE $$') &", 0, "f=1"},
 		"failed":                         {"(" + untilJudged + "exit 3) &", 1, "f=1"},
-		"killed":                         {"(" + untilJudged + "exec sh -c 'kill -KILL $$' >>f) &", 1, "f?"},
+		"killed":                         {"(" + untilJudged + "exec sh -c 'echo 2; kill -KILL $$' >>f) &", 1, "f?"},
 		"a killed daemon": {
-			`exec 3>>f; setsid sh -c 'until [ -e "$SPOOL/$0" ]; do sleep 0.01; done; kill -KILL $$' $PPID &`, 1, "f?",
+			`exec 3>>f; echo 2 >&3; setsid sh -c 'until [ -e "$SPOOL/$0" ]; do sleep 0.01; done; kill -KILL $$' $PPID &`, 1, "f?",
 		},
 	} {
 		// If the signal is known to be the command's, nothing is in doubt.
