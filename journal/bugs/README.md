@@ -868,6 +868,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An orphan was forgotten before its end was judged](an-orphan-was-forgotten-before-it-was-judged.md)
 - [A task's process passed for a stranger](a-tasks-process-passed-for-a-stranger.md)
 - [A look missed a descriptor that was being moved](a-look-missed-a-descriptor-that-moved.md)
+- [A killed command's output passed for whole if its death was heard late](a-late-reaper-let-a-look-count-after-a-kill.md)
 - [A user's task missed a SIGTERM from outside](users-task-misses-a-sigterm-from-outside.md)
 - [A user's jobs conflicted over a directory that each had made](users-jobs-with-a-umask-conflict-over-their-directory.md)
 - [A user's task failed after its own `timeout`](users-task-fails-after-its-own-timeout.md)
@@ -1031,3 +1032,4 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [The test of a flood of new clients failed when the replica lagged](a-flood-dated-by-a-lagging-replica.md)
 - [A test waited for a checkpoint that never comes](a-test-waited-for-a-checkpoint-that-never-comes.md)
+- [Tests of orphans failed if the command was slow](tests-of-orphans-needed-a-fast-command.md)

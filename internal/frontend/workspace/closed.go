@@ -106,7 +106,7 @@ func (t *task) noteClosedFiles(ctx context.Context, f *family, v *view) {
 	}
 	var note []byte
 	for pause := noteEvery; retry.Sleep(ctx, pause); {
-		if !f.disturbed.Load() {
+		if f.isCalm() {
 			_, _ = file.WriteAt(note, 0) // The end of a longer note may stay behind it.
 		}
 		began := time.Now()

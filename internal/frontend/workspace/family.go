@@ -48,6 +48,7 @@ var (
 type family struct {
 	signals <-chan os.Signal
 	census  census
+	child   atomic.Int64 // This is its pid, once that is known.
 
 	// disturbed is set once a signal has come or the child has ended. A file may then be closed by its writer's death.
 	disturbed atomic.Bool
@@ -100,6 +101,7 @@ func (f *family) run(args []string, role string, attributes *syscall.SysProcAttr
 	if err != nil {
 		return err
 	}
+	f.child.Store(int64(child.Pid))
 	ended := make(chan error, 1)
 	go func() { ended <- f.reapUntil(child.Pid) }()
 	for {
@@ -116,6 +118,11 @@ func (f *family) run(args []string, role string, attributes *syscall.SysProcAttr
 			}
 		}
 	}
+}
+
+// isCalm reports whether the child is alive, and no signal has come. It asks Linux, since the reaper may be late.
+func (f *family) isCalm() bool {
+	return !f.disturbed.Load() && !process{pid: int(f.child.Load())}.isDying()
 }
 
 // reapUntil reaps an orphan only once its end is judged. Until then each look finds it, and so keeps what is known of it.

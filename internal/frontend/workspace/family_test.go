@@ -537,6 +537,19 @@ func TestWhatAKilledCommandHadOpenIsUnfinished(t *testing.T) {
 	}
 }
 
+func TestNoLookCountsAfterTheCommandsDeath(t *testing.T) {
+	r := newRig(t)
+	const script = `(sleep 1000 & echo $!); exec 3>out; echo half >&3; echo $$; exec sleep 1000`
+	task := r.start(script, job{PauseJudging: true, Command: Command{PublishFailed: true}})
+	orphan, command := task.pid(), task.pid()
+	r.ok(unix.Kill(orphan, unix.SIGPIPE))
+	task.paused() // So the supervisor hears of no other death.
+	r.ok(unix.Kill(command, unix.SIGKILL))
+	time.Sleep(10 * noteEvery) // Looks have time to go wrong. No note tells of one that does not.
+	task.exits(128 + 9)
+	r.has("/run", "out?")
+}
+
 func TestWhatAKilledTaskHadClosedIsWhole(t *testing.T) {
 	t.Parallel()
 	for name, j := range map[string]job{"root": {}, "user": {Unprivileged: true}} {
