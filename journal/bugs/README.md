@@ -868,6 +868,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An orphan was forgotten before its end was judged](an-orphan-was-forgotten-before-it-was-judged.md)
 - [A task's process passed for a stranger](a-tasks-process-passed-for-a-stranger.md)
 - [A look missed a descriptor that was being moved](a-look-missed-a-descriptor-that-moved.md)
+- [A busy user's task missed its `mv`](a-busy-users-task-missed-its-mv.md)
+- [A parent that was slow to die made a kill look unheeded](a-slow-parent-made-a-kill-look-unheeded.md)
 - [A killed command's output passed for whole if its death was heard late](a-late-reaper-let-a-look-count-after-a-kill.md)
 - [A user's task missed a SIGTERM from outside](users-task-misses-a-sigterm-from-outside.md)
 - [A user's jobs conflicted over a directory that each had made](users-jobs-with-a-umask-conflict-over-their-directory.md)

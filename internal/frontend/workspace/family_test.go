@@ -22,6 +22,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/internal/frontend/mount"
 )
 
 // untilJudged is a command for a background process. It returns once the supervisor has noted that the
@@ -280,6 +282,17 @@ func TestADetachedWriterThatIsTerminatedBetweenAppendsFailsTheTask(t *testing.T)
 	_, err := r.publish(r.kept(Failed), Again{})
 	r.ok(err)
 	r.has("/run", "out?")
+}
+
+func TestADeadWriterIsUnreapedOnlyIfItsParentLives(t *testing.T) {
+	for parent, want := range map[int]writerState{os.Getpid(): unreaped, -1: parented} {
+		w := newWriter("")
+		w.state, w.diedBy = parented, time.Now().Add(-noteEvery)
+		w.update(process{pid: -2, parent: parent, exiting: true}, process{pid: 1}, nil, nil, "")
+		if w.state != want {
+			t.Errorf("beneath %d its state is %d", parent, w.state)
+		}
+	}
 }
 
 func TestAReadThatTimesOutIsNoCrash(t *testing.T) {
@@ -669,6 +682,31 @@ func TestAUsersMoveOfADirectoryLosesNoWrites(t *testing.T) {
 			r.ok(err)
 			r.has("/run", want)
 		})
+	}
+}
+
+func TestMvAndRmAreHeededWhenListingsHaveHadTheirTime(t *testing.T) {
+	task := &task{work: &work{dir: t.TempDir(), record: record{Path: []byte("/run"), Unprivileged: true}}}
+	dir := task.upper() + "/d"
+	if err := errors.Join(os.MkdirAll(dir, 0o700), unix.Setxattr(dir, mount.OwnerXattr, []byte("1"), 0)); err != nil {
+		t.Skip("no extended attributes here:", err)
+	}
+	task.held.start(&view{places: map[string]string{task.upper(): "/"}})
+	task.held.spent = time.Hour
+	for i, name := range []string{"mv", "rm"} {
+		lister := exec.Command("sh", "-c", `exec 3>"$0/log"; printf $1 >/proc/$$/comm; echo; read _`, dir, name)
+		in, _ := lister.StdinPipe()
+		out, _ := lister.StdoutPipe()
+		if err := lister.Start(); err != nil {
+			t.Fatal(err)
+		}
+		out.Read(make([]byte, 1))
+		task.listing("/run/d", uint32(lister.Process.Pid))
+		in.Close()
+		lister.Wait()
+		if len(task.held.files) != 1-i {
+			t.Errorf("after %s these are held: %v", name, task.held.files)
+		}
 	}
 }
 

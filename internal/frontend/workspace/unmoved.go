@@ -42,7 +42,7 @@ type heldFiles struct {
 	files  map[string]heldFile
 	census census
 	began  time.Time
-	spent  time.Duration // Listings have waited so long for this. That is at most a second and a twentieth of the time.
+	spent  time.Duration // Listings have waited so long for this. But for mv's, that is at most a second and a twentieth of the time.
 }
 
 func (h *heldFiles) start(v *view) {
@@ -64,15 +64,19 @@ func (t *task) listing(at string, pid uint32) {
 	h := &t.held
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.view == nil || h.spent > time.Second+time.Since(h.began)/20 {
+	if h.view == nil {
 		return
 	}
-	if lister, _ := readProcess(fmt.Sprint(pid)); lister.name == "rm" { // Then no copy that there may be is a move.
+	lister, _ := readProcess(fmt.Sprint(pid))
+	if lister.name == "rm" { // Then no copy that there may be is a move.
 		for path, held := range h.files {
 			if api.Within(path, dir) && held.stays() {
 				h.release(path)
 			}
 		}
+		return
+	}
+	if lister.name != "mv" && h.spent > time.Second+time.Since(h.began)/20 {
 		return
 	}
 	defer func(began time.Time) { h.spent += time.Since(began) }(time.Now())

@@ -34,7 +34,7 @@ const (
 	young    writerState = iota // It has not been seen to live for a whole turn, so little is known of it.
 	parented                    // Its parent may.
 	orphaned                    // Its parent has ended.
-	unreaped                    // It has been dead for a whole turn, and its parent has not waited for it.
+	unreaped                    // It has been dead for a whole turn, and its parent lives and has not waited for it.
 )
 
 // writer is a process of the task, any of which may write.
@@ -185,7 +185,7 @@ func (w *writer) update(p, self process, open map[int]string, files map[string]i
 	input := p.link("fd/0")
 	if p.exiting && w.diedBy.IsZero() {
 		w.diedBy = time.Now()
-	} else if p.exiting && p.parent != self.pid && time.Since(w.diedBy) >= noteEvery {
+	} else if p.exiting && p.parent != self.pid && time.Since(w.diedBy) >= noteEvery && !(process{pid: p.parent}).isDying() {
 		w.state = unreaped
 	}
 	if p.isDying() { // Some of its files may be closed already.
