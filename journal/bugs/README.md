@@ -62,6 +62,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A header over reserved zeros dropped a rank](a-header-over-reserved-zeros-drops-a-rank.md)
 - [A rank won the file back from a closed one, and nobody was told](a-rank-wins-back-from-a-closed-one.md)
 - [A job that writes out of order is mixed with another over its zeros](a-job-with-gaps-mixes-over-zeros.md)
+- [A reader got zeros beside a truncation](reader-gets-zeros-beside-a-truncation.md)
 - [A failed open left an untouched file unfinished](failed-open-spoils-an-untouched-file.md)
 - [A rewrite after a failed close stayed unfinished](retry-after-a-failed-close-stays-unfinished.md)
 - [A file's maker parted from a rival under its own lock](a-maker-parted-under-its-own-lock.md)

@@ -19,6 +19,7 @@ import (
 const (
 	opLookup      = 1
 	opGetattr     = 3
+	opSetattr     = 4
 	opReadlink    = 5
 	opMkdir       = 9
 	opRename      = 12
@@ -66,6 +67,8 @@ type Device struct {
 	gone     chan struct{}
 	done     chan struct{}
 
+	truncations sync.Map // It has the latest of each node, by its number.
+
 	mu        sync.Mutex
 	serial    uint64
 	markers   map[uint64]chan struct{} // Each is closed when the marker with this serial has been read.
@@ -74,9 +77,10 @@ type Device struct {
 
 // request is one message from the kernel.
 type request struct {
-	bytes    []byte
-	borrowed *buffer       // If it is set, it holds the bytes and goes back to the pool.
-	answered chan struct{} // It is set for a READ or a write-back.
+	bytes      []byte
+	borrowed   *buffer       // If it is set, it holds the bytes and goes back to the pool.
+	answered   chan struct{} // It is set for a READ or a write-back.
+	truncation *truncation
 }
 
 // as returns the fixed part of a message.
@@ -163,6 +167,7 @@ func (d *Device) dispatch(r request) {
 	if isTransfer(r.bytes) {
 		r.answered = d.beginTransfer(as[fuse.InHeader](r.bytes).NodeId)
 	}
+	r.truncation = d.noteTruncation(r.bytes)
 	d.pause.begin(r)
 	select {
 	case d.requests <- r:
@@ -204,7 +209,11 @@ func (d *Device) answer(r request, out []byte) {
 	n, _ := d.protocol.HandleRequest([][]byte{r.bytes}, [][]byte{out})
 	frugal.Moved(len(r.bytes) + n)
 	if n > 0 && !d.withholds(r, out) {
+		d.awaitTruncation(r.bytes, out[:n])
 		d.reply(r, out[:n])
+	}
+	if r.truncation != nil {
+		d.endTruncation(r.truncation)
 	}
 	if r.answered != nil {
 		d.endTransfer(r.answered)

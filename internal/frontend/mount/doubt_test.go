@@ -662,53 +662,47 @@ func TestASaveThatIsSentAgainLeavesALaterChangeAlone(t *testing.T) {
 	}
 }
 
-func TestAnOpenWhoseTruncationIsLostLeavesItsFileWhole(t *testing.T) {
-	r := newRig(t)
-	var out atomic.Bool
-	abandoned := make(chan struct{})
-	sent := sync.OnceFunc(func() { close(abandoned) })
-	m := r.tappedMount(&out, func(write *api.Write) {
+// abandoningMount spoils each write with edits while fault is set. Its function waits until a writer has been abandoned since.
+func (r *rig) abandoningMount(deaf, fault *atomic.Bool) (mounted, func()) {
+	var spoiled, abandoned atomic.Bool
+	m := r.tappedMount(deaf, func(write *api.Write) {
 		for _, op := range write.Ops {
-			if patch := op.GetPatch(); len(patch.GetEdits()) > 0 {
+			if patch := op.GetPatch(); len(patch.GetEdits()) > 0 && fault.Load() {
+				spoiled.Store(true)
 				lose(write)
-			} else if patch != nil {
-				sent()
+			} else if patch != nil && spoiled.Load() {
+				abandoned.Store(true)
 			}
 		}
 	})
+	return m, func() {
+		r.await("the writer is abandoned", abandoned.Load)
+		r.ok(os.Mkdir(m.at("later"), 0o755))
+	}
+}
+
+func TestAnOpenWhoseTruncationIsLostLeavesItsFileWhole(t *testing.T) {
+	r := newRig(t)
+	var out atomic.Bool
+	m, awaitAbandon := r.abandoningMount(&out, &out)
 	r.replace("/f", "precious")
-	r.stat(m.at("f"))
 	out.Store(true)
 	r.fails(os.WriteFile(m.at("f"), nil, 0o644), syscall.ETIMEDOUT)
 	out.Store(false)
-	<-abandoned
-	r.ok(os.Mkdir(m.at("later"), 0o755))
+	awaitAbandon()
 	r.holds("/f", "precious")
 }
 
 func TestAWriterWhoseCloseIsRefusedLeavesItsRerunsFileWhole(t *testing.T) {
 	r := newRig(t)
 	var refusing atomic.Bool
-	abandoned := make(chan struct{})
-	sent := sync.OnceFunc(func() { close(abandoned) })
-	m := r.tappedMount(new(atomic.Bool), func(write *api.Write) {
-		for _, op := range write.Ops {
-			switch patch := op.GetPatch(); {
-			case patch == nil || !refusing.Load():
-			case len(patch.Edits) > 0:
-				write.Ops = api.RefusedOps()
-			default:
-				sent()
-			}
-		}
-	})
+	m, awaitAbandon := r.abandoningMount(new(atomic.Bool), &refusing)
 	file := r.openSynced(m, "f", "first")
 	r.write(r.mount(Config{}).at("f"), "rerun")
 	r.more(file, " job")
 	refusing.Store(true)
 	r.fails(file.Close(), syscall.EINVAL)
-	<-abandoned
-	r.ok(os.Mkdir(m.at("later"), 0o755))
+	awaitAbandon()
 	r.holds("/f", "rerun")
 }
 

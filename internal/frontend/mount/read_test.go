@@ -13,12 +13,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/lab/known"
@@ -195,6 +197,33 @@ func TestAnOpenFilePinsTheVersionThatItReads(t *testing.T) {
 		})
 		r.ok(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 		r.reads(file, text)
+	}
+}
+
+// The reader's request for a page is under way while the truncation commits, and both are answered together.
+func TestAReaderBesideATruncationGetsNoZeros(t *testing.T) {
+	r := newRig(t)
+	var commit sync.RWMutex
+	m := r.tappedMount(new(atomic.Bool), func(*api.Write) { commit.RLock(); defer commit.RUnlock() })
+	for i := range 40 {
+		name, size := fmt.Sprint(i), int64(i%2*10)
+		r.replace("/"+name, strings.Repeat("o", 20_000))
+		reader, writer := r.openToRead(m.at(name)), r.open(m.at(name), 0, "")
+		n, truncated, read := m.node(name), make(chan error), make(chan []byte)
+		commit.Lock()
+		go func() { truncated <- writer.Truncate(size) }()
+		r.await("the truncation is made", func() (made bool) {
+			m.fs.table.locked(func() { made = n.file.unsaved != nil })
+			return made
+		})
+		go func() {
+			data, _ := io.ReadAll(reader)
+			read <- data
+		}()
+		r.await("the read has arrived", func() bool { return m.fs.table.stateOf(n).paged })
+		commit.Unlock()
+		r.ok(<-truncated)
+		r.same(name, <-read, writer.Close(), strings.Repeat("o", int(size)))
 	}
 }
 
