@@ -38,6 +38,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A job was refused a result that it had read](a-job-is-refused-the-result-that-it-has-read.md)
 - [A driver that had read its inputs could not clear up](a-driver-that-read-its-inputs-cannot-clear-up.md)
 - [A consumer that pruned its queue, or took one job at a time, was refused](a-queues-consumer-is-still-refused.md)
+- [A consumer was refused a file that it had read](a-consumer-is-refused-a-file-that-it-has-read.md)
 - [A rename within a directory that had arrived dropped the guard](a-rename-within-an-arrival-drops-its-guard.md)
 - [A loop that had a child list for it swallowed an arrival](a-loop-that-lists-by-a-child-swallows-an-arrival.md)
 - [A second listing of the top ended a loop's guard](a-second-look-at-the-top-ends-a-deletes-guard.md)
@@ -62,6 +63,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A header over reserved zeros dropped a rank](a-header-over-reserved-zeros-drops-a-rank.md)
 - [A rank won the file back from a closed one, and nobody was told](a-rank-wins-back-from-a-closed-one.md)
 - [A job that writes out of order is mixed with another over its zeros](a-job-with-gaps-mixes-over-zeros.md)
+- [A reader got zeros beside a truncation](reader-gets-zeros-beside-a-truncation.md)
 - [A failed open left an untouched file unfinished](failed-open-spoils-an-untouched-file.md)
 - [A rewrite after a failed close stayed unfinished](retry-after-a-failed-close-stays-unfinished.md)
 - [A file's maker parted from a rival under its own lock](a-maker-parted-under-its-own-lock.md)
@@ -733,6 +735,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A restore opened a private run that a job had made again](trash-restore-opens-a-private-run-that-a-job-has-remade.md)
 - [A restore put a private job's output into an open directory](restore-puts-a-private-jobs-output-in-the-open.md)
 - [A restore opened a private subdirectory of a run that was made again](restore-opens-a-private-subdirectory-of-a-remade-run.md)
+- [A restore opened a private directory once the history had passed](restore-opens-a-private-subdirectory-after-a-day.md)
 - [A token that might only write learnt a file's new name](a-write-only-token-learnt-a-new-name.md)
 - [Two jobs with write-only tokens mixed their bytes](writers-who-could-not-read-mixed-their-bytes.md)
 - [fsspec's `put` and `copy` opened private files](fsspec-put-opens-private-files.md)
@@ -883,6 +886,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An orphan was forgotten before its end was judged](an-orphan-was-forgotten-before-it-was-judged.md)
 - [A task's process passed for a stranger](a-tasks-process-passed-for-a-stranger.md)
 - [A look missed a descriptor that was being moved](a-look-missed-a-descriptor-that-moved.md)
+- [A busy user's task missed its `mv`](a-busy-users-task-missed-its-mv.md)
+- [A parent that was slow to die made a kill look unheeded](a-slow-parent-made-a-kill-look-unheeded.md)
+- [A killed command's output passed for whole if its death was heard late](a-late-reaper-let-a-look-count-after-a-kill.md)
 - [A user's task missed a SIGTERM from outside](users-task-misses-a-sigterm-from-outside.md)
 - [A user's jobs conflicted over a directory that each had made](users-jobs-with-a-umask-conflict-over-their-directory.md)
 - [A user's task failed after its own `timeout`](users-task-fails-after-its-own-timeout.md)
@@ -944,6 +950,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A crash in a burst of writes shut a cluster on a thin link](a-crash-in-a-burst-shuts-a-thin-link.md)
 - [`recover` took an abandoned branch](recover-takes-an-abandoned-branch.md)
 - [`recover` took a branch that nobody had written](recover-takes-a-branch-that-nobody-wrote.md)
+- [The guard against old disks passed a start that nobody had written to](the-guard-passes-a-branch-that-nobody-wrote.md)
 - [`recover` took a false start in silence](recover-takes-a-false-start-in-silence.md)
 - [A second recovery dropped all that was done since the first](second-recovery-drops-all-since-the-first.md)
 - [`recover` cut a long epoch short after a fork, or missed the fork](recover-cuts-a-long-epoch-after-a-fork.md)
@@ -981,6 +988,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An older client shortened the trash without consent](older-client-shortens-the-trash-unasked.md)
 - [A rename over an empty directory dropped its quota](rename-over-an-empty-directory-drops-its-quota.md)
 - [A restore brought back a quota that had been cleared](restore-brings-back-a-cleared-quota.md)
+- [A parent's restore brings back old quotas](a-parents-restore-brings-back-old-quotas.md)
 
 **Access**
 
@@ -1055,3 +1063,4 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [The test of a flood of new clients failed when the replica lagged](a-flood-dated-by-a-lagging-replica.md)
 - [A test waited for a checkpoint that never comes](a-test-waited-for-a-checkpoint-that-never-comes.md)
+- [Tests of orphans failed if the command was slow](tests-of-orphans-needed-a-fast-command.md)

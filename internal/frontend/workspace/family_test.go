@@ -22,6 +22,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/internal/frontend/mount"
 )
 
 // untilJudged is a command for a background process. It returns once the supervisor has noted that the
@@ -81,6 +83,8 @@ type outcome struct {
 	want string
 }
 
+// A file that is to be unfinished is written while its victim has it open, or after the command.
+// Otherwise a look may rightly have found it closed, if the command is slow.
 func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 	t.Parallel()
 	const late = "(" + untilJudged + "echo 2 >late) &"
@@ -100,13 +104,13 @@ func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 		"a helper that has a log":        {"{ " + slowHelper + "; } >log", 0, "f=1 log?"},
 		"a helper that stops its child":  {slowWrapper, 0, "f=1 log?"},
 		"a helper that leaves its child": {hastyWrapper, 0, "f=1"},
-		"a worker that is stopped late":  {"(sleep 1000 & " + untilJudged + "exec kill $!) &", 1, "f?"},
+		"a worker that is stopped late":  {"(sleep 1000 & " + untilJudged + "echo 2 >>f; exec kill $!) &", 1, "f?"},
 		"a helper under timeout":         {deafWrapper, 0, "f=1"},
 		"an unheard speaker":             {"(" + untilJudged + "exec sh -c 'kill -PIPE $$') &", 0, "f=1"},
 		"failed":                         {"(" + untilJudged + "exit 3) &", 1, "f=1"},
-		"killed":                         {"(" + untilJudged + "exec sh -c 'kill -KILL $$' >>f) &", 1, "f?"},
+		"killed":                         {"(" + untilJudged + "exec sh -c 'echo 2; kill -KILL $$' >>f) &", 1, "f?"},
 		"a killed daemon": {
-			`exec 3>>f; setsid sh -c 'until [ -e "$SPOOL/$0" ]; do sleep 0.01; done; kill -KILL $$' $PPID &`, 1, "f?",
+			`exec 3>>f; echo 2 >&3; setsid sh -c 'until [ -e "$SPOOL/$0" ]; do sleep 0.01; done; kill -KILL $$' $PPID &`, 1, "f?",
 		},
 	} {
 		// If the signal is known to be the command's, nothing is in doubt.
@@ -278,6 +282,17 @@ func TestADetachedWriterThatIsTerminatedBetweenAppendsFailsTheTask(t *testing.T)
 	_, err := r.publish(r.kept(Failed), Again{})
 	r.ok(err)
 	r.has("/run", "out?")
+}
+
+func TestADeadWriterIsUnreapedOnlyIfItsParentLives(t *testing.T) {
+	for parent, want := range map[int]writerState{os.Getpid(): unreaped, -1: parented} {
+		w := newWriter("")
+		w.state, w.diedBy = parented, time.Now().Add(-noteEvery)
+		w.update(process{pid: -2, parent: parent, exiting: true}, process{pid: 1}, nil, nil, "")
+		if w.state != want {
+			t.Errorf("beneath %d its state is %d", parent, w.state)
+		}
+	}
 }
 
 func TestAReadThatTimesOutIsNoCrash(t *testing.T) {
@@ -535,6 +550,19 @@ func TestWhatAKilledCommandHadOpenIsUnfinished(t *testing.T) {
 	}
 }
 
+func TestNoLookCountsAfterTheCommandsDeath(t *testing.T) {
+	r := newRig(t)
+	const script = `(sleep 1000 & echo $!); exec 3>out; echo half >&3; echo $$; exec sleep 1000`
+	task := r.start(script, job{PauseJudging: true, Command: Command{PublishFailed: true}})
+	orphan, command := task.pid(), task.pid()
+	r.ok(unix.Kill(orphan, unix.SIGPIPE))
+	task.paused() // So the supervisor hears of no other death.
+	r.ok(unix.Kill(command, unix.SIGKILL))
+	time.Sleep(10 * noteEvery) // Looks have time to go wrong. No note tells of one that does not.
+	task.exits(128 + 9)
+	r.has("/run", "out?")
+}
+
 func TestWhatAKilledTaskHadClosedIsWhole(t *testing.T) {
 	t.Parallel()
 	for name, j := range map[string]job{"root": {}, "user": {Unprivileged: true}} {
@@ -654,6 +682,31 @@ func TestAUsersMoveOfADirectoryLosesNoWrites(t *testing.T) {
 			r.ok(err)
 			r.has("/run", want)
 		})
+	}
+}
+
+func TestMvAndRmAreHeededWhenListingsHaveHadTheirTime(t *testing.T) {
+	task := &task{work: &work{dir: t.TempDir(), record: record{Path: []byte("/run"), Unprivileged: true}}}
+	dir := task.upper() + "/d"
+	if err := errors.Join(os.MkdirAll(dir, 0o700), unix.Setxattr(dir, mount.OwnerXattr, []byte("1"), 0)); err != nil {
+		t.Skip("no extended attributes here:", err)
+	}
+	task.held.start(&view{places: map[string]string{task.upper(): "/"}})
+	task.held.spent = time.Hour
+	for i, name := range []string{"mv", "rm"} {
+		lister := exec.Command("sh", "-c", `exec 3>"$0/log"; printf $1 >/proc/$$/comm; echo; read _`, dir, name)
+		in, _ := lister.StdinPipe()
+		out, _ := lister.StdoutPipe()
+		if err := lister.Start(); err != nil {
+			t.Fatal(err)
+		}
+		out.Read(make([]byte, 1))
+		task.listing("/run/d", uint32(lister.Process.Pid))
+		in.Close()
+		lister.Wait()
+		if len(task.held.files) != 1-i {
+			t.Errorf("after %s these are held: %v", name, task.held.files)
+		}
 	}
 }
 
