@@ -30,7 +30,7 @@ func (s *Server) newCollector(t *core) *gc.Collector {
 			return t.ask(ctx, leases.Questions{leases.Everybody: q})
 		},
 		Commit: func(ctx context.Context, a *commit.Amendment, ops ...*api.Op) (uint64, error) {
-			return t.commit(ctx, commit.Collector, a, ops...)
+			return t.commit(ctx, commitlog.Collector, a, ops...)
 		},
 	})
 }

@@ -951,11 +951,14 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`recover` took an abandoned branch](recover-takes-an-abandoned-branch.md)
 - [`recover` took a branch that nobody had written](recover-takes-a-branch-that-nobody-wrote.md)
 - [The guard against old disks passed a start that nobody had written to](the-guard-passes-a-branch-that-nobody-wrote.md)
+- [The guard against old disks took expiry for a write](guard-takes-expiry-for-a-write.md)
+- [The guard against old disks misses a branch in an earlier epoch](guard-misses-a-branch-in-the-parents-epoch.md)
 - [`recover` took a false start in silence](recover-takes-a-false-start-in-silence.md)
 - [A second recovery dropped all that was done since the first](second-recovery-drops-all-since-the-first.md)
 - [`recover` cut a long epoch short after a fork, or missed the fork](recover-cuts-a-long-epoch-after-a-fork.md)
 - [`recover` missed a fork whose commit the store refused](recover-misses-a-fork-whose-commit-is-refused.md)
 - [`recover` took expiry for a write](recover-takes-expiry-for-a-write.md)
+- [`recover` took a gap for a write](recover-takes-a-gap-for-a-write.md)
 - [`recover` took the middle one of three branches](recover-takes-the-middle-of-three-branches.md)
 - [`relocate` refuses a tree that had a false start](relocate-refuses-a-tree-that-had-a-false-start.md)
 - [`recover` took a backup's own commit for the newest](recover-takes-a-backups-own-commit.md)

@@ -61,9 +61,6 @@ func (tx transaction) restoreTrash(index int, op *api.Op) error {
 	return tx.noteRestore(item, to.GetTo())
 }
 
-// Collector stands for a token's name in the writes of collection and expiry. No token can have that name.
-const Collector = "the collector"
-
 // expireTrash takes an encoded trash.Position, or nothing.
 func (tx transaction) expireTrash(encoded []byte) error {
 	if len(encoded) == 0 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/coppicefs/coppice/api"
@@ -37,6 +38,14 @@ type Commit struct {
 
 // Idle reports whether c does nothing but announce a checkpoint.
 func (c *Commit) Idle() bool { return len(c.Changes)+len(c.Rows)+len(c.Outcomes) == 0 }
+
+// Collector stands for a token's name in the writes of collection and expiry. No token can have that name.
+const Collector = "the collector"
+
+// HasClientsChange reports whether c changes the tree other than by expiry.
+func (c *Commit) HasClientsChange() bool {
+	return slices.ContainsFunc(c.Changes, func(change namespace.Change) bool { return change.Who != Collector })
+}
 
 // KnownPublished returns a version that the root had reached when c was sealed. C itself may never have been published.
 func (c *Commit) KnownPublished() uint64 {

@@ -60,7 +60,7 @@ func (s *search) lastWritten(ctx context.Context) (timeMs int64, _ error) {
 			return timeMs, err
 		}
 		timeMs, id = c.TimeMs, c.Parent
-		if len(c.Changes) > 0 {
+		if c.HasClientsChange() {
 			break
 		}
 	}

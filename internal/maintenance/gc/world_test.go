@@ -101,7 +101,7 @@ func (w *world) newCollector(g *gate) *Collector {
 		},
 		History: history, Trash: trashLifetime, Log: w.newLog(w), Logger: slog.New(slog.DiscardHandler), Latest: w.replica.Latest,
 		Commit: func(ctx context.Context, a *commit.Amendment, ops ...*api.Op) (uint64, error) {
-			return w.submit(ctx, &commit.Request{Who: commit.Collector, Amendment: a}, ops...)
+			return w.submit(ctx, &commit.Request{Who: commitlog.Collector, Amendment: a}, ops...)
 		},
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
@@ -147,10 +148,32 @@ func TestExpiryInAFalseStartIsNobodysWrite(t *testing.T) {
 		n := old.Lead("old", commit.Options{})
 		removal := Write("rm %s", expired)
 		removal.Since = n.Latest().Number
-		n.SendRequest(&commit.Request{Write: removal, Who: commit.Collector})
+		n.SendRequest(&commit.Request{Write: removal, Who: commitlog.Collector})
 		Pass(time.Second)
 		wantPaths(t, n)
 		n.Kill()
+		_, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
+		wantPaths(t, n, paths...)
+	})
+}
+
+// The false start ended with two commits in flight, of which only the second was stored.
+func TestAGapInAFalseStartIsNobodysWrite(t *testing.T) {
+	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
+		paths := runEpochs(c, "first", []int{1})
+		old := At(t, c.Store, c.Register.Root())
+		paths = append(paths, runEpochs(c, "live", []int{3})...)
+		Pass(time.Minute)
+		n := old.Lead("old", commit.Options{})
+		n.DoOps(&api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: "start"}}})
+		n.StopAt(commit.BeforeSwing)
+		for range 2 {
+			n.Send(Write("rm /missing"))
+			Pass(time.Second)
+		}
+		n.Kill()
+		head := old.Register.Root().Head
+		c.Lose(commitlog.ID{Number: head.Number + 1, Epoch: head.Epoch}.Pack())
 		_, n, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
 		wantPaths(t, n, paths...)
 	})

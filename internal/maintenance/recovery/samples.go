@@ -9,8 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/core/namespace"
-	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -88,11 +86,10 @@ func (s *sampler) followsOneOf(ctx context.Context, e *sample, others []*sample)
 	return first != nil && slices.ContainsFunc(others, func(other *sample) bool { return other.Epoch == first.Parent.Epoch })
 }
 
-// changesNoFile reports whether every commit of an epoch can be read, and leaves the tree as it is but for expiry.
+// changesNoFile reports whether every published commit of an epoch can be read, and no client has changed the tree in any.
 func (s *sampler) changesNoFile(ctx context.Context, e *sample) bool {
-	byClient := func(c namespace.Change) bool { return c.Who != commit.Collector }
 	for number := e.last; number >= e.start; number-- {
-		if c := s.commit(ctx, e.epoch, number); c == nil || slices.ContainsFunc(c.Changes, byClient) {
+		if c := s.commit(ctx, e.epoch, number); c == nil && number <= e.published || c != nil && c.HasClientsChange() {
 			return false
 		}
 	}
