@@ -41,4 +41,4 @@ Independent tests of the operator's tools, of real stores and of the collector l
 | `fsck --repair-from` exits 10 just before skipped writes come back | By reading. | They come back within about 10 s, and it waits for `--visibility-timeout` before its last check. So that should take a shortened timeout. |
 | An import from MinIO omits `run/x` beside an object `run` | Real processes, on MinIO. | Not mended: [no listing shows that key](bugs/an-import-from-minio-omits-a-key-beneath-another.md). |
 
-Not tried: a mount that is exported by NFS or Samba, and the collector's other finds on the hostile store.
+Not tried: a mount that is exported by NFS or Samba, the faults that users of rclone, kopia, Nextflow or Snakemake have reported of stores, and the collector's other finds on the hostile store.
