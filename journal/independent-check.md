@@ -544,3 +544,16 @@ Each of these bugs was put into a copy of b04e1c39, one at a time, and is not in
 | A restore skips one chunk in 16. | `backups`; `writers`, `bulk` | P68, by the `fsck` of the restored tree |
 
 Not seen to fail: the checks of `identities` for two files with one number, of `hostile` for P6, and of `backups` that collection resumes.
+
+Six more were tried in the same way, and caught.
+
+| bug | scenario; loads | broken |
+|---|---|---|
+| A path outside a directory's name passes for absent. | `calm`; `names` | P90, 110 times |
+| A token may give any right. | `calm`; `heirs` | P93, 23 times |
+| A Python `with` block that raises saves its file. | `calm`; `python` | P9, 11 times |
+| A rule of expiry takes files at half its term. | `scratch` | P91: 22 files expired early, and 14 were not found in the trash |
+| A server reads only the first copy of a pack. | `spares` | P8: no server starts |
+| A restore skips one chunk in 16. | `follow`; `writers`, `bulk` | P68, by the `fsck` of the restored tree |
+
+Those 14 look like a mistake of the check, by reading. If a file has expired before its `chmod`, `scratch` looks for an item that is newer than the version which refused that. The check was not changed.
