@@ -25,14 +25,19 @@ func failedSaves(r *run) {
 	c, m := r.clients[0], r.attach(&mount{timeout: impatient, token: r.token}, "impatient")
 	other := must(admin.Of(c).CreateToken(r.ctx, "other", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/other", Read: true}}})).Bearer()
 	restartAll := func() { each(r.peers, (*server).kill); each(r.peers, (*server).start) }
-	for round, outage := range []string{"the store is out", "every server is dead"} {
+	const storeOut, serversDead = "the store is out", "every server is dead"
+	outages := []string{storeOut, serversDead}
+	if r.ack == "replicated" { // A small save then needs no store.
+		outages[0] = serversDead
+	}
+	for round, outage := range outages {
 		dir := fmt.Sprint("/failed/", round)
 		must(c.Mkdir(r.ctx, dir, client.MkdirOptions{Parents: true}))
 		d := must(newDraft(r.newHand(m), r.rng, dir+"/f"))
 		check(firstOf(d.add(r.rng, false), d.call("fsync", 0)))
 		closeInOutage := func(d *draft) {
 			r.fault("a file is closed while "+outage, func() {
-				if round == 0 {
+				if outage == storeOut {
 					defer r.store.set("outage", true)()
 				} else {
 					each(r.peers, (*server).kill)
