@@ -181,9 +181,12 @@ func TestAnOldRootIsFoundThoughItsEpochHasBeenRaised(t *testing.T) {
 	}
 }
 
-// passesAfterGoingBack reports whether a tree may be served that went on from old disks, and was then sent one write.
+// Each of these makes a commit.
+const change, refusal, expiry = "mkdir /live", "mkdir /first", "rm /first"
+
+// passesAfterGoingBack reports whether a tree may be served that went on from old disks, and was then sent some writes.
 // The branch that it left had so many failovers.
-func passesAfterGoingBack(t *testing.T, failovers int, who, write string) (passes bool) {
+func passesAfterGoingBack(t *testing.T, failovers int, writes ...string) (passes bool) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		store := fakestore.NewInProcess(fakestore.Calm(), 1)
@@ -201,9 +204,14 @@ func passesAfterGoingBack(t *testing.T, failovers int, who, write string) (passe
 		committest.Pass(time.Second)
 		c = committest.At(t, store, old)
 		a = c.Lead("a", commit.Options{})
-		w := committest.WriteOf(optest.Ops("%s", write)...)
-		w.Since = a.Latest().Number
-		a.SendRequest(&commit.Request{Write: w, Who: who}).Outcome()
+		for _, write := range writes {
+			request := &commit.Request{Write: committest.WriteOf(optest.Ops("%s", write)...)}
+			request.Write.Since = a.Latest().Number
+			if write == expiry {
+				request.Who = commitlog.Collector
+			}
+			a.SendRequest(request).Outcome()
+		}
 		g, _ := guard(t, store, c.Register.Root())
 		passes = allows(t, g.ForWrites())
 	})
@@ -212,23 +220,16 @@ func passesAfterGoingBack(t *testing.T, failovers int, who, write string) (passe
 
 // An earlier release went on from old disks. To stop now would bring nothing back, unless nobody has written since.
 func TestATreeThatWentBackGoesOnOnlyIfItHasBeenWrittenSince(t *testing.T) {
-	for name, story := range map[string]struct {
-		who, write string
-		passes     bool
-	}{
-		"a write":   {"", "mkdir /live", true},
-		"a refusal": {"", "mkdir /first", false},
-		"expiry":    {commitlog.Collector, "rm /first", false},
-	} {
-		if passes := passesAfterGoingBack(t, 3, story.who, story.write); passes != story.passes {
-			t.Errorf("after %s, passing is %v", name, passes)
+	for _, writes := range [][]string{{change}, {change, refusal}, {change, expiry}, {refusal}, {expiry}} {
+		if passes := passesAfterGoingBack(t, 3, writes...); passes != (writes[0] == change) {
+			t.Errorf("after %q, passing is %v", writes, passes)
 		}
 	}
 }
 
 func TestAFalseStartIsStoppedThoughTheRealBranchHadNoFailover(t *testing.T) {
 	known.Bug(t)
-	if passesAfterGoingBack(t, 0, "", "mkdir /first") {
+	if passesAfterGoingBack(t, 0, refusal) {
 		t.Error("the old tree is served")
 	}
 }

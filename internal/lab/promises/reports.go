@@ -25,25 +25,28 @@ func failedSaves(r *run) {
 	c, m := r.clients[0], r.attach(&mount{timeout: impatient, token: r.token}, "impatient")
 	other := must(admin.Of(c).CreateToken(r.ctx, "other", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/other", Read: true}}})).Bearer()
 	restartAll := func() { each(r.peers, (*server).kill); each(r.peers, (*server).start) }
-	const storeOut, serversDead = "the store is out", "every server is dead"
-	outages := []string{storeOut, serversDead}
+	least := 0
 	if r.ack == "replicated" { // A small save then needs no store.
-		outages[0] = serversDead
+		least = 128 << 10
 	}
-	for round, outage := range outages {
+	for round, outage := range []string{"the store is out", "every server is dead"} {
 		dir := fmt.Sprint("/failed/", round)
 		must(c.Mkdir(r.ctx, dir, client.MkdirOptions{Parents: true}))
 		d := must(newDraft(r.newHand(m), r.rng, dir+"/f"))
 		check(firstOf(d.add(r.rng, false), d.call("fsync", 0)))
 		closeInOutage := func(d *draft) {
 			r.fault("a file is closed while "+outage, func() {
-				if outage == storeOut {
+				if round == 0 {
 					defer r.store.set("outage", true)()
 				} else {
 					each(r.peers, (*server).kill)
 					defer each(r.peers, (*server).start)
 				}
-				_ = d.add(r.rng, false) // The draft notes what was written.
+				for goal := len(d.want) + least; ; { // The draft notes what was written.
+					if d.add(r.rng, false) != nil || len(d.want) >= goal {
+						break
+					}
+				}
 				d.closed = d.call("close", 0)
 			})
 		}

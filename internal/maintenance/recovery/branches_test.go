@@ -167,8 +167,8 @@ func TestAGapInAFalseStartIsNobodysWrite(t *testing.T) {
 		n := old.Lead("old", commit.Options{})
 		n.DoOps(&api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: "start"}}})
 		n.StopAt(commit.BeforeSwing)
-		for range 2 {
-			n.Send(Write("rm /missing"))
+		for _, write := range []string{"rm /missing", "mkdir /unanswered"} {
+			n.Send(Write("%s", write))
 			Pass(time.Second)
 		}
 		n.Kill()

@@ -88,8 +88,11 @@ func (s *sampler) followsOneOf(ctx context.Context, e *sample, others []*sample)
 
 // changesNoFile reports whether every published commit of an epoch can be read, and no client has changed the tree in any.
 func (s *sampler) changesNoFile(ctx context.Context, e *sample) bool {
-	for number := e.last; number >= e.start; number-- {
-		if c := s.commit(ctx, e.epoch, number); c == nil && number <= e.published || c != nil && c.HasClientsChange() {
+	for number := e.start; number <= e.last; number++ {
+		switch c := s.commit(ctx, e.epoch, number); {
+		case c == nil:
+			return number > e.published // Nothing beyond a gap was published either.
+		case c.HasClientsChange():
 			return false
 		}
 	}
