@@ -642,6 +642,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A copy by two lists opened a private run](fsspec-list-copy-opens-a-private-run.md)
 - [A zip archive that fsspec had closed was not saved](fsspec-closed-zip-is-not-saved.md)
 - [A cache's writer lost the extension of its local name](fsspec-cache-drops-the-name-of-a-written-file.md)
+- [pandas wrote an open file's parquet to the local disk](pandas-writes-an-open-files-parquet-to-the-local-disk.md)
 - [A create-only `pipe` through a cache replaced a file](fsspec-cache-create-only-overwrites.md)
 - [A write through a cache of fsspec emptied the copy that others were using](fsspec-cache-writes-into-its-shared-copy.md)
 - [A read through `blockcache::` raised `AttributeError`](fsspec-block-cache-cannot-read.md)
@@ -959,6 +960,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`recover` missed a fork whose commit the store refused](recover-misses-a-fork-whose-commit-is-refused.md)
 - [`recover` took expiry for a write](recover-takes-expiry-for-a-write.md)
 - [`recover` took a gap for a write](recover-takes-a-gap-for-a-write.md)
+- [`recover` took a commit beyond a gap for a write](recover-takes-a-commit-beyond-a-gap-for-a-write.md)
 - [`recover` took the middle one of three branches](recover-takes-the-middle-of-three-branches.md)
 - [`relocate` refuses a tree that had a false start](relocate-refuses-a-tree-that-had-a-false-start.md)
 - [`recover` took a backup's own commit for the newest](recover-takes-a-backups-own-commit.md)

@@ -55,6 +55,19 @@ def test_tables_outlast_their_files(tree: coppice.Client, top: str, name: str) -
     check(f"{name}@{top}/run")
 
 
+@pytest.mark.parametrize("member", ["", "zip://table.parquet::"])
+def test_a_table_is_written_to_an_open_file_and_not_to_its_name(
+    top: str, member: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    frame, url = pandas.DataFrame({"lane": [1, 2, 3]}), f"{member}coppice://{top}/table"
+    with fsspec.open(url, "wb", **({"zip": {"mode": "w"}} if member else {})) as file:
+        frame.to_parquet(file)
+    assert list(tmp_path.iterdir()) == []
+    with fsspec.open(url) as file:
+        pandas.testing.assert_frame_equal(pandas.read_parquet(file), frame)
+
+
 @pytest.mark.filterwarnings("ignore:.*asynchronous")
 def test_arrays_outlast_their_files(tree: coppice.Client, top: str, name: str) -> None:
     values = numpy.random.default_rng(2).random((400, 400))

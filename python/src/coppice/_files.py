@@ -7,6 +7,7 @@ import os
 import warnings
 from collections.abc import Callable
 from contextlib import AbstractContextManager, nullcontext
+from pathlib import PurePosixPath
 from typing import IO, TYPE_CHECKING, Any, cast
 
 from ._bridge import MAX_BODY, PIECE, Bridge
@@ -213,7 +214,10 @@ class _BufferedReader(_Saving, io.BufferedReader):
 
 
 class _BufferedWriter(_Saving, io.BufferedWriter):
-    pass
+    @property
+    def name(self) -> PurePosixPath:
+        """If this were a string, pandas would take it for a local file's, and write parquet there instead."""
+        return PurePosixPath(self.file.name)
 
 
 class _BufferedRandom(_Saving, io.BufferedRandom):
