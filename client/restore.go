@@ -106,21 +106,30 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 
 // RestoreWithParents is RestoreTrash, but in the same transaction it also makes the directories that lead to the item's
 // place. Those that the item was in get the owners and modes that they had. The place may end in a slash if the item is
-// a directory.
+// a directory. The item may lose rights, as in RestorePath; RestoreItem tells of that.
 func (c *Client) RestoreWithParents(ctx context.Context, id, to string) (uint64, error) {
+	restored, err := c.RestoreItem(ctx, id, to)
+	return restored.Version, err
+}
+
+// RestoreItem is RestoreWithParents. Of its result, only Version and Shut are set.
+func (c *Client) RestoreItem(ctx context.Context, id, to string) (Restored, error) {
 	ctx, end := c.conn.BeginWrite(ctx)
 	defer end()
 	item, err := c.trashItem(ctx, id)
 	if errors.Is(err, ErrNotFound) { // The servers say whether it is missing or forbidden.
-		return c.RestoreTrash(ctx, id, strings.TrimSuffix(to, "/"))
+		version, err := c.RestoreTrash(ctx, id, strings.TrimSuffix(to, "/"))
+		return Restored{Version: version}, err
 	}
 	if err != nil {
-		return 0, err
+		return Restored{}, err
 	}
 	if err := checkSlash(item, to); err != nil {
-		return 0, err
+		return Restored{}, err
 	}
-	return c.newRestorer(item.Path, to).restore(ctx, item)
+	r := c.newRestorer(item.Path, to)
+	version, err := r.restore(ctx, item)
+	return Restored{Version: version, Shut: r.result.Shut}, err
 }
 
 // restorer brings back items from at or beneath one path.

@@ -33,9 +33,9 @@ func (r *restorer) checkAsPrivate(ctx context.Context, item *TrashItem) (inDoubt
 	if err != nil {
 		return false, err
 	}
-	last := arrival{version: cmp.Or(r.version, item.Version)}
+	var last arrival // The nearest counts: the restore of a parent says nothing of what had been replaced within it.
 	for i, dir := range now.entries {
-		if dir.GetAttached() > last.version {
+		if dir.GetAttached() > cmp.Or(r.version, item.Version) {
 			last = arrival{now.paths[i], dir.Attached}
 		}
 		if dir.GetKind() != api.Kind_DIRECTORY || last.top == "" {

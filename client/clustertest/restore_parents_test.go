@@ -119,6 +119,7 @@ func TestARestoreOpensNothingOnceTheHistoryHasPassed(t *testing.T) {
 	c, ctx := cluster.Client(), within(t, 5*time.Minute)
 	remove := func(top string) { must(t)(c.RemoveAll(ctx, top+"/run", client.Guarded{Force: true})) }
 	archive := func(top string) { must(t)(c.Move(ctx, top+"/run", top+"/old", client.MoveOptions{})) }
+	archiveSub := func(top string) { must(t)(c.Move(ctx, top+"/run/sub", top+"/run/old", client.MoveOptions{})) }
 	clone := func(top string) { must(t)(c.Copy(ctx, "/template", top+"/run", client.CopyOptions{})) }
 	cloneOld := func(top string) {
 		must(t)(c.Copy(ctx, "/template", top+"/run", client.CopyOptions{From: c.At(put(t, c, "/tick"+top))}))
@@ -137,6 +138,7 @@ func TestARestoreOpensNothingOnceTheHistoryHasPassed(t *testing.T) {
 		"/moved-and-cloned":        {0o700, steps{archive, clone}, nil, 0o600},
 		"/moved-and-cloned-late":   {0o700, steps{archive}, steps{clone}, 0o600},
 		"/moved-and-remade-late":   {0o700, steps{archive}, steps{remake}, 0o600},
+		"/replaced-and-restored":   {0o700, steps{archiveSub, remake}, steps{remove, restore}, 0o600},
 		"/moved-and-shut":          {0o700, steps{archive, remake}, steps{shut}, 0o644},
 		"/open-and-cloned":         {0o755, steps{remove, clone}, nil, 0o644},
 		"/open-and-restored":       {0o755, steps{remove}, steps{restore}, 0o644},
@@ -151,11 +153,21 @@ func TestARestoreOpensNothingOnceTheHistoryHasPassed(t *testing.T) {
 			step(top)
 		}
 	}
+	put(t, c, "/by-id/run/secret")
+	must(t)(c.Remove(ctx, "/by-id/run/secret", client.RemoveOptions{}))
+	archive("/by-id")
+	remake("/by-id")
 	whole := put(t, c, "/at-once/sub/first", "/at-once/second")
 	must(t)(c.Remove(ctx, "/at-once/sub/first", client.RemoveOptions{}))
 	outlastHistory(t, c, must(t)(c.RemoveAll(ctx, "/at-once", client.Guarded{Force: true})))
 	if restored, err := c.RestorePath(ctx, "/at-once", client.RestoreOptions{From: whole}); err != nil || restored.Shut != nil {
 		t.Errorf("a directory's restore with its older items shut %v: %v", restored.Shut, err)
+	}
+
+	item, err := c.FindTrash(ctx, "/by-id/run/secret")
+	ok(t, err)
+	if restored, err := c.RestoreItem(ctx, item.Id, ""); err != nil || len(restored.Shut) != 1 {
+		t.Errorf("a restore by id shut %v: %v", restored.Shut, err)
 	}
 
 	conn, err := cluster.Config(cluster.Admin).Connect(cluster.Addresses[0])

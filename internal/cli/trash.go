@@ -127,21 +127,26 @@ unless that has unfinished files.`,
 		if len(given(cmd.Flags(), []string{"since", "from"})) > 0 {
 			return usagef("--since and --from go with a PATH, not an ID")
 		}
-		version, err := in.client.RestoreWithParents(in.ctx, what, to)
-		return in.wrote(object{"id": what, "restored": 1}, version, hint(err, client.ErrExists, restoreElsewhere))
+		done, err := in.client.RestoreItem(in.ctx, what, to)
+		in.warnOfShut(done)
+		return in.wrote(object{"id": what, "restored": 1}, done.Version, hint(err, client.ErrExists, restoreElsewhere))
 	}, otherWord, treePath)
 }
 
 const restoreElsewhere = "give a NEW-PATH to restore it somewhere else"
+
+func (in *invocation) warnOfShut(done client.Restored) {
+	for _, item := range done.Shut {
+		in.warn("%s had mode %o, and is now open only to its owner: its former directory may have been private", item.Path, item.Entry.GetMode())
+	}
+}
 
 func (in *invocation) restorePath(path string, o client.RestoreOptions) error {
 	done, err := in.client.RestorePath(in.ctx, path, o)
 	for _, item := range done.Left {
 		in.warn("item %s, from %s, stays in the trash", item.Id, item.Path)
 	}
-	for _, item := range done.Shut {
-		in.warn("%s had mode %o, and is now open only to its owner: its former directory may have been private", item.Path, item.Entry.GetMode())
-	}
+	in.warnOfShut(done)
 	if err != nil && done.Items > 0 && !errors.Is(err, client.ErrExists) {
 		return fmt.Errorf("after %d items came back (--since finds the rest): %w", done.Items, afterCopies(err, true))
 	}

@@ -736,6 +736,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A restore put a private job's output into an open directory](restore-puts-a-private-jobs-output-in-the-open.md)
 - [A restore opened a private subdirectory of a run that was made again](restore-opens-a-private-subdirectory-of-a-remade-run.md)
 - [A restore opened a private directory once the history had passed](restore-opens-a-private-subdirectory-after-a-day.md)
+- [A restore to an expired version keeps renames in silence](restore-from-an-expired-version-keeps-renames-in-silence.md)
 - [A token that might only write learnt a file's new name](a-write-only-token-learnt-a-new-name.md)
 - [Two jobs with write-only tokens mixed their bytes](writers-who-could-not-read-mixed-their-bytes.md)
 - [fsspec's `put` and `copy` opened private files](fsspec-put-opens-private-files.md)

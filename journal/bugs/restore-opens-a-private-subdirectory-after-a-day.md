@@ -7,10 +7,13 @@ A reading showed the same if the run had been moved away. And `--from` put a fil
 
 **Cause.** This was the fourth leak of its kind, and the rule was the wrong way round: an item came back unless its former directory was known to have been private. The trash was not searched for directories within the restored path, and one that was moved away is not there at all.
 
-**Fix.** A former directory of which nothing is known counts as private to the item's owner, as it already did when it had to be made again. So the item comes back without the rights of its group and of others, and a restore by path names its former mode. Before that, the trash is searched for the directory.
+**Fix.** A former directory of which nothing is known counts as private to the item's owner, as it already did when it had to be made again. So the item comes back without the rights of its group and of others, and the command names its former mode. Before that, the trash is searched for the directory.
 With `--from`, all that has arrived since that version is compared, also for entries that are moved on from within an item.
 
 Two kinds of directory pass, since they have only come back: one that this restore has made, and one that the history shows to have been put there with an older time, by no clone or move, while the trash has no other from that place.
+
+An independent test of the fix found two gaps. A restore by id shut its item in silence, so `RestoreItem` now tells the command, the console and Python.
+And a parent that had been restored vouched for a directory that had been replaced within it, so the nearest arrival counts, and not the newest.
 
 **Rejected.**
 

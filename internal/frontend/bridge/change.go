@@ -89,10 +89,11 @@ func (c *call) restore() (any, error) { return c.client.Restore(c.ctx, c.view(),
 
 func (c *call) undelete() (any, error) {
 	if c.Name != "" {
-		return c.client.RestoreWithParents(c.ctx, string(c.Name), string(c.To))
+		restored, err := c.client.RestoreItem(c.ctx, string(c.Name), string(c.To))
+		return []any{restored.Version, 0, len(restored.Shut)}, err
 	}
 	restored, err := c.client.RestorePath(c.ctx, c.path(), client.RestoreOptions{To: string(c.To)})
-	return []any{restored.Version, len(restored.Left) + restored.Older.Items}, err
+	return []any{restored.Version, len(restored.Left) + restored.Older.Items, len(restored.Shut)}, err
 }
 
 // transaction gathers changes from any number of channels.

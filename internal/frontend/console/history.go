@@ -172,11 +172,15 @@ func holdersOf(v *visit, path string) (map[string]bool, error) {
 
 func restoreTrash(v *visit) error {
 	to := v.r.PostFormValue("to")
-	if _, err := v.client.RestoreWithParents(v.ctx, v.query.Get("id"), to); err != nil {
+	restored, err := v.client.RestoreItem(v.ctx, v.query.Get("id"), to)
+	if err != nil {
 		return err
 	}
 	to = cmp.Or(withoutLastSlash(to), v.path())
 	notice := "%s is back from the trash."
+	if len(restored.Shut) > 0 {
+		notice += " It is now open only to its owner, since its former directory may have been private."
+	}
 	// A directory that went with files in it went whole. Whatever else the trash has from there was deleted earlier.
 	if back, _ := v.client.Stat(v.ctx, to); back.GetFiles() == 0 && leftBeneath(v) {
 		notice += " Other items from beneath it are still there: rm -rf on a mount, or a delete through S3, leaves one for each file." +
