@@ -6,12 +6,12 @@
 
 **Cause.** The second had parted, and its gap had no bytes of the first yet. The first then won as any replaced writer does, and looked for holes only within its own size.
 
-**Fix.** If a rival wins back from a closed output that has holes, the committer tells it that file's size, as it does [when it parts from one](a-rank-is-dropped-and-no-call-fails.md).
+**Fix.** If a rival wins back from a rival's output that has holes, the committer tells it that file's size, as it does [when it parts from one](a-rank-is-dropped-and-no-call-fails.md).
 Its `close` fails unless it has covered the other's bytes. For this a parting rival's small file keeps its holes.
 To take zeros for holes was not built: it would fail the shorter of two jobs with binary outputs.
 
-**Left.** The other must have finished by then. Until it has, it cannot be told from a job that writes its header last.
+At first the other had to have finished. An independent test showed that ranks which close together, as after a barrier, then slip through: a `close` returns before its finish.
 
-**Cost.** A job's close also fails if its closed rival's output was longer and sparse.
+**Cost.** A job's close also fails if it has won back from a rival whose output was longer, and sparse at the time.
 
 **Tests.** The stories of those who win back, in `mount.TestWritersShareAFileUntilOneChangesAnothersBytes`.

@@ -8,7 +8,8 @@
 
 **Fix.** For a save that names its content by id and birth, only a change of the file itself counts.
 
-A rename of the file itself, or a change of its attributes, stamps it as a write does. So the sender first compares the id, the generation and the size of its base with the file's, and if they agree names the newest version.
+A rename of the file itself stamps it as a write does. So the sender first compares the id, generation, size and attributes of its base with the file's, and if they agree names the newest version.
+At first it left the attributes out, and an independent test saw a kept `fchmod` undo a later one (`mount.TestAKeptEditLeavesALaterChmodAlone`).
 
 **Left.** After a rename, the edit still waits for `coppice resave` if its base has left the history.
 

@@ -12,7 +12,7 @@ During a truncation Linux does not lower its size for a short read, and so hands
 **Argued, not built.** To answer with the former bytes would leave those in the last page, beyond the end. An error would reach the reader, since the kernel asks only twice.
 
 **Left.** The wait is bounded by 1 s, and is 50 ms for a thread that `/proc` does not show. A thread that gets no processor for so long still lets the zeros through.
-The same was seen once in 6,000 reads beside an open with `O_TRUNC`, under faults, and was not repeated. That open may itself wait for the READ's pages, so the READ cannot wait for it.
+An open with `O_TRUNC` gave the same, one time in 70 to 300, and is now waited for too. If it has to drop pages that another client has made stale, it may itself wait for the READ, until that bound.
 
 **Cost.** A read of a file's last page through the cache may wait for up to 1 s, if a busy thread has truncated that file within the last second and still has it open.
 

@@ -266,15 +266,16 @@ func (e *Entry) MayWin(save *api.Save, id ID) bool {
 	return replaced || save.GetOutput().GetParts() || e.EmptiedUnder(save.GetWriter(), id)
 }
 
-// ClosedRank is for a save that is about to win its file back. If that is the closed output of a rival who has parted
-// from the save's writer, and has gaps as a rank's does, it returns its size. Otherwise it returns 0.
-func (e *Editor) ClosedRank(op *api.Patch) (uint64, error) {
+// PartedRank is for a save that is about to win its file back. If that is the output of a rival who has parted from the
+// save's writer, and has gaps as a rank's does, it returns its size. Otherwise it returns 0.
+// The rival need not have finished, since its close may have returned all the same.
+func (e *Editor) PartedRank(op *api.Patch) (uint64, error) {
 	at, err := e.walkToEntry(op.GetPath(), 0)
 	if err != nil {
 		return 0, err
 	}
 	file := at.entry
-	if !op.GetSave().GetOutput().GetRivals() || op.Empties() || !file.keepsHoles() || file.Unfinished() {
+	if !op.GetSave().GetOutput().GetRivals() || op.Empties() || !file.keepsHoles() {
 		return 0, nil
 	}
 	content, err := e.reader().Content(file)

@@ -232,7 +232,7 @@ func (tx transaction) saveReplaced(index int, op *api.Patch) (*api.Patched, erro
 	if s.lost {
 		return tx.saveBeside(index, op)
 	}
-	dropped, err := tx.tree.ClosedRank(op)
+	dropped, err := tx.tree.PartedRank(op)
 	if err != nil {
 		return nil, err
 	}

@@ -209,7 +209,7 @@ func (d *Device) answer(r request, out []byte) {
 	n, _ := d.protocol.HandleRequest([][]byte{r.bytes}, [][]byte{out})
 	frugal.Moved(len(r.bytes) + n)
 	if n > 0 && !d.withholds(r, out) {
-		d.awaitTruncation(r.bytes, out[:n])
+		d.awaitTruncation(r, out[:n])
 		d.reply(r, out[:n])
 	}
 	if r.truncation != nil {

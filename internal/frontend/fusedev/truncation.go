@@ -12,6 +12,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -25,22 +26,25 @@ const (
 	unseenLag = 50 * time.Millisecond
 )
 
-// truncation is a SETATTR of a size, which the kernel may not have taken in yet.
+// truncation is a SETATTR of a size or an OPEN with O_TRUNC, which the kernel may not have taken in yet.
 type truncation struct {
 	node     uint64
 	thread   uint32
 	answered chan struct{}
+	handle   atomic.Uint64 // The OPEN has made this, so a close of it comes later.
 }
 
 // noteTruncation sees each request in order. It returns nil unless this one is a truncation.
 func (d *Device) noteTruncation(request []byte) *truncation {
 	switch header := as[fuse.InHeader](request); {
-	case header.Opcode == opSetattr && as[fuse.SetAttrIn](request).Valid&fuse.FATTR_SIZE != 0:
-		t := &truncation{header.NodeId, header.Pid, make(chan struct{})}
+	case header.Opcode == opSetattr && as[fuse.SetAttrIn](request).Valid&fuse.FATTR_SIZE != 0,
+		header.Opcode == opOpen && as[fuse.OpenIn](request).Flags&uint32(os.O_TRUNC) != 0:
+		t := &truncation{node: header.NodeId, thread: header.Pid, answered: make(chan struct{})}
 		d.truncations.Store(t.node, t)
 		return t
 	case header.Opcode == opFlush:
-		if t := d.truncationOf(header.NodeId); t != nil && t.isBy(header.Pid) {
+		t := d.truncationOf(header.NodeId)
+		if t != nil && (t.isBy(header.Pid) || t.handle.Load() == as[fuse.FlushIn](request).Fh) {
 			d.truncations.CompareAndDelete(t.node, t)
 		}
 	}
@@ -62,12 +66,16 @@ func (d *Device) truncationOf(node uint64) *truncation {
 func (t *truncation) isBy(thread uint32) bool { return thread != 0 && thread == t.thread }
 
 // awaitTruncation comes before an answer is sent.
-func (d *Device) awaitTruncation(request, answer []byte) {
-	if as[fuse.InHeader](request).Opcode != opRead {
+func (d *Device) awaitTruncation(r request, answer []byte) {
+	opcode, body := as[fuse.InHeader](r.bytes).Opcode, answer[unsafe.Sizeof(fuse.OutHeader{}):]
+	if opcode == opOpen && r.truncation != nil && len(body) > 0 {
+		r.truncation.handle.Store(as[fuse.OpenOut](body).Fh)
+	}
+	if opcode != opRead {
 		return
 	}
-	in := as[fuse.ReadIn](request)
-	short := len(answer)-int(unsafe.Sizeof(fuse.OutHeader{})) < int(in.Size)
+	in := as[fuse.ReadIn](r.bytes)
+	short := len(body) < int(in.Size)
 	if !short || in.ReadFlags&fuse.READ_LOCKOWNER != 0 {
 		return
 	}

@@ -706,10 +706,10 @@ func TestAWriterWhoseCloseIsRefusedLeavesItsRerunsFileWhole(t *testing.T) {
 	r.holds("/f", "rerun")
 }
 
-func TestARewriteAfterAFailedCloseOnItsMountIsWhole(t *testing.T) {
-	r := newRig(t)
-	var out atomic.Bool
-	m := r.tappedMount(&out, func(write *api.Write) {
+// closeInVain leaves /f empty, with a live writer whose kept save this mount never gets through. It returns a copy of the spool.
+func (r *rig) closeInVain() (m mounted, spool string) {
+	var deaf atomic.Bool
+	m = r.tappedMount(&deaf, func(write *api.Write) {
 		for _, op := range write.Ops {
 			if edits := op.GetPatch().GetEdits(); len(edits) == 1 && string(edits[0].GetData()) == "first" {
 				lose(write)
@@ -717,13 +717,41 @@ func TestARewriteAfterAFailedCloseOnItsMountIsWhole(t *testing.T) {
 		}
 	})
 	file := r.open(m.at("f"), os.O_CREATE|os.O_TRUNC, "first")
-	out.Store(true)
+	deaf.Store(true)
+	r.fails(file.Sync(), syscall.ETIMEDOUT)
+	spool = r.TempDir()
+	r.ok(os.CopyFS(spool, os.DirFS(m.spool)))
 	r.fails(file.Close(), syscall.ETIMEDOUT)
 	r.awaitReleases(m)
-	out.Store(false)
+	deaf.Store(false)
+	return m, spool
+}
+
+func TestARewriteAfterAFailedCloseOnItsMountIsWhole(t *testing.T) {
+	r := newRig(t)
+	m, _ := r.closeInVain()
 	r.write(m.at("f"), "second")
 	r.holds("/f", "second")
 	r.kept(m, "first")
+}
+
+func TestAKeptSaveLeavesAloneAFileThatItsMountHasEmptiedAgain(t *testing.T) {
+	for name, empty := range map[string]func(string) error{
+		"by open": func(path string) error { return os.WriteFile(path, nil, 0o644) },
+		"by name": func(path string) error { return os.Truncate(path, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m, spool := r.closeInVain()
+			r.ok(empty(m.at("f")))
+			r.settle()
+			_, err := r.other.Internal().Files.ResaveAll(t.Context(), spool+"/kept")
+			if !errors.Is(err, api.Code_CONFLICT) {
+				t.Error("the kept save gives", err)
+			}
+			r.holds("/f", "")
+		})
+	}
 }
 
 // The other mount cannot tell the first writer from a rank, which then dies.
@@ -742,6 +770,20 @@ func TestARewriteAfterAFailedCloseOnAnotherMountIsWhole(t *testing.T) {
 		return err == nil && info.GetWriter() == nil
 	})
 	r.holds("/f", "second")
+}
+
+func TestAKeptEditLeavesALaterChmodAlone(t *testing.T) {
+	r := newRig(t)
+	m, out := r.mountWithOutage(true)
+	r.replace("/f", "old")
+	file := r.open(m.at("f"), 0, "new")
+	r.ok(file.Chmod(0o664))
+	out.Store(true)
+	r.fails(file.Sync(), syscall.ETIMEDOUT)
+	r.ok(os.Chmod(r.mount(Config{}).at("f"), 0o600))
+	out.Store(false)
+	m.attend()
+	r.holds("/f", "old")
 }
 
 func TestAKeptEditFollowsARenameOfItsFile(t *testing.T) {

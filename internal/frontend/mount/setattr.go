@@ -196,6 +196,11 @@ func (f *fileSystem) truncateByName(ctx context.Context, n *node, size uint64, c
 	if err := f.permitClone(ctx, n); err != nil {
 		return err
 	}
+	if size == 0 {
+		if err := f.endOrphans(ctx, at.id()); err != nil {
+			return err
+		}
+	}
 	opened := func(*api.Metadata) *api.Opened { return f.ownedAs(n) }
 	bytes := f.files.Open(targetOf(at), write.Options{Spool: f.Spool, Settle: true, Opened: opened})
 	defer bytes.Close()

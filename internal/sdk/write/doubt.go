@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 
 	"google.golang.org/protobuf/proto"
 
@@ -26,8 +27,8 @@ func (h *Handle) onlyAsks(r request) bool {
 	return h.doubt != nil && r.ticket == nil && r.restOf == nil && !h.files.Conn.StillHolds(r.locks)
 }
 
-// seenUntil returns api.Patch.base for a careful save. One without a fingerprint is judged by versions, and a rename or
-// a change of attributes stamps a file as a write does. So this is the newest version, if that has the base's bytes.
+// seenUntil returns api.Patch.base for a careful save. One without a fingerprint is judged by versions, and a rename
+// stamps a file as a write does. So this is the newest version, if that has the base's bytes and attributes.
 func (h *Handle) seenUntil(ctx context.Context) (uint64, error) {
 	if !h.options.Settle || h.seenContent != 0 || h.seen < h.base.Version {
 		return h.seen, nil
@@ -48,7 +49,8 @@ func (h *Handle) seenUntil(ctx context.Context) (uint64, error) {
 		files[i], version = stats.Found[0].Entry, stats.Version
 	}
 	was, is := files[0], files[1]
-	if !bytes.Equal(was.Id, is.Id) || was.Generation != is.Generation || was.Size != is.Size {
+	sameBytes := bytes.Equal(was.Id, is.Id) && was.Generation == is.Generation && was.Size == is.Size
+	if !sameBytes || was.Mode != is.Mode || was.MtimeNs != is.MtimeNs || !maps.EqualFunc(was.Attrs, is.Attrs, bytes.Equal) {
 		return h.seen, nil
 	}
 	return version, nil
