@@ -36,6 +36,8 @@ type Restored struct {
 	// Left has the items from after From that stay in the trash, oldest first. Besides those of Occupied, these are
 	// what was removed from a path that was then used again, or from a directory before that was removed whole.
 	Left []*TrashItem
+	// Shut has the items that came back open only to their owners, since their directories may have been private.
+	Shut []*TrashItem
 	// Older counts what was removed from the directory up to From. It is zero if the caller said how far to go back.
 	Older OlderItems
 }
@@ -51,6 +53,7 @@ type Restored struct {
 // Of several items from one path only one can come back. With Since, which asks for all, that is ErrExists too. So it
 // is if a directory went whole and was then made again: it stays in the trash, with all that had gone from it before.
 // Nor does an item of a private directory come back into a more open one that has taken its place.
+// If neither the history nor the trash has the former one any more, the item loses the rights of its group and of others.
 //
 // If a file was being written, what its writer has since saved to the trash comes back in place of the unfinished file.
 //
@@ -124,14 +127,27 @@ func (c *Client) RestoreWithParents(ctx context.Context, id, to string) (uint64,
 type restorer struct {
 	client   *Client
 	from, to string
-	version  uint64   // Unless it is 0, the items have the paths that they had in this version.
-	former   sync.Map // It has a function for each missing directory, which returns the entry that this had.
-	ways     sync.Map // It has one for each directory that items go to, which returns what is on the way there.
+	version  uint64 // Unless it is 0, the items have the paths that they had in this version.
+
+	// These are keyed by the paths of directories.
+	former   memo[*Entry] // This is what was there.
+	trashed  memo[*Entry] // This is what has gone to the trash from there since.
+	ways     memo[way]    // This is what is on the way there now.
+	restored memo[bool]   // An earlier restore has put it there.
+	made     sync.Map     // This restore has put them there.
 
 	misplaced error // It tells of a stray whose place is taken.
 
 	mu     sync.Mutex
 	result Restored
+}
+
+// memo finds the value for each key once, however many ask at a time.
+type memo[T any] struct{ finders sync.Map }
+
+func (m *memo[T]) get(key string, find func() (T, error)) (T, error) {
+	once, _ := m.finders.LoadOrStore(key, sync.OnceValues(find))
+	return once.(func() (T, error))()
 }
 
 func (c *Client) newRestorer(from, to string) *restorer {
@@ -156,7 +172,7 @@ func (r *restorer) restoreAll(ctx context.Context, plan *restorePlan) error {
 	for _, item := range plan.chosen {
 		r.result.ID = max(r.result.ID, item.Id)
 		if isDirectory(item) {
-			r.former.Store(item.Path, func() (*Entry, error) { return item.Entry, nil })
+			r.former.finders.Store(item.Path, func() (*Entry, error) { return item.Entry, nil })
 		}
 	}
 	if err := r.restoreInOrder(ctx, plan); err != nil {
@@ -188,6 +204,9 @@ func (r *restorer) note(item *TrashItem, version uint64, err error) error {
 	case err == nil:
 		r.result.Items++
 		r.result.Version = max(r.result.Version, version)
+		if isDirectory(item) {
+			r.made.Store(r.target(item), true)
+		}
 	case !errors.Is(err, ErrExists) && !errors.Is(err, ErrNotDirectory):
 		return err
 	case !emptyDirectory(item): // What was in a directory can go into the one that has taken its place.
@@ -208,10 +227,11 @@ func (r *restorer) restore(ctx context.Context, item *TrashItem) (uint64, error)
 	if err != nil {
 		return 0, err
 	}
-	if err := r.checkAsPrivate(ctx, left); err != nil {
+	inDoubt, err := r.checkAsPrivate(ctx, left)
+	if err != nil {
 		return 0, err
 	}
-	version, err := r.client.RestoreTrash(ctx, item.Id, r.target(item))
+	version, err := r.commit(ctx, r.client.Begin(), item, inDoubt)
 	if !errors.Is(err, ErrNotFound) || !strings.HasPrefix(api.AsError(err).GetPath(), "/") { // A missing item is named by its id.
 		return version, err
 	}
@@ -220,7 +240,7 @@ func (r *restorer) restore(ctx context.Context, item *TrashItem) (uint64, error)
 	if err := r.makeParents(ctx, tx, left); err != nil {
 		return 0, err
 	}
-	return tx.RestoreTrash(item.Id, r.target(item)).Commit(ctx)
+	return r.commit(ctx, tx, item, inDoubt)
 }
 
 // restoreSaved brings back what a writer has saved to the trash. An earlier state of that file goes there in exchange.
@@ -236,7 +256,8 @@ func (r *restorer) restoreSaved(ctx context.Context, plan *restorePlan, item *Tr
 		r.result.Left = append(r.result.Left, item)
 		return nil
 	case replacesIt:
-		version, err = r.client.Begin().Remove(to, RemoveOptions{Seen: &info.Version}).RestoreTrash(item.Id, to).Commit(ctx)
+		wasShut := slices.ContainsFunc(r.result.Shut, func(earlier *TrashItem) bool { return earlier.Path == item.Path })
+		version, err = r.commit(ctx, r.client.Begin().Remove(to, RemoveOptions{Seen: &info.Version}), item, wasShut)
 		if isHome(item) && (errors.Is(err, ErrConflict) || errors.Is(err, ErrBusy)) {
 			r.result.Left = append(r.result.Left, item) // Its writer has gone on in the restored file.
 			return nil

@@ -38,6 +38,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A job was refused a result that it had read](a-job-is-refused-the-result-that-it-has-read.md)
 - [A driver that had read its inputs could not clear up](a-driver-that-read-its-inputs-cannot-clear-up.md)
 - [A consumer that pruned its queue, or took one job at a time, was refused](a-queues-consumer-is-still-refused.md)
+- [A consumer was refused a file that it had read](a-consumer-is-refused-a-file-that-it-has-read.md)
 - [A rename within a directory that had arrived dropped the guard](a-rename-within-an-arrival-drops-its-guard.md)
 - [A loop that had a child list for it swallowed an arrival](a-loop-that-lists-by-a-child-swallows-an-arrival.md)
 - [A second listing of the top ended a loop's guard](a-second-look-at-the-top-ends-a-deletes-guard.md)
@@ -640,10 +641,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A copy of listed directories left them empty](fsspec-copy-of-listed-directories-leaves-them-empty.md)
 - [A copy by two lists opened a private run](fsspec-list-copy-opens-a-private-run.md)
 - [A zip archive that fsspec had closed was not saved](fsspec-closed-zip-is-not-saved.md)
+- [A cache's writer lost the extension of its local name](fsspec-cache-drops-the-name-of-a-written-file.md)
 - [A create-only `pipe` through a cache replaced a file](fsspec-cache-create-only-overwrites.md)
 - [A write through a cache of fsspec emptied the copy that others were using](fsspec-cache-writes-into-its-shared-copy.md)
 - [A read through `blockcache::` raised `AttributeError`](fsspec-block-cache-cannot-read.md)
-- [`copy`, `get` and `put` of `*/` took files](fsspec-copy-of-directories-takes-files.md)
 - [A block of `fsspec.open("zip://...")` ended well, and saved nothing](fsspec-open-of-a-zip-member-saves-nothing.md)
 - [A block that raised saved a zip archive with a part of its member](fsspec-zip-saves-a-part-of-a-member.md)
 - [`rm` and `mv` of `*/` took files](fsspec-rm-of-a-pattern-of-directories-takes-files.md)
@@ -734,6 +735,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A restore opened a private run that a job had made again](trash-restore-opens-a-private-run-that-a-job-has-remade.md)
 - [A restore put a private job's output into an open directory](restore-puts-a-private-jobs-output-in-the-open.md)
 - [A restore opened a private subdirectory of a run that was made again](restore-opens-a-private-subdirectory-of-a-remade-run.md)
+- [A restore opened a private directory once the history had passed](restore-opens-a-private-subdirectory-after-a-day.md)
 - [A token that might only write learnt a file's new name](a-write-only-token-learnt-a-new-name.md)
 - [Two jobs with write-only tokens mixed their bytes](writers-who-could-not-read-mixed-their-bytes.md)
 - [fsspec's `put` and `copy` opened private files](fsspec-put-opens-private-files.md)
@@ -884,6 +886,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An orphan was forgotten before its end was judged](an-orphan-was-forgotten-before-it-was-judged.md)
 - [A task's process passed for a stranger](a-tasks-process-passed-for-a-stranger.md)
 - [A look missed a descriptor that was being moved](a-look-missed-a-descriptor-that-moved.md)
+- [A busy user's task missed its `mv`](a-busy-users-task-missed-its-mv.md)
+- [A parent that was slow to die made a kill look unheeded](a-slow-parent-made-a-kill-look-unheeded.md)
+- [A killed command's output passed for whole if its death was heard late](a-late-reaper-let-a-look-count-after-a-kill.md)
 - [A user's task missed a SIGTERM from outside](users-task-misses-a-sigterm-from-outside.md)
 - [A user's jobs conflicted over a directory that each had made](users-jobs-with-a-umask-conflict-over-their-directory.md)
 - [A user's task failed after its own `timeout`](users-task-fails-after-its-own-timeout.md)
@@ -945,11 +950,15 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A crash in a burst of writes shut a cluster on a thin link](a-crash-in-a-burst-shuts-a-thin-link.md)
 - [`recover` took an abandoned branch](recover-takes-an-abandoned-branch.md)
 - [`recover` took a branch that nobody had written](recover-takes-a-branch-that-nobody-wrote.md)
+- [The guard against old disks passed a start that nobody had written to](the-guard-passes-a-branch-that-nobody-wrote.md)
+- [The guard against old disks took expiry for a write](guard-takes-expiry-for-a-write.md)
+- [The guard against old disks misses a branch in an earlier epoch](guard-misses-a-branch-in-the-parents-epoch.md)
 - [`recover` took a false start in silence](recover-takes-a-false-start-in-silence.md)
 - [A second recovery dropped all that was done since the first](second-recovery-drops-all-since-the-first.md)
 - [`recover` cut a long epoch short after a fork, or missed the fork](recover-cuts-a-long-epoch-after-a-fork.md)
 - [`recover` missed a fork whose commit the store refused](recover-misses-a-fork-whose-commit-is-refused.md)
 - [`recover` took expiry for a write](recover-takes-expiry-for-a-write.md)
+- [`recover` took a gap for a write](recover-takes-a-gap-for-a-write.md)
 - [`recover` took the middle one of three branches](recover-takes-the-middle-of-three-branches.md)
 - [`relocate` refuses a tree that had a false start](relocate-refuses-a-tree-that-had-a-false-start.md)
 - [`recover` took a backup's own commit for the newest](recover-takes-a-backups-own-commit.md)
@@ -982,6 +991,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An older client shortened the trash without consent](older-client-shortens-the-trash-unasked.md)
 - [A rename over an empty directory dropped its quota](rename-over-an-empty-directory-drops-its-quota.md)
 - [A restore brought back a quota that had been cleared](restore-brings-back-a-cleared-quota.md)
+- [A parent's restore brings back old quotas](a-parents-restore-brings-back-old-quotas.md)
 
 **Access**
 
@@ -1056,3 +1066,4 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 - [The test of a flood of new clients failed when the replica lagged](a-flood-dated-by-a-lagging-replica.md)
 - [A test waited for a checkpoint that never comes](a-test-waited-for-a-checkpoint-that-never-comes.md)
+- [Tests of orphans failed if the command was slow](tests-of-orphans-needed-a-fast-command.md)

@@ -4,17 +4,20 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/core/namespace/optest"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/engine/rollback"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -178,27 +181,56 @@ func TestAnOldRootIsFoundThoughItsEpochHasBeenRaised(t *testing.T) {
 	}
 }
 
-// An earlier release went on from old disks. To stop now would bring nothing back.
-func TestATreeThatHasBeenWrittenSinceItWentBackGoesOn(t *testing.T) {
+// passesAfterGoingBack reports whether a tree may be served that went on from old disks, and was then sent one write.
+// The branch that it left had so many failovers.
+func passesAfterGoingBack(t *testing.T, failovers int, who, write string) (passes bool) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		store := fakestore.NewInProcess(fakestore.Calm(), 1)
 		c := committest.New(t, store)
 		a := c.Lead("a", commit.Options{})
 		a.Do("mkdir /first")
 		old := c.Register.Root()
-		for _, name := range []string{"b", "c", "d"} {
-			a.Burst("/"+name, 1, 5)
+		a.Burst("/a", 1, 5)
+		for i := range failovers {
 			a.Kill()
-			a = c.Lead(name, commit.Options{})
+			a = c.Lead(fmt.Sprint(i), commit.Options{})
+			a.Burst(fmt.Sprint("/", i), 1, 5)
 		}
 		a.Kill()
 		committest.Pass(time.Second)
 		c = committest.At(t, store, old)
-		c.Lead("a", commit.Options{}).Do("mkdir /live")
-		if g, _ := guard(t, store, c.Register.Root()); !allows(t, g.ForWrites()) {
-			t.Error(g.Stopped())
-		}
+		a = c.Lead("a", commit.Options{})
+		w := committest.WriteOf(optest.Ops("%s", write)...)
+		w.Since = a.Latest().Number
+		a.SendRequest(&commit.Request{Write: w, Who: who}).Outcome()
+		g, _ := guard(t, store, c.Register.Root())
+		passes = allows(t, g.ForWrites())
 	})
+	return passes
+}
+
+// An earlier release went on from old disks. To stop now would bring nothing back, unless nobody has written since.
+func TestATreeThatWentBackGoesOnOnlyIfItHasBeenWrittenSince(t *testing.T) {
+	for name, story := range map[string]struct {
+		who, write string
+		passes     bool
+	}{
+		"a write":   {"", "mkdir /live", true},
+		"a refusal": {"", "mkdir /first", false},
+		"expiry":    {commitlog.Collector, "rm /first", false},
+	} {
+		if passes := passesAfterGoingBack(t, 3, story.who, story.write); passes != story.passes {
+			t.Errorf("after %s, passing is %v", name, passes)
+		}
+	}
+}
+
+func TestAFalseStartIsStoppedThoughTheRealBranchHadNoFailover(t *testing.T) {
+	known.Bug(t)
+	if passesAfterGoingBack(t, 0, "", "mkdir /first") {
+		t.Error("the old tree is served")
+	}
 }
 
 func TestReadsGoOnWhileTheStoreIsDownAndWritesWait(t *testing.T) {

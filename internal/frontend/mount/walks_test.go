@@ -370,3 +370,24 @@ func TestWalksAreBoundedAtTheCostOfTheLongest(t *testing.T) {
 		t.Errorf("there are %d visits and %d notes; the first visit is among them: %v", len(w.visits), known, w.visits[stopped])
 	}
 }
+
+// It needs a mount of its own: one that has lately refused anybody remembers every read.
+func TestAConsumerRemovesWhatItHasReadInAQueueThatWasIdle(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{})
+	r.plantRun("/inbox")
+	list := func(queue string) {
+		for _, dir := range []string{"/inbox/run", "/inbox/run/" + queue} {
+			_, err := os.ReadDir(m.at(dir))
+			r.ok(err)
+			r.awaitClosed(m, dir)
+		}
+	}
+	list("z")
+	r.ok(syscall.Unlink(m.at("/inbox/run/z/old")))
+	r.moves("/inbox/result", "/inbox/run/a/new")
+	list("a")
+	_, err := os.ReadFile(m.at("/inbox/run/a/new"))
+	r.ok(err)
+	r.ok(syscall.Unlink(m.at("/inbox/run/a/new")))
+}
