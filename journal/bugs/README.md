@@ -243,6 +243,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A waiting truncation blocked deletes in a full bucket](a-waiting-truncation-blocks-deletes-in-a-full-bucket.md)
 - [The rename of a busy log blocked deletes in a full bucket](a-busy-logs-rename-blocks-deletes-in-a-full-bucket.md)
 - [A copy of a link cannot be written](a-copy-of-a-link-cannot-be-written.md)
+- [Closes time out one after another](closes-time-out-one-after-another.md)
 - [A late finish tripped a guard](a-late-finish-tripped-a-guard.md)
 - [A waiting create blocked deletes in a full bucket](a-waiting-create-blocks-deletes-in-a-full-bucket.md)
 - [A restore of its directory ended a project's mount](restore-of-its-root-ends-a-projects-mount.md)
