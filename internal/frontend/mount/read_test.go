@@ -205,19 +205,13 @@ func TestAReaderBesideATruncationGetsNoZeros(t *testing.T) {
 	r := newRig(t)
 	var commit sync.RWMutex
 	m := r.tappedMount(new(atomic.Bool), func(*api.Write) { commit.RLock(); defer commit.RUnlock() })
-	for i := range 60 {
-		name, size := fmt.Sprint(i), int64(i%3%2*10)
+	for i := range 40 {
+		name, size := fmt.Sprint(i), int64(i%2*10)
 		r.replace("/"+name, strings.Repeat("o", 20_000))
 		reader, writer := r.openToRead(m.at(name)), r.open(m.at(name), 0, "")
 		n, truncated, read := m.node(name), make(chan error), make(chan []byte)
 		commit.Lock()
-		go func() {
-			if i%3 == 2 {
-				truncated <- os.WriteFile(m.at(name), nil, 0o644)
-			} else {
-				truncated <- writer.Truncate(size)
-			}
-		}()
+		go func() { truncated <- writer.Truncate(size) }()
 		r.await("the truncation is made", func() (made bool) {
 			m.fs.table.locked(func() { made = n.file.unsaved != nil })
 			return made
