@@ -16,4 +16,4 @@ An open with `O_TRUNC` gave the same, one time in 70 to 300, and is now waited f
 
 **Cost.** A read of a file's last page through the cache may wait for up to 1 s, if a busy thread has truncated that file within the last second and still has it open.
 
-**Test.** `mount.TestAReaderBesideATruncationGetsNoZeros`. It cannot hold a read back behind `O_TRUNC`, so that was seen mended only on real processes.
+**Test.** `mount.TestAReaderBesideATruncationGetsNoZeros`. It cannot hold a read back behind `O_TRUNC`, which `fusedev.TestAShortReadIsHeldBackByATruncationThatIsUnanswered` has without a kernel.

@@ -256,7 +256,7 @@ func formats(r *run) {
 		for _, s := range r.peers {
 			undo = append(undo, s.backUp())
 			file := must(os.ReadFile(s.data + "/register"))
-			for slot := range slices.Chunk(file, 4096) {
+			for slot := range slices.Chunk(file[:2*4096], 4096) { // Under the rule replicated, commits follow the two slots.
 				slot[map[string]int{"slots": 4, "root": bytes.Index(slot, []byte(tree)) - 2}[what]] = 9
 				_, _ = encoding.Encode(slot, encoding.LittleEndian, crc32.Checksum(slot[4:], crc32.MakeTable(crc32.Castagnoli)))
 			}
