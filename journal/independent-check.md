@@ -530,6 +530,17 @@ every close of a removed file gives `ESTALE` (P40), and a directory's times can 
 
 At 6c7c9f14, `run -seed 90109 -only . -jobs 3` passed all 69 scenarios under the rule `stored`. That took 65 minutes on a busy machine.
 
+## Every scenario under the rule `replicated`
+
+At b04e1c39, `run -seed 90211 -ack replicated -only . -jobs 2` passed 67 of 69 scenarios, in 100 minutes on a busy machine. Both failures were mistakes of the check, which had never run these two under that rule.
+
+| scenario | what happened | correction |
+|---|---|---|
+| `failed-saves` | It wanted a small `close` to fail while the store was out. Under this rule that needs no store. | It writes 128 KiB more. A first correction killed the servers instead, and an independent review found that weaker. |
+| `formats` | It panicked while it planted a format in the register's file, which then also holds commits. | It changes only the two slots. |
+
+Each passed with the same seed after its correction.
+
 ## Five checks that had never failed
 
 Each of these bugs was put into a copy of b04e1c39, one at a time, and is not in the repository. Each was caught in its only run, with seed 7001, and no run broke another promise.

@@ -66,6 +66,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A reader got zeros beside a truncation](reader-gets-zeros-beside-a-truncation.md)
 - [A failed open left an untouched file unfinished](failed-open-spoils-an-untouched-file.md)
 - [A rewrite after a failed close stayed unfinished](retry-after-a-failed-close-stays-unfinished.md)
+- [A kept save landed in the file that a rerun had emptied](kept-save-lands-in-the-reruns-emptied-file.md)
+- [A kept save undoes a later `chmod`](kept-rewrite-undoes-a-later-chmod.md)
 - [A file's maker parted from a rival under its own lock](a-maker-parted-under-its-own-lock.md)
 - [A loser judged its gaps by its last look](a-loser-judged-its-gaps-by-its-last-look.md)
 - [Another program's lock made a rank's part whole](another-programs-lock-makes-a-ranks-part-whole.md)

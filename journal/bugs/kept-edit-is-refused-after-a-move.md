@@ -12,6 +12,7 @@ A rename of the file itself stamps it as a write does. So the sender first compa
 At first it left the attributes out, and an independent test saw a kept `fchmod` undo a later one (`mount.TestAKeptEditLeavesALaterChmodAlone`).
 
 **Left.** After a rename, the edit still waits for `coppice resave` if its base has left the history.
+An independent test also saw one of four edits refused after a rename, with the history there. The cause is not known, and no mend was tried. The scenario `kept-edit-is-still-refused-after-a-rename` is marked.
 
 **Cost.** Two more reads when such a save is sent again.
 

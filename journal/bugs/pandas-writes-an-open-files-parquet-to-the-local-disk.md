@@ -12,4 +12,4 @@
 
 **Test.** `test_a_table_is_written_to_an_open_file_and_not_to_its_name`, in Python.
 
-**Cost.** `file.name == "/path"` is now false for a writer. The changelog has the step.
+**Cost.** `file.name == "/path"` is now false for a writer, and an independent test saw `tarfile.open(file.name, "w|gz", file)` raise `AttributeError`. The changelog has the step.

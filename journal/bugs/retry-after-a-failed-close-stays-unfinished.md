@@ -7,7 +7,6 @@
 **Cause.** The first writer stays live while its kept save waits. The file was still empty, so the truncation took it for a rank. Its kept save was then refused, and it became a dead writer of the second output.
 
 **Fix.** Before a mount empties a file, it makes its own closed writers of that dead ones. The truncation finishes those.
-A kept edit of a writer that a truncation has finished is not sent again unasked. An independent test had seen one land in the rerun's file, which was still empty (`mount.TestAKeptSaveLeavesAloneAFileThatItsMountHasEmptiedAgain`).
 
 **Left.** Another mount cannot tell that writer from a rank. Its rewrite stays unfinished if it comes before the kept save is made or refused, and the file has no saved bytes.
 

@@ -103,8 +103,8 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 	if err := e.checkConflict(op, former); err != nil {
 		return Effect{}, err
 	}
-	// No fingerprint shows that an empty file was emptied again, but that has finished its dead writers.
-	if save.GetCareful() && len(op.GetEdits()) > 0 && last.Rival && last.Resting {
+	// No fingerprint shows that an empty file was emptied again, but that has made rivals of its writers.
+	if save.GetCareful() && len(op.GetEdits()) > 0 && last.Rival {
 		return Effect{}, api.Errorf(api.Code_CONFLICT, at.path, "it has been emptied since this save was prepared")
 	}
 	if err := e.checkRivals(op, former, last); err != nil {

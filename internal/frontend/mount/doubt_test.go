@@ -735,6 +735,19 @@ func TestARewriteAfterAFailedCloseOnItsMountIsWhole(t *testing.T) {
 	r.kept(m, "first")
 }
 
+func TestAKeptSaveLeavesAloneAFileThatAnotherMountHasEmptiedAgain(t *testing.T) {
+	r := newRig(t)
+	_, spool := r.closeInVain()
+	r.ok(os.WriteFile(r.mount(Config{}).at("f"), nil, 0o644))
+	_, err := r.other.Internal().Files.ResaveAll(t.Context(), spool+"/kept")
+	if !errors.Is(err, api.Code_CONFLICT) {
+		t.Error("the kept save gives", err)
+	}
+	if info, err := r.other.Stat(t.Context(), "/f"); err != nil || info.Size != 0 {
+		t.Errorf("the rerun's file is %v, %v", info, err)
+	}
+}
+
 func TestAKeptSaveLeavesAloneAFileThatItsMountHasEmptiedAgain(t *testing.T) {
 	for name, empty := range map[string]func(string) error{
 		"by open": func(path string) error { return os.WriteFile(path, nil, 0o644) },
