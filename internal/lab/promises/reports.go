@@ -25,11 +25,11 @@ func failedSaves(r *run) {
 	c, m := r.clients[0], r.attach(&mount{timeout: impatient, token: r.token}, "impatient")
 	other := must(admin.Of(c).CreateToken(r.ctx, "other", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/other", Read: true}}})).Bearer()
 	restartAll := func() { each(r.peers, (*server).kill); each(r.peers, (*server).start) }
-	least := 0
-	if r.ack == "replicated" { // A small save then needs no store.
-		least = 128 << 10
-	}
 	for round, outage := range []string{"the store is out", "every server is dead"} {
+		least := 0
+		if round == 0 && r.ack == "replicated" { // A small save then needs no store.
+			least = 128 << 10
+		}
 		dir := fmt.Sprint("/failed/", round)
 		must(c.Mkdir(r.ctx, dir, client.MkdirOptions{Parents: true}))
 		d := must(newDraft(r.newHand(m), r.rng, dir+"/f"))
