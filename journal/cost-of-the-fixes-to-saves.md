@@ -44,3 +44,18 @@ The audit takes about 6 s longer in every run. We have not found out why.
 | | restart and cold audit, in s | 21.6 · 18.6 · 12.6 | 15.0 · 21.0 · 14.2 |
 
 A mount still takes about 9% more CPU. Through the SDK no cost shows, and nor does the slower audit.
+
+## The last fixes
+
+The same two commands ran with 2b84dc28 and 56571ef2, alternately, three times each. No answer was wrong.
+
+| | | 2b84dc28 | 56571ef2 |
+|---|---|---|---|
+| through mounts | the mounts' CPU for a call, in µs | 696 · 679 · 692 | 771 · 768 · 745 |
+| | the servers', in µs | 335 · 363 · 360 | 359 · 350 · 342 |
+| | restart and cold audit, in s | 16.4 · 16.0 · 16.8 | 24.9 · 22.8 · 20.4 |
+| | runs in which the rate held | 2 | 2 |
+| through the SDK | the servers' CPU for a call, in µs | 95 · 81 · 83 | 86 · 80 · 85 |
+| | runs in which the rate held | 2 | 3 |
+
+So a mount takes about 10% more CPU than before the fixes. The README's 20,000 for ten minutes and 175,000 were not measured again.

@@ -541,6 +541,8 @@ At b04e1c39, `run -seed 90211 -ack replicated -only . -jobs 2` passed 67 of 69 s
 
 Each passed with the same seed after its correction.
 
+At 56571ef2, after the last fix of the product, the 15 standard scenarios passed with seed 90313 under the rule `stored`. The other 54 have not run on that code.
+
 ## Five checks that had never failed
 
 Each of these bugs was put into a copy of b04e1c39, one at a time, and is not in the repository. Each was caught in its only run, with seed 7001, and no run broke another promise.
