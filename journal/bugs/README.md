@@ -68,6 +68,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A rewrite after a failed close stayed unfinished](retry-after-a-failed-close-stays-unfinished.md)
 - [A kept save landed in the file that a rerun had emptied](kept-save-lands-in-the-reruns-emptied-file.md)
 - [A kept save undoes a later `chmod`](kept-rewrite-undoes-a-later-chmod.md)
+- [A `close` fails for a file that its own mount has removed](a-close-fails-for-a-file-that-its-mount-has-removed.md)
 - [A file's maker parted from a rival under its own lock](a-maker-parted-under-its-own-lock.md)
 - [A loser judged its gaps by its last look](a-loser-judged-its-gaps-by-its-last-look.md)
 - [Another program's lock made a rank's part whole](another-programs-lock-makes-a-ranks-part-whole.md)

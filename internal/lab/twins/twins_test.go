@@ -53,6 +53,12 @@ func (w *world) wanderUnderFaults() {
 	}
 }
 
+// With this seed, one mount empties a file and writes it with gaps, another appends, and the first removes it and writes on.
+func TestAFileThatTwoMountsWroteIsClosedWithoutAnErrorByTheOneThatRemovedIt(t *testing.T) {
+	known.Bug(t)
+	play(t, 920055, (*world).wanderUnderFaults)
+}
+
 // Linux refuses to move a directory into itself by its own tree of names, before it asks the mount. That tree keeps a
 // working directory under its former parent, until some program on that machine looks the new path up.
 func TestARenameIntoAWorkingDirectoryThatWasMovedElsewhere(t *testing.T) {
