@@ -541,7 +541,7 @@ At b04e1c39, `run -seed 90211 -ack replicated -only . -jobs 2` passed 67 of 69 s
 
 Each passed with the same seed after its correction.
 
-At 56571ef2, after the last fix of the product, the 15 standard scenarios passed with seed 90313 under the rule `stored`. The other 54 have not run on that code.
+At 56571ef2, before only one more change of a condition for kept saves, the 15 standard scenarios passed with seed 90313 under the rule `stored`. The other 54 have not run on that code.
 
 ## Five checks that had never failed
 

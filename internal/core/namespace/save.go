@@ -104,7 +104,9 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 		return Effect{}, err
 	}
 	// No fingerprint shows that an empty file was emptied again, but that has made rivals of its writers.
-	if save.GetCareful() && len(op.GetEdits()) > 0 && last.Rival {
+	// The writer who emptied it last is a rival too, and starts from that version.
+	emptiedAgain := last.Rival && (last.Resting || former.EmptiedIn() > save.GetStart().GetVersion())
+	if save.GetCareful() && len(op.GetEdits()) > 0 && emptiedAgain {
 		return Effect{}, api.Errorf(api.Code_CONFLICT, at.path, "it has been emptied since this save was prepared")
 	}
 	if err := e.checkRivals(op, former, last); err != nil {

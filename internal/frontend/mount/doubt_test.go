@@ -748,6 +748,17 @@ func TestAKeptSaveLeavesAloneAFileThatAnotherMountHasEmptiedAgain(t *testing.T) 
 	}
 }
 
+func TestAKeptSaveIsMadeIfItsOwnWriterHasEmptiedTheFileLast(t *testing.T) {
+	r := newRig(t)
+	defer r.open(r.mount(Config{}).at("f"), os.O_CREATE|os.O_TRUNC, "").Close()
+	_, spool := r.closeInVain()
+	_, err := r.other.Internal().Files.ResaveAll(t.Context(), spool+"/kept")
+	r.ok(err)
+	if info, err := r.other.Stat(t.Context(), "/f"); err != nil || info.Size != uint64(len("first")) {
+		t.Errorf("the file is %v, %v", info, err)
+	}
+}
+
 func TestAKeptSaveLeavesAloneAFileThatItsMountHasEmptiedAgain(t *testing.T) {
 	for name, empty := range map[string]func(string) error{
 		"by open": func(path string) error { return os.WriteFile(path, nil, 0o644) },
