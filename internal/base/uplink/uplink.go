@@ -71,6 +71,7 @@ type lane struct {
 	// These are sums over finished PUTs, whose weights decay: of their bytes, and of their bytes times their delay.
 	delivered, delayed float64
 	lastDone           time.Time
+	throttle           throttle
 	// newestDone is, for each power of two of size, the latest time at which a PUT began that has finished.
 	newestDone [65]time.Time
 }

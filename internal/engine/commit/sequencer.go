@@ -105,7 +105,7 @@ func (seq *sequencer) loop(ctx context.Context) error {
 			requests = nil
 		}
 		var paused <-chan time.Time
-		if pause := max(seq.tailPause(), seq.copiesPause()); pause > 0 {
+		if pause := max(seq.tailPause(), seq.copiesPause(), seq.throttlePause()); pause > 0 {
 			requests = nil
 			paused = time.After(pause)
 		}

@@ -86,7 +86,7 @@ func (h *Hedged) Close() {
 
 // Put implements Store.
 func (h *Hedged) Put(ctx context.Context, key string, data []byte) error {
-	_, err := h.race(withPayload(ctx, data), &race{policy: h.put, size: int64(len(data)), link: h.link}, func(ctx context.Context) ([]byte, error) {
+	_, err := h.race(withPayload(ctx, data), &race{policy: h.put, size: int64(len(data)), link: h.link, priority: h.priority}, func(ctx context.Context) ([]byte, error) {
 		return nil, h.Store.Put(ctx, key, data)
 	})
 	return err
@@ -117,7 +117,8 @@ type race struct {
 	policy   *hedgePolicy
 	size     int64
 	link     *uplink.Link // It is nil unless the attempts are counted there.
-	newest   uplink.Put   // This is the last attempt that was counted on link.
+	priority uplink.Priority
+	newest   uplink.Put // This is the last attempt that was counted on link.
 	launch   func()
 	outcomes chan outcome
 	started  int
@@ -151,6 +152,9 @@ func (h *Hedged) race(ctx context.Context, r *race, attempt func(context.Context
 		finish := func(o outcome) {
 			if r.link != nil {
 				counted.End(o.err == nil)
+				if errors.Is(o.err, ErrThrottled) {
+					counted.Throttled()
+				}
 			}
 			r.outcomes <- o
 		}
@@ -235,7 +239,7 @@ func (r *race) run(ctx context.Context) outcome {
 }
 
 func (r *race) repeat() {
-	if r.link != nil && r.running > 0 && !r.newest.WorthRepeating() {
+	if r.link != nil && r.running > 0 && (r.link.Spacing(r.priority) > 0 || !r.newest.WorthRepeating()) {
 		return
 	}
 	if r.started < maxAttempts && r.policy.spend() {
