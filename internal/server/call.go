@@ -118,6 +118,7 @@ func (c *call) begin(encoded []byte) error {
 			return err
 		}
 		c.enter(requestID(encoded), api.Slots(size))
+		se.work++
 		c.fail(refusal)
 		return nil
 	}
@@ -126,6 +127,7 @@ func (c *call) begin(encoded []byte) error {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
 	c.enter(req.GetId(), api.SlotsFor(req, size))
+	se.weigh(req)
 	c.dispatch(req, size)
 	return nil
 }

@@ -104,10 +104,16 @@ func (s *Server) List(req *api.ListRequest, stream api.Tree_ListServer) error {
 	defer kept.Close()
 	keep := keeper(kept, of)
 	listing := namespace.Listing{After: req.GetAfter(), Recursive: req.GetRecursive(), Budget: memory, Seed: dir.Seed}
+	pace, done := s.newPagePacer(ctx)
+	defer done()
 	// Sending a page, which encodes it, takes as long as filling one.
 	for page, err := range readahead.By(ctx, 2, func(ctx context.Context) iter.Seq2[*api.Page, error] {
 		return func(yield func(*api.Page, error) bool) {
-			if err := list(t.streamingReader(ctx), of, req, listing, keep, func(page *api.Page) bool { return yield(page, nil) }); err != nil {
+			send := func(page *api.Page) bool {
+				pace(ctx, len(page.GetEntries()))
+				return yield(page, nil)
+			}
+			if err := list(t.streamingReader(ctx), of, req, listing, keep, send); err != nil {
 				yield(nil, err)
 			}
 		}
@@ -205,14 +211,16 @@ func (s *Server) Diff(req *api.DiffRequest, stream api.Tree_DiffServer) error {
 		return err
 	}
 	fromNumber, toNumber := from.Number, to.Number // Like a listing, a diff keeps only its directories.
-	err = diff(t.streamingReader(ctx), from, to, path, stream)
+	pace, done := s.newPagePacer(ctx)
+	defer done()
+	err = diff(t.streamingReader(ctx), from, to, path, pace, stream)
 	if fromErr := t.explain(ctx, req.GetFrom(), fromNumber, err); api.CodeOf(fromErr) == api.Code_EXPIRED {
 		return fromErr
 	}
 	return t.explain(ctx, req.GetTo(), toNumber, err)
 }
 
-func diff(r namespace.Reader, from, to *commitlog.Version, path string, stream api.Tree_DiffServer) error {
+func diff(r namespace.Reader, from, to *commitlog.Version, path string, pace pagePacer, stream api.Tree_DiffServer) error {
 	before, absent, beforeErr := find(r, from, path)
 	after, _, afterErr := find(r, to, path)
 	if err := cmp.Or(beforeErr, afterErr); err != nil {
@@ -235,6 +243,7 @@ func diff(r namespace.Reader, from, to *commitlog.Version, path string, stream a
 			if err := keep(); err != nil { // A diff resumes from its start, so a first page would get it no further.
 				return err
 			}
+			pace(stream.Context(), 2*len(page.GetDifferences()))
 			if err := stream.Send(page); err != nil {
 				return err
 			}

@@ -111,6 +111,7 @@ type Server struct {
 	drain      context.CancelFunc
 	reads      atomic.Uint64
 	crowd      crowd.Crowd
+	storms     crowd.Storms
 	knocks     atomic.Int64 // So many are on their way to the committer.
 	pool       *tasks.Pool  // It does the work of sessions.
 	users      users
@@ -254,9 +255,7 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { s.trackFreshVersions(ctx, t) })
 	wg.Go(func() { s.pacer.run(ctx) })
 	wg.Go(func() { s.crowd.Watch(ctx, s.pool.Delay) })
-	wg.Go(func() {
-		s.crowd.RunBrake(ctx, func(ctx context.Context) { _, _ = t.replica.Latest(ctx) }, t.replica.QuickestIndex)
-	})
+	wg.Go(func() { s.runStorms(ctx, t) })
 	err = s.awaitRelocation(ctx)
 	stop()
 	wg.Wait()

@@ -15,6 +15,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/sockets"
 	"github.com/coppicefs/coppice/internal/base/tasks"
 	"github.com/coppicefs/coppice/internal/engine/access"
+	"github.com/coppicefs/coppice/internal/server/crowd"
 	"github.com/coppicefs/coppice/internal/server/metrics"
 )
 
@@ -39,6 +40,7 @@ type session struct {
 	memory *access.Holding
 	user   *user
 	family *family
+	meter  crowd.Meter
 
 	receiver, sender *tasks.Task
 
@@ -50,7 +52,9 @@ type session struct {
 	// These belong to the receiver.
 	incoming api.EncodedRequests // It has the requests of the last frame that have yet to begin.
 	lookups  []quickLookup
-	begun    int // So many requests have begun in this step.
+	work     int       // So much has begun in this step.
+	ordinary int       // So many of its requests are neither polls nor bulk work.
+	loadedAt time.Time // This is when the last large transaction came.
 
 	mu       sync.Mutex
 	answered []*call
@@ -122,7 +126,6 @@ func (se *session) start() {
 
 // receive is a step of the receiver.
 func (se *session) receive() (rest time.Duration) {
-	se.begun = 0
 	err := se.beginSome()
 	se.awaitReadIndex()
 	switch {
@@ -131,7 +134,7 @@ func (se *session) receive() (rest time.Duration) {
 	case !errors.Is(err, sockets.ErrNoInput) && !errors.Is(err, errNoSlots):
 		se.end(err)
 	}
-	return se.server.crowd.Brake.Count(&se.user.meter, se.begun)
+	return se.chargeStep()
 }
 
 // errNoSlots stops the reading until answers have been sent, which pushes back on this connection alone.
@@ -180,7 +183,6 @@ func (se *session) beginRequest() error {
 	}
 	se.incoming.Requests[0] = nil // The frame may be kept for longer than this request is charged.
 	se.incoming.Requests = se.incoming.GetRequests()[1:]
-	se.begun++
 	c := &call{session: se, began: metrics.Sample()}
 	return c.begin(req)
 }
@@ -240,7 +242,7 @@ func (se *session) send() (rest time.Duration) {
 
 // pace spares those who add little to the server's load.
 func (se *session) pace() time.Duration {
-	if se.server.crowd.Brake.Bystander(&se.user.meter) {
+	if se.server.storms.Tokens.Bystander(&se.user.meter) {
 		return 0
 	}
 	return se.server.pacer.pace()
@@ -263,7 +265,7 @@ func (se *session) sendFrame(calls []*call) error {
 	frame.Responses, frame.Hello, frame.Version = frame.Responses[:0], nil, se.tree.replica.Current().Number
 	frame.PaceMs = uint32(se.pace().Milliseconds())
 	frame.SlackMs = uint32(se.server.crowd.Slack().Milliseconds())
-	if se.user.meter.Slowed() { // Its pings wait with its requests.
+	if se.user.meter.Slowed() || se.meter.Slowed() { // Its pings wait with its requests.
 		frame.SlackMs = uint32(api.MaxSlack.Milliseconds())
 	}
 	serverList, history := se.server.serverList.Servers(), se.server.history(se.tree)

@@ -146,6 +146,7 @@ func (s *Server) Counters() map[string]uint64 {
 		"members": uint64(len(s.memberList())), "voters": s.voters.Load(),
 		"cpu_us": uint64(cpuTime().Microseconds()), "rss_bytes": residentBytes(),
 	}
+	counters["pages_paced"], counters["transactions_paced"] = s.storms.Scans.Paced.Load(), s.storms.Loads.Paced.Load()
 	counters["handover_bytes"] = uint64(s.handover.Held())
 	if s.visibility.hides.Load() {
 		counters["store_hides"] = 1

@@ -35,6 +35,8 @@ func (c *call) write(w *api.Write, size int) {
 	// A mount's other writes wait for its finishes, so those must not wait here for a block.
 	few := len(p.Steps) == 1 || (req.GetWrite().GetTentative() && len(p.Steps) <= commit.MaxFinishes)
 	switch {
+	case isLoad(w):
+		c.prepareAndSubmit(req, p)
 	case quick && few && se.tree.hasRecentBases(&p):
 		c.submitUnfollowed(req)
 	case quick && se.tree.followBases(se.ctx, &p, false) == nil:
@@ -59,6 +61,9 @@ func (c *call) submitUnfollowed(req *commit.Request) {
 func (c *call) prepareAndSubmit(req *commit.Request, p plan.Plan) {
 	se := c.session
 	c.spawn(func() {
+		if isLoad(req.GetWrite()) {
+			se.awaitLoadTurn(req.GetWrite())
+		}
 		ctx, cancel := context.WithTimeout(se.ctx, readTimeout)
 		defer cancel()
 		if err := se.server.checkUpgraded(ctx); err != nil {

@@ -2,55 +2,65 @@ package crowd
 
 import (
 	"cmp"
-	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
-// Tokens take turns in a server's queues, but one of them can still fill the processors with commits and their replay,
-// for which every user's reads wait. So a token that makes nearly all the requests is read more slowly while others
-// suffer. A token that is alone is never slowed, and neither is one that makes under stormRate requests a second.
+// Tokens and their clients take turns in a server's queues, but one of them can still fill the processors with commits
+// and their replay, for which everybody's reads wait. While reads are late, a Brake therefore lowers a common limit
+// on the work that each may begin. Three kinds are never slowed: one that is alone, one that is about as busy as most
+// others, and one that does no more than it did while reads were on time.
 const (
-	stormRate  = 1000 // This is for each core. A storm may be slowed to half of it.
-	stormShare = 4    // A storm is over this many times all the other tokens' requests.
-	brakeEvery = 50 * time.Millisecond
-	// Others are taken to suffer while a read waits this long for the newest version.
-	sufferAt = 20 * time.Millisecond
-	// othersMemory is how long after its last request another token counts as present.
-	othersMemory = 2 * time.Second
-	stormMemory  = time.Second // A storm is over once it has paused for so long.
-	// The storm's rate is multiplied by one of these each time.
+	stormRate  = 1000 // This work a second, for each core, may be a storm. A storm may be slowed to half of it.
+	stormShare = 4    // A storm is over this many times the median.
+	// A rate that was borne may be exceeded by this factor.
+	headroom = 1.25
+	// A meter's rate is an average over rateMemory, and what has been borne over borneMemory.
+	rateMemory, borneMemory = 250 * time.Millisecond, 2 * time.Second
+	// presentFor is how long after its last work a token or a client counts as present.
+	presentFor = 2 * time.Second
+	// The limit is multiplied by one of these at each look.
 	slower, faster = 0.75, 1.02
 )
 
-// Meter is what a Brake knows of one token. Its zero value is ready for use.
+// Meter is what a Brake knows of one token, or of one client. Its zero value is ready for use.
 type Meter struct {
-	requests atomic.Int64 // So many have begun since the last look.
-	interval atomic.Int64 // This is the least time between requests, on average, or 0.
+	work     atomic.Int64 // So much has begun since the last look.
+	interval atomic.Int64 // This is the least time for each unit of work, on average, or 0.
+	present  atomic.Bool  // The Brake has it in its list.
+
+	// These belong to the loop that works the Brake.
+	rate, borne float64
+	idle        time.Duration
 
 	mu   sync.Mutex
-	free time.Time // The requests so far have used up the time until then.
+	free time.Time // The work so far has used up the time until then.
 }
 
-// Brake slows down the token that makes a storm.
+// Brake slows down those among its meters that make a storm. Work is counted in simple requests, such as one create.
 type Brake struct {
-	storm atomic.Pointer[Meter] // It is nil unless other tokens are present too.
+	storm atomic.Pointer[Meter] // It does nearly all the work, though others are present. It may be nil.
 
-	mu     sync.Mutex
-	active []*Meter // These have made requests since the last look.
+	mu       sync.Mutex
+	arrivals []*Meter
+
+	// These belong to the loop.
+	meters []*Meter
+	top    float64 // This is the highest rate.
+	limit  float64 // It is 0 if there is none.
 }
 
-// Count notes that a session has begun some requests, and returns how long it must wait before it begins more.
-func (b *Brake) Count(m *Meter, requests int) time.Duration {
-	if requests == 0 {
+// Count notes that some work has begun, and returns how long its owner must wait before it begins more.
+func (b *Brake) Count(m *Meter, work int) time.Duration {
+	if work == 0 {
 		return 0
 	}
-	if m.requests.Add(int64(requests)) == int64(requests) {
+	m.work.Add(int64(work))
+	if !m.present.Load() && m.present.CompareAndSwap(false, true) {
 		b.mu.Lock()
-		b.active = append(b.active, m)
+		b.arrivals = append(b.arrivals, m)
 		b.mu.Unlock()
 	}
 	interval := time.Duration(m.interval.Load())
@@ -59,80 +69,92 @@ func (b *Brake) Count(m *Meter, requests int) time.Duration {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	wait := max(0, time.Until(m.free)) + time.Duration(requests)*interval
+	// A client's renewals wait with its other requests, so no debt may last for much of a lease.
+	wait := min(max(0, time.Until(m.free))+time.Duration(work)*interval, presentFor/2)
 	m.free = time.Now().Add(wait)
 	return wait
 }
 
-// Slowed reports whether the token's requests are being held back.
+// Slowed reports whether its owner's requests are being held back.
 func (m *Meter) Slowed() bool { return m.interval.Load() != 0 }
 
-// Bystander reports whether another token than this one makes a storm.
+// Bystander reports whether another meter than this one does nearly all the work.
 func (b *Brake) Bystander(m *Meter) bool {
 	storm := b.storm.Load()
 	return storm != nil && storm != m
 }
 
-// busiest returns the token that has made the most requests since the last call, their number, and that of the rest.
-func (b *Brake) busiest() (top *Meter, most, rest int64) {
-	b.mu.Lock()
-	active := b.active
-	b.active = nil
-	b.mu.Unlock()
-	for _, m := range active {
-		n := m.requests.Swap(0)
-		rest += min(n, most)
-		if n > most {
-			top, most = m, n
-		}
-	}
-	return top, most, rest
+// blend moves an average towards a sample that stands for some time.
+func blend(average, sample float64, elapsed, memory time.Duration) float64 {
+	return average + (sample-average)*min(1, float64(elapsed)/float64(memory))
 }
 
-// RunBrake works the brake until ctx ends. Read must wait as a linearizable read does,
-// and distance is how much of that no load can explain.
-func (c *Crowd) RunBrake(ctx context.Context, read func(context.Context), distance func() time.Duration) {
-	b, least := &c.Brake, float64(stormRate*c.Cores)
-	var others, stormed time.Time // These are when there were last requests of several tokens, and last a storm.
-	var wait time.Duration
-	var rate, limit float64 // These are the storm's, in requests a second. A limit of 0 is none.
-	for last := time.Now(); retry.Sleep(ctx, brakeEvery); {
-		top, most, rest := b.busiest()
-		topRate, restRate := float64(most)/time.Since(last).Seconds(), float64(rest)/time.Since(last).Seconds()
-		last = time.Now()
-		if rest > 0 {
-			others = last
-		}
-		storm := b.storm.Load()
-		dominates := most > stormShare*rest && time.Since(others) < othersMemory
-		if dominates && (storm == nil && topRate > least || storm == top && topRate > least/4) {
-			storm, stormed, rate = top, last, topRate
-			b.storm.Store(storm)
-		}
-		if storm == nil {
-			continue
-		}
-		if time.Since(stormed) > stormMemory {
-			storm.interval.Store(0)
-			b.storm.Store(nil)
-			wait, limit = 0, 0
-			continue
-		}
+// look brings the rates up to date, and reports whether any is high enough to be slowed.
+func (b *Brake) look(elapsed time.Duration, cores int) (busy bool) {
+	b.mu.Lock()
+	b.meters = append(b.meters, b.arrivals...)
+	b.arrivals = nil
+	b.mu.Unlock()
 
-		probe, cancel := context.WithTimeout(ctx, distance()+3*sufferAt)
-		read(probe)
-		cancel()
-		wait = (wait + time.Since(last) - distance()) / 2
-		limit *= faster
-		if wait > sufferAt {
-			limit = max(least/2, 2*stormShare*restRate, min(rate, cmp.Or(limit, rate))*slower)
-		} else if limit > 4*rate {
-			limit = 0
+	var busiest *Meter
+	var all float64
+	b.top = 0
+	b.meters = slices.DeleteFunc(b.meters, func(m *Meter) bool { return !m.update(elapsed) })
+	for _, m := range b.meters {
+		all += m.rate
+		if m.rate > b.top {
+			busiest, b.top = m, m.rate
 		}
+	}
+	busy = b.top > float64(stormRate*cores)/2 || b.limit > 0
+	if !busy || len(b.meters) < 2 || b.top <= stormShare*(all-b.top) {
+		busiest = nil
+	}
+	b.storm.Store(busiest)
+	return busy
+}
+
+// update takes in the work since the last look, and reports whether its owner is still present.
+func (m *Meter) update(elapsed time.Duration) bool {
+	work := m.work.Swap(0)
+	m.rate = blend(m.rate, float64(work)/elapsed.Seconds(), elapsed, rateMemory)
+	m.idle += elapsed
+	if work > 0 {
+		m.idle = 0
+	}
+	if m.idle < presentFor {
+		return true
+	}
+	m.rate, m.borne, m.idle = 0, 0, 0
+	m.interval.Store(0)
+	m.present.Store(false)
+	return false
+}
+
+// adjust moves the limit, after a look that has found the Brake busy.
+func (b *Brake) adjust(elapsed time.Duration, cores int, late bool) {
+	b.limit *= faster
+	if late && b.top > 0 {
+		least := max(float64(stormRate*cores)/2, stormShare*b.median())
+		b.limit = max(least, min(b.top, cmp.Or(b.limit, b.top))*slower)
+	}
+	if b.limit > 3*b.top {
+		b.limit = 0
+	}
+	for _, m := range b.meters {
 		var interval float64
-		if limit > 0 {
+		if limit := max(b.limit, headroom*m.borne); b.limit > 0 && m.rate > limit/2 {
 			interval = float64(time.Second) / limit
 		}
-		storm.interval.Store(int64(interval))
+		m.interval.Store(int64(interval))
+		if !late && interval == 0 {
+			m.borne = blend(m.borne, m.rate, elapsed, borneMemory)
+		}
 	}
+}
+
+// median returns the lower of two in the middle.
+func (b *Brake) median() float64 {
+	slices.SortFunc(b.meters, func(x, y *Meter) int { return cmp.Compare(x.rate, y.rate) })
+	return b.meters[(len(b.meters)-1)/2].rate
 }

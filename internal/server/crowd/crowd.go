@@ -7,6 +7,8 @@
 //   - takes a knock from a lock's holder that cannot get through, which needs no handshake (server/knock.go).
 //
 // None of this touches fewer than crowdSize clients, however slow the machine is. See journal/crowds.md.
+//
+// A few clients can do as much harm with a burst of work. [Storms] slows those, and spares the others.
 package crowd
 
 import (
@@ -38,7 +40,6 @@ const (
 type Crowd struct {
 	Cores    int // The server can keep so many busy.
 	Sessions atomic.Int64
-	Brake    Brake
 	lateness atomic.Int64 // It is a time.Duration, and 0 while there is no crowd.
 
 	mu      sync.Mutex

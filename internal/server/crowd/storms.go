@@ -1,0 +1,82 @@
+package crowd
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/coppicefs/coppice/internal/base/retry"
+)
+
+const (
+	lookEvery = 50 * time.Millisecond
+	// Bulk work is slowed once a read waits for bulkLateAt. A few clients are slowed once reads average clientLateAt,
+	// and a whole token, which may be the main job's, only once they average lateAt.
+	bulkLateAt, clientLateAt, lateAt = 4 * time.Millisecond, 8 * time.Millisecond, 20 * time.Millisecond
+	// Others are at work if this share of the last few looks have seen their requests, or their commits.
+	othersShare = 0.25
+)
+
+// Storms keeps one user's burst of work from being everybody's wait. See journal/storms.md.
+type Storms struct {
+	Tokens, Clients Brake
+	Scans, Loads    Gate
+	// Ordinary counts the requests of clients that do no bulk work.
+	Ordinary atomic.Int64
+}
+
+// Gauges are how Storms learns what a server's users see.
+type Gauges struct {
+	Read     func(context.Context) // It waits as a linearizable read does.
+	Distance func() time.Duration  // No load can explain so much of that wait.
+	Version  func() uint64         // This is the newest. It shows others at work on other servers.
+}
+
+// Run works the brakes and the gates of a server with so many cores, until ctx ends.
+func (s *Storms) Run(ctx context.Context, cores int, gauges Gauges) {
+	var requests, commits float64 // These are shares of the looks.
+	var usualWait time.Duration
+	version := gauges.Version()
+	for last := time.Now(); ; {
+		due := time.Now().Add(lookEvery)
+		if !retry.Sleep(ctx, lookEvery) {
+			return
+		}
+		elapsed, newest := time.Since(last), gauges.Version()
+		requests = blend(requests, float64(min(s.Ordinary.Swap(0), 1)), elapsed, rateMemory)
+		commits = blend(commits, float64(min(newest-version, 1)), elapsed, rateMemory)
+		last, version = time.Now(), newest
+
+		tokens, clients := s.Tokens.look(elapsed, cores), s.Clients.look(elapsed, cores)
+		scans := s.Scans.look(cores, max(requests, commits) > othersShare)
+		loads := s.Loads.look(cores, requests > othersShare)
+		if !tokens && !clients && !scans && !loads {
+			usualWait = 0
+			continue
+		}
+		wait := gauges.probe(ctx, due)
+		usualWait = (usualWait + wait) / 2
+		if tokens {
+			s.Tokens.adjust(elapsed, cores, usualWait > lateAt)
+		}
+		if clients {
+			s.Clients.adjust(elapsed, cores, usualWait > clientLateAt)
+		}
+		if scans {
+			s.Scans.adjust(cores, wait > bulkLateAt)
+		}
+		if loads {
+			s.Loads.adjust(cores, wait > bulkLateAt)
+		}
+	}
+}
+
+// probe returns how much load has delayed a read that was due at some time.
+func (g Gauges) probe(ctx context.Context, due time.Time) time.Duration {
+	runtime.Gosched() // A goroutine that a timer wakes goes ahead of the others that can run.
+	ctx, cancel := context.WithTimeout(ctx, g.Distance()+3*lateAt)
+	defer cancel()
+	g.Read(ctx)
+	return min(time.Since(due)-g.Distance(), 3*lateAt)
+}
