@@ -327,6 +327,7 @@ type ServerStatus struct {
 	Replicated        bool              `protobuf:"varint,130,opt,name=replicated" json:"replicated,omitempty"`                                         // See AckRule.
 	Stored            uint64            `protobuf:"varint,131,opt,name=stored" json:"stored,omitempty"`                                                 // The bucket has every version up to this one.
 	Stuck             string            `protobuf:"bytes,63,opt,name=stuck" json:"stuck,omitempty"`                                                     // This is why it cannot read the newest commits, if it has tried more than once.
+	Unsteady          string            `protobuf:"bytes,160,opt,name=unsteady" json:"unsteady,omitempty"`                                              // This is why it sends its clients elsewhere: it stutters, or loses packets.
 	Console           string            `protobuf:"bytes,150,opt,name=console" json:"console,omitempty"`                                                // the URL of its web console, if it serves one
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -603,6 +604,13 @@ func (x *ServerStatus) GetStored() uint64 {
 func (x *ServerStatus) GetStuck() string {
 	if x != nil {
 		return x.Stuck
+	}
+	return ""
+}
+
+func (x *ServerStatus) GetUnsteady() string {
+	if x != nil {
+		return x.Unsteady
 	}
 	return ""
 }
@@ -1150,6 +1158,8 @@ type StoreStatus struct {
 	Versioned            bool     `protobuf:"varint,23,opt,name=versioned" json:"versioned,omitempty"`                                                     // The bucket keeps what is deleted.
 	TakesWrongBodies     bool     `protobuf:"varint,24,opt,name=takes_wrong_bodies,json=takesWrongBodies" json:"takes_wrong_bodies,omitempty"`             // It accepted a signed upload with other content than was signed.
 	RefusedTokens        []string `protobuf:"bytes,25,rep,name=refused_tokens,json=refusedTokens" json:"refused_tokens,omitempty"`                         // The bucket is nearly full, and these have of late stored more than their quotas.
+	RoundTripUs          uint64   `protobuf:"varint,30,opt,name=round_trip_us,json=roundTripUs" json:"round_trip_us,omitempty"`                            // A small request took so long. It is timed only when commits are late, and is otherwise 0.
+	SpacingUs            uint64   `protobuf:"varint,31,opt,name=spacing_us,json=spacingUs" json:"spacing_us,omitempty"`                                    // Commits are so far apart, because the store throttles their PUTs.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1301,6 +1311,20 @@ func (x *StoreStatus) GetRefusedTokens() []string {
 		return x.RefusedTokens
 	}
 	return nil
+}
+
+func (x *StoreStatus) GetRoundTripUs() uint64 {
+	if x != nil {
+		return x.RoundTripUs
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetSpacingUs() uint64 {
+	if x != nil {
+		return x.SpacingUs
+	}
+	return 0
 }
 
 type Traffic struct {
@@ -2156,7 +2180,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bUpgraded\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\"\x0f\n" +
-	"\rStatusRequest\"\x9d\v\n" +
+	"\rStatusRequest\"\xba\v\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\tR\tcommitter\x12\x1e\n" +
@@ -2199,7 +2223,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"replicated\x18\x82\x01 \x01(\bR\n" +
 	"replicated\x12\x17\n" +
 	"\x06stored\x18\x83\x01 \x01(\x04R\x06stored\x12\x14\n" +
-	"\x05stuck\x18? \x01(\tR\x05stuck\x12\x19\n" +
+	"\x05stuck\x18? \x01(\tR\x05stuck\x12\x1b\n" +
+	"\bunsteady\x18\xa0\x01 \x01(\tR\bunsteady\x12\x19\n" +
 	"\aconsole\x18\x96\x01 \x01(\tR\aconsole\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2243,7 +2268,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\x06spared\x18\x02 \x01(\bR\x06spared\"8\n" +
 	"\aLatency\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x04R\x06counts\x12\x15\n" +
-	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"\xa4\x05\n" +
+	"\x06sum_us\x18\x02 \x01(\x04R\x05sumUs\"\xe7\x05\n" +
 	"\vStoreStatus\x129\n" +
 	"\aby_verb\x18\x01 \x03(\v2 .coppice.StoreStatus.ByVerbEntryR\x06byVerb\x12\x15\n" +
 	"\x06put_us\x18\x02 \x01(\x04R\x05putUs\x12\x15\n" +
@@ -2262,7 +2287,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\arefuses\x18\x16 \x01(\tR\arefuses\x12\x1c\n" +
 	"\tversioned\x18\x17 \x01(\bR\tversioned\x12,\n" +
 	"\x12takes_wrong_bodies\x18\x18 \x01(\bR\x10takesWrongBodies\x12%\n" +
-	"\x0erefused_tokens\x18\x19 \x03(\tR\rrefusedTokens\x1aK\n" +
+	"\x0erefused_tokens\x18\x19 \x03(\tR\rrefusedTokens\x12\"\n" +
+	"\rround_trip_us\x18\x1e \x01(\x04R\vroundTripUs\x12\x1d\n" +
+	"\n" +
+	"spacing_us\x18\x1f \x01(\x04R\tspacingUs\x1aK\n" +
 	"\vByVerbEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
 	"\x05value\x18\x02 \x01(\v2\x10.coppice.TrafficR\x05value:\x028\x01\"m\n" +

@@ -419,7 +419,7 @@ type Hello struct {
 	Servers       []string               `protobuf:"bytes,1,rep,name=servers" json:"servers,omitempty"`                       // addresses of all the servers known
 	Draining      bool                   `protobuf:"varint,2,opt,name=draining" json:"draining,omitempty"`                    // this server is about to stop: send new requests elsewhere
 	Absent        []string               `protobuf:"bytes,3,rep,name=absent" json:"absent,omitempty"`                         // those of servers that are not running just now
-	Spared        []string               `protobuf:"bytes,4,rep,name=spared" json:"spared,omitempty"`                         // those that run, and have enough to do without clients: try them last
+	Spared        []string               `protobuf:"bytes,4,rep,name=spared" json:"spared,omitempty"`                         // those that run, but are unsteady or have enough to do without clients: try them last
 	HistoryMs     uint64                 `protobuf:"varint,5,opt,name=history_ms,json=historyMs" json:"history_ms,omitempty"` // for how long the tree keeps each version, as far as this server knows; 0 if it does not say
 	Tree          string                 `protobuf:"bytes,6,opt,name=tree" json:"tree,omitempty"`                             // the random id that the tree shares with the restores of its backups
 	Identity      string                 `protobuf:"bytes,7,opt,name=identity" json:"identity,omitempty"`                     // tells the tree from every other, those restores too; empty if the server cannot say

@@ -108,8 +108,8 @@ func (n *Node) keepMeasuring(ctx context.Context) {
 		if n.group != nil {
 			members = n.group.configuration.GetMembers()
 		}
-		mayGiveWay := n.group.leading() && n.speed.gaveWayFor == 0
 		n.mu.Unlock()
+		mayGiveWay := n.MayGiveWay()
 
 		heir, why := n.ping(ctx, members).fasterThan(n.address, members, n.clock.ticks(1))
 		slowRounds++
@@ -120,10 +120,25 @@ func (n *Node) keepMeasuring(ctx context.Context) {
 			continue
 		}
 		slowRounds = 0
-		if err := n.resign(ctx, heir); err == nil {
-			n.logger.Warn("register: gave up the lead", "why", why)
-			n.update(func() { n.speed.gaveWay, n.speed.gaveWayFor = why, gaveWayTicks })
-		}
+		n.GiveWay(ctx, heir, why)
+	}
+}
+
+// MayGiveWay reports whether this node leads, and has not lately given way.
+func (n *Node) MayGiveWay() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.group.leading() && n.speed.gaveWayFor == 0
+}
+
+// GiveWay tries to hand the lead to a member that has not lately given way itself, because this node is slow.
+func (n *Node) GiveWay(ctx context.Context, heir, why string) {
+	if !n.MayGiveWay() {
+		return
+	}
+	if err := n.resign(ctx, heir); err == nil {
+		n.logger.Warn("register: gave up the lead", "why", why)
+		n.update(func() { n.speed.gaveWay, n.speed.gaveWayFor = why, gaveWayTicks })
 	}
 }
 

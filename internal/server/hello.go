@@ -18,8 +18,12 @@ func (s *Server) hello() *api.Hello {
 	running, members := *s.serverList.Servers(), s.memberList()
 	view, _ := s.cfg.Register.Watch()
 	absent := slices.DeleteFunc(slices.Clone(members), func(member string) bool { return slices.Contains(running, member) })
+	avoided := slices.Concat(spared(len(running), members, view.Leader), s.serverList.Unsteady())
+	if s.steadiness.Unsteady() != "" { // The leader may not have heard yet.
+		avoided = append(avoided, s.cfg.Address)
+	}
 	return &api.Hello{
-		Servers: slices.Concat(running, absent), Absent: absent, Spared: spared(len(running), members, view.Leader),
+		Servers: slices.Concat(running, absent), Absent: absent, Spared: slices.Compact(slices.Sorted(slices.Values(avoided))),
 		Draining: s.turnsClientsAway(),
 	}
 }

@@ -107,6 +107,8 @@ type Server struct {
 	tree       atomic.Pointer[core] // nil until the register has a root
 	members    atomic.Pointer[[]string]
 	serverList *peer.ServerList
+	steadiness peer.Steadiness
+	storeTrip  atomic.Pointer[storeTrip]
 	draining   context.Context // ends when a planned stop begins
 	drain      context.CancelFunc
 	reads      atomic.Uint64
@@ -197,6 +199,7 @@ func (s *Server) Attach(g grpc.ServiceRegistrar) {
 	api.RegisterMembersServer(g, members{server: s})
 	peer.RegisterPeerServer(g, peer.Service{
 		ServerList: s.serverList, Parts: s.peerParts, ReadClock: s.readClock, InspectStore: s.inspectStore,
+		Steadiness: &s.steadiness, Touch: s.touchStore,
 	})
 }
 
@@ -256,6 +259,8 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { s.pacer.run(ctx) })
 	wg.Go(func() { s.crowd.Watch(ctx, s.pool.Delay) })
 	wg.Go(func() { s.runStorms(ctx, t) })
+	wg.Go(func() { s.watchSteadiness(ctx, t) })
+	wg.Go(func() { s.watchStorePath(ctx, t) })
 	err = s.awaitRelocation(ctx)
 	stop()
 	wg.Wait()
@@ -329,6 +334,8 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 		Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial, ServerList: s.serverList,
 		Hear:    func(head commitlog.ID) { t.replica.Hear(head) },
 		Serving: func() bool { return !s.turnsClientsAway() && t.replica.Current() != nil },
+
+		Steadiness: &s.steadiness,
 	})
 	t.log.BlockStore = blockstore.New(ctx, blockstore.Config{
 		Layout: id, Store: urgent, Bulk: storedFirst{t.marker.GuardDeletes(bulk), s, t},

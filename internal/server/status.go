@@ -42,6 +42,7 @@ func (s *Server) Describe() *api.ServerStatus {
 		status.Replicated, status.Stored = root.Replicated, root.Stored()
 	}
 	status.ExpiringTokens = s.tokenGate.Load().Expiring()
+	status.Unsteady = s.steadiness.Unsteady()
 	status.ClockAheadMs = s.clock.aheadMs()
 	s.probed.Load().describe(status.Store)
 	fitness := s.fitness.Load()
@@ -94,8 +95,9 @@ func (s *Server) describeStore() *api.StoreStatus {
 	store := &api.StoreStatus{
 		ByVerb: make(map[string]*api.Traffic),
 		PutUs:  uint64(stats.PutLatency.Microseconds()), GetUs: uint64(stats.GetLatency.Microseconds()),
-		FailingMs: uint64(max(stats.Failing(), s.storeSilence()).Milliseconds()),
-		Full:      s.full.Load(),
+		FailingMs:   uint64(max(stats.Failing(), s.storeSilence()).Milliseconds()),
+		Full:        s.full.Load(),
+		RoundTripUs: s.storeTrip.Load().us(), SpacingUs: uint64(s.link.Spacing(uplink.Urgent).Microseconds()),
 		Congested: s.link.Congested(uplink.Urgent), BytesInFlight: uint64(inFlight), BytesPerSecond: uint64(delivered),
 	}
 	if last := s.uploadFoundFull.Load(); last != nil {

@@ -76,6 +76,16 @@ func (h *writeHealth) setOldest(sealed time.Time) {
 	h.oldest = sealed
 }
 
+// OldestWait returns for how long the oldest unpublished commit has been sealed, or 0 if there is none.
+func (c *Committer) OldestWait() time.Duration {
+	c.writes.mu.Lock()
+	defer c.writes.mu.Unlock()
+	if c.writes.oldest.IsZero() {
+		return 0
+	}
+	return time.Since(c.writes.oldest)
+}
+
 // writesFailed notes why an epoch has ended, if the store or what it holds is to blame.
 func (c *Committer) writesFailed(err error) {
 	s := c.cfg.Replica.Current()
@@ -91,13 +101,10 @@ func (c *Committer) writesFailed(err error) {
 
 // DescribeWrites says whether commits get through. S is this server's newest state.
 func (c *Committer) DescribeWrites(s *commitlog.State) *api.WriteStatus {
-	status := new(api.WriteStatus)
+	status := &api.WriteStatus{WaitingMs: uint64(c.OldestWait().Milliseconds())}
 	h := &c.writes
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if !h.oldest.IsZero() {
-		status.WaitingMs = uint64(time.Since(h.oldest).Milliseconds())
-	}
 	if h.failure != nil && h.version == s.Number && time.Since(h.failedAt) < failureMemory {
 		status.Failure = strings.ToValidUTF8(h.failure.Error(), "?")
 	}

@@ -53,6 +53,14 @@ func TestJudge(t *testing.T) {
 			s.reports[0].Status.Store = &api.StoreStatus{Congested: true, BytesPerSecond: 12_500_000, BytesInFlight: 16 << 20}
 			s.reports[0].Status.Writes = &api.WriteStatus{WaitingMs: 1300}
 		}},
+		{"takes 1s or more to answer even a small request of a", false, true, func(s *scene) {
+			s.reports[0].Status.Store = &api.StoreStatus{Congested: true, BytesPerSecond: 1e6, PutUs: 1_030_000, RoundTripUs: 1e6}
+		}},
+		{"link from a to the store", false, true, func(s *scene) {
+			s.reports[0].Status.Store = &api.StoreStatus{Congested: true, BytesPerSecond: 1e6, PutUs: 1e6, RoundTripUs: 300_000}
+		}},
+		{"throttles PUTs, so commits are 80ms apart", false, true, func(s *scene) { s.reports[0].Status.Store.SpacingUs = 80_000 }},
+		{"c stutters or loses packets", false, true, func(s *scene) { s.reports[2].Status.Unsteady = "its calls stalled" }},
 		{"has waited 6s", true, true, func(s *scene) { s.reports[0].Status.Writes = &api.WriteStatus{WaitingMs: 6000} }},
 		{"fails PUTs: 500", true, true, func(s *scene) {
 			s.reports[0].Status.Store.PutError = "500"

@@ -8,12 +8,17 @@ import (
 // slowRegister is the median round trip, or sync, beyond which the register and not the store sets a write's time.
 const slowRegister = 100 * time.Millisecond
 
-// examineSpeed says whether a member of the register slows writes, or has given up the lead because it did.
+// examineSpeed says whether a server slows its clients or all writes, or has given up the lead because it did.
 func examineSpeed(s Server) Finding {
 	roundTrip := time.Duration(s.Member.GetRoundTripUs()) * time.Microsecond
 	sync := time.Duration(s.Member.GetSyncUs()) * time.Microsecond
-	const checkMachine = "Check its load, and the network between it and the other members."
+	const checkMachine = "Check its load, and its network."
 	switch {
+	case s.Status.GetUnsteady() != "":
+		return Finding{
+			Problem: s.Address + " stutters or loses packets, so its clients go elsewhere: " + s.Status.GetUnsteady(),
+			Advice:  "Check its machine's load, any quota on its processor, and its network. Clients come back by themselves.",
+		}
 	case s.Member.GetGaveWay() != "":
 		return Finding{
 			Problem: s.Address + " gave up the lead in the last few minutes: " + s.Member.GetGaveWay(),

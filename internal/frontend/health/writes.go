@@ -11,6 +11,8 @@ import (
 const (
 	// slowPut is the average beyond which hedging no longer hides the store from writers.
 	slowPut = 250 * time.Millisecond
+	// throttledSpacing is twice the usual time between commits.
+	throttledSpacing = 30 * time.Millisecond
 	// A commit that has waited for slowCommit is no mere bad luck, and one that has waited for stalledCommit has clients worried.
 	slowCommit, stalledCommit = time.Second, 5 * time.Second
 )
@@ -20,6 +22,8 @@ func examineWrites(s Server) Finding {
 	store, writes := s.Status.GetStore(), s.Status.GetWrites()
 	put := time.Duration(store.GetPutUs()) * time.Microsecond
 	waiting := time.Duration(writes.GetWaitingMs()) * time.Millisecond
+	trip := time.Duration(store.GetRoundTripUs()) * time.Microsecond
+	spacing := time.Duration(store.GetSpacingUs()) * time.Microsecond
 	const checkStore = "Check the store, and the network between it and the servers. Writes resume by themselves."
 	switch {
 	case writes.GetFailure() != "":
@@ -30,6 +34,17 @@ func examineWrites(s Server) Finding {
 	case !s.Status.GetCommitting():
 	case waiting >= slowCommit && store.GetPutError() != "":
 		return Finding{Grave: true, Problem: "writes stall, because the store fails PUTs: " + store.GetPutError(), Advice: checkStore}
+	case spacing > throttledSpacing && waiting < stalledCommit:
+		return Finding{
+			Problem: fmt.Sprintf("the store throttles PUTs, so commits are %v apart", spacing.Round(time.Millisecond)),
+			Advice:  "Nothing is lost. Raise the store's limit on requests, or find what else uses it up.",
+		}
+	case trip > slowPut && trip > put/2 && waiting < stalledCommit: // A thin link delays large requests far more than small ones.
+		return Finding{
+			Problem: fmt.Sprintf("writes are slowed by the store, which takes %v or more to answer even a small request of %s",
+				trip.Round(time.Millisecond), s.Address),
+			Advice: "If another member is answered much sooner, it takes over within seconds. Otherwise check the store's load, and the network.",
+		}
 	case store.GetCongested() && store.GetBytesPerSecond() > 0 && max(put, waiting) > slowPut:
 		return Finding{
 			Problem: fmt.Sprintf("writes are slowed by the link from %s to the store: it carries about %.0f Mbit/s, and %.1f MiB are on their way",

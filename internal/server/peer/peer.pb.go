@@ -21,6 +21,158 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type PingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PingRequest) Reset() {
+	*x = PingRequest{}
+	mi := &file_internal_server_peer_peer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PingRequest) ProtoMessage() {}
+
+func (x *PingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_peer_peer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PingRequest.ProtoReflect.Descriptor instead.
+func (*PingRequest) Descriptor() ([]byte, []int) {
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{0}
+}
+
+type Pong struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	MayWitness    bool                   `protobuf:"varint,1,opt,name=may_witness,json=mayWitness" json:"may_witness,omitempty"` // This server is steady, so a stall on the way to it is the caller's.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pong) Reset() {
+	*x = Pong{}
+	mi := &file_internal_server_peer_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pong) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pong) ProtoMessage() {}
+
+func (x *Pong) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_peer_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pong.ProtoReflect.Descriptor instead.
+func (*Pong) Descriptor() ([]byte, []int) {
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Pong) GetMayWitness() bool {
+	if x != nil {
+		return x.MayWitness
+	}
+	return false
+}
+
+type TouchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TouchRequest) Reset() {
+	*x = TouchRequest{}
+	mi := &file_internal_server_peer_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TouchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TouchRequest) ProtoMessage() {}
+
+func (x *TouchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_peer_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TouchRequest.ProtoReflect.Descriptor instead.
+func (*TouchRequest) Descriptor() ([]byte, []int) {
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{2}
+}
+
+type Touched struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Touched) Reset() {
+	*x = Touched{}
+	mi := &file_internal_server_peer_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Touched) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Touched) ProtoMessage() {}
+
+func (x *Touched) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_server_peer_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Touched.ProtoReflect.Descriptor instead.
+func (*Touched) Descriptor() ([]byte, []int) {
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{3}
+}
+
 type TimeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -29,7 +181,7 @@ type TimeRequest struct {
 
 func (x *TimeRequest) Reset() {
 	*x = TimeRequest{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[0]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -41,7 +193,7 @@ func (x *TimeRequest) String() string {
 func (*TimeRequest) ProtoMessage() {}
 
 func (x *TimeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[0]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -54,7 +206,7 @@ func (x *TimeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRequest.ProtoReflect.Descriptor instead.
 func (*TimeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{0}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{4}
 }
 
 type ClockReading struct {
@@ -67,7 +219,7 @@ type ClockReading struct {
 
 func (x *ClockReading) Reset() {
 	*x = ClockReading{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[1]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -79,7 +231,7 @@ func (x *ClockReading) String() string {
 func (*ClockReading) ProtoMessage() {}
 
 func (x *ClockReading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[1]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -92,7 +244,7 @@ func (x *ClockReading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
 func (*ClockReading) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClockReading) GetAddress() string {
@@ -118,7 +270,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[2]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -130,7 +282,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[2]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -143,7 +295,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InspectRequest) GetProbe() bool {
@@ -172,7 +324,7 @@ type Inspection struct {
 
 func (x *Inspection) Reset() {
 	*x = Inspection{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[3]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -184,7 +336,7 @@ func (x *Inspection) String() string {
 func (*Inspection) ProtoMessage() {}
 
 func (x *Inspection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[3]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -197,7 +349,7 @@ func (x *Inspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspection.ProtoReflect.Descriptor instead.
 func (*Inspection) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Inspection) GetEndpoints() string {
@@ -267,13 +419,14 @@ type Attendance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address" json:"address,omitempty"`
 	Serving       bool                   `protobuf:"varint,2,opt,name=serving" json:"serving,omitempty"`
+	Unsteady      bool                   `protobuf:"varint,3,opt,name=unsteady" json:"unsteady,omitempty"` // It stutters, or loses packets.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attendance) Reset() {
 	*x = Attendance{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[4]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +438,7 @@ func (x *Attendance) String() string {
 func (*Attendance) ProtoMessage() {}
 
 func (x *Attendance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[4]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +451,7 @@ func (x *Attendance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attendance.ProtoReflect.Descriptor instead.
 func (*Attendance) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Attendance) GetAddress() string {
@@ -315,16 +468,24 @@ func (x *Attendance) GetServing() bool {
 	return false
 }
 
+func (x *Attendance) GetUnsteady() bool {
+	if x != nil {
+		return x.Unsteady
+	}
+	return false
+}
+
 type Servers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses" json:"addresses,omitempty"`
+	Unsteady      []string               `protobuf:"bytes,2,rep,name=unsteady" json:"unsteady,omitempty"` // These are among the addresses.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Servers) Reset() {
 	*x = Servers{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[5]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +497,7 @@ func (x *Servers) String() string {
 func (*Servers) ProtoMessage() {}
 
 func (x *Servers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[5]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,12 +510,19 @@ func (x *Servers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Servers.ProtoReflect.Descriptor instead.
 func (*Servers) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Servers) GetAddresses() []string {
 	if x != nil {
 		return x.Addresses
+	}
+	return nil
+}
+
+func (x *Servers) GetUnsteady() []string {
+	if x != nil {
+		return x.Unsteady
 	}
 	return nil
 }
@@ -368,7 +536,7 @@ type Forwarded struct {
 
 func (x *Forwarded) Reset() {
 	*x = Forwarded{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[6]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +548,7 @@ func (x *Forwarded) String() string {
 func (*Forwarded) ProtoMessage() {}
 
 func (x *Forwarded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[6]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +561,7 @@ func (x *Forwarded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forwarded.ProtoReflect.Descriptor instead.
 func (*Forwarded) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Forwarded) GetRequests() [][]byte {
@@ -413,7 +581,7 @@ type Answers struct {
 
 func (x *Answers) Reset() {
 	*x = Answers{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[7]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +593,7 @@ func (x *Answers) String() string {
 func (*Answers) ProtoMessage() {}
 
 func (x *Answers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[7]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +606,7 @@ func (x *Answers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answers.ProtoReflect.Descriptor instead.
 func (*Answers) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Answers) GetAnswers() []*Answer {
@@ -465,7 +633,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[8]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +645,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[8]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +658,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -517,7 +685,7 @@ type FeedRequest struct {
 
 func (x *FeedRequest) Reset() {
 	*x = FeedRequest{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[9]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +697,7 @@ func (x *FeedRequest) String() string {
 func (*FeedRequest) ProtoMessage() {}
 
 func (x *FeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[9]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +710,7 @@ func (x *FeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedRequest.ProtoReflect.Descriptor instead.
 func (*FeedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FeedRequest) GetCommits() bool {
@@ -563,7 +731,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[10]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +743,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[10]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +756,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Pack) GetId() []byte {
@@ -622,7 +790,7 @@ type Want struct {
 
 func (x *Want) Reset() {
 	*x = Want{}
-	mi := &file_internal_server_peer_peer_proto_msgTypes[11]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +802,7 @@ func (x *Want) String() string {
 func (*Want) ProtoMessage() {}
 
 func (x *Want) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_server_peer_peer_proto_msgTypes[11]
+	mi := &file_internal_server_peer_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +815,7 @@ func (x *Want) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Want.ProtoReflect.Descriptor instead.
 func (*Want) Descriptor() ([]byte, []int) {
-	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Want) GetPack() []byte {
@@ -669,6 +837,12 @@ var File_internal_server_peer_peer_proto protoreflect.FileDescriptor
 const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/server/peer/peer.proto\x12\fcoppice.peer\"\r\n" +
+	"\vPingRequest\"'\n" +
+	"\x04Pong\x12\x1f\n" +
+	"\vmay_witness\x18\x01 \x01(\bR\n" +
+	"mayWitness\"\x0e\n" +
+	"\fTouchRequest\"\t\n" +
+	"\aTouched\"\r\n" +
 	"\vTimeRequest\"A\n" +
 	"\fClockReading\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
@@ -685,13 +859,15 @@ const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"\boccupant\x18\x06 \x01(\tR\boccupant\x12\x18\n" +
 	"\abackups\x18\a \x01(\tR\abackups\x12\x18\n" +
 	"\arefuses\x18\x14 \x01(\tR\arefuses\x12\x1c\n" +
-	"\tversioned\x18\x15 \x01(\bR\tversioned\"@\n" +
+	"\tversioned\x18\x15 \x01(\bR\tversioned\"\\\n" +
 	"\n" +
 	"Attendance\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
-	"\aserving\x18\x02 \x01(\bR\aserving\"'\n" +
+	"\aserving\x18\x02 \x01(\bR\aserving\x12\x1a\n" +
+	"\bunsteady\x18\x03 \x01(\bR\bunsteady\"C\n" +
 	"\aServers\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"'\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1a\n" +
+	"\bunsteady\x18\x02 \x03(\tR\bunsteady\"'\n" +
 	"\tForwarded\x12\x1a\n" +
 	"\brequests\x18\x01 \x03(\fR\brequests\"M\n" +
 	"\aAnswers\x12.\n" +
@@ -710,14 +886,17 @@ const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"baseBlocks\",\n" +
 	"\x04Want\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x10\n" +
-	"\x03ref\x18\x02 \x01(\fR\x03ref2\xea\x02\n" +
+	"\x03ref\x18\x02 \x01(\fR\x03ref2\xe2\x03\n" +
 	"\x04Peer\x12=\n" +
 	"\aForward\x12\x17.coppice.peer.Forwarded\x1a\x15.coppice.peer.Answers(\x010\x01\x127\n" +
 	"\x04Feed\x12\x19.coppice.peer.FeedRequest\x1a\x12.coppice.peer.Pack0\x01\x12-\n" +
 	"\x03Ask\x12\x12.coppice.peer.Want\x1a\x12.coppice.peer.Pack\x129\n" +
 	"\x06Attend\x12\x18.coppice.peer.Attendance\x1a\x15.coppice.peer.Servers\x12=\n" +
 	"\x04Time\x12\x19.coppice.peer.TimeRequest\x1a\x1a.coppice.peer.ClockReading\x12A\n" +
-	"\aInspect\x12\x1c.coppice.peer.InspectRequest\x1a\x18.coppice.peer.InspectionB8Z1github.com/coppicefs/coppice/internal/server/peer\x92\x03\x02\b\x02b\beditionsp\xe8\a"
+	"\aInspect\x12\x1c.coppice.peer.InspectRequest\x1a\x18.coppice.peer.Inspection\x125\n" +
+	"\x04Ping\x12\x19.coppice.peer.PingRequest\x1a\x12.coppice.peer.Pong\x12?\n" +
+	"\n" +
+	"TouchStore\x12\x1a.coppice.peer.TouchRequest\x1a\x15.coppice.peer.TouchedB8Z1github.com/coppicefs/coppice/internal/server/peer\x92\x03\x02\b\x02b\beditionsp\xe8\a"
 
 var (
 	file_internal_server_peer_peer_proto_rawDescOnce sync.Once
@@ -731,37 +910,45 @@ func file_internal_server_peer_peer_proto_rawDescGZIP() []byte {
 	return file_internal_server_peer_peer_proto_rawDescData
 }
 
-var file_internal_server_peer_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_server_peer_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_server_peer_peer_proto_goTypes = []any{
-	(*TimeRequest)(nil),    // 0: coppice.peer.TimeRequest
-	(*ClockReading)(nil),   // 1: coppice.peer.ClockReading
-	(*InspectRequest)(nil), // 2: coppice.peer.InspectRequest
-	(*Inspection)(nil),     // 3: coppice.peer.Inspection
-	(*Attendance)(nil),     // 4: coppice.peer.Attendance
-	(*Servers)(nil),        // 5: coppice.peer.Servers
-	(*Forwarded)(nil),      // 6: coppice.peer.Forwarded
-	(*Answers)(nil),        // 7: coppice.peer.Answers
-	(*Answer)(nil),         // 8: coppice.peer.Answer
-	(*FeedRequest)(nil),    // 9: coppice.peer.FeedRequest
-	(*Pack)(nil),           // 10: coppice.peer.Pack
-	(*Want)(nil),           // 11: coppice.peer.Want
+	(*PingRequest)(nil),    // 0: coppice.peer.PingRequest
+	(*Pong)(nil),           // 1: coppice.peer.Pong
+	(*TouchRequest)(nil),   // 2: coppice.peer.TouchRequest
+	(*Touched)(nil),        // 3: coppice.peer.Touched
+	(*TimeRequest)(nil),    // 4: coppice.peer.TimeRequest
+	(*ClockReading)(nil),   // 5: coppice.peer.ClockReading
+	(*InspectRequest)(nil), // 6: coppice.peer.InspectRequest
+	(*Inspection)(nil),     // 7: coppice.peer.Inspection
+	(*Attendance)(nil),     // 8: coppice.peer.Attendance
+	(*Servers)(nil),        // 9: coppice.peer.Servers
+	(*Forwarded)(nil),      // 10: coppice.peer.Forwarded
+	(*Answers)(nil),        // 11: coppice.peer.Answers
+	(*Answer)(nil),         // 12: coppice.peer.Answer
+	(*FeedRequest)(nil),    // 13: coppice.peer.FeedRequest
+	(*Pack)(nil),           // 14: coppice.peer.Pack
+	(*Want)(nil),           // 15: coppice.peer.Want
 }
 var file_internal_server_peer_peer_proto_depIdxs = []int32{
-	8,  // 0: coppice.peer.Answers.answers:type_name -> coppice.peer.Answer
-	6,  // 1: coppice.peer.Peer.Forward:input_type -> coppice.peer.Forwarded
-	9,  // 2: coppice.peer.Peer.Feed:input_type -> coppice.peer.FeedRequest
-	11, // 3: coppice.peer.Peer.Ask:input_type -> coppice.peer.Want
-	4,  // 4: coppice.peer.Peer.Attend:input_type -> coppice.peer.Attendance
-	0,  // 5: coppice.peer.Peer.Time:input_type -> coppice.peer.TimeRequest
-	2,  // 6: coppice.peer.Peer.Inspect:input_type -> coppice.peer.InspectRequest
-	7,  // 7: coppice.peer.Peer.Forward:output_type -> coppice.peer.Answers
-	10, // 8: coppice.peer.Peer.Feed:output_type -> coppice.peer.Pack
-	10, // 9: coppice.peer.Peer.Ask:output_type -> coppice.peer.Pack
-	5,  // 10: coppice.peer.Peer.Attend:output_type -> coppice.peer.Servers
-	1,  // 11: coppice.peer.Peer.Time:output_type -> coppice.peer.ClockReading
-	3,  // 12: coppice.peer.Peer.Inspect:output_type -> coppice.peer.Inspection
-	7,  // [7:13] is the sub-list for method output_type
-	1,  // [1:7] is the sub-list for method input_type
+	12, // 0: coppice.peer.Answers.answers:type_name -> coppice.peer.Answer
+	10, // 1: coppice.peer.Peer.Forward:input_type -> coppice.peer.Forwarded
+	13, // 2: coppice.peer.Peer.Feed:input_type -> coppice.peer.FeedRequest
+	15, // 3: coppice.peer.Peer.Ask:input_type -> coppice.peer.Want
+	8,  // 4: coppice.peer.Peer.Attend:input_type -> coppice.peer.Attendance
+	4,  // 5: coppice.peer.Peer.Time:input_type -> coppice.peer.TimeRequest
+	6,  // 6: coppice.peer.Peer.Inspect:input_type -> coppice.peer.InspectRequest
+	0,  // 7: coppice.peer.Peer.Ping:input_type -> coppice.peer.PingRequest
+	2,  // 8: coppice.peer.Peer.TouchStore:input_type -> coppice.peer.TouchRequest
+	11, // 9: coppice.peer.Peer.Forward:output_type -> coppice.peer.Answers
+	14, // 10: coppice.peer.Peer.Feed:output_type -> coppice.peer.Pack
+	14, // 11: coppice.peer.Peer.Ask:output_type -> coppice.peer.Pack
+	9,  // 12: coppice.peer.Peer.Attend:output_type -> coppice.peer.Servers
+	5,  // 13: coppice.peer.Peer.Time:output_type -> coppice.peer.ClockReading
+	7,  // 14: coppice.peer.Peer.Inspect:output_type -> coppice.peer.Inspection
+	1,  // 15: coppice.peer.Peer.Ping:output_type -> coppice.peer.Pong
+	3,  // 16: coppice.peer.Peer.TouchStore:output_type -> coppice.peer.Touched
+	9,  // [9:17] is the sub-list for method output_type
+	1,  // [1:9] is the sub-list for method input_type
 	1,  // [1:1] is the sub-list for extension type_name
 	1,  // [1:1] is the sub-list for extension extendee
 	0,  // [0:1] is the sub-list for field type_name
@@ -778,7 +965,7 @@ func file_internal_server_peer_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_server_peer_peer_proto_rawDesc), len(file_internal_server_peer_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

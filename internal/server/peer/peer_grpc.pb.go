@@ -19,12 +19,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Peer_Forward_FullMethodName = "/coppice.peer.Peer/Forward"
-	Peer_Feed_FullMethodName    = "/coppice.peer.Peer/Feed"
-	Peer_Ask_FullMethodName     = "/coppice.peer.Peer/Ask"
-	Peer_Attend_FullMethodName  = "/coppice.peer.Peer/Attend"
-	Peer_Time_FullMethodName    = "/coppice.peer.Peer/Time"
-	Peer_Inspect_FullMethodName = "/coppice.peer.Peer/Inspect"
+	Peer_Forward_FullMethodName    = "/coppice.peer.Peer/Forward"
+	Peer_Feed_FullMethodName       = "/coppice.peer.Peer/Feed"
+	Peer_Ask_FullMethodName        = "/coppice.peer.Peer/Ask"
+	Peer_Attend_FullMethodName     = "/coppice.peer.Peer/Attend"
+	Peer_Time_FullMethodName       = "/coppice.peer.Peer/Time"
+	Peer_Inspect_FullMethodName    = "/coppice.peer.Peer/Inspect"
+	Peer_Ping_FullMethodName       = "/coppice.peer.Peer/Ping"
+	Peer_TouchStore_FullMethodName = "/coppice.peer.Peer/TouchStore"
 )
 
 // PeerClient is the client API for Peer service.
@@ -45,6 +47,10 @@ type PeerClient interface {
 	Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*ClockReading, error)
 	// Inspect says where this server's store is, and what it sees there. It needs no tree.
 	Inspect(ctx context.Context, in *InspectRequest, opts ...grpc.CallOption) (*Inspection, error)
+	// Ping does nothing, so that its caller can time it. It needs no tree.
+	Ping(ctx context.Context, in *PingRequest, opts ...grpc.CallOption) (*Pong, error)
+	// TouchStore returns once the store has answered a few small requests of this server.
+	TouchStore(ctx context.Context, in *TouchRequest, opts ...grpc.CallOption) (*Touched, error)
 }
 
 type peerClient struct {
@@ -127,6 +133,26 @@ func (c *peerClient) Inspect(ctx context.Context, in *InspectRequest, opts ...gr
 	return out, nil
 }
 
+func (c *peerClient) Ping(ctx context.Context, in *PingRequest, opts ...grpc.CallOption) (*Pong, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Pong)
+	err := c.cc.Invoke(ctx, Peer_Ping_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) TouchStore(ctx context.Context, in *TouchRequest, opts ...grpc.CallOption) (*Touched, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Touched)
+	err := c.cc.Invoke(ctx, Peer_TouchStore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
 // for forward compatibility.
@@ -145,6 +171,10 @@ type PeerServer interface {
 	Time(context.Context, *TimeRequest) (*ClockReading, error)
 	// Inspect says where this server's store is, and what it sees there. It needs no tree.
 	Inspect(context.Context, *InspectRequest) (*Inspection, error)
+	// Ping does nothing, so that its caller can time it. It needs no tree.
+	Ping(context.Context, *PingRequest) (*Pong, error)
+	// TouchStore returns once the store has answered a few small requests of this server.
+	TouchStore(context.Context, *TouchRequest) (*Touched, error)
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -172,6 +202,12 @@ func (UnimplementedPeerServer) Time(context.Context, *TimeRequest) (*ClockReadin
 }
 func (UnimplementedPeerServer) Inspect(context.Context, *InspectRequest) (*Inspection, error) {
 	return nil, status.Error(codes.Unimplemented, "method Inspect not implemented")
+}
+func (UnimplementedPeerServer) Ping(context.Context, *PingRequest) (*Pong, error) {
+	return nil, status.Error(codes.Unimplemented, "method Ping not implemented")
+}
+func (UnimplementedPeerServer) TouchStore(context.Context, *TouchRequest) (*Touched, error) {
+	return nil, status.Error(codes.Unimplemented, "method TouchStore not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
 func (UnimplementedPeerServer) testEmbeddedByValue()              {}
@@ -284,6 +320,42 @@ func _Peer_Inspect_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_Ping_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PingRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).Ping(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_Ping_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).Ping(ctx, req.(*PingRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_TouchStore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TouchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).TouchStore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_TouchStore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).TouchStore(ctx, req.(*TouchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -306,6 +378,14 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Inspect",
 			Handler:    _Peer_Inspect_Handler,
+		},
+		{
+			MethodName: "Ping",
+			Handler:    _Peer_Ping_Handler,
+		},
+		{
+			MethodName: "TouchStore",
+			Handler:    _Peer_TouchStore_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

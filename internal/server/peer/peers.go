@@ -7,6 +7,7 @@ package peer
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,7 @@ type Config struct {
 	Members    func() []string // whom to ask for a pack
 	Dial       register.Dial
 	ServerList *ServerList
+	Steadiness *Steadiness
 	Serving    func() bool        // whether clients should come here
 	Hear       func(commitlog.ID) // It is told of a confirmed head before any outcome of that version.
 }
@@ -202,6 +204,16 @@ func (p *Peers) ClockLeads(ctx context.Context, local func() time.Time) map[stri
 	}
 	wg.Wait()
 	return leadsMs
+}
+
+// TouchStore returns once the store has answered a few small requests of another server.
+func (p *Peers) TouchStore(ctx context.Context, address string) error {
+	conn := p.conn(address)
+	if conn == nil {
+		return fmt.Errorf("there is no connection to %s", address)
+	}
+	_, err := NewPeerClient(conn).TouchStore(p.named(ctx), new(TouchRequest))
+	return err
 }
 
 func (p *Peers) conn(address string) grpc.ClientConnInterface {

@@ -26,22 +26,37 @@ const (
 type ServerList struct {
 	list atomic.Pointer[[]string]
 
-	mu      sync.Mutex
-	heard   map[string]time.Time
-	leader  string        // as of the last report
-	changed chan struct{} // closed, and replaced, when list changes
+	mu       sync.Mutex
+	heard    map[string]time.Time
+	unsteady []string      // These stutter, or lose packets. It is sorted, and is replaced and never changed.
+	leader   string        // as of the last report
+	changed  chan struct{} // closed, and replaced, when list changes
 }
 
 // NewServerList returns a ServerList that starts with these servers.
 func NewServerList(servers []string) *ServerList {
 	r := &ServerList{changed: make(chan struct{})}
 	r.list.Store(new([]string))
-	r.replace(servers)
+	r.replace(servers, nil)
 	return r
 }
 
-// Servers returns their addresses, in order. The pointer changes only when they do, or their leader does.
+// Servers returns their addresses, in order. The pointer changes only when something does that clients are told.
 func (r *ServerList) Servers() *[]string { return r.list.Load() }
+
+// Unsteady returns those of them that stutter, or lose packets.
+func (r *ServerList) Unsteady() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.unsteady
+}
+
+// Touch has clients told again.
+func (r *ServerList) Touch() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.list.Store(new(*r.Servers()))
+}
 
 // Gap is the least time between one server's messages of a kind to the leader, under
 // load. It grows with the cluster, so that what the leader has to answer does not.
@@ -56,14 +71,14 @@ func (r *ServerList) changes() <-chan struct{} {
 }
 
 // replace takes the leader's word. Should this server lead next, the others then have time to report.
-func (r *ServerList) replace(servers []string) {
+func (r *ServerList) replace(servers, unsteady []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.heard = map[string]time.Time{}
 	for _, address := range servers[:min(len(servers), maxServers)] {
 		r.heard[address] = time.Now()
 	}
-	r.publish()
+	r.publish(unsteady)
 }
 
 // hear records a server's report.
@@ -74,7 +89,11 @@ func (r *ServerList) hear(a *Attendance) {
 	if delete(r.heard, a.GetAddress()); a.GetServing() && len(r.heard) < maxServers {
 		r.heard[a.GetAddress()] = time.Now()
 	}
-	r.publish()
+	unsteady := slices.DeleteFunc(slices.Clone(r.unsteady), func(address string) bool { return address == a.GetAddress() })
+	if a.GetUnsteady() {
+		unsteady = append(unsteady, a.GetAddress())
+	}
+	r.publish(unsteady)
 }
 
 // ledBy counts a new leader as a change, since clients are told who commits.
@@ -87,8 +106,11 @@ func (r *ServerList) ledBy(leader string) {
 	}
 }
 
-func (r *ServerList) publish() {
-	if list := slices.Sorted(maps.Keys(r.heard)); !slices.Equal(list, *r.Servers()) {
+func (r *ServerList) publish(unsteady []string) {
+	list := slices.Sorted(maps.Keys(r.heard))
+	unsteady = slices.DeleteFunc(slices.Clone(list), func(address string) bool { return !slices.Contains(unsteady, address) })
+	if !slices.Equal(list, *r.Servers()) || !slices.Equal(unsteady, r.unsteady) {
+		r.unsteady = unsteady
 		r.list.Store(&list)
 		close(r.changed)
 		r.changed = make(chan struct{})
@@ -99,13 +121,13 @@ func (r *ServerList) publish() {
 func (p *Peers) Attend(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(p.named(ctx), askTimeout)
 	defer cancel()
-	report := &Attendance{Address: p.cfg.Self, Serving: p.cfg.Serving()}
+	report := &Attendance{Address: p.cfg.Self, Serving: p.cfg.Serving(), Unsteady: p.cfg.Steadiness.Unsteady() != ""}
 	view, _ := p.cfg.Register.Watch()
 	if p.cfg.ServerList.ledBy(view.Leader); view.Leader == p.cfg.Self {
 		p.cfg.ServerList.hear(report)
 	} else if conn := p.conn(view.Leader); conn != nil {
 		if reply, err := NewPeerClient(conn).Attend(ctx, report); err == nil {
-			p.cfg.ServerList.replace(reply.GetAddresses())
+			p.cfg.ServerList.replace(reply.GetAddresses(), reply.GetUnsteady())
 		}
 	}
 }

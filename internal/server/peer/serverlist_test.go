@@ -32,6 +32,25 @@ func TestPacksReachEveryServerAndTheLeaderFeedsOnlyMembers(t *testing.T) {
 	}
 }
 
+func TestServerListKnowsWhoIsUnsteadyWhileThatRuns(t *testing.T) {
+	r := NewServerList([]string{"a", "b"})
+	for _, step := range []struct {
+		report *Attendance
+		want   []string
+	}{
+		{&Attendance{Address: "b", Serving: true, Unsteady: true}, []string{"b"}},
+		{&Attendance{Address: "a", Serving: true, Unsteady: true}, []string{"a", "b"}},
+		{&Attendance{Address: "b", Serving: true}, []string{"a"}},
+		{&Attendance{Address: "a", Unsteady: true}, nil},
+	} {
+		before := r.Servers()
+		r.hear(step.report)
+		if !slices.Equal(r.Unsteady(), step.want) || r.Servers() == before {
+			t.Errorf("after %v the unsteady are %q, and clients are told: %v", step.report, r.Unsteady(), r.Servers() != before)
+		}
+	}
+}
+
 func TestServerListDropsWhoLeavesOrFallsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := NewServerList([]string{"leaves", "silent", "stays"})

@@ -20,11 +20,13 @@ import (
 type Service struct {
 	UnimplementedPeerServer
 	ServerList *ServerList
+	Steadiness *Steadiness
 	// Parts returns this server's block store and committer, or an error before it has them.
 	Parts func() (*blockstore.Store, *commit.Committer, error)
 	// ReadClock and InspectStore answer Time and Inspect.
 	ReadClock    func() *ClockReading
 	InspectStore func(context.Context, *InspectRequest) (*Inspection, error)
+	Touch        func(context.Context) error // It answers TouchStore.
 }
 
 // Time implements PeerServer.
@@ -35,6 +37,14 @@ func (s Service) Time(context.Context, *TimeRequest) (*ClockReading, error) {
 // Inspect implements PeerServer.
 func (s Service) Inspect(ctx context.Context, req *InspectRequest) (*Inspection, error) {
 	return s.InspectStore(ctx, req)
+}
+
+// TouchStore implements PeerServer.
+func (s Service) TouchStore(ctx context.Context, _ *TouchRequest) (*Touched, error) {
+	if _, _, err := s.parts(ctx); err != nil {
+		return nil, err
+	}
+	return new(Touched), s.Touch(ctx)
 }
 
 func (s Service) parts(ctx context.Context) (*blockstore.Store, *commit.Committer, error) {
@@ -155,7 +165,7 @@ func (s Service) Attend(ctx context.Context, report *Attendance) (*Servers, erro
 		return nil, err
 	}
 	s.ServerList.hear(report)
-	return &Servers{Addresses: *s.ServerList.Servers()}, nil
+	return &Servers{Addresses: *s.ServerList.Servers(), Unsteady: s.ServerList.Unsteady()}, nil
 }
 
 // Ask implements PeerServer.
