@@ -30,7 +30,7 @@ type Options struct {
 	WarmUp      time.Duration
 	Duration    time.Duration
 	StartAt     time.Time // of the warm-up, so that several runs can share a cluster; zero for at once
-	Fault       Fault     // befalls the committer halfway through
+	Fault       Fault     // begins halfway through
 	ProfileDir  string
 	// RestartTimeout is how long the servers have to come back before the audit; 0 means two minutes.
 	RestartTimeout time.Duration
@@ -49,6 +49,8 @@ func (o Options) validate(t *Target) error {
 		problem = "the rate, workers and connections must be at least 1"
 	case o.Duration < time.Second || o.WarmUp < 0:
 		problem = "the duration must be at least a second, and the warm-up cannot be negative"
+	case !o.Fault.valid():
+		problem = fmt.Sprintf("no fault is called %q: --help lists them", o.Fault)
 	case t != nil && !t.own && o.Fault != "":
 		problem = "only a cluster that the benchmark started can be harmed: unset COPPICE_SERVER"
 	case !slices.Contains([]workload.Via{"", workload.ViaSDK, workload.ViaMount, workload.ViaS3}, o.Via):
@@ -91,6 +93,9 @@ func Run(ctx context.Context, t *Target, o Options) (*Report, error) {
 	}
 	r := &run{Options: o, target: t, workload: w}
 	if err := r.prepare(ctx); err != nil {
+		return nil, err
+	}
+	if err := r.prepareFault(ctx); err != nil {
 		return nil, err
 	}
 	if err := r.offer(ctx); err != nil {
@@ -156,7 +161,10 @@ func (r *run) offer(ctx context.Context) error {
 	beside.Go(func() { r.probeUnderLoad(ctx, p.client(0)) })
 	beside.Go(func() { faultErr = r.inflict(ctx) })
 	beside.Go(func() { profileErr = r.profile(ctx) })
-	result := load.Run(ctx, r.schedule, workers, func(s load.Second) { r.Each(r.second(s, g)) })
+	result := load.Run(ctx, r.schedule, workers, func(s load.Second) {
+		r.report.Spared.noteSecond(s, r.Duration)
+		r.Each(r.second(s, g))
+	})
 	beside.Wait()
 	if profileErr != nil {
 		r.Say("some profiles are missing: %v", profileErr)
@@ -165,6 +173,7 @@ func (r *run) offer(ctx context.Context) error {
 	r.report.Store, r.report.ServerFlags, r.report.ServerCores = r.target.storeFaults(ctx), r.target.serverFlags, r.target.serverCores
 	r.report.Tokens = r.target.needsToken(ctx)
 	r.report.measure(r.Duration, result, g)
+	r.report.Spared.measure(result, g)
 	r.report.Analysts, r.report.AnalystMaxMS = r.analysts.summary()
 	return errors.Join(ctx.Err(), faultErr, f.crashed())
 }

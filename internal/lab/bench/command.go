@@ -98,7 +98,7 @@ func Command() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "bench " + strings.Join(workload.Names, "|"),
 		Short: "Measure a cluster under a workload, and check every answer",
-		Long:  help,
+		Long:  help + faultsHelp(),
 		Example: `  coppice bench lab --rate 20000 --workers 4000 --duration 2m
   coppice bench lab --kill-committer --series --json`,
 		ValidArgs: workload.Names,
@@ -122,6 +122,7 @@ func (f *flags) define(cmd *cobra.Command) {
 	set.DurationVar(&f.Duration, "duration", time.Minute, "the measured time")
 	set.DurationVar(&f.WarmUp, "warmup", 5*time.Second, "load before the measured time; 20s for cold")
 	set.Uint64Var(&f.Seed, "seed", 0, "seed of the workload and of the store's faults (default: a new one)")
+	set.StringVar((*string)(&f.Fault), "fault", "", "a fault that begins halfway, from the list above")
 	set.BoolVar(&f.kill, "kill-committer", false, "kill the committer halfway, and start it again up to 10 s later")
 	set.BoolVar(&f.pause, "pause-committer", false, "pause the committer halfway, for up to 10 s")
 	set.BoolVar(&f.restart, "restart-committer", false, "stop the committer halfway with SIGTERM, and start it again")
@@ -146,7 +147,7 @@ func (f *flags) define(cmd *cobra.Command) {
 	set.StringVar(&f.auditServer, "audit-server", "", "a server of a running cluster that took no load, for the audit")
 	set.StringVar(&f.restartCommand, "restart-command", "", "a shell command that kills all servers of a running cluster and starts them again, for the audit")
 	set.DurationVar(&f.RestartTimeout, "restart-timeout", defaultRestartTimeout, "how long the servers have to come back before the audit")
-	cmd.MarkFlagsMutuallyExclusive("kill-committer", "pause-committer", "restart-committer", "kill-other")
+	cmd.MarkFlagsMutuallyExclusive("fault", "kill-committer", "pause-committer", "restart-committer", "kill-other")
 }
 
 // complete works out the options that follow from others.

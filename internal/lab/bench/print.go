@@ -25,6 +25,9 @@ func (r *Report) String() string {
 		line("reads", "p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms", r.ReadP50MS, r.ReadP99MS, r.ReadP999MS)
 	}
 	line("late", "%d over %v, with %d errors and %d never sent", r.Late, load.Limit, r.Errors, r.Unsent)
+	if r.Spared != nil {
+		line("fault", "%s: %v", r.Fault, r.Spared)
+	}
 	label := "analysts"
 	for _, name := range slices.Sorted(maps.Keys(r.Analysts)) {
 		a := r.Analysts[name]

@@ -31,6 +31,7 @@ type Report struct {
 	WarmUpS     float64  `json:"warmup_s"`
 	DurationS   float64  `json:"duration_s"`
 	Fault       Fault    `json:"fault,omitempty"`
+	Spared      *Spared  `json:"spared,omitempty"` // It is nil without a fault.
 
 	// Holds means both p99s within the limit, enough writes that changed the tree, a finished audit and nothing wrong.
 	Holds bool `json:"holds"`

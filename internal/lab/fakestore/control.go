@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -40,6 +41,11 @@ func (c Control) SetFaults(ctx context.Context, faults Faults) error {
 // That includes the URLs which were presigned with it.
 func (c Control) CutOff(ctx context.Context, accessKey string, cut bool) error {
 	return c.call(ctx, http.MethodPut, "cutoff/"+url.PathEscape(accessKey), cut, new(bool))
+}
+
+// Delay adds to the time of every request that is signed with one access key. Zero ends that.
+func (c Control) Delay(ctx context.Context, accessKey string, delay time.Duration) error {
+	return c.call(ctx, http.MethodPut, "delay/"+url.PathEscape(accessKey), delay, new(time.Duration))
 }
 
 // Stats returns the counters since the Server started.
@@ -124,6 +130,13 @@ func controlHandler(e *engine) http.Handler {
 			e.dice.setCutOff(r.PathValue("accessKey"), cut)
 		}
 		return cut, err
+	})
+	handle("PUT", "delay/{accessKey}", func(r *http.Request) (any, error) {
+		delay, err := decodeBody[time.Duration](r)
+		if err == nil {
+			e.dice.setDelay(r.PathValue("accessKey"), delay)
+		}
+		return delay, err
 	})
 	return http.MaxBytesHandler(mux, maxControlBody)
 }

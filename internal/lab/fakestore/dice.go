@@ -31,8 +31,9 @@ const (
 type dice struct {
 	mu       sync.Mutex
 	faults   Faults
-	cutOff   map[string]bool // by access key
-	changed  chan struct{}   // closed when either of those changes
+	cutOff   map[string]bool          // by access key
+	delays   map[string]time.Duration // by access key
+	changed  chan struct{}            // closed when any of those changes
 	rand     *rand.Rand
 	limiters map[limited]*rate.Limiter
 	counts   map[Fault]int64
@@ -58,6 +59,7 @@ func newDice(faults Faults, seed uint64) *dice {
 	return &dice{
 		faults:   faults,
 		cutOff:   make(map[string]bool),
+		delays:   make(map[string]time.Duration),
 		changed:  make(chan struct{}),
 		rand:     rand.New(rand.NewPCG(seed, 0)),
 		limiters: make(map[limited]*rate.Limiter),
@@ -82,6 +84,10 @@ func (d *dice) setCutOff(accessKey string, cut bool) {
 	d.change(func() { d.cutOff[accessKey] = cut })
 }
 
+func (d *dice) setDelay(accessKey string, delay time.Duration) {
+	d.change(func() { d.delays[accessKey] = delay })
+}
+
 func (d *dice) change(apply func()) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -95,6 +101,7 @@ func (d *dice) roll(accessKey string, verb objstore.Verb, keys ...string) fate {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	f := d.drawTime(verb)
+	f.delay += d.delays[accessKey]
 	write := verb == objstore.VerbPut || verb == objstore.VerbDelete
 	switch {
 	case d.cutOff[accessKey]:

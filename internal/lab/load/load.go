@@ -65,6 +65,9 @@ type Schedule struct {
 // From is when the measured time begins.
 func (s Schedule) From() time.Time { return s.Start.Add(s.WarmUp) }
 
+// Halfway is the middle of the measured time.
+func (s Schedule) Halfway() time.Time { return s.From().Add(s.Duration / 2) }
+
 // End is when the measured time ends.
 func (s Schedule) End() time.Time { return s.From().Add(s.Duration) }
 

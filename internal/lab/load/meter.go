@@ -33,7 +33,8 @@ type Second struct {
 type Result struct {
 	Counts
 	Read, Write Latency
-	LongestGap  time.Duration // in which no write at all was acknowledged
+	LongestGap  time.Duration                    // in which no write at all was acknowledged
+	Halves      [2]struct{ Read, Write Latency } // These are of what was due before Schedule.Halfway, and after.
 }
 
 // tally is Counts and the histograms behind two Latencies.
@@ -101,7 +102,8 @@ func latency(h *hdr.Histogram) Latency {
 // shard is the part of a meter that some of the workers share.
 type shard struct {
 	sync.Mutex
-	second, measured tally
+	second tally
+	halves [2]tally // of the measured time
 }
 
 type meter struct {
@@ -118,7 +120,7 @@ func newMeter(s Schedule) *meter {
 	m := &meter{start: s.Start, from: s.WarmUp, end: s.WarmUp + s.Duration}
 	m.lastAck.Store(int64(m.from))
 	for i := range m.shards {
-		m.shards[i] = &shard{second: newTally(), measured: newTally()}
+		m.shards[i] = &shard{second: newTally(), halves: [2]tally{newTally(), newTally()}}
 	}
 	return m
 }
@@ -126,6 +128,13 @@ func newMeter(s Schedule) *meter {
 func (m *meter) now() time.Duration { return time.Since(m.start) }
 
 func (m *meter) shard(worker int) *shard { return m.shards[worker%len(m.shards)] }
+
+func (m *meter) half(s *shard, due time.Duration) *tally {
+	if due < (m.from+m.end)/2 {
+		return &s.halves[0]
+	}
+	return &s.halves[1]
+}
 
 func (m *meter) record(s *shard, kind Kind, outcome Outcome, due time.Duration) {
 	now := m.now()
@@ -136,7 +145,7 @@ func (m *meter) record(s *shard, kind Kind, outcome Outcome, due time.Duration) 
 	defer s.Unlock()
 	s.second.add(kind, outcome, now-due)
 	if due >= m.from {
-		s.measured.add(kind, outcome, now-due)
+		m.half(s, due).add(kind, outcome, now-due)
 	}
 }
 
@@ -146,8 +155,8 @@ func (m *meter) unsent(s *shard, write bool, due time.Duration) {
 	}
 	s.Lock()
 	defer s.Unlock()
-	s.measured.Unsent++
-	s.measured.time(write, Never)
+	m.half(s, due).Unsent++
+	m.half(s, due).time(write, Never)
 }
 
 // acknowledged tracks the longest gap to the millisecond, which keeps nearly all writes off the lock.
@@ -182,6 +191,12 @@ func (m *meter) second(end time.Duration) Second {
 
 func (m *meter) result() Result {
 	m.acknowledged(m.end) // a gap that is still open counts too
-	t := m.drain(func(s *shard) *tally { return &s.measured })
-	return Result{Counts: t.Counts, Read: latency(t.read), Write: latency(t.write), LongestGap: m.gap}
+	r, all := Result{LongestGap: m.gap}, newTally()
+	for i := range r.Halves {
+		half := m.drain(func(s *shard) *tally { return &s.halves[i] })
+		r.Halves[i].Read, r.Halves[i].Write = latency(half.read), latency(half.write)
+		all.take(&half)
+	}
+	r.Counts, r.Read, r.Write = all.Counts, latency(all.read), latency(all.write)
+	return r
 }
