@@ -65,6 +65,9 @@ func TestTheFormatIsPinned(t *testing.T) {
 	c.Published = 1
 	c.Seal(0)
 	newest := c.Hash
+	c.OldFormat = 7
+	c.Seal(0)
+	seventh := c.Hash
 	c.Published = 0
 	move := block.Sum(c.Changes[4].Append(nil))
 	c.Changes[4].ForgetJourney()
@@ -80,7 +83,8 @@ func TestTheFormatIsPinned(t *testing.T) {
 	for _, pin := range []struct{ what, got, want string }{
 		{"commit", c.Hash.String(), "858e0d4bb8aefecb823b01d28492649bf2c3760cceffe3d067e283ee63e55378"},
 		{"commit with totals", withTotals.String(), "d9800ce09a3e6a0e7e303cd1a03a92af09c7d8b5da009cad88ce72dd48f574d3"},
-		{"commit of format 7", newest.String(), "f511cc1fa79e49bdc5bc4d04ff5b8aee4b286fb0ad06e8d494fb26a57f61200d"},
+		{"commit of format 8", newest.String(), "d95c8c4f002b576d35f9d0db0652de3a9540b342c6f98472aafe2645fed3726c"},
+		{"commit of format 7", seventh.String(), "f511cc1fa79e49bdc5bc4d04ff5b8aee4b286fb0ad06e8d494fb26a57f61200d"},
 		{"move of format 7", move.String(), "6ba2f374d015c2432b363c773b9e3616f572ee135a8821dea227168a09b92caa"},
 		{"root", block.Sum(root).String(), "6878ad143fc9d94f10cef0656d8a9234684bf0bd83755dd192ee99129f12214c"},
 		{"key", block.Layout("tree").Pack(c.Pack()), "log/tree/00000003-0000000000000004/0000000000000002"},

@@ -20,7 +20,7 @@ import (
 )
 
 // Format is the number of the stored format that this binary writes.
-const Format = 7
+const Format = 8
 
 // oldestFormat is the oldest that it reads. The root went on naming it while commits had formats 4 and 5.
 const oldestFormat = 3

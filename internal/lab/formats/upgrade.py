@@ -133,9 +133,7 @@ class Cluster:
 
 def main():
     cluster = Cluster()
-    from_format_6 = b"stored format 6" in run(old, "--version").stdout
-    if from_format_6:  # The crash then leaves commits that only the register has.
-        run(old, "ack", "replicated", want=0)
+    run(old, "ack", "replicated", want=0)  # The crash then leaves commits that only the register has.
     run(old, "mkdir", "/put", want=0)
     run(old, "mkdir", "/moved", want=0)
     load = Load()
@@ -164,14 +162,10 @@ def main():
     mount = start([old, "mount", "--disk-cache=0", work + "/mnt"], work + "/mount.log")
     try:
         wait_for("the old mount has started", lambda: "mounted on" in open(work + "/mount.log").read())
-        if from_format_6:
-            with open(work + "/mnt/late", "w") as late:
-                late.write("by an old mount")
-            assert run(new, "cat", "/late", want=0).stdout == b"by an old mount"
-            run(new, "rm", "--force", "/late", want=0)
-        else:
-            assert not os.path.exists(work + "/mnt/moved")
-            wait_for("it gives advice", lambda: "mount again" in open(work + "/mount.log").read())
+        with open(work + "/mnt/late", "w") as late:
+            late.write("by an old mount")
+        assert run(new, "cat", "/late", want=0).stdout == b"by an old mount"
+        run(new, "rm", "--force", "/late", want=0)
     finally:
         mount.terminate()
         mount.wait(300)
@@ -182,8 +176,7 @@ def main():
     # Each exits when it learns the root. The last may be left without a quorum to learn it from.
     wait_for("the old servers exit", lambda: sum(bool(process.poll()) for process in cluster.running) >= 2)
     cluster.stop()
-    refusal = "install a later release" if from_format_6 else "which is newer"
-    assert sum(refusal in open(server["log"]).read() for server in cluster.servers) >= 2
+    assert sum("install a later release" in open(server["log"]).read() for server in cluster.servers) >= 2
     assert not cluster.requests_to_store(), cluster.requests_to_store()
 
     cluster.start(new)
