@@ -11,10 +11,11 @@ import (
 // each step, so it yields to ordinary requests, whatever its token. A Gate lets it through at a rate that falls while
 // reads are late and rises while they are not. If nobody makes ordinary requests, the Gate stands open.
 const (
-	// These are rates of work for each core. The least passes however late reads are. The most takes about a quarter of a core.
-	leastBulk, firstBulk, mostBulk = 1000, 4000, 16_000
+	// These are rates of work for each core. The least passes however late reads are. The most takes about a fifth of a core.
+	leastBulk, firstBulk, mostBulk = 1000, 2000, 8000
 	// After a pause, bulkBurst passes at the highest rate. It is a listing of 130,000 entries, or 4,096 creates.
-	bulkBurst = 4096
+	// It is for one or two at a time: more than fewTurns in line are a storm.
+	bulkBurst, fewTurns = 4096, 2
 	// timerSlack is how late a timer may be without costing the work any of its rate.
 	timerSlack = 2 * time.Millisecond
 	// longestTurn is the most that anything waits, so that a long line fails nobody's request.
@@ -36,6 +37,7 @@ type Gate struct {
 	paidAt  time.Time
 	usedAt  time.Time
 	waiting line
+	turns   int // So many are in line.
 	timer   *time.Timer
 }
 
@@ -52,6 +54,7 @@ func (g *Gate) Wait(ctx context.Context, token, client string, work int) {
 	g.mu.Lock()
 	g.usedAt = time.Now()
 	g.waiting.push(t, token, client)
+	g.turns++
 	g.admit()
 	g.mu.Unlock()
 	select {
@@ -69,8 +72,12 @@ func (g *Gate) Wait(ctx context.Context, token, client string, work int) {
 func (g *Gate) admit() {
 	g.debt = max(0, g.debt-g.rate*time.Since(g.paidAt).Seconds())
 	g.paidAt = time.Now()
+	if g.turns > fewTurns && g.rate > 0 {
+		g.debt = max(g.debt, bulkBurst)
+	}
 	for !g.waiting.empty() && g.untilNext() <= 0 {
 		t := g.waiting.pop()
+		g.turns--
 		if !t.gone && g.rate > 0 {
 			g.Paced.Add(1)
 			g.debt += float64(t.work)

@@ -14,6 +14,8 @@ var totals = map[string]string{
 	"writes_parked":        "Writes that waited for a block from the store, or for mounts.",
 	"recalls":              "Times that a write waited for mounts to give up their leases on a directory.",
 	"writes_shed":          "Writes refused as overloaded.",
+	"pages_paced":          "Pages of listings that took their turn, because others were at work.",
+	"transactions_paced":   "Large transactions that took their turn, because others were at work.",
 	"epochs":               "Times that this server has become the committer.",
 	"commits":              "Commits that this server has made.",
 	"swings":               "Swings of the root by this server.",
@@ -56,6 +58,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	out.flag("has_committer", "1 if this server knows where to send writes.", s.GetCommitter() != "")
 	out.flag("collection_off", "1 if collection is paused, or a backup holds it off.", s.GetCollectionOff() || s.GetBackups() > 0)
 	out.gauge("expiring_tokens", "Tokens that are in use and near their end.", float64(s.GetExpiringTokens()))
+	out.flag("unsteady", "1 if this server stutters or loses packets, and sends its clients elsewhere.", s.GetUnsteady() != "")
+	out.gauge("commit_spacing_seconds", "How far apart commits are because the store throttles them.", float64(s.GetStore().GetSpacingUs())/1e6)
 	out.flag("store_full", "1 if the bucket is full, so that only deletes are taken.", s.GetStore().GetFull())
 	out.flag("store_refuses", "1 if the store refuses some kind of request.", s.GetStore().GetRefuses() != "")
 	out.flag("store_denied", "1 if the store refuses this server's credentials or bucket.", s.GetStore().GetDenied())
