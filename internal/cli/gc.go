@@ -27,7 +27,8 @@ whatever --history, --trash, a name or a pin keeps, and never touches an object 
 file only refers to.
 
 A collection goes by reference counts, and reads only what has changed since the last.
-With --audit or --recount it reads every directory.
+With --audit or --recount it reads every directory. If anything has been discarded from
+the trash, --audit also rewrites every pack that holds dead bytes.
 
 The tree records how long history and trash are kept. A server's flags can lengthen
 that, and only this command's --history and --trash can shorten it. That

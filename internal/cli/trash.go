@@ -159,8 +159,12 @@ func (in *invocation) restorePath(path string, o client.RestoreOptions) error {
 
 func trashEmptyCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "empty ID|PATH|--all",
-		Short:   "Discard one item, or all of them, for good",
+		Use:   "empty ID|PATH|--all",
+		Short: "Discard one item, or all of them, for good",
+		Long: `Discard one item, or all of them, for good. Older versions still have the files until
+the history has passed. The next collection then erases their bytes from the bucket, but
+for old copies of very small files, which the monthly audit erases. 'coppice gc --audit'
+does both at once. A named version, a clone or a backup keeps its own files.`,
 		Example: "  coppice trash empty /runs/42\n  coppice trash empty --all",
 		Args:    cobra.MaximumNArgs(1),
 	}

@@ -1089,6 +1089,9 @@ type Counts struct {
 	AuditedMs       int64  `protobuf:"varint,13,opt,name=audited_ms,json=auditedMs" json:"audited_ms,omitempty"`          // when the last audit ended, or else when the table was started
 	AuditFailure    string `protobuf:"bytes,14,opt,name=audit_failure,json=auditFailure" json:"audit_failure,omitempty"`  // why the audit cannot go on
 	Miscount        string `protobuf:"bytes,15,opt,name=miscount" json:"miscount,omitempty"`                              // how the counts were found wrong; while it is set, nothing is deleted
+	Discards        uint64 `protobuf:"varint,18,opt,name=discards" json:"discards,omitempty"`                             // so many items had ever been discarded from the trash when erase_before was set
+	EraseBefore     uint64 `protobuf:"varint,19,opt,name=erase_before,json=eraseBefore" json:"erase_before,omitempty"`    // a pack with a lower number may hold discarded bytes
+	SearchDue       bool   `protobuf:"varint,20,opt,name=search_due,json=searchDue" json:"search_due,omitempty"`          // the next audit has yet to look at every such pack
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1240,6 +1243,27 @@ func (x *Counts) GetMiscount() string {
 		return x.Miscount
 	}
 	return ""
+}
+
+func (x *Counts) GetDiscards() uint64 {
+	if x != nil {
+		return x.Discards
+	}
+	return 0
+}
+
+func (x *Counts) GetEraseBefore() uint64 {
+	if x != nil {
+		return x.EraseBefore
+	}
+	return 0
+}
+
+func (x *Counts) GetSearchDue() bool {
+	if x != nil {
+		return x.SearchDue
+	}
+	return false
 }
 
 // Import is a span of keys that an import has yet to commit. The row's key ends with the last of them.
@@ -1476,7 +1500,9 @@ type Stored struct {
 	ForTrash      uint64                 `protobuf:"varint,1,opt,name=for_trash,json=forTrash" json:"for_trash,omitempty"`       // This count fades by a factor of e in the time for which the trash is kept,
 	ForHistory    uint64                 `protobuf:"varint,2,opt,name=for_history,json=forHistory" json:"for_history,omitempty"` // and this one in that for which the history is.
 	TimeMs        int64                  `protobuf:"varint,3,opt,name=time_ms,json=timeMs" json:"time_ms,omitempty"`             // They were so then,
-	Discarded     uint64                 `protobuf:"varint,4,opt,name=discarded" json:"discarded,omitempty"`                     // when so many bytes had ever been discarded from the trash.
+	Discarded     uint64                 `protobuf:"varint,4,opt,name=discarded" json:"discarded,omitempty"`                     // when so many bytes had ever been discarded from the trash,
+	Trashed       uint64                 `protobuf:"varint,5,opt,name=trashed" json:"trashed,omitempty"`                         // so many had ever been put there,
+	InTrash       uint64                 `protobuf:"varint,6,opt,name=in_trash,json=inTrash" json:"in_trash,omitempty"`          // and at most so many were there still.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1535,6 +1561,20 @@ func (x *Stored) GetTimeMs() int64 {
 func (x *Stored) GetDiscarded() uint64 {
 	if x != nil {
 		return x.Discarded
+	}
+	return 0
+}
+
+func (x *Stored) GetTrashed() uint64 {
+	if x != nil {
+		return x.Trashed
+	}
+	return 0
+}
+
+func (x *Stored) GetInTrash() uint64 {
+	if x != nil {
+		return x.InTrash
 	}
 	return 0
 }
@@ -1686,7 +1726,7 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"unfinished\x18\n" +
 	" \x01(\bR\n" +
 	"unfinished\x12&\n" +
-	"\x0fbehind_since_ms\x18\v \x01(\x03R\rbehindSinceMsJ\x04\b\x01\x10\x02J\x04\b\x05\x10\tJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1f\"\xb2\x04\n" +
+	"\x0fbehind_since_ms\x18\v \x01(\x03R\rbehindSinceMsJ\x04\b\x01\x10\x02J\x04\b\x05\x10\tJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16J\x04\b\x1e\x10\x1f\"\x90\x05\n" +
 	"\x06Counts\x12\x14\n" +
 	"\x05begun\x18\x01 \x01(\x04R\x05begun\x12\x12\n" +
 	"\x04root\x18\x02 \x01(\fR\x04root\x12\x14\n" +
@@ -1707,7 +1747,11 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
 	"audited_ms\x18\r \x01(\x03R\tauditedMs\x12#\n" +
 	"\raudit_failure\x18\x0e \x01(\tR\fauditFailure\x12\x1a\n" +
-	"\bmiscount\x18\x0f \x01(\tR\bmiscount\"J\n" +
+	"\bmiscount\x18\x0f \x01(\tR\bmiscount\x12\x1a\n" +
+	"\bdiscards\x18\x12 \x01(\x04R\bdiscards\x12!\n" +
+	"\ferase_before\x18\x13 \x01(\x04R\veraseBefore\x12\x1d\n" +
+	"\n" +
+	"search_due\x18\x14 \x01(\bR\tsearchDue\"J\n" +
 	"\x06Import\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x12\n" +
@@ -1723,13 +1767,15 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\"8\n" +
 	"\x06Family\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\x12\x14\n" +
-	"\x05spent\x18\x02 \x01(\x04R\x05spent\"}\n" +
+	"\x05spent\x18\x02 \x01(\x04R\x05spent\"\xb2\x01\n" +
 	"\x06Stored\x12\x1b\n" +
 	"\tfor_trash\x18\x01 \x01(\x04R\bforTrash\x12\x1f\n" +
 	"\vfor_history\x18\x02 \x01(\x04R\n" +
 	"forHistory\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12\x1c\n" +
-	"\tdiscarded\x18\x04 \x01(\x04R\tdiscarded\"W\n" +
+	"\tdiscarded\x18\x04 \x01(\x04R\tdiscarded\x12\x18\n" +
+	"\atrashed\x18\x05 \x01(\x04R\atrashed\x12\x19\n" +
+	"\bin_trash\x18\x06 \x01(\x04R\ainTrash\"W\n" +
 	"\aCushion\x12\x16\n" +
 	"\x06pieces\x18\x01 \x01(\rR\x06pieces\x12\x14\n" +
 	"\x05tight\x18\x02 \x01(\bR\x05tight\x12\x1e\n" +

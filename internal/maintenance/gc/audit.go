@@ -42,6 +42,11 @@ func auditing(row *catalog.Counts) bool {
 	return row.GetAuditNext() != "" || row.GetAuditListing() != 0
 }
 
+func (c *collection) auditIsDue(row *catalog.Counts) bool {
+	pause := time.Duration(auditHistories) * min(c.history(), 24*time.Hour)
+	return c.nowMs()-row.GetAuditedMs() >= pause.Milliseconds()
+}
+
 // audit makes a whole audit if one was asked for. In a routine collection it takes one on, if that is due.
 func (c *collection) audit(ctx context.Context, k *kept) error {
 	row := c.table.Row
@@ -49,8 +54,7 @@ func (c *collection) audit(ctx context.Context, k *kept) error {
 	if c.scratch || !c.Audit && !routine {
 		return nil
 	}
-	pause := time.Duration(auditHistories) * min(c.history(), 24*time.Hour)
-	if c.Audit || !auditing(row) && c.nowMs()-row.GetAuditedMs() >= pause.Milliseconds() {
+	if c.Audit || !auditing(row) && c.auditIsDue(row) {
 		c.table.BeginAudit()
 		row.AuditListing = 1
 	}
@@ -81,11 +85,15 @@ func (c *collection) audit(ctx context.Context, k *kept) error {
 	if err := c.judgeChunksBetween(ctx, k, &row.AuditListing, row.GetChunksJudged(), timeIsUp); err != nil {
 		return err
 	}
-	if row.GetAuditListing() >= row.GetChunksJudged() {
-		row.AuditListing = 0
-		row.AuditedMs = c.nowMs()
-		c.Audits.Add(1)
+	if row.GetAuditListing() < row.GetChunksJudged() {
+		return nil
 	}
+	if err := c.searchForDiscarded(ctx, k); err != nil {
+		return err
+	}
+	row.AuditListing = 0
+	row.AuditedMs = c.nowMs()
+	c.Audits.Add(1)
 	return nil
 }
 

@@ -232,14 +232,15 @@ func (c *collection) readLive(ctx context.Context, o *candidate) (live []byte, e
 }
 
 // cut takes the live pieces out of the bytes of o, and checks the blocks where it has put them.
-// A piece may span dead blocks too. What a truncated pack lacks of those is made up with zeros.
+// A piece may span dead blocks too, which become zeros. So it does not matter if a truncated pack lacks those.
 func (c *collection) cut(o *candidate, data []byte) ([]byte, error) {
 	if size := int(o.row.GetSize()); len(data) < size {
 		data = slices.Concat(data, make([]byte, size-len(data)))
 	}
 	live := make([]byte, 0, o.live)
 	for _, t := range o.tenants {
-		forward, _ := t.forwardTo(uint32(len(live)))
+		start := uint32(len(live))
+		forward, _ := t.forwardTo(start)
 		for _, p := range t.pieces {
 			if uint64(p.at)+uint64(p.length()) > uint64(len(data)) {
 				return nil, api.Errorf(api.Code_CORRUPT, "", "pack %s is too short for its blocks", o.id)
@@ -250,6 +251,11 @@ func (c *collection) cut(o *candidate, data []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
+		for _, p := range liveSpans(stripes).pieces(forward) {
+			clear(live[start:p.at])
+			start = p.at + p.length()
+		}
+		clear(live[start:])
 		copied := packs.Source{Data: live, Forward: forward}
 		for _, s := range stripes {
 			if _, err := copied.Refs(s); err != nil {

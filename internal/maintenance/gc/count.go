@@ -52,6 +52,7 @@ func (c *collection) count(ctx context.Context, k *kept) error {
 	if err := c.release(ctx, k, stale, c.timer(allowed)); err != nil {
 		return err
 	}
+	c.noteDiscards(k)
 	if err := c.crossCheck(ctx, roots); err != nil {
 		return err
 	}

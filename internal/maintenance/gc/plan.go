@@ -25,7 +25,8 @@ type candidate struct {
 	id      block.PackID
 	row     *catalog.Pack
 	tenants []tenant // the pack itself or, if compaction wrote it, those that are forwarded to it
-	live    uint64
+	live    uint64   // A copy would have so many bytes. It may keep the room of some dead blocks.
+	used    uint64   // The live blocks have so many.
 }
 
 // tenant is a pack as refs name it, and the pieces of it that live.
@@ -41,8 +42,11 @@ func (o *candidate) compacted() bool { return o.row.GetOldest() != 0 }
 // oldest is the lowest number of any pack that has blocks in o.
 func (o *candidate) oldest() uint64 { return cmp.Or(o.row.GetOldest(), o.id.Number) }
 
+// room is how many bytes o has for blocks.
+func (o *candidate) room() uint64 { return o.row.GetSize() - uint64(o.id.Kind.Overhead()) }
+
 func (o *candidate) sparserThan(share float64) bool {
-	return float64(o.live) <= share*float64(o.row.GetSize()-uint64(o.id.Kind.Overhead()))
+	return float64(o.live) <= share*float64(o.room())
 }
 
 // memory is about what o takes.
@@ -83,8 +87,10 @@ func (c *collection) judgePacks(ctx context.Context, k *kept, final uint64) (spa
 			switch {
 			case o.live == 0:
 				dead = append(dead, o)
-			case !o.sparserThan(sparseShare):
+			case !o.sparserThan(sparseShare) && !c.mustErase(o):
 				dense = append(dense, o)
+			case !o.sparserThan(sparseShare) && c.cfg.Full(): // Its copy would take room and free almost none.
+				c.unfinished = true
 			case busy && o.oldest() >= c.nursery && !o.sparserThan(sparseNurseryShare):
 				c.unfinished = true
 			case memory > maxSparseBytes:
@@ -223,16 +229,10 @@ func (c *collection) measure(candidates []*candidate, former map[block.PackID][]
 			if err != nil {
 				return err
 			}
-			var live spans
-			for _, s := range stripes {
-				for _, m := range s.Members {
-					live = live.add(span{m.Offset, m.Offset + m.Length})
-				}
-			}
-			t.pieces = live.merge().coarsen(maxSpans).pieces(t.forward)
-			for _, p := range t.pieces {
-				o.live += uint64(p.length())
-			}
+			live := liveSpans(stripes)
+			o.used += lengthOf(live.pieces(t.forward))
+			t.pieces = live.coarsen(maxSpans).pieces(t.forward)
+			o.live += lengthOf(t.pieces)
 		}
 	}
 	return nil

@@ -71,7 +71,8 @@ func (c *collection) due(ctx context.Context, limit uint64) (bool, error) {
 	}
 	collected := last.GetHorizon() > 0
 	uncounted := row.GetPacksJudged() == 0 && (collected || row != nil)
-	if last.GetUnfinished() || !c.cfg.Full() && (uncounted || auditing(row) && row.GetAuditFailure() == "") {
+	mustAudit := row.GetAuditFailure() == "" && (auditing(row) || row.GetSearchDue() && c.auditIsDue(row))
+	if last.GetUnfinished() || !c.cfg.Full() && (uncounted || mustAudit) {
 		return true, nil
 	}
 	_, next, err := c.nextHorizon(limit)

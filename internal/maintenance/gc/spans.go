@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/coppicefs/coppice/internal/core/catalog"
+	"github.com/coppicefs/coppice/internal/core/counts"
 )
 
 // maxSpans bounds the pieces in the forwarding of one pack.
@@ -15,6 +16,16 @@ type span struct{ start, end uint32 }
 
 // spans are merged when they are in order and do not touch.
 type spans []span
+
+// liveSpans returns where some blocks of one pack are, merged.
+func liveSpans(stripes []*counts.Stripe) (x spans) {
+	for _, s := range stripes {
+		for _, m := range s.Members {
+			x = x.add(span{m.Offset, m.Offset + m.Length})
+		}
+	}
+	return x.merge()
+}
 
 // add appends e, and may leave x unmerged. Checkpoints write depth first, so e often continues the last.
 func (x spans) add(e span) spans {
@@ -39,7 +50,7 @@ func (x spans) merge() spans {
 }
 
 // coarsen closes the narrowest gaps of merged spans until at most limit are
-// left. That keeps some dead bytes, which is always safe.
+// left. That keeps the room of some dead blocks, which is always safe.
 func (x spans) coarsen(limit int) spans {
 	excess := len(x) - limit
 	if excess <= 0 {
@@ -74,6 +85,13 @@ type piece struct {
 }
 
 func (p piece) length() uint32 { return p.end - p.start }
+
+func lengthOf(pieces []piece) (bytes uint64) {
+	for _, p := range pieces {
+		bytes += uint64(p.length())
+	}
+	return bytes
+}
 
 // pieces locates merged spans. Forward is nil for a pack that is still its own
 // object; otherwise whatever it leaves out is gone already, and is dropped.
