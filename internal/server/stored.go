@@ -2,7 +2,7 @@ package server
 
 // Servers count the bytes that each family of tokens sends to the bucket, if a quota binds it: see cushion.go.
 // The count fades at the pace at which the history and the trash let go, so at a steady rate it is what those keep.
-// Whatever is discarded from the trash is taken off every count, since the trash does not total its items by token.
+// The trash does not total its items by token, so a discard counts only once the whole trash holds less than that.
 // It is an estimate. It includes what was refused or sent twice, and a server that stops forgets its last step.
 
 import (
@@ -45,13 +45,12 @@ type standing struct {
 	row   catalog.Item[*catalog.Stored]
 	now   *catalog.Stored // This is the row, brought up to the present. It is nil if no quota binds the family.
 	quota uint64
-	trash uint64 // The whole trash holds at most so many bytes.
 }
 
 // excess returns about how many bytes the bucket keeps of the family's beyond its quota.
 func (s standing) excess() uint64 {
 	recent := s.now.GetForHistory()
-	kept := max(recent, min(s.now.GetForTrash(), recent+s.trash))
+	kept := max(recent, min(s.now.GetForTrash(), recent+s.now.GetInTrash()))
 	return kept - min(kept, s.quota)
 }
 
@@ -155,15 +154,18 @@ func (c *cushion) standingOf(ctx context.Context, state *commitlog.State, founde
 	}
 	s.row, err = catalog.StoredBytes.Get(rows, founder)
 	old := s.row.Value
-	s.now = &catalog.Stored{TimeMs: c.server.clock.Now().UnixMilli(), Discarded: state.Trash.Discarded.Bytes}
+	s.now = &catalog.Stored{
+		TimeMs: c.server.clock.Now().UnixMilli(), Discarded: state.Trash.Discarded.Bytes, Trashed: state.Trash.End.Earlier.Bytes,
+	}
 	faded := func(bytes uint64, keptMs int64) uint64 {
 		ageMs := max(0, s.now.GetTimeMs()-old.GetTimeMs())
 		return uint64(float64(bytes) * math.Exp(-float64(ageMs)/float64(keptMs)))
 	}
 	s.now.ForHistory = faded(old.GetForHistory(), cmp.Or(kept.HistoryMs, usualRetention().HistoryMs))
 	s.now.ForTrash = faded(old.GetForTrash(), cmp.Or(kept.TrashMs, usualRetention().TrashMs))
-	s.now.ForTrash -= min(s.now.ForTrash, s.now.GetDiscarded()-old.GetDiscarded())
-	s.trash = min(state.Trash.End.Earlier.Minus(state.Trash.Floor.Earlier).Bytes, math.MaxInt64)
+	unexpired := state.Trash.End.Earlier.Minus(state.Trash.Floor.Earlier).Bytes
+	undiscarded := old.GetInTrash() + (s.now.GetTrashed() - old.GetTrashed()) - (s.now.GetDiscarded() - old.GetDiscarded())
+	s.now.InTrash = min(unexpired, undiscarded, math.MaxInt64)
 	return s, err
 }
 
