@@ -26,6 +26,8 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [figures-of-this-release.md](figures-of-this-release.md): every run behind the figures in the README, the bad ones too
 - [format-gate.md](format-gate.md): how a format is raised, and stored trees in the tests
 - [format-7.md](format-7.md): what had taken "older" to mean "before 6"
+- [format-8.md](format-8.md): the fields of this format, and what needs none
+- [erasure.md](erasure.md): how discarded bytes leave the bucket
 - [prior-art.md](prior-art.md): what was taken from ZFS, WAFL, Dolt, lakeFS, Icechunk and Hyder
 - [baseline.md](baseline.md): the first version that did the whole job, and its figures
 - [when-to-fold.md](when-to-fold.md): a checkpoint in every commit, or every few seconds

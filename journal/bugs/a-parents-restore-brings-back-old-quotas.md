@@ -1,6 +1,6 @@
 # A parent's restore brings back old quotas
 
-**Found by** a reading of [the fix for a directory's own quota](restore-drops-the-quota.md). It is open.
+**Found by** a reading of [the fix for a directory's own quota](restore-drops-the-quota.md).
 
 **How it shows.** A quota is set on `/projects/liver`, and `/projects` is restored to an earlier version. The quota is gone, and nothing says so. No byte is lost, and the token must have been able to remove that directory with its quota.
 
@@ -12,6 +12,11 @@
 - With 100,000 changed files a restore took 0.3 to 1.1 s, and not 0.06 to 0.13 s. That grows with the change, and the guard's window with it.
 - By a reading: a damaged directory could no longer be restored, a quota that is set during a forced restore would still go, and so would those beneath a `Copy` with `Replace`.
 
-The committer could do it at no such cost if each directory counted the quotas beneath it. That takes a new format.
+Two more were weighed. Each directory could count the quotas beneath it, but that changes every entry, inner node and logged change, and old trees would need a walk.
+Quotas could live only in the catalog, by path, but then each write would look up every directory above it there, and a quota would not follow a move.
 
-**Test.** `clustertest.TestAQuotaHoldsAgainstTheRestoreOfADirectoryAbove`, which is expected to fail.
+**Fix.** The quota stays in the entry, and the catalog lists the paths at which one has been set or cleared. The committer looks at those beneath a directory that a copy replaces, and logs ordinary updates, so a replay knows nothing of it.
+
+**Cost.** A row for each such path, and `quota set` is applied alone. The list does not follow moves, and lacks quotas from before format 8 until they are set again.
+
+**Test.** `clustertest.TestAQuotaHoldsAgainstTheRestoreOfADirectoryAbove`.

@@ -260,6 +260,24 @@ func (e *Entry) keepQuota(former *Entry, path string) error {
 	return e.checkFits(former, path)
 }
 
+// KeepQuota gives the directory at a path, if there is one, the quota of another that was there before a copy
+// replaced a directory above. It reports whether that took a change.
+func (e *Editor) KeepQuota(path string, former *Entry) (_ Effect, changed bool, _ error) {
+	found, err := e.reader().Lookup(e.root, path)
+	if err != nil || !found.IsDir() {
+		return Effect{}, false, unlessAbsent(err)
+	}
+	if err := found.checkFits(former, path); err != nil {
+		return Effect{}, false, err
+	}
+	has, had := found.extra(), former.extra()
+	if has.QuotaBytes == had.QuotaBytes && has.QuotaEntries == had.QuotaEntries {
+		return Effect{}, false, nil
+	}
+	effect, err := e.setMetadata(&api.Update{Path: path, Quota: &api.Quota{Bytes: had.QuotaBytes, Entries: had.QuotaEntries}})
+	return effect, true, err
+}
+
 // checkFits checks e against the quota of an entry that it replaces.
 func (e *Entry) checkFits(former *Entry, path string) error {
 	if checkQuota([]*Entry{former}, e.Totals().minus(former.Totals()), path) != nil {

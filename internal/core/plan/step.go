@@ -134,8 +134,10 @@ func row(op *api.Op) Step {
 		return Step{Name: "remove", At: place(&o.Path, Vacates, 0, Delete), Traits: traits}
 	case *api.Op_Update:
 		o := kind.Update
-		at := when(o.GetQuota() != nil, place(&o.Path, Changes, 0, Admin), place(&o.Path, Changes, Write, 0))
-		return Step{Name: "update", At: at, Traits: Simple | Grows}
+		if o.GetQuota() != nil { // The catalog notes where quotas are.
+			return Step{Name: "update", At: place(&o.Path, Changes, 0, Admin), Traits: Grows}
+		}
+		return Step{Name: "update", At: place(&o.Path, Changes, Write, 0), Traits: Simple | Grows}
 	case *api.Op_Guard: // It may tell no more than a write there, or a Stat, would.
 		tells := kind.Guard.GetUnchanged() || kind.Guard.GetSettled() || len(kind.Guard.GetOwners()) > 0
 		rights := when(tells, Read, Read|Write|Delete|Pass)

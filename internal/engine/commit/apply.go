@@ -207,8 +207,10 @@ func (tx transaction) do(index int, op *api.Op) error {
 	case *api.Op_RestoreTrash:
 		return tx.restoreTrash(index, op)
 	case *api.Op_Copy:
-		if o.Copy.GetAt().GetWhich() != nil {
-			return tx.linkIn(index, o.Copy, &catalog.ExternalSubtree{Path: o.Copy.GetFrom()})
+		return tx.copy(index, op)
+	case *api.Op_Update:
+		if err := tx.noteQuota(o.Update); err != nil {
+			return err
 		}
 	case *api.Op_Remove:
 		if index > 0 && isSpentDraft(tx.GetWrite().GetOps()[index-1].GetCopy(), o.Remove.GetPath()) {
@@ -231,6 +233,23 @@ func (tx transaction) do(index int, op *api.Op) error {
 	}
 	_, err := tx.change(op)
 	return err
+}
+
+func (tx transaction) copy(index int, op *api.Op) error {
+	clone := op.GetCopy()
+	quotas, err := tx.quotasReplacedBy(clone)
+	if err != nil {
+		return err
+	}
+	if clone.GetAt().GetWhich() != nil {
+		err = tx.linkIn(index, clone, &catalog.ExternalSubtree{Path: clone.GetFrom()})
+	} else {
+		_, err = tx.change(op)
+	}
+	if err != nil {
+		return err
+	}
+	return tx.keepQuotas(quotas)
 }
 
 // isSpentDraft reports whether a copy has just put all that is at a path in the place of another directory.
