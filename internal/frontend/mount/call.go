@@ -105,12 +105,19 @@ func (f *fileSystem) looking(signal <-chan struct{}, thread uint32) call {
 }
 
 // changing begins a request whose change cannot be called back once it has been sent.
-func (f *fileSystem) changing(signal <-chan struct{}, uid uint32) call {
-	c := f.begin(signal, f.timing.interruptChange, syscall.ETIMEDOUT)
+func (f *fileSystem) changing(signal <-chan struct{}, caller fuse.Caller) call {
+	c := f.persisting(signal, caller.Pid, syscall.ETIMEDOUT)
 	if f.AllowOther {
-		c.Context = conn.WithUser(c.Context, uid)
+		c.Context = conn.WithUser(c.Context, caller.Uid)
 	}
 	return c
+}
+
+// persisting begins a request that only the signals which would end a lookup can end, and those only late.
+func (f *fileSystem) persisting(signal <-chan struct{}, thread uint32, result syscall.Errno) call {
+	return f.beginHeeding(signal, f.timing.interruptChange, result, func() bool {
+		return urgencyOf(thread) != harmlessSignal
+	})
 }
 
 func (f *fileSystem) begin(signal <-chan struct{}, deafFor time.Duration, result syscall.Errno) call {

@@ -61,7 +61,7 @@ func (f *fileSystem) promiseCreate(dir *node, name string, in *fuse.CreateIn, ou
 
 // keepPromise is the GETATTR of a stand-in.
 func (f *fileSystem) keepPromise(signal <-chan struct{}, p *promise, out *fuse.AttrOut) fuse.Status {
-	c := f.changing(signal, p.in.Uid)
+	c := f.changing(signal, p.in.Caller)
 	t := f.table
 	again := false
 	t.locked(func() {

@@ -34,7 +34,7 @@ var (
 
 // Link makes a clone, since an entry has only one name.
 func (f *fileSystem) Link(signal <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	n, err := f.link(c, f.table.node(in.Oldnodeid), f.table.node(in.NodeId), name)
 	return c.endWithEntry(n, err, out)
 }

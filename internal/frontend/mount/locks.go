@@ -43,7 +43,7 @@ var errUnconfirmed = fmt.Errorf("the lock will be released, but it may have been
 
 // SetLk takes or releases a lock, and never waits for another owner.
 func (f *fileSystem) SetLk(signal <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	return c.end(lockError(f.setLock(c, nil, in)))
 }
 

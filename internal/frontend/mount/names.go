@@ -78,7 +78,7 @@ func (f *fileSystem) adoptNew(dir *node, name string, s sight) (n *node) {
 
 // Mkdir commits before it returns, as do all the requests in this file.
 func (f *fileSystem) Mkdir(signal <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	dir := f.table.node(in.NodeId)
 	n, err := f.make(c, dir, name, newAttrs(in.Owner, syscall.S_IFDIR|in.Mode&permissions))
 	return c.endWithEntry(n, err, out)
@@ -86,7 +86,7 @@ func (f *fileSystem) Mkdir(signal <-chan struct{}, in *fuse.MkdirIn, name string
 
 // Mknod makes an empty file, or a name for a FIFO, socket or device of each machine's own.
 func (f *fileSystem) Mknod(signal <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	dir := f.table.node(in.NodeId)
 	a := newAttrs(in.Owner, in.Mode)
 	a.rdev = in.Rdev
@@ -98,7 +98,7 @@ func (f *fileSystem) Mknod(signal <-chan struct{}, in *fuse.MknodIn, name string
 func (f *fileSystem) Symlink(
 	signal <-chan struct{}, in *fuse.InHeader, to, name string, out *fuse.EntryOut,
 ) fuse.Status {
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	dir := f.table.node(in.NodeId)
 	a := newAttrs(in.Owner, syscall.S_IFLNK|0o777)
 	a.target = to
@@ -108,13 +108,13 @@ func (f *fileSystem) Symlink(
 
 // Unlink sends a file to the trash: rm -rf arrives here, and POSIX does not let it fail for an open file.
 func (f *fileSystem) Unlink(signal <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	return c.end(f.remove(c, in.Caller, f.table.node(in.NodeId), name, api.Kind_FILE))
 }
 
 // Rmdir sends an empty directory to the trash, so that an rm -rf can be undone whole.
 func (f *fileSystem) Rmdir(signal <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	return c.end(f.remove(c, in.Caller, f.table.node(in.NodeId), name, api.Kind_DIRECTORY))
 }
 
@@ -156,7 +156,7 @@ func (f *fileSystem) Rename(signal <-chan struct{}, in *fuse.RenameIn, oldName, 
 	case from.id == to.id && oldName == newName:
 		return fuse.OK
 	}
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	n, victim := f.childOf(from, oldName), f.childOf(to, newName)
 	if n != nil { // A file that is published by a rename must never be seen without its bytes.
 		if err := f.saveForOthers(conn.WaitingForRoom(c, roomWait), n.id); err != nil {

@@ -56,7 +56,7 @@ func (f *fileSystem) Create(signal <-chan struct{}, in *fuse.CreateIn, name stri
 	if f.promiseCreate(dir, name, in, out) {
 		return fuse.OK
 	}
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	for range maxRaces {
 		h, err := f.create(c, dir, name, in, nil)
 		if errors.Is(err, api.Code_EXISTS) && in.Flags&syscall.O_EXCL == 0 {
@@ -143,7 +143,7 @@ func (f *fileSystem) openRival(ctx context.Context, dir *node, name string, in *
 func (f *fileSystem) Open(signal <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	var c call
 	if in.Flags&syscall.O_TRUNC != 0 {
-		c = f.changing(signal, in.Uid)
+		c = f.changing(signal, in.Caller)
 	} else {
 		c = f.looking(signal, in.Pid)
 	}

@@ -25,7 +25,7 @@ func (f *fileSystem) Read(signal <-chan struct{}, in *fuse.ReadIn, buf []byte) (
 	if forCache {
 		signal = nil // A failure would be SIGBUS to a program that has the file mapped.
 	}
-	c := f.begin(signal, f.timing.interruptChange, syscall.EINTR)
+	c := f.persisting(signal, in.Pid, syscall.EINTR)
 	atEnd, refused, written := false, false, false
 	f.table.locked(func() {
 		n.paged = n.paged || forCache

@@ -18,7 +18,7 @@ import (
 
 // Flush is the close of any one descriptor.
 func (f *fileSystem) Flush(signal <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	h := f.table.handle(in.Fh)
 	f.unflushed.Delete(in.Fh)
 	f.table.locked(func() { h.closedByOpener = h.closedByOpener || in.Pid == h.opener.Pid })
@@ -35,7 +35,7 @@ func (f *fileSystem) Fsync(signal <-chan struct{}, in *fuse.FsyncIn) fuse.Status
 	if file == nil {
 		return fuse.OK
 	}
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	return c.end(f.saveForProgram(c, file, onSync))
 }
 

@@ -93,7 +93,7 @@ func (e edits) metadata(a attrs) *api.Metadata {
 
 // SetAttr commits, unless the file has writes to save: then the change goes with them. A change of size saves them.
 func (f *fileSystem) SetAttr(signal <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	n := f.table.node(in.NodeId)
 	err := noRoom(f.setAttr(conn.WaitingForRoom(c, roomWait), n, in))
 	out.SetTimeout(f.describe(n, &out.Attr))

@@ -3,8 +3,8 @@
 package mount
 
 // The kernel tells of a signal for a caller who waits, but not which it is, and it does not restart a call that gives
-// EINTR. Shells take that for "no such file", or for the end of a listing. So a request that changes nothing asks /proc
-// which signals are pending, and heeds only those that are meant to end the program.
+// EINTR. Shells take that for "no such file", or for the end of a listing. A change that is given up may still happen.
+// So a request asks /proc which signals are pending, and heeds only those that are meant to end the program.
 
 import (
 	"strconv"

@@ -299,6 +299,34 @@ func TestOnlyASignalThatIsMeantToEndAProgramEndsItsLookup(t *testing.T) {
 	}
 }
 
+// The shell waits in a lookup, which keeps its signal pending. The change is made in its name.
+func TestOnlyASignalThatIsMeantToEndAProgramEndsItsChange(t *testing.T) {
+	r := newLoneRig(t)
+	c, line := r.cluster.ClientOnLine()
+	defer line.Mend()
+	m := r.mount(Config{Client: c, timing: timing{interruptChange: time.Nanosecond, interruptHandled: time.Hour}})
+	r.replace("/a", "one")
+	for signal, want := range map[syscall.Signal]fuse.Status{
+		syscall.SIGCHLD: fuse.OK, syscall.SIGURG: fuse.OK, syscall.SIGUSR1: fuse.OK,
+		syscall.SIGTERM: fuse.Status(syscall.ETIMEDOUT),
+	} {
+		line.Cut()
+		shell := exec.Command("sh", "-c", `trap : CHLD URG USR1 TERM; test -e "$0"`, m.at("a"))
+		r.ok(shell.Start())
+		r.await("the lookup waits", func() bool { return isRunning(").Lookup(", "(*fileSystem).find(") })
+		r.ok(shell.Process.Signal(signal))
+		header := fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID, Caller: fuse.Caller{Pid: uint32(shell.Process.Pid)}}
+		status := make(chan fuse.Status, 1)
+		go func() {
+			status <- m.fs.Mkdir(signalled, &fuse.MkdirIn{InHeader: header}, unix.SignalName(signal), new(fuse.EntryOut))
+		}()
+		r.await("the signal is judged", func() bool { return len(status) > 0 || isRunning("beginHeeding", "retry.Sleep") })
+		line.Mend()
+		r.answers(<-status, want)
+		r.ok(shell.Wait())
+	}
+}
+
 // isRunning reports whether one goroutine is in all of some functions.
 func isRunning(functions ...string) bool {
 	stacks := make([]byte, 16<<20)

@@ -154,13 +154,13 @@ func (f *fileSystem) currentXattrs(signal <-chan struct{}, in *fuse.InHeader) (x
 
 // SetXAttr commits before it returns.
 func (f *fileSystem) SetXAttr(signal <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	return c.end(f.changeXattr(c, f.table.node(in.NodeId), name, new(string(value)), in.Flags))
 }
 
 // RemoveXAttr commits before it returns.
 func (f *fileSystem) RemoveXAttr(signal <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	return c.end(f.changeXattr(c, f.table.node(in.NodeId), name, nil, unix.XATTR_REPLACE))
 }
 

@@ -22,8 +22,8 @@ type nudge string
 
 const (
 	noSignal nudge = "alone"
-	harmless nudge = "harmless" // A lookup must not heed it.
-	ending   nudge = "ending"   // It must end the call. For a lookup, that takes a request to stop.
+	harmless nudge = "harmless" // No call may heed it.
+	ending   nudge = "ending"   // It asks the program to stop, and must end the call.
 )
 
 // waits makes calls during outages, on a mount that has no --timeout. Each must wait and succeed,
@@ -50,10 +50,7 @@ func waits(r *run) {
 			for _, signal := range []nudge{noSignal, harmless, ending} {
 				w := &waitingCall{hand: r.newHand(m), signal: signal}
 				w.prepare(op, fmt.Sprintf("/waits/%d-%s-%s", round, op, signal))
-				w.inLookup = op == "stat" || (round > 0 && !w.saves()) // Servers need no store for a lookup.
-				if signal != harmless || w.inLookup {
-					calls = append(calls, w)
-				}
+				calls = append(calls, w)
 			}
 		}
 		var running sync.WaitGroup
@@ -71,14 +68,13 @@ func waits(r *run) {
 // waitingCall is one system call, in a directory of its own. That has the file old, and the call may make the file new.
 type waitingCall struct {
 	*hand
-	dir      string
-	request  syscallRequest
-	signal   nudge
-	inLookup bool   // It is the lookup of its path that waits.
-	want     []byte // These are the bytes of new, once the call has taken effect.
-	reply    syscallReply
-	err      error
-	took     time.Duration
+	dir     string
+	request syscallRequest
+	signal  nudge
+	want    []byte // These are the bytes of new, once the call has taken effect.
+	reply   syscallReply
+	err     error
+	took    time.Duration
 }
 
 func (w *waitingCall) prepare(op, dir string) {
@@ -103,7 +99,7 @@ func (w *waitingCall) make() {
 		w.unexpected(second(w.do(syscallRequest{Op: "write", Path: q.Path, FD: q.FD, Data: w.want})), "writing "+q.Path)
 	}
 	if w.signal != noSignal {
-		q.SignalAfter, q.Stop = signalComes, w.inLookup && w.signal == ending
+		q.SignalAfter, q.Stop = signalComes, w.signal == ending
 	}
 	call := w.now()
 	w.reply, w.err = w.do(q)
