@@ -26,12 +26,16 @@ func (f *fileSystem) Lookup(signal <-chan struct{}, in *fuse.InHeader, name stri
 		return fuse.Status(syscall.ENAMETOOLONG)
 	}
 	c := f.looking(signal, in.Pid)
-	n, err := f.lookup(c, f.table.node(in.NodeId), name, in.Pid)
+	dir := f.table.node(in.NodeId)
+	n, err := f.lookup(c, dir, name, in.Pid)
 	if f.at != nil && errors.Is(err, api.Code_NOT_FOUND) {
 		out.SetEntryTimeout(pinnedCache) // With no node, the kernel remembers that the name is missing.
 		return c.end(nil)
 	}
-	return c.endWithEntry(n, err, out)
+	if err != nil {
+		return f.spareSubmounts(dir, name, err, c.end(err))
+	}
+	return c.endWithEntry(n, nil, out)
 }
 
 // LookupAtOnce is Lookup for a name that the lease covers, unless this mount is writing that file.

@@ -3,15 +3,16 @@
 package mount
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/internal/frontend/fusedev"
@@ -47,15 +48,22 @@ func fileSystemType(fd int) string {
 	info, _ := os.ReadFile("/proc/self/fdinfo/" + strconv.Itoa(fd))
 	_, rest, _ := strings.Cut(string(info), "mnt_id:\t")
 	id, _, _ := strings.Cut(rest, "\n")
-	mounts, _ := os.ReadFile("/proc/self/mountinfo")
-	for line := range strings.Lines(string(mounts)) {
-		fields := strings.Fields(line)
-		separator := slices.Index(fields, "-")
-		if separator > 0 && fields[0] == id {
-			return fields[separator+1]
+	table, _ := os.ReadFile("/proc/self/mountinfo")
+	for _, m := range parseMounts(table) {
+		if strconv.Itoa(m.ID) == id {
+			return m.FSType
 		}
 	}
 	return ""
+}
+
+// parseMounts reads a table of mounts line by line, so that one which cannot be parsed hides no other.
+func parseMounts(table []byte) (mounts []*mountinfo.Info) {
+	for line := range bytes.Lines(table) {
+		parsed, _ := mountinfo.GetMountsFromReader(bytes.NewReader(line), nil)
+		mounts = append(mounts, parsed...)
+	}
+	return mounts
 }
 
 // detach takes a mount that is in use out of sight. Only root may do so without the helper.
