@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -30,10 +31,13 @@ var (
 	pathOptions  = []string{"spool", "cache_dir"}
 	// These are for mount(8) and systemd, or say what holds anyway.
 	ignoredOptions = []string{
-		"", "defaults", "auto", "noauto", "nofail", "_netdev", "comment",
+		"defaults", "auto", "noauto", "nofail", "_netdev", "comment",
 		"nosuid", "nodev", "exec", "async", "atime", "noatime", "nodiratime", "relatime",
 	}
 )
+
+// optionPattern matches one option of a list. A comma between quotes, as in an SELinux label, does not end it.
+var optionPattern = regexp.MustCompile(`("[^"]*"|[^,])+`)
 
 // fstabEntry is what mount(8) asks for, in the terms of `coppice mount`.
 type fstabEntry struct {
@@ -78,7 +82,7 @@ func parseFstabEntry(args []string) (fstabEntry, error) {
 		flags: []string{"--source=" + source, "--root=" + filepath.Join("/", root), "--spool=" + helperSpool},
 		log:   filepath.Join(helperLogDir, strings.ReplaceAll(dir[1:], "/", "-")+".log"),
 	}
-	for option := range strings.SplitSeq(strings.Join(*options, ","), ",") {
+	for _, option := range optionPattern.FindAllString(strings.Join(*options, ","), -1) {
 		if err := e.addOption(option, *sloppy); err != nil {
 			return fstabEntry{}, err
 		}
@@ -97,6 +101,8 @@ func (e *fstabEntry) addOption(option string, sloppy bool) error {
 		*paths[name] = value
 	case slices.Contains(valueOptions, name), slices.Contains(pathOptions, name):
 		e.flags = append(e.flags, "--"+strings.ReplaceAll(name, "_", "-")+"="+value)
+	case slices.Contains(selinuxOptions, name):
+		e.flags = append(e.flags, "--selinux="+option)
 	case option == "ro":
 		e.flags = append(e.flags, "--read-only")
 	case option == "rw": // Of the two, the last counts.

@@ -25,3 +25,24 @@ func TestAnFstabEntryBecomesFlags(t *testing.T) {
 		}
 	}
 }
+
+func TestSELinuxLabelsArePassedOnWithTheirCommas(t *testing.T) {
+	const options = `,fscontext=system_u:object_r:fusefs_t:s0,context="system_u:object_r:container_file_t:s0:c1,c2",,ro`
+	entry, err := parseFstabEntry([]string{"a:7300", "/mnt", "-o", options})
+	if err != nil {
+		t.Fatal(err)
+	}
+	cmd := mountCommand()
+	if err := cmd.ParseFlags(entry.flags); err != nil {
+		t.Fatal(err)
+	}
+	want := &labelsValue{"fscontext": "system_u:object_r:fusefs_t:s0", "context": "system_u:object_r:container_file_t:s0:c1,c2"}
+	if got := cmd.Flag("selinux").Value; !reflect.DeepEqual(got, want) || !cmd.Flag("read-only").Changed {
+		t.Errorf("the flags are %q", entry.flags)
+	}
+	for _, bad := range []string{"context", "context=", "suid=1", `context=a",suid,context="b`} {
+		if err := mountCommand().ParseFlags([]string{"--selinux", bad}); err == nil {
+			t.Errorf("--selinux %s was accepted", bad)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -43,6 +44,32 @@ type mountFlags struct {
 	cacheDir    string
 	takeOver    bool
 	metrics     string
+	selinux     labelsValue
+}
+
+// selinuxOptions are those by which mount(8) gives a file system its labels.
+var selinuxOptions = []string{"context", "fscontext", "defcontext", "rootcontext"}
+
+// labelsValue has a label for some of selinuxOptions.
+type labelsValue map[string]string
+
+func (labelsValue) String() string { return "" }
+func (labelsValue) Type() string   { return "OPTION=LABEL" }
+
+func (v *labelsValue) Set(text string) error {
+	option, label, _ := strings.Cut(text, "=")
+	if !slices.Contains(selinuxOptions, option) {
+		return fmt.Errorf("the option is one of %s", strings.Join(selinuxOptions, ", "))
+	}
+	label = strings.Trim(label, `"`)
+	if label == "" || strings.Contains(label, `"`) {
+		return errors.New("a label is such as system_u:object_r:container_file_t:s0")
+	}
+	if *v == nil {
+		*v = labelsValue{}
+	}
+	(*v)[option] = label
+	return nil
 }
 
 func mountCommand() *cobra.Command {
@@ -82,6 +109,7 @@ this user's mounts share. Give them the same --disk-cache, or each its own --cac
 	cmd.Flags().StringVar(&flags.cacheDir, "cache-dir", "", "local `DIR` for that cache (default: as --spool)")
 	cmd.Flags().BoolVar(&flags.takeOver, "take-over", false, "replace the process that serves DIR, under running programs")
 	cmd.Flags().StringVar(&flags.metrics, "metrics", "", "serve /metrics for Prometheus at this `ADDRESS`, with no token")
+	cmd.Flags().Var(&flags.selinux, "selinux", "label the mount for SELinux, by context, fscontext, defcontext or rootcontext; repeatable")
 	timedCommand(withAt(cmd), func(in *invocation) error {
 		if cmd.Flags().Changed("cache") {
 			return usagef("--cache is gone, since it made lookups stale. Leave it out: leases now give its speed, and are exact")

@@ -23,7 +23,7 @@ func runMount(in *invocation, flags mountFlags) error {
 	config := mount.Config{
 		Client: in.client, NoLeases: flags.noLeases, AllowOther: flags.allowOther, Spool: flags.spool,
 		Root: flags.root, ReadOnly: flags.readOnly, Source: flags.source, KernelNames: flags.kernelNames,
-		TakeOver: flags.takeOver, Replaceable: true, ForOthers: true, Logger: newLogger(in.cmd),
+		TakeOver: flags.takeOver, Replaceable: true, ForOthers: true, SELinux: flags.selinux, Logger: newLogger(in.cmd),
 	}
 	if in.at() != "" {
 		version, err := in.view.Version(in.ctx)
