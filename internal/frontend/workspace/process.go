@@ -25,6 +25,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/coppicefs/coppice/internal/base/kernel"
 )
 
 const (
@@ -64,6 +66,9 @@ func Isolated() bool { return os.Getenv(envIsolated) != "" }
 //
 // For Run, askFor is how long the machine's mounts have to say what they show. For Publish and Drop it is 0.
 func Isolate(askFor time.Duration) error {
+	if err := checkKernel(); err != nil && askFor > 0 {
+		return err
+	}
 	if askFor > 0 && len(ownMounts().coppiceDirs()) > 0 {
 		if err := startAsker(askFor); err != nil {
 			return fmt.Errorf("asking the machine's mounts: %w", err)
@@ -89,9 +94,17 @@ func Isolate(askFor time.Duration) error {
 	}
 	err = supervise(os.Args, envIsolated+"="+strconv.Itoa(table), attributes, catchSignals())
 	if _, ran := errors.AsType[ExitError](err); err != nil && !ran {
-		return fmt.Errorf("a task needs root, or user namespaces, and this machine allows neither: %w", err)
+		return kernel.ExplainUserNamespace(fmt.Errorf("a task needs root, or user namespaces, and this machine allows neither: %w", err))
 	}
 	return err
+}
+
+// checkKernel fails if overlayfs is too old: it has "volatile" from Linux 5.10, and works in a user namespace from 5.11.
+func checkKernel() error {
+	if !mayMount() || inUserNamespace() {
+		return kernel.Running().Require("a task without root", 5, 11)
+	}
+	return kernel.Running().Require("a task", 5, 10)
 }
 
 func usersGroups() []int {

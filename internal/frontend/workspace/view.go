@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/kernel"
 	"github.com/coppicefs/coppice/internal/frontend/fusedev"
 	"github.com/coppicefs/coppice/internal/frontend/mount"
 )
@@ -44,7 +45,7 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 		return v, errors.New("workspace: the process has no mount namespace of its own")
 	}
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
-		return v, fmt.Errorf("a task needs root, or user namespaces in which it may mount: %w", err)
+		return v, kernel.ExplainUserNamespace(fmt.Errorf("a task needs root, or user namespaces in which it may mount: %w", err))
 	}
 	here, _ := unix.Getwd() // It has no path once its mount is released.
 	ordinary, err := t.ordinaryMounts(ctx)
