@@ -24,7 +24,7 @@ A member's cost is its median round trip to the nearest quorum. The leader gives
 - **Each pair counts the worse of its two measurements.** A frozen process starts its pings only while it runs, and so may find itself fast.
 - **A member gives way once in five minutes, and is no heir meanwhile.** A leader may be slow because it leads. In the test of that, the lead moves twice and then stays.
 - **Syncs are reported, and move nothing.** Only acknowledgements wait for a disk, and any quorum's will do.
-- **The way to the store is not compared.** Followers make almost no PUTs to time. A committer whose store takes nothing for 5 s gives way, as before.
+- **The way to the store is not compared here,** since followers make almost no PUTs to time. It got [a comparison of its own](slow-store-path.md) later.
 
 With three real servers and that same freeze, the lead moved after 19 s, in one run. `status` gave 118 ms against 0.6.
 It takes longer than the 8 s of a distant leader because the frozen one counts the rounds.

@@ -48,11 +48,13 @@ func isLoad(w *api.Write) bool {
 
 // weigh adds a request to the work of the receiver's step.
 func (se *session) weigh(req *api.Request) {
-	se.work += max(1, len(req.GetWrite().GetOps()), len(req.GetStat().GetPaths())/pathsPerRequest)
-	switch {
-	case isLoad(req.GetWrite()):
+	if isLoad(req.GetWrite()) {
+		se.work++
 		se.loadedAt = time.Now()
-	case req.GetPoll() == nil:
+		return
+	}
+	se.work += max(1, len(req.GetWrite().GetOps()), len(req.GetStat().GetPaths())/pathsPerRequest)
+	if req.GetPoll() == nil {
 		se.ordinary++
 	}
 }
@@ -67,9 +69,17 @@ func (se *session) chargeStep() time.Duration {
 	return max(storms.Tokens.Count(&se.user.meter, work), storms.Clients.Count(&se.meter, work))
 }
 
-// awaitLoadTurn waits until a large transaction may go to the committer. Its session's other requests pass it.
-func (se *session) awaitLoadTurn(w *api.Write) {
-	se.server.storms.Loads.Wait(se.ctx, se.pass.Name(), clientOf(se.ctx), len(w.GetOps()))
+// awaitLoadTurn waits until a large transaction may go to the committer, and reports whether its session still lasts.
+// The session's other requests pass it. But if the line is too long for the gate, they pay for it at the brakes.
+func (se *session) awaitLoadTurn(w *api.Write) bool {
+	storms, work := &se.server.storms, len(w.GetOps())
+	if storms.Loads.Wait(se.ctx, se.pass.Name(), clientOf(se.ctx), work) {
+		storms.Tokens.Note(&se.user.meter, work)
+	} else if se.ctx.Err() == nil {
+		storms.Clients.Count(&se.meter, work)
+		storms.Tokens.Count(&se.user.meter, work)
+	}
+	return se.ctx.Err() == nil
 }
 
 // pagePacer is what a long answer calls before it sends a page with so many entries.
@@ -81,11 +91,11 @@ func (s *Server) newPagePacer(call context.Context) (pace pagePacer, done func()
 	user := s.users.join(token)
 	pace = func(ctx context.Context, entries int) {
 		work := 1 + entries/entriesPerRequest
-		if rest := s.storms.Tokens.Count(&user.meter, work); rest > 0 {
-			retry.Sleep(ctx, rest)
-		}
 		if !first {
+			s.storms.Tokens.Note(&user.meter, work)
 			s.storms.Scans.Wait(ctx, token, clientOf(call), work)
+		} else if rest := s.storms.Tokens.Count(&user.meter, work); rest > 0 {
+			retry.Sleep(ctx, rest)
 		}
 		first = false
 	}

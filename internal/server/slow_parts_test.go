@@ -86,7 +86,7 @@ func TestClientsLeaveAServerWhoseCallsStallAndItGivesUpTheLead(t *testing.T) {
 		cfg.Dial = server.Dialer(grpc.WithUnaryInterceptor(func(
 			ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, o ...grpc.CallOption,
 		) error {
-			if method == peer.Peer_Ping_FullMethodName && stalls[i].Load() && time.Now().UnixMilli()%1000 < 800 {
+			if method == peer.Peer_Echo_FullMethodName && stalls[i].Load() && time.Now().UnixMilli()%1000 < 800 {
 				retry.Sleep(ctx, 400*time.Millisecond)
 			}
 			return call(ctx, method, req, reply, conn, o...)

@@ -61,8 +61,9 @@ func (c *call) submitUnfollowed(req *commit.Request) {
 func (c *call) prepareAndSubmit(req *commit.Request, p plan.Plan) {
 	se := c.session
 	c.spawn(func() {
-		if isLoad(req.GetWrite()) {
-			se.awaitLoadTurn(req.GetWrite())
+		if isLoad(req.GetWrite()) && !se.awaitLoadTurn(req.GetWrite()) {
+			c.answer(&api.Outcome{Error: api.Errorf(api.Code_UNAVAILABLE, "", "the session has ended")})
+			return
 		}
 		ctx, cancel := context.WithTimeout(se.ctx, readTimeout)
 		defer cancel()

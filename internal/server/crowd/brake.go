@@ -52,17 +52,22 @@ type Brake struct {
 	limit  float64 // It is 0 if there is none.
 }
 
-// Count notes that some work has begun, and returns how long its owner must wait before it begins more.
-func (b *Brake) Count(m *Meter, work int) time.Duration {
-	if work == 0 {
-		return 0
-	}
+// Note counts work that a Gate paces. It weighs in the choice of whom to slow, but its owner's requests do not wait for it.
+func (b *Brake) Note(m *Meter, work int) {
 	m.work.Add(int64(work))
 	if !m.present.Load() && m.present.CompareAndSwap(false, true) {
 		b.mu.Lock()
 		b.arrivals = append(b.arrivals, m)
 		b.mu.Unlock()
 	}
+}
+
+// Count notes that some work has begun, and returns how long its owner must wait before it begins more.
+func (b *Brake) Count(m *Meter, work int) time.Duration {
+	if work == 0 {
+		return 0
+	}
+	b.Note(m, work)
 	interval := time.Duration(m.interval.Load())
 	if interval == 0 {
 		return 0

@@ -48,8 +48,8 @@ type turn struct {
 	gone   bool // Its owner has stopped waiting.
 }
 
-// Wait returns when some work may begin, or ctx has ended.
-func (g *Gate) Wait(ctx context.Context, token, client string, work int) {
+// Wait returns when some work may begin, or ctx has ended. It reports whether the work has had its turn.
+func (g *Gate) Wait(ctx context.Context, token, client string, work int) bool {
 	t := &turn{work: work, passed: make(chan struct{})}
 	g.mu.Lock()
 	g.usedAt = time.Now()
@@ -59,13 +59,14 @@ func (g *Gate) Wait(ctx context.Context, token, client string, work int) {
 	g.mu.Unlock()
 	select {
 	case <-t.passed:
-		return
+		return true
 	case <-time.After(longestTurn):
 	case <-ctx.Done():
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	t.gone = true
+	return false
 }
 
 // admit lets pass as many turns as the rate allows, and sets the timer for the next. It needs the mutex.

@@ -38,6 +38,7 @@ func (s *Storms) Run(ctx context.Context, cores int, gauges Gauges) {
 	var requests, commits float64 // These are shares of the looks.
 	var usualWait time.Duration
 	version := gauges.Version()
+	clientCores := max(cores, 2) // At the lowest rate, a full session must not keep a renewal waiting for most of a lease.
 	for last := time.Now(); ; {
 		due := time.Now().Add(lookEvery)
 		if !retry.Sleep(ctx, lookEvery) {
@@ -48,7 +49,7 @@ func (s *Storms) Run(ctx context.Context, cores int, gauges Gauges) {
 		commits = blend(commits, float64(min(newest-version, 1)), elapsed, rateMemory)
 		last, version = time.Now(), newest
 
-		tokens, clients := s.Tokens.look(elapsed, cores), s.Clients.look(elapsed, cores)
+		tokens, clients := s.Tokens.look(elapsed, cores), s.Clients.look(elapsed, clientCores)
 		scans := s.Scans.look(cores, max(requests, commits) > othersShare)
 		loads := s.Loads.look(cores, requests > othersShare)
 		if !tokens && !clients && !scans && !loads {
@@ -61,7 +62,7 @@ func (s *Storms) Run(ctx context.Context, cores int, gauges Gauges) {
 			s.Tokens.adjust(elapsed, cores, usualWait > lateAt)
 		}
 		if clients {
-			s.Clients.adjust(elapsed, cores, usualWait > clientLateAt)
+			s.Clients.adjust(elapsed, clientCores, usualWait > clientLateAt)
 		}
 		if scans {
 			s.Scans.adjust(cores, wait > bulkLateAt)

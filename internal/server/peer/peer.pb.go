@@ -21,26 +21,26 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type PingRequest struct {
+type EchoRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *PingRequest) Reset() {
-	*x = PingRequest{}
+func (x *EchoRequest) Reset() {
+	*x = EchoRequest{}
 	mi := &file_internal_server_peer_peer_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PingRequest) String() string {
+func (x *EchoRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PingRequest) ProtoMessage() {}
+func (*EchoRequest) ProtoMessage() {}
 
-func (x *PingRequest) ProtoReflect() protoreflect.Message {
+func (x *EchoRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_server_peer_peer_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -52,32 +52,32 @@ func (x *PingRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PingRequest.ProtoReflect.Descriptor instead.
-func (*PingRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use EchoRequest.ProtoReflect.Descriptor instead.
+func (*EchoRequest) Descriptor() ([]byte, []int) {
 	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{0}
 }
 
-type Pong struct {
+type Echoed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MayWitness    bool                   `protobuf:"varint,1,opt,name=may_witness,json=mayWitness" json:"may_witness,omitempty"` // This server is steady, so a stall on the way to it is the caller's.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Pong) Reset() {
-	*x = Pong{}
+func (x *Echoed) Reset() {
+	*x = Echoed{}
 	mi := &file_internal_server_peer_peer_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pong) String() string {
+func (x *Echoed) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pong) ProtoMessage() {}
+func (*Echoed) ProtoMessage() {}
 
-func (x *Pong) ProtoReflect() protoreflect.Message {
+func (x *Echoed) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_server_peer_peer_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -89,12 +89,12 @@ func (x *Pong) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pong.ProtoReflect.Descriptor instead.
-func (*Pong) Descriptor() ([]byte, []int) {
+// Deprecated: Use Echoed.ProtoReflect.Descriptor instead.
+func (*Echoed) Descriptor() ([]byte, []int) {
 	return file_internal_server_peer_peer_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Pong) GetMayWitness() bool {
+func (x *Echoed) GetMayWitness() bool {
 	if x != nil {
 		return x.MayWitness
 	}
@@ -837,8 +837,8 @@ var File_internal_server_peer_peer_proto protoreflect.FileDescriptor
 const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/server/peer/peer.proto\x12\fcoppice.peer\"\r\n" +
-	"\vPingRequest\"'\n" +
-	"\x04Pong\x12\x1f\n" +
+	"\vEchoRequest\")\n" +
+	"\x06Echoed\x12\x1f\n" +
 	"\vmay_witness\x18\x01 \x01(\bR\n" +
 	"mayWitness\"\x0e\n" +
 	"\fTouchRequest\"\t\n" +
@@ -886,15 +886,15 @@ const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"baseBlocks\",\n" +
 	"\x04Want\x12\x12\n" +
 	"\x04pack\x18\x01 \x01(\fR\x04pack\x12\x10\n" +
-	"\x03ref\x18\x02 \x01(\fR\x03ref2\xe2\x03\n" +
+	"\x03ref\x18\x02 \x01(\fR\x03ref2\xe4\x03\n" +
 	"\x04Peer\x12=\n" +
 	"\aForward\x12\x17.coppice.peer.Forwarded\x1a\x15.coppice.peer.Answers(\x010\x01\x127\n" +
 	"\x04Feed\x12\x19.coppice.peer.FeedRequest\x1a\x12.coppice.peer.Pack0\x01\x12-\n" +
 	"\x03Ask\x12\x12.coppice.peer.Want\x1a\x12.coppice.peer.Pack\x129\n" +
 	"\x06Attend\x12\x18.coppice.peer.Attendance\x1a\x15.coppice.peer.Servers\x12=\n" +
 	"\x04Time\x12\x19.coppice.peer.TimeRequest\x1a\x1a.coppice.peer.ClockReading\x12A\n" +
-	"\aInspect\x12\x1c.coppice.peer.InspectRequest\x1a\x18.coppice.peer.Inspection\x125\n" +
-	"\x04Ping\x12\x19.coppice.peer.PingRequest\x1a\x12.coppice.peer.Pong\x12?\n" +
+	"\aInspect\x12\x1c.coppice.peer.InspectRequest\x1a\x18.coppice.peer.Inspection\x127\n" +
+	"\x04Echo\x12\x19.coppice.peer.EchoRequest\x1a\x14.coppice.peer.Echoed\x12?\n" +
 	"\n" +
 	"TouchStore\x12\x1a.coppice.peer.TouchRequest\x1a\x15.coppice.peer.TouchedB8Z1github.com/coppicefs/coppice/internal/server/peer\x92\x03\x02\b\x02b\beditionsp\xe8\a"
 
@@ -912,8 +912,8 @@ func file_internal_server_peer_peer_proto_rawDescGZIP() []byte {
 
 var file_internal_server_peer_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_server_peer_peer_proto_goTypes = []any{
-	(*PingRequest)(nil),    // 0: coppice.peer.PingRequest
-	(*Pong)(nil),           // 1: coppice.peer.Pong
+	(*EchoRequest)(nil),    // 0: coppice.peer.EchoRequest
+	(*Echoed)(nil),         // 1: coppice.peer.Echoed
 	(*TouchRequest)(nil),   // 2: coppice.peer.TouchRequest
 	(*Touched)(nil),        // 3: coppice.peer.Touched
 	(*TimeRequest)(nil),    // 4: coppice.peer.TimeRequest
@@ -937,7 +937,7 @@ var file_internal_server_peer_peer_proto_depIdxs = []int32{
 	8,  // 4: coppice.peer.Peer.Attend:input_type -> coppice.peer.Attendance
 	4,  // 5: coppice.peer.Peer.Time:input_type -> coppice.peer.TimeRequest
 	6,  // 6: coppice.peer.Peer.Inspect:input_type -> coppice.peer.InspectRequest
-	0,  // 7: coppice.peer.Peer.Ping:input_type -> coppice.peer.PingRequest
+	0,  // 7: coppice.peer.Peer.Echo:input_type -> coppice.peer.EchoRequest
 	2,  // 8: coppice.peer.Peer.TouchStore:input_type -> coppice.peer.TouchRequest
 	11, // 9: coppice.peer.Peer.Forward:output_type -> coppice.peer.Answers
 	14, // 10: coppice.peer.Peer.Feed:output_type -> coppice.peer.Pack
@@ -945,7 +945,7 @@ var file_internal_server_peer_peer_proto_depIdxs = []int32{
 	9,  // 12: coppice.peer.Peer.Attend:output_type -> coppice.peer.Servers
 	5,  // 13: coppice.peer.Peer.Time:output_type -> coppice.peer.ClockReading
 	7,  // 14: coppice.peer.Peer.Inspect:output_type -> coppice.peer.Inspection
-	1,  // 15: coppice.peer.Peer.Ping:output_type -> coppice.peer.Pong
+	1,  // 15: coppice.peer.Peer.Echo:output_type -> coppice.peer.Echoed
 	3,  // 16: coppice.peer.Peer.TouchStore:output_type -> coppice.peer.Touched
 	9,  // [9:17] is the sub-list for method output_type
 	1,  // [1:9] is the sub-list for method input_type

@@ -25,7 +25,7 @@ const (
 	Peer_Attend_FullMethodName     = "/coppice.peer.Peer/Attend"
 	Peer_Time_FullMethodName       = "/coppice.peer.Peer/Time"
 	Peer_Inspect_FullMethodName    = "/coppice.peer.Peer/Inspect"
-	Peer_Ping_FullMethodName       = "/coppice.peer.Peer/Ping"
+	Peer_Echo_FullMethodName       = "/coppice.peer.Peer/Echo"
 	Peer_TouchStore_FullMethodName = "/coppice.peer.Peer/TouchStore"
 )
 
@@ -47,8 +47,8 @@ type PeerClient interface {
 	Time(ctx context.Context, in *TimeRequest, opts ...grpc.CallOption) (*ClockReading, error)
 	// Inspect says where this server's store is, and what it sees there. It needs no tree.
 	Inspect(ctx context.Context, in *InspectRequest, opts ...grpc.CallOption) (*Inspection, error)
-	// Ping does nothing, so that its caller can time it. It needs no tree.
-	Ping(ctx context.Context, in *PingRequest, opts ...grpc.CallOption) (*Pong, error)
+	// Echo does nothing, so that its caller can time it. It needs no tree.
+	Echo(ctx context.Context, in *EchoRequest, opts ...grpc.CallOption) (*Echoed, error)
 	// TouchStore returns once the store has answered a few small requests of this server.
 	TouchStore(ctx context.Context, in *TouchRequest, opts ...grpc.CallOption) (*Touched, error)
 }
@@ -133,10 +133,10 @@ func (c *peerClient) Inspect(ctx context.Context, in *InspectRequest, opts ...gr
 	return out, nil
 }
 
-func (c *peerClient) Ping(ctx context.Context, in *PingRequest, opts ...grpc.CallOption) (*Pong, error) {
+func (c *peerClient) Echo(ctx context.Context, in *EchoRequest, opts ...grpc.CallOption) (*Echoed, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Pong)
-	err := c.cc.Invoke(ctx, Peer_Ping_FullMethodName, in, out, cOpts...)
+	out := new(Echoed)
+	err := c.cc.Invoke(ctx, Peer_Echo_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -171,8 +171,8 @@ type PeerServer interface {
 	Time(context.Context, *TimeRequest) (*ClockReading, error)
 	// Inspect says where this server's store is, and what it sees there. It needs no tree.
 	Inspect(context.Context, *InspectRequest) (*Inspection, error)
-	// Ping does nothing, so that its caller can time it. It needs no tree.
-	Ping(context.Context, *PingRequest) (*Pong, error)
+	// Echo does nothing, so that its caller can time it. It needs no tree.
+	Echo(context.Context, *EchoRequest) (*Echoed, error)
 	// TouchStore returns once the store has answered a few small requests of this server.
 	TouchStore(context.Context, *TouchRequest) (*Touched, error)
 	mustEmbedUnimplementedPeerServer()
@@ -203,8 +203,8 @@ func (UnimplementedPeerServer) Time(context.Context, *TimeRequest) (*ClockReadin
 func (UnimplementedPeerServer) Inspect(context.Context, *InspectRequest) (*Inspection, error) {
 	return nil, status.Error(codes.Unimplemented, "method Inspect not implemented")
 }
-func (UnimplementedPeerServer) Ping(context.Context, *PingRequest) (*Pong, error) {
-	return nil, status.Error(codes.Unimplemented, "method Ping not implemented")
+func (UnimplementedPeerServer) Echo(context.Context, *EchoRequest) (*Echoed, error) {
+	return nil, status.Error(codes.Unimplemented, "method Echo not implemented")
 }
 func (UnimplementedPeerServer) TouchStore(context.Context, *TouchRequest) (*Touched, error) {
 	return nil, status.Error(codes.Unimplemented, "method TouchStore not implemented")
@@ -320,20 +320,20 @@ func _Peer_Inspect_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Peer_Ping_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(PingRequest)
+func _Peer_Echo_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EchoRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(PeerServer).Ping(ctx, in)
+		return srv.(PeerServer).Echo(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Peer_Ping_FullMethodName,
+		FullMethod: Peer_Echo_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServer).Ping(ctx, req.(*PingRequest))
+		return srv.(PeerServer).Echo(ctx, req.(*EchoRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -380,8 +380,8 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Peer_Inspect_Handler,
 		},
 		{
-			MethodName: "Ping",
-			Handler:    _Peer_Ping_Handler,
+			MethodName: "Echo",
+			Handler:    _Peer_Echo_Handler,
 		},
 		{
 			MethodName: "TouchStore",

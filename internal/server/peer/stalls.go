@@ -41,6 +41,7 @@ type Steadiness struct {
 	mu      sync.Mutex
 	links   map[string]*witnessLink
 	stallAt time.Time // This is when the last stall on any link ended.
+	busyAt  time.Time // This is when its processors were last busy.
 	verdict string
 	until   time.Time
 }
@@ -96,7 +97,7 @@ type Watching struct {
 	// Connect returns how to ping a server, on a connection that carries nothing else: other traffic would hide a loss.
 	// A ping returns whether that server may be a witness.
 	Connect func(address string) (ping func(context.Context) (bool, error), hangUp func())
-	Busy    func() bool // It reports whether the processors have been busy since the last call.
+	Busy    func() bool // It reports whether the processors have just been busy.
 	Changed func()      // It is called when a verdict begins or ends.
 }
 
@@ -105,7 +106,6 @@ func (s *Steadiness) Run(ctx context.Context, w Watching) {
 	var pingers sync.WaitGroup
 	defer pingers.Wait()
 	stops := map[string]context.CancelFunc{}
-	var busyAt time.Time
 	for was := false; retry.Sleep(ctx, calmGap); {
 		chosen := chooseWitnesses(w.Self, w.Servers())
 		for _, address := range slices.Collect(maps.Keys(stops)) {
@@ -121,12 +121,7 @@ func (s *Steadiness) Run(ctx context.Context, w Watching) {
 				pingers.Go(func() { s.keepPinging(pinging, w, address) })
 			}
 		}
-		if w.Busy() {
-			busyAt = time.Now()
-		}
-		if time.Since(busyAt) > stallWindow {
-			s.judge()
-		}
+		s.judge(w.Busy())
 		if is := s.Unsteady() != ""; is != was {
 			was = is
 			w.Changed()
@@ -187,16 +182,22 @@ func (s *Steadiness) record(l *witnessLink, took time.Duration, steady bool, fai
 		l.lost()
 		l.stalls = append(l.stalls, stall{l.heard, took})
 	}
-	if time.Since(s.stallAt) < stallWindow {
+	if time.Since(s.stallAt) < stallWindow && time.Since(s.busyAt) > stallWindow {
 		return alertGap
 	}
 	return calmGap
 }
 
 // judge finds this server unsteady if its links to two steady witnesses are bad, and none is free of stalls.
-func (s *Steadiness) judge() {
+func (s *Steadiness) judge(busy bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if busy {
+		s.busyAt = time.Now()
+	}
+	if time.Since(s.busyAt) < stallWindow {
+		return
+	}
 	bad, least := 0, stallWindow
 	for _, l := range s.links {
 		if l.heard.IsZero() {
@@ -215,9 +216,9 @@ func (s *Steadiness) judge() {
 	}
 }
 
-// Ping implements PeerServer.
-func (s Service) Ping(context.Context, *PingRequest) (*Pong, error) {
-	return &Pong{MayWitness: s.Steadiness.mayWitness()}, nil
+// Echo implements PeerServer.
+func (s Service) Echo(context.Context, *EchoRequest) (*Echoed, error) {
+	return &Echoed{MayWitness: s.Steadiness.mayWitness()}, nil
 }
 
 // Pinger is Watching.Connect.
@@ -227,8 +228,8 @@ func (p *Peers) Pinger(address string) (ping func(context.Context) (bool, error)
 		return func(context.Context) (bool, error) { return false, err }, func() {}
 	}
 	ping = func(ctx context.Context) (bool, error) {
-		pong, err := NewPeerClient(conn).Ping(ctx, new(PingRequest))
-		return pong.GetMayWitness(), err
+		echoed, err := NewPeerClient(conn).Echo(ctx, new(EchoRequest))
+		return echoed.GetMayWitness(), err
 	}
 	return ping, func() { conn.Close() }
 }
