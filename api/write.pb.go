@@ -1356,6 +1356,7 @@ type Edit struct {
 	//	*Edit_Hole
 	//	*Edit_File
 	//	*Edit_Size
+	//	*Edit_Extend
 	Content       isEdit_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1457,6 +1458,15 @@ func (x *Edit) GetSize() uint64 {
 	return 0
 }
 
+func (x *Edit) GetExtend() bool {
+	if x != nil {
+		if x, ok := x.Content.(*Edit_Extend); ok {
+			return x.Extend
+		}
+	}
+	return false
+}
+
 type isEdit_Content interface {
 	isEdit_Content()
 }
@@ -1481,6 +1491,10 @@ type Edit_Size struct {
 	Size uint64 `protobuf:"varint,7,opt,name=size,oneof"` // no content: cut the file to this size, or extend it with a hole
 }
 
+type Edit_Extend struct {
+	Extend bool `protobuf:"varint,8,opt,name=extend,oneof"` // no content: extend the file with a hole up to the offset, unless it is that long by then
+}
+
 func (*Edit_Data) isEdit_Content() {}
 
 func (*Edit_Chunk) isEdit_Content() {}
@@ -1490,6 +1504,8 @@ func (*Edit_Hole) isEdit_Content() {}
 func (*Edit_File) isEdit_Content() {}
 
 func (*Edit_Size) isEdit_Content() {}
+
+func (*Edit_Extend) isEdit_Content() {}
 
 // ChunkRange is some or all of a chunk that was stored under a write lease. The lease must be the
 // sender's, unless that is an admin of "/", and still live. A Patch does not use it up,
@@ -2129,7 +2145,10 @@ type Update struct {
 	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
 	Metadata      *Metadata              `protobuf:"bytes,2,opt,name=metadata" json:"metadata,omitempty"`
 	Quota         *Quota                 `protobuf:"bytes,3,opt,name=quota" json:"quota,omitempty"`
-	Opened        *Opened                `protobuf:"bytes,30,opt,name=opened" json:"opened,omitempty"` // Refuse as STALE if the file has been replaced by one that shuts these out.
+	Opened        *Opened                `protobuf:"bytes,30,opt,name=opened" json:"opened,omitempty"`                 // Refuse as STALE if the file has been replaced by one that shuts these out.
+	IfLacks       string                 `protobuf:"bytes,4,opt,name=if_lacks,json=ifLacks" json:"if_lacks,omitempty"` // Refuse as EXISTS if the entry has an attribute of this name.
+	IfHas         string                 `protobuf:"bytes,5,opt,name=if_has,json=ifHas" json:"if_has,omitempty"`       // Refuse as CONFLICT unless it has one of this name.
+	IdAttr        string                 `protobuf:"bytes,6,opt,name=id_attr,json=idAttr" json:"id_attr,omitempty"`    // Set the attribute of this name to the entry's id, in hexadecimal. A copy then differs from it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2190,6 +2209,27 @@ func (x *Update) GetOpened() *Opened {
 		return x.Opened
 	}
 	return nil
+}
+
+func (x *Update) GetIfLacks() string {
+	if x != nil {
+		return x.IfLacks
+	}
+	return ""
+}
+
+func (x *Update) GetIfHas() string {
+	if x != nil {
+		return x.IfHas
+	}
+	return ""
+}
+
+func (x *Update) GetIdAttr() string {
+	if x != nil {
+		return x.IdAttr
+	}
+	return ""
 }
 
 // Guard fails its transaction with CONFLICT unless the path still leads to the
@@ -2782,7 +2822,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\x04save\x18\x19 \x01(\v2\r.coppice.SaveR\x04save\x12\x1d\n" +
 	"\n" +
 	"own_writer\x18\x1a \x01(\x06R\townWriterB\a\n" +
-	"\x05start\"\xda\x01\n" +
+	"\x05start\"\xf4\x01\n" +
 	"\x04Edit\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06append\x18\x02 \x01(\bR\x06append\x12\x14\n" +
@@ -2790,7 +2830,8 @@ const file_api_write_proto_rawDesc = "" +
 	"\x05chunk\x18\x04 \x01(\v2\x13.coppice.ChunkRangeH\x00R\x05chunk\x12\x14\n" +
 	"\x04hole\x18\x05 \x01(\x04H\x00R\x04hole\x12(\n" +
 	"\x04file\x18\x06 \x01(\v2\x12.coppice.FileRangeH\x00R\x04file\x12\x14\n" +
-	"\x04size\x18\a \x01(\x04H\x00R\x04sizeB\t\n" +
+	"\x04size\x18\a \x01(\x04H\x00R\x04size\x12\x18\n" +
+	"\x06extend\x18\b \x01(\bH\x00R\x06extendB\t\n" +
 	"\acontent\"\x93\x01\n" +
 	"\n" +
 	"ChunkRange\x12/\n" +
@@ -2852,12 +2893,15 @@ const file_api_write_proto_rawDesc = "" +
 	"\x04Look\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x18\n" +
-	"\aentered\x18\x03 \x03(\x04R\aentered\"\x9a\x01\n" +
+	"\aentered\x18\x03 \x03(\x04R\aentered\"\xe5\x01\n" +
 	"\x06Update\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\bmetadata\x18\x02 \x01(\v2\x11.coppice.MetadataR\bmetadata\x12$\n" +
 	"\x05quota\x18\x03 \x01(\v2\x0e.coppice.QuotaR\x05quota\x12'\n" +
-	"\x06opened\x18\x1e \x01(\v2\x0f.coppice.OpenedR\x06opened\"\x8f\x01\n" +
+	"\x06opened\x18\x1e \x01(\v2\x0f.coppice.OpenedR\x06opened\x12\x19\n" +
+	"\bif_lacks\x18\x04 \x01(\tR\aifLacks\x12\x15\n" +
+	"\x06if_has\x18\x05 \x01(\tR\x05ifHas\x12\x17\n" +
+	"\aid_attr\x18\x06 \x01(\tR\x06idAttr\"\x8f\x01\n" +
 	"\x05Guard\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\x04R\x04seen\x12\x1c\n" +
@@ -3073,6 +3117,7 @@ func file_api_write_proto_init() {
 		(*Edit_Hole)(nil),
 		(*Edit_File)(nil),
 		(*Edit_Size)(nil),
+		(*Edit_Extend)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

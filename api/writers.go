@@ -28,9 +28,9 @@ func (e *Edit) Resizes() bool {
 	return resizes
 }
 
-// WritesBytes reports whether p has an edit that does more than set the size.
+// WritesBytes reports whether p has an edit that does more than change the size.
 func (p *Patch) WritesBytes() bool {
-	return slices.ContainsFunc(p.GetEdits(), func(edit *Edit) bool { return !edit.Resizes() })
+	return slices.ContainsFunc(p.GetEdits(), func(edit *Edit) bool { return !edit.Resizes() && !edit.GetExtend() })
 }
 
 // CutsAll reports whether p's first edit cuts the file to 0 bytes.

@@ -198,6 +198,8 @@ func checkEdit(edit *api.Edit) error {
 	case *api.Edit_File:
 		return cmp.Or(api.CheckPath(content.File.GetPath()), checkAt(content.File.GetAt()),
 			require(content.File.GetLength() > 0, "", "a range of a file needs a length"))
+	case *api.Edit_Extend:
+		return require(content.Extend && !edit.GetAppend(), "", "an edit that extends a file needs an offset")
 	case *api.Edit_Hole, *api.Edit_Size:
 		return nil
 	}

@@ -237,6 +237,12 @@ func resolve(op *api.Patch, size uint64, copied map[int][]extent.Extent) ([]exte
 			size = c.Size
 			edits = append(edits, extent.Edit{Offset: size})
 			continue
+		case *api.Edit_Extend:
+			if edit.GetOffset() > size {
+				size = edit.GetOffset()
+				edits = append(edits, extent.Edit{Offset: size})
+			}
+			continue
 		case *api.Edit_Data:
 			content = []extent.Extent{{Kind: extent.Inline, Size: uint64(len(c.Data)), Data: codec.Freeze(c.Data)}}
 		case *api.Edit_Chunk:

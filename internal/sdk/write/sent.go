@@ -110,6 +110,9 @@ func (h *Handle) listEdits() (l editList, err error) {
 	if h.least > max(h.cut, h.written.end()) {
 		l.add(resize(h.least), h.sent != nil && !cutAgain)
 	}
+	if h.cut == uncut && h.least > h.written.end() {
+		l.add(extendTo(h.least), false) // It does no harm if a displaced save has had it already.
+	}
 	err = l.addSpans(&h.appended, appended, true)
 	return l, err
 }

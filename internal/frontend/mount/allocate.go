@@ -1,0 +1,52 @@
+//go:build linux
+
+package mount
+
+import (
+	"context"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// Fallocate checks the quotas, and lengthens the file as a write would. It reserves no room, since holes are not stored.
+//
+// It must never refuse mode 0 as unsupported. Glibc would then write a zero to each block, and the save of those zeros
+// would overwrite what other mounts have written meanwhile.
+func (f *fileSystem) Fallocate(signal <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	if in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
+		return fuse.ENOTSUP
+	}
+	c := f.changing(signal, in.Uid)
+	return c.end(f.allocate(c, f.table.handle(in.Fh), in))
+}
+
+func (f *fileSystem) allocate(ctx context.Context, h *handle, in *fuse.FallocateIn) error {
+	file, end := h.file, in.Offset+in.Length
+	if err := file.mu.lock(ctx); err != nil {
+		return err
+	}
+	defer file.mu.unlock()
+	if err := f.permitSize(ctx, h.node, file, end); err != nil {
+		return err
+	}
+	if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 || int64(end) <= file.bytes.Size() {
+		return nil
+	}
+	if err := f.startOver(ctx, h); err != nil {
+		return err
+	}
+	f.noteWrite(h)
+	if err := file.bytes.Extend(ctx, int64(end)); err != nil {
+		return err
+	}
+	f.modified(file, false) // Linux takes the set-id bits off by a request of its own.
+	f.table.locked(func() {
+		for other := range file.nodes {
+			if other != h.node {
+				f.shift(other)
+			}
+		}
+	})
+	return nil
+}
