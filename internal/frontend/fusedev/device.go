@@ -71,8 +71,8 @@ type Device struct {
 
 	mu        sync.Mutex
 	serial    uint64
-	markers   map[uint64]chan struct{} // Each is closed when the marker with this serial has been read.
-	transfers map[chan struct{}]uint64 // Each is closed when a READ or a write-back of this node has been answered.
+	markers   map[uint64]chan struct{}   // Each is closed when the marker with this serial has been read.
+	transfers map[chan struct{}]transfer // Each is closed when its transfer has been answered.
 }
 
 // request is one message from the kernel.
@@ -165,7 +165,7 @@ func (d *Device) dispatch(r request) {
 		}
 	}
 	if isTransfer(r.bytes) {
-		r.answered = d.beginTransfer(as[fuse.InHeader](r.bytes).NodeId)
+		r.answered = d.beginTransfer(as[fuse.InHeader](r.bytes))
 	}
 	r.truncation = d.noteTruncation(r.bytes)
 	d.pause.begin(r)

@@ -30,12 +30,18 @@ func (d *Device) Drain(ctx context.Context, nodes ...uint64) error {
 	if err := d.drainOnce(ctx, nodes); err != nil || planted.On(planted.DrainOnce) {
 		return err
 	}
-	for _, answered := range d.transfersOf(nodes) {
-		if err := d.await(ctx, answered); err != nil {
-			return err
-		}
+	if err := d.awaitTransfers(ctx, func(t transfer) bool { return slices.Contains(nodes, t.node) }); err != nil {
+		return err
 	}
 	return d.drainOnce(ctx, nodes)
+}
+
+// AwaitWriteBacks returns once the write-backs that the kernel has queued for a node have been answered.
+func (d *Device) AwaitWriteBacks(ctx context.Context, node uint64) error {
+	if err := d.drainOnce(ctx, []uint64{node}); err != nil {
+		return err
+	}
+	return d.awaitTransfers(ctx, func(t transfer) bool { return t == transfer{node, opWrite} })
 }
 
 // drainOnce puts a marker at the end of the kernel's queue, and waits until that has been read. The marker is the reply
@@ -82,11 +88,17 @@ func (d *Device) sawMarker(serial uint64) {
 	}
 }
 
-func (d *Device) beginTransfer(node uint64) (answered chan struct{}) {
+// transfer is a READ or a write-back.
+type transfer struct {
+	node   uint64
+	opcode uint32
+}
+
+func (d *Device) beginTransfer(in *fuse.InHeader) (answered chan struct{}) {
 	answered = make(chan struct{})
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.transfers[answered] = node
+	d.transfers[answered] = transfer{in.NodeId, in.Opcode}
 	return answered
 }
 
@@ -97,15 +109,22 @@ func (d *Device) endTransfer(answered chan struct{}) {
 	delete(d.transfers, answered)
 }
 
-func (d *Device) transfersOf(nodes []uint64) (transfers []chan struct{}) {
+// awaitTransfers waits for those of the transfers under way that matter.
+func (d *Device) awaitTransfers(ctx context.Context, matters func(transfer) bool) error {
+	var awaited []chan struct{}
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	for answered, node := range d.transfers {
-		if slices.Contains(nodes, node) {
-			transfers = append(transfers, answered)
+	for answered, t := range d.transfers {
+		if matters(t) {
+			awaited = append(awaited, answered)
 		}
 	}
-	return transfers
+	d.mu.Unlock()
+	for _, answered := range awaited {
+		if err := d.await(ctx, answered); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // InodeNotify drops a node's attributes from the kernel's cache, and a range of its pages unless offset is negative.

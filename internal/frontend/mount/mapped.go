@@ -28,9 +28,9 @@ func (f *fileSystem) writeBack(ctx context.Context, h *handle, data []byte, offs
 	f.becomeLive(ctx, file)
 	file.written = true
 	f.noteWrite(h)
-	err := file.bytes.Hold(ctx, data, offset)
+	err := f.holdPages(ctx, h, data, offset)
 	if err != nil && file.state <= failed && f.save(ctx, file, write.SaveOptions{}) == nil {
-		err = file.bytes.Hold(ctx, data, offset) // The save has freed the file's room in the spool.
+		err = f.holdPages(ctx, h, data, offset) // The save has freed the file's room in the spool.
 	}
 	f.modified(file, false)
 	if err != nil && file.state != setAside {
@@ -38,6 +38,16 @@ func (f *fileSystem) writeBack(ctx context.Context, h *handle, data []byte, offs
 		f.keep(file, api.Save_WRITING, errors.Join(errPagesLost, err))
 	}
 	return err
+}
+
+// holdPages leaves out the bytes that are older than a write: see bypass.go. It runs under the file's mu.
+func (f *fileSystem) holdPages(ctx context.Context, h *handle, data []byte, offset int64) error {
+	for start, end := range f.upToDate(h.node, offset, len(data)).All() {
+		if err := h.file.bytes.Hold(ctx, data[int64(start)-offset:int64(end)-offset], int64(start)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 var errPagesLost = errors.New("the spool had no room for pages of a mapping, which are lost")
@@ -63,7 +73,7 @@ func (f *fileSystem) collectPages(file *openFile) {
 	var numbers []uint64
 	f.table.locked(func() {
 		for n := range file.nodes {
-			if n.paged && n.has(func(h *handle) bool { return h.file != nil && mayRead(h.flags) }) {
+			if n.mayHaveDirtyPages() {
 				numbers = append(numbers, n.number)
 			}
 		}

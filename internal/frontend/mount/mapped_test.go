@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
@@ -82,6 +83,50 @@ func TestAStatLeavesTheLastByteOfAMappingAlone(t *testing.T) {
 	r.stat(a.at("f"))
 	r.ok(errors.Join(p.end(), file.Close()))
 	r.holds("/f", pages("ba"))
+}
+
+// Linux writes dirty pages back before it sends a write, so the test sends that itself, as if a store had come between.
+func TestAWriteAndAStoreToOnePageAreBothKept(t *testing.T) {
+	for name, test := range map[string]struct {
+		play func(r *rig, f *fileSystem, in *fuse.WriteIn, p mapping)
+		want string
+	}{
+		"a store to a page from before the write": {
+			play: func(r *rig, f *fileSystem, in *fuse.WriteIn, p mapping) {
+				p.fill(0, "mm")
+				_, status := f.Write(nil, in, []byte("ww"))
+				r.same("the write", []byte(status.String()), nil, fuse.OK.String())
+			},
+			want: pages("m")[1:] + "ww" + pages("m")[1:],
+		},
+		"a store to a page that has been read since": {
+			play: func(r *rig, f *fileSystem, in *fuse.WriteIn, p mapping) {
+				h := f.table.handle(in.Fh)
+				p.fill(0, "mm")
+				offset, err := f.write(r.Context(), h, in, []byte("ww"))
+				r.ok(err)
+				f.kernel().InodeNotify(h.node.number, int64(os.Getpagesize()), 1)
+				p.fill(1, "n")
+				f.dropPages(h, offset, 2, false)
+			},
+			want: pages("m")[1:] + "w" + pages("n"),
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m := r.mount(Config{})
+			file := r.open(m.at("f"), os.O_CREATE, pages("00"))
+			p, n := r.mapShared(file), m.node("f")
+			in := &fuse.WriteIn{Offset: uint64(os.Getpagesize() - 1), Size: 2}
+			m.fs.table.locked(func() { in.Fh = slices.Collect(maps.Keys(n.handles))[0].number })
+			test.play(r, m.fs, in, p)
+			r.ok(p.sync())
+			r.holdsUnfinished("/f", test.want)
+			p.fill(0, "zz")
+			r.ok(errors.Join(p.end(), file.Close()))
+			r.holds("/f", pages("zz"))
+		})
+	}
 }
 
 func TestWhateverHandsAFileToOthersTakesItsMappedPagesAlong(t *testing.T) {

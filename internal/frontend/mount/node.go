@@ -70,6 +70,7 @@ type node struct {
 	unchecked  bool        // The kernel may have pages that the next open must drop: see read.File.Unchecked.
 	overshoots [][2]uint64
 	openers    []opener
+	bypasses   []*bypass
 }
 
 // nodeState is the part of a node that requests take a copy of.

@@ -40,7 +40,7 @@ func (f *fileSystem) Read(signal <-chan struct{}, in *fuse.ReadIn, buf []byte) (
 	if atEnd && !forCache {
 		f.followAppends(c, n)
 	}
-	count, err := f.read(c, n, buf[:in.Size], int64(in.Offset))
+	count, err := f.read(c, n, buf[:in.Size], int64(in.Offset), forCache)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, c.end(err) // With a result beside it, the library would drop the error.
 	}
@@ -72,8 +72,14 @@ func (n *node) refusesOvershoot(in *fuse.ReadIn) bool {
 }
 
 // read takes a file's mu only if it has something to save, so other reads run in parallel.
-func (f *fileSystem) read(ctx context.Context, n *node, data []byte, offset int64) (int, error) {
+func (f *fileSystem) read(ctx context.Context, n *node, data []byte, offset int64, forCache bool) (int, error) {
+	begin := func() {
+		if forCache {
+			f.notePages(n, offset, len(data))
+		}
+	}
 	for {
+		begin()
 		if body := f.useBody(n); body != nil {
 			defer body.reads.Done()
 			stored, err := f.openBody(ctx, n, body)
@@ -88,6 +94,7 @@ func (f *fileSystem) read(ctx context.Context, n *node, data []byte, offset int6
 		}
 		if file != nil {
 			defer file.mu.unlock()
+			begin() // Writes may have come while it waited.
 			return file.bytes.ReadAt(ctx, data, offset)
 		}
 	}

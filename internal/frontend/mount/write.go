@@ -87,6 +87,9 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 		err = file.bytes.WriteAt(ctx, data, offset)
 	}
 	f.modified(file, in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0)
+	if err == nil {
+		f.noteBypass(h, offset, len(data))
+	}
 	if offset == 0 && !appending && file.bytes.Base().Entry.GetSize() == 0 {
 		f.edit(file, func(e *edits) { e.fromScratch = true })
 	}
@@ -141,11 +144,11 @@ func (h *handle) noteAppend(in *fuse.WriteIn, err error) {
 // dropPages empties the page caches that a write has bypassed. The kernel does so for the writer's own node,
 // but a reader may have fetched a page again while the write was on its way.
 func (f *fileSystem) dropPages(h *handle, offset int64, length int, mapped bool) {
-	var numbers []uint64
+	var nodes []*node
 	f.table.locked(func() {
 		for n := range h.file.nodes {
 			if n != h.node || (n.paged && !mapped) {
-				numbers = append(numbers, n.number)
+				nodes = append(nodes, n)
 			}
 			if n != h.node && !mapped { // The kernel's size of it may now be too small: see publish.
 				n.grown = true
@@ -153,11 +156,11 @@ func (f *fileSystem) dropPages(h *handle, offset int64, length int, mapped bool)
 			}
 		}
 	})
-	for _, number := range numbers {
+	for _, n := range nodes {
 		if mapped { // Two nodes' pages that are being written back must not wait for each other.
-			go f.kernel().InodeNotify(number, offset, int64(length))
+			go f.kernel().InodeNotify(n.number, offset, int64(length))
 		} else {
-			f.kernel().InodeNotify(number, offset, int64(length))
+			f.dropBypassed(n, offset, length)
 		}
 	}
 }
@@ -297,6 +300,9 @@ func (f *fileSystem) copyRange(ctx context.Context, from, to *handle, in *fuse.C
 	shared := &api.FileRange{Path: source.path, At: conn.At(source.version), Offset: in.OffIn, Length: length}
 	err = file.bytes.CopyRange(ctx, int64(in.OffOut), shared)
 	f.modified(file, false)
+	if err == nil {
+		f.noteBypass(to, int64(in.OffOut), int(length))
+	}
 	f.noteFailure(file, err)
 	return length, err
 }
