@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"cmp"
+	"encoding/hex"
 	"slices"
 	"strings"
 
@@ -311,9 +312,17 @@ func (e *Editor) setMetadata(op *api.Update) (Effect, error) {
 	if at.entry.shutsOut(op.GetOpened()) {
 		return Effect{}, api.Errorf(api.Code_STALE, at.path, "it has been replaced by a file of another owner")
 	}
+	if err := at.entry.checkAttrConditions(op); err != nil {
+		return Effect{}, err
+	}
 	like := at.entry.metadata()
 	if err := like.setMetadata(op.GetMetadata()); err != nil {
 		return Effect{}, err
+	}
+	if name := op.GetIdAttr(); name != "" {
+		if err := e.setIDAttr(like, at.path, name); err != nil {
+			return Effect{}, err
+		}
 	}
 	if quota := op.GetQuota(); quota != nil {
 		if !at.entry.IsDir() {
@@ -324,6 +333,26 @@ func (e *Editor) setMetadata(op *api.Update) (Effect, error) {
 		like.setExtra(x)
 	}
 	return e.update(at, like), nil
+}
+
+func (e *Entry) checkAttrConditions(op *api.Update) error {
+	has := func(name string) bool { return len(decodeAttrs(e.extra().Attrs)[name]) > 0 }
+	if name := op.GetIfLacks(); name != "" && has(name) {
+		return api.Errorf(api.Code_EXISTS, op.GetPath(), "it has the attribute %q", name)
+	}
+	if name := op.GetIfHas(); name != "" && !has(name) {
+		return api.Errorf(api.Code_CONFLICT, op.GetPath(), "it lacks the attribute %q", name)
+	}
+	return nil
+}
+
+// setIDAttr gives like, which is not yet shared, an attribute with the id of the entry at path.
+func (e *Editor) setIDAttr(like *Entry, path, name string) error {
+	id, err := e.IDAt(path)
+	if err != nil {
+		return err
+	}
+	return like.setMetadata(&api.Metadata{Attrs: map[string][]byte{name: hex.AppendEncode(nil, id[:])}})
 }
 
 func (e *Editor) checkOwner(path string, owners []string) error {

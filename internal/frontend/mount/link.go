@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"regexp"
@@ -21,6 +22,8 @@ const (
 	linkAttr    = "posix.link"
 	linkFormat  = "%x %d %q"
 	maxLinkAttr = 1024
+	// linkIDAttr has the id of that clone, in hexadecimal. A copy of the clone has both attributes, but another id.
+	linkIDAttr = "posix.link.id"
 )
 
 // gitObjects matches the directories that git links into. A local git clone dies if a link
@@ -92,7 +95,8 @@ func linkOps(source nodeState, dir *api.Ref, name string) []*api.Op {
 	if len(mark) > min(maxLinkAttr, maxXattrs-source.attrs.xattrs.storedSize()) {
 		mark = []byte("1")
 	}
-	update := &api.Update{Path: "/" + name, Metadata: &api.Metadata{Attrs: map[string][]byte{linkAttr: mark}}}
+	marked := &api.Metadata{Attrs: map[string][]byte{linkAttr: mark}}
+	update := &api.Update{Path: "/" + name, Metadata: marked, IdAttr: linkIDAttr}
 	return append(ops, &api.Op{Base: dir, Op: &api.Op_Update{Update: update}})
 }
 
@@ -113,8 +117,10 @@ func (f *fileSystem) finishClones(ctx context.Context, file *openFile) {
 // permitClone refuses to change a clone while its source exists. A write could not reach the source, as it would
 // through a hard link. Once that is gone, as after publishing by link and unlink, the clone is a file like any other.
 func (f *fileSystem) permitClone(ctx context.Context, n *node) error {
-	mark, ok := f.table.stateOf(n).at.GetAttrs()[linkAttr]
-	if !ok {
+	at := f.table.stateOf(n).at
+	mark, marked := at.GetAttrs()[linkAttr]
+	id, hasID := at.GetAttrs()[linkIDAttr]
+	if !marked || (hasID && string(id) != hex.EncodeToString(at.GetId())) {
 		return nil
 	}
 	source := &api.Ref{}
@@ -128,7 +134,7 @@ func (f *fileSystem) permitClone(ctx context.Context, n *node) error {
 	if exists {
 		return syscall.EPERM
 	}
-	return f.update(ctx, n, &api.Metadata{Attrs: map[string][]byte{linkAttr: nil}}, func(*attrs) {})
+	return f.update(ctx, n, &api.Metadata{Attrs: map[string][]byte{linkAttr: nil, linkIDAttr: nil}}, func(*attrs) {})
 }
 
 // checkClones fails if a file has lost its name, and its program may take a link for all that it has written.

@@ -17,7 +17,6 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 func TestLookupsAreNotStale(t *testing.T) {
@@ -168,7 +167,6 @@ func TestALinkIsACloneThatCannotBeWrittenInPlace(t *testing.T) {
 
 // A copy has all the attributes of the link, and its mark does not say which entry it was given to.
 func TestACopyOfALinkCanBeWritten(t *testing.T) {
-	known.Bug(t)
 	r := newRig(t)
 	m := r.mount(Config{})
 	r.ok(os.Mkdir(m.at("run"), 0o755))
@@ -177,6 +175,38 @@ func TestACopyOfALinkCanBeWritten(t *testing.T) {
 	r.committed(r.other.Copy(t.Context(), "/run", "/copy", client.CopyOptions{}))
 	r.write(m.at("copy/g"), "new")
 	r.holds("/copy/g", "new")
+	r.committed(r.other.Copy(t.Context(), "/run/g", "/run/h", client.CopyOptions{}))
+	r.write(m.at("run/h"), "newer")
+	r.moves("/run", "/moved")
+	r.moves("/moved/g", "/g")
+	r.fails(os.WriteFile(m.at("g"), nil, 0o644), syscall.EPERM)
+}
+
+func TestTheConditionsOfAnXattrHoldBetweenMounts(t *testing.T) {
+	r := newRig(t)
+	r.replace("/job", "text")
+	m := r.mount(Config{})
+	first, second := int(r.openToRead(m.at("job")).Fd()), int(r.openToRead(r.mount(Config{}).at("job")).Fd())
+	set := func(fd int, value string, flags int) error {
+		return unix.Fsetxattr(fd, "user.taken", []byte(value), flags)
+	}
+	r.ok(set(first, "a", unix.XATTR_CREATE))
+	r.fails(set(second, "b", unix.XATTR_CREATE), syscall.EEXIST)
+	value := make([]byte, 1)
+	_, err := unix.Fgetxattr(second, "user.taken", value)
+	r.same("what the loser reads", value, err, "a")
+
+	r.ok(unix.Fremovexattr(first, "user.taken"))
+	r.fails(set(second, "b", unix.XATTR_REPLACE), syscall.ENODATA)
+	r.ok(set(second, "", unix.XATTR_CREATE))
+	r.ok(set(first, "c", unix.XATTR_REPLACE))
+	r.ok(unix.Fremovexattr(first, "user.taken"))
+	r.ok(set(second, "d", unix.XATTR_CREATE))
+	r.hasXattrs(m.at("job"), "user.taken", "d")
+
+	r.ok(os.Remove(m.at("job")))
+	r.ok(set(first, "e", 0))
+	r.fails(set(first, "f", unix.XATTR_CREATE), syscall.EEXIST)
 }
 
 func (r *rig) hasXattrs(path string, namesAndValues ...string) {

@@ -101,6 +101,9 @@ func (f *fileSystem) SetAttr(signal <-chan struct{}, in *fuse.SetAttrIn, out *fu
 }
 
 func (f *fileSystem) setAttr(ctx context.Context, n *node, in *fuse.SetAttrIn) error {
+	if in.Valid&(fuse.FATTR_SIZE|fuse.FATTR_FH) == fuse.FATTR_SIZE && f.protectedFrom(n, in.Caller) {
+		return syscall.EACCES
+	}
 	if err := f.awaitFinishes(ctx); err != nil {
 		return err
 	}
@@ -231,10 +234,15 @@ func (f *fileSystem) renewMode(ctx context.Context, n *node, e edits) error {
 // update commits a change of n's attributes. Apply makes the same change to a node that does not show the
 // entry as it is now, since it has older bytes or has been unlinked.
 func (f *fileSystem) update(ctx context.Context, n *node, change *api.Metadata, apply func(*attrs)) error {
-	update := &api.Update{Path: "/", Metadata: change, Opened: f.ownedAs(n)}
+	return f.sendUpdate(ctx, n, &api.Update{Metadata: change}, apply)
+}
+
+// sendUpdate is update for one that may have conditions. It fills in the rest.
+func (f *fileSystem) sendUpdate(ctx context.Context, n *node, update *api.Update, apply func(*attrs)) error {
+	update.Path, update.Opened = "/", f.ownedAs(n)
 	op := &api.Op{Base: f.refOf(n), Op: &api.Op_Update{Update: update}}
 	var displaced *node
-	if changesAccess(change) {
+	if changesAccess(update.Metadata) {
 		displaced = n
 	}
 	s, err := f.commit(ctx, n, []*api.Op{op}, displaced)

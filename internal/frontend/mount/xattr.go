@@ -165,6 +165,7 @@ func (f *fileSystem) RemoveXAttr(signal <-chan struct{}, in *fuse.InHeader, name
 }
 
 // changeXattr sets an extended attribute, or removes it if value is nil.
+// The committer tests XATTR_CREATE and XATTR_REPLACE, since an open file may not show what others have set.
 func (f *fileSystem) changeXattr(ctx context.Context, n *node, name string, value *string, flags uint32) error {
 	if !strings.HasPrefix(name, userNamespace) {
 		return syscall.EOPNOTSUPP
@@ -174,16 +175,16 @@ func (f *fileSystem) changeXattr(ctx context.Context, n *node, name string, valu
 			return err
 		}
 	}
-	x := xattrs{}
-	maps.Copy(x, f.table.stateOf(n).attrs.xattrs)
-	_, exists := x[name]
-	switch {
-	case exists && flags&unix.XATTR_CREATE != 0:
-		return syscall.EEXIST
-	case !exists && flags&unix.XATTR_REPLACE != 0:
-		return syscall.ENODATA
+	state := f.table.stateOf(n)
+	if state.gone == errUnlinked { // Only this mount has the entry.
+		if err := state.attrs.xattrs.check(name, flags); err != nil {
+			return err
+		}
 	}
+	x := xattrs{}
+	maps.Copy(x, state.attrs.xattrs)
 	delete(x, name)
+	key := xattrPrefix + name
 	var stored []byte
 	if value != nil {
 		x[name] = *value
@@ -192,10 +193,41 @@ func (f *fileSystem) changeXattr(ctx context.Context, n *node, name string, valu
 			return syscall.ENOSPC
 		}
 	}
-	change := &api.Metadata{Attrs: map[string][]byte{xattrPrefix + name: stored}}
-	err := f.update(ctx, n, change, func(a *attrs) { a.xattrs = x })
-	if api.CodeOf(err) == api.Code_INVALID {
+	update := &api.Update{Metadata: &api.Metadata{Attrs: map[string][]byte{key: stored}}}
+	if flags&unix.XATTR_CREATE != 0 {
+		update.IfLacks = key
+	}
+	if flags&unix.XATTR_REPLACE != 0 {
+		update.IfHas = key
+	}
+	err := f.sendUpdate(ctx, n, update, func(a *attrs) { a.xattrs = x })
+	switch api.CodeOf(err) {
+	case api.Code_INVALID:
 		return syscall.ENOSPC // The attributes of other clients take the room.
+	case api.Code_EXISTS:
+		return f.refuseXattr(ctx, n, name, flags, syscall.EEXIST)
+	case api.Code_CONFLICT:
+		return f.refuseXattr(ctx, n, name, flags, syscall.ENODATA)
 	}
 	return err
+}
+
+// check tests the conditions among the flags of setxattr.
+func (x xattrs) check(name string, flags uint32) error {
+	_, exists := x[name]
+	switch {
+	case exists && flags&unix.XATTR_CREATE != 0:
+		return syscall.EEXIST
+	case !exists && flags&unix.XATTR_REPLACE != 0:
+		return syscall.ENODATA
+	}
+	return nil
+}
+
+// refuseXattr returns the committer's refusal. If n did not foresee that, it first learns what others have set.
+func (f *fileSystem) refuseXattr(ctx context.Context, n *node, name string, flags uint32, refusal error) error {
+	if f.table.stateOf(n).attrs.xattrs.check(name, flags) == nil {
+		_, _ = f.look(ctx, n) // If that fails, the descriptor goes on showing what it has shown.
+	}
+	return refusal
 }
