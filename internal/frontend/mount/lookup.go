@@ -464,16 +464,6 @@ func (f *fileSystem) renewDirectory(ctx context.Context, dir *node) error {
 	return nil
 }
 
-// Access is asked only of a mount for one user, who may do all but run what is not a program.
-func (f *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
-	var a attrs
-	f.table.locked(func() { a = f.table.nodes[in.NodeId].shown() })
-	if in.Mask&fuse.X_OK != 0 && !a.isDir() && a.mode&0o111 == 0 {
-		return fuse.EACCES
-	}
-	return fuse.OK
-}
-
 // Readlink needs no server: a symlink with another target is another node.
 func (f *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
 	return []byte(f.table.stateOf(f.table.node(in.NodeId)).attrs.target), fuse.OK

@@ -193,6 +193,9 @@ func (f *fileSystem) addWriter(ctx context.Context, n *node, h *handle) error {
 	if err := f.permit(ctx, n, intent{}); err != nil {
 		return err
 	}
+	if f.protectedFrom(n, h.opener) {
+		return syscall.EACCES
+	}
 	if err := f.permitClone(ctx, n); err != nil {
 		return err
 	}
