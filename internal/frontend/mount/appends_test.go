@@ -40,9 +40,7 @@ func TestAWriteThatAsksToAppendFollowsAnotherMountsAppend(t *testing.T) {
 	r.appendsAfterAnotherMount(m)
 }
 
-// The mount stops looking up a descriptor's calls once one has grown the file without pwritev2.
 func TestAWriteThatAsksToAppendAfterAPlainOneFollowsAnotherMountsAppend(t *testing.T) {
-	known.Bug(t)
 	r := newRig(t)
 	file := r.openSynced(r.mount(Config{}), "log", "one ")
 	r.writeWith(unix.RWF_APPEND, file, "three", 0)

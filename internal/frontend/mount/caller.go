@@ -66,22 +66,3 @@ func (f *fileSystem) reopensInherited(n *node, thread uint32) bool {
 		return d.inherited && err == nil && !slices.ContainsFunc(mounts, binds)
 	})
 }
-
-// writeFlagsOf returns the flags of the pwritev2 that a thread is waiting in. It reports false for any other call.
-func writeFlagsOf(thread uint32) (flags uint64, known bool) {
-	const maxLooks, flagsField = 1000, 6
-	for looks := 0; looks < maxLooks && procIsOwn(); looks++ {
-		text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", thread)) // If it fails, nothing is known.
-		if string(text) == "running\n" {                                // It has yet to fall asleep.
-			_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
-			continue
-		}
-		fields := strings.Fields(string(text))
-		if len(fields) <= flagsField || fields[0] != strconv.Itoa(unix.SYS_PWRITEV2) {
-			break
-		}
-		flags, err := strconv.ParseUint(fields[flagsField], 0, 64)
-		return flags, err == nil
-	}
-	return 0, false
-}

@@ -35,8 +35,7 @@ type handle struct {
 	heirless       bool
 	role           role
 
-	// These are under the file's mu. See appends and noteAppend.
-	calls       writeCalls
+	// These are under the file's mu. See noteAppend.
 	mayContinue bool
 	unheard     map[uint64]error // These are by process.
 }

@@ -9,7 +9,6 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -61,7 +60,7 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 		return offset, err
 	}
 	defer file.mu.unlock()
-	appending := h.appends(in, file.bytes.Size())
+	appending := f.appends(in)
 	if appending {
 		offset = file.bytes.Size()
 	}
@@ -101,32 +100,6 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 		h.noteAppend(in, err)
 	}
 	return offset, err
-}
-
-// writeCalls is what is known of the system calls by which a handle is written.
-type writeCalls int
-
-const (
-	unknownCalls writeCalls = iota
-	plainCalls              // None that was looked up was a pwritev2.
-	flaggedCalls            // One was, so all are looked up.
-)
-
-// appends reports whether a write to a file of some size is an append. The request has the descriptor's O_APPEND, but
-// not RWF_APPEND or RWF_NOAPPEND. To look those up costs more than a small write does. So it is done for an append that
-// is not at the end, and for writes at the end until one of the handle's turns out to be no pwritev2.
-func (h *handle) appends(in *fuse.WriteIn, size int64) bool {
-	byDefault := in.Flags&syscall.O_APPEND != 0
-	atEnd := int64(in.Offset) == size
-	if h.calls != flaggedCalls && (byDefault == atEnd || (atEnd && h.calls == plainCalls)) {
-		return byDefault
-	}
-	flags, known := writeFlagsOf(in.Pid)
-	if known {
-		h.calls = flaggedCalls
-	}
-	h.calls = max(h.calls, plainCalls)
-	return flags&unix.RWF_APPEND != 0 || (byDefault && flags&unix.RWF_NOAPPEND == 0)
 }
 
 // noteAppend follows a synchronous append. If the save of a write's second request fails, Linux reports a short write.
