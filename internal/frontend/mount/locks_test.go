@@ -191,6 +191,8 @@ func TestALockOutlastsTheRestoreOfADirectoryAndADescriptorStaysWithTheOldFile(t 
 			r.fails(out.Close(), syscall.ESTALE)
 			r.holds("/run/sample/out", "good")
 			r.newestInTrash("woor")
+			r.fails(flock(early, unix.LOCK_EX), syscall.ESTALE)
+			r.ok(r.other.NewLock(client.Flock).Acquire(t.Context(), "/run/sample/out", client.LockOptions{}))
 
 			r.ok(flock(extra, unix.LOCK_EX|unix.LOCK_NB))
 			r.reads(extra, "mine")

@@ -124,7 +124,7 @@ func (f *fileSystem) refresh(ctx context.Context, h *handle, thread uint32) erro
 	s, err := f.look(ctx, n)
 	f.dropAttrs(n.id)
 	if isGone(err) {
-		return nil // The lock is on the old file, as it would be on a local disk.
+		return f.checkHeir(ctx, h)
 	}
 	if err != nil {
 		return err
