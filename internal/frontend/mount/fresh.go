@@ -34,7 +34,8 @@ type lastFind struct {
 	sight
 	at time.Time
 	// refused means that its open has given ESTALE. Linux then walks the path again, once, in the same system call.
-	refused bool
+	refused   bool
+	rejoining *rejoining // It is set if that is to lead to another node.
 }
 
 // noteFind follows a lookup. It runs under the table's mutex.
@@ -137,6 +138,9 @@ func (f *fileSystem) openFresh(ctx context.Context, n *node, h *handle, dropSetI
 		err = f.renew(ctx, n, s)
 	}
 	if err != nil {
+		return err
+	}
+	if err := f.rejoin(n, s, thread, last); err != nil {
 		return err
 	}
 	return f.open(ctx, n, h, s, dropSetID)

@@ -93,7 +93,7 @@ func (f *fileSystem) lookupInMemory(in *fuse.InHeader, name string, out *fuse.En
 		n.foundAt(s)
 		t.countLookup(n)
 	default:
-		n = f.adopt(dir, name, s, attrsOf(s.Entry, f.owner))
+		n = f.adoptFor(in.Pid, dir, name, s, attrsOf(s.Entry, f.owner))
 		n.answered(answer, time.Now())
 		t.noteFind(in.Pid, s)
 		f.recent.add(s, answer.Found.GetBody())
@@ -177,7 +177,7 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string, thread 
 	var n *node
 	a := attrsOf(s.Entry, f.owner)
 	f.table.locked(func() {
-		n = f.adopt(dir, name, s, a)
+		n = f.adoptFor(thread, dir, name, s, a)
 		n.answered(answer, asked)
 		f.table.noteFind(thread, s)
 	})

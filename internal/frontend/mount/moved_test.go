@@ -73,6 +73,51 @@ func TestEveryWayToAMovedFileLeadsToItsUnsavedWrites(t *testing.T) {
 	}
 }
 
+func TestAFileThatIsOpenedOnBothSidesOfAMoveHasOneSetOfPages(t *testing.T) {
+	for name, flags := range map[string]int{"a writer": os.O_RDWR, "a reader": os.O_RDONLY} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m := r.mount(Config{})
+			r.replace("/d/old", pages("o"))
+			before, err := os.OpenFile(m.at("d/old"), flags, 0)
+			r.ok(err)
+			defer before.Close()
+			r.reads(before, pages("o"))
+			first := m.node("d/old")
+			r.moves("/d/old", "/new")
+			r.stat(m.at("new"))
+			after := r.open(m.at("new"), 0, "")
+			r.stat(m.at("new"))
+			if m.node("new") != first {
+				t.Fatal("the file has a second node")
+			}
+			p := r.mapShared(after)
+			p.fill(0, "n")
+			r.reads(before, pages("n"))
+			r.ok(errors.Join(p.end(), after.Close(), before.Close()))
+			r.holds("/new", pages("n"))
+		})
+	}
+}
+
+// Linux sends no rename whose two names lead to one inode, and calls it done. Both movers would take the job for theirs.
+func TestARenameFailsIfAnotherClientMakesItBetweenItsLookups(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{})
+	r.ok(os.Mkdir(m.at("jobs"), 0o755))
+	r.openSynced(m, "jobs/waiting", "job")
+	gate, dir := &promise{name: "waiting", done: make(chan struct{})}, m.node("jobs")
+	m.fs.table.locked(func() { m.fs.table.promises[dir.id] = []*promise{gate} })
+	renamed, opened := make(chan error, 1), make(chan error, 1)
+	go func() { renamed <- syscall.Rename(m.at("jobs/waiting"), m.at("jobs/taken")) }()
+	r.await("the rename has found the file", func() bool { return isRunning("(*fileSystem).awaitPromises(") })
+	r.moves("/jobs/waiting", "/jobs/taken")
+	go func() { opened <- appendTo(m.at("jobs/taken"), []byte("!")) }()
+	close(gate.done)
+	r.fails(<-renamed, syscall.ENOENT)
+	r.ok(<-opened)
+}
+
 // The program's own directory and the new name are two nodes of one directory.
 func TestANewFileInAMovedDirectoryIsOneFileThroughBothNames(t *testing.T) {
 	r := newRig(t)

@@ -38,6 +38,7 @@ type table struct {
 // kernelName is the one name by which the kernel knows a node. An entry that another client has moved gets a second
 // node under its new name. With one for both, Linux would take a rename from the old name to the new for done, and
 // would have to move a directory in its own tree, which fails while any other rename is under way.
+// A file that is open keeps its node all the same: see rejoin.go.
 type kernelName struct {
 	dir  entryID
 	node uint64 // This is the parent's number if the child is a directory, which can have only one parent.

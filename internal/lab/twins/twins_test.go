@@ -77,7 +77,6 @@ func TestARenameIntoAWorkingDirectoryThatWasMovedElsewhere(t *testing.T) {
 // had one inode, Linux would take a rename from one to the other for done, and two mounts could both win a race to
 // rename.
 func TestAMappingBesideADescriptorThatWasOpenedAfterAMoveElsewhere(t *testing.T) {
-	known.Bug(t)
 	play(t, 0, func(w *world) {
 		here, elsewhere := w.sites[0], w.sites[1]
 		before := w.openAs(here, "/old", unix.O_RDWR|unix.O_CREAT)
