@@ -16,7 +16,6 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -293,24 +292,6 @@ func TestEveryCallInDoubtCanBeRepeated(t *testing.T) {
 		}
 	}
 	stories.Wait()
-}
-
-// A call with no Tx gives the same request whether its caller repeats it or means it twice. See journal/calls-in-doubt.md.
-func TestARepeatedMoveLeavesANewerFile(t *testing.T) {
-	known.Bug(t)
-	t.Parallel()
-	cluster := servertest.Start(t, 1)
-	var fault saboteur
-	s := newScene(t, dialWith(t, cluster, fault.use), cluster.Client(), "scene")
-	move := func() error { return second(s.c.Move(s.ctx, s.file, s.free, client.MoveOptions{Replace: true})) }
-	fault.arm(false)
-	wantCode(t, move(), client.ErrUnknown)
-	fault.rest()
-	s.interfere("replaced")
-	repeat := move()
-	if _, err := s.other.Stat(s.ctx, s.file); err != nil {
-		t.Errorf("the repeat gave %v, and has moved another client's file: %v", repeat, err)
-	}
 }
 
 func (s *scene) interfere(how string) {

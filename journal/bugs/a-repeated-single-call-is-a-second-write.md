@@ -6,8 +6,8 @@
 
 **Cause.** A single call has no object that keeps its identity, so the second is a new write. The manual says so, and to repeat a `Tx` instead.
 
-**Fix.** None; it is open. We built the small mend: the client keeps the `Tx` of a call in doubt, and commits that again for a call with equal arguments.
+**Fix.** None. We built the small mend: the client keeps the `Tx` of a call in doubt, and commits that again for a call with equal arguments.
 The test below passed, and three rows of `TestEveryCallInDoubtCanBeRepeated` failed: a second move was confirmed and had moved nothing. A loop that moves each new `/inbox/next` makes just those calls, and a second `Put` would likewise confirm bytes that another has replaced.
 The two callers send the same requests, so no rule serves both. To refuse the second call would stop every loop that retries a `Mkdir` or a `Put`.
 
-**Test.** `TestARepeatedMoveLeavesANewerFile`, which is marked as expected to fail.
+**It is [a limit](../../docs/limits.md).** Its test has gone; `TestEveryCallInDoubtCanBeRepeated` covers the remedy.

@@ -6,7 +6,7 @@
 
 **Cause.** MinIO stores that key and serves it, but does not list it.
 
-**Still open.** On MinIO's release of 2025-01-20, with one drive, we stored `run`, `run/x` and `run/d/y` in both orders, and tried each with `ListObjects`, `ListObjectsV2` and `ListObjectVersions`:
+**Not mended.** On MinIO's release of 2025-01-20, with one drive, we stored `run`, `run/x` and `run/d/y` in both orders, and tried each with `ListObjects`, `ListObjectsV2` and `ListObjectVersions`:
 
 | listing | what it shows of those |
 |---|---|
@@ -18,4 +18,4 @@
 So even a listing for each object would not help: only a request that already has the hidden name finds anything. An import can neither take such a key, nor tell that there is one.
 To be safe it would have to refuse every bucket on MinIO.
 
-**Test.** `.ci/scenarios/an-import-from-minio-omits-a-key-beneath-another`, which is expected to fail.
+**It is [a limit](../../docs/limits.md).** Its scenario could only test MinIO, and has gone.

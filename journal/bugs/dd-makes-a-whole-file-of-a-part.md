@@ -6,7 +6,7 @@
 
 **Cause.** Only `copy_file_range` tells a mount of a copy.
 
-**It is still open.** In 423542a7 the mount remembered dead writers' files that were read to their end. A file that the same session closed with the same bytes got a dead writer.
+**Not mended.** In 423542a7 the mount remembered dead writers' files that were read to their end. A file that the same session closed with the same bytes got a dead writer.
 That caught `dd` and `rsync`, and was taken out again. An independent test showed within minutes that equal bytes are no proof of a copy:
 a rerun after a `tail` of the part passes through just those bytes, any new table has the header that a dead job left, and `rsync -I` of the good original writes them too.
 Each then stayed unfinished for good. To decide at the release would mend only the first.
@@ -17,4 +17,6 @@ They make the same calls with the same bytes, so any rule treats them alike. The
 That leaves the read. To refuse it breaks "mounts can read it", and with that `tail` of a crashed job's log and every job that resumes. The manual of 2b84dc28 promises both, and says that such a copy is whole.
 An attribute on the part would reach only `rsync -X` and `cp -a`, and never `dd`.
 
-**Test.** `mount.TestACopyByReadsAndWritesOfADeadWritersFileIsUnfinished`, which is marked.
+**It is [a limit](../../docs/guide/posix.md#contents).** "Use `cp`" was its remedy, but `cp` 8.32 reads and writes too.
+
+**Test.** `mount.TestACopyByReadsAndWritesIsItsMakersOwnFile`.

@@ -6,13 +6,19 @@
 
 **Cause.** Linux puts the descriptor's flags in a write request, and of the call's own only those of syncs.
 
-**Fix.** The caller waits for the answer, so the mount reads its call in `/proc/TID/syscall`. It does so for an append that is not at the end, and for a descriptor's writes at the end until one is no `pwritev2`.
-After one `pwritev2` it does so for all, since the kernel's end is stale after a truncation elsewhere (rwf-append-leaves-a-hole-after-copytruncate).
+**Fix.** The caller waits for the answer, so the mount reads its call in `/proc/TID/syscall`, for every write.
 To honour any offset that is not the end was not built: the kernel's size can be stale, so a plain append could overwrite bytes.
 
-**Left.** /proc tells that only to one who may trace the caller, and `io_uring` has no such call.
+The first fix looked only until one of a descriptor's writes was no `pwritev2`. That was a guess, and wrong for a log that is begun by a plain write. It saved this much, for `dd` to a mount, in µs for each write:
 
-**Cost.** One read of /proc for each descriptor that grows a file without `O_APPEND`.
+| | 100 bytes | 4 KiB | 128 KiB |
+|---|---|---|---|
+| with the guess (12 runs) | 25 to 29 | 25 to 34 | 127 to 165 |
+| every write opens the file of /proc (3 runs) | 37 to 42 | 41 to 42 | 143 to 171 |
+| that file stays open for 64 threads (9 runs), as chosen | 28 to 37 | 30 to 38 | 118 to 146 |
 
-**Tests.** `mount.TestAWriteThatAsksToAppendFollowsAnotherMountsAppend` and `TestAWriteThatAsksNotToAppendLandsAtItsOffset`.
-`TestAWriteThatAsksToAppendAfterAPlainOneFollowsAnotherMountsAppend` is marked.
+Nine runs of the first row alternated with those of the last, on 4 cores of a busy machine. Their medians for 100 bytes are 25.4 and 30.7.
+
+**Left.** /proc tells that only to one who may trace the caller, and `io_uring` has no such call. Both are [limits](../../docs/guide/posix.md#appends).
+
+**Tests.** `mount.TestAWriteThatAsksToAppendFollowsAnotherMountsAppend`, `TestAWriteThatAsksToAppendAfterAPlainOneFollowsAnotherMountsAppend` and `TestAWriteThatAsksNotToAppendLandsAtItsOffset`.

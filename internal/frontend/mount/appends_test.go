@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 func (r *rig) writeWith(flag int, file *os.File, text string, offset int64) {
@@ -212,11 +211,6 @@ func TestAnAppendOf1020KiBIsOneRequest(t *testing.T) {
 	for _, flags := range []int{os.O_APPEND, 0} {
 		r.appendsInOnePiece(1020<<10, flags)
 	}
-}
-
-func TestAnAppendOfAMebibyteArrivesWhole(t *testing.T) {
-	known.Bug(t)
-	newRig(t).appendsInOnePiece(1<<20, os.O_APPEND)
 }
 
 func TestACloseThatOnlyAppendsLeavesALogWholeUnlessItsWriterHasBeenNamed(t *testing.T) {

@@ -17,7 +17,6 @@ import (
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -64,12 +63,11 @@ func TestAProgramIsToldThatAnotherHasRemovedAllThatItWrote(t *testing.T) {
 }
 
 // Up to the answer to this close, Linux sends just what it would for the last, which must give ESTALE.
-func TestOnlyTheLastCloseTellsOfARemoval(t *testing.T) {
-	known.Bug(t)
+func TestEveryCloseTellsOfARemoval(t *testing.T) {
 	r := newRig(t)
 	file := r.open(r.mount(Config{}).at("f"), os.O_CREATE, "text")
 	r.committed(r.other.Remove(t.Context(), "/f", client.RemoveOptions{Force: true}))
-	r.ok(closeACopy(file))
+	r.fails(closeACopy(file), syscall.ESTALE)
 	r.fails(file.Close(), syscall.ESTALE)
 }
 

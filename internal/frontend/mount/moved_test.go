@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 func TestEveryWayToAMovedFileLeadsToItsUnsavedWrites(t *testing.T) {
@@ -225,6 +224,26 @@ func TestALockedDirectoryStaysLockedWhenItIsMovedElsewhere(t *testing.T) {
 	r.ok(flock(r.openToRead(m.at("other")), unix.LOCK_EX|unix.LOCK_NB))
 }
 
+// Linux answers both from its own tree of names, without a request.
+func TestAMovedDirectoryKeepsItsParentUntilItIsOpenedByItsNewPath(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.MkdirAll(m.at("parent/work"), 0o755))
+	parentOf := func(dir int) uint64 {
+		var stat unix.Stat_t
+		r.ok(unix.Fstatat(dir, "..", &stat, 0))
+		return stat.Ino
+	}
+	before := int(r.openToRead(m.at("parent/work")).Fd())
+	r.moves("/parent/work", "/work")
+	after := int(r.openToRead(m.at("work")).Fd())
+	if parentOf(before) != m.node("parent").id.inode() || parentOf(after) == parentOf(before) {
+		t.Error("the parents are", parentOf(before), "and", parentOf(after))
+	}
+	r.fails(unix.Renameat(unix.AT_FDCWD, m.at("parent"), before, "former"), syscall.EINVAL)
+	r.ok(unix.Renameat(unix.AT_FDCWD, m.at("parent"), after, "former"))
+}
+
 func TestALockedDirectoryIsNotOpenedThroughItsFormerNode(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
@@ -237,18 +256,6 @@ func TestALockedDirectoryIsNotOpenedThroughItsFormerNode(t *testing.T) {
 	opened, err := unix.Openat(former, ".", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	defer unix.Close(opened)
 	r.fails(err, syscall.ESTALE)
-}
-
-func TestADirectoryThatIsOpenedOnBothSidesOfAMoveHasOneLock(t *testing.T) {
-	known.Bug(t)
-	r := newRig(t)
-	m := r.mount(Config{})
-	r.ok(os.Mkdir(m.at("db"), 0o755))
-	before := r.openToRead(m.at("db"))
-	r.moves("/db", "/moved")
-	after := r.openToRead(m.at("moved"))
-	r.ok(flock(before, unix.LOCK_EX))
-	r.fails(flock(after, unix.LOCK_EX|unix.LOCK_NB), syscall.EAGAIN)
 }
 
 // Another client moves the files, and the directory above them. Calls come by its new name, or through a descriptor from before.

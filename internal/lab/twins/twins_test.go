@@ -59,23 +59,6 @@ func TestAFileThatTwoMountsWroteIsClosedWithoutAnErrorByTheOneThatRemovedIt(t *t
 	play(t, 920055, (*world).wanderUnderFaults)
 }
 
-// Linux refuses to move a directory into itself by its own tree of names, before it asks the mount. That tree keeps a
-// working directory under its former parent, until some program on that machine looks the new path up.
-func TestARenameIntoAWorkingDirectoryThatWasMovedElsewhere(t *testing.T) {
-	known.Bug(t)
-	play(t, 0, func(w *world) {
-		here, elsewhere := w.sites[0], w.sites[1]
-		w.do(here, call{Op: "mkdir", Path: "/parent"})
-		w.do(here, call{Op: "mkdir", Path: "/parent/work"})
-		w.enter(here, "/parent/work")
-		w.do(elsewhere, call{Op: "rename", Path: "/parent/work", To: "/work"})
-		w.do(here, call{Op: "rename", Path: "/parent", To: "former-parent"})
-	})
-}
-
-// A file that was moved elsewhere has a second inode under its new name, and so a second cache of pages. If both names
-// had one inode, Linux would take a rename from one to the other for done, and two mounts could both win a race to
-// rename.
 func TestAMappingBesideADescriptorThatWasOpenedAfterAMoveElsewhere(t *testing.T) {
 	play(t, 0, func(w *world) {
 		here, elsewhere := w.sites[0], w.sites[1]
