@@ -197,6 +197,23 @@ func TestARangedReadIsSmallAndChecked(t *testing.T) {
 	}
 }
 
+func TestAnEditThatExtendsAFileNeverCutsIt(t *testing.T) {
+	c, ctx := start(t), t.Context()
+	patch := func(edits ...*api.Edit) (uint64, error) {
+		return c.Begin().Patch(&api.Patch{Path: "/f", Create: true, Edits: edits}).Commit(ctx)
+	}
+	extend := &api.Edit_Extend{Extend: true}
+	letter := &api.Edit{Append: true, Content: &api.Edit_Data{Data: []byte("a")}}
+	must(t)(patch(letter, &api.Edit{Offset: 3, Content: extend}, letter))
+	must(t)(patch(&api.Edit{Content: extend}))
+	must(t)(patch(&api.Edit{Offset: 2, Content: extend}, letter))
+	wantCode(t, second(patch(&api.Edit{Append: true, Content: extend})), client.ErrInvalid)
+	wantCode(t, second(patch(&api.Edit{Offset: api.MaxFile + 1, Content: extend})), client.ErrInvalid)
+	if got, _, err := c.ReadFile(ctx, "/f"); err != nil || string(got) != "a\x00\x00aa" {
+		t.Errorf("the file has %q: %v", got, err)
+	}
+}
+
 func TestAHoleOfATerabyteCostsNothing(t *testing.T) {
 	c, ctx := start(t), t.Context()
 	must(t)(c.Begin().Patch(&api.Patch{Path: "/f", Create: true, Edits: []*api.Edit{{Content: &api.Edit_Size{Size: 1 << 40}}}}).Commit(ctx))

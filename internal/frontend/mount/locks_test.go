@@ -80,16 +80,19 @@ func TestAnEarlyDescriptorAgreesWithTheCommitterOnWhereItsFileIs(t *testing.T) {
 			r.ok(err)
 		}
 		r.ok(holder.Close(t.Context()))
-		r.ok(flock(early, unix.LOCK_EX|unix.LOCK_NB))
+		err := flock(early, unix.LOCK_EX|unix.LOCK_NB)
+		if copiesDirectories && errors.Is(err, syscall.ESTALE) && string(want) != "first" {
+			r.ok(early.Close()) // A restore has given the lock to a file with other bytes.
+			continue
+		}
+		r.ok(err)
 		for _, file := range files {
 			_, blocker, _ := r.other.NewLock(client.Flock).Test(t.Context(), file, client.LockOptions{})
 			if blocker != nil && !locked {
 				t.Fatal("it has locked a stranger,", file)
 			}
 		}
-		if !copiesDirectories {
-			r.reads(early, string(want))
-		}
+		r.reads(early, string(want))
 		r.ok(early.Close())
 	}
 }
