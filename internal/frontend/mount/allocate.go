@@ -17,7 +17,7 @@ func (f *fileSystem) Fallocate(signal <-chan struct{}, in *fuse.FallocateIn) fus
 	if in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
 		return fuse.ENOTSUP
 	}
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	return c.end(f.allocate(c, f.table.handle(in.Fh), in))
 }
 
