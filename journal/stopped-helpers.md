@@ -10,14 +10,38 @@ Each guess therefore either failed a sound task, or published a part as whole.
 | option | result |
 |---|---|
 | Excuse the SIGKILL of a process that has only a log open. | Built, and removed. A worker with `2>err` that appends its results by open, write and close looks the same, and its part passed for whole. |
-| Trace a helper after the command's end, and leave its streams whole if no SIGTERM comes. | Built, and removed. The signal may go to a child or to a second thread. The tracing stays, but only to fail a task. |
+| Trace a helper after the command's end, and leave its streams whole if no SIGTERM comes. | Built, and removed. The signal may go to a child or to a second thread. The tracing stayed in b2cf8374, but only to fail a task. |
 | Count a process that ignores SIGTERM as a helper, since `timeout` does so while it passes the signal on. | Built, and removed, since it excused more kills from outside. It now counts only if its child is a helper or dying. |
 | Learn the sender from a seccomp filter on `kill`, with `SECCOMP_RET_USER_NOTIF`. It needs no root. | Built as a prototype. Of 1,000 calls by dash's `kill $a $b ...`, 116 failed with `EINTR`, and none without the filter: the SIGCHLD of one helper interrupts the call for the next. `seccomp_do_user_notification` sleeps interruptibly until the listener has the call, under `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` too. A helper that is never stopped hangs the task. |
 | Trace all processes from the start. | Rejected by argument: a process has one tracer, so no debugger would work in a task. |
 | Ask the victim, its tracer, its pidfd or the process connector. | Impossible for SIGKILL: `__send_signal_locked` in kernel/signal.c allocates no `siginfo` for it, so its sender is stored nowhere. |
-| Listen to the tracepoint `signal_generate`, through perf events that the command inherits. | **Chosen.** It fires in the sender, before the victim can end. It stops no process, and gdb and strace work beside it. |
+| Listen to the tracepoint `signal_generate`, through perf events that the command inherits. | Built, shipped in b2cf8374, and removed: see below. It fires in the sender, before the victim can end. It stops no process, and gdb and strace work beside it. |
 
-## The choice
+## The choice: every orphan must exit 0
+
+**A task is published only if its command, and each process that it leaves behind, exits 0 or by SIGPIPE.** Neither the sender nor the time of a signal matters, so root's tasks and users' go by one rule.
+The design below it needed two tables in the manual, 11 rows in all, and still left one silent part and one false alarm. Both are gone: the first fails the task, and the second is the rule.
+The tracepoint, `ptrace`, and the limits of 0.3 s and 3 s went with them.
+
+The price is that `kill $pid` without `wait` fails a task, and so does a helper that exits with 1, such as a `grep` that finds nothing. The work is kept, and the message names the process and the remedy.
+
+`--stops-daemons` serves scripts that cannot wait. It has to know what a dead process had open, which only an earlier look at /proc can tell.
+
+| which files it leaves unfinished | result |
+|---|---|
+| All of them. | Sound, and useless. |
+| Those that the last look found open. | A script that starts a daemon, waits for its first bytes and stops it is done within one look, so its part passes for whole. |
+| Those, and all that were written since that look. | Sound. But `client >out; kill $pid` is how most such scripts end, and `out` would always be unfinished. |
+| Those, and all that were written since that look if the daemon has itself written since. | **Chosen.** Linux counts the pages that a process dirties, in /proc/PID/io and in what `wait` returns. On a disk that is not known to be counted, such as tmpfs, it is taken to have written. |
+
+What is left under that flag is a file that a daemon opens after the last look, and in which it dirties no page: it is still empty, or the page was dirty already.
+
+The first plan was to delete all looks at /proc, and to publish every file of a failed task as unfinished. That would have made the log of `--publish-failed` unreadable by `cat`,
+and every file of a long job that met its time limit. The looks stay for those two. They never decide whether a task is published.
+
+## The former choice: ask the tracepoint
+
+The rest of this entry describes b2cf8374.
 
 **A background process that a signal ends fails the task, unless the task has sent that signal.** With the tracepoint that takes no guess, but for one:
 a process that goes just as its parent does is excused, since `PR_SET_PDEATHSIG` is sent when the parent's events are gone. Its files are unfinished.

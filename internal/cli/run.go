@@ -11,6 +11,7 @@ import (
 type runFlags struct {
 	spool         string
 	publishFailed bool
+	stopsDaemons  bool
 	publish       string
 	force         bool
 	drop          string
@@ -37,7 +38,8 @@ When COMMAND succeeds, all that it did is published in one commit. Exit 0 means 
 Others' changes are kept, and PATH is followed if it has moved. If another has changed something
 that COMMAND changed or removed, nothing is published, the paths are named, and the exit code is 5.
 If COMMAND fails, nothing is published, and the exit code is its own. Processes that it leaves in
-the background are waited for, and must succeed too.
+the background are waited for, and each must exit 0 or end by SIGPIPE. So a script should wait for
+a helper that it kills, or else needs --stops-daemons.
 
 Work that is not published is kept on this machine, until you give it to --publish or --drop.
 It is never published twice, however often that is tried. --list shows it, after a kill too.
@@ -51,6 +53,8 @@ Files that a kill may have cut off are published as unfinished.`,
 	set := cmd.Flags()
 	set.StringVar(&flags.spool, "spool", "", "local `DIR` for the work (default: coppice in the user's cache)")
 	set.BoolVar(&flags.publishFailed, "publish-failed", false, "publish even if the command fails, as for its logs")
+	set.BoolVar(&flags.stopsDaemons, "stops-daemons", false,
+		"publish even if a signal stops a background process; the files that it had open are unfinished")
 	set.StringVar(&flags.publish, "publish", "", "run nothing, and publish the `WORK` that was kept")
 	set.BoolVar(&flags.force, "force", false,
 		"with --publish: win every conflict but with a live writer, and trash what loses; a PATH may name another directory")
@@ -76,6 +80,8 @@ func (f runFlags) check(args []string, dash int) error {
 	switch {
 	case f.force && f.publish == "":
 		return usagef("--force goes with --publish")
+	case !runs && f.stopsDaemons:
+		return usagef("--stops-daemons goes with a COMMAND")
 	case runs && (dash != 1 || len(args) < 2):
 		return usagef("usage: coppice run PATH -- COMMAND...")
 	case !runs && (len(args) > 1 || len(args) == 1 && !f.force):

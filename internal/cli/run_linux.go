@@ -44,7 +44,9 @@ func runTask(in *invocation, flags runFlags) error {
 		case flags.drop != "":
 			return in.dropWork(config, flags.drop)
 		}
-		command := workspace.Command{Path: in.args[0], Args: in.args[1:], PublishFailed: flags.publishFailed}
+		command := workspace.Command{
+			Path: in.args[0], Args: in.args[1:], PublishFailed: flags.publishFailed, StopsDaemons: flags.stopsDaemons,
+		}
 		result, err := workspace.Run(in.ctx, config, command)
 		if result.Path != "" && in.json != nil { // Otherwise the output is the command's alone.
 			in.print(object{"path": result.Path, "version": result.Version}, "")
@@ -92,6 +94,9 @@ func adviceFor(kept *workspace.KeptError) string {
 	}
 	if kept.Cut && !errors.Is(kept, workspace.ErrDamaged) {
 		publish += " (files that may have been cut off stay unfinished)"
+	}
+	if errors.Is(kept, workspace.ErrStopped) {
+		publish = "a script that stops a process must wait for it, or be run with --stops-daemons; " + publish
 	}
 	const rest = ", and 'coppice run --drop %s' discards it; the files that it wrote are in %s"
 	return fmt.Sprintf(publish+rest, kept.Work, kept.Work, kept.Files)

@@ -8,6 +8,6 @@
 
 **Fix.** That code counts so only for a process that has written, or has a file of the task open.
 
-**Test.** `workspace.TestAReadThatTimesOutIsNoCrash`.
+**Test.** [One rule](../stopped-helpers.md) has since replaced this fix. Its tests are `workspace.TestOrphansAreWaitedForAndJudged`, `TestWhatAKilledWriterLeavesNeverPassesForWhole` and `TestAScriptThatStopsDaemons`.
 
 **Cost.** A writer that ends by `read -t` still fails the task.

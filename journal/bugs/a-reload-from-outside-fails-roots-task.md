@@ -8,6 +8,6 @@
 
 **Fix.** Only SIGTERM and SIGINT are. Others are forgotten after 3 s, unless they have been passed on.
 
-**Test.** `workspace.TestAReloadThatAHelperHasOutlivedIsForgotten`.
+**Test.** [One rule](../stopped-helpers.md) has since replaced this fix. Its tests are `workspace.TestOrphansAreWaitedForAndJudged`, `TestWhatAKilledWriterLeavesNeverPassesForWhole` and `TestAScriptThatStopsDaemons`.
 
 **Cost.** The task's own signal hides a SIGHUP of which a writer has been dying for longer.

@@ -8,6 +8,6 @@
 
 **Fix.** It does so only while its parent lives.
 
-**Test.** `workspace.TestADeadWriterIsUnreapedOnlyIfItsParentLives`.
+**Test.** [One rule](../stopped-helpers.md) has since replaced this fix. Its tests are `workspace.TestOrphansAreWaitedForAndJudged`, `TestWhatAKilledWriterLeavesNeverPassesForWhole` and `TestAScriptThatStopsDaemons`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** It is traced through the ancestors of the sender and of the target too.
 
-**Test.** `workspace.TestATasksOwnSignalHidesNoneFromOutside`.
+**Test.** [One rule](../stopped-helpers.md) has since replaced this fix. Its tests are `workspace.TestOrphansAreWaitedForAndJudged`, `TestWhatAKilledWriterLeavesNeverPassesForWhole` and `TestAScriptThatStopsDaemons`.
 
 **Cost.** None.

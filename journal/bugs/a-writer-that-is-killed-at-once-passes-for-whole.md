@@ -8,6 +8,6 @@
 
 **Fix.** `wait4` tells how much a dead process has written to any disk. One that has written counts, whether or not a look has seen that.
 
-**Test.** `workspace.TestSignalsThatATaskSendsItself`.
+**Test.** [One rule](../stopped-helpers.md) has since replaced this fix. Its tests are `workspace.TestOrphansAreWaitedForAndJudged`, `TestWhatAKilledWriterLeavesNeverPassesForWhole` and `TestAScriptThatStopsDaemons`.
 
 **Cost.** A user's task also fails if it sends SIGKILL to an orphan whose log is outside the tree, and runs on. Linux counts no writes to a spool on tmpfs.

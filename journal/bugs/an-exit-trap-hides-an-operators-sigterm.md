@@ -8,6 +8,6 @@
 
 **Fix.** It also hears what reaches the task from outside, and traces a death back through all who have passed a signal on. The kernel's signals are never the task's. [The decision](../stopped-helpers.md) has what lost.
 
-**Test.** `workspace.TestATasksOwnSignalHidesNoneFromOutside`. The case of the OOM killer has none.
+**Test.** [One rule](../stopped-helpers.md) has since replaced this fix. Its tests are `workspace.TestOrphansAreWaitedForAndJudged`, `TestWhatAKilledWriterLeavesNeverPassesForWhole` and `TestAScriptThatStopsDaemons`.
 
 **Cost.** For root, 68 KiB more for each CPU.

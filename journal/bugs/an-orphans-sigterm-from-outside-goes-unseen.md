@@ -11,6 +11,6 @@ Conversely, a task failed if it sent SIGKILL to its own helper, and its output w
 
 **What lost.** A seccomp filter, and three guesses: see [the decision](../stopped-helpers.md).
 
-**Test.** `workspace.TestSignalsThatATaskSendsItself`, `TestWhatAKilledWriterLeavesNeverPassesForWhole` and `TestOrphansAreWaitedForAndJudged`, each with and without the tracepoint.
+**Test.** [One rule](../stopped-helpers.md) has since replaced this fix. Its tests are `workspace.TestOrphansAreWaitedForAndJudged`, `TestWhatAKilledWriterLeavesNeverPassesForWhole` and `TestAScriptThatStopsDaemons`.
 
 **Cost.** For root, about 0.1 s for each task and 0.5 ms for each process. For a user, the log of a helper that is stopped by its pid file needs `coppice finish`.

@@ -11,6 +11,6 @@ It holds a pidfd of each writer, which since Linux 6.15 tells how that has ended
 
 **What lost.** The first try knew those files by their paths, so that the whole output of a retry was unfinished. They are now known by inode, size and mtime. It also [excused too much](../stopped-helpers.md).
 
-**Test.** `workspace.TestWhatAKilledWriterLeavesNeverPassesForWhole`, `TestAWriterThatIsKilledWithItsParentLeavesItsFileUnfinished` and `TestAWorkerThatIsTerminatedSoonAfterTheCommandFailsTheTask`.
+**Test.** [One rule](../stopped-helpers.md) has since replaced this fix. Its tests are `workspace.TestOrphansAreWaitedForAndJudged`, `TestWhatAKilledWriterLeavesNeverPassesForWhole` and `TestAScriptThatStopsDaemons`.
 
 **Cost.** The log of a helper that meets SIGKILL as the command ends needs `coppice finish`. A writer that lives for less than a look, usually 0.1 seconds and less at the start, was [still missed](a-writer-that-is-killed-at-once-passes-for-whole.md), and so was [a SIGTERM to a helper's child or second thread](an-orphans-sigterm-from-outside-goes-unseen.md).

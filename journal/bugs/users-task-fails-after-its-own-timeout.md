@@ -8,6 +8,6 @@
 
 **Fix.** Only one that was detached from the start is doubted. The open files of others are still unfinished.
 
-**Test.** `workspace.TestAWriterThatAnUnknownSenderTerminates`.
+**Test.** [One rule](../stopped-helpers.md) has since replaced this fix. Its tests are `workspace.TestOrphansAreWaitedForAndJudged`, `TestWhatAKilledWriterLeavesNeverPassesForWhole` and `TestAScriptThatStopsDaemons`.
 
 **Cost.** In a user's task, another's SIGTERM to such a writer is taken for the task's own.

@@ -8,6 +8,6 @@
 
 **Fix.** The task fails if such an orphan was detached from the start and has written to any disk, and the command runs on for 0.3 s. [The decision](../stopped-helpers.md) says what stays open, and why.
 
-**Test.** `workspace.TestAWriterThatAnUnknownSenderTerminates`, and on real processes `TestADetachedWriterThatIsTerminatedBetweenAppendsFailsTheTask`.
+**Test.** [One rule](../stopped-helpers.md) has since replaced this fix. Its tests are `workspace.TestOrphansAreWaitedForAndJudged`, `TestWhatAKilledWriterLeavesNeverPassesForWhole` and `TestAScriptThatStopsDaemons`.
 
 **Cost.** A user's task fails, and keeps its work, if it stops a daemon that has written a file and dies of the signal, and then goes on.

@@ -8,6 +8,6 @@
 
 **Fix.** It is excused only within 3 seconds of the command's end. Refusing those that start children after that end was rejected, since a helper's cleanup does so too.
 
-**Test.** `workspace.TestAWorkerThatIsTerminatedLongAfterTheCommandFailsTheTask`.
+**Test.** [One rule](../stopped-helpers.md) has since replaced this fix. Its tests are `workspace.TestOrphansAreWaitedForAndJudged`, `TestWhatAKilledWriterLeavesNeverPassesForWhole` and `TestAScriptThatStopsDaemons`.
 
 **Cost.** A slower helper fails the task unless the script waits for it. A SIGTERM from outside within those seconds is still taken for the command's, since a parent is not told who sent it.

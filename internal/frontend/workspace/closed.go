@@ -11,7 +11,6 @@ import (
 	"encoding/json"
 	"errors"
 	"hash/crc32"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -101,8 +100,9 @@ func (t *task) noteClosedFiles(ctx context.Context, f *family, v *view) {
 	var c census
 	// Most writers start with the command, so the first looks at them come sooner.
 	for pause := noteEvery / 32; pause < noteEvery && retry.Sleep(ctx, pause); pause *= 2 {
+		at := fileClock()
 		members, self := c.descendants()
-		f.look(members, self, v)
+		f.writers.look(at, members, self, v)
 	}
 	var note []byte
 	for pause := noteEvery; retry.Sleep(ctx, pause); {
@@ -112,7 +112,7 @@ func (t *task) noteClosedFiles(ctx context.Context, f *family, v *view) {
 		began := time.Now()
 		at := fileClock()
 		members, self := c.descendants()
-		f.look(members, self, v)
+		f.writers.look(at, members, self, v)
 		if closed, err := findClosedFiles(at, members); err == nil {
 			note, _ = json.Marshal(closed)
 		}
@@ -130,18 +130,6 @@ func (w *work) closedFiles() closedFiles {
 		return closedFiles{}
 	}
 	return closed
-}
-
-// writtenSince returns the paths of the layer's files that are not among those that were closed at some moment.
-func (w *work) writtenSince(closed closedFiles) (written []string, err error) {
-	err = walkLayer(w.upper(), func(path string, entry fs.DirEntry, err error) error {
-		var s unix.Stat_t
-		if err == nil && entry.Type().IsRegular() && (unix.Lstat(path, &s) != nil || !closed.has(path, s.Ctim.Nano())) {
-			written = append(written, strings.TrimPrefix(path, w.upper()))
-		}
-		return err
-	})
-	return written, err
 }
 
 // cutAll has every file that the task wrote count as unfinished.

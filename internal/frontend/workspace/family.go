@@ -3,28 +3,22 @@
 package workspace
 
 // A command may end before the processes that write its outputs, such as the gzip of >(gzip >out). The supervisor
-// inherits those orphans, waits for them, and judges their ends, since nobody else can:
+// inherits those orphans and waits for them. Each must exit with 0, or end by SIGPIPE as in "head <(yes)".
 //
-//	it ends by SIGPIPE                  well: its reader had had enough, as in "head <(yes)"
-//	it crashes, or ends by a signal     badly
-//	that has come to the supervisor too
-//	it ends by the task's own signal    well, since commands stop their helpers (senders.go)
-//	it ends after the command           well only with exit code 0
-//	another signal has ended it before  badly, unless it went with its parent (writers.go)
-//
-// Where Linux does not tell who has sent a signal, a writer's SIGKILL is taken for another's. So is any signal to a writer
-// without a parent, unless the command then ends at once. Others are taken for the task's own.
-// That holds after the command's end only for the SIGTERM of a helper that was stopping (helpers.go).
+// A helper that the command stops ends just as a worker does that an operator kills, and Linux does not tell a user who
+// has sent a signal. So both fail the task, unless it was told Command.StopsDaemons: see journal/stopped-helpers.md.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
-	"os/signal"
 	"runtime"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -41,6 +35,12 @@ var (
 	// stopSignals end the wait for orphans. The other signals that are caught may be mere notices.
 	stopSignals = []os.Signal{unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGXCPU}
 
+	// killSignals are those with which a script stops a daemon.
+	killSignals = []os.Signal{unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGKILL, unix.SIGTERM}
+
+	// ErrStopped matches the failure of a task that Command.StopsDaemons would have let pass.
+	ErrStopped = errors.New("a process was stopped, and nobody waited for it")
+
 	errInterrupted = errors.New("interrupted while processes of the command were still running")
 )
 
@@ -50,44 +50,23 @@ type family struct {
 	census  census
 	child   atomic.Int64 // This is its pid, once that is known.
 
-	// disturbed is set once a signal has come or the child has ended. A file may then be closed by its writer's death.
+	// disturbed is set once a signal has come, the child has ended or an orphan has been killed.
+	// A file may then be closed by its writer's death.
 	disturbed atomic.Bool
 	received  map[os.Signal]bool
 	status    syscall.WaitStatus // This is the child's.
 	endedAt   time.Time
 
-	names map[int]string                // These are the names of the processes that were last seen, by pid.
-	dying map[int]bool                  // These were left when the child ended. With true, they were dead or dying.
-	early map[syscall.WaitStatus]bool   // Orphans have ended so, that were dead or dying by then.
-	late  map[syscall.WaitStatus]string // Other orphans have ended so, or killed ones. Each status may have the name of one.
-
-	doubted   end // This is the first end that fails the task if the command runs on.
-	doubtedAt time.Time
-
-	writers writers
-	senders senders
-
-	helpers     map[int]*helper
-	stopped     map[int]end // Such helpers have ended by SIGTERM, and are yet to be judged.
-	intruded    bool        // A helper has been seen to get SIGTERM from outside.
-	closedAtEnd closedFiles
-	stopTime    time.Duration
+	failures map[syscall.WaitStatus]string // Orphans have failed so. Each status has the name of one of them.
+	writers  writers
 
 	beforeJudging func() // Only tests set this.
 }
 
-// end is how a process of some name has ended.
-type end struct {
-	status syscall.WaitStatus
-	name   string
-}
-
 func newFamily(signals <-chan os.Signal) *family {
 	return &family{
-		signals: signals, received: map[os.Signal]bool{}, names: map[int]string{}, dying: map[int]bool{},
-		early: map[syscall.WaitStatus]bool{}, late: map[syscall.WaitStatus]string{},
-		helpers: map[int]*helper{}, stopped: map[int]end{},
-		writers: writers{cut: map[content]bool{}, heeded: map[content]bool{}},
+		signals: signals, received: map[os.Signal]bool{}, failures: map[syscall.WaitStatus]string{},
+		writers: writers{orphaned: map[identity]bool{}, awaited: map[identity]bool{}},
 	}
 }
 
@@ -103,7 +82,7 @@ func (f *family) run(args []string, role string, attributes *syscall.SysProcAttr
 	}
 	f.child.Store(int64(child.Pid))
 	ended := make(chan error, 1)
-	go func() { ended <- f.reapUntil(child.Pid) }()
+	go func() { ended <- f.reapUntilChild() }()
 	for {
 		select {
 		case err := <-ended:
@@ -125,37 +104,49 @@ func (f *family) isCalm() bool {
 	return !f.disturbed.Load() && !process{pid: int(f.child.Load())}.isDying()
 }
 
-// reapUntil reaps an orphan only once its end is judged. Until then each look finds it, and so keeps what is known of it.
-func (f *family) reapUntil(pid int) error {
+func (f *family) reapUntilChild() error {
 	for {
-		var info unix.Siginfo
-		var usage unix.Rusage
-		err := unix.Waitid(unix.P_ALL, 0, &info, unix.WEXITED|unix.WNOWAIT, &usage)
-		if errors.Is(err, unix.EINTR) {
-			continue
-		}
-		if err != nil {
+		pid, status, err := f.reap(0)
+		if err != nil && !errors.Is(err, unix.EINTR) {
 			return os.NewSyscallError("wait", err)
 		}
-		ended, status := endOf(&info)
-		if ended != pid {
-			if f.beforeJudging != nil {
-				f.beforeJudging()
-			}
-			f.endedEarly(status, death{pid: ended, wrote: usage.Oublock > 0})
-		}
-		_, _ = syscall.Wait4(ended, nil, syscall.WNOHANG, nil) // It has just been found to be ready for that.
-		if ended == pid {
+		if pid == int(f.child.Load()) {
 			f.status = status
 			return exitOf(status)
 		}
 	}
 }
 
+// reap waits for one process to end. With WNOHANG it returns the pid 0 if none has.
+// An orphan is judged while it is still a zombie, since each look then finds it and keeps what is known of it.
+func (f *family) reap(options int) (pid int, status syscall.WaitStatus, err error) {
+	var info unix.Siginfo
+	var usage unix.Rusage
+	err = unix.Waitid(unix.P_ALL, 0, &info, unix.WEXITED|unix.WNOWAIT|options, &usage)
+	pid, status = endOf(&info)
+	if err != nil || pid == 0 {
+		return 0, 0, err
+	}
+	if pid != int(f.child.Load()) || options&unix.WNOHANG != 0 {
+		const blockSize = 512
+		f.judge(pid, status, uint64(usage.Oublock)*blockSize)
+	}
+	_, _ = syscall.Wait4(pid, nil, syscall.WNOHANG, nil) // It has just been found to be ready for that.
+	return pid, status, nil
+}
+
+// childInfo is the start of Linux's siginfo_t, as waitid fills it.
+type childInfo struct {
+	_ [3]int32
+	_ [0]uintptr // The rest is a union, which is aligned as a pointer is.
+
+	pid, _, status int32
+}
+
 // endOf translates what waitid tells of a child into what wait would.
 func endOf(raw *unix.Siginfo) (pid int, status syscall.WaitStatus) {
 	const exited, killed, dumped = 1, 2, 3 // These are CLD_EXITED, CLD_KILLED and CLD_DUMPED.
-	info := (*signalInfo)(unsafe.Pointer(raw))
+	info := (*childInfo)(unsafe.Pointer(raw))
 	pid, status = int(info.pid), syscall.WaitStatus(info.status)
 	switch raw.Code {
 	case exited:
@@ -166,26 +157,20 @@ func endOf(raw *unix.Siginfo) (pid int, status syscall.WaitStatus) {
 	return pid, status<<8 | 0x7f // It has asked to be traced, and has stopped.
 }
 
-// endedEarly notes the end of an orphan that was dead, dying or told to stop when the command ended.
-func (f *family) endedEarly(status syscall.WaitStatus, d death) {
-	if status.ExitStatus() == 128+int(unix.SIGALRM) && !f.writers.hasWritten(d) { // So ends bash's "read -t".
+// judge notes how an orphan has ended, which has written so many bytes.
+func (f *family) judge(pid int, status syscall.WaitStatus, written uint64) {
+	if f.beforeJudging != nil {
+		f.beforeJudging()
+	}
+	if status == 0 || status.Stopped() || signalOf(status) == unix.SIGPIPE {
 		return
 	}
-	f.early[status] = true
-	d.signal = signalOf(status)
-	if status == 0 {
-		return
+	if isKilled(status) {
+		f.disturbed.Store(true)
+		f.writers.orphanKilled(pid, written)
 	}
-	d.origin = f.senders.of(d.pid, d.signal)
-	if !isKill(d.signal) && d.origin != fromOutside {
-		return
-	}
-	switch verdict := f.writers.judge(d); {
-	case verdict == fatal:
-		f.late[status] = f.names[d.pid]
-	case verdict == doubtful && f.doubtedAt.IsZero():
-		f.doubted, f.doubtedAt = end{status, f.names[d.pid]}, time.Now()
-	}
+	zombie, _ := readProcess(strconv.Itoa(pid))
+	f.failures[status] = zombie.name
 }
 
 // runCommand runs a command in a view. Its orphans become this process's children.
@@ -194,32 +179,7 @@ func (f *family) runCommand(v *view, args []string) error {
 		return os.NewSyscallError("prctl", err)
 	}
 	args = append([]string{os.Args[0]}, args...)
-	err := f.run(args, envLaunchIn+"="+v.start, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL})
-	f.senders.end()
-	f.writers.end()
-	f.settleDoubt()
-	left, self := f.members()
-	for _, p := range left {
-		f.dying[p.pid] = p.isDying()
-	}
-	if !f.senders.areKnown() {
-		f.noteHelpers(left, self, v)
-	}
-	return err
-}
-
-// settleDoubt is called when the command has ended.
-func (f *family) settleDoubt() {
-	if !f.doubtedAt.IsZero() && f.endedAt.Sub(f.doubtedAt) > f.stopTime/10 {
-		f.late[f.doubted.status] = f.doubted.name
-		f.writers.lost = true
-	}
-}
-
-// look notes what the family's members are doing.
-func (f *family) look(members []process, self process, v *view) {
-	f.senders.look(members)
-	f.writers.look(members, self, v)
+	return f.run(args, envLaunchIn+"="+v.start, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL})
 }
 
 // hasChildren counts zombies too. With P_PGID it counts only those in this process's group.
@@ -228,50 +188,21 @@ func hasChildren(which int) bool {
 	return !errors.Is(unix.Waitid(which, 0, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil), unix.ECHILD)
 }
 
-func (f *family) members() (members []process, self process) {
-	if !hasChildren(unix.P_ALL) {
-		return nil, process{}
-	}
-	members, self = f.census.descendants()
-	clear(f.names)
-	for _, p := range members {
-		f.names[p.pid] = p.name
-	}
-	return members, self
-}
-
-// reap notes how the orphans that have ended did so.
-func (f *family) reap() {
-	for {
-		var status syscall.WaitStatus
-		var usage syscall.Rusage
-		pid, _ := syscall.Wait4(-1, &status, syscall.WNOHANG, &usage)
-		switch {
-		case pid <= 0:
-			return
-		case status.Stopped():
-			f.passOn(pid, status)
-		case f.dying[pid], f.senders.of(pid, signalOf(status)) == fromTask:
-			delete(f.dying, pid)
-			f.endedEarly(status, death{pid: pid, wrote: usage.Oublock > 0, atEnd: true})
-		case f.helpers[pid] != nil && signalOf(status) == unix.SIGTERM && time.Since(f.endedAt) < f.stopTime:
-			f.stopped[pid] = end{status, f.names[pid]}
-		default:
-			f.late[status] = f.names[pid]
-		}
-	}
-}
-
 // isWorking reports whether any process but a daemon is left. A zombie counts, so one that forks and
 // ends during the count is not missed.
 func (f *family) isWorking(v *view) bool {
-	f.reap()
+	for pid := -1; pid != 0; {
+		pid, _, _ = f.reap(unix.WNOHANG) // It fails if there are no children.
+	}
+	if !hasChildren(unix.P_ALL) {
+		return false
+	}
 	if hasChildren(unix.P_PGID) {
 		return true
 	}
-	members, self := f.members()
+	members, self := f.census.descendants()
 	return slices.ContainsFunc(members, func(p process) bool {
-		_, hasLeader := f.names[p.session]
+		hasLeader := slices.ContainsFunc(members, func(leader process) bool { return leader.pid == p.session })
 		switch {
 		case p.session == self.session:
 			return true
@@ -295,9 +226,6 @@ func hasStream(p process) bool {
 func (f *family) await(ctx context.Context, v *view, log *slog.Logger) error {
 	slow := time.AfterFunc(3*time.Second, func() { log.Warn("waiting for processes that the command has left") })
 	defer slow.Stop()
-	children := make(chan os.Signal, 1) // A traced helper waits at each signal until it is passed on.
-	signal.Notify(children, unix.SIGCHLD)
-	defer signal.Stop(children)
 	for {
 		if !f.isWorking(v) {
 			err := v.freeze()
@@ -315,12 +243,11 @@ func (f *family) await(ctx context.Context, v *view, log *slog.Logger) error {
 		case s := <-f.signals:
 			echo := (f.received[s] || f.status != 0) && time.Since(f.endedAt) < echoTime
 			f.received[s] = true
-			if !echo && isStop(s) {
+			if !echo && slices.Contains(stopSignals, s) {
 				return errInterrupted
 			}
 		case <-ctx.Done():
 			return errInterrupted
-		case <-children:
 		case <-time.After(10 * time.Millisecond):
 		}
 	}
@@ -331,57 +258,61 @@ func signalOf(status syscall.WaitStatus) syscall.Signal {
 	return syscall.Signal(max(codeOf(status)-128, 0))
 }
 
-// isCrash reports whether s is a signal with which no program stops another.
-func isCrash(s syscall.Signal) bool {
-	const last = 64 // This is Linux's SIGRTMAX.
-	return s > 0 && s <= last && s != unix.SIGPIPE && !isKill(s)
+// isKilled reports whether a signal other than SIGPIPE has ended a process, or its exit code says so of a child.
+// The first two codes are those of timeout and xargs. A shell adds 128 to the signal, and Python takes it from 256.
+func isKilled(status syscall.WaitStatus) bool {
+	code := codeOf(status)
+	return code == 124 || code == 125 || code > 128 && code < 255 && signalOf(status) != unix.SIGPIPE
 }
 
-func isKill(s os.Signal) bool { return slices.Contains(killSignals, s) }
-func isStop(s os.Signal) bool { return slices.Contains(stopSignals, s) }
+// isStopped reports whether an orphan has ended as a daemon does that a script stops.
+// A signal that has come to the supervisor too was meant for the whole job.
+func (f *family) isStopped(status syscall.WaitStatus) bool {
+	s := os.Signal(signalOf(status))
+	return slices.Contains(killSignals, s) && !f.received[s]
+}
 
-// badEnds returns the statuses of the orphans that have not ended well.
-func (f *family) badEnds() (bad []syscall.WaitStatus) {
-	for status := range f.early {
-		if s := signalOf(status); f.received[s] || isCrash(s) {
-			bad = append(bad, status)
-		}
-	}
-	for status := range f.late {
-		if status != 0 && signalOf(status) != unix.SIGPIPE {
-			bad = append(bad, status)
-		}
-	}
-	return bad
+// excuseStopped forgets the failures of such orphans.
+func (f *family) excuseStopped() {
+	maps.DeleteFunc(f.failures, func(status syscall.WaitStatus, _ string) bool { return f.isStopped(status) })
 }
 
 // orphansFailure returns an error unless all orphans have ended well.
 func (f *family) orphansFailure() error {
-	bad := f.badEnds()
-	if len(bad) == 0 {
+	if len(f.failures) == 0 {
 		return nil
 	}
-	status, subject := slices.Min(bad), "a process that the command left in the background"
-	if name := f.late[status]; name != "" {
-		subject += fmt.Sprintf(", %q,", name)
+	var all []error
+	stopped := true
+	for _, status := range slices.Sorted(maps.Keys(f.failures)) {
+		end := fmt.Sprint("exited with ", status.ExitStatus())
+		if status.Signaled() {
+			end = "was ended by " + cmp.Or(unix.SignalName(status.Signal()), status.Signal().String())
+		}
+		all = append(all, fmt.Errorf("a process that the command left in the background, %q, %s", f.failures[status], end))
+		stopped = stopped && f.isStopped(status)
 	}
-	if status.Signaled() {
-		return fmt.Errorf("%s was ended by %s", subject, unix.SignalName(status.Signal()))
+	if stopped {
+		return stoppedError{errors.Join(all...)}
 	}
-	return fmt.Errorf("%s exited with %d", subject, status.ExitStatus())
+	return errors.Join(all...)
 }
 
-// kills reports whether a signal has ended the command or an orphan, and whether any process was killed at a time
-// that nobody has noted: an early orphan, or a child of which only an exit code tells.
-func (f *family) kills() (seen, reported bool) {
-	for _, status := range append(f.badEnds(), f.status) {
-		seen = seen || status.Signaled()
-		// The first two are the codes of timeout and xargs. A shell adds 128 to the signal, and Python takes it from 256.
-		code := status.ExitStatus()
-		tells := code == 124 || code == 125 || code > 128 && code < 255 && signalOf(status) != unix.SIGPIPE
-		reported = reported || tells || f.early[status] && isCrash(signalOf(status))
+type stoppedError struct{ error }
+
+func (stoppedError) Is(target error) bool { return target == ErrStopped }
+
+// kills reports whether a signal has ended the command or the whole job, at which the notes of closed files have
+// stopped, and whether any process was killed at a time that is not known.
+func (f *family) kills() (noted, untimed bool) {
+	noted = f.status.Signaled()
+	untimed = !noted && isKilled(f.status)
+	for status := range f.failures {
+		withJob := status.Signaled() && (f.received[status.Signal()] || status == f.status)
+		noted = noted || withJob
+		untimed = untimed || !withJob && isKilled(status)
 	}
-	return seen, reported
+	return noted, untimed
 }
 
 // untilSignal returns a context that SIGINT or SIGTERM ends, unless that may be one that the command has had.

@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,58 +29,15 @@ import (
 // process outlives the command, which the test has that say by a file in the spool.
 const untilJudged = `until [ -e "$SPOOL/$PPID" ]; do sleep 0.01; done; `
 
+// untilOrphaned is for a subshell, and returns once its shell is gone.
+const untilOrphaned = `while kill -0 $$; do sleep 0.01; done; `
+
+// untilReaped returns once the process $pid is gone.
+const untilReaped = `while kill -0 $pid; do sleep 0.01; done; `
+
 // slowHelper starts a helper and stops it. That ends after the command.
 const slowHelper = "mkfifo p; (trap '" + untilJudged + "exit 143' TERM; echo >p; while :; do sleep 0.01; done) & " +
 	"read _ <p; rm p; kill $!"
-
-// slowWrapper is slowHelper with a log, and with a child to which it passes the signal on.
-const slowWrapper = "mkfifo p; (trap '" + untilJudged + "kill $!; wait; exit 143' TERM; " +
-	"sh -c 'echo >p; exec sleep 1000' & wait) >log & read _ <p; rm p; kill $!"
-
-// hastyWrapper passes the signal on, and leaves its child to the supervisor.
-const hastyWrapper = "mkfifo p; (trap '" + untilJudged + "exec kill $!' TERM; " +
-	"sh -c 'echo >p; exec sleep 1000' & wait) & read _ <p; rm p; kill $!"
-
-// deafWrapper ignores the signal that it has passed on to its child, as timeout does.
-const deafWrapper = "mkfifo p q; ( (trap '" + untilJudged + "exit 143' TERM; echo >q; while :; do sleep 0.01; done) & " +
-	"read _ <q; trap '' TERM; kill $!; echo >p; wait $!) & read _ <p; rm p q; kill $!"
-
-// needTracing skips the test unless a process may trace its child.
-func (r *rig) needTracing() {
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	child := exec.Command("sleep", "1000")
-	r.ok(child.Start())
-	err := unix.PtraceSeize(child.Process.Pid)
-	child.Process.Kill()
-	child.Wait()
-	if err != nil {
-		r.Skip("no ptrace here:", err)
-	}
-}
-
-// withAndWithoutSenders runs a test as where Linux tells who has sent a signal, and as where it does not.
-func withAndWithoutSenders(t *testing.T, name string, test func(r *rig, hidden bool)) {
-	t.Run(name+" without senders", func(t *testing.T) { test(newRig(t), true) })
-	t.Run(name+" with senders", func(t *testing.T) {
-		if err := trySenders(); err != nil {
-			t.Skip("no tracepoint here:", err)
-		}
-		test(newRig(t), false)
-	})
-}
-
-var trySenders = sync.OnceValue(func() error {
-	var ss senders
-	defer ss.close()
-	return ss.listen()
-})
-
-// outcome is a task's exit code, and what the tree has once its work is published.
-type outcome struct {
-	code int
-	want string
-}
 
 // A file that is to be unfinished is written while its victim has it open, or after the command.
 // Otherwise a look may rightly have found it closed, if the command is slow.
@@ -98,14 +54,13 @@ func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 		"in the group":                   {late, 0, "f=1 late=2"},
 		"in another group":               {"timeout 1h " + inner, 0, "f=1 late=2"},
 		"in an ended session":            {"setsid -w " + inner, 0, "f=1 late=2"},
-		"a stopped helper":               {"mkfifo p; sh -c 'echo >p; exec sleep 1000' & read _ <p; rm p; kill $!", 0, "f=1"},
-		"a helper that is slow to stop":  {slowHelper, 0, "f=1"},
-		"a writer that is slow to stop":  {"exec 3>>f; " + slowHelper, 1, "f?"},
-		"a helper that has a log":        {"{ " + slowHelper + "; } >log", 0, "f=1 log?"},
-		"a helper that stops its child":  {slowWrapper, 0, "f=1 log?"},
-		"a helper that leaves its child": {hastyWrapper, 0, "f=1"},
+		"a stopped helper":               {"mkfifo p; sh -c 'echo >p; exec sleep 1000' & read _ <p; rm p; exec kill $!", 1, "f?"},
+		"a helper that is slow to stop":  {slowHelper, 1, "f?"},
+		"a helper that is waited for":    {"sleep 1000 >log & until [ -e log ]; do :; done; kill $!; wait $!; :", 0, "f=1 log="},
+		"a helper that exits well":       {strings.Replace(slowHelper, "exit 143", "exit 0", 1), 0, "f=1"},
 		"a worker that is stopped late":  {"(sleep 1000 & " + untilJudged + "echo 2 >>f; exec kill $!) &", 1, "f?"},
-		"a helper under timeout":         {deafWrapper, 0, "f=1"},
+		"failed before the command":      {"pid=$(sh -c '(" + untilOrphaned + "exit 3) >/dev/null & echo $!'); " + untilReaped, 1, "f=1"},
+		"a shell that passes SIGPIPE on": {"(" + untilJudged + "exit 141) &", 0, "f=1"},
 		"an unheard speaker":             {"(" + untilJudged + "exec sh -c 'kill -PIPE $$') &", 0, "f=1"},
 		"failed":                         {"(" + untilJudged + "exit 3) &", 1, "f=1"},
 		"killed":                         {"(" + untilJudged + "exec sh -c 'echo 2; kill -KILL $$' >>f) &", 1, "f?"},
@@ -113,16 +68,9 @@ func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 			`exec 3>>f; echo 2 >&3; setsid sh -c 'until [ -e "$SPOOL/$0" ]; do sleep 0.01; done; kill -KILL $$' $PPID &`, 1, "f?",
 		},
 	} {
-		// If the signal is known to be the command's, nothing is in doubt.
-		stopped := map[string]string{
-			"a writer that is slow to stop": "f=1", "a helper that has a log": "f=1 log=", "a helper that stops its child": "f=1 log=",
-		}
-		withAndWithoutSenders(t, name, func(r *rig, hidden bool) {
-			c := c
-			if !hidden && stopped[name] != "" {
-				c.code, c.want = 0, stopped[name]
-			}
-			r.start("echo 1 >f; "+c.script, job{TellOfEnd: true, HideSenders: hidden}).exits(c.code)
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.start("echo 1 >f; "+c.script, job{TellOfEnd: true}).exits(c.code)
 			if c.code != 0 {
 				r.has("/run", "")
 				_, err := r.publish(r.kept(Failed), Again{})
@@ -131,29 +79,6 @@ func TestOrphansAreWaitedForAndJudged(t *testing.T) {
 			r.has("/run", c.want)
 		})
 	}
-}
-
-func TestAWorkerThatIsTerminatedLongAfterTheCommandFailsTheTask(t *testing.T) {
-	r := newRig(t)
-	r.start("echo 1 >f; "+slowHelper, job{TellOfEnd: true, HideSenders: true, StopTime: time.Nanosecond}).exits(1, "143")
-	r.has("/run", "")
-}
-
-func TestAWorkerThatIsTerminatedSoonAfterTheCommandFailsTheTask(t *testing.T) {
-	t.Parallel()
-	withAndWithoutSenders(t, "a worker", terminateAfterTheCommand)
-}
-
-func terminateAfterTheCommand(r *rig, hidden bool) {
-	r.needTracing()
-	const script = `mkfifo p; sh -c 'trap "exit 143" TERM; echo 1 >>out; echo >p
-		until [ -e "$SPOOL/$0" ]; do sleep 0.01; done; echo $$; while :; do sleep 0.01; done' $PPID & read _ <p; rm p; ` + pause
-	task := r.start(script, job{TellOfEnd: true, HideSenders: hidden}).paused()
-	r.awaitLook() // So the file has an earlier time than the command's end.
-	io.WriteString(task.in, "\n")
-	r.ok(unix.Kill(task.pid(), unix.SIGTERM))
-	task.exits(1, "143")
-	r.has("/run", "")
 }
 
 func (p *running) pid() int {
@@ -175,9 +100,9 @@ func TestWhatAKilledWriterLeavesNeverPassesForWhole(t *testing.T) {
 		"a worker with a log":       {"(" + writer + " 2>log &); read _", unix.SIGKILL, 1, "f? log?"},
 		"a job with an output":      {"(" + writer + " >out &); read _", unix.SIGKILL, 1, "f? out?"},
 		"a filter":                  {"(: | " + writer + " >log &); read _", unix.SIGKILL, 1, "f? log?"},
-		"a terminated filter":       {"(: | " + writer + " >out &); read _", unix.SIGTERM, 0, "f=1 out?"},
-		"a terminated job":          {"(" + writer + " >out &); read _", unix.SIGTERM, 0, "f=1 out?"},
-		"a job that is hung up":     {"(" + writer + " >out &); read _", unix.SIGHUP, 0, "f=1 out?"},
+		"a terminated filter":       {"(: | " + writer + " >out &); read _", unix.SIGTERM, 1, "f? out?"},
+		"a terminated job":          {"(" + writer + " >out &); read _", unix.SIGTERM, 1, "f? out?"},
+		"a job that is hung up":     {"(" + writer + " >out &); read _", unix.SIGHUP, 1, "f? out?"},
 		"a job that meets an alarm": {"(" + writer + " >out &); read _", unix.SIGALRM, 1, "f? out?"},
 		"a real-time signal":        {"(" + writer + " >out &); read _", 40, 1, "f? out?"},
 		"a recipe of make":          {writer + " >out; read _; exit 2", unix.SIGKILL, 2, "f=1 out?"},
@@ -186,12 +111,9 @@ func TestWhatAKilledWriterLeavesNeverPassesForWhole(t *testing.T) {
 		"a shared output":           {"exec 3>>out; " + writer + "; read _; echo 2 >&3; exit 2", unix.SIGKILL, 2, "f=1 out?"},
 		"a helper that is awaited":  {writer + " >log; read _", unix.SIGKILL, 0, "f=1 log="},
 	} {
-		withAndWithoutSenders(t, name, func(r *rig, hidden bool) {
-			c := c
-			if !hidden && c.signal != unix.SIGKILL { // It is known to be another's.
-				c.code, c.want = 1, "f? out?"
-			}
-			task := r.start("exec 9>&1; echo 1 >f; "+c.script, job{HideSenders: hidden, Command: Command{PublishFailed: true}})
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			task := r.start("exec 9>&1; echo 1 >f; "+c.script, job{Command: Command{PublishFailed: true}})
 			pid := task.pid()
 			handle, err := unix.PidfdOpen(pid, 0)
 			r.ok(err)
@@ -207,112 +129,22 @@ func TestWhatAKilledWriterLeavesNeverPassesForWhole(t *testing.T) {
 			if c.code == 2 && unix.IoctlPidfdInfo(handle, &unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}) != nil {
 				r.Skip("this kernel does not tell how another's child has ended")
 			}
-			if name == "a shared output" {
-				r.awaitLook() // The kill is noted before the next write.
-			}
 			task.exits(c.code)
 			r.has("/run", c.want)
 		})
 	}
 }
 
-// Each script starts an orphan that prints an id, which is sent SIGTERM, and says when it has had that.
-// The task then signals the orphan too.
-func TestATasksOwnSignalHidesNoneFromOutside(t *testing.T) {
-	t.Parallel()
-	if err := trySenders(); err != nil {
-		t.Skip("no tracepoint here:", err)
-	}
-	const slow = `trap "trap - TERM; echo paused" TERM; echo $$; while :; do sleep 0.01; done`
-	const outliving = `trap "while kill -0 $0; do sleep 0.01; done; exit 143" TERM; echo >pid; while :; do sleep 0.01; done`
-	for name, script := range map[string]string{
-		"it is slow to stop":       `(sh -c 'echo $$ >pid; ` + slow + `' &); read pid <pid; trap 'kill $pid' EXIT; read _`,
-		"so is its child":          `(sh -c 'sh -c "$0" & echo $$ $! >pid; wait' '` + slow + `' &); read pid <pid; read _; kill $pid`,
-		"a new child passes it on": `(sh -c 'sh -c "$0" $$ & trap "echo paused; (kill $!); exit 0" TERM; read _ <pid; echo $$; wait' '` + outliving + `' &) | cat`,
-		"it passes that on": `(sh -c 'sleep 1000 & echo $! >pid; trap "echo paused; exec kill $!" TERM; echo $$; wait' &)
-			read pid <pid; while kill -0 $pid; do sleep 0.01; done`,
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
-			task := r.start("mkfifo pid; echo part >out; "+script, job{})
-			pid := task.pid()
-			r.awaitLook()
-			r.ok(unix.Kill(pid, unix.SIGTERM))
-			task.paused().exits(1, "in the background")
-			r.has("/run", "")
-		})
-	}
-}
-
-func TestAWriterThatAnUnknownSenderTerminates(t *testing.T) {
-	for story, c := range map[string]struct {
-		was    writerState
-		runsOn time.Duration
-		fails  bool
-	}{
-		"the command runs on":          {young, time.Second, true},
-		"the command ends":             {young, 0, false},
-		"timeout has ended its parent": {parented, time.Second, false},
-	} {
-		f, w, self := newFamily(nil), newWriter(""), process{pid: 1}
-		w.state = c.was
-		w.update(process{pid: os.Getpid(), parent: self.pid}, self, nil, nil, "")
-		f.stopTime, f.writers.byPID = stopTime, map[int]*writer{2: w}
-		f.endedEarly(syscall.WaitStatus(unix.SIGTERM), death{pid: 2, wrote: true})
-		f.endedAt = f.doubtedAt.Add(c.runsOn)
-		f.settleDoubt()
-		if err := f.orphansFailure(); (err != nil) != c.fails {
-			t.Errorf("%s: the task's failure is %v", story, err)
-		}
-	}
-}
-
-// The writer is the supervisor's child from its birth, so that no look can find it with another parent.
-func TestADetachedWriterThatIsTerminatedBetweenAppendsFailsTheTask(t *testing.T) {
+func TestAWriterThatIsTerminatedBetweenAppendsFailsTheTask(t *testing.T) {
 	r := newRig(t)
-	r.needCountedWrites()
-	const script = envSibling + `='echo part >>out; echo $$; exec sleep 1000' exec /proc/$PPID/exe`
-	task := r.start(script, job{HideSenders: true, StopTime: time.Nanosecond})
-	pid := task.pid()
-	r.awaitLook()
-	r.ok(unix.Kill(pid, unix.SIGTERM))
-	r.await("it is reaped", func() bool { return unix.Kill(pid, 0) != nil })
+	const script = `mkfifo p; (sh -c 'echo part >>out; echo $$ >p; exec sleep 1000' &); read pid <p; rm p; echo $pid; `
+	task := r.start(script+untilReaped, job{Unprivileged: true})
+	r.ok(unix.Kill(task.pid(), unix.SIGTERM))
 	task.exits(1, "SIGTERM")
 	r.has("/run", "")
 	_, err := r.publish(r.kept(Failed), Again{})
 	r.ok(err)
 	r.has("/run", "out?")
-}
-
-func TestADeadWriterIsUnreapedOnlyIfItsParentLives(t *testing.T) {
-	for parent, want := range map[int]writerState{os.Getpid(): unreaped, -1: parented} {
-		w := newWriter("")
-		w.state, w.diedBy = parented, time.Now().Add(-noteEvery)
-		w.update(process{pid: -2, parent: parent, exiting: true}, process{pid: 1}, nil, nil, "")
-		if w.state != want {
-			t.Errorf("beneath %d its state is %d", parent, w.state)
-		}
-	}
-}
-
-func TestAReadThatTimesOutIsNoCrash(t *testing.T) {
-	f := newFamily(nil)
-	f.endedEarly(142<<8, death{pid: 2})
-	if err := f.orphansFailure(); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestAReloadThatAHelperHasOutlivedIsForgotten(t *testing.T) {
-	for signal, want := range map[syscall.Signal]origin{unix.SIGHUP: fromTask, unix.SIGTERM: fromOutside} {
-		ss := senders{own: new(tracepoint), all: new(tracepoint), sent: map[sending]reach{}}
-		ss.sent[sending{9, 3, signal}] = reach{origin: fromOutside, pids: []int{3}} // That was long ago.
-		ss.look([]process{{pid: 2, parent: 1}, {pid: 3, parent: 1}})
-		ss.note(sending{2, 3, unix.SIGTERM}, fromTask)
-		if got := ss.of(3, unix.SIGTERM); got != want {
-			t.Errorf("after %v the origin is %d", signal, got)
-		}
-	}
 }
 
 // findsFullAfterTheCommand checks that the looks at a spool go on while orphans are waited for.
@@ -322,7 +154,6 @@ func (r *rig) findsFullAfterTheCommand(dir string) {
 	defer lock.Close()
 	task, f := &task{work: &work{dir: dir, lock: lock}}, newFamily(nil)
 	f.disturbed.Store(true)
-	f.writers.end()
 	var looking sync.WaitGroup
 	defer looking.Wait()
 	ctx, cancel := context.WithCancel(r.Context())
@@ -331,20 +162,13 @@ func (r *rig) findsFullAfterTheCommand(dir string) {
 	r.await("the spool is found full", task.wasFull.Load)
 }
 
-func (r *rig) needCountedWrites() {
-	var spool unix.Statfs_t
-	r.ok(unix.Statfs(r.spool, &spool))
-	if spool.Type == unix.TMPFS_MAGIC {
-		r.Skip("Linux counts no writes to tmpfs")
-	}
-}
-
 func TestALookKeepsTheFilesOfAWriterThatDiesMeanwhile(t *testing.T) {
-	w := newWriter("")
-	w.update(process{pid: os.Getpid()}, process{}, map[int]string{2: "/log"}, map[string]identity{}, "")
-	w.update(process{pid: -1}, process{}, map[int]string{1: "/out"}, map[string]identity{}, "")
-	if paths := w.paths(false); len(paths) != 2 {
-		t.Error("it is known to have had only these open:", paths)
+	const gone = -1
+	ws := &newFamily(nil).writers
+	ws.byPID = map[int]*writer{gone: {files: map[identity]bool{{inode: 7}: true}, handle: noHandle}}
+	ws.look(fileClock(), []process{{pid: gone}}, process{}, new(view))
+	if files := ws.byPID[gone].files; len(files) != 1 {
+		t.Error("it is known to have had only these open:", files)
 	}
 }
 
@@ -381,7 +205,7 @@ func TestAKilledWriterIsRememberedUntilItIsJudged(t *testing.T) {
 	r := newRig(t)
 	const script = `mkfifo p; (sh -c 'echo $$ >p; exec sleep 1000' >out &); read pid <p; rm p; echo $pid
 		while kill -0 $pid; do sleep 0.01; done`
-	task := r.start(script+"; "+pause, job{HideSenders: true, PauseJudging: true})
+	task := r.start(script+"; "+pause, job{PauseJudging: true, Command: Command{StopsDaemons: true}})
 	pid := task.pid()
 	r.awaitLook()
 	r.ok(unix.Kill(pid, unix.SIGHUP))
@@ -421,61 +245,48 @@ func TestADescriptorThatIsMovedDownDuringALookIsFound(t *testing.T) {
 	t.Error("the log is none of", descriptors)
 }
 
-// Each script starts an orphan, which notes its id in a file. The command sends the signal, if the orphan does not.
-func TestSignalsThatATaskSendsItself(t *testing.T) {
+// Each script starts a daemon, which notes its id in a file, and stops that after a look.
+func TestAScriptThatStopsDaemons(t *testing.T) {
 	t.Parallel()
 	const (
-		helper  = `(sh -c 'echo $$ >pid; exec sleep 1000' >log &); read pid <pid; ` + pause + "; "
-		wrapped = `(sh -c 'sleep 1000 & echo $$ $! >pid; wait $!' &); read pid child <pid; ` + pause + "; "
-		alarm   = `pid=$(sh -c 'read _ <go; exit 142' >out & echo $!); ` + pause + "; echo >go"
-		// A look may happen to see one of these, but hardly all.
-		suicide = pause + `; for _ in 1 2 3; do (sh -c 'echo part >out; echo $$ >pid; read _ <go; kill -KILL $$' &)
-			read pid <pid; echo >go; while kill -0 $pid; do sleep 0.01; done; done`
+		daemon = `(sh -c 'echo $$ >pid; exec sleep 1000' >log &); read pid <pid; ` + pause + "; "
+		// This one opens its file just before it is stopped, so that a look hardly ever finds that open.
+		late = `(sh -c 'echo $$ >pid; read _ <go; exec >out; echo part; echo >go; exec sleep 1000' &); read pid <pid; ` +
+			pause + "; echo >go; read _ <go; "
 	)
 	for name, c := range map[string]struct {
-		script        string
-		with, without outcome
+		script string
+		code   int
+		want   string
 	}{
-		"a killed helper":            {helper + "kill -KILL $pid", outcome{0, "f=1 log?"}, outcome{1, "f? log?"}},
-		"a terminated helper":        {helper + "kill $pid", outcome{0, "f=1 log="}, outcome{0, "f=1 log?"}},
-		"a stop script":              {helper + `sh -c "kill $pid"`, outcome{0, "f=1 log="}, outcome{0, "f=1 log?"}},
-		"a wrapper's child":          {wrapped + "kill $child", outcome{0, "f=1"}, outcome{0, "f=1"}},
-		"a writer's alarm":           {alarm, outcome{1, "f? out?"}, outcome{1, "f? out?"}},
-		"a writer that dies at once": {suicide, outcome{1, "f? out?"}, outcome{1, "f? out?"}},
+		"by SIGTERM":             {daemon + "kill $pid", 0, "f=1 log?"},
+		"by SIGKILL":             {daemon + "kill -KILL $pid", 0, "f=1 log?"},
+		"and moves the log":      {daemon + "kill $pid; mv log moved", 0, "f=1 moved?"},
+		"just after an open":     {late + "kill $pid", 0, "f=1 out?"},
+		"but not by a crash":     {daemon + "kill -ABRT $pid", 1, "f? log?"},
+		"nor with the whole job": {daemon + "trap : TERM; kill 0", 1, "f=1 log?"},
 	} {
-		withAndWithoutSenders(t, name, func(r *rig, hidden bool) {
-			if c.script == suicide {
-				r.needCountedWrites()
-			}
-			want := c.with
-			if hidden {
-				want = c.without
-			}
-			script := "echo 1 >f; mkfifo pid go; " + c.script + "; while kill -0 $pid; do sleep 0.01; done; rm pid go"
-			task := r.start(script, job{HideSenders: hidden, Command: Command{PublishFailed: true}}).paused()
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			script := "ulimit -c 0; echo 1 >f; mkfifo pid go; " + c.script + "; " + untilReaped + "rm pid go"
+			task := r.start(script, job{Command: Command{StopsDaemons: true, PublishFailed: true}}).paused()
 			r.awaitLook()
-			task.exits(want.code)
-			r.has("/run", want.want)
+			task.exits(c.code)
+			r.has("/run", c.want)
 		})
 	}
 }
 
-func TestAWriterThatIsKilledWithItsParentLeavesItsFileUnfinished(t *testing.T) {
-	t.Parallel()
-	const script = `echo 1 >f; mkfifo p; setsid sh -c '(echo >p; exec sleep 1000) >out & read _ <p; rm p; echo $!; read _; kill -KILL 0'; `
-	for then, want := range map[string]string{":": "f=1 out?", "mv out moved": "f=1 moved?", "echo 2 >out": "f=1 out=2"} {
-		t.Run(then, func(t *testing.T) {
-			r := newRig(t)
-			task := r.start(script+"read _; "+then, job{})
-			pid := task.pid()
-			r.awaitLook()
-			io.WriteString(task.in, "\n")
-			r.await("it is reaped", func() bool { return unix.Kill(pid, 0) != nil })
-			r.awaitLook()
-			task.exits(0)
-			r.has("/run", want)
-		})
+func TestWhatIsWrittenBesideAStoppedDaemonIsWhole(t *testing.T) {
+	r := newRig(t)
+	if !countsWrites(r.spool) {
+		t.Skip("Linux counts no writes to this disk")
 	}
+	const script = `mkfifo p; sh -c 'echo up; echo >p; exec sleep 1000' >log & read _ <p; rm p; ` + pause + `; echo 1 >out; exec kill $!`
+	task := r.start(script, job{Unprivileged: true, Command: Command{StopsDaemons: true}}).paused()
+	r.awaitLook()
+	task.exits(0, "/log")
+	r.has("/run", "log? out=1")
 }
 
 func TestATaskThatIsKilledWhileItMountsItsViewEnds(t *testing.T) {

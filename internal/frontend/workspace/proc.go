@@ -60,13 +60,6 @@ func (p process) signalSet(name string) uint64 {
 	return bits
 }
 
-func (p process) handles(s unix.Signal) bool { return p.signalSet("SigCgt")&(1<<(s-1)) != 0 }
-
-func (p process) ignores(s unix.Signal) bool { return p.signalSet("SigIgn")&(1<<(s-1)) != 0 }
-
-// awaits reports whether p has been sent a signal that it has yet to take.
-func (p process) awaits(s unix.Signal) bool { return p.signalSet("ShdPnd")&(1<<(s-1)) != 0 }
-
 // isDying reports whether p is gone or exiting, or has been sent a signal that it has neither blocked nor handled.
 func (p process) isDying() bool {
 	pending := p.signalSet("ShdPnd") &^ p.signalSet("SigBlk") &^ p.signalSet("SigCgt") &^ (1 << (unix.SIGCHLD - 1))
@@ -116,6 +109,27 @@ func (p process) openForWriting() (paths []string, err error) {
 		}
 	}
 	return paths, unlessEnded(err)
+}
+
+// openInView returns the paths in the task's directory of the files that p has open for writing.
+// It leaves out the supervisor's own streams, which may have the paths of files that the view has covered.
+func openInView(p, self process, v *view) (paths []string) {
+	descriptors, _ := p.openForWriting()
+	for _, descriptor := range descriptors {
+		local, _ := os.Readlink(descriptor)
+		if path := v.pathOf(local); path != "" && local != self.link("fd/1") && local != self.link("fd/2") {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// oomKills returns how many processes the OOM killer has ended on this machine.
+func oomKills() string {
+	counts, _ := os.ReadFile("/proc/vmstat")
+	_, rest, _ := strings.Cut(string(counts), "\noom_kill ")
+	count, _, _ := strings.Cut(rest, "\n")
+	return count
 }
 
 // listProcesses returns the inode of each process's directory, by pid. A later process with that pid has another inode.

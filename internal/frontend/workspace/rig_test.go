@@ -34,8 +34,6 @@ import (
 const (
 	envJob   = "WORKSPACE_TEST_JOB"
 	envApart = "WORKSPACE_TEST_APART"
-	// envSibling has this program start a script as its own sibling, and then wait for a line.
-	envSibling = "WORKSPACE_TEST_SIBLING"
 	// pause is a command that waits for running.wait.
 	pause = "echo paused; read _"
 )
@@ -49,21 +47,16 @@ type job struct {
 	MaxOps       int
 	AskFor       time.Duration
 	Timeout      time.Duration
-	StopTime     time.Duration // By default a helper has an hour to stop in.
-	HideSenders  bool          // Linux seems not to tell who has sent a signal.
-	PauseView    bool          // In a user namespace, it pauses while its view answers a request.
-	PauseJudging bool          // It pauses before it judges an orphan that has ended while the command runs.
-	PauseCommit  bool          // It pauses before its first try at the last write.
-	TellOfEnd    bool          // Once its command has ended, it makes a file in $SPOOL that has the supervisor's id as its name.
-	Unprivileged bool          // It runs as a user who needs a user namespace.
-	Mount        string        // It only serves an ordinary mount of Path here.
+	PauseView    bool   // In a user namespace, it pauses while its view answers a request.
+	PauseJudging bool   // It pauses before it judges an orphan that has ended while the command runs.
+	PauseCommit  bool   // It pauses before its first try at the last write.
+	TellOfEnd    bool   // Once its command has ended, it makes a file in $SPOOL that has the supervisor's id as its name.
+	Unprivileged bool   // It runs as a user who needs a user namespace.
+	Mount        string // It only serves an ordinary mount of Path here.
 }
 
 func TestMain(m *testing.M) {
 	Launch()
-	if script := os.Getenv(envSibling); script != "" {
-		exit(startSibling(script))
-	}
 	if text := os.Getenv(envJob); text != "" {
 		var j job
 		json.Unmarshal([]byte(text), &j)
@@ -76,16 +69,6 @@ func TestMain(m *testing.M) {
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
 	}
 	os.Exit(m.Run())
-}
-
-func startSibling(script string) error {
-	sibling := exec.Command("sh", "-c", script)
-	sibling.Stdout, sibling.SysProcAttr = os.Stdout, &syscall.SysProcAttr{Cloneflags: syscall.CLONE_PARENT}
-	if err := sibling.Start(); err != nil {
-		return err
-	}
-	_, err := os.Stdin.Read(make([]byte, 1))
-	return err
 }
 
 func exit(err error) {
@@ -147,8 +130,6 @@ func (j job) do() error {
 		}
 	}}
 	config.groups = []int{8, 9}
-	config.stopTime = cmp.Or(j.StopTime, time.Hour)
-	config.hideSenders = j.HideSenders
 	if j.PauseView {
 		config.whileShowing = waitForTest
 	}

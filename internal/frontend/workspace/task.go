@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"sync"
 	"time"
 
@@ -34,8 +33,6 @@ type Config struct {
 	// Only tests set these.
 	maxOps        int
 	groups        []int
-	stopTime      time.Duration
-	hideSenders   bool
 	whileShowing  func()
 	beforeJudging func()
 	afterCommand  func()
@@ -71,6 +68,8 @@ type Command struct {
 	Path          string // The command starts in this directory of the tree, and may change what is in it.
 	Args          []string
 	PublishFailed bool // The work is published even if the command fails.
+	// StopsDaemons lets a signal end what the command leaves in the background. What that had open is then unfinished.
+	StopsDaemons bool
 }
 
 // Result says where and when a task was published.
@@ -83,7 +82,6 @@ type Result struct {
 // the start. If the command fails the error has an ExitError, and if work is left it is a KeptError.
 func Run(starting context.Context, config Config, command Command) (Result, error) {
 	processes := newFamily(catchSignals())
-	processes.stopTime = cmp.Or(config.stopTime, stopTime)
 	processes.beforeJudging = config.beforeJudging
 	c := config.Client.Internal().Conn
 	if ownMounts().has(func(m mounted) bool { return m.source == pinnedSource(c.Tree()) }) {
@@ -152,13 +150,6 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	helpers.Go(func() { t.uploads.follow(ctx, t.work) })
 	helpers.Go(func() { t.noteClosedFiles(ctx, processes, v) })
 
-	runtime.LockOSThread() // A tracer is a thread, and so is what the command inherits a tracepoint from.
-	defer runtime.UnlockOSThread()
-	if !t.hideSenders {
-		if err := processes.senders.listen(); err != nil {
-			t.Logger.Debug("the senders of signals will be unknown", "error", err)
-		}
-	}
 	failure = processes.runCommand(v, command.Args)
 	if t.afterCommand != nil {
 		t.afterCommand()
@@ -168,22 +159,17 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 		defer time.AfterFunc(lastWords, cancel).Stop()
 	}
 	err := processes.await(ctx, v, t.Logger)
-	processes.senders.close()
-	for _, path := range append(processes.judgeHelpers(t.work), processes.writers.cutPaths(failure != nil)...) {
-		t.Logger.Warn("a killed process had this file open, so it is unfinished until 'coppice finish' accepts it", "path", path)
-		t.CutLogs = append(t.CutLogs, []byte(path))
+	if command.StopsDaemons {
+		processes.excuseStopped()
 	}
 	if !hopeless {
 		failure = errors.Join(failure, cmp.Or(err, processes.orphansFailure()))
 	}
+	t.noteKills(processes, failure != nil)
+	t.Cut = t.Cut || err != nil
 	failure = errors.Join(failure, t.checkMoves())
 	if err == nil { // Otherwise a process of the command may yet open more.
 		t.CopiedParts = v.pinned.CopiedParts()
-	}
-	seen, reported := processes.kills()
-	t.Cut = err != nil || seen
-	if reported || processes.writers.lost || processes.writers.struck && processes.status == 0 {
-		t.cutAll()
 	}
 	t.noteIfFull()
 	if t.wasFull.Load() {
@@ -199,6 +185,21 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	}
 	_ = t.savePlace() // A full disk must not keep the work from being published.
 	return err == nil && (failure == nil || command.PublishFailed), failure
+}
+
+// noteKills records which files the killed processes of a command may have cut off.
+func (t *task) noteKills(processes *family, failed bool) {
+	paths := processes.writers.cutPaths(failed)
+	noted, untimed := processes.kills()
+	if untimed || processes.writers.hasLostTrack() {
+		t.cutAll()
+		return
+	}
+	t.Cut = noted
+	for _, path := range paths {
+		t.Logger.Warn("a killed process may have had this file open, so it is unfinished until 'coppice finish' accepts it", "path", path)
+		t.CutLogs = append(t.CutLogs, []byte(path))
+	}
 }
 
 func (t *task) close() {
