@@ -214,6 +214,9 @@ func (tx transaction) do(index int, op *api.Op) error {
 		if index > 0 && isSpentDraft(tx.GetWrite().GetOps()[index-1].GetCopy(), o.Remove.GetPath()) {
 			return tx.removeForGood(op)
 		}
+		if err := tx.checkRecent(o.Remove); err != nil {
+			return err
+		}
 	case *api.Op_Guard:
 		if err := tx.checkSettled(o.Guard); err != nil {
 			return err

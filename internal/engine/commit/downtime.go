@@ -117,9 +117,32 @@ func (tx transaction) checkSettled(guard *api.Guard) error {
 	if !guard.GetSettled() {
 		return nil
 	}
-	last, err := tx.draft.Catalog().LastOutage()
+	from, err := tx.recentFromS()
 	if err != nil {
 		return err
 	}
-	return tx.tree.CheckSettled(guard.GetPath(), last.RecentFromMs(tx.commit.TimeMs)/1000)
+	return tx.tree.CheckSettled(guard.GetPath(), from)
+}
+
+// checkRecent is the part of a removal's look that goes by the time.
+func (tx transaction) checkRecent(remove *api.Remove) error {
+	recent := remove.GetLook().GetRecent()
+	if recent == nil {
+		return nil
+	}
+	arrived, err := tx.tree.LastArrival(remove.GetPath(), recent)
+	if err != nil || arrived == 0 {
+		return err
+	}
+	from, err := tx.recentFromS()
+	if err != nil || arrived < from {
+		return err
+	}
+	return api.Errorf(api.Code_BUSY, remove.GetPath(), "it has just been moved there; read it first, or wait for a minute")
+}
+
+// recentFromS returns the Unix time from which a move counts as a recent arrival.
+func (tx transaction) recentFromS() (int64, error) {
+	last, err := tx.draft.Catalog().LastOutage()
+	return last.RecentFromMs(tx.commit.TimeMs) / 1000, err
 }

@@ -142,7 +142,7 @@ func (f *fileSystem) beginHeeding(
 func (c call) end(err error) fuse.Status {
 	c.timer.Stop()
 	if c.began != 0 {
-		c.fs.walks.clock.Waited(c.began, sinceBoot())
+		c.fs.deletes.Waited(sinceBoot() - c.began)
 	}
 	cause, interrupted := context.Cause(c).(syscall.Errno)
 	c.cancel(nil)

@@ -476,5 +476,7 @@ func (f *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 
 // Readlink needs no server: a symlink with another target is another node.
 func (f *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
-	return []byte(f.table.stateOf(f.table.node(in.NodeId)).attrs.target), fuse.OK
+	n := f.table.node(in.NodeId)
+	f.noteOpened(in.Caller, n)
+	return []byte(f.table.stateOf(n).attrs.target), fuse.OK
 }

@@ -151,7 +151,7 @@ func (f *fileSystem) Open(signal <-chan struct{}, in *fuse.OpenIn, out *fuse.Ope
 	if err := f.openFresh(c, f.table.node(in.NodeId), h, in.Mode&fuse.OPEN_KILL_SUIDGID != 0); err != nil {
 		return c.end(err)
 	}
-	f.noteOpened(in.Pid, h.node)
+	f.noteOpened(in.Caller, h.node)
 	f.describeHandle(h, out)
 	return c.end(nil)
 }

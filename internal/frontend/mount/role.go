@@ -134,7 +134,7 @@ func (f *fileSystem) hasSibling(h *handle) bool {
 
 // isOfProcess reports whether the process of a thread has opened h.
 func (h *handle) isOfProcess(thread uint32) bool {
-	return processOf(thread).ID.Number == processOf(h.opener.Pid).ID.Number
+	return processOf(thread) == processOf(h.opener.Pid)
 }
 
 // noteSeen follows a read of n. The reader's process has then seen the new content, through whichever descriptor.

@@ -36,7 +36,7 @@ type snapshot struct {
 	Handles  []handleRecord
 	Owners   []ownerRecord
 	Listings []listingRecord
-	Walks    walksRecord
+	Deletes  []byte // This is from sweep.Memory.Save.
 }
 
 type nodeRecord struct {
@@ -152,6 +152,7 @@ type listingRecord struct {
 	Handle uint64
 	Dir    write.Target
 	Dots   []fuse.DirEntry
+	Visit  visit
 	// If its stream has ended, Rest has all the entries from Offset on.
 	Ended  bool
 	Offset uint64
@@ -199,7 +200,9 @@ func (f *fileSystem) freeze(ctx context.Context, bytes *os.File) (_ *snapshot, t
 		}
 	}
 	s.Seen = f.conn.Seen()
-	s.Walks = f.walks.record()
+	if s.Deletes, err = f.deletes.Save(); err != nil {
+		return nil, nil, err
+	}
 	for number, value := range f.listings.Range {
 		s.Listings = append(s.Listings, recordListing(number.(uint64), value.(*listing)))
 	}
@@ -385,7 +388,7 @@ func (f *fileSystem) restore(s *snapshot, bytes *os.File) (start func(), err err
 		}
 		f.listings.Store(r.Handle, l)
 	}
-	f.restoreWalks(s.Walks)
+	_ = f.deletes.Load(s.Deletes) // Without it, removals are guarded as those whose listings are not known.
 	return func() {
 		if f.at == nil { // A pinned mount has no claims, and its client has written already.
 			f.conn.Assume(s.Identity)
@@ -462,7 +465,7 @@ func restoreFile(r fileRecord, first *node) *openFile {
 }
 
 func recordListing(handle uint64, l *listing) listingRecord {
-	r := listingRecord{Handle: handle, Dir: targetOf(l.dir), Dots: l.dots}
+	r := listingRecord{Handle: handle, Dir: targetOf(l.dir), Dots: l.dots, Visit: l.visit}
 	if l.node != nil {
 		r.Node = l.node.number
 	}
@@ -477,7 +480,7 @@ func recordListing(handle uint64, l *listing) listingRecord {
 }
 
 func (f *fileSystem) restoreListing(r listingRecord) *listing {
-	l := &listing{dir: sightOfTarget(r.Dir), dots: r.Dots, offset: r.Offset, ended: r.Ended}
+	l := &listing{dir: sightOfTarget(r.Dir), dots: r.Dots, visit: r.Visit, offset: r.Offset, ended: r.Ended}
 	l.next, l.stop, l.cancel = func() (listed, error, bool) { return listed{}, nil, false }, func() {}, func() {}
 	for _, e := range r.Rest {
 		l.window = append(l.window, listed{DirEntry: e})
