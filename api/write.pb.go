@@ -2062,13 +2062,14 @@ func (x *Remove) GetLook() *Look {
 // if a move has brought it there since.
 type Look struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // The delete began to look at this version.
+	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // The delete began to look at this version. With 0 there is no such test.
 	// Only a move of one of so many elements at the end of the path counts: with 1, only that of the entry itself.
 	// With 0, all count.
 	Depth uint32 `protobuf:"varint,2,opt,name=depth" json:"depth,omitempty"`
 	// These are versions for the entry's directory, the one above that, and so on. The removal is also refused if the entry
 	// has come into one of those from outside it, after its version. With 0 there is no such test.
 	Entered       []uint64 `protobuf:"varint,3,rep,packed,name=entered" json:"entered,omitempty"`
+	Recent        *Recent  `protobuf:"bytes,4,opt,name=recent" json:"recent,omitempty"` // It is set if the remover's listing is not known.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2124,6 +2125,67 @@ func (x *Look) GetEntered() []uint64 {
 	return nil
 }
 
+func (x *Look) GetRecent() *Recent {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
+// Recent refuses a removal if a move from another directory has brought the entry there within RecentArrival.
+// Time in which nobody could commit does not count.
+type Recent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Known         uint64                 `protobuf:"varint,1,opt,name=known" json:"known,omitempty"` // The remover knows of the moves up to this version, so those do not count.
+	Depth         uint32                 `protobuf:"varint,2,opt,name=depth" json:"depth,omitempty"` // This is as in Look.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recent) Reset() {
+	*x = Recent{}
+	mi := &file_api_write_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recent) ProtoMessage() {}
+
+func (x *Recent) ProtoReflect() protoreflect.Message {
+	mi := &file_api_write_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recent.ProtoReflect.Descriptor instead.
+func (*Recent) Descriptor() ([]byte, []int) {
+	return file_api_write_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Recent) GetKnown() uint64 {
+	if x != nil {
+		return x.Known
+	}
+	return 0
+}
+
+func (x *Recent) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
 type Update struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path" json:"path,omitempty"`
@@ -2136,7 +2198,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_api_write_proto_msgTypes[17]
+	mi := &file_api_write_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2148,7 +2210,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[17]
+	mi := &file_api_write_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2161,7 +2223,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{17}
+	return file_api_write_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Update) GetPath() string {
@@ -2212,7 +2274,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_api_write_proto_msgTypes[18]
+	mi := &file_api_write_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2286,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[18]
+	mi := &file_api_write_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2299,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{18}
+	return file_api_write_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Guard) GetPath() string {
@@ -2294,7 +2356,7 @@ type NameVersion struct {
 
 func (x *NameVersion) Reset() {
 	*x = NameVersion{}
-	mi := &file_api_write_proto_msgTypes[19]
+	mi := &file_api_write_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2368,7 @@ func (x *NameVersion) String() string {
 func (*NameVersion) ProtoMessage() {}
 
 func (x *NameVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[19]
+	mi := &file_api_write_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2381,7 @@ func (x *NameVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NameVersion.ProtoReflect.Descriptor instead.
 func (*NameVersion) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{19}
+	return file_api_write_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NameVersion) GetName() string {
@@ -2354,7 +2416,7 @@ type ReleaseVersion struct {
 
 func (x *ReleaseVersion) Reset() {
 	*x = ReleaseVersion{}
-	mi := &file_api_write_proto_msgTypes[20]
+	mi := &file_api_write_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2428,7 @@ func (x *ReleaseVersion) String() string {
 func (*ReleaseVersion) ProtoMessage() {}
 
 func (x *ReleaseVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[20]
+	mi := &file_api_write_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2441,7 @@ func (x *ReleaseVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseVersion.ProtoReflect.Descriptor instead.
 func (*ReleaseVersion) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{20}
+	return file_api_write_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReleaseVersion) GetName() string {
@@ -2418,7 +2480,7 @@ type TakeLease struct {
 
 func (x *TakeLease) Reset() {
 	*x = TakeLease{}
-	mi := &file_api_write_proto_msgTypes[21]
+	mi := &file_api_write_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2492,7 @@ func (x *TakeLease) String() string {
 func (*TakeLease) ProtoMessage() {}
 
 func (x *TakeLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[21]
+	mi := &file_api_write_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2505,7 @@ func (x *TakeLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeLease.ProtoReflect.Descriptor instead.
 func (*TakeLease) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{21}
+	return file_api_write_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TakeLease) GetNonce() uint64 {
@@ -2484,7 +2546,7 @@ type RenewLease struct {
 
 func (x *RenewLease) Reset() {
 	*x = RenewLease{}
-	mi := &file_api_write_proto_msgTypes[22]
+	mi := &file_api_write_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2558,7 @@ func (x *RenewLease) String() string {
 func (*RenewLease) ProtoMessage() {}
 
 func (x *RenewLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[22]
+	mi := &file_api_write_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2571,7 @@ func (x *RenewLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewLease.ProtoReflect.Descriptor instead.
 func (*RenewLease) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{22}
+	return file_api_write_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RenewLease) GetLease() *Lease {
@@ -2535,7 +2597,7 @@ type DropLease struct {
 
 func (x *DropLease) Reset() {
 	*x = DropLease{}
-	mi := &file_api_write_proto_msgTypes[23]
+	mi := &file_api_write_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2609,7 @@ func (x *DropLease) String() string {
 func (*DropLease) ProtoMessage() {}
 
 func (x *DropLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[23]
+	mi := &file_api_write_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2622,7 @@ func (x *DropLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropLease.ProtoReflect.Descriptor instead.
 func (*DropLease) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{23}
+	return file_api_write_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DropLease) GetLease() *Lease {
@@ -2580,7 +2642,7 @@ type RestoreTrash struct {
 
 func (x *RestoreTrash) Reset() {
 	*x = RestoreTrash{}
-	mi := &file_api_write_proto_msgTypes[24]
+	mi := &file_api_write_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2654,7 @@ func (x *RestoreTrash) String() string {
 func (*RestoreTrash) ProtoMessage() {}
 
 func (x *RestoreTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[24]
+	mi := &file_api_write_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2667,7 @@ func (x *RestoreTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreTrash.ProtoReflect.Descriptor instead.
 func (*RestoreTrash) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{24}
+	return file_api_write_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RestoreTrash) GetId() string {
@@ -2632,7 +2694,7 @@ type EmptyTrash struct {
 
 func (x *EmptyTrash) Reset() {
 	*x = EmptyTrash{}
-	mi := &file_api_write_proto_msgTypes[25]
+	mi := &file_api_write_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2644,7 +2706,7 @@ func (x *EmptyTrash) String() string {
 func (*EmptyTrash) ProtoMessage() {}
 
 func (x *EmptyTrash) ProtoReflect() protoreflect.Message {
-	mi := &file_api_write_proto_msgTypes[25]
+	mi := &file_api_write_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2657,7 +2719,7 @@ func (x *EmptyTrash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyTrash.ProtoReflect.Descriptor instead.
 func (*EmptyTrash) Descriptor() ([]byte, []int) {
-	return file_api_write_proto_rawDescGZIP(), []int{25}
+	return file_api_write_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EmptyTrash) GetId() string {
@@ -2848,11 +2910,15 @@ const file_api_write_proto_rawDesc = "" +
 	"\x04only\x18\x06 \x01(\x0e2\r.coppice.KindR\x04only\x12\x1d\n" +
 	"\n" +
 	"skip_trash\x18\a \x01(\bR\tskipTrash\x12!\n" +
-	"\x04look\x18\b \x01(\v2\r.coppice.LookR\x04lookJ\x04\b\x05\x10\x06\"P\n" +
+	"\x04look\x18\b \x01(\v2\r.coppice.LookR\x04lookJ\x04\b\x05\x10\x06\"y\n" +
 	"\x04Look\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x18\n" +
-	"\aentered\x18\x03 \x03(\x04R\aentered\"\x9a\x01\n" +
+	"\aentered\x18\x03 \x03(\x04R\aentered\x12'\n" +
+	"\x06recent\x18\x04 \x01(\v2\x0f.coppice.RecentR\x06recent\"4\n" +
+	"\x06Recent\x12\x14\n" +
+	"\x05known\x18\x01 \x01(\x04R\x05known\x12\x14\n" +
+	"\x05depth\x18\x02 \x01(\rR\x05depth\"\x9a\x01\n" +
 	"\x06Update\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\bmetadata\x18\x02 \x01(\v2\x11.coppice.MetadataR\bmetadata\x12$\n" +
@@ -2904,7 +2970,7 @@ func file_api_write_proto_rawDescGZIP() []byte {
 }
 
 var file_api_write_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_write_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_api_write_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_write_proto_goTypes = []any{
 	(Copy_Draft)(0),        // 0: coppice.Copy.Draft
 	(*Write)(nil),          // 1: coppice.Write
@@ -2924,104 +2990,106 @@ var file_api_write_proto_goTypes = []any{
 	(*Copy)(nil),           // 15: coppice.Copy
 	(*Remove)(nil),         // 16: coppice.Remove
 	(*Look)(nil),           // 17: coppice.Look
-	(*Update)(nil),         // 18: coppice.Update
-	(*Guard)(nil),          // 19: coppice.Guard
-	(*NameVersion)(nil),    // 20: coppice.NameVersion
-	(*ReleaseVersion)(nil), // 21: coppice.ReleaseVersion
-	(*TakeLease)(nil),      // 22: coppice.TakeLease
-	(*RenewLease)(nil),     // 23: coppice.RenewLease
-	(*DropLease)(nil),      // 24: coppice.DropLease
-	(*RestoreTrash)(nil),   // 25: coppice.RestoreTrash
-	(*EmptyTrash)(nil),     // 26: coppice.EmptyTrash
-	nil,                    // 27: coppice.Metadata.AttrsEntry
-	(*Fence)(nil),          // 28: coppice.Fence
-	(*Origin)(nil),         // 29: coppice.Origin
-	(*ReadLease)(nil),      // 30: coppice.ReadLease
-	(*Error)(nil),          // 31: coppice.Error
-	(*Ref)(nil),            // 32: coppice.Ref
-	(*Entry)(nil),          // 33: coppice.Entry
-	(*Notice)(nil),         // 34: coppice.Notice
-	(*TakeClaimLease)(nil), // 35: coppice.TakeClaimLease
-	(*EndClaimLease)(nil),  // 36: coppice.EndClaimLease
-	(*Lock)(nil),           // 37: coppice.Lock
-	(*Finish)(nil),         // 38: coppice.Finish
-	(*Task)(nil),           // 39: coppice.Task
-	(*Reference)(nil),      // 40: coppice.Reference
-	(*Lease)(nil),          // 41: coppice.Lease
-	(*Chunk)(nil),          // 42: coppice.Chunk
-	(*FileAt)(nil),         // 43: coppice.FileAt
-	(*Save)(nil),           // 44: coppice.Save
-	(*At)(nil),             // 45: coppice.At
-	(Save_Result)(0),       // 46: coppice.Save.Result
-	(Kind)(0),              // 47: coppice.Kind
-	(*Quota)(nil),          // 48: coppice.Quota
-	(*Opened)(nil),         // 49: coppice.Opened
+	(*Recent)(nil),         // 18: coppice.Recent
+	(*Update)(nil),         // 19: coppice.Update
+	(*Guard)(nil),          // 20: coppice.Guard
+	(*NameVersion)(nil),    // 21: coppice.NameVersion
+	(*ReleaseVersion)(nil), // 22: coppice.ReleaseVersion
+	(*TakeLease)(nil),      // 23: coppice.TakeLease
+	(*RenewLease)(nil),     // 24: coppice.RenewLease
+	(*DropLease)(nil),      // 25: coppice.DropLease
+	(*RestoreTrash)(nil),   // 26: coppice.RestoreTrash
+	(*EmptyTrash)(nil),     // 27: coppice.EmptyTrash
+	nil,                    // 28: coppice.Metadata.AttrsEntry
+	(*Fence)(nil),          // 29: coppice.Fence
+	(*Origin)(nil),         // 30: coppice.Origin
+	(*ReadLease)(nil),      // 31: coppice.ReadLease
+	(*Error)(nil),          // 32: coppice.Error
+	(*Ref)(nil),            // 33: coppice.Ref
+	(*Entry)(nil),          // 34: coppice.Entry
+	(*Notice)(nil),         // 35: coppice.Notice
+	(*TakeClaimLease)(nil), // 36: coppice.TakeClaimLease
+	(*EndClaimLease)(nil),  // 37: coppice.EndClaimLease
+	(*Lock)(nil),           // 38: coppice.Lock
+	(*Finish)(nil),         // 39: coppice.Finish
+	(*Task)(nil),           // 40: coppice.Task
+	(*Reference)(nil),      // 41: coppice.Reference
+	(*Lease)(nil),          // 42: coppice.Lease
+	(*Chunk)(nil),          // 43: coppice.Chunk
+	(*FileAt)(nil),         // 44: coppice.FileAt
+	(*Save)(nil),           // 45: coppice.Save
+	(*At)(nil),             // 46: coppice.At
+	(Save_Result)(0),       // 47: coppice.Save.Result
+	(Kind)(0),              // 48: coppice.Kind
+	(*Quota)(nil),          // 49: coppice.Quota
+	(*Opened)(nil),         // 50: coppice.Opened
 }
 var file_api_write_proto_depIdxs = []int32{
 	3,  // 0: coppice.Write.ops:type_name -> coppice.Op
-	28, // 1: coppice.Write.fence:type_name -> coppice.Fence
-	29, // 2: coppice.Write.origin:type_name -> coppice.Origin
-	30, // 3: coppice.Write.read_lease:type_name -> coppice.ReadLease
-	31, // 4: coppice.Outcome.error:type_name -> coppice.Error
+	29, // 1: coppice.Write.fence:type_name -> coppice.Fence
+	30, // 2: coppice.Write.origin:type_name -> coppice.Origin
+	31, // 3: coppice.Write.read_lease:type_name -> coppice.ReadLease
+	32, // 4: coppice.Outcome.error:type_name -> coppice.Error
 	13, // 5: coppice.Outcome.patched:type_name -> coppice.Patched
-	32, // 6: coppice.Outcome.returned:type_name -> coppice.Ref
-	33, // 7: coppice.Outcome.entry:type_name -> coppice.Entry
-	34, // 8: coppice.Outcome.notice:type_name -> coppice.Notice
+	33, // 6: coppice.Outcome.returned:type_name -> coppice.Ref
+	34, // 7: coppice.Outcome.entry:type_name -> coppice.Entry
+	35, // 8: coppice.Outcome.notice:type_name -> coppice.Notice
 	6,  // 9: coppice.Op.mkdir:type_name -> coppice.Mkdir
 	7,  // 10: coppice.Op.put:type_name -> coppice.Put
 	14, // 11: coppice.Op.move:type_name -> coppice.Move
 	15, // 12: coppice.Op.copy:type_name -> coppice.Copy
 	16, // 13: coppice.Op.remove:type_name -> coppice.Remove
-	18, // 14: coppice.Op.update:type_name -> coppice.Update
-	19, // 15: coppice.Op.guard:type_name -> coppice.Guard
-	20, // 16: coppice.Op.name_version:type_name -> coppice.NameVersion
-	21, // 17: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
-	22, // 18: coppice.Op.take_lease:type_name -> coppice.TakeLease
-	23, // 19: coppice.Op.renew_lease:type_name -> coppice.RenewLease
-	24, // 20: coppice.Op.drop_lease:type_name -> coppice.DropLease
-	25, // 21: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
-	26, // 22: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
-	35, // 23: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
-	36, // 24: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
-	37, // 25: coppice.Op.lock:type_name -> coppice.Lock
+	19, // 14: coppice.Op.update:type_name -> coppice.Update
+	20, // 15: coppice.Op.guard:type_name -> coppice.Guard
+	21, // 16: coppice.Op.name_version:type_name -> coppice.NameVersion
+	22, // 17: coppice.Op.release_version:type_name -> coppice.ReleaseVersion
+	23, // 18: coppice.Op.take_lease:type_name -> coppice.TakeLease
+	24, // 19: coppice.Op.renew_lease:type_name -> coppice.RenewLease
+	25, // 20: coppice.Op.drop_lease:type_name -> coppice.DropLease
+	26, // 21: coppice.Op.restore_trash:type_name -> coppice.RestoreTrash
+	27, // 22: coppice.Op.empty_trash:type_name -> coppice.EmptyTrash
+	36, // 23: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
+	37, // 24: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
+	38, // 25: coppice.Op.lock:type_name -> coppice.Lock
 	9,  // 26: coppice.Op.patch:type_name -> coppice.Patch
-	38, // 27: coppice.Op.finish:type_name -> coppice.Finish
-	39, // 28: coppice.Op.task:type_name -> coppice.Task
-	32, // 29: coppice.Op.base:type_name -> coppice.Ref
-	32, // 30: coppice.Op.to_base:type_name -> coppice.Ref
-	27, // 31: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
+	39, // 27: coppice.Op.finish:type_name -> coppice.Finish
+	40, // 28: coppice.Op.task:type_name -> coppice.Task
+	33, // 29: coppice.Op.base:type_name -> coppice.Ref
+	33, // 30: coppice.Op.to_base:type_name -> coppice.Ref
+	28, // 31: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
 	5,  // 32: coppice.Metadata.defaults:type_name -> coppice.Defaults
 	4,  // 33: coppice.Mkdir.metadata:type_name -> coppice.Metadata
 	4,  // 34: coppice.Put.metadata:type_name -> coppice.Metadata
 	8,  // 35: coppice.Put.upload:type_name -> coppice.Upload
-	40, // 36: coppice.Put.reference:type_name -> coppice.Reference
-	41, // 37: coppice.Upload.write_lease:type_name -> coppice.Lease
-	42, // 38: coppice.Upload.chunks:type_name -> coppice.Chunk
+	41, // 36: coppice.Put.reference:type_name -> coppice.Reference
+	42, // 37: coppice.Upload.write_lease:type_name -> coppice.Lease
+	43, // 38: coppice.Upload.chunks:type_name -> coppice.Chunk
 	10, // 39: coppice.Patch.edits:type_name -> coppice.Edit
 	4,  // 40: coppice.Patch.metadata:type_name -> coppice.Metadata
-	43, // 41: coppice.Patch.from_file:type_name -> coppice.FileAt
-	44, // 42: coppice.Patch.save:type_name -> coppice.Save
+	44, // 41: coppice.Patch.from_file:type_name -> coppice.FileAt
+	45, // 42: coppice.Patch.save:type_name -> coppice.Save
 	11, // 43: coppice.Edit.chunk:type_name -> coppice.ChunkRange
 	12, // 44: coppice.Edit.file:type_name -> coppice.FileRange
-	41, // 45: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
-	42, // 46: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
-	45, // 47: coppice.FileRange.at:type_name -> coppice.At
-	46, // 48: coppice.Patched.result:type_name -> coppice.Save.Result
-	45, // 49: coppice.Copy.at:type_name -> coppice.At
+	42, // 45: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
+	43, // 46: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
+	46, // 47: coppice.FileRange.at:type_name -> coppice.At
+	47, // 48: coppice.Patched.result:type_name -> coppice.Save.Result
+	46, // 49: coppice.Copy.at:type_name -> coppice.At
 	5,  // 50: coppice.Copy.as_put:type_name -> coppice.Defaults
 	0,  // 51: coppice.Copy.draft:type_name -> coppice.Copy.Draft
-	47, // 52: coppice.Remove.only:type_name -> coppice.Kind
+	48, // 52: coppice.Remove.only:type_name -> coppice.Kind
 	17, // 53: coppice.Remove.look:type_name -> coppice.Look
-	4,  // 54: coppice.Update.metadata:type_name -> coppice.Metadata
-	48, // 55: coppice.Update.quota:type_name -> coppice.Quota
-	49, // 56: coppice.Update.opened:type_name -> coppice.Opened
-	41, // 57: coppice.RenewLease.lease:type_name -> coppice.Lease
-	41, // 58: coppice.DropLease.lease:type_name -> coppice.Lease
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	18, // 54: coppice.Look.recent:type_name -> coppice.Recent
+	4,  // 55: coppice.Update.metadata:type_name -> coppice.Metadata
+	49, // 56: coppice.Update.quota:type_name -> coppice.Quota
+	50, // 57: coppice.Update.opened:type_name -> coppice.Opened
+	42, // 58: coppice.RenewLease.lease:type_name -> coppice.Lease
+	42, // 59: coppice.DropLease.lease:type_name -> coppice.Lease
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_api_write_proto_init() }
@@ -3080,7 +3148,7 @@ func file_api_write_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_write_proto_rawDesc), len(file_api_write_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,10 +4,12 @@ package namespace
 // There are two tests, for the two ways in which a delete comes:
 //
 //   - One that goes entry by entry sends the version at which it began to look, and is refused what has arrived since.
+//     If its listing is not known, it is refused what has arrived of late.
 //   - One that takes a whole directory is refused after any change, by its guard. If its caller has not looked at all,
 //     it also asks that nothing has arrived of late.
 
 import (
+	"iter"
 	"slices"
 	"strings"
 
@@ -71,39 +73,90 @@ func (e *Editor) journeyOf(from, to place) journey {
 	return journey{e.version, uint32(min(len(to.dirs)-always, anywhere))}
 }
 
-// checkLook refuses to remove the entry at p if a move has brought it there since a look, which may be nil.
-func (e *Editor) checkLook(p place, look *api.Look) error {
-	if look == nil {
-		return nil
-	}
+// movedStep is one of the steps to an entry, which a move has put where it is with the entry in it.
+type movedStep struct {
+	*Entry
+	parent *Entry
+	path   string
+	height int // It is so many levels above the entry.
+}
+
+// movedSteps yields the steps to the entry at p whose moves have brought it there, from the entry upwards.
+func (e *Editor) movedSteps(p place) iter.Seq[movedStep] {
 	steps := slices.Concat(p.dirs, []*Entry{p.entry})
 	if e.top != nil {
 		steps = slices.Concat(e.above, steps[1:])
 	}
 	slices.Reverse(steps)
-	path, made, attached := p.path, uint64(0), uint64(0)
-	for height, step := range steps {
-		// A directory has not brought along what was made or cloned in it afterwards.
-		if step.Moved != 0 && step.Attached >= made && step.arrivedSince(look, height) {
-			return api.Errorf(api.Code_BUSY, path, "it was moved there in version %d, after the delete had begun to look", step.Attached)
+	return func(yield func(movedStep) bool) {
+		path, made, attached := p.path, uint64(0), uint64(0)
+		for height, step := range steps[:len(steps)-1] {
+			// A directory has not brought along what was made or cloned in it afterwards.
+			brought := step.Moved != 0 && step.Attached >= made
+			if brought && !yield(movedStep{step, steps[height+1], path, height}) {
+				return
+			}
+			if step.Born() > attached {
+				made = step.Born()
+			}
+			attached = max(attached, step.Attached)
+			path = path[:max(strings.LastIndexByte(path, '/'), 0)]
 		}
-		if step.Born() > attached {
-			made = step.Born()
+	}
+}
+
+// isWithin reports whether a step is one of so many at the end of the path. A depth of 0 takes in all.
+func (s movedStep) isWithin(depth uint32) bool { return depth == 0 || uint32(s.height) < depth }
+
+// checkLook refuses to remove the entry at p if a move has brought it there since a look, which may be nil.
+func (e *Editor) checkLook(p place, look *api.Look) error {
+	if look == nil {
+		return nil
+	}
+	for step := range e.movedSteps(p) {
+		if step.arrivedSince(look) {
+			return api.Errorf(api.Code_BUSY, step.path, "it was moved there in version %d, after the delete had begun to look", step.Attached)
 		}
-		attached = max(attached, step.Attached)
-		path = path[:max(strings.LastIndexByte(path, '/'), 0)]
 	}
 	return nil
 }
 
-// arrivedSince reports whether a look counts the move of e, which is so many levels above the entry that is to go.
-func (e *Entry) arrivedSince(look *api.Look, height int) bool {
-	if e.Attached > look.GetVersion() && (look.GetDepth() == 0 || uint32(height) < look.GetDepth()) {
+// arrivedSince reports whether a look counts the step's move.
+func (s movedStep) arrivedSince(look *api.Look) bool {
+	if look.GetVersion() != 0 && s.Attached > look.GetVersion() && s.isWithin(look.GetDepth()) {
 		return true
 	}
-	j, versions := e.journey(), look.GetEntered()
-	crossed := versions[min(height, len(versions)):min(height+int(j.reach), len(versions))]
+	j, versions := s.journey(), look.GetEntered()
+	crossed := versions[min(s.height, len(versions)):min(s.height+int(j.reach), len(versions))]
 	return slices.ContainsFunc(crossed, func(version uint64) bool { return version != 0 && j.entered > version })
+}
+
+// enteredAt returns the latest Unix time at which the step may have come from another directory, or 0 if it has not.
+func (s movedStep) enteredAt() uint32 {
+	j := s.journey()
+	switch {
+	case j.reach == 0 && j.entered <= s.Born():
+		return 0 // It was made there, and has only been renamed.
+	case j.reach > 0 && j.entered < s.Attached:
+		return min(s.Moved, s.parent.Arrived) // Moved is the time of a later rename.
+	}
+	return s.Moved
+}
+
+// LastArrival returns the Unix time of the last move from another directory that has brought an entry to a path,
+// or 0. It leaves out the moves that recent does, and a directory that is not empty, which no plain removal takes.
+func (e *Editor) LastArrival(path string, recent *api.Recent) (int64, error) {
+	at, err := e.walkToEntry(path, 0)
+	if err != nil || at.entry.HasEntries() {
+		return 0, err
+	}
+	var last uint32
+	for step := range e.movedSteps(at) {
+		if step.isWithin(recent.GetDepth()) && step.journey().entered > recent.GetKnown() {
+			last = max(last, step.enteredAt())
+		}
+	}
+	return int64(last), nil
 }
 
 // CheckSettled refuses a path if its entry, a directory above it or anything beneath it has arrived at or after a Unix time.

@@ -2,64 +2,61 @@
 
 package mount
 
-// These are the places at which requests meet the walks of walks.go.
+// This file tells package sweep of the requests by which it guards deletes.
 
 import (
 	"context"
-	"path"
+	"iter"
+	"strconv"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/frontend/sweep"
 )
 
-// visitDir finds the version that a process is to list, and notes the listing.
-func (f *fileSystem) visitDir(ctx context.Context, thread uint32, handle uint64, dir *node) (sight, *visit, error) {
-	if f.ReadOnly {
-		s, err := f.look(ctx, dir)
-		return s, nil, err
+// maxLineage is enough to lead from a command through shells and wrappers to the program that has run it.
+const maxLineage = 8
+
+// callerOf takes a user's session for a job. All who are outside the mount's PID namespace have one thread and one session.
+func callerOf(c fuse.Caller) sweep.Caller {
+	session := 0
+	if c.Pid != 0 {
+		session, _ = unix.Getsid(int(c.Pid)) // It fails only once the thread has gone.
 	}
-	p, ask := processOf(thread), f.leases.Lookup
-	if p.isOneDelete() && f.walks.isNew(p) {
-		ask = f.leases.Ask // A lease may give a version from before a move into another of its directories.
-	}
-	began := sinceBoot()
-	s, err := f.lookBy(ctx, dir, ask)
-	f.walks.clock.Waited(began, sinceBoot())
-	if err != nil {
-		return sight{}, nil, err
-	}
-	if err := f.noteAwaited(ctx, thread, s); err != nil {
-		return sight{}, nil, err
-	}
-	var parent entryID
-	dirs := []sight{s}
-	f.table.locked(func() {
-		parent = dir.name.dir
-		for _, n := range f.table.directoriesFrom(f.table.nodes[dir.name.node]) {
-			dirs = append(dirs, n.at)
-		}
-	})
-	line := f.walks.lineageOf(p)
-	above := f.walks.visitAbove(line, parent, s)
-	if above != nil && above.missed(parent, s) {
-		shown, err := f.showed(ctx, above, path.Base(s.path))
-		if err != nil {
-			return sight{}, nil, err
-		}
-		if !shown {
-			above = nil
-		}
-	}
-	if above == nil {
-		above = f.walks.visitFarAbove(line, dirs)
-	}
-	v := f.walks.begin(line, handle, parent, s, above)
-	f.walks.update(v, func() { v.Reading.Thread = thread })
-	return s, v, nil
+	job := sweep.Job{User: strconv.FormatUint(uint64(c.Uid), 10), Session: strconv.Itoa(session)}
+	return sweep.Caller{Job: job, Thread: int64(c.Pid)}
 }
 
-// showed reports whether a listing had a name. If not, the program has learnt of that in another way.
-func (f *fileSystem) showed(ctx context.Context, v *visit, name string) (bool, error) {
-	return f.conn.MayHaveHad(ctx, v.Version, api.Join(v.Path, name))
+// lineageOf yields the process of a thread, and then those that have started it.
+func lineageOf(thread int64) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		next := uint32(thread)
+		for range maxLineage {
+			process, parent := processAndParent(next)
+			if !yield(int64(process)) || parent == 0 {
+				return
+			}
+			next = parent
+		}
+	}
+}
+
+// visit is who has listed an open directory, and at what path. Its zero value is no listing.
+type visit struct {
+	By    sweep.Caller
+	Scope sweep.Scope
+}
+
+func (f *fileSystem) noteListed(c fuse.Caller, dir sight) visit {
+	if f.ReadOnly {
+		return visit{}
+	}
+	v := visit{callerOf(c), sweep.Scope{Prefix: strings.TrimSuffix(dir.path, "/") + "/"}}
+	f.deletes.Listed(v.By, sweep.Page{Scope: v.Scope, Dir: string(dir.id()), Version: dir.version, Files: dir.GetFiles()})
+	return v
 }
 
 // directoriesFrom returns a directory and those above it, as the kernel knows them. It runs under the table's mutex.
@@ -71,58 +68,47 @@ func (t *table) directoriesFrom(dir *node) (dirs []*node) {
 	return dirs
 }
 
-// prepareRemoval finds what a process goes by when it removes a name. The kernel has just looked that up as victim.
-func (f *fileSystem) prepareRemoval(ctx context.Context, thread uint32, dir, victim *node, name string) (*removal, error) {
-	r := &removal{line: []process{processOf(thread)}, name: name, began: sinceBoot()}
-	f.table.locked(func() {
-		if victim != nil {
-			r.entry = victim.at
+// stepsFrom returns an entry, its directory and those above that. It runs under the table's mutex.
+// The move of a directory does not count until that has been reached by its new name, which a working directory is not.
+func (t *table) stepsFrom(entry sweep.Step, dir *node) []sweep.Step {
+	steps := []sweep.Step{entry}
+	for _, n := range t.directoriesFrom(dir) {
+		step := sweep.StepOf(n.at.Entry)
+		if parent := t.nodes[n.parent]; step.Moved {
+			step.Moved = parent != nil && api.Join(parent.at.path, n.name.name) == n.at.path
 		}
-		r.dir = dir.ref
-		r.steps = []entryID{r.entry.id()}
-		for _, n := range f.table.directoriesFrom(dir) {
-			r.steps = append(r.steps, n.id)
-		}
-	})
-	f.walks.prepare(r)
-	if r.look == nil || r.visit == nil || !r.visit.missed(dir.id, r.entry) {
-		return r, nil
+		steps = append(steps, step)
 	}
-	if r.visit.Dir == dir.id && (r.entry.GetMovedS() == 0 || r.entry.GetAttached() <= r.look.Version) {
-		r.look.Entered = nil // It is new or known. The look is only for what may replace it before the commit.
-		return r, nil
-	}
-	shown, err := f.showed(ctx, r.visit, name)
-	if !shown {
-		r.look = nil
-	}
-	return r, err
+	return steps
 }
 
-// noteOpened lets a process remove an arrival that it has opened, or in which it has opened a file.
-func (f *fileSystem) noteOpened(thread uint32, n *node) {
-	var moved []sight
-	var dir entryID
+// prepareRemoval finds what a caller goes by when it removes a name. The kernel has just looked that up as victim, which may be nil.
+func (f *fileSystem) prepareRemoval(ctx context.Context, c fuse.Caller, dir, victim *node, name string) (*sweep.Removal, error) {
+	target := sweep.Target{Caller: callerOf(c), ByID: true}
+	target.Had = func(version uint64, path string) (bool, error) { return f.conn.MayHaveHad(ctx, version, path) }
+	f.table.locked(func() {
+		var entry sweep.Step
+		if victim != nil {
+			entry = sweep.StepOf(victim.at.Entry)
+		}
+		target.Path = api.Join(dir.ref.GetPath(), name)
+		target.Steps = f.table.stepsFrom(entry, dir)
+	})
+	return f.deletes.Prepare(target)
+}
+
+// noteOpened lets a caller remove an arrival that it has opened, or whose target it has read.
+func (f *fileSystem) noteOpened(c fuse.Caller, n *node) {
+	if f.ReadOnly {
+		return
+	}
+	var steps []sweep.Step
 	var at string
 	f.table.locked(func() {
-		dir, at = n.name.dir, n.ref.GetPath()
-		for _, step := range append(f.table.directoriesFrom(f.table.nodes[n.parent]), n) {
-			if step.at.GetMovedS() != 0 {
-				moved = append(moved, step.at)
-			}
-		}
+		steps = f.table.stepsFrom(sweep.StepOf(n.at.Entry), f.table.nodes[n.parent])
+		at = n.ref.GetPath()
 	})
-	f.walks.opened(thread, dir, path.Base(at))
-	for _, s := range moved {
-		if f.walks.mayGuard(dir, at, s.GetAttached()) {
-			f.walks.learn(thread, s.id(), s.GetAttached())
-		}
-	}
-}
-
-// noteMoved lets a process remove what it has moved itself.
-func (f *fileSystem) noteMoved(thread uint32, to *node, s sight) {
-	if s.GetKind() == api.Kind_DIRECTORY || f.walks.mayGuard(to.id, s.path, s.version) {
-		f.walks.learn(thread, s.id(), s.version)
-	}
+	who := callerOf(c)
+	f.deletes.Opened(who, at)
+	f.deletes.Read(who, steps)
 }

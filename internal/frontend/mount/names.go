@@ -118,25 +118,20 @@ func (f *fileSystem) Rmdir(signal <-chan struct{}, in *fuse.InHeader, name strin
 	return c.end(f.remove(c, in.Caller, f.table.node(in.NodeId), name, api.Kind_DIRECTORY))
 }
 
-// remove gives EBUSY for what has been moved there since the caller began to look: see removals.go.
+// remove gives EBUSY for what has been moved there since the caller began to look: see package sweep.
 func (f *fileSystem) remove(ctx context.Context, caller fuse.Caller, dir *node, name string, kind api.Kind) error {
 	victim := f.childOf(dir, name)
-	r, err := f.prepareRemoval(ctx, caller.Pid, dir, victim, name)
+	r, err := f.prepareRemoval(ctx, caller, dir, victim, name)
 	if err != nil {
 		return err
 	}
-	remove := &api.Remove{Path: "/" + name, Only: kind, Force: kind == api.Kind_FILE, Look: r.look}
+	remove := &api.Remove{Path: "/" + name, Only: kind, Force: kind == api.Kind_FILE, Look: r.Look}
 	op := &api.Op{Base: f.refOf(dir), Op: &api.Op_Remove{Remove: remove}}
 	return f.displace(ctx, victim, true, func() error {
 		s, err := f.commit(ctx, dir, append(f.stickyGuard(caller.Uid, dir, victim, name), op), victim)
-		switch {
-		case err == nil:
-			f.walks.removed(r, s.version)
-		case errors.Is(err, api.Code_BUSY):
+		r.Done(s.version, err)
+		if errors.Is(err, api.Code_BUSY) {
 			f.Logger.Warn("a removal was refused", "error", err)
-			f.walks.refusedArrival(r, s.version)
-		case errors.Is(err, api.Code_NOT_EMPTY):
-			f.walks.refusedDirectory(r)
 		}
 		return stickyRefusal(err)
 	})
@@ -173,7 +168,7 @@ func (f *fileSystem) Rename(signal <-chan struct{}, in *fuse.RenameIn, oldName, 
 		}
 		s, err := f.commit(c, from, append(guards, op), n, victim)
 		if err == nil {
-			f.noteMoved(in.Pid, to, s)
+			f.deletes.Moved(callerOf(in.Caller), string(s.id()), s.version)
 		}
 		if err == nil && n != nil && n.id == s.id() {
 			f.table.locked(func() {

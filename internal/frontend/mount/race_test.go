@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/server"
@@ -224,7 +223,9 @@ func together(first, second func() error) (err1, err2 error) {
 func TestRemoveAllRacingAMoveLosesNothing(t *testing.T) {
 	const files = 4
 	r := newRig(t)
-	m, elsewhere := r.mount(Config{}), r.mount(Config{})
+	var listed sync.Map
+	m := r.mount(Config{Listing: func(path string, _ uint32) { listed.Store(path, true) }})
+	elsewhere := r.mount(Config{})
 	r.races(func(dir string) error {
 		tx := r.other.Begin().Put(dir+"/run/sub/old", nil, client.PutOptions{Parents: true})
 		for i := range files {
@@ -237,7 +238,7 @@ func TestRemoveAllRacingAMoveLosesNothing(t *testing.T) {
 		removing, moving := together(func() error { return os.RemoveAll(m.at(dir + "/run")) }, func() error {
 			for ; moved < files; moved++ {
 				_, old := r.other.Stat(t.Context(), dir+"/run/sub/old")
-				if old == nil && !m.fs.walks.isListed(&api.Ref{Path: dir + "/run"}) {
+				if _, begun := listed.Load(dir + "/run/sub"); old == nil && !begun {
 					early = moved + 1
 				}
 				if err := syscall.Rename(elsewhere.at(fmt.Sprint(dir, "/", moved)), elsewhere.at(fmt.Sprint(dir, "/run/sub/", moved))); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/versity/versitygw/s3response"
 
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/frontend/sweep"
 )
 
 // backend is the gateway's way in. It has a method for each row of operations that needs the tree.
@@ -20,7 +21,7 @@ type backend struct {
 	lifetime context.Context
 	keys     Keyring
 	callers  *callers
-	listings *listings
+	deletes  *sweep.Memory
 }
 
 // call is one request whose signature is good.
@@ -28,8 +29,8 @@ type call struct {
 	client    *client.Client
 	accessKey string
 	http      *fasthttp.RequestCtx
-	listings  *listings
-	began     time.Duration // This is by the clock of the listings.
+	deletes   *sweep.Memory
+	began     time.Time
 
 	hoistedMetadata map[string]string // This came as parameters.
 	form            *form             // This is nil unless the request is one.
@@ -47,7 +48,7 @@ func serve[In, Out any](ctx context.Context, b *backend, in In, action func(*cal
 	if err != nil {
 		return out, err
 	}
-	c.began = b.listings.now()
+	c.began = time.Now()
 	out, err = action(c, b.lifetime, in)
 	if !c.http.IsPut() { // An upload is slow without any outage.
 		c.noteWait()

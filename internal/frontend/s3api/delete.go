@@ -5,7 +5,6 @@ import (
 	"encoding/xml"
 	"errors"
 	"maps"
-	"math"
 	"path"
 	"slices"
 	"strings"
@@ -95,14 +94,13 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 		when.IfMatch = new(strings.Trim(*id.ETag, `"`)) // An empty one matches nothing.
 	}
 	outright := true // An empty folder is removed, which even a full store takes.
-	attached := uint64(math.MaxUint64)
-	var look *api.Look
+	var removal *sweep.Removal
 	plan := func(s sight, tx *client.Tx) (err error) {
+		removal = nil
 		o, ok := s.object()
 		if !ok {
 			return nil
 		}
-		attached = s.attached()
 		if when != (protocol.ObjectDeletePreconditions{}) {
 			tx.IfUnchanged(p.path, s.seen)
 		}
@@ -110,10 +108,10 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 		case !p.folder && when.IfMatch != nil: // The caller has said which file it means.
 			tx.Remove(p.path, client.RemoveOptions{Only: api.Kind_FILE})
 		case !p.folder:
-			if look, err = c.lookFor(ctx, s); err != nil {
+			if removal, err = c.prepareRemoval(ctx, s); err != nil {
 				return err
 			}
-			tx.Add(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: p.path, Only: api.Kind_FILE, Look: look}}})
+			tx.Add(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: p.path, Only: api.Kind_FILE, Look: removal.Look}}})
 		case outright && o.Files+o.Directories == 0 && o.Quota == nil:
 			tx.IfUnchanged(p.path, s.seen).Remove(p.path, client.RemoveOptions{Only: api.Kind_DIRECTORY})
 		default:
@@ -126,39 +124,10 @@ func (c *call) remove(ctx context.Context, bucket string, id types.ObjectIdentif
 		outright = false
 		version, err = c.change(ctx, p, plan)
 	}
-	c.noteWait()
-	switch {
-	case err == nil:
-		c.listings.deleted(c.lister(), p.fullKey(), attached, version)
-	case errors.Is(err, client.ErrBusy) && look != nil:
-		c.listings.refused(c.lister(), c.http.ConnTime(), p.fullKey(), sweep.Start(look), version)
+	if removal != nil {
+		removal.Done(version, err)
 	}
 	return p, err
-}
-
-// lookFor returns what the caller goes by when it deletes a file, or nil if it goes by the name alone.
-func (c *call) lookFor(ctx context.Context, s sight) (*api.Look, error) {
-	look, listed := c.listings.lookFor(c.lister(), c.http.ConnTime(), s.path, s.attached())
-	if look == nil || s.moved() <= max(sweep.Start(look), listed) {
-		return look, nil
-	}
-	shown, err := c.client.Internal().Conn.MayHaveHad(ctx, listed, s.path)
-	if !shown {
-		return nil, err
-	}
-	return look, nil
-}
-
-// noteRead lets the caller delete an arrival that it has read.
-func (c *call) noteRead(s sight) {
-	if s.version != "" || s.moved() == 0 {
-		return
-	}
-	for i, at := range s.steps() {
-		if step := s.trail[i]; step.GetMovedS() != 0 {
-			c.listings.read(c.lister(), s.path, at, step.Attached)
-		}
-	}
 }
 
 // home returns the directory that may be empty once the object is gone.

@@ -33,6 +33,7 @@ import (
 	"github.com/versity/versitygw/s3api/utils"
 
 	"github.com/coppicefs/coppice/internal/base/lobby"
+	"github.com/coppicefs/coppice/internal/frontend/sweep"
 )
 
 // DefaultRegion is the region of a Config that names none.
@@ -65,7 +66,7 @@ type Config struct {
 func Serve(ctx context.Context, config Config) error {
 	lifetime, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
-	b := &backend{lifetime: lifetime, keys: config.Keys, callers: newCallers(lifetime, config), listings: newListings()}
+	b := &backend{lifetime: lifetime, keys: config.Keys, callers: newCallers(lifetime, config), deletes: sweep.NewMemory(nil)}
 	server, err := newGateway(b, config)
 	if err != nil {
 		return err
@@ -76,8 +77,8 @@ func Serve(ctx context.Context, config Config) error {
 	}
 	defer listener.Close()
 	if config.ListingsDir != "" {
-		b.listings.resume(config.ListingsDir, config.TreeID, listener.Addr().String())
-		defer b.listings.close()
+		stop := keepListings(b.deletes, config.ListingsDir, config.TreeID, listener.Addr().String())
+		defer stop()
 	}
 	if config.Ready != nil {
 		config.Ready(listener.Addr().String())

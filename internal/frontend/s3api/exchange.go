@@ -176,7 +176,7 @@ func (e *exchange) begin() (*call, error) {
 	if account.Access == "" {
 		return nil, s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
-	c := &call{accessKey: account.Access, http: e.http, listings: e.backend.listings, hoistedMetadata: map[string]string{}}
+	c := &call{accessKey: account.Access, http: e.http, deletes: e.backend.deletes, hoistedMetadata: map[string]string{}}
 	for name, value := range e.hoisted {
 		if key, ok := strings.CutPrefix(name, metaHeader); ok {
 			c.hoistedMetadata[key] = value // The gateway takes metadata from the request as it came.

@@ -14,7 +14,6 @@ import (
 	protocol "github.com/versity/versitygw/backend"
 	"github.com/versity/versitygw/s3response"
 
-	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -48,28 +47,12 @@ func (c *call) list(ctx context.Context, bucket string, prefix, delimiter *strin
 		err = errExpired
 	}
 	if err == nil && live && q.limit > 0 {
-		err = c.noteListed(ctx, s, bucket, q, found)
+		c.noteListed(bucket, q, found, s.seen)
 	}
 	if err != nil || !found.truncated {
 		return found, cursor{}, err
 	}
 	return found, from.hold(ctx, c.client, s.seen).beyond(found, q.prefix), nil
-}
-
-// noteListed remembers a page of a directory, for the deletes that may follow.
-func (c *call) noteListed(ctx context.Context, dir sight, bucket string, q query, found page) (err error) {
-	who := c.lister()
-	above := c.listings.versionAbove(who, "/"+bucket+"/"+q.prefix)
-	named := strings.TrimSuffix("/"+bucket+"/"+q.prefix, "/") // Without its slash, a prefix is listed in the directory above.
-	shown := above != 0 && api.CheckPath(named) == nil
-	if shown && (named != dir.path || dir.last().GetAttached() > above) {
-		if shown, err = c.client.Internal().Conn.MayHaveHad(ctx, above, named); err != nil {
-			return err
-		}
-	}
-	c.noteWait()
-	c.listings.add(who, bucket, q, found, origin{dir.seen, dir.attached(), dir.moved(), shown, c.http.ConnTime()})
-	return nil
 }
 
 // checkKept refuses to list a directory above the one that a name keeps. A walk goes by the version's number, and would not be.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -22,9 +21,9 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 	url, stop := serveUntilStopped(t, config)
 	r.Client = dial(url, "id", "secret")
 	for name, story := range map[string]string{
-		"a swapped run":               "list run/; " + swap + "; refused run/a/1; refused run/a/1; restart; delete run/a/1",
+		"a swapped run":               "list run/; " + swap + "; refused run/a/1; refused run/a/1; restart; refused run/a/1; read run/a/1; delete run/a/1",
 		"a batch":                     "list run/; " + swap + "; batch run/a/1",
-		"a replaced file":             "list run/; move result run/z/1; refused run/z/1; list run/; refused run/z/1; restart; list run/; delete run/z/1",
+		"a replaced file":             "list run/; move result run/z/1; refused run/z/1; list run/; refused run/z/1; named run/z/1",
 		"another's listing":           "list run/; " + swap + "; browse run/; refused run/a/1",
 		"a probe of one key":          "list run/; " + swap + "; page run/; refused run/z/1",
 		"a look at the head":          "list run/; " + swap + "; head run/a/1; refused run/a/1",
@@ -32,23 +31,26 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 		"page by page":                "page run/; delete run/a/1; move result run/z/2; page run/ run/a/1; page run/ run/z/1; refused run/z/2",
 		"a queue":                     "list run/; delete run/a/1; move result run/a/2; list run/; delete run/a/2",
 		"no listing":                  swap + "; delete run/a/1",
-		"a key not listed":            "list run/; delete run/a/1; move result run/z/2; delete run/z/2",
-		"a key used again":            "list run/; delete run/a/1; move result run/a/1; delete run/a/1",
+		"a key not listed":            "list run/; move result run/z/2; refused run/z/2; list run/; refused run/z/2",
+		"a key used again":            "list run/; delete run/a/1; put run/a/tmp; move run/a/tmp run/a/1; delete run/a/1",
 		"a key that was read":         "list run/; move result run/z/1; read run/z/1; delete run/z/1",
 		"a key put afterwards":        "list run/; " + swap + "; put run/a/1; delete run/a/1",
 		"a prefix not listed":         "dir run/; list run/a/; delete run/a/1; put run/n/1; move result run/n/2; list run/n/; delete run/n/2",
-		"a lock of its own":           "dir run/; put run/lock; delete run/lock; delete run/none; move result run/z/2; list run/z/; delete run/z/2",
 		"a look at what was refused":  "list run/; move result run/z/1; refused run/z/1; read run/z/1; delete run/z/1",
 		"a save in a second task":     "dir run/; list run/a/; delete run/a/1; move run/z/1 run/z/2; list run/z/; delete run/z/2",
 		"a result read by name":       "dir run/; list run/a/; delete run/a/1; move result run/z/2; read run/z/2; list run/z/; delete run/z/2",
 		"a deep arrival":              "dir run/; list run/a/; delete run/a/1; move rerun run/z/in; list run/z/; refused run/z/in/a/1",
 		"a swapped prefix":            "move rerun/z run/y; dir run/; list run/a/; delete run/a/1; move run/z aside; move run/y run/z; list run/z/; refused run/z/1",
-		"a second round of queues":    "dir run/; list run/a/; delete run/a/1; list run/z/; move result run/z/2; list run/z/; delete run/z/2",
+		"a second round of queues":    "dir run/; list run/a/; delete run/a/1; list run/z/; delete run/z/1; move result run/z/2; list run/z/; delete run/z/2",
 		"a second look at the top":    "dir run/; list run/a/; delete run/a/1; move result run/z/2; dir run/; list run/z/; refused run/z/2",
 		"a read in an idle queue":     "dir run/; list run/a/; delete run/a/1; move result run/z/2; dir run/; list run/z/; read run/z/2; delete run/z/2",
 		"prefixes without a slash":    "dir run/; list run/a; delete run/a/1; move result run/z/2; list run/z; refused run/z/2",
-		"one job at a time":           "dir run/; put run/z/3; page run/z/; delete run/z/1; move result run/z/2; page run/z/; delete run/z/2",
-		"a job that was read in part": "dir run/; list run/a/; delete run/a/1; move rerun run/z/in; read run/z/in/a/1; list run/z/; delete run/z/in/z/1",
+		"the first page, again":       "put run/z/3; page run/z/; delete run/z/1; move result run/z/2; page run/z/; refused run/z/2",
+		"a key that arrived unlisted": "move result run/z/2; refused run/z/2; head run/z/2; refused run/z/2; read run/z/2; delete run/z/2",
+		"a run that arrived unlisted": "move rerun run/z/in; refused run/z/in/a/1; named run/z/in/a/1",
+		"two prefixes":                "list run/a/; delete run/a/1; move result run/z/2; list run/z/; refused run/z/2",
+		"another program's listing":   "browse run/; " + swap + "; refused run/a/1",
+		"a job that was read in part": "dir run/; list run/a/; delete run/a/1; move rerun run/z/in; read run/z/in/a/1; list run/z/; delete run/z/in/a/1; refused run/z/in/z/1",
 		"a new endpoint":              "list run/; delete run/a/1; move result run/z/1; reboot; reboot; refused run/z/1",
 		"a swap under a new endpoint": "list run/; reboot; list rerun/; reboot; " + swap + "; refused run/a/1",
 		"a sweep across endpoints":    "dir run/; dir run/a/; delete run/a/1; move result run/z/2; reboot; dir run/z/; reboot; refused run/z/2",
@@ -56,9 +58,11 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 		"a retry across endpoints":    "list run/; move result run/z/1; refused run/z/1; reboot; list run/; refused run/z/1",
 		"a queue across endpoints":    "list run/; delete run/a/1; move result run/z/1; list run/; reboot; delete run/z/1",
 		"a read across endpoints":     "list run/; move result run/z/1; refused run/z/1; read run/z/1; reboot; list rerun/; reboot; delete run/z/1",
-		"a name across endpoints":     "list run/; delete run/a/1; move result run/a/1; reboot; delete run/a/1",
+		"a name across endpoints":     "list run/; delete run/a/1; put run/a/tmp; move run/a/tmp run/a/1; reboot; delete run/a/1",
 		"a look long before":          "dir run/; move result run/z/2; dir run/z/; delete run/z/2",
 	} {
+		program := func(o *s3.Options) { o.AppID = name } // Each story is of a program of its own.
+		r.Client = s3.New(r.Options(), program)
 		top, tx := name+"/", r.tree.Begin()
 		for _, key := range strings.Fields("run/a/1 run/z/1 rerun/a/1 rerun/z/1 result") {
 			tx.Put("/runs/"+top+key, nil, client.PutOptions{Parents: true})
@@ -70,11 +74,11 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 			list := &s3.ListObjectsV2Input{Bucket: bucket, Prefix: &key}
 			switch words[0] {
 			case "restart": // A new process has new connections.
-				r.Client = dial(*r.Options().BaseEndpoint, "id", "secret")
+				r.Client = s3.New(dial(url, "id", "secret").Options(), program)
 			case "reboot":
 				stop()
 				_, stop = serveUntilStopped(t, config)
-				r.Client = dial(url, "id", "secret")
+				r.Client = s3.New(dial(url, "id", "secret").Options(), program)
 			case "list":
 				must(r.ListObjectsV2(r.ctx(), list))
 			case "browse":
@@ -97,6 +101,8 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 				if _, err := r.delete(key); err != nil {
 					t.Errorf("%s: %v", what, err)
 				}
+			case "named":
+				must(r.DeleteObject(r.ctx(), &s3.DeleteObjectInput{Bucket: bucket, Key: &key, IfMatch: must(r.head(key)).ETag}))
 			case "refused":
 				r.expect(what, code(r.delete(key)), "OperationAborted")
 			case "batch":
@@ -105,17 +111,5 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 				r.expect(what, fmt.Sprint(len(out.Errors), len(out.Deleted)), "1 0")
 			}
 		}
-	}
-}
-
-func TestOneTokensListingsDoNotPushOutAnothers(t *testing.T) {
-	all, quiet := newListings(), lister{token: "quiet"}
-	all.add(quiet, "runs", query{prefix: "42/"}, page{}, origin{version: 7})
-	long := strings.Repeat("x", maxKey)
-	for i := range 2 * maxListingBytes / maxKey {
-		all.add(lister{token: "busy"}, "runs", query{prefix: fmt.Sprint(i, long)}, page{}, origin{version: 8})
-	}
-	if _, since := all.lookFor(quiet, time.Now(), "/runs/42/f", 1); since != 7 || len(all.shelves) > maxListingBytes/maxKey {
-		t.Errorf("among %d listings, the first is of version %d", len(all.shelves), since)
 	}
 }

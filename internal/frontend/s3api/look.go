@@ -85,16 +85,6 @@ func (s sight) attached() (version uint64) {
 	return version
 }
 
-// moved returns the last version in which a move put one of the steps where it is, or 0.
-func (s sight) moved() (version uint64) {
-	for _, step := range s.trail {
-		if step.GetMovedS() != 0 {
-			version = max(version, step.Attached)
-		}
-	}
-	return version
-}
-
 func (s sight) object() (object, bool) {
 	o, ok := objectOf(s.last(), s.path, s.attached())
 	return o, ok && o.IsDir() == s.folder

@@ -78,14 +78,6 @@ func checkPath(path string) error {
 	return nil
 }
 
-// fullKey returns the place's key, after the path of its bucket.
-func (p place) fullKey() string {
-	if p.folder {
-		return p.path + "/"
-	}
-	return p.path
-}
-
 // steps returns the path of the bucket, of each directory below it, and last the place's own.
 func (p place) steps() []string {
 	var steps []string

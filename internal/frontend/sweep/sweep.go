@@ -1,187 +1,143 @@
-// Package sweep recognises a delete that reaches a mount or an S3 endpoint as nothing but listings and single removals.
+// Package sweep guards a delete that reaches a mount or an S3 endpoint as nothing but listings and single removals.
 //
-// A sweep of a directory begins when a program first removes something that was beneath it when the program listed it.
-// It ends with a pause of a minute. It must not take what is moved into one of the subdirectories, from outside that,
-// before it gets there. This package says since when that is so, and the committer decides: see api.Look.
+// Such a delete must not take what is moved in meanwhile, though its later listings show that. The committer decides,
+// by the api.Look of each removal. This package remembers what goes into that:
 //
-// What arrives behind a sweep is found only by listing a directory again, as the consumer of a queue does, and may go.
-// journal/arrivals.md has the reasons, and the rules that failed.
+//   - A removal goes by the listing that showed its name. If no listing is known, a recent arrival is refused.
+//   - A sweep of a listed directory begins with the first removal beneath it, and ends with a pause of a minute.
+//     It takes nothing that has been moved in since it began. All of one thread's removals are a sweep too.
+//   - A sweep does not guard what arrives behind it, in a directory that it has worked on and then lists again.
+//     Those are the calls of a queue's consumer.
+//   - A job may remove an arrival that it has opened or moved: see jobs.go.
+//
+// Each listing is kept twice. Its thread's copy is safe from the listings of others. Its job's copy serves
+// the commands that are handed its names. journal/arrivals.md has the reasons, and the rules that failed.
 package sweep
 
 import (
-	"cmp"
+	"bytes"
+	"encoding/gob"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
 )
 
-// Listing is one listing of a directory by one program. All times count from an instant of the caller's choice.
-type Listing struct {
-	Version  uint64 // It is of this version.
-	Attached uint64 // This version put the directory where it is.
-	Begun    time.Duration
-	Swapped  bool // A move has replaced the directory since the listing above showed its name.
-
-	// Reached is the version of the first listing of this directory that a sweep has used, or 0.
-	Reached uint64
-
-	// The sweep of this directory began in the version Since, unless that is 0. It made its last removal at Last.
-	Since uint64
-	Last  time.Duration
-
-	Earlier Earlier
-}
-
-// Earlier is a sweep that was under way when its job listed the directory again. It goes on for what was there in Version.
-type Earlier struct {
-	Version, Since uint64
-	Last           time.Duration
-}
-
-// Covers reports whether a listing of a subdirectory was made within the sweep that l has resumed.
-func (l *Listing) Covers(below *Listing) bool {
-	return l.Earlier.Since != 0 && below.Version >= l.Earlier.Version
-}
-
-// ResumesBefore reports whether l goes on with a sweep that began before a version. A move then counts, though l may be newer.
-func (l *Listing) ResumesBefore(version uint64) bool {
-	return l.Earlier.Since != 0 && l.Earlier.Since < version
-}
-
-// Repeats notes that the same job has listed l's directory before.
-func (l *Listing) Repeats(earlier *Listing) {
-	if earlier.Reached != 0 {
-		l.Reached = min(earlier.Reached, cmp.Or(l.Reached, earlier.Reached))
-	}
-}
-
-// Chain is a listing, the one that showed its directory, and so on upwards.
-type Chain []*Listing
-
 // minOutage is how long a request must take for that time not to count as a program's pause.
 const minOutage = 5 * time.Second
 
-// Clock tells a program's pause from an outage. Its zero value is ready for use.
-type Clock struct {
-	mu          sync.Mutex
-	from, until time.Duration // This was the last outage. Those less than a minute apart count as one.
+// Job is a set of programs that may pass names to one another, such as the commands of one shell.
+type Job struct{ User, Session string }
+
+// Caller is who makes a request. A thread is never anyThread.
+type Caller struct {
+	Job
+	Thread int64
 }
 
-// Waited notes the time that a request took. It must come before that request's listing or removal is noted.
-func (c *Clock) Waited(from, until time.Duration) {
-	if until-from < minOutage {
+// Step is an entry on the way to a path, as its caller has found it.
+type Step struct {
+	ID       string
+	Attached uint64 // This version put it where it is.
+	Moved    bool   // A move did that.
+}
+
+// StepOf returns the step that an entry is.
+func StepOf(e *api.Entry) Step { return Step{string(e.GetId()), e.GetAttached(), e.GetMovedS() != 0} }
+
+// Memory is what a mount or an endpoint remembers of its callers. It is safe for concurrent use.
+type Memory struct {
+	lineage Lineage
+
+	mu      sync.Mutex
+	started time.Time // All times count from this.
+	savedAt time.Duration
+	state
+}
+
+// state is the part of a Memory that outlasts its process.
+type state struct {
+	Now      time.Duration // The memory was last used then.
+	Outage   struct{ From, Until time.Duration }
+	Listings table[listingKey, listing]
+	Prefixes table[entryKey, string] // These say where a job has listed a directory, which may have moved since.
+	Facts    table[entryKey, fact]
+	Jobs     table[Job, job]
+}
+
+// Lineage yields the process of a thread, and then those that have started it. It is never asked about a listing.
+type Lineage func(thread int64) iter.Seq[int64]
+
+// NewMemory returns an empty Memory. If lineage is nil, each thread is a process of its own.
+func NewMemory(lineage Lineage) *Memory {
+	if lineage == nil {
+		lineage = func(thread int64) iter.Seq[int64] { return slices.Values([]int64{thread}) }
+	}
+	return &Memory{lineage: lineage, started: time.Now()}
+}
+
+func (m *Memory) lock() {
+	m.mu.Lock()
+	m.Now = time.Since(m.started)
+}
+
+// Waited notes that a request has just ended, and how long it took. Outages less than a minute apart count as one.
+func (m *Memory) Waited(took time.Duration) {
+	if took < minOutage {
 		return
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.until == 0 || from > c.until+api.RecentArrival {
-		c.from = from
+	m.lock()
+	defer m.mu.Unlock()
+	from := m.Now - took
+	if m.Outage.Until == 0 || from > m.Outage.Until+api.RecentArrival {
+		m.Outage.From = from
 	}
-	c.from = min(c.from, from)
-	c.until = max(c.until, until)
+	m.Outage.From = min(m.Outage.From, from)
+	m.Outage.Until = m.Now
 }
 
-// Paused reports whether over a minute lies between two times, without the last outage.
-func (c *Clock) Paused(from, until time.Duration) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	outage := max(0, min(until, c.until)-max(from, c.from))
-	return until-from-outage > api.RecentArrival
+// pausedSince reports whether over a minute has passed since a time, without the last outage.
+func (s *state) pausedSince(last time.Duration) bool {
+	outage := max(0, s.Outage.Until-max(last, s.Outage.From))
+	return s.Now-last-outage > api.RecentArrival
 }
 
-// IsSwept reports whether the sweep of a listing went on at some time, or has done so since.
-func (c *Clock) IsSwept(l *Listing, at time.Duration) bool {
-	return c.lasts(l.Since, l.Last, at) || c.lasts(l.Earlier.Since, l.Earlier.Last, at)
+// sweep is a run of removals. Its zero value is none.
+type sweep struct {
+	Since uint64        // It had not begun in this version.
+	Last  time.Duration // It last removed something then.
 }
 
-func (c *Clock) lasts(since uint64, last, at time.Duration) bool {
-	return since != 0 && !c.Paused(last, at)
+func (s *state) lasts(w sweep) bool { return w.Since != 0 && !s.pausedSince(w.Last) }
+
+// Unsaved reports whether m has been used since Save was last called.
+func (m *Memory) Unsaved() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.Now != m.savedAt
 }
 
-// Resume lets a listing go on with the sweep of a former one that its job has made of the same directory.
-func (c *Clock) Resume(l, former *Listing) {
-	switch {
-	case c.lasts(former.Earlier.Since, former.Earlier.Last, l.Begun):
-		l.Earlier = former.Earlier
-	case c.lasts(former.Since, former.Last, l.Begun):
-		l.Earlier = Earlier{former.Version, former.Since, former.Last}
+// Save returns all that m remembers, for the process that takes its place.
+func (m *Memory) Save() ([]byte, error) {
+	m.lock()
+	defer m.mu.Unlock()
+	m.savedAt = m.Now
+	var saved bytes.Buffer
+	err := gob.NewEncoder(&saved).Encode(&m.state)
+	return saved.Bytes(), err
+}
+
+// Load goes on from what Save has returned. The time in between is no program's pause.
+func (m *Memory) Load(saved []byte) error {
+	var loaded state
+	if err := gob.NewDecoder(bytes.NewReader(saved)).Decode(&loaded); err != nil {
+		return err
 	}
-}
-
-// Listed notes that the first listing of a chain has just been made. It comes after any call of Repeats.
-func (c *Clock) Listed(chain Chain) {
-	own := chain[0]
-	for _, above := range chain[1:] {
-		if c.IsSwept(above, own.Begun) {
-			own.Reached = cmp.Or(own.Reached, own.Version)
-		}
-	}
-}
-
-// Sweeps yields the places in a chain of the listings whose sweeps the removal of an entry is a part of, and when each began.
-// The entry is in the first listing, which is left out, and has been there since the version attached.
-func (c *Clock) Sweeps(chain Chain, attached uint64) iter.Seq2[int, uint64] {
-	return func(yield func(int, uint64) bool) {
-		newest := attached
-		for i, below := range chain[:len(chain)-1] {
-			if again := below.Reached != 0 && below.Reached < below.Version; again && newest > below.Reached {
-				return // It has arrived behind them.
-			}
-			if since := c.since(chain[i+1], below, chain[0].Begun); since != 0 && !yield(i+1, since) {
-				return
-			}
-			newest = max(newest, below.Attached)
-		}
-	}
-}
-
-// since returns when the sweep of l began that took in a subdirectory at some time, or 0.
-func (c *Clock) since(l, below *Listing, at time.Duration) uint64 {
-	switch {
-	case below.Attached <= l.Earlier.Version && c.lasts(l.Earlier.Since, l.Earlier.Last, at):
-		return l.Earlier.Since
-	case c.lasts(l.Since, l.Last, at):
-		return l.Since
-	}
-	return 0
-}
-
-// Removed notes that an entry of the first listing, which had been there since the version attached, went in another.
-func (c *Clock) Removed(chain Chain, attached, version uint64, now time.Duration) {
-	at := now
-	for _, l := range chain {
-		if attached > l.Version {
-			return
-		}
-		if attached <= l.Earlier.Version && c.lasts(l.Earlier.Since, l.Earlier.Last, at) {
-			l.Earlier.Last = now
-		}
-		if !c.lasts(l.Since, l.Last, at) {
-			l.Since = version
-		}
-		l.Since = min(l.Since, version) // Removals that run side by side may end in any order.
-		l.Last = now
-		l.Reached = cmp.Or(l.Reached, l.Version)
-		attached = max(attached, l.Attached)
-		at = chain[0].Begun // A pause within one subdirectory ends no sweep above it.
-	}
-}
-
-// Guard has a look refuse what has come, since a version, into the directory that is so many levels above the entry's own.
-func Guard(look *api.Look, level int, since uint64) {
-	for len(look.Entered) <= level {
-		look.Entered = append(look.Entered, 0)
-	}
-	look.Entered[level] = min(since, cmp.Or(look.Entered[level], since))
-}
-
-// Start returns the earliest version in a look.
-func Start(look *api.Look) uint64 {
-	start := look.GetVersion()
-	for _, version := range look.GetEntered() {
-		start = min(start, cmp.Or(version, start))
-	}
-	return start
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.state = loaded
+	m.started = time.Now().Add(-loaded.Now)
+	return nil
 }

@@ -15,9 +15,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
-	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -126,92 +124,104 @@ func TestMvToAnotherFileSystemLeavesWhatIsMovedInBehindItsCopy(t *testing.T) {
 func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 	r := newLoneRig(t)
 	m := r.mount(Config{})
-	runtime.LockOSThread() // A copy is told by its thread.
-	defer runtime.UnlockOSThread()
 	for name, story := range map[string]string{
 		"a queue":                        "list run/z; move result run/z/new; list run/z; remove run/z/new",
-		"a queue in an open parent":      "hold run; list run/z; move result run/z/new; list run/z; remove run/z/new",
-		"a name that was not listed":     "list run/z; remove run/z/old; move result run/z/new; remove run/z/new",
-		"a name that is used again":      "list run/z; remove run/z/old; move result run/z/old; remove run/z/old",
+		"a walk in an open parent":       "hold run; move result run/z/new; list run/z; busy run/z/new",
+		"a name that was not listed":     "move result run/z/new; stat run/z/new; busy run/z/new; read run/z/new; remove run/z/new",
+		"a run that was not listed":      "move rerun run/z/in; read run/z/in/z/old; busy run/z/in/a/second; remove run/z/in/z/old",
+		"a save that was not listed":     "list run/z; move run/z/old run/z/saved; remove run/z/saved",
+		"its own move, by name":          "rename result run/z/new; remove run/z/new",
+		"a name that is used again":      "list run/z; remove run/z/old; write run/z/tmp; move run/z/tmp run/z/old; remove run/z/old",
+		"a link that was swung":          "list run/z; link run/z/tmp run/z/old; busy run/z/old; readlink run/z/old; remove run/z/old",
 		"a file that was read":           "list run/z; move result run/z/old; read run/z/old; remove run/z/old",
 		"a job that was read":            "hold run; move rerun/a run/z/job; hold run/z; list run/z/job; read run/z/job/second; remove run/z/job/second",
 		"a directory not listed":         "hold run; move rerun run/new; clear run/new",
-		"one task after another":         "clear run/a; move result run/z/new; clear run/z",
+		"one task after another":         "clear run/a; move result run/z/new; list run/z; busy run/z/new; command run/z",
 		"a look long before":             "list run; move result run/z/new; clear run/z",
-		"a lock file of its own":         "list run; write run/lock; remove run/lock; move result run/z/new; clear run/z",
 		"its own move":                   "hold run; rename result run/z/new; clear run/z",
 		"its own swap":                   "list run/z; rename run aside; rename rerun run; remove run/z/old",
 		"a run that was moved":           "list run/a; remove run/a/first; move run aside; remove aside/a/second",
 		"a save in a second task":        "list run; clear run/a; move run/z/old run/z/saved; clear run/z",
 		"a move within a second task":    "list run; clear run/a; move " + deep + "/old run/z/saved; clear run/z",
 		"a result that was read by name": "list run; clear run/a; move result run/z/new; read run/z/new; clear run/z",
-		"a job of which a part was read": "list run; clear run/a; move rerun run/z/job; read run/z/job/z/old; clear run/z",
-		"two queues of new jobs":         "list run; move result run/a/new; list run/a; remove run/a/new; move rerun run/z/job; clear run/z",
-		"a second round of two queues":   "list run; list run/a; remove run/a/first; list run/z; move result run/z/new; list run/z; remove run/z/new",
+		"a job of which a part was read": "list run; clear run/a; move rerun run/z/job; read run/z/job/z/old; list run/z; list run/z/job; list run/z/job/a; busy run/z/job/a/second",
+		"a second round of two queues":   "list run; list run/a; remove run/a/first; list run/z; remove run/z/old; move result run/z/new; list run/z; remove run/z/new",
 		"a second attempt":               "list run/z; move result run/z/old; busy run/z/old; busy run/z/old; list run/z; busy run/z/old; command run/z/old",
 		"a second walk":                  "list run; clear run/a; move result run/z/new; list run/z; busy run/z/new; list run; list run/z; busy run/z/new; command run/z",
 		"a look at what was refused":     "list run/z; move result run/z/old; busy run/z/old; list run/z; read run/z/old; remove run/z/old",
 		"a directory that was not empty": "list run/a; remove run/a/first; remove run/a/second; move result run/a/new; full run/a; list run/a; busy run/a/new; command run/a",
 		"a parent that was not empty":    "list run; clear run/a; full run; move run/z/old run/z/saved; clear run/z",
 		"a queue that is pruned":         "list run/z; remove run/z/old; full run/z; move result run/z/new; list run/z; remove run/z/new",
-		"queues that are listed anew":    "list run; list run/a; remove run/a/first; list run/z; move result run/z/new; list run; list run/z; remove run/z/new",
-		"a refusal that has lapsed":      "list run/z; move result run/z/old; busy run/z/old; wait run/z; remove run/z/old",
+		"queues that are listed anew":    "list run; list run/a; remove run/a/first; list run/z; remove run/z/old; move result run/z/new; list run; list run/z; remove run/z/new",
 		"a move by a copy":               "copy run; move result run/z/new; hold run; list run/z; remove run/z/old; busy run/z/new; command run",
 		"an arrival at a copy's top":     "copy run; move rerun run/new; hold run; hold run/new; list run/new/a; busy run/new/a/second",
 		"an arrival before a copy":       "move result run/z/new; copy run; clear run",
 		"a result read after a copy":     "copy run; move result run/z/new; read run/z/new; clear run",
-		"a marker that was awaited":      "copy run; move result run/z/done; stat run/z/done; clear run",
 		"a copy's last stat":             "copy run; move result run/z/old; stat run/z/old; hold run; list run/z; busy run/z/old",
 		"the stat of a late name": "list run/z/3/4/5/6/7/8/9/10/11; move result " + deep + "/new; copy " + deep + "; move rerun/z/old " + deep +
 			"/new; stat " + deep + "/new; hold run/z/3/4/5/6/7/8/9/10/11; list " + deep + "; busy " + deep + "/new",
 		"a save after a copy":      "copy run; move run/z/old run/z/saved; clear run",
-		"a look at a part":         "list run/a; read run/a/first; read run/a/first; move result run/a/new; clear run/a",
+		"a look at a part":         "list run/a; read run/a/first; move result run/a/new; clear run/a",
 		"a queue that was read":    "copy run/a; remove run/a/first; move result run/a/new; clear run/a",
 		"a queue beside a refusal": "list run/z; move result run/z/old; busy run/z/old; move rerun run/a/job; clear run/a",
 	} {
-		top := "/" + name + "/"
-		r.plantRun("/" + name)
-		for step := range strings.SplitSeq(story, ";") {
-			words := strings.Fields(step)
-			path, err := m.at(top+words[1]), error(nil)
-			switch words[0] {
-			case "list":
-				_, err = os.ReadDir(path)
-				r.awaitClosed(m, top+words[1])
-			case "hold":
-				dir := r.openToRead(path)
-				defer dir.Close()
-				_, err = dir.ReadDir(0)
-			case "move":
-				r.moves(top+words[1], top+words[2])
-			case "rename":
-				err = os.Rename(path, m.at(top+words[2]))
-			case "read":
-				_, err = os.ReadFile(path)
-			case "copy":
-				err = os.CopyFS(t.TempDir(), os.DirFS(path))
-			case "stat":
-				_, err = os.Stat(path)
-			case "write":
-				err = os.WriteFile(path, nil, 0o600)
-			case "remove":
-				err = syscall.Unlink(path)
-			case "clear":
-				err = os.RemoveAll(path)
-			case "wait":
-				m.fs.walks.ageRefusals(top + words[1])
-			case "command":
-				err = exec.Command("rm", "-r", path).Run()
-			case "full":
-				r.fails(syscall.Rmdir(path), syscall.ENOTEMPTY)
-			case "busy":
-				if got := syscall.Unlink(path); got != syscall.EBUSY {
-					err = fmt.Errorf("it gave %v", got)
-				}
+		var told sync.WaitGroup
+		told.Go(func() {
+			runtime.LockOSThread() // Each story has a thread of its own, which ends with it.
+			r.tell(m, name, story)
+		})
+		told.Wait()
+	}
+}
+
+// tell plays a story of one program's calls and of other clients' moves, in a new directory.
+func (r *rig) tell(m mounted, name, story string) {
+	top := "/" + name + "/"
+	r.plantRun("/" + name)
+	for step := range strings.SplitSeq(story, ";") {
+		words := strings.Fields(step)
+		path, err := m.at(top+words[1]), error(nil)
+		switch words[0] {
+		case "list":
+			_, err = os.ReadDir(path)
+			r.awaitClosed(m, path)
+		case "hold":
+			dir := r.openToRead(path)
+			defer dir.Close()
+			_, err = dir.ReadDir(0)
+		case "move":
+			r.moves(top+words[1], top+words[2])
+		case "rename":
+			err = os.Rename(path, m.at(top+words[2]))
+		case "read":
+			_, err = os.ReadFile(path)
+		case "copy":
+			err = os.CopyFS(r.TempDir(), os.DirFS(path))
+		case "link":
+			_, err = r.other.Symlink(r.Context(), "target", top+words[1], client.PutOptions{})
+			r.ok(err)
+			r.moves(top+words[1], top+words[2])
+		case "readlink":
+			_, err = os.Readlink(path)
+		case "stat":
+			_, err = os.Stat(path)
+		case "write":
+			err = os.WriteFile(path, nil, 0o600)
+		case "remove":
+			err = syscall.Unlink(path)
+		case "clear":
+			err = os.RemoveAll(path)
+		case "command":
+			err = exec.Command("rm", "-r", path).Run()
+		case "full":
+			r.fails(syscall.Rmdir(path), syscall.ENOTEMPTY)
+		case "busy":
+			if got := syscall.Unlink(path); got != syscall.EBUSY {
+				err = fmt.Errorf("it gave %v", got)
 			}
-			if err != nil {
-				t.Errorf("%s: %s: %v", name, step, err)
-			}
+		}
+		if err != nil {
+			r.Errorf("%s: %s: %v", name, step, err)
 		}
 	}
 }
@@ -221,15 +231,14 @@ func TestScriptsRemoveWhatArrivedBeforeTheyLooked(t *testing.T) {
 	r := newLoneRig(t)
 	m := r.mount(Config{})
 	for name, script := range map[string]string{
-		"its own move":              `: run/*; rm -r run/a; mv result run/z; rm -r run/z`,
-		"its own save":              `: run/*; rm -r run/a; sed -i s/a/b/ ` + deep + `/old; find run/z -delete`,
-		"a directory made again":    `: run/*; rm -r run/a; mkdir run/a; elsewhere result run/a/new; rm -r run/a`,
-		"old logs":                  `touch run/1.log run/2.log; rm run/*.log; elsewhere run/z/old run/z/new; rm -r run/z`,
-		"a tree made again":         `: run/*; rm -r run; mkdir -p run/a; : >run/a/f; elsewhere run/a/f run/a/new; rm -r run/a`,
-		"a result that was read":    `ls run >&2; rm -r run/a; elsewhere result run/z/new; cat run/z/new >&2; rm -r run/z`,
-		"a move in its own session": `: run/*; rm -r run/a; setsid -w mv result run/z; rm -r run/z`,
-		"a second command":          `ls run >&2; rm -r run/a; elsewhere result run/z/new; rm -r run/z && exit 1; rm -r run/z`,
-		"a queue":                   `: run/*; ls run/a >&2; rm run/a/first; elsewhere rerun run/a/job; ls run/a >&2; rm -r run/a/job`,
+		"its own move":           `: run/*; rm -r run/a; mv result run/z; rm -r run/z`,
+		"its own save":           `: run/*; rm -r run/a; sed -i s/a/b/ ` + deep + `/old; find run/z -delete`,
+		"a directory made again": `: run/*; rm -r run/a; mkdir run/a; elsewhere result run/a/new; rm -r run/a`,
+		"old logs":               `touch run/1.log run/2.log; rm run/*.log; elsewhere run/z/old run/z/new; rm -r run/z`,
+		"a tree made again":      `: run/*; rm -r run; mkdir -p run/a; : >run/a/f; elsewhere run/a/f run/a/new; rm -r run/a`,
+		"a result that was read": `ls run >&2; rm -r run/a; elsewhere result run/z/new; cat run/z/new >&2; rm -r run/z`,
+		"a second command":       `ls run >&2; rm -r run/a; elsewhere result run/z/new; rm -r run/z && exit 1; rm -r run/z`,
+		"a queue":                `: run/*; ls run/a >&2; rm run/a/first; elsewhere rerun run/a/job; ls run/a >&2; rm -r run/a/job`,
 	} {
 		top := "/" + name
 		r.plantRun(top)
@@ -252,88 +261,30 @@ func TestScriptsRemoveWhatArrivedBeforeTheyLooked(t *testing.T) {
 	}
 }
 
-func TestAGlobCountsForAsLongAsItsLoopRemoves(t *testing.T) {
-	w, shell := newWalks(), process{ID: processID{Number: 1}}
-	list := func(path string, from *visit) *visit {
-		return w.begin([]process{shell}, 0, "", sight{&api.Entry{Id: []byte(path)}, path, 1}, from)
-	}
-	run := list("/run", nil)
-	last := list("/run/z", run)
-	rm := []process{{ID: processID{Number: 2, Started: last.Used + 2*api.RecentArrival}, Parent: 1}, shell}
-	if len(w.family(last, rm)) != 0 {
-		t.Error("a command goes by an old glob of an idle shell")
-	}
-	run.Last = rm[0].ID.Started
-	if len(w.family(last, rm)) == 0 {
-		t.Error("a command does not go by the glob whose names are still being removed")
-	}
-}
-
-// This process has the number of an "ls" that has ended.
-func TestALoopKeepsItsListingWhenItsListersNumberIsUsedAgain(t *testing.T) {
-	w, shell, ls := newWalks(), readProcess(os.Getppid()), readProcess(os.Getpid())
-	ls.ID.Started -= clockTick
-	v := w.begin([]process{ls, shell}, 0, "", sight{&api.Entry{Id: []byte("run")}, "/run", 1}, nil)
-	v.by.Ancestors = []process{shell}
-	if len(w.family(v, []process{shell})) == 0 {
-		t.Error("the shell does not go by the listing of its child")
-	}
-}
-
-func TestARemovalThatWaitsThroughAnOutageEndsNoSweep(t *testing.T) {
-	w, line := newWalks(), []process{{ID: processID{Number: 1}}}
-	v := w.begin(line, 0, "", sight{&api.Entry{Id: []byte("run")}, "/run", 1}, nil)
-	v.Since, v.Last = 2, sinceBoot()-2*api.RecentArrival
-	w.removed(&removal{line: line, dir: &api.Ref{Id: []byte("run")}, steps: []entryID{"a"}, visit: v, began: v.Last}, 9)
-	if v.Since != 2 {
-		t.Errorf("the sweep has begun anew, in version %d", v.Since)
-	}
-}
-
-func TestAWorkerKnowsWhatItsJobHadLearntBeforeEachDelete(t *testing.T) {
-	w, job := newWalks(), []process{{ID: processID{Number: 2}, Parent: 1}, {ID: processID{Number: 1}}}
-	worker := w.walkerOf(job[0])
-	worker.Begun = 1
-	w.note(w.walkerOf(job[1]), "result", fact{Version: 7, Learnt: 3})
-	for begun, want := range map[time.Duration]uint64{2: 0, 4: 7} {
-		r := &removal{steps: []entryID{"result"}, visit: &visit{by: worker}}
-		r.visit.Begun = begun
-		if got := w.known(r, job, 1); got != want {
-			t.Errorf("a delete that began at %d knows of version %d, want %d", begun, got, want)
-		}
-	}
-}
-
-// ageRefusals makes over a minute pass for this process's refusals in a directory.
-func (w *walks) ageRefusals(dir string) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, r := range w.standing(w.walkerOf(readProcess(os.Getpid())), dir) {
-		r.Last -= 100 * api.RecentArrival
-	}
-}
-
-// awaitClosed waits until the kernel has told the mount that a directory's listings are closed.
+// awaitClosed waits until the kernel has told the mount that every listing of a directory is closed.
 func (r *rig) awaitClosed(m mounted, path string) {
 	r.await("the end of a listing", func() bool {
-		m.fs.walks.mu.Lock()
-		defer m.fs.walks.mu.Unlock()
-		return m.fs.walks.byPath[path][0].Handle == 0
+		open := false
+		for _, l := range m.fs.listings.Range {
+			open = open || m.at(m.fs.table.stateOf(l.(*listing).node).ref.GetPath()) == path
+		}
+		return !open
 	})
 }
 
 func TestADeleteInBatchesIsOneWalk(t *testing.T) {
+	const batch = 10
 	r := newLoneRig(t)
 	m := r.mount(Config{})
 	tx := r.other.Begin().Put("/result", nil, client.PutOptions{})
-	for i := range batchRemovals + 1 {
+	for i := range batch + 1 {
 		tx.Put(fmt.Sprint("/run/", i), nil, client.PutOptions{Parents: true})
 	}
 	r.committed(tx.Commit(t.Context()))
 	dir := r.openToRead(m.at("run"))
-	batch, err := dir.Readdirnames(batchRemovals)
+	names, err := dir.Readdirnames(batch)
 	r.ok(errors.Join(err, dir.Close()))
-	for _, name := range batch {
+	for _, name := range names {
 		r.ok(syscall.Unlink(m.at("run/" + name)))
 	}
 	r.moves("/result", "/run/result")
@@ -352,42 +303,4 @@ func TestAWalkOutlastsATakeOver(t *testing.T) {
 	r.moves("/result", "/run/z/new")
 	r.fails(os.RemoveAll(m.at("run/z")), syscall.EBUSY)
 	r.lists(m.at("run/z"), "new")
-}
-
-func TestWalksAreBoundedAtTheCostOfTheLongest(t *testing.T) {
-	w := newWalks()
-	list := func(number, version int) *visit {
-		path := fmt.Sprint("/", version)
-		return w.begin([]process{{ID: processID{Number: number}}}, 0, "", sight{&api.Entry{Id: []byte(path)}, path, uint64(version)}, nil)
-	}
-	stopped := list(os.Getpid(), 1)
-	for i := range 2 * maxNotes {
-		v := list(os.Getppid(), 2+i%(2*maxVisits))
-		w.note(v.by, entryID(fmt.Sprint(i)), fact{Learnt: sinceBoot()})
-	}
-	known := len(w.walkers[processID{Number: os.Getppid()}].Facts)
-	if !w.visits[stopped] || max(len(w.visits), len(w.byID), len(w.byPath)) > maxVisits || known > maxNotes {
-		t.Errorf("there are %d visits and %d notes; the first visit is among them: %v", len(w.visits), known, w.visits[stopped])
-	}
-}
-
-// It needs a mount of its own: one that has lately refused anybody remembers every read.
-func TestAConsumerRemovesWhatItHasReadInAQueueThatWasIdle(t *testing.T) {
-	r := newLoneRig(t)
-	m := r.mount(Config{})
-	r.plantRun("/inbox")
-	list := func(queue string) {
-		for _, dir := range []string{"/inbox/run", "/inbox/run/" + queue} {
-			_, err := os.ReadDir(m.at(dir))
-			r.ok(err)
-			r.awaitClosed(m, dir)
-		}
-	}
-	list("z")
-	r.ok(syscall.Unlink(m.at("/inbox/run/z/old")))
-	r.moves("/inbox/result", "/inbox/run/a/new")
-	list("a")
-	_, err := os.ReadFile(m.at("/inbox/run/a/new"))
-	r.ok(err)
-	r.ok(syscall.Unlink(m.at("/inbox/run/a/new")))
 }

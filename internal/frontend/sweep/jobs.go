@@ -1,0 +1,216 @@
+package sweep
+
+// A job may remove an arrival that one of its processes has opened or moved. That does not hold if the remover, or the shell
+// that runs it, had begun to remove things before, and did not start that process. The two have then raced.
+//
+// A refusal tells the job too, so that its next command is a new attempt. For the process itself the refusal stands,
+// since rsync repeats its call, and rclone its whole delete, and both then report success.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// maxLine is enough to lead from rm through sh and xargs to a shell.
+	maxLine = 4
+	// maxKnowers bounds the processes in a fact.
+	maxKnowers = 32
+	// maxRemovers bounds the processes of a job whose removals are remembered.
+	maxRemovers = 64
+	// maxRefusals bounds the directories in which refusals stand for a process. Beyond it, one stands everywhere.
+	maxRefusals = 64
+)
+
+// entryKey names what a job knows of the entry with an id.
+type entryKey struct {
+	Job
+	ID string
+}
+
+// fact says that a job knows where an entry was in a version.
+type fact struct {
+	Version uint64
+	Learnt  time.Duration
+	By      []int64 // These processes have learnt it, or started one that did. They are left out if none of the job's was removing.
+	Refused bool    // The job knows only by having been refused the entry.
+}
+
+type job struct{ Removers []remover }
+
+// remover is a process that has made removals from First to Last, with no pause of a minute, or has started those that did.
+type remover struct {
+	Line        []int64 // This is the process, and the nearest that have started it.
+	First, Last time.Duration
+	Refused     sweep // Its refusals stand for as long as this lasts.
+	Refusals    []refusal
+}
+
+// refusal says that a process was refused what had come beneath a prefix between two versions.
+type refusal struct {
+	Prefix       string
+	Since, Until uint64
+}
+
+// everySession is the job that has the moves of all of a user's.
+func (j Job) everySession() Job { return Job{User: j.User} }
+
+// Read notes that a caller has opened or read an entry. The steps lead from that upwards.
+func (m *Memory) Read(who Caller, steps []Step) {
+	if moved := lastMove(steps); moved != 0 {
+		m.learn(who, steps[0].ID, moved)
+	}
+}
+
+// Moved notes that a caller has moved the entry with an id in a version.
+func (m *Memory) Moved(who Caller, id string, version uint64) {
+	m.learn(who, id, version)
+	m.lock()
+	defer m.mu.Unlock()
+	m.Facts.put(entryKey{who.everySession(), id}, fact{Version: version}, 0, m.Now)
+}
+
+func (m *Memory) learn(who Caller, id string, version uint64) {
+	key := entryKey{who.Job, id}
+	m.lock()
+	defer m.mu.Unlock()
+	learnt := fact{Version: version, Learnt: m.Now}
+	if f := m.Facts.get(key, m.Now); f != nil && f.Version >= version && !f.Refused {
+		if f.By == nil || slices.Contains(f.By, who.Thread) {
+			return
+		}
+		learnt = *f
+	}
+	if slices.ContainsFunc(m.jobOf(who.Job).Removers, func(r remover) bool { return !m.pausedSince(r.Last) }) {
+		m.mu.Unlock()
+		learnt.By = append(slices.Collect(m.lineage(who.Thread)), learnt.By[:min(len(learnt.By), maxKnowers)]...)
+		m.lock()
+	}
+	m.Facts.put(key, learnt, 0, m.Now)
+}
+
+// jobOf returns the record of a job, or an empty one.
+func (s *state) jobOf(who Job) *job { return cmp.Or(s.Jobs.get(who, s.Now), &job{}) }
+
+// find returns the record of a process, or nil.
+func (j *job) find(process int64) *remover {
+	if i := slices.IndexFunc(j.Removers, func(r remover) bool { return r.Line[0] == process }); i >= 0 {
+		return &j.Removers[i]
+	}
+	return nil
+}
+
+// lineOf returns a caller's process, and the nearest that have started it.
+func (m *Memory) lineOf(who Caller) (line []int64) {
+	for process := range m.lineage(who.Thread) {
+		if known := m.knownLine(who.Job, process); known != nil {
+			line = append(line, known...)
+			break
+		}
+		line = append(line, process)
+	}
+	return line[:min(len(line), maxLine)]
+}
+
+// knownLine returns the line of a process that is removing, or nil.
+func (m *Memory) knownLine(who Job, process int64) []int64 {
+	m.lock()
+	defer m.mu.Unlock()
+	if r := m.jobOf(who).find(process); r != nil && !m.pausedSince(r.Last) {
+		return r.Line
+	}
+	return nil
+}
+
+// removing notes that the first process of a line is making a removal, and returns its record.
+func (s *state) removing(who Job, line []int64) *remover {
+	j := s.Jobs.get(who, s.Now)
+	if j == nil {
+		j = s.Jobs.put(who, job{}, maxRemovers*rowBytes/4, s.Now)
+	}
+	if len(j.Removers)+len(line) > maxRemovers {
+		slices.SortFunc(j.Removers, func(a, b remover) int { return cmp.Compare(b.Last, a.Last) })
+		j.Removers = j.Removers[:maxRemovers/2]
+	}
+	for i, process := range line {
+		if j.find(process) == nil {
+			j.Removers = append(j.Removers, remover{Line: line[i:], First: s.Now, Last: s.Now})
+		}
+		r := j.find(process)
+		if s.pausedSince(r.Last) {
+			*r = remover{Line: line[i:], First: s.Now}
+		}
+		r.Last = s.Now
+	}
+	own := j.find(line[0])
+	if !s.lasts(own.Refused) {
+		own.Refused, own.Refusals = sweep{}, nil
+	}
+	return own
+}
+
+// refuse lets a refusal stand. To try again does not prolong it.
+func (r *remover) refuse(next refusal, now time.Duration) {
+	r.Refused.Since = earliest(r.Refused.Since, next.Since)
+	if len(r.Refusals) == maxRefusals {
+		r.Refusals = []refusal{{"/", r.Refused.Since, next.Until}}
+	}
+	for i := range r.Refusals {
+		if standing := &r.Refusals[i]; standing.Prefix == next.Prefix {
+			standing.Since = min(standing.Since, next.Since)
+			standing.Until = max(standing.Until, next.Until)
+			return
+		}
+	}
+	r.Refusals = append(r.Refusals, next)
+	r.Refused.Last = now
+}
+
+// knowledge is the last version in which a remover has known where its entry was.
+type knowledge struct {
+	safely uint64 // It has known so with no race.
+	anyhow uint64 // This takes in races, and the moves of its user's other jobs.
+}
+
+func (s *state) knowledgeOf(who Job, own *remover, steps []Step) (k knowledge) {
+	for _, step := range steps {
+		if f := s.Facts.get(entryKey{who.everySession(), step.ID}, s.Now); f != nil {
+			k.anyhow = max(k.anyhow, f.Version)
+		}
+		f := s.Facts.get(entryKey{who, step.ID}, s.Now)
+		if f == nil || f.Refused && len(own.Refusals) > 0 {
+			continue
+		}
+		k.anyhow = max(k.anyhow, f.Version)
+		hasRaced := func(process int64) bool {
+			r := s.jobOf(who).find(process)
+			return r != nil && r.First < f.Learnt && !slices.Contains(f.By, process)
+		}
+		if f.Refused || !slices.ContainsFunc(own.Line, hasRaced) {
+			k.safely = max(k.safely, f.Version)
+		}
+	}
+	return k
+}
+
+// lastMove returns the last version in which a move put one of some steps where it is, or 0.
+func lastMove(steps []Step) (version uint64) {
+	for _, step := range steps {
+		if step.Moved {
+			version = max(version, step.Attached)
+		}
+	}
+	return version
+}
+
+// lastAttached returns the last version that put one of some steps where it is.
+func lastAttached(steps []Step) (version uint64) {
+	for _, step := range steps {
+		version = max(version, step.Attached)
+	}
+	return version
+}
+
+// earliest returns the lesser of two versions, of which 0 is none.
+func earliest(a, b uint64) uint64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
