@@ -20,6 +20,11 @@ func WithUser(ctx context.Context, uid uint32) context.Context {
 	return context.WithValue(ctx, userKey{}, uid)
 }
 
+// WithOrigin returns a context whose writes are recorded as those of somebody on another machine.
+func WithOrigin(ctx context.Context, origin *api.Origin) context.Context {
+	return context.WithValue(ctx, userKey{}, origin)
+}
+
 var (
 	ownOrigin = sync.OnceValue(func() *api.Origin { return describeUser(uint32(os.Getuid())) })
 	origins   sync.Map // It holds the *api.Origin of each uid that has written.
@@ -27,6 +32,9 @@ var (
 
 // originOf says who makes a write, and where. The result is shared.
 func originOf(ctx context.Context) *api.Origin {
+	if origin, ok := ctx.Value(userKey{}).(*api.Origin); ok {
+		return origin
+	}
 	uid, ok := ctx.Value(userKey{}).(uint32)
 	if !ok {
 		return ownOrigin()
