@@ -19,8 +19,8 @@ const parallelRestores = 512
 type RestoreOptions struct {
 	To string // If it is set, this takes the place of the path. It may end in a slash only if that was a directory.
 	// If From is set, what was there in that version and has been removed since comes back, to the place that
-	// it had then. The version need not be kept, but without the history an item that was moved since cannot be placed.
-	// Nor can a file that went with a newer directory. Such items are Left, and the error is ErrConflict.
+	// it had then. A version that has left the history is ErrExpired: use Since. A file that went with a newer directory
+	// cannot be placed. Its item is Left, and the error is ErrConflict.
 	From uint64
 	// If Since is set, all that anybody has removed since then comes back, even what was made later.
 	Since time.Time
@@ -40,13 +40,15 @@ type Restored struct {
 	Shut []*TrashItem
 	// Older counts what was removed from the directory up to From. It is zero if the caller said how far to go back.
 	Older OlderItems
+	// Others counts what other tokens, users or machines removed from the directory after From. That stays in the trash.
+	Others int
 }
 
 // RestorePath undoes the removals at or beneath a path after some version, and makes any missing parents as they were.
 //
 // Unless the options say otherwise, that is the version before the last removal. A recursive delete is one item. But
 // rm -rf on a mount, or a delete by prefix through S3, leaves an item for each file. Those count as one removal if one
-// token made them, with no pause of a minute or more. What other tokens removed meanwhile then stays removed.
+// token, user and machine made them, with no pause of a minute or more. What others removed meanwhile then stays removed.
 //
 // Items come back one by one, directories first, and replace nothing. If any finds its place taken, the others are
 // still restored and the error is ErrExists. After another error, RestoreOptions.Since finds what is left.
@@ -73,7 +75,7 @@ func (c *Client) RestorePath(ctx context.Context, from string, o RestoreOptions)
 	}
 	r := c.newRestorer(from, o.To)
 	r.version = o.From
-	r.result.From, r.result.Left = plan.after, plan.unplaced
+	r.result.From, r.result.Left, r.result.Others = plan.after, plan.unplaced, plan.others
 	for _, item := range plan.superseded {
 		if o.Since.IsZero() && !plan.madeAgain[item.Id] {
 			r.result.Left = append(r.result.Left, item)

@@ -19,6 +19,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/api"
 )
 
@@ -43,6 +45,7 @@ type restorePlan struct {
 	saved  map[string]*TrashItem // So do these, afterwards. Their writers saved them to the trash.
 
 	superseded []*TrashItem    // Newer items have claimed the places of these.
+	others     int             // So many items are left to other removers.
 	madeAgain  map[string]bool // These are the ids of those that are directories, from which newer files were removed.
 
 	parents map[string]bool // These are the directories above the chosen items.
@@ -100,7 +103,7 @@ func (c *Client) itemsAfter(ctx context.Context, o TrashOptions) (items []*Trash
 }
 
 // lastRemoval proposes how far to go back. It returns the last item to be removed at or beneath a path, and all items
-// since its token last made a pause, the newest first.
+// since its remover last made a pause, the newest first.
 func (c *Client) lastRemoval(ctx context.Context, from string) (items []*TrashItem, last *TrashItem, _ error) {
 	window := TrashOptions{Path: from, Holders: true, NewestFirst: true}
 	for item, err := range c.ListTrash(ctx, window) {
@@ -123,7 +126,7 @@ func (c *Client) lastRemoval(ctx context.Context, from string) (items []*TrashIt
 		if item.Replaced && holds(item, from) && !item.Held.GetUnfinished() && item.Held.GetOpen() == 0 {
 			part := &TrashItem{
 				Id:   item.Id + strings.TrimPrefix(from, strings.TrimSuffix(item.Path, "/")),
-				Path: from, Version: item.Version, Who: item.Who, Entry: item.Held,
+				Path: from, Version: item.Version, Who: item.Who, Origin: item.Origin, Entry: item.Held,
 			}
 			return append(items, part), part, nil
 		}
@@ -147,7 +150,7 @@ func (c *Client) lastRemoval(ctx context.Context, from string) (items []*TrashIt
 			case err != nil:
 				return nil, nil, err
 			case isDraft(item):
-			case item.Who == last.Who && !holds(item, from) && !item.Replaced || savedToTrash(item):
+			case sameRemover(item, last) && !holds(item, from) && !item.Replaced || savedToTrash(item):
 				items, others = append(append(items, others...), item), nil
 			default:
 				others = append(others, item)
@@ -156,6 +159,9 @@ func (c *Client) lastRemoval(ctx context.Context, from string) (items []*TrashIt
 	}
 	return items, last, nil
 }
+
+// sameRemover reports whether one token, user and machine have removed two items. A lab's jobs all share a token.
+func sameRemover(a, b *TrashItem) bool { return a.Who == b.Who && proto.Equal(a.Origin, b.Origin) }
 
 // isOutdated reports whether another file has had the path of a home since, and has been removed too.
 func (c *Client) isOutdated(ctx context.Context, home *TrashItem) (bool, error) {
@@ -229,7 +235,7 @@ func isAsRemoved(file Info, item *TrashItem) bool {
 	return was != nil && file.Changed == file.Attached && file.MtimeNs == was.MtimeNs && file.GetSize() == was.Size
 }
 
-// choose sorts items, the newest first, into the plan. If last is set, only its token's come back.
+// choose sorts items, the newest first, into the plan. If last is set, only its remover's come back.
 func (p *restorePlan) choose(items []*TrashItem, last *TrashItem) error {
 	var replaced *TrashItem
 	for _, item := range items {
@@ -250,7 +256,8 @@ func (p *restorePlan) choose(items []*TrashItem, last *TrashItem) error {
 			p.superseded = append(p.superseded, item)
 		case !whole && item.Replaced:
 			replaced = cmp.Or(replaced, item)
-		case last != nil && item.Who != last.Who:
+		case last != nil && !sameRemover(item, last):
+			p.others++
 			p.claim(item, true)
 		case !p.claimed(item):
 			p.chosen[item.Path] = item

@@ -1,13 +1,11 @@
 package client
 
 // An item knows only the path from which it went. The history tells where it was in an earlier version, by the moves since.
-// Without the history, the stamps in the items still tell which of them have stayed in their places.
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"path"
 	"slices"
 	"sort"
@@ -27,7 +25,10 @@ type whereabouts struct {
 func (c *Client) itemsOfVersion(ctx context.Context, p *restorePlan, version uint64) (placed []*TrashItem, _ error) {
 	from := p.path
 	moves, err := c.movesSince(ctx, from, version)
-	if err != nil && !errors.Is(err, ErrExpired) && !errors.Is(err, ErrDenied) {
+	if errors.Is(err, ErrExpired) {
+		return nil, api.Errorf(ErrExpired, from, "the history no longer says what has been moved since version %d", version)
+	}
+	if err != nil {
 		return nil, err
 	}
 	after := api.TrashID(version, ^uint32(0))
@@ -35,19 +36,14 @@ func (c *Client) itemsOfVersion(ctx context.Context, p *restorePlan, version uin
 	if err != nil {
 		return nil, err
 	}
-	locate := moves.locate
-	if moves == nil {
-		locate, err = c.locateByStamps(ctx, items, version)
-	} else {
-		items, err = c.addMovedAway(ctx, items, moves, after)
-	}
+	items, err = c.addMovedAway(ctx, items, moves, after)
 	if err != nil {
 		return nil, err
 	}
 	taken := map[string]bool{}
 	unfinished := map[string]string{} // For the path from which such a file went, it has the place that this had.
 	for _, item := range slices.Backward(items) {
-		switch was := locate(item); {
+		switch was := moves.locate(item); {
 		case savedToTrash(item) && unfinished[item.Path] != "":
 			item.Path = unfinished[item.Path]
 			placed = append(placed, item)
@@ -68,45 +64,6 @@ func (c *Client) itemsOfVersion(ctx context.Context, p *restorePlan, version uin
 	}
 	slices.Reverse(placed)
 	return placed, nil
-}
-
-// locateByStamps places the items that have not come to their places after a version, nor have their directories.
-func (c *Client) locateByStamps(ctx context.Context, items []*TrashItem, version uint64) (func(*TrashItem) whereabouts, error) {
-	above := map[string][]*Entry{} // For each directory above an item, it has those that are known to have been there.
-	for _, item := range items {
-		for dir := range ancestors(item.Path) {
-			above[dir] = nil
-		}
-	}
-	dirs := slices.Collect(maps.Keys(above))
-	live, err := c.Shallow().StatAll(ctx, dirs)
-	if err != nil {
-		return nil, err
-	}
-	for i, dir := range dirs {
-		above[dir] = []*Entry{live[i].Entry}
-	}
-	for _, item := range items {
-		if above[item.Path] != nil {
-			above[item.Path] = append(above[item.Path], item.Entry)
-		}
-	}
-	return func(item *TrashItem) whereabouts {
-		steps := []*Entry{item.Entry, item.Held}
-		for dir := range ancestors(item.Path) {
-			for _, entry := range above[dir] {
-				if entry.GetAttached() < item.Version {
-					steps = append(steps, entry)
-				}
-			}
-		}
-		later := slices.DeleteFunc(steps, func(step *Entry) bool { return step.GetAttached() <= version })
-		if len(later) == 0 {
-			return whereabouts{path: item.Path}
-		}
-		moved := slices.ContainsFunc(later, func(step *Entry) bool { return step.MovedS != 0 })
-		return whereabouts{unplaced: moved && item.Entry.GetBorn() <= version || item.Entry.GetArrivedS() != 0 && hasFiles(item)}
-	}, nil
 }
 
 // addMovedAway adds the items that went from the places to which something has been moved. The newest stays first.

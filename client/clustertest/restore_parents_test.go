@@ -157,10 +157,10 @@ func TestARestoreOpensNothingOnceTheHistoryHasPassed(t *testing.T) {
 	must(t)(c.Remove(ctx, "/by-id/run/secret", client.RemoveOptions{}))
 	archive("/by-id")
 	remake("/by-id")
-	whole := put(t, c, "/at-once/sub/first", "/at-once/second")
+	put(t, c, "/at-once/sub/first", "/at-once/second")
 	must(t)(c.Remove(ctx, "/at-once/sub/first", client.RemoveOptions{}))
 	outlastHistory(t, c, must(t)(c.RemoveAll(ctx, "/at-once", client.Guarded{Force: true})))
-	if restored, err := c.RestorePath(ctx, "/at-once", client.RestoreOptions{From: whole}); err != nil || restored.Shut != nil {
+	if restored, err := c.RestorePath(ctx, "/at-once", client.RestoreOptions{Since: time.Unix(1, 0)}); err != nil || restored.Shut != nil {
 		t.Errorf("a directory's restore with its older items shut %v: %v", restored.Shut, err)
 	}
 

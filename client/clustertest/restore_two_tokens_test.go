@@ -6,6 +6,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -71,5 +72,20 @@ func TestARestoreByPathBringsBackNoSavedDraftOfWhatAnotherTokenRemoved(t *testin
 	}
 	if done.Items != 2 || len(done.Left) != 1 {
 		t.Errorf("%d items came back, and %d were named as left", done.Items, len(done.Left))
+	}
+}
+
+func TestARestoreByPathLeavesWhatOthersOfItsTokenRemoved(t *testing.T) {
+	c := servertest.Start(t, 1).Client()
+	put(t, c, "/run/first", "/run/lock", "/run/scratch", "/run/last")
+	for _, removal := range [][3]string{
+		{"ana", "login1", "/run/first"}, {"ben", "login1", "/run/lock"}, {"ana", "node7", "/run/scratch"}, {"ana", "login1", "/run/last"},
+	} {
+		must(t)(c.Remove(conn.WithOrigin(t.Context(), api.NewOrigin(removal[0], removal[1])), removal[2], client.RemoveOptions{}))
+	}
+	done, err := c.RestorePath(t.Context(), "/run", client.RestoreOptions{})
+	ok(t, err)
+	if _, err := c.Stat(t.Context(), "/run/first"); err != nil || done.Items != 2 || done.Others != 2 {
+		t.Errorf("%d items came back, and %d were left to others: %v", done.Items, done.Others, err)
 	}
 }

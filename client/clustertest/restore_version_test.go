@@ -37,7 +37,7 @@ func outlastHistory(t *testing.T, c *client.Client, version uint64) {
 	}
 }
 
-func TestARestoreToAnExpiredVersionNamesWhatWasRenamed(t *testing.T) {
+func TestARestoreToAnExpiredVersionIsRefused(t *testing.T) {
 	t.Parallel()
 	c, ctx := withShortHistory(t).Client(), within(t, 5*time.Minute)
 	whole := put(t, c, "/run/notes", "/run/report")
@@ -48,9 +48,12 @@ func TestARestoreToAnExpiredVersionNamesWhatWasRenamed(t *testing.T) {
 	}
 	outlastHistory(t, c, whole)
 	restored, err := c.RestorePath(ctx, "/run", client.RestoreOptions{From: whole})
-	wantCode(t, err, client.ErrConflict)
-	if restored.Items != 1 || len(restored.Left) != 1 || restored.Left[0].Path != "/run/report.txt" {
-		t.Errorf("%d items came back, and these were left: %v", restored.Items, restored.Left)
+	wantCode(t, err, client.ErrExpired)
+	if restored.Items != 0 {
+		t.Errorf("%d items came back", restored.Items)
+	}
+	if restored, err = c.RestorePath(ctx, "/run", client.RestoreOptions{Since: time.Unix(1, 0)}); err != nil || restored.Items != 3 {
+		t.Errorf("by the time, %d items came back: %v", restored.Items, err)
 	}
 }
 

@@ -89,10 +89,10 @@ does not come back into a more open one of the same name. If neither the history
 the former one any more, an item comes back open only to its owner, unless NEW-PATH is given.
 
 An 'rm -rf' on a mount, or a delete by prefix through S3, leaves an item for each file. With --from, those
-come back that were at or beneath PATH in that version, to the places that they had then. A number will do
-even if its version has expired, but what has been moved since is then only named, and the command fails.
-Without --from, the last removal is undone: the newest item, and those that the same token removed before it
-with no pause of a minute or more. If older items stay, the command says how many, and how to get them.
+come back that were at or beneath PATH in that version, to the places that they had then. The version must
+still be in the history; after that, use --since. Without either, the last removal is undone: the newest item,
+and those that the same token, user and machine removed before it with no pause of a minute or more.
+If older items stay, or some that others removed meanwhile, the command says how many, and how to get them.
 
 Of several items from one path, the newest comes back, and a directory that was removed whole comes back
 as it was then. Each item that so stays in the trash is named. With --since, the exit code is then 4.
@@ -152,6 +152,12 @@ func (in *invocation) restorePath(path string, o client.RestoreOptions) error {
 	}
 	if done.Older.Items > 0 {
 		in.warn("%v: --from %d or --since brings them back", done.Older, done.Older.Version)
+	}
+	if done.Others > 0 {
+		in.warn("%d items that others removed from there meanwhile stay in the trash: --since brings them back", done.Others)
+	}
+	if o.From != 0 {
+		err = hint(err, client.ErrExpired, "--since brings back all that was removed, to the places from which it went")
 	}
 	result := object{"id": done.ID, "restored": done.Items, "from": done.From, "older": done.Older.Items}
 	return in.wrote(result, done.Version, hint(err, client.ErrExists, restoreElsewhere))

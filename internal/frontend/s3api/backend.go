@@ -10,8 +10,10 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/frontend/sweep"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // backend is the gateway's way in. It has a method for each row of operations that needs the tree.
@@ -49,7 +51,8 @@ func serve[In, Out any](ctx context.Context, b *backend, in In, action func(*cal
 		return out, err
 	}
 	c.began = time.Now()
-	out, err = action(c, b.lifetime, in)
+	// The trash tells one delete from another by its machine, and a client may go through several endpoints.
+	out, err = action(c, conn.WithOrigin(b.lifetime, api.NewOrigin("", c.http.RemoteIP().String())), in)
 	if !c.http.IsPut() { // An upload is slow without any outage.
 		c.noteWait()
 	}

@@ -113,3 +113,11 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise a delete that has gone through the endpoints of two machines would be undone only in part.
+func TestADeleteIsRecordedAsThatOfTheClientsMachine(t *testing.T) {
+	r := newRig(t)
+	must(r.put("run/1", ""))
+	must(r.delete("run/1"))
+	r.expect("the machine", must(r.tree.FindTrash(r.ctx(), "/runs/run/1")).GetOrigin().GetMachine(), "127.0.0.1")
+}
