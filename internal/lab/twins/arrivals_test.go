@@ -3,25 +3,20 @@
 package twins
 
 import (
-	"cmp"
 	"errors"
 	"path"
 	"strings"
 	"testing"
-
-	"golang.org/x/sys/unix"
 )
 
 // look is a program's last listing of a directory. Times are lengths of the story.
 type look struct {
-	text     string
-	at       int
-	previous int // The listing before it was made then.
+	text string
+	at   int
 }
 
 func (w *world) noteLook(s *site, dir *entry, text string) {
-	key := lookKey{dir, dir.path}
-	s.looks[key] = look{text, len(w.story), s.looks[key].at}
+	s.looks[lookKey{dir, dir.path}] = look{text, len(w.story)}
 }
 
 // homeOf returns the directory in which a call's name is.
@@ -40,44 +35,6 @@ func (w *world) victimOf(s *site, c call) *entry {
 	return w.resolve(s, c.Path)
 }
 
-// noteRemoval records the mount's answer to the removal of an entry, which may be nil. The paths are from before it.
-func (w *world) noteRemoval(s *site, victim *entry, paths map[*entry]string, answer unix.Errno) {
-	for key, l := range s.looks {
-		beneath := victim != nil && isAbove(paths[key.dir], paths[victim])
-		switch {
-		case answer == 0 && beneath:
-			s.swept[key.dir] = cmp.Or(s.swept[key.dir], len(w.story))
-		case answer == unix.EBUSY && paths[key.dir] == path.Dir(paths[victim]),
-			(answer == unix.EBUSY || answer == unix.ENOTEMPTY && s.swept[victim] != 0) && (beneath || key.dir == victim) && s.swept[key.dir] != 0:
-			s.refused[key.dir] = cmp.Or(s.refused[key.dir], min(l.at, cmp.Or(s.swept[key.dir], l.at)))
-		}
-	}
-}
-
-func isAbove(dir, at string) bool {
-	return dir != "" && dir != at && strings.HasPrefix(at, strings.TrimSuffix(dir, "/")+"/")
-}
-
-// isAheadOfASweep reports whether a move into a directory came after a sweep above had begun, and before that first listed it.
-func (s *site) isAheadOfASweep(dir *entry, l look, moved int) bool {
-	for top, since := range s.swept {
-		if behind := since < l.previous && l.previous < moved; isAbove(top.path, dir.path) && moved >= since && !behind {
-			return true
-		}
-	}
-	return false
-}
-
-// wasRefusedIn does not heed later listings, since a refusal stands through those.
-func (s *site) wasRefusedIn(dir *entry, moved int) bool {
-	for top, since := range s.refused {
-		if moved >= since && (top == dir || isAbove(top.path, dir.path)) {
-			return true
-		}
-	}
-	return false
-}
-
 // lookKey is a directory, and the path at which it was listed.
 type lookKey struct {
 	dir  *entry
@@ -91,10 +48,13 @@ func (w *world) resolve(s *site, at string) *entry {
 }
 
 // arrivalRemovedBy returns the entry that a call removes, if a mount may refuse that where a local directory does not.
-// Its program has listed the name. Another site has moved the entry there since, or ahead of its delete of a directory above.
+// Another site has brought the entry from another directory, or has renamed it since the program listed the name.
 func (w *world) arrivalRemovedBy(s *site, c call, victim *entry) *entry {
 	if victim == nil {
 		return nil
+	}
+	if s.broughtByOthers[victim] {
+		return victim
 	}
 	dir := w.resolve(s, homeOf(c))
 	if dir == nil {
@@ -105,9 +65,7 @@ func (w *world) arrivalRemovedBy(s *site, c call, victim *entry) *entry {
 		if !shown || key.dir != dir && key.path != dir.path {
 			continue
 		}
-		moved := s.movedByOthers[victim]
-		swapped := s.renamedByOthers[victim] >= l.at || key.dir != dir && moved >= l.at
-		if swapped || s.isAheadOfASweep(dir, l, moved) || s.wasRefusedIn(dir, moved) {
+		if s.renamedByOthers[victim] >= l.at || key.dir != dir && s.movedByOthers[victim] >= l.at {
 			return victim
 		}
 	}
@@ -116,9 +74,14 @@ func (w *world) arrivalRemovedBy(s *site, c call, victim *entry) *entry {
 
 // noteMoves tells the other sites' records which entries have left the paths that they had.
 func (w *world) noteMoves(mover *site, before map[*entry]string) {
-	left := map[string]bool{}
+	left, crossed := map[string]bool{}, false
 	for e, was := range before {
 		left[was] = e.path != was
+	}
+	for e, was := range before {
+		if left[was] && !left[path.Dir(was)] && e.path != "" && path.Dir(e.path) != path.Dir(was) {
+			crossed = true
+		}
 	}
 	for e, was := range before {
 		for _, s := range w.sites {
@@ -126,6 +89,7 @@ func (w *world) noteMoves(mover *site, before map[*entry]string) {
 				continue
 			}
 			s.movedByOthers[e] = len(w.story)
+			s.broughtByOthers[e] = s.broughtByOthers[e] || crossed
 			if !left[path.Dir(was)] {
 				s.renamedByOthers[e] = len(w.story)
 			}

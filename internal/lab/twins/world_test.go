@@ -49,10 +49,9 @@ type site struct {
 	astray               bool // The working directory was moved elsewhere, which this kernel does not know.
 
 	looks           map[lookKey]look
-	movedByOthers   map[*entry]int // Each was last moved, alone or with a directory, when the story was so long.
-	renamedByOthers map[*entry]int // Likewise, but only alone.
-	swept           map[*entry]int // The program first removed something then, beneath a directory that it had listed.
-	refused         map[*entry]int // It has been refused a removal in each of these, by a delete that began then.
+	movedByOthers   map[*entry]int  // Each was last moved, alone or with a directory, when the story was so long.
+	renamedByOthers map[*entry]int  // Likewise, but only alone.
+	broughtByOthers map[*entry]bool // Each has come from another directory, alone or with a directory.
 }
 
 // kernelNamesSeed is the first seed whose mounts let the kernel keep names. Every third does.
@@ -100,7 +99,7 @@ func (w *world) setUp(dir string) {
 func (w *world) boot(s *site) {
 	var err error
 	s.looks, s.movedByOthers, s.renamedByOthers = map[lookKey]look{}, map[*entry]int{}, map[*entry]int{}
-	s.swept, s.refused = map[*entry]int{}, map[*entry]int{}
+	s.broughtByOthers = map[*entry]bool{}
 	args := append([]string{s.dir, s.spool, fmt.Sprint(w.kernelNames)}, w.cluster.Addresses...)
 	s.mount, err = start("mount", w.errors, args...)
 	w.check(err)
@@ -187,7 +186,6 @@ func (w *world) compare(s *site, c call) (*entry, bool) {
 	}
 	w.note("%v%s %v: %d %s", about, s.name, c, want.Errno, want.Text)
 	got := w.resultOf(s.program)
-	w.noteRemoval(s, victim, paths, got.Errno)
 	if arrival != nil && got.Errno == unix.EBUSY {
 		w.note("%s was refused the arrival, and another process tries again", s.name)
 		got = s.removeAnew(c.Op, paths[arrival])
