@@ -68,8 +68,7 @@ and the bucket BUCKET--at--VERSION shows one as it was in a version.
 It reads COPPICE_SERVER (addresses, comma-separated) and COPPICE_TOKEN or COPPICE_TOKEN_FILE.
 A caller's access key and secret are those of its own token, whose rights it has.
 With an admin's token the endpoint serves every caller; with any other, only
-that token. Run as many as you like behind one name, but keep each client on one:
-only the endpoint that has listed a key guards its delete against a move. It keeps
+that token. Run as many as you like behind one name. To guard deletes against moves, each keeps
 its listings under $XDG_CACHE_HOME or ~/.cache, for the next one at its address.`,
 		Example: `  . /tmp/tree/env
   coppice-s3 --listen 127.0.0.1:9000 &
@@ -120,7 +119,7 @@ func (o *options) run(cmd *cobra.Command, _ []string) error {
 	o.Ready = o.announce
 	o.ListingsDir, o.TreeID = usercache.Dir("s3"), c.Internal().Conn.TreeIdentity()
 	if o.ListingsDir == "" {
-		slog.Warn("neither XDG_CACHE_HOME nor TMPDIR can be written to, so a delete that outlasts this process will not be guarded")
+		slog.Warn("neither XDG_CACHE_HOME nor TMPDIR can be written to, so the next endpoint will not know of this one's listings")
 	}
 	debug.SetMemoryLimit(memory*3/2 + otherMemory) // or garbage would double what the bodies hold
 	if os.Getenv("GOGC") == "" {
