@@ -1,5 +1,6 @@
 """What the file system promises beyond fsspec's own suite. These tests need no library but fsspec."""
 
+import errno
 import gc
 import gzip
 import io
@@ -18,6 +19,7 @@ from typing import Any
 
 import fsspec
 import pytest
+from fsspec.generic import rsync
 from fsspec.implementations.local import LocalFileSystem
 
 import coppice
@@ -959,3 +961,67 @@ def test_a_caches_writer_may_be_pickled(fs: Any, top: str, tmp_path: Path) -> No
     assert cache.cat(path) == b"new"
     first.close()
     assert fs.cat(path) == b"new"
+
+
+WRAPPERS: dict[str, Callable[[Any], Any]] = {
+    "plain": lambda fs: fs,
+    "dir": lambda fs: fsspec.filesystem("dir", path="/", fs=fs),
+    "simplecache": lambda fs: fsspec.filesystem("simplecache", fs=fs),
+    "filecache": lambda fs: fsspec.filesystem("filecache", fs=fs),
+}
+
+
+@pytest.mark.parametrize("wrapper", WRAPPERS)
+def test_a_mapper_is_cleared_or_fails(fs: Any, top: str, tmp_path: Path, wrapper: str) -> None:
+    tmp_path.chmod(0o700)
+    fs.put_file(str(tmp_path), f"{top}/private")
+    store = WRAPPERS[wrapper](fs).get_mapper(f"{top}/private")
+    fs.pipe({f"{top}/private/0.0": b"old", f"{top}/private/[1]/.zarray": b"old"})
+    store.clear()
+    assert contents(fs, f"{top}/private") == {}
+    assert fs.info(f"{top}/private")["mode"] & 0o777 == 0o700
+
+    fs.pipe(f"{top}/staged/deep/0.0", b"new")
+    fs.mv(f"{top}/staged", f"{top}/moved")
+    with pytest.raises(coppice.ConflictError):
+        WRAPPERS[wrapper](fs).get_mapper(f"{top}/moved").clear()
+
+    WRAPPERS[wrapper](fs).get_mapper(f"{top}/missing").clear()
+    assert fs.isdir(f"{top}/missing")
+
+
+def test_a_mapper_takes_no_refusal_for_a_missing_key(fs: Any, top: str) -> None:
+    fs.pipe(f"{top}/key", b"kept")
+    with pytest.raises(KeyError):
+        del fs.get_mapper(top)["missing"]
+    with pytest.raises(OSError, match=os.strerror(errno.EROFS) + "|version"):
+        fs.get_mapper(f"{fs.client.version()}@{top}").pop("key")
+
+
+@pytest.mark.parametrize("call", ["exists", "isdir", "isfile"])
+@pytest.mark.parametrize("cache", ["simplecache", "filecache", "blockcache"])
+def test_a_cache_takes_no_failure_for_no(fs: Any, top: str, cache: str, call: str) -> None:
+    fs.pipe(f"{top}/file", b"")
+    ask = getattr(fsspec.filesystem(cache, fs=fs), call)
+    assert [ask(top), ask(f"{top}/file"), ask(f"{top}/missing")] == [call != "isfile", call != "isdir", False]
+    with pytest.raises(ValueError):  # noqa: PT011
+        ask(f"{top}/{'x' * 300}")
+
+
+def test_rsync_keeps_modes_and_hides_no_failure(fs: Any, top: str, tmp_path: Path) -> None:
+    modes = {"": 0o755, "/private": 0o700, "/private/notes": 0o644, "/secret": 0o600}
+    (tmp_path / "in/private").mkdir(parents=True)
+    for name, mode in modes.items():
+        Path(f"{tmp_path}/in{name}").touch()
+        os.chmod(f"{tmp_path}/in{name}", mode)
+    rsync(f"{tmp_path}/in", f"coppice://{top}/first")
+    rsync(f"coppice://{top}/first", f"coppice://{top}/second")
+    rsync(f"coppice://{top}/second", f"{tmp_path}/out")
+    for name, mode in modes.items():
+        assert fs.info(f"{top}/second{name}")["mode"] & 0o777 == mode
+        assert os.stat(f"{tmp_path}/out{name}").st_mode & 0o777 & ~mode == 0
+
+    fs.mkdir(f"{top}/blocked/secret")
+    (tmp_path / "in/secret").write_text("longer")
+    with pytest.raises(IsADirectoryError):
+        rsync(f"{tmp_path}/in", f"coppice://{top}/blocked")

@@ -19,7 +19,7 @@ from fsspec.implementations.cached import (
 from fsspec.implementations.dirfs import DirFileSystem
 from fsspec.implementations.zip import ZipFileSystem
 
-from . import _archives, _caches
+from . import _archives, _caches, _helpers
 from ._archives import Member, writes_archive
 from ._caches import (
     adopt,
@@ -147,6 +147,7 @@ def adapt_pandas() -> None:
 def install() -> None:
     _caches.install()
     _archives.install()
+    _helpers.install()
     _discard_at_exit(OpenFile, lambda opened: opened.fobjects)
     _discard_at_exit(PickleableTextIOWrapper, lambda text: text.args[:1])
     _discard_at_exit(LocalTempFile, lambda file: [file])

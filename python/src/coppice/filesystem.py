@@ -425,6 +425,14 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
                 paths = outermost(expand(plan, asked, heed_slash=True))
             self._in_order(preview, remove, list(zip(paths)))
 
+    def _empty(self, path: str) -> None:
+        """Leaves an empty directory at a path. One that is there stays, and what is in it goes as by `rm`."""
+        self.makedirs(path, exist_ok=True)
+        with self._preview(one_version=False) as preview:
+            inside = [entry.path for entry in preview.scandir(self._writable(path))]
+        if inside:
+            self.rm(inside, recursive=True)
+
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """Moves as mv(1) does. Each file or directory goes in one step, whatever its size."""
         if maxdepth is not None:
@@ -455,6 +463,7 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
         **_: Any,
     ) -> None:
         """Clones each directory whose destination is free, and merges the others file by file."""
+        path1, path2 = (list(one) if isinstance(one, tuple) else one for one in (path1, path2))  # As from rsync.
         whole = takes_all(path1, recursive, maxdepth) and not isinstance(path2, list)
 
         def step(changes: Transaction, source: str, to: str) -> None:
