@@ -45,12 +45,21 @@ func TestAnOutageDoesNotUseUpTheMinuteOfAnArrival(t *testing.T) {
 					t.Errorf("after %q, the guard of %s gave %v, not %v", story, path, got, want)
 				}
 			}
+			expectOfRemoval := func(want api.Code) {
+				w := WriteOf(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: "/run/result", Look: &api.Look{Recent: &api.Recent{}}}}})
+				w.Since = n.Latest().Number
+				if got := n.Send(w).Code(); got != want {
+					t.Errorf("after %q, a removal with no listing gave %v, not %v", story, got, want)
+				}
+			}
 			Pass(api.RecentArrival / 2)
+			expectOfRemoval(api.Code_BUSY)
 			expect("/run", api.Code_BUSY)
 			expect("/run/result", api.Code_BUSY)
 			expect("/older", api.Code_OK)
 			Pass(api.RecentArrival)
 			expect("/run", api.Code_OK)
+			expectOfRemoval(api.Code_OK)
 		})
 	}
 }

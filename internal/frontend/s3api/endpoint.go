@@ -67,6 +67,7 @@ func Serve(ctx context.Context, config Config) error {
 	lifetime, end := context.WithCancel(context.WithoutCancel(ctx))
 	defer end()
 	b := &backend{lifetime: lifetime, keys: config.Keys, callers: newCallers(lifetime, config), deletes: sweep.NewMemory(nil)}
+	go b.deletes.Watch(lifetime)
 	server, err := newGateway(b, config)
 	if err != nil {
 		return err

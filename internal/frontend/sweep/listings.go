@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"strings"
+	"time"
 )
 
 const (
@@ -38,6 +39,7 @@ type listingKey struct {
 
 type listing struct {
 	Page
+	Begun  time.Duration
 	Before uint64 // The listing before was of this version, and still counts for what this one does not show.
 	Ended  bool   // It has been read to its end.
 	Open   bool   // The directory is still open.
@@ -63,7 +65,7 @@ func (m *Memory) Listed(who Caller, page Page) {
 	m.lock()
 	defer m.mu.Unlock()
 	for _, key := range who.keys(page.Scope) {
-		next := listing{Page: page, Open: page.Dir != ""}
+		next := listing{Page: page, Begun: m.Now, Open: page.Dir != ""}
 		switch last := m.Listings.get(key, m.Now); {
 		case last == nil || last.Dir != page.Dir:
 		case page.After != "" && page.After == last.Last:

@@ -27,12 +27,13 @@ type Removal struct {
 	Look *api.Look
 
 	Target
-	memory *Memory
-	began  time.Time
-	line   []int64 // These are the remover's process and the nearest that have started it.
-	known  knowledge
-	views  [2][]view    // These are of the thread's listings and of the job's, each from the entry upwards.
-	sweeps []sweepOfKey // The removal is a part of these.
+	memory  *Memory
+	began   time.Time
+	line    []int64 // These are the remover's process and the nearest that have started it.
+	known   knowledge
+	resumes time.Duration // The removal goes on with what its caller began then. A pause since has ended no sweep above that.
+	views   [2][]view     // These are of the thread's listings and of the job's, each from the entry upwards.
+	sweeps  []sweepOfKey  // The removal is a part of these.
 }
 
 // view is a copy of a listing that has looked at the place of a target, or of a directory above that.
@@ -67,8 +68,9 @@ func (m *Memory) Prepare(t Target) (*Removal, error) {
 	own := m.removing(t.Job, r.line)
 	r.known = m.knowledgeOf(t.Job, own, t.Steps)
 	listedItself := m.Listings.get(t.keys(Scope{Prefix: r.Path + "/"})[1], m.Now)
-	if listedItself != nil && listedItself.Removal != 0 {
-		return r, nil // It is a directory that the job has emptied.
+	r.resumes = m.Now
+	if listedItself != nil {
+		r.resumes = listedItself.Begun
 	}
 	listed := r.guardName()
 	if !listed && listedItself == nil {
@@ -85,6 +87,9 @@ func (m *Memory) Prepare(t Target) (*Removal, error) {
 		if strings.HasPrefix(r.Path, standing.Prefix) && lastMove(t.Steps) <= standing.Until {
 			r.guardMoves(standing.Since, r.reach())
 		}
+	}
+	if listedItself != nil && listedItself.Removal != 0 {
+		r.Look = nil // It is a directory that the job has emptied.
 	}
 	return r, nil
 }
@@ -171,6 +176,7 @@ func (r *Removal) guardName() (listed bool) {
 		}
 		if newest.version != 0 {
 			r.guardMoves(newest.version, newest.depth)
+			r.resumes = min(r.resumes, newest.Begun)
 			listed = true
 		}
 	}
@@ -179,7 +185,8 @@ func (r *Removal) guardName() (listed bool) {
 
 // guardSweep refuses what has come into v's directory, or from outside into its subdirectory, since a sweep of it began.
 func (r *Removal) guardSweep(views []view, v view, w sweep) {
-	if !r.memory.lasts(w) || !r.leadsDown(v.level, v.version, v.Deep) {
+	goesOn := r.memory.lasts(w) || v.level > 0 && r.memory.lasted(w, r.resumes) || v.Open && w.Since != 0 && w == v.Sweep
+	if !goesOn || !r.leadsDown(v.level, v.version, v.Deep) {
 		return
 	}
 	for _, below := range views {
@@ -199,7 +206,7 @@ func (r *Removal) guardSweep(views []view, v view, w sweep) {
 func (r *Removal) guardThread() {
 	key := listingKey{Caller: r.Caller}
 	all := r.memory.Listings.get(key, r.memory.Now)
-	if all == nil || !r.memory.lasts(all.Sweep) {
+	if all == nil || !r.memory.lasted(all.Sweep, r.resumes) {
 		return
 	}
 	since, top := all.Sweep.Since, 0

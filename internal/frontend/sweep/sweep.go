@@ -4,8 +4,9 @@
 // by the api.Look of each removal. This package remembers what goes into that:
 //
 //   - A removal goes by the listing that showed its name. If no listing is known, a recent arrival is refused.
-//   - A sweep of a listed directory begins with the first removal beneath it, and ends with a pause of a minute.
-//     It takes nothing that has been moved in since it began. All of one thread's removals are a sweep too.
+//   - A sweep of a listed directory begins with the first removal beneath it, and ends with a pause of a minute
+//     between two subdirectories. It takes nothing that has been moved in since it began.
+//     All of one thread's removals are a sweep too.
 //   - A sweep does not guard what arrives behind it, in a directory that it has worked on and then lists again.
 //     Those are the calls of a queue's consumer.
 //   - A job may remove an arrival that it has opened or moved: see jobs.go.
@@ -16,6 +17,7 @@ package sweep
 
 import (
 	"bytes"
+	"context"
 	"encoding/gob"
 	"iter"
 	"slices"
@@ -23,6 +25,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
 // minOutage is how long a request must take for that time not to count as a program's pause.
@@ -54,6 +57,7 @@ type Memory struct {
 	mu      sync.Mutex
 	started time.Time // All times count from this.
 	savedAt time.Duration
+	ticked  time.Time // Watch last ran then, unless it is zero.
 	state
 }
 
@@ -78,31 +82,58 @@ func NewMemory(lineage Lineage) *Memory {
 	return &Memory{lineage: lineage, started: time.Now()}
 }
 
+// lock also brings the clock up to date.
 func (m *Memory) lock() {
 	m.mu.Lock()
 	m.Now = time.Since(m.started)
+	if !m.ticked.IsZero() {
+		m.noteWait(time.Since(m.ticked))
+	}
 }
 
-// Waited notes that a request has just ended, and how long it took. Outages less than a minute apart count as one.
+// Watch runs until its context ends. It keeps a time in which this process is stopped from counting as its callers' pause.
+func (m *Memory) Watch(ctx context.Context) {
+	for going := true; going; going = retry.Sleep(ctx, minOutage/5) {
+		m.mu.Lock()
+		if !m.ticked.IsZero() {
+			m.noteWait(time.Since(m.ticked))
+		}
+		m.ticked = time.Now()
+		m.mu.Unlock()
+	}
+}
+
+// Waited notes that a request has just ended, and how long it took.
 func (m *Memory) Waited(took time.Duration) {
 	if took < minOutage {
 		return
 	}
 	m.lock()
 	defer m.mu.Unlock()
-	from := m.Now - took
+	m.noteWait(took)
+}
+
+// noteWait records an outage that ends now, if it was long enough. Those less than a minute apart count as one.
+func (m *Memory) noteWait(took time.Duration) {
+	if took < minOutage {
+		return
+	}
+	now := time.Since(m.started)
+	from := now - took
 	if m.Outage.Until == 0 || from > m.Outage.Until+api.RecentArrival {
 		m.Outage.From = from
 	}
 	m.Outage.From = min(m.Outage.From, from)
-	m.Outage.Until = m.Now
+	m.Outage.Until = now
 }
 
-// pausedSince reports whether over a minute has passed since a time, without the last outage.
-func (s *state) pausedSince(last time.Duration) bool {
-	outage := max(0, s.Outage.Until-max(last, s.Outage.From))
-	return s.Now-last-outage > api.RecentArrival
+// paused reports whether over a minute lies between two times, without the last outage.
+func (s *state) paused(from, until time.Duration) bool {
+	outage := max(0, min(until, s.Outage.Until)-max(from, s.Outage.From))
+	return until-from-outage > api.RecentArrival
 }
+
+func (s *state) pausedSince(last time.Duration) bool { return s.paused(last, s.Now) }
 
 // sweep is a run of removals. Its zero value is none.
 type sweep struct {
@@ -110,7 +141,10 @@ type sweep struct {
 	Last  time.Duration // It last removed something then.
 }
 
-func (s *state) lasts(w sweep) bool { return w.Since != 0 && !s.pausedSince(w.Last) }
+func (s *state) lasts(w sweep) bool { return s.lasted(w, s.Now) }
+
+// lasted reports whether a sweep went on at some time, or has done so since.
+func (s *state) lasted(w sweep, at time.Duration) bool { return w.Since != 0 && !s.paused(w.Last, at) }
 
 // Unsaved reports whether m has been used since Save was last called.
 func (m *Memory) Unsaved() bool {

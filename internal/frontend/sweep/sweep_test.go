@@ -1,0 +1,202 @@
+package sweep
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/engine/commit/committest"
+	"github.com/coppicefs/coppice/internal/storage/objstore"
+)
+
+// Each story is played against a committer, in simulated time. "move" is another client's. "as" names the caller:
+// a user, a session, and a process with those that have started it.
+func TestStories(t *testing.T) {
+	const (
+		inA   = "list /run; list /run/a; remove /run/a/1; move /result /run/z/new; "
+		atZ   = "list /run/z; refused /run/z/new"
+		goesZ = "list /run/z; remove /run/z/new"
+		slow  = "wait 50s; remove /run/a/2; wait 50s; remove /run/a/3; wait 50s; "
+	)
+	for name, story := range map[string]string{
+		"a slow delete":                  inA + slow + atZ,
+		"a slow delete of two":           "list /run/a; remove /run/a/1; move /result /run/z/new; " + slow + atZ,
+		"a slow delete by name":          "remove /run/a/1; move /result /run/z/new; " + slow + "refused /run/z/new",
+		"a slow loop":                    inA + slow + "as ana 1 3 1; " + atZ,
+		"a pause between two":            inA + "wait 2m; " + goesZ,
+		"a pause within one":             inA + "wait 30m; remove /run/a/2; " + atZ,
+		"a pause within the first":       "list /run/a; remove /run/a/1; move /result /run/z/new; wait 30m; remove /run/a/2; " + atZ,
+		"a pause before an rmdir":        inA + "remove /run/a/2; remove /run/a/3; wait 30m; remove /run/a; " + atZ,
+		"a pause in an open directory":   "hold /run; list /run/a; remove /run/a/1; move /result /run/z/new; wait 30m; " + atZ,
+		"an outage":                      inA + "outage 30m; " + atZ,
+		"a pause after an outage":        inA + "outage 30m; wait 2m; " + goesZ,
+		"a stop of the process":          inA + "stop 30m; " + atZ,
+		"a new process":                  inA + "restart 30m; " + atZ,
+		"a look by another command":      "list /run/z; remove /run/z/1; move /result /run/z/2; as ana 1 3 1; list /run/z; as ana 1 2 1; refused /run/z/2",
+		"another job's delete":           inA + "as ana 7 8 7; " + goesZ,
+		"an unlisted arrival":            "move /result /run/z/new; wait 50s; refused /run/z/new; wait 70s; remove /run/z/new",
+		"an unlisted arrival, renamed":   "move /result /run/z/tmp; move /run/z/tmp /run/z/new; refused /run/z/new",
+		"an old arrival, renamed":        "move /result /run/z/tmp; wait 2m; move /run/z/tmp /run/z/new; remove /run/z/new",
+		"an arrival from a subdirectory": "move /run/z/1 /run/new; refused /run/new",
+		"an unlisted save":               "move /run/z/1 /run/z/new; remove /run/z/new",
+		"its user's move":                "rename /result /run/z/new; as ana 7 8 7; remove /run/z/new",
+		"another user's move":            "rename /result /run/z/new; as ben 1 8 1; refused /run/z/new",
+		"another user's read":            "move /result /run/z/new; read /run/z/new; as ben 1 8 1; refused /run/z/new",
+		"a read before a second move":    "move /result /run/a/new; read /run/a/new; move /run/a/new /run/z/new; refused /run/z/new",
+		"a read by an earlier command":   inA + "as ana 1 3 1; read /run/z/new; as ana 1 4 1; " + goesZ,
+		"a read by its child":            inA + "as ana 1 3 2 1; read /run/z/new; as ana 1 2 1; " + goesZ,
+		"a read beside the delete":       inA + "as ana 1 3 1; read /run/z/new; as ana 1 2 1; " + atZ,
+		"a refusal that lapses":          "list /run/z; move /result /run/z/2; refused /run/z/2; wait 50s; refused /run/z/2; wait 20s; remove /run/z/2",
+		"a retry after a long first pass": "list /run/z; list /run/a; move /result /run/z/2; refused /run/z/2; remove /run/a/1; " + slow +
+			"list /run/z; refused /run/z/2",
+		"a queue that never rests": "list /run/a; remove /run/a/1; " +
+			strings.Repeat("wait 20s; put /in/job; move /in/job /run/a/job; list /run/a; remove /run/a/job; ", 10) + "remove /run/a/2",
+		"a master's new tasks": "list /run; list /run/a; remove /run/a/1; " +
+			strings.Repeat("wait 20s; put /run/z/t/log; put /in/job; move /in/job /run/z/t/out; list /run/z/t; remove /run/z/t/out; remove /run/z/t/log; remove /run/z/t; ", 10) +
+			"remove /run/a/2",
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := newPlayer(t)
+			for step := range strings.SplitSeq(story, "; ") {
+				if err := p.play(strings.Fields(step)); err != nil {
+					t.Errorf("%s: %s: %v", name, step, err)
+				}
+			}
+		})
+	}
+}
+
+// player stands in for a mount.
+type player struct {
+	*committest.Node
+	memory *Memory
+	who    Caller
+	lines  map[int64][]int64
+	roots  map[uint64]*namespace.Entry // These are of the versions that have been listed.
+}
+
+func newPlayer(t *testing.T) *player {
+	p := &player{
+		Node: committest.New(t, objstore.NewMemory()).Lead("first", commit.Options{}),
+		who:  Caller{Job{"ana", "1"}, 2}, lines: map[int64][]int64{2: {2, 1}}, roots: map[uint64]*namespace.Entry{},
+	}
+	p.memory = NewMemory(p.lineage)
+	p.Do("mkdir -p /run/a; mkdir /run/z; put /result; put /run/a/1; put /run/a/2; put /run/a/3; put /run/z/1; put /run/z/2")
+	return p
+}
+
+func (p *player) lineage(thread int64) iter.Seq[int64] { return slices.Values(p.lines[thread]) }
+
+func (p *player) play(words []string) error {
+	committest.Pass(time.Millisecond)
+	switch at := words[1]; words[0] {
+	case "as":
+		var line []int64
+		for _, process := range words[3:] {
+			line = append(line, int64(process[0]-'0'))
+		}
+		p.who = Caller{Job{words[1], words[2]}, line[0]}
+		p.lines[line[0]] = line
+	case "put":
+		p.Do("mkdir -p %s; put %s", path.Dir(at), at)
+	case "move":
+		p.Do("mv %s %s -replace", at, words[2])
+	case "rename":
+		version := p.Do("mv %s %s", at, words[2])
+		p.memory.Moved(p.who, p.stepsTo(words[2])[0].ID, version)
+	case "read":
+		p.memory.Read(p.who, p.stepsTo(at))
+	case "list", "hold":
+		page := Page{Scope: Scope{Prefix: at + "/"}, Dir: p.stepsTo(at)[0].ID, Version: p.Latest().Number, Files: 100}
+		p.roots[page.Version] = p.Latest().Root
+		p.memory.Listed(p.who, page)
+		p.memory.Ended(p.who, page.Scope, 100)
+		if words[0] == "list" {
+			p.memory.Closed(p.who, page.Scope)
+		}
+	case "remove":
+		return p.remove(at)
+	case "refused":
+		if err := p.remove(at); !errors.Is(err, api.Code_BUSY) {
+			return fmt.Errorf("it was not refused: %v", err)
+		}
+	default:
+		return p.pass(words[0], at)
+	}
+	return nil
+}
+
+// pass lets some time go by in one of several ways.
+func (p *player) pass(how, long string) error {
+	took, err := time.ParseDuration(long)
+	if err != nil {
+		return err
+	}
+	saved, err := p.memory.Save()
+	if err != nil {
+		return err
+	}
+	if how == "stop" {
+		p.memory.ticked = time.Now()
+	}
+	committest.Pass(took)
+	switch how {
+	case "outage":
+		p.memory.Waited(took)
+	case "restart":
+		p.memory = NewMemory(p.lineage)
+		return p.memory.Load(saved)
+	}
+	return nil
+}
+
+func (p *player) stepsTo(at string) (steps []Step) {
+	for ; at != "/"; at = path.Dir(at) {
+		found, _ := p.Reader().Identify(p.Latest().Root, at) // The removal of what is missing fails.
+		step := StepOf(found.Describe(""))
+		step.ID = fmt.Sprint(found.ID)
+		steps = append(steps, step)
+	}
+	return steps
+}
+
+func (p *player) remove(at string) error {
+	had := func(version uint64, at string) (bool, error) {
+		_, err := p.Reader().Lookup(p.roots[version], at)
+		return err == nil, nil
+	}
+	r, err := p.memory.Prepare(Target{Caller: p.who, Path: at, Steps: p.stepsTo(at), ByID: true, Had: had})
+	if err != nil {
+		return err
+	}
+	write := committest.WriteOf(&api.Op{Op: &api.Op_Remove{Remove: &api.Remove{Path: at, Look: r.Look}}})
+	write.Since = p.Latest().Number
+	call := p.Send(write)
+	if code := call.Code(); code != api.Code_OK {
+		err = code
+	}
+	r.Done(call.Outcome().GetVersion(), err)
+	return err
+}
+
+func TestOneJobsListingsDoNotPushOutAnothers(t *testing.T) {
+	m, quiet := NewMemory(nil), Caller{Job: Job{User: "quiet"}}
+	m.Listed(quiet, Page{Scope: Scope{Prefix: "/run/"}, Version: 7})
+	long := strings.Repeat("x", 4096)
+	for i := range maxTableBytes / len(long) {
+		m.Listed(Caller{Job: Job{User: "busy"}}, Page{Scope: Scope{Prefix: fmt.Sprint("/", i, long)}, Version: 8})
+	}
+	r, err := m.Prepare(Target{Caller: quiet, Path: "/run/f", Steps: make([]Step, 2)})
+	if err != nil || r.Look.GetVersion() != 7 || len(m.Listings.Rows) > maxTableBytes/len(long) {
+		t.Errorf("among %d listings, the first gives {%v}: %v", len(m.Listings.Rows), r.Look, err)
+	}
+}
