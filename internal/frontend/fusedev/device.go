@@ -58,6 +58,7 @@ type Device struct {
 	protocol *fuse.ProtocolServer
 	released func(node, handle uint64)
 	raw      syscall.RawConn
+	disabled uint64 // These capabilities are not to be used.
 	atOnce   atOnce
 	pause    pause
 
@@ -88,6 +89,13 @@ func as[T any](message []byte) *T { return (*T)(unsafe.Pointer(&message[0])) }
 
 // Gone is closed once the kernel's connection has ended. Handlers that still wait should then give up.
 func (d *Device) Gone() <-chan struct{} { return d.gone }
+
+// Has reports whether the kernel has offered a capability that is not disabled. Only a handler may ask.
+func (d *Device) Has(capability uint64) bool {
+	var in fuse.InitIn
+	copy(bytesOf(&in), d.pause.init) // An older kernel's is shorter.
+	return in.Flags64()&capability&^d.disabled != 0
+}
 
 // Wait returns once the connection has ended and every handler has returned.
 func (d *Device) Wait() { <-d.done }

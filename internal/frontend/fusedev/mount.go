@@ -91,7 +91,7 @@ func newDevice(
 	_ = unix.SetNonblock(fd, true) // The descriptor is valid.
 	d := &Device{
 		dir: dir, file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, o),
-		released: released, requests: make(chan request), idle: make(chan struct{}, idleWorkers),
+		disabled: o.DisabledCapabilities, released: released, requests: make(chan request), idle: make(chan struct{}, idleWorkers),
 		gone: make(chan struct{}), done: make(chan struct{}),
 		markers: map[uint64]chan struct{}{}, transfers: map[chan struct{}]transfer{},
 		pause: pause{stopped: make(chan struct{}), goOn: make(chan bool), lockWaits: map[uint64]bool{}},

@@ -39,7 +39,7 @@ func (n *node) mayHaveDirtyPages() bool {
 func (f *fileSystem) noteBypass(h *handle, offset int64, length int) {
 	f.table.locked(func() {
 		for n := range h.file.nodes {
-			if n.mayHaveDirtyPages() && (n != h.node || h.direct) {
+			if n.mayHaveDirtyPages() && (n != h.node || !h.inPages) {
 				written := rangeOf(offset, length)
 				n.bypasses = append(n.bypasses, &bypass{written: written, missed: written})
 			}
@@ -50,6 +50,7 @@ func (f *fileSystem) noteBypass(h *handle, offset int64, length int) {
 // notePages says that the kernel is being given pages of n, with all that has been written to them.
 func (f *fileSystem) notePages(n *node, offset int64, length int) {
 	f.table.locked(func() {
+		n.fetched = n.fetched.with(offset, length)
 		for _, b := range n.bypasses {
 			b.missed = b.missed.Without(rangeOf(offset, length))
 		}
@@ -68,7 +69,7 @@ func (f *fileSystem) upToDate(n *node, offset int64, length int) byteset.Set {
 }
 
 // dropBypassed has the kernel drop n's pages in the range of a write, and then forgets that they have missed it.
-func (f *fileSystem) dropBypassed(n *node, offset int64, length int) {
+func (f *fileSystem) dropBypassed(h *handle, n *node, offset int64, length int) {
 	var own *bypass
 	f.table.locked(func() {
 		isOwn := func(b *bypass) bool { return !b.dropping && slices.Equal(b.written, rangeOf(offset, length)) }
@@ -77,7 +78,7 @@ func (f *fileSystem) dropBypassed(n *node, offset int64, length int) {
 			own.dropping = true
 		}
 	})
-	f.kernel().InodeNotify(n.number, offset, int64(length))
+	f.dropForWrite(h, n, offset, length)
 	if own == nil {
 		return
 	}

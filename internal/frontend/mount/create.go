@@ -41,6 +41,7 @@ func (f *fileSystem) promiseCreate(dir *node, name string, in *fuse.CreateIn, ou
 	if !f.AllowOther || !mayWrite(in.Flags) {
 		return false
 	}
+	direct := !f.newHandle(in.Flags, in.Caller).needsCache
 	t := f.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -55,7 +56,7 @@ func (f *fileSystem) promiseCreate(dir *node, name string, in *fuse.CreateIn, ou
 	out.NodeId = n.number
 	a.fill(&out.Attr)
 	out.Ino = n.id.inode()
-	f.describeHandle(&handle{number: t.last, direct: true}, &out.OpenOut)
+	f.describeHandle(&handle{number: t.last, direct: direct}, &out.OpenOut)
 	return true
 }
 

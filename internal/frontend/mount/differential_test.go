@@ -214,6 +214,9 @@ func (w *twins) randomUse(file twinFile) (string, func(*os.File) (any, error)) {
 		if file.flags == os.O_RDONLY {
 			break // It may have kept an earlier size.
 		}
+		if file.flags&os.O_APPEND != 0 && !w.mapsAppenders() {
+			break
+		}
 		source := w.TempDir() + "/source"
 		w.write(source, string(data))
 		return fmt.Sprint("write through a mapping ", len(data)), func(f *os.File) (any, error) { return w.writeMapped(f, source) }

@@ -25,6 +25,8 @@ type handle struct {
 	flags  uint32
 	opener fuse.Caller
 	direct bool // Its reads and writes bypass the page cache.
+	// needsCache means that it could not be mapped if they did: see cached.go.
+	needsCache bool
 	// dropsPages has the kernel drop the node's pages at this open.
 	dropsPages bool
 
@@ -34,6 +36,7 @@ type handle struct {
 	heir           *api.Ref // See atLocksOf.
 	heirless       bool
 	role           role
+	inPages        bool // The write under way is known to be in its node's pages.
 
 	// These are under the file's mu. See noteAppend.
 	mayContinue bool
@@ -78,7 +81,7 @@ func (f *fileSystem) create(
 	ctx context.Context, dir *node, name string, in *fuse.CreateIn, p *promise,
 ) (*handle, error) {
 	a := newAttrs(in.Owner, syscall.S_IFREG|in.Mode&permissions)
-	h := &handle{flags: in.Flags, opener: in.Caller}
+	h := f.newHandle(in.Flags, in.Caller)
 	if !mayWrite(in.Flags) {
 		n, err := f.make(ctx, dir, name, a)
 		if err != nil {
@@ -122,7 +125,7 @@ func (f *fileSystem) openRival(ctx context.Context, dir *node, name string, in *
 	if err != nil {
 		return nil, err
 	}
-	h := &handle{flags: in.Flags, opener: in.Caller}
+	h := f.newHandle(in.Flags, in.Caller)
 	switch {
 	case n.kind == syscall.S_IFDIR:
 		err = syscall.EISDIR
@@ -146,7 +149,7 @@ func (f *fileSystem) Open(signal <-chan struct{}, in *fuse.OpenIn, out *fuse.Ope
 	} else {
 		c = f.looking(signal, in.Pid)
 	}
-	h := &handle{flags: in.Flags, opener: in.Caller}
+	h := f.newHandle(in.Flags, in.Caller)
 	if err := f.openFresh(c, f.table.node(in.NodeId), h, in.Mode&fuse.OPEN_KILL_SUIDGID != 0); err != nil {
 		return c.end(err)
 	}
@@ -239,6 +242,7 @@ func (f *fileSystem) joinWriters(n *node, h *handle) bool {
 //
 // Every writer bypasses the page cache, where Linux would cut an append at each page and keep it at the wrong offset.
 // So does a reader of a file that is being written, since the kernel's idea of its size cannot be trusted.
+// Older kernels are the exception: see cached.go.
 func (f *fileSystem) addHandle(h *handle, n *node) {
 	t := f.table
 	f.noteOpener(n, h)
@@ -250,7 +254,7 @@ func (f *fileSystem) addHandle(h *handle, n *node) {
 		h.number = t.last
 	}
 	h.node = n
-	h.direct = n.file != nil || n.shifted || (n.at.GetUnfinished() && f.at == nil)
+	h.direct = !h.needsCache && (n.file != nil || n.shifted || (n.at.GetUnfinished() && f.at == nil))
 	f.keepHandle(h)
 }
 

@@ -45,12 +45,13 @@ type openFile struct {
 	state     fileState
 	bytes     *write.Handle
 	timer     *time.Timer
-	attended  *edits // This was unsaved when the timer last fired.
-	readToo   bool   // Its first descriptor may read. Many programs open a file so, and change nothing.
-	announced bool   // A save has made it unfinished, or may have.
-	written   bool   // Bytes have been written to it, so a close must tell if it is removed.
-	ofPart    bool   // Its entry has been told that bytes of an unfinished file were copied into it.
-	lostStart bool   // Bytes that it had saved are lost, so every sync and close fails until it is emptied.
+	cutAt     time.Time // An append came then whose rest may be on its way: see cached.go.
+	attended  *edits    // This was unsaved when the timer last fired.
+	readToo   bool      // Its first descriptor may read. Many programs open a file so, and change nothing.
+	announced bool      // A save has made it unfinished, or may have.
+	written   bool      // Bytes have been written to it, so a close must tell if it is removed.
+	ofPart    bool      // Its entry has been told that bytes of an unfinished file were copied into it.
+	lostStart bool      // Bytes that it had saved are lost, so every sync and close fails until it is emptied.
 	// outlivedLock means that a lock was released while the file had no name, and unsaved writes.
 	outlivedLock bool
 	failure      error              // This is why it is in the state failed, or could not become live. A save clears it.
@@ -219,7 +220,7 @@ func (f *fileSystem) happen(ctx context.Context, file *openFile, e event) error 
 	if err := f.awaitFinishes(ctx); err != nil {
 		return err
 	}
-	if err := f.lock(ctx, file); err != nil {
+	if err := f.lockBetweenAppends(ctx, file); err != nil {
 		return err
 	}
 	defer file.mu.unlock()

@@ -112,7 +112,7 @@ func (f *fileSystem) takenAway(ctx context.Context, file *openFile) bool {
 
 // lockToKeep takes the file's mu. If ctx ends first, it has the timer's save give way.
 func (f *fileSystem) lockToKeep(ctx context.Context, file *openFile) error {
-	err := f.lock(ctx, file)
+	err := f.lockBetweenAppends(ctx, file)
 	if err == nil {
 		return nil
 	}

@@ -223,6 +223,9 @@ func (r *rig) mount(config Config) mounted {
 	if config.Client == nil {
 		config.Client = r.cluster.Client()
 	}
+	if *withoutDirectMaps {
+		config.lacking = fuse.CAP_DIRECT_IO_ALLOW_MMAP
+	}
 	t := &config.timing
 	for _, wait := range []*time.Duration{&t.announce, &t.save, &t.tail, &t.interruptLook, &t.interruptChange, &t.resave} {
 		*wait = cmp.Or(*wait, time.Hour)

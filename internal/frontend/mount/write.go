@@ -39,6 +39,9 @@ func (f *fileSystem) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte
 		offset, err = f.write(c, h, in, data)
 	}
 	f.dropPages(h, offset, len(data), mapped)
+	if !h.direct && offset != int64(in.Offset) { // The kernel's pages have the append in the wrong place.
+		f.dropForWrite(h, h.node, int64(in.Offset), len(data))
+	}
 	if err != nil {
 		return 0, c.end(err)
 	}
@@ -50,7 +53,7 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 	file := h.file
 	offset = int64(in.Offset)
 	// Linux sends an fsync only after a write through its cache. O_SYNC includes O_DSYNC.
-	synchronous := in.Flags&syscall.O_DSYNC != 0
+	synchronous := h.direct && in.Flags&syscall.O_DSYNC != 0
 	if synchronous {
 		if err := f.awaitFinishes(ctx); err != nil {
 			return offset, err
@@ -86,6 +89,9 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 		err = file.bytes.WriteAt(ctx, data, offset)
 	}
 	f.modified(file, in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0)
+	if err == nil && !h.direct {
+		f.noteCachedWrite(h, in, offset, appending)
+	}
 	if err == nil {
 		f.noteBypass(h, offset, len(data))
 	}
@@ -120,7 +126,7 @@ func (f *fileSystem) dropPages(h *handle, offset int64, length int, mapped bool)
 	var nodes []*node
 	f.table.locked(func() {
 		for n := range h.file.nodes {
-			if n != h.node || (n.paged && !mapped) {
+			if n != h.node || (n.paged && !mapped && !h.inPages) {
 				nodes = append(nodes, n)
 			}
 			if n != h.node && !mapped { // The kernel's size of it may now be too small: see publish.
@@ -128,12 +134,13 @@ func (f *fileSystem) dropPages(h *handle, offset int64, length int, mapped bool)
 				n.shifted = true
 			}
 		}
+		h.inPages = h.inPages && mapped
 	})
 	for _, n := range nodes {
 		if mapped { // Two nodes' pages that are being written back must not wait for each other.
 			go f.kernel().InodeNotify(n.number, offset, int64(length))
 		} else {
-			f.dropBypassed(n, offset, length)
+			f.dropBypassed(h, n, offset, length)
 		}
 	}
 }
