@@ -10,5 +10,5 @@ import (
 
 var withoutDirectMaps = flag.Bool("without-direct-maps", false, "have every mount work as it does before Linux 6.6")
 
-// mapsAppenders reports whether a descriptor that was opened with O_APPEND can be mapped shared.
-func (r *rig) mapsAppenders() bool { return r.mounts[0].fs.kernel().Has(fuse.CAP_DIRECT_IO_ALLOW_MMAP) }
+// mapsDirectly reports whether a descriptor that bypasses the page cache can be mapped shared.
+func (r *rig) mapsDirectly() bool { return r.mounts[0].fs.kernel().Has(fuse.CAP_DIRECT_IO_ALLOW_MMAP) }

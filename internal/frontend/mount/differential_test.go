@@ -214,7 +214,7 @@ func (w *twins) randomUse(file twinFile) (string, func(*os.File) (any, error)) {
 		if file.flags == os.O_RDONLY {
 			break // It may have kept an earlier size.
 		}
-		if file.flags&os.O_APPEND != 0 && !w.mapsAppenders() {
+		if file.flags&os.O_APPEND != 0 && !w.mapsDirectly() {
 			break
 		}
 		source := w.TempDir() + "/source"

@@ -55,6 +55,8 @@ func TestRandomWritesThroughAMappingOutlastOutagesAndLostLocks(t *testing.T) {
 				case choice < 9:
 					if _, err := file.WriteAt([]byte(pages(string(letter))), int64(page*os.Getpagesize())); mayFail(err) {
 						want[page] = letter
+					} else if !r.mapsDirectly() { // Linux has copied the write over what the mapping had stored there.
+						p.fill(page, string(want[page]))
 					}
 				case choice < 13:
 					if mayFail(p.sync()) && !out.Load() {

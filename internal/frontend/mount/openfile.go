@@ -331,6 +331,7 @@ func (f *fileSystem) save(ctx context.Context, file *openFile, o write.SaveOptio
 		return nil
 	}
 	file.state = clean
+	f.resized(file)
 	f.table.locked(func() { file.unsaved = nil })
 	return nil
 }
@@ -409,9 +410,21 @@ func (f *fileSystem) rebase(file *openFile, s sight) {
 			f.moveOn(n, s, true)
 		}
 	})
-	if file.unsaved != nil {
-		f.edit(file, func(*edits) {})
+	f.resized(file)
+}
+
+// resized follows whatever may have laid the unsaved writes over other bytes, and so changed the file's size.
+// The kernel may have been told of those bytes already, but with the old size. It runs under the file's mu.
+func (f *fileSystem) resized(file *openFile) {
+	if file.unsaved == nil || *file.unsaved.size == uint64(file.bytes.Size()) {
+		return
 	}
+	f.edit(file, func(*edits) {})
+	f.table.locked(func() {
+		for n := range file.nodes {
+			f.shift(n)
+		}
+	})
 }
 
 // edit changes what the next save does to the attributes.

@@ -222,6 +222,7 @@ func (f *fileSystem) resolve(ctx context.Context, file *openFile, s sight) error
 	if unanswered(err) {
 		return fmt.Errorf("%w: %v", errNoAnswer, err) // The caller's own request has changed nothing.
 	}
+	f.resized(file)
 	if !file.bytes.Unsaved() {
 		file.state = rules[file.state].written // The kept save is made. The next has the attributes, and the stage.
 	}
