@@ -28,10 +28,8 @@ import (
 	"github.com/coppicefs/coppice/internal/base/retry"
 )
 
-const (
-	// A save waits for the rest of an append for maxAppendGap at most, since there may be none. It looks every appendLook.
-	maxAppendGap, appendLook = time.Second, time.Millisecond
-)
+// appendLook is the time between a save's looks for the rest of an append.
+const appendLook = time.Millisecond
 
 // newHandle must not be called under the table's mutex.
 func (f *fileSystem) newHandle(flags uint32, opener fuse.Caller) *handle {
@@ -86,7 +84,7 @@ func (f *fileSystem) lockBetweenAppends(ctx context.Context, file *openFile) err
 		if err := f.lock(ctx, file); err != nil {
 			return err
 		}
-		if time.Since(file.cutAt) >= maxAppendGap {
+		if time.Since(file.cutAt) >= f.timing.restOfAppend {
 			return nil
 		}
 		file.mu.unlock()

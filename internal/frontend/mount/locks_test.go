@@ -571,6 +571,9 @@ func TestASaveInDoubtHidesNothingFromALockOrAnOpen(t *testing.T) {
 				r.ok(appendTo(r.mount(Config{}).at("ledger"), []byte(" 3")))
 				if by == "open" {
 					r.shows(m.at("ledger"), story.want)
+					if size := r.stat(m.at("ledger")).Size(); size != int64(len(story.want)) {
+						t.Errorf("its size is given as %d", size)
+					}
 					return
 				}
 				r.ok(m.fs.refresh(t.Context(), waiter, 0)) // The doubt has arisen during its wait.

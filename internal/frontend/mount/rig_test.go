@@ -232,6 +232,7 @@ func (r *rig) mount(config Config) mounted {
 	}
 	t.interruptHandled = cmp.Or(t.interruptHandled, t.interruptLook)
 	t.bystander = cmp.Or(t.bystander, time.Minute)
+	t.restOfAppend = cmp.Or(t.restOfAppend, time.Second)
 	t.farewell = cmp.Or(t.farewell, time.Second)
 	config.Spool, config.Logger = m.spool, slog.New(slog.NewTextHandler(r.Output(), nil))
 	running, err := Start(r.Context(), m.dir, config)
