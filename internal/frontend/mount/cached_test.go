@@ -4,7 +4,6 @@ package mount
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"os"
 	"testing"
@@ -117,10 +116,14 @@ func TestAnAppendLeavesNoPageInTheWrongPlace(t *testing.T) {
 	r.replace("/log", pages("0"))
 	file := r.open(m.at("log"), 0, "")
 	r.startAppending(file)
-	r.moves("/log", "/moved") // So the next open gets another inode, and the first one's size falls behind.
-	other := r.open(m.at("moved"), os.O_APPEND, pages("1"))
+	open := m.onlyFile()
+	open.mu.mustLock()
+	_, err := open.bytes.Append(t.Context(), []byte(pages("1"))) // The kernel's size falls behind, as after a merge.
+	m.fs.modified(open, false)
+	open.mu.unlock()
+	r.ok(err)
 	r.more(file, pages("2"))
 	r.sees(r.mapToRead(file, len(pages("01"))), pages("01"))
-	r.ok(errors.Join(file.Close(), other.Close()))
-	r.holds("/moved", pages("012"))
+	r.ok(file.Close())
+	r.holds("/log", pages("012"))
 }
