@@ -36,8 +36,8 @@ func TestSELinuxLabelsArePassedOnWithTheirCommas(t *testing.T) {
 	if err := cmd.ParseFlags(entry.flags); err != nil {
 		t.Fatal(err)
 	}
-	want := &labelsValue{"fscontext": "system_u:object_r:fusefs_t:s0", "context": "system_u:object_r:container_file_t:s0:c1,c2"}
-	if got := cmd.Flag("selinux").Value; !reflect.DeepEqual(got, want) || !cmd.Flag("read-only").Changed {
+	const want = "context=system_u:object_r:container_file_t:s0:c1,c2 fscontext=system_u:object_r:fusefs_t:s0"
+	if cmd.Flag("selinux").Value.String() != want || !cmd.Flag("read-only").Changed {
 		t.Errorf("the flags are %q", entry.flags)
 	}
 	for _, bad := range []string{"context", "context=", "suid=1", `context=a",suid,context="b`} {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -53,8 +54,15 @@ var selinuxOptions = []string{"context", "fscontext", "defcontext", "rootcontext
 // labelsValue has a label for some of selinuxOptions.
 type labelsValue map[string]string
 
-func (labelsValue) String() string { return "" }
-func (labelsValue) Type() string   { return "OPTION=LABEL" }
+func (labelsValue) Type() string { return "OPTION=LABEL" }
+
+func (v labelsValue) String() string {
+	var options []string
+	for _, option := range slices.Sorted(maps.Keys(v)) {
+		options = append(options, option+"="+v[option])
+	}
+	return strings.Join(options, " ")
+}
 
 func (v *labelsValue) Set(text string) error {
 	option, label, _ := strings.Cut(text, "=")
