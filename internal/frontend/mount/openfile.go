@@ -45,12 +45,13 @@ type openFile struct {
 	state     fileState
 	bytes     *write.Handle
 	timer     *time.Timer
-	attended  *edits // This was unsaved when the timer last fired.
-	readToo   bool   // Its first descriptor may read. Many programs open a file so, and change nothing.
-	announced bool   // A save has made it unfinished, or may have.
-	written   bool   // Bytes have been written to it, so a close must tell if it is removed.
-	ofPart    bool   // Its entry has been told that bytes of an unfinished file were copied into it.
-	lostStart bool   // Bytes that it had saved are lost, so every sync and close fails until it is emptied.
+	cutAt     time.Time // An append came then whose rest may be on its way: see cached.go.
+	attended  *edits    // This was unsaved when the timer last fired.
+	readToo   bool      // Its first descriptor may read. Many programs open a file so, and change nothing.
+	announced bool      // A save has made it unfinished, or may have.
+	written   bool      // Bytes have been written to it, so a close must tell if it is removed.
+	ofPart    bool      // Its entry has been told that bytes of an unfinished file were copied into it.
+	lostStart bool      // Bytes that it had saved are lost, so every sync and close fails until it is emptied.
 	// outlivedLock means that a lock was released while the file had no name, and unsaved writes.
 	outlivedLock bool
 	failure      error              // This is why it is in the state failed, or could not become live. A save clears it.
@@ -219,7 +220,7 @@ func (f *fileSystem) happen(ctx context.Context, file *openFile, e event) error 
 	if err := f.awaitFinishes(ctx); err != nil {
 		return err
 	}
-	if err := f.lock(ctx, file); err != nil {
+	if err := f.lockBetweenAppends(ctx, file); err != nil {
 		return err
 	}
 	defer file.mu.unlock()
@@ -330,6 +331,7 @@ func (f *fileSystem) save(ctx context.Context, file *openFile, o write.SaveOptio
 		return nil
 	}
 	file.state = clean
+	f.resized(file)
 	f.table.locked(func() { file.unsaved = nil })
 	return nil
 }
@@ -408,9 +410,21 @@ func (f *fileSystem) rebase(file *openFile, s sight) {
 			f.moveOn(n, s, true)
 		}
 	})
-	if file.unsaved != nil {
-		f.edit(file, func(*edits) {})
+	f.resized(file)
+}
+
+// resized follows whatever may have laid the unsaved writes over other bytes, and so changed the file's size.
+// The kernel may have been told of those bytes already, but with the old size. It runs under the file's mu.
+func (f *fileSystem) resized(file *openFile) {
+	if file.unsaved == nil || *file.unsaved.size == uint64(file.bytes.Size()) {
+		return
 	}
+	f.edit(file, func(*edits) {})
+	f.table.locked(func() {
+		for n := range file.nodes {
+			f.shift(n)
+		}
+	})
 }
 
 // edit changes what the next save does to the attributes.

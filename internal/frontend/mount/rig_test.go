@@ -223,12 +223,16 @@ func (r *rig) mount(config Config) mounted {
 	if config.Client == nil {
 		config.Client = r.cluster.Client()
 	}
+	if *withoutDirectMaps {
+		config.lacking = fuse.CAP_DIRECT_IO_ALLOW_MMAP
+	}
 	t := &config.timing
 	for _, wait := range []*time.Duration{&t.announce, &t.save, &t.tail, &t.interruptLook, &t.interruptChange, &t.resave} {
 		*wait = cmp.Or(*wait, time.Hour)
 	}
 	t.interruptHandled = cmp.Or(t.interruptHandled, t.interruptLook)
 	t.bystander = cmp.Or(t.bystander, time.Minute)
+	t.restOfAppend = cmp.Or(t.restOfAppend, time.Second)
 	t.farewell = cmp.Or(t.farewell, time.Second)
 	config.Spool, config.Logger = m.spool, slog.New(slog.NewTextHandler(r.Output(), nil))
 	running, err := Start(r.Context(), m.dir, config)
