@@ -58,6 +58,7 @@ type Device struct {
 	protocol *fuse.ProtocolServer
 	released func(node, handle uint64)
 	raw      syscall.RawConn
+	disabled uint64 // These capabilities are not to be used.
 	atOnce   atOnce
 	pause    pause
 
@@ -71,8 +72,8 @@ type Device struct {
 
 	mu        sync.Mutex
 	serial    uint64
-	markers   map[uint64]chan struct{} // Each is closed when the marker with this serial has been read.
-	transfers map[chan struct{}]uint64 // Each is closed when a READ or a write-back of this node has been answered.
+	markers   map[uint64]chan struct{}   // Each is closed when the marker with this serial has been read.
+	transfers map[chan struct{}]transfer // Each is closed when its transfer has been answered.
 }
 
 // request is one message from the kernel.
@@ -88,6 +89,13 @@ func as[T any](message []byte) *T { return (*T)(unsafe.Pointer(&message[0])) }
 
 // Gone is closed once the kernel's connection has ended. Handlers that still wait should then give up.
 func (d *Device) Gone() <-chan struct{} { return d.gone }
+
+// Has reports whether the kernel has offered a capability that is not disabled. Only a handler may ask.
+func (d *Device) Has(capability uint64) bool {
+	var in fuse.InitIn
+	copy(bytesOf(&in), d.pause.init) // An older kernel's is shorter.
+	return in.Flags64()&capability&^d.disabled != 0
+}
 
 // Wait returns once the connection has ended and every handler has returned.
 func (d *Device) Wait() { <-d.done }
@@ -165,7 +173,7 @@ func (d *Device) dispatch(r request) {
 		}
 	}
 	if isTransfer(r.bytes) {
-		r.answered = d.beginTransfer(as[fuse.InHeader](r.bytes).NodeId)
+		r.answered = d.beginTransfer(as[fuse.InHeader](r.bytes))
 	}
 	r.truncation = d.noteTruncation(r.bytes)
 	d.pause.begin(r)

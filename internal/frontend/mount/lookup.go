@@ -97,7 +97,7 @@ func (f *fileSystem) lookupInMemory(in *fuse.InHeader, name string, out *fuse.En
 		n.foundAt(s)
 		t.countLookup(n)
 	default:
-		n = f.adopt(dir, name, s, attrsOf(s.Entry, f.owner))
+		n = f.adoptFor(in.Pid, dir, name, s, attrsOf(s.Entry, f.owner))
 		n.answered(answer, time.Now())
 		t.noteFind(in.Pid, s)
 		f.recent.add(s, answer.Found.GetBody())
@@ -181,7 +181,7 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string, thread 
 	var n *node
 	a := attrsOf(s.Entry, f.owner)
 	f.table.locked(func() {
-		n = f.adopt(dir, name, s, a)
+		n = f.adoptFor(thread, dir, name, s, a)
 		n.answered(answer, asked)
 		f.table.noteFind(thread, s)
 	})
@@ -468,17 +468,9 @@ func (f *fileSystem) renewDirectory(ctx context.Context, dir *node) error {
 	return nil
 }
 
-// Access is asked only of a mount for one user, who may do all but run what is not a program.
-func (f *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
-	var a attrs
-	f.table.locked(func() { a = f.table.nodes[in.NodeId].shown() })
-	if in.Mask&fuse.X_OK != 0 && !a.isDir() && a.mode&0o111 == 0 {
-		return fuse.EACCES
-	}
-	return fuse.OK
-}
-
 // Readlink needs no server: a symlink with another target is another node.
 func (f *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
-	return []byte(f.table.stateOf(f.table.node(in.NodeId)).attrs.target), fuse.OK
+	n := f.table.node(in.NodeId)
+	f.noteOpened(in.Caller, n)
+	return []byte(f.table.stateOf(n).attrs.target), fuse.OK
 }

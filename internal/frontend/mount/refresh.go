@@ -124,7 +124,7 @@ func (f *fileSystem) refresh(ctx context.Context, h *handle, thread uint32) erro
 	s, err := f.look(ctx, n)
 	f.dropAttrs(n.id)
 	if isGone(err) {
-		return nil // The lock is on the old file, as it would be on a local disk.
+		return f.checkHeir(ctx, h)
 	}
 	if err != nil {
 		return err
@@ -222,6 +222,7 @@ func (f *fileSystem) resolve(ctx context.Context, file *openFile, s sight) error
 	if unanswered(err) {
 		return fmt.Errorf("%w: %v", errNoAnswer, err) // The caller's own request has changed nothing.
 	}
+	f.resized(file)
 	if !file.bytes.Unsaved() {
 		file.state = rules[file.state].written // The kept save is made. The next has the attributes, and the stage.
 	}

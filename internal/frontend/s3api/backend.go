@@ -10,7 +10,10 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"github.com/versity/versitygw/s3response"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
+	"github.com/coppicefs/coppice/internal/frontend/sweep"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
 // backend is the gateway's way in. It has a method for each row of operations that needs the tree.
@@ -20,7 +23,7 @@ type backend struct {
 	lifetime context.Context
 	keys     Keyring
 	callers  *callers
-	listings *listings
+	deletes  *sweep.Memory
 }
 
 // call is one request whose signature is good.
@@ -28,8 +31,8 @@ type call struct {
 	client    *client.Client
 	accessKey string
 	http      *fasthttp.RequestCtx
-	listings  *listings
-	began     time.Duration // This is by the clock of the listings.
+	deletes   *sweep.Memory
+	began     time.Time
 
 	hoistedMetadata map[string]string // This came as parameters.
 	form            *form             // This is nil unless the request is one.
@@ -47,8 +50,9 @@ func serve[In, Out any](ctx context.Context, b *backend, in In, action func(*cal
 	if err != nil {
 		return out, err
 	}
-	c.began = b.listings.now()
-	out, err = action(c, b.lifetime, in)
+	c.began = time.Now()
+	// The trash tells one delete from another by its machine, and a client may go through several endpoints.
+	out, err = action(c, conn.WithOrigin(b.lifetime, api.NewOrigin("", c.http.RemoteIP().String())), in)
 	if !c.http.IsPut() { // An upload is slow without any outage.
 		c.noteWait()
 	}
