@@ -391,8 +391,8 @@ func (f *fileSystem) fill(n *node, out *fuse.Attr) time.Duration {
 	n.shown().fill(out)
 	out.Ino = n.id.inode()
 	if f.OwnAll {
-		if f.Hiding != nil {
-			f.Hiding(n.ref.GetPath(), out)
+		if f.WhileOwning != nil {
+			f.WhileOwning()
 		}
 		out.Owner = f.owner
 	}

@@ -147,6 +147,9 @@ func (f *fileSystem) Open(signal <-chan struct{}, in *fuse.OpenIn, out *fuse.Ope
 	} else {
 		c = f.looking(signal, in.Pid)
 	}
+	if err := f.refusePart(c, f.table.node(in.NodeId), in.Flags); err != nil {
+		return c.end(err)
+	}
 	h := &handle{flags: in.Flags, opener: in.Caller}
 	if err := f.openFresh(c, f.table.node(in.NodeId), h, in.Mode&fuse.OPEN_KILL_SUIDGID != 0); err != nil {
 		return c.end(err)
@@ -278,9 +281,7 @@ func (f *fileSystem) describeHandle(h *handle, out *fuse.OpenOut) {
 	if h.direct {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
-	if part := f.partName(h.node); part != "" && h.flags&syscall.O_NOATIME != 0 {
-		f.unflushed.Store(h.number, part)
-	} else if f.at != nil { // Otherwise even a reader's close matters: it releases the process's fcntl locks.
+	if f.at != nil { // Otherwise even a reader's close matters: it releases the process's fcntl locks.
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
 }

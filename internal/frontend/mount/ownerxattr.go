@@ -12,16 +12,16 @@ import (
 )
 
 // OwnerXattr is an extended attribute that has what Config.OwnAll hides: an entry's id, owner and group.
-// The files and directories within Config.TraceParts have it, and so do any of another group.
+// The files and directories within Config.Overlaid have it, and so do any of another group.
 const OwnerXattr = "user.coppice.owner"
 
 // hiddenOwner returns n's OwnerXattr, or "" if it has none.
 func (f *fileSystem) hiddenOwner(n *node) string {
-	if !f.OwnAll || f.TraceParts == "" || n.kind != syscall.S_IFREG && n.kind != syscall.S_IFDIR {
+	if !f.OwnAll || f.Overlaid == "" || n.kind != syscall.S_IFREG && n.kind != syscall.S_IFDIR {
 		return ""
 	}
 	at := f.table.stateOf(n).at
-	if !api.Within(at.path, f.TraceParts) && at.NumberAttr(api.GIDAttr, f.owner.Gid) == f.owner.Gid {
+	if !api.Within(at.path, f.Overlaid) && at.NumberAttr(api.GIDAttr, f.owner.Gid) == f.owner.Gid {
 		return ""
 	}
 	return fmt.Sprintf("%x:%s:%s", at.GetId(), at.GetAttrs()[api.UIDAttr], at.GetAttrs()[api.GIDAttr])

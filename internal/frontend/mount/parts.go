@@ -4,7 +4,6 @@ package mount
 
 import (
 	"context"
-	"encoding/hex"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -13,36 +12,40 @@ import (
 	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
 
-// Under "coppice run", overlayfs copies a file from the pinned mount to the local disk before a program may change it.
-// The copy of an unfinished file must not pass for a whole one, but a file that was truncated by its open is a new one.
-// Overlayfs does not record which it was, so the mount leaves two clues:
-//
-//   - An unfinished file has PartXattr, which every such copy takes along, through any renames.
-//   - To copy the bytes, overlayfs opens the file. Unlike a program, it sends no FLUSH when it has done. Nor does
-//     FUSE when it opens a file to ask for its flags, but only the opens of overlayfs have O_NOATIME.
-
-// PartXattr is an extended attribute of the unfinished files within Config.TraceParts. Its value names the file.
+// PartXattr is an extended attribute of the unfinished files within Config.Overlaid. Before a task may change such a
+// file, overlayfs copies it to the local disk with its attributes. By this one the task knows the copy for a part.
 const PartXattr = "user.coppice.unfinished"
 
-// partName returns n's PartXattr, or "" if it has none.
-func (f *fileSystem) partName(n *node) string {
-	if f.TraceParts == "" {
-		return ""
+// showsAsPart reports whether n has PartXattr.
+func (f *fileSystem) showsAsPart(n *node) bool {
+	if f.Overlaid == "" {
+		return false
 	}
 	at := f.table.stateOf(n).at
-	if at.GetKind() != api.Kind_FILE || !at.GetUnfinished() || !api.Within(at.path, f.TraceParts) {
-		return ""
-	}
-	return hex.EncodeToString(at.GetId())
+	return at.GetKind() == api.Kind_FILE && at.GetUnfinished() && api.Within(at.path, f.Overlaid)
 }
 
-// CopiedParts returns the PartXattr of each file whose bytes the kernel has copied. It is never nil.
-func (m *Mount) CopiedParts() map[string]bool {
-	names := map[string]bool{}
-	for _, name := range m.fs.unflushed.Range {
-		names[name.(string)] = true
+// refusePart fails the open of an unfinished file, if Config.RefusingPart is set.
+func (f *fileSystem) refusePart(ctx context.Context, n *node, flags uint32) error {
+	// An open with no flag at all is FUSE's own, which asks for the file's flags when overlayfs begins a rewrite.
+	// That of a program has O_LARGEFILE.
+	if f.RefusingPart == nil || flags == 0 {
+		return nil
 	}
-	return names
+	held := f.table.stateOf(n).at
+	if !held.GetUnfinished() {
+		return nil
+	}
+	// The pinned version may fall between the file's last close and its finish.
+	answer, err := f.askServer(ctx, &api.Stat{Base: held.ref(), Paths: []string{"/"}})
+	if err != nil {
+		return err
+	}
+	if now := sightOf(answer); now.Entry != nil && !now.GetUnfinished() && now.compareBytes(held) == 0 {
+		return nil
+	}
+	f.RefusingPart(held.path)
+	return syscall.EBUSY
 }
 
 // isUnfinished reports whether a file is unfinished, or its node still has bytes from when it was.

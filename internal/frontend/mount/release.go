@@ -20,7 +20,6 @@ import (
 func (f *fileSystem) Flush(signal <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	c := f.changing(signal, in.Uid)
 	h := f.table.handle(in.Fh)
-	f.unflushed.Delete(in.Fh)
 	f.table.locked(func() { h.closedByOpener = h.closedByOpener || in.Pid == h.opener.Pid })
 	var err error
 	if h.file != nil {
