@@ -12,6 +12,8 @@ type runFlags struct {
 	spool         string
 	publishFailed bool
 	stopsDaemons  bool
+	unfinished    bool
+	group         string
 	publish       string
 	force         bool
 	drop          string
@@ -32,7 +34,8 @@ func runCommand() *cobra.Command {
 		Short: "Run a command at the speed of the local disk, and publish all that it did, or nothing",
 		Long: `Run COMMAND in the directory PATH of the tree. It sees one version of the tree, with its own
 changes, which go to the local disk. It can change only what is in PATH. If the tree is mounted
-on this machine, it has the paths of that mount. It needs root, or user namespaces and /dev/fuse.
+on this machine, it has the paths of that mount. Its locks bind only itself. It needs root, or user
+namespaces and /dev/fuse.
 
 When COMMAND succeeds, all that it did is published in one commit. Exit 0 means that it is saved.
 Others' changes are kept, and PATH is followed if it has moved. If another has changed something
@@ -55,6 +58,9 @@ Files that a kill may have cut off are published as unfinished.`,
 	set.BoolVar(&flags.publishFailed, "publish-failed", false, "publish even if the command fails, as for its logs")
 	set.BoolVar(&flags.stopsDaemons, "stops-daemons", false,
 		"publish even if a signal stops a background process; the files that it had open are unfinished")
+	set.BoolVar(&flags.unfinished, "unfinished", false, "let the command read files that are being written, or whose writer died")
+	set.StringVar(&flags.group, "group", "",
+		"give new entries this `GROUP`; in a user's task their group otherwise gets no more than others, but in a setgid directory")
 	set.StringVar(&flags.publish, "publish", "", "run nothing, and publish the `WORK` that was kept")
 	set.BoolVar(&flags.force, "force", false,
 		"with --publish: win every conflict but with a live writer, and trash what loses; a PATH may name another directory")
@@ -80,8 +86,8 @@ func (f runFlags) check(args []string, dash int) error {
 	switch {
 	case f.force && f.publish == "":
 		return usagef("--force goes with --publish")
-	case !runs && f.stopsDaemons:
-		return usagef("--stops-daemons goes with a COMMAND")
+	case !runs && (f.stopsDaemons || f.unfinished || f.group != ""):
+		return usagef("--stops-daemons, --unfinished and --group go with a COMMAND")
 	case runs && (dash != 1 || len(args) < 2):
 		return usagef("usage: coppice run PATH -- COMMAND...")
 	case !runs && (len(args) > 1 || len(args) == 1 && !f.force):

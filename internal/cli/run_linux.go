@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"os"
+	"os/user"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/frontend/mirror"
 	"github.com/coppicefs/coppice/internal/frontend/workspace"
 )
 
@@ -26,7 +30,14 @@ func runTask(in *invocation, flags runFlags) error {
 		return in.listWork(flags.spool)
 	}
 	flags.publish, flags.drop = inSpool(flags.spool, flags.publish), inSpool(flags.spool, flags.drop)
+	group, err := parseGroup(flags.group)
+	if err != nil {
+		return err
+	}
 	if !workspace.Isolated() {
+		if group != nil && !mirror.MayGive(*group) { // A user namespace does not show the user's groups.
+			return usagef("you are no member of the group %s", flags.group)
+		}
 		if flags.publish != "" || flags.drop != "" {
 			return taskError(workspace.Isolate(0))
 		}
@@ -46,6 +57,7 @@ func runTask(in *invocation, flags runFlags) error {
 		}
 		command := workspace.Command{
 			Path: in.args[0], Args: in.args[1:], PublishFailed: flags.publishFailed, StopsDaemons: flags.stopsDaemons,
+			Unfinished: flags.unfinished, Group: group,
 		}
 		result, err := workspace.Run(in.ctx, config, command)
 		if result.Path != "" && in.json != nil { // Otherwise the output is the command's alone.
@@ -53,6 +65,19 @@ func runTask(in *invocation, flags runFlags) error {
 		}
 		return err
 	}))
+}
+
+// parseGroup returns nil for an empty name.
+func parseGroup(name string) (gid *uint32, err error) {
+	if g, err := user.LookupGroup(name); err == nil {
+		name = g.Gid
+	}
+	if number, err := strconv.ParseUint(name, 10, 32); err == nil && number != math.MaxUint32 {
+		gid = new(uint32(number))
+	} else if name != "" {
+		return nil, usagef("%q is neither a number nor a group that this machine knows", name)
+	}
+	return gid, nil
 }
 
 // inSpool lets work be given by its name alone.

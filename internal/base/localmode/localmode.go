@@ -1,6 +1,6 @@
 // Package localmode has the rule that the committer and every front end share: where something that kept people out of
 // an entry cannot be carried over, its mode is narrowed, so that nobody gains a right. That may be its ACL (WithoutACL),
-// its group (InOtherGroup), or the directories above it (Shield).
+// its group (InGroup), or the directories above it (Shield).
 //
 // The tree stores no ACLs. The group's bits of a local file that has one are the ACL's mask, which is the most that
 // any named user or group may do. Stored as they are, they would give all of that to the file's group.
@@ -10,6 +10,9 @@ import "encoding/binary"
 
 // ACLXattr is the extended attribute in which Linux shows a file's ACL.
 const ACLXattr = "system.posix_acl_access"
+
+// DefaultACLXattr has the ACL that a directory passes on to new entries.
+const DefaultACLXattr = "system.posix_acl_default"
 
 // The value of ACLXattr is a version and then the entries, as in Linux's include/uapi/linux/posix_acl_xattr.h.
 const (
@@ -53,6 +56,14 @@ func WithoutACL(mode uint32, acl []byte) uint32 {
 func InOtherGroup(mode uint32) uint32 {
 	both := mode >> 3 & mode & 7
 	return mode&^0o077 | both<<3 | both
+}
+
+// InGroup returns what a mode that was set for one group may be in another. A group's bits travel only with that group.
+func InGroup(mode, from, to uint32) uint32 {
+	if from == to {
+		return mode
+	}
+	return InOtherGroup(mode)
 }
 
 // GroupMatters reports whether a mode treats the group and others differently.

@@ -71,6 +71,9 @@ func (u user) own() client.Metadata {
 	return client.Metadata{Defaults: &api.Defaults{Uid: &u.uid, Gid: &u.gid}}
 }
 
+// MayGive reports whether this process's user may give a file to a group.
+func MayGive(gid uint32) bool { return currentUser().mayGive(gid) }
+
 // mayGive reports whether chown(2) would let the user give a file to a group.
 func (u user) mayGive(gid uint32) bool {
 	return u.uid == 0 || gid == u.gid || slices.Contains(u.groups, int(gid))
@@ -144,7 +147,7 @@ func (u user) preservedIn(dir, info fs.FileInfo) client.Metadata {
 		return m
 	}
 	m.Defaults.Gid = &local.Gid
-	if dir.Mode()&fs.ModeSetgid != 0 { // Then somebody has chosen the group.
+	if isSetgid(dir) { // Then somebody has chosen the group.
 		m.Attrs[api.GIDAttr] = strconv.AppendUint(nil, uint64(local.Gid), 10)
 	}
 	return m

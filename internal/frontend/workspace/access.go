@@ -3,8 +3,10 @@
 package workspace
 
 import (
+	"fmt"
 	"math"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -42,9 +44,7 @@ func (a access) mayJoin(theirs access) bool {
 
 // admitsMoreThan reports whether somebody may be able to enter a directory who could not enter another.
 func (a access) admitsMoreThan(former access) bool {
-	if a.gid != former.gid {
-		former.mode = localmode.InOtherGroup(former.mode)
-	}
+	former.mode = localmode.InGroup(former.mode, former.gid, a.gid)
 	return a.mode&^former.mode&0o011 != 0 || a.uid != former.uid && former.mode&0o011 != 0o011
 }
 
@@ -55,9 +55,30 @@ func (a access) shieldedBy(dir access) uint32 {
 
 // noMoreOpenThan returns a's mode, less the rights of those who could not read or write the file that it replaces.
 func (a access) noMoreOpenThan(former access) uint32 {
-	if a.gid != former.gid {
-		former.mode = localmode.InOtherGroup(former.mode)
-	}
+	former.mode = localmode.InGroup(former.mode, former.gid, a.gid)
 	denied := ^former.mode & 0o066
 	return a.mode &^ (denied | denied&0o044>>2)
+}
+
+// warnOfACLs names the entries whose ACLs the tree cannot store. Their modes make up for that: see readNode.
+func (t *task) warnOfACLs(top *node) {
+	var with []*node
+	for n := range top.all {
+		if n.xattrs[localmode.ACLXattr]+n.xattrs[localmode.DefaultACLXattr] != "" {
+			with = append(with, n)
+		}
+	}
+	t.warnOf(with, "the ACLs of these entries are not published, so those whom they name may lack their rights")
+}
+
+// warnOf counts some entries, and names the first few with their modes.
+func (t *task) warnOf(nodes []*node, text string) {
+	const maxNamed = 10
+	var first []string
+	for _, n := range nodes[:min(len(nodes), maxNamed)] {
+		first = append(first, fmt.Sprintf("%s (%04o)", n.path, n.mode&0o7777))
+	}
+	if len(first) > 0 {
+		t.Logger.Warn(text, "count", len(nodes), "first", strings.Join(first, ", "))
+	}
 }

@@ -39,7 +39,7 @@ func TestAnACLsMaskIsNotGivenToTheGroup(t *testing.T) {
 			t.Skip("the spool has no ACLs:", err)
 		}
 	}
-	task.exits(0)
+	task.exits(0, "ACLs", "count=3", "/new (0600)")
 	r.allows("/run/input=600 /run/new=600 /run/dir=600")
 }
 
@@ -63,9 +63,9 @@ func TestAUsersTaskKeepsOwners(t *testing.T) {
 		cp -a template mine; chmod 600 mine; echo used >>template
 		umask 077; rm remade; echo mine >remade`, job{Unprivileged: true}).exits(0)
 	r.allows(`/run/f2=640:7:8 /run/edited2=640:7:8 /run/linked2=640:7:8 /run/shared/old=640:7:8
-		/run/shared/dir=2750:7:8 /run/shared/dir/f=640:7:8 /run/shared/dir/link=777:7:8 /run/shared/own=640:1000:1000
-		/run/copied2=640:1000:8 /run/outside=640:1000:8 /run/shared/new=644:1000:6 /run/nobodys=644::
-		/run/mine=600:1000:1000 /run/sed=750:1000:8 /run/inplace=640:7:8 /run/shared/out/f=644:1000:6 /run/remade=600:1000:1000`)
+		/run/shared/dir=2750:7:8 /run/shared/dir/f=640:7:8 /run/shared/dir/link=777:1000:8 /run/shared/own=640:1000:1000
+		/run/copied2=600:1000:1000 /run/outside=600:1000:1000 /run/shared/new=644:1000:6 /run/nobodys=644::
+		/run/mine=600:1000:1000 /run/sed=700:1000:1000 /run/inplace=640:7:8 /run/shared/out/f=644:1000:6 /run/remade=600:1000:1000`)
 	if info, err := r.client.Stat(t.Context(), "/run/f2"); err != nil || len(info.Attrs) != 2 {
 		t.Error("it has the view's attribute:", info, err)
 	}
@@ -78,10 +78,10 @@ func TestAUsersTaskTellsCopiesAndEditsFromMoves(t *testing.T) {
 		"an unchanged copy":         {"cp -a d/f g; rm -r d", "/run/g=640:1000:8"},
 		"a copy of what is moved":   {"cp -a d/f g; mv d e; echo more >>e/f", "/run/g=640:1000:8 /run/e/f=640:7:8"},
 		"moved twice":               {"mv d e; mv e/f g", "/run/g=640:7:8"},
-		"moved and edited":          {"mv d e; sed -i s/s/S/ e/f", "/run/e/f=640:1000:8"},
+		"moved and edited":          {"mv d e; sed -i s/s/S/ e/f", "/run/e/f=600:1000:1000"},
 		"edited and moved":          {"sed -i s/s/S/ d/f; mv d/f g", "/run/g=600:1000:1000"},
-		"edited and carried":        {"sed -i s/s/S/ d/f; mv d e", "/run/e/f=640:1000:8"},
-		"new beside an edit":        {"sed -i s/s/S/ d/f; umask 027; echo 1 >g", "/run/g=640:1000:1000"},
+		"edited and carried":        {"sed -i s/s/S/ d/f; mv d e", "/run/e/f=600:1000:1000"},
+		"new beside an edit":        {"sed -i s/s/S/ d/f; umask 027; echo 1 >g", "/run/g=600:1000:1000"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
@@ -93,52 +93,41 @@ func TestAUsersTaskTellsCopiesAndEditsFromMoves(t *testing.T) {
 	}
 }
 
-func TestAUsersCopyThatKeepsTimesKeepsTheGroup(t *testing.T) {
+// The file d/f is of group 8, and the setgid directory of group 6.
+func TestTheGroupOfANewEntry(t *testing.T) {
 	t.Parallel()
-	const script = `set -e; cp -p d/f copied; cp -p d/f edited; echo more >>edited; cat edited; cp -p ../outside .
-		cp -rp d e; echo 1 >e/new; mkdir x; tar -c d | tar -x -C x; cp -p d/f over; cp -p d/f shared; cp -p twin1 twin
-		cp d/f plain; gzip -k d/f; cat twin2; cp -p foreign p; cp -a foreign a; install -p -m 604 d/f installed
-		echo 1 >packed; chmod 640 packed; touch -d @1 packed; `
-	const want = `/run/copied=640:1000:8 /run/d/f.gz=640:1000:8 /run/edited=640:1000:8 /run/outside=640:1000:9
-		/run/e=750:1000:8 /run/e/f=640:1000:8 /run/x/d=750:1000:8 /run/x/d/f=640:1000:8 /run/over=600:7:9 /run/shared/f=640:1000:8
-		/run/twin=600:1000:1000 /run/plain=640:1000:1000 /run/e/new=644:1000:1000
-		/run/p=600:1000:1000 /run/a=600:1000:1000 /run/installed=600:1000:1000 /run/packed=600:1000:1000`
-	for name, code := range map[string]int{"at once": 0, "later": 42} {
+	const script = `set -e; umask 027; echo 1 >new; mkdir dir; cp -p d/f edited; sed -i s/s/S/ edited; cp -a d/f copied
+		echo 1 >shared/new; cp -a d/f shared/copied; cp -a d/f over; umask 002; echo 1 >open; `
+	const shared = " /run/shared/new=640:1000:6 /run/shared/copied=600:1000:6 /run/over=600:7:6"
+	for name, c := range map[string]struct {
+		group *uint32
+		code  int
+		want  string
+	}{
+		"none is named":   {nil, 0, "/run/new=600 /run/dir=700 /run/edited=600 /run/copied=600 /run/open=644" + shared},
+		"its source's":    {new(uint32(8)), 0, "/run/new=640:1000:8 /run/dir=750:1000:8 /run/copied=640:1000:8 /run/open=664" + shared},
+		"another":         {new(uint32(9)), 0, "/run/new=640:1000:9 /run/copied=600:1000:9" + shared},
+		"none, and later": {nil, 42, "/run/new=600 /run/edited=600 /run/shared/new=640"},
+		"one, and later":  {new(uint32(8)), 42, "/run/new=640:0:8"}, // Outside its namespace the user has another id.
+	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			r.start(`set -e; umask 027; cd run; mkdir d; mkdir -m 2770 shared; echo secret | tee d/f over twin1 twin2 ../outside
-				touch -d @4.5 foreign; chown 7:10 foreign; chown 7:8 d d/f twin1; chown 7:9 over twin2 ../outside shared
-				touch -d @1.5 d d/f; touch -d @2.5 twin1 twin2; touch -d @3.5 ../outside shared`, job{Command: Command{Path: "/"}}).exits(0)
-			r.start(fmt.Sprint(script, "exit ", code), job{Unprivileged: true}).exits(code)
-			if code != 0 {
+			r.start("umask 027; mkdir d; mkdir -m 2770 shared; echo secret >d/f; : >over; chown -R 7:8 d; chown 7:6 shared over", job{}).exits(0)
+			r.start(fmt.Sprint(script, "exit ", c.code), job{Unprivileged: true, Command: Command{Group: c.group}}).exits(c.code)
+			if c.code != 0 {
 				_, err := r.publish(r.kept(Failed), Again{})
 				r.ok(err)
-				// This process is outside the user's namespace, where the user has other ids.
-				r.allows(strings.ReplaceAll(want, ":1000", ":0"))
-				return
 			}
-			r.allows(want)
+			r.allows(c.want)
 		})
 	}
 }
 
-func TestAUsersCopyThatHasLostItsTimesIsOpenedToNoGroup(t *testing.T) {
+func TestRootsTaskNarrowsNoMode(t *testing.T) {
 	r := newRig(t)
-	r.start("umask 027; mkdir d; mkdir -m 2770 shared; echo secret >d/f; chown -R 7:8 d shared", job{}).exits(0)
-	r.start(`set -e; mkdir x y; for to in x y shared; do tar -c d | tar -x -C $to; done
-		echo more | tee -a x/d/f shared/d/f; sed -i s/s/S/ y/d/f; umask 027; echo 1 >new; umask 077; echo 1 >f`,
-		job{Unprivileged: true}).exits(0, "/x/d/f (0600)")
-	r.allows(`/run/x/d/f=600:1000:1000 /run/y/d=700:1000:1000 /run/y/d/f=600:1000:1000 /run/shared/d/f=640:1000:8
-		/run/new=640:1000:1000 /run/f=600:1000:1000`)
-}
-
-func TestTheSupervisorsLookDoesNotHideTheSourceOfACopy(t *testing.T) {
-	r := newRig(t)
-	r.start("mkdir -m 750 d; chown 7:8 d", job{}).exits(0)
-	task := r.start("echo 1 >d/new; "+pause+"; cp -rp d e", job{Unprivileged: true}).paused()
-	r.awaitLook()
-	task.exits(0)
-	r.allows("/run/e=750:1000:8")
+	r.start("umask 027; echo 1 >own", job{}).exits(0)
+	r.start("umask 027; echo 1 >labs", job{Command: Command{Group: new(uint32(8))}}).exits(0)
+	r.allows("/run/own=640 /run/labs=640:0:8")
 }
 
 func TestDirectoriesAreJoinedOnlyIfTheyAdmitTheSameUsers(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -82,7 +83,7 @@ func (w *work) syncLayer() {
 	var damaged atomic.Bool
 	var syncing errgroup.Group
 	syncing.SetLimit(64)
-	err := walkLayer(w.upper(), func(path string, entry fs.DirEntry, err error) error {
+	err := filepath.WalkDir(w.upper(), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && (entry.IsDir() || entry.Type().IsRegular()) {
 			syncing.Go(func() error {
 				err := syncPath(path)

@@ -174,12 +174,15 @@ func (f *family) judge(pid int, status syscall.WaitStatus, written uint64) {
 }
 
 // runCommand runs a command in a view. Its orphans become this process's children.
-func (f *family) runCommand(v *view, args []string) error {
+func (f *family) runCommand(v *view, command Command) error {
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return os.NewSyscallError("prctl", err)
 	}
-	args = append([]string{os.Args[0]}, args...)
-	return f.run(args, envLaunchIn+"="+v.start, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL})
+	attributes := &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if command.Group != nil && !inUserNamespace() { // That has only one group: see owners.go.
+		attributes.Credential = &syscall.Credential{Uid: uint32(os.Geteuid()), Gid: *command.Group, NoSetGroups: true}
+	}
+	return f.run(append([]string{os.Args[0]}, command.Args...), envLaunchIn+"="+v.start, attributes)
 }
 
 // hasChildren counts zombies too. With P_PGID it counts only those in this process's group.

@@ -7,7 +7,7 @@ package workspace
 // does, or else a mount's process would outlive its unmount for as long as any task ran.
 
 import (
-	"fmt"
+	"bytes"
 	"io"
 	"maps"
 	"math"
@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -22,8 +23,8 @@ const ownTable = "/proc/self/mountinfo"
 
 // mounted is a line of a table of mounts.
 type mounted struct {
-	parent  string
-	device  string
+	parent  int
+	device  uint64
 	dir     string
 	source  string
 	partial bool // It is a bind of something beneath the root of its file system.
@@ -33,32 +34,33 @@ type mounted struct {
 }
 
 // mountTable has its mounts by id.
-type mountTable map[string]mounted
+type mountTable map[int]mounted
 
-var unescapeDir = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
-
-func parseMounts(text []byte) mountTable {
+func readMounts(from io.Reader) (mountTable, error) {
+	all, err := mountinfo.GetMountsFromReader(from, nil)
 	table := mountTable{}
-	for line := range strings.Lines(string(text)) {
-		general, particular, _ := strings.Cut(line, " - ")
-		fields := strings.SplitN(general, " ", 6)
-		if len(fields) < 6 {
-			continue
-		}
-		_, source, _ := strings.Cut(particular, " ")
-		source, _, _ = strings.Cut(source, " ")
-		table[fields[0]] = mounted{
-			parent: fields[1], device: fields[2], dir: unescapeDir.Replace(fields[4]),
-			coppice: strings.HasPrefix(particular, "fuse.coppice "), slave: strings.Contains(fields[5], " master:"),
-			source: source, partial: fields[3] != "/", ofTask: strings.HasPrefix(source, viewSource),
+	for _, m := range all {
+		table[m.ID] = mounted{
+			parent: m.Parent, device: unix.Mkdev(uint32(m.Major), uint32(m.Minor)), dir: m.Mountpoint, source: m.Source,
+			partial: m.Root != "/", coppice: m.FSType == "fuse.coppice",
+			ofTask: strings.HasPrefix(m.Source, viewSource), slave: strings.Contains(m.Optional, "master:"),
 		}
 	}
+	return table, err
+}
+
+// ownMounts returns an empty table if it cannot be read. Isolate has then refused to start the task.
+func ownMounts() mountTable {
+	table, _ := readOwnMounts()
 	return table
 }
 
-func ownMounts() mountTable {
-	text, _ := os.ReadFile(ownTable) // Without /proc no task starts.
-	return parseMounts(text)
+func readOwnMounts() (mountTable, error) {
+	text, err := os.ReadFile(ownTable)
+	if err != nil {
+		return nil, err
+	}
+	return readMounts(bytes.NewReader(text))
 }
 
 // coppiceDirs returns the directories that have a Coppice mount, in order.
@@ -88,7 +90,7 @@ func (t mountTable) copyInside(dir string) (map[string]*os.File, error) {
 	}
 	copies := map[string]*os.File{}
 	for _, m := range t {
-		if m.parent != fmt.Sprint(s.Mnt_id) {
+		if uint64(m.parent) != s.Mnt_id {
 			continue
 		}
 		hides := func(other mounted) bool { return other.parent == m.parent && strings.HasPrefix(m.dir, other.dir+"/") }
@@ -113,7 +115,7 @@ func (t mountTable) release(m mounted, flags int) {
 	}
 	var s unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, m.dir, unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, 0, &s)
-	if err == nil && fmt.Sprintf("%d:%d", s.Dev_major, s.Dev_minor) == m.device {
+	if err == nil && unix.Mkdev(s.Dev_major, s.Dev_minor) == m.device {
 		_ = unix.Unmount(m.dir, flags|unix.UMOUNT_NOFOLLOW)
 	}
 }
@@ -134,12 +136,12 @@ func followUnmounts(inherited mountTable, machine *os.File) {
 	const againMs = 1000
 	change := []unix.PollFd{{Fd: int32(machine.Fd()), Events: unix.POLLPRI}}
 	for {
-		text, err := io.ReadAll(io.NewSectionReader(machine, 0, math.MaxInt64))
+		table, err := readMounts(io.NewSectionReader(machine, 0, math.MaxInt64))
 		if err != nil {
 			return
 		}
-		present := map[string]bool{}
-		for _, m := range parseMounts(text) {
+		present := map[uint64]bool{}
+		for _, m := range table {
 			present[m.device] = true
 		}
 		own := ownMounts()

@@ -32,7 +32,6 @@ const (
 	// These variables tell a process its role. The command sees none of them.
 	envIsolated = "COPPICE_RUN_ISOLATED" // Its value is a descriptor of the machine's table of mounts.
 	envAnswers  = "COPPICE_RUN_ANSWERS"  // Its value is a descriptor of the asker's output.
-	envGroups   = "COPPICE_RUN_GROUPS"   // It lists the user's groups, which a user namespace does not show.
 	envAskFor   = "COPPICE_RUN_ASK_FOR"
 	envLaunchIn = "COPPICE_RUN_LAUNCH_IN"
 )
@@ -64,7 +63,11 @@ func Isolated() bool { return os.Getenv(envIsolated) != "" }
 //
 // For Run, askFor is how long the machine's mounts have to say what they show. For Publish and Drop it is 0.
 func Isolate(askFor time.Duration) error {
-	if askFor > 0 && len(ownMounts().coppiceDirs()) > 0 {
+	mounts, err := readOwnMounts()
+	if err != nil {
+		return fmt.Errorf("reading the machine's mounts: %w", err)
+	}
+	if askFor > 0 && len(mounts.coppiceDirs()) > 0 {
 		if err := startAsker(askFor); err != nil {
 			return fmt.Errorf("asking the machine's mounts: %w", err)
 		}
@@ -75,10 +78,6 @@ func Isolate(askFor time.Duration) error {
 	}
 	attributes := &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
 	if !mayMount() {
-		groups, _ := os.Getgroups() // Without them, no copy gets its source's group.
-		if err := os.Setenv(envGroups, strings.Trim(fmt.Sprint(groups), "[]")); err != nil {
-			return err
-		}
 		uid, gid := os.Geteuid(), os.Getegid()
 		attributes.Cloneflags |= syscall.CLONE_NEWUSER
 		attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: uid, HostID: uid, Size: 1}}
@@ -92,16 +91,6 @@ func Isolate(askFor time.Duration) error {
 		return fmt.Errorf("a task needs root, or user namespaces, and this machine allows neither: %w", err)
 	}
 	return err
-}
-
-func usersGroups() []int {
-	groups := []int{os.Getegid()}
-	for text := range strings.FieldsSeq(os.Getenv(envGroups)) {
-		if gid, err := strconv.Atoi(text); err == nil {
-			groups = append(groups, gid)
-		}
-	}
-	return groups
 }
 
 func mayMount() bool {
@@ -193,7 +182,7 @@ func become(dir string, args []string) error {
 		unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0),
 		unix.Prctl(unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0),
 		os.Chdir(dir), os.Setenv("PWD", dir),
-		os.Unsetenv(envLaunchIn), os.Unsetenv(envIsolated), os.Unsetenv(envAnswers), os.Unsetenv(envGroups),
+		os.Unsetenv(envLaunchIn), os.Unsetenv(envIsolated), os.Unsetenv(envAnswers),
 	)
 	if err != nil {
 		return err

@@ -145,6 +145,9 @@ func eachSeed(t *testing.T, test func(*rig, *rand.Rand, job)) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			j := job{MaxOps: []int{0, 30, 4}[seed%3], Unprivileged: seed%4 == 3}
+			if j.Unprivileged { // Otherwise its new entries get other modes than on a local disk.
+				j.Group = new(uint32(os.Getegid()))
+			}
 			test(newRig(t), rand.New(rand.NewPCG(seed, 0)), j)
 		})
 	}
@@ -375,7 +378,7 @@ func TestASignalWhileATaskPublishesLetsItLandOnce(t *testing.T) {
 // The inputs are a colleague's, and open only to a lab. The local copy is changed by root, whose group stands for the user's.
 func TestAUsersTaskOpensNothingToAnotherGroup(t *testing.T) {
 	eachSeed(t, func(r *rig, dice *rand.Rand, j job) {
-		j.Unprivileged = true
+		j.Unprivileged, j.Group = true, nil
 		mounted := r.mount("/") + "/run"
 		r.start("umask 027; "+seedTree+"chown -R 7:8 *", job{}).exits(0)
 		copies := []string{"cp -pT FILE NEW.N", "cp -rpT DIR x.N", "cp -aT ANY x.N"}

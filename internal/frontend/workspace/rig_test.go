@@ -20,6 +20,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
@@ -93,10 +94,10 @@ func leaveOthersMounts() {
 		}
 		return
 	}
-	table, _ := os.ReadFile("/proc/self/mountinfo")
-	for line := range strings.Lines(string(table)) {
-		if dir := strings.Fields(line)[4]; strings.Contains(line, " - fuse.") && !strings.HasPrefix(dir, "/proc/") {
-			unix.Unmount(unescapeDir.Replace(dir), unix.MNT_DETACH)
+	table, _ := mountinfo.GetMounts(nil)
+	for _, m := range table {
+		if strings.HasPrefix(m.FSType, "fuse.") && !strings.HasPrefix(m.Mountpoint, "/proc/") {
+			unix.Unmount(m.Mountpoint, unix.MNT_DETACH)
 		}
 	}
 }
@@ -129,7 +130,6 @@ func (j job) do() error {
 			waitForTest()
 		}
 	}}
-	config.groups = []int{8, 9}
 	if j.PauseView {
 		config.whileShowing = waitForTest
 	}

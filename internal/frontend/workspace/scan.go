@@ -13,7 +13,6 @@ package workspace
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"os"
 	"slices"
 	"strings"
@@ -37,7 +36,6 @@ type node struct {
 	size     int64
 	mtime    int64
 	ctime    int64
-	atime    int64
 	xattrs   map[string]string
 	children []*node
 
@@ -98,13 +96,12 @@ func usersXattrs(e *api.Entry) map[string]string {
 	return all
 }
 
-// isPart reports whether a new file was cut off, or began as the bytes of an unfinished one. Either a program copied
-// that with its attributes, or overlayfs did, which marks its own copies.
+// isPart reports whether a new file was cut off, or may have begun as the bytes of an unfinished one.
+// Where those could not be read, overlayfs has copied such a file only to rewrite it, or because it has no bytes.
 func (w *work) isPart(n *node) bool {
-	name, marked := n.xattrs[mount.PartXattr]
-	_, copiedUp := n.xattrs[w.overlayXattr("origin")]
-	copied := marked && (!copiedUp || w.CopiedParts == nil || w.CopiedParts[name])
-	return n.is(unix.S_IFREG) && (n.cut || copied)
+	_, marked := n.xattrs[mount.PartXattr]
+	unwritten := n.size == 0 && n.mtime < w.Began
+	return n.is(unix.S_IFREG) && (n.cut || marked && (!w.RefusedParts || unwritten))
 }
 
 // sized makes a call that tells how much room it needs. A mount's answer may grow in between.
@@ -155,7 +152,7 @@ func (w *work) readNode(path, name, dirOrigin string) (*node, error) {
 	n := &node{
 		path: path, mode: localmode.WithoutACL(s.Mode, []byte(xattrs[localmode.ACLXattr])),
 		uid: s.Uid, gid: s.Gid, rdev: s.Rdev, size: s.Size,
-		mtime: api.Nanoseconds(time.Unix(s.Mtim.Unix())), ctime: s.Ctim.Nano(), atime: s.Atim.Nano(), xattrs: xattrs,
+		mtime: api.Nanoseconds(time.Unix(s.Mtim.Unix())), ctime: s.Ctim.Nano(), xattrs: xattrs,
 	}
 	if dirOrigin != "" {
 		n.slot = api.Join(dirOrigin, name)
@@ -211,6 +208,7 @@ func (t *task) scan(ctx context.Context) (*node, error) {
 			return nil, err
 		}
 	}
+	t.warnOfACLs(top)
 	if t.Cut {
 		closed := t.closedFiles()
 		for n := range top.all {
@@ -230,7 +228,7 @@ func (t *task) scan(ctx context.Context) (*node, error) {
 }
 
 func (t *task) readChildren(dir *node) error {
-	entries, err := fs.ReadDir(quietDirs(t.upper()+dir.path), ".")
+	entries, err := os.ReadDir(t.upper() + dir.path)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -32,7 +33,6 @@ type Config struct {
 
 	// Only tests set these.
 	maxOps        int
-	groups        []int
 	whileShowing  func()
 	beforeJudging func()
 	afterCommand  func()
@@ -46,6 +46,8 @@ type task struct {
 	conn    *conn.Conn
 	uploads *uploader
 	held    heldFiles
+	refusal atomic.Pointer[api.Error] // The view has refused to open an unfinished file.
+	frozen  bool                      // All that the command has started has ended, or can change the layer no more.
 
 	forced   bool                  // The task wins its conflicts.
 	expired  bool                  // It is forced, and its version has left the history.
@@ -70,6 +72,10 @@ type Command struct {
 	PublishFailed bool // The work is published even if the command fails.
 	// StopsDaemons lets a signal end what the command leaves in the background. What that had open is then unfinished.
 	StopsDaemons bool
+	// Unfinished lets the command read unfinished files.
+	Unfinished bool
+	// Group is that of new entries outside setgid directories. Without one, a user's get no rights for their group.
+	Group *uint32
 }
 
 // Result says where and when a task was published.
@@ -100,7 +106,7 @@ func Run(starting context.Context, config Config, command Command) (Result, erro
 	w, err := newWork(config.Spool, record{
 		Tree: c.Tree(), Name: rand.Uint64() | 1, ID: root.GetId(), Path: []byte(command.Path), Version: root.Version,
 		Command: command.Args, State: Running, Unprivileged: inUserNamespace(), UnsyncedIn: bootID(), Began: fileClock(),
-		Groups: append(usersGroups(), config.groups...), Identity: c.TreeIdentity(),
+		Group: command.Group, RefusedParts: !command.Unfinished, Identity: c.TreeIdentity(),
 	})
 	if err != nil {
 		return Result{}, err
@@ -150,7 +156,7 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	helpers.Go(func() { t.uploads.follow(ctx, t.work) })
 	helpers.Go(func() { t.noteClosedFiles(ctx, processes, v) })
 
-	failure = processes.runCommand(v, command.Args)
+	failure = processes.runCommand(v, command)
 	if t.afterCommand != nil {
 		t.afterCommand()
 	}
@@ -168,9 +174,7 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	t.noteKills(processes, failure != nil)
 	t.Cut = t.Cut || err != nil
 	failure = errors.Join(failure, t.checkMoves())
-	if err == nil { // Otherwise a process of the command may yet open more.
-		t.CopiedParts = v.pinned.CopiedParts()
-	}
+	t.frozen = err == nil
 	t.noteIfFull()
 	if t.wasFull.Load() {
 		failure = errors.Join(failure, errFull)
@@ -178,6 +182,9 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	}
 	if failure == nil && v.pinned.HasFailedCalls() { // A glob takes such a failure for an empty directory.
 		err, failure = errUnread, errUnread
+	}
+	if refusal := t.refusal.Load(); failure == nil && refusal != nil {
+		err, failure = refusal, refusal
 	}
 	t.State = Ready
 	if failure != nil {
@@ -377,7 +384,7 @@ func (t *task) giveUp(cause error) error {
 		_, err := t.scan(ctx)
 		return err
 	})
-	if t.CopiedParts == nil { // The layer may still be changing.
+	if !t.frozen { // The layer may still be changing.
 		t.baseline = nil
 	}
 	return t.keep(cause)

@@ -436,35 +436,75 @@ func TestATaskFinishesTheRemovalOfOneThatWasKilled(t *testing.T) {
 	}
 }
 
+// leaveParts makes files in which a writer has died.
+func (r *rig) leaveParts(text, paths string) {
+	for path := range strings.FieldsSeq(paths) {
+		r.put(path, text)
+		dead := &api.Patch{Path: path, Save: &api.Save{Writer: 1, Number: 1}}
+		_, err := r.client.Internal().Conn.Apply(r.Context(), &api.Op{Op: &api.Op_Patch{Patch: dead}})
+		r.ok(err)
+	}
+}
+
 func TestAPartOfAFileDoesNotPassForTheWholeAfterATask(t *testing.T) {
 	const script = `set -e; touch touched; echo more >>log; mv moved new; chmod 600 closed; cp -a copied copy
 		mv both renamed; touch renamed; echo more >>draft; mv draft final; mv dir other
-		cat redone >/dev/null; echo part and rest >redone; rm remade; echo whole >remade; echo >notes`
+		cat remade >notes; rm remade; echo whole >remade`
 	for name, j := range map[string]job{"root": {}, "user": {Unprivileged: true}, "staged": {MaxOps: 8}} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			for name := range strings.FieldsSeq("touched log moved closed copied both draft dir/f redone remade") {
-				r.put("/run/"+name, "part")
-				dead := &api.Patch{Path: "/run/" + name, Save: &api.Save{Writer: 1, Number: 1}}
-				_, err := r.client.Internal().Conn.Apply(t.Context(), &api.Op{Op: &api.Op_Patch{Patch: dead}})
-				r.ok(err)
-			}
+			r.leaveParts("part", "/run/touched /run/log /run/moved /run/closed /run/copied /run/both /run/draft /run/dir/f /run/remade")
+			j.Unfinished = true
 			r.start(script, j).exits(0)
-			var whole []string
+			r.has("/run", "closed? copied? copy? final? log? new? notes=part other/f? remade=whole renamed? touched?")
 			for info, err := range r.client.Walk(t.Context(), "/run") {
 				r.ok(err)
-				if !info.IsDir() && !info.Unfinished {
-					whole = append(whole, info.Name)
-				}
 				if info.Attrs[api.XattrPrefix+mount.PartXattr] != nil {
 					t.Error(info.Name, "has the view's attribute")
 				}
 			}
-			if got := strings.Join(whole, " "); got != "notes redone remade" {
-				t.Error("these are whole:", got)
-			}
 		})
 	}
+}
+
+func TestATaskReadsNoUnfinishedFileUnlessItIsAllowed(t *testing.T) {
+	t.Parallel()
+	const before = "empty? part?"
+	refused := api.ExitCode(api.Errorf(api.Code_UNFINISHED, "", ""))
+	for script, c := range map[string]struct {
+		code int
+		want string
+	}{
+		"cp part copy":               {1, before},
+		"cp empty copy":              {1, before},
+		"cp ../outside copy":         {1, before},
+		"cat part | sort >sorted":    {refused, before},
+		"(echo more >>part) || true": {refused, before},
+		"ls -l; echo whole >part":    {0, "empty? part=whole"},
+		"rm part; : >empty":          {0, "empty="},
+		"mv empty moved":             {0, "moved? part?"},
+	} {
+		for _, unprivileged := range []bool{false, true} {
+			t.Run(script, func(t *testing.T) {
+				r := newRig(t)
+				r.leaveParts("half", "/run/part /outside")
+				r.leaveParts("", "/run/empty")
+				r.start(script, job{Unprivileged: unprivileged}).exits(c.code)
+				r.has("/run", c.want)
+			})
+		}
+	}
+}
+
+func TestATaskReadsAFileThatWasFinishedAsItSawIt(t *testing.T) {
+	r := newRig(t)
+	r.leaveParts("all", "/input")
+	task := r.start(pause+"; cp ../input copy", job{}).paused()
+	finish := &api.Patch{Path: "/input", Save: &api.Save{Writer: 1, Number: 2, Stage: api.Save_FINISHED}}
+	_, err := r.client.Internal().Conn.Apply(t.Context(), &api.Op{Op: &api.Op_Patch{Patch: finish}})
+	r.ok(err)
+	task.exits(0)
+	r.has("/run", "copy=all")
 }
 
 func TestATaskBeginsAfterTheFinishOfAFileThatWasJustClosed(t *testing.T) {

@@ -172,7 +172,7 @@ func (t *task) checkMoves() (failure error) {
 
 func (w *work) directoriesByOwner() map[string][]string {
 	dirs := map[string][]string{}
-	_ = walkLayer(w.upper(), func(path string, entry fs.DirEntry, err error) error {
+	_ = filepath.WalkDir(w.upper(), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() {
 			owner, _ := getXattr(path, mount.OwnerXattr)
 			dirs[owner] = append(dirs[owner], path[len(w.upper()):])

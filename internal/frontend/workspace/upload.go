@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"time"
@@ -145,7 +146,7 @@ func (u *uploader) follow(ctx context.Context, w *work) {
 // growingFiles returns the files that take up a chunk or more. A metacopy takes no room.
 func growingFiles(ctx context.Context, w *work) map[string]*syscall.Stat_t {
 	files := map[string]*syscall.Stat_t{}
-	_ = walkLayer(w.upper(), func(path string, entry fs.DirEntry, err error) error {
+	_ = filepath.WalkDir(w.upper(), func(path string, entry fs.DirEntry, err error) error {
 		var s syscall.Stat_t
 		if err == nil && entry.Type().IsRegular() && syscall.Lstat(path, &s) == nil && s.Blocks*512 >= chunkSize {
 			files[path] = &s

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
@@ -63,17 +62,14 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	if err != nil {
 		return v, err
 	}
-	hiding, err := t.startGroups()
-	if err != nil {
-		return v, err
+	config := mount.Config{
+		Client: t.Client, At: t.Version, Logger: t.Logger, AllowOther: !t.Unprivileged, OwnAll: t.Unprivileged, ForOthers: true,
+		Source: pinnedSource(t.Tree), Overlaid: string(t.Path), WhileOwning: t.whileShowing, Listing: t.listing,
 	}
-	if t.whileShowing != nil {
-		hiding = func(string, *fuse.Attr) { t.whileShowing() }
+	if t.RefusedParts {
+		config.RefusingPart = t.refusingPart
 	}
-	v.pinned, err = mount.Start(ctx, tree, mount.Config{
-		Client: t.Client, At: t.Version, Logger: t.Logger, AllowOther: !t.Unprivileged, OwnAll: t.Unprivileged,
-		Source: pinnedSource(t.Tree), TraceParts: string(t.Path), Hiding: hiding, Listing: t.listing, ForOthers: true,
-	})
+	v.pinned, err = mount.Start(ctx, tree, config)
 	if err != nil {
 		return v, blame("a task needs FUSE", err)
 	}
@@ -93,6 +89,14 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 var errNotStarted = api.Errorf(api.Code_UNAVAILABLE, "", "no server has answered in time, so the task was not started")
 
 var errUnread = api.Errorf(api.Code_UNAVAILABLE, "", "a read of the tree has failed, so the command may have missed some inputs")
+
+// refusingPart is told of each open of an unfinished file. The first fails the task, since a pipeline may swallow the error.
+func (t *task) refusingPart(path string) {
+	refusal := api.Errorf(api.Code_UNFINISHED, path, "the task has tried to read it, and it may be only a part")
+	if t.refusal.CompareAndSwap(nil, refusal) {
+		t.Logger.Warn("this file is unfinished, so the task may read it only with --unfinished", "path", path)
+	}
+}
 
 // blame adds the likely cause to a failure to mount, unless the servers were the cause.
 func blame(suspect string, err error) error {
@@ -134,8 +138,6 @@ func (t *task) mountOverlay(lower, scratch string) error {
 	options := "volatile,index=off,redirect_dir=on,metacopy=on"
 	if t.Unprivileged {
 		options = "volatile,index=off,userxattr"
-		keepAtimes(t.upper())
-		keepAtimes(scratch) // What overlayfs copies up is made there.
 	}
 	for name, path := range map[string]string{"lowerdir": lower, "upperdir": t.upper(), "workdir": scratch} {
 		fd, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0) // A path could have commas and colons.
@@ -145,7 +147,7 @@ func (t *task) mountOverlay(lower, scratch string) error {
 		defer unix.Close(fd)
 		options += fmt.Sprintf(",%s=/proc/thread-self/fd/%d", name, fd)
 	}
-	return unix.Mount(viewSource, lower, "overlay", mountFlags|unix.MS_NOATIME, options) // See groups.go.
+	return unix.Mount(viewSource, lower, "overlay", mountFlags|unix.MS_NOATIME, options)
 }
 
 // contains reports whether a local path leads into the task's directory.

@@ -17,6 +17,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/durable"
 	"github.com/coppicefs/coppice/internal/base/filelock"
+	"github.com/coppicefs/coppice/internal/base/localmode"
 )
 
 // State says how far a task has come.
@@ -49,7 +50,7 @@ type record struct {
 	Began    int64 // No file that the task has written has an earlier time, unless it has set that.
 	// Unprivileged says that the layer was made in a user namespace, where all files seem to be the user's.
 	Unprivileged bool
-	Groups       []int // The user is a member of these. Work of an earlier release has none.
+	Group        *uint32 // This is Command.Group.
 	// UnsyncedIn names the boot whose page cache may hold some of the layer. It is empty once all is on the disk.
 	UnsyncedIn string
 	// Home is where the task's own directory was last found, and Target where that of the last attempt to publish was.
@@ -63,8 +64,8 @@ type record struct {
 	SwappedAt []byte
 	// Drafted is the directory above that one, if the task may have a draft there.
 	Drafted *place
-	// CopiedParts is the view's mount.CopiedParts. If it is nil, any unfinished file may have been copied.
-	CopiedParts map[string]bool
+	// RefusedParts says that the command could not read unfinished files.
+	RefusedParts bool
 	// Cut says that a writer may have been stopped halfway, so that only the files in closedFiles are whole.
 	Cut bool
 	// CutLogs are the paths of the files that single processes had open when they were killed. Those are not whole either.
@@ -96,7 +97,6 @@ type work struct {
 	wasFull atomic.Bool
 	// overlayTop is the top of the overlay, in the process that has mounted that.
 	overlayTop *os.File
-	shown      *shownGroups // It is nil until it is needed.
 }
 
 func (w *work) upper() string { return filepath.Join(w.dir, "files") }
@@ -133,7 +133,7 @@ func newWork(spool string, r record) (*work, error) {
 		return nil, err
 	}
 	// The task's files must inherit neither an ACL nor a group from the spool.
-	_ = unix.Removexattr(dir, "system.posix_acl_default") // Mostly there is none.
+	_ = unix.Removexattr(dir, localmode.DefaultACLXattr) // Mostly there is none.
 	if err := errors.Join(os.Chmod(dir, 0o700), os.Mkdir(filepath.Join(dir, "files"), 0o700)); err != nil {
 		return nil, err
 	}
@@ -180,7 +180,6 @@ func openWork(dir string) (*work, error) {
 // close leaves the lock to any process of the command that is still running.
 func (w *work) close() {
 	_ = w.overlayTop.Close() // It may be nil.
-	w.shown.close()
 	_ = w.lock.Close()
 }
 
