@@ -53,11 +53,28 @@ func (in *invocation) withProgress(path string, run func(*mirror.Progress) error
 	err := run(&progress)
 	close(ended)
 	<-erased
+	dropped := in.warnOfACLs(&progress)
 	files := progress.Files.Load()
 	if err != nil && files > 0 {
 		return fmt.Errorf("after %d files were copied: %w", files, err)
 	}
-	return in.wrote(object{"path": path, "files": files, "bytes": progress.Bytes.Load()}, progress.Version.Load(), err)
+	fields := object{"path": path, "files": files, "bytes": progress.Bytes.Load()}
+	if dropped > 0 {
+		fields["dropped_acls"] = dropped
+	}
+	return in.wrote(fields, progress.Version.Load(), err)
+}
+
+// warnOfACLs names the entries whose ACLs a copy drops, and returns their count.
+func (in *invocation) warnOfACLs(progress *mirror.Progress) int {
+	first, count := progress.DroppedACLs.Get()
+	for _, path := range first {
+		in.warn("%s: its ACL is dropped", path)
+	}
+	if count > 0 {
+		in.warn("ACLs dropped: %d, of which %d are named above; nobody gains a right, but those whom they name may lose theirs", count, len(first))
+	}
+	return count
 }
 
 func drawBar(w io.Writer, progress *mirror.Progress, ended <-chan struct{}) {

@@ -19,9 +19,9 @@ On the local disk it is gone for good.
 Files of one size and mtime are compared byte by byte, unless an earlier sync left them equal and neither has changed
 or moved since. That is remembered in coppice/sync, in the user's cache directory.
 
-On what is copied, and on the caller's own entries, the group and others lose their rights if they cannot read the
-source, and a file is executable if its source is. No right to read is ever added to what exists.
-What was fetched by sync --get or get -r keeps its owner, group and mode in the tree, unless they have been changed since.
+A new entry has its source's mode, and a local top obeys the umask. On a file that is replaced, and on the caller's own
+entries, the group and others lose their rights if they cannot read the source, and a file is executable if its source is.
+No right to read is ever added to what exists. The tree stores no ACLs: each that is dropped is named, by --dry-run too.
 
 A file that is still being written, a FIFO or a socket is left out and named, and the command fails once it has copied the rest.
 

@@ -102,7 +102,6 @@ func getCommand() *cobra.Command {
 		err := in.withProgress(path, func(progress *mirror.Progress) error {
 			getter := mirror.Getter{View: in.view, Progress: progress, Unfinished: *unfinished, Merge: *merge}
 			if *recursive {
-				getter.Cache, getter.TreeID = mirror.DefaultCache(), in.client.Internal().Conn.TreeIdentity()
 				err := getter.Tree(in.ctx, path, local)
 				err = hint(err, client.ErrUnfinished, "the other files were copied; --unfinished takes what there is")
 				return hint(err, client.ErrUnavailable, "LOCAL may have some of the files; run the command again, with --merge")

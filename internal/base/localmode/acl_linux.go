@@ -3,6 +3,7 @@ package localmode
 import (
 	"errors"
 	"io/fs"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,4 +26,12 @@ func ReadACL(path string) ([]byte, error) {
 		return nil, &fs.PathError{Op: "getxattr", Path: path, Err: err}
 	}
 	return acl[:size], nil
+}
+
+// HasACL reports whether an entry has an ACL, or one that it passes on. It follows no symlink.
+func HasACL(path string) bool {
+	return slices.ContainsFunc([]string{ACLXattr, DefaultACLXattr}, func(name string) bool {
+		size, err := unix.Lgetxattr(path, name, nil)
+		return err == nil && size > 0
+	})
 }

@@ -22,7 +22,6 @@ type pair struct {
 	tree    client.Info // Its PathAttached is set, though a listing gives none.
 	parent  *pair       // It is nil for the tops, and for what only the tree has.
 	shields shields     // These shut a copy, as a directory above it is more open than its source.
-	fetched bool        // Nobody has changed who may use either side since a fetch: see fetched.go.
 	same    bool        // Both sides have the same content. Only eachVerified sets this.
 }
 

@@ -16,25 +16,51 @@ import (
 
 const exclusive = os.O_WRONLY | os.O_CREATE | os.O_EXCL
 
+// maker makes local copies for a user.
+type maker struct {
+	user
+	umask    uint32 // New entries lack these rights.
+	owners   bool   // New files get the owners of their sources.
+	progress *Progress
+}
+
+// newMaker is for the top of a copy, which obeys the umask.
+func newMaker(progress *Progress) maker {
+	return maker{user: currentUser(), umask: currentUmask(), progress: progress}
+}
+
+// makerBeneath is for the entries of a copy. They carry their modes as they stand, and root's files their owners, so a
+// sync back has nothing to guess. The umask applies to them only if their top is more open than that allows.
+func makerBeneath(top fs.FileInfo, progress *Progress) maker {
+	m := newMaker(progress)
+	if permOf(top)&m.umask == 0 {
+		m.umask = 0
+	}
+	m.owners = m.uid == 0
+	return m
+}
+
 // localMode returns the mode of an entry of the tree as it counts for a local one of a group, in a directory.
 // Whoever copies into a setgid directory asks for its group.
 func (u user) localMode(source client.Info, gid uint32, dir fs.FileInfo) uint32 {
 	mode := uint32(source.FileMode().Perm())
-	if gid == u.groupOf(source) || dir.Mode()&fs.ModeSetgid != 0 && gid == statOf(dir).Gid {
+	if isSetgid(dir) && gid == statOf(dir).Gid {
 		return mode
 	}
-	return localmode.InOtherGroup(mode)
+	return localmode.InGroup(mode, u.groupOf(source), gid)
 }
 
+func isSetgid(dir fs.FileInfo) bool { return dir.Mode()&fs.ModeSetgid != 0 }
+
 // createFor makes the empty file temporary, which is to get the bytes of source and then the name.
-func (u user) createFor(root *os.Root, temporary, name string, source client.Info) (*os.File, error) {
+func (m maker) createFor(root *os.Root, temporary, name string, source client.Info) (*os.File, error) {
 	dir, err := root.Stat(filepath.Dir(name))
 	if err != nil {
 		return nil, err
 	}
 	old, err := root.Lstat(name)
 	if err != nil || !old.Mode().IsRegular() {
-		return u.createNew(root, temporary, source, dir, func(mode fs.FileMode) (*os.File, error) {
+		return m.createNew(source, dir, func(mode fs.FileMode) (*os.File, error) {
 			return root.OpenFile(temporary, exclusive, mode)
 		})
 	}
@@ -46,24 +72,27 @@ func (u user) createFor(root *os.Root, temporary, name string, source client.Inf
 	if err != nil {
 		return nil, err
 	}
-	if err := u.takeOver(out, old, acl, source, dir); err != nil {
+	if err := m.takeOver(out, old, acl, source, dir); err != nil {
 		return nil, errors.Join(err, out.Close())
+	}
+	if len(acl) > 0 && !localmode.HasACL(root.Name()+"/"+temporary) {
+		m.progress.DroppedACLs.add(filepath.Join(root.Name(), name))
 	}
 	return out, nil
 }
 
 // takeOver gives a private file the owner, group and ACL of the one that it is to replace, as far as the user may.
 // The mode makes up for what it cannot give.
-func (u user) takeOver(out *os.File, old fs.FileInfo, acl []byte, source client.Info, dir fs.FileInfo) error {
+func (m maker) takeOver(out *os.File, old fs.FileInfo, acl []byte, source client.Info, dir fs.FileInfo) error {
 	group := statOf(old).Gid
-	if group == u.gid && u.localMode(source, group, dir)&0o040 < source.Mode&0o040 {
-		group = u.groupOf(source) // Nobody chose the user's own group, and it may not read the source.
+	if group == m.gid && m.localMode(source, group, dir)&0o040 < source.Mode&0o040 {
+		group = m.groupOf(source) // Nobody chose the user's own group, and it may not read the source.
 	}
 	gid, err := tryGroup(out, group)
 	if err != nil {
 		return err
 	}
-	sameGroup, limit := gid == group || gid == statOf(old).Gid, u.localMode(source, gid, dir)
+	sameGroup, limit := gid == group || gid == statOf(old).Gid, m.localMode(source, gid, dir)
 	mode := localmode.WithoutACL(permOf(old), acl)
 	if !sameGroup {
 		mode = localmode.InOtherGroup(mode)
@@ -85,38 +114,36 @@ func (u user) takeOver(out *os.File, old fs.FileInfo, acl []byte, source client.
 	return nil
 }
 
-// createNew has create make a new file or directory. That gets the source's group if the group has rights of its own
-// there, or else loses those rights.
-func (u user) createNew(
-	root *os.Root, name string, source client.Info, dir fs.FileInfo, create func(fs.FileMode) (*os.File, error),
-) (*os.File, error) {
-	wanted := source.FileMode().Perm()
-	out, err := create(wanted)
-	if err != nil || !localmode.GroupMatters(uint32(wanted)) {
-		return out, err
+// createNew has create make a new file or directory, with the mode of its source.
+// That gets the source's group if the group has rights of its own there, or else loses those rights.
+func (m maker) createNew(source client.Info, dir fs.FileInfo, create func(fs.FileMode) (*os.File, error)) (*os.File, error) {
+	wanted := uint32(source.FileMode().Perm())
+	givesOwner := m.owners && !source.IsDir() && ownerOf(source) != m.uid
+	givesGroup := !isSetgid(dir) && (localmode.GroupMatters(wanted) || givesOwner)
+	if givesGroup { // No member of the wrong group may open it meanwhile.
+		wanted &= 0o700
 	}
-	made, err := out.Stat() // This tells what the umask and the directory give it.
-	if err != nil {
-		return nil, errors.Join(err, out.Close())
-	}
-	tooMuch := func(gid uint32) fs.FileMode { return made.Mode() & 0o077 &^ fs.FileMode(u.localMode(source, gid, dir)) }
-	if tooMuch(statOf(made).Gid) == 0 {
-		return out, nil
-	}
-
-	// A member of the wrong group may have opened it already, so it is made anew.
-	if err := errors.Join(out.Close(), root.Remove(name)); err != nil {
-		return nil, err
-	}
-	out, err = create(wanted & 0o700)
+	out, err := create(fs.FileMode(wanted))
 	if err != nil {
 		return nil, err
 	}
-	gid, err := tryGroup(out, u.groupOf(source))
+	if givesGroup {
+		_ = out.Chown(-1, int(m.groupOf(source))) // The user may be no member.
+	}
+	made, err := out.Stat()
 	if err != nil {
 		return nil, errors.Join(err, out.Close())
 	}
-	_ = out.Chmod(made.Mode() &^ tooMuch(gid)) // If the file system refuses, it stays private.
+	mode := m.localMode(source, statOf(made).Gid, dir) &^ m.umask
+	if made.IsDir() {
+		mode |= 0o700
+	}
+	if mode != permOf(made) && (givesGroup || m.umask == 0) { // Otherwise a default ACL has taken the umask's place.
+		_ = out.Chmod(narrowed{made, mode}.Mode()) // If the file system refuses, it stays more private.
+	}
+	if givesOwner {
+		_ = out.Chown(int(ownerOf(source)), -1) // The file system may know no such user.
+	}
 	return out, nil
 }
 
@@ -131,12 +158,12 @@ func tryGroup(file *os.File, gid uint32) (uint32, error) {
 }
 
 // createDir makes a directory like one of the tree. It stays writable by its owner, who has yet to fill it.
-func (u user) createDir(root *os.Root, name string, source client.Info) error {
+func (m maker) createDir(root *os.Root, name string, source client.Info) error {
 	dir, err := root.Stat(filepath.Dir(name))
 	if err != nil {
 		return err
 	}
-	made, err := u.createNew(root, name, source, dir, func(mode fs.FileMode) (*os.File, error) {
+	made, err := m.createNew(source, dir, func(mode fs.FileMode) (*os.File, error) {
 		if err := root.Mkdir(name, mode|0o700); err != nil {
 			return nil, err
 		}

@@ -36,8 +36,6 @@ type Getter struct {
 	Unfinished bool
 	// Merge lets Tree copy into a directory that is not empty, which may then hold files of several versions.
 	Merge bool
-	// Tree remembers what it has made in Cache, if that is set, for a Syncer of the tree with this id.
-	Cache, TreeID string
 
 	matches *matches // It is told of each file that is copied from a directory.
 }
@@ -85,7 +83,7 @@ func (g Getter) File(ctx context.Context, from, local string) error {
 		return err
 	}
 	defer root.Close()
-	_, err = g.save(f, f.Info(), root, name)
+	_, err = g.save(newMaker(g.Progress), f, f.Info(), root, name)
 	return err
 }
 
@@ -110,9 +108,9 @@ func (g Getter) copy(f *client.File, out *os.File) error {
 }
 
 // save makes a local file that is no more open than the entry like. It returns that file as it was before it got its name.
-func (g Getter) save(f *client.File, like client.Info, root *os.Root, name string) (saved fs.FileInfo, err error) {
+func (g Getter) save(m maker, f *client.File, like client.Info, root *os.Root, name string) (saved fs.FileInfo, err error) {
 	err = g.replace(root, name, f.Info(), func(temporary string) error {
-		out, err := currentUser().createFor(root, temporary, name, like)
+		out, err := m.createFor(root, temporary, name, like)
 		if err != nil {
 			return err
 		}
@@ -188,16 +186,12 @@ func (g Getter) Tree(ctx context.Context, from, local string) error {
 	if err := makeTop(local, top); err != nil {
 		return err
 	}
-	fetches := openFetches(g.Cache, g.TreeID, from, local, true)
-	defer fetches.own.close()
-	fetches.expect(local, from, top)()
 	return g.fetch(ctx, from, local, func(fetch fetcher) error {
 		for info, err := range walk(ctx, view, from, top) {
 			if err != nil {
 				return err
 			}
-			done := fetches.expect(local+"/"+info.Name, api.Join(from, info.Name), info)
-			if err := fetch(info, done); err != nil {
+			if err := fetch(info); err != nil {
 				return err
 			}
 		}
@@ -238,14 +232,14 @@ func makeTop(local string, top client.Info) error {
 		return os.Mkdir(local, fs.FileMode(localmode.InOtherGroup(mode)|0o700))
 	}
 	defer parent.Close()
-	return currentUser().createDir(parent, name, top)
+	return newMaker(nil).createDir(parent, name, top)
 }
 
 // A selection visits some entries beneath a directory, each after those that hold it.
 type selection func(fetcher) error
 
-// A fetcher copies an entry, and calls done once that is in place.
-type fetcher func(info client.Info, done func()) error
+// A fetcher copies an entry.
+type fetcher func(client.Info) error
 
 // fetch copies the selected entries of a directory. It leaves out those that are unfinished, and then fails with them.
 func (g Getter) fetch(ctx context.Context, from string, local string, each selection) error {
@@ -254,19 +248,18 @@ func (g Getter) fetch(ctx context.Context, from string, local string, each selec
 		return err
 	}
 	defer root.Close()
+	top, err := root.Stat(".")
+	if err != nil {
+		return err
+	}
+	m := makerBeneath(top, g.Progress)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelGets)
 	large := make(chan struct{}, parallelLarge)
 	var left leftOut
-	err = each(func(info client.Info, done func()) error {
-		finish := func(err error) error {
-			if err == nil {
-				done()
-			}
-			return err
-		}
+	err = each(func(info client.Info) error {
 		if info.IsDir() {
-			return finish(makeDir(root, info))
+			return m.makeDir(root, info)
 		}
 		if info.Unfinished && !g.Unfinished {
 			left.add(client.UnfinishedError(api.Join(from, info.Name)))
@@ -277,7 +270,7 @@ func (g Getter) fetch(ctx context.Context, from string, local string, each selec
 				large <- struct{}{}
 				defer func() { <-large }()
 			}
-			return finish(g.entry(ctx, from, info, root))
+			return g.entry(ctx, m, from, info, root)
 		})
 		return ctx.Err()
 	})
@@ -285,15 +278,15 @@ func (g Getter) fetch(ctx context.Context, from string, local string, each selec
 }
 
 // makeDir refuses a symlink that is in the way, since what is in the directory would be written through it.
-func makeDir(root *os.Root, dir client.Info) error {
+func (m maker) makeDir(root *os.Root, dir client.Info) error {
 	old, err := root.Lstat(dir.Name)
 	if err == nil && old.Mode()&fs.ModeSymlink != 0 {
 		return fmt.Errorf("%s is a symlink here, but a directory in the tree: remove the link, and try again", filepath.Join(root.Name(), dir.Name))
 	}
-	return currentUser().createDir(root, dir.Name, dir)
+	return m.createDir(root, dir.Name, dir)
 }
 
-func (g Getter) entry(ctx context.Context, dir string, info client.Info, root *os.Root) error {
+func (g Getter) entry(ctx context.Context, m maker, dir string, info client.Info, root *os.Root) error {
 	if info.Kind == api.Kind_SYMLINK {
 		return g.replace(root, info.Name, info, func(temporary string) error { return root.Symlink(info.Target, temporary) })
 	}
@@ -302,7 +295,7 @@ func (g Getter) entry(ctx context.Context, dir string, info client.Info, root *o
 		return err
 	}
 	defer f.Close()
-	saved, err := g.save(f, info, root, info.Name)
+	saved, err := g.save(m, f, info, root, info.Name)
 	if err != nil || g.matches == nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package mirror
 
 import (
 	"errors"
-	"io/fs"
 	"os"
 	"syscall"
 
@@ -12,15 +11,6 @@ import (
 )
 
 func ctimeNs(stat *syscall.Stat_t) int64 { return stat.Ctim.Nano() }
-
-// birthNs returns when a local entry was made, or 0 if its file system does not say.
-func birthNs(local string, _ fs.FileInfo) int64 {
-	var stat unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, local, 0, unix.STATX_BTIME, &stat); err != nil || stat.Mask&unix.STATX_BTIME == 0 {
-		return 0
-	}
-	return stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)
-}
 
 // isInMemory reports whether a file is on tmpfs. That writes no page back, so a mapping never moves its times again.
 func isInMemory(local string) bool {

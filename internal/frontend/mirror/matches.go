@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+
+	"github.com/coppicefs/coppice/internal/base/usercache"
 )
 
 const (
@@ -30,11 +32,7 @@ type stamp uint64
 // No program can set a ctime, and any write or rename of the file moves it.
 func stampOf(local fs.FileInfo, path string, since uint64) stamp {
 	stat := statOf(local)
-	return hash(stat.Ino, ctimeNs(stat), local.ModTime().UnixNano(), local.Size(), since, path)
-}
-
-func hash(values ...any) stamp {
-	sum := sha256.Sum256(fmt.Appendln(nil, values...))
+	sum := sha256.Sum256(fmt.Appendln(nil, stat.Ino, ctimeNs(stat), local.ModTime().UnixNano(), local.Size(), since, path))
 	return stamp(binary.LittleEndian.Uint64(sum[:]))
 }
 
@@ -47,21 +45,17 @@ type matches struct {
 	current []byte // These are the stamps that this run has met or made.
 }
 
+// DefaultCache returns the user's own directory for what syncs remember, or "" if there is none.
+func DefaultCache() string { return usercache.Dir("sync") }
+
 // openMatches reads the record of two directories from a cache. It returns nil if that cannot be used.
 func openMatches(cache, tree, path, local string) *matches {
 	local, err := filepath.Abs(local)
 	if err != nil || cache == "" {
 		return nil
 	}
-	return openRecord(recordName(cache, tree, path, local))
-}
-
-func recordName(cache, tree, path, local string) string {
-	return filepath.Join(cache, fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q%q%q", tree, path, local))))
-}
-
-func openRecord(name string) *matches {
-	if err := os.MkdirAll(filepath.Dir(name), 0o700); err != nil {
+	name := filepath.Join(cache, fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q%q%q", tree, path, local))))
+	if err := os.MkdirAll(cache, 0o700); err != nil {
 		return nil
 	}
 	record, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
@@ -69,7 +63,7 @@ func openRecord(name string) *matches {
 		return nil
 	}
 	m := &matches{record: record, known: readRecord(name)}
-	forgetOldest(filepath.Dir(name))
+	forgetOldest(cache)
 	return m
 }
 

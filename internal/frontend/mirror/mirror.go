@@ -2,7 +2,13 @@
 // system and the tree, many at a time, with their permissions and times.
 package mirror
 
-import "sync/atomic"
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/coppicefs/coppice/internal/base/localmode"
+)
 
 // parallelLarge bounds the large files under way, each of which has several chunks in memory.
 const parallelLarge = 8
@@ -14,6 +20,42 @@ type Progress struct {
 	Files   atomic.Int64  // files and symlinks copied
 	Batches atomic.Int64  // transactions committed, also those with no file
 	Version atomic.Uint64 // the version read, or the newest written
+
+	// DroppedACLs has the local entries whose copies lack their ACLs, and those that have lost theirs to a copy.
+	DroppedACLs Paths
+}
+
+// noteACL is given each local entry of a source.
+func (p *Progress) noteACL(local string) {
+	if localmode.HasACL(local) {
+		p.DroppedACLs.add(local)
+	}
+}
+
+// maxPaths bounds those that Paths keeps.
+const maxPaths = 1000
+
+// Paths counts some paths, and keeps the first of them.
+type Paths struct {
+	mu    sync.Mutex
+	first []string
+	count int
+}
+
+func (p *Paths) add(path string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.count++
+	if len(p.first) < maxPaths {
+		p.first = append(p.first, path)
+	}
+}
+
+// Get returns the first paths, and the count of all.
+func (p *Paths) Get() (first []string, count int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clone(p.first), p.count
 }
 
 func (p *Progress) done(files int, version uint64) {

@@ -107,6 +107,9 @@ func (p Putter) File(ctx context.Context, local, to string) error {
 		return err
 	}
 	defer f.Close()
+	if target, err := filepath.EvalSymlinks(local); err == nil {
+		p.Progress.noteACL(target)
+	}
 	_, err = p.stream(ctx, f, to, p.options(f.Metadata()))
 	return err
 }
@@ -139,6 +142,7 @@ func (p Putter) Tree(ctx context.Context, local, to string) error {
 			if err != nil {
 				return err
 			}
+			p.Progress.noteACL(name)
 			return w.visit(name, path.Join(to, filepath.ToSlash(relative)), info, nil)
 		})
 	})

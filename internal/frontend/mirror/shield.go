@@ -26,21 +26,15 @@ func shieldWithin(s localmode.Shield, m modes) localmode.Shield {
 // shields are those for the entries of one directory.
 type shields struct {
 	all localmode.Shield
-	// This leaves out the top, which mktemp may have made, and what the umask explains. So it stems from a chmod.
-	chosen localmode.Shield
-	// This leaves out the directories that are as they were fetched.
-	changed localmode.Shield
-	dir     modes
+	// This leaves out the top. The mode of that says nothing about a file that replaces another, since mktemp shuts it too.
+	beneathTop localmode.Shield
+	dir        modes
 }
 
 func (s shields) within(dir pair, m modes) shields {
 	s.all, s.dir = shieldWithin(s.all, m), m
-	if !dir.fetched {
-		s.changed = shieldWithin(s.changed, m)
-	}
 	if dir.name != "" {
-		m.source |= shutByUmask()
-		s.chosen = shieldWithin(s.chosen, m)
+		s.beneathTop = shieldWithin(s.beneathTop, m)
 	}
 	return s
 }

@@ -26,7 +26,7 @@ type Syncer struct {
 	Delete bool        // What the source lacks is removed: into the trash, or from a local disk for good.
 	Force  bool        // That goes ahead despite ErrUnrelated, a recent arrival, or a writer.
 	DryRun bool
-	// Cache is a local directory in which to remember the files that are equal, and the modes that fetches have given.
+	// Cache is a local directory in which to remember the files that are equal.
 	// Without it, every run compares the bytes of all files that have one size and mtime.
 	Cache string
 	// Tell is told each path of the destination that is to be copied to, deleted, or given another mode.
@@ -43,7 +43,6 @@ type syncing struct {
 	left        leftOut
 	user        user
 	matches     *matches
-	fetches     fetches
 }
 
 // Put makes a directory of the tree like a local one.
@@ -79,14 +78,11 @@ func (s *syncing) run(ctx context.Context) error {
 	s.user = currentUser()
 	s.matches = openMatches(s.Cache, s.Client.Internal().Conn.TreeIdentity(), s.tree, s.local)
 	defer s.matches.close()
-	fetching := !s.up && !s.DryRun
-	if fetching {
+	if !s.up && !s.DryRun {
 		if err := makeTop(s.local, s.top.tree); err != nil {
 			return err
 		}
 	}
-	s.fetches = openFetches(s.Cache, s.Client.Internal().Conn.TreeIdentity(), s.tree, s.local, fetching)
-	defer s.fetches.own.close()
 	switch {
 	case s.DryRun:
 		err = s.eachOfTheSource(ctx, func(pair, *modes) error { return nil })
@@ -99,7 +95,6 @@ func (s *syncing) run(ctx context.Context) error {
 		return err
 	}
 	s.matches.forgetOthers()
-	s.fetches.own.forgetOthers()
 	return s.left.err()
 }
 
@@ -146,7 +141,9 @@ func (s *syncing) eachOfTheSource(ctx context.Context, visit func(pair, *modes) 
 			byDepth = byDepth[:strings.Count(p.name, "/")+2]
 		}
 		p.shields = byDepth[len(byDepth)-1]
-		p.fetched = s.isAsFetched(p)
+		if s.up {
+			s.Progress.noteACL(filepath.Join(s.local, p.name))
+		}
 		byDepth = append(byDepth, shields{}) // A new directory is shut itself.
 		switch {
 		case p.clashes() && !s.Delete:
@@ -268,21 +265,19 @@ func (s *syncing) get(ctx context.Context) error {
 	getter := Getter{View: s.View, Progress: s.Progress, matches: s.matches}
 	return getter.fetch(ctx, s.tree, s.local, func(fetch fetcher) error {
 		return s.eachOfTheSource(ctx, func(p pair, m *modes) error {
-			done := s.fetches.expect(s.destination(p.name), path.Join(s.tree, p.name), p.tree)
 			if m != nil {
 				if err := s.chmodLocally(p, *m); err != nil {
 					return err
 				}
 			}
 			if p.same || p.name == "" {
-				done()
 				return nil
 			}
 			if !p.tree.IsDir() {
 				s.Progress.Total.Add(int64(p.tree.Size))
 			}
 			s.shieldSource(p)
-			return fetch(p.tree, done)
+			return fetch(p.tree)
 		})
 	})
 }

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"syscall"
@@ -23,10 +24,13 @@ func TestASyncShutsOnlyWhatIsItsCallers(t *testing.T) {
 		{"her directory is made private", "up", 0o022, 0o700, 0o2770, "7", "2700, shielding 0"},
 		{"another's stays shared", "up", 0o022, 0o700, 0o2770, "8", "2770, shielding 77"},
 		{"so does a shared top", "top", 0o022, 0o700, 0o2775, "7", "2775, shielding 77"},
-		{"her umask is no chmod", "up", 0o077, 0o700, 0o2770, "7", "2770, shielding 77"},
+		{"beneath the top her umask is no excuse", "up", 0o077, 0o700, 0o2770, "7", "2700, shielding 0"},
+		{"the top obeys her umask", "top", 0o077, 0o700, 0o755, "7", "755, shielding 0"},
+		{"her top is made private", "top", 0o022, 0o700, 0o755, "7", "700, shielding 0"},
 		{"her own group keeps its rights", "down", 0o007, 0o770, 0o2770, "7", "770, shielding 7"},
 		{"her private bytes replace another's", "rewrite", 0o022, 0o600, 0o660, "8", "600 of 7"},
-		{"she edits what she has fetched", "rewrite", 0o077, 0o600, 0o660, "8", "as it was"},
+		{"they do so under any umask", "rewrite", 0o077, 0o600, 0o660, "8", "600 of 7"},
+		{"she edits what she has fetched", "rewrite", 0o077, 0o660, 0o660, "8", "as it was"},
 		{"she fills her own file", "rewrite", 0o077, 0o600, 0o660, "7", "600 of "},
 	} {
 		umask = c.umask
@@ -67,7 +71,7 @@ func TestAnothersFileStaysTheirsIfTheyMayReadItsNewBytes(t *testing.T) {
 	}{
 		{0o022, 0o640, 100, 0o644, ""},
 		{0o022, 0o640, 200, 0o644, "7"},
-		{0o077, 0o600, 70, 0o664, ""},
+		{0o077, 0o600, 70, 0o664, "7"},
 		{0o077, 0o600, 70, 0o644, "7"},
 	} {
 		umask = c.umask
@@ -90,52 +94,39 @@ func TestAnEditThatIsSyncedBackLocksNobodyOut(t *testing.T) {
 	defer func(was uint32) { umask = was }(umask)
 	umask = 0o022
 	for _, c := range []struct {
-		story            string
-		by               user
-		mode             uint32
-		owner, dirsOwner string
-		stays            bool
+		story          string
+		by             user
+		uid, gid, mode uint32 // These are the local file's.
+		owner          string
+		stays          bool
 	}{
-		{"her file, which she gave to the group", member, 0o640, "7", "0", true},
-		{"a colleague's that she may write", member, 0o660, "8", "0", true},
-		{"a colleague's that she may not", member, 0o640, "8", "0", false},
-		{"root edits a user's file in his directory", user{}, 0o600, "8", "8", true},
-		{"root's secret replaces a user's file elsewhere", user{}, 0o600, "8", "0", false},
+		{"her file, which she gave to the group", member, 7, 100, 0o640, "7", true},
+		{"a colleague's", member, 7, 100, 0o660, "8", true},
+		{"the rights of her own group are not the lab's", member, 7, 70, 0o640, "7", false},
+		{"root edits a user's file", user{}, 8, 100, 0o600, "8", true},
+		{"root's secret replaces a user's file", user{}, 0, 0, 0o600, "8", false},
 	} {
 		entry := func(kind api.Kind, mode uint32, owner string) client.Info {
 			ids := map[string][]byte{api.UIDAttr: []byte(owner), api.GIDAttr: []byte("100")}
 			return client.Info{Entry: &api.Entry{Kind: kind, Mode: mode, Attrs: ids}}
 		}
-		stat := &syscall.Stat_t{Uid: c.by.uid, Gid: c.by.gid}
+		stat := &syscall.Stat_t{Uid: c.uid, Gid: c.gid}
 		disk := fstest.MapFS{"d": {Mode: fs.ModeDir | 0o755, Sys: stat}, "d/f": {Mode: fs.FileMode(c.mode), Sys: stat}}
 		dir, _ := disk.Stat("d")
 		local, _ := disk.Stat("d/f")
 		p := pair{name: "f", local: local, tree: entry(api.Kind_FILE, c.mode, c.owner)}
-		p.parent = &pair{local: dir, tree: entry(api.Kind_DIRECTORY, 0o770, c.dirsOwner)}
+		p.parent = &pair{local: dir, tree: entry(api.Kind_DIRECTORY, 0o770, c.owner)}
 		p.shields.all = localmode.ShieldOf(0o770, c.by.gid)
 		m := c.by.preserved(local)
 		(&syncing{up: true, user: c.by}).ruleFor(p)(local, &m)
-		if stays := m.Mode == nil && len(m.Attrs) == 0; stays != c.stays {
+		owner := cmp.Or(string(m.Attrs[api.UIDAttr]), c.owner)
+		if stays := m.Mode == nil && owner == c.owner; stays != c.stays {
 			t.Errorf("%s: that the owner and mode stay is %t", c.story, stays)
 		}
 	}
 }
 
-// All may read the source, and the record of the fetch does not vouch for it.
-func TestAUsersGroupStandsForHerLabOnlyWithoutARecord(t *testing.T) {
-	ids := map[string][]byte{api.UIDAttr: []byte("7"), api.GIDAttr: []byte("100")}
-	local, _ := fstest.MapFS{"f": {Mode: 0o644, Sys: &syscall.Stat_t{Uid: 7, Gid: 70}}}.Stat("f")
-	p := pair{name: "f", local: local, tree: client.Info{Entry: &api.Entry{Kind: api.Kind_FILE, Mode: 0o644, Attrs: ids}}}
-	p.parent = &pair{tree: client.Info{Entry: &api.Entry{Kind: api.Kind_DIRECTORY, Mode: 0o750, Attrs: ids}}}
-	for want, record := range map[bool]fetches{true: {}, false: {own: &matches{}}} {
-		s := &syncing{up: true, user: user{uid: 7, gid: 70, groups: []int{100}}, fetches: record}
-		if got := s.groupStandsFor(p, 70); got != want {
-			t.Errorf("with the record %+v, the answer is %v", record, got)
-		}
-	}
-}
-
-// The source is 0640, in the user's own group, and no record says that a fetch has made it so.
+// The source is 0640, in the user's own group.
 func TestAnEditThatIsShutToTheUsersLabStaysSo(t *testing.T) {
 	defer func(was uint32) { umask = was }(umask)
 	umask = 0o027

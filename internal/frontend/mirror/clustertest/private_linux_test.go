@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -48,12 +49,80 @@ func TestACopyOutOfTheTreeGivesNoOtherGroupItsRights(t *testing.T) {
 	}
 }
 
-// After `setfacl -m u:24001:r` on a file of mode 600, stat shows 640. The group still has no right.
-func TestAnACLIsNotTakenForTheRightsOfTheGroup(t *testing.T) {
+// oneReader returns the ACL that `setfacl -m u:24001:r` gives a file of mode 600. Stat then shows 640, but the group has no right.
+func oneReader() []byte {
 	acl := binary.LittleEndian.AppendUint32(nil, 2)
 	for _, tagAndRights := range [][2]byte{{0x01, 6}, {0x02, 4}, {0x04, 0}, {0x10, 4}, {0x20, 0}} {
 		acl = binary.LittleEndian.AppendUint32(append(acl, tagAndRights[0], 0, tagAndRights[1], 0), 24001)
 	}
+	return acl
+}
+
+func TestEachACLThatIsDroppedIsNamed(t *testing.T) {
+	local, err := filepath.EvalSymlinks(t.TempDir())
+	ok(t, errors.Join(err, os.Mkdir(local+"/d", 0o700), os.WriteFile(local+"/f", nil, 0o600), os.WriteFile(local+"/plain", nil, 0o600)))
+	ok(t, os.Symlink("f", local+"/link"))
+	if err := syscall.Setxattr(local+"/f", localmode.ACLXattr, oneReader(), 0); err != nil {
+		t.Skip("this file system takes no ACL:", err)
+	}
+	ok(t, syscall.Setxattr(local+"/d", localmode.DefaultACLXattr, oneReader(), 0))
+	tree, ctx := servertest.Start(t, 1).Client(), t.Context()
+	names := func(route string, want []string, run func(*mirror.Progress) error) {
+		var progress mirror.Progress
+		ok(t, run(&progress))
+		if got, count := progress.DroppedACLs.Get(); !slices.Equal(got, want) || count != len(want) {
+			t.Errorf("%s names %q, and counts %d", route, got, count)
+		}
+	}
+	both := []string{local + "/d", local + "/f"}
+	for _, dry := range []bool{true, false, true} {
+		names("sync", both, func(p *mirror.Progress) error {
+			return mirror.Syncer{Client: tree, DryRun: dry, Tell: func(_, _ string) {}, Progress: p}.Put(ctx, local, "/synced")
+		})
+	}
+	names("put -r", both, func(p *mirror.Progress) error {
+		return mirror.Putter{Client: tree, Progress: p}.Tree(ctx, local, "/put")
+	})
+	names("put", both[1:], func(p *mirror.Progress) error {
+		return mirror.Putter{Client: tree, Progress: p}.File(ctx, local+"/link", "/f")
+	})
+	names("get", both[1:], func(p *mirror.Progress) error {
+		return mirror.Getter{View: tree.View, Progress: p}.File(ctx, "/f", local+"/f")
+	})
+}
+
+func TestAFetchCarriesModesBeneathATopThatObeysTheUmask(t *testing.T) {
+	former := syscall.Umask(0)
+	defer mirror.SetUmask(uint32(former))
+	mirror.SetUmask(0o077)
+	tree, ctx := servertest.Start(t, 1).Client(), t.Context()
+	with := func(mode uint32) client.Metadata { return client.Metadata{Mode: &mode} }
+	_, err := tree.Begin().Mkdir("/p", client.MkdirOptions{Metadata: with(0o755)}).Mkdir("/p/d", client.MkdirOptions{Metadata: with(0o775)}).
+		Put("/p/d/edited", nil, client.PutOptions{Metadata: with(0o644)}).Put("/p/d/secret", nil, client.PutOptions{Metadata: with(0o644)}).
+		Commit(ctx)
+	ok(t, err)
+	syncer := mirror.Syncer{Client: tree, View: tree.View, Tell: func(_, _ string) {}, Progress: new(mirror.Progress)}
+	fresh, open := t.TempDir()+"/copy", t.TempDir()
+	ok(t, errors.Join(os.Chmod(open, 0o755), syncer.Get(ctx, "/p", fresh), syncer.Get(ctx, "/p", open)))
+	for path, want := range map[string]os.FileMode{fresh: 0o700, fresh + "/d": 0o775, fresh + "/d/edited": 0o644, open + "/d/edited": 0o600} {
+		if info, err := os.Stat(path); err != nil || info.Mode().Perm() != want {
+			t.Errorf("%s is %v, want the mode %o: %v", path, info, want, err)
+		}
+	}
+
+	// An editor gives its new file the old one's mode.
+	ok(t, errors.Join(os.WriteFile(fresh+"/new", []byte("1"), 0o600), os.Chmod(fresh+"/new", 0o644), os.Rename(fresh+"/new", fresh+"/d/edited")))
+	ok(t, errors.Join(os.Chmod(fresh+"/d/secret", 0o600), os.WriteFile(fresh+"/d/secret", []byte("password"), 0o600)))
+	ok(t, syncer.Put(ctx, fresh, "/p"))
+	for path, want := range map[string]uint32{"/p": 0o755, "/p/d": 0o775, "/p/d/edited": 0o644, "/p/d/secret": 0o600} {
+		if info, err := tree.Stat(ctx, path); err != nil || info.Mode != want {
+			t.Errorf("%s has the mode %o, want %o: %v", path, info.GetMode(), want, err)
+		}
+	}
+}
+
+func TestAnACLIsNotTakenForTheRightsOfTheGroup(t *testing.T) {
+	acl := oneReader()
 	file := filepath.Join(t.TempDir(), "f")
 	ok(t, os.WriteFile(file, nil, 0o600))
 	if err := syscall.Setxattr(file, localmode.ACLXattr, acl, 0); err != nil {
