@@ -9,6 +9,6 @@ So a walk of the layer by the supervisor, between the two commands, changed that
 
 **Fix.** The work directory gets the flag too. The walks use `O_NOATIME`, since not every disk has the flag.
 
-**Test.** `workspace.TestTheSupervisorsLookDoesNotHideTheSourceOfACopy`.
+**Test.** [One rule](../no-origins.md) has since replaced this fix. Its test is `workspace.TestTheGroupOfANewEntry`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** Those programs keep names. A new entry of unknown source that has the name and the readers of another group's entry is opened to neither group.
 
-**Test.** `workspace.TestAUsersCopyThatHasLostItsTimesIsOpenedToNoGroup`.
+**Test.** [One rule](../no-origins.md) has since replaced this fix. Its test is `workspace.TestTheGroupOfANewEntry`.
 
 **Cost.** Under the umask 027, an output that is named like such an input is private, except in a setgid directory.
 

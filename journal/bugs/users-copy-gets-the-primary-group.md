@@ -14,7 +14,7 @@ If the time fits several groups, or the copy overwrites a file of another group,
 To shut every new file that has the mode of some input would make all outputs private under the umask 027.
 The first try lost the atimes to the supervisor's own walks of the layer, which now has the flag of `chattr +A`.
 
-**Test.** `workspace.TestAUsersCopyThatKeepsTimesKeepsTheGroup`.
+**Test.** [One rule](../no-origins.md) has since replaced this fix. Its test is `workspace.TestTheGroupOfANewEntry`.
 
 **Cost.** Up to three small local writes for each such entry. `touch -r` gives a new file its model's group too.
 Nothing is left to go by if the task changes what `tar` or `rsync` has copied, since they keep no atime, or if an editor replaces a copy.

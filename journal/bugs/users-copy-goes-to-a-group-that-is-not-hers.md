@@ -8,6 +8,6 @@
 
 **Fix.** A copy gets the group only if the user is a member, and its mode has the readers that its source's had. Otherwise, and if only the second fits, no group gets rights of its own.
 
-**Test.** `workspace.TestAUsersCopyThatKeepsTimesKeepsTheGroup`.
+**Test.** [One rule](../no-origins.md) has since replaced this fix. Its test is `workspace.TestTheGroupOfANewEntry`.
 
 **Cost.** What `bzip2` makes of a lab's 0640 file is 0600.

@@ -8,6 +8,6 @@
 
 **Fix.** That is undone. To spare only directories was built too: it ended the conflict, but the jobs' plain outputs were still private.
 
-**Test.** `workspace.TestAUsersCopyThatHasLostItsTimesIsOpenedToNoGroup`, which that commit had eased, again checks that an output keeps the mode of a script's own umask.
+**Test.** [One rule](../no-origins.md) has since replaced this fix. Its test is `workspace.TestTheGroupOfANewEntry`.
 
 **Cost.** That copy has the user's own group again.

@@ -27,13 +27,13 @@ func (f *fileSystem) showsAsPart(n *node) bool {
 
 // refusePart fails the open of an unfinished file, if Config.RefusingPart is set.
 func (f *fileSystem) refusePart(ctx context.Context, n *node, flags uint32) error {
-	// An open with no flag at all is FUSE's own, which asks for the file's flags when overlayfs begins a rewrite.
-	// That of a program has O_LARGEFILE.
-	if f.RefusingPart == nil || flags == 0 {
+	if f.RefusingPart == nil {
 		return nil
 	}
 	held := f.table.stateOf(n).at
-	if !held.GetUnfinished() {
+	// Overlayfs opens a file to ask for its flags, even before a rewrite. Each of its opens for the bytes has O_NOATIME.
+	asksForFlags := api.Within(held.path, f.Overlaid) && flags&syscall.O_NOATIME == 0
+	if !held.GetUnfinished() || asksForFlags {
 		return nil
 	}
 	// The pinned version may fall between the file's last close and its finish.
