@@ -57,7 +57,6 @@ func (n *node) isDir() bool         { return n.is(unix.S_IFDIR) }
 func (n *node) isWhiteout() bool    { return n.is(unix.S_IFCHR) && n.rdev == 0 }
 func (n *node) isNew() bool         { return n.origin == "" && !n.isWhiteout() }
 func (n *node) isLarge() bool       { return n.is(unix.S_IFREG) && n.size > api.MaxInline && n.clones == "" }
-func (n *node) isSpecial() bool     { return !n.is(unix.S_IFREG) && !n.isDir() }
 func (n *node) inPlace() bool       { return n.origin != "" && n.origin == n.slot }
 
 // rewrites reports whether n is new content for a file, which then keeps its id and its locks.
