@@ -35,5 +35,6 @@ It leaves directories as root's, since their owners could otherwise swap names w
 - A top from `mktemp -d` cannot be told from one that was made private, so a sync back shuts the caller's own top in the tree.
   To leave the top alone instead would publish what was written behind a `chmod 700`.
 - A local top that exists may be more open than the umask. To carry modes beneath it would show files that the user's umask hides, and to `chmod` it could hit her home directory. There the umask applies to all, as before.
+- `sed -i` in a user's task makes a new file, so its lab loses that file too. To keep the group of the file that it replaces would open `cp -p secret tmp; mv tmp mine` to the group of `mine`.
 
-These checks changed with the rules: the mktemp case of `an-edit-that-is-synced-back-keeps-its-owners`, and the cases of `workspace` and `mirror` that expected a source to be found.
+These checks changed with the rules: the editor in a user's task of `private-stays-private`, the mktemp case of `an-edit-that-is-synced-back-keeps-its-owners`, and the cases of `workspace` and `mirror` that expected a source to be found.

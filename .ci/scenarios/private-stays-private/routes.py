@@ -58,6 +58,7 @@ def s3_delete(top: str, name: str) -> None:
 
 ROUTES: list[tuple[list[Step], str]] = [
     *[([way % script], secrets) for way in ("cd $W/m$T; %s", TASK, USERS_TASK) for script, secrets in POSIX],
+    ([USERS_TASK.replace("--spool", "--group 24100 --spool") % POSIX[-1][0]], SAME),
     *[([way % "rm -r f g d", "coppice trash restore --from $V $T"], SAME) for way in ("cd $W/m$T; %s", TASK, USERS_TASK)],
     ([FORCED % (POSIX[0][0] + "; false")], MOVED),
     ([FORCED % (EACH_FILE % "echo >>$e" + "; false")], SAME),
@@ -138,7 +139,8 @@ def take(number: int, size: int) -> list[str]:
             wrong.append(f"a member reads {seen} in {place}")
     # A copy, or an editor's new file, may be its maker's. But nobody loses all the ways to what was theirs.
     by_editor = any("sed -i" in step for step in steps if isinstance(step, str))
-    if len(readable(OWNER, top, files)) < 3 and not by_editor or not readable(MEMBER, top, files):
+    groupless = steps == [USERS_TASK % POSIX[-1][0]]  # Without --group, the new files of a user's task are shut to groups.
+    if len(readable(OWNER, top, files)) < 3 and not by_editor or not readable(MEMBER, top, files) and not groupless:
         wrong.append("the owner or her group is locked out")
     return [f"{name}: {steps}: {text}" for text in wrong]
 
