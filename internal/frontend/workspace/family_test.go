@@ -249,7 +249,9 @@ func TestADescriptorThatIsMovedDownDuringALookIsFound(t *testing.T) {
 func TestAScriptThatStopsDaemons(t *testing.T) {
 	t.Parallel()
 	const (
-		daemon = `(sh -c 'echo $$ >pid; exec sleep 1000' >log &); read pid <pid; ` + pause + "; "
+		daemon  = `(sh -c 'echo $$ >pid; exec sleep 1000' >log &); read pid <pid; ` + pause + "; "
+		wrapped = `(sh -c 'trap "kill \$!; wait; exit 143" TERM; sleep 1000 >log & echo $$ >pid; wait' &); read pid <pid
+			until [ -e log ]; do sleep 0.01; done; ` + pause + "; "
 		// This one opens its file just before it is stopped, so that a look hardly ever finds that open.
 		late = `(sh -c 'echo $$ >pid; read _ <go; exec >out; echo part; echo >go; exec sleep 1000' &); read pid <pid; ` +
 			pause + "; echo >go; read _ <go; "
@@ -263,6 +265,7 @@ func TestAScriptThatStopsDaemons(t *testing.T) {
 		"by SIGKILL":             {daemon + "kill -KILL $pid", 0, "f=1 log?"},
 		"and moves the log":      {daemon + "kill $pid; mv log moved", 0, "f=1 moved?"},
 		"just after an open":     {late + "kill $pid", 0, "f=1 out?"},
+		"through a wrapper":      {wrapped + "kill $pid", 0, "f=1 log?"},
 		"but not by a crash":     {daemon + "kill -ABRT $pid", 1, "f? log?"},
 		"nor with the whole job": {daemon + "trap : TERM; kill 0", 1, "f=1 log?"},
 	} {

@@ -40,7 +40,7 @@ func identify(path string) (file identity, ctime int64, err error) {
 // writer is a process of the task, as of the last look that found it alive.
 type writer struct {
 	seenAt   int64
-	files    map[identity]bool // It had these open or mapped for writing.
+	files    map[identity]bool // It or a descendant had these open or mapped for writing. A signal is often passed on.
 	written  uint64            // Linux had counted so many bytes that it has written to any disk.
 	oomKills string            // This was the machine's count of those.
 	handle   int               // This is a pidfd, or noHandle.
@@ -64,16 +64,21 @@ type writers struct {
 	lost     bool              // There have been too many to record, so any file may be cut off.
 }
 
-// look is given the processes that were running at a time.
+// look is given the processes that were running at a time, each before its children.
 func (ws *writers) look(at int64, members []process, self process, v *view) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	now, kills := map[int]*writer{}, oomKills()
-	for _, p := range members {
+	beneath := map[int][]identity{}
+	for _, p := range slices.Backward(members) {
 		w := ws.writerOf(p.pid)
 		now[p.pid] = w
 		written := bytesWritten(p.pid)
 		files := ws.filesOf(p, self, v)
+		for _, file := range beneath[p.pid] {
+			files[file] = true
+		}
+		beneath[p.parent] = slices.AppendSeq(beneath[p.parent], maps.Keys(files))
 		if len(files) > 0 {
 			ws.hold(w, p.pid)
 		}
@@ -178,7 +183,7 @@ func (ws *writers) orphanKilled(pid int, written uint64) {
 }
 
 // cutPaths returns those of the files that killed processes may have had open. It is called once all have ended.
-// A command such as make tells of a kill by a plain failure, so after one its own children count too.
+// A command such as make tells of a kill by a plain failure, and a daemon by its own death. After either, their children count too.
 func (ws *writers) cutPaths(failed bool) (paths []string) {
 	ws.look(fileClock(), nil, process{}, nil)
 	ws.mu.Lock()
@@ -189,7 +194,7 @@ func (ws *writers) cutPaths(failed bool) (paths []string) {
 	_ = filepath.WalkDir(ws.layer, func(path string, entry fs.DirEntry, _ error) error {
 		file, ctime, err := identify(path)
 		unseen := slices.ContainsFunc(ws.unseen, func(s span) bool { return ctime >= s.from && file.born <= s.to })
-		cut := unseen || ws.orphaned[file] || failed && ws.awaited[file]
+		cut := unseen || ws.orphaned[file] || ws.awaited[file]
 		if err == nil && cut && entry.Type().IsRegular() {
 			paths = append(paths, path[len(ws.layer):])
 		}
