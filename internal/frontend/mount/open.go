@@ -35,8 +35,7 @@ type handle struct {
 	heirless       bool
 	role           role
 
-	// These are under the file's mu. See appends and noteAppend.
-	calls       writeCalls
+	// These are under the file's mu. See noteAppend.
 	mayContinue bool
 	unheard     map[uint64]error // These are by process.
 }
@@ -195,6 +194,9 @@ func (f *fileSystem) addWriter(ctx context.Context, n *node, h *handle) error {
 	}
 	if err := f.permit(ctx, n, intent{}); err != nil {
 		return err
+	}
+	if f.protectedFrom(n, h.opener) {
+		return syscall.EACCES
 	}
 	if err := f.permitClone(ctx, n); err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -61,7 +60,7 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 		return offset, err
 	}
 	defer file.mu.unlock()
-	appending := h.appends(in, file.bytes.Size())
+	appending := f.appends(in)
 	if appending {
 		offset = file.bytes.Size()
 	}
@@ -87,6 +86,9 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 		err = file.bytes.WriteAt(ctx, data, offset)
 	}
 	f.modified(file, in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0)
+	if err == nil {
+		f.noteBypass(h, offset, len(data))
+	}
 	if offset == 0 && !appending && file.bytes.Base().Entry.GetSize() == 0 {
 		f.edit(file, func(e *edits) { e.fromScratch = true })
 	}
@@ -98,32 +100,6 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 		h.noteAppend(in, err)
 	}
 	return offset, err
-}
-
-// writeCalls is what is known of the system calls by which a handle is written.
-type writeCalls int
-
-const (
-	unknownCalls writeCalls = iota
-	plainCalls              // None that was looked up was a pwritev2.
-	flaggedCalls            // One was, so all are looked up.
-)
-
-// appends reports whether a write to a file of some size is an append. The request has the descriptor's O_APPEND, but
-// not RWF_APPEND or RWF_NOAPPEND. To look those up costs more than a small write does. So it is done for an append that
-// is not at the end, and for writes at the end until one of the handle's turns out to be no pwritev2.
-func (h *handle) appends(in *fuse.WriteIn, size int64) bool {
-	byDefault := in.Flags&syscall.O_APPEND != 0
-	atEnd := int64(in.Offset) == size
-	if h.calls != flaggedCalls && (byDefault == atEnd || (atEnd && h.calls == plainCalls)) {
-		return byDefault
-	}
-	flags, known := writeFlagsOf(in.Pid)
-	if known {
-		h.calls = flaggedCalls
-	}
-	h.calls = max(h.calls, plainCalls)
-	return flags&unix.RWF_APPEND != 0 || (byDefault && flags&unix.RWF_NOAPPEND == 0)
 }
 
 // noteAppend follows a synchronous append. If the save of a write's second request fails, Linux reports a short write.
@@ -141,11 +117,11 @@ func (h *handle) noteAppend(in *fuse.WriteIn, err error) {
 // dropPages empties the page caches that a write has bypassed. The kernel does so for the writer's own node,
 // but a reader may have fetched a page again while the write was on its way.
 func (f *fileSystem) dropPages(h *handle, offset int64, length int, mapped bool) {
-	var numbers []uint64
+	var nodes []*node
 	f.table.locked(func() {
 		for n := range h.file.nodes {
 			if n != h.node || (n.paged && !mapped) {
-				numbers = append(numbers, n.number)
+				nodes = append(nodes, n)
 			}
 			if n != h.node && !mapped { // The kernel's size of it may now be too small: see publish.
 				n.grown = true
@@ -153,11 +129,11 @@ func (f *fileSystem) dropPages(h *handle, offset int64, length int, mapped bool)
 			}
 		}
 	})
-	for _, number := range numbers {
+	for _, n := range nodes {
 		if mapped { // Two nodes' pages that are being written back must not wait for each other.
-			go f.kernel().InodeNotify(number, offset, int64(length))
+			go f.kernel().InodeNotify(n.number, offset, int64(length))
 		} else {
-			f.kernel().InodeNotify(number, offset, int64(length))
+			f.dropBypassed(n, offset, length)
 		}
 	}
 }
@@ -297,6 +273,9 @@ func (f *fileSystem) copyRange(ctx context.Context, from, to *handle, in *fuse.C
 	shared := &api.FileRange{Path: source.path, At: conn.At(source.version), Offset: in.OffIn, Length: length}
 	err = file.bytes.CopyRange(ctx, int64(in.OffOut), shared)
 	f.modified(file, false)
+	if err == nil {
+		f.noteBypass(to, int64(in.OffOut), int(length))
+	}
 	f.noteFailure(file, err)
 	return length, err
 }
