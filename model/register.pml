@@ -28,7 +28,19 @@
 // check: pass -DCARRY -DN=3 -DBALLOTS=2
 // check: pass -DCARRY -DRETIRE -DN=3 -DBALLOTS=1
 //
+// With MEMO, a node's machine remembers what its disk should hold, and a process that finds the two alike may be trusted.
+// One node may also go on elsewhere, as on another machine or in a container, and come back to the disk and the memo that it left.
+//
+// check: pass -DMEMO -DN=3 -DBALLOTS=2
+// check: pass -DMEMO -DRETIRE -DN=3 -DBALLOTS=1
+//
 // Broken variants:
+// check: fail -DMEMO -DBOOT_ID                   any disk is trusted until its machine restarts
+// check: fail -DMEMO -DMEMO_UNASKED              a memo is believed without asking the other members
+// check: fail -DMEMO -DMEMO_BY_PROMISE           they are asked for promises beyond the node's last promise, and not its last group
+// check: fail -DMEMO -DMEMO_FROM_ANYONE          an incarnation that is not trusted keeps a memo
+// check: fail -DMEMO -DRETIRE -DMEMO_OF_RETIRED  a memo counts beside a final record
+// check: fail -DMEMO -DVOUCH_ELSEWHERE           the assumption is needed: nobody vouches for a member that has left a memo behind
 // check: fail -DCARRY -DINSTALL_BARE             an installed tip is saved first, and its parcels follow
 // check: fail -DCARRY -DRETIRE -DRECLAIM_BARE    a final record has no parcels
 // check: fail -DCARRY -DLOAD_TORN                a tip is loaded although a power cut tore its parcels
@@ -76,6 +88,8 @@ typedef Node {
 	unsigned owns : 1;           // it left the final record
 	unsigned holds : 1;          // it holds that record, and has given it to nobody
 	unsigned bare : 1;           // on disk: it lacks the parcels of its tip
+	unsigned memo : 1;           // its machine has a memo of its disk
+	unsigned left : 1;           // it has left a disk and a memo behind
 	unsigned spoiled : 1         // it lost writes and has not rejoined; only the checker knows
 }
 Node node[N];
@@ -101,6 +115,9 @@ byte inherited[BALLOTS + 1], kept[BALLOTS + 1], stored;
 byte final;
 byte asked, holding; // how many nodes have taken it, and how many still hold it
 
+// The disk that was left behind with its memo: EMPTY until there is one.
+byte leftTip, leftPromised;
+
 // Known only to the checker.
 byte committed; // a bit for each write
 byte nSpoiled;
@@ -111,7 +128,7 @@ bool healed;
 // Nodes are interchangeable, so they are sorted after each step. That makes one
 // state of up to N! and lets five nodes be checked.
 hidden byte j, k, t;
-#define RANK(n) (n.promised | n.tip << 2 | n.stage << 6 | n.serves << 8 | n.trusted << 11 | n.spoiled << 12 | n.owns << 13 | n.holds << 14 | n.bare << 15)
+#define RANK(n) (n.promised | n.tip << 2 | n.stage << 6 | n.serves << 8 | n.trusted << 11 | n.spoiled << 12 | n.owns << 13 | n.holds << 14 | n.bare << 15 | n.memo << 16 | n.left << 17)
 #define TRADE(f) t = node[k].f; node[k].f = node[k + 1].f; node[k + 1].f = t
 inline sort() {
 	for (j : 1 .. N - 1) {
@@ -119,7 +136,8 @@ inline sort() {
 			if
 			:: RANK(node[k]) > RANK(node[k + 1]) ->
 				TRADE(promised); TRADE(tip); TRADE(stage); TRADE(serves);
-				TRADE(trusted); TRADE(counted); TRADE(spoiled); TRADE(owns); TRADE(holds); TRADE(bare)
+				TRADE(trusted); TRADE(counted); TRADE(spoiled); TRADE(owns); TRADE(holds); TRADE(bare);
+				TRADE(memo); TRADE(left)
 			:: else
 			fi
 		}
@@ -168,7 +186,35 @@ inline promise() {
 inline restart() {
 	dropDeposit();
 	me.trusted = false;
+	me.memo = false;
 	me.serves = 0
+}
+
+// This is roll.bearsOut: with the node, a quorum has promised nothing beyond the node's last group.
+#ifdef MEMO_BY_PROMISE
+#define LAST me.promised
+#else
+#define LAST GROUP(me.tip)
+#endif
+#define AGREES(n) (n < N && n != i && node[n % N].tip != EMPTY && node[n % N].promised <= LAST)
+#ifdef MEMO_UNASKED
+#define BORNE_OUT true
+#else
+#define BORNE_OUT (AGREES(0) + AGREES(1) + AGREES(2) + AGREES(3) + AGREES(4) + 1 >= QUORUM)
+#endif
+
+// A process starts, and finds that its disk matches its memo. It asks the others at once: to ask later can only fail more often.
+inline recall() {
+	restart();
+	me.stage = IDLE;
+	me.trusted = BORNE_OUT;
+	me.memo = me.trusted;
+	sort()
+}
+
+inline spoil() {
+	nSpoiled = nSpoiled + 1 - me.spoiled;
+	me.spoiled = true
 }
 
 #ifdef FORGET_PROMISE
@@ -192,8 +238,7 @@ end:	do
 	:: d_step { ASKS && b > REMEMBERED -> restart(); promise() }
 	:: atomic { // The same, on a disk from any earlier time
 		ASKS && MAY_SPOIL ->
-		nSpoiled = nSpoiled + 1 - me.spoiled;
-		me.spoiled = true;
+		spoil();
 		do
 		:: me.tip != EMPTY -> me.tip--
 		:: EXISTED(me.tip) && b > GROUP(me.tip) -> break
@@ -220,6 +265,9 @@ end:	do
 		me.serves = b + 1;
 		me.trusted = true;
 		me.tip = START(b);
+#ifdef MEMO
+		me.memo = true;
+#endif
 #ifdef INSTALL_BARE
 		me.bare = true;
 #else
@@ -299,11 +347,43 @@ end:	do
 		me.serves > 0 && me.tip == START(g) -> me.tip++; me.bare = true; restart(); sort()
 	}
 #endif
+#ifdef MEMO
+	:: d_step { me.memo -> recall() } // Crash, and start again on the same machine
+	:: d_step { // Crash, and start elsewhere with a copy of the disk
+		me.memo && leftTip == EMPTY ->
+		leftTip = me.tip; leftPromised = me.promised; me.left = true;
+		restart();
+		me.stage = IDLE;
+#ifdef VOUCH_ELSEWHERE
+		me.trusted = true;
+#endif
+		sort()
+	}
+	:: d_step { // Come back to what was left behind
+		me.left && MAY_SPOIL ->
+		spoil();
+		me.tip = leftTip; me.promised = leftPromised;
+		leftTip = EMPTY; leftPromised = 0; me.left = false;
+		recall()
+	}
+#endif
+#ifdef BOOT_ID
+	:: d_step { me.memo && MAY_SPOIL && WROTE(me.tip) -> spoil(); me.tip--; recall() }
+#endif
+#ifdef MEMO_FROM_ANYONE
+	:: d_step { !me.trusted && me.tip != EMPTY -> recall() }
+#endif
 #ifdef RETIRE
 	:: d_step { // Stop on purpose
 		me.serves > 0 && final == EMPTY ->
 		final = me.tip;
 		me.owns = true;
+#ifdef MEMO_OF_RETIRED
+		if
+		:: leftTip == EMPTY -> leftTip = me.tip; leftPromised = me.promised; me.left = true
+		:: else
+		fi;
+#endif
 		restart();
 		sort()
 	}
@@ -350,6 +430,9 @@ init {
 	atomic {
 		phase[0] = CONFIGURED;
 		for (i : 0 .. N - 1) {
+#ifdef MEMO
+			me.memo = true;
+#endif
 			run Member(i);
 			for (b : 1 .. BALLOTS) { run Exchange(i, b) }
 		}
