@@ -20,6 +20,7 @@ import (
 type Config struct {
 	Dir     string        // where the node keeps its record
 	Disk    Disk          // used in place of Dir, if set
+	Memory  Memory        // where it keeps its memo; nil for nowhere
 	Address string        // where all nodes, this one too, reach it; also its name as a member
 	Peers   []string      // other nodes to ask, besides the members that the record names
 	Dial    Dial          // connects to a node
@@ -37,6 +38,7 @@ type Node struct {
 	clock       clock
 	logger      *slog.Logger
 	disk        Disk
+	memo        memo
 	peers       *peers
 	reads       sharedReads
 
@@ -54,7 +56,7 @@ type Node struct {
 	group    *group // nil while this incarnation serves in none
 	joinedAt uint64 // the revision of the record at which it joined that group
 	lineage  uint64 // This is that of the last group that it joined.
-	trusted  bool
+	trust    trust
 	retired  bool // It has left its final record, and takes no further part.
 	forming  bool
 	deposits map[string]deposit // The final records of other members, by address.
@@ -80,6 +82,16 @@ type Node struct {
 
 var _ Register = (*Node)(nil)
 
+// trust is why an incarnation is taken to have forgotten nothing. Each starts as doubted, and joining a group makes any proven.
+type trust int
+
+const (
+	doubted   trust = iota // Its disk may be old.
+	vouched                // An operator has said that it is not.
+	reclaimed              // It has the final record of the last incarnation.
+	proven                 // It has joined a group, or the other members have borne out its memo.
+)
+
 // Open reads the node's disk. The node takes part once it is attached to a
 // server at its address, and Run is called.
 func Open(cfg Config) (*Node, error) {
@@ -94,6 +106,7 @@ func Open(cfg Config) (*Node, error) {
 		clock:       newClock(cfg.Tick),
 		logger:      cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 		disk:        cfg.Disk,
+		memo:        memo{memory: cfg.Memory},
 		dirty:       make(chan struct{}, 1),
 		turn:        make(chan struct{}, 1),
 		links:       make(map[string]*link),
@@ -144,6 +157,7 @@ func (n *Node) shutDown() error {
 	})
 	n.peers.close()
 	n.tasks.Wait()
+	n.memo.close()
 	return n.disk.Close()
 }
 
@@ -161,9 +175,12 @@ func (n *Node) Watch() (View, <-chan struct{}) {
 	defer n.mu.Unlock()
 	return View{
 		Value: valueOf(n.known), Leader: n.leader, Leading: n.leader == n.address,
-		Members: len(n.record.GetTip().GetMembers()), Lineage: n.lineage,
+		Members: len(n.record.GetTip().GetMembers()), Lineage: n.lineage, Unchecked: n.unchecked(),
 	}, n.changed.next()
 }
+
+// unchecked is View.Unchecked. The caller holds n.mu.
+func (n *Node) unchecked() bool { return n.record.GetTip().GetState().GetUnchecked() != 0 }
 
 // update makes a change under the lock, and then does all that follows from it.
 func (n *Node) update(change func()) {

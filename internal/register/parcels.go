@@ -22,10 +22,12 @@ const (
 	MaxAddedBytes = 1 << 20
 )
 
-// Cargo is what a swap does to the parcels.
+// Cargo is what a swap does besides replacing the value.
 type Cargo struct {
 	Drop int      // So many of the oldest go.
 	Add  [][]byte // These follow the rest, and must not be changed afterwards.
+	// Checked is a lineage whose value the caller has found to be the newest, or 0. See View.Unchecked.
+	Checked uint64
 }
 
 // command returns a swap for the log.
@@ -34,7 +36,7 @@ func (c Cargo) command(old, next []byte) (*pb.Command, error) {
 		return nil, fmt.Errorf("%w: a swap that drops %d parcels, and adds %d of %d bytes",
 			ErrInvalid, c.Drop, len(c.Add), sizeOf(c.Add))
 	}
-	return &pb.Command{Old: old, Next: next, Drop: uint32(c.Drop), Add: c.Add}, checkValue(old, next)
+	return &pb.Command{Old: old, Next: next, Drop: uint32(c.Drop), Add: c.Add, Checked: c.Checked}, checkValue(old, next)
 }
 
 // parcelsAfter returns the parcels that a swap would leave.
@@ -91,7 +93,7 @@ func stateWith(s *pb.State, parcels [][]byte) *pb.State {
 	if s == nil {
 		return nil
 	}
-	return &pb.State{Value: s.GetValue(), Swaps: s.GetSwaps(), Successors: s.GetSuccessors(), Parcels: parcels}
+	return &pb.State{Value: s.GetValue(), Swaps: s.GetSwaps(), Successors: s.GetSuccessors(), Unchecked: s.GetUnchecked(), Parcels: parcels}
 }
 
 // recordWith returns a record with other parcels.

@@ -21,7 +21,9 @@ func (n *Node) describe() *pb.Report {
 		Address:     n.address,
 		Record:      n.record,
 		Incarnation: n.incarnation,
-		Trusted:     n.trusted || (planted.On(planted.VoteFromOldDisk) && n.record.GetTip() != nil),
+		Trusted:     n.trust != doubted || (planted.On(planted.VoteFromOldDisk) && n.record.GetTip() != nil),
+		Vouched:     n.trust == vouched,
+		MatchedMemo: n.memo.matched,
 		Serving:     n.group != nil,
 		Saved:       n.saving.durable >= n.joinedAt,
 		Saving:      n.saving.durable < n.saving.revision,
@@ -116,7 +118,7 @@ func (n *Node) join(configuration *pb.Configuration) error {
 			return
 		}
 		n.logger.Info("register: joined a group", "ballot", configuration.GetBallot(), "members", configuration.GetMembers())
-		n.group, n.trusted = newGroup(configuration, n.address), true
+		n.group, n.trust = newGroup(configuration, n.address), proven
 		if lineage := cmp.Or(configuration.GetLineage(), configuration.GetId()); lineage != n.lineage {
 			n.lineage = lineage
 			n.changed.fire()

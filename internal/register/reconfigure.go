@@ -1,6 +1,7 @@
 package register
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,6 +45,7 @@ func (n *Node) takeTurn(ctx context.Context) error {
 // review calls the roll and acts on it. It returns the new count of stranded roll calls.
 func (n *Node) review(ctx context.Context, stranded int) int {
 	r := n.callRoll(ctx)
+	n.recall(r)
 	r = r.able(involved(r.newest()))
 	if r[n.address] == nil || !r.suffices() {
 		return 0
@@ -131,6 +133,10 @@ func (n *Node) reconfigure(ctx context.Context, r roll) error {
 	configuration.Id = rand.Uint64()
 	if r.serving()[n.address] != nil && confirmed.carriesOnFrom(r) {
 		configuration.Lineage = before.Lineage
+	}
+	if state := configuration.GetState(); state.GetUnchecked() != 0 || (configuration.GetLineage() == 0 && confirmed.restsOnDisks()) {
+		configuration.State = stateWith(state, state.GetParcels())
+		configuration.State.Unchecked = cmp.Or(configuration.GetLineage(), configuration.GetId())
 	}
 	n.install(ctx, configuration, confirmed)
 	return nil

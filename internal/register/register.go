@@ -14,6 +14,7 @@
 //     uncommitted entries included, is the first state of the new group.
 //
 // A node that stopped on purpose can prove that it has forgotten nothing; see retire.go.
+// So can one whose machine has stayed up; see memo.go.
 //
 // The invariants:
 //
@@ -70,6 +71,9 @@ type View struct {
 	Leading bool   // this node takes itself for the leader
 	Members int    // how many there are; 0 unless this node is one
 	// Lineage stays the same while each group gets the value from members that were serving in the last. It changes when
-	// one is formed on the word of disks or of an operator. Only then can the value have gone back in time.
+	// too many of those have restarted. Only then can the value have gone back in time.
 	Lineage uint64
+	// Unchecked says that nothing but disks, or an operator's word, stands behind the value. That lasts, through
+	// any restarts, until a swap names the lineage in Cargo.Checked.
+	Unchecked bool
 }

@@ -30,16 +30,17 @@ type Remote struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	mu       sync.Mutex
-	identity string
-	ballot   uint64                        // of the newest group heard of
-	watching map[string]context.CancelFunc // its members, and the seeds
-	lineage  uint64                        // This is that of the group that answered the last read.
-	views    map[string]*pb.View           // from the nodes that are being heard
-	untried  map[string]bool               // Those of the watched that have neither answered nor failed to.
-	known    *pb.State
-	leader   string
-	changed  signal
+	mu        sync.Mutex
+	identity  string
+	ballot    uint64                        // of the newest group heard of
+	watching  map[string]context.CancelFunc // its members, and the seeds
+	lineage   uint64                        // This is that of the group that answered the last read.
+	unchecked bool                          // So is this.
+	views     map[string]*pb.View           // from the nodes that are being heard
+	untried   map[string]bool               // Those of the watched that have neither answered nor failed to.
+	known     *pb.State
+	leader    string
+	changed   signal
 }
 
 var _ Register = (*Remote)(nil)
@@ -75,7 +76,7 @@ func (r *Remote) Close() error {
 func (r *Remote) Watch() (View, <-chan struct{}) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return View{Value: valueOf(r.known), Leader: r.leader, Lineage: r.lineage}, r.changed.next()
+	return View{Value: valueOf(r.known), Leader: r.leader, Lineage: r.lineage, Unchecked: r.unchecked}, r.changed.next()
 }
 
 // Read implements Register.
@@ -135,7 +136,7 @@ func (r *Remote) readOnce() (*pb.State, error) {
 		if err != nil {
 			failure = fmt.Errorf("%w: %s: %w", ErrUnavailable, address, err)
 		} else if r.hear(address, view) && view.GetState() != nil {
-			r.noteLineage(view.GetLineage())
+			r.noteLineage(view)
 			return view.GetState(), nil
 		}
 	}
@@ -143,11 +144,12 @@ func (r *Remote) readOnce() (*pb.State, error) {
 }
 
 // noteLineage takes the lineage of a group that has answered a read. Ballots cannot say which is the newest: they go back with the disks.
-func (r *Remote) noteLineage(lineage uint64) {
+func (r *Remote) noteLineage(view *pb.View) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if lineage != r.lineage {
-		r.lineage = lineage
+	r.unchecked = view.GetUnchecked()
+	if view.GetLineage() != r.lineage {
+		r.lineage = view.GetLineage()
 		r.changed.fire()
 	}
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // A node that has restarted is not trusted, because its disk may be old. With one member of
-// three gone, that would make every restart an outage. This file has the two ways round it.
+// three gone, that would make every restart an outage. This file has two ways round it, and memo.go a third.
 //
 // A node that stops on purpose leaves its final record in the memory of other members, its
 // holders. Its next incarnation reclaims the record, has then forgotten nothing, and is trusted.
@@ -29,7 +29,7 @@ import (
 //   - A holder gives a record to one incarnation only, and that needs it from every holder.
 //   - The node chooses its holders once. A second choice could be reclaimed a second time.
 //
-// After a crash there is no such record, and only an operator can vouch for the disk. That would let
+// After a power cut there is neither such a record nor a memo, and only an operator can vouch for the disk. That would let
 // the node serve without its record or its holders, and a later incarnation reclaim a record that is out of date. So:
 //
 //   - The node notes its holders on its disk before it leaves them anything.
@@ -77,7 +77,7 @@ func (n *Node) withdraw() {
 func (n *Node) chooseHolders(ctx context.Context) (final *pb.FinalRecord, revision uint64, err error) {
 	n.mu.Lock()
 	tip := n.record.GetTip()
-	takesPart := n.trusted && !n.retired
+	takesPart := n.trust != doubted && !n.retired
 	n.mu.Unlock()
 	if !takesPart {
 		return nil, 0, errors.New("register: this node is in no group")
@@ -158,7 +158,7 @@ func (n *Node) reclaim(ctx context.Context) {
 	answers := make(map[string]*pb.FinalRecord)
 	for {
 		n.mu.Lock()
-		trusted := n.trusted
+		trusted := n.trust != doubted
 		unasked := without(union(n.seeds, involved(n.record.GetTip())), n.address)
 		n.mu.Unlock()
 		unasked = slices.DeleteFunc(unasked, func(address string) bool { return answers[address] != nil })
@@ -196,12 +196,12 @@ func heldByAll(final *pb.FinalRecord, answers map[string]*pb.FinalRecord) bool {
 // adopt makes up for whatever this node's disk has lost.
 func (n *Node) adopt(record *pb.Record) {
 	n.update(func() {
-		if n.trusted || n.checkOwner(record.GetIdentity()) != nil {
+		if n.trust != doubted || n.checkOwner(record.GetIdentity()) != nil {
 			return
 		}
 		tip := slices.MaxFunc([]*pb.Tip{record.GetTip(), n.record.GetTip()}, compareTips)
 		n.save(record.GetIdentity(), max(record.GetPromised(), n.record.GetPromised()), tip)
-		n.trusted = true
+		n.trust = reclaimed
 		n.logger.Info("register: reclaimed the record that this node left when it stopped")
 	})
 }
@@ -228,7 +228,7 @@ func Vouch(ctx context.Context, dial Dial, address string, stopped ...string) er
 
 func (n *Node) vouch(ctx context.Context, stopped []string) error {
 	n.mu.Lock()
-	tip, trusted := n.record.GetTip(), n.trusted
+	tip, trusted := n.record.GetTip(), n.trust != doubted
 	n.mu.Unlock()
 	switch {
 	case tip == nil:
@@ -240,7 +240,7 @@ func (n *Node) vouch(ctx context.Context, stopped []string) error {
 			ErrUnavailable, n.address, strings.Join(tip.GetHolders(), " and "))
 	}
 	n.logger.Warn("register: an operator has vouched for this node's disk")
-	n.update(func() { n.trusted = true })
+	n.update(func() { n.trust = max(n.trust, vouched) })
 	return nil
 }
 

@@ -69,6 +69,27 @@ func (r roll) carriesOnFrom(earlier roll) bool {
 	return r.newest().GetBallot() == earlier.newest().GetBallot() && len(stayed) > len(members)-quorum(members)
 }
 
+// restsOnDisks reports whether some quorum has no member here for which more speaks than its disk, or an operator.
+// The first group of a register has nothing to lose.
+func (r roll) restsOnDisks() bool {
+	tip := r.newest()
+	sure := r.where(func(_ string, report *pb.Report) bool {
+		remembered := report.GetMatchedMemo() && report.GetRecord().GetTip().GetBallot() == tip.GetBallot()
+		return remembered || (report.GetTrusted() && !report.GetVouched())
+	})
+	misses := func(members []string) bool { return len(without(members, sure.addresses()...)) >= quorum(members) }
+	return tip.GetBallot() > 0 && (misses(tip.GetMembers()) || misses(tip.GetState().GetSuccessors()))
+}
+
+// bearsOut reports whether a node makes a quorum with others that have a log, and none has promised a ballot beyond the node's tip.
+// The node's own promise is no measure: an incarnation elsewhere, with an empty disk, could have given it again.
+func (r roll) bearsOut(address string, tip *pb.Tip) bool {
+	others := r.where(func(other string, report *pb.Report) bool {
+		return other != address && slices.Contains(tip.GetMembers(), other) && report.GetRecord().GetTip() != nil
+	})
+	return len(others)+1 >= quorum(tip.GetMembers()) && others.nextBallot() <= tip.GetBallot()+1
+}
+
 func quorum(members []string) int { return len(members)/2 + 1 }
 
 // involved returns the members of a log and their successors.

@@ -76,6 +76,7 @@ func (n *Node) load(dir string) (err error) {
 		parcels = make([][]byte, len(parcels))
 	}
 	n.record = recordWith(n.record, parcels)
+	n.memo.compare(n.record.GetIdentity(), data)
 	return nil
 }
 
@@ -143,7 +144,7 @@ func (n *Node) tryDisk() {
 // leader takes it in again when its disk works.
 func (n *Node) writeRecord() error {
 	n.mu.Lock()
-	record, s := n.record, n.saving
+	record, s, trust := n.record, n.saving, n.trust
 	if s.durable == s.revision {
 		n.mu.Unlock()
 		return nil
@@ -151,7 +152,8 @@ func (n *Node) writeRecord() error {
 	began := time.Now()
 	n.saving.began = began
 	n.mu.Unlock()
-	err := n.disk.Save(encode(recordWith(record, nil)), parcelsOf(record)...)
+	data := encode(recordWith(record, nil))
+	err := n.memo.around(record.GetIdentity(), data, trust, func() error { return n.disk.Save(data, parcelsOf(record)...) })
 	took := time.Since(began)
 	if err != nil && s.err == nil {
 		n.logger.Error("register: stepping aside until the disk can be written", "error", err)

@@ -40,7 +40,8 @@ func (s service) ReadCarried(ctx context.Context, _ *pb.Empty) (*pb.State, error
 }
 
 func (s service) Propose(ctx context.Context, swap *pb.Command) (*pb.Result, error) {
-	command, err := Cargo{Drop: int(swap.GetDrop()), Add: swap.GetAdd()}.command(swap.GetOld(), swap.GetNext())
+	cargo := Cargo{Drop: int(swap.GetDrop()), Add: swap.GetAdd(), Checked: swap.GetChecked()}
+	command, err := cargo.command(swap.GetOld(), swap.GetNext())
 	if err != nil {
 		return resultOf(err), nil
 	}
@@ -69,13 +70,14 @@ func (s service) view() (*pb.View, <-chan struct{}) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return &pb.View{
-		Identity: n.record.GetIdentity(),
-		State:    stateWith(n.known, nil),
-		Leader:   n.leader,
-		Ballot:   n.record.GetTip().GetBallot(),
-		Term:     n.group.term(),
-		Members:  n.record.GetTip().GetMembers(),
-		Lineage:  n.lineage,
+		Identity:  n.record.GetIdentity(),
+		State:     stateWith(n.known, nil),
+		Leader:    n.leader,
+		Ballot:    n.record.GetTip().GetBallot(),
+		Term:      n.group.term(),
+		Members:   n.record.GetTip().GetMembers(),
+		Lineage:   n.lineage,
+		Unchecked: n.unchecked(),
 	}, n.changed.next()
 }
 

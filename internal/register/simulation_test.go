@@ -34,16 +34,19 @@ var machines = []string{"a", "b", "c", "d", "e"}
 
 // TestSimulation runs clients against real nodes under a seeded schedule of
 // faults, then stops the faults and demands recovery and a linearizable history.
-func TestSimulation(t *testing.T) { simulate(t, false) }
+func TestSimulation(t *testing.T) { simulate(t, false, false) }
 
 // TestSimulationWithCleanStops has most nodes leave a final record before they restart or lose their disk.
-func TestSimulationWithCleanStops(t *testing.T) { simulate(t, true) }
+func TestSimulationWithCleanStops(t *testing.T) { simulate(t, true, false) }
 
-func simulate(t *testing.T, cleanStops bool) {
+// TestSimulationWithMemos has most crashes spare the machine's memory, whatever happens to its disk. Clean stops come too.
+func TestSimulationWithMemos(t *testing.T) { simulate(t, true, true) }
+
+func simulate(t *testing.T, cleanStops, memos bool) {
 	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := &simulation{seed: seed, random: rand.New(rand.NewPCG(seed, 2)), cleanStops: cleanStops}
+			s := &simulation{seed: seed, random: rand.New(rand.NewPCG(seed, 2)), cleanStops: cleanStops, memos: memos}
 			synctest.Test(t, s.run)
 			if err := s.history.check(); err != nil {
 				t.Error(err)
@@ -68,6 +71,16 @@ type simulation struct {
 	tasks    sync.WaitGroup
 
 	cleanStops bool
+	memos      bool
+}
+
+// Crash is a power cut, unless memos are to outlast it.
+func (s *simulation) Crash(addresses ...string) {
+	if s.memos && s.random.IntN(5) > 0 {
+		s.Kill(addresses...)
+	} else {
+		s.Cluster.Crash(addresses...)
+	}
 }
 
 func (s *simulation) run(t *testing.T) {

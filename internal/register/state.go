@@ -34,7 +34,11 @@ func apply(s *pb.State, c *pb.Command) (*pb.State, error) {
 	if err != nil {
 		return s, err
 	}
-	return &pb.State{Value: c.GetNext(), Swaps: s.GetSwaps() + 1, Parcels: parcels}, nil
+	next := &pb.State{Value: c.GetNext(), Swaps: s.GetSwaps() + 1, Parcels: parcels}
+	if c.GetChecked() != s.GetUnchecked() {
+		next.Unchecked = s.GetUnchecked()
+	}
+	return next, nil
 }
 
 // frozen reports whether the members have handed the value on. They may not

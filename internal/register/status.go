@@ -112,24 +112,24 @@ func (r roll) obstacle() string {
 		return "no quorum: waiting for " + missing
 	}
 	waiting := "waiting for " + missing + ", which may hold the only copy of the newest value"
-	if doubted := able.doubted(); len(doubted) > 0 {
-		return waiting + "; if it is gone for good, and no other disk was restored or lost writes, run 'coppice member vouch " + strings.Join(doubted, " ") + "'"
+	if restarted := able.doubted(); len(restarted) > 0 {
+		return waiting + "; if it is gone for good, and no other disk was restored or lost writes, run 'coppice member vouch " + strings.Join(restarted, " ") + "'"
 	}
 	return waiting
 }
 
 // doubted returns the restarted nodes, if the roll would suffice with an operator's word for their disks.
 func (r roll) doubted() []string {
-	var doubted []string
-	vouched := maps.Clone(r)
+	var restarted []string
+	supposed := maps.Clone(r)
 	for _, address := range r.addresses() {
 		if report := r[address]; !report.GetTrusted() && report.GetRecord().GetTip() != nil {
-			doubted = append(doubted, address)
-			vouched[address] = &pb.Report{Record: report.GetRecord(), Trusted: true}
+			restarted = append(restarted, address)
+			supposed[address] = &pb.Report{Record: report.GetRecord(), Trusted: true}
 		}
 	}
-	if !vouched.suffices() {
+	if !supposed.suffices() {
 		return nil
 	}
-	return doubted
+	return restarted
 }

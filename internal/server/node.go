@@ -62,8 +62,9 @@ type NodeConfig struct {
 	Config        // but for Register
 	Dir    string // of the register's record
 	Disk   register.Disk
-	Tick   time.Duration // the unit of the register's timeouts; zero for its default
-	Follow bool          // serve without being a member of the register
+	Memory register.Memory // Without one, every start is as after a power cut.
+	Tick   time.Duration   // the unit of the register's timeouts; zero for its default
+	Follow bool            // serve without being a member of the register
 }
 
 // Node is a Server on a listener.
@@ -95,7 +96,8 @@ func NewNode(cfg NodeConfig) (*Node, error) {
 		}
 	} else {
 		member, err := register.Open(register.Config{
-			Dir: cfg.Dir, Disk: cfg.Disk, Address: cfg.Address, Peers: cfg.Peers, Dial: cfg.Dial, Logger: cfg.Logger, Tick: cfg.Tick,
+			Dir: cfg.Dir, Disk: cfg.Disk, Memory: cfg.Memory,
+			Address: cfg.Address, Peers: cfg.Peers, Dial: cfg.Dial, Logger: cfg.Logger, Tick: cfg.Tick,
 			Formats: register.Formats{Newest: commitlog.Format, Reads: readsRoot},
 		})
 		if err != nil {

@@ -50,7 +50,8 @@ func (w *world) boot() error {
 	host, peers := w.network.Start(serverAddress), []string{serverAddress}
 	w.host = host
 	member, err := register.Open(register.Config{
-		Disk: w.disk.Mount(host.Context()), Address: serverAddress, Peers: peers, Dial: host.Dial,
+		Disk: w.disk.Mount(host.Context()), Memory: w.disk.Memory(host.Context()),
+		Address: serverAddress, Peers: peers, Dial: host.Dial,
 		Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {

@@ -118,7 +118,8 @@ func (p *process) startRegister(peers []string) (server.Register, error) {
 		return remote, nil
 	}
 	node, err := register.Open(register.Config{
-		Disk: p.disk.Mount(p.host.Context()), Address: p.address, Peers: peers, Dial: p.host.Dial, Logger: p.logger, Tick: p.world.tick,
+		Disk: p.disk.Mount(p.host.Context()), Memory: p.memory(),
+		Address: p.address, Peers: peers, Dial: p.host.Dial, Logger: p.logger, Tick: p.world.tick,
 	})
 	if err != nil {
 		return nil, err
@@ -127,6 +128,14 @@ func (p *process) startRegister(peers []string) (server.Register, error) {
 	p.member = node
 	p.start(node.Run)
 	return node, nil
+}
+
+// memory is nil in half of the schedules, where each crash is thus a power cut. In the rest only the process dies.
+func (p *process) memory() register.Memory {
+	if p.world.seed/2%2 == 0 {
+		return nil
+	}
+	return p.disk.Memory(p.host.Context())
 }
 
 // start runs a part of the process, which must last as long as the process does.

@@ -121,7 +121,9 @@ type State struct {
 	// The members to come. Once it is set, no command has any effect.
 	Successors []string `protobuf:"bytes,3,rep,name=successors,proto3" json:"successors,omitempty"`
 	// Oldest first. The answers to Describe, Read and Watch leave them out.
-	Parcels       [][]byte `protobuf:"bytes,4,rep,name=parcels,proto3" json:"parcels,omitempty"`
+	Parcels [][]byte `protobuf:"bytes,4,rep,name=parcels,proto3" json:"parcels,omitempty"`
+	// The lineage, if it rests on disks and no swap has said that it was checked. Otherwise zero.
+	Unchecked     uint64 `protobuf:"fixed64,5,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *State) GetParcels() [][]byte {
 	return nil
 }
 
+func (x *State) GetUnchecked() uint64 {
+	if x != nil {
+		return x.Unchecked
+	}
+	return 0
+}
+
 // Command is one entry of a group's log: a swap, unless it names successors.
 type Command struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -192,8 +201,10 @@ type Command struct {
 	Next       []byte                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
 	Successors []string               `protobuf:"bytes,4,rep,name=successors,proto3" json:"successors,omitempty"`
 	// A swap drops so many of the oldest parcels, and adds these.
-	Drop          uint32   `protobuf:"varint,5,opt,name=drop,proto3" json:"drop,omitempty"`
-	Add           [][]byte `protobuf:"bytes,6,rep,name=add,proto3" json:"add,omitempty"`
+	Drop uint32   `protobuf:"varint,5,opt,name=drop,proto3" json:"drop,omitempty"`
+	Add  [][]byte `protobuf:"bytes,6,rep,name=add,proto3" json:"add,omitempty"`
+	// The lineage whose value the sender has found to be the newest, if any.
+	Checked       uint64 `protobuf:"fixed64,7,opt,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +279,13 @@ func (x *Command) GetAdd() [][]byte {
 		return x.Add
 	}
 	return nil
+}
+
+func (x *Command) GetChecked() uint64 {
+	if x != nil {
+		return x.Checked
+	}
+	return 0
 }
 
 // Result is the outcome of a request that may change something.
@@ -699,7 +717,7 @@ type Report struct {
 	// Drawn at random when the process starts.
 	Incarnation uint64 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// This incarnation has forgotten nothing that matters: it has been in a group,
-	// or has reclaimed its final record, or an operator has vouched for it.
+	// or has reclaimed its final record, or its memo is borne out, or an operator has vouched for it.
 	Trusted bool `protobuf:"varint,3,opt,name=trusted,proto3" json:"trusted,omitempty"`
 	// It is in the group of its tip's ballot now.
 	Serving bool `protobuf:"varint,4,opt,name=serving,proto3" json:"serving,omitempty"`
@@ -725,7 +743,11 @@ type Report struct {
 	// The newest format of the value that its server reads.
 	Format uint32 `protobuf:"varint,25,opt,name=format,proto3" json:"format,omitempty"`
 	// A write to its disk has been under way for seconds.
-	Stalled       bool `protobuf:"varint,26,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled bool `protobuf:"varint,26,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// It is trusted only on an operator's word.
+	Vouched bool `protobuf:"varint,27,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	// When it started, its disk matched the memo in its machine's memory.
+	MatchedMemo   bool `protobuf:"varint,28,opt,name=matched_memo,json=matchedMemo,proto3" json:"matched_memo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -868,6 +890,20 @@ func (x *Report) GetFormat() uint32 {
 func (x *Report) GetStalled() bool {
 	if x != nil {
 		return x.Stalled
+	}
+	return false
+}
+
+func (x *Report) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
+}
+
+func (x *Report) GetMatchedMemo() bool {
+	if x != nil {
+		return x.MatchedMemo
 	}
 	return false
 }
@@ -1161,12 +1197,14 @@ type View struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Identity string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	// Absent until a state is known to be committed.
-	State         *State   `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
-	Leader        string   `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	Ballot        uint64   `protobuf:"varint,4,opt,name=ballot,proto3" json:"ballot,omitempty"`
-	Term          uint64   `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	Members       []string `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
-	Lineage       uint64   `protobuf:"fixed64,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	State   *State   `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	Leader  string   `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	Ballot  uint64   `protobuf:"varint,4,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	Term    uint64   `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Members []string `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
+	Lineage uint64   `protobuf:"fixed64,7,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// See register.View.
+	Unchecked     bool `protobuf:"varint,8,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1250,6 +1288,13 @@ func (x *View) GetLineage() uint64 {
 	return 0
 }
 
+func (x *View) GetUnchecked() bool {
+	if x != nil {
+		return x.Unchecked
+	}
+	return false
+}
+
 type ChangeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -1315,14 +1360,15 @@ var File_internal_register_registerpb_register_proto protoreflect.FileDescriptor
 const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\n" +
 	"+internal/register/registerpb/register.proto\x12\x10coppice.register\"\a\n" +
-	"\x05Empty\"m\n" +
+	"\x05Empty\"\x8b\x01\n" +
 	"\x05State\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x14\n" +
 	"\x05swaps\x18\x02 \x01(\x04R\x05swaps\x12\x1e\n" +
 	"\n" +
 	"successors\x18\x03 \x03(\tR\n" +
 	"successors\x12\x18\n" +
-	"\aparcels\x18\x04 \x03(\fR\aparcels\"\x85\x01\n" +
+	"\aparcels\x18\x04 \x03(\fR\aparcels\x12\x1c\n" +
+	"\tunchecked\x18\x05 \x01(\x06R\tunchecked\"\x9f\x01\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
 	"\x03old\x18\x02 \x01(\fR\x03old\x12\x12\n" +
@@ -1331,7 +1377,8 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"successors\x18\x04 \x03(\tR\n" +
 	"successors\x12\x12\n" +
 	"\x04drop\x18\x05 \x01(\rR\x04drop\x12\x10\n" +
-	"\x03add\x18\x06 \x03(\fR\x03add\"\xaa\x01\n" +
+	"\x03add\x18\x06 \x03(\fR\x03add\x12\x18\n" +
+	"\achecked\x18\a \x01(\x06R\achecked\"\xaa\x01\n" +
 	"\x06Result\x12:\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2 .coppice.register.Result.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"L\n" +
@@ -1364,7 +1411,7 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\"(\n" +
 	"\fVouchRequest\x12\x18\n" +
-	"\astopped\x18\x01 \x03(\tR\astopped\"\xe0\x03\n" +
+	"\astopped\x18\x01 \x03(\tR\astopped\"\x9d\x04\n" +
 	"\x06Report\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.coppice.register.RecordR\x06record\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
@@ -1384,7 +1431,9 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\x05speed\x18\x17 \x01(\v2\x17.coppice.register.SpeedR\x05speed\x12\x16\n" +
 	"\x06saving\x18\x18 \x01(\bR\x06saving\x12\x16\n" +
 	"\x06format\x18\x19 \x01(\rR\x06format\x12\x18\n" +
-	"\astalled\x18\x1a \x01(\bR\astalled\"\xcd\x01\n" +
+	"\astalled\x18\x1a \x01(\bR\astalled\x12\x18\n" +
+	"\avouched\x18\x1b \x01(\bR\avouched\x12!\n" +
+	"\fmatched_memo\x18\x1c \x01(\bR\vmatchedMemo\"\xcd\x01\n" +
 	"\x05Speed\x12O\n" +
 	"\x0eround_trips_us\x18\x01 \x03(\v2).coppice.register.Speed.RoundTripsUsEntryR\froundTripsUs\x12\x17\n" +
 	"\async_us\x18\x02 \x01(\x04R\x06syncUs\x12\x19\n" +
@@ -1407,7 +1456,7 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x16\n" +
-	"\x06format\x18\x03 \x01(\rR\x06format\"\xc9\x01\n" +
+	"\x06format\x18\x03 \x01(\rR\x06format\"\xe7\x01\n" +
 	"\x04View\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12-\n" +
 	"\x05state\x18\x02 \x01(\v2\x17.coppice.register.StateR\x05state\x12\x16\n" +
@@ -1415,7 +1464,8 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\x06ballot\x18\x04 \x01(\x04R\x06ballot\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
 	"\amembers\x18\x06 \x03(\tR\amembers\x12\x18\n" +
-	"\alineage\x18\a \x01(\x06R\alineage\"W\n" +
+	"\alineage\x18\a \x01(\x06R\alineage\x12\x1c\n" +
+	"\tunchecked\x18\b \x01(\bR\tunchecked\"W\n" +
 	"\rChangeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x14\n" +

@@ -83,6 +83,7 @@ func (c *Cluster) Boot(address string) {
 	host := c.Start(address)
 	node, err := register.Open(register.Config{
 		Disk:    disk.Mount(host.Context()),
+		Memory:  disk.Memory(host.Context()),
 		Address: address,
 		Peers:   c.peers,
 		Dial:    host.Dial,
@@ -100,6 +101,14 @@ func (c *Cluster) Boot(address string) {
 
 // Crash cuts the power of the nodes at the addresses.
 func (c *Cluster) Crash(addresses ...string) {
+	c.Kill(addresses...)
+	for _, address := range addresses {
+		c.Disk(address).SetMemo(nil)
+	}
+}
+
+// Kill ends the processes of the nodes at the addresses. Their machines keep their memory.
+func (c *Cluster) Kill(addresses ...string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, address := range addresses {

@@ -19,6 +19,7 @@ type Disk struct {
 	image   *Image
 	latency time.Duration
 	full    bool
+	memo    []byte // This is in the memory of the disk's machine.
 }
 
 // Image is all that a disk holds.
@@ -58,6 +59,39 @@ func (d *Disk) SetFull(full bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.full = full
+}
+
+// Memo returns what the disk's machine has in its memory, for SetMemo.
+func (d *Disk) Memo() []byte {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.memo
+}
+
+// SetMemo replaces that. Nil is a restart of the machine.
+func (d *Disk) SetMemo(memo []byte) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.memo = memo
+}
+
+// Memory gives the machine's memory to a process that dies when alive ends.
+func (d *Disk) Memory(alive context.Context) register.Memory { return memory{d, alive} }
+
+type memory struct {
+	disk  *Disk
+	alive context.Context
+}
+
+func (m memory) Read(string) []byte { return m.disk.Memo() }
+func (m memory) Close()             {}
+
+func (m memory) Write(_ string, memo []byte) {
+	m.disk.mu.Lock()
+	defer m.disk.mu.Unlock()
+	if m.alive.Err() == nil {
+		m.disk.memo = memo
+	}
 }
 
 // Mount gives the disk to a process that loses power when alive ends.

@@ -35,11 +35,19 @@ type Cluster struct {
 }
 
 type node struct {
-	cfg  server.NodeConfig
-	live *server.Node
-	stop func()
-	done <-chan error
+	cfg    server.NodeConfig
+	live   *server.Node
+	stop   func()
+	done   <-chan error
+	memory memory
 }
+
+// memory is that of a server's machine, which outlasts the server.
+type memory struct{ memo []byte }
+
+func (m *memory) Read(string) []byte          { return m.memo }
+func (m *memory) Write(_ string, memo []byte) { m.memo = memo }
+func (m *memory) Close()                      {}
 
 // Option changes the configuration of the i-th server.
 type Option func(i int, cfg *server.NodeConfig)
@@ -144,6 +152,7 @@ func (c *Cluster) listen(address string) net.Listener {
 
 func (c *Cluster) serve(i int, l net.Listener) {
 	n := c.nodes[i]
+	n.cfg.Memory = &n.memory
 	live, err := server.NewNode(n.cfg)
 	if err != nil {
 		c.t.Fatal(err)
