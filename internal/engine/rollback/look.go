@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 	"github.com/coppicefs/coppice/internal/storage/segment"
@@ -28,6 +30,8 @@ type sign struct {
 	epoch     commitlog.Epoch // It had given this out.
 	published uint64          // It had reached this version.
 	commit    uint64          // This commit of the epoch was made by then.
+	// ended is the version with which a later epoch of the root's own branch began, if the object is of an earlier one. Otherwise it is 0.
+	ended uint64
 }
 
 // against returns why a root that was read after s was seen cannot be the newest, or "" if it can.
@@ -37,6 +41,8 @@ func (s sign) against(root commitlog.Root) string {
 	case s.epoch.Era() != root.Epoch.Era() || s.epoch.StartsEra():
 	case s.published > root.Head.Number:
 		return fmt.Sprintf("they have version %d, and it has version %d or later", root.Head.Number, s.published)
+	case s.ended != 0 && s.published >= s.ended:
+		return fmt.Sprintf("they ended epoch %d before version %d, and it has version %d of that epoch", s.epoch.Number, s.ended, s.published)
 	case s.epoch.Number >= root.Epoch.Number && s.epoch != root.Epoch:
 		return fmt.Sprintf("they have version %d, and it has epoch %d, of which they know nothing", root.Head.Number, s.epoch.Number)
 	}
@@ -55,6 +61,9 @@ func (s sign) abandoned(ctx context.Context, reader *search, writtenMs int64) (b
 func (s *search) lastWritten(ctx context.Context) (timeMs int64, _ error) {
 	id := s.root.Head
 	for range maxBehind {
+		if id.Number <= 1 { // No file has ever been changed.
+			return 0, nil
+		}
 		c, err := s.readCommit(ctx, id)
 		if c == nil {
 			return timeMs, err
@@ -94,10 +103,10 @@ func (s *search) note(found sign) {
 // been collected. So it both lists and asks by name, and fails only if the store does neither.
 func look(ctx context.Context, store objstore.Store, root commitlog.Root, timeout time.Duration) (*search, error) {
 	s := &search{store: impatient(store, timeout), root: root}
-	listings, byName := []func(context.Context) error{s.listEpochs}, []func(context.Context) error{s.readSequel}
+	listings, byName := []func(context.Context) error{s.listEpochs}, []func(context.Context) error{s.readSequel, s.probeEarlierEpochs}
 	for _, epoch := range slices.Compact([]commitlog.Epoch{root.Head.Epoch, root.Epoch}) {
 		listings = append(listings, func(ctx context.Context) error { return s.listCommits(ctx, epoch) })
-		byName = append(byName, func(ctx context.Context) error { return s.probeCommits(ctx, epoch) })
+		byName = append(byName, func(ctx context.Context) error { return s.probeCommits(ctx, epoch, root.Head.Number) })
 	}
 	// An old root's epoch may have been raised since, as by a relocation.
 	behind := min(root.Epoch.Number-root.Head.Epoch.Number, maxEpochs)
@@ -172,12 +181,59 @@ func (s *search) listCommits(ctx context.Context, epoch commitlog.Epoch) error {
 	return err
 }
 
-// probeCommits reads commits ever further beyond the root, until one is missing or shows that it was published.
+// probeEarlierEpochs follows the root's branch back to where a client last changed a file, and looks beyond the end of each
+// epoch on the way. A start on old disks begins an epoch of its own, and the real tree goes on in one of those before it.
+func (s *search) probeEarlierEpochs(ctx context.Context) error {
+	id := s.root.Head
+	for range maxEpochs {
+		if id.Number <= 1 { // Version 1 has no objects.
+			return nil
+		}
+		c, err := s.readCommit(ctx, id)
+		if c != nil && c.Number != c.EpochStart && !c.HasClientsChange() {
+			c, err = s.readCommit(ctx, commitlog.ID{Number: c.EpochStart, Epoch: c.Epoch})
+		}
+		if c == nil || c.HasClientsChange() || c.Epoch.StartsEra() {
+			return err
+		}
+		if err := s.probeBefore(ctx, c.Commit); err != nil {
+			return err
+		}
+		id = c.Parent
+	}
+	return nil
+}
+
+// probeBefore looks for other commits than first that have followed its parent: in the parent's epoch, and in those between the two.
+func (s *search) probeBefore(ctx context.Context, first *commitlog.Commit) error {
+	earlier, parent := &search{store: s.store, root: s.root}, first.Parent
+	var probes errgroup.Group
+	if parent.Number > 1 {
+		probes.Go(func() error { return earlier.probeCommits(ctx, parent.Epoch, parent.Number) })
+	}
+	for number := parent.Epoch.Number + 1; number < min(first.Epoch.Number, parent.Epoch.Number+maxEpochs); number++ {
+		probes.Go(func() error {
+			record, err := earlier.getRecord(ctx, number)
+			if record.First == 0 {
+				return err
+			}
+			return earlier.probeCommits(ctx, record.Epoch, parent.Number)
+		})
+	}
+	err := probes.Wait()
+	for _, found := range earlier.signs {
+		found.ended = first.Number
+		s.note(found)
+	}
+	return err
+}
+
+// probeCommits reads an epoch's commits ever further beyond a version, until one is missing or shows that it was published.
 // The very next may have been stored and never published, and so would show nothing.
-func (s *search) probeCommits(ctx context.Context, epoch commitlog.Epoch) error {
+func (s *search) probeCommits(ctx context.Context, epoch commitlog.Epoch, beyond uint64) error {
 	for ahead := uint64(2); ahead <= maxAhead; ahead *= 2 {
-		c, err := s.readCommit(ctx, commitlog.ID{Number: s.root.Head.Number + ahead, Epoch: epoch})
-		if c == nil || c.KnownPublished() > s.root.Head.Number {
+		c, err := s.readCommit(ctx, commitlog.ID{Number: beyond + ahead, Epoch: epoch})
+		if c == nil || c.KnownPublished() > beyond {
 			return err
 		}
 	}
@@ -192,25 +248,31 @@ func (s *search) readCommit(ctx context.Context, id commitlog.ID) (_ *storedComm
 			failure = err
 		}
 		if c, _ := commitlog.OpenCommit(id, pack); c != nil {
-			s.note(sign{c.Epoch, c.KnownPublished(), c.Number})
+			s.note(sign{epoch: c.Epoch, published: c.KnownPublished(), commit: c.Number})
 			return &storedCommit{c, key, pack}, nil
 		}
 	}
 	return nil, failure
 }
 
-func (s *search) readRecord(ctx context.Context, epoch uint32) error {
+// getRecord returns the zero record if the store shows no good one.
+func (s *search) getRecord(ctx context.Context, epoch uint32) (commitlog.EpochRecord, error) {
 	data, err := s.store.Get(ctx, s.root.Tree.EpochRecord(epoch), objstore.Range{})
 	if err != nil && !errors.Is(err, objstore.ErrMissing) {
-		return err
+		return commitlog.EpochRecord{}, err
 	}
 	record, _ := commitlog.DecodeEpochRecord(data)
+	return record, nil
+}
+
+func (s *search) readRecord(ctx context.Context, epoch uint32) error {
+	record, err := s.getRecord(ctx, epoch)
 	if record.First == 0 {
-		return nil
+		return err
 	}
-	s.note(sign{record.Epoch, record.First - 1, record.First})
+	s.note(sign{epoch: record.Epoch, published: record.First - 1, commit: record.First})
 	if epoch > s.root.Head.Epoch.Number && epoch < s.root.Epoch.Number {
-		return s.probeCommits(ctx, record.Epoch)
+		return s.probeCommits(ctx, record.Epoch, s.root.Head.Number)
 	}
 	return nil
 }

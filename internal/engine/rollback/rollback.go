@@ -2,7 +2,8 @@
 //
 // The register outlasts one old disk. If more come back from snapshots, no member can tell. But the bucket still has
 // what was committed since. So whenever the members have had to go by their disks, which gives the register a new
-// lineage, each server looks there before it uses the root.
+// lineage, each server looks there before it uses the root. If nothing but disks stands behind the root, it looks
+// again once the store has had time to show all that it took before the start: see delay.go.
 //
 // Invariants:
 //   - A look can only refuse, or send a swing that was due: see sequel.go. No answer rests on what it finds, or fails to find.
@@ -46,6 +47,7 @@ const (
 type verdict struct {
 	lineage  uint64
 	stage    stage
+	waited   bool   // The store's delay has been waited out.
 	failure  error  // This is why the last look failed, if it did.
 	evidence string // This is why the stage is stopped.
 	replaced chan struct{}
@@ -138,6 +140,14 @@ func (g *Guard) check(ctx context.Context, v verdict, timeout time.Duration) (ve
 	if evidence != "" && !planted.On(planted.VoteFromOldDisk) {
 		return verdict{stage: stopped, evidence: evidence}, nil
 	}
+	// Servers store nothing in a tree of an older format, not even a probe.
+	if view, _ := g.register.Watch(); evidence == "" && view.Unchecked && !v.waited && root.OldFormat == 0 {
+		if err := awaitShown(ctx, g.store); err != nil {
+			return g.failed(v, fmt.Errorf("the store cannot be asked whether it shows the last commits: %w", err)), ctx.Err()
+		}
+		v.waited, v.failure = true, nil
+		return v, nil
+	}
 	if evidence == "" && root == found.root {
 		err = found.sequelErr
 		if err == nil && len(found.sequel) > 0 {
@@ -203,6 +213,13 @@ func (g *Guard) Stopped() error {
 // Failure returns why writes still wait for a look, if one has failed.
 func (g *Guard) Failure() error { return g.verdict.Load().failure }
 
+// Waiting reports whether the check of a start that rests on disks is still under way.
+func (g *Guard) Waiting() bool {
+	view, _ := g.register.Watch()
+	v, _ := g.current()
+	return view.Unchecked && v.stage < passed
+}
+
 // AllowsReads reports whether a read would be let through now.
 func (g *Guard) AllowsReads() bool {
 	v, _ := g.current()
@@ -262,6 +279,9 @@ func (r guarded) Swap(ctx context.Context, old, next []byte) error {
 func (r guarded) SwapCarrying(ctx context.Context, old, next []byte, cargo register.Cargo) error {
 	if err := r.guard.await(ctx, r.least); err != nil {
 		return fmt.Errorf("%w: %w", register.ErrUnavailable, err)
+	}
+	if v, _ := r.guard.current(); v.stage == passed {
+		cargo.Checked = v.lineage
 	}
 	if err := r.Register.SwapCarrying(ctx, old, next, cargo); err != nil {
 		return err

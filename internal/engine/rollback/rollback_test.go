@@ -17,7 +17,6 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/engine/rollback"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
@@ -27,6 +26,7 @@ type holding struct {
 	register.Register
 	view    atomic.Pointer[register.View]
 	parcels [][]byte
+	checked atomic.Uint64 // This is what the last swap named.
 }
 
 func (h *holding) Parcels() [][]byte { return h.parcels }
@@ -43,6 +43,7 @@ func (h *holding) SwapCarrying(_ context.Context, old, next []byte, cargo regist
 		return register.ErrConflict
 	}
 	h.parcels = h.parcels[cargo.Drop:]
+	h.checked.Store(cargo.Checked)
 	return nil
 }
 
@@ -228,9 +229,92 @@ func TestATreeThatWentBackGoesOnOnlyIfItHasBeenWrittenSince(t *testing.T) {
 }
 
 func TestAFalseStartIsStoppedThoughTheRealBranchHadNoFailover(t *testing.T) {
-	known.Bug(t)
 	if passesAfterGoingBack(t, 0, refusal) {
 		t.Error("the old tree is served")
+	}
+	if !passesAfterGoingBack(t, 0, change, refusal) {
+		t.Error("a tree that has been written since is stopped")
+	}
+}
+
+// The real tree's epoch may have begun before the old root's head or after it, and false starts may have followed each other.
+func TestOnlyTheFalseOneOfTwoBranchesIsStopped(t *testing.T) {
+	for _, hasCommits := range []bool{true, false} {
+		for _, starts := range []int{1, 4} {
+			synctest.Test(t, func(t *testing.T) {
+				store := fakestore.NewInProcess(fakestore.Calm(), 1)
+				c := committest.New(t, store)
+				a := c.Lead("a", commit.Options{})
+				committest.Pass(time.Second)
+				if hasCommits {
+					a.Do("mkdir /first")
+				}
+				old := committest.At(t, store, c.Register.Root())
+				a.Burst("/a", 1, 5)
+				idle := func(c *committest.Cluster) commitlog.Root {
+					for i := range starts {
+						n := c.Lead(fmt.Sprint(i), commit.Options{})
+						request := &commit.Request{Write: committest.WriteOf(optest.Ops("rm /absent")...)}
+						request.Write.Since = n.Latest().Number
+						n.SendRequest(request).Outcome()
+						n.Kill()
+						committest.Pass(time.Second)
+					}
+					return c.Register.Root()
+				}
+				a.Kill()
+				committest.Pass(time.Second)
+				if g, _ := guard(t, store, idle(old)); allows(t, g.ForReads()) {
+					t.Errorf("the old tree is served after %d starts, from an epoch with commits: %v", starts, hasCommits)
+				}
+				right := c.Register.Root()
+				right.Epoch.Number += 10 // Otherwise the false starts' epochs would stop it.
+				if g, _ := guard(t, store, idle(committest.At(t, store, right))); !allows(t, g.ForWrites()) {
+					t.Errorf("the real tree is refused: %v", g.Stopped())
+				}
+			})
+		}
+	}
+}
+
+func TestAStartOnDisksWaitsOutTheStoresDelay(t *testing.T) {
+	full := fakestore.Hostile()
+	full.Capacity = 1
+	for name, faults := range map[string]fakestore.Faults{
+		"hostile": fakestore.Hostile(), "full": full, "slow to show": fakestore.Hostile().WithHidden(time.Minute),
+	} {
+		for seed := range uint64(10) {
+			synctest.Test(t, func(t *testing.T) {
+				store := fakestore.NewInProcess(fakestore.Calm().WithHidden(faults.Hidden), seed)
+				c := committest.New(t, store)
+				a := c.Lead("a", commit.Options{})
+				a.Do("mkdir /first")
+				old := c.Register.Root()
+				a.Do("mkdir /later")
+				a.Do("put /later/f")
+				a.Kill()
+				store.SetFaults(faults)
+				start := func(root commitlog.Root) (*rollback.Guard, *holding) {
+					reg := new(holding)
+					reg.view.Store(&register.View{Value: root.Encode(), Lineage: 7, Unchecked: true})
+					g := rollback.NewGuard(store, reg, func() bool { return true })
+					go g.Run(t.Context())
+					return g, reg
+				}
+				if g, _ := start(old); allows(t, g.ForReads()) {
+					t.Errorf("%s, seed %d: the old root is served", name, seed)
+				}
+				value := c.Register.Root().Encode()
+				g, reg := start(c.Register.Root())
+				if err := g.ForWrites().Swap(t.Context(), value, value); err != nil || reg.checked.Load() != 7 {
+					t.Errorf("%s, seed %d: the newest root's swap names lineage %d: %v", name, seed, reg.checked.Load(), err)
+				}
+				committest.Pass(time.Minute)
+				if left := store.Usage("probe/").Objects; left > 0 {
+					t.Errorf("%s, seed %d: %d probes are left", name, seed, left)
+				}
+			})
+		}
 	}
 }
 

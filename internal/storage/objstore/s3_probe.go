@@ -18,6 +18,9 @@ import (
 // probePrefix starts the keys of the small objects that probes write, and then delete. Nothing relies on their content.
 const probePrefix = "probe/"
 
+// NewProbeKey returns a key for a small object that is needed for a moment. If it is left behind, a later Probe deletes it.
+func NewProbeKey() string { return probePrefix + rand.Text() }
+
 // isProbeKey tells those from whatever else the bucket's owner may keep under that prefix.
 var isProbeKey = regexp.MustCompile("^" + probePrefix + "[A-Z2-7]{26}([./]order)?$").MatchString
 
