@@ -12,7 +12,6 @@ import (
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/maintenance/backup"
 	"github.com/coppicefs/coppice/internal/maintenance/recovery"
 	"github.com/coppicefs/coppice/internal/register"
@@ -198,15 +197,21 @@ func TestABranchIsNotGivenUpForACommitThatTheStoreRefuses(t *testing.T) {
 
 // The bucket has two epochs of one number until collection deletes those of the false start.
 func TestATreeThatWasRecoveredFromAFalseStartCanBeRelocated(t *testing.T) {
-	known.Bug(t)
 	simulateOn(t, fakestore.Calm(), func(t *testing.T, c *Cluster, _ *fakestore.InProcess) {
 		runEpochs(c, "first", []int{1})
 		old := At(t, c.Store, c.Register.Root())
 		runEpochs(c, "live", []int{3})
 		startIdly(old, 1)
 		c, _, _ = rebuild(t, recovery.Config{Store: c.Store, AcceptLoss: true})
-		_, err := recovery.CheckCopy(t.Context(), recovery.Config{Store: c.Store}, c.Register.Root())
+		root := c.Register.Root()
+		_, err := recovery.CheckCopy(t.Context(), recovery.Config{Store: c.Store}, root)
 		must(t, err)
+
+		// Without the marker, the other epoch could be that of a twin which still runs.
+		must(t, c.Store.Delete(t.Context(), root.Tree.StopMarker(0)))
+		if _, err := recovery.CheckCopy(t.Context(), recovery.Config{Store: c.Store}, root); api.CodeOf(err) != api.Code_EXISTS {
+			t.Errorf("a copy without the marker gives %v", err)
+		}
 	})
 }
 

@@ -99,6 +99,7 @@ func errTwin(evidence string) error {
 }
 
 // wantOneRegister refuses epochs that the register cannot have given out, which is now at newest. It uses each number once.
+// An earlier register may have used one twice, by starting on old disks. So may a twin, but the marker of that era stops it.
 func wantOneRegister(ctx context.Context, log bucketLog, newest commitlog.Epoch) error {
 	epochs, _, err := log.listEpochs(ctx)
 	if err != nil {
@@ -108,7 +109,15 @@ func wantOneRegister(ctx context.Context, log bucketLog, newest commitlog.Epoch)
 	for e := range epochs {
 		nonce, met := nonces[e.Number]
 		recovery := e.StartsEra() // Each try at a recovery makes one.
-		if e.Number > newest.Number || met && nonce != e.Nonce && !recovery {
+		twice := met && nonce != e.Nonce && !recovery
+		if twice && e.Era() < newest.Era() {
+			stopped, err := log.readsMarker(ctx, log.tree.StopMarker(e.Era()))
+			if err != nil {
+				return err
+			}
+			twice = !stopped
+		}
+		if e.Number > newest.Number || twice {
 			return errTwin(fmt.Sprint("epoch ", e.Number))
 		}
 		nonces[e.Number] = e.Nonce
