@@ -38,6 +38,7 @@ import (
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 	"github.com/coppicefs/coppice/internal/storage/diskcache"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/spill"
 )
 
 // Register is the root register, as a member or from outside.
@@ -80,6 +81,7 @@ type Config struct {
 	HandoverFor    time.Duration    // This is how long such a copy is held; zero for the default.
 	BucketReserve  int64            // bytes to keep in the bucket, and to give up when it is full
 	DiskCache      *diskcache.Cache // may be nil
+	SpillDir       string           // Fresh packs are kept here while the store may hide them. It may be empty.
 	Commit         commit.Options
 	Collect        gc.Options
 	Logger         *slog.Logger
@@ -247,6 +249,9 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { s.writeUntilStopped(ctx, t, bulk) })
 	wg.Go(func() { t.peers.Run(ctx, t.log.BlockStore.Receive) })
 	wg.Go(func() { t.log.BlockStore.FillDisk(ctx) })
+	if s.cfg.SpillDir != "" {
+		wg.Go(func() { spill.Run(ctx, s.cfg.SpillDir, t.log.BlockStore, s.visibility.hides.Load) })
+	}
 	wg.Go(func() { s.probeStore(ctx) })
 	wg.Go(func() { s.trackMembers(ctx) })
 	wg.Go(func() { s.handover.Run(ctx, s.cfg.HandoverFor) })
