@@ -327,6 +327,7 @@ type ServerStatus struct {
 	Replicated        bool              `protobuf:"varint,130,opt,name=replicated" json:"replicated,omitempty"`                                         // See AckRule.
 	Stored            uint64            `protobuf:"varint,131,opt,name=stored" json:"stored,omitempty"`                                                 // The bucket has every version up to this one.
 	Stuck             string            `protobuf:"bytes,63,opt,name=stuck" json:"stuck,omitempty"`                                                     // This is why it cannot read the newest commits, if it has tried more than once.
+	CheckingDisks     bool              `protobuf:"varint,64,opt,name=checking_disks,json=checkingDisks" json:"checking_disks,omitempty"`               // The members have started on the word of their disks, and it has yet to compare those with the bucket.
 	Console           string            `protobuf:"bytes,150,opt,name=console" json:"console,omitempty"`                                                // the URL of its web console, if it serves one
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -605,6 +606,13 @@ func (x *ServerStatus) GetStuck() string {
 		return x.Stuck
 	}
 	return ""
+}
+
+func (x *ServerStatus) GetCheckingDisks() bool {
+	if x != nil {
+		return x.CheckingDisks
+	}
+	return false
 }
 
 func (x *ServerStatus) GetConsole() string {
@@ -2156,7 +2164,7 @@ const file_api_admin_proto_rawDesc = "" +
 	"\bUpgraded\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\"\x0f\n" +
-	"\rStatusRequest\"\x9d\v\n" +
+	"\rStatusRequest\"\xc4\v\n" +
 	"\fServerStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tcommitter\x18\x02 \x01(\tR\tcommitter\x12\x1e\n" +
@@ -2199,7 +2207,8 @@ const file_api_admin_proto_rawDesc = "" +
 	"replicated\x18\x82\x01 \x01(\bR\n" +
 	"replicated\x12\x17\n" +
 	"\x06stored\x18\x83\x01 \x01(\x04R\x06stored\x12\x14\n" +
-	"\x05stuck\x18? \x01(\tR\x05stuck\x12\x19\n" +
+	"\x05stuck\x18? \x01(\tR\x05stuck\x12%\n" +
+	"\x0echecking_disks\x18@ \x01(\bR\rcheckingDisks\x12\x19\n" +
 	"\aconsole\x18\x96\x01 \x01(\tR\aconsole\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

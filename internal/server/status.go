@@ -51,6 +51,7 @@ func (s *Server) Describe() *api.ServerStatus {
 	}
 	if t := s.tree.Load(); t != nil { // These may be why it is not ready.
 		status.StoppedByRecovery, status.RolledBack = t.marker.Stopped(), t.rollback.Evidence()
+		status.CheckingDisks = t.rollback.Waiting()
 		if err := t.rollback.Failure(); err != nil && status.Store.Trouble == "" {
 			status.Store.Trouble = strings.ToValidUTF8(err.Error(), "?")
 		}

@@ -125,6 +125,11 @@ func (c Cluster) examineServer(s Server) Finding {
 			Problem: s.Address + " does not answer",
 			Advice:  `Start it again. If it is gone for good, see "Replacing a node" in docs/operate/routine.md.`,
 		}
+	case !s.Status.GetReady() && c.Quorum && s.Status.GetCheckingDisks():
+		return Finding{
+			Problem: s.Address + " is checking that the members' disks are not older than the bucket",
+			Advice:  "Wait. That takes a little longer than the store hides a new object.",
+		}
 	case !s.Status.GetReady() && c.Quorum:
 		return Finding{
 			Problem: s.Address + " has not loaded the tree",
