@@ -1,7 +1,10 @@
 # From the root of the repository: docker build -f deploy/Dockerfile -t coppice .
 # With a server.key in /etc/coppice that user 65532 owns, and coppice.env's flags and credentials:
 #   docker run --network host -v /etc/coppice:/etc/coppice:ro -v coppice:/var/lib/coppice --ulimit nofile=262144 \
+#     -v /run/coppice:/run/coppice -e RUNTIME_DIRECTORY=/run/coppice \
 #     -e COPPICE_STORE_ACCESS_KEY -e COPPICE_STORE_SECRET_KEY coppice serve --keys /etc/coppice --data /var/lib/coppice $COPPICE_FLAGS
+# /run/coppice must outlast the container, for a member to trust its disk after a crash. Make it at each boot:
+#   install -d -m 700 -o 65532 /run/coppice
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./

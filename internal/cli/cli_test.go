@@ -19,6 +19,7 @@ import (
 	"github.com/coppicefs/coppice/internal/cli"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/lab/known"
+	"github.com/coppicefs/coppice/internal/register/memofile"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -37,6 +38,7 @@ func (m apartFromShell) Run() int {
 			os.Unsetenv(name)
 		}
 	}
+	defer memofile.Sweep(memofile.Dir())
 	return m.M.Run()
 }
 

@@ -73,13 +73,15 @@ func memberVouchCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "vouch ADDRESS...",
-		Short: "Give your word that the disks of members which crashed have lost nothing",
+		Short: "Give your word that the disks of members which lost power have lost nothing",
 		Long: `Give your word that the disks of these running members have lost nothing, so that
 they serve without a member that is gone. 'coppice status' says when this is needed.
+A member whose machine has stayed up does not need it.
 
 First make sure that the missing member is stopped, and that none of these disks was
 restored from a backup or a snapshot, or ignores fsync. If one was, acknowledged writes
 can be lost. No token can be checked without a quorum, so this takes the servers' keys.
+If a member was moved to another machine, restart the old one, or delete its data there.
 
 A member that was stopped cleanly has left its last state in another's memory. If that
 other is the missing one, vouching is refused until you name it with --stopped. It is not

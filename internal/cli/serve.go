@@ -16,6 +16,7 @@ import (
 	"github.com/coppicefs/coppice/internal/base/memlimit"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/maintenance/gc"
+	"github.com/coppicefs/coppice/internal/register/memofile"
 	"github.com/coppicefs/coppice/internal/server"
 	"github.com/coppicefs/coppice/internal/storage/diskcache"
 )
@@ -140,6 +141,7 @@ func (f *serveFlags) run(cmd *cobra.Command, adjust func(*server.NodeConfig)) (e
 	if cfg.Dir != "" && (f.diskCache > 0 || !cmd.Flags().Changed("disk-cache")) {
 		disk := diskcache.Directory{Path: filepath.Join(cfg.Dir, "packs"), Direct: f.directDisk}
 		cfg.DiskCache = diskcache.New(disk, int64(f.diskCache))
+		cfg.SpillDir = disk.Path
 	}
 
 	f.size(cmd.Flags(), &cfg)
@@ -198,6 +200,11 @@ func (f *serveFlags) serve(ctx context.Context, cfg server.NodeConfig) error {
 		}
 		defer web.Close()
 		cfg.Console = consoleURL(web, f.httpAddr, cfg.Config)
+	}
+	if !cfg.Follow {
+		if cfg.Memory, err = memofile.Open(memofile.Dir(), cfg.Address, cfg.Dir); err != nil {
+			cfg.Logger.Warn("this member keeps no memo of its disk, so each start is as after a power cut", "error", err)
+		}
 	}
 	node, err := server.NewNode(cfg)
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/coppicefs/coppice/internal/lab/cluster"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/lab/workload"
+	"github.com/coppicefs/coppice/internal/register/memofile"
 )
 
 const (
@@ -88,6 +89,7 @@ func (t *Target) Close(keep bool) (kept string) {
 	if keep || os.RemoveAll(t.cluster.Dir()) != nil {
 		return t.cluster.Dir()
 	}
+	memofile.Sweep(memofile.Dir())
 	return ""
 }
 

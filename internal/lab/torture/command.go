@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/register/memofile"
 )
 
 // Command returns `coppice torture`.
@@ -79,6 +80,7 @@ func execute(cmd *cobra.Command, c config, steps func(*run) error) (err error) {
 	}
 	report, err := conduct(cmd.Context(), c, steps)
 	if !c.Keep && (cmd.Context().Err() != nil || err == nil && report.Violations == 0) {
+		defer memofile.Sweep(memofile.Dir())
 		defer os.RemoveAll(c.Dir)
 	} else {
 		defer os.RemoveAll(filepath.Join(c.Dir, "store")) // the one part that is large
