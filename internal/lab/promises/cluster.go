@@ -208,8 +208,14 @@ func (s *server) start() {
 	}
 	argv = append(argv, "--listen", s.listen, "--advertise", s.addr, "--peers", c.addresses(), "--data", s.data,
 		"--history", c.history.String(), "--trash", c.trash.String(), "--bucket-reserve", "0", "--cache", "256")
-	s.launch(nil, slices.Concat(argv, c.flags, c.keys, s.storeFlags())...)
+	s.launch([]string{"RUNTIME_DIRECTORY=" + s.memory()}, slices.Concat(argv, c.flags, c.keys, s.storeFlags())...)
 }
+
+// memory returns the directory that stands for the memory of a server's machine.
+func (s *server) memory() string { return fmt.Sprint(s.c.owner.memories(), s.listen) }
+
+// memories starts the name of each such directory.
+func (r *run) memories() string { return "/dev/shm/" + filepath.Base(r.top) + "-" }
 
 func (s *server) wipe()    { check(os.RemoveAll(s.data)) }
 func (s *server) restart() { s.kill(); s.start() }

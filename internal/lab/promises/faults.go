@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
 	"sync"
@@ -123,6 +124,14 @@ func servers(r *run) {
 		c.signal(syscall.SIGTERM)
 		if c.start(); !r.serves(time.Minute) {
 			r.violation("P29 a member that stopped cleanly does not rejoin", "%s", r.advice())
+		}
+	})
+	r.fault("one member is dead, and another crashes", func() {
+		c, o := r.roles()
+		defer harm(r, o[0], kill, 3)()
+		c.restart()
+		if !r.serves(time.Minute) {
+			r.violation("P29 a member whose process crashed does not rejoin", "%s", r.advice())
 		}
 	})
 	r.fault("kill all", func() { each(r.peers, (*server).kill); each(r.peers, (*server).start) })
@@ -323,6 +332,11 @@ func disks(r *run) {
 	r.fault("all are killed, and one returns with a copy of another's disk", func() {
 		each(r.peers, (*server).kill)
 		check(exec.Command("cp", r.peers[0].data+"/register", r.peers[1].data).Run())
+		each(r.peers, (*server).start)
+	})
+	r.fault("all lose power", func() {
+		each(r.peers, (*server).kill)
+		each(r.peers, func(s *server) { check(os.RemoveAll(s.memory())) })
 		each(r.peers, (*server).start)
 	})
 	r.fault("two are down, and one of those returns 20 s before the other", func() {

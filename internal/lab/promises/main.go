@@ -118,6 +118,7 @@ func play(s scenario) (r *run) {
 			r.violation("P8 the scenario could not go on", "%v", p)
 		}
 		r.tidy()
+		each(must(filepath.Glob(r.memories()+"*")), func(dir string) { os.RemoveAll(dir) })
 		running.Delete(r)
 		if r.took = r.now(); !r.violated() && !*keep {
 			os.RemoveAll(r.top)
