@@ -172,6 +172,7 @@ func TestAValueIsUncheckedOnlyIfItRestsOnDisks(t *testing.T) {
 					}
 					return outside
 				}
+				s.write("a")
 				c.restart(s)
 				first := want(c.unchecked)
 				s.Kill(all...)

@@ -70,7 +70,7 @@ func (r roll) carriesOnFrom(earlier roll) bool {
 }
 
 // restsOnDisks reports whether some quorum has no member here for which more speaks than its disk, or an operator.
-// The first group of a register has nothing to lose.
+// A register that is still being made has nothing to lose.
 func (r roll) restsOnDisks() bool {
 	tip := r.newest()
 	sure := r.where(func(_ string, report *pb.Report) bool {
@@ -78,7 +78,7 @@ func (r roll) restsOnDisks() bool {
 		return remembered || (report.GetTrusted() && !report.GetVouched())
 	})
 	misses := func(members []string) bool { return len(without(members, sure.addresses()...)) >= quorum(members) }
-	return tip.GetBallot() > 0 && (misses(tip.GetMembers()) || misses(tip.GetState().GetSuccessors()))
+	return tip.GetState().GetSwaps() > 0 && (misses(tip.GetMembers()) || misses(tip.GetState().GetSuccessors()))
 }
 
 // bearsOut reports whether a node makes a quorum with others that have a log, and none has promised a ballot beyond the node's tip.
