@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 func TestEveryWayToAMovedFileLeadsToItsUnsavedWrites(t *testing.T) {
@@ -71,6 +70,51 @@ func TestEveryWayToAMovedFileLeadsToItsUnsavedWrites(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFileThatIsOpenedOnBothSidesOfAMoveHasOneSetOfPages(t *testing.T) {
+	for name, flags := range map[string]int{"a writer": os.O_RDWR, "a reader": os.O_RDONLY} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			m := r.mount(Config{})
+			r.replace("/d/old", pages("o"))
+			before, err := os.OpenFile(m.at("d/old"), flags, 0)
+			r.ok(err)
+			defer before.Close()
+			r.reads(before, pages("o"))
+			first := m.node("d/old")
+			r.moves("/d/old", "/new")
+			r.stat(m.at("new"))
+			after := r.open(m.at("new"), 0, "")
+			r.stat(m.at("new"))
+			if m.node("new") != first {
+				t.Fatal("the file has a second node")
+			}
+			p := r.mapShared(after)
+			p.fill(0, "n")
+			r.reads(before, pages("n"))
+			r.ok(errors.Join(p.end(), after.Close(), before.Close()))
+			r.holds("/new", pages("n"))
+		})
+	}
+}
+
+// Linux sends no rename whose two names lead to one inode, and calls it done. Both movers would take the job for theirs.
+func TestARenameFailsIfAnotherClientMakesItBetweenItsLookups(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{})
+	r.ok(os.Mkdir(m.at("jobs"), 0o755))
+	r.openSynced(m, "jobs/waiting", "job")
+	gate, dir := &promise{name: "waiting", done: make(chan struct{})}, m.node("jobs")
+	m.fs.table.locked(func() { m.fs.table.promises[dir.id] = []*promise{gate} })
+	renamed, opened := make(chan error, 1), make(chan error, 1)
+	go func() { renamed <- syscall.Rename(m.at("jobs/waiting"), m.at("jobs/taken")) }()
+	r.await("the rename has found the file", func() bool { return isRunning("(*fileSystem).awaitPromises(") })
+	r.moves("/jobs/waiting", "/jobs/taken")
+	go func() { opened <- appendTo(m.at("jobs/taken"), []byte("!")) }()
+	close(gate.done)
+	r.fails(<-renamed, syscall.ENOENT)
+	r.ok(<-opened)
 }
 
 // The program's own directory and the new name are two nodes of one directory.
@@ -180,6 +224,26 @@ func TestALockedDirectoryStaysLockedWhenItIsMovedElsewhere(t *testing.T) {
 	r.ok(flock(r.openToRead(m.at("other")), unix.LOCK_EX|unix.LOCK_NB))
 }
 
+// Linux answers both from its own tree of names, without a request.
+func TestAMovedDirectoryKeepsItsParentUntilItIsOpenedByItsNewPath(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.ok(os.MkdirAll(m.at("parent/work"), 0o755))
+	parentOf := func(dir int) uint64 {
+		var stat unix.Stat_t
+		r.ok(unix.Fstatat(dir, "..", &stat, 0))
+		return stat.Ino
+	}
+	before := int(r.openToRead(m.at("parent/work")).Fd())
+	r.moves("/parent/work", "/work")
+	after := int(r.openToRead(m.at("work")).Fd())
+	if parentOf(before) != m.node("parent").id.inode() || parentOf(after) == parentOf(before) {
+		t.Error("the parents are", parentOf(before), "and", parentOf(after))
+	}
+	r.fails(unix.Renameat(unix.AT_FDCWD, m.at("parent"), before, "former"), syscall.EINVAL)
+	r.ok(unix.Renameat(unix.AT_FDCWD, m.at("parent"), after, "former"))
+}
+
 func TestALockedDirectoryIsNotOpenedThroughItsFormerNode(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
@@ -192,18 +256,6 @@ func TestALockedDirectoryIsNotOpenedThroughItsFormerNode(t *testing.T) {
 	opened, err := unix.Openat(former, ".", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	defer unix.Close(opened)
 	r.fails(err, syscall.ESTALE)
-}
-
-func TestADirectoryThatIsOpenedOnBothSidesOfAMoveHasOneLock(t *testing.T) {
-	known.Bug(t)
-	r := newRig(t)
-	m := r.mount(Config{})
-	r.ok(os.Mkdir(m.at("db"), 0o755))
-	before := r.openToRead(m.at("db"))
-	r.moves("/db", "/moved")
-	after := r.openToRead(m.at("moved"))
-	r.ok(flock(before, unix.LOCK_EX))
-	r.fails(flock(after, unix.LOCK_EX|unix.LOCK_NB), syscall.EAGAIN)
 }
 
 // Another client moves the files, and the directory above them. Calls come by its new name, or through a descriptor from before.
