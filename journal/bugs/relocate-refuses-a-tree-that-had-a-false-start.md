@@ -1,13 +1,13 @@
-# `relocate` refuses a tree that had a false start
-
-This is open.
+# `relocate` refused a tree that had a false start
 
 **Found by** an independent test of the fixes to `recover`.
 
-**How it shows.** After `recover --accept-loss` has left out a branch, `relocate` refuses any full copy of the bucket as another cluster's. That lasts until the history has passed and collection has deleted the branch.
+**How it showed.** After `recover --accept-loss` had left out a branch, `relocate` refused any full copy of the bucket as another cluster's, until collection had deleted that branch.
 
-**Cause.** Two epochs of one number are taken as proof of a twin.
+**Cause.** Two epochs of one number were taken as proof of a twin.
 
-**Weighed, and not built.** To pass over the eras that a recovery has closed. A restored twin can have used such an era too, and two clusters in one place collect each other's objects. The refusal loses nothing, so it stays.
+**Fix.** They prove nothing in an earlier era whose stop marker is in the new place. A twin of that era could neither publish nor delete there, and what it may have deleted before is found by the check of the copy.
 
-**Test.** `recovery.TestATreeThatWasRecoveredFromAFalseStartCanBeRelocated`, marked as expected to fail.
+**Rejected.** To pass over every earlier era. A restored tree has no markers for those, and two clusters in one place collect each other's objects.
+
+**Test.** `recovery.TestATreeThatWasRecoveredFromAFalseStartCanBeRelocated`, which also takes the marker away.

@@ -29,7 +29,7 @@ This also covers the old disk of a lone member, and a wrong `member vouch`.
 
 Disks that lack only the very last batch [get that back](old-disks-that-lack-one-batch-serve-an-older-tree.md).
 
-**Left.** Nothing is noticed while the store hides all the later commits. That was seen on the hostile store, with disks that were put back a second after the last write, and lacked only two.
+**Left,** and [mended later](guard-misses-a-branch-in-the-parents-epoch.md). Nothing is noticed while the store hides all the later commits. That was seen on the hostile store, with disks that were put back a second after the last write, and lacked only two.
 To wait out the store's delay would slow every cold start, and still rest on time. A later look would come after the fork, when `recover` could no longer tell which side to take.
 
 **Tests.** `TestMembersWithOldDisksDoNotServeAnOlderTree` in `server`, those of `engine/rollback`, and `TestTheLineageChangesOnlyWhenAGroupRestsOnDisks` in `register`.
