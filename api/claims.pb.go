@@ -159,6 +159,7 @@ func (x *TakeClaimLease) GetPolls() bool {
 type EndClaimLease struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lease         *Lease                 `protobuf:"bytes,1,opt,name=lease" json:"lease,omitempty"`
+	LeaveTraces   bool                   `protobuf:"varint,2,opt,name=leave_traces,json=leaveTraces" json:"leave_traces,omitempty"` // Each lock leaves a trace, by which its owner can resume it: see Lock.resumes.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +201,67 @@ func (x *EndClaimLease) GetLease() *Lease {
 	return nil
 }
 
+func (x *EndClaimLease) GetLeaveTraces() bool {
+	if x != nil {
+		return x.LeaveTraces
+	}
+	return false
+}
+
+// NoteSilence records for how long a lease's holder has not been heard. Only a server may send it.
+// Locks pass over the lease's waiters until a note of 0, and the next committer goes on counting from the last.
+type NoteSilence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lease         *Lease                 `protobuf:"bytes,1,opt,name=lease" json:"lease,omitempty"`
+	Ms            uint32                 `protobuf:"varint,2,opt,name=ms" json:"ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteSilence) Reset() {
+	*x = NoteSilence{}
+	mi := &file_api_claims_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteSilence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteSilence) ProtoMessage() {}
+
+func (x *NoteSilence) ProtoReflect() protoreflect.Message {
+	mi := &file_api_claims_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteSilence.ProtoReflect.Descriptor instead.
+func (*NoteSilence) Descriptor() ([]byte, []int) {
+	return file_api_claims_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *NoteSilence) GetLease() *Lease {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+func (x *NoteSilence) GetMs() uint32 {
+	if x != nil {
+		return x.Ms
+	}
+	return 0
+}
+
 // Lock replaces all that one owner holds of one file, and ends any wait of that owner's.
 // It needs Write.fence. With no ranges it unlocks.
 type Lock struct {
@@ -213,14 +275,17 @@ type Lock struct {
 	Wait bool `protobuf:"varint,5,opt,name=wait" json:"wait,omitempty"`
 	// Some of the ranges are only kept in case they are needed again. The write is then refused without asking the
 	// mounts that are in its way, which may be waiting for this client to give those up.
-	HasSpare      bool `protobuf:"varint,6,opt,name=has_spare,json=hasSpare" json:"has_spare,omitempty"`
+	HasSpare bool `protobuf:"varint,6,opt,name=has_spare,json=hasSpare" json:"has_spare,omitempty"`
+	// If this is set, the owner takes back ranges that it held under this fence, whose lease has ended. That is refused
+	// as CONFLICT if a lock in their way has been granted since, or the file has been changed, moved or removed.
+	Resumes       *Fence `protobuf:"bytes,7,opt,name=resumes" json:"resumes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_api_claims_proto_msgTypes[3]
+	mi := &file_api_claims_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -232,7 +297,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_claims_proto_msgTypes[3]
+	mi := &file_api_claims_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -245,7 +310,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_api_claims_proto_rawDescGZIP(), []int{3}
+	return file_api_claims_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lock) GetClaim() uint64 {
@@ -290,6 +355,13 @@ func (x *Lock) GetHasSpare() bool {
 	return false
 }
 
+func (x *Lock) GetResumes() *Fence {
+	if x != nil {
+		return x.Resumes
+	}
+	return nil
+}
+
 type LockRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         uint64                 `protobuf:"varint,1,opt,name=first" json:"first,omitempty"`
@@ -301,7 +373,7 @@ type LockRange struct {
 
 func (x *LockRange) Reset() {
 	*x = LockRange{}
-	mi := &file_api_claims_proto_msgTypes[4]
+	mi := &file_api_claims_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +385,7 @@ func (x *LockRange) String() string {
 func (*LockRange) ProtoMessage() {}
 
 func (x *LockRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_claims_proto_msgTypes[4]
+	mi := &file_api_claims_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +398,7 @@ func (x *LockRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRange.ProtoReflect.Descriptor instead.
 func (*LockRange) Descriptor() ([]byte, []int) {
-	return file_api_claims_proto_rawDescGZIP(), []int{4}
+	return file_api_claims_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LockRange) GetFirst() uint64 {
@@ -361,7 +433,7 @@ type AwaitLock struct {
 
 func (x *AwaitLock) Reset() {
 	*x = AwaitLock{}
-	mi := &file_api_claims_proto_msgTypes[5]
+	mi := &file_api_claims_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +445,7 @@ func (x *AwaitLock) String() string {
 func (*AwaitLock) ProtoMessage() {}
 
 func (x *AwaitLock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_claims_proto_msgTypes[5]
+	mi := &file_api_claims_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +458,7 @@ func (x *AwaitLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitLock.ProtoReflect.Descriptor instead.
 func (*AwaitLock) Descriptor() ([]byte, []int) {
-	return file_api_claims_proto_rawDescGZIP(), []int{5}
+	return file_api_claims_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AwaitLock) GetLease() *Lease {
@@ -415,7 +487,7 @@ type TestLock struct {
 
 func (x *TestLock) Reset() {
 	*x = TestLock{}
-	mi := &file_api_claims_proto_msgTypes[6]
+	mi := &file_api_claims_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +499,7 @@ func (x *TestLock) String() string {
 func (*TestLock) ProtoMessage() {}
 
 func (x *TestLock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_claims_proto_msgTypes[6]
+	mi := &file_api_claims_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +512,7 @@ func (x *TestLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLock.ProtoReflect.Descriptor instead.
 func (*TestLock) Descriptor() ([]byte, []int) {
-	return file_api_claims_proto_rawDescGZIP(), []int{6}
+	return file_api_claims_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TestLock) GetLease() *Lease {
@@ -477,7 +549,7 @@ type LockState struct {
 
 func (x *LockState) Reset() {
 	*x = LockState{}
-	mi := &file_api_claims_proto_msgTypes[7]
+	mi := &file_api_claims_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +561,7 @@ func (x *LockState) String() string {
 func (*LockState) ProtoMessage() {}
 
 func (x *LockState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_claims_proto_msgTypes[7]
+	mi := &file_api_claims_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +574,7 @@ func (x *LockState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockState.ProtoReflect.Descriptor instead.
 func (*LockState) Descriptor() ([]byte, []int) {
-	return file_api_claims_proto_rawDescGZIP(), []int{7}
+	return file_api_claims_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LockState) GetVersion() uint64 {
@@ -549,16 +621,21 @@ const file_api_claims_proto_rawDesc = "" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\tR\amachine\x12\x14\n" +
 	"\x05polls\x18\n" +
-	" \x01(\bR\x05polls\"5\n" +
+	" \x01(\bR\x05polls\"X\n" +
 	"\rEndClaimLease\x12$\n" +
-	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\"\xa3\x01\n" +
+	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\x12!\n" +
+	"\fleave_traces\x18\x02 \x01(\bR\vleaveTraces\"C\n" +
+	"\vNoteSilence\x12$\n" +
+	"\x05lease\x18\x01 \x01(\v2\x0e.coppice.LeaseR\x05lease\x12\x0e\n" +
+	"\x02ms\x18\x02 \x01(\rR\x02ms\"\xcd\x01\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\x04R\x05claim\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
 	"\x05flock\x18\x03 \x01(\bR\x05flock\x12*\n" +
 	"\x06ranges\x18\x04 \x03(\v2\x12.coppice.LockRangeR\x06ranges\x12\x12\n" +
 	"\x04wait\x18\x05 \x01(\bR\x04wait\x12\x1b\n" +
-	"\thas_spare\x18\x06 \x01(\bR\bhasSpare\"S\n" +
+	"\thas_spare\x18\x06 \x01(\bR\bhasSpare\x12(\n" +
+	"\aresumes\x18\a \x01(\v2\x0e.coppice.FenceR\aresumes\"S\n" +
 	"\tLockRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x1c\n" +
@@ -589,35 +666,38 @@ func file_api_claims_proto_rawDescGZIP() []byte {
 	return file_api_claims_proto_rawDescData
 }
 
-var file_api_claims_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_claims_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_claims_proto_goTypes = []any{
 	(*Fence)(nil),          // 0: coppice.Fence
 	(*TakeClaimLease)(nil), // 1: coppice.TakeClaimLease
 	(*EndClaimLease)(nil),  // 2: coppice.EndClaimLease
-	(*Lock)(nil),           // 3: coppice.Lock
-	(*LockRange)(nil),      // 4: coppice.LockRange
-	(*AwaitLock)(nil),      // 5: coppice.AwaitLock
-	(*TestLock)(nil),       // 6: coppice.TestLock
-	(*LockState)(nil),      // 7: coppice.LockState
-	(*Lease)(nil),          // 8: coppice.Lease
-	(*Ref)(nil),            // 9: coppice.Ref
-	(*Holder)(nil),         // 10: coppice.Holder
+	(*NoteSilence)(nil),    // 3: coppice.NoteSilence
+	(*Lock)(nil),           // 4: coppice.Lock
+	(*LockRange)(nil),      // 5: coppice.LockRange
+	(*AwaitLock)(nil),      // 6: coppice.AwaitLock
+	(*TestLock)(nil),       // 7: coppice.TestLock
+	(*LockState)(nil),      // 8: coppice.LockState
+	(*Lease)(nil),          // 9: coppice.Lease
+	(*Ref)(nil),            // 10: coppice.Ref
+	(*Holder)(nil),         // 11: coppice.Holder
 }
 var file_api_claims_proto_depIdxs = []int32{
-	8,  // 0: coppice.Fence.lease:type_name -> coppice.Lease
-	8,  // 1: coppice.EndClaimLease.lease:type_name -> coppice.Lease
-	4,  // 2: coppice.Lock.ranges:type_name -> coppice.LockRange
-	8,  // 3: coppice.AwaitLock.lease:type_name -> coppice.Lease
-	8,  // 4: coppice.TestLock.lease:type_name -> coppice.Lease
-	3,  // 5: coppice.TestLock.lock:type_name -> coppice.Lock
-	9,  // 6: coppice.TestLock.base:type_name -> coppice.Ref
-	10, // 7: coppice.LockState.blocker:type_name -> coppice.Holder
-	4,  // 8: coppice.LockState.blocked_by:type_name -> coppice.LockRange
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 0: coppice.Fence.lease:type_name -> coppice.Lease
+	9,  // 1: coppice.EndClaimLease.lease:type_name -> coppice.Lease
+	9,  // 2: coppice.NoteSilence.lease:type_name -> coppice.Lease
+	5,  // 3: coppice.Lock.ranges:type_name -> coppice.LockRange
+	0,  // 4: coppice.Lock.resumes:type_name -> coppice.Fence
+	9,  // 5: coppice.AwaitLock.lease:type_name -> coppice.Lease
+	9,  // 6: coppice.TestLock.lease:type_name -> coppice.Lease
+	4,  // 7: coppice.TestLock.lock:type_name -> coppice.Lock
+	10, // 8: coppice.TestLock.base:type_name -> coppice.Ref
+	11, // 9: coppice.LockState.blocker:type_name -> coppice.Holder
+	5,  // 10: coppice.LockState.blocked_by:type_name -> coppice.LockRange
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_claims_proto_init() }
@@ -632,7 +712,7 @@ func file_api_claims_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_claims_proto_rawDesc), len(file_api_claims_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

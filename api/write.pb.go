@@ -357,6 +357,7 @@ type Op struct {
 	//	*Op_TakeClaimLease
 	//	*Op_EndClaimLease
 	//	*Op_Lock
+	//	*Op_NoteSilence
 	//	*Op_Patch
 	//	*Op_Finish
 	//	*Op_Task
@@ -559,6 +560,15 @@ func (x *Op) GetLock() *Lock {
 	return nil
 }
 
+func (x *Op) GetNoteSilence() *NoteSilence {
+	if x != nil {
+		if x, ok := x.Op.(*Op_NoteSilence); ok {
+			return x.NoteSilence
+		}
+	}
+	return nil
+}
+
 func (x *Op) GetPatch() *Patch {
 	if x != nil {
 		if x, ok := x.Op.(*Op_Patch); ok {
@@ -672,6 +682,10 @@ type Op_Lock struct {
 	Lock *Lock `protobuf:"bytes,32,opt,name=lock,oneof"`
 }
 
+type Op_NoteSilence struct {
+	NoteSilence *NoteSilence `protobuf:"bytes,36,opt,name=note_silence,json=noteSilence,oneof"`
+}
+
 type Op_Patch struct {
 	Patch *Patch `protobuf:"bytes,24,opt,name=patch,oneof"`
 }
@@ -717,6 +731,8 @@ func (*Op_TakeClaimLease) isOp_Op() {}
 func (*Op_EndClaimLease) isOp_Op() {}
 
 func (*Op_Lock) isOp_Op() {}
+
+func (*Op_NoteSilence) isOp_Op() {}
 
 func (*Op_Patch) isOp_Op() {}
 
@@ -2698,7 +2714,7 @@ const file_api_write_proto_rawDesc = "" +
 	" \x01(\v2\x0e.coppice.EntryR\x05entry\x12\x12\n" +
 	"\x04path\x18\v \x01(\tR\x04path\x12'\n" +
 	"\x06notice\x18\t \x01(\v2\x0f.coppice.NoticeR\x06notice\x12\x1a\n" +
-	"\bunstored\x18\x0e \x01(\x04R\bunstored\"\xa6\b\n" +
+	"\bunstored\x18\x0e \x01(\x04R\bunstored\"\xe1\b\n" +
 	"\x02Op\x12&\n" +
 	"\x05mkdir\x18\x01 \x01(\v2\x0e.coppice.MkdirH\x00R\x05mkdir\x12 \n" +
 	"\x03put\x18\x02 \x01(\v2\f.coppice.PutH\x00R\x03put\x12#\n" +
@@ -2721,7 +2737,8 @@ const file_api_write_proto_rawDesc = "" +
 	"emptyTrash\x12C\n" +
 	"\x10take_claim_lease\x18\x1e \x01(\v2\x17.coppice.TakeClaimLeaseH\x00R\x0etakeClaimLease\x12@\n" +
 	"\x0fend_claim_lease\x18\x1f \x01(\v2\x16.coppice.EndClaimLeaseH\x00R\rendClaimLease\x12#\n" +
-	"\x04lock\x18  \x01(\v2\r.coppice.LockH\x00R\x04lock\x12&\n" +
+	"\x04lock\x18  \x01(\v2\r.coppice.LockH\x00R\x04lock\x129\n" +
+	"\fnote_silence\x18$ \x01(\v2\x14.coppice.NoteSilenceH\x00R\vnoteSilence\x12&\n" +
 	"\x05patch\x18\x18 \x01(\v2\x0e.coppice.PatchH\x00R\x05patch\x12)\n" +
 	"\x06finish\x18\x19 \x01(\v2\x0f.coppice.FinishH\x00R\x06finish\x12#\n" +
 	"\x04task\x18\x1a \x01(\v2\r.coppice.TaskH\x00R\x04task\x12 \n" +
@@ -2944,18 +2961,19 @@ var file_api_write_proto_goTypes = []any{
 	(*TakeClaimLease)(nil), // 35: coppice.TakeClaimLease
 	(*EndClaimLease)(nil),  // 36: coppice.EndClaimLease
 	(*Lock)(nil),           // 37: coppice.Lock
-	(*Finish)(nil),         // 38: coppice.Finish
-	(*Task)(nil),           // 39: coppice.Task
-	(*Reference)(nil),      // 40: coppice.Reference
-	(*Lease)(nil),          // 41: coppice.Lease
-	(*Chunk)(nil),          // 42: coppice.Chunk
-	(*FileAt)(nil),         // 43: coppice.FileAt
-	(*Save)(nil),           // 44: coppice.Save
-	(*At)(nil),             // 45: coppice.At
-	(Save_Result)(0),       // 46: coppice.Save.Result
-	(Kind)(0),              // 47: coppice.Kind
-	(*Quota)(nil),          // 48: coppice.Quota
-	(*Opened)(nil),         // 49: coppice.Opened
+	(*NoteSilence)(nil),    // 38: coppice.NoteSilence
+	(*Finish)(nil),         // 39: coppice.Finish
+	(*Task)(nil),           // 40: coppice.Task
+	(*Reference)(nil),      // 41: coppice.Reference
+	(*Lease)(nil),          // 42: coppice.Lease
+	(*Chunk)(nil),          // 43: coppice.Chunk
+	(*FileAt)(nil),         // 44: coppice.FileAt
+	(*Save)(nil),           // 45: coppice.Save
+	(*At)(nil),             // 46: coppice.At
+	(Save_Result)(0),       // 47: coppice.Save.Result
+	(Kind)(0),              // 48: coppice.Kind
+	(*Quota)(nil),          // 49: coppice.Quota
+	(*Opened)(nil),         // 50: coppice.Opened
 }
 var file_api_write_proto_depIdxs = []int32{
 	3,  // 0: coppice.Write.ops:type_name -> coppice.Op
@@ -2984,44 +3002,45 @@ var file_api_write_proto_depIdxs = []int32{
 	35, // 23: coppice.Op.take_claim_lease:type_name -> coppice.TakeClaimLease
 	36, // 24: coppice.Op.end_claim_lease:type_name -> coppice.EndClaimLease
 	37, // 25: coppice.Op.lock:type_name -> coppice.Lock
-	9,  // 26: coppice.Op.patch:type_name -> coppice.Patch
-	38, // 27: coppice.Op.finish:type_name -> coppice.Finish
-	39, // 28: coppice.Op.task:type_name -> coppice.Task
-	32, // 29: coppice.Op.base:type_name -> coppice.Ref
-	32, // 30: coppice.Op.to_base:type_name -> coppice.Ref
-	27, // 31: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
-	5,  // 32: coppice.Metadata.defaults:type_name -> coppice.Defaults
-	4,  // 33: coppice.Mkdir.metadata:type_name -> coppice.Metadata
-	4,  // 34: coppice.Put.metadata:type_name -> coppice.Metadata
-	8,  // 35: coppice.Put.upload:type_name -> coppice.Upload
-	40, // 36: coppice.Put.reference:type_name -> coppice.Reference
-	41, // 37: coppice.Upload.write_lease:type_name -> coppice.Lease
-	42, // 38: coppice.Upload.chunks:type_name -> coppice.Chunk
-	10, // 39: coppice.Patch.edits:type_name -> coppice.Edit
-	4,  // 40: coppice.Patch.metadata:type_name -> coppice.Metadata
-	43, // 41: coppice.Patch.from_file:type_name -> coppice.FileAt
-	44, // 42: coppice.Patch.save:type_name -> coppice.Save
-	11, // 43: coppice.Edit.chunk:type_name -> coppice.ChunkRange
-	12, // 44: coppice.Edit.file:type_name -> coppice.FileRange
-	41, // 45: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
-	42, // 46: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
-	45, // 47: coppice.FileRange.at:type_name -> coppice.At
-	46, // 48: coppice.Patched.result:type_name -> coppice.Save.Result
-	45, // 49: coppice.Copy.at:type_name -> coppice.At
-	5,  // 50: coppice.Copy.as_put:type_name -> coppice.Defaults
-	0,  // 51: coppice.Copy.draft:type_name -> coppice.Copy.Draft
-	47, // 52: coppice.Remove.only:type_name -> coppice.Kind
-	17, // 53: coppice.Remove.look:type_name -> coppice.Look
-	4,  // 54: coppice.Update.metadata:type_name -> coppice.Metadata
-	48, // 55: coppice.Update.quota:type_name -> coppice.Quota
-	49, // 56: coppice.Update.opened:type_name -> coppice.Opened
-	41, // 57: coppice.RenewLease.lease:type_name -> coppice.Lease
-	41, // 58: coppice.DropLease.lease:type_name -> coppice.Lease
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	38, // 26: coppice.Op.note_silence:type_name -> coppice.NoteSilence
+	9,  // 27: coppice.Op.patch:type_name -> coppice.Patch
+	39, // 28: coppice.Op.finish:type_name -> coppice.Finish
+	40, // 29: coppice.Op.task:type_name -> coppice.Task
+	32, // 30: coppice.Op.base:type_name -> coppice.Ref
+	32, // 31: coppice.Op.to_base:type_name -> coppice.Ref
+	27, // 32: coppice.Metadata.attrs:type_name -> coppice.Metadata.AttrsEntry
+	5,  // 33: coppice.Metadata.defaults:type_name -> coppice.Defaults
+	4,  // 34: coppice.Mkdir.metadata:type_name -> coppice.Metadata
+	4,  // 35: coppice.Put.metadata:type_name -> coppice.Metadata
+	8,  // 36: coppice.Put.upload:type_name -> coppice.Upload
+	41, // 37: coppice.Put.reference:type_name -> coppice.Reference
+	42, // 38: coppice.Upload.write_lease:type_name -> coppice.Lease
+	43, // 39: coppice.Upload.chunks:type_name -> coppice.Chunk
+	10, // 40: coppice.Patch.edits:type_name -> coppice.Edit
+	4,  // 41: coppice.Patch.metadata:type_name -> coppice.Metadata
+	44, // 42: coppice.Patch.from_file:type_name -> coppice.FileAt
+	45, // 43: coppice.Patch.save:type_name -> coppice.Save
+	11, // 44: coppice.Edit.chunk:type_name -> coppice.ChunkRange
+	12, // 45: coppice.Edit.file:type_name -> coppice.FileRange
+	42, // 46: coppice.ChunkRange.write_lease:type_name -> coppice.Lease
+	43, // 47: coppice.ChunkRange.chunk:type_name -> coppice.Chunk
+	46, // 48: coppice.FileRange.at:type_name -> coppice.At
+	47, // 49: coppice.Patched.result:type_name -> coppice.Save.Result
+	46, // 50: coppice.Copy.at:type_name -> coppice.At
+	5,  // 51: coppice.Copy.as_put:type_name -> coppice.Defaults
+	0,  // 52: coppice.Copy.draft:type_name -> coppice.Copy.Draft
+	48, // 53: coppice.Remove.only:type_name -> coppice.Kind
+	17, // 54: coppice.Remove.look:type_name -> coppice.Look
+	4,  // 55: coppice.Update.metadata:type_name -> coppice.Metadata
+	49, // 56: coppice.Update.quota:type_name -> coppice.Quota
+	50, // 57: coppice.Update.opened:type_name -> coppice.Opened
+	42, // 58: coppice.RenewLease.lease:type_name -> coppice.Lease
+	42, // 59: coppice.DropLease.lease:type_name -> coppice.Lease
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_api_write_proto_init() }
@@ -3053,6 +3072,7 @@ func file_api_write_proto_init() {
 		(*Op_TakeClaimLease)(nil),
 		(*Op_EndClaimLease)(nil),
 		(*Op_Lock)(nil),
+		(*Op_NoteSilence)(nil),
 		(*Op_Patch)(nil),
 		(*Op_Finish)(nil),
 		(*Op_Task)(nil),

@@ -9,9 +9,11 @@
 **Fix.** That save has the bound. The wait for the mutex ends with `ENOSPC` after a multiple of 5 s, once the client has been refused for want of room meanwhile.
 A plain timeout was not built: it would fail these calls in any outage, or behind any slow upload.
 
-**Left.** If the job writes on, its next `write` waits for room with the kernel's lock of the file held. A rename then waits in the kernel, and never reaches the mount
-(`truncating-a-busy-log-blocks-deletes-in-a-full-bucket`, which is marked). Only to fail that `write` would end it, and the job would then die where it now pauses.
+**A second cause.** If the job wrote on, its next `write` waited for the timer's save with the kernel's lock of the file held. A rename then waited in the kernel, and never reached the mount.
+We first thought that only failing that `write` would end it. But the `write` needs no room, and nobody needs the timer's save. That now gives up after 0.1 s in a full bucket, and the bytes stay in the spool.
+
+**Left.** An `fsync`, or a `write` that has to upload, does need room, and waits for it with that lock held. To fail it would kill a job that otherwise pauses.
 
 **Cost.** Such a call fails, where it would have gone on once there was room.
 
-**Test.** `mount.TestAChangeOfAFileWhoseSaveWaitsForRoomGivesWayToARemoval`.
+**Test.** `mount.TestAChangeOfAFileWhoseSaveWaitsForRoomGivesWayToARemoval`, `mount.TestATimersSaveGivesUpOnAFullBucket`, and the scenario `truncating-a-busy-log-blocks-deletes-in-a-full-bucket`.

@@ -6,8 +6,7 @@
 
 **Cause.** Each epoch counts a holder's silence from nothing, and adds 4 s in which to find the new committer.
 
-**Still open.** A new committer cannot know how long a holder was silent before, since renewals and knocks reach only the old one's memory.
-To carry the count over, each silence and each end of one would have to be committed, which is a new format. And a live holder that is slow to find two committers in a row would lose its locks.
-A shorter grace would only move the bound, at that same risk. The wait costs time, and never lets two hold one lock.
+**Fix.** The committer [notes a holder's silence](../dead-mounts.md#waiters-and-failovers) in the lease's row, and the next goes on from there.
+It still gives every holder 4 s to find it, which do not count. So epochs of under 6 s may end no lease: in those a live holder cannot be told from a dead one.
 
-**Test.** `TestADeadHolderLosesItsLockThroughRepeatedFailovers`, which is expected to fail.
+**Test.** `TestADeadHolderLosesItsLockThroughRepeatedFailovers` and `TestAHolderThatWasHeardAgainHasItsWholeLeaseAfterAFailover`.

@@ -56,3 +56,19 @@ func Equal(a, b []*api.LockRange) bool {
 		return x.GetFirst() == y.GetFirst() && x.GetLast() == y.GetLast() && x.GetExclusive() == y.GetExclusive()
 	})
 }
+
+// Covers reports whether held has each of some ranges, in that mode or a stronger one.
+func Covers(held, ranges []*api.LockRange) bool {
+	for _, r := range ranges {
+		rest := []*api.LockRange{r}
+		for _, h := range held {
+			if (h.Exclusive || !r.Exclusive) && h.First <= r.Last && r.First <= h.Last {
+				rest = Without(rest, h)
+			}
+		}
+		if len(rest) > 0 {
+			return false
+		}
+	}
+	return true
+}

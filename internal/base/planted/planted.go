@@ -42,6 +42,7 @@ const (
 	SkipAsking      Bug = "skip-asking"
 	LeaseForEver    Bug = "lease-for-ever"
 	CoverOldAnswers Bug = "cover-old-answers"
+	KeepTraces      Bug = "keep-traces" // A lock can be resumed though another has had it.
 )
 
 // The hazards of answering a write before the bucket has it, which the simulation must catch.

@@ -79,8 +79,10 @@ type ClaimLease struct {
 	Seconds       uint32                 `protobuf:"varint,3,opt,name=seconds" json:"seconds,omitempty"`
 	Generation    uint64                 `protobuf:"varint,4,opt,name=generation" json:"generation,omitempty"` // the lowest that a fence may have
 	Claims        uint32                 `protobuf:"varint,5,opt,name=claims" json:"claims,omitempty"`
-	Ended         bool                   `protobuf:"varint,6,opt,name=ended" json:"ended,omitempty"`   // the row stays until its claims have been removed
-	Client        []byte                 `protobuf:"bytes,10,opt,name=client" json:"client,omitempty"` // that took it, if it polls
+	Ended         bool                   `protobuf:"varint,6,opt,name=ended" json:"ended,omitempty"`                        // the row stays until its claims and traces have been removed
+	Traces        uint32                 `protobuf:"varint,11,opt,name=traces" json:"traces,omitempty"`                     // These are not among its claims.
+	SilentMs      uint32                 `protobuf:"varint,12,opt,name=silent_ms,json=silentMs" json:"silent_ms,omitempty"` // as of the last NoteSilence
+	Client        []byte                 `protobuf:"bytes,10,opt,name=client" json:"client,omitempty"`                      // that took it, if it polls
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +159,20 @@ func (x *ClaimLease) GetEnded() bool {
 	return false
 }
 
+func (x *ClaimLease) GetTraces() uint32 {
+	if x != nil {
+		return x.Traces
+	}
+	return 0
+}
+
+func (x *ClaimLease) GetSilentMs() uint32 {
+	if x != nil {
+		return x.SilentMs
+	}
+	return 0
+}
+
 func (x *ClaimLease) GetClient() []byte {
 	if x != nil {
 		return x.Client
@@ -171,6 +187,7 @@ type Claim struct {
 	Held          []*api.LockRange       `protobuf:"bytes,3,rep,name=held" json:"held,omitempty"`
 	Wanted        []*api.LockRange       `protobuf:"bytes,4,rep,name=wanted" json:"wanted,omitempty"` // to take the place of held, while the owner waits
 	Ticket        string                 `protobuf:"bytes,5,opt,name=ticket" json:"ticket,omitempty"` // its place in the queue, while it waits
+	Trace         *Trace                 `protobuf:"bytes,10,opt,name=trace" json:"trace,omitempty"`  // If this is set, the owner neither holds nor waits.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,6 +257,74 @@ func (x *Claim) GetTicket() string {
 	return ""
 }
 
+func (x *Claim) GetTrace() *Trace {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
+}
+
+// Trace is what is left of a lock whose lease has ended. The grant of a lock in its way removes it.
+type Trace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Held          []*api.LockRange       `protobuf:"bytes,1,rep,name=held" json:"held,omitempty"`
+	LostIn        uint64                 `protobuf:"varint,2,opt,name=lost_in,json=lostIn" json:"lost_in,omitempty"` // a version
+	Nameless      bool                   `protobuf:"varint,3,opt,name=nameless" json:"nameless,omitempty"`           // Its file had been removed or replaced by then.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trace) Reset() {
+	*x = Trace{}
+	mi := &file_internal_core_catalog_claims_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trace) ProtoMessage() {}
+
+func (x *Trace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_catalog_claims_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trace.ProtoReflect.Descriptor instead.
+func (*Trace) Descriptor() ([]byte, []int) {
+	return file_internal_core_catalog_claims_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Trace) GetHeld() []*api.LockRange {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *Trace) GetLostIn() uint64 {
+	if x != nil {
+		return x.LostIn
+	}
+	return 0
+}
+
+func (x *Trace) GetNameless() bool {
+	if x != nil {
+		return x.Nameless
+	}
+	return false
+}
+
 // ClaimNode is a claimed file, or a directory above one.
 type ClaimNode struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -252,7 +337,7 @@ type ClaimNode struct {
 
 func (x *ClaimNode) Reset() {
 	*x = ClaimNode{}
-	mi := &file_internal_core_catalog_claims_proto_msgTypes[2]
+	mi := &file_internal_core_catalog_claims_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +349,7 @@ func (x *ClaimNode) String() string {
 func (*ClaimNode) ProtoMessage() {}
 
 func (x *ClaimNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_claims_proto_msgTypes[2]
+	mi := &file_internal_core_catalog_claims_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +362,7 @@ func (x *ClaimNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimNode.ProtoReflect.Descriptor instead.
 func (*ClaimNode) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_claims_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_catalog_claims_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClaimNode) GetParent() string {
@@ -310,7 +395,7 @@ type ClaimEdge struct {
 
 func (x *ClaimEdge) Reset() {
 	*x = ClaimEdge{}
-	mi := &file_internal_core_catalog_claims_proto_msgTypes[3]
+	mi := &file_internal_core_catalog_claims_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +407,7 @@ func (x *ClaimEdge) String() string {
 func (*ClaimEdge) ProtoMessage() {}
 
 func (x *ClaimEdge) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_claims_proto_msgTypes[3]
+	mi := &file_internal_core_catalog_claims_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +420,7 @@ func (x *ClaimEdge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimEdge.ProtoReflect.Descriptor instead.
 func (*ClaimEdge) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_claims_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_catalog_claims_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClaimEdge) GetNode() string {
@@ -356,7 +441,7 @@ type ReadLease struct {
 
 func (x *ReadLease) Reset() {
 	*x = ReadLease{}
-	mi := &file_internal_core_catalog_claims_proto_msgTypes[4]
+	mi := &file_internal_core_catalog_claims_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +453,7 @@ func (x *ReadLease) String() string {
 func (*ReadLease) ProtoMessage() {}
 
 func (x *ReadLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_claims_proto_msgTypes[4]
+	mi := &file_internal_core_catalog_claims_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +466,7 @@ func (x *ReadLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLease.ProtoReflect.Descriptor instead.
 func (*ReadLease) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_claims_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_catalog_claims_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadLease) GetClient() []byte {
@@ -402,7 +487,7 @@ var File_internal_core_catalog_claims_proto protoreflect.FileDescriptor
 
 const file_internal_core_catalog_claims_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/core/catalog/claims.proto\x12\x0fcoppice.catalog\x1a\x10api/claims.proto\"\xb8\x01\n" +
+	"\"internal/core/catalog/claims.proto\x12\x0fcoppice.catalog\x1a\x10api/claims.proto\"\xed\x01\n" +
 	"\n" +
 	"ClaimLease\x12\x10\n" +
 	"\x03who\x18\x01 \x01(\tR\x03who\x12\x18\n" +
@@ -413,19 +498,27 @@ const file_internal_core_catalog_claims_proto_rawDesc = "" +
 	"generation\x12\x16\n" +
 	"\x06claims\x18\x05 \x01(\rR\x06claims\x12\x14\n" +
 	"\x05ended\x18\x06 \x01(\bR\x05ended\x12\x16\n" +
+	"\x06traces\x18\v \x01(\rR\x06traces\x12\x1b\n" +
+	"\tsilent_ms\x18\f \x01(\rR\bsilentMs\x12\x16\n" +
 	"\x06client\x18\n" +
-	" \x01(\fR\x06client\"\xe1\x01\n" +
+	" \x01(\fR\x06client\"\x8f\x02\n" +
 	"\x05Claim\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.coppice.catalog.Claim.KindR\x04kind\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12&\n" +
 	"\x04held\x18\x03 \x03(\v2\x12.coppice.LockRangeR\x04held\x12*\n" +
 	"\x06wanted\x18\x04 \x03(\v2\x12.coppice.LockRangeR\x06wanted\x12\x16\n" +
-	"\x06ticket\x18\x05 \x01(\tR\x06ticket\"'\n" +
+	"\x06ticket\x18\x05 \x01(\tR\x06ticket\x12,\n" +
+	"\x05trace\x18\n" +
+	" \x01(\v2\x16.coppice.catalog.TraceR\x05trace\"'\n" +
 	"\x04Kind\x12\n" +
 	"\n" +
 	"\x06RANGES\x10\x00\x12\t\n" +
 	"\x05FLOCK\x10\x01\x12\b\n" +
-	"\x04MARK\x10\x02\"O\n" +
+	"\x04MARK\x10\x02\"d\n" +
+	"\x05Trace\x12&\n" +
+	"\x04held\x18\x01 \x03(\v2\x12.coppice.LockRangeR\x04held\x12\x17\n" +
+	"\alost_in\x18\x02 \x01(\x04R\x06lostIn\x12\x1a\n" +
+	"\bnameless\x18\x03 \x01(\bR\bnameless\"O\n" +
 	"\tClaimNode\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\tR\x06parent\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -449,25 +542,28 @@ func file_internal_core_catalog_claims_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_catalog_claims_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_catalog_claims_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_core_catalog_claims_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_core_catalog_claims_proto_goTypes = []any{
 	(Claim_Kind)(0),       // 0: coppice.catalog.Claim.Kind
 	(*ClaimLease)(nil),    // 1: coppice.catalog.ClaimLease
 	(*Claim)(nil),         // 2: coppice.catalog.Claim
-	(*ClaimNode)(nil),     // 3: coppice.catalog.ClaimNode
-	(*ClaimEdge)(nil),     // 4: coppice.catalog.ClaimEdge
-	(*ReadLease)(nil),     // 5: coppice.catalog.ReadLease
-	(*api.LockRange)(nil), // 6: coppice.LockRange
+	(*Trace)(nil),         // 3: coppice.catalog.Trace
+	(*ClaimNode)(nil),     // 4: coppice.catalog.ClaimNode
+	(*ClaimEdge)(nil),     // 5: coppice.catalog.ClaimEdge
+	(*ReadLease)(nil),     // 6: coppice.catalog.ReadLease
+	(*api.LockRange)(nil), // 7: coppice.LockRange
 }
 var file_internal_core_catalog_claims_proto_depIdxs = []int32{
 	0, // 0: coppice.catalog.Claim.kind:type_name -> coppice.catalog.Claim.Kind
-	6, // 1: coppice.catalog.Claim.held:type_name -> coppice.LockRange
-	6, // 2: coppice.catalog.Claim.wanted:type_name -> coppice.LockRange
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 1: coppice.catalog.Claim.held:type_name -> coppice.LockRange
+	7, // 2: coppice.catalog.Claim.wanted:type_name -> coppice.LockRange
+	3, // 3: coppice.catalog.Claim.trace:type_name -> coppice.catalog.Trace
+	7, // 4: coppice.catalog.Trace.held:type_name -> coppice.LockRange
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_catalog_claims_proto_init() }
@@ -481,7 +577,7 @@ func file_internal_core_catalog_claims_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_catalog_claims_proto_rawDesc), len(file_internal_core_catalog_claims_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

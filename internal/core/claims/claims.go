@@ -13,7 +13,9 @@
 //   - A node exists exactly while there is a claim on it or beneath it.
 //   - A node that the root reaches stands for the entry at that path. One whose entry was removed or
 //     replaced is cut loose, with all beneath it, and lives on until its claims end, as an unlinked file does.
-//   - No two owners hold ranges of one node that conflict, and every waiter is kept waiting by some holder.
+//   - No two owners hold ranges of one node that conflict, and every waiter is kept waiting by some holder, or by
+//     the silence of its own lease.
+//   - No range that conflicts with a trace has been granted since the trace was left. See traces.go.
 package claims
 
 import (
@@ -46,6 +48,8 @@ const (
 	exclusive = "x" // It holds at least one exclusive range.
 	shared    = "s" // It holds only shared ranges, or is a mark of a format before 6.
 	waiting   = "w"
+	// A trace has the role that its lock had, after this.
+	traced = "t"
 )
 
 // LeaseKey returns a lease's key in catalog.ClaimLeases.
@@ -77,6 +81,10 @@ func indexKeys(c claim) (keys []string) {
 		add(exclusive, "")
 	case len(c.Value.GetHeld()) > 0 || c.Value.GetKind() == catalog.Claim_MARK:
 		add(shared, "")
+	case api.AnyExclusive(c.Value.GetTrace().GetHeld()):
+		add(traced+exclusive, "")
+	case c.Value.GetTrace() != nil:
+		add(traced+shared, "")
 	}
 	if len(c.Value.GetWanted()) > 0 {
 		add(waiting, c.Value.GetTicket())
@@ -125,8 +133,9 @@ func (e Editor) rewrite(key string, before, after *catalog.Claim) error {
 	return e.Set(append(rows, catalog.Claims.Set(key, after))...)
 }
 
-// count notes that a lease and a node have one more claim, or one less.
-func (e Editor) count(leaseKey, nodeKey string, delta int) error {
+// count notes that a lease and a node have one more claim or trace, or one less.
+func (e Editor) count(c claim, delta int) error {
+	leaseKey, nodeKey := leaseOf(c.Key), c.Value.GetNode()
 	lease, err := catalog.ClaimLeases.Get(e.Catalog(), leaseKey)
 	if err != nil {
 		return err
@@ -135,7 +144,11 @@ func (e Editor) count(leaseKey, nodeKey string, delta int) error {
 	if err != nil {
 		return err
 	}
-	lease.Value.Claims += uint32(delta)
+	if c.Value.GetTrace() != nil {
+		lease.Value.Traces += uint32(delta)
+	} else {
+		lease.Value.Claims += uint32(delta)
+	}
 	node.Claims += uint32(delta)
 	switch {
 	case lease.Value.GetClaims() > api.MaxClaims:
@@ -159,7 +172,7 @@ func (e Editor) drop(c claim) error {
 	if err := e.rewrite(c.Key, c.Value, nil); err != nil {
 		return err
 	}
-	if err := e.count(leaseOf(c.Key), c.Value.GetNode(), -1); err != nil {
+	if err := e.count(c, -1); err != nil {
 		return err
 	}
 	return e.prune(c.Value.GetNode())

@@ -54,10 +54,10 @@ func (e Editor) TakeLease(op *api.TakeClaimLease, version uint64, who string, cl
 	return e.Set(catalog.ClaimLeases.Set(key, lease))
 }
 
-// EndLease fences a lease's holder, and removes some of its claims. If more are left, so is
-// the lease's row, and the call must be repeated. An empty who, which is a server's, may end any lease.
-func (e Editor) EndLease(id *api.Lease, who string) error {
-	key := LeaseKey(id)
+// EndLease fences a lease's holder in the commit of this version, and removes some of its claims, or else of its traces.
+// If more are left, so is the lease's row, and the call must be repeated. An empty who, which is a server's, may end any lease.
+func (e Editor) EndLease(op *api.EndClaimLease, version uint64, who string) error {
+	key := LeaseKey(op.GetLease())
 	lease, err := catalog.ClaimLeases.Get(e.Catalog(), key)
 	if err != nil || lease.Value == nil {
 		return err
@@ -65,18 +65,29 @@ func (e Editor) EndLease(id *api.Lease, who string) error {
 	if who != "" && who != lease.Value.GetWho() {
 		return errForeignLease()
 	}
+	// A lease that has begun to end without traces was ended on purpose.
+	leaveTraces := op.GetLeaveTraces() && (!lease.Value.GetEnded() || lease.Value.GetTraces() > 0)
+	doomed := lease.Value.GetClaims()
+	if !leaveTraces {
+		doomed += lease.Value.GetTraces()
+	}
 	lease.Value.Ended = true
 	if err := e.Set(catalog.ClaimLeases.Set(key, lease.Value)); err != nil {
 		return err
 	}
 	var freed []*catalog.Claim // This has one holder for each file and kind, since one wake looks at all their waiters.
-	for range min(lease.Value.GetClaims(), PerEnd) {
+	for range min(doomed, PerEnd) {
 		c, err := catalog.Claims.First(e.Catalog(), claimKey(key, 0))
 		if err != nil {
 			return err
 		}
 		if leaseOf(c.Key) != key {
 			return api.Errorf(api.Code_CORRUPT, "", "the catalog lacks a claim of lease %s", key)
+		}
+		if leaveTraces {
+			if err := e.leaveTrace(c, version); err != nil {
+				return err
+			}
 		}
 		if err := e.drop(c); err != nil {
 			return err
@@ -93,10 +104,48 @@ func (e Editor) EndLease(id *api.Lease, who string) error {
 			return err
 		}
 	}
-	if lease.Value.GetClaims() > PerEnd {
-		return nil
+	lease, err = catalog.ClaimLeases.Get(e.Catalog(), key)
+	if err != nil || lease.Value.GetClaims()+lease.Value.GetTraces() > 0 {
+		return err
 	}
 	return e.Set(catalog.ClaimLeases.Delete(key))
+}
+
+// NoteSilence records a holder's silence. When that ends, its waiters get what they were passed over for.
+func (e Editor) NoteSilence(op *api.NoteSilence, who string) error {
+	if who != "" {
+		return api.Errorf(api.Code_DENIED, "", "only a server notes a client's silence")
+	}
+	key := LeaseKey(op.GetLease())
+	lease, err := catalog.ClaimLeases.Get(e.Catalog(), key)
+	if err != nil || lease.Value == nil || lease.Value.GetSilentMs() == op.GetMs() {
+		return err
+	}
+	lease.Value.SilentMs = op.GetMs()
+	if err := e.Set(catalog.ClaimLeases.Set(key, lease.Value)); err != nil || op.GetMs() > 0 {
+		return err
+	}
+	var waits []*catalog.Claim // This has one for each file and kind.
+	seen := map[string]bool{}
+	for c, err := range catalog.Claims.Scan(e.Catalog(), claimKey(key, 0)) {
+		if err != nil {
+			return err
+		}
+		if leaseOf(c.Key) != key {
+			break
+		}
+		queue := indexPrefix(c.Value.GetNode(), c.Value.GetKind(), waiting)
+		if len(c.Value.GetWanted()) > 0 && !seen[queue] {
+			seen[queue] = true
+			waits = append(waits, c.Value)
+		}
+	}
+	for _, c := range waits {
+		if err := e.wake(c.GetNode(), c.GetKind(), c.GetWanted()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // RaiseGeneration refuses, from now on, the writes that a client sent under older fences than this one.

@@ -47,7 +47,7 @@ func (e Editor) Lock(lease *api.Lease, op *api.Lock) error {
 		if err != nil {
 			return err
 		}
-		if err := e.count(leaseOf(key), next.GetNode(), +1); err != nil {
+		if err := e.count(claim{Key: key, Value: next}, +1); err != nil {
 			return err
 		}
 	}
@@ -66,6 +66,9 @@ func (e Editor) Lock(lease *api.Lease, op *api.Lock) error {
 		return e.rewrite(key, old.Value, next)
 	}
 	if err := e.rewrite(key, old.Value, next); err != nil {
+		return err
+	}
+	if err := e.dropTraces(next.GetNode(), next.GetKind(), next.GetHeld()); err != nil {
 		return err
 	}
 	return e.wake(next.GetNode(), next.GetKind(), old.Value.GetHeld())
@@ -143,14 +146,36 @@ func (e Editor) wake(node string, kind catalog.Claim_Kind, freed []*api.LockRang
 		return nil
 	}
 	w := waking{Editor: e, holders: newHolders(node, kind), behind: map[string][]string{}}
+	if err := w.grantAll(); err != nil {
+		return err
+	}
+	for _, span := range []*api.LockRange{w.exclusiveSpan, w.sharedSpan} {
+		if span == nil {
+			continue
+		}
+		if err := e.dropTraces(node, kind, []*api.LockRange{span}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *waking) grantAll() error {
 	for {
 		c, err := w.nextGrant()
 		if err != nil || c.Value == nil {
 			return err
 		}
-		granted := &catalog.Claim{Kind: kind, Node: node, Held: c.Value.GetWanted()}
-		if err := e.rewrite(c.Key, c.Value, granted); err != nil {
+		granted := &catalog.Claim{Kind: c.Value.GetKind(), Node: c.Value.GetNode(), Held: c.Value.GetWanted()}
+		if err := w.rewrite(c.Key, c.Value, granted); err != nil {
 			return err
+		}
+		for _, r := range granted.GetHeld() {
+			if r.GetExclusive() {
+				w.exclusiveSpan = spanning(w.exclusiveSpan, r)
+			} else {
+				w.sharedSpan = spanning(w.sharedSpan, r)
+			}
 		}
 		if excludesAll(granted.GetHeld()) {
 			return nil
@@ -168,6 +193,15 @@ type waking struct {
 	ticket  string              // The waiters before this have been looked at. The catalog cannot be edited during a scan, so each grant ends one.
 	behind  map[string][]string // These are the keys of the waiters that were passed over, by that of a holder in their way.
 	again   []string            // These were behind a holder whose ranges have changed since.
+
+	// These cover all that has been granted, so that the traces are looked at twice, and not for each waiter.
+	exclusiveSpan, sharedSpan *api.LockRange
+}
+
+// spanning returns the least range that covers r and span, which may be nil.
+func spanning(span, r *api.LockRange) *api.LockRange {
+	span = cmp.Or(span, r)
+	return &api.LockRange{First: min(span.First, r.First), Last: max(span.Last, r.Last), Exclusive: r.Exclusive}
 }
 
 // nextGrant returns the next waiter that nobody is in the way of. If there is none, its Value is nil.
@@ -196,8 +230,15 @@ func (w *waking) nextGrant() (claim, error) {
 	return claim{}, nil
 }
 
-// passOver reports whether somebody is in the way of a waiter, and notes who.
+// passOver reports whether a waiter is silent, or somebody is in its way. It notes who.
 func (w *waking) passOver(c claim) (bool, error) {
+	lease, err := catalog.ClaimLeases.Get(w.Catalog(), leaseOf(c.Key))
+	if err != nil {
+		return false, err
+	}
+	if lease.Value.GetSilentMs() > 0 || lease.Value.GetEnded() {
+		return true, nil
+	}
 	blocker, err := w.holders.blocker(w.Catalog(), c.Key, c.Value.GetWanted())
 	if err != nil || blocker == "" {
 		return false, err

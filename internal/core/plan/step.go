@@ -166,7 +166,7 @@ func catalogRow(op *api.Op) Step {
 		return Step{Name: "lease"}
 	case *api.Op_TakeClaimLease:
 		return Step{Name: "claim lease", Anywhere: Read | Write}
-	case *api.Op_EndClaimLease:
+	case *api.Op_EndClaimLease, *api.Op_NoteSilence:
 		return Step{Name: "claim lease"}
 	case *api.Op_Lock:
 		rights := when(api.AnyExclusive(kind.Lock.GetRanges()), Write, Read)

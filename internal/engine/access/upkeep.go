@@ -168,7 +168,9 @@ func countLeases(b catalog.Catalog) (map[string]int64, error) {
 		if err != nil {
 			return nil, err
 		}
-		counts[row.Value.GetWho()]++
+		if !row.Value.GetEnded() {
+			counts[row.Value.GetWho()]++
+		}
 	}
 	return counts, nil
 }

@@ -60,7 +60,7 @@ func checkOp(op *api.Op) error {
 		return checkRestore(o.RestoreTrash)
 	case *api.Op_EmptyTrash:
 		return api.CheckName(o.EmptyTrash.GetId())
-	case *api.Op_TakeClaimLease, *api.Op_EndClaimLease, *api.Op_Lock:
+	case *api.Op_TakeClaimLease, *api.Op_EndClaimLease, *api.Op_NoteSilence, *api.Op_Lock:
 		return claims.Check(op)
 	}
 	return namespace.Check(op)

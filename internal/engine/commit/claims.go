@@ -78,7 +78,9 @@ func (tx transaction) doWithClaims(index int, op *api.Op) error {
 		}
 		return tx.claims().TakeLease(o.TakeClaimLease, tx.commit.Number, tx.GetWho(), tx.GetWrite().GetClient())
 	case *api.Op_EndClaimLease:
-		return tx.claims().EndLease(o.EndClaimLease.GetLease(), tx.GetWho())
+		return tx.claims().EndLease(o.EndClaimLease, tx.commit.Number, tx.GetWho())
+	case *api.Op_NoteSilence:
+		return tx.claims().NoteSilence(o.NoteSilence, tx.GetWho())
 	case *api.Op_Lock:
 		return tx.lock(o.Lock)
 	case *api.Op_Remove:
@@ -142,6 +144,13 @@ func (tx transaction) doKeepingLocked(index int, op *api.Op, dir string) error {
 	locked := map[string]namespace.ID{}
 	for _, path := range claims.LockedBeneath(tx.draft.Catalog(), dir, new(math.MaxInt)) {
 		path = api.Beneath(dir, path)
+		held, err := claims.IsLocked(tx.draft.Catalog(), path)
+		if err != nil {
+			return err
+		}
+		if !held {
+			continue
+		}
 		id, err := tx.tree.IDAt(path)
 		if err != nil {
 			return err
@@ -201,6 +210,9 @@ func (tx transaction) lock(op *api.Lock) error {
 	if err != nil {
 		return err
 	}
+	if op.GetResumes() != nil {
+		return tx.resume(fence, op)
+	}
 	path, held, err := claims.Target(tx.draft.Catalog(), fence.GetLease(), op)
 	if err != nil {
 		return err
@@ -213,9 +225,35 @@ func (tx transaction) lock(op *api.Lock) error {
 			return err
 		}
 	}
+	if err := tx.checkRightToLock(op, path); err != nil {
+		return err
+	}
+	return tx.claims().Lock(fence.GetLease(), op)
+}
+
+func (tx transaction) resume(fence *api.Fence, op *api.Lock) error {
+	// FENCED would be taken to speak of the new lease.
+	err := checkLocksNotUndone(tx.draft, op.GetResumes())
+	if errors.Is(err, api.Code_FENCED) {
+		return api.Errorf(api.Code_CONFLICT, "", "%s", api.AsError(err).GetDetail())
+	}
+	if err != nil {
+		return err
+	}
+	if err := tx.claims().Resume(fence.GetLease(), op, tx.GetWho(), tx.tree); err != nil {
+		return err
+	}
+	path, _, err := claims.Target(tx.draft.Catalog(), fence.GetLease(), op)
+	if err != nil {
+		return err
+	}
+	return tx.checkRightToLock(op, path)
+}
+
+func (tx transaction) checkRightToLock(op *api.Lock, path string) error {
 	rights := tx.GetRights()
 	if rights != nil && path != "" && api.AnyExclusive(op.GetRanges()) && !access.MayWrite(rights, path) {
 		return api.Errorf(api.Code_DENIED, "", "token %s has no write right to the file", rights.GetName())
 	}
-	return tx.claims().Lock(fence.GetLease(), op)
+	return nil
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -226,9 +225,8 @@ func TestASilentHolderLosesItsLocksAndIsFenced(t *testing.T) {
 	})
 }
 
-// Each epoch counts a holder's silence from nothing, and these are shorter than its lease and the grace together.
+// These epochs are shorter than its lease and the grace together.
 func TestADeadHolderLosesItsLockThroughRepeatedFailovers(t *testing.T) {
-	known.Bug(t)
 	simulate(t, func(t *testing.T, c *Cluster) {
 		n := c.Lead("first", commit.Options{})
 		n.Do("put /f")

@@ -161,7 +161,7 @@ func (c *Committer) Submit(req *Request, done func(*api.Outcome)) {
 		return
 	}
 	c.takeReturns(req.GetWrite().GetReadLease())
-	c.silence.hear(req)
+	c.hear(req)
 	p := newPending(req, done)
 	if !c.ahead.start(p) {
 		c.enqueue(p)

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/block"
@@ -15,11 +17,11 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
-// The committer ends a claim lease whose holder has been silent for too long. No time is stored, and
-// no two clocks are compared. Whatever could keep a live holder from being heard does not count against it:
+// The committer ends a claim lease whose holder has been silent for too long. No two clocks are compared.
+// Whatever could keep a live holder from being heard does not count against it:
 //   - A write renews the lease when it arrives, so a store that holds up commits ends no lease.
 //   - Silence is counted in ticks of this process, so a pause of it counts as one tick.
-//   - Each epoch counts from nothing, and its holders get extra time to find the new committer.
+//   - Each epoch goes on from the silence that the last has noted, once holders have had time to find the new committer.
 //   - A holder whose writes do not get through knocks, which renews the lease too. Since a knock shows no token, it
 //     counts only for knocksFor after the last write, or whoever had overheard one could keep a dead client's locks.
 //
@@ -28,6 +30,11 @@ const (
 	silenceTick   = 500 * time.Millisecond
 	takeoverGrace = 4 * time.Second
 	knocksFor     = time.Minute
+	// tracesFor is how long a mount can resume the locks that it has lost.
+	tracesFor = 10 * time.Minute
+	// Silence is noted once it has lasted so many eighths of the lease, and again after each further one.
+	// A live holder renews within two.
+	missedEighths = 4
 	leasesPerEnd  = 64 // in one write
 	// maxRepeatedEnds bounds the ends of one tick beyond the first of each lease.
 	maxRepeatedEnds = 256
@@ -41,30 +48,72 @@ type silence struct {
 
 type countdown struct {
 	who        string
+	client     string // It is empty unless the holder polls.
 	term, left time.Duration
 	unproven   time.Duration // So long has passed since the last write.
+	inherited  bool          // Its holder has not been heard in this epoch, and may have been silent in the last.
 }
 
-// hear renews the lease of a request's fence.
-func (s *silence) hear(req *Request) {
+func newCountdown(lease *catalog.ClaimLease, inherited bool) *countdown {
+	term := time.Duration(lease.GetSeconds())*time.Second + silenceTick // The first tick may come at once.
+	c := &countdown{who: lease.GetWho(), client: string(lease.GetClient()), term: term, left: term, inherited: inherited}
+	if inherited {
+		c.left += takeoverGrace - time.Duration(lease.GetSilentMs())*time.Millisecond
+	}
+	return c
+}
+
+func (c *countdown) renew() {
+	c.left = max(c.left, c.term)
+	c.inherited = false
+}
+
+// toNote returns the silence that the lease's row should have, if it has noted now.
+func (c *countdown) toNote(noted time.Duration) time.Duration {
+	eighth, silent := (c.term-silenceTick)/8, c.term-silenceTick-c.left
+	switch {
+	case !c.inherited && silent < missedEighths*eighth:
+		return 0
+	case silent >= noted+eighth:
+		return silent
+	}
+	return noted
+}
+
+// hear renews the lease of a request's fence, and tells the table of read leases if a mount has sent it.
+func (c *Committer) hear(req *Request) {
+	mount := c.silence.hear(req)
+	if ops := req.GetWrite().GetOps(); len(ops) == 1 && ops[0].GetTakeClaimLease().GetPolls() {
+		mount = string(req.GetWrite().GetClient())
+	}
+	if table := c.leaseTable.Load(); table != nil && mount != "" {
+		table.Hear(mount)
+	}
+}
+
+// hear returns the client of the lease that it has renewed, if that polls.
+func (s *silence) hear(req *Request) string {
 	fence := req.GetWrite().GetFence()
 	if fence == nil {
-		return
+		return ""
 	}
 	key := claims.LeaseKey(fence.GetLease())
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c := s.leases[key]; c != nil && c.who == req.GetWho() {
-		c.left = max(c.left, c.term)
-		c.unproven = 0
+	c := s.leases[key]
+	if c == nil || c.who != req.GetWho() {
+		return ""
 	}
+	c.renew()
+	c.unproven = 0
+	return c.client
 }
 
 func (s *silence) knock(lease *api.Lease) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c := s.leases[claims.LeaseKey(lease)]; c != nil && c.unproven < knocksFor {
-		c.left = max(c.left, c.term)
+		c.renew()
 	}
 }
 
@@ -74,45 +123,52 @@ func (s *silence) reset() {
 	s.leases = nil
 }
 
-// tick counts one tick against the leases that there are, and returns those that are to be ended.
-// One end frees only some claims, so a lease that has many is returned several times.
-func (s *silence) tick(rows []catalog.Item[*catalog.ClaimLease], epochStart uint64) (due []*api.Lease) {
+// tick counts one tick against the leases that there are. It returns the ends that are due, and the notes of silence.
+// One end frees only some claims, so a lease that has many is ended several times.
+func (s *silence) tick(rows []catalog.Item[*catalog.ClaimLease], epochStart uint64) (ends, notes []*api.Op) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	leases := make(map[string]*countdown, len(rows))
-	var repeated []*api.Lease
+	var repeated []*api.Op
 	for _, row := range rows {
 		id, _ := block.ParseWriteLease(row.Key)
 		c := s.leases[row.Key]
 		if c == nil {
-			term := time.Duration(row.Value.GetSeconds())*time.Second + silenceTick // The first tick may come at once.
-			c = &countdown{who: row.Value.GetWho(), term: term, left: term}
-			if id.Number < epochStart {
-				c.left += takeoverGrace
-			}
+			c = newCountdown(row.Value, id.Number < epochStart)
 		}
 		c.left -= silenceTick
 		c.unproven += silenceTick
 		leases[row.Key] = c
-		if c.left <= 0 || row.Value.GetEnded() {
-			lease := &api.Lease{Version: id.Number, Nonce: id.Nonce}
-			due = append(due, lease)
+
+		lease := &api.Lease{Version: id.Number, Nonce: id.Nonce}
+		onlyTraces := row.Value.GetEnded() && row.Value.GetClaims() == 0 && row.Value.GetTraces() > 0
+		noted := time.Duration(row.Value.GetSilentMs()) * time.Millisecond
+		switch {
+		case onlyTraces && c.left > -tracesFor:
+		case c.left <= 0 || row.Value.GetEnded():
+			end := &api.EndClaimLease{Lease: lease, LeaveTraces: c.client != "" && !onlyTraces}
+			op := &api.Op{Op: &api.Op_EndClaimLease{EndClaimLease: end}}
+			ends = append(ends, op)
 			for range min((int(row.Value.GetClaims())-1)/claims.PerEnd, maxRepeatedEnds-len(repeated)) {
-				repeated = append(repeated, lease)
+				repeated = append(repeated, proto.CloneOf(op))
 			}
+		case c.toNote(noted) != noted:
+			note := &api.NoteSilence{Lease: lease, Ms: uint32(c.toNote(noted).Milliseconds())}
+			notes = append(notes, &api.Op{Op: &api.Op_NoteSilence{NoteSilence: note}})
 		}
 	}
 	s.leases = leases
-	return append(due, repeated...)
+	return append(ends, repeated...), notes
 }
 
 // expireClaimLeases runs for one epoch.
 func (seq *sequencer) expireClaimLeases(ctx context.Context) {
 	defer seq.silence.reset()
-	client := codec.AppendFixed(codec.AppendFixed(nil, commitlog.Nonce()), commitlog.Nonce())
-	var sequence, scanned uint64
+	ender, noter := newOwnWriter(seq), newOwnWriter(seq)
+	var scanned uint64
 	var rows []catalog.Item[*catalog.ClaimLease]
 	for retry.Sleep(ctx, silenceTick) {
+		mayNote := noter.idle() // No tick waits for a note, or a slow store would lengthen every lease.
 		head := seq.head.Load()
 		if head.Number != scanned {
 			var err error
@@ -122,26 +178,55 @@ func (seq *sequencer) expireClaimLeases(ctx context.Context) {
 			}
 			scanned = head.Number
 		}
-		first := sequence + 1
-		var answers []chan struct{}
-		for leases := range slices.Chunk(seq.silence.tick(rows, seq.root.Head.Number+1), leasesPerEnd) {
-			sequence++
-			w := &api.Write{Client: client, Sequence: sequence, Awaited: first, Since: head.Number}
-			for _, id := range leases {
-				w.Ops = append(w.Ops, &api.Op{Op: &api.Op_EndClaimLease{EndClaimLease: &api.EndClaimLease{Lease: id}}})
-				if row, err := catalog.ClaimLeases.Get(seq.cfg.Log.Catalog(ctx, head), claims.LeaseKey(id)); err == nil {
-					seq.leases.StopAsking(row.Value.GetClient())
-				}
+		ends, notes := seq.silence.tick(rows, seq.root.Head.Number+1)
+		for _, op := range ends {
+			key := claims.LeaseKey(op.GetEndClaimLease().GetLease())
+			if row, err := catalog.ClaimLeases.Get(seq.cfg.Log.Catalog(ctx, head), key); err == nil && !row.Value.GetEnded() {
+				seq.leases.StopAsking(row.Value.GetClient())
 			}
-			answered := make(chan struct{})
-			answers = append(answers, answered)
-			seq.Submit(&Request{Write: w}, func(*api.Outcome) { close(answered) }) // If it fails, the next tick tries again.
 		}
-		for _, answered := range answers {
-			select {
-			case <-answered:
-			case <-ctx.Done():
-			}
+		if mayNote {
+			noter.send(notes, head.Number)
+		}
+		ender.send(ends, head.Number)
+		ender.await(ctx)
+	}
+}
+
+// ownWriter sends rounds of the committer's own writes. What fails is left to the next round.
+type ownWriter struct {
+	seq      *sequencer
+	client   []byte
+	sequence uint64
+	answers  []chan struct{} // These are of the last round. Each holds a token once its write is answered.
+}
+
+func newOwnWriter(seq *sequencer) *ownWriter {
+	return &ownWriter{seq: seq, client: codec.AppendFixed(codec.AppendFixed(nil, commitlog.Nonce()), commitlog.Nonce())}
+}
+
+// send starts a round. The last must have been answered.
+func (w *ownWriter) send(ops []*api.Op, since uint64) {
+	first := w.sequence + 1
+	w.answers = nil
+	for some := range slices.Chunk(ops, leasesPerEnd) {
+		w.sequence++
+		answered := make(chan struct{}, 1)
+		w.answers = append(w.answers, answered)
+		write := &api.Write{Client: w.client, Sequence: w.sequence, Awaited: first, Since: since, Ops: some}
+		w.seq.Submit(&Request{Write: write}, func(*api.Outcome) { answered <- struct{}{} })
+	}
+}
+
+func (w *ownWriter) idle() bool {
+	return !slices.ContainsFunc(w.answers, func(answered chan struct{}) bool { return len(answered) == 0 })
+}
+
+func (w *ownWriter) await(ctx context.Context) {
+	for _, answered := range w.answers {
+		select {
+		case <-answered:
+		case <-ctx.Done():
 		}
 	}
 }

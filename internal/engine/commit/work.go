@@ -84,7 +84,7 @@ func (m meter) check() error {
 // bound does one operation of a write that can be undone, and cuts it short if the write comes to cost too much.
 func (m meter) bound(req *write, op *api.Op, do func() error) error {
 	// A server ends many leases in one write, and would only send it again if it were refused. It does that for any that are left out.
-	if !m.trial && op.GetEndClaimLease() != nil && req.GetWho() == "" {
+	if !m.trial && (op.GetEndClaimLease() != nil || op.GetNoteSilence() != nil) && req.GetWho() == "" {
 		if m.spent().work > m.limit {
 			return nil
 		}

@@ -64,7 +64,7 @@ func widen(q, other *api.Question) {
 type inbox struct {
 	questions map[uint64]*question
 	unsent    *question     // All who ask before the next notice share this one.
-	silent    time.Duration // The client has not polled for so long.
+	silent    time.Duration // The client has not polled for so long while it was asked. It may have written.
 }
 
 type question struct {
@@ -75,7 +75,7 @@ type question struct {
 	failure *api.Error // If it is set when done is closed, the mount has had no fair chance to answer.
 }
 
-// Ask puts the questions to their clients, all at once. It returns when each has answered, or has not polled for a
+// Ask puts the questions to their clients, all at once. It returns when each has answered, or has been silent for a
 // Term, or has had AskTimeout. Whatever is still open or locked then counts as such.
 // It fails if the epoch has ended, or if an outage keeps a client from answering.
 func (t *Table) Ask(ctx context.Context, questions Questions) *api.Error {
@@ -115,6 +115,7 @@ func (t *Table) ask(client string, about *api.Question) *question {
 	if in == nil {
 		in = &inbox{questions: map[uint64]*question{}}
 		t.inboxes[client] = in
+		t.silence.watch(client)
 	}
 	if in.unsent == nil {
 		in.unsent = &question{Question: &api.Question{Id: rand.Uint64()}, made: time.Now(), done: make(chan struct{})}
@@ -122,10 +123,7 @@ func (t *Table) ask(client string, about *api.Question) *question {
 		if h := t.byClient[client]; h != nil {
 			t.give(h, &order{question: in.unsent.Question})
 		}
-		select {
-		case t.asked <- struct{}{}:
-		default:
-		}
+		t.startTicks()
 	}
 	widen(in.unsent.Question, about)
 	return in.unsent
@@ -134,6 +132,7 @@ func (t *Table) ask(client string, about *api.Question) *question {
 // passQuestions gives a new holder what its client has yet to answer.
 func (t *Table) passQuestions(h *holder) {
 	delete(t.unmounted, h.client)
+	t.Hear(h.client)
 	if in := t.inboxes[h.client]; in != nil {
 		for _, q := range in.questions {
 			t.give(h, &order{question: q.Question})
@@ -150,6 +149,7 @@ func (t *Table) sealQuestions(client string) {
 
 // takeAnswers is for a poll that has just arrived.
 func (t *Table) takeAnswers(client string, answered []uint64) {
+	t.Hear(client)
 	in := t.inboxes[client]
 	if in == nil {
 		return
@@ -205,7 +205,14 @@ func (t *Table) noteUnmount(client string) {
 	})
 }
 
-// timeQuestions counts ticks while any question is unanswered.
+func (t *Table) startTicks() {
+	select {
+	case t.asked <- struct{}{}:
+	default:
+	}
+}
+
+// timeQuestions counts ticks while there is a mount, or a question.
 func (t *Table) timeQuestions(ctx context.Context) {
 	for {
 		select {
@@ -213,8 +220,10 @@ func (t *Table) timeQuestions(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for retry.Sleep(ctx, askTick) && t.hasQuestions() {
-			t.tick(t.confirm(ctx) == nil, t.cfg.Committing())
+		for retry.Sleep(ctx, askTick) && (t.silence.watchesAny() || t.hasQuestions()) {
+			began := time.Now()
+			confirmed := t.confirm(ctx) == nil
+			t.tick(began, confirmed, t.cfg.Committing())
 		}
 	}
 }
@@ -225,7 +234,8 @@ func (t *Table) hasQuestions() bool {
 	return len(t.inboxes) > 0
 }
 
-func (t *Table) tick(confirmed, committing bool) {
+// tick follows a read of the register that began at some time.
+func (t *Table) tick(began time.Time, confirmed, committing bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !confirmed {
@@ -233,7 +243,11 @@ func (t *Table) tick(confirmed, committing bool) {
 	}
 	// After a failover or a loss of the quorum, mounts first get a Term to find the committer.
 	findable := confirmed && time.Since(t.reachable) >= Term
+	if findable {
+		t.silence.tick()
+	}
 	for client, in := range t.inboxes {
+		outOfReach := findable && t.silence.outOfReach(client)
 		if findable {
 			in.silent += askTick
 		}
@@ -243,6 +257,8 @@ func (t *Table) tick(confirmed, committing bool) {
 			}
 			switch {
 			case confirmed && (in.silent >= Term || q.waited >= t.cfg.AskTimeout):
+				t.settle(client, q, nil)
+			case outOfReach && !q.made.After(began): // Until then it cannot have found another committer.
 				t.settle(client, q, nil)
 			case time.Since(q.made) > 2*t.cfg.AskTimeout:
 				t.settle(client, q, api.Errorf(api.Code_UNAVAILABLE, "", "a mount cannot finish its files now"))

@@ -372,9 +372,17 @@ func TestOnlyTimeInWhichAHolderCouldAnswerCountsAgainstIt(t *testing.T) {
 	}{
 		"commits stall":          {fault: stall(15 * time.Second)},
 		"commits stall for long": {fault: stall(25 * time.Second), want: api.Code_UNAVAILABLE},
-		"its read lease has lapsed": {fault: func(_ *world, m *mount) {
+		"its read lease has lapsed, and it has closed the file by a write": {fault: func(w *world, m *mount) {
+			held := m.claimLease()
 			m.cut.Store(true)
 			committest.Pass(longest)
+			w.send(lockOf(held))
+			time.AfterFunc(time.Second, func() { m.cut.Store(false) })
+		}},
+		"its read lease has lapsed, and it has taken a claim lease": {fault: func(_ *world, m *mount) {
+			m.cut.Store(true)
+			committest.Pass(longest)
+			m.claimLease()
 			time.AfterFunc(time.Second, func() { m.cut.Store(false) })
 		}},
 		"it is slow to find a new committer": {fault: func(w *world, m *mount) {
@@ -401,6 +409,29 @@ func TestOnlyTimeInWhichAHolderCouldAnswerCountsAgainstIt(t *testing.T) {
 				}
 				committest.Pass(10 * time.Second)
 			})
+		})
+	}
+}
+
+func TestASilentMountIsWaitedForOnce(t *testing.T) {
+	for _, c := range []struct{ silent, least, most time.Duration }{
+		{silent: 0, least: 3 * time.Second, most: leases.Term + promptly},
+		{silent: 2 * time.Second, least: time.Second, most: 2*time.Second + promptly},
+		{silent: longest, most: promptly},
+	} {
+		simulate(t, fakestore.Calm(), func(w *world) {
+			m := w.holder("/a")
+			m.cut.Store(true)
+			committest.Pass(c.silent)
+			question := &commit.ClientQuestion{Client: m.client, Question: &api.Question{All: true}}
+			for range 2 {
+				start := time.Now()
+				err := w.committer().SendRequest(&commit.Request{Questions: []*commit.ClientQuestion{question}}).Outcome().GetError()
+				if took := time.Since(start); err != nil || took < c.least || took > c.most {
+					w.Errorf("after %v of silence, a question took %v and gave %v", c.silent, took, err)
+				}
+				c.least, c.most = 0, promptly
+			}
 		})
 	}
 }

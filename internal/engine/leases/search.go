@@ -120,7 +120,7 @@ func (s *Search) Blockers(lease *api.Lease, lock *api.Lock) {
 
 func (s *Search) ask(claimLease string, q *api.Question) {
 	row, err := catalog.ClaimLeases.Get(s.rows, claimLease)
-	if !s.failed(err) {
+	if !s.failed(err) && !row.Value.GetEnded() {
 		s.Questions.add(row.Value.GetClient(), q)
 	}
 }
@@ -128,7 +128,7 @@ func (s *Search) ask(claimLease string, q *api.Question) {
 // Everybody finds each mount that has an open file or a lock. Nothing else leads to the writer of a removed file.
 func (s *Search) Everybody() {
 	for row, err := range catalog.ClaimLeases.Scan(s.rows, "") {
-		if !s.failed(err) {
+		if !s.failed(err) && !row.Value.GetEnded() {
 			s.Questions.add(row.Value.GetClient(), &api.Question{All: true})
 		}
 	}

@@ -98,6 +98,7 @@ type Table struct {
 	unmounted map[string]bool   // These clients have lately said that they will not poll again.
 	reachable time.Time         // The register has confirmed this epoch ever since then.
 	asked     chan struct{}
+	silence   silence
 }
 
 // state is where a lease is in its life. It only moves forward.
@@ -149,6 +150,7 @@ func New(cfg Config, version uint64) *Table {
 		grants: btree.NewG(32, grant.less), unknown: map[*order]bool{}, recalls: map[string]*Recall{},
 		due: newWorklist[*poll](), unlisted: newWorklist[*holder](),
 		inboxes: map[string]*inbox{}, unmounted: map[string]bool{}, asked: make(chan struct{}, 1),
+		silence: silence{heard: map[string]time.Duration{}},
 	}
 	t.past.note(version, cfg.Quiet)
 	return t

@@ -61,6 +61,12 @@ func errnoOf(err error) syscall.Errno {
 // directory or file locked meanwhile, against the very removals that would make room.
 const roomWait = 5 * time.Second
 
+// unasked returns the context of a save that no program waits for. It soon gives up on a full bucket, since the file's
+// next write would wait for it with the kernel's lock of the file held, and a rename behind that with the directory's.
+func (f *fileSystem) unasked() context.Context {
+	return conn.WaitingForRoom(f.ctx, 100*time.Millisecond)
+}
+
 // noRoom gives the end of that wait its errno.
 func noRoom(err error) error {
 	if api.AsError(err).GetBucketFull() {

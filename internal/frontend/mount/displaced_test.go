@@ -18,6 +18,7 @@ import (
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/lab/known"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -365,7 +366,7 @@ func TestANewFileThatIsGoneNeverComesBack(t *testing.T) {
 	for name, end := range map[string]func(*rig, mounted){
 		"unlinked": func(r *rig, m mounted) { r.ok(os.Remove(m.at("f"))) },
 		"set aside": func(r *rig, m mounted) {
-			m.fs.setAllAside(client.ErrLockLost)
+			m.fs.setAllAside(conn.NoUser, client.ErrLockLost)
 			r.committed(r.other.Remove(r.Context(), "/f", client.RemoveOptions{Force: true}))
 		},
 	} {

@@ -116,3 +116,20 @@ func mountOfSmallBucket(t *testing.T) (*rig, mounted, func()) {
 		r.fails(err, syscall.ENOSPC)
 	}
 }
+
+func TestATimersSaveGivesUpOnAFullBucket(t *testing.T) {
+	r, m, fill := mountOfSmallBucket(t)
+	log := r.openSynced(m, "log", "one ")
+	fill()
+	r.more(log, "two ")
+	attended := make(chan struct{}, 1)
+	go func() {
+		m.attend()
+		attended <- struct{}{}
+	}()
+	r.await("the timer's save has given up", func() bool { return len(attended) > 0 })
+	r.more(log, "three")
+	r.ok(r.cluster.Store.SetFaults(t.Context(), fakestore.Faults{}))
+	r.ok(log.Close())
+	r.holds("/log", "one two three")
+}

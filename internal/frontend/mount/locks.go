@@ -30,8 +30,8 @@ import (
 //   - When a lock is released, what was written to the file is saved first, or else never. So is any other file
 //     whose save has failed while a lock was held, since nothing says which files a lock is for.
 //   - A request for a lock that fails leaves its owner with no more than it had.
-//   - A lost lock is given up only after all the mount's unsaved writes have been dropped. Until
-//     then the SDK refuses every write, so nothing that was done under the lock lands after it.
+//   - A lost lock is given up only after all the unsaved writes of its user have been dropped (authors.go). Until
+//     then the SDK refuses that user's writes, so nothing that was done under the lock lands after it.
 //     That holds too while it is unknown whether a lock that has been released was lost before.
 //   - A release that a signal has left running ends before its owner's next request, which hears of a failure.
 //   - No mutex is held while a request waits for a lock, or while the kernel is notified.
@@ -127,6 +127,7 @@ func (f *fileSystem) setLock(ctx, waiting context.Context, in *fuse.LkIn) error 
 	if err != nil {
 		return err
 	}
+	f.noteLocker(o, in.Uid)
 	flock := in.LkFlags&fuse.LK_FLOCK != 0
 	f.table.locked(func() {
 		for other := range n.handles { // An fcntl lock counts for all of its process's descriptors.
@@ -151,7 +152,7 @@ func (f *fileSystem) setLock(ctx, waiting context.Context, in *fuse.LkIn) error 
 	}
 	if !lockranges.Equal(lockranges.With(held, want.Range()), lockranges.Strongest(held, want.Range())) {
 		// A signal must not have other files set aside.
-		f.locks.beginRelease(o, func() error { f.settleFailures(f.ctx); return nil })
+		f.locks.beginRelease(o, func() error { f.settleFailures(f.ctx, o.lock.User()); return nil })
 		if err := f.locks.awaitRelease(ctx, o); err != nil {
 			return err
 		}
@@ -244,7 +245,7 @@ func (f *fileSystem) unlock(ctx context.Context, n *node, o *owner, bytes client
 	var unsaved error
 	if f.locks.holdsAny(o) {
 		unsaved = f.saveOrSetAside(ctx, n)
-		f.settleFailures(ctx)
+		f.settleFailures(ctx, o.lock.User())
 	}
 	return errors.Join(unsaved, f.release(ctx, o, bytes.Range()))
 }
@@ -255,18 +256,18 @@ func (f *fileSystem) release(ctx context.Context, o *owner, r *api.LockRange) er
 	if len(o.lock.Held()) == 0 {
 		return nil
 	}
-	fence := o.lock.Fence()
+	fence, user := o.lock.Fence(), o.lock.User()
 	err := o.lock.Release(ctx, r)
 	if unanswered(err) {
-		go f.awaitVerdict(fence)
+		go f.awaitVerdict(fence, user)
 		return errUnconfirmed
 	}
 	defer fence.Close()
 	if !errors.Is(err, client.ErrFenced) {
 		return err
 	}
-	f.setAllAside(err)
-	// An owner that gives up only a part still counts on the rest, so the mount stays fenced.
+	f.setAllAside(user, err)
+	// An owner that gives up only a part still counts on the rest, so its user stays fenced.
 	if len(lockranges.Without(o.lock.Held(), r)) == 0 {
 		_ = o.lock.Close(ctx) // It fails as Release did.
 	}
@@ -287,17 +288,19 @@ func (f *fileSystem) saveOrSetAside(ctx context.Context, n *node) (unsaved error
 
 // noteFailure follows a save that a program has asked for.
 func (f *fileSystem) noteFailure(file *openFile, err error) {
-	if err != nil && f.locks.inUse() {
+	if err != nil && f.underLock(file) {
 		f.table.locked(func() { file.failedUnderLock = true })
 	}
 }
 
-// settleFailures comes before a lock is released or weakened. Each save that has failed under a lock is made now or never.
-func (f *fileSystem) settleFailures(ctx context.Context) {
+// settleFailures comes before a user's lock is released or weakened.
+// Each of that user's saves that has failed under a lock is made now or never.
+func (f *fileSystem) settleFailures(ctx context.Context, user uint32) {
 	files := f.allFiles()
 	f.table.locked(func() {
 		files = slices.DeleteFunc(files, func(file *openFile) bool { return !file.failedUnderLock })
 	})
+	files = slices.DeleteFunc(files, func(file *openFile) bool { return !conn.Binds(user, f.authorsOf(file)) })
 	var err error
 	for _, file := range files {
 		if !unanswered(err) { // One timeout is enough.
@@ -310,12 +313,12 @@ func (f *fileSystem) settleFailures(ctx context.Context) {
 }
 
 // awaitVerdict follows a release that no server has answered.
-// The mount's writes stay fenced until one tells whether the lock had been lost.
-func (f *fileSystem) awaitVerdict(fence *client.Fence) {
+// The user's writes stay fenced until one tells whether the lock had been lost.
+func (f *fileSystem) awaitVerdict(fence *client.Fence, user uint32) {
 	for retry.Sleep(f.ctx, verdictPause) {
 		err := fence.Check(f.ctx)
 		if errors.Is(err, client.ErrFenced) {
-			f.setAllAside(err)
+			f.setAllAside(user, err)
 		} else if err != nil {
 			continue
 		}
@@ -324,20 +327,23 @@ func (f *fileSystem) awaitVerdict(fence *client.Fence) {
 	}
 }
 
-func (f *fileSystem) setAllAside(why error) {
+func (f *fileSystem) setAllAside(user uint32, why error) {
 	for _, file := range f.allFiles() {
-		f.setAside(file, why)
+		f.setAsideFor(user, file, why)
 	}
 }
 
 // setAside sees to it that a file's unsaved writes, if it has any, are never saved. They are kept on this machine.
-func (f *fileSystem) setAside(file *openFile, why error) {
+func (f *fileSystem) setAside(file *openFile, why error) { f.setAsideFor(conn.NoUser, file, why) }
+
+// setAsideFor is setAside, if a user's locks bind those writes.
+func (f *fileSystem) setAsideFor(user uint32, file *openFile, why error) {
 	f.collectPages(file)
 	if f.lock(context.WithoutCancel(f.ctx), file) != nil {
 		return // It is closing, and has no unsaved writes.
 	}
 	defer file.mu.unlock()
-	if file.state != dirty && file.state != failed {
+	if file.state != dirty && file.state != failed || !conn.Binds(user, f.authorsOf(file)) {
 		return
 	}
 	f.withdraw(file)

@@ -26,6 +26,7 @@ func (f *fileSystem) writeBack(ctx context.Context, h *handle, data []byte, offs
 	file.mu.mustLock()
 	defer file.mu.unlock()
 	f.becomeLive(ctx, file)
+	f.noteMappers(file)
 	file.written = true
 	f.noteWrite(h)
 	err := file.bytes.Hold(ctx, data, offset)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 // One that has lost its name lasts until its readers have gone too, since nothing else has its bytes.
 type openFile struct {
 	first *node // It was opened through this node, whose sight is the base of the unsaved writes.
+
+	authors atomic.Pointer[[]uint32] // See authors.go.
 
 	// These are under the table's mutex.
 	nodes   map[*node]bool
@@ -81,7 +84,8 @@ func (f *fileSystem) writeOptions(file *openFile) write.Options {
 	}
 	return write.Options{
 		Spool: f.Spool, KeepRecent: true, Settle: true, Saved: saved, Opened: opened, Locks: locks, Relock: relock,
-		HasJob: func() bool { return f.hasJob(file) },
+		HasJob:  func() bool { return f.hasJob(file) },
+		Authors: func() []uint32 { return f.authorsOf(file) },
 	}
 }
 
@@ -263,7 +267,7 @@ func (f *fileSystem) saveForOthers(ctx context.Context, id entryID) error {
 // attend saves a file that stays open.
 func (f *fileSystem) attend(file *openFile) {
 	began := time.Now()
-	ctx, cancel := context.WithCancel(f.ctx)
+	ctx, cancel := context.WithCancel(f.unasked())
 	defer cancel()
 	open := false
 	f.table.locked(func() {

@@ -143,6 +143,9 @@ func (f *fileSystem) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAtt
 	if !concerned() {
 		return false, nil
 	}
+	if err := f.admitAuthor(ctx, file); err != nil {
+		return true, err
+	}
 	number, _ := in.GetFh() // No handle has the number 0.
 	h := f.table.handle(number)
 	if h == nil || h.file != file {

@@ -144,6 +144,7 @@ type ownerRecord struct {
 	Flock            bool
 	OpenFile, Handle uint64
 	Held, Here       []*api.LockRange
+	User             []uint32      // Its lock binds this one user's writes, or else everybody's.
 	Unheard          syscall.Errno // Unless it is 0, a release has failed with this.
 }
 
@@ -316,7 +317,7 @@ func (f *fileSystem) recordLocks(s *snapshot, claims int) (settled bool) {
 			locks = append(locks, o.lock)
 			s.Owners = append(s.Owners, ownerRecord{
 				File: file.id, ID: o.id, Claim: o.lock.Claim(), Flock: o.flock,
-				OpenFile: numberOf(o.openFile), Handle: numberOf(o.handle), Here: o.here,
+				OpenFile: numberOf(o.openFile), Handle: numberOf(o.handle), Here: o.here, User: []uint32{o.lock.User()},
 			})
 			if o.release != nil {
 				s.Owners[len(s.Owners)-1].Unheard = errnoOf(o.release.err)
@@ -406,8 +407,8 @@ func (f *fileSystem) resume(s *snapshot, files []*openFile) {
 	defer t.mu.Unlock()
 	for _, r := range s.Owners {
 		file, id := f.locks.fileOf(r.File), ownerID{r.ID, r.Flock, t.handles[r.OpenFile]}
-		lock := f.conn.AssumeLock(r.Flock, r.Claim, r.Held)
-		file.owners[id] = &owner{ownerID: id, file: file, lock: lock, handle: t.handles[r.Handle], here: r.Here}
+		lock := f.conn.AssumeLock(r.Flock, r.Claim, append(r.User, conn.NoUser)[0], r.Held)
+		file.owners[id] = &owner{ownerID: id, file: file, lock: lock, handle: t.handles[r.Handle], here: r.Here, hasLocker: true}
 		if r.Unheard != 0 {
 			failed := &release{done: make(chan struct{}), err: r.Unheard}
 			close(failed.done)

@@ -165,11 +165,13 @@ func (f *fileSystem) dropPages(h *handle, offset int64, length int, mapped bool)
 // permitSize refuses a change that reaches up to end, if it is known that the change could not be saved.
 // Like resize, it runs under the file's mu.
 func (f *fileSystem) permitSize(ctx context.Context, n *node, file *openFile, end uint64) error {
-	switch {
-	case file.state == setAside:
+	if file.state == setAside {
 		return errSetAside
-	case f.Client.Fenced():
-		return client.ErrLockLost
+	}
+	if err := f.admitAuthor(ctx, file); err != nil {
+		return err
+	}
+	switch {
 	case end > api.MaxFile:
 		return syscall.EFBIG
 	case end > uint64(file.bytes.Size()):

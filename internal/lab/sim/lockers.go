@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,9 +12,14 @@ import (
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
 
-const turnsFile = "/turns"
+const (
+	turnsFile = "/turns"
+	// No turn changes this file, so only the trace of a lost lock can show that another has had it.
+	turnsLock = "/turns.lock"
+)
 
 // lockers take turns under a lock. In each, one looks at the size of a file, and appends a line that starts with that size.
 // If two held the lock at once, or a write landed after its turn, some line would not be where it says.
@@ -25,18 +31,34 @@ type lockers struct {
 func newLockers() crew { return &lockers{fates: map[string]string{}} }
 
 func (l *lockers) prepare(ctx context.Context, c *client.Client) error {
-	return create(ctx, c, turnsFile)
+	return cmp.Or(create(ctx, c, turnsFile), create(ctx, c, turnsLock))
+}
+
+// style returns the file that the lockers lock, and the longest pause between turns. In half of the schedules they
+// poll as mounts do, and so resume the locks that they lose. They then leave each other time for that.
+func (k *worker) style() (locked string, pause time.Duration, polls bool) {
+	switch k.world.seed % 4 {
+	case 1:
+		return turnsLock, 20 * time.Second, true
+	case 3:
+		return turnsFile, 20 * time.Second, true
+	}
+	return turnsFile, 100 * ms, false
 }
 
 func (l *lockers) work(ctx context.Context, k *worker) error {
+	locked, pause, polls := k.style()
+	if polls {
+		defer lease.Start(k.client.Internal().Conn, lease.Options{}).Close()
+	}
 	lock := k.client.NewLock(client.Flock)
-	for n := 0; k.going(100 * ms); n++ {
+	for n := 0; k.going(max(100*ms, time.Duration(n%2)*pause)); n++ {
 		err := k.hastily(ctx, func(ctx context.Context) error {
-			return lock.Acquire(ctx, turnsFile, client.LockOptions{Wait: !k.chance(4)})
+			return lock.Acquire(ctx, locked, client.LockOptions{Wait: !k.chance(4)})
 		})
 		k.note("acquires", "result", err)
 		if err == nil {
-			err = l.takeTurn(ctx, k, n)
+			err = l.takeTurn(ctx, k, n, polls)
 			closed := k.hastily(ctx, lock.Close)
 			k.note("closes", "result", closed)
 			if errors.Is(closed, client.ErrFenced) {
@@ -52,7 +74,7 @@ func (l *lockers) work(ctx context.Context, k *worker) error {
 	}
 	// Nobody may be left holding the lock, or in its queue.
 	for {
-		err := lock.Acquire(ctx, turnsFile, client.LockOptions{Wait: true})
+		err := lock.Acquire(ctx, locked, client.LockOptions{Wait: true})
 		k.note("acquires for the last time", "result", err)
 		if err == nil {
 			err = lock.Close(ctx)
@@ -82,7 +104,7 @@ func (k *worker) hastily(ctx context.Context, call func(context.Context) error) 
 	return call(ctx)
 }
 
-func (l *lockers) takeTurn(ctx context.Context, k *worker, n int) error {
+func (l *lockers) takeTurn(ctx context.Context, k *worker, n int, polls bool) error {
 	info, err := k.client.Stat(ctx, turnsFile)
 	if err != nil {
 		return err
@@ -90,6 +112,15 @@ func (l *lockers) takeTurn(ctx context.Context, k *worker, n int) error {
 	time.Sleep(k.between(0, 100*ms))
 	if k.chance(6) { // The longer cut outlasts the lease.
 		k.cutOff(pick(k.dice, k.between(0, 1000*ms), k.between(7*time.Second, 14*time.Second)))
+	}
+	lapses := polls && k.chance(2)
+	if lapses {
+		length := k.between(9*time.Second, 16*time.Second)
+		for _, server := range k.world.addresses() {
+			k.world.network.Cut(k.name, server)
+			time.AfterFunc(length, func() { k.world.network.Mend(k.name, server) })
+		}
+		time.Sleep(length - k.between(0, 1000*ms))
 	}
 	text := fmt.Sprintf("%d %s-%d\n", info.Size, k.name, n)
 	err = k.hastily(ctx, func(ctx context.Context) error {
@@ -103,6 +134,9 @@ func (l *lockers) takeTurn(ctx context.Context, k *worker, n int) error {
 	case err == nil:
 		l.fates[text] = acknowledged
 		k.world.count("turns", 1)
+		if lapses {
+			k.world.count("turns after a silence that outlasted the lease", 1)
+		}
 	case !errors.Is(err, client.ErrUnknown):
 		l.fates[text] = refused
 	}

@@ -18,17 +18,19 @@ import (
 // All the locks and open files of one Conn are under one claim lease, which it takes when it first needs one.
 //
 // Invariants:
-//   - Every write that can change the tree carries the lease's fence, from before a lock is granted
-//     until the lock has been given up. If the lease ends meanwhile, all those writes fail.
+//   - Every write that can change the tree carries the lease's fence, from before a lock is granted until the lock has
+//     been given up. If the lease ends meanwhile, the servers refuse them all. Which are sent again is told in holds.go.
 //   - A write whose outcome is unknown raises the fence's generation.
 //     So it cannot land after the next change of a lock.
 //   - The fence names the last change of a lock. If a recovery has undone that, the lease counts as ended.
-//   - A lock is released or weakened only once the writes that were on their way have ended, in one way or the other.
 //   - A claim that the servers may hold and its owner does not is released in the background.
 const (
 	// claimLeaseDuration is how long locks and open files outlive a holder that dies or is cut off.
 	claimLeaseDuration = 8 * time.Second
 	renewEvery         = claimLeaseDuration / 5
+	// trustFor is how long a renewal shows that the committer still has this client asked about its files.
+	// That stops after leases.Term, which leaves a second for the next poll.
+	trustFor = 3 * time.Second
 	// idleRenewals is how many times in a row a lease with no claims is renewed before it is ended.
 	idleRenewals = 5
 )
@@ -41,7 +43,13 @@ type claimTable struct {
 	mu     sync.Mutex
 	lease  *ClaimLease   // It is nil if there is none, or the last has ended.
 	taking chan struct{} // It is closed when the lease that is being taken has been, or has not.
-	lost   int           // How many locks have been lost and not given up.
+
+	// See holds.go.
+	holds      map[*hold]bool
+	kinds      map[holdKind]int
+	flights    map[*boundWrite]bool
+	decided    chan struct{} // Unless it is nil, it is closed when a hold ceases to be lapsed.
+	diminished uint64        // This counts the times that a lock has been lost, released or weakened.
 
 	lingering map[uint64]*Lock // By claim, these are the locks that may come to have a spare.
 }
@@ -53,26 +61,10 @@ type ClaimLease struct {
 	lockedIn   []uint64  // This is api.Fence.locked_in. It is replaced, and never changed in place.
 	heard      time.Time // The committer has renewed it since then.
 	claims     int       // How many locks and open files use it, including those on their way.
-	locks      int       // How many of those are locks that hold something, or Fences.
-	releases   uint64    // This counts the times that a lock has been released or weakened.
 	joined     bool      // A claim has joined it since the last renewal was due, and may have left again.
 	ended      bool
 	repairs    map[uint64]func(context.Context) // By claim, what makes the servers agree with this client again.
-	flights    map[chan struct{}]bool           // Each is closed when a write that was sent under a lock has ended.
-}
-
-// ErrLockLost is why the writes of a client that has lost a lock fail. It matches FENCED.
-var ErrLockLost = api.Errorf(api.Code_FENCED, "",
-	"this client was out of reach for too long, or a recovery undid a lock, and it can change nothing until it has given its locks up")
-
-// Fenced reports whether the client knows that it has lost a lock which it has not given up yet.
-func (c *Conn) Fenced() bool {
-	if !c.claims.used.Load() {
-		return false
-	}
-	c.claims.mu.Lock()
-	defer c.claims.mu.Unlock()
-	return c.claims.lost > 0
+	over       chan struct{}                    // It is closed when ended is set.
 }
 
 // needsFence reports whether op does more than look after a pin or a write lease.
@@ -80,64 +72,8 @@ func needsFence(op *api.Op) bool {
 	return op.GetTakeLease() == nil && op.GetRenewLease() == nil && op.GetDropLease() == nil
 }
 
-type begunUnder struct{}
-
-// BeginWrite is for a write that has to read or to upload before it can be sent. If a lock is held, the write is on its way
-// from now on: a release waits for it, and it fails if the lock is lost. Make it with the context, and then call end.
-func (c *Conn) BeginWrite(ctx context.Context) (_ context.Context, end func()) {
-	if ctx.Value(begunUnder{}) != nil {
-		return ctx, func() {}
-	}
-	var lease *ClaimLease
-	c.claims.locked(func() {
-		if held := c.claims.lease; held != nil && held.locks > 0 {
-			lease = held
-		}
-		if c.claims.lost > 0 {
-			lease = &ClaimLease{ended: true}
-		}
-	})
-	if lease == nil {
-		return ctx, func() {}
-	}
-	return context.WithValue(ctx, begunUnder{}, lease), c.claims.takeOff(lease)
-}
-
-// applyFenced is Do, for a client that may have a claim lease.
-func (c *Conn) applyFenced(ctx context.Context, r Request) (*api.Outcome, error) {
-	if lease, ok := ctx.Value(begunUnder{}).(*ClaimLease); ok {
-		return c.sendUnder(ctx, lease, r)
-	}
-	for {
-		c.claims.mu.Lock()
-		lease, lost := c.claims.lease, c.claims.lost > 0
-		locking := lease != nil && lease.locks > 0
-		c.claims.mu.Unlock()
-		leads := r.Queued != nil && !locking // If it were fenced and sent again, those that follow it would go first.
-		switch {
-		case lost && !r.Unfenced:
-			return nil, ErrLockLost
-		case lost || lease == nil || leads:
-			repeats := r.Ticket.InDoubt()
-			outcome, err := c.send(ctx, nil, r)
-			if repeats && errors.Is(err, api.Code_FENCED) { // That is the outcome of an attempt which had a fence.
-				continue
-			}
-			return outcome, err
-		}
-		outcome, err := c.sendUnder(ctx, lease, r)
-		if (locking && !r.Unfenced) || !errors.Is(err, api.Code_FENCED) {
-			return outcome, err
-		}
-	}
-}
-
 // sendUnder makes a write under a lease. It fails with FENCED only if the lease has ended.
 func (c *Conn) sendUnder(ctx context.Context, lease *ClaimLease, r Request) (*api.Outcome, error) {
-	if slices.ContainsFunc(r.Ops, changesData) {
-		landed := c.claims.takeOff(lease)
-		defer landed()
-	}
 	for {
 		fence := c.claims.fence(lease)
 		if fence == nil {
@@ -167,94 +103,6 @@ func (c *Conn) sendUnder(ctx context.Context, lease *ClaimLease, r Request) (*ap
 			c.claims.locked(func() { c.claims.end(lease) })
 			return outcome, ErrLockLost
 		}
-	}
-}
-
-// changesData reports whether op is one that a lock may be meant to protect.
-func changesData(op *api.Op) bool { return op.GetLock() == nil && op.GetGuard() == nil }
-
-// takeOff notes a write that is about to be sent, if a lock is held. Call landed when it has ended.
-func (t *claimTable) takeOff(lease *ClaimLease) (landed func()) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if lease.locks == 0 {
-		return func() {}
-	}
-	flight := make(chan struct{})
-	lease.flights[flight] = true
-	return func() {
-		t.locked(func() { delete(lease.flights, flight) })
-		close(flight)
-	}
-}
-
-// awaitFlights waits for the writes that are on their way now. Each then has an outcome, or has raised the generation.
-// Raising it at once would be quicker, but would fail the writes of all who share the client.
-func (t *claimTable) awaitFlights(ctx context.Context, lease *ClaimLease) error {
-	var flights []chan struct{}
-	t.locked(func() {
-		flights = slices.Collect(maps.Keys(lease.flights))
-		lease.releases++
-	})
-	for _, flight := range flights {
-		select {
-		case <-flight:
-		case <-ctx.Done():
-			return GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, "",
-				"a write that was sent under the lock is still on its way"))
-		}
-	}
-	return nil
-}
-
-// Fence keeps a client's writes under the lease of a lock that it no longer holds. If the lease ends, they
-// fail with FENCED until the Fence is closed. It is for a caller who has work left that was done under
-// the lock, and whose Release may go unanswered. It is not safe for concurrent use.
-type Fence struct {
-	conn  *Conn
-	lease *ClaimLease // It is nil if there is nothing to keep.
-}
-
-// Fence returns a Fence for what the owner holds now. Close it.
-func (l *Lock) Fence() *Fence {
-	t := &l.conn.claims
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if len(l.kept()) == 0 {
-		return &Fence{}
-	}
-	l.lease.claims++
-	t.countLock(l.lease, +1)
-	return &Fence{conn: l.conn, lease: l.lease}
-}
-
-// Check asks a server. It returns nil if the lease has lasted until now, and FENCED if it has not.
-func (f *Fence) Check(ctx context.Context) error {
-	if f.lease == nil {
-		return nil
-	}
-	_, err := f.conn.sendUnder(ctx, f.lease, Request{})
-	return err
-}
-
-// Close lets the client write again, whatever has become of the lease.
-func (f *Fence) Close() {
-	if f.lease == nil {
-		return
-	}
-	t := &f.conn.claims
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	f.lease.claims--
-	t.countLock(f.lease, -1)
-	f.lease = nil
-}
-
-// countLock changes the number of locks under a lease. The mutex must be held.
-func (t *claimTable) countLock(lease *ClaimLease, delta int) {
-	lease.locks += delta
-	if lease.ended {
-		t.lost += delta
 	}
 }
 
@@ -292,21 +140,39 @@ func (t *claimTable) end(lease *ClaimLease) {
 		return
 	}
 	lease.ended = true
-	t.lost += lease.locks
+	close(lease.over)
 	t.lease = nil
+	for _, h := range slices.Collect(maps.Keys(t.holds)) {
+		switch {
+		case h.standing != firm:
+		case h.lock != nil && h.lock.conn.polls.Load():
+			t.recount(h, holdKind{h.user, lapsed})
+			go h.lock.resume(h)
+		default:
+			t.lose(h)
+		}
+	}
 }
 
 // JoinLease returns the lease for a new claim, which it counts. The claim must leave it again.
 func (c *Conn) JoinLease(ctx context.Context) (*ClaimLease, error) {
+	if err := c.awaitUnfenced(ctx, usersOf(ctx)); err != nil {
+		return nil, err
+	}
+	return c.joinLease(ctx)
+}
+
+// joinLease is JoinLease, whatever has become of any lock.
+func (c *Conn) joinLease(ctx context.Context) (*ClaimLease, error) {
 	t := &c.claims
 	t.used.Store(true)
+	// Without this bound, all who wait would take their turn at timing out.
+	waiting, cancel := Bound(ctx, c.Options().Timeout)
+	defer cancel()
 	for {
 		t.mu.Lock()
-		lease, taking, lost := t.lease, t.taking, t.lost > 0
+		lease, taking := t.lease, t.taking
 		switch {
-		case lost:
-			t.mu.Unlock()
-			return nil, ErrLockLost
 		case lease != nil:
 			lease.claims++
 			lease.joined = true
@@ -320,7 +186,7 @@ func (c *Conn) JoinLease(ctx context.Context) (*ClaimLease, error) {
 		t.mu.Unlock()
 		select {
 		case <-taking:
-		case <-ctx.Done():
+		case <-waiting.Done():
 			return nil, GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, "", "nothing was sent"))
 		}
 	}
@@ -349,7 +215,7 @@ func (c *Conn) Lasts(ctx context.Context, lease *ClaimLease) (bool, error) {
 	var heard time.Time
 	c.claims.locked(func() { heard = lease.heard })
 	// The monotonic clock stops during a suspend.
-	if max(time.Since(heard), time.Since(heard.Round(0))) > claimLeaseDuration/2 {
+	if max(time.Since(heard), time.Since(heard.Round(0))) > trustFor {
 		if err := c.AskAbout(ctx, lease); err != nil {
 			return false, err
 		}
@@ -386,7 +252,7 @@ func (c *Conn) takeClaimLease(ctx context.Context) (*ClaimLease, error) {
 
 // startClaimLease makes a lease the client's, and keeps it alive. The mutex of the claims must be held.
 func (c *Conn) startClaimLease(id *api.Lease) {
-	c.claims.lease = &ClaimLease{id: id, repairs: map[uint64]func(context.Context){}, flights: map[chan struct{}]bool{}}
+	c.claims.lease = &ClaimLease{id: id, repairs: map[uint64]func(context.Context){}, over: make(chan struct{})}
 	c.link.renews.Store(true)
 	go c.keepClaimLease(c.claims.lease)
 }
@@ -400,7 +266,7 @@ func (c *Conn) keepClaimLease(lease *ClaimLease) {
 		ended, heard, repairs := lease.ended, lease.heard, lease.repairs
 		lease.repairs = map[uint64]func(context.Context){}
 		idle++
-		if lease.claims > 0 || lease.joined || len(repairs) > 0 {
+		if lease.claims > 0 || lease.joined || len(repairs) > 0 || len(t.holds) > 0 {
 			idle = 0
 		}
 		lease.joined = false

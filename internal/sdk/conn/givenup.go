@@ -52,10 +52,7 @@ func (l *Lock) forgetGivenUp() bool {
 	if lockranges.Equal(rest, l.held) {
 		return false
 	}
-	if len(rest) == 0 {
-		t.countLock(l.lease, -1)
-	}
-	l.held = rest
+	l.setHeld(rest)
 	l.unsure = true
 	l.changes++ // A wait that is granted now would bring the range back.
 	return true

@@ -34,7 +34,12 @@ func (c *Conn) Identity(claims int) (_ Identity, settled bool) {
 		id.LockedIn = t.lease.lockedIn
 		claims -= t.lease.claims
 	}
-	return id, claims == 0 && t.lost == 0 && t.taking == nil
+	for h := range t.holds {
+		if h.standing != firm || h.lock == nil || h.refs > 1 {
+			return id, false
+		}
+	}
+	return id, claims == 0 && t.taking == nil
 }
 
 // Assume is for a Conn that has neither written nor polled. From then on the servers may refuse the writes of the
@@ -75,9 +80,9 @@ func (l *Lock) Settled() bool {
 }
 
 // AssumeLock returns a lingering lock that has come with an Identity.
-func (c *Conn) AssumeLock(flock bool, claim uint64, held []*api.LockRange) *Lock {
+func (c *Conn) AssumeLock(flock bool, claim uint64, user uint32, held []*api.LockRange) *Lock {
 	l := c.NewLingeringLock(flock)
-	l.number = claim
+	l.number, l.user = claim, user
 	if len(held) == 0 {
 		return l
 	}
@@ -88,9 +93,12 @@ func (c *Conn) AssumeLock(flock bool, claim uint64, held []*api.LockRange) *Lock
 	if l.lease == nil {
 		l.lease = &ClaimLease{ended: true} // It has ended since, so the lock counts as lost.
 	}
-	l.held, l.granted = held, held
+	l.granted = held
+	l.setHeld(held)
 	t.lingering[claim] = l
 	l.lease.claims++
-	t.countLock(l.lease, +1)
+	if l.lease.ended {
+		t.lose(l.holding)
+	}
 	return l
 }

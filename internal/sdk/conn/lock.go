@@ -19,12 +19,13 @@ type Lock struct {
 	number uint64
 	waiter chan struct{} // It holds a token while a call waits. The servers keep one wait for each owner.
 
-	mu      LongMutex        // It is held during a write, but not during a wait.
-	lease   *ClaimLease      // It is nil unless the servers may know of the lock. It is changed as held is.
-	held    []*api.LockRange // Changing it takes the mutex of the client's claims as well.
-	changes uint64           // How many changes have been sent. Each ends the wait that the one before began.
-	awaited uint64           // A call is waiting for this change to be granted, unless it is 0.
-	unsure  bool             // The servers may have something other than held, or a wait.
+	mu      LongMutex            // It is held during a write, but not during a wait.
+	lease   *ClaimLease          // It is nil unless the servers may know of the lock. It is changed as held is.
+	held    []*api.LockRange     // Changing it takes the mutex of the client's claims as well.
+	changes uint64               // How many changes have been sent. Each ends the wait that the one before began.
+	awaited uint64               // A call is waiting for this change to be granted, unless it is 0.
+	unsure  bool                 // The servers may have something other than held, or a wait.
+	flights map[*boundWrite]bool // The next change waits for these.
 
 	// See spare.go. These are under mu.
 	granted    []*api.LockRange // The last change that was committed had these ranges.
@@ -34,11 +35,16 @@ type Lock struct {
 	lingers   bool
 	contended time.Time
 	givenUp   []*api.LockRange // See givenup.go.
+	user      uint32           // See holds.go.
+	holding   *hold            // It is nil unless something is held.
 }
 
 // NewLock returns an owner that holds nothing. It costs no request.
 func (c *Conn) NewLock(flock bool) *Lock {
-	return &Lock{conn: c, flock: flock, number: c.claims.numbers.Add(1), waiter: make(chan struct{}, 1)}
+	return &Lock{
+		conn: c, flock: flock, number: c.claims.numbers.Add(1), user: NoUser,
+		waiter: make(chan struct{}, 1), flights: map[*boundWrite]bool{},
+	}
 }
 
 // LockRequest names a range of a file, and says how to lock it.
@@ -89,6 +95,10 @@ func (l *Lock) queue(ctx context.Context, o LockRequest) error {
 }
 
 func (l *Lock) acquire(ctx context.Context, o LockRequest) error {
+	return l.resuming(ctx, func() error { return l.acquireOnce(ctx, o) }, nil)
+}
+
+func (l *Lock) acquireOnce(ctx context.Context, o LockRequest) error {
 	if ctx.Err() != nil || !l.mu.lockWithin(ctx) {
 		return GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, o.Path, "nothing was sent"))
 	}
@@ -101,7 +111,7 @@ func (l *Lock) acquire(ctx context.Context, o LockRequest) error {
 		if released && err == nil && !lockranges.Equal(l.held, lockranges.With(l.held, o.Range)) {
 			continue // A release that returned meanwhile must not undo this call.
 		}
-		if errors.Is(err, api.Code_FENCED) && len(l.held) == 0 && !l.conn.Fenced() {
+		if errors.Is(err, api.Code_FENCED) && len(l.held) == 0 && !l.conn.FencedFor(users{l.User()}) {
 			l.unsure = false
 			l.afterCall()
 			continue // The lease ended while nothing depended on it.
@@ -114,8 +124,13 @@ func (l *Lock) acquire(ctx context.Context, o LockRequest) error {
 
 // request asks for a range once. It is neither granted nor refused if another call has ended its wait.
 func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err error) {
+	if len(l.held) == 0 {
+		if err := l.conn.awaitUnfenced(ctx, users{l.User()}); err != nil {
+			return false, err
+		}
+	}
 	if l.lease == nil {
-		lease, err := l.conn.JoinLease(ctx)
+		lease, err := l.conn.joinLease(ctx)
 		if err != nil {
 			return false, err
 		}
@@ -187,6 +202,9 @@ func (l *Lock) obtain(ctx context.Context, op *api.Lock, base *api.Ref) (granted
 // send sends a change of the lock, and notes whether the servers are now known to agree with this client.
 // Any other operations come first, in the same write.
 func (l *Lock) send(ctx context.Context, op *api.Lock, base *api.Ref, first ...*api.Op) error {
+	if err := l.awaitFlights(ctx); err != nil {
+		return err
+	}
 	op.Claim = l.number
 	op.Flock = l.flock
 	ops := append(first, &api.Op{Base: base, Op: &api.Op_Lock{Lock: op}})
@@ -211,6 +229,10 @@ func (l *Lock) send(ctx context.Context, op *api.Lock, base *api.Ref, first ...*
 // MoveTo has the owner hold its ranges of another file instead. If it is refused, they stay where they are.
 // The lock must have stopped lingering.
 func (l *Lock) MoveTo(ctx context.Context, file *api.Ref) error {
+	return l.resuming(ctx, func() error { return l.moveOnce(ctx, file) }, nil)
+}
+
+func (l *Lock) moveOnce(ctx context.Context, file *api.Ref) error {
 	if err := l.enter(ctx); err != nil {
 		return err
 	}
@@ -271,23 +293,22 @@ func (l *Lock) hold(ranges []*api.LockRange) error {
 	t := &l.conn.claims
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	switch {
-	case len(ranges) > 0 && l.lease.ended:
+	if len(ranges) > 0 && l.lease.ended {
 		return ErrLockLost
-	case len(ranges) > 0 && len(l.held) == 0:
-		t.countLock(l.lease, +1)
-	case len(ranges) == 0 && len(l.held) > 0:
-		t.countLock(l.lease, -1)
 	}
-	l.held = ranges
+	l.setHeld(ranges)
 	return nil
 }
 
 // set has the servers replace what the owner holds with ranges, which are all held already. A lock that lingers
 // keeps the rest as a spare.
 func (l *Lock) set(ctx context.Context, ranges []*api.LockRange) error {
-	if err := l.conn.claims.awaitFlights(ctx, l.lease); err != nil {
-		return err
+	l.noteFlights()
+	// A spare that is only shared goes to nobody who could be in the way of those writes, so the wait is left to send.
+	if api.AnyExclusive(l.granted) {
+		if err := l.awaitFlights(ctx); err != nil {
+			return err
+		}
 	}
 	if l.linger() {
 		return l.confirm(ctx)
@@ -335,6 +356,10 @@ func (l *Lock) repair(ctx context.Context) {
 
 // Release gives up a range, once the writes that are on their way have ended.
 func (l *Lock) Release(ctx context.Context, r *api.LockRange) error {
+	return l.resuming(ctx, func() error { return l.releaseOnce(ctx, r) }, func() { l.giveUp(r) })
+}
+
+func (l *Lock) releaseOnce(ctx context.Context, r *api.LockRange) error {
 	if err := l.enter(ctx); err != nil {
 		l.giveUp(r)
 		return err

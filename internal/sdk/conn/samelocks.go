@@ -12,19 +12,19 @@ import (
 // ErrLockGone is the refusal of such a repeat.
 var ErrLockGone = api.Errorf(api.Code_FENCED, "", "the write was not applied, and a lock that it was sent under has ended")
 
-// HeldLocks stands for the locks that a Conn held at some time. It has no lease if there were none.
+// HeldLocks stands for the locks that a Conn held at some time. It is zero if there were none.
 type HeldLocks struct {
-	lease    *ClaimLease
-	releases uint64
+	any        bool
+	diminished uint64
 }
 
 func (t *claimTable) held() HeldLocks {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.lease == nil || t.lease.locks == 0 {
+	if len(t.holds) == 0 {
 		return HeldLocks{}
 	}
-	return HeldLocks{t.lease, t.lease.releases}
+	return HeldLocks{true, t.diminished}
 }
 
 // HeldLocks returns those that the client holds now.
@@ -32,7 +32,7 @@ func (c *Conn) HeldLocks() HeldLocks { return c.claims.held() }
 
 // StillHolds reports false if any of some locks may have been lost or released.
 func (c *Conn) StillHolds(locks HeldLocks) bool {
-	return locks.lease == nil || locks == c.claims.held()
+	return !locks.any || locks == c.claims.held()
 }
 
 func (c *Conn) applyUnderSameLocks(ctx context.Context, r Request) (*api.Outcome, error) {

@@ -12,6 +12,7 @@ package conn
 //   - Yield waits for no other client. So a lock that has a spare sends nothing that would have another asked.
 //   - A change that is not committed still asks a server whether the lease lasts, so no answer rests on a clock.
 //   - A release is committed if a write has been left in doubt, since only a commit makes that void.
+//   - The release of a lock that is only shared does not wait for the writes on their way. Its spare stands for it.
 
 import (
 	"context"
