@@ -16,6 +16,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/leases"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
 
@@ -434,6 +435,25 @@ func TestASilentMountIsWaitedForOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each epoch waits a whole term for a listed mount, which may hold any directory.
+func TestADeadMountLosesItsReadLeaseThroughRepeatedFailovers(t *testing.T) {
+	known.Bug(t)
+	simulate(t, fakestore.Calm(), func(w *world) {
+		w.holder("/a").cut.Store(true)
+		var moved atomic.Bool
+		w.failOver()
+		committest.Pass(promptly)
+		go func() { moved.Store(w.send(committest.WriteOf(op("mv /x /y"))).GetError() == nil) }()
+		for range 10 {
+			w.failOver()
+			committest.Pass(3 * time.Second)
+		}
+		if !moved.Load() {
+			t.Error("a mount that has been dead for 30 s still holds up the move of a directory")
+		}
+	})
 }
 
 func TestAMoveUnderThousandsOfHolders(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/retry"
-	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
 
 const (
@@ -35,7 +34,8 @@ func (l *lockers) prepare(ctx context.Context, c *client.Client) error {
 }
 
 // style returns the file that the lockers lock, and the longest pause between turns. In half of the schedules they
-// poll as mounts do, and so resume the locks that they lose. They then leave each other time for that.
+// say that they are mounts, and so resume the locks that they lose. They then leave each other time for that.
+// They answer no questions, so they always queue: a refusal would first wait for the holder's answer.
 func (k *worker) style() (locked string, pause time.Duration, polls bool) {
 	switch k.world.seed % 4 {
 	case 1:
@@ -49,12 +49,12 @@ func (k *worker) style() (locked string, pause time.Duration, polls bool) {
 func (l *lockers) work(ctx context.Context, k *worker) error {
 	locked, pause, polls := k.style()
 	if polls {
-		defer lease.Start(k.client.Internal().Conn, lease.Options{}).Close()
+		k.client.Internal().Conn.WillPoll()
 	}
 	lock := k.client.NewLock(client.Flock)
 	for n := 0; k.going(max(100*ms, time.Duration(n%2)*pause)); n++ {
 		err := k.hastily(ctx, func(ctx context.Context) error {
-			return lock.Acquire(ctx, locked, client.LockOptions{Wait: !k.chance(4)})
+			return lock.Acquire(ctx, locked, client.LockOptions{Wait: !k.chance(4) || polls})
 		})
 		k.note("acquires", "result", err)
 		if err == nil {

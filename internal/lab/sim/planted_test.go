@@ -5,6 +5,7 @@ package sim_test
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
@@ -25,6 +26,18 @@ func TestEachHazardOfReplicatedIsCaught(t *testing.T) {
 		planted.InstallBare, planted.LoadBare, planted.SkipInherited, planted.CarryFirst, planted.CarryForEver,
 		planted.DeleteUnstored, planted.AnnounceUnstored, planted.ReuseVersions,
 	)
+}
+
+func TestALockThatIsResumedAfterAnotherHasHadItIsCaught(t *testing.T) {
+	caught := false
+	c := &campaign{harsh: true, env: []string{"COPPICE_PLANTED=" + string(planted.KeepTraces)}, limit: *maxFailures}
+	c.failure = func(_ uint64, output []byte) {
+		caught = caught || strings.Contains(string(output), "the lock did not keep turns apart")
+	}
+	c.run(t, cmp.Or(*schedules, 3000))
+	if !caught {
+		t.Fatalf("%d schedules passed, and %d failed in other ways", c.passed, c.failed)
+	}
 }
 
 func catchEach(t *testing.T, ack api.Ack, bugs ...planted.Bug) {
