@@ -119,5 +119,9 @@ func (p *printer) printDetails(path string, info client.Info) {
 		field("attribute", fmt.Sprintf("%s=%q", p.name(name), info.Attrs[name]))
 	}
 	field("changed", info.Changed)
+	if info.Version == 0 {
+		field("version", "not settled: a mount with open files here has not answered; --json waits for it")
+		return
+	}
 	field("version", info.Version)
 }

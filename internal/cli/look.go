@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"runtime"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -54,11 +56,12 @@ func statCommand() *cobra.Command {
 	return withAt(clientCommand(&cobra.Command{
 		Use:     "stat PATH...",
 		Short:   "Describe entries, all at one version",
-		Long:    "Describe entries, all at one version. That version is what 'rm --seen' takes.",
+		Long:    "Describe entries, all at one version. That version is what 'rm --seen' takes.\n" +
+			"If a mount with files open in a directory is slow to say whether it has closed them, only --json waits for the version.",
 		Example: "  coppice stat /runs/42 /runs/42/reads.bam\n  coppice stat --json /runs/42 | jq .version",
 		Args:    cobra.MinimumNArgs(1),
 	}, func(in *invocation) error {
-		infos, err := in.view.StatAll(in.ctx, in.args)
+		infos, err := in.statSoon()
 		failures := []error{err}
 		for i, info := range infos {
 			if failures = append(failures, info.Err); info.Err == nil {
@@ -67,6 +70,30 @@ func statCommand() *cobra.Command {
 		}
 		return errors.Join(failures...)
 	}, treePath))
+}
+
+// statWait is how long stat waits for the mounts that have files open beneath a directory.
+const statWait = 500 * time.Millisecond
+
+// statSoon leaves out the version of a directory, rather than wait long for a mount.
+// Only that needs the mount's answer: a file that has just been closed must be whole in it.
+func (in *invocation) statSoon() ([]client.Info, error) {
+	if in.json != nil {
+		return in.view.StatAll(in.ctx, in.args)
+	}
+	briefly, cancel := context.WithTimeout(in.ctx, statWait)
+	defer cancel()
+	infos, err := in.view.StatAll(briefly, in.args)
+	if err == nil || briefly.Err() == nil {
+		return infos, err
+	}
+	infos, err = in.view.Shallow().StatAll(in.ctx, in.args)
+	for i, info := range infos {
+		if info.IsDir() && info.GetOpen() > 0 {
+			infos[i].Version = 0
+		}
+	}
+	return infos, err
 }
 
 func duCommand() *cobra.Command {

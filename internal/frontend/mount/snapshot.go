@@ -454,6 +454,7 @@ func restoreFile(r fileRecord, first *node) *openFile {
 	file.readToo, file.announced, file.written, file.ofPart = r.ReadToo, r.Announced, r.Written, r.OfPart
 	file.lostStart, file.outlivedLock, file.outranClones = r.LostStart, r.OutlivedLock, r.OutranClones
 	if e := r.Unsaved; e != nil {
+		file.authors.Store(&[]uint32{conn.NoUser})
 		file.unsaved = &edits{
 			e.Wrote, firstOf(e.Size), firstOf(e.Mtime), firstOf(e.Mode), firstOf(e.UID), firstOf(e.GID),
 			e.Unprivileged, e.FromScratch, e.Ctime,

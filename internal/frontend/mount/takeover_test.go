@@ -258,7 +258,7 @@ func TestNoCallFailsWhileABusyMountIsTakenOver(t *testing.T) {
 func TestATakeOverKnowsEveryField(t *testing.T) {
 	for kind, want := range map[reflect.Type]int{
 		reflect.TypeFor[node](): 16, reflect.TypeFor[nodeState](): 15, reflect.TypeFor[handle](): 15,
-		reflect.TypeFor[openFile](): 27, reflect.TypeFor[owner](): 7, reflect.TypeFor[write.Handle](): 29,
+		reflect.TypeFor[openFile](): 28, reflect.TypeFor[owner](): 8, reflect.TypeFor[write.Handle](): 29,
 		reflect.TypeFor[storedBody](): 5,
 	} {
 		if kind.NumField() != want {

@@ -48,7 +48,8 @@ type claimTable struct {
 	holds      map[*hold]bool
 	kinds      map[holdKind]int
 	flights    map[*boundWrite]bool
-	decided    chan struct{} // Unless it is nil, it is closed when a hold ceases to be lapsed.
+	unanswered uint64        // This counts the attempts to resume a lock that have had no verdict.
+	news       chan struct{} // Unless it is nil, it is closed after the next attempt.
 	diminished uint64        // This counts the times that a lock has been lost, released or weakened.
 
 	lingering map[uint64]*Lock // By claim, these are the locks that may come to have a spare.

@@ -147,14 +147,20 @@ func (t *claimTable) recount(h *hold, kind holdKind) {
 		}
 		delete(t.holds, h)
 	}
-	if h.standing == lapsed && t.decided != nil {
-		close(t.decided)
-		t.decided = nil
+	if h.standing == lapsed {
+		t.tellWaiters()
 	}
 	h.holdKind = kind
 	if h.standing != unbound {
 		t.kinds[kind]++
 		t.holds[h] = true
+	}
+}
+
+func (t *claimTable) tellWaiters() {
+	if t.news != nil {
+		close(t.news)
+		t.news = nil
 	}
 }
 
@@ -207,32 +213,36 @@ func (t *claimTable) takeOff(writers users) *boundWrite {
 	return f
 }
 
-// await returns once check, which runs under the table's mutex, reports anything but lapsed.
+// await returns once check, which runs under the table's mutex, reports anything but lapsed. It fails if an attempt to
+// resume a lock goes unanswered, as the caller's own request would have.
 func (c *Conn) await(ctx context.Context, check func() standing) (standing, error) {
 	t := &c.claims
-	look := func() (standing, <-chan struct{}) {
+	look := func() (now standing, unanswered uint64, news <-chan struct{}) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		now := check()
-		if now == lapsed && t.decided == nil {
-			t.decided = make(chan struct{})
+		now = check()
+		if now == lapsed && t.news == nil {
+			t.news = make(chan struct{})
 		}
-		return now, t.decided
+		return now, t.unanswered, t.news
 	}
-	now, decided := look()
+	now, before, news := look()
 	if now != lapsed {
 		return now, nil
 	}
 	ctx, cancel := Bound(ctx, c.Options().Timeout)
 	defer cancel()
-	for ; now == lapsed; now, decided = look() {
+	for unanswered := before; unanswered == before && ctx.Err() == nil; {
 		select {
-		case <-decided:
+		case <-news:
 		case <-ctx.Done():
-			return lapsed, GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, "", "a lock that has lapsed is yet to be resumed"))
+		}
+		now, unanswered, news = look()
+		if now != lapsed {
+			return now, nil
 		}
 	}
-	return now, nil
+	return lapsed, GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, "", "a lock that has lapsed is yet to be resumed"))
 }
 
 // awaitUnfenced fails unless some users may write.

@@ -32,6 +32,12 @@ func (l *Lock) resume(h *hold) {
 			return
 		}
 		err := l.takeBack(ctx, h, old)
+		if api.CodeOf(err).Transient() {
+			t.locked(func() {
+				t.unanswered++
+				t.tellWaiters()
+			})
+		}
 		mayPass := errors.Is(err, api.Code_FENCED) || api.CodeOf(err).Transient()
 		if err != nil && (!mayPass || !retry.Sleep(ctx, resumePause)) {
 			t.locked(func() { t.lose(h) })
