@@ -54,9 +54,9 @@ func (in *invocation) list(dir string, recursive, long bool) error {
 
 func statCommand() *cobra.Command {
 	return withAt(clientCommand(&cobra.Command{
-		Use:     "stat PATH...",
-		Short:   "Describe entries, all at one version",
-		Long:    "Describe entries, all at one version. That version is what 'rm --seen' takes.\n" +
+		Use:   "stat PATH...",
+		Short: "Describe entries, all at one version",
+		Long: "Describe entries, all at one version. That version is what 'rm --seen' takes.\n" +
 			"If a mount with files open in a directory is slow to say whether it has closed them, only --json waits for the version.",
 		Example: "  coppice stat /runs/42 /runs/42/reads.bam\n  coppice stat --json /runs/42 | jq .version",
 		Args:    cobra.MinimumNArgs(1),
