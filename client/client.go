@@ -66,13 +66,20 @@ type Client struct {
 // Dial connects to one of the servers, and keeps trying until the context
 // ends. The context does not bound the lifetime of the Client: Close it.
 func Dial(ctx context.Context, config Config) (*Client, error) {
+	return DialInternal(ctx, config, func(*conn.Options) {})
+}
+
+// DialInternal is Dial with a say in how servers are reached. It is for this module, and may change in any release.
+func DialInternal(ctx context.Context, config Config, adjust func(*conn.Options)) (*Client, error) {
 	if len(config.Servers) == 0 {
 		return nil, api.Errorf(ErrInvalid, "", "no server is given: set %s", EnvServer)
 	}
 	if err := config.loadToken(); err != nil {
 		return nil, err
 	}
-	session, err := conn.Dial(ctx, config.options())
+	options := config.options()
+	adjust(&options)
+	session, err := conn.Dial(ctx, options)
 	if err != nil {
 		return nil, err
 	}

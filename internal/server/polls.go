@@ -14,6 +14,7 @@ import (
 
 // poll hands a mount's poll to the committer, less the places that its token may not look up.
 func (c *call) poll(req *api.Poll) {
+	c.session.server.polls.Add(1)
 	pass := c.session.pass
 	if err := leases.CheckPoll(req); err != nil {
 		c.fail(err)

@@ -114,6 +114,7 @@ type Server struct {
 	draining   context.Context // ends when a planned stop begins
 	drain      context.CancelFunc
 	reads      atomic.Uint64
+	polls      atomic.Uint64
 	crowd      crowd.Crowd
 	storms     crowd.Storms
 	knocks     atomic.Int64 // So many are on their way to the committer.

@@ -145,7 +145,7 @@ func (c *call) observe() {
 // Counters returns the server's totals and gauges by name.
 func (s *Server) Counters() map[string]uint64 {
 	counters := map[string]uint64{
-		"reads": s.reads.Load(), "sessions": uint64(s.crowd.Sessions.Load()),
+		"reads": s.reads.Load(), "polls": s.polls.Load(), "sessions": uint64(s.crowd.Sessions.Load()),
 		"members": uint64(len(s.memberList())), "voters": s.voters.Load(),
 		"cpu_us": uint64(cpuTime().Microseconds()), "rss_bytes": residentBytes(),
 	}

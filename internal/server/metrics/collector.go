@@ -8,6 +8,7 @@ import (
 
 // totals explains those of a server's counters that only rise. Each is coppice_NAME_total.
 var totals = map[string]string{
+	"polls":                "Polls of mounts that this server has taken.",
 	"reads":                "Stats and reads that this server has taken.",
 	"writes":               "Writes that this server has committed.",
 	"writes_rechecked":     "Writes checked again after a lost swing.",
