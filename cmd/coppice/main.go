@@ -11,10 +11,11 @@ import (
 	"github.com/coppicefs/coppice/internal/lab/demo"
 	"github.com/coppicefs/coppice/internal/lab/dev"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/relay"
 	"github.com/coppicefs/coppice/internal/lab/torture"
 )
 
 func main() {
 	time.Local = api.LocalZone() // Times are printed in the zone in which they are read.
-	os.Exit(cli.Main(demo.Command(), dev.Command(), bench.Command(), torture.Command(), fakestore.Command()))
+	os.Exit(cli.Main(demo.Command(), dev.Command(), bench.Command(), torture.Command(), fakestore.Command(), relay.Command()))
 }

@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/coppicefs/coppice/internal/lab/load"
 	"github.com/coppicefs/coppice/internal/lab/workload"
@@ -13,8 +15,11 @@ type Actions struct {
 	Count    int     `json:"count"`
 	Changed  int     `json:"changed"` // the others are reads, refusals or failed
 	Failed   int     `json:"failed"`
+	P99MS    float64 `json:"p99_ms"`
 	MaxMS    float64 `json:"max_ms"`
 	MaxFiles int64   `json:"max_files"` // in a run that was acted on
+
+	took []time.Duration
 }
 
 // analysts collects what the analysts did.
@@ -35,6 +40,7 @@ func (a *analysts) note(action workload.Action) {
 		sum.Failed++
 		action.Took = load.Never
 	}
+	sum.took = append(sum.took, action.Took)
 	sum.MaxMS, sum.MaxFiles = max(sum.MaxMS, ms(action.Took)), max(sum.MaxFiles, action.Files)
 	if a.byName == nil {
 		a.byName = map[string]Actions{}
@@ -44,7 +50,10 @@ func (a *analysts) note(action workload.Action) {
 
 // summary is for when the analysts have ended.
 func (a *analysts) summary() (byName map[string]Actions, maxMS float64) {
-	for _, sum := range a.byName {
+	for name, sum := range a.byName {
+		slices.Sort(sum.took)
+		sum.P99MS = ms(sum.took[(len(sum.took)*99-1)/100])
+		a.byName[name] = sum
 		maxMS = max(maxMS, sum.MaxMS)
 	}
 	return a.byName, maxMS

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -22,16 +23,17 @@ import (
 type Options struct {
 	Workload string
 	workload.Config
-	Rate        int
-	Connections int // at most; further workers share them
-	Frontends   int // This many mounts or S3 endpoints are started, if the workers use those.
-	MountFlags  []string
-	Mounted     []string // If any are given, these running mounts are used, and none is started.
-	WarmUp      time.Duration
-	Duration    time.Duration
-	StartAt     time.Time // of the warm-up, so that several runs can share a cluster; zero for at once
-	Fault       Fault     // begins halfway through
-	ProfileDir  string
+	Rate          int
+	Connections   int // at most; further workers share them
+	Frontends     int // This many mounts or S3 endpoints are started, if the workers use those.
+	MountFlags    []string
+	Mounted       []string // If any are given, these running mounts are used, and none is started.
+	FailingMounts float64  // This percentage of the mounts die or freeze each minute.
+	WarmUp        time.Duration
+	Duration      time.Duration
+	StartAt       time.Time // of the warm-up, so that several runs can share a cluster; zero for at once
+	Fault         Fault     // begins halfway through
+	ProfileDir    string
 	// RestartTimeout is how long the servers have to come back before the audit; 0 means two minutes.
 	RestartTimeout time.Duration
 
@@ -40,7 +42,15 @@ type Options struct {
 	Each func(Second)
 }
 
-func (o Options) viaFrontends() bool { return o.Via == workload.ViaMount || o.Via == workload.ViaS3 }
+func (o Options) viaMounts() bool { return o.Via == workload.ViaMount || o.Via == workload.ViaGhost }
+
+func (o Options) viaFrontends() bool { return o.viaMounts() || o.Via == workload.ViaS3 }
+
+func (o Options) startsMounts() bool { return o.viaMounts() && len(o.Mounted) == 0 }
+
+const onlyOwnMounts = "only mounts that the benchmark starts can be harmed: give --via mount or --via ghost, and no --mounted"
+
+func invalid(problem string) error { return api.Errorf(api.Code_INVALID, "", "%s", problem) }
 
 func (o Options) validate(t *Target) error {
 	var problem string
@@ -53,12 +63,18 @@ func (o Options) validate(t *Target) error {
 		problem = fmt.Sprintf("no fault is called %q: --help lists them", o.Fault)
 	case t != nil && !t.own && o.Fault != "":
 		problem = "only a cluster that the benchmark started can be harmed: unset COPPICE_SERVER"
-	case !slices.Contains([]workload.Via{"", workload.ViaSDK, workload.ViaMount, workload.ViaS3}, o.Via):
-		problem = "--via takes sdk, mount or s3"
+	case o.Via != "" && o.Via != workload.ViaSDK && !o.viaFrontends():
+		problem = "--via takes sdk, mount, ghost or s3"
+	case !(o.FailingMounts == 0 || o.FailingMounts >= 0.001 && o.FailingMounts <= 1000):
+		problem = "--failing-mounts takes 0, or from 0.001 to 1000"
+	case o.FailingMounts > 0 && !o.startsMounts():
+		problem = onlyOwnMounts
+	case o.Via == workload.ViaGhost && slices.ContainsFunc(o.MountFlags, func(flag string) bool { return !slices.Contains(ghostFlags, flag) }):
+		problem = fmt.Sprint("ghosts take no flags but ", ghostFlags)
 	case t != nil && t.own && o.Share.Count > 1:
 		problem = "shares need one cluster: set COPPICE_SERVER"
-	case len(o.MountFlags) > 0 && o.Via != workload.ViaMount:
-		problem = "flags for mounts need --via mount"
+	case len(o.MountFlags) > 0 && !o.viaMounts():
+		problem = "flags for mounts need --via mount or --via ghost"
 	case len(o.Mounted) > 0 && (o.Via != workload.ViaMount || len(o.MountFlags) > 0 || t != nil && t.own):
 		problem = "--mounted needs --via mount and COPPICE_SERVER, and takes no flags for mounts"
 	case o.viaFrontends() && o.Frontends < 1:
@@ -67,17 +83,19 @@ func (o Options) validate(t *Target) error {
 		_, err := workload.New(o.Workload, workload.Config{Via: o.Via, Share: o.Share})
 		return err
 	}
-	return api.Errorf(api.Code_INVALID, "", "%s", problem)
+	return invalid(problem)
 }
 
 // run is the state of one Run.
 type run struct {
 	Options
-	target   *Target
-	workload *workload.Workload
-	schedule load.Schedule
-	analysts analysts
-	report   Report
+	target    *Target
+	workload  *workload.Workload
+	schedule  load.Schedule
+	analysts  analysts
+	frontends *frontends
+	failures  failures
+	report    Report
 }
 
 // Run measures one workload. Wrong answers are in the Report, and are no error.
@@ -134,15 +152,19 @@ func (r *run) offer(ctx context.Context) error {
 		return err
 	}
 	defer p.close()
+	before := memoryInUse(r.Via)
 	f, err := r.target.startFrontends(ctx, r.Options)
 	if err != nil {
 		return err
 	}
 	defer f.stop()
+	r.report.GhostKiB = ratio(max(memoryInUse(r.Via)-before, 0)/1024, float64(r.Frontends))
+	r.frontends = f
+	r.workload.UseMounts(f.mounts())
 	workers := make([]load.Worker, r.Workers)
 	for i := range workers {
 		if r.viaFrontends() {
-			workers[i] = r.workload.FrontendWorker(i, f.all[i%len(f.all)])
+			workers[i] = r.workload.FrontendWorker(i, f.forWorker(i))
 		} else {
 			workers[i] = r.workload.Worker(i, p.client(i))
 		}
@@ -155,11 +177,12 @@ func (r *run) offer(ctx context.Context) error {
 		r.Rate, r.Workers, connections, r.Duration, r.WarmUp)
 	r.schedule = load.Schedule{Rate: float64(r.Rate), Start: r.start(), WarmUp: r.WarmUp, Duration: r.Duration, Seed: r.Seed}
 	var beside sync.WaitGroup
-	var faultErr, profileErr error
+	var faultErr, mountsErr, profileErr error
 	r.startAnalysts(ctx, &beside, p)
 	beside.Go(func() { g.watch(ctx, r.schedule) })
 	beside.Go(func() { r.probeUnderLoad(ctx, p.client(0)) })
 	beside.Go(func() { faultErr = r.inflict(ctx) })
+	beside.Go(func() { mountsErr = r.failMounts(ctx) })
 	beside.Go(func() { profileErr = r.profile(ctx) })
 	result := load.Run(ctx, r.schedule, workers, func(s load.Second) {
 		r.report.Spared.noteSecond(s, r.Duration)
@@ -169,13 +192,28 @@ func (r *run) offer(ctx context.Context) error {
 	if profileErr != nil {
 		r.Say("some profiles are missing: %v", profileErr)
 	}
+	r.report.GhostEndKiB = ratio(max(memoryInUse(r.Via)-before, 0)/1024, float64(r.Frontends))
+	r.report.RTTMS = ms(r.target.rtt)
 	r.report.describe(r.Options, connections)
 	r.report.Store, r.report.ServerFlags, r.report.ServerCores = r.target.storeFaults(ctx), r.target.serverFlags, r.target.serverCores
 	r.report.Tokens = r.target.needsToken(ctx)
 	r.report.measure(r.Duration, result, g)
 	r.report.Spared.measure(result, g)
 	r.report.Analysts, r.report.AnalystMaxMS = r.analysts.summary()
-	return errors.Join(ctx.Err(), faultErr, f.crashed())
+	r.report.FailedMounts = r.failures.FailedMounts
+	r.report.FailedMounts.Excused = result.Excused
+	return errors.Join(ctx.Err(), faultErr, mountsErr, f.crashed())
+}
+
+// memoryInUse returns the bytes of this process's heap and stacks, in a run through ghosts.
+func memoryInUse(via workload.Via) float64 {
+	if via != workload.ViaGhost {
+		return 0
+	}
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc + stats.StackInuse)
 }
 
 // probeUnderLoad probes once more, since a committer applies large batches by other code than small ones.

@@ -59,9 +59,13 @@ const help = `Measure a cluster under a seeded workload, check every answer, and
   age      the lab's days, speeded up; it has its own --help
 
 With --via mount, workers make system calls on several mounts, and with --via s3, requests
-to several coppice-s3 endpoints. Each is a process with default flags. Analysts keep to the SDK.
+to several coppice-s3 endpoints. Each is a process with default flags. With --via ghost, the
+mounts have no FUSE and run in this process, where thousands fit. Each has its own connection.
 Unless flags say otherwise, there is a worker for every 4 operations a second, and a mount for 200 workers.
-On a mount, each level of a new directory is an operation. Through S3 a rename is a put, and
+On a mount, each level of a new directory is an operation, and half of the tasks have theirs made
+by another mount. Analysts keep to the SDK, but one more moves runs through mounts. Once a run has
+moved, mounts that knew it must not show it. An operation whose mount has been killed or frozen
+is checked, and does not count. Through S3 a rename is a put, and
 since a put makes its directories, analysts move and delete only runs that workers have left.
 
 The loop is open: latency runs from when an operation was due, and one that gets
@@ -100,7 +104,8 @@ func Command() *cobra.Command {
 		Short: "Measure a cluster under a workload, and check every answer",
 		Long:  help + faultsHelp(),
 		Example: `  coppice bench lab --rate 20000 --workers 4000 --duration 2m
-  coppice bench lab --kill-committer --series --json`,
+  coppice bench lab --kill-committer --series --json
+  coppice bench lab --via ghost --frontends 4000 --rtt 4ms --allow-other --failing-mounts 1 --kill-committer`,
 		ValidArgs: workload.Names,
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 		RunE:      func(cmd *cobra.Command, args []string) error { return Verdict(cmd.Context(), f.run(cmd, args[0])) },
@@ -116,8 +121,8 @@ func (f *flags) define(cmd *cobra.Command) {
 	set.IntVar(&f.Rate, "rate", 20_000, "operations offered a second")
 	set.IntVar(&f.Workers, "workers", 4000, "clients, each of which waits for its answers")
 	set.IntVar(&f.Connections, "connections", MaxConnections, "the most connections; further workers share them")
-	set.StringVar((*string)(&f.Via), "via", string(workload.ViaSDK), "how the workers of lab and lookups reach the tree: sdk, mount or s3")
-	set.IntVar(&f.Frontends, "frontends", 16, "how many mounts, or S3 endpoints, the workers share")
+	set.StringVar((*string)(&f.Via), "via", string(workload.ViaSDK), "how the workers of lab and lookups reach the tree: sdk, mount, ghost or s3")
+	set.IntVar(&f.Frontends, "frontends", 16, "how many mounts, ghosts or S3 endpoints, the workers share")
 	f.defineForMounts(cmd)
 	set.DurationVar(&f.Duration, "duration", time.Minute, "the measured time")
 	set.DurationVar(&f.WarmUp, "warmup", 5*time.Second, "load before the measured time; 20s for cold")
@@ -135,6 +140,7 @@ func (f *flags) define(cmd *cobra.Command) {
 	set.BoolVar(&f.series, "series", false, "print each second's figures too")
 	set.StringVar(&f.ProfileDir, "profile", "", "write CPU and heap profiles of the servers and the load into this directory")
 	set.IntVar(&f.cluster.Servers, "servers", 3, "servers in its own cluster")
+	set.DurationVar(&f.cluster.RTT, "rtt", 0, "in its own cluster, add this to each round trip with or between servers")
 	set.IntVar(&f.cluster.ServerCores, "server-cores", 0, "confine each server to this many cores, with taskset")
 	set.StringArrayVar(&f.cluster.ServerFlags, "server-flag", nil, "one more argument for every server, such as --server-flag=--cache=64")
 	set.StringVar(&f.cluster.Store, "store", "hostile", "how its own fake store behaves: hostile or calm")
@@ -189,6 +195,10 @@ func (f *flags) run(cmd *cobra.Command, name string) (err error) {
 	if err := f.validate(nil); err != nil {
 		return err
 	}
+	running := client.FromEnv()
+	if f.cluster.RTT < 0 || f.cluster.RTT > 0 && len(running.Servers) > 0 {
+		return invalid("--rtt cannot be negative, and needs a cluster of the benchmark's own: unset COPPICE_SERVER")
+	}
 	if machine, _ := memlimit.Available(); f.Rate >= reserveRate && machine >= reserveMachine {
 		heap := min(int64(f.Rate)*loadHeap, machine/5)
 		memlimit.Govern(heap, heap)
@@ -197,7 +207,7 @@ func (f *flags) run(cmd *cobra.Command, name string) (err error) {
 		debug.SetGCPercent(gcPercent)
 	}
 	var t *Target
-	if running := client.FromEnv(); len(running.Servers) > 0 {
+	if len(running.Servers) > 0 {
 		t = attach(running, f.store, f.auditServer, f.restartCommand)
 	} else if t, err = Launch(cmd.Context(), f.cluster); err != nil {
 		return err

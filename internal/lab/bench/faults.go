@@ -55,6 +55,8 @@ var faults = []fault{
 	{"slow-path", "the committer's requests to the store take 1 s more", nil, on(committer, slowPath)},
 	{"slow-store", "the store is ten times slower, for everybody", nil, onStore(fakestore.Faults.WithBrownout)},
 	{"throttle", "the store takes 30 PUTs a second under each prefix", nil, onStore(throttled)},
+	{"mounts-die", "a mount is killed every 3 s, with a file open, and replaced", needMounts, onMounts(killMount)},
+	{"mounts-freeze", "a mount is frozen every 3 s, with a file open, for 10 s", needMounts, onMounts(freezeMount)},
 	{"batches", "16 clients with the workers' token create files, 1,000 to a transaction", nil, storm(sharedToken, 16, batches)},
 	{"batches-own", "the same, with a token of their own", nil, storm(ownToken, 16, batches)},
 	{"find", "a client with the workers' token searches a million files, again and again", plantHaystack, storm(sharedToken, 1, search)},
@@ -186,7 +188,7 @@ func kill(ctx context.Context, r *run, p *cluster.Process) error {
 	p.Kill()
 	r.awaitDowntime(ctx)
 	r.Say("starting %s again", p.Name)
-	return p.Start()
+	return r.frontends.forking(p.Start)
 }
 
 func pause(ctx context.Context, r *run, p *cluster.Process) error {
@@ -200,7 +202,7 @@ func pause(ctx context.Context, r *run, p *cluster.Process) error {
 func restart(_ context.Context, r *run, p *cluster.Process) error {
 	p.Stop()
 	r.Say("starting %s again", p.Name)
-	return p.Start()
+	return r.frontends.forking(p.Start)
 }
 
 func stutter(ctx context.Context, _ *run, p *cluster.Process) error {

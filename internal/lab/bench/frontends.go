@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
@@ -14,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/coppicefs/coppice/internal/lab/cluster"
 	"github.com/coppicefs/coppice/internal/lab/workload"
 )
@@ -21,7 +24,7 @@ import (
 // defaultMaxThreads is the Go runtime's limit.
 const defaultMaxThreads = 10_000
 
-// frontend is one mount or S3 endpoint. Beside the workloads' small files, it can stream large ones.
+// frontend is one real mount or S3 endpoint. Beside the workloads' small files, it can stream large ones.
 type frontend interface {
 	workload.Frontend
 	// address is what frontendAt needs to reach it from another process.
@@ -38,20 +41,31 @@ func frontendAt(address, token string, workers int) frontend {
 	return newEndpoint(address, token, workers)
 }
 
-// frontends are the mounts or S3 endpoints of one run.
+// frontends are the mounts, ghosts or S3 endpoints of one run.
 type frontends struct {
-	dir       string
-	processes []*cluster.Process
-	all       []frontend
+	target   *Target
+	options  Options
+	dir      string
+	machines []*machine // There is one for each mount or ghost that is in use.
 	// stopWithContext undoes the arrangement by which an interrupted run ends its system calls.
 	stopWithContext func() bool
+	// forks is held to start a process, and shared while a real mount is frozen. A child closes the files that it
+	// has inherited, so it would wait for that mount, and every worker's open would wait for the child.
+	forks sync.RWMutex
+
+	mu        sync.Mutex
+	all       []frontend         // Ghosts are not among them.
+	processes []*cluster.Process // Those that were killed on purpose are not among them.
+	deadCPU   time.Duration      // Those have taken so much.
+	started   int
 }
 
 // startFrontends starts none if the workers use the SDK, or mounts that are running.
 func (t *Target) startFrontends(ctx context.Context, o Options) (*frontends, error) {
-	f := &frontends{}
+	f := &frontends{target: t, options: o}
 	for _, dir := range o.Mounted {
 		f.all = append(f.all, mount(dir))
+		f.machines = append(f.machines, newMachine(&life{calls: mount(dir)}))
 	}
 	if !o.viaFrontends() || len(o.Mounted) > 0 {
 		return f, nil
@@ -62,50 +76,163 @@ func (t *Target) startFrontends(ctx context.Context, o Options) (*frontends, err
 	}
 	f.dir = dir
 	debug.SetMaxThreads(defaultMaxThreads + o.Workers) // A worker in a system call has a thread.
-	for i := range o.Frontends {
-		err := t.startFrontend(ctx, o, f, i)
-		if err != nil {
-			f.stop()
-			return nil, err
-		}
+	start := f.startMounts
+	if o.Via == workload.ViaS3 {
+		start = f.startEndpoints
 	}
-	f.stopWithContext = context.AfterFunc(ctx, f.stopProcesses)
+	if err := start(ctx); err != nil {
+		f.stop()
+		return nil, err
+	}
+	f.stopWithContext = context.AfterFunc(ctx, f.interrupt)
 	return f, nil
 }
 
-func (t *Target) startFrontend(ctx context.Context, o Options, f *frontends, i int) error {
-	name := filepath.Join(f.dir, fmt.Sprint(o.Via, "-", i))
+// forWorker returns the way to the tree of the worker with some number.
+func (f *frontends) forWorker(i int) workload.Frontend {
+	if len(f.machines) > 0 {
+		return f.machines[i%len(f.machines)]
+	}
+	return f.all[i%len(f.all)]
+}
+
+func (f *frontends) mounts() (all []workload.Mount) {
+	for _, m := range f.machines {
+		all = append(all, m)
+	}
+	return all
+}
+
+func (f *frontends) startMounts(ctx context.Context) error {
+	lives := make([]*life, f.options.Frontends)
+	starting, ctx := errgroup.WithContext(ctx)
+	starting.SetLimit(dialsAtOnce)
+	for i := range lives {
+		starting.Go(func() (err error) {
+			lives[i], err = f.startMount(ctx, i)
+			return err
+		})
+	}
+	err := starting.Wait()
+	for _, l := range lives {
+		if l != nil {
+			f.machines = append(f.machines, newMachine(l))
+		}
+	}
+	return err
+}
+
+// newName returns an unused path for a frontend's files.
+func (f *frontends) newName() string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.started++
+	return filepath.Join(f.dir, fmt.Sprint(f.options.Via, "-", f.started-1))
+}
+
+// describe returns the process of frontend i, without its arguments.
+func (f *frontends) describe(i int) *cluster.Process {
+	name := f.newName()
 	p := &cluster.Process{Name: name, Log: name + ".log", Env: os.Environ()}
-	if t.own {
-		p.Env = t.cluster.Env()
+	if f.target.own {
+		p.Env = f.target.cluster.Env()
 	}
 	// Each stands for a machine of its own, with its own cache.
 	p.Env = append(p.Env,
-		"COPPICE_SERVER="+strings.Join(rotate(t.client, i).Servers, ","),
+		"COPPICE_SERVER="+strings.Join(rotate(f.target.client, i).Servers, ","),
 		"XDG_CACHE_HOME="+name+"-cache")
+	return p
+}
+
+func (f *frontends) add(p *cluster.Process, way frontend) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	f.processes = append(f.processes, p)
+	f.all = append(f.all, way)
+}
+
+// startMount starts a mount or a ghost for machine i.
+func (f *frontends) startMount(ctx context.Context, i int) (*life, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if f.options.Via == workload.ViaGhost {
+		return startGhost(ctx, rotate(f.target.client, i), f.newName(), f.options.MountFlags)
+	}
+	program, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	p := f.describe(i)
+	p.Env = append(p.Env, "GOMAXPROCS=", "GOGC=") // Whatever the load is tuned with, a mount has its defaults.
+	p.Argv = slices.Concat([]string{program, "mount"}, f.options.MountFlags, []string{p.Name})
+	if err := f.forking(func() error { return cluster.StartMount(ctx, p, p.Name) }); err != nil {
+		return nil, err
+	}
+	f.add(p, mount(p.Name))
+	return &life{calls: mount(p.Name), victim: mountProcess{p, f}}, nil
+}
+
+func (f *frontends) startEndpoints(ctx context.Context) error {
 	program, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	if o.Via == workload.ViaMount {
-		p.Env = append(p.Env, "GOMAXPROCS=", "GOGC=") // Whatever the load is tuned with, a mount has its defaults.
-		p.Argv = slices.Concat([]string{program, "mount"}, o.MountFlags, []string{name})
-		f.all = append(f.all, mount(name))
-		return cluster.StartMount(ctx, p, name)
+	o := f.options
+	for i := range o.Frontends {
+		p := f.describe(i)
+		p.Env = append(p.Env, fmt.Sprint("GOMAXPROCS=", max(runtime.NumCPU()/o.Frontends, 4)))
+		url, err := startEndpoint(ctx, p, program)
+		if err != nil {
+			p.Stop()
+			return err
+		}
+		f.add(p, newEndpoint(url, f.target.client.Token, o.Workers/o.Frontends+1))
 	}
-	p.Env = append(p.Env, fmt.Sprint("GOMAXPROCS=", max(runtime.NumCPU()/o.Frontends, 4)))
-	url, err := startEndpoint(ctx, p, program)
-	if err != nil {
-		return err
-	}
-	f.all = append(f.all, newEndpoint(url, t.client.Token, o.Workers/o.Frontends+1))
 	return nil
+}
+
+// forking runs what starts a process, once no real mount is frozen.
+func (f *frontends) forking(start func() error) error {
+	f.forks.Lock()
+	defer f.forks.Unlock()
+	return start()
+}
+
+// forbidForks is called before a mount is frozen.
+func (f *frontends) forbidForks() (allow func()) {
+	if f.options.Via == workload.ViaGhost {
+		return func() {}
+	}
+	f.forks.RLock()
+	return f.forks.RUnlock
+}
+
+// mountProcess is the victim that is a real mount.
+type mountProcess struct {
+	*cluster.Process
+	of *frontends
+}
+
+// Kill leaves a dead mount on the directory, until the run ends.
+func (p mountProcess) Kill() {
+	f := p.of
+	f.mu.Lock()
+	f.deadCPU += p.CPU()
+	f.processes = slices.DeleteFunc(f.processes, func(other *cluster.Process) bool { return other == p.Process })
+	f.mu.Unlock()
+	p.Process.Kill()
+}
+
+func (f *frontends) running() []*cluster.Process {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.processes)
 }
 
 // crashed reports those that have ended by themselves.
 func (f *frontends) crashed() (err error) {
-	for _, p := range f.processes {
+	for _, p := range f.running() {
 		if state := p.State(); state != nil {
 			err = errors.Join(err, fmt.Errorf("%s ended by itself (%v):\n%s", p.Name, state, p.LogTail()))
 		}
@@ -113,19 +240,43 @@ func (f *frontends) crashed() (err error) {
 	return err
 }
 
+// interrupt ends the calls that are under way.
+func (f *frontends) interrupt() {
+	f.stopProcesses()
+	if f.options.Via != workload.ViaGhost {
+		return
+	}
+	for _, m := range f.machines {
+		m.kill(m.life.Load())
+	}
+}
+
 func (f *frontends) stopProcesses() {
 	var stopping sync.WaitGroup
-	for _, p := range f.processes {
+	for _, p := range f.running() {
 		stopping.Go(p.Stop)
 	}
 	stopping.Wait()
 }
 
-// cpu returns the processor time that they have taken. F may be nil.
-func (f *frontends) cpu() (sum time.Duration) {
+func (f *frontends) stopMachines() {
+	var stopping sync.WaitGroup
+	for _, m := range f.machines {
+		if l := m.life.Load(); !l.killed.Load() {
+			stopping.Go(l.Stop)
+		}
+	}
+	stopping.Wait()
+}
+
+// cpu returns the processor time that their processes have taken. F may be nil.
+func (f *frontends) cpu() time.Duration {
 	if f == nil {
 		return 0
 	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	sum := f.deadCPU
 	for _, p := range f.processes {
 		sum += p.CPU()
 	}
@@ -144,11 +295,26 @@ func (f *frontends) stop() {
 			e.http.CloseIdleConnections() // An endpoint that is stopping waits for those that were never used.
 		}
 	}
+	f.stopMachines()
 	f.stopProcesses()
+	removed := true
 	for _, frontend := range f.all {
-		if m, ok := frontend.(mount); ok && os.Remove(string(m)) != nil {
-			return // It may still be mounted, and what is beneath it is the tree.
+		if m, ok := frontend.(mount); ok && m.remove() != nil {
+			removed = false // It may still be mounted, and what is beneath it is the tree.
 		}
 	}
-	_ = os.RemoveAll(f.dir) // It is under the temporary directory.
+	if removed {
+		_ = os.RemoveAll(f.dir) // It is under the temporary directory.
+	}
+}
+
+// remove removes the directory of a mount that has ended, and first whatever a kill has left there.
+func (m mount) remove() error {
+	if os.Remove(string(m)) == nil {
+		return nil
+	}
+	if exec.Command("fusermount3", "-u", "-z", string(m)).Run() != nil {
+		_ = exec.Command("umount", "-l", string(m)).Run() // If that fails too, so does what follows.
+	}
+	return os.Remove(string(m))
 }

@@ -51,9 +51,9 @@ type serverGauge struct {
 
 // meters are read at both ends of the measured time only.
 type meters struct {
-	store             *fakestore.Stats // nil if not known
-	loadCPU, storeCPU time.Duration
-	frontendCPU       time.Duration
+	store                 *fakestore.Stats // nil if not known
+	loadCPU, storeCPU     time.Duration
+	frontendCPU, relayCPU time.Duration
 }
 
 func newGauges(ctx context.Context, t *Target, root string, c client.View) *gauges {
@@ -105,6 +105,7 @@ func (g *gauges) readMeters(ctx context.Context) (m meters) {
 	m.frontendCPU = g.frontends.cpu()
 	if g.target.own {
 		m.storeCPU = g.target.cluster.Store().CPU()
+		m.relayCPU = g.target.cluster.RelayCPU()
 	}
 	if g.target.store != nil {
 		ctx, cancel := context.WithTimeout(ctx, endWithin)

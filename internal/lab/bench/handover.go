@@ -120,7 +120,7 @@ func (b *handoverBench) run(cmd *cobra.Command) (err error) {
 		return api.Errorf(api.Code_INVALID, "", "the rate and workers must be at least 1, and the duration at least a second")
 	}
 	o := Options{Config: workload.Config{Via: b.via, Workers: b.workers}, Frontends: 2}
-	if b.via != workload.ViaSDK && !o.viaFrontends() {
+	if b.via != workload.ViaSDK && b.via != workload.ViaMount && b.via != workload.ViaS3 {
 		return api.Errorf(api.Code_INVALID, "", "--via takes sdk, mount or s3")
 	}
 	if !cmd.Flags().Changed("seed") {

@@ -25,13 +25,17 @@ const (
 )
 
 // mountSwitches are the flags of a mount that the benchmark has too.
-var mountSwitches = []string{"kernel-names", "no-leases"}
+var mountSwitches = []string{"allow-other", "kernel-names", "no-leases"}
+
+// ghostFlags are all that a ghost takes.
+var ghostFlags = []string{"--allow-other", "--no-leases"}
 
 func (f *flags) defineForMounts(cmd *cobra.Command) {
 	for _, name := range mountSwitches {
 		cmd.Flags().Bool(name, false, "give every mount --"+name)
 	}
 	cmd.Flags().StringArrayVar(&f.MountFlags, "mount-flag", nil, "one more argument for every mount")
+	cmd.Flags().Float64Var(&f.FailingMounts, "failing-mounts", 0, "have this `PERCENT` of the mounts die or freeze each minute, beside any fault")
 	cmd.Flags().StringSliceVar(&f.Mounted, "mounted", nil, "start no mounts, but use those of the whole tree that run on these `DIR`s")
 }
 
@@ -42,11 +46,14 @@ func (f *flags) completeForMounts(cmd *cobra.Command) {
 			f.MountFlags = append(f.MountFlags, "--"+name)
 		}
 	}
-	if f.Via != workload.ViaMount {
+	if !f.viaMounts() {
 		return
 	}
 	if !cmd.Flags().Changed("workers") {
 		f.Workers = max(f.Workers, f.Rate/opsPerWorker)
+		if cmd.Flags().Changed("frontends") { // Every mount has work.
+			f.Workers = max(f.Workers, f.Frontends)
+		}
 	}
 	if len(f.Mounted) > 0 {
 		f.Frontends = len(f.Mounted)
@@ -89,8 +96,12 @@ func (m mount) Mkdir(_ context.Context, path string) error {
 	return uninterrupted(func() error { return syscall.Mkdir(string(m)+path, 0o755) })
 }
 
-func (m mount) Create(ctx context.Context, path string, body []byte) error {
-	return m.put(ctx, path, bytes.NewReader(body), int64(len(body)))
+func (m mount) Create(_ context.Context, path string, body []byte) error {
+	return m.create(path, body, func() {})
+}
+
+func (m mount) create(path string, body []byte, whileOpen func()) error {
+	return m.write(path, bytes.NewReader(body), whileOpen)
 }
 
 func (m mount) Rename(_ context.Context, from, to string) error {
@@ -106,11 +117,15 @@ func (m mount) Stat(_ context.Context, path string) (*api.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	entry := &api.Entry{Size: uint64(info.Size())}
-	if info.Mode().IsRegular() {
+	return entryOf(info.Mode().IsRegular(), uint64(info.Size())), nil
+}
+
+func entryOf(regular bool, size uint64) *api.Entry {
+	entry := &api.Entry{Size: size}
+	if regular {
 		entry.Kind = api.Kind_FILE
 	}
-	return entry, nil
+	return entry
 }
 
 func (m mount) Read(_ context.Context, path string) (data []byte, err error) {
@@ -124,8 +139,13 @@ func (m mount) Read(_ context.Context, path string) (data []byte, err error) {
 func (m mount) address() string { return string(m) }
 
 func (m mount) put(_ context.Context, path string, body io.Reader, _ int64) error {
+	return m.write(path, body, func() {})
+}
+
+func (m mount) write(path string, body io.Reader, whileOpen func()) error {
 	return m.withFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, func(file *os.File) error {
 		_, err := io.Copy(file, body)
+		whileOpen()
 		return err
 	})
 }
@@ -159,7 +179,11 @@ func (m mount) withFile(path string, flags int, use func(*os.File) error) error 
 	file := os.NewFile(uintptr(fd), path)
 	err = use(file)
 	syscall.ForkLock.RUnlock()
-	closeErr := file.Close()
+	return fromClose(err, file.Close())
+}
+
+// fromClose takes the errors of a file's use, and of its close.
+func fromClose(err, closeErr error) error {
 	if err == nil && errors.Is(closeErr, syscall.ESTALE) {
 		return errors.Join(fromErrno(closeErr), workload.ErrRemovedOpen)
 	}

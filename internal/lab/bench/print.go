@@ -31,7 +31,7 @@ func (r *Report) String() string {
 	label := "analysts"
 	for _, name := range slices.Sorted(maps.Keys(r.Analysts)) {
 		a := r.Analysts[name]
-		line(label, "%-7s %4d times, at most %5.0f ms, on up to %d files", name, a.Count, a.MaxMS, a.MaxFiles)
+		line(label, "%-10s %4d times, p99 %5.0f ms, at most %5.0f ms, on up to %d files", name, a.Count, a.P99MS, a.MaxMS, a.MaxFiles)
 		label = ""
 	}
 	line("servers", "%.1f swings/s, %d collections, %.1f µs of CPU an operation, at most %.0f MiB",
@@ -46,8 +46,17 @@ func (r *Report) String() string {
 			*r.StorePutsPerS, *r.MetadataPutsPerS, *r.StoreGetsPerS, *r.StoreBytesPerWrite, mib(*r.BucketBytes))
 	}
 	if r.MountCPUUSPerOp > 0 {
-		line("mounts", "%.1f µs of CPU, %.2f reads and %.2f writes an operation",
-			r.MountCPUUSPerOp, r.ReadsPerOp, r.WritesPerOp)
+		line("mounts", "%.1f µs of CPU, %.2f reads, %.2f polls and %.2f writes an operation",
+			r.MountCPUUSPerOp, r.ReadsPerOp, r.PollsPerOp, r.WritesPerOp)
+	}
+	if r.GhostKiB > 0 {
+		line("", "that CPU includes the load's; a ghost took %.0f KiB at the start, and %.0f at the end", r.GhostKiB, r.GhostEndKiB)
+	}
+	if r.FailedMounts != (FailedMounts{}) {
+		line("", "%v", r.FailedMounts)
+	}
+	if r.RTTMS > 0 {
+		line("network", "%v ms more for each round trip, which took %.1f µs of CPU an operation", r.RTTMS, r.RelayCPUUSPerOp)
 	}
 	if r.StoreCPUUSPerOp != nil {
 		line("apart", "%.1f µs of CPU an operation in the load, %.1f in the store", r.LoadCPUUSPerOp, *r.StoreCPUUSPerOp)

@@ -17,7 +17,8 @@ const minChanged = 0.95
 // due during the measured time. Those of servers and store include whatever else they did meanwhile.
 type Report struct {
 	Workload    string   `json:"workload"`
-	Via         string   `json:"via"` // sdk, mount or s3
+	Via         string   `json:"via"`              // sdk, mount, ghost or s3
+	RTTMS       float64  `json:"rtt_ms,omitempty"` // This was added to each round trip with or between servers.
 	Seed        uint64   `json:"seed"`
 	Rate        int      `json:"rate"`
 	Workers     int      `json:"workers"`
@@ -70,11 +71,18 @@ type Report struct {
 	LoadCPUUSPerOp  float64 `json:"load_cpu_us_per_op"`
 	ServerRSSMiB    float64 `json:"server_rss_mib"` // the most that any one had
 
-	// These are only in a run through mounts.
-	MountFlags      []string `json:"mount_flags,omitempty"`
-	MountCPUUSPerOp float64  `json:"mount_cpu_us_per_op,omitempty"`
-	// The servers were sent so many reads, and so many writes, for each operation.
+	RelayCPUUSPerOp float64 `json:"relay_cpu_us_per_op,omitempty"` // The processes that add the delay took this.
+
+	// These are only in a run through mounts. Ghosts share the load's process, so theirs is all of its time.
+	MountFlags      []string     `json:"mount_flags,omitempty"`
+	MountCPUUSPerOp float64      `json:"mount_cpu_us_per_op,omitempty"`
+	FailedMounts    FailedMounts `json:"failed_mounts,omitzero"`
+	// The load's process grew by so much for each ghost: once they had started, and with all else by the end.
+	GhostKiB    float64 `json:"ghost_kib,omitempty"`
+	GhostEndKiB float64 `json:"ghost_end_kib,omitempty"`
+	// The servers were sent so many reads, polls and writes for each operation.
 	ReadsPerOp    float64 `json:"server_reads_per_op,omitempty"`
+	PollsPerOp    float64 `json:"server_polls_per_op,omitempty"`
 	WritesPerOp   float64 `json:"server_writes_per_op,omitempty"`
 	CommitterBusy float64 `json:"committer_busy"` // the share of the time that its loop spent on batches
 	ReplayBusy    float64 `json:"replay_busy"`    // likewise, of a follower's replay
@@ -159,9 +167,14 @@ func (r *Report) measure(duration time.Duration, l load.Result, g *gauges) {
 	r.SerialReplay = ratio(g.counted("changes_replayed_serially"), g.counted("changes_replayed"))
 	r.DiskReadsPerS = ratio(g.counted("disk_cache_hits"), seconds)
 	r.LoadCPUUSPerOp = ratio(float64((g.last.loadCPU - g.first.loadCPU).Microseconds()), ops)
-	if r.Via == string(workload.ViaMount) {
+	r.RelayCPUUSPerOp = ratio(float64((g.last.relayCPU - g.first.relayCPU).Microseconds()), ops)
+	if r.Via == string(workload.ViaMount) || r.Via == string(workload.ViaGhost) {
 		r.MountCPUUSPerOp = ratio(float64((g.last.frontendCPU - g.first.frontendCPU).Microseconds()), ops)
+		r.PollsPerOp = ratio(g.counted("polls"), ops)
 		r.ReadsPerOp, r.WritesPerOp = ratio(g.counted("reads"), ops), ratio(g.counted("writes"), ops)
+	}
+	if r.Via == string(workload.ViaGhost) {
+		r.MountCPUUSPerOp = r.LoadCPUUSPerOp
 	}
 	if g.last.storeCPU > 0 && g.sameStore() {
 		r.StoreCPUUSPerOp = new(ratio(float64((g.last.storeCPU - g.first.storeCPU).Microseconds()), ops))

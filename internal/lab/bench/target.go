@@ -38,6 +38,7 @@ type Target struct {
 	auditServer string
 	serverFlags []string
 	serverCores int
+	rtt         time.Duration
 	// restartCommand kills and starts all the servers of a cluster that is not our own.
 	restartCommand string
 }
@@ -58,7 +59,7 @@ func Launch(ctx context.Context, config cluster.Config) (_ *Target, err error) {
 	}
 	return &Target{
 		client: c.Client(), cluster: c, own: true, store: new(c.Control()),
-		serverFlags: config.ServerFlags, serverCores: config.ServerCores,
+		serverFlags: config.ServerFlags, serverCores: config.ServerCores, rtt: config.RTT,
 	}, nil
 }
 
@@ -98,7 +99,7 @@ func (t *Target) Crashed() (err error) {
 	if !t.own {
 		return nil
 	}
-	for _, p := range append(t.cluster.Servers(), t.cluster.Store()) {
+	for _, p := range append(slices.Concat(t.cluster.Servers(), t.cluster.Relays()), t.cluster.Store()) {
 		if state := p.State(); state != nil {
 			err = errors.Join(err, fmt.Errorf("%s ended by itself (%v):\n%s", p.Name, state, p.LogTail()))
 		}

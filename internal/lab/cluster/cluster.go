@@ -51,7 +51,10 @@ type Config struct {
 	ServerCores    int           // confines each server to this many cores of its own
 	ServerFlags    []string
 
-	// Front returns the address by which others are to know a server, so that a proxy can stand in front of it.
+	// RTT is added to each round trip with a server, by a relay in front of it. A cluster that has one cannot be
+	// started again on its directory, since the relays take new ports.
+	RTT time.Duration
+	// Front takes the place of such a relay. It returns the address by which others are to know a server.
 	Front func(listen string) string
 	// Customize may change the Argv and Env of each process before it first starts.
 	Customize func(*Process)
@@ -68,6 +71,7 @@ type Cluster struct {
 
 	mu      sync.Mutex
 	servers []*Process
+	relays  []*Process
 	ports   addresses
 }
 
@@ -121,7 +125,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := await(ctx, c.store, func() error { _, err := c.Control().Faults(ctx); return err }); err != nil {
 		return err
 	}
-	if err := c.startServers(); err != nil {
+	if err := c.startServers(ctx); err != nil {
 		return err
 	}
 	if err := c.initialize(ctx); err != nil {
@@ -164,10 +168,14 @@ func (c *Cluster) command(ctx context.Context, args ...string) error {
 	return nil
 }
 
-func (c *Cluster) startServers() error {
+func (c *Cluster) startServers(ctx context.Context) error {
 	var addresses []string
 	for _, s := range c.plan.Servers[:max(c.config.Servers, c.plan.Members)] {
-		addresses = append(addresses, c.front(s.Listen))
+		address, err := c.front(ctx, s.Listen)
+		if err != nil {
+			return err
+		}
+		addresses = append(addresses, address)
 	}
 	c.peers = addresses[:c.plan.Members]
 	for i, address := range addresses {
@@ -178,13 +186,6 @@ func (c *Cluster) startServers() error {
 		}
 	}
 	return nil
-}
-
-func (c *Cluster) front(listen string) string {
-	if c.config.Front == nil {
-		return listen
-	}
-	return c.config.Front(listen)
 }
 
 // initialize makes the tree once. Should the register be lost later, that must not be hidden by a new one.
@@ -227,6 +228,9 @@ func (c *Cluster) Stop() {
 		stopping.Go(p.Stop)
 	}
 	stopping.Wait()
+	for _, p := range c.Relays() {
+		p.Kill()
+	}
 	if c.store != nil {
 		c.store.Stop()
 	}

@@ -18,7 +18,7 @@ const stopWithin = 10 * time.Second
 
 // Process is a server or the store, through all of its incarnations. Its fields may be changed only while it is down.
 type Process struct {
-	Role     string // "server" or "store"
+	Role     string // "server", "store" or "relay"
 	Name     string
 	Address  string // by which others know it
 	Listen   string // the same, unless there is a proxy

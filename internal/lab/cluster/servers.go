@@ -77,13 +77,18 @@ func (c *Cluster) Committer(ctx context.Context) (*Process, error) {
 func (c *Cluster) AddFollower(ctx context.Context) (*Process, error) {
 	c.mu.Lock()
 	ports, err := c.ports.forServer()
+	c.mu.Unlock()
 	if err != nil {
-		c.mu.Unlock()
 		return nil, err
 	}
+	address, err := c.front(ctx, ports.Listen)
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
 	_, port, _ := strings.Cut(ports.Listen, ":")
 	name := "follower" + port
-	p := c.describeServer(name, max(len(c.servers), len(c.plan.Servers)), ports, c.front(ports.Listen))
+	p := c.describeServer(name, max(len(c.servers), len(c.plan.Servers)), ports, address)
 	c.servers = append(c.servers, p)
 	c.mu.Unlock()
 	if err = errors.Join(p.Wipe(), p.Start()); err == nil {

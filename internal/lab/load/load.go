@@ -53,6 +53,13 @@ type Worker interface {
 	Step(ctx context.Context, write bool) (Kind, Outcome)
 }
 
+// Excusable is a Worker whose own machine may fail.
+type Excusable interface {
+	// Excused reports whether the last step, which was due at some time, has met such a failure.
+	// That step is then left out of the figures, and those that have come due meanwhile are dropped.
+	Excused(due time.Time) bool
+}
+
 // Schedule says when operations are due.
 type Schedule struct {
 	Rate     float64       // operations a second, over all workers
@@ -100,7 +107,13 @@ func drive(ctx context.Context, w Worker, m *meter, s *shard, due, period time.D
 	// A context of its own, or all workers would contend for one channel's lock.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	excusable, _ := w.(Excusable)
+	var excusedUntil time.Duration
 	for ; due < m.end && ctx.Err() == nil; due += period {
+		if due < excusedUntil {
+			m.excuse(due)
+			continue
+		}
 		now := m.now()
 		if now > m.end+Limit {
 			break
@@ -111,6 +124,11 @@ func drive(ctx context.Context, w Worker, m *meter, s *shard, due, period time.D
 			return
 		}
 		kind, outcome := w.Step(ctx, w.Writes())
+		if excusable != nil && excusable.Excused(m.start.Add(due)) {
+			excusedUntil = m.now()
+			m.excuse(due)
+			continue
+		}
 		m.record(s, kind, outcome, due)
 	}
 	for ; due < m.end; due += period {

@@ -34,6 +34,7 @@ type Result struct {
 	Counts
 	Read, Write Latency
 	LongestGap  time.Duration                    // in which no write at all was acknowledged
+	Excused     int64                            // So many were due from workers whose machine had failed, and are in no other figure.
 	Halves      [2]struct{ Read, Write Latency } // These are of what was due before Schedule.Halfway, and after.
 }
 
@@ -110,6 +111,7 @@ type meter struct {
 	start     time.Time
 	from, end time.Duration
 	shards    [64]*shard
+	excused   atomic.Int64
 
 	gapMu   sync.Mutex
 	lastAck atomic.Int64 // a time.Duration
@@ -146,6 +148,12 @@ func (m *meter) record(s *shard, kind Kind, outcome Outcome, due time.Duration) 
 	s.second.add(kind, outcome, now-due)
 	if due >= m.from {
 		m.half(s, due).add(kind, outcome, now-due)
+	}
+}
+
+func (m *meter) excuse(due time.Duration) {
+	if due >= m.from {
+		m.excused.Add(1)
 	}
 }
 
@@ -191,7 +199,7 @@ func (m *meter) second(end time.Duration) Second {
 
 func (m *meter) result() Result {
 	m.acknowledged(m.end) // a gap that is still open counts too
-	r, all := Result{LongestGap: m.gap}, newTally()
+	r, all := Result{LongestGap: m.gap, Excused: m.excused.Load()}, newTally()
 	for i := range r.Halves {
 		half := m.drain(func(s *shard) *tally { return &s.halves[i] })
 		r.Halves[i].Read, r.Halves[i].Write = latency(half.read), latency(half.write)

@@ -40,6 +40,9 @@ func (l *lab) analysts(dial func() session, note func(Action)) []Analyst {
 		(*analyst).moveRun, (*analyst).listLive, (*analyst).cloneRun,
 		(*analyst).rotateNames, (*analyst).deleteBusy, (*analyst).deleteExpired,
 	}
+	if len(l.mounts) > 0 {
+		duties = append(duties, (*analyst).moveRunOnMount)
+	}
 	var analysts []Analyst
 	next := func() *analyst {
 		rng := newRand(^l.key, uint64(len(analysts)))
@@ -131,12 +134,18 @@ func (a *analyst) newPath(prefix string) string {
 }
 
 func (a *analyst) moveRun(ctx context.Context) {
+	a.moveBy(ctx, func(r *run, from, to string) answer { return a.act(ctx, "move", r, move(from, to)) })
+}
+
+func (a *analyst) moveBy(ctx context.Context, send func(r *run, from, to string) answer) {
 	a.withRun(3, (*run).mayLeave, func(r *run) {
 		from, to := r.place.Load(), a.newPath("moved")
-		ans := a.leave(from, func() answer { return a.act(ctx, "move", r, move(from.path, to)) })
+		witnesses := a.witnesses(ctx, r)
+		ans := a.leave(from, func() answer { return send(r, from.path, to) })
 		a.expect(ans, api.Code_OK)
 		if ans.ok() {
 			r.place.Store(newPlace(to))
+			a.checkGone(ctx, from, witnesses)
 		} else if ans.event() == inDoubt {
 			r.doubt(to)
 		}
@@ -197,7 +206,7 @@ func (a *analyst) deleteBusy(ctx context.Context) {
 		project = a.rng.Uint64N(projects)
 	}
 	if r := a.claim(project, func(r *run) bool { return busy(r) && r.mayLeave() }); r != nil {
-		a.delete(ctx, r, force)
+		a.delete(ctx, r, force, a.witnesses(ctx, r))
 	}
 }
 
@@ -214,13 +223,13 @@ func (a *analyst) deleteExpired(ctx context.Context) {
 	}
 	for _, r := range expired {
 		force := a.rng.IntN(2) == 0
-		deleting.Go(func() { a.delete(ctx, r, force) })
+		deleting.Go(func() { a.delete(ctx, r, force, nil) })
 	}
 	deleting.Wait()
 }
 
 // delete removes a claimed run. Unless forced, it looks first and deletes only what it saw.
-func (a *analyst) delete(ctx context.Context, r *run, force bool) {
+func (a *analyst) delete(ctx context.Context, r *run, force bool, witnesses []Mount) {
 	defer r.release()
 	p := r.place.Load()
 	name, remove := "force", &api.Remove{Path: p.path, Recursive: true, Force: force}
@@ -239,6 +248,7 @@ func (a *analyst) delete(ctx context.Context, r *run, force bool) {
 		r.sealed.Store(remove.Seen)
 		a.checkSeal(r)
 		r.forget()
+		a.checkGone(ctx, p, witnesses)
 	case ans.event() == inDoubt:
 		r.doubt("")
 	case ans.code == api.Code_BUSY && !force && r.project.via == ViaMount: // A worker has a file open in it.

@@ -32,6 +32,7 @@ type lab struct {
 	names      []namedVersion // oldest first; one analyst has them to itself
 	largestRun atomic.Uint64
 
+	mounts        []Mount // There are none unless the workers use those.
 	hasHistorians bool
 	searched      *inputSet // If it is set, finders go through it.
 }
@@ -126,6 +127,7 @@ func fillTasks(ctx context.Context, s session, tasks []*task) error {
 
 func (l *lab) worker(i int, s session) load.Worker {
 	w := &pipeline{session: s, lab: l, newestTask: &l.newest[i]}
+	w.mount, _ = s.frontend.(Mount)
 	w.source.Seed(l.key, derive(l.key, uint64(i)))
 	w.rng = *rand.New(&w.source)
 	w.projects, w.inputs = newZipf(&w.rng, projects), newZipf(&w.rng, l.inputs.files)

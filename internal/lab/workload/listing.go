@@ -183,9 +183,14 @@ func (l *runListing) visitFile(e *api.Entry) bool {
 		l.wrong(path, "listed as whole, though it was removed before its close")
 	}
 	l.checkFile(path, e, t.body(i), t.attached(i, draft))
-	if l.sample != nil {
-		l.sample(path, t.body(i))
+	if l.sample == nil {
+		return true
 	}
+	// This is the audit, so every mount has ended.
+	if e.GetUnfinished() && l.run.cloned == 0 && !t.mayBeOrphaned() {
+		l.wrong(path, "unfinished, though it was closed and its mount has not died")
+	}
+	l.sample(path, t.body(i))
 	return true
 }
 

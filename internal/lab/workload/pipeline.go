@@ -20,11 +20,14 @@ type pipeline struct {
 	projects, inputs *rand.Zipf
 	task             *task // nil between tasks
 	founder          bool  // It has yet to make the directory of its task's run, through a Frontend.
+	mount            Mount // This is its frontend, if that is a mount.
+	head             Mount // The last step has made a directory through this one, unless it is nil.
 }
 
 func (w *pipeline) Writes() bool { return w.rng.Float64() < w.lab.writeShare }
 
 func (w *pipeline) Step(ctx context.Context, write bool) (load.Kind, load.Outcome) {
+	w.head = nil
 	if !write {
 		return load.Read, w.lookUp(ctx).ofRead()
 	}
@@ -48,6 +51,7 @@ func (w *pipeline) startTask(ctx context.Context) answer {
 	w.task = t
 	if w.frontend != nil {
 		w.founder = founder
+		t.filler, t.fillerDeaths = w.mount, deaths(w.mount)
 		return w.makeDirectory(ctx)
 	}
 	p := t.run.place.Load()
@@ -72,6 +76,9 @@ func (w *pipeline) createFile(ctx context.Context, t *task, i int) answer {
 	path := t.path(p.path, i, t.drafted(i))
 	a := w.change(p, &t.files[i].created, func() answer { return w.create(ctx, path, t.body(i)) })
 	if a.ok() {
+		if w.mount != nil {
+			t.run.lastMount.Store(&w.mount)
+		}
 		raise(&w.lab.largestRun, t.run.files.Add(1))
 		if !t.drafted(i) {
 			w.finishFile(t)

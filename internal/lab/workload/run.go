@@ -39,9 +39,10 @@ type run struct {
 	place     atomic.Pointer[place]
 	files     atomic.Uint64
 	lastWrite atomic.Uint64
-	sealed    atomic.Uint64 // the version that its guarded delete had seen
-	over      atomic.Bool   // deleted, or in doubt: workers leave it
-	workers   atomic.Int64  // This many have a task in it.
+	sealed    atomic.Uint64         // the version that its guarded delete had seen
+	over      atomic.Bool           // deleted, or in doubt: workers leave it
+	workers   atomic.Int64          // This many have a task in it.
+	lastMount atomic.Pointer[Mount] // This one has made its newest file.
 	// ancestors has the directories above tasks that a mount was asked to make, and whether each is known to exist.
 	ancestors sync.Map
 

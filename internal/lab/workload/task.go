@@ -28,6 +28,9 @@ type task struct {
 	made      record
 	files     []file
 	done      atomic.Int32 // this many files have their final names
+
+	filler       Mount // Its files are written through this one, unless it is nil.
+	fillerDeaths int   // That had died so often before.
 }
 
 // file is all that is remembered of one.

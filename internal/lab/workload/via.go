@@ -8,7 +8,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
-// Via is the way by which workers reach the tree. Analysts, probes and the audit always use the SDK.
+// Via is the way by which workers reach the tree. Probes and the audit use the SDK, and so do analysts, but see mounts.go.
 //
 // The answers of a mount or of S3 carry no version, so rule 1 of the package's comment gives each a lower
 // bound instead, and rule 2 goes by the clock: a listing must show every write that was acknowledged before it was asked for.
@@ -18,6 +18,7 @@ type Via string
 const (
 	ViaSDK   Via = "sdk"
 	ViaMount Via = "mount"
+	ViaGhost Via = "ghost" // To a workload, it is a mount like any other.
 	ViaS3    Via = "s3"
 )
 
@@ -64,8 +65,9 @@ func (w *pipeline) makeDirectory(ctx context.Context) answer {
 	if w.lab.config.Via == ViaMount {
 		dir = t.run.firstMissing(t.dir, w.founder)
 	}
+	maker := w.maker()
 	mkdir := func() answer {
-		return w.writeToFrontend(p.path+dir, func() error { return w.frontend.Mkdir(ctx, p.path+dir) })
+		return w.writeToFrontend(p.path+dir, func() error { return maker.Mkdir(ctx, p.path+dir) })
 	}
 	var a answer
 	if dir == t.dir {

@@ -107,6 +107,9 @@ func New(name string, c Config) (*Workload, error) {
 	if c.Via != ViaSDK && name != "lab" && name != "lookups" {
 		return nil, api.Errorf(api.Code_INVALID, "", "only lab and lookups run via %s", c.Via)
 	}
+	if c.Via == ViaGhost {
+		c.Via = ViaMount
+	}
 	key := derive(c.Seed, uint64(slices.Index(Names, name)))
 	w := &Workload{root: fmt.Sprintf("/%s-%d", name, c.Seed), noArchive: c.NoArchive, share: c.Share}
 	if name == "find" {
