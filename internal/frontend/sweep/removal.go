@@ -226,6 +226,9 @@ func (r *Removal) guardThread() {
 		for level := range cmp.Or(int(recent.GetDepth()), len(r.Steps)) {
 			r.guardEntry(level, since)
 		}
+		if r.Steps[0].Attached <= since && lastMove(r.Steps) > since {
+			r.guardMoves(since, r.reach()) // A rename has swapped a directory above it.
+		}
 	}
 }
 
