@@ -20,7 +20,8 @@ Yet programs remove fresh arrivals all day, and mean to: the consumer of a queue
 | Guard every new entry, moved or not. | A lock file or a key that is made again would be refused, which POSIX and S3 programs do not expect. |
 | **Remember at which version each program's walk began, and let the committer refuse what has been moved in since.** | Chosen. Entries already say which version attached them. |
 
-The rule is `Look` in `core/namespace/arrival.go`. A mount (`mount/walks.go`) and an endpoint (`s3api/listings.go`) only say what was seen.
+The rule is `Look` in `core/namespace/arrival.go`. A mount and an endpoint only say what was seen.
+This page tells of the first design. [The second](a-guard-that-fails-closed.md) keeps its looks and journeys, and drops all that went by a program's name.
 
 ## Which listings are one delete
 
@@ -65,6 +66,7 @@ Each pair needs opposite answers, and makes the same calls. We answer both as th
 | list `run`; remove in `a`; *a file is moved into `z` from outside*; list `z`; remove that unread | `for d in $(ls run); do rm -r run/$d; done` | A master that clears a second task without reading its result. A consumer of two queues that drops jobs unread, and had one waiting. |
 | list `run`; remove `0.log`; *the same move*; list `z`; remove it | `for d in run/*; do rm -r $d; done` | `rm run/*.log`, and within a minute `rm -r run/z` |
 | list all of `run`, and open each file once; *the same move*; list again; remove it unread | `shutil.move` to another file system | A master that has read a whole run, and does not want a later result. |
+| list `a`; remove in it; *the same move*; list `z`; remove that unread | `rm -r a z` | A master that clears two tasks within a minute, and has listed neither parent. |
 | be refused; list again; remove it unread | rclone | A program that has decided that it does not care. |
 
 ## What cannot be guarded
@@ -73,7 +75,7 @@ Each pair needs opposite answers, and makes the same calls. We answer both as th
 - An arrival that its mover then rewrites is a new file, like any that is created during a delete. The rewrite has sent the bytes that arrived to the trash.
 - A program that lists one directory again and again until it is empty, and is never refused. Its calls are those of every queue's consumer, and all of those would stop.
 - A loop that itself pauses for over a minute between subdirectories. Without a limit, one `ls` and one `rm` would have a shell refused for the rest of the day.
-- A delete whose listing the mount or endpoint has not seen: it came from another machine or endpoint. (A [restart](bugs/an-endpoints-restart-ends-a-deletes-guard.md) keeps them.) A plain DELETE carries nothing of its listing.
+- A move of over a minute before, if the mount or endpoint has not seen the delete's listing: that came from another machine or endpoint. (A [restart](bugs/an-endpoints-restart-ends-a-deletes-guard.md) keeps them.) A plain DELETE carries nothing of its listing.
   To share listings would make each a write. `If-Match` is exact in every case.
 
 ## The last minute

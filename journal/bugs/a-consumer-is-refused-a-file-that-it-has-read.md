@@ -8,6 +8,6 @@
 
 **Fix.** The start of that sweep counts too.
 
-**Tests.** `mount.TestAConsumerRemovesWhatItHasReadInAQueueThatWasIdle`, and "a read in an idle queue" in `s3api.TestADeleteTakesNoArrivalThatItDoesNotKnowOf`.
+**Tests.** `sweep.TestStories`, and "a read in an idle queue" in `s3api.TestADeleteTakesNoArrivalThatItDoesNotKnowOf`.
 
 **Cost.** A few more reads are remembered, within the same bounds.

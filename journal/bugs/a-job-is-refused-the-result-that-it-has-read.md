@@ -8,6 +8,6 @@
 
 **Fix.** The race begins with the worker's present delete. The endpoint notes the directory that was moved.
 
-**Test.** "a job that was read in part" in `s3api.TestADeleteTakesNoArrivalThatItDoesNotKnowOf`, and `mount.TestAWorkerKnowsWhatItsJobHadLearntBeforeEachDelete`.
+**Test.** "a job that was read in part" in `s3api.TestADeleteTakesNoArrivalThatItDoesNotKnowOf`, and `sweep.TestStories`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** A listing is in use while one above it, by the same process, is being emptied.
 
-**Test.** `mount.TestAGlobCountsForAsLongAsItsLoopRemoves`.
+**Test.** `sweep.TestStories`.
 
 **Cost.** None is known. A listing still lapses after an hour.

@@ -8,6 +8,6 @@
 
 **Fix.** The special cases are gone. A second listing of a directory passes only what has arrived since the first. An outage no longer counts as a loop's pause.
 
-**Test.** `mount.TestADeleteThatIsUnderWayLeavesWhatIsMovedIn` and `sweep.TestOnlyAPauseOfTheProgramEndsASweep`.
+**Test.** `mount.TestADeleteThatIsUnderWayLeavesWhatIsMovedIn` and `sweep.TestStories`.
 
 **Cost.** `rm *.log` begins a sweep too. The case "old logs", which had a file moved in from outside, now has a save by a rename.

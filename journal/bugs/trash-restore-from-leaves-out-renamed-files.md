@@ -10,6 +10,6 @@
 
 **Rejected.** To restore whatever was born by then, under its last name. That brings back what was moved in from elsewhere, and two files can have gone from one name.
 
-**Test.** The script `restore_to_a_version`, and `clustertest.TestARestoreToAnExpiredVersionNamesWhatWasRenamed`.
+**Test.** The script `restore_to_a_version`, and `clustertest.TestARestoreToAnExpiredVersionIsRefused`.
 
 **Cost.** `--from` reads the history of the path since that version, and again for a wider path if moves lead out of it.

@@ -1,0 +1,14 @@
+# s3cmd sync kept stale bytes
+
+**How it showed.** A file was rewritten outside S3 and kept its size. `s3cmd sync` exited 0, and did not fetch it.
+
+**Cause.** Such a file has no MD5, so its ETag has a dash. s3cmd then asks for its own metadata by a HEAD, and without that compares only sizes.
+
+| mend | verdict |
+|---|---|
+| An ETag with no dash | Clients would check downloads against it. |
+| Read every file for its MD5 | s3cmd sends that HEAD for each key of any listing, a delete's too. |
+| Give that metadata to every client | Tools would copy it to new objects. |
+| **Give it to a HEAD with no User-Agent: the MD5 of up to 1 MiB, and otherwise a sum that matches nothing** | Chosen. A larger file is fetched by every sync. |
+
+**Test.** `with_s3cmd` in `.ci/s3`.
