@@ -11,6 +11,6 @@
 
 **Fix.** A process has ended if its number has another start time. A request's wait is noted before its listing or removal.
 
-**Test.** `sweep.TestStories` and `sweep.TestStories`.
+**Test.** `sweep.TestStories`.
 
 **Cost.** One read of `/proc` in place of a signal.
