@@ -80,16 +80,19 @@ func TestAnEarlyDescriptorAgreesWithTheCommitterOnWhereItsFileIs(t *testing.T) {
 			r.ok(err)
 		}
 		r.ok(holder.Close(t.Context()))
-		r.ok(flock(early, unix.LOCK_EX|unix.LOCK_NB))
+		err := flock(early, unix.LOCK_EX|unix.LOCK_NB)
+		if copiesDirectories && errors.Is(err, syscall.ESTALE) && string(want) != "first" {
+			r.ok(early.Close()) // A restore has given the lock to a file with other bytes.
+			continue
+		}
+		r.ok(err)
 		for _, file := range files {
 			_, blocker, _ := r.other.NewLock(client.Flock).Test(t.Context(), file, client.LockOptions{})
 			if blocker != nil && !locked {
 				t.Fatal("it has locked a stranger,", file)
 			}
 		}
-		if !copiesDirectories {
-			r.reads(early, string(want))
-		}
+		r.reads(early, string(want))
 		r.ok(early.Close())
 	}
 }
@@ -191,6 +194,8 @@ func TestALockOutlastsTheRestoreOfADirectoryAndADescriptorStaysWithTheOldFile(t 
 			r.fails(out.Close(), syscall.ESTALE)
 			r.holds("/run/sample/out", "good")
 			r.newestInTrash("woor")
+			r.fails(flock(early, unix.LOCK_EX), syscall.ESTALE)
+			r.ok(r.other.NewLock(client.Flock).Acquire(t.Context(), "/run/sample/out", client.LockOptions{}))
 
 			r.ok(flock(extra, unix.LOCK_EX|unix.LOCK_NB))
 			r.reads(extra, "mine")
@@ -571,6 +576,9 @@ func TestASaveInDoubtHidesNothingFromALockOrAnOpen(t *testing.T) {
 				r.ok(appendTo(r.mount(Config{}).at("ledger"), []byte(" 3")))
 				if by == "open" {
 					r.shows(m.at("ledger"), story.want)
+					if size := r.stat(m.at("ledger")).Size(); size != int64(len(story.want)) {
+						t.Errorf("its size is given as %d", size)
+					}
 					return
 				}
 				r.ok(m.fs.refresh(t.Context(), waiter, 0)) // The doubt has arisen during its wait.
