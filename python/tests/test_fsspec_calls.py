@@ -16,6 +16,7 @@ from collections.abc import Callable, Iterator
 from contextlib import chdir, nullcontext, suppress
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import fsspec
 import pytest
@@ -1004,8 +1005,8 @@ def test_a_cache_takes_no_failure_for_no(fs: Any, top: str, cache: str, call: st
     fs.pipe(f"{top}/file", b"")
     ask = getattr(fsspec.filesystem(cache, fs=fs), call)
     assert [ask(top), ask(f"{top}/file"), ask(f"{top}/missing")] == [call != "isfile", call != "isdir", False]
-    with pytest.raises(ValueError):  # noqa: PT011
-        ask(f"{top}/{'x' * 300}")
+    with mock.patch.object(fs.client._bridge, "ask", side_effect=PermissionError), pytest.raises(PermissionError):
+        ask(top)
 
 
 def test_rsync_keeps_modes_and_hides_no_failure(fs: Any, top: str, tmp_path: Path) -> None:
