@@ -38,6 +38,7 @@ import (
 	"github.com/coppicefs/coppice/internal/storage/blockstore"
 	"github.com/coppicefs/coppice/internal/storage/diskcache"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
+	"github.com/coppicefs/coppice/internal/storage/spill"
 )
 
 // Register is the root register, as a member or from outside.
@@ -80,6 +81,7 @@ type Config struct {
 	HandoverFor    time.Duration    // This is how long such a copy is held; zero for the default.
 	BucketReserve  int64            // bytes to keep in the bucket, and to give up when it is full
 	DiskCache      *diskcache.Cache // may be nil
+	SpillDir       string           // Fresh packs are kept here while the store may hide them. It may be empty.
 	Commit         commit.Options
 	Collect        gc.Options
 	Logger         *slog.Logger
@@ -107,10 +109,13 @@ type Server struct {
 	tree       atomic.Pointer[core] // nil until the register has a root
 	members    atomic.Pointer[[]string]
 	serverList *peer.ServerList
+	steadiness peer.Steadiness
+	storeTrip  atomic.Pointer[storeTrip]
 	draining   context.Context // ends when a planned stop begins
 	drain      context.CancelFunc
 	reads      atomic.Uint64
 	crowd      crowd.Crowd
+	storms     crowd.Storms
 	knocks     atomic.Int64 // So many are on their way to the committer.
 	pool       *tasks.Pool  // It does the work of sessions.
 	users      users
@@ -196,6 +201,7 @@ func (s *Server) Attach(g grpc.ServiceRegistrar) {
 	api.RegisterMembersServer(g, members{server: s})
 	peer.RegisterPeerServer(g, peer.Service{
 		ServerList: s.serverList, Parts: s.peerParts, ReadClock: s.readClock, InspectStore: s.inspectStore,
+		Steadiness: &s.steadiness, Touch: s.touchStore,
 	})
 }
 
@@ -247,6 +253,9 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { s.writeUntilStopped(ctx, t, bulk) })
 	wg.Go(func() { t.peers.Run(ctx, t.log.BlockStore.Receive) })
 	wg.Go(func() { t.log.BlockStore.FillDisk(ctx) })
+	if s.cfg.SpillDir != "" {
+		wg.Go(func() { spill.Run(ctx, s.cfg.SpillDir, t.log.BlockStore, s.visibility.hides.Load) })
+	}
 	wg.Go(func() { s.probeStore(ctx) })
 	wg.Go(func() { s.trackMembers(ctx) })
 	wg.Go(func() { s.handover.Run(ctx, s.cfg.HandoverFor) })
@@ -254,9 +263,9 @@ func (s *Server) Run(ctx context.Context) error {
 	wg.Go(func() { s.trackFreshVersions(ctx, t) })
 	wg.Go(func() { s.pacer.run(ctx) })
 	wg.Go(func() { s.crowd.Watch(ctx, s.pool.Delay) })
-	wg.Go(func() {
-		s.crowd.RunBrake(ctx, func(ctx context.Context) { _, _ = t.replica.Latest(ctx) }, t.replica.QuickestIndex)
-	})
+	wg.Go(func() { s.runStorms(ctx, t) })
+	wg.Go(func() { s.watchSteadiness(ctx, t) })
+	wg.Go(func() { s.watchStorePath(ctx, t) })
 	err = s.awaitRelocation(ctx)
 	stop()
 	wg.Wait()
@@ -330,6 +339,8 @@ func (s *Server) assemble(ctx context.Context, root commitlog.Root, urgent, bulk
 		Self: cfg.Address, Tree: id, Register: cfg.Register, Members: s.memberList, Dial: cfg.Dial, ServerList: s.serverList,
 		Hear:    func(head commitlog.ID) { t.replica.Hear(head) },
 		Serving: func() bool { return !s.turnsClientsAway() && t.replica.Current() != nil },
+
+		Steadiness: &s.steadiness,
 	})
 	t.log.BlockStore = blockstore.New(ctx, blockstore.Config{
 		Layout: id, Store: urgent, Bulk: storedFirst{t.marker.GuardDeletes(bulk), s, t},

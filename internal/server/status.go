@@ -42,6 +42,7 @@ func (s *Server) Describe() *api.ServerStatus {
 		status.Replicated, status.Stored = root.Replicated, root.Stored()
 	}
 	status.ExpiringTokens = s.tokenGate.Load().Expiring()
+	status.Unsteady = s.steadiness.Unsteady()
 	status.ClockAheadMs = s.clock.aheadMs()
 	s.probed.Load().describe(status.Store)
 	fitness := s.fitness.Load()
@@ -51,6 +52,7 @@ func (s *Server) Describe() *api.ServerStatus {
 	}
 	if t := s.tree.Load(); t != nil { // These may be why it is not ready.
 		status.StoppedByRecovery, status.RolledBack = t.marker.Stopped(), t.rollback.Evidence()
+		status.CheckingDisks = t.rollback.Waiting()
 		if err := t.rollback.Failure(); err != nil && status.Store.Trouble == "" {
 			status.Store.Trouble = strings.ToValidUTF8(err.Error(), "?")
 		}
@@ -94,8 +96,9 @@ func (s *Server) describeStore() *api.StoreStatus {
 	store := &api.StoreStatus{
 		ByVerb: make(map[string]*api.Traffic),
 		PutUs:  uint64(stats.PutLatency.Microseconds()), GetUs: uint64(stats.GetLatency.Microseconds()),
-		FailingMs: uint64(max(stats.Failing(), s.storeSilence()).Milliseconds()),
-		Full:      s.full.Load(),
+		FailingMs:   uint64(max(stats.Failing(), s.storeSilence()).Milliseconds()),
+		Full:        s.full.Load(),
+		RoundTripUs: s.storeTrip.Load().us(), SpacingUs: uint64(s.link.Spacing(uplink.Urgent).Microseconds()),
 		Congested: s.link.Congested(uplink.Urgent), BytesInFlight: uint64(inFlight), BytesPerSecond: uint64(delivered),
 	}
 	if last := s.uploadFoundFull.Load(); last != nil {
@@ -146,6 +149,7 @@ func (s *Server) Counters() map[string]uint64 {
 		"members": uint64(len(s.memberList())), "voters": s.voters.Load(),
 		"cpu_us": uint64(cpuTime().Microseconds()), "rss_bytes": residentBytes(),
 	}
+	counters["pages_paced"], counters["transactions_paced"] = s.storms.Scans.Paced.Load(), s.storms.Loads.Paced.Load()
 	counters["handover_bytes"] = uint64(s.handover.Held())
 	if s.visibility.hides.Load() {
 		counters["store_hides"] = 1
