@@ -1,4 +1,4 @@
-# s3cmd sync kept stale bytes
+# s3cmd sync keeps stale bytes
 
 **How it showed.** A file was rewritten outside S3 and kept its size. `s3cmd sync` exited 0, and did not fetch it.
 
@@ -9,6 +9,6 @@
 | An ETag with no dash | Clients would check downloads against it. |
 | Read every file for its MD5 | s3cmd sends that HEAD for each key of any listing, a delete's too. |
 | Give that metadata to every client | Tools would copy it to new objects. |
-| **Give it to a HEAD with no User-Agent: the MD5 of up to 1 MiB, and otherwise a sum that matches nothing** | Chosen. A larger file is fetched by every sync. |
+| Give it to a HEAD with no User-Agent, as s3cmd's are: the MD5 of up to 1 MiB, and otherwise a sum that matches nothing | Built in cb57015d, and it worked. But it knows a program by its headers, and every sync fetches each larger file again. |
 
-**Test.** `with_s3cmd` in `.ci/s3`.
+**Not mended.** Amazon's S3 gives s3cmd the same ETag for any object that another tool has uploaded in parts. The manual names two tools that also compare times.
