@@ -68,7 +68,7 @@ func (m *Memory) Moved(who Caller, id string, version uint64) {
 	m.learn(who, id, version)
 	m.lock()
 	defer m.mu.Unlock()
-	m.Facts.put(entryKey{who.everySession(), id}, fact{Version: version}, 0, m.Now)
+	m.facts.put(entryKey{who.everySession(), id}, fact{Version: version}, 0, m.Now)
 }
 
 func (m *Memory) learn(who Caller, id string, version uint64) {
@@ -76,7 +76,7 @@ func (m *Memory) learn(who Caller, id string, version uint64) {
 	m.lock()
 	defer m.mu.Unlock()
 	learnt := fact{Version: version, Learnt: m.Now}
-	if f := m.Facts.get(key, m.Now); f != nil && f.Version >= version && !f.Refused {
+	if f := m.facts.get(key, m.Now); f != nil && f.Version >= version && !f.Refused {
 		if f.By == nil || slices.Contains(f.By, who.Thread) {
 			return
 		}
@@ -87,11 +87,11 @@ func (m *Memory) learn(who Caller, id string, version uint64) {
 		learnt.By = append(slices.Collect(m.lineage(who.Thread)), learnt.By[:min(len(learnt.By), maxKnowers)]...)
 		m.lock()
 	}
-	m.Facts.put(key, learnt, 0, m.Now)
+	m.facts.put(key, learnt, 0, m.Now)
 }
 
 // jobOf returns the record of a job, or an empty one.
-func (s *state) jobOf(who Job) *job { return cmp.Or(s.Jobs.get(who, s.Now), &job{}) }
+func (s *state) jobOf(who Job) *job { return cmp.Or(s.jobs.get(who, s.Now), &job{}) }
 
 // find returns the record of a process, or nil.
 func (j *job) find(process int64) *remover {
@@ -125,9 +125,9 @@ func (m *Memory) knownLine(who Job, process int64) []int64 {
 
 // removing notes that the first process of a line is making a removal, and returns its record.
 func (s *state) removing(who Job, line []int64) *remover {
-	j := s.Jobs.get(who, s.Now)
+	j := s.jobs.get(who, s.Now)
 	if j == nil {
-		j = s.Jobs.put(who, job{}, maxRemovers*rowBytes/4, s.Now)
+		j = s.jobs.put(who, job{}, maxRemovers*rowBytes/4, s.Now)
 	}
 	if len(j.Removers)+len(line) > maxRemovers {
 		slices.SortFunc(j.Removers, func(a, b remover) int { return cmp.Compare(b.Last, a.Last) })
@@ -175,10 +175,10 @@ type knowledge struct {
 
 func (s *state) knowledgeOf(who Job, own *remover, steps []Step) (k knowledge) {
 	for _, step := range steps {
-		if f := s.Facts.get(entryKey{who.everySession(), step.ID}, s.Now); f != nil {
+		if f := s.facts.get(entryKey{who.everySession(), step.ID}, s.Now); f != nil {
 			k.anyhow = max(k.anyhow, f.Version)
 		}
-		f := s.Facts.get(entryKey{who, step.ID}, s.Now)
+		f := s.facts.get(entryKey{who, step.ID}, s.Now)
 		if f == nil || f.Refused && len(own.Refusals) > 0 {
 			continue
 		}

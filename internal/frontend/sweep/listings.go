@@ -66,7 +66,7 @@ func (m *Memory) Listed(who Caller, page Page) {
 	defer m.mu.Unlock()
 	for _, key := range who.keys(page.Scope) {
 		next := listing{Page: page, Begun: m.Now, Open: page.Dir != ""}
-		switch last := m.Listings.get(key, m.Now); {
+		switch last := m.listings.get(key, m.Now); {
 		case last == nil || last.Dir != page.Dir:
 		case page.After != "" && page.After == last.Last:
 			next = *last
@@ -74,16 +74,16 @@ func (m *Memory) Listed(who Caller, page Page) {
 		default:
 			m.resume(&next, last)
 		}
-		m.Listings.put(key, next, len(page.Prefix)+len(next.After)+len(next.Last), m.Now)
+		m.listings.put(key, next, len(page.Prefix)+len(next.After)+len(next.Last), m.Now)
 	}
 	if page.Dir == "" {
 		return
 	}
-	m.Prefixes.put(entryKey{who.Job, page.Dir}, page.Prefix, len(page.Prefix), m.Now)
+	m.prefixes.put(entryKey{who.Job, page.Dir}, page.Prefix, len(page.Prefix), m.Now)
 
 	// A directory that is listed while its parent is open is part of one walk, which began with the parent's listing.
 	for _, key := range who.keys(Scope{Prefix: above(page.Prefix)}) {
-		if parent := m.Listings.get(key, m.Now); parent != nil && parent.Open && parent.Sweep.Since == 0 {
+		if parent := m.listings.get(key, m.Now); parent != nil && parent.Open && parent.Sweep.Since == 0 {
 			parent.Sweep = sweep{parent.Version, m.Now}
 		}
 	}
@@ -115,7 +115,7 @@ func (m *Memory) Ended(who Caller, scope Scope, names int) {
 	m.lock()
 	defer m.mu.Unlock()
 	for _, key := range who.keys(scope) {
-		if l := m.Listings.get(key, m.Now); l != nil && !l.Ended {
+		if l := m.listings.get(key, m.Now); l != nil && !l.Ended {
 			l.Ended = true
 			l.Left += names
 		}
@@ -127,7 +127,7 @@ func (m *Memory) Closed(who Caller, scope Scope) {
 	m.lock()
 	defer m.mu.Unlock()
 	for _, key := range who.keys(scope) {
-		if l := m.Listings.get(key, m.Now); l != nil {
+		if l := m.listings.get(key, m.Now); l != nil {
 			l.Open = false
 		}
 	}
@@ -138,7 +138,7 @@ func (m *Memory) Opened(who Caller, path string) {
 	m.lock()
 	defer m.mu.Unlock()
 	for prefix := above(path); prefix != ""; prefix = above(prefix) {
-		l := m.Listings.get(listingKey{who, Scope{Prefix: prefix}}, m.Now)
+		l := m.listings.get(listingKey{who, Scope{Prefix: prefix}}, m.Now)
 		if l == nil {
 			return
 		}

@@ -67,7 +67,7 @@ func (m *Memory) Prepare(t Target) (*Removal, error) {
 	defer m.mu.Unlock()
 	own := m.removing(t.Job, r.line)
 	r.known = m.knowledgeOf(t.Job, own, t.Steps)
-	listedItself := m.Listings.get(t.keys(Scope{Prefix: r.Path + "/"})[1], m.Now)
+	listedItself := m.listings.get(t.keys(Scope{Prefix: r.Path + "/"})[1], m.Now)
 	r.resumes = m.Now
 	if listedItself != nil {
 		r.resumes = listedItself.Begun
@@ -98,8 +98,8 @@ func (r *Removal) findViews() {
 	m := r.memory
 	m.lock()
 	defer m.mu.Unlock()
-	if dir := above(r.Path); r.ByID && m.Listings.get(r.keys(Scope{Prefix: dir})[1], m.Now) == nil {
-		if listedAt := m.Prefixes.get(entryKey{r.Job, r.Steps[1].ID}, m.Now); listedAt != nil {
+	if dir := above(r.Path); r.ByID && m.listings.get(r.keys(Scope{Prefix: dir})[1], m.Now) == nil {
+		if listedAt := m.prefixes.get(entryKey{r.Job, r.Steps[1].ID}, m.Now); listedAt != nil {
 			r.Path = *listedAt + r.Path[len(dir):] // The directory has been moved under the delete.
 		}
 	}
@@ -110,7 +110,7 @@ func (r *Removal) findViews() {
 				continue // A mount lists only whole directories.
 			}
 			for i, key := range r.keys(Scope{r.Path[:end], deep}) {
-				if l := m.Listings.get(key, m.Now); l != nil && l.versionFor(r.Path) != 0 {
+				if l := m.listings.get(key, m.Now); l != nil && l.versionFor(r.Path) != 0 {
 					r.views[i] = append(r.views[i], r.viewOf(key, l, level))
 				}
 			}
@@ -205,7 +205,7 @@ func (r *Removal) guardSweep(views []view, v view, w sweep) {
 // guardThread is guardSweep for all that a thread removes. It serves a delete of several directories, such as "rm -r a b".
 func (r *Removal) guardThread() {
 	key := listingKey{Caller: r.Caller}
-	all := r.memory.Listings.get(key, r.memory.Now)
+	all := r.memory.listings.get(key, r.memory.Now)
 	if all == nil || !r.memory.lasted(all.Sweep, r.resumes) {
 		return
 	}
@@ -287,7 +287,7 @@ func (r *Removal) Done(version uint64, err error) {
 	case errors.Is(err, api.Code_NOT_EMPTY):
 		// If the job has emptied the directory, something has come behind it.
 		key := r.keys(Scope{Prefix: r.Path + "/"})[1]
-		if l := m.Listings.get(key, m.Now); l != nil && l.Ended && l.Left <= 0 && m.lasts(l.Sweep) {
+		if l := m.listings.get(key, m.Now); l != nil && l.Ended && l.Left <= 0 && m.lasts(l.Sweep) {
 			own.refuse(refusal{key.Prefix, l.Version, cmp.Or(version, math.MaxUint64)}, m.Now)
 		}
 	}
@@ -296,7 +296,7 @@ func (r *Removal) Done(version uint64, err error) {
 func (r *Removal) removed(version uint64) {
 	m := r.memory
 	for _, each := range r.sweeps {
-		l := cmp.Or(m.Listings.get(each.key, m.Now), &listing{})
+		l := cmp.Or(m.listings.get(each.key, m.Now), &listing{})
 		for _, w := range []*sweep{&l.Sweep, &l.Earlier} {
 			if w.Since == each.since {
 				w.Last = m.Now
@@ -305,7 +305,7 @@ func (r *Removal) removed(version uint64) {
 	}
 	begun := sweep{version - 1, m.Now} // A move in the same version may have come after the removal.
 	for _, v := range slices.Concat(r.views[:]...) {
-		l := m.Listings.get(v.key, m.Now)
+		l := m.listings.get(v.key, m.Now)
 		if l == nil || !r.leadsDown(v.level, v.version, v.Deep) {
 			continue
 		}
@@ -321,14 +321,14 @@ func (r *Removal) removed(version uint64) {
 			l.Gone = append(l.Gone, hash(r.Path))
 		}
 	}
-	if all := m.Listings.get(listingKey{Caller: r.Caller}, m.Now); all == nil || !m.lasts(all.Sweep) {
-		m.Listings.put(listingKey{Caller: r.Caller}, listing{Sweep: begun}, 0, m.Now)
+	if all := m.listings.get(listingKey{Caller: r.Caller}, m.Now); all == nil || !m.lasts(all.Sweep) {
+		m.listings.put(listingKey{Caller: r.Caller}, listing{Sweep: begun}, 0, m.Now)
 	}
 	// A directory that is made there again has not been listed.
 	for _, key := range r.keys(Scope{Prefix: r.Path + "/"}) {
-		m.Listings.drop(key)
+		m.listings.drop(key)
 	}
-	m.Prefixes.drop(entryKey{r.Job, r.Steps[0].ID})
+	m.prefixes.drop(entryKey{r.Job, r.Steps[0].ID})
 }
 
 func (r *Removal) refused(own *remover, version uint64) {
@@ -343,7 +343,7 @@ func (r *Removal) refused(own *remover, version uint64) {
 	own.refuse(refusal{above(r.Path), cmp.Or(since, lastAttached(r.Steps)), version}, m.Now)
 	for _, step := range r.Steps {
 		if step.Moved && step.Attached > since {
-			m.Facts.put(entryKey{r.Job, step.ID}, fact{Version: moved, Refused: true}, 0, m.Now)
+			m.facts.put(entryKey{r.Job, step.ID}, fact{Version: moved, Refused: true}, 0, m.Now)
 		}
 	}
 }

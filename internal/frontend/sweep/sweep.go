@@ -19,7 +19,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
+	"errors"
 	"iter"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -63,12 +65,16 @@ type Memory struct {
 
 // state is the part of a Memory that outlasts its process.
 type state struct {
-	Now      time.Duration // The memory was last used then.
-	Outage   struct{ From, Until time.Duration }
-	Listings table[listingKey, listing]
-	Prefixes table[entryKey, string] // These say where a job has listed a directory, which may have moved since.
-	Facts    table[entryKey, fact]
-	Jobs     table[Job, job]
+	clock
+	listings table[listingKey, listing]
+	prefixes table[entryKey, string] // These say where a job has listed a directory, which may have moved since.
+	facts    table[entryKey, fact]
+	jobs     table[Job, job]
+}
+
+type clock struct {
+	Now    time.Duration // The memory was last used then.
+	Outage struct{ From, Until time.Duration }
 }
 
 // Lineage yields the process of a thread, and then those that have started it. It is never asked about a listing.
@@ -153,20 +159,31 @@ func (m *Memory) Unsaved() bool {
 	return m.Now != m.savedAt
 }
 
-// Save returns all that m remembers, for the process that takes its place.
+// Save returns all that m remembers, for the process that takes its place. Requests go on meanwhile.
 func (m *Memory) Save() ([]byte, error) {
 	m.lock()
 	defer m.mu.Unlock()
 	m.savedAt = m.Now
 	var saved bytes.Buffer
-	err := gob.NewEncoder(&saved).Encode(&m.state)
+	out := gob.NewEncoder(&saved)
+	between := func() {
+		m.mu.Unlock()
+		runtime.Gosched()
+		m.mu.Lock()
+	}
+	err := errors.Join(
+		m.listings.save(out, between), m.prefixes.save(out, between), m.facts.save(out, between), m.jobs.save(out, between),
+		out.Encode(m.clock),
+	)
 	return saved.Bytes(), err
 }
 
 // Load goes on from what Save has returned. The time in between is no program's pause.
 func (m *Memory) Load(saved []byte) error {
 	var loaded state
-	if err := gob.NewDecoder(bytes.NewReader(saved)).Decode(&loaded); err != nil {
+	in := gob.NewDecoder(bytes.NewReader(saved))
+	err := errors.Join(loaded.listings.load(in), loaded.prefixes.load(in), loaded.facts.load(in), loaded.jobs.load(in), in.Decode(&loaded.clock))
+	if err != nil {
 		return err
 	}
 	m.mu.Lock()

@@ -196,7 +196,7 @@ func TestOneJobsListingsDoNotPushOutAnothers(t *testing.T) {
 		m.Listed(Caller{Job: Job{User: "busy"}}, Page{Scope: Scope{Prefix: fmt.Sprint("/", i, long)}, Version: 8})
 	}
 	r, err := m.Prepare(Target{Caller: quiet, Path: "/run/f", Steps: make([]Step, 2)})
-	if err != nil || r.Look.GetVersion() != 7 || len(m.Listings.Rows) > maxTableBytes/len(long) {
-		t.Errorf("among %d listings, the first gives {%v}: %v", len(m.Listings.Rows), r.Look, err)
+	if err != nil || r.Look.GetVersion() != 7 || len(m.listings.rows) > maxTableBytes/len(long) {
+		t.Errorf("among %d listings, the first gives {%v}: %v", len(m.listings.rows), r.Look, err)
 	}
 }

@@ -2,8 +2,7 @@ package sweep
 
 import (
 	"cmp"
-	"maps"
-	"slices"
+	"encoding/gob"
 	"time"
 )
 
@@ -12,6 +11,8 @@ const (
 	Life = time.Hour
 	// maxTableBytes bounds each table. A row counts for rowBytes and its long texts.
 	maxTableBytes, rowBytes = 16 << 20, 512
+	// sampled is how many rows are compared to find one that must go.
+	sampled = 32
 )
 
 // owned is a key that belongs to a job.
@@ -24,19 +25,21 @@ func (j Job) owner() Job { return j }
 
 // table is a map whose rows lapse, and whose size is bounded. Its zero value is empty.
 type table[K owned, V any] struct {
-	Rows  map[K]*row[V]
-	Bytes int
+	rows  map[K]*row[K, V]
+	bytes int
+	ofJob map[Job]int // So many of the bytes are each job's.
 }
 
-type row[V any] struct {
+type row[K owned, V any] struct {
+	Key   K
 	Value V
 	Used  time.Duration
-	Bytes int
+	Bytes int // It is 0 for the row that ends a saved table.
 }
 
 // get returns the value for a key, or nil. That counts as a use.
 func (t *table[K, V]) get(key K, now time.Duration) *V {
-	found := t.Rows[key]
+	found := t.rows[key]
 	if found == nil || now-found.Used > Life {
 		return nil
 	}
@@ -46,42 +49,69 @@ func (t *table[K, V]) get(key K, now time.Duration) *V {
 
 // put sets the value for a key. The two have so many bytes of text.
 func (t *table[K, V]) put(key K, value V, text int, now time.Duration) *V {
+	if t.rows == nil {
+		t.rows, t.ofJob = map[K]*row[K, V]{}, map[Job]int{}
+	}
 	t.drop(key)
-	if t.Bytes > maxTableBytes {
-		t.shed(now)
+	for t.bytes > maxTableBytes {
+		t.drop(t.victim(now).Key)
 	}
-	if t.Rows == nil {
-		t.Rows = map[K]*row[V]{}
-	}
-	added := &row[V]{value, now, rowBytes + text}
-	t.Rows[key] = added
-	t.Bytes += added.Bytes
+	added := &row[K, V]{key, value, now, rowBytes + text}
+	t.rows[key] = added
+	t.bytes += added.Bytes
+	t.ofJob[key.owner()] += added.Bytes
 	return &added.Value
 }
 
 func (t *table[K, V]) drop(key K) {
-	if found := t.Rows[key]; found != nil {
-		t.Bytes -= found.Bytes
-		delete(t.Rows, key)
+	found := t.rows[key]
+	if found == nil {
+		return
+	}
+	delete(t.rows, key)
+	t.bytes -= found.Bytes
+	t.ofJob[key.owner()] -= found.Bytes
+	if t.ofJob[key.owner()] == 0 {
+		delete(t.ofJob, key.owner())
 	}
 }
 
-// shed frees a quarter of the room, by the oldest rows of the jobs that have the most.
+// victim returns one of some rows at random: one that has lapsed, or else the oldest of the job that has the most.
 // So a walk of the whole tree does not take the guard from another job's delete.
-func (t *table[K, V]) shed(now time.Duration) {
-	keys := slices.SortedFunc(maps.Keys(t.Rows), func(a, b K) int { return cmp.Compare(t.Rows[b].Used, t.Rows[a].Used) })
-	ofJob, upTo := map[Job]int{}, map[K]int{}
-	for _, key := range keys {
-		ofJob[key.owner()] += t.Rows[key].Bytes
-		upTo[key] = ofJob[key.owner()]
-	}
-	slices.SortStableFunc(keys, func(a, b K) int { return cmp.Compare(upTo[a], upTo[b]) })
-	kept := 0
-	for _, key := range keys {
-		if r := t.Rows[key]; kept < maxTableBytes*3/4 && now-r.Used <= Life {
-			kept += r.Bytes
-		} else {
-			t.drop(key)
+func (t *table[K, V]) victim(now time.Duration) (worst *row[K, V]) {
+	left := sampled
+	for _, r := range t.rows {
+		if now-r.Used > Life {
+			return r
 		}
+		if worst == nil || cmp.Or(t.ofJob[r.Key.owner()]-t.ofJob[worst.Key.owner()], cmp.Compare(worst.Used, r.Used)) > 0 {
+			worst = r
+		}
+		left--
+		if left == 0 {
+			break
+		}
+	}
+	return worst
+}
+
+// save calls between after each row, and the table may change meanwhile.
+func (t *table[K, V]) save(out *gob.Encoder, between func()) error {
+	for _, r := range t.rows {
+		if err := out.Encode(r); err != nil {
+			return err
+		}
+		between()
+	}
+	return out.Encode(&row[K, V]{})
+}
+
+func (t *table[K, V]) load(in *gob.Decoder) error {
+	for {
+		var r row[K, V]
+		if err := in.Decode(&r); err != nil || r.Bytes == 0 {
+			return err
+		}
+		t.put(r.Key, r.Value, r.Bytes-rowBytes, r.Used)
 	}
 }
