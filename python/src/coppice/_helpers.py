@@ -7,7 +7,7 @@ import sys
 from typing import Any
 
 from fsspec import generic
-from fsspec.implementations.cached import CachingFileSystem
+from fsspec.implementations.cached import CachingFileSystem, SimpleCacheFileSystem
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.mapping import FSMap
 
@@ -46,7 +46,8 @@ def _ask_aloud(name: str, kinds: tuple[str, ...]) -> None:
         if not is_ours(cache):
             return bool(plain(cache, path, **kwargs))
         try:
-            return cache.info(path)["type"] in kinds
+            # Only the simple cache has files of its own to show. The others would list the whole directory.
+            return (cache if isinstance(cache, SimpleCacheFileSystem) else cache.fs).info(path)["type"] in kinds
         except (FileNotFoundError, NotADirectoryError):
             return False
 
