@@ -43,6 +43,8 @@ It then counts unless the remover, or the shell that runs it, began to remove be
 - We let any pause of a minute end a sweep. But `rm -i` waits for its user, and a mount can be stopped. A pause now ends one only between two subdirectories whose parent is closed, and the mount notices its own stops.
 - We took any `ENOTEMPTY` after a removal for a refusal. Go's `RemoveAll` begins with an `rmdir`, so a consumer could not clear its queue. It takes a count of the names that are left.
 - We meant to keep each listing once, for its job. An `ls` in the same session then took the guard from a running `rm`. Each is kept for its thread too.
+- We counted the move of any directory above the entry that had ever been moved. The random calls on a mount then met a job that could not clean up in a run that had been published by a rename, and archived. A directory counts only if the kernel has reached it by the name that it has now.
+- We encoded the whole memory under its mutex, and made room by sorting it. With full tables that stopped every listing and delete for 62 to 76 ms at each save, and for up to 214 ms at a sort. A save now lets go after each row, and room is made from a sample of 32 rows.
 
 ## The price
 

@@ -7,6 +7,7 @@ package mount
 import (
 	"context"
 	"iter"
+	"path"
 	"strconv"
 	"strings"
 
@@ -70,29 +71,31 @@ func (t *table) directoriesFrom(dir *node) (dirs []*node) {
 
 // stepsFrom returns an entry, its directory and those above that. It runs under the table's mutex.
 // The move of a directory does not count until that has been reached by its new name, which a working directory is not.
-func (t *table) stepsFrom(entry sweep.Step, dir *node) []sweep.Step {
-	steps := []sweep.Step{entry}
+// It also reports whether all of them have been.
+func (t *table) stepsFrom(entry sight, dir *node) (steps []sweep.Step, current bool) {
+	steps, current = []sweep.Step{sweep.StepOf(entry.Entry)}, dir != nil
+	at := entry.path
 	for _, n := range t.directoriesFrom(dir) {
-		step := sweep.StepOf(n.at.Entry)
-		if parent := t.nodes[n.parent]; step.Moved {
-			step.Moved = parent != nil && api.Join(parent.at.path, n.name.name) == n.at.path
-		}
-		steps = append(steps, step)
+		at = path.Dir(at)
+		step, parent := sweep.StepOf(n.at.Entry), t.nodes[n.parent]
+		reached := n.at.path == at && (parent == nil || api.Join(parent.at.path, n.name.name) == at)
+		step.Moved = step.Moved && reached && parent != nil
+		steps, current = append(steps, step), current && reached
 	}
-	return steps
+	return steps, current
 }
 
 // prepareRemoval finds what a caller goes by when it removes a name. The kernel has just looked that up as victim, which may be nil.
 func (f *fileSystem) prepareRemoval(ctx context.Context, c fuse.Caller, dir, victim *node, name string) (*sweep.Removal, error) {
 	target := sweep.Target{Caller: callerOf(c), ByID: true}
-	target.Had = func(version uint64, path string) (bool, error) { return f.conn.MayHaveHad(ctx, version, path) }
+	target.Had = func(version uint64, at string) (bool, error) { return f.conn.MayHaveHad(ctx, version, at) }
 	f.table.locked(func() {
-		var entry sweep.Step
+		var entry sight
 		if victim != nil {
-			entry = sweep.StepOf(victim.at.Entry)
+			entry = victim.at
 		}
 		target.Path = api.Join(dir.ref.GetPath(), name)
-		target.Steps = f.table.stepsFrom(entry, dir)
+		target.Steps, _ = f.table.stepsFrom(entry, dir)
 	})
 	return f.deletes.Prepare(target)
 }
@@ -105,7 +108,11 @@ func (f *fileSystem) noteOpened(c fuse.Caller, n *node) {
 	var steps []sweep.Step
 	var at string
 	f.table.locked(func() {
-		steps = f.table.stepsFrom(sweep.StepOf(n.at.Entry), f.table.nodes[n.parent])
+		var current bool
+		steps, current = f.table.stepsFrom(n.at, f.table.nodes[n.parent])
+		if !current { // A directory above it has been moved, at the latest in the version that has shown it.
+			steps = []sweep.Step{{ID: string(n.id), Attached: n.at.version, Moved: true}}
+		}
 		at = n.ref.GetPath()
 	})
 	who := callerOf(c)

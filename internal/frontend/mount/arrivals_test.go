@@ -272,6 +272,18 @@ func (r *rig) awaitClosed(m mounted, path string) {
 	})
 }
 
+// The run has been moved before, so its node tells of a move, though not of the last.
+func TestAJobCleansUpInARunThatIsMovedAgain(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{})
+	r.plantRun("")
+	r.moves("/run", "/published")
+	dir := r.openToRead(m.at("published/a"))
+	defer dir.Close()
+	r.moves("/published", "/rerun/archived")
+	r.ok(syscall.Unlinkat(int(dir.Fd()), "first"))
+}
+
 func TestADeleteInBatchesIsOneWalk(t *testing.T) {
 	const batch = 10
 	r := newLoneRig(t)

@@ -32,6 +32,8 @@ type twins struct {
 	roots [2]string // The first is the local one.
 	files []twinFile
 	calls []string
+	// shared says that several clients move the files.
+	shared bool
 }
 
 // twinFile is one open file on each side.
@@ -48,7 +50,7 @@ func TestRandomCallsMatchALocalDirectory(t *testing.T) {
 	for seed := *firstStory; seed < *firstStory+*stories; seed++ {
 		for _, count := range []int{1, 2} {
 			t.Run(fmt.Sprintf("seed=%d,mounts=%d", seed, count), func(t *testing.T) {
-				w := &twins{rig: newLoneRig(t), rng: rand.New(rand.NewPCG(seed, uint64(count)))}
+				w := &twins{rig: newLoneRig(t), rng: rand.New(rand.NewPCG(seed, uint64(count))), shared: count > 1}
 				config := Config{timing: timing{announce: 5 * time.Millisecond, save: 5 * time.Millisecond, tail: time.Millisecond}}
 				var mounts []mounted
 				for range count {
@@ -167,7 +169,7 @@ func (w *twins) randomCall() {
 	case n < 8:
 		w.close(w.rng.IntN(len(w.files)))
 	case n == 8:
-		w.both("unlink "+name, func(side int) (any, error) { return nil, unix.Unlink(w.roots[side] + name) })
+		w.both("unlink "+name, func(side int) (any, error) { return nil, w.unlink(w.roots[side] + name) })
 	case n == 9:
 		w.both("rename "+name+" "+other, func(side int) (any, error) { return nil, unix.Rename(w.roots[side]+name, w.roots[side]+other) })
 	case n == 10:
@@ -187,6 +189,16 @@ func (w *twins) randomCall() {
 		what, call := w.randomUse(file)
 		w.both(what+" "+file.name, func(side int) (any, error) { return call(file.sides[side]) })
 	}
+}
+
+// unlink opens a file that it is refused, and tries again, if another client may have moved that there.
+func (w *twins) unlink(path string) error {
+	err := unix.Unlink(path)
+	if err != unix.EBUSY || !w.shared {
+		return err
+	}
+	w.ok(w.openToRead(path).Close())
+	return unix.Unlink(path)
 }
 
 func (w *twins) randomUse(file twinFile) (string, func(*os.File) (any, error)) {

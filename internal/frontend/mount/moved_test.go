@@ -263,7 +263,7 @@ func TestRandomCallsBesideMovesMatchALocalDirectory(t *testing.T) {
 	const calls = 240
 	for seed := *firstStory; seed < *firstStory+*stories; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			w := &twins{rig: newLoneRig(t), rng: rand.New(rand.NewPCG(seed, 3))}
+			w := &twins{rig: newLoneRig(t), rng: rand.New(rand.NewPCG(seed, 3)), shared: true}
 			var config Config
 			if seed%2 == 1 {
 				config.timing = timing{announce: 5 * time.Millisecond, save: 5 * time.Millisecond, tail: time.Millisecond}
