@@ -2,6 +2,7 @@ package crowd
 
 import (
 	"context"
+	"math/bits"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -14,8 +15,6 @@ const (
 	// Bulk work is slowed once a read waits for bulkLateAt. A few clients are slowed once reads average clientLateAt,
 	// and a whole token, which may be the main job's, only once they average lateAt.
 	bulkLateAt, clientLateAt, lateAt = 4 * time.Millisecond, 8 * time.Millisecond, 20 * time.Millisecond
-	// Others are at work if this share of the last few looks have seen their requests, or their commits.
-	othersShare = 0.25
 )
 
 // Storms keeps one user's burst of work from being everybody's wait. See journal/storms.md.
@@ -33,9 +32,23 @@ type Gauges struct {
 	Version  func() uint64         // This is the newest. It shows others at work on other servers.
 }
 
+// sightings has a bit for each look, which is set if that saw others at work. The lowest is the newest.
+type sightings uint8
+
+func (s *sightings) add(seen bool) {
+	*s <<= 1
+	if seen {
+		*s |= 1
+	}
+}
+
+// steady reports whether three of the last eight looks have seen them, and one of the last two.
+// So neither a command's own first requests, nor those of the command before it, slow its bulk work for long.
+func (s *sightings) steady() bool { return bits.OnesCount8(uint8(*s)) >= 3 && *s&0b11 != 0 }
+
 // Run works the brakes and the gates of a server with so many cores, until ctx ends.
 func (s *Storms) Run(ctx context.Context, cores int, gauges Gauges) {
-	var requests, commits float64 // These are shares of the looks.
+	var requests, commits sightings
 	var usualWait time.Duration
 	version := gauges.Version()
 	clientCores := max(cores, 2) // At the lowest rate, a full session must not keep a renewal waiting for most of a lease.
@@ -45,13 +58,13 @@ func (s *Storms) Run(ctx context.Context, cores int, gauges Gauges) {
 			return
 		}
 		elapsed, newest := time.Since(last), gauges.Version()
-		requests = blend(requests, float64(min(s.Ordinary.Swap(0), 1)), elapsed, rateMemory)
-		commits = blend(commits, float64(min(newest-version, 1)), elapsed, rateMemory)
+		requests.add(s.Ordinary.Swap(0) > 0)
+		commits.add(newest > version)
 		last, version = time.Now(), newest
 
 		tokens, clients := s.Tokens.look(elapsed, cores), s.Clients.look(elapsed, clientCores)
-		scans := s.Scans.look(cores, max(requests, commits) > othersShare)
-		loads := s.Loads.look(cores, requests > othersShare)
+		scans := s.Scans.look(cores, requests.steady() || commits.steady())
+		loads := s.Loads.look(cores, requests.steady())
 		if !tokens && !clients && !scans && !loads {
 			usualWait = 0
 			continue
