@@ -82,6 +82,20 @@ func TestBenchOnItsOwnCluster(t *testing.T) {
 	}
 }
 
+func TestBenchReportsWhatItsWorkersSawOfAFault(t *testing.T) {
+	t.Parallel()
+	out := output(t, `"$0" bench lab --duration 4s --fault find-own`+smallBench)
+	checkReport(t, out)
+	for _, want := range []string{`"fault":"find-own"`, `"spared":{"write_p99_before_ms":`} {
+		if !bytes.Contains(out, []byte(want)) {
+			t.Errorf("the report lacks %s: %s", want, out)
+		}
+	}
+	if out := output(t, `! "$0" bench lab --fault gremlins 2>&1`); !bytes.Contains(out, []byte(`no fault is called "gremlins"`)) {
+		t.Errorf("an unknown fault gave %s", out)
+	}
+}
+
 type process struct {
 	Role, Address, Data string
 	PID                 int

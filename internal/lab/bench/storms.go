@@ -36,17 +36,22 @@ func ownToken(ctx context.Context, r *run) (string, error) {
 	defer c.Close()
 	grants := []*admin.Grant{{Path: stormRoot, Read: true, Write: true}}
 	credential, err := admin.Of(c).CreateToken(ctx, "storm", admin.TokenOptions{Grants: grants})
-	return credential.GetSecret(), err
+	if err != nil {
+		return "", err
+	}
+	return credential.Bearer(), nil
 }
 
 // storm returns a fault in which some clients, spread over the servers, work as fast as they can.
 func storm(token tokenChoice, clients int, do step) func(context.Context, *run) error {
 	return func(ctx context.Context, r *run) (err error) {
+		setUp, cancel := context.WithTimeout(context.WithoutCancel(ctx), dialWithin) // A short run may end meanwhile.
+		defer cancel()
 		config := r.target.client
-		if config.Token, err = token(ctx, r); err != nil {
+		if config.Token, err = token(setUp, r); err != nil {
 			return err
 		}
-		p, err := dialPool(ctx, config, clients)
+		p, err := dialPool(setUp, config, clients)
 		if err != nil {
 			return err
 		}

@@ -84,3 +84,15 @@ func TestWarmUpIsNotMeasured(t *testing.T) {
 		t.Errorf("got %+v, want none late", r.Counts)
 	}
 }
+
+func TestEachHalfHasWhatWasDueInIt(t *testing.T) {
+	r := run(t, func(now time.Duration) Outcome {
+		if now >= 6*time.Second {
+			time.Sleep(5 * time.Millisecond)
+		}
+		return Changed
+	})
+	if before, after := r.Halves[0].Write.P99, r.Halves[1].Write.P50; before > time.Millisecond || after < 5*time.Millisecond {
+		t.Errorf("the first half's p99 is %v, and the second's median %v", before, after)
+	}
+}
