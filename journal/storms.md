@@ -48,7 +48,21 @@ Three servers shared two cores, beside 400 operations a second through four moun
   We first blamed each listing's read-ahead of 196,000 entries, but with 4,000 they still waited 220 ms. A line of more than two gets no burst, and the worst second then had 64 ms.
 - The limit on clients did nothing at 20 ms: the storm settled just there.
 
-[docs/operate/faults.md](../docs/operate/faults.md) has the final figures.
+[docs/operate/faults.md](../docs/operate/faults.md) has the final figures. Under its command, b2cf8374 gave p99s of 506 and 461 ms for `batches`, 1,130 and 1,114 for `finds`, and 123 and 76 for `creates`, in one run each.
+
+## What it costs
+
+Old and new ran alternately, on four cores of a busy machine.
+
+| | b2cf8374 | with gates |
+|---|---|---|
+| a lone `put -r` of 50,000 files, ms, six runs | 759 to 927 | 654 to 978 |
+| a lone `find` over a million, ms, 18 runs | 506 to 737 | 512 to 691, with no page paced |
+| `bench lab` at 20,000 a second: write p99, ms | 367, 93, 141 | 98, 133, 3,375 |
+| the same: µs of CPU an operation | 99, 111, 105 | 112, 110, 101 |
+| the same: an analyst's longest listing, ms | 509, 305, 308 | 223, 567, 406 |
+
+The machine's load was 70 during the run of 3,375 ms. Its logs were not kept, so that is only the likely cause. At once and at twice capacity, no server called itself unsteady, and the lead stayed.
 
 ## What is missed
 
