@@ -189,6 +189,10 @@ func TestWhatIsPublishedEqualsALocalCopy(t *testing.T) {
 	})
 }
 
+// readAll lifts the guard on deletes, which for a minute keeps what an earlier task has moved in.
+const readAll = `for entry in $(find .); do if [ -L $entry ]; then readlink $entry; else true <$entry; fi; done
+`
+
 func TestRivalsGiveASerialOrderOrAConflict(t *testing.T) {
 	eachSeed(t, func(r *rig, dice *rand.Rand, j job) {
 		mounted := r.mount("/") + "/run"
@@ -203,7 +207,7 @@ func TestRivalsGiveASerialOrderOrAConflict(t *testing.T) {
 				last = "true"
 			}
 			task := r.start(script+last, j).paused()
-			r.shell(mounted, rival)
+			r.shell(mounted, readAll+rival)
 			r.await("the rival's files are finished", func() bool {
 				for range r.client.UnfinishedFiles(r.Context(), "/run") {
 					return false
