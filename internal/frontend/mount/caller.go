@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -22,20 +23,13 @@ type descriptor struct {
 	inherited bool   // It stays open through an exec.
 }
 
-// mountLine is a line of mountinfo.
-type mountLine struct{ root, point string }
-
 // mountsSeenBy returns the places at which a thread has this file system.
-func (f *fileSystem) mountsSeenBy(thread uint32) (mounts []mountLine) {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", thread)) // If it fails, there are none.
-	device := fmt.Sprintf("%d:%d", unix.Major(deviceOf(f.dir)), unix.Minor(deviceOf(f.dir)))
-	unescape := strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`, "//deleted", "")
-	for line := range strings.Lines(string(text)) {
-		if fields := strings.Fields(line); len(fields) > 4 && fields[2] == device {
-			mounts = append(mounts, mountLine{unescape.Replace(fields[3]), unescape.Replace(fields[4])})
-		}
-	}
-	return mounts
+func (f *fileSystem) mountsSeenBy(thread uint32) []*mountinfo.Info {
+	table, _ := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", thread)) // If it fails, there are none.
+	device := deviceOf(f.dir)
+	return slices.DeleteFunc(parseMounts(table), func(m *mountinfo.Info) bool {
+		return unix.Mkdev(uint32(m.Major), uint32(m.Minor)) != device
+	})
 }
 
 // descriptorsOn returns those of a thread that have the inode number of a node.
@@ -62,7 +56,10 @@ func (f *fileSystem) reopensInherited(n *node, thread uint32) bool {
 	return len(mounts) > 0 && slices.ContainsFunc(descriptorsOn(n, thread), func(d descriptor) bool {
 		name, err := os.Readlink(d.link)
 		name = strings.TrimSuffix(name, " (deleted)")
-		binds := func(m mountLine) bool { return m.point == name || path.Base(m.root) == path.Base(name) }
+		binds := func(m *mountinfo.Info) bool {
+			point, root := strings.TrimSuffix(m.Mountpoint, "//deleted"), strings.TrimSuffix(m.Root, "//deleted")
+			return point == name || path.Base(root) == path.Base(name)
+		}
 		return d.inherited && err == nil && !slices.ContainsFunc(mounts, binds)
 	})
 }
