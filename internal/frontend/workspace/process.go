@@ -34,7 +34,6 @@ const (
 	// These variables tell a process its role. The command sees none of them.
 	envIsolated = "COPPICE_RUN_ISOLATED" // Its value is a descriptor of the machine's table of mounts.
 	envAnswers  = "COPPICE_RUN_ANSWERS"  // Its value is a descriptor of the asker's output.
-	envGroups   = "COPPICE_RUN_GROUPS"   // It lists the user's groups, which a user namespace does not show.
 	envAskFor   = "COPPICE_RUN_ASK_FOR"
 	envLaunchIn = "COPPICE_RUN_LAUNCH_IN"
 )
@@ -69,7 +68,11 @@ func Isolate(askFor time.Duration) error {
 	if err := checkKernel(); err != nil && askFor > 0 {
 		return err
 	}
-	if askFor > 0 && len(ownMounts().coppiceDirs()) > 0 {
+	mounts, err := readOwnMounts()
+	if err != nil {
+		return fmt.Errorf("reading the machine's mounts: %w", err)
+	}
+	if askFor > 0 && len(mounts.coppiceDirs()) > 0 {
 		if err := startAsker(askFor); err != nil {
 			return fmt.Errorf("asking the machine's mounts: %w", err)
 		}
@@ -80,10 +83,6 @@ func Isolate(askFor time.Duration) error {
 	}
 	attributes := &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
 	if !mayMount() {
-		groups, _ := os.Getgroups() // Without them, no copy gets its source's group.
-		if err := os.Setenv(envGroups, strings.Trim(fmt.Sprint(groups), "[]")); err != nil {
-			return err
-		}
 		uid, gid := os.Geteuid(), os.Getegid()
 		attributes.Cloneflags |= syscall.CLONE_NEWUSER
 		attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: uid, HostID: uid, Size: 1}}
@@ -105,16 +104,6 @@ func checkKernel() error {
 		return kernel.Running().Require("a task without root", 5, 11)
 	}
 	return kernel.Running().Require("a task", 5, 10)
-}
-
-func usersGroups() []int {
-	groups := []int{os.Getegid()}
-	for text := range strings.FieldsSeq(os.Getenv(envGroups)) {
-		if gid, err := strconv.Atoi(text); err == nil {
-			groups = append(groups, gid)
-		}
-	}
-	return groups
 }
 
 func mayMount() bool {
@@ -206,7 +195,7 @@ func become(dir string, args []string) error {
 		unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0),
 		unix.Prctl(unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0),
 		os.Chdir(dir), os.Setenv("PWD", dir),
-		os.Unsetenv(envLaunchIn), os.Unsetenv(envIsolated), os.Unsetenv(envAnswers), os.Unsetenv(envGroups),
+		os.Unsetenv(envLaunchIn), os.Unsetenv(envIsolated), os.Unsetenv(envAnswers),
 	)
 	if err != nil {
 		return err
