@@ -51,6 +51,19 @@ A death costs about four such commits. When the holder is heard again, the note 
 
 A holder that dies still costs its waiters 8 s, as P34 says, and a waiter that dies within 4 s of its turn costs up to 8 s more.
 
+## Figures
+
+Three servers on the `hostile` store and three cores, with 400 operations a second through four mounts and 1,000 through the SDK. The machine's load was 40 to 70. Each cell has one figure for each run.
+
+| fault, for 20 s | a name's p50 and longest, b2cf8374 | now | longest wait for a lock that they use too, b2cf8374 | now |
+|---|---|---|---|---|
+| a mount loses power every 3 s | 4.0 and 4.0 s; 4.0 and 4.1 s | 3.3 and 3.4 s; 3.2 and 3.4 s | 0.2 s; 11.4 s | 13.2 s; 0.1 s |
+| a mount is cut off every 3 s | 3.6 and 4.0 s | 2.5 and 4.0 s | 0.1 s | 6.1 s |
+| one mount is cut off for 15 s | 2.3 and 4.1 s | 0.08 and 3.0 s | 0.1 s | 0.1 s |
+
+At a death every 3 s, some mount is always within its 4 s, so the gain is small. It shows when deaths are further apart.
+The waits for the lock depend on whether a death met its holder, and these runs show no gain. At that rate, each waiter that is granted has often died within the last 4 s.
+
 ## What is left
 
 A read lease has the same fault that claim leases had: while failovers come under 4 s apart, a dead mount's row holds up every move of a directory.

@@ -51,5 +51,14 @@ But a released lock [lingers](lingering-locks.md), and the servers go on countin
 ## Checks
 
 `model/locks.pml` passes in 93,669 states, and fails with each of four planted faults.
-In half of the simulation's schedules with lockers, those resume their locks, and in half of these the lock is a file of its own. With `keep-traces` planted, it failed within 130 harsh schedules.
+In half of the simulation's schedules with lockers, those resume their locks, and in half of these the lock is a file of its own. With `keep-traces` planted, the simulation must fail: see `.ci/planted`.
 
+## Figures
+
+One run each, on the `hostile` store and a busy machine.
+
+| | b2cf8374 | now |
+|---|---|---|
+| A mount is cut off for 15 s, and its lock's holder runs on: failed calls there | 246, and it did not recover | 0 |
+| A mount is cut off for 10 s every 3 s: failed calls there | 105 | 0 |
+| A read-only sqlite query beside a writer on its mount | 10 to 30 ms | 2.2 ms; 2.5 ms alone |
