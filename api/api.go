@@ -179,9 +179,6 @@ func RuleKey(path string) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
-// MaxOutputRanges is how many ranges an Output names as saved.
-const MaxOutputRanges = 4096
-
 // MaxFailedSaveExamples is how many saves one FailedSaves names.
 const MaxFailedSaveExamples = 3
 

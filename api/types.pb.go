@@ -304,10 +304,7 @@ type Entry struct {
 	Open    uint64 `protobuf:"varint,33,opt,name=open" json:"open,omitempty"`                       // how many entries beneath a directory, at any depth, have named writers
 	// This goes up whenever bytes that the file already had are changed, cut off or replaced, and not by an append.
 	// So the id, the generation and the size name a file's bytes.
-	Generation uint64 `protobuf:"varint,34,opt,name=generation" json:"generation,omitempty"`
-	// Only a Read tells these, and only of a file that rivals share: see Output.
-	EmptiedIn     uint64 `protobuf:"varint,35,opt,name=emptied_in,json=emptiedIn" json:"emptied_in,omitempty"`    // This version last emptied it under another writer. No hole has been stored as zeros since.
-	ClosedSize    uint64 `protobuf:"varint,36,opt,name=closed_size,json=closedSize" json:"closed_size,omitempty"` // So many of its first bytes are the output of a rival who has finished.
+	Generation    uint64 `protobuf:"varint,34,opt,name=generation" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -506,20 +503,6 @@ func (x *Entry) GetOpen() uint64 {
 func (x *Entry) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
-	}
-	return 0
-}
-
-func (x *Entry) GetEmptiedIn() uint64 {
-	if x != nil {
-		return x.EmptiedIn
-	}
-	return 0
-}
-
-func (x *Entry) GetClosedSize() uint64 {
-	if x != nil {
-		return x.ClosedSize
 	}
 	return 0
 }
@@ -1162,7 +1145,7 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x1f\n" +
 	"\vbucket_full\x18\x05 \x01(\bR\n" +
-	"bucketFull\"\xbf\x06\n" +
+	"bucketFull\"\x8b\x06\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\r.coppice.KindR\x04kind\x12\x12\n" +
@@ -1192,15 +1175,11 @@ const file_api_types_proto_rawDesc = "" +
 	"\x04open\x18! \x01(\x04R\x04open\x12\x1e\n" +
 	"\n" +
 	"generation\x18\" \x01(\x04R\n" +
-	"generation\x12\x1d\n" +
-	"\n" +
-	"emptied_in\x18# \x01(\x04R\temptiedIn\x12\x1f\n" +
-	"\vclosed_size\x18$ \x01(\x04R\n" +
-	"closedSize\x1a8\n" +
+	"generation\x1a8\n" +
 	"\n" +
 	"AttrsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x18\x10\x19\"4\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x18\x10\x19J\x04\b#\x10$J\x04\b$\x10%\"4\n" +
 	"\x06Holder\x12\x10\n" +
 	"\x03who\x18\x01 \x01(\tR\x03who\x12\x18\n" +
 	"\amachine\x18\x02 \x01(\tR\amachine\"w\n" +

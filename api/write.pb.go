@@ -1649,10 +1649,8 @@ type Patched struct {
 	// on from are lost, so what it has made is unfinished.
 	FromPart bool `protobuf:"varint,8,opt,name=from_part,json=fromPart" json:"from_part,omitempty"`
 	// The item of a displaced save is the first of a home that its writer has to itself: see Sent.parted.
-	// With WON: what the save has displaced has the closed part of another rank, which is whole nowhere.
-	Parted        bool     `protobuf:"varint,9,opt,name=parted" json:"parted,omitempty"`
-	Left          []uint64 `protobuf:"varint,10,rep,packed,name=left" json:"left,omitempty"`  // With parted: where the home that it has left has bytes, as in Output.saved.
-	Replaced      bool     `protobuf:"varint,11,opt,name=replaced" json:"replaced,omitempty"` // The file of a save without edits is gone, but its content had been replaced before that.
+	Parted        bool `protobuf:"varint,9,opt,name=parted" json:"parted,omitempty"`
+	Holes         bool `protobuf:"varint,12,opt,name=holes" json:"holes,omitempty"` // The file has displaced a live writer and has holes, so it stays unfinished until they are filled.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1750,16 +1748,9 @@ func (x *Patched) GetParted() bool {
 	return false
 }
 
-func (x *Patched) GetLeft() []uint64 {
+func (x *Patched) GetHoles() bool {
 	if x != nil {
-		return x.Left
-	}
-	return nil
-}
-
-func (x *Patched) GetReplaced() bool {
-	if x != nil {
-		return x.Replaced
+		return x.Holes
 	}
 	return false
 }
@@ -2803,7 +2794,7 @@ const file_api_write_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06length\x18\x04 \x01(\x04R\x06length\"\xb4\x02\n" +
+	"\x06length\x18\x04 \x01(\x04R\x06length\"\xa6\x02\n" +
 	"\aPatched\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x18\n" +
@@ -2813,10 +2804,9 @@ const file_api_write_proto_rawDesc = "" +
 	"\x06result\x18\x06 \x01(\x0e2\x14.coppice.Save.ResultR\x06result\x12\x19\n" +
 	"\btrash_id\x18\a \x01(\tR\atrashId\x12\x1b\n" +
 	"\tfrom_part\x18\b \x01(\bR\bfromPart\x12\x16\n" +
-	"\x06parted\x18\t \x01(\bR\x06parted\x12\x12\n" +
-	"\x04left\x18\n" +
-	" \x03(\x04R\x04left\x12\x1a\n" +
-	"\breplaced\x18\v \x01(\bR\breplaced\"\x7f\n" +
+	"\x06parted\x18\t \x01(\bR\x06parted\x12\x14\n" +
+	"\x05holes\x18\f \x01(\bR\x05holesJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\x7f\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x18\n" +

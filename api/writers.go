@@ -28,19 +28,33 @@ func (e *Edit) Resizes() bool {
 	return resizes
 }
 
-// WritesBytes reports whether p has an edit that does more than set the size.
-func (p *Patch) WritesBytes() bool {
-	return slices.ContainsFunc(p.GetEdits(), func(edit *Edit) bool { return !edit.Resizes() })
+// Empties reports whether p leaves none of the bytes that its file had. An edit that has been sent before does not count.
+func (p *Patch) Empties() bool {
+	if p.GetSave().GetRewrite() {
+		return true
+	}
+	for i, edit := range p.GetEdits() {
+		if !edit.Resizes() {
+			break
+		}
+		if edit.GetSize() == 0 && !p.IsOld(i) {
+			return true
+		}
+	}
+	return false
 }
 
-// CutsAll reports whether p's first edit cuts the file to 0 bytes.
-func (p *Patch) CutsAll() bool {
-	edits := p.GetEdits()
-	return len(edits) > 0 && edits[0].Resizes() && edits[0].GetSize() == 0
+// IsOld reports whether an earlier save has had the edit with this index, as Sent says.
+func (p *Patch) IsOld(index int) bool {
+	_, old := slices.BinarySearch(p.GetSave().GetSent().GetEdits(), uint32(index))
+	return old
 }
 
-// Empties reports whether p leaves none of the bytes that its file had.
-func (p *Patch) Empties() bool { return p.GetSave().GetRewrite() || p.CutsAll() }
+// FollowsName reports whether a save that settles is made to whatever content its file has by now.
+func (p *Patch) FollowsName() bool {
+	save := p.GetSave()
+	return p.Empties() || (p.OnlyAppends() && !save.GetStays() && len(save.GetSent().GetEdits()) == 0)
+}
 
 // At returns the version that f is of.
 func (f *FileAt) At() *At { return &At{Which: &At_Number{Number: f.GetVersion()}} }

@@ -81,10 +81,7 @@ const (
 	// They had been made before, but the file has been replaced since. The writer drops its appends,
 	// and keeps its other changes, its born and its start for the next save.
 	Save_OVERTAKEN Save_Result = 2
-	// The file had been replaced. The writer's own, which is the start with the edits, has taken its place, and
-	// the other has gone to the trash.
-	Save_WON Save_Result = 3
-	// The file is gone, or it has been replaced and the save has no edits or its start has expired.
+	// The file is gone, or it has been replaced.
 	// The writer keeps all its changes, its born and its start for the next save. Its own file went to the trash
 	// as a new item, unless that would be empty, or the save has no edits and is WRITING.
 	Save_DISPLACED Save_Result = 4
@@ -96,14 +93,12 @@ var (
 		0: "APPLIED",
 		1: "REPEATED",
 		2: "OVERTAKEN",
-		3: "WON",
 		4: "DISPLACED",
 	}
 	Save_Result_value = map[string]int32{
 		"APPLIED":   0,
 		"REPEATED":  1,
 		"OVERTAKEN": 2,
-		"WON":       3,
 		"DISPLACED": 4,
 	}
 )
@@ -150,17 +145,16 @@ type Save struct {
 	// have ended, and may differ from one save to the next.
 	Lease *Lease `protobuf:"bytes,4,opt,name=lease" json:"lease,omitempty"`
 	// Entry.born of the file that the edits were made to, or 0 if any will do. If the file has another by now it has
-	// been replaced, and the save is refused as CONFLICT. If the file is gone, the save is refused as STALE.
+	// been replaced or emptied, and the save is refused as CONFLICT. If the file is gone, the save is refused as STALE.
 	Born uint64 `protobuf:"varint,5,opt,name=born" json:"born,omitempty"`
 	// Settle those two conflicts in place of refusing, as Result describes.
 	Settle bool `protobuf:"varint,6,opt,name=settle" json:"settle,omitempty"`
 	// With settle: the file that the edits were made to, unless it was empty. It is read only if there is a conflict.
 	Start     *FileAt `protobuf:"bytes,7,opt,name=start" json:"start,omitempty"`
 	Exclusive bool    `protobuf:"varint,8,opt,name=exclusive" json:"exclusive,omitempty"` // with Patch.create: refuse as EXISTS if there is a file, unless this is a repeat
-	// Empty the file before the edits, as O_TRUNC does. It keeps its id, mode and attributes, and loses its dead writers.
-	// Unless it was empty it gets a new born, its other writers come to rest, and the former file goes to the trash.
-	// If it was empty, or another writer has only set its size, its writers go on sharing it: see Output.
-	// They also do after a save whose first edit cuts the file to 0 bytes, which finishes the dead writers too.
+	// Empty the file before the edits, as O_TRUNC does. It keeps its id, mode and attributes, and gets a new born.
+	// Its other writers come to rest, and the former file goes to the trash unless it was empty.
+	// An edit that cuts the file to 0 bytes does the same, but spares the trash a file that only this writer has written.
 	Rewrite bool `protobuf:"varint,9,opt,name=rewrite" json:"rewrite,omitempty"`
 	Partial bool `protobuf:"varint,10,opt,name=partial" json:"partial,omitempty"` // The edits come from an unfinished file, so this one gets a dead writer that has no name.
 	// Refuse as CONFLICT, even with settle, if the file has been replaced or has changed since Patch.base.
@@ -174,10 +168,6 @@ type Save struct {
 	// nothing of earlier tries. After a first try the writer may send it again, with a newer version here.
 	Since  uint64  `protobuf:"varint,22,opt,name=since" json:"since,omitempty"`
 	Opened *Opened `protobuf:"bytes,30,opt,name=opened" json:"opened,omitempty"` // With settle: the save is DISPLACED if the file has been replaced by one that shuts these out.
-	Output *Output `protobuf:"bytes,31,opt,name=output" json:"output,omitempty"` // set by a writer that has made or emptied the file
-	// The writer has no output. If a save with settle has neither, its first edits of an empty file that another has
-	// emptied too take the file's place if they meet any bytes at its start.
-	InPlace bool `protobuf:"varint,32,opt,name=in_place,json=inPlace" json:"in_place,omitempty"`
 	// The version of the writer's last save that had edits, and the size of the file that it saw last. If a recovery has
 	// undone that save, or bytes that the edits go on from, the save counts as partial. Without settle, one that has
 	// edits is refused as CONFLICT.
@@ -186,10 +176,17 @@ type Save struct {
 	// With settle: the writer shares its file's home with others, and follows the file back into the tree. The outcome
 	// may then describe another id. Without this, a conflict gives it a file of its own.
 	Sent *Sent `protobuf:"bytes,35,opt,name=sent" json:"sent,omitempty"`
-	// A server sets this if a restore or a win has brought the file back. The writer's record there is its own again.
+	// A server sets this if a restore has brought the file back. The writer's record there is its own again.
 	Returned bool `protobuf:"varint,36,opt,name=returned" json:"returned,omitempty"`
 	// The mtime in Patch.metadata is only that of the last write. It does not undo a later one that another has caused.
-	MtimeOfWrite  bool `protobuf:"varint,37,opt,name=mtime_of_write,json=mtimeOfWrite" json:"mtime_of_write,omitempty"`
+	MtimeOfWrite bool `protobuf:"varint,37,opt,name=mtime_of_write,json=mtimeOfWrite" json:"mtime_of_write,omitempty"`
+	// With settle: the writer also writes at offsets, so it does not move on to a file that has replaced its own.
+	// Its appends then go to both.
+	Stays bool `protobuf:"varint,38,opt,name=stays" json:"stays,omitempty"`
+	// The save has been kept since it failed. It may narrow a file's mode, but neither widens that nor changes an owner.
+	Late bool `protobuf:"varint,39,opt,name=late" json:"late,omitempty"`
+	// With careful: the file counts as unchanged while it has these bytes, whatever has become of its name or its mode.
+	AsLeft        *FileState `protobuf:"bytes,40,opt,name=as_left,json=asLeft" json:"as_left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,20 +326,6 @@ func (x *Save) GetOpened() *Opened {
 	return nil
 }
 
-func (x *Save) GetOutput() *Output {
-	if x != nil {
-		return x.Output
-	}
-	return nil
-}
-
-func (x *Save) GetInPlace() bool {
-	if x != nil {
-		return x.InPlace
-	}
-	return false
-}
-
 func (x *Save) GetEditedIn() uint64 {
 	if x != nil {
 		return x.EditedIn
@@ -378,44 +361,50 @@ func (x *Save) GetMtimeOfWrite() bool {
 	return false
 }
 
-// Output is what a writer has saved since it made or emptied its file. Writers who have each done that to one file are
-// rivals. They share it until one changes bytes of another, and from then on each has a file of its own.
-//
-// A save is refused as EXISTS if its writer has rivals and does not say so, or if its edits write over or cut off
-// anything but holes outside saved and equal. The writer compares those bytes with its own, and sends the save again.
-//
-// If another has emptied the file of what was saved, and it has new bytes, it counts as replaced.
-type Output struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The start and the end of each range, in rising order; up to MaxOutputRanges. Without rivals, one around all will do.
-	Saved  []uint64 `protobuf:"varint,1,rep,packed,name=saved" json:"saved,omitempty"`
-	Size   uint64   `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`          // how long the file would be if nobody else had written it
-	At     *FileAt  `protobuf:"bytes,3,opt,name=at" json:"at,omitempty"`               // where the file last had all of saved, if that is not Save.start
-	Rivals bool     `protobuf:"varint,4,opt,name=rivals" json:"rivals,omitempty"`      // The writer knows of rivals. Its own file is then only what saved names of its start.
-	Equal  []uint64 `protobuf:"varint,5,rep,packed,name=equal" json:"equal,omitempty"` // as saved, and up to MaxEdits: where the edits write the bytes that the file has already
-	Parts  bool     `protobuf:"varint,6,opt,name=parts" json:"parts,omitempty"`        // With settle: the edits change a rival's bytes, so the writer's own file takes the place.
-	Common bool     `protobuf:"varint,7,opt,name=common" json:"common,omitempty"`      // With parts: the rivals have written all of saved too, so their file is whole without this writer.
-	// Patch.base may have bytes of others. If so, or if the file has changed since, edits within saved are refused too.
-	Joined        bool `protobuf:"varint,8,opt,name=joined" json:"joined,omitempty"`
-	TrashesRival  bool `protobuf:"varint,9,opt,name=trashes_rival,json=trashesRival" json:"trashes_rival,omitempty"` // With parts: the writer will itself put the rivals' output in the trash, as they finished it.
+func (x *Save) GetStays() bool {
+	if x != nil {
+		return x.Stays
+	}
+	return false
+}
+
+func (x *Save) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
+func (x *Save) GetAsLeft() *FileState {
+	if x != nil {
+		return x.AsLeft
+	}
+	return nil
+}
+
+// FileState names the bytes of a file, as in Entry.generation.
+type FileState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation" json:"generation,omitempty"`
+	Size          uint64                 `protobuf:"varint,2,opt,name=size" json:"size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Output) Reset() {
-	*x = Output{}
+func (x *FileState) Reset() {
+	*x = FileState{}
 	mi := &file_api_writers_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Output) String() string {
+func (x *FileState) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Output) ProtoMessage() {}
+func (*FileState) ProtoMessage() {}
 
-func (x *Output) ProtoReflect() protoreflect.Message {
+func (x *FileState) ProtoReflect() protoreflect.Message {
 	mi := &file_api_writers_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -427,72 +416,23 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Output.ProtoReflect.Descriptor instead.
-func (*Output) Descriptor() ([]byte, []int) {
+// Deprecated: Use FileState.ProtoReflect.Descriptor instead.
+func (*FileState) Descriptor() ([]byte, []int) {
 	return file_api_writers_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Output) GetSaved() []uint64 {
+func (x *FileState) GetGeneration() uint64 {
 	if x != nil {
-		return x.Saved
-	}
-	return nil
-}
-
-func (x *Output) GetSize() uint64 {
-	if x != nil {
-		return x.Size
+		return x.Generation
 	}
 	return 0
 }
 
-func (x *Output) GetAt() *FileAt {
+func (x *FileState) GetSize() uint64 {
 	if x != nil {
-		return x.At
+		return x.Size
 	}
-	return nil
-}
-
-func (x *Output) GetRivals() bool {
-	if x != nil {
-		return x.Rivals
-	}
-	return false
-}
-
-func (x *Output) GetEqual() []uint64 {
-	if x != nil {
-		return x.Equal
-	}
-	return nil
-}
-
-func (x *Output) GetParts() bool {
-	if x != nil {
-		return x.Parts
-	}
-	return false
-}
-
-func (x *Output) GetCommon() bool {
-	if x != nil {
-		return x.Common
-	}
-	return false
-}
-
-func (x *Output) GetJoined() bool {
-	if x != nil {
-		return x.Joined
-	}
-	return false
-}
-
-func (x *Output) GetTrashesRival() bool {
-	if x != nil {
-		return x.TrashesRival
-	}
-	return false
+	return 0
 }
 
 // Sent says which edits of a save an earlier one has had too, which was DISPLACED.
@@ -847,7 +787,7 @@ var File_api_writers_proto protoreflect.FileDescriptor
 
 const file_api_writers_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/writers.proto\x12\acoppice\x1a\x10api/opened.proto\x1a\x0fapi/types.proto\"\x9a\x06\n" +
+	"\x11api/writers.proto\x12\acoppice\x1a\x10api/opened.proto\x1a\x0fapi/types.proto\"\xb6\x06\n" +
 	"\x04Save\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12)\n" +
@@ -864,34 +804,29 @@ const file_api_writers_proto_rawDesc = "" +
 	"\alasting\x18\x14 \x01(\bR\alasting\x12\x19\n" +
 	"\bif_named\x18\x15 \x01(\bR\aifNamed\x12\x14\n" +
 	"\x05since\x18\x16 \x01(\x04R\x05since\x12'\n" +
-	"\x06opened\x18\x1e \x01(\v2\x0f.coppice.OpenedR\x06opened\x12'\n" +
-	"\x06output\x18\x1f \x01(\v2\x0f.coppice.OutputR\x06output\x12\x19\n" +
-	"\bin_place\x18  \x01(\bR\ainPlace\x12\x1b\n" +
+	"\x06opened\x18\x1e \x01(\v2\x0f.coppice.OpenedR\x06opened\x12\x1b\n" +
 	"\tedited_in\x18! \x01(\x04R\beditedIn\x12\x1b\n" +
 	"\tbase_size\x18\" \x01(\x04R\bbaseSize\x12!\n" +
 	"\x04sent\x18# \x01(\v2\r.coppice.SentR\x04sent\x12\x1a\n" +
 	"\breturned\x18$ \x01(\bR\breturned\x12$\n" +
-	"\x0emtime_of_write\x18% \x01(\bR\fmtimeOfWrite\"/\n" +
+	"\x0emtime_of_write\x18% \x01(\bR\fmtimeOfWrite\x12\x14\n" +
+	"\x05stays\x18& \x01(\bR\x05stays\x12\x12\n" +
+	"\x04late\x18' \x01(\bR\x04late\x12+\n" +
+	"\aas_left\x18( \x01(\v2\x12.coppice.FileStateR\x06asLeft\"/\n" +
 	"\x05Stage\x12\v\n" +
 	"\aWRITING\x10\x00\x12\v\n" +
 	"\aRESTING\x10\x01\x12\f\n" +
-	"\bFINISHED\x10\x02\"J\n" +
+	"\bFINISHED\x10\x02\"G\n" +
 	"\x06Result\x12\v\n" +
 	"\aAPPLIED\x10\x00\x12\f\n" +
 	"\bREPEATED\x10\x01\x12\r\n" +
-	"\tOVERTAKEN\x10\x02\x12\a\n" +
-	"\x03WON\x10\x03\x12\r\n" +
-	"\tDISPLACED\x10\x04\"\xec\x01\n" +
-	"\x06Output\x12\x14\n" +
-	"\x05saved\x18\x01 \x03(\x04R\x05saved\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1f\n" +
-	"\x02at\x18\x03 \x01(\v2\x0f.coppice.FileAtR\x02at\x12\x16\n" +
-	"\x06rivals\x18\x04 \x01(\bR\x06rivals\x12\x14\n" +
-	"\x05equal\x18\x05 \x03(\x04R\x05equal\x12\x14\n" +
-	"\x05parts\x18\x06 \x01(\bR\x05parts\x12\x16\n" +
-	"\x06common\x18\a \x01(\bR\x06common\x12\x16\n" +
-	"\x06joined\x18\b \x01(\bR\x06joined\x12#\n" +
-	"\rtrashes_rival\x18\t \x01(\bR\ftrashesRival\"\xe8\x01\n" +
+	"\tOVERTAKEN\x10\x02\x12\r\n" +
+	"\tDISPLACED\x10\x04\"\x04\b\x03\x10\x03J\x04\b\x1f\x10 J\x04\b \x10!\"?\n" +
+	"\tFileState\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\n" +
+	"generation\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xe8\x01\n" +
 	"\x04Sent\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05edits\x18\x02 \x03(\rR\x05edits\x12\x16\n" +
@@ -936,7 +871,7 @@ var file_api_writers_proto_goTypes = []any{
 	(Save_Stage)(0),         // 0: coppice.Save.Stage
 	(Save_Result)(0),        // 1: coppice.Save.Result
 	(*Save)(nil),            // 2: coppice.Save
-	(*Output)(nil),          // 3: coppice.Output
+	(*FileState)(nil),       // 3: coppice.FileState
 	(*Sent)(nil),            // 4: coppice.Sent
 	(*FileAt)(nil),          // 5: coppice.FileAt
 	(*Finish)(nil),          // 6: coppice.Finish
@@ -951,15 +886,14 @@ var file_api_writers_proto_depIdxs = []int32{
 	9,  // 1: coppice.Save.lease:type_name -> coppice.Lease
 	5,  // 2: coppice.Save.start:type_name -> coppice.FileAt
 	10, // 3: coppice.Save.opened:type_name -> coppice.Opened
-	3,  // 4: coppice.Save.output:type_name -> coppice.Output
-	4,  // 5: coppice.Save.sent:type_name -> coppice.Sent
-	5,  // 6: coppice.Output.at:type_name -> coppice.FileAt
-	11, // 7: coppice.FoundSave.entry:type_name -> coppice.Entry
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	4,  // 4: coppice.Save.sent:type_name -> coppice.Sent
+	3,  // 5: coppice.Save.as_left:type_name -> coppice.FileState
+	11, // 6: coppice.FoundSave.entry:type_name -> coppice.Entry
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_writers_proto_init() }

@@ -3,11 +3,11 @@ package server
 // This file finds the home of a save: the newest state of the content that it is made to. Each step looks in turn at
 //
 //  1. the tree, which may still have the content;
-//  2. its row in the catalog, which a save has written if it has gone to the trash or has won;
+//  2. its row in the catalog, which a save has written if it has gone to the trash or has come back;
 //  3. the history, for the last version that had it;
 //  4. the trash, which is kept for longer, and where the file still has the writer's record.
 //
-// A win or a restore has given the content another id or birth, and the next step looks for that.
+// A restore has given the content another id or birth, and the next step looks for that.
 
 import (
 	"cmp"
@@ -56,7 +56,6 @@ type home struct {
 	takenOut uint64
 	found    *commit.FoundHome // It is nil if the tree still has it.
 	at       *api.FileAt       // A version has the file there. If this is nil, only the trash has.
-	replaced bool              // Another content has its id.
 	known    bool              // It has no change that the writer has not seen.
 	trashID  string            // It is set if the file is an item by itself.
 }
@@ -104,7 +103,7 @@ func (s homeSearch) step(c content) (home, error) {
 	rows := s.log.Catalog(s.ctx, s.state)
 	row, err := catalog.Homes.Get(rows, catalog.HomeKey(c.homeID(), c.born))
 	var h home
-	switch won := row.Value; {
+	switch back := row.Value; {
 	case err != nil:
 	case row.Value == nil && c.parter != 0:
 		err = errNoHome
@@ -113,7 +112,7 @@ func (s homeSearch) step(c content) (home, error) {
 	case row.Value.GetTrashId() != "":
 		h, err = s.itemOf(row.Value)
 	default:
-		h.content = content{Ref: &api.Ref{Id: won.GetId(), Path: won.GetPath(), Version: won.GetVersion()}, born: won.GetVersion()}
+		h.content = content{Ref: &api.Ref{Id: back.GetId(), Path: back.GetPath(), Version: back.GetVersion()}, born: back.GetVersion()}
 	}
 	isReplaced := successor.Entry != nil
 	if err == nil && !isReplaced && h.file != nil { // It may have been moved there before the history starts.
@@ -126,14 +125,14 @@ func (s homeSearch) step(c content) (home, error) {
 	case err != nil:
 		return home{}, err
 	case h.file == nil && isReplaced && h.id() != c.id():
-		return home{}, errNoHome // Its writers can still win their own file back, and so follow no restore.
+		return home{}, errNoHome // A replaced content that is restored beside its successor is a copy.
 	case h.file == nil:
 		return h, nil
 	}
 	id := c.homeID()
 	h.content, h.found.Id, h.found.Born = now, id[:], c.born
 	if isReplaced {
-		h.found.TrashedIn, h.replaced = 0, true
+		h.found.TrashedIn = 0
 		return h, nil
 	}
 	restore, rest, err := rows.RestoreOf(h.found.GetTrashedIn(), h.found.GetTrashedAt(), c.born)
@@ -297,7 +296,7 @@ func (s homeSearch) inTrash(c content, since uint64) (home, error) {
 				return home{}, err
 			}
 			if file != nil && file.HasSavesOf(s.save, c.id(), c.born) {
-				found := &commit.FoundHome{TrashedIn: item.ID.Version, TrashedAt: path, Replaced: item.Replaced && item.Path == path}
+				found := &commit.FoundHome{TrashedIn: item.ID.Version, TrashedAt: path}
 				h = home{file: file, path: path, found: found}
 			}
 			if file != nil && h.file != nil && (!item.Replaced || file.Born() != c.born) {

@@ -301,7 +301,6 @@ func (c *call) read(req *api.Read) {
 			}
 		}
 		content.Entry = found.Describe(nameOf(path))
-		content.Entry.EmptiedIn, content.Entry.ClosedSize = found.EmptiedIn(), found.ClosedSize()
 		if refusal := c.chargeAttrs(content.GetEntry()); refusal != nil {
 			return refusal
 		}

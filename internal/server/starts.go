@@ -104,20 +104,16 @@ func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commi
 		return nil, unprepared(err)
 	}
 	if err != nil {
-		return c.prepareOwnStart(ctx, who, op)
+		return c.prepareVersion(ctx, who, op.GetPatch().GetSave().GetStart())
 	}
-	unsent, err := c.shareOf(searching, h, op)
-	parts, unsure := errors.Is(err, namespace.ErrCollides), errors.Is(err, namespace.ErrMayCollide)
-	if isTransient(err) {
-		return nil, unprepared(err)
-	}
+	unsent, err := c.shareOf(h, op)
 	if errors.Is(err, api.Code_BUSY) {
 		return &commit.ExternalSubtree{Refusal: proto.CloneOf(errUnlocked), Restored: h.Ref}, nil
 	}
 	var external *commit.ExternalSubtree
 	var failure *api.Error
-	if unsent == nil || h.found == nil { // In the tree, the writer may yet part from its rivals.
-		external, failure = c.prepareOwnStart(ctx, who, op)
+	if unsent == nil || h.found == nil { // A file in the tree may yet be removed or replaced.
+		external, failure = c.prepareVersion(ctx, who, op.GetPatch().GetSave().GetStart())
 	} else {
 		external, failure = c.prepareHome(ctx, who, latest, h)
 	}
@@ -126,31 +122,10 @@ func (c *call) prepareStart(ctx context.Context, who string, op *api.Op) (*commi
 	}
 	// The writer may not know of a move or a chmod, and its item in the trash must undo neither.
 	external.LastPath, external.LastMetadata = h.path, h.file.Metadata()
-	save := op.GetPatch().GetSave()
-	mayChangeHome := save.GetSent() != nil && c.mayWrite(h.path)
-	if unsent == nil && h.found != nil && !h.replaced && (parts || save.GetOutput().GetRivals()) {
-		// The writer cannot see where its own file has holes in place of a rival's bytes.
-		left, err := t.reader(searching).BytesOf(h.file)
-		if err != nil {
-			return nil, unprepared(err)
-		}
-		external.LeftBytes = left
-		lacks := save.GetStage() != api.Save_WRITING && len(namespace.Gaps(op.GetPatch()).Within(left)) > 0
-		save.Partial = save.GetPartial() || lacks || unsure || h.file.MayHaveLostRanks()
-	}
-	if parts && mayChangeHome && h.file.WaitsFor(save.GetWriter(), h.replaced) {
-		external.Left, failure = c.prepareHome(ctx, who, latest, h)
-		if failure != nil {
-			return nil, failure
-		}
-		external.Left.Home, h.found.Unsure = h.found, unsure
-	}
 	if unsent == nil {
 		return external, nil
 	}
-	if h.found == nil && h.file.Rejects(unsent) {
-		unsent = proto.CloneOf(op.GetPatch()) // Its own file needs the edits that went to the trash too.
-	} else if mayChangeHome {
+	if unsent.GetSave().GetSent() != nil && c.mayWrite(h.path) {
 		external.Home, external.HomeInTree = h.found, h.found == nil
 	}
 	if h.hasReturned(op) {
@@ -211,8 +186,8 @@ func (h home) hasReturned(op *api.Op) bool {
 }
 
 // shareOf returns what a save has to do to its home, or nil if its writer must keep a file of its own.
-// It fails as namespace.ErrCollides if that is because of its rivals, and as errUnlocked if the writer can mend that.
-func (c *call) shareOf(ctx context.Context, h home, op *api.Op) (*api.Patch, error) {
+// It fails as errUnlocked if the writer can mend that.
+func (c *call) shareOf(h home, op *api.Op) (*api.Patch, error) {
 	patch := op.GetPatch()
 	if h.hasReturned(op) && (patch.GetSave().GetSent() == nil || !c.mayWrite(h.path)) {
 		return nil, nil
@@ -236,11 +211,8 @@ func (c *call) shareOf(ctx context.Context, h home, op *api.Op) (*api.Patch, err
 		}
 		return nil, nil
 	}
-	if unsent == nil || h.found == nil || h.parter != 0 {
-		return unsent, nil
-	}
-	if err := c.session.tree.reader(ctx).CheckShare(h.file, h.replaced, unsent); err != nil {
-		return nil, err
+	if h.found != nil && unsent.Empties() && h.file.HasOtherWriter(patch.Save.GetWriter()) {
+		return nil, nil // Outside the tree too, an emptying begins a new content, and leaves the others theirs.
 	}
 	return unsent, nil
 }
@@ -257,25 +229,6 @@ func (c *call) prepareHome(ctx context.Context, who string, latest *commitlog.St
 		return nil, unprepared(err)
 	}
 	return external, c.charge(int64(len(external.GetEntry())))
-}
-
-// prepareOwnStart prepares the version that the writer saw last. If it may have looked only after another had emptied
-// the file, that is where its output was last.
-func (c *call) prepareOwnStart(ctx context.Context, who string, op *api.Op) (*commit.ExternalSubtree, *api.Error) {
-	save := op.GetPatch().GetSave()
-	if save.GetOutput().GetAt() == nil || op.GetBase() == nil {
-		return c.prepareVersion(ctx, who, save.GetStart())
-	}
-	reading, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	file, err := c.session.tree.entryAt(reading, save.GetStart())
-	if isTransient(err) {
-		return nil, unprepared(err)
-	}
-	if err != nil || file.EmptiedUnder(save.GetWriter(), namespace.ID(op.GetBase().GetId())) {
-		return c.prepareVersion(ctx, who, save.GetOutput().GetAt())
-	}
-	return c.prepareVersion(ctx, who, save.GetStart())
 }
 
 // prepareVersion prepares a file as the source of a copy from its version would be.

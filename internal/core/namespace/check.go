@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/byteset"
 	"github.com/coppicefs/coppice/internal/core/block"
 )
 
@@ -144,28 +143,11 @@ func checkSave(op *api.Patch) error {
 	}
 	stage := save.GetStage()
 	return cmp.Or(
-		checkOutput(save, path),
 		require(save.GetWriter() != 0 && save.GetNumber() != 0, path, "a save needs a writer and a number"),
 		require(stage >= 0 && stage <= api.Save_FINISHED, path, "the save's stage is from a newer client"),
 		require(!op.GetToTrash(), path, "a patch to the trash cannot be a save"),
 		require(op.GetCreate() || !save.GetExclusive(), path, "only a save that creates can be exclusive"),
 		require(stage != api.Save_FINISHED || !op.Appends(), path, "a save that finishes cannot append"),
-	)
-}
-
-func checkOutput(save *api.Save, path string) error {
-	output := save.GetOutput()
-	if at := output.GetAt(); at != nil {
-		if err := cmp.Or(api.CheckPath(at.GetPath()), require(at.GetVersion() != 0, path, "a start needs a version")); err != nil {
-			return err
-		}
-	}
-	saved, equal := byteset.Set(output.GetSaved()), byteset.Set(output.GetEqual())
-	return cmp.Or(
-		require(len(saved) <= 2*api.MaxOutputRanges && len(equal) <= 2*api.MaxEdits, path, "an output has too many ranges"),
-		require(saved.Valid() && equal.Valid(), path, "the ranges of an output must be in rising order"),
-		require(saved.End() <= output.GetSize() && output.GetSize() <= api.MaxFile, path, "an output has an impossible size"),
-		require(save.GetSettle() || !output.GetParts(), path, "only a save that settles can part from its rivals"),
 	)
 }
 

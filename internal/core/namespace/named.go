@@ -18,13 +18,8 @@ type Writer struct {
 	Resting bool             // The record only remembers Saved, and does not make the entry unfinished.
 	// Overtaken says that the file has been replaced since that save. The writer is then resting.
 	Overtaken bool
-	// Rival says that the file was emptied in place while several had it open, and that this writer has saved no
-	// edits since. Of one that rests, only Entry.recordOf tells.
-	Rival bool
 	// Lasting says that it goes on writing if its own client puts a file over this one.
 	Lasting bool
-	// InPlace says that it is writing, and has no output: it has neither made nor emptied the file. So it is nobody's rival.
-	InPlace bool
 }
 
 // writerSet holds records of one size, in order of their keys. So it is used as it is stored, and compared with ==.
@@ -38,27 +33,21 @@ const (
 
 // A record's last byte is its state.
 const (
-	writing = iota
-	resting
-	removed
-	overtaken
-	rival
-	lasting
-	inPlace
+	writing   = 0
+	resting   = 1
+	removed   = 2
+	overtaken = 3
+	lasting   = 5
 )
 
 func (w Writer) state() byte {
 	switch {
-	case w.Overtaken || (w.Resting && w.Rival):
+	case w.Overtaken:
 		return overtaken
 	case w.Resting:
 		return resting
-	case w.Rival:
-		return rival
 	case w.Lasting:
 		return lasting
-	case w.InPlace:
-		return inPlace
 	}
 	return writing
 }
@@ -87,7 +76,7 @@ func (w Writer) record(state byte) writerSet {
 // These methods are about the first record of a set that is not empty.
 func (s writerSet) key() string     { return string(s[:writerKeySize]) }
 func (s writerSet) state() byte     { return s[writerSize-1] }
-func (s writerSet) writes() bool    { return s.state() == writing || s.state() >= rival }
+func (s writerSet) writes() bool    { return s.state() == writing || s.state() >= oldRival }
 func (s writerSet) rest() writerSet { return s[writerSize:] }
 
 func (s writerSet) first() Writer {
@@ -95,7 +84,7 @@ func (s writerSet) first() Writer {
 	w := Writer{
 		Name: in.Fixed(), Opened: in.Fixed(), Lease: block.WriteLease{Number: in.Fixed(), Nonce: in.Fixed()},
 		Saved: in.Fixed(), Resting: !s.writes(), Overtaken: s.state() == overtaken,
-		Rival: s.state() == rival, Lasting: s.state() == lasting, InPlace: s.state() == inPlace,
+		Lasting: s.state() == lasting,
 	}
 	if w.Resting {
 		w.Rested = flag(w.Lease.Nonce == 0, w.Lease.Number)
@@ -107,7 +96,7 @@ func (s writerSet) first() Writer {
 func decodeWriterSet(in *codec.Reader) writerSet {
 	set := writerSet(in.Text())
 	for s, last := set, ""; s != ""; s = s.rest() {
-		if len(s) < writerSize || s.key() <= last || s.state() > inPlace {
+		if len(s) < writerSize || s.key() <= last || s.state() > oldInPlace {
 			in.Fail()
 			return ""
 		}
@@ -211,6 +200,12 @@ func (e *Entry) FindWriter(name, opened uint64) (Writer, bool) {
 		return Writer{}, false
 	}
 	return at.first(), true
+}
+
+// has reports whether e has a record with w's key.
+func (e *Entry) has(w Writer) bool {
+	_, found := e.FindWriter(w.Name, w.Opened)
+	return found
 }
 
 // SetWriter adds w to an entry that is not yet shared, in place of any writer with the same key.

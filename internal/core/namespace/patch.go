@@ -77,24 +77,31 @@ func (e *Editor) patched(
 	file := e.updated(former, like)
 	e.work += patchWeight(former.Size, edits)
 	lost, err := e.reader().edit(file, edits)
-	return patching{file, edits, lost}, err
+	if err != nil {
+		return patching{}, err
+	}
+	if err := e.reader().noteHoles(file, edits); err != nil {
+		return patching{}, err
+	}
+	like.setWriterSet(file.writerSet())
+	return patching{file, edits, lost}, nil
 }
 
 func (e *Editor) resultOf(op *api.Patch, file *Entry) *api.Patched {
-	result := &api.Patched{Size: file.Size, Base: e.version}
+	result := &api.Patched{Size: file.Size, Base: e.version, Holes: file.hasSuspectHoles()}
 	if !op.GetNoFingerprint() || file.Size == 0 {
 		result.BaseContent = file.fingerprint()
 	}
 	return result
 }
 
-// putPatched links what a patch makes of a new, empty file. Anything that it replaces goes to the trash.
+// putPatched links what a patch makes of a new, empty file. What it replaces goes to the trash if the patch says so.
 func (e *Editor) putPatched(at place, empty *Entry, op *api.Patch, copied map[int][]extent.Extent) (Effect, error) {
 	p, err := e.patched(at, empty, empty, op, copied)
 	if err != nil {
 		return Effect{}, err
 	}
-	effect, err := e.insert(at, p.file, Change{Type: Put, Path: at.path, Entry: p.file, Trash: at.entry != nil})
+	effect, err := e.insert(at, p.file, Change{Type: Put, Path: at.path, Entry: p.file, Trash: at.entry != nil && op.GetTrash()})
 	if err != nil {
 		return Effect{}, err
 	}
@@ -190,6 +197,10 @@ func (e *Editor) itemFrom(file *Entry, op *api.Patch, path string, copied map[in
 	if err != nil {
 		return Effect{}, err
 	}
+	if err := e.reader().noteHoles(item, edits); err != nil {
+		return Effect{}, err
+	}
+	file.setWriterSet(item.writerSet())
 	change.After = item.Totals()
 	return Effect{Change: change, Displaced: item}, nil
 }
@@ -217,6 +228,10 @@ func baseContent(op *api.Patch) uint64 {
 func (e *Editor) unseen(op *api.Patch, file *Entry) (bool, error) {
 	if baseContent(op) != 0 {
 		return op.GetBaseContent() != file.fingerprint(), nil
+	}
+	// A patch has no base if a recovery has undone that, and has given its generation out again.
+	if left := op.GetSave().GetAsLeft(); left != nil && op.GetBase() != 0 && op.GetSave().GetBorn() == file.Born() {
+		return left.GetGeneration() != file.Generation() || left.GetSize() != file.Size, nil
 	}
 	found, err := e.reader().Lookup(e.root, op.GetPath())
 	if err != nil {

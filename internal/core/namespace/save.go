@@ -11,6 +11,7 @@ package namespace
 //
 // Invariants:
 //   - A record is a writer's own only in the entry that it opened, by id and birth. In any copy it is a dead writer.
+//   - Every emptying gives the file a new birth, so the last to empty it owns it. No save brings an earlier birth back.
 //   - While an id stays in the tree, only a writer's own finish takes its number from it.
 //     A full file makes room too, and then refuses any save that it may have forgotten: see forget.go.
 
@@ -20,8 +21,9 @@ import (
 	"fmt"
 	"math"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/byteset"
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/extent"
 )
@@ -33,9 +35,6 @@ func nobodyLives(block.WriteLease) (bool, error) { return false, nil }
 
 // ErrReplaced is returned, with nothing changed, for a save that asks for a conflict to be settled.
 var ErrReplaced = errors.New("namespace: the file has been replaced")
-
-// ErrCollides is ErrReplaced for a save that is to take the place of its rival's file. See PartRivals.
-var ErrCollides = fmt.Errorf("%w by a rival's bytes", ErrReplaced)
 
 // ErrShutOut is ErrReplaced for a save whose openers may not reach the file that has replaced theirs.
 var ErrShutOut = fmt.Errorf("%w by one that its writers could not open", ErrReplaced)
@@ -85,10 +84,13 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 	if returned {
 		former = former.adopting(save.GetWriter(), opened)
 	}
-	last, known := former.recordOf(save.GetWriter(), opened)
+	last, known := former.FindWriter(save.GetWriter(), opened)
 	// A transaction that replaces the file and then saves it does both again if it is repeated.
 	remade := last.Overtaken && former.Born() == e.version
 	if known && last.Saved >= save.GetNumber() && !remade {
+		if staysBehind(op, former) {
+			return Effect{}, ErrReplaced // Only its own content can tell whether that has the edits.
+		}
 		return e.repeatSave(at, former.metadata(), op, last), nil
 	}
 	if !known && former.mayHaveForgotten(op, opened) {
@@ -103,57 +105,41 @@ func (e *Editor) Save(op *api.Patch, copied map[int][]extent.Extent, live Livene
 	if err := e.checkConflict(op, former); err != nil {
 		return Effect{}, err
 	}
-	// No fingerprint shows that an empty file was emptied again, but that has made rivals of its writers.
-	// The writer who emptied it last is a rival too, and starts from that version.
-	emptiedAgain := last.Rival && (last.Resting || former.EmptiedIn() > save.GetStart().GetVersion())
-	if save.GetCareful() && len(op.GetEdits()) > 0 && emptiedAgain {
-		return Effect{}, api.Errorf(api.Code_CONFLICT, at.path, "it has been emptied since this save was prepared")
+	// A file that this very commit has put there is new already.
+	isNew := former.Born() == e.version && former.Size == 0 && !former.HasOtherWriter(save.GetWriter())
+	if !isNew || former.Generation() > 0 {
+		op = takingNothingBack(op, former)
 	}
-	if err := e.checkRivals(op, former, last); err != nil {
-		return Effect{}, err
+	if op.Empties() && !isNew {
+		return e.rewrite(at, op, copied, live)
 	}
-	if e.startsAfresh(op, former, last, opened) {
-		return e.rewrite(at, op, copied)
-	}
-	like, err := e.writersAfter(op, former, last, opened, live)
-	if err != nil {
+	like := former.metadata()
+	if err := like.recordSave(save, opened, e.version); err != nil {
 		return Effect{}, err
 	}
 	return e.patchInPlace(at, like, op, copied)
 }
 
-// writersAfter returns the metadata of a file with the records that a save in place leaves. Last is its writer's.
-func (e *Editor) writersAfter(op *api.Patch, former *Entry, last Writer, opened uint64, live Liveness) (*Entry, error) {
-	save, like := op.GetSave(), former.metadata()
-	staysCut := wasCut(op, last) && goesOnAnyway(op) && former.Size > 0 // Its next other edit is to bring its output back.
-	isRival := staysCut || (last.Rival && len(op.GetEdits()) == 0)
-	emptiedIn := former.EmptiedIn()
-	if op.Empties() {
-		e.modify(like)
-		if err := like.finishDead(opened, e.version, live); err != nil {
-			return nil, err
-		}
-		others := e.makeRivals(former, like, save.GetWriter())
-		if others {
-			emptiedIn = e.version
-		}
-		if output := save.GetOutput(); others && op.WritesBytes() && output != nil && !output.GetRivals() {
-			return nil, errRivals(op.GetPath()) // Its record cannot tell it later, since it has bytes in the file.
-		}
-		isRival = others && !op.WritesBytes()
+// staysBehind reports whether a save that settles is for a content which this file has replaced.
+func staysBehind(op *api.Patch, file *Entry) bool {
+	save := op.GetSave()
+	return save.GetSettle() && save.GetBorn() != 0 && save.GetBorn() != file.Born() && !op.FollowsName()
+}
+
+// takingNothingBack returns a save as it may be made to a file. A late one opens that to nobody new, since others may
+// have shut it meanwhile.
+func takingNothingBack(op *api.Patch, file *Entry) *api.Patch {
+	if !op.GetSave().GetLate() || op.GetMetadata() == nil {
+		return op
 	}
-	if err := like.recordSave(save, opened, e.version); err != nil {
-		return nil, err
+	op = proto.CloneOf(op)
+	m := op.GetMetadata()
+	if m.Mode != nil {
+		m.Mode = new(m.GetMode() & uint32(file.Mode))
 	}
-	if w, stays := like.FindWriter(save.GetWriter(), opened); stays && isRival && !w.Lasting {
-		w.Rival = true
-		like.SetWriter(w)
-	}
-	like.noteEmptied(emptiedIn)
-	noteClosed(op, like, last)
-	noteRank(op, like)
-	noteSole(op, former, like, last, opened)
-	return like, nil
+	delete(m.Attrs, api.UIDAttr)
+	delete(m.Attrs, api.GIDAttr)
+	return op
 }
 
 func (e *Editor) openedAt(p place) uint64 { return p.entry.Opened(p.entry.ID(e.parentSeed(p), p.name)) }
@@ -168,7 +154,7 @@ func (e *Editor) checkConflict(op *api.Patch, file *Entry) error {
 	if save.GetSettle() && file.shutsOut(save.GetOpened()) {
 		return ErrShutOut
 	}
-	if replaced && !save.GetRewrite() && !op.OnlyAppends() {
+	if staysBehind(op, file) {
 		return ErrReplaced
 	}
 	// A save that names its content by id and birth cannot meet another, so a move above it is no change to it.
@@ -191,11 +177,8 @@ func (e *Editor) repeatSave(at place, like *Entry, op *api.Patch, last Writer) E
 	}
 	effect := e.updateWriters(at, like)
 	effect.Patched = &api.Patched{
-		Result: api.Save_REPEATED, Size: at.entry.Size, Unseen: true,
+		Result: api.Save_REPEATED, Size: at.entry.Size, Unseen: true, Holes: at.entry.hasSuspectHoles(),
 		Base: op.GetBase(), BaseContent: baseContent(op),
-	}
-	if save := op.GetSave(); !op.WritesBytes() && (save.GetRewrite() || save.GetExclusive()) {
-		effect.Patched.BaseContent = EmptyContent // The first answer said so, and checkSilentRival depends on it.
 	}
 	if last.Overtaken {
 		effect.Patched.Result = api.Save_OVERTAKEN
@@ -211,21 +194,28 @@ func abandons(op *api.Patch, last Writer) bool {
 }
 
 // rewrite puts what a save makes of an empty file in the place of the one at p, with that one's attributes.
-func (e *Editor) rewrite(p place, op *api.Patch, copied map[int][]extent.Extent) (Effect, error) {
-	file := e.newEntry(Small)
-	file.takeAttributes(p.entry)
-	e.overtake(p, file)
-	if err := file.recordSave(op.GetSave(), openedHere, e.version); err != nil {
+func (e *Editor) rewrite(p place, op *api.Patch, copied map[int][]extent.Extent, live Liveness) (Effect, error) {
+	save, former := op.GetSave(), p.entry
+	unseen, err := e.unseen(op, former)
+	if err != nil {
 		return Effect{}, err
 	}
-	if op.GetSave().GetSettle() && op.WritesBytes() {
-		file.noteEmptied(p.entry.EmptiedIn()) // A rival who wins the file back must tell its gaps from its zeros.
+	displaces, err := e.displacesLiveWriter(p, save, live)
+	if err != nil {
+		return Effect{}, err
 	}
-	effect, err := e.putPatched(p, file, op, copied)
-	if err == nil && p.entry.Size == 0 { // The writer learns that its file was emptied, as it would of a save in place.
-		effect.Patched.Unseen, effect.Patched.Trashed = true, false
+	file := e.newEntry(Small)
+	file.takeAttributes(former)
+	e.overtake(p, file)
+	if displaces {
+		file.SetWriter(holesMark)
 	}
-	return effect, err
+	if err := file.recordSave(save, openedHere, e.version); err != nil {
+		return Effect{}, err
+	}
+	op = proto.CloneOf(op)
+	op.Trash = former.Size > 0 && (op.GetTrash() || save.GetRewrite() || unseen || former.HasOtherWriter(save.GetWriter()))
+	return e.putPatched(p, file, op, copied)
 }
 
 // takeAttributes gives a file that is not yet shared the mode and attributes of one with other content.
@@ -287,7 +277,7 @@ func (e *Entry) recordSave(save *api.Save, opened, version uint64) error {
 	}
 	w := Writer{
 		Name: save.GetWriter(), Opened: opened, Lease: WriteLeaseOf(save.GetLease()),
-		Saved: save.GetNumber(), Lasting: save.GetLasting(), InPlace: save.GetInPlace() && save.GetSettle(),
+		Saved: save.GetNumber(), Lasting: save.GetLasting(),
 	}
 	if save.GetStage() == api.Save_RESTING {
 		w.rest(version)
@@ -311,11 +301,6 @@ var partMark = Writer{Name: math.MaxUint64 - 1, Opened: 2}
 // markAsPart leaves a file that is not yet shared unfinished, until it is rewritten or finished by hand.
 func (e *Entry) markAsPart() { e.SetWriter(partMark) }
 
-func (e *Entry) isPart() bool {
-	_, marked := e.FindWriter(partMark.Name, partMark.Opened)
-	return marked
-}
-
 // setNameless sets the count of dead writers without names, in a file that is not yet shared.
 func (e *Entry) setNameless(count uint64) {
 	x := e.extra()
@@ -326,7 +311,6 @@ func (e *Entry) setNameless(count uint64) {
 // finishDead takes the dead writers off a file that is not yet shared. Those who opened it may yet send a save
 // again, so they come to rest and keep their numbers.
 func (e *Entry) finishDead(opened, version uint64, live Liveness) error {
-	emptiedIn := e.EmptiedIn()
 	var records []byte
 	for w := range e.Named() {
 		alive, err := live(w.Lease)
@@ -343,7 +327,6 @@ func (e *Entry) finishDead(opened, version uint64, live Liveness) error {
 	}
 	e.setWriterSet(writerSet(records))
 	e.setNameless(0)
-	e.noteEmptied(emptiedIn)
 	return nil
 }
 
@@ -382,45 +365,17 @@ func withoutWriter(start *Entry, id ID, save *api.Save) *Entry {
 	return &file
 }
 
-// Reinstate puts the checkpointed start of a save in the place of the file that has replaced it, which goes to the
-// trash but leaves its attributes. The start's other writers stay in it, and are dead until they save again.
-func (e *Editor) Reinstate(op *api.Patch, start *Entry, isHome bool) (Effect, error) {
+// Reinstate puts the checkpointed home of a save in the place of an earlier state of it, which goes to the trash but
+// leaves its attributes. The home's other writers stay in it, and are dead until they save again.
+func (e *Editor) Reinstate(op *api.Patch, home *Entry) (Effect, error) {
 	at, err := e.walkToEntry(op.GetPath(), 0)
 	if err != nil {
 		return Effect{}, err
 	}
-	id := at.entry.ID(e.parentSeed(at), at.name)
-	file := e.attached(withoutWriter(start, id, op.GetSave()))
-	file.dropRivals(op.GetSave())
-	file.RemoveWriters(func(w Writer) bool { return w.Resting })
-	if start.keepsHoles() {
-		file.SetWriter(emptiedMark.record(start.EmptiedIn()))
-	}
-	if isHome && e.overwritesAll(op, start) {
-		e.restLeavers(file, start.Opened(id), Found{Entry: at.entry, ID: id})
-	}
+	file := e.attached(withoutWriter(home, at.entry.ID(e.parentSeed(at), at.name), op.GetSave()))
+	file.RemoveWriters(func(w Writer) bool { return w.Resting && w.Name != holesMark.Name })
 	file.takeAttributes(at.entry)
 	return e.copyTo(&api.Copy{To: at.path, Replace: true, SameOwner: true}, file, Change{Type: Put, Entry: file})
-}
-
-// overwritesAll reports whether a patch leaves no byte of a file. One whose extents are not at hand may have them anywhere.
-func (e *Editor) overwritesAll(op *api.Patch, file *Entry) bool {
-	left, err := e.reader().isWrittenIn(op, file, byteset.Between(0, file.Size).Without(touches(op)))
-	return err == nil && !left
-}
-
-// restLeavers is for a home that comes back without any of its bytes, and is not yet shared. Its writers who have moved
-// on to its successor will never finish it, and have no part in it, so they come to rest.
-func (e *Editor) restLeavers(file *Entry, opened uint64, successor Found) {
-	var records []byte
-	for w := range file.Named() {
-		later, _ := successor.recordOf(w.Name, successor.Opened(successor.ID))
-		if w.Opened == opened && !later.Overtaken {
-			w.rest(e.version)
-			records = append(records, w.record(w.state())...)
-		}
-	}
-	file.setWriterSet(file.writerSet().with(writerSet(records)))
 }
 
 // Metadata returns the mode and the attributes of e.
@@ -434,8 +389,6 @@ type Displaced struct {
 	Path  string        // Its item is to have this path.
 	Start *Entry        // It is checkpointed, or nil.
 	Last  *api.Metadata // Unless this is nil, it takes the place of the start's mode and attributes.
-	// Replaced says that the id is still in the tree, with other content.
-	Replaced bool
 }
 
 // SaveToTrash is PatchToTrash for a save that shares no home. The item is unfinished if the start had other writers.
@@ -444,17 +397,18 @@ func (e *Editor) SaveToTrash(op *api.Patch, own Displaced, copied map[int][]exte
 	save := op.GetSave()
 	file := e.newEntryAt(place{}, Small, op.GetMetadata().GetDefaults())
 	switch {
-	case own.Start != nil && save.GetRewrite():
+	case own.Start != nil && op.Empties():
 		file.takeAttributes(own.Start)
 	case own.Start != nil:
 		file = e.attached(withoutWriter(own.Start, own.ID, save))
-		if own.Replaced || save.GetOutput().GetRivals() {
-			file.dropRivals(save)
-		}
 	}
-	isPart := file.Unfinished() || save.GetPartial()
+	isPart := file.HasOtherWriter(save.GetWriter()) || save.GetPartial()
+	mark, marked := file.FindWriter(holesMark.Name, holesMark.Opened)
 	file.setWriterSet("")
 	file.setNameless(0)
+	if marked {
+		file.SetWriter(mark)
+	}
 	if CanPart(save) {
 		e.beginHome(file, own.ID, save)
 	} else if save.GetStage() == api.Save_WRITING {
@@ -479,5 +433,5 @@ func (e *Editor) savedItem(file *Entry, op *api.Patch, own Displaced, copied map
 		e.modify(file)
 		file.dropContentAttrs()
 	}
-	return e.itemFrom(file, op, own.Path, copied)
+	return e.itemFrom(file, takingNothingBack(op, file), own.Path, copied)
 }

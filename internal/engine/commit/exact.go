@@ -39,7 +39,7 @@ func (b *batch) obstacle(e *namespace.Editor, p *pending) string {
 	for _, op := range p.GetWrite().GetOps() {
 		patch := op.GetPatch()
 		at := plan.Place{Path: patch.GetPath(), Use: plan.Replaces}
-		if patch.GetSave() != nil && b.disturbs(e, &at) && mayReplace(e, patch) {
+		if patch.GetSave() != nil && patch.Empties() && b.disturbs(e, &at) {
 			return at.Path
 		}
 	}

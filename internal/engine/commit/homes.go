@@ -4,6 +4,8 @@ package commit
 // the home has not changed since, and records each change. See docs/design/saves.md#homes.
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/claims"
@@ -62,35 +64,38 @@ func (tx transaction) supersede(index int, op *api.Patch, changed uint64) (*api.
 	if err != nil {
 		return nil, err
 	}
-	if s.lost {
-		return tx.saveBeside(index, op)
+	if !s.isHome() {
+		return tx.saveBeside(index, op, nil)
 	}
-	return tx.win(index, op, s)
+	undo := tx.mark() // A write of one step is not undone for it, and a quota may yet refuse the edits.
+	patched, err := tx.bringBack(index, op, s)
+	if err != nil {
+		undo()
+	}
+	return patched, err
 }
 
-// leaveHome tells a home, unless that is nil, that the writer of a save has parted from it.
-func (tx transaction) leaveHome(op *api.Patch, home *ExternalSubtree, place trashPlace) (err error) {
-	if home == nil || home.GetRefusal() != nil {
-		return nil
-	}
-	if err := tx.checkHome(home.GetHome()); err != nil {
-		return err
-	}
-	if err := tx.secure(home, nil); err != nil {
-		return err
-	}
-	place.Start, err = home.decode()
+// bringBack puts a home in the tree, and makes a save to it there.
+func (tx transaction) bringBack(index int, op *api.Patch, s start) (*api.Patched, error) {
+	unseen := !s.file.IsBaseOf(op)
+	effect, err := tx.tree.Reinstate(op, s.file)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := place.Start.CheckRivalsKnown(op); err != nil {
-		return err
+	if err := tx.recordFrom(s, effect); err != nil {
+		return nil, err
 	}
-	effect, err := tx.tree.LeaveHome(op.GetSave(), place.Displaced, home.GetHome().GetUnsure())
+	op = proto.CloneOf(op)
+	op.Save.Born = 0
+	op.Base, op.BaseContent, op.Trash = tx.commit.Number, 0, false // The edits meet only what the writer has seen.
+	patched, err := tx.patchFile(index, op)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return tx.recordHome(start{file: place.Start, external: home}, place, effect)
+	patched.Unseen = patched.GetUnseen() || unseen
+	patched.Trashed = true
+	back := &catalog.Home{Path: op.GetPath(), Id: tx.plan.Steps[index].At.Base.GetId()}
+	return patched, tx.setHome(s.external.GetHome().key(), back)
 }
 
 // recordHome records the change that makes the next state of a home.

@@ -176,15 +176,13 @@ type ExternalSubtree struct {
 	// a file of just that range, which refers to chunks but to no block.
 	Edit uint32 `protobuf:"varint,8,opt,name=edit" json:"edit,omitempty"`
 	// For the start of a save whose file is gone: where that was last, and its mode and attributes then, if they are known.
-	LastPath      string           `protobuf:"bytes,9,opt,name=last_path,json=lastPath" json:"last_path,omitempty"`
-	LastMetadata  *api.Metadata    `protobuf:"bytes,10,opt,name=last_metadata,json=lastMetadata" json:"last_metadata,omitempty"`
-	Path          string           `protobuf:"bytes,20,opt,name=path" json:"path,omitempty"`                                    // where it was in its version; empty if it is from the trash
-	TrashId       string           `protobuf:"bytes,21,opt,name=trash_id,json=trashId" json:"trash_id,omitempty"`               // of the start of a save, if that is an item by itself
-	Home          *FoundHome       `protobuf:"bytes,22,opt,name=home" json:"home,omitempty"`                                    // set if the start of a save is its home
-	Left          *ExternalSubtree `protobuf:"bytes,24,opt,name=left" json:"left,omitempty"`                                    // the home, if the writer of a save parts from it
-	HomeInTree    bool             `protobuf:"varint,23,opt,name=home_in_tree,json=homeInTree" json:"home_in_tree,omitempty"`   // The start is the writer's own only because its home was in the tree.
-	LeftBytes     []uint64         `protobuf:"varint,25,rep,packed,name=left_bytes,json=leftBytes" json:"left_bytes,omitempty"` // as Patched.left
-	Restored      *api.Ref         `protobuf:"bytes,26,opt,name=restored" json:"restored,omitempty"`                            // With the refusal that Sent.asks describes: where the file is.
+	LastPath      string        `protobuf:"bytes,9,opt,name=last_path,json=lastPath" json:"last_path,omitempty"`
+	LastMetadata  *api.Metadata `protobuf:"bytes,10,opt,name=last_metadata,json=lastMetadata" json:"last_metadata,omitempty"`
+	Path          string        `protobuf:"bytes,20,opt,name=path" json:"path,omitempty"`                                  // where it was in its version; empty if it is from the trash
+	TrashId       string        `protobuf:"bytes,21,opt,name=trash_id,json=trashId" json:"trash_id,omitempty"`             // of the start of a save, if that is an item by itself
+	Home          *FoundHome    `protobuf:"bytes,22,opt,name=home" json:"home,omitempty"`                                  // set if the start of a save is its home
+	HomeInTree    bool          `protobuf:"varint,23,opt,name=home_in_tree,json=homeInTree" json:"home_in_tree,omitempty"` // The start is the writer's own only because its home was in the tree.
+	Restored      *api.Ref      `protobuf:"bytes,26,opt,name=restored" json:"restored,omitempty"`                          // With the refusal that Sent.asks describes: where the file is.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,25 +308,11 @@ func (x *ExternalSubtree) GetHome() *FoundHome {
 	return nil
 }
 
-func (x *ExternalSubtree) GetLeft() *ExternalSubtree {
-	if x != nil {
-		return x.Left
-	}
-	return nil
-}
-
 func (x *ExternalSubtree) GetHomeInTree() bool {
 	if x != nil {
 		return x.HomeInTree
 	}
 	return false
-}
-
-func (x *ExternalSubtree) GetLeftBytes() []uint64 {
-	if x != nil {
-		return x.LeftBytes
-	}
-	return nil
 }
 
 func (x *ExternalSubtree) GetRestored() *api.Ref {
@@ -351,9 +335,7 @@ type FoundHome struct {
 	// Unless this is 0, the save's file is an earlier state of the content, which was restored and last changed in this
 	// version. The home is to take its place.
 	Supersedes    uint64 `protobuf:"varint,6,opt,name=supersedes" json:"supersedes,omitempty"`
-	Unsure        bool   `protobuf:"varint,7,opt,name=unsure" json:"unsure,omitempty"`     // The writer parts from it over bytes that could not be compared.
-	Known         bool   `protobuf:"varint,8,opt,name=known" json:"known,omitempty"`       // It has no change that the writer has not seen.
-	Replaced      bool   `protobuf:"varint,9,opt,name=replaced" json:"replaced,omitempty"` // as Patched.replaced
+	Known         bool   `protobuf:"varint,8,opt,name=known" json:"known,omitempty"` // It has no change that the writer has not seen.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,23 +412,9 @@ func (x *FoundHome) GetSupersedes() uint64 {
 	return 0
 }
 
-func (x *FoundHome) GetUnsure() bool {
-	if x != nil {
-		return x.Unsure
-	}
-	return false
-}
-
 func (x *FoundHome) GetKnown() bool {
 	if x != nil {
 		return x.Known
-	}
-	return false
-}
-
-func (x *FoundHome) GetReplaced() bool {
-	if x != nil {
-		return x.Replaced
 	}
 	return false
 }
@@ -695,7 +663,7 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\afounder\x18\x16 \x01(\tR\afounder\x12!\n" +
 	"\x04poll\x18\x1e \x01(\v2\r.coppice.PollR\x04poll\x12<\n" +
 	"\tquestions\x18\x1f \x03(\v2\x1e.coppice.commit.ClientQuestionR\tquestions\x12$\n" +
-	"\x05knock\x18  \x01(\v2\x0e.coppice.LeaseR\x05knock\"\xdb\x04\n" +
+	"\x05knock\x18  \x01(\v2\x0e.coppice.LeaseR\x05knock\"\x93\x04\n" +
 	"\x0fExternalSubtree\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x14\n" +
 	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x18\n" +
@@ -711,13 +679,10 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	" \x01(\v2\x11.coppice.MetadataR\flastMetadata\x12\x12\n" +
 	"\x04path\x18\x14 \x01(\tR\x04path\x12\x19\n" +
 	"\btrash_id\x18\x15 \x01(\tR\atrashId\x12-\n" +
-	"\x04home\x18\x16 \x01(\v2\x19.coppice.commit.FoundHomeR\x04home\x123\n" +
-	"\x04left\x18\x18 \x01(\v2\x1f.coppice.commit.ExternalSubtreeR\x04left\x12 \n" +
+	"\x04home\x18\x16 \x01(\v2\x19.coppice.commit.FoundHomeR\x04home\x12 \n" +
 	"\fhome_in_tree\x18\x17 \x01(\bR\n" +
-	"homeInTree\x12\x1d\n" +
-	"\n" +
-	"left_bytes\x18\x19 \x03(\x04R\tleftBytes\x12(\n" +
-	"\brestored\x18\x1a \x01(\v2\f.coppice.RefR\brestored\"\xe9\x01\n" +
+	"homeInTree\x12(\n" +
+	"\brestored\x18\x1a \x01(\v2\f.coppice.RefR\brestoredJ\x04\b\x18\x10\x19J\x04\b\x19\x10\x1a\"\xc1\x01\n" +
 	"\tFoundHome\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\x04R\x03row\x12\x1d\n" +
 	"\n" +
@@ -728,10 +693,9 @@ const file_internal_engine_commit_request_proto_rawDesc = "" +
 	"\x04born\x18\x05 \x01(\x04R\x04born\x12\x1e\n" +
 	"\n" +
 	"supersedes\x18\x06 \x01(\x04R\n" +
-	"supersedes\x12\x16\n" +
-	"\x06unsure\x18\a \x01(\bR\x06unsure\x12\x14\n" +
-	"\x05known\x18\b \x01(\bR\x05known\x12\x1a\n" +
-	"\breplaced\x18\t \x01(\bR\breplaced\"2\n" +
+	"supersedes\x12\x14\n" +
+	"\x05known\x18\b \x01(\bR\x05knownJ\x04\b\a\x10\bJ\x04\b\t\x10\n" +
+	"\"2\n" +
 	"\fExternalPack\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\"\x86\x01\n" +
@@ -794,16 +758,15 @@ var file_internal_engine_commit_request_proto_depIdxs = []int32{
 	9,  // 11: coppice.commit.ExternalSubtree.refusal:type_name -> coppice.Error
 	12, // 12: coppice.commit.ExternalSubtree.last_metadata:type_name -> coppice.Metadata
 	2,  // 13: coppice.commit.ExternalSubtree.home:type_name -> coppice.commit.FoundHome
-	1,  // 14: coppice.commit.ExternalSubtree.left:type_name -> coppice.commit.ExternalSubtree
-	13, // 15: coppice.commit.ExternalSubtree.restored:type_name -> coppice.Ref
-	5,  // 16: coppice.commit.Amendment.expect:type_name -> coppice.commit.Row
-	5,  // 17: coppice.commit.Amendment.change:type_name -> coppice.commit.Row
-	14, // 18: coppice.commit.ClientQuestion.question:type_name -> coppice.Question
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	13, // 14: coppice.commit.ExternalSubtree.restored:type_name -> coppice.Ref
+	5,  // 15: coppice.commit.Amendment.expect:type_name -> coppice.commit.Row
+	5,  // 16: coppice.commit.Amendment.change:type_name -> coppice.commit.Row
+	14, // 17: coppice.commit.ClientQuestion.question:type_name -> coppice.Question
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_engine_commit_request_proto_init() }

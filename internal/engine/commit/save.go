@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/extent"
@@ -56,6 +57,8 @@ func (tx transaction) patchIn(
 			return namespace.Effect{}, err
 		}
 	}
+	defer func(sender block.WriteLease) { e.Sender = sender }(e.Sender)
+	e.Sender = fenced
 	effect, err := e.Save(op, copied, claims.Liveness(rows))
 	if err == nil {
 		effect.Patched.FromPart = undone
@@ -85,68 +88,12 @@ func (tx transaction) save(index int, op *api.Patch) (*api.Patched, error) {
 	switch {
 	case tx.beside != nil && errors.Is(err, namespace.ErrReplaced):
 		return nil, errAlone
-	case errors.Is(err, namespace.ErrCollides):
-		return tx.saveOverRival(index, op)
 	case errors.Is(err, namespace.ErrShutOut):
-		return tx.saveBeside(index, op)
+		return tx.saveBeside(index, op, nil)
 	case errors.Is(err, namespace.ErrReplaced):
-		return tx.saveReplaced(index, op)
+		return tx.saveBeside(index, op, newAppends(op))
 	}
 	return patched, err
-}
-
-// saveOverRival settles a save whose writer parts from its rivals.
-func (tx transaction) saveOverRival(index int, op *api.Patch) (*api.Patched, error) {
-	var s start
-	if len(op.GetSave().GetOutput().GetSaved()) > 0 {
-		var err error
-		s, err = tx.takeSaveStart(index, op)
-		if err != nil {
-			return nil, err
-		}
-		if s.lost {
-			return tx.saveBeside(index, op)
-		}
-	}
-	undo := tx.mark() // A write of one step is not undone for it, and a quota may yet refuse this one.
-	patched, err := tx.partAndWin(index, op, s)
-	if err != nil {
-		undo()
-	}
-	return patched, err
-}
-
-func (tx transaction) partAndWin(index int, op *api.Patch, s start) (*api.Patched, error) {
-	effect, err := tx.tree.PartRivals(op)
-	if err != nil {
-		return nil, err
-	}
-	if err := tx.record(effect); err != nil {
-		return nil, err
-	}
-	// The rivals' home is the next item, since no version has their file with these records.
-	rest := &catalog.Home{Path: op.GetPath(), TrashId: tx.nextTrashID(), ItemPath: op.GetPath()}
-	effect, err = tx.tree.CutToClosed(op)
-	if err != nil {
-		return nil, err
-	}
-	if err := tx.record(effect); err != nil {
-		return nil, err
-	}
-	displaced, err := tx.tree.Identify(op.GetPath())
-	if err != nil {
-		return nil, err
-	}
-	dropsRank, size := displaced.HasClosedRank(op.GetSave()), displaced.Size
-	patched, err := tx.win(index, op, s)
-	if err != nil || !outlivesItsFile(&tx.plan.Steps[index]) {
-		return patched, err
-	}
-	if dropsRank {
-		patched.Parted, patched.Left = true, []uint64{0, size}
-	}
-	id := namespace.ID(tx.plan.Steps[index].At.Base.GetId())
-	return patched, tx.setHome(catalog.HomeKey(id, op.GetSave().GetBorn()), rest)
 }
 
 // start is the file that the edits of a save were made to.
@@ -179,9 +126,7 @@ func (tx transaction) takeSaveStart(index int, op *api.Patch) (start, error) {
 	}
 	// A writer who may not read its file must still be able to finish.
 	if errors.Is(err, api.Code_EXPIRED) || (errors.Is(err, api.Code_DENIED) && len(op.GetEdits()) == 0) {
-		output := op.GetSave().GetOutput()
-		needless := op.Empties() || (output != nil && output.GetSize() == 0 && op.GetSave().GetBaseSize() == 0)
-		return start{lost: !needless}, nil
+		return start{lost: !op.Empties() && op.GetSave().GetBaseSize() > 0}, nil
 	}
 	if err != nil {
 		return start{}, err
@@ -189,11 +134,7 @@ func (tx transaction) takeSaveStart(index int, op *api.Patch) (start, error) {
 	if file.Kind() != api.Kind_FILE {
 		return start{}, api.Errorf(api.Code_INVALID, from.GetPath(), "the start of a save must be a regular file")
 	}
-	s := start{file: file, external: prepared[0]}
-	if s.isHome() {
-		return s, file.CheckRivalsKnown(op)
-	}
-	return s, nil
+	return start{file: file, external: prepared[0]}, nil
 }
 
 // secureStart fails as EXPIRED unless a start has all that its writer has saved, and the collector has left it alone.
@@ -220,90 +161,50 @@ func (tx transaction) recordFrom(s start, effect namespace.Effect) error {
 	return tx.record(effect)
 }
 
-// saveReplaced settles a save whose file has been replaced.
-func (tx transaction) saveReplaced(index int, op *api.Patch) (*api.Patched, error) {
-	if len(op.GetEdits()) == 0 {
-		return tx.saveBeside(index, op)
-	}
-	s, err := tx.takeSaveStart(index, op)
-	if err != nil {
-		return nil, err
-	}
-	if s.lost {
-		return tx.saveBeside(index, op)
-	}
-	dropped, err := tx.tree.PartedRank(op)
-	if err != nil {
-		return nil, err
-	}
-	patched, err := tx.win(index, op, s)
-	if err == nil && dropped > 0 {
-		patched.Parted, patched.Left = true, []uint64{0, dropped}
-	}
-	return patched, err
-}
-
-// saveBeside puts the writer's own file in the trash, and leaves the bytes of the one that has replaced it.
-func (tx transaction) saveBeside(index int, op *api.Patch) (*api.Patched, error) {
-	other, err := tx.tree.Identify(op.GetPath())
-	if err != nil {
-		return nil, err
-	}
-	patched, err := tx.saveToTrash(index, op, other)
-	save := op.GetSave()
-	_, remembered := other.FindWriter(save.GetWriter(), other.Opened(other.ID))
-	// Nobody is asked about a whole file, so to take the record off one could trip the guard of whoever has just looked.
-	if err != nil || save.GetStage() != api.Save_FINISHED || !remembered || !other.Unfinished() {
-		return patched, err
-	}
-	forget := &api.Save{Writer: save.GetWriter(), Number: save.GetNumber(), Stage: api.Save_FINISHED}
-	effect, err := tx.patchIn(tx.tree, &api.Patch{Path: op.GetPath(), Save: forget}, nil)
-	if err != nil {
-		return nil, err
-	}
-	return patched, tx.record(effect)
-}
-
-// win puts the writer's own file in the place of the one that has replaced it.
-func (tx transaction) win(index int, op *api.Patch, s start) (*api.Patched, error) {
-	if s.external.GetHomeInTree() && op.GetSave().GetSent().GetNumber() != 0 {
-		return nil, errNeedsStart // The save has been left without the edits that its home had.
-	}
-	op = proto.CloneOf(op)
-	unseen := s.isHome() && !s.file.IsBaseOf(op)
-	if s.isHome() {
-		op.Save.Output = nil // It comes back with the bytes of all who share it.
-	}
-	// A writer who goes on can find out whether its gaps are where the other file had bytes. This one cannot.
-	lacks := op.GetSave().GetStage() != api.Save_WRITING && len(namespace.Gaps(op)) > 0
-	op.Save.Partial = op.Save.Partial || lacks
-	op.Edits = namespace.WithoutRivals(op)
-	op.Save.Born = 0
-	op.Save.Rewrite = s.file == nil
-	op.Base, op.BaseContent, op.Trash = tx.commit.Number, 0, false // The edits meet only what the writer has seen.
-	if s.file != nil {
-		effect, err := tx.tree.Reinstate(op, s.file, s.isHome())
-		if err != nil {
-			return nil, err
-		}
-		if err := tx.recordFrom(s, effect); err != nil {
-			return nil, err
+// newAppends returns the appends of a save that no earlier one has had.
+func newAppends(op *api.Patch) (appends []*api.Edit) {
+	for i, edit := range op.GetEdits() {
+		if edit.GetAppend() && !op.IsOld(i) {
+			appends = append(appends, edit)
 		}
 	}
-	op.Save.Output = nil
-	patched, err := tx.patchFile(index, op)
+	return appends
+}
+
+// saveBeside puts the writer's own file in the trash. The one that has replaced it gets only some appends.
+func (tx transaction) saveBeside(index int, op *api.Patch, appends []*api.Edit) (*api.Patched, error) {
+	successor, err := tx.tree.Identify(op.GetPath())
 	if err != nil {
 		return nil, err
 	}
-	patched.Result = api.Save_WON
-	patched.Unseen = patched.GetUnseen() || unseen
-	patched.FromPart = patched.GetFromPart() || lacks
-	patched.Trashed = patched.GetTrashed() || s.file != nil
-	if s.isHome() {
-		won := &catalog.Home{Path: op.GetPath(), Id: tx.plan.Steps[index].At.Base.GetId()}
-		return patched, tx.setHome(s.external.GetHome().key(), won)
+	undo := tx.mark() // A write of one step is not undone for it, and a quota may yet refuse the appends.
+	patched, err := tx.saveToTrash(index, op, successor)
+	if err == nil {
+		err = tx.tellSuccessor(op, successor, appends)
+	}
+	if err != nil {
+		undo()
+		return nil, err
 	}
 	return patched, nil
+}
+
+// tellSuccessor makes a save with some appends to the file that has replaced a writer's, unless that needs none.
+func (tx transaction) tellSuccessor(op *api.Patch, successor namespace.Found, appends []*api.Edit) error {
+	save := op.GetSave()
+	w, remembered := successor.FindWriter(save.GetWriter(), successor.Opened(successor.ID))
+	// Nobody is asked about a whole file, so to take the record off one could trip the guard of whoever has just looked.
+	forgets := save.GetStage() == api.Save_FINISHED && successor.Unfinished()
+	if len(appends) == 0 && (!remembered || (w.Resting && !forgets)) {
+		return nil
+	}
+	effect, err := tx.patchIn(tx.tree, &api.Patch{Path: op.GetPath(), Edits: appends, Base: op.GetBase(), Save: &api.Save{
+		Writer: save.GetWriter(), Number: save.GetNumber(), Stage: save.GetStage(), Lease: save.GetLease(), Since: save.GetSince(),
+	}}, nil)
+	if err != nil {
+		return err
+	}
+	return tx.record(effect)
 }
 
 // saveToTrash makes a save to its home, or else to the writer's own file, and puts that in the trash.
@@ -322,7 +223,7 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 		return nil, errNeedsStart
 	}
 	if onlyAnnounces {
-		return &api.Patched{Result: api.Save_DISPLACED, Replaced: s.external.GetHome().GetReplaced()}, nil
+		return &api.Patched{Result: api.Save_DISPLACED}, nil
 	}
 	place := trashPlace{last: s.external.GetLastPath()}
 	if rights := tx.GetRights(); place.last == "" || (rights != nil && !access.MayWrite(rights, place.last)) {
@@ -330,7 +231,7 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	}
 	place.Displaced = namespace.Displaced{ID: other.ID, Start: s.file, Last: s.external.GetLastMetadata()}
 	if other.Entry != nil {
-		place.Last, place.Replaced = other.Metadata(), true
+		place.Last = other.Metadata()
 	}
 	place.Path, err = tx.pathInTrash(place.last)
 	if err != nil {
@@ -339,18 +240,7 @@ func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Foun
 	if s.isHome() {
 		return tx.saveAtHome(index, op, s, place)
 	}
-	// As in the tree, a writer who parts has the newer file only if it has new edits.
-	if len(op.GetEdits()) > len(op.GetSave().GetSent().GetEdits()) {
-		if err := tx.leaveHome(op, s.external.GetLeft(), place); err != nil {
-			return nil, err
-		}
-		return tx.saveOwnFile(index, op, s, place)
-	}
-	patched, err := tx.saveOwnFile(index, op, s, place)
-	if err != nil {
-		return nil, err
-	}
-	return patched, tx.leaveHome(op, s.external.GetLeft(), place)
+	return tx.saveOwnFile(index, op, s, place)
 }
 
 // trashPlace says what item a save is to make.
@@ -366,15 +256,6 @@ func (tx transaction) saveOwnFile(index int, op *api.Patch, s start, place trash
 	// The finish that a dead mount has noted lacks the edits that went to the trash.
 	lacksOld := op.Save.GetSent().GetNumber() != 0 && len(op.GetEdits()) == 0
 	op.Save.Partial = op.Save.Partial || s.lost || lacksOld
-	if s.file != nil && op.GetSave().GetOutput().GetRivals() {
-		lacks, err := tx.tree.LacksRivals(op, s.file)
-		if err != nil {
-			return nil, err
-		}
-		// A writer who goes on may yet fill its gaps.
-		op.Save.Partial = op.Save.Partial || (lacks && op.Save.GetStage() != api.Save_WRITING)
-		op.Edits = namespace.WithoutRivals(op)
-	}
 	copied, err := tx.copyRanges(index, op)
 	if err != nil {
 		return nil, err
@@ -386,7 +267,7 @@ func (tx transaction) saveOwnFile(index int, op *api.Patch, s start, place trash
 	if wroteNothing(op) && effect.Displaced.Unfinished() {
 		return patched, nil // The trash has that already, and may have it whole by now.
 	}
-	if op.GetSave().GetRewrite() {
+	if op.Empties() {
 		s.file = nil // The item has only its attributes.
 	}
 	patched.Size = effect.Displaced.Size
@@ -394,7 +275,7 @@ func (tx transaction) saveOwnFile(index int, op *api.Patch, s start, place trash
 	if err := tx.recordFrom(s, effect); err != nil || !namespace.CanPart(op.GetSave()) {
 		return patched, err
 	}
-	patched.Parted, patched.Left = true, s.external.GetLeftBytes()
+	patched.Parted = true
 	if !op.GetNoFingerprint() {
 		patched.BaseContent = effect.Displaced.Fingerprint()
 	}
@@ -402,11 +283,9 @@ func (tx transaction) saveOwnFile(index int, op *api.Patch, s start, place trash
 	return patched, tx.setHome(key, &catalog.Home{Path: place.last, TrashId: patched.TrashId, ItemPath: place.Path})
 }
 
-// wroteNothing reports whether the writer of a save says that it has never had an edit.
+// wroteNothing reports whether the writer of a save has never had an edit.
 func wroteNothing(op *api.Patch) bool {
-	save := op.GetSave()
-	tells := save.GetInPlace() || save.GetOutput() != nil
-	return tells && save.GetEditedIn() == 0 && len(op.GetEdits()) == 0
+	return op.GetSave().GetEditedIn() == 0 && len(op.GetEdits()) == 0
 }
 
 // nextTrashID returns the id of the item that the next change makes.
@@ -431,17 +310,4 @@ func (tx transaction) task(op *api.Task) error {
 		return err
 	}
 	return tx.record(effect)
-}
-
-// mayReplace reports whether a patch may give its file new content in place of the old.
-func mayReplace(e *namespace.Editor, op *api.Patch) bool {
-	save := op.GetSave()
-	if save.GetRewrite() {
-		return true
-	}
-	if !save.GetSettle() || len(op.GetEdits()) == 0 || op.OnlyAppends() {
-		return false
-	}
-	file, err := e.Identify(op.GetPath())
-	return err == nil && file.MayWin(save, file.ID)
 }

@@ -41,8 +41,8 @@ const (
 	resultUnseen   = 1 << 1
 	resultSettled  = 1 << 2 // A save's result and an id in the trash follow.
 	resultFromPart = 1 << 3
-	resultParted   = 1 << 4 // The bounds of Patched.left come last.
-	resultReplaced = 1 << 5
+	resultParted   = 1 << 4 // A list of numbers comes last, which is empty since format 8.
+	resultHoles    = 1 << 6 // Only format 7 sets the bit below this one.
 )
 
 // appendResult encodes what a write came to. At most one of refusal and patched is set.
@@ -67,8 +67,8 @@ func appendResult(b []byte, refusal *api.Error, patched *api.Patched) []byte {
 	if patched.GetParted() {
 		head |= resultParted
 	}
-	if patched.GetReplaced() {
-		head |= resultReplaced
+	if patched.GetHoles() {
+		head |= resultHoles
 	}
 	if patched.GetResult() != api.Save_APPLIED || patched.GetTrashId() != "" {
 		head |= resultSettled
@@ -79,10 +79,7 @@ func appendResult(b []byte, refusal *api.Error, patched *api.Patched) []byte {
 		b = codec.AppendString(append(b, byte(patched.GetResult())), patched.GetTrashId())
 	}
 	if patched.GetParted() {
-		b = codec.AppendUint(b, uint64(len(patched.GetLeft())))
-		for _, bound := range patched.GetLeft() {
-			b = codec.AppendUint(b, bound)
-		}
+		b = codec.AppendUint(b, 0)
 	}
 	return b
 }
@@ -93,7 +90,7 @@ func decodeResult(in *codec.Reader) (*api.Error, *api.Patched) {
 	case head&resultPatched != 0:
 		patched := &api.Patched{
 			Trashed: head&resultTrashed != 0, Unseen: head&resultUnseen != 0, FromPart: head&resultFromPart != 0,
-			Parted: head&resultParted != 0, Replaced: head&resultReplaced != 0,
+			Parted: head&resultParted != 0, Holes: head&resultHoles != 0,
 			Size: in.Uint(), Base: in.Uint(), BaseContent: in.Fixed(),
 		}
 		if head&resultSettled != 0 {
@@ -102,7 +99,7 @@ func decodeResult(in *codec.Reader) (*api.Error, *api.Patched) {
 		}
 		if patched.GetParted() {
 			for range in.Count(1) {
-				patched.Left = append(patched.Left, in.Uint())
+				in.Uint() // Only format 7 has any, and they tell nothing that is needed.
 			}
 		}
 		return nil, patched

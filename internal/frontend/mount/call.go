@@ -21,7 +21,6 @@ var (
 	errRemoved   = fmt.Errorf("another client has removed it, or a directory above it: %w", syscall.ESTALE)
 	errSetAside  = fmt.Errorf("its writes could not be saved, and have been set aside: %w", syscall.EIO)
 	errLostStart = fmt.Errorf("bytes that it had saved before are lost, so it stays unfinished: %w", syscall.EIO)
-	errLacks     = fmt.Errorf("it has a hole where another writer's bytes were, which are in the trash: %w", syscall.EIO)
 	errNoAnswer  = api.Errorf(api.Code_UNAVAILABLE, "", "no server has answered in time")
 )
 

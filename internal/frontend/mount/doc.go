@@ -26,7 +26,7 @@
 //
 //   - Every close saves all that has been written, and leaves the name on. If the save fails, the bytes are kept
 //     on the local disk and the close fails. If the file has been removed they go to the trash, and the close
-//     gives ESTALE if it was another client that removed it.
+//     gives ESTALE if it was another client that removed it. So it does if another client has emptied it (role.go).
 //   - A close that has only appended to a file that was not empty puts no name on, so a shared log stays readable.
 //   - A close that leaves the name on succeeds only if the writer is live, so that servers will ask about it.
 //   - Only the RELEASE of the last writing descriptor takes the name off (release.go). No program waits for that,

@@ -868,7 +868,7 @@ func TestATruncationThatIsRefusedNeverHappens(t *testing.T) {
 			r.reads(file, "results")
 			n := m.node("f")
 			m.fs.table.locked(func() {
-				if n.has(func(h *handle) bool { return h.role.Rewrites && h.flags&syscall.O_TRUNC == 0 }) {
+				if n.has(func(h *handle) bool { return h.role.Sized && h.flags&syscall.O_TRUNC == 0 }) {
 					t.Error("the descriptor counts as having emptied the file")
 				}
 			})

@@ -95,16 +95,6 @@ func (f *fileSystem) retire(file *openFile) {
 	}()
 }
 
-// endOrphans comes before a truncation to 0. What this mount has closed before is no part of the new output.
-func (f *fileSystem) endOrphans(ctx context.Context, id entryID) error {
-	for orphan := range f.keeper.orphans.Range {
-		if err := f.files.MakeWay(ctx, orphan.(*write.Orphan), []byte(id)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // keepWaiting offers each file that waits for room to the spool again.
 func (f *fileSystem) keepWaiting() {
 	for key := range f.keeper.unkept.Range {

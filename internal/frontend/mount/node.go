@@ -44,7 +44,7 @@ func (s sight) compareBytes(t sight) int {
 
 // extends reports whether s has all the bytes of t, an earlier sight of the same file.
 func (s sight) extends(t sight) bool {
-	return s.GetGeneration() == t.GetGeneration() || (t.GetSize() == 0 && s.GetBorn() == t.GetBorn())
+	return s.GetGeneration() == t.GetGeneration() || t.GetSize() == 0
 }
 
 // node is an inode that the kernel holds.

@@ -166,15 +166,16 @@ func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 		"the header of a closed output":                "a1 trunc; b1 trunc; a1 header at1 sync; b1 header close; a1 at0 sync",
 		"a late finish before a guard":                 "a1 trunc write sync exit; c put tidy",
 		"a job that appends first, and is rewritten":   "a1 trunc; a2 log write sync; c1 open empty write write close; a1 write",
+		"a job that overwrites its own bytes":          "a1 trunc; b1 trunc; a1 at0 sync; b1 at1 sync at1 sync; a1 write",
+		"unsaved at the old move of a successor":       "a1 trunc write; a away; c put mv age restart",
+		"an abandoned edit beside another":             "a1 open; b1 open; a1 at0 sync; a2 trunc; b1 at2",
+		"a header that one job changes":                "a1 trunc; b1 trunc; a1 header at1 sync; b1 header sync; a1 at0 sync",
+		"a job that overwrites all of a rank":          "a1 trunc; b1 trunc at0 sync; a1 at1 sync; b1 write",
+		"a locker beside a displaced job":              "a1 trunc; b1 trunc; a1 header sync; b1 at2 lock; a1 at2; b1 header",
+		"a displaced job beside its mount's rerun":     "a1 trunc at1 sync; b1 trunc; a2 trunc; a1 at0; a2 at2",
+		"an append after copytruncate":                 "a1 trunc write sync; b truncate; b1 log write close; a1 write",
 	} {
 		t.Run(name, func(t *testing.T) { keepsPromises(t, story) })
-	}
-}
-
-func TestARivalThatOverwritesItsOwnBytesLeavesNoWholeMix(t *testing.T) {
-	result, _ := newStage(t).Play("a1 trunc; b1 trunc; a1 at0 sync; b1 at1 sync at1 sync; a1 write")
-	if len(result.Unexplained()) > 0 {
-		t.Error(result)
 	}
 }
 
@@ -185,7 +186,7 @@ func searchStories(t *testing.T, scope onefile.Scope) {
 	for result := range newStage(t).Search(scope) {
 		played++
 		digest.Write([]byte(result.String()))
-		violations := result.Unexplained()
+		violations := result.Violations
 		if len(violations) == 0 {
 			continue
 		}
@@ -207,7 +208,7 @@ func TestLongStoriesAtRandom(t *testing.T) {
 		t.Skip("the short stories run the same code, and these would take minutes")
 	}
 	stage := newStage(t)
-	broken := func(r onefile.Result) bool { return len(r.Unexplained()) > 0 }
+	broken := func(r onefile.Result) bool { return len(r.Violations) > 0 }
 	for seed := *firstSeed; seed < *firstSeed+*wanders; seed++ {
 		s := storyScopes[seed%uint64(len(storyScopes))]
 		steps := slices.Concat(slices.Concat(anySteps, slices.Repeat(s.steps, 3))...)

@@ -37,6 +37,7 @@ type handle struct {
 
 	// These are under the file's mu. See appends and noteAppend.
 	calls       writeCalls
+	changed     bool // See noteChange.
 	mayContinue bool
 	unheard     map[uint64]error // These are by process.
 }
@@ -94,7 +95,7 @@ func (f *fileSystem) create(
 	file := newOpenFile(in.Flags)
 	var saved write.Saved
 	err := f.change(ctx, dir, func(ctx context.Context) (err error) {
-		o := write.CreateOptions{Exclusive: true, Emptying: in.Flags&syscall.O_TRUNC != 0, Metadata: a.metadata()}
+		o := write.CreateOptions{Exclusive: true, Metadata: a.metadata()}
 		file.bytes, saved, err = f.files.Create(ctx, f.refOf(dir), name, o, f.writeOptions(file))
 		return err
 	})
@@ -102,7 +103,7 @@ func (f *fileSystem) create(
 		return nil, err
 	}
 	h.file = file
-	h.role = role{Rewrites: true, Emptied: in.Flags&syscall.O_TRUNC != 0}
+	h.role.Sized = in.Flags&syscall.O_TRUNC != 0
 	f.table.locked(func() {
 		n := f.adoptCreated(dir, name, sight{saved.Entry, saved.Path, saved.Version}, p)
 		if p != nil {
@@ -306,11 +307,11 @@ func (f *fileSystem) empty(ctx context.Context, h *handle, dropSetID bool) error
 	if err := f.resize(ctx, h.node, file, 0, dropSetID); err != nil {
 		return err
 	}
-	f.noteEmptying(h)
-	if file.nameless() {
+	f.noteResize(h, 0)
+	if file.nameless() && !file.displaced {
 		return nil
 	}
-	err := f.save(ctx, file, write.SaveOptions{Rewrite: f.table.stateOf(h.node).allowance.delete})
+	err := f.save(ctx, file, write.SaveOptions{Rewrite: true})
 	alone := false
 	f.table.locked(func() { alone = file.writers == 1 })
 	if err != nil && before.state == clean && alone {

@@ -34,6 +34,8 @@ type openFile struct {
 	clones  []*api.Ref // These links to it are finished with it.
 	// outranClones means that its bytes have changed since the last of those was made.
 	outranClones bool
+	// displaced means that another client is known to have emptied or replaced it. Setting it takes mu too.
+	displaced bool
 	// namedIn is the birth of the content whose entry had the writer's name after its last save, or 0.
 	namedIn uint64
 	// failedUnderLock means that a program was told of a failed save while a lock was held, and none has succeeded since.
@@ -81,7 +83,7 @@ func (f *fileSystem) writeOptions(file *openFile) write.Options {
 	}
 	return write.Options{
 		Spool: f.Spool, KeepRecent: true, Settle: true, Saved: saved, Opened: opened, Locks: locks, Relock: relock,
-		HasJob: func() bool { return f.hasJob(file) },
+		Stays: func() bool { return f.stays(file) },
 	}
 }
 
@@ -90,13 +92,9 @@ func targetOf(s sight) write.Target {
 }
 
 // mergesWith reports whether the file's unsaved writes are to be shown over a sight of its entry.
-// They are not if their save may put them in the place of those bytes. It needs the table's mutex.
+// They are not if that has replaced the content which they are for. It needs the table's mutex.
 func (file *openFile) mergesWith(s sight) bool {
-	base := file.first.at
-	if s.compareBytes(base) <= 0 {
-		return true
-	}
-	return s.GetBorn() == base.GetBorn() && (file.unsaved == nil || !file.unsaved.fromScratch || base.GetSize() > 0)
+	return s.compareBytes(file.first.at) <= 0 || s.GetBorn() == file.first.at.GetBorn()
 }
 
 // fileFor returns the file that n shows, or would show if it were opened now, or nil.
@@ -325,7 +323,7 @@ func (f *fileSystem) save(ctx context.Context, file *openFile, o write.SaveOptio
 	file.outlivedLock = false
 	file.failure = nil
 	f.table.locked(func() { file.failedUnderLock = false })
-	if saved.Gone || (hadBytes && saved.TrashID != "") {
+	if saved.Gone || (saved.Displaced && (hadBytes || file.nameless())) {
 		file.state = trashed
 		return nil
 	}
@@ -356,8 +354,9 @@ func (f *fileSystem) recordSave(file *openFile, saved write.Saved) {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
 	file.noteName()
-	if saved.MovedOn {
-		file.noteSuccessor()
+	file.displaced = saved.Displaced && !saved.Gone
+	if file.displaced && saved.HadNews {
+		file.noteDisplaced()
 	}
 	switch {
 	case saved.ShutOut: // The id is still in the tree, and others may have the successor open.
@@ -368,7 +367,6 @@ func (f *fileSystem) recordSave(file *openFile, saved write.Saved) {
 		}
 	case saved.Gone:
 		file.state = removed
-		file.written = file.written && !saved.Replaced
 		f.table.end(file.first)
 	case !saved.Displaced && entryID(saved.Entry.GetId()) != file.first.at.id():
 		f.followRestore(file, sight{saved.Entry, saved.Path, saved.Version})
@@ -391,8 +389,15 @@ func (f *fileSystem) followRestore(file *openFile, s sight) {
 	}
 }
 
-// rebase lays the unsaved writes over a later sight of the file.
+// rebase lays the unsaved writes over a later sight of the file, unless that is of another content.
 func (f *fileSystem) rebase(file *openFile, s sight) {
+	if s.GetBorn() == f.table.stateOf(file.first).at.GetBorn() {
+		f.layOver(file, s)
+	}
+}
+
+// layOver is rebase, for any content.
+func (f *fileSystem) layOver(file *openFile, s sight) {
 	if file.state > failed || s.compareBytes(f.table.stateOf(file.first).at) <= 0 {
 		return
 	}
@@ -401,9 +406,6 @@ func (f *fileSystem) rebase(file *openFile, s sight) {
 		return // A save is in doubt, so s may have some of the unsaved writes already.
 	}
 	f.table.locked(func() {
-		if s.GetBorn() != file.first.at.GetBorn() {
-			file.noteSuccessor()
-		}
 		for n := range file.nodes {
 			f.moveOn(n, s, true)
 		}

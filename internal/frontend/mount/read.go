@@ -26,10 +26,9 @@ func (f *fileSystem) Read(signal <-chan struct{}, in *fuse.ReadIn, buf []byte) (
 		signal = nil // A failure would be SIGBUS to a program that has the file mapped.
 	}
 	c := f.begin(signal, f.timing.interruptChange, syscall.EINTR)
-	atEnd, refused, written := false, false, false
+	atEnd, refused := false, false
 	f.table.locked(func() {
 		n.paged = n.paged || forCache
-		written = len(f.table.files[n.id]) > 0
 		atEnd = in.Offset >= n.shown().size
 		refused = forCache && atEnd && n.refusesOvershoot(in)
 	})
@@ -43,12 +42,6 @@ func (f *fileSystem) Read(signal <-chan struct{}, in *fuse.ReadIn, buf []byte) (
 	count, err := f.read(c, n, buf[:in.Size], int64(in.Offset))
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, c.end(err) // With a result beside it, the library would drop the error.
-	}
-	if written {
-		f.noteSeen(n, in.Pid)
-	}
-	if !forCache {
-		f.noteRead(c, in, count)
 	}
 	return fuse.ReadResultData(buf[:count]), c.end(nil)
 }

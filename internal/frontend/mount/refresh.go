@@ -150,14 +150,9 @@ func (f *fileSystem) refresh(ctx context.Context, h *handle, thread uint32) erro
 		if err := f.lock(ctx, file); err != nil {
 			return err
 		}
-		if err := f.resolve(ctx, file, s); err != nil {
+		if err := f.followLock(ctx, h, file, s); err != nil {
 			file.mu.unlock()
 			return err
-		}
-		f.rebase(file, s)
-		if file.state != ended {
-			file.bytes.Accept()
-			f.noteLock(h, file)
 		}
 		f.table.locked(func() { nodes = slices.AppendSeq(nodes, maps.Keys(file.nodes)) })
 		file.mu.unlock()

@@ -24,7 +24,7 @@ func (f *fileSystem) Flush(signal <-chan struct{}, in *fuse.FlushIn) fuse.Status
 	f.table.locked(func() { h.closedByOpener = h.closedByOpener || in.Pid == h.opener.Pid })
 	var err error
 	if h.file != nil {
-		err = f.saveForProgram(c, h.file, onClose)
+		err = f.saveAnd(c, h.file, onClose, func(ctx context.Context) error { return f.checkClose(ctx, h) })
 	}
 	return c.end(cmp.Or(err, f.unlockAtClose(c, h.node, in.LockOwner)))
 }
@@ -41,6 +41,11 @@ func (f *fileSystem) Fsync(signal <-chan struct{}, in *fuse.FsyncIn) fuse.Status
 
 // saveForProgram is happen for a close or a sync, which must leave the bytes saved or kept even if it gives up.
 func (f *fileSystem) saveForProgram(ctx context.Context, file *openFile, e event) error {
+	return f.saveAnd(ctx, file, e, func(context.Context) error { return nil })
+}
+
+// saveAnd is saveForProgram, with a check that follows under the file's mu.
+func (f *fileSystem) saveAnd(ctx context.Context, file *openFile, e event, check func(context.Context) error) error {
 	if f.awaitFinishes(ctx) != nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
@@ -56,9 +61,12 @@ func (f *fileSystem) saveForProgram(ctx context.Context, file *openFile, e event
 	if file.lostStart {
 		return errLostStart
 	}
-	if e != onClose {
-		return nil
-	}
+	return check(ctx)
+}
+
+// checkClose follows the save of a close, and fails if the program must hear what has become of its file.
+func (f *fileSystem) checkClose(ctx context.Context, h *handle) error {
+	file := h.file
 	if err := f.keepLive(ctx, file); err != nil {
 		return mayYetHappen(err)
 	}
@@ -68,12 +76,7 @@ func (f *fileSystem) saveForProgram(ctx context.Context, file *openFile, e event
 	if err := f.checkClones(ctx, file); err != nil {
 		return err
 	}
-	lacks, err := file.bytes.Lacks(ctx)
-	if lacks {
-		f.Logger.Error("a file is closed, and is not whole", "path", f.pathOf(file.first), "error", errLacks)
-		return errLacks
-	}
-	return mayYetHappen(err)
+	return f.checkOwner(ctx, h)
 }
 
 // keepLive ends every close. Servers ask only about live writers, so a close that leaves the file unfinished succeeds

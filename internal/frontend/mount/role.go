@@ -2,39 +2,38 @@
 
 package mount
 
-// All the handles that write a file on this mount share one openFile. But what one program has seen, by a lock or by
-// opening the file later, another has not. So each handle has a role, and none makes a job's output go on in the bytes
-// of another job.
+// The last to empty a file owns it. All the handles that write a file on this mount share one openFile, which another
+// client's emptying displaces: its saves go to the trash from then on. But appends and locks follow the name, and
+// take the openFile on to the new content. So each handle has a role, which says what it stands to lose by that.
 
 import (
 	"context"
 	"fmt"
-	"slices"
 	"syscall"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
-var errOldWriter = fmt.Errorf("it has been replaced, and a writer with no lock has the old file: %w", syscall.ESTALE)
+var (
+	errReplaced  = fmt.Errorf("another client has emptied or replaced it: %w", syscall.ESTALE)
+	errOldWriter = fmt.Errorf("it has been replaced, and a writer with no lock has the old file: %w", syscall.ESTALE)
+	errHoles     = fmt.Errorf("it has displaced another writer and has holes, so it stays unfinished: %w", syscall.EIO)
+)
 
 // role is what a handle has done to its file. It is under the table's mutex.
 type role struct {
-	Rewrites bool // It has made or emptied the file.
-	Emptied  bool // It has not only made it.
-	Changed  bool // It has changed the file other than by appends.
-	Appends  bool // It has appended, and so goes on in whatever the file becomes.
-	Guard    guard
-	// Outrun says that it had only emptied the file, and given it a Size, when that moved on to another's content.
-	Outrun bool
-	Size   uint64
+	Sized  bool   // It has emptied the content that the file shows, or set its size.
+	Wrote  writes // It has written that content at offsets.
+	Outrun bool   // It had only Sized a former content, when another handle's lock took the file on. It may not write.
+	Lost   bool   // What it wrote has gone to the trash with a former content.
 }
 
-// guard says whether a handle's writes at offsets depend on a lock.
-type guard int
+// writes says whether a handle's writes at offsets depend on a lock.
+type writes int
 
 const (
-	unwritten guard = iota
-	guarded         // A program on this mount had a lock on the file at each.
+	unwritten writes = iota
+	guarded          // A program on this mount had a lock on the file at each.
 	unguarded
 )
 
@@ -51,197 +50,155 @@ func (file *openFile) roles() map[*handle]role {
 	return roles
 }
 
-// noteEmptying follows a truncation to 0 through h. Like the rest of the notes, it runs under the file's mu.
-func (f *fileSystem) noteEmptying(h *handle) {
-	f.table.locked(func() {
-		h.role.Rewrites, h.role.Emptied = true, true
-		for each := range h.file.roles() {
-			each.role.Outrun, each.role.Size = false, 0
-		}
-	})
+// hasOutput reports whether h has a part in its file's content, other than by appends. It runs under the table's mutex.
+func (h *handle) hasOutput() bool {
+	return h.role.Wrote != unwritten || (h.role.Sized && h.flags&syscall.O_APPEND == 0)
 }
 
-// noteResize follows any truncation through h.
+// stays is write.Options.Stays.
+func (f *fileSystem) stays(file *openFile) (stays bool) {
+	f.table.locked(func() {
+		for h := range file.roles() {
+			stays = stays || h.hasOutput()
+		}
+	})
+	return stays
+}
+
+// permitChange comes before a change through h that neither appends nor empties.
+func (f *fileSystem) permitChange(h *handle) (err error) {
+	f.table.locked(func() {
+		if h.role.Outrun {
+			err = errReplaced
+		}
+	})
+	return err
+}
+
+// noteResize follows a truncation through h. Like noteWrite, it runs under the file's mu.
 func (f *fileSystem) noteResize(h *handle, size uint64) {
-	if size == 0 {
-		f.noteEmptying(h)
-	}
-	f.table.locked(func() { h.role.Size = size })
 	f.noteChange(h)
-}
-
-// noteSuccessor follows a lock or an append that has taken a file on to the content that has replaced its own.
-// It runs under the table's mutex too.
-func (file *openFile) noteSuccessor() {
-	for h, r := range file.roles() {
-		h.role.Outrun = r.Rewrites && r.Guard == unwritten && !h.locker && !h.isAppender()
-	}
-}
-
-// startOver comes before a change through h that is no append. If h has been outrun, its output is to take the
-// place of the other's content, as its save would have. That output has no bytes yet, so the file is emptied again.
-func (f *fileSystem) startOver(ctx context.Context, h *handle) error {
-	var r role
-	f.table.locked(func() { r = h.role })
-	if !r.Outrun || (!r.Emptied && f.hasSibling(h)) {
-		return nil
-	}
-	file := h.file
-	if err := f.step(ctx, file, onSync); err != nil { // What others have written here goes to the trash with the rest.
-		return err
-	}
-	if err := f.empty(ctx, h, false); err != nil {
-		return err
-	}
-	file.bytes.NoteWin(ctx)
 	f.table.locked(func() {
-		h.node.shrunk = true
-		f.shift(h.node)
-	})
-	if r.Size == 0 {
-		return nil
-	}
-	return f.resize(ctx, h.node, file, r.Size, false)
-}
-
-// hasJob is write.Options.HasJob.
-func (f *fileSystem) hasJob(file *openFile) (has bool) {
-	f.table.locked(func() {
-		for h, r := range file.roles() {
-			has = has || (r.Emptied && !h.isAppender())
-		}
-	})
-	return has
-}
-
-// isAppender runs under the table's mutex.
-func (h *handle) isAppender() bool { return h.role.Appends || h.flags&syscall.O_APPEND != 0 }
-
-// hasSibling reports whether the process that opened h has opened its file once more.
-func (f *fileSystem) hasSibling(h *handle) bool {
-	var threads []uint32
-	f.table.locked(func() {
-		for _, n := range f.table.open[h.node.id] {
-			for other := range n.handles {
-				if other != h {
-					threads = append(threads, other.opener.Pid)
-				}
+		if size == 0 { // The content is this mount's own again, and all its handles share that.
+			for each, r := range h.file.roles() {
+				each.role = role{Sized: r.Sized || r.Outrun, Lost: each != h && f.hasLost(each)}
 			}
 		}
+		h.role.Sized = true
 	})
-	return slices.ContainsFunc(threads, h.isOfProcess)
-}
-
-// isOfProcess reports whether the process of a thread has opened h.
-func (h *handle) isOfProcess(thread uint32) bool {
-	return processOf(thread).ID.Number == processOf(h.opener.Pid).ID.Number
-}
-
-// noteSeen follows a read of n. The reader's process has then seen the new content, through whichever descriptor.
-func (f *fileSystem) noteSeen(n *node, thread uint32) {
-	var outrun []*handle
-	f.table.locked(func() {
-		for _, file := range f.table.files[n.id] {
-			for each := range file.nodes {
-				for h := range each.handles {
-					if h.role.Outrun {
-						outrun = append(outrun, h)
-					}
-				}
-			}
-		}
-	})
-	for _, h := range outrun {
-		if h.isOfProcess(thread) {
-			f.table.locked(func() { h.role.Outrun = false })
-		}
-	}
 }
 
 // noteWrite comes before a write at an offset.
 func (f *fileSystem) noteWrite(h *handle) {
+	f.noteChange(h)
 	f.table.locked(func() {
 		now := unguarded
 		if f.locks.isLocked(h.node.id) {
 			now = guarded
 		}
-		h.role.Guard = max(h.role.Guard, now)
-		h.role.Outrun = false
+		h.role.Wrote = max(h.role.Wrote, now)
 	})
-	f.noteChange(h)
 }
 
-// noteChange is for any change through h that is no append.
+// noteChange has what the file holds go to the trash before a handle first overwrites any of it.
 func (f *fileSystem) noteChange(h *handle) {
-	var before role
-	f.table.locked(func() {
-		before = h.role
-		h.role.Changed = true
-	})
-	if !before.Changed {
+	if !h.changed {
+		h.changed = true
 		h.file.bytes.Reopened()
 	}
-	if !before.Rewrites && (!before.Changed || !h.file.bytes.HasMovedOn()) {
-		h.file.bytes.EditInPlace()
+}
+
+// noteDisplaced follows a save with new bytes that has gone to the trash. It runs under the table's mutex.
+func (file *openFile) noteDisplaced() {
+	for h, r := range file.roles() {
+		h.role.Lost = r.Lost || r.Wrote != unwritten
 	}
 }
 
-// noteRead follows a read that a program has made itself, unlike one for the page cache.
-func (f *fileSystem) noteRead(ctx context.Context, in *fuse.ReadIn, length int) {
-	h, rewrites := f.table.handle(in.Fh), false
-	if h == nil || h.file == nil {
-		return
-	}
-	f.table.locked(func() {
-		rewrites = h.role.Rewrites
-		h.role.Outrun = false
-	})
-	if !rewrites || h.file.mu.lock(ctx) != nil {
-		return
-	}
-	defer h.file.mu.unlock()
-	h.file.bytes.Saw(int64(in.Offset), int64(length))
+// hasLost reports whether what h has written is known to have been displaced. What it has handed over, by the release
+// of a lock, does not count. It runs under the table's mutex.
+func (f *fileSystem) hasLost(h *handle) bool {
+	owns := h.role.Wrote == unguarded || (h.role.Wrote == guarded && f.locks.isLocked(h.node.id))
+	return h.role.Lost || (h.file.displaced && owns)
 }
 
-// noteLock follows a lock through h, which has brought a file its newest bytes.
-// If some are another's, the next change through h is made in place. Other handles have not seen them, but a process
-// that has only made the file goes along with its own lock.
-func (f *fileSystem) noteLock(h *handle, file *openFile) {
-	if !file.bytes.ShowsOthers() {
-		return
+// checkOwner ends the close of h. It fails if the tree does not have h's output, or not whole. It runs under the file's mu.
+func (f *fileSystem) checkOwner(ctx context.Context, h *handle) error {
+	file, lost := h.file, false
+	f.table.locked(func() { lost = f.hasLost(h) })
+	if lost {
+		f.Logger.Warn("a file was replaced while it was being written, and has gone to the trash", "path", f.pathOf(file.first))
+		return errReplaced
 	}
-	var roles map[*handle]role
-	f.table.locked(func() { roles = file.roles() })
-	for each, r := range roles {
-		onlyMade := r.Rewrites && !r.Emptied && r.Guard == unwritten && !r.Appends
-		if each == h || (onlyMade && each.isOfProcess(h.opener.Pid)) {
-			f.table.locked(func() { each.role.Rewrites, each.role.Changed = false, r.Changed && !file.bytes.HasMovedOn() })
-		}
+	if file.state != clean || file.displaced || !file.bytes.HasHoles() {
+		return nil
 	}
+	if err := f.save(ctx, file, write.SaveOptions{}); err != nil { // Others may have filled them.
+		return mayYetHappen(err)
+	}
+	if file.state != clean || !file.bytes.HasHoles() || file.bytes.Base().Entry.GetWriters() > 1 {
+		return nil
+	}
+	f.Logger.Error("a file is closed, and is not whole", "path", f.pathOf(file.first), "error", errHoles)
+	return errHoles
 }
 
 // staysBehind reports whether s has replaced a file that a lock through h must leave as it is, because another handle
 // is writing that with no regard for locks.
 func (f *fileSystem) staysBehind(file *openFile, h *handle, s sight) (stays bool) {
-	var makers []*handle
 	f.table.locked(func() {
 		if s.GetBorn() == file.first.at.GetBorn() {
 			return
 		}
 		for other, r := range file.roles() {
 			// One that has only emptied the file may be about to lock it too, so it must not fail the lock of another.
-			waits := r.Guard == unwritten && r.Rewrites && !other.isAppender() && h.node.file != file
-			switch {
-			case other == h || other.locker:
-			case r.Guard == unguarded || (waits && r.Emptied):
-				stays = true
-			case waits:
-				makers = append(makers, other)
-			}
+			inTheWay := r.Wrote == unguarded || (r.Wrote == unwritten && other.hasOutput() && h.node.file != file)
+			stays = stays || (inTheWay && other != h && !other.locker)
 		}
 	})
-	// A process that has only made the file goes along with its own lock.
-	return stays || slices.ContainsFunc(makers, func(maker *handle) bool { return !maker.isOfProcess(h.opener.Pid) })
+	return stays
+}
+
+// followLock takes a file on to the sight that a lock through h has brought. It runs under the file's mu.
+func (f *fileSystem) followLock(ctx context.Context, h *handle, file *openFile, s sight) error {
+	isSuccessor := func() bool {
+		at := f.table.stateOf(file.first).at
+		return s.id() == at.id() && s.GetBorn() > at.GetBorn()
+	}
+	if isSuccessor() && file.state != setAside {
+		if err := f.step(ctx, file, onSync); err != nil { // What is unsaved belongs to the former content.
+			return err
+		}
+	}
+	if isSuccessor() && (file.state == clean || (file.state == trashed && file.displaced)) {
+		f.leaveContent(file)
+	}
+	if err := f.resolve(ctx, file, s); err != nil {
+		return err
+	}
+	f.layOver(file, s)
+	if file.state != ended {
+		file.bytes.Accept()
+	}
+	f.table.locked(func() { h.role.Outrun = false })
+	return nil
+}
+
+// leaveContent readies a file for the content that has replaced its own, which the trash has. It runs under the file's mu.
+func (f *fileSystem) leaveContent(file *openFile) {
+	file.bytes.Leave()
+	file.state = clean
+	f.table.locked(func() {
+		for h, r := range file.roles() {
+			outrun := r.Outrun || (r.Sized && h.hasOutput() && !h.locker)
+			h.role = role{Outrun: outrun, Lost: r.Lost || r.Wrote == unguarded}
+		}
+		for n := range file.nodes {
+			n.shrunk = n.shrunk || file.unsaved != nil
+		}
+		file.unsaved = nil
+		file.displaced = false
+	})
 }
 
 // isLocked reports whether a program on this mount has a lock on a file, or is asking for one.

@@ -22,7 +22,6 @@ type edits struct {
 	mtime          *int64
 	mode, uid, gid *uint32
 	unprivileged   bool  // The set-id bits are to come off.
-	fromScratch    bool  // The file was empty, and its first byte has been written in place.
 	ctime          int64 // It is shown until the committer has stamped its own.
 }
 
@@ -149,7 +148,7 @@ func (f *fileSystem) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAtt
 		h = &handle{file: file} // The file is truncated by its name.
 	}
 	if resized && size > 0 {
-		if err := f.startOver(ctx, h); err != nil {
+		if err := f.permitChange(h); err != nil {
 			return true, err
 		}
 	}
@@ -169,8 +168,8 @@ func (f *fileSystem) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAtt
 		file.state = removed
 	}
 	switch {
-	case resized && size == 0 && file.state == dirty && state.at.GetDeadWriters() > 0:
-		err = f.save(ctx, file, write.SaveOptions{Rewrite: state.allowance.delete}) // None of their part is left.
+	case resized && size == 0 && file.displaced:
+		err = f.save(ctx, file, write.SaveOptions{}) // That takes the name back.
 	case resized || file.state == failed || file.state == setAside:
 		err = f.step(ctx, file, onPublish)
 	}
@@ -195,11 +194,6 @@ func (f *fileSystem) truncateByName(ctx context.Context, n *node, size uint64, c
 	}
 	if err := f.permitClone(ctx, n); err != nil {
 		return err
-	}
-	if size == 0 {
-		if err := f.endOrphans(ctx, at.id()); err != nil {
-			return err
-		}
 	}
 	opened := func(*api.Metadata) *api.Opened { return f.ownedAs(n) }
 	bytes := f.files.Open(targetOf(at), write.Options{Spool: f.Spool, Settle: true, Opened: opened})

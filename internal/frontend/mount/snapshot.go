@@ -99,17 +99,17 @@ type fileRecord struct {
 	Unsaved *editsRecord
 	Clones  []*api.Ref
 
-	Renamed, ReadToo, Announced, Written, OfPart, LostStart, OutlivedLock, OutranClones bool
+	Renamed, ReadToo, Announced, Written, OfPart, LostStart, OutlivedLock, OutranClones, Displaced bool
 }
 
 // editsRecord has lists of one in place of pointers, since gob drops a pointer to zero.
 type editsRecord struct {
-	Size                      []uint64
-	Mtime                     []int64
-	Mode, UID, GID            []uint32
-	Unprivileged, FromScratch bool
-	Ctime                     int64
-	Wrote                     int64
+	Size           []uint64
+	Mtime          []int64
+	Mode, UID, GID []uint32
+	Unprivileged   bool
+	Ctime          int64
+	Wrote          int64
 }
 
 func listOf[T any](value *T) []T {
@@ -233,13 +233,13 @@ func (f *fileSystem) saveAndLock(ctx context.Context, files []*openFile) (unlock
 func recordFile(file *openFile, bytes write.State) fileRecord {
 	r := fileRecord{
 		First: file.first.number, State: file.state, Bytes: bytes, Clones: file.clones, Renamed: file.renamed,
-		ReadToo: file.readToo, Announced: file.announced, Written: file.written, OfPart: file.ofPart,
+		ReadToo: file.readToo, Announced: file.announced, Written: file.written, OfPart: file.ofPart, Displaced: file.displaced,
 		LostStart: file.lostStart, OutlivedLock: file.outlivedLock, OutranClones: file.outranClones,
 	}
 	if e := file.unsaved; e != nil {
 		r.Unsaved = &editsRecord{
 			listOf(e.size), listOf(e.mtime), listOf(e.mode), listOf(e.uid), listOf(e.gid),
-			e.unprivileged, e.fromScratch, e.ctime, e.wrote,
+			e.unprivileged, e.ctime, e.wrote,
 		}
 	}
 	return r
@@ -451,11 +451,12 @@ func restoreFile(r fileRecord, first *node) *openFile {
 	file := newOpenFile(0)
 	file.first, file.state, file.clones, file.renamed = first, r.State, r.Clones, r.Renamed
 	file.readToo, file.announced, file.written, file.ofPart = r.ReadToo, r.Announced, r.Written, r.OfPart
+	file.displaced = r.Displaced
 	file.lostStart, file.outlivedLock, file.outranClones = r.LostStart, r.OutlivedLock, r.OutranClones
 	if e := r.Unsaved; e != nil {
 		file.unsaved = &edits{
 			e.Wrote, firstOf(e.Size), firstOf(e.Mtime), firstOf(e.Mode), firstOf(e.UID), firstOf(e.GID),
-			e.Unprivileged, e.FromScratch, e.Ctime,
+			e.Unprivileged, e.Ctime,
 		}
 	}
 	return file

@@ -23,8 +23,8 @@ const (
 	clean    fileState = iota // The tree has all that was written.
 	dirty                     // Some of it is only in the spool.
 	failed                    // A close or sync could not save it. The bytes are kept on the local disk.
-	removed                   // The file has lost its name, and the trash lacks some of what was written.
-	trashed                   // The file has lost its name, and the trash has all that was written, as unfinished.
+	removed                   // The file has lost its name or been displaced, and the trash lacks some of what was written.
+	trashed                   // Likewise, but the trash has all that was written, as unfinished.
 	scratch                   // It was opened to be read too, and unlinked here before its first byte.
 	setAside                  // A lock ended before it could be saved. The bytes are kept, and never sent.
 	ended                     // It has no descriptor any more.
@@ -51,17 +51,18 @@ const (
 	announce        // Put the writer's name in the entry, unless it is there or the file may never be written.
 	try             // Save, with the name.
 	resend          // Save, with the name, unless what has failed is left for coppice resave.
+	pass            // Save if it has been displaced and has new appends, since those go to the name.
 	save            // Save, with the name. If that fails, keep the bytes on the local disk.
 	check           // If anything was written, ask whether the file still has its name.
 	finish          // Save, and take the name off. If that fails, keep both for later.
 	leave           // Record that the kept bytes are the last, so that their save finishes the file.
-	outlive         // Save if another client has removed the file. Otherwise the writes have outlived their lock.
+	outlive         // Save if another client has removed or displaced the file. Otherwise the writes have outlived their lock.
 	abandon         // Finish, unless there are bytes to drop. Then the item in the trash stays unfinished.
 	refuse          // Keep what a mapping has written since the file was set aside, and fail with EIO.
 )
 
 // rules is the whole life of an open file. A save that succeeds leads to clean, or to trashed if the file has been
-// removed. An unlink on this mount leads to scratch, removed or trashed, and a lost lock to setAside.
+// removed or displaced. An unlink on this mount leads to scratch, removed or trashed, and a lost lock to setAside.
 var rules = [...]struct {
 	written fileState // A write leads here.
 	on      [events]action
@@ -70,7 +71,7 @@ var rules = [...]struct {
 	clean:    {dirty, [events]action{announce, none, none, none, check, finish}},
 	dirty:    {dirty, [events]action{try, try, try, save, save, finish}},
 	failed:   {dirty, [events]action{resend, try, try, save, save, leave}},
-	removed:  {removed, [events]action{none, none, outlive, save, save, finish}},
+	removed:  {removed, [events]action{pass, none, outlive, save, save, finish}},
 	trashed:  {removed, [events]action{none, none, none, none, none, finish}},
 	scratch:  {scratch, [events]action{none, none, none, save, none, abandon}},
 	setAside: {setAside, [events]action{none, refuse, refuse, refuse, refuse, refuse}},
@@ -94,6 +95,10 @@ func (f *fileSystem) act(ctx context.Context, file *openFile, e event) error {
 		}
 	case try:
 		return f.save(ctx, file, write.SaveOptions{})
+	case pass:
+		if file.displaced && file.bytes.HasNewAppends() {
+			return f.save(ctx, file, write.SaveOptions{})
+		}
 	case resend:
 		if !file.manual {
 			return f.resend(ctx, file)
@@ -131,7 +136,7 @@ func (f *fileSystem) act(ctx context.Context, file *openFile, e event) error {
 
 // outlive comes before the release of a lock on a file that has no name. Its own save is still under that lock.
 func (f *fileSystem) outlive(ctx context.Context, file *openFile) error {
-	if f.table.stateOf(file.first).gone != errRemoved {
+	if f.table.stateOf(file.first).gone != errRemoved && !file.displaced {
 		file.outlivedLock = true
 		return nil
 	}
@@ -220,8 +225,8 @@ func (f *fileSystem) loseName(file *openFile, unlinked bool) {
 	}
 }
 
-// checkName finds out whether another client has removed a file since its last save. It makes nothing of one that
-// another file has taken the place of: a program that publishes by a rename before it closes must expect that.
+// checkName finds out whether another client has removed or emptied a file since its last save. It makes nothing of one
+// that another file has been moved over: a program that publishes by a rename before it closes must expect that.
 func (f *fileSystem) checkName(ctx context.Context, file *openFile) {
 	if !file.written && !file.announced {
 		return
@@ -229,9 +234,7 @@ func (f *fileSystem) checkName(ctx context.Context, file *openFile) {
 	s, err := f.look(ctx, file.first)
 	if err == nil {
 		f.withdrawName(ctx, file, s.GetBorn())
-	}
-	if err == nil && s.GetBorn() != file.bytes.Base().Entry.GetBorn() {
-		file.bytes.NoteLoss(ctx, targetOf(s))
+		f.table.locked(func() { file.displaced = s.GetBorn() > file.bytes.Base().Entry.GetBorn() })
 	}
 	if !isGone(err) || !file.written {
 		return

@@ -38,7 +38,7 @@ import (
 
 const (
 	// snapshotFormat goes up with each change that the last release would misread. Gob lets a field be added.
-	snapshotFormat = 1
+	snapshotFormat = 2
 	// maxPause bounds how long a take-over that fails holds programs up.
 	maxPause = 30 * time.Second
 )

@@ -130,7 +130,7 @@ func TestAFinishThatAnOlderMountNotedLeavesAnUndoneFileUnfinished(t *testing.T) 
 	})
 	finish := h.PlainFinish()
 	save := finish.GetPatch().Save
-	save.EditedIn, save.InPlace = 0, false
+	save.EditedIn = 0
 	encoded, err := proto.Marshal(finish)
 	r.ok(err)
 	note, err := json.Marshal(map[string]any{"tree": r.other.Internal().Conn.Tree(), "finish": encoded})

@@ -72,10 +72,8 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 	if err := f.permitSize(ctx, h.node, file, uint64(offset)+uint64(len(data))); err != nil {
 		return offset, err
 	}
-	if appending {
-		f.table.locked(func() { h.role.Appends, h.role.Outrun = true, false })
-	} else {
-		if err := f.startOver(ctx, h); err != nil {
+	if !appending {
+		if err := f.permitChange(h); err != nil {
 			return offset, err
 		}
 		f.noteWrite(h)
@@ -87,9 +85,6 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 		err = file.bytes.WriteAt(ctx, data, offset)
 	}
 	f.modified(file, in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0)
-	if offset == 0 && !appending && file.bytes.Base().Entry.GetSize() == 0 {
-		f.edit(file, func(e *edits) { e.fromScratch = true })
-	}
 	if err != nil || !synchronous {
 		return offset, err
 	}
@@ -186,11 +181,6 @@ func (f *fileSystem) resize(ctx context.Context, n *node, file *openFile, size u
 	if err := f.permit(ctx, n, intent{discard: discard}); err != nil {
 		return err
 	}
-	if size == 0 {
-		if err := f.endOrphans(ctx, f.table.stateOf(n).at.id()); err != nil {
-			return err
-		}
-	}
 	if err := file.bytes.Truncate(ctx, int64(size)); err != nil {
 		return err
 	}
@@ -277,7 +267,7 @@ func (f *fileSystem) copyRange(ctx context.Context, from, to *handle, in *fuse.C
 		return 0, err
 	}
 	defer file.mu.unlock()
-	if err := f.startOver(ctx, to); err != nil {
+	if err := f.permitChange(to); err != nil {
 		return 0, err
 	}
 	if part && !file.ofPart && file.state != scratch {

@@ -51,6 +51,9 @@ func (p *player) newOutput(through *opening, rewrite bool) *output {
 func (p *player) note(by *output, kind changeKind, offset int, tag byte) *change {
 	c := &change{by: by, kind: kind, offset: offset, tag: tag, made: p.now(), confirmed: never}
 	p.changes = append(p.changes, c)
+	if c.empties() {
+		by.emptying = c
+	}
 	if tag != 0 {
 		by.bytes = append(by.bytes, c)
 	}
@@ -103,7 +106,7 @@ func (p *player) descriptorCall(c Call) (_ *opening, err error) {
 	return d.opening, err
 }
 
-// wentToTrash reports whether a call has said that its file was removed, and that the trash has the bytes (P40).
+// wentToTrash reports whether a call has said that its file was removed or replaced, and that the trash has the bytes (P40).
 func wentToTrash(c Call, err error) bool {
 	return c.Is("flush", "close", "exit") && errors.Is(err, syscall.ESTALE)
 }

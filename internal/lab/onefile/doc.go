@@ -15,7 +15,6 @@
 //	record.go   what the programs did and were told, with a tag for each byte
 //	oracle.go   the promises, as checks of that record
 //	terms.go    the terms that those use
-//	known.go    the conditions under which a violation is one of an open bug
 //	search.go   all the stories of a scope, shortest first
 //
 // The tests are in internal/frontend/mount/onefile_test.go, since only that package can reach the handlers.

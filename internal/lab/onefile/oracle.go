@@ -21,7 +21,8 @@ const (
 	Lost       Breach = "a confirmed byte is in neither the tree nor the trash (P1, P24, P47)"
 	Mixed      Breach = "two rewrites are mixed (P47)"
 	Part       Breach = "a part passes for the whole (P37)"
-	Holed      Breach = "a whole file has a hole in place of a rival's bytes (P46)"
+	Holed      Breach = "a whole file has displaced a live writer, and has a hole (P47)"
+	Untold     Breach = "the close of a displaced output succeeds (P40)"
 	Scattered  Breach = "no file has all of a closed output (P40)"
 	NeverWhole Breach = "a closed rewrite is whole nowhere (P40, P47)"
 	Missing    Breach = "the file lacks what one of its writers saved (P25, P45, P46, P49)"
@@ -45,7 +46,7 @@ var checks = []struct {
 	{Garbled, (*record).garbled}, {Lost, (*record).lost}, {Mixed, (*record).mixed}, {Part, (*record).part},
 	{Holed, (*record).holed}, {Scattered, (*record).scattered}, {NeverWhole, (*record).neverWhole},
 	{Missing, (*record).missing}, {Unfinished, (*record).unfinished}, {Refused, (*record).refused},
-	{Stale, (*record).stale},
+	{Stale, (*record).stale}, {Untold, (*record).untold},
 }
 
 func (r *record) violations() (all []Violation) {
@@ -92,9 +93,9 @@ func (r *record) lost() string {
 
 func (r *record) mixed() string {
 	for _, s := range r.sightings() {
-		for i, x := range r.outputs {
-			for _, y := range r.outputs[:i] {
-				if s.whole && s.hasSomeOf(x) && s.hasSomeOf(y) && r.rivals(x, y, s.at) {
+		for i, later := range r.outputs {
+			for _, earlier := range r.outputs[:i] {
+				if s.hasSomeOf(later) && later.displaces(earlier) && s.hasOutrun(earlier, later) {
 					return s.file.String()
 				}
 			}
@@ -121,26 +122,37 @@ func (r *record) part() string {
 	return ""
 }
 
-// holed looks at a rewrite that has taken the place of a rival's confirmed bytes, and has written nothing there.
-// Both must have begun on an empty file: one who empties a file of bytes that it can see may leave any hole.
+// holed looks at the last to empty the file, if that took it from a writer who is sure to have been live.
 func (r *record) holed() string {
-	for _, x := range r.outputs {
-		if !r.final.whole || !x.onMount() || !r.final.hasSomeOf(x) || len(r.lasting(x)) < len(x.bytes) {
+	x := r.lastEmptier()
+	if x == nil || !r.final.whole || !r.final.hasSomeOf(x) || !r.final.hasHole() || !x.onMount() || r.happened(outcome.isOutage) {
+		return ""
+	}
+	for _, o := range r.outputs {
+		named := o.emptying != nil || slices.ContainsFunc(o.bytes, func(b *change) bool { return b.kind == wrote && b.confirmed < x.began })
+		if named && o.onMount() && o.openAt(x.began) && r.firstToDisplace(o) == x && !r.removedDuring(o.opening) {
+			return fmt.Sprintf("%v, which has displaced %s", r.final, o.Actor)
+		}
+	}
+	return ""
+}
+
+// untold concerns a descriptor that has written at offsets, with no lock, to a file that another machine has emptied.
+func (r *record) untold() string {
+	if r.happened(func(c outcome) bool { return c.Is("lock") || c.isRemoval() }) {
+		return ""
+	}
+	for _, o := range r.outputs {
+		x := r.firstToDisplace(o)
+		if x == nil || !o.onMount() || o.closed == never || x.emptying.confirmed > o.closed || r.calls[o.closed-1].err != nil {
 			continue
 		}
-		for _, b := range r.changes {
-			within := slices.ContainsFunc(x.bytes, func(own *change) bool { return own.offset > b.offset })
-			if b.kind != wrote || !within || b.offset >= len(r.final.bytes) || r.final.bytes[b.offset] != hole {
-				continue
-			}
-			later := max(x.began, b.by.began)
-			together := min(x.closed, b.by.closed) > later && r.treeAt(later-1).bytes == "" && b.confirmed > later
-			removed := r.removedDuring(x.opening) || r.removedDuring(b.by.opening)
-			lasts := slices.Contains(r.lasting(b.by), b)
-			emptiedAgain := slices.ContainsFunc(r.outputs, func(o *output) bool { return o.rewrite && o.began > later })
-			if together && !emptiedAgain && !removed && lasts && b.by.onMount() && b.confirmed < x.closed && r.rivals(x, b.by, x.closed) {
-				return fmt.Sprintf("%v lacks %c", r.final, b.tag)
-			}
+		sharesAgain := slices.ContainsFunc(r.outputs, func(own *output) bool {
+			return own.machine() == o.machine() && own.emptying != nil && own.emptying.confirmed > x.began
+		})
+		wroteBefore := slices.ContainsFunc(o.bytes, func(b *change) bool { return b.kind == wrote && (o.emptying != nil || b.made < x.began) })
+		if wroteBefore && !sharesAgain {
+			return fmt.Sprintf("%s, which %s has displaced", o.Actor, x.Actor)
 		}
 	}
 	return ""
@@ -157,16 +169,16 @@ func (r *record) scattered() string {
 	return ""
 }
 
-// neverWhole concerns a rewrite that has met nobody but one rival. Any other writer may have left it unfinished.
+// neverWhole concerns a rewrite that has met nobody but one other rewrite. Any other writer may have left it unfinished.
 func (r *record) neverWhole() string {
 	for _, o := range r.outputs {
 		met := slices.DeleteFunc(slices.Clone(r.outputs), func(other *output) bool {
 			return other == o || !other.mayWrite() || other.closed < o.began
 		})
 		shared := len(met) > 1 || slices.ContainsFunc(met, func(other *output) bool {
-			return other.began != other.opened || o.began != o.opened || !r.rivals(o, other, never-1)
+			return other.began != other.opened || o.began != o.opened || !other.rewrite || !(o.displaces(other) || other.displaces(o))
 		})
-		if !o.rewrite || len(o.bytes) == 0 || shared || (r.hasGapForRival(o) && r.failsFrom(o.began)) || o.failed != never || r.lastMishap() != 0 {
+		if !o.rewrite || len(o.bytes) == 0 || shared || r.mayHaveSuspectHoles(o) || o.failed != never || r.lastMishap() != 0 {
 			continue
 		}
 		all := r.lasting(o)
@@ -177,20 +189,18 @@ func (r *record) neverWhole() string {
 	return ""
 }
 
-// missing concerns those who have shared the file since it last began anew. It demands nothing if some of them are
-// rivals, or if a writer of the former file may have brought that back, since then the last save wins.
+// missing concerns those who have shared the file since it last began anew. It demands nothing if an
+// emptying that was made earlier may have been saved later.
 func (r *record) missing() string {
 	start := r.lastFreshStart()
 	var due []*change
 	for _, b := range r.changes {
 		former := b.by.began < start
 		switch {
-		case former && b.kind != appended && b.confirmed > start && b.by.mayActAfter(start):
+		case former && b.empties() && b.confirmed > start && b.by.mayActAfter(start):
 			return ""
-		case former && (b.made < start || r.removedDuring(b.by.opening)):
+		case former && (b.made < start || b.kind != appended || r.removedDuring(b.by.opening)):
 		case r.leftBehind(b):
-		case b.tag != 0 && r.mayHaveRival(b):
-			return ""
 		case b.tag == 0 || b.confirmed == never:
 		case !slices.ContainsFunc(r.changes, func(c *change) bool { return c.mayDestroy(b) }):
 			due = append(due, b)
@@ -213,7 +223,7 @@ func (r *record) unfinished() string {
 		return o.rewrite && o.opened > mishap && o.failed == never && len(o.bytes) > 0 && alone
 	})
 	for _, f := range []file{r.final, r.atOnce} {
-		if f.exists && !f.whole && (mishap == 0 || rewritten) && !r.hasToldHole(f) && r.cutShort(f) == nil {
+		if f.exists && !f.whole && (mishap == 0 || rewritten) && !(f.hasHole() && r.metWriter()) {
 			return f.String()
 		}
 	}
@@ -239,7 +249,12 @@ func (r *record) mayFail(c outcome) bool {
 	beingWritten := slices.ContainsFunc(r.openings, func(o *opening) bool { return o.mayActAfter(c.at) })
 	switch {
 	case wentToTrash(c.Call, c.err):
-		return meanwhile("rm", "rmdir", "tidy")
+		wroteAny := slices.ContainsFunc(r.changes, func(b *change) bool { return b.by.opening == c.through && b.kind == wrote })
+		return meanwhile("rm", "rmdir", "tidy") || (wroteAny && r.emptiedElsewhere(c))
+	case c.Is(changeVerbs...) && errors.Is(c.err, syscall.ESTALE): // Another descriptor's lock has taken the mount on.
+		return r.emptiedElsewhere(c) && r.happened(func(lock outcome) bool {
+			return lock.Is("lock") && lock.machine() == c.machine() && lock.through != c.through && lock.at < c.at
+		})
 	case r.wasCutOff(c.machine(), c.at):
 		return true
 	case c.Is("tidy", "restore"):
@@ -257,7 +272,7 @@ func (r *record) mayFail(c outcome) bool {
 		})
 		return overlaps || meanwhile("rm", "rmdir", "tidy", "mv")
 	}
-	return errors.Is(c.err, syscall.EIO) && r.leftHole(c.machine())
+	return errors.Is(c.err, syscall.EIO) && r.toldOfHoles(c)
 }
 
 // stale concerns a mount that is not writing the file, and so has nothing of its own to show.

@@ -65,9 +65,10 @@ type opening struct {
 // output is what has been written through one opening since it was opened, emptied the file, or took a lock.
 type output struct {
 	*opening
-	began   moment
-	rewrite bool // It began by making or emptying the file.
-	bytes   []*change
+	began    moment
+	rewrite  bool    // It began by making or emptying the file.
+	emptying *change // It is nil unless it began by emptying the file.
+	bytes    []*change
 }
 
 type changeKind int
@@ -88,6 +89,8 @@ type change struct {
 	// It was confirmed when its program was told that it had been saved.
 	made, confirmed moment
 }
+
+func (c *change) empties() bool { return c.tag == 0 && c.offset == 0 }
 
 // outcome is a call, what it returned, and what the tree had afterwards.
 type outcome struct {

@@ -5,7 +5,12 @@ package onefile
 // This file defines the terms that the promises use, from the record alone. Where the record cannot tell what came
 // first, as with a save that a timer may have made, a term leans to the side that demands less.
 
-import "slices"
+import (
+	"errors"
+	"slices"
+	"strings"
+	"syscall"
+)
 
 func (o outcome) isRemoval() bool { return o.Is("rm", "rmdir", "tidy") && o.err == nil }
 
@@ -76,64 +81,81 @@ func (r *record) mayHaveSeen(c, b *change) bool {
 func (r *record) lasting(o *output) []*change {
 	return slices.DeleteFunc(slices.Clone(o.bytes), func(b *change) bool {
 		return b.kind == appended || slices.ContainsFunc(r.changes, func(c *change) bool {
-			rewrites := c.kind == replaced || (c.kind == wrote && c.by.rewrite && (o.rewrite || b.confirmed < c.by.began))
+			rewrites := c.empties() || (c.kind == wrote && c.by.emptying != nil && (o.emptying != nil || b.made < c.by.began))
 			return c.mayDestroy(b) && (!rewrites || c.by.machine() == o.machine())
 		})
 	})
 }
 
-// rivals reports whether two outputs are two rewrites by some moment, and not the parts of one. Each has made or
-// emptied the file, on a machine of its own, and one has changed a byte of the other.
-func (r *record) rivals(x, y *output, by moment) bool {
-	if !x.rewrite || !y.rewrite || x.machine() == y.machine() || max(x.began, y.began) > by {
-		return false
-	}
-	changes := func(x, y *output) bool {
-		return slices.ContainsFunc(y.bytes, func(b *change) bool {
-			if b.confirmed < x.began {
-				emptiedAtHome := slices.ContainsFunc(r.outputs, func(o *output) bool {
-					return o.rewrite && o.machine() == y.machine() && b.made < o.began && o.began <= by
-				})
-				return r.standsAt(b, x.began) && !emptiedAtHome
-			}
-			return slices.ContainsFunc(x.bytes, func(c *change) bool {
-				saved := max(b.confirmed, c.confirmed)
-				overlap := b.kind == wrote && c.kind == wrote && b.offset == c.offset && b.tag != c.tag
-				return overlap && saved <= by && r.standsAt(b, saved) && r.standsAt(c, saved)
-			})
-		})
-	}
-	return changes(x, y) || changes(y, x)
+// displaces reports whether an output began by emptying the file, on another machine than an earlier one.
+func (o *output) displaces(earlier *output) bool {
+	return o.emptying != nil && o.began > earlier.began && o.machine() != earlier.machine()
 }
 
-// standsAt reports whether a byte's own machine has left it alone until some moment.
-func (r *record) standsAt(b *change, at moment) bool {
-	return !slices.ContainsFunc(r.changes, func(c *change) bool {
-		return c.by.machine() == b.by.machine() && c.made < at && c.mayDestroy(b)
+// hasOutrun reports whether a file has a byte that an output wrote to a content before that of a later one.
+// A descriptor that has neither emptied nor written the file may yet come to share the later one.
+func (f file) hasOutrun(earlier, later *output) bool {
+	return slices.ContainsFunc(earlier.bytes, func(b *change) bool {
+		return b.tag != header && f.has(b) && (earlier.emptying != nil || (b.kind == wrote && b.made < later.began))
 	})
 }
 
-// mayHaveRival reports whether two machines have ever made or emptied the file, and one of them may have changed a byte
-// that is not its own.
-func (r *record) mayHaveRival(b *change) bool {
-	rewrote := map[string]bool{}
-	for _, o := range r.outputs {
-		if o.ofDescriptor() && (o.rewrite || !r.treeAt(o.opened-1).exists) {
-			rewrote[o.machine()] = true
+func (f file) hasHole() bool { return strings.ContainsRune(f.bytes, hole) }
+
+// firstToDisplace returns the next output that has emptied the file, if that is of another machine.
+func (r *record) firstToDisplace(o *output) *output {
+	i := slices.IndexFunc(r.outputs, func(x *output) bool { return x.emptying != nil && x.began > o.began })
+	if i < 0 || !r.outputs[i].displaces(o) {
+		return nil
+	}
+	return r.outputs[i]
+}
+
+// lastEmptier returns nil if nobody has emptied the file.
+func (r *record) lastEmptier() *output {
+	for _, o := range slices.Backward(r.outputs) {
+		if o.emptying != nil {
+			return o
 		}
 	}
-	return len(rewrote) > 1 && slices.ContainsFunc(r.changes, func(c *change) bool {
-		return c.by.machine() != b.by.machine() && rewrote[c.by.machine()] && c.mayDestroy(b)
+	return nil
+}
+
+// emptiedElsewhere reports whether another machine may have emptied the file while the descriptor of a call was open.
+func (r *record) emptiedElsewhere(c outcome) bool {
+	return slices.ContainsFunc(r.changes, func(e *change) bool {
+		return e.empties() && e.by.machine() != c.machine() && e.confirmed > c.through.opened && e.made < c.at
 	})
 }
 
-// lastFreshStart returns when the file last began anew: it was made, or was emptied after something had been written.
+// mayDisplaceWriter reports whether an output may have emptied the file while another machine was writing it.
+func (r *record) mayDisplaceWriter(x *output) bool {
+	return x.emptying != nil && slices.ContainsFunc(r.openings, func(o *opening) bool {
+		return o.onMount() && o.mayWrite() && o.machine() != x.machine() && o.opened < x.emptying.confirmed &&
+			(min(o.released, o.died) >= x.began || o.failed != never)
+	})
+}
+
+func (r *record) metWriter() bool { return slices.ContainsFunc(r.outputs, r.mayDisplaceWriter) }
+
+// mayHaveSuspectHoles reports whether an output may have displaced a live writer, and leaves an offset out.
+func (r *record) mayHaveSuspectHoles(o *output) bool {
+	return r.mayDisplaceWriter(o) && slices.ContainsFunc(r.ends(), func(f file) bool { return f.hasAll(o.bytes) && f.hasHole() })
+}
+
+// toldOfHoles reports whether a call is a close that has found holes in a file which may have displaced a live writer.
+func (r *record) toldOfHoles(c outcome) bool {
+	return c.Is("flush", "close", "exit") && errors.Is(c.err, syscall.EIO) && c.tree.hasHole() && r.metWriter()
+}
+
+// lastFreshStart returns when the file last began anew: it was made, or was emptied.
 func (r *record) lastFreshStart() (at moment) {
-	written := false
 	for _, c := range r.changes {
-		written = written || c.tag != 0
-		if written && c.tag == 0 && c.offset == 0 {
-			at = c.made
+		if c.empties() {
+			at = max(at, c.made)
+		}
+		if c.empties() && c.confirmed != never && !c.by.onMount() { // A Writer empties the file by its next save.
+			at = max(at, c.confirmed)
 		}
 	}
 	for _, o := range r.openings {
@@ -169,26 +191,6 @@ func (r *record) sightings() (all []sighting) {
 	return all
 }
 
-// leftHole reports whether the file has had a hole where it had had a byte of another machine.
-func (r *record) leftHole(machine string) bool {
-	theirs := map[int]bool{}
-	var files []file
-	for _, c := range r.calls {
-		files = append(files, c.tree)
-	}
-	for _, f := range append(files, r.ends()...) {
-		for offset, tag := range []byte(f.bytes) {
-			if tag == hole && theirs[offset] {
-				return true
-			}
-			if slices.ContainsFunc(r.changes, func(c *change) bool { return c.tag == tag && c.by.machine() != machine }) {
-				theirs[offset] = true
-			}
-		}
-	}
-	return false
-}
-
 // lastMishap returns when a writer last died or could not save its bytes, or 0. Either may leave a file unfinished.
 // A writer also dies if its mount does before it has read the RELEASE (P38).
 func (r *record) lastMishap() (at moment) {
@@ -199,7 +201,7 @@ func (r *record) lastMishap() (at moment) {
 		unsaved := slices.ContainsFunc(r.changes, func(c *change) bool {
 			return c.by.machine() == o.machine() && c.confirmed > o.failed
 		})
-		if o.failed != never && (unsaved || r.leftHole(o.machine())) {
+		if o.failed != never && unsaved {
 			return never // What it has kept can be sent at any time.
 		}
 		if o.died != never {
@@ -209,64 +211,13 @@ func (r *record) lastMishap() (at moment) {
 	return at
 }
 
-// hasGapForRival reports whether an output leaves out an offset at which a rival has written. By itself it then has a
-// hole in place of a rival's byte, and with that byte it is a mix, so no file that has it may be whole (P46, P47).
-func (r *record) hasGapForRival(o *output) bool {
-	return slices.ContainsFunc(r.changes, func(b *change) bool {
-		within := slices.ContainsFunc(o.bytes, func(own *change) bool { return own.offset > b.offset })
-		covered := slices.ContainsFunc(o.bytes, func(own *change) bool { return own.offset == b.offset })
-		return b.kind == wrote && b.confirmed != never && o.began < b.confirmed && within && !covered && r.rivals(o, b.by, never-1)
-	})
-}
-
-// cutShort returns a mount's output of which a file has only a part, since its writer has parted from the file and has
-// all of it elsewhere. It returns nil if there is none.
-func (r *record) cutShort(f file) *output {
-	for _, o := range r.outputs {
-		all := r.lasting(o)
-		elsewhere := slices.ContainsFunc(r.others, func(other file) bool { return other.hasAll(all) })
-		if o.rewrite && o.onMount() && f.hasSomeOf(o) && !f.hasAll(o.bytes) && elsewhere && r.hasRival(o) {
-			return o
-		}
-	}
-	return nil
-}
-
-// hasRival reports whether a descriptor on another mount made or emptied the file while an output was being written,
-// and one of the two has changed a byte of the other.
-func (r *record) hasRival(o *output) bool {
-	return slices.ContainsFunc(r.outputs, func(other *output) bool {
-		overlaps := other.began < o.closed && o.began < other.closed
-		return other.rewrite && other.onMount() && other.machine() != o.machine() && overlaps && slices.ContainsFunc(r.changes, func(c *change) bool {
-			return c.by.opening == other.opening && c.kind != replaced && slices.ContainsFunc(o.bytes, func(b *change) bool { return c.mayDestroy(b) || b.mayDestroy(c) })
-		})
-	})
-}
-
-// hasToldHole reports whether a file has a hole in a removed output, where another machine had written. The close that
-// tells of the removal is then also the call that must fail.
-func (r *record) hasToldHole(f file) bool {
-	return slices.ContainsFunc(r.outputs, func(o *output) bool {
-		told := r.happened(func(c outcome) bool { return c.through == o.opening && wentToTrash(c.Call, c.err) })
-		return told && slices.ContainsFunc(o.bytes, f.has) && slices.ContainsFunc(r.changes, func(b *change) bool {
-			theirs := b.kind == wrote && b.by.machine() != o.machine() && b.confirmed > o.opened && b.confirmed != never
-			return theirs && b.offset < len(f.bytes) && f.bytes[b.offset] == hole
-		})
-	})
-}
-
 // leftBehind reports whether a change was made to a removed file whose path another file has had since it was opened.
 // It is that other file which a restore is to bring back.
 func (r *record) leftBehind(b *change) bool {
 	removed := r.happened(func(c outcome) bool { return c.isRemoval() && b.by.opened < c.at && c.at < b.made })
 	return removed && slices.ContainsFunc(r.openings, func(o *opening) bool {
 		before := r.treeAt(o.opened - 1)
-		replaces := o.Is("put", "revert") || (o.Verb == "trunc" && before.bytes != "" && o.machine() != b.by.machine())
+		replaces := o.Is("put", "revert") || (o.Verb == "trunc" && o.machine() != b.by.machine())
 		return o.opened > b.by.opened && (replaces || (!before.exists && o.mayWrite() && r.treeAt(o.opened).exists))
 	})
-}
-
-// failsFrom reports whether a close has failed at or after a moment.
-func (r *record) failsFrom(at moment) bool {
-	return r.happened(func(c outcome) bool { return c.at >= at && c.err != nil && c.Is("flush", "close", "exit") })
 }

@@ -43,7 +43,7 @@ func (h *Handle) copyPart(ctx context.Context, offset int64, from *api.FileRange
 			return err
 		}
 		save := h.ownSave()
-		save.copying = &copying{edits, uint64(offset), from.GetLength()}
+		save.copying = edits
 		if _, err := h.send(ctx, save); err != nil || !h.detached {
 			return err
 		}

@@ -1,10 +1,8 @@
 package write
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"maps"
 
 	"google.golang.org/protobuf/proto"
 
@@ -27,33 +25,17 @@ func (h *Handle) onlyAsks(r request) bool {
 	return h.doubt != nil && r.ticket == nil && r.restOf == nil && !h.files.Conn.StillHolds(r.locks)
 }
 
-// seenUntil returns api.Patch.base for a careful save. One without a fingerprint is judged by versions, and a rename
-// stamps a file as a write does. So this is the newest version, if that has the base's bytes and attributes.
-func (h *Handle) seenUntil(ctx context.Context) (uint64, error) {
-	if !h.options.Settle || h.seenContent != 0 || h.seen < h.base.Version {
-		return h.seen, nil
+// asLeft returns api.Save.as_left. A save without a fingerprint is otherwise judged by versions, and a rename stamps a
+// file as a write does.
+func (h *Handle) asLeft() *api.FileState {
+	switch file := h.base.Entry; {
+	case file.GetChanged() == 0 && h.kept != nil: // The base is known only from the record.
+		return h.kept.record.AsLeft
+	case h.seenContent != 0 || h.seen < h.base.Version:
+		return nil
+	default:
+		return &api.FileState{Generation: file.GetGeneration(), Size: file.GetSize()}
 	}
-	var files [2]*api.Entry
-	var version uint64
-	for i, stat := range []*api.Stat{
-		{Paths: []string{h.start().Path}, At: conn.At(h.base.Version), AsIs: true},
-		{Base: h.ref(), Paths: []string{"/"}, AsIs: true},
-	} {
-		stats, err := h.files.Conn.Stat(ctx, stat)
-		if err != nil && api.CodeOf(err).Transient() {
-			return 0, err
-		}
-		if err != nil || stats.Found[0].GetEntry().GetId() == nil {
-			return h.seen, nil
-		}
-		files[i], version = stats.Found[0].Entry, stats.Version
-	}
-	was, is := files[0], files[1]
-	sameBytes := bytes.Equal(was.Id, is.Id) && was.Generation == is.Generation && was.Size == is.Size
-	if !sameBytes || was.Mode != is.Mode || was.MtimeNs != is.MtimeNs || !maps.EqualFunc(was.Attrs, is.Attrs, bytes.Equal) {
-		return h.seen, nil
-	}
-	return version, nil
 }
 
 // errNeverApplied says that no try of a save in doubt has been applied, and that none will be.

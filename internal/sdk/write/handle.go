@@ -86,8 +86,8 @@ type Options struct {
 	Saved  func(Saved) // If it is set, it is told of every save.
 	// Opened, if it is set, returns api.Save.opened for a save with some metadata.
 	Opened func(*api.Metadata) *api.Opened
-	// HasJob, if it is set, reports whether one who has made or emptied the file may yet write it at offsets.
-	HasJob func() bool
+	// Stays, if it is set, returns api.Save.stays.
+	Stays func() bool
 	// Locks, if it is set, says which locks the next save may depend on. Relock must then be set too.
 	Locks func() Locks
 	// Relock moves the locks of the file to what a restore has made of it, if it can, and then does as Locks does.
@@ -120,11 +120,7 @@ type Handle struct {
 	partial   bool // The base lacks appends that were saved and overtaken.
 	detached  bool // The file has no place in the tree, so a save would not relieve the handle of its changes.
 	sent      *sent
-
-	output      *output // It is nil unless the handle has made or emptied the file.
-	unpinOutput func()  // It is set while the output is in an older version than the base.
-	rivals      bool    // Others have made or emptied the file too.
-	editedBorn  uint64  // The handle has last saved more than appends to the content with this birth.
+	holes     bool // This is api.Patched.holes, as of the last save that reached the tree.
 
 	savedAt   time.Time
 	uploader  uploader
@@ -296,7 +292,7 @@ func (h *Handle) makeWay(ctx context.Context, offset, length int64, c change) er
 		}
 	}
 	inTheWay := c == reshaping && h.appended.end() > 0
-	unsent := h.sent != nil && h.appended.end() > h.sent.Appended // Others may append to it in the trash too.
+	unsent := h.sent != nil && h.HasNewAppends() // Others may append to it in the trash too.
 	if ((h.full() || inTheWay) && !h.detached) || (inTheWay && unsent) {
 		if _, err := h.send(ctx, h.ownSave()); err != nil {
 			return err
@@ -322,7 +318,7 @@ func (h *Handle) full() bool {
 }
 
 // moveOn starts the save after one that was overtaken. More appends go on to the file that has the name by now.
-// Any other change is to bring the handle's own file back, with all that was appended to it.
+// Any other change is made to the handle's own file, with all that was appended to it.
 func (h *Handle) moveOn(c change) error {
 	if c == appending && h.OnlyAppended() {
 		h.partial = h.partial || h.appended.end() > 0
@@ -415,10 +411,7 @@ func (h *Handle) setBase(t Target, size int64) {
 	if h.base.file != nil {
 		go h.base.file.Close() // It may wait for a server to drop a pin.
 	}
-	switch {
-	case h.output != nil && h.output.At.Version == h.base.Version && h.unpinOutput == nil:
-		h.unpinOutput = h.base.unpin
-	case h.base.unpin != nil:
+	if h.base.unpin != nil {
 		h.base.unpin()
 	}
 	h.base = base{Target: t, size: size}
@@ -434,7 +427,6 @@ func (h *Handle) Rebase(t Target) {
 		if h.doubt != nil {
 			h.doubt.repeats = nil // The outcome of an earlier repeat would take the base back.
 		}
-		h.joinOutput(t)
 		if t.Entry.GetBorn() != h.base.Entry.GetBorn() {
 			h.writer.editedIn = 0
 		}
@@ -478,6 +470,23 @@ func (h *Handle) Accept() {
 	}
 }
 
+// Leave forgets the changes that displaced saves have put in the trash, so that Rebase can go on to the file that has
+// replaced theirs. The handle must have nothing left to save.
+func (h *Handle) Leave() {
+	if h.overtaken {
+		h.overtaken = false
+		h.writer.last = h.writer.next()
+	}
+	h.discard()
+	h.detached = false
+}
+
+// HasHoles reports whether the last save left the file with holes, after it had displaced a live writer.
+func (h *Handle) HasHoles() bool { return h.holes }
+
+// HasNewAppends reports whether there are appends that no save has had.
+func (h *Handle) HasNewAppends() bool { return h.appended.end() > h.sent.appended() }
+
 // Reopened says that the file has been opened once more, so what it has now is to go to the trash before it is overwritten.
 func (h *Handle) Reopened() { h.trashOpened = h.base.size > 0 }
 
@@ -491,7 +500,6 @@ func (h *Handle) Detach() {
 func (h *Handle) Close() {
 	h.uploader.cancel()
 	h.discard()
-	h.setOutput(nil)
 	h.held.truncate(0)
 	h.setBase(Target{}, 0)
 	h.leaveLease()

@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
@@ -29,9 +28,8 @@ import (
 const (
 	// RecordSuffix is added to the name of a file that Keep made, for its record.
 	RecordSuffix = ".resave"
-	// recordFormat is that of the records that are written. Those of format 0 have no writer, number or id.
-	// Those of format 1 do not say whether the writer had emptied its file, or was saving to another.
-	recordFormat = 2
+	// recordFormat is that of the records that are written. See oldrecords.go for the earlier ones.
+	recordFormat = 3
 )
 
 // record describes a save. It is stored as JSON.
@@ -49,16 +47,16 @@ type record struct {
 	Opened *api.Opened `json:"opened,omitempty"`
 	// Over, if it is set, has the bytes that the changes lie over. Otherwise they are the whole file.
 	Over        *place `json:"over,omitempty"`
-	Size        int64  `json:"size,omitempty"` // This is the size of that. Format 0 lacks it.
+	Size        int64  `json:"size,omitempty"` // This is the size of that.
 	Base        uint64 `json:"base_version,omitempty"`
 	BaseContent uint64 `json:"base_content,omitempty"`
 
-	// Older records lack these.
-	Output   *output `json:"output,omitempty"`
-	Rivals   bool    `json:"rivals,omitempty"`
-	InPlace  bool    `json:"in_place,omitempty"` // There is no output.
-	EditedIn uint64  `json:"edited_in,omitempty"`
-	Sent     *sent   `json:"sent,omitempty"`
+	// These two are as in api.Save.
+	AsLeft *api.FileState `json:"as_left,omitempty"`
+	Stays  bool           `json:"stays,omitempty"`
+
+	EditedIn uint64 `json:"edited_in,omitempty"`
+	Sent     *sent  `json:"sent,omitempty"`
 
 	Writer  uint64 `json:"writer"`
 	Last    uint64 `json:"last"` // The save has the next number after this.
@@ -74,14 +72,13 @@ type record struct {
 	MeantFor rawName `json:"meant_for,omitempty"`
 	Whole    bool    `json:"whole,omitempty"`
 
-	// Cut is written as a string, which binaries that know only format 0 refuse. They would append twice.
 	Cut          json.Number `json:"cut,string"`
 	Least        int64       `json:"least"`
 	Spans        []keptSpan  `json:"spans"`
 	Metadata     []byte      `json:"metadata"` // This is an encoded api.Metadata.
 	MtimeOfWrite bool        `json:"mtime_of_write,omitempty"`
-	// byName says that the changes are appends to whatever file is at Path. Only the earliest records mean that.
-	byName bool
+	// Old is set only if the record has been converted from an earlier format.
+	Old oldTerms `json:"old,omitzero"`
 	// Staged names the file, in the same directory, that has the bytes for as long as it exists.
 	Staged rawName `json:"staged,omitempty"`
 }
@@ -91,6 +88,8 @@ type place struct {
 	Path    rawName `json:"path"`
 	Version uint64  `json:"version"`
 }
+
+func (t Target) place() place { return place{rawName(t.Path), t.Version} }
 
 // keptSpan has its bytes in a chunk if it names one. If not, they are the next in the kept file.
 type keptSpan struct {
@@ -123,26 +122,22 @@ func readRecord(name string) (record, error) {
 	if err != nil {
 		return record{}, err
 	}
-	var found struct {
-		record
-		Cut    json.Number       `json:"cut"`    // This takes a string or a number.
-		Doubts []json.RawMessage `json:"doubts"` // In format 0, these are the saves with appends that were in doubt.
+	var header struct {
+		Format int `json:"format"`
 	}
-	err = json.NewDecoder(bytes.NewReader(encoded)).Decode(&found)
-	r := found.record
-	r.Cut, r.Unsure = found.Cut, r.Unsure || len(found.Doubts) > 0
-	if earliest, is := readEarliest(encoded); is {
-		r, err = earliest, nil
-	}
+	var r record
+	err = json.NewDecoder(bytes.NewReader(encoded)).Decode(&header)
 	switch {
-	case r.Format > recordFormat:
-		return r, api.Errorf(api.Code_TOO_NEW, "", "%s has format %d: use a newer coppice", name, r.Format)
 	case err != nil:
+	case header.Format > recordFormat:
+		return r, api.Errorf(api.Code_TOO_NEW, "", "%s has format %d: use a newer coppice", name, header.Format)
+	case header.Format < recordFormat:
+		r, err = readOldRecord(name, encoded)
+	default:
+		err = json.NewDecoder(bytes.NewReader(encoded)).Decode(&r)
+	}
+	if err != nil {
 		return r, fmt.Errorf("%s: %w", name, err)
-	case r.Format == 0:
-		r.Writer = xxhash.Sum64(append(encoded, filepath.Base(name)...)) | 1 // So each try has the same name.
-		r.Size = api.MaxFile
-		r.Manual = true
 	}
 	return r, nil
 }
@@ -183,8 +178,8 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 		Open: o.Stage == api.Save_WRITING, Rewrite: h.rewrite, Manual: o.Manual,
 		Unsure: h.doubt != nil && h.doubt.to != nil && !h.doubt.first && h.appended.end() > 0,
 		Cut:    json.Number(strconv.FormatInt(h.cut, 10)), Least: h.least, Metadata: metadata,
-		Tried: h.firstTry(), Output: h.output, Rivals: h.rivals, EditedIn: w.editedIn,
-		InPlace: h.output == nil && !w.untracked, Sent: h.sent, MtimeOfWrite: o.MtimeOfWrite,
+		Tried: h.firstTry(), AsLeft: h.asLeft(), Stays: h.stays(), EditedIn: w.editedIn,
+		Sent: h.sent, MtimeOfWrite: o.MtimeOfWrite,
 	}}
 	kept.record.Opened = h.opened(o.Metadata)
 	if to := h.otherDestination(o.MeantFor); to != nil {

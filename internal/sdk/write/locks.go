@@ -32,8 +32,8 @@ func (h *Handle) describeLocks(r request, sent *api.Sent) {
 }
 
 // commitWithLocks is commit, and once more if the file has been restored without its locks.
-func (h *Handle) commitWithLocks(ctx context.Context, r *request) (*api.Patch, *api.Outcome, error) {
-	patch, outcome, err := h.commit(ctx, *r)
+func (h *Handle) commitWithLocks(ctx context.Context, r request) (*api.Patch, *api.Outcome, error) {
+	patch, outcome, err := h.commit(ctx, r)
 	restored := outcome.GetReturned()
 	if restored == nil || !errors.Is(err, api.Code_BUSY) || !patch.Save.GetSent().GetAsks() {
 		return patch, outcome, err
@@ -46,5 +46,5 @@ func (h *Handle) commitWithLocks(ctx context.Context, r *request) (*api.Patch, *
 	if moved {
 		r.relocked.at = restored.GetId()
 	}
-	return h.commit(ctx, *r)
+	return h.commit(ctx, r)
 }

@@ -2,7 +2,6 @@ package write
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,6 +36,7 @@ type Notebook struct {
 
 // note is stored as JSON. The notes of a slot follow each other, and end with a zero.
 type note struct {
+	Format int    `json:"format"` // It is as in a record.
 	Tree   string `json:"tree"`
 	Finish []byte `json:"finish"` // This is an encoded api.Op.
 }
@@ -108,7 +108,6 @@ func (h *Handle) note() ([]byte, error) {
 	if h.writer.doubted {
 		save.Stage = api.Save_RESTING
 	}
-	save.Partial = len(h.holes()) > 0
 	save.Sent = h.describeSent(editList{}, request{})
 	ops, err := h.address(context.Background(), request{}, &api.Patch{Save: save}) // That needs no request.
 	if err != nil {
@@ -118,7 +117,7 @@ func (h *Handle) note() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	encoded, _ := json.Marshal(note{h.files.Conn.TreeIdentity(), finish}) // It cannot fail.
+	encoded, _ := json.Marshal(note{recordFormat, h.files.Conn.TreeIdentity(), finish}) // It cannot fail.
 	if len(encoded) >= slotSize {
 		return nil, api.Errorf(api.Code_INVALID, "", "the path is too long for a note")
 	}
@@ -127,7 +126,7 @@ func (h *Handle) note() ([]byte, error) {
 
 // OnlyNamed reports whether all that the handle has left to do is to take its name off the file.
 func (h *Handle) OnlyNamed() bool {
-	inOrder := !h.writer.doubted && !h.overtaken && !h.detached && h.kept == nil && len(h.holes()) == 0
+	inOrder := !h.writer.doubted && !h.overtaken && !h.detached && h.kept == nil
 	return inOrder && !h.Unsaved() && h.writer.stage == api.Save_WRITING
 }
 
@@ -231,7 +230,9 @@ func (f *Files) finishNotedIn(ctx context.Context, name string) (finished int, e
 			if err := proto.Unmarshal(n.Finish, &finish); err != nil {
 				return finished, err
 			}
-			dateOldFinish(&finish)
+			if n.Format < recordFormat {
+				upgradeFinish(&finish)
+			}
 			switch _, err := f.Conn.Apply(ctx, &finish); {
 			case err == nil:
 				finished++
@@ -251,12 +252,4 @@ func (f *Files) finishNotedIn(ctx context.Context, name string) (finished int, e
 		return finished, refusals
 	}
 	return finished, os.RemoveAll(name)
-}
-
-// dateOldFinish makes up for what the note of an older release does not say: when its writer's last edits were saved.
-// It takes the latest version that this can have been, so that a recovery which may have undone them is noticed.
-func dateOldFinish(finish *api.Op) {
-	if save := finish.GetPatch().GetSave(); save != nil && save.Output == nil && !save.InPlace {
-		save.EditedIn = cmp.Or(save.EditedIn, save.Start.GetVersion(), finish.Base.GetVersion())
-	}
 }

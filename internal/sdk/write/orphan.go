@@ -1,7 +1,6 @@
 package write
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -25,19 +24,6 @@ func (h *Handle) Orphan() *Orphan {
 		o.record = h.kept.name + RecordSuffix
 	}
 	return o
-}
-
-// MakeWay comes before the client empties the file with that id. If the orphan is a writer of that, it becomes a dead
-// one, which the truncation then finishes. A live one would count as a rank, and leave the new output unfinished.
-func (f *Files) MakeWay(ctx context.Context, o *Orphan, id []byte) error {
-	if !bytes.Equal(o.abandon.Base.GetId(), id) {
-		return nil
-	}
-	_, err := f.Conn.Apply(ctx, o.abandon)
-	if err == nil || !api.CodeOf(err).Transient() {
-		return nil
-	}
-	return err
 }
 
 // Settle makes an orphan a dead writer, once ResaveAll is not going to send its save: that has been refused, dropped or

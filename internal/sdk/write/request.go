@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
-	"github.com/coppicefs/coppice/internal/base/byteset"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
@@ -21,7 +20,7 @@ type SaveOptions struct {
 	Stage        api.Save_Stage // This is what the writer is afterwards. The handle can go on after any.
 	Rewrite      bool           // The changes, which follow a truncation to 0, take the place of the file: see api.Save.
 	Partial      bool           // Bytes of an unfinished file are being copied in: see api.Save.
-	Careful      bool           // It is refused as a CONFLICT if it has more than appends, and others have changed the file.
+	Careful      bool           // It is late, and a CONFLICT if it has more than appends and others have changed the file.
 	Seeks        bool           // It follows a restore even if the handle has never saved.
 	Manual       bool           // Keep makes a record that ResaveAll leaves alone.
 	// MeantFor is where the caller of Keep last tried to save the changes, if that has failed.
@@ -63,11 +62,10 @@ type Saved struct {
 	Size    int64
 	Trashed bool // The former file went to the trash.
 	Merged  bool // The file may also have changes by others, which the handle did not show before.
-	MovedOn bool // It had only appends, which have gone to content that has replaced the handle's.
 	// Displaced means that the file had been removed or replaced, so what the handle shows went to the trash.
 	Displaced bool
+	HadNews   bool   // It had changes that no earlier save had had.
 	Gone      bool   // It had been removed.
-	Replaced  bool   // It is Gone, but had been replaced before.
 	ShutOut   bool   // It counts as Gone, since what has replaced it would not let its openers in.
 	TrashID   string // This is the item that a displaced save made, if it made any.
 	// Incomplete means that bytes which the save goes on from are lost, so what it has made stays unfinished.
@@ -78,22 +76,17 @@ type Saved struct {
 // request is all that a save has beside the handle's changes.
 type request struct {
 	SaveOptions
-	to      *Destination // It is nil for the handle's own file.
-	dir     *api.Ref     // The path of to starts from this.
-	copying *copying     // CopyRange adds this.
-	ticket  *conn.Ticket // A save that may make its file has one, since a repeat by path may not find that again.
-	repeats *conn.Ticket // The repeats of any other save in doubt share this: see identity.
-	earlier *request     // This one stays in doubt unless the save succeeds.
-	name    uint64       // The writer has this name in the file that the save is made to.
-	first   bool         // It is to make the handle's own file.
-	dead    bool         // The writer gets no lease.
-	careful bool         // The save is refused if others have changed the file.
-	equal   byteset.Set  // This, parts and common are as in api.Output.
-	common  bool
-	parts   bool
-	// returned is where a refusal has said that the file is, now that it is back in the tree.
-	returned *api.Ref
-	locks    conn.HeldLocks // The first try was sent under these. A mount keeps its own account.
+	to      *Destination   // It is nil for the handle's own file.
+	dir     *api.Ref       // The path of to starts from this.
+	copying []*api.Edit    // CopyRange adds these.
+	ticket  *conn.Ticket   // A save that may make its file has one, since a repeat by path may not find that again.
+	repeats *conn.Ticket   // The repeats of any other save in doubt share this: see identity.
+	earlier *request       // This one stays in doubt unless the save succeeds.
+	name    uint64         // The writer has this name in the file that the save is made to.
+	first   bool           // It is to make the handle's own file.
+	dead    bool           // The writer gets no lease.
+	careful bool           // The save is refused if others have changed the file.
+	locks   conn.HeldLocks // The first try was sent under these. A mount keeps its own account.
 	// relocked is set once Options.Relock has been called for the save.
 	relocked *relocked
 	// restOf is set if the save only adds metadata to one that was applied, and whose caller has yet to hear so.

@@ -29,7 +29,7 @@ var needPerson = []api.Code{api.Code_CONFLICT, api.Code_EXPIRED, api.Code_OVER_Q
 // Resave makes the save that [Handle.Keep] left in a local file, and then removes that. It never appends twice.
 //
 // If path is empty, the save goes to its own file as a mount's would: wherever that is now, and to the trash if it has
-// been removed. Otherwise a file that was written whole is put at path. Other changes are made to the file that is
+// been removed or replaced. Otherwise a file that was written whole is put at path. Other changes are made to the file that is
 // there or, if there is none, to a copy of their own.
 func (f *Files) Resave(ctx context.Context, name, path string) (Saved, error) {
 	kept, err := openKept(name)
@@ -64,6 +64,9 @@ func (f *Files) resave(ctx context.Context, kept *keptFile, path string, careful
 	send := h.sendAgain
 	if path == "" && r.to != nil && h.base.Version == 0 {
 		send = h.resendFirst
+	}
+	if r.to == nil && record.Old.OwnOutput && !careful {
+		send = h.sendOldOutput
 	}
 	saved, err := send(ctx, r)
 	if path != "" && errors.Is(err, api.Code_NOT_FOUND) {
@@ -117,7 +120,7 @@ func (h *Handle) destination(r *record, path string) (*Destination, error) {
 		return &Destination{Path: path, Whole: r.Over == nil && !h.OnlyAppended()}, nil
 	case r.ID != nil:
 		return nil, nil
-	case r.byName:
+	case r.Old.ByName:
 		return &Destination{Path: own, Create: true}, nil
 	case r.Seen != 0:
 		return &Destination{Path: own, Before: []*api.Op{ifSame(own, r.Seen)}}, nil
@@ -141,6 +144,7 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 		h.found = &api.Ref{Id: r.ID, Path: string(r.Path), Version: r.Seen}
 	}
 	h.options.Opened = func(*api.Metadata) *api.Opened { return r.Opened }
+	h.options.Stays = func() bool { return r.Stays }
 	h.kept = kept
 	h.trashOpened = true
 	h.seen, h.seenContent = r.Base, r.BaseContent
@@ -148,7 +152,7 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 	// An earlier try may still be on its way.
 	h.writer = writer{name: r.Writer, last: r.Last, edited: r.Edited, stage: api.Save_WRITING, doubted: true}
 	h.writer.since = r.Since
-	h.restoreOutput(r)
+	h.writer.editedIn = r.EditedIn
 
 	save := request{SaveOptions: SaveOptions{Stage: api.Save_FINISHED, MtimeOfWrite: r.MtimeOfWrite}, dead: true}
 	if r.Open {
@@ -160,7 +164,7 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 		save.Metadata = new(api.Metadata)
 		err = errors.Join(err, proto.Unmarshal(r.Metadata, save.Metadata))
 	}
-	if err != nil || min(h.cut, r.Least, r.Size) < 0 || !r.Output.valid() {
+	if err != nil || min(h.cut, r.Least, r.Size) < 0 {
 		return h, save, r.damaged()
 	}
 	for _, s := range r.Spans {
@@ -172,23 +176,6 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 		return h, save, api.Errorf(api.Code_INVALID, target.Path, "%s has more bytes than its record says", kept.name)
 	}
 	return h, save, nil
-}
-
-// restoreOutput also makes up for what an older record does not say.
-func (h *Handle) restoreOutput(r *record) {
-	h.output, h.rivals, h.writer.editedIn = r.Output, r.Rivals, r.EditedIn
-	h.writer.untracked = r.Output == nil && !r.InPlace
-	if h.writer.untracked && r.Edited > 0 && r.Over != nil {
-		h.writer.editedIn = r.Over.Version
-	}
-	if r.Over != nil || r.InPlace || r.ID == nil {
-		return
-	}
-	// The changes are the whole file, so any bytes that it had when it was last seen are another's.
-	h.rivals = true
-	if h.output == nil {
-		h.output = new(output)
-	}
 }
 
 func (r *record) damaged() error {

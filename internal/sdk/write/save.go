@@ -18,7 +18,6 @@ const maxSaveEdits = 24_000
 // CreateOptions adjust Create.
 type CreateOptions struct {
 	Exclusive bool
-	Emptying  bool // The caller would have emptied a file that was there.
 	Metadata  *api.Metadata
 }
 
@@ -31,9 +30,6 @@ func (f *Files) Create(
 	saved, err := h.send(ctx, request{SaveOptions: SaveOptions{Metadata: create.Metadata}, to: to, dir: dir})
 	if err == nil {
 		h.trashOpened = o.Settle && saved.Size > 0
-		if h.output != nil {
-			h.output.Emptied = create.Emptying
-		}
 		return h, saved, nil
 	}
 	if h.doubt != nil {
@@ -93,7 +89,7 @@ func (h *Handle) SaveTo(ctx context.Context, to *Destination, o SaveOptions) (Sa
 // a server may still be working. So a save that takes longer than the client's timeout would never be made.
 // A repeat that may differ from the last cannot take its outcome.
 func (h *Handle) identity(r request) *conn.Ticket {
-	if r.ticket != nil || r.careful || h.rivals {
+	if r.ticket != nil || r.careful {
 		return r.ticket
 	}
 	return r.repeats
@@ -148,7 +144,7 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 	if firstTry {
 		h.writer.since = max(h.files.Conn.Seen(), h.base.Version)
 	}
-	patch, outcome, err := h.commitAmongRivals(ctx, r)
+	patch, outcome, err := h.commitWithLocks(ctx, r)
 	if r.first && r.ticket.Forgotten() {
 		h.doubt = new(r)
 		h.writer.doubted = true
@@ -156,7 +152,7 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 		if outcome == nil && err == nil { // A file that is at the path by now is another's.
 			r.earlier, r.ticket = h.doubt, new(conn.Ticket)
 			r.to = &Destination{Path: r.to.Path, Create: true, Exclusive: true}
-			patch, outcome, err = h.commitAmongRivals(ctx, r)
+			patch, outcome, err = h.commitWithLocks(ctx, r)
 		}
 	}
 	if errors.Is(err, api.Code_EXPIRED) {
@@ -165,15 +161,13 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 		}
 		replaced := h.uploader.replaceEndedLeases(ctx)
 		if replaced || firstTry {
-			patch, outcome, err = h.commitAmongRivals(ctx, r)
+			patch, outcome, err = h.commitWithLocks(ctx, r)
 		}
 	}
 	switch {
 	case err == nil:
 		h.doubt = nil
-		saved := h.saved(r, patch, outcome)
-		_ = h.readDropped(ctx) // If it fails, Lacks tries again.
-		return saved, nil
+		return h.saved(r, patch, outcome), nil
 	case errors.Is(err, api.Code_UNKNOWN):
 		r.Queued = nil
 		r.careful = false
@@ -199,25 +193,14 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 		Metadata: r.Metadata, Base: h.seen, BaseContent: h.seenContent, Trash: h.trashOpened, Save: save,
 	}
 	save.MtimeOfWrite, save.IfNamed = r.MtimeOfWrite, h.onlyAsks(r)
-	lacks, err := h.Lacks(ctx)
-	if err != nil {
-		return patch, nil, err
-	}
-	if r.careful {
-		patch.Base, err = h.seenUntil(ctx)
-		if err != nil {
-			return patch, nil, err
-		}
-	}
-	save.Partial = r.Partial || (h.partial && !h.OnlyAppended()) || (lacks && r.Stage == api.Save_FINISHED)
+	save.Late = r.dead || r.Careful
+	save.Partial = r.Partial || (h.partial && !h.OnlyAppended())
 	edits, err := h.edits(ctx)
 	if err != nil {
 		return patch, nil, err
 	}
 	patch.Edits, save.Sent = edits.edits, h.describeSent(edits, r)
-	if r.copying != nil {
-		patch.Edits = append(patch.Edits, r.copying.edits...)
-	}
+	patch.Edits = append(patch.Edits, r.copying...)
 	// The entry must remember the number for as long as a save with edits may come again.
 	mayComeAgain := len(patch.Edits) > 0 || w.doubted
 	switch {
@@ -255,7 +238,7 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*api.Op, error) {
 	op := &api.Op{Op: &api.Op_Patch{Patch: patch}}
 	save := patch.Save
-	if r.to == nil && !h.rewrite {
+	if r.to == nil {
 		save.Born = h.base.Entry.GetBorn()
 	}
 	h.describeBase(r, save)
@@ -264,16 +247,13 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 		op.Base, patch.Path = h.ref(), "/"
 		save.Settle = true
 		save.Opened = h.opened(r.Metadata)
-		save.Careful = r.careful
+		save.Stays = h.stays()
+		if r.careful {
+			save.Careful, save.AsLeft = true, h.asLeft()
+		}
 		leftUnfinished := h.writer.edited > 0 || h.writer.stage == api.Save_WRITING
 		if len(patch.Edits) > 0 || ((leftUnfinished || r.Seeks) && !h.partial) {
 			save.Start = h.start()
-		}
-		if o := h.output; o != nil && o.Born != 0 && !h.OnlyAppended() && !h.empties() {
-			save.Born, save.Start = o.Born, o.At.fileAt()
-		}
-		if r.parts && save.Output.GetAt() != nil { // The base may have a rival's changes of bytes that both wrote.
-			save.Start = save.Output.At
 		}
 		return []*api.Op{op}, nil
 	case r.to == nil:
@@ -298,12 +278,12 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 
 // describeBase says in a save what its edits go on from.
 func (h *Handle) describeBase(r request, save *api.Save) {
-	save.Output = h.describeOutput(r)
-	save.InPlace = save.Output == nil && !h.writer.untracked
-	if h.staysInFile(r) {
+	if r.to == nil || (!r.to.Whole && !r.to.Exclusive && r.to.Path == h.base.Path && h.base.Version != 0) {
 		save.EditedIn, save.BaseSize = h.writer.editedIn, uint64(h.baseEnd())
 	}
 }
+
+func (h *Handle) stays() bool { return h.options.Stays != nil && h.options.Stays() }
 
 func ifSame(path string, seen uint64) *api.Op {
 	return &api.Op{Op: &api.Op_Guard{Guard: &api.Guard{Path: path, Seen: seen}}}
@@ -349,26 +329,19 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		Target:  Target{Path: outcome.Path, Version: outcome.Version, Entry: outcome.Entry},
 		Size:    int64(patched.GetSize()),
 		Trashed: patched.GetTrashed(), TrashID: patched.GetTrashId(),
-		Incomplete: patched.GetFromPart(),
+		Incomplete: patched.GetFromPart(), HadNews: hasNews(patch),
 	}
 	h.dirty = false
 	h.overtaken = result == api.Save_OVERTAKEN
 	switch result {
-	case api.Save_APPLIED, api.Save_REPEATED, api.Save_WON:
+	case api.Save_APPLIED, api.Save_REPEATED:
 		s.Merged = patched.GetUnseen() && (r.to == nil || !r.to.Whole)
-		s.MovedOn = h.isLog() && h.OnlyAppended() && h.isSuccessor(s.Entry)
 		h.trashOpened = h.trashOpened && !s.Trashed && !h.rewrite
 		h.seen, h.seenContent = patched.GetBase(), patched.GetBaseContent()
 		h.detached, h.uploader.idle = false, false
-		h.setOutput(h.outputAfter(r, patch, patched, s))
+		h.holes = patched.GetHoles()
 		if len(patch.Edits) > 0 {
 			h.writer.editedIn = s.Version
-		}
-		if patch.Empties() && !patch.WritesBytes() {
-			h.rivals = false // Its record now says whether it has any.
-		}
-		if !h.OnlyAppended() {
-			h.editedBorn = s.Entry.GetBorn()
 		}
 		h.discard()
 		h.left = nil
@@ -387,7 +360,6 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 			s.Path, s.Entry = h.ref().Path, nil
 		}
 		h.detached = h.detached || len(patch.Edits) > 0
-		s.Replaced = patched.GetReplaced()
 		if hasNews(patch) || (patched.GetParted() && len(patch.Edits) > 0) {
 			h.noteSent(patch, patched)
 		}

@@ -14,7 +14,6 @@ import (
 type sent struct {
 	Number   uint64            `json:"number"`             // This was the last such save.
 	Appended int64             `json:"appended"`           // It had so many of the appended bytes.
-	Output   byteset.Set       `json:"output,omitempty"`   // It made this of output.Saved.
 	Metadata map[string]string `json:"metadata,omitempty"` // It set these.
 	Content  uint64            `json:"content,omitempty"`  // This and Parted are as in api.Sent.
 	Parted   bool              `json:"parted,omitempty"`
@@ -43,6 +42,13 @@ func (s *sent) noteFixed(start, length int64) {
 		s.noteWrite(start+s.Appended, start+length)
 		s.Appended = 0
 	}
+}
+
+func (s *sent) appended() int64 {
+	if s == nil {
+		return 0
+	}
+	return s.Appended
 }
 
 func (s *sent) noteCut(size int64) {
@@ -116,7 +122,7 @@ func (h *Handle) listEdits() (l editList, err error) {
 
 // describeSent returns api.Save.sent for some edits.
 func (h *Handle) describeSent(l editList, r request) *api.Sent {
-	if h.writer.untracked || !h.options.Settle {
+	if !h.options.Settle {
 		return nil
 	}
 	described := &api.Sent{Edits: l.old}
@@ -151,32 +157,10 @@ func hasNews(patch *api.Patch) bool {
 
 // noteSent follows a displaced save that has news.
 func (h *Handle) noteSent(patch *api.Patch, patched *api.Patched) {
-	if h.emptiesAfresh() {
-		h.setOutput(&output{Emptied: true, At: h.base.place()})
-	}
-	own := h.unsavedWrites(request{})
-	if h.output != nil {
-		own = own.With(h.output.Saved.Within(byteset.Between(0, uint64(h.cut))))
-	}
 	h.sent = &sent{
-		Number: patch.Save.Number, Appended: h.appended.end(), Output: own.Coarsened(api.MaxOutputRanges),
+		Number: patch.Save.Number, Appended: h.appended.end(),
 		Metadata: patch.Metadata.Fields(), Cut: uncut,
 		Content: patched.GetBaseContent(), Parted: patched.GetParted() || patch.Save.GetSent().GetParted(),
 	}
-	if patched.GetParted() {
-		h.noteParting(patched.GetLeft())
-	}
-}
-
-// noteParting follows a save that has taken the output out of a home, which had bytes where left says.
-func (h *Handle) noteParting(left byteset.Set) {
-	o := h.output
-	if o == nil {
-		return
-	}
-	o.Dropped = o.Dropped.With(left).Coarsened(api.MaxOutputRanges)
-	if o.Joined && h.rivals {
-		o.drop(h.base.place())
-		o.Joined = false
-	}
+	h.rewrite = false
 }

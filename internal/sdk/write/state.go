@@ -23,13 +23,10 @@ type State struct {
 	Spans             []keptSpan
 	WriteLease        *api.Lease // It is nil unless the handle has one that outlasts any outage.
 
-	TrashOpened, Rewrite, Dirty, Overtaken, Partial, Detached, Idle bool
+	TrashOpened, Rewrite, Dirty, Overtaken, Partial, Detached, Idle, Holes bool
 
-	Sent                 *sent
-	Output               *output
-	Tracked              bool // It is the reverse of writer.untracked.
-	Rivals               bool
-	EditedIn, EditedBorn uint64
+	Sent     *sent
+	EditedIn uint64
 
 	Writer, Last, Edited, Since uint64
 	Stage                       api.Save_Stage
@@ -51,10 +48,10 @@ func (h *Handle) State(bytes *os.File) (State, error) {
 		Base: h.base.Target, Size: h.base.size, Found: h.found, Seen: h.seen, SeenContent: h.seenContent,
 		Cut: h.cut, Least: h.least, Spans: kept.record.Spans,
 		TrashOpened: h.trashOpened, Rewrite: h.rewrite, Dirty: h.dirty, Overtaken: h.overtaken, Partial: h.partial,
-		Detached: h.detached, Idle: up.idle, Sent: h.sent, EditedBorn: h.editedBorn,
+		Detached: h.detached, Idle: up.idle, Sent: h.sent, Holes: h.holes,
 		Writer: w.name, Last: w.last, Edited: w.edited, Since: w.since, Stage: w.stage, Doubted: w.doubted,
-		Output: h.output, Rivals: h.rivals, Tracked: !w.untracked, EditedIn: w.editedIn,
-		Claims: w.lease != nil && !h.files.Conn.Ended(w.lease),
+		EditedIn: w.editedIn,
+		Claims:   w.lease != nil && !h.files.Conn.Ended(w.lease),
 	}
 	up.mu.Lock()
 	defer up.mu.Unlock()
@@ -75,12 +72,7 @@ func (f *Files) FromState(ctx context.Context, s State, bytes *os.File, o Option
 		h.base.unpin()
 		h.base.unpin = f.Conn.PinLater(s.Base.Version)
 	}
-	h.output, h.rivals, h.writer.editedIn = s.Output, s.Rivals, s.EditedIn
-	h.writer.untracked = !s.Tracked
-	h.sent, h.editedBorn = s.Sent, s.EditedBorn
-	if h.output != nil && h.output.At.Version != s.Base.Version {
-		h.unpinOutput = f.Conn.PinLater(h.output.At.Version)
-	}
+	h.writer.editedIn, h.sent, h.holes = s.EditedIn, s.Sent, s.Holes
 	up := &h.uploader
 	up.idle = true
 	for _, span := range s.Spans {

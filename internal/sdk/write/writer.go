@@ -26,8 +26,6 @@ type writer struct {
 	doubted bool
 	// editedIn is the version of the last save that had edits and reached the tree.
 	editedIn uint64
-	// untracked says that an older release opened the file, which kept no account of an output.
-	untracked bool
 }
 
 func newWriter() writer { return writer{name: rand.Uint64() | 1, stage: api.Save_FINISHED} }
