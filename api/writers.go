@@ -44,6 +44,9 @@ func (p *Patch) Empties() bool {
 	return false
 }
 
+// IsOfFormat7 reports whether a mount or a Writer of that format has made s.
+func (s *Save) IsOfFormat7() bool { return s != nil && (s.OldOutput != nil || s.OldInPlace) }
+
 // IsOld reports whether an earlier save has had the edit with this index, as Sent says.
 func (p *Patch) IsOld(index int) bool {
 	_, old := slices.BinarySearch(p.GetSave().GetSent().GetEdits(), uint32(index))

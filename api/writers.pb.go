@@ -168,6 +168,10 @@ type Save struct {
 	// nothing of earlier tries. After a first try the writer may send it again, with a newer version here.
 	Since  uint64  `protobuf:"varint,22,opt,name=since" json:"since,omitempty"`
 	Opened *Opened `protobuf:"bytes,30,opt,name=opened" json:"opened,omitempty"` // With settle: the save is DISPLACED if the file has been replaced by one that shuts these out.
+	// Mounts and Writers of format 7 set one of these. They expect to win a replaced file back, and would not tell their
+	// programs that they had lost it. So their saves are refused as NEEDS_UPGRADE.
+	OldOutput  []byte `protobuf:"bytes,31,opt,name=old_output,json=oldOutput" json:"old_output,omitempty"`
+	OldInPlace bool   `protobuf:"varint,32,opt,name=old_in_place,json=oldInPlace" json:"old_in_place,omitempty"`
 	// The version of the writer's last save that had edits, and the size of the file that it saw last. If a recovery has
 	// undone that save, or bytes that the edits go on from, the save counts as partial. Without settle, one that has
 	// edits is refused as CONFLICT.
@@ -324,6 +328,20 @@ func (x *Save) GetOpened() *Opened {
 		return x.Opened
 	}
 	return nil
+}
+
+func (x *Save) GetOldOutput() []byte {
+	if x != nil {
+		return x.OldOutput
+	}
+	return nil
+}
+
+func (x *Save) GetOldInPlace() bool {
+	if x != nil {
+		return x.OldInPlace
+	}
+	return false
 }
 
 func (x *Save) GetEditedIn() uint64 {
@@ -787,7 +805,7 @@ var File_api_writers_proto protoreflect.FileDescriptor
 
 const file_api_writers_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/writers.proto\x12\acoppice\x1a\x10api/opened.proto\x1a\x0fapi/types.proto\"\xb6\x06\n" +
+	"\x11api/writers.proto\x12\acoppice\x1a\x10api/opened.proto\x1a\x0fapi/types.proto\"\xf2\x06\n" +
 	"\x04Save\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12)\n" +
@@ -804,7 +822,11 @@ const file_api_writers_proto_rawDesc = "" +
 	"\alasting\x18\x14 \x01(\bR\alasting\x12\x19\n" +
 	"\bif_named\x18\x15 \x01(\bR\aifNamed\x12\x14\n" +
 	"\x05since\x18\x16 \x01(\x04R\x05since\x12'\n" +
-	"\x06opened\x18\x1e \x01(\v2\x0f.coppice.OpenedR\x06opened\x12\x1b\n" +
+	"\x06opened\x18\x1e \x01(\v2\x0f.coppice.OpenedR\x06opened\x12$\n" +
+	"\n" +
+	"old_output\x18\x1f \x01(\fB\x05\xaa\x01\x02\b\x01R\toldOutput\x12 \n" +
+	"\fold_in_place\x18  \x01(\bR\n" +
+	"oldInPlace\x12\x1b\n" +
 	"\tedited_in\x18! \x01(\x04R\beditedIn\x12\x1b\n" +
 	"\tbase_size\x18\" \x01(\x04R\bbaseSize\x12!\n" +
 	"\x04sent\x18# \x01(\v2\r.coppice.SentR\x04sent\x12\x1a\n" +
@@ -821,7 +843,7 @@ const file_api_writers_proto_rawDesc = "" +
 	"\aAPPLIED\x10\x00\x12\f\n" +
 	"\bREPEATED\x10\x01\x12\r\n" +
 	"\tOVERTAKEN\x10\x02\x12\r\n" +
-	"\tDISPLACED\x10\x04\"\x04\b\x03\x10\x03J\x04\b\x1f\x10 J\x04\b \x10!\"?\n" +
+	"\tDISPLACED\x10\x04\"\x04\b\x03\x10\x03\"?\n" +
 	"\tFileState\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

@@ -1,7 +1,7 @@
 package clustertest
 
 import (
-	"context"
+	"bytes"
 	"errors"
 	"testing"
 
@@ -35,7 +35,7 @@ func TestAWriterThatEmptiesAFileRewritesIt(t *testing.T) {
 	}
 }
 
-func TestWritersThatEmptyOneFileShareItUntilOneWouldChangeAnothersBytes(t *testing.T) {
+func TestOfTwoWritersThatEmptyOneFileTheOtherIsRefused(t *testing.T) {
 	c := start(t)
 	put(t, c, "/f")
 	a, b := openWriter(t, c, "/f"), openWriter(t, c, "/f")
@@ -44,10 +44,11 @@ func TestWritersThatEmptyOneFileShareItUntilOneWouldChangeAnothersBytes(t *testi
 		return second(w.Sync())
 	}
 	ok(t, errors.Join(a.Truncate(0), second(a.Sync()), b.Truncate(0)))
-	ok(t, errors.Join(save(b, 0, "Hb"), save(a, 0, "H"), save(a, 2, "a")))
-	wantCode(t, save(a, 1, "a"), client.ErrConflict)
-	wantCode(t, save(b, 2, "b"), client.ErrConflict)
-	wantFile(t, c, "/f", []byte("Hba"))
+	wantCode(t, save(b, 0, "Hb"), client.ErrConflict)
+	last := openWriter(t, c, "/f")
+	ok(t, errors.Join(last.Truncate(0), save(last, 0, "Hc")))
+	wantCode(t, save(a, 2, "a"), client.ErrConflict)
+	wantFile(t, c, "/f", []byte("Hc"))
 }
 
 func TestAKeptOutputIsNotMixedWithThatOfARerun(t *testing.T) {
@@ -64,8 +65,38 @@ func TestAKeptOutputIsNotMixedWithThatOfARerun(t *testing.T) {
 	ok(t, errors.Join(err, first.Abandon(ctx)))
 	first.Close()
 	ok(t, second(job("the longer rerun").Save(ctx, finishing)))
-	ok(t, second(c.Resave(ctx, kept, "")))
-	wantFile(t, c, "/f", []byte("first"))
+	saved, err := c.Resave(ctx, kept, "")
+	ok(t, err)
+	must(t)(c.RestoreTrash(ctx, saved.TrashID, "/first"))
+	wantFile(t, c, "/f", []byte("the longer rerun"))
+	wantFile(t, c, "/first", []byte("first"))
+}
+
+func TestAKeptSaveTakesNothingBack(t *testing.T) {
+	c, ctx := start(t), t.Context()
+	access := func(mode uint32, owner string) *api.Metadata {
+		return &api.Metadata{Mode: &mode, Attrs: map[string][]byte{api.UIDAttr: []byte(owner), api.GIDAttr: []byte(owner)}}
+	}
+	for path, modes := range map[string]struct{ kept, later, want uint32 }{
+		"/wider": {0o644, 0o600, 0o600}, "/narrower": {0o600, 0o644, 0o600}, "/both": {0o4750, 0o604, 0o600},
+	} {
+		put(t, c, path)
+		h, spool := servertest.OpenFile(t, c, path), t.TempDir()
+		ok(t, h.WriteAt(ctx, []byte("late"), 0))
+		ok(t, second(h.Keep(spool, write.SaveOptions{Stage: api.Save_FINISHED, Metadata: access(modes.kept, "1")})))
+		h.Close()
+		must(t)(c.Apply(ctx, &api.Op{Op: &api.Op_Update{Update: &api.Update{Path: path, Metadata: access(modes.later, "2")}}}))
+		must(t)(c.Move(ctx, path, path+" moved", client.MoveOptions{}))
+
+		ok(t, second(c.Internal().Files.ResaveAll(ctx, spool)))
+		data, info, err := c.ReadFile(ctx, path+" moved")
+		ok(t, err)
+		file := info.Entry
+		owners := string(file.Attrs[api.UIDAttr]) + string(file.Attrs[api.GIDAttr])
+		if !bytes.HasPrefix(data, []byte("late")) || file.Mode != modes.want || owners != "22" {
+			t.Errorf("%s has %q, the mode %o and the owners %s", path, data, file.Mode, owners)
+		}
+	}
 }
 
 // That is how the committer knows a save whose earlier bytes a recovery has undone.
@@ -97,49 +128,4 @@ func TestEverySaveSaysWhichSaveItGoesOnFrom(t *testing.T) {
 	}
 }
 
-// The file that it has displaced may have left the history by its close.
-func TestAWinnerKnowsAtOnceWhereTheLoserHadBytes(t *testing.T) {
-	c, ctx := start(t), t.Context()
-	put(t, c, "/f")
-	h := servertest.OpenFile(t, c, "/f")
-	ok(t, errors.Join(h.Truncate(ctx, 0), second(h.Save(ctx, write.SaveOptions{Rewrite: true}))))
-	must(t)(c.Put(ctx, "/f", []byte("BB"), client.PutOptions{Replace: true, Force: true}))
-	ok(t, errors.Join(h.WriteAt(ctx, []byte("A"), 0), second(h.Save(ctx, write.SaveOptions{}))))
-	offline, cancel := context.WithCancel(ctx)
-	cancel()
-	for _, offset := range []int64{9, 1} {
-		ok(t, h.WriteAt(ctx, []byte("A"), offset))
-		if lacks, err := h.Lacks(offline); err != nil || lacks != (offset == 9) {
-			t.Errorf("after a write at %d it lacks bytes: %v, %v", offset, lacks, err)
-		}
-	}
-}
 
-func TestAHandleOfAnOlderReleaseIsNotMixedWithItsRival(t *testing.T) {
-	c, ctx := start(t), t.Context()
-	for path, byHand := range map[string]bool{"/taken over": false, "/kept": true} {
-		put(t, c, path)
-		older, rival := servertest.OpenFile(t, c, path), servertest.OpenFile(t, c, path)
-		for _, h := range []*write.Handle{older, rival} {
-			ok(t, errors.Join(h.Truncate(ctx, 0), second(h.Save(ctx, write.SaveOptions{Rewrite: true}))))
-		}
-		state, err := older.State(nil)
-		ok(t, err)
-		state.Output, state.Tracked, state.Claims = nil, false, false
-		h, begin, err := c.Internal().Files.FromState(ctx, state, nil, write.Options{Settle: true})
-		ok(t, err)
-		begin()
-		ok(t, errors.Join(rival.WriteAt(ctx, []byte("BBB"), 0), second(rival.Save(ctx, finishing))))
-		h.Rebase(rival.Base())
-		ok(t, h.WriteAt(ctx, []byte("A"), 0))
-		if byHand {
-			kept, err := h.Keep(t.TempDir(), finishing)
-			h.Close()
-			ok(t, errors.Join(err, second(c.Resave(ctx, kept, ""))))
-		} else {
-			ok(t, second(h.Save(ctx, finishing)))
-			h.Close()
-		}
-		wantFile(t, c, path, []byte("A"))
-	}
-}

@@ -95,30 +95,3 @@ func TestAForgottenWritersAppendIsNotMadeAgain(t *testing.T) {
 	}
 }
 
-// A rival that rests is stored as overtaken, so nothing but an emptying in place may leave a record that reads as one.
-func TestAnOvertakenWriterIsNeverTakenForARival(t *testing.T) {
-	ops := []string{
-		`put /f other -replace`, `cp /f /f -replace`, `mv /f /g;mv /g /f`, `cp /f /g;rm /f;mv /g /f`, `finish{path:"/f"}`,
-		`patch{path:"/f" edits{data:"new"} save{writer:3 number:1 stage:FINISHED rewrite:true}}`,
-	}
-	for story := range len(ops) * len(ops) * len(ops) {
-		e, version := namespace.NewEditor(namespace.NewReader(nil), namespace.NewRoot()), uint64(1)
-		steps := `patch{path:"/f" create:true edits{data:"x"} save{writer:1 number:1}};` +
-			`patch{path:"/f" save{writer:2 number:1 stage:RESTING}}`
-		for range 3 {
-			steps += ";" + ops[story%len(ops)]
-			story /= len(ops)
-		}
-		for op := range strings.SplitSeq(steps, ";") {
-			version++
-			e.Begin(version, 1000)
-			_, err := doText(t, e, op)
-			must(t, err)
-		}
-		file, err := e.Identify("/f")
-		must(t, err)
-		if file.EmptiedUnder(1, file.ID) || file.EmptiedUnder(2, file.ID) {
-			t.Errorf("a writer is a rival after %s", steps)
-		}
-	}
-}

@@ -20,16 +20,17 @@ import (
 type content struct {
 	data    string
 	writing map[*pen]*session // These have it open, each under a session or none.
+	holes []bool // It has displaced a live writer, unless this is nil. Each byte then says whether it is a hole.
 	tainted bool              // It has a dead writer that never opened it.
 }
 
-func (c *content) unfinished() bool { return c.tainted || len(c.writing) > 0 }
+func (c *content) unfinished() bool { return c.tainted || len(c.writing) > 0 || slices.Contains(c.holes, true) }
 
 // copyFor returns a copy in which all writers but one are dead.
 func (c *content) copyFor(own *pen) *content {
 	others := maps.Clone(c.writing)
 	delete(others, own)
-	return &content{data: c.data, writing: map[*pen]*session{}, tainted: c.tainted || len(others) > 0}
+	return &content{data: c.data, holes: slices.Clone(c.holes), writing: map[*pen]*session{}, tainted: c.tainted || len(others) > 0}
 }
 
 // busy reports whether it has a live writer.
@@ -38,7 +39,7 @@ func (c *content) busy() bool {
 }
 
 func (c *content) finishDead() {
-	c.tainted = false
+	c.tainted, c.holes = false, nil
 	maps.DeleteFunc(c.writing, func(_ *pen, s *session) bool { return !s.live() })
 }
 
@@ -51,6 +52,12 @@ func (c *content) edit(edits []*api.Edit) {
 		data := append([]byte(c.data), make([]byte, max(0, at+len(edit.GetData())-len(c.data)))...)
 		copy(data[at:], edit.GetData())
 		c.data = string(data)
+	}
+	if c.holes != nil {
+		c.holes = c.holes[:0]
+		for _, b := range []byte(c.data) {
+			c.holes = append(c.holes, b == 0)
+		}
 	}
 }
 
@@ -174,13 +181,8 @@ func (d *desk) save(p *pen, s *session) step {
 	if save.GetStage() == api.Save_FINISHED {
 		d.pens = slices.DeleteFunc(d.pens, func(other *pen) bool { return other == p })
 	}
-	conflicts := replaced && !save.GetRewrite() && !patch.Appends()
-	if gone || (conflicts && len(patch.GetEdits()) == 0) {
+	if gone || (replaced && !patch.FollowsName()) {
 		return displace(st, p)
-	}
-	if conflicts {
-		st.result, st.loser = api.Save_WON, p.file.content
-		p.file.content = p.base.copyFor(p)
 	}
 	return applySave(st, p, s)
 }
@@ -205,17 +207,26 @@ func displace(st step, p *pen) step {
 // applySave is for a save that reaches the tree.
 func applySave(st step, p *pen, s *session) step {
 	file, save := p.file, st.op.GetPatch().GetSave()
-	if save.GetRewrite() && file.data != "" {
-		st.loser, file.content = file.content, newContent("")
-	}
 	if save.GetRewrite() {
-		file.finishDead()
+		former := file.content
+		file.content = newContent("")
+		if former.data != "" {
+			st.loser = former
+		}
+		for other, session := range former.writing {
+			if other != p && session != s && session.live() {
+				file.holes = []bool{}
+			}
+		}
 	}
 	file.edit(st.op.GetPatch().GetEdits())
 	file.tainted = file.tainted || save.GetPartial()
 	delete(file.writing, p)
 	if save.GetStage() == api.Save_WRITING {
 		file.writing[p] = s
+	}
+	if !file.unfinished() {
+		file.holes = nil
 	}
 	p.of, p.base, p.last, st.pen = file.content, file.copyFor(p), st.op, p
 	return st
@@ -231,7 +242,10 @@ func (d *desk) repeat(p *pen) step {
 	if st.op.Base != nil {
 		st.op.Base = p.followed()
 	}
-	if p.file.content != p.of {
+	switch replaced := p.file.content != p.of; {
+	case replaced && last.GetSave().GetSettle() && !last.FollowsName():
+		return d.interfere() // It would be made to its home, which the mount's stories cover.
+	case replaced:
 		st.result = api.Save_OVERTAKEN
 	}
 	return st

@@ -81,7 +81,8 @@ func (r *record) mayHaveSeen(c, b *change) bool {
 func (r *record) lasting(o *output) []*change {
 	return slices.DeleteFunc(slices.Clone(o.bytes), func(b *change) bool {
 		return b.kind == appended || slices.ContainsFunc(r.changes, func(c *change) bool {
-			rewrites := c.empties() || (c.kind == wrote && c.by.emptying != nil && (o.emptying != nil || b.made < c.by.began))
+			rewrites := c.kind == replaced || (c.empties() && c.made < o.closed) ||
+				(c.kind == wrote && c.by.emptying != nil && (o.emptying != nil || b.made < c.by.began))
 			return c.mayDestroy(b) && (!rewrites || c.by.machine() == o.machine())
 		})
 	})
@@ -122,9 +123,18 @@ func (r *record) lastEmptier() *output {
 }
 
 // emptiedElsewhere reports whether another machine may have emptied the file while the descriptor of a call was open.
+// So may a descriptor of its own mount have, which had been displaced and so did not share the file.
 func (r *record) emptiedElsewhere(c outcome) bool {
 	return slices.ContainsFunc(r.changes, func(e *change) bool {
-		return e.empties() && e.by.machine() != c.machine() && e.confirmed > c.through.opened && e.made < c.at
+		apart := e.by.machine() != c.machine() || (e.by.opening != c.through && r.emptiedBetween(e.by.opening, c.through))
+		return e.empties() && apart && e.confirmed > c.through.opened && e.made < c.at
+	})
+}
+
+// emptiedBetween reports whether another machine may have emptied the file between two opens on one mount.
+func (r *record) emptiedBetween(first, second *opening) bool {
+	return slices.ContainsFunc(r.changes, func(e *change) bool {
+		return e.empties() && e.by.machine() != first.machine() && e.confirmed > first.opened && e.made < second.opened
 	})
 }
 
@@ -217,7 +227,9 @@ func (r *record) leftBehind(b *change) bool {
 	removed := r.happened(func(c outcome) bool { return c.isRemoval() && b.by.opened < c.at && c.at < b.made })
 	return removed && slices.ContainsFunc(r.openings, func(o *opening) bool {
 		before := r.treeAt(o.opened - 1)
-		replaces := o.Is("put", "revert") || (o.Verb == "trunc" && o.machine() != b.by.machine())
-		return o.opened > b.by.opened && (replaces || (!before.exists && o.mayWrite() && r.treeAt(o.opened).exists))
+		replaces := slices.ContainsFunc(r.outputs, func(x *output) bool {
+			return x.opening == o && x.emptying != nil && x.emptying.confirmed > b.by.opened && o.machine() != b.by.machine()
+		})
+		return replaces || (o.opened > b.by.opened && !before.exists && o.mayWrite() && r.treeAt(o.opened).exists)
 	})
 }

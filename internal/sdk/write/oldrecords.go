@@ -129,16 +129,16 @@ func readEarliest(encoded []byte) (record, bool) {
 	return r, err == nil
 }
 
-// upgradeFinish converts the finish in an old note. Those of format 2 have a field that api.Save has dropped.
-// The others do not say when their writer's last edits were saved. They get the latest version that this can have been,
+// upgradeFinish converts the finish in an old note. The oldest do not say when their writer's last edits were saved.
+// They get the latest version that this can have been,
 // so that a recovery which may have undone those edits is noticed.
 func upgradeFinish(finish *api.Op) {
 	save := finish.GetPatch().GetSave()
 	if save == nil {
 		return
 	}
-	if len(save.ProtoReflect().GetUnknown()) == 0 {
+	if !save.IsOfFormat7() {
 		save.EditedIn = cmp.Or(save.EditedIn, save.Start.GetVersion(), finish.Base.GetVersion())
 	}
-	save.ProtoReflect().SetUnknown(nil)
+	save.OldOutput, save.OldInPlace = nil, false
 }
