@@ -141,7 +141,9 @@ func (e *Entry) TakesWithoutLocks(op *api.Patch, relocked bool) bool {
 	if sent.GetLocked() && !relocked {
 		return len(op.GetEdits()) == 0 && op.GetSave().GetStage() != api.Save_WRITING
 	}
-	overwrites := func(edit *api.Edit) bool { return !edit.GetAppend() && max(edit.GetOffset(), edit.GetSize()) < e.Size }
+	overwrites := func(edit *api.Edit) bool {
+		return !edit.GetAppend() && !edit.GetExtend() && max(edit.GetOffset(), edit.GetSize()) < e.Size
+	}
 	return !sent.GetUnderLock() || !slices.ContainsFunc(op.GetEdits(), overwrites)
 }
 

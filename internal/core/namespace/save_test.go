@@ -2,7 +2,6 @@ package namespace_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
@@ -94,4 +93,3 @@ func TestAForgottenWritersAppendIsNotMadeAgain(t *testing.T) {
 		must(t, err)
 	}
 }
-

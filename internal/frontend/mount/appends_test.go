@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 func (r *rig) writeWith(flag int, file *os.File, text string, offset int64) {
@@ -40,9 +39,7 @@ func TestAWriteThatAsksToAppendFollowsAnotherMountsAppend(t *testing.T) {
 	r.appendsAfterAnotherMount(m)
 }
 
-// The mount stops looking up a descriptor's calls once one has grown the file without pwritev2.
 func TestAWriteThatAsksToAppendAfterAPlainOneFollowsAnotherMountsAppend(t *testing.T) {
-	known.Bug(t)
 	r := newRig(t)
 	file := r.openSynced(r.mount(Config{}), "log", "one ")
 	r.writeWith(unix.RWF_APPEND, file, "three", 0)
@@ -214,11 +211,6 @@ func TestAnAppendOf1020KiBIsOneRequest(t *testing.T) {
 	for _, flags := range []int{os.O_APPEND, 0} {
 		r.appendsInOnePiece(1020<<10, flags)
 	}
-}
-
-func TestAnAppendOfAMebibyteArrivesWhole(t *testing.T) {
-	known.Bug(t)
-	newRig(t).appendsInOnePiece(1<<20, os.O_APPEND)
 }
 
 func TestACloseThatOnlyAppendsLeavesALogWholeUnlessItsWriterHasBeenNamed(t *testing.T) {

@@ -26,12 +26,16 @@ func (f *fileSystem) Lookup(signal <-chan struct{}, in *fuse.InHeader, name stri
 		return fuse.Status(syscall.ENAMETOOLONG)
 	}
 	c := f.looking(signal, in.Pid)
-	n, err := f.lookup(c, f.table.node(in.NodeId), name, in.Pid)
+	dir := f.table.node(in.NodeId)
+	n, err := f.lookup(c, dir, name, in.Pid)
 	if f.at != nil && errors.Is(err, api.Code_NOT_FOUND) {
 		out.SetEntryTimeout(pinnedCache) // With no node, the kernel remembers that the name is missing.
 		return c.end(nil)
 	}
-	return c.endWithEntry(n, err, out)
+	if err != nil {
+		return f.spareSubmounts(dir, name, err, c.end(err))
+	}
+	return c.endWithEntry(n, nil, out)
 }
 
 // LookupAtOnce is Lookup for a name that the lease covers, unless this mount is writing that file.
@@ -93,7 +97,7 @@ func (f *fileSystem) lookupInMemory(in *fuse.InHeader, name string, out *fuse.En
 		n.foundAt(s)
 		t.countLookup(n)
 	default:
-		n = f.adopt(dir, name, s, attrsOf(s.Entry, f.owner))
+		n = f.adoptFor(in.Pid, dir, name, s, attrsOf(s.Entry, f.owner))
 		n.answered(answer, time.Now())
 		t.noteFind(in.Pid, s)
 		f.recent.add(s, answer.Found.GetBody())
@@ -177,7 +181,7 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string, thread 
 	var n *node
 	a := attrsOf(s.Entry, f.owner)
 	f.table.locked(func() {
-		n = f.adopt(dir, name, s, a)
+		n = f.adoptFor(thread, dir, name, s, a)
 		n.answered(answer, asked)
 		f.table.noteFind(thread, s)
 	})
@@ -391,8 +395,8 @@ func (f *fileSystem) fill(n *node, out *fuse.Attr) time.Duration {
 	n.shown().fill(out)
 	out.Ino = n.id.inode()
 	if f.OwnAll {
-		if f.Hiding != nil {
-			f.Hiding(n.ref.GetPath(), out)
+		if f.WhileOwning != nil {
+			f.WhileOwning()
 		}
 		out.Owner = f.owner
 	}
@@ -464,17 +468,9 @@ func (f *fileSystem) renewDirectory(ctx context.Context, dir *node) error {
 	return nil
 }
 
-// Access is asked only of a mount for one user, who may do all but run what is not a program.
-func (f *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
-	var a attrs
-	f.table.locked(func() { a = f.table.nodes[in.NodeId].shown() })
-	if in.Mask&fuse.X_OK != 0 && !a.isDir() && a.mode&0o111 == 0 {
-		return fuse.EACCES
-	}
-	return fuse.OK
-}
-
 // Readlink needs no server: a symlink with another target is another node.
 func (f *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
-	return []byte(f.table.stateOf(f.table.node(in.NodeId)).attrs.target), fuse.OK
+	n := f.table.node(in.NodeId)
+	f.noteOpened(in.Caller, n)
+	return []byte(f.table.stateOf(n).attrs.target), fuse.OK
 }

@@ -78,7 +78,7 @@ func (f *fileSystem) adoptNew(dir *node, name string, s sight) (n *node) {
 
 // Mkdir commits before it returns, as do all the requests in this file.
 func (f *fileSystem) Mkdir(signal <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	dir := f.table.node(in.NodeId)
 	n, err := f.make(c, dir, name, newAttrs(in.Owner, syscall.S_IFDIR|in.Mode&permissions))
 	return c.endWithEntry(n, err, out)
@@ -86,7 +86,7 @@ func (f *fileSystem) Mkdir(signal <-chan struct{}, in *fuse.MkdirIn, name string
 
 // Mknod makes an empty file, or a name for a FIFO, socket or device of each machine's own.
 func (f *fileSystem) Mknod(signal <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	dir := f.table.node(in.NodeId)
 	a := newAttrs(in.Owner, in.Mode)
 	a.rdev = in.Rdev
@@ -98,7 +98,7 @@ func (f *fileSystem) Mknod(signal <-chan struct{}, in *fuse.MknodIn, name string
 func (f *fileSystem) Symlink(
 	signal <-chan struct{}, in *fuse.InHeader, to, name string, out *fuse.EntryOut,
 ) fuse.Status {
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	dir := f.table.node(in.NodeId)
 	a := newAttrs(in.Owner, syscall.S_IFLNK|0o777)
 	a.target = to
@@ -108,35 +108,30 @@ func (f *fileSystem) Symlink(
 
 // Unlink sends a file to the trash: rm -rf arrives here, and POSIX does not let it fail for an open file.
 func (f *fileSystem) Unlink(signal <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	return c.end(f.remove(c, in.Caller, f.table.node(in.NodeId), name, api.Kind_FILE))
 }
 
 // Rmdir sends an empty directory to the trash, so that an rm -rf can be undone whole.
 func (f *fileSystem) Rmdir(signal <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	return c.end(f.remove(c, in.Caller, f.table.node(in.NodeId), name, api.Kind_DIRECTORY))
 }
 
-// remove gives EBUSY for what has been moved there since the caller began to look: see removals.go.
+// remove gives EBUSY for what has been moved there since the caller began to look: see package sweep.
 func (f *fileSystem) remove(ctx context.Context, caller fuse.Caller, dir *node, name string, kind api.Kind) error {
 	victim := f.childOf(dir, name)
-	r, err := f.prepareRemoval(ctx, caller.Pid, dir, victim, name)
+	r, err := f.prepareRemoval(ctx, caller, dir, victim, name)
 	if err != nil {
 		return err
 	}
-	remove := &api.Remove{Path: "/" + name, Only: kind, Force: kind == api.Kind_FILE, Look: r.look}
+	remove := &api.Remove{Path: "/" + name, Only: kind, Force: kind == api.Kind_FILE, Look: r.Look}
 	op := &api.Op{Base: f.refOf(dir), Op: &api.Op_Remove{Remove: remove}}
 	return f.displace(ctx, victim, true, func() error {
 		s, err := f.commit(ctx, dir, append(f.stickyGuard(caller.Uid, dir, victim, name), op), victim)
-		switch {
-		case err == nil:
-			f.walks.removed(r, s.version)
-		case errors.Is(err, api.Code_BUSY):
+		r.Done(s.version, err)
+		if errors.Is(err, api.Code_BUSY) {
 			f.Logger.Warn("a removal was refused", "error", err)
-			f.walks.refusedArrival(r, s.version)
-		case errors.Is(err, api.Code_NOT_EMPTY):
-			f.walks.refusedDirectory(r)
 		}
 		return stickyRefusal(err)
 	})
@@ -156,7 +151,7 @@ func (f *fileSystem) Rename(signal <-chan struct{}, in *fuse.RenameIn, oldName, 
 	case from.id == to.id && oldName == newName:
 		return fuse.OK
 	}
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	n, victim := f.childOf(from, oldName), f.childOf(to, newName)
 	if n != nil { // A file that is published by a rename must never be seen without its bytes.
 		if err := f.saveForOthers(conn.WaitingForRoom(c, roomWait), n.id); err != nil {
@@ -173,7 +168,7 @@ func (f *fileSystem) Rename(signal <-chan struct{}, in *fuse.RenameIn, oldName, 
 		}
 		s, err := f.commit(c, from, append(guards, op), n, victim)
 		if err == nil {
-			f.noteMoved(in.Pid, to, s)
+			f.deletes.Moved(callerOf(in.Caller), string(s.id()), s.version)
 		}
 		if err == nil && n != nil && n.id == s.id() {
 			f.table.locked(func() {

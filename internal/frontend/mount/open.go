@@ -25,6 +25,8 @@ type handle struct {
 	flags  uint32
 	opener fuse.Caller
 	direct bool // Its reads and writes bypass the page cache.
+	// needsCache means that it could not be mapped if they did: see cached.go.
+	needsCache bool
 	// dropsPages has the kernel drop the node's pages at this open.
 	dropsPages bool
 
@@ -34,9 +36,9 @@ type handle struct {
 	heir           *api.Ref // See atLocksOf.
 	heirless       bool
 	role           role
+	inPages        bool // The write under way is known to be in its node's pages.
 
-	// These are under the file's mu. See appends and noteAppend.
-	calls       writeCalls
+	// These are under the file's mu. See noteAppend.
 	changed     bool // See noteChange.
 	mayContinue bool
 	unheard     map[uint64]error // These are by process.
@@ -57,7 +59,7 @@ func (f *fileSystem) Create(signal <-chan struct{}, in *fuse.CreateIn, name stri
 	if f.promiseCreate(dir, name, in, out) {
 		return fuse.OK
 	}
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	for range maxRaces {
 		h, err := f.create(c, dir, name, in, nil)
 		if errors.Is(err, api.Code_EXISTS) && in.Flags&syscall.O_EXCL == 0 {
@@ -80,7 +82,7 @@ func (f *fileSystem) create(
 	ctx context.Context, dir *node, name string, in *fuse.CreateIn, p *promise,
 ) (*handle, error) {
 	a := newAttrs(in.Owner, syscall.S_IFREG|in.Mode&permissions)
-	h := &handle{flags: in.Flags, opener: in.Caller}
+	h := f.newHandle(in.Flags, in.Caller)
 	if !mayWrite(in.Flags) {
 		n, err := f.make(ctx, dir, name, a)
 		if err != nil {
@@ -124,7 +126,7 @@ func (f *fileSystem) openRival(ctx context.Context, dir *node, name string, in *
 	if err != nil {
 		return nil, err
 	}
-	h := &handle{flags: in.Flags, opener: in.Caller}
+	h := f.newHandle(in.Flags, in.Caller)
 	switch {
 	case n.kind == syscall.S_IFDIR:
 		err = syscall.EISDIR
@@ -144,15 +146,18 @@ func (f *fileSystem) openRival(ctx context.Context, dir *node, name string, in *
 func (f *fileSystem) Open(signal <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	var c call
 	if in.Flags&syscall.O_TRUNC != 0 {
-		c = f.changing(signal, in.Uid)
+		c = f.changing(signal, in.Caller)
 	} else {
 		c = f.looking(signal, in.Pid)
 	}
-	h := &handle{flags: in.Flags, opener: in.Caller}
+	if err := f.refusePart(c, f.table.node(in.NodeId), in.Flags); err != nil {
+		return c.end(err)
+	}
+	h := f.newHandle(in.Flags, in.Caller)
 	if err := f.openFresh(c, f.table.node(in.NodeId), h, in.Mode&fuse.OPEN_KILL_SUIDGID != 0); err != nil {
 		return c.end(err)
 	}
-	f.noteOpened(in.Pid, h.node)
+	f.noteOpened(in.Caller, h.node)
 	f.describeHandle(h, out)
 	return c.end(nil)
 }
@@ -193,6 +198,9 @@ func (f *fileSystem) addWriter(ctx context.Context, n *node, h *handle) error {
 	}
 	if err := f.permit(ctx, n, intent{}); err != nil {
 		return err
+	}
+	if f.protectedFrom(n, h.opener) {
+		return syscall.EACCES
 	}
 	if err := f.permitClone(ctx, n); err != nil {
 		return err
@@ -238,6 +246,7 @@ func (f *fileSystem) joinWriters(n *node, h *handle) bool {
 //
 // Every writer bypasses the page cache, where Linux would cut an append at each page and keep it at the wrong offset.
 // So does a reader of a file that is being written, since the kernel's idea of its size cannot be trusted.
+// Older kernels are the exception: see cached.go.
 func (f *fileSystem) addHandle(h *handle, n *node) {
 	t := f.table
 	f.noteOpener(n, h)
@@ -249,7 +258,7 @@ func (f *fileSystem) addHandle(h *handle, n *node) {
 		h.number = t.last
 	}
 	h.node = n
-	h.direct = n.file != nil || n.shifted || (n.at.GetUnfinished() && f.at == nil)
+	h.direct = !h.needsCache && (n.file != nil || n.shifted || (n.at.GetUnfinished() && f.at == nil))
 	f.keepHandle(h)
 }
 
@@ -279,9 +288,7 @@ func (f *fileSystem) describeHandle(h *handle, out *fuse.OpenOut) {
 	if h.direct {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
-	if part := f.partName(h.node); part != "" && h.flags&syscall.O_NOATIME != 0 {
-		f.unflushed.Store(h.number, part)
-	} else if f.at != nil { // Otherwise even a reader's close matters: it releases the process's fcntl locks.
+	if f.at != nil { // Otherwise even a reader's close matters: it releases the process's fcntl locks.
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
 }

@@ -18,9 +18,8 @@ import (
 
 // Flush is the close of any one descriptor.
 func (f *fileSystem) Flush(signal <-chan struct{}, in *fuse.FlushIn) fuse.Status {
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	h := f.table.handle(in.Fh)
-	f.unflushed.Delete(in.Fh)
 	f.table.locked(func() { h.closedByOpener = h.closedByOpener || in.Pid == h.opener.Pid })
 	var err error
 	if h.file != nil {
@@ -35,7 +34,7 @@ func (f *fileSystem) Fsync(signal <-chan struct{}, in *fuse.FsyncIn) fuse.Status
 	if file == nil {
 		return fuse.OK
 	}
-	c := f.changing(signal, in.Uid)
+	c := f.changing(signal, in.Caller)
 	return c.end(f.saveForProgram(c, file, onSync))
 }
 
@@ -115,7 +114,7 @@ func (f *fileSystem) takenAway(ctx context.Context, file *openFile) bool {
 
 // lockToKeep takes the file's mu. If ctx ends first, it has the timer's save give way.
 func (f *fileSystem) lockToKeep(ctx context.Context, file *openFile) error {
-	err := f.lock(ctx, file)
+	err := f.lockBetweenAppends(ctx, file)
 	if err == nil {
 		return nil
 	}

@@ -9,8 +9,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -33,9 +33,6 @@ type Config struct {
 
 	// Only tests set these.
 	maxOps        int
-	groups        []int
-	stopTime      time.Duration
-	hideSenders   bool
 	whileShowing  func()
 	beforeJudging func()
 	afterCommand  func()
@@ -49,6 +46,8 @@ type task struct {
 	conn    *conn.Conn
 	uploads *uploader
 	held    heldFiles
+	refusal atomic.Pointer[api.Error] // The view has refused to open an unfinished file.
+	frozen  bool                      // All that the command has started has ended, or can change the layer no more.
 
 	forced   bool                  // The task wins its conflicts.
 	expired  bool                  // It is forced, and its version has left the history.
@@ -71,6 +70,12 @@ type Command struct {
 	Path          string // The command starts in this directory of the tree, and may change what is in it.
 	Args          []string
 	PublishFailed bool // The work is published even if the command fails.
+	// StopsDaemons lets a signal end what the command leaves in the background. What that had open is then unfinished.
+	StopsDaemons bool
+	// Unfinished lets the command read unfinished files.
+	Unfinished bool
+	// Group is that of new entries outside setgid directories. Without one, a user's get no rights for their group.
+	Group *uint32
 }
 
 // Result says where and when a task was published.
@@ -83,7 +88,6 @@ type Result struct {
 // the start. If the command fails the error has an ExitError, and if work is left it is a KeptError.
 func Run(starting context.Context, config Config, command Command) (Result, error) {
 	processes := newFamily(catchSignals())
-	processes.stopTime = cmp.Or(config.stopTime, stopTime)
 	processes.beforeJudging = config.beforeJudging
 	c := config.Client.Internal().Conn
 	if ownMounts().has(func(m mounted) bool { return m.source == pinnedSource(c.Tree()) }) {
@@ -102,7 +106,7 @@ func Run(starting context.Context, config Config, command Command) (Result, erro
 	w, err := newWork(config.Spool, record{
 		Tree: c.Tree(), Name: rand.Uint64() | 1, ID: root.GetId(), Path: []byte(command.Path), Version: root.Version,
 		Command: command.Args, State: Running, Unprivileged: inUserNamespace(), UnsyncedIn: bootID(), Began: fileClock(),
-		Groups: append(usersGroups(), config.groups...), Identity: c.TreeIdentity(),
+		Group: command.Group, RefusedParts: !command.Unfinished, Identity: c.TreeIdentity(),
 	})
 	if err != nil {
 		return Result{}, err
@@ -152,14 +156,7 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	helpers.Go(func() { t.uploads.follow(ctx, t.work) })
 	helpers.Go(func() { t.noteClosedFiles(ctx, processes, v) })
 
-	runtime.LockOSThread() // A tracer is a thread, and so is what the command inherits a tracepoint from.
-	defer runtime.UnlockOSThread()
-	if !t.hideSenders {
-		if err := processes.senders.listen(); err != nil {
-			t.Logger.Debug("the senders of signals will be unknown", "error", err)
-		}
-	}
-	failure = processes.runCommand(v, command.Args)
+	failure = processes.runCommand(v, command)
 	if t.afterCommand != nil {
 		t.afterCommand()
 	}
@@ -168,23 +165,16 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 		defer time.AfterFunc(lastWords, cancel).Stop()
 	}
 	err := processes.await(ctx, v, t.Logger)
-	processes.senders.close()
-	for _, path := range append(processes.judgeHelpers(t.work), processes.writers.cutPaths(failure != nil)...) {
-		t.Logger.Warn("a killed process had this file open, so it is unfinished until 'coppice finish' accepts it", "path", path)
-		t.CutLogs = append(t.CutLogs, []byte(path))
+	if command.StopsDaemons {
+		processes.excuseStopped()
 	}
 	if !hopeless {
 		failure = errors.Join(failure, cmp.Or(err, processes.orphansFailure()))
 	}
+	t.noteKills(processes, failure != nil)
+	t.Cut = t.Cut || err != nil
 	failure = errors.Join(failure, t.checkMoves())
-	if err == nil { // Otherwise a process of the command may yet open more.
-		t.CopiedParts = v.pinned.CopiedParts()
-	}
-	seen, reported := processes.kills()
-	t.Cut = err != nil || seen
-	if reported || processes.writers.lost || processes.writers.struck && processes.status == 0 {
-		t.cutAll()
-	}
+	t.frozen = err == nil
 	t.noteIfFull()
 	if t.wasFull.Load() {
 		failure = errors.Join(failure, errFull)
@@ -193,12 +183,30 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	if failure == nil && v.pinned.HasFailedCalls() { // A glob takes such a failure for an empty directory.
 		err, failure = errUnread, errUnread
 	}
+	if refusal := t.refusal.Load(); failure == nil && refusal != nil {
+		err, failure = refusal, refusal
+	}
 	t.State = Ready
 	if failure != nil {
 		t.State = Failed
 	}
 	_ = t.savePlace() // A full disk must not keep the work from being published.
 	return err == nil && (failure == nil || command.PublishFailed), failure
+}
+
+// noteKills records which files the killed processes of a command may have cut off.
+func (t *task) noteKills(processes *family, failed bool) {
+	paths := processes.writers.cutPaths(failed)
+	noted, untimed := processes.kills()
+	if untimed || processes.writers.hasLostTrack() {
+		t.cutAll()
+		return
+	}
+	t.Cut = noted
+	for _, path := range paths {
+		t.Logger.Warn("a killed process may have had this file open, so it is unfinished until 'coppice finish' accepts it", "path", path)
+		t.CutLogs = append(t.CutLogs, []byte(path))
+	}
 }
 
 func (t *task) close() {
@@ -376,7 +384,7 @@ func (t *task) giveUp(cause error) error {
 		_, err := t.scan(ctx)
 		return err
 	})
-	if t.CopiedParts == nil { // The layer may still be changing.
+	if !t.frozen { // The layer may still be changing.
 		t.baseline = nil
 	}
 	return t.keep(cause)
