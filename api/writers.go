@@ -47,6 +47,9 @@ func (p *Patch) Empties() bool {
 // IsOfFormat7 reports whether a mount or a Writer of that format has made s.
 func (s *Save) IsOfFormat7() bool { return s != nil && (s.OldOutput != nil || s.OldInPlace) }
 
+// IsOutdated reports whether a mount or a Writer of an earlier format has made s. Those of format 6 share no homes.
+func (s *Save) IsOutdated() bool { return s.IsOfFormat7() || (s.GetSettle() && s.GetSent() == nil) }
+
 // IsOld reports whether an earlier save has had the edit with this index, as Sent says.
 func (p *Patch) IsOld(index int) bool {
 	_, old := slices.BinarySearch(p.GetSave().GetSent().GetEdits(), uint32(index))

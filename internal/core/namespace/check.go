@@ -135,9 +135,6 @@ func checkSave(op *api.Patch) error {
 	if save == nil {
 		return nil
 	}
-	if save.IsOfFormat7() {
-		return api.Errorf(api.Code_NEEDS_UPGRADE, path, "this client is too old to write files in place: upgrade coppice on its machine")
-	}
 	if start := save.GetStart(); start != nil {
 		err := cmp.Or(api.CheckPath(start.GetPath()), require(start.GetVersion() != 0, path, "a start needs a version"))
 		if err != nil {

@@ -126,7 +126,8 @@ func (tx transaction) takeSaveStart(index int, op *api.Patch) (start, error) {
 	}
 	// A writer who may not read its file must still be able to finish.
 	if errors.Is(err, api.Code_EXPIRED) || (errors.Is(err, api.Code_DENIED) && len(op.GetEdits()) == 0) {
-		return start{lost: !op.Empties() && op.GetSave().GetBaseSize() > 0}, nil
+		wasEmpty := op.GetSave().GetSent() != nil && op.GetSave().GetBaseSize() == 0
+		return start{lost: !op.Empties() && !wasEmpty}, nil
 	}
 	if err != nil {
 		return start{}, err
@@ -283,9 +284,9 @@ func (tx transaction) saveOwnFile(index int, op *api.Patch, s start, place trash
 	return patched, tx.setHome(key, &catalog.Home{Path: place.last, TrashId: patched.TrashId, ItemPath: place.Path})
 }
 
-// wroteNothing reports whether the writer of a save has never had an edit.
+// wroteNothing reports whether the writer of a save, who shares homes, has never had an edit.
 func wroteNothing(op *api.Patch) bool {
-	return op.GetSave().GetEditedIn() == 0 && len(op.GetEdits()) == 0
+	return op.GetSave().GetSent() != nil && op.GetSave().GetEditedIn() == 0 && len(op.GetEdits()) == 0
 }
 
 // nextTrashID returns the id of the item that the next change makes.

@@ -38,16 +38,19 @@ func openAs(t *testing.T, n *Node, writer uint64, data string) *api.Op {
 func TestASavesVersionShowsItsFile(t *testing.T) {
 	simulate(t, func(t *testing.T, c *Cluster) {
 		n := c.Lead("a", commit.Options{})
-		saves := map[string]*api.Op{"won": openAs(t, n, 1, "won"), "won too": openAs(t, n, 2, "won too")}
-		n.Do("put /f other -replace")
-		saves["plain"], saves["new"] = openAs(t, n, 3, "plain"), openAs(t, n, 4, "new")
-		saves["new"].GetPatch().Save.Rewrite = true
+		saves := map[string]*api.Op{}
+		for i, data := range []string{"plain", "new", "newer", "newest"} {
+			saves[data] = openAs(t, n, uint64(i+1), data)
+			saves[data].GetPatch().Save.Rewrite = data != "plain"
+		}
+		cut := saves["newest"].GetPatch()
+		cut.Save.Rewrite, cut.Edits = false, append([]*api.Edit{{Content: &api.Edit_Size{}}}, cut.Edits...)
 
 		hold := n.StopAt(commit.BeforeSwing)
 		n.Send(Write("put /first"))
 		hold.Await() // The next batch is not due yet, so it gets all that follows.
 		calls := map[string]*Call{}
-		for _, data := range []string{"plain", "new", "won", "won too"} {
+		for _, data := range []string{"plain", "new", "newer", "newest"} {
 			calls[data] = n.Send(described(saves[data]))
 		}
 		hold.Release()

@@ -181,10 +181,11 @@ func TestOfJobsThatTruncateOneEmptyFileEachLeavesItsOutputWhole(t *testing.T) {
 						r.ok(file.Sync())
 					}
 				}
-				for _, file := range files {
-					r.ok(file.Close())
-					r.settle()
+				for _, file := range files[:jobs-1] {
+					r.fails(file.Close(), syscall.ESTALE)
 				}
+				r.ok(files[jobs-1].Close())
+				r.settle()
 				r.isWhole("/f", outputs[jobs-1])
 				if whole := r.wholeInTrash(); len(whole) != jobs-1 {
 					t.Fatalf("%q are whole in the trash", whole)
@@ -275,7 +276,7 @@ func TestAReplacedFileThatAnotherChangedInPlaceIsWholeInTheTrashOnlyIfThatOneHad
 					r.lookAt(m)
 				}
 				r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
-				r.ok(file.Close())
+				r.fails(file.Close(), syscall.ESTALE)
 				r.awaitReleases(m)
 				if finished {
 					r.trashedBeside("/f", "ALL of it")

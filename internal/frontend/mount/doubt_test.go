@@ -21,7 +21,6 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
-	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
@@ -778,9 +777,7 @@ func TestAKeptSaveLeavesAloneAFileThatItsMountHasEmptiedAgain(t *testing.T) {
 	}
 }
 
-// The other mount cannot tell the first writer from a rank, which then dies.
 func TestARewriteAfterAFailedCloseOnAnotherMountIsWhole(t *testing.T) {
-	known.Bug(t)
 	r := newRig(t)
 	m, out := r.mountWithOutage(true)
 	file := r.open(m.at("f"), os.O_CREATE|os.O_TRUNC, "first")

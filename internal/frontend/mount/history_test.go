@@ -221,7 +221,7 @@ func TestAWriterWhoseStartHasExpiredGoesOnFromTheTrashOrFails(t *testing.T) {
 		close  error
 		want   string
 	}{
-		"replaced": {replace, nil, "head tail"},
+		"replaced": {replace, syscall.ESTALE, "head tail"},
 		"removed with its directory": {func(r *rig) {
 			r.committed(r.other.Begin().RemoveAll("/run", client.Guarded{Force: true}).Commit(r.Context()))
 		}, syscall.ESTALE, "head tail"},
@@ -244,6 +244,11 @@ func TestAWriterWhoseStartHasExpiredGoesOnFromTheTrashOrFails(t *testing.T) {
 			r.more(file, "tail")
 			r.fails(file.Close(), c.close)
 			r.awaitReleases(m)
+			if name == "replaced" {
+				r.holds("/run/f", "another")
+				r.trashedBeside("/run/f", c.want)
+				return
+			}
 			if c.close == syscall.ESTALE {
 				_, err := r.other.RestorePath(t.Context(), "/run", client.RestoreOptions{})
 				r.ok(err)

@@ -141,6 +141,34 @@ func resave(t *testing.T, format int) {
 	}
 }
 
+// In format 7, writers who had each emptied a file shared it. In each of these, one mount wrote A and kept a last a.
+func TestTheKeptSavesOfRivalsAreNeverMixed(t *testing.T) {
+	t.Parallel()
+	tr := unpackAs(t, "rivals", 7, "tree")
+	tr.serve()
+	tr.exits(0, "upgrade")
+	for name, want := range map[string]struct{ tree, trash string }{
+		"alone": {"AAa", ""}, "ranks": {"AAaB", ""}, "rerun": {"BBBB", "a"}, "cut": {"BBBB", "AAa"},
+	} {
+		records, err := filepath.Glob(filepath.Join(tr.dir, "kept", name+".*.resave"))
+		tr.ok(err)
+		saved, err := tr.cluster.Client().Resave(t.Context(), records[0], "")
+		tr.ok(err)
+		if want.trash != "" {
+			_, err := tr.cluster.Client().RestoreTrash(t.Context(), saved.TrashID, "/item-"+name)
+			tr.ok(err)
+			if got := tr.exits(0, "cat", "/item-"+name); got != want.trash {
+				t.Errorf("the trash has %q of %s, and not %q", got, name, want.trash)
+			}
+			tr.exits(0, "finish", "/"+name)
+		}
+		if got := tr.exits(0, "cat", "/"+name); got != want.tree {
+			t.Errorf("%s has %q, and not %q", name, got, want.tree)
+		}
+	}
+	tr.exits(0, "fsck", "--data")
+}
+
 // tree is a stored tree that has been unpacked, and a server for it.
 type tree struct {
 	*testing.T
@@ -165,12 +193,16 @@ func (tr tree) read(name string) []byte {
 
 // unpack puts an archive's objects in a new store, and starts a blank server on one prefix of that.
 func unpack(t *testing.T, format int, prefix string) tree {
+	return unpackAs(t, "format", format, prefix)
+}
+
+func unpackAs(t *testing.T, kind string, format int, prefix string) tree {
 	tr := tree{T: t, dir: t.TempDir(), store: fakestoretest.Start(t, fakestore.Calm()).Config}
 	tr.tokens = []string{"admin", "live"}
 	if format >= 6 {
 		tr.tokens = append(tr.tokens, "child", "owner")
 	}
-	packed, err := os.ReadFile(fmt.Sprintf("testdata/format-%d.tar.gz", format))
+	packed, err := os.ReadFile(fmt.Sprintf("testdata/%s-%d.tar.gz", kind, format))
 	tr.ok(err)
 	unzipped, err := gzip.NewReader(bytes.NewReader(packed))
 	tr.ok(err)

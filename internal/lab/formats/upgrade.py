@@ -162,10 +162,9 @@ def main():
     mount = start([old, "mount", "--disk-cache=0", work + "/mnt"], work + "/mount.log")
     try:
         wait_for("the old mount has started", lambda: "mounted on" in open(work + "/mount.log").read())
-        with open(work + "/mnt/late", "w") as late:
-            late.write("by an old mount")
-        assert run(new, "cat", "/late", want=0).stdout == b"by an old mount"
-        run(new, "rm", "--force", "/late", want=0)
+        assert sorted(os.listdir(work + "/mnt")) == ["moved", "put"]
+        assert subprocess.run(["dd", "of=" + work + "/mnt/late"], input=b"by an old mount", capture_output=True).returncode
+        assert "upgrade coppice" in open(work + "/mount.log").read()
     finally:
         mount.terminate()
         mount.wait(300)

@@ -56,6 +56,7 @@ type rival struct {
 	name     string
 	removes  bool
 	replaces bool
+	empties  bool // it gives the same file new content
 	polite   bool // it must be refused while the file is open
 	do       func(j *job, rng *rand.Rand) error
 }
@@ -84,7 +85,7 @@ func byShell(script string, sameMount bool) func(*job, *rand.Rand) error {
 	}
 }
 
-// rewrite opens the output with O_TRUNC. If both then write to one file, as they would on a local disk, neither has it whole.
+// rewrite opens the output with O_TRUNC.
 const rewrite = "rewrite on another mount"
 
 // moveOfDirectory may come before tee has opened the output, since a rival waits only for the program that feeds tee.
@@ -96,7 +97,7 @@ var rivals = []rival{
 	{name: "rm -r --force", removes: true, do: byCommand("rm -r --force DIR")},
 	{name: "rm", removes: true, polite: true, do: byCommand("rm OUT")},
 	{name: "put --replace", replaces: true, polite: true, do: byCommand("put --replace - OUT")},
-	{name: "put --replace --force", replaces: true, do: byCommand("put --replace --force - OUT")},
+	{name: "put --replace --force", replaces: true, empties: true, do: byCommand("put --replace --force - OUT")},
 	{name: "mv --replace", replaces: true, polite: true, do: byCommand("mv --replace OTHER OUT")},
 	{name: "mv --replace --force", replaces: true, do: byCommand("mv --replace --force OTHER OUT")},
 	{name: moveOfDirectory, do: byCommand("mv DIR ELSEWHERE")},
@@ -106,7 +107,7 @@ var rivals = []rival{
 	{name: "rm -rf on another mount", removes: true, do: byShell(`rm -rf "$ROOT/run"`, false)},
 	{name: "rename on its mount", replaces: true, do: byShell(`mv -f "$ROOT/other" "$ROOT/run/out"`, true)},
 	{name: "rename on another mount", replaces: true, do: byShell(`mv -f "$ROOT/other" "$ROOT/run/out"`, false)},
-	{name: rewrite, replaces: true, do: byShell(`dd bs=1M iflag=fullblock status=none conv=fsync of="$ROOT/run/out"`, false)},
+	{name: rewrite, replaces: true, empties: true, do: byShell(`dd bs=1M iflag=fullblock status=none conv=fsync of="$ROOT/run/out"`, false)},
 	{name: "S3 PUT", replaces: true, do: func(j *job, rng *rand.Rand) error {
 		bucket, key := object(j.out)
 		_, err := oneOf(rng, j.endpoints...).PutObject(j.ctx, &s3.PutObjectInput{Bucket: bucket, Key: key, Body: bytes.NewReader(blob(j.other))})
@@ -444,6 +445,10 @@ func (j *job) judge(rng *rand.Rand) {
 	if j.rival.polite && rivalDone && j.opened > 0 && j.opened < j.rivalCall && j.rivalReturn < j.closing && !mountHarmed && j.m.timeout > impatient {
 		broken("P39 an open file was taken without --force", "It had a live writer at %.2f", j.opened.Seconds())
 	}
+	displaced := j.rival.empties && rivalDone && j.opened > 0 && j.opened < j.rivalCall && j.rivalReturn < j.closing
+	if displaced && j.code == 0 && j.way.checksClose && !j.troubled(j.started) {
+		broken("P40 a job is not told that its output was replaced", "Its close should have given ESTALE")
+	}
 	if j.replaced > 0 && !j.mayHaveReplaced(j.replaced) {
 		broken("P9 a job's output has another file's bytes", "They were read at %.2f", j.replaced.Seconds())
 	}
@@ -478,7 +483,7 @@ func (j *job) judge(rng *rand.Rand) {
 		if j.isStray(name, f.data) {
 			broken("P9 a job's output has another file's bytes", "%s. Left are%s", name, left)
 		}
-		if strings.HasPrefix(name, "trashed-") && !f.unfinished && len(f.data) > 0 && j.isPart(f.data) && !j.gaveUp() && j.rival.name != rewrite && !(j.way.name == "append" && j.rival.replaces) {
+		if strings.HasPrefix(name, "trashed-") && !f.unfinished && len(f.data) > 0 && j.isPart(f.data) && !j.gaveUp() && !(j.way.name == "append" && j.rival.replaces) {
 			broken("P37 a part is in the trash as a whole file", "%s. Left are%s", name, left)
 		}
 	}
@@ -498,7 +503,7 @@ func (j *job) judge(rng *rand.Rand) {
 		broken("P24 the file that replaced an open one is lost", "Left are%s", left)
 	}
 	name := holder(j.whole, true)
-	inPieces := j.way.name == "append" && j.rival.replaces || j.rival.name == rewrite // appends go on to the new file
+	inPieces := j.way.name == "append" && j.rival.replaces // appends go on to the new file
 	for i := range j.pieces {
 		inPieces = inPieces && holder(piece(j.whole, i, j.pieces), false) != ""
 	}
@@ -580,7 +585,7 @@ func (j *job) judgeParts(broken func(promise, format string, args ...any), left 
 	told := map[string]bool{}
 	for _, p := range j.parts {
 		promise := "P37 a part passes for the whole"
-		if j.gaveUp() && (p.when > j.closing || j.way.name == "tee") || (j.way.name == "append" && j.rival.replaces || j.rival.name == rewrite) && p.when == 0 {
+		if j.gaveUp() && (p.when > j.closing || j.way.name == "tee") || j.way.name == "append" && j.rival.replaces && p.when == 0 {
 			continue
 		} else if j.way.name == "fsync" && p.size > early {
 			promise += ", after a later fsync"

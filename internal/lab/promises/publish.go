@@ -73,6 +73,13 @@ func (w *publish) round(rng *rand.Rand, hands []*hand, root string) {
 		})
 	}
 	wg.Wait()
+	told := 0 // Of those who each empty one file, all but the last are told that they have lost it.
+	for i, err := range errs {
+		if way == "direct" && err == syscall.ESTALE {
+			errs[i] = nil
+			told++
+		}
+	}
 	if firstOf(errs...) != nil {
 		w.count("publish rounds with an error")
 		if !w.troubled(began) && w.now()-began < w.history {
@@ -80,9 +87,8 @@ func (w *publish) round(rng *rand.Rand, hands []*hand, root string) {
 		}
 		return
 	}
-	quick := w.now()-began < 600*time.Millisecond // later, an open with O_TRUNC may have met the other's file, and both write one file
-	if way == "direct" && !quick {
-		return
+	if way == "direct" && told != len(hands)-1 && !w.troubled(began) {
+		w.violation("P40 the wrong writers are told of a replacement", "%d of the %d who emptied %s got ESTALE", told, len(hands), final)
 	}
 	files, err := w.remains(c, root)
 	if w.now()-began >= w.options.trash-2*time.Second || classify(err) == nothing && w.troubled(began) || w.unexpected(err, "gathering "+root) {

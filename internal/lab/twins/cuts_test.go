@@ -11,8 +11,8 @@ import (
 	"github.com/coppicefs/coppice/client"
 )
 
-// writeAfterCut writes a file that another mount has truncated, or that a rival has written. The write may go to the
-// file as it is, or bring back what its writer had. The twins then differ, so the file is closed, checked and removed.
+// writeAfterCut writes a file that another mount has truncated. If that has emptied it, the write may go to the
+// trash with what its writer had, and a close must then say so. The twins then differ, so the file is closed, checked and removed.
 func (w *world) writeAfterCut(s *site) {
 	h := w.someHolder(s, func(h *holder) bool {
 		return h.kind != mapping && h.writes() && h.file.path != "" && len(h.file.unsaved) == 0 && !h.mayChange()
@@ -23,9 +23,9 @@ func (w *world) writeAfterCut(s *site) {
 	file := h.file
 	displaced, before, err := w.sdk.WithUnfinished().ReadFile(w.t.Context(), file.path)
 	w.check(err)
-	file.mayLack = s
 	c := w.someBytes([...]string{descriptor: "write", childProcess: "exit"}[h.kind], h)
 	w.do(s, c)
+	refused := w.last.Errno == unix.ESTALE
 	w.changed(h, c)
 	told := h.kind == childProcess && w.last.Text != "<nil>"
 	if h.kind == descriptor {
@@ -35,43 +35,37 @@ func (w *world) writeAfterCut(s *site) {
 	}
 	for _, each := range w.holdersOf(file, func(*holder) bool { return true }) {
 		w.do(each.site, call{Op: [...]string{"close", "unmap", "kill"}[each.kind], Slot: each.slot})
-		told = told || w.last.Errno == unix.EIO
+		told = told || w.last.Errno == unix.ESTALE
 		w.holders = filter(w.holders, func(other *holder) bool { return other != each })
 	}
 
-	got, after, err := w.sdk.WithUnfinished().ReadFile(w.t.Context(), file.path)
+	got, _, err := w.sdk.WithUnfinished().ReadFile(w.t.Context(), file.path)
 	w.check(err)
 	inPlace := bytes.Equal(got, file.past[len(file.past)-1].bytes)
 	switch {
-	case !inPlace && !slices.ContainsFunc(h.ownFiles(), func(own []byte) bool { return bytes.Equal(got, own) }):
-		w.wrong("%s has %s, which is not what %v makes of any file that its writer had", file.path, digest(got), c)
-	case told && !h.hasHoleIn(got):
-		w.wrong("a close of %s has failed, though no byte has given way to a hole", file.path)
-	case told != after.Unfinished && (told || (!file.deadName && (inPlace || !file.abandoned))):
-		w.wrong("%s: a close has failed: %v; it is unfinished: %v", file.path, told, after.Unfinished)
-	case !inPlace && len(displaced) > 0 && !w.trashedSince(before.Version, displaced):
-		w.wrong("%s had %s, which the trash lacks", file.path, digest(displaced))
+	case inPlace:
+	case !h.replaced || !bytes.Equal(got, displaced):
+		w.wrong("%s has %s, which is neither what it had nor what %v makes of that", file.path, digest(got), c)
+	case refused || (h.kind == childProcess && told):
+	case !told:
+		w.wrong("%s lacks %v, and no close has failed", file.path, c)
+	case !w.trashedSince(before.Version, h.ownFiles()):
+		w.wrong("the trash lacks what %v makes of any file that its writer had", c)
 	}
 	_, err = w.removeAndFetch(file.path)
 	w.check(err)
 }
 
 // ownFiles returns what the last change, which is a write through h, makes of each file that its mount may have had:
-// a state since its open, or just what that mount has written since it made or emptied the file.
+// a state since its open, or the empty file that it made.
 func (h *holder) ownFiles() (files [][]byte) {
 	past := h.file.past
 	write := past[len(past)-1].change
-	var output []byte
-	for i, former := range past {
-		if i+1 >= h.since {
-			files = append(files, write.applyTo(former.bytes))
-		}
-		if former.by.site == h.site {
-			output = former.change.applyTo(output)
-		}
+	for _, former := range past[max(h.since, 1)-1:] {
+		files = append(files, write.applyTo(former.bytes))
 	}
-	if _, rewrites := h.file.outputs[h.site]; rewrites || h.since == 0 {
-		files = append(files, output)
+	if h.since == 0 {
+		files = append(files, write.applyTo(nil))
 	}
 	return files
 }
@@ -86,17 +80,13 @@ func (c call) applyTo(file []byte) []byte {
 	return file
 }
 
-// hasHoleIn reports whether some bytes have a zero where a write has been made that h need not have seen.
-func (h *holder) hasHoleIn(now []byte) bool {
-	return slices.ContainsFunc(h.file.past, func(former state) bool {
-		c := former.change
-		theirs := former.by.site != h.site || (h.parted && former.by.description != h.description)
-		return theirs && c.Op != "truncate" && bytes.IndexByte(now[min(c.Offset, len(now)):min(c.Offset+c.Size, len(now))], 0) >= 0
-	})
+// isMapped reports whether a mapping has changed e. Linux writes that back through any of the mount's descriptions.
+func (e *entry) isMapped() bool {
+	return slices.ContainsFunc(e.past, func(s state) bool { return s.by.kind == mapping })
 }
 
-// trashedSince reports whether a file with some bytes has gone to the trash after a version.
-func (w *world) trashedSince(version uint64, want []byte) (found bool) {
+// trashedSince reports whether one of some files has gone to the trash after a version.
+func (w *world) trashedSince(version uint64, wanted [][]byte) (found bool) {
 	ctx := w.t.Context()
 	for item, err := range w.sdk.Trash(ctx) {
 		w.check(err)
@@ -109,7 +99,7 @@ func (w *world) trashedSince(version uint64, want []byte) (found bool) {
 		w.check(err)
 		_, err = w.sdk.Remove(ctx, "/item", client.RemoveOptions{SkipTrash: true})
 		w.check(err)
-		found = found || bytes.Equal(got, want)
+		found = found || slices.ContainsFunc(wanted, func(want []byte) bool { return bytes.Equal(got, want) })
 	}
 	return found
 }

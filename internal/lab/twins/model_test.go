@@ -27,14 +27,9 @@ type entry struct {
 	lockers      map[*site]bool // These may hold locks on it.
 	past         []state        // Each change has added one.
 	firstUnsaved int            // So many of those are known to have been saved.
-	mayLack      *site          // This mount may have brought back an output that has a hole where another's bytes were.
-	// outputs has the mounts that have made or emptied it, and are still writing it. It is true for those that have
-	// been so together with another, and are therefore rivals.
-	outputs map[*site]bool
-	// abandoned says that a mount has left a content that it was writing, for another. See TestStoryOfAnAbandonedEditThatIsWonBack.
-	abandoned bool
-	deadLock  bool // A killed mount may still hold one.
-	deadName  bool // A killed mount may have left it unfinished.
+	displacing   bool           // It has been emptied while another mount may have been writing it.
+	deadLock     bool           // A killed mount may still hold one.
+	deadName     bool           // A killed mount, or a hole while it was displacing, may have left it unfinished.
 }
 
 // state is what a change has left of a file.
@@ -63,12 +58,11 @@ type description struct {
 
 	stale      bool // It need not show a change that was made since it was opened or locked.
 	stalePages bool // Its mappings need not.
-	cut        bool // That change was a truncation, after which a write here may bring the former bytes back.
+	cut        bool // That change was a truncation, after which a write here may go to the trash.
 	parted     bool // It has been cut at some time, so descriptors that were opened since may have another buffer.
 	edited     bool // Something has been written through it at an offset.
-	replaced   bool // Another mount has opened its file with O_TRUNC.
+	replaced   bool // A holder that it does not share its buffer with has emptied its file.
 	locker     bool // A lock has been asked for through it.
-	sawEmpty   bool // If it is stale too, a write of the first byte may replace the file as a whole.
 }
 
 func (d *description) writes() bool { return d.flags&unix.O_ACCMODE != unix.O_RDONLY }
@@ -105,9 +99,7 @@ func (e *entry) knownTo(s *site) bool {
 // mayChange reports whether a write through h must have the effect that it has locally.
 // For the others, see writeAfterCut.
 func (h *holder) mayChange() bool {
-	mayPart := h.stale && h.file.outputs[h.site]
-	replaces := h.cut || mayPart || h.kind == childProcess && h.sawEmpty && h.stale
-	return h.writes() && h.seesAll() && (!replaces || h.flags&unix.O_APPEND != 0)
+	return h.writes() && h.seesAll() && (!h.cut || h.flags&unix.O_APPEND != 0)
 }
 
 // model is what the test knows beside the local tree.
@@ -129,7 +121,7 @@ func (w *world) survey(actor *site) {
 		e := w.entries[st.Ino]
 		if e == nil {
 			e = &entry{number: len(w.entries), kind: st.Mode & unix.S_IFMT}
-			e.lockers, e.outputs, e.views = map[*site]bool{}, map[*site]bool{}, map[*site]int{}
+			e.lockers, e.views = map[*site]bool{}, map[*site]int{}
 			w.entries[st.Ino] = e
 		}
 		path = filepath.Join("/", strings.TrimPrefix(path, w.local))
@@ -145,9 +137,6 @@ func (w *world) survey(actor *site) {
 		w.present = append(w.present, e)
 		return nil
 	}))
-	for _, h := range w.holders {
-		h.sawEmpty = h.sawEmpty || h.file.size == 0
-	}
 	for _, e := range before {
 		if !slices.Contains(w.present, e) {
 			e.path, e.remover = "", actor
@@ -182,14 +171,17 @@ func (w *world) changed(writer *holder, c call) {
 	}
 	if !cut && writer.flags&unix.O_APPEND != 0 {
 		c.Offset = file.size - c.Size
-		file.abandoned = file.abandoned || writer.replaced
 	}
 	file.unsaved = append(file.unsaved, writer)
 	writer.edited = writer.edited || (!cut && writer.flags&unix.O_APPEND == 0)
+	if cut && c.Size == 0 {
+		w.emptied(writer)
+	}
 	if file.path != "" {
 		now, err := os.ReadFile(w.local + file.path)
 		w.check(err)
 		file.past = append(file.past, state{writer, c, now})
+		file.deadName = file.deadName || (file.displacing && slices.Contains(now, 0))
 	}
 	w.partViews(file, writer.site)
 	apart := func(h *holder) bool { return h.site != writer.site || h.view != writer.view }
@@ -204,13 +196,13 @@ func (w *world) changed(writer *holder, c call) {
 	}
 }
 
-// noteOutput notes that a mount has made or emptied a file.
-func (e *entry) noteOutput(s *site) {
-	if _, known := e.outputs[s]; !known {
-		e.outputs[s] = false
-	}
-	for each := range e.outputs {
-		e.outputs[each] = e.outputs[each] || len(e.outputs) > 1
+// emptied notes that a holder has taken its file from those who do not share its buffer.
+func (w *world) emptied(writer *holder) {
+	file := writer.file
+	file.displacing = file.deadName || slices.ContainsFunc(file.past, func(s state) bool { return s.by.site != writer.site && s.by.kind == mapping })
+	for _, h := range w.holdersOf(file, func(h *holder) bool { return h.site != writer.site || h.cut || writer.parted }) {
+		h.replaced = h.replaced || h.description != writer.description
+		file.displacing = file.displacing || (h.writes() && h.site != writer.site)
 	}
 }
 

@@ -163,21 +163,14 @@ func (w *world) openAs(s *site, target string, flags int) *holder {
 	}
 	emptied := flags&unix.O_TRUNC != 0
 	d := &description{site: s, file: file, flags: flags, named: emptied || len(w.entries) > known}
-	d.view, d.sawEmpty, d.since = file.views[s], file.size == 0, file.firstUnsaved
+	d.view, d.since = file.views[s], file.firstUnsaved
 	if !file.knownTo(s) {
 		d.stale, d.stalePages, d.cut = true, true, true
 		file.views[s]++
 	}
 	h := &holder{d, descriptor, w.slots}
-	if d.named {
-		file.noteOutput(s)
-	}
 	if emptied {
-		file.abandoned = file.abandoned || len(w.holdersOf(file, func(other *holder) bool { return other.site == s && other.writes() })) > 0
 		w.changed(h, call{Op: "truncate"})
-		for _, other := range w.holdersOf(file, func(other *holder) bool { return other.site != s || other.cut }) {
-			other.replaced = true
-		}
 	}
 	w.holders = append(w.holders, h)
 	return h
@@ -203,9 +196,6 @@ func (w *world) share(s *site) {
 func (w *world) someBytes(op string, h *holder) call {
 	size := 1 + w.IntN(pick(w, 10, 10, 300, 300, 5000, 5000, 100_000))
 	offset := w.IntN(h.file.size + 10)
-	if h.sawEmpty && h.stale {
-		offset = max(offset, 1)
-	}
 	return call{Op: op, Slot: h.slot, Offset: offset, Size: size, Fill: byte(1 + w.IntN(255))}
 }
 
@@ -234,9 +224,6 @@ func (w *world) truncate(s *site) {
 		size := pick(w, 0, w.IntN(h.file.size+5000))
 		c := call{Op: "truncate", Slot: h.slot, Size: size}
 		w.do(s, c)
-		if size == 0 {
-			h.file.noteOutput(s)
-		}
 		w.changed(h, c)
 	}
 }
@@ -282,9 +269,6 @@ func (w *world) release(h *holder) {
 		w.changed(h, c)
 	}
 	w.holders = filter(w.holders, func(other *holder) bool { return other != h })
-	if len(w.holdersOf(h.file, func(other *holder) bool { return other.site == h.site && other.writes() })) == 0 {
-		delete(h.file.outputs, h.site)
-	}
 	if h.kind != mapping {
 		w.saved(h, false)
 	}
@@ -336,8 +320,6 @@ func (w *world) lockBy(h *holder, c call, takes bool) {
 		return
 	}
 	h.file.lockers[h.site] = true
-	movesOn := func(other *holder) bool { return other.site == h.site && other.writes() && other.replaced }
-	h.file.abandoned = h.file.abandoned || len(w.holdersOf(h.file, movesOn)) > 0
 	if h.seesAll() {
 		h.stale, h.cut = false, false
 		h.stalePages = h.stalePages && len(h.file.unsaved) > 0

@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/coppicefs/coppice/internal/lab/known"
 )
 
 var (
@@ -55,7 +53,6 @@ func (w *world) wanderUnderFaults() {
 
 // With this seed, one mount empties a file and writes it with gaps, another appends, and the first removes it and writes on.
 func TestAFileThatTwoMountsWroteIsClosedWithoutAnErrorByTheOneThatRemovedIt(t *testing.T) {
-	known.Bug(t)
 	play(t, 920055, (*world).wanderUnderFaults)
 }
 
@@ -82,21 +79,6 @@ var stories = map[string]func(w *world, here, elsewhere *site){
 		w.do(here, call{Op: "flock", Slot: after.slot, Flags: unix.LOCK_EX})
 		w.do(here, call{Op: "map", Slot: after.slot, New: after.slot, Flags: unix.PROT_READ})
 		w.do(here, call{Op: "load", Slot: after.slot, Size: 50_000})
-	},
-	"a writer that never emptied a file is no rival": func(w *world, here, elsewhere *site) {
-		w.openAs(elsewhere, "/file", unix.O_RDWR|unix.O_CREAT|unix.O_TRUNC)
-		job := w.openAs(here, "/file", unix.O_RDWR|unix.O_TRUNC)
-		w.do(here, call{Op: "write", Slot: job.slot, Size: 10, Fill: 1})
-		w.save(job)
-		w.openAs(here, "/file", unix.O_RDWR|unix.O_TRUNC)
-		log := w.openAs(elsewhere, "/file", unix.O_WRONLY|unix.O_APPEND)
-		for range 2 {
-			w.do(here, call{Op: "truncate", Slot: job.slot})
-			w.do(elsewhere, call{Op: "write", Slot: log.slot, Size: 100, Fill: 2})
-			w.save(log)
-		}
-		w.do(here, call{Op: "write", Slot: job.slot, Offset: 50, Size: 10, Fill: 3})
-		w.release(job)
 	},
 	"a name that was long absent is seen as soon as it is made": (*world).makeAbsentName,
 	"a busy directory is gone as soon as it is moved":           (*world).moveBusyDirectory,

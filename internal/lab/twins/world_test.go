@@ -213,10 +213,16 @@ func (w *world) excused(s *site, c call, e *entry, got, want result) bool {
 	if i := w.indexOf(c.Slot); i >= 0 && (c.Op == "flock" || c.Op == "fcntl") {
 		return want.Errno == 0 && got.Errno == unix.ESTALE && w.hasOldWriter(w.holders[i])
 	}
+	if i := w.indexOf(c.Slot); i >= 0 && c.Op == "write" { // Another's lock has taken its mount on to the new content.
+		h := w.holders[i]
+		return h.replaced && h.cut && got.Errno == unix.ESTALE && h.file.lockers[s]
+	}
 	if i := w.indexOf(c.Slot); i >= 0 && (c.Op == "close" || c.Op == "exit") {
 		h := w.holders[i]
-		if h.file.mayLack == s {
-			return h.writes() && (got.Errno == unix.EIO || c.Op == "exit")
+		lost := h.replaced && (h.edited || h.kind != descriptor || h.file.isMapped())
+		holes := h.file.displacing && h.file.deadName
+		if h.writes() && ((lost && got.Errno == unix.ESTALE) || (holes && got.Errno == unix.EIO) || ((lost || holes) && c.Op == "exit")) {
+			return true
 		}
 		// A close fails if another client has removed what was written.
 		return h.writes() && h.file.path == "" && h.file.remover != s && (got.Errno == unix.ESTALE || c.Op == "exit")

@@ -140,5 +140,8 @@ func upgradeFinish(finish *api.Op) {
 	if !save.IsOfFormat7() {
 		save.EditedIn = cmp.Or(save.EditedIn, save.Start.GetVersion(), finish.Base.GetVersion())
 	}
+	if save.Settle && save.Sent == nil {
+		save.Sent, save.BaseSize = new(api.Sent), api.MaxFile
+	}
 	save.OldOutput, save.OldInPlace = nil, false
 }
