@@ -36,11 +36,12 @@ func TestAFileThatIsMadeFromAnEditOfAPartIsNotWhole(t *testing.T) {
 			whole := &write.Destination{Path: to, Whole: true}
 			ok(t, second(edit(servertest.LiveWriter(t, c, from)).SaveTo(ctx, whole, finishing)))
 		},
-		"win": func(from, to string) {
+		"displaced": func(from, to string) {
 			h := edit(servertest.LiveWriter(t, c, from))
 			must(t)(c.Put(ctx, from, []byte("another's"), client.PutOptions{Replace: true, Force: true}))
-			ok(t, second(h.Save(ctx, finishing)))
-			must(t)(c.Move(ctx, from, to, client.MoveOptions{}))
+			saved, err := h.Save(ctx, finishing)
+			ok(t, err)
+			must(t)(c.RestoreTrash(ctx, saved.TrashID, to))
 		},
 		"trash": func(from, to string) {
 			h := edit(servertest.LiveWriter(t, c, from))

@@ -224,7 +224,7 @@ func TestASaveThatWasOvertakenIsNeitherLostNorMadeAgain(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := servertest.Start(t, 1), t.Context()
 	for then, want := range map[string]string{
-		"close": "f=other trash=one two", "sync": "f=other trash=one two", "append": "f=other+", "edit": "f=One two",
+		"close": "f=other trash=one two", "sync": "f=other trash=one two", "append": "f=other+", "edit": "f=other trash=One two",
 	} {
 		s, f := new(saboteur), "/"+then+"/f"
 		c := dialWith(t, cluster, s.use)

@@ -46,7 +46,7 @@ func TestWhereKeptChangesGo(t *testing.T) {
 		{"append, open", "remove", "new", "new?=base+", false},
 		{"edit", "move put", "", "f=other g=Base", false},
 		{"edit", "move put", "g", "f=other g=Base", false},
-		{"edit", "put", "", "f=Base", false},
+		{"edit", "put", "", "f=other trash=Base", false},
 		{"edit", "abandon", "", "f=Base", false},
 		{"rewrite", "put", "", "f=new", false},
 		{"rewrite", "remove put", "f", "f=new", false},

@@ -51,6 +51,19 @@ func TestOfTwoWritersThatEmptyOneFileTheOtherIsRefused(t *testing.T) {
 	wantFile(t, c, "/f", []byte("Hc"))
 }
 
+func TestAWriterGoesOnAfterTheAnswerToItsEmptyingWasLost(t *testing.T) {
+	t.Parallel()
+	var s saboteur
+	c := dialWith(t, servertest.Start(t, 1), s.use)
+	put(t, c, "/f")
+	w := openWriter(t, c, "/f")
+	ok(t, errors.Join(w.Truncate(0), second(w.Write([]byte("one")))))
+	s.arm(false)
+	wantCode(t, second(w.Sync()), client.ErrUnknown)
+	ok(t, errors.Join(second(w.Write([]byte(" two"))), second(w.Sync())))
+	wantFile(t, c, "/f", []byte("one two"))
+}
+
 func TestAKeptOutputIsNotMixedWithThatOfARerun(t *testing.T) {
 	c, ctx := start(t), t.Context()
 	put(t, c, "/f")

@@ -62,9 +62,9 @@ func TestAWritersWholeOutputOutlivesItsFile(t *testing.T) {
 	first := bytes.Repeat([]byte("first"), api.MaxInline)
 	for _, c := range []struct {
 		meanwhile, rest string
-		item            string // The output is in the trash with this path, or else still at /run/out.
+		item            string // The output is in the trash and is restored to this path.
 	}{
-		{"put /run/out other -replace -force", "rest", ""},
+		{"put /run/out other -replace -force", "rest", "/beside"},
 		{"rm /run -r -force", "rest", "/run/out"},
 		{"rm /run -r -force", "", "/run/out"},
 		{"mv /run /moved; rm /moved -r -force; mkdir /moved; mv /moved /run", "rest", "/moved/out"},
@@ -82,30 +82,14 @@ func TestAWritersWholeOutputOutlivesItsFile(t *testing.T) {
 			s.do(op)
 		}
 		saved := s.save(h, []byte(c.rest), len(first), finishing)
-		if c.item != "" {
-			s.do(optest.Ops("mkdir -p /run; mkdir -p /moved")...)
-			s.do(&api.Op{Op: &api.Op_RestoreTrash{RestoreTrash: &api.RestoreTrash{Id: saved.TrashID}}})
+		s.do(optest.Ops("mkdir -p /run; mkdir -p /moved")...)
+		restore := &api.RestoreTrash{Id: saved.TrashID}
+		if c.item == "/beside" {
+			restore.To = c.item
 		}
-		s.expect(cmp.Or(c.item, "/run/out"), append(bytes.Clone(first), c.rest...), 0o600)
+		s.do(&api.Op{Op: &api.Op_RestoreTrash{RestoreTrash: restore}})
+		s.expect(c.item, append(bytes.Clone(first), c.rest...), 0o600)
 		s.do(optest.Ops("mkdir -p /moved; rm /moved -r -force")...)
 	}
 }
 
-func TestTwoWritersTruncateAnEmptyFile(t *testing.T) {
-	s := newScene(t)
-	for path, c := range map[string]struct {
-		offset int // The first writer's bytes go here, and the second's at the start.
-		want   string
-	}{
-		"/ranks": {2, "bbaaaa"},
-		"/jobs":  {0, "bb"},
-	} {
-		s.do(optest.Parse("put " + path))
-		a, b := servertest.OpenFile(t, s.client, path), servertest.OpenFile(t, s.client, path)
-		s.save(a, nil, 0, write.SaveOptions{Rewrite: true})
-		s.save(b, nil, 0, write.SaveOptions{Rewrite: true})
-		s.save(a, []byte("aaaa"), c.offset, finishing)
-		s.save(b, []byte("bb"), 0, finishing)
-		s.expect(path, []byte(c.want), 0o644)
-	}
-}

@@ -165,7 +165,7 @@ func TestWritersWhoMayNotReadTruncateAnEmptyFile(t *testing.T) {
 		offset int64 // The first writer's bytes go here, and the second's at the start.
 		want   string
 	}{
-		"ranks": {2, "bbaaaa"},
+		"ranks": {2, "bb"},
 		"jobs":  {0, "bb"},
 	} {
 		a, b := l.create(h, dir, name), l.create(h, dir, name)

@@ -124,10 +124,10 @@ func (tx transaction) takeSaveStart(index int, op *api.Patch) (start, error) {
 	if err == nil {
 		err = tx.secureStart(prepared[0], op.GetSave())
 	}
+	needless := op.Empties() || (op.GetSave().GetSent() != nil && op.GetSave().GetBaseSize() == 0)
 	// A writer who may not read its file must still be able to finish.
-	if errors.Is(err, api.Code_EXPIRED) || (errors.Is(err, api.Code_DENIED) && len(op.GetEdits()) == 0) {
-		wasEmpty := op.GetSave().GetSent() != nil && op.GetSave().GetBaseSize() == 0
-		return start{lost: !op.Empties() && !wasEmpty}, nil
+	if errors.Is(err, api.Code_EXPIRED) || (errors.Is(err, api.Code_DENIED) && (needless || len(op.GetEdits()) == 0)) {
+		return start{lost: !needless}, nil
 	}
 	if err != nil {
 		return start{}, err

@@ -127,7 +127,7 @@ func TestAFileThatIsReplacedBetweenItsLastSaveAndItsCloseIsWholeInTheTrash(t *te
 	m := r.mount(Config{})
 	file := r.openSynced(m, "f", "all of it")
 	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
-	r.ok(file.Close())
+	r.fails(file.Close(), syscall.ESTALE)
 	r.awaitReleases(m)
 	r.holds("/f", "another")
 	r.trashedBeside("/f", "all of it")
@@ -298,7 +298,7 @@ func TestAReplacedFileThatALockHasBroughtIsNotWholeInTheTrash(t *testing.T) {
 	r.ok(flock(file, syscall.LOCK_EX))
 	r.ok(flock(file, syscall.LOCK_UN))
 	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
-	r.ok(file.Close())
+	r.fails(file.Close(), syscall.ESTALE)
 	r.awaitReleases(m)
 	if whole := r.wholeInTrash(); !slices.Equal(whole, []string{"/f"}) { // That is what the edit overwrote.
 		t.Fatalf("%q pass for whole", whole)
@@ -314,7 +314,7 @@ func TestAReplacedFileThatAnotherHadResumedIsNotWholeInTheTrash(t *testing.T) {
 	r.ok(r.open(rival.at("f"), 0, "ALL").Sync())
 	r.lookAt(m)
 	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
-	r.ok(file.Close())
+	r.fails(file.Close(), syscall.ESTALE)
 	r.awaitReleases(m)
 	if whole := r.wholeInTrash(); !slices.Equal(whole, []string{"/f"}) { // That is what the edit overwrote.
 		t.Fatalf("%q pass for whole", whole)
@@ -331,10 +331,12 @@ func TestAMountWhoseFileWasFinishedByHandDoesNotFinishForAnotherWhoHasDiedSince(
 		r.declareWhole(path)
 		r.appendAndDie(path, " half")
 		r.lookAt(m)
+		var want error
 		if name == "replaced" {
 			r.committed(r.other.Put(t.Context(), path, []byte("another"), client.PutOptions{Replace: true, Force: true}))
+			want = syscall.ESTALE
 		}
-		r.ok(file.Close())
+		r.fails(file.Close(), want)
 		r.awaitReleases(m)
 	}
 	if whole := r.wholeInTrash(); len(whole) > 0 {
@@ -343,7 +345,6 @@ func TestAMountWhoseFileWasFinishedByHandDoesNotFinishForAnotherWhoHasDiedSince(
 	r.holdsUnfinished("/left", "all of it half")
 }
 
-// Its unsaved bytes take the name back, in a new entry that counts nobody else.
 func TestAMountWhoseFileWasFinishedByHandKnowsALaterDeadWriterFromItself(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
@@ -355,8 +356,7 @@ func TestAMountWhoseFileWasFinishedByHandKnowsALaterDeadWriterFromItself(t *test
 	_, err := file.WriteAt([]byte("A"), 0)
 	r.ok(err)
 	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
-	r.ok(file.Close())
-	r.awaitReleases(m)
+	r.closesDisplaced(m, file, "/f")
 	r.holdsUnfinished("/f", "All of it half")
 }
 

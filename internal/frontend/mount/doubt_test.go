@@ -423,7 +423,7 @@ func TestAReplacedFileIsWholeInTheTrashThoughItsNewClaimWasInDoubt(t *testing.T)
 	r.lookAt(m)
 	deaf.Store(false)
 	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
-	r.ok(file.Close())
+	r.fails(file.Close(), syscall.ESTALE)
 	r.awaitReleases(m)
 	r.trashedBeside("/f", "all of it")
 }
@@ -448,7 +448,7 @@ func TestAMountWhoseNewClaimIsInDoubtDoesNotTakeALiveWriterForItself(t *testing.
 	r.committed(r.other.Begin().Patch(&api.Patch{Path: "/f", Edits: []*api.Edit{edit}}).Commit(t.Context()))
 	r.lookAt(m)
 	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
-	r.ok(file.Close())
+	r.fails(file.Close(), syscall.ESTALE)
 	r.awaitReleases(m)
 	if whole := r.wholeInTrash(); len(whole) > 0 {
 		t.Fatalf("%q pass for whole", whole)
@@ -507,9 +507,8 @@ func TestARewriteWhoseFirstSaveTimedOutDoesNotTakeOverItsSuccessor(t *testing.T)
 	r.holdsUnfinished(path, "headline")
 	private := client.Metadata{Mode: new(uint32(0o600))}
 	r.committed(r.other.Put(t.Context(), path, []byte("secret"), client.PutOptions{Replace: true, Force: true, Metadata: private}))
-	if err := errors.Join(file.Close(), appender.Close()); errors.Is(err, syscall.ESTALE) {
-		t.Error("a close gave", err)
-	}
+	r.fails(file.Close(), syscall.ESTALE)
+	r.ok(appender.Close())
 	if info, err := r.other.Stat(t.Context(), path); err != nil || info.Mode != 0o600 {
 		t.Fatal("it has become", info, err)
 	}
@@ -804,7 +803,9 @@ func TestAKeptEditLeavesALaterChmodAlone(t *testing.T) {
 	r.ok(os.Chmod(r.mount(Config{}).at("f"), 0o600))
 	out.Store(false)
 	m.attend()
-	r.holds("/f", "old")
+	r.ok(file.Close())
+	r.holds("/f", "new")
+	r.hasMode(m.at("f"), 0o600)
 }
 
 func TestAKeptEditFollowsARenameOfItsFile(t *testing.T) {

@@ -51,11 +51,11 @@ func (r *rig) closeReplacedLongAgo() {
 	r.unseenBy(m, func() {
 		r.committed(r.other.Put(r.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
 	})
-	r.ok(file.Close())
+	r.fails(file.Close(), syscall.ESTALE)
 	r.awaitReleases(m)
 }
 
-func TestTheCloseOfAReplacedFileSucceedsThoughItsLastSaveHasLeftTheHistory(t *testing.T) {
+func TestAReplacedFileLeavesItsSuccessorAloneThoughItsLastSaveHasLeftTheHistory(t *testing.T) {
 	r := newForgetfulRig(t)
 	r.closeReplacedLongAgo()
 	r.comesToHold("/f", "another")

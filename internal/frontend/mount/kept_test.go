@@ -255,7 +255,7 @@ func TestAFailedSaveShowsInTheStatusUntilItIsMadeGood(t *testing.T) {
 	})
 }
 
-func TestAKeptFileReplacesWhatItWasOpenedToReplace(t *testing.T) {
+func TestAKeptFileThatHasBeenReplacedGoesToTheTrash(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
 	r.ok(os.Mkdir(m.at("run"), 0o755))
@@ -272,7 +272,8 @@ func TestAKeptFileReplacesWhatItWasOpenedToReplace(t *testing.T) {
 		runtime.Gosched()
 	}
 	r.ok(err)
-	r.holds("/run/f", "short")
+	r.holds("/run/f", "a longer file")
+	r.trashedBeside("/run/f", "short")
 }
 
 func TestAResavedFileIsWholeJustIfItHadBeenClosed(t *testing.T) {

@@ -355,7 +355,7 @@ func TestFlockHoldsAcrossMounts(t *testing.T) {
 	r.reads(holder, "a shell's > rewrites it")
 	r.ok(flock(rival, unix.LOCK_SH|unix.LOCK_NB))
 	r.fails(flock(neighbour, unix.LOCK_EX|unix.LOCK_NB), syscall.EAGAIN)
-	r.ok(holder.Close())
+	r.fails(holder.Close(), syscall.ESTALE) // What it wrote before its lock is in the trash.
 	r.ok(rival.Close())
 	r.ok(flock(neighbour, unix.LOCK_EX))
 }

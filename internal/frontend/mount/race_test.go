@@ -181,19 +181,6 @@ func TestATokenForOneProjectFollowsMovesInIt(t *testing.T) {
 	r.holds("/lab/mine/done/f", "result")
 }
 
-func TestTheLastCloseWinsAndTheOtherIsInTheTrash(t *testing.T) {
-	r := newRig(t)
-	m, elsewhere := r.mount(Config{}), r.mount(Config{})
-	file := r.open(m.at("f"), os.O_CREATE|os.O_EXCL, "last")
-	r.write(elsewhere.at("f"), "earlier")
-	r.shows(m.at("f"), "earlier")
-	r.ok(file.Close())
-	r.shows(m.at("f"), "last")
-	r.shows(elsewhere.at("f"), "last")
-	if got := r.trash()["/f"]; !slices.Equal(got, []uint64{uint64(len("earlier"))}) {
-		t.Fatal("the trash has", got)
-	}
-}
 
 // races runs many rounds at once, each in a directory of its own.
 func (r *rig) races(round func(dir string) error) {

@@ -363,14 +363,14 @@ func TestACloseMakesADeadWriterLiveAgainSoThatItsMountIsAsked(t *testing.T) {
 	closeAndCheck()
 }
 
-func TestAWriterThatTakesItsNameBackLeavesAWholeFile(t *testing.T) {
+func TestADisplacedWriterLeavesAWholeFile(t *testing.T) {
 	r := newRig(t)
 	m, text := r.mount(eager), noise(100_000)
 	file := r.open(m.at("f"), os.O_CREATE, text)
 	r.awaitWriter("/f", text)
 	r.committed(r.other.Put(t.Context(), "/f", []byte("other"), client.PutOptions{Replace: true, Force: true}))
 	r.more(file, "end")
-	r.ok(file.Close())
+	r.closesDisplaced(m, file, "/f")
 	r.holds("/f", text+"end")
 }
 

@@ -143,14 +143,14 @@ func TestARewriteOfAnEmptyFileKeepsAttributesThatWereSetElsewhere(t *testing.T) 
 	r.ok(err)
 }
 
-func TestAFileThatTakesItsNameBackHasItsLastMode(t *testing.T) {
+func TestADisplacedFileHasItsLastMode(t *testing.T) {
 	r := newRig(t)
 	m, other := r.mount(Config{}), r.mount(Config{})
 	file := r.openSynced(m, "log", "one")
 	r.ok(os.Chmod(other.at("log"), 0o600))
 	r.write(other.at("log"), "another's")
 	r.more(file, "two")
-	r.ok(file.Close())
+	r.closesDisplaced(m, file, "/log")
 	r.shows(other.at("log"), "onetwo")
 	r.hasMode(other.at("log"), 0o600)
 }

@@ -102,7 +102,8 @@ func TestAFileIsReplacedUnderItsWriters(t *testing.T) {
 	for _, path := range []string{"/patched", "/log"} {
 		r.committed(r.other.Put(t.Context(), path, []byte("new"), client.PutOptions{Replace: true}))
 	}
-	r.ok(errors.Join(patched.Close(), log.Close()))
+	r.ok(log.Close())
+	r.closesDisplaced(m, patched, "/patched")
 	r.holds("/patched", "header"+text[6:])
 	r.holds("/log", "newline")
 	if got := r.trash()["/patched"]; !slices.Contains(got, uint64(len("new"))) {

@@ -28,14 +28,28 @@ func (r *rig) editBesideAWriter(m mounted) (*os.File, otherWriter) {
 	return r.open(m.at("f"), 0, "H"), writer
 }
 
-func (r *rig) winsOverAReplacement(m mounted, file *os.File) {
+func (r *rig) losesToAReplacement(m mounted, file *os.File) {
 	r.Helper()
 	r.committed(r.other.Put(r.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
-	r.ok(file.Close())
-	r.awaitReleases(m)
+	r.closesDisplaced(m, file, "/f")
 }
 
-func TestAnEditThatWinsIsNotWholeIfAWriterWasSeenToDieAfterItsOpen(t *testing.T) {
+// closesDisplaced closes a file that another client has replaced, and then puts its item of the trash in that one's place.
+func (r *rig) closesDisplaced(m mounted, file *os.File, path string) {
+	r.Helper()
+	r.fails(file.Close(), syscall.ESTALE)
+	r.awaitReleases(m)
+	for item, err := range r.other.ListTrash(r.Context(), client.TrashOptions{NewestFirst: true}) {
+		r.ok(err)
+		r.committed(r.other.Remove(r.Context(), path, client.RemoveOptions{Force: true}))
+		_, err = r.other.RestoreTrash(r.Context(), item.Id, path)
+		r.ok(err)
+		return
+	}
+	r.Fatal("the trash is empty")
+}
+
+func TestADisplacedEditIsNotWholeIfAWriterWasSeenToDieAfterItsOpen(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
 	file, writer := r.editBesideAWriter(m)
@@ -43,27 +57,27 @@ func TestAnEditThatWinsIsNotWholeIfAWriterWasSeenToDieAfterItsOpen(t *testing.T)
 	writer.die()
 	r.lookAt(m)
 	r.more(file, "A")
-	r.winsOverAReplacement(m, file)
+	r.losesToAReplacement(m, file)
 	r.holdsUnfinished("/f", "HAlf a li")
 }
 
-func TestAnEditThatWinsIsNotWholeIfAWriterDiesUnseen(t *testing.T) {
+func TestADisplacedEditIsNotWholeIfAWriterDiesUnseen(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
 	file, writer := r.editBesideAWriter(m)
 	writer.die()
-	r.winsOverAReplacement(m, file)
+	r.losesToAReplacement(m, file)
 	r.holdsUnfinished("/f", "Half a li")
 }
 
-func TestAnEditThatWinsIsWholeIfTheDeadWritersFileHasBeenFinished(t *testing.T) {
+func TestADisplacedEditIsWholeIfTheDeadWritersFileHasBeenFinished(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
 	r.leaveUnfinished("/f", "all of it")
 	file := r.open(m.at("f"), 0, "A")
 	r.declareWhole("/f")
 	r.lookAt(m)
-	r.winsOverAReplacement(m, file)
+	r.losesToAReplacement(m, file)
 	r.holds("/f", "All of it")
 }
 
@@ -178,31 +192,15 @@ func TestAnOrdinaryLastCloseFinishesItsFileBeforeItReturns(t *testing.T) {
 	}
 }
 
-func TestASyncThatTakesTheNameBackLeavesTheFileUnfinished(t *testing.T) {
-	r := newRig(t)
-	m := r.mount(Config{})
-	for _, text := range []string{"small", noise(100_000)} {
-		file := r.open(m.at("f"), os.O_CREATE|os.O_TRUNC, text)
-		m.attend()
-		replaced, err := r.other.Put(t.Context(), "/f", []byte("other"), client.PutOptions{Replace: true, Force: true})
-		r.ok(err)
-		r.more(file, "more")
-		r.ok(file.Sync())
-		r.holdsUnfinished("/f", text+"more")
-		r.neverWhole("/f", replaced)
-		r.ok(file.Close())
-		r.holds("/f", text+"more")
-	}
-}
 
-func TestAWinnerInheritsTheWritersOfItsBase(t *testing.T) {
+func TestADisplacedEditInheritsTheWritersOfItsBase(t *testing.T) {
 	r := newRig(t)
 	m, text := r.mount(Config{}), noise(100_000)
 	r.write(m.at("f"), text)
 	r.writeElsewhere("/f")
 	editor := r.open(m.at("f"), 0, "edited")
 	r.committed(r.other.Put(t.Context(), "/f", []byte("replacement"), client.PutOptions{Replace: true}))
-	r.ok(editor.Close())
+	r.closesDisplaced(m, editor, "/f")
 	r.holdsUnfinished("/f", "edited"+text[6:])
 }
 
@@ -374,20 +372,6 @@ func TestAFileThatWasSentThroughASocketThatHasGoneStaysUnfinished(t *testing.T) 
 	r.holdsUnfinished("/f", "header")
 }
 
-// The second finds the file empty, since the first has only just truncated it.
-func TestTwoJobsThatRewriteOneFileDoNotMix(t *testing.T) {
-	r := newRig(t)
-	a, b := r.mount(Config{}), r.mount(Config{})
-	r.write(a.at("f"), "old")
-	first, second := r.open(a.at("f"), os.O_TRUNC, ""), r.open(b.at("f"), os.O_TRUNC, "")
-	a.attend()
-	b.attend()
-	r.more(second, "bbbbbbbb")
-	r.more(first, "aaaa")
-	r.ok(errors.Join(second.Close(), first.Close()))
-	r.holds("/f", "aaaa")
-	r.newestInTrash("bbbbbbbb")
-}
 
 func TestTruncatingADeadWritersEmptyFileStartsItAfresh(t *testing.T) {
 	r := newRig(t)
@@ -488,18 +472,17 @@ func TestACopyOfAFileThatHasBeenFinishedSinceIsWhole(t *testing.T) {
 	r.holds("/copy", "all of it")
 }
 
-func TestAnEditOfADeadWritersFileThatWinsOverAReplacementIsNotWhole(t *testing.T) {
+func TestAnEditOfADeadWritersFileThatIsDisplacedIsNotWhole(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
 	r.leaveUnfinished("/f", "half a li")
 	file := r.open(m.at("f"), 0, "H")
 	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
-	r.ok(file.Close())
-	r.awaitReleases(m)
+	r.closesDisplaced(m, file, "/f")
 	r.holdsUnfinished("/f", "Half a li")
 }
 
-func TestARewriteOfADeadWritersFileThatWinsOverAReplacementIsWhole(t *testing.T) {
+func TestARewriteOfADeadWritersFileThatIsDisplacedIsWhole(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
 	for _, flags := range []int{0, os.O_TRUNC} {
@@ -510,7 +493,7 @@ func TestARewriteOfADeadWritersFileThatWinsOverAReplacementIsWhole(t *testing.T)
 		}
 		r.more(file, "all of it")
 		r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
-		r.ok(file.Close())
+		r.closesDisplaced(m, file, "/f")
 		r.holds("/f", "all of it")
 	}
 }
@@ -528,15 +511,14 @@ func TestAnEditOfADeadWritersFileThatIsRemovedIsNotWholeInTheTrash(t *testing.T)
 	r.holdsUnfinished("/f", "Half a li")
 }
 
-func TestAnEditThatWinsIsNotWholeIfALiveWriterHidADeadOne(t *testing.T) {
+func TestADisplacedEditIsNotWholeIfALiveWriterHidADeadOne(t *testing.T) {
 	r := newRig(t)
 	m := r.mount(Config{})
 	r.leaveUnfinished("/f", "half a li")
 	r.writeElsewhere("/f")
 	file := r.open(m.at("f"), 0, "H")
 	r.committed(r.other.Put(t.Context(), "/f", []byte("another"), client.PutOptions{Replace: true}))
-	r.ok(file.Close())
-	r.awaitReleases(m)
+	r.closesDisplaced(m, file, "/f")
 	r.holdsUnfinished("/f", "Half a li")
 }
 

@@ -63,6 +63,15 @@ func (h *Handle) askFile(ctx context.Context, patch *api.Patch) (*api.Outcome, e
 	return outcome, err
 }
 
+// mayHaveBeenApplied reports whether a save that the guard of its own file has refused may be a repeat.
+// A kept save that empties its file trips its own guard, if an earlier try has been applied.
+func (h *Handle) mayHaveBeenApplied(r request, patch *api.Patch) bool {
+	if r.to == nil {
+		return h.doubt != nil && r.restOf == nil
+	}
+	return r.dead && patch.Empties()
+}
+
 // settleMoved follows the refusal of a repeat by its guard, and finds out what became of the earlier tries.
 func (h *Handle) settleMoved(ctx context.Context, r request, patch *api.Patch) (_ Saved, applied bool) {
 	outcome, err := h.askFile(ctx, patch)
@@ -74,7 +83,9 @@ func (h *Handle) settleMoved(ctx context.Context, r request, patch *api.Patch) (
 	}
 	left := h.base.place()
 	saved := h.saved(r, patch, outcome)
-	h.left = &left
+	if emptiedThere := patch.Empties() && !saved.Displaced && saved.Path == string(left.Path); !emptiedThere {
+		h.left = &left
+	}
 	return saved, true
 }
 

@@ -101,7 +101,7 @@ func (h *Handle) sendDoubt(ctx context.Context, careful bool) (Saved, error) {
 		h.doubt.repeats = new(conn.Ticket)
 	}
 	r := *h.doubt
-	r.careful = careful && !h.OnlyAppended()
+	r.Careful, r.careful = careful, careful && !h.OnlyAppended()
 	saved, err := h.sendAgain(ctx, r)
 	if r.careful && h.doubt != nil && errors.Is(err, api.Code_CONFLICT) {
 		h.doubt.absentAt = saved.Version
@@ -173,12 +173,12 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 		r.careful = false
 		h.doubt = &r
 		h.writer.doubted = h.writer.doubted || patch.Save.Stage != api.Save_FINISHED
-	case outcome != nil && r.ticket != nil:
-		h.doubt = r.earlier // This refusal is that of the earlier tries too.
-	case h.doubt != nil && r.to == nil && r.restOf == nil && outcome.GetError().GetOp() == "guard":
+	case h.mayHaveBeenApplied(r, patch) && outcome.GetError().GetOp() == "guard":
 		if saved, applied := h.settleMoved(ctx, r, patch); applied {
 			return saved, nil
 		}
+	case outcome != nil && r.ticket != nil:
+		h.doubt = r.earlier // This refusal is that of the earlier tries too.
 	case patch.Save.GetIfNamed() && errors.Is(err, api.Code_CONFLICT):
 		h.doubt, err = nil, conn.ErrLockGone
 	}
