@@ -2,7 +2,6 @@ package server_test
 
 import (
 	"bytes"
-	"cmp"
 	"testing"
 
 	"github.com/coppicefs/coppice/api"
@@ -92,4 +91,3 @@ func TestAWritersWholeOutputOutlivesItsFile(t *testing.T) {
 		s.do(optest.Ops("mkdir -p /moved; rm /moved -r -force")...)
 	}
 }
-

@@ -246,7 +246,8 @@ func TestAWriterWhoseStartHasExpiredGoesOnFromTheTrashOrFails(t *testing.T) {
 			r.awaitReleases(m)
 			if name == "replaced" {
 				r.holds("/run/f", "another")
-				r.trashedBeside("/run/f", c.want)
+				whole := slices.DeleteFunc(r.wholeInTrash(), func(path string) bool { return path == "/clock" })
+				r.trashed(whole[0], c.want)
 				return
 			}
 			if c.close == syscall.ESTALE {

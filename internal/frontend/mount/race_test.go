@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -180,7 +179,6 @@ func TestATokenForOneProjectFollowsMovesInIt(t *testing.T) {
 	r.ok(file.Close())
 	r.holds("/lab/mine/done/f", "result")
 }
-
 
 // races runs many rounds at once, each in a directory of its own.
 func (r *rig) races(round func(dir string) error) {

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"syscall"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
@@ -136,8 +137,12 @@ func (f *fileSystem) checkOwner(ctx context.Context, h *handle) error {
 	if err := f.save(ctx, file, write.SaveOptions{}); err != nil { // Others may have filled them.
 		return mayYetHappen(err)
 	}
-	if file.state != clean || !file.bytes.HasHoles() || file.bytes.Base().Entry.GetWriters() > 1 {
+	if file.state != clean || file.displaced || !file.bytes.HasHoles() {
 		return nil
+	}
+	now, err := f.askServer(ctx, &api.Stat{Base: f.refOf(file.first), Paths: []string{"/"}, AsIs: true})
+	if err != nil || sightOf(now).GetWriters() > 1 { // Another writer may yet fill them.
+		return mayYetHappen(err)
 	}
 	f.Logger.Error("a file is closed, and is not whole", "path", f.pathOf(file.first), "error", errHoles)
 	return errHoles
