@@ -148,7 +148,7 @@ func TestTheKeptSavesOfRivalsAreNeverMixed(t *testing.T) {
 	tr.serve()
 	tr.exits(0, "upgrade")
 	for name, want := range map[string]struct{ tree, trash string }{
-		"alone": {"AAa", ""}, "ranks": {"AAaB", ""}, "rerun": {"BBBB", "a"}, "cut": {"BBBB", "AAa"},
+		"alone": {"AAa", ""}, "ranks": {"AA\x00B", "AAaB"}, "rerun": {"BBBB", "a"}, "cut": {"BBBB", "AAa"},
 	} {
 		records, err := filepath.Glob(filepath.Join(tr.dir, "kept", name+".*.resave"))
 		tr.ok(err)
@@ -157,6 +157,10 @@ func TestTheKeptSavesOfRivalsAreNeverMixed(t *testing.T) {
 		if want.trash != "" {
 			_, err := tr.cluster.Client().RestoreTrash(t.Context(), saved.TrashID, "/item-"+name)
 			tr.ok(err)
+			if name == "ranks" { // The item has bytes of both.
+				tr.exits(5, "cat", "/item-ranks")
+				tr.exits(0, "finish", "/item-ranks")
+			}
 			if got := tr.exits(0, "cat", "/item-"+name); got != want.trash {
 				t.Errorf("the trash has %q of %s, and not %q", got, name, want.trash)
 			}
