@@ -157,18 +157,19 @@ func TestTheKeptSavesOfRivalsAreNeverMixed(t *testing.T) {
 		if want.trash != "" {
 			_, err := tr.cluster.Client().RestoreTrash(t.Context(), saved.TrashID, "/item-"+name)
 			tr.ok(err)
-			if name == "ranks" { // The item has bytes of both.
-				tr.exits(5, "cat", "/item-ranks")
-				tr.exits(0, "finish", "/item-ranks")
-			}
-			if got := tr.exits(0, "cat", "/item-"+name); got != want.trash {
+			if got := tr.exits(0, "cat", "--unfinished", "/item-"+name); got != want.trash {
 				t.Errorf("the trash has %q of %s, and not %q", got, name, want.trash)
 			}
-			tr.exits(0, "finish", "/"+name)
 		}
-		if got := tr.exits(0, "cat", "/"+name); got != want.tree {
+		if got := tr.exits(0, "cat", "--unfinished", "/"+name); got != want.tree {
 			t.Errorf("%s has %q, and not %q", name, got, want.tree)
 		}
+	}
+	for _, whole := range []string{"/alone", "/item-rerun", "/item-cut"} {
+		tr.exits(0, "cat", whole)
+	}
+	for _, part := range []string{"/ranks", "/item-ranks"} {
+		tr.exits(5, "cat", part)
 	}
 	tr.exits(0, "fsck", "--data")
 }
