@@ -54,7 +54,12 @@ So the mount must drop the page before it answers, as after a direct write. A te
 | Drop it after the answer. | A reader sees old bytes for a moment, and zeros at the end of a growing file. |
 | Ask for the page's bytes with `NOTIFY_RETRIEVE`, and compare. | It shows nothing beyond the kernel's size of the file, which is where a growing file is written. |
 | Wait for some time. | Slow if the time is long, and wrong on a busy machine if it is short. |
-| **Drop it from another thread, and stop waiting once that sleeps with no READ or write-back left to wake it.** | Chosen. It is needed only if a page in the write's range has been read since the last write. |
+| Drop it from another thread, and stop waiting once that sleeps with no READ or write-back left to wake it. | It passed every test, and then a stress on overloaded cores saw an old byte through a mapping. The thread also sleeps behind a program that has the page locked and no processor. |
+| That, and stop only if no page differs from the write, by `NOTIFY_RETRIEVE`. | The stress failed again. Probably the page's READ had been answered and its reader had not run yet: newer kernels do not show such a page. |
+| **Both, and stop only once no thread that has read the node since the last write is runnable,** or after a second. | Chosen. It is needed only if a page in the write's range has been read since the last write. |
+
+That is still an inference, and not a proof. It can be wrong if a reader gets no processor for a second or is hidden in `/proc`, and for bytes beyond the end of the file.
+It then takes a write, a drop and a read of one page at the same moment to show old bytes, and a store to that page as well to lose the write.
 
 **Readers through the cache trust the kernel's size.** The mount's whole suite was run with the capability switched off (`-without-direct-maps`). It found that a size stayed old after a save in doubt had been resolved,
 which cut such readers short. The first guess, a race with the notification of the size, was wrong: `stat` was wrong there on every kernel, and direct reads had hidden it.

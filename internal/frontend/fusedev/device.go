@@ -72,7 +72,7 @@ type Device struct {
 
 	mu        sync.Mutex
 	serial    uint64
-	markers   map[uint64]chan struct{}   // Each is closed when the marker with this serial has been read.
+	markers   map[uint64]*marker         // These are by serial.
 	transfers map[chan struct{}]transfer // Each is closed when its transfer has been answered.
 }
 
@@ -165,7 +165,7 @@ func (d *Device) dispatch(r request) {
 		d.answer(r, make([]byte, headroom)) // Every later handler reads the settings that this one writes.
 		return
 	case opNotifyReply:
-		d.sawMarker(header.Unique)
+		d.sawMarker(header.Unique, r.bytes[unsafe.Sizeof(fuse.NotifyRetrieveIn{}):])
 		return
 	case opRelease:
 		if d.released != nil && header.NodeId != probeNode {

@@ -3,22 +3,40 @@
 package fusedev
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 )
 
-// lockedLook is the time between looks at a thread that is dropping pages.
-const lockedLook = 200 * time.Microsecond
+const (
+	// lockedLook is the time between looks at a thread that is dropping pages.
+	lockedLook = 200 * time.Microsecond
+	// A reader that stays runnable for maxReaderLag has long had its answer, and is doing something else.
+	maxReaderLag = time.Second
+)
 
-// DropUnlessLocked is InodeNotify for the handler of a WRITE, which may have one of those pages locked until its answer.
+// Drop is a range of a node's pages that the handler of a WRITE wants dropped.
+type Drop struct {
+	Node           uint64
+	Offset, Length int64
+	// Copied, unless it is nil, is what the WRITE has copied to this range. Any page that it has locked has those bytes.
+	Copied []byte
+	// Readers are threads that may have had old bytes of these pages.
+	Readers []uint32
+}
+
+// DropUnlessLocked is InodeNotify for the handler of a WRITE, which may have one of the pages locked until its answer.
 // It reports false if it meets such a page. That one and the rest are then dropped later.
 //
-// The kernel does not tell which pages a WRITE has locked. But the only other waits of a notification are for READs and
-// write-backs. So if its thread sleeps, and has not woken once those have been answered, it is waiting for a WRITE.
-func (d *Device) DropUnlessLocked(ctx context.Context, node uint64, offset, length int64) bool {
+// The kernel does not tell which page a WRITE has locked. The thread that drops them has met it if it sleeps, has not
+// woken once the READs and write-backs have been answered, and is not waiting for a program that lacks a processor.
+// Such a program has a page with old bytes locked, or has yet to take in the answer to its READ.
+func (d *Device) DropUnlessLocked(ctx context.Context, drop Drop) bool {
 	started, done := make(chan string, 1), make(chan struct{})
 	go func() {
 		defer close(done)
@@ -26,9 +44,9 @@ func (d *Device) DropUnlessLocked(ctx context.Context, node uint64, offset, leng
 		defer runtime.UnlockOSThread()
 		thread, _ := os.Readlink("/proc/thread-self")
 		started <- "/proc/" + thread + "/status"
-		d.InodeNotify(node, offset, length)
+		d.InodeNotify(drop.Node, drop.Offset, drop.Length)
 	}()
-	status := <-started
+	status, began := <-started, time.Now()
 	for {
 		select {
 		case <-done:
@@ -39,13 +57,43 @@ func (d *Device) DropUnlessLocked(ctx context.Context, node uint64, offset, leng
 		if !asleep {
 			continue
 		}
-		if d.drainOnce(ctx, []uint64{node}) != nil || d.awaitTransfers(ctx, func(t transfer) bool { return t.node == node }) != nil {
+		ofNode := func(t transfer) bool { return t.node == drop.Node }
+		if d.drainOnce(ctx, []uint64{drop.Node}) != nil || d.awaitTransfers(ctx, ofNode) != nil {
 			return false
+		}
+		if time.Since(began) < maxReaderLag && slices.ContainsFunc(drop.Readers, isRunnable) {
+			continue
+		}
+		if d.differs(ctx, drop.Node, drop.Offset, drop.Copied) {
+			continue
 		}
 		if after, asleep := sleepOf(status); asleep && after == before {
 			return false
 		}
 	}
+}
+
+func isRunnable(thread uint32) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread)) // The thread may have ended.
+	return bytes.Contains(status, []byte("\nState:\tR"))
+}
+
+// differs reports whether the kernel has a page of a node with other bytes than some.
+func (d *Device) differs(ctx context.Context, node uint64, offset int64, want []byte) bool {
+	page := os.Getpagesize()
+	for len(want) > 0 {
+		got, err := d.retrieve(ctx, node, offset, len(want))
+		if err != nil {
+			return false
+		}
+		if !bytes.HasPrefix(want, got) {
+			return true
+		}
+		passed := max(len(got), page-int(offset%int64(page)))
+		offset += int64(passed)
+		want = want[min(passed, len(want)):]
+	}
+	return false
 }
 
 // sleepOf reports whether a thread is in an uninterruptible sleep, and how often it has gone to sleep.

@@ -93,7 +93,7 @@ func newDevice(
 		dir: dir, file: os.NewFile(uintptr(fd), "/dev/fuse"), protocol: fuse.NewProtocolServer(fs, o),
 		disabled: o.DisabledCapabilities, released: released, requests: make(chan request), idle: make(chan struct{}, idleWorkers),
 		gone: make(chan struct{}), done: make(chan struct{}),
-		markers: map[uint64]chan struct{}{}, transfers: map[chan struct{}]transfer{},
+		markers: map[uint64]*marker{}, transfers: map[chan struct{}]transfer{},
 		pause: pause{stopped: make(chan struct{}), goOn: make(chan bool), lockWaits: map[uint64]bool{}},
 	}
 	d.raw, _ = d.file.SyscallConn() // So is the file.

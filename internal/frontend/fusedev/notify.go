@@ -47,25 +47,39 @@ func (d *Device) AwaitWriteBacks(ctx context.Context, node uint64) error {
 // drainOnce puts a marker at the end of the kernel's queue, and waits until that has been read. The marker is the reply
 // to a request for no bytes of a file's cache. A node that the kernel has forgotten cannot serve, but has no handles.
 func (d *Device) drainOnce(ctx context.Context, nodes []uint64) error {
-	seen := make(chan struct{})
+	for _, node := range nodes {
+		if _, err := d.retrieve(ctx, node, 0, 0); !errors.Is(err, syscall.ENOENT) {
+			return err
+		}
+	}
+	return nil
+}
+
+// marker is the reply to a request for bytes of a file's cache.
+type marker struct {
+	read  chan struct{} // It is closed once the reply has been read.
+	bytes []byte
+}
+
+// retrieve returns bytes of a node's cache, up to the first page that is absent, or the kernel's size of the file.
+// It waits for no page's lock.
+func (d *Device) retrieve(ctx context.Context, node uint64, offset int64, length int) ([]byte, error) {
+	m := &marker{read: make(chan struct{})}
 	d.mu.Lock()
 	d.serial++
 	serial := d.serial
-	d.markers[serial] = seen
+	d.markers[serial] = m
 	d.mu.Unlock()
-	defer d.sawMarker(serial)
+	defer d.sawMarker(serial, nil)
 
-	for _, node := range nodes {
-		err := notify(d, notifyRetrieve, fuse.NotifyRetrieveOut{NotifyUnique: serial, Nodeid: node}, nil)
-		if errors.Is(err, syscall.ENOENT) {
-			continue
-		}
-		if err != nil {
-			return err
-		}
-		return d.await(ctx, seen)
+	wanted := fuse.NotifyRetrieveOut{NotifyUnique: serial, Nodeid: node, Offset: uint64(offset), Size: uint32(length)}
+	if err := notify(d, notifyRetrieve, wanted, nil); err != nil {
+		return nil, err
 	}
-	return nil
+	if err := d.await(ctx, m.read); err != nil {
+		return nil, err
+	}
+	return m.bytes, nil
 }
 
 func (d *Device) await(ctx context.Context, event <-chan struct{}) error {
@@ -79,11 +93,12 @@ func (d *Device) await(ctx context.Context, event <-chan struct{}) error {
 	}
 }
 
-func (d *Device) sawMarker(serial uint64) {
+func (d *Device) sawMarker(serial uint64, bytes []byte) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if seen := d.markers[serial]; seen != nil {
-		close(seen)
+	if m := d.markers[serial]; m != nil {
+		m.bytes = bytes
+		close(m.read)
 		delete(d.markers, serial)
 	}
 }

@@ -39,7 +39,7 @@ func (n *node) mayHaveDirtyPages() bool {
 func (f *fileSystem) noteBypass(h *handle, offset int64, length int) {
 	f.table.locked(func() {
 		for n := range h.file.nodes {
-			if n.mayHaveDirtyPages() && (n != h.node || !h.inPages) {
+			if n.mayHaveDirtyPages() && (n != h.node || !h.writing.isIntact()) {
 				written := rangeOf(offset, length)
 				n.bypasses = append(n.bypasses, &bypass{written: written, missed: written})
 			}
@@ -50,7 +50,7 @@ func (f *fileSystem) noteBypass(h *handle, offset int64, length int) {
 // notePages says that the kernel is being given pages of n, with all that has been written to them.
 func (f *fileSystem) notePages(n *node, offset int64, length int) {
 	f.table.locked(func() {
-		n.fetched = n.fetched.with(offset, length)
+		n.fetched.addRange(offset, length)
 		for _, b := range n.bypasses {
 			b.missed = b.missed.Without(rangeOf(offset, length))
 		}

@@ -20,12 +20,14 @@ package mount
 import (
 	"context"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/frontend/fusedev"
 )
 
 // appendLook is the time between a save's looks for the rest of an append.
@@ -38,18 +40,54 @@ func (f *fileSystem) newHandle(flags uint32, opener fuse.Caller) *handle {
 	return &handle{flags: flags, opener: opener, needsCache: needsCache}
 }
 
-// span is the least range of bytes that covers some others.
-type span struct{ start, end int64 }
+// maxReaders bounds the threads that fetches has.
+const maxReaders = 16
 
-func (s span) with(offset int64, length int) span {
-	if s == (span{}) {
-		s.start = offset
-	}
-	return span{min(s.start, offset), max(s.end, offset+int64(length))}
+// fetches is what the kernel has read into a node's pages since the last write through them.
+type fetches struct {
+	start, end int64    // All are within this range.
+	readers    []uint32 // These are the threads that read last.
 }
 
-func (s span) overlaps(offset int64, length int) bool {
+func (s *fetches) addRange(offset int64, length int) {
+	if s.end == 0 {
+		s.start = offset
+	}
+	s.start = min(s.start, offset)
+	s.end = max(s.end, offset+int64(length))
+}
+
+func (s *fetches) addReader(thread uint32) {
+	if !slices.Contains(s.readers, thread) {
+		s.readers = append(s.readers[max(0, len(s.readers)+1-maxReaders):], thread)
+	}
+}
+
+func (s *fetches) overlaps(offset int64, length int) bool {
 	return s.start < offset+int64(length) && offset < s.end
+}
+
+// cachedWrite is a WRITE whose bytes the kernel has copied into its pages. A node has at most one at a time.
+type cachedWrite struct {
+	offset  int64
+	data    []byte
+	readers []uint32 // These threads may have read its pages again.
+	intact  bool     // It has been applied at that offset, and no page of it can have been read again before.
+}
+
+func (w *cachedWrite) isIntact() bool { return w != nil && w.intact }
+
+// writeCached is write and dropPages for a handle that uses the page cache.
+func (f *fileSystem) writeCached(ctx context.Context, h *handle, in *fuse.WriteIn, data []byte) error {
+	w := &cachedWrite{offset: int64(in.Offset), data: data}
+	f.table.locked(func() { h.writing, h.node.paged = w, true })
+	defer f.table.locked(func() { h.writing = nil })
+	offset, err := f.write(ctx, h, in, data)
+	f.dropPages(h, offset, len(data), false)
+	if offset != w.offset { // The kernel's pages have the append in the wrong place.
+		f.dropForWrite(h, h.node, w.offset, len(data))
+	}
+	return err
 }
 
 // noteCachedWrite follows a write through h's pages, which went to an offset. It runs under the file's mu.
@@ -60,20 +98,28 @@ func (f *fileSystem) noteCachedWrite(h *handle, in *fuse.WriteIn, offset int64, 
 		h.file.cutAt = time.Now()
 	}
 	f.table.locked(func() {
-		h.inPages = offset == int64(in.Offset) && !h.node.fetched.overlaps(offset, int(in.Size))
-		h.node.fetched = span{}
-		h.node.paged = true
+		if w := h.writing; w != nil {
+			w.intact = offset == w.offset && !h.node.fetched.overlaps(offset, len(w.data))
+			w.readers = h.node.fetched.readers
+		}
+		h.node.fetched = fetches{}
 	})
 }
 
 // dropForWrite has the kernel drop some pages of n before a write through h is answered.
 func (f *fileSystem) dropForWrite(h *handle, n *node, offset int64, length int) {
-	if h.direct {
+	var w *cachedWrite
+	f.table.locked(func() { w = h.writing })
+	if w == nil {
 		f.kernel().InodeNotify(n.number, offset, int64(length))
 		return
 	}
-	dropped := f.kernel().DropUnlessLocked(f.ctx, n.number, offset, int64(length))
-	if !dropped && n != h.node { // A write through that node has the lock. Its next read waits for the rest.
+	drop := fusedev.Drop{Node: n.number, Offset: offset, Length: int64(length), Readers: w.readers}
+	if n == h.node && offset == w.offset {
+		drop.Copied = w.data
+	}
+	dropped := f.kernel().DropUnlessLocked(f.ctx, drop)
+	if !dropped && drop.Copied == nil { // The node's next read waits for the rest.
 		f.table.locked(func() { f.shift(n) })
 	}
 }

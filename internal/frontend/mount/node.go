@@ -69,7 +69,7 @@ type node struct {
 	body       *storedBody // It serves reads while there is nothing to save.
 	unchecked  bool        // The kernel may have pages that the next open must drop: see read.File.Unchecked.
 	overshoots [][2]uint64
-	fetched    span // The kernel has read pages within this since the last write through them: see cached.go.
+	fetched    fetches // See cached.go.
 	openers    []opener
 	bypasses   []*bypass
 }

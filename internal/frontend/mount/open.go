@@ -36,7 +36,7 @@ type handle struct {
 	heir           *api.Ref // See atLocksOf.
 	heirless       bool
 	role           role
-	inPages        bool // The write under way is known to be in its node's pages.
+	writing        *cachedWrite // It is set during a write through the page cache.
 
 	// These are under the file's mu. See noteAppend.
 	mayContinue bool

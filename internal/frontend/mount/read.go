@@ -29,6 +29,9 @@ func (f *fileSystem) Read(signal <-chan struct{}, in *fuse.ReadIn, buf []byte) (
 	atEnd, refused, written := false, false, false
 	f.table.locked(func() {
 		n.paged = n.paged || forCache
+		if forCache && n.file != nil {
+			n.fetched.addReader(in.Pid)
+		}
 		written = len(f.table.files[n.id]) > 0
 		atEnd = in.Offset >= n.shown().size
 		refused = forCache && atEnd && n.refusesOvershoot(in)

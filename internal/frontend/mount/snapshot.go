@@ -347,7 +347,7 @@ func (f *fileSystem) restore(s *snapshot, bytes *os.File) (start func(), err err
 	t.last = s.Last
 	for _, r := range s.Nodes {
 		nodes[r.Number] = t.restoreNode(r)
-		nodes[r.Number].fetched = span{0, api.MaxFile}
+		nodes[r.Number].fetched = fetches{end: api.MaxFile}
 	}
 	files := []*openFile{nil}
 	var starts []func()

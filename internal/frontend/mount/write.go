@@ -30,17 +30,17 @@ const (
 func (f *fileSystem) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	c := f.changing(signal, in.Caller)
 	h := f.table.handle(in.Fh)
-	mapped := in.WriteFlags&fuse.WRITE_CACHE != 0
 	offset := int64(in.Offset)
 	var err error
-	if mapped {
+	switch {
+	case in.WriteFlags&fuse.WRITE_CACHE != 0:
 		err = f.writeBack(c, h, data, offset)
-	} else {
+		f.dropPages(h, offset, len(data), true)
+	case h.direct:
 		offset, err = f.write(c, h, in, data)
-	}
-	f.dropPages(h, offset, len(data), mapped)
-	if !h.direct && offset != int64(in.Offset) { // The kernel's pages have the append in the wrong place.
-		f.dropForWrite(h, h.node, int64(in.Offset), len(data))
+		f.dropPages(h, offset, len(data), false)
+	default:
+		err = f.writeCached(c, h, in, data)
 	}
 	if err != nil {
 		return 0, c.end(err)
@@ -126,7 +126,7 @@ func (f *fileSystem) dropPages(h *handle, offset int64, length int, mapped bool)
 	var nodes []*node
 	f.table.locked(func() {
 		for n := range h.file.nodes {
-			if n != h.node || (n.paged && !mapped && !h.inPages) {
+			if n != h.node || (n.paged && !mapped && !h.writing.isIntact()) {
 				nodes = append(nodes, n)
 			}
 			if n != h.node && !mapped { // The kernel's size of it may now be too small: see publish.
@@ -134,7 +134,6 @@ func (f *fileSystem) dropPages(h *handle, offset int64, length int, mapped bool)
 				n.shifted = true
 			}
 		}
-		h.inPages = h.inPages && mapped
 	})
 	for _, n := range nodes {
 		if mapped { // Two nodes' pages that are being written back must not wait for each other.
