@@ -58,8 +58,9 @@ So the mount must drop the page before it answers, as after a direct write. A te
 | That, and stop only if no page differs from the write, by `NOTIFY_RETRIEVE`. | The stress failed again. Probably the page's READ had been answered and its reader had not run yet: newer kernels do not show such a page. |
 | **Both, and stop only once no thread that has read the node since the last write is runnable,** or after a second. | Chosen. It is needed only if a page in the write's range has been read since the last write. |
 
-That is still an inference, and not a proof. It can be wrong if a reader gets no processor for a second or is hidden in `/proc`, and for bytes beyond the end of the file.
-It then takes a write, a drop and a read of one page at the same moment to show old bytes, and a store to that page as well to lose the write.
+That is still an inference, and not a proof. So until the page has really been dropped, its write-backs leave out the write's bytes, and a wrong inference cannot undo the write.
+The stress has one process write, one store to the same pages and `stat`, and one read. On 7.3 with the capability off, on four cores that three virtual machines shared, no byte of 400,000 writes was lost.
+But twice the writer's own mapping still had the old byte just after its `pwrite`, and the new one 50 ms later. We have not found why. On 6.1 that was not seen in 6,000 writes.
 
 **Readers through the cache trust the kernel's size.** The mount's whole suite was run with the capability switched off (`-without-direct-maps`). It found that a size stayed old after a save in doubt had been resolved,
 which cut such readers short. The first guess, a race with the notification of the size, was wrong: `stat` was wrong there on every kernel, and direct reads had hidden it.

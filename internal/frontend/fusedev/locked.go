@@ -31,12 +31,12 @@ type Drop struct {
 }
 
 // DropUnlessLocked is InodeNotify for the handler of a WRITE, which may have one of the pages locked until its answer.
-// It reports false if it meets such a page. That one and the rest are then dropped later.
+// It returns nil once they are dropped. If it meets such a page, it returns a channel that is closed when they have been.
 //
 // The kernel does not tell which page a WRITE has locked. The thread that drops them has met it if it sleeps, has not
 // woken once the READs and write-backs have been answered, and is not waiting for a program that lacks a processor.
 // Such a program has a page with old bytes locked, or has yet to take in the answer to its READ.
-func (d *Device) DropUnlessLocked(ctx context.Context, drop Drop) bool {
+func (d *Device) DropUnlessLocked(ctx context.Context, drop Drop) (later <-chan struct{}) {
 	started, done := make(chan string, 1), make(chan struct{})
 	go func() {
 		defer close(done)
@@ -50,7 +50,7 @@ func (d *Device) DropUnlessLocked(ctx context.Context, drop Drop) bool {
 	for {
 		select {
 		case <-done:
-			return true
+			return nil
 		case <-time.After(lockedLook):
 		}
 		before, asleep := sleepOf(status)
@@ -59,7 +59,7 @@ func (d *Device) DropUnlessLocked(ctx context.Context, drop Drop) bool {
 		}
 		ofNode := func(t transfer) bool { return t.node == drop.Node }
 		if d.drainOnce(ctx, []uint64{drop.Node}) != nil || d.awaitTransfers(ctx, ofNode) != nil {
-			return false
+			return done
 		}
 		if time.Since(began) < maxReaderLag && slices.ContainsFunc(drop.Readers, isRunnable) {
 			continue
@@ -68,7 +68,7 @@ func (d *Device) DropUnlessLocked(ctx context.Context, drop Drop) bool {
 			continue
 		}
 		if after, asleep := sleepOf(status); asleep && after == before {
-			return false
+			return done
 		}
 	}
 }

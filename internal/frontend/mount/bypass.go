@@ -78,10 +78,21 @@ func (f *fileSystem) dropBypassed(h *handle, n *node, offset int64, length int) 
 			own.dropping = true
 		}
 	})
-	f.dropForWrite(h, n, offset, length)
-	if own == nil {
-		return
+	later := f.dropForWrite(h, n, offset, length)
+	switch {
+	case own == nil:
+	case later == nil:
+		f.endBypass(n, own)
+	default: // The page that the write has locked must be read before any store to it, so no such store is left out.
+		go func() {
+			<-later
+			f.endBypass(n, own)
+		}()
 	}
+}
+
+// endBypass follows the drop of the pages that may have missed a write.
+func (f *fileSystem) endBypass(n *node, own *bypass) {
 	// A kernel that writes back from copies drops a page whose copy is still on its way.
 	_ = f.kernel().AwaitWriteBacks(f.ctx, n.number) // It fails only once the mount has ended.
 	f.table.locked(func() {

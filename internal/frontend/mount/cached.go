@@ -106,22 +106,24 @@ func (f *fileSystem) noteCachedWrite(h *handle, in *fuse.WriteIn, offset int64, 
 	})
 }
 
-// dropForWrite has the kernel drop some pages of n before a write through h is answered.
-func (f *fileSystem) dropForWrite(h *handle, n *node, offset int64, length int) {
+// dropForWrite has the kernel drop some pages of n before a write through h is answered. If one is locked until then,
+// it returns a channel that is closed when they have been dropped.
+func (f *fileSystem) dropForWrite(h *handle, n *node, offset int64, length int) (later <-chan struct{}) {
 	var w *cachedWrite
 	f.table.locked(func() { w = h.writing })
 	if w == nil {
 		f.kernel().InodeNotify(n.number, offset, int64(length))
-		return
+		return nil
 	}
 	drop := fusedev.Drop{Node: n.number, Offset: offset, Length: int64(length), Readers: w.readers}
 	if n == h.node && offset == w.offset {
 		drop.Copied = w.data
 	}
-	dropped := f.kernel().DropUnlessLocked(f.ctx, drop)
-	if !dropped && drop.Copied == nil { // The node's next read waits for the rest.
+	later = f.kernel().DropUnlessLocked(f.ctx, drop)
+	if later != nil && drop.Copied == nil { // The node's next read waits for the rest.
 		f.table.locked(func() { f.shift(n) })
 	}
+	return later
 }
 
 // lockBetweenAppends is lock for a save, which must not cut an append in two.
