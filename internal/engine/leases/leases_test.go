@@ -16,6 +16,7 @@ import (
 	"github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/engine/leases"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
 
@@ -372,9 +373,17 @@ func TestOnlyTimeInWhichAHolderCouldAnswerCountsAgainstIt(t *testing.T) {
 	}{
 		"commits stall":          {fault: stall(15 * time.Second)},
 		"commits stall for long": {fault: stall(25 * time.Second), want: api.Code_UNAVAILABLE},
-		"its read lease has lapsed": {fault: func(_ *world, m *mount) {
+		"its read lease has lapsed, and it has closed the file by a write": {fault: func(w *world, m *mount) {
+			held := m.claimLease()
 			m.cut.Store(true)
 			committest.Pass(longest)
+			w.send(lockOf(held))
+			time.AfterFunc(time.Second, func() { m.cut.Store(false) })
+		}},
+		"its read lease has lapsed, and it has taken a claim lease": {fault: func(_ *world, m *mount) {
+			m.cut.Store(true)
+			committest.Pass(longest)
+			m.claimLease()
 			time.AfterFunc(time.Second, func() { m.cut.Store(false) })
 		}},
 		"it is slow to find a new committer": {fault: func(w *world, m *mount) {
@@ -403,6 +412,48 @@ func TestOnlyTimeInWhichAHolderCouldAnswerCountsAgainstIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASilentMountIsWaitedForOnce(t *testing.T) {
+	for _, c := range []struct{ silent, least, most time.Duration }{
+		{silent: 0, least: 3 * time.Second, most: leases.Term + promptly},
+		{silent: 2 * time.Second, least: time.Second, most: 2*time.Second + promptly},
+		{silent: longest, most: promptly},
+	} {
+		simulate(t, fakestore.Calm(), func(w *world) {
+			m := w.holder("/a")
+			m.cut.Store(true)
+			committest.Pass(c.silent)
+			question := &commit.ClientQuestion{Client: m.client, Question: &api.Question{All: true}}
+			for range 2 {
+				start := time.Now()
+				err := w.committer().SendRequest(&commit.Request{Questions: []*commit.ClientQuestion{question}}).Outcome().GetError()
+				if took := time.Since(start); err != nil || took < c.least || took > c.most {
+					w.Errorf("after %v of silence, a question took %v and gave %v", c.silent, took, err)
+				}
+				c.least, c.most = 0, promptly
+			}
+		})
+	}
+}
+
+// Each epoch waits a whole term for a listed mount, which may hold any directory.
+func TestADeadMountLosesItsReadLeaseThroughRepeatedFailovers(t *testing.T) {
+	known.Bug(t)
+	simulate(t, fakestore.Calm(), func(w *world) {
+		w.holder("/a").cut.Store(true)
+		var moved atomic.Bool
+		w.failOver()
+		committest.Pass(promptly)
+		go func() { moved.Store(w.send(committest.WriteOf(op("mv /x /y"))).GetError() == nil) }()
+		for range 10 {
+			w.failOver()
+			committest.Pass(3 * time.Second)
+		}
+		if !moved.Load() {
+			t.Error("a mount that has been dead for 30 s still holds up the move of a directory")
+		}
+	})
 }
 
 func TestAMoveUnderThousandsOfHolders(t *testing.T) {
