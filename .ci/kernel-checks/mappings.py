@@ -95,9 +95,10 @@ def writes_beside_stores(here: Path, there: Path) -> None:
     size = 600
 
     def write() -> None:
-        with open(here / "shared", "r+b", buffering=0) as file:
+        with open(here / "shared", "r+b", buffering=0) as file, mmap.mmap(file.fileno(), 0) as view:
             for offset in range(0, size, 2):
                 os.pwrite(file.fileno(), b"w", offset)
+                assert view[offset] == ord("w")
 
     def store() -> None:
         with open(here / "shared", "r+b", buffering=0) as file, mmap.mmap(file.fileno(), 0) as view:

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -16,8 +16,8 @@ import (
 const (
 	// lockedLook is the time between looks at a thread that is dropping pages.
 	lockedLook = 200 * time.Microsecond
-	// A reader that stays runnable for maxReaderLag has long had its answer, and is doing something else.
-	maxReaderLag = time.Second
+	// A reader that has run for this many ticks of the clock has taken in its answer, and is doing something else.
+	readerTicks = 2
 )
 
 // Drop is a range of a node's pages that the handler of a WRITE wants dropped.
@@ -46,7 +46,7 @@ func (d *Device) DropUnlessLocked(ctx context.Context, drop Drop) (later <-chan 
 		started <- "/proc/" + thread + "/status"
 		d.InodeNotify(drop.Node, drop.Offset, drop.Length)
 	}()
-	status, began := <-started, time.Now()
+	status, ticks := <-started, map[uint32]uint64{}
 	for {
 		select {
 		case <-done:
@@ -61,7 +61,7 @@ func (d *Device) DropUnlessLocked(ctx context.Context, drop Drop) (later <-chan 
 		if d.drainOnce(ctx, []uint64{drop.Node}) != nil || d.awaitTransfers(ctx, ofNode) != nil {
 			return done
 		}
-		if time.Since(began) < maxReaderLag && slices.ContainsFunc(drop.Readers, isRunnable) {
+		if awaitsProcessor(drop.Readers, ticks) {
 			continue
 		}
 		if d.differs(ctx, drop.Node, drop.Offset, drop.Copied) {
@@ -73,9 +73,24 @@ func (d *Device) DropUnlessLocked(ctx context.Context, drop Drop) (later <-chan 
 	}
 }
 
-func isRunnable(thread uint32) bool {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread)) // The thread may have ended.
-	return bytes.Contains(status, []byte("\nState:\tR"))
+// awaitsProcessor reports whether one of some threads is runnable, and has hardly run since the first such look.
+// It notes in first how long each had run then. A machine's load can stretch that time without bound, but not this count.
+func awaitsProcessor(threads []uint32, first map[uint32]uint64) (waits bool) {
+	const state, userTicks, systemTicks = 0, 11, 12 // These are fields of /proc/PID/stat, after the name.
+	for _, thread := range threads {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", thread)) // The thread may have ended.
+		fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+		if len(fields) <= systemTicks || fields[state] != "R" {
+			continue
+		}
+		user, _ := strconv.ParseUint(fields[userTicks], 10, 64)
+		system, _ := strconv.ParseUint(fields[systemTicks], 10, 64)
+		if _, seen := first[thread]; !seen {
+			first[thread] = user + system
+		}
+		waits = waits || user+system < first[thread]+readerTicks
+	}
+	return waits
 }
 
 // differs reports whether the kernel has a page of a node with other bytes than some.
