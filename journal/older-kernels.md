@@ -56,11 +56,13 @@ So the mount must drop the page before it answers, as after a direct write. A te
 | Wait for some time. | Slow if the time is long, and wrong on a busy machine if it is short. |
 | Drop it from another thread, and stop waiting once that sleeps with no READ or write-back left to wake it. | It passed every test, and then a stress on overloaded cores saw an old byte through a mapping. The thread also sleeps behind a program that has the page locked and no processor. |
 | That, and stop only if no page differs from the write, by `NOTIFY_RETRIEVE`. | The stress failed again. Probably the page's READ had been answered and its reader had not run yet: newer kernels do not show such a page. |
-| **Both, and stop only once no thread that has read the node since the last write is runnable,** or after a second. | Chosen. It is needed only if a page in the write's range has been read since the last write. |
+| **Both, and stop only once no thread that has read the node since the last write is runnable,** unless it has had 20 ms of processor since. | Chosen. It is needed only if a page in the write's range has been read since the last write. |
 
 That is still an inference, and not a proof. So until the page has really been dropped, its write-backs leave out the write's bytes, and a wrong inference cannot undo the write.
-The stress has one process write, one store to the same pages and `stat`, and one read. On 7.3 with the capability off, on four cores that three virtual machines shared, no byte of 400,000 writes was lost.
-But twice the writer's own mapping still had the old byte just after its `pwrite`, and the new one 50 ms later. We have not found why. On 6.1 that was not seen in 6,000 writes.
+The stress has one process write, one store to the same pages and `stat`, and one read. On 7.3 with the capability off, on four cores that three virtual machines shared, no byte of 1.1 million writes was lost.
+But 14 times the writer's own mapping still had the old byte just after its `pwrite`, and the new one 50 ms later. We have not found why: it was not that readers were awaited by the clock at first. On 6.1 that was not seen in 6,000 writes. Only the nightly run fails for it.
+
+**An append in two parts needs a guard against writes too,** and not only against saves. Linux keeps other writes out only on the same inode, and a file can have two.
 
 **Readers through the cache trust the kernel's size.** The mount's whole suite was run with the capability switched off (`-without-direct-maps`). It found that a size stayed old after a save in doubt had been resolved,
 which cut such readers short. The first guess, a race with the notification of the size, was wrong: `stat` was wrong there on every kernel, and direct reads had hidden it.

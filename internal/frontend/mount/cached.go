@@ -93,9 +93,9 @@ func (f *fileSystem) writeCached(ctx context.Context, h *handle, in *fuse.WriteI
 // noteCachedWrite follows a write through h's pages, which went to an offset. It runs under the file's mu.
 func (f *fileSystem) noteCachedWrite(h *handle, in *fuse.WriteIn, offset int64, appending bool) {
 	page := uint64(os.Getpagesize())
-	h.file.cutAt = time.Time{}
+	h.file.cut = cutAppend{}
 	if appending && in.Offset%page != 0 && in.Offset%page+uint64(in.Size) == page {
-		h.file.cutAt = time.Now()
+		h.file.cut = cutAppend{h.node, time.Now()}
 	}
 	f.table.locked(func() {
 		if w := h.writing; w != nil {
@@ -126,18 +126,31 @@ func (f *fileSystem) dropForWrite(h *handle, n *node, offset int64, length int) 
 	return later
 }
 
+// cutAppend is an append whose rest may be on its way.
+type cutAppend struct {
+	node *node
+	at   time.Time
+}
+
 // lockBetweenAppends is lock for a save, which must not cut an append in two.
 func (f *fileSystem) lockBetweenAppends(ctx context.Context, file *openFile) error {
-	for {
-		if err := f.lock(ctx, file); err != nil {
-			return err
-		}
-		if time.Since(file.cutAt) >= f.timing.restOfAppend {
-			return nil
-		}
+	if err := f.lock(ctx, file); err != nil {
+		return err
+	}
+	return f.awaitRest(ctx, file, nil)
+}
+
+// awaitRest waits for the rest of an append, unless that is through own: Linux lets no other write through a node come
+// between. It is called under the file's mu, which it gives up while it waits, and for good if it fails.
+func (f *fileSystem) awaitRest(ctx context.Context, file *openFile, own *node) error {
+	for file.cut.node != own && time.Since(file.cut.at) < f.timing.restOfAppend {
 		file.mu.unlock()
 		if !retry.Sleep(ctx, appendLook) {
 			return ctx.Err()
 		}
+		if err := f.lock(ctx, file); err != nil {
+			return err
+		}
 	}
+	return nil
 }

@@ -48,7 +48,7 @@ type openFile struct {
 	state     fileState
 	bytes     *write.Handle
 	timer     *time.Timer
-	cutAt     time.Time // An append came then whose rest may be on its way: see cached.go.
+	cut       cutAppend // See cached.go.
 	attended  *edits    // This was unsaved when the timer last fired.
 	readToo   bool      // Its first descriptor may read. Many programs open a file so, and change nothing.
 	announced bool      // A save has made it unfinished, or may have.

@@ -62,6 +62,9 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 	if err := file.mu.lock(ctx); err != nil {
 		return offset, err
 	}
+	if err := f.awaitRest(ctx, file, h.node); err != nil {
+		return offset, err
+	}
 	defer file.mu.unlock()
 	appending := f.appends(in)
 	if appending {
