@@ -77,10 +77,8 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 	if err := f.permitSize(ctx, h.node, file, uint64(offset)+uint64(len(data))); err != nil {
 		return offset, err
 	}
-	if appending {
-		f.table.locked(func() { h.role.Appends, h.role.Outrun = true, false })
-	} else {
-		if err := f.startOver(ctx, h); err != nil {
+	if !appending {
+		if err := f.permitChange(h); err != nil {
 			return offset, err
 		}
 		f.noteWrite(h)
@@ -97,9 +95,6 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 	}
 	if err == nil {
 		f.noteBypass(h, offset, len(data))
-	}
-	if offset == 0 && !appending && file.bytes.Base().Entry.GetSize() == 0 {
-		f.edit(file, func(e *edits) { e.fromScratch = true })
 	}
 	if err != nil || !synchronous {
 		return offset, err
@@ -172,11 +167,6 @@ func (f *fileSystem) resize(ctx context.Context, n *node, file *openFile, size u
 	discard := size == 0 && f.table.stateOf(n).at.GetSize() > 0
 	if err := f.permit(ctx, n, intent{discard: discard}); err != nil {
 		return err
-	}
-	if size == 0 {
-		if err := f.endOrphans(ctx, f.table.stateOf(n).at.id()); err != nil {
-			return err
-		}
 	}
 	if err := file.bytes.Truncate(ctx, int64(size)); err != nil {
 		return err
@@ -264,7 +254,7 @@ func (f *fileSystem) copyRange(ctx context.Context, from, to *handle, in *fuse.C
 		return 0, err
 	}
 	defer file.mu.unlock()
-	if err := f.startOver(ctx, to); err != nil {
+	if err := f.permitChange(to); err != nil {
 		return 0, err
 	}
 	if part && !file.ofPart && file.state != scratch {
