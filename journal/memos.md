@@ -68,6 +68,9 @@ Every run read its files back and found no violation. The figure is the longest 
 | All servers are killed and started. | 8.9, 9.1 and 4.2 s | 0.53, 0.64 and 0.54 s; one mount waited 1.8 s once |
 | One member is silent, and another is killed and started. | until an operator comes | 3.0 and 3.2 s |
 
+After a power cut of all three, the first write comes after 13.1 and 13.4 s on an idle cluster, and 13.5 s under the outside check's load.
+An idle cluster that was killed just after its first write took 3.3 s once, though it had its memos. The cause was not found.
+
 Those 3 s are probably three roll calls, each of which waits twice as long for the silent member. That was left.
 
 A write of the memo takes 0.70 to 0.77 µs, and a save makes two. A swap on loopback took 257 to 319 µs without memos and 245 to 348 µs with them, in four alternate runs, so that is below the noise.

@@ -212,7 +212,7 @@ func (s *server) start() {
 }
 
 // memory returns the directory that stands for the memory of a server's machine.
-func (s *server) memory() string { return fmt.Sprint(s.c.owner.memories(), s.listen) }
+func (s *server) memory() string { return s.c.owner.memories() + filepath.Base(s.data) }
 
 // memories starts the name of each such directory.
 func (r *run) memories() string { return "/dev/shm/" + filepath.Base(r.top) + "-" }
