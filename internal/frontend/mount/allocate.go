@@ -33,7 +33,7 @@ func (f *fileSystem) allocate(ctx context.Context, h *handle, in *fuse.Fallocate
 	if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 || int64(end) <= file.bytes.Size() {
 		return nil
 	}
-	if err := f.startOver(ctx, h); err != nil {
+	if err := f.permitChange(h); err != nil {
 		return err
 	}
 	f.noteWrite(h)

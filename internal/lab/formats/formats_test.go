@@ -141,6 +141,39 @@ func resave(t *testing.T, format int) {
 	}
 }
 
+// In format 7, writers who had each emptied a file shared it. In each of these, one mount wrote A and kept a last a.
+func TestTheKeptSavesOfRivalsAreNeverMixed(t *testing.T) {
+	t.Parallel()
+	tr := unpackAs(t, "rivals", 7, "tree")
+	tr.serve()
+	tr.exits(0, "upgrade")
+	for name, want := range map[string]struct{ tree, trash string }{
+		"alone": {"AAa", ""}, "ranks": {"AA\x00B", "AAaB"}, "rerun": {"BBBB", "a"}, "cut": {"BBBB", "AAa"},
+	} {
+		records, err := filepath.Glob(filepath.Join(tr.dir, "kept", name+".*.resave"))
+		tr.ok(err)
+		saved, err := tr.cluster.Client().Resave(t.Context(), records[0], "")
+		tr.ok(err)
+		if want.trash != "" {
+			_, err := tr.cluster.Client().RestoreTrash(t.Context(), saved.TrashID, "/item-"+name)
+			tr.ok(err)
+			if got := tr.exits(0, "cat", "--unfinished", "/item-"+name); got != want.trash {
+				t.Errorf("the trash has %q of %s, and not %q", got, name, want.trash)
+			}
+		}
+		if got := tr.exits(0, "cat", "--unfinished", "/"+name); got != want.tree {
+			t.Errorf("%s has %q, and not %q", name, got, want.tree)
+		}
+	}
+	for _, whole := range []string{"/alone", "/item-rerun", "/item-cut"} {
+		tr.exits(0, "cat", whole)
+	}
+	for _, part := range []string{"/ranks", "/item-ranks"} {
+		tr.exits(5, "cat", part)
+	}
+	tr.exits(0, "fsck", "--data")
+}
+
 // tree is a stored tree that has been unpacked, and a server for it.
 type tree struct {
 	*testing.T
@@ -165,12 +198,16 @@ func (tr tree) read(name string) []byte {
 
 // unpack puts an archive's objects in a new store, and starts a blank server on one prefix of that.
 func unpack(t *testing.T, format int, prefix string) tree {
+	return unpackAs(t, "format", format, prefix)
+}
+
+func unpackAs(t *testing.T, kind string, format int, prefix string) tree {
 	tr := tree{T: t, dir: t.TempDir(), store: fakestoretest.Start(t, fakestore.Calm()).Config}
 	tr.tokens = []string{"admin", "live"}
 	if format >= 6 {
 		tr.tokens = append(tr.tokens, "child", "owner")
 	}
-	packed, err := os.ReadFile(fmt.Sprintf("testdata/format-%d.tar.gz", format))
+	packed, err := os.ReadFile(fmt.Sprintf("testdata/%s-%d.tar.gz", kind, format))
 	tr.ok(err)
 	unzipped, err := gzip.NewReader(bytes.NewReader(packed))
 	tr.ok(err)
