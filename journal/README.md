@@ -106,6 +106,12 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [costly-writes.md](costly-writes.md): charging a write for its work
 - [full-bucket.md](full-bucket.md): a reserve that lets a full bucket be emptied
 - [cushion.md](cushion.md): room in the bucket that one token cannot take
+- [dead-mounts.md](dead-mounts.md): a dead mount is waited for once
+- [memos.md](memos.md): trusting a disk after a crash, and restarting all servers
+- [slow-store-path.md](slow-store-path.md): a committer with a slow path to the store
+- [storms.md](storms.md): one user's storm
+- [throttled-store.md](throttled-store.md): a store that throttles
+- [unsteady-servers.md](unsteady-servers.md): a server that stutters, or loses packets
 
 **Ways in**
 
@@ -148,6 +154,13 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [strangers.md](strangers.md): what a connection without a token may cost
 - [limits.md](limits.md): what one token may hold, and how keys change
 - [console.md](console.md): the web console, the metrics, and rolling restarts
+- [a-guard-that-fails-closed.md](a-guard-that-fails-closed.md): a guard on deletes that fails closed
+- [lost-locks.md](lost-locks.md): a lost lock stops one user, and only if something came between
+- [no-origins.md](no-origins.md): never infer where a file came from
+- [older-kernels.md](older-kernels.md): older kernels
+- [one-inode-across-a-move.md](one-inode-across-a-move.md): an open file keeps its inode across another client's move
+- [parts-in-tasks.md](parts-in-tasks.md): a task and unfinished files
+- [writes-beside-mappings.md](writes-beside-mappings.md): a write beside a mapping
 
 **Evidence**
 

@@ -56,6 +56,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`ln` of a mapped file cloned its old bytes](ln-of-a-mapped-file-clones-old-bytes.md)
 - [A failed save outlived its lock](failed-save-outlives-its-lock.md)
 - [`cp` of an imported file stored nothing](cp-of-an-imported-file-stores-nothing.md)
+- [A delete through a second endpoint, or by a renamed rm, swallowed a move](a-delete-with-no-known-listing-swallows-a-move.md)
+- [A failed lookup unmounted a read-only bind](a-failed-lookup-unmounted-a-bind.md)
+- [`posix_fallocate` zeroed another mount's bytes](posix-fallocate-zeroed-another-mounts-bytes.md)
 
 **Wrong answers**
 
@@ -225,6 +228,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A large put committed after its lock's release](a-large-put-commits-after-its-lock-is-released.md)
 - [A write-back undid a time that had been set](utime-after-mapped-writes-is-undone.md)
 - [A truncation that had been refused happened later](refused-truncation-happens-later.md)
+- [A mount ignored conditions that a local disk heeds](a-mount-ignored-conditions-that-a-disk-heeds.md)
 
 **Access**
 
@@ -311,6 +315,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A dropped save left a live writer](dropped-save-leaves-a-live-writer.md)
 - [An open file could not be read once its version had expired](open-file-unreadable-after-its-version-expires.md)
 - [An unlinked file grew its mount without bound](unlinked-file-grows-the-mount.md)
+- [A harmless signal failed a change in an outage](a-harmless-signal-failed-a-change-in-an-outage.md)
+- [Shared mappings failed before Linux 6.6](mappings-failed-before-linux-6.6.md)
 
 **Faults of tests**
 
@@ -360,6 +366,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A key outside a directory's name got 503 for good](s3-outside-a-name-is-unavailable.md)
 - [A named directory without its slash was called another directory](s3-refuses-a-named-directory-without-its-slash.md)
 - [A rewritten object was still served as gzip](s3-keeps-gzip-header-after-a-rewrite.md)
+- [s3cmd sync keeps stale bytes](s3cmd-sync-keeps-stale-bytes.md)
 
 **Access**
 
@@ -481,6 +488,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The stamp that keeps an open file from expiry failed a task](expirys-stamp-fails-a-task.md)
 - [Expiry took an open file that had been restored](expiry-takes-an-open-file-that-was-restored.md)
 - [A path that was too long stopped a rule of expiry](a-long-path-stops-a-rule.md)
+- [A discarded small file stayed in the bucket](erased-small-file-stays-in-the-bucket.md)
 
 **Wrong answers**
 
@@ -733,6 +741,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A replacing save left its client's own mark as a dead writer](saveto-replace-kills-the-clients-own-mark.md)
 - [fsspec's `put` refused the name of a descriptor](fsspec-put-of-a-descriptor-is-refused.md)
 - [A guarded restore passed a removal of its path](restore-seen-ignores-a-removal.md)
+- [fsspec hid our refusals, and its rsync dropped modes](fsspec-hides-refusals.md)
 
 **Access**
 
@@ -842,6 +851,10 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A task failed for a helper that it had stopped itself](task-fails-for-a-helper-that-it-stopped.md)
 - [Killed work of an earlier release was published as whole](killed-work-of-the-old-binary-is-published-as-whole.md)
 - [A background writer was killed while the command ran, and its part passed for whole](orphan-killed-before-the-commands-end-is-published-whole.md)
+- [A SIGTERM just before a user's task ended left a part as whole](a-sigterm-just-before-a-users-task-ends.md)
+- [`cp` in a task made a whole file of a part](cp-in-a-task-makes-a-whole-file-of-a-part.md)
+- [A restore to an expired version kept renames, and exited 0](restore-from-an-expired-version-keeps-renames.md)
+- [An undo brought back another user's deletes](undo-brings-back-another-users-deletes.md)
 
 **Access**
 
@@ -926,6 +939,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A killed worker's shared output passed for whole](a-killed-workers-shared-output-passes-for-whole.md)
 - [A task failed for a stopped helper under `timeout`](task-fails-for-a-stopped-helper-under-timeout.md)
 - [A task failed for a stopped helper that had a log](task-fails-for-a-stopped-helper-that-has-a-log.md)
+- [Guesses at a file's source leaked, or locked people out](guesses-at-a-files-source.md)
+- [`sync` dropped ACLs in silence](sync-drops-acls-in-silence.md)
 
 **Waits, refusals and cost**
 
@@ -945,6 +960,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [`status` was silent while the bucket had no room for a chunk](status-was-silent-while-no-chunk-fitted.md)
 - [`trash empty` ended in a refusal, without a word of what it had discarded](trash-empty-was-refused-half-done.md)
 - [Three small faults of tasks](small-faults-of-tasks.md)
+- [A user's task deadlocked on older kernels](a-users-task-deadlocked-on-older-kernels.md)
 
 ## Servers
 
@@ -1068,6 +1084,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Watchers exhaust a server's memory](watchers-exhaust-a-servers-memory.md)
 - [Writes that wait for the store exhaust the committer's memory](writes-that-wait-for-the-store-exhaust-memory.md)
 - [Repeated failovers keep a dead holder's lock](failovers-keep-a-dead-holders-lock.md)
+- [The brake against storms throttled the pipeline](brake-slowed-the-victim.md)
+- [A part that was slow, but not dead, slowed everybody for good](slow-parts-were-kept.md)
 
 **Faults of tests**
 
