@@ -3,22 +3,40 @@
 package fusedev
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"os"
 	"runtime"
+	"strconv"
 	"strings"
 	"time"
 )
 
-// lockedLook is the time between looks at a thread that is dropping pages.
-const lockedLook = 200 * time.Microsecond
+const (
+	// lockedLook is the time between looks at a thread that is dropping pages.
+	lockedLook = 200 * time.Microsecond
+	// A reader that has run for this many ticks of the clock has taken in its answer, and is doing something else.
+	readerTicks = 2
+)
 
-// DropUnlessLocked is InodeNotify for the handler of a WRITE, which may have one of those pages locked until its answer.
-// It reports false if it meets such a page. That one and the rest are then dropped later.
+// Drop is a range of a node's pages that the handler of a WRITE wants dropped.
+type Drop struct {
+	Node           uint64
+	Offset, Length int64
+	// Copied, unless it is nil, is what the WRITE has copied to this range. Any page that it has locked has those bytes.
+	Copied []byte
+	// Readers are threads that may have had old bytes of these pages.
+	Readers []uint32
+}
+
+// DropUnlessLocked is InodeNotify for the handler of a WRITE, which may have one of the pages locked until its answer.
+// It returns nil once they are dropped. If it meets such a page, it returns a channel that is closed when they have been.
 //
-// The kernel does not tell which pages a WRITE has locked. But the only other waits of a notification are for READs and
-// write-backs. So if its thread sleeps, and has not woken once those have been answered, it is waiting for a WRITE.
-func (d *Device) DropUnlessLocked(ctx context.Context, node uint64, offset, length int64) bool {
+// The kernel does not tell which page a WRITE has locked. The thread that drops them has met it if it sleeps, has not
+// woken once the READs and write-backs have been answered, and is not waiting for a program that lacks a processor.
+// Such a program has a page with old bytes locked, or has yet to take in the answer to its READ.
+func (d *Device) DropUnlessLocked(ctx context.Context, drop Drop) (later <-chan struct{}) {
 	started, done := make(chan string, 1), make(chan struct{})
 	go func() {
 		defer close(done)
@@ -26,26 +44,71 @@ func (d *Device) DropUnlessLocked(ctx context.Context, node uint64, offset, leng
 		defer runtime.UnlockOSThread()
 		thread, _ := os.Readlink("/proc/thread-self")
 		started <- "/proc/" + thread + "/status"
-		d.InodeNotify(node, offset, length)
+		d.InodeNotify(drop.Node, drop.Offset, drop.Length)
 	}()
-	status := <-started
+	status, ticks := <-started, map[uint32]uint64{}
 	for {
 		select {
 		case <-done:
-			return true
+			return nil
 		case <-time.After(lockedLook):
 		}
 		before, asleep := sleepOf(status)
 		if !asleep {
 			continue
 		}
-		if d.drainOnce(ctx, []uint64{node}) != nil || d.awaitTransfers(ctx, func(t transfer) bool { return t.node == node }) != nil {
-			return false
+		ofNode := func(t transfer) bool { return t.node == drop.Node }
+		if d.drainOnce(ctx, []uint64{drop.Node}) != nil || d.awaitTransfers(ctx, ofNode) != nil {
+			return done
+		}
+		if awaitsProcessor(drop.Readers, ticks) {
+			continue
+		}
+		if d.differs(ctx, drop.Node, drop.Offset, drop.Copied) {
+			continue
 		}
 		if after, asleep := sleepOf(status); asleep && after == before {
-			return false
+			return done
 		}
 	}
+}
+
+// awaitsProcessor reports whether one of some threads is runnable, and has hardly run since the first such look.
+// It notes in first how long each had run then. A machine's load can stretch that time without bound, but not this count.
+func awaitsProcessor(threads []uint32, first map[uint32]uint64) (waits bool) {
+	const state, userTicks, systemTicks = 0, 11, 12 // These are fields of /proc/PID/stat, after the name.
+	for _, thread := range threads {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", thread)) // The thread may have ended.
+		fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+		if len(fields) <= systemTicks || fields[state] != "R" {
+			continue
+		}
+		user, _ := strconv.ParseUint(fields[userTicks], 10, 64)
+		system, _ := strconv.ParseUint(fields[systemTicks], 10, 64)
+		if _, seen := first[thread]; !seen {
+			first[thread] = user + system
+		}
+		waits = waits || user+system < first[thread]+readerTicks
+	}
+	return waits
+}
+
+// differs reports whether the kernel has a page of a node with other bytes than some.
+func (d *Device) differs(ctx context.Context, node uint64, offset int64, want []byte) bool {
+	page := os.Getpagesize()
+	for len(want) > 0 {
+		got, err := d.retrieve(ctx, node, offset, len(want))
+		if err != nil {
+			return false
+		}
+		if !bytes.HasPrefix(want, got) {
+			return true
+		}
+		passed := max(len(got), page-int(offset%int64(page)))
+		offset += int64(passed)
+		want = want[min(passed, len(want)):]
+	}
+	return false
 }
 
 // sleepOf reports whether a thread is in an uninterruptible sleep, and how often it has gone to sleep.

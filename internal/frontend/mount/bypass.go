@@ -39,7 +39,7 @@ func (n *node) mayHaveDirtyPages() bool {
 func (f *fileSystem) noteBypass(h *handle, offset int64, length int) {
 	f.table.locked(func() {
 		for n := range h.file.nodes {
-			if n.mayHaveDirtyPages() && (n != h.node || !h.inPages) {
+			if n.mayHaveDirtyPages() && (n != h.node || !h.writing.isIntact()) {
 				written := rangeOf(offset, length)
 				n.bypasses = append(n.bypasses, &bypass{written: written, missed: written})
 			}
@@ -50,7 +50,7 @@ func (f *fileSystem) noteBypass(h *handle, offset int64, length int) {
 // notePages says that the kernel is being given pages of n, with all that has been written to them.
 func (f *fileSystem) notePages(n *node, offset int64, length int) {
 	f.table.locked(func() {
-		n.fetched = n.fetched.with(offset, length)
+		n.fetched.addRange(offset, length)
 		for _, b := range n.bypasses {
 			b.missed = b.missed.Without(rangeOf(offset, length))
 		}
@@ -78,10 +78,21 @@ func (f *fileSystem) dropBypassed(h *handle, n *node, offset int64, length int) 
 			own.dropping = true
 		}
 	})
-	f.dropForWrite(h, n, offset, length)
-	if own == nil {
-		return
+	later := f.dropForWrite(h, n, offset, length)
+	switch {
+	case own == nil:
+	case later == nil:
+		f.endBypass(n, own)
+	default: // The page that the write has locked must be read before any store to it, so no such store is left out.
+		go func() {
+			<-later
+			f.endBypass(n, own)
+		}()
 	}
+}
+
+// endBypass follows the drop of the pages that may have missed a write.
+func (f *fileSystem) endBypass(n *node, own *bypass) {
 	// A kernel that writes back from copies drops a page whose copy is still on its way.
 	_ = f.kernel().AwaitWriteBacks(f.ctx, n.number) // It fails only once the mount has ended.
 	f.table.locked(func() {

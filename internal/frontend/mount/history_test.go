@@ -51,11 +51,11 @@ func (r *rig) closeReplacedLongAgo() {
 	r.unseenBy(m, func() {
 		r.committed(r.other.Put(r.Context(), "/f", []byte("another"), client.PutOptions{Replace: true, Force: true}))
 	})
-	r.ok(file.Close())
+	r.fails(file.Close(), syscall.ESTALE)
 	r.awaitReleases(m)
 }
 
-func TestTheCloseOfAReplacedFileSucceedsThoughItsLastSaveHasLeftTheHistory(t *testing.T) {
+func TestAReplacedFileLeavesItsSuccessorAloneThoughItsLastSaveHasLeftTheHistory(t *testing.T) {
 	r := newForgetfulRig(t)
 	r.closeReplacedLongAgo()
 	r.comesToHold("/f", "another")
@@ -221,7 +221,7 @@ func TestAWriterWhoseStartHasExpiredGoesOnFromTheTrashOrFails(t *testing.T) {
 		close  error
 		want   string
 	}{
-		"replaced": {replace, nil, "head tail"},
+		"replaced": {replace, syscall.ESTALE, "head tail"},
 		"removed with its directory": {func(r *rig) {
 			r.committed(r.other.Begin().RemoveAll("/run", client.Guarded{Force: true}).Commit(r.Context()))
 		}, syscall.ESTALE, "head tail"},
@@ -244,6 +244,12 @@ func TestAWriterWhoseStartHasExpiredGoesOnFromTheTrashOrFails(t *testing.T) {
 			r.more(file, "tail")
 			r.fails(file.Close(), c.close)
 			r.awaitReleases(m)
+			if name == "replaced" {
+				r.holds("/run/f", "another")
+				whole := slices.DeleteFunc(r.wholeInTrash(), func(path string) bool { return path == "/clock" })
+				r.trashed(whole[0], c.want)
+				return
+			}
 			if c.close == syscall.ESTALE {
 				_, err := r.other.RestorePath(t.Context(), "/run", client.RestoreOptions{})
 				r.ok(err)

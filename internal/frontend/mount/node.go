@@ -44,7 +44,7 @@ func (s sight) compareBytes(t sight) int {
 
 // extends reports whether s has all the bytes of t, an earlier sight of the same file.
 func (s sight) extends(t sight) bool {
-	return s.GetGeneration() == t.GetGeneration() || (t.GetSize() == 0 && s.GetBorn() == t.GetBorn())
+	return s.GetGeneration() == t.GetGeneration() || t.GetSize() == 0
 }
 
 // node is an inode that the kernel holds.
@@ -69,7 +69,7 @@ type node struct {
 	body       *storedBody // It serves reads while there is nothing to save.
 	unchecked  bool        // The kernel may have pages that the next open must drop: see read.File.Unchecked.
 	overshoots [][2]uint64
-	fetched    span // The kernel has read pages within this since the last write through them: see cached.go.
+	fetched    fetches // See cached.go.
 	openers    []opener
 	bypasses   []*bypass
 }
