@@ -57,6 +57,6 @@ These plain programs are refused now, and were not. Each makes the calls of a de
 
 To read one file of a directory that has arrived lifts the guard from that file alone.
 
-One delete is guarded less. In `for d in run/*; do sudo rm -r $d; done` the lister and the remover are two users, so each `rm` is a delete of its own.
+One delete was guarded less. In `for d in run/*; do sudo rm -r $d; done` the lister and the remover are two users, so each `rm` was a delete of its own. That has been [mended](bugs/the-second-guard-let-four-deletes-through.md).
 
 An endpoint wrote each change of its listings to a log before it answered. It now writes all of them every 2 s, since a listing that a kill loses falls to the rule of the minute.

@@ -32,12 +32,16 @@ func callerOf(c fuse.Caller) sweep.Caller {
 }
 
 // lineageOf yields the process of a thread, and then those that have started it.
-func lineageOf(thread int64) iter.Seq[int64] {
-	return func(yield func(int64) bool) {
-		next := uint32(thread)
-		for range maxLineage {
+func lineageOf(thread sweep.Caller) iter.Seq[sweep.Caller] {
+	return func(yield func(sweep.Caller) bool) {
+		next := uint32(thread.Thread)
+		for i := range maxLineage {
 			process, parent := processAndParent(next)
-			if !yield(int64(process)) || parent == 0 {
+			who := callerOf(process)
+			if i == 0 {
+				who.Job = thread.Job
+			}
+			if !yield(who) || parent == 0 {
 				return
 			}
 			next = parent
@@ -86,8 +90,8 @@ func (t *table) stepsFrom(entry sight, dir *node) (steps []sweep.Step, current b
 }
 
 // prepareRemoval finds what a caller goes by when it removes a name. The kernel has just looked that up as victim, which may be nil.
-func (f *fileSystem) prepareRemoval(ctx context.Context, c fuse.Caller, dir, victim *node, name string) (*sweep.Removal, error) {
-	target := sweep.Target{Caller: callerOf(c), ByID: true}
+func (f *fileSystem) prepareRemoval(ctx context.Context, c fuse.Caller, dir, victim *node, name string, kind api.Kind) (*sweep.Removal, error) {
+	target := sweep.Target{Caller: callerOf(c), IsDir: kind == api.Kind_DIRECTORY, ByID: true}
 	target.Had = func(version uint64, at string) (bool, error) { return f.conn.MayHaveHad(ctx, version, at) }
 	f.table.locked(func() {
 		var entry sight

@@ -56,6 +56,8 @@ func TestADeleteThatIsUnderWayLeavesWhatIsMovedIn(t *testing.T) {
 		{glob, "run aside rerun run", "run/a/second"},
 		{`for dir in run/*; do rm -r "$dir" || exit; read _; done`, "result run/z/new", "run/z/new"},
 		{`find run -name first -delete -exec sh -c 'read _' \; -o -type f -print | xargs rm`, "result run/z/new", "run/z/new"},
+		{`for dir in run/*; do setsid -w rm -r "$dir" || exit; read _; done`, "result run/z/new", "run/z/new"},
+		{`for dir in run/*; do find $dir -type f | xargs -n 1 rm || exit; read _; done`, "rerun/a run/z/in rerun/z/old run/z/in/third", "run/z/in/second"},
 		{`for dir in $(ls run); ` + each, "result run/z/new", "run/z/new"},
 		{`for dir in $(ls run | sort); ` + each, "result " + deep + "/new", deep + "/new"},
 		{`for dir in $(ls run); ` + each, "result run/z/tmp run/z/tmp run/z/new", "run/z/new"},

@@ -121,7 +121,7 @@ func (f *fileSystem) Rmdir(signal <-chan struct{}, in *fuse.InHeader, name strin
 // remove gives EBUSY for what has been moved there since the caller began to look: see package sweep.
 func (f *fileSystem) remove(ctx context.Context, caller fuse.Caller, dir *node, name string, kind api.Kind) error {
 	victim := f.childOf(dir, name)
-	r, err := f.prepareRemoval(ctx, caller, dir, victim, name)
+	r, err := f.prepareRemoval(ctx, caller, dir, victim, name, kind)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
@@ -43,10 +44,12 @@ func fieldsIn(file string) map[string]string {
 
 // processAndParent returns the process of a thread, and the one that has started that. If /proc does not show the thread,
 // it counts as a process with the parent 0. So all that are outside the mount's PID namespace count as one.
-func processAndParent(thread uint32) (process, parent uint32) {
+func processAndParent(thread uint32) (process fuse.Caller, parent uint32) {
 	status := statusOf(thread)
-	if _, err := fmt.Sscan(status["Tgid"]+" "+status["PPid"], &process, &parent); err != nil {
-		return thread, 0
+	var other uint32 // Requests carry the last of a thread's four user ids.
+	fields := status["Tgid"] + " " + status["PPid"] + " " + status["Uid"]
+	if _, err := fmt.Sscan(fields, &process.Pid, &parent, &other, &other, &other, &process.Uid); err != nil {
+		return fuse.Caller{Pid: thread}, 0
 	}
 	return process, parent
 }

@@ -49,6 +49,7 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 		"a key that arrived unlisted":     "move result run/z/2; refused run/z/2; head run/z/2; refused run/z/2; read run/z/2; delete run/z/2",
 		"a run that arrived unlisted":     "move rerun run/z/in; refused run/z/in/a/1; named run/z/in/a/1",
 		"a swap under an unlisted delete": "delete run/a/1; " + swap + "; refused run/z/1",
+		"a key that is no folder":         "move result run/z/2; dir run/z/2/; refused run/z/2",
 		"two prefixes":                    "list run/a/; delete run/a/1; move result run/z/2; list run/z/; refused run/z/2",
 		"another program's listing":       "browse run/; " + swap + "; refused run/a/1",
 		"a job that was read in part":     "dir run/; list run/a/; delete run/a/1; move rerun run/z/in; read run/z/in/a/1; list run/z/; delete run/z/in/a/1; refused run/z/in/z/1",

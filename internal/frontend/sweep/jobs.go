@@ -5,6 +5,8 @@ package sweep
 //
 // A refusal tells the job too, so that its next command is a new attempt. For the process itself the refusal stands,
 // since rsync repeats its call, and rclone its whole delete, and both then report success.
+// Of a directory that has arrived, the next command may take what was refused, or all if it lists that directory itself.
+// Otherwise "find -exec rm" would be refused only the first file.
 
 import (
 	"cmp"
@@ -33,15 +35,15 @@ type entryKey struct {
 type fact struct {
 	Version uint64
 	Learnt  time.Duration
-	By      []int64 // These processes have learnt it, or started one that did. They are left out if none of the job's was removing.
-	Refused bool    // The job knows only by having been refused the entry.
+	By      []Caller // These processes have learnt it, or started one that did. They are left out if none of the job's was removing.
+	Refused bool     // The job knows only by having been refused the entry.
 }
 
 type job struct{ Removers []remover }
 
 // remover is a process that has made removals from First to Last, with no pause of a minute, or has started those that did.
 type remover struct {
-	Line        []int64 // This is the process, and the nearest that have started it.
+	Line        []Caller // This is the process, and the nearest that have started it.
 	First, Last time.Duration
 	Refused     sweep // Its refusals stand for as long as this lasts.
 	Refusals    []refusal
@@ -77,14 +79,14 @@ func (m *Memory) learn(who Caller, id string, version uint64) {
 	defer m.mu.Unlock()
 	learnt := fact{Version: version, Learnt: m.Now}
 	if f := m.facts.get(key, m.Now); f != nil && f.Version >= version && !f.Refused {
-		if f.By == nil || slices.Contains(f.By, who.Thread) {
+		if f.By == nil || slices.Contains(f.By, who) {
 			return
 		}
 		learnt = *f
 	}
 	if slices.ContainsFunc(m.jobOf(who.Job).Removers, func(r remover) bool { return !m.pausedSince(r.Last) }) {
 		m.mu.Unlock()
-		learnt.By = append(slices.Collect(m.lineage(who.Thread)), learnt.By[:min(len(learnt.By), maxKnowers)]...)
+		learnt.By = append(slices.Collect(m.lineage(who)), learnt.By[:min(len(learnt.By), maxKnowers)]...)
 		m.lock()
 	}
 	m.facts.put(key, learnt, 0, m.Now)
@@ -94,7 +96,7 @@ func (m *Memory) learn(who Caller, id string, version uint64) {
 func (s *state) jobOf(who Job) *job { return cmp.Or(s.jobs.get(who, s.Now), &job{}) }
 
 // find returns the record of a process, or nil.
-func (j *job) find(process int64) *remover {
+func (j *job) find(process Caller) *remover {
 	if i := slices.IndexFunc(j.Removers, func(r remover) bool { return r.Line[0] == process }); i >= 0 {
 		return &j.Removers[i]
 	}
@@ -102,8 +104,8 @@ func (j *job) find(process int64) *remover {
 }
 
 // lineOf returns a caller's process, and the nearest that have started it.
-func (m *Memory) lineOf(who Caller) (line []int64) {
-	for process := range m.lineage(who.Thread) {
+func (m *Memory) lineOf(who Caller) (line []Caller) {
+	for process := range m.lineage(who) {
 		if known := m.knownLine(who.Job, process); known != nil {
 			line = append(line, known...)
 			break
@@ -113,8 +115,18 @@ func (m *Memory) lineOf(who Caller) (line []int64) {
 	return line[:min(len(line), maxLine)]
 }
 
+// outerJobs returns the other jobs of a line than the caller's.
+func outerJobs(who Job, line []Caller) (jobs []Job) {
+	for _, process := range line {
+		if process.Job != who && !slices.Contains(jobs, process.Job) {
+			jobs = append(jobs, process.Job)
+		}
+	}
+	return jobs
+}
+
 // knownLine returns the line of a process that is removing, or nil.
-func (m *Memory) knownLine(who Job, process int64) []int64 {
+func (m *Memory) knownLine(who Job, process Caller) []Caller {
 	m.lock()
 	defer m.mu.Unlock()
 	if r := m.jobOf(who).find(process); r != nil && !m.pausedSince(r.Last) {
@@ -124,7 +136,7 @@ func (m *Memory) knownLine(who Job, process int64) []int64 {
 }
 
 // removing notes that the first process of a line is making a removal, and returns its record.
-func (s *state) removing(who Job, line []int64) *remover {
+func (s *state) removing(who Job, line []Caller) *remover {
 	j := s.jobs.get(who, s.Now)
 	if j == nil {
 		j = s.jobs.put(who, job{}, maxRemovers*rowBytes/4, s.Now)
@@ -173,17 +185,18 @@ type knowledge struct {
 	anyhow uint64 // This takes in races, and the moves of its user's other jobs.
 }
 
-func (s *state) knowledgeOf(who Job, own *remover, steps []Step) (k knowledge) {
-	for _, step := range steps {
+// knowledgeOf returns what one of a remover's jobs knows. The remover has itself listed so many of the directories above its entry.
+func (s *state) knowledgeOf(who Job, own *remover, steps []Step, listed int) (k knowledge) {
+	for level, step := range steps {
 		if f := s.facts.get(entryKey{who.everySession(), step.ID}, s.Now); f != nil {
 			k.anyhow = max(k.anyhow, f.Version)
 		}
 		f := s.facts.get(entryKey{who, step.ID}, s.Now)
-		if f == nil || f.Refused && len(own.Refusals) > 0 {
+		if f == nil || f.Refused && (len(own.Refusals) > 0 || level > listed) {
 			continue
 		}
 		k.anyhow = max(k.anyhow, f.Version)
-		hasRaced := func(process int64) bool {
+		hasRaced := func(process Caller) bool {
 			r := s.jobOf(who).find(process)
 			return r != nil && r.First < f.Learnt && !slices.Contains(f.By, process)
 		}

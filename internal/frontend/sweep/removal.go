@@ -16,6 +16,7 @@ type Target struct {
 	Caller
 	Path  string
 	Steps []Step // These are the entry, its directory, and so on upwards.
+	IsDir bool
 	// ByID says that the removal finds the entry's directory by its id. Then only the moves in Steps can have brought it.
 	ByID bool
 	// Had reports whether there was something at a path in a version.
@@ -27,13 +28,15 @@ type Removal struct {
 	Look *api.Look
 
 	Target
-	memory  *Memory
-	began   time.Time
-	line    []int64 // These are the remover's process and the nearest that have started it.
-	known   knowledge
-	resumes time.Duration // The removal goes on with what its caller began then. A pause since has ended no sweep above that.
-	views   [2][]view     // These are of the thread's listings and of the job's, each from the entry upwards.
-	sweeps  []sweepOfKey  // The removal is a part of these.
+	memory   *Memory
+	began    time.Time
+	line     []Caller  // These are the remover's process and the nearest that have started it.
+	outer    []Job     // These are their jobs, but for the remover's own.
+	standing []refusal // These stand for the process.
+	known    knowledge
+	resumes  time.Duration // The removal goes on with what its caller began then. A pause since has ended no sweep above that.
+	views    [3][]view     // These are of the thread's listings, the job's and the outer jobs', each from the entry upwards.
+	sweeps   []sweepOfKey  // The removal is a part of these.
 }
 
 // view is a copy of a listing that has looked at the place of a target, or of a directory above that.
@@ -55,6 +58,7 @@ type sweepOfKey struct {
 // Prepare works out the look of a removal. The caller then makes that, and calls Done.
 func (m *Memory) Prepare(t Target) (*Removal, error) {
 	r := &Removal{Look: &api.Look{}, Target: t, memory: m, began: time.Now(), line: m.lineOf(t.Caller)}
+	r.outer = outerJobs(t.Job, r.line)
 	r.findViews()
 	for i := range r.views {
 		var err error
@@ -66,8 +70,12 @@ func (m *Memory) Prepare(t Target) (*Removal, error) {
 	m.lock()
 	defer m.mu.Unlock()
 	own := m.removing(t.Job, r.line)
-	r.known = m.knowledgeOf(t.Job, own, t.Steps)
-	listedItself := m.listings.get(t.keys(Scope{Prefix: r.Path + "/"})[1], m.Now)
+	r.standing = own.Refusals
+	r.known = m.knowledgeOf(t.Job, own, t.Steps, r.levelsListed())
+	var listedItself *listing
+	if t.IsDir {
+		listedItself = m.listings.get(t.keys(Scope{Prefix: r.Path + "/"})[1], m.Now)
+	}
 	r.resumes = m.Now
 	if listedItself != nil {
 		r.resumes = listedItself.Begun
@@ -76,18 +84,20 @@ func (m *Memory) Prepare(t Target) (*Removal, error) {
 	if !listed && listedItself == nil {
 		r.Look.Recent = &api.Recent{Known: r.known.anyhow, Depth: r.reach()}
 	}
-	for _, views := range r.views {
-		for _, v := range views {
-			r.guardSweep(views, v, v.Sweep)
-			r.guardSweep(views, v, v.Earlier)
-		}
-	}
+	r.guardSweeps(r.views[0])
+	r.guardSweeps(r.views[1])
 	r.guardThread()
-	for _, standing := range own.Refusals {
+	for _, standing := range r.standing {
 		if strings.HasPrefix(r.Path, standing.Prefix) && lastMove(t.Steps) <= standing.Until {
 			r.guardMoves(standing.Since, r.reach())
 		}
 	}
+	// What the outer jobs know counts only against their own sweeps.
+	for _, job := range r.outer {
+		m.removing(job, r.line)
+		r.known.safely = max(r.known.safely, m.knowledgeOf(job, own, t.Steps, r.levelsListed()).safely)
+	}
+	r.guardSweeps(slices.Concat(r.views[1], r.views[2]))
 	if listedItself != nil && listedItself.Removal != 0 {
 		r.Look = nil // It is a directory that the job has emptied.
 	}
@@ -109,10 +119,12 @@ func (r *Removal) findViews() {
 			if r.ByID && (deep || r.Path[end-1] != '/') {
 				continue // A mount lists only whole directories.
 			}
-			for i, key := range r.keys(Scope{r.Path[:end], deep}) {
-				if l := m.listings.get(key, m.Now); l != nil && l.versionFor(r.Path) != 0 {
-					r.views[i] = append(r.views[i], r.viewOf(key, l, level))
-				}
+			scope := Scope{r.Path[:end], deep}
+			for i, key := range r.keys(scope) {
+				r.views[i] = r.addView(r.views[i], key, level)
+			}
+			for _, job := range r.outer {
+				r.views[2] = r.addView(r.views[2], listingKey{Caller{job, anyThread}, scope}, level)
 			}
 		}
 		if r.Path[end-1] == '/' {
@@ -121,7 +133,12 @@ func (r *Removal) findViews() {
 	}
 }
 
-func (r *Removal) viewOf(key listingKey, l *listing, level int) view {
+// addView appends the view of a listing, if there is one that has looked at the target's path.
+func (r *Removal) addView(views []view, key listingKey, level int) []view {
+	l := r.memory.listings.get(key, r.memory.Now)
+	if l == nil || l.versionFor(r.Path) == 0 {
+		return views
+	}
 	v := view{listing: *l, key: key, version: l.versionFor(r.Path), level: level, shown: r.Steps[level:]}
 	if l.Deep {
 		v.shown = r.Steps
@@ -129,7 +146,15 @@ func (r *Removal) viewOf(key listingKey, l *listing, level int) view {
 	if level+1 < len(r.Steps) && l.Dir == r.Steps[level+1].ID {
 		v.shown, v.depth = v.shown[:1], uint32(level+1)
 	}
-	return v
+	return append(views, v)
+}
+
+// levelsListed returns how far above the target the highest directory is that the thread has listed.
+func (r *Removal) levelsListed() (levels int) {
+	for _, v := range r.views[0] {
+		levels = max(levels, v.level+1)
+	}
+	return levels
 }
 
 // whichShowed leaves out the listings from which the caller cannot have got the name.
@@ -167,7 +192,7 @@ func (r *Removal) reach() uint32 {
 
 // guardName refuses another entry than the one that was listed. It reports whether any listing has shown the name.
 func (r *Removal) guardName() (listed bool) {
-	for _, views := range r.views {
+	for _, views := range r.views[:2] {
 		var newest view
 		for _, v := range views {
 			if (v.level == 0 || v.Deep) && v.version > newest.version {
@@ -183,14 +208,22 @@ func (r *Removal) guardName() (listed bool) {
 	return listed
 }
 
+func (r *Removal) guardSweeps(views []view) {
+	for _, v := range views {
+		r.guardSweep(views, v, v.Sweep)
+		r.guardSweep(views, v, v.Earlier)
+	}
+}
+
 // guardSweep refuses what has come into v's directory, or from outside into its subdirectory, since a sweep of it began.
 func (r *Removal) guardSweep(views []view, v view, w sweep) {
 	goesOn := r.memory.lasts(w) || v.level > 0 && r.memory.lasted(w, r.resumes) || v.Open && w.Since != 0 && w == v.Sweep
 	if !goesOn || !r.leadsDown(v.level, v.version, v.Deep) {
 		return
 	}
+	secondPass := slices.ContainsFunc(r.standing, func(s refusal) bool { return strings.HasPrefix(s.Prefix, v.Prefix) })
 	for _, below := range views {
-		if below.level <= v.level && below.Worked >= w.Since && below.showsArrival(max(w.Since, below.Reached)) {
+		if !secondPass && below.level <= v.level && below.Worked >= w.Since && below.showsArrival(max(w.Since, below.Reached)) {
 			return
 		}
 	}
@@ -341,9 +374,12 @@ func (r *Removal) refused(own *remover, version uint64) {
 		since = earliest(since, moved-1)
 	}
 	own.refuse(refusal{above(r.Path), cmp.Or(since, lastAttached(r.Steps)), version}, m.Now)
-	for _, step := range r.Steps {
-		if step.Moved && step.Attached > since {
-			m.facts.put(entryKey{r.Job, step.ID}, fact{Version: moved, Refused: true}, 0, m.Now)
+	for level, step := range r.Steps {
+		if level > 0 && (!step.Moved || step.Attached <= since) {
+			continue
+		}
+		for _, job := range append([]Job{r.Job}, r.outer...) {
+			m.facts.put(entryKey{job, step.ID}, fact{Version: moved, Refused: true}, 0, m.Now)
 		}
 	}
 }

@@ -6,9 +6,10 @@
 //   - A removal goes by the listing that showed its name. If no listing is known, a recent arrival is refused.
 //   - A sweep of a listed directory begins with the first removal beneath it, and ends with a pause of a minute
 //     between two subdirectories. It takes nothing that has been moved in since it began.
-//     All of one thread's removals are a sweep too.
+//     All of one thread's removals are a sweep too. A command that has a job of its own, as under sudo or setsid,
+//     is also part of the sweeps of the job that has started it.
 //   - A sweep does not guard what arrives behind it, in a directory that it has worked on and then lists again.
-//     Those are the calls of a queue's consumer.
+//     Those are the calls of a queue's consumer, unless the process has been refused: then they are a second pass.
 //   - A job may remove an arrival that it has opened or moved: see jobs.go.
 //
 // Each listing is kept twice. Its thread's copy is safe from the listings of others. Its job's copy serves
@@ -77,13 +78,14 @@ type clock struct {
 	Outage struct{ From, Until time.Duration }
 }
 
-// Lineage yields the process of a thread, and then those that have started it. It is never asked about a listing.
-type Lineage func(thread int64) iter.Seq[int64]
+// Lineage yields the process of a thread, and then those that have started it, each with its job.
+// It is never asked about a listing.
+type Lineage func(thread Caller) iter.Seq[Caller]
 
 // NewMemory returns an empty Memory. If lineage is nil, each thread is a process of its own.
 func NewMemory(lineage Lineage) *Memory {
 	if lineage == nil {
-		lineage = func(thread int64) iter.Seq[int64] { return slices.Values([]int64{thread}) }
+		lineage = func(thread Caller) iter.Seq[Caller] { return slices.Values([]Caller{thread}) }
 	}
 	return &Memory{lineage: lineage, started: time.Now()}
 }

@@ -19,12 +19,13 @@ import (
 )
 
 // Each story is played against a committer, in simulated time. "move" is another client's. "as" names the caller:
-// a user, a session, and a process with those that have started it.
+// a user, a session, and a process with those that have started it. Process 1 is always of ana's first session.
 func TestStories(t *testing.T) {
 	const (
 		inA   = "list /run; list /run/a; remove /run/a/1; move /result /run/z/new; "
 		atZ   = "list /run/z; refused /run/z/new"
 		goesZ = "list /run/z; remove /run/z/new"
+		loop  = "list /run; as ana 3 3 1; list /run/a; remove /run/a/1; move /result /run/z/new; "
 		slow  = "wait 50s; remove /run/a/2; wait 50s; remove /run/a/3; wait 50s; "
 	)
 	for name, story := range map[string]string{
@@ -58,6 +59,16 @@ func TestStories(t *testing.T) {
 		"a refusal that lapses":          "list /run/z; move /result /run/z/2; refused /run/z/2; wait 50s; refused /run/z/2; wait 20s; remove /run/z/2",
 		"a retry after a long first pass": "list /run/z; list /run/a; move /result /run/z/2; refused /run/z/2; remove /run/a/1; " + slow +
 			"list /run/z; refused /run/z/2",
+		"a command for each file": inA + "put /in/1; put /in/2; move /in /run/z/in; list /run/z; list /run/z/in; " +
+			"as ana 1 3 1; refused /run/z/in/1; as ana 1 4 1; refused /run/z/in/2; as ana 1 5 1; remove /run/z/in/2",
+		"a new attempt at a directory": inA + "put /in/1; put /in/2; move /in /run/z/in; list /run/z; list /run/z/in; refused /run/z/in/1; " +
+			"as ana 1 3 1; list /run/z/in; remove /run/z/in/2",
+		"a second pass":                 inA + "put /late; move /late /run/a/new; " + atZ + "; list /run; list /run/a; refused /run/a/new",
+		"a loop of sessions":            loop + "as ana 4 4 1; " + atZ + "; as ana 5 5 1; " + goesZ,
+		"a loop of sudo":                loop + "as root 1 4 1; " + atZ,
+		"a read within such a loop":     loop + "as ana 1 6 1; read /run/z/new; as ana 4 4 1; " + goesZ,
+		"a queue within such a loop":    loop + "move /run/z/new /run/a/new; as ana 3 3 1; list /run/a; remove /run/a/new",
+		"a file in a directory's place": "list /run/z; remove /run/z/1; move /run/z /aside; move /result /run/z; refused /run/z",
 		"a queue that never rests": "list /run/a; remove /run/a/1; " +
 			strings.Repeat("wait 20s; put /in/job; move /in/job /run/a/job; list /run/a; remove /run/a/job; ", 10) + "remove /run/a/2",
 		"a master's new tasks": "list /run; list /run/a; remove /run/a/1; " +
@@ -80,32 +91,38 @@ type player struct {
 	*committest.Node
 	memory *Memory
 	who    Caller
-	lines  map[int64][]int64
+	lines  map[int64][]Caller
 	roots  map[uint64]*namespace.Entry // These are of the versions that have been listed.
 }
+
+var first = Job{"ana", "1"}
 
 func newPlayer(t *testing.T) *player {
 	p := &player{
 		Node: committest.New(t, objstore.NewMemory()).Lead("first", commit.Options{}),
-		who:  Caller{Job{"ana", "1"}, 2}, lines: map[int64][]int64{2: {2, 1}}, roots: map[uint64]*namespace.Entry{},
+		who:  Caller{first, 2}, lines: map[int64][]Caller{2: {{first, 2}, {first, 1}}}, roots: map[uint64]*namespace.Entry{},
 	}
 	p.memory = NewMemory(p.lineage)
 	p.Do("mkdir -p /run/a; mkdir /run/z; put /result; put /run/a/1; put /run/a/2; put /run/a/3; put /run/z/1; put /run/z/2")
 	return p
 }
 
-func (p *player) lineage(thread int64) iter.Seq[int64] { return slices.Values(p.lines[thread]) }
+func (p *player) lineage(who Caller) iter.Seq[Caller] { return slices.Values(p.lines[who.Thread]) }
 
 func (p *player) play(words []string) error {
 	committest.Pass(time.Millisecond)
 	switch at := words[1]; words[0] {
 	case "as":
-		var line []int64
+		var line []Caller
 		for _, process := range words[3:] {
-			line = append(line, int64(process[0]-'0'))
+			who := Caller{Job{words[1], words[2]}, int64(process[0] - '0')}
+			if who.Thread == 1 {
+				who.Job = first
+			}
+			line = append(line, who)
 		}
-		p.who = Caller{Job{words[1], words[2]}, line[0]}
-		p.lines[line[0]] = line
+		p.who = line[0]
+		p.lines[p.who.Thread] = line
 	case "put":
 		p.Do("mkdir -p %s; put %s", path.Dir(at), at)
 	case "move":
@@ -174,7 +191,11 @@ func (p *player) remove(at string) error {
 		_, err := p.Reader().Lookup(p.roots[version], at)
 		return err == nil, nil
 	}
-	r, err := p.memory.Prepare(Target{Caller: p.who, Path: at, Steps: p.stepsTo(at), ByID: true, Had: had})
+	found, err := p.Reader().Lookup(p.Latest().Root, at)
+	if err != nil {
+		return err
+	}
+	r, err := p.memory.Prepare(Target{Caller: p.who, Path: at, Steps: p.stepsTo(at), ByID: true, IsDir: found.IsDir(), Had: had})
 	if err != nil {
 		return err
 	}

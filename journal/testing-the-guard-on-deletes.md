@@ -1,0 +1,1 @@
+# An independent test of the guard on deletes
