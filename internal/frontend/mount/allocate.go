@@ -17,8 +17,9 @@ func (f *fileSystem) Fallocate(signal <-chan struct{}, in *fuse.FallocateIn) fus
 	if in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
 		return fuse.ENOTSUP
 	}
-	c := f.changing(signal, in.Caller)
-	return c.end(f.allocate(c, f.table.handle(in.Fh), in))
+	h := f.table.handle(in.Fh)
+	c := f.changingThrough(signal, in.Caller, h)
+	return c.end(f.allocate(c, h, in))
 }
 
 func (f *fileSystem) allocate(ctx context.Context, h *handle, in *fuse.FallocateIn) error {

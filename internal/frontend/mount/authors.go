@@ -9,13 +9,25 @@ import (
 	"context"
 	"slices"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
+// changingThrough is changing for a request through a descriptor, which may be nil. The change is its opener's too: a
+// daemon drops its rights after it has locked its file, and sudo is given its caller's descriptors.
+func (f *fileSystem) changingThrough(signal <-chan struct{}, caller fuse.Caller, h *handle) call {
+	c := f.changing(signal, caller)
+	if f.AllowOther && h != nil && h.opener.Uid != caller.Uid {
+		c.Context = conn.WithAuthors(c.Context, []uint32{h.opener.Uid})
+	}
+	return c
+}
+
 // admitAuthor comes before a request changes an open file. It runs under the file's mu.
 func (f *fileSystem) admitAuthor(ctx context.Context, file *openFile) error {
-	authors := file.authorsWith(conn.UserOf(ctx))
+	authors := file.authorsWith(conn.UsersOf(ctx)...)
 	if f.conn.FencedFor(authors) {
 		return client.ErrLockLost
 	}
@@ -82,14 +94,15 @@ func (f *fileSystem) underLock(file *openFile) bool {
 	return false
 }
 
-// noteLocker has an owner's lock bind the user who asks for it. One that two users share binds everybody.
-func (f *fileSystem) noteLocker(o *owner, user uint32) {
+// noteLocker has an owner's lock bind the user who asks for it. One that two users share binds everybody, and so does
+// one that is taken through another's descriptor.
+func (f *fileSystem) noteLocker(o *owner, h *handle, user uint32) {
 	if !f.AllowOther {
 		return
 	}
 	f.locks.mu.Lock()
 	defer f.locks.mu.Unlock()
-	if o.hasLocker && o.lock.User() != user {
+	if h.opener.Uid != user || (o.hasLocker && o.lock.User() != user) {
 		user = conn.NoUser
 	}
 	o.hasLocker = true

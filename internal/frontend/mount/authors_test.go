@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"runtime"
@@ -95,6 +96,48 @@ func TestALostLockFencesOnlyItsUser(t *testing.T) {
 	r.ok(as(neighbour, files["own"].Close))
 	r.holds("/own", "new and more")
 	r.ok(as(neighbour, func() error { return flock(files["own lock"], unix.LOCK_UN) }))
+}
+
+// A daemon locks its file and then drops its rights, and sudo is given its caller's descriptors.
+func TestALostLockFencesADescriptorThatTwoUsersShare(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("it takes root")
+	}
+	const opener, heir = 1001, 1002
+	changes := map[string]func(*os.File) error{
+		"write":    func(file *os.File) error { _, err := file.WriteString("bad"); return err },
+		"truncate": func(file *os.File) error { return file.Truncate(1) },
+		"allocate": func(file *os.File) error { return unix.Fallocate(int(file.Fd()), 0, 0, 10) },
+	}
+	for name, c := range map[string]struct{ locker, writer int }{
+		"the opener locks": {opener, heir}, "the other locks": {heir, opener},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			connection, line := r.cluster.ClientOnLine()
+			m := r.mount(Config{Client: connection, AllowOther: true})
+			files := map[string]*os.File{}
+			for _, name := range []string{"before", "write", "truncate", "allocate"} {
+				r.committed(r.other.Put(t.Context(), "/"+name, []byte("old"), client.PutOptions{Metadata: client.Metadata{Mode: new(uint32(0o666))}}))
+				files[name] = r.openAs(opener, m.dir, name, os.O_RDWR)
+			}
+			r.ok(as(c.locker, func() error { return flock(files["write"], unix.LOCK_EX) }))
+			r.ok(writeAs(c.writer, files["before"], "bad"))
+
+			line.Cut()
+			next := r.other.NewLock(client.Flock)
+			r.ok(next.Acquire(t.Context(), "/write", client.LockOptions{Wait: true}))
+			line.Mend()
+
+			r.fails(as(c.writer, files["before"].Sync), syscall.EIO)
+			for name, change := range changes {
+				r.fails(as(c.writer, func() error { return cmp.Or(change(files[name]), files[name].Sync()) }), syscall.EIO)
+			}
+			for name := range files {
+				r.holds("/"+name, "old")
+			}
+		})
+	}
 }
 
 func TestAMountResumesALockThatNobodyHasWanted(t *testing.T) {

@@ -127,7 +127,7 @@ func (f *fileSystem) setLock(ctx, waiting context.Context, in *fuse.LkIn) error 
 	if err != nil {
 		return err
 	}
-	f.noteLocker(o, in.Uid)
+	f.noteLocker(o, h, in.Uid)
 	flock := in.LkFlags&fuse.LK_FLOCK != 0
 	f.table.locked(func() {
 		for other := range n.handles { // An fcntl lock counts for all of its process's descriptors.

@@ -28,8 +28,8 @@ const (
 
 // Write goes to the spool. The kernel's offset for an append is only where it thinks that the file ends.
 func (f *fileSystem) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	c := f.changing(signal, in.Caller)
 	h := f.table.handle(in.Fh)
+	c := f.changingThrough(signal, in.Caller, h)
 	mapped := in.WriteFlags&fuse.WRITE_CACHE != 0
 	offset := int64(in.Offset)
 	var err error
@@ -220,8 +220,8 @@ func (f *fileSystem) afterResize(file *openFile, before unresized, err error) er
 
 // CopyFileRange shares the source's chunks. On EOPNOTSUPP the kernel reads and writes instead.
 func (f *fileSystem) CopyFileRange(signal <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
-	c := f.changing(signal, in.Caller)
 	to := f.table.handle(in.FhOut)
+	c := f.changingThrough(signal, in.Caller, to)
 	length, err := f.copyRange(c, f.table.handle(in.FhIn), to, in)
 	if err != nil {
 		return 0, c.end(err)

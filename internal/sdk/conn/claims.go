@@ -157,7 +157,7 @@ func (t *claimTable) end(lease *ClaimLease) {
 
 // JoinLease returns the lease for a new claim, which it counts. The claim must leave it again.
 func (c *Conn) JoinLease(ctx context.Context) (*ClaimLease, error) {
-	if err := c.awaitUnfenced(ctx, usersOf(ctx)); err != nil {
+	if err := c.awaitUnfenced(ctx, UsersOf(ctx)); err != nil {
 		return nil, err
 	}
 	return c.joinLease(ctx)

@@ -34,17 +34,10 @@ func WithAuthors(ctx context.Context, authors []uint32) context.Context {
 	return context.WithValue(ctx, authorsKey{}, users(authors))
 }
 
-// UserOf returns what WithUser was given, or NoUser.
-func UserOf(ctx context.Context) uint32 {
-	if user, ok := ctx.Value(userKey{}).(uint32); ok {
-		return user
-	}
-	return NoUser
-}
-
-func usersOf(ctx context.Context) users {
+// UsersOf returns what WithAuthors and WithUser were given. If that is nothing, a write may be anybody's.
+func UsersOf(ctx context.Context) []uint32 {
 	authors, _ := ctx.Value(authorsKey{}).(users)
-	if user := UserOf(ctx); user != NoUser {
+	if user, ok := ctx.Value(userKey{}).(uint32); ok && user != NoUser {
 		return append(slices.Clip(authors), user)
 	}
 	return authors
@@ -282,7 +275,7 @@ func (c *Conn) BeginWrite(ctx context.Context) (_ context.Context, end func()) {
 	if ctx.Value(flightKey{}) != nil {
 		return ctx, func() {}
 	}
-	t, writers := &c.claims, usersOf(ctx)
+	t, writers := &c.claims, UsersOf(ctx)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := t.standingOf(writers)
@@ -298,7 +291,7 @@ func (c *Conn) BeginWrite(ctx context.Context) (_ context.Context, end func()) {
 
 // applyFenced is Do, for a client that may have a claim lease.
 func (c *Conn) applyFenced(ctx context.Context, r Request) (*api.Outcome, error) {
-	t, writers := &c.claims, usersOf(ctx)
+	t, writers := &c.claims, UsersOf(ctx)
 	f, begun := ctx.Value(flightKey{}).(*boundWrite)
 	if !begun {
 		defer func() { t.land(f) }()
