@@ -123,6 +123,35 @@ func TestTheGroupOfANewEntry(t *testing.T) {
 	}
 }
 
+// The setgid directory lab and the file secret are of group 8. The file over and the directory plain are of group 6.
+func TestAUsersCopyBringsNoRightsForAnotherGroup(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		script string
+		group  *uint32
+		want   string
+	}{
+		"a copied setgid bit":       {"cp -rp lab copy", nil, "/run/copy/secret=600 /run/copy/sub/f=600"},
+		"an unpacked one":           {"tar -c -C lab . | tar -xp -C plain", nil, "/run/plain/secret=600:1000:6"},
+		"with its group named":      {"cp -rp lab copy", new(uint32(8)), "/run/copy/secret=640:1000:8 /run/copy/sub/f=640:1000:8"},
+		"a moved setgid directory":  {"mv lab moved; mkdir moved/d; echo 1 >moved/d/new", nil, "/run/moved/d/new=640:1000:8"},
+		"a copy over a file":        {"cp -p lab/secret over", nil, "/run/over=600:7:6"},
+		"a copy over a moved file":  {"mv over moved; cp -p lab/secret moved", nil, "/run/moved=600:7:6"},
+		"a chmod":                   {"chmod 640 over", nil, "/run/over=640:7:6"},
+		"an edit that all may read": {"echo 1 >over; chmod 644 over", nil, "/run/over=644:7:6"},
+		"an edit for a named group": {"echo 1 >over; chmod 660 over", new(uint32(6)), "/run/over=660:7:6"},
+		"an edit in the lab":        {"echo 1 >lab/secret; chmod 660 lab/secret", nil, "/run/lab/secret=660:7:8"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.start(`set -e; umask 027; mkdir -m 2775 lab lab/sub; mkdir -m 755 plain; echo secret | tee lab/secret >lab/sub/f
+				: >over; chmod 600 over; chown -R 7:8 lab; chown 7:6 over plain`, job{}).exits(0)
+			r.start("set -e; umask 027; "+c.script, job{Unprivileged: true, Command: Command{Group: c.group}}).exits(0)
+			r.allows(c.want)
+		})
+	}
+}
+
 func TestRootsTaskNarrowsNoMode(t *testing.T) {
 	r := newRig(t)
 	r.start("umask 027; echo 1 >own", job{}).exits(0)

@@ -7,8 +7,10 @@ package workspace
 //
 // Nothing tells where any other entry has come from. It may be a copy of another group's, with that one's mode and the
 // user's own group. So its group gets no more than others do, unless a setgid directory or Command.Group names one.
+// A setgid bit that the task has set names none, since cp -p and tar copy that bit too, and cannot copy the group.
 
 import (
+	"cmp"
 	"context"
 	"path"
 
@@ -35,6 +37,14 @@ func (d *departures) add(at string, e *api.Entry) {
 
 func (d *departures) pathOf(e *api.Entry) string { return d.paths[string(e.GetId())] }
 func (d *departures) has(e *api.Entry) bool      { return d.pathOf(e) != "" }
+
+// before returns the entry that n is, or is a copy of if that has departed, as the task saw it. It may return nil.
+func (d *departures) before(n *node) *api.Entry {
+	if n.source != nil {
+		return n.source
+	}
+	return d.entries[d.pathOf(n.original())]
+}
 
 // namesake returns the file that had the name of a new file in its directory, wherever that directory was.
 func (d *departures) namesake(dir, n *node) *api.Entry {
@@ -119,30 +129,60 @@ func (t *task) restoreOwners(ctx context.Context, top *node) error {
 		return err
 	}
 	top.takeOwners(top.former)
-	narrowed := t.restoreBeneath(top, false, gone)
-	t.warnOf(narrowed, "the group of these new entries gets no more than others do; --group or a setgid directory names one")
+	narrowed := t.restoreBeneath(top, noGroup, gone)
+	t.warnOf(narrowed, "the group of these new or rewritten entries gains no more than others do; --group or a setgid directory names one")
 	return nil
 }
 
-// restoreBeneath also does the work of a setgid directory, whose group the kernel was not shown. It goes by the
-// mode that a directory began with too, since tar and its like set the last one after they have filled it.
+// inheritance says what a directory passes on to new entries.
+type inheritance int
+
+const (
+	noGroup    inheritance = iota
+	onlyGroup              // It is setgid by the task's doing.
+	namedGroup             // It was setgid before the task, or is new in such a directory. Its group may have rights.
+)
+
+// inheritanceOf is given that of the directory above. It goes by the mode that a directory began with too,
+// since tar and its like set the last one after they have filled it.
+func inheritanceOf(dir *node, above inheritance, gone *departures) inheritance {
+	before := gone.before(dir)
+	switch {
+	case before.GetMode()&unix.S_ISGID != 0, before == nil && above == namedGroup:
+		return namedGroup
+	case dir.mode&unix.S_ISGID != 0, dir.isNew() && above != noGroup:
+		return onlyGroup
+	}
+	return noGroup
+}
+
+// restoreBeneath also does the work of a setgid directory, whose group the kernel was not shown.
 // It returns the entries whose modes it has narrowed.
-func (t *task) restoreBeneath(dir *node, inSetgid bool, gone *departures) (narrowed []*node) {
-	setgid := (dir.mode|dir.source.GetMode())&unix.S_ISGID != 0 || dir.isNew() && inSetgid
+func (t *task) restoreBeneath(dir *node, above inheritance, gone *departures) (narrowed []*node) {
+	passes := inheritanceOf(dir, above, gone)
+	isNamed := func(n *node) bool {
+		return passes == namedGroup && n.gid == dir.gid || t.Group != nil && n.access().gid == *t.Group
+	}
 	for _, n := range dir.children {
 		mode := n.mode
 		switch existed := t.existingEntry(dir, n, gone); {
 		case n.isWhiteout():
 		case existed != nil:
 			n.takeOwners(existed)
+			if !isNamed(n) {
+				n.mode = n.modeOver(cmp.Or(gone.before(n), existed))
+			}
 		case gone.has(n.original()): // It has been moved and changed, or copied before its source was removed.
 			n.gid = n.original().NumberAttr(api.GIDAttr, noID)
-		case setgid:
-			n.gid = dir.gid
-		case t.Group != nil:
-			n.gid = *t.Group
 		default:
-			n.mode = localmode.InOtherGroup(n.mode)
+			if passes != noGroup {
+				n.gid = dir.gid
+			} else if t.Group != nil {
+				n.gid = *t.Group
+			}
+			if !isNamed(n) {
+				n.mode = localmode.InOtherGroup(n.mode)
+			}
 		}
 		if original := n.original(); original != nil { // As after cp -a, it is known whose bits these are.
 			n.mode = localmode.InGroup(n.mode, accessOf(original).gid, n.access().gid)
@@ -150,10 +190,20 @@ func (t *task) restoreBeneath(dir *node, inSetgid bool, gone *departures) (narro
 		if n.mode != mode {
 			narrowed = append(narrowed, n)
 		}
-		beneath := t.restoreBeneath(n, setgid, gone)
+		beneath := t.restoreBeneath(n, passes, gone)
 		narrowed = append(narrowed, beneath...)
 	}
 	return narrowed
+}
+
+// modeOver returns the mode of a file that existed. If it has been written, as by cp -p of another group's file,
+// its group gains no right to read or write that others lack.
+func (n *node) modeOver(before *api.Entry) uint32 {
+	if before.GetKind() != api.Kind_FILE || n.mtime == before.GetMtimeNs() && n.size == int64(before.GetSize()) {
+		return n.mode
+	}
+	gained := n.mode &^ before.GetMode() &^ (n.mode << 3) & 0o060
+	return n.mode &^ gained
 }
 
 // existingEntry returns the entry that n is, changed or moved. It returns nil if n is a new one.
