@@ -31,6 +31,7 @@ func (s *syncing) modesOf(p pair) (modes, error) {
 	stat := statOf(p.local)
 	m := modes{old: uint32(stat.Mode) & 0o7777, source: p.tree.Mode} //nolint:unconvert // It has 16 bits on macOS.
 	m.gid, m.sourceGID = stat.Gid, s.user.groupOf(p.tree)
+	var byUmask uint32
 	if s.up {
 		local, err := withoutACL(filepath.Join(s.local, p.name), p.local)
 		if errors.Is(err, fs.ErrNotExist) {
@@ -40,8 +41,8 @@ func (s *syncing) modesOf(p pair) (modes, error) {
 			return m, err
 		}
 		m = modes{old: p.tree.Mode, source: m.old&^0o777 | permOf(local)}
-		if p.name == "" { // A local top obeys the umask, so what that has taken from it is not carried.
-			m.source |= m.old & currentUmask() &^ permOf(p.local)
+		if p.name == "" { // A local top obeys the umask, so what that has taken from it shuts only new entries.
+			byUmask = m.old & currentUmask() &^ permOf(p.local)
 		}
 		m.gid, m.sourceGID = s.user.groupOf(p.tree), stat.Gid
 		if stat.Gid == s.user.gid && p.tree.Mode&syscall.S_ISGID != 0 {
@@ -50,7 +51,7 @@ func (s *syncing) modesOf(p pair) (modes, error) {
 	}
 	m.next = m.old
 	if s.mayChmod(p, m) {
-		m.next = modeOver(m.old, m.source, p.tree.IsDir())
+		m.next = modeOver(m.old, m.source|byUmask, p.tree.IsDir())
 	}
 	if s.takesSourcesGroup(p, m) {
 		m.gid = m.sourceGID

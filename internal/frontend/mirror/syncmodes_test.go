@@ -25,7 +25,7 @@ func TestASyncShutsOnlyWhatIsItsCallers(t *testing.T) {
 		{"another's stays shared", "up", 0o022, 0o700, 0o2770, "8", "2770, shielding 77"},
 		{"so does a shared top", "top", 0o022, 0o700, 0o2775, "7", "2775, shielding 77"},
 		{"beneath the top her umask is no excuse", "up", 0o077, 0o700, 0o2770, "7", "2700, shielding 0"},
-		{"the top obeys her umask", "top", 0o077, 0o700, 0o755, "7", "755, shielding 0"},
+		{"the top obeys her umask", "top", 0o077, 0o700, 0o755, "7", "755, shielding 77"},
 		{"her top is made private", "top", 0o022, 0o700, 0o755, "7", "700, shielding 0"},
 		{"her own group keeps its rights", "down", 0o007, 0o770, 0o2770, "7", "770, shielding 7"},
 		{"her private bytes replace another's", "rewrite", 0o022, 0o600, 0o660, "8", "600 of 7"},
