@@ -110,7 +110,7 @@ func TestMvToAnotherFileSystemLeavesWhatIsMovedInBehindItsCopy(t *testing.T) {
 	r := newLoneRig(t)
 	r.plantRun("")
 	arrive := sync.OnceFunc(func() { r.moves("/result", "/run/new") })
-	m := r.mount(Config{Listing: func(path string, _ uint32) {
+	m := r.mount(Config{Listing: func(path string) {
 		if path != "/run" {
 			arrive()
 		}

@@ -4,6 +4,7 @@ package mount
 
 import (
 	"context"
+	"strconv"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -14,15 +15,19 @@ import (
 
 // PartXattr is an extended attribute of the unfinished files within Config.Overlaid. Before a task may change such a
 // file, overlayfs copies it to the local disk with its attributes. By this one the task knows the copy for a part.
+// Its value is the size of the file, in decimal.
 const PartXattr = "user.coppice.unfinished"
 
-// showsAsPart reports whether n has PartXattr.
-func (f *fileSystem) showsAsPart(n *node) bool {
+// partSize returns n's PartXattr, or "" if it has none.
+func (f *fileSystem) partSize(n *node) string {
 	if f.Overlaid == "" {
-		return false
+		return ""
 	}
 	at := f.table.stateOf(n).at
-	return at.GetKind() == api.Kind_FILE && at.GetUnfinished() && api.Within(at.path, f.Overlaid)
+	if at.GetKind() != api.Kind_FILE || !at.GetUnfinished() || !api.Within(at.path, f.Overlaid) {
+		return ""
+	}
+	return strconv.FormatUint(at.GetSize(), 10)
 }
 
 // refusePart fails the open of an unfinished file, if Config.RefusingPart is set.

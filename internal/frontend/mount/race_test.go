@@ -224,7 +224,7 @@ func TestRemoveAllRacingAMoveLosesNothing(t *testing.T) {
 	const files = 4
 	r := newRig(t)
 	var listed sync.Map
-	m := r.mount(Config{Listing: func(path string, _ uint32) { listed.Store(path, true) }})
+	m := r.mount(Config{Listing: func(path string) { listed.Store(path, true) }})
 	elsewhere := r.mount(Config{})
 	r.races(func(dir string) error {
 		tx := r.other.Begin().Put(dir+"/run/sub/old", nil, client.PutOptions{Parents: true})

@@ -137,14 +137,14 @@ func (f *fileSystem) currentXattrs(signal <-chan struct{}, in *fuse.InHeader) (x
 		}
 	}
 	stored := f.table.stateOf(n).attrs.xattrs
-	part, owner := f.showsAsPart(n), f.hiddenOwner(n)
-	if !part && owner == "" {
+	part, owner := f.partSize(n), f.hiddenOwner(n)
+	if part == "" && owner == "" {
 		return stored, fuse.OK
 	}
 	shown := xattrs{}
 	maps.Copy(shown, stored)
-	if part {
-		shown[PartXattr] = "1"
+	if part != "" {
+		shown[PartXattr] = part
 	}
 	if owner != "" {
 		shown[OwnerXattr] = owner
