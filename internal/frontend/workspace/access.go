@@ -62,12 +62,7 @@ func (a access) noMoreOpenThan(former access) uint32 {
 
 // warnOfACLs names the entries whose ACLs the tree cannot store. Their modes make up for that: see readNode.
 func (t *task) warnOfACLs(top *node) {
-	var with []*node
-	for n := range top.all {
-		if n.xattrs[localmode.ACLXattr]+n.xattrs[localmode.DefaultACLXattr] != "" {
-			with = append(with, n)
-		}
-	}
+	with := top.where(func(n *node) bool { return n.xattrs[localmode.ACLXattr]+n.xattrs[localmode.DefaultACLXattr] != "" })
 	t.warnOf(with, "the ACLs of these entries are not published, so those whom they name may lack their rights")
 }
 

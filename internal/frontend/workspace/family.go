@@ -121,15 +121,13 @@ func (f *family) reapUntilChild() error {
 // An orphan is judged while it is still a zombie, since each look then finds it and keeps what is known of it.
 func (f *family) reap(options int) (pid int, status syscall.WaitStatus, err error) {
 	var info unix.Siginfo
-	var usage unix.Rusage
-	err = unix.Waitid(unix.P_ALL, 0, &info, unix.WEXITED|unix.WNOWAIT|options, &usage)
+	err = unix.Waitid(unix.P_ALL, 0, &info, unix.WEXITED|unix.WNOWAIT|options, nil)
 	pid, status = endOf(&info)
 	if err != nil || pid == 0 {
 		return 0, 0, err
 	}
 	if pid != int(f.child.Load()) || options&unix.WNOHANG != 0 {
-		const blockSize = 512
-		f.judge(pid, status, uint64(usage.Oublock)*blockSize)
+		f.judge(pid, status)
 	}
 	_, _ = syscall.Wait4(pid, nil, syscall.WNOHANG, nil) // It has just been found to be ready for that.
 	return pid, status, nil
@@ -157,8 +155,8 @@ func endOf(raw *unix.Siginfo) (pid int, status syscall.WaitStatus) {
 	return pid, status<<8 | 0x7f // It has asked to be traced, and has stopped.
 }
 
-// judge notes how an orphan has ended, which has written so many bytes.
-func (f *family) judge(pid int, status syscall.WaitStatus, written uint64) {
+// judge notes how an orphan has ended.
+func (f *family) judge(pid int, status syscall.WaitStatus) {
 	if f.beforeJudging != nil {
 		f.beforeJudging()
 	}
@@ -167,7 +165,7 @@ func (f *family) judge(pid int, status syscall.WaitStatus, written uint64) {
 	}
 	if isKilled(status) {
 		f.disturbed.Store(true)
-		f.writers.orphanKilled(pid, written)
+		f.writers.orphanKilled(pid)
 	}
 	zombie, _ := readProcess(strconv.Itoa(pid))
 	f.failures[status] = zombie.name

@@ -21,8 +21,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/coppicefs/coppice/internal/frontend/mount"
 )
 
 // untilJudged is a command for a background process. It returns once the supervisor has noted that the
@@ -265,6 +263,7 @@ func TestAScriptThatStopsDaemons(t *testing.T) {
 		"by SIGKILL":             {daemon + "kill -KILL $pid", 0, "f=1 log?"},
 		"and moves the log":      {daemon + "kill $pid; mv log moved", 0, "f=1 moved?"},
 		"just after an open":     {late + "kill $pid", 0, "f=1 out?"},
+		"before its first write": {strings.Replace(late, "echo part; ", "", 1) + "kill $pid", 0, "f=1 out?"},
 		"through a wrapper":      {wrapped + "kill $pid", 0, "f=1 log?"},
 		"but not by a crash":     {daemon + "kill -ABRT $pid", 1, "f? log?"},
 		"nor with the whole job": {daemon + "trap : TERM; kill 0", 1, "f=1 log?"},
@@ -280,16 +279,27 @@ func TestAScriptThatStopsDaemons(t *testing.T) {
 	}
 }
 
-func TestWhatIsWrittenBesideAStoppedDaemonIsWhole(t *testing.T) {
+func TestWhatWasClosedBeforeADaemonsLastLookIsWhole(t *testing.T) {
 	r := newRig(t)
-	if !countsWrites(r.spool) {
-		t.Skip("Linux counts no writes to this disk")
-	}
-	const script = `mkfifo p; sh -c 'echo up; echo >p; exec sleep 1000' >log & read _ <p; rm p; ` + pause + `; echo 1 >out; exec kill $!`
+	const script = `mkfifo p; sh -c 'echo up; echo >p; exec sleep 1000' >log & read _ <p; rm p; echo 1 >out; ` + pause + `; exec kill $!`
 	task := r.start(script, job{Unprivileged: true, Command: Command{StopsDaemons: true}}).paused()
 	r.awaitLook()
 	task.exits(0, "/log")
 	r.has("/run", "log? out=1")
+}
+
+// By PR_SET_DUMPABLE, the daemon hides its descriptors from its own user, as ssh-agent does.
+func TestAStoppedDaemonThatCannotBeLookedAtLeavesNoWholeFile(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip(err)
+	}
+	r := newRig(t)
+	const daemon = `import ctypes, time; ctypes.CDLL(None).prctl(4, 0, 0, 0, 0); f = open("out", "w"); open("p", "w").close(); time.sleep(1000)`
+	script := "mkfifo p; python3 -c '" + daemon + "' & read _ <p; rm p; " + pause + "; exec kill $!"
+	task := r.start(script, job{Unprivileged: true, Command: Command{StopsDaemons: true}}).paused()
+	time.Sleep(10 * noteEvery) // Looks have time to go wrong. No note tells of one that cannot see all.
+	task.exits(0)
+	r.has("/run", "out?")
 }
 
 func TestATaskThatIsKilledWhileItMountsItsViewEnds(t *testing.T) {
@@ -469,10 +479,10 @@ func TestAUsersMoveOfADirectoryLosesNoWrites(t *testing.T) {
 	for script, want := range map[string]string{
 		"exec >d/log; echo 1; mv d e; echo 2":                      "e/log?",
 		"mkdir d/s; exec >d/s/log; echo 1; mv d e; echo 2":         "e/s/log?",
+		"exec >d/log; cp -a d e; echo 1; rm -r d; echo 2":          "e/log?",
 		"exec >d/log; echo 1; mv d e":                              "e/log=1",
 		"exec >d/log; echo 1; mv d e; echo 22 >e/log":              "e/log=22",
 		"exec >d/log; echo 1; rm -r d; echo 2":                     "",
-		"exec >d/log; cp -a d e; echo 1; rm -r d; echo 2":          "e/log=",
 		"exec >d/t/log; echo 1; ls d >&2; mv d/t d/u; echo 2":      "d/u/log?",
 		"exec >d/log; echo 1; mv d e; mv e d; echo 2":              "d/log?",
 		"exec >d/t/log; echo 1; mv d e; echo 2; mv e/t .; rmdir e": "t/log?",
@@ -499,29 +509,11 @@ func TestAUsersMoveOfADirectoryLosesNoWrites(t *testing.T) {
 	}
 }
 
-func TestMvAndRmAreHeededWhenListingsHaveHadTheirTime(t *testing.T) {
-	task := &task{work: &work{dir: t.TempDir(), record: record{Path: []byte("/run"), Unprivileged: true}}}
-	dir := task.upper() + "/d"
-	if err := errors.Join(os.MkdirAll(dir, 0o700), unix.Setxattr(dir, mount.OwnerXattr, []byte("1"), 0)); err != nil {
-		t.Skip("no extended attributes here:", err)
-	}
-	task.held.start(&view{places: map[string]string{task.upper(): "/"}})
-	task.held.spent = time.Hour
-	for i, name := range []string{"mv", "rm"} {
-		lister := exec.Command("sh", "-c", `exec 3>"$0/log"; printf $1 >/proc/$$/comm; echo; read _`, dir, name)
-		in, _ := lister.StdinPipe()
-		out, _ := lister.StdoutPipe()
-		if err := lister.Start(); err != nil {
-			t.Fatal(err)
-		}
-		out.Read(make([]byte, 1))
-		task.listing("/run/d", uint32(lister.Process.Pid))
-		in.Close()
-		lister.Wait()
-		if len(task.held.files) != 1-i {
-			t.Errorf("after %s these are held: %v", name, task.held.files)
-		}
-	}
+func TestAMoverIsHeededUnderAnyName(t *testing.T) {
+	r := newRig(t)
+	r.start("mkdir d", job{}).exits(0)
+	const script = `cp "$(command -v mv)" rm; exec >d/log; echo 1; ./rm d e; echo 2`
+	r.start(script, job{Unprivileged: true}).exits(1, "after its directory was moved")
 }
 
 func TestAWriteErrorInTheSpoolFailsTheTask(t *testing.T) {

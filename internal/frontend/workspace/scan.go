@@ -71,6 +71,16 @@ func (n *node) visit(yield func(*node) bool) bool {
 	return yield(n) && !slices.ContainsFunc(n.children, func(child *node) bool { return !child.visit(yield) })
 }
 
+// where returns those of n and all beneath it that pass a test.
+func (n *node) where(test func(*node) bool) (found []*node) {
+	for each := range n.all {
+		if test(each) {
+			found = append(found, each)
+		}
+	}
+	return found
+}
+
 func (w *work) overlayXattr(name string) string {
 	if w.Unprivileged {
 		return "user.overlay." + name
@@ -99,9 +109,11 @@ func usersXattrs(e *api.Entry) map[string]string {
 // Where those could not be read, overlayfs has copied such a file only to rewrite it, or because it has no bytes.
 func (w *work) isPart(n *node) bool {
 	_, marked := n.xattrs[mount.PartXattr]
-	unwritten := n.size == 0 && n.mtime < w.Began
-	return n.is(unix.S_IFREG) && (n.cut || marked && (!w.RefusedParts || unwritten))
+	return n.is(unix.S_IFREG) && (n.cut || marked && !w.RefusedParts || n.isEmptyPart())
 }
+
+// isEmptyPart reports whether an unfinished file had no bytes, and has none. A touch leaves it just as a rewrite does.
+func (n *node) isEmptyPart() bool { return n.size == 0 && n.xattrs[mount.PartXattr] == "0" }
 
 // sized makes a call that tells how much room it needs. A mount's answer may grow in between.
 func sized(call func([]byte) (int, error)) (string, error) {
@@ -208,6 +220,7 @@ func (t *task) scan(ctx context.Context) (*node, error) {
 		}
 	}
 	t.warnOfACLs(top)
+	t.warnOf(top.where((*node).isEmptyPart), "these files were empty and unfinished, and stay so unless they are removed first")
 	if t.Cut {
 		closed := t.closedFiles()
 		for n := range top.all {

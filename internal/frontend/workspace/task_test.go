@@ -481,7 +481,9 @@ func TestATaskReadsNoUnfinishedFileUnlessItIsAllowed(t *testing.T) {
 		"cat part | sort >sorted":    {refused, before},
 		"(echo more >>part) || true": {refused, before},
 		"ls -l; echo whole >part":    {0, "empty? part=whole"},
-		"rm part; : >empty":          {0, "empty="},
+		"rm part; echo 1 >empty":     {0, "empty=1"},
+		": >part; touch empty":       {0, "empty? part="},
+		"rm empty; touch empty":      {0, "empty= part?"},
 		"mv empty moved":             {0, "moved? part?"},
 	} {
 		for _, unprivileged := range []bool{false, true} {

@@ -5,6 +5,7 @@ package workspace
 // In a user namespace, mv moves a directory that existed by copying and removing it. A file that is open there stays
 // behind, and what is written to it afterwards would be lost. Mv lists the directory first, which the pinned mount
 // hears of. So the supervisor then takes hold of the files that are open there, and looks at them after the command.
+// A copy and a removal by two programs make the same calls as a move, and get the same answer.
 
 import (
 	"errors"
@@ -15,7 +16,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -41,18 +41,16 @@ type heldFiles struct {
 	view   *view // It is nil unless the command is running.
 	files  map[string]heldFile
 	census census
-	began  time.Time
-	spent  time.Duration // Listings have waited so long for this. But for mv's, that is at most a second and a twentieth of the time.
 }
 
 func (h *heldFiles) start(v *view) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.view, h.files, h.began = v, map[string]heldFile{}, time.Now()
+	h.view, h.files = v, map[string]heldFile{}
 }
 
 // listing is told the path in the tree of each directory that is about to be listed.
-func (t *task) listing(at string, pid uint32) {
+func (t *task) listing(at string) {
 	if !t.Unprivileged || at == string(t.Path) || !api.Within(at, string(t.Path)) {
 		return
 	}
@@ -67,19 +65,6 @@ func (t *task) listing(at string, pid uint32) {
 	if h.view == nil {
 		return
 	}
-	lister, _ := readProcess(fmt.Sprint(pid))
-	if lister.name == "rm" { // Then no copy that there may be is a move.
-		for path, held := range h.files {
-			if api.Within(path, dir) && held.stays() {
-				h.release(path)
-			}
-		}
-		return
-	}
-	if lister.name != "mv" && h.spent > time.Second+time.Since(h.began)/20 {
-		return
-	}
-	defer func(began time.Time) { h.spent += time.Since(began) }(time.Now())
 	open := h.releaseClosed()
 	for path := range open {
 		if !api.Within(path, dir) {

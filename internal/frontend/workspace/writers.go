@@ -13,7 +13,6 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -37,11 +36,10 @@ func identify(path string) (file identity, ctime int64, err error) {
 	return identity{s.Ino, s.Btime.Sec*1e9 + int64(s.Btime.Nsec)}, s.Ctime.Sec*1e9 + int64(s.Ctime.Nsec), err
 }
 
-// writer is a process of the task, as of the last look that found it alive.
+// writer is a process of the task, as of the last look that found it alive, and could see its files.
 type writer struct {
 	seenAt   int64
 	files    map[identity]bool // It or a descendant had these open or mapped for writing. A signal is often passed on.
-	written  uint64            // Linux had counted so many bytes that it has written to any disk.
 	oomKills string            // This was the machine's count of those.
 	handle   int               // This is a pidfd, or noHandle.
 }
@@ -59,7 +57,7 @@ type writers struct {
 	handles  int
 
 	orphaned map[identity]bool // Killed orphans had these open.
-	unseen   []span            // Killed orphans have written during these, when no look saw to which files.
+	unseen   []span            // Killed orphans were alive during these, when no look saw what they opened.
 	awaited  map[identity]bool // Killed processes had these open, whose ends were the command's to report.
 	lost     bool              // There have been too many to record, so any file may be cut off.
 }
@@ -73,8 +71,7 @@ func (ws *writers) look(at int64, members []process, self process, v *view) {
 	for _, p := range slices.Backward(members) {
 		w := ws.writerOf(p.pid)
 		now[p.pid] = w
-		written := bytesWritten(p.pid)
-		files := ws.filesOf(p, self, v)
+		files, err := ws.filesOf(p, self, v)
 		for _, file := range beneath[p.pid] {
 			files[file] = true
 		}
@@ -82,11 +79,11 @@ func (ws *writers) look(at int64, members []process, self process, v *view) {
 		if len(files) > 0 {
 			ws.hold(w, p.pid)
 		}
-		if p.isDying() { // Some of its files may be closed already.
+		if err != nil || p.isDying() { // Some of its files may be hidden, or closed already.
 			maps.Copy(w.files, files)
 			continue
 		}
-		w.seenAt, w.files, w.written, w.oomKills = at, files, written, kills
+		w.seenAt, w.files, w.oomKills = at, files, kills
 	}
 	for pid, w := range ws.byPID {
 		if now[pid] == nil {
@@ -104,10 +101,11 @@ func (ws *writers) writerOf(pid int) *writer {
 	return &writer{seenAt: ws.lookedAt, files: map[identity]bool{}, handle: noHandle}
 }
 
-func (ws *writers) filesOf(p, self process, v *view) map[identity]bool {
+// filesOf fails for a process that Linux hides from its own user, such as ssh-agent.
+func (ws *writers) filesOf(p, self process, v *view) (map[identity]bool, error) {
 	files := map[identity]bool{}
 	paths := openInView(p, self, v)
-	mapped, _ := p.mappedForWriting() // It may have ended.
+	mapped, err := p.mappedForWriting()
 	for _, local := range mapped {
 		if v.contains(local) {
 			paths = append(paths, v.pathOf(local))
@@ -118,24 +116,7 @@ func (ws *writers) filesOf(p, self process, v *view) map[identity]bool {
 			files[file] = true
 		}
 	}
-	return files
-}
-
-// bytesWritten returns 0 if Linux does not tell.
-func bytesWritten(pid int) uint64 {
-	p, err := procfs.NewProc(pid)
-	if err != nil {
-		return 0
-	}
-	counts, _ := p.IO()
-	return counts.WriteBytes
-}
-
-// countsWrites reports whether Linux is known to count what a process writes to the file system of a directory.
-func countsWrites(dir string) bool {
-	var disk unix.Statfs_t
-	known := []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC}
-	return unix.Statfs(dir, &disk) == nil && slices.Contains(known, uint32(disk.Type))
+	return files, err
 }
 
 // hold makes it possible to ask how a writer has ended, though its parent has waited for it.
@@ -170,13 +151,13 @@ func (ws *writers) note(cut map[identity]bool, w *writer) {
 	maps.Copy(cut, w.files)
 }
 
-// orphanKilled is given the bytes that an orphan has written in all. That must not have been reaped yet.
-func (ws *writers) orphanKilled(pid int, written uint64) {
+// orphanKilled must be called before the orphan is reaped.
+func (ws *writers) orphanKilled(pid int) {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	w := ws.writerOf(pid)
 	ws.note(ws.orphaned, w)
-	if !ws.lost && (written > w.written || !countsWrites(ws.layer)) {
+	if !ws.lost {
 		const tick = 10e6 // A file's time may be so many nanoseconds ahead of fileClock.
 		ws.unseen = append(ws.unseen, span{w.seenAt, fileClock() + tick})
 	}
