@@ -9,6 +9,7 @@ import pickle
 import random
 import signal
 import socket
+import struct
 import subprocess
 import sys
 import zipfile
@@ -20,6 +21,7 @@ from threading import Thread
 from types import FrameType
 from typing import Any
 
+import fsspec
 import pytest
 
 import coppice
@@ -467,3 +469,23 @@ def test_undelete_tells_of_what_stays_in_the_trash(tree: coppice.Client, top: st
     with pytest.warns(RuntimeWarning, match="1 other"):
         tree.undelete(f"{top}/run")
     assert tree.listdir(f"{top}/run") == ["stub"]
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux has POSIX ACLs")
+def test_an_upload_warns_of_the_acls_that_it_drops(tree: coppice.Client, top: str, tmp_path: Path) -> None:
+    source, anybody = tmp_path / "guarded", 0xFFFFFFFF
+    source.write_text("secret")
+    entries = [(0x01, 6, anybody), (0x02, 4, 7), (0x04, 0, anybody), (0x10, 4, anybody), (0x20, 0, anybody)]
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHI", *entry) for entry in entries)
+    try:
+        os.setxattr(source, "system.posix_acl_access", acl)
+    except OSError as failure:
+        pytest.skip(f"this file system takes no ACL: {failure}")
+    fs = fsspec.filesystem("coppice")
+    for upload in (
+        lambda: tree.upload(source, f"{top}/file"),
+        lambda: tree.upload(tmp_path, f"{top}/directory"),
+        lambda: fs.put(str(tmp_path), f"{top}/put", recursive=True),
+    ):
+        with pytest.warns(RuntimeWarning, match="ACLs dropped: 1, .*guarded"):
+            upload()

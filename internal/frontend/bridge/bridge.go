@@ -105,7 +105,7 @@ func (b *bridge) serve(ctx context.Context, conn net.Conn) {
 		ch.midStream = first.More
 		c := &call{bridge: b, channel: ch, request: first, ctx: ctx}
 		result, err := c.run()
-		if ch.reply(result, err) != nil || ch.midStream {
+		if ch.replyWith(c.aclWarning(), result, err) != nil || ch.midStream {
 			return
 		}
 	}
@@ -120,6 +120,8 @@ type call struct {
 	client *client.Client
 	// newFile is the metadata of a file that the call makes. The umask may change before that is closed.
 	newFile client.Metadata
+	// progress is that of the call's copies to and from the local disk.
+	progress mirror.Progress
 }
 
 var handlers = map[string]func(*call) (any, error){

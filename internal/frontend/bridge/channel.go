@@ -64,6 +64,8 @@ type answer struct {
 	Error  *failure `json:"error,omitempty"`
 	Length int      `json:"length"`
 	More   bool     `json:"more"`
+	// Warning is something that the parent is to tell its user, whatever the outcome.
+	Warning string `json:"warning,omitempty"`
 }
 
 type failure struct {
@@ -157,14 +159,16 @@ func (ch *channel) send(a answer, body []byte) error {
 }
 
 // reply ends an answer. A result that is bytes travels as the body.
-func (ch *channel) reply(result any, err error) error {
+func (ch *channel) reply(result any, err error) error { return ch.replyWith("", result, err) }
+
+func (ch *channel) replyWith(warning string, result any, err error) error {
 	if err != nil {
-		return ch.send(answer{Error: failureOf(err)}, nil)
+		return ch.send(answer{Error: failureOf(err), Warning: warning}, nil)
 	}
 	if body, ok := result.([]byte); ok {
-		return ch.send(answer{}, body)
+		return ch.send(answer{Warning: warning}, body)
 	}
-	return ch.send(answer{Result: result}, nil)
+	return ch.send(answer{Result: result, Warning: warning}, nil)
 }
 
 // Write sends bytes as part of an answer.

@@ -17,6 +17,7 @@ func (c *call) mkdir() (_ any, err error) {
 	metadata := mirror.Own(api.Kind_DIRECTORY)
 	switch {
 	case c.Local != "":
+		c.progress.NoteACLBehind(string(c.Local))
 		metadata, err = mirror.OwnDirectory(string(c.Local))
 	case c.To != "":
 		metadata, err = c.asCloneOf(string(c.To))

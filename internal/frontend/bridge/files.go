@@ -157,6 +157,7 @@ func (c *call) openLocal(local name) (*mirror.Source, client.PutOptions, error) 
 	if err != nil {
 		return nil, options, err
 	}
+	c.progress.NoteACLBehind(string(local))
 	options.Defaults = metadataOf(source, string(local)).Defaults
 	return source, options, nil
 }
@@ -242,6 +243,7 @@ func (c *call) uploadAnchored() (any, error) {
 		return nil, err
 	}
 	defer source.Close()
+	c.progress.NoteACLBehind(string(c.Local))
 	return c.putAnchored(c.request, source, client.PutOptions{Replace: c.Replace, Metadata: metadataOf(source, string(c.Local))})
 }
 
@@ -249,7 +251,7 @@ func (c *call) upload() (any, error) {
 	if c.Anchor != "" {
 		return c.uploadAnchored()
 	}
-	putter := mirror.Putter{Client: c.client, Replace: c.Replace, Progress: new(mirror.Progress)}
+	putter := mirror.Putter{Client: c.client, Replace: c.Replace, Progress: &c.progress}
 	if _, err := os.Stat(string(c.Local)); err != nil {
 		return nil, err
 	}
@@ -261,7 +263,18 @@ func (c *call) upload() (any, error) {
 }
 
 func (c *call) download() (any, error) {
-	getter := mirror.Getter{View: c.view(), Merge: c.Replace, Unfinished: c.Unfinished, Progress: new(mirror.Progress)}
+	getter := mirror.Getter{View: c.view(), Merge: c.Replace, Unfinished: c.Unfinished, Progress: &c.progress}
 	err := getter.Tree(c.ctx, c.path(), string(c.Local))
 	return getter.Progress.Version.Load(), err
+}
+
+// aclWarning counts the ACLs that the call has dropped, and names the first few. It is empty if there are none.
+func (c *call) aclWarning() string {
+	const maxNamed = 10
+	first, count := c.progress.DroppedACLs.Get()
+	if count == 0 {
+		return ""
+	}
+	const text = "ACLs dropped: %d, such as those of %q; nobody gains a right, but those whom they name may lose theirs"
+	return fmt.Sprintf(text, count, first[:min(len(first), maxNamed)])
 }

@@ -3,6 +3,7 @@
 package mirror
 
 import (
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,13 @@ type Progress struct {
 func (p *Progress) noteACL(local string) {
 	if localmode.HasACL(local) {
 		p.DroppedACLs.add(local)
+	}
+}
+
+// NoteACLBehind is given a local source that is read through any symlinks.
+func (p *Progress) NoteACLBehind(local string) {
+	if target, err := filepath.EvalSymlinks(local); err == nil {
+		p.noteACL(target)
 	}
 }
 

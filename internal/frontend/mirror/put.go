@@ -107,9 +107,7 @@ func (p Putter) File(ctx context.Context, local, to string) error {
 		return err
 	}
 	defer f.Close()
-	if target, err := filepath.EvalSymlinks(local); err == nil {
-		p.Progress.noteACL(target)
-	}
+	p.Progress.NoteACLBehind(local)
 	_, err = p.stream(ctx, f, to, p.options(f.Metadata()))
 	return err
 }

@@ -6,6 +6,7 @@ import os
 import socket
 import subprocess
 import threading
+import warnings
 import weakref
 from collections.abc import Generator, Iterator
 from contextlib import contextmanager, suppress
@@ -96,6 +97,8 @@ class Channel:
                 raise UnavailableError(errno.EPIPE, why) from failure
             raise
         self._in_step = not frame["more"]
+        if warning := frame.get("warning"):
+            warnings.warn(warning, RuntimeWarning, stacklevel=2)
         if error := frame.get("error"):
             raise exception_for(error["code"], error["errno"], error["text"], unescape(error["path"]))
         if into is not None:
