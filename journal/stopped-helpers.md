@@ -31,10 +31,11 @@ The price is that `kill $pid` without `wait` fails a task, and so does a helper 
 |---|---|
 | All of them. | Sound, and useless. |
 | Those that the last look found open. | A script that starts a daemon, waits for its first bytes and stops it is done within one look, so its part passes for whole. |
-| Those, and all that were written since that look. | Sound. But `client >out; kill $pid` is how most such scripts end, and `out` would always be unfinished. |
-| Those, and all that were written since that look if the daemon has itself written since. | **Chosen.** Linux counts the pages that a process dirties, in /proc/PID/io and in what `wait` returns. On a disk that is not known to be counted, such as tmpfs, it is taken to have written. |
+| Those, and all that were written since that look. | **Chosen,** since it is sound. But `client >out; kill $pid` is how most such scripts end, and `out` is then unfinished too. A warning names it. |
+| Those, and all that were written since that look if the daemon has itself written since. | Built, and removed. Linux counts the pages that a process dirties, in /proc/PID/io and in what `wait` returns. But an append to a page that is dirty already counts nothing, and nor does an open. Both parts passed for whole in a real task. |
+| Likewise, by its count of calls to `write`. | Rejected by argument: a server that answers its client makes such calls, so it would spare `out` only beside an idle daemon. |
 
-What is left under that flag is a file that a daemon opens after the last look, and in which it dirties no page: it is still empty, or the page was dirty already.
+A look that Linux refuses, as it does a user's at a process that is not dumpable, counts as none.
 
 The first plan was to delete all looks at /proc, and to publish every file of a failed task as unfinished. That would have made the log of `--publish-failed` unreadable by `cat`,
 and every file of a long job that met its time limit. The looks stay for those two. They never decide whether a task is published.

@@ -7,8 +7,8 @@ Nor was an `rm` heeded then, so that a sound task could fail.
 
 **Cause.** The bound on the time that listings wait came before everything else.
 
-**Fix.** It does not apply to `mv` and `rm`.
+**Fix.** At first it did not apply to programs called `mv` and `rm`. The bound has since [gone altogether](../a-test-of-tasks-and-modes.md), and those names with it.
 
-**Test.** `workspace.TestMvAndRmAreHeededWhenListingsHaveHadTheirTime`.
+**Test.** `workspace.TestAMoverIsHeededUnderAnyName`.
 
-**Cost.** A user's `mv` waits for a look at each input directory that it moves and in which the task has written.
+**Cost.** In a user's task, each listing waits for a look if it is of an input directory in which the task has written.

@@ -12,5 +12,5 @@
 
 **Test.** `workspace.TestAUsersMoveOfADirectoryLosesNoWrites`.
 
-**Cost.** Such a job fails, though it works as root. So does one that copies such a directory with its attributes, writes on, and removes it by another program than `rm`.
-Listings wait for a look at the processes, for at most a second and a twentieth of the time. Beyond that, a move by [another program than `mv`](a-busy-users-task-missed-its-mv.md) can be missed, and so can any beyond 256 files.
+**Cost.** Such a job fails, though it works as root. So does one that copies such a directory with its attributes, writes on, and removes it.
+Listings wait for [a look at the processes](a-busy-users-task-missed-its-mv.md). A move can be missed beyond 256 open files.
