@@ -27,7 +27,7 @@ Giving analysts tokens of their own made things worse, and under one shared toke
 - **Bulk work passes a gate** (`crowd/gate.go`). Its rate halves each time a probing read waits 4 ms, and otherwise rises by 2%, between 1,000 and 8,000 requests' worth a second for each core.
   The upper end is the bound on the cores that scans use. So about one probe in 35 is late. Tokens take turns, and within them connections. Nothing waits over 5 s, so a long line fails no request.
 - **Listings and transactions have a gate each.** A listing has one page in line at a time, so at one gate each page would wait out a whole transaction of somebody else's.
-- **With nobody to spare, the gates stand open.** Others count as present only while they are at work: with a memory of 2 s, a script that writes and then searches would slow its own search.
+- **With nobody to spare, the gates stand open.** Others count as present only while they are at work: with a memory of a third of a second, a script that cloned and then searched a million files had up to 64 pages paced, and took a third longer. So the memory is 100 ms.
 - **The brake for ordinary requests works on clients too,** from 8 ms, and on tokens as before from 20 ms. It lowers one limit for all who are over four times the median, since a storm often has several connections.
 - **Work that a gate has paced makes no debt at a brake.** A token's sessions share their debt, so one large transaction would stop them all for a second.
 - **What was borne is not cut.** Each meter remembers its rate while reads were on time, and is never held below 1.25 times that. This spares the pipeline when the cause is one that its server cannot see, such as a storm that enters by another server.
@@ -48,7 +48,21 @@ Three servers shared two cores, beside 400 operations a second through four moun
   We first blamed each listing's read-ahead of 196,000 entries, but with 4,000 they still waited 220 ms. A line of more than two gets no burst, and the worst second then had 64 ms.
 - The limit on clients did nothing at 20 ms: the storm settled just there.
 
-[docs/operate/faults.md](../docs/operate/faults.md) has the final figures.
+[docs/operate/faults.md](../docs/operate/faults.md) has the final figures. Under its command, b2cf8374 gave p99s of 506 and 461 ms for `batches`, 1,130 and 1,114 for `finds`, and 123 and 76 for `creates`, in one run each.
+
+## What it costs
+
+Old and new ran alternately, on four cores of a busy machine.
+
+| | b2cf8374 | with gates |
+|---|---|---|
+| a lone `put -r` of 50,000 files, ms, six runs | 759 to 927 | 654 to 978 |
+| a lone `find` over a million, ms, 18 runs | 506 to 737 | 512 to 691, with no page paced |
+| `bench lab` at 20,000 a second: write p99, ms | 367, 93, 141 | 98, 133, 3,375 |
+| the same: µs of CPU an operation | 99, 111, 105 | 112, 110, 101 |
+| the same: an analyst's longest listing, ms | 509, 305, 308 | 223, 567, 406 |
+
+The machine's load was 70 during the run of 3,375 ms. Its logs were not kept, so that is only the likely cause. At once and at twice capacity, no server called itself unsteady, and the lead stayed.
 
 ## What is missed
 

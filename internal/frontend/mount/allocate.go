@@ -17,8 +17,9 @@ func (f *fileSystem) Fallocate(signal <-chan struct{}, in *fuse.FallocateIn) fus
 	if in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
 		return fuse.ENOTSUP
 	}
-	c := f.changing(signal, in.Caller)
-	return c.end(f.allocate(c, f.table.handle(in.Fh), in))
+	h := f.table.handle(in.Fh)
+	c := f.changingThrough(signal, in.Caller, h)
+	return c.end(f.allocate(c, h, in))
 }
 
 func (f *fileSystem) allocate(ctx context.Context, h *handle, in *fuse.FallocateIn) error {
@@ -33,7 +34,7 @@ func (f *fileSystem) allocate(ctx context.Context, h *handle, in *fuse.Fallocate
 	if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 || int64(end) <= file.bytes.Size() {
 		return nil
 	}
-	if err := f.startOver(ctx, h); err != nil {
+	if err := f.permitChange(h); err != nil {
 		return err
 	}
 	f.noteWrite(h)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -181,20 +180,6 @@ func TestATokenForOneProjectFollowsMovesInIt(t *testing.T) {
 	r.holds("/lab/mine/done/f", "result")
 }
 
-func TestTheLastCloseWinsAndTheOtherIsInTheTrash(t *testing.T) {
-	r := newRig(t)
-	m, elsewhere := r.mount(Config{}), r.mount(Config{})
-	file := r.open(m.at("f"), os.O_CREATE|os.O_EXCL, "last")
-	r.write(elsewhere.at("f"), "earlier")
-	r.shows(m.at("f"), "earlier")
-	r.ok(file.Close())
-	r.shows(m.at("f"), "last")
-	r.shows(elsewhere.at("f"), "last")
-	if got := r.trash()["/f"]; !slices.Equal(got, []uint64{uint64(len("earlier"))}) {
-		t.Fatal("the trash has", got)
-	}
-}
-
 // races runs many rounds at once, each in a directory of its own.
 func (r *rig) races(round func(dir string) error) {
 	var rounds sync.WaitGroup
@@ -224,7 +209,7 @@ func TestRemoveAllRacingAMoveLosesNothing(t *testing.T) {
 	const files = 4
 	r := newRig(t)
 	var listed sync.Map
-	m := r.mount(Config{Listing: func(path string, _ uint32) { listed.Store(path, true) }})
+	m := r.mount(Config{Listing: func(path string) { listed.Store(path, true) }})
 	elsewhere := r.mount(Config{})
 	r.races(func(dir string) error {
 		tx := r.other.Begin().Put(dir+"/run/sub/old", nil, client.PutOptions{Parents: true})

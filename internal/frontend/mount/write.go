@@ -28,19 +28,19 @@ const (
 
 // Write goes to the spool. The kernel's offset for an append is only where it thinks that the file ends.
 func (f *fileSystem) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	c := f.changing(signal, in.Caller)
 	h := f.table.handle(in.Fh)
-	mapped := in.WriteFlags&fuse.WRITE_CACHE != 0
+	c := f.changingThrough(signal, in.Caller, h)
 	offset := int64(in.Offset)
 	var err error
-	if mapped {
+	switch {
+	case in.WriteFlags&fuse.WRITE_CACHE != 0:
 		err = f.writeBack(c, h, data, offset)
-	} else {
+		f.dropPages(h, offset, len(data), true)
+	case h.direct:
 		offset, err = f.write(c, h, in, data)
-	}
-	f.dropPages(h, offset, len(data), mapped)
-	if !h.direct && offset != int64(in.Offset) { // The kernel's pages have the append in the wrong place.
-		f.dropForWrite(h, h.node, int64(in.Offset), len(data))
+		f.dropPages(h, offset, len(data), false)
+	default:
+		err = f.writeCached(c, h, in, data)
 	}
 	if err != nil {
 		return 0, c.end(err)
@@ -62,6 +62,9 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 	if err := file.mu.lock(ctx); err != nil {
 		return offset, err
 	}
+	if err := f.awaitRest(ctx, file, h.node); err != nil {
+		return offset, err
+	}
 	defer file.mu.unlock()
 	appending := f.appends(in)
 	if appending {
@@ -74,10 +77,8 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 	if err := f.permitSize(ctx, h.node, file, uint64(offset)+uint64(len(data))); err != nil {
 		return offset, err
 	}
-	if appending {
-		f.table.locked(func() { h.role.Appends, h.role.Outrun = true, false })
-	} else {
-		if err := f.startOver(ctx, h); err != nil {
+	if !appending {
+		if err := f.permitChange(h); err != nil {
 			return offset, err
 		}
 		f.noteWrite(h)
@@ -94,9 +95,6 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 	}
 	if err == nil {
 		f.noteBypass(h, offset, len(data))
-	}
-	if offset == 0 && !appending && file.bytes.Base().Entry.GetSize() == 0 {
-		f.edit(file, func(e *edits) { e.fromScratch = true })
 	}
 	if err != nil || !synchronous {
 		return offset, err
@@ -126,7 +124,7 @@ func (f *fileSystem) dropPages(h *handle, offset int64, length int, mapped bool)
 	var nodes []*node
 	f.table.locked(func() {
 		for n := range h.file.nodes {
-			if n != h.node || (n.paged && !mapped && !h.inPages) {
+			if n != h.node || (n.paged && !mapped && !h.writing.isIntact()) {
 				nodes = append(nodes, n)
 			}
 			if n != h.node && !mapped { // The kernel's size of it may now be too small: see publish.
@@ -134,7 +132,6 @@ func (f *fileSystem) dropPages(h *handle, offset int64, length int, mapped bool)
 				n.shifted = true
 			}
 		}
-		h.inPages = h.inPages && mapped
 	})
 	for _, n := range nodes {
 		if mapped { // Two nodes' pages that are being written back must not wait for each other.
@@ -170,11 +167,6 @@ func (f *fileSystem) resize(ctx context.Context, n *node, file *openFile, size u
 	discard := size == 0 && f.table.stateOf(n).at.GetSize() > 0
 	if err := f.permit(ctx, n, intent{discard: discard}); err != nil {
 		return err
-	}
-	if size == 0 {
-		if err := f.endOrphans(ctx, f.table.stateOf(n).at.id()); err != nil {
-			return err
-		}
 	}
 	if err := file.bytes.Truncate(ctx, int64(size)); err != nil {
 		return err
@@ -230,8 +222,8 @@ func (f *fileSystem) afterResize(file *openFile, before unresized, err error) er
 
 // CopyFileRange shares the source's chunks. On EOPNOTSUPP the kernel reads and writes instead.
 func (f *fileSystem) CopyFileRange(signal <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
-	c := f.changing(signal, in.Caller)
 	to := f.table.handle(in.FhOut)
+	c := f.changingThrough(signal, in.Caller, to)
 	length, err := f.copyRange(c, f.table.handle(in.FhIn), to, in)
 	if err != nil {
 		return 0, c.end(err)
@@ -262,7 +254,7 @@ func (f *fileSystem) copyRange(ctx context.Context, from, to *handle, in *fuse.C
 		return 0, err
 	}
 	defer file.mu.unlock()
-	if err := f.startOver(ctx, to); err != nil {
+	if err := f.permitChange(to); err != nil {
 		return 0, err
 	}
 	if part && !file.ofPart && file.state != scratch {

@@ -6,9 +6,10 @@
 //   - A removal goes by the listing that showed its name. If no listing is known, a recent arrival is refused.
 //   - A sweep of a listed directory begins with the first removal beneath it, and ends with a pause of a minute
 //     between two subdirectories. It takes nothing that has been moved in since it began.
-//     All of one thread's removals are a sweep too.
+//     All of one thread's removals are a sweep too. A command that has a job of its own, as under sudo or setsid,
+//     is also part of the sweeps of the job that has started it.
 //   - A sweep does not guard what arrives behind it, in a directory that it has worked on and then lists again.
-//     Those are the calls of a queue's consumer.
+//     Those are the calls of a queue's consumer, unless the process has been refused: then they are a second pass.
 //   - A job may remove an arrival that it has opened or moved: see jobs.go.
 //
 // Each listing is kept twice. Its thread's copy is safe from the listings of others. Its job's copy serves
@@ -19,7 +20,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
+	"errors"
 	"iter"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -63,21 +66,26 @@ type Memory struct {
 
 // state is the part of a Memory that outlasts its process.
 type state struct {
-	Now      time.Duration // The memory was last used then.
-	Outage   struct{ From, Until time.Duration }
-	Listings table[listingKey, listing]
-	Prefixes table[entryKey, string] // These say where a job has listed a directory, which may have moved since.
-	Facts    table[entryKey, fact]
-	Jobs     table[Job, job]
+	clock
+	listings table[listingKey, listing]
+	prefixes table[entryKey, string] // These say where a job has listed a directory, which may have moved since.
+	facts    table[entryKey, fact]
+	jobs     table[Job, job]
 }
 
-// Lineage yields the process of a thread, and then those that have started it. It is never asked about a listing.
-type Lineage func(thread int64) iter.Seq[int64]
+type clock struct {
+	Now    time.Duration // The memory was last used then.
+	Outage struct{ From, Until time.Duration }
+}
+
+// Lineage yields the process of a thread, and then those that have started it, each with its job.
+// It is never asked about a listing.
+type Lineage func(thread Caller) iter.Seq[Caller]
 
 // NewMemory returns an empty Memory. If lineage is nil, each thread is a process of its own.
 func NewMemory(lineage Lineage) *Memory {
 	if lineage == nil {
-		lineage = func(thread int64) iter.Seq[int64] { return slices.Values([]int64{thread}) }
+		lineage = func(thread Caller) iter.Seq[Caller] { return slices.Values([]Caller{thread}) }
 	}
 	return &Memory{lineage: lineage, started: time.Now()}
 }
@@ -153,20 +161,31 @@ func (m *Memory) Unsaved() bool {
 	return m.Now != m.savedAt
 }
 
-// Save returns all that m remembers, for the process that takes its place.
+// Save returns all that m remembers, for the process that takes its place. Requests go on meanwhile.
 func (m *Memory) Save() ([]byte, error) {
 	m.lock()
 	defer m.mu.Unlock()
 	m.savedAt = m.Now
 	var saved bytes.Buffer
-	err := gob.NewEncoder(&saved).Encode(&m.state)
+	out := gob.NewEncoder(&saved)
+	between := func() {
+		m.mu.Unlock()
+		runtime.Gosched()
+		m.mu.Lock()
+	}
+	err := errors.Join(
+		m.listings.save(out, between), m.prefixes.save(out, between), m.facts.save(out, between), m.jobs.save(out, between),
+		out.Encode(m.clock),
+	)
 	return saved.Bytes(), err
 }
 
 // Load goes on from what Save has returned. The time in between is no program's pause.
 func (m *Memory) Load(saved []byte) error {
 	var loaded state
-	if err := gob.NewDecoder(bytes.NewReader(saved)).Decode(&loaded); err != nil {
+	in := gob.NewDecoder(bytes.NewReader(saved))
+	err := errors.Join(loaded.listings.load(in), loaded.prefixes.load(in), loaded.facts.load(in), loaded.jobs.load(in), in.Decode(&loaded.clock))
+	if err != nil {
 		return err
 	}
 	m.mu.Lock()
