@@ -22,6 +22,7 @@ func TestBenchCatchesEachShortcut(t *testing.T) {
 		{planted.StoreNothing, " --restart-timeout 10s", "the tree did not come back"},
 		{planted.SkipExistsCheck, "", "a create of a name that is taken got success"},
 		{planted.SkipCycleCheck, "", "a move of a directory into itself got success"},
+		{planted.SkipRecall, " --via ghost --frontends 4 --duration 8s", "a mount shows this directory, after it was moved"},
 	} {
 		t.Run(string(c.bug), func(t *testing.T) {
 			t.Parallel()

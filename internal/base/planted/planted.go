@@ -24,7 +24,7 @@ const (
 	MissingIsEmpty    Bug = "missing-is-empty"
 )
 
-// The shortcuts that would make the benchmark faster, and that it must catch. SkipCycleCheck is one too.
+// The shortcuts that would make the benchmark faster, and that it must catch. So are SkipCycleCheck and SkipRecall.
 const (
 	StoreNothing    Bug = "store-nothing"
 	SkipExistsCheck Bug = "skip-exists-check"

@@ -14,7 +14,7 @@ import (
 // these capabilities and no pages. It drops every notification, and calls drain where Linux would empty its queue.
 func WithoutKernel(capabilities uint64, drain func()) *Device {
 	in := fuse.InitIn{Flags: uint32(capabilities), Flags2: uint32(capabilities >> 32)}
-	d := &Device{markers: map[uint64]chan struct{}{}, pause: pause{init: bytesOf(&in)}}
+	d := &Device{markers: map[uint64]*marker{}, pause: pause{init: bytesOf(&in)}}
 	d.raw = standIn{device: d, drain: drain}
 	return d
 }
@@ -33,7 +33,7 @@ func (s standIn) Control(func(fd uintptr)) error {
 	s.device.mu.Unlock()
 	for _, serial := range serials {
 		s.drain()
-		s.device.sawMarker(serial)
+		s.device.sawMarker(serial, nil)
 	}
 	return nil
 }

@@ -48,8 +48,6 @@ func (o Options) viaFrontends() bool { return o.viaMounts() || o.Via == workload
 
 func (o Options) startsMounts() bool { return o.viaMounts() && len(o.Mounted) == 0 }
 
-const onlyOwnMounts = "only mounts that the benchmark starts can be harmed: give --via mount or --via ghost, and no --mounted"
-
 func invalid(problem string) error { return api.Errorf(api.Code_INVALID, "", "%s", problem) }
 
 func (o Options) validate(t *Target) error {
@@ -67,8 +65,8 @@ func (o Options) validate(t *Target) error {
 		problem = "--via takes sdk, mount, ghost or s3"
 	case !(o.FailingMounts == 0 || o.FailingMounts >= 0.001 && o.FailingMounts <= 1000):
 		problem = "--failing-mounts takes 0, or from 0.001 to 1000"
-	case o.FailingMounts > 0 && !o.startsMounts():
-		problem = onlyOwnMounts
+	case (o.FailingMounts > 0 || o.Fault == mountsDie || o.Fault == mountsFreeze) && !o.startsMounts():
+		problem = "only mounts that the benchmark starts can be harmed: give --via mount or --via ghost, and no --mounted"
 	case o.Via == workload.ViaGhost && slices.ContainsFunc(o.MountFlags, func(flag string) bool { return !slices.Contains(ghostFlags, flag) }):
 		problem = fmt.Sprint("ghosts take no flags but ", ghostFlags)
 	case t != nil && t.own && o.Share.Count > 1:

@@ -32,6 +32,12 @@ func (f FailedMounts) String() string {
 		f.Killed, f.Frozen, f.FileOpen, f.Excused)
 }
 
+// These faults befall mounts.
+const (
+	mountsDie    Fault = "mounts-die"
+	mountsFreeze Fault = "mounts-freeze"
+)
+
 // failures is FailedMounts while the run lasts.
 type failures struct {
 	mu sync.Mutex
@@ -80,13 +86,6 @@ func freezeMount(ctx context.Context, r *run, i int) error {
 // onMounts returns a fault that harms a mount every few seconds.
 func onMounts(harm mountHarm) func(context.Context, *run) error {
 	return func(ctx context.Context, r *run) error { return r.harmMounts(ctx, mountsFailEvery, harm) }
-}
-
-func needMounts(_ context.Context, r *run) error {
-	if !r.startsMounts() {
-		return invalid(onlyOwnMounts)
-	}
-	return nil
 }
 
 // failMounts has a share of the mounts die or freeze each minute, by turns, for all of the measured time.

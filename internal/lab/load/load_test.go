@@ -96,3 +96,29 @@ func TestEachHalfHasWhatWasDueInIt(t *testing.T) {
 		t.Errorf("the first half's p99 is %v, and the second's median %v", before, after)
 	}
 }
+
+// frozen is a worker whose own machine stands still from the third second to the fifth.
+type frozen struct{ start time.Time }
+
+func (frozen) Writes() bool { return true }
+
+func (w frozen) Step(context.Context, bool) (Kind, Outcome) {
+	if now := time.Since(w.start); now >= 3*time.Second {
+		time.Sleep(5*time.Second - now)
+	}
+	return Create, Changed
+}
+
+func (w frozen) Excused(due time.Time) bool {
+	return time.Since(w.start) >= 3*time.Second && due.Sub(w.start) < 5*time.Second
+}
+
+func TestOnlyWhatAFailedMachineHeldUpIsExcused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := Schedule{Rate: 10, Start: time.Now(), Duration: 10 * time.Second}
+		r := Run(t.Context(), s, []Worker{frozen{s.Start}}, func(Second) {})
+		if r.Excused != 20 || r.Writes != 80 || r.Late != 0 {
+			t.Errorf("%d were excused, %d answered and %d late; want 20, 80 and 0", r.Excused, r.Writes, r.Late)
+		}
+	})
+}
