@@ -57,7 +57,7 @@ Files that a kill may have cut off are published as unfinished.`,
 	set.StringVar(&flags.spool, "spool", "", "local `DIR` for the work (default: coppice in the user's cache)")
 	set.BoolVar(&flags.publishFailed, "publish-failed", false, "publish even if the command fails, as for its logs")
 	set.BoolVar(&flags.stopsDaemons, "stops-daemons", false,
-		"publish even if a signal stops a background process; the files that it had open are unfinished")
+		"publish even if a signal stops a background process; files that it had open, or that had just changed, are unfinished")
 	set.BoolVar(&flags.unfinished, "unfinished", false, "let the command read files that are being written, or whose writer died")
 	set.StringVar(&flags.group, "group", "",
 		"give new entries this `GROUP`; in a user's task their group otherwise gets no more than others, but in a setgid directory")
