@@ -179,10 +179,7 @@ func (r *race) purge(ctx context.Context) error {
 	time.Sleep(rand.N(100 * time.Millisecond))
 	names, err := r.list(ctx)
 	for _, name := range names {
-		err = errors.Join(err, insist(ctx, func() error {
-			_, err := r.s3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: r.bucket, Key: r.key(name)}, r.anywhere)
-			return err
-		}))
+		err = errors.Join(err, insist(ctx, func() error { return r.deleteListed(ctx, name) }))
 	}
 	if analyst.Wait(); err != nil {
 		return err
@@ -197,6 +194,22 @@ func (r *race) purge(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// deleteListed deletes a key. An endpoint that has not listed the result refuses that, until the delete names its version.
+func (r *race) deleteListed(ctx context.Context, name string) error {
+	in := &s3.DeleteObjectInput{Bucket: r.bucket, Key: r.key(name)}
+	_, err := r.s3.DeleteObject(ctx, in, r.anywhere)
+	if name != "run/result" || code(err) != "OperationAborted" {
+		return err
+	}
+	head, err := r.s3.HeadObject(ctx, &s3.HeadObjectInput{Bucket: in.Bucket, Key: in.Key}, r.anywhere)
+	if err != nil {
+		return err
+	}
+	in.IfMatch = head.ETag
+	_, err = r.s3.DeleteObject(ctx, in, r.anywhere)
+	return err
 }
 
 // upload takes each step of a multipart upload to any endpoint, and again if it gets no answer.
