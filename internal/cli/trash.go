@@ -167,7 +167,8 @@ func trashEmptyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "empty ID|PATH|--all",
 		Short: "Discard one item, or all of them, for good",
-		Long: `Discard one item, or all of them, for good. Older versions still have the files until
+		Long: `Discard one item, or all of them, for good. A PATH stands for its newest item: earlier contents
+of a file, and files that were removed one by one, are items of their own. Older versions still have the files until
 the history has passed. The next collection then erases their bytes from the bucket, but
 for old copies of very small files, which the monthly audit erases. 'coppice gc --audit'
 does both at once. A named version, a clone or a backup keeps its own files.`,
@@ -187,8 +188,22 @@ does both at once. A named version, a clone or a backup keeps its own files.`,
 			return err
 		}
 		version, err := in.client.EmptyTrash(in.ctx, id)
+		if err == nil && id != in.args[0] {
+			in.warnOfOtherItems(in.args[0])
+		}
 		return in.wrote(object{"id": id, "discarded": 1}, version, err)
 	})
+}
+
+// warnOfOtherItems keeps a user who means to erase a path from overlooking its earlier contents.
+func (in *invocation) warnOfOtherItems(arg string) {
+	path, _ := in.trashPath(arg) // It has been checked.
+	for _, err := range in.client.ListTrash(in.ctx, client.TrashOptions{Path: path, Holders: true}) {
+		if err == nil {
+			in.warn("other items from %s stay in the trash: 'coppice trash list' with that path shows them", path)
+		}
+		return
+	}
 }
 
 func (in *invocation) emptyAll() error {
