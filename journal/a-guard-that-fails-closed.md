@@ -50,7 +50,7 @@ It then counts unless the remover, or the shell that runs it, began to remove be
 
 These plain programs are refused now, and were not. Each makes the calls of a delete.
 
-- `rm` of a name that another client or user moved in from another directory in the last minute, unread and unlisted. What a large task has published counts, since it comes out of a stage.
+- `rm` of a name that another client or user moved in from another directory in the last minute, unread and unlisted.
 - One thread clears two directories within a minute, and an unread result has come into the second in between.
 - A consumer of several queues drops a job unread, in a queue from which it has yet to remove anything.
 - An S3 client takes the first page of a listing again and again, and drops what has arrived unread.

@@ -10,6 +10,7 @@ package namespace
 
 import (
 	"iter"
+	"path"
 	"slices"
 	"strings"
 
@@ -22,19 +23,29 @@ import (
 type journey struct {
 	entered uint64 // This version put it into its directory. It is 0 if no journey is recorded.
 	reach   uint32 // It has been outside so many of the directories above it, counted from its own.
+	staged  bool   // It was made in a task's stage, and has only come out of that.
 }
 
-// anywhere is a reach that is longer than any path.
-const anywhere = 1<<14 - 1
+const (
+	// anywhere is a reach that is longer than any path.
+	anywhere = 1<<14 - 1
+	// stagedBit is added to the stored reach.
+	stagedBit = anywhere + 1
+)
 
 func (i *identity) hasJourney() bool { return i != nil && i.journey.entered != 0 }
 
 func (j journey) append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(b, j.entered), uint64(j.reach))
+	reach := uint64(j.reach)
+	if j.staged {
+		reach |= stagedBit
+	}
+	return codec.AppendUint(codec.AppendUint(b, j.entered), reach)
 }
 
 func decodeJourney(in *codec.Reader) journey {
-	j := journey{in.Uint(), in.Uint32()}
+	entered, reach := in.Uint(), in.Uint32()
+	j := journey{entered, reach &^ stagedBit, reach&stagedBit != 0}
 	if j.entered == 0 || j.reach > anywhere {
 		in.Fail()
 	}
@@ -56,7 +67,7 @@ func (e *Entry) journey() journey {
 	case e.ident.hasJourney():
 		return e.ident.journey
 	}
-	return journey{e.Attached, anywhere}
+	return journey{entered: e.Attached, reach: anywhere}
 }
 
 // journeyOf returns the journey of the entry at from, once it has been moved.
@@ -70,7 +81,10 @@ func (e *Editor) journeyOf(from, to place) journey {
 	for level := common; level < len(from.dirs); level++ {
 		always = min(always, level-int(from.dirs[level].journey().reach))
 	}
-	return journey{e.version, uint32(min(len(to.dirs)-always, anywhere))}
+	above := strings.Split(path.Dir(from.path), "/")
+	left := above[max(len(above)-(len(from.dirs)-common), 0):]
+	staged := from.entry.Moved == 0 && slices.ContainsFunc(left, api.IsStageName)
+	return journey{e.version, uint32(min(len(to.dirs)-always, anywhere)), staged}
 }
 
 // movedStep is one of the steps to an entry, which a move has put where it is with the entry in it.
@@ -89,18 +103,18 @@ func (e *Editor) movedSteps(p place) iter.Seq[movedStep] {
 	}
 	slices.Reverse(steps)
 	return func(yield func(movedStep) bool) {
-		path, made, attached := p.path, uint64(0), uint64(0)
+		at, made, attached := p.path, uint64(0), uint64(0)
 		for height, step := range steps[:len(steps)-1] {
 			// A directory has not brought along what was made or cloned in it afterwards.
 			brought := step.Moved != 0 && step.Attached >= made
-			if brought && !yield(movedStep{step, steps[height+1], path, height}) {
+			if brought && !yield(movedStep{step, steps[height+1], at, height}) {
 				return
 			}
 			if step.Born() > attached {
 				made = step.Born()
 			}
 			attached = max(attached, step.Attached)
-			path = path[:max(strings.LastIndexByte(path, '/'), 0)]
+			at = at[:max(strings.LastIndexByte(at, '/'), 0)]
 		}
 	}
 }
@@ -135,6 +149,8 @@ func (s movedStep) arrivedSince(look *api.Look) bool {
 func (s movedStep) enteredAt() uint32 {
 	j := s.journey()
 	switch {
+	case j.staged:
+		return 0 // A smaller task would have made it there.
 	case j.reach == 0 && j.entered <= s.Born():
 		return 0 // It was made there, and has only been renamed.
 	case j.reach > 0 && j.entered < s.Attached:

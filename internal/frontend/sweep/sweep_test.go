@@ -22,11 +22,12 @@ import (
 // a user, a session, and a process with those that have started it. Process 1 is always of ana's first session.
 func TestStories(t *testing.T) {
 	const (
-		inA   = "list /run; list /run/a; remove /run/a/1; move /result /run/z/new; "
-		atZ   = "list /run/z; refused /run/z/new"
-		goesZ = "list /run/z; remove /run/z/new"
-		loop  = "list /run; as ana 3 3 1; list /run/a; remove /run/a/1; move /result /run/z/new; "
-		slow  = "wait 50s; remove /run/a/2; wait 50s; remove /run/a/3; wait 50s; "
+		inA    = "list /run; list /run/a; remove /run/a/1; move /result /run/z/new; "
+		atZ    = "list /run/z; refused /run/z/new"
+		goesZ  = "list /run/z; remove /run/z/new"
+		loop   = "list /run; as ana 3 3 1; list /run/a; remove /run/a/1; move /result /run/z/new; "
+		staged = "put /run/.coppice-run-0000000000000001/0; move /run/.coppice-run-0000000000000001/0 /run/z/new; "
+		slow   = "wait 50s; remove /run/a/2; wait 50s; remove /run/a/3; wait 50s; "
 	)
 	for name, story := range map[string]string{
 		"a slow delete":                  inA + slow + atZ,
@@ -63,12 +64,15 @@ func TestStories(t *testing.T) {
 			"as ana 1 3 1; refused /run/z/in/1; as ana 1 4 1; refused /run/z/in/2; as ana 1 5 1; remove /run/z/in/2",
 		"a new attempt at a directory": inA + "put /in/1; put /in/2; move /in /run/z/in; list /run/z; list /run/z/in; refused /run/z/in/1; " +
 			"as ana 1 3 1; list /run/z/in; remove /run/z/in/2",
-		"a second pass":                 inA + "put /late; move /late /run/a/new; " + atZ + "; list /run; list /run/a; refused /run/a/new",
-		"a loop of sessions":            loop + "as ana 4 4 1; " + atZ + "; as ana 5 5 1; " + goesZ,
-		"a loop of sudo":                loop + "as root 1 4 1; " + atZ,
-		"a read within such a loop":     loop + "as ana 1 6 1; read /run/z/new; as ana 4 4 1; " + goesZ,
-		"a queue within such a loop":    loop + "move /run/z/new /run/a/new; as ana 3 3 1; list /run/a; remove /run/a/new",
-		"a file in a directory's place": "list /run/z; remove /run/z/1; move /run/z /aside; move /result /run/z; refused /run/z",
+		"a second pass":                   inA + "put /late; move /late /run/a/new; " + atZ + "; list /run; list /run/a; refused /run/a/new",
+		"a loop of sessions":              loop + "as ana 4 4 1; " + atZ + "; as ana 5 5 1; " + goesZ,
+		"a loop of sudo":                  loop + "as root 1 4 1; " + atZ,
+		"a read within such a loop":       loop + "as ana 1 6 1; read /run/z/new; as ana 4 4 1; " + goesZ,
+		"a queue within such a loop":      loop + "move /run/z/new /run/a/new; as ana 3 3 1; list /run/a; remove /run/a/new",
+		"a file in a directory's place":   "list /run/z; remove /run/z/1; move /run/z /aside; move /result /run/z; refused /run/z",
+		"a task's output":                 staged + "remove /run/z/new",
+		"a task's output, moved on":       staged + "move /run/z/new /run/a/new; refused /run/a/new",
+		"a task's output, under a delete": "list /run; list /run/a; remove /run/a/1; " + staged + atZ,
 		"a queue that never rests": "list /run/a; remove /run/a/1; " +
 			strings.Repeat("wait 20s; put /in/job; move /in/job /run/a/job; list /run/a; remove /run/a/job; ", 10) + "remove /run/a/2",
 		"a master's new tasks": "list /run; list /run/a; remove /run/a/1; " +

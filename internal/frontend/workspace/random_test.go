@@ -189,7 +189,7 @@ func TestWhatIsPublishedEqualsALocalCopy(t *testing.T) {
 	})
 }
 
-// readAll lifts the guard on deletes, which for a minute keeps what an earlier task has moved in.
+// readAll lifts the guard on deletes, which for a minute keeps what an earlier task has moved between directories.
 const readAll = `for entry in $(find .); do if [ -L $entry ]; then readlink $entry; else true <$entry; fi; done
 `
 

@@ -82,6 +82,18 @@ func TestATaskSeesOneVersionAtTheMountsPaths(t *testing.T) {
 	}
 }
 
+func TestWhatATaskHasMadeCanBeRemovedUnread(t *testing.T) {
+	for way, maxOps := range ways {
+		t.Run(way, func(t *testing.T) {
+			r := newRig(t)
+			mounted := r.mount("/") + "/run"
+			r.shell(mounted, "mkdir old\n")
+			r.start(bulk+"mkdir new; for f in out old/out new/out; do echo 1 >$f; done", job{MaxOps: maxOps}).exits(0)
+			r.shell(mounted, "rm out old/out new/out && rmdir new || exit\n")
+		})
+	}
+}
+
 func TestATaskInTheRoot(t *testing.T) {
 	r := newRig(t)
 	for _, maxOps := range ways {
