@@ -29,8 +29,7 @@ type WriterOptions struct {
 // ranges are all kept. Where those overlap the last save wins, and the former
 // file goes to the trash. A Writer is not safe for concurrent use.
 //
-// A Writer that has made its file, or truncated it to 0, is rewriting it. Two rewrites are never mixed: a save fails with
-// [ErrConflict] if another rewrite has taken the place of what was saved, or if it would change another's bytes.
+// The last to empty a file owns it. Once another has saved a truncation to 0, a save fails with [ErrConflict].
 //
 // A Writer saves by itself when it has thousands of separate ranges, and before a write or truncation that reaches
 // unsaved appends. After a save has ended in [ErrUnknown], the next change or save first sends that one again,
@@ -148,7 +147,7 @@ type Saved struct {
 	Merged  bool // The file may also have changes by others, which the Writer did not show before.
 	// Unfinished means that the file has a writer who has not finished it, and may be dead.
 	Unfinished bool
-	// TrashID is set only by [Client.Resave], if the file had been removed. The save then made this item of the trash.
+	// TrashID is set only by [Client.Resave], if the file had been removed or replaced. The save then made this item of the trash.
 	TrashID string
 }
 
@@ -160,7 +159,7 @@ func savedOf(s write.Saved, err error) (Saved, error) {
 }
 
 // Sync saves all changes in one commit. It fails with ErrConflict or ErrNotFound
-// if the file has been moved, replaced or removed. After a failure the Writer
+// if the file has been moved, replaced, emptied or removed. After a failure the Writer
 // still has the changes: try again, save them elsewhere with SaveTo, or Keep them.
 func (w *Writer) Sync() (Saved, error) {
 	if !w.handle.Unsaved() {

@@ -1,12 +1,13 @@
 # Two jobs, or two ranks
 
+[The last to empty a file owns it](last-to-empty.md) has taken the place of this rule.
+
 ## The problem
 
 Two jobs that write one file must not be mixed. The ranks of one job must be. Both open the file with `O_TRUNC` and write at offsets, so the calls do not tell them apart.
 The committer used to guess: a first edit that met bytes at offset 0 was a second job. Seven reproductions showed that guess wrong, in both directions.
 
 The rule is now: writers on different mounts that have each made or emptied a file share it, until one changes bytes of another that it has not seen. Equal bytes change nothing.
-[docs/design/saves.md](../docs/design/saves.md#rivals) says how that is done.
 
 ## Options
 

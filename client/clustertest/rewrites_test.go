@@ -64,6 +64,25 @@ func TestAWriterGoesOnAfterTheAnswerToItsEmptyingWasLost(t *testing.T) {
 	wantFile(t, c, "/f", []byte("one two"))
 }
 
+func TestAnEmptyingWhoseAnswerWasLostIsNotMadeAgain(t *testing.T) {
+	t.Parallel()
+	var s saboteur
+	c, ctx := dialWith(t, servertest.Start(t, 1), s.use), t.Context()
+	must(t)(c.Put(ctx, "/d/f", []byte("the old one"), client.PutOptions{Parents: true}))
+	h := servertest.OpenFile(t, c, "/d/f")
+	ok(t, errors.Join(h.Truncate(ctx, 0), h.WriteAt(ctx, []byte("one"), 0)))
+	s.arm(false)
+	wantCode(t, second(h.Save(ctx, write.SaveOptions{Rewrite: true})), client.ErrUnknown)
+	must(t)(c.Put(ctx, "/d/f", []byte("later"), client.PutOptions{Replace: true, Force: true}))
+	ok(t, errors.Join(h.WriteAt(ctx, []byte(" two"), 3), second(h.Save(ctx, write.SaveOptions{}))))
+	ok(t, h.WriteAt(ctx, []byte(" three"), 7))
+	saved, err := h.Save(ctx, finishing)
+	ok(t, err)
+	wantFile(t, c, "/d/f", []byte("later"))
+	must(t)(c.RestoreTrash(ctx, saved.TrashID, "/item"))
+	wantFile(t, c, "/item", []byte("one two three"))
+}
+
 func TestAKeptOutputIsNotMixedWithThatOfARerun(t *testing.T) {
 	c, ctx := start(t), t.Context()
 	put(t, c, "/f")
@@ -140,5 +159,3 @@ func TestEverySaveSaysWhichSaveItGoesOnFrom(t *testing.T) {
 		}
 	}
 }
-
-

@@ -96,17 +96,3 @@ func combine(s, t Set, wanted func(inS, inT bool) bool) (result Set) {
 	}
 	return result
 }
-
-// Coarsened returns s with its narrowest gaps filled, so that it has no more than most ranges.
-func (s Set) Coarsened(most int) Set {
-	excess := len(s)/2 - most
-	if excess <= 0 {
-		return s
-	}
-	var gaps []Range
-	for start, end := range s[1 : len(s)-1].All() {
-		gaps = append(gaps, Range{start, end})
-	}
-	slices.SortStableFunc(gaps, func(a, b Range) int { return cmp.Compare(a.End-a.Start, b.End-b.Start) })
-	return s.With(Of(gaps[:excess]))
-}

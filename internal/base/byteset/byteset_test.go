@@ -32,8 +32,5 @@ func TestSetsAgreeWithBits(t *testing.T) {
 		if bitsOf(a.With(b)) != x|y || bitsOf(a.Without(b)) != x&^y || bitsOf(a.Within(b)) != x&y {
 			t.Fatal(a, "and", b, "give", a.With(b), a.Without(b), a.Within(b))
 		}
-		if coarse := a.Coarsened(2); len(coarse) != min(len(a), 4) || bitsOf(coarse)&x != x {
-			t.Fatal(a, "is coarsened to", coarse)
-		}
 	}
 }

@@ -416,10 +416,10 @@ type Home struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"` // of that save
 	Path    string                 `protobuf:"bytes,2,opt,name=path" json:"path,omitempty"`        // where the tree had it last
-	// The item that has it. If there is none, the save has won, and the content has that version as its birth.
+	// The item that has it. If there is none, the save has put it back in the tree, and the content has that version as its birth.
 	TrashId  string `protobuf:"bytes,3,opt,name=trash_id,json=trashId" json:"trash_id,omitempty"`
 	ItemPath string `protobuf:"bytes,4,opt,name=item_path,json=itemPath" json:"item_path,omitempty"`
-	Id       []byte `protobuf:"bytes,5,opt,name=id" json:"id,omitempty"` // of the file that it has won
+	Id       []byte `protobuf:"bytes,5,opt,name=id" json:"id,omitempty"` // of that file
 	// The content left the tree in this version, and from this path. They are unset if it was replaced.
 	LeftIn        uint64   `protobuf:"varint,6,opt,name=left_in,json=leftIn" json:"left_in,omitempty"`
 	LeftAt        string   `protobuf:"bytes,7,opt,name=left_at,json=leftAt" json:"left_at,omitempty"`

@@ -180,7 +180,7 @@ func FromPart(op *api.Patch, start *Entry) bool {
 	if op.GetFromFile() == nil || op.GetOwnWriter() == 0 || start == nil {
 		return false
 	}
-	return start.HasOtherWriter(op.GetOwnWriter())
+	return start.HasOtherWriter(op.GetOwnWriter()) || start.hasSuspectHoles()
 }
 
 // itemFrom returns the change that puts what a patch makes of a file, which is not yet shared, in the trash.

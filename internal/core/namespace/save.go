@@ -345,6 +345,9 @@ func (e *Editor) Finish(op *api.Finish, live Liveness) (Effect, error) {
 		like.RemoveWriters(func(w Writer) bool {
 			return w.Name == op.GetWriter() && w.Opened != opened && w.Saved >= op.GetNumber()
 		})
+		if at.entry.hasSuspectHoles() { // Nobody is left to fill them in the copy.
+			like.markAsPart()
+		}
 	} else if err := like.finishDead(opened, e.version, live); err != nil {
 		return Effect{}, err
 	}

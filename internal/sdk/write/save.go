@@ -354,6 +354,9 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		h.setBase(s.Target, s.Size)
 	case api.Save_OVERTAKEN:
 		s.Displaced = true
+		if h.options.Settle && patch.Empties() { // It has had its turn. No home is known of the content that it began.
+			h.sent, h.rewrite = &sent{Appended: h.appended.end(), Cut: uncut, Parted: true}, false
+		}
 	case api.Save_DISPLACED:
 		s.Displaced = true
 		s.Gone = !bytes.Equal(s.Entry.GetId(), h.base.Entry.GetId()) // Another may have its path.
