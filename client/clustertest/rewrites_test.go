@@ -83,6 +83,18 @@ func TestAnEmptyingWhoseAnswerWasLostIsNotMadeAgain(t *testing.T) {
 	wantFile(t, c, "/item", []byte("one two three"))
 }
 
+func TestAMarkOutlastsAnEmptyingByItsOwnClient(t *testing.T) {
+	c, ctx := start(t), t.Context()
+	put(t, c, "/f")
+	mark, _, err := c.Mark(ctx, "/f", client.MarkOptions{})
+	ok(t, err)
+	w := openWriter(t, c, "/f")
+	ok(t, errors.Join(w.Truncate(0), second(w.WriteAt([]byte("b"), 1)), second(w.Sync())))
+	wantUnfinished(t, c, "/f", true)
+	must(t)(mark.Finish(ctx, nil))
+	wantFile(t, c, "/f", []byte("\x00b"))
+}
+
 func TestAKeptOutputIsNotMixedWithThatOfARerun(t *testing.T) {
 	c, ctx := start(t), t.Context()
 	put(t, c, "/f")
