@@ -394,15 +394,18 @@ func (s homeSearch) amongRestored(c content, since uint64) (home, error) {
 	return home{}, errNoHome
 }
 
-// anywhereInRestored is anywhereInTrash for one item that has been restored, and is still where that put it.
+// anywhereInRestored is anywhereInTrash for one item that has been restored.
 // It counts the files that it looks at against left.
 func (s homeSearch) anywhereInRestored(c content, r *catalog.Restore, left *int) (home, error) {
 	top, err := s.entryAt(s.ctx, &api.FileAt{Path: r.GetPath(), Version: s.state.Number})
 	if isTransient(err) {
 		return home{}, err
 	}
-	if err != nil || r.GetReplaced() || top.ID != namespace.ID(r.GetId()) {
+	if r.GetReplaced() {
 		return home{}, errNoHome
+	}
+	if err != nil || top.ID != namespace.ID(r.GetId()) {
+		return s.removedAgain(c, r, left)
 	}
 	for file, err := range s.reader(s.ctx).OpenBeneath(top, r.GetPath()) {
 		*left--
@@ -414,6 +417,22 @@ func (s homeSearch) anywhereInRestored(c content, r *catalog.Restore, left *int)
 		case err == nil && file.HadWriter(s.save.GetWriter(), c.id(), c.born):
 			restored, _, err := s.restored(r, strings.TrimPrefix(file.Name, r.GetPath()), c.born)
 			return home{content: restored}, err
+		}
+	}
+	return home{}, errNoHome
+}
+
+// removedAgain is anywhereInRestored for a file that is no longer where its restore has put it.
+func (s homeSearch) removedAgain(c content, r *catalog.Restore, left *int) (home, error) {
+	for item, err := range s.itemsSince(r.GetVersion()) {
+		*left--
+		switch {
+		case err != nil:
+			return home{}, err
+		case *left <= 0:
+			return home{}, errNoHome
+		case item.Entry.Unknown() == nil && item.Entry.Born() == r.GetVersion() && item.Entry.HadWriter(s.save.GetWriter(), c.id(), c.born):
+			return home{content: restoredFile(r)}, nil
 		}
 	}
 	return home{}, errNoHome

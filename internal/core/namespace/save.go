@@ -31,8 +31,6 @@ import (
 // Liveness reports whether a claim lease is live.
 type Liveness func(block.WriteLease) (bool, error)
 
-func nobodyLives(block.WriteLease) (bool, error) { return false, nil }
-
 // ErrReplaced is returned, with nothing changed, for a save that asks for a conflict to be settled.
 var ErrReplaced = errors.New("namespace: the file has been replaced")
 

@@ -20,11 +20,13 @@ import (
 type content struct {
 	data    string
 	writing map[*pen]*session // These have it open, each under a session or none.
-	holes []bool // It has displaced a live writer, unless this is nil. Each byte then says whether it is a hole.
+	holes   []bool            // It has displaced a live writer, unless this is nil. Each byte then says whether it is a hole.
 	tainted bool              // It has a dead writer that never opened it.
 }
 
-func (c *content) unfinished() bool { return c.tainted || len(c.writing) > 0 || slices.Contains(c.holes, true) }
+func (c *content) unfinished() bool {
+	return c.tainted || len(c.writing) > 0 || slices.Contains(c.holes, true)
+}
 
 // copyFor returns a copy in which all writers but one are dead.
 func (c *content) copyFor(own *pen) *content {

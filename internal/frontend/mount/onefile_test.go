@@ -174,6 +174,9 @@ func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 		"a locker beside a displaced job":              "a1 trunc; b1 trunc; a1 header sync; b1 at2 lock; a1 at2; b1 header",
 		"a displaced job beside its mount's rerun":     "a1 trunc at1 sync; b1 trunc; a2 trunc; a1 at0; a2 at2",
 		"an append after copytruncate":                 "a1 trunc write sync; b truncate; b1 log write close; a1 write",
+		"an idle writer empties a removed file":        "a1 log; b1 log; a2 open; a rm; b1 write sync; a2 empty",
+		"an empty scratch file after an outage":        "a1 open; a rm away",
+		"an old move of a file that is removed twice":  "a1 trunc; c mv rm age restore rm",
 	} {
 		t.Run(name, func(t *testing.T) { keepsPromises(t, story) })
 	}

@@ -51,11 +51,6 @@ func processAndParent(thread uint32) (process, parent uint32) {
 	return process, parent
 }
 
-func processOf(thread uint32) uint32 {
-	process, _ := processAndParent(thread)
-	return process
-}
-
 func sinceBoot() time.Duration {
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // It fails only for an unknown clock.

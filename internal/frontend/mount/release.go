@@ -81,7 +81,8 @@ func (f *fileSystem) checkClose(ctx context.Context, h *handle) error {
 // keepLive ends every close. Servers ask only about live writers, so a close that leaves the file unfinished succeeds
 // only if its writer is live. It runs under the file's mu.
 func (f *fileSystem) keepLive(ctx context.Context, file *openFile) error {
-	if rules[file.state].on[onRelease] != finish || !file.announced {
+	finishes := rules[file.state].on[onRelease] == finish || (file.state == scratch && file.unsaved == nil)
+	if !finishes || !file.announced {
 		return nil
 	}
 	for range maxRaces {

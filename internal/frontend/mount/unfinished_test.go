@@ -192,7 +192,6 @@ func TestAnOrdinaryLastCloseFinishesItsFileBeforeItReturns(t *testing.T) {
 	}
 }
 
-
 func TestADisplacedEditInheritsTheWritersOfItsBase(t *testing.T) {
 	r := newRig(t)
 	m, text := r.mount(Config{}), noise(100_000)
@@ -371,7 +370,6 @@ func TestAFileThatWasSentThroughASocketThatHasGoneStaysUnfinished(t *testing.T) 
 	r.ok(errors.Join(unix.Close(ends[0]), theirs.Close(), file.Close()))
 	r.holdsUnfinished("/f", "header")
 }
-
 
 func TestTruncatingADeadWritersEmptyFileStartsItAfresh(t *testing.T) {
 	r := newRig(t)

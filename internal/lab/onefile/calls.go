@@ -279,17 +279,18 @@ func (p *player) hasUnconfirmed(d *descriptor) bool {
 
 // noteScratch comes before a mount unlinks the file.
 func (p *player) noteScratch(machine string) {
+	hasIt := func(o *opening) bool { return o.machine() == machine && !p.removedDuring(o) }
 	for _, d := range p.descriptors {
-		if d.machine() == machine && (len(d.bytes) > 0 || p.treeAt(p.now()-1).bytes != "") {
+		if hasIt(d.opening) && (len(d.bytes) > 0 || p.treeAt(p.now()-1).bytes != "") {
 			return
 		}
 	}
-	first := slices.IndexFunc(p.openings, func(o *opening) bool { return o.machine() == machine && o.mayActAfter(p.now()) })
+	first := slices.IndexFunc(p.openings, func(o *opening) bool { return hasIt(o) && o.mayActAfter(p.now()) })
 	if first < 0 || p.openings[first].Verb != "open" {
 		return
 	}
 	for _, d := range p.descriptors {
-		d.scratch = d.scratch || d.machine() == machine
+		d.scratch = d.scratch || hasIt(d.opening)
 	}
 }
 

@@ -95,7 +95,7 @@ func (r *record) mixed() string {
 	for _, s := range r.sightings() {
 		for i, later := range r.outputs {
 			for _, earlier := range r.outputs[:i] {
-				if s.hasSomeOf(later) && later.displaces(earlier) && s.hasOutrun(earlier, later) {
+				if s.hasSomeOf(later) && later.displaces(earlier) && r.hasOutrun(s.file, earlier, later) {
 					return s.file.String()
 				}
 			}
@@ -126,6 +126,9 @@ func (r *record) part() string {
 func (r *record) holed() string {
 	x := r.lastEmptier()
 	if x == nil || !r.final.whole || !r.final.hasSomeOf(x) || !r.final.hasHole() || !x.onMount() || r.happened(outcome.isOutage) {
+		return ""
+	}
+	if closed := r.treeAt(x.closed); closed.exists && !closed.hasHole() { // A later writer has made the hole.
 		return ""
 	}
 	for _, o := range r.outputs {
@@ -223,7 +226,7 @@ func (r *record) unfinished() string {
 		return o.rewrite && o.opened > mishap && o.failed == never && len(o.bytes) > 0 && alone
 	})
 	for _, f := range []file{r.final, r.atOnce} {
-		if f.exists && !f.whole && (mishap == 0 || rewritten) && !(f.hasHole() && r.metWriter()) {
+		if f.exists && !f.whole && (mishap == 0 || rewritten) && !(f.hasHole() && r.metWriter()) && !r.isAbandoned(f) {
 			return f.String()
 		}
 	}

@@ -94,10 +94,12 @@ func (o *output) displaces(earlier *output) bool {
 }
 
 // hasOutrun reports whether a file has a byte that an output wrote to a content before that of a later one.
-// A descriptor that has neither emptied nor written the file may yet come to share the later one.
-func (f file) hasOutrun(earlier, later *output) bool {
+// A descriptor that has neither emptied nor written the file may yet come to share the later one. So may one that has
+// not emptied it, if the emptying came only after its removal.
+func (r *record) hasOutrun(f file, earlier, later *output) bool {
+	removed := r.happened(func(c outcome) bool { return c.isRemoval() && later.opened < c.at && c.at < later.emptying.confirmed })
 	return slices.ContainsFunc(earlier.bytes, func(b *change) bool {
-		return b.tag != header && f.has(b) && (earlier.emptying != nil || (b.kind == wrote && b.made < later.began))
+		return b.tag != header && f.has(b) && (earlier.emptying != nil || (b.kind == wrote && b.made < later.began && !removed))
 	})
 }
 
@@ -150,7 +152,7 @@ func (r *record) metWriter() bool { return slices.ContainsFunc(r.outputs, r.mayD
 
 // mayHaveSuspectHoles reports whether an output may have displaced a live writer, and leaves an offset out.
 func (r *record) mayHaveSuspectHoles(o *output) bool {
-	return r.mayDisplaceWriter(o) && slices.ContainsFunc(r.ends(), func(f file) bool { return f.hasAll(o.bytes) && f.hasHole() })
+	return r.mayDisplaceWriter(o) && slices.ContainsFunc(r.ends(), func(f file) bool { return f.hasAll(r.lasting(o)) && f.hasHole() })
 }
 
 // toldOfHoles reports whether a call is a close that has found holes in a file which may have displaced a live writer.
@@ -231,5 +233,16 @@ func (r *record) leftBehind(b *change) bool {
 			return x.opening == o && x.emptying != nil && x.emptying.confirmed > b.by.opened && o.machine() != b.by.machine()
 		})
 		return replaces || (o.opened > b.by.opened && !before.exists && o.mayWrite() && r.treeAt(o.opened).exists)
+	})
+}
+
+// isAbandoned reports whether a file has a change by a mount that has emptied it since, when it had been removed.
+// That mount has a new content, and never finishes this one.
+func (r *record) isAbandoned(f file) bool {
+	return slices.ContainsFunc(r.outputs, func(x *output) bool {
+		return x.emptying != nil && r.removedDuring(x.opening) && slices.ContainsFunc(r.changes, func(b *change) bool {
+			shows := f.has(b) || (b.kind == truncated && !b.empties() && !f.hasSomeOf(x))
+			return shows && b.by.machine() == x.machine() && b.made < x.began
+		})
 	})
 }

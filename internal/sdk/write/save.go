@@ -170,6 +170,7 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 	switch {
 	case err == nil:
 		h.doubt = nil
+		h.leaveOthers(ctx, patch, outcome.GetPatched())
 		return h.saved(r, patch, outcome), nil
 	case errors.Is(err, api.Code_UNKNOWN):
 		r.Queued = nil

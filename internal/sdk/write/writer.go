@@ -121,6 +121,19 @@ func (h *Handle) Withdraw(ctx context.Context, born uint64) {
 	}
 }
 
+// leaveOthers follows a save that has succeeded. If that has emptied a removed file which others share, the writer has
+// a home to itself. Unless it has bytes in theirs, it comes to rest there. If that fails, theirs stays unfinished.
+func (h *Handle) leaveOthers(ctx context.Context, patch *api.Patch, patched *api.Patched) {
+	parted := patched.GetResult() == api.Save_DISPLACED && (patched.GetParted() || patched.GetTrashId() == "")
+	if !parted || !patch.Empties() || h.writer.edited > 0 || h.writer.stage != api.Save_WRITING {
+		return
+	}
+	_, _ = h.files.Conn.Apply(ctx, h.bare(&api.Save{
+		Writer: h.writer.name, Number: patch.Save.Number - 1, Stage: api.Save_RESTING,
+		Born: patch.Save.Born, Settle: true, Start: h.start(), Sent: new(api.Sent),
+	}))
+}
+
 // Abandon makes the writer a dead one, and sends none of its changes. A later save of it still mends the file.
 // It is refused if the handle has sent a save, and the file does not have it as a writer.
 func (h *Handle) Abandon(ctx context.Context) error {
