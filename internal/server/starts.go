@@ -33,13 +33,6 @@ var errUnlocked = api.Errorf(api.Code_BUSY, "", "it has been restored without it
 
 // submit hands a client's write to the committer. If that needs the starts of its saves, it is sent again with them.
 func (c *call) submit(req *commit.Request) {
-	for _, op := range req.GetWrite().GetOps() {
-		if op.GetPatch().GetSave().IsOutdated() {
-			const text = "this client is too old to write files in place: upgrade coppice on its machine"
-			c.answer(&api.Outcome{Error: api.Errorf(api.Code_NEEDS_UPGRADE, "", text)})
-			return
-		}
-	}
 	c.session.tree.submit(req, func(outcome *api.Outcome) {
 		if !outcome.GetNeedsStart() {
 			c.answer(outcome)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -16,6 +17,11 @@ func (c *call) write(w *api.Write, size int) {
 	se := c.session
 	if err := se.server.checkWrite(w, size); err != nil {
 		c.answer(&api.Outcome{Error: err})
+		return
+	}
+	if slices.ContainsFunc(w.GetOps(), func(op *api.Op) bool { return op.GetPatch().GetSave().IsOutdated() }) {
+		const text = "this client is too old to write files in place: upgrade coppice on its machine"
+		c.answer(&api.Outcome{Error: api.Errorf(api.Code_NEEDS_UPGRADE, "", text)})
 		return
 	}
 	pass := se.pass
