@@ -77,8 +77,8 @@ The third is a mount that is killed a millisecond after a close. Here a mount di
 
 ## What it has found since
 
-Each bug that is still open has its shortest story as [a marked test](../internal/frontend/mount/onefile_known_test.go), and those that the search reaches have a condition in [known.go](../internal/lab/onefile/known.go).
-Any other violation fails the search. These were not known before, and are mended.
+Open bugs had marked tests, and conditions that excused them in the search, until [the last to empty a file came to own it](last-to-empty.md).
+Any violation fails the search. These were not known before, and are mended.
 
 | story | result | since |
 |---|---|---|

@@ -35,6 +35,19 @@ In 11 a displaced descriptor truncated or locked the file, and stayed in the tra
 - We took the count of writers from a save's outcome, which does not have it. The first rank to close then failed, though another was still filling the holes.
 - A token that may only write could not be displaced, since it may not read the file that its edits go on from. An empty one is not read any more.
 
+## What the long stories found
+
+The short stories passed at once. Of 7,560 long ones with new seeds, 22 failed. Most were the oracle's, which had yet to learn the rule. These were the product's, and all but the first are older than the rule:
+
+| story | cause |
+|---|---|
+| `a1 log; b1 log; a2 open; a rm; b1 write sync; a2 empty` | A writer that empties a removed file has a home to itself, and left its record in the others'. |
+| `a1 trunc; c mv rm age restore rm` | Nothing led from a restore to the item that a second removal had made. |
+| `a1 trunc; a away; b1 open; c rm age; b1 write` | The search of the trash knew a file only by the searcher's own record. |
+| `a1 open; a rm away`, and `a1 trunc; c rm; a away back; c restore` | The close of an empty file did not make its writer live again, so nobody asked its mount. |
+
+The oracle also lacked two things that the manual says: a scratch file may be opened beside an earlier one, and a lock's holder stays in the trash if another has changed its restored file.
+
 ## What it costs
 
 - Ranks that all use `O_TRUNC` fail, all but one. A surviving first rank's part has no hole, and looks whole.

@@ -183,8 +183,12 @@ func (e *Entry) HasSavesOf(save *api.Save, id ID, born uint64) bool {
 	if e.Unknown() != nil || e.Kind() != api.Kind_FILE || e.Born() != born || e.Changed < save.GetEditedIn() {
 		return false
 	}
-	_, named := e.FindWriter(save.GetWriter(), e.Opened(id))
-	return named || (born != save.GetBorn() && e.HasWriter(save.GetWriter())) // A restore has given it that birth.
+	for w := range e.Named() { // For a writer who has no byte there, any record shows which file it is.
+		if w.Opened == e.Opened(id) && (w.Name == save.GetWriter() || save.GetEditedIn() == 0) {
+			return true
+		}
+	}
+	return born != save.GetBorn() && e.HasWriter(save.GetWriter()) // A restore has given it that birth.
 }
 
 // HadWriter reports whether e, which has been restored, has the record that a writer had in some content.

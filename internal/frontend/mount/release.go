@@ -99,7 +99,7 @@ func (f *fileSystem) keepLive(ctx context.Context, file *openFile) error {
 // takenAway reports whether another client has removed what was written to a file. That does not count if the file
 // was published by a rename while open, and the next publisher has taken the name. It runs under the file's mu.
 func (f *fileSystem) takenAway(ctx context.Context, file *openFile) bool {
-	if file.state != trashed || !file.written || f.table.stateOf(file.first).gone != errRemoved {
+	if file.state != trashed || !(file.written || file.announced) || f.table.stateOf(file.first).gone != errRemoved {
 		return false
 	}
 	renamed := false
@@ -110,7 +110,7 @@ func (f *fileSystem) takenAway(ctx context.Context, file *openFile) bool {
 		}
 	}
 	err := f.save(ctx, file, write.SaveOptions{}) // This finds the file if it has been restored.
-	return err != nil || (file.state == trashed && file.written)
+	return file.written && (err != nil || file.state == trashed)
 }
 
 // lockToKeep takes the file's mu. If ctx ends first, it has the timer's save give way.

@@ -163,8 +163,8 @@ def main():
     try:
         wait_for("the old mount has started", lambda: "mounted on" in open(work + "/mount.log").read())
         assert sorted(os.listdir(work + "/mnt")) == ["moved", "put"]
-        assert subprocess.run(["dd", "of=" + work + "/mnt/late"], input=b"by an old mount", capture_output=True).returncode
-        assert "upgrade coppice" in open(work + "/mount.log").read()
+        late = subprocess.run(["dd", "of=" + work + "/mnt/late"], input=b"by an old mount", capture_output=True, env={"LC_ALL": "C"})
+        assert b"Read-only" in late.stderr, late
     finally:
         mount.terminate()
         mount.wait(300)

@@ -279,7 +279,7 @@ func (p *player) hasUnconfirmed(d *descriptor) bool {
 
 // noteScratch comes before a mount unlinks the file.
 func (p *player) noteScratch(machine string) {
-	hasIt := func(o *opening) bool { return o.machine() == machine && !p.removedDuring(o) }
+	hasIt := func(o *opening) bool { return o.machine() == machine && !p.removedDuring(o) && !p.apartFromLater(o) }
 	for _, d := range p.descriptors {
 		if hasIt(d.opening) && (len(d.bytes) > 0 || p.treeAt(p.now()-1).bytes != "") {
 			return

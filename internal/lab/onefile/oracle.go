@@ -147,7 +147,7 @@ func (r *record) untold() string {
 	}
 	for _, o := range r.outputs {
 		x := r.firstToDisplace(o)
-		if x == nil || !o.onMount() || o.closed == never || x.emptying.confirmed > o.closed || r.calls[o.closed-1].err != nil {
+		if x == nil || x.failed != never || !o.onMount() || o.closed == never || x.emptying.confirmed > o.closed || r.calls[o.closed-1].err != nil {
 			continue
 		}
 		sharesAgain := slices.ContainsFunc(r.outputs, func(own *output) bool {
@@ -209,7 +209,7 @@ func (r *record) missing() string {
 			due = append(due, b)
 		}
 	}
-	if r.final.hasAll(due) {
+	if r.final.hasAll(due) || r.lockerStaysInTrash() {
 		return ""
 	}
 	return fmt.Sprintf("%v, and not all of %s", r.final, tagsOf(due))
@@ -226,7 +226,7 @@ func (r *record) unfinished() string {
 		return o.rewrite && o.opened > mishap && o.failed == never && len(o.bytes) > 0 && alone
 	})
 	for _, f := range []file{r.final, r.atOnce} {
-		if f.exists && !f.whole && (mishap == 0 || rewritten) && !(f.hasHole() && r.metWriter()) && !r.isAbandoned(f) {
+		if f.exists && !f.whole && (mishap == 0 || rewritten) && !(f.hasHole() && r.metWriter()) && !r.isAbandoned(f) && !r.lockerStaysInTrash() {
 			return f.String()
 		}
 	}
@@ -253,7 +253,7 @@ func (r *record) mayFail(c outcome) bool {
 	switch {
 	case wentToTrash(c.Call, c.err):
 		wroteAny := slices.ContainsFunc(r.changes, func(b *change) bool { return b.by.opening == c.through && b.kind == wrote })
-		return meanwhile("rm", "rmdir", "tidy") || (wroteAny && r.emptiedElsewhere(c))
+		return meanwhile("rm", "rmdir", "tidy") || ((wroteAny || c.through.failed < c.at) && r.emptiedElsewhere(c))
 	case c.Is(changeVerbs...) && errors.Is(c.err, syscall.ESTALE): // Another descriptor's lock has taken the mount on.
 		return r.emptiedElsewhere(c) && r.happened(func(lock outcome) bool {
 			return lock.Is("lock") && lock.machine() == c.machine() && lock.through != c.through && lock.at < c.at

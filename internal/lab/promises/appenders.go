@@ -113,6 +113,7 @@ func (o *output) outliveSuccessor(h, rival *hand, replace, then, when, next stri
 	case "removed":
 		must(o.c.RemoveAll(o.ctx, o.path, client.Guarded{Force: true}))
 	default:
+		check(must(rival.open(o.path, syscall.O_RDONLY)).call("close", 0)) // It may have just been moved there.
 		check(rival.call("unlink", o.path, ""))
 	}
 	if next != "close" {
