@@ -31,8 +31,6 @@ import (
 // Liveness reports whether a claim lease is live.
 type Liveness func(block.WriteLease) (bool, error)
 
-func nobodyLives(block.WriteLease) (bool, error) { return false, nil }
-
 // ErrReplaced is returned, with nothing changed, for a save that asks for a conflict to be settled.
 var ErrReplaced = errors.New("namespace: the file has been replaced")
 
@@ -345,6 +343,9 @@ func (e *Editor) Finish(op *api.Finish, live Liveness) (Effect, error) {
 		like.RemoveWriters(func(w Writer) bool {
 			return w.Name == op.GetWriter() && w.Opened != opened && w.Saved >= op.GetNumber()
 		})
+		if at.entry.hasSuspectHoles() { // Nobody is left to fill them in the copy.
+			like.markAsPart()
+		}
 	} else if err := like.finishDead(opened, e.version, live); err != nil {
 		return Effect{}, err
 	}

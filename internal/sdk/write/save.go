@@ -170,6 +170,7 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 	switch {
 	case err == nil:
 		h.doubt = nil
+		h.leaveOthers(ctx, patch, outcome.GetPatched())
 		return h.saved(r, patch, outcome), nil
 	case errors.Is(err, api.Code_UNKNOWN):
 		r.Queued = nil
@@ -354,6 +355,9 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		h.setBase(s.Target, s.Size)
 	case api.Save_OVERTAKEN:
 		s.Displaced = true
+		if h.options.Settle && patch.Empties() { // It has had its turn. No home is known of the content that it began.
+			h.sent, h.rewrite = &sent{Appended: h.appended.end(), Cut: uncut, Parted: true}, false
+		}
 	case api.Save_DISPLACED:
 		s.Displaced = true
 		s.Gone = !bytes.Equal(s.Entry.GetId(), h.base.Entry.GetId()) // Another may have its path.
