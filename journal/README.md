@@ -161,6 +161,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [one-inode-across-a-move.md](one-inode-across-a-move.md): an open file keeps its inode across another client's move
 - [parts-in-tasks.md](parts-in-tasks.md): a task and unfinished files
 - [writes-beside-mappings.md](writes-beside-mappings.md): a write beside a mapping
+- [last-to-empty.md](last-to-empty.md): the last to empty a file owns it
 
 **Evidence**
 
@@ -182,6 +183,8 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [earlier-figures.md](earlier-figures.md), [earlier-scale.md](earlier-scale.md): rates, failovers, a billion files and 24 servers, as measured before format 6
 - [bugs/](bugs/README.md): a file for each later bug, by area and severity
 - [bugs.md](bugs.md): every bug that these found, with its test
+- [a-test-of-tasks-and-modes.md](a-test-of-tasks-and-modes.md): an independent test of tasks and modes
+- [testing-the-guard-on-deletes.md](testing-the-guard-on-deletes.md): an independent test of the guard on deletes
 
 ## Old and new names
 

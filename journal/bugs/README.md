@@ -229,6 +229,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A write-back undid a time that had been set](utime-after-mapped-writes-is-undone.md)
 - [A truncation that had been refused happened later](refused-truncation-happens-later.md)
 - [A mount ignored conditions that a local disk heeds](a-mount-ignored-conditions-that-a-disk-heeds.md)
+- [A kept save undid a later chmod, or was refused after a rename](a-kept-save-undid-a-later-chmod.md)
+- [The second guard let four deletes through](the-second-guard-let-four-deletes-through.md)
+- [Writers that had each emptied a file were mixed, or left it unfinished](writers-that-each-emptied-a-file-were-mixed.md)
 
 **Access**
 
