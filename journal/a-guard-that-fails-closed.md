@@ -50,13 +50,13 @@ It then counts unless the remover, or the shell that runs it, began to remove be
 
 These plain programs are refused now, and were not. Each makes the calls of a delete.
 
-- `rm` of a name that another client or user moved in from another directory in the last minute, unread and unlisted. What a large task has published counts, since it comes out of a stage.
+- `rm` of a name that another client or user moved in from another directory in the last minute, unread and unlisted.
 - One thread clears two directories within a minute, and an unread result has come into the second in between.
 - A consumer of several queues drops a job unread, in a queue from which it has yet to remove anything.
 - An S3 client takes the first page of a listing again and again, and drops what has arrived unread.
 
 To read one file of a directory that has arrived lifts the guard from that file alone.
 
-One delete is guarded less. In `for d in run/*; do sudo rm -r $d; done` the lister and the remover are two users, so each `rm` is a delete of its own.
+One delete was guarded less. In `for d in run/*; do sudo rm -r $d; done` the lister and the remover are two users, so each `rm` was a delete of its own. That has been [mended](bugs/the-second-guard-let-four-deletes-through.md).
 
 An endpoint wrote each change of its listings to a log before it answered. It now writes all of them every 2 s, since a listing that a kill loses falls to the rule of the minute.

@@ -81,7 +81,8 @@ func (f *fileSystem) checkClose(ctx context.Context, h *handle) error {
 // keepLive ends every close. Servers ask only about live writers, so a close that leaves the file unfinished succeeds
 // only if its writer is live. It runs under the file's mu.
 func (f *fileSystem) keepLive(ctx context.Context, file *openFile) error {
-	if rules[file.state].on[onRelease] != finish || !file.announced {
+	finishes := rules[file.state].on[onRelease] == finish || (file.state == scratch && file.unsaved == nil)
+	if !finishes || !file.announced {
 		return nil
 	}
 	for range maxRaces {
@@ -98,7 +99,7 @@ func (f *fileSystem) keepLive(ctx context.Context, file *openFile) error {
 // takenAway reports whether another client has removed what was written to a file. That does not count if the file
 // was published by a rename while open, and the next publisher has taken the name. It runs under the file's mu.
 func (f *fileSystem) takenAway(ctx context.Context, file *openFile) bool {
-	if file.state != trashed || !file.written || f.table.stateOf(file.first).gone != errRemoved {
+	if file.state != trashed || !(file.written || file.announced) || f.table.stateOf(file.first).gone != errRemoved {
 		return false
 	}
 	renamed := false
@@ -109,7 +110,7 @@ func (f *fileSystem) takenAway(ctx context.Context, file *openFile) bool {
 		}
 	}
 	err := f.save(ctx, file, write.SaveOptions{}) // This finds the file if it has been restored.
-	return err != nil || (file.state == trashed && file.written)
+	return file.written && (err != nil || file.state == trashed)
 }
 
 // lockToKeep takes the file's mu. If ctx ends first, it has the timer's save give way.
