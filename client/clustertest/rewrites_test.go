@@ -64,6 +64,37 @@ func TestAWriterGoesOnAfterTheAnswerToItsEmptyingWasLost(t *testing.T) {
 	wantFile(t, c, "/f", []byte("one two"))
 }
 
+func TestAnEmptyingWhoseAnswerWasLostIsNotMadeAgain(t *testing.T) {
+	t.Parallel()
+	var s saboteur
+	c, ctx := dialWith(t, servertest.Start(t, 1), s.use), t.Context()
+	must(t)(c.Put(ctx, "/d/f", []byte("the old one"), client.PutOptions{Parents: true}))
+	h := servertest.OpenFile(t, c, "/d/f")
+	ok(t, errors.Join(h.Truncate(ctx, 0), h.WriteAt(ctx, []byte("one"), 0)))
+	s.arm(false)
+	wantCode(t, second(h.Save(ctx, write.SaveOptions{Rewrite: true})), client.ErrUnknown)
+	must(t)(c.Put(ctx, "/d/f", []byte("later"), client.PutOptions{Replace: true, Force: true}))
+	ok(t, errors.Join(h.WriteAt(ctx, []byte(" two"), 3), second(h.Save(ctx, write.SaveOptions{}))))
+	ok(t, h.WriteAt(ctx, []byte(" three"), 7))
+	saved, err := h.Save(ctx, finishing)
+	ok(t, err)
+	wantFile(t, c, "/d/f", []byte("later"))
+	must(t)(c.RestoreTrash(ctx, saved.TrashID, "/item"))
+	wantFile(t, c, "/item", []byte("one two three"))
+}
+
+func TestAMarkOutlastsAnEmptyingByItsOwnClient(t *testing.T) {
+	c, ctx := start(t), t.Context()
+	put(t, c, "/f")
+	mark, _, err := c.Mark(ctx, "/f", client.MarkOptions{})
+	ok(t, err)
+	w := openWriter(t, c, "/f")
+	ok(t, errors.Join(w.Truncate(0), second(w.WriteAt([]byte("b"), 1)), second(w.Sync())))
+	wantUnfinished(t, c, "/f", true)
+	must(t)(mark.Finish(ctx, nil))
+	wantFile(t, c, "/f", []byte("\x00b"))
+}
+
 func TestAKeptOutputIsNotMixedWithThatOfARerun(t *testing.T) {
 	c, ctx := start(t), t.Context()
 	put(t, c, "/f")
@@ -140,5 +171,3 @@ func TestEverySaveSaysWhichSaveItGoesOnFrom(t *testing.T) {
 		}
 	}
 }
-
-
