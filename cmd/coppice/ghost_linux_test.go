@@ -16,7 +16,7 @@ func TestBenchThroughMountsThatFail(t *testing.T) {
 	for _, flags := range []string{
 		"--via ghost --frontends 20 --failing-mounts 200 --kill-committer --allow-other",
 		"--via ghost --frontends 20 --fault mounts-die",
-		"--via mount --frontends 4 --failing-mounts 500 --allow-other",
+		"--via mount --frontends 4 --failing-mounts 1000 --allow-other",
 	} {
 		t.Run(flags, func(t *testing.T) {
 			if strings.Contains(flags, "--via mount") && !cluster.SurelyMayMount(t.TempDir()) {

@@ -262,9 +262,7 @@ func (f *frontends) stopProcesses() {
 func (f *frontends) stopMachines() {
 	var stopping sync.WaitGroup
 	for _, m := range f.machines {
-		if l := m.life.Load(); !l.killed.Load() {
-			stopping.Go(l.Stop)
-		}
+		stopping.Go(m.stop)
 	}
 	stopping.Wait()
 }

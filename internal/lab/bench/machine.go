@@ -8,6 +8,7 @@ import (
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/lab/cluster"
 )
 
 // openFileWithin is how long a fault waits for its mount to have a file open. It then strikes all the same.
@@ -84,6 +85,19 @@ func (m *machine) kill(l *life) {
 	m.deaths.Add(1)
 	if again := l.killed.Swap(true); !again {
 		l.Kill()
+	}
+}
+
+// stop unmounts. A mount that takes long over that may have been cut short, which counts as a death.
+func (m *machine) stop() {
+	l := m.life.Load()
+	if l.killed.Load() {
+		return
+	}
+	began := time.Now()
+	l.Stop()
+	if time.Since(began) >= cluster.StopWithin {
+		m.deaths.Add(1)
 	}
 }
 

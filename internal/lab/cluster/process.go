@@ -13,8 +13,8 @@ import (
 	"time"
 )
 
-// stopWithin is how long a process has between SIGTERM and SIGKILL.
-const stopWithin = 10 * time.Second
+// StopWithin is how long a process has between SIGTERM and SIGKILL.
+const StopWithin = 10 * time.Second
 
 // Process is a server or the store, through all of its incarnations. Its fields may be changed only while it is down.
 type Process struct {
@@ -132,7 +132,7 @@ func (p *Process) Stop() {
 	p.Resume()
 	select {
 	case <-inc.exited:
-	case <-time.After(stopWithin):
+	case <-time.After(StopWithin):
 		p.Kill()
 	}
 }
