@@ -220,7 +220,8 @@ func (in *invocation) printResaved(saved client.Saved) {
 		in.print(fields, text, saved.Path, saved.TrashID)
 	case saved.TrashID != "":
 		fields["trash_id"] = saved.TrashID
-		in.print(fields, "%s has been removed, so it was saved to the trash as %s", saved.Path, saved.TrashID)
+		const text = "%s has been removed or replaced, so it was saved to the trash as %s"
+		in.print(fields, text, saved.Path, saved.TrashID)
 	case saved.Unfinished:
 		fields["unfinished"] = true
 		const text = "saved %s in version %d; it is unfinished: if nothing is missing, run 'coppice finish'"

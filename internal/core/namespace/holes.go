@@ -23,11 +23,13 @@ func (e *Entry) hasSuspectHoles() bool {
 }
 
 // displacesLiveWriter reports whether another client is writing a file that a save is about to empty.
+// If the file has itself displaced one, any live writer counts: a machine's ranks may each empty it in turn.
 func (e *Editor) displacesLiveWriter(at place, save *api.Save, live Liveness) (bool, error) {
 	opened := e.openedAt(at)
+	_, marked := at.entry.FindWriter(holesMark.Name, holesMark.Opened)
 	for w := range at.entry.Named() {
 		own := w.Name == save.GetWriter() || w.Lease == WriteLeaseOf(save.GetLease()) || w.Lease == e.Sender
-		if own || w.Resting || w.Opened != opened {
+		if (own && !marked) || w.Resting || w.Opened != opened {
 			continue
 		}
 		if alive, err := live(w.Lease); alive || err != nil {

@@ -216,7 +216,7 @@ func applySave(st step, p *pen, s *session) step {
 			st.loser = former
 		}
 		for other, session := range former.writing {
-			if other != p && session != s && session.live() {
+			if (former.holes != nil || (other != p && session != s)) && session.live() {
 				file.holes = []bool{}
 			}
 		}

@@ -199,7 +199,8 @@ func (w *world) changed(writer *holder, c call) {
 // emptied notes that a holder has taken its file from those who do not share its buffer.
 func (w *world) emptied(writer *holder) {
 	file := writer.file
-	file.displacing = file.deadName || slices.ContainsFunc(file.past, func(s state) bool { return s.by.site != writer.site && s.by.kind == mapping })
+	stillOpen := file.displacing && len(w.holdersOf(file, (*holder).writes)) > 0
+	file.displacing = stillOpen || file.deadName || slices.ContainsFunc(file.past, func(s state) bool { return s.by.site != writer.site && s.by.kind == mapping })
 	for _, h := range w.holdersOf(file, func(h *holder) bool { return h.site != writer.site || h.cut || writer.parted }) {
 		h.replaced = h.replaced || h.description != writer.description
 		file.displacing = file.displacing || (h.writes() && h.site != writer.site)
