@@ -118,7 +118,7 @@ func (in *invocation) inTree(arg string) (string, error) {
 		return "", usagef("%s must be given by a plain path, with no empty name, and dots only at its start", arg)
 	}
 	tree, from, _ := strings.Cut(placeOf(point), "\x00")
-	if !in.client.Internal().Conn.IsTree(tree) {
+	if tree != in.client.Internal().Conn.TreeIdentity() {
 		return "", usagef("%s is not a live mount of the tree that %s names", point, client.EnvServer)
 	}
 	start, below, ok := startOf(arg, point)

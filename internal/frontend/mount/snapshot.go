@@ -385,9 +385,7 @@ func (f *fileSystem) restore(s *snapshot, bytes *os.File) (start func(), err err
 	for _, r := range s.Listings {
 		l := f.restoreListing(r)
 		l.node = nodes[r.Node]
-		if l.node != nil {
-			t.openDirs[l.node.id] = append(t.openDirs[l.node.id], l.node)
-		}
+		t.openDirs[l.node.id] = append(t.openDirs[l.node.id], l.node)
 		f.listings.Store(r.Handle, l)
 	}
 	_ = f.deletes.Load(s.Deletes) // Without it, removals are guarded as those whose listings are not known.
@@ -469,10 +467,7 @@ func restoreFile(r fileRecord, first *node) *openFile {
 }
 
 func recordListing(handle uint64, l *listing) listingRecord {
-	r := listingRecord{Handle: handle, Dir: targetOf(l.dir), Dots: l.dots, Visit: l.visit}
-	if l.node != nil {
-		r.Node = l.node.number
-	}
+	r := listingRecord{Node: l.node.number, Handle: handle, Dir: targetOf(l.dir), Dots: l.dots, Visit: l.visit}
 	if !l.ended || l.err != nil {
 		return r
 	}

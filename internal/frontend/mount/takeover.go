@@ -49,7 +49,7 @@ type terms struct {
 	Tree, Token, Root            string
 	At                           uint64
 	ReadOnly, AllowOther, OwnAll bool
-	// Identity tells the tree from the restores of its backups. A process may know only the Tree, or not send this.
+	// Identity tells the tree from the restores of its backups. A process may know only the Tree.
 	Identity string
 }
 
@@ -183,7 +183,7 @@ func (f *fileSystem) checkTerms(ctx context.Context, in *gob.Decoder) error {
 		theirs.Root = f.Root // It may have been moved since it was mounted.
 	}
 	ours, err := f.terms(ctx)
-	if theirs.Identity == "" || theirs.Identity == theirs.Tree || ours.Identity == ours.Tree {
+	if theirs.Identity == theirs.Tree || ours.Identity == ours.Tree {
 		theirs.Identity = ours.Identity
 	}
 	if err == nil && theirs != ours {

@@ -20,14 +20,11 @@ import (
 // Its value is the identity of the tree, a NUL, and the entry's present path in the tree.
 const PlaceXattr = "system.coppice.place"
 
-// RootXattr is like PlaceXattr, but needs no server. After the NUL is the encoded api.Ref that the mount last had
-// for its root. Before it is the id that the tree shares with the restores of its backups.
-const RootXattr = "system.coppice.root"
-
-// RefXattr is like RootXattr, but has the Ref of the entry that is asked, which may be the top of a bind mount.
+// RefXattr is like PlaceXattr, but needs no server. After the NUL is the encoded api.Ref that the mount last had for the
+// entry, which may be the top of a bind mount. Before it is the id that the tree shares with the restores of its backups.
 const RefXattr = "system.coppice.ref"
 
-// TreeXattr tells a live mount's tree from the restores of its backups, which those two do not.
+// TreeXattr tells a live mount's tree from the restores of its backups, which RefXattr does not.
 const TreeXattr = "system.coppice.tree"
 
 const (
@@ -68,12 +65,8 @@ func (x xattrs) storedSize() (size int) {
 func (f *fileSystem) GetXAttr(
 	signal <-chan struct{}, in *fuse.InHeader, name string, dest []byte,
 ) (uint32, fuse.Status) {
-	if (name == RootXattr || name == RefXattr) && f.at == nil {
-		asked := in.NodeId
-		if name == RootXattr {
-			asked = fuse.FUSE_ROOT_ID
-		}
-		ref, err := proto.Marshal(f.table.stateOf(f.table.node(asked)).ref)
+	if name == RefXattr && f.at == nil {
+		ref, err := proto.Marshal(f.table.stateOf(f.table.node(in.NodeId)).ref)
 		if err != nil {
 			return 0, f.status(err)
 		}

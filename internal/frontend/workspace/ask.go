@@ -24,8 +24,7 @@ const AskFor = 5 * time.Second
 type answer struct {
 	Silent bool
 	Ref    []byte // This is its mount.RefXattr. Another user's mount refuses, and a pinned one has none.
-	Tree   string // This is its mount.TreeXattr. One of an earlier release has none.
-	Above  bool   // The Ref is only of a directory above what it shows.
+	Tree   string // This is its mount.TreeXattr.
 }
 
 // askerOutput is set in a supervisor, unless the machine has no Coppice mount.
@@ -59,13 +58,12 @@ func askMounts(askFor string) {
 		dir string
 		answer
 	}
-	table := ownMounts()
-	dirs := table.coppiceDirs()
+	dirs := ownMounts().coppiceDirs()
 	replies := make(chan reply, len(dirs))
 	answers := map[string]answer{}
 	for _, dir := range dirs {
 		answers[dir] = answer{Silent: true}
-		go func() { replies <- reply{dir, table.ask(dir)} }()
+		go func() { replies <- reply{dir, ask(dir)} }()
 	}
 	limit, _ := time.ParseDuration(askFor)
 	late := time.After(limit)
@@ -81,14 +79,13 @@ func askMounts(askFor string) {
 	_ = os.Stdout.Close()
 }
 
-func (t mountTable) ask(dir string) answer {
+func ask(dir string) answer {
 	ref, err := getXattr(dir, mount.RefXattr)
-	if err == nil {
-		tree, _ := getXattr(dir, mount.TreeXattr)
-		return answer{Ref: []byte(ref), Tree: tree}
+	if err != nil {
+		return answer{}
 	}
-	root, _ := getXattr(dir, mount.RootXattr) // A mount of an earlier release must not be left open to the command.
-	return answer{Ref: []byte(root), Above: t.has(func(m mounted) bool { return m.dir == dir && m.coppice && m.partial })}
+	tree, _ := getXattr(dir, mount.TreeXattr)
+	return answer{Ref: []byte(ref), Tree: tree}
 }
 
 // closeInherited closes the descriptors beyond the standard three that were meant for the command.

@@ -85,9 +85,6 @@ func (t *task) placeOf(ctx context.Context, a answer) (string, error) {
 	if !ours || t.isKin(a.Tree) || proto.Unmarshal(encoded, shown) != nil {
 		return "", nil
 	}
-	if a.Above {
-		return "", errUnknownPlace
-	}
 	if shown.GetPath() == "/" {
 		return "/", nil
 	}

@@ -27,7 +27,6 @@ type mounted struct {
 	device  uint64
 	dir     string
 	source  string
-	partial bool // It is a bind of something beneath the root of its file system.
 	coppice bool
 	ofTask  bool // It is part of a task's view.
 	slave   bool // The kernel repeats here the unmounts of what is mounted on the original.
@@ -42,8 +41,8 @@ func readMounts(from io.Reader) (mountTable, error) {
 	for _, m := range all {
 		table[m.ID] = mounted{
 			parent: m.Parent, device: unix.Mkdev(uint32(m.Major), uint32(m.Minor)), dir: m.Mountpoint, source: m.Source,
-			partial: m.Root != "/", coppice: m.FSType == "fuse.coppice",
-			ofTask: strings.HasPrefix(m.Source, viewSource), slave: strings.Contains(m.Optional, "master:"),
+			coppice: m.FSType == "fuse.coppice",
+			ofTask:  strings.HasPrefix(m.Source, viewSource), slave: strings.Contains(m.Optional, "master:"),
 		}
 	}
 	return table, err

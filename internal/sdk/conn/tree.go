@@ -73,10 +73,8 @@ func (c *Conn) TreeIdentity() string {
 	return cmp.Or(identity, id)
 }
 
-// IsTree reports whether a name is the TreeIdentity, or the Tree, which is all that an older release has recorded.
-func (c *Conn) IsTree(name string) bool { return name == c.TreeIdentity() || name == c.Tree() }
-
-// IsSurelyTree is IsTree, but in a restore it does not take the Tree, which may as well stand for the original.
+// IsSurelyTree reports whether a name is the TreeIdentity, or the Tree, which is all that an older release has recorded.
+// In a restore it does not take the Tree, which may as well stand for the original.
 func (c *Conn) IsSurelyTree(name string) bool {
 	t := &c.link.tree
 	t.mu.Lock()
