@@ -23,10 +23,10 @@ func (f *fileSystem) Fallocate(signal <-chan struct{}, in *fuse.FallocateIn) fus
 
 func (f *fileSystem) allocate(ctx context.Context, h *handle, in *fuse.FallocateIn) error {
 	file, end := h.file, in.Offset+in.Length
-	if err := file.mu.lock(ctx); err != nil {
+	if err := file.mu.LockWithin(ctx); err != nil {
 		return err
 	}
-	defer file.mu.unlock()
+	defer file.mu.Unlock()
 	if err := f.permitSize(ctx, h.node, file, end); err != nil {
 		return err
 	}

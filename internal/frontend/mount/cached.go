@@ -144,7 +144,7 @@ func (f *fileSystem) lockBetweenAppends(ctx context.Context, file *openFile) err
 // between. It is called under the file's mu, which it gives up while it waits, and for good if it fails.
 func (f *fileSystem) awaitRest(ctx context.Context, file *openFile, own *node) error {
 	for file.cut.node != own && time.Since(file.cut.at) < f.timing.restOfAppend {
-		file.mu.unlock()
+		file.mu.Unlock()
 		if !retry.Sleep(ctx, appendLook) {
 			return ctx.Err()
 		}

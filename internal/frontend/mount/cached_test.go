@@ -117,10 +117,10 @@ func TestAnAppendLeavesNoPageInTheWrongPlace(t *testing.T) {
 	file := r.open(m.at("log"), 0, "")
 	r.startAppending(file)
 	open := m.onlyFile()
-	open.mu.mustLock()
+	open.mu.Lock()
 	_, err := open.bytes.Append(t.Context(), []byte(pages("1"))) // The kernel's size falls behind, as after a merge.
 	m.fs.modified(open, false)
-	open.mu.unlock()
+	open.mu.Unlock()
 	r.ok(err)
 	r.more(file, pages("2"))
 	r.sees(r.mapToRead(file, len(pages("01"))), pages("01"))

@@ -175,31 +175,3 @@ func (f *fileSystem) status(err error) fuse.Status {
 	}
 	return fuse.Status(errno)
 }
-
-// slowMutex may be held through an outage, so the wait for it ends with a context.
-type slowMutex chan struct{}
-
-func newSlowMutex() slowMutex { return make(slowMutex, 1) }
-
-func (m slowMutex) lock(ctx context.Context) error {
-	select {
-	case m <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// mustLock waits for as long as it takes.
-func (m slowMutex) mustLock() { m <- struct{}{} }
-
-func (m slowMutex) unlock() { <-m }
-
-func (m slowMutex) tryLock() bool {
-	select {
-	case m <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}

@@ -38,11 +38,11 @@ type group struct {
 // joinGroup reports false unless a file's RELEASE is plain. It runs under the table's mutex.
 func (f *fileSystem) joinGroup(file *openFile) bool {
 	t := f.table
-	if file.unsaved != nil || len(file.clones) > 0 || len(t.open[file.first.id]) > 0 || !file.mu.tryLock() {
+	if file.unsaved != nil || len(file.clones) > 0 || len(t.open[file.first.id]) > 0 || !file.mu.TryLock() {
 		return false
 	}
 	if file.state != clean || !file.announced || !file.bytes.OnlyNamed() || f.conn.Fenced() {
-		file.mu.unlock()
+		file.mu.Unlock()
 		return false
 	}
 	g := t.gathering
@@ -116,7 +116,7 @@ func (f *fileSystem) finishGroup(g *group, wait time.Duration) {
 	for i, file := range files {
 		end := func() {
 			f.letGo(file)
-			file.mu.unlock()
+			file.mu.Unlock()
 		}
 		reopened := false
 		f.table.locked(func() { reopened = len(f.table.open[file.first.id]) > 0 })

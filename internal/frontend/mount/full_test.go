@@ -63,7 +63,13 @@ func TestAChangeOfAFileWhoseSaveWaitsForRoomGivesWayToARemoval(t *testing.T) {
 		r.more(logs[name], "two")
 		file := m.fs.table.stateOf(m.node(name + "/log")).file
 		go func() { _ = m.fs.happen(t.Context(), file, onTimer) }() // If it fails, the close saves.
-		r.await("the timer's save has begun", func() bool { return len(file.mu) > 0 })
+		r.await("the timer's save has begun", func() bool {
+			free := file.mu.TryLock()
+			if free {
+				file.mu.Unlock()
+			}
+			return !free
+		})
 		go func() { failures <- change(m.at(name + "/log")) }()
 	}
 	r.await("all give up", func() bool { return len(failures) == len(changes) })

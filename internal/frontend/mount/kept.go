@@ -99,7 +99,7 @@ func (f *fileSystem) retire(file *openFile) {
 func (f *fileSystem) keepWaiting() {
 	for key := range f.keeper.unkept.Range {
 		file := key.(*openFile)
-		if !file.mu.tryLock() {
+		if !file.mu.TryLock() {
 			continue // It may be waiting through an outage, which must not hold the others up.
 		}
 		if f.keepAgain(file) {
@@ -109,7 +109,7 @@ func (f *fileSystem) keepWaiting() {
 				f.retire(file)
 			}
 		}
-		file.mu.unlock()
+		file.mu.Unlock()
 	}
 }
 

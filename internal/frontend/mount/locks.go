@@ -342,7 +342,7 @@ func (f *fileSystem) setAsideFor(user uint32, file *openFile, why error) {
 	if f.lock(context.WithoutCancel(f.ctx), file) != nil {
 		return // It is closing, and has no unsaved writes.
 	}
-	defer file.mu.unlock()
+	defer file.mu.Unlock()
 	if file.state != dirty && file.state != failed || !conn.Binds(user, f.authorsOf(file)) {
 		return
 	}

@@ -568,9 +568,9 @@ func TestASaveInDoubtHidesNothingFromALockOrAnOpen(t *testing.T) {
 				waiter := m.fs.table.handle(r.lockRequest(m, "ledger").Fh)
 				out.Store(true)
 				open := m.onlyFile()
-				open.mu.mustLock()
+				open.mu.Lock()
 				err := m.fs.save(t.Context(), open, write.SaveOptions{}) // The timer does so.
-				open.mu.unlock()
+				open.mu.Unlock()
 				r.fails(err, client.ErrUnknown)
 				out.Store(false)
 				r.ok(appendTo(r.mount(Config{}).at("ledger"), []byte(" 3")))

@@ -354,7 +354,7 @@ func (f *fileSystem) settleWriters(ctx context.Context, s sight) error {
 	}
 	for _, file := range behind {
 		// The difference may be the file's own save, whose answer is still on its way.
-		if err := file.mu.lock(ctx); err != nil {
+		if err := file.mu.LockWithin(ctx); err != nil {
 			return err
 		}
 		merges := false
@@ -362,7 +362,7 @@ func (f *fileSystem) settleWriters(ctx context.Context, s sight) error {
 		if merges {
 			f.rebase(file, s)
 		}
-		file.mu.unlock()
+		file.mu.Unlock()
 	}
 	return nil
 }

@@ -23,8 +23,8 @@ import (
 // writeBack takes pages that a mapping has changed.
 func (f *fileSystem) writeBack(ctx context.Context, h *handle, data []byte, offset int64) error {
 	file := h.file
-	file.mu.mustLock()
-	defer file.mu.unlock()
+	file.mu.Lock()
+	defer file.mu.Unlock()
 	f.becomeLive(ctx, file)
 	f.noteMappers(file)
 	file.written = true

@@ -241,7 +241,7 @@ func (f *fileSystem) displace(ctx context.Context, victim *node, unlinking bool,
 	for _, file := range f.filesOf(victim.id) {
 		if isGone(err) && f.lock(ctx, file) == nil {
 			f.loseName(file, unlinking)
-			file.mu.unlock()
+			file.mu.Unlock()
 		}
 	}
 	return nil

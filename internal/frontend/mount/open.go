@@ -303,7 +303,7 @@ func (f *fileSystem) rewrite(ctx context.Context, h *handle, dropSetID bool) err
 	if err := f.lock(ctx, file); err != nil {
 		return noRoom(err)
 	}
-	defer file.mu.unlock()
+	defer file.mu.Unlock()
 	return noRoom(f.empty(ctx, h, dropSetID))
 }
 

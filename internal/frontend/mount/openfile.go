@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/sdk/write"
 )
 
@@ -46,7 +47,7 @@ type openFile struct {
 	yield           func() // It ends a save that the timer has begun, so that a close which gives up can keep the bytes.
 
 	// mu orders all that uses the rest. It is held while a server is waited for.
-	mu        slowMutex
+	mu        conn.LongMutex
 	state     fileState
 	bytes     *write.Handle
 	timer     *time.Timer
@@ -70,7 +71,7 @@ func (file *openFile) nameless() bool {
 }
 
 func newOpenFile(flags uint32) *openFile {
-	return &openFile{nodes: map[*node]bool{}, mu: newSlowMutex(), readToo: mayRead(flags)}
+	return &openFile{nodes: map[*node]bool{}, readToo: mayRead(flags)}
 }
 
 func (f *fileSystem) writeOptions(file *openFile) write.Options {
@@ -189,11 +190,11 @@ func (f *fileSystem) shift(n *node) {
 
 // lock takes the mu of a file that may be closing, or whose save may be waiting for room.
 func (f *fileSystem) lock(ctx context.Context, file *openFile) error {
-	if file.mu.tryLock() {
+	if file.mu.TryLock() {
 		return nil
 	}
 	return f.conn.AwaitOthers(ctx, func(ctx context.Context) error {
-		return f.outwait(ctx, file.mu.lock, func() (c *closing) {
+		return f.outwait(ctx, file.mu.LockWithin, func() (c *closing) {
 			f.table.locked(func() { c = file.closing })
 			return c
 		})
@@ -213,7 +214,7 @@ func (f *fileSystem) lockFile(ctx context.Context, n *node) (*openFile, error) {
 		if file.state != ended {
 			return file, nil
 		}
-		file.mu.unlock()
+		file.mu.Unlock()
 	}
 }
 
@@ -225,7 +226,7 @@ func (f *fileSystem) happen(ctx context.Context, file *openFile, e event) error 
 	if err := f.lockBetweenAppends(ctx, file); err != nil {
 		return err
 	}
-	defer file.mu.unlock()
+	defer file.mu.Unlock()
 	return f.step(ctx, file, e)
 }
 
@@ -290,10 +291,10 @@ func (f *fileSystem) attend(file *openFile) {
 // fillsChunk reports whether the timer's save should wait for more bytes. It would cut a chunk short, and hold up a
 // program that is still writing. So such a file is saved only once in maxSavePause.
 func (f *fileSystem) fillsChunk(file *openFile) bool {
-	if file.mu.lock(f.ctx) != nil {
+	if file.mu.LockWithin(f.ctx) != nil {
 		return false
 	}
-	defer file.mu.unlock()
+	defer file.mu.Unlock()
 	if file.state == ended {
 		return false
 	}

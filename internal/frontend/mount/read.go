@@ -89,7 +89,7 @@ func (f *fileSystem) read(ctx context.Context, n *node, data []byte, offset int6
 			return 0, err
 		}
 		if file != nil {
-			defer file.mu.unlock()
+			defer file.mu.Unlock()
 			begin() // Writes may have come while it waited.
 			return file.bytes.ReadAt(ctx, data, offset)
 		}
@@ -116,7 +116,7 @@ type storedBody struct {
 	unpin func()
 	reads sync.WaitGroup
 
-	mu   slowMutex
+	mu   conn.LongMutex
 	file atomic.Pointer[read.File] // The first read opens it.
 }
 
@@ -128,7 +128,7 @@ func (f *fileSystem) holdBody(n *node) {
 }
 
 func (f *fileSystem) newBody(s sight) *storedBody {
-	body := &storedBody{at: s, unpin: func() {}, mu: newSlowMutex()}
+	body := &storedBody{at: s, unpin: func() {}}
 	if f.at == nil && s.GetSize() > 0 {
 		body.unpin = sync.OnceFunc(f.conn.PinLater(s.version))
 	}
@@ -175,10 +175,10 @@ func (f *fileSystem) useBody(n *node) *storedBody {
 }
 
 func (f *fileSystem) openBody(ctx context.Context, n *node, b *storedBody) (*read.File, error) {
-	if err := b.mu.lock(ctx); err != nil {
+	if err := b.mu.LockWithin(ctx); err != nil {
 		return nil, err
 	}
-	defer b.mu.unlock()
+	defer b.mu.Unlock()
 	if file := b.file.Load(); file != nil {
 		return file, nil
 	}

@@ -79,7 +79,7 @@ func (f *fileSystem) advance(ctx context.Context, n *node, s sight) error {
 		}
 		if file != nil {
 			f.rebase(file, s)
-			file.mu.unlock()
+			file.mu.Unlock()
 			return nil
 		}
 		f.table.locked(func() {
@@ -151,11 +151,11 @@ func (f *fileSystem) refresh(ctx context.Context, h *handle, thread uint32) erro
 			return err
 		}
 		if err := f.followLock(ctx, h, file, s); err != nil {
-			file.mu.unlock()
+			file.mu.Unlock()
 			return err
 		}
 		f.table.locked(func() { nodes = slices.AppendSeq(nodes, maps.Keys(file.nodes)) })
-		file.mu.unlock()
+		file.mu.Unlock()
 	}
 	if err := f.advance(ctx, n, s); err != nil {
 		return err
@@ -195,11 +195,11 @@ func (f *fileSystem) catchUp(ctx context.Context, s sight) error {
 		if !behind {
 			continue
 		}
-		if err := file.mu.lock(ctx); err != nil {
+		if err := file.mu.LockWithin(ctx); err != nil {
 			return err
 		}
 		err := f.resolve(ctx, file, s)
-		file.mu.unlock()
+		file.mu.Unlock()
 		if err != nil {
 			return err
 		}

@@ -53,7 +53,7 @@ func (f *fileSystem) saveAnd(ctx context.Context, file *openFile, e event, check
 	if err := f.lockToKeep(ctx, file); err != nil {
 		return err
 	}
-	defer file.mu.unlock()
+	defer file.mu.Unlock()
 	if err := f.step(ctx, file, e); err != nil {
 		return err
 	}
@@ -125,7 +125,7 @@ func (f *fileSystem) lockToKeep(ctx context.Context, file *openFile) error {
 	})
 	briefly, cancel := context.WithTimeout(f.ctx, f.timing.interruptLook)
 	defer cancel()
-	if file.mu.lock(briefly) != nil {
+	if file.mu.LockWithin(briefly) != nil {
 		return err // Another request is at the file, so the RELEASE is yet to come.
 	}
 	return nil
@@ -209,7 +209,7 @@ func (f *fileSystem) released(_, number uint64) {
 // carryOut finishes the file, unless that is nil, and then ends the locks. So the next holder finds it whole.
 func (f *fileSystem) carryOut(c *closing, h *handle, file *openFile, owners []*owner) {
 	if file != nil {
-		file.mu.mustLock()
+		file.mu.Lock()
 		if h.file != nil {
 			ctx := f.ctx
 			if !file.bytes.Dirty() {
@@ -218,7 +218,7 @@ func (f *fileSystem) carryOut(c *closing, h *handle, file *openFile, owners []*o
 			_ = f.step(ctx, file, onRelease) // A failure is logged, and the bytes are kept.
 		}
 		f.letGo(file)
-		file.mu.unlock()
+		file.mu.Unlock()
 	}
 	f.table.markQueued(c)
 	f.unlockAtRelease(f.endless(c), h.node, owners)

@@ -353,8 +353,8 @@ func TestACloseMakesADeadWriterLiveAgainSoThatItsMountIsAsked(t *testing.T) {
 	r.endLeases()
 	r.await("the mount knows", func() bool {
 		open := m.onlyFile()
-		open.mu.mustLock()
-		defer open.mu.unlock()
+		open.mu.Lock()
+		defer open.mu.Unlock()
 		return !open.bytes.Named()
 	})
 	closeAndCheck()

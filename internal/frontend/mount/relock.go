@@ -72,7 +72,7 @@ func (f *fileSystem) seekRestored(ctx context.Context, n *node) error {
 	if file == nil {
 		return err
 	}
-	defer file.mu.unlock()
+	defer file.mu.Unlock()
 	if (file.state != clean && file.state != trashed) || f.table.stateOf(n).gone == errUnlinked {
 		return nil
 	}

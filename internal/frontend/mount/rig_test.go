@@ -273,11 +273,11 @@ func (m mounted) stall() (resume func()) {
 	m.fs.asked(m.fs.ctx, &api.Question{All: true})
 	files := m.fs.allFiles()
 	for _, file := range files {
-		file.mu.mustLock()
+		file.mu.Lock()
 	}
 	return func() {
 		for _, file := range files {
-			file.mu.unlock()
+			file.mu.Unlock()
 		}
 	}
 }

@@ -141,7 +141,7 @@ func (f *fileSystem) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAtt
 	if file == nil {
 		return false, err
 	}
-	defer file.mu.unlock()
+	defer file.mu.Unlock()
 	if !concerned() {
 		return false, nil
 	}

@@ -214,7 +214,7 @@ func (f *fileSystem) freeze(ctx context.Context, bytes *os.File) (_ *snapshot, t
 func (f *fileSystem) saveAndLock(ctx context.Context, files []*openFile) (unlock func(), err error) {
 	locked, results := make(chan *openFile, len(files)), make(chan error)
 	save := func(file *openFile) error {
-		if err := file.mu.lock(ctx); err != nil {
+		if err := file.mu.LockWithin(ctx); err != nil {
 			return err
 		}
 		locked <- file
@@ -229,7 +229,7 @@ func (f *fileSystem) saveAndLock(ctx context.Context, files []*openFile) (unlock
 	close(locked)
 	return func() {
 		for file := range locked {
-			file.mu.unlock()
+			file.mu.Unlock()
 		}
 	}, err
 }

@@ -59,13 +59,13 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 			return offset, err
 		}
 	}
-	if err := file.mu.lock(ctx); err != nil {
+	if err := file.mu.LockWithin(ctx); err != nil {
 		return offset, err
 	}
 	if err := f.awaitRest(ctx, file, h.node); err != nil {
 		return offset, err
 	}
-	defer file.mu.unlock()
+	defer file.mu.Unlock()
 	appending := f.appends(in)
 	if appending {
 		offset = file.bytes.Size()
@@ -250,10 +250,10 @@ func (f *fileSystem) copyRange(ctx context.Context, from, to *handle, in *fuse.C
 		return 0, err
 	}
 	file := to.file
-	if err := file.mu.lock(ctx); err != nil {
+	if err := file.mu.LockWithin(ctx); err != nil {
 		return 0, err
 	}
-	defer file.mu.unlock()
+	defer file.mu.Unlock()
 	if err := f.permitChange(to); err != nil {
 		return 0, err
 	}
@@ -325,7 +325,7 @@ func (f *fileSystem) showsPart(ctx context.Context, from *handle, to *openFile, 
 		ownWork = n.has(func(h *handle) bool { return h.file != nil && (h == from || h.belongsTo(thread)) })
 	})
 	if file != nil {
-		defer file.mu.unlock()
+		defer file.mu.Unlock()
 		switch {
 		case file == to:
 			return false, nil

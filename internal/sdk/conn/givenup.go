@@ -14,7 +14,7 @@ import (
 func (l *Lock) enter(ctx context.Context) error {
 	ctx, cancel := Bound(ctx, l.conn.Options().Timeout)
 	defer cancel()
-	if !l.mu.lockWithin(ctx) {
+	if l.mu.LockWithin(ctx) != nil {
 		return GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, "", "another call of this lock is waiting for a server"))
 	}
 	l.forgetGivenUp()

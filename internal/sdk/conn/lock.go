@@ -99,7 +99,7 @@ func (l *Lock) acquire(ctx context.Context, o LockRequest) error {
 }
 
 func (l *Lock) acquireOnce(ctx context.Context, o LockRequest) error {
-	if ctx.Err() != nil || !l.mu.lockWithin(ctx) {
+	if ctx.Err() != nil || l.mu.LockWithin(ctx) != nil {
 		return GaveUp(ctx, api.Errorf(api.Code_UNAVAILABLE, o.Path, "nothing was sent"))
 	}
 	defer l.mu.Unlock()
