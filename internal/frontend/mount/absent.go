@@ -79,7 +79,7 @@ func (k *knownNames) add(dir entryID, d *directoryNames) {
 }
 
 // missAtOnce answers a lookup in a pinned mount if the name is known to be absent, and reports whether it has.
-func (f *fileSystem) missAtOnce(parent uint64, name string, out *fuse.EntryOut) bool {
+func (f *fileNames) missAtOnce(parent uint64, name string, out *fuse.EntryOut) bool {
 	dir := f.table.node(parent)
 	if dir == nil || f.known.lacks(dir.id, name) == 0 {
 		return false
@@ -89,7 +89,7 @@ func (f *fileSystem) missAtOnce(parent uint64, name string, out *fuse.EntryOut) 
 }
 
 // noteMiss follows a lookup that has found nothing in a directory of a pinned mount.
-func (f *fileSystem) noteMiss(ctx context.Context, dir *api.Ref) {
+func (f *fileNames) noteMiss(ctx context.Context, dir *api.Ref) {
 	id := entryID(dir.GetId())
 	limit := f.known.miss(id)
 	if limit == 0 {

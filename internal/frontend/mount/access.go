@@ -15,7 +15,7 @@ import (
 )
 
 // Access is asked only of a mount for one user.
-func (f *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
+func (f *fileNames) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 	n := f.table.node(in.NodeId)
 	var a attrs
 	f.table.locked(func() { a = n.shown() })
@@ -30,7 +30,7 @@ func (f *fileSystem) Access(_ <-chan struct{}, in *fuse.AccessIn) fuse.Status {
 
 // protectedFrom reports whether n's mode keeps a caller from writing it, and the kernel has not checked that.
 // Any write bit opens the entry of another owner, since one person may have other numbers on other machines.
-func (f *fileSystem) protectedFrom(n *node, caller fuse.Caller) bool {
+func (f *fileNames) protectedFrom(n *node, caller fuse.Caller) bool {
 	if f.AllowOther {
 		return false
 	}

@@ -13,16 +13,16 @@ import (
 //
 // It must never refuse mode 0 as unsupported. Glibc would then write a zero to each block, and the save of those zeros
 // would overwrite what other mounts have written meanwhile.
-func (f *fileSystem) Fallocate(signal <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+func (f *fileCalls) Fallocate(signal <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	if in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
 		return fuse.ENOTSUP
 	}
 	h := f.table.handle(in.Fh)
-	c := f.changingThrough(signal, in.Caller, h)
+	c := f.files.changingThrough(signal, in.Caller, h)
 	return c.end(f.allocate(c, h, in))
 }
 
-func (f *fileSystem) allocate(ctx context.Context, h *handle, in *fuse.FallocateIn) error {
+func (f *fileCalls) allocate(ctx context.Context, h *handle, in *fuse.FallocateIn) error {
 	file, end := h.file, in.Offset+in.Length
 	if err := file.mu.LockWithin(ctx); err != nil {
 		return err
@@ -41,11 +41,11 @@ func (f *fileSystem) allocate(ctx context.Context, h *handle, in *fuse.Fallocate
 	if err := file.bytes.Extend(ctx, int64(end)); err != nil {
 		return err
 	}
-	f.modified(file, false) // Linux takes the set-id bits off by a request of its own.
+	f.files.modified(file, false) // Linux takes the set-id bits off by a request of its own.
 	f.table.locked(func() {
 		for other := range file.nodes {
 			if other != h.node {
-				f.shift(other)
+				f.files.shift(other)
 			}
 		}
 	})

@@ -88,7 +88,7 @@ func TestReservedRoomOutlastsAFailedSaveAndARemoval(t *testing.T) {
 		r.fails(file.Close(), syscall.ETIMEDOUT)
 		r.awaitReleases(m)
 		out.Store(false)
-		m.fs.keeper.poke()
+		m.fs.files.keeper.poke()
 		r.comesToHold("/f", "a"+zeros(3))
 	})
 	t.Run("a removal", func(t *testing.T) {

@@ -51,7 +51,7 @@ func (a allowance) check(i intent) error {
 }
 
 // permit returns nil unless a save of the change would be refused.
-func (f *fileSystem) permit(ctx context.Context, n *node, i intent) error {
+func (f *fileNames) permit(ctx context.Context, n *node, i intent) error {
 	if a := f.table.stateOf(n).allowance; !a.old && a.check(i) == nil {
 		return nil
 	}

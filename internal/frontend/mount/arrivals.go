@@ -55,7 +55,7 @@ type visit struct {
 	Scope sweep.Scope
 }
 
-func (f *fileSystem) noteListed(c fuse.Caller, dir sight) visit {
+func (f *fileNames) noteListed(c fuse.Caller, dir sight) visit {
 	if f.ReadOnly {
 		return visit{}
 	}
@@ -90,7 +90,7 @@ func (t *table) stepsFrom(entry sight, dir *node) (steps []sweep.Step, current b
 }
 
 // prepareRemoval finds what a caller goes by when it removes a name. The kernel has just looked that up as victim, which may be nil.
-func (f *fileSystem) prepareRemoval(ctx context.Context, c fuse.Caller, dir, victim *node, name string, kind api.Kind) (*sweep.Removal, error) {
+func (f *fileNames) prepareRemoval(ctx context.Context, c fuse.Caller, dir, victim *node, name string, kind api.Kind) (*sweep.Removal, error) {
 	target := sweep.Target{Caller: callerOf(c), IsDir: kind == api.Kind_DIRECTORY, ByID: true}
 	target.Had = func(version uint64, at string) (bool, error) { return f.conn.MayHaveHad(ctx, version, at) }
 	f.table.locked(func() {
@@ -105,7 +105,7 @@ func (f *fileSystem) prepareRemoval(ctx context.Context, c fuse.Caller, dir, vic
 }
 
 // noteOpened lets a caller remove an arrival that it has opened, or whose target it has read.
-func (f *fileSystem) noteOpened(c fuse.Caller, n *node) {
+func (f *fileNames) noteOpened(c fuse.Caller, n *node) {
 	if f.ReadOnly {
 		return
 	}

@@ -267,7 +267,7 @@ func TestScriptsRemoveWhatArrivedBeforeTheyLooked(t *testing.T) {
 func (r *rig) awaitClosed(m mounted, path string) {
 	r.await("the end of a listing", func() bool {
 		open := false
-		for _, l := range m.fs.listings.Range {
+		for _, l := range m.fs.names.listings.Range {
 			open = open || m.at(m.fs.table.stateOf(l.(*listing).node).ref.GetPath()) == path
 		}
 		return !open

@@ -17,7 +17,7 @@ import (
 
 // changingThrough is changing for a request through a descriptor, which may be nil. The change is its opener's too: a
 // daemon drops its rights after it has locked its file, and sudo is given its caller's descriptors.
-func (f *fileSystem) changingThrough(signal <-chan struct{}, caller fuse.Caller, h *handle) call {
+func (f *openFiles) changingThrough(signal <-chan struct{}, caller fuse.Caller, h *handle) call {
 	c := f.changing(signal, caller)
 	if f.AllowOther && h != nil && h.opener.Uid != caller.Uid {
 		c.Context = conn.WithAuthors(c.Context, []uint32{h.opener.Uid})
@@ -26,7 +26,7 @@ func (f *fileSystem) changingThrough(signal <-chan struct{}, caller fuse.Caller,
 }
 
 // admitAuthor comes before a request changes an open file. It runs under the file's mu.
-func (f *fileSystem) admitAuthor(ctx context.Context, file *openFile) error {
+func (f *fileCalls) admitAuthor(ctx context.Context, file *openFile) error {
 	authors := file.authorsWith(conn.UsersOf(ctx)...)
 	if f.conn.FencedFor(authors) {
 		return client.ErrLockLost
@@ -37,8 +37,8 @@ func (f *fileSystem) admitAuthor(ctx context.Context, file *openFile) error {
 
 // noteMappers comes before a write-back, which names no user. Whoever has the file open for writing may have mapped it,
 // and root may have passed its descriptor to anybody. It runs under the file's mu.
-func (f *fileSystem) noteMappers(file *openFile) {
-	mappers := f.openersOf(file)
+func (f *fileCalls) noteMappers(file *openFile) {
+	mappers := f.files.openersOf(file)
 	if len(mappers) == 0 || slices.Contains(mappers, 0) {
 		mappers = []uint32{conn.NoUser}
 	}
@@ -58,7 +58,7 @@ func (file *openFile) authorsWith(users ...uint32) (authors []uint32) {
 	return authors
 }
 
-func (f *fileSystem) openersOf(file *openFile) (openers []uint32) {
+func (f *openFiles) openersOf(file *openFile) (openers []uint32) {
 	f.table.locked(func() {
 		for n := range file.nodes {
 			for h := range n.handles {
@@ -72,7 +72,7 @@ func (f *fileSystem) openersOf(file *openFile) (openers []uint32) {
 }
 
 // authorsOf returns the users whose locks bind the saves of a file. For one that nobody has written, those are its openers.
-func (f *fileSystem) authorsOf(file *openFile) []uint32 {
+func (f *openFiles) authorsOf(file *openFile) []uint32 {
 	if stored := file.authors.Load(); stored != nil {
 		return *stored
 	}
@@ -80,11 +80,11 @@ func (f *fileSystem) authorsOf(file *openFile) []uint32 {
 }
 
 // underLock reports whether a lock that binds the saves of a file is held, or is being asked for.
-func (f *fileSystem) underLock(file *openFile) bool {
-	authors := f.authorsOf(file)
-	f.locks.mu.Lock()
-	defer f.locks.mu.Unlock()
-	for _, locked := range f.locks.files {
+func (f *fileLocks) underLock(file *openFile) bool {
+	authors := f.files.authorsOf(file)
+	f.holders.mu.Lock()
+	defer f.holders.mu.Unlock()
+	for _, locked := range f.holders.files {
 		for _, o := range locked.owners {
 			if conn.Binds(o.lock.User(), authors) {
 				return true
@@ -96,12 +96,12 @@ func (f *fileSystem) underLock(file *openFile) bool {
 
 // noteLocker has an owner's lock bind the user who asks for it. One that two users share binds everybody, and so does
 // one that is taken through another's descriptor.
-func (f *fileSystem) noteLocker(o *owner, h *handle, user uint32) {
+func (f *fileLocks) noteLocker(o *owner, h *handle, user uint32) {
 	if !f.AllowOther {
 		return
 	}
-	f.locks.mu.Lock()
-	defer f.locks.mu.Unlock()
+	f.holders.mu.Lock()
+	defer f.holders.mu.Unlock()
 	if h.opener.Uid != user || (o.hasLocker && o.lock.User() != user) {
 		user = conn.NoUser
 	}

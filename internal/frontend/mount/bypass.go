@@ -36,7 +36,7 @@ func (n *node) mayHaveDirtyPages() bool {
 }
 
 // noteBypass follows a write through h, and must be followed by dropPages. It runs under the file's mu.
-func (f *fileSystem) noteBypass(h *handle, offset int64, length int) {
+func (f *fileCalls) noteBypass(h *handle, offset int64, length int) {
 	f.table.locked(func() {
 		for n := range h.file.nodes {
 			if n.mayHaveDirtyPages() && (n != h.node || !h.writing.isIntact()) {
@@ -48,7 +48,7 @@ func (f *fileSystem) noteBypass(h *handle, offset int64, length int) {
 }
 
 // notePages says that the kernel is being given pages of n, with all that has been written to them.
-func (f *fileSystem) notePages(n *node, offset int64, length int) {
+func (f *fileCalls) notePages(n *node, offset int64, length int) {
 	f.table.locked(func() {
 		n.fetched.addRange(offset, length)
 		for _, b := range n.bypasses {
@@ -58,7 +58,7 @@ func (f *fileSystem) notePages(n *node, offset int64, length int) {
 }
 
 // upToDate returns the part of a write-back in which n's pages have missed no write.
-func (f *fileSystem) upToDate(n *node, offset int64, length int) byteset.Set {
+func (f *fileCalls) upToDate(n *node, offset int64, length int) byteset.Set {
 	part := rangeOf(offset, length)
 	f.table.locked(func() {
 		for _, b := range n.bypasses {
@@ -69,7 +69,7 @@ func (f *fileSystem) upToDate(n *node, offset int64, length int) byteset.Set {
 }
 
 // dropBypassed has the kernel drop n's pages in the range of a write, and then forgets that they have missed it.
-func (f *fileSystem) dropBypassed(h *handle, n *node, offset int64, length int) {
+func (f *fileCalls) dropBypassed(h *handle, n *node, offset int64, length int) {
 	var own *bypass
 	f.table.locked(func() {
 		isOwn := func(b *bypass) bool { return !b.dropping && slices.Equal(b.written, rangeOf(offset, length)) }
@@ -92,7 +92,7 @@ func (f *fileSystem) dropBypassed(h *handle, n *node, offset int64, length int) 
 }
 
 // endBypass follows the drop of the pages that may have missed a write.
-func (f *fileSystem) endBypass(n *node, own *bypass) {
+func (f *fileCalls) endBypass(n *node, own *bypass) {
 	// A kernel that writes back from copies drops a page whose copy is still on its way.
 	_ = f.kernel().AwaitWriteBacks(f.ctx, n.number) // It fails only once the mount has ended.
 	f.table.locked(func() {

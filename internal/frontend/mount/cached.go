@@ -34,7 +34,7 @@ import (
 const appendLook = time.Millisecond
 
 // newHandle must not be called under the table's mutex.
-func (f *fileSystem) newHandle(flags uint32, opener fuse.Caller) *handle {
+func (f *fileCalls) newHandle(flags uint32, opener fuse.Caller) *handle {
 	appender := mayWrite(flags) && flags&syscall.O_APPEND != 0
 	needsCache := mayRead(flags) && !appender && !f.kernel().Has(fuse.CAP_DIRECT_IO_ALLOW_MMAP)
 	return &handle{flags: flags, opener: opener, needsCache: needsCache}
@@ -78,7 +78,7 @@ type cachedWrite struct {
 func (w *cachedWrite) isIntact() bool { return w != nil && w.intact }
 
 // writeCached is write and dropPages for a handle that uses the page cache.
-func (f *fileSystem) writeCached(ctx context.Context, h *handle, in *fuse.WriteIn, data []byte) error {
+func (f *fileCalls) writeCached(ctx context.Context, h *handle, in *fuse.WriteIn, data []byte) error {
 	w := &cachedWrite{offset: int64(in.Offset), data: data}
 	f.table.locked(func() { h.writing, h.node.paged = w, true })
 	defer f.table.locked(func() { h.writing = nil })
@@ -91,7 +91,7 @@ func (f *fileSystem) writeCached(ctx context.Context, h *handle, in *fuse.WriteI
 }
 
 // noteCachedWrite follows a write through h's pages, which went to an offset. It runs under the file's mu.
-func (f *fileSystem) noteCachedWrite(h *handle, in *fuse.WriteIn, offset int64, appending bool) {
+func (f *fileCalls) noteCachedWrite(h *handle, in *fuse.WriteIn, offset int64, appending bool) {
 	page := uint64(os.Getpagesize())
 	h.file.cut = cutAppend{}
 	if appending && in.Offset%page != 0 && in.Offset%page+uint64(in.Size) == page {
@@ -108,7 +108,7 @@ func (f *fileSystem) noteCachedWrite(h *handle, in *fuse.WriteIn, offset int64, 
 
 // dropForWrite has the kernel drop some pages of n before a write through h is answered. If one is locked until then,
 // it returns a channel that is closed when they have been dropped.
-func (f *fileSystem) dropForWrite(h *handle, n *node, offset int64, length int) (later <-chan struct{}) {
+func (f *fileCalls) dropForWrite(h *handle, n *node, offset int64, length int) (later <-chan struct{}) {
 	var w *cachedWrite
 	f.table.locked(func() { w = h.writing })
 	if w == nil {
@@ -121,7 +121,7 @@ func (f *fileSystem) dropForWrite(h *handle, n *node, offset int64, length int) 
 	}
 	later = f.kernel().DropUnlessLocked(f.ctx, drop)
 	if later != nil && drop.Copied == nil { // The node's next read waits for the rest.
-		f.table.locked(func() { f.shift(n) })
+		f.table.locked(func() { f.files.shift(n) })
 	}
 	return later
 }
@@ -133,7 +133,7 @@ type cutAppend struct {
 }
 
 // lockBetweenAppends is lock for a save, which must not cut an append in two.
-func (f *fileSystem) lockBetweenAppends(ctx context.Context, file *openFile) error {
+func (f *openFiles) lockBetweenAppends(ctx context.Context, file *openFile) error {
 	if err := f.lock(ctx, file); err != nil {
 		return err
 	}
@@ -142,7 +142,7 @@ func (f *fileSystem) lockBetweenAppends(ctx context.Context, file *openFile) err
 
 // awaitRest waits for the rest of an append, unless that is through own: Linux lets no other write through a node come
 // between. It is called under the file's mu, which it gives up while it waits, and for good if it fails.
-func (f *fileSystem) awaitRest(ctx context.Context, file *openFile, own *node) error {
+func (f *openFiles) awaitRest(ctx context.Context, file *openFile, own *node) error {
 	for file.cut.node != own && time.Since(file.cut.at) < f.timing.restOfAppend {
 		file.mu.Unlock()
 		if !retry.Sleep(ctx, appendLook) {

@@ -102,7 +102,7 @@ func TestNoSaveComesBetweenThePartsOfAnAppend(t *testing.T) {
 	r.more(file, pages("a")[1:]) // The first request of a longer append is the same.
 	briefly, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
-	err := m.fs.happen(briefly, m.onlyFile(), onPublish)
+	err := m.fs.files.happen(briefly, m.onlyFile(), onPublish)
 	r.ok(appendTo(r.mount(Config{}).at("log"), []byte("1")))
 	r.more(file, "a")
 	r.fails(err, context.DeadlineExceeded)
@@ -119,7 +119,7 @@ func TestAnAppendLeavesNoPageInTheWrongPlace(t *testing.T) {
 	open := m.onlyFile()
 	open.mu.Lock()
 	_, err := open.bytes.Append(t.Context(), []byte(pages("1"))) // The kernel's size falls behind, as after a merge.
-	m.fs.modified(open, false)
+	m.fs.files.modified(open, false)
 	open.mu.Unlock()
 	r.ok(err)
 	r.more(file, pages("2"))

@@ -62,7 +62,7 @@ const roomWait = 5 * time.Second
 
 // unasked returns the context of a save that no program waits for. It soon gives up on a full bucket, since the file's
 // next write would wait for it with the kernel's lock of the file held, and a rename behind that with the directory's.
-func (f *fileSystem) unasked() context.Context {
+func (f *common) unasked() context.Context {
 	return conn.WaitingForRoom(f.ctx, 100*time.Millisecond)
 }
 
@@ -86,14 +86,14 @@ const signalPause = 100 * time.Millisecond
 // once it has waited unusually long.
 type call struct {
 	context.Context
-	fs     *fileSystem
+	fs     *common
 	cancel context.CancelCauseFunc
 	timer  *time.Timer
 	began  time.Duration // This is by sinceBoot. It is 0 for a wait that is no sign of an outage.
 }
 
 // looking begins a thread's request that changes nothing. Which signals end it is told in signals.go.
-func (f *fileSystem) looking(signal <-chan struct{}, thread uint32) call {
+func (f *common) looking(signal <-chan struct{}, thread uint32) call {
 	began := time.Now()
 	return f.beginHeeding(signal, f.timing.interruptLook, syscall.EINTR, func() bool {
 		switch urgencyOf(thread) {
@@ -110,7 +110,7 @@ func (f *fileSystem) looking(signal <-chan struct{}, thread uint32) call {
 }
 
 // changing begins a request whose change cannot be called back once it has been sent.
-func (f *fileSystem) changing(signal <-chan struct{}, caller fuse.Caller) call {
+func (f *common) changing(signal <-chan struct{}, caller fuse.Caller) call {
 	c := f.persisting(signal, caller.Pid, syscall.ETIMEDOUT)
 	if f.AllowOther {
 		c.Context = conn.WithUser(c.Context, caller.Uid)
@@ -119,18 +119,18 @@ func (f *fileSystem) changing(signal <-chan struct{}, caller fuse.Caller) call {
 }
 
 // persisting begins a request that only the signals which would end a lookup can end, and those only late.
-func (f *fileSystem) persisting(signal <-chan struct{}, thread uint32, result syscall.Errno) call {
+func (f *common) persisting(signal <-chan struct{}, thread uint32, result syscall.Errno) call {
 	return f.beginHeeding(signal, f.timing.interruptChange, result, func() bool {
 		return urgencyOf(thread) != harmlessSignal
 	})
 }
 
-func (f *fileSystem) begin(signal <-chan struct{}, deafFor time.Duration, result syscall.Errno) call {
+func (f *common) begin(signal <-chan struct{}, deafFor time.Duration, result syscall.Errno) call {
 	return f.beginHeeding(signal, deafFor, result, func() bool { return true })
 }
 
 // beginHeeding asks again and again whether to heed a signal, since the kernel tells only of the first.
-func (f *fileSystem) beginHeeding(
+func (f *common) beginHeeding(
 	signal <-chan struct{}, deafFor time.Duration, result syscall.Errno, heeds func() bool,
 ) call {
 	ctx, cancel := context.WithCancelCause(f.ctx)
@@ -164,7 +164,7 @@ func (c call) end(err error) fuse.Status {
 	return c.fs.status(err)
 }
 
-func (f *fileSystem) status(err error) fuse.Status {
+func (f *common) status(err error) fuse.Status {
 	if err == nil {
 		return fuse.OK
 	}

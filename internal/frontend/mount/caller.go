@@ -24,7 +24,7 @@ type descriptor struct {
 }
 
 // mountsSeenBy returns the places at which a thread has this file system.
-func (f *fileSystem) mountsSeenBy(thread uint32) []*mountinfo.Info {
+func (f *fileCalls) mountsSeenBy(thread uint32) []*mountinfo.Info {
 	table, _ := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", thread)) // If it fails, there are none.
 	device := deviceOf(f.dir)
 	return slices.DeleteFunc(parseMounts(table), func(m *mountinfo.Info) bool {
@@ -51,7 +51,7 @@ func descriptorsOn(n *node, thread uint32) (found []descriptor) {
 
 // reopensInherited is for an open that no lookup has led to. It reports whether that can only be by /dev/stdin or the
 // like: the thread has inherited a descriptor of the file, and has that bound nowhere.
-func (f *fileSystem) reopensInherited(n *node, thread uint32) bool {
+func (f *fileCalls) reopensInherited(n *node, thread uint32) bool {
 	mounts := f.mountsSeenBy(thread)
 	return len(mounts) > 0 && slices.ContainsFunc(descriptorsOn(n, thread), func(d descriptor) bool {
 		name, err := os.Readlink(d.link)

@@ -37,7 +37,7 @@ type promise struct {
 }
 
 // promiseCreate reports false if a create must be committed at once.
-func (f *fileSystem) promiseCreate(dir *node, name string, in *fuse.CreateIn, out *fuse.CreateOut) bool {
+func (f *fileCalls) promiseCreate(dir *node, name string, in *fuse.CreateIn, out *fuse.CreateOut) bool {
 	if !f.AllowOther || !mayWrite(in.Flags) {
 		return false
 	}
@@ -61,7 +61,7 @@ func (f *fileSystem) promiseCreate(dir *node, name string, in *fuse.CreateIn, ou
 }
 
 // keepPromise is the GETATTR of a stand-in.
-func (f *fileSystem) keepPromise(signal <-chan struct{}, p *promise, out *fuse.AttrOut) fuse.Status {
+func (f *fileCalls) keepPromise(signal <-chan struct{}, p *promise, out *fuse.AttrOut) fuse.Status {
 	c := f.changing(signal, p.in.Caller)
 	t := f.table
 	again := false
@@ -90,7 +90,7 @@ func (f *fileSystem) keepPromise(signal <-chan struct{}, p *promise, out *fuse.A
 }
 
 // awaitPromises is for a lookup that has found a file. If this mount has just made that, its node is on its way.
-func (f *fileSystem) awaitPromises(ctx context.Context, dir *node, name string) error {
+func (f *fileNames) awaitPromises(ctx context.Context, dir *node, name string) error {
 	var awaited []*promise
 	f.table.locked(func() {
 		for _, p := range f.table.promises[dir.id] {
@@ -111,7 +111,7 @@ func (f *fileSystem) awaitPromises(ctx context.Context, dir *node, name string) 
 
 // adoptCreated returns the node for a file that has just been made, and counts it as given to the kernel.
 // It takes the place of p's stand-in, unless p is nil. It runs under the table's mutex.
-func (f *fileSystem) adoptCreated(dir *node, name string, s sight, p *promise) *node {
+func (f *fileCalls) adoptCreated(dir *node, name string, s sight, p *promise) *node {
 	t := f.table
 	n := t.add(s, attrsOf(s.Entry, f.owner))
 	n.allowance = dir.allowance

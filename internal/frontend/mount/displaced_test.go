@@ -365,7 +365,7 @@ func TestANewFileThatIsGoneNeverComesBack(t *testing.T) {
 	for name, end := range map[string]func(*rig, mounted){
 		"unlinked": func(r *rig, m mounted) { r.ok(os.Remove(m.at("f"))) },
 		"set aside": func(r *rig, m mounted) {
-			m.fs.setAllAside(conn.NoUser, client.ErrLockLost)
+			m.fs.files.setAllAside(conn.NoUser, client.ErrLockLost)
 			r.committed(r.other.Remove(r.Context(), "/f", client.RemoveOptions{Force: true}))
 		},
 	} {

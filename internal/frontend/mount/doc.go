@@ -1,5 +1,7 @@
 // Package mount shows the tree as a Linux file system, through FUSE.
 //
+// Its parts, and what each may ask of the others, are in filesystem.go.
+//
 // # Names
 //
 // Every entry has an id. Requests name entries by an api.Ref, and the servers find them wherever they have been

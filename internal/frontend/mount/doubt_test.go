@@ -134,7 +134,7 @@ func TestAWriteAfterAFirstSaveInDoubtStillClearsSetuid(t *testing.T) {
 	deaf.Store(false)
 	r.awaitWriter("/f", "program")
 	resume := m.stall()
-	m.fs.modified(m.onlyFile(), true) // As by a write of anyone but root.
+	m.fs.files.modified(m.onlyFile(), true) // As by a write of anyone but root.
 	resume()
 	r.ok(file.Close())
 	r.awaitReleases(m)
@@ -583,7 +583,7 @@ func TestACloseThatFailsBesideARenameOfItsFileLosesNothing(t *testing.T) {
 	deaf.Store(false)
 	r.ok(target.Close())
 	r.await("the mount has sent the save again", func() bool {
-		m.fs.keeper.poke()
+		m.fs.files.keeper.poke()
 		return slices.ContainsFunc([]string{"/result.tmp", "/result"}, func(path string) bool { // The rename is in doubt.
 			got, _, _ := r.other.ReadFile(t.Context(), path)
 			return string(got) == "new"
@@ -600,7 +600,7 @@ func TestAMountFinishesAFileWhoseCloseWasAppliedAndNotAnswered(t *testing.T) {
 	r.fails(file.Close(), syscall.ETIMEDOUT)
 	deaf.Store(false)
 	r.await("it is whole", func() bool {
-		m.fs.keeper.poke()
+		m.fs.files.keeper.poke()
 		got, _, _ := r.other.ReadFile(t.Context(), "/f")
 		return string(got) == "result"
 	})
@@ -785,7 +785,7 @@ func TestARewriteAfterAFailedCloseOnAnotherMountIsWhole(t *testing.T) {
 	r.write(r.mount(Config{}).at("f"), "second")
 	out.Store(false)
 	r.await("no writer is live", func() bool {
-		m.fs.resave(t.Context())
+		m.fs.files.resave(t.Context())
 		info, err := r.other.Stat(t.Context(), "/f")
 		return err == nil && info.GetWriter() == nil
 	})
@@ -833,7 +833,7 @@ func TestAKeptEditFollowsARenameOfItsFile(t *testing.T) {
 			r.committed(r.other.Move(t.Context(), "/f", "/g", client.MoveOptions{}))
 			out.Store(false)
 			if c.killed {
-				_, _ = m.fs.files.ResaveAll(t.Context(), spool+"/kept") // Some are to be refused.
+				_, _ = m.fs.files.writes.ResaveAll(t.Context(), spool+"/kept") // Some are to be refused.
 			} else {
 				m.attend()
 			}
@@ -892,7 +892,7 @@ func TestAClosedFileWhoseKeptSaveIsRefusedHasNoLiveWriter(t *testing.T) {
 	r.settle()
 	out.Store(false)
 	r.await("the writer is dead", func() bool {
-		m.fs.resave(t.Context())
+		m.fs.files.resave(t.Context())
 		info, err := r.other.Stat(t.Context(), "/f")
 		return err == nil && info.GetWriter() == nil
 	})

@@ -19,7 +19,7 @@ import (
 const parallelStamps = 256
 
 // keepFromExpiry takes the Expiring of a Question.
-func (f *fileSystem) keepFromExpiry(ctx context.Context, cutoffs map[uint64]uint64) {
+func (f *openFiles) keepFromExpiry(ctx context.Context, cutoffs map[uint64]uint64) {
 	if len(cutoffs) == 0 {
 		return
 	}
@@ -48,7 +48,7 @@ func (f *fileSystem) keepFromExpiry(ctx context.Context, cutoffs map[uint64]uint
 }
 
 // stampIfExpiring makes the finish of a writer that the file has never had. That changes nothing but its version.
-func (f *fileSystem) stampIfExpiring(ctx context.Context, n *node, cutoffs map[uint64]uint64) error {
+func (f *openFiles) stampIfExpiring(ctx context.Context, n *node, cutoffs map[uint64]uint64) error {
 	was := f.table.stateOf(n)
 	answer, err := f.askServer(ctx, &api.Stat{Base: was.ref, Paths: []string{"/"}, AsIs: true})
 	if unanswered(err) {
@@ -75,7 +75,7 @@ func (f *fileSystem) stampIfExpiring(ctx context.Context, n *node, cutoffs map[u
 
 // wouldExpire asks a server about a file that is old enough. A deeper rule or a task may keep it, and a stamp would fail
 // that task. Without an answer, it counts as expiring.
-func (f *fileSystem) wouldExpire(ctx context.Context, file sight, cutoffs map[uint64]uint64) bool {
+func (f *openFiles) wouldExpire(ctx context.Context, file sight, cutoffs map[uint64]uint64) bool {
 	for dir := path.Dir(file.path); len(dir) > 1; dir = path.Dir(dir) {
 		if file.GetChanged() <= cutoffs[api.RuleKey(dir)] {
 			listed := false

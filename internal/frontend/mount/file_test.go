@@ -274,7 +274,7 @@ func TestTheTimerCutsNoChunkShortWhileItsFileIsGrowing(t *testing.T) {
 	}{{"", false}, {noise(100_000), true}, {"more", true}, {"", false}} {
 		r.more(file, step.text)
 		inTime := func() bool { return time.Since(began) < maxSavePause/2 }
-		if got := m.fs.fillsChunk(m.onlyFile()); got != step.wait && inTime() {
+		if got := m.fs.files.fillsChunk(m.onlyFile()); got != step.wait && inTime() {
 			t.Errorf("at step %d, waiting for more is %v", i, got)
 		}
 	}

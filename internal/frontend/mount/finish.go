@@ -36,7 +36,7 @@ type group struct {
 }
 
 // joinGroup reports false unless a file's RELEASE is plain. It runs under the table's mutex.
-func (f *fileSystem) joinGroup(file *openFile) bool {
+func (f *openFiles) joinGroup(file *openFile) bool {
 	t := f.table
 	if file.unsaved != nil || len(file.clones) > 0 || len(t.open[file.first.id]) > 0 || !file.mu.TryLock() {
 		return false
@@ -65,7 +65,7 @@ func (f *fileSystem) joinGroup(file *openFile) bool {
 }
 
 // gather returns the files that join a group within some time. It notes each in the spool as soon as it comes.
-func (f *fileSystem) gather(g *group, wait time.Duration, notes *write.Notes) (files []*openFile) {
+func (f *openFiles) gather(g *group, wait time.Duration, notes *write.Notes) (files []*openFile) {
 	var end <-chan time.Time
 	if wait > 0 {
 		end = time.After(wait)
@@ -91,7 +91,7 @@ func (f *fileSystem) gather(g *group, wait time.Duration, notes *write.Notes) (f
 }
 
 // note has the next mount finish some files if this one dies. It runs under their mu.
-func (f *fileSystem) note(notes *write.Notes, files ...*openFile) {
+func (f *openFiles) note(notes *write.Notes, files ...*openFile) {
 	handles := make([]*write.Handle, len(files))
 	for i, file := range files {
 		handles[i] = file.bytes
@@ -101,7 +101,7 @@ func (f *fileSystem) note(notes *write.Notes, files ...*openFile) {
 	}
 }
 
-func (f *fileSystem) finishGroup(g *group, wait time.Duration) {
+func (f *openFiles) finishGroup(g *group, wait time.Duration) {
 	ctx := f.endless(&g.closing)
 	notes := f.keeper.notebook.NewNotes()
 	files := f.gather(g, wait, notes)
@@ -143,11 +143,11 @@ func (f *fileSystem) finishGroup(g *group, wait time.Duration) {
 
 // seeFinished looks again at a file that was last seen as unfinished, since a group's write describes none of its
 // files. What is copied from such a sight, or saved over it in a conflict, would stay unfinished.
-func (f *fileSystem) seeFinished(ctx context.Context, n *node) {
+func (f *openFiles) seeFinished(ctx context.Context, n *node) {
 	if !f.table.stateOf(n).at.GetUnfinished() {
 		return
 	}
-	if s, err := f.look(ctx, n); err == nil {
-		f.table.locked(func() { f.learn(n, s) })
+	if s, err := f.names.look(ctx, n); err == nil {
+		f.table.locked(func() { f.names.learn(n, s) })
 	}
 }

@@ -59,7 +59,7 @@ func (last lastFind) justFound(n *node, thread uint32) bool {
 }
 
 // sightToOpen returns the oldest bytes that an open may show. The sight is empty if n's own will do.
-func (f *fileSystem) sightToOpen(ctx context.Context, n *node, h *handle, last lastFind) (s sight, err error) {
+func (f *fileCalls) sightToOpen(ctx context.Context, n *node, h *handle, last lastFind) (s sight, err error) {
 	switch {
 	case f.at != nil:
 		return sight{}, nil
@@ -68,7 +68,7 @@ func (f *fileSystem) sightToOpen(ctx context.Context, n *node, h *handle, last l
 	case last.justFound(n, h.opener.Pid):
 		s = last.sight
 	default:
-		s, err = f.look(ctx, n)
+		s, err = f.names.look(ctx, n)
 	}
 	if isGone(err) {
 		return sight{}, nil // It is the old file that is opened, as on a local disk.
@@ -84,7 +84,7 @@ func (h *handle) onlyAppends() bool {
 }
 
 // writtenElsewhere reports whether a file may have a live writer other than this mount.
-func (f *fileSystem) writtenElsewhere(s sight) bool {
+func (f *fileCalls) writtenElsewhere(s sight) bool {
 	others := int(s.GetWriters()) - int(s.GetDeadWriters())
 	f.table.locked(func() {
 		for _, file := range f.table.files[s.id()] {
@@ -97,7 +97,7 @@ func (f *fileSystem) writtenElsewhere(s sight) bool {
 }
 
 // openFresh is open for a node that may be out of date.
-func (f *fileSystem) openFresh(ctx context.Context, n *node, h *handle, dropSetID bool) error {
+func (f *fileCalls) openFresh(ctx context.Context, n *node, h *handle, dropSetID bool) error {
 	t, thread := f.table, h.opener.Pid
 	var last lastFind
 	t.locked(func() {
@@ -109,7 +109,7 @@ func (f *fileSystem) openFresh(ctx context.Context, n *node, h *handle, dropSetI
 		return err
 	}
 	t.locked(func() {
-		if s.Entry != nil && len(n.handles) > 0 && f.shutsOut(s, n) && !attrsOf(s.Entry, f.owner).admits(h) {
+		if s.Entry != nil && len(n.handles) > 0 && f.files.shutsOut(s, n) && !attrsOf(s.Entry, f.owner).admits(h) {
 			s = sight{} // To those whom a successor shuts out, their file counts as removed.
 		}
 		if !mayWrite(h.flags) && n.has(func(h *handle) bool { return h.flags&openedToRun != 0 }) {
@@ -140,21 +140,21 @@ func (f *fileSystem) openFresh(ctx context.Context, n *node, h *handle, dropSetI
 	if err != nil {
 		return err
 	}
-	if err := f.rejoin(n, s, thread, last); err != nil {
+	if err := f.names.rejoin(n, s, thread, last); err != nil {
 		return err
 	}
 	return f.open(ctx, n, h, s, dropSetID)
 }
 
 // renew moves a node on to a later sight, unless somebody is to keep its old bytes.
-func (f *fileSystem) renew(ctx context.Context, n *node, s sight) error {
+func (f *fileCalls) renew(ctx context.Context, n *node, s sight) error {
 	if s.Entry == nil || s.compareBytes(f.table.stateOf(n).at) <= 0 {
 		return nil
 	}
-	if err := f.awaitCloses(ctx, n.id); err != nil {
+	if err := f.files.awaitCloses(ctx, n.id); err != nil {
 		return err
 	}
-	if err := f.catchUp(ctx, s); err != nil {
+	if err := f.files.catchUp(ctx, s); err != nil {
 		return err
 	}
 	a := attrsOf(s.Entry, f.owner)
@@ -168,12 +168,12 @@ func (f *fileSystem) renew(ctx context.Context, n *node, s sight) error {
 	case n.file != nil || (len(n.handles) > 0 && !s.extends(n.at)) || !sameAccess || !a.isFile():
 		return errOldInode
 	}
-	f.moveOn(n, s, true)
+	f.files.moveOn(n, s, true)
 	return nil
 }
 
 // renewUnopened comes before the stat of a file that nobody has open, unless a lookup has.
-func (f *fileSystem) renewUnopened(ctx context.Context, n *node, thread uint32) error {
+func (f *fileCalls) renewUnopened(ctx context.Context, n *node, thread uint32) error {
 	due := func() (is bool) {
 		f.table.locked(func() { is = len(n.handles) == 0 && !f.table.finds[thread].justFound(n, thread) })
 		return is
@@ -181,7 +181,7 @@ func (f *fileSystem) renewUnopened(ctx context.Context, n *node, thread uint32) 
 	if f.at != nil || !due() {
 		return nil
 	}
-	s, err := f.look(ctx, n)
+	s, err := f.names.look(ctx, n)
 	if isGone(err) {
 		return nil
 	}

@@ -62,7 +62,7 @@ func TestAChangeOfAFileWhoseSaveWaitsForRoomGivesWayToARemoval(t *testing.T) {
 	for name, change := range changes {
 		r.more(logs[name], "two")
 		file := m.fs.table.stateOf(m.node(name + "/log")).file
-		go func() { _ = m.fs.happen(t.Context(), file, onTimer) }() // If it fails, the close saves.
+		go func() { _ = m.fs.files.happen(t.Context(), file, onTimer) }() // If it fails, the close saves.
 		r.await("the timer's save has begun", func() bool {
 			free := file.mu.TryLock()
 			if free {

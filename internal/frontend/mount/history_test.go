@@ -180,7 +180,7 @@ func TestAnIdleWorkingDirectoryLearnsOfAMoveWhileTheHistoryHasIt(t *testing.T) {
 	job := m.node("run/job")
 	r.moves("/run", "/moved")
 	moved := r.version()
-	m.fs.findIdle(moved)
+	m.fs.names.findIdle(moved)
 	if ref := m.fs.refOf(job); ref.Path != "/moved/job" || ref.Version < moved {
 		t.Fatalf("to find it from %v would take the history of version %d", ref, moved)
 	}

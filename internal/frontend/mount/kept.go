@@ -48,7 +48,7 @@ func (k *keeper) poke() {
 	}
 }
 
-func (f *fileSystem) roomToWrite() error {
+func (f *openFiles) roomToWrite() error {
 	if f.keeper.unkeptCount() >= f.maxUnkept {
 		return syscall.ENOSPC
 	}
@@ -59,8 +59,8 @@ func (f *fileSystem) roomToWrite() error {
 //
 // A mount sends it again only if the failure was for want of an answer, since what is refused must never happen.
 // Nor does it if a program holds a lock, which the bytes may depend on and must not outlast.
-func (f *fileSystem) keep(file *openFile, stage api.Save_Stage, why error) {
-	file.manual = file.manual || file.state == setAside || !unanswered(why) || f.underLock(file)
+func (f *openFiles) keep(file *openFile, stage api.Save_Stage, why error) {
+	file.manual = file.manual || file.state == setAside || !unanswered(why) || f.locks.underLock(file)
 	o := f.withMetadata(file, write.SaveOptions{Stage: stage, Manual: file.manual && file.bytes.Dirty()})
 	path := f.pathOf(file.first)
 	kept, err := file.bytes.Keep(f.keeper.dir, o)
@@ -76,7 +76,7 @@ func (f *fileSystem) keep(file *openFile, stage api.Save_Stage, why error) {
 }
 
 // retire lets go of a file that has ended, and nothing else may then use its bytes. It runs under the file's mu.
-func (f *fileSystem) retire(file *openFile) {
+func (f *openFiles) retire(file *openFile) {
 	if file.unkept != nil {
 		return
 	}
@@ -96,7 +96,7 @@ func (f *fileSystem) retire(file *openFile) {
 }
 
 // keepWaiting offers each file that waits for room to the spool again.
-func (f *fileSystem) keepWaiting() {
+func (f *openFiles) keepWaiting() {
 	for key := range f.keeper.unkept.Range {
 		file := key.(*openFile)
 		if !file.mu.TryLock() {
@@ -114,7 +114,7 @@ func (f *fileSystem) keepWaiting() {
 }
 
 // keepAgain reports whether a file's wait is over. It also is if the file has been written or saved since.
-func (f *fileSystem) keepAgain(file *openFile) bool {
+func (f *openFiles) keepAgain(file *openFile) bool {
 	if file.unkept == nil || file.state == dirty {
 		return true
 	}
@@ -127,7 +127,7 @@ func (f *fileSystem) keepAgain(file *openFile) bool {
 }
 
 // tendKept sends kept saves again, an earlier mount's too, and keeps the servers told of those that remain.
-func (f *fileSystem) tendKept() {
+func (f *openFiles) tendKept() {
 	ticker := time.NewTicker(f.timing.resave)
 	defer ticker.Stop()
 	told := false // The servers may have a report that is not empty.
@@ -148,14 +148,14 @@ func (f *fileSystem) tendKept() {
 	}
 }
 
-func (f *fileSystem) resave(ctx context.Context) {
-	finished, errFinishing := f.files.FinishNoted(ctx, f.keeper.notebook.Dir)
-	saved, errSaving := f.files.ResaveAll(ctx, f.keeper.dir)
+func (f *openFiles) resave(ctx context.Context) {
+	finished, errFinishing := f.writes.FinishNoted(ctx, f.keeper.notebook.Dir)
+	saved, errSaving := f.writes.ResaveAll(ctx, f.keeper.dir)
 	if err := errors.Join(errFinishing, errSaving); err != nil && ctx.Err() == nil {
 		f.Logger.Warn("kept saves could not be made yet", "error", err)
 	}
 	for orphan := range f.keeper.orphans.Range {
-		if f.files.Settle(ctx, orphan.(*write.Orphan)) {
+		if f.writes.Settle(ctx, orphan.(*write.Orphan)) {
 			f.keeper.orphans.Delete(orphan)
 		}
 	}
@@ -165,7 +165,7 @@ func (f *fileSystem) resave(ctx context.Context) {
 }
 
 // keepAtLast follows the unmount. It returns once the spool has every failed save, however long that takes.
-func (f *fileSystem) keepAtLast() {
+func (f *openFiles) keepAtLast() {
 	for {
 		f.keepWaiting()
 		if report, err := write.Report(f.keeper.dir); err == nil && report.Count > 0 {

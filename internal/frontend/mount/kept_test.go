@@ -22,9 +22,9 @@ import (
 
 // refuseToKeep puts a file in the place of the directory. That refuses a failed save as a full disk does, and takes no root.
 func (r *rig) refuseToKeep(m mounted) {
-	r.ok(os.RemoveAll(m.fs.keeper.dir))
-	r.ok(os.WriteFile(m.fs.keeper.dir, nil, 0o600))
-	r.Cleanup(func() { _ = syscall.Unlink(m.fs.keeper.dir) }) // Otherwise the mount of a test that has failed would not end.
+	r.ok(os.RemoveAll(m.fs.files.keeper.dir))
+	r.ok(os.WriteFile(m.fs.files.keeper.dir, nil, 0o600))
+	r.Cleanup(func() { _ = syscall.Unlink(m.fs.files.keeper.dir) }) // Otherwise the mount of a test that has failed would not end.
 }
 
 func TestAFailedSaveThatTheSpoolRefusedIsKeptOnceItHasRoom(t *testing.T) {
@@ -39,17 +39,17 @@ func TestAFailedSaveThatTheSpoolRefusedIsKeptOnceItHasRoom(t *testing.T) {
 			r.fails(file.Close(), syscall.EDQUOT)
 			r.awaitReleases(m)
 
-			r.ok(os.Remove(m.fs.keeper.dir))
+			r.ok(os.Remove(m.fs.files.keeper.dir))
 			r.committed(r.other.SetQuota(t.Context(), "/run", client.Quota{}))
 			if when == "as it ends" {
 				r.ok(m.fs.device.Unmount())
 			}
 			r.await("it is kept, and resaved", func() bool {
 				select {
-				case m.fs.keeper.wake <- struct{}{}:
+				case m.fs.files.keeper.wake <- struct{}{}:
 				default:
 				}
-				records, _ := filepath.Glob(filepath.Join(m.fs.keeper.dir, "*"+client.RecordSuffix))
+				records, _ := filepath.Glob(filepath.Join(m.fs.files.keeper.dir, "*"+client.RecordSuffix))
 				if len(records) == 0 {
 					return false
 				}
@@ -66,14 +66,14 @@ func (r *rig) refusingMount() (m mounted, makeRoom func() string) {
 	m = r.mount(Config{maxUnkept: 3})
 	r.refuseToKeep(m)
 	return m, func() string {
-		r.ok(os.Remove(m.fs.keeper.dir))
+		r.ok(os.Remove(m.fs.files.keeper.dir))
 		var records []string
 		r.await("it is kept", func() bool {
 			select {
-			case m.fs.keeper.wake <- struct{}{}:
+			case m.fs.files.keeper.wake <- struct{}{}:
 			default:
 			}
-			records, _ = filepath.Glob(filepath.Join(m.fs.keeper.dir, "*"+client.RecordSuffix))
+			records, _ = filepath.Glob(filepath.Join(m.fs.files.keeper.dir, "*"+client.RecordSuffix))
 			return len(records) > 0
 		})
 		return records[0]
@@ -110,7 +110,7 @@ func TestAFileThatIsOpenAsTheMountEndsIsOfferedToTheSpoolAgain(t *testing.T) {
 	r := newRig(t)
 	m, makeRoom := r.refusingMount()
 	file := r.open(m.at("log"), os.O_CREATE|os.O_APPEND, "result")
-	m.fs.cutOff(m.onlyFile())
+	m.fs.files.cutOff(m.onlyFile())
 	r.fails(file.Close(), syscall.EIO)
 	r.resavesOnceUnlocked(makeRoom())
 	r.holdsUnfinished("/log", "result")
@@ -131,13 +131,13 @@ func TestARefusedSaveIsKeptWhileItsFileIsStillOpen(t *testing.T) {
 	m, makeRoom := r.refusingMount()
 	file := r.refusedFile(m, "log")
 	makeRoom()
-	r.await("it waits no more", func() bool { return m.fs.keeper.unkeptCount() == 0 })
+	r.await("it waits no more", func() bool { return m.fs.files.keeper.unkeptCount() == 0 })
 	r.kept(m, "result")
 
 	r.committed(r.other.SetQuota(t.Context(), "/run", client.Quota{}))
 	r.ok(file.Close())
 	r.holds("/run/log", "result")
-	r.lists(m.fs.keeper.dir)
+	r.lists(m.fs.files.keeper.dir)
 }
 
 func TestAMountDoesNotEndWithTheOnlyCopyOfAFile(t *testing.T) {
@@ -150,7 +150,7 @@ func TestAMountDoesNotEndWithTheOnlyCopyOfAFile(t *testing.T) {
 	<-m.fs.ctx.Done()
 	for range 3 { // By the last of these, it has tried again since it was unmounted.
 		select {
-		case m.fs.keeper.wake <- struct{}{}:
+		case m.fs.files.keeper.wake <- struct{}{}:
 		case <-m.done:
 			t.Fatal("the mount has ended")
 		}
@@ -161,7 +161,7 @@ func TestAMountDoesNotEndWithTheOnlyCopyOfAFile(t *testing.T) {
 		select {
 		case <-m.done:
 			return true
-		case m.fs.keeper.wake <- struct{}{}:
+		case m.fs.files.keeper.wake <- struct{}{}:
 			return false
 		}
 	})
@@ -179,8 +179,8 @@ func TestAMountWithTooManyRefusedSavesOpensNoMoreFilesAndLosesNone(t *testing.T)
 	for i := range m.fs.maxUnkept + 2 {
 		files = append(files, r.open(m.at(fmt.Sprint("run/", i)), os.O_CREATE|os.O_APPEND, "result"))
 	}
-	for _, n := range m.fs.allFiles() {
-		m.fs.setAside(n, client.ErrLockLost)
+	for _, n := range m.fs.files.allFiles() {
+		m.fs.files.setAside(n, client.ErrLockLost)
 	}
 	for _, file := range files {
 		r.fails(file.Close(), syscall.EIO)
@@ -191,8 +191,8 @@ func TestAMountWithTooManyRefusedSavesOpensNoMoreFilesAndLosesNone(t *testing.T)
 	r.shows(m.at("old"), "old")
 
 	makeRoom()
-	r.await("all are kept", func() bool { return m.fs.keeper.unkeptCount() == 0 })
-	records, err := filepath.Glob(filepath.Join(m.fs.keeper.dir, "*"+client.RecordSuffix))
+	r.await("all are kept", func() bool { return m.fs.files.keeper.unkeptCount() == 0 })
+	records, err := filepath.Glob(filepath.Join(m.fs.files.keeper.dir, "*"+client.RecordSuffix))
 	r.ok(err)
 	if len(records) != len(files) {
 		t.Fatalf("%d of %d files are kept", len(records), len(files))
@@ -211,8 +211,8 @@ func TestFailedSavesAreNotKeptInAnotherUsersDirectory(t *testing.T) {
 	r.ok(os.Chown(spool+"/kept", 1001, 1001))
 	f, err := newFileSystem(t.Context(), Config{Client: r.other, Spool: spool})
 	r.ok(err)
-	if owner := r.stat(f.keeper.dir).Sys().(*syscall.Stat_t).Uid; owner != 0 {
-		t.Fatalf("%s belongs to user %d", f.keeper.dir, owner)
+	if owner := r.stat(f.files.keeper.dir).Sys().(*syscall.Stat_t).Uid; owner != 0 {
+		t.Fatalf("%s belongs to user %d", f.files.keeper.dir, owner)
 	}
 }
 
@@ -250,7 +250,7 @@ func TestAFailedSaveShowsInTheStatusUntilItIsMadeGood(t *testing.T) {
 	r.await("the mount has let go of it", func() bool { _, err := worker.Internal().Files.Resave(t.Context(), kept[0], ""); return err == nil })
 	r.holds("/run/log", "result")
 	r.await("the status is clear", func() bool {
-		m.fs.keeper.wake <- struct{}{}
+		m.fs.files.keeper.wake <- struct{}{}
 		return !shown(r.cluster.Admin)
 	})
 }
@@ -287,7 +287,7 @@ func TestAResavedFileIsWholeJustIfItHadBeenClosed(t *testing.T) {
 			r.committed(r.other.SetQuota(t.Context(), "/d", client.Quota{Bytes: 1}))
 			want := syscall.EDQUOT
 			if !closed {
-				m.fs.setAside(n, client.ErrLockLost)
+				m.fs.files.setAside(n, client.ErrLockLost)
 				want = syscall.EIO
 			}
 			r.fails(file.Close(), want)
@@ -341,7 +341,7 @@ func TestASaveThatWasRefusedIsNotMadeByAMount(t *testing.T) {
 		return info.GetDeadWriters() > 0
 	})
 	r.committed(r.other.SetQuota(t.Context(), "/", client.Quota{}))
-	m.fs.resave(t.Context())
+	m.fs.files.resave(t.Context())
 	r.holdsUnfinished("/f", "")
 	r.kept(m, "result")
 }
@@ -352,17 +352,17 @@ func TestTheTimersLeaveAFileAloneOnceItHasEnded(t *testing.T) {
 	m := r.mount(Config{})
 	r.ok(os.Mkdir(m.at("run"), 0o755))
 	refused := r.refusedFile(m, "log")
-	file := m.fs.allFiles()[0]
+	file := m.fs.files.allFiles()[0]
 	r.fails(refused.Close(), syscall.EDQUOT)
 	r.await("it has no live writer", func() bool {
-		m.fs.keepTrack(file)
-		m.fs.fillsChunk(file)
+		m.fs.files.keepTrack(file)
+		m.fs.files.fillsChunk(file)
 		info, err := r.other.Stat(t.Context(), "/run/log")
 		r.ok(err)
 		return info.GetWriter() == nil
 	})
-	m.fs.keepTrack(file)
-	if m.fs.fillsChunk(file) {
+	m.fs.files.keepTrack(file)
+	if m.fs.files.fillsChunk(file) {
 		t.Error("a file that has ended waits for more bytes")
 	}
 	r.kept(m, "result")

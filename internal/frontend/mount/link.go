@@ -36,17 +36,17 @@ var (
 )
 
 // Link makes a clone, since an entry has only one name.
-func (f *fileSystem) Link(signal <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
+func (f *fileCalls) Link(signal <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	c := f.changing(signal, in.Caller)
 	n, err := f.link(c, f.table.node(in.Oldnodeid), f.table.node(in.NodeId), name)
 	return c.endWithEntry(n, err, out)
 }
 
-func (f *fileSystem) link(ctx context.Context, source, dir *node, name string) (*node, error) {
+func (f *fileCalls) link(ctx context.Context, source, dir *node, name string) (*node, error) {
 	if gitObjects.MatchString(f.pathOf(dir)) || special(source.kind) { // The clone of a FIFO would be another FIFO.
 		return nil, syscall.EPERM
 	}
-	if err := f.awaitCloses(ctx, source.id); err != nil {
+	if err := f.files.awaitCloses(ctx, source.id); err != nil {
 		return nil, err
 	}
 	var file *openFile
@@ -59,9 +59,9 @@ func (f *fileSystem) link(ctx context.Context, source, dir *node, name string) (
 		}
 	})
 	if hold != nil {
-		defer f.released(source.number, hold.number)
+		defer f.files.released(source.number, hold.number)
 	}
-	if err := f.saveForOthers(conn.WaitingForRoom(ctx, roomWait), source.id); err != nil {
+	if err := f.files.saveForOthers(conn.WaitingForRoom(ctx, roomWait), source.id); err != nil {
 		return nil, noRoom(err)
 	}
 	state := f.table.stateOf(source)
@@ -74,14 +74,14 @@ func (f *fileSystem) link(ctx context.Context, source, dir *node, name string) (
 			return nil, errUnfinished
 		}
 	}
-	s, err := f.commit(ctx, dir, linkOps(state, f.refOf(dir), name))
+	s, err := f.names.commit(ctx, dir, linkOps(state, f.refOf(dir), name))
 	if err != nil {
 		return nil, err
 	}
 	if file != nil {
 		f.table.locked(func() { file.clones, file.outranClones = append(file.clones, s.ref()), false })
 	}
-	return f.adoptNew(dir, name, s), nil
+	return f.names.adoptNew(dir, name, s), nil
 }
 
 func linkOps(source nodeState, dir *api.Ref, name string) []*api.Op {
@@ -102,7 +102,7 @@ func linkOps(source nodeState, dir *api.Ref, name string) []*api.Op {
 
 // finishClones makes whole those clones of a file that have all its bytes, since programs publish a file by linking it
 // before they close it. It runs under the mu of a file that has nothing left to save.
-func (f *fileSystem) finishClones(ctx context.Context, file *openFile) {
+func (f *openFiles) finishClones(ctx context.Context, file *openFile) {
 	var clones []*api.Ref
 	f.table.locked(func() { clones, file.clones = file.clones, nil })
 	for _, clone := range clones {
@@ -116,7 +116,7 @@ func (f *fileSystem) finishClones(ctx context.Context, file *openFile) {
 
 // permitClone refuses to change a clone while its source exists. A write could not reach the source, as it would
 // through a hard link. Once that is gone, as after publishing by link and unlink, the clone is a file like any other.
-func (f *fileSystem) permitClone(ctx context.Context, n *node) error {
+func (f *fileCalls) permitClone(ctx context.Context, n *node) error {
 	at := f.table.stateOf(n).at
 	mark, marked := at.GetAttrs()[linkAttr]
 	id, hasID := at.GetAttrs()[linkIDAttr]
@@ -127,19 +127,19 @@ func (f *fileSystem) permitClone(ctx context.Context, n *node) error {
 	if _, err := fmt.Sscanf(string(mark), linkFormat, &source.Id, &source.Version, &source.Path); err != nil {
 		return syscall.EPERM
 	}
-	exists, err := f.mayExist(ctx, source)
+	exists, err := f.names.mayExist(ctx, source)
 	if err != nil {
 		return err
 	}
 	if exists {
 		return syscall.EPERM
 	}
-	return f.update(ctx, n, &api.Metadata{Attrs: map[string][]byte{linkAttr: nil, linkIDAttr: nil}}, func(*attrs) {})
+	return f.names.update(ctx, n, &api.Metadata{Attrs: map[string][]byte{linkAttr: nil, linkIDAttr: nil}}, func(*attrs) {})
 }
 
 // checkClones fails if a file has lost its name, and its program may take a link for all that it has written.
 // It runs under the file's mu.
-func (f *fileSystem) checkClones(ctx context.Context, file *openFile) error {
+func (f *fileCalls) checkClones(ctx context.Context, file *openFile) error {
 	var behind []*api.Ref
 	f.table.locked(func() {
 		if file.outranClones && file.nameless() {
@@ -147,7 +147,7 @@ func (f *fileSystem) checkClones(ctx context.Context, file *openFile) error {
 		}
 	})
 	for _, clone := range behind {
-		exists, err := f.mayExist(ctx, clone)
+		exists, err := f.names.mayExist(ctx, clone)
 		if err != nil {
 			return mayYetHappen(err)
 		}
@@ -160,7 +160,7 @@ func (f *fileSystem) checkClones(ctx context.Context, file *openFile) error {
 }
 
 // mayExist reports false if an entry has left the tree, or left its path before the history begins.
-func (f *fileSystem) mayExist(ctx context.Context, entry *api.Ref) (bool, error) {
+func (f *fileNames) mayExist(ctx context.Context, entry *api.Ref) (bool, error) {
 	answer, err := f.leases.Lookup(ctx, entry, "")
 	if unanswered(err) {
 		return false, err

@@ -42,14 +42,14 @@ const verdictPause = 100 * time.Millisecond
 var errUnconfirmed = fmt.Errorf("the lock will be released, but it may have been lost before: %w", syscall.ETIMEDOUT)
 
 // SetLk takes or releases a lock, and never waits for another owner.
-func (f *fileSystem) SetLk(signal <-chan struct{}, in *fuse.LkIn) fuse.Status {
+func (f *fileLocks) SetLk(signal <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	c := f.changing(signal, in.Caller)
 	return c.end(lockError(f.setLock(c, nil, in)))
 }
 
 // SetLkw is the one request that a signal ends at once. It first asks without waiting, and a signal leaves that
 // time to end. Otherwise a program whose timer is faster than a commit would never get even a free lock.
-func (f *fileSystem) SetLkw(signal <-chan struct{}, in *fuse.LkIn) fuse.Status {
+func (f *fileLocks) SetLkw(signal <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	if in.Lk.Typ == syscall.F_UNLCK {
 		return f.SetLk(signal, in)
 	}
@@ -86,16 +86,16 @@ func requestFor(file *api.Ref, o client.LockOptions) conn.LockRequest {
 }
 
 // GetLk gives the process id 0 for the owner that is in the way, as NFS may.
-func (f *fileSystem) GetLk(signal <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+func (f *fileLocks) GetLk(signal <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	c := f.looking(signal, in.Pid)
 	h := f.table.handle(in.Fh)
-	if err := f.awaitCloses(c, h.node.id); err != nil {
+	if err := f.files.awaitCloses(c, h.node.id); err != nil {
 		return c.end(err)
 	}
-	o := f.locks.use(f.conn, h, in, false)
-	defer f.locks.done(o)
+	o := f.holders.use(f.conn, h, in, false)
+	defer f.holders.done(o)
 	want := lockOptions(in.Lk)
-	blocker := f.locks.blockerHere(o, want.Range())
+	blocker := f.holders.blockerHere(o, want.Range())
 	if blocker == nil {
 		err := f.atLocksOf(c, h, func(file *api.Ref) (err error) {
 			_, blocker, err = o.lock.Test(c, requestFor(file, want))
@@ -115,12 +115,12 @@ func (f *fileSystem) GetLk(signal <-chan struct{}, in *fuse.LkIn, out *fuse.LkOu
 }
 
 // setLock waits for an owner that is in the way for as long as waiting lasts, unless that is nil.
-func (f *fileSystem) setLock(ctx, waiting context.Context, in *fuse.LkIn) error {
+func (f *fileLocks) setLock(ctx, waiting context.Context, in *fuse.LkIn) error {
 	h := f.table.handle(in.Fh)
 	n, want := h.node, lockOptions(in.Lk)
-	o := f.locks.use(f.conn, h, in, in.Lk.Typ != syscall.F_UNLCK)
-	defer f.locks.done(o)
-	err := f.locks.awaitRelease(ctx, o)
+	o := f.holders.use(f.conn, h, in, in.Lk.Typ != syscall.F_UNLCK)
+	defer f.holders.done(o)
+	err := f.holders.awaitRelease(ctx, o)
 	if in.Lk.Typ == syscall.F_UNLCK {
 		return errors.Join(err, f.unlock(ctx, n, o, want))
 	}
@@ -137,23 +137,23 @@ func (f *fileSystem) setLock(ctx, waiting context.Context, in *fuse.LkIn) error 
 	held := o.lock.Held()
 	if flock && len(held) > 0 && held[0].GetExclusive() == want.Shared {
 		// As on Linux, a flock is released before it changes mode, or two that upgrade would wait for each other.
-		f.locks.beginRelease(o, func() error { return f.unlock(f.ctx, n, o, client.LockOptions{}) })
-		if err := f.locks.awaitRelease(ctx, o); err != nil {
+		f.holders.beginRelease(o, func() error { return f.unlock(f.ctx, n, o, client.LockOptions{}) })
+		if err := f.holders.awaitRelease(ctx, o); err != nil {
 			return err
 		}
 		held = nil
 	}
 	// The kernel does not wait for a RELEASE, so the process that closed the file may have started this one.
-	if err := f.awaitCloses(ctx, n.id); err != nil {
+	if err := f.files.awaitCloses(ctx, n.id); err != nil {
 		return err
 	}
-	if err := f.saveForOthers(ctx, n.id); err != nil { // A change of mode may let others in.
+	if err := f.files.saveForOthers(ctx, n.id); err != nil { // A change of mode may let others in.
 		return err
 	}
 	if !lockranges.Equal(lockranges.With(held, want.Range()), lockranges.Strongest(held, want.Range())) {
 		// A signal must not have other files set aside.
-		f.locks.beginRelease(o, func() error { f.settleFailures(f.ctx, o.lock.User()); return nil })
-		if err := f.locks.awaitRelease(ctx, o); err != nil {
+		f.holders.beginRelease(o, func() error { f.files.settleFailures(f.ctx, o.lock.User()); return nil })
+		if err := f.holders.awaitRelease(ctx, o); err != nil {
 			return err
 		}
 	}
@@ -168,14 +168,14 @@ func (f *fileSystem) setLock(ctx, waiting context.Context, in *fuse.LkIn) error 
 	err = f.refresh(ctx, h, in.Pid)
 	if err != nil {
 		// A signal may have ended ctx.
-		f.locks.beginRelease(o, func() error { return f.giveBack(f.ctx, o, want.Range(), held) })
-		_ = f.locks.awaitRelease(ctx, o) // err says more.
+		f.holders.beginRelease(o, func() error { return f.giveBack(f.ctx, o, want.Range(), held) })
+		_ = f.holders.awaitRelease(ctx, o) // err says more.
 	}
 	return err
 }
 
 // giveBack undoes the grant of a range to an owner that held some others. Nothing has been written under it.
-func (f *fileSystem) giveBack(ctx context.Context, o *owner, granted *api.LockRange, held []*api.LockRange) (err error) {
+func (f *fileLocks) giveBack(ctx context.Context, o *owner, granted *api.LockRange, held []*api.LockRange) (err error) {
 	gained := []*api.LockRange{granted}
 	for _, r := range held {
 		gained = lockranges.Without(gained, r)
@@ -190,7 +190,7 @@ func (f *fileSystem) giveBack(ctx context.Context, o *owner, granted *api.LockRa
 	return err
 }
 
-func (f *fileSystem) acquire(ctx context.Context, h *handle, o *owner, want client.LockOptions) error {
+func (f *fileLocks) acquire(ctx context.Context, h *handle, o *owner, want client.LockOptions) error {
 	if len(o.lock.Held()) > 0 {
 		return o.lock.Acquire(ctx, requestFor(nil, want))
 	}
@@ -203,14 +203,14 @@ func (f *fileSystem) acquire(ctx context.Context, h *handle, o *owner, want clie
 		err = f.atLocksOf(ctx, h, take)
 	}
 	if errors.Is(err, api.Code_STALE) {
-		return f.locks.lockHere(ctx, o, want)
+		return f.holders.lockHere(ctx, o, want)
 	}
 	return err
 }
 
 // atLocksOf makes a request about the file that has the locks of a handle's. That is another, its heir, once a
 // directory above it has been restored. It fails as STALE if there is none.
-func (f *fileSystem) atLocksOf(ctx context.Context, h *handle, request func(*api.Ref) error) error {
+func (f *fileLocks) atLocksOf(ctx context.Context, h *handle, request func(*api.Ref) error) error {
 	var file *api.Ref
 	f.table.locked(func() {
 		if !h.heirless && h.node.gone != errUnlinked {
@@ -231,7 +231,7 @@ func (f *fileSystem) atLocksOf(ctx context.Context, h *handle, request func(*api
 			return err
 		}
 		heir := sightOf(answer)
-		if !f.mayFollow(h.node, heir) {
+		if !f.files.mayFollow(h.node, heir) {
 			return syscall.EACCES
 		}
 		file = heir.ref()
@@ -241,18 +241,18 @@ func (f *fileSystem) atLocksOf(ctx context.Context, h *handle, request func(*api
 }
 
 // unlock releases a range, whatever it returns. If it fails, what was written under the lock may not have been saved.
-func (f *fileSystem) unlock(ctx context.Context, n *node, o *owner, bytes client.LockOptions) error {
+func (f *fileLocks) unlock(ctx context.Context, n *node, o *owner, bytes client.LockOptions) error {
 	var unsaved error
-	if f.locks.holdsAny(o) {
-		unsaved = f.saveOrSetAside(ctx, n)
-		f.settleFailures(ctx, o.lock.User())
+	if f.holders.holdsAny(o) {
+		unsaved = f.files.saveOrSetAside(ctx, n)
+		f.files.settleFailures(ctx, o.lock.User())
 	}
 	return errors.Join(unsaved, f.release(ctx, o, bytes.Range()))
 }
 
 // release is unlock without the saves.
-func (f *fileSystem) release(ctx context.Context, o *owner, r *api.LockRange) error {
-	defer f.locks.unlockHere(o, r)
+func (f *fileLocks) release(ctx context.Context, o *owner, r *api.LockRange) error {
+	defer f.holders.unlockHere(o, r)
 	if len(o.lock.Held()) == 0 {
 		return nil
 	}
@@ -266,7 +266,7 @@ func (f *fileSystem) release(ctx context.Context, o *owner, r *api.LockRange) er
 	if !errors.Is(err, client.ErrFenced) {
 		return err
 	}
-	f.setAllAside(user, err)
+	f.files.setAllAside(user, err)
 	// An owner that gives up only a part still counts on the rest, so its user stays fenced.
 	if len(lockranges.Without(o.lock.Held(), r)) == 0 {
 		_ = o.lock.Close(ctx) // It fails as Release did.
@@ -275,7 +275,7 @@ func (f *fileSystem) release(ctx context.Context, o *owner, r *api.LockRange) er
 }
 
 // saveOrSetAside sees to it that what has been written to n's file is saved now or never.
-func (f *fileSystem) saveOrSetAside(ctx context.Context, n *node) (unsaved error) {
+func (f *openFiles) saveOrSetAside(ctx context.Context, n *node) (unsaved error) {
 	for _, file := range f.filesOf(n.id) {
 		f.collectPages(file)
 		if err := f.happen(ctx, file, onUnlock); err != nil {
@@ -287,15 +287,15 @@ func (f *fileSystem) saveOrSetAside(ctx context.Context, n *node) (unsaved error
 }
 
 // noteFailure follows a save that a program has asked for.
-func (f *fileSystem) noteFailure(file *openFile, err error) {
-	if err != nil && f.underLock(file) {
+func (f *openFiles) noteFailure(file *openFile, err error) {
+	if err != nil && f.locks.underLock(file) {
 		f.table.locked(func() { file.failedUnderLock = true })
 	}
 }
 
 // settleFailures comes before a user's lock is released or weakened.
 // Each of that user's saves that has failed under a lock is made now or never.
-func (f *fileSystem) settleFailures(ctx context.Context, user uint32) {
+func (f *openFiles) settleFailures(ctx context.Context, user uint32) {
 	files := f.allFiles()
 	f.table.locked(func() {
 		files = slices.DeleteFunc(files, func(file *openFile) bool { return !file.failedUnderLock })
@@ -314,11 +314,11 @@ func (f *fileSystem) settleFailures(ctx context.Context, user uint32) {
 
 // awaitVerdict follows a release that no server has answered.
 // The user's writes stay fenced until one tells whether the lock had been lost.
-func (f *fileSystem) awaitVerdict(fence *client.Fence, user uint32) {
+func (f *fileLocks) awaitVerdict(fence *client.Fence, user uint32) {
 	for retry.Sleep(f.ctx, verdictPause) {
 		err := fence.Check(f.ctx)
 		if errors.Is(err, client.ErrFenced) {
-			f.setAllAside(user, err)
+			f.files.setAllAside(user, err)
 		} else if err != nil {
 			continue
 		}
@@ -327,17 +327,17 @@ func (f *fileSystem) awaitVerdict(fence *client.Fence, user uint32) {
 	}
 }
 
-func (f *fileSystem) setAllAside(user uint32, why error) {
+func (f *openFiles) setAllAside(user uint32, why error) {
 	for _, file := range f.allFiles() {
 		f.setAsideFor(user, file, why)
 	}
 }
 
 // setAside sees to it that a file's unsaved writes, if it has any, are never saved. They are kept on this machine.
-func (f *fileSystem) setAside(file *openFile, why error) { f.setAsideFor(conn.NoUser, file, why) }
+func (f *openFiles) setAside(file *openFile, why error) { f.setAsideFor(conn.NoUser, file, why) }
 
 // setAsideFor is setAside, if a user's locks bind those writes.
-func (f *fileSystem) setAsideFor(user uint32, file *openFile, why error) {
+func (f *openFiles) setAsideFor(user uint32, file *openFile, why error) {
 	f.collectPages(file)
 	if f.lock(context.WithoutCancel(f.ctx), file) != nil {
 		return // It is closing, and has no unsaved writes.
@@ -351,28 +351,30 @@ func (f *fileSystem) setAsideFor(user uint32, file *openFile, why error) {
 }
 
 // unlockAtClose releases a process's fcntl locks on a file, as POSIX has it do at the close of any descriptor.
-func (f *fileSystem) unlockAtClose(ctx context.Context, n *node, process uint64) error {
-	o := f.locks.useProcess(n.id, process)
+func (f *fileLocks) unlockAtClose(ctx context.Context, n *node, process uint64) error {
+	o := f.holders.useProcess(n.id, process)
 	if o == nil {
 		return nil
 	}
-	defer f.locks.done(o)
+	defer f.holders.done(o)
 	return f.unlock(ctx, n, o, client.LockOptions{})
 }
 
 // unlockAtRelease ends the locks that belong to an open file, and not to a process: those of flock(2) and F_OFD_SETLK.
-func (f *fileSystem) unlockAtRelease(ctx context.Context, n *node, owners []*owner) {
+func (f *fileLocks) unlockAtRelease(ctx context.Context, n *node, owners []*owner) {
 	for _, o := range owners {
-		unheard := f.locks.awaitRelease(ctx, o)
+		unheard := f.holders.awaitRelease(ctx, o)
 		if err := errors.Join(unheard, f.unlock(ctx, n, o, client.LockOptions{})); err != nil {
 			f.Logger.Warn("a lock ended badly at a close", "path", f.pathOf(n), "error", err)
 		}
-		f.locks.done(o)
+		f.holders.done(o)
 	}
 }
 
+func (f *fileLocks) endingWith(h *handle) []*owner { return f.holders.endingWith(h) }
+
 // yieldLocks follows the unmount. What it cannot give back soon ends with the lease.
-func (f *fileSystem) yieldLocks() {
+func (f *fileLocks) yieldLocks() {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(f.ctx), tendEvery)
 	defer cancel()
 	_ = f.conn.YieldAll(ctx)

@@ -110,7 +110,7 @@ func (u *updates) takeTurns(newest, letter, next string) {
 	u.faulty.attend()
 	_, _ = file.Close(), lock.Close() // They fail if the bytes have been set aside.
 	u.awaitReleases(u.faulty)
-	u.faulty.fs.resave(u.Context())
+	u.faulty.fs.files.resave(u.Context())
 	u.shows(u.sound.at("f"), pages(next))
 	u.ok(theirs.Close())
 }

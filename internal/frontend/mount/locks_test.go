@@ -569,7 +569,7 @@ func TestASaveInDoubtHidesNothingFromALockOrAnOpen(t *testing.T) {
 				out.Store(true)
 				open := m.onlyFile()
 				open.mu.Lock()
-				err := m.fs.save(t.Context(), open, write.SaveOptions{}) // The timer does so.
+				err := m.fs.files.save(t.Context(), open, write.SaveOptions{}) // The timer does so.
 				open.mu.Unlock()
 				r.fails(err, client.ErrUnknown)
 				out.Store(false)
@@ -581,7 +581,7 @@ func TestASaveInDoubtHidesNothingFromALockOrAnOpen(t *testing.T) {
 					}
 					return
 				}
-				r.ok(m.fs.refresh(t.Context(), waiter, 0)) // The doubt has arisen during its wait.
+				r.ok(m.fs.locks.refresh(t.Context(), waiter, 0)) // The doubt has arisen during its wait.
 				r.reads(file, story.want)
 			})
 		}

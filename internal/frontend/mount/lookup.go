@@ -21,7 +21,7 @@ import (
 const pinnedCache = time.Hour
 
 // Lookup is linearizable.
-func (f *fileSystem) Lookup(signal <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+func (f *fileNames) Lookup(signal <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	if len(name) > api.MaxName {
 		return fuse.Status(syscall.ENAMETOOLONG)
 	}
@@ -39,7 +39,7 @@ func (f *fileSystem) Lookup(signal <-chan struct{}, in *fuse.InHeader, name stri
 }
 
 // LookupAtOnce is Lookup for a name that the lease covers, unless this mount is writing that file.
-func (f *fileSystem) LookupAtOnce(in *fuse.InHeader, name string, out *fuse.EntryOut) (fusedev.Answer, bool) {
+func (f *fileNames) LookupAtOnce(in *fuse.InHeader, name string, out *fuse.EntryOut) (fusedev.Answer, bool) {
 	if f.at != nil {
 		return fusedev.Answer{}, f.missAtOnce(in.NodeId, name, out)
 	}
@@ -55,11 +55,11 @@ func (f *fileSystem) LookupAtOnce(in *fuse.InHeader, name string, out *fuse.Entr
 	}
 	var result fusedev.Answer
 	switch {
-	case f.names == nil:
-	case f.names.IsWalker(in.Pid):
+	case f.kernelNames == nil:
+	case f.kernelNames.IsWalker(in.Pid):
 		result.Deadline = f.letKernelKeep(in.NodeId, name, answer, n, out)
 	default:
-		f.names.Note(answer.Found.GetPath())
+		f.kernelNames.Note(answer.Found.GetPath())
 	}
 	if n == nil && result.Deadline.IsZero() {
 		result.Status = fuse.ENOENT
@@ -74,7 +74,7 @@ func (f *fileSystem) LookupAtOnce(in *fuse.InHeader, name string, out *fuse.Entr
 }
 
 // lookupInMemory describes a node and counts it as given to the kernel. The node is nil if the name is absent.
-func (f *fileSystem) lookupInMemory(in *fuse.InHeader, name string, out *fuse.EntryOut) (lease.Answer, *node, bool) {
+func (f *fileNames) lookupInMemory(in *fuse.InHeader, name string, out *fuse.EntryOut) (lease.Answer, *node, bool) {
 	t := f.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -118,8 +118,8 @@ func (n *node) knowsDirectory(s sight) bool {
 
 // letKernelKeep gives an answer to the walker its timeouts, if the lease allows. It returns the time after which they
 // must not reach the kernel, or zero if there are none.
-func (f *fileSystem) letKernelKeep(parent uint64, name string, a lease.Answer, n *node, out *fuse.EntryOut) time.Time {
-	deadline, ok := f.names.Give(a.Found.GetPath(), a.Until)
+func (f *fileNames) letKernelKeep(parent uint64, name string, a lease.Answer, n *node, out *fuse.EntryOut) time.Time {
+	deadline, ok := f.kernelNames.Give(a.Found.GetPath(), a.Until)
 	if !ok {
 		return time.Time{}
 	}
@@ -147,7 +147,7 @@ func (n *node) answered(answer lease.Answer, asked time.Time) {
 }
 
 // Forget undoes lookups.
-func (f *fileSystem) Forget(number, lookups uint64) {
+func (f *fileNames) Forget(number, lookups uint64) {
 	f.table.locked(func() {
 		if n := f.table.nodes[number]; n != nil {
 			f.table.forget(n, lookups)
@@ -156,7 +156,7 @@ func (f *fileSystem) Forget(number, lookups uint64) {
 }
 
 // lookup returns the node for a name, and counts it as given to the kernel.
-func (f *fileSystem) lookup(ctx context.Context, dir *node, name string, thread uint32) (*node, error) {
+func (f *fileNames) lookup(ctx context.Context, dir *node, name string, thread uint32) (*node, error) {
 	asked := time.Now()
 	answer, err := f.find(ctx, dir, name, f.leases.Lookup)
 	if errors.Is(err, api.Code_NOT_FOUND) {
@@ -174,7 +174,7 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string, thread 
 			return nil, err
 		}
 		// After a refusal the name must still be found, if only to be removed. It is the open that fails.
-		if err := f.catchUp(ctx, s); unanswered(err) {
+		if err := f.writers.catchUp(ctx, s); unanswered(err) {
 			return nil, err
 		}
 	}
@@ -194,7 +194,7 @@ func (f *fileSystem) lookup(ctx context.Context, dir *node, name string, thread 
 type finder func(ctx context.Context, dir *api.Ref, name string) (lease.Answer, error)
 
 // find asks about a name in a directory, or about n itself if the name is empty.
-func (f *fileSystem) find(ctx context.Context, n *node, name string, ask finder) (lease.Answer, error) {
+func (f *fileNames) find(ctx context.Context, n *node, name string, ask finder) (lease.Answer, error) {
 	answer, err := f.findByRef(ctx, n, name, ask)
 	if !isGone(err) || n.number != fuse.FUSE_ROOT_ID {
 		return answer, err
@@ -207,7 +207,7 @@ func (f *fileSystem) find(ctx context.Context, n *node, name string, ask finder)
 
 // followRestoredRoot is for the mount's own directory, which is gone. If a restore of it, or of a directory above it,
 // has only given it another id, the mount goes on there, since the kernel cannot look its root up again.
-func (f *fileSystem) followRestoredRoot(ctx context.Context, root *node, gone error) error {
+func (f *fileNames) followRestoredRoot(ctx context.Context, root *node, gone error) error {
 	was := f.refOf(root)
 	from := &api.Ref{Id: was.Id, Path: was.Path, Version: was.Version, AsRoot: true}
 	answer, err := f.askServer(ctx, &api.Stat{Base: from, Paths: []string{"/"}, AsIs: true})
@@ -227,7 +227,7 @@ func (f *fileSystem) followRestoredRoot(ctx context.Context, root *node, gone er
 	return nil
 }
 
-func (f *fileSystem) findByRef(ctx context.Context, n *node, name string, ask finder) (lease.Answer, error) {
+func (f *fileNames) findByRef(ctx context.Context, n *node, name string, ask finder) (lease.Answer, error) {
 	state := f.table.stateOf(n)
 	if state.gone != nil {
 		return lease.Answer{}, state.gone
@@ -248,7 +248,7 @@ func (f *fileSystem) findByRef(ctx context.Context, n *node, name string, ask fi
 	return answer, err
 }
 
-func (f *fileSystem) findPinned(ctx context.Context, dir *api.Ref, name string) (lease.Answer, error) {
+func (f *fileNames) findPinned(ctx context.Context, dir *api.Ref, name string) (lease.Answer, error) {
 	if version := f.known.lacks(entryID(dir.GetId()), name); version != 0 {
 		absent := &api.Error{Code: api.Code_NOT_FOUND, Path: api.Join(dir.GetPath(), name)}
 		return lease.Answer{Found: &api.Found{Error: absent, Path: absent.GetPath()}, Version: version}, nil
@@ -261,7 +261,7 @@ func (f *fileSystem) findPinned(ctx context.Context, dir *api.Ref, name string) 
 }
 
 // stat asks about a path. Like most of the mount's reads, it takes a file as it is, without asking its writers.
-func (f *fileSystem) stat(ctx context.Context, path string) (sight, error) {
+func (f *common) stat(ctx context.Context, path string) (sight, error) {
 	stats, err := f.conn.Stat(ctx, &api.Stat{Paths: []string{path}, At: f.at, AsIs: true})
 	if err != nil {
 		return sight{}, err
@@ -270,7 +270,7 @@ func (f *fileSystem) stat(ctx context.Context, path string) (sight, error) {
 }
 
 // askServer looks one path up, with no lease.
-func (f *fileSystem) askServer(ctx context.Context, stat *api.Stat) (lease.Answer, error) {
+func (f *common) askServer(ctx context.Context, stat *api.Stat) (lease.Answer, error) {
 	stats, err := f.conn.Stat(ctx, stat)
 	if err != nil {
 		return lease.Answer{}, err
@@ -283,11 +283,11 @@ func sightOf(a lease.Answer) sight { return sight{a.Found.GetEntry(), a.Found.Ge
 func isGone(err error) bool { return err == errRemoved || err == errUnlinked }
 
 // look finds n's entry as it is, wherever it is now. The node keeps its bytes.
-func (f *fileSystem) look(ctx context.Context, n *node) (sight, error) {
+func (f *fileNames) look(ctx context.Context, n *node) (sight, error) {
 	return f.lookBy(ctx, n, f.leases.Lookup)
 }
 
-func (f *fileSystem) lookBy(ctx context.Context, n *node, ask finder) (sight, error) {
+func (f *fileNames) lookBy(ctx context.Context, n *node, ask finder) (sight, error) {
 	asked := time.Now()
 	answer, err := f.find(ctx, n, "", ask)
 	if err != nil {
@@ -320,7 +320,7 @@ func (n *node) standsFor(s sight, a attrs) bool {
 }
 
 // adopt counts a lookup of the node that stands for s under a name. It runs under the table's mutex.
-func (f *fileSystem) adopt(dir *node, name string, s sight, a attrs) *node {
+func (f *fileNames) adopt(dir *node, name string, s sight, a attrs) *node {
 	n := f.table.child(dir, name)
 	if n != nil && n.standsFor(s, a) {
 		n.learn(s, a)
@@ -329,14 +329,12 @@ func (f *fileSystem) adopt(dir *node, name string, s sight, a attrs) *node {
 		f.table.setName(n, dir, name)
 	}
 	f.table.countLookup(n)
-	if file := f.fileFor(n); file != nil {
-		f.attach(n, file)
-	}
+	f.writers.join(n)
 	return n
 }
 
 // settleWriters brings this mount's writers of a file up to a sight of it, so that a lookup can join them.
-func (f *fileSystem) settleWriters(ctx context.Context, s sight) error {
+func (f *openFiles) settleWriters(ctx context.Context, s sight) error {
 	var behind []*openFile
 	ending := false
 	f.table.locked(func() {
@@ -375,7 +373,7 @@ func (c call) endWithEntry(n *node, err error, out *fuse.EntryOut) fuse.Status {
 	return c.end(err)
 }
 
-func (f *fileSystem) describeEntry(n *node, out *fuse.EntryOut) {
+func (f *common) describeEntry(n *node, out *fuse.EntryOut) {
 	out.NodeId = n.number
 	out.SetAttrTimeout(f.describe(n, &out.Attr))
 	if f.at != nil {
@@ -384,14 +382,14 @@ func (f *fileSystem) describeEntry(n *node, out *fuse.EntryOut) {
 }
 
 // describe fills in n for the kernel, and returns how long that may keep it.
-func (f *fileSystem) describe(n *node, out *fuse.Attr) time.Duration {
+func (f *common) describe(n *node, out *fuse.Attr) time.Duration {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
 	return f.fill(n, out)
 }
 
 // fill is describe, under the table's mutex.
-func (f *fileSystem) fill(n *node, out *fuse.Attr) time.Duration {
+func (f *common) fill(n *node, out *fuse.Attr) time.Duration {
 	n.shown().fill(out)
 	out.Ino = n.id.inode()
 	if f.OwnAll {
@@ -416,18 +414,18 @@ func (f *fileSystem) fill(n *node, out *fuse.Attr) time.Duration {
 func (f *fileSystem) GetAttr(signal <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := f.table.node(in.NodeId)
 	if n.promise != nil {
-		return f.keepPromise(signal, n.promise, out)
+		return f.calls.keepPromise(signal, n.promise, out)
 	}
 	c := f.looking(signal, in.Pid)
 	switch {
 	case n.kind == syscall.S_IFREG:
-		if err := f.renewUnopened(c, n, in.Pid); err != nil {
+		if err := f.calls.renewUnopened(c, n, in.Pid); err != nil {
 			return c.end(err)
 		}
-		f.followAppends(c, n)
+		f.calls.followAppends(c, n)
 		f.publish(n)
-	case n.kind == syscall.S_IFDIR && !f.leaseDescribes(n):
-		if err := f.renewDirectory(c, n); err != nil {
+	case n.kind == syscall.S_IFDIR && !f.names.leaseDescribes(n):
+		if err := f.names.renewDirectory(c, n); err != nil {
 			return c.end(err)
 		}
 	}
@@ -443,7 +441,7 @@ func (f *fileSystem) GetAttr(signal <-chan struct{}, in *fuse.GetAttrIn, out *fu
 // leaseDescribes reports whether a directory's attributes may be given from memory. That is only for a mount whose
 // permissions the kernel checks. It asks about every directory on every path, just as it asks for stat.
 // A lease vouches for the mode and the owner. The times may lack what other clients did in the last second.
-func (f *fileSystem) leaseDescribes(dir *node) bool {
+func (f *fileNames) leaseDescribes(dir *node) bool {
 	state := f.table.stateOf(dir)
 	recent := time.Since(state.looked) < f.timing.directory && state.looked.After(state.touched)
 	if !f.AllowOther || f.at != nil || !recent {
@@ -458,7 +456,7 @@ func (f *fileSystem) leaseDescribes(dir *node) bool {
 }
 
 // renewDirectory brings a directory's attributes up to date. One that has been removed keeps its last.
-func (f *fileSystem) renewDirectory(ctx context.Context, dir *node) error {
+func (f *fileNames) renewDirectory(ctx context.Context, dir *node) error {
 	if f.at != nil {
 		return nil
 	}
@@ -469,7 +467,7 @@ func (f *fileSystem) renewDirectory(ctx context.Context, dir *node) error {
 }
 
 // Readlink needs no server: a symlink with another target is another node.
-func (f *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+func (f *fileNames) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
 	n := f.table.node(in.NodeId)
 	f.noteOpened(in.Caller, n)
 	return []byte(f.table.stateOf(n).attrs.target), fuse.OK

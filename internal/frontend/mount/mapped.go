@@ -21,7 +21,7 @@ import (
 )
 
 // writeBack takes pages that a mapping has changed.
-func (f *fileSystem) writeBack(ctx context.Context, h *handle, data []byte, offset int64) error {
+func (f *fileCalls) writeBack(ctx context.Context, h *handle, data []byte, offset int64) error {
 	file := h.file
 	file.mu.Lock()
 	defer file.mu.Unlock()
@@ -30,19 +30,19 @@ func (f *fileSystem) writeBack(ctx context.Context, h *handle, data []byte, offs
 	file.written = true
 	f.noteWrite(h)
 	err := f.holdPages(ctx, h, data, offset)
-	if err != nil && file.state <= failed && f.save(ctx, file, write.SaveOptions{}) == nil {
+	if err != nil && file.state <= failed && f.files.save(ctx, file, write.SaveOptions{}) == nil {
 		err = f.holdPages(ctx, h, data, offset) // The save has freed the file's room in the spool.
 	}
-	f.modified(file, false)
+	f.files.modified(file, false)
 	if err != nil && file.state != setAside {
-		f.withdraw(file)
-		f.keep(file, api.Save_WRITING, errors.Join(errPagesLost, err))
+		f.files.withdraw(file)
+		f.files.keep(file, api.Save_WRITING, errors.Join(errPagesLost, err))
 	}
 	return err
 }
 
 // holdPages leaves out the bytes that are older than a write: see bypass.go. It runs under the file's mu.
-func (f *fileSystem) holdPages(ctx context.Context, h *handle, data []byte, offset int64) error {
+func (f *fileCalls) holdPages(ctx context.Context, h *handle, data []byte, offset int64) error {
 	for start, end := range f.upToDate(h.node, offset, len(data)).All() {
 		if err := h.file.bytes.Hold(ctx, data[int64(start)-offset:int64(end)-offset], int64(start)); err != nil {
 			return err
@@ -55,7 +55,7 @@ var errPagesLost = errors.New("the spool had no room for pages of a mapping, whi
 
 // becomeLive puts the writer's name in the entry, under a lease that lasts. If that fails, the timer's save does it,
 // and no more write-backs wait until then. It runs under the file's mu.
-func (f *fileSystem) becomeLive(ctx context.Context, file *openFile) {
+func (f *fileCalls) becomeLive(ctx context.Context, file *openFile) {
 	if file.state > dirty || file.failure != nil {
 		return
 	}
@@ -64,13 +64,13 @@ func (f *fileSystem) becomeLive(ctx context.Context, file *openFile) {
 	defer cancel()
 	live, err := file.bytes.StaysNamed(briefly)
 	if err == nil && !live {
-		err = f.save(ctx, file, write.SaveOptions{})
+		err = f.files.save(ctx, file, write.SaveOptions{})
 	}
 	file.failure = err
 }
 
 // collectPages has the kernel write back what mappings have changed in a file. No mutex may be held.
-func (f *fileSystem) collectPages(file *openFile) {
+func (f *openFiles) collectPages(file *openFile) {
 	var numbers []uint64
 	f.table.locked(func() {
 		for n := range file.nodes {

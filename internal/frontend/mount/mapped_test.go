@@ -103,11 +103,11 @@ func TestAWriteAndAStoreToOnePageAreBothKept(t *testing.T) {
 			play: func(r *rig, f *fileSystem, in *fuse.WriteIn, p mapping) {
 				h := f.table.handle(in.Fh)
 				p.fill(0, "mm")
-				offset, err := f.write(r.Context(), h, in, []byte("ww"))
+				offset, err := f.calls.write(r.Context(), h, in, []byte("ww"))
 				r.ok(err)
 				f.kernel().InodeNotify(h.node.number, int64(os.Getpagesize()), 1)
 				p.fill(1, "n")
-				f.dropPages(h, offset, 2, false)
+				f.calls.dropPages(h, offset, 2, false)
 			},
 			want: pages("m")[1:] + "w" + pages("n"),
 		},
@@ -223,12 +223,12 @@ func TestPagesThatAreWrittenBackInAnOutageAreSavedAfterIt(t *testing.T) {
 				switch then {
 				case "closed":
 					out.Store(false)
-					m.fs.keeper.poke()
+					m.fs.files.keeper.poke()
 					r.comesToHold("/f", pages("122"))
 				case "closed and overtaken":
 					r.ok(r.open(r.mount(Config{}).at("f"), 0, pages("333")).Close())
 					out.Store(false)
-					m.fs.resave(t.Context())
+					m.fs.files.resave(t.Context())
 					r.holdsUnfinished("/f", pages("333"))
 				}
 			})

@@ -47,7 +47,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	counter := func(name, help string, value uint64) { tell(prometheus.CounterValue, name, help, value, nil) }
 
 	var nodes, handles, unsaved int
-	files := c.allFiles()
+	files := c.files.allFiles()
 	c.table.locked(func() {
 		nodes, handles = len(c.table.nodes), len(c.table.handles)
 		for _, file := range files {
@@ -60,12 +60,12 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("open_files", "Opens of files that have not been closed.", handles)
 	gauge("unsaved_files", "Files with writes that are not saved yet.", unsaved)
 	if !c.ReadOnly {
-		if kept, err := write.Report(c.keeper.dir); err == nil {
+		if kept, err := write.Report(c.files.keeper.dir); err == nil {
 			gauge("kept_saves", "Saves that have failed, and are kept in the spool.", int(kept.Count))
 		}
 	}
 
-	traffic := c.files.Store.Traffic()
+	traffic := c.files.writes.Store.Traffic()
 	counter("store_read_bytes_total", "Bytes of large files that were fetched from the store.", traffic.Read)
 	counter("store_written_bytes_total", "Bytes of large files that were stored.", traffic.Written)
 	counter("store_failures_total", "Attempts to fetch or store a part of a file that failed.", traffic.Failures)

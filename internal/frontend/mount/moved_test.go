@@ -109,7 +109,7 @@ func TestARenameFailsIfAnotherClientMakesItBetweenItsLookups(t *testing.T) {
 	m.fs.table.locked(func() { m.fs.table.promises[dir.id] = []*promise{gate} })
 	renamed, opened := make(chan error, 1), make(chan error, 1)
 	go func() { renamed <- syscall.Rename(m.at("jobs/waiting"), m.at("jobs/taken")) }()
-	r.await("the rename has found the file", func() bool { return isRunning("(*fileSystem).awaitPromises(") })
+	r.await("the rename has found the file", func() bool { return isRunning("(*fileNames).awaitPromises(") })
 	r.moves("/jobs/waiting", "/jobs/taken")
 	go func() { opened <- appendTo(m.at("jobs/taken"), []byte("!")) }()
 	close(gate.done)

@@ -17,14 +17,14 @@ import (
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
-func (f *fileSystem) refOf(n *node) *api.Ref { return f.table.stateOf(n).ref }
+func (f *common) refOf(n *node) *api.Ref { return f.table.stateOf(n).ref }
 
 // change sends one write that concerns n or a name in it. Displaced are the entries that it moves, removes or replaces.
-func (f *fileSystem) change(ctx context.Context, n *node, send func(context.Context) error, displaced ...*node) error {
+func (f *fileNames) change(ctx context.Context, n *node, send func(context.Context) error, displaced ...*node) error {
 	if gone := f.table.stateOf(n).gone; gone != nil {
 		return gone
 	}
-	if err := f.awaitFinishes(ctx); err != nil {
+	if err := f.writers.awaitFinishes(ctx); err != nil {
 		return err
 	}
 	directories := f.leases.Around(f.refOf(n))
@@ -38,14 +38,14 @@ func (f *fileSystem) change(ctx context.Context, n *node, send func(context.Cont
 }
 
 // touched notes that this mount may have changed a directory's times.
-func (f *fileSystem) touched(n *node) {
+func (f *fileNames) touched(n *node) {
 	if n.kind == syscall.S_IFDIR {
 		f.table.locked(func() { n.touched = time.Now() })
 	}
 }
 
 // commit is change for operations. It returns the entry that the last of them has left.
-func (f *fileSystem) commit(ctx context.Context, n *node, ops []*api.Op, displaced ...*node) (s sight, err error) {
+func (f *fileNames) commit(ctx context.Context, n *node, ops []*api.Op, displaced ...*node) (s sight, err error) {
 	err = f.change(ctx, n, func(ctx context.Context) error {
 		outcome, err := f.conn.Describe(ctx, ops...)
 		s = sight{outcome.GetEntry(), outcome.GetPath(), outcome.GetVersion()}
@@ -55,7 +55,7 @@ func (f *fileSystem) commit(ctx context.Context, n *node, ops []*api.Op, displac
 }
 
 // make commits a new entry with no content.
-func (f *fileSystem) make(ctx context.Context, dir *node, name string, a attrs) (*node, error) {
+func (f *fileNames) make(ctx context.Context, dir *node, name string, a attrs) (*node, error) {
 	put := &api.Put{Path: "/" + name, Metadata: a.metadata()}
 	op := &api.Op{Base: f.refOf(dir), Op: &api.Op_Put{Put: put}}
 	switch a.kind() {
@@ -71,13 +71,13 @@ func (f *fileSystem) make(ctx context.Context, dir *node, name string, a attrs) 
 	return f.adoptNew(dir, name, s), nil
 }
 
-func (f *fileSystem) adoptNew(dir *node, name string, s sight) (n *node) {
+func (f *fileNames) adoptNew(dir *node, name string, s sight) (n *node) {
 	f.table.locked(func() { n = f.adopt(dir, name, s, attrsOf(s.Entry, f.owner)) })
 	return n
 }
 
 // Mkdir commits before it returns, as do all the requests in this file.
-func (f *fileSystem) Mkdir(signal <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+func (f *fileNames) Mkdir(signal <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
 	c := f.changing(signal, in.Caller)
 	dir := f.table.node(in.NodeId)
 	n, err := f.make(c, dir, name, newAttrs(in.Owner, syscall.S_IFDIR|in.Mode&permissions))
@@ -85,7 +85,7 @@ func (f *fileSystem) Mkdir(signal <-chan struct{}, in *fuse.MkdirIn, name string
 }
 
 // Mknod makes an empty file, or a name for a FIFO, socket or device of each machine's own.
-func (f *fileSystem) Mknod(signal <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+func (f *fileNames) Mknod(signal <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
 	c := f.changing(signal, in.Caller)
 	dir := f.table.node(in.NodeId)
 	a := newAttrs(in.Owner, in.Mode)
@@ -95,7 +95,7 @@ func (f *fileSystem) Mknod(signal <-chan struct{}, in *fuse.MknodIn, name string
 }
 
 // Symlink makes a symlink.
-func (f *fileSystem) Symlink(
+func (f *fileNames) Symlink(
 	signal <-chan struct{}, in *fuse.InHeader, to, name string, out *fuse.EntryOut,
 ) fuse.Status {
 	c := f.changing(signal, in.Caller)
@@ -107,19 +107,19 @@ func (f *fileSystem) Symlink(
 }
 
 // Unlink sends a file to the trash: rm -rf arrives here, and POSIX does not let it fail for an open file.
-func (f *fileSystem) Unlink(signal <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+func (f *fileNames) Unlink(signal <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	c := f.changing(signal, in.Caller)
 	return c.end(f.remove(c, in.Caller, f.table.node(in.NodeId), name, api.Kind_FILE))
 }
 
 // Rmdir sends an empty directory to the trash, so that an rm -rf can be undone whole.
-func (f *fileSystem) Rmdir(signal <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+func (f *fileNames) Rmdir(signal <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	c := f.changing(signal, in.Caller)
 	return c.end(f.remove(c, in.Caller, f.table.node(in.NodeId), name, api.Kind_DIRECTORY))
 }
 
 // remove gives EBUSY for what has been moved there since the caller began to look: see package sweep.
-func (f *fileSystem) remove(ctx context.Context, caller fuse.Caller, dir *node, name string, kind api.Kind) error {
+func (f *fileNames) remove(ctx context.Context, caller fuse.Caller, dir *node, name string, kind api.Kind) error {
 	victim := f.childOf(dir, name)
 	r, err := f.prepareRemoval(ctx, caller, dir, victim, name, kind)
 	if err != nil {
@@ -137,13 +137,13 @@ func (f *fileSystem) remove(ctx context.Context, caller fuse.Caller, dir *node, 
 	})
 }
 
-func (f *fileSystem) childOf(dir *node, name string) (n *node) {
+func (f *fileNames) childOf(dir *node, name string) (n *node) {
 	f.table.locked(func() { n = f.table.child(dir, name) })
 	return n
 }
 
 // Rename is one move, whose cycle check is the committer's: no kernel sees the other mounts.
-func (f *fileSystem) Rename(signal <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+func (f *fileNames) Rename(signal <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
 	from, to := f.table.node(in.NodeId), f.table.node(in.Newdir)
 	switch {
 	case in.Flags&^unix.RENAME_NOREPLACE != 0:
@@ -154,7 +154,7 @@ func (f *fileSystem) Rename(signal <-chan struct{}, in *fuse.RenameIn, oldName, 
 	c := f.changing(signal, in.Caller)
 	n, victim := f.childOf(from, oldName), f.childOf(to, newName)
 	if n != nil { // A file that is published by a rename must never be seen without its bytes.
-		if err := f.saveForOthers(conn.WaitingForRoom(c, roomWait), n.id); err != nil {
+		if err := f.writers.saveForOthers(conn.WaitingForRoom(c, roomWait), n.id); err != nil {
 			return c.end(noRoom(err))
 		}
 	}
@@ -185,7 +185,7 @@ func (f *fileSystem) Rename(signal <-chan struct{}, in *fuse.RenameIn, oldName, 
 
 // stickyGuard keeps a user from taking another's name in a sticky directory. The kernel has checked the node that
 // it found there, which may be nil, but another entry may come before the commit.
-func (f *fileSystem) stickyGuard(uid uint32, dir, checked *node, name string) []*api.Op {
+func (f *fileNames) stickyGuard(uid uint32, dir, checked *node, name string) []*api.Op {
 	a := f.table.stateOf(dir).attrs
 	privileged := uid == 0 || uid == a.owner.Uid || checked != nil && f.table.stateOf(checked).attrs.owner.Uid != uid
 	if !f.AllowOther || a.mode&syscall.S_ISVTX == 0 || privileged {
@@ -208,7 +208,7 @@ func stickyRefusal(err error) error {
 
 // displace runs a commit that removes or replaces what has a name. The kernel believes that to be victim,
 // which may be nil. Another client may have moved it away since, so if it is open, a server is asked afterwards.
-func (f *fileSystem) displace(ctx context.Context, victim *node, unlinking bool, commit func() error) error {
+func (f *fileNames) displace(ctx context.Context, victim *node, unlinking bool, commit func() error) error {
 	if victim == nil {
 		return commit()
 	}
@@ -235,14 +235,8 @@ func (f *fileSystem) displace(ctx context.Context, victim *node, unlinking bool,
 	if err == nil {
 		blame(false)
 	}
-	// The kernel keeps the directory locked, so this does not wait for a save that may itself wait for room.
-	ctx, cancel := context.WithTimeout(ctx, roomWait)
-	defer cancel()
-	for _, file := range f.filesOf(victim.id) {
-		if isGone(err) && f.lock(ctx, file) == nil {
-			f.loseName(file, unlinking)
-			file.mu.Unlock()
-		}
+	if isGone(err) {
+		f.writers.nameLost(ctx, victim.id, unlinking)
 	}
 	return nil
 }

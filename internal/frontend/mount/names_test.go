@@ -327,12 +327,12 @@ func TestACreateThatLosesARaceOpensTheWinner(t *testing.T) {
 	r.answers(m.fs.Create(nil, &in, "shared", &promised), fuse.OK)
 	check := fuse.GetAttrIn{InHeader: fuse.InHeader{NodeId: promised.NodeId}}
 	r.answers(m.fs.GetAttr(nil, &check, new(fuse.AttrOut)), walkAgain)
-	m.fs.released(promised.NodeId, promised.Fh)
+	m.fs.files.released(promised.NodeId, promised.Fh)
 	r.holds("/shared", "theirs")
 	for name, want := range map[string]fuse.Status{"shared": fuse.OK, "private": walkAgain, "dir": fuse.EISDIR, "link": walkAgain} {
 		var out fuse.CreateOut
 		r.answers(m.fs.Create(nil, &in, name, &out), want)
-		m.fs.released(out.NodeId, out.Fh)
+		m.fs.files.released(out.NodeId, out.Fh)
 	}
 	r.holds("/shared", "")
 	r.holds("/private", "theirs")

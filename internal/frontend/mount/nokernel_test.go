@@ -38,25 +38,25 @@ func newStage(t *testing.T) *onefile.Stage {
 		f.ctx, f.cancel = context.WithCancel(ctx)
 		f.device = device
 		close(f.mounted)
-		f.leases = lease.Start(f.conn, lease.Options{Asked: func(ctx context.Context, q *api.Question) {
+		f.names.leases = lease.Start(f.conn, lease.Options{Asked: func(ctx context.Context, q *api.Question) {
 			drain()
 			f.asked(ctx, q)
-			f.awaitAllCloses(ctx) // The handler does not wait for them if the device's own drain has failed.
+			f.files.awaitAllCloses(ctx) // The handler does not wait for them if the device's own drain has failed.
 		}})
 		u := &unmounted{fileSystem: f}
 		u.tending.Go(f.tend)
-		u.tending.Go(f.tendKept)
+		u.tending.Go(f.files.tendKept)
 		return u, nil
 	})
 }
 
-func (u *unmounted) Released(node, handle uint64) { u.released(node, handle) }
+func (u *unmounted) Released(node, handle uint64) { u.files.released(node, handle) }
 
 func (u *unmounted) Stop() {
 	u.close()
-	u.awaitAllCloses(context.Background())
+	u.files.awaitAllCloses(context.Background())
 	u.tending.Wait()
-	u.keeper.notebook.Close()
+	u.files.keeper.notebook.Close()
 }
 
 // endedDevice returns a device that refuses every notification. It ends at its first read.

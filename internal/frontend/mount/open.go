@@ -54,7 +54,7 @@ func mayRead(flags uint32) bool  { return flags&syscall.O_ACCMODE != syscall.O_W
 func mayWrite(flags uint32) bool { return flags&syscall.O_ACCMODE != syscall.O_RDONLY }
 
 // Create commits the new file, with its writer's name.
-func (f *fileSystem) Create(signal <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+func (f *fileCalls) Create(signal <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	dir := f.table.node(in.NodeId)
 	if f.promiseCreate(dir, name, in, out) {
 		return fuse.OK
@@ -78,27 +78,27 @@ func (f *fileSystem) Create(signal <-chan struct{}, in *fuse.CreateIn, name stri
 }
 
 // create gives the node and the handle the numbers of p, unless that is nil.
-func (f *fileSystem) create(
+func (f *fileCalls) create(
 	ctx context.Context, dir *node, name string, in *fuse.CreateIn, p *promise,
 ) (*handle, error) {
 	a := newAttrs(in.Owner, syscall.S_IFREG|in.Mode&permissions)
 	h := f.newHandle(in.Flags, in.Caller)
 	if !mayWrite(in.Flags) {
-		n, err := f.make(ctx, dir, name, a)
+		n, err := f.names.make(ctx, dir, name, a)
 		if err != nil {
 			return nil, err
 		}
 		f.table.locked(func() { f.addHandle(h, n) })
 		return h, nil
 	}
-	if err := f.roomToWrite(); err != nil {
+	if err := f.files.roomToWrite(); err != nil {
 		return nil, err
 	}
 	file := newOpenFile(in.Flags)
 	var saved write.Saved
-	err := f.change(ctx, dir, func(ctx context.Context) (err error) {
+	err := f.names.change(ctx, dir, func(ctx context.Context) (err error) {
 		o := write.CreateOptions{Exclusive: true, Metadata: a.metadata()}
-		file.bytes, saved, err = f.files.Create(ctx, f.refOf(dir), name, o, f.writeOptions(file))
+		file.bytes, saved, err = f.files.writes.Create(ctx, f.refOf(dir), name, o, f.files.writeOptions(file))
 		return err
 	})
 	if err != nil {
@@ -111,7 +111,7 @@ func (f *fileSystem) create(
 		if p != nil {
 			h.number = p.handle
 		}
-		f.register(n, file)
+		f.files.register(n, file)
 		f.addHandle(h, n)
 	})
 	return h, nil
@@ -121,8 +121,8 @@ func (f *fileSystem) create(
 //
 // The kernel checks no permissions on a file that it believes to be new, and the mount can neither follow a symlink
 // nor see the caller's other groups. In those cases ESTALE has the kernel walk the path again.
-func (f *fileSystem) openRival(ctx context.Context, dir *node, name string, in *fuse.CreateIn) (*handle, error) {
-	n, err := f.lookup(ctx, dir, name, in.Pid)
+func (f *fileCalls) openRival(ctx context.Context, dir *node, name string, in *fuse.CreateIn) (*handle, error) {
+	n, err := f.names.lookup(ctx, dir, name, in.Pid)
 	if err != nil {
 		return nil, err
 	}
@@ -136,34 +136,34 @@ func (f *fileSystem) openRival(ctx context.Context, dir *node, name string, in *
 		err = f.open(ctx, n, h, sight{}, in.Uid != 0)
 	}
 	if err != nil {
-		f.Forget(n.number, 1)
+		f.names.Forget(n.number, 1)
 		return nil, err
 	}
 	return h, nil
 }
 
 // Open fixes the bytes that will be read, which are the newest: see fresh.go. Only O_TRUNC commits.
-func (f *fileSystem) Open(signal <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+func (f *fileCalls) Open(signal <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	var c call
 	if in.Flags&syscall.O_TRUNC != 0 {
 		c = f.changing(signal, in.Caller)
 	} else {
 		c = f.looking(signal, in.Pid)
 	}
-	if err := f.refusePart(c, f.table.node(in.NodeId), in.Flags); err != nil {
+	if err := f.names.refusePart(c, f.table.node(in.NodeId), in.Flags); err != nil {
 		return c.end(err)
 	}
 	h := f.newHandle(in.Flags, in.Caller)
 	if err := f.openFresh(c, f.table.node(in.NodeId), h, in.Mode&fuse.OPEN_KILL_SUIDGID != 0); err != nil {
 		return c.end(err)
 	}
-	f.noteOpened(in.Caller, h.node)
+	f.names.noteOpened(in.Caller, h.node)
 	f.describeHandle(h, out)
 	return c.end(nil)
 }
 
 // open gives n a handle. If that joins the mount's writers of the file, they first catch up with a sight of it.
-func (f *fileSystem) open(ctx context.Context, n *node, h *handle, s sight, dropSetID bool) error {
+func (f *fileCalls) open(ctx context.Context, n *node, h *handle, s sight, dropSetID bool) error {
 	truncating := h.flags&syscall.O_TRUNC != 0
 	if mayWrite(h.flags) || truncating {
 		if err := f.addWriter(ctx, n, h); err != nil {
@@ -174,7 +174,7 @@ func (f *fileSystem) open(ctx context.Context, n *node, h *handle, s sight, drop
 	}
 	var err error
 	if s.Entry != nil && s.compareBytes(f.table.stateOf(n).at) > 0 {
-		err = f.catchUp(ctx, s)
+		err = f.files.catchUp(ctx, s)
 	}
 	switch {
 	case err != nil:
@@ -184,7 +184,7 @@ func (f *fileSystem) open(ctx context.Context, n *node, h *handle, s sight, drop
 		err = f.prepareToRead(ctx, n)
 	}
 	if err != nil {
-		f.released(n.number, h.number)
+		f.files.released(n.number, h.number)
 		return err
 	}
 	f.publish(n)
@@ -192,52 +192,52 @@ func (f *fileSystem) open(ctx context.Context, n *node, h *handle, s sight, drop
 }
 
 // addWriter has h join the mount's other writers of n's file, if there are any.
-func (f *fileSystem) addWriter(ctx context.Context, n *node, h *handle) error {
-	if err := f.roomToWrite(); err != nil {
+func (f *fileCalls) addWriter(ctx context.Context, n *node, h *handle) error {
+	if err := f.files.roomToWrite(); err != nil {
 		return err
 	}
-	if err := f.permit(ctx, n, intent{}); err != nil {
+	if err := f.names.permit(ctx, n, intent{}); err != nil {
 		return err
 	}
-	if f.protectedFrom(n, h.opener) {
+	if f.names.protectedFrom(n, h.opener) {
 		return syscall.EACCES
 	}
 	if err := f.permitClone(ctx, n); err != nil {
 		return err
 	}
 	if f.table.stateOf(n).file == nil {
-		f.seeFinished(ctx, n)
+		f.files.seeFinished(ctx, n)
 	}
 	for !f.joinWriters(n, h) {
-		if err := f.awaitCloses(ctx, n.id); err != nil {
+		if err := f.files.awaitCloses(ctx, n.id); err != nil {
 			return err
 		}
-		f.seeFinished(ctx, n)
+		f.files.seeFinished(ctx, n)
 	}
 	return nil
 }
 
 // joinWriters reports false if the file's last writer has gone, and its finish must be waited for.
-func (f *fileSystem) joinWriters(n *node, h *handle) bool {
+func (f *fileCalls) joinWriters(n *node, h *handle) bool {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
 	f.noteOpener(n, h)
-	file := f.fileFor(n)
+	file := f.files.fileFor(n)
 	if file != nil && file.closing != nil {
 		return false
 	}
 	if file == nil {
 		file = newOpenFile(h.flags)
-		file.bytes = f.files.Open(targetOf(n.at), f.writeOptions(file))
-		f.register(n, file)
+		file.bytes = f.files.writes.Open(targetOf(n.at), f.files.writeOptions(file))
+		f.files.register(n, file)
 		for _, other := range f.table.open[n.id] {
 			if other.file == nil && other.at.compareBytes(n.at) == 0 {
-				f.attach(other, file)
+				f.files.attach(other, file)
 			}
 		}
 	}
 	h.file = file
-	f.attach(n, file)
+	f.files.attach(n, file)
 	f.addHandle(h, n)
 	return true
 }
@@ -247,11 +247,11 @@ func (f *fileSystem) joinWriters(n *node, h *handle) bool {
 // Every writer bypasses the page cache, where Linux would cut an append at each page and keep it at the wrong offset.
 // So does a reader of a file that is being written, since the kernel's idea of its size cannot be trusted.
 // Older kernels are the exception: see cached.go.
-func (f *fileSystem) addHandle(h *handle, n *node) {
+func (f *fileCalls) addHandle(h *handle, n *node) {
 	t := f.table
 	f.noteOpener(n, h)
-	if file := f.fileFor(n); file != nil {
-		f.attach(n, file)
+	if file := f.files.fileFor(n); file != nil {
+		f.files.attach(n, file)
 	}
 	if h.number == 0 {
 		t.last++
@@ -263,7 +263,7 @@ func (f *fileSystem) addHandle(h *handle, n *node) {
 }
 
 // keepHandle puts a handle in the table.
-func (f *fileSystem) keepHandle(h *handle) {
+func (f *fileCalls) keepHandle(h *handle) {
 	t, n := f.table, h.node
 	if h.file != nil {
 		h.file.writers++
@@ -276,10 +276,10 @@ func (f *fileSystem) keepHandle(h *handle) {
 	n.handles[h] = true
 	h.dropsPages = n.unchecked
 	n.unchecked = false
-	f.holdBody(n)
+	f.files.holdBody(n)
 }
 
-func (f *fileSystem) describeHandle(h *handle, out *fuse.OpenOut) {
+func (f *fileCalls) describeHandle(h *handle, out *fuse.OpenOut) {
 	out.Fh = h.number
 	out.OpenFlags = fuse.FOPEN_KEEP_CACHE
 	if h.dropsPages {
@@ -294,13 +294,13 @@ func (f *fileSystem) describeHandle(h *handle, out *fuse.OpenOut) {
 }
 
 // rewrite is O_TRUNC. The file is born again, so what other clients are writing to it does not mix with what follows.
-func (f *fileSystem) rewrite(ctx context.Context, h *handle, dropSetID bool) error {
+func (f *fileCalls) rewrite(ctx context.Context, h *handle, dropSetID bool) error {
 	file := h.file
-	if err := f.awaitFinishes(ctx); err != nil {
+	if err := f.files.awaitFinishes(ctx); err != nil {
 		return err
 	}
 	ctx = conn.WaitingForRoom(ctx, roomWait)
-	if err := f.lock(ctx, file); err != nil {
+	if err := f.files.lock(ctx, file); err != nil {
 		return noRoom(err)
 	}
 	defer file.mu.Unlock()
@@ -308,7 +308,7 @@ func (f *fileSystem) rewrite(ctx context.Context, h *handle, dropSetID bool) err
 }
 
 // empty is rewrite under the file's mu.
-func (f *fileSystem) empty(ctx context.Context, h *handle, dropSetID bool) error {
+func (f *fileCalls) empty(ctx context.Context, h *handle, dropSetID bool) error {
 	file := h.file
 	before := f.beforeResize(file)
 	if err := f.resize(ctx, h.node, file, 0, dropSetID); err != nil {
@@ -318,13 +318,13 @@ func (f *fileSystem) empty(ctx context.Context, h *handle, dropSetID bool) error
 	if file.nameless() && !file.displaced {
 		return nil
 	}
-	err := f.save(ctx, file, write.SaveOptions{Rewrite: true})
+	err := f.files.save(ctx, file, write.SaveOptions{Rewrite: true})
 	alone := false
 	f.table.locked(func() { alone = file.writers == 1 })
 	if err != nil && before.state == clean && alone {
-		f.withdraw(file) // The call has failed, so its truncation is never to be sent again.
+		f.files.withdraw(file) // The call has failed, so its truncation is never to be sent again.
 		return err
 	}
-	f.noteFailure(file, err)
+	f.files.noteFailure(file, err)
 	return f.afterResize(file, before, err)
 }

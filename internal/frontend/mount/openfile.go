@@ -74,7 +74,7 @@ func newOpenFile(flags uint32) *openFile {
 	return &openFile{nodes: map[*node]bool{}, readToo: mayRead(flags)}
 }
 
-func (f *fileSystem) writeOptions(file *openFile) write.Options {
+func (f *openFiles) writeOptions(file *openFile) write.Options {
 	saved := func(saved write.Saved) {
 		file.announced = true  // That holds for a create, and for the saves that the handle makes by itself.
 		if file.first != nil { // A create has no node yet.
@@ -82,9 +82,9 @@ func (f *fileSystem) writeOptions(file *openFile) write.Options {
 		}
 	}
 	opened := func(change *api.Metadata) *api.Opened { return f.openedForSave(file, change) }
-	locks := func() write.Locks { return f.locksOf(file) }
+	locks := func() write.Locks { return f.locks.locksOf(file) }
 	relock := func(ctx context.Context, restored *api.Ref) (write.Locks, bool, error) {
-		return f.relock(ctx, file, restored)
+		return f.locks.relock(ctx, file, restored)
 	}
 	return write.Options{
 		Spool: f.Spool, KeepRecent: true, Settle: true, Saved: saved, Opened: opened, Locks: locks, Relock: relock,
@@ -104,7 +104,7 @@ func (file *openFile) mergesWith(s sight) bool {
 }
 
 // fileFor returns the file that n shows, or would show if it were opened now, or nil.
-func (f *fileSystem) fileFor(n *node) *openFile {
+func (f *openFiles) fileFor(n *node) *openFile {
 	if n.file != nil || n.kind != syscall.S_IFREG {
 		return n.file
 	}
@@ -117,7 +117,7 @@ func (f *fileSystem) fileFor(n *node) *openFile {
 }
 
 // register makes file that of n. Like attach, detach, moveOn and shift, it runs under the table's mutex.
-func (f *fileSystem) register(n *node, file *openFile) {
+func (f *openFiles) register(n *node, file *openFile) {
 	file.first = n
 	file.noteName()
 	file.timer = time.AfterFunc(f.timing.announce, func() { f.attend(file) })
@@ -127,7 +127,7 @@ func (f *fileSystem) register(n *node, file *openFile) {
 }
 
 // attach has n show what is written to file, so that the processes of one machine see each other's writes at once.
-func (f *fileSystem) attach(n *node, file *openFile) {
+func (f *openFiles) attach(n *node, file *openFile) {
 	if n.file == file {
 		return
 	}
@@ -139,7 +139,7 @@ func (f *fileSystem) attach(n *node, file *openFile) {
 }
 
 // detach leaves file's nodes with what was last saved.
-func (f *fileSystem) detach(file *openFile) {
+func (f *openFiles) detach(file *openFile) {
 	f.table.dropFile(file)
 	for n := range file.nodes {
 		n.file = nil
@@ -152,7 +152,7 @@ func (f *fileSystem) detach(file *openFile) {
 }
 
 // moveOn has n show the bytes of s. Foreign means that they are not just what was written through this mount.
-func (f *fileSystem) moveOn(n *node, s sight, foreign bool) {
+func (f *openFiles) moveOn(n *node, s sight, foreign bool) {
 	if s.compareBytes(n.at) == 0 {
 		n.learn(s, attrsOf(s.Entry, f.owner))
 		return
@@ -161,7 +161,7 @@ func (f *fileSystem) moveOn(n *node, s sight, foreign bool) {
 }
 
 // replaceSight is moveOn for bytes that may differ, whatever their age says.
-func (f *fileSystem) replaceSight(n *node, s sight, foreign bool) {
+func (f *openFiles) replaceSight(n *node, s sight, foreign bool) {
 	a := attrsOf(s.Entry, f.owner)
 	before, extends := n.shown().size, s.extends(n.at)
 	n.at = s
@@ -179,7 +179,7 @@ func (f *fileSystem) replaceSight(n *node, s sight, foreign bool) {
 }
 
 // shift notes that what the kernel has of n is stale.
-func (f *fileSystem) shift(n *node) {
+func (f *openFiles) shift(n *node) {
 	if !n.stale {
 		go f.publish(n)
 	}
@@ -189,7 +189,7 @@ func (f *fileSystem) shift(n *node) {
 }
 
 // lock takes the mu of a file that may be closing, or whose save may be waiting for room.
-func (f *fileSystem) lock(ctx context.Context, file *openFile) error {
+func (f *openFiles) lock(ctx context.Context, file *openFile) error {
 	if file.mu.TryLock() {
 		return nil
 	}
@@ -202,7 +202,7 @@ func (f *fileSystem) lock(ctx context.Context, file *openFile) error {
 }
 
 // lockFile returns the file that n shows with its mu held, or nil if there is none.
-func (f *fileSystem) lockFile(ctx context.Context, n *node) (*openFile, error) {
+func (f *openFiles) lockFile(ctx context.Context, n *node) (*openFile, error) {
 	for {
 		file := f.table.stateOf(n).file
 		if file == nil {
@@ -219,7 +219,7 @@ func (f *fileSystem) lockFile(ctx context.Context, n *node) (*openFile, error) {
 }
 
 // happen is step for a caller who holds no mutex.
-func (f *fileSystem) happen(ctx context.Context, file *openFile, e event) error {
+func (f *openFiles) happen(ctx context.Context, file *openFile, e event) error {
 	if err := f.awaitFinishes(ctx); err != nil {
 		return err
 	}
@@ -230,12 +230,12 @@ func (f *fileSystem) happen(ctx context.Context, file *openFile, e event) error 
 	return f.step(ctx, file, e)
 }
 
-func (f *fileSystem) filesOf(id entryID) (files []*openFile) {
+func (f *openFiles) filesOf(id entryID) (files []*openFile) {
 	f.table.locked(func() { files = slices.Clone(f.table.files[id]) })
 	return files
 }
 
-func (f *fileSystem) allFiles() (all []*openFile) {
+func (f *openFiles) allFiles() (all []*openFile) {
 	f.table.locked(func() {
 		for id, files := range f.table.files {
 			for _, file := range files {
@@ -249,7 +249,7 @@ func (f *fileSystem) allFiles() (all []*openFile) {
 }
 
 // saveForOthers saves all that this mount has written to an entry, before an act that hands it to others.
-func (f *fileSystem) saveForOthers(ctx context.Context, id entryID) error {
+func (f *openFiles) saveForOthers(ctx context.Context, id entryID) error {
 	for _, file := range f.filesOf(id) {
 		f.collectPages(file)
 		unsaved := false
@@ -265,7 +265,7 @@ func (f *fileSystem) saveForOthers(ctx context.Context, id entryID) error {
 }
 
 // attend saves a file that stays open.
-func (f *fileSystem) attend(file *openFile) {
+func (f *openFiles) attend(file *openFile) {
 	began := time.Now()
 	ctx, cancel := context.WithCancel(f.unasked())
 	defer cancel()
@@ -290,7 +290,7 @@ func (f *fileSystem) attend(file *openFile) {
 
 // fillsChunk reports whether the timer's save should wait for more bytes. It would cut a chunk short, and hold up a
 // program that is still writing. So such a file is saved only once in maxSavePause.
-func (f *fileSystem) fillsChunk(file *openFile) bool {
+func (f *openFiles) fillsChunk(file *openFile) bool {
 	if file.mu.LockWithin(f.ctx) != nil {
 		return false
 	}
@@ -304,14 +304,14 @@ func (f *fileSystem) fillsChunk(file *openFile) bool {
 	return flowing && inTime && file.bytes.Named() && file.bytes.NeedsChunks()
 }
 
-func (f *fileSystem) pathOf(n *node) string { return f.table.stateOf(n).ref.Path }
+func (f *common) pathOf(n *node) string { return f.table.stateOf(n).ref.Path }
 
 // The rest of this file runs under the file's mu.
 
 // save commits what has been written, with the changes of attributes that wait for it.
-func (f *fileSystem) save(ctx context.Context, file *openFile, o write.SaveOptions) error {
+func (f *openFiles) save(ctx context.Context, file *openFile, o write.SaveOptions) error {
 	if e := file.unsaved; e != nil {
-		if err := f.renewMode(ctx, file.first, *e); err != nil {
+		if err := f.names.renewMode(ctx, file.first, *e); err != nil {
 			return err
 		}
 	}
@@ -340,7 +340,7 @@ func (f *fileSystem) save(ctx context.Context, file *openFile, o write.SaveOptio
 }
 
 // withMetadata adds the changes of attributes that wait for a save.
-func (f *fileSystem) withMetadata(file *openFile, o write.SaveOptions) write.SaveOptions {
+func (f *openFiles) withMetadata(file *openFile, o write.SaveOptions) write.SaveOptions {
 	if e := file.unsaved; e != nil {
 		o.Metadata = e.metadata(f.table.stateOf(file.first).attrs)
 		o.MtimeOfWrite = e.mtime != nil && *e.mtime == e.wrote
@@ -349,7 +349,7 @@ func (f *fileSystem) withMetadata(file *openFile, o write.SaveOptions) write.Sav
 }
 
 // recordSave follows every save, also one that the handle makes by itself.
-func (f *fileSystem) recordSave(file *openFile, saved write.Saved) {
+func (f *openFiles) recordSave(file *openFile, saved write.Saved) {
 	if saved.Gone && file.written {
 		f.Logger.Warn("a file was removed while it was being written, and has been saved to the trash",
 			"path", f.pathOf(file.first))
@@ -386,7 +386,7 @@ func (f *fileSystem) recordSave(file *openFile, saved write.Saved) {
 
 // followRestore has a file go on in what a restore from the trash has made of it. Its nodes keep their inode numbers.
 // It runs under the table's mutex too.
-func (f *fileSystem) followRestore(file *openFile, s sight) {
+func (f *openFiles) followRestore(file *openFile, s sight) {
 	f.table.addFile(s.id(), file)
 	f.directLocks(file, s.ref())
 	for n := range file.nodes {
@@ -397,14 +397,14 @@ func (f *fileSystem) followRestore(file *openFile, s sight) {
 }
 
 // rebase lays the unsaved writes over a later sight of the file, unless that is of another content.
-func (f *fileSystem) rebase(file *openFile, s sight) {
+func (f *openFiles) rebase(file *openFile, s sight) {
 	if s.GetBorn() == f.table.stateOf(file.first).at.GetBorn() {
 		f.layOver(file, s)
 	}
 }
 
 // layOver is rebase, for any content.
-func (f *fileSystem) layOver(file *openFile, s sight) {
+func (f *openFiles) layOver(file *openFile, s sight) {
 	if file.state > failed || s.compareBytes(f.table.stateOf(file.first).at) <= 0 {
 		return
 	}
@@ -422,7 +422,7 @@ func (f *fileSystem) layOver(file *openFile, s sight) {
 
 // resized follows whatever may have laid the unsaved writes over other bytes, and so changed the file's size.
 // The kernel may have been told of those bytes already, but with the old size. It runs under the file's mu.
-func (f *fileSystem) resized(file *openFile) {
+func (f *openFiles) resized(file *openFile) {
 	if file.unsaved == nil || *file.unsaved.size == uint64(file.bytes.Size()) {
 		return
 	}
@@ -435,7 +435,7 @@ func (f *fileSystem) resized(file *openFile) {
 }
 
 // edit changes what the next save does to the attributes.
-func (f *fileSystem) edit(file *openFile, change func(*edits)) {
+func (f *openFiles) edit(file *openFile, change func(*edits)) {
 	var e edits
 	if file.unsaved != nil {
 		e = *file.unsaved
@@ -446,7 +446,7 @@ func (f *fileSystem) edit(file *openFile, change func(*edits)) {
 }
 
 // modified follows a write or a truncation, also one that has failed halfway.
-func (f *fileSystem) modified(file *openFile, dropSetID bool) {
+func (f *openFiles) modified(file *openFile, dropSetID bool) {
 	file.state = rules[file.state].written
 	f.table.locked(func() { file.outranClones = len(file.clones) > 0 })
 	f.edit(file, func(e *edits) {
@@ -454,4 +454,24 @@ func (f *fileSystem) modified(file *openFile, dropSetID bool) {
 		e.mtime, e.wrote = new(e.ctime), e.ctime
 		e.unprivileged = e.unprivileged || dropSetID
 	})
+}
+
+// join has n show the file that this mount is writing there, if any. It runs under the table's mutex.
+func (f *openFiles) join(n *node) {
+	if file := f.fileFor(n); file != nil {
+		f.attach(n, file)
+	}
+}
+
+// nameLost tells the writers of an entry that this mount has removed or replaced it.
+func (f *openFiles) nameLost(ctx context.Context, id entryID, unlinking bool) {
+	// The kernel keeps the directory locked, so this does not wait for a save that may itself wait for room.
+	ctx, cancel := context.WithTimeout(ctx, roomWait)
+	defer cancel()
+	for _, file := range f.filesOf(id) {
+		if f.lock(ctx, file) == nil {
+			f.loseName(file, unlinking)
+			file.mu.Unlock()
+		}
+	}
 }

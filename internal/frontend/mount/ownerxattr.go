@@ -16,7 +16,7 @@ import (
 const OwnerXattr = "user.coppice.owner"
 
 // hiddenOwner returns n's OwnerXattr, or "" if it has none.
-func (f *fileSystem) hiddenOwner(n *node) string {
+func (f *fileNames) hiddenOwner(n *node) string {
 	if !f.OwnAll || f.Overlaid == "" || n.kind != syscall.S_IFREG && n.kind != syscall.S_IFDIR {
 		return ""
 	}

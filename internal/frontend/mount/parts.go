@@ -19,7 +19,7 @@ import (
 const PartXattr = "user.coppice.unfinished"
 
 // partSize returns n's PartXattr, or "" if it has none.
-func (f *fileSystem) partSize(n *node) string {
+func (f *fileNames) partSize(n *node) string {
 	if f.Overlaid == "" {
 		return ""
 	}
@@ -31,7 +31,7 @@ func (f *fileSystem) partSize(n *node) string {
 }
 
 // refusePart fails the open of an unfinished file, if Config.RefusingPart is set.
-func (f *fileSystem) refusePart(ctx context.Context, n *node, flags uint32) error {
+func (f *fileNames) refusePart(ctx context.Context, n *node, flags uint32) error {
 	if f.RefusingPart == nil {
 		return nil
 	}
@@ -55,7 +55,7 @@ func (f *fileSystem) refusePart(ctx context.Context, n *node, flags uint32) erro
 
 // isUnfinished reports whether a file is unfinished, or its node still has bytes from when it was.
 // If the servers do not tell, it goes by what the node was last told.
-func (f *fileSystem) isUnfinished(signal <-chan struct{}, in *fuse.InHeader) bool {
+func (f *fileNames) isUnfinished(signal <-chan struct{}, in *fuse.InHeader) bool {
 	n := f.table.node(in.NodeId)
 	held := f.table.stateOf(n).at
 	if f.at != nil || n.kind != syscall.S_IFREG {

@@ -67,7 +67,7 @@ func (t *table) takeOldest() (numbers []uint64) {
 }
 
 // prune runs until the mount with that device number ends.
-func (f *fileSystem) prune(device uint64) {
+func (f *fileNames) prune(device uint64) {
 	unpruned := 0
 	for retry.Sleep(f.ctx, pruneEvery) {
 		var numbers []uint64

@@ -19,7 +19,7 @@ import (
 )
 
 // Read gives a file's bytes, with this mount's unsaved writes.
-func (f *fileSystem) Read(signal <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
+func (f *fileCalls) Read(signal <-chan struct{}, in *fuse.ReadIn, buf []byte) (fuse.ReadResult, fuse.Status) {
 	n := f.table.node(in.NodeId)
 	forCache := in.ReadFlags&fuse.READ_LOCKOWNER == 0
 	if forCache {
@@ -68,7 +68,7 @@ func (n *node) refusesOvershoot(in *fuse.ReadIn) bool {
 }
 
 // read takes a file's mu only if it has something to save, so other reads run in parallel.
-func (f *fileSystem) read(ctx context.Context, n *node, data []byte, offset int64, forCache bool) (int, error) {
+func (f *fileCalls) read(ctx context.Context, n *node, data []byte, offset int64, forCache bool) (int, error) {
 	begin := func() {
 		if forCache {
 			f.notePages(n, offset, len(data))
@@ -84,7 +84,7 @@ func (f *fileSystem) read(ctx context.Context, n *node, data []byte, offset int6
 			}
 			return stored.ReadAt(ctx, data, offset)
 		}
-		file, err := f.lockFile(ctx, n)
+		file, err := f.files.lockFile(ctx, n)
 		if err != nil {
 			return 0, err
 		}
@@ -97,7 +97,7 @@ func (f *fileSystem) read(ctx context.Context, n *node, data []byte, offset int6
 }
 
 // prepareToRead has the open fail for want of the right to read. It makes no request if the kernel has had pages.
-func (f *fileSystem) prepareToRead(ctx context.Context, n *node) error {
+func (f *fileCalls) prepareToRead(ctx context.Context, n *node) error {
 	if f.table.stateOf(n).paged {
 		return nil
 	}
@@ -121,13 +121,13 @@ type storedBody struct {
 }
 
 // holdBody sees to it that n's readers can go on reading. Like dropBody, it runs under the table's mutex.
-func (f *fileSystem) holdBody(n *node) {
+func (f *openFiles) holdBody(n *node) {
 	if n.body == nil && n.has(func(h *handle) bool { return mayRead(h.flags) }) {
 		n.body = f.newBody(n.at)
 	}
 }
 
-func (f *fileSystem) newBody(s sight) *storedBody {
+func (f *openFiles) newBody(s sight) *storedBody {
 	body := &storedBody{at: s, unpin: func() {}}
 	if f.at == nil && s.GetSize() > 0 {
 		body.unpin = sync.OnceFunc(f.conn.PinLater(s.version))
@@ -135,7 +135,7 @@ func (f *fileSystem) newBody(s sight) *storedBody {
 	return body
 }
 
-func (f *fileSystem) dropBody(n *node) {
+func (f *openFiles) dropBody(n *node) {
 	if n.body != nil {
 		n.unchecked = n.hasUncheckedPages()
 		go n.body.close()
@@ -160,21 +160,21 @@ func (b *storedBody) close() {
 }
 
 // useBody begins a read of n's stored bytes. It returns nil if n has unsaved writes.
-func (f *fileSystem) useBody(n *node) *storedBody {
+func (f *fileCalls) useBody(n *node) *storedBody {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
 	if n.file != nil && n.file.unsaved != nil {
 		return nil
 	}
 	if n.body == nil { // It is the mount itself that reads.
-		n.body = f.newBody(n.at)
-		defer f.dropBody(n)
+		n.body = f.files.newBody(n.at)
+		defer f.files.dropBody(n)
 	}
 	n.body.reads.Add(1)
 	return n.body
 }
 
-func (f *fileSystem) openBody(ctx context.Context, n *node, b *storedBody) (*read.File, error) {
+func (f *fileCalls) openBody(ctx context.Context, n *node, b *storedBody) (*read.File, error) {
 	if err := b.mu.LockWithin(ctx); err != nil {
 		return nil, err
 	}
@@ -182,7 +182,7 @@ func (f *fileSystem) openBody(ctx context.Context, n *node, b *storedBody) (*rea
 	if file := b.file.Load(); file != nil {
 		return file, nil
 	}
-	if data, ok := f.recent.find(b.at); ok {
+	if data, ok := f.names.recent.find(b.at); ok {
 		return f.fillBody(b, data), nil
 	}
 	file, err := f.reader.Open(ctx, b.at.request())
@@ -195,14 +195,14 @@ func (f *fileSystem) openBody(ctx context.Context, n *node, b *storedBody) (*rea
 	b.opened(file)
 	// A save's answer tells of the file just after it. Another client's save may have followed in the same version.
 	if s := sightOfFile(file); s.compareBytes(b.at) != 0 {
-		return file, f.advance(ctx, n, s)
+		return file, f.files.advance(ctx, n, s)
 	}
 	return file, nil
 }
 
 // openUnchanged opens n's file in the newest version, if that still has the bytes of a sight which has expired.
-func (f *fileSystem) openUnchanged(ctx context.Context, n *node, old sight, expiry error) (*read.File, error) {
-	now, err := f.look(ctx, n)
+func (f *fileCalls) openUnchanged(ctx context.Context, n *node, old sight, expiry error) (*read.File, error) {
+	now, err := f.names.look(ctx, n)
 	if unanswered(err) {
 		return nil, err
 	}
@@ -213,7 +213,7 @@ func (f *fileSystem) openUnchanged(ctx context.Context, n *node, old sight, expi
 }
 
 // fillBody opens a small file whose bytes are at hand.
-func (f *fileSystem) fillBody(b *storedBody, data []byte) *read.File {
+func (f *fileCalls) fillBody(b *storedBody, data []byte) *read.File {
 	content := &api.Content{Path: b.at.path, Version: b.at.version, Entry: b.at.Entry, Data: data}
 	file := f.reader.FileOf(b.at.request(), content)
 	b.opened(file)

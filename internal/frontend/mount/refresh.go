@@ -26,7 +26,7 @@ var errBystander = fmt.Errorf("it has changed since it was opened, and a reader 
 	syscall.ESTALE)
 
 // followAppends now and then has the readers of n see what has been appended. No byte that they had changes.
-func (f *fileSystem) followAppends(ctx context.Context, n *node) {
+func (f *fileCalls) followAppends(ctx context.Context, n *node) {
 	due, growing := false, false
 	f.table.locked(func() {
 		read := n.has(func(h *handle) bool { return h.file == nil })
@@ -58,20 +58,20 @@ func (f *fileSystem) followAppends(ctx context.Context, n *node) {
 }
 
 // lookForAppends leaves the readers with what they have if it fails.
-func (f *fileSystem) lookForAppends(ctx context.Context, n *node) {
-	s, err := f.look(ctx, n)
+func (f *fileCalls) lookForAppends(ctx context.Context, n *node) {
+	s, err := f.names.look(ctx, n)
 	state := f.table.stateOf(n)
 	switch {
 	case err != nil || s.compareBytes(state.at) <= 0:
 	case s.extends(state.at):
-		_ = f.advance(ctx, n, s)
+		_ = f.files.advance(ctx, n, s)
 	case state.file == nil:
 		f.table.locked(func() { n.diverged = true })
 	}
 }
 
 // advance has n show a later sight of its file.
-func (f *fileSystem) advance(ctx context.Context, n *node, s sight) error {
+func (f *openFiles) advance(ctx context.Context, n *node, s sight) error {
 	for done := !f.mayFollow(n, s); !done; {
 		file, err := f.lockFile(ctx, n)
 		if err != nil {
@@ -97,7 +97,7 @@ func (f *fileSystem) advance(ctx context.Context, n *node, s sight) error {
 // The kernel asks for the size again at the next read. But it drops the answer if another notification comes
 // meanwhile, and the read then ends at the old size. For a mapping it never asks.
 // Nor does it before an append, whose position it takes from the size. So it is also given the size.
-func (f *fileSystem) publish(n *node) {
+func (f *common) publish(n *node) {
 	if n.kind != syscall.S_IFREG || !f.table.stateOf(n).shifted {
 		return
 	}
@@ -119,9 +119,9 @@ func (f *fileSystem) publish(n *node) {
 }
 
 // refresh follows the grant of a lock. The handle, and all that write the file here, then show its newest bytes.
-func (f *fileSystem) refresh(ctx context.Context, h *handle, thread uint32) error {
+func (f *fileLocks) refresh(ctx context.Context, h *handle, thread uint32) error {
 	n := h.node
-	s, err := f.look(ctx, n)
+	s, err := f.names.look(ctx, n)
 	f.dropAttrs(n.id)
 	if isGone(err) {
 		return f.checkHeir(ctx, h)
@@ -133,36 +133,36 @@ func (f *fileSystem) refresh(ctx context.Context, h *handle, thread uint32) erro
 	if !a.isFile() {
 		return nil
 	}
-	if !f.mayFollow(n, s) {
+	if !f.files.mayFollow(n, s) {
 		return syscall.EACCES
 	}
 	if err := f.awaitBystanders(ctx, n, s); err != nil {
 		return err
 	}
-	if file := f.table.stateOf(n).file; file != nil && f.staysBehind(file, h, s) {
+	if file := f.table.stateOf(n).file; file != nil && f.files.staysBehind(file, h, s) {
 		return errOldWriter
 	}
 	nodes := []*node{n}
-	for _, file := range f.filesOf(n.id) {
-		if !f.mayFollow(file.first, s) || f.staysBehind(file, h, s) {
+	for _, file := range f.files.filesOf(n.id) {
+		if !f.files.mayFollow(file.first, s) || f.files.staysBehind(file, h, s) {
 			continue
 		}
-		if err := f.lock(ctx, file); err != nil {
+		if err := f.files.lock(ctx, file); err != nil {
 			return err
 		}
-		if err := f.followLock(ctx, h, file, s); err != nil {
+		if err := f.files.followLock(ctx, h, file, s); err != nil {
 			file.mu.Unlock()
 			return err
 		}
 		f.table.locked(func() { nodes = slices.AppendSeq(nodes, maps.Keys(file.nodes)) })
 		file.mu.Unlock()
 	}
-	if err := f.advance(ctx, n, s); err != nil {
+	if err := f.files.advance(ctx, n, s); err != nil {
 		return err
 	}
 	for _, each := range nodes {
 		f.publish(each)
-		if err := f.shorten(ctx, each, thread); err != nil {
+		if err := f.names.shorten(ctx, each, thread); err != nil {
 			return err
 		}
 	}
@@ -170,7 +170,7 @@ func (f *fileSystem) refresh(ctx context.Context, h *handle, thread uint32) erro
 }
 
 // dropAttrs has the kernel ask again for the attributes of an open file. It keeps none of a node that has shifted.
-func (f *fileSystem) dropAttrs(id entryID) {
+func (f *common) dropAttrs(id entryID) {
 	var numbers []uint64
 	f.table.locked(func() {
 		for _, n := range f.table.open[id] {
@@ -185,7 +185,7 @@ func (f *fileSystem) dropAttrs(id entryID) {
 }
 
 // catchUp is settleWriters, even for a writer whose save is in doubt.
-func (f *fileSystem) catchUp(ctx context.Context, s sight) error {
+func (f *openFiles) catchUp(ctx context.Context, s sight) error {
 	if err := f.settleWriters(ctx, s); err != nil {
 		return err
 	}
@@ -209,7 +209,7 @@ func (f *fileSystem) catchUp(ctx context.Context, s sight) error {
 
 // resolve comes before a rebase that must succeed. If a sight may have some of the unsaved writes already, by a save
 // in doubt, it finds that out. It runs under the file's mu.
-func (f *fileSystem) resolve(ctx context.Context, file *openFile, s sight) error {
+func (f *openFiles) resolve(ctx context.Context, file *openFile, s sight) error {
 	if file.state > failed || !file.bytes.Dirty() || s.compareBytes(f.table.stateOf(file.first).at) <= 0 {
 		return nil
 	}
@@ -225,7 +225,7 @@ func (f *fileSystem) resolve(ctx context.Context, file *openFile, s sight) error
 }
 
 // mayFollow reports false if the file has been rewritten, and may now shut out somebody who has n open.
-func (f *fileSystem) mayFollow(n *node, s sight) (may bool) {
+func (f *openFiles) mayFollow(n *node, s sight) (may bool) {
 	f.table.locked(func() { may = !f.shutsOut(s, n) })
 	return may
 }
@@ -235,7 +235,7 @@ func (f *fileSystem) mayFollow(n *node, s sight) (may bool) {
 // Handles on one node share the kernel's pages, and Linux cannot part them. A reader that has never asked for a lock
 // is to keep what it opened, so if it stays, it is the lock that fails. The locker can open the file again.
 // The readers of a file that is open for writing here follow its changes in place anyway.
-func (f *fileSystem) awaitBystanders(ctx context.Context, n *node, s sight) error {
+func (f *fileLocks) awaitBystanders(ctx context.Context, n *node, s sight) error {
 	// The wait is counted in looks, so that a mount which was paused first reads what the kernel has for it.
 	for range f.timing.bystander / bystanderPause {
 		exposed := false

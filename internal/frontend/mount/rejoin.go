@@ -27,7 +27,7 @@ type rejoining struct {
 }
 
 // rejoin comes before the open of n, whose file a thread has found in s. Last is that thread's find before the open.
-func (f *fileSystem) rejoin(n *node, s sight, thread uint32, last lastFind) error {
+func (f *fileNames) rejoin(n *node, s sight, thread uint32, last lastFind) error {
 	t := f.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -65,7 +65,7 @@ func (t *table) nodesOf(id entryID) (count int) {
 }
 
 // adoptFor is adopt for a thread's lookup. It runs under the table's mutex.
-func (f *fileSystem) adoptFor(thread uint32, dir *node, name string, s sight, a attrs) *node {
+func (f *fileNames) adoptFor(thread uint32, dir *node, name string, s sight, a attrs) *node {
 	t := f.table
 	r := t.finds[thread].rejoining
 	if r == nil || r.dir != dir || r.name != name || r.first.lookups == 0 || !r.first.standsForMoved(s, a) {

@@ -17,7 +17,7 @@ import (
 )
 
 // Flush is the close of any one descriptor.
-func (f *fileSystem) Flush(signal <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+func (f *fileCalls) Flush(signal <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	c := f.changing(signal, in.Caller)
 	h := f.table.handle(in.Fh)
 	f.table.locked(func() { h.closedByOpener = h.closedByOpener || in.Pid == h.opener.Pid })
@@ -25,11 +25,11 @@ func (f *fileSystem) Flush(signal <-chan struct{}, in *fuse.FlushIn) fuse.Status
 	if h.file != nil {
 		err = f.saveAnd(c, h.file, onClose, func(ctx context.Context) error { return f.checkClose(ctx, h) })
 	}
-	return c.end(cmp.Or(err, f.unlockAtClose(c, h.node, in.LockOwner)))
+	return c.end(cmp.Or(err, f.locks.unlockAtClose(c, h.node, in.LockOwner)))
 }
 
 // Fsync saves the file, whichever descriptor it was written through.
-func (f *fileSystem) Fsync(signal <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+func (f *fileCalls) Fsync(signal <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	file := f.table.stateOf(f.table.node(in.NodeId)).file
 	if file == nil {
 		return fuse.OK
@@ -39,13 +39,13 @@ func (f *fileSystem) Fsync(signal <-chan struct{}, in *fuse.FsyncIn) fuse.Status
 }
 
 // saveForProgram is happen for a close or a sync, which must leave the bytes saved or kept even if it gives up.
-func (f *fileSystem) saveForProgram(ctx context.Context, file *openFile, e event) error {
+func (f *fileCalls) saveForProgram(ctx context.Context, file *openFile, e event) error {
 	return f.saveAnd(ctx, file, e, func(context.Context) error { return nil })
 }
 
 // saveAnd is saveForProgram, with a check that follows under the file's mu.
-func (f *fileSystem) saveAnd(ctx context.Context, file *openFile, e event, check func(context.Context) error) error {
-	if f.awaitFinishes(ctx) != nil {
+func (f *fileCalls) saveAnd(ctx context.Context, file *openFile, e event, check func(context.Context) error) error {
+	if f.files.awaitFinishes(ctx) != nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
 		cancel() // The save fails at once, and so is kept.
@@ -54,7 +54,7 @@ func (f *fileSystem) saveAnd(ctx context.Context, file *openFile, e event, check
 		return err
 	}
 	defer file.mu.Unlock()
-	if err := f.step(ctx, file, e); err != nil {
+	if err := f.files.step(ctx, file, e); err != nil {
 		return err
 	}
 	if file.lostStart {
@@ -64,7 +64,7 @@ func (f *fileSystem) saveAnd(ctx context.Context, file *openFile, e event, check
 }
 
 // checkClose follows the save of a close, and fails if the program must hear what has become of its file.
-func (f *fileSystem) checkClose(ctx context.Context, h *handle) error {
+func (f *fileCalls) checkClose(ctx context.Context, h *handle) error {
 	file := h.file
 	if err := f.keepLive(ctx, file); err != nil {
 		return mayYetHappen(err)
@@ -80,7 +80,7 @@ func (f *fileSystem) checkClose(ctx context.Context, h *handle) error {
 
 // keepLive ends every close. Servers ask only about live writers, so a close that leaves the file unfinished succeeds
 // only if its writer is live. It runs under the file's mu.
-func (f *fileSystem) keepLive(ctx context.Context, file *openFile) error {
+func (f *fileCalls) keepLive(ctx context.Context, file *openFile) error {
 	if rules[file.state].on[onRelease] != finish || !file.announced {
 		return nil
 	}
@@ -88,7 +88,7 @@ func (f *fileSystem) keepLive(ctx context.Context, file *openFile) error {
 		if live, err := file.bytes.StaysNamed(ctx); live || err != nil {
 			return err
 		}
-		if err := f.save(ctx, file, write.SaveOptions{}); err != nil {
+		if err := f.files.save(ctx, file, write.SaveOptions{}); err != nil {
 			return err
 		}
 	}
@@ -97,7 +97,7 @@ func (f *fileSystem) keepLive(ctx context.Context, file *openFile) error {
 
 // takenAway reports whether another client has removed what was written to a file. That does not count if the file
 // was published by a rename while open, and the next publisher has taken the name. It runs under the file's mu.
-func (f *fileSystem) takenAway(ctx context.Context, file *openFile) bool {
+func (f *fileCalls) takenAway(ctx context.Context, file *openFile) bool {
 	if file.state != trashed || !file.written || f.table.stateOf(file.first).gone != errRemoved {
 		return false
 	}
@@ -108,13 +108,13 @@ func (f *fileSystem) takenAway(ctx context.Context, file *openFile) bool {
 			return false
 		}
 	}
-	err := f.save(ctx, file, write.SaveOptions{}) // This finds the file if it has been restored.
+	err := f.files.save(ctx, file, write.SaveOptions{}) // This finds the file if it has been restored.
 	return err != nil || (file.state == trashed && file.written)
 }
 
 // lockToKeep takes the file's mu. If ctx ends first, it has the timer's save give way.
-func (f *fileSystem) lockToKeep(ctx context.Context, file *openFile) error {
-	err := f.lockBetweenAppends(ctx, file)
+func (f *fileCalls) lockToKeep(ctx context.Context, file *openFile) error {
+	err := f.files.lockBetweenAppends(ctx, file)
 	if err == nil {
 		return nil
 	}
@@ -164,7 +164,7 @@ func (t *table) endClosing(c *closing) {
 }
 
 // released is RELEASE. The reader of the device calls it before it reads any later request, so it must not wait.
-func (f *fileSystem) released(_, number uint64) {
+func (f *openFiles) released(_, number uint64) {
 	t := f.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -207,7 +207,7 @@ func (f *fileSystem) released(_, number uint64) {
 }
 
 // carryOut finishes the file, unless that is nil, and then ends the locks. So the next holder finds it whole.
-func (f *fileSystem) carryOut(c *closing, h *handle, file *openFile, owners []*owner) {
+func (f *openFiles) carryOut(c *closing, h *handle, file *openFile, owners []*owner) {
 	if file != nil {
 		file.mu.Lock()
 		if h.file != nil {
@@ -221,17 +221,17 @@ func (f *fileSystem) carryOut(c *closing, h *handle, file *openFile, owners []*o
 		file.mu.Unlock()
 	}
 	f.table.markQueued(c)
-	f.unlockAtRelease(f.endless(c), h.node, owners)
+	f.locks.unlockAtRelease(f.endless(c), h.node, owners)
 	f.table.endClosing(c)
 }
 
-func (f *fileSystem) endless(c *closing) context.Context {
+func (f *openFiles) endless(c *closing) context.Context {
 	c.endless.Store(true)
 	return conn.WithoutTimeout(f.ctx)
 }
 
 // outwait runs a wait for what another is doing. If that is an endless closing, the client's Timeout bounds the wait.
-func (f *fileSystem) outwait(ctx context.Context, wait func(context.Context) error, cause func() *closing) error {
+func (f *openFiles) outwait(ctx context.Context, wait func(context.Context) error, cause func() *closing) error {
 	for {
 		bounded, cancel := conn.Bound(ctx, f.conn.Options().Timeout)
 		err := wait(bounded)
@@ -247,7 +247,7 @@ func (f *fileSystem) outwait(ctx context.Context, wait func(context.Context) err
 
 // finish saves any rest, and takes the writer's name off. It runs under the file's mu.
 // Queued is as in write.SaveOptions.
-func (f *fileSystem) finish(ctx context.Context, file *openFile, queued func()) error {
+func (f *openFiles) finish(ctx context.Context, file *openFile, queued func()) error {
 	if file.unsaved == nil && !file.announced && !file.bytes.Saves() {
 		return nil
 	}
@@ -275,7 +275,7 @@ func (f *fileSystem) finish(ctx context.Context, file *openFile, queued func()) 
 }
 
 // letGo ends a file that has no writer, unless it has readers and no name. It runs under the file's mu.
-func (f *fileSystem) letGo(file *openFile) {
+func (f *openFiles) letGo(file *openFile) {
 	needed := false
 	f.table.locked(func() {
 		file.timer.Stop()
@@ -300,7 +300,7 @@ func (f *fileSystem) letGo(file *openFile) {
 
 // awaitFinishes comes before each write.
 // So if "mv out final" or "touch done" succeeds, what was closed before is whole.
-func (f *fileSystem) awaitFinishes(ctx context.Context) error {
+func (f *openFiles) awaitFinishes(ctx context.Context) error {
 	var unqueued []*closing
 	f.table.locked(func() { unqueued = slices.Clone(f.table.unqueued) })
 	for _, c := range unqueued {
@@ -312,15 +312,15 @@ func (f *fileSystem) awaitFinishes(ctx context.Context) error {
 }
 
 // awaitCloses waits until the RELEASEs of some files that have been read so far are carried out.
-func (f *fileSystem) awaitCloses(ctx context.Context, ids ...entryID) error {
+func (f *openFiles) awaitCloses(ctx context.Context, ids ...entryID) error {
 	return f.awaitClosings(ctx, func(id entryID) bool { return slices.Contains(ids, id) })
 }
 
-func (f *fileSystem) awaitAllCloses(ctx context.Context) error {
+func (f *openFiles) awaitAllCloses(ctx context.Context) error {
 	return f.awaitClosings(conn.WithoutTimeout(ctx), func(entryID) bool { return true })
 }
 
-func (f *fileSystem) awaitClosings(ctx context.Context, matters func(entryID) bool) error {
+func (f *openFiles) awaitClosings(ctx context.Context, matters func(entryID) bool) error {
 	var awaited []*closing
 	f.table.locked(func() {
 		for c := range f.table.closing {
@@ -337,7 +337,7 @@ func (f *fileSystem) awaitClosings(ctx context.Context, matters func(entryID) bo
 	return nil
 }
 
-func (f *fileSystem) awaitSign(ctx context.Context, c *closing, sign <-chan struct{}) error {
+func (f *openFiles) awaitSign(ctx context.Context, c *closing, sign <-chan struct{}) error {
 	wait := func(ctx context.Context) error {
 		select {
 		case <-sign:
@@ -352,8 +352,8 @@ func (f *fileSystem) awaitSign(ctx context.Context, c *closing, sign <-chan stru
 // asked answers a server that is about to refuse somebody because of this mount's open files or locks.
 // It returns once those whose last close has returned are finished and unlocked.
 func (f *fileSystem) asked(ctx context.Context, q *api.Question) {
-	defer f.keepFromExpiry(ctx, q.GetExpiring())
-	ids := f.locks.filesOf(q.GetClaims())
+	defer f.files.keepFromExpiry(ctx, q.GetExpiring())
+	ids := f.locks.holders.filesOf(q.GetClaims())
 	// From here on a release of those claims is committed. The servers ask again if this fails.
 	_ = f.conn.Yield(ctx, q.GetClaims()...)
 	for _, id := range q.GetFiles() {
@@ -376,8 +376,8 @@ func (f *fileSystem) asked(ctx context.Context, q *api.Question) {
 		return
 	}
 	if q.GetAll() {
-		_ = f.awaitAllCloses(ctx)
+		_ = f.files.awaitAllCloses(ctx)
 	} else {
-		_ = f.awaitCloses(conn.WithoutTimeout(ctx), ids...)
+		_ = f.files.awaitCloses(conn.WithoutTimeout(ctx), ids...)
 	}
 }

@@ -16,29 +16,29 @@ import (
 )
 
 // locksOf says which locks the writes to a file may depend on, without asking a server.
-func (f *fileSystem) locksOf(file *openFile) write.Locks {
-	locks := write.Locks{UnderLock: f.locks.inUse()}
+func (f *fileLocks) locksOf(file *openFile) write.Locks {
+	locks := write.Locks{UnderLock: f.holders.inUse()}
 	f.table.locked(func() {
 		for n := range file.nodes {
-			locks.Locked = locks.Locked || f.locks.isLocked(n.id) || n.has(func(h *handle) bool { return h.locker })
+			locks.Locked = locks.Locked || f.holders.isLocked(n.id) || n.has(func(h *handle) bool { return h.locker })
 		}
 	})
 	return locks
 }
 
 // relock is write.Options.Relock. It runs under the file's mu.
-func (f *fileSystem) relock(ctx context.Context, file *openFile, restored *api.Ref) (write.Locks, bool, error) {
+func (f *fileLocks) relock(ctx context.Context, file *openFile, restored *api.Ref) (write.Locks, bool, error) {
 	// Its programs may have released a lock that the unsaved writes depend on.
 	locks := write.Locks{Locked: file.outlivedLock}
 	if locks.Locked {
 		return locks, false, nil
 	}
 	id := file.first.id
-	f.table.locked(func() { f.directLocks(file, restored) })
-	owners, spares := f.locks.useAll(id)
+	f.table.locked(func() { f.files.directLocks(file, restored) })
+	owners, spares := f.holders.useAll(id)
 	defer func() {
 		for o := range owners {
-			f.locks.done(o)
+			f.holders.done(o)
 		}
 	}()
 	for _, lock := range spares { // A spare would be granted on the old file.
@@ -48,14 +48,14 @@ func (f *fileSystem) relock(ctx context.Context, file *openFile, restored *api.R
 	}
 	for o, h := range owners {
 		switch {
-		case h == nil || !f.locks.holdsAny(o):
+		case h == nil || !f.holders.holdsAny(o):
 		case o.file.id == id:
 			locks.Locked = true
 			if err := f.moveLock(ctx, o, restored); err != nil {
 				return locks, false, unmoved(err)
 			}
 		default:
-			_, err := f.look(ctx, h.node)
+			_, err := f.names.look(ctx, h.node)
 			if err != nil && !isGone(err) {
 				return f.locksOf(file), false, unmoved(err)
 			}
@@ -67,8 +67,8 @@ func (f *fileSystem) relock(ctx context.Context, file *openFile, restored *api.R
 
 // seekRestored comes before a lock of a file that another client has removed. If that is back, and open for writing
 // here, it goes on there, so that the lock shows the newest bytes.
-func (f *fileSystem) seekRestored(ctx context.Context, n *node) error {
-	file, err := f.lockFile(ctx, n)
+func (f *fileLocks) seekRestored(ctx context.Context, n *node) error {
+	file, err := f.files.lockFile(ctx, n)
 	if file == nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (f *fileSystem) seekRestored(ctx context.Context, n *node) error {
 	if !file.announced {
 		o.Stage = api.Save_RESTING
 	}
-	return unmoved(f.save(ctx, file, o))
+	return unmoved(f.files.save(ctx, file, o))
 }
 
 // unmoved returns the failure of a save whose locks could not be moved. After a refusal it goes on, to the trash.
@@ -93,7 +93,7 @@ func unmoved(err error) error {
 
 // directLocks has later requests for locks of a file go to what a restore has made of it.
 // It runs under the table's mutex.
-func (f *fileSystem) directLocks(file *openFile, restored *api.Ref) {
+func (f *openFiles) directLocks(file *openFile, restored *api.Ref) {
 	for _, n := range f.table.open[file.first.id] {
 		for h := range n.handles {
 			h.heir, h.heirless = restored, false
@@ -102,19 +102,19 @@ func (f *fileSystem) directLocks(file *openFile, restored *api.Ref) {
 }
 
 // moveLock takes all that an owner holds to another file, unless somebody is in the way.
-func (f *fileSystem) moveLock(ctx context.Context, o *owner, to *api.Ref) error {
+func (f *fileLocks) moveLock(ctx context.Context, o *owner, to *api.Ref) error {
 	if err := o.lock.MoveTo(ctx, to); err != nil {
 		return err
 	}
-	for _, r := range f.locks.heldHere(o) {
+	for _, r := range f.holders.heldHere(o) {
 		if err := o.lock.Acquire(ctx, conn.LockRequest{Base: to, Path: "/", Range: r}); err != nil {
 			return err
 		}
 		released := []*api.LockRange{r} // The owner may have given some of it up meanwhile.
-		for _, held := range f.locks.heldHere(o) {
+		for _, held := range f.holders.heldHere(o) {
 			released = lockranges.Without(released, held)
 		}
-		f.locks.unlockHere(o, r)
+		f.holders.unlockHere(o, r)
 		var err error
 		for _, r := range released {
 			err = errors.Join(err, o.lock.Release(ctx, r))

@@ -16,7 +16,7 @@ var errRestored = fmt.Errorf("a directory above it has been restored, and has ot
 // checkHeir follows a lock through a handle whose file has left the tree. If the file was removed, the lock is on it, as
 // it would be on a local disk. But after the restore of a directory above it, the lock is on its heir. A lock vouches
 // for the newest bytes, so it fails unless the heir has those of the handle.
-func (f *fileSystem) checkHeir(ctx context.Context, h *handle) error {
+func (f *fileLocks) checkHeir(ctx context.Context, h *handle) error {
 	var heir sight
 	err := f.atLocksOf(ctx, h, func(file *api.Ref) error {
 		answer, err := f.askServer(ctx, &api.Stat{Base: file, Paths: []string{"/"}, AsIs: true})

@@ -250,7 +250,7 @@ func (r *rig) mount(config Config) mounted {
 func (m mounted) node(path string) *node {
 	n := m.fs.table.node(fuse.FUSE_ROOT_ID)
 	for name := range strings.SplitSeq(path, "/") {
-		n = m.fs.childOf(n, name)
+		n = m.fs.names.childOf(n, name)
 	}
 	return n
 }
@@ -258,20 +258,20 @@ func (m mounted) node(path string) *node {
 // onlyFile returns the one file that is open for writing.
 func (m mounted) onlyFile() *openFile {
 	m.fs.asked(m.fs.ctx, &api.Question{All: true})
-	return m.fs.allFiles()[0]
+	return m.fs.files.allFiles()[0]
 }
 
 // attend runs the timers of a mount's open files now.
 func (m mounted) attend() {
-	for _, file := range m.fs.allFiles() {
-		m.fs.attend(file)
+	for _, file := range m.fs.files.allFiles() {
+		m.fs.files.attend(file)
 	}
 }
 
 // stall holds the mount's open files as a save does while the store is out.
 func (m mounted) stall() (resume func()) {
 	m.fs.asked(m.fs.ctx, &api.Question{All: true})
-	files := m.fs.allFiles()
+	files := m.fs.files.allFiles()
 	for _, file := range files {
 		file.mu.Lock()
 	}
@@ -285,11 +285,11 @@ func (m mounted) stall() (resume func()) {
 // lookAt has a mount's one open file catch up, as a lookup of it does.
 func (r *rig) lookAt(m mounted) {
 	r.Helper()
-	m.fs.keepTrack(m.onlyFile())
-	s, err := m.fs.look(r.Context(), m.onlyFile().first)
+	m.fs.files.keepTrack(m.onlyFile())
+	s, err := m.fs.names.look(r.Context(), m.onlyFile().first)
 	if !isGone(err) {
 		r.ok(err)
-		r.ok(m.fs.settleWriters(r.Context(), s))
+		r.ok(m.fs.files.settleWriters(r.Context(), s))
 	}
 }
 

@@ -57,7 +57,7 @@ func (h *handle) hasOutput() bool {
 }
 
 // stays is write.Options.Stays.
-func (f *fileSystem) stays(file *openFile) (stays bool) {
+func (f *openFiles) stays(file *openFile) (stays bool) {
 	f.table.locked(func() {
 		for h := range file.roles() {
 			stays = stays || h.hasOutput()
@@ -67,7 +67,7 @@ func (f *fileSystem) stays(file *openFile) (stays bool) {
 }
 
 // permitChange comes before a change through h that neither appends nor empties.
-func (f *fileSystem) permitChange(h *handle) (err error) {
+func (f *fileCalls) permitChange(h *handle) (err error) {
 	f.table.locked(func() {
 		if h.role.Outrun {
 			err = errReplaced
@@ -77,7 +77,7 @@ func (f *fileSystem) permitChange(h *handle) (err error) {
 }
 
 // noteResize follows a truncation through h. Like noteWrite, it runs under the file's mu.
-func (f *fileSystem) noteResize(h *handle, size uint64) {
+func (f *fileCalls) noteResize(h *handle, size uint64) {
 	f.noteChange(h)
 	f.table.locked(func() {
 		if size == 0 { // The content is this mount's own again, and all its handles share that.
@@ -90,11 +90,11 @@ func (f *fileSystem) noteResize(h *handle, size uint64) {
 }
 
 // noteWrite comes before a write at an offset.
-func (f *fileSystem) noteWrite(h *handle) {
+func (f *fileCalls) noteWrite(h *handle) {
 	f.noteChange(h)
 	f.table.locked(func() {
 		now := unguarded
-		if f.locks.isLocked(h.node.id) {
+		if f.locks.holders.isLocked(h.node.id) {
 			now = guarded
 		}
 		h.role.Wrote = max(h.role.Wrote, now)
@@ -102,7 +102,7 @@ func (f *fileSystem) noteWrite(h *handle) {
 }
 
 // noteChange has what the file holds go to the trash before a handle first overwrites any of it.
-func (f *fileSystem) noteChange(h *handle) {
+func (f *fileCalls) noteChange(h *handle) {
 	if !h.changed {
 		h.changed = true
 		h.file.bytes.Reopened()
@@ -118,13 +118,13 @@ func (file *openFile) noteDisplaced() {
 
 // hasLost reports whether what h has written is known to have been displaced. What it has handed over, by the release
 // of a lock, does not count. It runs under the table's mutex.
-func (f *fileSystem) hasLost(h *handle) bool {
-	owns := h.role.Wrote == unguarded || (h.role.Wrote == guarded && f.locks.isLocked(h.node.id))
+func (f *fileCalls) hasLost(h *handle) bool {
+	owns := h.role.Wrote == unguarded || (h.role.Wrote == guarded && f.locks.holders.isLocked(h.node.id))
 	return h.role.Lost || (h.file.displaced && owns)
 }
 
 // checkOwner ends the close of h. It fails if the tree does not have h's output, or not whole. It runs under the file's mu.
-func (f *fileSystem) checkOwner(ctx context.Context, h *handle) error {
+func (f *fileCalls) checkOwner(ctx context.Context, h *handle) error {
 	file, lost := h.file, false
 	f.table.locked(func() { lost = f.hasLost(h) })
 	if lost {
@@ -134,7 +134,7 @@ func (f *fileSystem) checkOwner(ctx context.Context, h *handle) error {
 	if file.state != clean || file.displaced || !file.bytes.HasHoles() {
 		return nil
 	}
-	if err := f.save(ctx, file, write.SaveOptions{}); err != nil { // Others may have filled them.
+	if err := f.files.save(ctx, file, write.SaveOptions{}); err != nil { // Others may have filled them.
 		return mayYetHappen(err)
 	}
 	if file.state != clean || file.displaced || !file.bytes.HasHoles() {
@@ -150,7 +150,7 @@ func (f *fileSystem) checkOwner(ctx context.Context, h *handle) error {
 
 // staysBehind reports whether s has replaced a file that a lock through h must leave as it is, because another handle
 // is writing that with no regard for locks.
-func (f *fileSystem) staysBehind(file *openFile, h *handle, s sight) (stays bool) {
+func (f *openFiles) staysBehind(file *openFile, h *handle, s sight) (stays bool) {
 	f.table.locked(func() {
 		if s.GetBorn() == file.first.at.GetBorn() {
 			return
@@ -165,7 +165,7 @@ func (f *fileSystem) staysBehind(file *openFile, h *handle, s sight) (stays bool
 }
 
 // followLock takes a file on to the sight that a lock through h has brought. It runs under the file's mu.
-func (f *fileSystem) followLock(ctx context.Context, h *handle, file *openFile, s sight) error {
+func (f *openFiles) followLock(ctx context.Context, h *handle, file *openFile, s sight) error {
 	isSuccessor := func() bool {
 		at := f.table.stateOf(file.first).at
 		return s.id() == at.id() && s.GetBorn() > at.GetBorn()
@@ -190,7 +190,7 @@ func (f *fileSystem) followLock(ctx context.Context, h *handle, file *openFile, 
 }
 
 // leaveContent readies a file for the content that has replaced its own, which the trash has. It runs under the file's mu.
-func (f *fileSystem) leaveContent(file *openFile) {
+func (f *openFiles) leaveContent(file *openFile) {
 	file.bytes.Leave()
 	file.state = clean
 	f.table.locked(func() {

@@ -91,43 +91,43 @@ func (e edits) metadata(a attrs) *api.Metadata {
 }
 
 // SetAttr commits, unless the file has writes to save: then the change goes with them. A change of size saves them.
-func (f *fileSystem) SetAttr(signal <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+func (f *fileCalls) SetAttr(signal <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	number, _ := in.GetFh() // No handle has the number 0.
-	c := f.changingThrough(signal, in.Caller, f.table.handle(number))
+	c := f.files.changingThrough(signal, in.Caller, f.table.handle(number))
 	n := f.table.node(in.NodeId)
 	err := noRoom(f.setAttr(conn.WaitingForRoom(c, roomWait), n, in))
 	out.SetTimeout(f.describe(n, &out.Attr))
 	return c.end(err)
 }
 
-func (f *fileSystem) setAttr(ctx context.Context, n *node, in *fuse.SetAttrIn) error {
-	if in.Valid&(fuse.FATTR_SIZE|fuse.FATTR_FH) == fuse.FATTR_SIZE && f.protectedFrom(n, in.Caller) {
+func (f *fileCalls) setAttr(ctx context.Context, n *node, in *fuse.SetAttrIn) error {
+	if in.Valid&(fuse.FATTR_SIZE|fuse.FATTR_FH) == fuse.FATTR_SIZE && f.names.protectedFrom(n, in.Caller) {
 		return syscall.EACCES
 	}
-	if err := f.awaitFinishes(ctx); err != nil {
+	if err := f.files.awaitFinishes(ctx); err != nil {
 		return err
 	}
 	// A later write-back would stamp the file again. During a truncation Linux lets none through.
 	if file := f.table.stateOf(n).file; file != nil && in.Valid&(fuse.FATTR_MTIME|fuse.FATTR_SIZE) == fuse.FATTR_MTIME {
-		f.collectPages(file)
+		f.files.collectPages(file)
 	}
 	if done, err := f.setAttrOfOpen(ctx, n, in); done || err != nil {
 		return err
 	}
 	var e edits
 	e.note(in)
-	if err := f.renewMode(ctx, n, e); err != nil {
+	if err := f.names.renewMode(ctx, n, e); err != nil {
 		return err
 	}
 	change := e.metadata(f.table.stateOf(n).attrs)
 	if size, ok := in.GetSize(); ok {
 		return f.truncateByName(ctx, n, size, change)
 	}
-	return f.update(ctx, n, change, func(a *attrs) { *a = e.over(*a) })
+	return f.names.update(ctx, n, change, func(a *attrs) { *a = e.over(*a) })
 }
 
 // setAttrOfOpen reports false if the change is not one for the file's writers to make.
-func (f *fileSystem) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAttrIn) (bool, error) {
+func (f *fileCalls) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAttrIn) (bool, error) {
 	size, resized := in.GetSize()
 	concerned := func() (is bool) {
 		f.table.locked(func() {
@@ -138,7 +138,7 @@ func (f *fileSystem) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAtt
 	if !concerned() {
 		return false, nil
 	}
-	file, err := f.lockFile(ctx, n)
+	file, err := f.files.lockFile(ctx, n)
 	if file == nil {
 		return false, err
 	}
@@ -166,7 +166,7 @@ func (f *fileSystem) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAtt
 		}
 		f.noteResize(h, size)
 	}
-	f.edit(file, func(e *edits) { e.note(in) })
+	f.files.edit(file, func(e *edits) { e.note(in) })
 	state := f.table.stateOf(n)
 	var set edits
 	set.note(in)
@@ -176,9 +176,9 @@ func (f *fileSystem) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAtt
 	}
 	switch {
 	case resized && size == 0 && file.displaced:
-		err = f.save(ctx, file, write.SaveOptions{}) // That takes the name back.
+		err = f.files.save(ctx, file, write.SaveOptions{}) // That takes the name back.
 	case resized || file.state == failed || file.state == setAside:
-		err = f.step(ctx, file, onPublish)
+		err = f.files.step(ctx, file, onPublish)
 	}
 	if resized {
 		return true, f.afterResize(file, before, err)
@@ -187,7 +187,7 @@ func (f *fileSystem) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAtt
 }
 
 // truncateByName leaves the file whole, since no close follows.
-func (f *fileSystem) truncateByName(ctx context.Context, n *node, size uint64, change *api.Metadata) error {
+func (f *fileCalls) truncateByName(ctx context.Context, n *node, size uint64, change *api.Metadata) error {
 	if size > api.MaxFile {
 		return syscall.EFBIG
 	}
@@ -196,14 +196,14 @@ func (f *fileSystem) truncateByName(ctx context.Context, n *node, size uint64, c
 	if size > at.GetSize() {
 		i.size = size
 	}
-	if err := f.permit(ctx, n, i); err != nil {
+	if err := f.names.permit(ctx, n, i); err != nil {
 		return err
 	}
 	if err := f.permitClone(ctx, n); err != nil {
 		return err
 	}
 	opened := func(*api.Metadata) *api.Opened { return f.ownedAs(n) }
-	bytes := f.files.Open(targetOf(at), write.Options{Spool: f.Spool, Settle: true, Opened: opened})
+	bytes := f.files.writes.Open(targetOf(at), write.Options{Spool: f.Spool, Settle: true, Opened: opened})
 	defer bytes.Close()
 	if err := bytes.Truncate(ctx, int64(size)); err != nil {
 		return err
@@ -215,11 +215,11 @@ func (f *fileSystem) truncateByName(ctx context.Context, n *node, size uint64, c
 	if err != nil || saved.Displaced {
 		return err
 	}
-	return f.advance(ctx, n, sight{saved.Entry, saved.Path, saved.Version})
+	return f.files.advance(ctx, n, sight{saved.Entry, saved.Path, saved.Version})
 }
 
 // renewMode learns n's latest mode, if e is about to take the set-id bits off it. Only a whole mode can be sent.
-func (f *fileSystem) renewMode(ctx context.Context, n *node, e edits) error {
+func (f *fileNames) renewMode(ctx context.Context, n *node, e edits) error {
 	if !e.derivesMode(f.table.stateOf(n).attrs) {
 		return nil
 	}
@@ -231,12 +231,12 @@ func (f *fileSystem) renewMode(ctx context.Context, n *node, e edits) error {
 
 // update commits a change of n's attributes. Apply makes the same change to a node that does not show the
 // entry as it is now, since it has older bytes or has been unlinked.
-func (f *fileSystem) update(ctx context.Context, n *node, change *api.Metadata, apply func(*attrs)) error {
+func (f *fileNames) update(ctx context.Context, n *node, change *api.Metadata, apply func(*attrs)) error {
 	return f.sendUpdate(ctx, n, &api.Update{Metadata: change}, apply)
 }
 
 // sendUpdate is update for one that may have conditions. It fills in the rest.
-func (f *fileSystem) sendUpdate(ctx context.Context, n *node, update *api.Update, apply func(*attrs)) error {
+func (f *fileNames) sendUpdate(ctx context.Context, n *node, update *api.Update, apply func(*attrs)) error {
 	update.Path, update.Opened = "/", f.ownedAs(n)
 	op := &api.Op{Base: f.refOf(n), Op: &api.Op_Update{Update: update}}
 	var displaced *node
@@ -259,7 +259,7 @@ func (f *fileSystem) sendUpdate(ctx context.Context, n *node, update *api.Update
 }
 
 // learn tells n, and the nodes that share its writers, of a later sight. It runs under the table's mutex.
-func (f *fileSystem) learn(n *node, s sight) {
+func (f *fileNames) learn(n *node, s sight) {
 	a := attrsOf(s.Entry, f.owner)
 	n.learn(s, a)
 	if n.file != nil {

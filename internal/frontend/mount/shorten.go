@@ -18,7 +18,7 @@ import (
 )
 
 // shorten tells the kernel the size of a node that is open for appends, if that has fallen.
-func (f *fileSystem) shorten(ctx context.Context, n *node, thread uint32) error {
+func (f *fileNames) shorten(ctx context.Context, n *node, thread uint32) error {
 	t, name := f.table, ".coppice-size-"+rand.Text()
 	due := false
 	t.locked(func() {

@@ -38,7 +38,7 @@ func TestASignalEndsALookupThatOtherwiseWaitsThroughAnOutage(t *testing.T) {
 		go func() { exit <- cmd.Wait() }()
 		stacks := make([]byte, 8<<20)
 		for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(10 * time.Millisecond) {
-			if bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("(*fileSystem).find(")) {
+			if bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("(*fileNames).find(")) {
 				return cmd.Process, exit
 			}
 			if time.Now().After(deadline) {
@@ -89,7 +89,7 @@ func TestALookupThatWaitsForASaveCanBeKilled(t *testing.T) {
 func (r *rig) lockRequest(m mounted, name string) *fuse.LkIn {
 	h := &handle{}
 	r.stat(m.at(name))
-	m.fs.table.locked(func() { m.fs.addHandle(h, m.fs.table.child(m.fs.table.nodes[fuse.FUSE_ROOT_ID], name)) })
+	m.fs.table.locked(func() { m.fs.calls.addHandle(h, m.fs.table.child(m.fs.table.nodes[fuse.FUSE_ROOT_ID], name)) })
 	lk := fuse.FileLock{End: math.MaxInt64, Typ: unix.F_WRLCK}
 	return &fuse.LkIn{InHeader: fuse.InHeader{NodeId: h.node.number}, Fh: h.number, LkFlags: fuse.LK_FLOCK, Lk: lk}
 }
@@ -131,7 +131,7 @@ func TestASignalEndsAWaitForALock(t *testing.T) {
 			earlier := r.lockRequest(m, "lock")
 			r.answers(m.fs.SetLk(nil, earlier), fuse.OK)
 			line.Cut()
-			m.fs.released(earlier.NodeId, earlier.Fh)
+			m.fs.files.released(earlier.NodeId, earlier.Fh)
 		},
 		"whose mode changes in an outage": func(r *rig, m mounted, in *fuse.LkIn, line *servertest.Line) {
 			shared := *in
@@ -190,10 +190,10 @@ func TestAReleaseThatASignalLeftRunningDoesNotTakeALaterLock(t *testing.T) {
 	other := r.other.NewLock(client.Flock)
 	r.fails(other.Acquire(t.Context(), "/lock", client.LockOptions{Shared: true}), client.ErrBusy)
 
-	m.fs.released(in.NodeId, in.Fh)
+	m.fs.files.released(in.NodeId, in.Fh)
 	r.awaitReleases(m)
 	r.ok(other.Acquire(t.Context(), "/lock", client.LockOptions{}))
-	if m.fs.locks.inUse() {
+	if m.fs.locks.holders.inUse() {
 		t.Error("the owner is still in the table")
 	}
 }
@@ -218,7 +218,7 @@ func TestALateReleaseLeavesTheNextOwnerItsLock(t *testing.T) {
 		in.Lk.Typ = unix.F_RDLCK
 		r.answers(m.fs.SetLk(nil, in), fuse.OK)
 	}
-	m.fs.released(first.NodeId, first.Fh)
+	m.fs.files.released(first.NodeId, first.Fh)
 	r.awaitReleases(m)
 	r.fails(r.other.NewLock(client.Flock).Acquire(t.Context(), "/f", client.LockOptions{}), client.ErrBusy)
 }
@@ -244,7 +244,7 @@ func TestAChangeThatASignalEndsMayHaveHappenedAndItsBytesAreSavedLater(t *testin
 	stacks := make([]byte, 16<<20)
 	r.await("the timer's save has begun", func() bool {
 		return slices.ContainsFunc(bytes.Split(stacks[:runtime.Stack(stacks, true)], []byte("\n\n")), func(stack []byte) bool {
-			return bytes.Contains(stack, []byte("(*fileSystem).save(")) && bytes.Contains(stack, []byte(t.Name()))
+			return bytes.Contains(stack, []byte("(*openFiles).save(")) && bytes.Contains(stack, []byte(t.Name()))
 		})
 	})
 
@@ -252,12 +252,12 @@ func TestAChangeThatASignalEndsMayHaveHappenedAndItsBytesAreSavedLater(t *testin
 		c := m.fs.begin(signalled, 0, syscall.ETIMEDOUT)
 		return c.end(request(c))
 	}
-	timedOut, file := fuse.Status(syscall.ETIMEDOUT), m.fs.allFiles()[0]
+	timedOut, file := fuse.Status(syscall.ETIMEDOUT), m.fs.files.allFiles()[0]
 	r.answers(giveUp(func(ctx context.Context) error {
-		return m.fs.remove(ctx, fuse.Caller{}, m.fs.table.node(root.NodeId), "other", api.Kind_FILE)
+		return m.fs.names.remove(ctx, fuse.Caller{}, m.fs.table.node(root.NodeId), "other", api.Kind_FILE)
 	}), timedOut)
-	r.answers(giveUp(func(ctx context.Context) error { return m.fs.saveForProgram(ctx, file, onClose) }), timedOut)
-	m.fs.released(made.NodeId, made.Fh)
+	r.answers(giveUp(func(ctx context.Context) error { return m.fs.calls.saveForProgram(ctx, file, onClose) }), timedOut)
+	m.fs.files.released(made.NodeId, made.Fh)
 	r.kept(m, "result")
 
 	line.Mend()
@@ -286,7 +286,7 @@ func TestOnlyASignalThatIsMeantToEndAProgramEndsItsLookup(t *testing.T) {
 		r.ok(shell.Start())
 		exit := make(chan error, 1)
 		go func() { exit <- shell.Wait() }()
-		r.await("the lookup waits", func() bool { return isRunning(").Lookup(", "(*fileSystem).find(") })
+		r.await("the lookup waits", func() bool { return isRunning(").Lookup(", "(*fileNames).find(") })
 		r.ok(shell.Process.Signal(story.first))
 		r.await("the signal is judged", func() bool { return len(exit) > 0 || isRunning("beginHeeding", "retry.Sleep") })
 		if story.then == 0 {
@@ -313,7 +313,7 @@ func TestOnlyASignalThatIsMeantToEndAProgramEndsItsChange(t *testing.T) {
 		line.Cut()
 		shell := exec.Command("sh", "-c", `trap : CHLD URG USR1 TERM; test -e "$0"`, m.at("a"))
 		r.ok(shell.Start())
-		r.await("the lookup waits", func() bool { return isRunning(").Lookup(", "(*fileSystem).find(") })
+		r.await("the lookup waits", func() bool { return isRunning(").Lookup(", "(*fileNames).find(") })
 		r.ok(shell.Process.Signal(signal))
 		header := fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID, Caller: fuse.Caller{Pid: uint32(shell.Process.Pid)}}
 		status := make(chan fuse.Status, 1)

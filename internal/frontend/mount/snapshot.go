@@ -163,14 +163,14 @@ type listingRecord struct {
 func sightOfTarget(t write.Target) sight { return sight{t.Entry, t.Path, t.Version} }
 
 // freeze is for a mount whose device is paused. Unless it fails, no file changes until thaw is called.
-func (f *fileSystem) freeze(ctx context.Context, bytes *os.File) (_ *snapshot, thaw func(), err error) {
+func (f *handover) freeze(ctx context.Context, bytes *os.File) (_ *snapshot, thaw func(), err error) {
 	if f.conn.Fenced() {
 		return nil, nil, client.ErrLockLost
 	}
-	if err := errors.Join(f.awaitAllCloses(ctx), f.locks.awaitReleases(ctx), f.conn.YieldAll(ctx)); err != nil {
+	if err := errors.Join(f.files.awaitAllCloses(ctx), f.locks.holders.awaitReleases(ctx), f.conn.YieldAll(ctx)); err != nil {
 		return nil, nil, err
 	}
-	files := f.allFiles()
+	files := f.files.allFiles()
 	thaw, err = f.saveAndLock(ctx, files)
 	defer func(thaw func()) {
 		if err != nil {
@@ -204,21 +204,21 @@ func (f *fileSystem) freeze(ctx context.Context, bytes *os.File) (_ *snapshot, t
 	if s.Deletes, err = f.deletes.Save(); err != nil {
 		return nil, nil, err
 	}
-	for number, value := range f.listings.Range {
+	for number, value := range f.names.listings.Range {
 		s.Listings = append(s.Listings, recordListing(number.(uint64), value.(*listing)))
 	}
 	return s, thaw, nil
 }
 
 // saveAndLock saves the files side by side, and keeps their mutexes. Call unlock, even after a failure.
-func (f *fileSystem) saveAndLock(ctx context.Context, files []*openFile) (unlock func(), err error) {
+func (f *handover) saveAndLock(ctx context.Context, files []*openFile) (unlock func(), err error) {
 	locked, results := make(chan *openFile, len(files)), make(chan error)
 	save := func(file *openFile) error {
 		if err := file.mu.LockWithin(ctx); err != nil {
 			return err
 		}
 		locked <- file
-		return f.step(ctx, file, onPublish)
+		return f.files.step(ctx, file, onPublish)
 	}
 	for _, file := range files {
 		go func() { results <- save(file) }()
@@ -310,12 +310,12 @@ func recordNode(n *node) nodeRecord {
 }
 
 // recordLocks reports false if the servers may have other claims than those of the owners, and of so many writers.
-func (f *fileSystem) recordLocks(s *snapshot, claims int) (settled bool) {
+func (f *handover) recordLocks(s *snapshot, claims int) (settled bool) {
 	numberOf := func(h *handle) uint64 { return cmp.Or(h, new(handle)).number }
 	var locks []*conn.Lock
 	s.Owners = nil
-	f.locks.mu.Lock()
-	for _, file := range f.locks.files {
+	f.locks.holders.mu.Lock()
+	for _, file := range f.locks.holders.files {
 		for _, o := range file.owners {
 			locks = append(locks, o.lock)
 			s.Owners = append(s.Owners, ownerRecord{
@@ -327,7 +327,7 @@ func (f *fileSystem) recordLocks(s *snapshot, claims int) (settled bool) {
 			}
 		}
 	}
-	f.locks.mu.Unlock()
+	f.locks.holders.mu.Unlock()
 	for i, lock := range locks {
 		if !lock.Settled() {
 			return false
@@ -340,7 +340,7 @@ func (f *fileSystem) recordLocks(s *snapshot, claims int) (settled bool) {
 }
 
 // restore fills the tables of a mount that does not serve yet. Only start lets it act as the old process did.
-func (f *fileSystem) restore(s *snapshot, bytes *os.File) (start func(), err error) {
+func (f *handover) restore(s *snapshot, bytes *os.File) (start func(), err error) {
 	if _, err := bytes.Seek(0, io.SeekStart); err != nil {
 		return nil, err
 	}
@@ -354,7 +354,7 @@ func (f *fileSystem) restore(s *snapshot, bytes *os.File) (start func(), err err
 	var starts []func()
 	for _, r := range s.Files {
 		file := restoreFile(r, nodes[r.First])
-		file.bytes, start, err = f.files.FromState(f.ctx, r.Bytes, bytes, f.writeOptions(file))
+		file.bytes, start, err = f.files.writes.FromState(f.ctx, r.Bytes, bytes, f.files.writeOptions(file))
 		if err != nil {
 			return nil, err
 		}
@@ -366,9 +366,9 @@ func (f *fileSystem) restore(s *snapshot, bytes *os.File) (start func(), err err
 			n.file.nodes[n] = true
 		}
 		if b := r.Body; b != nil {
-			n.body = f.newBody(sightOfTarget(b.At))
+			n.body = f.files.newBody(sightOfTarget(b.At))
 			if uint64(len(b.Inline)) == b.At.Entry.GetSize() {
-				f.fillBody(n.body, b.Inline)
+				f.calls.fillBody(n.body, b.Inline)
 			}
 		}
 		if p := r.Promise; p != nil {
@@ -376,7 +376,7 @@ func (f *fileSystem) restore(s *snapshot, bytes *os.File) (start func(), err err
 		}
 	}
 	for _, r := range s.Handles {
-		f.keepHandle(&handle{
+		f.calls.keepHandle(&handle{
 			number: r.Number, node: nodes[r.Node], file: files[r.File], flags: r.Flags, opener: r.Opener,
 			heir: r.Heir, direct: r.Direct, locker: r.Locker, closedByOpener: r.ClosedByOpener, heirless: r.Heirless,
 			mayContinue: r.MayContinue, role: r.Role,
@@ -386,7 +386,7 @@ func (f *fileSystem) restore(s *snapshot, bytes *os.File) (start func(), err err
 		l := f.restoreListing(r)
 		l.node = nodes[r.Node]
 		t.openDirs[l.node.id] = append(t.openDirs[l.node.id], l.node)
-		f.listings.Store(r.Handle, l)
+		f.names.listings.Store(r.Handle, l)
 	}
 	_ = f.deletes.Load(s.Deletes) // Without it, removals are guarded as those whose listings are not known.
 	return func() {
@@ -394,7 +394,7 @@ func (f *fileSystem) restore(s *snapshot, bytes *os.File) (start func(), err err
 			f.conn.Assume(s.Identity)
 		}
 		f.conn.Saw(s.Seen)
-		f.startLeases()
+		f.host.startLeases()
 		for _, start := range starts {
 			start()
 		}
@@ -403,12 +403,12 @@ func (f *fileSystem) restore(s *snapshot, bytes *os.File) (start func(), err err
 }
 
 // resume takes up the locks, and the work that was going on in the background.
-func (f *fileSystem) resume(s *snapshot, files []*openFile) {
+func (f *handover) resume(s *snapshot, files []*openFile) {
 	t := f.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, r := range s.Owners {
-		file, id := f.locks.fileOf(r.File), ownerID{r.ID, r.Flock, t.handles[r.OpenFile]}
+		file, id := f.locks.holders.fileOf(r.File), ownerID{r.ID, r.Flock, t.handles[r.OpenFile]}
 		lock := f.conn.AssumeLock(r.Flock, r.Claim, append(r.User, conn.NoUser)[0], r.Held)
 		file.owners[id] = &owner{ownerID: id, file: file, lock: lock, handle: t.handles[r.Handle], here: r.Here, hasLocker: true}
 		if r.Unheard != 0 {
@@ -418,7 +418,7 @@ func (f *fileSystem) resume(s *snapshot, files []*openFile) {
 		}
 	}
 	for _, file := range files {
-		f.register(file.first, file)
+		f.files.register(file.first, file)
 	}
 	for _, n := range t.nodes {
 		if n.stale {
@@ -478,7 +478,7 @@ func recordListing(handle uint64, l *listing) listingRecord {
 	return r
 }
 
-func (f *fileSystem) restoreListing(r listingRecord) *listing {
+func (f *handover) restoreListing(r listingRecord) *listing {
 	l := &listing{dir: sightOfTarget(r.Dir), dots: r.Dots, visit: r.Visit, offset: r.Offset, ended: r.Ended}
 	l.next, l.stop, l.cancel = func() (listed, error, bool) { return listed{}, nil, false }, func() {}, func() {}
 	for _, e := range r.Rest {

@@ -79,7 +79,7 @@ var rules = [...]struct {
 }
 
 // step does what the rules say about an event. It runs under the file's mu.
-func (f *fileSystem) step(ctx context.Context, file *openFile, e event) error {
+func (f *openFiles) step(ctx context.Context, file *openFile, e event) error {
 	err := f.act(ctx, file, e)
 	if e != onTimer {
 		f.noteFailure(file, err)
@@ -87,7 +87,7 @@ func (f *fileSystem) step(ctx context.Context, file *openFile, e event) error {
 	return err
 }
 
-func (f *fileSystem) act(ctx context.Context, file *openFile, e event) error {
+func (f *openFiles) act(ctx context.Context, file *openFile, e event) error {
 	switch rules[file.state].on[e] {
 	case announce:
 		if !file.bytes.Named() && (file.written || !file.readToo) {
@@ -135,7 +135,7 @@ func (f *fileSystem) act(ctx context.Context, file *openFile, e event) error {
 }
 
 // outlive comes before the release of a lock on a file that has no name. Its own save is still under that lock.
-func (f *fileSystem) outlive(ctx context.Context, file *openFile) error {
+func (f *openFiles) outlive(ctx context.Context, file *openFile) error {
 	if f.table.stateOf(file.first).gone != errRemoved && !file.displaced {
 		file.outlivedLock = true
 		return nil
@@ -149,7 +149,7 @@ func (f *fileSystem) outlive(ctx context.Context, file *openFile) error {
 
 // resend makes a kept save of a file that is still open, unless others have changed that since.
 // A refusal leaves it for the program's next sync or close, or for coppice resave.
-func (f *fileSystem) resend(ctx context.Context, file *openFile) error {
+func (f *openFiles) resend(ctx context.Context, file *openFile) error {
 	err := f.save(ctx, file, write.SaveOptions{Careful: true})
 	if unanswered(err) {
 		return err
@@ -158,19 +158,19 @@ func (f *fileSystem) resend(ctx context.Context, file *openFile) error {
 }
 
 // onlyAddsToLog reports whether a close may leave the file whole. With many appenders it would otherwise never be.
-func (f *fileSystem) onlyAddsToLog(file *openFile) bool {
+func (f *openFiles) onlyAddsToLog(file *openFile) bool {
 	return !file.announced && file.bytes.OnlyAppended() && f.table.stateOf(file.first).at.GetSize() > 0
 }
 
 // withdrawName is write.Handle.Withdraw for a close. All is saved, so that does not wait through an outage.
-func (f *fileSystem) withdrawName(ctx context.Context, file *openFile, born uint64) {
+func (f *openFiles) withdrawName(ctx context.Context, file *openFile, born uint64) {
 	ctx, cancel := context.WithTimeout(ctx, maxWithdrawal)
 	defer cancel()
 	file.bytes.Withdraw(ctx, born)
 }
 
 // keepIfFailed follows a save whose bytes must not be left in memory alone.
-func (f *fileSystem) keepIfFailed(file *openFile, o write.SaveOptions, err error) error {
+func (f *openFiles) keepIfFailed(file *openFile, o write.SaveOptions, err error) error {
 	if err == nil {
 		return nil
 	}
@@ -189,7 +189,7 @@ func mayYetHappen(err error) error {
 }
 
 // withdraw sets a file aside. Those who open it from now on get what the tree has.
-func (f *fileSystem) withdraw(file *openFile) {
+func (f *openFiles) withdraw(file *openFile) {
 	file.state = setAside
 	file.manual = true
 	file.aside = file.unsaved
@@ -202,7 +202,7 @@ func (f *fileSystem) withdraw(file *openFile) {
 }
 
 // keepAside keeps a file that has been set aside again, if a mapping has changed it since.
-func (f *fileSystem) keepAside(file *openFile) {
+func (f *openFiles) keepAside(file *openFile) {
 	if file.aside != file.unsaved {
 		file.aside = file.unsaved
 		f.keep(file, api.Save_WRITING, errSetAside)
@@ -210,7 +210,7 @@ func (f *fileSystem) keepAside(file *openFile) {
 }
 
 // loseName follows an unlink of the file on this mount, or a rename over it.
-func (f *fileSystem) loseName(file *openFile, unlinked bool) {
+func (f *openFiles) loseName(file *openFile, unlinked bool) {
 	linked := false
 	f.table.locked(func() { linked = len(file.clones) > 0 })
 	switch {
@@ -227,11 +227,11 @@ func (f *fileSystem) loseName(file *openFile, unlinked bool) {
 
 // checkName finds out whether another client has removed or emptied a file since its last save. It makes nothing of one
 // that another file has been moved over: a program that publishes by a rename before it closes must expect that.
-func (f *fileSystem) checkName(ctx context.Context, file *openFile) {
+func (f *openFiles) checkName(ctx context.Context, file *openFile) {
 	if !file.written && !file.announced {
 		return
 	}
-	s, err := f.look(ctx, file.first)
+	s, err := f.names.look(ctx, file.first)
 	if err == nil {
 		f.withdrawName(ctx, file, s.GetBorn())
 		f.table.locked(func() { file.displaced = s.GetBorn() > file.bytes.Base().Entry.GetBorn() })

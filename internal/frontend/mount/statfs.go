@@ -29,7 +29,7 @@ func (c capacity) tighter(d capacity) capacity {
 
 // StatFs reports the quota with the least room, of those on and above the directory that is asked about.
 // If there is none, it reports the totals of the mount's root.
-func (f *fileSystem) StatFs(signal <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+func (f *fileNames) StatFs(signal <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	c := f.looking(signal, in.Pid)
 	bytes, entries, err := f.capacities(c, f.table.node(in.NodeId))
 	if err != nil {
@@ -43,7 +43,7 @@ func (f *fileSystem) StatFs(signal <-chan struct{}, in *fuse.InHeader, out *fuse
 	return c.end(nil)
 }
 
-func (f *fileSystem) capacities(ctx context.Context, n *node) (bytes, entries capacity, err error) {
+func (f *fileNames) capacities(ctx context.Context, n *node) (bytes, entries capacity, err error) {
 	root := f.table.node(fuse.FUSE_ROOT_ID)
 	s, err := f.look(ctx, n)
 	if isGone(err) {

@@ -30,7 +30,7 @@ import (
 )
 
 // spareSubmounts returns the answer to a LOOKUP that has failed with err, for which status is the usual answer.
-func (f *fileSystem) spareSubmounts(dir *node, name string, err error, status fuse.Status) fuse.Status {
+func (f *fileNames) spareSubmounts(dir *node, name string, err error, status fuse.Status) fuse.Status {
 	gone := isGone(err) || errors.Is(err, api.Code_NOT_FOUND) || errors.Is(err, api.Code_NOT_DIRECTORY)
 	exempt := status == fuse.EINTR && !kernel.Running().Before(6, 6)
 	if gone || exempt {

@@ -43,7 +43,7 @@ func (a attrs) admits(h *handle) bool { return openerOf(h).message().Admitted(a.
 
 // noteOpener is for a handle that n is about to get. An opener counts for as long as what they wrote may be unsaved.
 // Like the rest of this file, but for openedForSave and ownedAs, it runs under the table's mutex.
-func (f *fileSystem) noteOpener(n *node, h *handle) {
+func (f *fileCalls) noteOpener(n *node, h *handle) {
 	if len(n.handles) == 0 && n.file == nil {
 		n.openers = nil
 	}
@@ -53,7 +53,7 @@ func (f *fileSystem) noteOpener(n *node, h *handle) {
 }
 
 // opened describes n with all who have it open, or share its writers. It returns nil if there is nobody to check.
-func (f *fileSystem) opened(n *node, openers ...opener) *api.Opened {
+func (f *common) opened(n *node, openers ...opener) *api.Opened {
 	if n.file == nil {
 		openers = append(openers, n.openers...)
 	} else {
@@ -72,12 +72,12 @@ func (f *fileSystem) opened(n *node, openers ...opener) *api.Opened {
 }
 
 // shutsOut reports whether s is a successor that somebody who has n open may not reach.
-func (f *fileSystem) shutsOut(s sight, n *node) bool {
+func (f *openFiles) shutsOut(s sight, n *node) bool {
 	return s.GetBorn() != n.at.GetBorn() && !f.opened(n).Follows(s.Entry)
 }
 
 // openedForSave goes with a save of a file, which may change its attributes too.
-func (f *fileSystem) openedForSave(file *openFile, change *api.Metadata) (o *api.Opened) {
+func (f *openFiles) openedForSave(file *openFile, change *api.Metadata) (o *api.Opened) {
 	if !f.AllowOther || file.first == nil {
 		return nil
 	}
@@ -89,7 +89,7 @@ func (f *fileSystem) openedForSave(file *openFile, change *api.Metadata) (o *api
 }
 
 // ownedAs goes with a change that the kernel may have allowed only because its caller owns n.
-func (f *fileSystem) ownedAs(n *node) (o *api.Opened) {
+func (f *common) ownedAs(n *node) (o *api.Opened) {
 	f.table.locked(func() { o = f.opened(n, opener{n.attrs.owner, api.NeedToOwn}) })
 	return o
 }

@@ -59,7 +59,7 @@ type reply struct {
 	Snapshot *snapshot
 }
 
-func (f *fileSystem) terms(ctx context.Context) (terms, error) {
+func (f *handover) terms(ctx context.Context) (terms, error) {
 	token, err := f.Client.Whoami(ctx)
 	if err != nil && !errors.Is(err, api.Code_INVALID) { // Servers that ask for no token say that.
 		return terms{}, err
@@ -70,7 +70,7 @@ func (f *fileSystem) terms(ctx context.Context) (terms, error) {
 }
 
 // atSocket gives use the address of a mount's socket. That goes through /proc, since an address has to be short.
-func (f *fileSystem) atSocket(device uint64, use func(*net.UnixAddr) error) error {
+func (f *handover) atSocket(device uint64, use func(*net.UnixAddr) error) error {
 	if err := f.makeSpool(); err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func (f *fileSystem) atSocket(device uint64, use func(*net.UnixAddr) error) erro
 func (m *Mount) offer() error {
 	f := m.fs
 	var listener *net.UnixListener
-	err := f.atSocket(m.number, func(address *net.UnixAddr) (err error) {
+	err := f.handover.atSocket(m.number, func(address *net.UnixAddr) (err error) {
 		_ = os.Remove(address.Name) // It is of a mount that had this number before, or of the last process.
 		listener, err = net.ListenUnix("unix", address)
 		return err
@@ -104,12 +104,12 @@ func (m *Mount) offer() error {
 	listener.SetUnlinkOnClose(false)
 	context.AfterFunc(f.ctx, func() { _ = listener.Close() })
 	go func() {
-		for !f.handedOver.Load() {
+		for !f.handover.handedOver.Load() {
 			peer, err := listener.AcceptUnix()
 			if err != nil {
 				return
 			}
-			if err := f.handOver(peer); err != nil {
+			if err := f.handover.handOver(peer); err != nil {
 				f.Logger.Warn("another process has not taken the mount over", "error", err)
 			}
 		}
@@ -118,7 +118,7 @@ func (m *Mount) offer() error {
 }
 
 // handOver is the old process's side. It closes peer.
-func (f *fileSystem) handOver(peer *net.UnixConn) error {
+func (f *handover) handOver(peer *net.UnixConn) error {
 	ctx, cancel := context.WithTimeout(f.ctx, maxPause)
 	defer cancel()
 	_ = peer.SetDeadline(time.Now().Add(maxPause))
@@ -165,7 +165,7 @@ func (f *fileSystem) handOver(peer *net.UnixConn) error {
 	}
 
 	f.handedOver.Store(true)
-	f.close()
+	f.host.close()
 	defer f.device.Leave()
 	_ = peer.SetWriteDeadline(time.Time{})
 	_ = out.Encode(reply{}) // If the peer has died by now, so has the mount.
@@ -174,12 +174,12 @@ func (f *fileSystem) handOver(peer *net.UnixConn) error {
 	return nil
 }
 
-func (f *fileSystem) checkTerms(ctx context.Context, in *gob.Decoder) error {
+func (f *handover) checkTerms(ctx context.Context, in *gob.Decoder) error {
 	var theirs terms
 	if err := in.Decode(&theirs); err != nil {
 		return err
 	}
-	if root, _ := f.look(ctx, f.table.node(fuse.FUSE_ROOT_ID)); theirs.Root == root.path {
+	if root, _ := f.names.look(ctx, f.table.node(fuse.FUSE_ROOT_ID)); theirs.Root == root.path {
 		theirs.Root = f.Root // It may have been moved since it was mounted.
 	}
 	ours, err := f.terms(ctx)
@@ -193,7 +193,7 @@ func (f *fileSystem) checkTerms(ctx context.Context, in *gob.Decoder) error {
 }
 
 // sendDescriptors sends the device, and a local file for the bytes of files that have no name. It returns that file.
-func (f *fileSystem) sendDescriptors(peer *net.UnixConn) (*os.File, error) {
+func (f *handover) sendDescriptors(peer *net.UnixConn) (*os.File, error) {
 	bytes, err := os.CreateTemp(f.Spool, "spool-")
 	if err != nil {
 		return nil, err
@@ -226,7 +226,7 @@ func receiveDescriptors(peer *net.UnixConn) (device int, bytes *os.File, err err
 }
 
 // takeOver is the new process's side. It sets f.device.
-func (f *fileSystem) takeOver(ctx context.Context, dir string) (err error) {
+func (f *handover) takeOver(ctx context.Context, dir string) (err error) {
 	ours, err := f.terms(ctx)
 	if err != nil {
 		return err
@@ -251,12 +251,12 @@ func (f *fileSystem) takeOver(ctx context.Context, dir string) (err error) {
 	if err != nil {
 		return errors.Join(err, unix.Close(device))
 	}
-	f.device = fusedev.Adopt(dir, device, paused, f, f.options(), f.released)
+	f.host.adoptDevice(dir, device, paused)
 	return nil
 }
 
 // inherit returns once f has all that the old process had, and that has let go of it.
-func (f *fileSystem) inherit(peer *net.UnixConn, ours terms, bytes *os.File) (none fusedev.Paused, _ error) {
+func (f *handover) inherit(peer *net.UnixConn, ours terms, bytes *os.File) (none fusedev.Paused, _ error) {
 	in, out := gob.NewDecoder(peer), gob.NewEncoder(peer)
 	var first, verdict reply
 	if err := errors.Join(out.Encode(ours), in.Decode(&first)); err != nil {

@@ -63,7 +63,7 @@ func (m *relay) start(config Config) (err error) {
 func (m *relay) dieBeforeTheVerdict() {
 	f := m.fs
 	var listener *net.UnixListener
-	m.ok(f.atSocket(m.current.number, func(address *net.UnixAddr) (err error) {
+	m.ok(f.handover.atSocket(m.current.number, func(address *net.UnixAddr) (err error) {
 		m.ok(os.Remove(address.Name))
 		listener, err = net.ListenUnix("unix", address)
 		return err
@@ -77,17 +77,17 @@ func (m *relay) dieBeforeTheVerdict() {
 		}
 		defer peer.Close()
 		in := gob.NewDecoder(peer)
-		bytes, errSend := f.sendDescriptors(peer)
-		errTerms := f.checkTerms(f.ctx, in)
+		bytes, errSend := f.handover.sendDescriptors(peer)
+		errTerms := f.handover.checkTerms(f.ctx, in)
 		paused, errPause := f.device.Pause(f.ctx)
-		s, _, err := f.freeze(f.ctx, bytes)
+		s, _, err := f.handover.freeze(f.ctx, bytes)
 		if err := errors.Join(errSend, errTerms, errPause, err, bytes.Close()); err != nil {
 			return err
 		}
 		s.Device = paused
 		defer f.device.Leave()
 		defer f.close()
-		f.handedOver.Store(true)
+		f.handover.handedOver.Store(true)
 		return errors.Join(gob.NewEncoder(peer).Encode(reply{Snapshot: s}), f.Client.Close())
 	}
 	go func() {
@@ -136,9 +136,9 @@ func TestProgramsKeepAllThatTheyHaveThroughATakeOver(t *testing.T) {
 			granted := make(chan error, 1)
 			go func() { granted <- flock(ours, unix.LOCK_EX) }()
 			r.await("the wait has begun", func() bool {
-				m.fs.locks.mu.Lock()
-				defer m.fs.locks.mu.Unlock()
-				return len(m.fs.locks.files) == 2
+				m.fs.locks.holders.mu.Lock()
+				defer m.fs.locks.holders.mu.Unlock()
+				return len(m.fs.locks.holders.files) == 2
 			})
 
 			event(m)
@@ -176,7 +176,7 @@ func TestAReaderStaysWithItsVersionThroughATakeOver(t *testing.T) {
 	r.replace("/input", large)
 	input := r.openToRead(m.at("input"))
 	readAt := func() uint64 {
-		source, err := m.fs.storedSource(t.Context(), m.node("input"))
+		source, err := m.fs.calls.storedSource(t.Context(), m.node("input"))
 		r.ok(err)
 		return source.version
 	}

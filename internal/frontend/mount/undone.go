@@ -18,7 +18,7 @@ import (
 const undoneGeneration = math.MaxUint64
 
 // forgetUndone runs before the mount uses any lookup from after a recovery.
-func (f *fileSystem) forgetUndone(undone byteset.Set) {
+func (f *fileNames) forgetUndone(undone byteset.Set) {
 	f.recent.clear()
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()

@@ -87,7 +87,7 @@ func TestNothingOnAMountGoesOnFromBytesThatARecoveryHasUndone(t *testing.T) {
 	r.replace("/read", "CCCC")
 
 	r.shows(m.at("counter"), "500")
-	m.fs.lookForAppends(t.Context(), m.node("read"))
+	m.fs.calls.lookForAppends(t.Context(), m.node("read"))
 	if rest, _ := io.ReadAll(reader); len(rest) > 0 {
 		t.Errorf("the reader of BB goes on with %q", rest)
 	}

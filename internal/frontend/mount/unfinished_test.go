@@ -583,7 +583,7 @@ func TestACopyOfAFileThatWasOpenedWholeIsNotWholeOnceItShowsHalfAnAppend(t *test
 	r.replace("/log", "a line\n")
 	source := r.openToRead(a.at("log"))
 	r.ok(r.open(b.at("log"), os.O_APPEND, "half a li").Sync())
-	a.fs.lookForAppends(t.Context(), a.node("log"))
+	a.fs.calls.lookForAppends(t.Context(), a.node("log"))
 	_, err := source.Stat()
 	r.ok(err)
 	target := r.open(a.at("copy"), os.O_CREATE, "")

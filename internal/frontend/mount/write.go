@@ -27,9 +27,9 @@ const (
 )
 
 // Write goes to the spool. The kernel's offset for an append is only where it thinks that the file ends.
-func (f *fileSystem) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+func (f *fileCalls) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	h := f.table.handle(in.Fh)
-	c := f.changingThrough(signal, in.Caller, h)
+	c := f.files.changingThrough(signal, in.Caller, h)
 	offset := int64(in.Offset)
 	var err error
 	switch {
@@ -49,20 +49,20 @@ func (f *fileSystem) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte
 }
 
 // write returns the offset at which this mount shows the data.
-func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, data []byte) (offset int64, err error) {
+func (f *fileCalls) write(ctx context.Context, h *handle, in *fuse.WriteIn, data []byte) (offset int64, err error) {
 	file := h.file
 	offset = int64(in.Offset)
 	// Linux sends an fsync only after a write through its cache. O_SYNC includes O_DSYNC.
 	synchronous := h.direct && in.Flags&syscall.O_DSYNC != 0
 	if synchronous {
-		if err := f.awaitFinishes(ctx); err != nil {
+		if err := f.files.awaitFinishes(ctx); err != nil {
 			return offset, err
 		}
 	}
 	if err := file.mu.LockWithin(ctx); err != nil {
 		return offset, err
 	}
-	if err := f.awaitRest(ctx, file, h.node); err != nil {
+	if err := f.files.awaitRest(ctx, file, h.node); err != nil {
 		return offset, err
 	}
 	defer file.mu.Unlock()
@@ -89,7 +89,7 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 	} else {
 		err = file.bytes.WriteAt(ctx, data, offset)
 	}
-	f.modified(file, in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0)
+	f.files.modified(file, in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0)
 	if err == nil && !h.direct {
 		f.noteCachedWrite(h, in, offset, appending)
 	}
@@ -99,7 +99,7 @@ func (f *fileSystem) write(ctx context.Context, h *handle, in *fuse.WriteIn, dat
 	if err != nil || !synchronous {
 		return offset, err
 	}
-	err = f.step(ctx, file, onSync)
+	err = f.files.step(ctx, file, onSync)
 	if appending {
 		h.noteAppend(in, err)
 	}
@@ -120,7 +120,7 @@ func (h *handle) noteAppend(in *fuse.WriteIn, err error) {
 
 // dropPages empties the page caches that a write has bypassed. The kernel does so for the writer's own node,
 // but a reader may have fetched a page again while the write was on its way.
-func (f *fileSystem) dropPages(h *handle, offset int64, length int, mapped bool) {
+func (f *fileCalls) dropPages(h *handle, offset int64, length int, mapped bool) {
 	var nodes []*node
 	f.table.locked(func() {
 		for n := range h.file.nodes {
@@ -144,7 +144,7 @@ func (f *fileSystem) dropPages(h *handle, offset int64, length int, mapped bool)
 
 // permitSize refuses a change that reaches up to end, if it is known that the change could not be saved.
 // Like resize, it runs under the file's mu.
-func (f *fileSystem) permitSize(ctx context.Context, n *node, file *openFile, end uint64) error {
+func (f *fileCalls) permitSize(ctx context.Context, n *node, file *openFile, end uint64) error {
 	if file.state == setAside {
 		return errSetAside
 	}
@@ -155,17 +155,17 @@ func (f *fileSystem) permitSize(ctx context.Context, n *node, file *openFile, en
 	case end > api.MaxFile:
 		return syscall.EFBIG
 	case end > uint64(file.bytes.Size()):
-		return f.permit(ctx, n, intent{size: end})
+		return f.names.permit(ctx, n, intent{size: end})
 	}
 	return nil
 }
 
-func (f *fileSystem) resize(ctx context.Context, n *node, file *openFile, size uint64, dropSetID bool) error {
+func (f *fileCalls) resize(ctx context.Context, n *node, file *openFile, size uint64, dropSetID bool) error {
 	if err := f.permitSize(ctx, n, file, size); err != nil {
 		return err
 	}
 	discard := size == 0 && f.table.stateOf(n).at.GetSize() > 0
-	if err := f.permit(ctx, n, intent{discard: discard}); err != nil {
+	if err := f.names.permit(ctx, n, intent{discard: discard}); err != nil {
 		return err
 	}
 	if err := file.bytes.Truncate(ctx, int64(size)); err != nil {
@@ -173,12 +173,12 @@ func (f *fileSystem) resize(ctx context.Context, n *node, file *openFile, size u
 	}
 	file.ofPart = file.ofPart && size > 0
 	file.lostStart = file.lostStart && size > 0
-	f.modified(file, dropSetID)
+	f.files.modified(file, dropSetID)
 	f.table.locked(func() {
 		for other := range file.nodes {
 			if other != n {
 				other.shrunk = true
-				f.shift(other)
+				f.files.shift(other)
 			}
 		}
 	})
@@ -192,14 +192,14 @@ type unresized struct {
 	roles             map[*handle]role
 }
 
-func (f *fileSystem) beforeResize(file *openFile) (before unresized) {
+func (f *fileCalls) beforeResize(file *openFile) (before unresized) {
 	f.table.locked(func() { before = unresized{file.state, file.ofPart, file.lostStart, file.roles()} })
 	return before
 }
 
 // afterResize returns what a program is told of the save of its truncation. One that is refused must never happen, so
 // it is taken back. If it has cut into other unsaved changes it cannot be, and the program is told that it may yet.
-func (f *fileSystem) afterResize(file *openFile, before unresized, err error) error {
+func (f *fileCalls) afterResize(file *openFile, before unresized, err error) error {
 	err = noRoom(err)                                                      // That is a refusal too.
 	if err == nil || unanswered(err) || errors.Is(err, client.ErrFenced) { // A lost lock sets the file aside.
 		return mayYetHappen(err)
@@ -214,16 +214,16 @@ func (f *fileSystem) afterResize(file *openFile, before unresized, err error) er
 			h.role = r
 		}
 		for n := range file.nodes {
-			f.shift(n)
+			f.files.shift(n)
 		}
 	})
 	return err
 }
 
 // CopyFileRange shares the source's chunks. On EOPNOTSUPP the kernel reads and writes instead.
-func (f *fileSystem) CopyFileRange(signal <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
+func (f *fileCalls) CopyFileRange(signal <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	to := f.table.handle(in.FhOut)
-	c := f.changingThrough(signal, in.Caller, to)
+	c := f.files.changingThrough(signal, in.Caller, to)
 	length, err := f.copyRange(c, f.table.handle(in.FhIn), to, in)
 	if err != nil {
 		return 0, c.end(err)
@@ -232,12 +232,12 @@ func (f *fileSystem) CopyFileRange(signal <-chan struct{}, in *fuse.CopyFileRang
 	return uint32(length), c.end(nil)
 }
 
-func (f *fileSystem) copyRange(ctx context.Context, from, to *handle, in *fuse.CopyFileRangeIn) (uint64, error) {
+func (f *fileCalls) copyRange(ctx context.Context, from, to *handle, in *fuse.CopyFileRangeIn) (uint64, error) {
 	part, err := f.showsPart(ctx, from, to.file, in.Pid)
 	if err != nil {
 		return 0, err
 	}
-	if err := f.awaitFinishes(ctx); err != nil {
+	if err := f.files.awaitFinishes(ctx); err != nil {
 		return 0, err
 	}
 	source, err := f.storedSource(ctx, from.node)
@@ -258,7 +258,7 @@ func (f *fileSystem) copyRange(ctx context.Context, from, to *handle, in *fuse.C
 		return 0, err
 	}
 	if part && !file.ofPart && file.state != scratch {
-		if err := f.save(ctx, file, write.SaveOptions{Partial: true}); err != nil {
+		if err := f.files.save(ctx, file, write.SaveOptions{Partial: true}); err != nil {
 			return 0, err
 		}
 		file.ofPart = true
@@ -273,16 +273,16 @@ func (f *fileSystem) copyRange(ctx context.Context, from, to *handle, in *fuse.C
 	f.noteWrite(to)
 	shared := &api.FileRange{Path: source.path, At: conn.At(source.version), Offset: in.OffIn, Length: length}
 	err = file.bytes.CopyRange(ctx, int64(in.OffOut), shared)
-	f.modified(file, false)
+	f.files.modified(file, false)
 	if err == nil {
 		f.noteBypass(to, int64(in.OffOut), int(length))
 	}
-	f.noteFailure(file, err)
+	f.files.noteFailure(file, err)
 	return length, err
 }
 
 // mayShare reports false if a range is short, or if its file only refers to some of it, as an imported one does.
-func (f *fileSystem) mayShare(ctx context.Context, source sight, offset, length uint64) (bool, error) {
+func (f *fileCalls) mayShare(ctx context.Context, source sight, offset, length uint64) (bool, error) {
 	if length < leastShared {
 		return false, nil
 	}
@@ -294,7 +294,7 @@ func (f *fileSystem) mayShare(ctx context.Context, source sight, offset, length 
 }
 
 // storedSource returns where a version has the bytes that n shows. That is empty if n has writes to save.
-func (f *fileSystem) storedSource(ctx context.Context, n *node) (sight, error) {
+func (f *fileCalls) storedSource(ctx context.Context, n *node) (sight, error) {
 	body := f.useBody(n)
 	if body == nil {
 		return sight{}, nil
@@ -309,12 +309,12 @@ func (f *fileSystem) storedSource(ctx context.Context, n *node) (sight, error) {
 
 // showsPart reports whether a copy from a handle is of less than a whole file.
 // A thread that is writing the file knows best what it copies, unless a dead writer has left that.
-func (f *fileSystem) showsPart(ctx context.Context, from *handle, to *openFile, thread uint32) (bool, error) {
+func (f *fileCalls) showsPart(ctx context.Context, from *handle, to *openFile, thread uint32) (bool, error) {
 	n := from.node
-	if err := f.awaitCloses(ctx, n.id); err != nil {
+	if err := f.files.awaitCloses(ctx, n.id); err != nil {
 		return false, err
 	}
-	file, err := f.lockFile(ctx, n)
+	file, err := f.files.lockFile(ctx, n)
 	if err != nil {
 		return false, err
 	}
@@ -342,7 +342,7 @@ func (f *fileSystem) showsPart(ctx context.Context, from *handle, to *openFile, 
 }
 
 // askWriters looks at a file once its writers have said whether they have closed it. The sight is empty if it is gone.
-func (f *fileSystem) askWriters(ctx context.Context, n *node) (sight, error) {
+func (f *fileCalls) askWriters(ctx context.Context, n *node) (sight, error) {
 	answer, err := f.askServer(ctx, &api.Stat{Base: f.refOf(n), Paths: []string{"/"}})
 	if errors.Is(err, api.Code_STALE) {
 		return sight{}, nil

@@ -17,7 +17,7 @@ import (
 )
 
 // appends reports whether a write goes to the end of its file. If /proc does not show its call, O_APPEND decides.
-func (f *fileSystem) appends(in *fuse.WriteIn) bool {
+func (f *fileCalls) appends(in *fuse.WriteIn) bool {
 	flags := f.syscalls.writeFlags(in.Pid)
 	return flags&unix.RWF_APPEND != 0 || (in.Flags&syscall.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0)
 }

@@ -62,7 +62,7 @@ func (x xattrs) storedSize() (size int) {
 }
 
 // GetXAttr gives the value of an extended attribute.
-func (f *fileSystem) GetXAttr(
+func (f *fileNames) GetXAttr(
 	signal <-chan struct{}, in *fuse.InHeader, name string, dest []byte,
 ) (uint32, fuse.Status) {
 	if name == RefXattr && f.at == nil {
@@ -101,7 +101,7 @@ func (f *fileSystem) GetXAttr(
 }
 
 // ListXAttr gives the names of the extended attributes.
-func (f *fileSystem) ListXAttr(signal <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
+func (f *fileNames) ListXAttr(signal <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status) {
 	x, status := f.currentXattrs(signal, in)
 	if !status.Ok() {
 		return 0, status
@@ -121,7 +121,7 @@ func answerText(text string, dest []byte) (uint32, fuse.Status) {
 }
 
 // currentXattrs asks a server only about a directory, as GetAttr does.
-func (f *fileSystem) currentXattrs(signal <-chan struct{}, in *fuse.InHeader) (xattrs, fuse.Status) {
+func (f *fileNames) currentXattrs(signal <-chan struct{}, in *fuse.InHeader) (xattrs, fuse.Status) {
 	n := f.table.node(in.NodeId)
 	if n.kind == syscall.S_IFDIR {
 		c := f.looking(signal, in.Pid)
@@ -146,20 +146,20 @@ func (f *fileSystem) currentXattrs(signal <-chan struct{}, in *fuse.InHeader) (x
 }
 
 // SetXAttr commits before it returns.
-func (f *fileSystem) SetXAttr(signal <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+func (f *fileNames) SetXAttr(signal <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	c := f.changing(signal, in.Caller)
 	return c.end(f.changeXattr(c, f.table.node(in.NodeId), name, new(string(value)), in.Flags))
 }
 
 // RemoveXAttr commits before it returns.
-func (f *fileSystem) RemoveXAttr(signal <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
+func (f *fileNames) RemoveXAttr(signal <-chan struct{}, in *fuse.InHeader, name string) fuse.Status {
 	c := f.changing(signal, in.Caller)
 	return c.end(f.changeXattr(c, f.table.node(in.NodeId), name, nil, unix.XATTR_REPLACE))
 }
 
 // changeXattr sets an extended attribute, or removes it if value is nil.
 // The committer tests XATTR_CREATE and XATTR_REPLACE, since an open file may not show what others have set.
-func (f *fileSystem) changeXattr(ctx context.Context, n *node, name string, value *string, flags uint32) error {
+func (f *fileNames) changeXattr(ctx context.Context, n *node, name string, value *string, flags uint32) error {
 	if !strings.HasPrefix(name, userNamespace) {
 		return syscall.EOPNOTSUPP
 	}
@@ -218,7 +218,7 @@ func (x xattrs) check(name string, flags uint32) error {
 }
 
 // refuseXattr returns the committer's refusal. If n did not foresee that, it first learns what others have set.
-func (f *fileSystem) refuseXattr(ctx context.Context, n *node, name string, flags uint32, refusal error) error {
+func (f *fileNames) refuseXattr(ctx context.Context, n *node, name string, flags uint32, refusal error) error {
 	if f.table.stateOf(n).attrs.xattrs.check(name, flags) == nil {
 		_, _ = f.look(ctx, n) // If that fails, the descriptor goes on showing what it has shown.
 	}
