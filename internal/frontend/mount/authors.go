@@ -17,7 +17,7 @@ import (
 
 // changingThrough is changing for a request through a descriptor, which may be nil. The change is its opener's too: a
 // daemon drops its rights after it has locked its file, and sudo is given its caller's descriptors.
-func (f *openFiles) changingThrough(signal <-chan struct{}, caller fuse.Caller, h *handle) call {
+func (f *common) changingThrough(signal <-chan struct{}, caller fuse.Caller, h *handle) call {
 	c := f.changing(signal, caller)
 	if f.AllowOther && h != nil && h.opener.Uid != caller.Uid {
 		c.Context = conn.WithAuthors(c.Context, []uint32{h.opener.Uid})

@@ -93,7 +93,7 @@ func (e edits) metadata(a attrs) *api.Metadata {
 // SetAttr commits, unless the file has writes to save: then the change goes with them. A change of size saves them.
 func (f *fileCalls) SetAttr(signal <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	number, _ := in.GetFh() // No handle has the number 0.
-	c := f.files.changingThrough(signal, in.Caller, f.table.handle(number))
+	c := f.changingThrough(signal, in.Caller, f.table.handle(number))
 	n := f.table.node(in.NodeId)
 	err := noRoom(f.setAttr(conn.WaitingForRoom(c, roomWait), n, in))
 	out.SetTimeout(f.describe(n, &out.Attr))

@@ -29,7 +29,7 @@ const (
 // Write goes to the spool. The kernel's offset for an append is only where it thinks that the file ends.
 func (f *fileCalls) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	h := f.table.handle(in.Fh)
-	c := f.files.changingThrough(signal, in.Caller, h)
+	c := f.changingThrough(signal, in.Caller, h)
 	offset := int64(in.Offset)
 	var err error
 	switch {
@@ -223,7 +223,7 @@ func (f *fileCalls) afterResize(file *openFile, before unresized, err error) err
 // CopyFileRange shares the source's chunks. On EOPNOTSUPP the kernel reads and writes instead.
 func (f *fileCalls) CopyFileRange(signal <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	to := f.table.handle(in.FhOut)
-	c := f.files.changingThrough(signal, in.Caller, to)
+	c := f.changingThrough(signal, in.Caller, to)
 	length, err := f.copyRange(c, f.table.handle(in.FhIn), to, in)
 	if err != nil {
 		return 0, c.end(err)

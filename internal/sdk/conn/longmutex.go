@@ -3,13 +3,15 @@ package conn
 import (
 	"context"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // LongMutex is a mutex that may be held while a request is answered, and so through an outage. A wait for it can end
 // with a context, and simulated time (testing/synctest) goes on meanwhile. With a sync.Mutex it would stand still.
 type LongMutex struct {
 	once sync.Once
-	held chan struct{}
+	held *semaphore.Weighted
 }
 
 // Lock waits for as long as it takes.
@@ -20,23 +22,13 @@ func (m *LongMutex) LockWithin(ctx context.Context) error {
 	if m.TryLock() {
 		return nil
 	}
-	select {
-	case m.held <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return m.held.Acquire(ctx, 1)
 }
 
 // TryLock takes the mutex if it is free, and reports whether it was.
 func (m *LongMutex) TryLock() bool {
-	m.once.Do(func() { m.held = make(chan struct{}, 1) })
-	select {
-	case m.held <- struct{}{}:
-		return true
-	default:
-		return false
-	}
+	m.once.Do(func() { m.held = semaphore.NewWeighted(1) })
+	return m.held.TryAcquire(1)
 }
 
-func (m *LongMutex) Unlock() { <-m.held }
+func (m *LongMutex) Unlock() { m.held.Release(1) }

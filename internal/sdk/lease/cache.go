@@ -109,11 +109,6 @@ type Answer struct {
 	Until time.Time // The lease of an answer from memory lasts at least until then, unless this is zero.
 }
 
-// Ref returns a reference to the entry that was found.
-func (a Answer) Ref() *api.Ref {
-	return &api.Ref{Id: a.Found.GetEntry().GetId(), Path: a.Found.GetPath(), Version: a.Version}
-}
-
 // Start returns a Cache, which polls until it is closed. Call it before the client opens or locks any file.
 func Start(c Conn, options Options) *Cache {
 	if options.Now == nil {
