@@ -94,10 +94,12 @@ func (o *output) displaces(earlier *output) bool {
 }
 
 // hasOutrun reports whether a file has a byte that an output wrote to a content before that of a later one.
-// A descriptor that has neither emptied nor written the file may yet come to share the later one.
-func (f file) hasOutrun(earlier, later *output) bool {
+// A descriptor that has neither emptied nor written the file may yet come to share the later one. So may one that has
+// not emptied it, if the emptying came only after its removal.
+func (r *record) hasOutrun(f file, earlier, later *output) bool {
+	removed := r.happened(func(c outcome) bool { return c.isRemoval() && later.opened < c.at && c.at < later.emptying.confirmed })
 	return slices.ContainsFunc(earlier.bytes, func(b *change) bool {
-		return b.tag != header && f.has(b) && (earlier.emptying != nil || (b.kind == wrote && b.made < later.began))
+		return b.tag != header && f.has(b) && (earlier.emptying != nil || (b.kind == wrote && b.made < later.began && !removed))
 	})
 }
 
@@ -150,7 +152,7 @@ func (r *record) metWriter() bool { return slices.ContainsFunc(r.outputs, r.mayD
 
 // mayHaveSuspectHoles reports whether an output may have displaced a live writer, and leaves an offset out.
 func (r *record) mayHaveSuspectHoles(o *output) bool {
-	return r.mayDisplaceWriter(o) && slices.ContainsFunc(r.ends(), func(f file) bool { return f.hasAll(o.bytes) && f.hasHole() })
+	return r.mayDisplaceWriter(o) && slices.ContainsFunc(r.ends(), func(f file) bool { return f.hasAll(r.lasting(o)) && f.hasHole() })
 }
 
 // toldOfHoles reports whether a call is a close that has found holes in a file which may have displaced a live writer.
@@ -214,6 +216,11 @@ func (r *record) lastMishap() (at moment) {
 		if o.failed != never && unsaved {
 			return never // What it has kept can be sent at any time.
 		}
+		for _, c := range r.calls { // Only a close that succeeds leaves the next mount a finish to make.
+			if c.Is("kill") && c.Actor == o.machine() && o.failed == o.closed && o.closed < c.at {
+				at = max(at, c.at)
+			}
+		}
 		if o.died != never {
 			at = max(at, o.died)
 		}
@@ -231,5 +238,33 @@ func (r *record) leftBehind(b *change) bool {
 			return x.opening == o && x.emptying != nil && x.emptying.confirmed > b.by.opened && o.machine() != b.by.machine()
 		})
 		return replaces || (o.opened > b.by.opened && !before.exists && o.mayWrite() && r.treeAt(o.opened).exists)
+	})
+}
+
+// isAbandoned reports whether a file may be one that a mount had changed, and has emptied since, when it had been removed.
+// That mount has a new content, and never finishes this one.
+func (r *record) isAbandoned(f file) bool {
+	return slices.ContainsFunc(r.outputs, func(x *output) bool {
+		return x.emptying != nil && r.removedDuring(x.opening) && slices.ContainsFunc(r.changes, func(b *change) bool {
+			return !b.empties() && !f.hasSomeOf(x) && b.by.machine() == x.machine() && b.made < x.began
+		})
+	})
+}
+
+// apartFromLater reports whether an opening had been displaced by the time of a later one on its mount.
+func (r *record) apartFromLater(o *opening) bool {
+	return slices.ContainsFunc(r.openings, func(later *opening) bool {
+		return later.machine() == o.machine() && later.mayWrite() && r.emptiedBetween(o, later)
+	})
+}
+
+// lockerStaysInTrash reports whether a lock's holder was told that it has not followed its file back from the trash.
+// That is so if another machine has changed the restored file, which then keeps the holder as a dead writer.
+func (r *record) lockerStaysInTrash() bool {
+	return r.happened(func(c outcome) bool {
+		locked := r.happened(func(lock outcome) bool { return lock.Is("lock") && lock.through == c.through })
+		restored := r.happened(func(restore outcome) bool { return restore.Is("restore") && restore.at < c.at })
+		changed := slices.ContainsFunc(r.changes, func(b *change) bool { return b.by.machine() != c.machine() && b.made < c.at })
+		return wentToTrash(c.Call, c.err) && locked && restored && changed && r.removedDuring(c.through)
 	})
 }
