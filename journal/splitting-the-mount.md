@@ -40,7 +40,7 @@ So the split could be made again after each merge. It adds about 220 lines, of d
 ## What is not split
 
 - **The table.** All parts share it, and its one mutex. The compiler keeps names from calling into open files, but not from reading the table. Names still read whether an id is being written
-  (`lookupInMemory`, `standsFor`, `rejoin`), and a node's unsaved attributes (`shown`), and `Rename` and `forgetUndone` set a field of an `openFile`.
+  (`lookupInMemory`, `standsFor`, `rejoin`), and a node's unsaved attributes (`shown`), `forgetUndone` walks the open files' nodes, and `Rename` sets `openFile.renamed`.
   If the new lookups get a mutex of their own, these must go through `writers`.
 - **`SETATTR` and `GETATTR`** concern a directory's attributes or a file's bytes, by the node. The first is in `fileCalls`, and the second in `fileSystem`.
 - **`openFiles` and `fileCalls` are still large.** Kept saves (kept.go, 8 methods) could leave the first, and the kernel's pages (bypass.go, cached.go and mapped.go) the second.
