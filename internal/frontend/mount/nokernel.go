@@ -32,15 +32,15 @@ func StartHandlers(ctx context.Context, config Config, device *fusedev.Device) (
 }
 
 // Released is RELEASE. It does not wait.
-func (h *Handlers) Released(node, handle uint64) { h.fs.released(node, handle) }
+func (h *Handlers) Released(node, handle uint64) { h.fs.files.released(node, handle) }
 
 // Settle waits until the files that have been released are finished.
-func (h *Handlers) Settle(ctx context.Context) error { return h.fs.awaitAllCloses(ctx) }
+func (h *Handlers) Settle(ctx context.Context) error { return h.fs.files.awaitAllCloses(ctx) }
 
 // Stop ends all that the mount does in the background, and abandons what is not saved.
 func (h *Handlers) Stop() {
 	h.fs.close()
 	_ = h.Settle(context.Background()) // It cannot fail.
 	h.tending.Wait()
-	_ = h.fs.keeper.notebook.Close() // Otherwise the next mount removes it.
+	_ = h.fs.files.keeper.notebook.Close() // Otherwise the next mount removes it.
 }
