@@ -145,7 +145,7 @@ func (f *flags) define(cmd *cobra.Command) {
 	set.Var(&f.Share, "share", "be the Ith of N runs with one seed, counted from 0; the rate and workers are this run's own")
 	set.StringVar(&f.store, "fakestore", "", "address of a running cluster's fake store, for its counters")
 	set.StringVar(&f.auditServer, "audit-server", "", "a server of a running cluster that took no load, for the audit")
-	set.StringVar(&f.restartCommand, "restart-command", "", "a shell command that kills all servers of a running cluster and starts them again, for the audit")
+	set.StringVar(&f.restartCommand, "restart-command", "", "a shell command that kills all servers of a running cluster, removes packs/ from their data, and starts them again, for the audit")
 	set.DurationVar(&f.RestartTimeout, "restart-timeout", defaultRestartTimeout, "how long the servers have to come back before the audit")
 	cmd.MarkFlagsMutuallyExclusive("fault", "kill-committer", "pause-committer", "restart-committer", "kill-other")
 }

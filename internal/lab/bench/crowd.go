@@ -123,7 +123,11 @@ func (b *crowdBench) run(cmd *cobra.Command) (err error) {
 	phase("arrive", func(m *member, ctx context.Context) error { return m.arrive(ctx, t.client) })
 	phase("rest", rest)
 	if t.own {
-		if err := t.killAndStart(crowdOutage); err != nil {
+		outage := func([]*cluster.Process) error {
+			time.Sleep(crowdOutage)
+			return nil
+		}
+		if err := t.killAndStart(outage); err != nil {
 			return err
 		}
 		phase("return", (*member).write)

@@ -3,11 +3,14 @@ package bench
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"time"
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/lab/cluster"
 )
 
 // defaultRestartTimeout is far more than a start needs, which does not grow with the tree.
@@ -17,13 +20,13 @@ const defaultRestartTimeout = 2 * time.Minute
 func (t *Target) canRestart() bool { return t.own || t.restartCommand != "" }
 
 // restart kills every server before it starts any, and waits until the tree can be read again.
-// Servers pass recent objects to one another from memory, so as long as one of them has
-// lived through the load, an audit does not show that anything reached the store.
+// Servers pass recent objects to one another from memory, and keep some on their disks. So as long
+// as one of them has anything from the load, an audit does not show that this reached the store.
 func (t *Target) restart(ctx context.Context) error {
 	if !t.own {
 		return t.restartByCommand(ctx)
 	}
-	if err := t.killAndStart(0); err != nil {
+	if err := t.killAndStart(dropPacks); err != nil {
 		return err
 	}
 	for _, p := range t.cluster.Servers() {
@@ -34,8 +37,8 @@ func (t *Target) restart(ctx context.Context) error {
 	return nil
 }
 
-// killAndStart is for a cluster of our own, whose servers all stay down for a while.
-func (t *Target) killAndStart(down time.Duration) error {
+// killAndStart is for a cluster of our own, whose servers all stay down until meanwhile has returned.
+func (t *Target) killAndStart(meanwhile func([]*cluster.Process) error) error {
 	// A server that crashed during the run would otherwise be started again unnoticed.
 	if err := t.Crashed(); err != nil {
 		return err
@@ -47,9 +50,20 @@ func (t *Target) killAndStart(down time.Duration) error {
 	for _, p := range servers {
 		p.Kill()
 	}
-	time.Sleep(down)
+	if err := meanwhile(servers); err != nil {
+		return err
+	}
 	for _, p := range servers {
 		if err := p.Start(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func dropPacks(servers []*cluster.Process) error {
+	for _, p := range servers {
+		if err := os.RemoveAll(filepath.Join(p.Data, "packs")); err != nil {
 			return err
 		}
 	}

@@ -168,6 +168,9 @@ def main():
     finally:
         mount.terminate()
         mount.wait(300)
+    if run(new, "stat", "/late").returncode == 0:  # A mount of format 6 is refused only after its create.
+        assert run(new, "find", "/", "--unfinished", want=0).stdout == b"/late\n"
+        run(new, "rm", "--force", "/late", want=0)
 
     cluster.stop()
     cluster.restart_store()
@@ -179,7 +182,8 @@ def main():
     assert not cluster.requests_to_store(), cluster.requests_to_store()
 
     cluster.start(new)
-    assert run(new, "ls", "-R", "-l", "/", want=0).stdout == listing
+    after = run(new, "ls", "-R", "-l", "/", want=0).stdout
+    assert after == listing, set(after.splitlines()) ^ set(listing.splitlines())
     run(new, "fsck", "--data", want=0)
     print("nothing was lost:", dict(load.counts))
 
