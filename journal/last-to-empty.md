@@ -37,11 +37,13 @@ In 11 a displaced descriptor truncated or locked the file, and stayed in the tra
 
 ## What the long stories found
 
-The short stories passed at once. Of 7,560 long ones with new seeds, 22 failed. Most were the oracle's, which had yet to learn the rule. These were the product's, and all but the first are older than the rule:
+The short stories passed at once. Of 12,600 long ones with new seeds, 29 failed. Most were the oracle's, which had yet to learn the rule. These were the product's, and all but the first three are older than the rule:
 
 | story | cause |
 |---|---|
 | `a1 log; b1 log; a2 open; a rm; b1 write sync; a2 empty` | A writer that empties a removed file has a home to itself, and left its record in the others'. |
+| `a1 trunc; a2 log write; c put; a1 flush; c rm` | A displaced writer's appends made the successor unfinished, and its finish missed that once it had been removed. They leave it as whole as it was. |
+| `a1 open; b1 trunc write close; a rm; a1 at0` | The mount took its empty, displaced file for a scratch file, and dropped its bytes. |
 | `a1 trunc; c mv rm age restore rm` | Nothing led from a restore to the item that a second removal had made. |
 | `a1 trunc; a away; b1 open; c rm age; b1 write` | The search of the trash knew a file only by the searcher's own record. |
 | `a1 open; a rm away`, and `a1 trunc; c rm; a away back; c restore` | The close of an empty file did not make its writer live again, so nobody asked its mount. |

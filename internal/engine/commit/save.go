@@ -191,6 +191,7 @@ func (tx transaction) saveBeside(index int, op *api.Patch, appends []*api.Edit) 
 }
 
 // tellSuccessor makes a save with some appends to the file that has replaced a writer's, unless that needs none.
+// The writer only rests there, since its finish goes to its own content, and would miss a successor that is removed.
 func (tx transaction) tellSuccessor(op *api.Patch, successor namespace.Found, appends []*api.Edit) error {
 	save := op.GetSave()
 	w, remembered := successor.FindWriter(save.GetWriter(), successor.Opened(successor.ID))
@@ -199,9 +200,11 @@ func (tx transaction) tellSuccessor(op *api.Patch, successor namespace.Found, ap
 	if len(appends) == 0 && (!remembered || (w.Resting && !forgets)) {
 		return nil
 	}
-	effect, err := tx.patchIn(tx.tree, &api.Patch{Path: op.GetPath(), Edits: appends, Base: op.GetBase(), Save: &api.Save{
-		Writer: save.GetWriter(), Number: save.GetNumber(), Stage: save.GetStage(), Lease: save.GetLease(), Since: save.GetSince(),
-	}}, nil)
+	told := &api.Save{Writer: save.GetWriter(), Number: save.GetNumber(), Stage: api.Save_RESTING, Since: save.GetSince()}
+	if save.GetStage() == api.Save_FINISHED {
+		told.Stage = api.Save_FINISHED
+	}
+	effect, err := tx.patchIn(tx.tree, &api.Patch{Path: op.GetPath(), Edits: appends, Base: op.GetBase(), Save: told}, nil)
 	if err != nil {
 		return err
 	}

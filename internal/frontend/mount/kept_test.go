@@ -246,7 +246,7 @@ func TestAFailedSaveShowsInTheStatusUntilItIsMadeGood(t *testing.T) {
 	}
 
 	r.committed(r.other.Begin().SetQuota("/run", client.Quota{}).Commit(t.Context()))
-	kept, _ := filepath.Glob(filepath.Join(m.spool, "kept", "*"))
+	kept, _ := filepath.Glob(filepath.Join(m.spool, "kept", "*"+client.RecordSuffix))
 	r.await("the mount has let go of it", func() bool { _, err := worker.Internal().Files.Resave(t.Context(), kept[0], ""); return err == nil })
 	r.holds("/run/log", "result")
 	r.await("the status is clear", func() bool {

@@ -240,7 +240,8 @@ func (f *fileSystem) displace(ctx context.Context, victim *node, unlinking bool,
 	defer cancel()
 	for _, file := range f.filesOf(victim.id) {
 		if isGone(err) && f.lock(ctx, file) == nil {
-			f.loseName(file, unlinking)
+			// A file that another has emptied is not the one that was unlinked, and so is no scratch file.
+			f.loseName(file, unlinking && f.table.stateOf(file.first).at.GetBorn() >= f.table.stateOf(victim).at.GetBorn())
 			file.mu.unlock()
 		}
 	}

@@ -179,6 +179,8 @@ func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 		"an old move of a file that is removed twice":           "a1 trunc; c mv rm age restore rm",
 		"an unnamed writer of a file that was removed long ago": "a1 trunc; a away; b1 open; c rm age; b1 write",
 		"an empty file that is restored after an outage":        "a1 trunc; c rm; a away back; c restore",
+		"a successor with a displaced job's appends is removed": "a1 trunc; a2 log write; c put; a1 flush; c rm",
+		"a displaced file is no scratch file":                   "a1 open; b1 trunc write close; a rm; a1 at0",
 	} {
 		t.Run(name, func(t *testing.T) { keepsPromises(t, story) })
 	}
