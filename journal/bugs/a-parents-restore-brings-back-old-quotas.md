@@ -17,6 +17,7 @@ Quotas could live only in the catalog, by path, but then each write would look u
 
 **Fix.** The quota stays in the entry, and the catalog lists the paths at which one has been set or cleared. The committer looks at those beneath a directory that a copy replaces, and logs ordinary updates, so a replay knows nothing of it.
 
-**Cost.** A row for each such path, and `quota set` is applied alone. The list does not follow moves, and lacks quotas from before format 8 until they are set again.
+**Cost.** A row for each such path, and `quota set` is applied alone. The list lacks quotas from before format 8 until they are set again.
+At first it did not follow moves, and an independent test showed a moved quota lost. Now each move looks into it once, and one that takes a listed directory along is applied alone.
 
 **Test.** `clustertest.TestAQuotaHoldsAgainstTheRestoreOfADirectoryAbove`.

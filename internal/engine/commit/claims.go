@@ -39,7 +39,7 @@ func displacementOf(s *plan.Step) displacement {
 	return d
 }
 
-// claimed reports whether there are claims to follow d, or writers that it may cut off.
+// claimed reports whether there are claims or listed quotas to follow d, or writers that it may cut off.
 func (d displacement) claimed(b catalog.Catalog, e *namespace.Editor) (bool, error) {
 	if d.path == "" {
 		return false, nil
@@ -52,7 +52,12 @@ func (d displacement) claimed(b catalog.Catalog, e *namespace.Editor) (bool, err
 	if err != nil || found || d.from == "" {
 		return found, err
 	}
-	return claims.Any(b, d.from)
+	found, err = claims.Any(b, d.from)
+	if err != nil || found {
+		return found, err
+	}
+	quotas, err := quotaKeysWithin(b, d.from)
+	return len(quotas) > 0, err
 }
 
 // disturbsClaims reports whether a request may move or displace something that is claimed. Such a
@@ -131,6 +136,9 @@ func (tx transaction) displace(index int, op *api.Op, d displacement) error {
 		return err
 	}
 	if d.from != "" {
+		if err := tx.moveQuotaKeys(d.from, d.path); err != nil {
+			return err
+		}
 		return tx.claims().Move(d.from, d.path)
 	}
 	return tx.claims().KeepLocksOfFiles(d.path, tx.tree)
