@@ -162,6 +162,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [parts-in-tasks.md](parts-in-tasks.md): a task and unfinished files
 - [writes-beside-mappings.md](writes-beside-mappings.md): a write beside a mapping
 - [last-to-empty.md](last-to-empty.md): the last to empty a file owns it
+- [splitting-the-mount.md](splitting-the-mount.md): splitting the mount's one type
 
 **Evidence**
 
@@ -185,6 +186,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [bugs.md](bugs.md): every bug that these found, with its test
 - [a-test-of-tasks-and-modes.md](a-test-of-tasks-and-modes.md): an independent test of tasks and modes
 - [testing-the-guard-on-deletes.md](testing-the-guard-on-deletes.md): an independent test of the guard on deletes
+- [testing-lost-locks.md](testing-lost-locks.md): an independent test of lost locks and dead mounts
 
 ## Old and new names
 

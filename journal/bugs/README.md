@@ -59,6 +59,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A delete through a second endpoint, or by a renamed rm, swallowed a move](a-delete-with-no-known-listing-swallows-a-move.md)
 - [A failed lookup unmounted a read-only bind](a-failed-lookup-unmounted-a-bind.md)
 - [`posix_fallocate` zeroed another mount's bytes](posix-fallocate-zeroed-another-mounts-bytes.md)
+- [A write through a shared descriptor outlived a lost lock](a-shared-descriptor-outlived-a-lost-lock.md)
 
 **Wrong answers**
 
