@@ -48,6 +48,7 @@ The short stories passed at once. Of 12,600 long ones with new seeds, 29 failed.
 | `a1 trunc; a away; b1 open; c rm age; b1 write` | The search of the trash knew a file only by the searcher's own record. |
 | `a1 open; a rm away`, and `a1 trunc; c rm; a away back; c restore` | The close of an empty file did not make its writer live again, so nobody asked its mount. |
 
+After these mends, 5,040 more with new seeds (from 400,000) all passed.
 The oracle also lacked two things that the manual says: a scratch file may be opened beside an earlier one, and a lock's holder stays in the trash if another has changed its restored file.
 
 ## What it costs
