@@ -120,7 +120,7 @@ type writers interface {
 	// awaitFinishes comes before every change, saveForOthers before a rename, and nameLost after a removal.
 	awaitFinishes(ctx context.Context) error
 	saveForOthers(ctx context.Context, id entryID) error
-	nameLost(ctx context.Context, id entryID, unlinking bool)
+	nameLost(ctx context.Context, victim *node, unlinking bool)
 }
 
 // openFiles takes each file that is being written from its first open to its finish, by the table in state.go.

@@ -464,13 +464,14 @@ func (f *openFiles) join(n *node) {
 }
 
 // nameLost tells the writers of an entry that this mount has removed or replaced it.
-func (f *openFiles) nameLost(ctx context.Context, id entryID, unlinking bool) {
+func (f *openFiles) nameLost(ctx context.Context, victim *node, unlinking bool) {
 	// The kernel keeps the directory locked, so this does not wait for a save that may itself wait for room.
 	ctx, cancel := context.WithTimeout(ctx, roomWait)
 	defer cancel()
-	for _, file := range f.filesOf(id) {
+	for _, file := range f.filesOf(victim.id) {
 		if f.lock(ctx, file) == nil {
-			f.loseName(file, unlinking)
+			// A file that another has emptied is not the one that was unlinked, and so is no scratch file.
+			f.loseName(file, unlinking && f.table.stateOf(file.first).at.GetBorn() >= f.table.stateOf(victim).at.GetBorn())
 			file.mu.Unlock()
 		}
 	}
