@@ -25,3 +25,8 @@ A lock does not bind another user who opens a file for itself, as in `flock LOCK
 A dead mount's read lease still holds up moves while failovers come under 4 s apart. The remedy for claim leases does not carry over simply. There a wrong note of silence costs a lock, and the fence keeps it safe. Here the time is the safety.
 So a lease with noted silence could not be renewed until a commit had cleared the note, which needs a new state, a field of the format, and a change of the model. Epochs shorter than one note would still starve the move.
 The simulation's lockers never took read leases, so leaving them out eases no check that was there before. The marked test stays.
+
+## The project's own checks
+
+The outside check passed `clients`, `waits`, `signals`, `handovers`, `flock-changes`, `outage` and `habits` on two new seeds each, and `gaps` and `take-overs` on one. So did 1,000 new harsh schedules, and two minutes of `torture`.
+In one run of `clients`, writes all but stopped for 155 s. The machine's load was over 500, and an unrelated cluster's writes took many seconds at the same time, so the likely cause is the disk that both shared.
