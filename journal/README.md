@@ -188,6 +188,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [testing-the-guard-on-deletes.md](testing-the-guard-on-deletes.md): an independent test of the guard on deletes
 - [testing-lost-locks.md](testing-lost-locks.md): an independent test of lost locks and dead mounts
 - [ghosts.md](ghosts.md): 4,000 mounts on one machine
+- [outdated-reproductions.md](outdated-reproductions.md): reproductions that new rules have outdated
 
 ## Old and new names
 

@@ -15,6 +15,15 @@ Three rules keep it small.
 | Discarded bytes are [erased](erasure.md). | Three fields in the collector's row. | A row for each discarded item. |
 | The cushion outlasts others' discards. | Two fields in a token's count. | Totals of the trash by token. |
 
+Building them added these, which nobody had foreseen.
+
+| need | stored as |
+|---|---|
+| A file that displaced a live writer stays unfinished while it has holes. | A writer's record with the offset of the first hole, and a bit in a save's outcome. |
+| The guard on deletes must tell a task's new file from a moved one. | A bit in the entry's journey. |
+| A mount that was cut off takes its locks back. | A claim that is only a trace, and a count of those in the lease. |
+| A failover does not start a dead mount's wait again. | How long the lease's holder has been silent. |
+
 These are reserved, and are described in [format.md](../docs/design/format.md) only once they are built.
 
 | need | to be stored as |
