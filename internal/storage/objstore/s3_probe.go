@@ -207,6 +207,7 @@ func unlessMissing(err error) error {
 }
 
 // clean deletes the probe's object, and those that probes which were cut short have left.
+// Their age is by the store's clock, since a server may be waiting for a fresh one to show.
 func (p *probe) clean(ctx context.Context) error {
 	keys := []string{p.key}
 	for object, err := range p.List(ctx, probePrefix, "") {
@@ -216,7 +217,8 @@ func (p *probe) clean(ctx context.Context) error {
 		if len(keys) == maxDelete {
 			break
 		}
-		if isProbeKey(object.Key) && time.Since(object.Modified) > time.Hour {
+		e := p.owner(p.prefix + object.Key)
+		if isProbeKey(object.Key) && e.clock.now(e.home.Host).Sub(object.Modified) > time.Hour {
 			keys = append(keys, object.Key)
 		}
 	}

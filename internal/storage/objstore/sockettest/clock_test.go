@@ -1,10 +1,14 @@
 package sockettest
 
 import (
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -68,6 +72,38 @@ func TestOneEndpointsWrongClockSpoilsNoSignatureForAnother(t *testing.T) {
 	for _, key := range keys {
 		if _, err := store.Get(t.Context(), key, objstore.Range{}); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+// A server may be waiting for a fresh probe to show, and would wait for ever if that were deleted.
+func TestProbesAreOldByTheStoresClock(t *testing.T) {
+	for _, lead := range []time.Duration{-2 * time.Hour, 2 * time.Hour} {
+		fresh, old := objstore.NewProbeKey(), objstore.NewProbeKey()
+		var deleted atomic.Value
+		store := storeServedBy(t, func(w http.ResponseWriter, r *http.Request) {
+			now := time.Now().Add(lead).UTC()
+			w.Header().Set("Date", now.Format(http.TimeFormat))
+			switch {
+			case r.URL.Query().Has("list-type"):
+				const entry = "<Contents><Key>%s</Key><LastModified>%s</LastModified></Contents>"
+				entries := []string{
+					fmt.Sprintf(entry, fresh, now.Format(time.RFC3339)),
+					fmt.Sprintf(entry, old, now.Add(-90*time.Minute).Format(time.RFC3339)),
+				}
+				slices.Sort(entries)
+				_, _ = fmt.Fprintf(w, "<ListBucketResult><IsTruncated>false</IsTruncated>%s</ListBucketResult>", strings.Join(entries, ""))
+			case r.URL.Query().Has("delete"):
+				body, _ := io.ReadAll(r.Body)
+				deleted.Store(string(body))
+				_, _ = w.Write([]byte("<DeleteResult></DeleteResult>"))
+			case r.Method != http.MethodPut:
+				refuse(w, http.StatusNotFound, "NoSuchKey")
+			}
+		})
+		_, err := store.Probe(t.Context())
+		if keys, _ := deleted.Load().(string); err != nil || strings.Contains(keys, fresh) || !strings.Contains(keys, old) {
+			t.Errorf("with the store %v ahead, %s is fresh, and the probe sent %s (%v)", lead, fresh, keys, err)
 		}
 	}
 }
