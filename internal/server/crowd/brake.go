@@ -13,8 +13,7 @@ import (
 // on the work that each may begin. Three kinds are never slowed: one that is alone, one that is about as busy as most
 // others, and one that does no more than it did while reads were on time.
 const (
-	stormRate  = 1000 // This work a second, for each core, may be a storm. A storm may be slowed to half of it.
-	stormShare = 4    // A storm is over this many times the median.
+	stormShare = 4 // A storm is over this many times the median.
 	// A rate that was borne may be exceeded by this factor.
 	headroom = 1.25
 	// A meter's rate is an average over rateMemory, and what has been borne over borneMemory.
@@ -94,8 +93,8 @@ func blend(average, sample float64, elapsed, memory time.Duration) float64 {
 	return average + (sample-average)*min(1, float64(elapsed)/float64(memory))
 }
 
-// look brings the rates up to date, and reports whether any is high enough to be slowed.
-func (b *Brake) look(elapsed time.Duration, cores int) (busy bool) {
+// look brings the rates up to date, and reports whether any is over floor, below which nobody is slowed.
+func (b *Brake) look(elapsed time.Duration, floor float64) (busy bool) {
 	b.mu.Lock()
 	b.meters = append(b.meters, b.arrivals...)
 	b.arrivals = nil
@@ -111,7 +110,7 @@ func (b *Brake) look(elapsed time.Duration, cores int) (busy bool) {
 			busiest, b.top = m, m.rate
 		}
 	}
-	busy = b.top > float64(stormRate*cores)/2 || b.limit > 0
+	busy = b.top > floor || b.limit > 0
 	if !busy || len(b.meters) < 2 || b.top <= stormShare*(all-b.top) {
 		busiest = nil
 	}
@@ -137,10 +136,10 @@ func (m *Meter) update(elapsed time.Duration) bool {
 }
 
 // adjust moves the limit, after a look that has found the Brake busy.
-func (b *Brake) adjust(elapsed time.Duration, cores int, late bool) {
+func (b *Brake) adjust(elapsed time.Duration, floor float64, late bool) {
 	b.limit *= faster
 	if late && b.top > 0 {
-		least := max(float64(stormRate*cores)/2, stormShare*b.median())
+		least := max(floor, stormShare*b.median())
 		b.limit = max(least, min(b.top, cmp.Or(b.limit, b.top))*slower)
 	}
 	if b.limit > 3*b.top {

@@ -61,6 +61,17 @@ func (m *model) add(work int) time.Duration {
 	return backlog
 }
 
+// hiccup makes reads late for a moment in each period, whatever the load.
+func (m *model) hiccup(moment, period time.Duration) {
+	m.users.Go(func() {
+		for retry.Sleep(m.ctx, period-moment) {
+			m.outside.Store(int64(2 * lateAt))
+			retry.Sleep(m.ctx, moment)
+			m.outside.Store(0)
+		}
+	})
+}
+
 // offer starts a client that offers some requests every 2 ms. Once the model has ended, rate has those of a second.
 func (m *model) offer(token *Meter, requests int) (rate *int) {
 	rate = new(int)
@@ -100,6 +111,7 @@ func TestTheBrake(t *testing.T) {
 		oneToken      bool          // Otherwise each has its own.
 		distance      time.Duration // Every read takes this much longer.
 		outside       time.Duration // So it does from halfway on, for a reason that the server cannot see.
+		hiccup        time.Duration // From the start, reads are late for so long in every 400 ms.
 		least, most   int           // These bound the first client's requests a second.
 		wait          time.Duration // This bounds the backlog after the first seconds, unless it is 0.
 	}{
@@ -110,12 +122,17 @@ func TestTheBrake(t *testing.T) {
 		{name: "a storm under a shared token", first: 60, second: 1, oneToken: true, least: 5000, most: 10_000, wait: 5 * lateAt},
 		{name: "a slow register", first: 18, second: 1, distance: time.Second, least: 8900, most: 9100},
 		{name: "a storm on another server", first: 12, second: 1, outside: 2 * lateAt, least: 5900, most: 6100},
+		{name: "a busy machine", first: 12, second: 1, oneToken: true, hiccup: 50 * time.Millisecond, least: 5900, most: 6100},
+		{name: "a swamped machine", first: 7, second: 1, oneToken: true, hiccup: 390 * time.Millisecond, least: 3400, most: 3600},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			var first, second *int
 			play(t, func(m *model) {
 				m.distance = c.distance
 				time.AfterFunc(span/2, func() { m.outside.Store(int64(c.outside)) })
+				if c.hiccup > 0 {
+					m.hiccup(c.hiccup, 400*time.Millisecond)
+				}
 				token := new(Meter)
 				first = m.offer(token, c.first)
 				if !c.oneToken {

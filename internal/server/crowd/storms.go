@@ -12,9 +12,14 @@ import (
 
 const (
 	lookEvery = 50 * time.Millisecond
-	// Bulk work is slowed once a read waits for bulkLateAt. A few clients are slowed once reads average clientLateAt,
-	// and a whole token, which may be the main job's, only once they average lateAt.
+	// Bulk work is slowed once a read waits for bulkLateAt. A few clients are slowed once lateReads in a row wait for
+	// clientLateAt, and a whole token, which may be the main job's, only once they average lateAt.
 	bulkLateAt, clientLateAt, lateAt = 4 * time.Millisecond, 8 * time.Millisecond, 20 * time.Millisecond
+	// A storm makes every read late. A busy machine delays one now and then, which no brake would prevent.
+	lateReads = 3
+	// For each core, a token may always do tokenFloor of work a second, and a client clientFloor.
+	// A client may be a whole pipeline, and at that rate it takes too little of a server to be why reads are late.
+	tokenFloor, clientFloor = 500, 2000
 )
 
 // Storms keeps one user's burst of work from being everybody's wait. See journal/storms.md.
@@ -50,8 +55,9 @@ func (s *sightings) steady() bool { return bits.OnesCount8(uint8(*s)) >= 3 && *s
 func (s *Storms) Run(ctx context.Context, cores int, gauges Gauges) {
 	var requests, commits sightings
 	var usualWait time.Duration
+	var lateInARow int
 	version := gauges.Version()
-	clientCores := max(cores, 2) // At the lowest rate, a full session must not keep a renewal waiting for most of a lease.
+	leastToken, leastClient := float64(tokenFloor*cores), float64(clientFloor*max(cores, 2))
 	for last := time.Now(); ; {
 		due := time.Now().Add(lookEvery)
 		if !retry.Sleep(ctx, lookEvery) {
@@ -62,20 +68,24 @@ func (s *Storms) Run(ctx context.Context, cores int, gauges Gauges) {
 		commits.add(newest > version)
 		last, version = time.Now(), newest
 
-		tokens, clients := s.Tokens.look(elapsed, cores), s.Clients.look(elapsed, clientCores)
+		tokens, clients := s.Tokens.look(elapsed, leastToken), s.Clients.look(elapsed, leastClient)
 		scans := s.Scans.look(cores, requests.steady() || commits.steady())
 		loads := s.Loads.look(cores, requests.steady())
 		if !tokens && !clients && !scans && !loads {
-			usualWait = 0
+			usualWait, lateInARow = 0, 0
 			continue
 		}
 		wait := gauges.probe(ctx, due)
 		usualWait = (usualWait + wait) / 2
+		lateInARow++
+		if wait <= clientLateAt {
+			lateInARow = 0
+		}
 		if tokens {
-			s.Tokens.adjust(elapsed, cores, usualWait > lateAt)
+			s.Tokens.adjust(elapsed, leastToken, usualWait > lateAt)
 		}
 		if clients {
-			s.Clients.adjust(elapsed, clientCores, usualWait > clientLateAt)
+			s.Clients.adjust(elapsed, leastClient, lateInARow >= lateReads)
 		}
 		if scans {
 			s.Scans.adjust(cores, wait > bulkLateAt)
