@@ -28,7 +28,7 @@ Giving analysts tokens of their own made things worse, and under one shared toke
   The upper end is the bound on the cores that scans use. So about one probe in 35 is late. Tokens take turns, and within them connections. Nothing waits over 5 s, so a long line fails no request.
 - **Listings and transactions have a gate each.** A listing has one page in line at a time, so at one gate each page would wait out a whole transaction of somebody else's.
 - **With nobody to spare, the gates stand open.** Others count as present only while they are at work: with a memory of a third of a second, a script that cloned and then searched a million files had up to 64 pages paced, and took a third longer. So the memory is 100 ms.
-- **The brake for ordinary requests works on clients too,** from 8 ms, and on tokens as before from 20 ms. It lowers one limit for all who are over four times the median, since a storm often has several connections.
+- **The brake for ordinary requests works on clients too,** from 8 ms and [above a floor](bugs/brake-held-a-steady-job-on-a-busy-machine.md), and on tokens as before from 20 ms. It lowers one limit for all who are over four times the median, since a storm often has several connections.
 - **Work that a gate has paced makes no debt at a brake.** A token's sessions share their debt, so one large transaction would stop them all for a second.
 - **What was borne is not cut.** Each meter remembers its rate while reads were on time, and is never held below 1.25 times that. This spares the pipeline when the cause is one that its server cannot see, such as a storm that enters by another server.
 
