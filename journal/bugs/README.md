@@ -321,6 +321,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An unlinked file grew its mount without bound](unlinked-file-grows-the-mount.md)
 - [A harmless signal failed a change in an outage](a-harmless-signal-failed-a-change-in-an-outage.md)
 - [Shared mappings failed before Linux 6.6](mappings-failed-before-linux-6.6.md)
+- [A server with a fast clock deleted probes that were awaited](a-fast-clock-deleted-awaited-probes.md)
 
 **Faults of tests**
 
@@ -1090,6 +1091,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Repeated failovers keep a dead holder's lock](failovers-keep-a-dead-holders-lock.md)
 - [The brake against storms throttled the pipeline](brake-slowed-the-victim.md)
 - [A part that was slow, but not dead, slowed everybody for good](slow-parts-were-kept.md)
+- [The brake held a steady job back on a busy machine](brake-held-a-steady-job-on-a-busy-machine.md)
 
 **Faults of tests**
 
