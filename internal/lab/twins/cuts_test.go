@@ -39,10 +39,12 @@ func (w *world) writeAfterCut(s *site) {
 		w.holders = filter(w.holders, func(other *holder) bool { return other != each })
 	}
 
-	got, _, err := w.sdk.WithUnfinished().ReadFile(w.t.Context(), file.path)
+	got, after, err := w.sdk.WithUnfinished().ReadFile(w.t.Context(), file.path)
 	w.check(err)
 	inPlace := bytes.Equal(got, file.past[len(file.past)-1].bytes)
 	switch {
+	case after.Unfinished && !file.deadName:
+		w.wrong("%s is unfinished, though all its writers have closed it", file.path)
 	case inPlace:
 	case !h.replaced || !bytes.Equal(got, displaced):
 		w.wrong("%s has %s, which is neither what it had nor what %v makes of that", file.path, digest(got), c)
