@@ -133,7 +133,7 @@ func (r *record) holed() string {
 	}
 	for _, o := range r.outputs {
 		named := o.emptying != nil || slices.ContainsFunc(o.bytes, func(b *change) bool { return b.kind == wrote && b.confirmed < x.began })
-		if named && o.onMount() && o.openAt(x.began) && r.firstToDisplace(o) == x && !r.removedDuring(o.opening) {
+		if named && o.onMount() && o.openAt(x.began) && r.takesFrom(x, o) && !r.removedDuring(o.opening) {
 			return fmt.Sprintf("%v, which has displaced %s", r.final, o.Actor)
 		}
 	}

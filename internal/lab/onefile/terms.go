@@ -114,6 +114,16 @@ func (r *record) firstToDisplace(o *output) *output {
 	return r.outputs[i]
 }
 
+// takesFrom reports whether x has displaced o, or has emptied the file next on the mount that has, while that had it open.
+func (r *record) takesFrom(x, o *output) bool {
+	first := r.firstToDisplace(o)
+	if first == nil || first == x {
+		return first == x
+	}
+	next := slices.IndexFunc(r.outputs, func(n *output) bool { return n.emptying != nil && n.began > first.began })
+	return next >= 0 && r.outputs[next] == x && first.machine() == x.machine() && first.openAt(x.began)
+}
+
 // lastEmptier returns nil if nobody has emptied the file.
 func (r *record) lastEmptier() *output {
 	for _, o := range slices.Backward(r.outputs) {

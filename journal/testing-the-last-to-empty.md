@@ -1,0 +1,27 @@
+# Testing "the last to empty a file owns it" from outside
+
+[The rule](last-to-empty.md) was tried on three real mounts and the SDK's `Writer`, by somebody who had not written it.
+
+| what was tried | result |
+|---|---|
+| 27 orders of two to four writers, with 10 bytes, and 12 of them with 5,000: ranks, reruns, moves, removals, locks, mappings, `fallocate`, `copy_file_range` | [One bug](bugs/a-second-emptying-let-a-part-pass-for-whole.md), and the limits below. |
+| 811 duplicate jobs and appends beside `copytruncate`, in two runs, of which one had the hostile store. Servers were killed and stopped, mounts killed and frozen, and a file removed and restored. Each call was recorded, and checked against the tree and every item of the trash. | No confirmed byte was lost, no two jobs mixed, no line doubled, and no part whole. All 178 closes with `ESTALE` had their bytes in the trash. |
+| Six counters under locks with five writers each; SQLite with three kinds of journal; `vim`; `cp` and `rsync --inplace` against each other | Right. |
+| Six kept saves with a `chmod` and a `chown`, after another's | None widened a mode or changed an owner. |
+| 19 kept saves and a backup of b2cf8374, with rivals and dead writers | The backup opened as it had been. Every kept byte came to the tree or the trash. |
+| `fallocate` on three mounts, a write beside a mapping, ten races of `XATTR_CREATE`, one inode across a move | Right. |
+
+## Limits that it found
+
+- **Two jobs that open with `O_TRUNC` and then lock are mixed,** as on a local disk and at b2cf8374. The lock takes the earlier one on to the later one's content.
+  It makes the same calls as `exec 9>lock; flock 9; echo $$ >&9` does when it has waited.
+- **That script's holder gets `ESTALE`** if a waiter opens the file before the holder has unlocked it. At b2cf8374 it did not.
+- **Holes are not noticed once the emptied file has been closed.** To keep the mark on an empty file would fail the next sparse writer of any log or lock file.
+- **A kept save of b2cf8374 goes to the trash** if it is of an output that another mount has written since, and leaves the tree's file unfinished. Its record cannot tell a rank from a rival.
+
+## The oracles
+
+Those of `lab/onefile`, `lab/twins` and `lab/promises` were read against the rule. Two were made stricter:
+the twins had stopped demanding a whole file after a cut, and `Holed` did not follow a second emptying.
+
+A wrong guess: in a third run the servers vanished without a word. The shell that had started them had ended while they were stopped, so they got `SIGHUP`.
