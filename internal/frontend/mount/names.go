@@ -236,7 +236,7 @@ func (f *fileNames) displace(ctx context.Context, victim *node, unlinking bool, 
 		blame(false)
 	}
 	if isGone(err) {
-		f.writers.nameLost(ctx, victim.id, unlinking)
+		f.writers.nameLost(ctx, victim, unlinking)
 	}
 	return nil
 }
