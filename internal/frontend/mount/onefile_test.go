@@ -109,7 +109,7 @@ func TestEveryShortStory(t *testing.T) {
 func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 	for name, story := range map[string]onefile.Story{
 		"appender beside a rewrite":                             "c put; a1 open at2 sync; a2 log; b1 trunc; a2 write sync; a1 at0",
-		"two ranks on the surviving mount":                      "a1 trunc; b1 trunc; b2 trunc; a1 at0; b1 at1",
+		"two ranks on the surviving mount":                      "a1 trunc; b1 trunc; b2 trunc; a1 at0; b2 at1",
 		"shared file removed":                                   "c put; a1 open; b1 open at1 sync; a1 at0 sync; c rm",
 		"shared file replaced":                                  "a1 open; b1 open; c put; b1 write",
 		"restored while open":                                   "a1 trunc write sync; c rm restore",
