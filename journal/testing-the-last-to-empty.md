@@ -23,5 +23,6 @@
 
 Those of `lab/onefile`, `lab/twins` and `lab/promises` were read against the rule. Two were made stricter:
 the twins had stopped demanding a whole file after a cut, and `Holed` did not follow a second emptying.
+Of 1,300 long stories, one (seed 1228) left a removed file unfinished after its last close, with all its bytes. It is not mended: see `mount.TestStoryOfARemovedFileThatALockerEmpties`.
 
 A wrong guess: in a third run the servers vanished without a word. The shell that had started them had ended while they were stopped, so they got `SIGHUP`.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/lab/onefile"
 )
 
@@ -208,6 +209,11 @@ func searchStories(t *testing.T, scope onefile.Scope) {
 		t.Error("the scope has no story")
 	}
 	t.Logf("%d stories, whose results have the digest %08x", played, digest.Sum32())
+}
+
+func TestStoryOfARemovedFileThatALockerEmpties(t *testing.T) {
+	known.Bug(t)
+	keepsPromises(t, "a1 trunc; b1 trunc close; b2 trunc; a1 lock; c rm; a1 empty; b2 close; a1 write")
 }
 
 // TestLongStoriesAtRandom goes deeper than the search. More seeds are for finding leads: see journal/every-short-story.md.
