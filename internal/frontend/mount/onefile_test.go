@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/lab/onefile"
 )
 
@@ -109,6 +110,7 @@ func TestEveryShortStory(t *testing.T) {
 func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 	for name, story := range map[string]onefile.Story{
 		"appender beside a rewrite":                             "c put; a1 open at2 sync; a2 log; b1 trunc; a2 write sync; a1 at0",
+		"two ranks on the surviving mount":                      "a1 trunc; b1 trunc; b2 trunc; a1 at0; b2 at1",
 		"shared file removed":                                   "c put; a1 open; b1 open at1 sync; a1 at0 sync; c rm",
 		"shared file replaced":                                  "a1 open; b1 open; c put; b1 write",
 		"restored while open":                                   "a1 trunc write sync; c rm restore",
@@ -207,6 +209,11 @@ func searchStories(t *testing.T, scope onefile.Scope) {
 		t.Error("the scope has no story")
 	}
 	t.Logf("%d stories, whose results have the digest %08x", played, digest.Sum32())
+}
+
+func TestStoryOfARemovedFileThatALockerEmpties(t *testing.T) {
+	known.Bug(t)
+	keepsPromises(t, "a1 trunc; b1 trunc close; b2 trunc; a1 lock; c rm; a1 empty; b2 close; a1 write")
 }
 
 // TestLongStoriesAtRandom goes deeper than the search. More seeds are for finding leads: see journal/every-short-story.md.
