@@ -2314,9 +2314,11 @@ type Guard struct {
 	Settled bool `protobuf:"varint,5,opt,name=settled" json:"settled,omitempty"`
 	// If there are any, this is the only test: the path must be free, or have an entry with one of these owners. Each is a
 	// user id in decimal, or empty for an entry that has none. It is for a sticky directory.
-	Owners        []string `protobuf:"bytes,6,rep,name=owners" json:"owners,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Owners []string `protobuf:"bytes,6,rep,name=owners" json:"owners,omitempty"`
+	// With seen: a file counts as the same entry however often a save has emptied it. One that was put over it does not.
+	ThroughEmptyings bool `protobuf:"varint,7,opt,name=through_emptyings,json=throughEmptyings" json:"through_emptyings,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Guard) Reset() {
@@ -2389,6 +2391,13 @@ func (x *Guard) GetOwners() []string {
 		return x.Owners
 	}
 	return nil
+}
+
+func (x *Guard) GetThroughEmptyings() bool {
+	if x != nil {
+		return x.ThroughEmptyings
+	}
+	return false
 }
 
 // NameVersion keeps a version readable until the name is released.
@@ -2974,14 +2983,15 @@ const file_api_write_proto_rawDesc = "" +
 	"\x06opened\x18\x1e \x01(\v2\x0f.coppice.OpenedR\x06opened\x12\x19\n" +
 	"\bif_lacks\x18\x04 \x01(\tR\aifLacks\x12\x15\n" +
 	"\x06if_has\x18\x05 \x01(\tR\x05ifHas\x12\x17\n" +
-	"\aid_attr\x18\x06 \x01(\tR\x06idAttr\"\x8f\x01\n" +
+	"\aid_attr\x18\x06 \x01(\tR\x06idAttr\"\xbc\x01\n" +
 	"\x05Guard\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04seen\x18\x02 \x01(\x04R\x04seen\x12\x1c\n" +
 	"\tunchanged\x18\x03 \x01(\bR\tunchanged\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\fR\x02id\x12\x18\n" +
 	"\asettled\x18\x05 \x01(\bR\asettled\x12\x16\n" +
-	"\x06owners\x18\x06 \x03(\tR\x06owners\"O\n" +
+	"\x06owners\x18\x06 \x03(\tR\x06owners\x12+\n" +
+	"\x11through_emptyings\x18\a \x01(\bR\x10throughEmptyings\"O\n" +
 	"\vNameVersion\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +

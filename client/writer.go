@@ -29,7 +29,8 @@ type WriterOptions struct {
 // ranges are all kept. Where those overlap the last save wins, and the former
 // file goes to the trash. A Writer is not safe for concurrent use.
 //
-// The last to empty a file owns it. Once another has saved a truncation to 0, a save fails with [ErrConflict].
+// The last to empty a file owns it. Once another has truncated it to 0 or opened it with O_TRUNC, a Writer that has
+// only ever appended goes on in the new content. The save of any other fails with [ErrConflict].
 //
 // A Writer saves by itself when it has thousands of separate ranges, and before a write or truncation that reaches
 // unsaved appends. After a save has ended in [ErrUnknown], the next change or save first sends that one again,
@@ -159,8 +160,8 @@ func savedOf(s write.Saved, err error) (Saved, error) {
 }
 
 // Sync saves all changes in one commit. It fails with ErrConflict or ErrNotFound
-// if the file has been moved, replaced, emptied or removed. After a failure the Writer
-// still has the changes: try again, save them elsewhere with SaveTo, or Keep them.
+// if the file has been moved, replaced or removed, or emptied under a Writer that does more than append.
+// After a failure the Writer still has the changes: try again, save them elsewhere with SaveTo, or Keep them.
 func (w *Writer) Sync() (Saved, error) {
 	if !w.handle.Unsaved() {
 		return savedOf(write.Saved{Target: w.handle.Base(), Size: w.Size()}, nil)

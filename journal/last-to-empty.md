@@ -54,7 +54,7 @@ The oracle also lacked two things that the manual says: a scratch file may be op
 ## What it costs
 
 - Ranks that all use `O_TRUNC` fail, all but one. A surviving first rank's part has no hole, and looks whole.
-- A logger without `O_APPEND` that another machine truncates goes on in the trash. An SDK `Writer` that appends gets `ErrConflict` after any emptying, and must open the file again.
+- A logger without `O_APPEND` that another machine truncates goes on in the trash. At first an SDK `Writer` that appends failed too, which [has been mended](appenders-follow-an-emptying.md).
 - A content that one of its writers has left, by an append, a lock or an emptying, stays unfinished in the trash.
 
 ## A late save takes nothing back

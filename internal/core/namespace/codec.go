@@ -39,6 +39,7 @@ const (
 	hasNamed   // only with hasExtra
 	hasRules   // only with hasExtra
 	hasJourney // only with hasIdentity
+	hasPlaced  // only with hasIdentity
 	modeLimit
 
 	modeMask = hasIdentity - 1
@@ -58,7 +59,7 @@ func (e *Entry) Append(b []byte) []byte {
 		ref = e.Children.Ref()
 	}
 	mode := uint64(e.Mode) | flag(e.ident != nil, hasIdentity) | flag(e.ctime != 0, hasCtime) | flag(e.Open != 0, hasOpen)
-	mode |= flag(e.ident.hasJourney(), hasJourney)
+	mode |= flag(e.ident.hasJourney(), hasJourney) | flag(e.placed() != e.Attached, hasPlaced)
 	if x := e.Extra; x != nil {
 		mode |= flag(x.named != "", hasNamed) | flag(x.Rules != "", hasRules)
 	}
@@ -119,12 +120,16 @@ func (e *Entry) appendFlagged(b []byte, mode uint64) []byte {
 	if mode&hasJourney != 0 {
 		b = e.ident.journey.append(b)
 	}
+	if mode&hasPlaced != 0 {
+		b = codec.AppendUint(b, e.Attached-e.placed())
+	}
 	return b
 }
 
 func (e *Entry) decodeFlagged(in *codec.Reader, mode uint64) {
 	needsExtra := mode&(hasNamed|hasRules) != 0
-	if mode >= modeLimit || (needsExtra && e.Extra == nil) || mode&(hasJourney|hasIdentity) == hasJourney {
+	needsIdentity := mode&(hasJourney|hasPlaced) != 0
+	if mode >= modeLimit || (needsExtra && e.Extra == nil) || (needsIdentity && mode&hasIdentity == 0) {
 		in.Fail()
 		return
 	}
@@ -145,6 +150,9 @@ func (e *Entry) decodeFlagged(in *codec.Reader, mode uint64) {
 	}
 	if mode&hasJourney != 0 {
 		e.ident.journey = decodeJourney(in)
+	}
+	if mode&hasPlaced != 0 {
+		e.ident.placed = e.Attached - in.Uint()
 	}
 }
 

@@ -35,6 +35,7 @@ type identity struct {
 	born       uint64
 	generation uint64
 	journey    journey // It is encoded apart from the rest.
+	placed     uint64  // So is this, which is Entry.placed if an emptying has attached the entry, and otherwise 0.
 }
 
 func (i *identity) append(b []byte) []byte {
@@ -63,6 +64,14 @@ func (e *Entry) Born() uint64 {
 		return e.ident.born
 	}
 	return e.Attached
+}
+
+// placed is Attached, except that no emptying by a save counts.
+func (e *Entry) placed() uint64 {
+	if e.ident == nil || e.ident.placed == 0 {
+		return e.Attached
+	}
+	return e.ident.placed
 }
 
 // Generation counts the times that a file with e's id has had bytes changed, cut off or replaced.
@@ -255,7 +264,7 @@ func (e *Editor) movedIdentity(from, to place) *identity {
 	e.retire(to)
 	id := from.entry.ID(e.parentSeed(from), from.name)
 	shift := naturalID(e.parentSeed(to), to.name, e.version).shiftTo(id)
-	return &identity{shift, from.entry.Born(), from.entry.Generation(), e.journeyOf(from, to)}
+	return &identity{shift: shift, born: from.entry.Born(), generation: from.entry.Generation(), journey: e.journeyOf(from, to)}
 }
 
 // newIdentity returns the identity of an entry that is made or copied at to. Nearly always it needs none.

@@ -3,6 +3,7 @@ package namespace
 import (
 	"cmp"
 	"encoding/hex"
+	"path"
 	"slices"
 	"strings"
 
@@ -400,7 +401,19 @@ func (e *Editor) checkGuard(op *api.Guard) error {
 	if op.GetSeen() == 0 && len(op.GetId()) != 0 && !op.GetUnchanged() {
 		return nil
 	}
+	if op.GetThroughEmptyings() && !op.GetUnchanged() {
+		return e.guardThroughEmptyings(op.GetPath(), op.GetSeen())
+	}
 	return e.guard(op.GetPath(), op.GetSeen(), op.GetUnchanged())
+}
+
+// guardThroughEmptyings is guard, but also passes a file that was there at version seen and has been emptied since.
+func (e *Editor) guardThroughEmptyings(file string, seen uint64) error {
+	found, err := e.reader().Lookup(e.root, file)
+	if err == nil && found.placed() <= seen {
+		return e.guard(path.Dir(file), seen, false)
+	}
+	return e.guard(file, seen, false)
 }
 
 // guard checks that path leads where it did at version seen. Every step counts:

@@ -213,7 +213,11 @@ func (e *Editor) rewrite(p place, op *api.Patch, copied map[int][]extent.Extent,
 	}
 	op = proto.CloneOf(op)
 	op.Trash = former.Size > 0 && (op.GetTrash() || save.GetRewrite() || unseen || former.HasOtherWriter(save.GetWriter()))
-	return e.putPatched(p, file, op, copied)
+	effect, err := e.putPatched(p, file, op, copied)
+	if err == nil && former.placed() < e.version {
+		effect.Change.Entry.ident.placed = former.placed() // The identity is new, and not yet shared.
+	}
+	return effect, err
 }
 
 // takeAttributes gives a file that is not yet shared the mode and attributes of one with other content.

@@ -263,7 +263,12 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 	case r.to == nil:
 		patch.Path = h.base.Path
 		opened := cmp.Or(h.left, new(h.base.place()))
-		return []*api.Op{ifSame(string(opened.Path), opened.Version), op}, nil
+		guard := ifSame(string(opened.Path), opened.Version)
+		if patch.OnlyAppends() && !h.shaped {
+			guard.GetGuard().ThroughEmptyings = true
+			save.Born = 0
+		}
+		return []*api.Op{guard, op}, nil
 	}
 	op.Base, patch.Path = r.dir, r.to.Path
 	if patch.Path != h.base.Path {
@@ -336,6 +341,7 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		Incomplete: patched.GetFromPart(), HadNews: hasNews(patch),
 	}
 	h.dirty = false
+	h.shaped = h.shaped || (len(patch.Edits) > 0 && !patch.OnlyAppends())
 	h.overtaken = result == api.Save_OVERTAKEN
 	switch result {
 	case api.Save_APPLIED, api.Save_REPEATED:
