@@ -29,8 +29,8 @@ type WriterOptions struct {
 // ranges are all kept. Where those overlap the last save wins, and the former
 // file goes to the trash. A Writer is not safe for concurrent use.
 //
-// The last to empty a file owns it. Once another has truncated it to 0 or opened it with O_TRUNC, a Writer that has
-// only ever appended goes on in the new content. The save of any other fails with [ErrConflict].
+// The last to empty a file owns it. Once another has truncated it to 0 or opened it with O_TRUNC, a Writer that did
+// not make the file, and has only ever appended, goes on in the new content. The save of any other fails with [ErrConflict].
 //
 // A Writer saves by itself when it has thousands of separate ranges, and before a write or truncation that reaches
 // unsaved appends. After a save has ended in [ErrUnknown], the next change or save first sends that one again,

@@ -163,6 +163,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [writes-beside-mappings.md](writes-beside-mappings.md): a write beside a mapping
 - [last-to-empty.md](last-to-empty.md): the last to empty a file owns it
 - [splitting-the-mount.md](splitting-the-mount.md): splitting the mount's one type
+- [appenders-follow-an-emptying.md](appenders-follow-an-emptying.md): a Writer that only appends follows an emptying
 
 **Evidence**
 
@@ -189,6 +190,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [testing-lost-locks.md](testing-lost-locks.md): an independent test of lost locks and dead mounts
 - [ghosts.md](ghosts.md): 4,000 mounts on one machine
 - [outdated-reproductions.md](outdated-reproductions.md): reproductions that new rules have outdated
+- [testing-the-last-to-empty.md](testing-the-last-to-empty.md): testing "the last to empty a file owns it" from outside
 
 ## Old and new names
 

@@ -22,3 +22,4 @@ None of these was measured; they differ in what they answer.
 
 "A save with nothing but appends follows" is too wide. `Writer.Write` appends, so a job that empties a file and saves it in two halves would put its second half after another job's output.
 So a Writer follows only if it has never saved anything but appends.
+That was still too wide, as a review found: a job that makes its file needs no truncation, and its second half followed. A Writer that has made its file does not follow either.

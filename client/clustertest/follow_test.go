@@ -75,3 +75,17 @@ func TestAnAppendFollowsNothingButAnEmptying(t *testing.T) {
 		wantFile(t, c, "/d/log", []byte("new "))
 	}
 }
+
+// A job's output is all appends if it uses Write. Its second half must not end up after another job's output.
+func TestAWriterThatHasMadeItsFileDoesNotFollowAnEmptying(t *testing.T) {
+	t.Parallel()
+	c := dialWith(t, servertest.Start(t, 1), func(*client.Config) {})
+	w := c.NewWriter(t.Context(), "/out", 0, 0, client.WriterOptions{Spool: t.TempDir()})
+	defer w.Close()
+	ok(t, appendAndSync(w, "half"))
+	empty(t, c, "/out")
+	if err := appendAndSync(w, "rest"); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("an append gave %v", err)
+	}
+	wantFile(t, c, "/out", []byte("new "))
+}

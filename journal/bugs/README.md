@@ -233,6 +233,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A kept save undid a later chmod, or was refused after a rename](a-kept-save-undid-a-later-chmod.md)
 - [The second guard let four deletes through](the-second-guard-let-four-deletes-through.md)
 - [Writers that had each emptied a file were mixed, or left it unfinished](writers-that-each-emptied-a-file-were-mixed.md)
+- [A second emptying let a part pass for whole](a-second-emptying-let-a-part-pass-for-whole.md)
 
 **Access**
 

@@ -82,7 +82,7 @@ type Options struct {
 	// first that overwrites any of the bytes that were opened sends the former file to the trash.
 	//
 	// Otherwise saves fail if the file has left its path, and those that the handle makes by itself leave it whole.
-	// They also fail once another has emptied the file, unless the handle has only ever appended.
+	// They also fail once another has emptied the file, unless the handle has found the file and only ever appended.
 	Settle bool
 	Saved  func(Saved) // If it is set, it is told of every save.
 	// Opened, if it is set, returns api.Save.opened for a save with some metadata.
@@ -123,7 +123,7 @@ type Handle struct {
 	partial   bool // The base lacks appends that were saved and overtaken.
 	detached  bool // The file has no place in the tree, so a save would not relieve the handle of its changes.
 	sent      *sent
-	shaped    bool // It has saved more than appends. So unless it settles, its appends are for its own content alone.
+	shaped    bool // It has made its file, or saved more than appends. So unless it settles, its appends are for its own content alone.
 	holes     bool // This is api.Patched.holes, as of the last save that reached the tree.
 
 	savedAt   time.Time

@@ -341,7 +341,7 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		Incomplete: patched.GetFromPart(), HadNews: hasNews(patch),
 	}
 	h.dirty = false
-	h.shaped = h.shaped || (len(patch.Edits) > 0 && !patch.OnlyAppends())
+	h.shaped = h.shaped || h.base.Version == 0 || r.to != nil || (len(patch.Edits) > 0 && !patch.OnlyAppends())
 	h.overtaken = result == api.Save_OVERTAKEN
 	switch result {
 	case api.Save_APPLIED, api.Save_REPEATED:
