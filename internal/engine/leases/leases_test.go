@@ -79,7 +79,7 @@ var stories = map[string]func(*world){
 	"a mount's own write needs no recall": func(w *world) {
 		m := w.holder("/a/b/c")
 		dir, _ := m.walk("/a/b")
-		err := m.change("mv /a/b /b", dir.Ref())
+		err := m.change("mv /a/b /b", refTo(dir))
 		after, _ := m.walk("/a/b")
 		recalls := w.committer().Committer.Recalls.Load()
 		if err != nil || recalls != 0 || after.Found.GetError() == nil {

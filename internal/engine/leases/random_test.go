@@ -125,7 +125,7 @@ func (m *mount) observe(path string, sightings *sync.Map) {
 		if err != nil || answer.Found.GetError() != nil {
 			return
 		}
-		dir = answer.Ref()
+		dir = refTo(answer)
 	}
 }
 

@@ -161,7 +161,7 @@ func (m *mount) walk(path string) (answer lease.Answer, err error) {
 		if err != nil || answer.Found.GetError() != nil {
 			break
 		}
-		dir = answer.Ref()
+		dir = refTo(answer)
 	}
 	return answer, err
 }
@@ -245,4 +245,9 @@ func (m *mount) Stat(ctx context.Context, stat *api.Stat) (*api.Stats, error) {
 
 func chmod(path string, mode uint32) *api.Op {
 	return &api.Op{Op: &api.Op_Update{Update: &api.Update{Path: path, Metadata: &api.Metadata{Mode: &mode}}}}
+}
+
+// refTo returns a reference to the entry that was found.
+func refTo(a lease.Answer) *api.Ref {
+	return &api.Ref{Id: a.Found.GetEntry().GetId(), Path: a.Found.GetPath(), Version: a.Version}
 }
