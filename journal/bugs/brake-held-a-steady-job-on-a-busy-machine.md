@@ -19,4 +19,7 @@ Two options were not built. If a slowed meter learned too, a real storm would ra
 
 **Fix.** The last row. A server still cannot tell why reads are late, so a client that is above the floor can be slowed for the machine's fault. So can a token, as at b2cf8374.
 
+**Price.** A real flood is held back less. Under `--fault creates`, on a busy machine, the others' write p99 was 164 and 225 ms, and the storm made 27,000 and 23,000 files a second.
+Without the fix one run gave 118 ms and 11,000, and an earlier one 90 ms and 23,000. Batches and listings pass the gates, which are as they were.
+
 **Test.** The cases "a busy machine" and "a swamped machine" of `crowd.TestTheBrake`.
