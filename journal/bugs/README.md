@@ -233,6 +233,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A kept save undid a later chmod, or was refused after a rename](a-kept-save-undid-a-later-chmod.md)
 - [The second guard let four deletes through](the-second-guard-let-four-deletes-through.md)
 - [Writers that had each emptied a file were mixed, or left it unfinished](writers-that-each-emptied-a-file-were-mixed.md)
+- [A second emptying let a part pass for whole](a-second-emptying-let-a-part-pass-for-whole.md)
 
 **Access**
 
@@ -321,6 +322,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An unlinked file grew its mount without bound](unlinked-file-grows-the-mount.md)
 - [A harmless signal failed a change in an outage](a-harmless-signal-failed-a-change-in-an-outage.md)
 - [Shared mappings failed before Linux 6.6](mappings-failed-before-linux-6.6.md)
+- [A server with a fast clock deleted probes that were awaited](a-fast-clock-deleted-awaited-probes.md)
 
 **Faults of tests**
 
@@ -1090,6 +1092,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [Repeated failovers keep a dead holder's lock](failovers-keep-a-dead-holders-lock.md)
 - [The brake against storms throttled the pipeline](brake-slowed-the-victim.md)
 - [A part that was slow, but not dead, slowed everybody for good](slow-parts-were-kept.md)
+- [The brake held a steady job back on a busy machine](brake-held-a-steady-job-on-a-busy-machine.md)
 
 **Faults of tests**
 
