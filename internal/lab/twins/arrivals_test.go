@@ -5,14 +5,41 @@ package twins
 import (
 	"errors"
 	"path"
+	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/coppicefs/coppice/api"
 )
 
 // look is a program's last listing of a directory. Times are lengths of the story.
 type look struct {
 	text string
 	at   int
+}
+
+// arrival is a move from another directory.
+type arrival struct {
+	by    *site
+	boots int
+	at    int // This is a length of the story.
+	when  time.Time
+}
+
+// guards reports whether a site's removal may be refused for an arrival: another client has made it in the last
+// minute, or since the program listed a directory above it.
+func (w *world) guards(s *site, victim *entry, a arrival) bool {
+	const slack = 15 * time.Second // The tree has whole seconds, and does not count the story's one failover.
+	if a.by == s && a.boots == s.boots {
+		return false
+	}
+	for key, l := range s.looks {
+		if l.at < a.at && api.Within(victim.path, key.dir.path) {
+			return true
+		}
+	}
+	return time.Since(a.when) < api.RecentArrival+slack
 }
 
 func (w *world) noteLook(s *site, dir *entry, text string) {
@@ -53,7 +80,7 @@ func (w *world) arrivalRemovedBy(s *site, c call, victim *entry) *entry {
 	if victim == nil {
 		return nil
 	}
-	if s.broughtByOthers[victim] {
+	if slices.ContainsFunc(victim.arrivals, func(a arrival) bool { return w.guards(s, victim, a) }) {
 		return victim
 	}
 	dir := w.resolve(s, homeOf(c))
@@ -84,12 +111,14 @@ func (w *world) noteMoves(mover *site, before map[*entry]string) {
 		}
 	}
 	for e, was := range before {
+		if left[was] && crossed {
+			e.arrivals = append(e.arrivals, arrival{mover, mover.boots, len(w.story), time.Now()})
+		}
 		for _, s := range w.sites {
 			if !left[was] || s == mover {
 				continue
 			}
 			s.movedByOthers[e] = len(w.story)
-			s.broughtByOthers[e] = s.broughtByOthers[e] || crossed
 			if !left[path.Dir(was)] {
 				s.renamedByOthers[e] = len(w.story)
 			}
@@ -105,6 +134,20 @@ func TestAListedNameThatAnotherMountReplacesIsRefusedOnce(t *testing.T) {
 		w.do(a, call{Op: "list", Path: "/"})
 		w.do(b, call{Op: "rename", Path: "/b", To: "/a"})
 		w.do(a, call{Op: "rmdir", Path: "/a"})
+		if !strings.Contains(w.story[len(w.story)-1], "refused") {
+			w.wrong("the arrival was removed at once")
+		}
+	})
+}
+
+func TestARestartedMountIsRefusedARecentArrival(t *testing.T) {
+	play(t, 0, func(w *world) {
+		a := w.sites[0]
+		w.do(a, call{Op: "mkdir", Path: "/a"})
+		w.do(a, call{Op: "mkdir", Path: "/b"})
+		w.do(a, call{Op: "rename", Path: "/b", To: "/a/b"})
+		w.crash(a)
+		w.do(a, call{Op: "rmdir", Path: "/a/b"})
 		if !strings.Contains(w.story[len(w.story)-1], "refused") {
 			w.wrong("the arrival was removed at once")
 		}

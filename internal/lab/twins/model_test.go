@@ -26,6 +26,7 @@ type entry struct {
 	views        map[*site]int  // This counts, for each mount, the changes that others have made to it.
 	lockers      map[*site]bool // These may hold locks on it.
 	past         []state        // Each change has added one.
+	arrivals     []arrival      // It has come so from other directories, alone or with a directory.
 	firstUnsaved int            // So many of those are known to have been saved.
 	displacing   bool           // It has been emptied while another mount may have been writing it.
 	deadLock     bool           // A killed mount may still hold one.

@@ -49,9 +49,9 @@ type site struct {
 	astray               bool // The working directory was moved elsewhere, which this kernel does not know.
 
 	looks           map[lookKey]look
-	movedByOthers   map[*entry]int  // Each was last moved, alone or with a directory, when the story was so long.
-	renamedByOthers map[*entry]int  // Likewise, but only alone.
-	broughtByOthers map[*entry]bool // Each has come from another directory, alone or with a directory.
+	movedByOthers   map[*entry]int // Each was last moved, alone or with a directory, when the story was so long.
+	renamedByOthers map[*entry]int // Likewise, but only alone.
+	boots           int            // Its mount has been started so often, and each time as another client.
 }
 
 // kernelNamesSeed is the first seed whose mounts let the kernel keep names. Every third does.
@@ -99,7 +99,7 @@ func (w *world) setUp(dir string) {
 func (w *world) boot(s *site) {
 	var err error
 	s.looks, s.movedByOthers, s.renamedByOthers = map[lookKey]look{}, map[*entry]int{}, map[*entry]int{}
-	s.broughtByOthers = map[*entry]bool{}
+	s.boots++
 	args := append([]string{s.dir, s.spool, fmt.Sprint(w.kernelNames)}, w.cluster.Addresses...)
 	s.mount, err = start("mount", w.errors, args...)
 	w.check(err)
@@ -178,7 +178,6 @@ func (w *world) compare(s *site, c call) (*entry, bool) {
 	s.twin.begin(c)
 	want := w.resultOf(s.twin)
 	w.survey(s)
-	w.noteMoves(s, paths)
 	e := w.entries[want.Inode]
 	about := e
 	if i := w.indexOf(c.Slot); i >= 0 {
@@ -186,6 +185,7 @@ func (w *world) compare(s *site, c call) (*entry, bool) {
 	}
 	w.note("%v%s %v: %d %s", about, s.name, c, want.Errno, want.Text)
 	got := w.resultOf(s.program)
+	w.noteMoves(s, paths)
 	if arrival != nil && got.Errno == unix.EBUSY {
 		w.note("%s was refused the arrival, and another process tries again", s.name)
 		got = s.removeAnew(c.Op, paths[arrival])
