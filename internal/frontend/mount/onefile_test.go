@@ -180,6 +180,10 @@ func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 		"an unnamed writer of a file that was removed long ago": "a1 trunc; a away; b1 open; c rm age; b1 write",
 		"an empty file that is restored after an outage":        "a1 trunc; c rm; a away back; c restore",
 		"a successor with a displaced job's appends is removed": "a1 trunc; a2 log write; c put; a1 flush; c rm",
+		"killed after a close that had no answer":               "a hold; a1 open; a away back away; a1 close; a kill",
+		"killed after a close whose answer was lost":            "a hold; a1 open; a away back doubt; a1 close; a kill",
+		"a locker whose restored file another has changed":      "a1 open lock; c rm restore; b1 open at0 close; a1 at2 close",
+		"a shared file that is emptied in the trash":            "c put; a1 open at0 sync; b1 open at1 sync; c rm; a1 empty close; b1 close; c restore",
 		"a displaced file is no scratch file":                   "a1 open; b1 trunc write close; a rm; a1 at0",
 	} {
 		t.Run(name, func(t *testing.T) { keepsPromises(t, story) })

@@ -252,7 +252,7 @@ func (f *openFiles) finish(ctx context.Context, file *openFile, queued func()) e
 	if file.unsaved == nil && !file.announced && !file.bytes.Saves() {
 		return nil
 	}
-	if (file.state == clean || file.state == trashed) && file.announced && !file.bytes.Unsaved() {
+	if (file.state == clean || file.state == trashed) && file.announced && file.bytes.CanBeNoted() {
 		file.bytes.FoundAt(f.refOf(file.first))
 		notes := f.keeper.notebook.NewNotes()
 		defer notes.Erase()

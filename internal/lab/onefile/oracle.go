@@ -203,13 +203,13 @@ func (r *record) missing() string {
 		case former && b.empties() && b.confirmed > start && b.by.mayActAfter(start):
 			return ""
 		case former && (b.made < start || b.kind != appended || r.removedDuring(b.by.opening)):
-		case r.leftBehind(b):
+		case r.leftBehind(b), r.lockerStaysInTrash(b.by.machine()):
 		case b.tag == 0 || b.confirmed == never:
 		case !slices.ContainsFunc(r.changes, func(c *change) bool { return c.mayDestroy(b) }):
 			due = append(due, b)
 		}
 	}
-	if r.final.hasAll(due) || r.lockerStaysInTrash() {
+	if r.final.hasAll(due) {
 		return ""
 	}
 	return fmt.Sprintf("%v, and not all of %s", r.final, tagsOf(due))
@@ -225,8 +225,9 @@ func (r *record) unfinished() string {
 		})
 		return o.rewrite && o.opened > mishap && o.failed == never && len(o.bytes) > 0 && alone
 	})
+	hasDeadLocker := r.lockerStaysInTrash("a") || r.lockerStaysInTrash("b")
 	for _, f := range []file{r.final, r.atOnce} {
-		if f.exists && !f.whole && (mishap == 0 || rewritten) && !(f.hasHole() && r.metWriter()) && !r.isAbandoned(f) && !r.lockerStaysInTrash() {
+		if f.exists && !f.whole && (mishap == 0 || rewritten) && !(f.hasHole() && r.metWriter()) && !r.isAbandoned(f) && !hasDeadLocker {
 			return f.String()
 		}
 	}

@@ -216,11 +216,6 @@ func (r *record) lastMishap() (at moment) {
 		if o.failed != never && unsaved {
 			return never // What it has kept can be sent at any time.
 		}
-		for _, c := range r.calls { // Only a close that succeeds leaves the next mount a finish to make.
-			if c.Is("kill") && c.Actor == o.machine() && o.failed == o.closed && o.closed < c.at {
-				at = max(at, c.at)
-			}
-		}
 		if o.died != never {
 			at = max(at, o.died)
 		}
@@ -242,9 +237,10 @@ func (r *record) leftBehind(b *change) bool {
 }
 
 // isAbandoned reports whether a file may be one that a mount had changed, and has emptied since, when it had been removed.
-// That mount has a new content, and never finishes this one.
+// That mount has a new content, and never finishes this one. Only a restore can bring that into the tree.
 func (r *record) isAbandoned(f file) bool {
-	return slices.ContainsFunc(r.outputs, func(x *output) bool {
+	restored := r.happened(func(c outcome) bool { return c.Is("restore", "revert") })
+	return restored && slices.ContainsFunc(r.outputs, func(x *output) bool {
 		return x.emptying != nil && r.removedDuring(x.opening) && slices.ContainsFunc(r.changes, func(b *change) bool {
 			return !b.empties() && !f.hasSomeOf(x) && b.by.machine() == x.machine() && b.made < x.began
 		})
@@ -258,13 +254,13 @@ func (r *record) apartFromLater(o *opening) bool {
 	})
 }
 
-// lockerStaysInTrash reports whether a lock's holder was told that it has not followed its file back from the trash.
+// lockerStaysInTrash reports whether a lock's holder on a machine was told that it has not followed its file back from the trash.
 // That is so if another machine has changed the restored file, which then keeps the holder as a dead writer.
-func (r *record) lockerStaysInTrash() bool {
+func (r *record) lockerStaysInTrash(machine string) bool {
 	return r.happened(func(c outcome) bool {
 		locked := r.happened(func(lock outcome) bool { return lock.Is("lock") && lock.through == c.through })
 		restored := r.happened(func(restore outcome) bool { return restore.Is("restore") && restore.at < c.at })
 		changed := slices.ContainsFunc(r.changes, func(b *change) bool { return b.by.machine() != c.machine() && b.made < c.at })
-		return wentToTrash(c.Call, c.err) && locked && restored && changed && r.removedDuring(c.through)
+		return c.machine() == machine && wentToTrash(c.Call, c.err) && locked && restored && changed && r.removedDuring(c.through)
 	})
 }

@@ -102,11 +102,21 @@ func (n *Notes) Erase() {
 	n.book.free = append(n.book.free, n.slots...)
 }
 
+// CanBeNoted reports whether a finish would leave the file with all of the handle's changes.
+// A save in doubt does not matter if it only names the writer.
+func (h *Handle) CanBeNoted() bool {
+	r := h.doubt
+	return !h.Dirty() && (r == nil || (len(r.copying) == 0 && !r.Partial && r.Metadata == nil))
+}
+
 // note returns the encoded note of the handle's finish.
 func (h *Handle) note() ([]byte, error) {
 	save := &api.Save{Writer: h.writer.name, Number: h.writer.next(), Stage: api.Save_FINISHED}
 	if h.writer.doubted {
 		save.Stage = api.Save_RESTING
+	}
+	if h.doubt != nil {
+		save.Number++ // Otherwise it would count as a repeat of that save.
 	}
 	save.Sent = h.describeSent(editList{}, request{})
 	ops, err := h.address(context.Background(), request{}, &api.Patch{Save: save}) // That needs no request.
