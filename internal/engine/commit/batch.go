@@ -12,6 +12,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
+	"github.com/coppicefs/coppice/internal/core/plan"
 	"github.com/coppicefs/coppice/internal/core/trash"
 	"github.com/coppicefs/coppice/internal/engine/access"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -231,6 +232,9 @@ type result struct {
 func (b *batch) attempt(e *namespace.Editor, p *pending, r *result) {
 	known, certain := b.sequencer.replyCache.Recall(p.who, p.GetWrite())
 	if known != nil || !certain || b.spending.exhausted(p.payer()) || len(b.leasedPaths(e, p)) > 0 {
+		return
+	}
+	if !p.asked && slices.ContainsFunc(p.plan.Steps, func(s plan.Step) bool { return emptiesOpenFile(e, s) }) {
 		return
 	}
 	r.obstacle = b.obstacle(e, p)

@@ -222,7 +222,7 @@ func (b *batch) setAsideForMounts(p *pending) bool {
 		p.fail(api.Errorf(api.Code_UNAVAILABLE, "", "the table of read leases has ended with its epoch"))
 		return true
 	}
-	if !p.asked && slices.ContainsFunc(p.plan.Steps, b.keepsOpenFiles) {
+	if !p.asked && slices.ContainsFunc(p.plan.Steps, b.dependsOnCloses) {
 		seq.parkToAsk(b.ctx, p)
 		return true
 	}
@@ -273,6 +273,21 @@ func keptBy(step plan.Step) string {
 	return ""
 }
 
+// dependsOnCloses reports whether the effect of a step may depend on a close whose finish has yet to come.
+func (b *batch) dependsOnCloses(step plan.Step) bool {
+	return b.keepsOpenFiles(step) || emptiesOpenFile(b.draft.Tree, step)
+}
+
+// emptiesOpenFile reports whether a step is a save that empties a file which another is writing.
+func emptiesOpenFile(e *namespace.Editor, step plan.Step) bool {
+	patch := step.Op.GetPatch()
+	if patch.GetSave() == nil || !patch.Empties() {
+		return false
+	}
+	found, err := e.Identify(step.At.Path)
+	return err == nil && found.Totals().Open > 0 && found.HasOtherWriter(patch.GetSave().GetWriter())
+}
+
 // keepsOpenFiles reports whether a step may preserve a file that has a named writer.
 func (b *batch) keepsOpenFiles(step plan.Step) bool {
 	path := keptBy(step)
@@ -306,7 +321,7 @@ func (seq *sequencer) questionsFor(ctx context.Context, p *pending) (leases.Ques
 			search.Writers(path, own)
 		}
 		for place := range step.Places() {
-			if place.Use.Displaces() {
+			if place.Use.Displaces() || step.Op.GetPatch().Empties() {
 				search.Writers(place.Path, own)
 			}
 		}

@@ -184,6 +184,7 @@ func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 		"killed after a close whose answer was lost":            "a hold; a1 open; a away back doubt; a1 close; a kill",
 		"a locker whose restored file another has changed":      "a1 open lock; c rm restore; b1 open at0 close; a1 at2 close",
 		"a shared file that is emptied in the trash":            "c put; a1 open at0 sync; b1 open at1 sync; c rm; a1 empty close; b1 close; c restore",
+		"emptied just after another's close":                    "a1 open; b1 open at1 sync; a1 exit; b1 empty at2 close",
 		"a displaced file is no scratch file":                   "a1 open; b1 trunc write close; a rm; a1 at0",
 	} {
 		t.Run(name, func(t *testing.T) { keepsPromises(t, story) })

@@ -143,8 +143,12 @@ func (r *record) emptiedBetween(first, second *opening) bool {
 // mayDisplaceWriter reports whether an output may have emptied the file while another machine was writing it.
 func (r *record) mayDisplaceWriter(x *output) bool {
 	return x.emptying != nil && slices.ContainsFunc(r.openings, func(o *opening) bool {
+		ended := o.closed // A mount that is in reach is asked.
+		if r.happened(outcome.isOutage) {
+			ended = min(o.released, o.died)
+		}
 		return o.onMount() && o.mayWrite() && o.machine() != x.machine() && o.opened < x.emptying.confirmed &&
-			(min(o.released, o.died) >= x.began || o.failed != never)
+			(ended >= x.began || o.failed != never)
 	})
 }
 
