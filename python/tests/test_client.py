@@ -134,6 +134,16 @@ def test_files_stream_seek_and_change_in_place(tree: Client, top: str) -> None:
         assert zipfile.ZipFile(file).read("inner") == b"text"
 
 
+def test_an_append_follows_a_truncation(tree: Client, top: str) -> None:
+    path = f"{top}/log"
+    tree.write_text(path, "rotated")
+    with tree.open(path, "a") as log:
+        with tree.open(path, "r+b") as rotation:
+            rotation.truncate(0)
+        log.write("line")
+    assert tree.read_text(path) == "line"
+
+
 @pytest.mark.parametrize("mode", ["w", "wb", "a", "r+b"])
 def test_only_a_deliberate_close_saves(tree: Client, top: str, mode: str) -> None:
     path, part = f"{top}/file", b"part" if "b" in mode else "part"
