@@ -191,6 +191,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [ghosts.md](ghosts.md): 4,000 mounts on one machine
 - [outdated-reproductions.md](outdated-reproductions.md): reproductions that new rules have outdated
 - [testing-the-last-to-empty.md](testing-the-last-to-empty.md): testing "the last to empty a file owns it" from outside
+- [testing-memos-and-brakes.md](testing-memos-and-brakes.md): an independent test of memos, gates and brakes
 
 ## Old and new names
 

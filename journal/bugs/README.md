@@ -234,6 +234,8 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The second guard let four deletes through](the-second-guard-let-four-deletes-through.md)
 - [Writers that had each emptied a file were mixed, or left it unfinished](writers-that-each-emptied-a-file-were-mixed.md)
 - [A second emptying let a part pass for whole](a-second-emptying-let-a-part-pass-for-whole.md)
+- [A close without an answer left no note of its finish](a-close-without-an-answer-left-no-note.md)
+- [An emptying displaced a writer that had closed](an-emptying-displaced-a-writer-that-had-closed.md)
 
 **Access**
 
