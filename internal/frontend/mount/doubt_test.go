@@ -579,7 +579,9 @@ func TestACloseThatFailsBesideARenameOfItsFileLosesNothing(t *testing.T) {
 	deaf.Store(true)
 	closing, renaming := together(source.Close, func() error { return os.Rename(m.at("result.tmp"), m.at("result")) })
 	r.fails(closing, syscall.ETIMEDOUT)
-	r.fails(renaming, syscall.ETIMEDOUT)
+	if !errors.Is(renaming, syscall.EHOSTDOWN) { // It is never sent if its lookup meets the save in doubt.
+		r.fails(renaming, syscall.ETIMEDOUT)
+	}
 	deaf.Store(false)
 	r.ok(target.Close())
 	r.await("the mount has sent the save again", func() bool {
