@@ -234,8 +234,6 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The second guard let four deletes through](the-second-guard-let-four-deletes-through.md)
 - [Writers that had each emptied a file were mixed, or left it unfinished](writers-that-each-emptied-a-file-were-mixed.md)
 - [A second emptying let a part pass for whole](a-second-emptying-let-a-part-pass-for-whole.md)
-- [A close without an answer left no note of its finish](a-close-without-an-answer-left-no-note.md)
-- [An emptying displaced a writer that had closed](an-emptying-displaced-a-writer-that-had-closed.md)
 
 **Access**
 
@@ -324,7 +322,9 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [An unlinked file grew its mount without bound](unlinked-file-grows-the-mount.md)
 - [A harmless signal failed a change in an outage](a-harmless-signal-failed-a-change-in-an-outage.md)
 - [Shared mappings failed before Linux 6.6](mappings-failed-before-linux-6.6.md)
-- [A server with a fast clock deleted probes that were awaited](a-fast-clock-deleted-awaited-probes.md)
+- [A renamed run's files could not be removed by their new paths](a-renamed-runs-files-could-not-be-removed.md)
+- [An emptying displaced a writer that had closed](an-emptying-displaced-a-writer-that-had-closed.md)
+- [A close without an answer left no note of its finish](a-close-without-an-answer-left-no-note.md)
 
 **Faults of tests**
 
@@ -1095,6 +1095,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The brake against storms throttled the pipeline](brake-slowed-the-victim.md)
 - [A part that was slow, but not dead, slowed everybody for good](slow-parts-were-kept.md)
 - [The brake held a steady job back on a busy machine](brake-held-a-steady-job-on-a-busy-machine.md)
+- [A server with a fast clock deleted probes that were awaited](a-fast-clock-deleted-awaited-probes.md)
 
 **Faults of tests**
 

@@ -143,6 +143,8 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 		"its own move":                   "hold run; rename result run/z/new; clear run/z",
 		"its own swap":                   "list run/z; rename run aside; rename rerun run; remove run/z/old",
 		"a run that was moved":           "list run/a; remove run/a/first; move run aside; remove aside/a/second",
+		"a run's new name":               "remove run/a/first; move run aside; remove aside/a/second",
+		"a swap, with no listing":        "remove run/a/first; move run aside; move rerun run; busy run/z/old",
 		"a save in a second task":        "list run; clear run/a; move run/z/old run/z/saved; clear run/z",
 		"a move within a second task":    "list run; clear run/a; move " + deep + "/old run/z/saved; clear run/z",
 		"a result that was read by name": "list run; clear run/a; move result run/z/new; read run/z/new; clear run/z",

@@ -66,6 +66,10 @@ func (m *Memory) Prepare(t Target) (*Removal, error) {
 			return nil, err
 		}
 	}
+	swapped, err := r.isSwapped()
+	if err != nil {
+		return nil, err
+	}
 	m.Waited(time.Since(r.began))
 	m.lock()
 	defer m.mu.Unlock()
@@ -86,7 +90,7 @@ func (m *Memory) Prepare(t Target) (*Removal, error) {
 	}
 	r.guardSweeps(r.views[0])
 	r.guardSweeps(r.views[1])
-	r.guardThread()
+	r.guardThread(swapped)
 	for _, standing := range r.standing {
 		if strings.HasPrefix(r.Path, standing.Prefix) && lastMove(t.Steps) <= standing.Until {
 			r.guardMoves(standing.Since, r.reach())
@@ -236,7 +240,7 @@ func (r *Removal) guardSweep(views []view, v view, w sweep) {
 }
 
 // guardThread is guardSweep for all that a thread removes. It serves a delete of several directories, such as "rm -r a b".
-func (r *Removal) guardThread() {
+func (r *Removal) guardThread(swapped bool) {
 	key := listingKey{Caller: r.Caller}
 	all := r.memory.listings.get(key, r.memory.Now)
 	if all == nil || !r.memory.lasted(all.Sweep, r.resumes) {
@@ -259,10 +263,22 @@ func (r *Removal) guardThread() {
 		for level := range cmp.Or(int(recent.GetDepth()), len(r.Steps)) {
 			r.guardEntry(level, since)
 		}
-		if r.Steps[0].Attached <= since && lastMove(r.Steps) > since {
-			r.guardMoves(since, r.reach()) // A rename has swapped a directory above it.
+		if swapped {
+			r.guardMoves(since, r.reach())
 		}
 	}
+}
+
+// isSwapped reports whether the rename of a directory has put the target in another's place since its thread's sweep began.
+func (r *Removal) isSwapped() (bool, error) {
+	m := r.memory
+	m.lock()
+	since := cmp.Or(m.listings.get(listingKey{Caller: r.Caller}, m.Now), &listing{}).Sweep.Since
+	m.mu.Unlock()
+	if since == 0 || r.Steps[0].Attached > since || lastMove(r.Steps) <= since {
+		return false, nil
+	}
+	return r.Had(since, r.Path)
 }
 
 // showsArrival reports whether v has shown an entry that was not there in a version.
