@@ -89,3 +89,20 @@ func TestAWriterThatHasMadeItsFileDoesNotFollowAnEmptying(t *testing.T) {
 	}
 	wantFile(t, c, "/out", []byte("new "))
 }
+
+func TestSaveToDoesNotMixTwoRewritesOfItsOwnFile(t *testing.T) {
+	t.Parallel()
+	c := dialWith(t, servertest.Start(t, 1), func(*client.Config) {})
+	must(t)(c.Put(t.Context(), "/out", []byte("old"), client.PutOptions{}))
+	w := openWriter(t, c, "/out")
+	ok(t, errors.Join(w.Truncate(0), appendAndSync(w, "half ")))
+	empty(t, c, "/out")
+	ok(t, second(w.Append([]byte("rest"))))
+	if _, err := w.SaveTo(c.Begin(), "/out", client.SaveOptions{}); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("SaveTo gave %v", err)
+	}
+	wantFile(t, c, "/out", []byte("new "))
+
+	ok(t, second(w.SaveTo(c.Begin(), "/out", client.SaveOptions{Replace: true})))
+	wantFile(t, c, "/out", []byte("half rest"))
+}

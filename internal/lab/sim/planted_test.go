@@ -31,7 +31,8 @@ func TestEachHazardOfReplicatedIsCaught(t *testing.T) {
 func TestALockThatIsResumedAfterAnotherHasHadItIsCaught(t *testing.T) {
 	caught := false
 	c := &campaign{harsh: true, env: []string{"COPPICE_PLANTED=" + string(planted.KeepTraces)}, limit: *maxFailures}
-	c.failure = func(_ uint64, output []byte) {
+	c.failure = func(seed uint64, output []byte) {
+		t.Logf("seed %d: %.400s", seed, headline.Find(output))
 		caught = caught || strings.Contains(string(output), "the lock did not keep turns apart")
 	}
 	c.run(t, cmp.Or(*schedules, 3000))

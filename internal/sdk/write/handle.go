@@ -124,6 +124,7 @@ type Handle struct {
 	detached  bool // The file has no place in the tree, so a save would not relieve the handle of its changes.
 	sent      *sent
 	shaped    bool // It has made its file, or saved more than appends. So unless it settles, its appends are for its own content alone.
+	rewrote   bool // It has made or emptied its file, and does not settle. So even SaveTo refuses another content at its path.
 	holes     bool // This is api.Patched.holes, as of the last save that reached the tree.
 
 	savedAt   time.Time

@@ -242,7 +242,7 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*api.Op, error) {
 	op := &api.Op{Op: &api.Op_Patch{Patch: patch}}
 	save := patch.Save
-	if r.to == nil {
+	if r.to == nil || (h.rewrote && h.isOwn(r.to) && !patch.Empties()) {
 		save.Born = h.base.Entry.GetBorn()
 	}
 	h.describeBase(r, save)
@@ -287,9 +287,14 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 
 // describeBase says in a save what its edits go on from.
 func (h *Handle) describeBase(r request, save *api.Save) {
-	if r.to == nil || (!r.to.Whole && !r.to.Exclusive && r.to.Path == h.base.Path && h.base.Version != 0) {
+	if r.to == nil || h.isOwn(r.to) {
 		save.EditedIn, save.BaseSize = h.writer.editedIn, uint64(h.baseEnd())
 	}
+}
+
+// isOwn reports whether a save to a destination patches the file at the handle's own path.
+func (h *Handle) isOwn(to *Destination) bool {
+	return !to.Whole && !to.Exclusive && to.Path == h.base.Path && h.base.Version != 0
 }
 
 func (h *Handle) stays() bool { return h.options.Stays != nil && h.options.Stays() }
@@ -341,7 +346,8 @@ func (h *Handle) saved(r request, patch *api.Patch, outcome *api.Outcome) Saved 
 		Incomplete: patched.GetFromPart(), HadNews: hasNews(patch),
 	}
 	h.dirty = false
-	h.shaped = h.shaped || h.base.Version == 0 || r.to != nil || (len(patch.Edits) > 0 && !patch.OnlyAppends())
+	h.rewrote = !h.options.Settle && (h.rewrote || h.base.Version == 0 || patch.Empties())
+	h.shaped = h.shaped || h.rewrote || r.to != nil || (len(patch.Edits) > 0 && !patch.OnlyAppends())
 	h.overtaken = result == api.Save_OVERTAKEN
 	switch result {
 	case api.Save_APPLIED, api.Save_REPEATED:
