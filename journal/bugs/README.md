@@ -325,6 +325,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A renamed run's files could not be removed by their new paths](a-renamed-runs-files-could-not-be-removed.md)
 - [An emptying displaced a writer that had closed](an-emptying-displaced-a-writer-that-had-closed.md)
 - [A close without an answer left no note of its finish](a-close-without-an-answer-left-no-note.md)
+- [A waiter that had been silent starved under short epochs](a-waiter-that-had-been-silent-starved.md)
 
 **Faults of tests**
 

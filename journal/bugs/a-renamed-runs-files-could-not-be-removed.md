@@ -7,4 +7,6 @@ b2cf8374 allowed it. The twins found it with seed 5009, but only when two remova
 
 **Fix.** It is a swap only if the path led to something then. That costs one request, and only after such a rename.
 
+An independent test then found a second way to the same refusal, for a process that has listed the run, its parent and a subdirectory. That is [still open](../../docs/known-issues.md).
+
 **Test.** The stories "a run's new name" and "a swap, with no listing" of `TestProgramsRemoveTheArrivalsThatTheyMeanTo`.

@@ -68,7 +68,7 @@ func (tx transaction) apply(m meter) (patched *api.Patched, err error) {
 		return nil, err
 	}
 	if tx.GetAmendment() == nil && len(tx.GetWrite().GetOps()) == 0 {
-		return nil, nil // It only renews a claim lease.
+		return nil, tx.renewClaimLease()
 	}
 	// A check that only reads a node decodes it and lets it go. So the way is made ours first, as the change will need.
 	if tx.beside != nil && tx.plan.OneStep && tx.refusal == nil && (tx.sent != nil || len(tx.plan.Steps) > 1) {

@@ -213,6 +213,20 @@ func (tx transaction) fence() (*api.Fence, error) {
 	return fence, tx.claims().RaiseGeneration(fence)
 }
 
+// renewClaimLease ends the silence that a lease's row has. An epoch may be too short for a tick to do that.
+func (tx transaction) renewClaimLease() error {
+	fence := tx.GetWrite().GetFence()
+	if fence == nil {
+		return nil
+	}
+	undo := tx.mark()
+	err := tx.claims().NoteSilence(&api.NoteSilence{Lease: fence.GetLease()}, "")
+	if err != nil {
+		undo()
+	}
+	return err
+}
+
 func (tx transaction) lock(op *api.Lock) error {
 	fence, err := tx.fence()
 	if err != nil {

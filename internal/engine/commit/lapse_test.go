@@ -149,6 +149,24 @@ func TestALockPassesOverAWaiterWhileThatIsSilent(t *testing.T) {
 	})
 }
 
+func TestAWaiterThatWasSilentIsGrantedHoweverShortTheEpochs(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{})
+		n.Do("put /f")
+		holder, silent := newClaimant(t, n, "one", 8), newClaimant(t, n, "two", 8)
+		holder.want(api.Code_OK, lock(1, "/f", wholeFile))
+		silent.want(api.Code_OK, waitFor(1, "/f", wholeFile))
+		keepAlive(5*time.Second, holder)
+		holder.want(api.Code_OK, lock(1, ""))
+		n.Kill()
+		silent.node = c.Lead("b", commit.Options{})
+		silent.want(api.Code_OK)
+		if silent.waiting(1) {
+			t.Error("a renewal has left the waiter behind a lock that is free")
+		}
+	})
+}
+
 func TestAHolderThatWasHeardAgainHasItsWholeLeaseAfterAFailover(t *testing.T) {
 	simulate(t, func(t *testing.T, c *Cluster) {
 		n := c.Lead("a", commit.Options{})
