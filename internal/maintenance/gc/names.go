@@ -16,9 +16,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
@@ -31,6 +33,11 @@ var (
 
 // openTimeout is how long the replay of one version may take. Its commits may be lost, and other names are waiting.
 const openTimeout = 10 * time.Minute
+
+// needEvery is how often a slow replay asks whether its version still needs a tree.
+const needEvery = 2 * time.Second
+
+var errNeedless = errors.New("the version no longer needs a tree")
 
 // nameDelay is how long a name must last before it is worth a tree. Many are only held for moments.
 func (c Config) nameDelay() time.Duration { return min(c.History/2, time.Minute) }
@@ -113,6 +120,9 @@ func (c *collection) writeRound(ctx context.Context, due []newName) (tried int, 
 		if needed {
 			var row *catalog.NamedTree
 			last, row, err = c.writeTree(ctx, packer, version, last)
+			if errors.Is(err, errNeedless) { // The snapshot is as stale for the other names.
+				break
+			}
 			if err != nil {
 				failure = cmp.Or(failure, fmt.Errorf("version %d: %w", version, err))
 				continue
@@ -128,14 +138,39 @@ func (c *collection) writeRound(ctx context.Context, due []newName) (tried int, 
 
 // writeTree replays a version and writes it out. Near is the one before it in the round, or nil.
 func (c *collection) writeTree(ctx context.Context, packer *commitlog.Packer, version uint64, near *commitlog.Version) (*commitlog.Version, *catalog.NamedTree, error) {
-	ctx, cancel := context.WithTimeout(ctx, openTimeout)
-	defer cancel()
-	v, err := c.cfg.Log.Open(ctx, c.state, version, near, "/")
+	v, err := c.openWhileNeeded(ctx, version, near)
 	if err != nil {
 		return nil, nil, err
 	}
 	root, err := packer.Append(nil, v.Root)
 	return v, &catalog.NamedTree{Root: root, TimeMs: v.TimeMs, Written: c.writeLease.Number}, err
+}
+
+// openWhileNeeded replays a version, but gives up with errNeedless once that is released, or has a tree from another
+// server. A collection may then delete its commits, and the replay would take them for hidden ones and wait.
+func (c *collection) openWhileNeeded(ctx context.Context, version uint64, near *commitlog.Version) (*commitlog.Version, error) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	watching.Go(func() {
+		for retry.Sleep(ctx, needEvery) {
+			now := &collection{Collector: c.Collector}
+			if err := now.look(ctx); err != nil {
+				continue
+			}
+			if needed, err := now.needsTree(version); err == nil && !needed {
+				giveUp(errNeedless)
+			}
+		}
+	})
+	v, err := c.cfg.Log.Open(ctx, c.state, version, near, "/")
+	if errors.Is(context.Cause(ctx), errNeedless) {
+		return nil, errNeedless
+	}
+	return v, err
 }
 
 // commitRound records the trees once the store shows their packs: a reader must not have to wait for a name that it could read before.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
@@ -56,6 +57,52 @@ func (w *world) stopWritingNames() *sleeper {
 	go func() { s.result <- g.writeNames(ctx) }()
 	<-s.reached
 	return s
+}
+
+// gatedLog is a store whose reads of commits wait until a channel is closed.
+type gatedLog struct {
+	objstore.Store
+	open chan struct{}
+}
+
+func (s gatedLog) Get(ctx context.Context, key string, r objstore.Range) ([]byte, error) {
+	if strings.HasPrefix(key, block.AllLogs) {
+		<-s.open
+	}
+	return s.Store.Get(ctx, key, r)
+}
+
+func TestNamesDoNotWaitForAVersionThatWasCollectedMeanwhile(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.nameBetweenCheckpoints()
+		w.do(w.put("/first"))
+		w.do(w.put("/second"), name("later", 0))
+		later := w.snapshot()
+		w.do(w.put("/third"))
+		w.age()
+
+		g, store := w.newCollector(nil), gatedLog{w.store, make(chan struct{})}
+		g.cfg.Log.BlockStore = blockstore.New(w.ctx, blockstore.Config{
+			Layout: w.root.Root().Tree, Store: store, Bulk: store, Peers: catalogOnly{w}, CacheBytes: 64 << 20,
+		})
+		result := make(chan error, 1)
+		go func() { result <- g.writeNames(w.ctx) }()
+		time.Sleep(10 * time.Second) // It has begun to replay the first name.
+		w.do(release("held"))
+		w.age()
+		w.collect(Request{})
+		w.age()
+		close(store.open)
+
+		time.Sleep(time.Minute)
+		if !w.hasOwnTree(later.version) {
+			t.Error("the later name has no tree")
+		}
+		w.must(<-result)
+		w.readsBack(later)
+		w.must(g.writeNames(w.ctx))
+		w.leaksNothing()
+	})
 }
 
 func TestANameLetsGoOfTheLog(t *testing.T) {
