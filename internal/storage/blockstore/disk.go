@@ -52,14 +52,17 @@ func (d *Store) noteStoreRead(id block.PackID) {
 		return
 	}
 	reads, _ := d.storeReads.get(id)
+	if reads > 1 { // It waits for a copier, which resets the count. A later write here would undo that.
+		return
+	}
+	d.storeReads.put(id, reads+1, 1)
 	if reads == 1 {
 		select {
 		case d.wanted <- id:
 		default:
-			return
+			d.storeReads.put(id, reads, 1)
 		}
 	}
-	d.storeReads.put(id, reads+1, 1)
 }
 
 // FillDisk copies packs to the disk, and removes those that have been collected, until ctx ends.
