@@ -46,39 +46,55 @@ func reads(t *testing.T, d *Store, src block.Source, refs ...*block.Ref) uint64 
 }
 
 func TestASmallNodeBringsItsChildren(t *testing.T) {
-	d, refs := stocked(t, 1, 100, 500)
-	if n := reads(t, d, d.Source(t.Context()), refs[90], refs[89], refs[75]); n != 1 {
-		t.Errorf("%d requests for three neighbours", n)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		d, refs := stocked(t, 1, 100, 500)
+		if n := reads(t, d, d.Source(t.Context()), refs[90], refs[89], refs[75]); n != 1 {
+			t.Errorf("%d requests for three neighbours", n)
+		}
+	})
 }
 
 func TestAScanNeitherNeedsTheCacheNorFlushesIt(t *testing.T) {
-	d, refs := stocked(t, 1<<20, 4100, 2000)
-	hot, rest := refs[:100], refs[100:]
-	for range 10 {
-		reads(t, d, d.Source(t.Context()), hot...)
-	}
-	before, scan := d.BlockReads.Load(), d.Scan(t.Context(), time.Minute)
-	scan.Prefetch(rest, plain)
-	reads(t, d, scan, rest...)
-	if n := d.BlockReads.Load() - before; n > 12 {
-		t.Errorf("%d requests to scan 8 MB", n)
-	}
-	if n := reads(t, d, d.Source(t.Context()), hot...); n > 10 {
-		t.Errorf("the scan pushed %d of %d hot blocks out", n, len(hot))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		d, refs := stocked(t, 1<<20, 4100, 2000)
+		hot, rest := refs[:100], refs[100:]
+		for range 10 {
+			reads(t, d, d.Source(t.Context()), hot...)
+		}
+		before, scan := d.BlockReads.Load(), d.Scan(t.Context(), time.Minute)
+		scan.Prefetch(rest, plain)
+		reads(t, d, scan, rest...)
+		if n := d.BlockReads.Load() - before; n > 12 {
+			t.Errorf("%d requests to scan 8 MB", n)
+		}
+		if n := reads(t, d, d.Source(t.Context()), hot...); n > 10 {
+			t.Errorf("the scan pushed %d of %d hot blocks out", n, len(hot))
+		}
+	})
+}
+
+func TestAScanWaitsOnlyOnceForABlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, refs := stocked(t, 1, 3, 2000)
+		scan := d.Scan(t.Context(), time.Minute)
+		if n := reads(t, d, scan, refs[0], refs[1], refs[0], refs[2], refs[0], refs[1]); n != 3 {
+			t.Errorf("%d requests for three blocks", n)
+		}
+	})
 }
 
 func TestAnEditedBlockOutlastsTheCache(t *testing.T) {
-	d, refs := stocked(t, 1, 2, 2000)
-	reads(t, d, d.Editing(t.Context()), refs[0])
-	reads(t, d, d.Source(t.Context()), refs[1])
-	if _, err := d.Passing().Load(refs[0], plain); err != nil || len(d.Offer(Want{Ref: refs[0]})) == 0 {
-		t.Errorf("a replay, here or at a peer, would have to go to the store: %v", err)
-	}
-	if _, err := d.Passing().Load(refs[1], plain); !errors.Is(err, block.ErrCold) {
-		t.Errorf("a block that was only read is kept too: %v", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		d, refs := stocked(t, 1, 2, 2000)
+		reads(t, d, d.Editing(t.Context()), refs[0])
+		reads(t, d, d.Source(t.Context()), refs[1])
+		if _, err := d.Passing().Load(refs[0], plain); err != nil || len(d.Offer(Want{Ref: refs[0]})) == 0 {
+			t.Errorf("a replay, here or at a peer, would have to go to the store: %v", err)
+		}
+		if _, err := d.Passing().Load(refs[1], plain); !errors.Is(err, block.ErrCold) {
+			t.Errorf("a block that was only read is kept too: %v", err)
+		}
+	})
 }
 
 func TestPacksStayWhileTheStoreMayHideThem(t *testing.T) {

@@ -37,40 +37,46 @@ func spoiled(t *testing.T, d *Store, ref *block.Ref) []byte {
 }
 
 func TestAWrongBlockFromAPeerIsPassedOver(t *testing.T) {
-	d, refs := stocked(t, 1<<20, 1, 2000)
-	peer := &liar{data: []byte("another block")}
-	d.Peers = peer
-	reads(t, d, d.Urgent(t.Context()), refs[0])
-	if peer.asked == 0 {
-		t.Error("the peer was never asked")
-	}
+	synctest.Test(t, func(t *testing.T) {
+		d, refs := stocked(t, 1<<20, 1, 2000)
+		peer := &liar{data: []byte("another block")}
+		d.Peers = peer
+		reads(t, d, d.Urgent(t.Context()), refs[0])
+		if peer.asked == 0 {
+			t.Error("the peer was never asked")
+		}
+	})
 }
 
 func TestAWrongPackFromAPeerIsPassedOver(t *testing.T) {
-	d, refs := stocked(t, 1<<20, 1, 2000)
-	peer := &liar{data: spoiled(t, d, refs[0])}
-	d.Peers = peer
-	var opened string
-	err := d.Pack(t.Context(), refs[0].Pack, func(pack []byte) (err error) {
-		opened, err = refs[0].Open(pack, 0)
-		return err
+	synctest.Test(t, func(t *testing.T) {
+		d, refs := stocked(t, 1<<20, 1, 2000)
+		peer := &liar{data: spoiled(t, d, refs[0])}
+		d.Peers = peer
+		var opened string
+		err := d.Pack(t.Context(), refs[0].Pack, func(pack []byte) (err error) {
+			opened, err = refs[0].Open(pack, 0)
+			return err
+		})
+		if err != nil || block.Sum([]byte(opened)) != refs[0].Hash || peer.asked == 0 {
+			t.Errorf("opened %d bytes, %v, after %d questions to the peer", len(opened), err, peer.asked)
+		}
 	})
-	if err != nil || block.Sum([]byte(opened)) != refs[0].Hash || peer.asked == 0 {
-		t.Errorf("opened %d bytes, %v, after %d questions to the peer", len(opened), err, peer.asked)
-	}
 }
 
 func TestWrongBytesThatWereStreamedAreNeverUsed(t *testing.T) {
-	d, refs := stocked(t, 1<<20, 1, 2000)
-	d.RecentBytes = 1 << 20
-	d.Receive(Fresh{ID: refs[0].Pack, Pack: spoiled(t, d, refs[0]), BaseBlocks: [][]byte{[]byte("another block")}})
-	if len(d.Offer(Want{Pack: refs[0].Pack})) == 0 {
-		t.Fatal("the pack was not kept")
-	}
-	if offered := d.Offer(Want{Ref: refs[0]}); len(offered) > 0 {
-		t.Errorf("%d wrong bytes are offered to peers", len(offered))
-	}
-	reads(t, d, d.Source(t.Context()), refs[0])
+	synctest.Test(t, func(t *testing.T) {
+		d, refs := stocked(t, 1<<20, 1, 2000)
+		d.RecentBytes = 1 << 20
+		d.Receive(Fresh{ID: refs[0].Pack, Pack: spoiled(t, d, refs[0]), BaseBlocks: [][]byte{[]byte("another block")}})
+		if len(d.Offer(Want{Pack: refs[0].Pack})) == 0 {
+			t.Fatal("the pack was not kept")
+		}
+		if offered := d.Offer(Want{Ref: refs[0]}); len(offered) > 0 {
+			t.Errorf("%d wrong bytes are offered to peers", len(offered))
+		}
+		reads(t, d, d.Source(t.Context()), refs[0])
+	})
 }
 
 // A block comes from the store alone, with a neighbour, or in the run of a scan.

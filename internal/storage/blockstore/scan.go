@@ -33,7 +33,7 @@ type placed struct {
 func (p placed) end() uint32 { return p.offset + p.ref.Length }
 
 // scan is a Source for one who reads a great deal, once. It holds what it has read
-// ahead itself, and so neither needs the cache nor disturbs it.
+// ahead or waited for itself, and so neither needs the cache nor disturbs it.
 type scan struct {
 	blockStore *Store
 	ctx        context.Context
@@ -61,12 +61,24 @@ func (s *scan) Load(ref *block.Ref, decode block.Decoder) (any, error) {
 	if c, err := s.blockStore.resident(ref, decode, true); err == nil {
 		return c.value, nil
 	}
+	c, err := s.await(ref, decode)
+	if err != nil {
+		return nil, err
+	}
+	// Lookups come back to the same nodes, and a small cache may not have taken this one.
+	f := &flight{done: make(chan struct{}), block: c}
+	close(f.done)
+	s.ahead.put(keyOf(ref), f, int(c.weight))
+	return c.value, nil
+}
+
+func (s *scan) await(ref *block.Ref, decode block.Decoder) (*cached, error) {
 	if s.blockStore.GiveUpAfter > 0 {
-		return (&source{blockStore: s.blockStore, ctx: s.ctx, patience: s.timeout}).Load(ref, decode)
+		return (&source{blockStore: s.blockStore, ctx: s.ctx, patience: s.timeout}).await(ref, decode)
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, s.timeout)
 	defer cancel()
-	return s.blockStore.Source(ctx).Load(ref, decode)
+	return (&source{blockStore: s.blockStore, ctx: ctx}).await(ref, decode)
 }
 
 // fetch is a block being read ahead.
