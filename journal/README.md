@@ -112,6 +112,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [storms.md](storms.md): one user's storm
 - [throttled-store.md](throttled-store.md): a store that throttles
 - [unsteady-servers.md](unsteady-servers.md): a server that stutters, or loses packets
+- [what-faults-cost.md](what-faults-cost.md): the runs behind the manual's table of faults
 
 **Ways in**
 

@@ -207,7 +207,7 @@ Most shared their machine with other work, at a load average of up to 130.
 | 562749b | its own | 4203 | `mount-kills`, with `jobs`, `doors` and the new loads | 33,724 | 15 | passed |
 
 The fix of that bug was tried with 300 young processes, of which the last held the file, and bounds down to a microsecond. The search never took the close for the last.
-A look at one process with 19,000 Unix sockets took 0.5 s. So several times as many would still leave a close in doubt, as [open-files.md](../docs/guide/open-files.md#which-close-is-the-last) says.
+A look at one process with 19,000 Unix sockets took 0.5 s. So several times as many would still leave a close in doubt, as [the manual](../docs/design/saves.md#which-close-is-the-last) says.
 
 ### Later runs
 

@@ -1,7 +1,7 @@
 # A file is unfinished until its last close
 
 [The first design](open-files.md) marked a file by a timer, in a commit of its own, and took a close for the last if in doubt. So a part of a file
-passed for the whole after any early sync or close, and for good if the mount died then. [docs/guide/open-files.md](../docs/guide/open-files.md) says what happens now.
+passed for the whole after any early sync or close, and for good if the mount died then. [The manual](../docs/guide/rules.md#a-file-is-unfinished-until-its-last-close) says what happens now.
 
 ## One rule
 

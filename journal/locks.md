@@ -3,7 +3,7 @@
 ## The problem
 
 The mount left locks to each machine's kernel. So `flock -n` succeeded on two mounts at once, and sqlite from two mounts reported 31 inserts
-and kept 29. Nothing told a delete that a file was still being written, either. [docs/guide/locks.md](../docs/guide/locks.md) describes what was built.
+and kept 29. Nothing told a delete that a file was still being written, either. [The manual](../docs/guide/rules.md#locks) describes what was built.
 
 ## Options
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A program wrote 5 MB to an open file on a mount. Elsewhere the file did not exist, so `coppice rm -r` took its directory without asking.
-The program exited 0, and the trash held an empty directory. [docs/guide/open-files.md](../docs/guide/open-files.md) says what happens now.
+The program exited 0, and the trash held an empty directory. [The manual](../docs/guide/rules.md#a-file-is-unfinished-until-its-last-close) says what happens now.
 
 The next two sections tell of the first design, which [last-close.md](last-close.md) has replaced in part.
 

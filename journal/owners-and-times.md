@@ -2,7 +2,7 @@
 
 Only the mount knew of owners. An S3 put over a file of mode 600 made it root's and readable by all, and a file put into a setgid directory did not get
 its group. A directory's mtime moved when a file in it was rewritten, so `tar` exited with 1 over a file that it had excluded.
-The rules are now in `core/namespace/owners.go`, and [the guide](../docs/guide/owners.md) lists them.
+The rules are now in `core/namespace/owners.go`, and [the guide](../docs/guide/rules.md#owners-and-modes) lists them.
 
 | question | chosen | rejected, and why |
 |---|---|---|

@@ -5,7 +5,20 @@ chunks: 100 regions of 1 kb from a BAM fetched 1.3 GB. Ranged reads cut the byte
 
 All figures are from `coppice dev` on the `hostile` store, with bytes counted at the store, repeats included. Other work kept the machine overloaded, so times are rough.
 "Before" is 5d59a7f, and "after" is f8e21ee unless it says otherwise. The BAM is 331 MB: 3 million random reads of 100 bases, five deep.
-Deeper data has larger regions. [docs/guide/reading.md](../docs/guide/reading.md) gives the rules that were chosen.
+Deeper data has larger regions. The next section gives the rules that were chosen.
+
+## What is fetched
+
+| the read | what is fetched |
+|---|---|
+| under 16 KiB, at a new place | the pieces that hold it |
+| larger, at a new place; or at the start | at least 256 KiB. From its start, a file of up to 1 MiB is fetched whole. |
+| one that goes on from another | up to half as much as has been read so far, if that is more than it asks for |
+| one that has gone on for 1 MiB, a *stream* | a *window* ahead of it, which grows fourfold each time the reader has to wait, up to eight times what it has read |
+| a range known beforehand (`get`, S3, `WriteTo`, `Narrow`) | all of it, side by side, and nothing beyond it |
+
+A lone stream fetches 8 MiB a request, and several down to 2 MiB. One open file can have 16 streams. A request that is late is repeated beside the first, which adds some bytes, unless it is only sharing a thin link.
+No request is given up while its bytes keep coming. On a mount the kernel reads ahead too, by 128 KiB.
 
 ## Regions
 

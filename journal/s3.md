@@ -109,3 +109,32 @@ can beat one request to the store. To repeat it: `go test ./internal/frontend/s3
 
 With the present read path and the default `--memory 1024`, an endpoint peaked at 797 MiB with 24 gets of 200 MB at once.
 That is `VmHWM` in `/proc/PID/status`, from [one run](reader.md) on a shared machine.
+
+## Ceph's s3-tests, by cause
+
+`test_s3.py` and `test_headers.py` of s3-tests (at its own commit 8f0ae7b), against an earlier release on the `hostile` store, with boto3 1.43:
+**258 passed, 532 failed, 93 skipped themselves.** The files for IAM, STS, SNS and Select were not run.
+
+    S3TEST_CONF=FILE BOTO_DISABLE_CRT=true pytest -n 12 s3tests/functional/test_{s3,headers}.py
+
+FILE is the suite's sample, pointed at one `coppice-s3` on `coppice dev`, with an empty `api_name`, an admin's token for the main user and a reader's for
+the others. Failures were sorted by name and message.
+
+| failed | not supported |
+|---|---|
+| 137 | server-side encryption |
+| 132 | ACLs, policies, owners and anonymous access, also where a test only sets one up |
+| 51 | versioning of single objects |
+| 40 | Signature Version 2, which the suite's forms use too |
+| 38 | object lock |
+| 38 | access logs |
+| 36 | lifecycle rules and storage classes |
+| 10 | CORS |
+| 9 | each part's size and checksum once an upload is complete |
+| 7 | bucket tags, torrents, and Ceph's own extensions |
+| 5 | keys that cannot be paths |
+| 5 | dates not in SigV4's form (2), a body of unstated length, a batch delete conditional on time, a part number listed twice |
+| 5 | the order of tags, which varies, and so does this count; over 3.6 KiB of tags and metadata |
+| 2 | a `NextMarker` that is just a key |
+| 10 | Ceph's choice of error: the request is refused, with another code |
+| 7 | none: six cannot make boto3 send or decode what they mean to, and one passes when it runs alone |

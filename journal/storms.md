@@ -48,7 +48,7 @@ Three servers shared two cores, beside 400 operations a second through four moun
   We first blamed each listing's read-ahead of 196,000 entries, but with 4,000 they still waited 220 ms. A line of more than two gets no burst, and the worst second then had 64 ms.
 - The limit on clients did nothing at 20 ms: the storm settled just there.
 
-[docs/operate/faults.md](../docs/operate/faults.md) has the final figures. Under its command, b2cf8374 gave p99s of 506 and 461 ms for `batches`, 1,130 and 1,114 for `finds`, and 123 and 76 for `creates`, in one run each.
+[what-faults-cost.md](what-faults-cost.md) has the final figures. Under its command, b2cf8374 gave p99s of 506 and 461 ms for `batches`, 1,130 and 1,114 for `finds`, and 123 and 76 for `creates`, in one run each.
 
 ## What it costs
 

@@ -1,7 +1,7 @@
 # A file that has lost its name could have two sets of locks on one mount
 
 **How it showed.** In random calls beside moves, in 5 of 132 stories. A program opens `/f` to read, another client moves it to `/g`, and a second program on the first mount opens `/g`.
-The file is then removed. Both programs are granted an exclusive `flock`. [locks.md](../../docs/guide/locks.md) says that such a file is locked on its mount.
+The file is then removed. Both programs are granted an exclusive `flock`. [The manual](../../docs/guide/rules.md#locks) says that such a file is locked on its mount.
 
 **Cause.** The servers keep no new locks for a file that has no name, so the mount does, by inode number. A node that only readers hold keeps its number, and the lookup after the move makes another.
 While the file has a name the servers decide, and the locks hold.

@@ -7,7 +7,7 @@ Without a cache that happens in the `stat` that `cp` makes first. With one, the 
 
 **Fix.** The name of a file whose number would change is not remembered (`mayBeRenumbered` in `mount/recheck.go`).
 
-**What is left.** Inode numbers still [do not last](../../docs/guide/posix.md#what-is-not-supported), and a remembered `stat` is stale. So `cp` can still give this error if another client has replaced or moved the file or its directory,
+**What is left.** Inode numbers still [do not last](../../docs/guide/rules.md#what-is-not-supported), and a remembered `stat` is stale. So `cp` can still give this error if another client has replaced or moved the file or its directory,
 or if a mount that may not trace its callers has itself moved and changed it.
 
 **Test.** `mount.TestWithACacheAStatAndAnOpenAgreeOnTheNumberOfOnesOwnFile`.

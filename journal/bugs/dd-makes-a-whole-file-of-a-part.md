@@ -17,6 +17,6 @@ They make the same calls with the same bytes, so any rule treats them alike. The
 That leaves the read. To refuse it breaks "mounts can read it", and with that `tail` of a crashed job's log and every job that resumes. The manual of 2b84dc28 promises both, and says that such a copy is whole.
 An attribute on the part would reach only `rsync -X` and `cp -a`, and never `dd`.
 
-**It is [a limit](../../docs/guide/posix.md#contents).** "Use `cp`" was its remedy, but `cp` 8.32 reads and writes too.
+**It is [a limit](../../docs/guide/rules.md#a-file-is-unfinished-until-its-last-close).** "Use `cp`" was its remedy, but `cp` 8.32 reads and writes too.
 
 **Test.** `mount.TestACopyByReadsAndWritesIsItsMakersOwnFile`.

@@ -11,7 +11,7 @@
 One node for *every* directory was rejected, from Linux's `__d_unalias`. That only tries the mount's rename mutex, so lookups of moved directories would fail with `ESTALE` during any rename between directories.
 And a rename whose two lookups find one inode succeeds without a request, so two workers that claim a job by one rename could both win.
 
-It is [a limit](../../docs/guide/posix.md#directories-that-another-client-has-moved) for two descriptors that are opened on either side of the move before either is locked. To cover those would put that price on every directory that `find` has open, as [a trial](../directories-in-the-kernel.md) has shown.
+It is [a limit](../../docs/guide/rules.md#directories) for two descriptors that are opened on either side of the move before either is locked. To cover those would put that price on every directory that `find` has open, as [a trial](../directories-in-the-kernel.md) has shown.
 
 **Test.** `mount.TestALockedDirectoryStaysLockedWhenItIsMovedElsewhere` and `TestALockedDirectoryIsNotOpenedThroughItsFormerNode`.
 

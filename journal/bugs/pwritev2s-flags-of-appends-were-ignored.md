@@ -19,6 +19,6 @@ The first fix looked only until one of a descriptor's writes was no `pwritev2`. 
 
 Nine runs of the first row alternated with those of the last, on 4 cores of a busy machine. Their medians for 100 bytes are 25.4 and 30.7.
 
-**Left.** /proc tells that only to one who may trace the caller, and `io_uring` has no such call. Both are [limits](../../docs/guide/posix.md#appends).
+**Left.** /proc tells that only to one who may trace the caller, and `io_uring` has no such call. Both are [limits](../../docs/guide/rules.md#when-two-machines-use-one-file).
 
 **Tests.** `mount.TestAWriteThatAsksToAppendFollowsAnotherMountsAppend`, `TestAWriteThatAsksToAppendAfterAPlainOneFollowsAnotherMountsAppend` and `TestAWriteThatAsksNotToAppendLandsAtItsOffset`.

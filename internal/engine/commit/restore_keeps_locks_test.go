@@ -8,7 +8,7 @@ import (
 	. "github.com/coppicefs/coppice/internal/engine/commit/committest"
 )
 
-// docs/guide/locks.md: a lock stays when its file is rewritten by a restore. After the restore of a directory above
+// docs/guide/rules.md: a lock stays when its file is rewritten by a restore. After the restore of a directory above
 // it, the holder must either still keep others out, or learn that it has lost the lock.
 func TestALockOutlastsTheRestoreOfItsDirectory(t *testing.T) {
 	simulate(t, func(t *testing.T, c *Cluster) {

@@ -90,7 +90,7 @@ func (w *world) rename(s *site) {
 	c := call{Op: "rename", Flags: pick(w, 0, 0, unix.RENAME_NOREPLACE)}
 	c.Path = w.spell(s, w.oldPath(unix.S_IFDIR, unix.S_IFREG))
 	c.To = w.spell(s, w.newPath())
-	// Linux checks a rename against its own tree of names: see docs/guide/posix.md.
+	// Linux checks a rename against its own tree of names: see docs/guide/rules.md#differences-from-posix.
 	if !s.astray || path.IsAbs(c.Path) == path.IsAbs(c.To) {
 		w.do(s, c)
 	}
