@@ -136,6 +136,7 @@ func (f *serveFlags) run(cmd *cobra.Command, adjust func(*server.NodeConfig)) (e
 	defer s3.Close()
 	cfg.Store, cfg.Signer, cfg.OpenSource, cfg.Owns = s3, s3, s3.OpenSource, f.store.owns
 	cfg.Location = server.LocationOf(f.store.config)
+	cfg.MachineTimes = server.MachineTimes
 	cfg.StoreTime, cfg.Probe, cfg.HeadForeign, cfg.LastLeap = s3.Time, s3.Probe, s3.HeadForeign, s3.LastLeap
 	cfg.ProbeSize = s3.ProbeSize
 	if cfg.Dir != "" && (f.diskCache > 0 || !cmd.Flags().Changed("disk-cache")) {

@@ -59,6 +59,8 @@ type Config struct {
 	Location commitlog.Location // of Store, which the root must agree with
 	// StoreTime reads the store's clock, as objstore.S3.Time does. It may be nil.
 	StoreTime func(context.Context) (time.Time, error)
+	// MachineTimes is the function of that name, on a real machine. It may be nil.
+	MachineTimes func() (ran, stolen time.Duration)
 	// Probe, ProbeSize, HeadForeign and LastLeap are those of objstore.S3. They may be nil.
 	ProbeSize   func(context.Context, int) error
 	LastLeap    func() time.Time

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/server/peer"
@@ -32,7 +34,7 @@ func (s *Server) watchSteadiness(ctx context.Context, t *core) {
 	})
 	s.steadiness.Run(ctx, peer.Watching{
 		Self: s.cfg.Address, Servers: func() []string { return *s.serverList.Servers() },
-		Connect: t.peers.Pinger, Busy: newBusyGauge(),
+		Connect: t.peers.Pinger, Busy: newBusyGauge(), Times: s.cfg.MachineTimes,
 		Changed: func() {
 			if why := s.steadiness.Unsteady(); why != "" {
 				s.cfg.Logger.Warn("this server stutters or loses packets, so it sends its clients elsewhere", "why", why)
@@ -54,6 +56,22 @@ func newBusyGauge() func() bool {
 		}
 		return busy
 	}
+}
+
+// MachineTimes returns for how long this machine's processors have run, and have waited for its host.
+// Both are zero where there is no /proc.
+func MachineTimes() (ran, stolen time.Duration) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, 0
+	}
+	stat, err := proc.Stat()
+	if err != nil {
+		return 0, 0
+	}
+	all := stat.CPUTotal
+	seconds := all.User + all.Nice + all.System + all.IRQ + all.SoftIRQ
+	return time.Duration(seconds * float64(time.Second)), time.Duration(all.Steal * float64(time.Second))
 }
 
 // heirs returns the members to which this server could give the lead for being slow. There are none unless it leads.

@@ -60,6 +60,7 @@ func (*EchoRequest) Descriptor() ([]byte, []int) {
 type Echoed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MayWitness    bool                   `protobuf:"varint,1,opt,name=may_witness,json=mayWitness" json:"may_witness,omitempty"` // This server is steady, so a stall on the way to it is the caller's.
+	Stolen        float64                `protobuf:"fixed64,2,opt,name=stolen" json:"stolen,omitempty"`                          // Of the processor time that its machine has lately wanted, the host has kept this share.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +100,13 @@ func (x *Echoed) GetMayWitness() bool {
 		return x.MayWitness
 	}
 	return false
+}
+
+func (x *Echoed) GetStolen() float64 {
+	if x != nil {
+		return x.Stolen
+	}
+	return 0
 }
 
 type TouchRequest struct {
@@ -837,10 +845,11 @@ var File_internal_server_peer_peer_proto protoreflect.FileDescriptor
 const file_internal_server_peer_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x1finternal/server/peer/peer.proto\x12\fcoppice.peer\"\r\n" +
-	"\vEchoRequest\")\n" +
+	"\vEchoRequest\"A\n" +
 	"\x06Echoed\x12\x1f\n" +
 	"\vmay_witness\x18\x01 \x01(\bR\n" +
-	"mayWitness\"\x0e\n" +
+	"mayWitness\x12\x16\n" +
+	"\x06stolen\x18\x02 \x01(\x01R\x06stolen\"\x0e\n" +
 	"\fTouchRequest\"\t\n" +
 	"\aTouched\"\r\n" +
 	"\vTimeRequest\"A\n" +

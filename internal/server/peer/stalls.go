@@ -2,7 +2,9 @@ package peer
 
 // A server that often stands still, or loses packets, answers everything in the end, so no timeout catches it. Its
 // clients cannot tell it from a busy cluster, and thousands of them must not each probe a second server. So each
-// server judges itself, by pinging a few witnesses, and tells its clients to leave. See journal/unsteady-servers.md.
+// server judges itself, by pinging a few witnesses, and tells its clients to leave. So does one on a virtual machine
+// whose host takes its processors away, in slices too short to count as stalls.
+// See journal/unsteady-servers.md.
 //
 // Invariants:
 //   - A server calls itself unsteady only on the word of two witnesses that are steady and have a prompt link
@@ -42,6 +44,7 @@ type Steadiness struct {
 	links   map[string]*witnessLink
 	stallAt time.Time // This is when the last stall on any link ended.
 	busyAt  time.Time // This is when its processors were last busy.
+	theft   theft
 	verdict string
 	until   time.Time
 }
@@ -50,6 +53,7 @@ type Steadiness struct {
 type witnessLink struct {
 	heard    time.Time // It is zero if the last ping failed.
 	steady   bool      // So the witness said then.
+	stolen   float64   // This is its Echoed.Stolen.
 	quickest time.Duration
 	stalls   []stall
 }
@@ -78,10 +82,15 @@ func (s *Steadiness) Unsteady() string {
 	return s.verdict
 }
 
-// mayWitness reports whether this server is steady, and has a link that has not stalled of late.
-func (s *Steadiness) mayWitness() bool {
+// echo returns what this server tells one that pings it.
+func (s *Steadiness) echo() *Echoed {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return &Echoed{MayWitness: s.mayWitness(), Stolen: s.theft.share()}
+}
+
+// mayWitness reports whether this server is steady, and has a link that has not stalled of late. It needs the mutex.
+func (s *Steadiness) mayWitness() bool {
 	for _, l := range s.links {
 		if time.Since(l.heard) < stallWindow && l.lost() == 0 {
 			return time.Now().After(s.until)
@@ -95,8 +104,9 @@ type Watching struct {
 	Self    string
 	Servers func() []string // These are running, and are sorted.
 	// Connect returns how to ping a server, on a connection that carries nothing else: other traffic would hide a loss.
-	// A ping returns whether that server may be a witness.
-	Connect func(address string) (ping func(context.Context) (bool, error), hangUp func())
+	Connect func(address string) (ping func(context.Context) (*Echoed, error), hangUp func())
+	// Times returns for how long the machine's processors have run so far, and have waited for its host. It may be nil.
+	Times   func() (ran, stolen time.Duration)
 	Busy    func() bool // It reports whether the processors have just been busy.
 	Changed func()      // It is called when a verdict begins or ends.
 }
@@ -122,6 +132,7 @@ func (s *Steadiness) Run(ctx context.Context, w Watching) {
 			}
 		}
 		s.judge(w.Busy())
+		s.judgeTheft(w.Times)
 		if is := s.Unsteady() != ""; is != was {
 			was = is
 			w.Changed()
@@ -153,9 +164,9 @@ func (s *Steadiness) keepPinging(ctx context.Context, w Watching, address string
 	dice := rand.New(rand.NewPCG(0, 0)) // A fixed gap could keep step with a stutter, and never meet it.
 	for due := time.Now(); retry.Sleep(ctx, time.Until(due)); {
 		attempt, cancel := context.WithTimeout(ctx, pingTimeout)
-		steady, err := ping(attempt)
+		echoed, err := ping(attempt)
 		cancel()
-		gap := s.record(link, time.Since(due), steady, err)
+		gap := s.record(link, time.Since(due), echoed, err)
 		due = time.Now().Add(gap/2 + time.Duration(dice.Int64N(int64(gap))))
 	}
 	s.mu.Lock()
@@ -164,7 +175,7 @@ func (s *Steadiness) keepPinging(ctx context.Context, w Watching, address string
 }
 
 // record takes in a ping, and returns the gap before the next.
-func (s *Steadiness) record(l *witnessLink, took time.Duration, steady bool, failure error) time.Duration {
+func (s *Steadiness) record(l *witnessLink, took time.Duration, echoed *Echoed, failure error) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if failure != nil {
@@ -176,7 +187,7 @@ func (s *Steadiness) record(l *witnessLink, took time.Duration, steady bool, fai
 	}
 	// The quickest creeps up, so that a route that has become longer stops counting.
 	l.quickest = min(took, l.quickest+time.Since(l.heard)/1000)
-	l.heard, l.steady = time.Now(), steady
+	l.heard, l.steady, l.stolen = time.Now(), echoed.GetMayWitness(), echoed.GetStolen()
 	if took > l.quickest+stallAt {
 		s.stallAt = l.heard
 		l.lost()
@@ -218,18 +229,15 @@ func (s *Steadiness) judge(busy bool) {
 
 // Echo implements PeerServer.
 func (s Service) Echo(context.Context, *EchoRequest) (*Echoed, error) {
-	return &Echoed{MayWitness: s.Steadiness.mayWitness()}, nil
+	return s.Steadiness.echo(), nil
 }
 
 // Pinger is Watching.Connect.
-func (p *Peers) Pinger(address string) (ping func(context.Context) (bool, error), hangUp func()) {
+func (p *Peers) Pinger(address string) (ping func(context.Context) (*Echoed, error), hangUp func()) {
 	conn, err := p.cfg.Dial(address)
 	if err != nil {
-		return func(context.Context) (bool, error) { return false, err }, func() {}
+		return func(context.Context) (*Echoed, error) { return nil, err }, func() {}
 	}
-	ping = func(ctx context.Context) (bool, error) {
-		echoed, err := NewPeerClient(conn).Echo(ctx, new(EchoRequest))
-		return echoed.GetMayWitness(), err
-	}
+	ping = func(ctx context.Context) (*Echoed, error) { return NewPeerClient(conn).Echo(ctx, new(EchoRequest)) }
 	return ping, func() { conn.Close() }
 }

@@ -64,7 +64,7 @@ func TestAServerFindsItselfUnsteadyOnlyIfOthersAreNot(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				start := time.Now().Add(begins)
-				w := watch(t, c.servers, c.busy, func(address string, dice *rand.Rand) time.Duration {
+				w := watch(t, c.servers, c.busy, neverRobbed, func(address string, dice *rand.Rand) time.Duration {
 					if since := time.Since(start); since > 0 && since < lasts && strings.Contains(c.troubled, address) {
 						return c.trouble(since, dice)
 					}
@@ -86,7 +86,7 @@ func TestAServerFindsItselfUnsteadyOnlyIfOthersAreNot(t *testing.T) {
 
 func TestAServerThatIsFarAwayIsSteady(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := watch(t, "abc", "", func(address string, dice *rand.Rand) time.Duration {
+		w := watch(t, "abc", "", neverRobbed, func(address string, dice *rand.Rand) time.Duration {
 			if address == "a" {
 				return isFar(0, dice)
 			}
@@ -99,6 +99,46 @@ func TestAServerThatIsFarAwayIsSteady(t *testing.T) {
 	})
 }
 
+func neverRobbed(string) (ran, stolen time.Duration) { return 0, 0 }
+
+func TestAServerThatItsHostStarvesIsUnsteadyOnlyIfOthersFareBetter(t *testing.T) {
+	const begins = 5 * time.Second
+	for name, c := range map[string]struct {
+		cores    float64   // Each machine wants so many processors.
+		shares   []float64 // Their hosts keep so much of that.
+		lasts    time.Duration
+		unsteady string
+	}{
+		"one is starved":          {4, []float64{0.1, 0.7, 0.3}, time.Minute, "b"},
+		"two of five are starved": {4, []float64{0.6, 0.8, 0, 0.1, 0.2}, time.Minute, "ab"},
+		"two of three are":        {4, []float64{0.7, 0.7, 0}, time.Minute, ""},
+		"all share one host":      {32, []float64{0.9, 0.9, 0.9}, time.Minute, ""},
+		"one loses a third":       {4, []float64{0.35, 0, 0}, time.Minute, ""},
+		"one is starved briefly":  {4, []float64{1, 0, 0}, 2 * time.Second, ""},
+		"one is nearly idle":      {0.1, []float64{0.9, 0, 0}, time.Minute, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				start := time.Now()
+				times := func(address string) (ran, stolen time.Duration) {
+					wanted := c.cores * float64(time.Since(start))
+					kept := c.cores * c.shares[address[0]-'a'] * float64(min(max(time.Since(start)-begins, 0), c.lasts))
+					return time.Duration(wanted - kept), time.Duration(kept)
+				}
+				w := watch(t, "abcde"[:len(c.shares)], "", times, func(string, *rand.Rand) time.Duration { return 0 })
+				time.Sleep(begins + (theftSeconds+2)*time.Second)
+				if got := w.unsteady(); got != c.unsteady {
+					t.Errorf("the unsteady are %q, want %q", got, c.unsteady)
+				}
+				time.Sleep(c.lasts + unsteadyFor)
+				if got, changes := w.unsteady(), w.stop(); got != "" || changes != 2*len(c.unsteady) {
+					t.Errorf("in the end the unsteady are %q, after %d changes", got, changes)
+				}
+			})
+		})
+	}
+}
+
 // watched is some servers that ping each other.
 type watched struct {
 	names []string
@@ -107,7 +147,10 @@ type watched struct {
 }
 
 // watch starts a server for each letter. A message is held up by the delay of each server that it leaves or reaches.
-func watch(t *testing.T, servers, busy string, delay func(address string, dice *rand.Rand) time.Duration) *watched {
+func watch(
+	t *testing.T, servers, busy string,
+	times func(address string) (ran, stolen time.Duration), delay func(address string, dice *rand.Rand) time.Duration,
+) *watched {
 	ctx, cancel := context.WithCancel(t.Context())
 	w := &watched{names: strings.Split(servers, ""), of: map[string]*Steadiness{}}
 	for _, name := range w.names {
@@ -116,19 +159,20 @@ func watch(t *testing.T, servers, busy string, delay func(address string, dice *
 	var running sync.WaitGroup
 	changes := make(chan struct{}, 1000)
 	for _, self := range w.names {
-		connect := func(other string) (func(context.Context) (bool, error), func()) {
+		connect := func(other string) (func(context.Context) (*Echoed, error), func()) {
 			dice := rand.New(rand.NewPCG(uint64(self[0]), uint64(other[0])))
-			return func(ctx context.Context) (bool, error) {
+			return func(ctx context.Context) (*Echoed, error) {
 				for _, at := range []string{self, other, other, self} {
 					retry.Sleep(ctx, 100*time.Microsecond+delay(at, dice))
 				}
-				return w.of[other].mayWitness(), ctx.Err()
+				return w.of[other].echo(), ctx.Err()
 			}, func() {}
 		}
 		running.Go(func() {
 			w.of[self].Run(ctx, Watching{
 				Self: self, Servers: func() []string { return w.names }, Connect: connect,
-				Busy: func() bool { return strings.Contains(busy, self) }, Changed: func() { changes <- struct{}{} },
+				Times: func() (ran, stolen time.Duration) { return times(self) },
+				Busy:  func() bool { return strings.Contains(busy, self) }, Changed: func() { changes <- struct{}{} },
 			})
 		})
 	}
