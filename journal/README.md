@@ -190,6 +190,8 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [testing-the-guard-on-deletes.md](testing-the-guard-on-deletes.md): an independent test of the guard on deletes
 - [testing-lost-locks.md](testing-lost-locks.md): an independent test of lost locks and dead mounts
 - [ghosts.md](ghosts.md): 4,000 mounts on one machine
+- [where-the-time-goes.md](where-the-time-goes.md): what an operation through 4,000 mounts waits for, and its limit
+- [announcements-tried.md](announcements-tried.md): announcing moves in place of leases on directories: measured, and not in this release
 - [outdated-reproductions.md](outdated-reproductions.md): reproductions that new rules have outdated
 - [testing-the-last-to-empty.md](testing-the-last-to-empty.md): testing "the last to empty a file owns it" from outside
 - [testing-memos-and-brakes.md](testing-memos-and-brakes.md): an independent test of memos, gates and brakes
