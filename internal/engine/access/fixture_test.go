@@ -139,10 +139,7 @@ var endings = map[string]ending{
 	"revoked": func(l lab, c *api.Credential) {
 		_, err := admin.Of(l.admin).RevokeToken(l.Context(), c.GetToken().GetName())
 		l.ok(err)
-		version := l.version()
-		for i := range l.cluster.Addresses {
-			l.cluster.Await(i, func(s *api.ServerStatus) bool { return s.GetVersion() >= version })
-		}
+		l.catchUp()
 	},
 }
 
@@ -206,10 +203,13 @@ func first[T any](items iter.Seq2[T, error]) error {
 	return nil
 }
 
-// catchUp waits until the first server has every token made so far. It must look up a newer one, and after a stall that fails with "try again".
+// catchUp waits until every server knows of each token that has been made, renewed or revoked so far.
+// A server must look up a newer token, and after a stall that fails with "try again".
 func (l lab) catchUp() {
 	version := l.version()
-	l.cluster.Await(0, func(s *api.ServerStatus) bool { return s.GetVersion() >= version })
+	for i := range l.cluster.Addresses {
+		l.cluster.Await(i, func(s *api.ServerStatus) bool { return s.GetVersion() >= version })
+	}
 }
 
 // insist repeats a call for as long as it is told to try again, which any call may be after a stall.
