@@ -15,11 +15,14 @@ const RecordSuffix = write.RecordSuffix
 // If chunks are in the store already, it needs the token that stored them, or an admin of "/".
 //
 // If treePath is empty, the changes go to the file that they were made to, wherever that is now. If that has been
-// replaced, appends go to the new content, and any other changes bring the old file back with them. If it has been
+// replaced, appends go to the new content, and other changes are made in the trash. If it has been
 // removed, the file is made in the trash: see Saved.TrashID.
 //
 // Otherwise they go to treePath. If nothing is there, the whole file is made as its writer showed it.
 // A file that is there is replaced by one that was written whole, and takes any other changes.
+//
+// The appends of a [Writer] that made its file, or did more than append, are for its own output. If another has
+// replaced or emptied that, Resave fails with [ErrConflict] and keeps them, unless treePath is another path.
 func (c *Client) Resave(ctx context.Context, name, treePath string) (Saved, error) {
 	return savedOf(c.files.Resave(ctx, name, treePath))
 }

@@ -25,5 +25,5 @@ So a Writer follows only if it has never saved anything but appends.
 That was still too wide, as a review found: a job that makes its file needs no truncation, and its second half followed. A Writer that has made its file does not follow either.
 
 An independent test found two more ways round. `SaveTo` of the Writer's own path named no content, and so mixed two rewrites; it now does, if the Writer has made or emptied the file.
-And `resave` adds kept appends to whatever has the name, as at b2cf8374. That is [still open](../docs/known-issues.md): the committer sends even a displaced save's appends on to the successor,
-and to turn them into writes at offsets would overwrite those of a fellow appender.
+And `resave` added kept appends to whatever had the name, as at b2cf8374. The committer sends even a displaced save's appends on to the successor,
+and to turn them into writes at offsets would overwrite those of a fellow appender. So they are [now refused](bugs/resave-added-a-writers-appends-to-anothers-output.md).

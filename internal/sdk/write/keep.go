@@ -77,7 +77,7 @@ type record struct {
 	Spans        []keptSpan  `json:"spans"`
 	Metadata     []byte      `json:"metadata"` // This is an encoded api.Metadata.
 	MtimeOfWrite bool        `json:"mtime_of_write,omitempty"`
-	// Old is set only if the record has been converted from an earlier format.
+	// Old is set if the record has been converted from an earlier format, and as appendsToOwnOutput says.
 	Old oldTerms `json:"old,omitzero"`
 	// Staged names the file, in the same directory, that has the bytes for as long as it exists.
 	Staged rawName `json:"staged,omitempty"`
@@ -182,6 +182,9 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 		Sent: h.sent, MtimeOfWrite: o.MtimeOfWrite,
 	}}
 	kept.record.Opened = h.opened(o.Metadata)
+	if h.appendsToOwnOutput() {
+		kept.record.Stays, kept.record.Old.OwnOutput = true, true
+	}
 	if to := h.otherDestination(o.MeantFor); to != nil {
 		kept.record.MeantFor, kept.record.Whole = rawName(to.Path), to.Whole
 	}
@@ -193,6 +196,14 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 	}
 	return kept, nil
 }
+
+// appendsToOwnOutput reports whether the next save has appends that a content which has replaced the base must not get.
+func (h *Handle) appendsToOwnOutput() bool {
+	return !h.options.Settle && h.appended.end() > 0 && h.cut != 0 && (h.shaped || !h.OnlyAppended())
+}
+
+// appendsToOwnOutput is what the handle said of the save. No converted record has Stays, and no mount's has OwnOutput.
+func (r *record) appendsToOwnOutput() bool { return r.Stays && r.Old.OwnOutput }
 
 // otherDestination returns where the changes were last sent, unless that is sure to be the handle's own file.
 func (h *Handle) otherDestination(refused *Destination) *Destination {

@@ -87,6 +87,8 @@ type request struct {
 	dead    bool           // The writer gets no lease.
 	careful bool           // The save is refused if others have changed the file.
 	locks   conn.HeldLocks // The first try was sent under these. A mount keeps its own account.
+	// sameContent has the save refused, and not settled, if its file has been replaced or removed.
+	sameContent bool
 	// relocked is set once Options.Relock has been called for the save.
 	relocked *relocked
 	// restOf is set if the save only adds metadata to one that was applied, and whose caller has yet to hear so.

@@ -31,6 +31,8 @@ var needPerson = []api.Code{api.Code_CONFLICT, api.Code_EXPIRED, api.Code_OVER_Q
 // If path is empty, the save goes to its own file as a mount's would: wherever that is now, and to the trash if it has
 // been removed or replaced. Otherwise a file that was written whole is put at path. Other changes are made to the file that is
 // there or, if there is none, to a copy of their own.
+//
+// The appends of a handle that does not settle are refused by a content that has replaced its own, unless it has only ever appended.
 func (f *Files) Resave(ctx context.Context, name, path string) (Saved, error) {
 	kept, err := openKept(name)
 	if err != nil {
@@ -62,10 +64,12 @@ func (f *Files) resave(ctx context.Context, kept *keptFile, path string, careful
 		r.Stage = api.Save_WRITING
 	}
 	send := h.sendAgain
-	if path == "" && r.to != nil && h.base.Version == 0 {
+	switch {
+	case path == "" && r.to != nil && h.base.Version == 0:
 		send = h.resendFirst
-	}
-	if r.to == nil && record.Old.OwnOutput && !careful {
+	case r.to == nil && record.appendsToOwnOutput():
+		send = h.sendToOwnOutput
+	case r.to == nil && record.Old.OwnOutput && !careful:
 		send = h.sendOldOutput
 	}
 	saved, err := send(ctx, r)
@@ -90,6 +94,24 @@ func (f *Files) resave(ctx context.Context, kept *keptFile, path string, careful
 		r.careful = false // No edits are left, and the file has changed by the repeated save itself.
 		h.options.Settle = true
 		saved, err = h.send(ctx, r)
+	}
+	return saved, err
+}
+
+// sendToOwnOutput is send for appends that must not follow the name, as those of a settled conflict do.
+// A careful save finds a file that has been removed or restored, but is refused after any change by others.
+// The second try lets those changes pass, and is refused only if the content is another.
+func (h *Handle) sendToOwnOutput(ctx context.Context, r request) (Saved, error) {
+	r.careful = true
+	saved, err := h.send(ctx, r)
+	if !errors.Is(err, api.Code_CONFLICT) {
+		return saved, err
+	}
+	r.careful, r.sameContent = false, true
+	saved, err = h.send(ctx, r)
+	if errors.Is(err, api.Code_CONFLICT) || errors.Is(err, api.Code_STALE) {
+		const text = "it is no longer the file that the changes were made to: give a new path"
+		return saved, api.Errorf(api.Code_CONFLICT, h.ref().Path, text)
 	}
 	return saved, err
 }
@@ -144,9 +166,9 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 		h.found = &api.Ref{Id: r.ID, Path: string(r.Path), Version: r.Seen}
 	}
 	h.options.Opened = func(*api.Metadata) *api.Opened { return r.Opened }
-	h.options.Stays = func() bool { return r.Stays }
+	h.options.Stays = func() bool { return r.Stays && !r.appendsToOwnOutput() } // That is never left to be settled.
 	h.kept = kept
-	h.trashOpened = true
+	h.trashOpened, h.rewrote = true, r.appendsToOwnOutput()
 	h.seen, h.seenContent = r.Base, r.BaseContent
 	h.least, h.rewrite, h.sent = r.Least, r.Rewrite, r.Sent
 	// An earlier try may still be on its way.

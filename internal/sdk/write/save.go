@@ -247,6 +247,9 @@ func (h *Handle) address(ctx context.Context, r request, patch *api.Patch) ([]*a
 	}
 	h.describeBase(r, save)
 	switch {
+	case r.sameContent:
+		op.Base, patch.Path = h.ref(), "/"
+		return []*api.Op{op}, nil
 	case r.to == nil && h.options.Settle:
 		op.Base, patch.Path = h.ref(), "/"
 		save.Settle = true
