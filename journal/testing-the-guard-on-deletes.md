@@ -13,7 +13,7 @@ once through another mount and once through the remover's own. Whatever had been
 | shows nothing | rclone through S3, and `aws s3 rm --recursive`, had finished listing before the moves. |
 | loses a file, as before | A loop that lists a directory again after removing from it, which is a queue's consumer. Any delete, if the mover is the same user on the same mount and both are outside its PID namespace. |
 
-We left the last. All such callers are one thread, which is nearly always removing something. To distrust its moves would refuse every program that moves a tree aside and deletes it.
+We left the last at first, and [mended it later](bugs/an-unnamed-delete-took-an-unnamed-move.md). All such callers are one thread, which is nearly always removing something. To distrust its moves would refuse every program that moves a tree aside and deletes it.
 
 ## A large task's output
 

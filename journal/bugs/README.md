@@ -7,6 +7,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [A delete took a move, where Linux named neither process](an-unnamed-delete-took-an-unnamed-move.md)
 - [A lock's holder took a replaced file for linked](locker-takes-a-replaced-file-for-linked.md)
 - [A kept save of format 3 could not be sent](format-3-kept-save-cannot-be-resaved.md)
 - [A long loop of `rm` lost its guard](a-long-loop-lost-its-guard-to-a-reused-process-number.md)
@@ -597,6 +598,7 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 
 **Lost data**
 
+- [`resave` added a Writer's appends to another's output](resave-added-a-writers-appends-to-anothers-output.md)
 - [A late renewal cut a write lease from seven days to two minutes](a-late-renewal-shortened-a-write-lease.md)
 - [A save that was held up landed on top of a resave](a-held-up-save-landed-on-a-resave.md)
 - [On Ceph, an upload's URL can spoil a committed chunk](an-upload-url-spoils-a-committed-chunk.md)

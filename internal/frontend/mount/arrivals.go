@@ -7,6 +7,7 @@ package mount
 import (
 	"context"
 	"iter"
+	"math"
 	"path"
 	"strconv"
 	"strings"
@@ -29,6 +30,16 @@ func callerOf(c fuse.Caller) sweep.Caller {
 	}
 	job := sweep.Job{User: strconv.FormatUint(uint64(c.Uid), 10), Session: strconv.Itoa(session)}
 	return sweep.Caller{Job: job, Thread: int64(c.Pid)}
+}
+
+// moverOf is callerOf for a move. One who is outside the mount's PID namespace may be another than the remover, and so
+// gets a thread that removes nothing. Its move then counts as one that has raced with any delete that is under way.
+func moverOf(c fuse.Caller) sweep.Caller {
+	who := callerOf(c)
+	if c.Pid == 0 {
+		who.Thread = math.MaxInt32 // Linux gives no thread this number.
+	}
+	return who
 }
 
 // lineageOf yields the process of a thread, and then those that have started it.

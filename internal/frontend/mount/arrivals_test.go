@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -319,4 +321,47 @@ func TestAWalkOutlastsATakeOver(t *testing.T) {
 	r.moves("/result", "/run/z/new")
 	r.fails(os.RemoveAll(m.at("run/z")), syscall.EBUSY)
 	r.lists(m.at("run/z"), "new")
+}
+
+// Linux gives the number 0 to every caller outside the mount's PID namespace, so the test makes the requests itself.
+func TestADeleteByAnUnnamedProcessLeavesWhatAnotherMovesIn(t *testing.T) {
+	r := newLoneRig(t)
+	m := r.mount(Config{})
+	r.plantRun("")
+	_, err := r.other.Symlink(t.Context(), "target", "/link", client.PutOptions{})
+	r.ok(err)
+	gives := func(what string, got, want fuse.Status) {
+		t.Helper()
+		if got != want {
+			t.Fatalf("%s gave %v, want %v", what, got, want)
+		}
+	}
+	reach := func(at string) *fuse.InHeader {
+		header := &fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}
+		for name := range strings.FieldsFuncSeq(at, func(c rune) bool { return c == '/' }) {
+			var out fuse.EntryOut
+			gives("the lookup of "+at, m.fs.Lookup(nil, header, name, &out), fuse.OK)
+			header = &fuse.InHeader{NodeId: out.NodeId}
+		}
+		return header
+	}
+	moveIn := func(name, dir string) {
+		reach(name)
+		in := &fuse.RenameIn{InHeader: *reach(""), Newdir: reach(dir).NodeId}
+		gives("the move of "+name, m.fs.Rename(nil, in, name, name), fuse.OK)
+	}
+	unlink := func(dir, name string, want fuse.Status) {
+		reach(dir + "/" + name)
+		gives("the removal of "+name, m.fs.Unlink(nil, reach(dir), name), want)
+	}
+
+	moveIn("result", "run/a") // No delete is under way yet.
+	unlink("run/a", "result", fuse.OK)
+
+	moveIn("link", "run/z")
+	unlink("run/z", "old", fuse.OK)
+	unlink("run/z", "link", fuse.EBUSY)
+	_, status := m.fs.Readlink(nil, reach("run/z/link"))
+	gives("readlink", status, fuse.OK)
+	unlink("run/z", "link", fuse.OK)
 }

@@ -168,7 +168,7 @@ func (f *fileNames) Rename(signal <-chan struct{}, in *fuse.RenameIn, oldName, n
 		}
 		s, err := f.commit(c, from, append(guards, op), n, victim)
 		if err == nil {
-			f.deletes.Moved(callerOf(in.Caller), string(s.id()), s.version)
+			f.deletes.Moved(moverOf(in.Caller), string(s.id()), s.version)
 		}
 		if err == nil && n != nil && n.id == s.id() {
 			f.table.locked(func() {
