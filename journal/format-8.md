@@ -21,6 +21,7 @@ Building them added these, which nobody had foreseen.
 |---|---|
 | A file that displaced a live writer stays unfinished while it has holes. | A writer's record with the offset of the first hole, and a bit in a save's outcome. |
 | A Writer that only appends [follows an emptying](appenders-follow-an-emptying.md), but not a put. | A varint in the entry of an emptied file. |
+| `resave` [must not add a Writer's appends to another's output](bugs/resave-added-a-writers-appends-to-anothers-output.md). | A flag in the record of a kept save. |
 | The guard on deletes must tell a task's new file from a moved one. | A bit in the entry's journey. |
 | A mount that was cut off takes its locks back. | A claim that is only a trace, and a count of those in the lease. |
 | A failover does not start a dead mount's wait again. | How long the lease's holder has been silent. |

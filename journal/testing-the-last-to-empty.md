@@ -19,10 +19,24 @@
 - **Holes are not noticed once the emptied file has been closed.** To keep the mark on an empty file would fail the next sparse writer of any log or lock file.
 - **A kept save of b2cf8374 goes to the trash** if it is of an output that another mount has written since, and leaves the tree's file unfinished. Its record cannot tell a rank from a rival.
 
+## A second attempt at the jobs that lock after they empty
+
+Both orders mix. After `a1 trunc; b1 trunc`, if `b1` locks and writes "PQ" and then `a1` locks and writes "A", the file is "AQ". If `a1` goes first with "AB", it is "PB".
+
+| rule | verdict |
+|---|---|
+| A lock does not take along a descriptor that has emptied a former content: its writes fail. | Built, in two lines. It gives "PQ" and "P". But a waiter's `echo $$ >&9` gets `ESTALE`, three cases of `TestTheLastToEmptyAFileOwnsIt` fail, and the oracle of the stories reports a needless failure. |
+| The same, only if the new content has bytes. | Not built. It misses the second order, and still fails that script. |
+| Such a descriptor empties the file again before its first write under the lock. | Not built. It would mend both orders and keep the script. But ranks that lock their own ranges, or loggers that lock and seek to the end, would send the others' closed work to the trash, and no call would fail. |
+
+The script, the ranks and the duplicate jobs make the same calls, and each needs another answer. So the limit stays.
+
 ## The oracles
 
 Those of `lab/onefile`, `lab/twins` and `lab/promises` were read against the rule. Two were made stricter:
 the twins had stopped demanding a whole file after a cut, and `Holed` did not follow a second emptying.
 Of 1,300 long stories, one (seed 1228) left a removed file unfinished after its last close, with all its bytes. It is not mended: see `mount.TestStoryOfARemovedFileThatALockerEmpties`.
+The locker's emptying parts it from the shared home, but an empty file makes no item, so it gets no home of its own. Its next save sends the emptying as an old edit, and so starts from
+a version in which the other mount was still writing. To ignore that writer would also let a rank's part with holes pass for whole, after an emptying that was overtaken.
 
 A wrong guess: in a third run the servers vanished without a word. The shell that had started them had ended while they were stopped, so they got `SIGHUP`.

@@ -13,11 +13,11 @@ If others have changed the file, it is sent again for that content alone. Anothe
 | Only the careful save. | It would refuse two appenders of one log, if one of them had made it. |
 | Only the save that names its content. | It cannot reach a file in the trash. |
 | Have the committer keep such appends from the successor. | The best answer, since the whole output would go to the trash. It needs a new field in the protocol. |
-| A field of its own in the record. | The formats are fixed. `stays` and `own_output` are both true of such a save, and no earlier record has both. |
+| Mark the record by `stays` and `own_output` together, and add no field. | Built first. It gave both a second meaning. |
 
 The price is a refusal by a restored file, if it is named by its path or others have changed it since.
 A record that b2cf8374 has kept does not tell a Writer from a mount, so its appends still follow the name.
 
-**A wrong guess.** We sent `stays` on to the committer. The repeat of a save that had been overtaken then named no item of the trash, so nobody was told where the output was.
+**A wrong guess.** That first way sent `stays` on to the committer. The repeat of a save that had been overtaken then named no item of the trash, so nobody was told where the output was.
 
 **Test.** `TestResaveAddsAWritersOutputToNoOther`. Without the mend, 9 of its 22 cases mix two outputs.

@@ -54,6 +54,8 @@ type record struct {
 	// These two are as in api.Save.
 	AsLeft *api.FileState `json:"as_left,omitempty"`
 	Stays  bool           `json:"stays,omitempty"`
+	// OwnAppends says that the appends are for the writer's own content alone, and do not follow the name.
+	OwnAppends bool `json:"own_appends,omitempty"`
 
 	EditedIn uint64 `json:"edited_in,omitempty"`
 	Sent     *sent  `json:"sent,omitempty"`
@@ -77,7 +79,7 @@ type record struct {
 	Spans        []keptSpan  `json:"spans"`
 	Metadata     []byte      `json:"metadata"` // This is an encoded api.Metadata.
 	MtimeOfWrite bool        `json:"mtime_of_write,omitempty"`
-	// Old is set if the record has been converted from an earlier format, and as appendsToOwnOutput says.
+	// Old is set only if the record has been converted from an earlier format.
 	Old oldTerms `json:"old,omitzero"`
 	// Staged names the file, in the same directory, that has the bytes for as long as it exists.
 	Staged rawName `json:"staged,omitempty"`
@@ -182,9 +184,7 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 		Sent: h.sent, MtimeOfWrite: o.MtimeOfWrite,
 	}}
 	kept.record.Opened = h.opened(o.Metadata)
-	if h.appendsToOwnOutput() {
-		kept.record.Stays, kept.record.Old.OwnOutput = true, true
-	}
+	kept.record.OwnAppends = h.appendsToOwnOutput()
 	if to := h.otherDestination(o.MeantFor); to != nil {
 		kept.record.MeantFor, kept.record.Whole = rawName(to.Path), to.Whole
 	}
@@ -201,9 +201,6 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 func (h *Handle) appendsToOwnOutput() bool {
 	return !h.options.Settle && h.appended.end() > 0 && h.cut != 0 && (h.shaped || !h.OnlyAppended())
 }
-
-// appendsToOwnOutput is what the handle said of the save. No converted record has Stays, and no mount's has OwnOutput.
-func (r *record) appendsToOwnOutput() bool { return r.Stays && r.Old.OwnOutput }
 
 // otherDestination returns where the changes were last sent, unless that is sure to be the handle's own file.
 func (h *Handle) otherDestination(refused *Destination) *Destination {

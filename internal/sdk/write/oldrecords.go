@@ -23,7 +23,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 )
 
-// oldTerms is what a converted record may say.
+// oldTerms is what only a converted record can say.
 type oldTerms struct {
 	// ByName says that the changes are appends to whatever file is at the record's path.
 	ByName bool `json:"by_name,omitempty"`

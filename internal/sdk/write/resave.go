@@ -67,7 +67,7 @@ func (f *Files) resave(ctx context.Context, kept *keptFile, path string, careful
 	switch {
 	case path == "" && r.to != nil && h.base.Version == 0:
 		send = h.resendFirst
-	case r.to == nil && record.appendsToOwnOutput():
+	case r.to == nil && record.OwnAppends:
 		send = h.sendToOwnOutput
 	case r.to == nil && record.Old.OwnOutput && !careful:
 		send = h.sendOldOutput
@@ -166,9 +166,9 @@ func (f *Files) restore(ctx context.Context, kept *keptFile) (*Handle, request, 
 		h.found = &api.Ref{Id: r.ID, Path: string(r.Path), Version: r.Seen}
 	}
 	h.options.Opened = func(*api.Metadata) *api.Opened { return r.Opened }
-	h.options.Stays = func() bool { return r.Stays && !r.appendsToOwnOutput() } // That is never left to be settled.
+	h.options.Stays = func() bool { return r.Stays }
 	h.kept = kept
-	h.trashOpened, h.rewrote = true, r.appendsToOwnOutput()
+	h.trashOpened, h.rewrote = true, r.OwnAppends
 	h.seen, h.seenContent = r.Base, r.BaseContent
 	h.least, h.rewrite, h.sent = r.Least, r.Rewrite, r.Sent
 	// An earlier try may still be on its way.
