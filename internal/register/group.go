@@ -40,12 +40,8 @@ type group struct {
 	logBytes    int    // of the entries applied since the log was last compacted
 	appliedTerm uint64 // zero until something has committed: the configuration's state may never
 
-	read readAnswer // the latest answer to a read index request
 	election
 }
-
-// readAnswer says that a read index request may be answered once index is applied.
-type readAnswer struct{ number, index uint64 }
 
 // effects is the work that a group leaves to its node.
 type effects struct {
@@ -140,7 +136,6 @@ func (g *group) advance() effects {
 				g.route(response, &e)
 			}
 		}
-		g.noteReads(ready.ReadStates)
 	}
 	if changed {
 		e.tip = g.tip()

@@ -22,6 +22,7 @@ type link struct {
 
 // relink keeps a link to each other member, and to nobody else.
 func (n *Node) relink(members []string) {
+	n.canvass.keep(members)
 	for address, l := range n.links {
 		if !slices.Contains(members, address) {
 			l.close()

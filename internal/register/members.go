@@ -53,7 +53,7 @@ func (n *Node) change(ctx context.Context, request *pb.ChangeRequest) error {
 		return n.leader != n.address || (n.group.open() && !frozen(record.GetTip().GetState()))
 	})
 	// The read proves that these are still the members.
-	if _, stale := n.reads.join(ctx); err != nil || stale != nil || !n.isLeading() {
+	if _, stale := n.read(ctx); err != nil || stale != nil || !n.isLeading() {
 		return ErrUnavailable
 	}
 	members := record.GetTip().GetMembers()

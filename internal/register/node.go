@@ -40,7 +40,7 @@ type Node struct {
 	disk        Disk
 	memo        memo
 	peers       *peers
-	reads       sharedReads
+	canvass     *canvass
 
 	alive   context.Context
 	stop    context.CancelFunc
@@ -64,7 +64,7 @@ type Node struct {
 
 	proposals map[uint64]chan error // commands in the log, by id
 	draining  bool                  // new commands are held back
-	readIndex readIndex             // the read index request under way
+	reading   reading
 
 	expected    string // who should lead the group that is being formed
 	expectedFor int    // ticks for which to go on believing that
@@ -119,8 +119,12 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n.ticker = ticker{timer: time.NewTimer(n.clock.ticks(1)), last: time.Now(), planned: 1}
 	n.peers = newPeers(cfg.Dial, n.clock)
-	n.reads.read = n.readOnce
 	n.alive, n.stop = context.WithCancel(context.Background())
+	n.canvass = newCanvass(n.alive, n.peers, func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.advanceReads()
+	})
 	n.closing = sync.OnceValue(n.shutDown)
 	return n, nil
 }
@@ -156,6 +160,7 @@ func (n *Node) shutDown() error {
 		n.expectedFor = 0
 	})
 	n.peers.close()
+	n.canvass.close()
 	n.tasks.Wait()
 	n.memo.close()
 	return n.disk.Close()
@@ -192,7 +197,7 @@ func (n *Node) update(change func()) {
 
 // applyEffects carries out the group's effects, none of which blocks.
 func (n *Node) applyEffects() {
-	for n.pushReadIndex(); n.group != nil; n.pushReadIndex() {
+	for n.group != nil {
 		n.releaseAcks()
 		if !n.group.raft.HasReady() {
 			break
@@ -213,7 +218,7 @@ func (n *Node) applyEffects() {
 		}
 	}
 	n.refreshView()
-	n.finishReadIndex()
+	n.advanceReads()
 	n.progress.fire()
 }
 

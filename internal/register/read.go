@@ -2,128 +2,161 @@ package register
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
-	"sync"
-
-	"go.etcd.io/raft/v3"
+	"slices"
 
 	"github.com/coppicefs/coppice/internal/base/planted"
 	pb "github.com/coppicefs/coppice/internal/register/registerpb"
 )
 
+// This file is a member's side of a read. canvass.go says why it is linearizable.
+
 // Read implements Register.
 func (n *Node) Read(ctx context.Context) ([]byte, error) {
-	state, err := n.reads.join(ctx)
+	state, err := n.read(ctx)
 	return valueOf(state), err
 }
 
-// sharedReads runs one read at a time, for all who arrived before it began.
-type sharedReads struct {
-	read func() (*pb.State, error)
-
-	mu      sync.Mutex
-	next    *batch // those who wait for the next read to begin
-	running bool
+// pendingRead waits for a proof, and then for this member to have applied as much. So the
+// member's view and parcels are never older than what it has read.
+type pendingRead struct {
+	question uint64         // This is the first to be asked after the read began.
+	age      int            // It is in ticks.
+	proof    *pb.View       // It is the first to come. A lagging member might chase later ones for ever.
+	answer   chan *pb.State // It gets nil if the read fails.
 }
 
-type batch struct {
-	done  chan struct{}
-	state *pb.State
-	err   error
+// reading is a member's reads under way, and the last question that it asked for them.
+type reading struct {
+	pending []*pendingRead
+
+	question uint64
+	group    *group
+	term     uint64
+	age      int // It is in ticks.
+
+	relayed bool // The last proof was a read by another member, so the next may have to be too.
 }
 
-func (r *sharedReads) join(ctx context.Context) (*pb.State, error) {
-	r.mu.Lock()
-	if r.next == nil {
-		r.next = &batch{done: make(chan struct{})}
+func (r *reading) tick(ticks int) {
+	r.age += ticks
+	for _, read := range r.pending {
+		read.age += ticks
 	}
-	b := r.next
-	if !r.running {
-		r.running = true
-		go r.run()
+}
+
+func (n *Node) read(ctx context.Context) (*pb.State, error) {
+	answer := make(chan *pb.State, 1)
+	n.mu.Lock()
+	if planted.On(planted.ReadWhenDeposed) && n.lastLeader == n.address && n.known != nil {
+		answer <- n.known
+	} else {
+		n.reading.pending = append(n.reading.pending, &pendingRead{question: n.reading.question + 1, answer: answer})
+		n.advanceReads()
 	}
-	r.mu.Unlock()
+	n.mu.Unlock()
 	select {
-	case <-b.done:
-		return b.state, b.err
+	case state := <-answer:
+		if state == nil {
+			return nil, ErrUnavailable
+		}
+		return state, nil
 	case <-ctx.Done():
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 	}
 }
 
-func (r *sharedReads) run() {
-	for b := r.take(); b != nil; b = r.take() {
-		b.state, b.err = r.read()
-		close(b.done)
+// advanceReads answers the reads that it can, fails those that have no leader to wait for, and asks for the rest. The caller holds n.mu.
+func (n *Node) advanceReads() {
+	r := &n.reading
+	if len(r.pending) == 0 {
+		return
 	}
-}
-
-func (r *sharedReads) take() *batch {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	b := r.next
-	r.next, r.running = nil, b != nil
-	return b
-}
-
-// readIndex is one use of Raft's ReadIndex: the leader notes its commit index,
-// hears from a quorum that it still leads, and tells the member that asked.
-type readIndex struct {
-	number uint64
-	answer chan *pb.State // nil between requests; gets nil if the request fails
-	group  *group         // where it was last asked
-	term   uint64         // and in which term
-	asked  int            // and at what age
-	age    int            // in ticks
-}
-
-func (n *Node) readOnce() (*pb.State, error) {
-	answer := make(chan *pb.State, 1)
-	n.update(func() {
-		if planted.On(planted.ReadWhenDeposed) && n.lastLeader == n.address && n.known != nil {
-			answer <- n.known
-			return
+	open := n.group.open()
+	if open {
+		n.proveReads()
+	}
+	r.pending = slices.DeleteFunc(r.pending, func(read *pendingRead) bool {
+		switch {
+		case open && read.proof != nil && read.proof.GetState().GetSwaps() <= n.group.state.GetSwaps():
+			read.answer <- n.group.state
+		case n.leader == "" || read.age > readTicks:
+			read.answer <- nil
+		default:
+			return false
 		}
-		n.readIndex = readIndex{number: n.readIndex.number + 1, answer: answer}
+		return true
 	})
-	if state := <-answer; state != nil {
-		return state, nil
-	}
-	return nil, ErrUnavailable
-}
-
-// pushReadIndex sends the pending request, and sends it again if it may have been lost.
-func (n *Node) pushReadIndex() {
-	r, g := &n.readIndex, n.group
-	if r.answer != nil && g.open() && (r.group != g || r.term != g.term() || r.age >= r.asked+retryTicks) {
-		r.group, r.term, r.asked = g, g.term(), r.age
-		g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, r.number))
+	if open && len(r.pending) > 0 {
+		n.askForReads()
 	}
 }
 
-// finishReadIndex answers the request if it can, and fails it if there is no leader to hear it.
-func (n *Node) finishReadIndex() {
-	r, g := &n.readIndex, n.group
-	switch {
-	case r.answer == nil:
-		return
-	case g.open() && g.read.number == r.number && g.read.index <= g.applied:
-		r.answer <- g.state
-	case n.leader == "" || r.age > readTicks:
-		r.answer <- nil
-	default:
-		return
+// proveReads gives each read a proof, if the answers so far make one for this member's group, which is open.
+func (n *Node) proveReads() {
+	ours := func(view *pb.View) bool {
+		return view.GetBallot() == n.group.configuration.GetBallot() && view.GetLineage() == n.lineage
 	}
-	r.answer = nil
-}
-
-// noteReads keeps the first answer to the newest request. Repeats name a later
-// index, which a lagging member might chase for ever.
-func (g *group) noteReads(answers []raft.ReadState) {
-	for _, a := range answers {
-		if number := binary.BigEndian.Uint64(a.RequestCtx); number > g.read.number {
-			g.read = readAnswer{number, a.Index}
+	own := n.standing()
+	for _, read := range n.reading.pending {
+		if ours(read.proof) {
+			continue
 		}
+		read.proof = nil
+		view, relayed := n.canvass.proof(read.question, own)
+		if ours(view) {
+			read.proof, n.reading.relayed = view, relayed
+		}
+	}
+}
+
+// askForReads asks a question if a read has had none, or if the answers to the last may never suffice.
+func (n *Node) askForReads() {
+	r, g := &n.reading, n.group
+	if r.pending[len(r.pending)-1].question <= r.question && r.group == g && r.term == g.term() && r.age < retryTicks {
+		return
+	}
+	r.question++
+	r.group, r.term, r.age = g, g.term(), 0
+	members := g.configuration.GetMembers()
+	if g.leading() {
+		n.canvass.ask(r.question, without(members, n.address)...)
+		return
+	}
+	if quorum(members) == 2 {
+		n.canvass.ask(r.question, g.leader())
+	} else {
+		n.canvass.ask(r.question, without(members, n.address)...)
+	}
+	// This member may be cut off from all but the leader.
+	if r.relayed || r.pending[0].age >= retryTicks {
+		n.canvass.relay(r.question, g.leader())
+	}
+}
+
+// standing returns this node's answer to a question. The caller holds n.mu.
+func (n *Node) standing() *pb.Standing {
+	g := n.group
+	if g == nil {
+		return new(pb.Standing)
+	}
+	s := &pb.Standing{Group: g.configuration.GetId(), Seat: g.seat, Term: g.term()}
+	if g.leading() && g.open() && g.applied == g.raft.BasicStatus().GetCommit() {
+		s.View = n.view(g.state)
+	}
+	return s
+}
+
+// view returns what this node tells others, with a state. The caller holds n.mu.
+func (n *Node) view(state *pb.State) *pb.View {
+	return &pb.View{
+		Identity:  n.record.GetIdentity(),
+		State:     stateWith(state, nil),
+		Leader:    n.leader,
+		Ballot:    n.record.GetTip().GetBallot(),
+		Term:      n.group.term(),
+		Members:   n.record.GetTip().GetMembers(),
+		Lineage:   n.lineage,
+		Unchecked: n.unchecked(),
 	}
 }

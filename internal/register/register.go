@@ -50,7 +50,7 @@ var (
 
 // Register is the one mutable value of a tree.
 type Register interface {
-	// Read returns the value as of a read index that was requested after the call.
+	// Read returns a value that was current at some moment during the call. Calls may overlap.
 	Read(ctx context.Context) ([]byte, error)
 	// Swap replaces old with next, if the register holds old.
 	Swap(ctx context.Context, old, next []byte) error

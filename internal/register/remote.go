@@ -23,12 +23,13 @@ type RemoteConfig struct {
 // every member at once, so it knows of a new leader as soon as that leader
 // does. It stays with the first register that it hears from.
 type Remote struct {
-	seeds []string
-	peers *peers
-	reads sharedReads
-	alive context.Context
-	stop  context.CancelFunc
-	tasks sync.WaitGroup
+	seeds   []string
+	peers   *peers
+	canvass *canvass
+	reads   sharedReads // These are relayed by a member.
+	alive   context.Context
+	stop    context.CancelFunc
+	tasks   sync.WaitGroup
 
 	mu        sync.Mutex
 	identity  string
@@ -41,6 +42,8 @@ type Remote struct {
 	known     *pb.State
 	leader    string
 	changed   signal
+	question  uint64 // This is the last that was asked.
+	answered  signal
 }
 
 var _ Register = (*Remote)(nil)
@@ -55,6 +58,11 @@ func NewRemote(cfg RemoteConfig) *Remote {
 		views:    make(map[string]*pb.View),
 	}
 	r.alive, r.stop = context.WithCancel(context.Background())
+	r.canvass = newCanvass(r.alive, r.peers, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.answered.fire()
+	})
 	r.reads.read = r.readOnce
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -68,6 +76,7 @@ func (r *Remote) Close() error {
 	r.stop()
 	r.mu.Unlock()
 	r.tasks.Wait()
+	r.canvass.close()
 	r.peers.close()
 	return nil
 }
@@ -81,8 +90,48 @@ func (r *Remote) Watch() (View, <-chan struct{}) {
 
 // Read implements Register.
 func (r *Remote) Read(ctx context.Context) ([]byte, error) {
+	if state := r.readDirectly(ctx); state != nil {
+		return valueOf(state), nil
+	}
 	state, err := r.reads.join(ctx)
 	return valueOf(state), err
+}
+
+// readDirectly canvasses the members. It returns nil if one of them had better relay the read.
+func (r *Remote) readDirectly(ctx context.Context) *pb.State {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	leader, members := r.leader, r.views[r.leader].GetMembers()
+	heard := slices.DeleteFunc(slices.Clone(members), func(address string) bool { return r.views[address] == nil })
+	if len(heard) < quorum(members) || !r.sameLineage(r.views[leader]) {
+		return nil
+	}
+	r.question++
+	question := r.question
+	r.canvass.ask(question, members...)
+	ctx, cancel := r.peers.clock.within(ctx, retryTicks)
+	defer cancel()
+	for ctx.Err() == nil && r.leader == leader && !r.canvass.declined(question, leader) {
+		answered, changed := r.answered.next(), r.changed.next()
+		r.mu.Unlock()
+		select {
+		case <-answered:
+		case <-changed:
+		case <-ctx.Done():
+		}
+		r.mu.Lock()
+		if view, _ := r.canvass.proof(question, nil); view != nil && r.sameLineage(view) {
+			r.learnState(view.GetState())
+			return view.GetState()
+		}
+	}
+	return nil
+}
+
+// sameLineage reports whether noteLineage would learn nothing from a view. Direct reads end in any
+// order, so they must not change the lineage: an old one might come back. The caller holds r.mu.
+func (r *Remote) sameLineage(view *pb.View) bool {
+	return view.GetIdentity() == r.identity && view.GetLineage() == r.lineage && view.GetUnchecked() == r.unchecked
 }
 
 // Swap implements Register.
@@ -172,6 +221,7 @@ func (r *Remote) readOrder() []string {
 // follow watches the members and the seeds, and nobody else. The caller holds r.mu.
 func (r *Remote) follow(members []string) {
 	wanted := union(members, r.seeds)
+	r.canvass.keep(wanted)
 	for address, cancel := range r.watching {
 		if !slices.Contains(wanted, address) {
 			cancel()
@@ -243,7 +293,11 @@ func (r *Remote) learn(address string, view *pb.View) {
 	if r.watching[address] != nil {
 		r.views[address] = view
 	}
-	if s := view.GetState(); s != nil && (r.known == nil || s.GetSwaps() > r.known.GetSwaps()) {
+	r.learnState(view.GetState())
+}
+
+func (r *Remote) learnState(s *pb.State) {
+	if s != nil && (r.known == nil || s.GetSwaps() > r.known.GetSwaps()) {
 		r.known = s
 		r.changed.fire()
 	}

@@ -27,12 +27,16 @@ func play(t *testing.T, n int, story func(s *scenario)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &scenario{Cluster: registertest.NewCluster(t, 1, machines[:n]...), t: t}
 		check(t, s.Init([]byte("0")))
-		for s.leader("a") != "a" {
-			_ = s.Node(s.leader("a")).Resign(t.Context())
-			s.pass(10 * time.Second)
-		}
+		s.leadFrom("a")
 		story(s)
 	})
+}
+
+func (s *scenario) leadFrom(address string) {
+	for s.leader(address) != address {
+		_ = s.Node(s.leader(address)).Resign(s.t.Context())
+		s.pass(10 * time.Second)
+	}
 }
 
 // pass lets simulated time go by.

@@ -25,7 +25,7 @@ func refusal(err error) error {
 }
 
 func (s service) Read(ctx context.Context, _ *pb.Empty) (*pb.View, error) {
-	state, err := s.node.reads.join(ctx)
+	state, err := s.node.read(ctx)
 	if err != nil {
 		return nil, refusal(err)
 	}
@@ -34,8 +34,44 @@ func (s service) Read(ctx context.Context, _ *pb.Empty) (*pb.View, error) {
 	return view, nil
 }
 
+func (s service) Canvass(stream pb.Register_CanvassServer) error {
+	// As in Deliver, only returning interrupts Recv.
+	questions := make(chan *pb.Question)
+	go func() {
+		defer close(questions)
+		for {
+			question, err := stream.Recv()
+			if err != nil {
+				return
+			}
+			select {
+			case questions <- question:
+			case <-stream.Context().Done():
+				return
+			}
+		}
+	}()
+	for {
+		select {
+		case question, ok := <-questions:
+			if !ok {
+				return nil
+			}
+			s.node.mu.Lock()
+			standing := s.node.standing()
+			s.node.mu.Unlock()
+			standing.Question = question.GetNumber()
+			if err := stream.Send(standing); err != nil {
+				return err
+			}
+		case <-s.node.alive.Done():
+			return refusal(errClosed)
+		}
+	}
+}
+
 func (s service) ReadCarried(ctx context.Context, _ *pb.Empty) (*pb.State, error) {
-	state, err := s.node.reads.join(ctx)
+	state, err := s.node.read(ctx)
 	return state, refusal(err)
 }
 
@@ -69,16 +105,7 @@ func (s service) view() (*pb.View, <-chan struct{}) {
 	n := s.node
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return &pb.View{
-		Identity:  n.record.GetIdentity(),
-		State:     stateWith(n.known, nil),
-		Leader:    n.leader,
-		Ballot:    n.record.GetTip().GetBallot(),
-		Term:      n.group.term(),
-		Members:   n.record.GetTip().GetMembers(),
-		Lineage:   n.lineage,
-		Unchecked: n.unchecked(),
-	}, n.changed.next()
+	return n.view(n.known), n.changed.next()
 }
 
 func (s service) Change(ctx context.Context, request *pb.ChangeRequest) (*pb.Result, error) {

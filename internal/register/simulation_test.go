@@ -34,19 +34,29 @@ var machines = []string{"a", "b", "c", "d", "e"}
 
 // TestSimulation runs clients against real nodes under a seeded schedule of
 // faults, then stops the faults and demands recovery and a linearizable history.
-func TestSimulation(t *testing.T) { simulate(t, false, false) }
+func TestSimulation(t *testing.T) { simulate(t, func(*simulation) {}) }
 
 // TestSimulationWithCleanStops has most nodes leave a final record before they restart or lose their disk.
-func TestSimulationWithCleanStops(t *testing.T) { simulate(t, true, false) }
+func TestSimulationWithCleanStops(t *testing.T) {
+	simulate(t, func(s *simulation) { s.cleanStops = true })
+}
 
 // TestSimulationWithMemos has most crashes spare the machine's memory, whatever happens to its disk. Clean stops come too.
-func TestSimulationWithMemos(t *testing.T) { simulate(t, true, true) }
+func TestSimulationWithMemos(t *testing.T) {
+	simulate(t, func(s *simulation) { s.cleanStops, s.memos = true, true })
+}
 
-func simulate(t *testing.T, cleanStops, memos bool) {
+// TestSimulationWithDeposedLeaders keeps cutting the leader off from the other members, while the outsider reaches all of them and reads.
+func TestSimulationWithDeposedLeaders(t *testing.T) {
+	simulate(t, func(s *simulation) { s.deposals = true })
+}
+
+func simulate(t *testing.T, vary func(*simulation)) {
 	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := &simulation{seed: seed, random: rand.New(rand.NewPCG(seed, 2)), cleanStops: cleanStops, memos: memos}
+			s := &simulation{seed: seed, random: rand.New(rand.NewPCG(seed, 2))}
+			vary(s)
 			synctest.Test(t, s.run)
 			if err := s.history.check(); err != nil {
 				t.Error(err)
@@ -72,6 +82,7 @@ type simulation struct {
 
 	cleanStops bool
 	memos      bool
+	deposals   bool
 }
 
 // Crash is a power cut, unless memos are to outlast it.
@@ -100,6 +111,9 @@ func (s *simulation) run(t *testing.T) {
 		time.Sleep(time.Duration(math.Pow(1000, s.random.Float64()) * float64(time.Millisecond)))
 		s.Logger.Info("fault", "what", s.fault(ctx))
 		s.demandParcels(t)
+		if s.deposals && s.random.IntN(15) == 0 {
+			s.Logger.Info("fault", "what", s.depose(ctx))
+		}
 	}
 	s.mend()
 	s.bootAll()
@@ -304,6 +318,20 @@ func (s *simulation) ambush(ctx context.Context, y string) string {
 	}
 	time.Sleep(500 * time.Millisecond)
 	return fmt.Sprint("ambush by ", y, " and ", laggards)
+}
+
+// depose cuts the leader off from all but the outsider, who reads until it has had time to step down.
+func (s *simulation) depose(ctx context.Context) string {
+	s.mend()
+	s.bootAll()
+	time.Sleep(500 * time.Millisecond)
+	view, _ := s.operator.Watch()
+	s.Separate(view.Leader, machines...)
+	time.Sleep(350 * time.Millisecond) // Nobody stands for election before this.
+	for end := time.Now().Add(400 * time.Millisecond); time.Now().Before(end); time.Sleep(2 * time.Millisecond) {
+		_, _ = s.history.read(ctx, s.outsider)
+	}
+	return "depose " + view.Leader
 }
 
 func (s *simulation) bootAll() {

@@ -44,7 +44,7 @@ func (n *Node) tick(next int) {
 	n.expectedFor = max(0, n.expectedFor-due)
 	n.resignedFor = max(0, n.resignedFor-due)
 	n.speed.gaveWayFor = max(0, n.speed.gaveWayFor-due)
-	n.readIndex.age += due
+	n.reading.tick(due)
 	if n.group == nil {
 		return
 	}

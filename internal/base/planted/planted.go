@@ -24,6 +24,9 @@ const (
 	MissingIsEmpty    Bug = "missing-is-empty"
 )
 
+// IgnoreTerms has a reader count a member that is in a later term than the leader. The register's tests must catch it.
+const IgnoreTerms Bug = "ignore-terms"
+
 // The shortcuts that would make the benchmark faster, and that it must catch. So are SkipCycleCheck and SkipRecall.
 const (
 	StoreNothing    Bug = "store-nothing"

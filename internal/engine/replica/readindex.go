@@ -16,6 +16,10 @@ const (
 	// path or holding a lock, would wait several times as long for the gap as for a request.
 	indexRequestGap = time.Millisecond
 	crowd           = 8
+	// A request need not wait for the last to end, once that has taken overlapAfter. So where servers are
+	// far apart, a reader waits for little more than one round trip. At most maxRequests are under way.
+	overlapAfter = 2 * time.Millisecond
+	maxRequests  = 4
 	// indexRequestTimeout is how long readers wait for the read index, and for this server
 	// to catch up with it, before they are told to try another server.
 	indexRequestTimeout = 2 * time.Second
@@ -33,7 +37,8 @@ type readIndex struct {
 	waiting []Reader
 	reads   int // They will make so many.
 
-	quickest atomic.Int64
+	quickest atomic.Int64 // Changing it takes the mutex.
+	timedAt  time.Time    // This is when the last request ended.
 }
 
 // WithLatest calls read once a read index request that begins after now has ended. It stands for some reads.
@@ -66,24 +71,32 @@ func (r *Replica) Latest(ctx context.Context) (*commitlog.State, error) {
 
 func (r *Replica) runReadIndex(ctx context.Context) {
 	var usual float64 // readers per request, of late
-	var last time.Time
+	slots := make(chan struct{}, maxRequests)
 	for {
 		select {
 		case <-r.readIndex.wake:
 		case <-ctx.Done():
 			return
 		}
+		slots <- struct{}{}
 		r.readIndex.mu.Lock()
 		readers, reads := r.readIndex.waiting, r.readIndex.reads
 		r.readIndex.waiting, r.readIndex.reads = make([]Reader, 0, len(readers)), 0
 		r.readIndex.mu.Unlock()
 		if len(readers) == 0 {
+			<-slots
 			continue
 		}
-		start := time.Now()
-		r.requestReadIndex(ctx, readers)
-		r.readIndex.quickest.Store(int64(min(time.Since(start), r.QuickestIndex()+time.Since(last)/1000)))
-		last = time.Now()
+		start, ended := time.Now(), make(chan struct{})
+		go r.requestReadIndex(ctx, readers, func() {
+			r.readIndex.noteTime(time.Since(start))
+			<-slots
+			close(ended)
+		})
+		select {
+		case <-ended:
+		case <-time.After(max(overlapAfter, r.QuickestIndex()/maxRequests)):
+		}
 		usual += (float64(reads) - usual) / 32
 		gap := r.LeastIndexGap()
 		if usual >= crowd {
@@ -93,20 +106,27 @@ func (r *Replica) runReadIndex(ctx context.Context) {
 	}
 }
 
-func (r *Replica) requestReadIndex(ctx context.Context, readers []Reader) {
+func (x *readIndex) noteTime(took time.Duration) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.quickest.Store(int64(min(took, time.Duration(x.quickest.Load())+time.Since(x.timedAt)/1000)))
+	x.timedAt = time.Now()
+}
+
+// requestReadIndex reads the root, says so, and serves the readers once this server has caught up with it.
+func (r *Replica) requestReadIndex(ctx context.Context, readers []Reader, ended func()) {
 	ctx, cancel := context.WithTimeout(ctx, indexRequestTimeout)
+	defer cancel()
 	root, err := r.readRoot(ctx)
-	go func() {
-		defer cancel()
-		var s *commitlog.State
-		if err == nil {
-			r.Learn(root.Head)
-			s, err = r.AtLeast(ctx, root.Head.Number)
-		}
-		for _, read := range readers {
-			read(s, err)
-		}
-	}()
+	ended()
+	var s *commitlog.State
+	if err == nil {
+		r.Learn(root.Head)
+		s, err = r.AtLeast(ctx, root.Head.Number)
+	}
+	for _, read := range readers {
+		read(s, err)
+	}
 }
 
 func (r *Replica) readRoot(ctx context.Context) (commitlog.Root, error) {

@@ -1295,6 +1295,131 @@ func (x *View) GetUnchecked() bool {
 	return false
 }
 
+// Question asks a node where it stands. A reader numbers its questions upwards.
+type Question struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Question) Reset() {
+	*x = Question{}
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Question) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Question) ProtoMessage() {}
+
+func (x *Question) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Question.ProtoReflect.Descriptor instead.
+func (*Question) Descriptor() ([]byte, []int) {
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Question) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+// Standing is where a node stood at one moment after it got a question.
+type Standing struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Question uint64                 `protobuf:"varint,1,opt,name=question,proto3" json:"question,omitempty"`
+	// The id of the group in which it serves.
+	Group uint64 `protobuf:"fixed64,2,opt,name=group,proto3" json:"group,omitempty"`
+	// Its place there, from 1. Zero if it serves in no group.
+	Seat uint64 `protobuf:"varint,3,opt,name=seat,proto3" json:"seat,omitempty"`
+	Term uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	// Only from a leader that has committed in its term, and has not handed the value on. It has all that the leader has committed.
+	View          *View `protobuf:"bytes,5,opt,name=view,proto3" json:"view,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Standing) Reset() {
+	*x = Standing{}
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Standing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Standing) ProtoMessage() {}
+
+func (x *Standing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
+func (*Standing) Descriptor() ([]byte, []int) {
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Standing) GetQuestion() uint64 {
+	if x != nil {
+		return x.Question
+	}
+	return 0
+}
+
+func (x *Standing) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Standing) GetSeat() uint64 {
+	if x != nil {
+		return x.Seat
+	}
+	return 0
+}
+
+func (x *Standing) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Standing) GetView() *View {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
 type ChangeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -1306,7 +1431,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[16]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1443,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_register_registerpb_register_proto_msgTypes[16]
+	mi := &file_internal_register_registerpb_register_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1456,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{16}
+	return file_internal_register_registerpb_register_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeRequest) GetAddress() string {
@@ -1465,13 +1590,22 @@ const file_internal_register_registerpb_register_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
 	"\amembers\x18\x06 \x03(\tR\amembers\x12\x18\n" +
 	"\alineage\x18\a \x01(\x06R\alineage\x12\x1c\n" +
-	"\tunchecked\x18\b \x01(\bR\tunchecked\"W\n" +
+	"\tunchecked\x18\b \x01(\bR\tunchecked\"\"\n" +
+	"\bQuestion\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\"\x90\x01\n" +
+	"\bStanding\x12\x1a\n" +
+	"\bquestion\x18\x01 \x01(\x04R\bquestion\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x12\n" +
+	"\x04seat\x18\x03 \x01(\x04R\x04seat\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12*\n" +
+	"\x04view\x18\x05 \x01(\v2\x16.coppice.register.ViewR\x04view\"W\n" +
 	"\rChangeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force2\xd2\a\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force2\x99\b\n" +
 	"\bRegister\x127\n" +
-	"\x04Read\x12\x17.coppice.register.Empty\x1a\x16.coppice.register.View\x12?\n" +
+	"\x04Read\x12\x17.coppice.register.Empty\x1a\x16.coppice.register.View\x12E\n" +
+	"\aCanvass\x12\x1a.coppice.register.Question\x1a\x1a.coppice.register.Standing(\x010\x01\x12?\n" +
 	"\vReadCarried\x12\x17.coppice.register.Empty\x1a\x17.coppice.register.State\x12>\n" +
 	"\aPropose\x12\x19.coppice.register.Command\x1a\x18.coppice.register.Result\x12:\n" +
 	"\x05Watch\x12\x17.coppice.register.Empty\x1a\x16.coppice.register.View0\x01\x12C\n" +
@@ -1500,7 +1634,7 @@ func file_internal_register_registerpb_register_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_register_registerpb_register_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_register_registerpb_register_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_register_registerpb_register_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_register_registerpb_register_proto_goTypes = []any{
 	(Result_Outcome)(0),    // 0: coppice.register.Result.Outcome
 	(*Empty)(nil),          // 1: coppice.register.Empty
@@ -1519,8 +1653,10 @@ var file_internal_register_registerpb_register_proto_goTypes = []any{
 	(*Configuration)(nil),  // 14: coppice.register.Configuration
 	(*Envelope)(nil),       // 15: coppice.register.Envelope
 	(*View)(nil),           // 16: coppice.register.View
-	(*ChangeRequest)(nil),  // 17: coppice.register.ChangeRequest
-	nil,                    // 18: coppice.register.Speed.RoundTripsUsEntry
+	(*Question)(nil),       // 17: coppice.register.Question
+	(*Standing)(nil),       // 18: coppice.register.Standing
+	(*ChangeRequest)(nil),  // 19: coppice.register.ChangeRequest
+	nil,                    // 20: coppice.register.Speed.RoundTripsUsEntry
 }
 var file_internal_register_registerpb_register_proto_depIdxs = []int32{
 	0,  // 0: coppice.register.Result.outcome:type_name -> coppice.register.Result.Outcome
@@ -1529,44 +1665,47 @@ var file_internal_register_registerpb_register_proto_depIdxs = []int32{
 	6,  // 3: coppice.register.FinalRecord.record:type_name -> coppice.register.Record
 	6,  // 4: coppice.register.Report.record:type_name -> coppice.register.Record
 	12, // 5: coppice.register.Report.speed:type_name -> coppice.register.Speed
-	18, // 6: coppice.register.Speed.round_trips_us:type_name -> coppice.register.Speed.RoundTripsUsEntry
+	20, // 6: coppice.register.Speed.round_trips_us:type_name -> coppice.register.Speed.RoundTripsUsEntry
 	2,  // 7: coppice.register.Configuration.state:type_name -> coppice.register.State
 	2,  // 8: coppice.register.View.state:type_name -> coppice.register.State
-	1,  // 9: coppice.register.Register.Read:input_type -> coppice.register.Empty
-	1,  // 10: coppice.register.Register.ReadCarried:input_type -> coppice.register.Empty
-	3,  // 11: coppice.register.Register.Propose:input_type -> coppice.register.Command
-	1,  // 12: coppice.register.Register.Watch:input_type -> coppice.register.Empty
-	17, // 13: coppice.register.Register.Change:input_type -> coppice.register.ChangeRequest
-	1,  // 14: coppice.register.Register.Describe:input_type -> coppice.register.Empty
-	1,  // 15: coppice.register.Register.Ping:input_type -> coppice.register.Empty
-	6,  // 16: coppice.register.Register.Found:input_type -> coppice.register.Record
-	13, // 17: coppice.register.Register.Promise:input_type -> coppice.register.Ballot
-	14, // 18: coppice.register.Register.Install:input_type -> coppice.register.Configuration
-	7,  // 19: coppice.register.Register.Deposit:input_type -> coppice.register.FinalRecord
-	8,  // 20: coppice.register.Register.Reclaim:input_type -> coppice.register.ReclaimRequest
-	9,  // 21: coppice.register.Register.Void:input_type -> coppice.register.VoidRequest
-	10, // 22: coppice.register.Register.Vouch:input_type -> coppice.register.VouchRequest
-	15, // 23: coppice.register.Register.Deliver:input_type -> coppice.register.Envelope
-	16, // 24: coppice.register.Register.Read:output_type -> coppice.register.View
-	2,  // 25: coppice.register.Register.ReadCarried:output_type -> coppice.register.State
-	4,  // 26: coppice.register.Register.Propose:output_type -> coppice.register.Result
-	16, // 27: coppice.register.Register.Watch:output_type -> coppice.register.View
-	4,  // 28: coppice.register.Register.Change:output_type -> coppice.register.Result
-	11, // 29: coppice.register.Register.Describe:output_type -> coppice.register.Report
-	12, // 30: coppice.register.Register.Ping:output_type -> coppice.register.Speed
-	1,  // 31: coppice.register.Register.Found:output_type -> coppice.register.Empty
-	11, // 32: coppice.register.Register.Promise:output_type -> coppice.register.Report
-	1,  // 33: coppice.register.Register.Install:output_type -> coppice.register.Empty
-	1,  // 34: coppice.register.Register.Deposit:output_type -> coppice.register.Empty
-	7,  // 35: coppice.register.Register.Reclaim:output_type -> coppice.register.FinalRecord
-	1,  // 36: coppice.register.Register.Void:output_type -> coppice.register.Empty
-	4,  // 37: coppice.register.Register.Vouch:output_type -> coppice.register.Result
-	1,  // 38: coppice.register.Register.Deliver:output_type -> coppice.register.Empty
-	24, // [24:39] is the sub-list for method output_type
-	9,  // [9:24] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	16, // 9: coppice.register.Standing.view:type_name -> coppice.register.View
+	1,  // 10: coppice.register.Register.Read:input_type -> coppice.register.Empty
+	17, // 11: coppice.register.Register.Canvass:input_type -> coppice.register.Question
+	1,  // 12: coppice.register.Register.ReadCarried:input_type -> coppice.register.Empty
+	3,  // 13: coppice.register.Register.Propose:input_type -> coppice.register.Command
+	1,  // 14: coppice.register.Register.Watch:input_type -> coppice.register.Empty
+	19, // 15: coppice.register.Register.Change:input_type -> coppice.register.ChangeRequest
+	1,  // 16: coppice.register.Register.Describe:input_type -> coppice.register.Empty
+	1,  // 17: coppice.register.Register.Ping:input_type -> coppice.register.Empty
+	6,  // 18: coppice.register.Register.Found:input_type -> coppice.register.Record
+	13, // 19: coppice.register.Register.Promise:input_type -> coppice.register.Ballot
+	14, // 20: coppice.register.Register.Install:input_type -> coppice.register.Configuration
+	7,  // 21: coppice.register.Register.Deposit:input_type -> coppice.register.FinalRecord
+	8,  // 22: coppice.register.Register.Reclaim:input_type -> coppice.register.ReclaimRequest
+	9,  // 23: coppice.register.Register.Void:input_type -> coppice.register.VoidRequest
+	10, // 24: coppice.register.Register.Vouch:input_type -> coppice.register.VouchRequest
+	15, // 25: coppice.register.Register.Deliver:input_type -> coppice.register.Envelope
+	16, // 26: coppice.register.Register.Read:output_type -> coppice.register.View
+	18, // 27: coppice.register.Register.Canvass:output_type -> coppice.register.Standing
+	2,  // 28: coppice.register.Register.ReadCarried:output_type -> coppice.register.State
+	4,  // 29: coppice.register.Register.Propose:output_type -> coppice.register.Result
+	16, // 30: coppice.register.Register.Watch:output_type -> coppice.register.View
+	4,  // 31: coppice.register.Register.Change:output_type -> coppice.register.Result
+	11, // 32: coppice.register.Register.Describe:output_type -> coppice.register.Report
+	12, // 33: coppice.register.Register.Ping:output_type -> coppice.register.Speed
+	1,  // 34: coppice.register.Register.Found:output_type -> coppice.register.Empty
+	11, // 35: coppice.register.Register.Promise:output_type -> coppice.register.Report
+	1,  // 36: coppice.register.Register.Install:output_type -> coppice.register.Empty
+	1,  // 37: coppice.register.Register.Deposit:output_type -> coppice.register.Empty
+	7,  // 38: coppice.register.Register.Reclaim:output_type -> coppice.register.FinalRecord
+	1,  // 39: coppice.register.Register.Void:output_type -> coppice.register.Empty
+	4,  // 40: coppice.register.Register.Vouch:output_type -> coppice.register.Result
+	1,  // 41: coppice.register.Register.Deliver:output_type -> coppice.register.Empty
+	26, // [26:42] is the sub-list for method output_type
+	10, // [10:26] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_register_registerpb_register_proto_init() }
@@ -1580,7 +1719,7 @@ func file_internal_register_registerpb_register_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_register_registerpb_register_proto_rawDesc), len(file_internal_register_registerpb_register_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

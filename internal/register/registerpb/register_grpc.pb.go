@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Register_Read_FullMethodName        = "/coppice.register.Register/Read"
+	Register_Canvass_FullMethodName     = "/coppice.register.Register/Canvass"
 	Register_ReadCarried_FullMethodName = "/coppice.register.Register/ReadCarried"
 	Register_Propose_FullMethodName     = "/coppice.register.Register/Propose"
 	Register_Watch_FullMethodName       = "/coppice.register.Register/Watch"
@@ -44,6 +45,8 @@ const (
 type RegisterClient interface {
 	// Read makes a linearizable read.
 	Read(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*View, error)
+	// Canvass answers each question at once, from what the node knows. A reader adds the answers up.
+	Canvass(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Question, Standing], error)
 	// ReadCarried is Read, for the state with its parcels.
 	ReadCarried(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*State, error)
 	// Propose runs a command. Only the leader accepts one.
@@ -92,6 +95,19 @@ func (c *registerClient) Read(ctx context.Context, in *Empty, opts ...grpc.CallO
 	return out, nil
 }
 
+func (c *registerClient) Canvass(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Question, Standing], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Register_ServiceDesc.Streams[0], Register_Canvass_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Question, Standing]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Register_CanvassClient = grpc.BidiStreamingClient[Question, Standing]
+
 func (c *registerClient) ReadCarried(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*State, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(State)
@@ -114,7 +130,7 @@ func (c *registerClient) Propose(ctx context.Context, in *Command, opts ...grpc.
 
 func (c *registerClient) Watch(ctx context.Context, in *Empty, opts ...grpc.CallOption) (grpc.ServerStreamingClient[View], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Register_ServiceDesc.Streams[0], Register_Watch_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Register_ServiceDesc.Streams[1], Register_Watch_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -233,7 +249,7 @@ func (c *registerClient) Vouch(ctx context.Context, in *VouchRequest, opts ...gr
 
 func (c *registerClient) Deliver(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Envelope, Empty], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Register_ServiceDesc.Streams[1], Register_Deliver_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Register_ServiceDesc.Streams[2], Register_Deliver_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -252,6 +268,8 @@ type Register_DeliverClient = grpc.ClientStreamingClient[Envelope, Empty]
 type RegisterServer interface {
 	// Read makes a linearizable read.
 	Read(context.Context, *Empty) (*View, error)
+	// Canvass answers each question at once, from what the node knows. A reader adds the answers up.
+	Canvass(grpc.BidiStreamingServer[Question, Standing]) error
 	// ReadCarried is Read, for the state with its parcels.
 	ReadCarried(context.Context, *Empty) (*State, error)
 	// Propose runs a command. Only the leader accepts one.
@@ -292,6 +310,9 @@ type UnimplementedRegisterServer struct{}
 
 func (UnimplementedRegisterServer) Read(context.Context, *Empty) (*View, error) {
 	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
+}
+func (UnimplementedRegisterServer) Canvass(grpc.BidiStreamingServer[Question, Standing]) error {
+	return status.Error(codes.Unimplemented, "method Canvass not implemented")
 }
 func (UnimplementedRegisterServer) ReadCarried(context.Context, *Empty) (*State, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadCarried not implemented")
@@ -373,6 +394,13 @@ func _Register_Read_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Register_Canvass_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(RegisterServer).Canvass(&grpc.GenericServerStream[Question, Standing]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Register_CanvassServer = grpc.BidiStreamingServer[Question, Standing]
 
 func _Register_ReadCarried_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
@@ -669,6 +697,12 @@ var Register_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Canvass",
+			Handler:       _Register_Canvass_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
 		{
 			StreamName:    "Watch",
 			Handler:       _Register_Watch_Handler,

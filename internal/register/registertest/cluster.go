@@ -17,6 +17,8 @@ type Cluster struct {
 	Logger *slog.Logger // for the nodes started from now on
 	// Formats are for those too, by address.
 	Formats map[string]register.Formats
+	// Lacks names a method that such a node does not offer, as if it were of an older release.
+	Lacks map[string]string
 
 	t     testing.TB
 	seed  uint64
@@ -95,6 +97,7 @@ func (c *Cluster) Boot(address string) {
 		return
 	}
 	node.Attach(host)
+	host.methods.Delete(c.Lacks[address])
 	go func() { _ = node.Run(host.Context()) }()
 	c.running[address] = process{host, node}
 }

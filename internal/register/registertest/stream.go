@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
@@ -44,7 +45,7 @@ func (c *conn) serveStream(caller context.Context, method string, in, out chan p
 	}
 	handler, ok := h.methods.Load(method)
 	if !ok {
-		return errBroken
+		return status.Error(codes.Unimplemented, "unknown method")
 	}
 	ctx, cancel := c.accept(caller, h)
 	defer cancel()
