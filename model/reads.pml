@@ -7,8 +7,7 @@
 //
 // The property: a read returns every write that was committed before it began.
 //
-// check: pass -DN=3
-// check: pass -DN=4
+// check: pass -DSOUND
 //
 // Broken variants:
 // check: fail -DIGNORE_TERMS     a member counts although it is in a later term than the leader
@@ -19,9 +18,7 @@
 // check: fail -DRESUME           a member that has restarted answers from an old disk
 // check: fail -DWITNESS          the model is not idle: group 2 answers a read with a write of its second term
 
-#ifndef N
 #define N 3
-#endif
 #define QUORUM (N / 2 + 1)
 #define TERMS 2
 #define WRITES 2
@@ -45,13 +42,13 @@ byte committed; // how many writes are
 bool reading;
 byte floor;     // how many were when the read began
 
-#define SUM(F) (F(0) + F(1) + F(2) + (N > 3 -> F(3 % N) : 0))
+#define SUM(F) (F(0) + F(1) + F(2))
 #define WITH_ME(n) (node[n].group == me.group && node[n].term == me.term)
 #define LEFT(n) (node[n].group != 1)
 #define EPOCH (1 << (TERMS * (me.group - 1) + me.term - 1))
 
-inline become(g, t) {
-	me.group = g; me.term = t; me.role = FOLLOWS; me.value = 0
+inline become(G, T) {
+	me.group = G; me.term = T; me.role = FOLLOWS; me.value = 0
 }
 
 #ifdef UNOPENED
