@@ -59,6 +59,11 @@ func (c *Client) RemoveAll(ctx context.Context, path string, g Guarded) (uint64,
 // Restore puts a path back as it was in a version. What is there now goes to
 // the trash, guarded as in [Client.RemoveAll].
 func (c *Client) Restore(ctx context.Context, from View, path string, g Guarded) (uint64, error) {
+	return c.RestoreMoved(ctx, from, path, path, g)
+}
+
+// RestoreMoved is Restore for what had another path in that version.
+func (c *Client) RestoreMoved(ctx context.Context, from View, former, path string, g Guarded) (uint64, error) {
 	ctx, end := c.conn.BeginWrite(ctx)
 	defer end()
 	if err := g.check(path); err != nil {
@@ -78,7 +83,7 @@ func (c *Client) Restore(ctx context.Context, from View, path string, g Guarded)
 			o.Seen = &info.Version
 		}
 	}
-	return c.Copy(ctx, path, path, o)
+	return c.Copy(ctx, former, path, o)
 }
 
 // Review is Stat for one who is about to delete: it fails with an

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"path"
 	"strconv"
 	"strings"
 
@@ -34,42 +35,66 @@ func mvCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "mv [--replace [--force]] SRC DST",
 		Short:   "Move a file or a directory to a new full path",
-		Example: "  coppice mv /runs/42 /archive/2027/42",
+		Long:    "Move a file or a directory to a new full path.\n\n" + intoHelp,
+		Example: "  coppice mv /runs/42 /archive/2027/42\n  coppice mv /runs/43 /archive/2027/",
 		Args:    cobra.ExactArgs(2),
 	}
 	replace := cmd.Flags().Bool("replace", false, "replace a file with a file, or an empty directory with a directory; what was there goes to the trash")
 	force := cmd.Flags().Bool("force", false, "replace a file even if it is being written; it goes to the trash")
 	return clientCommand(cmd, func(in *invocation) error {
-		if err := in.checkSlash(); err != nil {
+		if err := in.completeDestination(*replace); err != nil {
 			return err
 		}
 		version, err := in.client.Move(in.ctx, in.args[0], in.args[1], client.MoveOptions{Replace: *replace, Force: *force})
 		err = hint(err, client.ErrBusy, forceHint)
-		err = hint(err, client.ErrExists, "DST is the full new path, not a directory to move into; --replace replaces a file")
+		err = hint(err, client.ErrExists, intoHint+"; --replace, with the full new path, replaces a file")
 		return in.wrote(object{"from": in.args[0], "path": in.args[1]}, version, err)
 	}, treePath)
 }
 
-// checkSlash refuses a DST that ends in a slash if SRC is no directory. Files that were meant to go into it would each take its name.
-func (in *invocation) checkSlash() error {
-	if !strings.HasSuffix(in.cmd.Flags().Arg(1), "/") {
+const (
+	intoHelp = "If DST is a directory, and only DST ends in a slash, SRC goes into it under its own name, and replaces nothing."
+	intoHint = "to put SRC into a directory, end only DST in a slash"
+)
+
+// completeDestination adds the name of SRC to a DST that is to hold it. It never does for a command that replaces,
+// since /runs/$name comes to such a DST if name is not set. "a/ b/" makes b the counterpart of a, as for rsync(1).
+//
+// Any other DST that ends in a slash is refused if SRC is no directory: files that were meant to go into it would each take its name.
+func (in *invocation) completeDestination(replace bool) error {
+	typed := in.cmd.Flags().Args()
+	if !strings.HasSuffix(typed[1], "/") {
 		return nil
 	}
-	info, err := in.view.Shallow().Stat(in.ctx, in.args[0])
-	if err == nil && !info.IsDir() {
-		return usagef("DST must end in the file's new name")
+	if !replace && !strings.HasSuffix(typed[0], "/") && !api.Within(in.args[1], in.args[0]) {
+		into, err := in.client.Shallow().Stat(in.ctx, in.args[1])
+		if err != nil && api.CodeOf(err).Transient() {
+			return err
+		}
+		if into.IsDir() {
+			in.args[1] = api.Join(in.args[1], path.Base(in.args[0]))
+			return nil
+		}
 	}
-	return err
+	info, err := in.view.Shallow().Stat(in.ctx, in.args[0])
+	switch {
+	case err != nil || info.IsDir():
+		return err
+	case replace:
+		return usagef("with --replace, DST must end in the file's new name")
+	}
+	return usagef("DST must end in the file's new name, or be a directory that exists, after a SRC with no last slash")
 }
 
 func cpCommand() *cobra.Command {
 	return withUnfinished(withAt(clientCommand(&cobra.Command{
 		Use:     "cp SRC DST",
 		Short:   "Clone a file or a directory to a new full path; no data is copied",
+		Long:    "Clone a file or a directory to a new full path; no data is copied.\n\n" + intoHelp,
 		Example: "  coppice cp /runs/42 /scratch/42\n  coppice cp --at before-cleanup /runs/41 /scratch/41",
 		Args:    cobra.ExactArgs(2),
 	}, func(in *invocation) error {
-		if err := in.checkSlash(); err != nil {
+		if err := in.completeDestination(false); err != nil {
 			return err
 		}
 		if err := in.wantWhole(in.view, in.args[0]); err != nil {
@@ -79,7 +104,7 @@ func cpCommand() *cobra.Command {
 		if err == nil {
 			in.warnOfUnfinished(version, in.args[1]) // A file may have been opened since the look.
 		}
-		err = hint(err, client.ErrExists, "DST is the full new path, not a directory to copy into")
+		err = hint(err, client.ErrExists, intoHint)
 		return in.wrote(object{"from": in.args[0], "path": in.args[1]}, version, err)
 	}, treePath)))
 }

@@ -31,7 +31,7 @@ func addCompletion(root *cobra.Command) {
 
 func completeArguments(kinds []argument) cobra.CompletionFunc {
 	return func(cmd *cobra.Command, args []string, typed string) ([]string, cobra.ShellCompDirective) {
-		kind := kindOf(kinds, len(args))
+		kind := kindOf(kinds, len(args), typed)
 		if kind == localPath {
 			return nil, cobra.ShellCompDirectiveDefault
 		}

@@ -78,7 +78,7 @@ func (p *printer) printRow(path string, info client.Info, long bool) {
 			name += "  (" + printable(info.Progress()) + ")"
 		}
 		id := func(attr string) string { return printable(cmp.Or(string(info.Attrs[attr]), "-")) }
-		owner := id(api.UIDAttr) + ":" + id(api.GIDAttr)
+		owner := p.owner(id(api.UIDAttr), id(api.GIDAttr))
 		if p.terminal {
 			name = fmt.Sprintf("%-11s %s", owner, name)
 		} else if owner != "-:-" { // For a script, the name is always the fifth field.

@@ -44,6 +44,8 @@ They are given as an age, such as 10m or 30d, or as a time, such as 2027-01-04 o
 	flags.BoolVar(&o.Unfinished, "unfinished", false, "only files that are being written, or whose writer died")
 	depth := depthFlag(cmd)
 	long := flags.BoolP("long", "l", false, "show mode, size, mtime and owner too")
+	withHuman(cmd, humanRows)
+	followSlashedLinks(cmd)
 	return withAt(clientCommand(cmd, func(in *invocation) error {
 		defer runtime.KeepAlive(ballast())
 		o.Name, o.Kind, o.Depth = fromShellPattern(*name), kindsByWord[strings.ToLower(*kind)], *depth

@@ -43,7 +43,7 @@ func clientCommand(cmd *cobra.Command, run func(*invocation) error, kinds ...arg
 		if err := in.checkSlashes(kinds); err != nil {
 			return err
 		}
-		return run(in)
+		return in.explainScope(run(in), kinds)
 	}
 	return timedCommand(cmd, func(in *invocation) error { return in.connected(resolved) }, kinds...)
 }
@@ -56,7 +56,9 @@ func (in *invocation) connected(run func(*invocation) error) (err error) {
 		return err
 	}
 	defer in.client.Close()
-	in.view = in.client.ParseView(in.at())
+	if in.view, err = in.parseView(in.at()); err != nil {
+		return err
+	}
 	return run(in)
 }
 
@@ -105,7 +107,7 @@ func timedCommand(cmd *cobra.Command, run func(*invocation) error, kinds ...argu
 
 // withAt gives a command that reads its --at.
 func withAt(cmd *cobra.Command) *cobra.Command {
-	versionFlag(cmd, "at", "read this `VERSION`: a number, a name, or a time as in @2027-01-04T09:00:00Z")
+	versionFlag(cmd, "at", "read this `VERSION`: a number, a name, @now, or a time as in @2027-01-04T09:00:00Z")
 	return cmd
 }
 

@@ -1,15 +1,18 @@
 package cli
 
 // A path may reach a mount through local symlinks, as ~/lab/runs does if ~/lab leads to /mnt/lab.
-// The symlinks of the tree itself are never followed.
+// A symlink of the tree itself is followed only if it ends the path, with a slash, in a command that only looks.
 
 import (
 	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/spf13/cobra"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
@@ -93,19 +96,39 @@ func (in *invocation) throughLink(arg string) (string, error) {
 	return "", usagef("%s is a link into a mount: give %s, or a path beneath the link", arg, link.to)
 }
 
-// checkSlashes refuses a symlink of the tree that was given with a last slash, by which a shell means its target.
-func (in *invocation) checkSlashes(kinds []argument) error {
+const followsLinks = "follows-links"
+
+// followSlashedLinks makes a command take "latest/" for the directory that the symlink leads to.
+func followSlashedLinks(cmd *cobra.Command) { cmd.Annotations = map[string]string{followsLinks: "yes"} }
+
+// checkSlashes follows or refuses each symlink of the tree that was given with a last slash, by which a shell means its target.
+func (in *invocation) checkSlashes(kinds []argument) (err error) {
 	for i, given := range in.cmd.Flags().Args() {
-		if kindOf(kinds, i) != treePath || given == "/" || !strings.HasSuffix(given, "/") {
+		if kindOf(kinds, i, given) != treePath || given == "/" || !strings.HasSuffix(given, "/") {
 			continue
 		}
-		info, err := in.view.Shallow().Stat(in.ctx, in.args[i])
-		if err != nil && api.CodeOf(err).Transient() { // The command itself reports any other.
+		if in.args[i], err = in.pastLinks(in.args[i], given); err != nil {
 			return err
-		}
-		if info.GetKind() == api.Kind_SYMLINK {
-			return api.Errorf(client.ErrNotDirectory, given, "it is a symlink: name its target, or leave the slash out")
 		}
 	}
 	return nil
+}
+
+func (in *invocation) pastLinks(at, given string) (string, error) {
+	for range maxLinks {
+		info, err := in.view.Shallow().Stat(in.ctx, at)
+		if err != nil && api.CodeOf(err).Transient() { // The command itself reports any other.
+			return "", err
+		}
+		if info.GetKind() != api.Kind_SYMLINK {
+			return at, nil
+		}
+		// An absolute target, or one that climbs out of the tree, is a path of some machine.
+		next := path.Join(path.Dir(at)[1:], info.Target)
+		if in.cmd.Annotations[followsLinks] == "" || path.IsAbs(info.Target) || !isPlain(info.Target) || !filepath.IsLocal(next) {
+			return "", api.Errorf(client.ErrNotDirectory, given, "it is a symlink to %q: name its target, or leave the slash out", info.Target)
+		}
+		at = path.Join("/", next)
+	}
+	return "", api.Errorf(client.ErrNotDirectory, given, "it leads through %d symlinks or more", maxLinks)
 }

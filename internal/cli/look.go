@@ -12,6 +12,8 @@ import (
 	"github.com/coppicefs/coppice/client"
 )
 
+const humanRows = "with -l, round sizes in a pipe too, and show owners by their names on this machine"
+
 func lsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "ls [-l] [-R] PATH...",
@@ -20,6 +22,8 @@ func lsCommand() *cobra.Command {
 	}
 	long := cmd.Flags().BoolP("long", "l", false, "show mode, size, time and owner too; a directory's size is all that it holds")
 	recursive := cmd.Flags().BoolP("recursive", "R", false, "list all that is beneath, depth first")
+	withHuman(cmd, humanRows)
+	followSlashedLinks(cmd)
 	return withAt(clientCommand(cmd, func(in *invocation) error {
 		defer runtime.KeepAlive(ballast())
 		return in.readEach(func(dir string) error { return in.list(dir, *recursive, *long) })
@@ -66,6 +70,7 @@ func statCommand() *cobra.Command {
 		for i, info := range infos {
 			if failures = append(failures, info.Err); info.Err == nil {
 				in.printDetails(in.args[i], info)
+				in.warnOfNoTotals(in.args[i], info)
 			}
 		}
 		return errors.Join(failures...)
@@ -100,10 +105,12 @@ func duCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "du [--children | --trash] PATH...",
 		Short:   "Show the totals beneath a path, at once whatever its size",
-		Example: "  coppice du /runs\n  coppice du --children /projects | sort -n",
+		Example: "  coppice du /runs\n  coppice du -h --children /projects | sort -h",
 	}
 	children := cmd.Flags().Bool("children", false, "show each entry of the directory too")
 	trash := cmd.Flags().Bool("trash", false, "show instead what the trash holds from there; that reads the whole trash")
+	withHuman(cmd, "round sizes in a pipe too, as 'sort -h' takes them")
+	followSlashedLinks(cmd)
 	rivalFlags(cmd, "trash", "children")
 	rivalFlags(cmd, "trash", "at")
 	return withAt(clientCommand(cmd, func(in *invocation) error {

@@ -79,7 +79,7 @@ func startOf(arg, point string) (start, rest string, ok bool) {
 // resolveMounted replaces the arguments that are paths in a mount.
 func (in *invocation) resolveMounted(kinds []argument) (err error) {
 	for i, arg := range in.args {
-		if kindOf(kinds, i) != treePath {
+		if kindOf(kinds, i, arg) != treePath {
 			continue
 		}
 		in.args[i], err = in.inTree(arg)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"os/user"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -25,10 +26,20 @@ type printer struct {
 	out      *bufio.Writer
 	json     *json.Encoder // nil for text
 	terminal bool
+	human    bool              // -h was given.
+	owners   map[string]string // This has the names that have been looked up, by "UID:GID".
+}
+
+// withHuman gives a command the -h of ls(1) and du(1). Cobra takes that letter for the help only if it makes that flag.
+func withHuman(cmd *cobra.Command, usage string) *cobra.Command {
+	cmd.Flags().Bool("help", false, "help for "+cmd.Name())
+	cmd.Flags().BoolP("human-readable", "h", false, usage)
+	return cmd
 }
 
 func newPrinter(cmd *cobra.Command) *printer {
-	p := &printer{out: bufio.NewWriter(cmd.OutOrStdout()), terminal: isTerminal(cmd.OutOrStdout())}
+	p := &printer{out: bufio.NewWriter(cmd.OutOrStdout()), terminal: isTerminal(cmd.OutOrStdout()), owners: map[string]string{}}
+	p.human, _ = cmd.Flags().GetBool("human-readable")
 	if wantsJSON(cmd) {
 		p.json = json.NewEncoder(p.out)
 		p.json.SetEscapeHTML(false)
@@ -121,10 +132,32 @@ func printable(text string) string {
 
 // size fills a column: exactly for programs, and rounded for people. Sentences use humanize.IBytes.
 func (p *printer) size(bytes uint64) string {
-	if p.terminal {
+	switch {
+	case p.terminal:
 		return humanize.IBytes(bytes)
+	case p.human: // It stays one field, which 'sort -h' can read.
+		return strings.ReplaceAll(humanize.IBytes(bytes), " ", "")
 	}
 	return strconv.FormatUint(bytes, 10)
+}
+
+// owner returns UID:GID, or with -h the names that this machine has for those.
+func (p *printer) owner(uid, gid string) string {
+	ids := uid + ":" + gid
+	if !p.human {
+		return ids
+	}
+	if names, ok := p.owners[ids]; ok {
+		return names
+	}
+	if u, err := user.LookupId(uid); err == nil {
+		uid = u.Username
+	}
+	if g, err := user.LookupGroupId(gid); err == nil {
+		gid = g.Name
+	}
+	p.owners[ids] = uid + ":" + gid
+	return p.owners[ids]
 }
 
 func clock(t time.Time) string { return t.Format(time.DateTime) }

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/frontend/mirror"
 )
@@ -21,6 +23,7 @@ func putCommand() *cobra.Command {
 		Use:   "put [-r] [--replace [--force]] LOCAL|- PATH [-- COMMAND...]",
 		Short: "Copy a local file, standard input, or a directory into the tree",
 		Long: `Copy a local file, standard input, or a directory into the tree. PATH is the full new path.
+Without --replace, a local file keeps its name in a PATH that ends in a slash.
 
 Each file appears whole or not at all: one that changes while it is read fails the command.
 With -r, the files appear one after another; to publish them all at once, put them somewhere else and then 'mv' the directory.
@@ -37,6 +40,7 @@ not tell whether its producer failed. So give the producer as COMMAND: its outpu
 	replace := cmd.Flags().Bool("replace", false, "replace files that exist; they go to the trash")
 	force := cmd.Flags().Bool("force", false, "replace a file even if it is being written; it goes to the trash")
 	empty := cmd.Flags().Bool("empty", false, "let a stream that has no bytes replace a file that has some")
+	goesInto := false // PATH is the directory for a file that keeps its name.
 	cmd.Args = cobra.MatchAll(cobra.MinimumNArgs(2), func(_ *cobra.Command, args []string) error {
 		if hasCommand := cmd.ArgsLenAtDash() == 2; !hasCommand && len(args) > 2 {
 			return cobra.ExactArgs(2)(cmd, args)
@@ -47,14 +51,22 @@ not tell whether its producer failed. So give the producer as COMMAND: its outpu
 			return errors.New("-r needs a directory, not standard input")
 		}
 		local, err := os.Stat(args[0])
-		isFile := !*recursive || err == nil && !local.IsDir()
-		if isFile && strings.HasSuffix(args[1], "/") {
+		switch {
+		case !strings.HasSuffix(args[1], "/") || *recursive && (err != nil || local.IsDir()):
+			return nil
+		case *replace:
+			return errors.New("with --replace, PATH must end in the new file's name")
+		case args[0] == "-" || err == nil && !local.Mode().IsRegular():
 			return errors.New("PATH must end in the new file's name")
 		}
-		return nil
+		goesInto = true
+		return err
 	})
 	return clientCommand(cmd, func(in *invocation) error {
 		local, path := in.args[0], in.args[1]
+		if goesInto {
+			path = api.Join(path, filepath.Base(local))
+		}
 		err := in.withProgress(path, func(progress *mirror.Progress) error {
 			putter := mirror.Putter{Client: in.client, Replace: *replace, Force: *force, Empty: *empty, Progress: progress}
 			switch {

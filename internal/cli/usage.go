@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"slices"
@@ -115,7 +116,20 @@ func checkServers(addresses []string) error {
 	if len(addresses) == 0 {
 		return usagef("%s is not set: give it the servers' addresses, or source the env file of 'coppice dev'", client.EnvServer)
 	}
-	return checkAddresses(client.EnvServer, addresses)
+	if err := checkAddresses(client.EnvServer, addresses); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(addresses, hasPort) {
+		return usagef("%s has %q, whose port is not a number from 1 to 65535", client.EnvServer, addresses[0])
+	}
+	return nil
+}
+
+// hasPort takes the name of a service too, as dialling does.
+func hasPort(address string) bool {
+	_, service, _ := net.SplitHostPort(address)
+	port, err := net.DefaultResolver.LookupPort(context.Background(), "tcp", service)
+	return err == nil && port != 0
 }
 
 func checkAddresses(source string, addresses []string) error {
@@ -134,21 +148,28 @@ const (
 	treePath argument = iota
 	localPath
 	versionName
+	versionOrPath // It is a path if it holds a slash, which no version does.
 	otherWord
 )
 
-func kindOf(kinds []argument, i int) argument {
+func kindOf(kinds []argument, i int, arg string) argument {
 	if len(kinds) == 0 {
 		return otherWord
 	}
-	return kinds[min(i, len(kinds)-1)]
+	switch kind := kinds[min(i, len(kinds)-1)]; {
+	case kind != versionOrPath:
+		return kind
+	case strings.Contains(arg, "/"):
+		return treePath
+	}
+	return versionName
 }
 
 // checkArguments refuses bad paths before anything is dialled. It takes off
 // the one slash that shells complete a directory with.
 func checkArguments(args []string, kinds []argument) error {
 	for i, arg := range args {
-		switch kindOf(kinds, i) {
+		switch kindOf(kinds, i, arg) {
 		case treePath:
 			if len(arg) > 2 {
 				args[i] = strings.TrimSuffix(arg, "/")

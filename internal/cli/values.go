@@ -103,6 +103,8 @@ func inDays(d time.Duration) string {
 	return d.String()
 }
 
+var pointedThousands = regexp.MustCompile(`^\s*[0-9]{1,3}\.[0-9]{3}\s*[Bb]?\s*$`)
+
 // sizeValue is a flag that takes a number of bytes, with or without a unit.
 type sizeValue uint64
 
@@ -113,6 +115,9 @@ func (s *sizeValue) Set(text string) error {
 	n, err := humanize.ParseBytes(strings.TrimSpace(text))
 	if err != nil || strings.Contains(text, ",") { // The parser drops commas, and would take 1,5GB for 15GB.
 		return errors.New("a size is a number of bytes, with or without a unit, such as 500GB or 1.5TiB")
+	}
+	if pointedThousands.MatchString(text) { // The parser would take 1.000 for one byte.
+		return errors.New("a point does not part thousands: write bytes in plain digits, or give a unit, as in 1.5GB")
 	}
 	*s = sizeValue(n)
 	return nil

@@ -1,12 +1,17 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -112,43 +117,93 @@ func (in *invocation) topsOf(names []*client.NamedVersion) []client.Info {
 
 func diffCommand() *cobra.Command {
 	return clientCommand(&cobra.Command{
-		Use:   "diff V1 V2 [PATH]",
+		Use:   "diff V1 [V2] [PATH]",
 		Short: "Show what differs between two versions",
 		Long: `Show what differs between two versions: A for added, R for removed, M for modified.
-A directory that is on one side only is one line.`,
-		Example: "  coppice diff before-cleanup after-cleanup /runs\n  coppice diff monday \"$(coppice stat --json / | jq .version)\"   # since monday",
-		Args:    cobra.RangeArgs(2, 3),
+A directory that is on one side only is one line.
+
+V2 is by default the newest version, which is also called @now. Without V2, PATH must hold a slash, as ./run7 does.
+PATH is by default the whole tree, or the directory that a name keeps.`,
+		Example: "  coppice diff before-cleanup after-cleanup /runs\n  coppice diff monday /runs   # since monday",
+		Args:    cobra.RangeArgs(1, 3),
 	}, func(in *invocation) error {
-		from, to := in.client.ParseView(in.args[0]), in.client.ParseView(in.args[1])
-		for d, err := range in.client.Diff(in.ctx, from, to, in.arg(2, "/")) {
-			if err != nil {
+		versions, path := in.args, ""
+		if last := in.args[len(in.args)-1]; strings.HasPrefix(last, "/") {
+			versions, path = in.args[:len(in.args)-1], last
+		}
+		views := []client.View{in.view, in.view}
+		for i, version := range versions {
+			if strings.HasPrefix(version, "/") {
+				return usagef("%s is a path, where a version belongs", version)
+			}
+			var err error
+			if views[i], err = in.parseView(version); err != nil {
 				return err
 			}
-			letter, change := "M", "modified"
-			if d.Before == nil {
-				letter, change = "A", "added"
-			} else if d.After == nil {
-				letter, change = "R", "removed"
-			}
-			before, after := describe(d.Path, client.Info{Entry: d.Before}), describe(d.Path, client.Info{Entry: d.After})
-			in.print(object{"path": d.Path, "change": change, "before": before, "after": after}, "%s\t%s", letter, in.name(d.Path))
 		}
-		return nil
-	}, versionName, versionName, treePath)
+		if path == "" {
+			return in.diffWhatIsKept(views[0], views[1], versions)
+		}
+		return in.diff(views[0], views[1], path)
+	}, versionName, versionOrPath, treePath)
+}
+
+// diffWhatIsKept compares the whole tree or, if that is refused, the deepest directory that the versions' names keep.
+func (in *invocation) diffWhatIsKept(from, to client.View, versions []string) error {
+	dir := "/"
+	err := in.diff(from, to, dir)
+	if !errors.Is(err, client.ErrDenied) && !errors.Is(err, client.ErrExpired) {
+		return err
+	}
+	for _, name := range in.namesAmong(versions) {
+		if api.Within(name.Path, dir) {
+			dir = name.Path
+		}
+	}
+	if dir != "/" {
+		return in.diff(from, to, dir)
+	}
+	return hint(err, client.ErrDenied, "end the command with a PATH that the token may read, as in /runs or ./run7")
+}
+
+func (in *invocation) diff(from, to client.View, path string) error {
+	for d, err := range in.client.Diff(in.ctx, from, to, path) {
+		if err != nil {
+			return err
+		}
+		letter, change := "M", "modified"
+		if d.Before == nil {
+			letter, change = "A", "added"
+		} else if d.After == nil {
+			letter, change = "R", "removed"
+		}
+		before, after := describe(d.Path, client.Info{Entry: d.Before}), describe(d.Path, client.Info{Entry: d.After})
+		in.print(object{"path": d.Path, "change": change, "before": before, "after": after}, "%s\t%s", letter, in.name(d.Path))
+	}
+	return nil
 }
 
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restore --from VERSION [--seen VERSION | --force] PATH",
+		Use:   "restore --from VERSION [--was FORMER-PATH] [--seen VERSION | --force] PATH",
 		Short: "Put a path back as it was in a version",
 		Long: `Put a path back as it was in a version. What is there now goes to the trash.
 
 Without --seen, it looks first and replaces only what it saw. If something was moved
-there during the last minute, it names that, and then asks on a terminal and refuses elsewhere.`,
-		Example: "  coppice restore --from before-cleanup /runs/42",
+there during the last minute, it names that, and then asks on a terminal and refuses elsewhere.
+
+A version has the paths of its time. If PATH has been moved since, --was says where it was.`,
+		Example: "  coppice restore --from before-cleanup /runs/42\n  coppice restore --from paper --was /runs/42 /archive/42",
 		Args:    cobra.ExactArgs(1),
 	}
 	from := versionFlag(cmd, "from", "the `VERSION` to take it from")
+	was := cmd.Flags().String("was", "", "the `FORMER-PATH` that it had in that version, as a full path of the tree")
+	checkFlags(cmd, func(flags *pflag.FlagSet) error {
+		if !flags.Changed("was") {
+			return nil
+		}
+		return cmp.Or(refuseOpenEnd(*was), api.CheckPath(*was))
+	})
 	seen := versionFlag(cmd, "seen", "only if nothing at or beneath the path has changed since this `VERSION`")
 	force := cmd.Flags().Bool("force", false, "skip the guard, and replace files that are being written; it all goes to the trash")
 	rivalFlags(cmd, "seen", "force")
@@ -158,15 +213,16 @@ there during the last minute, it names that, and then asks on a terminal and ref
 		if err := refuseOpenEnd(cmd.Flags().Arg(0)); err != nil && !*force {
 			return err
 		}
-		if err := in.wantWhole(view, path); err != nil {
-			return hint(err, client.ErrNotFound, "PATH must exist in that version")
+		former := cmp.Or(*was, path)
+		if err := in.wantWhole(view, former); err != nil {
+			return hint(err, client.ErrNotFound, "PATH must exist in that version; if it has been moved since, --was gives its former path")
 		}
 		looked, err := in.number(*seen)
 		if err != nil {
 			return err
 		}
 		version, err := in.guarded(client.Guarded{Seen: looked, Force: *force}, func(g client.Guarded) (uint64, error) {
-			return in.client.Restore(in.ctx, view, path, g)
+			return in.client.RestoreMoved(in.ctx, view, former, path, g)
 		})
 		err = hint(err, client.ErrNotFound, "PATH must exist in that version, and its parent must exist now")
 		return in.wrote(object{"path": path}, version, err)

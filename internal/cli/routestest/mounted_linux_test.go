@@ -33,7 +33,7 @@ func TestCommandsTakePathsInAMount(t *testing.T) {
 		{s.waysIn, `mkdir -p "$LINKS/here/a/b" && ls -F a && coppice rm -r a`, "b/\n"},
 		{s.waysIn, `rm -r "$LINKS/here"`, "is a link into a mount"},
 		{s.waysIn, `mkdir -p "$LINKS/late" && ln -s here "$LINKS/late" && coppice du "$LINKS/late/"`, links + "/late\n"},
-		{s.waysIn, "ls && ln -s d ../latest && coppice du ../latest/", "it is a symlink"},
+		{s.waysIn, "ls && ln -s d ../latest && coppice du ../latest/", "\t/scene/d\n"},
 		{s.waysIn, "cp /scene/latest/ /scene/backup", "it is a symlink"},
 		{s.waysIn, "du /scene/latest /scene/d/", "\t/scene/d\n"},
 		{other, "rm f", "not a live mount of the tree"},
