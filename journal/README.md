@@ -180,6 +180,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [eased-checks.md](eased-checks.md): a review of six changes that eased the outside check
 - [contradictions.md](contradictions.md): 18 places where one document took back what another promised
 - [ci.md](ci.md): what CI runs side by side, and what alone
+- [chance-failures.md](chance-failures.md): tests that failed now and then, and the three bugs behind them
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what mending the known bugs cost in speed and formats
 - [marked-tests.md](marked-tests.md): how a test is marked as expected to fail
 - [three-stalls.md](three-stalls.md): stalls that were seen once, and what is known of them

@@ -120,9 +120,7 @@ Seed 107,441 has since missed the time for its last collection in one run of fiv
 20, 32, 50 and then over 156 s, and the last was reading the catalog for its sweep. It condemns 16 packs in 0.4 s, and the checkpoints of
 those commits make several times as many, so each collection leaves more than it found, until the catalog outgrows the cache. The real limits condemn 8,192 at a time, and a checkpoint makes a few.
 
-Seed 40 of the replicated schedules misses the 10 s for its last collection now and then: in 4 runs of 214, and at b2cf8374 in 1 of 168. The runs that passed took up to 9.8 s and 9.2 s.
-Its cache is 2 KiB. In the run that we read, the collection first waited 3 s for a routine one, and was still looking packs up in the catalog for its sweep.
-We have left the limit as it is. The mend is a sweep that scans the table of packs beside the listing, in place of a lookup for each.
+Seed 40 of the replicated schedules missed the 10 s for its last collection in about one run of 50, until [a scan kept what it had waited for](chance-failures.md).
 
 The first two settings are faults of the test: `--rival` is only for fault tests, and a renewal every 20 s makes two packs, which a sweep judges in far less time even with no cache.
 The small reserve was too, but a large tree can use up the real one in the same way: by [progress records](bugs/progress-records-fill-the-reserve.md) and by
