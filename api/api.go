@@ -198,5 +198,8 @@ func RefusedOps() []*Op {
 // MaxPlaces bounds each list in a Poll.
 const MaxPlaces = 256
 
+// MaxDirectories bounds Stat.directories.
+const MaxDirectories = 64
+
 // MaxSubtrees bounds the subtrees that one Poll asks for.
 const MaxSubtrees = 32

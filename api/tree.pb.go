@@ -671,9 +671,10 @@ type Stat struct {
 	LastBody      bool       `protobuf:"varint,12,opt,name=last_body,json=lastBody" json:"last_body,omitempty"` // send the last path's body too, if it is stored inline, and is finished or of up to 4 KiB
 	Base          *Ref       `protobuf:"bytes,13,opt,name=base" json:"base,omitempty"`                          // what all the paths start from; unset for the root
 	ReadLease     *ReadLease `protobuf:"bytes,14,opt,name=read_lease,json=readLease" json:"read_lease,omitempty"`
-	AsIs          bool       `protobuf:"varint,15,opt,name=as_is,json=asIs" json:"as_is,omitempty"` // Do not first ask the mounts that are writing a file whether they have closed it.
-	Shallow       bool       `protobuf:"varint,25,opt,name=shallow" json:"shallow,omitempty"`       // Ask them only about the files that are named, and not about those beneath a directory.
-	Dating        bool       `protobuf:"varint,60,opt,name=dating" json:"dating,omitempty"`         // Tell Stats.dated_from and dated_ms too.
+	AsIs          bool       `protobuf:"varint,15,opt,name=as_is,json=asIs" json:"as_is,omitempty"`  // Do not first ask the mounts that are writing a file whether they have closed it.
+	Shallow       bool       `protobuf:"varint,25,opt,name=shallow" json:"shallow,omitempty"`        // Ask them only about the files that are named, and not about those beneath a directory.
+	Dating        bool       `protobuf:"varint,60,opt,name=dating" json:"dating,omitempty"`          // Tell Stats.dated_from and dated_ms too.
+	Directories   []string   `protobuf:"bytes,61,rep,name=directories" json:"directories,omitempty"` // Tell of these full paths too, in Stats.directories; up to MaxDirectories.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +779,13 @@ func (x *Stat) GetDating() bool {
 	return false
 }
 
+func (x *Stat) GetDirectories() []string {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
+}
+
 type Stats struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
@@ -787,8 +795,11 @@ type Stats struct {
 	// Ids, generations and sizes from the versions between say nothing of the tree now. Only a linearizable read has this.
 	Undone []uint64 `protobuf:"varint,20,rep,packed,name=undone" json:"undone,omitempty"`
 	// Versions before dated_from set no change times, and were made before the Unix time dated_ms. Each is 0 if it is not known.
-	DatedFrom     uint64 `protobuf:"varint,60,opt,name=dated_from,json=datedFrom" json:"dated_from,omitempty"`
-	DatedMs       int64  `protobuf:"varint,61,opt,name=dated_ms,json=datedMs" json:"dated_ms,omitempty"`
+	DatedFrom uint64 `protobuf:"varint,60,opt,name=dated_from,json=datedFrom" json:"dated_from,omitempty"`
+	DatedMs   int64  `protobuf:"varint,61,opt,name=dated_ms,json=datedMs" json:"dated_ms,omitempty"`
+	// These have only a path and an entry. One is left out if it is no directory, if the caller may not look it up, or
+	// if the server does not have it in memory. So an absence says nothing.
+	Directories   []*Found `protobuf:"bytes,62,rep,name=directories" json:"directories,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -863,6 +874,13 @@ func (x *Stats) GetDatedMs() int64 {
 		return x.DatedMs
 	}
 	return 0
+}
+
+func (x *Stats) GetDirectories() []*Found {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
 }
 
 type Found struct {
@@ -2527,7 +2545,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\n" +
 	"lock_state\x18\b \x01(\v2\x12.coppice.LockStateH\x00R\tlockStateB\n" +
 	"\n" +
-	"\bresponse\"\xaf\x02\n" +
+	"\bresponse\"\xd1\x02\n" +
 	"\x04Stat\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x1e\n" +
@@ -2541,7 +2559,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"read_lease\x18\x0e \x01(\v2\x12.coppice.ReadLeaseR\treadLease\x12\x13\n" +
 	"\x05as_is\x18\x0f \x01(\bR\x04asIs\x12\x18\n" +
 	"\ashallow\x18\x19 \x01(\bR\ashallow\x12\x16\n" +
-	"\x06dating\x18< \x01(\bR\x06dating\"\xae\x01\n" +
+	"\x06dating\x18< \x01(\bR\x06dating\x12 \n" +
+	"\vdirectories\x18= \x03(\tR\vdirectories\"\xe0\x01\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05found\x18\x02 \x03(\v2\x0e.coppice.FoundR\x05found\x12\x13\n" +
@@ -2549,7 +2568,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x06undone\x18\x14 \x03(\x04R\x06undone\x12\x1d\n" +
 	"\n" +
 	"dated_from\x18< \x01(\x04R\tdatedFrom\x12\x19\n" +
-	"\bdated_ms\x18= \x01(\x03R\adatedMs\"\x86\x02\n" +
+	"\bdated_ms\x18= \x01(\x03R\adatedMs\x120\n" +
+	"\vdirectories\x18> \x03(\v2\x0e.coppice.FoundR\vdirectories\"\x86\x02\n" +
 	"\x05Found\x12$\n" +
 	"\x05entry\x18\x01 \x01(\v2\x0e.coppice.EntryR\x05entry\x12$\n" +
 	"\x05error\x18\x02 \x01(\v2\x0e.coppice.ErrorR\x05error\x12 \n" +
@@ -2794,61 +2814,62 @@ var file_api_tree_proto_depIdxs = []int32{
 	40, // 16: coppice.Stat.base:type_name -> coppice.Ref
 	41, // 17: coppice.Stat.read_lease:type_name -> coppice.ReadLease
 	9,  // 18: coppice.Stats.found:type_name -> coppice.Found
-	42, // 19: coppice.Found.entry:type_name -> coppice.Entry
-	36, // 20: coppice.Found.error:type_name -> coppice.Error
-	10, // 21: coppice.Found.allowance:type_name -> coppice.Allowance
-	12, // 22: coppice.Found.body:type_name -> coppice.Content
-	39, // 23: coppice.Read.at:type_name -> coppice.At
-	40, // 24: coppice.Read.base:type_name -> coppice.Ref
-	42, // 25: coppice.Content.entry:type_name -> coppice.Entry
-	13, // 26: coppice.Content.parts:type_name -> coppice.Part
-	36, // 27: coppice.Content.error:type_name -> coppice.Error
-	15, // 28: coppice.Part.get:type_name -> coppice.SignedRequest
-	14, // 29: coppice.Part.index:type_name -> coppice.Index
-	15, // 30: coppice.Index.get:type_name -> coppice.SignedRequest
-	30, // 31: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
-	43, // 32: coppice.SignedRequest.copy:type_name -> coppice.CopyGrant
-	44, // 33: coppice.SignedRequest.cut:type_name -> coppice.Chunk
-	39, // 34: coppice.ListRequest.at:type_name -> coppice.At
-	40, // 35: coppice.ListRequest.base:type_name -> coppice.Ref
-	42, // 36: coppice.Page.entries:type_name -> coppice.Entry
-	39, // 37: coppice.DiffRequest.from:type_name -> coppice.At
-	39, // 38: coppice.DiffRequest.to:type_name -> coppice.At
-	20, // 39: coppice.Differences.differences:type_name -> coppice.Difference
-	42, // 40: coppice.Difference.before:type_name -> coppice.Entry
-	42, // 41: coppice.Difference.after:type_name -> coppice.Entry
-	23, // 42: coppice.Events.events:type_name -> coppice.Event
-	0,  // 43: coppice.Event.type:type_name -> coppice.Event.Type
-	45, // 44: coppice.Event.kind:type_name -> coppice.Kind
-	46, // 45: coppice.Event.origin:type_name -> coppice.Origin
-	42, // 46: coppice.TrashItem.entry:type_name -> coppice.Entry
-	42, // 47: coppice.TrashItem.held:type_name -> coppice.Entry
-	46, // 48: coppice.TrashItem.origin:type_name -> coppice.Origin
-	47, // 49: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
-	44, // 50: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
-	15, // 51: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
-	15, // 52: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
-	1,  // 53: coppice.Tree.Session:input_type -> coppice.Requests
-	16, // 54: coppice.Tree.List:input_type -> coppice.ListRequest
-	18, // 55: coppice.Tree.Diff:input_type -> coppice.DiffRequest
-	21, // 56: coppice.Tree.Watch:input_type -> coppice.WatchRequest
-	24, // 57: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
-	26, // 58: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
-	28, // 59: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
-	48, // 60: coppice.Tree.FindSave:input_type -> coppice.FindSaveRequest
-	4,  // 61: coppice.Tree.Session:output_type -> coppice.Responses
-	17, // 62: coppice.Tree.List:output_type -> coppice.Page
-	19, // 63: coppice.Tree.Diff:output_type -> coppice.Differences
-	22, // 64: coppice.Tree.Watch:output_type -> coppice.Events
-	25, // 65: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
-	27, // 66: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
-	29, // 67: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
-	49, // 68: coppice.Tree.FindSave:output_type -> coppice.FoundSave
-	61, // [61:69] is the sub-list for method output_type
-	53, // [53:61] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	9,  // 19: coppice.Stats.directories:type_name -> coppice.Found
+	42, // 20: coppice.Found.entry:type_name -> coppice.Entry
+	36, // 21: coppice.Found.error:type_name -> coppice.Error
+	10, // 22: coppice.Found.allowance:type_name -> coppice.Allowance
+	12, // 23: coppice.Found.body:type_name -> coppice.Content
+	39, // 24: coppice.Read.at:type_name -> coppice.At
+	40, // 25: coppice.Read.base:type_name -> coppice.Ref
+	42, // 26: coppice.Content.entry:type_name -> coppice.Entry
+	13, // 27: coppice.Content.parts:type_name -> coppice.Part
+	36, // 28: coppice.Content.error:type_name -> coppice.Error
+	15, // 29: coppice.Part.get:type_name -> coppice.SignedRequest
+	14, // 30: coppice.Part.index:type_name -> coppice.Index
+	15, // 31: coppice.Index.get:type_name -> coppice.SignedRequest
+	30, // 32: coppice.SignedRequest.header:type_name -> coppice.SignedRequest.HeaderEntry
+	43, // 33: coppice.SignedRequest.copy:type_name -> coppice.CopyGrant
+	44, // 34: coppice.SignedRequest.cut:type_name -> coppice.Chunk
+	39, // 35: coppice.ListRequest.at:type_name -> coppice.At
+	40, // 36: coppice.ListRequest.base:type_name -> coppice.Ref
+	42, // 37: coppice.Page.entries:type_name -> coppice.Entry
+	39, // 38: coppice.DiffRequest.from:type_name -> coppice.At
+	39, // 39: coppice.DiffRequest.to:type_name -> coppice.At
+	20, // 40: coppice.Differences.differences:type_name -> coppice.Difference
+	42, // 41: coppice.Difference.before:type_name -> coppice.Entry
+	42, // 42: coppice.Difference.after:type_name -> coppice.Entry
+	23, // 43: coppice.Events.events:type_name -> coppice.Event
+	0,  // 44: coppice.Event.type:type_name -> coppice.Event.Type
+	45, // 45: coppice.Event.kind:type_name -> coppice.Kind
+	46, // 46: coppice.Event.origin:type_name -> coppice.Origin
+	42, // 47: coppice.TrashItem.entry:type_name -> coppice.Entry
+	42, // 48: coppice.TrashItem.held:type_name -> coppice.Entry
+	46, // 49: coppice.TrashItem.origin:type_name -> coppice.Origin
+	47, // 50: coppice.SignUploadRequest.write_lease:type_name -> coppice.Lease
+	44, // 51: coppice.SignUploadRequest.chunks:type_name -> coppice.Chunk
+	15, // 52: coppice.SignUploadResponse.puts:type_name -> coppice.SignedRequest
+	15, // 53: coppice.SignUploadResponse.gets:type_name -> coppice.SignedRequest
+	1,  // 54: coppice.Tree.Session:input_type -> coppice.Requests
+	16, // 55: coppice.Tree.List:input_type -> coppice.ListRequest
+	18, // 56: coppice.Tree.Diff:input_type -> coppice.DiffRequest
+	21, // 57: coppice.Tree.Watch:input_type -> coppice.WatchRequest
+	24, // 58: coppice.Tree.ListVersions:input_type -> coppice.ListVersionsRequest
+	26, // 59: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
+	28, // 60: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
+	48, // 61: coppice.Tree.FindSave:input_type -> coppice.FindSaveRequest
+	4,  // 62: coppice.Tree.Session:output_type -> coppice.Responses
+	17, // 63: coppice.Tree.List:output_type -> coppice.Page
+	19, // 64: coppice.Tree.Diff:output_type -> coppice.Differences
+	22, // 65: coppice.Tree.Watch:output_type -> coppice.Events
+	25, // 66: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
+	27, // 67: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
+	29, // 68: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
+	49, // 69: coppice.Tree.FindSave:output_type -> coppice.FoundSave
+	62, // [62:70] is the sub-list for method output_type
+	54, // [54:62] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_api_tree_proto_init() }

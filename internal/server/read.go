@@ -144,6 +144,10 @@ func (c *call) stat(req *api.Stat) {
 		c.fail(api.Errorf(api.Code_INVALID, "", "a stat cannot have over %d paths", api.MaxOps))
 		return
 	}
+	if len(req.GetDirectories()) > api.MaxDirectories {
+		c.fail(api.Errorf(api.Code_INVALID, "", "a stat cannot have over %d directories", api.MaxDirectories))
+		return
+	}
 	c.serve(req.GetAt(), len(paths) <= quickPaths, func(v view) error {
 		if v.latest != nil {
 			if err := leases.Check(catalog.Open(v.Source, v.latest.Catalog), req.GetReadLease()); err != nil {
@@ -228,6 +232,7 @@ func (c *call) stat(req *api.Stat) {
 				return api.Errorf(api.Code_INVALID, "", "the answer is too large: ask for fewer paths at a time")
 			}
 		}
+		stats.Directories = c.directories(v, req.GetDirectories())
 		c.session.pass.Screen(paths, stats)
 		c.response.Response = &api.Response_Stats{Stats: stats}
 		return nil

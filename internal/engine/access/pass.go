@@ -158,6 +158,11 @@ func (p *Pass) Screen(paths []string, stats *api.Stats) {
 			found.Body = nil
 		}
 	}
+	for _, found := range stats.GetDirectories() {
+		if p != nil && !p.has(read, found.GetPath()) {
+			found.Entry = screened(found.GetEntry())
+		}
+	}
 }
 
 func screened(e *api.Entry) *api.Entry {

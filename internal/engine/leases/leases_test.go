@@ -43,6 +43,28 @@ var stories = map[string]func(*world){
 			w.Errorf("an idle minute took %d polls", polls)
 		}
 	},
+	"one request renews the times of the held directories on its way, or beneath it": func(w *world) {
+		m := w.mount(lease.Options{Times: time.Second})
+		m.warm("/a/b/c")
+		top, _ := m.walk("/a")
+		for name, request := range map[string]func(){
+			"a name": func() { _, _ = m.walk("/a/b/c/none") },
+			"itself": func() { _, _ = m.Lookup(w.Context(), refTo(top), "") },
+		} {
+			version := w.committer().Do("put /a/b/c/file -replace")
+			committest.Pass(time.Second)
+			before, began := m.stats.Load(), time.Now()
+			request()
+			for _, path := range []string{"/a", "/a/b", "/a/b/c"} {
+				if got, _ := m.walk(path); got.Found.GetEntry().GetChanged() != version || !got.Asked.Equal(began) {
+					w.Errorf("after a request about %s, %s gave %v", name, path, got)
+				}
+			}
+			if cost := m.stats.Load() - before; cost != 1 {
+				w.Errorf("it took %d requests", cost)
+			}
+		}
+	},
 	"without leases every lookup asks a server": func(w *world) {
 		m := w.mount(lease.Options{NoLeases: true})
 		for range 10 {

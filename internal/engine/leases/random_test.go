@@ -86,8 +86,8 @@ func (w *world) play(seed uint64) (sightings *sync.Map) {
 			}
 		})
 	}
-	for range 4 {
-		m := w.mount(lease.Options{})
+	for i := range 4 {
+		m := w.mount(lease.Options{Times: time.Duration(i%2) * time.Second})
 		repeat(40*time.Millisecond, func(d dice) { m.observe(d.path(), sightings) })
 		repeat(3*time.Second, func(d dice) {
 			from := d.path()

@@ -240,7 +240,13 @@ func (m *mount) Stat(ctx context.Context, stat *api.Stat) (*api.Stats, error) {
 	if err == nil {
 		answer.Entry = found.Describe("")
 	}
-	return &api.Stats{Version: s.Number, Found: []*api.Found{answer}}, nil
+	stats := &api.Stats{Version: s.Number, Found: []*api.Found{answer}}
+	for _, path := range stat.GetDirectories() {
+		if found, err := node.Reader().Identify(s.Root, path); err == nil && found.IsDir() {
+			stats.Directories = append(stats.Directories, &api.Found{Path: path, Entry: found.Describe("")})
+		}
+	}
+	return stats, nil
 }
 
 func chmod(path string, mode uint32) *api.Op {

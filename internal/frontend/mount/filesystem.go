@@ -90,6 +90,7 @@ type common struct {
 	table    *table
 	deletes  *sweep.Memory // Every request tells it how long it has waited.
 	failures failures
+	syscalls syscallFiles
 }
 
 // fileNames finds entries, lists directories, and changes names and attributes. It alone asks the read lease.
@@ -169,8 +170,7 @@ type fileCalls struct {
 	files *openFiles
 	locks *fileLocks
 
-	reader   *read.Reader
-	syscalls syscallFiles
+	reader *read.Reader
 }
 
 // handover copies the state of all the other parts from one process to the next. So it alone reaches into their

@@ -187,6 +187,7 @@ func (f *fileNames) lookup(ctx context.Context, dir *node, name string, thread u
 	})
 	f.recent.add(s, answer.Found.GetBody())
 	f.publish(n)
+	f.noteStep(thread, n, answer)
 	return n, nil
 }
 
@@ -424,7 +425,7 @@ func (f *fileSystem) GetAttr(signal <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		}
 		f.calls.followAppends(c, n)
 		f.publish(n)
-	case n.kind == syscall.S_IFDIR && !f.names.leaseDescribes(n):
+	case n.kind == syscall.S_IFDIR && !f.names.lookupDescribes(n, in.Pid) && !f.names.leaseDescribes(n):
 		if err := f.names.renewDirectory(c, n); err != nil {
 			return c.end(err)
 		}
@@ -436,23 +437,6 @@ func (f *fileSystem) GetAttr(signal <-chan struct{}, in *fuse.GetAttrIn, out *fu
 		}
 	})
 	return c.end(nil)
-}
-
-// leaseDescribes reports whether a directory's attributes may be given from memory. That is only for a mount whose
-// permissions the kernel checks. It asks about every directory on every path, just as it asks for stat.
-// A lease vouches for the mode and the owner. The times may lack what other clients did in the last second.
-func (f *fileNames) leaseDescribes(dir *node) bool {
-	state := f.table.stateOf(dir)
-	recent := time.Since(state.looked) < f.timing.directory && state.looked.After(state.touched)
-	if !f.AllowOther || f.at != nil || !recent {
-		return false
-	}
-	answer, held := f.leases.Held(string(dir.id), "")
-	if held && answer.Version > state.ref.Version {
-		s := sightOf(answer)
-		f.table.locked(func() { dir.learn(s, attrsOf(s.Entry, f.owner)) })
-	}
-	return held
 }
 
 // renewDirectory brings a directory's attributes up to date. One that has been removed keeps its last.

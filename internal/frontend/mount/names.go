@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -20,12 +19,15 @@ import (
 func (f *common) refOf(n *node) *api.Ref { return f.table.stateOf(n).ref }
 
 // change sends one write that concerns n or a name in it. Displaced are the entries that it moves, removes or replaces.
-func (f *fileNames) change(ctx context.Context, n *node, send func(context.Context) error, displaced ...*node) error {
+// It returns the entry that the write has left, as send does.
+func (f *fileNames) change(
+	ctx context.Context, n *node, send func(context.Context) (sight, error), displaced ...*node,
+) (s sight, err error) {
 	if gone := f.table.stateOf(n).gone; gone != nil {
-		return gone
+		return sight{}, gone
 	}
 	if err := f.writers.awaitFinishes(ctx); err != nil {
-		return err
+		return sight{}, err
 	}
 	directories := f.leases.Around(f.refOf(n))
 	for _, each := range displaced {
@@ -33,25 +35,20 @@ func (f *fileNames) change(ctx context.Context, n *node, send func(context.Conte
 			directories = append(directories, f.refOf(each))
 		}
 	}
-	defer f.touched(n)
-	return noRoom(f.leases.Change(conn.WaitingForRoom(ctx, roomWait), send, directories...))
-}
-
-// touched notes that this mount may have changed a directory's times.
-func (f *fileNames) touched(n *node) {
-	if n.kind == syscall.S_IFDIR {
-		f.table.locked(func() { n.touched = time.Now() })
-	}
+	err = f.leases.Change(conn.WaitingForRoom(ctx, roomWait), func(ctx context.Context) (err error) {
+		s, err = send(ctx)
+		return err
+	}, directories...)
+	f.touched(n, s)
+	return s, noRoom(err)
 }
 
 // commit is change for operations. It returns the entry that the last of them has left.
-func (f *fileNames) commit(ctx context.Context, n *node, ops []*api.Op, displaced ...*node) (s sight, err error) {
-	err = f.change(ctx, n, func(ctx context.Context) error {
+func (f *fileNames) commit(ctx context.Context, n *node, ops []*api.Op, displaced ...*node) (sight, error) {
+	return f.change(ctx, n, func(ctx context.Context) (sight, error) {
 		outcome, err := f.conn.Describe(ctx, ops...)
-		s = sight{outcome.GetEntry(), outcome.GetPath(), outcome.GetVersion()}
-		return err
+		return sight{outcome.GetEntry(), outcome.GetPath(), outcome.GetVersion()}, err
 	}, displaced...)
-	return s, err
 }
 
 // make commits a new entry with no content.
@@ -160,13 +157,13 @@ func (f *fileNames) Rename(signal <-chan struct{}, in *fuse.RenameIn, oldName, n
 	}
 	move := &api.Move{From: "/" + oldName, To: "/" + newName, Replace: in.Flags == 0, Force: true}
 	op := &api.Op{Base: f.refOf(from), ToBase: f.refOf(to), Op: &api.Op_Move{Move: move}}
-	defer f.touched(to)
 	return c.end(f.displace(c, victim, false, func() error {
 		guards := f.stickyGuard(in.Uid, from, n, oldName)
 		if move.Replace {
 			guards = append(guards, f.stickyGuard(in.Uid, to, victim, newName)...)
 		}
 		s, err := f.commit(c, from, append(guards, op), n, victim)
+		f.touched(to, s)
 		if err == nil {
 			f.deletes.Moved(callerOf(in.Caller), string(s.id()), s.version)
 		}

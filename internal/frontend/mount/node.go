@@ -82,7 +82,8 @@ type nodeState struct {
 	allowance allowance // That of a directory is for a new file in it.
 	file      *openFile // It is set while the node shows a file that this mount is writing.
 	gone      error     // It says why the entry is no longer in the tree.
-	touched   time.Time // This mount last changed something in the directory then.
+	touched   time.Time // This mount last changed the directory then, and was not told its new times.
+	placed    placing   // This is its last change of the directory that did tell them.
 	looked    time.Time // A server was last asked about the entry then.
 
 	displacedHere bool // If the entry turns out to be gone, it was this mount that took its name.
@@ -136,7 +137,11 @@ func (n *node) shown() attrs {
 	if n.file != nil && n.file.unsaved != nil {
 		return n.file.unsaved.over(n.attrs)
 	}
-	return n.attrs
+	a := n.attrs
+	if n.placed.version > n.at.GetChanged() && !n.looked.After(n.placed.answered) {
+		a.mtime, a.ctime = n.placed.ns, n.placed.ns
+	}
+	return a
 }
 
 // has reports whether a handle on n passes a test.

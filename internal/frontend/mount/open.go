@@ -95,11 +95,11 @@ func (f *fileCalls) create(
 		return nil, err
 	}
 	file := newOpenFile(in.Flags)
-	var saved write.Saved
-	err := f.names.change(ctx, dir, func(ctx context.Context) (err error) {
+	s, err := f.names.change(ctx, dir, func(ctx context.Context) (sight, error) {
 		o := write.CreateOptions{Exclusive: true, Metadata: a.metadata()}
-		file.bytes, saved, err = f.files.writes.Create(ctx, f.refOf(dir), name, o, f.files.writeOptions(file))
-		return err
+		bytes, saved, err := f.files.writes.Create(ctx, f.refOf(dir), name, o, f.files.writeOptions(file))
+		file.bytes = bytes
+		return sight{saved.Entry, saved.Path, saved.Version}, err
 	})
 	if err != nil {
 		return nil, err
@@ -107,7 +107,7 @@ func (f *fileCalls) create(
 	h.file = file
 	h.role.Sized = in.Flags&syscall.O_TRUNC != 0
 	f.table.locked(func() {
-		n := f.adoptCreated(dir, name, sight{saved.Entry, saved.Path, saved.Version}, p)
+		n := f.adoptCreated(dir, name, s, p)
 		if p != nil {
 			h.number = p.handle
 		}

@@ -27,6 +27,7 @@ type table struct {
 
 	aliases  map[string]*node       // See shorten.go.
 	finds    map[uint32]lastFind    // These are by thread.
+	steps    map[uint32]lastStep    // So are these.
 	promises map[entryID][]*promise // By directory, these are being committed.
 
 	closing   map[*closing]bool
@@ -58,7 +59,7 @@ func newTable(root sight, a attrs) *table {
 		nodes: map[uint64]*node{}, names: map[kernelName]*node{}, handles: map[uint64]*handle{},
 		open: map[entryID][]*node{}, files: map[entryID][]*openFile{}, closing: map[*closing]bool{},
 		promises: map[entryID][]*promise{}, finds: map[uint32]lastFind{}, aliases: map[string]*node{},
-		openDirs: map[entryID][]*node{},
+		openDirs: map[entryID][]*node{}, steps: map[uint32]lastStep{},
 	}
 	t.add(root, a).lookups = 1
 	return t

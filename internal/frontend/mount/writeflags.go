@@ -22,7 +22,7 @@ func (f *fileCalls) appends(in *fuse.WriteIn) bool {
 	return flags&unix.RWF_APPEND != 0 || (in.Flags&syscall.O_APPEND != 0 && flags&unix.RWF_NOAPPEND == 0)
 }
 
-// syscallFiles keeps /proc/TID/syscall open for the latest writers, since to open it costs more than to read it.
+// syscallFiles keeps /proc/TID/syscall open for the latest callers, since to open it costs more than to read it.
 type syscallFiles [64]syscallFile
 
 type syscallFile struct {
@@ -31,18 +31,28 @@ type syscallFile struct {
 	fd     int
 }
 
-// writeFlags returns the flags of the pwritev2 that a thread is waiting in. They are 0 for any other call.
-func (s *syscallFiles) writeFlags(thread uint32) uint64 {
-	const maxLooks, flagsField = 1000, 6
+// waitingIn returns the number and the registers of the call that a thread is waiting in, or "" if they are not shown.
+func (s *syscallFiles) waitingIn(thread uint32) string {
+	const maxLooks, running = 1000, "running\n"
 	if thread == 0 || !procIsOwn() {
-		return 0
+		return ""
 	}
 	file := &s[thread%uint32(len(s))]
 	call := file.read(thread)
-	for looks := 1; call == "running\n" && looks < maxLooks; looks++ { // It has yet to fall asleep.
+	for looks := 1; call == running && looks < maxLooks; looks++ { // It has yet to fall asleep.
 		_, _, _ = unix.Syscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 		call = file.read(thread)
 	}
+	if call == running {
+		return ""
+	}
+	return call
+}
+
+// writeFlags returns the flags of the pwritev2 that a thread is waiting in. They are 0 for any other call.
+func (s *syscallFiles) writeFlags(thread uint32) uint64 {
+	const flagsField = 6
+	call := s.waitingIn(thread)
 	if number, _, _ := strings.Cut(call, " "); number != strconv.Itoa(unix.SYS_PWRITEV2) {
 		return 0
 	}

@@ -48,6 +48,7 @@ func Start(ctx context.Context, config Config) (*Ghost, error) {
 	device := fusedev.WithoutKernel(fuse.CAP_DIRECT_IO_ALLOW_MMAP, func() {})
 	g.handlers, err = mount.StartHandlers(ctx, mount.Config{
 		Client: g.client, Spool: config.Spool, Logger: config.Logger, AllowOther: config.AllowOther, NoLeases: config.NoLeases,
+		SystemCall: g.names.systemCall,
 	}, device)
 	if err != nil {
 		_ = g.client.Close() // It never fails.

@@ -4,6 +4,7 @@ package ghost
 
 import (
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -38,7 +39,8 @@ type names struct {
 	mu         sync.Mutex
 	inodes     map[uint64]*inode
 	young, old map[name]*inode
-	threads    []bool // These say which are in a call.
+	threads    []uint64 // Each has the number of the call that it is in, or 0.
+	calls      uint64
 }
 
 func (ns *names) start(forget func(node, lookups uint64)) {
@@ -50,20 +52,28 @@ func (ns *names) start(forget func(node, lookups uint64)) {
 func (ns *names) begin() uint32 {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	i := slices.Index(ns.threads, false)
+	i := slices.Index(ns.threads, 0)
 	if i < 0 {
 		i = len(ns.threads)
-		ns.threads = append(ns.threads, false)
+		ns.threads = append(ns.threads, 0)
 	}
-	ns.threads[i] = true
+	ns.calls++
+	ns.threads[i] = ns.calls
 	return firstThread + uint32(i)
+}
+
+// systemCall is /proc/TID/syscall.
+func (ns *names) systemCall(thread uint32) string {
+	ns.mu.Lock()
+	defer ns.mu.Unlock()
+	return strconv.FormatUint(ns.threads[thread-firstThread], 10)
 }
 
 // end takes back a call's thread, and its uses of inodes.
 func (ns *names) end(thread uint32, used []*inode) {
 	ns.mu.Lock()
 	defer ns.mu.Unlock()
-	ns.threads[thread-firstThread] = false
+	ns.threads[thread-firstThread] = 0
 	for _, n := range used {
 		ns.release(n)
 	}

@@ -19,6 +19,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/google/btree"
 	"golang.org/x/time/rate"
 
 	"github.com/coppicefs/coppice/api"
@@ -45,6 +46,8 @@ type Options struct {
 	// Lingering is set if the kernel may keep some answers. It returns a channel that is closed once all that it may
 	// now have at or beneath a path have expired, or nil if there are none. It must not use the Cache.
 	Lingering func(top string) <-chan struct{}
+	// Times is set if the times of held directories are used until they are so old. Requests then renew them on the side.
+	Times time.Duration
 	// Now stands in for time.Now, if it is set.
 	Now func() time.Time
 }
@@ -63,7 +66,9 @@ type Cache struct {
 	seen     uint64    // This is the serial of the last notice.
 	byPath   map[string]*place
 	byName   map[name]*place
-	question map[uint64]bool // For each question that the committer may still wait for, whether it has been answered.
+	held     *btree.BTreeG[*place] // These have been granted, and are in the order of their paths.
+	uses     uint64                // This counts the answers that places have given.
+	question map[uint64]bool       // For each question that the committer may still wait for, whether it has been answered.
 
 	published, quiet uint64 // These are as in the latest notice.
 	kept             kept
@@ -87,9 +92,11 @@ type name struct{ dir, name string }
 
 // place is a path at which a directory has been found, and the last answer that showed it.
 type place struct {
+	path   string
 	since  uint64 // This is the version of the grant, or 0 if there is none.
 	asked  bool   // A poll is to ask for it, or is doing so.
 	used   bool   // It has been looked up since the last sweep.
+	use    uint64 // This is Cache.uses as of its last answer.
 	answer Answer
 	names  []name // These lead to it.
 
@@ -101,6 +108,7 @@ type place struct {
 type Answer struct {
 	Found   *api.Found // It must not be changed.
 	Version uint64
+	Asked   time.Time // A server was asked for it then. It is zero if the answer is Still.
 	// Leased says that the answer is from memory. Unless it is also Still, it is then a directory of which only the
 	// id, path, mode and owner are current.
 	Leased bool
@@ -118,6 +126,7 @@ func Start(c Conn, options Options) *Cache {
 	cache := &Cache{
 		conn: c, options: options, stop: stop, news: make(chan struct{}, 1), lease: &term{},
 		byPath: map[string]*place{}, byName: map[name]*place{}, question: map[uint64]bool{},
+		held: btree.NewG(8, func(a, b *place) bool { return a.path < b.path }),
 		asks: rate.NewLimiter(asksPerSecond, asksAtOnce), swept: time.Now(),
 	}
 	c.WillPoll()
@@ -157,11 +166,17 @@ func (c *Cache) Held(id, child string) (Answer, bool) {
 
 func (c *Cache) inPlace(n name) (Answer, bool) {
 	p := c.byName[n]
-	if p == nil || p.since == 0 || (p.answer.Version < p.since && !planted.On(planted.CoverOldAnswers)) {
+	if p == nil || !p.covered() {
 		return Answer{}, false
 	}
-	p.used = true
+	c.uses++
+	p.used, p.use = true, c.uses
 	return p.answer, true
+}
+
+// covered reports whether the place is held, and vouches for its answer.
+func (p *place) covered() bool {
+	return p.since != 0 && (p.answer.Version >= p.since || planted.On(planted.CoverOldAnswers))
 }
 
 // Lookup finds a name in a directory. With an empty name it finds that entry itself, with current attributes.
@@ -179,26 +194,29 @@ func (c *Cache) Lookup(ctx context.Context, dir *api.Ref, child string) (Answer,
 // Ask is Lookup, but always asks a server.
 func (c *Cache) Ask(ctx context.Context, dir *api.Ref, child string) (Answer, error) {
 	var stats *api.Stats
+	asked, riders := time.Now(), c.riders(dir.GetPath(), child == "")
 	err := c.under(nil, func(carried *api.ReadLease) (err error) {
 		stats, err = c.conn.Stat(ctx, &api.Stat{
 			Base: dir, Paths: []string{"/" + child}, Allowances: true, LastBody: true, AsIs: true, ReadLease: carried,
+			Directories: riders,
 		})
 		return err
 	})
 	if err != nil {
 		return Answer{}, err
 	}
-	answer := Answer{Found: stats.GetFound()[0], Version: stats.GetVersion()}
+	answer := Answer{Found: stats.GetFound()[0], Version: stats.GetVersion(), Asked: asked}
 	if !c.options.NoLeases && answer.Found.GetPath() != "" {
-		c.note(name{string(dir.GetId()), child}, answer)
+		c.note(name{string(dir.GetId()), child}, answer, stats.GetDirectories())
 	}
 	return answer, nil
 }
 
 // note keeps what a server has found by a name, and asks for what would have saved the request.
-func (c *Cache) note(n name, answer Answer) {
+func (c *Cache) note(n name, answer Answer, riders []*api.Found) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.noteRiders(riders, answer)
 	if s := c.subtreeOver(answer.Found.GetPath(), 1); s != nil {
 		c.keep(s, n, answer)
 	} else if answer.Found.GetEntry().GetKind() == api.Kind_DIRECTORY {
@@ -214,7 +232,7 @@ func (c *Cache) noteDirectory(n name, answer Answer) {
 	case p == nil && len(c.byPath) >= maxKnown:
 		return
 	case p == nil:
-		p = &place{}
+		p = &place{path: path}
 		c.byPath[path] = p
 	case p.since == 0 && !p.asked && len(c.wanted) < api.MaxPlaces:
 		p.asked = true
@@ -261,6 +279,7 @@ func (c *Cache) drop(top string) {
 func (c *Cache) forget(path string, p *place) {
 	c.unlink(p)
 	delete(c.byPath, path)
+	c.held.Delete(p)
 	if p.subtree != nil {
 		p.subtree.ended = true
 	}

@@ -171,8 +171,9 @@ func (c *Cache) obey(ctx context.Context, notice *api.Notice, sent time.Time) {
 
 func (c *Cache) granted(path string) *place {
 	if c.byPath[path] == nil {
-		c.byPath[path] = &place{}
+		c.byPath[path] = &place{path: path}
 	}
+	c.held.ReplaceOrInsert(c.byPath[path])
 	return c.byPath[path]
 }
 
