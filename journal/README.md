@@ -189,6 +189,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [a-test-of-tasks-and-modes.md](a-test-of-tasks-and-modes.md): an independent test of tasks and modes
 - [testing-the-guard-on-deletes.md](testing-the-guard-on-deletes.md): an independent test of the guard on deletes
 - [testing-lost-locks.md](testing-lost-locks.md): an independent test of lost locks and dead mounts
+- [fewer-lookups.md](fewer-lookups.md): the requests of a thinly loaded mount, with and without `--allow-other`
 - [ghosts.md](ghosts.md): 4,000 mounts on one machine
 - [where-the-time-goes.md](where-the-time-goes.md): what an operation through 4,000 mounts waits for, and its limit
 - [announcements-tried.md](announcements-tried.md): announcing moves in place of leases on directories: measured, and not in this release
