@@ -192,12 +192,27 @@ func (f *fileCalls) openBody(ctx context.Context, n *node, b *storedBody) (*read
 	if err != nil {
 		return nil, err
 	}
+	if file.Size() > api.MaxInline {
+		file.Prefetch(f.table.directoriesAbove(n))
+	}
 	b.opened(file)
 	// A save's answer tells of the file just after it. Another client's save may have followed in the same version.
 	if s := sightOfFile(file); s.compareBytes(b.at) != 0 {
 		return file, f.files.advance(ctx, n, s)
 	}
 	return file, nil
+}
+
+// directoriesAbove returns the last that was seen of the directories in which n was found, innermost first.
+func (t *table) directoriesAbove(n *node) []*api.Entry {
+	const most = 16 // After moves by others, the parents may lead round in a circle.
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	var above []*api.Entry
+	for dir := t.nodes[n.parent]; dir != nil && len(above) < most; dir = t.nodes[dir.parent] {
+		above = append(above, dir.at.Entry)
+	}
+	return above
 }
 
 // openUnchanged opens n's file in the newest version, if that still has the bytes of a sight which has expired.

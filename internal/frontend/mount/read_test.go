@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -19,11 +20,13 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/lab/known"
+	"github.com/coppicefs/coppice/internal/server"
 )
 
 // TestHelperMapsAFile is the other process of the next test. For each byte of its input, it prints the last byte of its mapping.
@@ -380,4 +383,41 @@ func TestALockIsGrantedBesideAReaderThatKeepsItsVersion(t *testing.T) {
 	r.ok(flock(locker, unix.LOCK_SH))
 	r.reads(locker, "new")
 	r.reads(reader, "old")
+}
+
+// What is then fetched, and when, is in the client's TestMissesPayForPrefetches.
+func TestReadsInSeveralDirectoriesPrefetchTheOneAbove(t *testing.T) {
+	r := newRig(t, func(_ int, cfg *server.NodeConfig) {
+		cfg.Commit.Now = func() time.Time { return time.Now().Add(-15 * time.Second) } // So no file is fresh.
+	})
+	cache, err := client.OpenDiskCache(r.TempDir()+"/cache", 64<<20)
+	r.ok(err)
+	r.Cleanup(func() { cache.Close() })
+	var listings atomic.Int64
+	config := r.cluster.Config(r.cluster.Admin)
+	config.DiskCache = cache
+	config.DialOptions = []grpc.DialOption{grpc.WithChainStreamInterceptor(func(
+		ctx context.Context, desc *grpc.StreamDesc, cc *grpc.ClientConn, method string, next grpc.Streamer, o ...grpc.CallOption,
+	) (grpc.ClientStream, error) {
+		if method == api.Tree_List_FullMethodName {
+			listings.Add(1)
+		}
+		return next(ctx, desc, cc, method, o...)
+	})}
+	c, err := client.Dial(r.Context(), config)
+	r.ok(err)
+	r.Cleanup(func() { c.Close() })
+
+	const files = 6
+	path := func(i int) string { return fmt.Sprintf("/env/%d/lib.so", i) }
+	for i := range files {
+		r.replace(path(i), noise(100_000+i))
+	}
+	m := r.mount(Config{Client: c})
+	for i := range files {
+		if i == 3 {
+			r.await("the mount lists", func() bool { return listings.Load() > 0 })
+		}
+		r.shows(m.at(path(i)), noise(100_000+i))
+	}
 }

@@ -61,6 +61,8 @@ type body struct {
 	head   []*api.Part // These came with the open, and hold the first jumpBytes.
 	// narrowed, unless 0, is the end of a range that is wanted whole.
 	narrowed int64
+	// If misses are to prefetch, scopes has the file and then the directories above it.
+	scopes []scope
 
 	// For each referenced object that has none of its own, this has the ETag that its first range came with.
 	etags sync.Map

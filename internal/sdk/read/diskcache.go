@@ -41,6 +41,7 @@ const (
 type DiskCache struct {
 	ring    *diskring.Ring
 	path    string
+	size    int64
 	backlog *semaphore.Weighted
 }
 
@@ -55,7 +56,7 @@ func OpenDiskCache(path string, size int64) (*DiskCache, error) {
 		return nil, err
 	}
 	return &DiskCache{
-		ring: diskring.New(file, size, bytesPerSlot), path: path, backlog: semaphore.NewWeighted(maxBacklog),
+		ring: diskring.New(file, size, bytesPerSlot), path: path, size: size, backlog: semaphore.NewWeighted(maxBacklog),
 	}, nil
 }
 
@@ -134,6 +135,16 @@ func (c *DiskCache) mayHave(part *api.Part) bool {
 	return c != nil && part != nil && cacheable(part) && c.ring.Has(keyIn(part, int64(part.ObjectOffset/api.PieceSize)))
 }
 
+// mayHaveAll reports whether every piece that holds bytes of a cacheable part is here.
+func (c *DiskCache) mayHaveAll(part *api.Part) bool {
+	for at := uint64(0); at < part.Before+part.Size; at += api.PieceSize {
+		if !c.ring.Has(keyIn(part, int64((part.ObjectOffset+at)/api.PieceSize))) {
+			return false
+		}
+	}
+	return true
+}
+
 // get returns the checked range that a part names, if all of it is here.
 func (c *DiskCache) get(part *api.Part) ([]byte, bool) {
 	if !c.mayHave(part) {
@@ -187,17 +198,27 @@ func (c *DiskCache) put(part *api.Part, data, index []byte) {
 	}
 	go func() {
 		defer c.backlog.Release(weight)
-		if free, _, ok := diskring.Space(c.path); ok && free < leastFree {
-			return
-		}
-		var batch []diskring.Record
-		for _, r := range recordsOf(part, data, index) {
-			stored := diskring.Record{Key: r.key, Data: r.data}
-			if !hashed(part) {
-				stored.Trailer = r.checksum()
-			}
-			batch = append(batch, stored)
-		}
-		_ = c.ring.Put(batch...) // What is not written is a miss later.
+		c.write(part, data, index)
 	}()
+}
+
+// write adds the range of a cacheable part, and waits for the disk.
+func (c *DiskCache) write(part *api.Part, data, index []byte) {
+	if c.diskIsFull() {
+		return
+	}
+	var batch []diskring.Record
+	for _, r := range recordsOf(part, data, index) {
+		stored := diskring.Record{Key: r.key, Data: r.data}
+		if !hashed(part) {
+			stored.Trailer = r.checksum()
+		}
+		batch = append(batch, stored)
+	}
+	_ = c.ring.Put(batch...) // What is not written is a miss later.
+}
+
+func (c *DiskCache) diskIsFull() bool {
+	free, _, ok := diskring.Space(c.path)
+	return ok && free < leastFree
 }

@@ -210,11 +210,15 @@ func (b *body) bytesOf(g *segment, download func() ([]byte, error)) ([]byte, err
 // download returns the checked range that a part names, from the disk cache or the store.
 func (b *body) download(part *api.Part, r *room) ([]byte, error) {
 	cache := b.reader.Cache
+	b.reader.prefetcher.await(b.ctx, part)
 	if data, ok := cache.get(part); ok {
 		if part.Offset > 0 { // Many who open a large file want only its head.
 			b.learnAround(int64(part.Offset))
 		}
 		return data, nil
+	}
+	if r != nil && hashed(part) { // Only a fetch on demand has room.
+		b.reader.noteMiss(b.scopes)
 	}
 	data, index, err := b.fromStore(part, r)
 	if err != nil {

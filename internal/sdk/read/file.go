@@ -4,6 +4,7 @@
 //
 // A File reads one version, which it pins. Its body decides what to fetch ahead (body.go), within the memory of a
 // Pool that many files share (pool.go). Nothing is handed out before it has been checked (download.go).
+// For a mount, reads that have to wait also bring whole files and directories to the disk cache (prefetch.go).
 package read
 
 import (
@@ -29,6 +30,8 @@ type Reader struct {
 	Recent func(*api.Part) ([]byte, bool)
 
 	rotted sync.Map // This has the error of each imported object whose last sum was wrong, by its name and ETag.
+
+	prefetcher prefetcher
 }
 
 // File reads one file as it was at one version, whatever happens to it later. It is safe for concurrent use.
