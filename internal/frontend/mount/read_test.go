@@ -388,7 +388,9 @@ func TestALockIsGrantedBesideAReaderThatKeepsItsVersion(t *testing.T) {
 // What is then fetched, and when, is in the client's TestMissesPayForPrefetches.
 func TestReadsInSeveralDirectoriesPrefetchTheOneAbove(t *testing.T) {
 	r := newRig(t, func(_ int, cfg *server.NodeConfig) {
-		cfg.Commit.Now = func() time.Time { return time.Now().Add(-15 * time.Second) } // So no file is fresh.
+		// Every clock that dates a commit is behind, so no file is fresh.
+		cfg.Commit.Now = func() time.Time { return time.Now().Add(-15 * time.Second) }
+		cfg.StoreTime = nil
 	})
 	cache, err := client.OpenDiskCache(r.TempDir()+"/cache", 64<<20)
 	r.ok(err)
