@@ -31,6 +31,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [prior-art.md](prior-art.md): what was taken from ZFS, WAFL, Dolt, lakeFS, Icechunk and Hyder
 - [baseline.md](baseline.md): the first version that did the whole job, and its figures
 - [when-to-fold.md](when-to-fold.md): a checkpoint in every commit, or every few seconds
+- [cold-starts.md](cold-starts.md): a mount's waits for the store pay for fetching whole files and directories ahead
 - [cold-trees.md](cold-trees.md): packs on each server's disk, and insert buffers in small directories
 - [exact-versions.md](exact-versions.md): why a write waits for the next commit rather than disturb another
 - [costs.md](costs.md): what each operation costs, in blocks and bytes
