@@ -39,3 +39,4 @@ The count then never came back to the value that asks for a copy. It is now rais
 |---|---|---|
 | Six tests of `blockstore` read through its timeouts on the real clock, and CI runs that package at idle priority. | They run in simulated time. | Their bodies are unchanged. |
 | After a revocation or a renewal, two tests of `access` waited for the first server, and then asked any. | They wait for all. | Any server that has the commit must still answer by it. |
+| In `TestOneRoutineCollectionFreesAnyNumberOfChunks`, a failed PUT could land up to 60 s later, after its chunk's delete. | The collection begins once all have landed. With 50 times the errors, 16 runs of 40 failed before, and none after. | One collection must still free every chunk. |

@@ -15,6 +15,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/block"
 	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commit"
+	"github.com/coppicefs/coppice/internal/lab/fakestore"
 	"github.com/coppicefs/coppice/internal/storage/objstore"
 )
 
@@ -261,6 +262,7 @@ func (w *world) scatter(number uint64, chunks int) {
 func TestOneRoutineCollectionFreesAnyNumberOfChunks(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.scatter(w.fill(1, "/d"), *deadChunks)
+		time.Sleep(fakestore.Hostile().LandWithin) // A failed PUT could otherwise land after its chunk has been deleted.
 		w.age()
 		start := time.Now()
 		c := w.collect(Request{Routine: true})
