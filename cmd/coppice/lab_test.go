@@ -30,6 +30,9 @@ func TestMain(m *testing.M) {
 
 // shell runs a script in which $0 is coppice.
 func shell(t *testing.T, script string) *exec.Cmd {
+	if testing.Short() {
+		t.Skip("-short leaves out real servers")
+	}
 	cmd := exec.Command("sh", "-c", script, os.Args[0])
 	cmd.Env = append(os.Environ(), asProgram, "TMPDIR="+t.TempDir(), "COPPICE_SERVER=")
 	cmd.Stderr = t.Output()

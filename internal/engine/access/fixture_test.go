@@ -65,6 +65,9 @@ func newLabWith(t *testing.T, keys *access.Keys, options ...servertest.Option) l
 }
 
 func (l lab) checkLog() {
+	if l.cluster == nil { // It was never started.
+		return
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.log.Len() == 0 {

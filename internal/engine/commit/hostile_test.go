@@ -32,6 +32,9 @@ var (
 //
 //	go test ./internal/engine/commit -run TestHostileWrites -hostile-seed 1000 -hostile-for 30m -timeout 1h
 func TestHostileWrites(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short leaves out long tests")
+	}
 	began := time.Now()
 	for seed := *hostileSeed; seed < *hostileSeed+3 || time.Since(began) < *hostileFor; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

@@ -198,6 +198,9 @@ func (tr tree) read(name string) []byte {
 
 // unpack puts an archive's objects in a new store, and starts a blank server on one prefix of that.
 func unpack(t *testing.T, format int, prefix string) tree {
+	if testing.Short() {
+		t.Skip("-short leaves out real servers")
+	}
 	return unpackAs(t, "format", format, prefix)
 }
 

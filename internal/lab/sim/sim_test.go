@@ -43,6 +43,14 @@ const (
 	passed = "passed: "
 )
 
+// usualCount is how many ordinary schedules run unless -schedules is given. The other kinds run a share of that.
+func usualCount() uint64 {
+	if testing.Short() {
+		return defaultSchedules / 10
+	}
+	return defaultSchedules
+}
+
 // TestSeed runs schedules one after another in this process, as far as the first that fails.
 func TestSeed(t *testing.T) {
 	namespace.Format.Fanout = *fanout
@@ -64,7 +72,7 @@ func TestSeed(t *testing.T) {
 // That is cheaper than threads, and a panic or a hang then costs one schedule.
 func TestSchedules(t *testing.T) {
 	c := &campaign{limit: *maxFailures, failure: func(seed uint64, output []byte) { report(t, seed, fmt.Sprint("-fanout ", *fanout), output) }}
-	c.run(t, cmp.Or(*schedules, defaultSchedules))
+	c.run(t, cmp.Or(*schedules, usualCount()))
 	t.Log(c.summary())
 	if whole := c.reached["failover, checkpoint and collection"]; c.passed >= 100 && whole < c.passed/2 {
 		t.Errorf("only %d of %d schedules saw a failover, a checkpoint and a collection", whole, c.passed)
@@ -75,14 +83,14 @@ func TestSchedules(t *testing.T) {
 func TestSmallNodes(t *testing.T) {
 	const fanout = 4
 	c := &campaign{fanout: fanout, limit: *maxFailures, failure: func(seed uint64, output []byte) { report(t, seed, fmt.Sprint("-fanout ", fanout), output) }}
-	c.run(t, cmp.Or(*schedules, defaultSchedules*2/5))
+	c.run(t, cmp.Or(*schedules, usualCount()*2/5))
 	t.Log(c.summary())
 }
 
 // A full bucket, a thin link, lost packs and short deadlines, with shrunken limits, and with Writers, appends and locks.
 func TestHarshSchedules(t *testing.T) {
 	c := &campaign{harsh: true, limit: *maxFailures, failure: func(seed uint64, output []byte) { report(t, seed, "-harsh", output) }}
-	c.run(t, cmp.Or(*schedules, defaultSchedules*2/3))
+	c.run(t, cmp.Or(*schedules, usualCount()*2/3))
 	t.Log(c.summary())
 	for _, what := range []string{
 		"saves", "saves of jobs", "saves to the trash", "appends acknowledged", "appends refused", "appends unknown",
@@ -96,7 +104,7 @@ func TestHarshSchedules(t *testing.T) {
 
 // Writes are answered before the bucket has them. Half of the ordinary schedules end with the loss of the register.
 func TestReplicatedSchedules(t *testing.T) {
-	for harsh, count := range map[bool]uint64{false: defaultSchedules / 2, true: defaultSchedules / 5} {
+	for harsh, count := range map[bool]uint64{false: usualCount() / 2, true: usualCount() / 5} {
 		flags := fmt.Sprint("-ack replicated -harsh=", harsh)
 		c := &campaign{harsh: harsh, ack: api.AckReplicated, limit: *maxFailures}
 		c.failure = func(seed uint64, output []byte) { report(t, seed, flags, output) }

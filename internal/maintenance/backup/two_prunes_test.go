@@ -45,6 +45,9 @@ func (s heldUp) List(ctx context.Context, prefix, after string) iter.Seq2[objsto
 
 // A prune is held up at each of its reads in turn, while another deletes backups that it would keep.
 func TestAPruneThatAnotherOvertakesReportsNoDamage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short leaves out long tests")
+	}
 	for _, backsUp := range []bool{false, true} {
 		for step, reached := int64(1), true; reached; step++ {
 			reached = false

@@ -32,6 +32,9 @@ var (
 // Each round keeps a tree busy, loses or damages one object of its metadata whose second copy is due, and kills every
 // server in the middle of writes. Sometimes the register is lost too.
 func TestOneLostObjectLosesNoWrite(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short leaves out long tests")
+	}
 	t.Run("stored", func(t *testing.T) { loseObjects(t, false) })
 	t.Run("replicated", func(t *testing.T) { loseObjects(t, true) })
 }

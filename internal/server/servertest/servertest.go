@@ -88,6 +88,9 @@ func StartOn(t testing.TB, faults fakestore.Faults, n int, options ...Option) *C
 // StartBlank is StartOn, but makes no tree.
 func StartBlank(t testing.TB, faults fakestore.Faults, n int, options ...Option) *Cluster {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("-short leaves out real servers")
+	}
 	c := &Cluster{Store: fakestoretest.Start(t, faults), t: t}
 	t.Cleanup(c.ports.Release)
 	var listeners []net.Listener
