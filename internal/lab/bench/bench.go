@@ -167,6 +167,9 @@ func (r *run) offer(ctx context.Context) error {
 			workers[i] = r.workload.Worker(i, p.client(i))
 		}
 	}
+	if r.Workload == "cold" {
+		r.fillDisks(ctx, workers, p[0].Shallow())
+	}
 	g := newGauges(ctx, r.target, r.workload.Root(), p[0].Shallow())
 	defer g.close()
 	g.frontends = f

@@ -33,7 +33,7 @@ const (
 	// loadHeap is the load's memory for each operation a second, which lets it collect garbage
 	// about once a minute. Scanning every worker's stack holds them all up, and is charged to the cluster.
 	loadHeap = 96 << 10
-	// coldWarmUp lets what was just loaded become visible in the store, as an old tree is.
+	// coldWarmUp lets the servers' caches and checkpoints settle at the full rate.
 	coldWarmUp = 20 * time.Second
 	// leastEntryBytes is a floor on what one of cold's entries takes in a cache: its name and its object's key alone are longer.
 	leastEntryBytes = 64
@@ -46,7 +46,7 @@ const help = `Measure a cluster under a seeded workload, check every answer, and
   lookups  the same, with 90% reads
   bigdir   creates of random names in one directory of 2 million entries
   cold     lookups and creates spread evenly over 50 million entries, 20 times a server's
-           cache; the servers read their disks past the kernel's cache
+           cache; the servers' disks are filled and timed first, and read past the kernel's cache
   moves    moves of directories, some of them crossing
   writes   lab, with 90% writes
   history  lab, while 20 more analysts list runs in versions up to 15 s old

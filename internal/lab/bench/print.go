@@ -41,6 +41,9 @@ func (r *Report) String() string {
 	if r.DiskReadsPerS > 0 {
 		line("disks", "%.0f reads/s", r.DiskReadsPerS)
 	}
+	if r.DiskLimitPerS > 0 {
+		line("", "with no other load, the disks gave %.0f such reads a second", r.DiskLimitPerS)
+	}
 	if r.StorePutsPerS != nil {
 		line("store", "%.1f PUT/s (%.1f of metadata), %.1f GET/s, %.0f bytes of metadata a write; it holds %.0f MiB",
 			*r.StorePutsPerS, *r.MetadataPutsPerS, *r.StoreGetsPerS, *r.StoreBytesPerWrite, mib(*r.BucketBytes))

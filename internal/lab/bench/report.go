@@ -67,7 +67,8 @@ type Report struct {
 	Collections     int     `json:"collections"`
 	BlockReadsPerOp float64 `json:"block_reads_per_op"`
 	DiskReadsPerS   float64 `json:"disk_reads_per_s"`
-	CPUUSPerOp      float64 `json:"cpu_us_per_op"` // of all servers together
+	DiskLimitPerS   float64 `json:"disk_limit_per_s,omitempty"` // The idle disks gave so many reads, just before cold.
+	CPUUSPerOp      float64 `json:"cpu_us_per_op"`              // of all servers together
 	LoadCPUUSPerOp  float64 `json:"load_cpu_us_per_op"`
 	ServerRSSMiB    float64 `json:"server_rss_mib"` // the most that any one had
 
