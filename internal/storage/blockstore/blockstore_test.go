@@ -15,7 +15,7 @@ import (
 func plain(data string) (any, int, error) { return data, 0, nil }
 
 // stocked returns a block store with nothing in memory, and n blocks of this size in its store.
-func stocked(t *testing.T, cacheBytes int64, n, size int) (*Store, []*block.Ref) {
+func stocked(t testing.TB, cacheBytes int64, n, size int) (*Store, []*block.Ref) {
 	store := objstore.NewMemory()
 	d := New(t.Context(), Config{Layout: "tree", Store: store, Bulk: store, CacheBytes: cacheBytes})
 	w := block.NewWriter(block.PackID{Number: 2, Kind: block.Nodes}, func(id block.PackID, pack []byte) {

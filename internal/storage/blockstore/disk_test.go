@@ -3,6 +3,7 @@ package blockstore
 import (
 	"context"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"syscall"
@@ -217,6 +218,30 @@ func TestAScanDoesNotFlushTheDisk(t *testing.T) {
 		}
 		if held := k.List(); len(held) != 1 || held[hot[0].Pack] == 0 {
 			t.Errorf("the disk has %v", held)
+		}
+	})
+}
+
+// BenchmarkColdLookup loads a small node and two of its children from the disk, on many goroutines.
+func BenchmarkColdLookup(b *testing.B) {
+	d, refs := stocked(b, 1, 200_000, 600)
+	d.Disk = diskcache.New(diskcache.Directory{Path: b.TempDir()}, 0)
+	for _, ref := range refs {
+		if !d.Disk.Has(ref.Pack) {
+			d.copyToDisk(b.Context(), ref.Pack)
+		}
+	}
+	b.SetParallelism(16)
+	b.ReportAllocs()
+	b.ResetTimer()
+	b.RunParallel(func(pb *testing.PB) {
+		source := d.Source(b.Context())
+		for pb.Next() {
+			for _, ref := range slices.Backward(refs[rand.IntN(len(refs)-3):][:3]) {
+				if _, err := source.Load(ref, plain); err != nil {
+					b.Error(err)
+				}
+			}
 		}
 	})
 }
