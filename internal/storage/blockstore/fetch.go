@@ -61,22 +61,15 @@ func (d *Store) land(key flightKey, c *cached, err error) {
 	close(f.done)
 }
 
-// takeOff begins a flight, and ends it if the block is nearby. The disk has a short timeout of its own,
-// so the caller can wait for that. Only a search of the store needs a goroutine, which outlasts the caller.
-func (d *Store) takeOff(key flightKey, ref *block.Ref, decode block.Decoder) {
-	// Most blocks have never been moved, so the catalog is not asked yet.
-	data, ok := d.readNearby(placed{ref, ref.Pack, ref.Offset})
-	if !ok {
-		go d.fly(key, ref, decode)
-		return
-	}
-	c, err := d.decodeAndCache(ref, data, decode, true)
-	d.land(key, c, err)
-}
-
 // fly searches until it has an answer, or no bytes come. If they come slowly, one connection may be to blame.
 // So it then begins afresh, with the peers, and allows twice the time, in case all are slow.
 func (d *Store) fly(key flightKey, ref *block.Ref, decode block.Decoder) {
+	// Most blocks have never been moved, so the catalog is not asked yet.
+	if data, ok := d.readNearby(placed{ref, ref.Pack, ref.Offset}); ok {
+		c, err := d.decodeAndCache(ref, data, decode, true)
+		d.land(key, c, err)
+		return
+	}
 	data, ended, err := d.fetchWithin(firstFetchTime, ref, key.urgent)
 	for limit := 2 * firstFetchTime; err != nil && errors.Is(ended, errSlow); limit *= 2 {
 		data, ended, err = d.fetchWithin(limit, ref, true)

@@ -76,7 +76,7 @@ func (s *source) await(ref *block.Ref, decode block.Decoder) (*cached, error) {
 		}
 		f, mine := d.join(key)
 		if mine {
-			d.takeOff(key, ref, decode)
+			go d.fly(key, ref, decode)
 		}
 		select {
 		case <-f.done:
