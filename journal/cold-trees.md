@@ -79,3 +79,33 @@ Such a burst is also far more than the disk's 256 slots, which would explain the
 **The roofline is the disk.** An operation makes 0.55 to 0.8 direct reads, of about 20 KiB for a small node with its children. `fio` gets 50,000 of those a second from the one disk that our three servers share,
 and 114,000 of 4 KiB. So that machine cannot pass 60,000 to 90,000, and at 170 to 260 µs an operation in the servers its cores end at about the same place.
 [The release's figures](figures-of-this-release.md) have the last run at full size.
+
+## The benchmark measured its own start
+
+The p99s of seconds above were a backlog. After loading, a server's disk had 0.7 GB of the 3.2 that it needed, and the rest came in the 20 s of warm-up, while the open loop fell up to 12.5 s behind.
+With filled disks b2cf8374 held 22,000 a second at full size, in one run, with p99s of 145 and 54 ms. At 30,000 it was at the disk's ceiling of 31,000 reads a second.
+
+So `cold` now begins with 96 workers that each wait for their answer, until fewer than 2 operations in 100 make a server read the store. They write too, since the newest packs leave a server's memory only when others come.
+The benchmark then reads the servers' packs at random for 3 s, and reports what the disks gave as `disk_limit_per_s`.
+
+`coppice bench cold --entries 4000000 --rate 10000 --workers 3000 --duration 15s`, all on 4 cores of a busy machine. The full size has not been run again.
+
+| | write p99, ms | read p99, ms | servers' µs an operation | disk reads a second; the disk's limit |
+|---|---|---|---|---|
+| not filled, once, while the machine was busiest | fell behind | fell behind | 306 | 6,000 |
+| filled, which took about 15 s | 117; 172; 108 | 69; 131; 63 | 290; 288; 283 | 6,000; 27,000 to 29,000 |
+| and the disk is read on the caller's goroutine (94b0ae74) | 297; 132; 256 | 115; 75; 369 | 296; 291; 288 | 6,000; 29,000 to 30,000 |
+
+## What did not make a cold lookup cheaper
+
+At b2cf8374 a cold lookup took 201 µs with the cores full: 43 to open and read, 14 to expand and hash, 18 to decode, 29 for ids and the session, and 97 in goroutines, timers, locks and the collector.
+
+| change | by itself | verdict |
+|---|---|---|
+| One goroutine for a block from the disk, not two (94b0ae74) | `BenchmarkColdLookup` fell from 22.5, 22.8 and 23.7 µs to 17.8, 18.2 and 17.3. Whole servers gained nothing, as the table above shows. | Removed. |
+| Opening a pack with `O_NONBLOCK`, which spares Go's calls of `fcntl` | 17.9, 18.6 and 16.8 µs, after the row above. | No gain. |
+| No goroutine, no timer, a reused buffer, and a wait for a slot | In a prototype, lookups alone fell from 220 to 130 µs. | Not taken. A disk that hangs would hold 256 lookups for good. And waiting for a saturated disk, in place of asking the store, cut lookups at full size from 23,000 a second to 12,900. |
+| Searching nodes in place, and caching them encoded | 3% each, in that prototype. | Not taken. |
+| Reading 8 KiB before a small node, not 16 | A third fewer bytes, and 8% more reads. | Not taken. |
+
+A lookup still makes 1.8 to 2.4 reads of the disk. One read would need all directories of directories in memory, which is about 0.9 bytes an entry. That has not been built.
