@@ -38,7 +38,7 @@ type browsePage struct {
 // browse shows one entry. A directory's pages all come from the version of the
 // first, which is the cursor, and each costs the same however far in it is.
 func browse(v *visit) error {
-	info, err := v.parseView(cmp.Or(v.query.Get("cursor"), v.query.Get("at"))).Stat(v.ctx, v.path())
+	info, err := v.stat(v.parseView(cmp.Or(v.query.Get("cursor"), v.query.Get("at"))))
 	if err != nil {
 		return err
 	}
@@ -148,6 +148,7 @@ func download(v *visit) error {
 
 // attachment returns the Content-Disposition of a download. Browsers would undo what looks like an escape in a plain name.
 func attachment(name string) string {
+	name = strings.ToValidUTF8(name, "_") // A browser would drop the whole name.
 	if strings.ContainsAny(name, "%=") {
 		return "attachment; filename*=utf-8''" + strings.ReplaceAll(url.QueryEscape(name), "+", "%20")
 	}

@@ -2,8 +2,10 @@ package console
 
 import (
 	"errors"
+	"net/http"
 	"path"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 )
 
@@ -21,6 +23,40 @@ type reviewPage struct {
 	From       client.Info // of a restore: what will come back
 	Unfinished string      // This is the first file of that which may be only a part.
 	Changes    diffPage
+}
+
+// isGuarded reports whether a page is that of such a change.
+func isGuarded(page string) bool { return page == "delete" || page == "restore" }
+
+// refusal is the page that tells of a guard which has held. It has an address of its own, since a browser cannot
+// go back to the answer to a form.
+type refusal struct {
+	address string
+	page    failurePage
+}
+
+func (v *visit) refusalAddress(change string) string {
+	return link("refused", "of", change, "path", v.path(), "at", v.query.Get("at"), "seen", v.query.Get("seen"))
+}
+
+func (v *visit) refuse(page failurePage) {
+	address := v.refusalAddress(page.Change)
+	v.session.refusal.Store(&refusal{address, page})
+	http.Redirect(v.w, v.r, v.session.home+address, http.StatusSeeOther)
+}
+
+// refused shows the session's last refusal. For an earlier one, it has the person look again.
+func refused(v *visit) error {
+	change, last := v.query.Get("of"), v.session.refusal.Load()
+	switch {
+	case !isGuarded(change):
+		return api.Errorf(client.ErrInvalid, "", "only a delete or a restore is refused here")
+	case last != nil && last.address == v.refusalAddress(change):
+		write(v.w, http.StatusConflict, "failure", v.frame("failure", last.page))
+	default:
+		http.Redirect(v.w, v.r, v.session.home+link(change, "path", v.path(), "at", v.query.Get("at")), http.StatusSeeOther)
+	}
+	return nil
 }
 
 func review(v *visit) (page reviewPage, err error) {
@@ -60,7 +96,7 @@ func reviewRestore(v *visit) error {
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return err
 	}
-	if page.From, err = v.view().Stat(v.ctx, v.path()); err != nil {
+	if page.From, err = v.stat(v.view()); err != nil {
 		return err
 	}
 	for found, err := range v.client.At(page.From.Version).UnfinishedFiles(v.ctx, v.path()) {

@@ -71,6 +71,7 @@ func New(cfg Config) *Console {
 	post("delete", connected(commitDelete))
 	get("restore", connected(reviewRestore))
 	post("restore", connected(commitRestore))
+	get("refused", refused)
 	get("versions", connected(versions))
 	post("name-version", connected(nameVersion))
 	post("release-version", connected(releaseVersion))

@@ -181,6 +181,8 @@ func TestASessionHasItsTokensRightsAndNoMore(t *testing.T) {
 	s.put("/brain/gone/secret", "x")
 	s.must(s.tree.RemoveAll(t.Context(), "/brain/gone", client.Guarded{Force: true}))
 	seen := s.put("/liver/a", "x")
+	s.must(s.tree.NameDirectory(t.Context(), "secret", "/brain", 0))
+	s.must(s.tree.NameVersion(t.Context(), "secret-whole", 0))
 	token, err := admin.Of(s.tree).CreateToken(t.Context(), "liver", admin.TokenOptions{Grants: []*admin.Grant{{Path: "/liver", Read: true}}})
 	if err != nil {
 		t.Fatal(err)
@@ -193,13 +195,14 @@ func TestASessionHasItsTokensRightsAndNoMore(t *testing.T) {
 	u := s.signIn(token.Bearer(), 200)
 	for target, status := range map[string]int{
 		"/": 200, "/browse?path=/liver": 200, "/space?path=/liver": 200, "/trash": 200, "/download?path=/liver/a": 200,
-		"/browse": 200, "/space": 200, "/diff?from=1": 200,
-		"/browse?path=/": 403, "/browse?path=/brain": 403, "/space?path=/": 403, "/diff?from=1&path=/": 403, "/versions": 403, "/delete?path=/brain": 403,
+		"/browse": 200, "/space": 200, "/diff?from=1": 200, "/versions": 200,
+		"/browse?path=/": 403, "/browse?path=/brain": 403, "/space?path=/": 403, "/diff?from=1&path=/": 403, "/delete?path=/brain": 403,
 	} {
 		if page := u.get(target, status); strings.Contains(page, "secret") || strings.Contains(page, "gone") || strings.Contains(page, token.GetSecret()) {
 			t.Errorf("%s tells too much:\n%s", target, page)
 		}
 	}
+	u.post("/name-version?path=/liver", http.StatusForbidden, "name", "mine")
 	u.get("/download?path=/brain/secret", http.StatusForbidden)
 	u.post(link("/delete", "path", "/liver/a", "seen", seen), http.StatusForbidden)
 

@@ -25,13 +25,24 @@ var functions = template.FuncMap{
 	"microMs": func(us uint64) string { return fmt.Sprintf("%.0f ms", float64(us)/1000) },
 }
 
+const zeroWidthNonJoiner, zeroWidthJoiner, fullWidthSpace = '\u200c', '\u200d', '\u3000'
+
 // show spells out, as Go would, whatever in a name would be acted on and not seen:
 // controls, marks that reverse the text, and bytes that are not UTF-8.
 func show(name string) string {
-	if utf8.ValidString(name) && !strings.ContainsFunc(name, func(r rune) bool { return !strconv.IsPrint(r) }) {
-		return name
+	if !utf8.ValidString(name) {
+		return strconv.Quote(name)
 	}
-	return strconv.Quote(name)
+	var last rune
+	for _, r := range name {
+		// Persian, Indic scripts and emoji are spelt with joiners. After ASCII, one could only make two names look alike.
+		joins := (r == zeroWidthNonJoiner || r == zeroWidthJoiner) && last >= utf8.RuneSelf && strconv.IsPrint(last)
+		if !strconv.IsPrint(r) && r != fullWidthSpace && !joins {
+			return strconv.Quote(name)
+		}
+		last = r
+	}
+	return name
 }
 
 // link makes a URL of a page and pairs of names and values. Empty values are left out.

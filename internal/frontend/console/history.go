@@ -26,19 +26,38 @@ type diffPage struct {
 type diffForm struct {
 	From, To string
 	Changes  *diffPage // nil until there are versions to compare
+	For      string    // This is the page of a change that was refused, to which the person may go back.
 }
 
 func diff(v *visit) error {
 	form := diffForm{From: v.query.Get("from"), To: v.query.Get("to")}
+	if change := v.query.Get("for"); isGuarded(change) {
+		form.For = change
+	}
 	if form.From != "" {
 		skip, _ := strconv.Atoi(v.query.Get("skip")) // none is 0
-		page, err := compare(v, v.parseView(form.From), v.parseView(form.To), max(skip, 0))
+		from, to := v.parseView(form.From), v.parseView(form.To)
+		page, err := compare(v, from, to, max(skip, 0))
+		if errors.Is(err, client.ErrExpired) && v.descendToNames(form.From, form.To) {
+			page, err = compare(v, from, to, max(skip, 0))
+		}
 		if err != nil {
 			return err
 		}
 		form.Changes = &page
 	}
 	return v.render("diff", form)
+}
+
+// descendToNames takes the visit down to the directory that some names keep, and reports whether there is one beneath it.
+func (v *visit) descendToNames(asked ...string) (descended bool) {
+	for _, name := range v.namesBeside() {
+		if slices.Contains(asked, name.GetName()) && api.Within(name.GetPath(), v.path()) {
+			v.query.Set("path", name.GetPath())
+			descended = true
+		}
+	}
+	return descended
 }
 
 func compare(v *visit, from, to client.View, skip int) (page diffPage, _ error) {
@@ -104,21 +123,23 @@ func newest[T row](v *visit, name string, rows iter.Seq2[T, error], text func(T)
 }
 
 func versions(v *visit) error {
-	return newest(v, "versions", v.client.Versions(v.ctx), (*client.NamedVersion).GetName)
+	return newest(v, "versions", v.client.ReadableVersions(v.ctx), (*client.NamedVersion).GetName)
 }
 
+// nameVersion names the directory that was typed, or else the visited one.
 func nameVersion(v *visit) (err error) {
+	dir := cmp.Or(withoutLastSlash(v.r.PostFormValue("path")), v.path())
 	name, version := v.r.PostFormValue("name"), uint64(0)
 	if at := v.r.PostFormValue("at"); at != "" {
 		version, err = v.parseView(at).Version(v.ctx)
 	}
 	if err == nil {
-		_, err = v.client.NameVersion(v.ctx, name, version)
+		_, err = v.client.NameDirectory(v.ctx, name, dir, version)
 	}
 	if err != nil {
 		return err
 	}
-	return v.done("versions", "%s is kept until it is released.", show(name))
+	return v.done("versions", "%s is kept until it is released. It has all that is in %s.", show(name), show(dir))
 }
 
 // releaseVersion is refused if the name has been given to another version or directory since the page showed it.
@@ -133,93 +154,4 @@ func releaseVersion(v *visit) error {
 		return err
 	}
 	return v.done("versions", "%s is released.", show(name))
-}
-
-func trash(v *visit) error {
-	filter := v.query.Get("filter")
-	holders, err := holdersOf(v, withoutLastSlash(filter))
-	if err != nil {
-		return err
-	}
-	return newest(v, "trash", v.client.ListTrash(v.ctx, client.TrashOptions{NewestFirst: true}), func(item *client.TrashItem) string {
-		if holders[item.GetId()] {
-			return filter
-		}
-		return item.GetPath()
-	})
-}
-
-// holdersOf returns the ids of the directories that have taken a path to the trash with them.
-func holdersOf(v *visit, path string) (map[string]bool, error) {
-	holders, scanned := map[string]bool{}, 0
-	if path == "/" || api.CheckPath(path) != nil {
-		return holders, nil
-	}
-	for item, err := range v.client.ListTrash(v.ctx, client.TrashOptions{Path: path, Holders: true, NewestFirst: true}) {
-		scanned++
-		if errors.Is(err, client.ErrDenied) || scanned > maxScan { // The filter may be only the start of a name.
-			break
-		}
-		if err != nil {
-			return nil, err
-		}
-		if item.GetEntry() != nil && !api.Within(item.GetPath(), path) {
-			holders[item.GetId()] = true
-		}
-	}
-	return holders, nil
-}
-
-func restoreTrash(v *visit) error {
-	to := v.r.PostFormValue("to")
-	restored, err := v.client.RestoreItem(v.ctx, v.query.Get("id"), to)
-	if err != nil {
-		return err
-	}
-	to = cmp.Or(withoutLastSlash(to), v.path())
-	notice := "%s is back from the trash."
-	if len(restored.Shut) > 0 {
-		notice += " It is now open only to its owner, since its former directory may have been private."
-	}
-	// A directory that went with files in it went whole. Whatever else the trash has from there was deleted earlier.
-	if back, _ := v.client.Stat(v.ctx, to); back.GetFiles() == 0 && leftBeneath(v) {
-		notice += " Other items from beneath it are still there: rm -rf on a mount, or a delete through S3, leaves one for each file." +
-			" 'coppice trash restore PATH' brings back all of one removal."
-	}
-	if hasNewerItems(v) {
-		notice += " Newer items from there stay in the trash. If a file was being written when it was deleted, they have its last bytes."
-	}
-	return v.done(link("browse", "path", to), notice, show(to))
-}
-
-// hasNewerItems reports whether the trash has something from the visited path that came after the visited item.
-func hasNewerItems(v *visit) bool {
-	for item, err := range v.client.ListTrash(v.ctx, client.TrashOptions{Path: v.path(), After: v.query.Get("id")}) {
-		if err == nil && item.GetEntry() != nil {
-			return true
-		}
-	}
-	return false
-}
-
-// leftBeneath reports whether the trash has something that was beneath the visited path.
-func leftBeneath(v *visit) bool {
-	scanned := 0
-	for item, err := range v.client.ListTrash(v.ctx, client.TrashOptions{Path: v.path(), NewestFirst: true}) {
-		scanned++
-		if err != nil || scanned > pageRows {
-			break
-		}
-		if item.GetPath() != v.path() {
-			return true
-		}
-	}
-	return false
-}
-
-func discardTrash(v *visit) error {
-	if _, err := v.client.EmptyTrash(v.ctx, v.query.Get("id")); err != nil {
-		return err
-	}
-	return v.done("trash", "%s is gone from the trash.", show(v.path()))
 }

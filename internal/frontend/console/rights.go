@@ -22,6 +22,11 @@ func (r rights) Read(p string) bool   { return r.allow(p, (*admin.Grant).GetRead
 func (r rights) Write(p string) bool  { return r.allow(p, (*admin.Grant).GetWrite) }
 func (r rights) Delete(p string) bool { return r.allow(p, (*admin.Grant).GetDelete) }
 
+// WriteSomewhere reports whether there is any directory to name.
+func (r rights) WriteSomewhere() bool {
+	return slices.ContainsFunc(r, func(g *admin.Grant) bool { return r.Write(g.GetPath()) })
+}
+
 // Discard is for an item of the trash that was at a path. Like Remove, it takes a right on the directory above.
 func (r rights) Discard(p string) bool { return r.allow(path.Dir(p), (*admin.Grant).GetAdmin) }
 

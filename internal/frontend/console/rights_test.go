@@ -31,6 +31,8 @@ func (s *site) project() (token string, old uint64) {
 func TestAProjectsTokenIsOfferedNothingThatIsDenied(t *testing.T) {
 	s := newSite(t, 1)
 	token, old := s.project()
+	s.must(s.tree.NameDirectory(t.Context(), "own", "/projects/liver/run", old))
+	s.must(s.tree.NameDirectory(t.Context(), "shared", "/reference", old))
 	u := s.signIn(token, http.StatusOK)
 	u.get("/browse", http.StatusOK)                                     // The overview does not wait long to learn the token's rights.
 	newest := regexp.MustCompile(`<a [^>]*>(Go to the newest|Cancel)<`) // A path need not exist any more.
@@ -48,7 +50,8 @@ func TestAProjectsTokenIsOfferedNothingThatIsDenied(t *testing.T) {
 	}
 	for action, want := range map[string]bool{
 		"restore-trash": true, "liver%2Fnotes&seen": true, "liver%2Frun&seen": true,
-		"discard-trash": false, "reference": false, "liver&": false, "-version": false,
+		"name-version?path=%2Fprojects%2Fliver ": true, "name=own&": true,
+		"discard-trash": false, "reference": false, "liver&": false, "name-version?path=%2F ": false, "name=shared&": false,
 	} {
 		if strings.Contains(offered, action) != want {
 			t.Errorf("%q should be offered: %v, but the forms are %s", action, want, offered)
@@ -58,10 +61,11 @@ func TestAProjectsTokenIsOfferedNothingThatIsDenied(t *testing.T) {
 
 func TestARestoreFromTheTrashSaysWhatItLeftThere(t *testing.T) {
 	s := newSite(t, 1)
-	s.put("/run/result", "months of work")
-	for _, path := range []string{"/run/result", "/run"} { // This is what rm -rf does on a mount.
-		s.must(s.tree.Remove(t.Context(), path, client.RemoveOptions{}))
-	}
+	token, _ := s.project()
+	s.put("/projects/liver/rerun/result", "months of work")
+	// The file and its directory are two removals, since two tokens make them.
+	s.signIn(token, http.StatusOK).post(link("/delete", "path", "/projects/liver/rerun/result", "seen", s.tree.Seen()), http.StatusOK)
+	s.must(s.tree.Remove(t.Context(), "/projects/liver/rerun", client.RemoveOptions{}))
 	u := s.signIn(s.cluster.Admin, http.StatusOK)
 	for _, left := range []bool{true, false} {
 		newest := find(u.get("/trash", http.StatusOK), `action="(restore-trash.*?)"`)[0]

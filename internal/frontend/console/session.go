@@ -29,8 +29,9 @@ type session struct {
 	home      string // the path that its pages are under
 	config    client.Config
 	expiry    *time.Timer
-	notice    atomic.Pointer[string] // for the next page
-	grants    atomic.Pointer[rights] // This is set with the client. A token's rights never change.
+	notice    atomic.Pointer[string]  // for the next page
+	refusal   atomic.Pointer[refusal] // This is the last change that a guard has stopped.
+	grants    atomic.Pointer[rights]  // This is set with the client. A token's rights never change.
 
 	mu     sync.Mutex
 	client *client.Client // nil until a page needs one: the cluster's health is shown without

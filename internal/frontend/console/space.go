@@ -49,7 +49,7 @@ type mapper struct {
 }
 
 func space(v *visit) error {
-	info, err := v.view().Stat(v.ctx, v.path())
+	info, err := v.stat(v.view())
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -72,6 +73,31 @@ func (v *visit) parseView(text string) client.View {
 
 func (v *visit) view() client.View { return v.parseView(v.query.Get("at")) }
 
+// stat looks up the visited path. On the way to the directory that a name keeps, a lookup gives totals of 0 and a version
+// that may have more than the name. That is refused here, as a listing is.
+func (v *visit) stat(view client.View) (client.Info, error) {
+	info, err := view.Stat(v.ctx, v.path())
+	if err == nil && v.query.Get("at") != "" && info.IsDir() && info.Files+info.Directories == 0 {
+		_, err = view.Usage(v.ctx, v.path())
+	}
+	return info, err
+}
+
+// namesBeside returns the names of the visited versions that do not keep the visited path.
+// It serves to make sense of a refusal, which stands as it is if the names cannot be had.
+func (v *visit) namesBeside() (names []*client.NamedVersion) {
+	asked := []string{v.query.Get("at"), v.query.Get("from"), v.query.Get("to")}
+	for name, err := range v.client.ReadableVersions(v.ctx) {
+		if err != nil || api.Within(v.path(), name.GetPath()) {
+			continue
+		}
+		if slices.Contains(asked, name.GetName()) || slices.Contains(asked, strconv.FormatUint(name.GetVersion(), 10)) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // version reads a parameter that must be the number of a version.
 func (v *visit) version(name string) (uint64, error) {
 	n, err := strconv.ParseUint(v.query.Get(name), 10, 64)
@@ -114,9 +140,10 @@ func write(w http.ResponseWriter, status int, name string, data any) {
 
 type failurePage struct {
 	Title, Detail string
-	Hint, Back    string         // These say what to try next, and on which page.
-	Grants        []*admin.Grant // after a denial: where the token may go
-	Seen, Again   string         // after a guard has held: its version, and the way to look again
+	Hint, Back    string                 // These say what to try next, and on which page.
+	Grants        []*admin.Grant         // after a denial: where the token may go
+	Seen, Change  string                 // after a guard has held: its version, and the page on which to look again
+	Names         []*client.NamedVersion // These keep other paths of a version that does not have the visited one.
 }
 
 var failures = map[api.Code]struct {
@@ -144,16 +171,22 @@ func statusOf(err error) int {
 }
 
 func (v *visit) fail(err error) {
-	code := api.CodeOf(err)
+	code, name := api.CodeOf(err), path.Base(v.r.URL.Path)
 	page := failurePage{Title: cmp.Or(failures[code].title, "Something went wrong"), Detail: err.Error()}
 	switch {
 	case code == client.ErrDenied && v.client != nil:
 		token, _ := v.client.Whoami(v.ctx) // it fails if the token has ended
 		page.Grants = token.GetGrants()
-	case (code == client.ErrConflict || code == client.ErrExists) && v.query.Has("seen"):
-		page.Seen, page.Again = v.query.Get("seen"), link(v.r.URL.Path, "path", v.path(), "at", v.query.Get("at"))
+	case (code == client.ErrConflict || code == client.ErrExists) && v.query.Has("seen") && isGuarded(name):
+		page.Seen, page.Change = v.query.Get("seen"), name
+		v.refuse(page)
+		return
+	case code == client.ErrExpired && v.client != nil:
+		if page.Names = v.namesBeside(); page.Names != nil {
+			page.Title, page.Detail = "That version does not keep this path", ""
+		}
 	}
-	switch path.Base(v.r.URL.Path) {
+	switch name {
 	case "restore-trash", "discard-trash":
 		page.Back = "trash"
 	case "name-version", "release-version":

@@ -43,3 +43,13 @@ async function refresh() {
 }
 
 if (live) setTimeout(refresh, 1000);
+
+// The cookie is only for the session's home, so the root cannot know of it. Unlike a cookie, this storage is for one port.
+// It comes last, since a browser may refuse storage.
+if (document.getElementById("signout")) localStorage.setItem("home", new URL(".", location).pathname);
+const resume = document.getElementById("resume");
+const home = resume && localStorage.getItem("home");
+if (home) {
+  resume.href = home + resume.dataset.next;
+  fetch(`${home}live`, { redirect: "manual" }).then((answer) => (resume.hidden = !answer.ok));
+}
