@@ -22,9 +22,8 @@ from ._errors import (
     UnavailableError,
     UnfinishedError,
 )
-from ._path import Path
 from ._records import Difference, Entry, Event, NamedVersion, TrashItem
-from ._view import View
+from ._view import Path, View
 
 __all__ = [
     "Client",

@@ -180,7 +180,7 @@ class Client(View, Changes[int]):
         """Yields what was removed at or beneath a path, or took it along, the oldest first."""
         return records(TrashItem, self._bridge.answers("trash", path=directory_text(path, any_version=True)))
 
-    def undelete(self, what: "TreePath | TrashItem", to: "TreePath | None" = None) -> int:
+    def undelete(self, what: TreePath | TrashItem, to: TreePath | None = None) -> int:
         """Brings back an item of the trash, or undoes the last removal at a path. It replaces nothing.
 
         If other items from that path stay in the trash, or one loses rights, a `RuntimeWarning` says so.

@@ -9,14 +9,21 @@ from contextlib import closing, suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import PurePosixPath
-from typing import TYPE_CHECKING, Any, Literal, TypeAlias, TypeVar
+from typing import Any, Literal, Protocol, TypeAlias, TypeVar
 
 from ._bridge import Answer, unescape
 
-if TYPE_CHECKING:
-    from ._path import Path
 
-TreePath: TypeAlias = "str | PurePosixPath | Path"
+class PathInView(Protocol):
+    """This is as much of coppice.Path as a call needs of its argument."""
+
+    @property
+    def pure(self) -> PurePosixPath: ...
+
+    def as_posix(self) -> str: ...
+
+
+TreePath: TypeAlias = str | PurePosixPath | PathInView
 Version: TypeAlias = int | str | datetime
 
 _DESCRIPTOR = re.compile(r"(?:/dev|/proc/self)/fd/(\d+)")
