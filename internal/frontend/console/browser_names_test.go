@@ -128,12 +128,12 @@ func TestBrowserFindsItsWayBack(t *testing.T) {
 		heading := evaluate[string](b, `document.querySelector("h1").innerText`)
 		b.put(fmt.Sprint("/run/unseen", i), "")
 		b.click("#confirm", http.StatusConflict)
-		refusal := evaluate[string](b, "location.href")
+		b.click("#changes", 200)
+		b.load(chromedp.NavigateBack(), http.StatusConflict)
+		b.sees("nothing was done")
 		b.click("#changes", 200)
 		b.click("#again", 200)
 		b.sees(heading)
-		b.load(chromedp.Navigate(refusal), http.StatusConflict) // This is the request that Back makes.
-		b.sees("nothing was done")
 	}
 
 	b.open("/space?by=files")
