@@ -54,6 +54,8 @@ type record struct {
 	// These two are as in api.Save.
 	AsLeft *api.FileState `json:"as_left,omitempty"`
 	Stays  bool           `json:"stays,omitempty"`
+	// OwnAppends says that the appends are for the writer's own content alone, and do not follow the name.
+	OwnAppends bool `json:"own_appends,omitempty"`
 
 	EditedIn uint64 `json:"edited_in,omitempty"`
 	Sent     *sent  `json:"sent,omitempty"`
@@ -182,6 +184,7 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 		Sent: h.sent, MtimeOfWrite: o.MtimeOfWrite,
 	}}
 	kept.record.Opened = h.opened(o.Metadata)
+	kept.record.OwnAppends = h.appendsToOwnOutput()
 	if to := h.otherDestination(o.MeantFor); to != nil {
 		kept.record.MeantFor, kept.record.Whole = rawName(to.Path), to.Whole
 	}
@@ -192,6 +195,11 @@ func (h *Handle) newKept(dir string, o SaveOptions) (*keptFile, error) {
 		return nil, errors.Join(err, kept.remove())
 	}
 	return kept, nil
+}
+
+// appendsToOwnOutput reports whether the next save has appends that a content which has replaced the base must not get.
+func (h *Handle) appendsToOwnOutput() bool {
+	return !h.options.Settle && h.appended.end() > 0 && h.cut != 0 && (h.shaped || !h.OnlyAppended())
 }
 
 // otherDestination returns where the changes were last sent, unless that is sure to be the handle's own file.
