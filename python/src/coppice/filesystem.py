@@ -174,8 +174,8 @@ class CoppiceFileSystem(fsspec.AbstractFileSystem):  # type: ignore[misc]
 
     def _target(self, path: str) -> tuple[Client | Transaction, str]:
         view, plain = self._locate(path)
-        client = view._writer(path)
-        return self.transaction.changes if self._intrans else client, plain
+        view._writer(path)  # It refuses any view but the client's own.
+        return self.transaction.changes if self._intrans else self.client, plain
 
     def _writable(self, path: str) -> str:
         return self._target(path)[1]
