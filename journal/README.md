@@ -181,6 +181,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [eased-checks.md](eased-checks.md): a review of six changes that eased the outside check
 - [contradictions.md](contradictions.md): 18 places where one document took back what another promised
 - [ci.md](ci.md): what CI runs side by side, and what alone
+- [chance-failures.md](chance-failures.md): tests that failed now and then, and the three bugs behind them
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what mending the known bugs cost in speed and formats
 - [marked-tests.md](marked-tests.md): how a test is marked as expected to fail
 - [three-stalls.md](three-stalls.md): stalls that were seen once, and what is known of them
@@ -190,6 +191,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [a-test-of-tasks-and-modes.md](a-test-of-tasks-and-modes.md): an independent test of tasks and modes
 - [testing-the-guard-on-deletes.md](testing-the-guard-on-deletes.md): an independent test of the guard on deletes
 - [testing-lost-locks.md](testing-lost-locks.md): an independent test of lost locks and dead mounts
+- [fewer-lookups.md](fewer-lookups.md): the requests of a thinly loaded mount, with and without `--allow-other`
 - [ghosts.md](ghosts.md): 4,000 mounts on one machine
 - [where-the-time-goes.md](where-the-time-goes.md): what an operation through 4,000 mounts waits for, and its limit
 - [announcements-tried.md](announcements-tried.md): announcing moves in place of leases on directories: measured, and not in this release
