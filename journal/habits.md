@@ -12,6 +12,7 @@ Each mend had to leave every command that succeeds as it was, and let no old com
 | the newest version | `@now`, in `--at` and `diff`; `diff V1 [PATH]` needs no word. A version that has that name comes first. | `now`, which is a likely name. `--seen @now`, which would be `--force` in disguise. |
 | `diff NAME` says "/: denied" | After that refusal it compares the directory that the name keeps. | Looking the names up first: every diff would read them all. |
 | a name whose directory has moved | The refusal finds the directory by its id, and gives the former path. `restore --was FORMER` restores it in its new place, under the usual guards. | Following the id unasked. A command that was refused would replace a directory, and only once, since a restore gives new ids. |
+| `trash restore run42` says "not in the trash" | In a mount, a word that has not the form of an id is a path. Elsewhere the refusal says that it was taken for an id. | The same for `trash empty`, where a word that was refused would discard for good. It only explains. |
 | `stat --at NAME` above the directory shows 0 | A warning. | A refusal: scripts take a name's number from `stat --json --at NAME /`. |
 
 One case changes from a refusal to a write that a script could mind: `mv run existing/` exited 4, and now makes `existing/run`.

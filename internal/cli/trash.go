@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
@@ -113,7 +114,7 @@ unless that has unfinished files.`,
 		if strings.HasSuffix(cmd.Flags().Arg(1), "/") && to != "/" {
 			to += "/" // It says that the item is a directory.
 		}
-		if strings.HasPrefix(what, "/") {
+		if strings.HasPrefix(what, "/") || !itemID.MatchString(what) && relativeInMount(what) {
 			version, err := in.number(*from)
 			if err != nil {
 				return err
@@ -129,8 +130,20 @@ unless that has unfinished files.`,
 		}
 		done, err := in.client.RestoreItem(in.ctx, what, to)
 		in.warnOfShut(done)
-		return in.wrote(object{"id": what, "restored": 1}, done.Version, hint(err, client.ErrExists, restoreElsewhere))
+		err = hintIfNoID(what, hint(err, client.ErrExists, restoreElsewhere))
+		return in.wrote(object{"id": what, "restored": 1}, done.Version, err)
 	}, otherWord, treePath)
+}
+
+// itemID matches what api.TrashID makes, and the path of a part that may follow it.
+var itemID = regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-f]{8}(/|$)`)
+
+// hintIfNoID explains the refusal of a word that was taken for an item's id, and cannot be one.
+func hintIfNoID(word string, refusal error) error {
+	if refusal == nil || itemID.MatchString(word) || api.CodeOf(refusal).Transient() {
+		return refusal
+	}
+	return hintedError{refusal, "that was taken for an ID, which 'coppice trash list' shows; give a PATH in full, from /"}
 }
 
 const restoreElsewhere = "give a NEW-PATH to restore it somewhere else"
@@ -191,7 +204,7 @@ does both at once. A named version, a clone or a backup keeps its own files.`,
 		if err == nil && id != in.args[0] {
 			in.warnOfOtherItems(in.args[0])
 		}
-		return in.wrote(object{"id": id, "discarded": 1}, version, err)
+		return in.wrote(object{"id": id, "discarded": 1}, version, hintIfNoID(id, err))
 	})
 }
 
@@ -234,7 +247,7 @@ func (in *invocation) trashID(idOrPath string) (string, error) {
 
 // trashPath is for an argument that could have been an id, and so has not been treated as a path yet.
 func (in *invocation) trashPath(arg string) (string, error) {
-	if err := api.CheckPath(arg); err != nil {
+	if err := api.CheckPath(arg); err != nil && !relativeInMount(arg) {
 		return "", err
 	}
 	return in.inTree(arg)

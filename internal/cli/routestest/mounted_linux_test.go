@@ -39,6 +39,10 @@ func TestCommandsTakePathsInAMount(t *testing.T) {
 		{other, "rm f", "not a live mount of the tree"},
 		{s.waysIn, `rm f && coppice trash restore "$0/f" "$0/g" && coppice mv g f && cat f`, formerBytes},
 		{s.waysIn, `cp f g && rm g && coppice trash empty --json "$0/g"`, `"discarded":1`},
+		{s.waysIn, `cp f g && rm g && coppice trash empty g`, "give a PATH in full"},
+		{s.waysIn, `trash restore ../$unset/d`, "by a plain path"},
+		{s.waysIn, `trash restore g && cat g && rm g`, formerBytes},
+		{s.waysIn, `cp f g && rm g && coppice trash restore "$(coppice trash list --newest-first --limit 1 g | cut -f1)" && cat g && rm g`, formerBytes},
 		// The working directory follows a move that is made elsewhere, though the kernel's name for it does not.
 		{s.waysIn, "mv /scene/d /scene/e && coppice mkdir /scene/d && coppice find . --type f", "/scene/e/f\n"},
 		{s.waysIn, "rm /scene/d && coppice mv /scene/e /scene/d && coppice rm f", "no longer in the tree"},
