@@ -38,6 +38,22 @@ func (i Info) FileMode() fs.FileMode {
 	}
 }
 
+// ModeText writes the mode for people. Unlike FileMode, it has the setuid, setgid and sticky bits, where ls -l has them.
+func (i Info) ModeText() string {
+	text := []byte(i.FileMode().String())
+	for class, bit := range []uint32{0o4000, 0o2000, 0o1000} {
+		execute := &text[3*class+3]
+		switch {
+		case i.GetMode()&bit == 0:
+		case *execute == 'x':
+			*execute = "sst"[class]
+		default:
+			*execute = "SST"[class]
+		}
+	}
+	return string(text)
+}
+
 // FileInfo returns the entry as io/fs describes one. Its Sys is the *Entry.
 func (i Info) FileInfo() fs.FileInfo { return fileInfo{info: i, name: path.Base(i.GetName())} }
 

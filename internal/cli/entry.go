@@ -84,7 +84,7 @@ func (p *printer) printRow(path string, info client.Info, long bool) {
 		} else if owner != "-:-" { // For a script, the name is always the fifth field.
 			name += "  (owner " + owner + ")"
 		}
-		p.print(nil, "%v %12s %s %s", info.FileMode(), p.size(info.Size), clock(info.ModTime()), name)
+		p.print(nil, "%v %12s %s %s", info.ModeText(), p.size(info.Size), clock(info.ModTime()), name)
 	}
 }
 
@@ -113,7 +113,7 @@ func (p *printer) printDetails(path string, info client.Info) {
 	if q := info.Quota; q.GetBytes()+q.GetEntries() > 0 {
 		field("quota", fmt.Sprintf("%s bytes, %s entries", limit(q.Bytes), limit(q.Entries)))
 	}
-	field("mode", info.FileMode())
+	field("mode", info.ModeText())
 	field("modified", clock(info.ModTime()))
 	for _, name := range slices.Sorted(maps.Keys(info.Attrs)) {
 		field("attribute", fmt.Sprintf("%s=%q", p.name(name), info.Attrs[name]))
