@@ -192,6 +192,9 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [testing-the-guard-on-deletes.md](testing-the-guard-on-deletes.md): an independent test of the guard on deletes
 - [testing-lost-locks.md](testing-lost-locks.md): an independent test of lost locks and dead mounts
 - [fewer-lookups.md](fewer-lookups.md): the requests of a thinly loaded mount, with and without `--allow-other`
+- [habits.md](habits.md): refusals of the command line that only cost time, and those that stay
+- [console-names.md](console-names.md): the console and names for one directory
+- [python-imports.md](python-imports.md): a circle of imports, and helpers that libraries could replace
 - [ghosts.md](ghosts.md): 4,000 mounts on one machine
 - [where-the-time-goes.md](where-the-time-goes.md): what an operation through 4,000 mounts waits for, and its limit
 - [announcements-tried.md](announcements-tried.md): announcing moves in place of leases on directories: measured, and not in this release
