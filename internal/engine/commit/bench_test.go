@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/coppicefs/coppice/api"
+	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/engine/commit"
 	"github.com/coppicefs/coppice/internal/engine/commit/committest"
 	"github.com/coppicefs/coppice/internal/lab/fakestore"
@@ -33,6 +34,7 @@ type benchWorker struct {
 	dir     string
 	dirRef  *api.Ref
 	lease   *api.Lease
+	reads   *api.ReadLease
 	step    uint64
 	name    uint64
 	request []byte
@@ -66,15 +68,35 @@ func (w *benchWorker) save(req *commit.Request) {
 		ref, patch.Path, patch.Create = w.dirRef, fmt.Sprintf("/part-%05d", w.step), true
 		owner := &api.Defaults{Uid: new(uint32(1000)), Gid: new(uint32(1000))}
 		patch.Metadata = &api.Metadata{Mode: new(uint32(0o644)), Defaults: owner}
+		req.Write.ReadLease = w.reads
 	case last.GetEntry().GetSize() == 0:
 		patch.Edits = []*api.Edit{{Content: &api.Edit_Data{Data: benchData}}}
 		save.Settle, save.Born = true, last.GetEntry().GetBorn()
+		save.Start = &api.FileAt{Path: last.GetPath(), Version: last.GetVersion()}
 	default:
 		save.Settle, save.Born, save.Stage, save.Lease = true, last.GetEntry().GetBorn(), api.Save_FINISHED, nil
 	}
 	req.Write.Ops = []*api.Op{{Base: ref, Op: &api.Op_Patch{Patch: patch}}}
 	req.Write.Describe, req.Write.Fence = true, &api.Fence{Lease: w.lease}
 	req.Rights = &api.Token{Name: req.GetWho(), Grants: []*api.Grant{{Path: "/", Admin: true}}}
+}
+
+// takeLeases returns a claim lease for each mount. Its nonce is also the id of that mount's read lease.
+func takeLeases(n *committest.Node, mounts int) (leases []*api.Lease) {
+	var outcomes []func() *api.Outcome
+	var rows []catalog.Change
+	for range mounts {
+		take := &api.TakeClaimLease{Nonce: rand.Uint64(), Seconds: 60, Machine: "machine", Polls: true}
+		write := committest.WriteOf(&api.Op{Op: &api.Op_TakeClaimLease{TakeClaimLease: take}})
+		outcomes = append(outcomes, n.SendRequest(&commit.Request{Who: "lab", Write: write}).Outcome)
+		leases = append(leases, &api.Lease{Nonce: take.Nonce})
+		rows = append(rows, catalog.ReadLeases.Set(catalog.Ascending(take.Nonce), &catalog.ReadLease{Client: write.Client}))
+	}
+	for i, outcome := range outcomes {
+		leases[i].Version = outcome().GetVersion()
+	}
+	n.SendRequest(&commit.Request{Write: committest.WriteOf(), Amendment: &commit.Amendment{Change: commit.RowsOf(rows...)}}).Outcome()
+	return leases
 }
 
 func cpuTime() time.Duration {
@@ -84,7 +106,7 @@ func cpuTime() time.Duration {
 }
 
 func benchmarkCommit(b *testing.B, next func(*benchWorker, *commit.Request)) {
-	const batch, workers = 2000, 20_000
+	const batch, workers, mounts = 2000, 20_000, 4000
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	cluster := committest.New(b, fakestore.NewInProcess(fakestore.Calm(), 1))
 	var gate sync.Mutex // The loop reads the clock before it takes a batch, so this holds it back.
@@ -99,13 +121,13 @@ func benchmarkCommit(b *testing.B, next func(*benchWorker, *commit.Request)) {
 		time.Sleep(time.Millisecond)
 	}
 	n.Do("mkdir /big")
-	take := &api.Op{Op: &api.Op_TakeClaimLease{TakeClaimLease: &api.TakeClaimLease{Nonce: 1, Seconds: 60}}}
-	version := n.SendRequest(&commit.Request{Who: "lab", Write: committest.WriteOf(take)}).Outcome().GetVersion()
+	leases := takeLeases(n, mounts)
 	all := make([]benchWorker, workers)
 	for i := range all {
 		const dir = "/lab/projects/project-%02d/runs/2026/run-%d/work/stage-%d/%02x/task-%08x/out"
 		all[i].dir = fmt.Sprintf(dir, rand.N(1+rand.N(40)), rand.N(3), rand.N(4), rand.N(256), rand.Uint32())
-		all[i].lease, all[i].name = &api.Lease{Version: version, Nonce: 1}, rand.Uint64()|1
+		all[i].lease, all[i].name = leases[i%mounts], rand.Uint64()|1
+		all[i].reads = &api.ReadLease{Lease: all[i].lease.GetNonce()}
 	}
 
 	var cpu time.Duration
