@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/coppicefs/coppice/internal/core/codec"
@@ -128,8 +129,10 @@ func (t WriteLease) String() string {
 
 // ParseWriteLease is the inverse of String.
 func ParseWriteLease(s string) (t WriteLease, ok bool) {
-	_, err := fmt.Sscanf(s, "%16x-%16x", &t.Number, &t.Nonce)
-	return t, err == nil && t.String() == s
+	number, nonce, _ := strings.Cut(s, "-")
+	t.Number, _ = strconv.ParseUint(number, 16, 64) // The comparison finds whatever is malformed.
+	t.Nonce, _ = strconv.ParseUint(nonce, 16, 64)
+	return t, t.String() == s
 }
 
 // Pack names the first pack of a kind that is written under t.

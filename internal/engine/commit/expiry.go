@@ -14,6 +14,7 @@ import (
 	"github.com/coppicefs/coppice/internal/core/catalog"
 	"github.com/coppicefs/coppice/internal/core/claims"
 	"github.com/coppicefs/coppice/internal/core/codec"
+	"github.com/coppicefs/coppice/internal/core/namespace"
 	"github.com/coppicefs/coppice/internal/engine/commitlog"
 )
 
@@ -43,7 +44,7 @@ const (
 // silence is how long each claim lease has left.
 type silence struct {
 	mu     sync.Mutex
-	leases map[string]*countdown
+	leases map[block.WriteLease]*countdown
 }
 
 type countdown struct {
@@ -97,10 +98,9 @@ func (s *silence) hear(req *Request) string {
 	if fence == nil {
 		return ""
 	}
-	key := claims.LeaseKey(fence.GetLease())
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	c := s.leases[key]
+	c := s.leases[namespace.WriteLeaseOf(fence.GetLease())]
 	if c == nil || c.who != req.GetWho() {
 		return ""
 	}
@@ -112,7 +112,7 @@ func (s *silence) hear(req *Request) string {
 func (s *silence) knock(lease *api.Lease) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c := s.leases[claims.LeaseKey(lease)]; c != nil && c.unproven < knocksFor {
+	if c := s.leases[namespace.WriteLeaseOf(lease)]; c != nil && c.unproven < knocksFor {
 		c.renew()
 	}
 }
@@ -125,20 +125,20 @@ func (s *silence) reset() {
 
 // tick counts one tick against the leases that there are. It returns the ends that are due, and the notes of silence.
 // One end frees only some claims, so a lease that has many is ended several times.
-func (s *silence) tick(rows []catalog.Item[*catalog.ClaimLease], epochStart uint64) (ends, notes []*api.Op) {
-	s.mu.Lock()
+func (s *silence) tick(rows []leaseRow, epochStart uint64) (ends, notes []*api.Op) {
+	leases := make(map[block.WriteLease]*countdown, len(rows))
+	s.mu.Lock() // Every write of a mount waits for this.
 	defer s.mu.Unlock()
-	leases := make(map[string]*countdown, len(rows))
 	var repeated []*api.Op
 	for _, row := range rows {
-		id, _ := block.ParseWriteLease(row.Key)
-		c := s.leases[row.Key]
+		id := row.id
+		c := s.leases[id]
 		if c == nil {
 			c = newCountdown(row.Value, id.Number < epochStart)
 		}
 		c.left -= silenceTick
 		c.unproven += silenceTick
-		leases[row.Key] = c
+		leases[id] = c
 
 		lease := &api.Lease{Version: id.Number, Nonce: id.Nonce}
 		onlyTraces := row.Value.GetEnded() && row.Value.GetClaims() == 0 && row.Value.GetTraces() > 0
@@ -166,7 +166,7 @@ func (seq *sequencer) expireClaimLeases(ctx context.Context) {
 	defer seq.silence.reset()
 	ender, noter := newOwnWriter(seq), newOwnWriter(seq)
 	var scanned uint64
-	var rows []catalog.Item[*catalog.ClaimLease]
+	var rows []leaseRow
 	for retry.Sleep(ctx, silenceTick) {
 		mayNote := noter.idle() // No tick waits for a note, or a slow store would lengthen every lease.
 		head := seq.head.Load()
@@ -231,12 +231,19 @@ func (w *ownWriter) await(ctx context.Context) {
 	}
 }
 
-func claimLeases(b catalog.Catalog) (rows []catalog.Item[*catalog.ClaimLease], err error) {
+// leaseRow is the row of a claim lease, with its key parsed.
+type leaseRow struct {
+	catalog.Item[*catalog.ClaimLease]
+	id block.WriteLease
+}
+
+func claimLeases(b catalog.Catalog) (rows []leaseRow, err error) {
 	for row, err := range catalog.ClaimLeases.Scan(b, "") {
 		if err != nil {
 			return nil, err
 		}
-		rows = append(rows, row)
+		id, _ := block.ParseWriteLease(row.Key)
+		rows = append(rows, leaseRow{row, id})
 	}
 	return rows, nil
 }
