@@ -92,6 +92,8 @@ func CheckPath(path string) error {
 		return Errorf(Code_INVALID, path[:MaxName], "the path is over %d bytes", MaxPath)
 	case !strings.HasPrefix(path, "/"):
 		return Errorf(Code_INVALID, path, "the path does not start with /")
+	case isPlainPath(path):
+		return nil
 	}
 	for name := range strings.SplitSeq(path[1:], "/") {
 		if why := badName(name); why != "" {
@@ -99,6 +101,17 @@ func CheckPath(path string) error {
 		}
 	}
 	return nil
+}
+
+// isPlainPath reports whether a path is too short for a long name, has no NUL, and has no name that is empty or starts
+// with a dot. Most are so, and to look at each name takes three times as long.
+func isPlainPath(path string) bool {
+	for i := 1; i < len(path); i++ {
+		if c := path[i]; c == 0 || ((c == '/' || c == '.') && path[i-1] == '/') {
+			return false
+		}
+	}
+	return len(path) <= MaxName && !strings.HasSuffix(path, "/")
 }
 
 // SkippedPrefix starts the name of each version that keeps writes which needed a damaged block.
