@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -140,7 +141,9 @@ func takingNothingBack(op *api.Patch, file *Entry) *api.Patch {
 	return op
 }
 
-func (e *Editor) openedAt(p place) uint64 { return p.entry.Opened(p.entry.ID(e.parentSeed(p), p.name)) }
+func (e *Editor) openedAt(p place) uint64 {
+	return p.entry.Opened(e.memo.id(strings.Count(p.path, "/"), p.entry, e.parentSeed(p), p.name))
+}
 
 // checkConflict fails unless the edits of a save can be made to the file as it is now.
 func (e *Editor) checkConflict(op *api.Patch, file *Entry) error {
