@@ -121,9 +121,10 @@ func encodeAnswers(frame []answer) *Answers {
 }
 
 func submit(committer *commit.Committer, requests [][]byte, out *sendqueue.Queue[answer]) error {
+	var decoder requestDecoder
 	for _, encoded := range requests {
-		req := new(commit.Request)
-		if err := api.Decode(encoded, req); err != nil {
+		req, err := decoder.decode(encoded)
+		if err != nil {
 			return err
 		}
 		id := req.GetId()
