@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"strings"
-
-	"github.com/coppicefs/coppice/internal/core/codec"
 )
 
 // Key is a key as nodes hold it. A search in memory is mostly cache misses, one for the
@@ -18,9 +16,6 @@ type Key struct {
 const headSize = 8
 
 func keyOf(text string) Key {
-	if len(text) >= headSize {
-		return Key{text, binary.BigEndian.Uint64(codec.View(text))}
-	}
 	var head [headSize]byte
 	copy(head[:], text)
 	return Key{text, binary.BigEndian.Uint64(head[:])}
