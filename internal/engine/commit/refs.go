@@ -48,7 +48,7 @@ func newWrite(req *Request) write {
 		if !access.Unrestricted(req.GetRights(), &w.plan) {
 			return w.boundAt((*api.Ref).GetPath)
 		}
-		w.spared, w.refusal = access.Authorize(req.GetRights(), w.plan) // Check has passed it at these very paths.
+		w.authorize()
 	}
 	w.mindAmendment()
 	return w
@@ -88,7 +88,7 @@ func (w *write) boundAt(locate func(*api.Ref) string) write {
 	return bound
 }
 
-// authorize checks w at the paths that it has been bound to, which may not be those that it was sent with.
+// authorize checks w at the paths that it has been bound to. Check has not seen them if a server has followed its bases.
 func (w *write) authorize() {
 	w.spared, w.refusal = access.Authorize(w.GetRights(), w.plan)
 	for _, op := range w.GetWrite().GetOps() {

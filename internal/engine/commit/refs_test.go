@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -205,6 +206,27 @@ func TestADescribedEntryStaysInPlaceForItsVersion(t *testing.T) {
 		look, move := n.Send(writeFrom(nil, "mkdir -p /d/e")), n.Send(Write("mv /d /x/d"))
 		if look.Outcome().GetVersion() == move.Outcome().GetVersion() {
 			t.Errorf("{%v} was moved in the same version", look.Outcome())
+		}
+	})
+}
+
+// A server follows a write's bases after it has checked the write.
+func TestAWriteIsCheckedAgainWhereItsBaseHasBeenFollowedTo(t *testing.T) {
+	w := WriteOf(&api.Op{
+		Base: &api.Ref{Id: make([]byte, api.IDSize), Path: "/a", Version: 1},
+		Op:   &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: "/b"}},
+	})
+	if err := commit.Check(w); err != nil {
+		t.Fatal(err)
+	}
+	w.Ops[0].Base.Path = strings.Repeat("/a", api.MaxPath/2)
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{})
+		n.Do("mkdir /a")
+		answer := make(chan *api.Outcome, 1)
+		n.Committer.Submit(&commit.Request{Write: w}, func(o *api.Outcome) { answer <- o })
+		if err := (<-answer).GetError(); err.GetCode() != api.Code_INVALID {
+			t.Errorf("a path that is too long was answered with %v", err.GetCode())
 		}
 	})
 }
