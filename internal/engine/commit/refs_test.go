@@ -212,21 +212,23 @@ func TestADescribedEntryStaysInPlaceForItsVersion(t *testing.T) {
 
 // A server follows a write's bases after it has checked the write.
 func TestAWriteIsCheckedAgainWhereItsBaseHasBeenFollowedTo(t *testing.T) {
-	w := WriteOf(&api.Op{
-		Base: &api.Ref{Id: make([]byte, api.IDSize), Path: "/a", Version: 1},
-		Op:   &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: "/b"}},
-	})
-	if err := commit.Check(w); err != nil {
-		t.Fatal(err)
-	}
-	w.Ops[0].Base.Path = strings.Repeat("/a", api.MaxPath/2)
 	simulate(t, func(t *testing.T, c *Cluster) {
 		n := c.Lead("a", commit.Options{})
-		n.Do("mkdir /a")
+		name := "/" + strings.Repeat("a", api.MaxName)
+		mkdir := WriteOf(&api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: strings.Repeat(name, api.MaxPath/len(name)), Parents: true}}})
+		mkdir.Describe = true
+		deepest := n.Send(mkdir).Outcome()
+
+		base := &api.Ref{Id: deepest.GetEntry().GetId(), Path: "/before", Version: deepest.GetVersion()}
+		w := writeFrom(base, "mkdir %s", name)
+		if err := commit.Check(w); err != nil {
+			t.Fatal(err)
+		}
+		w.Ops[0].Base.Path = deepest.GetPath()
 		answer := make(chan *api.Outcome, 1)
 		n.Committer.Submit(&commit.Request{Write: w}, func(o *api.Outcome) { answer <- o })
-		if err := (<-answer).GetError(); err.GetCode() != api.Code_INVALID {
-			t.Errorf("a path that is too long was answered with %v", err.GetCode())
+		if code := (<-answer).GetError().GetCode(); code != api.Code_INVALID {
+			t.Errorf("a path that is too long was answered with %v", code)
 		}
 	})
 }
