@@ -85,6 +85,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [hedging.md](hedging.md): repeated PUTs, and the cadence of commits
 - [parallel-apply.md](parallel-apply.md): one apply loop, or several
 - [thin-committer.md](thin-committer.md): replay in runs, cheaper saves, and what a write costs
+- [real-committer.md](real-committer.md): what a mount's write costs a real committer, and why it had seemed three times as much
 - [huge-directories.md](huge-directories.md): random names, without rewriting every leaf
 - [bare-sessions.md](bare-sessions.md): sessions without HTTP/2
 - [crowds.md](crowds.md): thousands of clients that come at once, and one user's storm
