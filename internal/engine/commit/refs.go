@@ -88,7 +88,7 @@ func (w *write) boundAt(locate func(*api.Ref) string) write {
 	return bound
 }
 
-// authorize checks w at the paths that it has been bound to.
+// authorize checks w at the paths that it has been bound to. Check has not seen them if a server has followed its bases.
 func (w *write) authorize() {
 	w.spared, w.refusal = access.Authorize(w.GetRights(), w.plan)
 	for _, op := range w.GetWrite().GetOps() {
