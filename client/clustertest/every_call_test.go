@@ -234,6 +234,7 @@ var singleCalls = map[string]func(*scene) (any, error){
 	"Client.RemoveAll":          func(s *scene) (any, error) { return s.c.RemoveAll(s.ctx, s.file, forced) },
 	"Client.Restore":            func(s *scene) (any, error) { return s.c.Restore(s.ctx, s.c.At(s.before), s.file, forced) },
 	"Client.RestoreItem":        func(s *scene) (any, error) { return s.c.RestoreItem(s.ctx, s.item, "") },
+	"Client.RestoreMoved":       func(s *scene) (any, error) { return s.c.RestoreMoved(s.ctx, s.c.At(s.before), s.gone, s.file, forced) },
 	"Client.RestorePath":        func(s *scene) (any, error) { return s.c.RestorePath(s.ctx, s.gone, client.RestoreOptions{}) },
 	"Client.RestoreTrash":       func(s *scene) (any, error) { return s.c.RestoreTrash(s.ctx, s.item, "") },
 	"Client.RestoreWithParents": func(s *scene) (any, error) { return s.c.RestoreWithParents(s.ctx, s.item, "") },
