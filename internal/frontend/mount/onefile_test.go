@@ -92,6 +92,9 @@ var anySteps = [][]onefile.Story{
 
 // TestEveryShortStory needs no FUSE. It is not parallel: see onefile.NewStage.
 func TestEveryShortStory(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short leaves out long tests")
+	}
 	if *onlyStory != "" {
 		keepsPromises(t, onefile.Story(*onlyStory))
 		return
@@ -223,6 +226,9 @@ func TestStoryOfARemovedFileThatALockerEmpties(t *testing.T) {
 
 // TestLongStoriesAtRandom goes deeper than the search. More seeds are for finding leads: see journal/every-short-story.md.
 func TestLongStoriesAtRandom(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short leaves out long tests")
+	}
 	if detectsRaces() {
 		t.Skip("the short stories run the same code, and these would take minutes")
 	}
