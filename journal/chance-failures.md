@@ -40,3 +40,14 @@ The count then never came back to the value that asks for a copy. It is now rais
 | Six tests of `blockstore` read through its timeouts on the real clock, and CI runs that package at idle priority. | They run in simulated time. | Their bodies are unchanged. |
 | After a revocation or a renewal, two tests of `access` waited for the first server, and then asked any. | They wait for all. | Any server that has the commit must still answer by it. |
 | In `TestOneRoutineCollectionFreesAnyNumberOfChunks`, a failed PUT could land up to 60 s later, after its chunk's delete. | The collection begins once all have landed. With 50 times the errors, 16 runs of 40 failed before, and none after. | One collection must still free every chunk. |
+
+## Searches that found nothing more
+
+- The packages on real sockets ran once while their processes were stopped for 1 to 2 s, about every 10 s. One test failed, in which the `SIGCONT` also reached a process that the test itself had stopped.
+- Fifteen of them ran once with replicas that often published a version 20 ms late. None failed, so the two tests of `access` were found by reading.
+- All 3,730 schedules that CI runs passed twice. No step took more than 68% of its limit.
+
+## A short run
+
+`go test -short ./...` leaves out whatever starts real servers, five long tests, and nine tenths of the schedules. With its packages compiled, it took 123 s on 4 cores of a busy machine, so the aim of two minutes was missed.
+Leaving out the next seven tests saved 15 s of CPU in 450, and took 132 s, so they stay.
