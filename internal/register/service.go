@@ -35,39 +35,20 @@ func (s service) Read(ctx context.Context, _ *pb.Empty) (*pb.View, error) {
 }
 
 func (s service) Canvass(stream pb.Register_CanvassServer) error {
-	// As in Deliver, only returning interrupts Recv.
-	questions := make(chan *pb.Question)
-	go func() {
-		defer close(questions)
-		for {
-			question, err := stream.Recv()
-			if err != nil {
-				return
-			}
-			select {
-			case questions <- question:
-			case <-stream.Context().Done():
-				return
-			}
+	for s.node.alive.Err() == nil {
+		question, err := stream.Recv()
+		if err != nil {
+			return err
 		}
-	}()
-	for {
-		select {
-		case question, ok := <-questions:
-			if !ok {
-				return nil
-			}
-			s.node.mu.Lock()
-			standing := s.node.standing()
-			s.node.mu.Unlock()
-			standing.Question = question.GetNumber()
-			if err := stream.Send(standing); err != nil {
-				return err
-			}
-		case <-s.node.alive.Done():
-			return refusal(errClosed)
+		s.node.mu.Lock()
+		standing := s.node.standing()
+		s.node.mu.Unlock()
+		standing.Question = question.GetNumber()
+		if err := stream.Send(standing); err != nil {
+			return err
 		}
 	}
+	return refusal(errClosed)
 }
 
 func (s service) ReadCarried(ctx context.Context, _ *pb.Empty) (*pb.State, error) {

@@ -95,7 +95,7 @@ func (r *Replica) runReadIndex(ctx context.Context) {
 		})
 		select {
 		case <-ended:
-		case <-time.After(max(overlapAfter, r.QuickestIndex()/maxRequests)):
+		case <-time.After(max(overlapAfter, r.IndexRequestGap(), r.QuickestIndex()/maxRequests)):
 		}
 		usual += (float64(reads) - usual) / 32
 		gap := r.LeastIndexGap()
