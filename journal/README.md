@@ -36,6 +36,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [exact-versions.md](exact-versions.md): why a write waits for the next commit rather than disturb another
 - [costs.md](costs.md): what each operation costs, in blocks and bytes
 - [register.md](register.md): Raft that never resumes from a disk
+- [one-round-trip.md](one-round-trip.md): reading the root in one round trip, with no clock
 - [slow-leader.md](slow-leader.md): when a leader that is slow or far away gives up the lead
 - [two-of-three.md](two-of-three.md): restarts while a member is dead or a link is cut
 - [store-identity.md](store-identity.md): a server with the wrong store, or the wrong secret
