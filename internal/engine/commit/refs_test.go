@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -205,6 +206,29 @@ func TestADescribedEntryStaysInPlaceForItsVersion(t *testing.T) {
 		look, move := n.Send(writeFrom(nil, "mkdir -p /d/e")), n.Send(Write("mv /d /x/d"))
 		if look.Outcome().GetVersion() == move.Outcome().GetVersion() {
 			t.Errorf("{%v} was moved in the same version", look.Outcome())
+		}
+	})
+}
+
+// A server follows a write's bases after it has checked the write.
+func TestAWriteIsCheckedAgainWhereItsBaseHasBeenFollowedTo(t *testing.T) {
+	simulate(t, func(t *testing.T, c *Cluster) {
+		n := c.Lead("a", commit.Options{})
+		name := "/" + strings.Repeat("a", api.MaxName)
+		mkdir := WriteOf(&api.Op{Op: &api.Op_Mkdir{Mkdir: &api.Mkdir{Path: strings.Repeat(name, api.MaxPath/len(name)), Parents: true}}})
+		mkdir.Describe = true
+		deepest := n.Send(mkdir).Outcome()
+
+		base := &api.Ref{Id: deepest.GetEntry().GetId(), Path: "/before", Version: deepest.GetVersion()}
+		w := writeFrom(base, "mkdir %s", name)
+		if err := commit.Check(w); err != nil {
+			t.Fatal(err)
+		}
+		w.Ops[0].Base.Path = deepest.GetPath()
+		answer := make(chan *api.Outcome, 1)
+		n.Committer.Submit(&commit.Request{Write: w}, func(o *api.Outcome) { answer <- o })
+		if code := (<-answer).GetError().GetCode(); code != api.Code_INVALID {
+			t.Errorf("a path that is too long was answered with %v", code)
 		}
 	})
 }
