@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -54,8 +55,10 @@ func processAndParent(thread uint32) (process fuse.Caller, parent uint32) {
 	return process, parent
 }
 
+// sinceBoot counts a suspend too. Every request calls it, so the runtime is not told of the system call, which never
+// waits: that would wake its monitor thread. See journal/a-thin-mounts-processor.md.
 func sinceBoot() time.Duration {
 	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // It fails only for an unknown clock.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0) // The clock exists.
 	return time.Duration(now.Nano())
 }
