@@ -143,7 +143,7 @@ func (d *Device) read() {
 			switch {
 			case d.pause.hold(in[:n]):
 			case d.atOnce.answer(fd, in[:n]):
-				midPath = d.atOnce.reply.IsDir()
+				midPath = d.atOnce.midPath
 			case n > headroom:
 				d.dispatch(request{bytes: in[:n], borrowed: in})
 				in = buffers.Get().(*buffer)

@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
 
@@ -58,6 +60,21 @@ func (f *fileNames) lookupDescribes(dir *node, thread uint32) bool {
 		delete(f.table.steps, thread)
 	})
 	return step.dir == dir && step.call != "" && time.Since(step.at) < f.timing.step && f.systemCall(thread) == step.call
+}
+
+// GetAttrAtOnce is GetAttr for a directory that the lease describes. A thread's step is left for GetAttr to use up.
+func (f *fileNames) GetAttrAtOnce(in *fuse.InHeader, out *fuse.AttrOut) bool {
+	var dir *node
+	stepped := false
+	f.table.locked(func() {
+		dir = f.table.nodes[in.NodeId]
+		_, stepped = f.table.steps[in.Pid]
+	})
+	if dir == nil || dir.kind != syscall.S_IFDIR || stepped || !f.leaseDescribes(dir) {
+		return false
+	}
+	f.describe(dir, &out.Attr)
+	return true
 }
 
 // leaseDescribes reports whether a directory's attributes may be given from memory. A lease vouches for the mode and

@@ -15,6 +15,7 @@ type nameRequests interface {
 	Access(signal <-chan struct{}, in *fuse.AccessIn) fuse.Status
 	Forget(number, lookups uint64)
 	FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status
+	GetAttrAtOnce(in *fuse.InHeader, out *fuse.AttrOut) bool
 	GetXAttr(signal <-chan struct{}, in *fuse.InHeader, name string, dest []byte) (uint32, fuse.Status)
 	ListXAttr(signal <-chan struct{}, in *fuse.InHeader, dest []byte) (uint32, fuse.Status)
 	Lookup(signal <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status
