@@ -21,6 +21,8 @@ import (
 const (
 	// The process looks at itself so often while it has work, and so often while it has none.
 	busyPause, idlePause = 40 * time.Millisecond, 200 * time.Millisecond
+	// If it also has only one processor, it rests for this long, or until it has moved stirBytes.
+	restPause, stirBytes = 2 * time.Second, 256 << 10
 	// Beneath this share of a processor it has none.
 	idle = 0.02
 	// It takes four times the processors when it uses this share of those that it has.
@@ -51,21 +53,51 @@ func run(ctx context.Context) {
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}
-		pause := busyPause
-		if busy < idle {
-			pause = idlePause
-		}
-		began, used := time.Now(), workTime()
-		time.Sleep(pause)
-		busy = float64(workTime()-used) / float64(time.Since(began))
+		busy = s.watch(busy, workTime)
 		s.note(busy, moved.Swap(0) > bulkBytes)
 	}
 }
 
-var moved atomic.Int64
+// watch waits for the next look, and returns how many processors were busy meanwhile. Before is the last such figure.
+func (s *sizer) watch(before float64, work func() time.Duration) float64 {
+	began, used := time.Now(), work()
+	switch {
+	case before >= idle:
+		time.Sleep(busyPause)
+	case s.processors > 1:
+		time.Sleep(idlePause)
+	case rest():
+		began, used = time.Now(), work()
+		time.Sleep(busyPause)
+	}
+	return float64(work()-used) / float64(time.Since(began))
+}
+
+// rest reports whether it has been ended early, by bytes that were moved.
+func rest() bool {
+	select {
+	case <-stirred:
+		return true
+	case <-time.After(restPause):
+		return false
+	}
+}
+
+var (
+	moved   atomic.Int64 // This many bytes have passed since the last look.
+	stirred = make(chan struct{}, 1)
+)
 
 // Moved counts bytes that have passed through the process. While there are many, it takes processors without delay.
-func Moved(bytes int) { moved.Add(int64(bytes)) }
+func Moved(bytes int) {
+	if total := moved.Add(int64(bytes)); total < stirBytes || total-int64(bytes) >= stirBytes {
+		return
+	}
+	select {
+	case stirred <- struct{}{}:
+	default:
+	}
+}
 
 // sizer chooses the number of processors.
 type sizer struct {

@@ -2,7 +2,39 @@
 
 package frugal
 
-import "testing"
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAnIdleProcessRestsUntilItMovesBytes(t *testing.T) {
+	const after = time.Millisecond
+	outside := stirred
+	defer func() { stirred = outside }()
+	for _, c := range []struct {
+		processors, bytes int
+		before            float64
+		want              time.Duration
+	}{
+		{1, stirBytes - 1, 0, restPause},
+		{1, stirBytes, 0, after + busyPause},
+		{1, 0, idle, busyPause},
+		{2, 0, 0, idlePause},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			stirred = make(chan struct{}, 1) // Simulated time waits for any channel from outside.
+			moved.Store(0)
+			time.AfterFunc(after, func() { Moved(c.bytes) })
+			began := time.Now()
+			s := sizer{processors: c.processors}
+			busy := s.watch(c.before, func() time.Duration { return time.Since(began) })
+			if took := time.Since(began); took != c.want || busy != 1 {
+				t.Errorf("with %+v it took %v, and found %v busy", c, took, busy)
+			}
+		})
+	}
+}
 
 func TestProcessorsFollowTheDemand(t *testing.T) {
 	s := sizer{most: 32, processors: 1}

@@ -45,6 +45,8 @@ const (
 	headroom = 4096
 	// idleWorkers bounds the goroutines that wait for a request. They are kept because their stacks have grown.
 	idleWorkers = 256
+	// After this many reads with no sleep, the reader wakes the runtime's monitor, which alone can give others a turn.
+	unwatchedReads = 256
 )
 
 type buffer [maxData + headroom]byte
@@ -125,7 +127,10 @@ func (d *Device) read() {
 		// A program that has been told of a directory is about to ask for the next name of its path. It is spared the
 		// waking of this thread, unless a worker may be waiting for the processor.
 		var midPath, dispatched bool
-		for !d.pause.stopping.Load() {
+		for reads := 1; !d.pause.stopping.Load(); reads++ {
+			if reads == unwatchedReads {
+				_, _, _ = syscall.Syscall(syscall.SYS_GETPID, 0, 0, 0)
+			}
 			n, _, errno := syscall.RawSyscall(syscall.SYS_READ, fd, uintptr(unsafe.Pointer(in)), uintptr(len(in)))
 			switch errno {
 			case 0:
