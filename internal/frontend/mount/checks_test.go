@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
@@ -72,6 +73,46 @@ func TestALookupDescribesADirectoryOnlyOnce(t *testing.T) {
 	r.ok(err)
 	if info.Mode().Perm() != 0o700 {
 		t.Errorf("the mode is %v", info.Mode())
+	}
+}
+
+func TestTheReaderOfTheDeviceDescribesOnlyADirectoryThatIsHeld(t *testing.T) {
+	const thread = 1
+	r := newRig(t)
+	m := r.checkingMount()
+	table := m.fs.table
+	r.replace("/d/f", "")
+	var dir, file *node
+	var out fuse.AttrOut
+	atOnce := func(n *node) bool {
+		return m.fs.GetAttrAtOnce(&fuse.InHeader{NodeId: n.number, Caller: fuse.Caller{Pid: thread}}, &out)
+	}
+	for _, mode := range []uint32{0o750, 0o700} {
+		r.chmod("/d", mode)
+		if dir != nil && atOnce(dir) && out.Mode != syscall.S_IFDIR|mode {
+			t.Errorf("the mode is still %o", out.Mode)
+		}
+		r.await("the directory is held", func() bool {
+			r.stat(m.at("d/f"))
+			table.locked(func() {
+				dir = table.child(table.nodes[fuse.FUSE_ROOT_ID], "d")
+				file = table.child(dir, "f")
+			})
+			return atOnce(dir)
+		})
+		if out.Mode != syscall.S_IFDIR|mode || out.Timeout() != 0 {
+			t.Errorf("the answer is %+v", out)
+		}
+		if got := r.stat(m.at("d")).Sys().(*syscall.Stat_t); got.Mode != out.Mode || got.Ino != out.Ino {
+			t.Errorf("the kernel has %+v, and not %+v", got, out)
+		}
+	}
+	if atOnce(file) {
+		t.Error("a file was described")
+	}
+	table.locked(func() { table.steps[thread] = lastStep{dir: dir} })
+	if atOnce(dir) {
+		t.Error("a lookup was left to describe the directory to a later call")
 	}
 }
 
