@@ -124,6 +124,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [read-leases.md](read-leases.md): why the kernel keeps no names; leases on paths; a move under 4,000 holders
 - [ask-the-holder.md](ask-the-holder.md): how a server learns that a file has just been closed
 - [the-number-through-mounts.md](the-number-through-mounts.md): the budget of an operation through a mount, what waking a core costs, and why 40,000 a second was missed
+- [a-thin-mounts-processor.md](a-thin-mounts-processor.md): a clock that woke the runtime's monitor, checks of permissions in the device's reader, and an idle mount's rest
 - [waking-cores.md](waking-cores.md): spinning for the next lookup, what priorities and pinning did not gain, and why 20,000 a second through mounts was not shown
 - [quiet-subtrees.md](quiet-subtrees.md): leases on whole directories that nobody is changing, and what a new committer does about them
 - [kernel-names.md](kernel-names.md): why names in the kernel cannot be exact, and the guards of `--kernel-names`

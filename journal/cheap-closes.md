@@ -73,6 +73,24 @@ Under `--allow-other` the kernel checks a new file's permissions after it has un
 A plain `open` that loses its name to another client is told `ESTALE`, and the kernel walks the path again. To bind it to the winner's file would have meant checking permissions and following symlinks in the mount.
 The kernel repeats only once, so for a minute afterwards that directory's plain creates commit at once. A lookup of the name waits for the create, or the mount would have two open files for one entry.
 
+### Why a default mount still takes turns
+
+Without `default_permissions`, Linux sends nothing between the answer to a CREATE and the return of the `open`. So there is no later request that could commit, or fail.
+
+| 64 threads, with `O_EXCL`, on the `hostile` store | files a second | a `stat` at depth 12, ms; one run |
+|---|---|---|
+| default flags | 40, 42, 41 | 0.9 |
+| `--allow-other` | 588, 587, 633 | 0.5 |
+| default flags, but with `default_permissions` and creates as above | 521, 459, 466 | 9.1 |
+
+| option | why not |
+|---|---|
+| `default_permissions` on every mount | Tried, in two lines. The kernel asks about every directory of every path, just as for `stat`. That costs a read each, or makes directories' times stale, which a default mount must not. It would also keep the mount's user from entries that another number owns. |
+| Refuse CREATE for good, so that the kernel sends MKNOD and then, unlocked, OPEN | Argued. Only `/proc` tells that MKNOD from a real one, or shows `O_EXCL`. Where it does not, the file would appear empty and finished before its writer opens it. |
+| Answer the LOOKUP of an `open` with `O_CREAT` by a stand-in, and commit at its OPEN | Argued. It cannot serve `O_EXCL`, which `cp`, `tar` and `mkstemp` use. Inotify would tell of no create. And that a lookup is a path's last is a guess, which a symlink makes wrong. |
+
+So a machine whose threads create in one directory should mount with `--allow-other`. **A default mount misses the aim of 350 a second.**
+
 ## Asking fewer mounts
 
 The `stat` of a directory asked every mount with a file open beneath it, in case its version would be used to read them. It now does so for up to 16 files, and beyond that only if the caller says that it will.

@@ -4,7 +4,7 @@
 //
 // With a spare processor, the runtime wakes a second thread for nearly every goroutine that becomes ready, and that
 // thread spins before it sleeps again. That costs more than the work itself. So the process runs on one processor until
-// it keeps that busy. See journal/the-number-through-mounts.md.
+// it keeps that busy. See journal/the-number-through-mounts.md and journal/a-thin-mounts-processor.md.
 package frugal
 
 import (
