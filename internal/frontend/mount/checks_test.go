@@ -93,7 +93,8 @@ func TestTheReaderOfTheDeviceDescribesOnlyADirectoryThatIsHeld(t *testing.T) {
 			t.Errorf("the mode is still %o", out.Mode)
 		}
 		r.await("the directory is held", func() bool {
-			r.stat(m.at("d/f"))
+			open := r.openToRead(m.at("d/f")) // The kernel forgets neither node meanwhile.
+			defer open.Close()
 			table.locked(func() {
 				dir = table.child(table.nodes[fuse.FUSE_ROOT_ID], "d")
 				file = table.child(dir, "f")
