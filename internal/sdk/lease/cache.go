@@ -67,6 +67,7 @@ type Cache struct {
 	byPath   map[string]*place
 	byName   map[name]*place
 	held     *btree.BTreeG[*place] // These have been granted, and are in the order of their paths.
+	early    []*place              // These were granted after their answers were read, and wait for a request to ride with.
 	uses     uint64                // This counts the answers that places have given.
 	question map[uint64]bool       // For each question that the committer may still wait for, whether it has been answered.
 
@@ -194,7 +195,8 @@ func (c *Cache) Lookup(ctx context.Context, dir *api.Ref, child string) (Answer,
 // Ask is Lookup, but always asks a server.
 func (c *Cache) Ask(ctx context.Context, dir *api.Ref, child string) (Answer, error) {
 	var stats *api.Stats
-	asked, riders := time.Now(), c.riders(dir.GetPath(), child == "")
+	asked := time.Now()
+	riders, early := c.riders(dir.GetPath(), child == "")
 	err := c.under(nil, func(carried *api.ReadLease) (err error) {
 		stats, err = c.conn.Stat(ctx, &api.Stat{
 			Base: dir, Paths: []string{"/" + child}, Allowances: true, LastBody: true, AsIs: true, ReadLease: carried,
@@ -207,16 +209,16 @@ func (c *Cache) Ask(ctx context.Context, dir *api.Ref, child string) (Answer, er
 	}
 	answer := Answer{Found: stats.GetFound()[0], Version: stats.GetVersion(), Asked: asked}
 	if !c.options.NoLeases && answer.Found.GetPath() != "" {
-		c.note(name{string(dir.GetId()), child}, answer, stats.GetDirectories())
+		c.note(name{string(dir.GetId()), child}, answer)
+		c.noteRiders(stats.GetDirectories(), early, answer)
 	}
 	return answer, nil
 }
 
 // note keeps what a server has found by a name, and asks for what would have saved the request.
-func (c *Cache) note(n name, answer Answer, riders []*api.Found) {
+func (c *Cache) note(n name, answer Answer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.noteRiders(riders, answer)
 	if s := c.subtreeOver(answer.Found.GetPath(), 1); s != nil {
 		c.keep(s, n, answer)
 	} else if answer.Found.GetEntry().GetKind() == api.Kind_DIRECTORY {
@@ -240,6 +242,11 @@ func (c *Cache) noteDirectory(n name, answer Answer) {
 		c.askSoon()
 	}
 	p.used = true
+	c.show(p, n, answer)
+}
+
+// show gives a place an answer that a name has led to, unless it has a later one.
+func (c *Cache) show(p *place, n name, answer Answer) {
 	if answer.Version < p.answer.Version {
 		return
 	}

@@ -149,7 +149,9 @@ func (c *Cache) obey(ctx context.Context, notice *api.Notice, sent time.Time) {
 		c.recall(ctx, path)
 	}
 	for _, path := range notice.GetPlaces() {
-		c.granted(path).since = notice.GetVersion()
+		p := c.granted(path)
+		p.since = notice.GetVersion()
+		c.awaitRide(p)
 	}
 	for _, path := range notice.GetSubtrees() {
 		if p := c.granted(path); p.subtree == nil {

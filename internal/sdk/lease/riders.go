@@ -5,6 +5,7 @@ package lease
 
 import (
 	"cmp"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -13,38 +14,55 @@ import (
 )
 
 const (
+	// maxEarly leaves half of a request's room to times.
+	maxEarly = api.MaxDirectories / 4
 	// Times ride along once they have lived for this part of Options.Times.
 	renewalsPerLife = 4
 	// A request about a directory itself renews up to maxBeneath places beneath it, out of the first maxSearched.
 	maxBeneath, maxSearched = 32, 256
 )
 
-// riders returns the paths that go with a request about a directory, or about a name in it.
+// riders returns the paths that go with a request about a directory, or about a name in it, and the early places
+// among them. Each of those goes with its parent, whose id is part of its name.
+func (c *Cache) riders(dir string, itself bool) (paths []string, early []*place) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.early) > 0 && len(early) < maxEarly {
+		p := c.early[0]
+		c.early = c.early[1:]
+		if c.byPath[p.path] == p && !p.covered() {
+			early = append(early, p)
+			paths = append(paths, path.Dir(p.path), p.path)
+		}
+	}
+	paths = append(paths, c.aging(dir, itself)...)
+	paths = paths[:min(len(paths), api.MaxDirectories)]
+	slices.Sort(paths)
+	return slices.Compact(paths), early
+}
+
+// aging returns held places whose times will soon be needed, and are not young.
 //
 // A walk asks for the times of each directory on its way, from the top. So it keeps those above the directory young for
 // the next walk. If it has found the directory's own too old, it is about to find that of those beneath.
-func (c *Cache) riders(dir string, itself bool) (paths []string) {
+func (c *Cache) aging(dir string, itself bool) (paths []string) {
 	if c.options.Times == 0 {
 		return nil
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	young := time.Now().Add(-c.options.Times / renewalsPerLife)
-	aging := func(p *place) bool {
+	old := func(p *place) bool {
 		return p != nil && p.covered() && p.answer.Asked.Before(young) && c.subtreeOver(p.path, 0) == nil
 	}
 	for end := 1; end <= len(dir); end++ {
 		whole := end == 1 || end == len(dir) || dir[end] == '/'
-		if whole && aging(c.byPath[dir[:end]]) {
+		if whole && old(c.byPath[dir[:end]]) {
 			paths = append(paths, dir[:end])
 		}
 	}
 	if itself {
-		paths = append(paths, c.lastUsedBeneath(dir, aging)...)
+		paths = append(paths, c.lastUsedBeneath(dir, old)...)
 	}
-	slices.Sort(paths)
-	paths = slices.Compact(paths)
-	return paths[:min(len(paths), api.MaxDirectories)]
+	return paths
 }
 
 // lastUsedBeneath returns the paths of some held places that pass a test.
@@ -69,11 +87,40 @@ func (c *Cache) lastUsedBeneath(dir string, test func(*place) bool) (paths []str
 	return paths
 }
 
-// noteRiders takes the directories that have come with an answer.
-func (c *Cache) noteRiders(riders []*api.Found, with Answer) {
+// awaitRide has the next request read a place again, if its grant does not cover its answer. On a busy tree few do.
+func (c *Cache) awaitRide(p *place) {
+	if !p.covered() && len(c.early) < api.MaxPlaces {
+		c.early = append(c.early, p)
+	}
+}
+
+// noteRiders takes the directories that have come with an answer. Early is what riders returned for its request.
+func (c *Cache) noteRiders(riders []*api.Found, early []*place, with Answer) {
+	if len(riders) == 0 {
+		return
+	}
+	ids := make(map[string]string, len(riders))
 	for _, found := range riders {
-		if p := c.byPath[found.GetPath()]; p != nil && p.covered() && with.Version >= p.answer.Version {
-			p.answer = Answer{Found: found, Version: with.Version, Asked: with.Asked}
+		ids[found.GetPath()] = string(found.GetEntry().GetId())
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, found := range riders {
+		answer := Answer{Found: found, Version: with.Version, Asked: with.Asked}
+		parent, named := ids[path.Dir(found.GetPath())]
+		switch p := c.byPath[found.GetPath()]; {
+		case p == nil || with.Version < p.answer.Version:
+		case p.covered():
+			p.answer = answer
+		case p.path == "/":
+			c.show(p, name{dir: parent}, answer)
+		case named:
+			c.show(p, name{parent, path.Base(p.path)}, answer)
+		}
+	}
+	for _, p := range early {
+		if with.Version < p.since && c.byPath[p.path] == p { // The version of its grant had yet to be published.
+			c.awaitRide(p)
 		}
 	}
 }
