@@ -90,6 +90,11 @@ type placing struct {
 	answered time.Time
 }
 
+// placedVia reports whether the write that has left s has put it in place, in or out of dir.
+func (s sight) placedVia(dir *node) bool {
+	return s.Entry != nil && s.GetAttached() == s.version && s.id() != dir.id
+}
+
 // touched notes that a write of this mount may have changed n's times. It has left s, which may be empty.
 func (f *fileNames) touched(n *node, s sight) {
 	if n.kind != syscall.S_IFDIR {
@@ -98,7 +103,7 @@ func (f *fileNames) touched(n *node, s sight) {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
 	switch {
-	case s.GetCtimeNs() == 0 || s.GetAttached() != s.version || s.id() == n.id:
+	case s.GetCtimeNs() == 0 || !s.placedVia(n):
 		n.touched = time.Now()
 	case s.version >= n.placed.version:
 		n.placed = placing{s.version, s.GetCtimeNs(), time.Now()}

@@ -40,6 +40,9 @@ func (f *fileNames) change(
 		return err
 	}, directories...)
 	f.touched(n, s)
+	if s.placedVia(n) {
+		f.leases.WorksIn(f.refOf(n).GetPath())
+	}
 	return s, noRoom(err)
 }
 

@@ -15,6 +15,7 @@ package lease
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -79,7 +80,7 @@ type Cache struct {
 	wanted, wantedSubtrees, unused []string
 	asks                           *rate.Limiter
 	mayAsk, willAsk                bool // The next poll may ask, or a timer will see to that.
-	swept                          time.Time
+	lastAsk, swept                 time.Time
 }
 
 // term is one lease, and how long it is known to last.
@@ -226,7 +227,8 @@ func (c *Cache) note(n name, answer Answer) {
 	}
 }
 
-// noteDirectory asks for a place at its second lookup. Most directories that others work in are looked up only once.
+// noteDirectory wants a place at its second lookup, and hurries at its third. Most directories that others work in
+// are looked up only once, and few of the rest again within a second.
 func (c *Cache) noteDirectory(n name, answer Answer) {
 	path := answer.Found.GetPath()
 	p := c.byPath[path]
@@ -236,13 +238,46 @@ func (c *Cache) noteDirectory(n name, answer Answer) {
 	case p == nil:
 		p = &place{path: path}
 		c.byPath[path] = p
-	case p.since == 0 && !p.asked && len(c.wanted) < api.MaxPlaces:
-		p.asked = true
-		c.wanted = append(c.wanted, path)
+	case p.asked && slices.Contains(c.wanted, path):
 		c.askSoon()
+	default:
+		c.want(p)
 	}
 	p.used = true
 	c.show(p, n, answer)
+}
+
+// want has a place asked for with the next poll that has room, unless it is held or has been asked for.
+func (c *Cache) want(p *place) {
+	if p.since == 0 && !p.asked && len(c.wanted) < api.MaxPlaces {
+		p.asked = true
+		c.wanted = append(c.wanted, p.path)
+	}
+}
+
+// WorksIn is told of a directory to which the mount has added a name. More are likely to follow, so it asks at once
+// for the whole way there.
+func (c *Cache) WorksIn(dir string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for above := range wayTo(dir) {
+		if p := c.byPath[above]; p != nil && p.since == 0 && !p.asked {
+			c.want(p)
+			c.askSoon()
+		}
+	}
+}
+
+// wayTo yields the root, and then each longer path up to dir.
+func wayTo(dir string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for end := 1; end <= len(dir); end++ {
+			whole := end == 1 || end == len(dir) || dir[end] == '/'
+			if whole && !yield(dir[:end]) {
+				return
+			}
+		}
+	}
 }
 
 // show gives a place an answer that a name has led to, unless it has a later one.

@@ -16,6 +16,8 @@ const (
 	gather = 10 * time.Millisecond
 	// These bound the polls that ask, since all of them go to the one committer.
 	asksPerSecond, asksAtOnce = 5, 10
+	// askGap is the least time after a poll that asked until one takes along places that are in no hurry.
+	askGap = 500 * time.Millisecond
 	// maxKnown bounds the directories that are remembered outside subtrees. Up to fewPlaces are, however long unused.
 	maxKnown, fewPlaces = 1 << 15, 256
 	sweepEvery          = 15 * time.Second
@@ -105,7 +107,8 @@ func (c *Cache) nextPoll() *api.Poll {
 	if len(c.unobeyed) > 0 {
 		poll.Seen, poll.Heard = c.unobeyed[0].before, c.seen
 	}
-	if c.mayAsk {
+	if c.mayAsk || (len(c.wanted) > 0 && !c.willAsk && time.Since(c.lastAsk) >= askGap) {
+		c.lastAsk = time.Now()
 		poll.Places, poll.Subtrees = c.wanted, c.wantedSubtrees
 		c.wanted, c.wantedSubtrees = nil, nil
 		c.mayAsk, c.willAsk = false, false

@@ -53,10 +53,9 @@ func (c *Cache) aging(dir string, itself bool) (paths []string) {
 	old := func(p *place) bool {
 		return p != nil && p.covered() && p.answer.Asked.Before(young) && c.subtreeOver(p.path, 0) == nil
 	}
-	for end := 1; end <= len(dir); end++ {
-		whole := end == 1 || end == len(dir) || dir[end] == '/'
-		if whole && old(c.byPath[dir[:end]]) {
-			paths = append(paths, dir[:end])
+	for above := range wayTo(dir) {
+		if old(c.byPath[above]) {
+			paths = append(paths, above)
 		}
 	}
 	if itself {
