@@ -675,6 +675,7 @@ type Stat struct {
 	Shallow       bool       `protobuf:"varint,25,opt,name=shallow" json:"shallow,omitempty"`        // Ask them only about the files that are named, and not about those beneath a directory.
 	Dating        bool       `protobuf:"varint,60,opt,name=dating" json:"dating,omitempty"`          // Tell Stats.dated_from and dated_ms too.
 	Directories   []string   `protobuf:"bytes,61,rep,name=directories" json:"directories,omitempty"` // Tell of these full paths too, in Stats.directories; up to MaxDirectories.
+	Nearby        bool       `protobuf:"varint,62,opt,name=nearby" json:"nearby,omitempty"`          // If the last path is a directory, add it to those, and a few whole levels of directories beneath it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,6 +785,13 @@ func (x *Stat) GetDirectories() []string {
 		return x.Directories
 	}
 	return nil
+}
+
+func (x *Stat) GetNearby() bool {
+	if x != nil {
+		return x.Nearby
+	}
+	return false
 }
 
 type Stats struct {
@@ -2545,7 +2553,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\n" +
 	"lock_state\x18\b \x01(\v2\x12.coppice.LockStateH\x00R\tlockStateB\n" +
 	"\n" +
-	"\bresponse\"\xd1\x02\n" +
+	"\bresponse\"\xe9\x02\n" +
 	"\x04Stat\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12\x1b\n" +
 	"\x02at\x18\x02 \x01(\v2\v.coppice.AtR\x02at\x12\x1e\n" +
@@ -2560,7 +2568,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x05as_is\x18\x0f \x01(\bR\x04asIs\x12\x18\n" +
 	"\ashallow\x18\x19 \x01(\bR\ashallow\x12\x16\n" +
 	"\x06dating\x18< \x01(\bR\x06dating\x12 \n" +
-	"\vdirectories\x18= \x03(\tR\vdirectories\"\xe0\x01\n" +
+	"\vdirectories\x18= \x03(\tR\vdirectories\x12\x16\n" +
+	"\x06nearby\x18> \x01(\bR\x06nearby\"\xe0\x01\n" +
 	"\x05Stats\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12$\n" +
 	"\x05found\x18\x02 \x03(\v2\x0e.coppice.FoundR\x05found\x12\x13\n" +

@@ -6,6 +6,9 @@ import (
 	"github.com/coppicefs/coppice/internal/core/plan"
 )
 
+// Stat.nearby brings at most maxNearby directories, and looks at no more than maxScanned entries for them.
+const maxNearby, maxScanned = 32, 128
+
 // directories finds Stats.directories, which have yet to be screened. They only save a mount later requests, so they
 // never make this one wait or fail.
 func (c *call) directories(v view, paths []string) (all []*api.Found) {
@@ -37,4 +40,54 @@ func (c *call) directories(v view, paths []string) (all []*api.Found) {
 		all = append(all, &api.Found{Path: path, Entry: entry})
 	}
 	return all
+}
+
+// nearby finds the directories of Stat.nearby, as directories does the others. A directory comes before those in it.
+func (c *call) nearby(v view, top namespace.Start) (all []*api.Found) {
+	if v.latest == nil || top.Path == "/" || top.Dirs == 0 || c.session.pass.NeedWhereFound(plan.Read, top.Path) != nil {
+		return nil
+	}
+	r := namespace.NewReader(c.session.tree.log.BlockStore.Resident())
+	found := []namespace.Named{top.At(top.Path)}
+	scans := maxScanned
+	for level := found; len(level) > 0; {
+		level = nextLevel(r, level, maxNearby-len(found), &scans)
+		found = append(found, level...)
+	}
+	if len(found) == 1 {
+		return nil
+	}
+	for _, dir := range found {
+		entry := dir.Describe(nameOf(dir.Name))
+		if c.chargeAttrs(entry) != nil {
+			break
+		}
+		all = append(all, &api.Found{Path: dir.Name, Entry: entry})
+	}
+	return all
+}
+
+// nextLevel returns all the directories in some directories, by their full paths. It returns none if they are over
+// most, if the scans run out, or if a block is not in memory.
+func nextLevel(r namespace.Reader, level []namespace.Named, most int, scans *int) (next []namespace.Named) {
+	for _, dir := range level {
+		if dir.Dirs == 0 {
+			continue
+		}
+		for child, err := range r.List(dir.Entry, namespace.Listing{Seed: dir.ID}) {
+			*scans--
+			if err != nil || *scans < 0 {
+				return nil
+			}
+			if !child.IsDir() {
+				continue
+			}
+			child.Name = api.Join(dir.Name, child.Name)
+			if len(next) == most || len(child.Name) > api.MaxPath {
+				return nil
+			}
+			next = append(next, child)
+		}
+	}
+	return next
 }

@@ -233,6 +233,9 @@ func (c *call) stat(req *api.Stat) {
 			}
 		}
 		stats.Directories = c.directories(v, req.GetDirectories())
+		if req.GetNearby() && len(paths) > 0 && last.Path == paths[len(paths)-1] {
+			stats.Directories = append(stats.Directories, c.nearby(v, last)...)
+		}
 		c.session.pass.Screen(paths, stats)
 		c.response.Response = &api.Response_Stats{Stats: stats}
 		return nil

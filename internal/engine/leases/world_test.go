@@ -241,7 +241,13 @@ func (m *mount) Stat(ctx context.Context, stat *api.Stat) (*api.Stats, error) {
 		answer.Entry = found.Describe("")
 	}
 	stats := &api.Stats{Version: s.Number, Found: []*api.Found{answer}}
-	for _, path := range stat.GetDirectories() {
+	riders := stat.GetDirectories()
+	if stat.GetNearby() {
+		for _, beneath := range []string{"", "/a", "/b", "/c", "/b/c"} {
+			riders = append(riders, answer.GetPath()+beneath)
+		}
+	}
+	for _, path := range riders {
 		if found, err := node.Reader().Identify(s.Root, path); err == nil && found.IsDir() {
 			stats.Directories = append(stats.Directories, &api.Found{Path: path, Entry: found.Describe("")})
 		}

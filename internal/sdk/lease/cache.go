@@ -198,10 +198,11 @@ func (c *Cache) Ask(ctx context.Context, dir *api.Ref, child string) (Answer, er
 	var stats *api.Stats
 	asked := time.Now()
 	riders, early := c.riders(dir.GetPath(), child == "")
+	nearby := child != "" && c.Around(dir) != nil // In a subtree they can be kept with no further grant.
 	err := c.under(nil, func(carried *api.ReadLease) (err error) {
 		stats, err = c.conn.Stat(ctx, &api.Stat{
 			Base: dir, Paths: []string{"/" + child}, Allowances: true, LastBody: true, AsIs: true, ReadLease: carried,
-			Directories: riders,
+			Directories: riders, Nearby: nearby,
 		})
 		return err
 	})

@@ -107,6 +107,9 @@ func (c *Cache) noteRiders(riders []*api.Found, early []*place, with Answer) {
 	for _, found := range riders {
 		answer := Answer{Found: found, Version: with.Version, Asked: with.Asked}
 		parent, named := ids[path.Dir(found.GetPath())]
+		if s := c.subtreeOver(found.GetPath(), 0); s != nil && named {
+			c.keep(s, name{parent, path.Base(found.GetPath())}, answer)
+		}
 		switch p := c.byPath[found.GetPath()]; {
 		case p == nil || with.Version < p.answer.Version:
 		case p.covered():
