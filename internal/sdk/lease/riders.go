@@ -51,7 +51,11 @@ func (c *Cache) aging(dir string, itself bool) (paths []string) {
 	}
 	young := time.Now().Add(-c.options.Times / renewalsPerLife)
 	old := func(p *place) bool {
-		return p != nil && p.covered() && p.answer.Asked.Before(young) && c.subtreeOver(p.path, 0) == nil
+		if p == nil || !p.covered() || !p.answer.Asked.Before(young) {
+			return false
+		}
+		_, still := c.keptAnswer(name{dir: string(p.answer.Found.GetEntry().GetId())})
+		return !still
 	}
 	for above := range wayTo(dir) {
 		if old(c.byPath[above]) {
@@ -106,18 +110,19 @@ func (c *Cache) noteRiders(riders []*api.Found, early []*place, with Answer) {
 	defer c.mu.Unlock()
 	for _, found := range riders {
 		answer := Answer{Found: found, Version: with.Version, Asked: with.Asked}
-		parent, named := ids[path.Dir(found.GetPath())]
-		if s := c.subtreeOver(found.GetPath(), 0); s != nil && named {
-			c.keep(s, name{parent, path.Base(found.GetPath())}, answer)
+		n := name{dir: ids[found.GetPath()]}
+		if parent, came := ids[path.Dir(found.GetPath())]; came && found.GetPath() != "/" {
+			n = name{parent, path.Base(found.GetPath())}
+		}
+		if s := c.subtreeOver(found.GetPath(), 0); s != nil {
+			c.keep(s, n, answer)
 		}
 		switch p := c.byPath[found.GetPath()]; {
 		case p == nil || with.Version < p.answer.Version:
 		case p.covered():
 			p.answer = answer
-		case p.path == "/":
-			c.show(p, name{dir: parent}, answer)
-		case named:
-			c.show(p, name{parent, path.Base(p.path)}, answer)
+		case n.name != "" || p.path == "/":
+			c.show(p, n, answer)
 		}
 	}
 	for _, p := range early {
