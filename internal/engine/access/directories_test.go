@@ -1,6 +1,7 @@
 package access_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -30,5 +31,37 @@ func TestTheDirectoriesThatRideWithALookupShowNoMoreThanLookupsWould(t *testing.
 	}
 	if got := ask(slices.Repeat([]string{"/"}, api.MaxDirectories+1)...); got.GetError().GetCode() != api.Code_INVALID {
 		t.Errorf("too many gave %v", got)
+	}
+}
+
+func TestNearbyDirectoriesComeInWholeLevelsToThoseWhoMayReadThem(t *testing.T) {
+	l := newLab(t)
+	l.prepare("mkdir /organs/liver/a/b -p; mkdir /organs/liver/c; mkdir /organs/kidney; put /organs/liver/f x")
+	l.prepare("mv /organs/liver/c /organs/liver/moved")
+	for i := range 32 {
+		l.prepare("mkdir /organs/liver/a/b/%d", i)
+	}
+	h := l.holder("r:/organs/liver")
+	ask := func(path string) *api.Stats {
+		stat := &api.Stat{Paths: []string{path}, Nearby: true}
+		return l.ask(h, &api.Request{Request: &api.Request_Stat{Stat: stat}}).GetStats()
+	}
+	for path, want := range map[string][]string{
+		"/organs/liver":      {"/organs/liver", "/organs/liver/a", "/organs/liver/moved", "/organs/liver/a/b"},
+		"/organs/liver/f":    nil,
+		"/organs/liver/none": nil,
+		"/organs":            nil,
+		"/":                  nil,
+	} {
+		var shown []string
+		for _, found := range ask(path).GetDirectories() {
+			shown = append(shown, found.GetPath())
+			if alone := ask(found.GetPath()).GetFound()[0].GetEntry(); !bytes.Equal(alone.GetId(), found.GetEntry().GetId()) {
+				t.Errorf("it is shown %v, and by itself %v", found, alone)
+			}
+		}
+		if !slices.Equal(shown, want) {
+			t.Errorf("with %s it is shown %q, and not %q", path, shown, want)
+		}
 	}
 }

@@ -65,6 +65,61 @@ var stories = map[string]func(*world){
 			}
 		}
 	},
+	"after a write and any other request, the way to the write costs nothing": func(w *world) {
+		m := w.holder("/x")
+		_, _ = m.walk("/a/b/c")
+		w.committer().Do("put /a/b/c/file") // So the grants do not cover what was read.
+		m.WorksIn("/a/b/c")
+		committest.Pass(promptly)
+		_, _ = m.walk("/x/none")
+		before := m.stats.Load()
+		if answer, _ := m.walk("/a/b/c"); !answer.Leased || m.stats.Load() != before {
+			w.Errorf("it gave %v, in %d requests", answer, m.stats.Load()-before)
+		}
+	},
+	"a directory that rides along is named by the parent that it has then": func(w *world) {
+		m := w.holder("/x")
+		old, _ := m.walk("/a")
+		_, _ = m.walk("/a/b")
+		w.committer().Do("mv /a /old; mkdir /a; mv /old/b /a/b")
+		m.WorksIn("/a/b")
+		committest.Pass(promptly)
+		_, _ = m.walk("/x/none")
+		if answer, _ := m.Lookup(w.Context(), refTo(old), "b"); answer.Found.GetError() == nil {
+			w.Errorf("in the directory that it has left, the mount found %v", answer)
+		}
+		if answer, _ := m.walk("/a/b"); !answer.Leased {
+			w.Errorf("in its new one, the mount found %v", answer)
+		}
+	},
+	"directories that are looked up twice share one more poll a second": func(w *world) {
+		const count = 50
+		for i := range count {
+			w.committer().Do("mkdir /x/%d", i)
+		}
+		m := w.holder("/x")
+		before := m.polls.Load()
+		for i := range 2 * count {
+			_, _ = m.walk(fmt.Sprint("/x/", i/2))
+			time.Sleep(100 * time.Millisecond)
+		}
+		polls := m.polls.Load() - before
+		if first, _ := m.walk("/x/0"); !first.Leased || polls > 25 {
+			w.Errorf("ten seconds took %d polls, and the first is %v", polls, first)
+		}
+	},
+	"in a subtree a lookup brings the directories beneath it": func(w *world) {
+		w.committer().Do("mkdir /a/new/b/c -p")
+		m := w.reader("/a/none")
+		before := m.stats.Load()
+		if answer, _ := m.walk("/a/new/b/c"); !answer.Still || m.stats.Load() != before+1 {
+			w.Errorf("it gave %v, in %d requests", answer, m.stats.Load()-before)
+		}
+		w.expectWait(0, promptly, op("rm /a/new/b/c"))
+		if answer, _ := m.walk("/a/new/b/c"); answer.Found.GetError() == nil {
+			w.Errorf("after the removal the mount found %v", answer)
+		}
+	},
 	"without leases every lookup asks a server": func(w *world) {
 		m := w.mount(lease.Options{NoLeases: true})
 		for range 10 {
@@ -308,7 +363,7 @@ var stories = map[string]func(*world){
 		}
 		w.committer().DoOps(ops...)
 		m := w.holder("/a")
-		for i := range 2 * count { // A place is asked for at its second lookup.
+		for i := range 2 * count { // A place is wanted at its second lookup.
 			_, _ = m.walk(fmt.Sprintf("%s/%d", dir, i/2))
 		}
 		if answer, _ := m.walk("/a"); answer.Leased {

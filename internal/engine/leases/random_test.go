@@ -90,6 +90,7 @@ func (w *world) play(seed uint64) (sightings *sync.Map) {
 		m := w.mount(lease.Options{Times: time.Duration(i%2) * time.Second})
 		repeat(40*time.Millisecond, func(d dice) { m.observe(d.path(), sightings) })
 		repeat(3*time.Second, func(d dice) {
+			m.WorksIn(d.path())
 			from := d.path()
 			_ = m.change(fmt.Sprintf("mv %s %s", from, d.path()), &api.Ref{Path: from})
 		})

@@ -12,7 +12,7 @@ import (
 
 const (
 	// A witness walks to a run so many times, which is enough for a mount to remember the way.
-	witnessWalks = 3
+	witnessWalks = 4
 	// witnessPause comes after each walk, so that what the mount then asks for in the background can arrive.
 	witnessPause = 20 * time.Millisecond
 	// tries bounds the search for a mount that is up.
