@@ -35,3 +35,49 @@ Where `/proc` hides the call, as from a mount in another PID namespace, each suc
 | `--allow-other`, after | 5.44 | 1.22 |
 
 The polls fell because a GETATTR had counted as the second lookup, at which a place is asked for.
+
+## What each call asks
+
+These are counts from a build that tallied every request, under `--allow-other`, with the checks above already spared. The writes did not change.
+
+| call | share | reads before the changes below | after | writes |
+|---|---|---|---|---|
+| create, write, close | 40% | 3.5 | 2.3 | 3, of which 2 are awaited |
+| `stat` of an input | 25% | 6.4 | 2.4 | |
+| `stat` of another's newest file, or of an absent name | 22% | 6.1 | 5.3 | |
+| rename | 6.5% | 6.0 | 4.0 | 1 |
+| read of another's newest file | 4% | 8.8 | 8.4 | |
+| `mkdir` | 3% | 6.2 | 4.4 | 1 |
+
+Of an operation's 5.4 reads, 1.04 were of the last element, 1.52 of directories never seen at that path, 1.36 of new directories in a held subtree, 0.60 of directories seen once, 0.47 of directories that had been granted, and 0.27 for checks of permissions.
+
+## Three changes
+
+Each row adds to the one above, under `--allow-other`. The whole differs by 0.4 reads between runs, with the runs that analysts happen to move, so a change's own gain is read from the reads that it aims at.
+
+| change | the reads that it aims at | all reads | polls |
+|---|---|---|---|
+| none | | 5.44, 5.37 | 1.22, 1.16 |
+| **A granted place rides with the next request.** A grant covers only later reads, so on a busy tree each place had cost a third lookup. | 0.47 to 0.05 | 5.00 | 1.24 |
+| **A write asks at once for its whole way.** Other places wait for the lease's next renewal, unless they are looked up a third time. A poll that cannot wait costs two, since the held one is given up. | 0.64 to 0.32 | 4.63 | 0.49 |
+| **In a subtree a lookup brings whole levels beneath it,** up to 32 directories. They need no grant. | 1.33 to 0.33 | 3.48, 3.89 | 0.49, 0.56 |
+
+A plain mount ends at 3.44 reads and 0.72 polls, in one run. So `--allow-other` still costs 0.3 reads more: 0.2 for the times of a path that was not used in the last second, and 0.1 for a second check, within one call, of a directory that is not held.
+A request now brings about 3 more directories, and the CPU of ghosts and servers did not measurably fall.
+
+30 real mounts under `--allow-other`, at 5 operations a second each, with the old and the new in turn. The first pair ran longer, and on a busier machine. Ghosts made 4.12 reads and 0.67 polls beside it.
+
+| | reads | polls | read p99, ms | write p99 | a mount's µs of CPU |
+|---|---|---|---|---|---|
+| before | 8.94, 9.16, 9.17 | 2.16, 2.04, 2.02 | 410, 403, 403 | 598, 522, 541 | 3,916, 3,728, 3,644 |
+| after | 3.99, 3.92, 3.90 | 0.73, 0.59, 0.58 | 178, 112, 111 | 309, 226, 229 | **4,364,** 2,867, 2,789 |
+
+With 400 files on the `calm` store, in three pairs of runs, `tar -x` and `git clone` took the same time to within 2%. `git checkout` took 4.6 to 5.1 s, against 5.0 to 5.5, and `rm -r` 2.1 to 3.1 s, against 2.5 to 7.0.
+
+## What is left
+
+| reads | why they stay |
+|---|---|
+| 0.5 for the name that a create, `mkdir` or rename is about to take | A lookup does not say that a create will follow, so it must be answered truly. |
+| 1.3 to 1.7 for directories never seen, in runs that are being written | A grant comes too late for a first walk. Answering from what came with the lookup above would rest a *name* on the guess that the call is the same. Outside subtrees only a promise to all mounts, as by announcing moves, can remove these. |
+| a lookup of a directory that this mount has just made | It is one read in 70 operations. Asking for it at once would have a quick rename or `rmdir` of it wait for a recall. |
