@@ -86,6 +86,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [hedging.md](hedging.md): repeated PUTs, and the cadence of commits
 - [parallel-apply.md](parallel-apply.md): one apply loop, or several
 - [thin-committer.md](thin-committer.md): replay in runs, cheaper saves, and what a write costs
+- [real-committer.md](real-committer.md): what a mount's write costs a real committer, and why it had seemed three times as much
 - [huge-directories.md](huge-directories.md): random names, without rewriting every leaf
 - [bare-sessions.md](bare-sessions.md): sessions without HTTP/2
 - [crowds.md](crowds.md): thousands of clients that come at once, and one user's storm
@@ -181,6 +182,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [eased-checks.md](eased-checks.md): a review of six changes that eased the outside check
 - [contradictions.md](contradictions.md): 18 places where one document took back what another promised
 - [ci.md](ci.md): what CI runs side by side, and what alone
+- [chance-failures.md](chance-failures.md): tests that failed now and then, and the three bugs behind them
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what mending the known bugs cost in speed and formats
 - [marked-tests.md](marked-tests.md): how a test is marked as expected to fail
 - [three-stalls.md](three-stalls.md): stalls that were seen once, and what is known of them
@@ -191,6 +193,9 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [testing-the-guard-on-deletes.md](testing-the-guard-on-deletes.md): an independent test of the guard on deletes
 - [testing-lost-locks.md](testing-lost-locks.md): an independent test of lost locks and dead mounts
 - [fewer-lookups.md](fewer-lookups.md): the requests of a thinly loaded mount, with and without `--allow-other`
+- [habits.md](habits.md): refusals of the command line that only cost time, and those that stay
+- [console-names.md](console-names.md): the console and names for one directory
+- [python-imports.md](python-imports.md): a circle of imports, and helpers that libraries could replace
 - [ghosts.md](ghosts.md): 4,000 mounts on one machine
 - [where-the-time-goes.md](where-the-time-goes.md): what an operation through 4,000 mounts waits for, and its limit
 - [announcements-tried.md](announcements-tried.md): announcing moves in place of leases on directories: measured, and not in this release
