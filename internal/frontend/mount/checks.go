@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
 
@@ -60,6 +62,21 @@ func (f *fileNames) lookupDescribes(dir *node, thread uint32) bool {
 	return step.dir == dir && step.call != "" && time.Since(step.at) < f.timing.step && f.systemCall(thread) == step.call
 }
 
+// GetAttrAtOnce is GetAttr for a directory that the lease describes. A thread's step is left for GetAttr to use up.
+func (f *fileNames) GetAttrAtOnce(in *fuse.InHeader, out *fuse.AttrOut) bool {
+	var dir *node
+	stepped := false
+	f.table.locked(func() {
+		dir = f.table.nodes[in.NodeId]
+		_, stepped = f.table.steps[in.Pid]
+	})
+	if dir == nil || dir.kind != syscall.S_IFDIR || stepped || !f.leaseDescribes(dir) {
+		return false
+	}
+	f.describe(dir, &out.Attr)
+	return true
+}
+
 // leaseDescribes reports whether a directory's attributes may be given from memory. A lease vouches for the mode and
 // the owner. The times may lack what other clients did in the last second.
 func (f *fileNames) leaseDescribes(dir *node) bool {
@@ -90,6 +107,11 @@ type placing struct {
 	answered time.Time
 }
 
+// placedVia reports whether the write that has left s has put it in place, in or out of dir.
+func (s sight) placedVia(dir *node) bool {
+	return s.Entry != nil && s.GetAttached() == s.version && s.id() != dir.id
+}
+
 // touched notes that a write of this mount may have changed n's times. It has left s, which may be empty.
 func (f *fileNames) touched(n *node, s sight) {
 	if n.kind != syscall.S_IFDIR {
@@ -98,7 +120,7 @@ func (f *fileNames) touched(n *node, s sight) {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
 	switch {
-	case s.GetCtimeNs() == 0 || s.GetAttached() != s.version || s.id() == n.id:
+	case s.GetCtimeNs() == 0 || !s.placedVia(n):
 		n.touched = time.Now()
 	case s.version >= n.placed.version:
 		n.placed = placing{s.version, s.GetCtimeNs(), time.Now()}

@@ -15,6 +15,7 @@ package lease
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -67,6 +68,7 @@ type Cache struct {
 	byPath   map[string]*place
 	byName   map[name]*place
 	held     *btree.BTreeG[*place] // These have been granted, and are in the order of their paths.
+	early    []*place              // These were granted after their answers were read, and wait for a request to ride with.
 	uses     uint64                // This counts the answers that places have given.
 	question map[uint64]bool       // For each question that the committer may still wait for, whether it has been answered.
 
@@ -78,7 +80,7 @@ type Cache struct {
 	wanted, wantedSubtrees, unused []string
 	asks                           *rate.Limiter
 	mayAsk, willAsk                bool // The next poll may ask, or a timer will see to that.
-	swept                          time.Time
+	lastAsk, swept                 time.Time
 }
 
 // term is one lease, and how long it is known to last.
@@ -194,11 +196,13 @@ func (c *Cache) Lookup(ctx context.Context, dir *api.Ref, child string) (Answer,
 // Ask is Lookup, but always asks a server.
 func (c *Cache) Ask(ctx context.Context, dir *api.Ref, child string) (Answer, error) {
 	var stats *api.Stats
-	asked, riders := time.Now(), c.riders(dir.GetPath(), child == "")
+	asked := time.Now()
+	riders, early := c.riders(dir.GetPath(), child == "")
+	nearby := child != "" && c.Around(dir) != nil // In a subtree they can be kept with no further grant.
 	err := c.under(nil, func(carried *api.ReadLease) (err error) {
 		stats, err = c.conn.Stat(ctx, &api.Stat{
 			Base: dir, Paths: []string{"/" + child}, Allowances: true, LastBody: true, AsIs: true, ReadLease: carried,
-			Directories: riders,
+			Directories: riders, Nearby: nearby,
 		})
 		return err
 	})
@@ -207,16 +211,16 @@ func (c *Cache) Ask(ctx context.Context, dir *api.Ref, child string) (Answer, er
 	}
 	answer := Answer{Found: stats.GetFound()[0], Version: stats.GetVersion(), Asked: asked}
 	if !c.options.NoLeases && answer.Found.GetPath() != "" {
-		c.note(name{string(dir.GetId()), child}, answer, stats.GetDirectories())
+		c.note(name{string(dir.GetId()), child}, answer)
+		c.noteRiders(stats.GetDirectories(), early, answer)
 	}
 	return answer, nil
 }
 
 // note keeps what a server has found by a name, and asks for what would have saved the request.
-func (c *Cache) note(n name, answer Answer, riders []*api.Found) {
+func (c *Cache) note(n name, answer Answer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.noteRiders(riders, answer)
 	if s := c.subtreeOver(answer.Found.GetPath(), 1); s != nil {
 		c.keep(s, n, answer)
 	} else if answer.Found.GetEntry().GetKind() == api.Kind_DIRECTORY {
@@ -224,7 +228,8 @@ func (c *Cache) note(n name, answer Answer, riders []*api.Found) {
 	}
 }
 
-// noteDirectory asks for a place at its second lookup. Most directories that others work in are looked up only once.
+// noteDirectory wants a place at its second lookup, and hurries at its third. Most directories that others work in
+// are looked up only once, and few of the rest again within a second.
 func (c *Cache) noteDirectory(n name, answer Answer) {
 	path := answer.Found.GetPath()
 	p := c.byPath[path]
@@ -234,12 +239,50 @@ func (c *Cache) noteDirectory(n name, answer Answer) {
 	case p == nil:
 		p = &place{path: path}
 		c.byPath[path] = p
-	case p.since == 0 && !p.asked && len(c.wanted) < api.MaxPlaces:
-		p.asked = true
-		c.wanted = append(c.wanted, path)
+	case p.asked && slices.Contains(c.wanted, path):
 		c.askSoon()
+	default:
+		c.want(p)
 	}
 	p.used = true
+	c.show(p, n, answer)
+}
+
+// want has a place asked for with the next poll that has room, unless it is held or has been asked for.
+func (c *Cache) want(p *place) {
+	if p.since == 0 && !p.asked && len(c.wanted) < api.MaxPlaces {
+		p.asked = true
+		c.wanted = append(c.wanted, p.path)
+	}
+}
+
+// WorksIn is told of a directory to which the mount has added a name. More are likely to follow, so it asks at once
+// for the whole way there.
+func (c *Cache) WorksIn(dir string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for above := range wayTo(dir) {
+		if p := c.byPath[above]; p != nil && p.since == 0 && !p.asked {
+			c.want(p)
+			c.askSoon()
+		}
+	}
+}
+
+// wayTo yields the root, and then each longer path up to dir.
+func wayTo(dir string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for end := 1; end <= len(dir); end++ {
+			whole := end == 1 || end == len(dir) || dir[end] == '/'
+			if whole && !yield(dir[:end]) {
+				return
+			}
+		}
+	}
+}
+
+// show gives a place an answer that a name has led to, unless it has a later one.
+func (c *Cache) show(p *place, n name, answer Answer) {
 	if answer.Version < p.answer.Version {
 		return
 	}
