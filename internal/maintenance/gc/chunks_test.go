@@ -271,6 +271,26 @@ func TestOneRoutineCollectionFreesAnyNumberOfChunks(t *testing.T) {
 	})
 }
 
+func TestAChunkThatLandsAfterItsDeleteIsFreed(t *testing.T) {
+	for name, request := range map[string]Request{"routine": {Routine: true}, "asked": {}, "audit": {Audit: true}} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				w.write("/kept", 0)
+				number := w.fill(1, "/d")
+				for _, request := range []Request{{Routine: true}, request} { // The second round stores what the first has freed.
+					w.scatter(number, 20)
+					time.Sleep(fakestore.Hostile().LandWithin)
+					w.age()
+					w.collect(request)
+					time.Sleep(2 * recentFor)
+					w.collect(request) // A routine one looks for late chunks only if the tree is quiet.
+					w.wantChunks(1)
+				}
+			})
+		})
+	}
+}
+
 func TestARoutineCollectionListsOnlyYoungChunks(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.write("/old", 0, 1, 2)
