@@ -11,6 +11,7 @@ package mount
 //	and this mount has added a name                             are in the answer to that write
 
 import (
+	"strings"
 	"syscall"
 	"time"
 
@@ -26,10 +27,15 @@ type lastStep struct {
 
 // systemCall returns what tells one call of a waiting thread from another, or "" if that is not known.
 func (f *common) systemCall(thread uint32) string {
-	if f.SystemCall != nil {
-		return f.SystemCall(thread)
+	show := f.SystemCall
+	if show == nil {
+		show = f.syscalls.waitingIn
 	}
-	return f.syscalls.waitingIn(thread)
+	call := show(thread)
+	if strings.HasSuffix(call, " 0x0\n") { // A worker of io_uring has no program counter, and all its calls look alike.
+		return ""
+	}
+	return call
 }
 
 // noteStep follows a lookup that has found n, while its thread still waits.

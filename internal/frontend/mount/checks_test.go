@@ -56,6 +56,28 @@ func TestALookupDescribesADirectoryOnlyToItsOwnCall(t *testing.T) {
 	}
 }
 
+// A worker of io_uring shows the same registers for all that it does, with no stack and no program counter.
+func TestALookupDescribesNothingToAWorkerOfTheKernel(t *testing.T) {
+	r := newRig(t)
+	if os.Geteuid() != 0 {
+		t.Skip("it takes root")
+	}
+	worker := func(uint32) string { return "426 0x3 0x1 0x1 0x1 0x0 0x0 0x0 0x0\n" }
+	m := r.mount(Config{AllowOther: true, SystemCall: worker, timing: timing{step: time.Hour}})
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	r.replace("/d/f", "")
+	fd, err := unix.Open(m.at("d"), unix.O_PATH|unix.O_CLOEXEC, 0)
+	r.ok(err)
+	defer unix.Close(fd)
+	r.chmod("/d", 0o700)
+	var status unix.Stat_t
+	r.ok(unix.Fstat(fd, &status))
+	if status.Mode != syscall.S_IFDIR|0o700 {
+		t.Errorf("the mode is %o", status.Mode)
+	}
+}
+
 func TestALookupDescribesADirectoryOnlyOnce(t *testing.T) {
 	r := newRig(t)
 	if os.Geteuid() != 0 {
