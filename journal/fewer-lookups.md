@@ -25,6 +25,12 @@ Linux sends a GETATTR for each directory of each path, and [it is the same as th
 Equal registers do not prove one call, since a loop has them each time. So a lookup counts for one GETATTR only. A call that shows a directory's attributes, or passes through it, makes that one itself.
 What is left is a call that ends at the lookup, such as a `mkdir` that finds the directory, and is followed within 1 ms by one with the same registers that starts from that directory by a descriptor or as its working directory.
 That second call's permission is checked against a mode that is as old as the first call's answer. No `stat` shows it.
+A loop that was written to meet this was let into a directory after 58 of 844 changes of its owner, and after none of 680 before this shortcut.
+
+A worker of io_uring shows the same registers for all its calls. So an `OPENAT` with `O_PATH` and then a `STATX` showed the former owner after 71 of 560 changes. A thread with no program counter now always asks a server.
+
+What a mount has changed is noted in the directory's node, which the kernel may forget. The next node then took the place's older times for up to a second.
+So a new node counts as changed at the time of the latest change that was forgotten. A list by directory would spare a few more reads, but would need its own bound.
 
 Where `/proc` hides the call, as from a mount in another PID namespace, each such GETATTR asks a server as before. Ghosts do not pay for the two looks at `/proc`.
 

@@ -137,3 +137,22 @@ func TestAMountsOwnChangesShowInADirectorysTimes(t *testing.T) {
 		})
 	}
 }
+
+func TestAMountsOwnChangeShowsInTheTimesOfADirectoryThatTheKernelHasForgotten(t *testing.T) {
+	r := newRig(t)
+	m := r.checkingMount()
+	r.replace("/d/f", "")
+	r.await("the directory is held", func() bool { return r.countReads(func() { r.stat(m.at("d")) }) == 0 })
+	r.ok(os.Mkdir(m.at("d/x"), 0o755))
+	r.await("the kernel forgets the directory", func() (forgotten bool) {
+		r.ok(unix.Mount("", m.dir, "", unix.MS_REMOUNT, "")) // This drops the unused names of one mount.
+		m.fs.table.locked(func() { forgotten = len(m.fs.table.nodes) == 1 })
+		return forgotten
+	})
+	got := r.stat(m.at("d")).ModTime().UnixNano()
+	want, err := r.other.Stat(t.Context(), "/d")
+	r.ok(err)
+	if got != want.GetMtimeNs() {
+		t.Errorf("the mtime is %d, where the tree has %d", got, want.GetMtimeNs())
+	}
+}

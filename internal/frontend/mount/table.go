@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
@@ -21,6 +22,9 @@ type table struct {
 	aging   []uint64                // These nodes may be pruned, the first first.
 	open    map[entryID][]*node     // These have handles.
 	files   map[entryID][]*openFile // An id has several if the file was replaced while it was being written.
+
+	// forgotten is when this mount last changed a directory whose node is gone. A new node may be of that one.
+	forgotten time.Time
 
 	device   uint64              // This is the mount's number.
 	openDirs map[entryID][]*node // A directory's node is here once for each open.
@@ -89,6 +93,7 @@ func (t *table) stateOf(n *node) (s nodeState) {
 func (t *table) add(s sight, a attrs) *node {
 	t.last++
 	n := &node{number: t.last, id: s.id(), kind: a.kind(), nodeState: nodeState{ref: s.ref(), at: s, attrs: a}}
+	n.touched = t.forgotten
 	t.nodes[n.number] = n
 	return n
 }
@@ -136,6 +141,7 @@ func (t *table) forget(n *node, lookups uint64) {
 		return
 	}
 	delete(t.nodes, n.number)
+	t.forgotten = slices.MaxFunc([]time.Time{t.forgotten, n.touched, n.placed.answered}, time.Time.Compare)
 	t.unname(n)
 	if n.file != nil && n != n.file.first {
 		delete(n.file.nodes, n)
