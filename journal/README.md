@@ -36,6 +36,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [exact-versions.md](exact-versions.md): why a write waits for the next commit rather than disturb another
 - [costs.md](costs.md): what each operation costs, in blocks and bytes
 - [register.md](register.md): Raft that never resumes from a disk
+- [one-round-trip.md](one-round-trip.md): reading the root in one round trip, with no clock
 - [slow-leader.md](slow-leader.md): when a leader that is slow or far away gives up the lead
 - [two-of-three.md](two-of-three.md): restarts while a member is dead or a link is cut
 - [store-identity.md](store-identity.md): a server with the wrong store, or the wrong secret
@@ -86,6 +87,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [hedging.md](hedging.md): repeated PUTs, and the cadence of commits
 - [parallel-apply.md](parallel-apply.md): one apply loop, or several
 - [thin-committer.md](thin-committer.md): replay in runs, cheaper saves, and what a write costs
+- [real-committer.md](real-committer.md): what a mount's write costs a real committer, and why it had seemed three times as much
 - [huge-directories.md](huge-directories.md): random names, without rewriting every leaf
 - [bare-sessions.md](bare-sessions.md): sessions without HTTP/2
 - [crowds.md](crowds.md): thousands of clients that come at once, and one user's storm
@@ -124,6 +126,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [read-leases.md](read-leases.md): why the kernel keeps no names; leases on paths; a move under 4,000 holders
 - [ask-the-holder.md](ask-the-holder.md): how a server learns that a file has just been closed
 - [the-number-through-mounts.md](the-number-through-mounts.md): the budget of an operation through a mount, what waking a core costs, and why 40,000 a second was missed
+- [a-thin-mounts-processor.md](a-thin-mounts-processor.md): a clock that woke the runtime's monitor, checks of permissions in the device's reader, and an idle mount's rest
 - [waking-cores.md](waking-cores.md): spinning for the next lookup, what priorities and pinning did not gain, and why 20,000 a second through mounts was not shown
 - [quiet-subtrees.md](quiet-subtrees.md): leases on whole directories that nobody is changing, and what a new committer does about them
 - [kernel-names.md](kernel-names.md): why names in the kernel cannot be exact, and the guards of `--kernel-names`
@@ -181,6 +184,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [eased-checks.md](eased-checks.md): a review of six changes that eased the outside check
 - [contradictions.md](contradictions.md): 18 places where one document took back what another promised
 - [ci.md](ci.md): what CI runs side by side, and what alone
+- [chance-failures.md](chance-failures.md): tests that failed now and then, and the three bugs behind them
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what mending the known bugs cost in speed and formats
 - [marked-tests.md](marked-tests.md): how a test is marked as expected to fail
 - [three-stalls.md](three-stalls.md): stalls that were seen once, and what is known of them
@@ -191,6 +195,9 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 - [testing-the-guard-on-deletes.md](testing-the-guard-on-deletes.md): an independent test of the guard on deletes
 - [testing-lost-locks.md](testing-lost-locks.md): an independent test of lost locks and dead mounts
 - [fewer-lookups.md](fewer-lookups.md): the requests of a thinly loaded mount, with and without `--allow-other`
+- [habits.md](habits.md): refusals of the command line that only cost time, and those that stay
+- [console-names.md](console-names.md): the console and names for one directory
+- [python-imports.md](python-imports.md): a circle of imports, and helpers that libraries could replace
 - [ghosts.md](ghosts.md): 4,000 mounts on one machine
 - [where-the-time-goes.md](where-the-time-goes.md): what an operation through 4,000 mounts waits for, and its limit
 - [announcements-tried.md](announcements-tried.md): announcing moves in place of leases on directories: measured, and not in this release
