@@ -16,18 +16,27 @@ Linux sends a GETATTR for each directory of each path, and [it is the same as th
 | The directory is not held, and has just been looked up. | Give the lookup's attributes a timeout. | No: the least is a jiffy, and it holds for every thread, so a mode could be stale. |
 | | Take the thread's next request, within 1 ms, for the same call, as is done for files. | No: an open with `O_PATH` ends at its lookup, and an `fstat` may follow. |
 | | Have the GETATTR bring the listing, and answer the next lookup from that. | Exact, since every lookup follows a GETATTR of its own call. Not built: it fails for large directories, and makes servers describe every file of small ones. |
-| | **The next request, within 1 ms, and with the same `/proc/TID/syscall`.** | Chosen. |
+| | The next request, within 1 ms, and with the same `/proc/TID/syscall`. | Built, and found to give stale answers: see below. |
+| | **That, but only for the kernel's first lookup of the node, and not for a call that keeps it unchecked.** | Chosen. |
 | It is held, and its times are a second old. | Renew all held directories twice a second. | Not built: with 256 each, 4,000 mounts would have servers look up 2 million a second. |
 | | **Let them ride with other requests.** | Chosen. A request renews the aging directories above it. A walk that finds old times renews up to 32 beneath, so it pays once and not at each level. |
 | It is held, and this mount has changed it. | Have the committer describe the parent too. | Not built: the committer is the next bottleneck. |
 | | **Take the new entry's change time.** | Chosen. The committer gives an entry and its directory one time. A removal leaves no entry, and still costs a read. |
 
-Equal registers do not prove one call, since a loop has them each time. So a lookup counts for one GETATTR only. A call that shows a directory's attributes, or passes through it, makes that one itself.
-What is left is a call that ends at the lookup, such as a `mkdir` that finds the directory, and is followed within 1 ms by one with the same registers that starts from that directory by a descriptor or as its working directory.
-That second call's permission is checked against a mode that is as old as the first call's answer. No `stat` shows it.
-A loop that was written to meet this was let into a directory after 58 of 844 changes of its owner, and after none of 680 before this shortcut.
+Equal registers do not prove one call, since a loop has them each time. A call may end at the lookup, and the next one start from that directory. We first took that for too rare to matter.
+Loops that were written to meet it, while another mount changed the owner, showed otherwise. No pause was needed.
 
-A worker of io_uring shows the same registers for all its calls. So an `OPENAT` with `O_PATH` and then a `STATX` showed the former owner after 71 of 560 changes. A thread with no program counter now always asks a server.
+| stale answers, of changes | with no shortcut | by registers alone | now |
+|---|---|---|---|
+| `OPENAT` with `O_PATH` and then `STATX`, by io_uring, whose workers always show the same registers | 0 of 782 | 71 of 560 | 0 of 655 |
+| an open with `O_PATH` of the working directory, and then of a name in it | 0 of 680 | 58 of 844 | 0 of 655 |
+| the same with `readlink` | not run | 34 of 866 | 0 of 707 |
+
+So a lookup counts only while it is the one that the kernel has of the node. No descriptor, working directory or bind can then be there, unless this very call leaves it.
+A call that leaves one makes the GETATTR itself, and a lookup counts for only one. The exceptions do not count at all: `O_PATH`, `mount`, `pivot_root`, `name_to_handle_at`,
+every call from number 424 on but `faccessat2`, and threads with no 64-bit stack, which are io_uring's workers and 32-bit programs.
+
+That has a price. In one run each, with all else on this page, reads rose from 3.53 to 4.45 an operation and polls from 0.51 to 1.12. The other figures here are from before this rule.
 
 What a mount has changed is noted in the directory's node, which the kernel may forget. The next node then took the place's older times for up to a second.
 So a new node counts as changed at the time of the latest change that was forgotten. A list by directory would spare a few more reads, but would need its own bound.

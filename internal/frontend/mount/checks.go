@@ -6,16 +6,19 @@ package mount
 // does for stat. Few of those need a server (journal/fewer-lookups.md):
 //
 //	the directory                        its mode and owner     its times
-//	was just looked up by the same call  are the lookup's       are too
+//	was first looked up by the same call are the lookup's       are too
 //	is held                              are vouched for        came with a request of the last second
 //	and this mount has added a name                             are in the answer to that write
 
 import (
+	"math"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/internal/sdk/lease"
 )
@@ -27,22 +30,53 @@ type lastStep struct {
 	at   time.Time
 }
 
-// systemCall returns what tells one call of a waiting thread from another, or "" if that is not known.
+// systemCall returns what tells one call of a waiting thread from another. It is "" if that is not known, or if the
+// call may keep a directory unchecked.
 func (f *common) systemCall(thread uint32) string {
-	show := f.SystemCall
-	if show == nil {
-		show = f.syscalls.waitingIn
+	if f.SystemCall != nil {
+		return f.SystemCall(thread)
 	}
-	call := show(thread)
-	if strings.HasSuffix(call, " 0x0\n") { // A worker of io_uring has no program counter, and all its calls look alike.
-		return ""
+	if call := f.syscalls.waitingIn(thread); checksWhatItKeeps(call) {
+		return call
 	}
-	return call
+	return ""
+}
+
+// checksWhatItKeeps reports whether a call, as /proc shows it, sends a GETATTR for any directory that it leaves as a
+// descriptor, a working directory or a mount.
+func checksWhatItKeeps(call string) bool {
+	// Linux numbers its newer calls from firstNew on. Among them are openat2, open_tree and io_uring_enter.
+	const open, firstNew, stackField = 2, 424, 7 // Where there is no open, no call with that number takes a path.
+	fields := strings.Fields(call)
+	if len(fields) <= stackField {
+		return false
+	}
+	field := func(i int) uint64 {
+		value, _ := strconv.ParseUint(fields[i], 0, 64) // The kernel writes only numbers.
+		return value
+	}
+	switch number := field(0); {
+	case field(stackField) <= math.MaxUint32: // A 32-bit program has other numbers, and a worker of io_uring no stack.
+		return false
+	case number == open:
+		return field(2)&unix.O_PATH == 0
+	case number == unix.SYS_OPENAT:
+		return field(3)&unix.O_PATH == 0
+	case number == unix.SYS_MOUNT, number == unix.SYS_PIVOT_ROOT, number == unix.SYS_NAME_TO_HANDLE_AT:
+		return false
+	default:
+		return number < firstNew || number == unix.SYS_FACCESSAT2
+	}
 }
 
 // noteStep follows a lookup that has found n, while its thread still waits.
 func (f *fileNames) noteStep(thread uint32, n *node, answer lease.Answer) {
 	if !f.AllowOther || f.NoLeases || f.at != nil || n.kind != syscall.S_IFDIR || answer.Leased {
+		return
+	}
+	first := false
+	f.table.locked(func() { first = n.lookups == 1 })
+	if !first {
 		return
 	}
 	step := lastStep{n, f.systemCall(thread), time.Now()}
@@ -56,13 +90,16 @@ func (f *fileNames) noteStep(thread uint32, n *node, answer lease.Answer) {
 
 // lookupDescribes reports whether a GETATTR is part of the system call whose lookup has just brought the attributes.
 //
-// A thread's next request is not enough: an open with O_PATH ends at the lookup, and an fstat may follow. Nor are the
-// same registers, which a loop has each time. But a call that shows attributes or passes through a directory always
-// makes this request itself, so a lookup counts for only one.
+// A thread's next request need not be, even with the same registers: a call may end at the lookup, and the next one
+// start from that directory. So the lookup counts only while it is the one that the kernel has of the node. Then a
+// later call could start there only by what this call leaves behind. A call that leaves anything has made this request
+// itself, and a lookup counts for only one; or else it does not count at all (checksWhatItKeeps).
 func (f *fileNames) lookupDescribes(dir *node, thread uint32) bool {
 	var step lastStep
 	f.table.locked(func() {
-		step = f.table.steps[thread]
+		if dir.lookups == 1 {
+			step = f.table.steps[thread]
+		}
 		delete(f.table.steps, thread)
 	})
 	return step.dir == dir && step.call != "" && time.Since(step.at) < f.timing.step && f.systemCall(thread) == step.call

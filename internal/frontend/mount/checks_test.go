@@ -57,25 +57,52 @@ func TestALookupDescribesADirectoryOnlyToItsOwnCall(t *testing.T) {
 	}
 }
 
-// A worker of io_uring shows the same registers for all that it does, with no stack and no program counter.
-func TestALookupDescribesNothingToAWorkerOfTheKernel(t *testing.T) {
+func TestCallsThatMayKeepADirectoryUncheckedAreKnown(t *testing.T) {
+	const stack = 0x7ffd00000000
+	call := func(number int, second, third, stack uint64) string {
+		return fmt.Sprintf("%d 0x3 %#x %#x 0x0 0x0 0x0 %#x %#x\n", number, second, third, stack, stack)
+	}
+	for call, want := range map[string]bool{
+		call(unix.SYS_STATX, unix.O_PATH, unix.O_PATH, stack):   true,
+		call(unix.SYS_MKDIRAT, 0, 0, stack):                     true,
+		call(unix.SYS_FACCESSAT2, 0, 0, stack):                  true,
+		call(unix.SYS_OPENAT, unix.O_PATH, unix.O_CREAT, stack): true,
+		call(unix.SYS_OPENAT, 0, unix.O_PATH, stack):            false,
+		call(2, unix.O_PATH, 0, stack):                          false,
+		call(unix.SYS_OPENAT2, 0, 0, stack):                     false,
+		call(unix.SYS_OPEN_TREE, 0, 0, stack):                   false,
+		call(unix.SYS_MOUNT, 0, 0, stack):                       false,
+		call(unix.SYS_IO_URING_ENTER, 0, 0, stack):              false,
+		call(unix.SYS_STATX, 0, 0, 0):                           false,
+		call(unix.SYS_STATX, 0, 0, 0xffd00000):                  false,
+		"-1 0x7ffd00000000 0x7ffd00000000\n":                    false,
+	} {
+		if got := checksWhatItKeeps(call); got != want {
+			t.Errorf("%q gave %v", call, got)
+		}
+	}
+}
+
+// A mkdir that finds the directory ends at its lookup, and the next call starts from a descriptor that was open before.
+func TestALookupDoesNotDescribeADirectoryFromWhichACallCanStart(t *testing.T) {
 	r := newRig(t)
 	if os.Geteuid() != 0 {
 		t.Skip("it takes root")
 	}
-	worker := func(uint32) string { return "426 0x3 0x1 0x1 0x1 0x0 0x0 0x0 0x0\n" }
-	m := r.mount(Config{AllowOther: true, SystemCall: worker, timing: timing{step: time.Hour}})
+	sameRegisters := func(uint32) string { return "mkdir" }
+	m := r.mount(Config{AllowOther: true, SystemCall: sameRegisters, timing: timing{step: time.Hour}})
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	r.replace("/d/f", "")
-	fd, err := unix.Open(m.at("d"), unix.O_PATH|unix.O_CLOEXEC, 0)
-	r.ok(err)
-	defer unix.Close(fd)
+	dir := r.openToRead(m.at("d"))
+	if err := os.Mkdir(m.at("d"), 0o755); !os.IsExist(err) {
+		t.Fatalf("mkdir gave %v", err)
+	}
 	r.chmod("/d", 0o700)
-	var status unix.Stat_t
-	r.ok(unix.Fstat(fd, &status))
-	if status.Mode != syscall.S_IFDIR|0o700 {
-		t.Errorf("the mode is %o", status.Mode)
+	info, err := dir.Stat()
+	r.ok(err)
+	if info.Mode().Perm() != 0o700 {
+		t.Errorf("the mode is %v", info.Mode())
 	}
 }
 

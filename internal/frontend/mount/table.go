@@ -137,6 +137,9 @@ func (t *table) end(n *node) {
 
 func (t *table) forget(n *node, lookups uint64) {
 	n.lookups -= min(lookups, n.lookups)
+	if n.lookups > 0 && n.kind == syscall.S_IFDIR {
+		clear(t.steps) // The one lookup that is left may be another than a step's.
+	}
 	if n.lookups > 0 || n.number == fuse.FUSE_ROOT_ID {
 		return
 	}
