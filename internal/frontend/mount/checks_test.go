@@ -57,6 +57,55 @@ func TestALookupDescribesADirectoryOnlyToItsOwnCall(t *testing.T) {
 	}
 }
 
+func TestCallsThatMayKeepADirectoryUncheckedAreKnown(t *testing.T) {
+	const stack = 0x7ffd00000000
+	call := func(number int, second, third, stack uint64) string {
+		return fmt.Sprintf("%d 0x3 %#x %#x 0x0 0x0 0x0 %#x %#x\n", number, second, third, stack, stack)
+	}
+	for call, want := range map[string]bool{
+		call(unix.SYS_STATX, unix.O_PATH, unix.O_PATH, stack):   true,
+		call(unix.SYS_MKDIRAT, 0, 0, stack):                     true,
+		call(unix.SYS_FACCESSAT2, 0, 0, stack):                  true,
+		call(unix.SYS_OPENAT, unix.O_PATH, unix.O_CREAT, stack): true,
+		call(unix.SYS_OPENAT, 0, unix.O_PATH, stack):            false,
+		call(2, unix.O_PATH, 0, stack):                          false,
+		call(unix.SYS_OPENAT2, 0, 0, stack):                     false,
+		call(unix.SYS_OPEN_TREE, 0, 0, stack):                   false,
+		call(unix.SYS_MOUNT, 0, 0, stack):                       false,
+		call(unix.SYS_IO_URING_ENTER, 0, 0, stack):              false,
+		call(unix.SYS_STATX, 0, 0, 0):                           false,
+		call(unix.SYS_STATX, 0, 0, 0xffd00000):                  false,
+		"-1 0x7ffd00000000 0x7ffd00000000\n":                    false,
+	} {
+		if got := checksWhatItKeeps(call); got != want {
+			t.Errorf("%q gave %v", call, got)
+		}
+	}
+}
+
+// A mkdir that finds the directory ends at its lookup, and the next call starts from a descriptor that was open before.
+func TestALookupDoesNotDescribeADirectoryFromWhichACallCanStart(t *testing.T) {
+	r := newRig(t)
+	if os.Geteuid() != 0 {
+		t.Skip("it takes root")
+	}
+	sameRegisters := func(uint32) string { return "mkdir" }
+	m := r.mount(Config{AllowOther: true, SystemCall: sameRegisters, timing: timing{step: time.Hour}})
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	r.replace("/d/f", "")
+	dir := r.openToRead(m.at("d"))
+	if err := os.Mkdir(m.at("d"), 0o755); !os.IsExist(err) {
+		t.Fatalf("mkdir gave %v", err)
+	}
+	r.chmod("/d", 0o700)
+	info, err := dir.Stat()
+	r.ok(err)
+	if info.Mode().Perm() != 0o700 {
+		t.Errorf("the mode is %v", info.Mode())
+	}
+}
+
 func TestALookupDescribesADirectoryOnlyOnce(t *testing.T) {
 	r := newRig(t)
 	if os.Geteuid() != 0 {
@@ -155,5 +204,24 @@ func TestAMountsOwnChangesShowInADirectorysTimes(t *testing.T) {
 			}
 			return reads == 0 || !c.free
 		})
+	}
+}
+
+func TestAMountsOwnChangeShowsInTheTimesOfADirectoryThatTheKernelHasForgotten(t *testing.T) {
+	r := newRig(t)
+	m := r.checkingMount()
+	r.replace("/d/f", "")
+	r.await("the directory is held", func() bool { return r.countReads(func() { r.stat(m.at("d")) }) == 0 })
+	r.ok(os.Mkdir(m.at("d/x"), 0o755))
+	r.await("the kernel forgets the directory", func() (forgotten bool) {
+		r.ok(unix.Mount("", m.dir, "", unix.MS_REMOUNT, "")) // This drops the unused names of one mount.
+		m.fs.table.locked(func() { forgotten = len(m.fs.table.nodes) == 1 })
+		return forgotten
+	})
+	got := r.stat(m.at("d")).ModTime().UnixNano()
+	want, err := r.other.Stat(t.Context(), "/d")
+	r.ok(err)
+	if got != want.GetMtimeNs() {
+		t.Errorf("the mtime is %d, where the tree has %d", got, want.GetMtimeNs())
 	}
 }
