@@ -16,15 +16,15 @@ import (
 	"github.com/coppicefs/coppice/internal/frontend/console"
 )
 
-// visitor asks the console for "METHOD TARGET", and returns the status. It follows no redirect.
-type visitor func(request string) int
+// visitor asks the console for "METHOD TARGET", and returns the answer. It follows no redirect.
+type visitor func(request string) (status int, page string)
 
 // signIn returns a visitor who has tried to sign in with a credential, which may be nil.
 func (l lab) signIn(site string, credential *api.Credential) visitor {
 	jar, _ := cookiejar.New(nil)
 	browser := &http.Client{Jar: jar, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	form, home := url.Values{"name": {"fresh"}}, ""
-	visit := func(request string) int {
+	visit := func(request string) (int, string) {
 		method, target, _ := strings.Cut(request, " ")
 		r, _ := http.NewRequestWithContext(l.Context(), method, site+home+target, strings.NewReader(form.Encode()))
 		r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
@@ -40,9 +40,9 @@ func (l lab) signIn(site string, credential *api.Credential) visitor {
 			home = cmp.Or(strings.TrimSuffix(next, "/"), "/s/guess")
 		}
 		if next == "/" {
-			return http.StatusUnauthorized
+			return http.StatusUnauthorized, ""
 		}
-		return answer.StatusCode
+		return answer.StatusCode, string(page)
 	}
 	if credential != nil {
 		form.Set("token", credential.Bearer())
@@ -66,7 +66,7 @@ var consoleRequests = map[string]string{
 	"review restore": "GET /restore?path=@/from&at=#",
 	"delete":         "POST /delete?path=@/from&seen=#",
 	"restore":        "POST /restore?path=@/from&at=#&seen=#&replace=yes",
-	"name":           "POST /name-version",
+	"name":           "POST /name-version?path=/",
 	"release":        "POST /release-version?name=NAME&version=#",
 	"restore trash":  "POST /restore-trash?id=TRASH",
 	"discard trash":  "POST /discard-trash?id=TRASH",
@@ -89,17 +89,26 @@ func TestEveryOperationThroughTheConsole(t *testing.T) {
 		l.run(name, func(l lab) {
 			s := l.scene()
 			request = strings.NewReplacer("#", fmt.Sprint(s.version), "NAME", s.dir[1:], "TRASH", url.QueryEscape(s.trash)).Replace(s.at(request))
-			if got := nobody(request); got != http.StatusUnauthorized {
+			if got, _ := nobody(request); got != http.StatusUnauthorized {
 				l.Errorf("no token: %d", got)
 			}
 			for who, visit := range strangers {
-				if got := visit(request); got != http.StatusForbidden {
+				got, page := visit(request)
+				if name == "versions" && who == "another prefix" { // It is shown the names of its own directories.
+					if got != http.StatusOK || strings.Contains(page, s.dir[1:]) {
+						l.Errorf("%s: %d, with this page:\n%s", who, got, page)
+					}
+				} else if got != http.StatusForbidden {
 					l.Errorf("%s: %d", who, got)
 				}
 			}
 			l.unchanged(s.version)
-			if got := admin(request); got != http.StatusOK && got != http.StatusSeeOther {
+			got, page := admin(request)
+			if got != http.StatusOK && got != http.StatusSeeOther {
 				l.Errorf("the admin: %d", got)
+			}
+			if name == "versions" && !strings.Contains(page, s.dir[1:]) {
+				l.Errorf("the admin is not shown the name %s", s.dir[1:])
 			}
 		})
 	}

@@ -114,7 +114,7 @@ func restoreRemoval(v *visit, place string) error {
 // unlessGone returns the refusal of a change to the visited item, unless that has left the trash. The servers deny
 // a missing item to most tokens, since they cannot tell whose it was.
 func unlessGone(v *visit, refusal error) error {
-	if !errors.Is(refusal, client.ErrDenied) || !v.session.rights().Read(v.path()) {
+	if !errors.Is(refusal, client.ErrDenied) || !v.query.Has("path") || !v.session.rights().Read(v.path()) {
 		return refusal
 	}
 	for item, err := range v.client.ListTrash(v.ctx, client.TrashOptions{Path: v.path(), NewestFirst: true}) {
