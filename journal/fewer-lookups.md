@@ -36,7 +36,8 @@ So a lookup counts only while it is the one that the kernel has of the node. No 
 A call that leaves one makes the GETATTR itself, and a lookup counts for only one. The exceptions do not count at all: `O_PATH`, `mount`, `pivot_root`, `name_to_handle_at`,
 every call from number 424 on but `faccessat2`, and threads with no 64-bit stack, which are io_uring's workers and 32-bit programs.
 
-That has a price. In one run each, with all else on this page, reads rose from 3.53 to 4.45 an operation and polls from 0.51 to 1.12. The other figures here are from before this rule.
+That has a price. In one run each, with all else on this page, reads rose from 3.53 to 4.45 an operation and polls from 0.51 to 1.12.
+The polls rose because such a GETATTR counted as the third lookup, which hurries a place. Now that it does not, they are 0.56, with 4.40 reads. The other figures here are from before this rule.
 
 What a mount has changed is noted in the directory's node, which the kernel may forget. The next node then took the place's older times for up to a second.
 So a new node counts as changed at the time of the latest change that was forgotten. A list by directory would spare a few more reads, but would need its own bound.

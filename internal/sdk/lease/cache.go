@@ -239,7 +239,7 @@ func (c *Cache) noteDirectory(n name, answer Answer) {
 	case p == nil:
 		p = &place{path: path}
 		c.byPath[path] = p
-	case p.asked && slices.Contains(c.wanted, path):
+	case p.asked && n.name != "" && slices.Contains(c.wanted, path): // A check of permissions is no further lookup.
 		c.askSoon()
 	default:
 		c.want(p)
