@@ -289,6 +289,9 @@ func checkSlash(item *TrashItem, to string) error {
 }
 
 func (c *Client) trashItem(ctx context.Context, id string) (*TrashItem, error) {
+	if id == "" { // A listing with no id has every item.
+		return nil, api.Errorf(ErrInvalid, "", "the id of an item cannot be empty")
+	}
 	for item, err := range c.listTrash(ctx, &api.ListTrashRequest{Id: id}) {
 		return item, err
 	}

@@ -18,6 +18,9 @@ Each mend had to leave every command that succeeds as it was, and let no old com
 One case changes from a refusal to a write that a script could mind: `mv run existing/` exited 4, and now makes `existing/run`.
 Without the slash it still exits 4.
 
+Trying these with unset variables found three holes, which are now refused. `restore --was /$unset PATH` put a clone of the whole tree in the place of `PATH`.
+`restore --force --was RUN /archive/$unset` put one run in the place of the archive. And `trash restore "$unset"` brought back the oldest item of anybody's, as it did in b2cf8374, since a listing with no id has every item.
+
 `cat` still refuses a running job's log without `--unfinished`. A part that passes for the whole is what that refusal is for.
 
 ## Input as people write it

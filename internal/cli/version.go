@@ -202,6 +202,9 @@ A version has the paths of its time. If PATH has been moved since, --was says wh
 		if !flags.Changed("was") {
 			return nil
 		}
+		if *was == "/" { // /$name comes to this if name is not set.
+			return usagef("--was cannot be /, which is never moved")
+		}
 		return cmp.Or(refuseOpenEnd(*was), api.CheckPath(*was))
 	})
 	seen := versionFlag(cmd, "seen", "only if nothing at or beneath the path has changed since this `VERSION`")
@@ -210,7 +213,7 @@ A version has the paths of its time. If PATH has been moved since, --was says wh
 	needFlag(cmd, "it says which version to go back to; 'coppice trash restore' undoes a delete", "from")
 	return clientCommand(withUnfinished(cmd), func(in *invocation) error {
 		view, path := in.client.ParseView(*from), in.args[0]
-		if err := refuseOpenEnd(cmd.Flags().Arg(0)); err != nil && !*force {
+		if err := refuseOpenEnd(cmd.Flags().Arg(0)); err != nil && (!*force || *was != "") {
 			return err
 		}
 		former := cmp.Or(*was, path)
