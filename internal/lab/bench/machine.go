@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,12 +43,18 @@ type life struct {
 // machine is a workload.Mount. When its mount dies it gets another, with an empty disk.
 type machine struct {
 	life    atomic.Pointer[life]
-	deaths  atomic.Int64
-	ambush  atomic.Pointer[func()] // The next create runs it while its file is open.
-	harming sync.Mutex             // Whoever harms the machine holds it, until that is up again.
+	died    atomic.Pointer[time.Time] // It is nil if no mount of the machine has died.
+	ambush  atomic.Pointer[func()]    // The next create runs it while its file is open.
+	harming sync.Mutex                // Whoever harms the machine holds it, until that is up again.
 	down    atomic.Bool
 	cameUp  atomic.Pointer[time.Time] // It is nil if the machine has never been down.
+
+	mu      sync.Mutex
+	outages []outage
 }
+
+// outage is a time in which a machine was down. Its end is zero while it lasts.
+type outage struct{ from, to time.Time }
 
 func newMachine(l *life) *machine {
 	m := &machine{}
@@ -63,14 +70,25 @@ func (m *machine) DownSince(t time.Time) bool {
 	return cameUp != nil && !cameUp.Before(t)
 }
 
-func (m *machine) Deaths() int { return int(m.deaths.Load()) }
+func (m *machine) DownBetween(from, to time.Time) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.ContainsFunc(m.outages, func(o outage) bool {
+		return !o.from.After(to) && (o.to.IsZero() || !o.to.Before(from))
+	})
+}
+
+func (m *machine) DiedSince(t time.Time) bool {
+	died := m.died.Load()
+	return died != nil && !died.Before(t)
+}
 
 // strike harms the mount once it has a file open, and reports whether it had. The machine is down from then on.
 func (m *machine) strike(ctx context.Context, harm func(*life)) (fileOpen bool) {
 	ctx, struck := context.WithCancel(ctx)
 	defer struck()
 	once := sync.OnceFunc(func() {
-		m.down.Store(true)
+		m.goDown()
 		harm(m.life.Load())
 		struck()
 	})
@@ -82,8 +100,8 @@ func (m *machine) strike(ctx context.Context, harm func(*life)) (fileOpen bool) 
 }
 
 func (m *machine) kill(l *life) {
-	m.deaths.Add(1)
 	if again := l.killed.Swap(true); !again {
+		m.died.Store(new(time.Now())) // Every call that has reached this mount began earlier.
 		l.Kill()
 	}
 }
@@ -97,12 +115,23 @@ func (m *machine) stop() {
 	began := time.Now()
 	l.Stop()
 	if time.Since(began) >= cluster.StopWithin {
-		m.deaths.Add(1)
+		m.died.Store(new(time.Now()))
 	}
 }
 
+func (m *machine) goDown() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.outages = append(m.outages, outage{from: time.Now()})
+	m.down.Store(true)
+}
+
 func (m *machine) comeUp() {
-	m.cameUp.Store(new(time.Now()))
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	m.outages[len(m.outages)-1].to = now
+	m.cameUp.Store(&now)
 	m.down.Store(false)
 }
 

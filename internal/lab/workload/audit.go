@@ -90,7 +90,7 @@ func (w *Workload) Audit(ctx context.Context, c Client) (Audited, error) {
 	if err := a.checkReferences(ctx, references); err != nil {
 		return Audited{}, err
 	}
-	files := slices.Concat(a.samples.kept[:]...)
+	files := a.samples.all()
 	audited := Audited{Files: all.files, Directories: all.directories, Skimmed: a.skimmed.Load(), Read: len(files)}
 	audited.Unread = len(references)
 	err := a.readAll(ctx, files, "")

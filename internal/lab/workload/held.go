@@ -27,9 +27,9 @@ func hold(ctx context.Context, s session, root string, runs []*run) (*held, erro
 // readBack lists every run, compares every byte that the tree stored for it, and releases the name.
 func (h *held) readBack(ctx context.Context, s session) (int, error) {
 	var files []sample
-	keep := func(path string, b body) {
-		if b.kind != referred {
-			files = append(files, sample{path, b})
+	keep := func(f sample) {
+		if f.body.kind != referred {
+			files = append(files, f)
 		}
 	}
 	for r, path := range h.paths {

@@ -156,6 +156,6 @@ func (r *run) part() part {
 		if r.source == nil {
 			return a.walk(ctx, path, "", func(*api.Entry, int) {})
 		}
-		return a.listRun(ctx, r, path, "", moment(), a.samples.offer)
+		return a.listRun(ctx, r, path, "", moment(), a.samples.add)
 	}}
 }

@@ -102,7 +102,7 @@ type runListing struct {
 	run    *run
 	root   string
 	asked  event
-	sample func(path string, b body) // may be nil
+	sample func(sample) // may be nil
 	tasks  []*task
 	shown  map[*task]*shown
 	task   *task // whose files come next
@@ -110,11 +110,11 @@ type runListing struct {
 
 // listRun lists a run that is at root, and checks that it holds exactly what it should.
 // The listing, or the name of its version, was asked for at the moment given.
-func (s session) listRun(ctx context.Context, r *run, root, at string, asked event, sample func(string, body)) (totals, answer) {
+func (s session) listRun(ctx context.Context, r *run, root, at string, asked event, keep func(sample)) (totals, answer) {
 	if r.cloned != 0 {
 		asked = r.cloneAsked
 	}
-	l := runListing{checker: s.checker, run: r, root: root, asked: asked, sample: sample, shown: map[*task]*shown{}}
+	l := runListing{checker: s.checker, run: r, root: root, asked: asked, sample: keep, shown: map[*task]*shown{}}
 	counted, a := s.walk(ctx, root, at, l.visit)
 	if !a.ok() {
 		return counted, a
@@ -187,10 +187,10 @@ func (l *runListing) visitFile(e *api.Entry) bool {
 		return true
 	}
 	// This is the audit, so every mount has ended.
-	if e.GetUnfinished() && l.run.cloned == 0 && !t.mayBeOrphaned() {
-		l.wrong(path, "unfinished, though it was closed and its mount has not died")
+	if e.GetUnfinished() && !l.run.mayStayUnfinished(t, i) {
+		l.wrong(path, "unfinished, though it was closed and its mount did not fail")
 	}
-	l.sample(path, t.body(i))
+	l.sample(sample{path: path, body: t.body(i), unfinished: e.GetUnfinished()})
 	return true
 }
 

@@ -202,6 +202,8 @@ func (m *model) Read(_ context.Context, path, at string, length int) ([]byte, ui
 	return data, version, err
 }
 
+func (m *model) WithUnfinished() Client { return m }
+
 func (m *model) List(_ context.Context, path, at string, recursive bool, each func(*api.Entry)) (uint64, error) {
 	n, version, err := m.look(path, at, 0)
 	if err == nil {

@@ -24,8 +24,10 @@ type Mount interface {
 	Frontend
 	// DownSince reports whether it has been dead or frozen at any time from then on.
 	DownSince(time.Time) bool
-	// Deaths counts how often it has been killed.
-	Deaths() int
+	// DownBetween is DownSince for a time that has ended. Only the audit asks.
+	DownBetween(from, to time.Time) bool
+	// DiedSince reports whether it has been killed at any time from then on.
+	DiedSince(time.Time) bool
 }
 
 // UseMounts tells a workload that runs via mounts of them all. Call it before Analysts, and before any worker starts.
@@ -63,17 +65,21 @@ func (w *pipeline) Excused(due time.Time) bool {
 	return w.mount != nil && w.mount.DownSince(due) || w.head != nil && w.head.DownSince(due)
 }
 
-// deaths is 0 for no mount.
-func deaths(m Mount) int {
-	if m == nil {
-		return 0
-	}
-	return m.Deaths()
-}
+// fillThrough notes the mount that is to write a task's files.
+func (t *task) fillThrough(m Mount) { t.filler, t.begun = m, make([]time.Time, len(t.files)) }
 
-// mayBeOrphaned reports whether the mount that filled a task has died since it began.
-// A close returns before its mount has finished the file, which then has all its bytes, and stays unfinished.
-func (t *task) mayBeOrphaned() bool { return deaths(t.filler) > t.fillerDeaths }
+// mayStayUnfinished reports whether P38 lets the closed file i of a task be unfinished in r, once every mount has ended.
+// A close returns before its mount has finished the file. So it stays unfinished if the mount dies then,
+// and so does a copy that is made while the mount is out of reach. Either has all its bytes.
+func (r *run) mayStayUnfinished(t *task, i int) bool {
+	switch {
+	case t.filler == nil:
+		return false
+	case r.cloned != 0:
+		return t.filler.DownBetween(t.begun[i], r.cloneAnswered)
+	}
+	return t.filler.DiedSince(t.begun[i])
+}
 
 // witnesses returns mounts that know the way to a run: one that has just been led there, and the last to write there.
 func (a *analyst) witnesses(ctx context.Context, r *run) (found []Mount) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/lab/load"
@@ -51,7 +52,9 @@ func (w *pipeline) startTask(ctx context.Context) answer {
 	w.task = t
 	if w.frontend != nil {
 		w.founder = founder
-		t.filler, t.fillerDeaths = w.mount, deaths(w.mount)
+		if w.mount != nil {
+			t.fillThrough(w.mount)
+		}
 		return w.makeDirectory(ctx)
 	}
 	p := t.run.place.Load()
@@ -74,6 +77,9 @@ func (w *pipeline) startTask(ctx context.Context) answer {
 func (w *pipeline) createFile(ctx context.Context, t *task, i int) answer {
 	p := t.run.place.Load()
 	path := t.path(p.path, i, t.drafted(i))
+	if t.filler != nil {
+		t.begun[i] = time.Now()
+	}
 	a := w.change(p, &t.files[i].created, func() answer { return w.create(ctx, path, t.body(i)) })
 	if a.ok() {
 		if w.mount != nil {

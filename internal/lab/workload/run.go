@@ -30,11 +30,12 @@ type project struct {
 
 // run is a directory of tasks.
 type run struct {
-	project    *project
-	key        uint64
-	cloned     uint64 // the version that made a clone; 0 for any other run
-	cloneAsked event  // This is the moment at which a clone was asked for.
-	source     *run   // whose tasks are in it: itself, unless it is a clone
+	project       *project
+	key           uint64
+	cloned        uint64    // the version that made a clone; 0 for any other run
+	cloneAsked    event     // This is the moment at which a clone was asked for.
+	cloneAnswered time.Time // It had been made by then.
+	source        *run      // whose tasks are in it: itself, unless it is a clone
 
 	place     atomic.Pointer[place]
 	files     atomic.Uint64
@@ -205,6 +206,7 @@ func (r *run) addClone(path string, asked, made event) {
 	} else {
 		clone.source, clone.cloned = r.source, cmp.Or(r.cloned, uint64(made))
 		clone.cloneAsked = cmp.Or(r.cloneAsked, asked)
+		clone.cloneAnswered = cmp.Or(r.cloneAnswered, time.Now())
 	}
 	r.project.mu.Lock()
 	defer r.project.mu.Unlock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -20,6 +21,10 @@ func (s session) readAll(ctx context.Context, files []sample, at string) error {
 	g.SetLimit(readsAtOnce)
 	for _, f := range files {
 		g.Go(func() error {
+			s := s
+			if f.unfinished {
+				s.client = s.client.WithUnfinished()
+			}
 			a := persist(ctx, func() answer { return s.readFile(ctx, f.path, at, f.body) })
 			if s.expect(a, api.Code_OK); a.failed() {
 				return fmt.Errorf("audit: %w", a.err)
@@ -51,16 +56,18 @@ func (s session) checkReferences(ctx context.Context, files []sample) error {
 	})
 }
 
-// samples keeps an even choice of the files of each kind of body.
+// samples keeps an even choice of the files of each kind of body, and every file that is unfinished.
 type samples struct {
-	mu      sync.Mutex
-	offered [bodyKinds]atomic.Uint64
-	kept    [bodyKinds][]sample
+	mu         sync.Mutex
+	offered    [bodyKinds]atomic.Uint64
+	kept       [bodyKinds][]sample
+	unfinished []sample
 }
 
 type sample struct {
-	path string
-	body body
+	path       string
+	body       body
+	unfinished bool // The listing has shown that, and judged it.
 }
 
 var sampleSizes = [bodyKinds]uint64{inline: 1000, uploaded: 100, referred: 200}
@@ -74,8 +81,20 @@ func (s *samples) offer(path string, b body) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if kept := &s.kept[b.kind]; uint64(len(*kept)) < size {
-		*kept = append(*kept, sample{path, b})
+		*kept = append(*kept, sample{path: path, body: b})
 	} else {
-		(*kept)[slot] = sample{path, b}
+		(*kept)[slot] = sample{path: path, body: b}
 	}
 }
+
+func (s *samples) add(f sample) {
+	if !f.unfinished {
+		s.offer(f.path, f.body)
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unfinished = append(s.unfinished, f)
+}
+
+func (s *samples) all() []sample { return append(slices.Concat(s.kept[:]...), s.unfinished...) }

@@ -8,9 +8,14 @@ import (
 )
 
 // Through makes a Client of the SDK's.
-func Through(c *client.Client) Client { return sdk{c} }
+func Through(c *client.Client) Client { return sdk{Client: c} }
 
-type sdk struct{ *client.Client }
+type sdk struct {
+	*client.Client
+	unfinished bool
+}
+
+func (c sdk) WithUnfinished() Client { return sdk{Client: c.Client, unfinished: true} }
 
 func (c sdk) Write(ctx context.Context, ops ...*api.Op) (uint64, error) { return c.Apply(ctx, ops...) }
 
@@ -24,11 +29,15 @@ func (c sdk) Stat(ctx context.Context, path string) (*api.Entry, uint64, error) 
 }
 
 func (c sdk) Read(ctx context.Context, path, at string, length int) ([]byte, uint64, error) {
+	view := c.ParseView(at)
+	if c.unfinished {
+		view = view.WithUnfinished()
+	}
 	if length == 0 {
-		data, info, err := c.ParseView(at).ReadFile(ctx, path)
+		data, info, err := view.ReadFile(ctx, path)
 		return data, info.Version, err
 	}
-	f, err := c.ParseView(at).Open(ctx, path)
+	f, err := view.Open(ctx, path)
 	if err != nil {
 		return nil, 0, err
 	}

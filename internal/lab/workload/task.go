@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -29,8 +30,8 @@ type task struct {
 	files     []file
 	done      atomic.Int32 // this many files have their final names
 
-	filler       Mount // Its files are written through this one, unless it is nil.
-	fillerDeaths int   // That had died so often before.
+	filler Mount       // Its files are written through this one, unless it is nil.
+	begun  []time.Time // With a filler, this is when each file's create began. Only the audit reads it.
 }
 
 // file is all that is remembered of one.

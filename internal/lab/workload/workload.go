@@ -40,6 +40,8 @@ type Client interface {
 	// Read returns the first length bytes of a file, or all of it if length is 0.
 	Read(ctx context.Context, path, at string, length int) (data []byte, version uint64, err error)
 	List(ctx context.Context, path, at string, recursive bool, each func(*api.Entry)) (version uint64, err error)
+	// WithUnfinished returns a client whose Read does not refuse an unfinished file.
+	WithUnfinished() Client
 }
 
 // Config sizes a workload. Zero sizes are those of the contract.
