@@ -54,7 +54,7 @@ Connecting is not delayed, and a dead server's relay accepts a connection and th
 A fault waits up to 2 s for its mount's next create, and strikes between the write and the close. Below one operation a second for each mount, most therefore strike with no file open; the report says how many had one.
 
 - Any failure of a call on a killed mount counts as "outcome unknown", and a success stands. A frozen mount's answers are checked like any other.
-- A close returns before its mount has finished the file. So a closed file may stay unfinished, with all its bytes, but only if its mount has died. The audit did not look at that before, and now does.
+- A close returns before its mount has finished the file. So a closed file may stay unfinished, with all its bytes, but only if its mount has died. So may a copy that is made while its mount is down. The audit [checks both, and reads those bytes](bugs/the-audit-read-a-file-that-it-had-excused.md).
 - A step is left out of the figures if its own mount, or the head process's, was down at any time from when it was due. So is the backlog behind it.
 - A real mount is stopped by SIGSTOP. A ghost has a gate on its calls and its connections, while its timers run on. So it is no test of what a pause does to the mount's own clocks; `lab/twins` is.
 - No process is started while a real mount is frozen. The child would close an inherited file, and wait for that mount. So a replacement, or a killed committer, can come up to 10 s late.

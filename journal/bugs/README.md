@@ -1105,3 +1105,4 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [The test of a flood of new clients failed when the replica lagged](a-flood-dated-by-a-lagging-replica.md)
 - [A test waited for a checkpoint that never comes](a-test-waited-for-a-checkpoint-that-never-comes.md)
 - [Tests of orphans failed if the command was slow](tests-of-orphans-needed-a-fast-command.md)
+- [The benchmark's audit excused an unfinished file, and then wanted to read it](the-audit-read-a-file-that-it-had-excused.md)
