@@ -19,4 +19,5 @@ A mount that the machine's load stalls for 4 s is out of reach too, and the benc
 
 **Test.** `TestOnlyAMountThatFailsMayLeaveAClosedFileUnfinished` takes a file through both the listing and the read. It replaces a test of the listing alone.
 The test's own command failed in none of 40 runs, so it was given 8 mounts, 160 workers and 800 operations a second, with eight runs at once on eight cores.
-It then failed in 3 runs of 24 before, and in none of 24 after. Those 24 left 34 closed files unfinished, each by a mount that was killed, and each with all its bytes.
+It then failed in 3 runs of 24 before, and in none of 24 after. Those 24 left 34 closed files unfinished, each of a mount that had died, and each with all its bytes.
+Fifteen runs of 24 s with `--fault mounts-freeze` had no wrong answer. They left no closed file unfinished in a run, and 4 in clones.
