@@ -21,3 +21,4 @@ A mount that the machine's load stalls for 4 s is out of reach too, and the benc
 The test's own command failed in none of 40 runs, so it was given 8 mounts, 160 workers and 800 operations a second, with eight runs at once on eight cores.
 It then failed in 3 runs of 24 before, and in none of 24 after. Those 24 left 34 closed files unfinished, each of a mount that had died, and each with all its bytes.
 Fifteen runs of 24 s with `--fault mounts-freeze` had no wrong answer. They left no closed file unfinished in a run, and 4 in clones.
+The new check was reviewed by reading, by somebody who had not written it.
