@@ -161,6 +161,7 @@ func discard(r *run) {
 	defer l.c.Close()
 	m := r.attach(&mount{timeout: time.Minute, token: r.token}, "mount")
 	for round := range 4 {
+		l.checkpointed(must(l.c.Mkdir(r.ctx, fmt.Sprint("/before-", round), client.MkdirOptions{}))) // Or the last round's writes share the pack.
 		dir, before := fmt.Sprint("/", round), r.store.keys("tree/packs/")
 		l.fill(dir, 3000)
 		key, pack := "", []byte(nil)
