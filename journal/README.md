@@ -174,6 +174,7 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 - [torture.md](torture.md), [simulation.md](simulation.md), [separate-machines.md](separate-machines.md): faults, and how the answers are checked
 - [independent-check.md](independent-check.md): the promises, checked by someone who wrote none of the code
+- [whole-check-at-format-8.md](whole-check-at-format-8.md): every run of that check at format 8, and what no record covered
 - [last-reading-of-the-engine.md](last-reading-of-the-engine.md): a fresh reading of collection, backups, commits and servers, with its false alarms
 - [leads-about-servers.md](leads-about-servers.md): what each of the testers' leads about servers and stores gave
 - [seen-without-a-cause.md](seen-without-a-cause.md): tries at stalls and other faults that were seen once
