@@ -23,7 +23,8 @@ A hash such as 88b0b95 names a commit of this repository, unless it is said to b
 
 - [ids.md](ids.md), [refs.md](refs.md): ids that are derived, how a request finds an entry by one, and what that costs
 - [format-6-against-5.md](format-6-against-5.md): what ids, two copies and the new mount did to the main job's figures
-- [figures-of-this-release.md](figures-of-this-release.md): every run behind the figures in the README, the bad ones too
+- [three-of-three.md](three-of-three.md): every run behind the figures in the README, the bad ones too
+- [figures-of-this-release.md](figures-of-this-release.md): the same for b2cf8374
 - [format-gate.md](format-gate.md): how a format is raised, and stored trees in the tests
 - [format-7.md](format-7.md): what had taken "older" to mean "before 6"
 - [format-8.md](format-8.md): the fields of this format, and what needs none

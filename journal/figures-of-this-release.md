@@ -1,4 +1,6 @@
-# The figures of this release, run by run
+# The figures up to b2cf8374, run by run
+
+"This release" is that one here. [Later runs](three-of-three.md) have a page of their own.
 
 Every run is of `coppice bench`, with the servers' defaults, on a virtual machine of 32 cores (AMD EPYC, 128 GiB) that ran nothing else. Each series had a new one, whose memory was touched first.
 The hosts had other tenants. *Waited* is how long the machine's cores waited for the host's, summed over a group of runs, beside how long that group took. A blank cell belongs to the group above it.
