@@ -27,6 +27,7 @@ The load through mounts [has grown](ghosts.md) since b2cf8374, so there the old 
 | | 7662b652 | `--allow-other` | 8,000 | 113, 88, 82 | **709**, 194, 148 | **504**, 80, 42 | 2.53, 2.55, 2.39 | 675, 672, 711 | 1,527, 1,522, 1,446 | 86, 28, 3 |
 | | 7662b652 | ghosts | 3,000 | 148 | **582** | **289** | 5.93 | 1,716 | 2,417 | 8 |
 | | 5a89e718 | ghosts | 8,000 | | behind: none answered | | | | | 5 |
+| 4 | 7662b652 | | 12,000 | 116, 93, 85 | **305**, 180, 148 | 148, 53, 36 | 1.72, 1.59, 1.70 | 416, 473, 501 | 850, 877, 871 | 201, 59, 64 |
 
 The new code makes a fifth fewer reads than 5a89e718, for about the same CPU time and latency. Ghosts fall behind at 8,000 in both, and much further in the old.
 
