@@ -1,6 +1,6 @@
 # Announcing moves: built, measured, and not in this release
 
-Announcements were built, with a faster committer and much else, on a line of work that failed CI by chance twice and was never merged. **That code is lost,** so nothing here can be run again from this repository.
+Announcements were built, with a faster committer and much else, on a line of work that failed CI twice and was never merged. **That code is lost,** so nothing here can be run again from this repository.
 The figures are from our notes. They are kept because they say what the design gives, and what it does not, before anybody builds it a second time.
 
 ## The design
@@ -38,6 +38,6 @@ No answer was wrong in any of these runs.
 
 - **We guessed that fewer reads would be enough.** They were not. At 1.5 to 3 reads, a write's median was still two commits of about 40 ms and three reads in turn, and that leaves little of 250 ms for a tail.
 - **Everybody pays for each move.** Others' moves cost a mount 0.35 reads an operation, even after announcements were narrowed.
-- **A few starved servers decide the p99,** since a mount stays with its server. That is [mended now](where-the-time-goes.md).
-- **The first run on new virtual machines is always bad.** Throw it away.
-- **A long line of unmerged work is a risk of its own.** Each refusal came from a test that fails once in hundreds of runs, and each new feature had added such tests. This release therefore took only bounded gains inside the present design.
+- **A few starved servers decide the p99,** since a mount stays with its server. Such a server now [sends its clients away](where-the-time-goes.md#a-starved-server).
+- **The first run on new virtual machines was the worst each time.** Treat it as a warm-up.
+- **A long line of unmerged work is a risk of its own.** The first refusal came from a test that failed by chance. The second one's output is lost, and no whole run of ours had passed on that commit. This release therefore took only bounded gains inside the present design.

@@ -91,7 +91,7 @@ Analysts' moves had a p99 of 1.7 s, and 1.8 s through mounts; the slowest took 7
 
 ### A starved server
 
-A server now also calls itself [unsteady](unsteady-servers.md) if its host has kept half of the processor time that it wanted, over 5 s, and two witnesses' hosts a quarter less.
+A server now also calls itself [unsteady](unsteady-servers.md) if its host has kept half of the processor time that it wanted, over 5 s, and the share is at least 25 points lower for two witnesses.
 
 | option | verdict |
 |---|---|
