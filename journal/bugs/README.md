@@ -1106,3 +1106,4 @@ The areas and severities are model-labelled. [docs/known-issues.md](../../docs/k
 - [A test waited for a checkpoint that never comes](a-test-waited-for-a-checkpoint-that-never-comes.md)
 - [Tests of orphans failed if the command was slow](tests-of-orphans-needed-a-fast-command.md)
 - [The benchmark's audit excused an unfinished file, and then wanted to read it](the-audit-read-a-file-that-it-had-excused.md)
+- [`recover` waited for a salvaged commit that had been deleted](recover-waited-for-a-commit-that-had-been-deleted.md)

@@ -7,6 +7,7 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,8 +59,7 @@ func (l bucketLog) withSalvaged(ctx context.Context, cfg Config, packs map[block
 			return blockstore.PutCopies(ctx, l.store, l.tree, id, packs[id])
 		},
 		func(ctx context.Context, id block.PackID) error {
-			_, err := stored.Reader{Store: l.store, Delay: objstore.Patience}.Size(ctx, l.tree.Copies(id)...)
-			return err
+			return l.awaitSalvaged(ctx, id, packs[id], cfg.Settle)
 		},
 	} {
 		g, ctx := errgroup.WithContext(ctx)
@@ -72,6 +72,20 @@ func (l bucketLog) withSalvaged(ctx context.Context, cfg Config, packs map[block
 		}
 	}
 	return l.store, nil
+}
+
+// awaitSalvaged returns once the store shows a commit that has been put. An old disk may hold one that was being
+// collected, and that DELETE may land after the PUT. So a commit that does not show in time is put again.
+func (l bucketLog) awaitSalvaged(ctx context.Context, id block.PackID, pack []byte, wait time.Duration) error {
+	for ; ; wait *= 2 {
+		_, err := stored.Reader{Store: l.store, Delay: wait}.Size(ctx, l.tree.Copies(id)...)
+		if stored.VerdictOf(err) != stored.Lost || wait >= objstore.Patience/2 {
+			return err
+		}
+		if err := blockstore.PutCopies(ctx, l.store, l.tree, id, pack); err != nil {
+			return err
+		}
+	}
 }
 
 // overlay is a store in which Get and Head find some more commits, always whole.
