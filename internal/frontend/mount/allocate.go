@@ -18,7 +18,7 @@ func (f *fileCalls) Fallocate(signal <-chan struct{}, in *fuse.FallocateIn) fuse
 		return fuse.ENOTSUP
 	}
 	h := f.table.handle(in.Fh)
-	c := f.changingThrough(signal, in.Caller, h)
+	c := f.changing(signal, in.Caller)
 	return c.end(f.allocate(c, h, in))
 }
 

@@ -17,7 +17,6 @@ import (
 
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
-	"github.com/coppicefs/coppice/internal/sdk/conn"
 	"github.com/coppicefs/coppice/internal/server/servertest"
 )
 
@@ -365,7 +364,7 @@ func TestANewFileThatIsGoneNeverComesBack(t *testing.T) {
 	for name, end := range map[string]func(*rig, mounted){
 		"unlinked": func(r *rig, m mounted) { r.ok(os.Remove(m.at("f"))) },
 		"set aside": func(r *rig, m mounted) {
-			m.fs.files.setAllAside(conn.NoUser, client.ErrLockLost)
+			m.fs.files.setAllAside(client.ErrLockLost)
 			r.committed(r.other.Remove(r.Context(), "/f", client.RemoveOptions{Force: true}))
 		},
 	} {

@@ -143,7 +143,7 @@ type openFiles struct {
 // lockers is all that open files ask of locks.
 type lockers interface {
 	// A save asks which locks it depends on, and has them follow its file back from the trash.
-	underLock(file *openFile) bool
+	anyLock() bool
 	locksOf(file *openFile) write.Locks
 	relock(ctx context.Context, file *openFile, restored *api.Ref) (write.Locks, bool, error)
 	// A RELEASE asks which owners end with its handle, and later ends their locks.

@@ -60,7 +60,7 @@ func (f *openFiles) roomToWrite() error {
 // A mount sends it again only if the failure was for want of an answer, since what is refused must never happen.
 // Nor does it if a program holds a lock, which the bytes may depend on and must not outlast.
 func (f *openFiles) keep(file *openFile, stage api.Save_Stage, why error) {
-	file.manual = file.manual || file.state == setAside || !unanswered(why) || f.locks.underLock(file)
+	file.manual = file.manual || file.state == setAside || !unanswered(why) || f.locks.anyLock()
 	o := f.withMetadata(file, write.SaveOptions{Stage: stage, Manual: file.manual && file.bytes.Dirty()})
 	path := f.pathOf(file.first)
 	kept, err := file.bytes.Keep(f.keeper.dir, o)

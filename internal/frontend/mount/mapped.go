@@ -26,7 +26,6 @@ func (f *fileCalls) writeBack(ctx context.Context, h *handle, data []byte, offse
 	file.mu.Lock()
 	defer file.mu.Unlock()
 	f.becomeLive(ctx, file)
-	f.noteMappers(file)
 	file.written = true
 	f.noteWrite(h)
 	err := f.holdPages(ctx, h, data, offset)

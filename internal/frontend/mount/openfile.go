@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -25,8 +24,6 @@ const (
 // One that has lost its name lasts until its readers have gone too, since nothing else has its bytes.
 type openFile struct {
 	first *node // It was opened through this node, whose sight is the base of the unsaved writes.
-
-	authors atomic.Pointer[[]uint32] // See authors.go.
 
 	// These are under the table's mutex.
 	nodes   map[*node]bool
@@ -88,8 +85,7 @@ func (f *openFiles) writeOptions(file *openFile) write.Options {
 	}
 	return write.Options{
 		Spool: f.Spool, KeepRecent: true, Settle: true, Saved: saved, Opened: opened, Locks: locks, Relock: relock,
-		Stays:   func() bool { return f.stays(file) },
-		Authors: func() []uint32 { return f.authorsOf(file) },
+		Stays: func() bool { return f.stays(file) },
 	}
 }
 

@@ -57,9 +57,9 @@ type owner struct {
 
 	// The rest is under the table's mutex.
 	ownerID
-	users     int
-	handle    *handle // It is the last through which a lock was asked for.
-	hasLocker bool    // Its lock has been told whose writes it binds.
+	users  int
+	handle *handle // It is the last through which a lock was asked for.
+
 	// here is what it has locked of a file that has no name any more. Such a lock holds on this mount alone.
 	here []*client.LockRange
 	// release is the one with which a flock changes its mode, until it has succeeded or its failure is heard.

@@ -144,7 +144,6 @@ type ownerRecord struct {
 	Flock            bool
 	OpenFile, Handle uint64
 	Held, Here       []*api.LockRange
-	User             []uint32      // Its lock binds this one user's writes, or else everybody's.
 	Unheard          syscall.Errno // Unless it is 0, a release has failed with this.
 }
 
@@ -320,7 +319,7 @@ func (f *handover) recordLocks(s *snapshot, claims int) (settled bool) {
 			locks = append(locks, o.lock)
 			s.Owners = append(s.Owners, ownerRecord{
 				File: file.id, ID: o.id, Claim: o.lock.Claim(), Flock: o.flock,
-				OpenFile: numberOf(o.openFile), Handle: numberOf(o.handle), Here: o.here, User: []uint32{o.lock.User()},
+				OpenFile: numberOf(o.openFile), Handle: numberOf(o.handle), Here: o.here,
 			})
 			if o.release != nil {
 				s.Owners[len(s.Owners)-1].Unheard = errnoOf(o.release.err)
@@ -409,8 +408,8 @@ func (f *handover) resume(s *snapshot, files []*openFile) {
 	defer t.mu.Unlock()
 	for _, r := range s.Owners {
 		file, id := f.locks.holders.fileOf(r.File), ownerID{r.ID, r.Flock, t.handles[r.OpenFile]}
-		lock := f.conn.AssumeLock(r.Flock, r.Claim, append(r.User, conn.NoUser)[0], r.Held)
-		file.owners[id] = &owner{ownerID: id, file: file, lock: lock, handle: t.handles[r.Handle], here: r.Here, hasLocker: true}
+		lock := f.conn.AssumeLock(r.Flock, r.Claim, r.Held)
+		file.owners[id] = &owner{ownerID: id, file: file, lock: lock, handle: t.handles[r.Handle], here: r.Here}
 		if r.Unheard != 0 {
 			failed := &release{done: make(chan struct{}), err: r.Unheard}
 			close(failed.done)
@@ -457,7 +456,6 @@ func restoreFile(r fileRecord, first *node) *openFile {
 	file.displaced = r.Displaced
 	file.lostStart, file.outlivedLock, file.outranClones = r.LostStart, r.OutlivedLock, r.OutranClones
 	if e := r.Unsaved; e != nil {
-		file.authors.Store(&[]uint32{conn.NoUser})
 		file.unsaved = &edits{
 			e.Wrote, firstOf(e.Size), firstOf(e.Mtime), firstOf(e.Mode), firstOf(e.UID), firstOf(e.GID),
 			e.Unprivileged, e.Ctime,

@@ -29,7 +29,7 @@ const (
 // Write goes to the spool. The kernel's offset for an append is only where it thinks that the file ends.
 func (f *fileCalls) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	h := f.table.handle(in.Fh)
-	c := f.changingThrough(signal, in.Caller, h)
+	c := f.changing(signal, in.Caller)
 	offset := int64(in.Offset)
 	var err error
 	switch {
@@ -145,13 +145,11 @@ func (f *fileCalls) dropPages(h *handle, offset int64, length int, mapped bool) 
 // permitSize refuses a change that reaches up to end, if it is known that the change could not be saved.
 // Like resize, it runs under the file's mu.
 func (f *fileCalls) permitSize(ctx context.Context, n *node, file *openFile, end uint64) error {
-	if file.state == setAside {
-		return errSetAside
-	}
-	if err := f.admitAuthor(ctx, file); err != nil {
-		return err
-	}
 	switch {
+	case file.state == setAside:
+		return errSetAside
+	case f.conn.Fenced():
+		return client.ErrLockLost
 	case end > api.MaxFile:
 		return syscall.EFBIG
 	case end > uint64(file.bytes.Size()):
@@ -223,7 +221,7 @@ func (f *fileCalls) afterResize(file *openFile, before unresized, err error) err
 // CopyFileRange shares the source's chunks. On EOPNOTSUPP the kernel reads and writes instead.
 func (f *fileCalls) CopyFileRange(signal <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	to := f.table.handle(in.FhOut)
-	c := f.changingThrough(signal, in.Caller, to)
+	c := f.changing(signal, in.Caller)
 	length, err := f.copyRange(c, f.table.handle(in.FhIn), to, in)
 	if err != nil {
 		return 0, c.end(err)

@@ -35,14 +35,13 @@ type Lock struct {
 	lingers   bool
 	contended time.Time
 	givenUp   []*api.LockRange // See givenup.go.
-	user      uint32           // See holds.go.
 	holding   *hold            // It is nil unless something is held.
 }
 
 // NewLock returns an owner that holds nothing. It costs no request.
 func (c *Conn) NewLock(flock bool) *Lock {
 	return &Lock{
-		conn: c, flock: flock, number: c.claims.numbers.Add(1), user: NoUser,
+		conn: c, flock: flock, number: c.claims.numbers.Add(1),
 		waiter: make(chan struct{}, 1), flights: map[*boundWrite]bool{},
 	}
 }
@@ -111,7 +110,7 @@ func (l *Lock) acquireOnce(ctx context.Context, o LockRequest) error {
 		if released && err == nil && !lockranges.Equal(l.held, lockranges.With(l.held, o.Range)) {
 			continue // A release that returned meanwhile must not undo this call.
 		}
-		if errors.Is(err, api.Code_FENCED) && len(l.held) == 0 && !l.conn.FencedFor(users{l.User()}) {
+		if errors.Is(err, api.Code_FENCED) && len(l.held) == 0 && !l.conn.Fenced() {
 			l.unsure = false
 			l.afterCall()
 			continue // The lease ended while nothing depended on it.
@@ -125,7 +124,7 @@ func (l *Lock) acquireOnce(ctx context.Context, o LockRequest) error {
 // request asks for a range once. It is neither granted nor refused if another call has ended its wait.
 func (l *Lock) request(ctx context.Context, o LockRequest) (granted bool, err error) {
 	if len(l.held) == 0 {
-		if err := l.conn.awaitUnfenced(ctx, users{l.User()}); err != nil {
+		if err := l.conn.awaitUnfenced(ctx); err != nil {
 			return false, err
 		}
 	}

@@ -111,9 +111,6 @@ func (h *Handle) sendDoubt(ctx context.Context, careful bool) (Saved, error) {
 
 // send makes the next save.
 func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
-	if h.options.Authors != nil {
-		ctx = conn.WithAuthors(ctx, h.options.Authors())
-	}
 	if !h.options.Settle { // A mount itself decides which saves a release waits for.
 		var end func()
 		ctx, end = h.files.Conn.BeginWrite(ctx)

@@ -44,7 +44,8 @@ func (r *rig) awaitFree(path string) {
 	})
 }
 
-func TestALostLockFencesOnlyItsUser(t *testing.T) {
+// Root under "flock LOCK sudo" makes the calls of any other job of root's.
+func TestALostLockFencesEveryUser(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("it takes root")
 	}
@@ -78,23 +79,24 @@ func TestALostLockFencesOnlyItsUser(t *testing.T) {
 	mkdir := func(user int, name string) error {
 		return as(user, func() error { return unix.Mkdirat(int(dir.Fd()), name, 0o755) })
 	}
-	r.ok(as(neighbour, files["own"].Sync))
-	r.ok(mkdir(neighbour, "neighbour's"))
+	r.fails(as(neighbour, files["own"].Sync), syscall.EIO)
+	r.fails(mkdir(neighbour, "neighbour's"), syscall.EIO)
+	r.fails(mkdir(0, "root's"), syscall.EIO)
 	r.fails(mkdir(holder, "holder's"), syscall.EIO)
 	r.fails(as(neighbour, files["shared"].Sync), syscall.EIO)
 	r.fails(writeAs(holder, files["own"], "bad"), syscall.EIO)
-	r.ok(writeAs(neighbour, files["own"], " and more"))
+	r.fails(writeAs(neighbour, files["own"], " and more"), syscall.EIO)
+	r.await("the other lock is resumed", func() bool { return !isRunning("(*Lock).resume") })
 	r.fails(next.Acquire(t.Context(), "/own lock", client.LockOptions{}), client.ErrBusy)
 
 	r.fails(as(holder, func() error { return flock(files["lock"], unix.LOCK_UN) }), syscall.EIO)
 	r.ok(mkdir(holder, "holder's"))
 	r.ok(syscall.Munmap(pages))
-	for _, name := range []string{"result", "mapped", "shared"} {
+	for _, name := range []string{"result", "mapped", "shared", "own"} {
 		r.fails(files[name].Close(), syscall.EIO)
 		r.holds("/"+name, "old")
 	}
-	r.ok(as(neighbour, files["own"].Close))
-	r.holds("/own", "new and more")
+	r.ok(mkdir(neighbour, "neighbour's"))
 	r.ok(as(neighbour, func() error { return flock(files["own lock"], unix.LOCK_UN) }))
 }
 
