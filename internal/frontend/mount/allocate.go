@@ -19,12 +19,15 @@ func (f *fileCalls) Fallocate(signal <-chan struct{}, in *fuse.FallocateIn) fuse
 	}
 	h := f.table.handle(in.Fh)
 	c := f.changing(signal, in.Caller)
-	return c.end(f.allocate(c, h, in))
+	err := f.allocate(c, h, in)
+	f.publishBeside(h.node)
+	return c.end(err)
 }
 
 func (f *fileCalls) allocate(ctx context.Context, h *handle, in *fuse.FallocateIn) error {
-	file, end := h.file, in.Offset+in.Length
-	if err := file.mu.LockWithin(ctx); err != nil {
+	end := in.Offset + in.Length
+	file, err := f.table.lockToWrite(ctx, h)
+	if err != nil {
 		return err
 	}
 	defer file.mu.Unlock()

@@ -112,7 +112,7 @@ func (f *fileCalls) openFresh(ctx context.Context, n *node, h *handle, dropSetID
 		if s.Entry != nil && len(n.handles) > 0 && f.files.shutsOut(s, n) && !attrsOf(s.Entry, f.owner).admits(h) {
 			s = sight{} // To those whom a successor shuts out, their file counts as removed.
 		}
-		if !mayWrite(h.flags) && n.has(func(h *handle) bool { return h.flags&openedToRun != 0 }) {
+		if !mayWrite(h.flags) && n.isRunning() {
 			s = sight{} // On a local disk a running program can only be replaced, and its inode keeps its bytes.
 		}
 	})
@@ -143,6 +143,7 @@ func (f *fileCalls) openFresh(ctx context.Context, n *node, h *handle, dropSetID
 	if err := f.names.rejoin(n, s, thread, last); err != nil {
 		return err
 	}
+	h.mayWalkAgain = thread != 0 && !last.refused
 	return f.open(ctx, n, h, s, dropSetID)
 }
 

@@ -323,6 +323,12 @@ func (n *node) standsFor(s sight, a attrs) bool {
 // adopt counts a lookup of the node that stands for s under a name. It runs under the table's mutex.
 func (f *fileNames) adopt(dir *node, name string, s sight, a attrs) *node {
 	n := f.table.child(dir, name)
+	if written := f.table.writtenNode(nameIn(dir, name, a.kind()), s, a); written != nil && written != n {
+		if n == nil || len(n.handles) == 0 || !n.standsFor(s, a) { // All opens are to share its pages and its size.
+			n = written
+			f.table.setName(n, dir, name)
+		}
+	}
 	if n != nil && n.standsFor(s, a) {
 		n.learn(s, a)
 	} else {

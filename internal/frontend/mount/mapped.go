@@ -22,8 +22,7 @@ import (
 
 // writeBack takes pages that a mapping has changed.
 func (f *fileCalls) writeBack(ctx context.Context, h *handle, data []byte, offset int64) error {
-	file := h.file
-	file.mu.Lock()
+	file, _ := f.table.lockToWrite(context.WithoutCancel(ctx), h) // It cannot fail.
 	defer file.mu.Unlock()
 	f.becomeLive(ctx, file)
 	file.written = true

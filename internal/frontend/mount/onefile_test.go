@@ -42,6 +42,11 @@ var storyScopes = []struct {
 		onefile.Steps("b", "truncate"),
 		onefile.Steps("c1", "open empty write close"),
 	}},
+	{"one-mount", "c put; a1 open; b1 trunc write close", 3, [][]onefile.Story{
+		onefile.Steps("a1", "lock", "at1", "close"),
+		onefile.Steps("a2", "open", "trunc", "lock", "at2", "close"),
+		onefile.Steps("a", "cat"),
+	}},
 	{"removals", "c put; a1 open; b1 open", 3, [][]onefile.Story{
 		onefile.Steps("a1", "at0 sync", "close"),
 		onefile.Steps("b1", "at1 sync", "at2 close"),
@@ -190,6 +195,8 @@ func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 		"a locker whose restored file another has changed":      "a1 open lock; c rm restore; b1 open at0 close; a1 at2 close",
 		"a shared file that is emptied in the trash":            "c put; a1 open at0 sync; b1 open at1 sync; c rm; a1 empty close; b1 close; c restore",
 		"emptied just after another's close":                    "a1 open; b1 open at1 sync; a1 exit; b1 empty at2 close",
+		"an appender beside a later opener":                     "a1 log; b truncate; a2 open; a1 write sync; a2 at1",
+		"a restored file beside a later opener":                 "a1 trunc write sync; c rm restore; a2 open; a1 write sync; a2 at2",
 		"a displaced file is no scratch file":                   "a1 open; b1 trunc write close; a rm; a1 at0",
 	} {
 		t.Run(name, func(t *testing.T) { keepsPromises(t, story) })

@@ -199,19 +199,28 @@ func (f *openFiles) lock(ctx context.Context, file *openFile) error {
 
 // lockFile returns the file that n shows with its mu held, or nil if there is none.
 func (f *openFiles) lockFile(ctx context.Context, n *node) (*openFile, error) {
-	for {
-		file := f.table.stateOf(n).file
-		if file == nil {
-			return nil, nil
-		}
-		if err := f.lock(ctx, file); err != nil {
+	return f.table.lockFileAt(n, func(file *openFile) error { return f.lock(ctx, file) })
+}
+
+// lockToWrite is lockFile for a handle that may write. It waits for as long as the context lasts.
+func (t *table) lockToWrite(ctx context.Context, h *handle) (*openFile, error) {
+	return t.lockFileAt(h.node, func(file *openFile) error { return file.mu.LockWithin(ctx) })
+}
+
+// lockFileAt is lockFile with any way to take the mu. The node and its handles stay with the file until Unlock.
+func (t *table) lockFileAt(n *node, lock func(*openFile) error) (*openFile, error) {
+	for file := t.stateOf(n).file; file != nil; {
+		if err := lock(file); err != nil {
 			return nil, err
 		}
-		if file.state != ended {
+		now := t.stateOf(n).file
+		if now == file {
 			return file, nil
 		}
 		file.mu.Unlock()
+		file = now
 	}
+	return nil, nil
 }
 
 // happen is step for a caller who holds no mutex.
@@ -222,8 +231,17 @@ func (f *openFiles) happen(ctx context.Context, file *openFile, e event) error {
 	if err := f.lockBetweenAppends(ctx, file); err != nil {
 		return err
 	}
-	defer file.mu.Unlock()
-	return f.step(ctx, file, e)
+	err := f.step(ctx, file, e)
+	file.mu.Unlock()
+	if err == nil {
+		f.uniteAfterSave(ctx, file)
+	}
+	return err
+}
+
+// uniteAfterSave is unite for a save that has succeeded, whatever becomes of this. The next lookup tries again.
+func (f *openFiles) uniteAfterSave(ctx context.Context, file *openFile) {
+	_ = f.unite(ctx, f.table.stateOf(file.first).at.id())
 }
 
 func (f *openFiles) filesOf(id entryID) (files []*openFile) {
@@ -454,7 +472,7 @@ func (f *openFiles) modified(file *openFile, dropSetID bool) {
 
 // join has n show the file that this mount is writing there, if any. It runs under the table's mutex.
 func (f *openFiles) join(n *node) {
-	if file := f.fileFor(n); file != nil {
+	if file := f.fileFor(n); file != nil && !n.isRunning() {
 		f.attach(n, file)
 	}
 }

@@ -157,6 +157,9 @@ func (f *fileLocks) refresh(ctx context.Context, h *handle, thread uint32) error
 		f.table.locked(func() { nodes = slices.AppendSeq(nodes, maps.Keys(file.nodes)) })
 		file.mu.Unlock()
 	}
+	if err := f.files.unite(ctx, n.id); err != nil {
+		return err
+	}
 	if err := f.files.advance(ctx, n, s); err != nil {
 		return err
 	}
@@ -203,6 +206,9 @@ func (f *openFiles) catchUp(ctx context.Context, s sight) error {
 		if err != nil {
 			return err
 		}
+	}
+	if err := f.unite(ctx, s.id()); err != nil {
+		return err
 	}
 	return f.settleWriters(ctx, s)
 }

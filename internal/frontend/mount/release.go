@@ -20,40 +20,49 @@ import (
 func (f *fileCalls) Flush(signal <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	c := f.changing(signal, in.Caller)
 	h := f.table.handle(in.Fh)
-	f.table.locked(func() { h.closedByOpener = h.closedByOpener || in.Pid == h.opener.Pid })
+	writes := false
+	f.table.locked(func() {
+		h.closedByOpener = h.closedByOpener || in.Pid == h.opener.Pid
+		writes = h.file != nil
+	})
 	var err error
-	if h.file != nil {
-		err = f.saveAnd(c, h.file, onClose, func(ctx context.Context) error { return f.checkClose(ctx, h) })
+	if writes {
+		err = f.saveAnd(c, h.node, onClose, func(ctx context.Context) error { return f.checkClose(ctx, h) })
 	}
 	return c.end(cmp.Or(err, f.locks.unlockAtClose(c, h.node, in.LockOwner)))
 }
 
 // Fsync saves the file, whichever descriptor it was written through.
 func (f *fileCalls) Fsync(signal <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	file := f.table.stateOf(f.table.node(in.NodeId)).file
-	if file == nil {
+	n := f.table.node(in.NodeId)
+	if f.table.stateOf(n).file == nil {
 		return fuse.OK
 	}
 	c := f.changing(signal, in.Caller)
-	return c.end(f.saveForProgram(c, file, onSync))
+	return c.end(f.saveAnd(c, n, onSync, func(context.Context) error { return nil }))
 }
 
-// saveForProgram is happen for a close or a sync, which must leave the bytes saved or kept even if it gives up.
-func (f *fileCalls) saveForProgram(ctx context.Context, file *openFile, e event) error {
-	return f.saveAnd(ctx, file, e, func(context.Context) error { return nil })
-}
-
-// saveAnd is saveForProgram, with a check that follows under the file's mu.
-func (f *fileCalls) saveAnd(ctx context.Context, file *openFile, e event, check func(context.Context) error) error {
+// saveAnd is happen for a close or a sync, which must leave the bytes saved or kept even if it gives up.
+// The check follows under the file's mu.
+func (f *fileCalls) saveAnd(ctx context.Context, n *node, e event, check func(context.Context) error) error {
 	if f.files.awaitFinishes(ctx) != nil {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithCancel(ctx)
 		cancel() // The save fails at once, and so is kept.
 	}
-	if err := f.lockToKeep(ctx, file); err != nil {
+	file, err := f.table.lockFileAt(n, func(file *openFile) error { return f.lockToKeep(ctx, file) })
+	if file == nil {
 		return err
 	}
-	defer file.mu.Unlock()
+	err = f.saveAndCheck(ctx, file, e, check)
+	file.mu.Unlock()
+	if err == nil {
+		f.files.uniteAfterSave(ctx, file)
+	}
+	return err
+}
+
+func (f *fileCalls) saveAndCheck(ctx context.Context, file *openFile, e event, check func(context.Context) error) error {
 	if err := f.files.step(ctx, file, e); err != nil {
 		return err
 	}

@@ -166,6 +166,18 @@ func (f *openFiles) staysBehind(file *openFile, h *handle, s sight) (stays bool)
 
 // followLock takes a file on to the sight that a lock through h has brought. It runs under the file's mu.
 func (f *openFiles) followLock(ctx context.Context, h *handle, file *openFile, s sight) error {
+	if err := f.follow(ctx, file, s); err != nil {
+		return err
+	}
+	if file.state != ended {
+		file.bytes.Accept()
+	}
+	f.table.locked(func() { h.role.Outrun = false })
+	return nil
+}
+
+// follow takes a file on to a later sight, also one of a content that has replaced its own. It runs under the file's mu.
+func (f *openFiles) follow(ctx context.Context, file *openFile, s sight) error {
 	isSuccessor := func() bool {
 		at := f.table.stateOf(file.first).at
 		return s.id() == at.id() && s.GetBorn() > at.GetBorn()
@@ -182,10 +194,6 @@ func (f *openFiles) followLock(ctx context.Context, h *handle, file *openFile, s
 		return err
 	}
 	f.layOver(file, s)
-	if file.state != ended {
-		file.bytes.Accept()
-	}
-	f.table.locked(func() { h.role.Outrun = false })
 	return nil
 }
 

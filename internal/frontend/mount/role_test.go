@@ -83,6 +83,9 @@ var ownerStories = map[string]struct{ steps, tree, inTrash string }{
 	"an unlock's save follows a restore":                    {"c put old; a open; a lock; b rm; a 0 A; a sync; c restore; a 1 A; a unlock; b open; b lock; b 2 B; b close; a close", "AAB", ""},
 	"an unlock's save leaves another holder alone":          {"c put old; a open; a lock; b rm; a 0 A; a sync; c restore; b open; b lock; a 1 A; a unlock; b 2 B; b close", "AlB?", "AAd?"},
 	"ranks beside a lock file are removed twice":            {"c put ..; a holds; a open; b open; c rm; c restore; c rm; b 1 B; b sync; a 0 A; a sync; c restore; a close; b close", "AB", ""},
+	"a lock beside a later descriptor":                      {"a open; c put CC; a log; a lock; a 2 A; a append a; a close", "CCAa", ""},
+	"a lock beside a later descriptor's unsaved append":     {"a open; c put CC; a log; a append a; a lock; a 3 A; a close", "CCaA", ""},
+	"two loggers after copytruncate":                        {"a newlog; b empty; a log; a writes 1; a append 2; a writes 3; a close", "123", ""},
 	"a writer's own lock":                                   {"a trunc; b trunc; b 0 BBB; b close; a lock; a 0 A; a close", "ABB", ""},
 }
 
@@ -104,6 +107,9 @@ func TestTheLastToEmptyAFileOwnsIt(t *testing.T) {
 						s.ok(err)
 					}
 					s.settle()
+					for _, m := range s.mounts {
+						checkOwners(t, m.fs.table)
+					}
 				}
 				if got := s.result("/f"); got != want.tree {
 					t.Errorf("the tree has %q, not %q", got, want.tree)

@@ -50,7 +50,6 @@ func (f *fileCalls) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte)
 
 // write returns the offset at which this mount shows the data.
 func (f *fileCalls) write(ctx context.Context, h *handle, in *fuse.WriteIn, data []byte) (offset int64, err error) {
-	file := h.file
 	offset = int64(in.Offset)
 	// Linux sends an fsync only after a write through its cache. O_SYNC includes O_DSYNC.
 	synchronous := h.direct && in.Flags&syscall.O_DSYNC != 0
@@ -59,10 +58,13 @@ func (f *fileCalls) write(ctx context.Context, h *handle, in *fuse.WriteIn, data
 			return offset, err
 		}
 	}
-	if err := file.mu.LockWithin(ctx); err != nil {
-		return offset, err
-	}
-	if err := f.files.awaitRest(ctx, file, h.node); err != nil {
+	file, err := f.table.lockFileAt(h.node, func(file *openFile) error {
+		if err := file.mu.LockWithin(ctx); err != nil {
+			return err
+		}
+		return f.files.awaitRest(ctx, file, h.node)
+	})
+	if err != nil {
 		return offset, err
 	}
 	defer file.mu.Unlock()
@@ -139,6 +141,25 @@ func (f *fileCalls) dropPages(h *handle, offset int64, length int, mapped bool) 
 		} else {
 			f.dropBypassed(h, n, offset, length)
 		}
+	}
+	if !mapped && h.direct { // A write through the cache has a page locked, for which another node's might wait.
+		f.publishBeside(h.node)
+	}
+}
+
+// publishBeside follows a change through n, and tells the kernel the size of the other open nodes that show it.
+// Linux ends a sendfile or a copy_file_range at the size that it has, and sends no request first.
+func (f *fileCalls) publishBeside(n *node) {
+	var others []*node
+	f.table.locked(func() {
+		for _, other := range f.table.open[n.id] {
+			if other != n && other.file != nil && other.file == n.file {
+				others = append(others, other)
+			}
+		}
+	})
+	for _, other := range others {
+		f.publish(other)
 	}
 }
 
@@ -231,7 +252,7 @@ func (f *fileCalls) CopyFileRange(signal <-chan struct{}, in *fuse.CopyFileRange
 }
 
 func (f *fileCalls) copyRange(ctx context.Context, from, to *handle, in *fuse.CopyFileRangeIn) (uint64, error) {
-	part, err := f.showsPart(ctx, from, to.file, in.Pid)
+	part, err := f.showsPart(ctx, from, f.table.stateOf(to.node).file, in.Pid)
 	if err != nil {
 		return 0, err
 	}
@@ -247,8 +268,8 @@ func (f *fileCalls) copyRange(ctx context.Context, from, to *handle, in *fuse.Co
 	if err != nil {
 		return 0, err
 	}
-	file := to.file
-	if err := file.mu.LockWithin(ctx); err != nil {
+	file, err := f.table.lockToWrite(ctx, to)
+	if err != nil {
 		return 0, err
 	}
 	defer file.mu.Unlock()
