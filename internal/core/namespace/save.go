@@ -209,7 +209,12 @@ func (e *Editor) rewrite(p place, op *api.Patch, copied map[int][]extent.Extent,
 	file.takeAttributes(former)
 	e.overtake(p, file)
 	if displaces {
+		size, err := e.reader().sizeIfSparse(former)
+		if err != nil {
+			return Effect{}, err
+		}
 		file.SetWriter(holesMark)
+		file.expectSize(max(size, former.expectedSize()))
 	}
 	if err := file.recordSave(save, openedHere, e.version); err != nil {
 		return Effect{}, err
@@ -412,8 +417,10 @@ func (e *Editor) SaveToTrash(op *api.Patch, own Displaced, copied map[int][]exte
 	}
 	isPart := file.HasOtherWriter(save.GetWriter()) || save.GetPartial()
 	mark, marked := file.FindWriter(holesMark.Name, holesMark.Opened)
+	expected := file.expectedSize()
 	file.setWriterSet("")
 	file.setNameless(0)
+	file.expectSize(expected)
 	if marked {
 		file.SetWriter(mark)
 	}

@@ -37,7 +37,7 @@ func (f *fileCalls) allocate(ctx context.Context, h *handle, in *fuse.FallocateI
 	if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 || int64(end) <= file.bytes.Size() {
 		return nil
 	}
-	if err := f.permitChange(h); err != nil {
+	if err := f.permitChange(ctx, h, end, 0); err != nil {
 		return err
 	}
 	f.noteWrite(h)

@@ -32,6 +32,9 @@ var storyScopes = []struct {
 	{"rivals", "a1 trunc; b1 trunc", 3, [][]onefile.Story{
 		onefile.Steps("a1 b1", "header", "write", "at1 sync", "at0 sync", "close"),
 	}},
+	{"lockers-that-empty", "a1 trunc; b1 trunc", 3, [][]onefile.Story{
+		onefile.Steps("a1 b1", "lock write", "lock write write close", "write sync", "unlock", "close"),
+	}},
 	{"ranks", "a1 trunc; b1 trunc; a1 header at1 sync", 2, [][]onefile.Story{
 		onefile.Steps("a1 b1", "header", "at2", "at0 sync", "cut", "lock", "close"),
 	}},

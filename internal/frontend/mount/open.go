@@ -5,6 +5,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -32,6 +33,8 @@ type handle struct {
 	dropsPages bool
 	// mayWalkAgain means that Linux would answer ESTALE from this open by looking the file up once more.
 	mayWalkAgain bool
+
+	failedWrite atomic.Pointer[failedWrite]
 
 	// These are under the table's mutex.
 	locker         bool // A lock has been asked for that covers it.
@@ -109,6 +112,7 @@ func (f *fileCalls) create(
 	}
 	h.file = file
 	h.role.Sized = in.Flags&syscall.O_TRUNC != 0
+	h.role.Emptied = h.role.Sized
 	f.table.locked(func() {
 		n := f.adoptCreated(dir, name, s, p)
 		if p != nil {

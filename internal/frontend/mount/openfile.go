@@ -53,7 +53,8 @@ type openFile struct {
 	readToo   bool      // Its first descriptor may read. Many programs open a file so, and change nothing.
 	announced bool      // A save has made it unfinished, or may have.
 	written   bool      // Bytes have been written to it, so a close must tell if it is removed.
-	ofPart    bool      // Its entry has been told that bytes of an unfinished file were copied into it.
+	ofPart    bool      // Its entry has been told that it is only a part, as when bytes of an unfinished file were copied in.
+	toBePart  bool      // Its next save is to tell the entry that it is only a part.
 	lostStart bool      // Bytes that it had saved are lost, so every sync and close fails until it is emptied.
 	// outlivedLock means that a lock was released while the file had no name, and unsaved writes.
 	outlivedLock bool
@@ -338,6 +339,9 @@ func (f *openFiles) save(ctx context.Context, file *openFile, o write.SaveOption
 	if err != nil {
 		return err
 	}
+	if o.Partial {
+		file.ofPart, file.toBePart = true, false
+	}
 	file.unkept = nil
 	file.manual = false
 	file.outlivedLock = false
@@ -355,6 +359,7 @@ func (f *openFiles) save(ctx context.Context, file *openFile, o write.SaveOption
 
 // withMetadata adds the changes of attributes that wait for a save.
 func (f *openFiles) withMetadata(file *openFile, o write.SaveOptions) write.SaveOptions {
+	o.Partial = o.Partial || file.toBePart
 	if e := file.unsaved; e != nil {
 		o.Metadata = e.metadata(f.table.stateOf(file.first).attrs)
 		o.MtimeOfWrite = e.mtime != nil && *e.mtime == e.wrote
@@ -375,6 +380,9 @@ func (f *openFiles) recordSave(file *openFile, saved write.Saved) {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
 	file.noteName()
+	if file.displaced && !saved.Displaced { // It has come to another content.
+		file.ofPart = false
+	}
 	file.displaced = saved.Displaced && !saved.Gone
 	if file.displaced && saved.HadNews {
 		file.noteDisplaced()
@@ -468,6 +476,15 @@ func (f *openFiles) modified(file *openFile, dropSetID bool) {
 		e.mtime, e.wrote = new(e.ctime), e.ctime
 		e.unprivileged = e.unprivileged || dropSetID
 	})
+}
+
+// markAsPart has the next save leave the file unfinished, until it is emptied.
+func (f *openFiles) markAsPart(file *openFile) {
+	if !file.ofPart {
+		file.toBePart = true
+		file.state = rules[file.state].written
+		f.edit(file, func(*edits) {})
+	}
 }
 
 // join has n show the file that this mount is writing there, if any. It runs under the table's mutex.

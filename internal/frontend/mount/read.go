@@ -32,6 +32,7 @@ func (f *fileCalls) Read(signal <-chan struct{}, in *fuse.ReadIn, buf []byte) (f
 		if forCache && n.file != nil {
 			n.fetched.addReader(in.Pid)
 		}
+		f.table.handles[in.Fh].noteRead()
 		atEnd = in.Offset >= n.shown().size
 		refused = forCache && atEnd && n.refusesOvershoot(in)
 	})

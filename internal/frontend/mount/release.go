@@ -39,7 +39,8 @@ func (f *fileCalls) Fsync(signal <-chan struct{}, in *fuse.FsyncIn) fuse.Status 
 		return fuse.OK
 	}
 	c := f.changing(signal, in.Caller)
-	return c.end(f.saveAnd(c, n, onSync, func(context.Context) error { return nil }))
+	h := f.table.handle(in.Fh)
+	return c.end(f.saveAnd(c, n, onSync, func(ctx context.Context) error { return f.checkSync(ctx, h) }))
 }
 
 // saveAnd is happen for a close or a sync, which must leave the bytes saved or kept even if it gives up.

@@ -104,6 +104,9 @@ func (f *fileCalls) setAttr(ctx context.Context, n *node, in *fuse.SetAttrIn) er
 	if in.Valid&(fuse.FATTR_SIZE|fuse.FATTR_FH) == fuse.FATTR_SIZE && f.names.protectedFrom(n, in.Caller) {
 		return syscall.EACCES
 	}
+	if undoes, err := f.undoesWrite(n, in); undoes {
+		return err
+	}
 	if err := f.files.awaitFinishes(ctx); err != nil {
 		return err
 	}
@@ -173,7 +176,7 @@ func (f *fileCalls) setAttrOfOpen(ctx context.Context, n *node, in *fuse.SetAttr
 		h = &handle{file: file} // The file is truncated by its name.
 	}
 	if resized && size > 0 {
-		if err := f.permitChange(h); err != nil {
+		if err := f.permitChange(ctx, h, size, 0); err != nil {
 			return true, err
 		}
 	}

@@ -99,7 +99,7 @@ type fileRecord struct {
 	Unsaved *editsRecord
 	Clones  []*api.Ref
 
-	Renamed, ReadToo, Announced, Written, OfPart, LostStart, OutlivedLock, OutranClones, Displaced bool
+	Renamed, ReadToo, Announced, Written, OfPart, ToBePart, LostStart, OutlivedLock, OutranClones, Displaced bool
 }
 
 // editsRecord has lists of one in place of pointers, since gob drops a pointer to zero.
@@ -135,7 +135,8 @@ type handleRecord struct {
 
 	Direct, Locker, ClosedByOpener, Heirless, MayContinue bool
 
-	Role role
+	Role        role
+	FailedWrite *failedWrite
 }
 
 type ownerRecord struct {
@@ -237,7 +238,7 @@ func recordFile(file *openFile, bytes write.State) fileRecord {
 	r := fileRecord{
 		First: file.first.number, State: file.state, Bytes: bytes, Clones: file.clones, Renamed: file.renamed,
 		ReadToo: file.readToo, Announced: file.announced, Written: file.written, OfPart: file.ofPart, Displaced: file.displaced,
-		LostStart: file.lostStart, OutlivedLock: file.outlivedLock, OutranClones: file.outranClones,
+		LostStart: file.lostStart, OutlivedLock: file.outlivedLock, OutranClones: file.outranClones, ToBePart: file.toBePart,
 	}
 	if e := file.unsaved; e != nil {
 		r.Unsaved = &editsRecord{
@@ -264,7 +265,7 @@ func (t *table) record(s *snapshot, files []*openFile) error {
 		}
 		s.Handles = append(s.Handles, handleRecord{
 			h.number, h.node.number, numbers[h.file], h.flags, h.opener, h.heir,
-			h.direct, h.locker, h.closedByOpener, h.heirless, h.mayContinue, h.role,
+			h.direct, h.locker, h.closedByOpener, h.heirless, h.mayContinue, h.role, h.failedWrite.Load(),
 		})
 	}
 	for _, n := range nodes {
@@ -375,11 +376,13 @@ func (f *handover) restore(s *snapshot, bytes *os.File) (start func(), err error
 		}
 	}
 	for _, r := range s.Handles {
-		f.calls.keepHandle(&handle{
+		h := &handle{
 			number: r.Number, node: nodes[r.Node], file: files[r.File], flags: r.Flags, opener: r.Opener,
 			heir: r.Heir, direct: r.Direct, locker: r.Locker, closedByOpener: r.ClosedByOpener, heirless: r.Heirless,
 			mayContinue: r.MayContinue, role: r.Role,
-		})
+		}
+		h.failedWrite.Store(r.FailedWrite)
+		f.calls.keepHandle(h)
 	}
 	for _, r := range s.Listings {
 		l := f.restoreListing(r)
@@ -453,7 +456,7 @@ func restoreFile(r fileRecord, first *node) *openFile {
 	file := newOpenFile(0)
 	file.first, file.state, file.clones, file.renamed = first, r.State, r.Clones, r.Renamed
 	file.readToo, file.announced, file.written, file.ofPart = r.ReadToo, r.Announced, r.Written, r.OfPart
-	file.displaced = r.Displaced
+	file.displaced, file.toBePart = r.Displaced, r.ToBePart
 	file.lostStart, file.outlivedLock, file.outranClones = r.LostStart, r.OutlivedLock, r.OutranClones
 	if e := r.Unsaved; e != nil {
 		file.unsaved = &edits{

@@ -31,6 +31,7 @@ func (f *fileCalls) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte)
 	h := f.table.handle(in.Fh)
 	c := f.changing(signal, in.Caller)
 	offset := int64(in.Offset)
+	earlier := h.failedWrite.Load()
 	var err error
 	switch {
 	case in.WriteFlags&fuse.WRITE_CACHE != 0:
@@ -42,10 +43,14 @@ func (f *fileCalls) Write(signal <-chan struct{}, in *fuse.WriteIn, data []byte)
 	default:
 		err = f.writeCached(c, h, in, data)
 	}
-	if err != nil {
-		return 0, c.end(err)
+	status := c.end(err)
+	if in.WriteFlags&fuse.WRITE_CACHE == 0 {
+		h.noteOutcome(in, status, earlier)
 	}
-	return uint32(len(data)), c.end(nil)
+	if err != nil {
+		return 0, status
+	}
+	return uint32(len(data)), status
 }
 
 // write returns the offset at which this mount shows the data.
@@ -80,7 +85,7 @@ func (f *fileCalls) write(ctx context.Context, h *handle, in *fuse.WriteIn, data
 		return offset, err
 	}
 	if !appending {
-		if err := f.permitChange(h); err != nil {
+		if err := f.permitChange(ctx, h, uint64(offset), uint64(len(data))); err != nil {
 			return offset, err
 		}
 		f.noteWrite(h)
@@ -104,6 +109,8 @@ func (f *fileCalls) write(ctx context.Context, h *handle, in *fuse.WriteIn, data
 	err = f.files.step(ctx, file, onSync)
 	if appending {
 		h.noteAppend(in, err)
+	} else if err == nil {
+		err = f.checkSync(ctx, h)
 	}
 	return offset, err
 }
@@ -191,6 +198,7 @@ func (f *fileCalls) resize(ctx context.Context, n *node, file *openFile, size ui
 		return err
 	}
 	file.ofPart = file.ofPart && size > 0
+	file.toBePart = file.toBePart && size > 0
 	file.lostStart = file.lostStart && size > 0
 	f.files.modified(file, dropSetID)
 	f.table.locked(func() {
@@ -206,13 +214,13 @@ func (f *fileCalls) resize(ctx context.Context, n *node, file *openFile, size ui
 
 // unresized is what resize changes of a file, beside its bytes.
 type unresized struct {
-	state             fileState
-	ofPart, lostStart bool
-	roles             map[*handle]role
+	state                       fileState
+	ofPart, toBePart, lostStart bool
+	roles                       map[*handle]role
 }
 
 func (f *fileCalls) beforeResize(file *openFile) (before unresized) {
-	f.table.locked(func() { before = unresized{file.state, file.ofPart, file.lostStart, file.roles()} })
+	f.table.locked(func() { before = unresized{file.state, file.ofPart, file.toBePart, file.lostStart, file.roles()} })
 	return before
 }
 
@@ -226,7 +234,7 @@ func (f *fileCalls) afterResize(file *openFile, before unresized, err error) err
 	if before.state != clean || !file.bytes.Revert() {
 		return fmt.Errorf("%w, and the truncation goes with the next save: %v", syscall.ETIMEDOUT, err)
 	}
-	file.state, file.ofPart, file.lostStart = before.state, before.ofPart, before.lostStart
+	file.state, file.ofPart, file.toBePart, file.lostStart = before.state, before.ofPart, before.toBePart, before.lostStart
 	f.table.locked(func() {
 		file.unsaved = nil
 		for h, r := range before.roles {
@@ -273,16 +281,18 @@ func (f *fileCalls) copyRange(ctx context.Context, from, to *handle, in *fuse.Co
 		return 0, err
 	}
 	defer file.mu.Unlock()
-	if err := f.permitChange(to); err != nil {
+	if !shares || file.nameless() {
+		length = 0 // The kernel will write those bytes.
+	}
+	if err := f.permitChange(ctx, to, in.OffOut, length); err != nil {
 		return 0, err
 	}
 	if part && !file.ofPart && file.state != scratch {
 		if err := f.files.save(ctx, file, write.SaveOptions{Partial: true}); err != nil {
 			return 0, err
 		}
-		file.ofPart = true
 	}
-	if !shares || file.nameless() {
+	if length == 0 {
 		return 0, syscall.EOPNOTSUPP
 	}
 	if err := f.permitSize(ctx, to.node, file, in.OffOut+length); err != nil {
