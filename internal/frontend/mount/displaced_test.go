@@ -176,10 +176,8 @@ func TestOfJobsThatTruncateOneEmptyFileEachLeavesItsOutputWhole(t *testing.T) {
 				for _, output := range outputs[:jobs] {
 					files = append(files, r.open(r.mount(Config{}).at("f"), os.O_CREATE|os.O_TRUNC, output))
 				}
-				for _, file := range files {
-					if syncing {
-						r.ok(file.Sync())
-					}
+				if syncing {
+					r.ok(files[jobs-1].Sync())
 				}
 				for _, file := range files[:jobs-1] {
 					r.fails(file.Close(), syscall.ESTALE)

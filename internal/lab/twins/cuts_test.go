@@ -24,12 +24,16 @@ func (w *world) writeAfterCut(s *site) {
 	displaced, before, err := w.sdk.WithUnfinished().ReadFile(w.t.Context(), file.path)
 	w.check(err)
 	c := w.someBytes([...]string{descriptor: "write", childProcess: "exit"}[h.kind], h)
+	if offset := [...]int{descriptor: c.Offset, childProcess: h.position}[h.kind]; h.replaced && offset > 0 {
+		file.displacing, file.deadName = true, true // It may be a rank, whose part the file lacks.
+	}
 	w.do(s, c)
 	refused := w.last.Errno == unix.ESTALE
 	w.changed(h, c)
 	told := h.kind == childProcess && w.last.Text != "<nil>"
 	if h.kind == descriptor {
 		w.save(h)
+		told = w.last.Errno == unix.ESTALE
 	} else {
 		w.holders = filter(w.holders, func(other *holder) bool { return other != h })
 	}
