@@ -100,6 +100,7 @@ func (tx transaction) apply(m meter) (patched *api.Patched, err error) {
 		}
 	}
 	restored := false
+	var named []namedDirectory
 	for i, op := range tx.GetWrite().GetOps() {
 		if restored {
 			op = intoTrash(op) // No version has the item yet, so to destroy it now would be to discard it.
@@ -133,6 +134,16 @@ func (tx transaction) apply(m meter) (patched *api.Patched, err error) {
 		if err != nil {
 			return nil, blame(op, err)
 		}
+		if dir := directoryNamedBy(op); dir != "" {
+			id, err := tx.tree.IDAt(dir)
+			if err != nil {
+				return nil, err
+			}
+			named = append(named, namedDirectory{op, id})
+		}
+	}
+	if err := tx.checkStillThere(named); err != nil {
+		return nil, err
 	}
 	if tx.beside != nil && tx.beside.last.Type == 0 && tx.GetWrite().GetDescribe() {
 		return nil, errAlone // It has left no stamp, so it needs keepInPlace.
