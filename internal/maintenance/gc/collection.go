@@ -227,10 +227,7 @@ func (c *collection) look(ctx context.Context) error {
 	if c.DryRun && c.state != nil {
 		return nil
 	}
-	s, err := c.cfg.Latest(ctx)
-	for start := time.Now(); api.CodeOf(err).Transient() && time.Since(start) < catalogTimeout && retry.Sleep(ctx, showPause); {
-		s, err = c.cfg.Latest(ctx)
-	}
+	s, err := retry.ThroughFailover(ctx, c.cfg.Latest)
 	if err != nil {
 		return err
 	}
