@@ -138,6 +138,7 @@ func (f *serveFlags) run(cmd *cobra.Command, adjust func(*server.NodeConfig)) (e
 	cfg.Location = server.LocationOf(f.store.config)
 	cfg.MachineTimes = server.MachineTimes
 	cfg.StoreTime, cfg.Probe, cfg.HeadForeign, cfg.LastLeap = s3.Time, s3.Probe, s3.HeadForeign, s3.LastLeap
+	cfg.SigningKnown = s3.SigningKnown()
 	cfg.ProbeSize = s3.ProbeSize
 	if cfg.Dir != "" && (f.diskCache > 0 || !cmd.Flags().Changed("disk-cache")) {
 		disk := diskcache.Directory{Path: filepath.Join(cfg.Dir, "packs"), Direct: f.directDisk}

@@ -61,11 +61,12 @@ type Config struct {
 	StoreTime func(context.Context) (time.Time, error)
 	// MachineTimes is the function of that name, on a real machine. It may be nil.
 	MachineTimes func() (ran, stolen time.Duration)
-	// Probe, ProbeSize, HeadForeign and LastLeap are those of objstore.S3. They may be nil.
-	ProbeSize   func(context.Context, int) error
-	LastLeap    func() time.Time
-	Probe       func(context.Context) (objstore.Traits, error)
-	HeadForeign func(context.Context, *api.Reference) (objstore.Object, error)
+	// Probe, ProbeSize, SigningKnown, HeadForeign and LastLeap are those of objstore.S3. They may be nil.
+	SigningKnown <-chan struct{}
+	ProbeSize    func(context.Context, int) error
+	LastLeap     func() time.Time
+	Probe        func(context.Context) (objstore.Traits, error)
+	HeadForeign  func(context.Context, *api.Reference) (objstore.Object, error)
 	// Owns reports whether an object lies in Store, where the collector may delete it.
 	Owns func(bucket, key string) bool
 	// OpenSource opens any bucket of the store, for an import to list. It may be nil.
@@ -134,7 +135,6 @@ type Server struct {
 	voters     atomic.Uint64
 	probed     atomic.Pointer[probeResult] // It is nil until a probe has come to an end.
 	tokenGate  atomic.Pointer[access.Gate] // It is nil without keys.
-	signable   chan struct{}               // It is closed once the store has been probed, or has been slow about it.
 	latency    struct{ write, read metrics.Latency }
 
 	failedSaves     failedSaves
@@ -182,7 +182,6 @@ func New(cfg Config) *Server {
 	s.crowd.Cores = usefulCores()
 	s.poller.Blocking, s.poller.Gap = s.pool.Blocking, s.pacer.pollGap
 	s.members.Store(&cfg.Peers)
-	s.signable = make(chan struct{})
 	s.uploadRefused = make(chan struct{}, 1)
 	s.handover = handover.New(cmp.Or(cfg.HandoverBytes, DefaultHandover), cfg.Keys, s.meter)
 	s.link.LastAnswer = s.lastAnswer
