@@ -214,8 +214,9 @@ func (tx transaction) tellSuccessor(op *api.Patch, successor namespace.Found, ap
 // saveToTrash makes a save to its home, or else to the writer's own file, and puts that in the trash.
 // Other has the file's id, and the file that has replaced it, if any.
 func (tx transaction) saveToTrash(index int, op *api.Patch, other namespace.Found) (*api.Patched, error) {
-	changes := len(op.GetEdits()) > 0 || (op.GetSave().GetSent().GetNumber() != 0 && len(op.GetMetadata().Fields()) > 0)
-	onlyAnnounces := !changes && !op.GetSave().GetPartial() && op.GetSave().GetStage() == api.Save_WRITING
+	describes := len(op.GetMetadata().Fields()) > 0 || op.GetSave().GetPartial()
+	changes := len(op.GetEdits()) > 0 || (op.GetSave().GetSent().GetNumber() != 0 && describes)
+	onlyAnnounces := !changes && op.GetSave().GetStage() == api.Save_WRITING
 	if mayBeRestored := other.Entry == nil && op.GetSave().GetSent() != nil; onlyAnnounces && !mayBeRestored {
 		return &api.Patched{Result: api.Save_DISPLACED}, nil
 	}

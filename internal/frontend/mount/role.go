@@ -137,7 +137,7 @@ func (f *fileCalls) hasLost(h *handle) bool {
 func (f *fileCalls) checkSync(ctx context.Context, h *handle) error {
 	var lost, stays bool
 	f.table.locked(func() {
-		lost = h != nil && h.file != nil && f.hasLost(h)
+		lost = h != nil && h.role.Lost
 		stays = lost && h.file.displaced && h.hasOutput()
 	})
 	if !lost {

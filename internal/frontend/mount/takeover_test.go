@@ -257,8 +257,8 @@ func TestNoCallFailsWhileABusyMountIsTakenOver(t *testing.T) {
 // can do without it, and then count it here.
 func TestATakeOverKnowsEveryField(t *testing.T) {
 	for kind, want := range map[reflect.Type]int{
-		reflect.TypeFor[node](): 18, reflect.TypeFor[nodeState](): 16, reflect.TypeFor[handle](): 17,
-		reflect.TypeFor[openFile](): 30, reflect.TypeFor[owner](): 8, reflect.TypeFor[write.Handle](): 28,
+		reflect.TypeFor[node](): 18, reflect.TypeFor[nodeState](): 16, reflect.TypeFor[handle](): 19,
+		reflect.TypeFor[openFile](): 30, reflect.TypeFor[owner](): 7, reflect.TypeFor[write.Handle](): 28,
 		reflect.TypeFor[storedBody](): 5,
 	} {
 		if kind.NumField() != want {
