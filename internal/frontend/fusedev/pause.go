@@ -211,6 +211,7 @@ func Adopt(
 	o := completed(opts)
 	d := newDevice(dir, fd, fs, &o, released)
 	d.serial, d.pause.init, d.pause.held = from.Serial, from.Init, from.Held
+	d.probed.Store(true)
 	d.protocol.HandleRequest([][]byte{from.Init}, [][]byte{make([]byte, headroom)})
 	d.admitAll()
 	go d.serve()

@@ -44,7 +44,7 @@ func (f *fileCalls) allocate(ctx context.Context, h *handle, in *fuse.FallocateI
 	if err := file.bytes.Extend(ctx, int64(end)); err != nil {
 		return err
 	}
-	f.files.modified(file, false) // Linux takes the set-id bits off by a request of its own.
+	f.files.modified(file, dropsSetID(in.Caller))
 	f.table.locked(func() {
 		for other := range file.nodes {
 			if other != h.node {

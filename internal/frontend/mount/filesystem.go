@@ -118,6 +118,8 @@ type writers interface {
 	// A lookup calls catchUp for the file that it has found, and then join for the node that it answers with.
 	catchUp(ctx context.Context, s sight) error
 	join(n *node)
+	// It calls renewInPlace for a node that must keep its name.
+	renewInPlace(ctx context.Context, n *node, s sight) error
 	// awaitFinishes comes before every change, saveForOthers before a rename, and nameLost after a removal.
 	awaitFinishes(ctx context.Context) error
 	saveForOthers(ctx context.Context, id entryID) error

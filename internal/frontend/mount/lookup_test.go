@@ -633,13 +633,15 @@ func TestARunningProgramCanReadItselfAfterARewrite(t *testing.T) {
 	r.shows(m.at("sh"), "the next release")
 }
 
-func TestAProgramCanOpenItsInputAgainAfterARewrite(t *testing.T) {
+// Its descriptor keeps the old bytes, and Linux has no second inode for such a name.
+func TestAnInputThatIsOpenedAgainAfterARewriteIsRefused(t *testing.T) {
 	r := newLoneRig(t)
-	r.needDescriptors()
 	r.replace("/f", "first")
-	cat := exec.Command("cat", "/dev/stdin")
-	cat.Stdin = r.openToRead(r.mount(Config{}).at("f"))
+	input := r.openToRead(r.mount(Config{timing: timing{bystander: bystanderPause}}).at("f"))
+	_, err := unix.FcntlInt(input.Fd(), unix.F_SETFD, 0) // It is inherited, as standard input is.
+	r.ok(err)
 	r.replace("/f", "second")
-	got, err := cat.Output()
-	r.same("/dev/stdin", got, err, "first")
+	_, err = os.ReadFile(fmt.Sprint("/dev/fd/", input.Fd()))
+	r.fails(err, syscall.ESTALE)
+	r.reads(input, "first")
 }

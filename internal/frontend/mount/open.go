@@ -138,9 +138,10 @@ func (f *fileCalls) openRival(ctx context.Context, dir *node, name string, in *f
 	case n.kind == syscall.S_IFDIR:
 		err = syscall.EISDIR
 	case n.kind != syscall.S_IFREG || (f.AllowOther && !f.table.stateOf(n).attrs.admits(h)):
+		f.table.noteRetry(in.Pid)
 		err = syscall.ESTALE
 	default:
-		err = f.open(ctx, n, h, sight{}, in.Uid != 0)
+		err = f.open(ctx, n, h, sight{}, dropsSetID(in.Caller))
 	}
 	if err != nil {
 		f.names.Forget(n.number, 1)
@@ -233,8 +234,8 @@ func (f *fileCalls) addWriter(ctx context.Context, n *node, h *handle) error {
 func (f *fileCalls) joinWriters(n *node, h *handle) (bool, error) {
 	f.table.mu.Lock()
 	defer f.table.mu.Unlock()
-	// Another node has been opened for writing since n was looked up.
-	if h.mayWalkAgain && len(n.handles) == 0 && f.table.writtenNode(n.name, n.at, n.attrs) != nil {
+	// Another node has been opened for writing since n was looked up, and both may come to be mapped.
+	if h.mayWalkAgain && mayRead(h.flags) && len(n.handles) == 0 && f.table.writtenNode(n.name, n.at, n.attrs) != nil {
 		f.table.setFind(h.opener.Pid, lastFind{sight: n.at, refused: true})
 		return false, errSecondInode
 	}

@@ -423,3 +423,17 @@ func TestReadsInSeveralDirectoriesPrefetchTheOneAbove(t *testing.T) {
 		r.shows(m.at(path(i)), noise(100_000+i))
 	}
 }
+
+func TestAReaderThatSendsNoRequestSeesAppends(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{timing: timing{tail: 10 * time.Millisecond}})
+	log := r.openSynced(r.mount(Config{}), "log", "one ")
+	reader, to := r.openToRead(m.at("log")), r.open(r.TempDir()+"/copy", os.O_CREATE, "")
+	r.more(log, "two")
+	r.ok(log.Close())
+	r.await("sendfile gives the append", func() bool {
+		n, err := unix.Sendfile(int(to.Fd()), int(reader.Fd()), new(int64(len("one "))), 100)
+		return err == nil && n > 0
+	})
+	r.shows(to.Name(), "two")
+}

@@ -36,28 +36,29 @@ type snapshot struct {
 	Handles  []handleRecord
 	Owners   []ownerRecord
 	Listings []listingRecord
+	Refusals []refusalRecord
 	Deletes  []byte // This is from sweep.Memory.Save.
 }
 
 type nodeRecord struct {
-	Number, Lookups uint64
-	Forgotten       bool // It is only the first node of a file.
-	ID              entryID
-	Kind            uint32
-	Dir             entryID
-	Parent          uint64
-	Name            string
-	NamedIn         uint64
-	Unchecked       bool
-	Named           bool // Lookups find it by that name.
-	Ref             *api.Ref
-	At              write.Target
-	File            int // This counts from 1 in Files.
-	Gone            int // This is an index of goneReasons.
-	Promise         *promiseRecord
-	Openers         []openerRecord
-	Body            *bodyRecord
-	Touched         time.Time
+	Number, Lookups   uint64
+	Forgotten         bool // It is only the first node of a file.
+	ID                entryID
+	Kind              uint32
+	Dir               entryID
+	Parent            uint64
+	Name              string
+	NamedIn           uint64
+	Unchecked         bool
+	Named             bool // Lookups find it by that name.
+	Ref               *api.Ref
+	At                write.Target
+	File              int // This counts from 1 in Files.
+	Gone              int // This is an index of goneReasons.
+	Promise           *promiseRecord
+	Openers           []openerRecord
+	Body              *bodyRecord
+	Touched, MetRival time.Time
 
 	Mode, Rdev   uint32
 	Size         uint64
@@ -69,10 +70,19 @@ type nodeRecord struct {
 	MayWrite, MayDelete, MayExist, OldAllowance bool
 	MaxSize                                     uint64
 
-	DisplacedHere, Diverged, Paged, Shifted, Stale, Grown, Shrunk bool
+	DisplacedHere, Outdated, Diverged, Paged, Shifted, Stale, Grown, Shrunk bool
 }
 
 var goneReasons = []error{nil, errRemoved, errUnlinked}
+
+// refusalRecord is a lastFind whose open has spent Linux's one retry. The last three are of its rejoining, if it has one.
+type refusalRecord struct {
+	Thread     uint32
+	Retried    bool // It was the create that gave ESTALE, and nothing was refused.
+	Found      write.Target
+	First, Dir uint64
+	Name       string
+}
 
 type promiseRecord struct {
 	Dir, Handle uint64
@@ -274,6 +284,16 @@ func (t *table) record(s *snapshot, files []*openFile) error {
 		r.Forgotten = t.nodes[n.number] != n
 		s.Nodes = append(s.Nodes, r)
 	}
+	for thread, find := range t.finds {
+		if find.mayWalkAgain() {
+			continue
+		}
+		r := refusalRecord{Thread: thread, Retried: !find.refused, Found: targetOf(find.sight)}
+		if to := find.rejoining; to != nil {
+			r.First, r.Dir, r.Name = to.first.number, to.dir.number, to.name
+		}
+		s.Refusals = append(s.Refusals, r)
+	}
 	return nil
 }
 
@@ -282,11 +302,11 @@ func recordNode(n *node) nodeRecord {
 	r := nodeRecord{
 		Number: n.number, Lookups: n.lookups, ID: n.id, Kind: n.kind,
 		Dir: n.name.dir, Parent: n.name.node, Name: n.name.name, NamedIn: n.parent, Unchecked: n.hasUncheckedPages(),
-		Ref: n.ref, At: targetOf(n.at), Gone: slices.Index(goneReasons, n.gone), Touched: n.touched,
+		Ref: n.ref, At: targetOf(n.at), Gone: slices.Index(goneReasons, n.gone), Touched: n.touched, MetRival: n.metRival,
 		Mode: a.mode, Rdev: a.rdev, Size: a.size, Mtime: a.mtime, Ctime: a.ctime,
 		Owner: a.owner, Target: a.target, Xattrs: a.xattrs,
 		MayWrite: may.write, MayDelete: may.delete, MayExist: may.exist, OldAllowance: may.old, MaxSize: may.maxSize,
-		DisplacedHere: n.displacedHere, Diverged: n.diverged, Paged: n.paged,
+		DisplacedHere: n.displacedHere, Outdated: n.outdated, Diverged: n.diverged, Paged: n.paged,
 		Shifted: n.shifted, Stale: n.stale, Grown: n.grown, Shrunk: n.shrunk,
 	}
 	if n.publishing.TryLock() {
@@ -384,6 +404,13 @@ func (f *handover) restore(s *snapshot, bytes *os.File) (start func(), err error
 		h.failedWrite.Store(r.FailedWrite)
 		f.calls.keepHandle(h)
 	}
+	for _, r := range s.Refusals {
+		find := lastFind{sight: sightOfTarget(r.Found), refused: !r.Retried, retried: r.Retried}
+		if first, dir := nodes[r.First], nodes[r.Dir]; first != nil && dir != nil {
+			find.rejoining = &rejoining{first, dir, r.Name}
+		}
+		t.setFind(r.Thread, find)
+	}
 	for _, r := range s.Listings {
 		l := f.restoreListing(r)
 		l.node = nodes[r.Node]
@@ -431,12 +458,12 @@ func (f *handover) resume(s *snapshot, files []*openFile) {
 
 func (t *table) restoreNode(r nodeRecord) *node {
 	n := &node{number: r.Number, id: r.ID, kind: r.Kind, lookups: r.Lookups, name: kernelName{r.Dir, r.Parent, r.Name}, parent: r.NamedIn}
-	n.unchecked = r.Unchecked
+	n.unchecked, n.metRival = r.Unchecked, r.MetRival
 	n.nodeState = nodeState{
 		ref: r.Ref, at: sightOfTarget(r.At), gone: goneReasons[r.Gone], touched: r.Touched,
 		attrs:         attrs{r.Mode, r.Size, r.Mtime, r.Ctime, r.Owner, r.Rdev, r.Target, r.Xattrs},
 		allowance:     allowance{r.MayWrite, r.MayDelete, r.MayExist, r.MaxSize, r.OldAllowance},
-		displacedHere: r.DisplacedHere, diverged: r.Diverged, paged: r.Paged,
+		displacedHere: r.DisplacedHere, outdated: r.Outdated, diverged: r.Diverged, paged: r.Paged,
 		shifted: r.Shifted, stale: r.Stale, grown: r.Grown, shrunk: r.Shrunk,
 	}
 	for _, o := range r.Openers {

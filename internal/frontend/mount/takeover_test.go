@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
@@ -257,7 +258,7 @@ func TestNoCallFailsWhileABusyMountIsTakenOver(t *testing.T) {
 // can do without it, and then count it here.
 func TestATakeOverKnowsEveryField(t *testing.T) {
 	for kind, want := range map[reflect.Type]int{
-		reflect.TypeFor[node](): 18, reflect.TypeFor[nodeState](): 16, reflect.TypeFor[handle](): 19,
+		reflect.TypeFor[node](): 18, reflect.TypeFor[nodeState](): 17, reflect.TypeFor[handle](): 19,
 		reflect.TypeFor[openFile](): 30, reflect.TypeFor[owner](): 7, reflect.TypeFor[write.Handle](): 28,
 		reflect.TypeFor[storedBody](): 5,
 	} {
@@ -304,4 +305,27 @@ func TestAListingStaysPinnedThroughATakeOver(t *testing.T) {
 	r.await("the old process pins it", func() bool { return pinsSoFar() > 0 })
 	r.ok(m.start(m.config))
 	r.await("the new one does too", func() bool { return pinsSoFar() > 1 })
+}
+
+// Linux walks a path again only once, so the next process must know that the last has asked for that.
+func TestATakeOverDoesNotRefuseAnOpenTwice(t *testing.T) {
+	r := newRig(t)
+	m := r.relay(Config{})
+	r.replace("/old", "text")
+	r.openToRead(m.at("old"))
+	r.moves("/old", "/new")
+	open := func() (uint64, fuse.Status) {
+		header := fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID, Caller: fuse.Caller{Pid: 1 << 23}}
+		var found fuse.EntryOut
+		r.answers(m.fs.Lookup(nil, &header, "new", &found), fuse.OK)
+		header.NodeId = found.NodeId
+		return found.NodeId, m.fs.Open(nil, &fuse.OpenIn{InHeader: header}, new(fuse.OpenOut))
+	}
+	first := m.node("old").number
+	_, status := open()
+	r.answers(status, fuse.Status(syscall.ESTALE))
+	r.ok(m.start(m.config))
+	if node, status := open(); node != first || !status.Ok() {
+		t.Errorf("the second walk gave the node %d, and not %d, and its open %v", node, first, status)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/coppicefs/coppice/client"
@@ -81,4 +82,28 @@ func TestARunningProgramKeepsItsBytesAfterAChmodElsewhere(t *testing.T) {
 	r.chmodElsewhere("/cat")
 	r.write(m.at("cat"), "another")
 	r.ok(errors.Join(input.Close(), job.Wait()))
+}
+
+func TestAnOpenIsLedToTheNodeThatIsBeingWrittenUnlessLinuxHasRetriedIt(t *testing.T) {
+	r := newRig(t)
+	m := r.mount(Config{})
+	r.replace("/f", "text")
+	m.fs.table.noteRetry(1<<23 + 2)
+	find := func(thread uint32) *fuse.OpenIn {
+		in := &fuse.OpenIn{InHeader: fuse.InHeader{NodeId: fuse.FUSE_ROOT_ID}, Flags: syscall.O_RDWR}
+		in.Pid = 1<<23 + thread
+		var found fuse.EntryOut
+		r.answers(m.fs.Lookup(nil, &in.InHeader, "f", &found), fuse.OK)
+		in.NodeId = found.NodeId
+		return in
+	}
+	late, retried := find(1), find(2)
+	r.chmodElsewhere("/f")
+	first := find(3)
+	r.answers(m.fs.Open(nil, first, new(fuse.OpenOut)), fuse.OK)
+	r.answers(m.fs.Open(nil, late, new(fuse.OpenOut)), fuse.Status(syscall.ESTALE))
+	if again := find(1); again.NodeId != first.NodeId {
+		t.Error("the second walk has led to another node")
+	}
+	r.answers(m.fs.Open(nil, retried, new(fuse.OpenOut)), fuse.OK)
 }

@@ -302,13 +302,17 @@ func (f *fileCalls) copyRange(ctx context.Context, from, to *handle, in *fuse.Co
 	f.noteWrite(to)
 	shared := &api.FileRange{Path: source.path, At: conn.At(source.version), Offset: in.OffIn, Length: length}
 	err = file.bytes.CopyRange(ctx, int64(in.OffOut), shared)
-	f.files.modified(file, false)
+	f.files.modified(file, dropsSetID(in.Caller))
 	if err == nil {
 		f.noteBypass(to, int64(in.OffOut), int(length))
 	}
 	f.files.noteFailure(file, err)
 	return length, err
 }
+
+// dropsSetID is for a change whose request does not say whether its caller may keep the set-id bits.
+// Linux leaves those to the mount (HANDLE_KILLPRIV_V2), and does not tell it of capabilities.
+func dropsSetID(caller fuse.Caller) bool { return caller.Uid != 0 }
 
 // mayShare reports false if a range is short, or if its file only refers to some of it, as an imported one does.
 func (f *fileCalls) mayShare(ctx context.Context, source sight, offset, length uint64) (bool, error) {
