@@ -331,6 +331,67 @@ func (x *Hold) GetPaths() []string {
 	return nil
 }
 
+// LastQuota is the quota that was last set at a path, or brought there by a move. With no limits, it was cleared.
+type LastQuota struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         uint64                 `protobuf:"varint,1,opt,name=bytes" json:"bytes,omitempty"`
+	Entries       uint64                 `protobuf:"varint,2,opt,name=entries" json:"entries,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version" json:"version,omitempty"` // This version put it there. With 0, only the directory's entry tells its quota.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastQuota) Reset() {
+	*x = LastQuota{}
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastQuota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastQuota) ProtoMessage() {}
+
+func (x *LastQuota) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastQuota.ProtoReflect.Descriptor instead.
+func (*LastQuota) Descriptor() ([]byte, []int) {
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LastQuota) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *LastQuota) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *LastQuota) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // ExternalSubtree says where the row's entry was found, so that a recovery can find it again in a tree that it has rebuilt.
 type ExternalSubtree struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -348,7 +409,7 @@ type ExternalSubtree struct {
 
 func (x *ExternalSubtree) Reset() {
 	*x = ExternalSubtree{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +421,7 @@ func (x *ExternalSubtree) String() string {
 func (*ExternalSubtree) ProtoMessage() {}
 
 func (x *ExternalSubtree) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +434,7 @@ func (x *ExternalSubtree) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExternalSubtree.ProtoReflect.Descriptor instead.
 func (*ExternalSubtree) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExternalSubtree) GetVersion() uint64 {
@@ -430,7 +491,7 @@ type Home struct {
 
 func (x *Home) Reset() {
 	*x = Home{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +503,7 @@ func (x *Home) String() string {
 func (*Home) ProtoMessage() {}
 
 func (x *Home) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +516,7 @@ func (x *Home) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Home.ProtoReflect.Descriptor instead.
 func (*Home) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Home) GetVersion() uint64 {
@@ -528,7 +589,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +601,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +614,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Restore) GetVersion() uint64 {
@@ -603,7 +664,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +676,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +689,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Pack) GetAdded() uint64 {
@@ -673,7 +734,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +746,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +759,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Forward) GetTarget() string {
@@ -738,7 +799,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +811,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +824,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Checkpoint) GetRecord() []byte {
@@ -783,7 +844,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +856,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +869,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Epoch) GetNumber() uint64 {
@@ -834,7 +895,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +907,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[12]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +920,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Setting) GetValue() uint64 {
@@ -879,7 +940,7 @@ type BackupLeases struct {
 
 func (x *BackupLeases) Reset() {
 	*x = BackupLeases{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +952,7 @@ func (x *BackupLeases) String() string {
 func (*BackupLeases) ProtoMessage() {}
 
 func (x *BackupLeases) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[13]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +965,7 @@ func (x *BackupLeases) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupLeases.ProtoReflect.Descriptor instead.
 func (*BackupLeases) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BackupLeases) GetLeases() []*BackupLease {
@@ -926,7 +987,7 @@ type BackupLease struct {
 
 func (x *BackupLease) Reset() {
 	*x = BackupLease{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +999,7 @@ func (x *BackupLease) String() string {
 func (*BackupLease) ProtoMessage() {}
 
 func (x *BackupLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[14]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1012,7 @@ func (x *BackupLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupLease.ProtoReflect.Descriptor instead.
 func (*BackupLease) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BackupLease) GetNonce() uint64 {
@@ -991,7 +1052,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1064,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[15]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1077,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Schedule) GetHorizon() uint64 {
@@ -1098,7 +1159,7 @@ type Counts struct {
 
 func (x *Counts) Reset() {
 	*x = Counts{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[16]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1171,7 @@ func (x *Counts) String() string {
 func (*Counts) ProtoMessage() {}
 
 func (x *Counts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[16]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1184,7 @@ func (x *Counts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counts.ProtoReflect.Descriptor instead.
 func (*Counts) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Counts) GetBegun() uint64 {
@@ -1278,7 +1339,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[17]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1351,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[17]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1364,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Import) GetSource() string {
@@ -1339,7 +1400,7 @@ type ExpiryRule struct {
 
 func (x *ExpiryRule) Reset() {
 	*x = ExpiryRule{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[18]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1412,7 @@ func (x *ExpiryRule) String() string {
 func (*ExpiryRule) ProtoMessage() {}
 
 func (x *ExpiryRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[18]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1425,7 @@ func (x *ExpiryRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryRule.ProtoReflect.Descriptor instead.
 func (*ExpiryRule) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExpiryRule) GetAfterMs() int64 {
@@ -1399,7 +1460,7 @@ type ExpiryNote struct {
 
 func (x *ExpiryNote) Reset() {
 	*x = ExpiryNote{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[19]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1472,7 @@ func (x *ExpiryNote) String() string {
 func (*ExpiryNote) ProtoMessage() {}
 
 func (x *ExpiryNote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[19]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1485,7 @@ func (x *ExpiryNote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryNote.ProtoReflect.Descriptor instead.
 func (*ExpiryNote) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExpiryNote) GetVersion() uint64 {
@@ -1452,7 +1513,7 @@ type Family struct {
 
 func (x *Family) Reset() {
 	*x = Family{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[20]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1525,7 @@ func (x *Family) String() string {
 func (*Family) ProtoMessage() {}
 
 func (x *Family) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[20]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1538,7 @@ func (x *Family) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Family.ProtoReflect.Descriptor instead.
 func (*Family) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Family) GetMembers() []string {
@@ -1509,7 +1570,7 @@ type Stored struct {
 
 func (x *Stored) Reset() {
 	*x = Stored{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[21]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1582,7 @@ func (x *Stored) String() string {
 func (*Stored) ProtoMessage() {}
 
 func (x *Stored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[21]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1595,7 @@ func (x *Stored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stored.ProtoReflect.Descriptor instead.
 func (*Stored) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Stored) GetForTrash() uint64 {
@@ -1591,7 +1652,7 @@ type Cushion struct {
 
 func (x *Cushion) Reset() {
 	*x = Cushion{}
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[22]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1664,7 @@ func (x *Cushion) String() string {
 func (*Cushion) ProtoMessage() {}
 
 func (x *Cushion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_catalog_catalog_proto_msgTypes[22]
+	mi := &file_internal_core_catalog_catalog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1677,7 @@ func (x *Cushion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cushion.ProtoReflect.Descriptor instead.
 func (*Cushion) Descriptor() ([]byte, []int) {
-	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_catalog_catalog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Cushion) GetPieces() uint32 {
@@ -1667,7 +1728,11 @@ const file_internal_core_catalog_catalog_proto_rawDesc = "" +
 	"\vdowntime_ms\x18\t \x01(\x04R\n" +
 	"downtimeMs\"\x1c\n" +
 	"\x04Hold\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\tR\x05paths\"\x8c\x01\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\"U\n" +
+	"\tLastQuota\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x18\n" +
+	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x8c\x01\n" +
 	"\x0fExternalSubtree\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x19\n" +
@@ -1793,37 +1858,38 @@ func file_internal_core_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_core_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_core_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_core_catalog_catalog_proto_goTypes = []any{
 	(*Name)(nil),            // 0: coppice.catalog.Name
 	(*NamedTree)(nil),       // 1: coppice.catalog.NamedTree
 	(*NewName)(nil),         // 2: coppice.catalog.NewName
 	(*Lease)(nil),           // 3: coppice.catalog.Lease
 	(*Hold)(nil),            // 4: coppice.catalog.Hold
-	(*ExternalSubtree)(nil), // 5: coppice.catalog.ExternalSubtree
-	(*Home)(nil),            // 6: coppice.catalog.Home
-	(*Restore)(nil),         // 7: coppice.catalog.Restore
-	(*Pack)(nil),            // 8: coppice.catalog.Pack
-	(*Forward)(nil),         // 9: coppice.catalog.Forward
-	(*Checkpoint)(nil),      // 10: coppice.catalog.Checkpoint
-	(*Epoch)(nil),           // 11: coppice.catalog.Epoch
-	(*Setting)(nil),         // 12: coppice.catalog.Setting
-	(*BackupLeases)(nil),    // 13: coppice.catalog.BackupLeases
-	(*BackupLease)(nil),     // 14: coppice.catalog.BackupLease
-	(*Schedule)(nil),        // 15: coppice.catalog.Schedule
-	(*Counts)(nil),          // 16: coppice.catalog.Counts
-	(*Import)(nil),          // 17: coppice.catalog.Import
-	(*ExpiryRule)(nil),      // 18: coppice.catalog.ExpiryRule
-	(*ExpiryNote)(nil),      // 19: coppice.catalog.ExpiryNote
-	(*Family)(nil),          // 20: coppice.catalog.Family
-	(*Stored)(nil),          // 21: coppice.catalog.Stored
-	(*Cushion)(nil),         // 22: coppice.catalog.Cushion
+	(*LastQuota)(nil),       // 5: coppice.catalog.LastQuota
+	(*ExternalSubtree)(nil), // 6: coppice.catalog.ExternalSubtree
+	(*Home)(nil),            // 7: coppice.catalog.Home
+	(*Restore)(nil),         // 8: coppice.catalog.Restore
+	(*Pack)(nil),            // 9: coppice.catalog.Pack
+	(*Forward)(nil),         // 10: coppice.catalog.Forward
+	(*Checkpoint)(nil),      // 11: coppice.catalog.Checkpoint
+	(*Epoch)(nil),           // 12: coppice.catalog.Epoch
+	(*Setting)(nil),         // 13: coppice.catalog.Setting
+	(*BackupLeases)(nil),    // 14: coppice.catalog.BackupLeases
+	(*BackupLease)(nil),     // 15: coppice.catalog.BackupLease
+	(*Schedule)(nil),        // 16: coppice.catalog.Schedule
+	(*Counts)(nil),          // 17: coppice.catalog.Counts
+	(*Import)(nil),          // 18: coppice.catalog.Import
+	(*ExpiryRule)(nil),      // 19: coppice.catalog.ExpiryRule
+	(*ExpiryNote)(nil),      // 20: coppice.catalog.ExpiryNote
+	(*Family)(nil),          // 21: coppice.catalog.Family
+	(*Stored)(nil),          // 22: coppice.catalog.Stored
+	(*Cushion)(nil),         // 23: coppice.catalog.Cushion
 }
 var file_internal_core_catalog_catalog_proto_depIdxs = []int32{
-	7,  // 0: coppice.catalog.Home.earlier:type_name -> coppice.catalog.Restore
-	14, // 1: coppice.catalog.BackupLeases.leases:type_name -> coppice.catalog.BackupLease
-	16, // 2: coppice.catalog.Counts.before:type_name -> coppice.catalog.Counts
-	19, // 3: coppice.catalog.ExpiryRule.notes:type_name -> coppice.catalog.ExpiryNote
+	8,  // 0: coppice.catalog.Home.earlier:type_name -> coppice.catalog.Restore
+	15, // 1: coppice.catalog.BackupLeases.leases:type_name -> coppice.catalog.BackupLease
+	17, // 2: coppice.catalog.Counts.before:type_name -> coppice.catalog.Counts
+	20, // 3: coppice.catalog.ExpiryRule.notes:type_name -> coppice.catalog.ExpiryNote
 	4,  // [4:4] is the sub-list for method output_type
 	4,  // [4:4] is the sub-list for method input_type
 	4,  // [4:4] is the sub-list for extension type_name
@@ -1842,7 +1908,7 @@ func file_internal_core_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_catalog_catalog_proto_rawDesc), len(file_internal_core_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

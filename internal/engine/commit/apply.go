@@ -251,7 +251,7 @@ func (tx transaction) do(index int, op *api.Op) error {
 
 func (tx transaction) copy(index int, op *api.Op) error {
 	clone := op.GetCopy()
-	quotas, err := tx.quotasReplacedBy(clone)
+	quotas, err := tx.quotasToKeep(index, clone)
 	if err != nil {
 		return err
 	}

@@ -56,7 +56,7 @@ func (d displacement) claimed(b catalog.Catalog, e *namespace.Editor) (bool, err
 	if err != nil || found {
 		return found, err
 	}
-	quotas, err := quotaKeysWithin(b, d.from)
+	quotas, err := quotasWithin(b, d.from)
 	return len(quotas) > 0, err
 }
 
