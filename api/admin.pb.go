@@ -120,8 +120,11 @@ func (x *AckRule) GetReplicated() bool {
 
 // Stored is a version that the bucket has, with all before it. In a request, 0 stands for the newest there is.
 type Stored struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version" json:"version,omitempty"`
+	// In a request, unless it is 0: the caller asks about all that was answered until so long ago. That fails as EXPIRED
+	// if a recovery or a restore may have undone writes since then.
+	WaitedMs      uint64 `protobuf:"varint,2,opt,name=waited_ms,json=waitedMs" json:"waited_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +162,13 @@ func (*Stored) Descriptor() ([]byte, []int) {
 func (x *Stored) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Stored) GetWaitedMs() uint64 {
+	if x != nil {
+		return x.WaitedMs
 	}
 	return 0
 }
@@ -2181,9 +2191,10 @@ const file_api_admin_proto_rawDesc = "" +
 	"\aAckRule\x12\x1e\n" +
 	"\n" +
 	"replicated\x18\x01 \x01(\bR\n" +
-	"replicated\"\"\n" +
+	"replicated\"?\n" +
 	"\x06Stored\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\x10\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\twaited_ms\x18\x02 \x01(\x04R\bwaitedMs\"\x10\n" +
 	"\x0eUpgradeRequest\".\n" +
 	"\bUpgraded\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +

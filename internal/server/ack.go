@@ -6,6 +6,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"strings"
 
@@ -64,6 +65,7 @@ func (s storedFirst) Delete(ctx context.Context, keys ...string) error {
 
 // AwaitStored implements api.AdminServer.
 func (s *Server) AwaitStored(ctx context.Context, req *api.Stored) (*api.Stored, error) {
+	arrivedMs := s.clock.Now().UnixMilli()
 	t, err := s.ready()
 	if err != nil {
 		return nil, err
@@ -80,6 +82,11 @@ func (s *Server) AwaitStored(ctx context.Context, req *api.Stored) (*api.Stored,
 	}
 	if err := t.log.Catalog(ctx, latest).CheckNotSkipped(version); err != nil {
 		return nil, api.AsError(err)
+	}
+	if waitedMs := int64(min(req.GetWaitedMs(), math.MaxInt64)); waitedMs > 0 {
+		if err := t.log.Catalog(ctx, latest).CheckNoneUndoneSince(arrivedMs - waitedMs); err != nil {
+			return nil, api.AsError(err)
+		}
 	}
 	if err := s.awaitStored(ctx, latest, version); err != nil {
 		return nil, err

@@ -4,6 +4,9 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/internal/base/byteset"
@@ -67,4 +70,26 @@ func (c *Conn) CheckNotUndone(ctx context.Context, versions []uint64) error {
 		}
 	}
 	return nil
+}
+
+// AwaitStored returns once the bucket has a version. It fails as EXPIRED if a recovery has undone that, or an earlier write
+// of this Conn. Unless since is zero, it also fails so if one that may have undone any write was made after that time.
+func (c *Conn) AwaitStored(ctx context.Context, version uint64, since time.Time) (uint64, error) {
+	var stored *api.Stored
+	err := c.Call(ctx, func(ctx context.Context, conn grpc.ClientConnInterface) (err error) {
+		request := &api.Stored{Version: version}
+		if !since.IsZero() {
+			request.WaitedMs = uint64(time.Since(since).Milliseconds()) + 1
+		}
+		stored, err = api.NewAdminClient(conn).AwaitStored(ctx, request)
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	c.Saw(stored.GetVersion())
+	if err := c.CheckNotUndone(ctx, c.Unstored(0, version)); err != nil {
+		return 0, err
+	}
+	return stored.GetVersion(), nil
 }
