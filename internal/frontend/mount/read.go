@@ -237,7 +237,7 @@ func (f *fileCalls) fillBody(b *storedBody, data []byte) *read.File {
 
 func (b *storedBody) opened(file *read.File) {
 	b.file.Store(file)
-	b.unpin() // The File pins its version, if it needs that.
+	b.unpin() // The File has come to share the pin, if it needs that.
 }
 
 func (s sight) request() *api.Read {

@@ -243,7 +243,7 @@ func (s *session) deliver(frame *api.Responses) {
 	s.link.hear(frame.Head)
 	s.link.newest.raise(frame.Version)
 	if frame.Hello != nil {
-		s.link.historyMs.Store(frame.Hello.HistoryMs)
+		s.link.learnHistory(frame.Hello.HistoryMs)
 		s.link.horizon.raise(frame.Hello.Horizon)
 		s.link.learn(s, frame.Hello)
 	}

@@ -413,15 +413,16 @@ func (h *Handle) uploadDirty(ctx context.Context, retain bool) {
 func (h *Handle) overlays() [2]*overlay { return [2]*overlay{&h.written, &h.appended} }
 
 func (h *Handle) setBase(t Target, size int64) {
-	if h.base.file != nil {
-		go h.base.file.Close() // It may wait for a server to drop a pin.
-	}
-	if h.base.unpin != nil {
-		h.base.unpin()
-	}
+	old := h.base
 	h.base = base{Target: t, size: size}
 	if t.Version != 0 {
 		h.base.unpin = h.files.Conn.PinFresh(t.Version)
+	}
+	if old.file != nil {
+		go old.file.Close() // It may wait for a server to drop a pin.
+	}
+	if old.unpin != nil {
+		old.unpin()
 	}
 }
 
