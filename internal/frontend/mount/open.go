@@ -150,7 +150,7 @@ func (f *fileCalls) Open(signal <-chan struct{}, in *fuse.OpenIn, out *fuse.Open
 	} else {
 		c = f.looking(signal, in.Pid)
 	}
-	if err := f.names.refusePart(c, f.table.node(in.NodeId), in.Flags); err != nil {
+	if err := f.names.refusePart(c, f.table.node(in.NodeId), in); err != nil {
 		return c.end(err)
 	}
 	h := f.newHandle(in.Flags, in.Caller)

@@ -150,13 +150,13 @@ func (v *view) cover(mounts []ordinaryMount, path, here string) error {
 func (v *view) addPlace(m ordinaryMount, path, here string) {
 	switch {
 	case api.Within(path, m.path):
-		place := filepath.Join(m.dir, strings.TrimPrefix(path, m.path))
-		v.places[place] = "/"
+		local := filepath.Join(m.dir, strings.TrimPrefix(path, m.path))
+		v.places[window{local, "/"}] = true
 		if v.start == v.overlay || api.Within(here, m.dir) {
-			v.start = place
+			v.start = local
 		}
 	case api.Within(m.path, path):
-		v.places[m.dir] = filepath.Join("/", m.path[len(path):])
+		v.places[window{m.dir, filepath.Join("/", m.path[len(path):])}] = true
 	}
 }
 

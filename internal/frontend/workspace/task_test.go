@@ -236,7 +236,7 @@ func TestADraftCannotBringBackAnID(t *testing.T) {
 
 func TestAStageThatIsMadeAfterItsTaskWasAbandonedIsCollected(t *testing.T) {
 	r := newRig(t)
-	work, c := r.failed(bulk+"true"), r.cluster.Client()
+	work, c := r.unpublished(bulk+"true"), r.cluster.Client()
 	var task *task
 	r.await("the work is free", func() bool {
 		task, _ = openTask(Config{Client: c}, work)
@@ -306,7 +306,7 @@ func TestAFailedCommand(t *testing.T) {
 	r.ok(err)
 
 	r.start("echo 3 >log; exit 3", job{Command: Command{PublishFailed: true}}).exits(3)
-	r.has("/run", "a=1 log=3")
+	r.has("/run", "a? log?")
 	if left, _ := os.ReadDir(r.spool); len(left) > 0 {
 		t.Fatal("the spool still has", left)
 	}
@@ -487,16 +487,22 @@ func TestATaskReadsNoUnfinishedFileUnlessItIsAllowed(t *testing.T) {
 		code int
 		want string
 	}{
-		"cp part copy":               {1, before},
-		"cp empty copy":              {1, before},
-		"cp ../outside copy":         {1, before},
-		"cat part | sort >sorted":    {refused, before},
-		"(echo more >>part) || true": {refused, before},
-		"ls -l; echo whole >part":    {0, "empty? part=whole"},
-		"rm part; echo 1 >empty":     {0, "empty=1"},
-		": >part; touch empty":       {0, "empty? part="},
-		"rm empty; touch empty":      {0, "empty= part?"},
-		"mv empty moved":             {0, "moved? part?"},
+		"cp part copy":                            {1, before},
+		"cp empty copy":                           {1, before},
+		"cp ../outside copy":                      {1, before},
+		"cat part | sort >sorted":                 {refused, before},
+		"(exec 3<>part) || true":                  {refused, before},
+		"echo more >>part; echo 1 >out":           {0, "empty? out=1 part?"},
+		"echo 1 >>empty; echo 1 >part":            {0, "empty? part=1"},
+		"echo more >>part; mv part moved":         {0, "empty? moved?"},
+		"echo more >>part; ln part link; rm part": {0, "empty? link?"},
+		"echo more >>part; rm part; echo 1 >part": {0, "empty? part=1"},
+		"echo more >>part; cp part copy":          {refused, before},
+		"ls -l; echo whole >part":                 {0, "empty? part=whole"},
+		"rm part; echo 1 >empty":                  {0, "empty=1"},
+		": >part; touch empty":                    {0, "empty? part="},
+		"rm empty; touch empty":                   {0, "empty= part?"},
+		"mv empty moved":                          {0, "moved? part?"},
 	} {
 		for _, unprivileged := range []bool{false, true} {
 			t.Run(script, func(t *testing.T) {
@@ -507,6 +513,16 @@ func TestATaskReadsNoUnfinishedFileUnlessItIsAllowed(t *testing.T) {
 				r.has("/run", c.want)
 			})
 		}
+	}
+}
+
+func TestARerunAddsToTheLogOfAFailedTask(t *testing.T) {
+	r := newRig(t)
+	r.start("echo 1 >>log; echo half >out; exit 3", job{Command: Command{PublishFailed: true}}).exits(3)
+	r.start("echo 2 >>log; echo whole >out", job{}).exits(0, "stays so", "path=/log")
+	r.has("/run", "log? out=whole")
+	if data, _, err := r.client.WithUnfinished().ReadFile(t.Context(), "/run/log"); string(data) != "1\n2\n" {
+		t.Errorf("the log has %q: %v", data, err)
 	}
 }
 

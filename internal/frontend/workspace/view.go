@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -32,7 +31,7 @@ func pinnedSource(tree string) string { return fmt.Sprintf("%s:%x", viewSource, 
 type view struct {
 	start   string // The command starts here.
 	overlay string
-	places  map[string]string // These local paths show the task's directory, or the part of it that has this path in it.
+	places  places
 	tree    string
 	pinned  *mount.Mount
 }
@@ -68,7 +67,7 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 		Source: pinnedSource(t.Tree), Overlaid: string(t.Path), WhileOwning: t.whileShowing, Listing: t.listing,
 	}
 	if t.RefusedParts {
-		config.RefusingPart = t.refusingPart
+		config.RefusesPart = t.refusesPart
 	}
 	v.pinned, err = mount.Start(ctx, tree, config)
 	if err != nil {
@@ -76,7 +75,7 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	}
 	v.tree = tree
 	v.overlay = filepath.Join(tree, string(t.Path))
-	v.start, v.places = v.overlay, map[string]string{v.overlay: "/"}
+	v.start, v.places = v.overlay, places{{v.overlay, "/"}: true}
 	if err := fusedev.Aside(func() error { return t.mountOverlay(v.overlay, scratch) }); err != nil {
 		return v, blame("a task needs overlayfs, and a --spool on a local disk: "+t.Spool, err)
 	}
@@ -90,14 +89,6 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 var errNotStarted = api.Errorf(api.Code_UNAVAILABLE, "", "no server has answered in time, so the task was not started")
 
 var errUnread = api.Errorf(api.Code_UNAVAILABLE, "", "a read of the tree has failed, so the command may have missed some inputs")
-
-// refusingPart is told of each open of an unfinished file. The first fails the task, since a pipeline may swallow the error.
-func (t *task) refusingPart(path string) {
-	refusal := api.Errorf(api.Code_UNFINISHED, path, "the task has tried to read it, and it may be only a part")
-	if t.refusal.CompareAndSwap(nil, refusal) {
-		t.Logger.Warn("this file is unfinished, so the task may read it only with --unfinished", "path", path)
-	}
-}
 
 // blame adds the likely cause to a failure to mount, unless the servers were the cause.
 func blame(suspect string, err error) error {
@@ -149,23 +140,6 @@ func (t *task) mountOverlay(lower, scratch string) error {
 		options += fmt.Sprintf(",%s=/proc/thread-self/fd/%d", name, fd)
 	}
 	return unix.Mount(viewSource, lower, "overlay", mountFlags|unix.MS_NOATIME, options)
-}
-
-// contains reports whether a local path leads into the task's directory.
-func (v *view) contains(local string) bool { return v.pathOf(local) != "" }
-
-// pathOf returns where a local path leads in the task's directory, or "".
-func (v *view) pathOf(local string) string {
-	var nearest string
-	for place := range v.places {
-		if len(place) > len(nearest) && api.Within(local, place) {
-			nearest = place
-		}
-	}
-	if nearest == "" {
-		return ""
-	}
-	return filepath.Join(v.places[nearest], strings.TrimPrefix(local, nearest))
 }
 
 // freeze makes the overlay read-only. The kernel refuses that as EBUSY while any file is open for writing.

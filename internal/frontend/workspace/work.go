@@ -66,7 +66,7 @@ type record struct {
 	Drafted *place
 	// RefusedParts says that the command could not read unfinished files.
 	RefusedParts bool
-	// Cut says that a writer may have been stopped halfway, so that only the files in closedFiles are whole.
+	// Cut says that a writer may have been stopped halfway, so that all the files that the task wrote are unfinished.
 	Cut bool
 	// CutLogs are the paths of the files that single processes had open when they were killed. Those are not whole either.
 	CutLogs [][]byte
@@ -171,7 +171,7 @@ func openWork(dir string) (*work, error) {
 		w.close()
 		return nil, err
 	}
-	w.Cut = w.Cut || w.State == Running // Its process has been killed.
+	w.Cut = w.Cut || w.State == Running || w.State == Failed // If it seems to be running, its process has been killed.
 	_, err = os.Stat(filepath.Join(w.dir, unsentName))
 	w.sent = err != nil || w.outlivedItsBoot()
 	return w, nil
@@ -238,7 +238,7 @@ func sweep(spool string) {
 type KeptError struct {
 	Work  string // This is for Publish and Drop.
 	Files string // This directory has the files that the task wrote.
-	Cut   bool   // Some of them may be published only as unfinished.
+	Cut   bool   // They can be published only as unfinished.
 	// Untraced says that it may have been published in a directory that can no longer be found.
 	Untraced bool
 	// Forgotten says that it may have been published, and that its directory can no longer tell.
