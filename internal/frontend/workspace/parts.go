@@ -9,6 +9,7 @@ package workspace
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"os"
 	"strconv"
 	"strings"
@@ -66,7 +67,7 @@ func (t *task) watchPart(path string) bool {
 	if p.overlay == "" || !api.Within(path, string(t.Path)) || len(p.continued) >= spareDescriptors()/2 {
 		return false
 	}
-	if _, err := os.Lstat(t.upper() + t.inDirectory(path)); err == nil {
+	if !t.isInItsPlace(path) {
 		return false
 	}
 	if p.reads == nil {
@@ -96,6 +97,32 @@ func (t *task) watchPart(path string) bool {
 	return true
 }
 
+// isInItsPlace reports whether the layer has nothing at a file's path, or only other metadata for it.
+func (t *task) isInItsPlace(path string) bool {
+	xattrs, err := readXattrs(t.upper() + t.inDirectory(path))
+	_, metacopy := xattrs[t.overlayXattr("metacopy")]
+	return errors.Is(err, unix.ENOENT) || metacopy && xattrs[t.overlayXattr("redirect")] == ""
+}
+
+// tidy lets go of the files that have been removed, since the view cannot be frozen while any such is held.
+func (p *parts) tidy() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for watch, part := range p.continued {
+		if links, err := countLinks(part.file); err == nil && links == 0 {
+			_, _ = unix.InotifyRmWatch(int(p.reads.Fd()), uint32(watch)) // An older kernel would take the close for a reader's.
+			_ = part.file.Close()
+			delete(p.continued, watch)
+		}
+	}
+}
+
+func countLinks(file *os.File) (uint32, error) {
+	var s unix.Statx_t
+	err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_NLINK, &s)
+	return s.Nlink, err
+}
+
 // checkParts keeps the files unfinished that the command has added to. It fails if that has read any such file.
 func (t *task) checkParts() error {
 	p := &t.parts
@@ -109,7 +136,7 @@ func (t *task) checkParts() error {
 		t.keepUnfinished(part.file)
 		_ = part.file.Close()
 	}
-	p.overlay = ""
+	p.overlay, p.continued = "", nil
 	if p.refusal != nil {
 		return p.refusal
 	}
@@ -129,16 +156,13 @@ func (t *task) noteReads() {
 }
 
 func (t *task) keepUnfinished(file *os.File) {
-	link := "/proc/self/fd/" + strconv.Itoa(int(file.Fd()))
-	local, _ := os.Readlink(link)
+	local, _ := os.Readlink("/proc/self/fd/" + strconv.Itoa(int(file.Fd())))
 	path, found := strings.CutPrefix(local, t.parts.overlay)
 	if _, err := os.Lstat(t.upper() + path); found && err == nil {
 		t.Logger.Warn("this file was unfinished, and stays so unless it is replaced, or 'coppice finish' accepts it", "path", path)
 		t.CutLogs = append(t.CutLogs, []byte(path))
 	}
-	var s unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, link, unix.AT_STATX_DONT_SYNC, unix.STATX_NLINK, &s)
-	if err != nil || s.Nlink > 1 || s.Nlink == 1 && strings.HasSuffix(local, deletedMark) {
+	if links, err := countLinks(file); err != nil || links > 1 || links == 1 && strings.HasSuffix(local, deletedMark) {
 		// It has names that are not known, so all that began as an unfinished file must stay so.
 		t.RefusedParts = false
 	}

@@ -153,6 +153,15 @@ func eachSeed(t *testing.T, test func(*rig, *rand.Rand, job)) {
 	}
 }
 
+// finishAll accepts what a failed task has published.
+func (r *rig) finishAll() {
+	r.Helper()
+	for file, err := range r.client.Find(r.Context(), "/run", client.FindOptions{Unfinished: true}) {
+		r.ok(err)
+		r.committed(r.client.DeclareWhole(r.Context(), file.Name))
+	}
+}
+
 // isTidy checks that no task has left its name or its stage in the tree.
 func (r *rig) isTidy() {
 	r.Helper()
@@ -257,6 +266,7 @@ func TestForcingOverACloneEqualsALocalCopy(t *testing.T) {
 			r.move("/clone", "/run") // No entry is the one that the task saw.
 			_, err := r.publish(r.kept(Failed), Again{Force: true, Path: "/run"})
 			r.ok(err)
+			r.finishAll()
 			if wrong := differences(r.snapshot(mounted, !j.Unprivileged), r.snapshot(local, !j.Unprivileged)); wrong != "" {
 				r.Fatalf("after\n%s\n%s", script, wrong)
 			}
@@ -287,6 +297,7 @@ func TestForceWinsItsConflictsAndChangesNothingElse(t *testing.T) {
 			theirs := r.snapshot(mounted, true)
 			_, err := r.publish(work, Again{Force: true})
 			r.ok(err)
+			r.finishAll()
 
 			got, old := r.snapshot(mounted, true), map[string]bool{}
 			for _, text := range before {
@@ -371,6 +382,7 @@ func TestASignalWhileATaskPublishesLetsItLandOnce(t *testing.T) {
 					r.ok(err)
 				}
 			}
+			r.finishAll() // The signal may have come before the command's end.
 			if wrong := differences(r.snapshot(mounted, !j.Unprivileged), r.snapshot(local, !j.Unprivileged)); wrong != "" {
 				r.Fatalf("the task\n%s\nexited with %d: %s\n%s", script, code, output, wrong)
 			}

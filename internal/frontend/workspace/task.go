@@ -15,6 +15,7 @@ import (
 	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/frontend/mount"
 	"github.com/coppicefs/coppice/internal/sdk/conn"
 )
 
@@ -89,7 +90,7 @@ func Run(starting context.Context, config Config, command Command) (Result, erro
 	processes := newFamily(catchSignals())
 	processes.beforeJudging = config.beforeJudging
 	c := config.Client.Internal().Conn
-	if ownMounts().has(func(m mounted) bool { return m.source == pinnedSource(c.Tree()) }) {
+	if ownMounts().has(func(m mounted) bool { return m.source == mount.TaskSource(c.Tree()) }) {
 		// It would not see the changes of the outer task, and could write into that one's work by its paths.
 		return Result{}, api.Errorf(api.Code_INVALID, "", "a task cannot start within another; run its command directly")
 	}
@@ -117,6 +118,7 @@ func Run(starting context.Context, config Config, command Command) (Result, erro
 	go func() { begun <- t.begin(starting) }()
 	v, err := t.mountView(starting, root.Entry)
 	if err == nil {
+		go t.coverLateMounts(c.Context(), &v, v.found)
 		err = t.mayRead(starting)
 	}
 	if err = cmp.Or(<-begun, err, w.shareLock()); err != nil {
@@ -177,11 +179,8 @@ func (t *task) execute(ctx context.Context, processes *family, v *view, command 
 	if t.wasFull.Load() {
 		failure = errors.Join(failure, errFull)
 	}
-	if failure == nil && v.pinned.HasFailedCalls() { // A glob takes such a failure for an empty directory.
-		err, failure = errUnread, errUnread
-	}
-	if refusal := t.checkParts(); failure == nil && refusal != nil {
-		err, failure = refusal, refusal
+	if misread := cmp.Or(v.checkReads(), t.checkParts()); failure == nil && misread != nil {
+		err, failure = misread, misread
 	}
 	if failure == nil {
 		t.State = Ready

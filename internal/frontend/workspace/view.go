@@ -24,9 +24,6 @@ const (
 	viewSource = "coppice-run"
 )
 
-// pinnedSource is the viewSource of the pinned mount, by which a task within the task knows its tree.
-func pinnedSource(tree string) string { return fmt.Sprintf("%s:%x", viewSource, tree) }
-
 // view is what a command sees: a pinned mount of the whole tree, with an overlay on the task's directory.
 type view struct {
 	start   string // The command starts here.
@@ -34,11 +31,13 @@ type view struct {
 	places  places
 	tree    string
 	pinned  *mount.Mount
+	seals   *seals
+	found   mountTable // These are the mounts that it has dealt with.
 }
 
 // mountView mounts the view, in the work's directory and over the machine's ordinary mounts. Close it even if it fails.
 func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
-	var v view
+	v := view{seals: new(seals)}
 	if !Isolated() {
 		return v, errors.New("workspace: the process has no mount namespace of its own")
 	}
@@ -46,7 +45,8 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 		return v, kernel.ExplainUserNamespace(fmt.Errorf("a task needs root, or user namespaces in which it may mount: %w", err))
 	}
 	here, _ := unix.Getwd() // It has no path once its mount is released.
-	ordinary, err := t.ordinaryMounts(ctx)
+	v.found = ownMounts()
+	ordinary, err := t.ordinaryMounts(ctx, v.found)
 	if err != nil {
 		return v, err
 	}
@@ -64,7 +64,7 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	}
 	config := mount.Config{
 		Client: t.Client, At: t.Version, Logger: t.Logger, AllowOther: !t.Unprivileged, OwnAll: t.Unprivileged, ForOthers: true,
-		Source: pinnedSource(t.Tree), Overlaid: string(t.Path), WhileOwning: t.whileShowing, Listing: t.listing,
+		Source: mount.TaskSource(t.Tree), Overlaid: string(t.Path), WhileOwning: t.whileShowing, Listing: t.listing,
 	}
 	if t.RefusedParts {
 		config.RefusesPart = t.refusesPart
@@ -83,7 +83,24 @@ func (t *task) mountView(ctx context.Context, root *api.Entry) (view, error) {
 	if err != nil {
 		return v, err
 	}
-	return v, fusedev.Aside(func() error { return v.cover(ordinary, string(t.Path), here) })
+	if err := fusedev.Aside(func() error { return v.cover(ordinary, string(t.Path), here) }); err != nil {
+		return v, err
+	}
+	if err := v.sealOff(ordinary); err != nil {
+		return v, err
+	}
+	return v, passOnMounts()
+}
+
+// checkReads fails if any call of the command has gone without a true answer. A glob takes that for an empty directory.
+func (v *view) checkReads() error {
+	if refusal := v.seals.refusal.Load(); refusal != nil {
+		return refusal
+	}
+	if v.pinned.HasFailedCalls() {
+		return errUnread
+	}
+	return nil
 }
 
 var errNotStarted = api.Errorf(api.Code_UNAVAILABLE, "", "no server has answered in time, so the task was not started")

@@ -53,6 +53,7 @@ func (t *task) watch(ctx context.Context, f *family, v *view) {
 		members, self := c.descendants()
 		f.writers.look(at, members, self, v.placesFor(members))
 		t.held.tidy()
+		t.parts.tidy()
 		t.watchRoom()
 		_ = os.Chtimes(filepath.Join(t.dir, recordName), time.Time{}, time.Unix(0, at)) // It tells when the task was last seen.
 		pause = min(2*pause, lookEvery)
