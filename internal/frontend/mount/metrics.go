@@ -31,10 +31,9 @@ func (f *failures) add(err error, errno syscall.Errno) {
 }
 
 // isTrueAnswer reports whether a pinned mount's error tells what its version holds, or what the caller may do there.
-// A denial without a path is of the token as a whole, which has ended.
 func isTrueAnswer(err error, errno syscall.Errno) bool {
 	if errors.Is(err, api.Code_DENIED) {
-		return api.AsError(err).GetPath() != ""
+		return api.IsBeyondGrants(err)
 	}
 	switch errno {
 	case syscall.EIO, syscall.EHOSTDOWN, syscall.ETIMEDOUT, syscall.ESTALE, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOSPC:
