@@ -493,7 +493,7 @@ func TestATaskReadsNoUnfinishedFileUnlessItIsAllowed(t *testing.T) {
 		"cat part | sort >sorted":                 {refused, before},
 		"(exec 3<>part) || true":                  {refused, before},
 		"echo more >>part; echo 1 >out":           {0, "empty? out=1 part?"},
-		"chmod 600 part; echo more >>part":        {0, before},
+		"touch part; echo more >>part":            {0, before},
 		"echo more >>part; mv part moved":         {0, "empty? moved?"},
 		"echo more >>part; ln part link; rm part": {0, "empty? link?"},
 		"echo more >>part; rm part; echo 1 >part": {0, "empty? part=1"},
