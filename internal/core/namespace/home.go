@@ -74,7 +74,8 @@ func (e *Entry) Unsent(op *api.Patch) *api.Patch {
 		op.GetMetadata().Drop(name)
 	}
 	if sent != nil {
-		sent.Edits = nil
+		save.Partial = save.GetPartial() && !sent.GetAbridged()
+		sent.Edits, sent.Abridged = nil, false
 	}
 	return op
 }

@@ -298,7 +298,7 @@ func (h *Handle) makeWay(ctx context.Context, offset, length int64, c change) er
 	}
 	inTheWay := c == reshaping && h.appended.end() > 0
 	unsent := h.sent != nil && h.HasNewAppends() // Others may append to it in the trash too.
-	if ((h.full() || inTheWay) && !h.detached) || (inTheWay && unsent) {
+	if ((h.full() || inTheWay) && !h.detached) || (inTheWay && unsent) || (h.sent.full() && !h.uploader.idle) {
 		if _, err := h.send(ctx, h.ownSave()); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package write
 
-// A client builds an item of the trash itself if a save has too many edits for one write, or has been overtaken.
+// A client builds an item of the trash itself if a save has been overtaken, or if it has too many edits for one write and
+// no home has most of them.
 
 import (
 	"context"
@@ -11,15 +12,15 @@ import (
 
 // buildItem puts the file in the trash, as the handle shows it. If its edits take several writes, each but the last
 // makes a draft there, which the next goes on with. The outcome is like that of a displaced save.
-func (h *Handle) buildItem(ctx context.Context, whole *api.Patch) (*api.Outcome, error) {
-	isPart := h.partial || whole.Save.Partial || h.base.Entry.GetDeadWriters() > 0
+func (h *Handle) buildItem(ctx context.Context, whole *api.Patch, edits []*api.Edit) (*api.Outcome, error) {
+	isPart := h.partial || (whole.Save.Partial && !whole.Save.Sent.GetAbridged()) || h.base.Entry.GetDeadWriters() > 0
 	unfinished := isPart || whole.Save.Stage == api.Save_WRITING
 	step := &api.Patch{Path: h.ref().Path, Metadata: whole.Metadata, ToTrash: true, Unfinished: unfinished}
 	if h.baseEnd() > 0 {
 		step.Start = &api.Patch_FromFile{FromFile: h.start()}
 		step.OwnWriter = h.writer.name
 	}
-	for edits := whole.Edits; ; edits = edits[maxSaveEdits:] {
+	for ; ; edits = edits[maxSaveEdits:] {
 		step.Edits = edits[:min(len(edits), maxSaveEdits)]
 		step.Draft = len(edits) > maxSaveEdits
 		outcome, err := h.files.Conn.Apply(ctx, &api.Op{Op: &api.Op_Patch{Patch: step}})

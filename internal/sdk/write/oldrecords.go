@@ -80,7 +80,7 @@ func (h *Handle) sendOldOutput(ctx context.Context, r request) (Saved, error) {
 		return Saved{}, err
 	}
 	save := &api.Save{Stage: r.Stage, Partial: h.kept.record.Old.Mixed}
-	item, err := h.buildItem(ctx, &api.Patch{Edits: edits.edits, Metadata: r.Metadata, Save: save})
+	item, err := h.buildItem(ctx, &api.Patch{Metadata: r.Metadata, Save: save}, edits.edits)
 	if err != nil {
 		return Saved{}, err
 	}

@@ -203,8 +203,12 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	if err != nil {
 		return patch, nil, err
 	}
-	patch.Edits, save.Sent = edits.edits, h.describeSent(edits, r)
-	patch.Edits = append(patch.Edits, r.copying...)
+	all := append(edits.edits, r.copying...)
+	abridges := len(all) > maxSaveEdits && len(edits.old) > 0 && r.to == nil && !r.sameContent && h.options.Settle
+	if abridges {
+		edits = edits.abridged()
+	}
+	patch.Edits, save.Sent = append(edits.edits, r.copying...), h.describeSent(edits, r)
 	// The entry must remember the number for as long as a save with edits may come again.
 	mayComeAgain := len(patch.Edits) > 0 || w.doubted
 	switch {
@@ -214,7 +218,8 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 		save.Lease = w.lease.ID()
 	}
 	if len(patch.Edits) > maxSaveEdits {
-		outcome, err := h.buildItem(ctx, patch)
+		save.Partial = save.Partial || abridges // The item lacks what others have saved to the home that it leaves.
+		outcome, err := h.buildItem(ctx, patch, all)
 		if err == nil && r.to != nil {
 			outcome, err = h.restoreItem(ctx, outcome.Patched, r.to.Path)
 		}
@@ -228,13 +233,25 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 		(r.Metadata == nil || h.sent != nil)
 	write := conn.Request{Ops: ops, Describe: true, Ticket: h.identity(r), Queued: r.Queued, Unfenced: onlyFinishes}
 	write.UnderSameLocks = r.ticket != nil && !h.options.Settle
+	if abridges {
+		save.Sent.Abridged, save.Partial = !save.Partial, true
+	}
 	outcome, err := h.files.Conn.Do(ctx, write)
-	if outcome.GetPatched().GetResult() != api.Save_OVERTAKEN || r.Stage != api.Save_FINISHED {
+	patched := outcome.GetPatched()
+	switch {
+	case abridges && patched.GetParted(): // No home had the old edits, so the item that it has made lacks them.
+		item, err := h.buildItem(ctx, patch, all)
+		if err != nil { // It has been applied, and must be sent again as it was.
+			return patch, nil, api.Errorf(api.Code_UNKNOWN, h.ref().Path, "the trash has only a part of it: %v", err)
+		}
+		save.Sent.Parted = false // No later save is to go on from that item.
+		outcome.Patched = item.Patched
+	case patched.GetResult() == api.Save_OVERTAKEN && r.Stage == api.Save_FINISHED:
+		// The file that was replaced is in the trash, but unfinished.
+		item, err := h.buildItem(ctx, patch, all)
+		patched.TrashId = item.GetPatched().GetTrashId()
 		return patch, outcome, err
 	}
-	// The file that was replaced is in the trash, but unfinished.
-	item, err := h.buildItem(ctx, patch)
-	outcome.Patched.TrashId = item.GetPatched().GetTrashId()
 	return patch, outcome, err
 }
 
