@@ -146,7 +146,14 @@ func (c *call) prepareHomeless(
 	if save.GetLate() && op.GetBase() != nil && len(patch.GetEdits()) > len(save.GetSent().GetEdits()) {
 		searching, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()
-		_, err := c.session.tree.replica.Locate(searching, &latest.Version, op.GetBase())
+		locate := func(ref *api.Ref) error {
+			_, err := c.session.tree.replica.Locate(searching, &latest.Version, ref)
+			return err
+		}
+		err := locate(op.GetBase())
+		if errors.Is(err, api.Code_STALE) { // That base has been brought up to date, whether it was followed or not.
+			err = locate(&api.Ref{Id: op.GetBase().GetId(), Path: save.GetStart().GetPath(), Version: save.GetStart().GetVersion()})
+		}
 		if isTransient(err) {
 			return nil, unprepared(err)
 		}

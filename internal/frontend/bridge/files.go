@@ -65,7 +65,7 @@ func (c *call) edit() (any, error) {
 			return nil, err
 		}
 	}
-	w, err := c.client.OpenWriter(c.ctx, c.path(), client.WriterOptions{Create: c.Parents})
+	w, err := c.client.OpenWriter(c.ctx, c.path(), client.WriterOptions{Create: c.Parents, Together: true})
 	if err != nil {
 		return nil, err
 	}

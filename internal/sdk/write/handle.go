@@ -84,7 +84,10 @@ type Options struct {
 	// Otherwise saves fail if the file has left its path, and those that the handle makes by itself leave it whole.
 	// They also fail once another has emptied the file, unless the handle has found the file and only ever appended.
 	Settle bool
-	Saved  func(Saved) // If it is set, it is told of every save.
+	// Together says that the changes must not pass for whole until the caller saves them. The saves that the handle
+	// makes by itself leave the file unfinished, and a truncation takes unsaved appends back without one.
+	Together bool
+	Saved    func(Saved) // If it is set, it is told of every save.
 	// Opened, if it is set, returns api.Save.opened for a save with some metadata.
 	Opened func(*api.Metadata) *api.Opened
 	// Stays, if it is set, returns api.Save.stays.
@@ -249,6 +252,13 @@ func (h *Handle) writeAt(ctx context.Context, data []byte, offset int64) error {
 
 // Truncate cuts the file to size, or extends it with a hole.
 func (h *Handle) Truncate(ctx context.Context, size int64) error {
+	if h.options.Together && h.doubt == nil && h.appended.end() > 0 && size >= 0 && size <= h.appendsEnd() {
+		left := size - h.appendsStart()
+		h.appended.truncate(max(left, 0))
+		if left >= 0 {
+			return nil
+		}
+	}
 	if err := h.prepare(ctx, size, 0, reshaping); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"encoding/json"
 	"errors"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -61,6 +62,9 @@ func readOldRecord(name string, encoded []byte) (record, error) {
 	}
 	r.Old.OwnOutput = r.ID != nil && (old.Output != nil || (untracked && r.Over == nil))
 	r.Old.Mixed = old.Output != nil && old.Output.Joined && r.Over != nil
+	// A Writer's record is Manual, like some of a mount's, and does not say whether it had made its file.
+	appends := slices.ContainsFunc(r.Spans, func(s keptSpan) bool { return s.Append })
+	r.OwnAppends = r.Manual && r.ID != nil && appends && r.Cut != "0"
 	r.Format = recordFormat
 	return r, err
 }

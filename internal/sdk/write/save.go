@@ -167,6 +167,11 @@ func (h *Handle) send(ctx context.Context, r request) (Saved, error) {
 			patch, outcome, err = h.commitWithLocks(ctx, r)
 		}
 	}
+	// Others have filled the file's entry while the save was queued. No try has been applied, so the next can do no harm.
+	for firstTry && api.AsError(err).GetDetail() == api.ForgottenWriter && outcome.GetVersion() > h.writer.since {
+		h.writer.since = outcome.GetVersion()
+		patch, outcome, err = h.commitWithLocks(ctx, r)
+	}
 	switch {
 	case err == nil:
 		h.doubt = nil
@@ -199,6 +204,11 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 	save.MtimeOfWrite, save.IfNamed = r.MtimeOfWrite, h.onlyAsks(r)
 	save.Late = r.dead || r.Careful
 	save.Partial = r.Partial || (h.partial && !h.OnlyAppended())
+	release, err := h.awaitInlineRoom(ctx)
+	if err != nil {
+		return patch, nil, err
+	}
+	defer release()
 	edits, err := h.edits(ctx)
 	if err != nil {
 		return patch, nil, err
@@ -328,6 +338,22 @@ func resize(size int64) *api.Edit { return &api.Edit{Content: &api.Edit_Size{Siz
 // start returns where the base is. If the token may not know that, it may not read "/" either, and is denied alike.
 func (h *Handle) start() *api.FileAt {
 	return &api.FileAt{Path: cmp.Or(h.base.Path, "/"), Version: h.base.Version}
+}
+
+// awaitInlineRoom takes from the budget the bytes that the next save copies into its commit.
+func (h *Handle) awaitInlineRoom(ctx context.Context) (release func(), _ error) {
+	room, bytes := h.files.Budget.inline, h.dirtyBytes()
+	if bytes == 0 || bytes > api.MaxInline {
+		return func() {}, nil
+	}
+	if !room.TryAcquire(bytes) {
+		waiting, cancel := conn.Bound(ctx, h.files.Conn.Options().Timeout)
+		defer cancel()
+		if room.Acquire(waiting, bytes) != nil {
+			return nil, conn.GaveUp(waiting, api.Errorf(api.Code_UNAVAILABLE, h.base.Path, "earlier saves are still on their way"))
+		}
+	}
+	return func() { room.Release(bytes) }, nil
 }
 
 // edits returns the unsaved changes, once the store has every chunk that they name.
