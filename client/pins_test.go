@@ -179,3 +179,28 @@ func TestAPinThatWasRefusedIsAskedForAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestAWritersVersionIsPinnedOnceTheHistoryIsShortened(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newPinStage(t)
+		usual := s.answer
+		s.answer = func(a *actor, r *api.Request) *api.Response {
+			response := usual(a, r)
+			if stats := response.GetStats(); stats != nil {
+				stats.Found[0].Entry.Kind = api.Kind_FILE
+			}
+			return response
+		}
+		c := s.dial()
+		w, err := c.OpenWriter(t.Context(), "/f", client.WriterOptions{})
+		ok(t, err)
+		defer w.Close()
+		time.Sleep(time.Minute)
+		s.wantPinned()
+		s.locked(func() { s.history = 10 * time.Minute })
+		_, err = c.Stat(t.Context(), "/f") // The next answer tells of it.
+		ok(t, err)
+		time.Sleep(time.Minute)
+		s.wantPinned(7)
+	})
+}

@@ -9,7 +9,7 @@
 | A pin for a range of versions. | It would bound the pins of a client at one, but changes the stored format, and keeps every version between. |
 | **Count the readers of each version, and keep one pin while there are any.** | No hand-over can lapse, whoever writes the next one. It was already done for versions before the horizon. |
 
-A pin is due 3 s after its version began to have readers, so a chain of brief readers is pinned like a long one. If the history is shortened, all that is being read is pinned at once.
+A pin is due 3 s after its version began to have readers, so a chain of brief readers is pinned like a long one. If the history is shortened, all that is being read is pinned as soon as the client hears of that, with its next answer.
 
 **A wrong guess.** Sharing seemed enough for the limit, since in the test all inputs are opened in a few versions. On a busy tree each open has another version, so the count can still be that of the open files. Pins therefore have a count of their own, with the same limit.
 

@@ -144,6 +144,16 @@ def test_an_append_follows_a_truncation(tree: Client, top: str) -> None:
     assert tree.read_text(path) == "line"
 
 
+def test_a_block_that_raises_saves_no_append_that_it_has_cut(tree: Client, top: str) -> None:
+    path = f"{top}/table"
+    tree.write_text(path, "old")
+    with pytest.raises(KeyError), tree.open(path, "ab") as table:
+        table.write(b"half a record,")
+        table.truncate(table.tell() - 1)
+        raise KeyError
+    assert tree.read_text(path) == "old"
+
+
 @pytest.mark.parametrize("mode", ["w", "wb", "a", "r+b"])
 def test_only_a_deliberate_close_saves(tree: Client, top: str, mode: str) -> None:
     path, part = f"{top}/file", b"part" if "b" in mode else "part"
