@@ -265,8 +265,9 @@ func TestAFileWhosePagesTheSpoolHasRefusedIsNeverFinished(t *testing.T) {
 	file := r.open(m.at("f"), 0, "")
 	p := r.mapShared(file)
 	r.ok(os.RemoveAll(m.spool))
+	r.write(m.spool, "") // It cannot be made again.
 	p.fill(19, "n")
-	r.fails(p.sync(), syscall.ENOENT)
+	r.fails(p.sync(), syscall.ENOTDIR)
 	r.fails(p.sync(), syscall.EIO)
 	r.ok(p.end())
 	r.fails(file.Close(), syscall.EIO)
