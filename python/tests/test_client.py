@@ -147,10 +147,15 @@ def test_an_append_follows_a_truncation(tree: Client, top: str) -> None:
 def test_a_block_that_raises_saves_no_append_that_it_has_cut(tree: Client, top: str) -> None:
     path = f"{top}/table"
     tree.write_text(path, "old")
-    with pytest.raises(KeyError), tree.open(path, "ab") as table:
-        table.write(b"half a record,")
-        table.truncate(table.tell() - 1)
-        raise KeyError
+
+    def fail() -> None:
+        with tree.open(path, "ab") as table:
+            table.write(b"half a record,")
+            table.truncate(table.tell() - 1)
+            raise KeyError
+
+    with pytest.raises(KeyError):
+        fail()
     assert tree.read_text(path) == "old"
 
 

@@ -335,6 +335,9 @@ func (h *Handle) full() bool {
 // moveOn starts the save after one that was overtaken. More appends go on to the file that has the name by now.
 // Any other change is made to the handle's own file, with all that was appended to it.
 func (h *Handle) moveOn(c change) error {
+	if h.options.Settle && h.OnlyAppended() && h.appended.end() > 0 { // Its home has them, wherever the end was.
+		h.sent = &sent{Number: h.writer.next(), Appended: h.appended.end(), Cut: uncut}
+	}
 	if c == appending && h.OnlyAppended() {
 		h.partial = h.partial || h.appended.end() > 0
 		h.appended.truncate(0)

@@ -258,7 +258,7 @@ func (h *Handle) commit(ctx context.Context, r request) (*api.Patch, *api.Outcom
 		outcome.Patched = item.Patched
 	case patched.GetResult() == api.Save_OVERTAKEN && r.Stage == api.Save_FINISHED:
 		// The file that was replaced is in the trash, but unfinished.
-		item, err := h.buildItem(ctx, patch, all)
+		item, err := h.finishOvertaken(ctx, patch)
 		patched.TrashId = item.GetPatched().GetTrashId()
 		return patch, outcome, err
 	}
