@@ -268,6 +268,7 @@ func TestAFileWhosePagesTheSpoolHasRefusedIsNeverFinished(t *testing.T) {
 	r.write(m.spool, "") // It cannot be made again.
 	p.fill(19, "n")
 	r.fails(p.sync(), syscall.ENOTDIR)
+	r.ok(os.Remove(m.spool))
 	r.fails(p.sync(), syscall.EIO)
 	r.ok(p.end())
 	r.fails(file.Close(), syscall.EIO)
