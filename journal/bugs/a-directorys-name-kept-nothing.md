@@ -10,4 +10,4 @@
 
 The other operations whose effect is at the commit's end are a name of the whole tree and a pin. Neither checks the tree, so each can be ordered after all the other writes of its commit.
 
-**Test.** `TestANamedDirectoryIsInItsVersion`. The racers of the simulation and of `torture` now name directories too, and the checker requires each in its version.
+**Test.** `TestANamedDirectoryIsInItsVersion`. The racers of the simulation and of `torture` now name directories too, and the checker requires each in its version. Left to chance, 3,300 schedules did not catch the bug, also because the rule wanted a read that began after the name had returned, and simulated time had not moved. With a rival that removes the directory at once, and the rule going by the version, seeds 4, 33 and 53 did.

@@ -96,7 +96,7 @@ func (rules *rules) named(r *Record) (Rule, string) {
 			return HoldRule, fmt.Sprintf("the name is that of version %d", h.version)
 		case h.covers(r) && (r.Version == 0 || r.Code == api.Code_EXPIRED):
 			return HoldRule, "the name had not been released"
-		case h.covers(r) && r.Path == h.dir && r.Code != ok:
+		case r.Version == h.version && r.Path == h.dir && r.Code != ok:
 			return HoldRule, "the named version lacks the directory that was named"
 		}
 	}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/coppicefs/coppice/api"
@@ -283,6 +285,12 @@ func (c *racer) look(ctx context.Context, read func(context.Context, history.At)
 // nameDirectory names a directory that others may be removing or moving, and looks for it under that name.
 func (c *racer) nameDirectory(ctx context.Context) {
 	name, dir := fmt.Sprint(c.round.name, "-dir-", c.round.tags.Add(1)), c.dir()
+	if c.chance(2) { // Left to chance, the two would hardly ever share a commit.
+		rival := &racer{Client: c.round.history.Client(c.SDK), round: c.round, Rand: rand.New(rand.NewPCG(c.Uint64(), 0))}
+		var removal sync.WaitGroup
+		defer removal.Wait()
+		removal.Go(func() { rival.write(ctx, remove(&api.Remove{Path: dir, Recursive: true, Force: true})) })
+	}
 	if c.write(ctx, &api.Op{Op: &api.Op_NameVersion{NameVersion: &api.NameVersion{Name: name, Path: dir}}}).Code != api.Code_OK {
 		return
 	}
