@@ -2405,7 +2405,7 @@ type NameVersion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name" json:"name,omitempty"`        // as an entry's name, and neither a number nor a time after "@"
 	Version       uint64                 `protobuf:"varint,2,opt,name=version" json:"version,omitempty"` // 0 for the version that this write makes
-	Path          string                 `protobuf:"bytes,3,opt,name=path" json:"path,omitempty"`        // If it is set, only this directory is kept. With version 0 it must exist.
+	Path          string                 `protobuf:"bytes,3,opt,name=path" json:"path,omitempty"`        // If it is set, only this directory is kept. That version must have it.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -26,12 +26,20 @@ func (t *core) prepareExternals(
 	defer cancel()
 	size := 0
 	ranges := rangeCopier{core: t, charge: charge, extents: api.MaxEdits, bytes: api.MaxWrite}
+	names := ownNames{}
 	for i, op := range req.GetWrite().GetOps() {
+		names.note(op)
 		if !steps[i].Traits.Has(plan.External) {
 			continue
 		}
 		if release := op.GetReleaseVersion(); release != nil {
 			if err := t.prepareRelease(ctx, req, i, release.GetName()); err != nil {
+				return err
+			}
+			continue
+		}
+		if name := op.GetNameVersion(); name != nil {
+			if err := t.prepareName(ctx, req, i, name); err != nil {
 				return err
 			}
 			continue
@@ -44,7 +52,7 @@ func (t *core) prepareExternals(
 			continue
 		}
 		external := &commit.ExternalSubtree{Op: uint32(i), Path: versionSource(op)}
-		entry, from, err := t.externalSource(ctx, req, op)
+		entry, from, err := t.externalSource(ctx, req, op, names)
 		if err == nil {
 			external.Version, external.Base = from.Number, from.Base
 			err = t.replica.Explain(ctx, from.Number, t.checkpointExternal(ctx, req.GetWho(), entry, external))
@@ -78,10 +86,15 @@ func trashSource(op *api.Op) string {
 	return cmp.Or(op.GetRestoreTrash().GetId(), op.GetPatch().GetFromDraft())
 }
 
-func (t *core) externalSource(ctx context.Context, req *commit.Request, op *api.Op) (*namespace.Entry, *commitlog.Version, error) {
+func (t *core) externalSource(
+	ctx context.Context, req *commit.Request, op *api.Op, names ownNames,
+) (*namespace.Entry, *commitlog.Version, error) {
 	name, part := api.SplitTrashID(trashSource(op))
 	if name == "" {
-		at := cmp.Or(op.GetCopy().GetAt(), op.GetPatch().StartVersion())
+		at, err := names.follow(cmp.Or(op.GetCopy().GetAt(), op.GetPatch().StartVersion()))
+		if err != nil {
+			return nil, nil, err
+		}
 		path := versionSource(op)
 		v, err := t.replica.ResolveFor(ctx, at, path)
 		if err != nil {

@@ -156,6 +156,7 @@ func catalogRow(op *api.Op) Step {
 	case *api.Op_NameVersion:
 		traits := Grows | when(kind.NameVersion.GetVersion() == 0, KeepsOwnVersion, 0)
 		dir := place(&kind.NameVersion.Path, Reads, Write, 0)
+		traits |= when(kind.NameVersion.GetVersion() != 0 && len(dir.Path) > len("/"), External, 0)
 		return Step{Name: "name version", At: dir, OnRoot: when(dir.Path == "", Write, 0), Traits: traits}
 	case *api.Op_ReleaseVersion: // The committer knows which directory the name keeps.
 		keepsSkipped := strings.HasPrefix(kind.ReleaseVersion.GetName(), api.SkippedPrefix)

@@ -203,7 +203,7 @@ func (tx transaction) record(effect namespace.Effect) error {
 func (tx transaction) do(index int, op *api.Op) error {
 	switch o := op.GetOp().(type) {
 	case *api.Op_NameVersion:
-		return tx.name(o.NameVersion)
+		return tx.name(index, o.NameVersion)
 	case *api.Op_ReleaseVersion:
 		return tx.release(index, o.ReleaseVersion)
 	case *api.Op_TakeLease:

@@ -65,7 +65,7 @@ func (tx transaction) checkStillThere(named []namedDirectory) error {
 	return nil
 }
 
-func (tx transaction) name(op *api.NameVersion) error {
+func (tx transaction) name(index int, op *api.NameVersion) error {
 	name := op.GetName()
 	old, err := catalog.Names.Get(tx.draft.Catalog(), name)
 	if err != nil {
@@ -76,6 +76,9 @@ func (tx transaction) name(op *api.NameVersion) error {
 	}
 	if err := tx.checkNameable(op.GetVersion(), cmp.Or(op.GetPath(), "/")); err != nil {
 		return err
+	}
+	if refusal := tx.startOf(index).GetRefusal(); refusal != nil { // A server has looked into an earlier version.
+		return refusal
 	}
 	version, err := tx.hold(op.GetVersion(), catalog.Names.Key(name), catalog.ScopeOf(op.GetPath()))
 	if err != nil {
