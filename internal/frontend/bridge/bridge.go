@@ -49,6 +49,7 @@ func Serve(ctx context.Context, socket *os.File, config client.Config) error {
 			_ = c.Close()
 		}
 	}()
+	serving.Go(func() { _, _ = b.connect(ctx) }) // Only a client that is connected hears of new members.
 	for {
 		conn, err := accept(control)
 		if errors.Is(err, io.EOF) || ctx.Err() != nil {

@@ -37,6 +37,8 @@ type session struct {
 	ctx     context.Context // ends with the session
 	cancel  context.CancelFunc
 
+	framedAt atomic.Int64 // The last frame came then, in Unix nanoseconds.
+
 	over    atomic.Bool
 	version watermark // This is the newest that the server has said that it has.
 	slackMs atomic.Uint32

@@ -97,7 +97,7 @@ func (p *Peers) feeder() string {
 func (p *Peers) awaitOther(ctx context.Context, choose func() string, address string) {
 	for ctx.Err() == nil {
 		_, viewChanged := p.cfg.Register.Watch()
-		serverListChanged := p.cfg.ServerList.changes()
+		serverListChanged := p.cfg.ServerList.Changes()
 		if choose() != address {
 			return
 		}
