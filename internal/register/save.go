@@ -131,11 +131,13 @@ func (n *Node) keepSaving(ctx context.Context) {
 	}
 }
 
-// tryDisk has the record written again, if other members count on this one.
+// tryDisk has the record written again, if other members count on this one, or the disk has dropped parcels to erase.
 func (n *Node) tryDisk() {
+	file, isFile := n.disk.(*fileDisk)
+	erases := isFile && file.mustErase()
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if r := n.record; n.group != nil && len(r.GetTip().GetMembers()) > 1 {
+	if r := n.record; n.group != nil && (erases || len(r.GetTip().GetMembers()) > 1) {
 		n.save(r.GetIdentity(), r.GetPromised(), r.GetTip())
 	}
 }

@@ -236,7 +236,8 @@ func (w *waking) passOver(c claim) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if lease.Value.GetSilentMs() > 0 || lease.Value.GetEnded() {
+	silentMs, termMs := lease.Value.GetSilentMs(), 1000*lease.Value.GetSeconds()
+	if silentMs >= termMs/2 || lease.Value.GetEnded() {
 		return true, nil
 	}
 	blocker, err := w.holders.blocker(w.Catalog(), c.Key, c.Value.GetWanted())
