@@ -2,6 +2,7 @@ package claims
 
 import (
 	"cmp"
+	"math"
 	"strings"
 
 	"github.com/coppicefs/coppice/api"
@@ -63,6 +64,9 @@ func (e Editor) Lock(lease *api.Lease, op *api.Lock) error {
 		next.Held = old.Value.GetHeld()
 		next.Wanted = op.GetRanges()
 		next.Ticket = e.NewKey()
+		if since := op.GetWaitedSince(); since != 0 { // It follows the other waits that began in that version.
+			next.Ticket = min(next.Ticket, catalog.ChangeKey(since, math.MaxInt32)+next.Ticket)
+		}
 		return e.rewrite(key, old.Value, next)
 	}
 	if err := e.rewrite(key, old.Value, next); err != nil {

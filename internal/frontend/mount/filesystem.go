@@ -61,7 +61,7 @@ func assemble(config Config) *fileSystem {
 	files := &openFiles{common: c, names: names, writes: sdk.Files, keeper: keeper{wake: make(chan struct{}, 1)}}
 	locks := &fileLocks{
 		common: c, names: names, files: files,
-		holders: lockTable{files: map[entryID]*lockedFile{}, left: map[lockKind]*leftLock{}},
+		holders: lockTable{files: map[entryID]*lockedFile{}, left: map[lockKind]*leftLock{}, places: map[uint64]uint64{}},
 	}
 	calls := &fileCalls{common: c, names: names, files: files, locks: locks, reader: sdk.Reader}
 	f := &fileSystem{

@@ -44,7 +44,7 @@ var errUnconfirmed = fmt.Errorf("the lock will be released, but it may have been
 // SetLk takes or releases a lock, and never waits for another owner.
 func (f *fileLocks) SetLk(signal <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	c := f.changing(signal, in.Caller)
-	return c.end(lockError(f.setLock(c, nil, in)))
+	return c.end(lockError(f.setLock(c, nil, in, nil)))
 }
 
 // SetLkw is the one request that a signal ends at once. It first asks without waiting, and a signal leaves that
@@ -56,7 +56,11 @@ func (f *fileLocks) SetLkw(signal <-chan struct{}, in *fuse.LkIn) fuse.Status {
 	trying, waiting := f.begin(signal, f.timing.interruptLook, syscall.EINTR), f.begin(signal, 0, syscall.EINTR)
 	trying.began, waiting.began = 0, 0
 	defer trying.end(nil)
-	err := f.setLock(trying, waiting, in)
+	place := f.holders.takePlace(in.Unique)
+	err := f.setLock(trying, waiting, in, &place)
+	if err != nil && place != 0 && f.kernel().Pausing() {
+		f.holders.keepPlace(in.Unique, place)
+	}
 	if trying.Err() != nil {
 		<-waiting.Done() // The same signal ends both, in either order, and only that of waiting makes it EINTR.
 	}
@@ -115,7 +119,7 @@ func (f *fileLocks) GetLk(signal <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut
 }
 
 // setLock waits for an owner that is in the way for as long as waiting lasts, unless that is nil.
-func (f *fileLocks) setLock(ctx, waiting context.Context, in *fuse.LkIn) error {
+func (f *fileLocks) setLock(ctx, waiting context.Context, in *fuse.LkIn, place *uint64) error {
 	h := f.table.handle(in.Fh)
 	n, want := h.node, lockOptions(in.Lk)
 	o := f.holders.use(f.conn, h, in, in.Lk.Typ != syscall.F_UNLCK)
@@ -156,10 +160,10 @@ func (f *fileLocks) setLock(ctx, waiting context.Context, in *fuse.LkIn) error {
 			return err
 		}
 	}
-	err = f.acquire(ctx, h, o, want)
+	err = f.acquire(ctx, h, o, want, nil)
 	if errors.Is(err, client.ErrBusy) && waiting != nil {
 		want.Wait = true
-		err = f.acquire(waiting, h, o, want)
+		err = f.acquire(waiting, h, o, want, place)
 	}
 	if err != nil {
 		return err
@@ -189,11 +193,15 @@ func (f *fileLocks) giveBack(ctx context.Context, o *owner, granted *api.LockRan
 	return err
 }
 
-func (f *fileLocks) acquire(ctx context.Context, h *handle, o *owner, want client.LockOptions) error {
-	if len(o.lock.Held()) > 0 {
-		return o.lock.Acquire(ctx, requestFor(nil, want))
+func (f *fileLocks) acquire(ctx context.Context, h *handle, o *owner, want client.LockOptions, place *uint64) error {
+	take := func(file *api.Ref) error {
+		request := requestFor(file, want)
+		request.Place = place
+		return o.lock.Acquire(ctx, request)
 	}
-	take := func(file *api.Ref) error { return o.lock.Acquire(ctx, requestFor(file, want)) }
+	if len(o.lock.Held()) > 0 {
+		return take(nil)
+	}
 	err := f.atLocksOf(ctx, h, take)
 	if errors.Is(err, api.Code_STALE) {
 		if err := f.seekRestored(ctx, h.node); err != nil {

@@ -35,6 +35,7 @@ type snapshot struct {
 	Files    []fileRecord
 	Handles  []handleRecord
 	Owners   []ownerRecord
+	Places   map[uint64]uint64
 	Listings []listingRecord
 	Refusals []refusalRecord
 	Deletes  []byte // This is from sweep.Memory.Save.
@@ -335,6 +336,7 @@ func (f *handover) recordLocks(s *snapshot, claims int) (settled bool) {
 	var locks []*conn.Lock
 	s.Owners = nil
 	f.locks.holders.mu.Lock()
+	s.Places = maps.Clone(f.locks.holders.places)
 	for _, file := range f.locks.holders.files {
 		for _, o := range file.owners {
 			locks = append(locks, o.lock)
@@ -366,6 +368,7 @@ func (f *handover) restore(s *snapshot, bytes *os.File) (start func(), err error
 	}
 	t, nodes := f.table, map[uint64]*node{}
 	t.last = s.Last
+	maps.Copy(f.locks.holders.places, s.Places)
 	for _, r := range s.Nodes {
 		nodes[r.Number] = t.restoreNode(r)
 		nodes[r.Number].fetched = fetches{end: api.MaxFile}

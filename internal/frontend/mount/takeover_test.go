@@ -10,7 +10,10 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/exec"
 	"reflect"
+	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -328,4 +331,31 @@ func TestATakeOverDoesNotRefuseAnOpenTwice(t *testing.T) {
 	if node, status := open(); node != first || !status.Ok() {
 		t.Errorf("the second walk gave the node %d, and not %d, and its open %v", node, first, status)
 	}
+}
+
+func TestAWaiterKeepsItsPlaceThroughATakeOver(t *testing.T) {
+	r := newLoneRig(t)
+	m, other := r.relay(Config{}), r.mount(Config{})
+	r.replace("/turn", "")
+	holder := r.openToRead(other.at("turn"))
+	r.ok(flock(holder, unix.LOCK_EX))
+	awaitWaiters := func(want int) {
+		r.await("the waits have begun", func() bool {
+			stacks := make([]byte, 16<<20)
+			return strings.Count(string(stacks[:runtime.Stack(stacks, true)]), "(*Lock).await(") == want
+		})
+	}
+	order := r.TempDir() + "/order"
+	var waiters []*exec.Cmd // A signal would end a wait of this process, and the runtime sends those.
+	for i, dir := range []string{m.dir, other.dir} {
+		waiter := exec.Command("flock", dir+"/turn", "sh", "-c", `printf $0 >>"$1"`, strconv.Itoa(i+1), order)
+		r.ok(waiter.Start())
+		waiters = append(waiters, waiter)
+		awaitWaiters(i + 1)
+	}
+	r.ok(m.start(m.config))
+	awaitWaiters(2)
+	r.ok(flock(holder, unix.LOCK_UN))
+	r.ok(errors.Join(waiters[0].Wait(), waiters[1].Wait()))
+	r.shows(order, "12")
 }
