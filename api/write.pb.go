@@ -2090,7 +2090,7 @@ type Look struct {
 	// With 0, all count.
 	Depth uint32 `protobuf:"varint,2,opt,name=depth" json:"depth,omitempty"`
 	// These are versions for the entry's directory, the one above that, and so on. The removal is also refused if the entry
-	// has come into one of those from outside it, after its version. With 0 there is no such test.
+	// has come into one of those from another directory, after its version. With 0 there is no such test.
 	Entered       []uint64 `protobuf:"varint,3,rep,packed,name=entered" json:"entered,omitempty"`
 	Recent        *Recent  `protobuf:"bytes,4,opt,name=recent" json:"recent,omitempty"` // It is set if the remover's listing is not known.
 	unknownFields protoimpl.UnknownFields
@@ -2159,8 +2159,9 @@ func (x *Look) GetRecent() *Recent {
 // Time in which nobody could commit does not count.
 type Recent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Known         uint64                 `protobuf:"varint,1,opt,name=known" json:"known,omitempty"` // The remover knows of the moves up to this version, so those do not count.
-	Depth         uint32                 `protobuf:"varint,2,opt,name=depth" json:"depth,omitempty"` // This is as in Look.
+	Known         uint64                 `protobuf:"varint,1,opt,name=known" json:"known,omitempty"`                          // The remover knows of the moves up to this version, so those do not count.
+	Depth         uint32                 `protobuf:"varint,2,opt,name=depth" json:"depth,omitempty"`                          // This is as in Look.
+	EarlierMs     uint64                 `protobuf:"varint,3,opt,name=earlier_ms,json=earlierMs" json:"earlier_ms,omitempty"` // The delete began so long ago, and the moves count that were recent then or have come since.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2205,6 +2206,13 @@ func (x *Recent) GetKnown() uint64 {
 func (x *Recent) GetDepth() uint32 {
 	if x != nil {
 		return x.Depth
+	}
+	return 0
+}
+
+func (x *Recent) GetEarlierMs() uint64 {
+	if x != nil {
+		return x.EarlierMs
 	}
 	return 0
 }
@@ -2972,10 +2980,12 @@ const file_api_write_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x18\n" +
 	"\aentered\x18\x03 \x03(\x04R\aentered\x12'\n" +
-	"\x06recent\x18\x04 \x01(\v2\x0f.coppice.RecentR\x06recent\"4\n" +
+	"\x06recent\x18\x04 \x01(\v2\x0f.coppice.RecentR\x06recent\"S\n" +
 	"\x06Recent\x12\x14\n" +
 	"\x05known\x18\x01 \x01(\x04R\x05known\x12\x14\n" +
-	"\x05depth\x18\x02 \x01(\rR\x05depth\"\xe5\x01\n" +
+	"\x05depth\x18\x02 \x01(\rR\x05depth\x12\x1d\n" +
+	"\n" +
+	"earlier_ms\x18\x03 \x01(\x04R\tearlierMs\"\xe5\x01\n" +
 	"\x06Update\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12-\n" +
 	"\bmetadata\x18\x02 \x01(\v2\x11.coppice.MetadataR\bmetadata\x12$\n" +

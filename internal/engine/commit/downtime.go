@@ -117,7 +117,7 @@ func (tx transaction) checkSettled(guard *api.Guard) error {
 	if !guard.GetSettled() {
 		return nil
 	}
-	from, err := tx.recentFromS()
+	from, err := tx.recentFromS(0)
 	if err != nil {
 		return err
 	}
@@ -134,15 +134,15 @@ func (tx transaction) checkRecent(remove *api.Remove) error {
 	if err != nil || arrived == 0 {
 		return err
 	}
-	from, err := tx.recentFromS()
+	from, err := tx.recentFromS(recent.GetEarlierMs())
 	if err != nil || arrived < from {
 		return err
 	}
 	return api.Errorf(api.Code_BUSY, remove.GetPath(), "it has just been moved there; read it first, or wait for a minute")
 }
 
-// recentFromS returns the Unix time from which a move counts as a recent arrival.
-func (tx transaction) recentFromS() (int64, error) {
+// recentFromS returns the Unix time from which a move counts as a recent arrival, or did so some milliseconds ago.
+func (tx transaction) recentFromS(agoMs uint64) (int64, error) {
 	last, err := tx.draft.Catalog().LastOutage()
-	return last.RecentFromMs(tx.commit.TimeMs) / 1000, err
+	return last.RecentFromMs(tx.commit.TimeMs-int64(min(agoMs, uint64(tx.commit.TimeMs)))) / 1000, err
 }
