@@ -16,6 +16,7 @@ package sweep
 import (
 	"hash/crc32"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -178,10 +179,13 @@ func (r *Removal) arrival() (level int, into string) {
 }
 
 // queue returns the id of the directory from which the target would be taken as from a queue, if any, and whether a listing
-// of that has shown it. A consumer finds its jobs by listing them all, and does not try again what it has been refused.
+// of that has shown it. A consumer finds its jobs by listing them all, and makes no second pass after a refusal.
 func (r *Removal) queue() (id string, listed bool) {
 	level, into := r.arrival()
 	for _, v := range r.views {
+		if slices.ContainsFunc(r.standing, func(s refusal) bool { return strings.HasPrefix(s.Prefix, v.Prefix) }) {
+			return "", false
+		}
 		if !v.hasNamed(level) || len(v.Prefix) >= len(pathAbove(v.path, level)) {
 			continue
 		}
@@ -190,7 +194,7 @@ func (r *Removal) queue() (id string, listed bool) {
 		}
 		listed = true
 	}
-	if len(r.standing) > 0 || r.ByID && !listed { // Through S3, another endpoint may have the listing.
+	if r.ByID && !listed { // Through S3, another endpoint may have the listing.
 		return "", false
 	}
 	return into, listed
