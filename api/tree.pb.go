@@ -2510,7 +2510,7 @@ var File_api_tree_proto protoreflect.FileDescriptor
 
 const file_api_tree_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/tree.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x10api/copies.proto\x1a\x14api/readleases.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\x1a\x11api/writers.proto\"8\n" +
+	"\x0eapi/tree.proto\x12\acoppice\x1a\x10api/claims.proto\x1a\x10api/copies.proto\x1a\x14api/readleases.proto\x1a\x10api/sweeps.proto\x1a\x0fapi/types.proto\x1a\x0fapi/write.proto\x1a\x11api/writers.proto\"8\n" +
 	"\bRequests\x12,\n" +
 	"\brequests\x18\x01 \x03(\v2\x10.coppice.RequestR\brequests\"-\n" +
 	"\x0fEncodedRequests\x12\x1a\n" +
@@ -2725,7 +2725,7 @@ const file_api_tree_proto_rawDesc = "" +
 	"\x12SignUploadResponse\x12*\n" +
 	"\x04puts\x18\x01 \x03(\v2\x16.coppice.SignedRequestR\x04puts\x12*\n" +
 	"\x04gets\x18\x05 \x03(\v2\x16.coppice.SignedRequestR\x04gets\x12\x1b\n" +
-	"\tneeds_md5\x18\x06 \x01(\bR\bneedsMd52\xda\x03\n" +
+	"\tneeds_md5\x18\x06 \x01(\bR\bneedsMd52\x97\x04\n" +
 	"\x04Tree\x124\n" +
 	"\aSession\x12\x11.coppice.Requests\x1a\x12.coppice.Responses(\x010\x01\x12-\n" +
 	"\x04List\x12\x14.coppice.ListRequest\x1a\r.coppice.Page0\x01\x124\n" +
@@ -2735,7 +2735,8 @@ const file_api_tree_proto_rawDesc = "" +
 	"\tListTrash\x12\x19.coppice.ListTrashRequest\x1a\x12.coppice.TrashItem0\x01\x12E\n" +
 	"\n" +
 	"SignUpload\x12\x1a.coppice.SignUploadRequest\x1a\x1b.coppice.SignUploadResponse\x128\n" +
-	"\bFindSave\x12\x18.coppice.FindSaveRequest\x1a\x12.coppice.FoundSaveB)Z github.com/coppicefs/coppice/api\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
+	"\bFindSave\x12\x18.coppice.FindSaveRequest\x1a\x12.coppice.FoundSave\x12;\n" +
+	"\tFindSweep\x12\x19.coppice.FindSweepRequest\x1a\x13.coppice.FoundSweepB)Z github.com/coppicefs/coppice/api\x92\x03\x04\b\x02 \x03b\beditionsp\xe8\a"
 
 var (
 	file_api_tree_proto_rawDescOnce sync.Once
@@ -2801,7 +2802,9 @@ var file_api_tree_proto_goTypes = []any{
 	(*Origin)(nil),              // 46: coppice.Origin
 	(*Lease)(nil),               // 47: coppice.Lease
 	(*FindSaveRequest)(nil),     // 48: coppice.FindSaveRequest
-	(*FoundSave)(nil),           // 49: coppice.FoundSave
+	(*FindSweepRequest)(nil),    // 49: coppice.FindSweepRequest
+	(*FoundSave)(nil),           // 50: coppice.FoundSave
+	(*FoundSweep)(nil),          // 51: coppice.FoundSweep
 }
 var file_api_tree_proto_depIdxs = []int32{
 	3,  // 0: coppice.Requests.requests:type_name -> coppice.Request
@@ -2866,16 +2869,18 @@ var file_api_tree_proto_depIdxs = []int32{
 	26, // 59: coppice.Tree.ListTrash:input_type -> coppice.ListTrashRequest
 	28, // 60: coppice.Tree.SignUpload:input_type -> coppice.SignUploadRequest
 	48, // 61: coppice.Tree.FindSave:input_type -> coppice.FindSaveRequest
-	4,  // 62: coppice.Tree.Session:output_type -> coppice.Responses
-	17, // 63: coppice.Tree.List:output_type -> coppice.Page
-	19, // 64: coppice.Tree.Diff:output_type -> coppice.Differences
-	22, // 65: coppice.Tree.Watch:output_type -> coppice.Events
-	25, // 66: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
-	27, // 67: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
-	29, // 68: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
-	49, // 69: coppice.Tree.FindSave:output_type -> coppice.FoundSave
-	62, // [62:70] is the sub-list for method output_type
-	54, // [54:62] is the sub-list for method input_type
+	49, // 62: coppice.Tree.FindSweep:input_type -> coppice.FindSweepRequest
+	4,  // 63: coppice.Tree.Session:output_type -> coppice.Responses
+	17, // 64: coppice.Tree.List:output_type -> coppice.Page
+	19, // 65: coppice.Tree.Diff:output_type -> coppice.Differences
+	22, // 66: coppice.Tree.Watch:output_type -> coppice.Events
+	25, // 67: coppice.Tree.ListVersions:output_type -> coppice.NamedVersion
+	27, // 68: coppice.Tree.ListTrash:output_type -> coppice.TrashItem
+	29, // 69: coppice.Tree.SignUpload:output_type -> coppice.SignUploadResponse
+	50, // 70: coppice.Tree.FindSave:output_type -> coppice.FoundSave
+	51, // 71: coppice.Tree.FindSweep:output_type -> coppice.FoundSweep
+	63, // [63:72] is the sub-list for method output_type
+	54, // [54:63] is the sub-list for method input_type
 	54, // [54:54] is the sub-list for extension type_name
 	54, // [54:54] is the sub-list for extension extendee
 	0,  // [0:54] is the sub-list for field type_name
@@ -2889,6 +2894,7 @@ func file_api_tree_proto_init() {
 	file_api_claims_proto_init()
 	file_api_copies_proto_init()
 	file_api_readleases_proto_init()
+	file_api_sweeps_proto_init()
 	file_api_types_proto_init()
 	file_api_write_proto_init()
 	file_api_writers_proto_init()

@@ -170,6 +170,8 @@ func catalogRow(op *api.Op) Step {
 		return Step{Name: "claim lease", Anywhere: Read | Write}
 	case *api.Op_EndClaimLease, *api.Op_NoteSilence:
 		return Step{Name: "claim lease"}
+	case *api.Op_NoteSweep: // It concerns only the token's own deletes, and the copies with which a move begins.
+		return Step{Name: "note sweep", Anywhere: Write | Delete}
 	case *api.Op_Lock:
 		rights := when(api.AnyExclusive(kind.Lock.GetRanges()), Write, Read)
 		return Step{Name: "lock", At: place(&kind.Lock.Path, Reads, rights, 0), Traits: LateRights}

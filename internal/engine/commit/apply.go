@@ -212,6 +212,8 @@ func (tx transaction) do(index int, op *api.Op) error {
 		return tx.renewLease(o.RenewLease)
 	case *api.Op_DropLease:
 		return tx.dropLease(o.DropLease.GetLease())
+	case *api.Op_NoteSweep:
+		return tx.noteSweep(o.NoteSweep)
 	case *api.Op_EmptyTrash:
 		_, err := tx.takeTrash(op, o.EmptyTrash.GetId())
 		return err

@@ -56,6 +56,8 @@ func checkOp(op *api.Op) error {
 		return checkSeconds(o.RenewLease.GetSeconds())
 	case *api.Op_DropLease:
 		return nil
+	case *api.Op_NoteSweep:
+		return o.NoteSweep.Check()
 	case *api.Op_RestoreTrash:
 		return checkRestore(o.RestoreTrash)
 	case *api.Op_EmptyTrash:

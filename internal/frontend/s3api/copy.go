@@ -49,6 +49,11 @@ func (c *call) copyObject(ctx context.Context, in *s3response.CopyObjectInput) (
 				return err
 			}
 		}
+		if from.place != to && from.version == "" {
+			if note := c.deletes.NoteOfCopy(c.targetAt(from.sight), from.seen); note != nil {
+				tx.Add(note.Op())
+			}
+		}
 		m = l.seal(from.length)
 		return c.clone(from, s.knowing(from.noteModels()), tx, when, m, stored.edits)
 	})
@@ -84,7 +89,7 @@ func (c *call) source(ctx context.Context, header string, when protocol.PreCondi
 		err = s3err.GetAPIError(s3err.ErrPreconditionFailed)
 	}
 	if err == nil {
-		c.noteRead(s)
+		c.noteRead(ctx, s)
 	}
 	return excerpt{sight: s, object: o, length: o.size()}, err
 }

@@ -44,7 +44,7 @@ func (c *call) getObject(ctx context.Context, in *s3.GetObjectInput) (*s3.GetObj
 	if err != nil {
 		return nil, err
 	}
-	c.noteRead(e.sight)
+	c.noteRead(ctx, e.sight)
 	out := &s3.GetObjectOutput{
 		Body: body, ContentLength: h.ContentLength, ContentRange: h.ContentRange, AcceptRanges: h.AcceptRanges, PartsCount: h.PartsCount,
 		ETag: h.ETag, LastModified: h.LastModified, VersionId: h.VersionId, Metadata: h.Metadata, TagCount: h.TagCount,

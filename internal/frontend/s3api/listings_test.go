@@ -19,7 +19,9 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 	t.Cleanup(reserved.Release)
 	config := Config{Listen: must(reserved.Any()), Keys: OneKey{"id", "secret", r.tree}, ListingsDir: t.TempDir()}
 	url, stop := serveUntilStopped(t, config)
-	r.Client = dial(url, "id", "secret")
+	second, _ := serveUntilStopped(t, Config{Listen: "127.0.0.1:0", Keys: config.Keys})
+	third, _ := serveUntilStopped(t, Config{Listen: "127.0.0.1:0", Keys: config.Keys})
+	endpoints := map[string]string{"1": url, "2": second, "3": third}
 	for name, story := range map[string]string{
 		"a swapped run":                   "list run/; " + swap + "; refused run/a/1; refused run/a/1; restart; refused run/a/1; read run/a/1; delete run/a/1",
 		"a batch":                         "list run/; " + swap + "; batch run/a/1",
@@ -64,10 +66,20 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 		"a queue across endpoints":        "move rerun/z/1 run/z/2; list run/; delete run/z/2; move result run/z/1; list run/; reboot; delete run/z/1",
 		"a read across endpoints":         "list run/; move result run/z/1; refused run/z/1; read run/z/1; reboot; list rerun/; reboot; delete run/z/1",
 		"a name across endpoints":         "list run/; delete run/a/1; put run/a/tmp; move run/a/tmp run/a/1; reboot; delete run/a/1",
+		"the first delete at a second":    "list run/a/; delete run/a/1; move result run/z/2; via 2; list run/z/; refused run/z/2; delete run/z/1",
+		"a swap before a second":          "list run/a/; delete run/a/1; " + swap + "; via 2; list run/z/; refused run/z/1",
+		"a retry at a second":             "list run/; move result run/z/1; refused run/z/1; via 2; list run/; refused run/z/1",
+		"a rename, retried at a second":   "put run/z/tmp; list run/; move run/z/tmp run/z/1; refused run/z/1; via 2; list run/; refused run/z/1",
+		"a read at a second":              "list run/; delete run/a/1; move result run/z/2; via 2; read run/z/2; via 3; delete run/z/2",
+		"a refusal read at a second":      "list run/; move result run/z/1; refused run/z/1; via 2; read run/z/1; via 1; delete run/z/1",
+		"a queue at a second":             "move rerun/a/1 run/a/2; list run/; delete run/a/2; move result run/a/3; via 2; list run/; delete run/a/3",
+		"a later page at a second":        "move rerun/z/1 run/z/1; page run/z/; delete run/z/1; move result run/z/2; via 2; page run/z/ run/z/1; refused run/z/2",
+		"copies at a second":              "list run/; via 2; copy run/a/1 aside/1; move result run/a/2; via 3; list run/; refused run/a/2",
+		"a move before a second":          "move result run/z/2; list run/a/; delete run/a/1; via 2; list run/z/; delete run/z/2",
 		"a look long before":              "dir run/; move result run/z/2; dir run/z/; delete run/z/2",
 	} {
 		program := func(o *s3.Options) { o.AppID = name } // Each story is of a program of its own.
-		r.Client = s3.New(r.Options(), program)
+		r.Client = s3.New(dial(url, "id", "secret").Options(), program)
 		top, tx := name+"/", r.tree.Begin()
 		for _, key := range strings.Fields("run/a/1 run/z/1 rerun/a/1 rerun/z/1 result") {
 			tx.Put("/runs/"+top+key, nil, client.PutOptions{Parents: true})
@@ -80,6 +92,10 @@ func TestADeleteTakesNoArrivalThatItDoesNotKnowOf(t *testing.T) {
 			switch words[0] {
 			case "restart": // A new process has new connections.
 				r.Client = s3.New(dial(url, "id", "secret").Options(), program)
+			case "via":
+				r.Client = s3.New(dial(endpoints[words[1]], "id", "secret").Options(), program)
+			case "copy":
+				must(r.CopyObject(r.ctx(), &s3.CopyObjectInput{Bucket: bucket, Key: new(top + words[2]), CopySource: new(*bucket + "/" + key)}))
 			case "reboot":
 				stop()
 				_, stop = serveUntilStopped(t, config)

@@ -94,10 +94,11 @@ type part struct {
 	beyond bool // The target is in a directory that the job has made since the sweep began.
 }
 
-// findParts runs under the memory's mutex. The caller has had the target in mind since a version, unless that is 0.
+// findParts runs under the memory's mutex, and puts the thread's own first. A listing has shown the target in a version, unless that is 0.
 func (r *Removal) findParts(own *remover, listedIn uint64) {
 	m := r.memory
-	r.addPart(sweepKey{Caller: r.Caller}, len(r.Steps), listedIn, true)
+	all := r.addPart(sweepKey{Caller: r.Caller}, len(r.Steps), listedIn, true)
+	all.sweep = all.join(r.sharedSweep())
 	var made []int
 	for level := 1; level < len(r.Steps); level++ {
 		if m.hasMade(r.Job, own, r.Steps[level]) {
