@@ -70,7 +70,7 @@ func (r *Removal) Note() *api.NoteSweep {
 	next := r.parts[0].join(sweep{Since: r.lastSeen(), Queue: queue})
 	since := r.parts[0].Since
 	for _, v := range r.views {
-		if copied := m.ifLasting(v.Copied); copied.Since != 0 {
+		if copied := m.copyBefore(v.key, &v.listing); copied.Since != 0 {
 			since, next.Queue = earliest(since, copied.Since), ""
 		}
 	}

@@ -163,7 +163,7 @@ func (r *Removal) addPart(key sweepKey, levels int, listedIn uint64, mayBegin bo
 // begunBy returns the sweep of v's directory that a walk or a copy has begun, if any.
 func (r *Removal) begunBy(v view) sweep {
 	m := r.memory
-	since := m.ifLasting(v.Copied).Since
+	since := m.copyBefore(v.key, &v.listing).Since
 	if r.isWalking(v) {
 		since = earliest(since, v.Version)
 	}
