@@ -155,3 +155,17 @@ func (r *Removal) lastSeen() uint64 {
 	}
 	return version
 }
+
+// lastReadOfDirectory returns the last version in which the job has listed the target, or 0. That is the only way to read
+// an empty directory. The remover's own last listing does not count, since every delete makes that.
+func (r *Removal) lastReadOfDirectory() uint64 {
+	m, keys := r.memory, r.keys(Scope{Prefix: r.Path + "/"})
+	l := m.listings.get(keys[1], m.Now)
+	switch {
+	case !r.IsDir || l == nil || l.Dir != r.Steps[0].ID:
+		return 0
+	case m.listings.get(keys[0], m.Now) == nil:
+		return l.Version
+	}
+	return l.Before
+}
