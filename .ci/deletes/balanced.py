@@ -19,7 +19,7 @@ SIDE_BY_SIDE = 4
 
 AWS = f"aws --endpoint-url {URL} s3"
 RCLONE = f"rclone --config /dev/null --s3-provider Other --s3-env-auth --s3-endpoint {URL} --checkers 1 --transfers 1"
-S3FS = f"s3fs lab $LOCAL -o url={URL},use_path_request_style,compat_dir,listobjectsv2 && trap 'umount -l $LOCAL' EXIT"
+S3FS = f"s3fs lab $LOCAL -o url={URL},use_path_request_style,compat_dir,listobjectsv2,ensure_diskfree=1 && trap 'umount -l $LOCAL' EXIT"
 # Each deletes the prefix $RUN, whose subdirectories are a, m and z. $LOCAL is an empty directory.
 DELETES = {
     "aws s3 rm": f"{AWS} rm --recursive s3://lab/$RUN/",
