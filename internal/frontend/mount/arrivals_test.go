@@ -15,6 +15,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -166,13 +167,14 @@ func TestProgramsRemoveTheArrivalsThatTheyMeanTo(t *testing.T) {
 		"a copy's last stat":             "copy run; move result run/z/old; stat run/z/old; hold run; list run/z; busy run/z/old",
 		"the stat of a late name": "list run/z/3/4/5/6/7/8/9/10/11; move result " + deep + "/new; copy " + deep + "; move rerun/z/old " + deep +
 			"/new; stat " + deep + "/new; hold run/z/3/4/5/6/7/8/9/10/11; list " + deep + "; busy " + deep + "/new",
-		"a save after a copy":         "copy run; move run/z/old run/z/saved; clear run",
-		"a look at a part":            "list run/a; read run/a/first; move result run/a/new; clear run/a",
-		"a queue that was read":       "move rerun/z/old run/a/job; copy run/a; remove run/a/job; move result run/a/new; list run/a; remove run/a/new",
-		"a copy by another thread":    "list run/a; aside run/a/first; aside run/a/second; move result run/a/new; list run/a; busy run/a/new",
-		"a copy that passes one over": "write run/a/third; list run/a; read run/a/first; read run/a/second; move result run/a/new; list run/a; busy run/a/new",
-		"a task that it has made":     "clear run/a; mkdir run/task; move result run/task/new; clear run/task",
-		"a queue beside a refusal":    "list run/z; move result run/z/old; busy run/z/old; move rerun run/a/job; clear run/a",
+		"a save after a copy":           "copy run; move run/z/old run/z/saved; clear run",
+		"a look at a part":              "list run/a; read run/a/first; move result run/a/new; clear run/a",
+		"a queue that was read":         "move rerun/z/old run/a/job; copy run/a; remove run/a/job; move result run/a/new; list run/a; remove run/a/new",
+		"a copy by another thread":      "list run/a; aside run/a/first; aside run/a/second; move result run/a/new; list run/a; busy run/a/new",
+		"a copy that passes one over":   "write run/a/third; list run/a; read run/a/first; read run/a/second; move result run/a/new; list run/a; busy run/a/new",
+		"an output that it has touched": "remove run/a/first; move result run/z/new; touch run/z/new; remove run/z/new",
+		"a task that it has made":       "clear run/a; mkdir run/task; move result run/task/new; clear run/task",
+		"a queue beside a refusal":      "list run/z; move result run/z/old; busy run/z/old; move rerun run/a/job; clear run/a",
 	} {
 		var told sync.WaitGroup
 		told.Go(func() {
@@ -208,6 +210,8 @@ func (r *rig) tell(m mounted, name, story string) {
 			var reader sync.WaitGroup
 			reader.Go(func() { _, err = os.ReadFile(path) }) // This goroutine has its thread to itself.
 			reader.Wait()
+		case "touch":
+			err = os.Chtimes(path, time.Now(), time.Now())
 		case "mkdir":
 			err = os.Mkdir(path, 0o700)
 		case "copy":

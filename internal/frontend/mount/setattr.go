@@ -96,6 +96,9 @@ func (f *fileCalls) SetAttr(signal <-chan struct{}, in *fuse.SetAttrIn, out *fus
 	c := f.changingThrough(signal, in.Caller, f.table.handle(number))
 	n := f.table.node(in.NodeId)
 	err := noRoom(f.setAttr(conn.WaitingForRoom(c, roomWait), n, in))
+	if err == nil && in.Valid&(fuse.FATTR_MTIME|fuse.FATTR_SIZE) == fuse.FATTR_MTIME {
+		f.names.noteTouched(in.Caller, n)
+	}
 	out.SetTimeout(f.describe(n, &out.Attr))
 	return c.end(err)
 }

@@ -11,7 +11,8 @@ package sweep
 // a minute, once it is done with what it had listed. Nothing else ends it: no listing, no rename, and no lack of room.
 //
 // It does not reach into a directory that its own job has made since, which no mere delete does.
-// And it may take the next arrival in a queue, which is a directory into which all that it has taken had been moved.
+// It may take the next arrival in a queue, which is a directory into which all that it has taken had been moved.
+// And a new command that goes over its job's work again, as a repeated rsync does, is a new delete.
 
 import (
 	"hash/crc32"
@@ -115,14 +116,11 @@ func (r *Removal) findParts(own *remover, listedIn uint64) {
 		}
 	}
 	for _, v := range r.views {
-		dir, levels := v.Dir, int(v.depth)
-		if !r.ByID {
-			dir = pathAbove(r.Path, v.level+1)
-		}
+		levels := int(v.depth)
 		if levels == 0 { // The listing is of whichever directory was at the path.
 			levels = len(r.Steps)
 		}
-		p := r.addPart(sweepKey{Caller{v.key.Job, anyThread}, dir}, levels, ifAbove(v.level, listedIn), true)
+		p := r.addPart(sweepKey{Caller{v.key.Job, anyThread}, r.dirOf(v)}, levels, ifAbove(v.level, listedIn), true)
 		p.sweep = p.join(r.begunBy(v))
 	}
 	for i := range r.parts {
@@ -206,6 +204,9 @@ func (r *Removal) guardSweep(p part) error {
 	if p.Since == 0 || p.beyond {
 		return nil
 	}
+	if lastMove(r.Steps) > p.Since {
+		p.Since = max(p.Since, r.begunAnew(p))
+	}
 	if queue, listed := r.queue(); listed && queue != "" && queue == p.Queue {
 		level, _ := r.arrival()
 		p.levels = min(p.levels, level)
@@ -226,6 +227,40 @@ func (r *Removal) guardSweep(p part) error {
 		}
 	}
 	return nil
+}
+
+// begunAnew returns the version in which the remover's process has begun its job's sweep anew, or 0. For that it must
+// itself have listed the sweep's directory before it removed anything, and be where the sweep has been at work before.
+func (r *Removal) begunAnew(p part) uint64 {
+	level, _ := r.arrival()
+	again := func(v view) bool {
+		return v.key.Caller == p.key.Caller && v.hasNamed(level) && v.Again > p.Since && !v.Batched
+	}
+	if p.key.Job != r.Job || p.key.Thread != anyThread || !slices.ContainsFunc(r.views, again) {
+		return 0
+	}
+	for _, v := range r.views {
+		if v.key.Caller == p.key.Caller && r.dirOf(v) == p.key.Dir && v.Begun <= r.first && r.isOwnThread(v.By) {
+			return v.Version
+		}
+	}
+	return 0
+}
+
+// isOwnThread reports whether a thread is of the remover's process.
+func (r *Removal) isOwnThread(thread int64) bool {
+	for process := range r.memory.lineage(Caller{r.Job, thread}) {
+		return process == r.line[0]
+	}
+	return false
+}
+
+// dirOf returns what stands for v's directory in the key of a sweep.
+func (r *Removal) dirOf(v view) string {
+	if r.ByID {
+		return v.Dir
+	}
+	return pathAbove(r.Path, v.level+1)
 }
 
 // goOn notes in each of its sweeps that a removal has been made in a version. It runs under the memory's mutex.
