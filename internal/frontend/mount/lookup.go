@@ -3,6 +3,7 @@
 package mount
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"syscall"
@@ -114,8 +115,9 @@ func (n *node) knowsDirectory(s sight) bool {
 	if n.kind != syscall.S_IFDIR || string(n.id) != string(s.GetId()) {
 		return false
 	}
-	// A token that only passes through a directory is told of its mode, but not of its changes.
-	return s.GetChanged() <= n.at.GetChanged() && s.GetMode() == n.at.GetMode()
+	// A token that only passes through a directory is told of its mode and owners, but not of its changes.
+	same := func(attr string) bool { return bytes.Equal(s.GetAttrs()[attr], n.at.GetAttrs()[attr]) }
+	return s.GetChanged() <= n.at.GetChanged() && s.GetMode() == n.at.GetMode() && same(api.UIDAttr) && same(api.GIDAttr)
 }
 
 // letKernelKeep gives an answer to the walker its timeouts, if the lease allows. It returns the time after which they

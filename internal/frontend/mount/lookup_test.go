@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/coppicefs/coppice/api"
 	"github.com/coppicefs/coppice/client"
 	"github.com/coppicefs/coppice/client/admin"
 	"github.com/coppicefs/coppice/internal/lab/known"
@@ -644,4 +645,15 @@ func TestAnInputThatIsOpenedAgainAfterARewriteIsRefused(t *testing.T) {
 	_, err = os.ReadFile(fmt.Sprint("/dev/fd/", input.Fd()))
 	r.fails(err, syscall.ESTALE)
 	r.reads(input, "first")
+}
+
+func TestADirectoryAboveATokensPathIsNotKnownOnceItHasAnotherOwner(t *testing.T) {
+	seen := func(uid, gid string) sight {
+		owners := map[string][]byte{api.UIDAttr: []byte(uid), api.GIDAttr: []byte(gid)}
+		return sight{Entry: &api.Entry{Kind: api.Kind_DIRECTORY, Id: []byte("id"), Attrs: owners}}
+	}
+	n := &node{id: "id", kind: syscall.S_IFDIR, nodeState: nodeState{at: seen("1", "2")}}
+	if !n.knowsDirectory(seen("1", "2")) || n.knowsDirectory(seen("3", "2")) || n.knowsDirectory(seen("1", "3")) {
+		t.Error("it does not go by the owner and the group")
+	}
 }
