@@ -13,3 +13,5 @@ A finish waits for its mount's saves, so no save of a mount is set aside. The mo
 **Cost.** A truncation to 0 on a mount makes one more lookup.
 
 **Tests.** `mount.TestAQuestionAboutWritersDoesNotWaitForTheReleaseOfALock`, `leases.TestAQuestionAboutWritersIsNotJoinedToOneAboutLocks` and `leases.TestOnlyAWritersEmptyingHasTheOtherWritersAsked`.
+
+**Under load.** 72 jobs on four mounts took locks in six ways for 150 s, beside rewrites, links, and 345 clones and names, on five busy cores. No lock that had a waiter went over 0.9 s without a grant, and 3,691 increments under locks all counted.

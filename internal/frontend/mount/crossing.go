@@ -58,7 +58,8 @@ func (f *fileCalls) changeAfterCrossing(ctx context.Context, h *handle, r role, 
 		}
 		now := sightOf(answer) // It is empty if the file has been removed.
 		c = crossing{Stage: extending, Foreign: max(uint64(h.file.bytes.Size()), now.GetSize())}
-		if !r.Lost && (c.Foreign == 0 || (offset == 0 && length >= c.Foreign)) {
+		coversAll := c.Foreign == 0 || (offset == 0 && length >= c.Foreign)
+		if coversAll && !r.Lost && now.Entry != nil {
 			return f.empty(ctx, h, false)
 		}
 		c.Rivaled = f.writtenElsewhere(now) || (r.Lost && offset > 0)

@@ -198,6 +198,8 @@ func TestStoriesThatHaveBrokenAPromise(t *testing.T) {
 		"a locker whose restored file another has changed":      "a1 open lock; c rm restore; b1 open at0 close; a1 at2 close",
 		"a shared file that is emptied in the trash":            "c put; a1 open at0 sync; b1 open at1 sync; c rm; a1 empty close; b1 close; c restore",
 		"emptied just after another's close":                    "a1 open; b1 open at1 sync; a1 exit; b1 empty at2 close",
+		"an emptier's lock in a removed file":                   "a1 trunc; b1 trunc; a1 lock; b1 close; c rmdir; a1 write",
+		"a reader's lock of a removed file that was closed": "a1 open; a2 read; a1 at1; c rmdir; a1 exit; a2 lock",
 		"an appender beside a later opener":                     "a1 log; b truncate; a2 open; a1 write sync; a2 at1",
 		"a restored file beside a later opener":                 "a1 trunc write sync; c rm restore; a2 open; a1 write sync; a2 at2",
 		"a displaced file is no scratch file":                   "a1 open; b1 trunc write close; a rm; a1 at0",

@@ -182,35 +182,35 @@ func (p *player) mayEmpty(d *descriptor, change func() error) error {
 	}
 	former := born()
 	err := change()
-	if born() != former || !before.exists {
+	if born() != former {
 		d.output = p.newOutput(d.opening, true)
-		c := p.note(d.output, truncated, 0, 0)
-		if before.exists {
-			c.confirmed = p.now()
-		}
+		p.note(d.output, truncated, 0, 0).confirmed = p.now()
 	}
 	return err
 }
 
-func (p *player) truncate(d *descriptor, verb string) error {
+func (p *player) truncate(d *descriptor, verb string) (err error) {
 	size := 1
 	if verb == "empty" {
 		size = 0
-		d.position = 0
-		d.output = p.newOutput(d.opening, true)
 	}
-	var err error
 	switch {
 	case d.writer != nil:
-		p.note(d.output, truncated, size, 0)
-		return d.writer.Truncate(int64(size))
+		err = d.writer.Truncate(int64(size))
 	case size == 0:
 		err = d.kernel.truncate(d.file, size)
 	default:
 		err = p.mayEmpty(d, func() error { return d.kernel.truncate(d.file, size) })
 	}
+	if errors.Is(err, syscall.EHOSTDOWN) { // It has not happened, and never will.
+		return err
+	}
+	if size == 0 {
+		d.position = 0
+		d.output = p.newOutput(d.opening, true)
+	}
 	c := p.note(d.output, truncated, size, 0)
-	if err == nil && !p.removedDuring(d.opening) {
+	if err == nil && d.writer == nil && !p.removedDuring(d.opening) {
 		c.confirmed = p.now()
 	}
 	return err

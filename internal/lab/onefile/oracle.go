@@ -131,7 +131,7 @@ func (r *record) part() string {
 			if s.at < o.closed {
 				return fmt.Sprintf("%v, which %s has not closed", s.file, o.Actor)
 			}
-			if r.toldBySync(o.opening) && o.emptying != nil && r.hadOnlyOutput(o) {
+			if r.toldBySync(o) && o.emptying != nil && r.hadOnlyOutput(o) {
 				return fmt.Sprintf("%v, though %s may have given up", s.file, o.Actor)
 			}
 			if all := r.lasting(o); !s.hasAll(all) {
@@ -216,7 +216,7 @@ func (r *record) neverWhole() string {
 		shared := len(met) > 1 || slices.ContainsFunc(met, func(other *output) bool {
 			return other.began != other.opened || o.began != o.opened || !other.rewrite || !(o.displaces(other) || other.displaces(o))
 		})
-		if !o.rewrite || len(o.bytes) == 0 || shared || r.mayHaveSuspectHoles(o) || o.failed != never || r.lastMishap() != 0 || r.toldBySync(o.opening) {
+		if !o.rewrite || len(o.bytes) == 0 || shared || r.mayHaveSuspectHoles(o) || o.failed != never || r.lastMishap() != 0 || r.toldBySync(o) {
 			continue
 		}
 		all := r.lasting(o)

@@ -164,7 +164,8 @@ func (r *record) metWriter() bool { return slices.ContainsFunc(r.outputs, r.mayD
 
 // mayHaveSuspectHoles reports whether an output may have displaced a live writer, and may lack that one's part.
 func (r *record) mayHaveSuspectHoles(o *output) bool {
-	return r.mayDisplaceWriter(o) && slices.ContainsFunc(r.ends(), func(f file) bool {
+	inherits := r.metWriter() && r.treeAt(o.began-1).bytes == "" // An empty file passes its marks on.
+	return (r.mayDisplaceWriter(o) || inherits) && slices.ContainsFunc(r.ends(), func(f file) bool {
 		return f.hasAll(r.lasting(o)) && (f.hasHole() || r.endsBeforeARank(f))
 	})
 }
@@ -175,8 +176,13 @@ func (r *record) endsBeforeARank(f file) bool {
 		if b.kind != wrote || !b.by.onMount() || b.offset < len(f.bytes) || f.bytes == "" {
 			return false
 		}
+		stands := func(own *change) bool {
+			return own.made < b.made && !slices.ContainsFunc(r.changes, func(c *change) bool {
+				return c.tag == 0 && c.offset <= own.offset && c.by.machine() == b.by.machine() && own.made < c.made && c.made < b.made
+			})
+		}
 		for offset := range b.offset {
-			if !slices.ContainsFunc(b.by.bytes, func(own *change) bool { return own.offset == offset && own.made < b.made }) {
+			if !slices.ContainsFunc(b.by.bytes, func(own *change) bool { return own.offset == offset && stands(own) }) {
 				return true
 			}
 		}
@@ -188,7 +194,7 @@ func (r *record) endsBeforeARank(f file) bool {
 func (r *record) mayBePart(f file) bool {
 	lacksRank := r.metWriter() && (f.hasHole() || r.endsBeforeARank(f))
 	return lacksRank || slices.ContainsFunc(r.outputs, func(o *output) bool {
-		return o.onMount() && (r.crosses(o) || r.toldBySync(o.opening)) && slices.ContainsFunc(o.bytes, func(b *change) bool {
+		return o.onMount() && (r.crosses(o) || r.toldBySync(o)) && slices.ContainsFunc(o.bytes, func(b *change) bool {
 			return f.has(b) || r.happened(func(c outcome) bool { return c.at > b.made && c.tree.has(b) })
 		})
 	})
@@ -201,9 +207,11 @@ func (r *record) crosses(o *output) bool {
 	return lock.Verb == "lock" && emptied && r.emptiedElsewhere(lock)
 }
 
-// toldBySync reports whether a sync has said that an opening's output went to the trash.
-func (r *record) toldBySync(o *opening) bool {
-	return r.happened(func(c outcome) bool { return c.Verb == "sync" && c.through == o && wentToTrash(c.Call, c.err) })
+// toldBySync reports whether a sync has said that an output went to the trash.
+func (r *record) toldBySync(o *output) bool {
+	return r.happened(func(c outcome) bool {
+		return c.Verb == "sync" && c.through == o.opening && c.at > o.began && wentToTrash(c.Call, c.err)
+	})
 }
 
 // hadOnlyOutput reports whether a descriptor's mount has neither emptied the file again, nor locked it.
