@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coppicefs/coppice/internal/base/retry"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/register/registertest"
 )
@@ -30,6 +31,106 @@ func TestProcessesThatCrashRejoinWhileAnotherMemberIsGone(t *testing.T) {
 			}
 		})
 	}
+}
+
+// restCleanly stops a process on purpose, on a machine that stays up.
+func (s *scenario) restCleanly(address string) {
+	_ = s.Node(address).Retire(s.t.Context()) // It may have nobody to leave its record with.
+	s.Kill(address)
+}
+
+// In each story c ends up gone or useless, and a and b have their disks and their memos.
+func TestTwoMembersWithTheirMemosServe(t *testing.T) {
+	for name, story := range map[string]func(s *scenario){
+		"both are stopped cleanly": func(s *scenario) {
+			s.Crash("c")
+			s.restCleanly("a")
+			s.restCleanly("b")
+		},
+		"c dies while b is stopped cleanly": func(s *scenario) {
+			s.Separate("b", "a") // If b chose a holder, it would be c.
+			time.AfterFunc(10*time.Millisecond, s.Heal)
+			s.restCleanly("b")
+			s.write("a")
+			s.Crash("c")
+		},
+		"c has promised what its disk did not take": func(s *scenario) {
+			s.Kill("c")
+			s.Disk("c").SetFull(true)
+			s.Boot("c")
+			s.wantServing("a", "b")
+			s.Kill("b")
+		},
+		"the others have regrouped while b was down": func(s *scenario) {
+			s.Kill("b")
+			for _, address := range []string{"a", "c"} {
+				s.respawn(address)
+				s.wantServing("a", "c")
+			}
+			s.Crash("c")
+		},
+		"b crashes between a promise and its group": func(s *scenario) {
+			struck := make(chan struct{})
+			strike := sync.OnceFunc(func() {
+				s.Kill("b", "c")
+				close(struck)
+			})
+			s.Intercept(func(c registertest.Call) {
+				if path.Base(c.Method) == "Install" {
+					strike()
+				}
+			})
+			s.restartOn("c", nil)
+			<-struck
+		},
+		"a member has been replaced while b was down": func(s *scenario) {
+			s.Boot("d")
+			check(s.t, s.Node("a").Add(s.t.Context(), "d"))
+			s.wantWhole("a", "b", "c", "d")
+			s.Kill("b")
+			check(s.t, s.Node("a").Remove(s.t.Context(), "d", false))
+			s.wantServing("a", "c")
+			s.Crash("c", "d")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, 3, func(s *scenario) {
+				s.write("a")
+				story(s)
+				s.Boot("a")
+				s.Boot("b")
+				s.pass(5 * time.Second)
+				s.wantServing("a", "b")
+			})
+		})
+	}
+}
+
+// b goes on elsewhere by its final record, and writes with c. Its only holder, a, hears nothing more, and restarts.
+func TestAHolderRemembersThatItHasGivenARecordOut(t *testing.T) {
+	play(t, 3, func(s *scenario) {
+		s.Kill("c")
+		s.restCleanly("b")
+		disk, memo := s.Disk("b").Image(), s.Disk("b").Memo()
+		s.Disk("b").SetMemo(nil)
+		s.Intercept(func(c registertest.Call) {
+			if c.From == "a" || c.To == "a" && path.Base(c.Method) != "Reclaim" {
+				retry.Sleep(s.t.Context(), time.Hour)
+			}
+		})
+		s.Boot("b")
+		s.Boot("c")
+		s.pass(10 * time.Second)
+		s.wantServing("b", "c")
+
+		s.Kill("a", "b", "c")
+		s.Intercept(nil)
+		s.Disk("b").Restore(disk)
+		s.Disk("b").SetMemo(memo)
+		s.Boot("a")
+		s.Boot("b")
+		s.wantWaiting("waiting for c", "a", "b")
+	})
 }
 
 func TestACrashDuringASaveLeavesAMemoThatMatches(t *testing.T) {
@@ -60,6 +161,13 @@ func TestNoMemoLetsAnOldDiskVote(t *testing.T) {
 		"it has run elsewhere": func(s *scenario) (image, []byte) {
 			defer s.wantWhole("a", "b", "c")
 			return leave(s)
+		},
+		"it has run elsewhere, and c has lost its disk since": func(s *scenario) (image, []byte) {
+			disk, memo := leave(s)
+			s.wantWhole("a", "b", "c")
+			s.restartOn("c", nil)
+			s.wantWhole("a", "b", "c")
+			return disk, memo
 		},
 		"it has reclaimed its final record elsewhere": func(s *scenario) (image, []byte) {
 			s.Separate("c", "a", "b")

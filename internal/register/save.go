@@ -93,7 +93,7 @@ func decodeRecord(data []byte) (*pb.Record, error) {
 
 // save replaces the record in memory, and returns the revision to wait for.
 func (n *Node) save(identity string, promised uint64, tip *pb.Tip) uint64 {
-	n.record = &pb.Record{Identity: identity, Promised: promised, Tip: tip}
+	n.record = &pb.Record{Identity: identity, Promised: promised, Tip: tip, Admissions: n.record.GetAdmissions()}
 	n.saving.revision++
 	select {
 	case n.dirty <- struct{}{}:
