@@ -32,14 +32,16 @@
 // One node, the mover, may also go on elsewhere, as on another machine or in a container, and come back to the disk and the
 // memo that it left. A ballot says whether it may admit a new incarnation of the mover, and those who promise note that.
 // The memo of any other node is true, so the model believes it without asking.
+// SHORT narrows the search: only the first ballot admits, and only the mover restarts or has an old disk.
 //
 // check: pass -DMEMO -DN=3 -DBALLOTS=2
 // check: pass -DMEMO -DRETIRE -DN=3 -DBALLOTS=1
+// check: pass -DMEMO -DRETIRE -DN=3 -DBALLOTS=2 -DSHORT
 //
 // What safety forbids, although the disks may well be current (journal/one-rule-for-a-memo.md tells the stories):
 // check: fail -DMEMO -DSURVIVOR_VOUCHES          after a power cut, a disk is trusted if its log is that of a trusted node
-// check: fail -DMEMO -DRETIRE -DRECLAIM_FROM_ONE a final record needs only the first of its holders, though a memo needs any one
-// check: fail -DMEMO -DRETIRE -DVOID_ANYWHERE    a memo counts beside a final record although none of its holders answers
+// check: fail -DMEMO -DRETIRE -DSHORT -DRECLAIM_FROM_ONE a final record needs only the first of its holders, though a memo needs any one
+// check: fail -DMEMO -DRETIRE -DSHORT -DVOID_ANYWHERE    a memo counts beside a final record although none of its holders answers
 //
 // Broken variants:
 // check: fail -DMEMO -DBOOT_ID                   any disk is trusted until its machine restarts
@@ -47,9 +49,8 @@
 // check: fail -DMEMO -DMEMO_BY_PROMISE           they are asked for admissions beyond the node's last promise, and not its last group
 // check: fail -DMEMO -DMEMO_FROM_ANYONE          an incarnation that is not trusted keeps a memo
 // check: fail -DMEMO -DADMIT_UNNAMED             a ballot counts a new incarnation that it has not named
-// check: fail -DMEMO -DNO_MERGE -DBALLOTS=3      a node that has lost its disk does not learn of the admissions when it rejoins
-// check: fail -DMEMO -DRETIRE -DMEMO_OF_RETIRED  a memo counts beside a final record that has not been voided
-// check: fail -DMEMO -DRETIRE -DRELEASE_UNNOTED  a holder does not note on its disk that it has given the record out
+// check: fail -DMEMO -DRETIRE -DSHORT -DMEMO_OF_RETIRED  a memo counts beside a final record that has not been voided
+// check: fail -DMEMO -DRETIRE -DSHORT -DRELEASE_UNNOTED  a holder does not note on its disk that it has given the record out
 // check: fail -DMEMO -DVOUCH_ELSEWHERE           the assumption is needed: nobody vouches for a member that has left a memo behind
 // check: fail -DCARRY -DINSTALL_BARE             an installed tip is saved first, and its parcels follow
 // check: fail -DCARRY -DRETIRE -DRECLAIM_BARE    a final record has no parcels
@@ -65,6 +66,8 @@
 // check: fail -DFORGET_PROMISE -DN=4 -DBALLOTS=3 a promise is not written to disk
 // check: fail -DTWO_BAD_DISKS                    the assumption is needed: two may not go bad together
 // check: fail -DWITNESS                          the model is not idle: a write, a bad disk that rejoins, a write
+//
+// This one fails too, but only after 3 GiB: -DMEMO -DNO_MERGE -DBALLOTS=3, where a node that rejoins does not learn of the admissions.
 
 #ifndef N
 #define N 3
@@ -272,6 +275,7 @@ inline spoil() {
 proctype Exchange(byte i, b) {
 end:	do
 	:: d_step { ASKS && b > me.promised -> promise() }
+#ifndef SHORT
 	:: d_step { ASKS && b > REMEMBERED -> restart(); promise() }
 	:: atomic { // The same, on a disk from any earlier time
 		ASKS && MAY_SPOIL ->
@@ -283,6 +287,7 @@ end:	do
 		skip;
 		d_step { restart(); promise() }
 	}
+#endif
 #ifndef SKIP_CONFIRM
 	:: d_step { // The second question; no promise counts after the first of these
 		phase[b] != CONFIGURED && me.promised == b && me.stage == PROMISED && COUNTS ->
@@ -513,7 +518,9 @@ init {
 			for (b : 1 .. BALLOTS) { run Exchange(i, b) }
 		}
 		for (b : 1 .. BALLOTS) {
-#ifdef MEMO
+#ifdef SHORT
+			admits[b] = b == 1;
+#elif defined(MEMO)
 			if
 			:: admits[b] = true
 			:: skip

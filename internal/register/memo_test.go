@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/coppicefs/coppice/internal/base/retry"
+	"github.com/coppicefs/coppice/internal/lab/known"
 	"github.com/coppicefs/coppice/internal/register"
 	"github.com/coppicefs/coppice/internal/register/registertest"
 )
@@ -293,4 +294,15 @@ func TestAValueIsUncheckedOnlyIfItRestsOnDisks(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Nobody can tell this from TestNoMemoLetsAnOldDiskVote: see journal/one-rule-for-a-memo.md.
+func TestTwoMembersServeAfterAPowerCutOfOne(t *testing.T) {
+	known.Bug(t)
+	play(t, 3, func(s *scenario) {
+		s.Crash("c")
+		s.write("a")
+		s.restartOn("b", s.Disk("b").Image())
+		s.wantServing("a", "b")
+	})
 }

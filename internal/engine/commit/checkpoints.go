@@ -83,7 +83,7 @@ func (seq *sequencer) tendCheckpoints(ctx context.Context) <-chan time.Time {
 			stored: cp.stored, reloaded: cp.reloaded, busy: true, writing: cp.first, ration: cp.ration.after(cp.changes),
 		}
 		seq.remembering.Wait()
-		replies := seq.replyCache.Snapshot(head.TimeMs)
+		replies := seq.replyCache.Snapshot(head.TimeMs, seq.recentOutage(head))
 		seq.background(ctx, func() error { return seq.checkpoint(ctx, head, replies) })
 	}
 	return nil

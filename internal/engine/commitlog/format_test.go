@@ -174,7 +174,7 @@ func FuzzReplyCache(f *testing.F) {
 	for _, o := range c.Outcomes {
 		sample.Record(c, o)
 	}
-	snapshot := sample.Snapshot(0)
+	snapshot := sample.Snapshot(0, 0)
 	snapshot.write(block.NewWriter(block.PackID{}, nil))
 	f.Add(snapshot.index.append(nil))
 	f.Add(append(snapshot.fresh[0].data, 0))

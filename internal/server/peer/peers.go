@@ -206,6 +206,18 @@ func (p *Peers) ClockLeads(ctx context.Context, local func() time.Time) map[stri
 	return leadsMs
 }
 
+// LacksStore reports whether another server says that it cannot use the store.
+func (p *Peers) LacksStore(ctx context.Context, address string) bool {
+	conn := p.conn(address)
+	if conn == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	reading, _ := NewPeerClient(conn).Time(ctx, new(TimeRequest))
+	return reading.GetLacksStore()
+}
+
 // TouchStore returns once the store has answered a few small requests of another server.
 func (p *Peers) TouchStore(ctx context.Context, address string) error {
 	conn := p.conn(address)
